@@ -31,7 +31,7 @@ type attempt struct {
 	// asked are the arcs that may hold an intent.
 	asked []ring.Arc
 	// observe, which may be nil, sees every result.
-	observe func(*wire.Result)
+	observe func(*courier.Delivery)
 	// ended gets nil if votes cover every key, and otherwise the result or refusal that stopped it.
 	ended func(*courier.Delivery)
 }
@@ -84,7 +84,7 @@ func (a *attempt) hear(d *courier.Delivery) bool {
 	if d.Refusal == nil {
 		result := resultOf(d)
 		if a.observe != nil {
-			a.observe(result)
+			a.observe(d)
 		}
 		switch verdict := result.Verdict; {
 		case verdict.Yes() || verdict == wire.VerdictRead || verdict == wire.VerdictDuplicate:

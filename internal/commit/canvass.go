@@ -168,12 +168,17 @@ type survey struct {
 	entry   wire.Entry
 	answers []courier.Delivery
 	done    func()
+	// refused, if it is not nil, hears of a refusal. Unless it stops the survey, the arc is asked again.
+	refused func(*wire.Refusal)
 }
 
 func (s *survey) entryFor(target, bool) (wire.Entry, bool) { return s.entry, true }
 
 func (s *survey) hear(d *courier.Delivery) bool {
 	if d.Refusal != nil {
+		if s.refused != nil {
+			s.refused(d.Refusal)
+		}
 		return false
 	}
 	s.answers = append(s.answers, *d)

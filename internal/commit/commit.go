@@ -72,6 +72,8 @@ func (c courierPost) cohortAt(at ring.Position) *lineage.Proved { return c.Direc
 
 func resultOf(d *courier.Delivery) *wire.Result { return &d.Receipt.Results[0].Result }
 
+func timeOf(d *courier.Delivery) wire.Time { return d.Receipt.Cert.Vote.Commit.Time }
+
 func codeOf(reason wire.Reason) Code {
 	switch reason {
 	case wire.ReasonTooLarge:

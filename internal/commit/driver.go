@@ -42,9 +42,8 @@ type Driver struct {
 	// resolving counts the resolutions under way, and resolved waits for there to be none.
 	resolving int
 	resolved  []func()
-	// skew is what the arcs' clocks were last seen to be ahead by.
-	skew     wire.Time
-	schedule schedule
+	clock     ringClock
+	schedule  schedule
 }
 
 // NewDriver makes a driver that signs as the holder of grant.
@@ -53,7 +52,7 @@ func NewDriver(h host.Host, c *courier.Courier, t *identity.Trust, signer identi
 }
 
 func newDriver(h host.Host, p post, t *identity.Trust, signer identity.Signer, grant *wire.Grant) *Driver {
-	d := &Driver{host: h, post: p, trust: t, signer: signer, grant: grant, schedule: newSchedule(h)}
+	d := &Driver{host: h, post: p, trust: t, signer: signer, grant: grant, clock: ringClock{host: h}, schedule: newSchedule(h)}
 	d.flush = host.NewAlarm(h, d.sign)
 	return d
 }
@@ -63,7 +62,7 @@ func newDriver(h host.Host, p post, t *identity.Trust, signer identity.Signer, g
 func (d *Driver) Run(id wire.ID, checks []wire.Check, ops []wire.Op, timeout time.Duration, done func(Outcome)) (cancel func()) {
 	r := &run{
 		Driver: d, done: done, ends: d.host.Elapsed() + min(timeout, maxTimeout),
-		txn: wire.Txn{App: d.grant.Card.App, ID: id, Born: d.now(), Checks: checks, Ops: ops},
+		txn: wire.Txn{App: d.grant.Card.App, ID: id, Checks: checks, Ops: ops},
 	}
 	d.running++
 	r.begin()
@@ -92,7 +91,10 @@ func (d *Driver) resolutionEnded() {
 // NoteRead says that a position is being read, which intents there would hold up.
 func (d *Driver) NoteRead(at ring.Position) { d.schedule.read(at) }
 
-func (d *Driver) now() wire.Time { return wire.TimeOf(d.host.Now()) + d.skew }
+func (d *Driver) observe(result *courier.Delivery) {
+	d.clock.reached(timeOf(result))
+	d.schedule.observe(resultOf(result))
+}
 
 func (d *Driver) queue(r *run) {
 	d.unsigned = append(d.unsigned, r)
@@ -105,13 +107,20 @@ func (d *Driver) queue(r *run) {
 
 func (d *Driver) sign() {
 	var runs []*run
-	for _, r := range d.unsigned {
-		if r.done != nil {
+	queued := d.unsigned
+	d.unsigned = nil
+	// One reading of the clock is both checked and signed, since it may step at any moment.
+	now := d.clock.now()
+	for _, r := range queued {
+		switch {
+		case r.done == nil:
+		case r.mayBeDated(now):
 			runs = append(runs, r)
+		default:
+			r.prepare()
 		}
 	}
-	d.unsigned = nil
-	if err := d.trust.CheckGrant(d.grant, d.now()); err != nil {
+	if err := d.trust.CheckGrant(d.grant, now); err != nil {
 		for _, r := range runs {
 			if r.done != nil {
 				r.turnAway(Denied, err.Error())
@@ -127,7 +136,7 @@ func (d *Driver) sign() {
 		runs = runs[len(batch):]
 		txns := make([]wire.Txn, len(batch))
 		for i, r := range batch {
-			txns[i] = r.nextAttempt()
+			txns[i] = r.nextAttempt(now)
 		}
 		signed := txn.Sign(d.trust, d.signer, d.grant, txns...)
 		for i, r := range batch {

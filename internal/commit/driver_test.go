@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -95,12 +96,44 @@ func TestAHotListAndAccountDoNotQueue(t *testing.T) {
 }
 
 func TestAWrongClockCostsOneAttempt(t *testing.T) {
-	for _, wrong := range []time.Duration{-48 * time.Hour, -time.Minute, 48 * time.Hour} {
+	for _, wrong := range []time.Duration{-48 * time.Hour, -time.Minute, 10 * time.Minute} {
 		w, d, x, y := bank(t)
-		d.skew = wire.Time(wrong.Milliseconds())
+		d.clock.skew = wire.Time(wrong.Milliseconds())
 		outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
 		require.Equal(t, Committed, outcome.Code, wrong)
 		require.EqualValues(t, 2, outcome.Txn.Attempt)
+	}
+}
+
+func TestAClockThatIsFarAheadCostsNoAttempt(t *testing.T) {
+	w, d, x, y := bank(t)
+	d.clock.skew = wire.Time((48 * time.Hour).Milliseconds())
+	outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
+	require.Equal(t, Committed, outcome.Code)
+	require.EqualValues(t, 1, outcome.Txn.Attempt)
+}
+
+// The sender dies as soon as its first attempt is out, and a lying voter keeps that for later.
+func TestAnAttemptFromAFastClockCannotOutliveTheMemoryOfItsResend(t *testing.T) {
+	for _, ahead := range []time.Duration{2 * time.Minute, 29 * time.Minute, 62 * time.Minute, 48 * time.Hour} {
+		w, _, _, _ := bank(t)
+		a, fast := w.arcs[0], w.newDriver()
+		key := w.NameIn(a.Context.Arc, 1)
+		w.pass(3 * time.Hour)
+		a.seen, fast.clock.skew = nil, wire.Time(ahead.Milliseconds())
+		die := fast.Run(wire.ID{2}, nil, []wire.Op{add(key, 1)}, timeout, func(Outcome) {})
+		isVote := func(e wire.Entry) bool { return e.Step == wire.StepVote }
+		for !slices.ContainsFunc(a.seen, isVote) {
+			w.pass(100 * time.Microsecond)
+		}
+		die()
+		kept := a.seen[slices.IndexFunc(a.seen, isVote)]
+		require.Equal(t, Committed, w.await(w.newDriver(), wire.ID{2}, timeout, add(key, 1)).Code)
+
+		w.pass(max(0, time.Duration(kept.Signed.Txns[0].Deadline-wire.TimeOf(w.Now()))*time.Millisecond-time.Second))
+		a.Time = wire.TimeOf(w.Now())
+		a.Commit(kept)
+		require.EqualValues(t, 1, w.balance(key), ahead)
 	}
 }
 
@@ -141,7 +174,7 @@ func TestFullIsNotFinalWhileAnEarlyAttemptIsAbroad(t *testing.T) {
 	w, d, _, _ := bank(t)
 	a := w.arcs[0]
 	key, seen := w.NameIn(a.Context.Arc, 1), len(a.seen)
-	d.skew, a.Full = wire.Time((2 * time.Minute).Milliseconds()), true
+	d.clock.skew, a.Full = wire.Time((2 * time.Minute).Milliseconds()), true
 	outcome := w.await(d, wire.ID{2}, timeout, add(key, 1))
 	w.pass(2 * time.Minute)
 	a.Time, a.Full = wire.TimeOf(w.Now()), false

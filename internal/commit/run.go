@@ -31,6 +31,7 @@ type run struct {
 
 	timer, pause host.Timer
 	// At most one of these is under way.
+	lookup    errand
 	lifeCheck *survey
 	attempt   *attempt
 	// floor is what the next attempt's deadline must exceed.
@@ -74,42 +75,71 @@ func (r *run) silent() []courier.Progress {
 		return r.attempt.silent()
 	case r.lifeCheck != nil:
 		return r.lifeCheck.silent()
+	case r.lookup != nil:
+		return []courier.Progress{r.lookup.Progress()}
 	}
 	return nil
 }
 
 // prepare gets the next attempt signed. An intent blocks its keys for as long as another of its
-// arcs is out, so arcs that have shown trouble must first show life.
+// arcs is out, so arcs that have shown trouble must first show life. An arc's answer also proves
+// the time, if the start of its cohort is too long ago to do so.
 func (r *run) prepare() {
-	suspects := r.schedule.suspects(r.post, r.positions)
-	if len(suspects) == 0 {
-		r.queue(r)
-		return
+	toProbe := r.schedule.suspects(r.post, r.positions)
+	if len(toProbe) == 0 && !r.mayBeDated(r.clock.now()) {
+		cohort := r.post.cohortAt(r.positions[0])
+		if cohort == nil {
+			r.lookup = r.post.locate(r.positions[0], func(courier.Delivery) {
+				r.lookup = nil
+				r.prepare()
+			})
+			return
+		}
+		if r.clock.reached(cohort.Start.Time); !r.mayBeDated(r.clock.now()) {
+			toProbe = r.positions[:1]
+		}
 	}
+	if len(toProbe) == 0 {
+		r.queue(r)
+	} else {
+		r.probe(toProbe)
+	}
+}
+
+func (r *run) mayBeDated(t wire.Time) bool { return r.clock.allows(t) || !txn.Writes(&r.txn) }
+
+func (r *run) probe(positions []ring.Position) {
 	ping := wire.Txn{App: r.txn.App, ID: host.NewID(r.host), Checks: r.txn.Checks}
 	for i := range r.txn.Ops {
 		ping.Ops = append(ping.Ops, wire.Op{Kind: wire.OpGet, Name: r.txn.Ops[i].Name})
 	}
-	r.lifeCheck = &survey{entry: txn.Unsigned(wire.StepProbe, ping), done: func() {
-		for i := range r.lifeCheck.answers {
-			r.schedule.observe(resultOf(&r.lifeCheck.answers[i]))
+	check := &survey{entry: txn.Unsigned(wire.StepProbe, ping), refused: func(why *wire.Refusal) { r.turnAway(codeOf(why.Reason), why.Detail) }}
+	check.done = func() {
+		for i := range check.answers {
+			r.observe(&check.answers[i])
+		}
+		if !r.clock.allows(r.clock.now()) {
+			r.clock.set(timeOf(&check.answers[0]))
 		}
 		r.lifeCheck = nil
 		r.queue(r)
-	}}
-	r.lifeCheck.start(r.host, r.post, r.lifeCheck, suspects)
+	}
+	r.lifeCheck = check
+	check.start(r.host, r.post, check, positions)
 }
 
-func (r *run) nextAttempt() wire.Txn {
-	r.txn.Attempt++
-	r.txn.Deadline = max(r.now().Add(min(max(r.left(), minLife), maxLife)), r.floor+1)
+func (r *run) nextAttempt(now wire.Time) wire.Txn {
+	if r.txn.Attempt++; r.txn.Attempt == 1 {
+		r.txn.Born = now
+	}
+	r.txn.Deadline = max(now.Add(min(max(r.left(), minLife), maxLife)), r.floor+1)
 	return r.txn
 }
 
 func (r *run) ask(signed wire.Signed) {
 	r.attempt = &attempt{
 		signed: signed, positions: r.positions, last: r.schedule.last(&r.txn, r.positions),
-		observe: r.schedule.observe, ended: r.attemptEnded,
+		observe: r.observe, ended: r.attemptEnded,
 	}
 	if last := r.attempt.last; last != nil {
 		r.attempt.lastRate = r.schedule.rate(*last)
@@ -155,7 +185,7 @@ var finalCodes = map[wire.Verdict]Code{
 }
 
 func (r *run) refused(d *courier.Delivery) {
-	result, blockTime := resultOf(d), d.Receipt.Cert.Vote.Commit.Time
+	result, blockTime := resultOf(d), timeOf(d)
 	if code, final := finalCodes[result.Verdict]; final {
 		if r.doubt && result.Verdict != wire.VerdictCheckFailed && result.Verdict != wire.VerdictWrongKind {
 			r.turnAway(code, result.Detail) // no arc remembers this no, so it stops no earlier attempt
@@ -174,7 +204,8 @@ func (r *run) refused(d *courier.Delivery) {
 		// The attempt was late or early. No run lasts long enough to be forgotten, so one that
 		// seems too old was signed by a slow clock.
 		r.doubt = r.doubt || !result.Verdict.No()
-		r.skew, r.floor = blockTime-wire.TimeOf(r.host.Now()), 0
+		r.floor = 0
+		r.clock.set(blockTime)
 	}
 	r.pause = r.host.After(backoff(r.host, int(r.txn.Attempt)-1), r.prepare)
 }
@@ -233,6 +264,9 @@ func (r *run) cancel() {
 	}
 	if r.lifeCheck != nil {
 		r.lifeCheck.stop()
+	}
+	if r.lookup != nil {
+		r.lookup.Cancel()
 	}
 	r.schedule.leave(r.positions)
 }
