@@ -38,6 +38,10 @@ type offer struct {
 	capacity    uint64
 	storedBytes uint64
 	full        bool
+	// short times this peer's holding more than its budget has room for, and roomyBudget is the
+	// last budget that had room.
+	short       spell
+	roomyBudget float64
 	// dipBudget is the least budget of the last slowDwells dwells, and dipAt when it was last seen.
 	dipBudget uint64
 	dipAt     time.Duration
@@ -94,7 +98,7 @@ func (p *Planner) Leaving() bool { return p.offer.Leaving }
 // Warnings says, for status, what lasting trouble this peer has with its room and its duties.
 func (p *Planner) Warnings() (warnings []string) {
 	o, now := &p.offer, p.host.Elapsed()
-	if o.full {
+	if o.full || o.short.on {
 		warnings = append(warnings, fmt.Sprintf("no room: %d bytes are stored and the budget is %d; raise the capacity, free some disk or add peers",
 			o.storedBytes, p.roomBytes(1)))
 	}
@@ -157,7 +161,7 @@ func (p *Planner) reviewOffer(seats []Seat) time.Duration {
 		p.holdings.Shed()
 		o.storedBytes = p.holdings.StoredBytes()
 	}
-	o.full = bytes > fullShare*c.budget || p.diskNearlyFull()
+	o.full = p.outOfRoom(bytes, c.budget) || p.diskNearlyFull()
 
 	size := p.overlay.Size()
 	if size.Known {
@@ -173,10 +177,22 @@ func (p *Planner) reviewOffer(seats []Seat) time.Duration {
 	if !o.Leaving && o.control.step(c) {
 		p.publish()
 	}
-	if o.full || o.control.pressure > 0 || o.storedBytes > before && float64(o.storedBytes) > c.budget/4 {
+	if o.full || o.short.on || o.control.pressure > 0 || o.storedBytes > before && float64(o.storedBytes) > c.budget/4 {
 		return leadingTick
 	}
 	return idleTick
+}
+
+// outOfRoom reports whether the held bytes should count towards refusing writes. A budget that has
+// fallen says nothing of the ring's room until the peer has had time to shed its arcs, so for that
+// long the last one that had room stands.
+func (p *Planner) outOfRoom(bytes, budget float64) bool {
+	o, d := &p.offer, p.damping
+	unrelieved := o.short.note(bytes > fullShare*budget, p.host.Elapsed(), d.Pressure+d.Delay+d.Grace)
+	if !o.short.on {
+		o.roomyBudget = budget
+	}
+	return unrelieved || bytes > fullShare*o.roomyBudget
 }
 
 // diskNearlyFull catches what certified sizes cannot: the store's own overhead eating the reserve.

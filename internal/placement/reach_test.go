@@ -150,7 +150,7 @@ func TestFullNeedsMoreThanFVoters(t *testing.T) {
 	for seat := range 7 {
 		require.False(t, leader.Full(testSeat{leader, a}))
 		r.voter(a, 1+seat).SetCapacity(1000)
-		r.Run(time.Second)
+		r.Run(3 * time.Minute)
 	}
 	claims := leader.findTenure(a.ID).shortage.claims
 	leader.send(other.ID, &wire.Shortage{Cohort: a.ID, Claims: slices.Repeat([]wire.NoRoom{claims[0].NoRoom}, 7)})

@@ -79,6 +79,32 @@ func TestNeighboursThatShedAtOnceLeaveAWholeCohort(t *testing.T) {
 	s.requireNothingLost()
 }
 
+func TestBudgetsThatFallTogetherRefuseNothingWhileOthersHaveRoom(t *testing.T) {
+	s := newShop(t, 1, simring.Servers(15))
+	s.fill(20)
+	squeezed := s.Voters(0)[:4]
+	for _, p := range squeezed {
+		p.SetCapacity(50_000)
+	}
+	for range 40 {
+		s.fill(1)
+	}
+	for _, p := range squeezed {
+		require.Zero(t, stored(p), p)
+	}
+}
+
+func TestBudgetsThatFallWithNoRoomElsewhereEndInFull(t *testing.T) {
+	s := newShop(t, 1, simring.Servers(voters))
+	s.fill(20)
+	for _, p := range s.Peers {
+		p.SetCapacity(50_000)
+	}
+	s.watch(2*time.Minute+30*time.Second, 0)
+	require.True(t, isFull(s.put()))
+	s.requireNothingLost()
+}
+
 // Failure case 16.
 func TestAFullRingSaysSoAndLosesNothing(t *testing.T) {
 	const budget = 400_000
