@@ -14,12 +14,11 @@ import (
 	"io"
 	"log/slog"
 	"math/bits"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/genesis"
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/placement"
@@ -103,14 +102,10 @@ func (r *Ring) Peer(id wire.Key) *Peer { return r.byID[id] }
 
 // refreshDoors finds a few running public peers, as an operator would before starting another.
 func (r *Ring) refreshDoors() {
-	const draws = 256
-	random := rand.New(rand.NewPCG(uint64(r.Elapsed()), uint64(len(r.Peers))))
 	r.doors = nil
-	for i := 0; i < draws && len(r.doors) < genesis.KnownPeers/2; i++ {
-		p := r.Peers[random.IntN(len(r.Peers))]
-		if hint := (wire.Hint{ID: p.ID(), Addr: p.Addr().Dial}); p.Up() && hint.Addr != "" && !slices.Contains(r.doors, hint) {
-			r.doors = append(r.doors, hint)
-		}
+	open := func(i int) bool { return r.Peers[i].Up() && r.Peers[i].Addr().Dial != "" }
+	for _, i := range plan.Doors(r.Elapsed(), len(r.Peers), open) {
+		r.doors = append(r.doors, wire.Hint{ID: r.Peers[i].ID(), Addr: r.Peers[i].Addr().Dial})
 	}
 }
 
