@@ -100,6 +100,8 @@ type Data struct {
 	MinKeys int `json:"min_keys"`
 	// GroupSize keys share a position. The default is 1.
 	GroupSize int `json:"group_size"`
+	// Stretch keeps the keys to the first such share of the ring. 0 is all of it.
+	Stretch float64 `json:"stretch"`
 	// Bytes is the least and greatest size of a value or list item.
 	Bytes [2]Bytes `json:"bytes"`
 	// Preload writes every key during the warm-up: a value, Balance, or one item.

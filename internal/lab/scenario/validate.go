@@ -129,6 +129,7 @@ func (p *problems) data(s *Scenario, d *Data) {
 	p.need(slices.Contains([]Kind{Value, Counter, List}, d.Kind), "kind", "must be value, counter or list")
 	p.need(d.KeysPerPeer >= 0 && d.KeysPerPeer*float64(s.Peers) <= maxKeys, "keys_per_peer", "must come to at most %d keys", maxKeys)
 	p.need(d.MinKeys >= 1 && d.MinKeys <= maxKeys, "min_keys", "must be from 1 to %d", maxKeys)
+	p.need(d.Stretch == 0 || d.Stretch >= 0.001 && d.Stretch <= 1, "stretch", "must be from 0.001 to 1")
 	p.need(d.GroupSize >= 1, "group_size", "must be positive")
 	p.need(d.Bytes[0] >= MinValueBytes && d.Bytes[0] <= d.Bytes[1] && d.Bytes[1] <= 1<<20, "bytes", "must be a least and a greatest size, from 8B to 1MiB")
 	p.need(d.Balance == 0 || d.Balance > 0 && d.Kind == Counter && d.Preload, "balance", "must be positive, and is for preloaded counters")
