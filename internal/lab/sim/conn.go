@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"container/list"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -22,19 +22,22 @@ const (
 type end struct {
 	process *Process
 	other   *end
-	// sender is the other side, as the handshake proved it.
-	sender host.Sender
+	far     *Host
+	// used orders a process's connections by their last use. It is 0 until the handshake is over.
+	used        uint64
+	lastSent    time.Duration
+	lastArrival time.Duration
+	// held is what waits for the handshake, or for a cut to heal.
+	held *[]parcel
+
 	bulk   bool
 	closed bool
 	// retired is closed in an orderly way, and still reads what is on its way.
 	retired bool
-	// place is nil until the handshake is over.
-	place *list.Element
-
-	// held is what waits for the handshake, or for a cut to heal.
-	held        []parcel
-	lastSent    time.Duration
-	lastArrival time.Duration
+	// preferred is whether it is the route for ordinary messages to its sender's key.
+	preferred bool
+	// sender is the other side, as the handshake proved it.
+	sender host.Sender
 }
 
 type parcel struct {
@@ -44,7 +47,7 @@ type parcel struct {
 
 func (p *Process) dial(to host.Addr, bulk bool) *end {
 	e := &end{process: p, sender: host.Sender{Addr: to}, bulk: bulk}
-	p.routes[routeTo(to, bulk)] = e
+	e.route()
 	p.host.traffic.Dials++
 	e.knock(to, 0)
 	p.After(dialTimeout, func() {
@@ -60,7 +63,7 @@ func (e *end) knock(to host.Addr, waited time.Duration) {
 	h := e.process.host
 	for _, target := range h.world.listeners[to.Dial] {
 		if h.reaches(target) && target.reaches(h) && !h.loses(target, 2) {
-			h.cause(h.shard.now+h.flight(target), &event{host: target, fire: func() { target.answer(e, to) }})
+			h.cause(h.shard.now+h.flight(target), event{host: target, call: &call{fire: func() { target.answer(e, to) }}})
 			return
 		}
 	}
@@ -75,14 +78,14 @@ func (h *Host) answer(dialler *end, to host.Addr) {
 	if !h.reaches(from) || h.off {
 		return
 	}
-	reply := &event{host: from, process: dialler.process, fire: dialler.reset}
+	reply := &call{process: dialler.process, fire: dialler.reset}
 	delay := h.flight(from)
 	if h.Up() && (to.ID == h.id || to.ID == wire.Key{}) && h.admits(from) {
-		accepted := &end{process: h.main, other: dialler, bulk: dialler.bulk}
+		accepted := &end{process: h.main, other: dialler, far: from, bulk: dialler.bulk}
 		reply.fire = func() { dialler.open(accepted) }
 		delay += h.flight(from) + h.flight(from) + h.resending(from, 2, never)
 	}
-	h.cause(h.shard.now+delay, reply)
+	h.cause(h.shard.now+delay, event{host: from, call: reply})
 }
 
 func (h *Host) admits(other *Host) bool {
@@ -98,7 +101,7 @@ func (e *end) open(accepted *end) {
 		e.reset()
 		return
 	}
-	e.other, e.sender.Grant = accepted, far.config.Grant
+	e.other, e.far, e.sender.Grant = accepted, far, far.config.Grant
 	if e.sender.ID != far.id {
 		e.unroute()
 		e.sender.ID = far.id
@@ -110,7 +113,7 @@ func (e *end) open(accepted *end) {
 }
 
 func (e *end) accept() {
-	p, far := e.process, e.other.process.host
+	p, far := e.process, e.far
 	e.sender = host.Sender{Addr: host.Addr{ID: far.id}, Grant: far.config.Grant}
 	if !e.sender.IsPeer() {
 		p.clients++
@@ -120,7 +123,7 @@ func (e *end) accept() {
 	p.keep(e)
 	if !e.sender.IsPeer() {
 		session := e.other.process.session()
-		if p.routes[routeTo(session, false)] = e; p.server != nil {
+		if p.host.shard.routes[p.routeTo(session, false)] = e; p.server != nil {
 			p.server.Linked(session)
 		}
 	}
@@ -129,42 +132,46 @@ func (e *end) accept() {
 // route makes this the connection that sends use. The newest wins, since the other side may have
 // given up on an older one.
 func (e *end) route() {
-	key := routeTo(e.sender.Addr, e.bulk)
-	if old := e.process.routes[key]; old != nil {
-		e.lastArrival = max(e.lastArrival, old.lastArrival)
+	routes, key := e.process.host.shard.routes, e.process.routeTo(e.sender.Addr, e.bulk)
+	if old := routes[key]; old != nil {
+		e.lastArrival, old.preferred = max(e.lastArrival, old.lastArrival), false
 	}
-	e.process.routes[key] = e
+	routes[key], e.preferred = e, !e.bulk && e.sender.Link == 0 && e.sender.ID != wire.Key{}
 }
 
 func (e *end) unroute() {
-	if key := routeTo(e.sender.Addr, e.bulk); e.process.routes[key] == e {
-		delete(e.process.routes, key)
+	forget := func(to host.Addr, bulk bool) {
+		if routes, key := e.process.host.shard.routes, e.process.routeTo(to, bulk); routes[key] == e {
+			delete(routes, key)
+		}
 	}
-	if e.sender.Link == 0 || e.other == nil {
-		return
-	}
-	if key := routeTo(e.other.process.session(), false); e.process.routes[key] == e {
-		delete(e.process.routes, key)
+	e.preferred = false
+	forget(e.sender.Addr, e.bulk)
+	if e.sender.Link != 0 && e.other != nil {
+		forget(e.other.process.session(), false)
 	}
 }
 
 func (e *end) send(m wire.Message, bulk bool) {
-	if e.place != nil {
-		e.process.ends.MoveToBack(e.place)
+	if e.used > 0 {
+		e.process.uses++
+		e.used = e.process.uses
 	}
-	if e.other != nil && len(e.held) == 0 {
-		if e.passable() {
+	if e.held == nil {
+		if e.other != nil && e.passable() {
 			e.transmit(m, bulk)
 			return
 		}
-		e.retry(0)
+		if e.held = new([]parcel); e.other != nil {
+			e.retry(0)
+		}
 	}
-	if len(e.held) < maxHeld {
-		e.held = append(e.held, parcel{m, bulk})
+	if len(*e.held) < maxHeld {
+		*e.held = append(*e.held, parcel{m, bulk})
 	}
 }
 
-func (e *end) passable() bool { return e.process.host.reaches(e.other.process.host) }
+func (e *end) passable() bool { return e.process.host.reaches(e.far) }
 
 // retry backs off as TCP does, so a short cut delays messages and a long one loses them.
 func (e *end) retry(waited time.Duration) {
@@ -183,10 +190,11 @@ func (e *end) retry(waited time.Duration) {
 }
 
 func (e *end) flush() {
-	held := e.held
-	e.held = nil
-	for _, parcel := range held {
-		e.send(parcel.message, parcel.bulk)
+	if held := e.held; held != nil {
+		e.held = nil
+		for _, parcel := range *held {
+			e.send(parcel.message, parcel.bulk)
+		}
 	}
 }
 
@@ -200,21 +208,23 @@ func (e *end) receive(m wire.Message, bytes int) {
 			e.signal(e.other.reset)
 		}
 		return
-	case h.world.filter != nil && !h.world.filter(e.other.process.host, h, m) || p.dead:
+	case h.world.filter != nil && !h.world.filter(e.far, h, m) || p.dead:
 		return
-	case !e.closed && !e.bulk && e.sender.Link == 0 && p.routes[routeTo(e.sender.Addr, false)] == nil:
+	case !e.preferred && !e.closed && !e.bulk && e.sender.Link == 0 && p.routed(e.sender.Addr, false) == nil:
 		e.route()
 	}
 	h.traffic.MessagesIn++
 	h.traffic.BytesIn += uint64(bytes)
+	p.hearing = e
 	p.machine.Receive(e.sender, m)
+	p.hearing = nil
 }
 
 // signal has the other side act, after all that was sent before.
 func (e *end) signal(act func()) {
 	h, far := e.process.host, e.other.process
 	e.lastArrival = max(e.lastArrival, h.shard.now+h.flight(far.host))
-	h.cause(e.lastArrival, &event{host: far.host, process: far, fire: act})
+	h.cause(e.lastArrival, event{host: far.host, call: &call{process: far, fire: act}})
 }
 
 // hangUp closes both ends. Closing an idle connection in an orderly way is no LinkDown.
@@ -241,7 +251,7 @@ func (e *end) reset() {
 		return
 	}
 	e.close()
-	replaced := e.process.routes[routeTo(e.sender.Addr, false)] != nil
+	replaced := e.process.routed(e.sender.Addr, false) != nil
 	if !e.bulk && e.sender.Link == 0 && e.sender.ID != (wire.Key{}) && !replaced {
 		e.process.machine.LinkDown(e.sender.ID)
 	}
@@ -251,8 +261,8 @@ func (e *end) close() {
 	if !e.closed {
 		e.closed, e.held = true, nil
 		e.unroute()
-		if e.place != nil {
-			e.process.ends.Remove(e.place)
+		if p := e.process; e.used > 0 {
+			p.ends = slices.DeleteFunc(p.ends, func(other *end) bool { return other == e })
 		}
 	}
 }

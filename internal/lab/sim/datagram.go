@@ -28,7 +28,7 @@ func (p *Process) sendDatagrams(to host.Addr, m wire.Message, bulk bool) bool {
 		p.datagramServer().Send(to, wire.Encode(nil, m))
 		return true
 	}
-	if p.host.isPeer() || bulk || !datagram.Suits(m) {
+	if p.host.peer || bulk || !datagram.Suits(m) {
 		return false
 	}
 	if p.caller == nil {
@@ -53,7 +53,7 @@ func (c carrier) Emit(to wire.Key, addr string, packet *wire.Packet) {
 	h.traffic.PacketsOut++
 	h.traffic.BytesOut += uint64(bytes + udpBytes)
 	targets, run := h.world.listeners[addr], uint64(0)
-	if h.isPeer() {
+	if h.peer {
 		run = binary.BigEndian.Uint64([]byte(addr))
 		targets = h.world.hosts[run>>32:][:1]
 	}
@@ -62,8 +62,8 @@ func (c carrier) Emit(to wire.Key, addr string, packet *wire.Packet) {
 		return
 	}
 	target, from := targets[i], c.Process
-	h.disturb(left+h.flight(target), func() *event {
-		return &event{host: target, fire: func() { target.land(from, run, packet, bytes) }}
+	h.disturb(left+h.flight(target), func() event {
+		return event{host: target, call: &call{fire: func() { target.land(from, run, packet, bytes) }}}
 	})
 }
 
@@ -75,7 +75,7 @@ func (h *Host) land(from *Process, run uint64, packet *wire.Packet, bytes int) {
 	}
 	p := h.processes[i]
 	h.traffic.BytesIn += uint64(bytes + udpBytes)
-	if p.speaker = from.host; h.isPeer() {
+	if p.speaker = from.host; h.peer {
 		p.datagramServer().Receive(from.host.id, from.origin(), bytes, packet)
 	} else if p.caller != nil {
 		p.caller.Receive(from.host.id, packet)

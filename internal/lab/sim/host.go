@@ -52,27 +52,30 @@ type Traffic struct {
 
 // Host is one machine. Its disk, address and clock outlast its processes.
 type Host struct {
-	config HostConfig
-	id     wire.Key
-	world  *World
-	shard  *shard
-	index  int
-	rand   *rand.Rand
-	disk   *Disk
+	// What a sender reads comes first, and then what each of the host's own events does.
+	off, frozen bool
+	peer        bool
+	shard       *shard
+	link        Link
+	index       int
 
-	build     Build
-	main      *Process
-	processes []*Process
-	started   uint64
-	off       bool
-	frozen    bool
-	backlog   []*event
-	intercept func(to host.Addr, m wire.Message) wire.Message
-
-	uplink      uplink
-	traffic     Traffic
+	world       *World
+	main        *Process
 	caused      uint64
 	fingerprint uint64
+	source      rand.PCG
+	rand        rand.Rand
+	intercept   func(to host.Addr, m wire.Message) wire.Message
+	uplink      uplink
+	traffic     Traffic
+	id          wire.Key
+	config      HostConfig
+
+	disk      *Disk
+	build     Build
+	processes []*Process
+	started   uint64
+	backlog   []event
 }
 
 // Add makes a host that is powered but runs nothing.
@@ -82,7 +85,8 @@ func (w *World) Add(config HostConfig) *Host {
 	config.Sync = cmp.Or(config.Sync, time.Millisecond)
 	config.DiskBytes = cmp.Or(config.DiskBytes, DefaultDiskBytes)
 	h := &Host{config: config, id: config.Grant.Holder(), world: w, shard: w.shards[index%len(w.shards)], index: index}
-	h.rand = h.stream(0)
+	h.source, h.peer = h.stream(0), config.Grant.Card.Role == wire.RolePeer
+	h.rand = *rand.New(&h.source)
 	h.disk = &Disk{host: h, Memory: kv.NewMemory()}
 	h.SetLink(cmp.Or(config.Link, w.config.Link))
 	h.Move(config.Addr)
@@ -91,8 +95,8 @@ func (w *World) Add(config HostConfig) *Host {
 	return h
 }
 
-func (h *Host) stream(n uint64) *rand.Rand {
-	return rand.New(rand.NewPCG(mix(h.world.config.Seed, n), mix(uint64(h.index), n<<32)))
+func (h *Host) stream(n uint64) rand.PCG {
+	return *rand.NewPCG(mix(h.world.config.Seed, n), mix(uint64(h.index), n<<32))
 }
 
 // ID is the key that the host proves.
@@ -100,8 +104,6 @@ func (h *Host) ID() wire.Key { return h.id }
 
 // Addr is how others send to the host.
 func (h *Host) Addr() host.Addr { return host.Addr{ID: h.id, Dial: h.config.Addr} }
-
-func (h *Host) isPeer() bool { return h.config.Grant.Card.Role == wire.RolePeer }
 
 // Index is the host's place in World.Hosts.
 func (h *Host) Index() int { return h.index }
@@ -207,7 +209,7 @@ func (h *Host) Intercept(change func(to host.Addr, m wire.Message) wire.Message)
 // reaches the hosts that it sees, and the original all the others, until the returned heal.
 func (h *Host) Twin(sees func(*Host) bool) (twin *Host, heal func()) {
 	config := h.config
-	config.Name += "'"
+	config.Name, config.Link = config.Name+"'", h.link
 	twin = h.world.Add(config)
 	twin.build = h.build
 	twin.disk.Restore(h.disk.Backup())
@@ -216,11 +218,11 @@ func (h *Host) Twin(sees func(*Host) bool) (twin *Host, heal func()) {
 }
 
 // cause schedules an event. A host's own events follow what arrives from others at that instant.
-func (h *Host) cause(at time.Duration, e *event) {
+func (h *Host) cause(at time.Duration, e event) {
 	h.caused++
-	order := uint64(h.index)<<40 | h.caused
+	e.at, e.order = at, uint64(h.index)<<40|h.caused
 	if e.host == h {
-		order |= 1 << 63
+		e.order |= 1 << 63
 	}
-	h.shard.schedule(entry{at: at, order: order, event: e})
+	h.shard.schedule(e)
 }

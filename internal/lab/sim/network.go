@@ -46,7 +46,7 @@ func (w *World) SetChaos(chaos Chaos) { w.config.Chaos = chaos }
 // SetLink replaces the host's Link.
 func (h *Host) SetLink(link Link) {
 	link.RTT = max(link.RTT, minRTT)
-	h.config.Link = link
+	h.link = link
 	h.world.lookahead = min(h.world.lookahead, link.RTT/2)
 }
 
@@ -89,11 +89,11 @@ func (h *Host) reaches(to *Host) bool {
 	return !to.off && !slices.ContainsFunc(h.world.cuts, func(c *cut) bool { return c.blocks(h, to) })
 }
 
-func (h *Host) rtt(to *Host) time.Duration { return (h.config.Link.RTT + to.config.Link.RTT) / 2 }
+func (h *Host) rtt(to *Host) time.Duration { return (h.link.RTT + to.link.RTT) / 2 }
 
 // flight draws the time that one packet takes.
 func (h *Host) flight(to *Host) time.Duration {
-	return h.rtt(to)/2 + h.upTo((h.config.Link.Jitter+to.config.Link.Jitter)/4)
+	return h.rtt(to)/2 + h.upTo((h.link.Jitter+to.link.Jitter)/4)
 }
 
 func (h *Host) upTo(limit time.Duration) time.Duration {
@@ -104,7 +104,7 @@ func (h *Host) chance(p float64) bool { return p > 0 && h.rand.Float64() < p }
 
 // loses draws whether any of some packets is lost.
 func (h *Host) loses(to *Host, packets int) bool {
-	loss := (h.config.Link.Loss + to.config.Link.Loss) / 2
+	loss := (h.link.Loss + to.link.Loss) / 2
 	if packets > 1 && loss > 0 {
 		loss = 1 - math.Pow(1-loss, float64(packets))
 	}
@@ -140,7 +140,7 @@ type uplink struct {
 
 // depart queues bytes on the uplink. Ordinary messages pass bulk ones, at half speed.
 func (h *Host) depart(bytes int, bulk bool) (at time.Duration, ok bool) {
-	u, now, rate := &h.uplink, h.shard.now, h.config.Link.UpBytesPerSecond
+	u, now, rate := &h.uplink, h.shard.now, h.link.UpBytesPerSecond
 	if rate == 0 {
 		return now, true
 	}
@@ -169,7 +169,7 @@ func (h *Host) measure(m wire.Message) int {
 }
 
 func (e *end) transmit(m wire.Message, bulk bool) {
-	h, to := e.process.host, e.other.process.host
+	h, to := e.process.host, e.far
 	bytes := h.measure(m)
 	if bytes > wire.MaxMessageBytes {
 		return
@@ -188,13 +188,13 @@ func (e *end) transmit(m wire.Message, bulk bool) {
 	e.lastArrival = max(e.lastArrival, left+h.flight(to)+h.resending(to, packets, h.shard.now-e.lastSent))
 	e.lastSent = h.shard.now
 
-	h.disturb(e.lastArrival, func() *event {
-		return &event{host: to, end: e.other, message: h.world.config.Chaos.copyOf(m), bytes: bytes}
+	h.disturb(e.lastArrival, func() event {
+		return event{host: to, end: e.other, message: h.world.config.Chaos.copyOf(m), bytes: bytes}
 	})
 }
 
 // disturb schedules an arrival, as often and as late as Chaos has it.
-func (h *Host) disturb(at time.Duration, arrival func() *event) {
+func (h *Host) disturb(at time.Duration, arrival func() event) {
 	chaos := &h.world.config.Chaos
 	deliver := func(extra time.Duration) { h.cause(at+extra, arrival()) }
 	switch {

@@ -1,7 +1,8 @@
 package sim
 
 import (
-	"container/list"
+	"cmp"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,39 +19,51 @@ type Process struct {
 	rand    *rand.Rand
 	began   time.Duration
 	dead    bool
+	// run is the host's index, and then how many processes it had started.
+	run uint64
+	// hearing is the connection that brought the message being handled, which often gets a reply.
+	hearing *end
 
-	routes map[route]*end
-	// ends holds every connection, least used first.
-	ends    list.List
+	// ends holds every connection, and uses counts sends to tell which was used least lately.
+	ends    []*end
+	uses    uint64
 	clients uint64
 
-	// run is the host's index, and then how many processes it had started.
-	run    uint64
 	caller *datagram.Caller
 	server *datagram.Server
 	// speaker sent the packet that is being handled.
 	speaker *Host
 }
 
-// route names a connection by exactly one of a peer's key, a client's link, or an address.
-type route struct {
-	host.Addr
-	bulk bool
-}
+// route names one of a process's connections, by a hash of its peer's key, client's link or address.
+type route struct{ run, to uint64 }
 
-func routeTo(to host.Addr, bulk bool) route {
+func (p *Process) routeTo(to host.Addr, bulk bool) route {
+	var hash uint64
 	switch {
 	case to.Link != 0:
-		return route{Addr: host.Addr{Link: to.Link}}
+		return route{p.run, maphash.Comparable(hashSeed, to.Link)}
 	case to.ID != wire.Key{}:
-		to.Dial = ""
+		hash = maphash.Comparable(hashSeed, to.ID)
+	default:
+		hash = maphash.String(hashSeed, to.Dial)
 	}
-	return route{to, bulk}
+	if bulk {
+		hash++
+	}
+	return route{p.run, hash}
+}
+
+func (p *Process) routed(to host.Addr, bulk bool) *end {
+	if e := p.hearing; e != nil && e.preferred && !bulk && to.Link == 0 && to.ID == e.sender.ID {
+		return e
+	}
+	return p.host.shard.routes[p.routeTo(to, bulk)]
 }
 
 func (h *Host) newProcess() *Process {
 	h.started++
-	p := &Process{host: h, rand: h.stream(h.started), began: h.shard.now, routes: map[route]*end{}}
+	p := &Process{host: h, rand: rand.New(new(h.stream(h.started))), began: h.shard.now}
 	p.run = uint64(h.index)<<32 | h.started
 	h.processes = append(h.processes, p)
 	return p
@@ -58,15 +71,15 @@ func (h *Host) newProcess() *Process {
 
 // Exit ends the process and closes its connections.
 func (p *Process) Exit() {
-	for p.ends.Len() > 0 {
-		p.ends.Front().Value.(*end).hangUp(true)
+	for _, e := range slices.SortedFunc(slices.Values(p.ends), leastUsed) {
+		e.hangUp(true)
 	}
 	p.dead, p.machine, p.caller, p.server = true, nil, nil, nil
 	p.host.processes = slices.DeleteFunc(p.host.processes, func(other *Process) bool { return other == p })
 }
 
 // Links is how many connections the process has.
-func (p *Process) Links() int { return p.ends.Len() }
+func (p *Process) Links() int { return len(p.ends) }
 
 // Now implements host.Host.
 func (p *Process) Now() time.Time { return Origin.Add(p.host.shard.now + p.host.config.ClockOffset) }
@@ -79,10 +92,9 @@ func (p *Process) Rand() *rand.Rand { return p.rand }
 
 // After implements host.Host.
 func (p *Process) After(wait time.Duration, fire func()) host.Timer {
-	e := &event{host: p.host, process: p, fire: fire}
-	now := p.host.shard.now
-	p.host.cause(now+min(max(wait, 0), never/2), e)
-	return e
+	c := &call{process: p, fire: fire}
+	p.host.cause(p.host.shard.now+min(max(wait, 0), never/2), event{host: p.host, call: c})
+	return c
 }
 
 // Send implements host.Host.
@@ -107,7 +119,7 @@ func (p *Process) send(to host.Addr, m wire.Message, bulk bool) {
 		h.traffic.MessagesOut++
 		return
 	}
-	bulk = bulk && h.isPeer()
+	bulk = bulk && h.peer
 	if e := p.linkTo(to, bulk); e != nil {
 		e.send(m, bulk)
 	}
@@ -115,22 +127,25 @@ func (p *Process) send(to host.Addr, m wire.Message, bulk bool) {
 
 // linkTo dials if need be, and gives nil if it cannot.
 func (p *Process) linkTo(to host.Addr, bulk bool) *end {
-	e := p.routes[routeTo(to, bulk)]
+	e := p.routed(to, bulk)
 	switch {
 	case e != nil:
 	case to.Dial != "" && to.Link == 0:
 		e = p.dial(to, bulk)
 	default:
 		// A peer that cannot be dialled gets its copies over the link that it opened.
-		e = p.routes[routeTo(to, false)]
+		e = p.routed(to, false)
 	}
 	return e
 }
 
 // keep counts a new connection, and closes the least used if there are too many.
 func (p *Process) keep(e *end) {
-	e.place = p.ends.PushBack(e)
-	if limit := p.host.config.MaxLinks; limit > 0 && p.ends.Len() > limit {
-		p.ends.Front().Value.(*end).hangUp(false)
+	p.ends, p.uses = append(p.ends, e), p.uses+1
+	e.used = p.uses
+	if limit := p.host.config.MaxLinks; limit > 0 && len(p.ends) > limit {
+		slices.MinFunc(p.ends, leastUsed).hangUp(false)
 	}
 }
+
+func leastUsed(a, b *end) int { return cmp.Compare(a.used, b.used) }

@@ -1,142 +1,174 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// event is either a call, or a message that arrives at one end of a connection.
-type event struct {
-	host *Host
+// A calendar's days together span about two seconds, which holds nearly every message and timer.
+const (
+	dayBits = 23
+	days    = 256
+)
+
+// warmEvery is how many events ahead a calendar reads.
+const warmEvery = 32
+
+// call is a function that a host runs.
+type call struct {
 	// process is nil for what the host's kernel does.
 	process *Process
 	fire    func()
+}
+
+// Stop implements host.Timer. The call stays queued, and does nothing.
+func (c *call) Stop() { c.fire = nil }
+
+// event is either a call, or a message that arrives at one end of a connection.
+type event struct {
+	at time.Duration
+	// order breaks ties by who caused the event, so that it does not depend on the sharding.
+	order uint64
+	host  *Host
+	call  *call
 
 	end     *end
 	message wire.Message
 	bytes   int
 }
 
-// Stop implements host.Timer. The event stays queued, and does nothing.
-func (e *event) Stop() { e.fire = nil }
-
-// entry's order breaks ties by who caused the event, so that it does not depend on the sharding.
-type entry struct {
-	at    time.Duration
-	order uint64
-	event *event
-}
-
-func (e *entry) before(other *entry) bool {
+func (e *event) before(other *event) bool {
 	return e.at < other.at || e.at == other.at && e.order < other.order
 }
 
-// queue is a four-way heap. container/heap would allocate for every entry.
-type queue []entry
+// calendar is a queue of events. A large world waits mostly for memory, so it files each event
+// under its day and sorts a day when it comes, which touches far less of it than a heap does.
+type calendar struct {
+	today int64
+	// agenda is today's events, and due the ones left, in order.
+	agenda []event
+	due    []*event
+	coming [days][]event
+	filed  int
+	// others are for a day that has begun, or is too far off.
+	others heap
+	// warmth only keeps warm's reads from being compiled away.
+	warmth uint64
+}
 
-func (q queue) next() time.Duration {
+func (c *calendar) push(e event) {
+	if day := int64(e.at >> dayBits); day > c.today && day < c.today+days {
+		c.coming[day%days] = append(c.coming[day%days], e)
+		c.filed++
+	} else {
+		c.others.push(e)
+	}
+}
+
+func (c *calendar) next() time.Duration {
+	other := c.others.next()
+	for len(c.due) == 0 && c.filed > 0 && int64(other>>dayBits) > c.today {
+		c.turn()
+	}
+	if len(c.due) == 0 {
+		return other
+	}
+	return min(other, c.due[len(c.due)-1].at)
+}
+
+// pop must follow next.
+func (c *calendar) pop() event {
+	last := len(c.due) - 1
+	if last < 0 || len(c.others) > 0 && c.others[0].before(c.due[last]) {
+		e := c.others.pop()
+		c.today = max(c.today, int64(e.at>>dayBits)) // it moves only if nothing is filed
+		return e
+	}
+	if last%warmEvery == warmEvery-1 || last == len(c.agenda)-1 {
+		c.warm(c.due[last-last%warmEvery:])
+	}
+	e := c.due[last]
+	c.due = c.due[:last]
+	return *e
+}
+
+func (c *calendar) turn() {
+	c.today++
+	day := &c.coming[c.today%days]
+	clear(c.agenda)
+	c.agenda, *day = *day, c.agenda[:0]
+	c.filed -= len(c.agenda)
+	for i := range c.agenda {
+		c.due = append(c.due, &c.agenda[i])
+	}
+	slices.SortFunc(c.due, func(a, b *event) int {
+		if a.at != b.at {
+			return cmp.Compare(b.at, a.at)
+		}
+		return cmp.Compare(b.order, a.order)
+	})
+}
+
+// warm reads what the next events will need, so that their cache misses overlap.
+func (c *calendar) warm(events []*event) {
+	var sum uint64
+	for _, e := range events {
+		sum += e.host.fingerprint + e.host.traffic.BytesIn + uint64(e.host.uplink.free)
+		if e.end != nil {
+			sum += uint64(e.end.lastSent) + e.end.sender.Link
+		} else if e.call.fire != nil {
+			sum++
+		}
+	}
+	for _, e := range events {
+		if p := e.host.main; p != nil {
+			sum += uint64(p.began)
+		}
+	}
+	c.warmth = sum
+}
+
+// heap is four-way. container/heap would allocate for every event.
+type heap []event
+
+func (q heap) next() time.Duration {
 	if len(q) == 0 {
 		return never
 	}
 	return q[0].at
 }
 
-func (q *queue) push(e entry) {
-	heap := append(*q, e)
-	i := len(heap) - 1
-	for ; i > 0 && e.before(&heap[(i-1)/4]); i = (i - 1) / 4 {
-		heap[i] = heap[(i-1)/4]
+func (q *heap) push(e event) {
+	events := append(*q, e)
+	i := len(events) - 1
+	for ; i > 0 && e.before(&events[(i-1)/4]); i = (i - 1) / 4 {
+		events[i] = events[(i-1)/4]
 	}
-	heap[i] = e
-	*q = heap
+	events[i] = e
+	*q = events
 }
 
-func (q *queue) pop() entry {
-	heap, size := *q, len(*q)-1
-	first, last := heap[0], heap[size]
+func (q *heap) pop() event {
+	events, size := *q, len(*q)-1
+	first, last := events[0], events[size]
 	i := 0
 	for child := 1; child < size; child = 4*i + 1 {
 		least := child
 		for j := child + 1; j < min(child+4, size); j++ {
-			if heap[j].before(&heap[least]) {
+			if events[j].before(&events[least]) {
 				least = j
 			}
 		}
-		if !heap[least].before(&last) {
+		if !events[least].before(&last) {
 			break
 		}
-		heap[i], i = heap[least], least
+		events[i], i = events[least], least
 	}
-	heap[i] = last
-	heap[size] = entry{}
-	*q = heap[:size]
+	events[i] = last
+	events[size] = event{}
+	*q = events[:size]
 	return first
-}
-
-// shard is the hosts that share a queue, and so never run at the same time.
-type shard struct {
-	index  int
-	now    time.Duration
-	queue  queue
-	events uint64
-	// outbox holds events for each other shard until the next window.
-	outbox   [][]entry
-	sent     bool
-	earliest time.Duration
-	scratch  []byte
-}
-
-func (s *shard) schedule(e entry) {
-	to := e.event.host.shard
-	if to == s {
-		s.queue.push(e)
-		return
-	}
-	s.outbox[to.index] = append(s.outbox[to.index], e)
-	s.earliest, s.sent = min(s.earliestSent(), e.at), true
-}
-
-func (s *shard) earliestSent() time.Duration {
-	if !s.sent {
-		return never
-	}
-	return s.earliest
-}
-
-func (s *shard) collect(shards []*shard) {
-	s.sent = false
-	for _, from := range shards {
-		box := from.outbox[s.index]
-		if len(box) == 0 {
-			continue
-		}
-		for _, e := range box {
-			s.queue.push(e)
-		}
-		clear(box)
-		from.outbox[s.index] = box[:0]
-	}
-}
-
-func (s *shard) step() {
-	next := s.queue.pop()
-	e, h := next.event, next.event.host
-	s.now = next.at
-	if h.config.Panicked != nil {
-		defer h.survive()
-	}
-	switch {
-	case e.fire == nil && e.end == nil:
-		return
-	case h.frozen:
-		h.backlog = append(h.backlog, e)
-		return
-	case e.end != nil:
-		e.end.receive(e.message, e.bytes)
-	case e.process == nil || !e.process.dead:
-		e.fire()
-	}
-	s.events++
-	h.fingerprint = mix(mix(h.fingerprint, uint64(next.at)), next.order)
 }

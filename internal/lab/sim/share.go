@@ -9,7 +9,7 @@ import (
 // slotsPerHost is enough to remember a value until a cohort's slowest holder has written it too.
 const slotsPerHost = 64
 
-var shareSeed = maphash.MakeSeed()
+var hashSeed = maphash.MakeSeed()
 
 // shared remembers values that were written lately, so that the disks of a cohort hold one copy
 // between them. A miss costs only memory, so workers may race for a slot.
@@ -25,7 +25,7 @@ func (s shared) copyOf(value []byte) []byte {
 	if value == nil {
 		return nil
 	}
-	slot := &s[maphash.Bytes(shareSeed, value)%uint64(len(s))]
+	slot := &s[maphash.Bytes(hashSeed, value)%uint64(len(s))]
 	if known := slot.Load(); known != nil && bytes.Equal(*known, value) {
 		return *known
 	}

@@ -32,7 +32,7 @@ var Origin = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 const (
 	never = time.Duration(math.MaxInt64)
 	// shardsPerWorker leaves idle workers something to take while one runs a busy host.
-	shardsPerWorker = 8
+	shardsPerWorker = 4
 )
 
 // Config describes a world.
@@ -57,7 +57,7 @@ type World struct {
 
 	shards    []*shard
 	lookahead time.Duration
-	agenda    queue
+	agenda    heap
 	planned   uint64
 }
 
@@ -75,7 +75,7 @@ func New(config Config) *World {
 		w.shards = make([]*shard, config.Workers*shardsPerWorker)
 	}
 	for i := range w.shards {
-		w.shards[i] = &shard{index: i, outbox: make([][]entry, len(w.shards))}
+		w.shards[i] = &shard{index: i, outbox: make([][]event, len(w.shards)), routes: map[route]*end{}}
 	}
 	return w
 }
@@ -95,7 +95,7 @@ func (w *World) Hosts() []*Host { return w.hosts }
 // At calls act at the given Elapsed time, while no host is running.
 func (w *World) At(at time.Duration, act func()) {
 	w.planned++
-	w.agenda.push(entry{at: max(at, w.Elapsed()), order: w.planned, event: &event{fire: act}})
+	w.agenda.push(event{at: max(at, w.Elapsed()), order: w.planned, call: &call{fire: act}})
 }
 
 // After is At, counted from now.
@@ -116,7 +116,7 @@ func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
 			return done()
 		case planned <= next:
 			w.setClocks(planned)
-			w.agenda.pop().event.fire()
+			w.agenda.pop().call.fire()
 		case len(w.shards) == 1:
 			w.shards[0].step()
 		default:

@@ -24,7 +24,7 @@ var variants = []struct {
 	change func(*placement.Damping)
 }{
 	{"all", func(*placement.Damping) {}},
-	{"none", func(d *placement.Damping) { *d = placement.Damping{WideLoss: 2, UrgentShare: d.UrgentShare} }},
+	{"none", func(d *placement.Damping) { *d = *simrun.Undamped() }},
 	{"no-pressure", func(d *placement.Damping) { d.Pressure = 0 }},
 	{"no-headroom", func(d *placement.Damping) { d.Headroom = 0 }},
 	{"no-margin", func(d *placement.Damping) { d.GrowthMargin = 0 }},

@@ -35,7 +35,7 @@ func (r *Run) crashed(peer int, cause any) {
 }
 
 func (r *Run) cut(event *plan.Event) {
-	side := map[int]bool{}
+	side := make([]bool, len(r.Ring.Hosts()))
 	for _, peer := range event.Side {
 		side[r.Ring.Peers[peer].Index()] = true
 	}

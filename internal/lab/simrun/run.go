@@ -12,7 +12,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/load"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
-	"github.com/lanternfield/ringcohort/internal/lab/probe"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
@@ -21,7 +20,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
-const progressEvery = 10 * time.Second
+const (
+	progressEvery = 10 * time.Second
+	// From largeRing peers up, the heap has outgrown the processor's caches. It needs about heapPerPeer.
+	largeRing   = 1000
+	heapPerPeer = 512 << 10
+)
 
 // Options are how a plan is run. Only Liar, Chaos and Damping change the result.
 type Options struct {
@@ -34,6 +38,11 @@ type Options struct {
 	// Liar wraps each peer that the plan has lie, at every start. Behaviour gives the lie that is
 	// in force, or "" while the peer is honest. A plan with lies is refused without it.
 	Liar func(p *simring.Peer, behaviour func() string, h host.Host, build func(host.Host) host.Machine) host.Machine
+}
+
+// Undamped is the rules with every wait and margin switched off, to measure what they save.
+func Undamped() *placement.Damping {
+	return &placement.Damping{WideLoss: 2, UrgentShare: placement.DefaultDamping().UrgentShare}
 }
 
 // Run is one simulation.
@@ -49,6 +58,8 @@ type Run struct {
 	damaged  map[int]bool
 	backups  map[int]*kv.Memory
 	heals    map[int]func()
+	// reported is what each peer last said that it holds.
+	reported [][]record.Holding
 }
 
 // New founds the plan's ring, and schedules its traffic and faults.
@@ -56,10 +67,13 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 	if options.Liar == nil && slices.ContainsFunc(p.Members, func(m plan.Peer) bool { return m.Liar }) {
 		return nil, fmt.Errorf("%s has peers lie, and this simulator has no lying behaviours", p.Name)
 	}
+	if p.Peers >= largeRing {
+		sim.UseHugePages(p.Peers * heapPerPeer)
+	}
 	r := &Run{
 		plan: p, options: options, recorder: record.NewRecorder(p, "sim"),
 		lies: make([]string, len(p.Members)), damaged: map[int]bool{},
-		backups: map[int]*kv.Memory{}, heals: map[int]func(){},
+		backups: map[int]*kv.Memory{}, heals: map[int]func(){}, reported: make([][]record.Holding, len(p.Members)),
 	}
 	var peers []simring.PeerConfig
 	for i := range p.Members {
@@ -138,22 +152,6 @@ func (r *Run) startApp(index int) {
 
 func (r *Run) now() time.Duration { return r.Ring.Elapsed() - r.plan.Warmup.Duration }
 
-// sample has each peer report from an event of its own, so that it is done in parallel.
-func (r *Run) sample() {
-	at := r.now()
-	for i, peer := range r.Ring.Peers {
-		if !peer.Up() || peer.Frozen() {
-			continue
-		}
-		peer.Process().After(0, func() {
-			sample := probe.Sample(new(peer.Node.Status()))
-			sample.At, sample.Peer, sample.Run, sample.SentBytes = at, i, peer.Starts, peer.Traffic().BytesOut
-			r.recorder.Sample(sample)
-		})
-	}
-	r.Ring.After(r.plan.Record.StatusEvery.Duration, r.sample)
-}
-
 // Finish runs the simulation to its end.
 func (r *Run) Finish() *record.Record {
 	began := time.Now()
@@ -168,5 +166,5 @@ func (r *Run) Finish() *record.Record {
 	for _, l := range r.loads {
 		l.Close()
 	}
-	return r.recorder.Finish()
+	return r.restoreHoldings(r.recorder.Finish())
 }

@@ -1,0 +1,73 @@
+package sim
+
+import "time"
+
+// shard is the hosts that share a queue, and so never run at the same time.
+type shard struct {
+	index  int
+	now    time.Duration
+	queue  calendar
+	events uint64
+	// outbox holds events for each other shard until the next window.
+	outbox   [][]event
+	sent     bool
+	earliest time.Duration
+	scratch  []byte
+	// routes are those of all its processes, since one large map misses the cache less than many small.
+	routes map[route]*end
+}
+
+func (s *shard) schedule(e event) {
+	to := e.host.shard
+	if to == s {
+		s.queue.push(e)
+		return
+	}
+	s.outbox[to.index] = append(s.outbox[to.index], e)
+	s.earliest, s.sent = min(s.earliestSent(), e.at), true
+}
+
+func (s *shard) earliestSent() time.Duration {
+	if !s.sent {
+		return never
+	}
+	return s.earliest
+}
+
+func (s *shard) collect(shards []*shard) {
+	s.sent = false
+	for _, from := range shards {
+		box := from.outbox[s.index]
+		if len(box) == 0 {
+			continue
+		}
+		for _, e := range box {
+			s.queue.push(e)
+		}
+		clear(box)
+		from.outbox[s.index] = box[:0]
+	}
+}
+
+// step must follow the queue's next.
+func (s *shard) step() {
+	e := s.queue.pop()
+	h := e.host
+	s.now = e.at
+	if h.config.Panicked != nil {
+		defer h.survive()
+	}
+	switch {
+	case e.end == nil && e.call.fire == nil:
+		return
+	case h.frozen:
+		h.backlog = append(h.backlog, e)
+		return
+	case e.end != nil:
+		e.end.receive(e.message, e.bytes)
+	case e.call.process == nil || !e.call.process.dead:
+		e.call.fire()
+	}
+	s.events++
+	h.fingerprint = mix(mix(h.fingerprint, uint64(e.at)), e.order)
+}
