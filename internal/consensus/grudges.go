@@ -8,8 +8,11 @@ import (
 )
 
 // A voter remembers which coordinators were deposed, across terms, epochs and arcs. It shuns one
-// that keeps failing: it helps no pass to it, and complains as soon as it has the role. A grudge
-// is one voter's opinion, and acts only through complaints, of which more than f are needed.
+// that keeps failing: it helps no pass to it, and asks others first when the role is to be filled.
+//
+// A grudge is one voter's opinion, and groups that differ could depose each other's choice for
+// ever. So a grudge ends only an epoch's first term, which nobody chose, and only as it begins.
+// Every later coordinator was asked for by an honest voter, and stays until it fails again.
 
 const (
 	// shunFor is for a second failure, and doubles with each one after that.
@@ -80,7 +83,9 @@ func (r *Replica) blamesTooMany() bool {
 // unwanted reports whether the coordinator should go though it works, and another could take over.
 func (r *Replica) unwanted() bool {
 	present := r.Coordinator()
-	return (r.Shuns(present) || r.crawling()) && slices.ContainsFunc(r.cohort.Coordinators(), func(id wire.Key) bool {
+	unchosen := r.term == 0 && r.Host.Elapsed()-r.terms.began < complaintLife
+	shunned := r.Shuns(present) && (unchosen || r.Barred(present))
+	return (shunned || r.crawling()) && slices.ContainsFunc(r.cohort.Coordinators(), func(id wire.Key) bool {
 		return id != present && !r.Shuns(id) && !r.down(id)
 	})
 }
@@ -90,10 +95,7 @@ func (r *Replica) unwanted() bool {
 func (r *Replica) noteDeposed(next wire.Key) {
 	t, now, old := &r.terms, r.Host.Elapsed(), r.Coordinator()
 	switch {
-	case old == r.self || r.down(old) || !r.recovery.done:
-	case len(r.pending) >= maxUncommitted:
-		r.Grudges.add(old, 2, now)
-	case next == old:
+	case old == r.self || next == old || r.down(old) || !r.recovery.done:
 	case r.crawling() || r.withheld():
 		r.Grudges.add(old, 2, now)
 	case t.attempts > 0 || t.passed <= t.began && now-t.began > r.patience()/2:

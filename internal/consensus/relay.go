@@ -74,8 +74,8 @@ func (r *Replica) resubmit(newCoordinator, complained bool) {
 // other voters, so that they time them too, and reports whether one is overdue.
 func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 	d, now := &r.desk, r.Host.Elapsed()
-	var late []wire.Entry
-	var toldBytes, largest int
+	var late, again []wire.Entry
+	var toldBytes, againBytes, largest int
 	for _, s := range d.queue {
 		if !s.done {
 			largest = max(largest, s.size)
@@ -106,6 +106,10 @@ func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 			d.remove(s)
 			continue
 		}
+		// A relay may have been lost with a link, and the client may not send the entry again in time.
+		if waited >= allowed/2 && s.shared && now-r.terms.nudged >= patience && len(again) < maxRelayed && againBytes+s.size < largeBytes {
+			again, againBytes = append(again, s.entry), againBytes+s.size
+		}
 		if waited >= allowed/2 && !s.shared && len(late) < maxRelayed && toldBytes < maxSharedBytes {
 			s.shared, s.told = true, true
 			late = append(late, s.entry)
@@ -118,6 +122,10 @@ func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 	d.queue = slices.DeleteFunc(d.queue, func(s *submission) bool { return s.done })
 	for _, voter := range r.cohort.Voters {
 		r.relay(voter.ID, late)
+	}
+	if len(again) > 0 {
+		r.terms.nudged = now
+		r.relay(r.Coordinator(), again)
 	}
 	if len(d.queue) > 0 {
 		r.terms.alarm.Within(patience / 4)

@@ -41,6 +41,8 @@ type terms struct {
 	// backoff doubles patience for each recent term that ended in complaints.
 	backoff int
 	passed  time.Duration
+	// nudged is when late entries were last sent to the coordinator again.
+	nudged time.Duration
 	// grievances is, by seat, the last complaint that asked this voter to take over.
 	grievances []grievance
 }
@@ -107,7 +109,7 @@ func (r *Replica) onPass(from wire.Key, pass *wire.Pass) {
 		r.sendNews(from)
 		r.sendFetch(from)
 	case r.cohort.Coordinator(pass.Term) != from && r.distrustsPass(r.cohort.Coordinator(pass.Term)):
-	case len(r.pending) > maxUncommitted:
+	case len(r.pending) >= maxUncommitted:
 		r.Complain()
 	// A coordinator under complaint must not escape by choosing who comes next.
 	case (t.attempts == 0 || r.down(from)) && (t.passed == 0 || now-t.passed >= passGap):

@@ -1,0 +1,86 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func oneCohort(t *testing.T, peers []simring.PeerConfig) *world {
+	t.Helper()
+	w := newWorld(t, simring.Config{
+		World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1, Settings: wire.Settings{Voters: uint8(len(peers)), ArcPeers: 64},
+	})
+	w.put("k", "v")
+	return w
+}
+
+// termsIn runs for a time, and counts the terms that begin.
+func (w *world) termsIn(d time.Duration) int {
+	began, before := map[uint64]bool{}, w.arc("k").Term
+	w.pass = func(_, _ *sim.Host, m wire.Message) bool {
+		if end, ok := m.(*wire.TermEnd); ok && end.Term > before {
+			began[end.Term] = true
+		}
+		return true
+	}
+	w.Run(d)
+	w.pass = nil
+	return len(began)
+}
+
+// Three of seven voters can coordinate. Each keeps its commit certificates from three others, who
+// depose it and shun it. No voter blames more than f, and every coordinator is shunned by more.
+func TestVotersWhoseGrudgesDifferSettleOnOneCoordinator(t *testing.T) {
+	peers := simring.Servers(7)
+	for i := range peers {
+		peers[i].NAT = i >= 3
+	}
+	w := oneCohort(t, peers)
+	wronged := map[*simring.Peer][]*simring.Peer{
+		w.Peers[0]: {w.Peers[1], w.Peers[3], w.Peers[4]},
+		w.Peers[1]: {w.Peers[2], w.Peers[5], w.Peers[6]},
+		w.Peers[2]: {w.Peers[0], w.Peers[3], w.Peers[5]},
+	}
+	for range wronged {
+		coordinator, height := w.coordinator("k"), w.arc("k").Height
+		victims := simring.Hosts(wronged[coordinator]...)
+		w.pass = func(_, to *sim.Host, m wire.Message) bool {
+			chain, ok := m.(*wire.Chain)
+			return !ok || !slices.Contains(victims, to) || chain.High.Vote.Height <= height+1
+		}
+		w.put("k", "withheld")
+		require.True(t, w.RunUntil(time.Minute, func() bool { return w.coordinator("k") != coordinator }))
+		w.pass = nil
+		w.Run(2 * time.Second)
+	}
+	require.LessOrEqual(t, w.termsIn(time.Minute), 1, "the role may only go back to the nearest")
+	require.Zero(t, w.termsIn(10*time.Minute), "not even as the grudges expire")
+	w.put("k", "settled")
+}
+
+// The entry's client has gone quiet, as one does while older requests are being answered.
+func TestLostRelaysDeposeNobody(t *testing.T) {
+	w := oneCohort(t, simring.Servers(7))
+	busy := w.openBank(100 * time.Millisecond)
+	coordinator, term, lostUntil := w.coordinator("k"), w.arc("k").Term, w.Elapsed()+3*time.Second
+	var call *simring.Call
+	w.pass = func(_, to *sim.Host, m wire.Message) bool {
+		submit, ok := m.(*wire.Submit)
+		if !ok || to != coordinator.Host || submit.Entries[0].Signed.Txns[0].Ops[0].Kind != wire.OpPut {
+			return true
+		}
+		return submit.Relayed && w.Elapsed() > lostUntil
+	}
+	call = w.app.Go(putOf("k", "late"))
+	_, err := call.Wait()
+	require.NoError(t, err)
+	require.Equal(t, term, w.arc("k").Term)
+	require.Equal(t, 1.0, busy.audit())
+}
