@@ -40,11 +40,15 @@ type conn struct {
 }
 
 func (n *Network) wrap(inner net.Conn) *conn {
+	n.links.Add(1)
 	return &conn{Conn: inner, network: n, closed: make(chan struct{}), lastWrite: -forever, lag: forever}
 }
 
 func (c *conn) Close() error {
-	c.closing.Do(func() { close(c.closed) })
+	c.closing.Do(func() {
+		c.network.links.Add(-1)
+		close(c.closed)
+	})
 	return c.Conn.Close()
 }
 

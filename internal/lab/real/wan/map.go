@@ -7,10 +7,13 @@ package wan
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
@@ -65,6 +68,10 @@ type Map struct {
 	Cuts    []Cut
 	// Outages are in order of node.
 	Outages []Outage
+
+	resolving  sync.Once
+	ips        map[netip.Addr]bool
+	unresolved error
 }
 
 // Span is a stretch of the scenario's time.
@@ -116,6 +123,21 @@ func NewMap(p *plan.Plan, layout Layout, realPaths bool) *Map {
 	}
 	slices.SortStableFunc(m.Outages, func(a, b Outage) int { return a.Node - b.Node })
 	return m
+}
+
+// HostIPs looks the hosts up once for all of a process's clients.
+func (m *Map) HostIPs() (map[netip.Addr]bool, error) {
+	m.resolving.Do(func() {
+		m.ips = map[netip.Addr]bool{}
+		for i := 0; i < len(m.Hosts) && m.unresolved == nil; i++ {
+			var found []netip.Addr
+			found, m.unresolved = net.DefaultResolver.LookupNetIP(context.Background(), "ip", m.Hosts[i])
+			for _, ip := range found {
+				m.ips[ip.Unmap()] = true
+			}
+		}
+	})
+	return m.ips, m.unresolved
 }
 
 // AppNode is an app's number among the nodes.

@@ -20,6 +20,7 @@ type Network struct {
 	node  int
 	zero  time.Time
 	sent  atomic.Uint64
+	links atomic.Int64
 
 	mu sync.Mutex
 	// uplinkFree is when the uplink will have sent all that it has been given.
@@ -39,6 +40,9 @@ func (m *Map) Join(node int, zero time.Time) *Network {
 
 // SentBytes counts what the node has written to all its connections, TLS included.
 func (n *Network) SentBytes() uint64 { return n.sent.Load() }
+
+// Links counts the node's open connections.
+func (n *Network) Links() uint64 { return uint64(n.links.Load()) }
 
 func (n *Network) now() time.Duration { return time.Since(n.zero) }
 
@@ -91,11 +95,12 @@ func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return c, nil
 }
 
-// depart queues bytes on the uplink, and says when the last of them leaves.
+// depart queues bytes on the uplink, and says when the last of them leaves. There is no cap in
+// the warm-up, or loading a ring's data would take as long as it took its owners.
 func (n *Network) depart(now time.Duration, bytes int) time.Duration {
 	n.sent.Add(uint64(bytes))
 	mbit := n.world.link(n.node).UpMbit
-	if mbit == 0 {
+	if mbit == 0 || now < 0 {
 		return now
 	}
 	n.mu.Lock()

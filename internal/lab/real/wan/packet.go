@@ -1,7 +1,6 @@
 package wan
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 	"github.com/lanternfield/ringcohort/internal/transport"
 )
 
@@ -20,12 +20,19 @@ const (
 	maxArrived = 4096
 )
 
-// packetConn loses or delays each datagram by itself, at the receiver.
+// packetConn loses each datagram by itself, at the receiver. It allows one reader at a time.
 type packetConn struct {
 	transport.PacketConn
 	network *Network
 	// hosts are where an app may write. Peers only ever reply.
-	hosts   []netip.Addr
+	hosts  map[netip.Addr]bool
+	buffer [2 * packetBytes]byte
+	paths  map[uint32]*path
+}
+
+// delayingConn delays them too, which costs each two more wake-ups.
+type delayingConn struct {
+	*packetConn
 	arrived chan packet
 	closed  chan struct{}
 }
@@ -36,28 +43,27 @@ type packet struct {
 }
 
 // ListenPacket implements transport.PacketNetwork.
-func (n *Network) ListenPacket(addr string) (transport.PacketConn, error) {
-	c := &packetConn{network: n, arrived: make(chan packet, maxArrived), closed: make(chan struct{})}
-	for i := 0; n.node >= len(n.world.Classes) && i < len(n.world.Hosts); i++ {
-		found, err := net.DefaultResolver.LookupNetIP(context.Background(), "ip", n.world.Hosts[i])
-		if err != nil {
+func (n *Network) ListenPacket(addr string) (_ transport.PacketConn, err error) {
+	c := &packetConn{network: n, paths: map[uint32]*path{}}
+	if n.node >= len(n.world.Classes) {
+		if c.hosts, err = n.world.HostIPs(); err != nil {
 			return nil, err
 		}
-		for _, ip := range found {
-			c.hosts = append(c.hosts, ip.Unmap())
-		}
 	}
-	var err error
 	if c.PacketConn, err = transport.Internet.ListenPacket(addr); err != nil {
 		return nil, err
 	}
-	go c.receive()
-	return c, nil
+	if !slices.ContainsFunc(n.world.Links, func(l scenario.Link) bool { return l != scenario.Link{Loss: l.Loss} }) {
+		return c, nil
+	}
+	d := &delayingConn{c, make(chan packet, maxArrived), make(chan struct{})}
+	go d.hold()
+	return d, nil
 }
 
 func (c *packetConn) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
 	n := c.network
-	if c.hosts != nil && (!slices.Contains(c.hosts, to.Addr().Unmap()) || int(to.Port()) < n.world.BasePort) {
+	if c.hosts != nil && (!c.hosts[to.Addr().Unmap()] || int(to.Port()) < n.world.BasePort) {
 		return 0, fmt.Errorf("%s is not an address of this run", to)
 	}
 	now := n.now()
@@ -67,27 +73,41 @@ func (c *packetConn) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, er
 	return len(data), err
 }
 
-func (c *packetConn) receive() {
-	defer close(c.closed)
-	n, buffer, paths := c.network, make([]byte, 2*packetBytes), map[uint32]*path{}
-	for {
-		size, from, err := c.PacketConn.ReadFromUDPAddrPort(buffer)
+// receive gives the next datagram that gets through, which is good until the next call, and how
+// long it should still take.
+func (c *packetConn) receive() (packet, time.Duration, error) {
+	for n := c.network; ; {
+		size, from, err := c.PacketConn.ReadFromUDPAddrPort(c.buffer[:])
 		if errors.Is(err, net.ErrClosed) {
-			return
+			return packet{}, 0, err
 		}
 		if size < packetHeaderBytes {
 			continue
 		}
-		far, queued := binary.LittleEndian.Uint32(buffer), time.Duration(binary.LittleEndian.Uint64(buffer[4:]))
-		if paths[far] == nil {
-			paths[far] = n.world.path(int(far), n.node)
+		far, queued := binary.LittleEndian.Uint32(c.buffer[:]), time.Duration(binary.LittleEndian.Uint64(c.buffer[4:]))
+		if c.paths[far] == nil {
+			c.paths[far] = n.world.path(int(far), n.node)
 		}
-		in, leaves := paths[far], n.now()+queued
-		if in.opens(leaves) > leaves || in.loses(1) {
-			continue
+		if in, leaves := c.paths[far], n.now()+queued; in.opens(leaves) == leaves && !in.loses(1) {
+			return packet{c.buffer[packetHeaderBytes:size], from}, queued + in.flight(), nil
 		}
-		p := packet{slices.Clone(buffer[packetHeaderBytes:size]), from}
-		time.AfterFunc(queued+in.flight(), func() {
+	}
+}
+
+func (c *packetConn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
+	p, _, err := c.receive()
+	return copy(into, p.data), p.from, err
+}
+
+func (c *delayingConn) hold() {
+	defer close(c.closed)
+	for {
+		p, wait, err := c.receive()
+		if err != nil {
+			return
+		}
+		p.data = slices.Clone(p.data)
+		time.AfterFunc(wait, func() {
 			select {
 			case c.arrived <- p:
 			default:
@@ -96,7 +116,7 @@ func (c *packetConn) receive() {
 	}
 }
 
-func (c *packetConn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
+func (c *delayingConn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 	select {
 	case p := <-c.arrived:
 		return copy(into, p.data), p.from, nil

@@ -17,7 +17,11 @@ func datagramsThrough(t *testing.T, m *Map, count int) (arrived int, first time.
 	began := time.Now()
 	peer, err := m.Join(0, began).ListenPacket("127.0.0.1:0")
 	require.NoError(t, err)
-	to := peer.(*packetConn).PacketConn.(*net.UDPConn).LocalAddr().(*net.UDPAddr).AddrPort()
+	inner := peer
+	if delaying, ok := peer.(*delayingConn); ok {
+		inner = delaying.packetConn
+	}
+	to := inner.(*packetConn).PacketConn.(*net.UDPConn).LocalAddr().(*net.UDPAddr).AddrPort()
 	m.BasePort = int(to.Port())
 	app, err := m.Join(1, began).ListenPacket("127.0.0.1:0")
 	require.NoError(t, err)
@@ -52,4 +56,9 @@ func TestDatagramsAreDelayedAndLostOneByOne(t *testing.T) {
 func TestACutLosesDatagrams(t *testing.T) {
 	arrived, _ := datagramsThrough(t, &Map{Links: []scenario.Link{{}}, Cuts: []Cut{{Span{0, forever}, []int32{0}, ""}}}, 10)
 	require.Zero(t, arrived)
+}
+
+func TestAPerfectLinkPassesEveryDatagram(t *testing.T) {
+	arrived, _ := datagramsThrough(t, &Map{Links: []scenario.Link{{}}}, 10)
+	require.Equal(t, 10, arrived)
 }
