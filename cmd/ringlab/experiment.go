@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -10,11 +12,15 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
+const maxLoad = 1000
+
 // experiment is the arguments that every way of running a scenario takes.
 type experiment struct {
 	Scenario           string `arg:"" help:"Scenario file." type:"existingfile"`
 	Out                string `required:"" help:"Directory for the record and the reports." placeholder:"DIR"`
 	scenario.Overrides `embed:""`
+	Load               float64 `default:"1" help:"Multiply every stream's rate by this." placeholder:"X"`
+	ArcPeers           *uint16 `help:"Instead of the scenario's ring.arc_peers." placeholder:"N"`
 }
 
 // plan also makes the output directory, so that a bad one is found before the run.
@@ -22,6 +28,13 @@ func (e *experiment) plan() (*plan.Plan, error) {
 	s, err := scenario.Load(e.Scenario, e.Overrides)
 	if err != nil {
 		return nil, err
+	}
+	if !(e.Load > 0 && e.Load <= maxLoad) {
+		return nil, fmt.Errorf("--load must be above 0, and at most %d", maxLoad)
+	}
+	s.Ring.ArcPeers = *cmp.Or(e.ArcPeers, &s.Ring.ArcPeers)
+	for i := range s.Streams {
+		s.Streams[i].PerPeer *= e.Load
 	}
 	p, err := plan.New(s)
 	if err != nil {

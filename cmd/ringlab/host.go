@@ -1,14 +1,18 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lab/real/rack"
 	"github.com/lanternfield/ringcohort/internal/lab/real/result"
+	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
@@ -20,7 +24,8 @@ type hostCommand struct {
 	BasePort       int            `default:"8000" help:"The first of the ports that peers listen on."`
 	RealNetwork    bool           `help:"Leave delay and loss to the real network. Cuts and uplink caps still apply."`
 	Linger         time.Duration  `default:"25s" help:"How long peers stay up after the read-back, for hosts that are slower."`
-	ResultSize     scenario.Bytes `default:"250KB" help:"The size to thin the result file down to."`
+	Nice           int            `default:"19" help:"How far the peers' priority is below the clients'. Give 0 on a machine that other work shares."`
+	ResultSize     scenario.Bytes `default:"240KB" help:"The size to thin the result file down to."`
 }
 
 func (*hostCommand) Help() string {
@@ -32,27 +37,44 @@ func (c *hostCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if c.Nice < 0 || c.Nice > 19 {
+		return errors.New("--nice must be from 0 to 19")
+	}
 	config.Spread = &rack.Spread{
-		Hosts: c.Hosts, Index: c.Index, BasePort: c.BasePort, Start: time.Time(c.Start), RealPaths: c.RealNetwork, Linger: c.Linger,
+		Hosts: c.Hosts, Index: c.Index, BasePort: c.BasePort, Start: time.Time(c.Start), RealPaths: c.RealNetwork, Linger: c.Linger, Nice: c.Nice,
+	}
+	config.Spread.Early = func(early *record.Record) {
+		if err := c.save(&config, early); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+		}
 	}
 	run, recorded, err := carryOut(config)
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(c.Out, fmt.Sprint("host-", c.Index, result.Suffix))
-	origin := result.Origin{Run: config.Fingerprint(), Host: c.Index, Hosts: len(c.Hosts), ClientRate: c.ClientRate, Restarts: run.Restarts}
-	size, keptOneIn, err := result.Save(path, origin, config.Plan, recorded, int(c.ResultSize))
-	if err != nil {
+	if err = c.save(&config, recorded); errors.Is(err, syscall.ENOSPC) {
+		return errors.Join(errors.New("the disk was full"), run.Discard(), c.save(&config, recorded))
+	} else if err != nil {
 		return err
-	}
-	fmt.Printf("wrote %s: about %d bytes, with 1 in %d of the reads and idle samples\n", path, size, keptOneIn)
-	if size > int(c.ResultSize) {
-		fmt.Fprintln(os.Stderr, "that is more than --result-size: lower the scenario's record.max_ops, or --client-rate")
 	}
 	if len(recorded.Problems) > 0 {
 		return fmt.Errorf("there were problems, so the peers' homes and logs stay in %s; the first: %s", config.Data, recorded.Problems[0])
 	}
 	return run.Discard()
+}
+
+func (c *hostCommand) save(config *rack.Config, recorded *record.Record) error {
+	path := filepath.Join(c.Out, fmt.Sprint("host-", c.Index, result.Suffix))
+	origin := result.Origin{Run: config.Fingerprint(), Host: c.Index, Hosts: len(c.Hosts), ClientRate: c.ClientRate}
+	size, keptOneIn, err := result.Save(path, origin, config.Plan, recorded, int(c.ResultSize))
+	if err != nil {
+		return err
+	}
+	fmt.Printf("wrote %s: about %d bytes, with 1 in %d of the reads\n", path, size, keptOneIn)
+	if size > int(c.ResultSize) {
+		fmt.Fprintln(os.Stderr, "that is more than --result-size: lower the scenario's record.max_ops, or --client-rate")
+	}
+	return nil
 }
 
 type instant time.Time
@@ -76,12 +98,20 @@ func (c *mergeCommand) Run() error {
 	if err := os.MkdirAll(c.Out, 0o755); err != nil {
 		return err
 	}
-	merged, keptOneIn, err := c.Merge(c.Results...)
+	merged, err := c.Merge(c.Results...)
 	if err != nil {
 		return err
 	}
-	if keptOneIn > 1 {
-		fmt.Printf("some histories have only 1 in %d of their reads and failed checks\n", keptOneIn)
+	var incomplete error
+	if len(merged.Missing) > 0 {
+		incomplete = fmt.Errorf("%d OF %d HOSTS ARE MISSING: %v. Without their writes, sound histories look broken, so no verdict can be trusted",
+			len(merged.Missing), merged.Hosts, merged.Missing)
+		fmt.Printf("%[1]s\n%[2]v\n%[1]s\n", strings.Repeat("!", 100), incomplete)
+	} else {
+		fmt.Printf("all %d hosts left a result\n", merged.Hosts)
 	}
-	return (&experiment{Out: c.Out}).conclude(merged)
+	if merged.KeptOneIn > 1 {
+		fmt.Printf("some histories have only 1 in %d of their reads and failed checks\n", merged.KeptOneIn)
+	}
+	return errors.Join(incomplete, (&experiment{Out: c.Out}).conclude(merged.Record))
 }

@@ -87,7 +87,7 @@ func TestSpreadRunSurvivesTheKillingOfAHost(t *testing.T) {
 	start := time.Now().Add(5 * time.Second).Truncate(time.Second)
 	host := func(index int) *launched {
 		return launch(t, "host", path, "--hosts", hosts, "--index", fmt.Sprint(index), "--start", fmt.Sprint(start.Unix()),
-			"--base-port", "15000", "--client-rate", "10", "--linger", "3s", "--result-size", "1KB",
+			"--base-port", "15000", "--client-rate", "10", "--linger", "3s", "--nice", "0", "--result-size", "1KB",
 			"--data", filepath.Join(dir, "data"), "--out", filepath.Join(dir, "out", fmt.Sprint(index)))
 	}
 	running := []*launched{host(0), host(1), host(2)}
@@ -109,7 +109,7 @@ func TestSpreadRunSurvivesTheKillingOfAHost(t *testing.T) {
 	merge := func(args ...string) *launched { return launch(t, append([]string{"merge", "--out", out}, args...)...) }
 	results := filepath.Join(dir, "out")
 	merge(results).fails(t, "host 2 was restarted")
-	merge(filepath.Join(results, "0"), filepath.Join(results, "1")).fails(t, "host 2 left no result")
+	merge(filepath.Join(results, "0"), filepath.Join(results, "1")).fails(t, "1 OF 3 HOSTS ARE MISSING: [2]")
 	merge(results, filepath.Join(results, "1")).fails(t, "both from host 1")
 	merge(results, "--outside", "power_loss:2").succeeds(t)
 

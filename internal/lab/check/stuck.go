@@ -16,7 +16,9 @@ func (w *world) checkStuck(h *history, p *Promise) {
 			continue
 		}
 		if first < 0 {
-			p.fail("%v was never read back", k)
+			if !k.Spared {
+				p.fail("%v was never read back", k)
+			}
 			continue
 		}
 		read := k.facets[len(k.facets)-1]

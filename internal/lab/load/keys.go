@@ -19,10 +19,12 @@ const rememberedItems = 8
 
 // keyState is what the app last saw of a key.
 type keyState struct {
-	name    string
-	sampled bool
-	version uint64
-	items   []uint64
+	name     string
+	position ring.Position
+	sampled  bool
+	spared   bool
+	version  uint64
+	items    []uint64
 }
 
 func (l *Load) key(key record.Key) *keyState {
@@ -35,9 +37,11 @@ func (l *Load) key(key record.Key) *keyState {
 		state.name = fmt.Sprintf("{%s/%d}%d", data.Name, int(key.N)/data.GroupSize, key.N)
 	}
 	lot := float64(ring.PositionOf(fmt.Append(nil, l.Plan.Seed, key))) / math.MaxUint64
-	state.sampled = lot <= l.Plan.Sample || l.hottest[key]
+	state.spared = l.Thrifty && lot > readBackShare(l.Plan, data) && !l.hottest[key]
+	state.sampled = !state.spared && lot <= l.Plan.Sample || l.hottest[key]
+	state.position = l.Position(state.name)
 	l.keys[key] = state
-	l.Recorder.Key(record.KeyInfo{Key: key, Name: state.name, Kind: data.Kind, Position: l.Position(state.name), Sampled: state.sampled})
+	l.Recorder.Key(record.KeyInfo{Key: key, Name: state.name, Kind: data.Kind, Position: state.position, Sampled: state.sampled, Spared: state.spared})
 	return state
 }
 

@@ -49,6 +49,10 @@ type Config struct {
 
 	// The rest is for real runs, and may be left out.
 	Lane Lane
+	// Thrifty suits the preload and the read-back to a ring whose work costs CPU time.
+	Thrifty bool
+	// Ended is told of every request that ends.
+	Ended func(*record.Op)
 	// Sending is told of each write that belongs in the history, before it is sent.
 	Sending func(record.Op)
 	// Aside runs a check of a receipt on another goroutine, so that it delays no request.
@@ -76,7 +80,7 @@ func Start(config Config) *Load {
 		Config: config, random: config.Plan.Rand(config.Lane.purpose("load"), config.App), serial: config.Lane.firstSerial(),
 		keys: map[record.Key]*keyState{}, hottest: map[record.Key]bool{}, open: map[*record.Op]bool{},
 	}
-	if l.Lane.Restarts == 0 {
+	if l.markHottest(); l.Lane.Restarts == 0 {
 		l.preload()
 	}
 	for i := range l.Plan.Streams {
@@ -151,7 +155,9 @@ func (l *Load) send(op record.Op, then func(*record.Op)) (abandon func()) {
 
 func (l *Load) finish(op *record.Op, receipt *client.Receipt) {
 	delete(l.open, op)
-	op.End = l.Clock.Elapsed()
+	if op.End = l.Clock.Elapsed(); l.Ended != nil {
+		l.Ended(op)
+	}
 	if receipt != nil && op.Outcome == record.OK && l.kept(op) {
 		l.verify(*op, receipt)
 	} else {

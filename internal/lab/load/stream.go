@@ -40,14 +40,21 @@ func (l *Load) startStream(index int) {
 	s.perSecond /= float64(l.Lane.parts())
 	s.random = l.Plan.Rand(l.Lane.purpose("stream"), l.App*len(l.Plan.Streams)+index)
 	s.ranks = newZipf(app.Keys[s.data], spec.Zipf)
-	if l.App == 0 {
+	s.schedule(max(0, l.Lane.From))
+}
+
+// markHottest must come before any key is looked at, which settles whether it is sampled.
+func (l *Load) markHottest() {
+	for i := 0; l.App == 0 && i < len(l.Plan.Streams); i++ {
+		s := &stream{Stream: &l.Plan.Streams[i], load: l, data: l.Plan.DataIndex(l.Plan.Streams[i].Data)}
 		l.hottest[s.keyAt(0)] = true
-		for at := spec.MoveEvery.Duration; at > 0 && at < l.Plan.Duration.Duration; at += spec.MoveEvery.Duration {
+		for at := s.MoveEvery.Duration; at > 0 && at < l.Plan.Duration.Duration; at += s.MoveEvery.Duration {
 			l.hottest[s.keyAt(s.shift(at))] = true
 		}
 	}
-	s.schedule(max(0, l.Lane.From))
 }
+
+func (s *stream) keyCount() int { return s.load.Plan.Clients[s.load.App].Keys[s.data] }
 
 // schedule draws the next arrival. Arrivals have no memory, so it can draw again at each change
 // of rate.
@@ -94,7 +101,7 @@ func (s *stream) inFlight() time.Duration {
 }
 
 func (s *stream) keyAt(n int) record.Key {
-	return record.Key{App: int32(s.load.App), Data: uint8(s.data), N: int32(n % len(s.ranks))}
+	return record.Key{App: int32(s.load.App), Data: uint8(s.data), N: int32(n % s.keyCount())}
 }
 
 // shift is which key is the hottest at a time.
@@ -103,7 +110,7 @@ func (s *stream) shift(at time.Duration) int {
 	if s.MoveEvery.Duration == 0 {
 		return 0
 	}
-	return int(at/s.MoveEvery.Duration) % len(s.ranks) * stride
+	return int(at/s.MoveEvery.Duration) % s.keyCount() * stride
 }
 
 // pick draws a request's keys, each from another group.

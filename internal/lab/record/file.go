@@ -97,6 +97,9 @@ func read(file *os.File) (*Record, error) {
 func (r *Record) absorb(part *Record) {
 	r.ClockError = max(r.ClockError, part.ClockError)
 	r.ClientCPU += part.ClientCPU
+	r.Restarts += part.Restarts
+	r.Loading.add(part.Loading)
+	r.Usage = append(r.Usage, part.Usage...)
 	r.Peers = append(r.Peers, part.Peers...)
 	r.Keys = append(r.Keys, part.Keys...)
 	r.Ops = append(r.Ops, part.Ops...)

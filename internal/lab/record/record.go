@@ -25,6 +25,11 @@ type Record struct {
 	ClockError time.Duration
 	// ClientCPU is what real clients, and the recording of them, used during the traffic.
 	ClientCPU time.Duration
+	// Restarts counts the times that a host was resumed.
+	Restarts int
+	Loading  Loading
+	// Usage stands for the costs of samples that no longer have them. It is in no order.
+	Usage []Usage
 
 	Peers []Peer
 	// Keys are all that any request named, in order.
@@ -63,6 +68,8 @@ type KeyInfo struct {
 	Position ring.Position
 	// Sampled is whether Ops has all of the key's history.
 	Sampled bool
+	// Spared is a bulky key that only the preload wrote, and that the read-back is to leave out.
+	Spared bool
 }
 
 // Token stands for a value or list item. No two writes of a run have the same.
@@ -225,9 +232,9 @@ type Sample struct {
 
 	// SentBytes is all that the peer has sent, if the runner knows.
 	SentBytes uint64
-	// CPU and MemoryBytes are known only of real processes.
-	CPU         time.Duration
-	MemoryBytes uint64
+	// CPU, MemoryBytes and Links, its open connections, are known only of real processes.
+	CPU                time.Duration
+	MemoryBytes, Links uint64
 }
 
 // Holding is a peer's view of one arc that it holds or is copying.

@@ -62,6 +62,14 @@ func (r *Recorder) Op(op *Op, keep bool) {
 	if keep {
 		r.record.Ops = append(r.record.Ops, *op)
 	}
+	if op.Phase == Preload && op.Outcome == OK {
+		loaded := Loading{Keys: 1, Until: op.End}
+		if step := &op.Steps[0]; step.Value != NoValue {
+			sizes := r.record.Scenario.Data[step.Key.Data].Bytes
+			loaded.Bytes = uint64(sizes[0]+sizes[1]) / 2
+		}
+		r.record.Loading.add(loaded)
+	}
 	if op.Phase != Traffic || op.Resent {
 		return
 	}

@@ -1,26 +1,55 @@
 package report
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 )
 
-// costs are the mean CPU time and memory of a running peer, during the traffic.
-func costs(r *record.Record) (cpuMsPerSecond, memoryMiB float64) {
-	var cpu, watched time.Duration
-	var memory, samples float64
-	r.Strides(func(before, now *record.Sample) {
-		if now.MemoryBytes == 0 || now.At <= 0 || now.At > r.Scenario.Duration.Duration {
-			return
+// quietAfter is how long into the drain the traffic's last requests may still be open.
+const quietAfter = 5 * time.Second
+
+// Costs are the means for a running real peer.
+type Costs struct {
+	CPUMsPerS   float64 `json:"cpu_ms_per_s"`
+	MemoryMiB   float64 `json:"memory_mib"`
+	Connections float64 `json:"connections"`
+	// SentBytesPerS leaves out copies of arcs, which are CopyBytesPerS.
+	SentBytesPerS float64 `json:"sent_bytes_per_s"`
+	CopyBytesPerS float64 `json:"copy_bytes_per_s"`
+}
+
+func usageOf(r *record.Record) []record.Usage { return slices.Concat(r.Usage, r.SampledUsage()) }
+
+// costsOf covers the ticks after from, up to to. It is nil if no real peer was watched then.
+func costsOf(usage []record.Usage, from, to time.Duration) *Costs {
+	var sum record.Usage
+	for i := range usage {
+		if u := &usage[i]; from < u.At && u.At <= to {
+			sum.Add(u)
 		}
-		memory, samples = memory+float64(now.MemoryBytes), samples+1
-		if before.MemoryBytes > 0 {
-			cpu, watched = cpu+now.CPU-before.CPU, watched+now.At-before.At
-		}
-	})
-	if watched == 0 {
-		return 0, 0
 	}
-	return 1000 * cpu.Seconds() / watched.Seconds(), memory / samples / (1 << 20)
+	if sum.Watched == 0 {
+		return nil
+	}
+	seconds, samples, copies := sum.Watched.Seconds(), float64(sum.Samples), min(sum.CopyBytes, sum.SentBytes)
+	return &Costs{
+		CPUMsPerS: 1000 * sum.CPU.Seconds() / seconds, MemoryMiB: float64(sum.MemoryBytes) / samples / (1 << 20),
+		Connections: float64(sum.Links) / samples, SentBytesPerS: float64(sum.SentBytes-copies) / seconds, CopyBytesPerS: float64(copies) / seconds,
+	}
+}
+
+func (r *Report) measureCosts() {
+	s, usage := r.record.Scenario, usageOf(r.record)
+	for _, spec := range s.Windows {
+		window := r.Windows[spec.Name]
+		window.Costs = costsOf(usage, spec.From.Duration, spec.To.Duration)
+		r.Windows[spec.Name] = window
+	}
+	if whole := costsOf(usage, 0, s.Duration.Duration); whole != nil {
+		r.CPUMsPerPeerS, r.MemoryMiBPerPeer = whole.CPUMsPerS, whole.MemoryMiB
+	}
+	r.Upkeep = costsOf(usage, s.Duration.Duration+quietAfter, s.Duration.Duration+s.Drain.Duration)
+	r.ClientCPUMsPerS = 1000 * r.record.ClientCPU.Seconds() / s.Duration.Seconds()
 }

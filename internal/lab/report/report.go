@@ -35,6 +35,8 @@ type Report struct {
 	LastUnsettledS             *float64 `json:"last_unsettled_s"`
 	MaxCohortChangesAfterChurn int      `json:"max_cohort_changes_after_churn"`
 	MaxCohortChanges           int      `json:"max_cohort_changes"`
+	LoadedBytes                uint64   `json:"loaded_bytes"`
+	LoadedUntilS               float64  `json:"loaded_until_s"`
 	StoredBytes                uint64   `json:"stored_bytes"`
 	MovedBytes                 uint64   `json:"moved_bytes"`
 	BouncedBytes               uint64   `json:"bounced_bytes"`
@@ -49,6 +51,8 @@ type Report struct {
 	MemoryMiBPerPeer float64 `json:"memory_mib_per_peer,omitzero"`
 	// ClientCPUMsPerS is for all the clients together, with the recording of them.
 	ClientCPUMsPerS float64 `json:"client_cpu_ms_per_s,omitzero"`
+	// Upkeep is a peer's costs in the drain, when no requests are sent.
+	Upkeep *Costs `json:"upkeep,omitzero"`
 
 	record  *record.Record
 	verdict *check.Verdict
@@ -91,8 +95,8 @@ func New(r *record.Record) (*Report, error) {
 	if settling := verdict.Settling; settling != nil {
 		report.SettleS, report.LastUnsettledS = new(settling.Longest.Seconds()), new(settling.Last.Seconds())
 	}
-	report.CPUMsPerPeerS, report.MemoryMiBPerPeer = costs(r)
-	report.ClientCPUMsPerS = 1000 * r.ClientCPU.Seconds() / r.Scenario.Duration.Seconds()
+	report.LoadedBytes, report.LoadedUntilS = r.Loading.Bytes, r.Loading.Until.Seconds()
+	report.measureCosts()
 	return report, nil
 }
 

@@ -41,6 +41,9 @@ func (r *Report) figures() [][2]string {
 		{"cohort changes", fmt.Sprintf("at most %d for a key, and %d after churn stopped", r.MaxCohortChanges, r.MaxCohortChangesAfterChurn)},
 		{"bytes", fmt.Sprintf("%s stored, %s moved, %s bounced", humanize.Bytes(r.StoredBytes), humanize.Bytes(r.MovedBytes), humanize.Bytes(r.BouncedBytes))},
 	}
+	if loading := r.record.Loading; loading.Keys > 0 {
+		figures = append(figures, [2]string{"preload", fmt.Sprintf("%d keys and %s, the last at %.1f s", loading.Keys, humanize.Bytes(loading.Bytes), r.LoadedUntilS)})
+	}
 	p := r.Placement
 	figures = append(figures,
 		[2]string{"holders", fmt.Sprintf("leavers held %s and joiners hold %s; %d over budget; size estimate within %.1f%% at p99",
@@ -54,6 +57,16 @@ func (r *Report) figures() [][2]string {
 	if r.MemoryMiBPerPeer > 0 {
 		figures = append(figures, [2]string{"each peer", fmt.Sprintf("%.1f ms of CPU a second, %.1f MiB", r.CPUMsPerPeerS, r.MemoryMiBPerPeer)})
 	}
+	describe := func(name string, c *Costs) {
+		if c != nil {
+			figures = append(figures, [2]string{"each peer, " + name, fmt.Sprintf("%.1f ms of CPU a second, %.1f MiB, %.0f connections; sent %.2f kB/s, and %.2f of copies",
+				c.CPUMsPerS, c.MemoryMiB, c.Connections, c.SentBytesPerS/1000, c.CopyBytesPerS/1000)})
+		}
+	}
+	for _, spec := range r.record.Scenario.Windows {
+		describe(spec.Name, r.Windows[spec.Name].Costs)
+	}
+	describe("upkeep", r.Upkeep)
 	if r.ClientCPUMsPerS > 0 {
 		figures = append(figures, [2]string{"clients",
 			fmt.Sprintf("%.0f ms of CPU a second, which is %.1f for each peer", r.ClientCPUMsPerS, r.ClientCPUMsPerS/float64(r.Peers))})

@@ -15,6 +15,7 @@ import (
 type Window struct {
 	Classes `json:",inline"`
 	Cold    Classes `json:"cold"`
+	Costs   *Costs  `json:"costs,omitzero"`
 }
 
 // Classes divides requests by what they do. Write includes transfers.

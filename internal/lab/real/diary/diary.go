@@ -6,6 +6,8 @@
 package diary
 
 import (
+	"bytes"
+	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -44,19 +46,26 @@ type Diary struct {
 
 	writing sync.Mutex
 	file    *os.File
+	failed  bool
+	// volumes are the earlier ones and this, so that a disk that fails or fills costs no record.
+	volumes []*bytes.Buffer
 	encoder *gob.Encoder
-	err     error
 }
 
 func volume(dir string, n int) string { return filepath.Join(dir, fmt.Sprintf("diary-%d.gob", n)) }
 
-// Begin starts the volume that follows so many others. It takes over what the recorder notes.
-func Begin(dir string, volumes int, recorder *record.Recorder, now func() time.Duration) (*Diary, error) {
-	file, err := os.OpenFile(volume(dir, volumes), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+// Begin starts a directory's next volume. It takes over what the recorder notes.
+func Begin(dir string, recorder *record.Recorder, now func() time.Duration) (*Diary, error) {
+	earlier, err := readVolumes(dir)
 	if err != nil {
 		return nil, err
 	}
-	d := &Diary{recorder: recorder, now: now, file: file, encoder: gob.NewEncoder(file)}
+	file, err := os.OpenFile(volume(dir, len(earlier)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	own := new(bytes.Buffer)
+	d := &Diary{recorder: recorder, now: now, file: file, volumes: append(earlier, own), encoder: gob.NewEncoder(own)}
 	parent, err := vfs.Default.OpenDir(dir)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -73,20 +82,28 @@ func (d *Diary) Sending(op record.Op) {
 	d.noted.Add(1)
 }
 
-// Settle returns once every write that has been noted is on disk.
-func (d *Diary) Settle() {
+// Settle returns once every write that has been noted is on disk, or the context has ended.
+func (d *Diary) Settle(ctx context.Context) {
 	noted := d.noted.Load()
 	if d.durable.Load() >= noted {
 		return
 	}
-	d.writing.Lock()
-	defer d.writing.Unlock()
-	if d.durable.Load() < noted {
-		d.flush()
+	settled := make(chan struct{})
+	go func() {
+		defer close(settled)
+		d.writing.Lock()
+		defer d.writing.Unlock()
+		if d.durable.Load() < noted {
+			d.flush()
+		}
+	}()
+	select {
+	case <-settled:
+	case <-ctx.Done():
 	}
 }
 
-// Flush puts all that has been noted on disk. Close reports any failure.
+// Flush puts all that has been noted on disk. A failure is noted as a problem.
 func (d *Diary) Flush() {
 	d.writing.Lock()
 	defer d.writing.Unlock()
@@ -100,10 +117,25 @@ func (d *Diary) flush() {
 	d.mu.Unlock()
 	p.Piece = *d.recorder.Drain() // after the writes are taken, so that it has all their keys
 	p.Piece.Scenario = nil
-	if d.err == nil {
-		d.err = errors.Join(d.encoder.Encode(&p), d.file.Sync())
+	own := d.volumes[len(d.volumes)-1]
+	written := own.Len()
+	_ = d.encoder.Encode(&p) // plain data, into memory
+	if !d.failed {
+		_, err := d.file.Write(own.Bytes()[written:])
+		if err = errors.Join(err, d.file.Sync()); err != nil {
+			d.failed = true
+			d.recorder.Problem("the diary would not survive a crash after %v: %v", p.At.Round(time.Second), err)
+		}
 	}
 	d.durable.Store(noted)
+}
+
+// Pieces is a copy of all that the run has noted, as in Past. It may be called after Close.
+func (d *Diary) Pieces() []*record.Record {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	d.flush()
+	return decode(d.volumes).Pieces
 }
 
 // Close ends the volume.
@@ -111,7 +143,8 @@ func (d *Diary) Close() error {
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	d.flush()
-	return errors.Join(d.err, d.file.Close())
+	d.failed = true
+	return d.file.Close()
 }
 
 // Past is what a directory's volumes hold.
@@ -125,20 +158,35 @@ type Past struct {
 
 // Read takes each volume up to its last whole page.
 func Read(dir string) (*Past, error) {
+	volumes, err := readVolumes(dir)
+	return decode(volumes), err
+}
+
+func readVolumes(dir string) (volumes []*bytes.Buffer, err error) {
+	for {
+		data, err := os.ReadFile(volume(dir, len(volumes)))
+		if errors.Is(err, fs.ErrNotExist) {
+			return volumes, nil
+		} else if err != nil {
+			return nil, err
+		}
+		volumes = append(volumes, bytes.NewBuffer(data))
+	}
+}
+
+func decode(volumes []*bytes.Buffer) *Past {
 	type call struct {
 		app     int32
 		request uint64
 		start   time.Duration
 	}
-	past, sent, ended := &Past{}, []record.Op{}, map[call]bool{}
-	for ; ; past.Volumes++ {
-		pages, err := readVolume(volume(dir, past.Volumes))
-		if errors.Is(err, fs.ErrNotExist) {
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		for _, p := range pages {
+	past, sent, ended := &Past{Volumes: len(volumes)}, []record.Op{}, map[call]bool{}
+	for _, v := range volumes {
+		for decoder := gob.NewDecoder(bytes.NewReader(v.Bytes())); ; {
+			p := new(page)
+			if decoder.Decode(p) != nil { // the end, or a page that a crash tore
+				break
+			}
 			past.Until, past.Pieces, sent = p.At, append(past.Pieces, &p.Piece), append(sent, p.Sending...)
 			for _, op := range p.Piece.Ops {
 				ended[call{op.App, op.Request, op.Start}] = true
@@ -150,24 +198,5 @@ func Read(dir string) (*Past, error) {
 		lost[i].Outcome, lost[i].End = record.Hung, lost[i].Start
 	}
 	past.Pieces = append(past.Pieces, &record.Record{Ops: lost})
-	return past, nil
-}
-
-func readVolume(path string) (pages []*page, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	for decoder := gob.NewDecoder(file); ; {
-		p := new(page)
-		err := decoder.Decode(p)
-		if failed, ok := errors.AsType[*fs.PathError](err); ok {
-			return nil, failed
-		}
-		if err != nil { // the end, or a page that a crash tore
-			return pages, nil
-		}
-		pages = append(pages, p)
-	}
+	return past
 }

@@ -30,6 +30,11 @@ func Freeze(child *os.Process) {
 // Thaw undoes Freeze.
 func Thaw(child *os.Process) { _ = child.Signal(syscall.SIGCONT) } // fails only if it has ended
 
+// Nice lowers the priority of every thread of a child, which Tie gave a group of its own.
+func Nice(child *os.Process, nice int) {
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, child.Pid, nice) // fails only if it has ended, or is lower already
+}
+
 // CPU is all that this process has used, in the kernel too, without its children's.
 func CPU() time.Duration {
 	var usage syscall.Rusage
@@ -39,12 +44,26 @@ func CPU() time.Duration {
 
 // Memory is what a process has resident, with shared pages divided among those who share them.
 // It is 0 if the process has ended.
-func Memory(pid int) uint64 {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", pid))
-	_, rest, _ := strings.Cut(string(text), "\nPss:")
+func Memory(pid int) uint64 { return bytesIn(fmt.Sprintf("/proc/%d/smaps_rollup", pid), "Pss") }
+
+// FreeMemory is what the machine could still give to programs.
+func FreeMemory() uint64 { return bytesIn("/proc/meminfo", "MemAvailable") }
+
+func bytesIn(path, field string) uint64 {
+	text, _ := os.ReadFile(path)
+	_, rest, _ := strings.Cut(string(text), "\n"+field+":")
 	var kib uint64
 	_, _ = fmt.Sscan(rest, &kib)
 	return kib << 10
+}
+
+// HostTime is how all the machine's cores have spent their time.
+func HostTime() (t Ticks) {
+	text, _ := os.ReadFile("/proc/stat")
+	var user, nice, system, idle, disk, irq, softIRQ float64
+	_, _ = fmt.Sscanf(string(text), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &disk, &irq, &softIRQ, &t.stolen)
+	t.busy, t.idle = user+nice+system+irq+softIRQ, idle+disk
+	return t
 }
 
 // MaxFiles is how many descriptors a Go process may have open.

@@ -222,6 +222,9 @@ func (m *member) start() {
 		r.recorder.Problem("peer %d could not be started: %v", m.index, err)
 		return
 	}
+	if r.Spread != nil {
+		proc.Nice(c.Process, r.Spread.Nice)
+	}
 	m.child, m.dismissed, m.starts = c, false, m.starts+1
 	run := m.starts
 	go func() {

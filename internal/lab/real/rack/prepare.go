@@ -122,6 +122,9 @@ func (c *Config) Fingerprint() string {
 func (r *Rack) arrange(layout wan.Layout, s *Spread) error {
 	peers, cards := Identify(r.Plan)
 	r.Peers, r.world, r.Logs = peers, wan.NewMap(r.Plan, layout, s.RealPaths), cmp.Or(r.Logs, r.dir)
+	if _, err := r.world.HostIPs(); err != nil {
+		return fmt.Errorf("--hosts names one that cannot be found: %w", err)
+	}
 	public := 0
 	for index, peer := range r.Plan.Members {
 		if layout.HostOf(index) == s.Index {
@@ -154,14 +157,15 @@ func (r *Rack) filesNeeded(publicPeers int) int {
 	return need
 }
 
-// judgeStart notes a start that comes too late for the preload, which takes the warm-up's middle half.
+// judgeStart notes a start that comes too late for the preload.
 func (r *Rack) judgeStart(past *diary.Past) {
 	warmup, host := r.Plan.Warmup.Duration, r.Spread.Index
-	switch {
-	case past == nil && r.Now() > -warmup*3/4:
+	switch preload, _ := load.ThriftyPreload(r.Plan); {
+	case past == nil && r.Now() > preload:
 		r.recorder.Problem("host %d was ready %v after the start: give a later --start", host, (r.Now() + warmup).Round(time.Millisecond))
 	case past == nil:
-		r.say("host %d is ready, %v before the start", host, (-warmup - r.Now()).Round(time.Millisecond))
+		r.say("host %d is ready, %v before the start. The read-back ends at %.0fs, and the result is written by %.0fs",
+			host, (-warmup - r.Now()).Round(time.Millisecond), r.readBackDue().Seconds(), (r.readBackDue() + readBackPatience).Seconds())
 	case past.Until < 0:
 		r.recorder.Problem("host %d stopped during the warm-up, so its keys may not have been preloaded", host)
 	default:
@@ -170,7 +174,7 @@ func (r *Rack) judgeStart(past *diary.Past) {
 }
 
 func (r *Rack) keepDiary() (err error) {
-	if r.diary, err = diary.Begin(r.dir, r.Restarts, r.recorder, r.Now); err != nil {
+	if r.diary, err = diary.Begin(r.dir, r.recorder, r.Now); err != nil {
 		return err
 	}
 	r.release = append(r.release, r.diary.Close)

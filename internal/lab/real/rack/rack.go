@@ -10,8 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
@@ -31,8 +31,6 @@ const Runner = "run"
 
 // DefaultClientRate leaves a client's one core some room at its peaks.
 const DefaultClientRate = 1000
-
-const progressEvery = 10 * time.Second
 
 // Config is a plan, and where to carry it out.
 type Config struct {
@@ -59,8 +57,13 @@ type Spread struct {
 	Start time.Time
 	// RealPaths leaves delay and loss to the real network.
 	RealPaths bool
-	// Linger is how long peers stay up after this host's read-back, for other hosts' sake.
+	// Linger is how long peers stay up after the read-back's last key was due, for other hosts' sake.
 	Linger time.Duration
+	// Nice lowers the peers' priority. All of a host's clients are one process, which among a
+	// hundred busy peers of its own rank can go for over a second without running.
+	Nice int
+	// Early is given the record as soon as the read-back is over or given up, or the run is stopped.
+	Early func(*record.Record)
 }
 
 // Rack is a run under way.
@@ -80,7 +83,8 @@ type Rack struct {
 	members  map[int]*member
 	seats    []traffic.Seat
 	apps     []*traffic.App
-	cpu      time.Duration
+	pulse    pulse
+	cpu      atomic.Int64
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -102,6 +106,7 @@ func Start(ctx context.Context, config Config) (*Rack, error) {
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	past, err := r.prepare()
 	if err == nil {
+		r.genesis.Founding.Cohorts, r.genesis.Founding.Founders = nil, nil // or every collection would walk them
 		err = r.schedule(past)
 	}
 	if err != nil {
@@ -146,17 +151,16 @@ func (r *Rack) schedule(past *diary.Past) error {
 		}
 	}
 	r.workers.Go(r.meter)
-	r.workers.Go(func() {
-		for at := max(0, r.Now().Truncate(progressEvery)+progressEvery); r.Await(at); at += progressEvery {
-			r.say("at %v of %v: %d of this host's %d peers are running", at, r.Plan.Duration, r.running(), len(r.members))
-		}
-	})
+	r.workers.Go(r.report)
 	return nil
 }
 
 func (r *Rack) startClient(seat traffic.Seat) error {
-	config := load.Config{Plan: r.Plan, App: seat.App, Lane: seat.Lane, Recorder: r.recorder, File: r.genesis.App(r.Plan.Clients[seat.App].Name)}
-	beforeWrite := func() {}
+	config := load.Config{
+		Plan: r.Plan, App: seat.App, Lane: seat.Lane, Recorder: r.recorder, File: r.genesis.App(r.Plan.Clients[seat.App].Name),
+		Thrifty: true, Ended: r.pulse.note,
+	}
+	beforeWrite := func(context.Context) {}
 	if r.diary != nil {
 		config.Sending, beforeWrite = r.diary.Sending, r.diary.Settle
 	}
@@ -175,16 +179,7 @@ func (r *Rack) meter() {
 	r.Await(0)
 	before := proc.CPU()
 	r.Await(r.Plan.Duration.Duration)
-	r.cpu = proc.CPU() - before
-}
-
-func (r *Rack) running() (n int) {
-	for _, m := range r.members {
-		if m.latest.Load() != nil {
-			n++
-		}
-	}
-	return n
+	r.cpu.Store(int64(proc.CPU() - before))
 }
 
 // Strike does something to one of this host's peers now, beyond the plan. Other peers hear a
@@ -204,41 +199,3 @@ func (r *Rack) Connect(app string, options ...ringcohort.Option) (*ringcohort.Cl
 
 // Addr is where a public peer first listened.
 func (r *Rack) Addr(peer int) string { return r.world.Addr(peer, 0) }
-
-// Finish waits for the read-back, ends every process, and gives this host's record. If Start's
-// context ends first there is no record, and a spread run's data stays, so that it can resume.
-func (r *Rack) Finish() (*record.Record, error) {
-	end := r.Plan.Duration.Duration + r.Plan.Drain.Duration
-	traffic.Wait(r.ctx, r.apps, r.zero.Add(max(end, r.Now())+load.Overtime))
-	if r.Await(end); r.Spread != nil {
-		r.Await(max(r.Now(), end+load.ReadBackSpan) + r.Spread.Linger)
-	}
-	interrupted := r.ctx.Err()
-	if err := errors.Join(interrupted, r.close()); err != nil {
-		return nil, err
-	}
-	pieces := []*record.Record{r.recorder.Drain(), {ClientCPU: r.cpu, Peers: r.Peers}}
-	if r.diary != nil {
-		past, err := diary.Read(r.dir)
-		if err != nil {
-			return nil, err
-		}
-		pieces = append(pieces, past.Pieces...)
-	}
-	return record.Join(r.Plan.Scenario, Runner, pieces...)
-}
-
-func (r *Rack) close() (err error) {
-	r.cancel()
-	traffic.Wait(r.ctx, r.apps, time.Now())
-	r.workers.Wait()
-	var ending sync.WaitGroup
-	for _, m := range r.members {
-		ending.Go(m.end)
-	}
-	ending.Wait()
-	for _, release := range slices.Backward(r.release) {
-		err = errors.Join(err, release())
-	}
-	return err
-}

@@ -26,31 +26,47 @@ type Merger struct {
 	ClockError time.Duration `default:"50ms" help:"The most that any two hosts' clocks were apart."`
 }
 
+// Merged is a whole run, as far as its hosts told of it.
+type Merged struct {
+	*record.Record
+	Hosts int
+	// Missing are the hosts that left no file.
+	Missing []int
+	// KeptOneIn is how far the most thinned file was thinned.
+	KeptOneIn int
+}
+
 // Merge joins the result files at or under some paths. A host with no file spoils the run, and
-// the record says so. It also tells how far the most thinned file was thinned.
-func (m *Merger) Merge(paths ...string) (merged *record.Record, keptOneIn int, err error) {
+// the record says so.
+func (m *Merger) Merge(paths ...string) (*Merged, error) {
 	files, err := gather(paths)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	some := files[slices.IndexFunc(files, func(f *named) bool { return f != nil })]
 	if m.ClockError < 0 || slices.ContainsFunc(m.Outside, func(o Outside) bool { return o.Last >= some.Hosts }) {
-		return nil, 0, fmt.Errorf("--clock-error must not be negative, and --outside can name hosts 0 to %d", some.Hosts-1)
+		return nil, fmt.Errorf("--clock-error must not be negative, and --outside can name hosts 0 to %d", some.Hosts-1)
 	}
 	s, err := scenario.Parse(some.Scenario, scenario.Overrides{})
 	if err != nil {
-		return nil, 0, notWhole(some.path, err)
+		return nil, notWhole(some.path, err)
 	}
 	p, err := plan.New(s)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	seats := traffic.Seats(p, some.Hosts, some.ClientRate)
 	common := m.common(p, files, seats)
+	merged := &Merged{Hosts: some.Hosts}
+	for host, f := range files {
+		if f == nil {
+			merged.Missing = append(merged.Missing, host)
+		}
+	}
 	files = slices.DeleteFunc(files, func(f *named) bool { return f == nil })
 	ended := some.Ended
 	for _, f := range files {
-		ended, keptOneIn = min(ended, f.Ended), max(keptOneIn, 1<<f.Thinning)
+		ended, merged.KeptOneIn = min(ended, f.Ended), max(merged.KeptOneIn, 1<<f.Thinning)
 	}
 	ended = max(ended, p.Duration.Duration+p.Drain.Duration)
 	divided := map[int32]bool{}
@@ -74,10 +90,10 @@ func (m *Merger) Merge(paths ...string) (merged *record.Record, keptOneIn int, e
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	merged, err = record.Join(s, rack.Runner, append(pieces, common)...)
-	return merged, keptOneIn, err
+	merged.Record, err = record.Join(s, rack.Runner, append(pieces, common)...)
+	return merged, err
 }
 
 // widen allows for an app whose clients had different clocks.

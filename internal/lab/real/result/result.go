@@ -33,15 +33,15 @@ type Origin struct {
 	Host       int
 	Hosts      int
 	ClientRate float64
-	Restarts   int
 }
 
 type file struct {
 	Origin
+	Restarts int
 	Scenario []byte
 	// Ended is the time of the host's last sample.
 	Ended time.Duration
-	// One in 2^Thinning of the reads, the failed checks and the samples with no news was kept.
+	// One in 2^Thinning of the reads and the failed checks was kept.
 	Thinning int
 	Record   []byte
 }
@@ -49,7 +49,7 @@ type file struct {
 // Save writes a host's record, thinned as far as it takes to fit in limit bytes. If no thinning
 // is enough, it writes the file all the same. It changes the record.
 func Save(path string, origin Origin, p *plan.Plan, r *record.Record, limit int) (size, keptOneIn int, err error) {
-	f := file{Origin: origin, Ended: p.Duration.Duration}
+	f := file{Origin: origin, Restarts: r.Restarts, Ended: p.Duration.Duration}
 	if f.Scenario, err = json.Marshal(p.Scenario, json.FormatNilSliceAsNull(true)); err != nil {
 		return 0, 0, err
 	}
@@ -59,6 +59,7 @@ func Save(path string, origin Origin, p *plan.Plan, r *record.Record, limit int)
 	known := idsOf(r.Peers)
 	prune(p, r)
 	coarsen(r)
+	shortenCohorts(r, known)
 	for ; ; f.Thinning++ {
 		if f.Record, err = column.Pack(*thin(r, f.Thinning), known); err != nil {
 			return 0, 0, err
@@ -67,19 +68,19 @@ func Save(path string, origin Origin, p *plan.Plan, r *record.Record, limit int)
 			break
 		}
 	}
-	out, err := os.Create(path)
-	if err != nil {
-		return 0, 0, err
-	}
-	return size, 1 << f.Thinning, errors.Join(gob.NewEncoder(out).Encode(&f), out.Sync(), out.Close())
+	return size, 1 << f.Thinning, replace(path, &f)
 }
 
-func idsOf(peers []record.Peer) []column.Digest {
-	ids := make([]column.Digest, len(peers))
-	for i, peer := range peers {
-		ids[i] = peer.ID
+// replace leaves an earlier file whole until the new one is.
+func replace(path string, f *file) error {
+	out, err := os.Create(path + ".part")
+	if err != nil {
+		return err
 	}
-	return ids
+	if err := errors.Join(gob.NewEncoder(out).Encode(f), out.Sync(), out.Close()); err != nil {
+		return errors.Join(err, os.Remove(out.Name()))
+	}
+	return os.Rename(out.Name(), path)
 }
 
 func open(path string) (*file, error) {

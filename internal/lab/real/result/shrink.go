@@ -2,6 +2,7 @@ package result
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -11,13 +12,21 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
-// waitStep is the ratio between the bounds of a histogram's buckets.
-const waitStep = 1.02
+const (
+	// waitStep is the ratio between the bounds of a histogram's buckets.
+	waitStep = 1.02
+	// elided stands for an error's message.
+	elided      = "(left out of the result)"
+	maxProblems = 20
+)
 
 // prune drops what the plan gives again, and the keys outside the sample that were read back
 // without trouble. Counters stay, since money is added up over all of them.
 func prune(p *plan.Plan, r *record.Record) {
 	r.Peers, r.Events = nil, slices.DeleteFunc(r.Events, func(e plan.Event) bool { return e.Peer < 0 })
+	if more := len(r.Problems) - maxProblems; more > 0 {
+		r.Problems = append(r.Problems[:maxProblems], fmt.Sprintf("a host had %d more problems", more))
+	}
 	sampled, needed := map[record.Key]bool{}, map[record.Key]bool{}
 	for _, info := range r.Keys {
 		sampled[info.Key] = info.Sampled
@@ -67,18 +76,8 @@ func coarsen(r *record.Record) {
 		r.Seconds[i].Waits = waits
 	}
 	slices.SortStableFunc(r.Seconds, func(a, b record.Second) int { return cmp.Compare(a.Class, b.Class) })
-	for i := range r.Samples {
-		s := &r.Samples[i]
-		s.At, s.CPU, s.SizeEstimate = ceil(s.At, 100*time.Millisecond), s.CPU.Round(10*time.Millisecond), math.Round(s.SizeEstimate)
-		s.MemoryBytes, s.SentBytes, s.StoredBytes = roundBytes(s.MemoryBytes, 128<<10), roundBytes(s.SentBytes, 4<<10), roundBytes(s.StoredBytes, 1<<10)
-		for j := range s.Arcs {
-			s.Arcs[j].Bytes = roundBytes(s.Arcs[j].Bytes, 1<<10)
-		}
-	}
-	slices.SortStableFunc(r.Samples, func(a, b record.Sample) int { return a.Peer - b.Peer })
+	coarsenSamples(r)
 }
-
-func roundBytes(n, unit uint64) uint64 { return (n + unit/2) / unit * unit }
 
 // bucketOf numbers a wait's bucket, and waitOf is that bucket's upper bound.
 func bucketOf(wait time.Duration) time.Duration {
@@ -103,33 +102,23 @@ func restore(r *record.Record) {
 	}
 }
 
-// thin keeps one in 2^level of the requests that changed nothing, and of the samples with no news.
-// A history that was linearizable stays so without them.
+// thin keeps one in 2^level of the requests that changed nothing. A history that was linearizable
+// stays so without them. From level 1 it also drops what only helps to explain a run.
 func thin(r *record.Record, level int) *record.Record {
-	out, oneIn := *r, 1<<level
-	out.Ops, out.Samples = nil, nil
+	if level == 0 {
+		return r
+	}
+	out := *r
+	out.Ops, out.Samples = nil, thinSamples(r.Samples)
 	for i, op := range r.Ops {
 		inert := op.Phase == record.Traffic && (op.Class == record.Read || op.Outcome == record.CheckFailed)
-		if !inert || i%oneIn == 0 || op.Proof == record.InvalidReceipt {
-			out.Ops = append(out.Ops, op)
+		if inert && i%(1<<level) > 0 && op.Proof != record.InvalidReceipt && op.End <= op.Timeout {
+			continue
 		}
-	}
-	skipped := 0
-	for i := range r.Samples {
-		s := &r.Samples[i]
-		last := i+1 == len(r.Samples) || r.Samples[i+1].Peer != s.Peer || r.Samples[i+1].Run != s.Run
-		if skipped++; i == 0 || last || skipped >= oneIn || news(&r.Samples[i-1], s) {
-			out.Samples, skipped = append(out.Samples, *s), 0
+		if op.Phase == record.Traffic && op.Message != "" && op.Proof != record.InvalidReceipt {
+			op.Message, op.Arc, op.Answered, op.Voters = elided, "", 0, 0
 		}
+		out.Ops = append(out.Ops, op)
 	}
 	return &out
-}
-
-// news reports whether a sample differs from the one before in more than its steadily growing totals.
-func news(before, now *record.Sample) bool {
-	same := func(a, b record.Holding) bool {
-		return a.Cohort == b.Cohort && a.Role == b.Role && a.Coordinator == b.Coordinator && a.Copying == b.Copying
-	}
-	return before.Peer != now.Peer || before.Run != now.Run || before.Reach != now.Reach || before.Leaving != now.Leaving ||
-		before.HandoffBytesIn != now.HandoffBytesIn || !slices.EqualFunc(before.Arcs, now.Arcs, same)
 }

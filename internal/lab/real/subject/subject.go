@@ -147,6 +147,7 @@ func (s *subject) watch(ctx context.Context, p *peer.Peer, samples *gob.Encoder)
 		case <-tick.C:
 			sample := probe.Sample(new(p.Status()))
 			sample.At, sample.Peer, sample.SentBytes, sample.CPU = time.Since(s.Zero), s.Node, s.network.SentBytes(), proc.CPU()
+			sample.Links = s.network.Links()
 			if err := samples.Encode(&sample); err != nil {
 				return err
 			}

@@ -46,7 +46,7 @@ func Seats(p *plan.Plan, hosts int, clientRate float64) (seats []Seat) {
 
 // Start connects a client of config.File and schedules its load. Config's Clock, Client, Cold and
 // Position are filled in here. No write is sent until beforeWrite has returned.
-func Start(config load.Config, zero time.Time, network transport.Network, beforeWrite func()) (app *App, disconnect func() error, err error) {
+func Start(config load.Config, zero time.Time, network transport.Network, beforeWrite func(context.Context)) (app *App, disconnect func() error, err error) {
 	if config.Position, err = Positions(config.File); err != nil {
 		return nil, nil, err
 	}
@@ -55,7 +55,7 @@ func Start(config load.Config, zero time.Time, network transport.Network, before
 	}
 	send := func(ctx context.Context, via *ringcohort.Client, txn client.Txn) (client.Reply, error) {
 		if txn.Writes() {
-			beforeWrite()
+			beforeWrite(ctx)
 		}
 		return via.Do(ctx, txn)
 	}

@@ -1,0 +1,81 @@
+package rack
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+
+	"github.com/lanternfield/ringcohort/internal/lab/real/proc"
+	"github.com/lanternfield/ringcohort/internal/lab/record"
+)
+
+const progressEvery = 10 * time.Second
+
+// pulse is the requests that have ended since the last line of progress.
+type pulse struct {
+	mu            sync.Mutex
+	unanswered    int
+	reads, writes []time.Duration
+}
+
+func (p *pulse) note(op *record.Op) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case op.Outcome == record.Abandoned:
+	case !op.Outcome.Answered():
+		p.unanswered++
+	case op.Class == record.Read:
+		p.reads = append(p.reads, op.End-op.Due)
+	default:
+		p.writes = append(p.writes, op.End-op.Due)
+	}
+}
+
+// take describes the requests, and forgets them. Its waits are of the answered alone.
+func (p *pulse) take() string {
+	p.mu.Lock()
+	unanswered, reads, writes := p.unanswered, p.reads, p.writes
+	p.unanswered, p.reads, p.writes = 0, nil, nil
+	p.mu.Unlock()
+	p99 := func(waits []time.Duration) int64 {
+		if slices.Sort(waits); len(waits) == 0 {
+			return 0
+		}
+		return waits[len(waits)*99/100].Milliseconds()
+	}
+	answered, share := len(reads)+len(writes), 1.0
+	if unanswered > 0 {
+		share = float64(answered) / float64(answered+unanswered)
+	}
+	return fmt.Sprintf("requests=%d answered=%.2f%% read_p99=%dms write_p99=%dms", answered+unanswered, 100*share, p99(reads), p99(writes))
+}
+
+// report prints a line at every tick, by which a run that is going badly can be stopped early.
+func (r *Rack) report() {
+	was, host, own := r.Now(), proc.HostTime(), proc.CPU()
+	for at := max(was, -r.Plan.Warmup.Duration) + progressEvery/2; r.Await(at.Round(progressEvery)); at = r.Now() + progressEvery {
+		now, hostNow, ownNow := r.Now(), proc.HostTime(), proc.CPU()
+		busy, stolen := hostNow.Since(host)
+		disk, _ := vfs.Default.GetDiskUsage(r.dir) // a failure shows as no room
+		r.say("at=%.0fs peers=%d/%d %s cpu=%.0f%% stolen=%.0f%% client_cores=%.2f free_memory=%s free_disk=%s",
+			now.Seconds(), r.running(), len(r.members), r.pulse.take(), 100*busy, 100*stolen, float64(ownNow-own)/float64(now-was),
+			gigabytes(proc.FreeMemory()), gigabytes(disk.AvailBytes))
+		was, host, own = now, hostNow, ownNow
+	}
+}
+
+func gigabytes(n uint64) string { return fmt.Sprintf("%.1fGB", float64(n)/humanize.GByte) }
+
+func (r *Rack) running() (n int) {
+	for _, m := range r.members {
+		if m.latest.Load() != nil {
+			n++
+		}
+	}
+	return n
+}
