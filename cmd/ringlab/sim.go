@@ -20,6 +20,7 @@ type simCommand struct {
 	experiment `embed:""`
 	Workers    int     `help:"Hosts to run at once, which never changes the result. By default it suits the machine and the ring." placeholder:"N"`
 	Chaos      float64 `help:"Drop, repeat and reorder this share of messages each, and encode and decode them all." placeholder:"SHARE"`
+	Undamped   bool    `help:"Switch every damping rule off, to measure what they save."`
 	Log        bool    `help:"Write the peers' logs to peers.log in the output directory."`
 }
 
@@ -34,6 +35,9 @@ func (c *simCommand) Run() error {
 	options := simrun.Options{Workers: c.Workers, Chaos: chaos(c.Chaos), Progress: os.Stderr}
 	if options.Liar, err = liars.Simulated(p); err != nil {
 		return err
+	}
+	if c.Undamped {
+		options.Damping = simrun.Undamped()
 	}
 	if c.Workers == 0 {
 		options.Workers = min(runtime.GOMAXPROCS(0), p.Peers/peersPerWorker)

@@ -16,6 +16,8 @@ type Placement struct {
 	// hold at the end.
 	LeaversBytes uint64 `json:"leavers_bytes"`
 	JoinersBytes uint64 `json:"joiners_bytes"`
+	// Accounted is the same with declared bytes.
+	Accounted Accounted `json:"accounted"`
 	// Arcs counts those at the end. ShortArcs lack a holder, though a peer offers and has room.
 	Arcs      int `json:"arcs"`
 	ShortArcs int `json:"short_arcs"`
@@ -29,6 +31,25 @@ type Placement struct {
 	OverBudget int `json:"peers_over_budget"`
 	// SizeErrorP99 is the relative error of the running peers' estimates at the end.
 	SizeErrorP99 float64 `json:"size_error_p99"`
+}
+
+// Accounted counts whole copies of arcs at their certified size, declared bytes included. Moved is
+// every copy that a peer came to hold, and leaves out what it fetched to bring one up to date.
+type Accounted struct {
+	Stored  uint64 `json:"stored_bytes"`
+	Moved   uint64 `json:"moved_bytes"`
+	Leavers uint64 `json:"leavers_bytes"`
+	Joiners uint64 `json:"joiners_bytes"`
+}
+
+// wholeBytes is the certified size of a peer's whole copies, but for those that it had before.
+func wholeBytes(sample *record.Sample, before []record.Holding) (bytes uint64) {
+	for _, held := range sample.Arcs {
+		if !held.Copying && !slices.ContainsFunc(before, func(old record.Holding) bool { return !old.Copying && old.Arc.Overlaps(held.Arc) }) {
+			bytes += held.Bytes
+		}
+	}
+	return bytes
 }
 
 // heldBytes is what a peer really stores of the arcs that it has a whole copy of.
@@ -54,6 +75,9 @@ func (w *world) measurePlacement() (p Placement) {
 			changes[now.Peer]++
 			p.ReachChanges++
 		}
+		if before := latest[now.Peer]; before != nil {
+			p.Accounted.Moved += wholeBytes(now, before.Arcs)
+		}
 		latest[now.Peer] = now
 	}
 	p.MaxReachChanges = slices.Max(changes)
@@ -64,10 +88,13 @@ func (w *world) measurePlacement() (p Placement) {
 		}
 		if w.timeline.gone[peer].touch(span{never, never}) {
 			p.LeaversBytes += w.heldBytes(w.lastSampleBeforeGoing(sample))
+			p.Accounted.Leavers += wholeBytes(w.lastSampleBeforeGoing(sample), nil)
 			latest[peer] = nil
 			continue
 		}
+		p.Accounted.Stored += wholeBytes(sample, nil)
 		if !w.plan.Members[peer].Founder {
+			p.Accounted.Joiners += wholeBytes(sample, nil)
 			p.JoinersBytes += w.heldBytes(sample)
 		}
 		if sample.StoredBytes > w.capacities[peer] {

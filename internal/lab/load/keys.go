@@ -32,10 +32,7 @@ func (l *Load) key(key record.Key) *keyState {
 		return state
 	}
 	data := &l.Plan.Data[key.Data]
-	state := &keyState{name: fmt.Sprintf("%s/%d", data.Name, key.N)}
-	if data.GroupSize > 1 {
-		state.name = fmt.Sprintf("{%s/%d}%d", data.Name, int(key.N)/data.GroupSize, key.N)
-	}
+	state := &keyState{name: l.Plan.KeyName(int(key.Data), int(key.N), l.Position)}
 	lot := float64(ring.PositionOf(fmt.Append(nil, l.Plan.Seed, key))) / math.MaxUint64
 	state.spared = l.Thrifty && lot > readBackShare(l.Plan, data) && !l.hottest[key]
 	state.sampled = !state.spared && lot <= l.Plan.Sample || l.hottest[key]

@@ -50,6 +50,10 @@ func (r *Report) figures() [][2]string {
 			humanize.Bytes(p.LeaversBytes), humanize.Bytes(p.JoinersBytes), p.OverBudget, 100*p.SizeErrorP99)},
 		[2]string{"arcs", fmt.Sprintf("%d after %d splits; %d short of holders; %d changed voters over twice", p.Arcs, p.Splits, p.ShortArcs, p.RestlessArcs)},
 		[2]string{"reach", fmt.Sprintf("%d changes, at most %d for a peer", p.ReachChanges, p.MaxReachChanges)})
+	if a := p.Accounted; r.record.Scenario.DeclaredPerPeer > 0 {
+		figures = append(figures, [2]string{"with declared", fmt.Sprintf("%s stored, %s moved; leavers held %s and joiners hold %s",
+			humanize.Bytes(a.Stored), humanize.Bytes(a.Moved), humanize.Bytes(a.Leavers), humanize.Bytes(a.Joiners))})
+	}
 	for _, cut := range r.Cuts {
 		figures = append(figures, [2]string{fmt.Sprintf("cut at %.0f s", cut.FromS),
 			fmt.Sprintf("%d of %d servable requests answered; the last failure came %.1f s after it healed", cut.Answered, cut.Servable, cut.RecoveredS)})

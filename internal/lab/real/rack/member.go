@@ -193,18 +193,16 @@ func (m *member) restart(fault int) {
 	m.start()
 }
 
-// introductions are a few founders and the latest to have joined, as an invitation would name
-// peers of its own day: the founders may all have gone.
+// introductions are the addresses that the peer starts from.
 func (m *member) introductions() []string {
-	const latest = 3
-	r, now := m.rack, m.rack.Now()
-	var joined []string
-	for _, event := range r.Plan.Events {
-		if event.Action == plan.Join && event.At < now && event.Peer != m.index && r.addrOf(event.Peer, 0) != "" {
-			joined = append(joined, r.addrOf(event.Peer, 0))
+	r := m.rack
+	addrs := r.genesis.Join(r.Plan.Members[m.index].Name)
+	for _, door := range r.Plan.DoorsAt(r.Now()) {
+		if m.index >= r.Plan.Peers && door != m.index {
+			addrs = append(addrs, r.addrOf(door, 0))
 		}
 	}
-	return append(r.genesis.Join(r.Plan.Members[m.index].Name), joined[max(len(joined)-latest, 0):]...)
+	return addrs
 }
 
 func (m *member) start() {
