@@ -58,8 +58,9 @@ type Run struct {
 	damaged  map[int]bool
 	backups  map[int]*kv.Memory
 	heals    map[int]func()
-	// reported is what each peer last said that it holds.
+	// reported is what each peer last said that it holds, and moved what it had copied since its start.
 	reported [][]record.Holding
+	moved    []uint64
 }
 
 // New founds the plan's ring, and schedules its traffic and faults.
@@ -73,7 +74,8 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 	r := &Run{
 		plan: p, options: options, recorder: record.NewRecorder(p, "sim"),
 		lies: make([]string, len(p.Members)), damaged: map[int]bool{},
-		backups: map[int]*kv.Memory{}, heals: map[int]func(){}, reported: make([][]record.Holding, len(p.Members)),
+		backups: map[int]*kv.Memory{}, heals: map[int]func(){},
+		reported: make([][]record.Holding, len(p.Members)), moved: make([]uint64, len(p.Members)),
 	}
 	var peers []simring.PeerConfig
 	for i := range p.Members {
@@ -159,8 +161,8 @@ func (r *Run) Finish() *record.Record {
 	for r.now() < giveUp && slices.ContainsFunc(r.loads, func(l *load.Load) bool { return !l.Done() }) {
 		r.Ring.Run(time.Second)
 		if r.options.Progress != nil && r.Ring.Elapsed()%progressEvery == 0 {
-			fmt.Fprintf(r.options.Progress, "at %v of %v: %d events in %v\n",
-				r.now(), r.plan.Duration, r.Ring.Events(), time.Since(began).Round(100*time.Millisecond))
+			fmt.Fprintf(r.options.Progress, "at %v of %v: %d events in %v, %d bytes moved\n",
+				r.now(), r.plan.Duration, r.Ring.Events(), time.Since(began).Round(100*time.Millisecond), r.movedBytes())
 		}
 	}
 	for _, l := range r.loads {

@@ -19,6 +19,7 @@ func (r *Run) sample() {
 		peer.Process().After(0, func() {
 			sample := probe.Sample(new(peer.Node.Status()))
 			sample.At, sample.Peer, sample.Run, sample.SentBytes = at, i, peer.Starts, peer.Traffic().BytesOut
+			r.moved[i] = sample.HandoffBytesIn
 			if len(sample.Arcs) > 0 && slices.EqualFunc(sample.Arcs, r.reported[i], sameHolding) {
 				sample.Arcs = nil
 			} else {
@@ -28,6 +29,13 @@ func (r *Run) sample() {
 		})
 	}
 	r.Ring.After(r.plan.Record.StatusEvery.Duration, r.sample)
+}
+
+func (r *Run) movedBytes() (total uint64) {
+	for _, bytes := range r.moved {
+		total += bytes
+	}
+	return total
 }
 
 func sameHolding(a, b record.Holding) bool {
