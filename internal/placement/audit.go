@@ -180,7 +180,8 @@ func (p *Planner) nothingWithheld(t *tenure, a *audit, verdict *wire.PlanVerdict
 // justified checks the plan's claims about other peers against what they told this voter.
 func (p *Planner) justified(t *tenure, a *audit) bool {
 	next := a.next[0]
-	incoming, passedOver := t.incoming(next), 0
+	incoming := t.incoming(next)
+	var passedOver []wire.Member
 	for _, peer := range a.questioned {
 		r, heard := a.replies[peer.ID]
 		switch {
@@ -190,11 +191,10 @@ func (p *Planner) justified(t *tenure, a *audit) bool {
 				return false
 			}
 		case r.willing && !has(next.Standbys, peer.ID):
-			passedOver++
+			passedOver = append(passedOver, peer)
 		}
 	}
-	// Nearer peers may be slow to copy, but a stranger beyond a whole cohort of them was picked.
-	picked := passedOver >= int(p.settings().Voters) && slices.ContainsFunc(incoming, func(m wire.Member) bool { return !t.cohort.Has(m.ID) })
+	picked := slices.ContainsFunc(incoming, func(m wire.Member) bool { return !t.cohort.Has(m.ID) && p.picked(t, next, m, passedOver) })
 	// A peer that has had its chance to copy, and has missed it, must not hold a retirement up.
 	hasty := len(next.Voters) < len(t.cohort.Voters) && slices.ContainsFunc(a.questioned, func(m wire.Member) bool {
 		c := t.findProspect(m.ID)
@@ -204,4 +204,16 @@ func (p *Planner) justified(t *tenure, a *audit) bool {
 	return !picked && !hasty && !sameChoice(next, t.cohort.Cohort.Cohort) && countPublic(next.Voters) > 0 && all(a.plan.Absent, func(id wire.Key) bool {
 		return slices.Contains(a.absent, id) || p.testified(t, a.plan.Testimonies, id)
 	})
+}
+
+// picked reports whether a stranger comes in ahead of too many willing peers. Nearer ones may be
+// slow to copy, but not a whole cohort of them. For one of the f + 1 seats that need a peer that
+// accepts connections, only such peers are rivals, and f + 1 of them are too many.
+func (p *Planner) picked(t *tenure, next wire.Cohort, stranger wire.Member, passedOver []wire.Member) bool {
+	nearer := slices.DeleteFunc(slices.Clone(passedOver), func(m wire.Member) bool {
+		return t.cohort.Arc.Centre().Compare(m.Position, stranger.Position) > 0
+	})
+	publicSeats := faults(len(next.Voters)) + 1
+	needed := stranger.Public && has(next.Voters, stranger.ID) && countPublic(next.Voters) <= publicSeats
+	return len(nearer) >= int(p.settings().Voters) && (!needed || countPublic(nearer) >= publicSeats)
 }

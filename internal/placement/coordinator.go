@@ -15,10 +15,11 @@ type demotion struct {
 	at    time.Duration
 }
 
-func (p *Planner) followCoordinator(t *tenure) {
+// followCoordinator reports whether the role has moved.
+func (p *Planner) followCoordinator(t *tenure) bool {
 	now, old := p.host.Elapsed(), t.coordinator
 	if t.coordinator = t.seat.Coordinator(); t.coordinator == old {
-		return
+		return false
 	}
 	t.coordinatorSince, t.poll, t.polls = now, nil, 0
 	if seat := t.cohort.Seat(old); seat >= 0 && seat < t.cohort.Seat(t.coordinator) {
@@ -29,6 +30,26 @@ func (p *Planner) followCoordinator(t *tenure) {
 		put(&t.demotions, old, demotion{times: past.times + 1, at: now})
 	}
 	p.Changed()
+	return true
+}
+
+// showBarred passes on the evidence against nearby peers, which would be invited by whoever lacks it.
+// The coordinator is shown it, and at the start of an epoch so are the voters that are new to this one.
+func (p *Planner) showBarred(t *tenure, begins bool) {
+	around := p.overlay.Around(t.cohort.Arc.Centre())
+	for _, peer := range around[:min(len(around), 2*len(t.cohort.Members()))] {
+		if !t.seat.Barred(peer.ID) {
+			continue
+		}
+		for _, voter := range t.cohort.Voters {
+			known := slices.ContainsFunc(p.tenures, func(old *tenure) bool {
+				return old.cohort.Arc.Covers(t.cohort.Arc.Arc) && old.cohort.Seat(voter.ID) >= 0
+			})
+			if voter.ID == t.coordinator || begins && (!known || t.coordinator == p.self) {
+				t.seat.Expose(peer.ID, voter.ID)
+			}
+		}
+	}
 }
 
 // passBack hands the coordinator's role to the nearest voter that has been well for long enough,

@@ -7,6 +7,9 @@ import "time"
 type Damping struct {
 	// Delay runs from a cohort's first difference from the ideal to the change that mends it.
 	Delay time.Duration
+	// Calm cuts Delay short when no new cause has come for so long. It is also the least time
+	// between changes of voters, and must be enough for a coordinator to hear of any join.
+	Calm time.Duration
 	// GrowthDelay replaces Delay while a cohort is under its full size, and after a split.
 	GrowthDelay time.Duration
 	// Grace is how long a voter may be away without losing its seat.
@@ -38,7 +41,8 @@ type Damping struct {
 // DefaultDamping is the rules that peers run.
 func DefaultDamping() Damping {
 	return Damping{
-		Delay:        45 * time.Second,
+		Delay:        40 * time.Second,
+		Calm:         15 * time.Second,
 		GrowthDelay:  15 * time.Second,
 		Grace:        30 * time.Second,
 		Gather:       true,

@@ -35,8 +35,12 @@ type testPeer struct {
 	blindTo []wire.Key
 	// stalled peers never finish a copy, and idle ones plan nothing when they coordinate.
 	stalled, idle bool
-	budget        uint64
-	offers        int
+	// mute peers' proposals are lost.
+	mute bool
+	// barred lists the peers that this one holds evidence against.
+	barred []wire.Key
+	budget uint64
+	offers int
 }
 
 func (p *testPeer) Receive(from host.Sender, m wire.Message) { p.Planner.Receive(from, m) }
@@ -174,7 +178,9 @@ func (s testSeat) Base() wire.Base {
 
 func (s testSeat) Propose(next []wire.Cohort) {
 	r := s.peer.ring
-	r.After(200*time.Millisecond, func() { r.decide(s.arc, next) })
+	if !s.peer.mute {
+		r.After(200*time.Millisecond, func() { r.decide(s.arc, next) })
+	}
 }
 
 func (s testSeat) PassTo(voter wire.Key) {
@@ -183,8 +189,14 @@ func (s testSeat) PassTo(voter wire.Key) {
 	}
 }
 
-func (testSeat) Barred(wire.Key) bool   { return false }
-func (testSeat) Expose(_, _ wire.Key)   {}
+func (s testSeat) Barred(id wire.Key) bool { return slices.Contains(s.peer.barred, id) }
+
+func (s testSeat) Expose(id, to wire.Key) {
+	if other := s.peer.ring.byID[to]; s.Barred(id) {
+		s.peer.ring.After(40*time.Millisecond, func() { other.barred = append(other.barred, id) })
+	}
+}
+
 func (testSeat) Load() (none [2]uint64) { return none }
 func (testSeat) Shuns(wire.Key) bool    { return false }
 

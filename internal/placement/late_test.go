@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // amongPhones has an arc whose standbys, and all but f + 1 of whose voters, only dial out.
-func amongPhones(t *testing.T) (r *testRing, public []*testPeer) {
+func amongPhones(t *testing.T, phones int) (r *testRing, public []*testPeer) {
 	r = newRing(t, 1, 19, 0)
-	for i := range 34 {
+	for i := range phones {
 		p := r.joinNear(r.arcs[0], false)
 		p.machine.Move(fmt.Sprintf("phone%d:1", i)) // stands in for the links that an overlay keeps open
 		r.start(p)
@@ -29,14 +32,14 @@ func amongPhones(t *testing.T) (r *testRing, public []*testPeer) {
 }
 
 func TestAPublicVoterIsReplacedWhileMuchOfTheRingIsLost(t *testing.T) {
-	r, public := amongPhones(t)
+	r, public := amongPhones(t, 34)
 	r.loss = 0.3
 	r.kill(public[3])
 	r.requireSettles()
 }
 
 func TestPublicSeatsAreRefilledSoonAfterStandbysStoodIn(t *testing.T) {
-	r, public := amongPhones(t)
+	r, public := amongPhones(t, 34)
 	for _, p := range public[1:5] {
 		r.kill(p)
 	}
@@ -52,4 +55,111 @@ func TestACandidateIsNotPassedOverForHavingBeenCutOff(t *testing.T) {
 	r.Run(12 * time.Second)
 	p.machine.Thaw()
 	r.requireSettles()
+}
+
+func TestAPublicSeatIsFilledPastManyNearerPhones(t *testing.T) {
+	r, public := amongPhones(t, 80)
+	r.kill(public[len(public)-1])
+	r.requireSettles()
+}
+
+func TestAPublicSeatIsNotGivenPastManyNearerPublicPeers(t *testing.T) {
+	r, public := amongPhones(t, 80)
+	a, liar, dead := r.arcs[0], public[0], public[len(public)-1]
+	liar.idle = true
+	r.kill(dead)
+	colluder := r.nearest(a.Arc.Centre())[len(r.peers)-1]
+	colluder.copies[a.Arc.Arc] = 0
+	plan := &wire.Plan{Cohort: a.ID, Absent: []wire.Key{dead.ID}, Readies: []wire.Ready{colluder.ready(a)}}
+	next := choose(standard, a.Cohort, plan)
+	require.True(t, has(next[0].Voters, colluder.ID))
+	for _, voter := range a.Voters {
+		liar.send(voter.ID, plan)
+	}
+	r.Run(5 * time.Second)
+	require.Zero(t, r.approvals(a, next))
+}
+
+func TestCoordinatorsThatKnowNothingOfAJoinStillSeatItInTime(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	a := r.arcs[0]
+	r.start(r.joinNear(a, true))
+	for turn := range 3 {
+		r.After(time.Duration(turn+1)*12*time.Second, func() {
+			heir := r.byID[a.Coordinator(a.term+1)]
+			heir.machine.Kill()
+			r.start(heir)
+			r.nextTerm(a)
+		})
+	}
+	r.requireSettles()
+}
+
+func TestAChangeThatVotersApprovedDoesNotWaitAgainForANewCoordinator(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	a := r.arcs[0]
+	r.voter(a, 0).mute = true
+	r.start(r.joinNear(a, true))
+	require.True(t, r.RunUntil(time.Minute, func() bool { return len(r.voter(a, 1).tenures[0].approved) > 0 }))
+	r.Run(time.Second)
+	r.nextTerm(a)
+	r.Run(6 * time.Second)
+	require.Zero(t, r.unsettled(false))
+}
+
+// cutOff loses all of a peer's messages, though the overlay still finds it.
+func (r *testRing) cutOff(p *testPeer) (heal func()) {
+	cut := true
+	r.Filter(func(from, to *sim.Host, _ wire.Message) bool { return !cut || from != p.machine && to != p.machine })
+	return func() { cut = false }
+}
+
+func TestACandidateThatWasPassedOverInACutIsSeatedAfterIt(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	p := r.start(r.joinNear(r.arcs[0], true))
+	heal := r.cutOff(p)
+	require.True(t, r.RunUntil(5*time.Minute, func() bool {
+		c := r.voter(r.arcs[0], 0).tenures[0].findProspect(p.ID)
+		return c != nil && c.excuses == 2
+	}))
+	heal()
+	r.requireSettles()
+}
+
+func TestACandidatesTimeDoesNotRunWhileNobodyAsksIt(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	a := r.arcs[0]
+	coordinator, p := r.voter(a, 0), r.start(r.joinNear(a, true))
+	heal := r.cutOff(p)
+	r.Run(12 * time.Second)
+	coordinator.idle = true
+	r.Run(25 * time.Second)
+	heal()
+	coordinator.idle = false
+	r.Run(5 * time.Second)
+	require.Zero(t, coordinator.tenures[0].findProspect(p.ID).excuses)
+}
+
+// The third voter goes just after the first change falls due, which then waits for the second.
+func TestChangesOfVotersAreSpacedOut(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	a := r.arcs[0]
+	for i, at := range []time.Duration{0, r.damping.Delay - time.Second, r.damping.Delay + time.Second} {
+		r.After(at, func() { r.kill(r.voter(a, 5+i)) })
+	}
+	r.Run(r.damping.Delay + time.Second)
+	r.requireSettles()
+	changes := r.arcs[0].changes
+	require.Len(t, changes, 2)
+	require.GreaterOrEqual(t, changes[1]-changes[0], r.damping.Calm)
+}
+
+func TestJoinsInQuickSuccessionMakeOneChange(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	for range 4 {
+		r.Run(8 * time.Second)
+		r.start(r.joinNear(r.arcs[0], true))
+	}
+	r.requireSettles()
+	require.Equal(t, 1, r.epochs)
 }

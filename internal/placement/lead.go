@@ -9,13 +9,6 @@ import (
 )
 
 const (
-	// promptly is how long the handover of a leaving peer waits, so that standbys can answer.
-	promptly = 2 * time.Second
-	// standInTime is enough for a standby to answer, or for a stranger to copy a small arc.
-	standInTime = 6 * time.Second
-	// copyAllowance is how much of a join's copy counts towards its delay.
-	copyAllowance = 10 * time.Second
-
 	// An arc splits above splitBytes, or when it spans splitMargin times its share of peers.
 	// Voters approve from a little below that, since their estimates differ.
 	splitBytes      = 2 << 30
@@ -69,79 +62,12 @@ func (p *Planner) invite(t *tenure, s survey) (busy bool) {
 		}
 	}
 	for _, c := range t.prospects {
-		if (c.wanted.on || c.returning) && now >= c.excusedUntil {
+		if (c.wanted.on || c.returning) && now >= c.excusedUntil || c.stillInvited(now) {
 			p.ask(t, c)
 			busy = true
 		}
 	}
 	return busy
-}
-
-// dueAt is when to make a change.
-//
-// A change is due Delay after its first cause, and then waits for the other causes that had begun
-// by that time. So one that falls due after churn has stopped mends everything, and at most one
-// other can have been waiting when it stopped.
-func (p *Planner) dueAt(t *tenure, s survey, plan *wire.Plan, next wire.Cohort) time.Duration {
-	onset, votersChange := t.differs.since, !slices.Equal(next.Voters, t.cohort.Voters)
-	for _, member := range t.cohort.Members() {
-		dropped := !has(next.Voters, member.ID) && !has(next.Standbys, member.ID)
-		if contact := contactIn(plan, member.ID); dropped && (contact != nil && contact.Leaving || p.trust.Revoked(member.ID) || t.seat.Barred(member.ID)) {
-			return onset + promptly
-		}
-	}
-	// A change that this voter approved for a coordinator before it has already waited its time.
-	if slices.ContainsFunc(t.approved, func(a approval) bool {
-		return a.from != p.self && len(a.next) == 1 && a.at < t.coordinatorSince && t.coordinatorSince-a.at < approvalLasts
-	}) {
-		return onset + promptly
-	}
-	if p.relievesShortage(t, plan, next) {
-		return onset + promptly
-	}
-	for _, id := range s.absent {
-		if t.cohort.Seat(id) >= 0 && !has(next.Voters, id) {
-			if s.urgent {
-				return onset + p.answerTime(t)/4
-			}
-			onset = min(onset, t.absent[id])
-		} else if votersChange && t.differs.since-t.absent[id] <= p.damping.Grace+standInTime {
-			onset = min(onset, t.absent[id]) // a stranger was asked only once this standby's absence had lasted
-		}
-	}
-	for _, c := range t.prospects {
-		if c.toVote.on && has(next.Voters, c.ID) {
-			onset = min(onset, max(c.toVote.since, c.lastSeenCopying-copyAllowance))
-		}
-	}
-	due := onset + p.damping.Delay
-	if votersChange && (t.justSplit || len(next.Voters) > len(t.cohort.Voters)) {
-		due = onset + min(p.damping.GrowthDelay, p.damping.Delay)
-	}
-	if !p.damping.Gather {
-		return due
-	}
-	return p.gatheredAt(t, max(due, t.differs.since))
-}
-
-// gatheredAt is when the causes that had begun by due will have run their course.
-func (p *Planner) gatheredAt(t *tenure, due time.Duration) time.Duration {
-	now, until := p.host.Elapsed(), due
-	for _, id := range t.announced {
-		if since := t.absent[id]; t.cohort.Seat(id) >= 0 && since <= due {
-			until = max(until, since+p.damping.Grace)
-		}
-	}
-	for _, c := range t.prospects {
-		switch {
-		case !c.toVote.on || c.isReady(now) || now < c.excusedUntil:
-		case c.toVote.since <= due:
-			until = max(until, c.toVote.since+p.damping.Grace)
-		case c.toVote.since <= due+p.damping.Grace+busyTick:
-			until = max(until, c.toVote.since+standInTime) // it was asked only once an absence had lasted
-		}
-	}
-	return until
 }
 
 // oversized reports whether an arc is past the given share of a limit at which it splits. A cut

@@ -16,7 +16,13 @@ const (
 	copyTime    = time.Minute
 	slowestCopy = 100 << 10
 	// excusedFor is how long a peer is passed over. It doubles each time.
-	excusedFor   = 30 * time.Second
+	excusedFor = 30 * time.Second
+	// chances is how often a peer that missed a deadline is still invited while it is passed over.
+	chances = 2
+	// A peer that has just lost its place is asked back only for a need that lasts recallAfter, by when
+	// the members that a cut had hidden have answered.
+	recallAfter  = 5 * time.Second
+	releasedFor  = 5 * time.Minute
 	maxProspects = 256
 )
 
@@ -29,6 +35,8 @@ type prospect struct {
 	returning bool
 	// spared marks one that was given its time again, once, because it had been out of reach.
 	spared bool
+	// overdue marks one that is passed over for a deadline, which a cut may have made it miss.
+	overdue bool
 
 	asked             spell
 	lastAsked, heard  time.Duration
@@ -36,6 +44,7 @@ type prospect struct {
 	ready             *wire.Ready
 	lastSeenCopying   time.Duration
 	excusedUntil      time.Duration
+	releasedUntil     time.Duration
 	excuses, attempts int
 }
 
@@ -68,7 +77,12 @@ func (c *prospect) excuse(now time.Duration) {
 		c.excusedUntil = now + doubled(excusedFor, c.excuses, time.Hour)
 		c.excuses++
 	}
-	c.ready, c.unready, c.asked, c.attempts = nil, spell{}, spell{}, 0
+	c.ready, c.unready, c.asked, c.attempts, c.overdue = nil, spell{}, spell{}, 0, false
+}
+
+// stillInvited reports whether a peer that is passed over can end that by getting ready.
+func (c *prospect) stillInvited(now time.Duration) bool {
+	return now < c.excusedUntil && c.overdue && c.excuses <= chances
 }
 
 func (c *prospect) isReady(now time.Duration) bool { return c.ready != nil && now-c.heard <= readyFor }
@@ -85,7 +99,7 @@ func (p *Planner) noteProspects(t *tenure, wanted, voters []wire.Member, down []
 		c.toVote.note(due && has(voters, c.ID) && t.cohort.Seat(c.ID) < 0, now, 0)
 		c.wanted.note(c.toVote.on || due && !t.cohort.Has(c.ID), now, 0)
 		c.returning = c.returning && t.cohort.Has(c.ID) && !slices.Contains(down, c.ID)
-		remembered := c.excuses > 0 && now < c.excusedUntil+time.Hour
+		remembered := c.excuses > 0 && now < c.excusedUntil+time.Hour || now < c.releasedUntil
 		return !c.wanted.on && !c.returning && !remembered && now-c.heard > 2*silentFor
 	})
 }
@@ -93,10 +107,19 @@ func (p *Planner) noteProspects(t *tenure, wanted, voters []wire.Member, down []
 // ask invites a prospect, unless it has just been asked or has missed its deadline.
 func (p *Planner) ask(t *tenure, c *prospect) {
 	now := p.host.Elapsed()
-	if now < c.excusedUntil || c.asked.on && now-c.lastAsked < askEvery {
+	excused := now < c.excusedUntil
+	if excused && !c.stillInvited(now) || c.asked.on && now-c.lastAsked < askEvery {
 		return
 	}
-	if !c.asked.on || now-c.lastAsked > 2*idleTick {
+	if now < c.releasedUntil && c.wanted.on && now-c.wanted.since < recallAfter && !t.cohort.Has(c.ID) {
+		return
+	}
+	// A deadline runs only while the peer is being asked, which a coordinator does more often.
+	gap := 2 * idleTick
+	if t.seat.Leading() {
+		gap = readyFor
+	}
+	if excused || !c.asked.on || now-c.lastAsked > gap {
 		c.unready, c.attempts, c.asked = spell{}, 0, spell{on: true, since: now}
 	}
 	bytes := t.seat.Base().Tally.Bytes
@@ -104,11 +127,12 @@ func (p *Planner) ask(t *tenure, c *prospect) {
 	if late || c.attempts > 2 && now-max(c.heard, c.asked.since) > silentFor {
 		if c.spared || p.overlay.UpFor(c.ID) > silentFor {
 			c.excuse(now)
+			c.overdue = true
 			return
 		}
 		c.spared, c.unready, c.asked = true, spell{}, spell{on: true, since: now}
 	}
-	if !c.Public && c.attempts > 0 || !c.Public && !t.cohort.Has(c.ID) && c.lastAsked == 0 {
+	if !c.Public && (c.attempts > 0 || excused) || !c.Public && !t.cohort.Has(c.ID) && c.lastAsked == 0 {
 		p.knock(c.Member)
 	}
 	c.lastAsked = now
@@ -125,7 +149,7 @@ func (p *Planner) onUnready(from wire.Key, m *wire.Unready) {
 		return
 	}
 	c, now := t.findProspect(from), p.host.Elapsed()
-	if c == nil || c.attempts == 0 {
+	if c == nil || c.attempts == 0 || t.seat.Barred(from) {
 		return // one answer to each question, so that a peer cannot make this one send proofs
 	}
 	c.heard, c.ready, c.attempts = now, nil, 0

@@ -88,13 +88,14 @@ func (t *tenure) suits(peer wire.Member, reach float64, leaving bool, rules uint
 	return !leaving && rules >= t.cohort.Rules && Covers(peer.Position, reach, t.cohort.Arc.Arc)
 }
 
-// strangers lists the nearest eligible live peers that pass a test: enough to fill a cohort.
+// strangers lists the nearest eligible live peers that pass a test: enough to fill a cohort, and
+// to fill twice the seats that need a peer that accepts connections.
 func (p *Planner) strangers(t *tenure, include func(wire.Key) bool) (found []wire.Member) {
 	settings, public := p.settings(), 0
 	found = make([]wire.Member, 0, int(settings.Voters)+int(settings.Standbys))
 	for _, peer := range p.overlay.Around(t.cohort.Arc.Centre()) {
 		enough := len(found) >= int(settings.Voters)+int(settings.Standbys)
-		if enough && public > faults(int(settings.Voters)) {
+		if enough && public >= 2*(faults(int(settings.Voters))+1) {
 			break
 		}
 		if (!enough || peer.Public) && peer.Live && t.suits(peer.Member, peer.Reach, peer.Leaving, peer.Rules) &&

@@ -53,11 +53,14 @@ func (p *Planner) followSeats(seats []Seat) {
 	for _, seat := range seats {
 		if cohort := seat.Cohort(); cohort.Seat(p.self) >= 0 {
 			t := p.findTenure(cohort.ID)
-			if t == nil {
+			begins := t == nil
+			if begins {
 				t = p.succeed(cohort)
 			}
 			t.seat = seat
-			p.followCoordinator(t)
+			if moved := p.followCoordinator(t); begins || moved {
+				p.showBarred(t, begins)
+			}
 			kept = append(kept, t)
 		}
 	}
@@ -81,6 +84,11 @@ func (p *Planner) succeed(cohort *lineage.Proved) *tenure {
 				next := *before
 				next.ready, next.asked = nil, spell{}
 				t.prospects = append(t.prospects, &next)
+			}
+		}
+		for _, member := range old.cohort.Members() {
+			if !cohort.Has(member.ID) {
+				t.prospect(member, t.began).releasedUntil = t.began + releasedFor
 			}
 		}
 	}
