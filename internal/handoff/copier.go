@@ -136,5 +136,10 @@ func (c *Copier) sendBulk(to host.Addr, m wire.Message) {
 	c.config.Host.SendBulk(to, m)
 }
 
-// encodedBytes is a slight overestimate that costs no encoding.
-func encodedBytes(m wire.Message) uint64 { return uint64(m.Msgsize()) }
+// encodedBytes does not encode a piece, whose estimate is close. That of a small message is twice too large.
+func encodedBytes(m wire.Message) uint64 {
+	if _, isPiece := m.(*wire.CopyPiece); isPiece {
+		return uint64(m.Msgsize())
+	}
+	return uint64(len(wire.Append(nil, m)))
+}

@@ -14,6 +14,8 @@ const (
 	tickEvery   = 250 * time.Millisecond
 	resendEvery = 500 * time.Millisecond
 	renewEvery  = 5 * time.Second
+	// asksPerRelay is few enough that every relay is tried before an attempt is given up.
+	asksPerRelay = 3
 )
 
 type phase uint8
@@ -166,10 +168,12 @@ func (k *Copy) ask(seat int) {
 }
 
 // relays is one public voter at first, and all of them once that has not been enough: f of the
-// f+1 may be dead or drop what they should pass on.
+// f+1 may be dead or drop what they should pass on. One that has brought an answer may drop the
+// next, so it is relied on only for a few asks in a row.
 func (k *Copy) relays(to *voter) []wire.Key {
 	all := slices.DeleteFunc(k.cohort.Coordinators(), func(id wire.Key) bool { return id == k.copier.self })
-	if len(all) == 0 || k.phase != fetching && (k.failures > 0 || k.asks > 0) {
+	doubted := k.asks > 0 && (to.standing == nil || k.asks%asksPerRelay == 0) || k.failures > 0 && to.relay == wire.Key{}
+	if len(all) == 0 || k.phase != fetching && doubted {
 		return all
 	}
 	if to.relay != (wire.Key{}) {

@@ -11,6 +11,10 @@ import (
 const (
 	window     = 16
 	busyWindow = 4
+	// firstWindow grows by one with each piece, so that a slow link shows before it is swamped.
+	firstWindow = 4
+	// slowestDownlink is the bytes a second below which a receiver blames its holders.
+	slowestDownlink = 100 << 10
 	// stallTime without a good piece ends an attempt. It doubles each time, for slow links' sake.
 	stallTime = 15 * time.Second
 )
@@ -23,6 +27,10 @@ type transfer struct {
 	fetches    []*fetch
 	progressed time.Duration
 	checking   pace
+	// arrived counts the buckets fetched so far, whose arrivedBytes took arrivedIn.
+	arrived      int
+	arrivedBytes uint64
+	arrivedIn    time.Duration
 }
 
 // fetch is one bucket that differs, or the manifest if bucket is nil.
@@ -39,7 +47,8 @@ type fetch struct {
 
 func (k *Copy) beginFetch(vouch *wire.Vouch) {
 	k.phase, k.moving, k.turn = fetching, false, 0
-	k.transfer = transfer{vouch: vouch, progressed: k.host.Elapsed()}
+	k.began = k.host.Elapsed()
+	k.transfer = transfer{vouch: vouch, progressed: k.began}
 	if !slices.ContainsFunc(k.short, k.adoptManifest) {
 		k.fetches = append(k.fetches, k.newFetch(nil, local{}))
 	}
@@ -96,7 +105,7 @@ func (k *Copy) stepFetch() {
 
 // checkSlice compares a few buckets with the disk, and queues fetches for those that differ.
 func (k *Copy) checkSlice() {
-	disk, now, limit := k.copier.config.Disk, k.host.Elapsed(), window
+	disk, now, limit := k.copier.config.Disk, k.host.Elapsed(), min(firstWindow+k.arrived, window)
 	if k.copier.config.Busy() && !k.urgent {
 		limit = busyWindow
 	}
@@ -127,7 +136,7 @@ func (k *Copy) checkSlice() {
 // dispatch gives a fetch to a holder, if it has none or that one is overdue.
 func (k *Copy) dispatch(f *fetch, now time.Duration) {
 	if f.holder >= 0 {
-		if now < f.due {
+		if now < f.due || now-f.asked[f.holder] < k.downlinkTime() {
 			return
 		}
 		k.voters[f.holder].strike(now, 1)
@@ -149,6 +158,22 @@ func (k *Copy) dispatch(f *fetch, now time.Duration) {
 		f.asked[f.holder] = now
 	}
 	k.copier.sendBulk(k.copier.config.Peers.Addr(v.ID), f.request)
+}
+
+// downlinkTime is how long the fetches under way may take to share this peer's own link. Asking
+// again sooner would only make it carry them twice.
+func (k *Copy) downlinkTime() time.Duration {
+	var bytes uint64
+	for _, f := range k.fetches {
+		if f.holder >= 0 && f.bucket != nil {
+			bytes += f.bucket.bytes
+		}
+	}
+	slowest := timeFor(bytes, slowestDownlink)
+	if k.arrivedBytes == 0 {
+		return slowest
+	}
+	return time.Duration(min(float64(slowest), 2*float64(k.arrivedIn)*float64(bytes)/float64(k.arrivedBytes)))
 }
 
 func (k *Copy) unassign(f *fetch) {
@@ -203,6 +228,7 @@ func (k *Copy) accept(f *fetch, piece *wire.CopyPiece) bool {
 	}
 	k.wrote = true
 	k.doneBytes += f.bucket.bytes
+	k.arrived, k.arrivedBytes, k.arrivedIn = k.arrived+1, k.arrivedBytes+f.bucket.bytes, k.host.Elapsed()-k.began
 	return true
 }
 

@@ -96,3 +96,22 @@ func BenchmarkScanBucket(b *testing.B) {
 		writer.addBucket(w.states[1])
 	}
 }
+
+func TestAWaitingReceiverDoesNotAskThroughEveryRelayEachTime(t *testing.T) {
+	w := newWorld(t, 1, 19, 10)
+	w.fill(100, 100)
+	w.after(2*roundTrip+roundTrip/4, func() { w.commit() }) // the first height is missed, and the next is slow to come
+	w.keepCommitting(700*time.Millisecond, func() { w.commit() })
+	p, asks, encoded := w.addPeer(false), 0, 0
+	p.lie = func(m wire.Message) wire.Message {
+		if _, ok := m.(*wire.CopyAsk); ok {
+			asks++
+		}
+		encoded += len(wire.Append(nil, m))
+		return m
+	}
+	p.mustCopy(5 * time.Second)
+	require.Less(t, asks, 300, "every relay each time makes 450")
+	_, out := p.copier.Moved()
+	require.EqualValues(t, encoded, out)
+}
