@@ -8,6 +8,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// starvedAfter is how many fetches fail in about two minutes.
+const starvedAfter = 36
+
 type catchUp struct {
 	alarm *host.Alarm
 	// wanted is the highest round known to be certified, whose block may not be here.
@@ -23,6 +26,9 @@ type catchUp struct {
 }
 
 func (r *Replica) behind() bool { return r.catchUp.wanted.After(roundOf(r.safety.High)) }
+
+// Starved reports whether the blocks that the replica lacks have long been asked for in vain.
+func (r *Replica) Starved() bool { return r.catchUp.misses >= starvedAfter }
 
 // want notes a certified round whose block is missing, and asks a peer that should have it.
 func (r *Replica) want(from wire.Key, cert *wire.Cert) {

@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -189,4 +191,88 @@ func TestCoordinatorThatRenewsItsTermForEverIsReplaced(t *testing.T) {
 		w.Run(400 * time.Millisecond)
 	}
 	t.Fatal("the coordinator kept its role")
+}
+
+// Four honest voters hold the new epoch, and f liars say that they do. If the rest believed them, and
+// gave up the old epoch for a copy, too few would ever vouch for it.
+func TestLiarsCannotTalkNewcomersOutOfTheLastBlocks(t *testing.T) {
+	w := fourFoundersAnd15Newcomers(t)
+	liars, lostUntil := simring.Hosts(w.Peers[4:10]...), time.Duration(0)
+	w.pass = func(from, to *sim.Host, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.Proposal:
+			if len(m.Block.Next) > 0 && lostUntil == 0 {
+				lostUntil = w.Elapsed() + 20*time.Second
+			}
+		case *wire.Chain:
+			if len(m.Blocks) > 0 && w.Elapsed() < lostUntil && !slices.Contains(liars, to) {
+				return false
+			}
+		case *wire.Located, *wire.Fetch:
+			return true
+		}
+		return lostUntil == 0 || !slices.Contains(liars, from)
+	}
+	require.True(t, w.Await(2*time.Minute, func() bool { return w.arc("k").Epoch > 0 }))
+	require.Len(t, w.voters("k"), 19)
+	w.Run(40 * time.Second)
+	w.put("k", "new")
+}
+
+// Seven hold the new epoch: enough to vouch for a copy, and too few to be believed at once.
+func TestNewcomersThatNeverGetTheLastBlocksCopyInTheEnd(t *testing.T) {
+	w := fourFoundersAnd15Newcomers(t)
+	old, lucky, ending := w.arc("k").Cohort, simring.Hosts(w.Peers[:7]...), false
+	w.pass = func(_, to *sim.Host, m wire.Message) bool {
+		if p, ok := m.(*wire.Proposal); ok && len(p.Block.Next) > 0 {
+			ending = true
+		}
+		chain, ok := m.(*wire.Chain)
+		return !ok || !ending || chain.Cohort != old || len(chain.Blocks) == 0 || slices.Contains(lucky, to)
+	}
+	require.True(t, w.Await(2*time.Minute, func() bool { return w.arc("k").Epoch > 0 }))
+	w.Run(150 * time.Second)
+	w.put("k", "new")
+}
+
+func fourFoundersAnd15Newcomers(t *testing.T) *world {
+	t.Helper()
+	w := newWorld(t, simring.Config{
+		World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Settings: wire.Settings{Voters: 19, ArcPeers: 64},
+	})
+	w.put("k", "v")
+	for range 15 {
+		w.Join(simring.PeerConfig{})
+	}
+	return w
+}
+
+// Two voters learn of a term from its proposal alone, so the last end that they hold is older.
+func TestAnOldTermEndIsNotSentToAndFro(t *testing.T) {
+	w := oneCohort(t, simring.Servers(7))
+	pair := w.voters("k")[5:]
+	var end *wire.TermEnd
+	bounces := 0
+	w.pass = func(from, to *sim.Host, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.Ballot:
+			return false
+		case *wire.TermEnd:
+			if end = cmp.Or(end, m); slices.Contains(simring.Hosts(pair...), to) {
+				if m.Term == end.Term && slices.Contains(simring.Hosts(pair...), from) {
+					bounces++
+				}
+				return m.Term == end.Term
+			}
+		}
+		return true
+	}
+	w.app.Go(putOf("k", "never certified"))
+	require.True(t, w.RunUntil(time.Minute, func() bool {
+		return end != nil && min(pair[0].Holding(0).Term, pair[1].Holding(0).Term) > end.Term
+	}))
+	bounces = 0
+	pair[0].Process().Send(pair[1].Addr(), end)
+	w.Run(500 * time.Millisecond)
+	require.Equal(t, 1, bounces)
 }

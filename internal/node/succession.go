@@ -30,10 +30,15 @@ func (n *Node) noteSuccessor(next *lineage.Cohort, holder wire.Key, cert *wire.C
 }
 
 // awaitsSuccessor reports whether too few voters are known to hold next to vouch for a copy. If
-// so it asks them again, both for that and for the blocks that the holding lacks.
+// so it asks them again, both for that and for the blocks that the holding lacks. A copy needs
+// more than f, and f of those who say that they hold it may be lying. They are believed only once
+// the blocks have long failed to come.
 func (n *Node) awaitsSuccessor(h *holding, next *lineage.Proved) bool {
 	if h.replica == nil || next.Previous != h.cohort.ID || next.Generation != h.cohort.Generation ||
-		next.Seat(n.self) < 0 || bits.OnesCount64(h.successors) > next.Faults() {
+		next.Seat(n.self) < 0 {
+		return false
+	}
+	if holders := bits.OnesCount64(h.successors); holders > 2*next.Faults() || holders > next.Faults() && h.replica.Starved() {
 		return false
 	}
 	for _, voter := range next.Voters {

@@ -232,3 +232,29 @@ func TestJunkBallotsSpoilFewBatches(t *testing.T) {
 	require.Positive(t, scheme.spoilt)
 	require.LessOrEqual(t, scheme.spoilt, 3*faults)
 }
+
+// The next coordinator misses the evidence as it goes round, as one that joins later does.
+func TestCoordinatorThatMissedTheEvidenceIsShownIt(t *testing.T) {
+	t.Parallel()
+	w := servers(t, 28)
+	liar, heir, dupe := w.Coordinator(0), w.Voters(0)[1], w.Voters(0)[9]
+	liar.Intercept(func(to host.Addr, m wire.Message) wire.Message {
+		if p, ok := m.(*wire.Proposal); ok && to.ID == dupe.ID() {
+			return repledged(liar, p, func(b *wire.Block) { b.Time++ })
+		}
+		return m
+	})
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		switch m.(type) {
+		case *wire.Pledge, *wire.Equivocation:
+			return to != heir.Host
+		}
+		return true
+	})
+	w.serve(5 * time.Second)
+	require.Equal(t, heir, w.Coordinator(0))
+	require.Equal(t, 1, w.seated([]*simring.Peer{liar}))
+	w.Filter(nil)
+	w.serve(time.Minute)
+	require.Zero(t, w.seated([]*simring.Peer{liar}))
+}
