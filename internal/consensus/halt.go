@@ -27,11 +27,20 @@ func (r *Replica) Halted() bool { return r.halt.on }
 // Frozen reports whether the replica must stay where it is.
 func (r *Replica) Frozen() bool { return r.halt.on && r.Host.Elapsed() >= r.halt.thawedUntil }
 
-// Thaw lets a halted replica catch up for a moment.
-func (r *Replica) Thaw() { r.halt.thawedUntil = r.Host.Elapsed() + thawTime }
+// Thaw lets a halted replica catch up for a moment, or ends that.
+func (r *Replica) Thaw(on bool) {
+	if r.halt.thawedUntil = 0; on {
+		r.halt.thawedUntil = r.Host.Elapsed() + thawTime
+	}
+}
 
-// Freeze ends a thaw.
-func (r *Replica) Freeze() { r.halt.thawedUntil = 0 }
+// Approach has a thawed replica catch up with another survivor. Once a fetch has failed it asks each
+// that is ahead, since the one with the highest certificate may be withholding its block.
+func (r *Replica) Approach(holder wire.Key, high *wire.Cert) {
+	if !r.Frozen() && r.Observe(holder, high) && !r.closed && r.catchUp.misses > 0 && roundOf(high).After(roundOf(r.safety.High)) {
+		r.sendFetch(holder)
+	}
+}
 
 // Halt closes the replica for good. Every replica that is opened afterwards in the arc and
 // generation has no seat. The promise stands once the disk has synced.

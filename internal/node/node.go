@@ -133,6 +133,8 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 		n.onWhich(from, m)
 	case *wire.FinalAsk:
 		n.onFinalAsk(from, m)
+	case *wire.Cue:
+		n.onCue(from, m)
 	case *wire.Finals:
 		n.onFinals(from, m)
 	case *wire.Located:

@@ -3,10 +3,13 @@ package node
 import (
 	"github.com/lanternfield/ringcohort/internal/consensus"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/revival"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
+
+var cuesPrefix = []byte("nq")
 
 func (h *holding) halted() bool { return h.replica != nil && h.replica.Halted() }
 
@@ -18,17 +21,56 @@ func (n *Node) halt(h *holding) {
 	n.settle.Within(0)
 }
 
+// lastCue is kept on the disk, or a restart would let a liar move a survivor off its last statement.
+func (n *Node) lastCue(arc wire.Arc, generation uint32) *wire.Cue {
+	cue := new(wire.Cue)
+	if stored := n.Disk.Get(arc.Key(cuesPrefix)); stored != nil {
+		if kv.MustParse(stored, cue); cue.Generation >= generation {
+			return cue
+		}
+	}
+	return nil
+}
+
+// onCue lets halted holdings catch up, or stops them.
+func (n *Node) onCue(from host.Sender, cue *wire.Cue) {
+	if !cue.Arc.Valid() || len(n.overlapping(cue.Arc.Arc)) == 0 || !revival.Heeds(n.Trust, cue, n.lastCue(cue.Arc, 0)) {
+		return
+	}
+	n.Disk.Write([]kv.Change{{Key: cue.Arc.Key(cuesPrefix), Value: wire.Append(nil, cue)}})
+	for _, h := range n.overlapping(cue.Arc.Arc) {
+		if h.cohort.Generation == cue.Generation {
+			n.passOn(from, h, cue)
+			if h.halted() {
+				h.replica.Thaw(!cue.Settle)
+			}
+		}
+	}
+}
+
+// passOn hands what a steward sent to the members that it cannot dial.
+func (n *Node) passOn(from host.Sender, h *holding, m wire.Message) {
+	for _, member := range h.cohort.Members() {
+		if !from.IsPeer() && !member.Public && member.ID != n.self {
+			n.send(member.ID, m)
+		}
+	}
+}
+
 // onFinalAsk halts a holding on the stewards' order, and says where it ended.
 func (n *Node) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 	order, h := &ask.Order.Halt, n.holdingOf(ask.Cohort)
 	if n.Trust.CheckHalt(&ask.Order) != nil {
 		return
 	}
+	uncued := n.lastCue(order.Arc, order.Generation) == nil // the first release's stewards send no cues
 	if h == nil || h.replica == nil || !h.cohort.Has(n.self) || order.Arc != h.cohort.Arc || order.Generation != h.cohort.Generation {
 		for _, earlier := range n.overlapping(order.Arc.Arc) {
 			if earlier.halted() {
-				earlier.replica.Thaw() // it may have to reach the epoch that the stewards ask about
-				n.lookUp(order.Arc.Start)
+				if uncued && earlier.cohort.Generation == order.Generation {
+					earlier.replica.Thaw(true)
+				}
+				n.lookUp(order.Arc.Start) // it may have to reach the epoch that the stewards ask about
 			}
 		}
 		return
@@ -39,20 +81,12 @@ func (n *Node) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 		}
 		n.halt(h)
 	}
-	if !from.IsPeer() {
-		for _, member := range h.cohort.Members() {
-			if !member.Public && member.ID != n.self {
-				n.send(member.ID, ask)
-			}
-		}
-	}
+	n.passOn(from, h, ask)
 	r := h.replica
-	if ask.Settle {
-		r.Freeze()
-	} else {
-		r.Thaw()
-		r.Observe(ask.Holder, ask.High)
+	if uncued {
+		r.Thaw(!ask.Settle)
 	}
+	r.Approach(ask.Holder, ask.High)
 	if h.replica != r {
 		return
 	}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -60,12 +61,16 @@ func (s *steward) tellAll(m wire.Message) (hints []wire.Hint) {
 	return hints
 }
 
+func (s *steward) begin(root identity.Signer, life time.Duration, seeds []wire.Hint) {
+	halt := wire.Halt{Arc: s.lost.Arc, Generation: s.lost.Generation, Expires: wire.TimeOf(s.Now().Add(life))}
+	order := &wire.SignedHalt{Halt: halt, Endorsements: []wire.Endorsement{{Root: s.Genesis.Root.Key(), Signature: root.Sign(s.trust.HaltDigest(&halt))}}}
+	s.canvass = revival.NewCanvass(s.host.Process(), s.trust, root, order, s.lost.Cohort, seeds)
+}
+
 func (s *steward) halt(root identity.Signer, life time.Duration) []wire.Final {
 	s.canvass = nil
 	hints := s.tellAll(&wire.Locate{Position: s.at})
-	halt := wire.Halt{Arc: s.lost.Arc, Generation: s.lost.Generation, Expires: wire.TimeOf(s.Now().Add(life))}
-	order := &wire.SignedHalt{Halt: halt, Endorsements: []wire.Endorsement{{Root: s.Genesis.Root.Key(), Signature: root.Sign(s.trust.HaltDigest(&halt))}}}
-	s.canvass = revival.NewCanvass(s.host.Process(), s.trust, order, s.lost.Cohort, hints[:1])
+	s.begin(root, life, hints[:1])
 	for _, hint := range hints {
 		s.canvass.Receive(host.Sender{}, &wire.Located{Hints: []wire.Hint{hint}})
 	}
@@ -265,4 +270,130 @@ func TestRecoveryKeepsAWriteThatNoSurvivorKnewWasCommitted(t *testing.T) {
 	s.publish(plan.Revived)
 	w.Run(5 * time.Second)
 	w.expect("k", "new")
+}
+
+// impersonate has a member that is shown the order ask the others as the stewards do, many times
+// a second, with whatever settle says, and play them the stewards' first cue again.
+func (w *world) impersonate(liar *simring.Peer, settle bool, pass func(m wire.Message) bool) {
+	var ask *wire.FinalAsk
+	var cue *wire.Cue
+	w.pass = func(_, _ *sim.Host, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.FinalAsk:
+			ask = &wire.FinalAsk{Order: m.Order, Cohort: m.Cohort, Settle: settle}
+		case *wire.Cue:
+			cue = cmp.Or(cue, m)
+		}
+		return pass(m)
+	}
+	var repeat func()
+	repeat = func() {
+		for _, p := range w.Peers {
+			if p != liar && ask != nil {
+				liar.Process().Send(p.Addr(), ask)
+			}
+			if p != liar && cue != nil {
+				forged := *cue
+				forged.Time, forged.Settle = wire.TimeOf(w.Now()), settle
+				liar.Process().Send(p.Addr(), cue)
+				liar.Process().Send(p.Addr(), &forged)
+			}
+		}
+		w.After(50*time.Millisecond, repeat)
+	}
+	repeat()
+}
+
+func TestALiarWithTheOrderCannotKeepSurvivorsApart(t *testing.T) {
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 5}, Peers: simring.Servers(19), Arcs: 1})
+	w.put("k", "old")
+	voters := w.voters("k")
+	lost, liar, lagging := voters[:10], voters[10], voters[14:]
+	killAll(lagging)
+	w.put("k", "new")
+	w.Run(time.Second)
+	killAll(lost)
+	catchUpFrom := w.Elapsed() + 3*time.Second // once the order has gone round
+	w.impersonate(liar, true, func(m wire.Message) bool {
+		_, isChain := m.(*wire.Chain)
+		return !isChain || w.Elapsed() > catchUpFrom
+	})
+	restartAll(lagging)
+	s := w.newSteward("k")
+	plan := s.plan()
+	require.GreaterOrEqual(t, plan.Survivors, 8)
+	s.publish(plan.Revived)
+	w.Run(5 * time.Second)
+	w.expect("k", "new")
+}
+
+func TestALiarWithTheOrderCannotMoveSurvivorsOffTheirStatements(t *testing.T) {
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 2}, Peers: simring.Servers(19), Arcs: 1})
+	w.put("k", "kept")
+	w.Run(time.Second)
+	voters := w.voters("k")
+	lost, survivors := voters[:15], voters[15:]
+	killAll(survivors)
+	w.put("k", "lost")
+	killAll(lost)
+	restartAll(survivors)
+	w.impersonate(survivors[0], false, func(wire.Message) bool { return true })
+	s := w.newSteward("k")
+	plan := s.plan()
+
+	restartAll(survivors[1:])
+	restartAll(lost[:3])
+	w.Run(20 * time.Second)
+	s.publish(plan.Revived)
+	w.Run(5 * time.Second)
+	w.expect("k", "kept")
+}
+
+// The liar names the highest certificate and serves no blocks. Only one honest survivor has them.
+func TestALiarThatWithholdsItsBlockKeepsNoSurvivorBehind(t *testing.T) {
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 6}, Peers: simring.Servers(19), Arcs: 1})
+	w.put("k", "old")
+	w.Run(time.Second)
+	voters := w.voters("k")
+	liar, lagging, lost := voters[0], voters[1:7], voters[7:18]
+	killAll(lagging)
+	w.pass = func(_, _ *sim.Host, m wire.Message) bool {
+		_, isChain := m.(*wire.Chain)
+		_, isStanding := m.(*wire.Standing)
+		return !isChain && !isStanding
+	}
+	w.put("k", "new")
+	killAll(lost)
+	restartAll(lagging)
+	catchUpFrom := w.Elapsed() + 4*time.Second
+	w.pass = func(from, _ *sim.Host, m wire.Message) bool {
+		_, isChain := m.(*wire.Chain)
+		return !isChain || from != liar.Host && w.Elapsed() > catchUpFrom
+	}
+	s := w.newSteward("k")
+	plan := s.plan()
+	require.Equal(t, 8, plan.Survivors)
+}
+
+func TestFalseAddressesKeepNoSurvivorFromTheStewards(t *testing.T) {
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 7}, Peers: simring.Servers(19), Arcs: 1})
+	w.put("k", "v")
+	voters := w.voters("k")
+	killAll(voters[:7])
+	s, liar := w.newSteward("k"), voters[7]
+	lies := &wire.Located{}
+	for _, p := range voters[8:] {
+		lies.Hints = append(lies.Hints, wire.Hint{ID: p.ID(), Addr: liar.Addr().Dial})
+	}
+	s.tellAll(&wire.Locate{Position: s.at})
+	s.host.Restart() // without the links that it has made
+	s.begin(s.Genesis.Root, time.Hour, []wire.Hint{{ID: voters[8].ID(), Addr: voters[8].Addr().Dial}})
+	for range 1000 {
+		s.canvass.Receive(host.Sender{Addr: liar.Addr()}, lies)
+		w.Run(10 * time.Millisecond)
+	}
+	require.Len(t, s.canvass.Statements(), 12)
+	for _, hint := range s.canvass.Hints() {
+		require.Equal(t, w.Peer(hint.ID).Addr().Dial, hint.Addr)
+	}
 }

@@ -1,6 +1,8 @@
 package revival
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -20,19 +22,28 @@ const (
 type Canvass struct {
 	host  host.Host
 	trust *identity.Trust
+	root  identity.Signer
 	order *wire.SignedHalt
 	lost  *lineage.Cohort
 	alarm *host.Alarm
 
-	addrs  map[wire.Key]string
+	addrs  map[wire.Key][]hearsay
 	finals map[wire.Key]*wire.Final
 	turn   int
 	settle bool
+	cued   wire.Time
 }
 
-// NewCanvass starts at once, from any peers' addresses, and runs until it is stopped.
-func NewCanvass(h host.Host, t *identity.Trust, order *wire.SignedHalt, lost *lineage.Cohort, seeds []wire.Hint) *Canvass {
-	c := &Canvass{host: h, trust: t, order: order, lost: lost, addrs: map[wire.Key]string{}, finals: map[wire.Key]*wire.Final{}}
+// hearsay is where one peer says that a member listens.
+type hearsay struct {
+	teller wire.Key
+	addr   string
+}
+
+// NewCanvass starts at once, from any peers' addresses, and runs until it is stopped. root is the
+// key of the steward who runs it.
+func NewCanvass(h host.Host, t *identity.Trust, root identity.Signer, order *wire.SignedHalt, lost *lineage.Cohort, seeds []wire.Hint) *Canvass {
+	c := &Canvass{host: h, trust: t, root: root, order: order, lost: lost, addrs: map[wire.Key][]hearsay{}, finals: map[wire.Key]*wire.Final{}}
 	c.alarm = host.NewAlarm(h, c.askAll)
 	for _, seed := range seeds {
 		c.locate(host.Addr{ID: seed.ID, Dial: seed.Addr})
@@ -63,13 +74,29 @@ func (c *Canvass) askAll() {
 		holder := &statements[c.turn%len(statements)]
 		ask.High, ask.Holder = holder.High, holder.Member
 	}
+	c.cued = max(c.cued+1, wire.TimeOf(c.host.Now()))
+	cue := &wire.Cue{Arc: c.lost.Arc, Generation: c.lost.Generation, Time: c.cued, Settle: c.settle, Root: c.root.Key()}
+	cue.Signature = c.root.Sign(cueDigest(c.trust, *cue))
 	for _, member := range c.lost.Members() {
 		if member.Public {
-			to := host.Addr{ID: member.ID, Dial: c.addrs[member.ID]}
+			to := host.Addr{ID: member.ID, Dial: c.addr(member.ID)}
+			c.host.Send(to, cue)
 			c.host.Send(to, ask)
 			c.locate(to)
 		}
 	}
+}
+
+// addr takes a member's own word, and until then tries each teller's in turn, since some may lie.
+func (c *Canvass) addr(member wire.Key) string {
+	told := c.addrs[member]
+	if i := slices.IndexFunc(told, func(h hearsay) bool { return h.teller == member }); i >= 0 {
+		return told[i].addr
+	}
+	if len(told) == 0 {
+		return ""
+	}
+	return told[c.turn%len(told)].addr
 }
 
 // Statements are the members' latest, in the cohort's order.
@@ -85,7 +112,7 @@ func (c *Canvass) Statements() (statements []wire.Final) {
 // Hints are where the members that have answered listen.
 func (c *Canvass) Hints() (hints []wire.Hint) {
 	for _, member := range c.lost.Members() {
-		if addr := c.addrs[member.ID]; addr != "" && c.finals[member.ID] != nil {
+		if addr := c.addr(member.ID); addr != "" && c.finals[member.ID] != nil {
 			hints = append(hints, wire.Hint{ID: member.ID, Addr: addr})
 		}
 	}
@@ -93,12 +120,14 @@ func (c *Canvass) Hints() (hints []wire.Hint) {
 }
 
 // Receive implements host.Machine.
-func (c *Canvass) Receive(_ host.Sender, m wire.Message) {
+func (c *Canvass) Receive(from host.Sender, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Located:
 		for _, hint := range m.Hints {
-			if c.lost.Has(hint.ID) && (c.finals[hint.ID] == nil || c.addrs[hint.ID] == "") {
-				c.addrs[hint.ID] = hint.Addr
+			if c.lost.Has(hint.ID) && hint.Addr != "" {
+				others := slices.DeleteFunc(c.addrs[hint.ID], func(h hearsay) bool { return h.teller == from.ID })
+				c.addrs[hint.ID] = append(others, hearsay{from.ID, hint.Addr})
+				slices.SortFunc(c.addrs[hint.ID], func(a, b hearsay) int { return bytes.Compare(a.teller[:], b.teller[:]) })
 			}
 		}
 	case *wire.Finals:

@@ -155,7 +155,11 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order)
 	if err != nil {
 		return nil, err
 	}
-	plan, peers, err := v.canvass(ctx, access.patience(), &order.SignedHalt, lost.Cohort)
+	root, err := s.signer(rootFile)
+	if err != nil {
+		return nil, err
+	}
+	plan, peers, err := v.canvass(ctx, access.patience(), root, &order.SignedHalt, lost.Cohort)
 	if err != nil {
 		return nil, err
 	}
@@ -173,10 +177,10 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order)
 }
 
 // canvass takes all its patience, since every further survivor bears one more liar.
-func (v *visit) canvass(ctx context.Context, patience time.Duration, order *wire.SignedHalt, lost *lineage.Cohort) (*revival.Plan, []wire.Hint, error) {
+func (v *visit) canvass(ctx context.Context, patience time.Duration, root identity.Signer, order *wire.SignedHalt, lost *lineage.Cohort) (*revival.Plan, []wire.Hint, error) {
 	var c *revival.Canvass
 	v.loop.Call(func() {
-		c = revival.NewCanvass(v.loop, v.trust, order, lost, slices.Concat(v.holders, v.seeds))
+		c = revival.NewCanvass(v.loop, v.trust, root, order, lost, slices.Concat(v.holders, v.seeds))
 		v.also = c
 	})
 	select {
