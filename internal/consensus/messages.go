@@ -80,7 +80,7 @@ func (r *Replica) receiveFromVoter(from wire.Key, seat int, m wire.Message) {
 		r.answerSummons(seat, m)
 		r.onBallot(seat, m)
 	case *wire.ReadRound:
-		r.onReadRound(from, m, r.safety.High)
+		r.onReadRound(from, m)
 	case *wire.ReadBallot:
 		r.onReadBallot(seat, m)
 	case *wire.Complaint:

@@ -213,15 +213,21 @@ func (r *Replica) openRound(s *reads, round *readRound) *wire.ReadRound {
 	return ask
 }
 
-// onReadRound signs the answers in this voter's committed state, if they are fresh as of known,
+func (r *Replica) onReadRound(from wire.Key, round *wire.ReadRound) {
+	if ballot := r.signReads(from, round, r.safety.High); ballot != nil {
+		r.send(from, ballot)
+	}
+}
+
+// signReads signs the answers in this voter's committed state, if they are fresh as of known,
 // its highest certificate when it first saw the nonces.
-func (r *Replica) onReadRound(from wire.Key, round *wire.ReadRound, known *wire.Cert) {
+func (r *Replica) signReads(from wire.Key, round *wire.ReadRound, known *wire.Cert) *wire.ReadBallot {
 	switch {
-	case !r.recovery.done || len(round.Queries) > maxRoundQueries:
-		return
+	case round == nil || !r.recovery.done || len(round.Queries) > maxRoundQueries:
+		return nil
 	case round.Height > r.root.Height:
 		r.lag(from)
-		return
+		return nil
 	case round.Height < r.root.Height:
 		r.sendNews(from)
 	}
@@ -229,7 +235,7 @@ func (r *Replica) onReadRound(from wire.Key, round *wire.ReadRound, known *wire.
 	if heightOf(known) > r.root.Height {
 		tip := r.certified(known)
 		if tip == nil {
-			return
+			return nil
 		}
 		certified = r.uncommitted(tip)
 	}
@@ -240,13 +246,13 @@ func (r *Replica) onReadRound(from wire.Key, round *wire.ReadRound, known *wire.
 			answers[i], ok = txn.Answer(r.Disk, r.cohort.Arc.Arc, query)
 		}
 		if !ok {
-			return
+			return nil
 		}
 		size += answers[i].Msgsize()
 	}
 	vote, _ := r.readVote(answers)
 	r.doubtful = r.doubtful || round.Height == r.root.Height && vote.Answers != round.Answers
-	r.send(from, &wire.ReadBallot{Cohort: r.cohort.ID, ID: round.ID, Signature: r.sign(lineage.PurposeRead, &vote)})
+	return &wire.ReadBallot{Cohort: r.cohort.ID, ID: round.ID, Signature: r.sign(lineage.PurposeRead, &vote)}
 }
 
 func (r *Replica) onReadBallot(seat int, ballot *wire.ReadBallot) {

@@ -41,8 +41,9 @@ func (r *Replica) onProposal(from wire.Key, p *wire.Proposal) {
 		return
 	}
 	r.consider(from, p)
-	if p.Reads != nil {
-		r.onReadRound(from, p.Reads, knownBefore)
+	if ballot := r.signReads(from, p.Reads, knownBefore); ballot != nil {
+		// It needs no sync, but leaving with the block's ballot saves both ends a packet.
+		r.Disk.AfterSync(func() { r.send(from, ballot) })
 	}
 }
 
