@@ -19,7 +19,7 @@ func (r *Replica) patience() time.Duration {
 		rtt = r.quorumRTT()
 	}
 	calm := int((r.Host.Elapsed() - r.terms.began) / calmAfter)
-	return (500*time.Millisecond + 4*rtt) << max(r.terms.backoff-calm-1, 0)
+	return (500*time.Millisecond+4*rtt)<<max(r.terms.backoff-calm-1, 0) + r.excuse()
 }
 
 // quorumRTT is the round trip to the farthest of the fastest super-majority.
@@ -46,7 +46,9 @@ func (r *Replica) Complain() {
 
 // checkCoordinator complains if there is cause, and sets the alarm for when there next may be.
 func (r *Replica) checkCoordinator() {
-	t, now, patience := &r.terms, r.Host.Elapsed(), r.patience()
+	t, now := &r.terms, r.Host.Elapsed()
+	t.strain.note(t.alarm.Late(), now)
+	patience := r.patience()
 	if wait := r.leewayLeft(); wait > 0 {
 		t.alarm.Within(min(wait, patience))
 		return

@@ -43,6 +43,7 @@ type terms struct {
 	passed  time.Duration
 	// nudged is when late entries were last sent to the coordinator again.
 	nudged time.Duration
+	strain strain
 	// grievances is, by seat, the last complaint that asked this voter to take over.
 	grievances []grievance
 }

@@ -28,6 +28,9 @@ func (a *Alarm) Within(wait time.Duration) {
 	})
 }
 
+// Late is how long ago an alarm that is ringing was due.
+func (a *Alarm) Late() time.Duration { return a.host.Elapsed() - a.due }
+
 // Clear unsets the alarm.
 func (a *Alarm) Clear() {
 	if a.timer != nil {

@@ -84,3 +84,35 @@ func TestLostRelaysDeposeNobody(t *testing.T) {
 	require.Equal(t, term, w.arc("k").Term)
 	require.Equal(t, 1.0, busy.audit())
 }
+
+// starve lets a peer run for about a fifth of the time, in spells, as on a machine with too much to do.
+func (w *world) starve(p *simring.Peer, longest time.Duration) {
+	p.Freeze()
+	w.After(time.Duration(w.Rand().Int64N(int64(longest))), func() {
+		p.Thaw()
+		w.After(time.Duration(w.Rand().Int64N(int64(longest/4))), func() { w.starve(p, longest) })
+	})
+}
+
+func (w *world) writeEvery(gap time.Duration) {
+	w.app.Go(putOf("k", "busy"))
+	w.After(gap, func() { w.writeEvery(gap) })
+}
+
+func TestBusyMachinesKeepTheirCoordinator(t *testing.T) {
+	for _, stall := range []time.Duration{500 * time.Millisecond, time.Second} {
+		w := oneCohort(t, mixed(19))
+		w.writeEvery(200 * time.Millisecond)
+		for _, p := range w.Peers {
+			w.starve(p, stall)
+		}
+		require.Zero(t, w.termsIn(40*time.Second), stall)
+	}
+}
+
+func TestACoordinatorThatAloneIsBusyIsReplacedOnce(t *testing.T) {
+	w := oneCohort(t, mixed(19))
+	w.writeEvery(200 * time.Millisecond)
+	w.starve(w.coordinator("k"), time.Second)
+	require.Equal(t, 1, w.termsIn(30*time.Second))
+}
