@@ -160,7 +160,7 @@ func (r *Replica) onFetch(from wire.Key, fetch *wire.Fetch) {
 			}
 		}
 	}
-	r.sendChain(from, chain)
+	r.sendEntries(from, chain)
 }
 
 func (r *Replica) onChain(from wire.Key, chain *wire.Chain) {

@@ -62,9 +62,6 @@ func (r *Replica) Submit(from host.Sender, submit *wire.Submit) {
 		entry := &submit.Entries[i]
 		tickets := txn.Tickets(entry)
 		err := txn.Admit(r.Trust, r.Directory, r.cohort.Arc.Arc, entry, now)
-		if err == nil && r.answerResend(from, submit.Relayed, tickets) {
-			continue
-		}
 		if err == nil {
 			var novel []wire.Entry
 			novel, err = r.file(from.Addr, submit.Relayed, entry, tickets)

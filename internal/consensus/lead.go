@@ -29,7 +29,7 @@ type lead struct {
 	highs    []wire.Round
 	proof    *wire.TermProof
 
-	pool   *txn.Pool
+	pool   *intake
 	ending []wire.Cohort
 	// Empty blocks are proposed until driveTo is committed and the rounds pass floor.
 	driveTo uint64
@@ -68,7 +68,7 @@ type flight struct {
 func (r *Replica) takeLead() {
 	voters := len(r.cohort.Voters)
 	r.lead = &lead{
-		pool: txn.NewPool(), lineages: map[wire.Hash]time.Duration{},
+		pool: r.newIntake(), lineages: map[wire.Hash]time.Duration{},
 		highs: make([]wire.Round, voters), floors: make([]wire.Round, voters),
 		wake: host.NewAlarm(r.Host, r.advance), retry: host.NewAlarm(r.Host, r.retryLead),
 	}
@@ -81,6 +81,7 @@ func (r *Replica) stepDown() {
 	if l := r.lead; l != nil {
 		l.wake.Close()
 		l.retry.Close()
+		l.pool.alarm.Close()
 		l.standbys.alarm.Close()
 		r.desk.displaced = append(r.desk.displaced, l.reads.clients()...)
 		r.lead = nil
@@ -172,11 +173,11 @@ func (r *Replica) propose(b *block) {
 	p.Lineages = r.lineagesFor(b.Entries, l.lineages)
 	p.Reads = r.takeReads()
 	l.announced = p.Parent
-	r.giveNotice(p)
-	r.sendToVoters(p, 0)
+	size := r.sendProposal(p)
 
 	r.keep(b)
-	l.flight = &flight{proposal: p, vote: r.voteFor(b), size: b.size, sent: r.Host.Elapsed()}
+	l.pool.proposed(b)
+	l.flight = &flight{proposal: p, vote: r.voteFor(b), size: min(size, b.size), sent: r.Host.Elapsed()}
 	l.flight.digest = r.Trust.Digest(lineage.PurposeVote, &l.flight.vote)
 	l.retries = 0
 	l.retry.Clear()
@@ -226,7 +227,7 @@ func (r *Replica) awaitVoters() {
 	l := r.lead
 	wait := min(r.patience()/2<<min(l.retries, 3), 2*time.Second)
 	if l.flight != nil {
-		wait += r.broadcastTime(l.flight.size)
+		wait += max(r.broadcastTime(l.flight.size), sendTime(l.flight.proposal.Block.Msgsize()))
 	}
 	l.retries++
 	l.retry.Within(wait)
@@ -238,7 +239,7 @@ func (r *Replica) retryLead() {
 	case !l.open:
 		r.sendToVoters(r.safety.End, l.timeouts.heard)
 	case l.flight != nil:
-		if l.flight.reminded = ^l.flight.ballots.heard; l.flight.size > largeBytes {
+		if l.flight.reminded = ^l.flight.ballots.heard; l.flight.proposal.Block.Msgsize() > largeBytes {
 			r.sendToVoters(&wire.Reminder{Cohort: r.cohort.ID, Round: l.flight.vote.Round}, l.flight.ballots.heard)
 		} else {
 			r.sendToVoters(r.proposeAgain(), l.flight.ballots.heard)

@@ -25,9 +25,9 @@ type leeway struct {
 	spent, spentAt time.Duration
 }
 
-func (r *Replica) giveNotice(p *wire.Proposal) {
-	if size := p.Block.Msgsize(); size >= noticeBytes {
-		r.sendToVoters(&wire.Notice{Cohort: r.cohort.ID, Round: p.Block.Round, Bytes: uint32(size)}, 0)
+func (r *Replica) giveNotice(round wire.Round, size int) {
+	if size >= noticeBytes {
+		r.sendToVoters(&wire.Notice{Cohort: r.cohort.ID, Round: round, Bytes: uint32(size)}, 0)
 	}
 }
 
@@ -69,5 +69,9 @@ func (r *Replica) LinkDown(peer wire.Key) {
 
 // abandoned reports whether a large entry is past its deadline, and not worth another sending.
 func (r *Replica) abandoned(s *submission) bool {
-	return s.size >= noticeBytes && s.entry.Step == wire.StepVote && s.entry.Signed.Txns[0].Deadline < wire.TimeOf(r.Host.Now())
+	return hasLarge(&s.entry) && r.pastDeadline(&s.entry, 0)
+}
+
+func (r *Replica) pastDeadline(entry *wire.Entry, after time.Duration) bool {
+	return entry.Step == wire.StepVote && entry.Signed.Txns[0].Deadline < wire.TimeOf(r.Host.Now()).Add(after)
 }

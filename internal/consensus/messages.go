@@ -37,6 +37,10 @@ func Subject(m wire.Message) (cohort wire.Hash, ok bool) {
 		return m.Cohort, true
 	case *wire.Notice:
 		return m.Cohort, true
+	case *wire.ParcelOffer:
+		return m.Cohort, true
+	case *wire.Abridged:
+		return m.Cohort, true
 	case *wire.Pledge:
 		return m.Cohort, true
 	case *wire.Summons:
@@ -65,6 +69,10 @@ func (r *Replica) Receive(from wire.Key, m wire.Message) {
 		r.onStanding(from, m)
 	case *wire.TermEnd:
 		r.onTermEnd(from, m)
+	case *wire.ParcelOffer:
+		r.onParcelOffer(from, m)
+	case *wire.Abridged:
+		r.onAbridged(from, m)
 	default:
 		if seat := r.cohort.Seat(from); seat >= 0 && r.seat >= 0 {
 			r.receiveFromVoter(from, seat, m)

@@ -23,7 +23,7 @@ func (r *Replica) relay(to wire.Key, entries []wire.Entry) {
 		for ; count < len(entries) && size < chainBytes; count++ {
 			size += entries[count].Msgsize()
 		}
-		r.send(to, &wire.Submit{
+		r.sendEntries(to, &wire.Submit{
 			Position: r.cohort.Arc.Start, Cohort: r.cohort.ID, Entries: entries[:count], Relayed: true,
 			Lineages: r.lineagesFor(entries[:count], map[wire.Hash]time.Duration{}),
 		})

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/parcel"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -61,6 +62,7 @@ type Env struct {
 	Log       *slog.Logger
 	Evidence  *evidence.Book
 	Grudges   Grudges
+	Parcels   *parcel.Store
 }
 
 // Replica is one holder's part in a cohort: a voter's, a standby's or a learner's.
@@ -91,12 +93,12 @@ type Replica struct {
 	desk     desk
 	heavy    heavyApps
 	leeway   leeway
-	// receipts are those of the latest large entries.
-	receipts []*wire.Receipt
-	standIns reads
-	pledges  pledges
-	pace     pace
-	roll     rollCall
+	// incomplete is the abridged messages that wait for their parcels.
+	incomplete []incomplete
+	standIns   reads
+	pledges    pledges
+	pace       pace
+	roll       rollCall
 	// txnsByHalf is what Load reports.
 	txnsByHalf [2]uint64
 	// lead is nil unless this process took the present term as its coordinator.

@@ -57,6 +57,6 @@ func (r *Replica) feedStandbys() {
 	}
 	feed.blocks, feed.bytes = nil, 0
 	for _, standby := range r.cohort.Standbys {
-		r.sendChain(standby.ID, chain)
+		r.sendEntries(standby.ID, chain)
 	}
 }

@@ -221,7 +221,6 @@ func (r *Replica) apply(b *block, cert *wire.Cert) {
 	r.Disk.Write(changes)
 	r.root, r.pending = b, survivors
 	r.weigh(b)
-	r.keepReceipts(b, cert)
 	b.parent, b.layer = nil, nil
 
 	r.answerWaiters(b, cert)

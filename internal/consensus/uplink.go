@@ -2,10 +2,8 @@ package consensus
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -21,8 +19,7 @@ const (
 	// maxSharedBytes bounds what a voter has shared with all the others and not yet seen committed.
 	maxSharedBytes = 16 << 10
 	// largeBytes is the size from which sending something twice costs more than a round trip.
-	largeBytes      = 16 << 10
-	maxKeptReceipts = 64
+	largeBytes = 16 << 10
 	// slowestLink, in bytes a second, stretches waits for large blocks.
 	slowestLink = 1 << 20
 )
@@ -60,7 +57,9 @@ func (r *Replica) onReminder(from wire.Key, seat int, m *wire.Reminder) {
 	case l != nil && l.flight != nil && l.flight.vote.Round == m.Round:
 		if l.flight.reminded&(1<<seat) != 0 {
 			l.flight.reminded &^= 1 << seat
-			r.send(from, r.proposeAgain())
+			again := r.abridge(from, r.proposeAgain())
+			r.giveNotice(m.Round, again.Msgsize())
+			r.send(from, again)
 		}
 	case from != r.cohort.Coordinator(m.Round.Term):
 	case m.Round.Term < r.term:
@@ -72,43 +71,4 @@ func (r *Replica) onReminder(from wire.Key, seat int, m *wire.Reminder) {
 	case v.parked == nil || v.parked.Block.Round != m.Round:
 		r.send(from, m)
 	}
-}
-
-// sendChain keeps a long chain off the connection that votes and proposals take.
-func (r *Replica) sendChain(to wire.Key, chain *wire.Chain) {
-	if slices.ContainsFunc(chain.Blocks, func(b wire.Block) bool { return b.Msgsize() >= noticeBytes }) {
-		r.Host.SendBulk(r.Peers.Addr(to), chain)
-	} else {
-		r.send(to, chain)
-	}
-}
-
-// keepReceipts lets a resend of a large entry be answered without sending it round again.
-func (r *Replica) keepReceipts(b *block, cert *wire.Cert) {
-	if cert == nil || b.size < noticeBytes {
-		return
-	}
-	index := 0
-	for i := range b.Entries {
-		txns := b.Entries[i].Signed.Txns
-		for j := range txns {
-			result := &b.Results[index+j]
-			if (result.Verdict.Yes() || result.Verdict.No()) && txns[j].Msgsize() >= largeBytes && result.Msgsize() < largeBytes {
-				proven := wire.Proven{Result: *result, Index: uint32(index + j), Path: b.tree.Path(index + j)}
-				kept := r.receipts[max(len(r.receipts)+1-maxKeptReceipts, 0):]
-				r.receipts = append(kept, &wire.Receipt{Cert: *cert, Results: []wire.Proven{proven}})
-			}
-		}
-		index += len(txns)
-	}
-}
-
-// answerResend reports whether an admitted entry is a large one that has just been committed. A
-// voter that relayed it has its own receipt as soon as it has the block.
-func (r *Replica) answerResend(from host.Sender, relayed bool, tickets []wire.Ticket) bool {
-	i := slices.IndexFunc(r.receipts, func(kept *wire.Receipt) bool { return kept.Results[0].Result.Ticket == tickets[0] })
-	if i >= 0 && len(tickets) == 1 && !relayed {
-		r.Host.Send(from.Addr, r.receipts[i])
-	}
-	return i >= 0 && len(tickets) == 1
 }

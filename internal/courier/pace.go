@@ -27,6 +27,8 @@ const (
 	// waitPerByte allows for a coordinator that sends an entry to its cohort over a home uplink.
 	waitPerByte    = 16 * time.Microsecond
 	longestSending = 3 * time.Second
+	// spreadPerByte is the same for the largest entries, which go out through many uplinks.
+	spreadPerByte = 3 * time.Microsecond
 )
 
 // patience is how long an errand may take before something is likely to be wrong. It goes by

@@ -189,7 +189,8 @@ func (r *route) patience(k kind) time.Duration {
 }
 
 func (r *route) wait(e *Errand, now time.Duration) {
-	wait := r.courier.backOff(r.patience(e.kind), e.round) + min(time.Duration(e.size())*waitPerByte, longestSending)
+	size := time.Duration(e.size())
+	wait := r.courier.backOff(r.patience(e.kind), e.round) + max(min(size*waitPerByte, longestSending), size*spreadPerByte)
 	e.due = now + wait
 	r.alarm.Within(wait)
 }

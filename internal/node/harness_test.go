@@ -22,13 +22,13 @@ import (
 // things at one height of one cohort. Set RINGCOHORT_TEST_LOG to see the peers' logs.
 type world struct {
 	*simring.Ring
-	t   *testing.T
+	t   testing.TB
 	app *simring.App
 	// pass, if set, may drop messages.
 	pass func(from, to *sim.Host, m wire.Message) bool
 }
 
-func newWorld(t *testing.T, config simring.Config) *world {
+func newWorld(t testing.TB, config simring.Config) *world {
 	t.Helper()
 	if os.Getenv("RINGCOHORT_TEST_LOG") != "" {
 		config.Log = os.Stderr

@@ -76,14 +76,21 @@ func TestGreedyAppNeitherStarvesOthersNorDeposesTheCoordinator(t *testing.T) {
 	require.NoError(t, greedy.Put("k", "after"))
 }
 
-// The coordinator's uplink carries about two of these values a second to the cohort.
+// A ring of 26 splits partway through, unless its arcs may span more. One uplink carries uplink/25
+// bytes of values a second to a cohort, and the helpers' together about ten times that.
 func TestOverloadedUplinksCarryLittleTwice(t *testing.T) {
-	const uplink, valueBytes, seconds, perSecond = 5e6, 100_000, 40, 6
+	oneArc := wire.Settings{Voters: 19, Standbys: 7, ArcPeers: 64}
+	t.Run("large", func(t *testing.T) { overloadUplinks(t, wire.Settings{}, 5e6, 100_000, 6) })
+	t.Run("less than a block", func(t *testing.T) { overloadUplinks(t, wire.Settings{}, 5e6, 50_000, 12) })
+	t.Run("beyond the helpers", func(t *testing.T) { overloadUplinks(t, oneArc, 1.25e6, 100_000, 10) })
+}
+
+func overloadUplinks(t *testing.T, settings wire.Settings, uplink float64, valueBytes, perSecond int) {
+	t.Parallel()
+	const seconds = 40
 	link := sim.Link{RTT: 80 * time.Millisecond, Loss: 0.01, UpBytesPerSecond: uplink}
-	w := newWorld(t, simring.Config{
-		World: sim.Config{Seed: 9, Link: link}, Peers: mixed(26), Arcs: 1,
-		Settings: wire.Settings{Voters: 19, Standbys: 7, ArcPeers: 64},
-	})
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 9, Link: link}, Peers: mixed(26), Arcs: 1, Settings: settings})
+	w.app.SetLink(sim.Link{RTT: link.RTT, Loss: link.Loss, UpBytesPerSecond: 5e6})
 	w.put("k", "before")
 	sent := map[string]int{}
 	w.pass = func(_, _ *sim.Host, m wire.Message) bool {
@@ -92,7 +99,7 @@ func TestOverloadedUplinksCarryLittleTwice(t *testing.T) {
 	}
 	var calls []*simring.Call
 	for i := range seconds * perSecond {
-		w.After(time.Duration(i)*time.Second/perSecond, func() {
+		w.After(time.Duration(i)*time.Second/time.Duration(perSecond), func() {
 			calls = append(calls, w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint(i), Value: make([]byte, valueBytes)}}}))
 		})
 	}
@@ -107,7 +114,7 @@ func TestOverloadedUplinksCarryLittleTwice(t *testing.T) {
 		total += bytes
 	}
 	t.Log(saved, "saved; term", w.arc("k").Term, "; bytes:", total, sent)
-	require.Greater(t, float64(saved), 0.8*seconds*uplink/(25*valueBytes))
+	require.Greater(t, float64(saved), 0.8*seconds*uplink/float64(25*valueBytes))
 	require.Less(t, total, 2*25*valueBytes*saved)
 	require.Less(t, w.put("k", "after"), time.Second)
 }

@@ -7,6 +7,7 @@ package node
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/commit"
@@ -19,6 +20,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/overlay"
+	"github.com/lanternfield/ringcohort/internal/parcel"
 	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -104,6 +106,7 @@ func New(config Config) *Node {
 	n.env = &consensus.Env{
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Directory: n.directory,
 		Peers: n.overlay, Owner: owner{n}, Log: n.Log, Evidence: evidence.Open(n.Host, n.Disk, n.Trust),
+		Parcels: parcel.NewStore(n.Host, n.self, n.overlay, n.parcelsChanged),
 	}
 	n.loadHoldings()
 	n.planner = placement.New(placement.Config{
@@ -148,7 +151,8 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 			if isPeer {
 				n.route(from.ID, cohort, m)
 			}
-		} else if !n.overlay.Receive(from, m) && isPeer && !n.copier.Receive(from, m) && !n.planner.Receive(from, m) {
+		} else if !n.overlay.Receive(from, m) && isPeer &&
+			!n.env.Parcels.Receive(from.ID, m) && !n.copier.Receive(from, m) && !n.planner.Receive(from, m) {
 			n.courier.Receive(from, m)
 		}
 	}
@@ -175,6 +179,14 @@ func (n *Node) peerChanged(id wire.Key) {
 		}
 	}
 	n.settle.Within(0)
+}
+
+func (n *Node) parcelsChanged() {
+	for _, h := range slices.Clone(n.holdings) { // a block may end an epoch
+		if h.replica != nil {
+			h.replica.ParcelsChanged()
+		}
+	}
 }
 
 // SetCapacity changes the peer's budget.

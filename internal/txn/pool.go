@@ -57,7 +57,8 @@ type waiter struct {
 	entry wire.Entry
 	body  wire.Hash
 	since time.Duration
-	bytes int
+	// bytes leaves out held, the part that the voters have already.
+	bytes, held int
 	// tried is set once it waits for a key, and no longer for room in a block.
 	tried bool
 }
@@ -72,6 +73,9 @@ func (p *Pool) Len() int {
 	}
 	return len(p.tickets)
 }
+
+// Bytes is about what the queued transactions would add to blocks, but for held ones.
+func (p *Pool) Bytes() int { return p.bytes }
 
 // TakeCensus adds a step to each block until the arc can split without a long read.
 func (p *Pool) TakeCensus() { p.census = true }
@@ -100,7 +104,13 @@ func ownerOf(entry *wire.Entry) owner {
 
 // Add queues an admitted entry's transactions, but for those that are queued already. An app may
 // hold no more than is left free, so there is always room for another. Its error is a *Rejection.
-func (p *Pool) Add(entry wire.Entry, now time.Duration) error {
+func (p *Pool) Add(entry wire.Entry, now time.Duration) error { return p.add(entry, now, false) }
+
+// AddHeld is Add for transactions that the voters have already. They do not count against
+// BlockBytes, and the caller bounds their memory.
+func (p *Pool) AddHeld(entry wire.Entry, now time.Duration) error { return p.add(entry, now, true) }
+
+func (p *Pool) add(entry wire.Entry, now time.Duration, held bool) error {
 	from := ownerOf(&entry)
 	for i, ticket := range Tickets(&entry) {
 		if _, held := p.tickets[ticket]; held {
@@ -108,6 +118,10 @@ func (p *Pool) Add(entry wire.Entry, now time.Duration) error {
 		}
 		w := &waiter{entry: Only(&entry, i), body: ticket.Body, since: now}
 		w.bytes = w.entry.Msgsize() - headerBytes(&entry)
+		if held {
+			w.held = entry.Signed.Txns[i].Msgsize()
+			w.bytes -= w.held
+		}
 		l, cost := p.laneOf(from), w.bytes+waiterBytes
 		if l.bytes+cost > poolBytes-p.bytes {
 			return reject(wire.ReasonOverloaded, "the coordinator's queue is full: retry shortly")
@@ -168,26 +182,27 @@ type filling struct {
 	queue   queue
 	entries []wire.Entry
 	bytes   int
+	held    int
 	full    bool
 }
 
 // takeTurn tries a batch of a lane's waiters, and reports whether there were any.
 func (p *Pool) takeTurn(l *lane, f *filling) bool {
 	const turnBytes = 256 << 10
-	first, end := l.next, f.bytes+turnBytes
-	for ; l.next < min(len(l.waiters), first+MaxBatch) && f.bytes < end; l.next++ {
+	first, end := l.next, f.bytes+f.held+turnBytes
+	for ; l.next < min(len(l.waiters), first+MaxBatch) && f.bytes+f.held < end; l.next++ {
 		w := l.waiters[l.next]
 		bytes := w.bytes
 		if !joins(f.entries, &w.entry) {
 			bytes += headerBytes(&w.entry)
 		}
 		f.full = f.full || p.BlockBytes > 0 && f.bytes > 0 && f.bytes+bytes > p.BlockBytes
-		if f.full = f.full || f.bytes+bytes > MaxBlockBytes || len(f.results) == blockTxns || f.exhausted(); f.full {
+		if f.full = f.full || f.bytes+f.held+bytes+w.held > MaxBlockBytes || len(f.results) == blockTxns || f.exhausted(); f.full {
 			break
 		}
 		f.queue.waited, w.tried = f.now-w.since, true
 		if f.step(&w.entry, &w.entry.Signed.Txns[0], w.body, &f.queue) {
-			f.entries, f.bytes = Pack(f.entries, &w.entry), f.bytes+bytes
+			f.entries, f.bytes, f.held = Pack(f.entries, &w.entry), f.bytes+bytes, f.held+w.held
 			l.waiters[l.next] = nil
 			l.bytes, p.bytes = l.bytes-w.bytes-waiterBytes, p.bytes-w.bytes-waiterBytes
 			delete(p.tickets, wire.Ticket{Body: w.body, Step: w.entry.Step})

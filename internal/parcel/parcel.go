@@ -1,0 +1,129 @@
+// Package parcel gets a large transaction's ops from one peer to a whole cohort, through many uplinks.
+//
+// The origin cuts the ops into pieces. Each helper fetches a share of those from the origin, and
+// everyone fetches the rest from the helpers. Receivers ask for every piece, so nothing is sent
+// faster than it is taken, and a peer that only dials out needs nothing special.
+//
+// A parcel is named by the hashes of its pieces, so nobody can change one. It lives in memory
+// only, and may be dropped at any time: losing one costs time, and nothing else.
+package parcel
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// MinBytes is the least that can be worth a parcel's extra messages.
+	MinBytes = minPieceBytes
+	// maxBytes is more than any transaction's ops.
+	maxBytes = 6 << 20
+	// maxPieces lets one word stand for a set of pieces.
+	maxPieces     = 64
+	minPieceBytes = 16 << 10
+	// maxTakers bounds the peers that a parcel remembers. It is more than any cohort has.
+	maxTakers = 256
+)
+
+// Parcel is one transaction's ops, whole or not.
+type Parcel struct {
+	ID      wire.Hash
+	Packing wire.Packing
+
+	origin  wire.Key
+	helpers []wire.Key
+	offered time.Duration
+
+	data []byte
+	// missing has a bit for each piece that is not in data, and asked for each that is on its way.
+	missing, asked uint64
+	// ops is set once the parcel is whole, unless it is junk. It points into data.
+	ops    []wire.Op
+	takers []taker
+}
+
+// taker is a peer that is known to have been offered the parcel.
+type taker struct {
+	id  wire.Key
+	has wire.Possession
+	// wants has a bit for each piece that it is waiting for.
+	wants uint64
+}
+
+func pieceBytes(total int) int { return max((total+maxPieces-1)/maxPieces, minPieceBytes) }
+
+func wellPacked(p *wire.Packing) bool {
+	if p.Bytes < minPieceBytes || p.Bytes > maxBytes {
+		return false
+	}
+	each := pieceBytes(int(p.Bytes))
+	return len(p.Pieces) == (int(p.Bytes)+each-1)/each
+}
+
+func pack(ops []wire.Op) *Parcel {
+	p := &Parcel{data: wire.Append(nil, &wire.Txn{Ops: ops})}
+	p.Packing.Bytes = uint32(len(p.data))
+	for piece := range slices.Chunk(p.data, pieceBytes(len(p.data))) {
+		p.Packing.Pieces = append(p.Packing.Pieces, sha256.Sum256(piece))
+	}
+	p.ID = p.Packing.Hash()
+	return p
+}
+
+func (p *Parcel) piece(i int) []byte {
+	each := pieceBytes(len(p.data))
+	return p.data[i*each : min((i+1)*each, len(p.data))]
+}
+
+func (p *Parcel) everyPiece() uint64 { return 1<<len(p.Packing.Pieces) - 1 }
+
+func (p *Parcel) unpack() {
+	var t wire.Txn
+	if wire.ParseUntrusted(p.data, &t) == nil {
+		p.ops = t.Ops
+	}
+}
+
+// Ops is nil until the parcel is whole.
+func (p *Parcel) Ops() []wire.Op { return p.ops }
+
+// Whole reports whether every piece is here.
+func (p *Parcel) Whole() bool { return p.missing == 0 }
+
+// HeldBy is how much of the parcel another peer has, by its own word.
+func (p *Parcel) HeldBy(id wire.Key) wire.Possession {
+	if i := slices.IndexFunc(p.takers, func(t taker) bool { return t.id == id }); i >= 0 {
+		return p.takers[i].has
+	}
+	return wire.HasNone
+}
+
+// taker finds or adds a peer, in place of the last if there are too many.
+func (p *Parcel) taker(id wire.Key) *taker {
+	i := slices.IndexFunc(p.takers, func(t taker) bool { return t.id == id })
+	if i < 0 {
+		i = min(len(p.takers), maxTakers-1)
+		p.takers = append(p.takers[:i], taker{id: id})
+	}
+	return &p.takers[i]
+}
+
+func sameOp(a, b wire.Op) bool {
+	sameBound := func(x, y *int64) bool { return x == y || x != nil && y != nil && *x == *y }
+	return a.Name == b.Name && a.Kind == b.Kind && a.Amount == b.Amount && a.Item == b.Item && a.Limit == b.Limit &&
+		sameBound(a.Min, b.Min) && sameBound(a.Max, b.Max) && bytes.Equal(a.Label, b.Label) && bytes.Equal(a.Value, b.Value)
+}
+
+// Large reports whether a transaction is worth a parcel. It counts only payloads, which the
+// encoding can never be shorter than.
+func Large(t *wire.Txn) bool {
+	size := 0
+	for i := range t.Ops {
+		size += len(t.Ops[i].Label) + len(t.Ops[i].Value)
+	}
+	return size >= MinBytes
+}
