@@ -7,12 +7,14 @@
  * covers both schedules, dead clients and finishers.
  *
  * Must hold: no attempt is applied in one arc and dropped in the other, no arc applies the
- * request twice, and no attempt that got a no within its hour is ever applied.
+ * request twice, and no attempt that got a no within its hour is ever applied. A read that sees
+ * past an intent (view.go) shows what both arcs go on to do.
  *
  * NO_IS_NOT_FINAL     a no does not raise the floor
  * FORGET_EARLY        an applied yes is forgotten after its hour, with no horizon
  * NO_MEMO             an applied request is not remembered against other attempts
  * HORIZON_PAST_INTENT a horizon ignores intents
+ * READ_ON_OWN_YES     a read takes an intent as applied without the other arc's yes
  */
 
 #define DEADLINE(t) (t + 1)
@@ -30,6 +32,8 @@ byte body[2], floor[2];
 /* Certified results, as sets of attempts, and the highest horizon. */
 byte yes[2], no[2], tooOld[2], horizon[2];
 byte applied[2], dropped[2];
+/* Attempts that a read has shown as applied, and as dropped, before their resolution. */
+byte shown, unshown;
 
 #define HEARD_NO(t) ((no[OTHER] | tooOld[OTHER]) & BIT(t))
 #define HEARD_YES(t) (yes[OTHER] & BIT(t))
@@ -86,12 +90,25 @@ inline resolve(t) {
 	fi
 }
 
+inline read() {
+	if
+#ifdef READ_ON_OWN_YES
+	:: shown = shown | BIT(body[_pid])
+#else
+	:: HEARD_YES(body[_pid]) -> shown = shown | BIT(body[_pid])
+#endif
+	:: HEARD_NO(body[_pid]) -> unshown = unshown | BIT(body[_pid])
+	:: skip
+	fi
+}
+
 active [2] proctype arc() {
 end:	do
 	:: atomic { skip; vote(0) }
 	:: atomic { skip; vote(1) }
 	:: atomic { skip; resolve(0) }
 	:: atomic { skip; resolve(1) }
+	:: atomic { verdict[_pid] == intent -> read() }
 	:: d_step { clock[_pid] < HOUR_OVER; clock[_pid]++ }
 #ifdef HORIZON_PAST_INTENT
 	:: horizon[_pid] = clock[_pid] - 1
@@ -110,5 +127,5 @@ end:	do
 }
 
 active proctype check() {
-end:	atomic { (applied[0] | applied[1]) & (dropped[0] | dropped[1] | no[0] | no[1]) -> assert(false) }
+end:	atomic { (applied[0] | applied[1] | shown) & (dropped[0] | dropped[1] | unshown | no[0] | no[1]) -> assert(false) }
 }

@@ -121,8 +121,36 @@ func (w *world) send(d *Driver, r *request, timeout time.Duration) (cancel func(
 	})
 }
 
+// watcher reads keys as a voter does, and keeps the reads that saw past an intent.
+type watcher struct {
+	*world
+	last  [keys]wire.OpResult
+	early []*request
+}
+
+func (w *watcher) readAll(names []wire.Name) {
+	for i, name := range names {
+		a, ops := w.arcAt(name.Position(w.Grant.Card.App)), []wire.Op{get(name)}
+		view := a.View(a.seen...)
+		answer, ok := view.Answer(&wire.Query{App: w.Grant.Card.App, Ops: ops})
+		if !ok {
+			continue
+		}
+		now, last := answer.Ops[0], w.last[i]
+		if now.Version != 0 && now.Version <= last.Version {
+			require.Equal(w.T, last, now, "a version never falls, and names one state")
+		}
+		if w.last[i] = now; len(view.Used) > 0 && now.Version != last.Version {
+			w.early = append(w.early, &request{ops: ops, sent: w.now, settled: w.now, outcome: Outcome{Code: Committed, Results: answer.Ops}})
+		}
+	}
+	if w.rough {
+		w.After(25*time.Millisecond, func() { w.readAll(names) })
+	}
+}
+
 func TestHistoriesAreStrictlySerializable(t *testing.T) {
-	reached := map[wire.Verdict]int{}
+	reached, earlyReads := map[wire.Verdict]int{}, 0
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t, rapid.Uint64().Draw(t, "seed"))
 		w.verdicts = reached
@@ -140,7 +168,8 @@ func TestHistoriesAreStrictlySerializable(t *testing.T) {
 		w.pass(time.Second)
 
 		w.rough = true
-		history := []*request{opening}
+		history, reader := []*request{opening}, &watcher{world: w}
+		reader.readAll(names)
 		for n := range rapid.IntRange(2, 14).Draw(t, "requests") {
 			r := drawRequest(t, names, n)
 			history, r.sent = append(history, r), w.now
@@ -172,7 +201,8 @@ func TestHistoriesAreStrictlySerializable(t *testing.T) {
 		}
 		require.EqualValues(t, 30, total)
 		var operations []porcupine.Operation
-		for _, r := range history {
+		earlyReads += len(reader.early)
+		for _, r := range append(history, reader.early...) {
 			operations = append(operations, porcupine.Operation{Input: r, Call: int64(r.sent), Return: int64(r.settled)})
 		}
 		require.True(t, porcupine.CheckOperations(porcupine.Model{
@@ -180,6 +210,7 @@ func TestHistoriesAreStrictlySerializable(t *testing.T) {
 			Step: func(state, input, _ any) (bool, any) { return state.(database).step(names, input.(*request)) },
 		}, operations), "no serial order explains the outcomes")
 	})
+	require.NotZero(t, earlyReads, "no read saw past an intent")
 	for _, verdict := range []wire.Verdict{wire.VerdictYes, wire.VerdictWait, wire.VerdictRetry, wire.VerdictDuplicate, wire.VerdictCheckFailed} {
 		require.NotZero(t, reached[verdict], "no history reached verdict %d", verdict)
 	}

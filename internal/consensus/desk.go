@@ -31,6 +31,8 @@ type desk struct {
 	// queue is oldest first, and may still hold submissions that are done.
 	queue []*submission
 	bytes int
+	// resolutions counts those that have been filed, each of which may free a read.
+	resolutions uint64
 	// displaced is clients whose reads a former coordinator dropped.
 	displaced []host.Addr
 }
@@ -125,6 +127,9 @@ func (r *Replica) file(client host.Addr, relayed bool, entry *wire.Entry, ticket
 			s = &submission{ticket: ticket, entry: txn.Only(entry, i), size: entry.Signed.Txns[i].Msgsize(), since: now, asked: now, shared: relayed}
 			s.withheld = r.lead == nil && r.isHeavy(entry)
 			d.byTicket[ticket], d.queue, d.bytes = s, append(d.queue, s), d.bytes+s.size
+			if ticket.Step == wire.StepResolve {
+				d.resolutions++
+			}
 		}
 		if relayed {
 			continue // or voters would keep an entry alive for each other long after its client had gone

@@ -171,11 +171,11 @@ func (r *Replica) propose(b *block) {
 		p.Term = l.proof
 	}
 	p.Lineages = r.lineagesFor(b.Entries, l.lineages)
-	p.Reads = r.takeReads()
+	r.keep(b)
+	p.Reads = r.takeReads(r.view(nil))
 	l.announced = p.Parent
 	size := r.sendProposal(p)
 
-	r.keep(b)
 	l.pool.proposed(b)
 	l.flight = &flight{proposal: p, vote: r.voteFor(b), size: min(size, b.size), sent: r.Host.Elapsed()}
 	l.flight.digest = r.Trust.Digest(lineage.PurposeVote, &l.flight.vote)

@@ -13,6 +13,8 @@ func Subject(m wire.Message) (cohort wire.Hash, ok bool) {
 		return m.Cohort, true
 	case *wire.ReadRound:
 		return m.Cohort, true
+	case *wire.DecidedRound:
+		return m.Round.Cohort, true
 	case *wire.ReadBallot:
 		return m.Cohort, true
 	case *wire.Complaint:
@@ -88,7 +90,9 @@ func (r *Replica) receiveFromVoter(from wire.Key, seat int, m wire.Message) {
 		r.answerSummons(seat, m)
 		r.onBallot(seat, m)
 	case *wire.ReadRound:
-		r.onReadRound(from, m)
+		r.onReadRound(from, m, nil)
+	case *wire.DecidedRound:
+		r.onDecidedRound(from, m)
 	case *wire.ReadBallot:
 		r.onReadBallot(seat, m)
 	case *wire.Complaint:

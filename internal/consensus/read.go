@@ -34,7 +34,7 @@ type waitingRead struct {
 	since  time.Duration
 	// known is the height of the highest certified block when the nonce arrived.
 	known uint64
-	// intentAt is the committed height at which an intent last stood in the way, plus one.
+	// intentAt counts the commits and resolutions that had come when an intent last stood in the way.
 	intentAt uint64
 }
 
@@ -152,8 +152,9 @@ func (r *Replica) sendReads() {
 		l.wake.Within(wait)
 		return
 	}
-	if round := r.takeReads(); round != nil {
-		r.sendToVoters(round, 0)
+	view, wrap := r.leadsView()
+	if round := r.takeReads(view); round != nil {
+		r.sendToVoters(wrap(round), 0)
 		l.wake.Within(readGap)
 	} else if len(s.waiting) > 0 {
 		l.wake.Within(readLife / 4)
@@ -161,7 +162,7 @@ func (r *Replica) sendReads() {
 }
 
 // takeReads answers the waiting reads that the voters will sign, given what they were last told.
-func (r *Replica) takeReads() *wire.ReadRound {
+func (r *Replica) takeReads(view *txn.View) *wire.ReadRound {
 	l, now := r.lead, r.Host.Elapsed()
 	s := &l.reads
 	if len(s.waiting) == 0 || len(s.rounds) >= maxReadRounds {
@@ -170,15 +171,15 @@ func (r *Replica) takeReads() *wire.ReadRound {
 	pending := r.uncommitted(r.certified(r.safety.High))
 	round := &readRound{sent: now}
 	s.waiting = slices.DeleteFunc(s.waiting, func(read waitingRead) bool { return now-read.since > readLife })
-	still := s.waiting[:0]
+	still, news := s.waiting[:0], 1+r.root.Height+r.desk.resolutions
 	for _, read := range s.waiting {
 		known := max(read.known, heightOf(l.announced), r.root.Height) - r.root.Height
-		if read.intentAt != r.root.Height+1 && len(round.reads) < maxRoundQueries && round.size < maxRoundBytes &&
+		if read.intentAt != news && len(round.reads) < maxRoundQueries && round.size < maxRoundBytes &&
 			r.isFresh(read.query, pending[:min(known, uint64(len(pending)))]) {
-			if r.answerIn(round, read) {
+			if round.answer(view, read) {
 				continue
 			}
-			read.intentAt = r.root.Height + 1
+			read.intentAt = news
 		}
 		still = append(still, read)
 	}
@@ -188,9 +189,9 @@ func (r *Replica) takeReads() *wire.ReadRound {
 	return r.openRound(s, round)
 }
 
-// answerIn adds a read and its answer to a round, unless an intent stands in the way.
-func (r *Replica) answerIn(round *readRound, read waitingRead) bool {
-	answer, ok := txn.Answer(r.Disk, r.cohort.Arc.Arc, read.query)
+// answer adds a read and its answer to a round, unless an intent stands in the way.
+func (round *readRound) answer(view *txn.View, read waitingRead) bool {
+	answer, ok := view.Answer(read.query)
 	if ok {
 		round.size += answer.Msgsize() + read.query.Msgsize()
 		round.reads, round.answers = append(round.reads, read), append(round.answers, answer)
@@ -213,15 +214,15 @@ func (r *Replica) openRound(s *reads, round *readRound) *wire.ReadRound {
 	return ask
 }
 
-func (r *Replica) onReadRound(from wire.Key, round *wire.ReadRound) {
-	if ballot := r.signReads(from, round, r.safety.High); ballot != nil {
+func (r *Replica) onReadRound(from wire.Key, round *wire.ReadRound, decided []wire.Entry) {
+	if ballot := r.signReads(from, round, r.safety.High, decided); ballot != nil {
 		r.send(from, ballot)
 	}
 }
 
 // signReads signs the answers in this voter's committed state, if they are fresh as of known,
 // its highest certificate when it first saw the nonces.
-func (r *Replica) signReads(from wire.Key, round *wire.ReadRound, known *wire.Cert) *wire.ReadBallot {
+func (r *Replica) signReads(from wire.Key, round *wire.ReadRound, known *wire.Cert, decided []wire.Entry) *wire.ReadBallot {
 	switch {
 	case round == nil || !r.recovery.done || len(round.Queries) > maxRoundQueries:
 		return nil
@@ -239,11 +240,11 @@ func (r *Replica) signReads(from wire.Key, round *wire.ReadRound, known *wire.Ce
 		}
 		certified = r.uncommitted(tip)
 	}
-	answers, size := make([]wire.Answer, len(round.Queries)), 0
+	answers, size, view := make([]wire.Answer, len(round.Queries)), 0, r.view(decided)
 	for i := range round.Queries {
 		query, ok := &round.Queries[i], false
 		if size < maxRoundBytes && r.isFresh(query, certified) {
-			answers[i], ok = txn.Answer(r.Disk, r.cohort.Arc.Arc, query)
+			answers[i], ok = view.Answer(query)
 		}
 		if !ok {
 			return nil

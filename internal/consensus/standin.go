@@ -40,10 +40,10 @@ func (r *Replica) sendStandIns() {
 	if r.closed || !r.Current() || tip == nil {
 		return
 	}
-	certified, round := r.uncommitted(tip), &readRound{sent: now}
+	certified, round, view := r.uncommitted(tip), &readRound{sent: now}, r.view(nil)
 	for _, read := range waiting {
 		if round.size < standInBytes && r.isFresh(read.query, certified) {
-			r.answerIn(round, read)
+			round.answer(view, read)
 		}
 	}
 	if len(round.reads) == 0 {

@@ -83,7 +83,7 @@ func (r *Replica) newBlock(record *wire.Block, parent *block) *block {
 }
 
 func (r *Replica) contextOf(b *block) txn.Context {
-	return txn.Context{Arc: r.cohort.Arc.Arc, Height: b.Height, Time: b.Time, Tally: b.parent.Tally, Full: b.Full}
+	return txn.Context{Arc: r.cohort.Arc.Arc, Rules: r.cohort.Rules, Height: b.Height, Time: b.Time, Tally: b.parent.Tally, Full: b.Full}
 }
 
 // execute runs a block that is certified, or that this voter has judged valid. A block without

@@ -41,7 +41,7 @@ func (r *Replica) onProposal(from wire.Key, p *wire.Proposal) {
 		return
 	}
 	r.consider(from, p)
-	if ballot := r.signReads(from, p.Reads, knownBefore); ballot != nil {
+	if ballot := r.signReads(from, p.Reads, knownBefore, nil); ballot != nil {
 		// It needs no sync, but leaving with the block's ballot saves both ends a packet.
 		r.Disk.AfterSync(func() { r.send(from, ballot) })
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -236,13 +237,13 @@ func TestLargeArcSplits(t *testing.T) {
 func TestRulesRiseOnlyWhenEveryVoterCanRunThem(t *testing.T) {
 	r := newRing(t, 1, 7, 0)
 	for _, p := range r.peers {
-		require.EqualValues(t, 1, r.arcs[0].Rules)
+		require.EqualValues(t, lineage.Rules, r.arcs[0].Rules)
 		upgraded := *p.contact
-		upgraded.Rules = 2
+		upgraded.Rules = lineage.Rules + 1
 		p.contact = p.sign(upgraded)
 		r.Run(time.Minute)
 	}
-	require.EqualValues(t, 2, r.arcs[0].Rules)
+	require.EqualValues(t, lineage.Rules+1, r.arcs[0].Rules)
 }
 
 // BenchmarkDamping reports what each rule buys, over ten seeds of 400 peers and 32 arcs.

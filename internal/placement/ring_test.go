@@ -84,7 +84,7 @@ func (r *testRing) prove(record wire.Cohort) *lineage.Proved {
 
 func (r *testRing) add(public bool) *testPeer {
 	p := &testPeer{ring: r, key: sim.Scheme.Signer(r.NewSeed()), copies: map[ring.Arc]time.Duration{}}
-	c := wire.Contact{Reach: 1, Rules: 1, Card: identity.Admit(r.trust.Ring, r.steward, wire.Card{Role: wire.RolePeer, Key: p.key.Key()})}
+	c := wire.Contact{Reach: 1, Rules: lineage.Rules, Card: identity.Admit(r.trust.Ring, r.steward, wire.Card{Role: wire.RolePeer, Key: p.key.Key()})}
 	if public {
 		c.Addr = fmt.Sprintf("peer%d:1", len(r.peers))
 	}

@@ -51,6 +51,7 @@ const (
 // Context is where and when a block runs. Time never goes back, and Height never repeats.
 type Context struct {
 	Arc    ring.Arc
+	Rules  uint32
 	Height uint64
 	Time   wire.Time
 	Tally  wire.Tally

@@ -234,10 +234,19 @@ func (p *part) resolve() {
 
 // commitIntent does what the vote reported, with the stamps that it reserved.
 func (p *part) commitIntent() {
-	p.rerun(p.memos[0].Stamp)
-	// Later adds may have been applied first, so a counter needs a version that is new now.
+	var before [MaxKeys]uint64
 	for i := range p.cells {
-		if c := &p.cells[i]; c.want.Mode == wire.ModeAdd {
+		before[i] = p.cells[i].head.Version
+	}
+	p.rerun(p.memos[0].Stamp)
+	// A later add may have been applied first. Its version can stay, since nobody has been shown
+	// the counter while this one was pending.
+	for i := range p.cells {
+		switch c := &p.cells[i]; {
+		case c.want.Mode != wire.ModeAdd:
+		case p.Rules >= foreseeable:
+			c.head.Version = max(c.head.Version, before[i])
+		default:
 			c.head.Version = p.nextStamp()
 		}
 	}

@@ -91,7 +91,7 @@ func (r *Ring) NewArc(arc ring.Arc) *Arc {
 		Arc: wire.Arc{Arc: arc}, Epoch: uint64(arc.Depth), Voters: []wire.Member{{ID: r.steward.Key(), Public: true}},
 	})
 	require.NoError(r.T, err)
-	a := &Arc{Ring: r, Context: txn.Context{Arc: arc, Time: Epoch}, Cohort: &lineage.Proved{Cohort: cohort}}
+	a := &Arc{Ring: r, Context: txn.Context{Arc: arc, Rules: lineage.Rules, Time: Epoch}, Cohort: &lineage.Proved{Cohort: cohort}}
 	r.Directory.Add(a.Cohort)
 	return a
 }
@@ -114,6 +114,18 @@ func (a *Arc) Split() (halves []*Arc) {
 // Admit judges an entry as the arc's voter would.
 func (a *Arc) Admit(entry wire.Entry) error {
 	return txn.Admit(a.Trust, a.Directory, a.Arc, &entry, a.Time)
+}
+
+// View is the arc's state, and whatever some admitted entries decide.
+func (a *Arc) View(entries ...wire.Entry) *txn.View {
+	return &txn.View{State: a.State, At: a.Context, Find: func(body wire.Hash) (txn.Resolution, bool) {
+		for i := range entries {
+			if t := &entries[i].Signed.Txns[0]; entries[i].Step == wire.StepResolve && t.Hash() == body {
+				return txn.Resolution{Entry: &entries[i], Txn: t}, true
+			}
+		}
+		return txn.Resolution{}, false
+	}}
 }
 
 // Commit admits and commits a block, and gives a receipt for each ticket.

@@ -1,0 +1,72 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// foreseeable is the first version of the rules in which a resolution does the same to its keys
+// whichever block it is in, and whatever other adds come first.
+const foreseeable = 2
+
+// Resolution is one transaction of an admitted StepResolve entry.
+type Resolution struct {
+	Entry *wire.Entry
+	Txn   *wire.Txn
+}
+
+// View answers queries from one committed state, and lets gets see past the intents that have been
+// decided. The certified votes are the decision, and the resolving block only records it, so such
+// a get returns exactly what it would after that block.
+type View struct {
+	State kv.Reader
+	At    Context
+	// Find gives an attempt's resolution, if one is known.
+	Find func(body wire.Hash) (Resolution, bool)
+	// Used has the attempts whose resolutions the answers rest on.
+	Used []wire.Hash
+	// ahead is the state with those applied. It is never stored.
+	ahead *block
+}
+
+// Answer runs a query. It is not ok while an intent is in the way, or if the query is malformed.
+func (v *View) Answer(q *wire.Query) (wire.Answer, bool) {
+	answer, ok := Answer(v.State, v.At.Arc, q)
+	if ok || v.At.Rules < foreseeable || validateQuery(v.At.Arc, q) != nil {
+		return answer, ok
+	}
+	if v.ahead == nil {
+		v.ahead = &block{Context: v.At, layer: kv.NewLayer(v.State)}
+	}
+	bodies, resolutions := v.resolutionsFor(q)
+	for i, r := range resolutions {
+		v.ahead.partOf(r.Entry, r.Txn, &wire.Result{Ticket: wire.Ticket{Body: bodies[i]}}).resolve()
+	}
+	v.Used = append(v.Used, bodies...)
+	return Answer(v.ahead.layer, v.At.Arc, q)
+}
+
+// resolutionsFor has one for each intent in a query's way, or else none at all.
+func (v *View) resolutionsFor(q *wire.Query) (bodies []wire.Hash, resolutions []Resolution) {
+	for i := range q.Ops {
+		op := &q.Ops[i]
+		if op.Kind != wire.OpGet {
+			return nil, nil
+		}
+		c := cell{key: headKey(readPosition(q.App, op), q.App, op.Name)}
+		c.load(v.ahead.layer)
+		for _, lock := range c.head.Locks {
+			if !conflicts(wire.ModeRead, lock.Mode) || slices.Contains(bodies, lock.Body) {
+				continue
+			}
+			r, known := v.Find(lock.Body)
+			if !known {
+				return nil, nil
+			}
+			bodies, resolutions = append(bodies, lock.Body), append(resolutions, r)
+		}
+	}
+	return bodies, resolutions
+}

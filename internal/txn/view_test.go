@@ -1,0 +1,54 @@
+package txn_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func TestAGetSeesPastDecidedIntents(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 2, 0}} {
+		a, b, x, y := twoArcs(t)
+		a.do(add(x, 100))
+		before := a.read(get(x))
+		requests := []wire.Txn{a.request(take(x, 1), add(y, 1)), a.request(take(x, 2), add(y, 2)), a.request(take(x, 4), take(y, 50))}
+		var resolutions []wire.Entry
+		for _, request := range requests {
+			a.expect(wire.VerdictYes, request)
+			other := b.vote(request)
+			resolutions = append(resolutions, txn.Unsigned(wire.StepResolve, request, txn.Evidence(&other)))
+			if order[0] == 2 {
+				a.do(add(x, 0)) // applied at once, with a later version than the pending add's
+			}
+		}
+		_, ok := a.View(resolutions[:2]...).Answer(a.query(get(x)))
+		require.False(t, ok, "one intent is undecided")
+		foreseen, ok := a.View(resolutions...).Answer(a.query(get(x)))
+		require.True(t, ok)
+		require.EqualValues(t, 97, foreseen.Ops[0].Number, "the third was refused")
+		require.Greater(t, foreseen.Ops[0].Version, before.Version)
+
+		a.Time = a.Time.Add(time.Second)
+		for _, i := range order {
+			a.Commit(resolutions[i])
+		}
+		require.Equal(t, foreseen.Ops[0], a.read(get(x)))
+	}
+}
+
+func TestRules1GiveAnAddItsVersionWhenItIsResolved(t *testing.T) {
+	a, b, x, y := twoArcs(t)
+	a.Rules = 1
+	request := a.request(add(x, 1), add(y, 1))
+	a.expect(wire.VerdictYes, request)
+	yes := b.expect(wire.VerdictYes, request)
+	resolution := txn.Unsigned(wire.StepResolve, request, txn.Evidence(&yes))
+	_, ok := a.View(resolution).Answer(a.query(get(x)))
+	require.False(t, ok)
+	a.Commit(resolution)
+	require.Equal(t, a.Height<<16+1, a.read(get(x)).Version)
+}

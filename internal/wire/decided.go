@@ -1,0 +1,16 @@
+package wire
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:65536
+//msgp:tuple DecidedRound
+
+// DecidedRound is a round of reads that see past intents. Only cohorts with rules 2 or later use it.
+type DecidedRound struct {
+	Round ReadRound
+	// Entries are those intents' resolutions, but for any that a proposal has carried.
+	Entries []Entry
+	// Lineages prove the cohorts that signed the entries' evidence.
+	Lineages []Lineage
+}
+
+func init() { register(140, &DecidedRound{}) }
