@@ -33,6 +33,8 @@ type desk struct {
 	bytes int
 	// resolutions counts those that have been filed, each of which may free a read.
 	resolutions uint64
+	// blockBytes is how large this voter's blocks could be when it last coordinated.
+	blockBytes int
 	// displaced is clients whose reads a former coordinator dropped.
 	displaced []host.Addr
 }
@@ -139,6 +141,26 @@ func (r *Replica) file(client host.Addr, relayed bool, entry *wire.Entry, ticket
 		}
 	}
 	return novel, nil
+}
+
+// inheritDesk lets a coordinator carry on in the next epoch with the entries that were waiting, and
+// with blocks as large as before. Starting small, it would fall seconds behind in a busy arc.
+func (r *Replica) inheritDesk(old *Replica) {
+	if old.Coordinator() != r.self {
+		return
+	}
+	r.lead.pool.BlockBytes = max(r.lead.pool.BlockBytes, old.desk.blockBytes)
+	if old.cohort.Arc != r.cohort.Arc {
+		return // the entries were admitted for the whole of an arc that has split
+	}
+	for _, s := range old.desk.queue {
+		if s.done || r.lapsed(s) {
+			continue
+		}
+		for _, client := range s.clients {
+			_, _ = r.file(client, false, &s.entry, []wire.Ticket{s.ticket}) // its client sends it again in any case
+		}
+	}
 }
 
 func (d *desk) remove(s *submission) {

@@ -84,7 +84,7 @@ func (r *Replica) stepDown() {
 		l.pool.alarm.Close()
 		l.standbys.alarm.Close()
 		r.desk.displaced = append(r.desk.displaced, l.reads.clients()...)
-		r.lead = nil
+		r.desk.blockBytes, r.lead = l.pool.BlockBytes, nil
 	}
 }
 

@@ -126,6 +126,7 @@ func (r *Replica) Succeed(cohort *lineage.Proved) *Replica {
 	next.enterTerm(0)
 	if next.lead != nil {
 		next.lead.open = true
+		next.inheritDesk(r)
 	}
 	return next
 }

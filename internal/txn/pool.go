@@ -156,7 +156,7 @@ func (p *Pool) laneOf(o owner) *lane {
 
 // Fill picks the next block's entries and runs them, exactly as Execute would.
 func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads []*wire.Query) ([]wire.Entry, Effect) {
-	f := filling{block: begin(layer, at, min(p.Len(), blockTxns)), now: now}
+	f := filling{block: begin(layer, at, min(p.Len(), blockTxns)), now: now, cited: map[wire.Hash]bool{}}
 	for _, q := range waitingReads {
 		f.queue.addRead(q)
 	}
@@ -180,10 +180,27 @@ type filling struct {
 	*block
 	now     time.Duration
 	queue   queue
+	cited   map[wire.Hash]bool
 	entries []wire.Entry
 	bytes   int
 	held    int
 	full    bool
+}
+
+// repeatedBytes is the size of the signatures that Thin will drop from an entry's evidence.
+func (f *filling) repeatedBytes(entry *wire.Entry) (bytes int) {
+	for i := range entry.Evidence {
+		if cert := &entry.Evidence[i].Cert; f.cited[cert.Vote.Block] {
+			bytes += cert.Quorum.Msgsize()
+		}
+	}
+	return bytes
+}
+
+func (f *filling) cite(entry *wire.Entry) {
+	for i := range entry.Evidence {
+		f.cited[entry.Evidence[i].Cert.Vote.Block] = true
+	}
 }
 
 // takeTurn tries a batch of a lane's waiters, and reports whether there were any.
@@ -192,7 +209,7 @@ func (p *Pool) takeTurn(l *lane, f *filling) bool {
 	first, end := l.next, f.bytes+f.held+turnBytes
 	for ; l.next < min(len(l.waiters), first+MaxBatch) && f.bytes+f.held < end; l.next++ {
 		w := l.waiters[l.next]
-		bytes := w.bytes
+		bytes := w.bytes - f.repeatedBytes(&w.entry)
 		if !joins(f.entries, &w.entry) {
 			bytes += headerBytes(&w.entry)
 		}
@@ -204,6 +221,7 @@ func (p *Pool) takeTurn(l *lane, f *filling) bool {
 		if f.step(&w.entry, &w.entry.Signed.Txns[0], w.body, &f.queue) {
 			f.entries, f.bytes, f.held = Pack(f.entries, &w.entry), f.bytes+bytes, f.held+w.held
 			l.waiters[l.next] = nil
+			f.cite(&w.entry)
 			l.bytes, p.bytes = l.bytes-w.bytes-waiterBytes, p.bytes-w.bytes-waiterBytes
 			delete(p.tickets, wire.Ticket{Body: w.body, Step: w.entry.Step})
 		}
