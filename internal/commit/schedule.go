@@ -17,8 +17,10 @@ const (
 	// hotRuns is how many of the driver's own runs at once make a position hot.
 	hotRuns = 4
 	// A position that has been read hotReads times, with counts halved every readsHalveEvery, is
-	// hot too: each intent there would hold up reads.
+	// hot too: each intent there would hold up reads. But asking it last makes the other intents hold
+	// up about readsRatio times as many each, so it must be read that much more than their keys are.
 	hotReads        = 16
+	readsRatio      = 4
 	readsHalveEvery = 20 * time.Second
 	// maxNotes bounds each of the schedule's tables, which only guide it.
 	maxNotes = 4096
@@ -135,9 +137,12 @@ func (s *schedule) last(t *wire.Txn, positions []ring.Position) *ring.Position {
 		}
 	}
 	var last *ring.Position
-	highest := 0
+	highest, allReads := 0, 0
+	for _, p := range positions {
+		allReads += s.reads[p]
+	}
 	for i, p := range positions {
-		score := s.heatAt(p) + max(0, s.running[p]-hotRuns+1) + max(0, s.reads[p]-hotReads)
+		score := s.heatAt(p) + max(0, s.running[p]-hotRuns+1) + max(0, s.reads[p]-max(hotReads, readsRatio*(allReads-s.reads[p])))
 		if slices.Contains(lists, p) {
 			// Adds can share a hot key and appends cannot, so a busy list outranks any other key.
 			score = 1 + min(score+s.running[p]-1, maxNotes)*maxNotes
