@@ -137,12 +137,9 @@ func (s *schedule) last(t *wire.Txn, positions []ring.Position) *ring.Position {
 		}
 	}
 	var last *ring.Position
-	highest, allReads := 0, 0
-	for _, p := range positions {
-		allReads += s.reads[p]
-	}
+	highest := 0
 	for i, p := range positions {
-		score := s.heatAt(p) + max(0, s.running[p]-hotRuns+1) + max(0, s.reads[p]-max(hotReads, readsRatio*(allReads-s.reads[p])))
+		score := 0
 		if slices.Contains(lists, p) {
 			// Adds can share a hot key and appends cannot, so a busy list outranks any other key.
 			score = 1 + min(score+s.running[p]-1, maxNotes)*maxNotes
