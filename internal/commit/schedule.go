@@ -137,9 +137,12 @@ func (s *schedule) last(t *wire.Txn, positions []ring.Position) *ring.Position {
 		}
 	}
 	var last *ring.Position
-	highest := 0
+	highest, allReads := 0, 0
+	for _, p := range positions {
+		allReads += s.reads[p]
+	}
 	for i, p := range positions {
-		score := 0
+		score := s.heatAt(p) + max(0, s.running[p]-hotRuns+1) + max(0, s.reads[p]-max(hotReads, readsRatio*(allReads-s.reads[p])))
 		if slices.Contains(lists, p) {
 			// Adds can share a hot key and appends cannot, so a busy list outranks any other key.
 			score = 1 + min(score+s.running[p]-1, maxNotes)*maxNotes
