@@ -12,6 +12,7 @@ import (
 const (
 	dayBits = 23
 	days    = 256
+	minDay  = 64
 )
 
 // warmEvery is how many events ahead a calendar reads.
@@ -98,7 +99,9 @@ func (c *calendar) pop() event {
 func (c *calendar) turn() {
 	c.today++
 	day := &c.coming[c.today%days]
-	clear(c.agenda)
+	if clear(c.agenda); cap(c.agenda) > 4*len(c.agenda)+minDay {
+		c.agenda = nil // or every day would keep room for the busiest
+	}
 	c.agenda, *day = *day, c.agenda[:0]
 	c.filed -= len(c.agenda)
 	for i := range c.agenda {

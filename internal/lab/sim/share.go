@@ -6,8 +6,12 @@ import (
 	"sync/atomic"
 )
 
-// slotsPerHost is enough to remember a value until a cohort's slowest holder has written it too.
-const slotsPerHost = 64
+// The slots are enough to remember a value until a cohort's slowest holder has written it too.
+// More would only keep deleted values alive.
+const (
+	slotsPerHost = 4
+	minSlots     = 4096
+)
 
 var hashSeed = maphash.MakeSeed()
 
@@ -17,7 +21,7 @@ type shared []atomic.Pointer[[]byte]
 
 func (s *shared) fit(hosts int) {
 	if len(*s) < hosts*slotsPerHost {
-		*s = make(shared, 2*hosts*slotsPerHost)
+		*s = make(shared, 2*hosts*slotsPerHost+minSlots)
 	}
 }
 
