@@ -36,6 +36,8 @@ type waitingRead struct {
 	known uint64
 	// intentAt counts the commits and resolutions that had come when an intent last stood in the way.
 	intentAt uint64
+	// large is set if its answer was found to need room in the window.
+	large bool
 }
 
 type readRound struct {
@@ -48,12 +50,15 @@ type readRound struct {
 	vote    wire.ReadVote
 	digest  wire.Hash
 	ballots ballots
+	// large is how much of size counts against the window.
+	large int
 }
 
 type reads struct {
 	waiting []waitingRead
 	rounds  []*readRound
 	sent    time.Duration
+	window  window
 }
 
 func (s *reads) behindIntents() (queries []*wire.Query) {
@@ -140,6 +145,7 @@ func (r *Replica) sendReads() {
 	if len(s.rounds) > 0 {
 		patience := r.patience() / 2
 		for len(s.rounds) > 0 && now-s.rounds[0].sent >= patience {
+			r.paceAnswers(s, s.rounds[0])
 			s.waiting = append(s.rounds[0].reads, s.waiting...)
 			s.rounds = s.rounds[1:]
 		}
@@ -176,10 +182,12 @@ func (r *Replica) takeReads(view *txn.View) *wire.ReadRound {
 		known := max(read.known, heightOf(l.announced), r.root.Height) - r.root.Height
 		if read.intentAt != news && len(round.reads) < maxRoundQueries && round.size < maxRoundBytes &&
 			r.isFresh(read.query, pending[:min(known, uint64(len(pending)))]) {
-			if round.answer(view, read) {
+			if s.answer(round, view, &read) {
 				continue
 			}
-			read.intentAt = news
+			if read.intentAt = 0; !read.large {
+				read.intentAt = news
+			}
 		}
 		still = append(still, read)
 	}
@@ -189,14 +197,21 @@ func (r *Replica) takeReads(view *txn.View) *wire.ReadRound {
 	return r.openRound(s, round)
 }
 
-// answer adds a read and its answer to a round, unless an intent stands in the way.
-func (round *readRound) answer(view *txn.View, read waitingRead) bool {
-	answer, ok := view.Answer(read.query)
-	if ok {
-		round.size += answer.Msgsize() + read.query.Msgsize()
-		round.reads, round.answers = append(round.reads, read), append(round.answers, answer)
+// answer adds a read and its answer to a round, unless an intent or the window stands in the way.
+func (s *reads) answer(round *readRound, view *txn.View, read *waitingRead) bool {
+	if read.large && s.full(round.large) {
+		return false
 	}
-	return ok
+	answer, ok := view.Answer(read.query)
+	size := answer.Msgsize()
+	if read.large = ok && size >= largeBytes; !ok || read.large && s.full(round.large) {
+		return false
+	}
+	if round.size += size + read.query.Msgsize(); read.large {
+		round.large += size
+	}
+	round.reads, round.answers = append(round.reads, *read), append(round.answers, answer)
+	return true
 }
 
 // openRound signs a round's answers, and gives the message that asks the other voters to.
@@ -272,6 +287,7 @@ func (r *Replica) onReadBallot(seat int, ballot *wire.ReadBallot) {
 		r.doubtIfOutvoted(&round.ballots)
 		return
 	}
+	r.paceAnswers(s, round)
 	s.rounds = slices.Delete(s.rounds, i, i+1)
 	var replies outbox[wire.ProvenAnswer]
 	for i, read := range round.reads {

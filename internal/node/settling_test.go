@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -115,4 +117,25 @@ func TestACoordinatorThatAloneIsBusyIsReplacedOnce(t *testing.T) {
 	w.writeEvery(200 * time.Millisecond)
 	w.starve(w.coordinator("k"), time.Second)
 	require.Equal(t, 1, w.termsIn(30*time.Second))
+}
+
+// The reads ask for 1.6 times what the coordinator's uplink carries.
+func TestLargeReadsNeitherDeposeTheCoordinatorNorStarveWrites(t *testing.T) {
+	w := oneCohort(t, mixed(19))
+	w.put("photo", strings.Repeat("x", 100_000))
+	for _, p := range w.Peers {
+		p.SetLink(sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1.25e6})
+	}
+	const seconds, reads, writes = 15, 300, 75
+	reader, calls := w.NewApp("shop"), []*simring.Call{}
+	for i := range time.Duration(reads) {
+		w.After(i*seconds*time.Second/reads, func() { reader.Go(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: "photo"}}}) })
+	}
+	for i := range time.Duration(writes) {
+		w.After(i*seconds*time.Second/writes, func() { calls = append(calls, w.app.Go(putOf("k", "v"))) })
+	}
+	require.Zero(t, w.termsIn((seconds+6)*time.Second))
+	for _, call := range calls {
+		require.NoError(t, call.Err)
+	}
 }
