@@ -35,10 +35,12 @@ type lookup struct {
 	rumoured bool
 
 	round, stalls int
-	hops          []hop
-	spare         []wire.Hint
-	alarm         *host.Alarm
-	over          bool
+	// unused counts the paths that this round had no seeds for.
+	unused int
+	hops   []hop
+	spare  []wire.Hint
+	alarm  *host.Alarm
+	over   bool
 }
 
 type hop struct {
@@ -120,7 +122,7 @@ func (l *lookup) begin() {
 			l.spare = append(l.spare, seeds[i])
 		}
 	}
-	l.advance(paths)
+	l.unused = l.advance(paths)
 	l.wait()
 }
 
@@ -129,13 +131,14 @@ func (l *lookup) wait() {
 	l.alarm.Within(l.courier.backOff(l.courier.patience(kindLocate, host.Pace{}), l.round))
 }
 
-// advance asks the next n spare peers.
-func (l *lookup) advance(n int) {
+// advance asks the next n spare peers, and returns how many it lacked.
+func (l *lookup) advance(n int) int {
 	for ; n > 0 && len(l.spare) > 0; l.spare = l.spare[1:] {
 		if l.try(l.spare[0]) {
 			n--
 		}
 	}
+	return n
 }
 
 func (l *lookup) try(hint wire.Hint) bool {
@@ -228,6 +231,7 @@ func (l *lookup) follow(m *wire.Located, cohort *lineage.Proved, from wire.Key) 
 	hints := m.Hints[:min(len(m.Hints), maxHints)]
 	if next := slices.IndexFunc(hints, l.try); next >= 0 {
 		l.spare = slices.Concat(hints[next+1:min(next+3, len(hints))], l.spare, hints[min(next+3, len(hints)):])
+		l.unused = l.advance(l.unused)
 	} else {
 		l.advance(1)
 	}

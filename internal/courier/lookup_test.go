@@ -39,6 +39,26 @@ func TestASilentSeedAndALyingSeedCostNoTime(t *testing.T) {
 	require.Equal(t, 4*roundTrip, o.took)
 }
 
+func TestALoneSeedOpensEveryPath(t *testing.T) {
+	w := newWorld()
+	w.seeds = w.seeds[:1]
+	w.At(low).Peers[3].Silent = true // the first that the seed names
+	o := w.locate(low, true)
+	w.Run(time.Second)
+	require.Equal(t, 2*roundTrip, o.took)
+}
+
+func TestAWarmErrandTakesNoHop(t *testing.T) {
+	w := warmWorld(t)
+	read, write := w.read(low+1), w.submit(low+2)
+	w.Run(time.Second)
+	require.Equal(t, 1, read.calls)
+	require.Equal(t, 1, write.calls)
+	require.Empty(t, couriertest.Only[*wire.Locate](w.Host))
+	require.Len(t, w.Sent, 2)
+	require.Equal(t, 2*roundTrip, read.took)
+}
+
 func TestASeedMayBeKnownByItsAddressAlone(t *testing.T) {
 	w := newWorld()
 	w.seeds = []*couriertest.Peer{{Hint: wire.Hint{Addr: w.seeds[0].Addr}}}
