@@ -157,6 +157,22 @@ func TestRepeatedOrMisattributedSignaturesAreRefused(t *testing.T) {
 	require.ErrorContains(t, err, "two seats")
 }
 
+// fewestLinks is the shortest path that a verifier accepts, if one were chosen from every epoch.
+func (h *history) fewestLinks() int {
+	var links []*wire.Link
+	var lengths []int
+	for i, p := range h.past[1:] {
+		link, length := &p.Links[len(p.Links)-1], i+1
+		for j := i - 1; j >= 0 && (j == i-1 || sameStretch(&links[j].Cohort, &link.Cohort)); j-- {
+			if vouches(links[j], link) {
+				length = min(length, lengths[j]+1)
+			}
+		}
+		links, lengths = append(links, link), append(lengths, length)
+	}
+	return lengths[len(lengths)-1]
+}
+
 // BenchmarkColdProof checks the proof that a client with only an old checkpoint is sent.
 func BenchmarkColdProof(b *testing.B) {
 	h := newHistory(b)
@@ -164,6 +180,25 @@ func BenchmarkColdProof(b *testing.B) {
 		h.handOff(epochs + 1 - len(h.past))
 		proof := h.now().Proof(h.trust, 0, wire.Hash{})
 		b.Run(fmt.Sprint(epochs, "_epochs"), func(b *testing.B) {
+			for b.Loop() {
+				_, err := h.learn(proof)
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(len(proof.Links)), "links")
+			b.ReportMetric(float64(len(wire.Append(nil, proof))), "bytes")
+			b.ReportMetric(float64(h.fewestLinks()), "fewest-links")
+		})
+	}
+}
+
+// BenchmarkCheckpointedProof is the proof after 30 days, when stewards last signed some days ago.
+func BenchmarkCheckpointedProof(b *testing.B) {
+	h := newHistory(b)
+	h.handOff(3086)
+	for _, days := range []int{0, 1, 7} {
+		drafted := h.past[len(h.past)-1-int(time.Duration(days)*24*time.Hour/epochGap)]
+		proof := h.now().Proof(h.newTrust(h.checkpoint(1, drafted.Lasting(0))), 0, wire.Hash{})
+		b.Run(fmt.Sprint(days, "_days"), func(b *testing.B) {
 			for b.Loop() {
 				_, err := h.learn(proof)
 				require.NoError(b, err)
