@@ -199,6 +199,9 @@ func (o *Overlay) hearOf(from host.Sender, c *wire.Contact) bool {
 		// It cannot be dialled, so believe the report until a survey says otherwise.
 		o.markUp(e)
 	default:
+		if e.state == down && e.dialable() {
+			e.calls, o.stale = rumourCalls, true
+		}
 		o.greet(e)
 	}
 	return true

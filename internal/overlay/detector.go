@@ -17,6 +17,9 @@ const (
 	dialAllowance = 2 * time.Second
 	// unwitnessed multiplies the wait while this peer cannot show that its own network works.
 	unwitnessed = 4
+	// witnessAfter is how far into a check another ping must be sent, for its answer to show that. One
+	// sent with the check's own may have been the last to get through before an overload.
+	witnessAfter = minPatience / 3
 	// A round that starts later than this shows that this peer was paused or is overloaded.
 	lateRound = 100 * time.Millisecond
 )
@@ -26,6 +29,7 @@ type check struct {
 	asked    time.Duration
 	started  time.Duration // asked, plus this peer's own delays since
 	patience time.Duration
+	slowness time.Duration // the part of those delays that others' slow answers showed
 	redial   redial
 	waiters  []func(alive bool)
 	jury     *jury
@@ -42,10 +46,12 @@ type detector struct {
 	checking []*entry
 	// proven is when the latest ping that anyone answered was sent. An earlier ping that is still
 	// unanswered is not stuck in this peer's own queues or network.
-	proven      time.Duration
-	lastSpeaker *entry
-	nextWitness time.Duration
-	resumed     time.Duration // when this peer last found itself running late
+	proven  time.Duration
+	answers latestAnswers
+	// lastSpeaker sent the latest message, and lastPinger the latest ping or reply.
+	lastSpeaker, lastPinger *entry
+	nextWitness             time.Duration
+	resumed                 time.Duration // when this peer last found itself running late
 }
 
 // Heard counts any message from a peer as a sign of life.
@@ -106,7 +112,7 @@ func (o *Overlay) probe(e *entry) {
 }
 
 func (o *Overlay) open(e *entry) *check {
-	e.check = &check{asked: o.now(), started: o.now(), patience: e.patience()}
+	e.check = &check{asked: o.now(), started: o.now(), patience: o.patience(e)}
 	o.detector.checking = append(o.detector.checking, e)
 	return e.check
 }
@@ -114,7 +120,7 @@ func (o *Overlay) open(e *entry) *check {
 // restart asks an open check's question afresh.
 func (o *Overlay) restart(e *entry) {
 	c := e.check
-	*c = check{asked: o.now(), started: o.now(), patience: e.patience(), waiters: c.waiters}
+	*c = check{asked: o.now(), started: o.now(), patience: o.patience(e), waiters: c.waiters}
 	o.ping(e)
 	if !e.reachable() {
 		c.jury = o.empanel(e)
@@ -122,40 +128,15 @@ func (o *Overlay) restart(e *entry) {
 	}
 }
 
-func (e *entry) patience() time.Duration {
+func (o *Overlay) patience(e *entry) time.Duration {
 	if e.state == down {
 		return minPatience // it has had its time, and a late answer still brings it back
 	}
-	wait := min(max(2*seconds(e.slowest), minPatience), maxPatience)
+	wait := min(max(2*seconds(max(e.slowest, o.detector.answers.quickest())), minPatience), maxPatience)
 	if !e.linked && e.dialable() {
 		wait += dialAllowance
 	}
 	return wait
-}
-
-// excuseDelay gives back to every open check the time that this peer lost, and as much again for
-// working through what piled up.
-func (o *Overlay) excuseDelay(late time.Duration) {
-	if late < lateRound {
-		return
-	}
-	now := o.now()
-	o.detector.resumed = now
-	for _, e := range o.detector.checking {
-		e.check.started = min(now, e.check.started+2*late)
-	}
-}
-
-// witness notes that a ping was answered. If the first answer since a check began was slow, the
-// whole network may be, and the check gets that time too.
-func (o *Overlay) witness(sent, took time.Duration) {
-	d := &o.detector
-	for _, e := range d.checking {
-		if c := e.check; took > minPatience/3 && d.proven < c.asked && c.asked <= sent {
-			c.started = min(o.now(), c.started+took)
-		}
-	}
-	d.proven = max(d.proven, sent)
 }
 
 // judge moves the open checks on, and returns when the next verdict is due.
@@ -172,9 +153,15 @@ func (o *Overlay) judge(now time.Duration) (next time.Duration) {
 			o.ping(e)
 		}
 		due := c.started + c.patience
-		if o.detector.proven < c.asked {
-			if now >= c.started+c.patience/3 {
+		if !o.detector.witnessed(c) {
+			callAt := c.started + c.patience/3
+			if o.detector.proven >= c.asked {
+				callAt += c.patience / 3 // all was well just now, and a routine ping may yet serve
+			}
+			if now >= callAt {
 				o.callWitnesses(now)
+			} else {
+				next = min(next, callAt)
 			}
 			if now >= due {
 				due = c.started + unwitnessed*c.patience
@@ -196,22 +183,6 @@ func (o *Overlay) judge(now time.Duration) (next time.Duration) {
 	return next
 }
 
-// callWitnesses pings peers that ought to answer, to learn whose fault a silence is.
-func (o *Overlay) callWitnesses(now time.Duration) {
-	d := &o.detector
-	if now < d.nextWitness {
-		return
-	}
-	d.nextWitness = now + roundEvery
-	if d.lastSpeaker != nil && d.lastSpeaker.check == nil {
-		o.ping(d.lastSpeaker)
-	}
-	idle := func(e *entry) bool { return e.linked && e.check == nil && e != d.lastSpeaker }
-	if e := o.pick(o.self.position, 16, idle); e != nil {
-		o.ping(e)
-	}
-}
-
 func (o *Overlay) markUp(e *entry) {
 	if o.cfg.Trust.Revoked(e.id) {
 		o.markDown(e)
@@ -220,13 +191,15 @@ func (o *Overlay) markUp(e *entry) {
 	if e.state == down {
 		e.informed, o.upkeep.recall = false, o.upkeep.recall || e.wasUp
 	}
-	e.heard, e.wasUp, e.missed = o.now(), true, false
+	e.heard, e.wasUp, e.missed, e.calls = o.now(), true, false, 0
 	o.conclude(e, up)
 }
 
 func (o *Overlay) markDown(e *entry) {
 	if e.state == up {
-		e.missed = e.has(neighbour) && !e.leaving
+		if e.missed = e.has(neighbour) && !e.leaving; e.missed {
+			o.upkeep.noteLoss(o.now())
+		}
 	}
 	e.linked = false
 	o.conclude(e, down)

@@ -12,8 +12,10 @@ import (
 )
 
 // cohort is 20 peers that all hold one arc.
-func cohort(t *testing.T) (w *world, coordinator *peer) {
-	w = found(t, 20)
+func cohort(t *testing.T) (w *world, coordinator *peer) { return cohortWith(t, *seedOffset) }
+
+func cohortWith(t *testing.T, seed uint64) (w *world, coordinator *peer) {
+	w = foundWith(t, 20, seed)
 	coordinator = w.watchArcs(0)[0]
 	w.Run(5 * time.Second)
 	return w, coordinator
@@ -115,10 +117,18 @@ func TestAPeerThatGrowsSlowIsNotCondemned(t *testing.T) {
 	require.Zero(t, w.condemned())
 }
 
-// Failure case 18.
+// Failure case 18. Much depends on which pings are under way as the overload begins and ends, so it
+// takes many worlds.
 func TestOverloadedPeersDoNotJudgeEachOtherDead(t *testing.T) {
 	t.Parallel()
-	w, coordinator := cohort(t)
+	for i := range uint64(40) {
+		seed := *seedOffset*40 + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { overload(t, seed) })
+	}
+}
+
+func overload(t *testing.T, seed uint64) {
+	w, coordinator := cohortWith(t, seed)
 	for _, p := range w.peers {
 		p.lag = 2 * time.Second
 	}

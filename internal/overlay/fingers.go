@@ -15,9 +15,11 @@ const (
 	// The top level of fingers divides the ring evenly. Each further level is finer by
 	// levelRatio, and so spans a little more than the gap that the level above can leave.
 	slotsPerLevel = 32
-	levelRatio    = 24
+	levelRatio    = 20
 	levels        = 3
 	topStep       = (1 << 64) / slotsPerLevel
+	// finestStep, in gaps between peers, is where levels stop: the neighbours then span the level above's step.
+	finestStep = 4
 
 	maxSeeks     = 12
 	maxSeekSteps = 6
@@ -37,9 +39,9 @@ type slot struct {
 // by nobody, and keeps just enough fingers to judge the ring's size and to look things up itself.
 func slots(self ring.Position, public bool, levels int) iter.Seq[slot] {
 	return func(yield func(slot) bool) {
-		count, step := slotsPerLevel, uint64(topStep)
+		count, step := topSlots(public), uint64(topStep)
 		if !public {
-			count, step, levels = count/2, step*2, 1
+			step, levels = step*2, 1
 		}
 		for level := range levels {
 			first := self - ring.Position(step*uint64(count/2)-step/2)
@@ -51,6 +53,26 @@ func slots(self ring.Position, public bool, levels int) iter.Seq[slot] {
 			step /= levelRatio
 		}
 	}
+}
+
+func topSlots(public bool) int {
+	if public {
+		return slotsPerLevel
+	}
+	return slotsPerLevel / 2
+}
+
+// levelsAround is how many levels a peer needs whose neighbours have the given span.
+func levelsAround(near span) int {
+	n := 1
+	for step := uint64(topStep) / levelRatio; n < levels && step >= finestStep*near.gap(); step /= levelRatio {
+		n++
+	}
+	return n
+}
+
+func (o *Overlay) slots() iter.Seq[slot] {
+	return slots(o.self.position, o.self.public, levelsAround(o.span))
 }
 
 // finder looks up the peers that the table lacks: fingers, and members without an address.
@@ -87,12 +109,13 @@ func (t *table) filling(s slot, usable func(*entry) bool) *entry {
 
 func (o *Overlay) tieFingers() {
 	f := &o.finder
-	for s := range slots(o.self.position, o.self.public, levels) {
+	for s := range o.slots() {
 		good := o.span.contains(s.target)
-		if !good {
+		// A neighbour that fills a top-level slot is a source of size samples, which must stay fresh.
+		if !good || s.index < slotsPerLevel && !o.span.whole() {
 			if e := o.filling(s, (*entry).worthAsking); e != nil {
 				e.ties |= finger
-				good = s.target.Distance(e.position) <= s.step/4
+				good = good || s.target.Distance(e.position) <= s.step/4
 			}
 		}
 		if f.good[s.index] && !good {
@@ -127,7 +150,7 @@ func (o *Overlay) find(now time.Duration) {
 	if !f.wanting || !o.surveyor.settled {
 		return
 	}
-	for s := range slots(o.self.position, o.self.public, levels) {
+	for s := range o.slots() {
 		if !f.good[s.index] && !f.tried[s.index] {
 			if !o.seek(s.target, s.step/8) {
 				return
@@ -142,9 +165,9 @@ func (o *Overlay) find(now time.Duration) {
 func (o *Overlay) reopenSlot() {
 	f := &o.finder
 	var open []int
-	for i, tried := range f.tried {
-		if tried && !f.good[i] {
-			open = append(open, i)
+	for s := range o.slots() {
+		if f.tried[s.index] && !f.good[s.index] {
+			open = append(open, s.index)
 		}
 	}
 	if len(open) > 0 {

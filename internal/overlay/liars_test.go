@@ -3,6 +3,7 @@ package overlay_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestFalseReportsOfDeathCondemnNobodyAndCostLittle(t *testing.T) {
 			}
 		})
 	}
-	messages, _, _ := w.upkeep(time.Minute)
+	messages := w.upkeep(time.Minute).messages
 	require.Zero(t, w.condemned())
 	require.Less(t, messages-10, 15.0, "10 of them are the liar's own")
 }
@@ -99,10 +100,14 @@ func TestJoiningAndSizeBearLiars(t *testing.T) {
 	for _, factor := range []float32{0.01, 1.25, 1e6, float32(math.NaN())} {
 		t.Run(fmt.Sprint(factor), func(t *testing.T) {
 			w := newWorld(t, sim.Config{Seed: 3 + *seedOffset*1000, Link: homeLink}, 160)
-			door := w.any(true).addr()
-			lie(w.draw(0.05), factor)
+			// Each newcomer's first address leads to a liar. Nothing can help one that has no other.
+			liars, door := w.draw(0.05), w.any(true)
+			if !slices.Contains(liars, door) {
+				liars = append(liars, door)
+			}
+			lie(liars, factor)
 			for i := range 10 {
-				w.join(i%2 == 0, door, w.any(true).addr())
+				w.join(i%2 == 0, door.addr(), w.honest().addr())
 			}
 			w.agreeWithin(30 * time.Second)
 			w.Run(10 * time.Second)

@@ -137,6 +137,27 @@ func TestPeerRejoinsAfterAnHourWithoutNetwork(t *testing.T) {
 	}
 }
 
+// A dial that began during the cut may swallow the first calls after it.
+func TestAPeerThatIsSaidToBeBackIsCalledMoreThanOnce(t *testing.T) {
+	t.Parallel()
+	w := found(t, 10)
+	p, caller := w.any(true), w.any(false)
+	heal := w.partition(p)
+	w.Run(20 * time.Minute)
+	heal()
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		_, survey := m.(*wire.Surveyed)
+		return !survey || to != caller.Host
+	})
+	heal = w.Cut(func(from, to *sim.Host) bool { return from == caller.Host && to == p.Host })
+	contact := p.contact()
+	w.anyBut(true, p).Process().Send(caller.Host.Addr(), &wire.News{Contacts: []*wire.Contact{&contact}})
+	w.Run(4 * time.Second)
+	heal()
+	w.Run(8 * time.Second)
+	require.False(t, caller.Down(p.ID()))
+}
+
 func TestRingsMergeAfterACut(t *testing.T) {
 	t.Parallel()
 	w := found(t, 200)
@@ -198,8 +219,7 @@ func TestJoinersBuildFingers(t *testing.T) {
 	}
 	w.agreeWithin(20 * time.Second)
 	w.Run(20 * time.Second)
-	byHops := w.lookups(5, 1000)
-	require.Equal(t, 1000, byHops[0]+byHops[1]+byHops[2], byHops)
+	require.Equal(t, 1.0, w.walks(5, 1000).within(3))
 	errs := w.sizeErrors()
 	require.Less(t, errs[len(errs)*99/100], 0.1)
 }
@@ -212,11 +232,11 @@ func TestIdleUpkeepIsSmall(t *testing.T) {
 		w.Run(30 * time.Second)
 		p := w.any(true)
 		checked := p.checked
-		messages, bytes, dials := w.upkeep(time.Minute)
-		t.Logf("%d peers: %.1f messages, %.0f bytes and %.3f dials a second", n, messages, bytes, dials)
-		require.Less(t, messages, 15.0)
-		require.Less(t, bytes, 2000.0)
-		require.Less(t, dials, 0.01)
+		idle := w.upkeep(time.Minute)
+		t.Logf("%d peers: %.1f messages, %.0f bytes and %.3f dials a second", n, idle.messages, idle.bytes, idle.dials)
+		require.Less(t, idle.messages, 15.0)
+		require.Less(t, idle.bytes, 2000.0)
+		require.Less(t, idle.dials, 0.01)
 		require.Equal(t, checked, p.checked, "a signature was checked again")
 	}
 }

@@ -46,15 +46,16 @@ type Overlay struct {
 	nextRound time.Duration
 	callbacks []func()
 
-	watches  []watch
-	detector detector
-	upkeep   upkeep
-	surveyor surveyor
-	finder   finder
-	size     sizer
-	gossip   checkpointGossip
-	nextNews time.Duration
-	nextSave time.Duration
+	watches   []watch
+	detector  detector
+	upkeep    upkeep
+	surveyor  surveyor
+	finder    finder
+	districts []district
+	size      sizer
+	gossip    checkpointGossip
+	nextNews  time.Duration
+	nextSave  time.Duration
 	// witnessedLoss is whether this peer has seen a tenth of its neighbours go, and so needs no
 	// reports, which lag behind a healing.
 	witnessedLoss bool
@@ -92,6 +93,10 @@ func (o *Overlay) Receive(from host.Sender, m wire.Message) bool {
 		return handle(o, from, m, (*Overlay).onSeek)
 	case *wire.Sought:
 		return handle(o, from, m, (*Overlay).onSought)
+	case *wire.Scout:
+		return handle(o, from, m, (*Overlay).onScout)
+	case *wire.Landmarks:
+		return handle(o, from, m, (*Overlay).onLandmarks)
 	case *wire.Inquiry:
 		return handle(o, from, m, (*Overlay).onInquiry)
 	case *wire.Finding:
@@ -145,6 +150,7 @@ func (o *Overlay) round(now time.Duration) {
 	o.knock(now)
 	o.survey(now)
 	o.find(now)
+	o.scout(now)
 	o.measure(now)
 	o.save(now)
 }

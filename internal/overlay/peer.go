@@ -63,6 +63,7 @@ type entry struct {
 	rules        uint32
 
 	lostPercent uint8 // the loss that it has seen for itself
+	calls       uint8 // prompt retries that it is owed, because another peer says that it is back
 
 	state    state
 	ties     ties
@@ -130,15 +131,6 @@ func (o *Overlay) Around(p ring.Position) []Peer {
 
 // Table lists the other known peers, nearest first.
 func (o *Overlay) Table() []Peer { return o.Around(o.self.position)[1:] }
-
-// Nearer lists up to n other live public peers, nearest p first, for the next hop of a lookup.
-func (o *Overlay) Nearer(p ring.Position, n int) []wire.Hint {
-	var hints []wire.Hint
-	for _, e := range o.closest(p, n, (*entry).livePublic) {
-		hints = append(hints, wire.Hint{ID: e.id, Addr: e.addr})
-	}
-	return hints
-}
 
 // Down reports whether a peer failed its last check. An unknown peer is not down.
 func (o *Overlay) Down(id wire.Key) bool {

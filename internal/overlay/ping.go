@@ -61,10 +61,14 @@ func (o *Overlay) onPing(from host.Sender, m *wire.Ping) {
 	if e == nil {
 		return
 	}
+	o.detector.lastPinger = e
 	if m.Reply {
 		o.timeReply(e, time.Duration(m.Stamp))
-	} else if m.Took > 0 {
-		e.observe(m.Took)
+	} else {
+		e.took = 0 // the asker times this ping itself, and a reading kept for later would be stale
+		if m.Took > 0 {
+			o.observe(e, m.Took)
+		}
 	}
 	// A reply that shows the other end to have forgotten this peer gets one more ping.
 	if m.Reply && e.informed && !informed || !m.Reply && m.Seq > e.seq() {
@@ -90,13 +94,14 @@ func (o *Overlay) timeReply(e *entry, sent time.Duration) {
 	}
 	if !e.dialling {
 		e.took = float32(max(took, time.Microsecond).Seconds())
-		e.observe(e.took)
+		o.observe(e, e.took)
 	} else if took > minPatience {
 		e.slowest = max(e.slowest, float32(took.Seconds()))
 	}
 }
 
-func (e *entry) observe(took float32) {
+func (o *Overlay) observe(e *entry, took float32) {
+	o.detector.answers.add(e, took)
 	e.slowest = max(min(took, float32(maxPatience.Seconds())), e.slowest*forgiveness)
 	// Lost packets only ever add, so a low reading is believed sooner than a high one.
 	switch took = min(took, float32(maxRTT.Seconds())); {

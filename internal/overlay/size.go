@@ -34,7 +34,7 @@ type Estimate struct {
 	Known bool
 }
 
-const doubtful = 0.25
+const doubtful, convincing = 0.25, 0.75
 
 // sizer turns readings into the published estimate.
 type sizer struct {
@@ -63,10 +63,10 @@ func (o *Overlay) measure(now time.Duration) {
 	peers, confidence := o.reading()
 	if peers > 0 {
 		s.update(peers, confidence, min(since, 2*measureEvery))
-	} else {
-		s.estimate.Confidence = min(s.estimate.Confidence, doubtful)
+	} else if s.estimate.Confidence > doubtful {
+		s.holdBaseline() // the last reading may have caught the first peers of a cut going
 	}
-	o.resample(now, peers == 0)
+	o.resample(now, confidence <= doubtful)
 }
 
 // resample asks for fresh samples. They come with every ping, about once a minute, which is too
@@ -138,10 +138,15 @@ func (o *Overlay) reading() (peers, confidence float64) {
 		}
 		return local, 1
 	}
-	if len(samples) < minSamples {
+	// Nearby peers' samples err together, so a set with wide gaps is only better than nothing.
+	partial := 4*len(samples) < 3*topSlots(o.self.public)
+	if len(samples) < minSamples || partial && o.size.baseline > 0 {
 		return 0, 0
 	}
-	return combine(samples)
+	if peers, confidence = combine(samples); partial {
+		confidence = min(confidence, doubtful)
+	}
+	return peers, confidence
 }
 
 func (e *entry) sampled() bool { return e.state == up && e.sample >= 1 && e.sample < maxPeers }
@@ -174,15 +179,23 @@ func combine(samples []float64) (peers, confidence float64) {
 	return sum / kept, within * kept / float64(len(samples))
 }
 
+func (s *sizer) holdBaseline() {
+	s.estimate = Estimate{Peers: math.Round(s.baseline), Confidence: doubtful, Known: true}
+}
+
 func (s *sizer) update(peers, confidence float64, elapsed time.Duration) {
 	if peers < suddenDrop*s.baseline {
 		if s.lowFor += elapsed; s.lowFor < dropLasts {
-			s.estimate = Estimate{Peers: math.Round(s.baseline), Confidence: doubtful, Known: true}
+			s.holdBaseline()
 			return
 		}
 		s.baseline = peers
 	}
 	s.lowFor = 0
-	s.baseline = max(peers, s.baseline*(1-baselineFallsBy*elapsed.Hours()))
 	s.estimate = Estimate{Peers: peers, Confidence: confidence, Known: true}
+	// A baseline that is too high would make the truth look like a sudden drop.
+	if confidence <= doubtful || confidence < convincing && s.baseline > 0 {
+		peers = min(peers, s.baseline)
+	}
+	s.baseline = max(peers, s.baseline*(1-baselineFallsBy*elapsed.Hours()))
 }

@@ -1,11 +1,13 @@
 package overlay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/overlay"
 )
 
@@ -39,6 +41,28 @@ func TestASuddenDropIsIgnoredUntilItHasLasted(t *testing.T) {
 	for _, p := range w.running() {
 		require.Equal(t, overlay.Estimate{Peers: 7, Confidence: 1, Known: true}, p.Size())
 		require.Zero(t, p.Loss())
+	}
+}
+
+func TestAPeerThatIsCutOffKeepsTheSizeFromBeforeTheCut(t *testing.T) {
+	t.Parallel()
+	w := found(t, 10)
+	p := w.any(true)
+	w.any(false).Kill() // the first that it misses
+	w.Run(6 * time.Second)
+	w.partition(p)
+	w.Run(2 * time.Minute)
+	require.Equal(t, 10.0, p.Size().Peers)
+}
+
+func TestTheFirstFewSamplesDoNotSkewTheSize(t *testing.T) {
+	t.Parallel()
+	for i := range uint64(4) {
+		w := newWorld(t, sim.Config{Seed: 8200 + i + *seedOffset*1000, Link: homeLink}, 200)
+		for range 10 {
+			w.Run(2 * time.Second)
+			require.Less(t, slices.Max(w.sizeErrors()), 0.1)
+		}
 	}
 }
 

@@ -65,7 +65,7 @@ func Seed(disk kv.Disk, self wire.Key, founding *wire.Founding) {
 	}
 	if n > len(chosen)+1 {
 		near := span{first: position(chosen[len(chosen)-1]), last: position(chosen[len(chosen)-2])}
-		for s := range slots(position(me), founders[me].Addr != "", levels) {
+		for s := range slots(position(me), founders[me].Addr != "", levelsAround(near)) {
 			if near.contains(s.target) {
 				continue
 			}
@@ -125,9 +125,7 @@ func (o *Overlay) load() {
 		}
 		o.place(e, saved.Position)
 	}
-	for _, e := range o.closest(o.self.position, len(o.ring), (*entry).dialable) {
-		o.greet(e)
-	}
+	o.greetSaved()
 	o.unsaved = false
 
 	size := read[wire.SavedSize](o.cfg.Disk, sizeKey)
@@ -135,6 +133,23 @@ func (o *Overlay) load() {
 	if size.Peers > 0 {
 		o.size.restored = true
 		o.size.estimate = Estimate{Peers: size.Peers, Confidence: doubtful, Known: true}
+	}
+}
+
+// greetSaved calls the nearest first. Those with lower ids wait a little longer, so that two peers
+// that start together seldom dial each other at the same moment.
+func (o *Overlay) greetSaved() {
+	saved := o.closest(o.self.position, len(o.ring), (*entry).dialable)
+	turn := func(e *entry) uint64 {
+		if o.self.public && o.yieldsTo(e) {
+			return o.self.position.Distance(e.position)
+		}
+		return o.self.position.Distance(e.position) / 2
+	}
+	slices.SortStableFunc(saved, func(a, b *entry) int { return cmp.Compare(turn(a), turn(b)) })
+	for _, e := range saved {
+		o.greet(e)
+		o.upkeep.startingUntil = o.now() + startingLasts
 	}
 }
 

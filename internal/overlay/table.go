@@ -32,6 +32,9 @@ func (s span) contains(p ring.Position) bool { return p-s.first <= s.last-s.firs
 
 func (s span) whole() bool { return s.last+1 == s.first }
 
+// gap is the mean distance between peers, if the span is a full set of neighbours'.
+func (s span) gap() uint64 { return uint64(s.last-s.first) / (2 * neighboursPerSide) }
+
 type table struct {
 	self *entry
 	byID map[wire.Key]*entry
@@ -173,12 +176,13 @@ func (o *Overlay) arrange() {
 	}
 	o.isolated = !slices.ContainsFunc(o.all, func(e *entry) bool { return e.state == up && e.reachable() })
 	o.tieFingers()
+	o.chooseScouts()
 	o.forget()
 
 	o.hot = o.hot[:0]
 	for _, e := range o.all {
 		e.news = e.news && e.has(guard)
-		if e.has(guard|coordinated) || e.has(member) && e.state != up {
+		if e.has(guard|coordinated) || e.has(member) && e.state != up || e.calls > 0 {
 			o.hot = append(o.hot, e)
 		}
 		// An isolated peer gets no news, so what it was told of others no longer holds.

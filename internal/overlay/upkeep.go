@@ -3,6 +3,8 @@ package overlay
 import (
 	"bytes"
 	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
 )
 
 const (
@@ -11,26 +13,48 @@ const (
 	guardSilence       = 4500 * time.Millisecond
 	neighbourSilence   = 30 * time.Second
 	fingerSilence      = 50 * time.Second
+	// Guards report a neighbour's departure, so its own link matters only when many go at once and
+	// take their guards with them. Until then it is just kept from being closed as idle.
+	calmSilence  = 90 * time.Second
+	unrestLosses = 3
+	unrestLasts  = lossWindow
+	unrestWithin = 30 * time.Second
 
 	// A peer that is down is called again after a quarter of its absence, within these bounds.
 	minRetry    = 2 * time.Second
 	memberRetry = 4 * time.Second
 	maxRetry    = 2 * time.Minute
+	// rumourCalls outlast a dial that began before a cut healed, and swallows the first pings.
+	rumourCalls = 4
 
 	scanRounds        = 8 // one pass over the table
 	greetingsPerRound = 32
 	retriesPerRound   = 2
-	sweepEvery        = 5 * time.Second
+	// A handshake costs as much as a dozen messages. Peers that start from their disks, as a whole
+	// ring may at once, have every link to make, and make only so many in a round at first.
+	startingDials = 8
+	startingLasts = 15 * time.Second
+	sweepEvery    = 5 * time.Second
 )
 
 type upkeep struct {
-	cursor    int
-	greetings []*entry
+	cursor        int
+	greetings     []*entry
+	startingUntil time.Duration
 	// rollCall asks for every member to be checked: one has gone, and cuts take many at once.
 	rollCall bool
 	// recall asks for every lost peer to be called: one has returned, so a cut may have healed.
 	recall                   bool
 	nextRollCall, nextRecall time.Duration
+	// Each lost neighbour adds to losses, which drains with time. If it overflows there is unrest.
+	losses      host.Bucket
+	unrestUntil time.Duration
+}
+
+func (u *upkeep) noteLoss(now time.Duration) {
+	if !u.losses.Take(now, unrestWithin, (unrestLosses-1)*unrestWithin) {
+		u.unrestUntil = now + unrestLasts
+	}
 }
 
 // greet queues a check, to be made at a bounded rate.
@@ -46,7 +70,7 @@ func (o *Overlay) keepInTouch(now time.Duration) {
 	for _, e := range o.hot {
 		if e.state != down {
 			o.checkIfSilent(e, now)
-		} else if e.has(member) {
+		} else if e.has(member) || e.calls > 0 {
 			o.retry(e, now)
 		}
 	}
@@ -63,9 +87,22 @@ func (o *Overlay) keepInTouch(now time.Duration) {
 		}
 	}
 	o.sweep(now)
+	o.sendGreetings(now)
+}
 
-	n := min(len(u.greetings), greetingsPerRound)
-	for _, e := range u.greetings[:n] {
+func (o *Overlay) sendGreetings(now time.Duration) {
+	u := &o.upkeep
+	var greeted, dialled int
+	waiting := u.greetings[:0]
+	for _, e := range u.greetings {
+		dials := now < u.startingUntil && e.dialable() && !e.linked && e.check == nil
+		if greeted == greetingsPerRound || dials && dialled == startingDials {
+			waiting = append(waiting, e)
+			continue
+		}
+		if greeted++; dials {
+			dialled++
+		}
 		e.queued = false
 		switch {
 		case o.byID[e.id] != e:
@@ -75,10 +112,13 @@ func (o *Overlay) keepInTouch(now time.Duration) {
 			o.ping(e)
 		}
 	}
-	if u.greetings = u.greetings[n:]; len(u.greetings) == 0 {
+	if u.greetings = waiting; len(u.greetings) == 0 {
 		u.greetings = nil
 	}
 }
+
+// yieldsTo picks the end of a link that waits longer, so that one ping and its reply serve both.
+func (o *Overlay) yieldsTo(e *entry) bool { return bytes.Compare(o.self.id[:], e.id[:]) > 0 }
 
 func (o *Overlay) checkIfSilent(e *entry, now time.Duration) {
 	var allowed time.Duration
@@ -89,15 +129,16 @@ func (o *Overlay) checkIfSilent(e *entry, now time.Duration) {
 		allowed = guardSilence
 	case e.has(neighbour) && !e.public && !o.self.public:
 		return // surveys and news cover it
-	case e.has(neighbour | member):
+	case e.has(member), e.has(neighbour) && (e.has(finger) || now < o.upkeep.unrestUntil):
 		allowed = neighbourSilence
 	case e.has(finger):
 		allowed = fingerSilence
+	case e.has(neighbour):
+		allowed = calmSilence
 	default:
 		return
 	}
-	// The end with the higher id waits longer, so that one ping and its reply serve both.
-	if bytes.Compare(o.self.id[:], e.id[:]) > 0 {
+	if o.yieldsTo(e) {
 		allowed += max(allowed/6, roundEvery+lateRound)
 	}
 	unmeasured := e.has(member) && e.linked && e.rtt == 0 && now-e.tried >= guardSilence
@@ -109,12 +150,15 @@ func (o *Overlay) checkIfSilent(e *entry, now time.Duration) {
 // retry calls a peer that is down if its turn has come, and reports whether it did.
 func (o *Overlay) retry(e *entry, now time.Duration) bool {
 	longest := maxRetry
-	if e.has(member) || o.isolated {
+	if e.calls > 0 {
+		longest = minRetry
+	} else if e.has(member) || o.isolated {
 		longest = memberRetry
 	}
 	if !e.dialable() || now-e.tried < min(max((now-e.since)/4, minRetry), longest) {
 		return false
 	}
+	e.calls -= min(e.calls, 1)
 	o.ping(e)
 	return true
 }

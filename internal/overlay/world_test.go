@@ -27,6 +27,7 @@ var homeLink = sim.Link{RTT: 80 * time.Millisecond, Jitter: 10 * time.Millisecon
 type world struct {
 	*sim.World
 	t       testing.TB
+	arc     ring.Arc // where the peers lie
 	steward identity.Signer
 	trust   *identity.Trust
 	peers   []*peer // in order of position
@@ -45,8 +46,12 @@ type peer struct {
 	lag time.Duration
 	// condemned counts the times that a watched peer was reported down.
 	condemned int
-	// checked counts signature checks.
-	checked int
+	// checked counts signature checks, and wakeUps the overlay's timers.
+	checked, wakeUps int
+	// held are the cohorts that it answers lookups for, and accomplice is where it sends them all
+	// if it lies.
+	held       []*wire.Cohort
+	accomplice *peer
 }
 
 func (p *peer) addr() string { return p.Host.Addr().Dial }
@@ -59,7 +64,11 @@ func (p *peer) Receive(from host.Sender, m wire.Message) {
 		if from.IsPeer() {
 			o.Heard(from)
 		}
-		o.Receive(from, m)
+		if locate, ok := m.(*wire.Locate); ok {
+			p.Process().Send(from.Addr, p.locate(from.ID, locate.Position))
+		} else {
+			o.Receive(from, m)
+		}
 	}
 	if p.lag > 0 {
 		p.Process().After(p.lag, deliver)
@@ -78,10 +87,23 @@ func (s countingScheme) Verify(claims ...identity.Claim) bool {
 	return s.Scheme.Verify(claims...)
 }
 
+type countingHost struct {
+	host.Host
+	wakeUps *int
+}
+
+func (h countingHost) After(wait time.Duration, fire func()) host.Timer {
+	return h.Host.After(wait, func() {
+		*h.wakeUps++
+		fire()
+	})
+}
+
 func (p *peer) start() {
 	p.Start(func(h host.Host, disk kv.Disk) host.Machine {
 		p.Overlay = overlay.New(overlay.Config{
-			Host: h, Disk: disk, Trust: p.trust, Signer: p.signer, Card: p.card, Addr: p.addr(), Join: p.join,
+			Host: countingHost{h, &p.wakeUps}, Disk: disk,
+			Trust: p.trust, Signer: p.signer, Card: p.card, Addr: p.addr(), Join: p.join,
 			Changed: func(id wire.Key) {
 				if p.Down(id) {
 					p.condemned++
@@ -93,14 +115,20 @@ func (p *peer) start() {
 }
 
 // found starts a ring of n founders, 45% of whom only dial out, and lets them greet each other.
-func found(t testing.TB, n int) *world {
-	w := newWorld(t, sim.Config{Seed: uint64(n) + *seedOffset*1000, Link: homeLink, Chaos: sim.Chaos{Recode: n <= 40}}, n)
+func found(t testing.TB, n int) *world { return foundWith(t, n, *seedOffset) }
+
+func foundWith(t testing.TB, n int, seed uint64) *world {
+	w := newWorld(t, sim.Config{Seed: uint64(n) + seed*1000, Link: homeLink, Chaos: sim.Chaos{Recode: n <= 40}}, n)
 	w.Run(15 * time.Second)
 	return w
 }
 
 func newWorld(t testing.TB, config sim.Config, founders int) *world {
-	w := &world{World: sim.New(config), t: t, byID: map[wire.Key]*peer{}}
+	return newWorldIn(t, config, founders, ring.Arc{})
+}
+
+func newWorldIn(t testing.TB, config sim.Config, founders int, arc ring.Arc) *world {
+	w := &world{World: sim.New(config), t: t, arc: arc, byID: map[wire.Key]*peer{}}
 	w.steward = sim.Scheme.Signer(w.NewSeed())
 	var err error
 	w.trust, err = identity.NewTrust(sim.Scheme, w.charter(0))
@@ -130,10 +158,13 @@ func (w *world) charter(serial uint64, revoked ...wire.Key) wire.SignedCharter {
 }
 
 func (w *world) newPeer(public bool) *peer {
-	p := &peer{signer: sim.Scheme.Signer(w.NewSeed()), trust: w.trust.Fork()}
+	p := &peer{trust: w.trust.Fork()}
 	p.trust.Scheme = countingScheme{sim.Scheme, &p.checked}
-	p.card = identity.Admit(w.trust.Ring, w.steward, wire.Card{Role: wire.RolePeer, Key: p.signer.Key()})
-	p.position = identity.Position(&p.card)
+	for p.signer == nil || !w.arc.Contains(p.position) {
+		p.signer = sim.Scheme.Signer(w.NewSeed())
+		p.card = identity.Admit(w.trust.Ring, w.steward, wire.Card{Role: wire.RolePeer, Key: p.signer.Key()})
+		p.position = identity.Position(&p.card)
+	}
 	config := sim.HostConfig{Grant: &wire.Grant{Card: p.card}}
 	if public {
 		config.Addr = fmt.Sprintf("peer%d.test:7400", len(w.peers))
@@ -260,52 +291,38 @@ func (w *world) condemned() (total int) {
 	return total
 }
 
-// lookups follows Nearer from random public peers to a holder of a random key's arc, and counts
-// the lookups by hops. A stopped peer on the way costs a hop.
-func (w *world) lookups(depth uint8, n int) (byHops [8]int) {
-	running := w.running()
-	for range n {
-		key := ring.Position(w.Rand().Uint64())
-		holders := nearest(running, ring.ArcAt(key, depth).Centre(), 26)
-		at, hops := w.any(true), 0
-		var known []*peer
-		asked := map[*peer]bool{at: true}
-		for ; !slices.Contains(holders, at) && hops < len(byHops)-1; hops++ {
-			if at.Up() {
-				for _, hint := range at.Nearer(key, 4) {
-					known = append(known, w.byID[hint.ID])
-				}
-			}
-			known = slices.DeleteFunc(known, func(p *peer) bool { return asked[p] })
-			if len(known) > 0 {
-				at = slices.MinFunc(known, func(a, b *peer) int { return key.Compare(a.position, b.position) })
-				asked[at] = true
-			}
-		}
-		byHops[hops]++
-	}
-	return byHops
-}
+// cost is what the average peer does each second, and the connections that it has at the end.
+type cost struct{ messages, bytes, dials, wakeUps, links float64 }
 
-// upkeep runs for a while, and returns what the average peer sent and dialled each second.
-func (w *world) upkeep(d time.Duration) (messages, bytes, dials float64) {
-	add := func(sign float64) {
-		running := w.running()
-		for _, p := range running {
-			traffic, weight := p.Traffic(), sign/d.Seconds()/float64(len(running))
-			messages += weight * float64(traffic.MessagesOut)
-			bytes += weight * float64(traffic.BytesOut)
-			dials += weight * float64(traffic.Dials)
+// upkeep runs for a while, and returns what that cost.
+func (w *world) upkeep(d time.Duration) (c cost) {
+	add := func(peers []*peer, sign float64) {
+		for _, p := range peers {
+			traffic, weight := p.Traffic(), sign/d.Seconds()/float64(len(peers))
+			c.messages += weight * float64(traffic.MessagesOut)
+			c.bytes += weight * float64(traffic.BytesOut)
+			c.dials += weight * float64(traffic.Dials)
+			c.wakeUps += weight * float64(p.wakeUps)
 		}
 	}
-	add(-1)
+	began := w.running()
+	add(began, -1)
 	w.Run(d)
-	add(1)
-	return messages, bytes, dials
+	add(began, 1)
+	running := w.running()
+	for _, p := range running {
+		c.links += float64(p.Process().Links()) / float64(len(running))
+	}
+	return c
 }
 
-// lie makes peers give false sizes, empty routes and surveys, and false findings.
+// lie makes peers give false sizes, empty searches and surveys, false findings, and directions
+// that lead only to each other.
 func lie(liars []*peer, sizeFactor float32) {
+	public := slices.DeleteFunc(slices.Clone(liars), func(p *peer) bool { return !p.public() })
+	for i, p := range public {
+		p.accomplice = public[(i+1)%len(public)]
+	}
 	for _, p := range liars {
 		p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
 			switch m := m.(type) {
@@ -318,6 +335,14 @@ func lie(liars []*peer, sizeFactor float32) {
 				return &wire.Sought{Position: m.Position}
 			case *wire.Surveyed:
 				return &wire.Surveyed{Salt: m.Salt, First: 1}
+			case *wire.Landmarks:
+				if p.accomplice != nil {
+					changed := &wire.Landmarks{First: m.First}
+					for point := range uint8(8) {
+						changed.Changed = append(changed.Changed, wire.Landmark{Point: point, Hint: p.accomplice.hint()})
+					}
+					return changed
+				}
 			case *wire.Finding:
 				return &wire.Finding{ID: m.ID, Alive: !m.Alive}
 			}

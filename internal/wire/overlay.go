@@ -5,7 +5,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1024
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Contact Ping Survey Surveyed News Seek Sought Inquiry Finding
+//msgp:tuple Contact Ping Survey Surveyed News Seek Sought Inquiry Finding Scout Landmark Landmarks
 //msgp:tuple WantCheckpoints Checkpoints Acquaintance SavedTable SavedOffer SavedSize
 
 // Contact is a peer's signed word of where it listens and what it offers.
@@ -80,6 +80,27 @@ type Sought struct {
 	Contacts []*Contact
 }
 
+// Scout asks for the public peers nearest some evenly spaced points, the first at First.
+type Scout struct {
+	First ring.Position
+	Step  uint64
+	// Held has, for each point, the Mark of the landmark that the asker has there.
+	Held []uint32
+}
+
+// Landmark is the public peer nearest one point of a Scout. It is empty if the sender cannot tell.
+type Landmark struct {
+	Point uint8
+	Mark  uint32
+	Hint  Hint
+}
+
+// Landmarks answers a Scout, for those points where the asker's landmark is not the sender's.
+type Landmarks struct {
+	First   ring.Position
+	Changed []Landmark
+}
+
 // Inquiry asks a public peer to check on one that the sender cannot dial.
 type Inquiry struct {
 	ID Key
@@ -134,5 +155,5 @@ type SavedSize struct {
 
 func init() {
 	register(40, &Ping{}, &Survey{}, &Surveyed{}, &News{}, &Seek{}, &Sought{},
-		&Inquiry{}, &Finding{}, &WantCheckpoints{}, &Checkpoints{})
+		&Inquiry{}, &Finding{}, &WantCheckpoints{}, &Checkpoints{}, &Scout{}, &Landmarks{})
 }

@@ -322,6 +322,155 @@ func (z *Inquiry) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Landmark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, z.Point)
+	o = msgp.AppendUint32(o, z.Mark)
+	o, err = z.Hint.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hint")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Landmark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Point, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Point")
+		return
+	}
+	z.Mark, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
+	}
+	bts, err = z.Hint.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hint")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Landmark) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint32Size + z.Hint.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Landmarks) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.First))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Changed)))
+	for za0001 := range z.Changed {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint8(o, z.Changed[za0001].Point)
+		o = msgp.AppendUint32(o, z.Changed[za0001].Mark)
+		o, err = z.Changed[za0001].Hint.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed", za0001, "Hint")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Landmarks) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		z.First = ring.Position(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Changed")
+		return
+	}
+	if zb0003 > zbba5de3blimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Changed) >= int(zb0003) {
+		z.Changed = (z.Changed)[:zb0003]
+	} else {
+		z.Changed = make([]Landmark, zb0003)
+	}
+	for za0001 := range z.Changed {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed", za0001)
+			return
+		}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+			return
+		}
+		z.Changed[za0001].Point, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed", za0001, "Point")
+			return
+		}
+		z.Changed[za0001].Mark, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed", za0001, "Mark")
+			return
+		}
+		bts, err = z.Changed[za0001].Hint.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed", za0001, "Hint")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Landmarks) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Changed {
+		s += 1 + msgp.Uint8Size + msgp.Uint32Size + z.Changed[za0001].Hint.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *News) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -701,6 +850,78 @@ func (z *SavedTable) Msgsize() (s int) {
 	for za0001 := range z.Peers {
 		s += z.Peers[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Scout) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, uint64(z.First))
+	o = msgp.AppendUint64(o, z.Step)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+	for za0001 := range z.Held {
+		o = msgp.AppendUint32(o, z.Held[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Scout) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		z.First = ring.Position(zb0002)
+	}
+	z.Step, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Step")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Held")
+		return
+	}
+	if zb0003 > zbba5de3blimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Held) >= int(zb0003) {
+		z.Held = (z.Held)[:zb0003]
+	} else {
+		z.Held = make([]uint32, zb0003)
+	}
+	for za0001 := range z.Held {
+		z.Held[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Scout) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Held) * (msgp.Uint32Size))
 	return
 }
 

@@ -1,0 +1,46 @@
+package overlay_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func TestFoundersSpreadTheirHandshakesAndThenFallQuiet(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Seed: 9 + *seedOffset*1000, Link: homeLink}, 200)
+	for range 10 {
+		require.Less(t, w.upkeep(time.Second).dials, 20.0)
+	}
+	require.NoError(t, w.disagreement())
+	w.Run(20 * time.Second)
+	require.Less(t, w.upkeep(90*time.Second).messages, 3.5)
+}
+
+// The guards of those that vanish may vanish too, and here nobody reports anything.
+func TestAWideLossIsSeenFirstHandInHalfAMinute(t *testing.T) {
+	t.Parallel()
+	w := found(t, 90)
+	p := w.any(true)
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		_, ping := m.(*wire.Ping)
+		return ping || to != p.Host
+	})
+	w.Run(time.Duration(w.Rand().Int64N(int64(time.Minute))))
+	lost := nearest(w.peers, p.position, 50)[1:]
+	for _, other := range lost {
+		other.PowerOff()
+	}
+	w.within(45*time.Second, func() error {
+		for _, other := range lost {
+			if err := seenDown(other, p)(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
