@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"time"
@@ -24,6 +25,7 @@ const (
 const (
 	blockRecord  = 'b' // by height and hash; at or below the base, only committed ones
 	certRecord   = 'k' // by the height that it commits
+	markRecord   = 'm' // the hash of the last block whose changes were staged
 	baseRecord   = 'r'
 	safetyRecord = 's'
 )
@@ -59,7 +61,7 @@ func (j *journal) put(record byte, value wire.Record) kv.Change {
 	return kv.Change{Key: j.key(record), Value: encode(value)}
 }
 
-func encode(record wire.Record) []byte { return wire.Append(nil, record) }
+func encode(record wire.Record) []byte { return wire.Bytes(record) }
 
 // Begin is the records of a holder whose data is exactly where a cohort starts.
 func Begin(cohort *lineage.Cohort, blank bool) []kv.Change {
@@ -88,7 +90,7 @@ func WasBlank(disk kv.Reader, cohort wire.Hash) bool {
 // cleared, since nothing shows that they were the committed ones.
 func Install(base *wire.Base) (kv.Change, []kv.Range) {
 	j := journal{cohort: base.Cohort}
-	return j.put(baseRecord, base), j.upTo(base.Height + 1)
+	return j.put(baseRecord, base), append(j.upTo(base.Height+1), kv.Prefixed(j.key(markRecord)))
 }
 
 func (j *journal) upTo(end uint64) []kv.Range {
@@ -106,23 +108,36 @@ func (r *Replica) load() {
 	r.journal = journal{cohort: r.cohort.ID}
 	kv.MustParse(r.Disk.Get(r.journal.key(baseRecord)), &base)
 	kv.MustParse(r.Disk.Get(r.journal.key(safetyRecord)), &r.safety)
-	r.journal.segmentHeight = base.Height
-	r.commit = r.journal.certAt(r.Disk, base.Height)
 	r.root = rootAt(base)
 	r.term = max(r.safety.Voted.Term, roundOf(r.safety.High).Term, r.promised())
+	r.replay()
+	r.journal.segmentHeight = r.root.Height
+	r.commit = r.journal.certAt(r.Disk, r.root.Height)
+}
 
+// replay runs the stored blocks above the base. Those up to the mark had been committed, and
+// their changes were lost while they waited in memory.
+func (r *Replica) replay() {
+	mark := r.Disk.Get(r.journal.key(markRecord))
 	var stored []kv.Change
-	r.Disk.Scan(r.journal.between(blockRecord, base.Height+1, math.MaxUint64), func(key, value []byte) bool {
+	r.Disk.Scan(r.journal.between(blockRecord, r.root.Height+1, math.MaxUint64), func(key, value []byte) bool {
 		stored = append(stored, kv.Change{Key: key, Value: value})
 		return true
 	})
 	for _, record := range stored {
 		var b wire.Block
 		kv.MustParse(record.Value, &b)
-		if parent := r.find(b.Parent); parent != nil {
-			r.pending = append(r.pending, r.execute(&b, hashBlock(&b), parent))
-		} else {
+		parent := r.find(b.Parent)
+		if parent == nil {
 			r.Disk.Write([]kv.Change{{Key: record.Key}})
+			continue
+		}
+		last := r.execute(&b, hashBlock(&b), parent)
+		r.pending = append(r.pending, last)
+		if bytes.Equal(last.hash[:], mark) {
+			for _, committed := range r.uncommitted(last) {
+				r.makeRoot(committed, nil, false)
+			}
 		}
 	}
 }
@@ -137,7 +152,9 @@ func (j *journal) certAt(disk kv.Reader, height uint64) *wire.Cert {
 	return cert
 }
 
-func (r *Replica) saveSafety() { r.Disk.Write([]kv.Change{r.journal.put(safetyRecord, &r.safety)}) }
+func (r *Replica) saveSafety() {
+	r.Disk.WriteAhead([]kv.Change{r.journal.put(safetyRecord, &r.safety)})
+}
 
 // Prune starts a new segment and drops those before the last. Calling it now and then bounds how
 // long a quiet arc keeps overwritten values in its blocks.

@@ -53,7 +53,7 @@ type Owner interface {
 // Env is what all of a peer's replicas share.
 type Env struct {
 	Host      host.Host
-	Disk      kv.Disk
+	Disk      *kv.Lazy
 	Trust     *identity.Trust
 	Signer    identity.Signer
 	Directory *lineage.Directory

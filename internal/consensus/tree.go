@@ -116,7 +116,7 @@ func (r *Replica) keep(b *block) {
 	stored := encode(b.Block)
 	b.size = len(stored)
 	r.pending = append(r.pending, b)
-	r.Disk.Write([]kv.Change{{Key: r.journal.blockKey(b), Value: stored}})
+	r.Disk.WriteAhead([]kv.Change{{Key: r.journal.blockKey(b), Value: stored}})
 }
 
 // voteFor is the statement that voters sign for a pending block.
@@ -194,17 +194,22 @@ func (r *Replica) commitThrough(last *block, cert *wire.Cert) {
 	}
 }
 
-// apply makes a child of the root the root. Data and base change in one write, so a block is
+// busyChanges is the size from which a block's changes are worth staging. Those of a quiet arc
+// would only cost a timer.
+const busyChanges = 32
+
+// makeRoot makes a child of the root the root. Data and base change in one write, so a block is
 // applied exactly once. cert is nil if only a descendant's certificate commits the block.
-func (r *Replica) apply(b *block, cert *wire.Cert) {
-	changes := b.layer.Changes()
+func (r *Replica) makeRoot(b *block, cert *wire.Cert, staged bool) {
+	j := &r.journal
 	// The stored base stays before an epoch's last block: the owner records the ending itself.
 	if b.next == nil {
 		base := b.base(r.cohort.ID)
-		changes = append(changes, r.journal.put(baseRecord, &base))
+		b.layer.Set(j.key(baseRecord), encode(&base))
 	}
+	var records []kv.Change
 	if cert != nil {
-		changes = append(changes, kv.Change{Key: r.journal.keyAt(certRecord, b.Height), Value: encode(cert)})
+		records = append(records, kv.Change{Key: j.keyAt(certRecord, b.Height), Value: encode(cert)})
 	}
 	var survivors []*block
 	for _, other := range r.pending {
@@ -215,11 +220,21 @@ func (r *Replica) apply(b *block, cert *wire.Cert) {
 		case slices.Contains(survivors, other.parent):
 			survivors = append(survivors, other)
 		case other != b:
-			changes = append(changes, kv.Change{Key: r.journal.blockKey(other)})
+			records = append(records, kv.Change{Key: j.blockKey(other)})
 		}
 	}
-	r.Disk.Write(changes)
+	if staged {
+		r.Disk.WriteAhead(append(records, kv.Change{Key: j.key(markRecord), Value: slices.Clone(b.hash[:])}))
+		r.Disk.Stage(b.layer)
+	} else {
+		r.Disk.Write(append(b.layer.Changes(), records...))
+	}
 	r.root, r.pending = b, survivors
+}
+
+// apply commits a child of the root, and tells all who wait for it.
+func (r *Replica) apply(b *block, cert *wire.Cert) {
+	r.makeRoot(b, cert, b.next == nil && (b.layer.Len() >= busyChanges || r.Disk.Staging()))
 	r.weigh(b)
 	b.parent, b.layer = nil, nil
 

@@ -33,6 +33,9 @@ func (l *Layer) Changed(key []byte) bool {
 	return ok
 }
 
+// Len is how many keys this layer itself sets or deletes.
+func (l *Layer) Len() int { return len(l.changes) }
+
 // Changes lists the layer's own changes, in no order.
 func (l *Layer) Changes() []Change {
 	changes := make([]Change, 0, len(l.changes)+4)
@@ -64,23 +67,39 @@ func (l *Layer) KeysIn(within Range) []string {
 
 // Scan implements Reader.
 func (l *Layer) Scan(within Range, visit func(key, value []byte) bool) {
-	own, more := l.KeysIn(within), true
-	visitOwn := func() {
-		if value := l.changes[own[0]]; value != nil {
-			more = visit([]byte(own[0]), value)
+	keys := l.KeysIn(within)
+	scanOver(l.below, l.changes, within, visit, func() (key string, ok bool) {
+		if ok = len(keys) > 0; ok {
+			key, keys = keys[0], keys[1:]
 		}
-		own = own[1:]
+		return key, ok
+	})
+}
+
+// scanOver scans below as changes would leave it. next gives their keys in the range, in order.
+func scanOver(below Reader, changes map[string][]byte, within Range, visit func(key, value []byte) bool, next func() (string, bool)) {
+	own, left := next()
+	more := true
+	visitOwn := func() {
+		if value := changes[own]; value != nil {
+			more = visit([]byte(own), value)
+		}
+		own, left = next()
 	}
-	l.below.Scan(within, func(key, value []byte) bool {
-		for more && len(own) > 0 && own[0] <= string(key) {
+	below.Scan(within, func(key, value []byte) bool {
+		for more && left && own < string(key) {
 			visitOwn()
 		}
-		if more && !l.Changed(key) {
+		switch {
+		case !more:
+		case left && own == string(key):
+			visitOwn()
+		default:
 			more = visit(key, value)
 		}
 		return more
 	})
-	for more && len(own) > 0 {
+	for more && left {
 		visitOwn()
 	}
 }

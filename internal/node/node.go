@@ -6,6 +6,7 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -47,7 +48,9 @@ type Config struct {
 	Join                 []string
 	Capacity             uint64
 	UploadBytesPerSecond uint64
-	Log                  *slog.Logger
+	// StagedBytes bounds the committed changes that wait in memory to be written together.
+	StagedBytes int
+	Log         *slog.Logger
 	// Damping is nil except in experiments.
 	Damping *placement.Damping
 }
@@ -88,6 +91,8 @@ func New(config Config) *Node {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
+	disk := kv.NewLazy(config.Host, config.Disk, cmp.Or(config.StagedBytes, 1<<20))
+	config.Disk = disk
 	n := &Node{Config: config, self: config.Signer.Key(), lookups: map[ring.Position]*courier.Errand{}}
 	n.loadCheckpoints()
 	n.settle = host.NewAlarm(n.Host, n.settleHoldings)
@@ -104,7 +109,7 @@ func New(config Config) *Node {
 	})
 	n.copier.LimitUpload(n.UploadBytesPerSecond)
 	n.env = &consensus.Env{
-		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Directory: n.directory,
+		Host: n.Host, Disk: disk, Trust: n.Trust, Signer: n.Signer, Directory: n.directory,
 		Peers: n.overlay, Owner: owner{n}, Log: n.Log, Evidence: evidence.Open(n.Host, n.Disk, n.Trust),
 		Parcels: parcel.NewStore(n.Host, n.self, n.overlay, n.parcelsChanged),
 	}

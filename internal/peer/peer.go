@@ -136,7 +136,7 @@ func (p *Peer) start(o Options) error {
 		return err
 	}
 	config := node.Config{
-		Disk: p.disk, Trust: trust, Signer: identity.Ed25519.Signer(seed), Card: admission.Card,
+		Disk: p.disk, StagedBytes: p.disk.StagedBytes(), Trust: trust, Signer: identity.Ed25519.Signer(seed), Card: admission.Card,
 		Addr: p.addr, Join: p.joinAddrs(admission), Capacity: p.settings.Capacity, Log: o.Log,
 	}
 	if limit := p.settings.UploadLimit; limit != nil {

@@ -13,7 +13,7 @@ func (s *Store) options() *pebble.Options {
 		FS:                 s.config.FS,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// Pebble takes its write buffers out of the cache's size.
-		CacheSize:                   int64(memory - memory/5 - memory/filterShare),
+		CacheSize:                   int64(memory - memory/recentShare - memory/stagedShare - memory/filterShare),
 		MemTableSize:                min(memory/5, 64<<20),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       8,

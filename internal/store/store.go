@@ -23,8 +23,12 @@ import (
 // DefaultMemoryBytes suits a peer that votes in a few arcs.
 const DefaultMemoryBytes = 20 << 20
 
-// filterShare is how many times larger the memory is than the filter of absent keys.
-const filterShare = 32
+// These say how many times larger the memory is than each of its parts. Pebble has the rest.
+const (
+	recentShare = 5
+	stagedShare = 12
+	filterShare = 32
+)
 
 var formatKey, format = []byte("v"), []byte{1}
 
@@ -77,7 +81,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{config: config, snapshots: map[*snapshot]struct{}{}, wake: make(chan struct{}, 1), dirty: true}
 	s.config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
-	s.recent = newRecent(int(s.config.MemoryBytes / 5))
+	s.recent = newRecent(int(s.config.MemoryBytes / recentShare))
 	s.absences.prefix, s.absences.words = config.MostlyAbsent, int(s.config.MemoryBytes/filterShare/8)
 	s.ballast = ballast{files: config.FS, dir: config.Dir}
 	s.ballast.keep(minWorkingBytes)
@@ -211,6 +215,9 @@ func (s *Store) commit(write func() error) {
 	}()
 	s.check(write())
 }
+
+// StagedBytes is the memory that the store leaves for a kv.Lazy above it.
+func (s *Store) StagedBytes() int { return int(s.config.MemoryBytes / stagedShare) }
 
 // Usage implements kv.Disk. Any goroutine may call it.
 func (s *Store) Usage() (used, free uint64) {

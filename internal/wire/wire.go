@@ -6,6 +6,7 @@
 package wire
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -111,6 +112,14 @@ func Parse(data []byte, into Record) error {
 }
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// Bytes encodes a bare record into no more memory than it needs. Msgsize may be half as much again.
+func Bytes(r Record) []byte {
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	*buf = Append((*buf)[:0], r)
+	return bytes.Clone(*buf)
+}
 
 // Sum hashes a record under a label, so that records of different types never share a hash.
 func Sum(label string, r Record) Hash {

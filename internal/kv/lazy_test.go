@@ -1,0 +1,110 @@
+package kv_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/kv"
+)
+
+// plainDisk is a Memory that counts the changes that it is given.
+type plainDisk struct {
+	kv.Disk
+	memory  *kv.Memory
+	changes int
+}
+
+func (d *plainDisk) Get(key []byte) []byte { return d.memory.Get(key) }
+func (d *plainDisk) Snapshot() kv.Snapshot { return d.memory.Snapshot() }
+
+func (d *plainDisk) Scan(within kv.Range, visit func(key, value []byte) bool) {
+	d.memory.Scan(within, visit)
+}
+
+func (d *plainDisk) Write(changes []kv.Change, cleared ...kv.Range) {
+	d.changes += len(changes)
+	d.memory.Write(changes, cleared...)
+}
+
+// stillHost has one timer, which only the test fires.
+type stillHost struct {
+	host.Host
+	fire func()
+}
+
+func (h *stillHost) Elapsed() time.Duration { return 0 }
+func (h *stillHost) Stop()                  { h.fire = nil }
+
+func (h *stillHost) After(_ time.Duration, fire func()) host.Timer {
+	h.fire = fire
+	return h
+}
+
+func listed(state kv.Reader, within kv.Range, most int) (found []string) {
+	state.Scan(within, func(key, value []byte) bool {
+		found = append(found, string(key)+"="+string(value))
+		return len(found) < most
+	})
+	return found
+}
+
+func TestLazyReadsAsIfItWroteAtOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	key := func() []byte { return fmt.Appendf(nil, "k%02d", random.IntN(100)) }
+	disk, model := &plainDisk{memory: kv.NewMemory()}, kv.NewMemory()
+	lazy := kv.NewLazy(&stillHost{}, disk, 5000)
+	for step := range 5000 {
+		layer := kv.NewLayer(lazy)
+		for range random.IntN(8) {
+			if random.IntN(3) == 0 {
+				layer.Delete(key())
+			} else {
+				layer.Set(key(), fmt.Append(nil, step))
+			}
+		}
+		within, most := kv.Range{Start: key(), End: key()}, 1+random.IntN(50)
+		switch random.IntN(40) {
+		case 0:
+			model.Write(layer.Changes(), within)
+			lazy.Write(layer.Changes(), within)
+			require.Equal(t, listed(model, kv.Prefixed([]byte("k")), 100), listed(disk, kv.Prefixed([]byte("k")), 100))
+		case 1:
+			require.Equal(t, listed(model, within, most), listed(lazy.Snapshot(), within, most))
+		default:
+			model.Write(layer.Changes())
+			require.Equal(t, listed(model, within, most), listed(layer, within, most))
+			lazy.Stage(layer)
+		}
+		require.Equal(t, listed(model, within, most), listed(lazy, within, most))
+		require.Equal(t, model.Get(within.Start), lazy.Get(within.Start))
+	}
+}
+
+func TestStagedChangesWaitForTheTimerOrTheLimit(t *testing.T) {
+	h, disk := &stillHost{}, &plainDisk{memory: kv.NewMemory()}
+	lazy := kv.NewLazy(h, disk, 1000)
+	stage := func(key string, value []byte) {
+		layer := kv.NewLayer(lazy)
+		layer.Set([]byte(key), value)
+		lazy.Stage(layer)
+	}
+	for i := range 100 {
+		stage("hot", fmt.Append(nil, i))
+	}
+	lazy.WriteAhead([]kv.Change{{Key: []byte("block"), Value: []byte("1")}})
+	require.Nil(t, disk.Get([]byte("hot")))
+	fire := h.fire
+	h.Stop()
+	fire()
+	require.Equal(t, "99", string(disk.Get([]byte("hot"))))
+	require.Equal(t, 2, disk.changes)
+
+	stage("large", make([]byte, 1000))
+	require.NotNil(t, disk.Get([]byte("large")))
+	require.Nil(t, h.fire, "an idle store needs no timer")
+}
