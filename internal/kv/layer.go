@@ -18,6 +18,13 @@ func NewLayer(below Reader) *Layer { return &Layer{below: below, changes: map[st
 // Rebase puts the layer on another reader that shows the same state as the present one.
 func (l *Layer) Rebase(below Reader) { l.below = below }
 
+// Expect makes room for so many changes, which saves moving them as the layer grows.
+func (l *Layer) Expect(count int) {
+	if len(l.changes) == 0 {
+		l.changes = make(map[string][]byte, count)
+	}
+}
+
 // Set keeps value, which the caller must not change afterwards.
 func (l *Layer) Set(key, value []byte) { l.changes[string(key)] = value }
 
@@ -68,31 +75,31 @@ func (l *Layer) KeysIn(within Range) []string {
 // Scan implements Reader.
 func (l *Layer) Scan(within Range, visit func(key, value []byte) bool) {
 	keys := l.KeysIn(within)
-	scanOver(l.below, l.changes, within, visit, func() (key string, ok bool) {
+	scanOver(l.below, within, func() (next entry, ok bool) {
 		if ok = len(keys) > 0; ok {
-			key, keys = keys[0], keys[1:]
+			next, keys = entry{keys[0], l.changes[keys[0]]}, keys[1:]
 		}
-		return key, ok
-	})
+		return next, ok
+	}, visit)
 }
 
-// scanOver scans below as changes would leave it. next gives their keys in the range, in order.
-func scanOver(below Reader, changes map[string][]byte, within Range, visit func(key, value []byte) bool, next func() (string, bool)) {
+// scanOver scans below as some changes would leave it. next gives those in the range, in order.
+func scanOver(below Reader, within Range, next func() (entry, bool), visit func(key, value []byte) bool) {
 	own, left := next()
 	more := true
 	visitOwn := func() {
-		if value := changes[own]; value != nil {
-			more = visit([]byte(own), value)
+		if own.value != nil {
+			more = visit([]byte(own.key), own.value)
 		}
 		own, left = next()
 	}
 	below.Scan(within, func(key, value []byte) bool {
-		for more && left && own < string(key) {
+		for more && left && own.key < string(key) {
 			visitOwn()
 		}
 		switch {
 		case !more:
-		case left && own == string(key):
+		case left && own.key == string(key):
 			visitOwn()
 		default:
 			more = visit(key, value)

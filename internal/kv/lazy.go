@@ -3,17 +3,11 @@ package kv
 import (
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"github.com/lanternfield/ringcohort/internal/host"
 )
 
-const (
-	// stageLife bounds how much a restart has to do again.
-	stageLife = time.Second
-	// stagedOverhead is roughly what a staged change costs in memory beyond its key and value.
-	stagedOverhead = 80
-)
+// stageLife bounds how much a restart has to do again.
+const stageLife = time.Second
 
 // Lazy is a Disk on which changes that can be worked out again may wait in memory. A key that is
 // changed many times meanwhile is then written once, and all are written in order of key.
@@ -23,12 +17,11 @@ const (
 // all put the staged changes on the disk first.
 type Lazy struct {
 	Disk
-	staged map[string][]byte
-	// Each staged key is in either ordered or unordered, and is put in order only when that is needed.
-	ordered      btree.Set[string]
-	unordered    []string
-	bytes, limit int
-	alarm        *host.Alarm
+	staged staged
+	limit  int
+	// lastCount is how many changes were last written together, as a guess at the next number.
+	lastCount int
+	alarm     *host.Alarm
 }
 
 // NewLazy lets up to limitBytes wait above a disk.
@@ -39,24 +32,18 @@ func NewLazy(h host.Host, disk Disk, limitBytes int) *Lazy {
 }
 
 // Staging reports whether any change waits.
-func (l *Lazy) Staging() bool { return len(l.staged) > 0 }
+func (l *Lazy) Staging() bool { return len(l.staged.entries) > 0 }
 
 // Stage makes a layer's changes visible at once. They reach the disk together, and in order with
 // those of Write and Stage, but AfterSync does not wait for them.
 func (l *Lazy) Stage(layer *Layer) {
-	if l.staged == nil {
-		l.staged = make(map[string][]byte, len(layer.changes))
+	if !l.Staging() {
+		l.staged = staged{indexes: make(map[string]int, l.lastCount), entries: make([]entry, 0, l.lastCount)}
 	}
 	for key, value := range layer.changes {
-		before, known := l.staged[key]
-		if !known {
-			l.unordered = append(l.unordered, key)
-			l.bytes += len(key) + stagedOverhead
-		}
-		l.staged[key] = value
-		l.bytes += len(value) - len(before)
+		l.staged.set(key, value)
 	}
-	if l.bytes > l.limit {
+	if l.staged.bytes > l.limit {
 		l.settle()
 	} else {
 		l.alarm.Within(stageLife)
@@ -66,48 +53,30 @@ func (l *Lazy) Stage(layer *Layer) {
 // WriteAhead is a Write that overtakes what is staged. Its keys must never be staged.
 func (l *Lazy) WriteAhead(changes []Change) { l.Disk.Write(changes) }
 
-func (l *Lazy) order() {
-	for _, key := range l.unordered {
-		l.ordered.Insert(key)
-	}
-	l.unordered = l.unordered[:0]
-}
-
 func (l *Lazy) settle() {
-	if !l.Staging() {
-		return
+	if l.Staging() {
+		changes := l.staged.changes()
+		l.staged, l.lastCount = staged{}, len(changes)
+		l.alarm.Clear()
+		l.Disk.Write(changes)
 	}
-	l.order()
-	changes := make([]Change, 0, len(l.staged))
-	l.ordered.Scan(func(key string) bool {
-		changes = append(changes, Change{Key: []byte(key), Value: l.staged[key]})
-		return true
-	})
-	l.staged, l.ordered, l.unordered, l.bytes = nil, btree.Set[string]{}, nil, 0
-	l.alarm.Clear()
-	l.Disk.Write(changes)
 }
 
 // Get implements Reader.
 func (l *Lazy) Get(key []byte) []byte {
-	if value, ok := l.staged[string(key)]; ok {
-		return value
+	if i, ok := l.staged.indexes[string(key)]; ok {
+		return l.staged.entries[i].value
 	}
 	return l.Disk.Get(key)
 }
 
 // Scan implements Reader.
 func (l *Lazy) Scan(within Range, visit func(key, value []byte) bool) {
-	l.order()
-	keys := l.ordered.Iter()
-	more := keys.Seek(string(within.Start))
-	scanOver(l.Disk, l.staged, within, visit, func() (key string, ok bool) {
-		if ok = more && keys.Key() < string(within.End); ok {
-			key = keys.Key()
-			more = keys.Next()
-		}
-		return key, ok
-	})
+	if l.Staging() {
+		scanOver(l.Disk, within, l.staged.from(within), visit)
+	} else {
+		l.Disk.Scan(within, visit)
+	}
 }
 
 // Write implements Disk.

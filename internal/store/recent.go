@@ -9,50 +9,64 @@ import (
 const (
 	// entryBytes is roughly what a map spends on an entry beyond its key and value.
 	entryBytes = 80
-	// largestRecent keeps blocks and large values from pushing out the small, hot records.
+	// largestRecent keeps large values from pushing out the small, hot records.
 	largestRecent = 4 << 10
+	// agreement begins the keys of blocks and votes, which are always being written and seldom read.
+	agreement = 'c'
 )
 
 // recent remembers records that were lately read or written, since a lookup in a map costs a
-// twentieth of one in Pebble. It has two generations: when the young one is full the old one is
-// dropped, and a record that is used again moves to the young one.
+// twentieth of one in Pebble. When it is full, records leave at random. A hot one is soon back,
+// and a hit need not note anything.
 type recent struct {
-	young, old        map[string][]byte
-	bytes, generation int
+	records      map[string][]byte
+	bytes, limit int
 }
 
 func newRecent(limitBytes int) recent {
-	return recent{young: map[string][]byte{}, generation: limitBytes / 2}
+	return recent{records: map[string][]byte{}, limit: limitBytes}
 }
 
 func (r *recent) get(key []byte) ([]byte, bool) {
-	value, ok := r.young[string(key)]
-	if !ok {
-		if value, ok = r.old[string(key)]; ok {
-			r.put(key, value)
-		}
-	}
+	value, ok := r.records[string(key)]
 	return value, ok
 }
 
+func ofAgreement(key []byte) bool { return len(key) > 0 && key[0] == agreement }
+
+func costOf(keyBytes int, value []byte) int { return keyBytes + cap(value) + entryBytes }
+
 // put keeps value, or forgets the key if there is none worth keeping.
 func (r *recent) put(key, value []byte) {
-	if before, ok := r.young[string(key)]; ok {
-		r.bytes -= len(key) + cap(before) + entryBytes
-	}
-	if value == nil || cap(value) > largestRecent {
-		delete(r.young, string(key))
-		delete(r.old, string(key))
+	if ofAgreement(key) {
 		return
 	}
-	r.young[string(key)] = value
-	if r.bytes += len(key) + cap(value) + entryBytes; r.bytes > r.generation {
-		r.old, r.young, r.bytes = r.young, make(map[string][]byte, len(r.young)), 0
+	if before, ok := r.records[string(key)]; ok {
+		r.bytes -= costOf(len(key), before)
+	}
+	if value == nil || cap(value) > largestRecent {
+		delete(r.records, string(key))
+		return
+	}
+	r.records[string(key)] = value
+	for r.bytes += costOf(len(key), value); r.bytes > r.limit; {
+		for key, value := range r.records { // which starts anywhere
+			delete(r.records, key)
+			r.bytes -= costOf(len(key), value)
+			break
+		}
 	}
 }
 
 func (r *recent) forget(within kv.Range) {
-	inside := func(key string, _ []byte) bool { return key >= string(within.Start) && key < string(within.End) }
-	maps.DeleteFunc(r.young, inside)
-	maps.DeleteFunc(r.old, inside)
+	if ofAgreement(within.Start) && ofAgreement(within.End) {
+		return
+	}
+	maps.DeleteFunc(r.records, func(key string, value []byte) bool {
+		inside := key >= string(within.Start) && key < string(within.End)
+		if inside {
+			r.bytes -= costOf(len(key), value)
+		}
+		return inside
+	})
 }

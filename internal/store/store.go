@@ -177,7 +177,7 @@ func (s *Store) closeSeeker() {
 func (s *Store) Write(changes []kv.Change, cleared ...kv.Range) {
 	s.closeSeeker()
 	s.purger.note(changes, cleared)
-	batch := s.db.NewBatch()
+	batch := s.newBatch(changes)
 	for _, within := range cleared {
 		if bytes.Compare(within.Start, within.End) < 0 {
 			s.check(batch.DeleteRange(within.Start, within.End, nil))
@@ -204,6 +204,16 @@ func (s *Store) Write(changes []kv.Change, cleared ...kv.Range) {
 	s.mu.Lock()
 	s.dirty = true
 	s.mu.Unlock()
+}
+
+// newBatch has room for the changes, since growing a large one copies it again and again.
+func (s *Store) newBatch(changes []kv.Change) *pebble.Batch {
+	const headerBytes, changeBytes = 12, 11
+	size := headerBytes
+	for _, change := range changes {
+		size += changeBytes + len(change.Key) + len(change.Value)
+	}
+	return s.db.NewBatchWithSize(size)
 }
 
 // commit also reports the error that Pebble panics with once its log has failed.

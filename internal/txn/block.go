@@ -24,7 +24,8 @@ type block struct {
 	horizon     *wire.Time
 	// counted is whether the block has had its slice of the census, and swept a chore's of dead items.
 	counted, swept bool
-	// part and scratch are reused from one transaction to the next.
+	// These are reused from one transaction to the next.
+	result  wire.Result
 	part    part
 	scratch []byte
 }
@@ -48,7 +49,8 @@ func Execute(layer *kv.Layer, at Context, entries []wire.Entry) Effect {
 
 func begin(layer *kv.Layer, at Context, count int) *block {
 	b := &block{Context: at, layer: layer, results: make([]wire.Result, 0, count)}
-	b.sweep() // first, because scanning a layer costs less while it is empty
+	layer.Expect(2 * count) // a key and a request id for each
+	b.sweep()               // first, because scanning a layer costs less while it is empty
 	return b
 }
 
@@ -64,21 +66,22 @@ func (b *block) exhausted() bool {
 // step runs one transaction of an entry. Given a queue, it instead leaves a vote that meets a
 // conflict undone, changes nothing, and reports false.
 func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *queue) bool {
-	result := wire.Result{
+	b.result = wire.Result{
 		Ticket: wire.Ticket{Body: body, Step: entry.Step},
 		App:    t.App, ID: t.ID, Attempt: t.Attempt, Arc: wire.Arc{Arc: b.Arc}, Verdict: wire.VerdictDone,
 	}
+	result := &b.result
 	switch {
 	case b.exhausted():
 		result.Verdict = wire.VerdictWait
 	case entry.Step == wire.StepVote:
-		if !b.partOf(entry, t, &result).vote(patient) {
+		if !b.partOf(entry, t, result).vote(patient) {
 			return false
 		}
 	case entry.Step == wire.StepResolve:
-		b.partOf(entry, t, &result).resolve()
+		b.partOf(entry, t, result).resolve()
 	case entry.Step == wire.StepProbe:
-		b.partOf(entry, t, &result).probe()
+		b.partOf(entry, t, result).probe()
 	case entry.Step == wire.StepHorizon:
 		result.Floor = b.findHorizon()
 	case entry.Step == wire.StepCensus:
@@ -86,7 +89,7 @@ func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *qu
 	case entry.Step == wire.StepForget:
 		b.forget(t, entry.Evidence)
 	}
-	b.results = append(b.results, result)
+	b.results = append(b.results, *result)
 	b.resultBytes += result.Msgsize()
 	return true
 }

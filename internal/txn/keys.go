@@ -32,9 +32,11 @@ const (
 )
 
 func (s space) key(p ring.Position, ids ...wire.ID) []byte {
-	key := make([]byte, prefixBytes, prefixBytes+len(ids)*idBytes+8)
-	key[0], key[1] = 'd', byte(s)
-	binary.BigEndian.PutUint64(key[2:], uint64(p))
+	return s.appendKey(make([]byte, 0, prefixBytes+len(ids)*idBytes+8), p, ids...)
+}
+
+func (s space) appendKey(key []byte, p ring.Position, ids ...wire.ID) []byte {
+	key = binary.BigEndian.AppendUint64(append(key, 'd', byte(s)), uint64(p))
 	for i := range ids {
 		key = append(key, ids[i][:]...)
 	}

@@ -22,6 +22,8 @@ type part struct {
 	memos  []memo
 	others []ring.Position
 	draft  draft
+	// keys holds the cells' and memos' keys, which layers copy.
+	keys []byte
 }
 
 func (b *block) partOf(entry *wire.Entry, t *wire.Txn, result *wire.Result) *part {
@@ -29,6 +31,7 @@ func (b *block) partOf(entry *wire.Entry, t *wire.Txn, result *wire.Result) *par
 	*p = part{
 		block: b, entry: entry, txn: t, body: result.Ticket.Body, result: result, draft: draft{below: b.layer},
 		cells: p.cells[:0], checkCells: p.checkCells[:0], opCells: p.opCells[:0], memos: p.memos[:0], others: p.others[:0],
+		keys: p.keys[:0],
 	}
 	for _, check := range t.Checks {
 		i := p.cellFor(check.Name)
@@ -64,11 +67,19 @@ func (p *part) cellFor(name wire.Name) int {
 		return -1
 	}
 	if !slices.ContainsFunc(p.memos, func(m memo) bool { return m.at == at }) {
-		p.memos = append(p.memos, memo{at: at, key: spaceMemo.key(at, p.txn.App, p.txn.ID)})
+		p.memos = append(p.memos, memo{at: at, key: p.key(spaceMemo, at, p.txn.App, p.txn.ID)})
 		p.memos[len(p.memos)-1].load(p.layer, p.Time)
 	}
-	p.cells = append(p.cells, cell{name: name, at: at, key: headKey(at, p.txn.App, name), want: wire.Lock{Body: p.body, Born: p.txn.Born}})
+	key := p.key(spaceHead, at, p.txn.App, name.Group, name.Key)
+	p.cells = append(p.cells, cell{name: name, at: at, key: key, want: wire.Lock{Body: p.body, Born: p.txn.Born}})
 	return len(p.cells) - 1
+}
+
+// key is a stored key that lasts until the next part.
+func (p *part) key(s space, at ring.Position, ids ...wire.ID) []byte {
+	start := len(p.keys)
+	p.keys = s.appendKey(p.keys, at, ids...)
+	return slices.Clip(p.keys[start:])
 }
 
 func (p *part) loadCells() {

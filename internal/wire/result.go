@@ -145,8 +145,11 @@ func (r *Result) Bare() Result {
 // Hash is the result's leaf in its block's Merkle tree. It needs Ops, so nobody can pass off a
 // bare result as a whole one.
 func (r *Result) Hash() Hash {
-	bare := r.Bare()
-	return bare.BareHash()
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	s.digest, s.bare = s.sum("ops", &r.Ops), *r
+	s.bare.Ops, s.bare.Digest = nil, s.digest[:]
+	return s.sum("result", &s.bare)
 }
 
 // BareHash is the same leaf, from a Bare result.

@@ -32,10 +32,27 @@ func checkShape(data []byte, depth int) (rest []byte, err error) {
 		return nil, errShape
 	}
 	for i := uint32(0); err == nil && i < count; i++ {
-		rest, err = checkShape(rest, depth-1)
+		if size := plainSize(rest); size > 0 {
+			rest = rest[size:]
+		} else {
+			rest, err = checkShape(rest, depth-1)
+		}
 	}
 	if err == nil && count > smallArray && (len(data)-len(rest))/leastElementBytes < int(count) {
 		return nil, errShape
 	}
 	return rest, err
+}
+
+// plainSize is the length of a whole value of the commonest types, and otherwise 0.
+func plainSize(data []byte) int {
+	const null, no, yes, shortBytes = 0xc0, 0xc2, 0xc3, 0xc4
+	switch {
+	case len(data) < 2:
+	case data[0] < 0x80 || data[0] == null || data[0] == no || data[0] == yes:
+		return 1
+	case data[0] == shortBytes && 2+int(data[1]) <= len(data):
+		return 2 + int(data[1])
+	}
+	return 0
 }

@@ -111,20 +111,31 @@ func Parse(data []byte, into Record) error {
 	return err
 }
 
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
+// scratch is room to hash in without allocating.
+type scratch struct {
+	buf    []byte
+	bare   Result
+	digest Hash
+}
 
-// Bytes encodes a bare record into no more memory than it needs. Msgsize may be half as much again.
-func Bytes(r Record) []byte {
-	buf := scratch.Get().(*[]byte)
-	defer scratch.Put(buf)
-	*buf = Append((*buf)[:0], r)
-	return bytes.Clone(*buf)
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func (s *scratch) sum(label string, r Record) Hash {
+	s.buf = Append(msgp.AppendString(s.buf[:0], label), r)
+	return sha256.Sum256(s.buf)
 }
 
 // Sum hashes a record under a label, so that records of different types never share a hash.
 func Sum(label string, r Record) Hash {
-	buf := scratch.Get().(*[]byte)
-	defer scratch.Put(buf)
-	*buf = Append(msgp.AppendString((*buf)[:0], label), r)
-	return sha256.Sum256(*buf)
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	return s.sum(label, r)
+}
+
+// Bytes encodes a bare record into no more memory than it needs. Msgsize may be half as much again.
+func Bytes(r Record) []byte {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	s.buf = Append(s.buf[:0], r)
+	return bytes.Clone(s.buf)
 }
