@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -49,7 +50,9 @@ func (c *hostCommand) Run() error {
 		}
 	}
 	run, recorded, err := carryOut(config)
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		return errors.New("stopped before the end; the same command resumes the run")
+	} else if err != nil {
 		return err
 	}
 	if err = c.save(&config, recorded); errors.Is(err, syscall.ENOSPC) {

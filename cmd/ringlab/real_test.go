@@ -116,6 +116,10 @@ func TestSpreadRunSurvivesTheKillingOfAHost(t *testing.T) {
 	var report struct {
 		Promises map[string]struct{ Status string }
 		Memory   float64 `json:"memory_mib_per_peer"`
+		Windows  map[string]struct {
+			Costs   struct{ Connections float64 }
+			Lookups struct{ Hops struct{ Max int } }
+		}
 	}
 	text, err := os.ReadFile(filepath.Join(out, "report.json"))
 	require.NoError(t, err)
@@ -124,6 +128,8 @@ func TestSpreadRunSurvivesTheKillingOfAHost(t *testing.T) {
 		require.Equal(t, "held", report.Promises[promise].Status, promise)
 	}
 	require.Positive(t, report.Memory)
+	require.Positive(t, report.Windows["all"].Costs.Connections)
+	require.Positive(t, report.Windows["all"].Lookups.Hops.Max)
 
 	merged, err := record.Load(filepath.Join(out, record.FileName))
 	require.NoError(t, err)

@@ -17,11 +17,15 @@ type realExperiment struct {
 	experiment `embed:""`
 	Data       string  `help:"Directory for the peers' disks. By default, the system's temporary one." placeholder:"DIR"`
 	ClientRate float64 `default:"1000" help:"An app that offers more requests a second than this gets several clients."`
+	Lookups    float64 `default:"1" help:"New clients a second, on each host, that measure the hops, time and proof of one lookup."`
 }
 
 func (e *realExperiment) config() (config rack.Config, err error) {
 	if !(e.ClientRate >= 1) {
 		return config, errors.New("--client-rate must be at least 1")
+	}
+	if e.Lookups != 0 && !(e.Lookups >= 0.001 && e.Lookups <= 1000) {
+		return config, errors.New("--lookups must be 0, or from 0.001 to 1000")
 	}
 	self, err := os.Executable()
 	if err != nil {
@@ -29,7 +33,7 @@ func (e *realExperiment) config() (config rack.Config, err error) {
 	}
 	p, err := e.plan()
 	return rack.Config{
-		Plan: p, Program: []string{self, "peer"}, Data: cmp.Or(e.Data, os.TempDir()), ClientRate: e.ClientRate, Progress: os.Stderr,
+		Plan: p, Program: []string{self, "peer"}, Data: cmp.Or(e.Data, os.TempDir()), ClientRate: e.ClientRate, Lookups: e.Lookups, Progress: os.Stderr,
 	}, err
 }
 

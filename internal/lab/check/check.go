@@ -30,6 +30,7 @@ type Verdict struct {
 	Outage    Outage
 	Placement Placement
 	Cuts      []Cut
+	Lulls     []Lull
 }
 
 // world is the ring's side of a record.
@@ -93,7 +94,8 @@ func Run(r *record.Record) (*Verdict, error) {
 	for i := range v.Promises {
 		v.Promises[i].conclude()
 	}
-	return v, nil
+	v.Lulls, err = measureLulls(r)
+	return v, err
 }
 
 func newWorld(r *record.Record) (*world, error) {

@@ -168,3 +168,29 @@ func TestOnlyLiarsAreBarredAndTheyAreOwedNoSeat(t *testing.T) {
 func TestACrashFailsTheRun(t *testing.T) {
 	judge(t, "no_crashes", tale{"a panic", Broken, func(s *story) { s.Problems = []string{"peer3 exited"} }})
 }
+
+func TestALullIsJudgedAsIfTheRunEndedThere(t *testing.T) {
+	for at, want := range map[int]Status{70: Held, 71: Broken} {
+		s := newStory(t)
+		replaced(at, 1, 2, 3, 4)(s)
+		s.strike(90, plan.Kill, 7)
+		v := s.verdict(t)
+		require.Equal(t, Held, v.promise("settles").Status)
+		require.Len(t, v.Lulls, 1)
+		require.Equal(t, want, v.Lulls[0].Settles.Status)
+		require.Equal(t, 1, v.Lulls[0].MaxCohortChanges)
+	}
+}
+
+func TestOnlyASparedKeyMayGoUnread(t *testing.T) {
+	for spared, want := range map[bool]Status{true: Unchecked, false: Broken} {
+		s := newStory(t)
+		s.reign(0, 40, 0, 0, 1, 2, 3)
+		s.do(1, 2, got(x, 0, 0))
+		r := s.finish()
+		r.Keys[0].Spared = spared
+		v, err := Run(r)
+		require.NoError(t, err)
+		require.Equal(t, want, v.promise("no_stuck_keys").Status)
+	}
+}

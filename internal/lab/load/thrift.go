@@ -19,7 +19,7 @@ import (
 const (
 	bulkyBytes = 16 << 10
 	// burstKeys is about the most that one arc is sent at once.
-	burstKeys = 256
+	burstKeys = 512
 	// bulkyTimeout is long, since sending a bulky value again is what overloads a ring.
 	bulkyTimeout = 15 * time.Second
 	// bulkyBacklog is how far the answers may fall behind before the next bulky key waits.

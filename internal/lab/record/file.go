@@ -105,6 +105,7 @@ func (r *Record) absorb(part *Record) {
 	r.Ops = append(r.Ops, part.Ops...)
 	r.Events = append(r.Events, part.Events...)
 	r.Samples = append(r.Samples, part.Samples...)
+	r.Lookups = append(r.Lookups, part.Lookups...)
 	r.Problems = append(r.Problems, part.Problems...)
 	if r.Voters == nil {
 		r.Voters = map[wire.Hash][]wire.Key{}

@@ -40,6 +40,8 @@ type Record struct {
 	// Events are the plan's, with the times at which they were carried out.
 	Events  []plan.Event
 	Samples []Sample
+	// Lookups are in no order.
+	Lookups []Lookup
 	// Voters has those of every cohort that a sample names.
 	Voters map[wire.Hash][]wire.Key
 	// Problems are what went wrong outside the plan, such as a peer that crashed by itself.
@@ -214,6 +216,16 @@ type Slot struct {
 	At    int
 	Class Class
 	Cold  bool
+}
+
+// Lookup is a new client's search for the cohort of a random position.
+type Lookup struct {
+	At, Took time.Duration
+	Found    bool
+	// Hops counts the peers in a row that it took, from one in the app file to a member.
+	Hops int
+	// Links and ProofBytes are of the cohort's lineage. ReplyBytes is of every reply on the way.
+	Links, ProofBytes, ReplyBytes int
 }
 
 // Sample is a peer's status. Peers that are down or frozen give none.

@@ -39,6 +39,9 @@ func (r *Recorder) Key(key KeyInfo) { add(r, &r.record.Keys, key) }
 // Event notes what was done.
 func (r *Recorder) Event(event plan.Event) { add(r, &r.record.Events, event) }
 
+// Lookup notes how a new client fared.
+func (r *Recorder) Lookup(lookup Lookup) { add(r, &r.record.Lookups, lookup) }
+
 // Sample notes a peer's status.
 func (r *Recorder) Sample(sample Sample) {
 	r.mu.Lock()

@@ -46,6 +46,7 @@ type Report struct {
 
 	Placement check.Placement `json:"placement"`
 	Cuts      []check.Cut     `json:"cuts"`
+	Lulls     []check.Lull    `json:"lulls,omitzero"`
 
 	CPUMsPerPeerS    float64 `json:"cpu_ms_per_peer_s,omitzero"`
 	MemoryMiBPerPeer float64 `json:"memory_mib_per_peer,omitzero"`
@@ -84,13 +85,16 @@ func New(r *record.Record) (*Report, error) {
 		MaxCohortChangesAfterChurn: verdict.MaxCohortChangesInQuiet, MaxCohortChanges: verdict.MaxCohortChanges,
 		StoredBytes: verdict.StoredBytes, MovedBytes: verdict.MovedBytes, BouncedBytes: verdict.BouncedBytes,
 		LongestOutageS: verdict.Outage.Span.Seconds(), LongestOutageFromS: verdict.Outage.From.Seconds(),
-		LongestOutageKey: verdict.Outage.Key, Placement: verdict.Placement, Cuts: verdict.Cuts, record: r, verdict: verdict,
+		LongestOutageKey: verdict.Outage.Key, Placement: verdict.Placement, Cuts: verdict.Cuts, Lulls: verdict.Lulls,
+		record: r, verdict: verdict,
 	}
 	for _, promise := range verdict.Promises {
 		report.Promises[promise.Name] = promise
 	}
 	for _, window := range r.Scenario.Windows {
-		report.Windows[window.Name] = windowOf(r.Seconds, int(window.From.Seconds()), int(window.To.Seconds()))
+		w := windowOf(r.Seconds, int(window.From.Seconds()), int(window.To.Seconds()))
+		w.Lookups = lookupsOf(r.Lookups, window.From.Duration, window.To.Duration)
+		report.Windows[window.Name] = w
 	}
 	if settling := verdict.Settling; settling != nil {
 		report.SettleS, report.LastUnsettledS = new(settling.Longest.Seconds()), new(settling.Last.Seconds())

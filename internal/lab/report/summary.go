@@ -54,6 +54,17 @@ func (r *Report) figures() [][2]string {
 		figures = append(figures, [2]string{"with declared", fmt.Sprintf("%s stored, %s moved; leavers held %s and joiners hold %s",
 			humanize.Bytes(a.Stored), humanize.Bytes(a.Moved), humanize.Bytes(a.Leavers), humanize.Bytes(a.Joiners))})
 	}
+	for _, lull := range r.Lulls {
+		if lull.SettleS != nil {
+			figures = append(figures, [2]string{fmt.Sprintf("lull at %.0f s", lull.FromS), fmt.Sprintf("settled in %.1f s, with %d of %d arcs too slow; at most %d cohort changes",
+				*lull.SettleS, lull.Settles.Violations, lull.Settles.Checked, lull.MaxCohortChanges)})
+		}
+	}
+	for _, spec := range r.record.Scenario.Windows {
+		if lookups := r.Windows[spec.Name].Lookups; lookups != nil {
+			figures = append(figures, [2]string{"lookups, " + spec.Name, lookups.String()})
+		}
+	}
 	for _, cut := range r.Cuts {
 		figures = append(figures, [2]string{fmt.Sprintf("cut at %.0f s", cut.FromS),
 			fmt.Sprintf("%d of %d servable requests answered; the last failure came %.1f s after it healed", cut.Answered, cut.Servable, cut.RecoveredS)})

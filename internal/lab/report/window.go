@@ -14,8 +14,9 @@ import (
 // Window is the requests that were due in a span of time. Those of new clients are only in Cold.
 type Window struct {
 	Classes `json:",inline"`
-	Cold    Classes `json:"cold"`
-	Costs   *Costs  `json:"costs,omitzero"`
+	Cold    Classes  `json:"cold"`
+	Costs   *Costs   `json:"costs,omitzero"`
+	Lookups *Lookups `json:"lookups,omitzero"`
 }
 
 // Classes divides requests by what they do. Write includes transfers.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/real/traffic"
 	"github.com/lanternfield/ringcohort/internal/lab/real/wan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 // Runner is what a record calls a real run.
@@ -43,6 +45,8 @@ type Config struct {
 	Logs string
 	// ClientRate is as in traffic.Seats, or 0 for the default.
 	ClientRate float64
+	// Lookups is how many new clients a second measure a search for a cohort, during the traffic.
+	Lookups float64
 	// Spread is nil for a run on this machine's loopback alone.
 	Spread   *Spread
 	Progress io.Writer
@@ -151,6 +155,7 @@ func (r *Rack) schedule(past *diary.Past) error {
 		}
 	}
 	r.workers.Go(r.meter)
+	r.workers.Go(r.scout)
 	r.workers.Go(r.report)
 	return nil
 }
@@ -172,6 +177,24 @@ func (r *Rack) startClient(seat traffic.Seat) error {
 		r.apps, r.release = append(r.apps, app), append(r.release, disconnect)
 	}
 	return err
+}
+
+func (r *Rack) scout() {
+	file, network := r.genesis.App("scout"), r.world.Join(r.world.AppNode(len(r.Plan.Clients)), r.zero)
+	for at := max(0, r.Now()); r.Lookups > 0; {
+		if at += time.Duration(rand.ExpFloat64() / r.Lookups * float64(time.Second)); at >= r.Plan.Duration.Duration || !r.Await(at) {
+			return
+		}
+		began := at
+		r.workers.Go(func() {
+			if lookup, err := traffic.Scout(r.ctx, file, network, ring.Position(rand.Uint64())); err == nil {
+				lookup.At = began
+				r.recorder.Lookup(lookup)
+			} else if r.ctx.Err() == nil {
+				r.recorder.Problem("could not make a new client for a lookup: %v", err)
+			}
+		})
+	}
 }
 
 // meter takes this process's CPU time during the traffic, nearly all of which is its clients'.
