@@ -26,6 +26,8 @@ const (
 	maxRoundQueries = 2048
 	maxRoundBytes   = 2 << 20
 	maxReadRounds   = 64
+	// slowBytes is the size from which a client is told to wait for an answer.
+	slowBytes = 64 << 10
 )
 
 type waitingRead struct {
@@ -182,7 +184,7 @@ func (r *Replica) takeReads(view *txn.View) *wire.ReadRound {
 		known := max(read.known, heightOf(l.announced), r.root.Height) - r.root.Height
 		if read.intentAt != news && len(round.reads) < maxRoundQueries && round.size < maxRoundBytes &&
 			r.isFresh(read.query, pending[:min(known, uint64(len(pending)))]) {
-			if s.answer(round, view, &read) {
+			if r.answer(s, round, view, &read) {
 				continue
 			}
 			if read.intentAt = 0; !read.large {
@@ -198,7 +200,7 @@ func (r *Replica) takeReads(view *txn.View) *wire.ReadRound {
 }
 
 // answer adds a read and its answer to a round, unless an intent or the window stands in the way.
-func (s *reads) answer(round *readRound, view *txn.View, read *waitingRead) bool {
+func (r *Replica) answer(s *reads, round *readRound, view *txn.View, read *waitingRead) bool {
 	if read.large && s.full(round.large) {
 		return false
 	}
@@ -206,6 +208,9 @@ func (s *reads) answer(round *readRound, view *txn.View, read *waitingRead) bool
 	size := answer.Msgsize()
 	if read.large = ok && size >= largeBytes; !ok || read.large && s.full(round.large) {
 		return false
+	}
+	if size >= slowBytes { // not sooner: while a read waits for the window, other voters can help
+		r.Host.Send(read.client, &wire.Coming{Query: answer.Query, Bytes: uint32(size)})
 	}
 	if round.size += size + read.query.Msgsize(); read.large {
 		round.large += size

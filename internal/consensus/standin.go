@@ -43,7 +43,7 @@ func (r *Replica) sendStandIns() {
 	certified, round, view := r.uncommitted(tip), &readRound{sent: now}, r.view(nil)
 	for _, read := range waiting {
 		if round.size < standInBytes && r.isFresh(read.query, certified) {
-			s.answer(round, view, &read)
+			r.answer(s, round, view, &read)
 		}
 	}
 	if len(round.reads) == 0 {

@@ -178,6 +178,9 @@ func (c *Courier) Receive(from host.Sender, m wire.Message) {
 	case *wire.AskLast:
 		c.hear(from.ID)
 		c.takeAskLast(from.ID, m)
+	case *wire.Coming:
+		c.hear(from.ID)
+		c.takeComing(from.ID, m)
 	case *wire.Located:
 		c.takeLocated(from, m)
 	}

@@ -94,6 +94,7 @@ type leg struct {
 	merged    seats
 	alone     bool
 	objection *objection
+	promise   promise
 }
 
 // Cancel ends the errand without a call. What was sent may still take effect.

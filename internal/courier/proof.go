@@ -53,6 +53,9 @@ func (c *Courier) takeAnswers(from wire.Key, m *wire.Answers) {
 	}
 	r := c.routeTo(cohort)
 	r.servedBy(from)
+	for _, x := range matches {
+		r.keepPromise(x.errand, r.seatOf(from), &m.Answers[x.item].Answer)
+	}
 	r.flows[kindRead].detour.note(r.seatOf(from), r.leader())
 	r.deliver(matches, func(d Delivery, i int) Delivery {
 		d.Answer = &m.Answers[i].Answer

@@ -38,6 +38,7 @@ type route struct {
 	solicited seats
 	// standIns have said that another voter coordinates.
 	standIns seats
+	promises promises
 
 	errands errands
 	outbox  []*Errand
@@ -153,6 +154,7 @@ func (r *route) alert(e *Errand, now time.Duration) {
 func (r *route) drop(e *Errand) {
 	f := &r.flows[e.kind]
 	f.crowd.waiting--
+	r.promises.broken |= e.promise.by
 	if given := r.courier.host.Elapsed() - e.began; given >= eagerWait && e.round < 2 && f.provedAt <= e.began {
 		f.lapsed = given
 	}
@@ -249,7 +251,7 @@ func (r *route) retry(e *Errand, now time.Duration, down seats) {
 		return
 	}
 	switch {
-	case level == 1 || e.size() > broadcastBytes:
+	case level == 1 || max(e.size(), e.promise.bytes) > broadcastBytes:
 		r.ask(e, r.after((level-1)*helpers, helpers, down))
 	default:
 		r.ask(e, r.public)

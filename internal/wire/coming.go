@@ -1,0 +1,12 @@
+package wire
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Coming
+
+// Coming is a voter's unproved word that a query's answer is large, and so will be slow to arrive.
+type Coming struct {
+	Query Hash
+	Bytes uint32
+}
+
+func init() { register(141, &Coming{}) }
