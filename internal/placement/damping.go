@@ -7,8 +7,8 @@ import "time"
 type Damping struct {
 	// Delay runs from a cohort's first difference from the ideal to the change that mends it.
 	Delay time.Duration
-	// Calm cuts Delay short when no new cause has come for so long. It is also the least time
-	// between changes of voters, and must be enough for a coordinator to hear of any join.
+	// Calm runs from the latest cause, and cuts Delay short if the first one's age is unknown. It is also
+	// the least time between changes of voters, and must be enough for a coordinator to hear of any join.
 	Calm time.Duration
 	// GrowthDelay replaces Delay while a cohort is under its full size, and after a split.
 	GrowthDelay time.Duration

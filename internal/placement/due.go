@@ -12,16 +12,18 @@ const (
 	promptly = 2 * time.Second
 	// standInTime is enough for a standby to answer, or for a stranger to copy a small arc.
 	standInTime = 6 * time.Second
+	// firstLook is enough for a coordinator to notice what its overlay knows.
+	firstLook = 6 * time.Second
 	// copyAllowance is how much of a join's copy counts towards its delay.
 	copyAllowance = 10 * time.Second
 )
 
 // dueAt is when to make a change.
 //
-// A change is due Delay after its first cause, or Calm after its latest if that is sooner. So a
-// cause that is noticed late, or afresh by a new coordinator, costs only Calm. The change then waits
-// for the other causes that had begun by that time, and the next is not due for another Calm. So the
-// second change after churn stops falls due when all of it is known, and mends everything.
+// A change is due Delay after its first cause. If that cause may be older than it looks, Calm after
+// the latest is enough, so no loss of a clock costs more than Calm. The change then waits for the
+// other causes that had begun by that time, and the next is not due for another Calm. So the second
+// change after churn stops falls due when all of it is known, and mends everything.
 func (p *Planner) dueAt(t *tenure, s survey, plan *wire.Plan, next wire.Cohort) time.Duration {
 	onset, votersChange := t.differs.since, !slices.Equal(next.Voters, t.cohort.Voters)
 	for _, member := range t.cohort.Members() {
@@ -59,12 +61,24 @@ func (p *Planner) dueAt(t *tenure, s survey, plan *wire.Plan, next wire.Cohort) 
 		due = onset + min(p.damping.GrowthDelay, p.damping.Delay)
 	}
 	if calm := min(p.damping.Calm, p.damping.Delay); votersChange && calm > 0 {
-		due = max(min(due, t.latestCause(p.host.Elapsed())+calm), t.began+calm)
+		if p.foundLate(t) {
+			due = min(due, t.latestCause(p.host.Elapsed())+calm)
+		}
+		due = max(due, t.began+calm)
 	}
 	if !p.damping.Gather {
 		return due
 	}
 	return p.gatheredAt(t, max(due, t.differs.since))
+}
+
+// foundLate reports whether the coordinator did not see the difference begin: a cut has just healed,
+// it found the difference on taking office, or the peer that is due a vote has long been up.
+func (p *Planner) foundLate(t *tenure) bool {
+	now, watching := p.host.Elapsed(), max(t.coordinatorSince, t.began)+firstLook
+	return p.restrained && !p.wideLoss.on || t.differs.since <= watching || slices.ContainsFunc(t.prospects, func(c *prospect) bool {
+		return c.toVote.on && (c.toVote.since <= watching || now-p.overlay.UpFor(c.ID) < c.toVote.since-firstLook)
+	})
 }
 
 // latestCause is when a peer last became due a vote, or was last seen copying for one.

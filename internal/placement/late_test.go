@@ -154,12 +154,32 @@ func TestChangesOfVotersAreSpacedOut(t *testing.T) {
 	require.GreaterOrEqual(t, changes[1]-changes[0], r.damping.Calm)
 }
 
-func TestJoinsInQuickSuccessionMakeOneChange(t *testing.T) {
+func TestJoinsSpreadOverAMinuteMakeTwoChanges(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	for range 4 {
-		r.Run(8 * time.Second)
+		r.Run(19 * time.Second)
 		r.start(r.joinNear(r.arcs[0], true))
 	}
 	r.requireSettles()
+	require.Equal(t, 2, r.mostChanges(0))
+}
+
+func TestOffersInQuickSuccessionMakeOnePromptChange(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	for seat := range 3 {
+		r.Run(9 * time.Second)
+		r.voter(r.arcs[0], 5+seat).Offer(0, false)
+	}
+	r.Run(r.damping.Calm + leadingTick + 2*time.Second)
+	require.Zero(t, r.unsettled(false))
 	require.Equal(t, 1, r.epochs)
+}
+
+func TestAPeerFoundWellAfterACutHasHealedIsSeatedInTime(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	r.loss = 0.3
+	r.Run(time.Minute)
+	r.loss = 0
+	r.After(25*time.Second, func() { r.start(r.joinNear(r.arcs[0], true)) })
+	r.requireSettles()
 }
