@@ -99,7 +99,7 @@ func TestAChangeThatVotersApprovedDoesNotWaitAgainForANewCoordinator(t *testing.
 	r := newRing(t, 1, 40, 0)
 	a := r.arcs[0]
 	r.voter(a, 0).mute = true
-	r.start(r.joinNear(a, true))
+	r.voter(a, 5).Offer(0, false)
 	require.True(t, r.RunUntil(time.Minute, func() bool { return len(r.voter(a, 1).tenures[0].approved) > 0 }))
 	r.Run(time.Second)
 	r.nextTerm(a)
@@ -167,7 +167,7 @@ func TestJoinsSpreadOverAMinuteMakeTwoChanges(t *testing.T) {
 func TestOffersInQuickSuccessionMakeOnePromptChange(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	for seat := range 3 {
-		r.Run(9 * time.Second)
+		r.Run(12 * time.Second)
 		r.voter(r.arcs[0], 5+seat).Offer(0, false)
 	}
 	r.Run(r.damping.Calm + leadingTick + 2*time.Second)
