@@ -61,3 +61,13 @@ func (b *block) servedBytes(arc ring.Arc) map[wire.ID]int {
 func (r *Replica) isHeavy(entry *wire.Entry) bool {
 	return entry.Step == wire.StepVote && r.heavy[entry.Signed.Grant.Card.App] > r.Host.Elapsed()
 }
+
+// inheritHeavy allows for the pause between epochs, after which clients send everything again.
+func (r *Replica) inheritHeavy(last *Replica) {
+	now := r.Host.Elapsed()
+	for app, until := range last.heavy {
+		if until > now {
+			r.heavy[app] = now + heavyLife
+		}
+	}
+}

@@ -208,16 +208,27 @@ func (in *intake) follow(c *cargo, now time.Duration) {
 		in.drop(c)
 		return
 	}
-	if in.took, in.tookBytes = now-c.began, c.size; in.took < briskSpread {
-		in.window = min(in.window+c.size, maxSpreading)
-	} else {
-		in.window = max(in.window-c.size, leastWindow)
+	if held {
+		in.learn(c.size, now-c.began)
 	}
 	offer := in.offer(c)
 	for _, standby := range r.cohort.Standbys {
 		r.send(standby.ID, offer)
 	}
 	r.lead.wake.Within(0)
+}
+
+// learn takes in how long a parcel took. The coordinator sent all of it once in that time, which
+// on a local network shows that the next could go in a block, and sooner.
+func (in *intake) learn(size int, took time.Duration) {
+	if in.took, in.tookBytes = took, size; took < briskSpread {
+		in.window = min(in.window+size, maxSpreading)
+	} else {
+		in.window = max(in.window-size, leastWindow)
+	}
+	broadcast := max(took, time.Millisecond) * time.Duration(len(in.r.cohort.Voters))
+	growth := min(int(in.r.patience()/broadcast), maxGrowth)
+	in.BlockBytes = min(max(in.BlockBytes, growth*size), txn.MaxBlockBytes)
 }
 
 func (in *intake) offer(c *cargo) *wire.ParcelOffer {

@@ -117,6 +117,7 @@ func Open(env *Env, cohort *lineage.Proved) *Replica {
 func (r *Replica) Succeed(cohort *lineage.Proved) *Replica {
 	next := open(r.Env, cohort)
 	next.inheritRoll(r)
+	next.inheritHeavy(r)
 	// An epoch whose last block came after this process recovered can hold no forgotten votes.
 	if !r.recovery.done || cohort.Start.Height <= r.recovery.height {
 		next.beginRecovery()
