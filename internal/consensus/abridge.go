@@ -77,12 +77,16 @@ func (r *Replica) abridge(to wire.Key, m wire.Message) wire.Message {
 	return a
 }
 
-// sendEntries keeps a chain or a relay that is still long off the connection that votes and proposals take.
 func (r *Replica) sendEntries(to wire.Key, m wire.Message) {
-	if m = r.abridge(to, m); m.Msgsize() >= noticeBytes {
-		r.Host.SendBulk(r.Peers.Addr(to), m)
+	SendLong(r.Host, r.Peers.Addr(to), r.abridge(to, m))
+}
+
+// SendLong keeps a message, if it is long, off the connection that votes and proposals take.
+func SendLong(h host.Host, to host.Addr, m wire.Message) {
+	if m.Msgsize() >= noticeBytes {
+		h.SendBulk(to, m)
 	} else {
-		r.send(to, m)
+		h.Send(to, m)
 	}
 }
 

@@ -24,8 +24,10 @@ const (
 	// The window grows while parcels take less than briskSpread, and shrinks when they take more.
 	leastWindow = 512 << 10
 	briskSpread = 1500 * time.Millisecond
+	// briskBlock is the least patience that voters have.
+	briskBlock = 500 * time.Millisecond
 	// maxCargoWait is how long an app's cargo may have waited for its turn before more is refused.
-	maxCargoWait = 500 * time.Millisecond
+	maxCargoWait = time.Second
 )
 
 // intake is a coordinator's pool, and the large transactions on their way into it.
@@ -53,8 +55,9 @@ type cargo struct {
 	parcel         *parcel.Parcel
 	began, offered time.Duration
 	// due is when it will go on without the last voters, once a super-majority has it.
-	due          time.Duration
-	pooled, gone bool
+	due time.Duration
+	// fresh is whether the parcel had not been spread before.
+	fresh, pooled, gone bool
 }
 
 func (r *Replica) newIntake() *intake {
@@ -155,7 +158,9 @@ func (in *intake) review() {
 		case c.parcel != nil:
 			in.follow(c, now)
 		case in.mayBegin(c):
-			c.parcel, c.began, c.offered = r.Parcels.Pack(&c.entry.Signed.Txns[0]), now, now-offerGap
+			c.parcel, c.fresh = r.Parcels.Pack(&c.entry.Signed.Txns[0])
+			c.began, c.offered = now, now
+			r.sendToVoters(in.offer(c), 0)
 			in.follow(c, now)
 		case r.pastDeadline(&c.entry, min(in.took, in.took*time.Duration(c.size)/time.Duration(max(in.tookBytes, 1)))):
 			in.drop(c) // it would be too late, and make those behind it late too
@@ -204,11 +209,11 @@ func (in *intake) follow(c *cargo, now time.Duration) {
 		}
 		return
 	}
-	if c.pooled, in.silent = true, silent; add(c.entry, now) != nil {
+	if c.pooled, in.silent = true, silent; r.lapsed(&submission{entry: c.entry}) || add(c.entry, now) != nil {
 		in.drop(c)
 		return
 	}
-	if held {
+	if held && c.fresh {
 		in.learn(c.size, now-c.began)
 	}
 	offer := in.offer(c)
@@ -227,7 +232,7 @@ func (in *intake) learn(size int, took time.Duration) {
 		in.window = max(in.window-size, leastWindow)
 	}
 	broadcast := max(took, time.Millisecond) * time.Duration(len(in.r.cohort.Voters))
-	growth := min(int(in.r.patience()/broadcast), maxGrowth)
+	growth := min(int(briskBlock/broadcast), maxGrowth)
 	in.BlockBytes = min(max(in.BlockBytes, growth*size), txn.MaxBlockBytes)
 }
 

@@ -63,13 +63,12 @@ func (w *world) expectSaved(txn client.Txn) {
 	for _, op := range txn.Ops {
 		w.expect(op.Key, string(op.Value))
 	}
-	w.Run(10 * time.Second)
-	for _, p := range w.Peers {
-		if arc, ok := w.arcOf(p, "k"); p.Up() {
-			require.True(w.t, ok)
-			require.Equal(w.t, w.arc("k").Bytes, arc.Bytes, "a holder lacks the values")
-		}
-	}
+	require.True(w.t, w.Await(time.Minute, func() bool {
+		return !slices.ContainsFunc(w.Peers, func(p *simring.Peer) bool {
+			arc, _ := w.arcOf(p, "k")
+			return p.Up() && arc.Bytes != w.arc("k").Bytes
+		})
+	}), "a holder lacks the values")
 }
 
 // helpers are the voters that accept connections, but for the coordinator.
@@ -93,6 +92,33 @@ func TestLargestTransactionHoldsNothingUpOnHomeUplinks(t *testing.T) {
 	require.Equal(t, term, w.arc("k").Term)
 	require.Less(t, moved, 2*len(w.Peers)*client.MaxTxnBytes)
 	w.expectSaved(txn)
+}
+
+// Both arcs' votes and resolutions carry the whole transaction, and many peers hold both arcs.
+func TestTransactionAcrossArcsIsSpreadOnce(t *testing.T) {
+	t.Parallel()
+	link := sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 10e6 / 8}
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1, Link: link}, Peers: mixed(26), Arcs: 2})
+	w.Run(5 * time.Second)
+	txn, moved := w.largeTxn(2<<20), 0
+	for w.arc(txn.Ops[0].Key).Arc == w.arc(txn.Ops[1].Key).Arc {
+		txn.Ops[1].Key += "x"
+	}
+	w.pass = func(_, _ *sim.Host, m wire.Message) bool {
+		if _, isRequest := m.(*wire.Submit); !isRequest {
+			moved += m.Msgsize()
+		}
+		return true
+	}
+	large, small := w.saveLarge(txn)
+	require.NoError(t, large.Err)
+	w.Run(20 * time.Second)
+	t.Log("saved in", large.Took, "; slowest small write", slices.Max(small), "; moved", moved)
+	require.Less(t, slices.Max(small), 2*time.Second)
+	require.Less(t, moved, 2*len(w.Peers)*2<<20, "a second copy for each peer")
+	for _, op := range txn.Ops {
+		w.expect(op.Key, string(op.Value))
+	}
 }
 
 // An older release skips the kinds that it does not know. With none left, the coordinator acts as an older one.

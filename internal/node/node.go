@@ -102,7 +102,7 @@ func New(config Config) *Node {
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Card: n.Card,
 		Addr: n.Addr, Join: n.Join, Changed: n.peerChanged,
 	})
-	n.courier = courier.New(courier.Config{Host: n.Host, Trust: n.Trust, Directory: n.directory, Seeds: n.nextHops, Addr: n.overlay.Addr})
+	n.courier = courier.New(courier.Config{Host: yielding{n.Host}, Trust: n.Trust, Directory: n.directory, Seeds: n.nextHops, Addr: n.overlay.Addr})
 	n.copier = handoff.New(handoff.Config{
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Peers: n.overlay,
 		Public: n.Addr != "", Source: n.source, Busy: n.busy,
@@ -121,6 +121,12 @@ func New(config Config) *Node {
 	n.Host.After(time.Second+time.Duration(n.Host.Rand().Int64N(int64(upkeepGap))), n.upkeep)
 	return n
 }
+
+// yielding is the courier's host. A coordinator that finishes a large transaction sends all of it
+// to the other arcs, and its own proposals must not wait behind that.
+type yielding struct{ host.Host }
+
+func (y yielding) Send(to host.Addr, m wire.Message) { consensus.SendLong(y.Host, to, m) }
 
 // Receive implements host.Machine.
 func (n *Node) Receive(from host.Sender, m wire.Message) {

@@ -70,7 +70,7 @@ func TestOriginSendsEachPieceOnce(t *testing.T) {
 			stores[i], posts[i] = newStore(byte(i))
 		}
 		txn := txnOf(1, bytes)
-		p := stores[0].Pack(txn)
+		p, _ := stores[0].Pack(txn)
 		for _, s := range slices.Backward(stores[1:]) { // so wants overtake the helpers' offers
 			s.Take(stores[0].self, &p.Packing, []wire.Key{{1}, {2}, {3}})
 			if s == stores[4] {
@@ -105,7 +105,7 @@ func TestMalformedOffersAndPiecesChangeNothing(t *testing.T) {
 
 func TestOneOriginCannotPushOutAnothersParcels(t *testing.T) {
 	s, _ := newStore(1)
-	own := s.Pack(txnOf(1, 4<<20))
+	own, _ := s.Pack(txnOf(1, 4<<20))
 	for i := range 100 {
 		junk := wire.Packing{Bytes: maxBytes, Pieces: make([]wire.Hash, maxPieces)}
 		junk.Pieces[0][0] = byte(i)

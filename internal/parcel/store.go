@@ -90,19 +90,19 @@ func (s *Store) Expects(id wire.Key, p *Parcel) bool {
 	return s.find(func(other *Parcel) bool { return slices.ContainsFunc(other.takers, isPeer) }) != nil
 }
 
-// Pack makes this peer the origin of a large transaction's parcel.
-func (s *Store) Pack(t *wire.Txn) *Parcel {
-	p := s.Find(t)
-	if p == nil {
-		p = pack(t.Ops)
-		p.unpack()
-		if partial := s.Get(p.ID); partial != nil {
-			s.drop(partial)
+// Pack gives a large transaction's parcel, whole, and reports whether it is new here.
+func (s *Store) Pack(t *wire.Txn) (p *Parcel, fresh bool) {
+	if p = s.Find(t); p == nil {
+		packed := pack(t.Ops)
+		if p = s.Get(packed.ID); p == nil {
+			p, fresh = packed, true
+			s.add(p, s.self)
 		}
-		s.add(p, s.self)
+		p.data, p.missing = packed.data, 0
+		s.spread(p)
 	}
-	p.takers, p.offered = nil, s.host.Elapsed() // they may have dropped it since
-	return p
+	p.offered = s.host.Elapsed()
+	return p, fresh
 }
 
 // Take begins to fetch a parcel, or goes on, and answers its origin.
@@ -221,18 +221,26 @@ func (s *Store) onPiece(from wire.Key, m *wire.ParcelPiece) {
 		return
 	}
 	s.answered(from, p, i)
-	fresh := p.missing&(1<<i) != 0
-	if fresh {
+	if p.missing&(1<<i) != 0 {
 		copy(p.piece(i), m.Data)
 		p.missing &^= 1 << i
-		for t := range p.takers {
-			s.serve(p, &p.takers[t])
+		s.spread(p)
+		if p.Whole() {
+			defer s.changed()
 		}
 	}
 	s.fetch()
-	if fresh && p.Whole() {
+}
+
+// spread follows a new piece. A transaction across arcs has an origin in each, and all are told of the last.
+func (s *Store) spread(p *Parcel) {
+	if p.Whole() {
 		p.unpack()
-		s.Tell(p.origin, p.ID)
-		s.changed()
+	}
+	for i := range p.takers {
+		t := &p.takers[i]
+		if s.serve(p, t); p.Whole() && t.has == wire.HasAll {
+			s.Tell(t.id, p.ID)
+		}
 	}
 }
