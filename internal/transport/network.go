@@ -44,7 +44,7 @@ func (internet) ListenPacket(addr string) (PacketConn, error) {
 	}
 	udp := conn.(*net.UDPConn)
 	_ = udp.SetReadBuffer(socketBytes) // a smaller one only loses more of a burst
-	return udp, nil
+	return quietPackets(udp)
 }
 
 // keepAlive is often enough to hold a home router's mapping open, and lets a phone's radio sleep.
@@ -53,9 +53,17 @@ const keepAlive = 45 * time.Second
 type tcp struct{}
 
 func (tcp) Listen(addr string) (net.Listener, error) {
-	return (&net.ListenConfig{KeepAlive: keepAlive}).Listen(context.Background(), "tcp", addr)
+	listener, err := (&net.ListenConfig{KeepAlive: keepAlive}).Listen(context.Background(), "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return quietListener{listener}, nil
 }
 
+type quietListener struct{ net.Listener }
+
+func (l quietListener) Accept() (net.Conn, error) { return quiet(l.Listener.Accept()) }
+
 func (tcp) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: keepAlive}).DialContext(ctx, "tcp", addr)
+	return quiet((&net.Dialer{KeepAlive: keepAlive}).DialContext(ctx, "tcp", addr))
 }

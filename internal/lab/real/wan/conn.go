@@ -28,7 +28,6 @@ type conn struct {
 	closing sync.Once
 
 	lastWrite  time.Duration
-	header     [headerBytes]byte
 	writeAlarm alarm
 
 	// unread has come from the socket, and left is how much of the current write is still to give.
@@ -66,11 +65,11 @@ func (c *conn) Write(data []byte) (int, error) {
 	arrives := c.out.arrival(leaves, len(data), now-c.lastWrite)
 	c.lastWrite = now
 
-	header := binary.LittleEndian.AppendUint32(c.header[:0], uint32(c.network.node))
+	header := binary.LittleEndian.AppendUint32(make([]byte, 0, headerBytes+len(data)), uint32(c.network.node))
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(data)))
 	header = binary.LittleEndian.AppendUint64(header, uint64(now))
 	header = binary.LittleEndian.AppendUint64(header, uint64(arrives-now))
-	if _, err := (&net.Buffers{header, data}).WriteTo(c.Conn); errors.Is(err, net.ErrClosed) {
+	if _, err := c.Conn.Write(append(header, data...)); errors.Is(err, net.ErrClosed) {
 		return 0, err
 	}
 	return len(data), nil

@@ -21,7 +21,7 @@ func datagramsThrough(t *testing.T, m *Map, count int) (arrived int, first time.
 	if delaying, ok := peer.(*delayingConn); ok {
 		inner = delaying.packetConn
 	}
-	to := inner.(*packetConn).PacketConn.(*net.UDPConn).LocalAddr().(*net.UDPAddr).AddrPort()
+	to := inner.(*packetConn).PacketConn.(net.Conn).LocalAddr().(*net.UDPAddr).AddrPort()
 	m.BasePort = int(to.Port())
 	app, err := m.Join(1, began).ListenPacket("127.0.0.1:0")
 	require.NoError(t, err)

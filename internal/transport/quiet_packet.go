@@ -1,0 +1,55 @@
+//go:build linux && (amd64 || arm64)
+
+package transport
+
+import (
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"strconv"
+	"syscall"
+	"unsafe"
+)
+
+// quietSocket is a socket for datagrams whose reads and writes the runtime does not hear of.
+type quietSocket struct {
+	*net.UDPConn
+	raw syscall.RawConn
+	six bool
+}
+
+func quietPackets(conn *net.UDPConn) (PacketConn, error) {
+	raw, err := conn.SyscallConn()
+	return &quietSocket{conn, raw, conn.LocalAddr().(*net.UDPAddr).IP.To4() == nil}, err
+}
+
+func (s *quietSocket) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
+	var from syscall.RawSockaddrInet6
+	n, err := whenReady(s.raw.Read, "recvfrom", func(fd uintptr) (uintptr, syscall.Errno) {
+		size := uint32(syscall.SizeofSockaddrInet6)
+		n, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(into))), uintptr(len(into)), 0, uintptr(unsafe.Pointer(&from)), uintptr(unsafe.Pointer(&size)))
+		return n, errno
+	})
+	addr := netip.AddrFrom16(from.Addr)
+	if !s.six {
+		addr = netip.AddrFrom4((*syscall.RawSockaddrInet4)(unsafe.Pointer(&from)).Addr)
+	} else if from.Scope_id != 0 {
+		addr = addr.WithZone(strconv.Itoa(int(from.Scope_id)))
+	}
+	return n, netip.AddrPortFrom(addr, binary.BigEndian.Uint16((*[2]byte)(unsafe.Pointer(&from.Port))[:])), err
+}
+
+func (s *quietSocket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
+	if ip := to.Addr(); !ip.IsValid() || ip.Zone() != "" || !s.six && !ip.Is4() {
+		return s.UDPConn.WriteToUDPAddrPort(data, to)
+	}
+	addr := syscall.RawSockaddrInet6{Family: syscall.AF_INET6, Addr: to.Addr().As16()}
+	if !s.six {
+		*(*syscall.RawSockaddrInet4)(unsafe.Pointer(&addr)) = syscall.RawSockaddrInet4{Family: syscall.AF_INET, Addr: to.Addr().As4()}
+	}
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&addr.Port))[:], to.Port())
+	return whenReady(s.raw.Write, "sendto", func(fd uintptr) (uintptr, syscall.Errno) {
+		n, _, errno := syscall.RawSyscall6(syscall.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), 0, uintptr(unsafe.Pointer(&addr)), syscall.SizeofSockaddrInet6)
+		return n, errno
+	})
+}
