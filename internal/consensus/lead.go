@@ -19,6 +19,9 @@ const (
 	maxDrive = 256
 	// lineageMemory is how long voters are taken to remember a lineage that they were sent.
 	lineageMemory = time.Minute
+	// From forgetfulDepth on, a ring has so many arcs that a voter's directory may drop a cohort
+	// at any time, and the voter would refuse a block that came without its lineage.
+	forgetfulDepth = 8
 )
 
 // lead is a coordinator's state for one term.
@@ -189,7 +192,7 @@ func (r *Replica) propose(b *block) {
 // lineagesFor proves the cohorts that signed the entries' evidence, except those sent lately.
 func (r *Replica) lineagesFor(entries []wire.Entry, sent map[wire.Hash]time.Duration) []wire.Lineage {
 	now := r.Host.Elapsed()
-	if len(sent) > 1024 {
+	if len(sent) > 1024 || r.cohort.Arc.Depth >= forgetfulDepth {
 		clear(sent)
 	}
 	proofs := r.Directory.ProofsFor(entries, func(id wire.Hash) bool {
