@@ -13,7 +13,7 @@ import (
 func TestFoundersSpreadTheirHandshakesAndThenFallQuiet(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, sim.Config{Seed: 9 + *seedOffset*1000, Link: homeLink}, 200)
-	for range 10 {
+	for range 15 {
 		require.Less(t, w.upkeep(time.Second).dials, 20.0)
 	}
 	require.NoError(t, w.disagreement())

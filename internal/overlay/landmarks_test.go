@@ -56,6 +56,18 @@ func TestInALargeRingAPeerInTheRightDistrictNamesAHolder(t *testing.T) {
 	require.Greater(t, w.lastHops(), 0.97, "landmarks that have gone are replaced")
 }
 
+func TestNewcomersFindLandmarksToo(t *testing.T) {
+	t.Parallel()
+	w := newWorldIn(t, sim.Config{Seed: 6 + *seedOffset*1000, Link: homeLink}, 12, crowded)
+	door := w.any(true).addr()
+	for i := range 300 {
+		w.join(i%9 < 5, door)
+		w.Run(50 * time.Millisecond)
+	}
+	w.Run(65 * time.Second)
+	require.Greater(t, w.lastHops(), 0.97)
+}
+
 func TestFingersThatGiveNoLandmarksOrBadOnesStillLeadThere(t *testing.T) {
 	t.Parallel()
 	w := foundCrowded(t)

@@ -33,6 +33,8 @@ type surveyor struct {
 	open []uint64 // salts
 	// settled is whether a neighbour has had nothing to add since this peer started.
 	settled bool
+	// clockwise is the side that the last partner was on.
+	clockwise bool
 	// fruitless counts the latest answers that added nothing. One may be a liar's, or from a
 	// neighbour that is behind too, so surveys slow down only step by step.
 	fruitless int
@@ -78,7 +80,13 @@ func (o *Overlay) survey(now time.Duration) {
 	} else if slices.ContainsFunc(o.all, func(e *entry) bool { return e.has(neighbour) && e.state == up && e.contact == nil }) {
 		wait = min(wait, minRetry)
 	}
-	if partner := o.pick(o.self.position, partners, (*entry).worthAsking); partner != nil {
+	usable := (*entry).worthAsking
+	if s.settled && !o.span.whole() {
+		// Only a partner on the same side knows the farthest neighbours, so the sides take turns.
+		s.clockwise, partners = !s.clockwise, partners/2
+		usable = func(e *entry) bool { return e.worthAsking() && (int64(e.position-o.self.position) > 0) == s.clockwise }
+	}
+	if partner := o.pick(o.self.position, partners, usable); partner != nil {
 		salt := o.host.Rand().Uint64()
 		s.open = append(s.open[max(0, len(s.open)+1-openSurveys):], salt)
 		s.due = now + wait

@@ -24,8 +24,8 @@ const (
 	minRetry    = 2 * time.Second
 	memberRetry = 4 * time.Second
 	maxRetry    = 2 * time.Minute
-	// rumourCalls outlast a dial that began before a cut healed, and swallows the first pings.
-	rumourCalls = 4
+	// rumourCalls outlast two dials: one that began before a cut healed swallows the first pings.
+	rumourCalls = 6
 
 	scanRounds        = 8 // one pass over the table
 	greetingsPerRound = 32
