@@ -100,6 +100,8 @@ func (r *Replica) noteDeposed(next wire.Key) {
 		r.Grudges.add(old, 2, now)
 	case t.attempts > 0 || t.passed <= t.began && now-t.began > r.patience()/2:
 		r.Grudges.add(old, 1, now)
+	case t.passed > t.began && now-t.began < complaintLife && r.cohort.Seat(next) > r.cohort.Seat(old):
+		r.Grudges.add(old, 1, now) // it took the role only to give it away, perhaps to an accomplice
 	}
 	if next != old {
 		r.pace = pace{}

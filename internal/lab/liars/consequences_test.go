@@ -258,3 +258,14 @@ func TestCoordinatorThatMissedTheEvidenceIsShownIt(t *testing.T) {
 	w.serve(time.Minute)
 	require.Zero(t, w.seated([]*simring.Peer{liar}))
 }
+
+// The first liar passes the role on before any other voter holds the entry that it censors.
+func TestCoordinatorThatOnlyPassesTheRoleOnStopsGettingIt(t *testing.T) {
+	t.Parallel()
+	w := servers(t, 28)
+	w.round()
+	w.corrupt("relay", w.nextCoordinators())
+	w.serve(time.Minute)
+	took := w.serve(3 * time.Minute)
+	require.Less(t, took[len(took)-1], time.Second)
+}
