@@ -33,7 +33,7 @@ Seeds 50001 to 51112 ran on 1f6d5d1 in eight batches. No answer was wrong and no
 
 | Seeds | What the trace showed | What might mend it, untried |
 |---|---|---|
-| 50484 | Voters' grudges differ. At least three of seven shunned each of two coordinators, and three complaints end a term. A complaint about a shunned coordinator waits for nothing, so the role moved over 200 times in the last 24 s. A grudge lasts 5 minutes or more | A least time in office before shunning counts, growing with each such change |
+| 50484 | Voters' grudges differ. At least three of seven shunned each of two coordinators, and three complaints end a term. A complaint about a shunned coordinator waits for nothing, so the role moved over 200 times in the last 24 s. A grudge lasts 5 minutes or more | Since mended another way: see [grudges.md](grudges.md) |
 | 50267, 50759 | The same complaints, but they ended after a few terms. The checker saw voters disagree in two samples running | The same |
 | 50109, 50241 | `ask` forgets unanswered invitations only after 40 s. A coordinator that was cut off got the role back 34 s and 20 s after it last asked, and passed the candidate over for 30 s without asking again. The 45 s began after that | Forget them when the coordinator changes |
 | 50463, 50928, 51035 | The role moved with the change not yet put to the voters, and the new coordinator's clock began at nothing. In 50463 an urgent change had first unseated a voter just as the cuts healed | Have voters keep the clock through a cut |

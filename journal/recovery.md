@@ -34,6 +34,17 @@ already serving. So the last signature first asks the ring for its newest checkp
 In the simulator, with 40 peers, an 80 ms round trip and transfers in flight at the loss, 40 seeds kept every saved
 transfer. In two of them I timed a write sent a second after the checkpoint: 242 and 309 ms.
 
+## A liar with the order
+
+An ask needed only the order, which every member is shown. Tests gave one lying survivor four ways to spoil a recovery.
+
+| The liar | Effect | Now |
+|---|---|---|
+| Keeps asking the others to settle | Those that lag never catch up, and do not count | The canvass signs dated cues, and a member that has had one obeys nothing else |
+| Keeps asking them to catch up, after the stewards have gone | Returning voters move them past the block that the checkpoint names | The same; the last cue is on the disk |
+| Names the highest certificate and withholds the block | The others try one source every few seconds, and miss the honest holder | They also ask each holder that the canvass names |
+| Gives the canvass false addresses | The last teller won | Tellers take turns, and a member's own word stands |
+
 ## Which cohort a checkpoint names
 
 A proof must begin at the checkpoint's anchor, but holders drop links that their path can do without, and keep only the
