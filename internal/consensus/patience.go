@@ -18,8 +18,8 @@ func (r *Replica) patience() time.Duration {
 	if r.Coordinator() == r.self {
 		rtt = r.quorumRTT()
 	}
-	calm := int((r.Host.Elapsed() - r.terms.began) / calmAfter)
-	return (500*time.Millisecond+4*rtt)<<max(r.terms.backoff-calm-1, 0) + r.excuse()
+	doublings := max(r.terms.backoffAt(r.Host.Elapsed())-1, 0) / termsPerDoubling
+	return (500*time.Millisecond+4*rtt)<<doublings + r.excuse()
 }
 
 // quorumRTT is the round trip to the farthest of the fastest super-majority.

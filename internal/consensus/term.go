@@ -27,6 +27,8 @@ const (
 	// calmAfter is how long a term must last to take back one doubling of patience.
 	calmAfter  = 10 * time.Second
 	maxBackoff = 3
+	// termsPerDoubling keeps f bad coordinators in a row from each getting twice the last one's time.
+	termsPerDoubling = 2
 )
 
 type terms struct {
@@ -38,7 +40,7 @@ type terms struct {
 	// attempts counts the rounds of complaints in this term.
 	attempts   int
 	complained time.Duration
-	// backoff doubles patience for each recent term that ended in complaints.
+	// backoff counts the recent terms that ended in complaints, which lengthen patience.
 	backoff int
 	passed  time.Duration
 	// nudged is when late entries were last sent to the coordinator again.
@@ -46,6 +48,10 @@ type terms struct {
 	strain strain
 	// grievances is, by seat, the last complaint that asked this voter to take over.
 	grievances []grievance
+}
+
+func (t *terms) backoffAt(now time.Duration) int {
+	return max(t.backoff-termsPerDoubling*int((now-t.began)/calmAfter), 0)
 }
 
 type grievance struct {
@@ -66,9 +72,9 @@ func (r *Replica) enterTerm(term uint64) {
 	if term > r.term {
 		r.noteDeposed(r.cohort.Coordinator(term))
 	}
-	t.backoff = max(t.backoff-int((now-t.began)/calmAfter), 0)
+	t.backoff = t.backoffAt(now)
 	if complained {
-		t.backoff = min(t.backoff+1, maxBackoff+1)
+		t.backoff = min(t.backoff+1, maxBackoff*termsPerDoubling+1)
 	}
 	r.term, t.began, t.attempts, t.distrust = term, now, 0, false
 	r.stepDown()
