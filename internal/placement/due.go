@@ -60,10 +60,16 @@ func (p *Planner) dueAt(t *tenure, s survey, plan *wire.Plan, next wire.Cohort) 
 	if votersChange && (t.justSplit || len(next.Voters) > len(t.cohort.Voters)) {
 		due = onset + min(p.damping.GrowthDelay, p.damping.Delay)
 	}
-	if calm := min(p.damping.Calm, p.damping.Delay); votersChange && calm > 0 {
-		if p.foundLate(t) {
-			due = min(due, t.latestCause(p.host.Elapsed())+calm)
-		}
+	// A standby that withdraws its offer is short of room, and may vote in other arcs.
+	withdrew := slices.ContainsFunc(t.cohort.Standbys, func(m wire.Member) bool {
+		contact := contactIn(plan, m.ID)
+		return contact != nil && !eligible(contact, t.cohort.Cohort)
+	})
+	calm := min(p.damping.Calm, p.damping.Delay)
+	if calm > 0 && (withdrew || votersChange && p.foundLate(t)) {
+		due = min(due, t.latestCause(p.host.Elapsed())+calm)
+	}
+	if votersChange {
 		due = max(due, t.began+calm)
 	}
 	if !p.damping.Gather {

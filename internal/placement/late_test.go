@@ -183,3 +183,10 @@ func TestAPeerFoundWellAfterACutHasHealedIsSeatedInTime(t *testing.T) {
 	r.After(25*time.Second, func() { r.start(r.joinNear(r.arcs[0], true)) })
 	r.requireSettles()
 }
+
+func TestAStandbyThatWithdrawsItsOfferIsSoonRelieved(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	r.byID[r.arcs[0].Standbys[2].ID].Offer(0, false)
+	r.Run(r.damping.Calm + leadingTick + 2*time.Second)
+	require.Zero(t, r.unsettled(true))
+}
