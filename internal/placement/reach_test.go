@@ -112,6 +112,23 @@ func TestHeadroomSparesAPeerOfManyArcsMostChanges(t *testing.T) {
 	require.Less(t, 3*with, without)
 }
 
+// A budget that halves and doubles is past every margin, so only the dwell holds reach back.
+func TestDoublingTheDwellCalmsWideSwings(t *testing.T) {
+	changes := func(doubling bool) int {
+		l := newLone(DefaultDamping(), 14)
+		l.run(24*time.Hour, func(now time.Duration) float64 {
+			if !doubling {
+				l.Reversals = 0
+			}
+			return 10 * float64(1+now/(30*time.Minute)%2)
+		})
+		return l.changes
+	}
+	with, without := changes(true), changes(false)
+	t.Logf("in a day, reach changed %d times, and %d with a fixed dwell", with, without)
+	require.Less(t, 5*with, without)
+}
+
 func TestNeighboursShedOneArcAtOnce(t *testing.T) {
 	r := newRing(t, 1, 22, 0)
 	shedders := slices.Clone(r.arcs[0].Voters[:6])

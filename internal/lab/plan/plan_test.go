@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
+	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 func load(t *testing.T, path string, peers int) *plan.Plan {
@@ -83,4 +84,37 @@ func TestAFaultWithTooFewPeersIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	_, err = plan.New(s)
 	require.ErrorContains(t, err, "/faults/1 finds only 1 peers")
+}
+
+func TestDoorsOutliveEveryFounder(t *testing.T) {
+	p := load(t, "../../../scenarios/growth.json", 4)
+	gone := map[int]bool{}
+	for _, e := range p.Events {
+		gone[e.Peer] = e.Action != plan.Join
+	}
+	doors := p.DoorsAt(p.Duration.Duration)
+	require.Len(t, doors, 4)
+	for _, door := range doors {
+		require.False(t, gone[door] || p.Members[door].Founder || p.Members[door].Class.NAT, door)
+	}
+}
+
+func TestKeysKeepToTheirStretch(t *testing.T) {
+	p := load(t, "../../../scenarios/large/storm-peak.json", 100)
+	position := func(name string) ring.Position { return ring.PositionOf([]byte(name)) }
+	names := map[string]bool{}
+	for n := range 100 {
+		name := p.KeyName(0, n, position)
+		require.True(t, ring.Divide(6)[0].Contains(position(name)), name)
+		names[name] = true
+	}
+	require.Len(t, names, 100)
+}
+
+func TestLargeScenariosHavePlans(t *testing.T) {
+	paths, _ := filepath.Glob("../../../scenarios/large/*.json")
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		replay(t, load(t, path, 100))
+	}
 }

@@ -63,6 +63,27 @@ func TestDataThatOutgrowsBudgetsMovesOnceAndIsNeverRefused(t *testing.T) {
 	s.requireNothingLost()
 }
 
+// Failure case 13 again. Shedding frees the disk, which must not look like new room.
+func TestFreeSpaceThatWobblesChangesReachOnce(t *testing.T) {
+	s := newShop(t, 8, simring.Servers(16))
+	s.fill(200)
+	p := slices.MaxFunc(s.Peers, func(a, b *simring.Peer) int { return int(stored(a)) - int(stored(b)) })
+	before, reach, changes := stored(p), p.Node.Status().Reach, 0
+	for minute := range uint64(30) {
+		p.Disk().Resize(before * (5 + minute%2*2) / 5)
+		for range 6 {
+			s.Run(10 * time.Second)
+			if now := p.Node.Status().Reach; now != reach {
+				reach, changes = now, changes+1
+			}
+		}
+	}
+	require.Equal(t, 1, changes)
+	require.Less(t, stored(p), before*9/10)
+	require.NotZero(t, stored(p))
+	s.requireNothingLost()
+}
+
 // Failure case 14.
 func TestNeighboursThatShedAtOnceLeaveAWholeCohort(t *testing.T) {
 	s := newShop(t, 1, simring.Servers(15))

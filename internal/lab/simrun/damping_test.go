@@ -30,6 +30,8 @@ var variants = []struct {
 	{"no-margin", func(d *placement.Damping) { d.GrowthMargin = 0 }},
 	{"no-dwell", func(d *placement.Damping) { d.Dwell = 0 }},
 	{"no-delay", func(d *placement.Damping) { d.Delay = 0 }},
+	{"no-growth-delay", func(d *placement.Damping) { d.GrowthDelay = 0 }},
+	{"no-calm", func(d *placement.Damping) { d.Calm = 0 }},
 	{"no-grace", func(d *placement.Damping) { d.Grace = 0 }},
 	{"no-gather", func(d *placement.Damping) { d.Gather = false }},
 	{"no-urgency", func(d *placement.Damping) { d.UrgentShare = 0 }},
@@ -56,6 +58,12 @@ func dipping(s *scenario.Scenario) {
 	}}
 }
 
+// founding has 4 founders joined by 60 peers within a minute.
+func founding(s *scenario.Scenario) {
+	s.Peers, s.Classes, s.DeclaredPerPeer, s.Duration.Duration = 4, s.Classes[:1], 0, 3*time.Minute
+	s.Faults = []scenario.Fault{{Kind: scenario.Join, Count: 60, Over: scenario.Duration{Duration: time.Minute}, Times: 1}}
+}
+
 func wobbling(s *scenario.Scenario) {
 	for i := range s.Faults {
 		s.Faults[i].Times = max(1, int(*wobbleFor/s.Faults[i].Every.Duration))
@@ -71,7 +79,7 @@ func BenchmarkDamping(b *testing.B) {
 		change     func(*scenario.Scenario)
 	}{
 		{"thrash", "thrash", wobbling}, {"dip", "thrash", dipping}, {"flapping", "thrash", flapping}, {"return", "storm-return", nil},
-		{"10s", "storm-10s", nil}, {"cut", "cut-random", nil},
+		{"10s", "storm-10s", nil}, {"cut", "cut-random", nil}, {"founding", "thrash", founding},
 	} {
 		for _, variant := range variants {
 			b.Run(trial.name+"/"+variant.name, func(b *testing.B) {
