@@ -158,7 +158,7 @@ func (r *Replica) noteTurn(next *wire.Block) {
 	took := now - p.sent
 	if took > crawlSlack && took > crawlSlack+r.excuse()+2*r.quorumRTT()+sendTime(p.size+next.Msgsize()) {
 		p.score, p.slow = min(p.score+2, 2*crawlScore), now
-		r.terms.alarm.Within(crawlSlack) // to see whether it is this peer that is slow
+		r.checkStrain()
 	} else {
 		p.score = max(p.score-1, 0)
 	}

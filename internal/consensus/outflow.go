@@ -21,12 +21,15 @@ const (
 type window struct {
 	bytes  int
 	shrunk bool
+	// spare is what the slowest link sends in the time that a busy peer adds to a round.
+	spare int
 }
 
 func (w *window) size() int { return cmp.Or(w.bytes, firstWindow) }
 
 // full reports whether the open rounds and some more bytes fill the window. One answer always fits.
 func (s *reads) full(more int) bool {
+	more -= s.window.spare
 	for _, round := range s.rounds {
 		more += round.large
 	}
@@ -35,10 +38,12 @@ func (s *reads) full(more int) bool {
 
 // paceAnswers follows each round that has been proved or given up, while it still counts as open.
 func (r *Replica) paceAnswers(s *reads, round *readRound) {
+	s.window.spare = int(r.excuse().Seconds() * slowestLink)
 	switch w := &s.window; {
 	case round.large == 0:
 	case r.Host.Elapsed()-round.sent > r.quorumRTT()+maxQueueing+r.excuse():
 		w.bytes, w.shrunk = max(w.size()-round.large/4, largeBytes), true
+		r.checkStrain()
 	case s.full(0) && w.shrunk:
 		w.bytes = min(w.size()+round.large/4, maxWindow)
 	case s.full(0):

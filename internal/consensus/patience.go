@@ -46,9 +46,8 @@ func (r *Replica) Complain() {
 
 // checkCoordinator complains if there is cause, and sets the alarm for when there next may be.
 func (r *Replica) checkCoordinator() {
-	t, now := &r.terms, r.Host.Elapsed()
-	t.strain.note(t.alarm.Late(), now)
-	patience := r.patience()
+	r.noteStrain()
+	t, now, patience := &r.terms, r.Host.Elapsed(), r.patience()
 	if wait := r.leewayLeft(); wait > 0 {
 		t.alarm.Within(min(wait, patience))
 		return
