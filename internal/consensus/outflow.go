@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxQueueing is what a round may take beyond a round trip before the window shrinks.
-	maxQueueing = 80 * time.Millisecond
+	maxQueueing = 150 * time.Millisecond
 	firstWindow = 128 << 10
 	maxWindow   = 8 * maxRoundBytes
 )

@@ -139,3 +139,21 @@ func TestLargeReadsNeitherDeposeTheCoordinatorNorStarveWrites(t *testing.T) {
 		require.NoError(t, call.Err)
 	}
 }
+
+// Slow rounds are no sign of a full uplink then.
+func TestBusyMachinesStillServeLargeReads(t *testing.T) {
+	w := oneCohort(t, mixed(19))
+	w.put("photo", strings.Repeat("x", 100_000))
+	for _, p := range w.Peers {
+		w.starve(p, time.Second)
+	}
+	var calls []*simring.Call
+	for range 200 {
+		calls = append(calls, w.NewApp("shop").Go(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: "photo"}}}))
+		w.Run(100 * time.Millisecond)
+	}
+	w.Run(10 * time.Second)
+	for _, call := range calls[100:] { // the window has opened by then
+		require.NoError(t, call.Err)
+	}
+}
