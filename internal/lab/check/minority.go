@@ -69,13 +69,24 @@ func (w *world) checkHandoffs(p *Promise) {
 }
 
 // births are the times by which a cohort may have been signed: when it was first reported, by a liar
-// too, or when a voter stopped that then came back with the votes in hand.
+// too, or when a voter stopped that then came back with the votes in hand. A cut that has just healed
+// may have held votes too, which were cast before another cut began.
 func (w *world) births(old, next *cohort) []time.Duration {
 	times := []time.Duration{next.seen, next.rumoured}
 	for _, peer := range old.voters {
 		for _, down := range w.timeline.down[peer] {
 			if down.to <= next.seen && down.to >= next.seen-w.Scenario.Record.StatusEvery.Duration {
 				times = append(times, down.from)
+			}
+		}
+	}
+	for _, healed := range w.timeline.cuts {
+		if healed.to > next.seen || healed.to < next.seen-w.Scenario.Record.StatusEvery.Duration {
+			continue
+		}
+		for _, later := range w.timeline.cuts {
+			if healed.from < later.from && later.from <= healed.to {
+				times = append(times, later.from)
 			}
 		}
 	}

@@ -148,9 +148,10 @@ func (s *story) strike(at float64, action plan.Action, peers ...int) {
 }
 
 func (s *story) cut(from, to float64, side, apps []int) {
+	number := 1 + len(s.Events)
 	s.Events = append(s.Events,
-		plan.Event{At: seconds(from), Action: plan.Cut, Cut: 1, Side: side, Apps: apps},
-		plan.Event{At: seconds(to), Action: plan.Heal, Cut: 1})
+		plan.Event{At: seconds(from), Action: plan.Cut, Cut: number, Side: side, Apps: apps},
+		plan.Event{At: seconds(to), Action: plan.Heal, Cut: number})
 }
 
 // reign has every peer report each second, and the voters name a cohort that the first coordinates.

@@ -46,6 +46,16 @@ func TestOneLineage(t *testing.T) {
 			s.strike(20, plan.Thaw, 0)
 			s.cut(10, 30, []int{0, 1}, nil)
 		}},
+		tale{"with a vote that an earlier cut held", Held, func(s *story) {
+			handoff(s)
+			s.cut(5, 20, []int{3}, nil)
+			s.cut(10, 30, []int{0, 1}, nil)
+		}},
+		tale{"with votes cast during the cut that forbids it", Broken, func(s *story) {
+			handoff(s)
+			s.cut(15, 20, []int{3}, nil)
+			s.cut(10, 30, []int{0, 1}, nil)
+		}},
 		tale{"a fork", Broken, func(s *story) { handoff(s); s.reign(40, 50, 1, 0, 1, 6, 7) }},
 	)
 }
