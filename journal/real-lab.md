@@ -39,6 +39,43 @@ outside the sample, and with each field as a column of its own, it is 150 KB: 80
 samples, 20 for the preload, read-back and keys, and 15 for histograms. Dropping 15 in 16 of the reads,
 failed checks and samples with no news leaves 81 KB. A history cannot become wrong by losing those.
 
+At 40,000 peers no two of a host's peers share a cohort, so it names about 1,200. Each is now 6 bytes of its hash, with its voters
+numbered by position, which is 8 kB in all. Costs are summed before thinning, so samples with no news can all go.
+
+## Late refusals
+
+On separate hosts 281 of 22,209 refusals came over 500 ms late. We suspected the load's lock and the diary's sync, but the sync was never
+under that lock. The record showed something else: apps with separate locks ended their requests in the same millisecond, after gaps of up to
+1.5 s in which their host's clients did nothing, while its peers' samples were up to 2.5 s late too. All of a host's clients are one
+process, and it was starving among its peers.
+
+| 150 peers on 2 cores, through a blackout | Late refusals |
+|---|---|
+| peers at the clients' priority | 4,582 of 19,097, and 6,780 of 14,072 |
+| peers at nice 19 | 0 of 19,813 |
+
+Neither the client nor the check changed. A write could also have waited for the diary's sync past its deadline, and no longer does.
+
+## Loading
+
+78 peers, 1 MB each, 4 arcs, one run of each. CPU time is a peer's, over the whole 100 s warm-up.
+
+| Preload | CPU | Blocks in an arc |
+|---|---|---|
+| evenly, in the middle half of the warm-up; 100 kB values | 1.77 s | 424 |
+| small keys an arc at a time | 1.76 s | 348 |
+| and 255 kB values | 1.52 s | 185 |
+
+So most of the cost is the 26 copies of each byte, which no order saves. An arc's turn lasted over 2 s here and is 9 ms among 2,048, where
+more writes should share a block; we have not measured that. Writing the data straight to the founders' disks was rejected on paper: the
+charter fixes every arc's start, so each host would have had to work through all 40 GB.
+
+## A fault that needs 500 arcs
+
+Reading every cache's bound against 2,048 arcs found one that mattered. A coordinator left out the lineages that it had sent in the last
+minute, and a voter keeps 512 cohorts. With transfers across 1,024 simulated arcs, voters refused 32 blocks in 50 s for an unknown cohort.
+From 256 arcs up, lineages now always go with the block, and none was refused. A larger directory would only have moved the limit.
+
 ## Wrong guesses
 
 - Receipts were first checked offline before a request's end was stamped, and under the load's lock,
