@@ -84,7 +84,7 @@ func (r *Replica) leadsView() (view *txn.View, wrap func(*wire.ReadRound) wire.M
 
 func (r *Replica) onDecidedRound(from wire.Key, m *wire.DecidedRound) {
 	r.learn(m.Lineages)
-	if txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, m.Entries, r.root.Time) == nil {
+	if _, err := txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, m.Entries, r.root.Time); err == nil {
 		r.onReadRound(from, &m.Round, m.Entries)
 	}
 }

@@ -89,9 +89,13 @@ func (r *Replica) contextOf(b *block) txn.Context {
 // execute runs a block that is certified, or that this voter has judged valid. A block without
 // entries changes nothing, so the state that an epoch hands over is fixed before it ends.
 func (r *Replica) execute(record *wire.Block, hash wire.Hash, parent *block) *block {
+	return r.executeHashed(record, hash, txn.Bodies(record.Entries), parent)
+}
+
+func (r *Replica) executeHashed(record *wire.Block, hash wire.Hash, bodies []wire.Hash, parent *block) *block {
 	b := r.newBlock(record, parent)
 	if len(b.Entries) > 0 {
-		b.Effect = txn.Execute(b.layer, r.contextOf(b), b.Entries)
+		b.Effect = txn.ExecuteHashed(b.layer, r.contextOf(b), b.Entries, bodies)
 	}
 	b.seal(hash)
 	return b

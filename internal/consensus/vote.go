@@ -72,7 +72,8 @@ func (r *Replica) consider(from wire.Key, p *wire.Proposal) {
 		r.enterTerm(round.Term)
 	}
 	r.noteTurn(&p.Block)
-	if err := r.judge(p, parent); err != nil {
+	bodies, err := r.admit(p, parent)
+	if err != nil {
 		r.Log.Info("refused a block", "arc", r.cohort.Arc.Arc, "height", p.Block.Height, "why", err)
 		r.Complain()
 		return
@@ -85,7 +86,7 @@ func (r *Replica) consider(from wire.Key, p *wire.Proposal) {
 	b := r.find(hash)
 	if b == nil {
 		r.shedForks(parent)
-		b = r.execute(&p.Block, hash, parent)
+		b = r.executeHashed(&p.Block, hash, bodies, parent)
 		r.keep(b)
 	}
 	r.vote(b)
@@ -117,9 +118,20 @@ func (r *Replica) justified(p *wire.Proposal, parent *block) bool {
 	return b.Round.Step == 0 && p.Term != nil && r.provesTerm(p.Term, b.Round.Term, parent.Round)
 }
 
-// judge checks a block's contents.
-func (r *Replica) judge(p *wire.Proposal, parent *block) error {
-	b, now := &p.Block, wire.TimeOf(r.Host.Now())
+// admit checks a block's contents, and returns its transactions' hashes.
+func (r *Replica) admit(p *wire.Proposal, parent *block) ([]wire.Hash, error) {
+	b := &p.Block
+	if err := r.judge(b, parent); err != nil {
+		return nil, err
+	}
+	r.learn(p.Lineages)
+	admitted := b.Time.Add(-entryLife) // a card may expire while its entry waits in the pool
+	return txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, b.Entries, admitted)
+}
+
+// judge checks all of a block but its entries.
+func (r *Replica) judge(b *wire.Block, parent *block) error {
+	now := wire.TimeOf(r.Host.Now())
 	switch {
 	case b.Time < parent.Time:
 		return errors.New("its time goes back")
@@ -136,9 +148,7 @@ func (r *Replica) judge(p *wire.Proposal, parent *block) error {
 	case len(b.Next) > 0:
 		return r.judgeEnding(b, parent)
 	}
-	r.learn(p.Lineages)
-	admitted := b.Time.Add(-entryLife) // a card may expire while its entry waits in the pool
-	return txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, b.Entries, admitted)
+	return nil
 }
 
 // learn stops at the first false lineage. Whatever needed it is refused afterwards.

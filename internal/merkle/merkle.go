@@ -7,6 +7,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// usualDepth is the longest path that is checked without allocating.
+const usualDepth = 16
+
 // Tree holds each level's hashes, leaves first.
 type Tree [][]wire.Hash
 
@@ -45,9 +48,9 @@ func (t Tree) Path(index int) []wire.Hash {
 
 // Proves reports whether path leads from leaf, at index among count, to root.
 func Proves(root wire.Hash, count uint32, leaf wire.Hash, index uint32, path []wire.Hash) bool {
-	proof := make(tlog.RecordProof, len(path))
-	for i, hash := range path {
-		proof[i] = tlog.Hash(hash)
+	proof := make(tlog.RecordProof, 0, usualDepth)
+	for _, hash := range path {
+		proof = append(proof, tlog.Hash(hash))
 	}
 	return tlog.CheckRecord(proof, int64(count), tlog.Hash(root), int64(index), tlog.Hash(leaf)) == nil
 }

@@ -24,15 +24,15 @@ func Admit(t *identity.Trust, d *lineage.Directory, arc ring.Arc, entry *wire.En
 }
 
 // AdmitBlock is Admit for a block's entries, which may have been through Thin. It checks each
-// grant and certificate once, and the signatures in one batch.
-func AdmitBlock(t *identity.Trust, d *lineage.Directory, arc ring.Arc, entries []wire.Entry, now wire.Time) error {
-	g := gate{trust: t, directory: d, arc: arc, now: now, proved: map[wire.Hash]bool{}}
+// grant and certificate once, and the signatures in one batch. It returns their Bodies.
+func AdmitBlock(t *identity.Trust, d *lineage.Directory, arc ring.Arc, entries []wire.Entry, now wire.Time) ([]wire.Hash, error) {
+	g := gate{trust: t, directory: d, arc: arc, now: now, proved: map[wire.Hash]bool{}, bodies: make([]wire.Hash, 0, countTxns(entries))}
 	for i := range entries {
 		if err := g.admit(&entries[i]); err != nil {
-			return fmt.Errorf("entry %d: %w", i, err)
+			return nil, fmt.Errorf("entry %d: %w", i, err)
 		}
 	}
-	return g.checkSignatures()
+	return g.bodies, g.checkSignatures()
 }
 
 // Thin drops the signatures from each certificate that an earlier entry of the block carries
@@ -60,6 +60,8 @@ type gate struct {
 	// grants have been checked, and claims are the apps' signatures that have not.
 	grants []*wire.Grant
 	claims []identity.Claim
+	// bodies are those of the transactions so far.
+	bodies []wire.Hash
 	// proved has the votes whose certificates have been checked. It is nil outside a block.
 	proved map[wire.Hash]bool
 }
@@ -74,10 +76,11 @@ func (g *gate) admit(entry *wire.Entry) error {
 	case entry.Step != wire.StepVote && (signed.Grant.Device != nil || len(signed.Bodies) > 0):
 		return reject(wire.ReasonInvalid, "only a vote is signed")
 	}
+	g.bodies = appendBodies(g.bodies, entry)
 	var err error
 	switch entry.Step {
 	case wire.StepVote, wire.StepResolve, wire.StepProbe:
-		err = admitTxns(arc, entry)
+		err = admitTxns(arc, entry, g.bodies[len(g.bodies)-len(signed.Txns):])
 	case wire.StepHorizon, wire.StepForget, wire.StepCensus:
 		err = admitChore(arc, entry)
 	default:
@@ -92,27 +95,27 @@ func (g *gate) admit(entry *wire.Entry) error {
 	return err
 }
 
-func admitTxns(arc ring.Arc, entry *wire.Entry) error {
+func admitTxns(arc ring.Arc, entry *wire.Entry, bodies []wire.Hash) error {
+	positions := make([]ring.Position, 0, 8)
 	for i := range entry.Signed.Txns {
 		t := &entry.Signed.Txns[i]
 		if err := Validate(t); err != nil {
 			return err
 		}
-		positions := Positions(t)
+		positions = positionsIn(positions, t)
 		if !slices.ContainsFunc(positions, arc.Contains) {
 			return reject(wire.ReasonInvalid, "the transaction has no key in arc %v", arc)
 		}
 		switch entry.Step {
 		case wire.StepVote:
-			if !slices.Contains(entry.Signed.Bodies, t.Hash()) {
+			if !slices.Contains(entry.Signed.Bodies, bodies[i]) {
 				return reject(wire.ReasonDenied, "the signature does not cover the transaction")
 			}
 			if err := Permits(&entry.Signed.Grant, t); err != nil {
 				return err
 			}
 		case wire.StepResolve:
-			body := t.Hash()
-			if heard := hear(entry.Evidence, &body, slices.DeleteFunc(positions, arc.Contains)); !heard.yes && !heard.no {
+			if heard := hear(entry.Evidence, &bodies[i], slices.DeleteFunc(positions, arc.Contains)); !heard.yes && !heard.no {
 				return reject(wire.ReasonInvalid, "the evidence does not decide the transaction")
 			}
 		}

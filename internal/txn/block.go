@@ -32,16 +32,16 @@ type block struct {
 
 // Execute runs admitted entries, which may come in any order and any number of times.
 func Execute(layer *kv.Layer, at Context, entries []wire.Entry) Effect {
-	count := 0
-	for i := range entries {
-		count += len(entries[i].Signed.Txns)
-	}
-	b := begin(layer, at, count)
+	return ExecuteHashed(layer, at, entries, Bodies(entries))
+}
+
+// ExecuteHashed is Execute for a caller that has the entries' Bodies already.
+func ExecuteHashed(layer *kv.Layer, at Context, entries []wire.Entry, bodies []wire.Hash) Effect {
+	b := begin(layer, at, len(bodies))
 	for i := range entries {
 		entry := &entries[i]
 		for j := range entry.Signed.Txns {
-			t := &entry.Signed.Txns[j]
-			b.step(entry, t, t.Hash(), nil)
+			b.step(entry, &entry.Signed.Txns[j], bodies[len(b.results)], nil)
 		}
 	}
 	return b.end()

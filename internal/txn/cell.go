@@ -32,7 +32,13 @@ type cell struct {
 
 func (c *cell) load(state kv.Reader) {
 	value := state.Get(c.key)
-	decode(value, &c.head)
+	if value != nil {
+		// Through an interface, as in decode, every get's cell would have to be allocated.
+		rest, err := c.head.UnmarshalMsg(value)
+		if err != nil || len(rest) > 0 {
+			decode(value, new(wire.Head))
+		}
+	}
 	c.before, c.stored = c.head, storedBytes(c.key, value)
 }
 

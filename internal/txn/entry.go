@@ -35,7 +35,12 @@ func Evidence(receipt *wire.Receipt) wire.Receipt {
 
 // Positions lists where a transaction's keys lie, in order and once each.
 func Positions(t *wire.Txn) []ring.Position {
-	positions := make([]ring.Position, 0, len(t.Checks)+len(t.Ops))
+	return positionsIn(make([]ring.Position, 0, len(t.Checks)+len(t.Ops)), t)
+}
+
+// positionsIn is Positions in the memory of a slice that is no longer needed.
+func positionsIn(spare []ring.Position, t *wire.Txn) []ring.Position {
+	positions := spare[:0]
 	for i := range t.Checks {
 		positions = append(positions, t.Checks[i].Name.Position(t.App))
 	}
@@ -54,6 +59,29 @@ func Writes(t *wire.Txn) bool {
 		}
 	}
 	return false
+}
+
+// Bodies has the hash of each transaction of some entries, in order.
+func Bodies(entries []wire.Entry) []wire.Hash {
+	bodies := make([]wire.Hash, 0, countTxns(entries))
+	for i := range entries {
+		bodies = appendBodies(bodies, &entries[i])
+	}
+	return bodies
+}
+
+func appendBodies(bodies []wire.Hash, entry *wire.Entry) []wire.Hash {
+	for i := range entry.Signed.Txns {
+		bodies = append(bodies, entry.Signed.Txns[i].Hash())
+	}
+	return bodies
+}
+
+func countTxns(entries []wire.Entry) (count int) {
+	for i := range entries {
+		count += len(entries[i].Signed.Txns)
+	}
+	return count
 }
 
 // Tickets has a ticket for each transaction of an entry.

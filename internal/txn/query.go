@@ -20,17 +20,20 @@ const (
 
 // Answer runs a query. It is not ok while an intent is in the way, or if the query is malformed.
 func Answer(state kv.Reader, arc ring.Arc, q *wire.Query) (a wire.Answer, ok bool) {
-	if validateQuery(arc, q) != nil {
+	if validateForm(q) != nil {
 		return a, false
 	}
 	results, room := make([]wire.OpResult, len(q.Ops)), replyBytes
 	for i := range q.Ops {
 		op := &q.Ops[i]
-		if op.Kind == wire.OpGet {
-			c := cell{key: headKey(readPosition(q.App, op), q.App, op.Name)}
+		switch at := readPosition(q.App, op); {
+		case !arc.Contains(at):
+			ok = false
+		case op.Kind == wire.OpGet:
+			c := cell{key: headKey(at, q.App, op.Name)}
 			c.load(state)
 			results[i], ok = c.get(state, op, &room), !changing(&c.head)
-		} else {
+		default:
 			results[i], ok = listKeys(state, arc, q.App, op)
 		}
 		if !ok {
@@ -84,20 +87,23 @@ func (c *cell) get(state kv.Reader, op *wire.Op, room *int) wire.OpResult {
 		return result
 	}
 	result.Value = c.head.Value
-	if c.head.Kind != wire.KindList {
-		return result
+	if c.head.Kind == wire.KindList {
+		var bytes int
+		result.Items, result.More, bytes = readItems(state, itemsBetween(c.key, max(op.Item, c.head.Trimmed), math.MaxUint64), pageLimit(op), min(pageBytes, *room))
+		result.TooLarge, *room = result.More && len(result.Items) == 0, *room-bytes
 	}
-	page := pageBytes
-	state.Scan(itemsBetween(c.key, max(op.Item, c.head.Trimmed), math.MaxUint64), func(key, value []byte) bool {
-		size := len(value) + idBytes
-		if result.More = len(result.Items) == pageLimit(op) || size > min(page, *room); !result.More {
-			result.Items = append(result.Items, decodeItem(key, value))
-			page, *room = page-size, *room-size
-		}
-		return !result.More
-	})
-	result.TooLarge = result.More && len(result.Items) == 0
 	return result
+}
+
+func readItems(state kv.Reader, within kv.Range, limit, room int) (items []wire.Item, more bool, bytes int) {
+	state.Scan(within, func(key, value []byte) bool {
+		size := len(value) + idBytes
+		if more = len(items) == limit || bytes+size > room; !more {
+			items, bytes = append(items, decodeItem(key, value)), bytes+size
+		}
+		return !more
+	})
+	return items, more, bytes
 }
 
 func keysAfter(arc ring.Arc, app wire.ID, op *wire.Op) kv.Range {

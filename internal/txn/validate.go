@@ -90,6 +90,18 @@ func AdmitQuery(grant *wire.Grant, arc ring.Arc, q *wire.Query) error {
 }
 
 func validateQuery(arc ring.Arc, q *wire.Query) error {
+	if err := validateForm(q); err != nil {
+		return err
+	}
+	for i := range q.Ops {
+		if !arc.Contains(readPosition(q.App, &q.Ops[i])) {
+			return reject(wire.ReasonInvalid, "op %d lies outside arc %v", i, arc)
+		}
+	}
+	return nil
+}
+
+func validateForm(q *wire.Query) error {
 	if len(q.Ops) == 0 {
 		return reject(wire.ReasonInvalid, "the query is empty")
 	}
@@ -103,8 +115,6 @@ func validateQuery(arc ring.Arc, q *wire.Query) error {
 			return reject(wire.ReasonInvalid, "op %d is not a read", i)
 		case op.Kind != wire.OpGet && len(q.Ops) > 1:
 			return reject(wire.ReasonInvalid, "a page of keys needs a query of its own")
-		case !arc.Contains(readPosition(q.App, op)):
-			return reject(wire.ReasonInvalid, "op %d lies outside arc %v", i, arc)
 		}
 	}
 	return nil
