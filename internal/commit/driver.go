@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/courier"
@@ -14,18 +13,6 @@ import (
 
 // maxTimeout keeps all of a run's attempts well inside the time for which its id is remembered.
 const maxTimeout = txn.Memory / 2
-
-// A busy driver waits a moment for more runs to share a signature, since every voter checks each
-// one and that costs as much as running several transactions.
-const (
-	busyRuns     = 8
-	lingerPerRun = 40 * time.Microsecond
-	maxLinger    = 5 * time.Millisecond
-)
-
-// spanningBatch bounds a batch with transactions that may span arcs. Each of those travels and is
-// stored alone, with the hashes of its whole batch.
-const spanningBatch = 16
 
 // Driver runs one app's transactions.
 type Driver struct {
@@ -94,54 +81,4 @@ func (d *Driver) NoteRead(at ring.Position) { d.schedule.read(at) }
 func (d *Driver) observe(result *courier.Delivery) {
 	d.clock.reached(timeOf(result))
 	d.schedule.observe(resultOf(result))
-}
-
-func (d *Driver) queue(r *run) {
-	d.unsigned = append(d.unsigned, r)
-	if d.running < busyRuns || len(d.unsigned) >= txn.MaxBatch {
-		d.flush.Within(0)
-	} else {
-		d.flush.Within(min(time.Duration(d.running)*lingerPerRun, maxLinger))
-	}
-}
-
-func (d *Driver) sign() {
-	var runs []*run
-	queued := d.unsigned
-	d.unsigned = nil
-	// One reading of the clock is both checked and signed, since it may step at any moment.
-	now := d.clock.now()
-	for _, r := range queued {
-		switch {
-		case r.done == nil:
-		case r.mayBeDated(now):
-			runs = append(runs, r)
-		default:
-			r.prepare()
-		}
-	}
-	if err := d.trust.CheckGrant(d.grant, now); err != nil {
-		for _, r := range runs {
-			if r.done != nil {
-				r.turnAway(Denied, err.Error())
-			}
-		}
-		return
-	}
-	for len(runs) > 0 {
-		batch := runs[:min(len(runs), txn.MaxBatch)]
-		if slices.ContainsFunc(batch, func(r *run) bool { return len(r.positions) > 1 }) {
-			batch = batch[:min(len(batch), spanningBatch)]
-		}
-		runs = runs[len(batch):]
-		txns := make([]wire.Txn, len(batch))
-		for i, r := range batch {
-			txns[i] = r.nextAttempt(now)
-		}
-		signed := txn.Sign(d.trust, d.signer, d.grant, txns...)
-		for i, r := range batch {
-			signed.Txns = txns[i : i+1 : i+1]
-			r.ask(signed)
-		}
-	}
 }
