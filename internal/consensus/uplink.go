@@ -35,6 +35,7 @@ func (r *Replica) broadcastTime(bytes int) time.Duration {
 func (r *Replica) paceBlocks(certified *flight) {
 	l, took, allowed := r.lead, r.Host.Elapsed()-certified.sent, r.patience()/2
 	l.fastest = min(cmp.Or(l.fastest, took), took)
+	l.pool.Pace(took, l.fastest)
 	// What the fastest block took was round trips and syncs, which smaller blocks would not save.
 	if sending := took - l.fastest; sending > 2*allowed {
 		l.pool.BlockBytes = max(l.pool.BlockBytes/2, firstBlockBytes)

@@ -33,6 +33,7 @@ type Pool struct {
 	byOwner map[owner]*lane
 	tickets map[wire.Ticket]struct{}
 	bytes   int
+	ration  ration
 	// census is whether each block should count a slice of the arc.
 	census bool
 	// BlockBytes, if set, ends a block before it passes this size. The first entry always goes in.
@@ -49,8 +50,8 @@ type lane struct {
 	owner   owner
 	waiters []*waiter
 	bytes   int
-	// next is how many of the waiters the present Fill has tried.
-	next int
+	// next is how many of the waiters the present Fill has tried, and taken the size of those that it took.
+	next, taken int
 }
 
 type waiter struct {
@@ -112,6 +113,7 @@ func (p *Pool) AddHeld(entry wire.Entry, now time.Duration) error { return p.add
 
 func (p *Pool) add(entry wire.Entry, now time.Duration, held bool) error {
 	from := ownerOf(&entry)
+	p.ration.note(from, now)
 	for i, ticket := range Tickets(&entry) {
 		if _, held := p.tickets[ticket]; held {
 			continue
@@ -207,7 +209,7 @@ func (f *filling) cite(entry *wire.Entry) {
 func (p *Pool) takeTurn(l *lane, f *filling) bool {
 	const turnBytes = 256 << 10
 	first, end := l.next, f.bytes+f.held+turnBytes
-	for ; l.next < min(len(l.waiters), first+MaxBatch) && f.bytes+f.held < end; l.next++ {
+	for ; l.next < min(len(l.waiters), first+MaxBatch) && f.bytes+f.held < end && !p.ration.spent(l, f.now); l.next++ {
 		w := l.waiters[l.next]
 		bytes := w.bytes - f.repeatedBytes(&w.entry)
 		if !joins(f.entries, &w.entry) {
@@ -222,6 +224,7 @@ func (p *Pool) takeTurn(l *lane, f *filling) bool {
 			f.entries, f.bytes, f.held = Pack(f.entries, &w.entry), f.bytes+bytes, f.held+w.held
 			l.waiters[l.next] = nil
 			f.cite(&w.entry)
+			l.taken += w.entry.Signed.Txns[0].Msgsize() - w.held
 			l.bytes, p.bytes = l.bytes-w.bytes-waiterBytes, p.bytes-w.bytes-waiterBytes
 			delete(p.tickets, wire.Ticket{Body: w.body, Step: w.entry.Step})
 		}
@@ -242,7 +245,10 @@ func (p *Pool) tidy() {
 	}
 	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return rank(a) - rank(b) })
 	p.lanes = slices.DeleteFunc(p.lanes, func(l *lane) bool {
-		l.waiters, l.next = slices.DeleteFunc(l.waiters, func(w *waiter) bool { return w == nil }), 0
+		if l.owner.signed {
+			p.ration.largest = max(p.ration.largest, l.taken)
+		}
+		l.waiters, l.next, l.taken = slices.DeleteFunc(l.waiters, func(w *waiter) bool { return w == nil }), 0, 0
 		if len(l.waiters) == 0 {
 			delete(p.byOwner, l.owner)
 		}

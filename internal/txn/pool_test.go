@@ -1,11 +1,15 @@
 package txn_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -22,4 +26,29 @@ func TestEvidenceOnAnotherEntryCannotSplitCoordinatorFromVoters(t *testing.T) {
 		require.NoError(t, pool.Add(entry, 0))
 	}
 	require.Len(t, a.Fill(pool, 0), 2)
+}
+
+func TestAGreedyAppIsRationedOnlyWhileBlocksAreSlowAndTheArcIsShared(t *testing.T) {
+	a, pool, sent := newArc(t, ring.Arc{}), txn.NewPool(), 0
+	block := func(now, took time.Duration) int {
+		for pool.Len() < 200 {
+			sent++
+			require.NoError(t, pool.Add(a.Vote(a.request(put(wire.Name{Group: txntest.ID(sent)}, strings.Repeat("x", 1000)))), now))
+		}
+		count := len(a.Fill(pool, now))
+		pool.Pace(took, time.Millisecond)
+		return count
+	}
+	require.Equal(t, 200, block(0, time.Second))
+	require.Equal(t, 200, block(0, time.Second), "it is alone")
+
+	greedy := a.Grant.Card.App
+	a.Become(wire.ID{9}, 0)
+	require.NoError(t, pool.Add(a.Vote(a.request(put(names[0], "v"))), 0))
+	a.Become(greedy, 0)
+	rationed := block(0, time.Second)
+	require.InDelta(t, 40, rationed, 10)
+	block(0, 10*time.Millisecond)
+	require.Greater(t, block(0, time.Second), rationed, "a brisk block raises the ration")
+	require.Equal(t, 200, block(3*time.Second, time.Second), "the other app has gone")
 }
