@@ -140,7 +140,8 @@ func (r *Replica) build(tip *block) *block {
 		l.ending = nil
 		record.Next, _ = r.successors(drafts, record, tip) // placement proposes again if it fails
 	}
-	if tip.next == nil && record.Next == nil && l.pool.Len() > 0 {
+	// An epoch's first block stays empty: voters that have yet to hear of the epoch keep only small messages.
+	if tip.next == nil && record.Next == nil && tip.hash != r.cohort.ID && l.pool.Len() > 0 {
 		record.Full = r.Owner.Full(r)
 		record.Entries, b.Effect = l.pool.Fill(b.layer, r.contextOf(b), r.Host.Elapsed(), l.reads.behindIntents())
 		if txn.Thin(record.Entries); len(record.Entries) == 0 {

@@ -137,3 +137,30 @@ func TestDeathBetweenTwoArcsVotesLeavesAllOrNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAGetSeesPastAnIntentWhoseResolutionIsStillQueued(t *testing.T) {
+	w, a, b := twoArcs(t)
+	w.SetChaos(sim.Chaos{})
+	w.counters(a, b)
+	_, err := w.app.Go(addToBoth(a, b)).Wait()
+	require.NoError(t, err)
+	// Every proposal is lost, and so are the first sendings of the resolutions, which then queue behind a put.
+	decided, resolves := 0, 0
+	w.pass = func(_, _ *sim.Host, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.DecidedRound:
+			decided++
+		case *wire.Submit:
+			if m.Entries[0].Step == wire.StepResolve {
+				resolves++
+				return resolves > 2
+			}
+		case *wire.Proposal:
+			return false
+		}
+		return true
+	}
+	w.app.Go(putOf("{"+a+"}other", "v"))
+	require.Equal(t, []int64{1}, w.counters(a))
+	require.NotZero(t, decided)
+}
