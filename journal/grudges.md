@@ -24,25 +24,31 @@ stalls are gone.
 
 At 2,000 real peers, 9 arcs disagreed on their coordinator during a burst of reads. We could not replay that, so we loaded one
 simulated cohort of 19 for 40 s, with 5 writes a second, an 80 ms round trip and 1% loss. A busy CPU is modelled as random stalls that take
-four fifths of the time. The figures are the range over three seeds; the uplink's later runs also had 10 ms of jitter.
+four fifths of the time. The figures are the range over three seeds; the later runs also had 10 ms of jitter, and clients that resend large reads less.
 
 | Load | Changes of term, before | After | Writes saved of 200, before | After |
 |---|---|---|---|---|
 | Every peer stalls, up to 500 ms | 6 to 9 | 0 | 200 | 200 |
-| Up to 1.5 s | 7 to 9 | 0 to 1 | 130 to 142 | 149 to 175 |
-| Up to 3 s, and no writes | 5 to 6 | 1 to 2 | | |
+| Up to 1.5 s | 7 to 9 | 0 | 130 to 142 | 150 to 175 |
+| Up to 3 s, and no writes | 5 to 6 | 2 to 5 | | |
 | Only the coordinator stalls, up to 500 ms | 1 | 1 | 200 | 200 |
 | 100 kB reads at 0.8 of a 10 Mbit/s uplink | 2 to 7 | 0 | 200 | 200 |
-| At 1.6 of it | 7 to 9 | 3 | 40 to 61 | 200 |
+| At 1.6 of it | 7 to 9 | 0 | 40 to 61 | 200 |
 
 For the CPU, a voter goes by how late its own timers ring, which needs no message and no word of the coordinator's.
 
 For the uplink, we thought of excusing a coordinator for the answers that voters had signed, but it can invent reads. So it paces
 large answers instead, by how long its read rounds take. A window that kept doubling whenever a round was prompt overshot, and
-deposed coordinators again; it now doubles only until it first shrinks. There are two costs. At 0.8 of the uplink, 1.5 to 3.5% of reads
-timed out, against none before, when the changes of term spread them over several uplinks. And on a 1 Gbit/s uplink a sudden 300 reads a second had a p99 of
-0.7 to 0.8 s, against 0.55 s, while the window opened. The changes that remain at 1.6 came from late reads that clients sent again as
-transactions, whose receipts are not paced.
+deposed coordinators again; it now doubles only until it first shrinks. Allowing 80 ms of queue left the uplink idle, and up to 8% of
+reads timed out at 0.8 of it; with 150 ms none did. The window also took a busy CPU for a full uplink, and lost up to 30% of reads under
+1.5 s stalls, until it was widened by the peer's own lateness.
+
+It has two costs. At 1.6 of the uplink 92% of reads are answered, against 93 to 99% when the changes of term spread them over several
+uplinks. On a 1 Gbit/s uplink a sudden 300 reads a second have a p99 of 0.7 s, against 0.55 s, while the window opens.
+
+Stalls of up to 3 s still move the role. Ignoring the failure detector's verdict while the voter ran late did not help, and was taken out.
+
+With load allowed for, patience doubles at every second failed term and not at each. Six censors in a row then stopped writes for 14 s, not 34 s.
 
 ## Three suspicions
 

@@ -36,7 +36,7 @@ The first of these is what broke `liars.json`: seed 1 had a 42 s outage and left
 forger among the liars of the moment. The first version of the tests timed only writes, and missed both faults in reads.
 
 Most of the 28 s, and of 34 s for six plain censors, is patience doubling with each failed term. Not doubling after a
-term that began briskly would cut that, but an overloaded arc's terms begin briskly too, so it was left alone.
+term that began briskly would cut that, but an overloaded arc's terms begin briskly too, so it was left alone. It has since been [slowed](grudges.md#load).
 
 Crawling is judged against the round trip to *other* voters, since a coordinator sets its own. With slow disks every
 coordinator looks like a crawler, so a voter that blames more than f stops blaming any.
