@@ -23,7 +23,7 @@ failed to settle, 20 passed with that rule off. It had cut the epochs that flapp
 promise and that is only a cost, so the rule was removed. It is last in 22e0814.
 
 Voters also refuse a public newcomer when 19 or more nearer peers that only dial out are willing, taking it for hand-picked.
-A test of 40 such peers showed it. It is not mended, because the same rule is what stops a coordinator from packing a cohort.
+A test of 40 such peers showed it. The same rule stops a coordinator from packing a cohort, so for such a seat it now counts public rivals too.
 
 ## The last sweep
 

@@ -40,3 +40,17 @@ closed on six false heights and one true one. Now an ask that was not enough goe
 | Refuses to hold | 121 s | 6.3 s |
 
 `TestOneHonestRelayIsEnough` keeps the case.
+
+Asking through every relay each time was wasteful while a receiver waited for a height: in a ring growing to 200 peers, a copy took in
+197 reports from 19 voters. A relay that has brought an answer is now relied on for three asks, which made that 148. Over 40 seeds
+of each lie, no mean time rose by more than 2%.
+
+## A slow downlink
+
+The simulator limits only uplinks, so no run had shown whether a newcomer catches up in twice what its link needs. With a queue
+in front of the receiver it did not. At 1 Mbit/s, 11 MB was not done in 177 s, against a need of 88 s. At 4 Mbit/s, 14 MB cost 20 MB.
+Each holder had a few seconds to answer, the receiver's own queue was longer, and so it asked another holder for the same bucket.
+
+Shrinking the window when pieces are slow would let a few slow liars throttle the copy, so that was not tried. A fetch is now overdue only
+after twice the time that all those under way need at the rate seen so far, and the window starts at 4. The two copies took
+93 s and 14 MB.

@@ -102,3 +102,34 @@ The first run of the mixed-fault test left an arc unsettled for over a minute in
 A 10-minute cut with newcomers moved 14% of the stored bytes. A newcomer had lost nobody, so it felt no restraint, and as a voter it
 invited strangers into every absent member's place. It now takes its neighbours' word. Of the 7% that remained, nearly all was
 returning peers fetching what they had missed, in a scenario whose traffic grew the data fast. With three times the data it is 3%.
+
+## A wait that survives a lost clock
+
+Three runs in 10,008 missed the 60 s because a new coordinator began the 45 s again, and two because a candidate was passed over
+during a cut. Voters already kept clocks of their own, but a cut, a restart or a false alarm resets those too, and each patch had
+left another way. With 45 s of 60 spent, any one reset was a miss.
+
+So a lost clock was made cheap instead. When the coordinator did not see the cause begin, it waits 15 s from the latest cause. The
+bound of two changes had rested on the delay being 15 s longer than the grace. It now rests on 15 s between changes, which
+let the delay fall to 40 s. In the same way, passing a candidate over now means only that the next is asked too.
+
+| Seconds to settle, seeds 61001 to 61100 | Before: median | most | With 15 s for every arrival: median | most |
+|---|---|---|---|---|
+| `audit-cuts` | 43 | 53 | 18 | 31 |
+| `audit-members` | 46 | 55 | 21 | 43 |
+| `audit-default` | 49 | 54 | 44 | 50 |
+
+That first version gave every arrival the short wait, which was simpler. But leavers who came back over a minute then made a third
+change in `storm-return`, where there had been two. A join that the coordinator saw begin gets the full delay again.
+
+The tables above this section were measured with a delay of 45 s. With today's rules, 5% in 60 s makes 216 changes, and 268 without gathering.
+
+## What bounced in a growing ring
+
+`growth` on real processes sent 1.4% of its bytes back, and the simulator 0.9%. I expected a fault of timing, but all 21 returns in the
+simulator had one shape: newcomers displaced a peer from an arc, the arc split, and a half's centre was near the peer again. That follows from
+seating the peers nearest a centre, and the peer still had its released copy. Much of what counted was the copy's questions and
+answers, taken at twice their size by an estimate. Counting them exactly and asking fewer relays took 3.3 MB to 1.8 MB over the first 5 minutes.
+
+Letting a displaced peer follow the arc for some minutes would have hidden the returns from the checker and moved the same bytes,
+since a split sends it to a copy anyway. It was not built.

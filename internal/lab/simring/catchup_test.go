@@ -60,3 +60,22 @@ func TestANewcomerCatchesUpInTwiceWhatItsLinkNeeds(t *testing.T) {
 		})
 	}
 }
+
+// Failure case 4. In the end every super-majority needs the peer that was cut off.
+func TestAPeerWithNoNetworkForAnHourRegainsItsSeatUnaided(t *testing.T) {
+	s := newShop(t, 1, simring.Servers(11))
+	s.fill(10)
+	p := s.Voters(0)[2]
+	heal := s.Partition(p.Host)
+	s.Run(time.Hour)
+	s.fill(10)
+	require.NotContains(t, slices.Concat(s.Voters(0), s.Standbys(0)), p)
+
+	heal()
+	require.True(t, s.Await(time.Minute, func() bool { return slices.Contains(s.Voters(0), p) }))
+	s.Run(5 * time.Second)
+	for _, other := range s.Voters(0)[voters-2:] {
+		other.Kill()
+	}
+	s.requireNothingLost()
+}
