@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 // acceptShare is how much of its budget a peer fills by taking on arcs.
@@ -34,7 +35,7 @@ type Placement struct {
 }
 
 // Accounted counts whole copies of arcs at their certified size, declared bytes included. Moved is
-// every copy that a peer came to hold, and leaves out what it fetched to bring one up to date.
+// each peer's first copy of an arc. Later ones fetch only what differs, which real bytes show.
 type Accounted struct {
 	Stored  uint64 `json:"stored_bytes"`
 	Moved   uint64 `json:"moved_bytes"`
@@ -42,10 +43,10 @@ type Accounted struct {
 	Joiners uint64 `json:"joiners_bytes"`
 }
 
-// wholeBytes is the certified size of a peer's whole copies, but for those that it had before.
-func wholeBytes(sample *record.Sample, before []record.Holding) (bytes uint64) {
+// wholeBytes is the certified size of a peer's whole copies.
+func wholeBytes(sample *record.Sample) (bytes uint64) {
 	for _, held := range sample.Arcs {
-		if !held.Copying && !slices.ContainsFunc(before, func(old record.Holding) bool { return !old.Copying && old.Arc.Overlaps(held.Arc) }) {
+		if !held.Copying {
 			bytes += held.Bytes
 		}
 	}
@@ -68,6 +69,7 @@ func (w *world) heldBytes(sample *record.Sample) (bytes uint64) {
 
 func (w *world) measurePlacement() (p Placement) {
 	latest, changes := make([]*record.Sample, len(w.plan.Members)), make([]int, len(w.plan.Members))
+	everHeld := make([][]ring.Arc, len(w.plan.Members))
 	for i := range w.Samples {
 		now := &w.Samples[i]
 		if before := latest[now.Peer]; before != nil && before.SizeEstimate > 0 && before.Reach != now.Reach &&
@@ -75,8 +77,13 @@ func (w *world) measurePlacement() (p Placement) {
 			changes[now.Peer]++
 			p.ReachChanges++
 		}
-		if before := latest[now.Peer]; before != nil {
-			p.Accounted.Moved += wholeBytes(now, before.Arcs)
+		for _, held := range now.Arcs {
+			if !held.Copying && !slices.ContainsFunc(everHeld[now.Peer], held.Arc.Overlaps) {
+				everHeld[now.Peer] = append(everHeld[now.Peer], held.Arc)
+				if latest[now.Peer] != nil {
+					p.Accounted.Moved += held.Bytes
+				}
+			}
 		}
 		latest[now.Peer] = now
 	}
@@ -88,13 +95,13 @@ func (w *world) measurePlacement() (p Placement) {
 		}
 		if w.timeline.gone[peer].touch(span{never, never}) {
 			p.LeaversBytes += w.heldBytes(w.lastSampleBeforeGoing(sample))
-			p.Accounted.Leavers += wholeBytes(w.lastSampleBeforeGoing(sample), nil)
+			p.Accounted.Leavers += wholeBytes(w.lastSampleBeforeGoing(sample))
 			latest[peer] = nil
 			continue
 		}
-		p.Accounted.Stored += wholeBytes(sample, nil)
+		p.Accounted.Stored += wholeBytes(sample)
 		if !w.plan.Members[peer].Founder {
-			p.Accounted.Joiners += wholeBytes(sample, nil)
+			p.Accounted.Joiners += wholeBytes(sample)
 			p.JoinersBytes += w.heldBytes(sample)
 		}
 		if sample.StoredBytes > w.capacities[peer] {
