@@ -69,7 +69,7 @@ func TestTheStormTakesFivePercentInAMinute(t *testing.T) {
 	for _, member := range p.Members {
 		if member.Class.NAT {
 			phones++
-			require.InEpsilon(t, 0.7*1.6*26/40_000, member.Reach, 0.001)
+			require.InEpsilon(t, 0.7*26/40_000, member.Reach, 0.001)
 		}
 	}
 	require.Equal(t, 2000, struck)

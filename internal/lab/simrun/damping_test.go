@@ -30,7 +30,7 @@ var variants = []struct {
 	{"no-margin", func(d *placement.Damping) { d.GrowthMargin = 0 }},
 	{"no-dwell", func(d *placement.Damping) { d.Dwell = 0 }},
 	{"no-delay", func(d *placement.Damping) { d.Delay = 0 }},
-	{"no-growth-delay", func(d *placement.Damping) { d.GrowthDelay = 0 }},
+	{"no-growth-delay", func(d *placement.Damping) { d.GrowthDelay = d.Delay }},
 	{"no-calm", func(d *placement.Damping) { d.Calm = 0 }},
 	{"no-grace", func(d *placement.Damping) { d.Grace = 0 }},
 	{"no-gather", func(d *placement.Damping) { d.Gather = false }},
@@ -124,5 +124,8 @@ func reportChurn(b *testing.B, result *record.Record) {
 	b.ReportMetric(float64(verdict.Placement.MaxReachChanges), "most-for-a-peer")
 	b.ReportMetric(float64(len(result.Voters)-verdict.Placement.Arcs), "epochs")
 	b.ReportMetric(float64(len(terms)-len(result.Voters)), "failovers")
+	if verdict.Settling != nil {
+		b.ReportMetric(verdict.Settling.Last.Seconds(), "settled-s")
+	}
 	b.ReportMetric(float64(unanswered), "unanswered")
 }
