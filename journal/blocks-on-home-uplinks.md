@@ -21,7 +21,7 @@ The same burst then drained within about a minute.
 My first pacing went by a block's whole time. On slow disks that never looked fast, and a greedy app saved 6 writes where it had
 saved 1,515. Pacing now subtracts the term's fastest block, and it saves 1,280.
 
-## Open
+## One large value
 
 One value of 1 MB takes 10 s to reach a super-majority at 10 Mbit/s, and was not saved in a minute. Having voters pass blocks on to
 each other would share that load.
@@ -30,4 +30,4 @@ That one value also took its arc out for over 90 s: voters read the sending as s
 the coordinator give notice first got it saved, in 44 s, but the arc still stalled for a minute more, on the standbys' copies and on
 resends of the entry. With those copies on the bulk connection, and resends answered from a kept receipt, it is saved in 17 s with no
 change of coordinator. The notice is a liar's way to stall too, so it has a budget, and that leaves transactions above about 1.5 MiB
-unable to pass such a link.
+unable to pass such a link. [Parcels](parcels.md) have since replaced this, but for older releases.

@@ -34,7 +34,7 @@ The price: a lying coordinator can leave out single requests of an app that is g
 
 ## Figures
 
-The first two rows are from a ring that split into two arcs partway through, which we had not intended; the test now keeps one arc,
+The first two rows are from a ring that split into two arcs partway through, which we had not intended; the others are from one arc,
 whose uplink allows about 80 writes.
 
 | Build | Saved of 240 | Moved |
@@ -44,9 +44,9 @@ whose uplink allows about 80 writes.
 | heavy apps not relayed | 63 | 248 MB |
 | a lane is also refused once it holds four blocks' worth | 70 | 254 MB |
 
-## Still open
+## With a split
 
-Left to split, the same ring keeps its goodput but not its thrift: it saves 88 writes and moves 551 MB, where the test would allow 440.
-About half of what it commits is committed after its client has given up. Three more ideas did not mend that, and none was kept: a
+Left to split, the same ring kept its goodput but not its thrift: it saved 88 writes and moved 551 MB, where the test would allow 440.
+About half of what it committed was committed after its client had given up. Three more ideas did not mend that, and none was kept: a
 limit of two blocks for a lane (64 saved, 558 MB), keeping later chains on the bulk connection too (63, 569 MB), and refusing requests
-that are near their deadline (84, 537 MB).
+that are near their deadline (84, 537 MB). [Parcels](parcels.md) mended it for values of this size, and the test splits again.

@@ -1,0 +1,66 @@
+# Spreading a large write before it is proposed
+
+## Problem
+
+A coordinator sent every block to 25 holders over its own uplink. At 10 Mbit/s a 1 MiB value stopped its arc for about 20 s, and a
+transaction at the documented limit of 4 MiB was never saved. [Earlier patches](blocks-on-home-uplinks.md) only made the voters wait.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Voters pass the block itself on | the arc would still stop while they did |
+| Erasure codes, pushed | parity for six liars among about a dozen helpers doubles every write's bytes, and nothing paces the senders |
+| The client sends to every voter | its uplink is no better, and old clients would not |
+| **Voters fetch pieces from each other first, and the proposal names them** | chosen: asking paces the sender, passes NAT and gets round a liar. Safety is untouched, since voters see whole blocks |
+
+## Figures
+
+`BenchmarkLargeWrites`, in simulated seconds over 9 seeds, before and after commit 598c134 and its follow-ups.
+
+| Uplink | Transaction | Median to save | Small writes' p99 | Terms lost in all |
+|---|---|---|---|---|
+| 10 Mbit/s | 64 KiB | 2.0 → 1.5 | 4.5 → 0.52 | 1 → 0 |
+| | 1 MiB | 17.1 → 3.9 | 21.4 → 0.67 | 14 → 0 |
+| | 4 MiB | never → 10.7 | over 60 → 0.79 | 38 → 0 |
+| 50 Mbit/s | 64 KiB | 0.76 → 1.3 | 0.57 → 0.34 | 0 → 0 |
+| | 1 MiB | 3.8 → 1.9 | 3.4 → 0.34 | 0 → 0 |
+| | 4 MiB | 13.4 → 3.2 | 15.3 → 0.35 | 2 → 0 |
+| No limit | 64 KiB | 0.65 → 1.4 | 0.48 → 0.32 | 0 → 0 |
+| | 4 MiB | 0.75 → 2.3 | 0.53 → 0.32 | 0 → 0 |
+
+So a wide link with a long round trip pays. Most of that is opening connections: in one run with no limit, a first 64 KiB took 1.3 s and
+the next 0.8 s.
+
+On loopback the first version slowed a 64 KiB put (18 and 32 ms, against 12 and 17). A coordinator now lets a transaction into its blocks once a
+parcel as large has taken only milliseconds, and none of 200 such puts was spread. Medians of three alternating runs of `versus/breadth`
+on a busy machine, with spreading off and on, were 13 to 18 and 15 to 21 ms for 64 KiB, and 139 to 181 and 138 to 202 ms for 1 MiB.
+A 10-byte put, which is never spread, differed as much: 9 to 12 and 11 to 14 ms.
+
+Overload for 40 s on 26 peers, one seed. Bytes are those moved for each byte that the saved writes needed, and the test allows 2.
+
+| Uplink | Offered each second | Arcs | Saved | Bytes |
+|---|---|---|---|---|
+| 40 Mbit/s | 6 of 100 kB | splits | 88 → 240 of 240 | 2.5 → 1.1 |
+| | 12 of 50 kB | splits | 78 → 480 of 480 | 6.1 → 1.2 |
+| | 60 of 10 kB, too small to spread | splits | 897 → 814 of 2,400 | 2.3 → 2.3 |
+| 10 Mbit/s | 10 of 100 kB | one | 1 → 238 of 400 | 142 → 1.2 |
+| | 10 of 100 kB | splits | 1 → 207 of 400 | 228 → 1.4 |
+| | 2 of 1 MB | splits | 0 → 2 of 80 | none saved → 17 |
+
+## Wrong guesses
+
+- **A fixed threshold of 64 KiB.** The overload test passed, because it was no longer an overload. With 50 kB values it failed as before.
+  Now whatever would not fit the next block is spread, from 16 KiB.
+- **Spreading all that arrives.** Beyond the helpers' capacity every parcel was late: 27 to 56 saved. A window that follows how long parcels
+  take, and dropping those that cannot make their deadline, gave about 200.
+- **Only blocks were large.** A finisher's requests and an ended epoch's last blocks also took the main connection, and got their senders deposed.
+- Not relaying a heavy app's entries at a change of term gained nothing, and was not kept. Remembering heavy apps across epochs was kept.
+
+## What could not be deleted
+
+We hoped for less code, and there is about 1,000 lines more. Only the kept receipts went, since a resend now moves no parcel. Pacing, reminders
+and heavy apps still serve blocks of many small entries. Notices still serve cohorts with older voters: with the wait for them switched off and
+9 or 18 older voters, a 1 MiB value was not saved in a minute. They can go when version 1 peers need no longer be borne.
