@@ -201,7 +201,7 @@ func (in *intake) follow(c *cargo, now time.Duration) {
 	add := in.Pool.Add
 	switch {
 	case held && (silent|fetching == 0 || 2*spare >= r.cohort.Faults() || now >= c.due):
-		add = in.Pool.AddHeld
+		add = in.AddHeld
 	case !stuck:
 		if now-c.offered >= offerGap {
 			c.offered = now

@@ -60,7 +60,7 @@ func (n *Node) route(from wire.Key, id wire.Hash, m wire.Message) {
 		n.noteSuccessor(known.Cohort, from, chain.Commit)
 	}
 	if isFetch && n.archived(id) != nil {
-		n.send(from, consensus.Archived(n.Disk, fetch))
+		consensus.SendLong(n.Host, n.overlay.Addr(from), consensus.Archived(n.Disk, fetch))
 	}
 	if known == nil || known == newest {
 		n.park(from, id, m)
