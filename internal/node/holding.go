@@ -139,7 +139,8 @@ func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 		proved := &lineage.Proved{Cohort: cohort, Links: links}
 		n.directory.Add(proved)
 		all = append(all, proved)
-		if canRun(&cohort.Cohort) && (cohort.Has(n.self) || !old.Has(n.self)) { // a learner follows on until placement stops it
+		// A learner follows on until placement stops it.
+		if canRun(&cohort.Cohort) && (cohort.Has(n.self) || !old.Has(n.self) || n.planner.Lingers(r, cohort)) {
 			kept = append(kept, proved)
 			changes = append(append(changes, consensus.Begin(cohort, r.Blank())...), save(recordOf(wire.DutyFollow, proved)))
 		} else {

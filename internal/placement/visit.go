@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -13,6 +14,8 @@ const (
 	// visitLasts is how long a learner follows an arc after its last invitation.
 	visitLasts = 2 * time.Minute
 	maxVisits  = 64
+	// lingerShare is the share of its budget above which a peer keeps its room for arcs that want it.
+	lingerShare = 0.5
 )
 
 // visit is an arc that this peer has been invited to copy, and holds no seat in yet.
@@ -127,6 +130,17 @@ func (p *Planner) fits(arc ring.Arc, bytes uint64, seats []Seat) bool {
 	return bytes <= room
 }
 
+// Lingers reports whether this peer should follow an arc for a while after losing its place, so that
+// a recall costs no copy. A recall is likely during a cut, or if it was dropped only for seeming absent.
+func (p *Planner) Lingers(seat Seat, next *lineage.Cohort) bool {
+	if !p.offers(next.Arc.Arc) || seat.Barred(p.self) || p.trust.Revoked(p.self) || p.offer.storedBytes > p.roomBytes(lingerShare) {
+		return false
+	}
+	return p.restrained || slices.ContainsFunc(next.Standbys, func(m wire.Member) bool {
+		return next.Arc.Centre().Compare(p.position, m.Position) < 0
+	})
+}
+
 // endVisits stops following arcs whose invitations have stopped.
 func (p *Planner) endVisits(seats []Seat) {
 	for _, seat := range seats {
@@ -138,7 +152,7 @@ func (p *Planner) endVisits(seats []Seat) {
 	}
 	var ended []ring.Arc
 	p.visits = slices.DeleteFunc(p.visits, func(v *visit) bool {
-		over := p.host.Elapsed()-v.invited > visitLasts || p.Leaving()
+		over := p.host.Elapsed()-v.invited > visitLasts || !p.offers(v.arc)
 		if over {
 			ended = append(ended, v.arc)
 		}

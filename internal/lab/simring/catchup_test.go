@@ -79,3 +79,21 @@ func TestAPeerWithNoNetworkForAnHourRegainsItsSeatUnaided(t *testing.T) {
 	}
 	s.requireNothingLost()
 }
+
+// The voter is out of reach only until the change that drops it has been agreed.
+func TestAPeerThatIsDroppedAsItReturnsIsRecalledWithoutACopy(t *testing.T) {
+	s := newShop(t, 1, simring.Servers(11))
+	s.fill(10)
+	p := s.Voters(0)[2]
+	heal := s.Partition(p.Host)
+	require.True(t, s.Await(5*time.Minute, func() bool { return !slices.Contains(slices.Concat(s.Voters(0), s.Standbys(0)), p) }))
+	heal()
+	require.True(t, s.Await(time.Minute, func() bool { return slices.Contains(s.Voters(0), p) }))
+	require.Zero(t, p.Node.Status().HandoffBytesIn)
+	s.Run(3 * time.Minute)
+	for _, other := range s.Peers {
+		if !slices.Contains(slices.Concat(s.Voters(0), s.Standbys(0)), other) {
+			require.Empty(t, other.Node.Status().Arcs)
+		}
+	}
+}
