@@ -31,6 +31,7 @@ func (s *Store) options() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.config.Fatal(s.corrupt(info.Details)) },
 		},
 	}
+	options.TargetFileSizes[0] = int64(s.tableBytes())
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // later levels inherit it
 	// Sealed values and hashes do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -40,6 +41,10 @@ func (s *Store) options() *pebble.Options {
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	return options
 }
+
+// tableBytes is the size of the newest tables. Large write buffers would make many of the usual
+// size, and each must be created and synced.
+func (s *Store) tableBytes() uint64 { return min(max(s.config.MemoryBytes/32, 2<<20), 8<<20) }
 
 // logger drops Pebble's chatter. Its errors also arrive as results or as background errors.
 type logger struct{ check func(error) }

@@ -7,16 +7,16 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 const (
 	ballastFile = "ballast"
-	// minWorkingBytes is two logs, and maxCompactionBytes about the largest compaction.
-	minWorkingBytes    = 10 << 20
-	maxCompactionBytes = 96 << 20
+	// minWorkingBytes is two logs, and compactionTables about the largest compaction.
+	minWorkingBytes  = 10 << 20
+	compactionTables = 48
 	// ballastStep is how much is written between looks at the ballast.
 	ballastStep = 2 << 20
 )
 
 // workingBytes lets the write buffers be flushed, and the results compacted.
 func (s *Store) workingBytes(used uint64) uint64 {
-	return minWorkingBytes + min(used, s.config.MemoryBytes+maxCompactionBytes)
+	return minWorkingBytes + min(used, s.config.MemoryBytes+compactionTables*s.tableBytes())
 }
 
 type ballast struct {
