@@ -1,6 +1,7 @@
 package overlay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,8 +31,8 @@ func TestAWideLossIsSeenFirstHandInHalfAMinute(t *testing.T) {
 		_, ping := m.(*wire.Ping)
 		return ping || to != p.Host
 	})
-	w.Run(time.Duration(w.Rand().Int64N(int64(time.Minute))))
-	lost := nearest(w.peers, p.position, 50)[1:]
+	lost := slices.Concat(nearest(w.peers, p.position, 5), w.draw(0.3))
+	lost = slices.DeleteFunc(lost, func(other *peer) bool { return other == p })
 	for _, other := range lost {
 		other.PowerOff()
 	}

@@ -132,8 +132,8 @@ func (o *Overlay) reading() (peers, confidence float64) {
 	}
 	slices.Sort(samples)
 	if o.span.whole() {
-		// A count is exact, unless the others' samples show that this peer has missed most of them.
-		if len(samples) >= 3 && samples[(len(samples)-1)/3] > 2*local {
+		// A count is exact, unless the others' samples show that this peer has missed many of them.
+		if len(samples) >= 3 && samples[(len(samples)-1)/3] > 1.25*local {
 			return 0, 0
 		}
 		return local, 1

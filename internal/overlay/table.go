@@ -171,7 +171,8 @@ func (o *Overlay) arrange() {
 			everyone = false
 		}
 	}
-	if everyone {
+	// A peer whose places are all taken takes in no more, so it cannot tell that there are none.
+	if everyone && o.live < 2*neighboursPerSide {
 		o.span = span{first: o.self.position, last: o.self.position - 1}
 	}
 	o.isolated = !slices.ContainsFunc(o.all, func(e *entry) bool { return e.state == up && e.reachable() })
