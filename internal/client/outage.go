@@ -18,6 +18,9 @@ const (
 	// outageMemory is how long an arc is probed after the last request for it.
 	outageMemory = time.Minute
 	maxOutages   = 256
+	// idleOutages bounds those that no request has lately needed. In a wide cut, probing every arc
+	// that was ever tried would be more load than the requests.
+	idleOutages = 8
 )
 
 // outage follows an arc that has let a request time out. It is probed with a read of a key that
@@ -70,8 +73,9 @@ func (c *Client) probe(o *outage) {
 	o.timer = c.host.After(patience, func() {
 		o.probe.Cancel()
 		o.failed, o.waited, o.progress = o.failed+1, patience, o.probe.Progress()
+		unwanted := c.host.Elapsed() - o.asked
 		// After a split, the probe speaks for only part of the arc.
-		if o.progress.Arc != o.arc || c.host.Elapsed()-o.asked > outageMemory {
+		if o.progress.Arc != o.arc || unwanted > outageMemory || unwanted > patience && len(c.outages) > idleOutages {
 			c.endOutage(o)
 		} else {
 			c.probe(o)

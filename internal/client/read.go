@@ -96,7 +96,7 @@ func (r *request) look() {
 		r.fail(stuck(CodeUnavailable, p))
 	case p.Located && !r.within(p.Arc):
 		r.spread()
-	case p.Located && p.Tries >= need && r.abandon == nil && r.client.detours[p.Arc] < maxDetours:
+	case p.Located && p.Tries >= need && r.abandon == nil && r.client.detours[p.Arc] < maxDetours && r.client.courier.MayDetour():
 		r.detour(p.Arc)
 		r.watch(1)
 	default:

@@ -156,7 +156,11 @@ func (r *Replica) sendReads() {
 	if len(s.waiting) == 0 {
 		return
 	}
-	if wait := s.sent + min(max(r.quorumRTT()/3, readGap), maxReadGap) - now; wait > 0 && (len(s.rounds) > 0 || l.flight != nil) {
+	gap := min(max(r.quorumRTT()/3, readGap), maxReadGap)
+	if r.Reachable() < r.cohort.Quorum() {
+		gap = r.patience() / 2
+	}
+	if wait := s.sent + gap - now; wait > 0 && (len(s.rounds) > 0 || l.flight != nil) {
 		l.wake.Within(wait)
 		return
 	}

@@ -199,6 +199,7 @@ func (r *Replica) PeerChanged(id wire.Key) {
 		}
 	case r.lead != nil && r.cohort.Has(id) && !r.down(id):
 		r.sendFetch(id)
+		clear(r.lead.lineages)
 		r.lead.retries = 0
 		r.lead.retry.Within(r.patience())
 	}

@@ -14,9 +14,10 @@ import (
 
 const (
 	// These keep standing in a small load, since clients ask other voters when an arc is slow too.
-	standInGap   = 50 * time.Millisecond
-	standInReads = 64
-	standInBytes = 256 << 10
+	standInGap    = 50 * time.Millisecond
+	standInReads  = 64
+	standInRounds = 2
+	standInBytes  = 256 << 10
 )
 
 func (r *Replica) standIn(from host.Sender, read *wire.Read) {
@@ -37,7 +38,7 @@ func (r *Replica) sendStandIns() {
 	s, now := &r.standIns, r.Host.Elapsed()
 	waiting, tip := s.waiting, r.certified(r.safety.High)
 	s.waiting, s.sent = nil, now
-	if r.closed || !r.Current() || tip == nil {
+	if r.closed || !r.Current() || tip == nil || len(s.rounds) >= standInRounds {
 		return
 	}
 	certified, round, view := r.uncommitted(tip), &readRound{sent: now}, r.view(nil)

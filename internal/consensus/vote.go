@@ -75,7 +75,10 @@ func (r *Replica) consider(from wire.Key, p *wire.Proposal) {
 	bodies, err := r.admit(p, parent)
 	if err != nil {
 		r.Log.Info("refused a block", "arc", r.cohort.Arc.Arc, "height", p.Block.Height, "why", err)
-		r.Complain()
+		// This voter may have missed the lineage. If its vote is needed, the block comes again with it.
+		if !errors.Is(err, txn.ErrUnknownCohort) {
+			r.Complain()
+		}
 		return
 	}
 	hash := hashBlock(&p.Block)

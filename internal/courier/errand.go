@@ -88,6 +88,8 @@ type leg struct {
 	began, due time.Duration
 	// round counts the waits that ran out.
 	round int
+	// putOff is whether a retry is due, and the budget had no room for it.
+	putOff bool
 	// asked have had the request in this round, or will when queued is sent.
 	asked, queued seats
 	// merged were sent it in one entry with others, so their refusal may be another's fault.

@@ -15,8 +15,9 @@ const (
 	// broadcastBytes is the largest request that is sent to all voters just because of silence.
 	broadcastBytes = 64 << 10
 	// sweepGap makes errands that fall due close together share their retry.
-	sweepGap = 20 * time.Millisecond
-	alertGap = time.Second
+	sweepGap  = 20 * time.Millisecond
+	alertGap  = time.Second
+	lookupGap = time.Second
 )
 
 // route is the way to one cohort, and the errands that wait for it. They share one timer.
@@ -32,8 +33,10 @@ type route struct {
 	lead             int
 	term, provedTerm uint64
 	// suspect is whether the lead has failed us since the last proof.
-	suspect   bool
-	nextAlert time.Duration
+	suspect bool
+	// stalled is whether every voter has been asked in vain since then.
+	stalled               bool
+	nextAlert, nextLookup time.Duration
 	// solicited may each say once who coordinates. Others are not heeded.
 	solicited seats
 	// standIns have said that another voter coordinates.
@@ -128,7 +131,7 @@ func (r *route) join(e *Errand) {
 	r.flows[e.kind].crowd.waiting++
 	e.route, e.leg = r, leg{began: now}
 	r.wait(e, now)
-	if r.suspect {
+	if r.suspect && (!r.stalled || c.afford(1)) {
 		r.ask(e, r.after(0, 1, r.down()))
 	}
 	if r.suspect && r.contact(r.leader()).down(now) {
@@ -145,7 +148,7 @@ func (r *route) join(e *Errand) {
 // alert gives every voter one entry to time a dead coordinator by. Asking a few first, who then
 // share it, would put two of the voters' waits in series.
 func (r *route) alert(e *Errand, now time.Duration) {
-	if e.kind == kindSubmit && e.size() <= broadcastBytes && now >= r.nextAlert {
+	if e.kind == kindSubmit && e.size() <= broadcastBytes && now >= r.nextAlert && (!r.stalled || r.courier.afford(len(r.turns))) {
 		r.nextAlert = now + alertGap
 		r.ask(e, r.public)
 	}
@@ -238,26 +241,54 @@ func (r *route) retry(e *Errand, now time.Duration, down seats) {
 			r.suspect = r.suspect || seat(rest.lowest()) == r.leader()
 		}
 	}
-	e.round++
 	e.tries++
-	e.asked = e.queued
-	r.wait(e, now)
-	r.ask(e, r.leader())
-	level := e.round
+	level := e.round + 1
 	if e.objection != nil && e.objection.by[wire.ReasonOverloaded] != 0 {
 		level -= 2 // asking others adds to the load, but must come in the end: it may be a lie
 	}
-	if level <= 0 || !r.flows[e.kind].crowd.mayAppeal(now) {
+	voters, looksUp := r.leader(), false
+	if level > 0 && r.flows[e.kind].crowd.mayAppeal(now) {
+		voters, looksUp = voters|r.appealTo(e, level, down), (level > 1 || r.stalled) && now >= r.nextLookup
+	}
+	cost := voters.count()
+	if looksUp {
+		cost += lookupMessages
+	}
+	if (e.round > 0 || r.stalled) && !r.courier.afford(cost) {
+		e.putOff = true
+		r.wait(e, now)
 		return
 	}
-	switch {
-	case level == 1 || max(e.size(), e.promise.bytes) > broadcastBytes:
-		r.ask(e, r.after((level-1)*helpers, helpers, down))
-	default:
-		r.ask(e, r.public)
-	}
-	if level > 1 {
+	e.round++
+	e.asked, e.putOff, r.stalled = e.queued, false, r.stalled || level > 1 && r.provedAt() <= e.began
+	r.wait(e, now)
+	r.ask(e, voters)
+	if looksUp {
+		r.nextLookup = now + lookupGap
 		r.courier.refresh(e.at, r.cohort)
+	}
+}
+
+// appealTo is who else is asked at a level: every voter once, and otherwise a few in turn.
+func (r *route) appealTo(e *Errand, level int, down seats) seats {
+	if level == 2 && max(e.size(), e.promise.bytes) <= broadcastBytes {
+		return r.public
+	}
+	return r.after((level-1)*helpers, helpers, down)
+}
+
+func (r *route) provedAt() time.Duration {
+	return max(r.flows[kindSubmit].provedAt, r.flows[kindRead].provedAt)
+}
+
+// resume sends the requests whose retries were put off, now that the arc has answered.
+func (r *route) resume() {
+	r.stalled = false
+	for _, e := range r.errands {
+		if e.putOff {
+			e.putOff, e.asked = false, e.queued
+			r.ask(e, r.leader())
+		}
 	}
 }
 
@@ -292,5 +323,7 @@ func (r *route) measure(e *Errand, now time.Duration) {
 	sample := min(now-e.began, 2*r.patience(e.kind))
 	f.Measure(sample)
 	r.courier.pace[e.kind].Measure(sample)
-	f.provedAt = now
+	if f.provedAt = now; r.stalled {
+		r.resume()
+	}
 }

@@ -14,3 +14,6 @@ func (b *Bucket) Take(now, cost, burst time.Duration) bool {
 	b.fullAt = next
 	return true
 }
+
+// Give makes room for that much more work, unless the bucket is full.
+func (b *Bucket) Give(cost time.Duration) { b.fullAt -= cost }
