@@ -79,6 +79,8 @@ type Apps struct {
 	Min          int     `json:"min"`
 	Zipf         float64 `json:"zipf"`
 	MaxLinks     int     `json:"max_links"`
+	// ClockOffsets is how wrong the clocks of the first apps are, in the simulator.
+	ClockOffsets []Duration `json:"clock_offsets"`
 }
 
 // Kind is what a key holds.

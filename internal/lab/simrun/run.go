@@ -140,7 +140,11 @@ func (c appClock) Elapsed() time.Duration { return c.Process.Elapsed() - c.warmu
 
 func (r *Run) startApp(index int) {
 	file := r.Ring.Genesis.App(r.plan.Clients[index].Name)
-	app := r.Ring.Connect(file, sim.HostConfig{MaxLinks: r.plan.Apps.MaxLinks})
+	machine := sim.HostConfig{MaxLinks: r.plan.Apps.MaxLinks}
+	if offsets := r.plan.Apps.ClockOffsets; index < len(offsets) {
+		machine.ClockOffset = offsets[index].Duration
+	}
+	app := r.Ring.Connect(file, machine)
 	r.apps = append(r.apps, app)
 	r.loads = append(r.loads, load.Start(load.Config{
 		Plan: r.plan, App: index, Recorder: r.recorder, Clock: appClock{app.Process(), r.plan.Warmup.Duration},
