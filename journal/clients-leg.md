@@ -55,5 +55,16 @@ Streams move to links, so there should be none. On a busy shared machine, in alt
 ## The wrong guess
 
 The reads' tail was taken to be TCP's. Datagrams alone moved the p99 of all reads only from 604 to 555 ms. A fifth of the reads are of
-accounts, and 11% of those took over 300 ms behind transfers' intents. That, and no longer the network, stands between 460 ms and the goal:
-see [transaction-schedules.md](transaction-schedules.md). Nothing here was run with more than 32 arcs, where a lookup takes more hops.
+accounts, and 11% of those took over 300 ms behind transfers' intents. That, and no longer the network, stood between 460 ms and the goal:
+see [reads-past-intents.md](reads-past-intents.md). Nothing here was run with more than 32 arcs, where a lookup takes more hops.
+
+## Large answers
+
+A client cannot know that a get is large. On 10 Mbit/s uplinks a 1 MiB value takes a second, five times a read's usual wait, so the
+client asked every voter and each sent it. Five such gets, 10 s apart, sent 54 copies and changed the coordinator 11 times. A voter
+now says that a large answer is coming, and they send 5 copies and change nothing.
+
+Saying so as soon as a read was queued made overload worse: of 450 gets of 100 kB in 40 s, 129 were answered, against 236 with no word at
+all. Asking other voters is what spreads that load over their uplinks. So the word goes only with the round that proves the answer.
+Near an uplink's limit it is then no clear gain: of 450, 800 and 1,600 such gets, 215, 250 and 1,134 were answered with it, and 168, 459 and
+950 without. With 1 MB every second, 36 of 40 were answered with 7 changes of coordinator, against all 40 with 2.

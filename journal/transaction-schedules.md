@@ -21,7 +21,21 @@ were switched in builds made for the purpose.
 
 16 gets most of the gain while about half of the transfers still go at once. No schedule brings the reads' p99 to 300 ms, which would
 allow about 730 slow reads of accounts: one of a transfer's two keys is always locked, and under Zipf that one is often popular too.
-Getting there needs a read that does not wait for an intent, or a shorter-lived intent, and neither was built.
+Getting there took [reads that see past intents](reads-past-intents.md).
+
+### With those reads
+
+An intent on a key that is asked first now costs its readers about four times what one does when both arcs are asked at once. So a key
+goes last only if it is read that much more than the others. These runs are the scenario's first 30 s, with 7,070 reads of accounts.
+
+| Last if its read count passes | Transfer p50 / p99 | Write p99 | Reads of accounts over 300 ms | All reads' p99 |
+|---|---|---|---|---|
+| 16 | 339 / 697 | 672 | 261 | 264 |
+| **16, and 4 times the others'** | 337 / 686 | 664 | 222 | 261 |
+| 16, and 8 times | 336 / 687 | 661 | 251 | 270 |
+| 32, and 4 times | 333 / 684 | 651 | 269 | 271 |
+| 64, and 8 times | 330 / 667 | 633 | 276 | 281 |
+| Never, nor if contended (a53863c) | 327 / 502 | 408 | 304 | 290 |
 
 ## One hot account
 
@@ -51,10 +65,21 @@ Waiting reads were later allowed to hold an intent back for 1.2 s. With that and
 So the coordinator's word copes with a few uninformed clients, and not with 1,000 such transfers a second from a standing start. The likely
 reason is that intents pile up in the second before it has counted any reads, and a retry then passes for the second asking.
 
+## The stall at a change of epoch
+
+The transfers' p99 stayed at 2.7 s, and in some runs 3% were refused, all around a change of epoch in the hot account's arc. The change
+itself took half a second. The rest came after it: the coordinator began again with 64 kB blocks, where the load needs 220 kB, and
+they grew slowly because every entry was charged for a certificate that the block holds once. The queue reached 1,000, the coordinator
+refused some votes, and the client took the arc for overloaded.
+
+A coordinator that stays on now keeps its block size and its queue. The first try at that made one seed in three much worse, with a
+stall of 5 s. The epoch's first block was now large, voters that had not yet heard of the epoch dropped it, and a large block is not
+sent again for seconds. So the first block is empty by rule, as it had been by luck.
+
 ## What still stops the goal of 1.5 s
 
-In 14 of the last run's 20 seconds the transfers' p99 was between 1,170 and 1,420 ms. The others are the first two, before anyone
-knows that the key is hot, and four seconds around a change of epoch in the hot account's arc.
-The median is 1,050 and not 620 because blocks are hundreds of packets long. Each then loses one on the way to nearly every voter, and a
+Four seeds give a p99 of 1,490 to 1,800 ms, with every transfer answered. In most seconds it is 1,150 to 1,350 ms, so there is little room for
+the start, when nobody knows that the key is hot, or for an epoch's three empty blocks. A new coordinator still begins with small blocks.
+The median is 1,020 and not 620 because blocks are hundreds of packets long. Each then loses one on the way to nearly every voter, and a
 round takes 187 ms instead of 85. The simulator has no congestion windows, so real TCP at that loss may do much worse. Parity on
 proposals, or smaller evidence, is what to try next.
