@@ -20,5 +20,7 @@ rationed. The least ration is 48 KiB, since voters must see 32 KiB of an app in 
 
 In three of the four runs of puts the greedy app's refusals came late, on both sides.
 
-**What is left.** The ration is learnt from a slow block, so a flood's first blocks are large. With an earlier form of it that shrank
-more slowly, 7,200 transfers a second, about eight times the ring's capacity, still cost the light app 23% of its requests, against 28% without.
+**What is left.** The light app is still slowed, from 160 ms to between 1.2 and 1.8 s for a transfer. The ration is learnt from a slow
+block, so a flood's first blocks are large, and it must shrink at once. A form that shrank by half at most for each block still cost the
+light app 23% of its requests when the greedy one offered 7,200 transfers a second. Shrinking in proportion to the delay cost it none, in one
+run on a less loaded machine.
