@@ -63,6 +63,16 @@ func (r *Rack) liar(member *plan.Peer) *subject.Liar {
 	return liar
 }
 
+// joinedDoors are running peers that no app's file can name, since they are not founders.
+func (r *Rack) joinedDoors() (hints []wire.Hint) {
+	for _, door := range r.Plan.DoorsAt(r.Now()) {
+		if door >= r.Plan.Peers {
+			hints = append(hints, wire.Hint{ID: r.Peers[door].ID, Addr: r.addrOf(door, 0)})
+		}
+	}
+	return hints
+}
+
 func (r *Rack) addrOf(index, moves int) string {
 	if r.Plan.Members[index].Class.NAT {
 		return ""

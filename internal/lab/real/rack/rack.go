@@ -172,7 +172,7 @@ func (r *Rack) startClient(seat traffic.Seat) error {
 	if config.Lane.Restarts = r.Restarts; r.Restarts > 0 {
 		config.Lane.From = r.Now()
 	}
-	app, disconnect, err := traffic.Start(config, r.zero, r.world.Join(r.world.AppNode(seat.App), r.zero), beforeWrite)
+	app, disconnect, err := traffic.Start(config, r.zero, r.world.Join(r.world.AppNode(seat.App), r.zero), beforeWrite, r.joinedDoors)
 	if err == nil {
 		r.apps, r.release = append(r.apps, app), append(r.release, disconnect)
 	}
@@ -185,9 +185,10 @@ func (r *Rack) scout() {
 		if at += time.Duration(rand.ExpFloat64() / r.Lookups * float64(time.Second)); at >= r.Plan.Duration.Duration || !r.Await(at) {
 			return
 		}
-		began := at
+		began, fresh := at, *file
+		fresh.Peers = append(r.joinedDoors(), file.Peers...)
 		r.workers.Go(func() {
-			if lookup, err := traffic.Scout(r.ctx, file, network, ring.Position(rand.Uint64())); err == nil {
+			if lookup, err := traffic.Scout(r.ctx, &fresh, network, ring.Position(rand.Uint64())); err == nil {
 				lookup.At = began
 				r.recorder.Lookup(lookup)
 			} else if r.ctx.Err() == nil {

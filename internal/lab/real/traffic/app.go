@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/load"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/transport"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // Seat is one client of a plan, and the host that runs it.
@@ -45,13 +46,16 @@ func Seats(p *plan.Plan, hosts int, clientRate float64) (seats []Seat) {
 }
 
 // Start connects a client of config.File and schedules its load. Config's Clock, Client, Cold and
-// Position are filled in here. No write is sent until beforeWrite has returned.
-func Start(config load.Config, zero time.Time, network transport.Network, beforeWrite func(context.Context)) (app *App, disconnect func() error, err error) {
+// Position are filled in here. No write is sent until beforeWrite has returned. A new client is
+// told of doors as well as the file's peers.
+func Start(config load.Config, zero time.Time, network transport.Network, beforeWrite func(context.Context), doors func() []wire.Hint) (app *App, disconnect func() error, err error) {
 	if config.Position, err = Positions(config.File); err != nil {
 		return nil, nil, err
 	}
 	connect := func() (*ringcohort.Client, error) {
-		return ringcohort.Connect(config.File, ringcohort.Network(network))
+		file := *config.File
+		file.Peers = slices.Concat(doors(), file.Peers)
+		return ringcohort.Connect(&file, ringcohort.Network(network))
 	}
 	send := func(ctx context.Context, via *ringcohort.Client, txn client.Txn) (client.Reply, error) {
 		if txn.Writes() {
