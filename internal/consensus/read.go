@@ -16,10 +16,12 @@ import (
 // applied the write or will not sign, so a stale answer cannot collect q signatures.
 
 const (
-	// Reads wait to share a round while another round or a block is out: for a third of a round
-	// trip, within these bounds. Each round costs every voter a signature and two messages.
-	readGap    = 10 * time.Millisecond
-	maxReadGap = 30 * time.Millisecond
+	// Each round costs every voter a signature and two messages. So while another round or a block
+	// is out, reads wait to share one, for a part of the time that rounds are taking: voters that
+	// fall behind then get fewer. manyReads are worth a round anyway.
+	readGap        = 10 * time.Millisecond
+	roundsInFlight = 3
+	manyReads      = 256
 	// readLife is how long a read may wait before its client is taken to have moved on.
 	readLife        = 5 * time.Second
 	maxWaitingReads = 1 << 15
@@ -59,6 +61,7 @@ type readRound struct {
 type reads struct {
 	waiting []waitingRead
 	rounds  []*readRound
+	takes   host.Pace
 	sent    time.Duration
 	window  window
 }
@@ -156,11 +159,7 @@ func (r *Replica) sendReads() {
 	if len(s.waiting) == 0 {
 		return
 	}
-	gap := min(max(r.quorumRTT()/3, readGap), maxReadGap)
-	if r.Reachable() < r.cohort.Quorum() {
-		gap = r.patience() / 2
-	}
-	if wait := s.sent + gap - now; wait > 0 && (len(s.rounds) > 0 || l.flight != nil) {
+	if wait := s.sent + r.gapBetweenRounds() - now; wait > 0 && (len(s.rounds) > 0 || l.flight != nil) {
 		l.wake.Within(wait)
 		return
 	}
@@ -170,6 +169,17 @@ func (r *Replica) sendReads() {
 		l.wake.Within(readGap)
 	} else if len(s.waiting) > 0 {
 		l.wake.Within(readLife / 4)
+	}
+}
+
+func (r *Replica) gapBetweenRounds() time.Duration {
+	switch s := &r.lead.reads; {
+	case r.Reachable() < r.cohort.Quorum():
+		return r.patience() / 2
+	case len(s.waiting) >= manyReads:
+		return readGap
+	default:
+		return max(s.takes.Mean/roundsInFlight, readGap)
 	}
 }
 
@@ -298,6 +308,7 @@ func (r *Replica) onReadBallot(seat int, ballot *wire.ReadBallot) {
 	}
 	r.paceAnswers(s, round)
 	s.rounds = slices.Delete(s.rounds, i, i+1)
+	s.takes.Measure(r.Host.Elapsed() - round.sent)
 	var replies outbox[wire.ProvenAnswer]
 	for i, read := range round.reads {
 		replies.add(read.client, wire.ProvenAnswer{Answer: round.answers[i], Index: uint32(i), Path: round.tree.Path(i)})

@@ -15,9 +15,11 @@ import (
 const (
 	// These keep standing in a small load, since clients ask other voters when an arc is slow too.
 	standInGap    = 50 * time.Millisecond
-	standInReads  = 64
+	standInReads  = 256
 	standInRounds = 2
-	standInBytes  = 256 << 10
+	// secondingGap is for a coordinator that is still proposing, and so most likely just slow.
+	secondingGap = 250 * time.Millisecond
+	standInBytes = 256 << 10
 )
 
 func (r *Replica) standIn(from host.Sender, read *wire.Read) {
@@ -29,7 +31,11 @@ func (r *Replica) standIn(from host.Sender, read *wire.Read) {
 		}
 	}
 	if idle && len(s.waiting) > 0 {
-		r.Host.After(s.sent+standInGap-now, r.sendStandIns)
+		gap := standInGap
+		if now-r.voting.heard < secondingGap {
+			gap = secondingGap
+		}
+		r.Host.After(s.sent+gap-now, r.sendStandIns)
 	}
 }
 
