@@ -94,7 +94,7 @@ func SendLong(h host.Host, to host.Addr, m wire.Message) {
 // block's parcels, the other voters are left to fetch it, since it would hold up all that follows.
 func (r *Replica) sendProposal(p *wire.Proposal) (size int) {
 	if size = p.Block.Msgsize(); size < parcel.MinBytes {
-		r.sendToVoters(p, 0)
+		r.sendToVoters(p, r.absent())
 		return size
 	}
 	forms := make([]wire.Message, len(r.cohort.Voters))

@@ -116,7 +116,7 @@ func (r *Replica) advance() {
 			r.propose(b)
 		} else if l.announced != r.safety.High {
 			l.announced = r.safety.High
-			r.sendToVoters(&wire.Chain{Cohort: r.cohort.ID, High: l.announced}, 0)
+			r.sendToVoters(&wire.Chain{Cohort: r.cohort.ID, High: l.announced}, r.absent())
 		}
 	}
 	if l.flight == nil && l.pool.Len() > 0 {

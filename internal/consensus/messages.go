@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"math/bits"
+
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -127,6 +129,20 @@ func (r *Replica) sendToVoters(m wire.Message, skip uint64) {
 			r.send(voter.ID, m)
 		}
 	}
+}
+
+// absent has the seats of the voters that are down, if the others make a super-majority. Whatever
+// was sent to them would pile up, and all arrive when a cut healed. Fetching it costs far less.
+func (r *Replica) absent() (seats uint64) {
+	for seat, voter := range r.cohort.Voters {
+		if r.down(voter.ID) {
+			seats |= 1 << seat
+		}
+	}
+	if bits.OnesCount64(seats) > r.cohort.Faults() {
+		return 0
+	}
+	return seats
 }
 
 // sendAfterSync signs only once everything written so far is durable.

@@ -20,6 +20,7 @@ const (
 	// is out, reads wait to share one, for a part of the time that rounds are taking: voters that
 	// fall behind then get fewer. manyReads are worth a round anyway.
 	readGap        = 10 * time.Millisecond
+	maxReadGap     = 120 * time.Millisecond
 	roundsInFlight = 3
 	manyReads      = 256
 	// readLife is how long a read may wait before its client is taken to have moved on.
@@ -62,8 +63,10 @@ type reads struct {
 	waiting []waitingRead
 	rounds  []*readRound
 	takes   host.Pace
-	sent    time.Duration
-	window  window
+	// lastLarge is whether the last round had large answers, which the window paces instead.
+	lastLarge bool
+	sent      time.Duration
+	window    window
 }
 
 func (s *reads) behindIntents() (queries []*wire.Query) {
@@ -165,7 +168,7 @@ func (r *Replica) sendReads() {
 	}
 	view, wrap := r.leadsView()
 	if round := r.takeReads(view); round != nil {
-		r.sendToVoters(wrap(round), 0)
+		r.sendToVoters(wrap(round), r.absent())
 		l.wake.Within(readGap)
 	} else if len(s.waiting) > 0 {
 		l.wake.Within(readLife / 4)
@@ -176,10 +179,10 @@ func (r *Replica) gapBetweenRounds() time.Duration {
 	switch s := &r.lead.reads; {
 	case r.Reachable() < r.cohort.Quorum():
 		return r.patience() / 2
-	case len(s.waiting) >= manyReads:
+	case len(s.waiting) >= manyReads || s.lastLarge:
 		return readGap
 	default:
-		return max(s.takes.Mean/roundsInFlight, readGap)
+		return min(max(s.takes.Mean/roundsInFlight, readGap), maxReadGap)
 	}
 }
 
@@ -243,7 +246,7 @@ func (r *Replica) openRound(s *reads, round *readRound) *wire.ReadRound {
 	round.vote, round.tree = r.readVote(round.answers)
 	round.digest = r.Trust.Digest(lineage.PurposeRead, &round.vote)
 	ask.Answers = round.vote.Answers
-	s.rounds, s.sent = append(s.rounds, round), round.sent
+	s.rounds, s.sent, s.lastLarge = append(s.rounds, round), round.sent, round.large > 0
 	r.send(r.self, &wire.ReadBallot{Cohort: r.cohort.ID, ID: round.id, Signature: r.Signer.Sign(round.digest)})
 	return ask
 }

@@ -63,18 +63,18 @@ func (s seats) rest() seats { return s & (s - 1) }
 
 // Errand is one request, which is retried until it is answered or cancelled.
 type Errand struct {
-	courier *Courier
-	kind    kind
-	at      ring.Position
-	hash    wire.Hash
-	entry   *wire.Entry
-	query   *wire.Query
-	confirm bool
-	done    func(Delivery)
-	twin    *Errand
-	born    time.Duration
-	sent    bool
-	tries   int
+	courier        *Courier
+	kind           kind
+	at             ring.Position
+	hash           wire.Hash
+	entry          *wire.Entry
+	query          *wire.Query
+	confirm        bool
+	done           func(Delivery)
+	twin           *Errand
+	born           time.Duration
+	sent, answered bool
+	tries          int
 
 	// An errand is on a route or in a lookup, at index. Once ended it keeps its last route.
 	route  *route
@@ -136,6 +136,7 @@ func (e *Errand) ended() bool { return e.done == nil }
 
 func (e *Errand) finish(delivery Delivery) {
 	if done := e.done; done != nil {
+		e.answered = true
 		e.Cancel()
 		done(delivery)
 	}

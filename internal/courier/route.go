@@ -15,9 +15,11 @@ const (
 	// broadcastBytes is the largest request that is sent to all voters just because of silence.
 	broadcastBytes = 64 << 10
 	// sweepGap makes errands that fall due close together share their retry.
-	sweepGap  = 20 * time.Millisecond
-	alertGap  = time.Second
-	lookupGap = time.Second
+	sweepGap = 20 * time.Millisecond
+	// lapseMemory outlasts the proofs of other errands, which say nothing of the one that lapsed.
+	lapseMemory = 15 * time.Second
+	alertGap    = time.Second
+	lookupGap   = time.Second
 )
 
 // route is the way to one cohort, and the errands that wait for it. They share one timer.
@@ -56,9 +58,9 @@ type flow struct {
 	provedAt, newest time.Duration
 	detour           detour
 	crowd            crowd
-	// lapsed is how long an errand was given, if since the last proof one was cancelled before every
-	// voter had been asked. Patience that outlasts the callers would ask a dead coordinator for ever.
-	lapsed time.Duration
+	// lapsed is how long an errand was given that was cancelled with no retry, or in an outage before
+	// every voter had been asked. Patience that outlasts the callers would ask one voter for ever.
+	lapsed, lapsedAt time.Duration
 }
 
 func (c *Courier) routeTo(cohort *lineage.Proved) *route {
@@ -158,8 +160,10 @@ func (r *route) drop(e *Errand) {
 	f := &r.flows[e.kind]
 	f.crowd.waiting--
 	r.promises.broken |= e.promise.by
-	if given := r.courier.host.Elapsed() - e.began; given >= eagerWait && e.round < 2 && f.provedAt <= e.began {
-		f.lapsed = given
+	now := r.courier.host.Elapsed()
+	unproved := e.round == 0 && !e.answered || e.round < 2 && f.provedAt <= e.began
+	if given := now - e.began; given >= eagerWait && unproved {
+		f.lapsed, f.lapsedAt = given, now
 	}
 	if r.errands.remove(e); len(r.errands) == 0 {
 		c := r.courier
@@ -187,7 +191,7 @@ func (r *route) ask(e *Errand, voters seats) {
 func (r *route) patience(k kind) time.Duration {
 	f := &r.flows[k]
 	wait := r.courier.patience(k, f.Pace)
-	if f.lapsed > 0 {
+	if f.lapsed > 0 && (f.provedAt < f.lapsedAt || r.courier.host.Elapsed()-f.lapsedAt < lapseMemory) {
 		return min(wait, max(f.lapsed/4, leastWait[k]))
 	}
 	return wait
@@ -319,7 +323,6 @@ func (r *route) linkDown(id wire.Key) {
 // become slow would never be measured, but an outage must not pass for slowness.
 func (r *route) measure(e *Errand, now time.Duration) {
 	f := &r.flows[e.kind]
-	f.lapsed = 0
 	sample := min(now-e.began, 2*r.patience(e.kind))
 	f.Measure(sample)
 	r.courier.pace[e.kind].Measure(sample)
