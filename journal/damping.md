@@ -137,4 +137,4 @@ since a split sends it to a copy anyway. It was not built for that case.
 It does help when the same arc wants the peer back. The shorter wait put more changes inside cuts, where views are wrong for seconds
 at a time, and 3 of 1,143 `audit-cuts` runs bounced, against 1 of 1,112 before. Making a recall wait 5 s had not been enough: two of those
 peers were dropped for an absence that was already over, and the third was recalled by a new coordinator that had never known it as a member.
-Such a peer now follows the arc for 2 minutes, and a recall replays blocks.
+Such a peer now follows the arc for 2 minutes, and a recall replays blocks. None of the next 3,668 runs bounced.
