@@ -20,6 +20,15 @@ censors stalled writes for 3.4 s whenever its first member got the role back, ag
 else holds the entry, so nobody blamed it. Taking the role and passing it outward within 5 s now counts as a failure, and those
 stalls are gone.
 
+## Renewals
+
+In 2 of 1,600 runs with cuts, one coordinator went through hundreds of terms and committed nothing. The voters shunned every other
+that could coordinate, so their first complaint named its own next turn. A renewal gives an entry no more time, so they complained
+again as each term began. Now a renewed term gets one patience before the next renewal is asked for.
+
+That alone left a hole. Each renewal restarts the count of complaints after which shunned voters are asked, so a coordinator that
+really had failed kept the role: in a test with two public voters, a write timed out. Voters with no other choice now ask the shunned at once.
+
 ## Load
 
 At 2,000 real peers, 9 arcs disagreed on their coordinator during a burst of reads. We could not replay that, so we loaded one

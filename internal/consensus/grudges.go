@@ -85,8 +85,13 @@ func (r *Replica) unwanted() bool {
 	present := r.Coordinator()
 	unchosen := r.term == 0 && r.Host.Elapsed()-r.terms.began < complaintLife
 	shunned := r.Shuns(present) && (unchosen || r.Barred(present))
-	return (shunned || r.crawling()) && slices.ContainsFunc(r.cohort.Coordinators(), func(id wire.Key) bool {
-		return id != present && !r.Shuns(id) && !r.down(id)
+	return (shunned || r.crawling()) && r.hasHeir()
+}
+
+// hasHeir reports whether a voter that is neither down nor shunned could take over.
+func (r *Replica) hasHeir() bool {
+	return slices.ContainsFunc(r.cohort.Coordinators(), func(id wire.Key) bool {
+		return id != r.Coordinator() && !r.Shuns(id) && !r.down(id)
 	})
 }
 

@@ -84,17 +84,22 @@ func (r *Replica) checkCoordinator() {
 
 // complainToSuccessors asks one more of the next coordinators at each attempt. Those known to
 // be down are asked too but not counted, so that voters whose views differ still agree on one.
-// The present coordinator's own next turn comes last, since no other may be alive.
+// The present coordinator's own next turn comes last, since no other may be alive. If all others
+// are shunned they are asked like any, or it could renew its term for as long as the grudges last.
 func (r *Replica) complainToSuccessors() {
-	turns := uint64(len(r.cohort.Coordinators()))
+	turns, choosy := uint64(len(r.cohort.Coordinators())), r.hasHeir()
 	for term, asked := r.term+1, 0; term <= r.term+turns && asked < r.terms.attempts; term++ {
 		next := r.cohort.Coordinator(term)
-		if r.Shuns(next) && r.terms.attempts <= shunnedAfter {
+		shunned := r.Shuns(next) && (choosy || r.Barred(next))
+		if shunned && r.terms.attempts <= shunnedAfter {
 			continue
+		}
+		if next == r.Coordinator() && r.Host.Elapsed()-r.terms.began < r.patience() {
+			continue // or an overdue entry would end each renewed term before it could commit anything
 		}
 		r.showPledge(next)
 		r.complain(term)
-		if !r.down(next) && !r.Shuns(next) {
+		if !r.down(next) && !shunned {
 			asked++
 		}
 	}
