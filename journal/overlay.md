@@ -12,7 +12,7 @@ offers within about 10 s. Nearly half cannot be dialled, and some of the rest li
 
 So a report of death only starts a check. Pinging all 96 neighbours every 10 s would have used most of
 the message budget by arithmetic, so four guards follow each peer and tell the rest. Idle upkeep measured
-4.5 messages a second at 32 peers and 6.7 at 40,000. In a 300-peer ring without liars, a join, crash or
+4.5 messages a second at 32 peers and 6.7 at 40,000, and 6.0 once calm neighbours were pinged every 90 s and not every 30. In a 300-peer ring without liars, a join, crash or
 silent loss was known to the nearest 64 within 6 s.
 
 ## Wrong guesses
@@ -29,8 +29,34 @@ silent loss was known to the nearest 64 within 6 s.
   every reply was late, the first to arrive condemned a peer whose own was a lost packet behind. With those mended, the slowest of 20
   joins among liars at 40,000 peers took 7 s, where it had taken 38.
 
+- Then 7 seeds of 32 still failed, and wider sweeps found more:
+
+  | Cause | Remedy |
+  |---|---|
+  | A reading from an overload was kept, and passed on a minute later | It is dropped when the other end pings |
+  | A ping sent with the check's own counted as proof that all was well, though an overload began between the two answers | The witness must be sent 0.5 s later. That exposed checks that opened in an overload and closed after it, so the last three peers' times now count |
+  | The one call after a rumour of a return went into a dial that had begun during the cut | Six calls |
+  | A newcomer's surveys all went to one side | Sides take turns |
+  | A newcomer with exactly 96 neighbours took them for the ring, and so looked for no more | A full set is never counted as the whole |
+  | Both of a newcomer's addresses led to liars | None is possible. The test now always gives one liar and one honest peer |
+
+## Starting together
+
+With 32 greetings a round, each founder dialled 58 times in the busiest second. At 1 ms for each end, 160 peers on one host would want
+19 cores. At 8 dials a round it is 16, or 5 cores. Letting the lower id dial first as well took the dials at 40,000 from 85 a peer to 80, and
+the open links from 171 to 160. Pacing every greeting slowed joins among liars from 5 s to 8, so only a start from disk is paced.
+
 ## Open
 
-- 3 seeds of 16 still fail a test. In one, both of a newcomer's addresses lead to liars. The other two miss a limit: 10 s to rejoin,
-  and 4.5 s to see a coordinator down.
-- Fingers are checked every 50 s, so just after a storm only 95% of lookups took 3 hops or fewer.
+- The suite passes on 89 of seeds 1 to 100. It now runs 40 overloads for each seed, and several new tests.
+
+  | Seeds | Failure |
+  |---|---|
+  | 14, 29, 56 | One false alarm, in 3 of 4,000 overloads: two at an overload's edge, and one when a message took about 2 s |
+  | 62, 70, 72, 77 | A size estimate 10 to 13% out, within half a minute of joins |
+  | 64, 76 | After a tenth of the peers vanish, 96 to 97% of last hops land, and the test asks for more |
+  | 80 | A dial-out peer does not see a dial-out newcomer live after 30 s among liars. Not traced |
+  | 97 | A founder is wrong about its 64th nearest peer. Probably over 48 of them lie on one side. Not traced |
+
+- A few joins in a hundred take 13 to 25 s to reach all of the 64 nearest. I guessed that a liar's answer ended the newcomer's fast
+  search early. Mending that changed nothing (slowest of 150 at 6,000 peers: 18 s, then 17), and the cause is not known.

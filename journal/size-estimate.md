@@ -23,3 +23,6 @@ cut that is noticed a few peers at a time would pass as many small drops.
   still changing. Asking for 16 s after each 10% change in the local figure gave 3.4% after 16 s.
 - Two newcomers that had found only each other reported a ring of two, with full confidence. A peer now
   has no figure until it meets one that has.
+- Any ten samples seemed enough. At 170 peers, the 14 that had come first lay side by side and were 11% out. In a cut, a mix of
+  stale and fresh ones read 228 for 200, and became the baseline. A reading now needs three quarters of the slots, and a
+  confidence of 0.75 to raise the baseline.
