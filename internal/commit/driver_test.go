@@ -50,6 +50,35 @@ func TestAnArcFinishesWhatItsClientLeft(t *testing.T) {
 	require.EqualValues(t, 30, w.balance(y))
 }
 
+func TestTheWaitForSlowClientsPassesWithThem(t *testing.T) {
+	for name, idle := range map[string]bool{"idle": true, "quiet": false} {
+		t.Run(name, func(t *testing.T) {
+			w, d, x, y := bank(t)
+			f := w.arcs[0].finisher
+			report := func(count int, step wire.Step, verdict wire.Verdict) {
+				for i := range count {
+					f.Committed([]wire.Result{{Ticket: wire.Ticket{Body: wire.Hash{byte(i)}, Step: step}, Verdict: verdict}})
+				}
+			}
+			resolveIn := func(count int, took time.Duration) {
+				report(count, wire.StepVote, wire.VerdictYes)
+				w.pass(took)
+				report(count, wire.StepResolve, wire.VerdictDone)
+			}
+			resolveIn(200, 1400*time.Millisecond)
+			require.Greater(t, f.wait(), 4*time.Second)
+			for range 5 {
+				if w.pass(2 * time.Second); !idle {
+					resolveIn(1, 200*time.Millisecond)
+				}
+			}
+			w.abandon(d, transfer(x, y, 30))
+			w.pass(2 * time.Second)
+			require.EqualValues(t, 970, w.balance(x))
+		})
+	}
+}
+
 func TestAnIntentIsFreedAfterItsSignersCardExpires(t *testing.T) {
 	w, d, x, y := bank(t)
 	device := identity.AdmitDevice(w.Trust.Ring, w.Signer, wire.Device{Key: w.Signer.Key(), Expires: wire.TimeOf(w.Now().Add(time.Second))})

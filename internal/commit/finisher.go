@@ -16,6 +16,8 @@ const (
 	// grace is how long an intent is left to its client. Finishing one early is safe, but wasteful.
 	grace    = 1500 * time.Millisecond
 	maxGrace = 5 * time.Second
+	// usualLife is how long the clients' past slowness counts.
+	usualLife = 5 * time.Second
 	// lookEvery spaces out the scans for intents.
 	lookEvery = 250 * time.Millisecond
 	// jobTime ends a job whose arcs do not answer, so that other intents get a turn.
@@ -35,8 +37,8 @@ type Finisher struct {
 	// young has when each intent that is still in its grace was seen, and byAge their order.
 	young map[wire.Hash]time.Duration
 	byAge []sighting
-	// usual is how long clients have lately taken to resolve their intents.
-	usual time.Duration
+	// usual is how long clients have lately taken to resolve their intents, as of measured.
+	usual, measured time.Duration
 	// overdue is whether the state may hold an intent that is neither young nor a job's.
 	overdue bool
 	cursor  []byte
@@ -85,7 +87,7 @@ func (f *Finisher) Committed(results []wire.Result) {
 		}
 		if result.Ticket.Step == wire.StepResolve && result.Verdict == wire.VerdictDone {
 			if seen, ok := f.young[body]; ok {
-				f.usual += (f.host.Elapsed() - seen - f.usual) / 32
+				f.measure(f.host.Elapsed() - seen)
 				delete(f.young, body)
 			}
 		} else if _, known := f.young[body]; result.Verdict == wire.VerdictYes && !known {
@@ -94,13 +96,27 @@ func (f *Finisher) Committed(results []wire.Result) {
 	}
 }
 
+// measure gives a rare sample more weight, or a quiet arc would remember its last burst for minutes.
+func (f *Finisher) measure(took time.Duration) {
+	now := f.host.Elapsed()
+	weight := min(max(float64(now-f.measured)/float64(usualLife), 1.0/32), 1)
+	f.usual, f.measured = f.usual+time.Duration(weight*float64(took-f.usual)), now
+}
+
+// wait is longer in a slow ring, where finishing what clients are about to finish would only slow it more.
+func (f *Finisher) wait() time.Duration {
+	if f.host.Elapsed()-f.measured > usualLife {
+		return grace
+	}
+	return min(max(grace, 3*f.usual), maxGrace)
+}
+
 func (f *Finisher) notice(body wire.Hash) {
 	if len(f.byAge) == maxYoung {
 		f.lookAgain(grace)
 		return
 	}
-	// In a slow ring, finishing what clients are about to finish would only slow it more.
-	now, wait := f.host.Elapsed(), min(max(grace, 3*f.usual), maxGrace)
+	now, wait := f.host.Elapsed(), f.wait()
 	f.young[body] = now
 	f.byAge = append(f.byAge, sighting{body, now + wait})
 	f.alarm.Within(wait)
