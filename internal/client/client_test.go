@@ -218,6 +218,21 @@ func TestSilenceIsRetryableAndNamesTheArc(t *testing.T) {
 	require.ErrorContains(t, e, e.RequestID)
 }
 
+func TestBusyKeysAreNotBlamedOnTheNetwork(t *testing.T) {
+	w := newWorld(t)
+	w.do(put("k", "v"))
+	execute := w.Execute
+	w.Execute = func(arc ring.Arc, entry *wire.Entry, body *wire.Txn) wire.Result {
+		return wire.Result{Ticket: execute(arc, entry, body).Ticket, Verdict: wire.VerdictRetry}
+	}
+	for range 10 { // some time out between attempts, and some during one
+		_, err := w.try(Txn{Ops: []Op{put("k", "w")}})
+		require.True(t, err.(*Error).Retryable())
+		require.ErrorContains(t, err, "kept the keys busy")
+		require.NotContains(t, err.Error(), "voters answered")
+	}
+}
+
 func TestAWriteThatNeverLeftIsUnavailable(t *testing.T) {
 	w := newWorld(t)
 	for _, p := range w.Peers {

@@ -154,11 +154,10 @@ func (r *request) committed(outcome commit.Outcome) {
 	if err.Code == CodeOutcomeUnknown && !r.writes {
 		err.Code = CodeUnavailable
 	}
-	if err.Retryable() {
-		r.timedOut(outcome.Progress)
-		if err = stuck(err.Code, outcome.Progress); outcome.Detail != "" {
-			err.Message += " (" + outcome.Detail + ")"
-		}
+	if p := outcome.Progress; p != nil {
+		r.timedOut(*p)
+		err = stuck(err.Code, *p)
+		err.Message += " (" + outcome.Detail + ")"
 	}
 	r.fail(err)
 }

@@ -40,8 +40,8 @@ type Outcome struct {
 	// sending of the request committed, their verdict is VerdictDuplicate.
 	Txn    wire.Txn
 	Proofs []courier.Delivery
-	// Progress describes an arc that did not answer in time.
-	Progress courier.Progress
+	// Progress describes an arc that did not answer in time. It is nil if no arc is to blame.
+	Progress *courier.Progress
 }
 
 // errand is a request under way.

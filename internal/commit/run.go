@@ -38,6 +38,8 @@ type run struct {
 	floor wire.Time
 	// doubt is whether an attempt was sent and has no certified no.
 	doubt bool
+	// busyUntil is how long an arc's last "try again" explains a wait better than silence does.
+	busyUntil time.Duration
 }
 
 func (r *run) begin() {
@@ -196,7 +198,7 @@ func (r *run) refused(d *courier.Delivery) {
 	}
 	switch {
 	case result.Verdict == wire.VerdictRetry:
-		r.floor = max(r.txn.Deadline, result.Floor)
+		r.floor, r.busyUntil = max(r.txn.Deadline, result.Floor), r.host.Elapsed()+slowAfter
 	case result.Verdict == wire.VerdictTooOld && blockTime <= r.txn.Deadline:
 		r.finish(tooOld)
 		return
@@ -227,10 +229,12 @@ func merge(votes []courier.Delivery, ops int) []wire.OpResult {
 }
 
 func (r *run) timeOut(silent []courier.Progress) {
-	outcome := Outcome{Code: Unavailable, Detail: "the keys stayed busy until the timeout"}
-	if len(silent) > 0 {
+	outcome := Outcome{Code: Unavailable, Detail: "the timeout came before the next attempt could be sent; try a longer one"}
+	if r.host.Elapsed() < r.busyUntil {
+		outcome.Detail = "other transactions kept the keys busy until the timeout; try again, or with a longer timeout"
+	} else if len(silent) > 0 {
 		outcome.Detail = "an arc did not answer before the timeout"
-		outcome.Progress = slices.MinFunc(silent, func(a, b courier.Progress) int { return (a.Answered - a.Need) - (b.Answered - b.Need) })
+		outcome.Progress = new(slices.MinFunc(silent, func(a, b courier.Progress) int { return (a.Answered - a.Need) - (b.Answered - b.Need) }))
 	}
 	if a := r.attempt; a != nil {
 		a.stop()
