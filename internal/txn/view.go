@@ -34,7 +34,7 @@ type View struct {
 // Answer runs a query. It is not ok while an intent is in the way, or if the query is malformed.
 func (v *View) Answer(q *wire.Query) (wire.Answer, bool) {
 	answer, ok := Answer(v.State, v.At.Arc, q)
-	if ok || v.At.Rules < foreseeable || validateQuery(v.At.Arc, q) != nil {
+	if ok || v.At.Rules < foreseeable || slices.ContainsFunc(q.Ops, isListing) || validateQuery(v.At.Arc, q) != nil {
 		return answer, ok
 	}
 	if v.ahead == nil {
@@ -48,13 +48,14 @@ func (v *View) Answer(q *wire.Query) (wire.Answer, bool) {
 	return Answer(v.ahead.layer, v.At.Arc, q)
 }
 
+// isListing picks the ops that must wait for the block. In ahead, their answers would depend on
+// which gets had come before.
+func isListing(op wire.Op) bool { return op.Kind != wire.OpGet }
+
 // resolutionsFor has one for each intent in a query's way, or else none at all.
 func (v *View) resolutionsFor(q *wire.Query) (bodies []wire.Hash, resolutions []Resolution) {
 	for i := range q.Ops {
 		op := &q.Ops[i]
-		if op.Kind != wire.OpGet {
-			return nil, nil
-		}
 		c := cell{key: headKey(readPosition(q.App, op), q.App, op.Name)}
 		c.load(v.ahead.layer)
 		for _, lock := range c.head.Locks {

@@ -52,3 +52,22 @@ func TestRules1GiveAnAddItsVersionWhenItIsResolved(t *testing.T) {
 	a.Commit(resolution)
 	require.Equal(t, a.Height<<16+1, a.read(get(x)).Version)
 }
+
+// A coordinator may answer a get and then leave it out of the round, for want of room. Voters
+// never see that get, and refuse the whole round if another answer rested on it.
+func TestAListingDoesNotRestOnAnEarlierGet(t *testing.T) {
+	a, b, x, y := twoArcs(t)
+	request := a.request(put(x, "new"), put(y, "new"))
+	a.expect(wire.VerdictYes, request)
+	yes := b.expect(wire.VerdictYes, request)
+	resolution := txn.Unsigned(wire.StepResolve, request, txn.Evidence(&yes))
+	listing := a.query(wire.Op{Kind: wire.OpScan, Item: uint64(a.Context.Arc.Start)})
+
+	_, voterAnswers := a.View(resolution).Answer(listing)
+	require.False(t, voterAnswers)
+	coordinator := a.View(resolution)
+	_, ok := coordinator.Answer(a.query(get(x)))
+	require.True(t, ok)
+	_, ok = coordinator.Answer(listing)
+	require.False(t, ok)
+}
