@@ -220,6 +220,16 @@ func (e *end) receive(m wire.Message, bytes int) {
 	p.hearing = nil
 }
 
+// ping is how the transport finds that the other side lost the connection with its power.
+func (e *end) ping() {
+	h, other := e.process.host, e.other
+	h.cause(h.shard.now+h.flight(e.far), event{host: e.far, call: &call{fire: func() {
+		if other.process.dead && !other.process.host.off && other.passable() {
+			other.signal(e.reset)
+		}
+	}}})
+}
+
 // signal has the other side act, after all that was sent before.
 func (e *end) signal(act func()) {
 	h, far := e.process.host, e.other.process

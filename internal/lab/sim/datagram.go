@@ -84,8 +84,12 @@ func (h *Host) land(from *Process, run uint64, packet *wire.Packet, bytes int) {
 
 func (c carrier) SendOnLink(to host.Addr, message []byte) bool {
 	e := c.linkTo(to, false)
-	if e != nil && message != nil {
+	switch {
+	case e == nil:
+	case message != nil:
 		e.send(mustDecode(message), false)
+	case e.other != nil && e.passable():
+		e.ping()
 	}
 	return e != nil
 }
