@@ -56,6 +56,7 @@ func (r *request) timedOut(p courier.Progress) {
 	if !p.Located || !ok {
 		return
 	}
+	c.driver.NoteLoss()
 	if i := slices.IndexFunc(c.outages, func(o *outage) bool { return o.arc == p.Arc }); i >= 0 {
 		c.outages[i].patience = max(c.outages[i].patience, r.timeout)
 	} else if len(c.outages) < maxOutages {

@@ -78,6 +78,9 @@ func (d *Driver) resolutionEnded() {
 // NoteRead says that a position is being read, which intents there would hold up.
 func (d *Driver) NoteRead(at ring.Position) { d.schedule.read(at) }
 
+// NoteLoss says that an arc has let a request time out, so that others may be out too.
+func (d *Driver) NoteLoss() { d.schedule.noteLoss() }
+
 func (d *Driver) observe(result *courier.Delivery) {
 	d.clock.reached(timeOf(result))
 	d.schedule.observe(resultOf(result))

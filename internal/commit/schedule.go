@@ -22,6 +22,10 @@ const (
 	hotReads        = 16
 	readsRatio      = 4
 	readsHalveEvery = 20 * time.Second
+	// A lost arc casts doubt on the others for doubtFor, and afresh at most once in doubtEvery, so
+	// that an overloaded ring gets few probes.
+	doubtFor   = 5 * time.Minute
+	doubtEvery = 10 * time.Second
 	// maxNotes bounds each of the schedule's tables, which only guide it.
 	maxNotes = 4096
 )
@@ -34,6 +38,8 @@ type schedule struct {
 	troubled map[ring.Arc]bool
 	// heard is when each arc last gave a result. One that is answering is only slow.
 	heard map[ring.Arc]time.Duration
+	// lostAt is when an arc last let a request time out, or 0.
+	lostAt time.Duration
 	// reads counts those of positions that transactions have spanned.
 	reads  map[ring.Position]int
 	halved time.Duration
@@ -167,20 +173,32 @@ func (s *schedule) suspect(silent []courier.Progress) {
 	}
 }
 
-// suspects are a transaction's positions in troubled arcs, or none if it lies in one arc.
+// noteLoss puts every arc in doubt until it has answered again. A cut takes a third of a large
+// ring's arcs, and finding each by an intent would freeze a key every time.
+func (s *schedule) noteLoss() {
+	if now := s.host.Elapsed(); s.lostAt == 0 || now-s.lostAt >= doubtEvery {
+		s.lostAt = now
+	}
+}
+
+// suspects are a transaction's positions in arcs that are troubled or in doubt, or none if it lies
+// in one arc.
 func (s *schedule) suspects(p post, positions []ring.Position) (suspects []ring.Position) {
-	if len(s.troubled) == 0 {
+	doubting := s.lostAt > 0 && s.host.Elapsed()-s.lostAt < doubtFor
+	if len(positions) < 2 || len(s.troubled) == 0 && !doubting {
 		return nil
 	}
 	for _, at := range positions {
-		cohort := p.cohortAt(at)
-		if cohort == nil || !s.troubled[cohort.Arc.Arc] {
-			continue
-		}
-		if cohort.Arc.Contains(positions[0]) && cohort.Arc.Contains(positions[len(positions)-1]) {
+		switch cohort := p.cohortAt(at); {
+		case cohort == nil:
+			if doubting {
+				suspects = append(suspects, at)
+			}
+		case cohort.Arc.Contains(positions[0]) && cohort.Arc.Contains(positions[len(positions)-1]):
 			return nil
+		case s.troubled[cohort.Arc.Arc] || doubting && s.heard[cohort.Arc.Arc] < s.lostAt:
+			suspects = append(suspects, at)
 		}
-		suspects = append(suspects, at)
 	}
 	return suspects
 }

@@ -50,3 +50,26 @@ func TestAHotAccountIsNotFrozenByTransfersToADeadArc(t *testing.T) {
 		require.NoError(t, call.Err)
 	}
 }
+
+func TestOneLostArcMakesTransfersWaryOfTheOthers(t *testing.T) {
+	s := newShop(t, 8, simring.Servers(48))
+	arcs := ring.Divide(3)
+	account, lost, untried := s.keyIn(arcs[0]), s.keyIn(arcs[3]), s.keyIn(arcs[5])
+	transfer := func() error {
+		_, err := s.app.Do(client.Op{Kind: client.OpAdd, Key: account, Amount: -1}, client.Op{Kind: client.OpAdd, Key: untried, Amount: 1})
+		return err
+	}
+	require.NoError(t, transfer())
+	s.Run(5 * time.Second)
+	heal := s.Partition(simring.Hosts(slices.Concat(s.Voters(arcs[3].Start)[:3], s.Voters(arcs[5].Start)[:3])...)...)
+	_, err := s.app.Get(lost)
+	require.Error(t, err)
+	require.ErrorIs(t, transfer(), &client.Error{Code: client.CodeUnavailable})
+	got, err := s.app.Get(account)
+	require.NoError(t, err)
+	require.EqualValues(t, -1, got.Number)
+
+	heal()
+	s.Run(10 * time.Second)
+	require.NoError(t, transfer())
+}
