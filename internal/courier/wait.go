@@ -81,12 +81,15 @@ func (c *Courier) takeAskLast(from wire.Key, m *wire.AskLast) {
 	for i := range m.Requests {
 		request := &m.Requests[i]
 		e := c.waiting[request.Body]
-		if e == nil || e.kind != kindSubmit || e.entry.Step != wire.StepVote || len(e.entry.Evidence) > 0 || e.route == nil {
+		for e != nil && (e.route == nil || !e.route.cohort.Arc.Contains(request.At)) {
+			e = e.twin // the same vote goes to each of its arcs
+		}
+		if e == nil || e.kind != kindSubmit || e.entry.Step != wire.StepVote || len(e.entry.Evidence) > 0 {
 			continue
 		}
 		r := e.route
 		key := waitKey{wire.Ticket{Body: e.hash, Step: wire.StepVote}, r.cohort.ID}
-		if _, before := c.waits.find(key); !before && r.seatOf(from)&e.asked != 0 && r.cohort.Arc.Contains(request.At) {
+		if _, before := c.waits.find(key); !before && r.seatOf(from)&e.asked != 0 {
 			c.waits.add(key, 0, c.host.Elapsed())
 			delivery := r.delivery()
 			delivery.Postponed = request

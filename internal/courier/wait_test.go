@@ -68,3 +68,21 @@ func TestACoordinatorCanPostponeAVoteOnlyOnce(t *testing.T) {
 		require.Equal(t, postponed, o.Postponed != nil)
 	}
 }
+
+// The coordinator has dropped the vote, so a request that is missed costs a whole patience.
+func TestAVoteIsPostponedInWhicheverOfItsArcsAsks(t *testing.T) {
+	for asker, at := range []ring.Position{low, high} {
+		w := warmWorld(t)
+		entry := w.entry()
+		lead := w.At(at).Lead()
+		w.At(low).Lead().Silent, w.At(high).Lead().Silent = true, true
+		lead.Silent, lead.Script = false, func(wire.Message) bool {
+			lead.Say(&wire.AskLast{Requests: []wire.Postponed{{Body: entry.Signed.Txns[0].Hash(), At: at}}})
+			return true
+		}
+		outcomes := [2]*outcome{w.send(low, entry), w.send(high, entry)}
+		w.Run(300 * time.Millisecond)
+		require.NotNil(t, outcomes[asker].Postponed)
+		require.Nil(t, outcomes[1-asker].Postponed)
+	}
+}
