@@ -74,6 +74,7 @@ func (r *Replica) resubmit(newCoordinator, complained bool) {
 // other voters, so that they time them too, and reports whether one is overdue.
 func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 	d, now := &r.desk, r.Host.Elapsed()
+	out := len(d.queue) > 0 && r.Reachable() < r.cohort.Quorum()
 	var late, again []wire.Entry
 	var toldBytes, againBytes, largest int
 	for _, s := range d.queue {
@@ -82,7 +83,8 @@ func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 		}
 	}
 	for _, s := range slices.Clone(d.queue) {
-		if !s.done && now-s.asked > entryLife {
+		// An arc that is out would otherwise come back to 20 s of requests that nobody waits for.
+		if !s.done && (now-s.asked > entryLife || out && r.pastDeadline(&s.entry, 0)) {
 			d.remove(s)
 		}
 		if s.done || r.Coordinator() == r.self {
