@@ -285,11 +285,11 @@ func (r *route) provedAt() time.Duration {
 	return max(r.flows[kindSubmit].provedAt, r.flows[kindRead].provedAt)
 }
 
-// resume sends the requests whose retries were put off, now that the arc has answered.
+// resume sends the overdue requests again, now that the arc has answered.
 func (r *route) resume() {
 	r.stalled = false
 	for _, e := range r.errands {
-		if e.putOff {
+		if e.putOff || e.round > 0 {
 			e.putOff, e.asked = false, e.queued
 			r.ask(e, r.leader())
 		}
