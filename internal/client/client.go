@@ -146,9 +146,12 @@ func within[T any](c *Client, timeout time.Duration, begin func(func(courier.Del
 		}
 		done(result(d))
 	})
-	timer = c.host.After(timeout, func() {
-		errand.Cancel()
-		done(none, stuck(CodeUnavailable, errand.Progress()))
+	timer = c.host.After(timeout/2, func() {
+		errand.Hurry()
+		timer = c.host.After(timeout-timeout/2, func() {
+			errand.Cancel()
+			done(none, stuck(CodeUnavailable, errand.Progress()))
+		})
 	})
 	return func() {
 		timer.Stop()

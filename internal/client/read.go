@@ -81,6 +81,11 @@ func (r *request) watch(tries time.Duration) {
 	if r.abandon == nil {
 		wait = min(wait, tries*r.client.courier.ReadPatience())
 	}
+	if untilHalf := r.left() - r.timeout/2; untilHalf > 0 {
+		wait = min(wait, untilHalf)
+	} else {
+		r.errand.Hurry()
+	}
 	r.timer = r.client.host.After(wait, r.look)
 }
 

@@ -65,6 +65,35 @@ func TestReadsDoNotWaitForANewCoordinator(t *testing.T) {
 	require.Equal(t, dead, r.Coordinator(app.Position(storedKey)))
 }
 
+func TestALostReadIsSentAgainThoughPatienceIsLongerThanItsTimeout(t *testing.T) {
+	for name, read := range map[string]func(*simring.App, func(error)){
+		"get": func(app *simring.App, done func(error)) {
+			get := client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: storedKey}}}
+			app.Client.Do(get, 2*time.Second, func(_ client.Reply, err error) { done(err) })
+		},
+		"page": func(app *simring.App, done func(error)) {
+			app.Client.List("g", "", 0, 2*time.Second, func(_ client.Page, err error) { done(err) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, app := simulated(t, sim.HostConfig{})
+			app.SetLink(sim.Link{RTT: 5 * time.Second})
+			app.Timeout = time.Minute
+			for range 20 {
+				timedGet(t, app)
+			}
+			app.SetLink(sim.Link{RTT: 80 * time.Millisecond})
+			r.Run(10 * time.Second)
+			lostUntil := r.Elapsed() + 500*time.Millisecond
+			r.Filter(func(from, _ *sim.Host, _ wire.Message) bool { return from != app.Host || r.Elapsed() > lostUntil })
+			var errs []error
+			read(app, func(err error) { errs = append(errs, err) })
+			r.Run(3 * time.Second)
+			require.Equal(t, []error{nil}, errs)
+		})
+	}
+}
+
 func TestAClientNeedsNoConnection(t *testing.T) {
 	_, app := simulated(t, sim.HostConfig{})
 	timedGet(t, app)

@@ -111,6 +111,16 @@ func (e *Errand) Cancel() {
 	}
 }
 
+// Hurry makes a read due now, if it has never been retried and nothing shows an answer on its way.
+// Patience learned in a slow spell may be longer than its caller will wait.
+func (e *Errand) Hurry() {
+	r, now := e.route, e.courier.host.Elapsed()
+	if e.kind == kindRead && r != nil && r.errands.has(e) && e.tries == 0 && e.promise.by == 0 && !r.queueMoves(e, now) {
+		e.due = now
+		r.alarm.Within(0)
+	}
+}
+
 // Progress may be called after the errand has ended.
 func (e *Errand) Progress() Progress {
 	p := Progress{Sent: e.sent, Tries: e.tries}
