@@ -10,6 +10,9 @@ import (
 // faultLag allows for a real kill or cut taking effect a little before or after it is noted.
 const faultLag = 100 * time.Millisecond
 
+// reconnectLag allows for the links that a cut broke to be dialled again.
+const reconnectLag = 2 * time.Second
+
 // checkMinority finds the requests that had no super-majority within reach, from their first
 // sending to their end, and requires that none was answered.
 func (w *world) checkMinority(h *history, p *Promise) {
@@ -69,8 +72,8 @@ func (w *world) checkHandoffs(p *Promise) {
 }
 
 // births are the times by which a cohort may have been signed: when it was first reported, by a liar
-// too, or when a voter stopped that then came back with the votes in hand. A cut that has just healed
-// may have held votes too, which were cast before another cut began.
+// too, or when a voter stopped that then came back with the votes in hand. A cut between voters that has
+// just healed may have held back the last vote too, when the others were cast before another cut began.
 func (w *world) births(old, next *cohort) []time.Duration {
 	times := []time.Duration{next.seen, next.rumoured}
 	for _, peer := range old.voters {
@@ -81,7 +84,8 @@ func (w *world) births(old, next *cohort) []time.Duration {
 		}
 	}
 	for _, healed := range w.timeline.cuts {
-		if healed.to > next.seen || healed.to < next.seen-w.Scenario.Record.StatusEvery.Duration {
+		parted := slices.ContainsFunc(old.voters, func(peer int) bool { return healed.peers[peer] != healed.peers[old.voters[0]] })
+		if !parted || healed.to > next.seen || healed.to < next.seen-w.Scenario.Record.StatusEvery.Duration-reconnectLag {
 			continue
 		}
 		for _, later := range w.timeline.cuts {

@@ -51,6 +51,21 @@ func TestOneLineage(t *testing.T) {
 			s.cut(5, 20, []int{3}, nil)
 			s.cut(10, 30, []int{0, 1}, nil)
 		}},
+		tale{"with that vote, once its link was dialled again", Held, func(s *story) {
+			handoff(s)
+			s.cut(5, 18, []int{3}, nil)
+			s.cut(10, 30, []int{0, 1}, nil)
+		}},
+		tale{"long after the earlier cut healed", Broken, func(s *story) {
+			handoff(s)
+			s.cut(5, 16, []int{3}, nil)
+			s.cut(10, 30, []int{0, 1}, nil)
+		}},
+		tale{"as a cut heals that parted no voters", Broken, func(s *story) {
+			handoff(s)
+			s.cut(5, 20, []int{4}, nil)
+			s.cut(10, 30, []int{0, 1}, nil)
+		}},
 		tale{"with votes cast during the cut that forbids it", Broken, func(s *story) {
 			handoff(s)
 			s.cut(15, 20, []int{3}, nil)
