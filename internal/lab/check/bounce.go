@@ -28,6 +28,19 @@ const refillLimit = 5 * time.Minute
 type vacancy struct {
 	arc ring.Arc
 	at  time.Duration
+	// filled has the parts of the arc whose return it has excused.
+	filled []ring.Arc
+}
+
+// fill lets a vacancy excuse one peer's return to an arc.
+func fill(vacancies []vacancy, arc ring.Arc, during span) bool {
+	i := slices.IndexFunc(vacancies, func(v vacancy) bool {
+		return v.arc.Overlaps(arc) && during.overlaps(span{v.at, v.at}) && !slices.ContainsFunc(v.filled, arc.Overlaps)
+	})
+	if i >= 0 {
+		vacancies[i].filled = append(vacancies[i].filled, arc)
+	}
+	return i >= 0
 }
 
 func (w *world) vacancies() (found []vacancy) {
@@ -40,7 +53,7 @@ func (w *world) vacancies() (found []vacancy) {
 	for peer, sample := range last {
 		if sample != nil && w.timeline.gone[peer].touch(span{never, never}) {
 			for _, held := range sample.Arcs {
-				found = append(found, vacancy{held.Arc, sample.At})
+				found = append(found, vacancy{arc: held.Arc, at: sample.At})
 			}
 		}
 	}
@@ -48,7 +61,7 @@ func (w *world) vacancies() (found []vacancy) {
 }
 
 // checkBounces totals the bytes. A peer's copies have bounced while it fetches an arc that it held
-// earlier and gave up, unless it has been away in between or another holder has left a place.
+// earlier and gave up, unless it has been away in between or takes the place that another holder left.
 func (w *world) checkBounces(p *Promise, v *Verdict) {
 	stays, stored := make([][]stay, len(w.plan.Members)), make([]uint64, len(w.plan.Members))
 	vacancies := w.vacancies()
@@ -85,9 +98,7 @@ func (w *world) follow(stays []stay, now *record.Sample, vacancies []vacancy) (_
 			continue
 		}
 		s.bouncing = s.bouncing || s.over && !w.timeline.absent(now.Peer, -1, span{s.seen - settleLimit, now.At}) &&
-			!slices.ContainsFunc(vacancies, func(v vacancy) bool {
-				return v.arc.Overlaps(s.arc) && v.at >= s.seen-refillLimit && v.at <= now.At
-			})
+			!fill(vacancies, s.arc, span{s.seen - refillLimit, now.At})
 		bouncing = bouncing || s.bouncing
 		s.seen, s.over, s.bouncing = now.At, false, s.bouncing && now.Arcs[j].Copying
 	}

@@ -167,9 +167,21 @@ func TestBouncing(t *testing.T) {
 		s.amend(4, 20, func(sample *record.Sample) { sample.HandoffBytesIn = 1000 })
 		s.amend(0, 40, func(sample *record.Sample) { sample.HandoffBytesIn = 700 })
 	}
+	twoLeaveAndReturn := func(s *story, last ...int) {
+		s.reign(0, 20, 0, 0, 1, 2, 3)
+		s.reign(20, 40, 1, 2, 3, 4, 5)
+		s.strike(39.5, plan.Kill, 3)
+		s.reign(40, 60, 2, last...)
+		s.Samples = slices.DeleteFunc(s.Samples, func(sample record.Sample) bool { return sample.Peer == 3 && sample.At > seconds(39.5) })
+		for _, peer := range last[:2] {
+			s.amend(peer, 40, func(sample *record.Sample) { sample.HandoffBytesIn = 700 })
+		}
+	}
 	judge(t, "no_bouncing",
 		tale{"back to a peer that stayed", Broken, thereAndBack},
 		tale{"back to a peer that was away", Held, func(s *story) { thereAndBack(s); s.strike(10, plan.Kill, 0); s.strike(30, plan.Start, 0) }},
+		tale{"back to fill a place", Held, func(s *story) { twoLeaveAndReturn(s, 0, 2, 4, 5) }},
+		tale{"two back for one place", Broken, func(s *story) { twoLeaveAndReturn(s, 0, 1, 2, 4) }},
 	)
 	s := newStory(t)
 	thereAndBack(s)
