@@ -21,6 +21,9 @@ We expected CometBFT to be faster without mempool gossip. It was slower with 1,0
 (3,464 against 3,964), so that is searched too. Its throughput tuning polls every 5 ms. With that and two threads, a write at 10 a second cost 617 CPU ms; with the default
 poll and one thread it cost 210, so the trickle uses those.
 
+That lesson had to be learned twice. The first published table ran etcd's puts with 4 threads, on the strength of one short search. A later search gave 22,213 a second with 4 and 25,227 with 2,
+and then a run with 2 gave 31,780. The published comparison now runs etcd both ways in every round, and quotes the better.
+
 ## Transfers that lose a race
 
 With Zipf 0.99, 63% of etcd's swaps failed at 1,024 in flight. Retrying the same pair until it commits would be the same work that Ringcohort does, but
