@@ -122,7 +122,7 @@ let the delay fall to 40 s. In the same way, passing a candidate over now means 
 That first version gave every arrival the short wait, which was simpler. But leavers who came back over a minute then made a third
 change in `storm-return`, where there had been two. A join that the coordinator saw begin gets the full delay again.
 
-The tables above this section were measured with a delay of 45 s. With today's rules, 5% in 60 s makes 216 changes, and 268 without gathering.
+The tables above this section were measured with a delay of 45 s. With the 40 s delay and the 15 s wait, 5% in 60 s makes 216 changes, and 268 without gathering.
 
 ## What bounced in a growing ring
 
