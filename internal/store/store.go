@@ -196,8 +196,9 @@ func (s *Store) Write(changes []kv.Change, cleared ...kv.Range) {
 			s.check(batch.Set(change.Key, change.Value, nil))
 		}
 	}
+	s.ballast.written += batch.Len() // committing empties a large batch
 	s.commit(func() error { return batch.Commit(pebble.NoSync) })
-	if s.ballast.written += batch.Len(); s.ballast.written > ballastStep {
+	if s.ballast.written > ballastStep {
 		s.keepBallast()
 	}
 	s.check(batch.Close())

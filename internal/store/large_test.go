@@ -1,0 +1,62 @@
+package store
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+)
+
+// Pebble takes another path for a batch of half a write buffer or more, and empties it on commit.
+const largeWrite = ballastStep + 1
+
+// filling is a disk whose free space is set by the test.
+type filling struct {
+	vfs.FS
+	free atomic.Uint64
+}
+
+func (f *filling) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.free.Load()}, nil
+}
+
+func TestLargeWritesCountTowardsALookAtTheBallast(t *testing.T) {
+	files := &filling{FS: vfs.NewMem()}
+	files.free.Store(1 << 30)
+	s := open(t, files)
+	defer s.Close()
+	_, err := files.Stat(s.ballast.path())
+	require.NoError(t, err)
+
+	files.free.Store(minWorkingBytes - 1)
+	s.Write([]kv.Change{{Key: []byte("k"), Value: make([]byte, largeWrite)}})
+	_, err = files.Stat(s.ballast.path())
+	require.Error(t, err, "the ballast was kept on a disk without working room")
+}
+
+func TestACrashKeepsLargeAndSmallWritesInOrder(t *testing.T) {
+	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(3, 4))
+	s := open(t, files)
+	defer s.Close()
+	synced := 0
+	for n := 1; n <= 30; n++ {
+		size := []int{1, 1, largeWrite}[random.IntN(3)]
+		s.Write([]kv.Change{{Key: binary.BigEndian.AppendUint64([]byte("d"), uint64(n)), Value: make([]byte, size)}})
+		if random.IntN(3) == 0 {
+			awaitSync(s)
+			synced = n
+		}
+		after := open(t, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(2) * 100, RNG: random}))
+		kept := dump(after, kv.Prefixed([]byte("d")))
+		require.GreaterOrEqual(t, len(kept), synced)
+		for i, change := range kept {
+			require.EqualValues(t, i+1, binary.BigEndian.Uint64(change.Key[1:]))
+		}
+		require.NoError(t, after.Close())
+	}
+}
