@@ -38,8 +38,44 @@ wrote the parser. The random comparison with `redis-server` still gets the same 
 | tlog | a leaf cannot pass as an inner node | a leaf's bytes begin with a MessagePack string, and a node's with 0x01. A whole result is hashed through its ops, so a bare one cannot stand for it |
 | msgp | one encoding for each record | the decoder accepts others, but every hash is of the record encoded again |
 
+## A second reading
+
+It covered what changed after the first release (1d9d081): reads past intents, staged changes, parcels, succession, cues, the client's
+clock and the raw socket calls. It found no wrong answer and no lost write, and two smaller faults.
+
+| Fault | Shown by | Fix |
+|---|---|---|
+| A listing could be answered from the scratch state that an earlier get had made. If that get was then left out for want of room, voters refused the whole round | `TestAListingDoesNotRestOnAnEarlierGet` | listings never use that state |
+| Pebble empties a batch of half a write buffer or more on commit. We read its length afterwards, so the largest writes never led to a look at the ballast | `TestLargeWritesCountTowardsALookAtTheBallast` | the length is read first |
+
+| We rely on | Why it holds |
+|---|---|
+| Two gets cannot see two transfers in opposite orders, though their adds share both keys | a voter signs only once it has the votes, and only if no certified block that it then knows touches the key. So there is an instant at which the one transfer was decided and the other's vote here was not committed. The opposite in the other arc would need each instant to precede the other |
+| A staged change is never the only copy | its block is written ahead, and every trim, copy, change of epoch and release goes through `Write` or `Snapshot`, which first put staged changes in the same log |
+| Pebble keeps large and small batches in one order | `TestACrashKeepsLargeAndSmallWritesInOrder` |
+| A voter signs no block that it has only as parcels | ops are put back before the proposal is looked at, and the whole block is stored and synced as before |
+| Raw reads and writes keep deadlines and `Close` | they run inside `RawConn`'s callbacks, which hold the descriptor and do the waiting |
+
+Only a block of 32 changes or more begins staging, which a light load may never reach. So a build that stages every block, for up to 4 s, ran seven
+audit scenarios (blackouts, default, disks, large, ledger, members, tiny) from seed 81000: 637 runs, and no promise broken.
+
+### Real peers of two releases
+
+Both rings were founded by the first release, on loopback, with 4 arcs of 4 voters and 2 standbys. `ringlab load` of each release ran
+throughout at 300 requests a second, 60 to 70% of them writes, with a 20 s timeout.
+
+| Ring | What was done | Result |
+|---|---|---|
+| 12 peers, 220 s, and each release's client also sent 3 requests a second on 400 kB values | six peers upgraded, 5 s apart; three killed and put back; all upgraded; once the rules had risen, one put back and upgraded again; three more killed | every arc at rules 2 within 50 s of the last upgrade. No request unanswered, and no promise broken. The peer that went back said that it was too old |
+| 8 peers, 75 s, the build that stages every block | all killed at once, seven times, and started as new, old, new, new, old, new and old | no request unanswered, and none of 46,357 writes lost |
+
+Killing a process loses what is staged, but not unsynced pages. Power loss was only simulated. On links this fast, large
+values may skip parcels, and we did not count how many did.
+
 ## Left open
 
 - An attempt dated over an hour ahead, whose sender dies, can outlive the memo of a resend by another route. No arc has seen it in
   time to remember it. Closing that needs attempts that name a recent block, which costs a new client a round trip.
 - An app that may write can date a request far ahead, and so keep its results past its quota.
+- Cues are ordered by their steward's clock, with no bound. One dated far ahead makes survivors ignore later cues for that arc.
+- A coordinator may answer a get from a resolution in a block that too few voters have. That round's reads are then tried again.
