@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -101,7 +102,12 @@ func (p *Planner) question(t *tenure, a *audit) {
 	a.questioned = slices.Concat(incoming, rivals)
 	invite := &wire.Invite{Cohort: t.cohort.ID, Arc: t.cohort.Arc, Bytes: t.seat.Base().Tally.Bytes}
 	for _, peer := range a.questioned {
-		p.send(peer.ID, invite)
+		// An incoming peer may be too far from this voter for the overlay to know its address.
+		if contact := contactIn(a.plan, peer.ID); contact != nil && p.contactOf(peer.ID) == nil {
+			p.host.Send(host.Addr{ID: peer.ID, Dial: contact.Addr}, invite)
+		} else {
+			p.send(peer.ID, invite)
+		}
 	}
 	p.host.After(p.answerTime(t), func() {
 		a.timeUp = true
