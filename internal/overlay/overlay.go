@@ -52,6 +52,7 @@ type Overlay struct {
 	surveyor  surveyor
 	finder    finder
 	districts []district
+	regions   []*region
 	size      sizer
 	gossip    checkpointGossip
 	nextNews  time.Duration
@@ -93,6 +94,10 @@ func (o *Overlay) Receive(from host.Sender, m wire.Message) bool {
 		return handle(o, from, m, (*Overlay).onSeek)
 	case *wire.Sought:
 		return handle(o, from, m, (*Overlay).onSought)
+	case *wire.Explore:
+		return handle(o, from, m, (*Overlay).onExplore)
+	case *wire.Explored:
+		return handle(o, from, m, (*Overlay).onExplored)
 	case *wire.Scout:
 		return handle(o, from, m, (*Overlay).onScout)
 	case *wire.Landmarks:
@@ -151,6 +156,7 @@ func (o *Overlay) round(now time.Duration) {
 	o.survey(now)
 	o.find(now)
 	o.scout(now)
+	o.explore(now)
 	o.measure(now)
 	o.save(now)
 }

@@ -107,7 +107,7 @@ func all(ids []wire.Key, holds func(wire.Key) bool) bool {
 func (p *Planner) gather(t *tenure, s survey) *wire.Plan {
 	now := p.host.Elapsed()
 	plan := &wire.Plan{Cohort: t.cohort.ID, Absent: s.absent, Testimonies: slices.Clone(t.testimonies)}
-	copying := false
+	copying := s.exploring
 	for _, c := range t.prospects {
 		switch {
 		case t.cohort.Seat(c.ID) >= 0 || p.trust.Revoked(c.ID) || t.seat.Barred(c.ID):

@@ -98,6 +98,8 @@ func (p *testPeer) Around(at ring.Position) (peers []overlay.Peer) {
 	return peers
 }
 
+func (p *testPeer) Explore(ring.Position, int) bool { return true }
+
 func (p *testPeer) Meet(c *wire.Contact) error {
 	if other := p.ring.byID[c.Card.Key]; other == nil || *other.sign(*c) != *c {
 		return errors.New("false contact")

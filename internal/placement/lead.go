@@ -44,7 +44,7 @@ func (p *Planner) lead(t *tenure) time.Duration {
 	case t.differs.on && now >= p.dueAt(t, s, plan, next):
 		p.startPoll(t, plan)
 	}
-	if busy || t.differs.on || t.oversized.on || len(s.absent) < len(t.announced) {
+	if busy || s.exploring || t.differs.on || t.oversized.on || len(s.absent) < len(t.announced) {
 		return busyTick
 	}
 	t.justSplit = t.justSplit && now-t.began < p.damping.Delay

@@ -33,6 +33,7 @@ type Overlay interface {
 	Probe(id wire.Key, done func(alive bool))
 	RTT(id wire.Key) time.Duration
 	Around(p ring.Position) []overlay.Peer
+	Explore(p ring.Position, peers int) (known bool)
 	Peer(id wire.Key) (overlay.Peer, bool)
 	Meet(contact *wire.Contact) error
 	Offer(reach float64, leaving bool)

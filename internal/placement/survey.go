@@ -23,6 +23,8 @@ type survey struct {
 	urgent bool
 	// thin means that the arc is within one holder of losing its super-majority.
 	thin bool
+	// exploring means that the peers near the arc are not known yet, so no stranger is wanted.
+	exploring bool
 }
 
 // survey compares the cohort with the ideal, and notes the peers that it lacks as prospects.
@@ -47,7 +49,11 @@ func (p *Planner) survey(t *tenure) survey {
 			awaited = append(awaited, member)
 		}
 	}
-	present = append(present, p.strangers(t, func(id wire.Key) bool { return !t.cohort.Has(id) && !t.excuses(id, now) })...)
+	// Growth can leave an arc far from its coordinator, whose few contacts there are not the nearest.
+	s.exploring = t.seat.Leading() && !p.overlay.Explore(t.cohort.Arc.Centre(), int(settings.Voters)+int(settings.Standbys))
+	if !s.exploring {
+		present = append(present, p.strangers(t, func(id wire.Key) bool { return !t.cohort.Has(id) && !t.excuses(id, now) })...)
+	}
 
 	// Awaited members keep their places in this count, so only true newcomers are asked to copy.
 	voters, standbys := Ideal(settings, t.cohort.Arc.Arc, slices.Concat(present, awaited))

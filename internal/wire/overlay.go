@@ -6,7 +6,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //msgp:limit arrays:1024
 //msgp:replace ring.Position with:uint64
 //msgp:tuple Contact Ping Survey Surveyed News Seek Sought Inquiry Finding Scout Landmark Landmarks
-//msgp:tuple WantCheckpoints Checkpoints Acquaintance SavedTable SavedOffer SavedSize
+//msgp:tuple Explore Explored WantCheckpoints Checkpoints Acquaintance SavedTable SavedOffer SavedSize
 
 // Contact is a peer's signed word of where it listens and what it offers.
 type Contact struct {
@@ -76,6 +76,17 @@ type Seek struct {
 
 // Sought answers a Seek, nearest first.
 type Sought struct {
+	Position ring.Position
+	Contacts []*Contact
+}
+
+// Explore asks for the live peers nearest a position, whether or not they accept connections.
+type Explore struct {
+	Position ring.Position
+}
+
+// Explored answers an Explore, nearest first.
+type Explored struct {
 	Position ring.Position
 	Contacts []*Contact
 }
@@ -155,5 +166,5 @@ type SavedSize struct {
 
 func init() {
 	register(40, &Ping{}, &Survey{}, &Surveyed{}, &News{}, &Seek{}, &Sought{},
-		&Inquiry{}, &Finding{}, &WantCheckpoints{}, &Checkpoints{}, &Scout{}, &Landmarks{})
+		&Inquiry{}, &Finding{}, &WantCheckpoints{}, &Checkpoints{}, &Scout{}, &Landmarks{}, &Explore{}, &Explored{})
 }

@@ -236,6 +236,138 @@ func (z *Contact) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Explore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Explore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		z.Position = ring.Position(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Explore) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Explored) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
+	for za0001 := range z.Contacts {
+		if z.Contacts[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Contacts[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Contacts", za0001)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Explored) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		z.Position = ring.Position(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Contacts")
+		return
+	}
+	if zb0003 > zbba5de3blimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Contacts) >= int(zb0003) {
+		z.Contacts = (z.Contacts)[:zb0003]
+	} else {
+		z.Contacts = make([]*Contact, zb0003)
+	}
+	for za0001 := range z.Contacts {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Contacts[za0001] = nil
+		} else {
+			if z.Contacts[za0001] == nil {
+				z.Contacts[za0001] = new(Contact)
+			}
+			bts, err = z.Contacts[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Contacts", za0001)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Explored) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Contacts {
+		if z.Contacts[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Contacts[za0001].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
