@@ -49,6 +49,9 @@ type Caller struct {
 	// failures counts the peers that have stayed silent since any was heard.
 	failures int
 	blocked  shunning
+	// heard is when any peer last was.
+	heard    time.Duration
+	newLinks host.Bucket
 }
 
 // path is the way to one peer.
@@ -63,10 +66,11 @@ type path struct {
 
 	flights []*flight
 	// overdue is the last flight that was given up, whose late acknowledgement still counts.
-	overdue   *flight
-	rate      host.Bucket
-	streaming time.Duration
-	shunned   shunning
+	overdue     *flight
+	rate        host.Bucket
+	streaming   time.Duration
+	shunned     shunning
+	linkedUntil time.Duration
 }
 
 // flight is a request that has not been acknowledged.
@@ -113,9 +117,10 @@ func (c *Caller) Send(to host.Addr, m wire.Message) bool {
 		p.streaming = now + streamTime
 		return false
 	}
-	if !c.window.take(len(packets)) {
+	if c.window.full(len(packets)) && c.mayLink(p, now) {
 		return false
 	}
+	c.window.flying += len(packets)
 	p.serial++
 	c.sent++
 	f := &flight{serial: p.serial, packets: len(packets), sent: now}
@@ -161,13 +166,17 @@ func (c *Caller) giveUp(p *path, f *flight, message []byte) {
 	now := c.carrier.Elapsed()
 	p.flights = slices.DeleteFunc(p.flights, func(other *flight) bool { return other == f })
 	c.window.lose(f.packets, now, c.wait(p))
-	c.carrier.SendOnLink(p.to, message)
-	if p.heard > f.sent+c.wait(p)/2 || p.shunned.holds(now) {
+	linked := c.mayLink(p, now)
+	if linked {
+		c.carrier.SendOnLink(p.to, message)
+	}
+	if p.heard > f.sent+c.wait(p)/2 || p.shunned.holds(now) || !linked && p.overdue != nil && p.overdue.sent > now-firstShun {
 		return
 	}
-	p.overdue = f
-	p.shunned.begin(now)
-	if c.failures++; c.failures >= blockedAfter {
+	if p.overdue = f; linked {
+		p.shunned.begin(now)
+	}
+	if c.failures++; c.failures >= blockedAfter && !c.datagramsWork(now) {
 		c.blocked.begin(now)
 	} else if c.pace.Mean != 0 {
 		c.silent(p.to.ID)
@@ -183,7 +192,8 @@ func (c *Caller) Receive(from wire.Key, packet *wire.Packet) {
 	if p.grant = cmp.Or(packet.Grant, p.grant); p.grant == nil || p.grant.Card.Role != wire.RolePeer {
 		return
 	}
-	if p.heard = c.carrier.Elapsed(); packet.Token != p.token {
+	c.heard = c.carrier.Elapsed()
+	if p.heard = c.heard; packet.Token != p.token {
 		p.token, p.inbox = packet.Token, inbox{} // the peer may have begun its serials again
 	}
 	switch packet.Kind {

@@ -211,6 +211,29 @@ func TestFewPacketsGoIntoANetworkThatLosesThem(t *testing.T) {
 	require.Zero(t, w.silent, "no peer is blamed for a network without UDP")
 }
 
+func TestSilentPeersGetFewLinksWhileAnotherAnswers(t *testing.T) {
+	w := newPair(100, 0)
+	w.ask(&wire.Read{})
+	deliver, links := w.client.emit, 0
+	w.client.emit = func(addr string, p *wire.Packet) {
+		if addr == peerAddr.Dial {
+			deliver(addr, p)
+		}
+	}
+	const seconds = 10
+	for i := range 100 * seconds {
+		if !w.caller.Send(host.Addr{ID: wire.Key{byte(i), byte(i >> 8), 1}, Dial: "dead:1"}, &wire.Read{}) {
+			links++
+		}
+		if i%50 == 49 {
+			w.caller.Send(peerAddr, &wire.Read{})
+		}
+		w.Run(10 * time.Millisecond)
+	}
+	require.LessOrEqual(t, links+len(w.client.onLink), int((linkBurst+seconds*time.Second)/linkGap)+1)
+	require.Greater(t, w.silent, 900, "the courier still hears of each, and asks another voter")
+}
+
 func TestAPeerKeepsLittleForManyClients(t *testing.T) {
 	w := newPair(1<<20, 0)
 	w.peer.emit = func(string, *wire.Packet) {}
