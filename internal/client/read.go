@@ -35,7 +35,6 @@ func (r *request) left() time.Duration { return r.deadline - r.client.host.Elaps
 
 // read runs gets as a proved read if one arc holds them all.
 func (r *request) read() {
-	r.watch(detourAfter)
 	if at := r.position(); len(r.ops) == 1 {
 		r.query(at)
 	} else {
@@ -47,6 +46,7 @@ func (r *request) read() {
 			}
 		})
 	}
+	r.watch(detourAfter)
 }
 
 func (r *request) query(at ring.Position) {
