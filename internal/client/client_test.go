@@ -233,6 +233,16 @@ func TestBusyKeysAreNotBlamedOnTheNetwork(t *testing.T) {
 	}
 }
 
+// A get that was held may begin like this, if its process was paused meanwhile.
+func TestAGetMayBeginWithNoTimeLeft(t *testing.T) {
+	w := newWorld(t)
+	w.do(put("k", "v"))
+	for _, ops := range [][]Op{{get("k")}, {get("k"), get("l")}} {
+		_, err := await(w, func(done func(Reply, error)) func() { return w.client.Do(Txn{Ops: ops}, 0, done) })
+		requireCode(t, CodeUnavailable, err)
+	}
+}
+
 func TestAWriteThatNeverLeftIsUnavailable(t *testing.T) {
 	w := newWorld(t)
 	for _, p := range w.Peers {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -32,12 +31,4 @@ func TestAVoterThatIsCutOffIsSentNoBlocksAndCatchesUp(t *testing.T) {
 	heal()
 	others[1].Kill()
 	w.put("k", "with its vote")
-}
-
-func TestAGetThatBeginsWithNoTimeLeftIsRefused(t *testing.T) {
-	w := oneCohort(t, simring.Servers(4))
-	w.app.Timeout = 0
-	call := w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: "k"}}})
-	w.Run(time.Second)
-	require.ErrorContains(t, call.Err, "unavailable")
 }
