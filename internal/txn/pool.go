@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -15,15 +14,10 @@ const (
 	// patience is how long a vote that meets a conflict stays queued. It is about the life of an
 	// intent, and short enough that voters who time the entry see progress.
 	patience = 250 * time.Millisecond
-	// drainWait is how long a vote is kept from placing an intent in a waiter's way. The intents
-	// already there must have time to end, or a key that is always being added to is never read.
-	drainWait = 1200 * time.Millisecond
 	// maxBacklog is how long a lane's oldest entry may have waited before new ones are refused.
 	maxBacklog = time.Second
 	// backlogBlocks is how many blocks a lane may fill before that, which tells sooner of large entries.
 	backlogBlocks = 4
-	// blockTxns bounds how long a block takes to check and run.
-	blockTxns = 4096
 )
 
 // Pool is a coordinator's queue of admitted entries. Apps take turns, and the unsigned steps,
@@ -154,147 +148,4 @@ func (p *Pool) laneOf(o owner) *lane {
 		}
 	}
 	return l
-}
-
-// Fill picks the next block's entries and runs them, exactly as Execute would.
-func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads []*wire.Query) ([]wire.Entry, Effect) {
-	f := filling{block: begin(layer, at, min(p.Len(), blockTxns)), now: now, cited: map[wire.Hash]bool{}}
-	for _, q := range waitingReads {
-		f.queue.addRead(q)
-	}
-	if p.census = p.census && !slices.Equal(at.Tally.Census, censusOver); p.census {
-		entry := Unsigned(wire.StepCensus, wire.Txn{})
-		f.step(&entry, &entry.Signed.Txns[0], entry.Signed.Txns[0].Hash(), nil)
-		f.entries = Pack(f.entries, &entry)
-	}
-	for tried := true; tried && !f.full; {
-		tried = false
-		for _, l := range p.lanes {
-			tried = p.takeTurn(l, &f) || tried
-		}
-	}
-	p.tidy()
-	return f.entries, f.end()
-}
-
-// filling is a block that is being picked.
-type filling struct {
-	*block
-	now     time.Duration
-	queue   queue
-	cited   map[wire.Hash]bool
-	entries []wire.Entry
-	bytes   int
-	held    int
-	full    bool
-}
-
-// repeatedBytes is the size of the signatures that Thin will drop from an entry's evidence.
-func (f *filling) repeatedBytes(entry *wire.Entry) (bytes int) {
-	for i := range entry.Evidence {
-		if cert := &entry.Evidence[i].Cert; f.cited[cert.Vote.Block] {
-			bytes += cert.Quorum.Msgsize()
-		}
-	}
-	return bytes
-}
-
-func (f *filling) cite(entry *wire.Entry) {
-	for i := range entry.Evidence {
-		f.cited[entry.Evidence[i].Cert.Vote.Block] = true
-	}
-}
-
-// takeTurn tries a batch of a lane's waiters, and reports whether there were any.
-func (p *Pool) takeTurn(l *lane, f *filling) bool {
-	const turnBytes = 256 << 10
-	first, end := l.next, f.bytes+f.held+turnBytes
-	for ; l.next < min(len(l.waiters), first+MaxBatch) && f.bytes+f.held < end && !p.ration.spent(l, f.now); l.next++ {
-		w := l.waiters[l.next]
-		bytes := w.bytes - f.repeatedBytes(&w.entry)
-		if !joins(f.entries, &w.entry) {
-			bytes += headerBytes(&w.entry)
-		}
-		f.full = f.full || p.BlockBytes > 0 && f.bytes > 0 && f.bytes+bytes > p.BlockBytes
-		if f.full = f.full || f.bytes+f.held+bytes+w.held > MaxBlockBytes || len(f.results) == blockTxns || f.exhausted(); f.full {
-			break
-		}
-		f.queue.waited, w.tried = f.now-w.since, true
-		if f.step(&w.entry, &w.entry.Signed.Txns[0], w.body, &f.queue) {
-			f.entries, f.bytes, f.held = Pack(f.entries, &w.entry), f.bytes+bytes, f.held+w.held
-			l.waiters[l.next] = nil
-			f.cite(&w.entry)
-			l.taken += w.entry.Signed.Txns[0].Msgsize() - w.held
-			l.bytes, p.bytes = l.bytes-w.bytes-waiterBytes, p.bytes-w.bytes-waiterBytes
-			delete(p.tickets, wire.Ticket{Body: w.body, Step: w.entry.Step})
-		}
-	}
-	return l.next > first
-}
-
-// tidy drops what was taken, and moves the lanes that had no turn to the front.
-func (p *Pool) tidy() {
-	rank := func(l *lane) int {
-		switch {
-		case l.next == 0:
-			return 0
-		case !l.owner.signed:
-			return 1
-		}
-		return 2
-	}
-	slices.SortStableFunc(p.lanes, func(a, b *lane) int { return rank(a) - rank(b) })
-	p.lanes = slices.DeleteFunc(p.lanes, func(l *lane) bool {
-		if l.owner.signed {
-			p.ration.largest = max(p.ration.largest, l.taken)
-		}
-		l.waiters, l.next, l.taken = slices.DeleteFunc(l.waiters, func(w *waiter) bool { return w == nil }), 0, 0
-		if len(l.waiters) == 0 {
-			delete(p.byOwner, l.owner)
-		}
-		return len(l.waiters) == 0
-	})
-}
-
-// queue is the keys that reads and votes are waiting for, while one block is picked. A name with
-// no Key stands for its whole group.
-type queue struct {
-	wanted map[wire.Name]bool
-	// waited is how long the vote being tried has been queued.
-	waited time.Duration
-}
-
-func (q *queue) add(name wire.Name) {
-	if q.wanted == nil {
-		q.wanted = map[wire.Name]bool{}
-	}
-	q.wanted[name] = true
-}
-
-func (q *queue) addRead(query *wire.Query) {
-	for i := range query.Ops {
-		name := query.Ops[i].Name
-		if query.Ops[i].Kind == wire.OpList {
-			name.Key = wire.ID{}
-		}
-		q.add(name)
-	}
-}
-
-// holds reports whether a vote should stay queued: it is hindered, or would put an intent in a
-// waiter's way. One that is older than a pending intent goes ahead, since that may be waiting for it.
-func (q *queue) holds(p *part, inWay obstacle, atOnce bool) bool {
-	held := false
-	for i := range p.cells {
-		c := &p.cells[i]
-		if c.hindrance() != unhindered {
-			q.add(c.name)
-		} else if !atOnce && conflicts(c.want.Mode, wire.ModeRead) && (q.wanted[c.name] || q.wanted[wire.Name{Group: c.name.Group}]) {
-			held = held || c.youngest()
-		}
-	}
-	if inWay != unhindered {
-		return q.waited < patience
-	}
-	return held && q.waited < drainWait
 }

@@ -1,0 +1,141 @@
+package courier
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// An errand that is overdue, or whose voter has gone, is sent to a widening circle of others.
+
+const (
+	// helpers is how many other voters are asked when the coordinator fails to answer.
+	helpers = 2
+	// broadcastBytes is the largest request that is sent to all voters just because of silence.
+	broadcastBytes = 64 << 10
+	// sweepGap makes errands that fall due close together share their retry.
+	sweepGap  = 20 * time.Millisecond
+	alertGap  = time.Second
+	lookupGap = time.Second
+)
+
+// sweep retries the errands that are due.
+func (r *route) sweep() {
+	c := r.courier
+	now, down := c.host.Elapsed(), r.down()
+	for _, e := range slices.Clone(r.errands) {
+		switch {
+		case !r.errands.has(e):
+		case e.due > now:
+			r.alarm.Within(max(e.due-now, sweepGap))
+		case !r.holds(e):
+			c.place(e)
+		case r.queueMoves(e, now):
+			r.wait(e, now)
+		default:
+			r.retry(e, now, down)
+		}
+	}
+}
+
+// holds reports whether this is still the newest cohort for an errand.
+func (r *route) holds(e *Errand) bool {
+	newest := r.courier.directory.At(e.at)
+	return newest != nil && newest.ID == r.cohort.ID
+}
+
+// queueMoves reports whether only older errands are being answered. The arc is then merely slow,
+// and a retry would make it slower.
+func (r *route) queueMoves(e *Errand, now time.Duration) bool {
+	f := &r.flows[e.kind]
+	return f.provedAt > e.began && f.newest <= e.began && now-f.provedAt < r.patience(e.kind) &&
+		now-e.began < longestWait
+}
+
+// retry widens the circle: the coordinator and two helpers, then every voter and a new lookup.
+func (r *route) retry(e *Errand, now time.Duration, down seats) {
+	for rest := e.asked; rest != 0; rest = rest.rest() {
+		if peer := r.contact(rest); peer.heardAt <= e.began {
+			peer.working = false
+			r.suspect = r.suspect || seat(rest.lowest()) == r.leader()
+		}
+	}
+	e.tries++
+	level := e.round + 1
+	if e.objection != nil && e.objection.by[wire.ReasonOverloaded] != 0 {
+		level -= 2 // asking others adds to the load, but must come in the end: it may be a lie
+	}
+	voters, looksUp := r.leader(), false
+	if level > 0 && r.flows[e.kind].crowd.mayAppeal(now) {
+		voters, looksUp = voters|r.appealTo(e, level, down), (level > 1 || r.stalled) && now >= r.nextLookup
+	}
+	cost := voters.count()
+	if looksUp {
+		cost += lookupMessages
+	}
+	if (e.round > 0 || r.stalled) && !r.courier.afford(cost) {
+		e.putOff = true
+		r.wait(e, now)
+		return
+	}
+	e.round++
+	e.asked, e.putOff, r.stalled = e.queued, false, r.stalled || level > 1 && r.provedAt() <= e.began
+	r.wait(e, now)
+	r.ask(e, voters)
+	if looksUp {
+		r.nextLookup = now + lookupGap
+		r.courier.refresh(e.at, r.cohort)
+	}
+}
+
+// appealTo is who else is asked at a level: every voter once, and otherwise a few in turn.
+func (r *route) appealTo(e *Errand, level int, down seats) seats {
+	if level == 2 && max(e.size(), e.promise.bytes) <= broadcastBytes {
+		return r.public
+	}
+	return r.after((level-1)*helpers, helpers, down)
+}
+
+// resume sends the overdue requests again, now that the arc has answered.
+func (r *route) resume() {
+	r.stalled = false
+	for _, e := range r.errands {
+		if e.putOff || e.round > 0 {
+			e.putOff, e.asked = false, e.queued
+			r.ask(e, r.leader())
+		}
+	}
+}
+
+// alert gives every voter one entry to time a dead coordinator by. Asking a few first, who then
+// share it, would put two of the voters' waits in series.
+func (r *route) alert(e *Errand, now time.Duration) {
+	if e.kind == kindSubmit && e.size() <= broadcastBytes && now >= r.nextAlert && (!r.stalled || r.courier.afford(len(r.turns))) {
+		r.nextAlert = now + alertGap
+		r.ask(e, r.public)
+	}
+}
+
+func (r *route) linkDown(id wire.Key) {
+	gone := r.seatOf(id)
+	if gone == 0 {
+		return
+	}
+	r.suspect = r.suspect || gone == r.leader()
+	down := r.down() | gone
+	for _, e := range r.errands {
+		if e.asked&gone == 0 || e.asked&^down != 0 {
+			continue
+		}
+		e.tries++
+		if others := r.after(0, helpers, down|e.asked); others != 0 {
+			r.ask(e, others)
+		} else {
+			r.courier.refresh(e.at, r.cohort)
+		}
+		if gone == r.leader() {
+			r.alert(e, r.courier.host.Elapsed())
+		}
+	}
+}
