@@ -47,8 +47,8 @@ type submission struct {
 	// since is when the present coordinator was given it, and asked when it was last sent here.
 	since, asked           time.Duration
 	shared, passedOn, done bool
-	// withheld is whether it was not relayed, because its app was heavy.
-	withheld bool
+	// unrelayed is set if it was kept back because its app was heavy.
+	unrelayed bool
 	// told is whether it was this voter that shared it.
 	told bool
 }
@@ -59,7 +59,7 @@ func (r *Replica) Submit(from host.Sender, submit *wire.Submit) {
 		return
 	}
 	r.learn(submit.Lineages)
-	now := max(wire.TimeOf(r.Host.Now()), r.root.Time)
+	now := r.ringTime()
 	var fresh []wire.Entry
 	var taken []wire.Hash
 	for i := range submit.Entries {
@@ -127,7 +127,7 @@ func (r *Replica) file(client host.Addr, relayed bool, entry *wire.Entry, ticket
 		s := d.byTicket[ticket]
 		if s == nil {
 			s = &submission{ticket: ticket, entry: txn.Only(entry, i), size: entry.Signed.Txns[i].Msgsize(), since: now, asked: now, shared: relayed}
-			s.withheld = r.lead == nil && r.isHeavy(entry)
+			s.unrelayed = r.lead == nil && r.isHeavy(entry)
 			d.byTicket[ticket], d.queue, d.bytes = s, append(d.queue, s), d.bytes+s.size
 			if ticket.Step == wire.StepResolve {
 				d.resolutions++
@@ -154,7 +154,7 @@ func (r *Replica) inheritDesk(old *Replica) {
 		return // the entries were admitted for the whole of an arc that has split
 	}
 	for _, s := range old.desk.queue {
-		if s.done || r.lapsed(s) {
+		if s.done || r.lapsed(&s.entry) {
 			continue
 		}
 		for _, client := range s.clients {

@@ -22,10 +22,8 @@ const (
 	maxSpreadTime = 25 * time.Second
 	offerGap      = 2 * time.Second
 	// The window grows while parcels take less than briskSpread, and shrinks when they take more.
-	leastWindow = 512 << 10
-	briskSpread = 1500 * time.Millisecond
-	// briskBlock is the least patience that voters have.
-	briskBlock = 500 * time.Millisecond
+	leastSpreading = 512 << 10
+	briskSpread    = 1500 * time.Millisecond
 	// maxCargoWait is how long an app's cargo may have waited for its turn before more is refused.
 	maxCargoWait = time.Second
 )
@@ -61,7 +59,7 @@ type cargo struct {
 }
 
 func (r *Replica) newIntake() *intake {
-	in := &intake{Pool: txn.NewPool(), r: r, window: leastWindow}
+	in := &intake{Pool: txn.NewPool(), r: r, window: leastSpreading}
 	in.alarm = host.NewAlarm(r.Host, in.review)
 	return in
 }
@@ -209,7 +207,7 @@ func (in *intake) follow(c *cargo, now time.Duration) {
 		}
 		return
 	}
-	if c.pooled, in.silent = true, silent; r.lapsed(&submission{entry: c.entry}) || add(c.entry, now) != nil {
+	if c.pooled, in.silent = true, silent; r.lapsed(&c.entry) || add(c.entry, now) != nil {
 		in.drop(c)
 		return
 	}
@@ -229,10 +227,10 @@ func (in *intake) learn(size int, took time.Duration) {
 	if in.took, in.tookBytes = took, size; took < briskSpread {
 		in.window = min(in.window+size, maxSpreading)
 	} else {
-		in.window = max(in.window-size, leastWindow)
+		in.window = max(in.window-size, leastSpreading)
 	}
 	broadcast := max(took, time.Millisecond) * time.Duration(len(in.r.cohort.Voters))
-	growth := min(int(briskBlock/broadcast), maxGrowth)
+	growth := min(int(leastPatience/broadcast), maxGrowth)
 	in.BlockBytes = min(max(in.BlockBytes, growth*size), txn.MaxBlockBytes)
 }
 

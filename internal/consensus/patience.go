@@ -8,6 +8,7 @@ import (
 // Clocks decide only when a voter complains. What complaints then prove is in term.go.
 
 const (
+	leastPatience = 500 * time.Millisecond
 	// shunnedAfter is how many rounds of complaints pass over the voters that are shunned.
 	shunnedAfter = 3
 )
@@ -19,7 +20,7 @@ func (r *Replica) patience() time.Duration {
 		rtt = r.quorumRTT()
 	}
 	doublings := max(r.terms.backoffAt(r.Host.Elapsed())-1, 0) / termsPerDoubling
-	return (500*time.Millisecond+4*rtt)<<doublings + r.excuse()
+	return (leastPatience+4*rtt)<<doublings + r.excuse()
 }
 
 // quorumRTT is the round trip to the farthest of the fastest super-majority.

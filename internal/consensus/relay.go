@@ -33,9 +33,8 @@ func (r *Replica) relay(to wire.Key, entries []wire.Entry) {
 
 // lapsed reports whether an entry's card has expired or been revoked since it was admitted. No
 // coordinator can be blamed for leaving it out, and none should propose it.
-func (r *Replica) lapsed(s *submission) bool {
-	now := max(wire.TimeOf(r.Host.Now()), r.root.Time)
-	return s.entry.Step == wire.StepVote && r.Trust.CheckGrant(&s.entry.Signed.Grant, now) != nil
+func (r *Replica) lapsed(entry *wire.Entry) bool {
+	return entry.Step == wire.StepVote && r.Trust.CheckGrant(&entry.Signed.Grant, r.ringTime()) != nil
 }
 
 // hand gives submissions to the coordinator, which may be this peer.
@@ -44,7 +43,7 @@ func (r *Replica) hand(submissions []*submission) {
 	for _, s := range submissions {
 		switch {
 		case s.done:
-		case r.lapsed(s) || r.abandoned(s) || s.withheld && r.Host.Elapsed()-s.asked > heavyLife:
+		case r.lapsed(&s.entry) || r.abandoned(s) || s.unrelayed && r.Host.Elapsed()-s.asked > heavyLife:
 			r.desk.remove(s)
 		case r.lead == nil:
 			entries = append(entries, s.entry)
@@ -94,8 +93,8 @@ func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 			s.since = now
 			continue
 		}
-		if s.withheld {
-			if s.withheld = false; now-s.asked > heavyLife {
+		if s.unrelayed {
+			if s.unrelayed = false; now-s.asked > heavyLife {
 				r.desk.remove(s)
 				continue
 			}
@@ -104,7 +103,7 @@ func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 		allowed := patience + sendTime(d.bytes) + r.broadcastTime(largest)
 		silence := now - max(s.since, r.terms.progressed)
 		waited := max(silence, (now-s.since)/censorFactor)
-		if waited >= allowed/2 && r.lapsed(s) {
+		if waited >= allowed/2 && r.lapsed(&s.entry) {
 			d.remove(s)
 			continue
 		}

@@ -13,7 +13,6 @@ package consensus
 
 import (
 	"log/slog"
-	"time"
 
 	"github.com/lanternfield/ringcohort/internal/evidence"
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -23,13 +22,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/parcel"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
-
-// Peers is what a replica needs to know of links. All of it only steers timing.
-type Peers interface {
-	Addr(id wire.Key) host.Addr
-	Down(id wire.Key) bool
-	RTT(id wire.Key) time.Duration
-}
 
 // Owner is the peer that runs a replica.
 type Owner interface {
@@ -57,7 +49,7 @@ type Env struct {
 	Trust     *identity.Trust
 	Signer    identity.Signer
 	Directory *lineage.Directory
-	Peers     Peers
+	Peers     host.Peers
 	Owner     Owner
 	Log       *slog.Logger
 	Evidence  *evidence.Book
@@ -204,6 +196,9 @@ func (r *Replica) PeerChanged(id wire.Key) {
 		r.lead.retry.Within(r.patience())
 	}
 }
+
+// ringTime is this peer's clock, or the last committed block's time if that is later.
+func (r *Replica) ringTime() wire.Time { return max(wire.TimeOf(r.Host.Now()), r.root.Time) }
 
 func (r *Replica) down(id wire.Key) bool { return id != r.self && r.Peers.Down(id) }
 

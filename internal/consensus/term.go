@@ -25,8 +25,8 @@ const (
 	// maxUncommitted bounds the blocks that a coordinator can pile up by renewing its term.
 	maxUncommitted = 16
 	// calmAfter is how long a term must last to take back one doubling of patience.
-	calmAfter  = 10 * time.Second
-	maxBackoff = 3
+	calmAfter    = 10 * time.Second
+	maxDoublings = 3
 	// termsPerDoubling keeps f bad coordinators in a row from each getting twice the last one's time.
 	termsPerDoubling = 2
 )
@@ -74,7 +74,7 @@ func (r *Replica) enterTerm(term uint64) {
 	}
 	t.backoff = t.backoffAt(now)
 	if complained {
-		t.backoff = min(t.backoff+1, maxBackoff*termsPerDoubling+1)
+		t.backoff = min(t.backoff+1, maxDoublings*termsPerDoubling+1)
 	}
 	r.term, t.began, t.attempts, t.distrust = term, now, 0, false
 	r.stepDown()

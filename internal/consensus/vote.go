@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// MaxClockLead is how far a block's time may be ahead of a voter's clock.
-	MaxClockLead = 30 * time.Second
+	// maxClockLead is how far a block's time may be ahead of a voter's clock.
+	maxClockLead = 30 * time.Second
 	// maxClockLag stops a coordinator from freezing time, which would stop requests expiring.
 	maxClockLag = 5 * time.Minute
 	// maxBlockBytes leaves room in a message for the certificates that travel with a block.
@@ -138,7 +138,7 @@ func (r *Replica) judge(b *wire.Block, parent *block) error {
 	switch {
 	case b.Time < parent.Time:
 		return errors.New("its time goes back")
-	case b.Time > parent.Time && b.Time > now.Add(MaxClockLead):
+	case b.Time > parent.Time && b.Time > now.Add(maxClockLead):
 		return errors.New("its time is ahead of this peer's clock")
 	case len(b.Entries)+len(b.Next) > 0 && b.Time < now.Add(-maxClockLag):
 		return errors.New("its time is far behind this peer's clock")

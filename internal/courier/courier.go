@@ -49,7 +49,7 @@ type Courier struct {
 	lookups []*lookup
 	// deepest is the depth of the smallest arc seen, which says what lookups can be shared.
 	deepest uint8
-	parked  []parcel
+	parked  []proofMessage
 	waits   waits
 	budget  host.Bucket
 	// pace has, for each kind of errand, the time taken over all arcs.

@@ -14,7 +14,7 @@ type flow struct {
 	host.Pace
 	// provedAt is when the last proof came, and newest when the youngest proved errand began.
 	provedAt, newest time.Duration
-	detour           detour
+	bypass           bypass
 	crowd            crowd
 	// lapsed is how long an errand was given that was cancelled with no retry, or in an outage before
 	// every voter had been asked. Patience that outlasts the callers would ask one voter for ever.

@@ -10,8 +10,8 @@ import (
 
 const maxParked = 16
 
-// parcel is a receipt or answers from a cohort that has not been verified yet.
-type parcel struct {
+// proofMessage is a receipt or answers, which must be parked if their cohort is not verified yet.
+type proofMessage struct {
 	from    wire.Key
 	cohort  wire.Hash
 	message wire.Message
@@ -24,7 +24,7 @@ type match struct {
 }
 
 func (c *Courier) takeReceipt(from wire.Key, m *wire.Receipt) {
-	cohort, matches := c.match(parcel{from, m.Cert.Vote.Cohort, m}, len(m.Results), func(i int) (wire.Hash, kind, wire.Step) {
+	cohort, matches := c.match(proofMessage{from, m.Cert.Vote.Cohort, m}, len(m.Results), func(i int) (wire.Hash, kind, wire.Step) {
 		ticket := m.Results[i].Result.Ticket
 		return ticket.Body, kindSubmit, ticket.Step
 	})
@@ -37,7 +37,7 @@ func (c *Courier) takeReceipt(from wire.Key, m *wire.Receipt) {
 	}
 	r := c.routeTo(cohort)
 	r.certified(m.Cert.Vote.Round.Term)
-	r.flows[kindSubmit].detour.note(r.seatOf(from), r.leader())
+	r.flows[kindSubmit].bypass.note(r.seatOf(from), r.leader())
 	r.deliver(matches, func(d Delivery, i int) Delivery {
 		d.Receipt = wire.Receipt{Cert: m.Cert, Results: m.Results[i : i+1 : i+1]}
 		return d
@@ -45,7 +45,7 @@ func (c *Courier) takeReceipt(from wire.Key, m *wire.Receipt) {
 }
 
 func (c *Courier) takeAnswers(from wire.Key, m *wire.Answers) {
-	cohort, matches := c.match(parcel{from, m.Vote.Cohort, m}, len(m.Answers), func(i int) (wire.Hash, kind, wire.Step) {
+	cohort, matches := c.match(proofMessage{from, m.Vote.Cohort, m}, len(m.Answers), func(i int) (wire.Hash, kind, wire.Step) {
 		return m.Answers[i].Answer.Query, kindRead, 0
 	})
 	if len(matches) == 0 || cohort.CheckAnswers(c.trust, m) != nil {
@@ -56,7 +56,7 @@ func (c *Courier) takeAnswers(from wire.Key, m *wire.Answers) {
 	for _, x := range matches {
 		r.keepPromise(x.errand, r.seatOf(from), &m.Answers[x.item].Answer)
 	}
-	r.flows[kindRead].detour.note(r.seatOf(from), r.leader())
+	r.flows[kindRead].bypass.note(r.seatOf(from), r.leader())
 	r.deliver(matches, func(d Delivery, i int) Delivery {
 		d.Answer = &m.Answers[i].Answer
 		return d
@@ -65,7 +65,7 @@ func (c *Courier) takeAnswers(from wire.Key, m *wire.Answers) {
 
 // match finds the errands that a message's cohort has the right to end, before any signature is
 // checked: a late or repeated message then costs next to nothing.
-func (c *Courier) match(p parcel, items int, item func(int) (wire.Hash, kind, wire.Step)) (*lineage.Proved, []match) {
+func (c *Courier) match(p proofMessage, items int, item func(int) (wire.Hash, kind, wire.Step)) (*lineage.Proved, []match) {
 	cohort := c.directory.Get(p.cohort)
 	var matches []match
 	for i := range items {
@@ -113,8 +113,8 @@ func (r *route) deliver(matches []match, fill func(Delivery, int) Delivery) {
 }
 
 // park keeps a message while its sender is asked to prove the cohort.
-func (c *Courier) park(p parcel, at ring.Position) {
-	if !slices.ContainsFunc(c.parked, func(old parcel) bool { return old.from == p.from && old.cohort == p.cohort }) {
+func (c *Courier) park(p proofMessage, at ring.Position) {
+	if !slices.ContainsFunc(c.parked, func(old proofMessage) bool { return old.from == p.from && old.cohort == p.cohort }) {
 		c.host.Send(c.book.addr(p.from), c.locate(at))
 	}
 	if len(c.parked) == maxParked {

@@ -119,7 +119,7 @@ func (r *route) join(e *Errand) {
 			r.ask(e, r.after(times*helpers, helpers, r.down()))
 		}
 	}
-	r.ask(e, r.leader()|r.flows[e.kind].detour.voter())
+	r.ask(e, r.leader()|r.flows[e.kind].bypass.voter())
 }
 
 func (r *route) drop(e *Errand) {

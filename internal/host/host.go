@@ -70,3 +70,10 @@ func NewID(h Host) (id wire.ID) {
 	}
 	return id
 }
+
+// Peers is what a peer knows of its links to others. All of it only steers timing.
+type Peers interface {
+	Addr(id wire.Key) Addr
+	Down(id wire.Key) bool
+	RTT(id wire.Key) time.Duration
+}

@@ -96,15 +96,19 @@ func (p *Parcel) Whole() bool { return p.missing == 0 }
 
 // HeldBy is how much of the parcel another peer has, by its own word.
 func (p *Parcel) HeldBy(id wire.Key) wire.Possession {
-	if i := slices.IndexFunc(p.takers, func(t taker) bool { return t.id == id }); i >= 0 {
+	if i := p.takerIndex(id); i >= 0 {
 		return p.takers[i].has
 	}
 	return wire.HasNone
 }
 
+func (p *Parcel) takerIndex(id wire.Key) int {
+	return slices.IndexFunc(p.takers, func(t taker) bool { return t.id == id })
+}
+
 // taker finds or adds a peer, in place of the last if there are too many.
 func (p *Parcel) taker(id wire.Key) *taker {
-	i := slices.IndexFunc(p.takers, func(t taker) bool { return t.id == id })
+	i := p.takerIndex(id)
 	if i < 0 {
 		i = min(len(p.takers), maxTakers-1)
 		p.takers = append(p.takers[:i], taker{id: id})

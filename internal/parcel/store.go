@@ -19,18 +19,11 @@ const (
 	maxEarly = 256
 )
 
-// Peers is what a store needs to know of links.
-type Peers interface {
-	Addr(id wire.Key) host.Addr
-	Down(id wire.Key) bool
-	RTT(id wire.Key) time.Duration
-}
-
 // Store is the parcels of one peer. They belong to no cohort, and so outlast terms and epochs.
 type Store struct {
 	host  host.Host
 	self  wire.Key
-	peers Peers
+	peers host.Peers
 	// changed is called, never from inside Pack or Take, when a parcel is whole or there is news of one.
 	changed func()
 
@@ -49,7 +42,7 @@ type earlyWant struct {
 }
 
 // NewStore makes an empty store.
-func NewStore(h host.Host, self wire.Key, peers Peers, changed func()) *Store {
+func NewStore(h host.Host, self wire.Key, peers host.Peers, changed func()) *Store {
 	s := &Store{host: h, self: self, peers: peers, changed: changed}
 	s.alarm = host.NewAlarm(h, s.tidy)
 	return s
@@ -83,11 +76,10 @@ func (s *Store) find(test func(*Parcel) bool) *Parcel {
 // Expects reports whether a peer is likely to have a parcel: it has not denied that, and has
 // spoken of some parcel, as an older release never does.
 func (s *Store) Expects(id wire.Key, p *Parcel) bool {
-	isPeer := func(t taker) bool { return t.id == id }
-	if i := slices.IndexFunc(p.takers, isPeer); i >= 0 {
+	if i := p.takerIndex(id); i >= 0 {
 		return p.takers[i].has != wire.HasNone
 	}
-	return s.find(func(other *Parcel) bool { return slices.ContainsFunc(other.takers, isPeer) }) != nil
+	return s.find(func(other *Parcel) bool { return other.takerIndex(id) >= 0 }) != nil
 }
 
 // Pack gives a large transaction's parcel, whole, and reports whether it is new here.

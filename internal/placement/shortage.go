@@ -25,7 +25,7 @@ type shortage struct {
 	// claimedTo is the coordinator that has this voter's own claim, if any.
 	claimedTo wire.Key
 	claimedAt time.Duration
-	// claims are those made to this peer, which it last showed to voters in shownIn at shownAt.
+	// claims are those made to this peer, which it last showed to voters in term shownIn, good until shownUntil.
 	claims                  []heardClaim
 	shownIn                 uint64
 	shownUntil, allowsUntil time.Duration

@@ -109,7 +109,7 @@ func (p *Pool) add(entry wire.Entry, now time.Duration, held bool) error {
 	from := ownerOf(&entry)
 	p.ration.note(from, now)
 	for i, ticket := range Tickets(&entry) {
-		if _, held := p.tickets[ticket]; held {
+		if _, queued := p.tickets[ticket]; queued {
 			continue
 		}
 		w := &waiter{entry: Only(&entry, i), body: ticket.Body, since: now}

@@ -5,28 +5,28 @@ package courier
 
 const (
 	// A proof from another voter scores two, and one from the coordinator takes one off.
-	detourScore    = 3
-	maxDetourScore = 8
+	bypassScore    = 3
+	maxBypassScore = 8
 )
 
-type detour struct {
+type bypass struct {
 	last  seats
 	score int
 }
 
-func (d *detour) note(from, leader seats) {
+func (b *bypass) note(from, leader seats) {
 	switch from {
 	case 0:
 	case leader:
-		d.score = max(d.score-1, 0)
+		b.score = max(b.score-1, 0)
 	default:
-		d.last, d.score = from, min(d.score+2, maxDetourScore)
+		b.last, b.score = from, min(b.score+2, maxBypassScore)
 	}
 }
 
-func (d *detour) voter() seats {
-	if d.score < detourScore {
+func (b *bypass) voter() seats {
+	if b.score < bypassScore {
 		return 0
 	}
-	return d.last
+	return b.last
 }
