@@ -83,7 +83,8 @@ func Main(orders io.Reader, samples io.Writer) error {
 		return err
 	}
 	p, err := peer.Start(peer.Options{
-		Home: s.Home, Advertise: s.Addr, Join: s.Join, Capacity: s.First.Capacity, Log: s.log, Network: s.network, FS: s.disk, Wrap: wrap,
+		Home: s.Home, Listen: s.Addr, Advertise: s.Addr, Join: s.Join, Capacity: s.First.Capacity,
+		Log: s.log, Network: s.network, FS: s.disk, Wrap: wrap,
 	})
 	if err != nil {
 		return err
