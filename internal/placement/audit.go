@@ -8,7 +8,10 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-const approvalLasts = 2 * time.Minute
+const (
+	approvalLasts = 2 * time.Minute
+	exploreTick   = 250 * time.Millisecond
+)
 
 // audit is a voter's own check of a plan. Signatures show that the evidence is true, but not that
 // it is all there is, so the voter probes the members called absent and questions the peers that
@@ -65,9 +68,23 @@ func (p *Planner) onPlan(from wire.Key, plan *wire.Plan) {
 	}
 	a := &audit{plan: plan, from: from, next: choose(p.settings(), t.cohort.Cohort, plan), probing: 1}
 	t.audit = a
-	if !plan.Split {
+	p.examine(t, a)
+}
+
+// examine waits until the peers near the arc are known, if the plan brings in a stranger. A voter
+// that growth has left far from its arc could not otherwise tell that the stranger was hand-picked.
+func (p *Planner) examine(t *tenure, a *audit) {
+	if !a.plan.Split {
+		if slices.ContainsFunc(t.incoming(a.next[0]), func(m wire.Member) bool { return !t.cohort.Has(m.ID) }) && !p.explore(t) {
+			p.host.After(exploreTick, func() {
+				if t.audit == a && p.findTenure(t.cohort.ID) == t {
+					p.examine(t, a)
+				}
+			})
+			return
+		}
 		p.question(t, a)
-		for _, id := range plan.Absent {
+		for _, id := range a.plan.Absent {
 			p.probe(t, a, id)
 		}
 	}

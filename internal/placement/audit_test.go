@@ -64,6 +64,12 @@ func TestVotersJudgePlans(t *testing.T) {
 		{"a nearer standby passed over", func(s scene) { s.plan.Readies[0] = s.byID[s.arc.Standbys[3].ID].ready(s.arc) }, false},
 		{"a far colluder as voter", func(s scene) { s.plan.Readies[0] = colluder(s) }, false},
 		{"a far colluder as standby", func(s scene) { s.plan.Readies = append(s.plan.Readies, colluder(s)) }, false},
+		{"a far colluder, before voters that know nobody near", func(s scene) {
+			for _, voter := range s.arc.Voters {
+				s.byID[voter.ID].unexplored = 4
+			}
+			s.plan.Readies = append(s.plan.Readies, colluder(s))
+		}, false},
 		{"a forged Ready", func(s scene) { s.plan.Readies[0].Signature[0]++ }, false},
 		{"a stale Ready", func(s scene) {
 			s.plan.Readies[0] = s.standby.ready(s.arc, func(m *wire.Ready) { m.Height, m.Time = 1, 1 })

@@ -21,6 +21,8 @@ const (
 
 // testPeer is a real planner, with an overlay and holdings that read the test ring's true state.
 type testPeer struct {
+	// unexplored is how many calls of Explore it takes before Around knows anyone.
+	unexplored int
 	*Planner
 	wire.Member
 	ring    *testRing
@@ -90,6 +92,9 @@ func (p *testPeer) Peer(id wire.Key) (overlay.Peer, bool) {
 }
 
 func (p *testPeer) Around(at ring.Position) (peers []overlay.Peer) {
+	if p.unexplored > 0 {
+		return nil
+	}
 	peers = make([]overlay.Peer, 0, 100)
 	for _, other := range p.ring.nearest(at)[:min(len(p.ring.peers), cap(peers))] {
 		peer, _ := p.Peer(other.ID)
@@ -98,7 +103,10 @@ func (p *testPeer) Around(at ring.Position) (peers []overlay.Peer) {
 	return peers
 }
 
-func (p *testPeer) Explore(ring.Position, int) bool { return true }
+func (p *testPeer) Explore(ring.Position, int) bool {
+	p.unexplored = max(p.unexplored-1, 0)
+	return p.unexplored == 0
+}
 
 func (p *testPeer) Meet(c *wire.Contact) error {
 	if other := p.ring.byID[c.Card.Key]; other == nil || *other.sign(*c) != *c {

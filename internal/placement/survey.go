@@ -50,7 +50,7 @@ func (p *Planner) survey(t *tenure) survey {
 		}
 	}
 	// Growth can leave an arc far from its coordinator, whose few contacts there are not the nearest.
-	s.exploring = t.seat.Leading() && !p.overlay.Explore(t.cohort.Arc.Centre(), int(settings.Voters)+int(settings.Standbys))
+	s.exploring = t.seat.Leading() && !p.explore(t)
 	if !s.exploring {
 		present = append(present, p.strangers(t, func(id wire.Key) bool { return !t.cohort.Has(id) && !t.excuses(id, now) })...)
 	}
@@ -79,6 +79,12 @@ func (p *Planner) survey(t *tenure) survey {
 		p.tellVoters(t, &wire.Absences{Cohort: t.cohort.ID, Absent: down})
 	}
 	return s
+}
+
+// explore reports whether enough of the peers near the arc are known to fill its cohort.
+func (p *Planner) explore(t *tenure) bool {
+	settings := p.settings()
+	return p.overlay.Explore(t.cohort.Arc.Centre(), int(settings.Voters)+int(settings.Standbys))
 }
 
 func (t *tenure) votersAmong(ids []wire.Key) (voters int) {
