@@ -64,7 +64,7 @@ var bugs = []struct {
 		"a quorum counted from visible peers", "split",
 		[]edit{
 			{"consensus/lead.go", "r.cohort.Quorum()", visibleQuorum},
-			{"consensus/read.go", "r.cohort.Quorum()", visibleQuorum},
+			{"consensus/readround.go", "r.cohort.Quorum()", visibleQuorum},
 			{"consensus/desk.go", "r.cohort.Quorum()", visibleQuorum},
 			{"consensus/term.go", "r.cohort.Quorum()", visibleQuorum},
 			{"consensus/patience.go", "r.cohort.Quorum()", visibleQuorum},
