@@ -33,7 +33,7 @@ Each row is three alternated runs of 7 or 8 s on one VM, given as median (worst 
 | Change | Puts | Transfers | Gets |
 |---|---|---|---|
 | Committed state waits in memory (29a04fd), with less allocation and a new record cache (bc0210f) | 31.1 (21.7–32.5) to 32.8 (29.8–33.8) | 5.6 (5.5–6.1) to 6.6 (6.5–6.7) | 148 (146–166) to 224 (221–229) |
-| Signatures sorted by arc (7d5c8ba) | 34.2 (31.2–37.7) to 41.0 (38.1–41.4) | 6.7 (6.7–7.3) to 7.1 (6.8–7.5) | |
+| Signatures sorted by arc (7d5c8ba) | 34.2 (31.2–37.7) to 41.0 (38.1–41.4) | | |
 | Tables of 8 MiB, not 2 (e30067d) | 31.2 (30.2–31.7) to 33.0 (31.3–33.5) | | |
 | **All of it, from 1d9d081 to e30067d** | 31.0 (28.2–33.6) to 36.5 (35.9–41.5) | 5.5 (5.4–5.5) to 7.1 (6.5–7.5) | 142 (141–149) to 276 (247–278) |
 

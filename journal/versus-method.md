@@ -22,7 +22,8 @@ We expected CometBFT to be faster without mempool gossip. It was slower with 1,0
 poll and one thread it cost 210, so the trickle uses those.
 
 That lesson had to be learned twice. The first published table ran etcd's puts with 4 threads, on the strength of one short search. A later search gave 22,213 a second with 4 and 25,227 with 2,
-and then a run with 2 gave 31,780. The published comparison now runs etcd both ways in every round, and quotes the better.
+and then a run with 2 gave 31,780. The list of requests in flight had a gap too: CometBFT made 4,884 and 5,081 a second with 4,096, and 7,089 with 8,192.
+Both rivals' lists now have 8,192. So the ratios for transfers, and to CometBFT, stayed where they were although Ringcohort became faster.
 
 ## Transfers that lose a race
 

@@ -33,7 +33,7 @@ var cometProgram = &program{name: "cometbft", dir: "versus", pkg: "./cmd/cometbf
 func cometSystem(name string, validators int) *system {
 	return &system{
 		name: name, program: cometProgram, putsOnly: true,
-		inFlight: []int{1024, 4096, 16384}, procs: []int{2, 1, 4, 0}, modes: []string{gossipOn, gossipOff},
+		inFlight: []int{1024, 4096, 8192, 16384}, procs: []int{2, 1, 4, 0}, modes: []string{gossipOn, gossipOff},
 		start: func(ctx context.Context, _ *bench, c *cluster, s setup) (store, error) {
 			addrs, err := startComet(c, validators, s)
 			if err != nil {

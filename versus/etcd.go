@@ -24,7 +24,7 @@ var etcdProgram = &program{name: "etcd", dir: "versus", pkg: "./cmd/etcd", modul
 func etcdSystem(name string, members int) *system {
 	return &system{
 		name: name, program: etcdProgram,
-		inFlight: []int{64, 256, 1024, 2048, 4096, 16384}, procs: []int{4, 2, 1, 0}, modes: []string{viaLeader, viaAll},
+		inFlight: []int{64, 256, 1024, 2048, 4096, 8192, 16384}, procs: []int{4, 2, 1, 0}, modes: []string{viaLeader, viaAll},
 		start: func(ctx context.Context, _ *bench, c *cluster, s setup) (store, error) {
 			endpoints, err := startEtcd(c, members)
 			if err != nil {
