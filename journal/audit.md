@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-Nine small scenarios overlap faults under every kind of request, and `ringlab sweep` runs them under many seeds. Most faults
+Fifteen small scenarios overlap faults under every kind of request, and `ringlab sweep` runs them under many seeds. Most faults
 below showed in under one seed in twenty of their scenario, so one seed for each scenario had not found them.
 
 ## What failed
@@ -25,13 +25,13 @@ promise and that is only a cost, so the rule was removed. It is last in 22e0814.
 Voters also refuse a public newcomer when 19 or more nearer peers that only dial out are willing, taking it for hand-picked.
 A test of 40 such peers showed it. The same rule stops a coordinator from packing a cohort, so for such a seat it now counts public rivals too.
 
-## The last sweep
+## The first large sweep
 
 Seeds 50001 to 51112 ran on 1f6d5d1 in eight batches. No answer was wrong and no write was lost in 10,008 runs. Eight missed the
 60 s bound, six of them in `audit-cuts`, and three bounced bytes. No run needed a later offer or split to settle in time.
-[The totals and seeds](../docs/promises.md#the-sweep) are in the manual. Replays with added traces showed these causes, none yet mended.
+Replays with added traces showed these causes. All have since been mended: see [damping.md](damping.md) and [grudges.md](grudges.md).
 
-| Seeds | What the trace showed | What might mend it, untried |
+| Seeds | What the trace showed | What we thought might mend it |
 |---|---|---|
 | 50484 | Voters' grudges differ. At least three of seven shunned each of two coordinators, and three complaints end a term. A complaint about a shunned coordinator waits for nothing, so the role moved over 200 times in the last 24 s. A grudge lasts 5 minutes or more | Since mended another way: see [grudges.md](grudges.md) |
 | 50267, 50759 | The same complaints, but they ended after a few terms. The checker saw voters disagree in two samples running | The same |
@@ -43,7 +43,48 @@ Seeds 50001 to 51112 ran on 1f6d5d1 in eight batches. No answer was wrong and no
 The bound of two changes counts from the last fault. While faults went on, one key's voters changed five times in a real run of `audit-members`.
 
 Removing the rest after restarts took out that rule's own assertion and its row of `BenchmarkDamping`, and loosened no other test.
-The same commit lets a new coordinator act at once on a change that it had approved, and added no test for that.
+
+## Six more scenarios
+
+The first nine send a few small requests a second, so they seldom reach reads past intents, changes that wait in memory or parcels, and their
+apps' clocks are right. `ledger`, `ledger-liars`, `replay`, `large`, `clocks` and `settle` aim at those, and at changes of members during the last cut.
+A test of real processes covers watches, pages and the gateways. Two bugs were planted for a trial, to see whether they would be caught:
+
+| Planted | First draft | After a change |
+|---|---|---|
+| A get ignores a decided intent | `ledger` caught it on 6 of 6 seeds. The test of real processes missed it | That test reads each counter just after a write, and caught it |
+| A staged block's base is written ahead of its data | `replay` caught it on 0 of 10 seeds, since only blocks of 32 changes are staged | With transactions of 32 keys, 10 of 10 |
+
+| Found as | Cause | Done |
+|---|---|---|
+| Two large keys of a healthy arc could not be read, 75 s after the last fault (`large`, 90031, on 6a75957) | One slow get raised the client's patience to its timeout, and any small proof hid the lapse, so each get went once, to the coordinator. Its answers were lost on a half-open link, which the real transport would have pinged | A lapse outlasts other proofs. The simulator pings |
+| Writes across arcs all but stopped in the test of real processes, 2 runs in 12. With no faults in the simulator: 44 a minute, against 690 | The client heeded "ask me last" only if it came from the first of a vote's arcs. Otherwise the vote waited for a resend, and each wait lengthened the next. Version 1 has this too | It looks at every arc's errand. The test then passed 20 times in 20 |
+| Bytes bounced (`settle`, 90049 and 90059, on 6a75957) | Not traced | Not seen since db20944, which keeps a copy after a place is lost in a cut |
+| A timeout on busy keys said that no peer could be found; a dead client's locks lasted 5 s long after a burst (`ledger`, 90000) | An empty progress was read as a failed lookup, and the finisher's wait never decayed | Both mended |
+
+The stalled writes were first blamed on the test's 1.5 s timeout, and then on the coordinator's queue. A longer timeout and a change to the queue
+cured nothing, and both were dropped. A trace of the messages showed the cause.
+
+With no faults, `ledger`'s eight keys for each app leave a quarter to a third of the writes unanswered, before and after rules version 2. A quarter of its
+writes are abandoned, and each holds its keys until a finisher comes. No promise bounds that.
+
+## The last sweeps
+
+| Commit | First seed | Runs | Failed |
+|---|--:|--:|---|
+| 28cd9a0 | 91001 | 5,010 | none |
+| 1c38170 | 92001 | 5,010 | `tiny` 92296, `one_lineage` |
+| a7efdbd | 93001 | 10,020 | `tiny` 93416, `one_lineage`; `members` 93668, `cohort_changes` |
+
+The first two were stopped halfway because the code had changed. [The last one's totals](../docs/promises.md#the-sweep) are in the manual.
+
+Traces of the ballots show both `one_lineage` failures to be false alarms. A ballot that left just before a cut made a super-majority with two on one
+side of it, and the check looks back only two samples from an epoch's first report. We left the check as it is, rather than widen it a third time.
+
+The third change in 93668 is real, and not mended. The coordinator changed between the first two handoffs.
+Why each replaced only one voter was not traced.
+
+No sweep found the panic that 98d9fe6 mends, in a get that begins late. It showed at 10,000 peers.
 
 ## False alarms
 
@@ -63,3 +104,15 @@ A wrong guess: the equivocator's seat was first taken for a former liar that was
 | A new offer or split restarts the 60 s | Looser than the promise, and so from the first version. In that same run it reports 51 s, and holds. The sweep counts the runs that rely on it |
 | A waiting read holds intents for 1.2 s, not 250 ms | Sound. The constant changed for a reason, the test now bounds it from both sides, and another test got its 5 s timeout back |
 | `TestOverloadedUplinksCarryLittleTwice` on a ring that cannot split | Hides a fault. With the default `arc_peers` it sends 582 MB against a limit of 365 MB: 2.6 times what 90 stored values need, against 1.4 |
+| The cut scenarios' photos tripled | Easier, since `no_bouncing` allows 1% of what is stored. Undone, with their phones' 1.6 fair shares. Most other large scenarios keep 1.6 |
+| `no_bouncing` excuses a return that fills a vacancy | Too loose, and untested: one holder's going excused every return to its arcs for 5 minutes. It now excuses one |
+| `ringlab load` waits out the timeout before its read-back | Sound. An unanswered write may land at any time, and the read-back is not of one instant. A stuck key gets 5 s longer |
+| The filter's test uses a filter of 512 words | Sound. It asserts the same and still needs two rebuilds, but never fills a filter of the real size |
+| `TestOverloadedUplinksCarryLittleTwice` on a ring that splits again | Stricter: the same limits, and two more loads |
+| `one_lineage` allows for a vote that a healed cut held | Looser, but only for 3 s after a cut between those voters heals, during a later one. Forks are judged as before |
+| Real runs read back only a sample of large preloaded values | Looser for those. The simulator reads all |
+| `timeline`'s cut shortened to 30 s | Easier, since that is the voters' grace. Undone |
+| `TestFullNeedsMoreThanFVoters` waits 3 minutes, not 1 s | Sound. The rule changed, and two new tests bound it from both sides |
+| `TestAWrongClockCostsOneAttempt` without its 48 hours ahead | Sound. That case moved to a test that allows no extra attempt |
+| `TestJoiningAndSizeBearLiars` picks its two addresses | Sound. One now always lies, and the other never does |
+| Three overlay tests of size and loss, rewritten to fail without their fixes | Their earlier forms still pass, on 8 seeds |
