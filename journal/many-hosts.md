@@ -1,6 +1,6 @@
 # Climbing towards 40,000 real peers
 
-Each step ran on 8-core hosts with a real 80 ms round trip and 1% loss. `docs/scale.md` has the figures that stand.
+Each step ran on 8-core hosts with a real 80 ms round trip and 1% loss. `docs/scale.md` has the figures that stand, which are from the second climb.
 
 | Step | What broke | What we did |
 |---|---|---|
@@ -29,3 +29,31 @@ We did not go on to 10,000, because the step below had not passed and the cost o
 ## What might halve the cost
 
 Untried: sending a read round to 15 voters instead of 18; one message for a voter's ballot and read ballot; datagrams between peers.
+
+## The second climb
+
+With the cost of a peer cut (`cpu-per-peer.md`), we went to 20 peers on each core, which is what 40,000 need. The letters are those of `docs/scale.md`.
+
+| Step | What broke | What we did |
+|---|---|---|
+| The late refusals above | the lab: one process had all of a host's clients, and starved among its peers. The lock was innocent | peers run at a lower priority |
+| 2,500 on 16 hosts | a retry storm in the cut | `retry-storm.md`. Runs A and B then held every promise |
+| 8 founders growing to 2,000 | half the ring stayed with its founders | `outgrown-arcs.md` |
+| 10,000 (C) | under 5% answered just after the healing, and it never recovered. One host dialled 144,000 connections. A client crashed on a get that began late | clients ration new links while their datagrams work; wider arcs |
+| 10,000 (D) | 52,000 connections, and it recovered in about 45 s. 6 late refusals, and only 73% of servable requests answered in the cut | three short runs of the cut alone |
+| Those runs | 31% answered as it was, 8% with a hundred times the retry budget, and 97% at 0.3 of the load. On the host that we profiled, the tunnel's one thread filled its core | twice as many hosts, of half the size |
+| 10,000 (E) | no better in the cut, and it never recovered | stopped |
+
+We did not go to 40,000. The step below had not passed, and one try costs about 400 core-hours. The whole climb has cost 486.
+
+Wrong guesses: that the retry budget was starving servable arcs, when it was all that held them up; and that the tunnel was the limit, when it was
+at most one of them. D and E differ in hosts, in the number of clients and by a few commits, and each ran once, so we cannot say why one recovered.
+
+What we would look at next:
+
+- Throughput holds for the first 5 s of the cut, and falls when the first requests time out. That is when each client begins to probe its
+  dead arcs, and to probe every arc before a transfer. Neither is charged to the retry budget, and both earn it more.
+- In the collapse the overlay sends 57 pings a second for each peer, against 1 when calm, and 20 messages of news and inquiries. It sends 33 pings even at 0.3 of the load.
+- Relayed entries and redirects are over half of the bytes. Each voter that holds a late entry shares it with all the others.
+- The lab's cut delivers packets and has the receiver hold them, which costs the hosts more than a real cut would.
+- The simulator cannot show any of this until it charges for CPU. 312 real peers on 16 cores show the slow healing, for half a core-hour a run.
