@@ -2,7 +2,7 @@
 
 ## The problem
 
-A real run of `scenarios/hosts/to-2000.json` (8 founders to 2,000 peers on 10 hosts, commit ae36e85) left 64 of 128 arcs with
+A real run of `scenarios/hosts/to-2000.json` (8 founders to 2,000 peers on 10 hosts, commit about 66a82fe) left 64 of 128 arcs with
 the 8 founders as their voters, 140 s after the last join. 308 MB bounced, of 1.1 GB stored.
 
 The status samples showed that copying was not the trouble: those arcs had dozens of current learners each, and still no
