@@ -55,3 +55,21 @@ that dip. Data that has grown does not come back down, so it now sheds at once, 
 
 One bounce remained under wobble, of 0.9% of the stored bytes. A peer took a new arc while its budget was high and shed it a minute
 later, so the arc returned to the peer that it had displaced. New arcs must now fit the last hour's lowest budget.
+
+## `full` while budgets dip
+
+On 300 real peers, `thrash` refused 61 of 24,857 writes as `full`, and the simulator refused none. Positions come from signatures, so
+the two rings differed. With Ed25519 in the simulator, and so the same positions, the first 4 minutes had 72 refusals.
+
+A peer said that it had no room as soon as its budget fell, but waited a minute before it shed anything. With a third of the peers
+wobbling, 7 of one arc's 19 voters can be low at once. Shedding at once would end that, and bring back the cost of every short dip. So
+the claim waits instead: for as long as shedding takes, the last budget that had room stands. The same run then had no refusal. The price is
+that a ring whose budgets have all been cut takes writes for 130 s more, up to the old budgets.
+
+## Rules that had not been measured alone
+
+| Rule | Trial | With it | Without it |
+|---|---|---|---|
+| doubling the dwell | the controller alone, a day of budgets that halve and double every 30 minutes | 7 changes | 48 |
+| the shorter delay for a growing cohort | 60 peers join 4 founders in a minute | settled in 19 s | 25 s |
+| changing once an arc is calm | the same | 19 s, 10 epochs | 37 s, 12 |

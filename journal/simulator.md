@@ -37,6 +37,26 @@ look each value up in a table of recent ones and share it. That brought the heap
 **That a flipped bit would show up as a wrong answer.** It made a peer panic on a record that it could not decode, which ended the whole
 simulation. A panic now kills one peer.
 
+## Forty thousand peers for an hour
+
+An idle ring of 2,000 cost 37 to 43 µs for each peer and simulated second, in 7.8 events. The profile was flat, and its top lines were
+first touches of memory: a host runs once in three windows, so nothing of it is in any cache.
+
+| Change | µs for a peer and second |
+|---|---|
+| none | 43 |
+| huge pages under the heap | 29 |
+| a calendar of events by value, one map of routes for a shard, no list of connections, reading ahead | 23 |
+
+The fingerprint stayed the same throughout, which was the test. The simulator's own share is now about a fifth, and the rest is the
+peers' tables. An hour of 40,000 took 8,800 CPU-seconds, a day of 2,000 took 4,900, and a 10-minute cut of 40,000 took 7,800.
+
+I first ran four large runs side by side, each under a tight memory limit. Half of their time went to the collector, since a storm
+allocates 17 kB for each peer and second. One run at a time with all the memory is faster. The calendar also kept room for the
+start's burst in each of its 256 days, which was a sixth of the heap.
+
+A day without damping is still out of reach: it costs 155 µs or more for each peer and second, or over 7 CPU-hours at 2,000 peers.
+
 ## Crashes
 
 A disk keeps an undo entry for each unsynced write, and a crash undoes a random suffix. Cloning the tree at each sync would be simpler, but
@@ -47,5 +67,6 @@ event can finish that event without leaving a trace.
 
 A real ring's 4 TB barely grows in five minutes. A scenario's ring starts nearly empty and grew five times over in `partition.json`, from list items and
 remembered requests. A phone whose budget is one fair share of the expected final size therefore fills up during the run, and writes get `full`.
-That is a harder test of placement than the real load is. The estimate behind a fair share, 200 bytes for each key that a write names,
+That is a harder test of placement than the real load is, so scenarios declare data. `storm` now holds without that too, with phones of one fair share, though
+20 of them shed arcs and some key is still moving 194 s after the storm. The estimate behind a fair share, 200 bytes for each key that a write names,
 was close for `storm.json` and a third too low for `partition.json`.
