@@ -44,6 +44,9 @@ With the cost of a peer cut (`cpu-per-peer.md`), we went to 20 peers on each cor
 | Those runs | 31% answered as it was, 8% with a hundred times the retry budget, and 97% at 0.3 of the load. On the host that we profiled, the tunnel's one thread filled its core | twice as many hosts, of half the size |
 | 10,000 (E) | no better in the cut, and it never recovered | stopped |
 
+The first run of `mixed` had a peer that could not open its store after the power loss. It had been given an old disk, and the lab had not synced
+its copy of that. With the copy synced, the same seed held.
+
 We did not go to 40,000. The step below had not passed, and one try costs about 400 core-hours. The whole climb has cost 486.
 
 Wrong guesses: that the retry budget was starving servable arcs, when it was all that held them up; and that the tunnel was the limit, when it was

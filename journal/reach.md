@@ -73,3 +73,9 @@ that a ring whose budgets have all been cut takes writes for 130 s more, up to t
 | doubling the dwell | the controller alone, a day of budgets that halve and double every 30 minutes | 7 changes | 48 |
 | the shorter delay for a growing cohort | 60 peers join 4 founders in a minute | settled in 19 s | 25 s |
 | changing once an arc is calm | the same | 19 s, 10 epochs | 37 s, 12 |
+
+## A founder that holds no arc
+
+In the lab, a founder can start with a reach that covers no arc. It then knows nothing of the ring's bytes, and after 5 minutes offers the cap,
+which causes the misses marked † in `docs/churn.md`. Having `startOffer` derive the ring's bytes from a founder's first reach, when that is
+below 1, made `storm-join` keep every promise at 4,000 peers. That change is not in: it came after the last sweep.
