@@ -37,11 +37,11 @@ func (r *Replica) makeRoot(b *block, cert *wire.Cert, staged bool) {
 	// The stored base stays before an epoch's last block: the owner records the ending itself.
 	if b.next == nil {
 		base := b.base(r.cohort.ID)
-		b.layer.Set(j.key(baseRecord), encode(&base))
+		b.layer.Set(j.key(baseRecord), wire.Bytes(&base))
 	}
 	var records []kv.Change
 	if cert != nil {
-		records = append(records, kv.Change{Key: j.keyAt(certRecord, b.Height), Value: encode(cert)})
+		records = append(records, kv.Change{Key: j.keyAt(certRecord, b.Height), Value: wire.Bytes(cert)})
 	}
 	var survivors []*block
 	for _, other := range r.pending {

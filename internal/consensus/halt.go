@@ -47,7 +47,7 @@ func (r *Replica) Approach(holder wire.Key, high *wire.Cert) {
 func (r *Replica) Halt() {
 	r.Close()
 	order := &wire.Halt{Arc: r.cohort.Arc, Generation: r.cohort.Generation}
-	r.Disk.Write([]kv.Change{r.journal.put(safetyRecord, &r.safety), {Key: order.Arc.Key(haltPrefix), Value: encode(order)}})
+	r.Disk.Write([]kv.Change{r.journal.put(safetyRecord, &r.safety), {Key: order.Arc.Key(haltPrefix), Value: wire.Bytes(order)}})
 }
 
 func halted(disk kv.Reader, cohort *lineage.Proved) (found bool) {

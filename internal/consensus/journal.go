@@ -58,10 +58,8 @@ func (j *journal) between(record byte, first, end uint64) kv.Range {
 }
 
 func (j *journal) put(record byte, value wire.Record) kv.Change {
-	return kv.Change{Key: j.key(record), Value: encode(value)}
+	return kv.Change{Key: j.key(record), Value: wire.Bytes(value)}
 }
-
-func encode(record wire.Record) []byte { return wire.Bytes(record) }
 
 // Begin is the records of a holder whose data is exactly where a cohort starts.
 func Begin(cohort *lineage.Cohort, blank bool) []kv.Change {

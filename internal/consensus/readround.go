@@ -91,7 +91,7 @@ func (s *reads) clients() (clients []host.Addr) {
 // Read queues a client's queries, and reports false if this peer does not coordinate.
 func (r *Replica) Read(from host.Sender, read *wire.Read) bool {
 	l := r.lead
-	if reachable := r.Reachable(); reachable < r.cohort.Quorum() {
+	if r.Reachable() < r.cohort.Quorum() {
 		hashes := make([]wire.Hash, len(read.Queries))
 		for i := range read.Queries {
 			hashes[i] = read.Queries[i].Hash()

@@ -117,7 +117,7 @@ func (b *block) seal(hash wire.Hash) {
 
 // keep adds a block to the tree and writes it, unsynced.
 func (r *Replica) keep(b *block) {
-	stored := encode(b.Block)
+	stored := wire.Bytes(b.Block)
 	b.size = len(stored)
 	r.pending = append(r.pending, b)
 	r.Disk.WriteAhead([]kv.Change{{Key: r.journal.blockKey(b), Value: stored}})

@@ -146,7 +146,7 @@ func (r *Replica) judge(b *wire.Block, parent *block) error {
 		return errors.New("it follows the end of the epoch and is not empty")
 	case b.Full && !r.Owner.AllowsFull(r):
 		return errors.New("it says that the arc is full, without evidence")
-	case b.Msgsize() > maxBlockBytes && len(encode(b)) > maxBlockBytes:
+	case b.Msgsize() > maxBlockBytes && len(wire.Bytes(b)) > maxBlockBytes:
 		return errors.New("it is too large")
 	case len(b.Next) > 0:
 		return r.judgeEnding(b, parent)

@@ -27,7 +27,7 @@ var (
 )
 
 func write(disk kv.Disk, key []byte, r wire.Record) {
-	disk.Write([]kv.Change{{Key: key, Value: slices.Clone(wire.Append(nil, r))}})
+	disk.Write([]kv.Change{{Key: key, Value: wire.Bytes(r)}})
 }
 
 // keep writes a record and has it synced: an idle peer may write nothing else for days.
