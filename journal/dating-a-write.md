@@ -25,3 +25,28 @@ None but the last was built.
 Any certified time is a lower bound on the ring's, however old, and so is that time plus what a monotonic clock has counted since. A phone
 that sleeps counts too little, which is the safe side. A cohort's start is certified and comes with the lookup, so only a new client whose
 key's cohort is over 30 minutes old pays, with one block. A lab ring is always younger than that, so the lab's figures do not show this cost.
+
+## Rent for long memos
+
+Remembering an id until an hour after its date let any app that may write keep data for ever, outside its quota. It put a value, got it
+and deleted it in one request dated years ahead. With a quota of 20 kB, 300 such requests left 386 kB behind
+(`TestRequestsDatedFarAheadStoreNoMoreThanTheQuota`). Failed checks and resends did the same.
+
+Today's clients date nothing that far, but the first release's do when their clock is wrong. They sign an attempt for later, hear that it is
+early, correct the clock and sign another with the same date of birth. Only the long memo stops a liar from playing the first one later.
+
+| Option | Why not |
+|---|---|
+| Refuse a far date at intake, which needs no new rules | such a client's write would fail with its early attempt abroad, and the app's resend would be remembered for only an hour. To bind a lying coordinator, voters must also refuse whole blocks, so they would depose honest coordinators of the older release |
+| Cap how long a memo lasts | the early attempt applies again after the cap |
+| Keep the id for long, and the results for an hour | 170 bytes for each request, for ever, is still past any quota |
+| **Count a memo against the quota if it lasts over two hours, and refuse a far date when there is no room** | chosen. It changes what a block computes, so it is rules 3 |
+
+Whether a memo pays is a function of its own fields, so no record changes, and the sweep that drops it gives back what it took. What that leaves:
+
+- The last request may pass the quota by its own outcome, as pending intents may.
+- A long memo from before rules 3 paid nothing, and is still credited when it goes. The app gains no more than it could have kept before.
+- With no room, a first-release client whose clock is over an hour fast gets `outcome_unknown`, and the memo of an earlier sending is not
+  prolonged. It is then as exposed as if it had died, and upgrading it is the cure for both.
+- Shorter memos stay free. Charging them would refuse the deletes and transfers of an honest app at its quota. They last only while
+  the app keeps sending.

@@ -74,8 +74,7 @@ values may skip parcels, and we did not count how many did.
 
 ## Left open
 
-- An attempt dated over an hour ahead, whose sender dies, can outlive the memo of a resend by another route. No arc has seen it in
-  time to remember it. Closing that needs attempts that name a recent block, which costs a new client a round trip.
-- An app that may write can date a request far ahead, and so keep its results past its quota.
+- An attempt dated over an hour ahead, whose sender dies, could outlive the memo of a resend by another route. An app could also date a
+  request far ahead, and so keep its results past its quota. [Dating a write](dating-a-write.md) closed both.
 - Cues are ordered by their steward's clock, with no bound. One dated far ahead makes survivors ignore later cues for that arc.
 - A coordinator may answer a get from a resolution in a block that too few voters have. That round's reads are then tried again.

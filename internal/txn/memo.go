@@ -15,12 +15,15 @@ type memo struct {
 	at     ring.Position
 	key    []byte
 	stored int
+	// rent is what it counts for against its app's quota.
+	rent int64
 }
 
 func (m *memo) load(state kv.Reader, now wire.Time) {
 	value := state.Get(m.key)
 	decode(value, &m.Memo)
 	m.stored = storedBytes(m.key, value)
+	m.rent = rentOf(&m.Memo, m.stored)
 	if lapsed(&m.Memo, now) {
 		m.Memo = wire.Memo{}
 	}
@@ -49,6 +52,15 @@ func (p *part) saveMemo(m *memo) {
 	value := p.encode(&m.Memo)
 	p.set(m.key, m.stored, value)
 	m.stored = storedBytes(m.key, value)
+	rent := rentOf(&m.Memo, m.stored)
+	p.chargeRent(m.key, rent-m.rent)
+	m.rent = rent
+}
+
+func (b *block) dropMemo(key, value []byte) {
+	stored := storedBytes(key, value)
+	b.set(key, stored, nil)
+	b.chargeRent(key, -rentOf(decodeMemo(value), stored))
 }
 
 // shape hashes the transaction without its times and sealed bytes, which differ by route.

@@ -3,6 +3,7 @@ package txn
 import (
 	"encoding/binary"
 
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -16,11 +17,16 @@ func (p *part) checkRoom() failure {
 			return failure{wire.VerdictTooLarge, "a group or list holds at most 256 MiB: trim it, or spread its keys over several groups"}
 		}
 	}
+	return p.roomFor(total)
+}
+
+// roomFor checks that the arc, and the app's quota in it, can take so many more bytes.
+func (p *part) roomFor(growth int64) failure {
 	switch quota := p.entry.Signed.Grant.Card.QuotaBytes; {
-	case total <= 0:
+	case growth <= 0:
 	case p.Full:
 		return failure{wire.VerdictFull, "the arc's holders have no room: delete something, or add capacity"}
-	case quota > 0 && uint64(max(0, p.usageOf(p.txn.App).total()+total)) > quota:
+	case quota > 0 && uint64(max(0, p.usageOf(p.txn.App).total()+growth)) > quota:
 		return failure{wire.VerdictFull, "the app has used its quota in this arc: delete something, or ask the stewards for more"}
 	}
 	return failure{}
@@ -58,9 +64,7 @@ func (p *part) charge() {
 		if growth == 0 {
 			continue
 		}
-		u := p.usageOf(p.txn.App)
-		u.bytes[halfOf(p.Arc, c.at)] += growth
-		u.dirty = true
+		p.chargeApp(p.txn.App, c.at, growth)
 		if c.alone() {
 			continue
 		}
@@ -72,6 +76,12 @@ func (p *part) charge() {
 		}
 		p.set(key, storedBytes(key, old), value)
 	}
+}
+
+func (b *block) chargeApp(app wire.ID, at ring.Position, growth int64) {
+	u := b.usageOf(app)
+	u.bytes[halfOf(b.Arc, at)] += growth
+	u.dirty = true
 }
 
 // usage is an app's bytes in each half of the arc, so that a split leaves each half its count.

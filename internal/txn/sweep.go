@@ -53,7 +53,9 @@ func (b *block) sweepMemos(steps int) {
 		b.Tally.Sweep = spaceMemo.key(b.Arc.Start)
 	}
 	b.Tally.Resting = len(gone) == 0
-	b.remove(gone)
+	for _, m := range gone {
+		b.dropMemo(m.Key, m.Value)
+	}
 }
 
 // sweepItems deletes items that a trim or delete hid, and reports whether none are left.
@@ -77,14 +79,10 @@ func (b *block) sweepItems() (done bool) {
 		}
 		gone = append(gone, list)
 	}
-	b.remove(gone)
-	return done
-}
-
-func (b *block) remove(records []kv.Change) {
-	for _, record := range records {
+	for _, record := range gone {
 		b.set(record.Key, storedBytes(record.Key, record.Value), nil)
 	}
+	return done
 }
 
 // scanSome visits up to steps keys, and returns the key to go on from, or nil at the end.
@@ -129,7 +127,7 @@ func (b *block) forget(chore *wire.Txn, evidence []wire.Receipt) {
 		m := decodeMemo(value)
 		unsettled := func(p ring.Position) bool { return horizonAt(evidence, p) < m.Deadline }
 		if m.Verdict == wire.VerdictCommitted && b.Time > m.Expires && !slices.ContainsFunc(m.Others, unsettled) {
-			b.set(key, storedBytes(key, value), nil)
+			b.dropMemo(key, value)
 		}
 	}
 }

@@ -13,7 +13,7 @@ func (p *part) vote(patient *queue) bool {
 		p.recallOps()
 		return true
 	}
-	if p.early() || p.repeatOutcome() || p.barred() {
+	if p.early() || p.cannotPayRent() || p.repeatOutcome() || p.barred() {
 		return true
 	}
 	heard := hear(p.entry.Evidence, &p.body, p.others)
