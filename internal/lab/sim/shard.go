@@ -8,11 +8,11 @@ type shard struct {
 	now    time.Duration
 	queue  calendar
 	events uint64
-	// outbox holds events for each other shard until the next window.
-	outbox   [][]event
-	sent     bool
-	earliest time.Duration
-	scratch  []byte
+	// outbox takes events for each other shard, which collects them from posted in the next window.
+	outbox, posted [][]event
+	sent           bool
+	earliest       time.Duration
+	scratch        []byte
 	// routes are those of all its processes, since one large map misses the cache less than many small.
 	routes map[route]*end
 }
@@ -34,10 +34,11 @@ func (s *shard) earliestSent() time.Duration {
 	return s.earliest
 }
 
+func (s *shard) post() { s.outbox, s.posted, s.sent = s.posted, s.outbox, false }
+
 func (s *shard) collect(shards []*shard) {
-	s.sent = false
 	for _, from := range shards {
-		box := from.outbox[s.index]
+		box := from.posted[s.index]
 		if len(box) == 0 {
 			continue
 		}
@@ -45,7 +46,7 @@ func (s *shard) collect(shards []*shard) {
 			s.queue.push(e)
 		}
 		clear(box)
-		from.outbox[s.index] = box[:0]
+		from.posted[s.index] = box[:0]
 	}
 }
 

@@ -32,7 +32,7 @@ var Origin = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 const (
 	never = time.Duration(math.MaxInt64)
 	// shardsPerWorker leaves idle workers something to take while one runs a busy host.
-	shardsPerWorker = 4
+	shardsPerWorker = 8
 )
 
 // Config describes a world.
@@ -75,7 +75,10 @@ func New(config Config) *World {
 		w.shards = make([]*shard, config.Workers*shardsPerWorker)
 	}
 	for i := range w.shards {
-		w.shards[i] = &shard{index: i, outbox: make([][]event, len(w.shards)), routes: map[route]*end{}}
+		w.shards[i] = &shard{
+			index: i, routes: map[route]*end{},
+			outbox: make([][]event, len(w.shards)), posted: make([][]event, len(w.shards)),
+		}
 	}
 	return w
 }
@@ -142,8 +145,11 @@ func (w *World) setClocks(now time.Duration) {
 
 // runWindow runs every event before end.
 func (w *World) runWindow(end time.Duration) {
-	w.eachShard(func(s *shard) { s.collect(w.shards) })
+	for _, s := range w.shards {
+		s.post()
+	}
 	w.eachShard(func(s *shard) {
+		s.collect(w.shards)
 		for s.queue.next() < end {
 			s.step()
 		}
@@ -153,14 +159,16 @@ func (w *World) runWindow(end time.Duration) {
 
 func (w *World) eachShard(work func(*shard)) {
 	var taken atomic.Int64
-	var workers sync.WaitGroup
-	for range w.config.Workers {
-		workers.Go(func() {
-			for i := taken.Add(1); i <= int64(len(w.shards)); i = taken.Add(1) {
-				work(w.shards[i-1])
-			}
-		})
+	take := func() {
+		for i := taken.Add(1); i <= int64(len(w.shards)); i = taken.Add(1) {
+			work(w.shards[i-1])
+		}
 	}
+	var workers sync.WaitGroup
+	for range w.config.Workers - 1 {
+		workers.Go(take)
+	}
+	take()
 	workers.Wait()
 }
 

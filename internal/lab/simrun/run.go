@@ -4,6 +4,8 @@ package simrun
 import (
 	"fmt"
 	"io"
+	"math"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -22,9 +24,11 @@ import (
 
 const (
 	progressEvery = 10 * time.Second
-	// From largeRing peers up, the heap has outgrown the processor's caches. It needs about heapPerPeer.
-	largeRing   = 1000
-	heapPerPeer = 512 << 10
+	// From largeRing peers up, the heap has outgrown the processor's caches. It needs about heapPerPeer,
+	// and with garbage up to maxHeapPerPeer.
+	largeRing      = 1000
+	heapPerPeer    = 512 << 10
+	maxHeapPerPeer = 8 << 20
 )
 
 // Options are how a plan is run. Only Liar, Chaos and Damping change the result.
@@ -69,7 +73,7 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 		return nil, fmt.Errorf("%s has peers lie, and this simulator has no lying behaviours", p.Name)
 	}
 	if p.Peers >= largeRing {
-		sim.UseHugePages(p.Peers * heapPerPeer)
+		sim.UseHugePages(expectedHeap(p.Peers))
 	}
 	r := &Run{
 		plan: p, options: options, recorder: record.NewRecorder(p, "sim"),
@@ -107,6 +111,14 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 	}
 	r.Ring.At(p.Warmup.Duration, r.sample)
 	return r, nil
+}
+
+// expectedHeap counts on the collector's using all that GOMEMLIMIT allows, if that is set.
+func expectedHeap(peers int) int {
+	if limit := debug.SetMemoryLimit(-1); limit < math.MaxInt64 {
+		return int(min(limit, int64(peers)*maxHeapPerPeer))
+	}
+	return peers * heapPerPeer
 }
 
 func linkOf(link *scenario.Link) sim.Link {
