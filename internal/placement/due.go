@@ -20,32 +20,52 @@ const (
 
 // dueAt is when to make a change.
 //
-// A change is due Delay after its first cause. If that cause may be older than it looks, Calm after
-// the latest is enough, so no loss of a clock costs more than Calm. The change then waits for the
-// other causes that had begun by that time, and the next is not due for another Calm. So the second
-// change after churn stops falls due when all of it is known, and mends everything.
+// Voters change at most twice after churn stops, because the second change comes Calm after the
+// first, when all of the churn is known, and then waits for every cause to run its course. A change
+// may skip those waits only if a member has dropped out since the voters last changed: churn had
+// not stopped then, so this is the first.
 func (p *Planner) dueAt(t *tenure, s survey, plan *wire.Plan, next wire.Cohort) time.Duration {
-	onset, votersChange := t.differs.since, !slices.Equal(next.Voters, t.cohort.Voters)
-	for _, member := range t.cohort.Members() {
-		dropped := !has(next.Voters, member.ID) && !has(next.Standbys, member.ID)
-		if contact := contactIn(plan, member.ID); dropped && (contact != nil && contact.Leaving || p.trust.Revoked(member.ID) || t.seat.Barred(member.ID)) {
-			return onset + promptly
-		}
+	votersChange := !slices.Equal(next.Voters, t.cohort.Voters)
+	due, hurried := p.hurriedAt(t, s, plan, next)
+	switch {
+	case !hurried:
+		due = p.dampedAt(t, s, plan, next)
+	case !votersChange || !t.spent:
+		return due
+	default:
+		due = max(due, t.seated+p.calm())
 	}
+	if !p.damping.Gather {
+		return due
+	}
+	return p.gatheredAt(t, s, max(due, t.differs.since))
+}
+
+func (p *Planner) calm() time.Duration { return min(p.damping.Calm, p.damping.Delay) }
+
+// hurriedAt is when to make a change that should not wait for Delay, if this is one.
+func (p *Planner) hurriedAt(t *tenure, s survey, plan *wire.Plan, next wire.Cohort) (due time.Duration, hurried bool) {
+	retires := slices.ContainsFunc(t.cohort.Members(), func(m wire.Member) bool {
+		dropped, contact := !has(next.Voters, m.ID) && !has(next.Standbys, m.ID), contactIn(plan, m.ID)
+		return dropped && (contact != nil && contact.Leaving || p.trust.Revoked(m.ID) || t.seat.Barred(m.ID))
+	})
 	// A change that this voter approved for a coordinator before it has already waited its time.
-	if slices.ContainsFunc(t.approved, func(a approval) bool {
+	inherited := slices.ContainsFunc(t.approved, func(a approval) bool {
 		return a.from != p.self && len(a.next) == 1 && a.at < t.coordinatorSince && t.coordinatorSince-a.at < approvalLasts
-	}) {
-		return onset + promptly
+	})
+	if retires || inherited || p.relievesShortage(t, plan, next) {
+		return t.differs.since + promptly, true
 	}
-	if p.relievesShortage(t, plan, next) {
-		return onset + promptly
-	}
+	rescues := s.urgent && slices.ContainsFunc(s.absent, func(id wire.Key) bool { return t.cohort.Seat(id) >= 0 && !has(next.Voters, id) })
+	return t.differs.since + p.answerTime(t)/4, rescues
+}
+
+// dampedAt is Delay after a change's first cause. If that cause may be older than it looks, Calm
+// after the latest is enough, so no loss of a clock costs more than Calm.
+func (p *Planner) dampedAt(t *tenure, s survey, plan *wire.Plan, next wire.Cohort) time.Duration {
+	onset, votersChange := t.differs.since, !slices.Equal(next.Voters, t.cohort.Voters)
 	for _, id := range s.absent {
 		if t.cohort.Seat(id) >= 0 && !has(next.Voters, id) {
-			if s.urgent {
-				return onset + p.answerTime(t)/4
-			}
 			onset = min(onset, t.absent[id])
 		} else if votersChange && t.differs.since-t.absent[id] <= p.damping.Grace+standInTime {
 			onset = min(onset, t.absent[id]) // a stranger was asked only once this standby's absence had lasted
@@ -65,17 +85,14 @@ func (p *Planner) dueAt(t *tenure, s survey, plan *wire.Plan, next wire.Cohort) 
 		contact := contactIn(plan, m.ID)
 		return contact != nil && !eligible(contact, t.cohort.Cohort)
 	})
-	calm := min(p.damping.Calm, p.damping.Delay)
+	calm := p.calm()
 	if calm > 0 && (withdrew || votersChange && p.foundLate(t)) {
 		due = min(due, t.latestCause(p.host.Elapsed())+calm)
 	}
 	if votersChange {
 		due = max(due, t.began+calm)
 	}
-	if !p.damping.Gather {
-		return due
-	}
-	return p.gatheredAt(t, max(due, t.differs.since))
+	return due
 }
 
 // foundLate reports whether the coordinator did not see the difference begin: a cut has just healed,
@@ -99,10 +116,10 @@ func (t *tenure) latestCause(now time.Duration) time.Duration {
 }
 
 // gatheredAt is when the causes that had begun by due will have run their course.
-func (p *Planner) gatheredAt(t *tenure, due time.Duration) time.Duration {
+func (p *Planner) gatheredAt(t *tenure, s survey, due time.Duration) time.Duration {
 	now, until := p.host.Elapsed(), due
 	for _, id := range t.announced {
-		if since := t.absent[id]; t.cohort.Seat(id) >= 0 && since <= due {
+		if since := t.absent[id]; t.cohort.Seat(id) >= 0 && since <= due && !slices.Contains(s.absent, id) {
 			until = max(until, since+p.damping.Grace)
 		}
 	}

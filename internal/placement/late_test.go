@@ -190,3 +190,38 @@ func TestAStandbyThatWithdrawsItsOfferIsSoonRelieved(t *testing.T) {
 	r.Run(r.damping.Calm + leadingTick + 2*time.Second)
 	require.Zero(t, r.unsettled(true))
 }
+
+// Six voters go, with one standby to replace them. Newcomers then finish their copies one by one.
+func TestReplacementsThatGetReadyOneByOneMakeTwoChanges(t *testing.T) {
+	for name, lose := range map[string]func(*testRing, *testPeer){
+		"dead":    (*testRing).kill,
+		"leaving": func(_ *testRing, p *testPeer) { p.Leave() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRing(t, 1, 20, 0)
+			r.arcs[0].bytes = 15 * copyRate
+			for seat := range 6 {
+				lose(r, r.voter(r.arcs[0], 5+seat))
+			}
+			for range 5 {
+				r.Run(3 * time.Second)
+				r.join()
+			}
+			r.requireSettles()
+		})
+	}
+}
+
+func TestAFurtherLossIsStillUrgentAfterAChange(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	lose := func(seats ...int) {
+		for _, seat := range seats {
+			r.kill(r.voter(r.arcs[0], seat))
+		}
+		r.Run(detection + 3*time.Second)
+	}
+	lose(2, 5, 8, 11)
+	r.Run(firstLook - detection)
+	lose(3, 6, 9, 12)
+	require.Len(t, r.arcs[0].changes, 2)
+}

@@ -37,12 +37,17 @@ func (p *Planner) survey(t *tenure) survey {
 	present := make([]wire.Member, 0, 2*(len(t.cohort.Voters)+len(t.cohort.Standbys)))
 	for _, member := range t.cohort.Members() {
 		away := now - t.absent[member.ID]
-		gone := slices.Contains(down, member.ID) && (s.urgent || away >= p.damping.Grace)
+		isDown := slices.Contains(down, member.ID)
+		if isDown {
+			t.noteDropout(member.ID, t.absent[member.ID])
+		}
+		gone := isDown && (s.urgent || away >= p.damping.Grace)
 		if gone {
 			s.absent = append(s.absent, member.ID)
 		}
 		switch peer, known := p.overlay.Peer(member.ID); {
 		case p.trust.Revoked(member.ID), t.seat.Barred(member.ID), known && !t.suits(peer.Member, peer.Reach, peer.Leaving, peer.Rules):
+			t.noteDropout(member.ID, now)
 		case !gone:
 			present = append(present, member)
 		case p.awaits(t, member.ID):

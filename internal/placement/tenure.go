@@ -17,6 +17,7 @@ type tenure struct {
 	// justSplit holds from a split until the half's first handoff, or until it proves not to need one.
 	justSplit bool
 	began     time.Duration
+	allowance
 
 	coordinator      wire.Key
 	coordinatorSince time.Duration
@@ -70,12 +71,16 @@ func (p *Planner) followSeats(seats []Seat) {
 // succeed begins the tenure of a new cohort with its predecessor's clocks.
 func (p *Planner) succeed(cohort *lineage.Proved) *tenure {
 	t := &tenure{cohort: cohort, began: p.host.Elapsed(), heat: heat{began: p.host.Elapsed()}}
+	t.allowance = allowance{seated: t.began, spent: cohort.Epoch > 0}
 	for _, old := range p.tenures {
 		if !old.cohort.Arc.Covers(cohort.Arc.Arc) {
 			continue
 		}
 		if t.justSplit = old.cohort.Arc != cohort.Arc; !t.justSplit {
 			t.heat.rates = old.heat.rates
+		}
+		if sameVoters(old.cohort.Voters, cohort.Voters) {
+			t.allowance = old.allowance
 		}
 		t.coordinator, t.coordinatorSince, t.announced = old.coordinator, old.coordinatorSince, old.announced
 		t.absent, t.vouched, t.demotions = ofMembers(old.absent, cohort), ofMembers(old.vouched, cohort), ofMembers(old.demotions, cohort)
