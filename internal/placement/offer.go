@@ -45,6 +45,8 @@ type offer struct {
 	// dipBudget is the least budget of the last slowDwells dwells, and dipAt when it was last seen.
 	dipBudget uint64
 	dipAt     time.Duration
+	// peakBudget is the greatest budget since the peer started.
+	peakBudget uint64
 	// unrelieved times this peer's holding a vote that it no longer offers to.
 	unrelieved spell
 	stuck      []ring.Arc
@@ -57,7 +59,9 @@ func (p *Planner) startOffer(capacity uint64) {
 	switch _, err := binary.Decode(p.disk.Get(offerKey), binary.BigEndian, &o.storedOffer); {
 	case err == nil:
 	case published != nil && published.Reach > 0:
-		o.Reach.Reach = published.Reach // a founder's
+		// A founder's offer suits its budget. Until it holds an arc, and so can tell how large the
+		// ring is, only a larger budget is a reason to offer more.
+		o.Reach = reachMemory{Reach: published.Reach, Tight: affordable(p.damping, float64(p.roomBytes(1)), 0)}
 	default:
 		o.Reach.Reach, o.Provisional = 1, true // the room is checked at each invitation anyway
 	}
@@ -127,6 +131,7 @@ func (p *Planner) roomBytes(share float64) uint64 {
 // soon go back to the peer that it displaced, so a gain counts only once it is large or has lasted.
 func (p *Planner) steadyBudget() uint64 {
 	o, d, budget, now := &p.offer, p.damping, p.roomBytes(1), p.host.Elapsed()
+	o.peakBudget = max(o.peakBudget, budget)
 	if budget <= o.dipBudget || float64(budget) > (1+d.GrowthMargin)*float64(o.dipBudget) || now-o.dipAt >= slowDwells*d.Dwell {
 		o.dipBudget, o.dipAt = budget, now
 	}
@@ -152,6 +157,9 @@ func (p *Planner) reviewOffer(seats []Seat) time.Duration {
 	}
 	o.unrelieved.note(len(o.stuck) > 0, now, 0)
 	if share > 0 {
+		if o.UniqueBytes == 0 {
+			o.control.Tight = 0 // it was worked out blind
+		}
 		o.UniqueBytes = bytes / share
 	}
 	c.uniqueBytes = o.UniqueBytes

@@ -104,6 +104,17 @@ func (r *reachControl) step(c circumstances) bool {
 	if !r.relieve(c, elapsed) {
 		r.adjust(c)
 	}
+	return r.changedFrom(before)
+}
+
+// withdraw shrinks the reach to what the peer holds, because a budget that fell to the given one has no room for more.
+func (r *reachControl) withdraw(held, budget, uniqueBytes float64) bool {
+	before := r.Reach
+	r.Reach, r.Tight = min(r.Reach, held), affordable(r.damping, budget, uniqueBytes)
+	return r.changedFrom(before)
+}
+
+func (r *reachControl) changedFrom(before float64) bool {
 	if r.Reach == before {
 		return false
 	}

@@ -200,3 +200,62 @@ func TestOfferOutlastsRestarts(t *testing.T) {
 	}
 	require.InDelta(t, 16*26/40_000.0, p.Reach(), 1e-9)
 }
+
+func TestAFounderThatHoldsNoArcOffersMoreOnlyWithMoreBudget(t *testing.T) {
+	r := newRing(t, 1, 30, 0)
+	r.estimate = 16
+	p := r.add(true)
+	p.budget = 1 << 20
+	p.Offer(1e-9, false)
+	for range 2 {
+		r.start(p)
+		r.Run(90 * time.Minute)
+		require.InDelta(t, 1e-9, p.Reach(), 1e-12)
+	}
+	p.budget = 1 << 30
+	r.start(p)
+	r.Run(7 * time.Minute)
+	require.EqualValues(t, 1, p.Reach())
+}
+
+// dipped starts a peer that is due a vote, with a budget that lately fell to 1.1 MiB and is now as given.
+func dipped(r *testRing, budget uint64) *testPeer {
+	p := r.joinNear(r.arcs[0], true)
+	p.budget = 1600 << 10
+	heal := r.cutOff(r.start(p))
+	for _, bytes := range []uint64{p.budget, 1100 << 10, budget} {
+		p.SetCapacity(bytes)
+		r.Run(time.Second)
+	}
+	heal()
+	return p
+}
+
+func TestAPeerThatHoldsBackFromAnArcStopsOfferingIt(t *testing.T) {
+	for _, budget := range []uint64{1100 << 10, 1600 << 10} {
+		r := newRing(t, 1, 30, 0)
+		r.estimate = 16
+		p := dipped(r, budget)
+		r.requireSettles()
+		require.Empty(t, p.holdings.Seats())
+
+		p.SetCapacity(1600 << 10)
+		r.Run(65 * time.Minute)
+		require.GreaterOrEqual(t, r.arcs[0].Seat(p.ID), 0, "a budget that has lasted is used")
+	}
+}
+
+func TestAnInvitationToAnOutsizeArcWithdrawsNoOffer(t *testing.T) {
+	r := newRing(t, 1, 60, 2)
+	a := r.arcs[0]
+	p := r.voter(a, 0)
+	for _, bytes := range []uint64{1500 << 20, 1000 << 20} {
+		p.SetCapacity(bytes)
+		r.Run(time.Second)
+	}
+	opposite := r.arcs[2]
+	require.False(t, opposite.Has(p.ID))
+	r.peers[1].send(p.ID, &wire.Invite{Cohort: opposite.ID, Arc: opposite.Arc, Bytes: 1000 << 20, Copy: true})
+	r.Run(time.Second)
+	require.Zero(t, p.offers)
+}

@@ -80,7 +80,7 @@ func (p *Planner) startCopy(from wire.Key, m *wire.Invite, seats []Seat) wire.Hi
 		}
 	}
 	if m.Proof == nil {
-		if !p.offers(arc) || !p.fits(arc, m.Bytes, seats) {
+		if !p.accepts(arc, m.Bytes, seats) {
 			return wire.HindranceDeclined
 		}
 		return wire.HindranceUnknownCohort
@@ -88,7 +88,7 @@ func (p *Planner) startCopy(from wire.Key, m *wire.Invite, seats []Seat) wire.Hi
 	cohort := &m.Proof.Cohort
 	bytes := max(m.Bytes, cohort.Start.Bytes/2)
 	if !m.Copy || cohort.Arc != m.Arc || wire.Sum("cohort", cohort) != m.Cohort || !has(cohort.Voters, from) ||
-		!p.offers(arc) || !p.fits(arc, bytes, seats) || len(p.visits) >= maxVisits {
+		!p.accepts(arc, bytes, seats) || len(p.visits) >= maxVisits {
 		return wire.HindranceDeclined
 	}
 	p.overlay.Learn(m.Hints)
@@ -109,25 +109,6 @@ func (p *Planner) visit(arc ring.Arc) *visit {
 	v := &visit{arc: arc, invited: p.host.Elapsed()}
 	p.visits = append(p.visits, v)
 	return v
-}
-
-// fits reports whether an arc would fit beside all that this peer holds or is copying.
-func (p *Planner) fits(arc ring.Arc, bytes uint64, seats []Seat) bool {
-	room := uint64(acceptShare * float64(p.steadyBudget()))
-	if bytes > room {
-		return false
-	}
-	for _, seat := range seats {
-		if !seat.Cohort().Arc.Overlaps(arc) {
-			bytes += seat.Base().Tally.Bytes
-		}
-	}
-	for _, v := range p.visits {
-		if _, total, copying := p.holdings.Copying(v.arc); copying && !v.arc.Overlaps(arc) {
-			bytes += max(total, v.bytes)
-		}
-	}
-	return bytes <= room
 }
 
 // Lingers reports whether this peer should follow an arc for a while after losing its place, so that
