@@ -26,14 +26,14 @@ type command struct {
 }
 
 var commands = map[string]command{
-	"auth":    {least: 1, most: 2, open: true, control: auth},
-	"hello":   {most: many, open: true, control: hello},
 	"quit":    {most: many, open: true, control: quit},
 	"multi":   {control: multi},
 	"exec":    {control: exec},
 	"discard": {control: discard},
 	"watch":   {least: 1, most: many, control: watch},
 
+	"auth":    {least: 1, most: 2, open: true, local: auth},
+	"hello":   {most: many, open: true, local: hello},
 	"unwatch": {local: unwatch},
 	"ping":    {most: 1, local: ping},
 	"echo":    {least: 1, most: 1, local: echo},

@@ -11,7 +11,7 @@ import (
 // redisVersion is the release whose replies these follow. Clients choose commands by it.
 const redisVersion = "7.0.0"
 
-func auth(_ context.Context, s *session, args []string) any {
+func auth(s *session, args []string) any {
 	password := args[len(args)-1]
 	sum := sha256.Sum256([]byte(password))
 	if subtle.ConstantTimeCompare(sum[:], s.token[:]) != 1 || password == "" || (len(args) == 2 && args[0] != "default") {
@@ -21,7 +21,7 @@ func auth(_ context.Context, s *session, args []string) any {
 	return ok
 }
 
-func hello(ctx context.Context, s *session, args []string) any {
+func hello(s *session, args []string) any {
 	resp3, name := s.resp3, s.name
 	if len(args) > 0 {
 		if args[0] != "2" && args[0] != "3" {
@@ -32,7 +32,7 @@ func hello(ctx context.Context, s *session, args []string) any {
 	for len(args) > 0 {
 		switch {
 		case strings.EqualFold(args[0], "auth") && len(args) >= 3:
-			if reply := auth(ctx, s, args[1:3]); reply != ok {
+			if reply := auth(s, args[1:3]); reply != ok {
 				return reply
 			}
 			args = args[3:]
@@ -112,7 +112,12 @@ func config(_ *session, args []string) any {
 }
 
 // commandTable is empty, which clients take as "no hints".
-func commandTable(*session, []string) any { return []any{} }
+func commandTable(_ *session, args []string) any {
+	if len(args) > 0 && strings.EqualFold(args[0], "count") {
+		return int64(0)
+	}
+	return []any{}
+}
 
 func unknownSubcommand(name string) failure {
 	return failure(fmt.Sprintf("ERR unknown subcommand '%.64s'", name))

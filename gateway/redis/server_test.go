@@ -208,3 +208,27 @@ func TestAnUnknownOutcomeIsNotRepeated(t *testing.T) {
 	assert.Contains(t, c.say("SET n 1"), "-OUTCOME_UNKNOWN ")
 	assert.Len(t, tries, 2)
 }
+
+// A client matches EXEC's replies with its commands by their places.
+func TestAuthAndHelloAreQueuedLikeOtherCommands(t *testing.T) {
+	c := login(t, serve(t, &wholetest.Memory{}))
+	require.Equal(t, "+OK\r\n", c.say("MULTI"))
+	for _, command := range []string{"AUTH secret", "HELLO 4", "COMMAND COUNT"} {
+		require.Equal(t, "+QUEUED\r\n", c.say(command))
+	}
+	require.Equal(t, "*3\r\n+OK\r\n-NOPROTO unsupported protocol version\r\n:0\r\n", c.say("EXEC"))
+}
+
+func TestAKeyThatIsWatchedAgainCountsOnce(t *testing.T) {
+	c := login(t, serve(t, &wholetest.Memory{}))
+	watch := "WATCH 0"
+	for i := range ringcohort.MaxTxnKeys {
+		watch += fmt.Sprint(" ", i)
+	}
+	require.Equal(t, "+OK\r\n", c.say(watch))
+	require.Equal(t, "+OK\r\n", c.say("SET 0 changed"))
+	require.Equal(t, "+OK\r\n", c.say(watch))
+	require.Contains(t, c.say("WATCH another"), "TOO_LARGE")
+	require.Equal(t, "+OK\r\n", c.say("MULTI"))
+	require.Equal(t, "*-1\r\n", c.say("EXEC"), "the first watch still holds")
+}

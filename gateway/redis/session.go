@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -190,6 +191,10 @@ func watch(ctx context.Context, s *session, keys []string) any {
 	if s.multi != nil {
 		return failure("ERR WATCH inside MULTI is not allowed")
 	}
+	keys = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(keys))), func(key string) bool {
+		_, already := s.watched[key]
+		return already
+	})
 	if len(s.watched)+len(keys) > ringcohort.MaxTxnKeys {
 		return txnjson.Errorf("too_large", "at most %d keys can be watched", ringcohort.MaxTxnKeys)
 	}
@@ -201,9 +206,7 @@ func watch(ctx context.Context, s *session, keys []string) any {
 		s.watched = map[string]uint64{}
 	}
 	for _, key := range keys {
-		if _, already := s.watched[key]; !already {
-			s.watched[key] = d.cell(key).stored.Version
-		}
+		s.watched[key] = d.cell(key).stored.Version
 	}
 	return ok
 }
