@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -29,7 +30,14 @@ func Read[T any](path string) (*T, error) {
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()
 	value := new(T)
-	if err := decoder.Decode(value); err != nil {
+	if err = decoder.Decode(value); errors.Is(err, io.EOF) {
+		err = errors.New("it is empty")
+	} else if err == nil {
+		if _, next := decoder.Token(); !errors.Is(next, io.EOF) {
+			err = errors.New("more follows the end of its JSON")
+		}
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s is damaged, or is not the kind of file wanted here: %w", path, err)
 	}
 	return value, nil
