@@ -2,15 +2,14 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/backup"
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -50,26 +49,21 @@ func (c *exportCommand) toStdout(ctx context.Context, export backup.Export) (key
 
 // toFile replaces an earlier export only with a complete one.
 func (c *exportCommand) toFile(ctx context.Context, export backup.Export) (keys int, err error) {
+	if info, err := os.Stat(c.Out); err == nil && info.IsDir() {
+		return 0, txnjson.Invalid("%s is a directory: give --out a file's name", c.Out)
+	}
 	if export.Spool, err = os.OpenFile(c.Out+".partial", os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return 0, err
 	}
 	defer export.Spool.Close()
-	out, err := os.CreateTemp(filepath.Dir(c.Out), ".ringcohort-export-")
-	if err != nil {
-		return 0, err
+	err = jsonfile.Replace(c.Out, jsonfile.Secret, func(out io.Writer) (err error) {
+		keys, err = export.Run(ctx, out)
+		return err
+	})
+	if err == nil {
+		discardFile(export.Spool)
 	}
-	defer discardFile(out)
-	if keys, err = export.Run(ctx, out); err != nil {
-		return 0, err
-	}
-	if err := errors.Join(out.Sync(), out.Close()); err != nil {
-		return 0, err
-	}
-	if err := os.Rename(out.Name(), c.Out); err != nil {
-		return 0, err
-	}
-	discardFile(export.Spool)
-	return keys, nil
+	return keys, err
 }
 
 type importCommand struct {

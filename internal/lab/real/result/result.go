@@ -8,11 +8,13 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/real/column"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
@@ -68,19 +70,7 @@ func Save(path string, origin Origin, p *plan.Plan, r *record.Record, limit int)
 			break
 		}
 	}
-	return size, 1 << f.Thinning, replace(path, &f)
-}
-
-// replace leaves an earlier file whole until the new one is.
-func replace(path string, f *file) error {
-	out, err := os.Create(path + ".part")
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(gob.NewEncoder(out).Encode(f), out.Sync(), out.Close()); err != nil {
-		return errors.Join(err, os.Remove(out.Name()))
-	}
-	return os.Rename(out.Name(), path)
+	return size, 1 << f.Thinning, jsonfile.Replace(path, jsonfile.Public, func(w io.Writer) error { return gob.NewEncoder(w).Encode(&f) })
 }
 
 func open(path string) (*file, error) {
