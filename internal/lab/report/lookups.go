@@ -19,15 +19,6 @@ type Lookups struct {
 	ReplyBytes Spread `json:"reply_bytes"`
 }
 
-// Spread is some numbers' median, 99th percentile and greatest.
-type Spread struct {
-	P50 int `json:"p50"`
-	P99 int `json:"p99"`
-	Max int `json:"max"`
-}
-
-func (s Spread) String() string { return fmt.Sprintf("%d/%d/%d", s.P50, s.P99, s.Max) }
-
 func (l *Lookups) String() string {
 	return fmt.Sprintf("%d of %d found; p50/p99/max: %v hops, %v ms, proofs of %v links and %v bytes, %v bytes in all",
 		l.Found, l.Tried, l.Hops, l.Ms, l.Links, l.ProofBytes, l.ReplyBytes)
@@ -45,10 +36,7 @@ func lookupsOf(all []record.Lookup, from, to time.Duration) *Lookups {
 		for i := range found {
 			numbers[i] = of(&found[i])
 		}
-		if slices.Sort(numbers); len(numbers) == 0 {
-			return Spread{}
-		}
-		return Spread{numbers[len(numbers)/2], numbers[len(numbers)*99/100], numbers[len(numbers)-1]}
+		return SpreadOf(numbers)
 	}
 	return &Lookups{
 		Tried: len(tried), Found: len(found),

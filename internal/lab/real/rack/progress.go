@@ -2,7 +2,6 @@ package rack
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,28 +10,30 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/lab/real/proc"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/lab/report"
 )
 
 const progressEvery = 10 * time.Second
 
 // pulse is the requests that have ended since the last line of progress.
 type pulse struct {
-	mu            sync.Mutex
-	unanswered    int
-	reads, writes []time.Duration
+	mu         sync.Mutex
+	unanswered int
+	// reads and writes are waits, in milliseconds.
+	reads, writes []int
 }
 
 func (p *pulse) note(op *record.Op) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
+	switch wait := int((op.End - op.Due).Milliseconds()); {
 	case op.Outcome == record.Abandoned:
 	case !op.Outcome.Answered():
 		p.unanswered++
 	case op.Class == record.Read:
-		p.reads = append(p.reads, op.End-op.Due)
+		p.reads = append(p.reads, wait)
 	default:
-		p.writes = append(p.writes, op.End-op.Due)
+		p.writes = append(p.writes, wait)
 	}
 }
 
@@ -42,17 +43,12 @@ func (p *pulse) take() string {
 	unanswered, reads, writes := p.unanswered, p.reads, p.writes
 	p.unanswered, p.reads, p.writes = 0, nil, nil
 	p.mu.Unlock()
-	p99 := func(waits []time.Duration) int64 {
-		if slices.Sort(waits); len(waits) == 0 {
-			return 0
-		}
-		return waits[len(waits)*99/100].Milliseconds()
-	}
 	answered, share := len(reads)+len(writes), 1.0
 	if unanswered > 0 {
 		share = float64(answered) / float64(answered+unanswered)
 	}
-	return fmt.Sprintf("requests=%d answered=%.2f%% read_p99=%dms write_p99=%dms", answered+unanswered, 100*share, p99(reads), p99(writes))
+	return fmt.Sprintf("requests=%d answered=%.2f%% read_p99=%dms write_p99=%dms",
+		answered+unanswered, 100*share, report.SpreadOf(reads).P99, report.SpreadOf(writes).P99)
 }
 
 // report prints a line at every tick, by which a run that is going badly can be stopped early.
