@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -241,22 +240,5 @@ func (c *deviceCommand) Run() error {
 		return err
 	}
 	fmt.Printf("admitted device %s: %s\n", device.Grant.Holder(), c.Out)
-	return nil
-}
-
-// lifetime is a positive duration that may also be given in days.
-type lifetime time.Duration
-
-func (l *lifetime) UnmarshalText(text []byte) error {
-	duration := string(text)
-	if count, ok := strings.CutSuffix(duration, "d"); ok {
-		days, _ := strconv.ParseUint(count, 10, 32) // a bad count gives a duration that is refused below
-		duration = fmt.Sprintf("%dh", 24*days)
-	}
-	parsed, err := time.ParseDuration(duration)
-	if err != nil || parsed <= 0 {
-		return errors.New("give a length of time such as 90d, 12h or 30m")
-	}
-	*l = lifetime(parsed)
 	return nil
 }

@@ -7,11 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"regexp"
-	"strconv"
 	"time"
-
-	"github.com/alecthomas/kong"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
@@ -119,31 +115,4 @@ func interruptible[T any](ctx context.Context, read func() (T, error)) (value T,
 	case <-ctx.Done():
 		return value, ctx.Err()
 	}
-}
-
-var negativeNumber = regexp.MustCompile(`^-[0-9]`)
-
-// verbatim is an argument kept byte for byte.
-type verbatim string
-
-// Decode also marks a negative number that follows as an argument, or it would be read as short flags.
-func (v *verbatim) Decode(ctx *kong.DecodeContext) error {
-	*v = verbatim(ctx.Scan.Pop().String())
-	if next := ctx.Scan.Peek(); next.Type == kong.UntypedToken && negativeNumber.MatchString(next.String()) {
-		ctx.Scan.PushTyped(ctx.Scan.Pop().Value, kong.PositionalArgumentToken)
-	}
-	return nil
-}
-
-// decimal is a signed number in base ten: 010 is ten, and a minus sign does not start a flag.
-type decimal int64
-
-func (d *decimal) Decode(ctx *kong.DecodeContext) error {
-	text := ctx.Scan.Pop().String()
-	n, err := strconv.ParseInt(text, 10, 64)
-	if err != nil {
-		return fmt.Errorf("%q is not a whole number that fits in 64 signed bits", text)
-	}
-	*d = decimal(n)
-	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
-	"github.com/dustin/go-humanize"
 )
 
 const description = `A key-value database on a ring of untrusted peers.
@@ -57,18 +56,6 @@ func version() string {
 		return "ringcohort " + info.Main.Version + " " + info.GoVersion
 	}
 	return "ringcohort"
-}
-
-// size is a number of bytes, such as 20GB or 512MiB.
-type size uint64
-
-func (s *size) UnmarshalText(text []byte) error {
-	bytes, err := humanize.ParseBytes(strings.TrimSuffix(string(text), "/s"))
-	if err != nil {
-		return fmt.Errorf("%q is not a size such as 500MB or 20GB", text)
-	}
-	*s = size(bytes)
-	return nil
 }
 
 // examples formats the commands that end a command's help.

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/lanternfield/ringcohort/internal/node"
+)
+
+type statusCommand struct {
+	homeFlag
+	JSON bool `help:"Print JSON."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	status, err := c.Home.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(status)
+	}
+	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	estimate := "unknown"
+	if status.SizeEstimate > 0 {
+		estimate = fmt.Sprintf("about %.0f peers", status.SizeEstimate)
+	}
+	fmt.Fprintf(out, "id\t%s\nposition\t%s\nring size\t%s\nreach\t%.3g%% of the ring\nstored\t%s of %s\ncopied\t%s in, %s out\ncheckpoint\t%v\n",
+		status.ID, status.Position, estimate, 100*status.Reach, humanize.Bytes(status.StoredBytes), humanize.Bytes(status.Capacity),
+		humanize.Bytes(status.HandoffBytesIn), humanize.Bytes(status.HandoffBytesOut), status.Checkpoint)
+	fmt.Fprint(out, "\nARC\tEPOCH\tROLE\tHEIGHT\tSIZE\tVOTERS UP\tCOORDINATOR\tSTATE\n")
+	for _, arc := range status.Arcs {
+		fmt.Fprintf(out, "%s\t%d\t%s\t%d\t%s\t%d of %d\t%.8s\t%s\n",
+			arc.Arc, arc.Epoch, arc.Role, arc.Height, humanize.Bytes(arc.Bytes), arc.Reachable, len(arc.Voters), arc.Coordinator, stateOf(arc))
+	}
+	if status.Leaving {
+		fmt.Fprintln(out, "\nThe peer is leaving.")
+	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintln(out, "warning:", warning)
+	}
+	return out.Flush()
+}
+
+func stateOf(arc node.ArcStatus) string {
+	switch {
+	case arc.Role == node.RoleReleasing:
+		return "handed over, until the next cohort commits"
+	case arc.Copying:
+		return fmt.Sprintf("copying, %s of %s", humanize.Bytes(arc.CopiedBytes), humanize.Bytes(arc.CopyBytes))
+	case !arc.Current:
+		return "catching up"
+	}
+	return "current"
+}
