@@ -60,9 +60,15 @@ func (l *lifetime) UnmarshalText(text []byte) error {
 type size uint64
 
 func (s *size) UnmarshalText(text []byte) error {
-	bytes, err := humanize.ParseBytes(strings.TrimSuffix(string(text), "/s"))
-	if err != nil {
+	amount := strings.TrimSuffix(string(text), "/s")
+	bytes, err := humanize.ParseBytes(amount)
+	switch bare, _ := strconv.ParseFloat(amount, 64); {
+	case err != nil:
 		return fmt.Errorf("%q is not a size such as 500MB or 20GB", text)
+	case strings.Contains(amount, ","): // the library would drop it, and read 1,5GB as 15GB
+		return fmt.Errorf("%q has a comma, which could mean two things: write it like 1.5GB or 1500MB", text)
+	case bare > 0 && bare < humanize.KByte: // surely not bytes, and a quota under one would be no limit
+		return fmt.Errorf("%q needs a unit, as in %[1]sMB or %[1]sGB", text)
 	}
 	*s = size(bytes)
 	return nil
