@@ -122,6 +122,11 @@ func (c *admitCommand) Run() error {
 		if cards[out], err = s.Admit(request, uint64(c.Quota)); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
+		if filepath.Base(out) == steward.CardFile { // the card goes straight into a home
+			if err := peer.Home(filepath.Dir(out)).MayTake(cards[out]); err != nil {
+				return err
+			}
+		}
 		paths = append(paths, out)
 	}
 	for _, path := range paths {

@@ -49,6 +49,18 @@ func TestOneCommandTurnsACardIntoARunningPeer(test *testing.T) {
 	require.Contains(t, t.run("status --home home"), "of 1.0 GB")
 }
 
+// A card pins the newest checkpoint, so a later one has another signature, and another position.
+func TestAdmittingAHomeAgainCannotMoveItsPeer(test *testing.T) {
+	test.Parallel()
+	t := terminal{test, peertest.Start(test, peertest.Config{}).Dir}
+	t.run("keygen peer --out home")
+	t.run("admit home --steward steward")
+	t.start("peer --home home", "dials out only")
+	t.run("admit home --steward steward")
+	t.run("checkpoint --steward steward")
+	t.refused("admit home --steward steward", "fixed its position")
+}
+
 func TestCompletion(t *testing.T) {
 	root := kong.Must(new(commands), kong.Vars{"version": ""}, cohortDefaults).Model.Node
 	require.Equal(t, []string{"completion"}, completions(root, []string{"comp"}))

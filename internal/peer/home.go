@@ -75,10 +75,18 @@ func (h Home) Accept(admission *Admission) error {
 	if _, err := admission.trust(seed); err != nil {
 		return err
 	}
+	if err := h.MayTake(admission); err != nil {
+		return err
+	}
+	return jsonfile.Write(h.path(cardFile), admission, jsonfile.Public)
+}
+
+// MayTake refuses a card that would move a peer which has already run.
+func (h Home) MayTake(admission *Admission) error {
 	if old, err := jsonfile.Read[Admission](h.path(cardFile)); err == nil && old.Card != admission.Card && jsonfile.Exists(h.path(startedFile)) {
 		return fmt.Errorf("%s has already run under another card, which fixed its position: make a new home for this one", h)
 	}
-	return jsonfile.Write(h.path(cardFile), admission, jsonfile.Public)
+	return nil
 }
 
 func (h Home) seed() (identity.Seed, error) {
