@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -152,9 +153,29 @@ func (c *Client) Do(ctx context.Context, txn Txn) (Reply, error) {
 		writeID = txn.RequestID
 	}
 	txn = detach(txn)
-	return call(ctx, c, writeID, func(timeout time.Duration, done func(Reply, error)) func() {
+	reply, err := call(ctx, c, writeID, func(timeout time.Duration, done func(Reply, error)) func() {
 		return c.core.Do(txn, timeout, done)
 	})
+	if failure, ok := errors.AsType[*Error](err); ok {
+		if key, named := failedKey(&txn, failure.Message); named {
+			failure.Message += fmt.Sprintf(" (key %.100q)", key)
+		}
+	}
+	return reply, err
+}
+
+// failedKey finds the key of the check or op that an arc blames. Arcs know only its place.
+func failedKey(txn *Txn, message string) (key string, named bool) {
+	var step string
+	var i uint
+	switch _, err := fmt.Sscanf(message, "%s %d:", &step, &i); {
+	case err != nil:
+	case step == "check" && i < uint(len(txn.Checks)):
+		return txn.Checks[i].Key, true
+	case step == "op" && i < uint(len(txn.Ops)):
+		return txn.Ops[i].Key, true
+	}
+	return "", false
 }
 
 // detach copies a transaction, since a busy loop may still hold it after Do has returned.

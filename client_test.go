@@ -52,6 +52,17 @@ func TestConcurrentUpdatesLoseNothing(t *testing.T) {
 	require.Equal(t, "||||||||", string(got.Value))
 }
 
+func TestAFailureNamesItsKey(t *testing.T) {
+	db, payer, payee := open(t, appFile), rand.Text(), rand.Text()
+	_, err := db.Add(t.Context(), payer, 5)
+	require.NoError(t, err)
+	_, err = db.Transfer(t.Context(), payer, payee, 1)
+	require.ErrorIs(t, err, ringcohort.ErrCheckFailed)
+	require.ErrorContains(t, err, `does not exist (key "`+payee+`")`)
+	_, err = db.Add(t.Context(), payer, 1, ringcohort.Max(5))
+	require.ErrorContains(t, err, `bound or overflow (key "`+payer+`")`)
+}
+
 func TestGetReadsAListOfManyPages(t *testing.T) {
 	db, key := open(t, appFile), rand.Text()
 	const items = 2100

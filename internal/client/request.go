@@ -114,7 +114,7 @@ func (r *request) succeed(found []wire.OpResult, receipt *Receipt) {
 		}
 		var err error
 		if reply.Results[i], err = r.client.keys.result(r.ops[i].Name.Key, &found[i]); err != nil {
-			failure := Errorf(CodeDenied, "what op %d found cannot be unsealed: %v", i+1, err)
+			failure := Errorf(CodeDenied, "what op %d found cannot be unsealed: %v", i, err)
 			if r.writes {
 				// Any other code would say that nothing changed.
 				failure.Code, failure.Message = CodeOutcomeUnknown, "the transaction committed, but "+failure.Message
