@@ -70,7 +70,7 @@ func TestRentFollowsAMemoThroughAnIntentASplitAndItsEnd(t *testing.T) {
 	a.expect(wire.VerdictYes, aborted)
 	a.resolve(aborted, b.expect(wire.VerdictCheckFailed, aborted))
 	for _, half := range a.Split() {
-		if half.Context.Arc.Contains(x.Position(committed.App)) {
+		if half.Arc.Contains(x.Position(committed.App)) {
 			a.Arc = half
 		}
 	}
