@@ -42,6 +42,9 @@ early, correct the clock and sign another with the same date of birth. Only the 
 | Keep the id for long, and the results for an hour | 170 bytes for each request, for ever, is still past any quota |
 | **Count a memo against the quota if it lasts over two hours, and refuse a far date when there is no room** | chosen. It changes what a block computes, so it is rules 3 |
 
+Four peers of the second release were upgraded one at a time on loopback, while its client added to a counter. The arc ran rules 3 after 43 s,
+and all 975 adds were applied once.
+
 Whether a memo pays is a function of its own fields, so no record changes, and the sweep that drops it gives back what it took. What that leaves:
 
 - The last request may pass the quota by its own outcome, as pending intents may.

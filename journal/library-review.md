@@ -72,9 +72,38 @@ throughout at 300 requests a second, 60 to 70% of them writes, with a 20 s timeo
 Killing a process loses what is staged, but not unsynced pages. Power loss was only simulated. On links this fast, large
 values may skip parcels, and we did not count how many did.
 
+## A third reading
+
+It covered what changed after the second (267e3b3), the store, links, datagrams and signatures again, the safety rules of agreement, and what
+neither had covered: the command line, the stewards' files, export and import, and one handoff from end to end. It found no wrong answer and no
+lost write. Agreement was read against Jolteon's voting, timeout and commit rules as we know them, and not beside the paper's text.
+
+| Fault | Shown by | Fix |
+|---|---|---|
+| humanize drops commas and takes a bare number as bytes, so `1,5GB` was 15 GB and a quota of `0.5` was none | `TestASizeIsNeverGuessed` | both are refused |
+| `json.Decoder` stops after one value, so the second of two joined requests was ignored | `TestAFileIsReadWholeOrRefused` | the file must end there |
+| `admit` wrote a card into a home without the check that `accept` makes. A card pins the newest checkpoint, so a later one has another position | `TestAdmittingAHomeAgainCannotMoveItsPeer` | both make it |
+| Redis queues `AUTH` and `HELLO` inside `MULTI`. We answered at once, so `EXEC` had too few replies | `TestAuthAndHelloAreQueuedLikeOtherCommands` | queued |
+| A key that was watched twice counted twice against the limit | `TestAKeyThatIsWatchedAgainCountsOnce` | counted once |
+
+The Redis faults came from 33 odd sequences sent to both servers, with Redis at 8.8. The other differences are in how malformed commands
+are refused, in `CLIENT SETNAME` and `CONFIG GET` (which names they take), and in commands that we do not serve.
+
+| We rely on | Why it holds |
+|---|---|
+| A batch with a key that is no point fails, as the single check does | the cache hands the batch no key, and the entry is marked invalid before any arithmetic |
+| Nothing is written round Pebble's log | we never ingest tables. A copy is ordinary batches, synced before the holding is recorded |
+| A timeout reports the parent of every block that its voter signed | `justified` refuses a parent above the high certificate, even one whose block came late. The exception is the committed root, and a vote on that commits nothing |
+| A datagram sent back to its own sender does no harm | a request's grant names the wrong key, and a reply is of a kind that a server does not take |
+
+Each of the files that users hand over was also tried in 16 to 50 forms, such as with CRLF, a byte-order mark, comments or numbers as text. None was
+misread, and each refusal named the cause.
+
 ## Left open
 
 - An attempt dated over an hour ahead, whose sender dies, could outlive the memo of a resend by another route. An app could also date a
   request far ahead, and so keep its results past its quota. [Dating a write](dating-a-write.md) closed both.
 - Cues are ordered by their steward's clock, with no bound. One dated far ahead makes survivors ignore later cues for that arc.
+  It is stored, outlasts the generation and needs no order, so one root key is enough. A bound by the survivor's clock would only put it off:
+  a liar could play it when its date came.
 - A coordinator may answer a get from a resolution in a block that too few voters have. That round's reads are then tried again.
