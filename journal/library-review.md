@@ -96,8 +96,7 @@ are refused, in `CLIENT SETNAME` and `CONFIG GET` (which names they take), and i
 | A timeout reports the parent of every block that its voter signed | `justified` refuses a parent above the high certificate, even one whose block came late. The exception is the committed root, and a vote on that commits nothing |
 | A datagram sent back to its own sender does no harm | a request's grant names the wrong key, and a reply is of a kind that a server does not take |
 
-Each of the files that users hand over was also tried in 16 to 50 forms, such as with CRLF, a byte-order mark, comments or numbers as text. None was
-misread, and each refusal named the cause.
+Each of the files that users hand over was also tried in 16 to 50 forms, such as with CRLF, a byte-order mark, comments or numbers as text. None was misread.
 
 ## Left open
 
