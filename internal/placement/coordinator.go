@@ -21,7 +21,7 @@ func (p *Planner) followCoordinator(t *tenure) bool {
 	if t.coordinator = t.seat.Coordinator(); t.coordinator == old {
 		return false
 	}
-	t.coordinatorSince, t.poll, t.polls = now, nil, 0
+	t.coordinatorSince, t.poll, t.polls, t.nextPoll = now, nil, 0, 0
 	if seat := t.cohort.Seat(old); seat >= 0 && seat < t.cohort.Seat(t.coordinator) {
 		past := t.demotions[old]
 		if now-past.at > 6*time.Hour {

@@ -225,3 +225,34 @@ func TestAFurtherLossIsStillUrgentAfterAChange(t *testing.T) {
 	lose(3, 6, 9, 12)
 	require.Len(t, r.arcs[0].changes, 2)
 }
+
+func TestPollsThatFailedInACutDoNotDelayTheChangeAfterIt(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	a := r.arcs[0]
+	coordinator := r.voter(a, 0)
+	for seat := range 8 {
+		r.kill(r.voter(a, 5+seat))
+	}
+	require.True(t, r.RunUntil(10*time.Minute, func() bool { return coordinator.tenures[0].nextPoll-r.Elapsed() > 55*time.Second }))
+	r.Run(5 * time.Second)
+	for seat := range 7 {
+		r.start(r.voter(a, 5+seat))
+	}
+	r.Run(r.damping.Calm)
+	require.Zero(t, r.unsettled(false))
+}
+
+// Each peer without room is asked again 30 s after it declines, which is while the change waits.
+func TestPeersThatKeepDecliningDoNotDelayAChange(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	for range 3 {
+		small := r.joinNear(r.arcs[0], true)
+		small.budget = 1 << 20
+		r.start(small)
+		r.Run(10 * time.Second)
+	}
+	withdrawn := r.voter(r.arcs[0], 5)
+	withdrawn.Offer(0, false)
+	r.Run(r.damping.Calm + leadingTick + 2*time.Second)
+	require.False(t, r.arcs[0].Has(withdrawn.ID))
+}

@@ -40,6 +40,11 @@ func (p *Planner) startPoll(t *tenure, plan *wire.Plan) {
 	p.tellVoters(t, plan)
 }
 
+// retrySoon ends the backing off between polls, since the ones that failed lacked a member that is back.
+func (p *Planner) retrySoon(t *tenure) {
+	t.polls, t.nextPoll = 0, min(t.nextPoll, p.host.Elapsed()+2*p.answerTime(t))
+}
+
 // answerTime is how long a live peer is given to answer a question.
 func (p *Planner) answerTime(t *tenure) time.Duration {
 	var sum time.Duration

@@ -37,6 +37,8 @@ type prospect struct {
 	spared bool
 	// overdue marks one that is passed over for a deadline, which a cut may have made it miss.
 	overdue bool
+	// declined marks one whose last answer was no. It is asked again, but not counted on.
+	declined bool
 
 	asked             spell
 	lastAsked, heard  time.Duration
@@ -69,6 +71,11 @@ func (t *tenure) prospect(member wire.Member, now time.Duration) *prospect {
 func (t *tenure) excuses(id wire.Key, now time.Duration) bool {
 	c := t.findProspect(id)
 	return c != nil && now < c.excusedUntil
+}
+
+func (t *tenure) declinedBy(peer wire.Member) bool {
+	c := t.findProspect(peer.ID)
+	return c != nil && c.declined && !t.cohort.Has(peer.ID)
 }
 
 // excuse passes a peer over for a while, so that the next nearest is asked instead.
@@ -152,7 +159,7 @@ func (p *Planner) onUnready(from wire.Key, m *wire.Unready) {
 	if c == nil || c.attempts == 0 || t.seat.Barred(from) {
 		return // one answer to each question, so that a peer cannot make this one send proofs
 	}
-	c.heard, c.ready, c.attempts = now, nil, 0
+	c.heard, c.ready, c.attempts, c.declined = now, nil, 0, m.Why == wire.HindranceDeclined
 	switch m.Why {
 	case wire.HindranceCopying:
 		c.lastSeenCopying = now
@@ -201,7 +208,7 @@ func (p *Planner) onReady(from wire.Key, m *wire.Ready) {
 	if c.ready == nil && t.seat.Leading() {
 		p.Changed()
 	}
-	c.ready, c.heard, c.attempts, c.returning, c.spared, c.excusedUntil = m, now, 0, false, false, 0
+	c.ready, c.heard, c.attempts, c.returning, c.spared, c.declined, c.excusedUntil = m, now, 0, false, false, false, 0
 }
 
 // Copiers lists the peers that have lately told this one that they are copying a cohort's arc.

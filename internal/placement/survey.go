@@ -63,8 +63,12 @@ func (p *Planner) survey(t *tenure) survey {
 	// Awaited members keep their places in this count, so only true newcomers are asked to copy.
 	voters, standbys := Ideal(settings, t.cohort.Arc.Arc, slices.Concat(present, awaited))
 	wanted := slices.Concat(voters, standbys)
+	// A peer that declined will probably do so again. If it were due a vote each time it is asked,
+	// it would restart the wait for a change.
+	if len(awaited) > 0 || slices.ContainsFunc(voters, t.declinedBy) {
+		voters, _ = Ideal(settings, t.cohort.Arc.Arc, slices.DeleteFunc(present, t.declinedBy))
+	}
 	if len(awaited) > 0 {
-		voters, _ = Ideal(settings, t.cohort.Arc.Arc, present)
 		// Strangers are not hurried in: it takes a while to tell a few failures from a cut.
 		lasting := slices.ContainsFunc(awaited, func(m wire.Member) bool { return now-t.absent[m.ID] >= p.damping.Grace })
 		fewPublic := countPublic(slices.DeleteFunc(slices.Clone(voters), func(m wire.Member) bool { return !t.cohort.Has(m.ID) })) <= t.cohort.Faults()
@@ -80,6 +84,9 @@ func (p *Planner) survey(t *tenure) survey {
 	p.noteProspects(t, wanted, voters, down, now)
 	newlyDue := slices.ContainsFunc(t.prospects, func(c *prospect) bool { return c.toVote == spell{on: true, since: now} })
 	if t.seat.Leading() && (newlyDue || !slices.Equal(down, t.announced)) {
+		if len(down) < len(t.announced) {
+			p.retrySoon(t)
+		}
 		t.announced = down
 		p.tellVoters(t, &wire.Absences{Cohort: t.cohort.ID, Absent: down})
 	}
