@@ -118,8 +118,8 @@ func (t *tenure) latestCause(now time.Duration) time.Duration {
 // gatheredAt is when the causes that had begun by due will have run their course.
 func (p *Planner) gatheredAt(t *tenure, s survey, due time.Duration) time.Duration {
 	now, until := p.host.Elapsed(), due
-	for _, id := range t.announced {
-		if since := t.absent[id]; t.cohort.Seat(id) >= 0 && since <= due && !slices.Contains(s.absent, id) {
+	for _, id := range s.graced {
+		if since := t.absent[id]; since <= due {
 			until = max(until, since+p.damping.Grace)
 		}
 	}

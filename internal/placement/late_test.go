@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -255,4 +256,17 @@ func TestPeersThatKeepDecliningDoNotDelayAChange(t *testing.T) {
 	withdrawn.Offer(0, false)
 	r.Run(r.damping.Calm + leadingTick + 2*time.Second)
 	require.False(t, r.arcs[0].Has(withdrawn.ID))
+}
+
+// The only standbys that could take two dead voters' seats die too, one well after the other.
+func TestAChangeWaitsForAnAbsentStandbyThatIsDueAVote(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	a := r.arcs[0]
+	for _, m := range slices.Concat(a.Voters[5:7], a.Standbys[1:]) {
+		r.kill(r.byID[m.ID])
+	}
+	r.Run(25 * time.Second)
+	r.kill(r.byID[a.Standbys[0].ID])
+	r.requireSettles()
+	require.Equal(t, 1, r.mostChanges(0))
 }

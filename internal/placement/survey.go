@@ -19,6 +19,8 @@ const (
 type survey struct {
 	// absent are the members that have been away for long enough to lose a seat.
 	absent []wire.Key
+	// graced are the members that are down, and keep a vote or their claim to one until Grace is over.
+	graced []wire.Key
 	// urgent means that too many voters are down to wait for any of them.
 	urgent bool
 	// thin means that the arc is within one holder of losing its super-majority.
@@ -76,6 +78,11 @@ func (p *Planner) survey(t *tenure) survey {
 			if s.thin || lasting && (!p.restrained || p.joinedSinceLoss(voter.ID) || voter.Public && fewPublic) {
 				wanted = append(wanted, voter)
 			}
+		}
+	}
+	for _, id := range down {
+		if !slices.Contains(s.absent, id) && (t.cohort.Seat(id) >= 0 || has(voters, id)) {
+			s.graced = append(s.graced, id)
 		}
 	}
 	if t.votersAmong(down) > t.cohort.Faults() {
