@@ -74,6 +74,8 @@ func (r *Replica) resubmit(newCoordinator, complained bool) {
 func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 	d, now := &r.desk, r.Host.Elapsed()
 	out := len(d.queue) > 0 && r.Reachable() < r.cohort.Quorum()
+	// Every voter that shares sends to all the others. None need be told of a coordinator that is down.
+	mayShare := !out && !r.down(r.Coordinator()) && now-r.terms.shared >= patience
 	var late, again []wire.Entry
 	var toldBytes, againBytes, largest int
 	for _, s := range d.queue {
@@ -111,7 +113,7 @@ func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 		if waited >= allowed/2 && s.shared && now-r.terms.nudged >= patience && len(again) < maxRelayed && againBytes+s.size < largeBytes {
 			again, againBytes = append(again, s.entry), againBytes+s.size
 		}
-		if waited >= allowed/2 && !s.shared && len(late) < maxRelayed && toldBytes < maxSharedBytes {
+		if waited >= allowed/2 && !s.shared && mayShare && len(late) < maxRelayed && toldBytes < maxSharedBytes {
 			s.shared, s.told = true, true
 			late = append(late, s.entry)
 		}
@@ -121,10 +123,15 @@ func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 		overdue = overdue || waited >= allowed
 	}
 	d.queue = slices.DeleteFunc(d.queue, func(s *submission) bool { return s.done })
-	for _, voter := range r.cohort.Voters {
-		r.relay(voter.ID, late)
+	if len(late) > 0 {
+		r.terms.shared = now
+		for _, voter := range r.cohort.Voters {
+			if !r.down(voter.ID) {
+				r.relay(voter.ID, late)
+			}
+		}
 	}
-	if len(again) > 0 {
+	if len(again) > 0 && !out {
 		r.terms.nudged = now
 		r.relay(r.Coordinator(), again)
 	}

@@ -44,7 +44,7 @@ func (r *Replica) sendStandIns() {
 	s, now := &r.standIns, r.Host.Elapsed()
 	waiting, tip := s.waiting, r.certified(r.safety.High)
 	s.waiting, s.sent = nil, now
-	if r.closed || !r.Current() || tip == nil || len(s.rounds) >= standInRounds {
+	if r.closed || !r.Current() || tip == nil || len(s.rounds) >= standInRounds || r.Reachable() < r.cohort.Quorum() {
 		return
 	}
 	certified, round, view := r.uncommitted(tip), &readRound{sent: now}, r.view(nil)
@@ -56,7 +56,7 @@ func (r *Replica) sendStandIns() {
 	if len(round.reads) == 0 {
 		return
 	}
-	r.sendToVoters(r.openRound(s, round), 0)
+	r.sendToVoters(r.openRound(s, round), r.absent())
 	r.Host.After(r.patience(), func() {
 		s.rounds = slices.DeleteFunc(s.rounds, func(other *readRound) bool { return other == round })
 	})

@@ -43,9 +43,9 @@ type terms struct {
 	// backoff counts the recent terms that ended in complaints, which lengthen patience.
 	backoff int
 	passed  time.Duration
-	// nudged is when late entries were last sent to the coordinator again.
-	nudged time.Duration
-	strain strain
+	// nudged is when late entries were last sent to the coordinator again, and shared to all voters.
+	nudged, shared time.Duration
+	strain         strain
 	// grievances is, by seat, the last complaint that asked this voter to take over.
 	grievances []grievance
 }

@@ -51,7 +51,7 @@ type Courier struct {
 	deepest uint8
 	parked  []proofMessage
 	waits   waits
-	budget  host.Bucket
+	budget  budget
 	// pace has, for each kind of errand, the time taken over all arcs.
 	pace [kinds]host.Pace
 	// nonces has those of the lone gets that were begun in this instant, and so are still unsent.
@@ -120,7 +120,6 @@ func (c *Courier) begin(e *Errand) *Errand {
 	e.courier, e.born = c, c.host.Elapsed()
 	if e.kind != kindLocate {
 		e.twin, c.waiting[e.hash] = c.waiting[e.hash], e
-		c.budget.Give(retryCost / 2)
 	}
 	if len(c.fresh) == 0 {
 		c.flush.Within(0)

@@ -129,7 +129,7 @@ func (e *Errand) Progress() Progress {
 		return p
 	}
 	p.Located, p.Arc, p.Voters, p.Need = true, r.cohort.Arc.Arc, len(r.cohort.Voters), r.cohort.Quorum()
-	answered := r.where(func(peer *contact) bool { return peer.heard && peer.heardAt >= e.born })
+	answered := r.heardSince(e.born)
 	p.Answered = answered.count()
 	if o := e.objection; o != nil {
 		stuck := o.by[wire.ReasonNoQuorum]

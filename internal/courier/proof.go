@@ -107,6 +107,7 @@ func (r *route) deliver(matches []match, fill func(Delivery, int) Delivery) {
 				r.flows[e.kind].crowd.served(now)
 				r.flows[e.kind].newest = max(r.flows[e.kind].newest, e.began)
 			}
+			r.courier.budget.proved(e)
 			e.finish(fill(blank, m.item))
 		}
 	}

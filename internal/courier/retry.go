@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,20 +62,17 @@ func (r *route) retry(e *Errand, now time.Duration, down seats) {
 			r.suspect = r.suspect || seat(rest.lowest()) == r.leader()
 		}
 	}
-	e.tries++
+	r.noteLate(e, now)
 	level := e.round + 1
 	if e.objection != nil && e.objection.by[wire.ReasonOverloaded] != 0 {
 		level -= 2 // asking others adds to the load, but must come in the end: it may be a lie
 	}
-	voters, looksUp := r.leader(), false
-	if level > 0 && r.flows[e.kind].crowd.mayAppeal(now) {
-		voters, looksUp = voters|r.appealTo(e, level, down), (level > 1 || r.stalled) && now >= r.nextLookup
+	choose := r.widen
+	if r.courier.thrifty() {
+		choose = r.pickOne
 	}
-	cost := voters.count()
-	if looksUp {
-		cost += lookupMessages
-	}
-	if (e.round > 0 || r.stalled) && !r.courier.afford(cost) {
+	voters, looksUp := choose(e, level, now, down)
+	if voters == 0 {
 		e.putOff = true
 		r.wait(e, now)
 		return
@@ -87,6 +85,49 @@ func (r *route) retry(e *Errand, now time.Duration, down seats) {
 		r.nextLookup = now + lookupGap
 		r.courier.refresh(e.at, r.cohort)
 	}
+}
+
+// widen is whom a retry asks, or nobody if it cannot be paid for. An errand's first is free.
+func (r *route) widen(e *Errand, level int, now time.Duration, down seats) (voters seats, looksUp bool) {
+	if voters = r.leader(); level > 0 && r.flows[e.kind].crowd.mayAppeal(now) {
+		voters, looksUp = voters|r.appealTo(e, level, down), (level > 1 || r.stalled) && now >= r.nextLookup
+	}
+	cost := voters.count()
+	if looksUp {
+		cost += lookupMessages
+	}
+	if (e.round > 0 || r.stalled) && !r.courier.afford(cost) {
+		return 0, false
+	}
+	return voters, looksUp
+}
+
+// pickOne is widen for a thrifty courier. It looks the arc up only if no voter has shown life.
+func (r *route) pickOne(e *Errand, level int, now time.Duration, down seats) (voter seats, looksUp bool) {
+	if level%2 == 0 || down&r.leader() != 0 {
+		voter = r.after(e.round, 1, down)
+	}
+	if !r.affordOne() {
+		return 0, false
+	}
+	looksUp = level > 1 && now >= r.nextLookup && r.heardSince(e.born) == 0 && r.courier.canSpare(lookupMessages)
+	return cmp.Or(voter, r.leader()), looksUp
+}
+
+// affordOne puts arcs that are said to be out behind those where a retry may help.
+func (r *route) affordOne() bool {
+	if r.out != 0 {
+		return r.courier.canSpare(1)
+	}
+	return r.courier.afford(1)
+}
+
+// mayAddHelper reports whether a new errand goes to a second voter, the lead being suspect.
+func (r *route) mayAddHelper(now time.Duration) bool {
+	if r.courier.thrifty() {
+		return r.contact(r.leader()).down(now) && r.affordOne()
+	}
+	return !r.stalled || r.courier.afford(1)
 }
 
 // appealTo is who else is asked at a level: every voter once, and otherwise a few in turn.
@@ -111,7 +152,8 @@ func (r *route) resume() {
 // alert gives every voter one entry to time a dead coordinator by. Asking a few first, who then
 // share it, would put two of the voters' waits in series.
 func (r *route) alert(e *Errand, now time.Duration) {
-	if e.kind == kindSubmit && e.size() <= broadcastBytes && now >= r.nextAlert && (!r.stalled || r.courier.afford(len(r.turns))) {
+	if e.kind == kindSubmit && e.size() <= broadcastBytes && now >= r.nextAlert && !r.courier.thrifty() &&
+		(!r.stalled || r.courier.afford(len(r.turns))) {
 		r.nextAlert = now + alertGap
 		r.ask(e, r.public)
 	}
@@ -123,19 +165,25 @@ func (r *route) linkDown(id wire.Key) {
 		return
 	}
 	r.suspect = r.suspect || gone == r.leader()
-	down := r.down() | gone
+	now, down := r.courier.host.Elapsed(), r.down()|gone
 	for _, e := range r.errands {
 		if e.asked&gone == 0 || e.asked&^down != 0 {
 			continue
 		}
-		e.tries++
-		if others := r.after(0, helpers, down|e.asked); others != 0 {
+		r.noteLate(e, now)
+		count := helpers
+		if r.courier.thrifty() {
+			if count = 1; (gone != r.leader() || r.out != 0) && !r.affordOne() {
+				continue
+			}
+		}
+		if others := r.after(0, count, down|e.asked); others != 0 {
 			r.ask(e, others)
 		} else {
 			r.courier.refresh(e.at, r.cohort)
 		}
 		if gone == r.leader() {
-			r.alert(e, r.courier.host.Elapsed())
+			r.alert(e, now)
 		}
 	}
 }

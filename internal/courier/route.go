@@ -24,8 +24,10 @@ type route struct {
 	// suspect is whether the lead has failed us since the last proof.
 	suspect bool
 	// stalled is whether every voter has been asked in vain since then.
-	stalled               bool
-	nextAlert, nextLookup time.Duration
+	stalled bool
+	// out have said since then that they cannot reach a super-majority.
+	out                             seats
+	nextAlert, nextLookup, nextLate time.Duration
 	// solicited may each say once who coordinates. Others are not heeded.
 	solicited seats
 	// standIns have said that another voter coordinates.
@@ -82,6 +84,10 @@ func (r *route) where(test func(*contact) bool) (found seats) {
 	return found
 }
 
+func (r *route) heardSince(t time.Duration) seats {
+	return r.where(func(peer *contact) bool { return peer.heard && peer.heardAt >= t })
+}
+
 func (r *route) down() seats {
 	now := r.courier.host.Elapsed()
 	return r.where(func(peer *contact) bool { return peer.down(now) })
@@ -108,7 +114,7 @@ func (r *route) join(e *Errand) {
 	r.flows[e.kind].crowd.waiting++
 	e.route, e.leg = r, leg{began: now}
 	r.wait(e, now)
-	if r.suspect && (!r.stalled || c.afford(1)) {
+	if r.suspect && r.mayAddHelper(now) {
 		r.ask(e, r.after(0, 1, r.down()))
 	}
 	if r.suspect && r.contact(r.leader()).down(now) {

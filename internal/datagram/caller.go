@@ -166,7 +166,8 @@ func (c *Caller) giveUp(p *path, f *flight, message []byte) {
 	now := c.carrier.Elapsed()
 	p.flights = slices.DeleteFunc(p.flights, func(other *flight) bool { return other == f })
 	c.window.lose(f.packets, now, c.wait(p))
-	linked := c.mayLink(p, now)
+	// No firewall is in the way of a peer whose packets have come before, while others' still do.
+	linked := (p.heard == 0 || c.heard < f.sent) && c.mayLink(p, now)
 	if linked {
 		c.carrier.SendOnLink(p.to, message)
 	}

@@ -46,7 +46,7 @@ func (s *shunning) begin(now time.Duration) {
 }
 
 const (
-	linkGap   = 250 * time.Millisecond
+	linkGap   = time.Second
 	linkBurst = 16 * linkGap
 	// linkLife is how long a link is taken to stay open after its last use.
 	linkLife = time.Minute

@@ -15,5 +15,8 @@ func (b *Bucket) Take(now, cost, burst time.Duration) bool {
 	return true
 }
 
+// Owed is how much of the work taken is still ahead of its time.
+func (b *Bucket) Owed(now time.Duration) time.Duration { return max(b.fullAt-now, 0) }
+
 // Give makes room for that much more work, unless the bucket is full.
 func (b *Bucket) Give(cost time.Duration) { b.fullAt -= cost }

@@ -60,6 +60,7 @@ func (o *Overlay) Heard(from host.Sender) {
 	if e == nil || e == o.self {
 		return
 	}
+	o.ration.answered = o.ration.answered || !e.linked
 	e.heard, e.linked, o.detector.lastSpeaker = o.now(), true, e
 	if e.state != up || e.check != nil {
 		o.markUp(e)
@@ -190,6 +191,9 @@ func (o *Overlay) markUp(e *entry) {
 	}
 	if e.state == down {
 		e.informed, o.upkeep.recall = false, o.upkeep.recall || e.wasUp
+	}
+	if e.missed {
+		o.upkeep.noteLoss(o.now())
 	}
 	e.heard, e.wasUp, e.missed, e.calls = o.now(), true, false, 0
 	o.conclude(e, up)

@@ -147,7 +147,7 @@ func (o *Overlay) find(now time.Duration) {
 			o.seek(e.position, 0)
 		}
 	}
-	if !f.wanting || !o.surveyor.settled {
+	if !f.wanting || !o.surveyor.settled || o.rationed() && (len(f.seeks) > 0 || len(o.upkeep.greetings) > 0) {
 		return
 	}
 	for s := range o.slots() {
@@ -155,7 +155,9 @@ func (o *Overlay) find(now time.Duration) {
 			if !o.seek(s.target, s.step/8) {
 				return
 			}
-			f.tried[s.index] = true
+			if f.tried[s.index] = true; o.rationed() {
+				return
+			}
 		}
 	}
 	f.wanting = false

@@ -39,7 +39,9 @@ func (o *Overlay) announce(now time.Duration) {
 	if contacts == nil && gone == nil {
 		return
 	}
-	o.nextNews = now + newsEvery
+	if o.nextNews = now + newsEvery; o.rationed() {
+		o.nextNews = now + scarceNewsEvery
+	}
 	everything, departures := &wire.News{Contacts: contacts, Gone: gone}, &wire.News{Gone: gone}
 	for _, e := range o.all {
 		switch {
@@ -71,8 +73,12 @@ func (o *Overlay) onNews(from host.Sender, m *wire.News) {
 
 // doubt checks a report that a peer has gone.
 func (o *Overlay) doubt(e, teller *entry) {
-	if e != o.self && e.state == up && e.check == nil && o.now()-e.heard > roundEvery && o.charge(teller, reportCost) {
-		o.probe(e)
+	if e != o.self && e.state == up && e.check == nil && o.now()-e.heard > roundEvery && !e.queued && o.charge(teller, reportCost) {
+		if o.rationed() && !e.has(member) {
+			o.greet(e)
+		} else {
+			o.probe(e)
+		}
 	}
 }
 

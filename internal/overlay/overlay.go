@@ -49,6 +49,7 @@ type Overlay struct {
 	watches   []watch
 	detector  detector
 	upkeep    upkeep
+	ration    ration
 	surveyor  surveyor
 	finder    finder
 	districts []district
@@ -134,6 +135,7 @@ func (o *Overlay) wake() {
 	now := o.now()
 	if now >= o.nextRound {
 		o.excuseDelay(now - o.nextRound)
+		o.ration.renew(now - o.nextRound)
 		o.nextRound = now + roundEvery
 		o.round(now)
 	}

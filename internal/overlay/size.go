@@ -59,7 +59,7 @@ func (o *Overlay) measure(now time.Duration) {
 	}
 	s.measured = now
 	o.self.sample, o.self.lostPercent = float32(o.localSize()), uint8(100*o.lossSeen())
-	o.witnessedLoss = o.witnessedLoss || o.self.lostPercent >= 10
+	o.witnessedLoss = o.witnessedLoss || o.self.lostPercent >= wideLossPercent
 	peers, confidence := o.reading()
 	if peers > 0 {
 		s.update(peers, confidence, min(since, 2*measureEvery))

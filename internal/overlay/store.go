@@ -149,7 +149,7 @@ func (o *Overlay) greetSaved() {
 	slices.SortStableFunc(saved, func(a, b *entry) int { return cmp.Compare(turn(a), turn(b)) })
 	for _, e := range saved {
 		o.greet(e)
-		o.upkeep.startingUntil = o.now() + startingLasts
+		o.ration.startingUntil = o.now() + startingLasts
 	}
 }
 

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -30,17 +31,12 @@ const (
 	scanRounds        = 8 // one pass over the table
 	greetingsPerRound = 32
 	retriesPerRound   = 2
-	// A handshake costs as much as a dozen messages. Peers that start from their disks, as a whole
-	// ring may at once, have every link to make, and make only so many in a round at first.
-	startingDials = 8
-	startingLasts = 15 * time.Second
-	sweepEvery    = 5 * time.Second
+	sweepEvery        = 5 * time.Second
 )
 
 type upkeep struct {
-	cursor        int
-	greetings     []*entry
-	startingUntil time.Duration
+	cursor    int
+	greetings []*entry
 	// rollCall asks for every member to be checked: one has gone, and cuts take many at once.
 	rollCall bool
 	// recall asks for every lost peer to be called: one has returned, so a cut may have healed.
@@ -67,6 +63,8 @@ func (o *Overlay) greet(e *entry) {
 
 func (o *Overlay) keepInTouch(now time.Duration) {
 	u := &o.upkeep
+	o.sweep(now)
+	o.sendGreetings()
 	for _, e := range o.hot {
 		if e.state != down {
 			o.checkIfSilent(e, now)
@@ -86,23 +84,21 @@ func (o *Overlay) keepInTouch(now time.Duration) {
 			retries++
 		}
 	}
-	o.sweep(now)
-	o.sendGreetings(now)
 }
 
-func (o *Overlay) sendGreetings(now time.Duration) {
-	u := &o.upkeep
-	var greeted, dialled int
+func (o *Overlay) sendGreetings() {
+	u, greeted, limit := &o.upkeep, 0, greetingsPerRound
+	if o.rationed() {
+		limit = greetingsPerDial * o.ration.share
+		slices.SortStableFunc(u.greetings, func(a, b *entry) int { return o.self.position.Compare(a.position, b.position) })
+	}
 	waiting := u.greetings[:0]
 	for _, e := range u.greetings {
-		dials := now < u.startingUntil && e.dialable() && !e.linked && e.check == nil
-		if greeted == greetingsPerRound || dials && dialled == startingDials {
+		if greeted >= greetingsPerRound || greeted >= limit && !e.has(member) || !o.mayCall(e) {
 			waiting = append(waiting, e)
 			continue
 		}
-		if greeted++; dials {
-			dialled++
-		}
+		greeted++
 		e.queued = false
 		switch {
 		case o.byID[e.id] != e:
@@ -142,7 +138,7 @@ func (o *Overlay) checkIfSilent(e *entry, now time.Duration) {
 		allowed += max(allowed/6, roundEvery+lateRound)
 	}
 	unmeasured := e.has(member) && e.linked && e.rtt == 0 && now-e.tried >= guardSilence
-	if now-e.heard >= allowed || unmeasured {
+	if (now-e.heard >= allowed || unmeasured) && o.mayCall(e) {
 		o.probe(e)
 	}
 }
@@ -155,7 +151,7 @@ func (o *Overlay) retry(e *entry, now time.Duration) bool {
 	} else if e.has(member) || o.isolated {
 		longest = memberRetry
 	}
-	if !e.dialable() || now-e.tried < min(max((now-e.since)/4, minRetry), longest) {
+	if !e.dialable() || now-e.tried < min(max((now-e.since)/4, minRetry), longest) || !o.mayCall(e) {
 		return false
 	}
 	e.calls -= min(e.calls, 1)
@@ -178,7 +174,7 @@ func (o *Overlay) sweep(now time.Duration) {
 		o.surveyor.fruitless = 0
 		for _, e := range o.all {
 			if e.state == down && e.wasUp && e.dialable() {
-				o.ping(e)
+				o.greet(e)
 			}
 		}
 	}
