@@ -26,6 +26,8 @@ const (
 	// that an overloaded ring gets few probes.
 	doubtFor   = 5 * time.Minute
 	doubtEvery = 10 * time.Second
+	// It ends sooner once doubtEvery has passed with no loss, if so many arcs have answered since.
+	reassuringArcs = 16
 	// maxNotes bounds each of the schedule's tables, which only guide it.
 	maxNotes = 4096
 )
@@ -38,8 +40,10 @@ type schedule struct {
 	troubled map[ring.Arc]bool
 	// heard is when each arc last gave a result. One that is answering is only slow.
 	heard map[ring.Arc]time.Duration
-	// lostAt is when an arc last let a request time out, or 0.
-	lostAt time.Duration
+	// lostAt is when the present doubt was cast, or 0, and lastLoss when a request last timed out.
+	lostAt, lastLoss time.Duration
+	// reassured counts the arcs that have answered since lastLoss.
+	reassured int
 	// reads counts those of positions that transactions have spanned.
 	reads  map[ring.Position]int
 	halved time.Duration
@@ -120,6 +124,9 @@ func (s *schedule) observe(result *wire.Result) {
 	if len(s.heard) >= maxNotes {
 		clear(s.heard)
 	}
+	if s.heard[result.Arc.Arc] < s.lastLoss {
+		s.reassured++
+	}
 	s.heard[result.Arc.Arc] = s.host.Elapsed()
 	if result.Hot == nil {
 		return
@@ -176,15 +183,21 @@ func (s *schedule) suspect(silent []courier.Progress) {
 // noteLoss puts every arc in doubt until it has answered again. A cut takes a third of a large
 // ring's arcs, and finding each by an intent would freeze a key every time.
 func (s *schedule) noteLoss() {
-	if now := s.host.Elapsed(); s.lostAt == 0 || now-s.lostAt >= doubtEvery {
-		s.lostAt = now
+	s.lastLoss, s.reassured = s.host.Elapsed(), 0
+	if s.lostAt == 0 || s.lastLoss-s.lostAt >= doubtEvery {
+		s.lostAt = s.lastLoss
 	}
+}
+
+func (s *schedule) doubting() bool {
+	since := s.host.Elapsed() - s.lastLoss
+	return s.lostAt > 0 && since < doubtFor && (since < doubtEvery || s.reassured < reassuringArcs)
 }
 
 // suspects are a transaction's positions in arcs that are troubled or in doubt, or none if it lies
 // in one arc.
 func (s *schedule) suspects(p post, positions []ring.Position) (suspects []ring.Position) {
-	doubting := s.lostAt > 0 && s.host.Elapsed()-s.lostAt < doubtFor
+	doubting := s.doubting()
 	if len(positions) < 2 || len(s.troubled) == 0 && !doubting {
 		return nil
 	}

@@ -1,12 +1,14 @@
 package courier_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/courier/couriertest"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -75,4 +77,62 @@ func TestOtherProofsDoNotKeepPatienceAboveTheTimeout(t *testing.T) {
 	w.read(low)
 	w.Run(time.Second)
 	require.Greater(t, sendsOfALostGet(), 1)
+}
+
+// eightArcs gives each arc a cohort of its own, and has the courier find them all.
+func eightArcs(t *testing.T) (w *world, places []ring.Position) {
+	w = warmWorld(t)
+	for i := range 8 {
+		places = append(places, ring.Position(i)<<61)
+	}
+	for range 2 {
+		for _, c := range slices.Compact([]*couriertest.Cohort{w.At(places[0]), w.At(places[2]), w.At(places[4]), w.At(places[6])}) {
+			halves := c.Arc.Halves()
+			c.HandOver(c.Peers, halves[:]...)
+		}
+	}
+	for _, at := range places {
+		found := w.read(at)
+		w.Run(time.Second)
+		require.Equal(t, uint8(3), found.Cohort.Arc.Depth)
+	}
+	w.Sent = nil
+	return w, places
+}
+
+func TestASmallClientInAWideCutSendsLittleMoreThanItsRequests(t *testing.T) {
+	w, places := eightArcs(t)
+	w.silence(w.At(high), true)
+	const requests = 300
+	var served []*outcome
+	for i := range requests {
+		read := w.read(places[i%len(places)])
+		if w.After(5*time.Second, read.Cancel); places[i%len(places)] < high-1 {
+			served = append(served, read)
+		}
+		w.Run(100 * time.Millisecond)
+	}
+	require.Less(t, len(w.Sent), 2*requests)
+	w.Run(time.Second)
+	for _, read := range served {
+		require.Equal(t, 1, read.calls)
+	}
+}
+
+func TestAThriftyCourierStillGetsPastADeadCoordinator(t *testing.T) {
+	w, places := eightArcs(t)
+	w.silence(w.At(high), true)
+	for i := range 50 {
+		w.After(5*time.Second, w.read(places[4+i%4]).Cancel)
+		w.Run(100 * time.Millisecond)
+	}
+	c := w.At(low)
+	dead := c.Lead()
+	dead.Silent = true
+	c.Term++
+	write := w.submit(low)
+	w.Run(roundTrip)
+	w.courier.LinkDown(couriertest.Hints(dead)[0].ID)
+	w.Run(time.Second)
+	require.Equal(t, 1, write.calls)
 }
