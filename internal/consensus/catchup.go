@@ -164,7 +164,7 @@ func (r *Replica) onFetch(from wire.Key, fetch *wire.Fetch) {
 }
 
 func (r *Replica) onChain(from wire.Key, chain *wire.Chain) {
-	height, high, wasCurrent := r.root.Height, r.safety.High, r.Current()
+	height, high := r.root.Height, r.safety.High
 	r.takeChain(from, chain)
 	if r.closed {
 		return
@@ -189,9 +189,6 @@ func (r *Replica) onChain(from wire.Key, chain *wire.Chain) {
 	r.reconsider()
 	if r.lead != nil {
 		r.lead.wake.Within(0)
-	}
-	if r.Current() != wasCurrent {
-		r.Owner.Moved(r)
 	}
 }
 

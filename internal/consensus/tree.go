@@ -159,7 +159,7 @@ func (r *Replica) Observe(from wire.Key, cert *wire.Cert) bool {
 
 // absorb takes in a true certificate. It may end the epoch, and so close the replica.
 func (r *Replica) absorb(from wire.Key, cert *wire.Cert) {
-	vote := &cert.Vote
+	vote, wasBehind := &cert.Vote, r.behind()
 	if vote.Round.After(roundOf(r.safety.High)) {
 		if r.find(vote.Block) != nil || vote.Height <= r.root.Height {
 			r.safety.High = cert
@@ -170,6 +170,9 @@ func (r *Replica) absorb(from wire.Key, cert *wire.Cert) {
 			}
 			r.want(from, cert)
 		}
+	}
+	if wasBehind && !r.behind() {
+		r.Owner.Moved(r)
 	}
 	if vote.Round.Term > r.term {
 		r.enterTerm(vote.Round.Term)
