@@ -30,7 +30,9 @@ type region struct {
 	began, wanted time.Duration
 	due, wait     time.Duration
 	asked         wire.Key
-	// reached is whether a peer of the region has had nothing to add.
+	// witness is the first peer of the region that had nothing to add. It may be lying, so the
+	// region is reached only once a second agrees.
+	witness        wire.Key
 	reached, known bool
 }
 
@@ -75,7 +77,8 @@ func (o *Overlay) explore(now time.Duration) {
 			continue
 		}
 		// A random choice gets round a liar at the next attempt.
-		if guide := o.pick(r.centre, joinPartners, (*entry).worthAsking); guide != nil {
+		usable := func(e *entry) bool { return e.worthAsking() && (r.reached || e.id != r.witness) }
+		if guide := o.pick(r.centre, joinPartners, usable); guide != nil {
 			r.asked, r.due, r.wait = guide.id, now+r.wait, min(2*r.wait, exploreSeldom)
 			o.host.Send(guide.to(), &wire.Explore{Position: r.centre})
 		}
@@ -122,7 +125,11 @@ func (o *Overlay) onExplored(from host.Sender, m *wire.Explored) {
 		}
 	}
 	if !fruitful {
-		r.reached = r.reached || len(m.Contacts) > maxDirections
+		if len(m.Contacts) > maxDirections && !r.reached {
+			if r.reached = r.witness != (wire.Key{}); !r.reached {
+				r.witness, r.due = from.ID, 0
+			}
+		}
 		return
 	}
 	if r.due, r.wait = o.now()+exploreSoon, exploreSoon; !r.known {

@@ -71,3 +71,23 @@ func TestExploringEndsWithoutAGoodAnswer(t *testing.T) {
 		require.True(t, slices.ContainsFunc(w.peers, func(other *peer) bool { return other.ID() == known.ID }))
 	}
 }
+
+func TestOneLyingGuideDoesNotEndExploring(t *testing.T) {
+	t.Parallel()
+	w := found(t, 300)
+	w.Run(10 * time.Second)
+	lied := false
+	for _, p := range w.peers {
+		p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+			if explored, ok := m.(*wire.Explored); ok && !lied {
+				lied = true
+				return &wire.Explored{Position: explored.Position, Contacts: make([]*wire.Contact, cohortSize)}
+			}
+			return m
+		})
+	}
+	p := w.any(true)
+	far := p.position + 1<<63
+	require.Less(t, w.explore(p, far), 8)
+	require.Zero(t, w.missing(p, far))
+}
