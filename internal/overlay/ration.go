@@ -1,46 +1,51 @@
 package overlay
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+)
 
 // A handshake costs as much as a dozen messages, and some events make every peer want dozens at
 // once: a whole ring's restart, a cut, and its healing. The links that an arc needs are not held
 // back. The others only give hints, and can wait their turn.
 
 const (
-	// Peers that start from their disks have every link to make.
-	startingDials = 8
+	// Peers that start from their disks have every link to make, and dial at maxDialRate at first.
+	maxDialRate   = 16
 	startingLasts = 15 * time.Second
 
 	// The rest hold while many neighbours are going or coming back, or wideLossPercent are away.
-	wideLossPercent  = 10
-	scarceNewsEvery  = 3 * time.Second
-	greetingsPerDial = 3
+	wideLossPercent = 10
+	scarceNewsEvery = 3 * time.Second
 	// busyRound is how late a round starts on a machine that has no time to spare.
 	busyRound = 5 * time.Millisecond
 )
 
-// ration is the dials that a round may make.
+// ration is the dials that a peer may make.
 type ration struct {
 	startingUntil time.Duration
-	share, used   int
+	// perSecond is the rate while dials are rationed.
+	perSecond int
+	dials     host.Bucket
 	// answered is whether a peer that had no link has spoken in this round.
 	answered bool
 }
 
-// renew raises the share while calls are being answered and this peer keeps up. Dials into a cut
+// renew raises the rate while calls are being answered and this peer keeps up. Dials into a cut
 // stay few, since all that are open would end together when it healed.
 func (r *ration) renew(late time.Duration) {
 	if r.answered && late < busyRound {
-		r.share = min(r.share+1, startingDials)
+		r.perSecond = min(r.perSecond+4, maxDialRate)
 	} else {
-		r.share = max(r.share/2, 1)
+		r.perSecond = max(r.perSecond/2, 1)
 	}
-	r.used, r.answered = 0, false
+	r.answered = false
 }
 
-func (r *ration) take(limit int) bool {
-	r.used++
-	return r.used <= limit
+func (r *ration) take(now time.Duration, perSecond int) bool {
+	gap := time.Second / time.Duration(perSecond)
+	return r.dials.Take(now, gap, max(gap, roundEvery))
 }
 
 func (o *Overlay) rationed() bool {
@@ -53,10 +58,10 @@ func (o *Overlay) mayCall(e *entry) bool {
 	case e.linked || !e.dialable() || e.check != nil:
 		return true
 	case o.now() < r.startingUntil:
-		return r.take(startingDials)
+		return r.take(o.now(), maxDialRate)
 	case e.has(coordinated) || e.has(member) && e.state != down || !o.rationed():
 		return true
 	default:
-		return r.take(r.share)
+		return r.take(o.now(), r.perSecond)
 	}
 }

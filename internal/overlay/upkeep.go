@@ -89,7 +89,7 @@ func (o *Overlay) keepInTouch(now time.Duration) {
 func (o *Overlay) sendGreetings() {
 	u, greeted, limit := &o.upkeep, 0, greetingsPerRound
 	if o.rationed() {
-		limit = greetingsPerDial * o.ration.share
+		limit = 2 * o.ration.perSecond
 		slices.SortStableFunc(u.greetings, func(a, b *entry) int { return o.self.position.Compare(a.position, b.position) })
 	}
 	waiting := u.greetings[:0]
