@@ -259,3 +259,14 @@ func TestAnInvitationToAnOutsizeArcWithdrawsNoOffer(t *testing.T) {
 	r.Run(time.Second)
 	require.Zero(t, p.offers)
 }
+
+func TestACandidateThatRunsOutOfRoomIsNotSeated(t *testing.T) {
+	r := newRing(t, 1, 30, 0)
+	p := r.start(r.joinNear(r.arcs[0], true))
+	r.Run(10 * time.Second)
+	require.Len(t, p.holdings.Seats(), 1)
+	p.SetCapacity(1 << 20)
+	r.Run(5 * time.Minute)
+	require.Zero(t, r.epochs)
+	require.Empty(t, p.holdings.Seats())
+}

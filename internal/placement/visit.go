@@ -122,9 +122,12 @@ func (p *Planner) Lingers(seat Seat, next *lineage.Cohort) bool {
 	})
 }
 
-// endVisits stops following arcs whose invitations have stopped.
+// endVisits stops following arcs whose invitations have stopped, or for which there is no longer
+// room. A wiped peer can accept a new arc before it finds its own, and would shed it once seated.
 func (p *Planner) endVisits(seats []Seat) {
+	var bytes uint64
 	for _, seat := range seats {
+		bytes += seat.Base().Tally.Bytes
 		if cohort := seat.Cohort(); cohort.Has(p.self) {
 			p.visits = slices.DeleteFunc(p.visits, func(v *visit) bool { return v.arc == cohort.Arc.Arc })
 		} else {
@@ -133,7 +136,7 @@ func (p *Planner) endVisits(seats []Seat) {
 	}
 	var ended []ring.Arc
 	p.visits = slices.DeleteFunc(p.visits, func(v *visit) bool {
-		over := p.host.Elapsed()-v.invited > visitLasts || !p.offers(v.arc)
+		over := p.host.Elapsed()-v.invited > visitLasts || !p.offers(v.arc) || bytes > p.roomBytes(pressureShare)
 		if over {
 			ended = append(ended, v.arc)
 		}
