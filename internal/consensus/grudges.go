@@ -54,7 +54,7 @@ func (g *Grudges) add(id wire.Key, failures int, now time.Duration) {
 
 // Shuns reports whether this voter would rather that a peer did not coordinate.
 func (r *Replica) Shuns(id wire.Key) bool {
-	return id != r.self && (r.Barred(id) || r.Grudges.shuns(id, r.Host.Elapsed()) && !r.blamesTooMany())
+	return id != r.self && (r.Barred(id) || r.rests(id) || r.Grudges.shuns(id, r.Host.Elapsed()) && !r.blamesTooMany())
 }
 
 // distrustsPass reports whether a pass may be a way to keep the role among liars: the heir has

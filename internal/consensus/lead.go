@@ -82,6 +82,7 @@ func (r *Replica) takeLead() {
 
 func (r *Replica) stepDown() {
 	if l := r.lead; l != nil {
+		r.relief.awaited = false
 		l.wake.Close()
 		l.retry.Close()
 		l.pool.alarm.Close()
@@ -110,6 +111,9 @@ func (r *Replica) advance() {
 		r.CatchUp()
 		l.wake.Within(r.patience())
 		return
+	}
+	if l.pool.Len()+len(l.reads.waiting) > 0 {
+		r.pleadIfWeary()
 	}
 	if l.flight == nil {
 		if b := r.build(tip); b != nil {

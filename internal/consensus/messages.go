@@ -53,6 +53,10 @@ func Subject(m wire.Message) (cohort wire.Hash, ok bool) {
 		return m.Cohort, true
 	case *wire.Witness:
 		return m.Cohort, true
+	case *wire.Weary:
+		return m.Cohort, true
+	case *wire.Rested:
+		return m.Cohort, true
 	}
 	return wire.Hash{}, false
 }
@@ -117,6 +121,10 @@ func (r *Replica) receiveFromVoter(from wire.Key, seat int, m wire.Message) {
 		r.onCharge(from, m)
 	case *wire.Witness:
 		r.onWitness(from, m)
+	case *wire.Weary:
+		r.onWeary(from, m)
+	case *wire.Rested:
+		r.onRested(from)
 	}
 }
 

@@ -13,6 +13,7 @@ package consensus
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/evidence"
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -55,6 +56,8 @@ type Env struct {
 	Evidence  *evidence.Book
 	Grudges   Grudges
 	Parcels   *parcel.Store
+	// Lateness is how late this peer's timers have been ringing.
+	Lateness func() time.Duration
 }
 
 // Replica is one holder's part in a cohort: a voter's, a standby's or a learner's.
@@ -90,6 +93,7 @@ type Replica struct {
 	standIns   reads
 	pledges    pledges
 	pace       pace
+	relief     relief
 	roll       rollCall
 	// txnsByHalf is what Load reports.
 	txnsByHalf [2]uint64

@@ -111,7 +111,7 @@ func New(config Config) *Node {
 	n.env = &consensus.Env{
 		Host: n.Host, Disk: disk, Trust: n.Trust, Signer: n.Signer, Directory: n.directory,
 		Peers: n.overlay, Owner: owner{n}, Log: n.Log, Evidence: evidence.Open(n.Host, n.Disk, n.Trust),
-		Parcels: parcel.NewStore(n.Host, n.self, n.overlay, n.parcelsChanged),
+		Parcels: parcel.NewStore(n.Host, n.self, n.overlay, n.parcelsChanged), Lateness: n.overlay.Lateness,
 	}
 	n.loadHoldings()
 	n.planner = placement.New(placement.Config{

@@ -19,7 +19,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-const roundEvery = 500 * time.Millisecond
+const (
+	roundEvery = 500 * time.Millisecond
+	// Lateness is a mean over about latenessRounds. maxLateness keeps one pause from passing for a load.
+	latenessRounds = 16
+	maxLateness    = 50 * time.Millisecond
+)
 
 // Config is what an Overlay needs.
 type Config struct {
@@ -44,6 +49,7 @@ type Overlay struct {
 
 	alarm     *host.Alarm
 	nextRound time.Duration
+	lateness  time.Duration
 	callbacks []func()
 
 	watches   []watch
@@ -124,6 +130,9 @@ func handle[M any](o *Overlay, from host.Sender, m M, on func(*Overlay, host.Sen
 	return true
 }
 
+// Lateness is how late this peer's timers have been ringing, which shows how busy its machine is.
+func (o *Overlay) Lateness() time.Duration { return o.lateness }
+
 func (o *Overlay) now() time.Duration { return o.host.Elapsed() }
 
 func (o *Overlay) later(call func()) {
@@ -136,6 +145,7 @@ func (o *Overlay) wake() {
 	if now >= o.nextRound {
 		o.excuseDelay(now - o.nextRound)
 		o.ration.renew(now - o.nextRound)
+		o.lateness += (min(now-o.nextRound, maxLateness) - o.lateness) / latenessRounds
 		o.nextRound = now + roundEvery
 		o.round(now)
 	}

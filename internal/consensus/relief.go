@@ -1,0 +1,79 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A slow voter is outside the fastest super-majority, but every request passes through the
+// coordinator twice or more. So one whose machine is busy hands the role to a voter whose is not.
+// When all are busy nobody offers, and the role stays.
+
+const (
+	// wearyLateness is the least that is worth a change of term, which stalls an arc for two round trips.
+	wearyLateness = 4 * time.Millisecond
+	// restedRatio is how many times more punctual an heir must be.
+	restedRatio = 3
+	// Pleas come twice as far apart each time, since it may be the role that makes each heir late.
+	firstPleaGap  = 2 * time.Second
+	pleaDoublings = 7
+	// restFor is how long an heir keeps the role from the voter that it relieved.
+	restFor = 10 * time.Minute
+)
+
+type relief struct {
+	// pleas counts those of this epoch, whoever made them.
+	pleas    int
+	nextPlea time.Duration
+	// awaited is whether this coordinator's last plea is still open.
+	awaited bool
+	weary   wire.Key
+	until   time.Duration
+}
+
+func (f *relief) count(now time.Duration) {
+	f.nextPlea = now + firstPleaGap<<min(f.pleas, pleaDoublings)
+	f.pleas++
+}
+
+// pleadIfWeary is called by a coordinator that has work, so an idle arc sends nothing.
+func (r *Replica) pleadIfWeary() {
+	f, late, now := &r.relief, r.Lateness(), r.Host.Elapsed()
+	if late < wearyLateness || now < f.nextPlea {
+		return
+	}
+	f.count(now)
+	f.awaited = true
+	plea := &wire.Weary{Cohort: r.cohort.ID, LateMicros: uint32(late.Microseconds())}
+	for _, id := range r.cohort.Coordinators() {
+		if id != r.self && !r.down(id) {
+			r.send(id, plea)
+		}
+	}
+}
+
+func (r *Replica) onWeary(from wire.Key, plea *wire.Weary) {
+	if from != r.Coordinator() {
+		return
+	}
+	f, now := &r.relief, r.Host.Elapsed()
+	f.count(now)
+	if r.Current() && restedRatio*r.Lateness() < time.Duration(plea.LateMicros)*time.Microsecond {
+		f.weary, f.until = from, now+restFor
+		r.send(from, &wire.Rested{Cohort: r.cohort.ID})
+	}
+}
+
+// onRested takes the first offer, which is likely to be from the quickest voter.
+func (r *Replica) onRested(from wire.Key) {
+	if r.relief.awaited && !r.Shuns(from) {
+		r.relief.awaited = false
+		r.PassTo(from)
+	}
+}
+
+// rests reports whether a voter has lately asked to be relieved, and should not get the role back.
+func (r *Replica) rests(id wire.Key) bool {
+	return id == r.relief.weary && r.Host.Elapsed() < r.relief.until
+}
