@@ -102,6 +102,7 @@ func (o *Overlay) timeReply(e *entry, sent time.Duration) {
 
 func (o *Overlay) observe(e *entry, took float32) {
 	o.detector.answers.add(e, took)
+	o.ration.noteAnswer(took, e.rtt)
 	e.slowest = max(min(took, float32(maxPatience.Seconds())), e.slowest*forgiveness)
 	// Lost packets only ever add, so a low reading is believed sooner than a high one.
 	switch took = min(took, float32(maxRTT.Seconds())); {

@@ -30,17 +30,27 @@ type ration struct {
 	dials     host.Bucket
 	// answered is whether a peer that had no link has spoken in this round.
 	answered bool
+	// slowAnswers counts its pings that took far longer than usual, less those that did not.
+	slowAnswers int
 }
 
-// renew raises the rate while calls are being answered and this peer keeps up. Dials into a cut
-// stay few, since all that are open would end together when it healed.
+// renew raises the rate while calls are being answered and this peer and its network keep up.
+// Dials into a cut stay few, since all that are open would end together when it healed.
 func (r *ration) renew(late time.Duration) {
-	if r.answered && late < busyRound {
+	if r.answered && late < busyRound && r.slowAnswers <= 0 {
 		r.perSecond = min(r.perSecond+4, maxDialRate)
 	} else {
 		r.perSecond = max(r.perSecond/2, 1)
 	}
-	r.answered = false
+	r.answered, r.slowAnswers = false, 0
+}
+
+func (r *ration) noteAnswer(took, usual float32) {
+	if usual > 0 && took > usual*3/2 {
+		r.slowAnswers++
+	} else {
+		r.slowAnswers--
+	}
 }
 
 func (r *ration) take(now time.Duration, perSecond int) bool {
