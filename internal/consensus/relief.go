@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -13,6 +15,10 @@ import (
 const (
 	// wearyLateness is the least that is worth a change of term, which stalls an arc for two round trips.
 	wearyLateness = 4 * time.Millisecond
+	// wearyFor lets the other voters' measures catch up, if all became busy together.
+	wearyFor = 5 * time.Second
+	// relieverGap lets nearer voters offer first, since the role would go back to them anyway.
+	relieverGap = 50 * time.Millisecond
 	// restedRatio is how many times more punctual an heir must be.
 	restedRatio = 3
 	// Pleas come twice as far apart each time, since it may be the role that makes each heir late.
@@ -23,6 +29,8 @@ const (
 )
 
 type relief struct {
+	// wearySince is when this coordinator was first found late, or 0.
+	wearySince time.Duration
 	// pleas counts those of this epoch, whoever made them.
 	pleas    int
 	nextPlea time.Duration
@@ -40,7 +48,11 @@ func (f *relief) count(now time.Duration) {
 // pleadIfWeary is called by a coordinator that has work, so an idle arc sends nothing.
 func (r *Replica) pleadIfWeary() {
 	f, late, now := &r.relief, r.Lateness(), r.Host.Elapsed()
-	if late < wearyLateness || now < f.nextPlea {
+	if late < wearyLateness {
+		f.wearySince = 0
+		return
+	}
+	if f.wearySince = cmp.Or(f.wearySince, now); now-f.wearySince < wearyFor || now < f.nextPlea {
 		return
 	}
 	f.count(now)
@@ -61,11 +73,11 @@ func (r *Replica) onWeary(from wire.Key, plea *wire.Weary) {
 	f.count(now)
 	if r.Current() && restedRatio*r.Lateness() < time.Duration(plea.LateMicros)*time.Microsecond {
 		f.weary, f.until = from, now+restFor
-		r.send(from, &wire.Rested{Cohort: r.cohort.ID})
+		turn := time.Duration(slices.Index(r.cohort.Coordinators(), r.self))
+		r.Host.After(turn*relieverGap, func() { r.send(from, &wire.Rested{Cohort: r.cohort.ID}) })
 	}
 }
 
-// onRested takes the first offer, which is likely to be from the quickest voter.
 func (r *Replica) onRested(from wire.Key) {
 	if r.relief.awaited && !r.Shuns(from) {
 		r.relief.awaited = false

@@ -114,6 +114,7 @@ func (r *Replica) Succeed(cohort *lineage.Proved) *Replica {
 	next := open(r.Env, cohort)
 	next.inheritRoll(r)
 	next.inheritHeavy(r)
+	next.relief.wearySince = r.relief.wearySince
 	// An epoch whose last block came after this process recovered can hold no forgotten votes.
 	if !r.recovery.done || cohort.Start.Height <= r.recovery.height {
 		next.beginRecovery()
