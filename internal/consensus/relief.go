@@ -21,8 +21,9 @@ const (
 	relieverGap = 50 * time.Millisecond
 	// restedRatio is how many times more punctual an heir must be.
 	restedRatio = 3
-	// Pleas come twice as far apart each time, since it may be the role that makes each heir late.
-	firstPleaGap  = 2 * time.Second
+	// A voter waits twice as long to plead after each offer that it has made, since it may be the
+	// role itself that makes each heir late.
+	pleaGap       = 5 * time.Second
 	pleaDoublings = 7
 	// restFor is how long an heir keeps the role from the voter that it relieved.
 	restFor = 10 * time.Minute
@@ -31,18 +32,12 @@ const (
 type relief struct {
 	// wearySince is when this coordinator was first found late, or 0.
 	wearySince time.Duration
-	// pleas counts those of this epoch, whoever made them.
-	pleas    int
-	nextPlea time.Duration
+	offers     int
+	nextPlea   time.Duration
 	// awaited is whether this coordinator's last plea is still open.
 	awaited bool
 	weary   wire.Key
 	until   time.Duration
-}
-
-func (f *relief) count(now time.Duration) {
-	f.nextPlea = now + firstPleaGap<<min(f.pleas, pleaDoublings)
-	f.pleas++
 }
 
 // pleadIfWeary is called by a coordinator that has work, so an idle arc sends nothing.
@@ -55,8 +50,7 @@ func (r *Replica) pleadIfWeary() {
 	if f.wearySince = cmp.Or(f.wearySince, now); now-f.wearySince < wearyFor || now < f.nextPlea {
 		return
 	}
-	f.count(now)
-	f.awaited = true
+	f.awaited, f.nextPlea = true, now+pleaGap
 	plea := &wire.Weary{Cohort: r.cohort.ID, LateMicros: uint32(late.Microseconds())}
 	for _, id := range r.cohort.Coordinators() {
 		if id != r.self && !r.down(id) {
@@ -70,9 +64,9 @@ func (r *Replica) onWeary(from wire.Key, plea *wire.Weary) {
 		return
 	}
 	f, now := &r.relief, r.Host.Elapsed()
-	f.count(now)
 	if r.Current() && restedRatio*r.Lateness() < time.Duration(plea.LateMicros)*time.Microsecond {
 		f.weary, f.until = from, now+restFor
+		f.offers, f.nextPlea = f.offers+1, now+pleaGap<<min(f.offers, pleaDoublings)
 		turn := time.Duration(slices.Index(r.cohort.Coordinators(), r.self))
 		r.Host.After(turn*relieverGap, func() { r.send(from, &wire.Rested{Cohort: r.cohort.ID}) })
 	}
