@@ -14,7 +14,7 @@ import (
 
 const (
 	// wearyLateness is the least that is worth a change of term, which stalls an arc for two round trips.
-	wearyLateness = 4 * time.Millisecond
+	wearyLateness = 10 * time.Millisecond
 	// wearyFor lets the other voters' measures catch up, if all became busy together.
 	wearyFor = 5 * time.Second
 	// relieverGap lets nearer voters offer first, since the role would go back to them anyway.

@@ -23,7 +23,7 @@ const (
 	roundEvery = 500 * time.Millisecond
 	// Lateness is a mean over about latenessRounds. maxLateness keeps one pause from passing for a load.
 	latenessRounds = 16
-	maxLateness    = 50 * time.Millisecond
+	maxLateness    = 100 * time.Millisecond
 )
 
 // Config is what an Overlay needs.
