@@ -86,6 +86,23 @@ Why each replaced only one voter was not traced.
 
 No sweep found the panic that 98d9fe6 mends, in a get that begins late. It showed at 10,000 peers.
 
+## Four scenarios for the third release
+
+`thrift`, `weary`, `healing` and `budgets` aim at thrifty clients, a coordinator's relief, rationed dials and withdrawn offers. Coverage counts show
+that they reach that code. The first draft of `budgets` never withdrew an offer, so its dips were made longer before any run of it had failed.
+
+At 8414c13 the fifteen older scenarios ran seeds 110001 to 110055. One of 825 runs failed: `tiny` 110009, on `one_lineage`. It is the false alarm above,
+with ballots that arrived 0.14 s and 0.99 s into the cut. The new ones ran from seed 110001, and `budgets` from 111001 too. `budgets` failed about one seed in thirty:
+
+| Promise | Seeds | Cause | Proposed |
+|---|---|---|---|
+| `settles`, after 63 to 75 s | 110102, 111199; not traced: 111216, 111277, 111450, 111459, 111563 | A peer with no room declines twice, so it is passed over for 60 s. It has room a few seconds later, and nobody asks it | A refusal does not double the wait. In a trial, all seven then settled within 47 s |
+| `cohort_changes` | 111506 | A peer whose budget had dipped began to copy 25 s after churn stopped, and made a third change | Probably the same: it passed in that trial |
+| `no_bouncing` | 110061, 110113, 111074, 111187 | A member is displaced, and its copy goes at once. A cut begins, or has just begun, and it is asked back, mostly within 9 s | Any displaced peer with room follows the arc for a while |
+| `no_bouncing` | 111072, 111074, 111187 | A peer loses its place in a cut, and does not linger because over half of its budget is used. It is asked back within 7 s | Linger up to the share at which arcs are accepted. That would not help 111072, which was over its budget |
+
+None of the four has run on real processes yet. Between 06dd778 and 8414c13, tests only gained cases, and neither a scenario nor the checker changed.
+
 ## False alarms
 
 - The checker gave an unanswered first append the id 1, which the traffic uses for "no item". That made all ten `linearizable` alarms in the first 1,791 runs.
