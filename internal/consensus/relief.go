@@ -30,7 +30,7 @@ const (
 )
 
 type relief struct {
-	// wearySince is when this coordinator was first found late, or 0.
+	// wearySince is when this coordinator ceased to be punctual, or 0.
 	wearySince time.Duration
 	offers     int
 	nextPlea   time.Duration
@@ -43,11 +43,11 @@ type relief struct {
 // pleadIfWeary is called by a coordinator that has work, so an idle arc sends nothing.
 func (r *Replica) pleadIfWeary() {
 	f, late, now := &r.relief, r.Lateness(), r.Host.Elapsed()
-	if late < wearyLateness {
+	if late < wearyLateness/restedRatio {
 		f.wearySince = 0
 		return
 	}
-	if f.wearySince = cmp.Or(f.wearySince, now); now-f.wearySince < wearyFor || now < f.nextPlea {
+	if f.wearySince = cmp.Or(f.wearySince, now); late < wearyLateness || now-f.wearySince < wearyFor || now < f.nextPlea {
 		return
 	}
 	f.awaited, f.nextPlea = true, now+pleaGap
