@@ -107,15 +107,16 @@ func restore(r *record.Record) {
 }
 
 // thin keeps one in 2^level of the requests that changed nothing. A history that was linearizable
-// stays so without them. From level 1 it also drops what only helps to explain a run.
+// stays so without them, as long as it shows where each version that a write checks came from. From level 1 it also drops what only helps to explain a run.
 func thin(r *record.Record, level int) *record.Record {
 	if level == 0 {
 		return r
 	}
 	out := *r
 	out.Ops, out.Samples = nil, thinSamples(r.Samples)
+	untold := untoldVersions(r.Ops)
 	for i, op := range r.Ops {
-		inert := op.Phase == record.Traffic && (op.Class == record.Read || op.Outcome == record.CheckFailed)
+		inert := !untold.toldBy(&op) && op.Phase == record.Traffic && (op.Class == record.Read || op.Outcome == record.CheckFailed)
 		if inert && i%(1<<level) > 0 && op.Proof != record.InvalidReceipt && op.End <= op.Timeout {
 			continue
 		}
@@ -125,4 +126,40 @@ func thin(r *record.Record, level int) *record.Record {
 		out.Ops = append(out.Ops, op)
 	}
 	return &out
+}
+
+type keyVersion struct {
+	record.Key
+	version uint64
+}
+
+// versions are some that writes checked and that no write's answer gave. A write with no answer may
+// have made one, and then only a read shows it.
+type versions map[keyVersion]bool
+
+func untoldVersions(ops []record.Op) versions {
+	untold := versions{}
+	for _, op := range ops {
+		for _, check := range op.Checks {
+			if op.Outcome != record.CheckFailed {
+				untold[keyVersion{check.Key, check.Version}] = true
+			}
+		}
+	}
+	for i := range ops {
+		if ops[i].Class != record.Read {
+			untold.toldBy(&ops[i])
+		}
+	}
+	return untold
+}
+
+// toldBy reports whether a request's results give any of the versions, and strikes those off.
+func (v versions) toldBy(op *record.Op) (told bool) {
+	for i, result := range op.Results {
+		shown := keyVersion{op.Steps[i].Key, result.Version}
+		told = told || v[shown]
+		delete(v, shown)
+	}
+	return told
 }
