@@ -165,6 +165,9 @@ func (p *Planner) onUnready(from wire.Key, m *wire.Unready) {
 		c.lastSeenCopying = now
 	case wire.HindranceUnknownCohort:
 		p.sendProof(t, from, m.Serial)
+	case wire.HindranceDeclined:
+		c.excuses = 0 // it may have room at any moment, and a prompt no has held nothing up
+		c.excuse(now)
 	default:
 		c.excuse(now)
 	}
