@@ -86,3 +86,9 @@ From 256 arcs up, lineages now always go with the block, and none was refused. A
   The lab's file system now only notes its size.
 - Each app was to be one client. At 40,000 peers the largest offers about 16,000 requests a second, and
   clients used about 1.1 ms of CPU for each request. Apps above 1,000 a second are now divided.
+
+## A false alarm from thinning
+
+A rehearsal on two hosts broke `linearizable` on three keys, each at the first compare-and-swap after a cut. In the two that we traced, an earlier write had timed out and then
+taken effect at the healing, and the client had learned its version from a read. The result file kept one read in 64, and the checker does not let a write name a
+version that nobody was shown. We had argued that a history stays linearizable without its reads, which is true of the store and not of that rule. Thinning now keeps such reads, and the checker is as it was.

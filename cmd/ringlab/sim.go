@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,6 +21,7 @@ type simCommand struct {
 	experiment `embed:""`
 	Workers    int     `help:"Hosts to run at once, which never changes the result. By default it suits the machine and the ring." placeholder:"N"`
 	Chaos      float64 `help:"Drop, repeat and reorder this share of messages each, and encode and decode them all." placeholder:"SHARE"`
+	Cores      int     `help:"Make the peers share this many simulated cores. By default their work takes no time." placeholder:"N"`
 	Undamped   bool    `help:"Switch every damping rule off, to measure what they save."`
 	Log        bool    `help:"Write the peers' logs to peers.log in the output directory."`
 }
@@ -35,6 +37,9 @@ func (c *simCommand) Run() error {
 	options := simrun.Options{Workers: c.Workers, Chaos: chaos(c.Chaos), Progress: os.Stderr}
 	if options.Liar, err = liars.Simulated(p); err != nil {
 		return err
+	}
+	if options.Cores = c.Cores; c.Cores < 0 {
+		return errors.New("--cores cannot be negative")
 	}
 	if c.Undamped {
 		options.Damping = simrun.Undamped()

@@ -107,6 +107,7 @@ func (e *end) open(accepted *end) {
 		e.sender.ID = far.id
 		e.route()
 	}
+	p.host.spend(handshakeCost)
 	e.signal(accepted.accept)
 	p.keep(e)
 	e.flush()
@@ -114,8 +115,10 @@ func (e *end) open(accepted *end) {
 
 func (e *end) accept() {
 	p, far := e.process, e.far
+	p.host.spend(handshakeCost)
 	e.sender = host.Sender{Addr: host.Addr{ID: far.id}, Grant: far.config.Grant}
 	if !e.sender.IsPeer() {
+		p.host.spend(handshakeCost)
 		p.clients++
 		e.sender.Link = p.clients
 	}
@@ -166,6 +169,9 @@ func (e *end) send(m wire.Message, bulk bool) {
 			e.retry(0)
 		}
 	}
+	if e.other != nil {
+		e.process.host.spend(2 * packetCost) // it is sent into the cut, and sent again
+	}
 	if len(*e.held) < maxHeld {
 		*e.held = append(*e.held, parcel{m, bulk})
 	}
@@ -214,6 +220,8 @@ func (e *end) receive(m wire.Message, bytes int) {
 		e.route()
 	}
 	h.traffic.MessagesIn++
+	h.spend(carryingCost(bytes))
+	h.spendOn(m)
 	h.traffic.BytesIn += uint64(bytes)
 	p.hearing = e
 	p.machine.Receive(e.sender, m)

@@ -50,6 +50,7 @@ func (c carrier) Emit(to wire.Key, addr string, packet *wire.Packet) {
 	if !ok || c.dead {
 		return
 	}
+	h.spend(2 * carryingCost(bytes))
 	h.traffic.PacketsOut++
 	h.traffic.BytesOut += uint64(bytes + udpBytes)
 	targets, run := h.world.listeners[addr], uint64(0)
@@ -74,6 +75,7 @@ func (h *Host) land(from *Process, run uint64, packet *wire.Packet, bytes int) {
 		return
 	}
 	p := h.processes[i]
+	h.spend(2 * carryingCost(bytes))
 	h.traffic.BytesIn += uint64(bytes + udpBytes)
 	if p.speaker = from.host; h.peer {
 		p.datagramServer().Receive(from.host.id, from.origin(), bytes, packet)
@@ -99,6 +101,7 @@ func (c carrier) Deliver(from host.Sender, message []byte) {
 	from.Grant = c.speaker.config.Grant
 	if (h.world.filter == nil || h.world.filter(c.speaker, h, m)) && !c.dead {
 		h.traffic.MessagesIn++
+		h.spendOn(m)
 		c.machine.Receive(from, m)
 	}
 }

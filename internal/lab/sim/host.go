@@ -59,7 +59,10 @@ type Host struct {
 	link        Link
 	index       int
 
-	world       *World
+	world *World
+	// processor is nil if the host's work takes no time, and turn is when it last ran or next will.
+	processor   *processor
+	turn        time.Duration
 	main        *Process
 	caused      uint64
 	fingerprint uint64
@@ -87,6 +90,9 @@ func (w *World) Add(config HostConfig) *Host {
 	h := &Host{config: config, id: config.Grant.Holder(), world: w, shard: w.shards[index%len(w.shards)], index: index}
 	h.source, h.peer = h.stream(0), config.Grant.Card.Role == wire.RolePeer
 	h.rand = *rand.New(&h.source)
+	if n := len(w.processors); n > 0 && h.peer {
+		h.processor, h.shard = &w.processors[index%n], w.shards[index%n%len(w.shards)]
+	}
 	h.disk = &Disk{host: h, Memory: kv.NewMemory()}
 	h.SetLink(cmp.Or(config.Link, w.config.Link))
 	h.Move(config.Addr)

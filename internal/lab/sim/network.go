@@ -179,6 +179,7 @@ func (e *end) transmit(m wire.Message, bulk bool) {
 	if !ok {
 		return
 	}
+	h.spend(carryingCost(bytes))
 	h.traffic.MessagesOut++
 	h.traffic.BytesOut += uint64(bytes)
 	if bulk {

@@ -64,6 +64,8 @@ func (s *shard) step() {
 	case h.frozen:
 		h.backlog = append(h.backlog, e)
 		return
+	case h.waitsForTurn(e):
+		return
 	case e.end != nil:
 		e.end.receive(e.message, e.bytes)
 	case e.call.process == nil || !e.call.process.dead:

@@ -43,6 +43,8 @@ type Config struct {
 	// Link is for hosts that name none. The default is an 80 ms round trip and nothing else.
 	Link  Link
 	Chaos Chaos
+	// Cores is how many the peers share. With none, their work takes no time.
+	Cores int
 }
 
 // World is a set of hosts, the network between them, and the true time.
@@ -55,21 +57,23 @@ type World struct {
 	values    shared
 	filter    func(from, to *Host, m wire.Message) bool
 
-	shards    []*shard
-	lookahead time.Duration
-	agenda    heap
-	planned   uint64
+	processors []processor
+	shards     []*shard
+	lookahead  time.Duration
+	agenda     heap
+	planned    uint64
 }
 
 // New makes an empty world.
 func New(config Config) *World {
 	config.Link = cmp.Or(config.Link, Link{RTT: 80 * time.Millisecond})
 	w := &World{
-		config:    config,
-		rand:      rand.New(rand.NewPCG(config.Seed, math.MaxUint64)),
-		listeners: map[string][]*Host{},
-		shards:    make([]*shard, 1),
-		lookahead: never,
+		config:     config,
+		rand:       rand.New(rand.NewPCG(config.Seed, math.MaxUint64)),
+		listeners:  map[string][]*Host{},
+		processors: newProcessors(config.Cores),
+		shards:     make([]*shard, 1),
+		lookahead:  never,
 	}
 	if config.Workers > 1 {
 		w.shards = make([]*shard, config.Workers*shardsPerWorker)

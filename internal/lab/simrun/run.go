@@ -31,10 +31,12 @@ const (
 	maxHeapPerPeer = 8 << 20
 )
 
-// Options are how a plan is run. Only Liar, Chaos and Damping change the result.
+// Options are how a plan is run. Only Liar, Chaos, Cores and Damping change the result.
 type Options struct {
 	Workers int
 	Chaos   sim.Chaos
+	// Cores is as in sim.Config.
+	Cores int
 	// Damping replaces the rules that peers run.
 	Damping *placement.Damping
 	// Log takes the peers' logs, and Progress a line for every ten simulated seconds.
@@ -87,7 +89,7 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 	}
 	var err error
 	r.Ring, err = simring.New(simring.Config{
-		World: sim.Config{Seed: p.Seed, Workers: options.Workers, Link: linkOf(&p.Link), Chaos: options.Chaos},
+		World: sim.Config{Seed: p.Seed, Workers: options.Workers, Link: linkOf(&p.Link), Chaos: options.Chaos, Cores: options.Cores},
 		Peers: peers[:p.Peers], Settings: p.Settings(), Log: options.Log,
 		DeclaredBytes: p.DeclaredBytes(), Damping: options.Damping,
 	})
@@ -177,8 +179,8 @@ func (r *Run) Finish() *record.Record {
 	for r.now() < giveUp && slices.ContainsFunc(r.loads, func(l *load.Load) bool { return !l.Done() }) {
 		r.Ring.Run(time.Second)
 		if r.options.Progress != nil && r.Ring.Elapsed()%progressEvery == 0 {
-			fmt.Fprintf(r.options.Progress, "at %v of %v: %d events in %v, %d bytes moved\n",
-				r.now(), r.plan.Duration, r.Ring.Events(), time.Since(began).Round(100*time.Millisecond), r.movedBytes())
+			fmt.Fprintf(r.options.Progress, "at %v of %v: %d events in %v, %d bytes moved, %v on the shared cores\n",
+				r.now(), r.plan.Duration, r.Ring.Events(), time.Since(began).Round(100*time.Millisecond), r.movedBytes(), r.Ring.CPU().Round(time.Second))
 		}
 	}
 	for _, l := range r.loads {

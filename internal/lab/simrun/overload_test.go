@@ -1,0 +1,42 @@
+package simrun_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/check"
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
+	"github.com/lanternfield/ringcohort/internal/lab/simrun"
+)
+
+// busyCut is the peak's load from many small apps, as on a large ring, through a 30% cut.
+const busyCut = `{
+	"seed": 1, "peers": 320, "warmup": "16s", "duration": "42s", "drain": "6s",
+	"ring": {"arc_peers": 32},
+	"link": {"rtt": "80ms", "jitter": "10ms", "loss": 0.01},
+	"classes": [{"name": "home", "share": 0.55}, {"name": "phone", "share": 0.45, "nat": true}],
+	"apps": {"min": 48},
+	"data": [
+		{"name": "member", "kind": "value", "keys_per_peer": 5, "bytes": ["500B", "2KB"], "preload": true},
+		{"name": "account", "kind": "counter", "keys_per_peer": 5, "preload": true, "balance": 10000}],
+	"streams": [
+		{"op": "get", "data": "member", "per_peer": 2.4},
+		{"op": "get", "data": "account", "per_peer": 0.6},
+		{"op": "cas", "data": "member", "per_peer": 0.44},
+		{"op": "transfer", "data": "account", "per_peer": 0.19}],
+	"faults": [{"at": "4s", "kind": "partition", "share": 0.3, "for": "20s"}]}`
+
+func TestACutDoesNotOverloadARingWithLittleCPUToSpare(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(busyCut), scenario.Overrides{})
+	require.NoError(t, err)
+	run, result := simulateWith(t, s, simrun.Options{Workers: 2, Cores: 15})
+	verdict, err := check.Run(result)
+	require.NoError(t, err)
+	requirePromises(t, verdict, "linearizable", "saved_writes", "no_stuck_keys", "no_minority_answers")
+	cut := verdict.Cuts[0]
+	t.Logf("%+v, with %v of CPU", cut, run.Ring.CPU())
+	require.GreaterOrEqual(t, float64(cut.Answered), 0.95*float64(cut.Servable))
+	require.LessOrEqual(t, cut.RecoveredS, 10.0)
+}
