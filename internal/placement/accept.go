@@ -19,7 +19,9 @@ func (p *Planner) burdenBeside(arc ring.Arc, seats []Seat) (b burden) {
 		}
 	}
 	for _, seat := range seats {
-		add(seat.Cohort().Arc.Arc, seat.Base().Tally.Bytes)
+		if cohort := seat.Cohort(); !p.lingersIn(cohort) { // such an arc gives way to one that wants this peer
+			add(cohort.Arc.Arc, seat.Base().Tally.Bytes)
+		}
 	}
 	for _, v := range p.visits {
 		if _, total, copying := p.holdings.Copying(v.arc); copying {

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,4 +46,69 @@ func TestNewcomersDoNotInviteAPeerThatWasBarredBeforeTheyCame(t *testing.T) {
 		r.start(r.joinNear(r.arcs[0], true))
 		require.False(t, r.RunUntil(4*time.Minute, func() bool { return len(culprit.copies) > 0 }))
 	}
+}
+
+// crowdedPeer has a place in some of a ring's arcs of 1 MiB, and a budget of so many more.
+func crowdedPeer(t *testing.T, spareArcs float64) (r *testRing, p *testPeer, held, others []*testArc) {
+	r = newRing(t, 1, 60, 3)
+	p = r.peers[0]
+	for _, a := range r.arcs {
+		if a.Has(p.ID) {
+			held = append(held, a)
+		} else {
+			others = append(others, a)
+		}
+	}
+	p.SetCapacity(uint64((float64(len(held)) + spareArcs) / acceptShare * (1 << 20)))
+	r.Run(time.Second)
+	return r, p, held, others
+}
+
+func (r *testRing) invite(p *testPeer, a *testArc) {
+	r.voter(a, 0).send(p.ID, &wire.Invite{Cohort: a.ID, Arc: a.Arc, Bytes: a.bytes, Copy: true, Proof: &wire.Lineage{Cohort: a.Cohort.Cohort}})
+	r.Run(5 * time.Second)
+}
+
+// unseat takes a peer out of an arc's cohort, which does not ask it back.
+func (r *testRing) unseat(p *testPeer, a *testArc) {
+	next, isPeer := a.Cohort.Cohort, func(m wire.Member) bool { return m.ID == p.ID }
+	next.Voters, next.Standbys = slices.DeleteFunc(slices.Clone(next.Voters), isPeer), slices.DeleteFunc(slices.Clone(next.Standbys), isPeer)
+	a.Proved = r.prove(next)
+	for _, m := range a.Voters {
+		r.byID[m.ID].idle = true
+	}
+}
+
+func TestADipInTheBudgetEndsOnlyTheCopyOfTheFarthestArc(t *testing.T) {
+	r, p, held, others := crowdedPeer(t, 1.1)
+	near := slices.MinFunc(held, func(a, b *testArc) int {
+		return cmp.Compare(reachNeeded(p.Position, a.Arc.Arc), reachNeeded(p.Position, b.Arc.Arc))
+	})
+	r.unseat(p, near)
+	r.invite(p, near)
+	r.invite(p, others[0])
+	require.Len(t, p.copies, 2)
+
+	p.SetCapacity(uint64(len(held)) << 20)
+	r.Run(30 * time.Second)
+	require.Contains(t, p.copies, near.Arc.Arc)
+	require.NotContains(t, p.copies, others[0].Arc.Arc)
+
+	near.bytes *= 3
+	r.Run(30 * time.Second)
+	require.Empty(t, p.copies, "an arc that has outgrown the earlier budget too is given up")
+}
+
+func TestADisplacedPeerLingersUntilAnotherArcWantsTheRoom(t *testing.T) {
+	r, p, held, others := crowdedPeer(t, 0.1)
+	lost := held[0]
+	r.unseat(p, lost)
+	require.True(t, p.Lingers(testSeat{p, lost}, lost.Cohort))
+	p.copies[lost.Arc.Arc] = 0
+	r.Run(30 * time.Second)
+	require.Contains(t, p.copies, lost.Arc.Arc)
+
+	r.invite(p, others[0])
+	require.Contains(t, p.copies, others[0].Arc.Arc)
+	require.NotContains(t, p.copies, lost.Arc.Arc)
 }

@@ -14,8 +14,6 @@ const (
 	// visitLasts is how long a learner follows an arc after its last invitation.
 	visitLasts = 2 * time.Minute
 	maxVisits  = 64
-	// lingerShare is the share of its budget above which a peer keeps its room for arcs that want it.
-	lingerShare = 0.5
 )
 
 // visit is an arc that this peer has been invited to copy, and holds no seat in yet.
@@ -25,6 +23,10 @@ type visit struct {
 	voters  []wire.Member
 	bytes   uint64
 	invited time.Duration
+	// budget is the one under which the arc was accepted.
+	budget uint64
+	// lingering marks an arc that this peer has lost its place in, and has not been asked back to.
+	lingering bool
 }
 
 func (p *Planner) onInvite(from host.Sender, m *wire.Invite) {
@@ -55,6 +57,7 @@ func (p *Planner) onInvite(from host.Sender, m *wire.Invite) {
 	}
 	if !cohort.Has(p.self) && m.Copy {
 		p.visit(cohort.Arc.Arc).invited = p.host.Elapsed()
+		p.stopLingering(cohort.Arc.Arc)
 	}
 	if !seat.Current() {
 		unready.Why = wire.HindranceCopying
@@ -95,8 +98,10 @@ func (p *Planner) startCopy(from wire.Key, m *wire.Invite, seats []Seat) wire.Hi
 	if p.holdings.Learn(m.Proof) != nil {
 		return wire.HindranceDeclined
 	}
-	*p.visit(arc) = visit{arc: arc, cohort: m.Cohort, voters: cohort.Voters, bytes: bytes, invited: p.host.Elapsed()}
+	*p.visit(arc) = visit{arc: arc, cohort: m.Cohort, voters: cohort.Voters, bytes: bytes, invited: p.host.Elapsed(), budget: p.roomBytes(1)}
+	p.stopLingering(arc)
 	if p.holdings.StoredBytes()+bytes > p.roomBytes(acceptShare) {
+		p.unlearn(func(v *visit) bool { return v.lingering })
 		p.holdings.Shed()
 	}
 	return wire.HindranceCopying
@@ -111,15 +116,27 @@ func (p *Planner) visit(arc ring.Arc) *visit {
 	return v
 }
 
-// Lingers reports whether this peer should follow an arc for a while after losing its place, so that
-// a recall costs no copy. A recall is likely during a cut, or if it was dropped only for seeming absent.
+// Lingers decides whether this peer follows an arc for a while after losing its place, so that a recall
+// costs no copy. It does whenever it has room, since a cut that will recall it may not have shown yet.
 func (p *Planner) Lingers(seat Seat, next *lineage.Cohort) bool {
-	if !p.offers(next.Arc.Arc) || seat.Barred(p.self) || p.trust.Revoked(p.self) || p.offer.storedBytes > p.roomBytes(lingerShare) {
+	if !p.offers(next.Arc.Arc) || seat.Barred(p.self) || p.trust.Revoked(p.self) || p.offer.storedBytes > p.roomBytes(acceptShare) {
 		return false
 	}
-	return p.restrained || slices.ContainsFunc(next.Standbys, func(m wire.Member) bool {
-		return next.Arc.Centre().Compare(p.position, m.Position) < 0
-	})
+	p.visit(next.Arc.Arc).lingering = true
+	return true
+}
+
+func (p *Planner) lingersIn(cohort *lineage.Proved) bool {
+	return !cohort.Has(p.self) && slices.ContainsFunc(p.visits, func(v *visit) bool { return v.lingering && v.arc.Covers(cohort.Arc.Arc) })
+}
+
+// stopLingering takes in that this peer is asked back to an arc, which may have split meanwhile.
+func (p *Planner) stopLingering(arc ring.Arc) {
+	for _, v := range p.visits {
+		if v.lingering && v.arc.Overlaps(arc) {
+			v.invited, v.lingering = p.host.Elapsed(), false
+		}
+	}
 }
 
 // endVisits stops following arcs whose invitations have stopped, or for which there is no longer
@@ -134,15 +151,29 @@ func (p *Planner) endVisits(seats []Seat) {
 			p.visit(cohort.Arc.Arc) // it may date from before a split or a restart
 		}
 	}
-	var ended []ring.Arc
-	p.visits = slices.DeleteFunc(p.visits, func(v *visit) bool {
-		over := p.host.Elapsed()-v.invited > visitLasts || !p.offers(v.arc) || bytes > p.roomBytes(pressureShare)
-		if over {
-			ended = append(ended, v.arc)
-		}
-		return over
+	crowded := len(p.visits) > 0 && bytes > p.roomBytes(pressureShare)
+	p.unlearn(func(v *visit) bool {
+		return p.host.Elapsed()-v.invited > visitLasts || !p.offers(v.arc) || crowded && !p.outlastsDip(v, bytes, seats)
 	})
-	for _, arc := range ended {
-		p.holdings.Unlearn(arc)
+}
+
+// unlearn ends the visits that pass a test.
+func (p *Planner) unlearn(over func(*visit) bool) {
+	var ended []*visit
+	for _, v := range p.visits {
+		if over(v) {
+			ended = append(ended, v)
+		}
 	}
+	p.visits = slices.DeleteFunc(p.visits, func(v *visit) bool { return slices.Contains(ended, v) })
+	for _, v := range ended {
+		p.holdings.Unlearn(v.arc)
+	}
+}
+
+// outlastsDip reports whether a visit goes on though the held bytes no longer fit. An arc nearer than the
+// farthest is accepted whenever the budget is up, so one that each dip ended would be copied again after each.
+func (p *Planner) outlastsDip(v *visit, heldBytes uint64, seats []Seat) bool {
+	return !p.offer.full && float64(heldBytes) <= pressureShare*float64(v.budget) &&
+		reachNeeded(p.position, v.arc) < p.burdenBeside(v.arc, seats).farthest
 }
