@@ -26,7 +26,9 @@ func (p *Planner) lead(t *tenure) time.Duration {
 	}
 	s := p.survey(t)
 	busy := p.invite(t, s)
-	if !t.differs.on && p.passBack(t) { // a handoff gives the role to the nearest anyway
+	// A handoff gives the role to the nearest anyway, and an heir might begin the wait for it afresh.
+	changing := t.differs.on || len(s.graced) > 0 || t.awaitsVoter(now)
+	if !changing && p.passBack(t) {
 		return busyTick
 	}
 	plan := p.gather(t, s)
@@ -54,8 +56,7 @@ func (p *Planner) lead(t *tenure) time.Duration {
 // invite asks for a Ready from each peer that may soon get a seat, and reports whether there is one.
 func (p *Planner) invite(t *tenure, s survey) (busy bool) {
 	now := p.host.Elapsed()
-	vacancy := t.votersAmong(s.absent) > 0 ||
-		slices.ContainsFunc(t.prospects, func(c *prospect) bool { return c.toVote.on && now >= c.excusedUntil })
+	vacancy := t.votersAmong(s.absent) > 0 || t.awaitsVoter(now)
 	for _, standby := range t.cohort.Standbys {
 		if vacancy && !slices.Contains(t.announced, standby.ID) {
 			p.ask(t, t.prospect(standby, now))

@@ -73,6 +73,11 @@ func (t *tenure) excuses(id wire.Key, now time.Duration) bool {
 	return c != nil && now < c.excusedUntil
 }
 
+// awaitsVoter reports whether a peer is due a vote that it lacks, and is not passed over.
+func (t *tenure) awaitsVoter(now time.Duration) bool {
+	return slices.ContainsFunc(t.prospects, func(c *prospect) bool { return c.toVote.on && now >= c.excusedUntil })
+}
+
 func (t *tenure) declinedBy(peer wire.Member) bool {
 	c := t.findProspect(peer.ID)
 	return c != nil && c.declined && !t.cohort.Has(peer.ID)

@@ -79,3 +79,14 @@ func requirePromises(t *testing.T, verdict *check.Verdict, tested ...string) {
 		require.Equal(t, check.Held, status[name], name)
 	}
 }
+
+// In this run the role was about to go back to a nearer voter that did not know how long another had been dead.
+func TestTheRoleIsNotPassedBackWhileASeatWaitsToBeFilled(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Load("../../../scenarios/audit-thrift.json", scenario.Overrides{Seed: new(uint64(120017))})
+	require.NoError(t, err)
+	_, result := simulate(t, s, 1)
+	verdict, err := check.Run(result)
+	require.NoError(t, err)
+	requirePromises(t, verdict, "settles", "cohort_changes")
+}
