@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
+	"github.com/lanternfield/ringcohort/internal/txn"
 )
 
 const (
@@ -67,6 +68,9 @@ func (l *Load) readAll() {
 
 func (l *Load) readFrom(key record.Key, after uint64, done func()) {
 	op := record.Op{Phase: record.Final, Class: record.Read, Steps: []record.Step{{Kind: string(client.OpGet), Key: key, Item: after}}}
+	if after != 0 {
+		op.Steps[0].Limit = txn.MaxPage // a large ring's hottest list has tens of thousands of items
+	}
 	l.insist(op, sweepTries, func(op *record.Op) {
 		if op.Outcome == record.OK && op.Results[0].More {
 			if items := op.Results[0].Items; len(items) > 0 && items[len(items)-1].ID > after {
