@@ -87,7 +87,7 @@ func (r *Replica) Submit(from host.Sender, submit *wire.Submit) {
 	if r.lead == nil {
 		r.relay(r.Coordinator(), fresh)
 	}
-	if !submit.Relayed && len(taken) > 0 && r.Reachable() < r.cohort.Quorum() {
+	if !submit.Relayed && len(taken) > 0 && r.Out() {
 		r.refuse(from.Addr, taken, errNoQuorum)
 	}
 	r.terms.alarm.Within(r.patience() / 2)

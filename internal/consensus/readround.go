@@ -91,7 +91,7 @@ func (s *reads) clients() (clients []host.Addr) {
 // Read queues a client's queries, and reports false if this peer does not coordinate.
 func (r *Replica) Read(from host.Sender, read *wire.Read) bool {
 	l := r.lead
-	if r.Reachable() < r.cohort.Quorum() {
+	if r.Out() {
 		hashes := make([]wire.Hash, len(read.Queries))
 		for i := range read.Queries {
 			hashes[i] = read.Queries[i].Hash()
@@ -150,7 +150,7 @@ func (r *Replica) sendReads() {
 
 func (r *Replica) gapBetweenRounds() time.Duration {
 	switch s := &r.lead.reads; {
-	case r.Reachable() < r.cohort.Quorum():
+	case r.Out():
 		return r.patience() / 2
 	case len(s.waiting) >= manyReads || s.lastLarge:
 		return readGap

@@ -73,7 +73,7 @@ func (r *Replica) resubmit(newCoordinator, complained bool) {
 // other voters, so that they time them too, and reports whether one is overdue.
 func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 	d, now := &r.desk, r.Host.Elapsed()
-	out := len(d.queue) > 0 && r.Reachable() < r.cohort.Quorum()
+	out := len(d.queue) > 0 && r.Out()
 	// Every voter that shares sends to all the others. None need be told of a coordinator that is down.
 	mayShare := !out && !r.down(r.Coordinator()) && now-r.terms.shared >= patience
 	var late, again []wire.Entry

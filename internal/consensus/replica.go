@@ -186,6 +186,9 @@ func (r *Replica) Reachable() int {
 	return count
 }
 
+// Out reports whether too few voters may be up to make a super-majority.
+func (r *Replica) Out() bool { return r.Reachable() < r.cohort.Quorum() }
+
 // PeerChanged says that a peer has gone down or come back.
 func (r *Replica) PeerChanged(id wire.Key) {
 	switch {

@@ -44,7 +44,7 @@ func (r *Replica) sendStandIns() {
 	s, now := &r.standIns, r.Host.Elapsed()
 	waiting, tip := s.waiting, r.certified(r.safety.High)
 	s.waiting, s.sent = nil, now
-	if r.closed || !r.Current() || tip == nil || len(s.rounds) >= standInRounds || r.Reachable() < r.cohort.Quorum() {
+	if r.closed || !r.Current() || tip == nil || len(s.rounds) >= standInRounds || r.Out() {
 		return
 	}
 	certified, round, view := r.uncommitted(tip), &readRound{sent: now}, r.view(nil)

@@ -132,7 +132,7 @@ func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 	r, old := h.replica, h.cohort
 	n.unhold(h)
 	archive := recordOf(wire.DutyArchive, &lineage.Proved{Cohort: old.Cohort})
-	changes := []kv.Change{erase(recordOf(wire.DutyFollow, old)), n.leave(archive)}
+	changes := []kv.Change{erase(recordOf(wire.DutyFollow, old)), n.noteLeftover(archive)}
 	links := lineage.Extend(n.Trust, old.Links, wire.Link{Cohort: old.Cohort.Cohort, End: *end})
 	var kept, all []*lineage.Proved
 	for _, cohort := range next {

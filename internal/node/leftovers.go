@@ -22,8 +22,8 @@ const (
 	spareLife = 2 * time.Hour
 )
 
-// leave notes a leftover, and returns the change that stores the note.
-func (n *Node) leave(record *wire.Holding) kv.Change {
+// noteLeftover notes a leftover, and returns the change that stores the note.
+func (n *Node) noteLeftover(record *wire.Holding) kv.Change {
 	if record.Since == 0 { // a part of an older leftover keeps its age
 		record.Since = wire.TimeOf(n.Host.Now())
 	}
@@ -38,7 +38,7 @@ func (n *Node) forget(record *wire.Holding) kv.Change {
 
 // release notes that the peer no longer keeps an arc current, as of a cohort.
 func (n *Node) release(arc ring.Arc, asOf *lineage.Cohort, bytes uint64) kv.Change {
-	return n.leave(&wire.Holding{Duty: wire.DutyRelease, Arc: wire.Arc{Arc: arc}, Lineage: wire.Lineage{Cohort: asOf.Cohort}, Bytes: bytes})
+	return n.noteLeftover(&wire.Holding{Duty: wire.DutyRelease, Arc: wire.Arc{Arc: arc}, Lineage: wire.Lineage{Cohort: asOf.Cohort}, Bytes: bytes})
 }
 
 // reclaim takes an arc out of the released data, so that nothing deletes it under a holding.
@@ -47,7 +47,7 @@ func (n *Node) reclaim(arc ring.Arc) (changes []kv.Change) {
 		if record.Duty != wire.DutyArchive && record.Arc.Overlaps(arc) {
 			changes = append(changes, n.forget(record))
 			for _, rest := range outside(record.Arc.Arc, arc) {
-				changes = append(changes, n.leave(partOf(record, rest)))
+				changes = append(changes, n.noteLeftover(partOf(record, rest)))
 			}
 		}
 	}
@@ -139,6 +139,6 @@ func (n *Node) confirmRelease(cohort *lineage.Cohort, cert *wire.Cert) {
 		}
 		spare := partOf(record, covered)
 		spare.Duty, spare.Since = wire.DutySpare, 0
-		n.Disk.Write(append(n.reclaim(covered), n.leave(spare)))
+		n.Disk.Write(append(n.reclaim(covered), n.noteLeftover(spare)))
 	}
 }

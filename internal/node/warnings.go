@@ -21,7 +21,7 @@ func (n *Node) warnings() []string {
 		if h.halted() {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s refuses its keys: the stewards have halted it, and must finish `ringcohort recover`", h.arc()))
-		} else if r := h.replica; r != nil && r.Reachable() < h.cohort.Quorum() && n.Host.Elapsed() > startGrace {
+		} else if r := h.replica; r != nil && r.Out() && n.Host.Elapsed() > startGrace {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s refuses its keys: this peer reaches %d of its %d voters and %d are needed. Check the network and start the missing peers. "+
 					"If they are gone for good, the stewards run `ringcohort recover '%[1]s'`",

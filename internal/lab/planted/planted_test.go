@@ -65,7 +65,7 @@ var bugs = []struct {
 		[]edit{
 			{"consensus/lead.go", "r.cohort.Quorum()", visibleQuorum},
 			{"consensus/readround.go", "r.cohort.Quorum()", visibleQuorum},
-			{"consensus/desk.go", "r.cohort.Quorum()", visibleQuorum},
+			{"consensus/replica.go", "r.cohort.Quorum()", visibleQuorum},
 			{"consensus/term.go", "r.cohort.Quorum()", visibleQuorum},
 			{"consensus/patience.go", "r.cohort.Quorum()", visibleQuorum},
 			{"lineage/quorum.go", "count < need", "count < 1"},
