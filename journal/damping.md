@@ -138,3 +138,42 @@ It does help when the same arc wants the peer back. The shorter wait put more ch
 at a time, and 3 of 1,143 `audit-cuts` runs bounced, against 1 of 1,112 before. Making a recall wait 5 s had not been enough: two of those
 peers were dropped for an absence that was already over, and the third was recalled by a new coordinator that had never known it as a member.
 Such a peer now follows the arc for 2 minutes, and a recall replays blocks. None of the next 3,668 runs bounced.
+
+## Two changes, by construction
+
+`audit-members` with seed 93668 made three changes after its last fault. Two voters of seven were dead and one was leaving. The leaver's
+handoff was hurried, and took the one standby that was ready. Two dead voters are urgent, so the next standby to answer made a second change, and
+a stranger the third. The bound rested on waits that every hurried change skipped.
+
+The design suggests a budget that only real churn renews. A change of voters now spends the right to hurry, and a member's dropping out renews it. If
+one does, churn had not stopped, and the earlier change does not count. A loss found within 6 s of a change may have happened before it, so it renews nothing.
+
+Ten seeds of the 25% storm then showed at most two changes, and I took the job for done. Sixty showed another way. A standby that had just died kept
+its claim to a vote for its 30 s of grace, so no stranger was asked, and the change that was due gathered only absent *voters*.
+
+| 25% of 400 peers in 60 s; 60 seeds, 1,920 arcs | Arcs changed three times after the stop | Arcs lost |
+|---|---|---|
+| before | 19 | 8 |
+| the budget alone | 14 | 10 |
+| gathering standbys alone | 5 | 8 |
+| both | 0 | 10 |
+| both, but a change that replaces every lost voter is always hurried | 0 | 10 |
+| both, but 5 lost voters are always hurried | 1 | 8 |
+
+The bound has a price: two more arcs lost their super-majorities, in a storm five times the one that the ring is built for. The last row would
+buy them back for one more clause in `dueAt`. We kept the promise whole, which reverses the preference under [Waiting](#waiting).
+
+## The last arcs after a cut
+
+Cuts of 4,000 peers settled in 30 s, and of 40,000 in 60. In `cut-deaf` on 06dd778, 4,057 arcs of 4,096 had made their last change by 25 s, and two took 55 and 60.
+Traces of a shorter cut of 10,000 peers showed two causes.
+
+- A new phone offers far more than it can hold, and declines. Each time that it was asked again it was due a vote for a moment. That was a new latest
+  cause, and it also pushed the farthest candidate out and in again, so the 15 s began anew. A peer that has declined is now asked without being counted on.
+- A coordinator without a super-majority polls in vain, and backs off to a minute. It sat that out after the cut had healed. A member's return now ends it.
+
+## Departures taken for a cut
+
+`growth` loses 12.5% of its peers without notice in every 2 minutes, and a peer calls it a cut when 15% of its neighbours go within 2 minutes. So some do,
+and 4 arcs of 16 ended short of standbys on 396dd18. Letting newcomers fill standbys' places under restraint would draw distant servers into every arc of a real cut.
+Counting joins against losses mistakes a healed cut's peers for newcomers. Neither was built. With the overlay's window at 1 minute, no arc ended short.

@@ -76,6 +76,37 @@ that a ring whose budgets have all been cut takes writes for 130 s more, up to t
 
 ## A founder that holds no arc
 
-In the lab, a founder can start with a reach that covers no arc. It then knows nothing of the ring's bytes, and after 5 minutes offers the cap,
-which causes the misses marked † in `docs/churn.md`. Having `startOffer` derive the ring's bytes from a founder's first reach, when that is
-below 1, made `storm-join` keep every promise at 4,000 peers. That change is not in: it came after the last sweep.
+In the lab, a founder can start with a reach that covers no arc. It then knew nothing of the ring's bytes, took the ring for empty, and
+after 5 minutes offered the cap. At 4,000 peers that made 180 changes of reach in `cut-stretch`, and a third cohort change in `storm-join`.
+
+The first idea was to derive the ring's bytes from the founder's first reach. But a reach of nothing gives an infinite ring, and such a peer
+could never use a larger budget. Instead its first budget is the mark that growth is measured from, as after a shrink, until it holds an arc.
+That needed no new field on the disk.
+
+## Offering what a peer will not take
+
+In `thrash-hour` one arc of 4,096 never settled. A wobbling phone offered two arcs and held one, so it felt no pressure and its offer
+stood. When others shed, it became due a vote in the second, and declined because that would not fit its lowest budget.
+
+| Option | Why not |
+|---|---|
+| Take whatever is offered and fits now | That is the bounce of 0.9% above |
+| Count offered arcs as pressure | A peer still holds back for an hour after one short dip |
+| Trim the offer at every dip | A second change of reach for most wobbling peers, for arcs that never want them |
+| Withdraw after any refusal for lack of room | Every new phone would change reach in a cut, and a made-up size would silence a server |
+
+So the peer withdraws when it is invited, and only if its budget's fall is the reason. It shrinks to the arcs that it holds, which moves
+nothing, and it believes no size above twice its largest arc's. An offer has no holes, so an arc that is nearer than a held one cannot be
+withdrawn. That one is taken if it fits now: the next dip sheds the farther arc, and the new one does not bounce.
+
+## A wiped phone takes two arcs
+
+`restarts` kept every promise at 4,000 peers, and at 40,000 (53545fd) it bounced 1.6% of the stored bytes. I first suspected the full disks,
+since 1,600 peers have them and reach changed 1,684 times. That was chance: the changes were of the 800 wiped peers.
+
+A wiped phone offers the whole ring and holds nothing, so it accepted a neighbouring arc a second before it found its own. A candidate's copy
+causes no pressure, so it was seated 40 s later, shed the arc at once, and the peer that it had displaced came back. Three wiped phones in four did
+that. A candidate now gives up its copies as soon as it holds 90% of its budget. With 19 phones wiped among 625 peers, 197 kB bounced before, and none after.
+
+At 4,000 peers the arcs are too large for most phones to hold one, which hid this and caused the founders' fault above. Rehearse at 2,500, 5,000 or
+10,000, whose arcs are as large as at 40,000.
