@@ -172,6 +172,8 @@ Traces of a shorter cut of 10,000 peers showed two causes.
   cause, and it also pushed the farthest candidate out and in again, so the 15 s began anew. A peer that has declined is now asked without being counted on.
 - A coordinator without a super-majority polls in vain, and backs off to a minute. It sat that out after the cut had healed. A member's return now ends it.
 
+With both, and the changes above, `cut-deaf` settled in 45 s on 396dd18.
+
 ## Departures taken for a cut
 
 `growth` loses 12.5% of its peers without notice in every 2 minutes, and a peer calls it a cut when 15% of its neighbours go within 2 minutes. So some do,

@@ -110,3 +110,12 @@ that. A candidate now gives up its copies as soon as it holds 90% of its budget.
 
 At 4,000 peers the arcs are too large for most phones to hold one, which hid this and caused the founders' fault above. Rehearse at 2,500, 5,000 or
 10,000, whose arcs are as large as at 40,000.
+
+## New phones that are seated late
+
+At 40,000 peers, six arcs of `storm-join` and two of `restarts` changed voters 95 to 185 s after the last fault. Each seated a phone that had joined long before, and that
+began its copy only then. The likely cause, which was not traced further: a new phone offers forty arcs and has room for one. It copies for the first arc that asks, and
+if a nearer joiner then takes that place, it follows the arc for 2 minutes more and declines the others. They ask again after a wait that doubles.
+
+This is not mended. A copy that is no longer wanted could yield to a new invitation, and a peer that gains room could tell the arcs that it declined. Correcting a first
+offer as soon as the peer has seen one arc's size would remove most of the invitations, but costs each new phone a change of reach in the middle of a cut.

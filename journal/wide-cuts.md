@@ -18,4 +18,4 @@ them all in seconds. With 4,096, failures rose from 104 in the second minute to 
 I took the last. Doubt lasts 5 minutes, and is renewed at most every 10 s, so an overloaded ring gets few probes. Transfers sent before a
 client's first timeout still freeze their accounts until the cut heals.
 
-With the same traffic on 4,000 peers, 97.4% are now answered. That ring has 256 arcs, and I did not run it before the change, nor 40,000 after it.
+With the same traffic on 4,000 peers, 97.4% are now answered. That ring has 256 arcs, and I did not run it before the change. At 40,000 (74e9740), 98.5% are.
