@@ -76,7 +76,7 @@ writes are abandoned, and each holds its keys until a finisher comes. No promise
 | 1c38170 | 92001 | 5,010 | `tiny` 92296, `one_lineage` |
 | a7efdbd | 93001 | 10,020 | `tiny` 93416, `one_lineage`; `members` 93668, `cohort_changes` |
 
-The first two were stopped halfway because the code had changed. [The last one's totals](../docs/promises.md#the-sweep) are in the manual.
+The first two were stopped halfway because the code had changed. [The manual](../docs/promises.md#the-sweep) has the totals of the latest sweep.
 
 Traces of the ballots show both `one_lineage` failures to be false alarms. A ballot that left just before a cut made a super-majority with two on one
 side of it, and the check looks back only two samples from an epoch's first report. We left the check as it is, rather than widen it a third time.
@@ -101,7 +101,31 @@ with ballots that arrived 0.14 s and 0.99 s into the cut. The new ones ran from 
 | `no_bouncing` | 110061, 110113, 111074, 111187 | A member is displaced, and its copy goes at once. A cut begins, or has just begun, and it is asked back, mostly within 9 s | Any displaced peer with room follows the arc for a while |
 | `no_bouncing` | 111072, 111074, 111187 | A peer loses its place in a cut, and does not linger because over half of its budget is used. It is asked back within 7 s | Linger up to the share at which arcs are accepted. That would not help 111072, which was over its budget |
 
-None of the four has run on real processes yet. Between 06dd778 and 8414c13, tests only gained cases, and neither a scenario nor the checker changed.
+Between 06dd778 and 8414c13, tests only gained cases, and neither a scenario nor the checker changed.
+
+## The sweep of the third release
+
+At 3ff083c all nineteen scenarios ran seeds 140001 to 140530. One of 10,070 runs failed, and `budgets` none. The four new scenarios and `ledger` also passed once each on real processes.
+
+The failure, `members` 140089, is the product's, and is not mended. Arc `10*` had four voters that accept connections:
+
+| Time | Event |
+|---|---|
+| 10 s | Peer 13 dies for good |
+| 18 s | Peer 0 begins to leave. Peer 5 and the public standby are cut off until 24 s |
+| 24.8 s | A handoff lets 0 go, makes 5 a standby, keeps the dead 13 and seats two phones. Only peer 10 can now coordinate |
+| 35 s | Peer 10 dies for good, before any further handoff |
+
+Five of seven voters live, and cannot reach each other, though two public standbys are up. Three restart, and no voter ever answers their probes. `chooseVoters` keeps a leaver only
+if no able peer at all accepts connections, and has done so since before the last sweep. The threat model says that an arc serves with f voters absent, which here it does not.
+We did not try `recover`, which needs a survivor that accepts connections.
+
+Two alarms from real processes were read again from their records:
+
+- The three `linearizable` alarms of [the thinned rehearsal](real-lab.md#a-false-alarm-from-thinning) all fit its explanation. Each key had a put that set out about 0.2 s before the cut and got no answer, and
+  the three versions that were checked later share one block. With one made-up read for each key, of that put at that version, every promise holds. The real reads are gone, so their values cannot be checked.
+- The `no_stuck_keys` failure at 40,000 peers was the lab's time limit. The list had 24,667 items. 179 pages in a row were answered, and the run ended under 0.1 s into the next.
+  That list's saved writes therefore went unchecked by `saved_writes`.
 
 ## False alarms
 
@@ -133,3 +157,7 @@ A wrong guess: the equivocator's seat was first taken for a former liar that was
 | `TestAWrongClockCostsOneAttempt` without its 48 hours ahead | Sound. That case moved to a test that allows no extra attempt |
 | `TestJoiningAndSizeBearLiars` picks its two addresses | Sound. One now always lies, and the other never does |
 | Three overlay tests of size and loss, rewritten to fail without their fixes | Their earlier forms still pass, on 8 seeds |
+| Thinning keeps the read that shows a checked version | Sound. It only keeps more, and the checker is the same |
+| The read-back takes a list's later pages 1,000 items at a time | Sound. It still needs every item, in the same time |
+| `audit-budgets` gives shares, not counts | The same 4, 3 and 2 peers. One seed gave the same fingerprint both ways |
+| The planted quorum bug patches `Out` | It now reaches every caller of `Out`, and is still caught |
