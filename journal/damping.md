@@ -179,3 +179,17 @@ With both, and the changes above, `cut-deaf` settled in 45 s on 396dd18.
 `growth` loses 12.5% of its peers without notice in every 2 minutes, and a peer calls it a cut when 15% of its neighbours go within 2 minutes. So some do,
 and 4 arcs of 16 ended short of standbys on 396dd18. Letting newcomers fill standbys' places under restraint would draw distant servers into every arc of a real cut.
 Counting joins against losses mistakes a healed cut's peers for newcomers. Neither was built. With the overlay's window at 1 minute, no arc ended short.
+
+## The last voters that accept connections
+
+One run of a sweep lost an arc for good, with five of its seven voters alive (`audit-members`, seed 140089). One public voter was dead and another cut off for a moment when a third retired.
+The hurried change dropped the two that would have answered, and left a single live public voter, which died 10 s later. Those that only dial out could then reach nobody.
+
+| Option | That run |
+|---|---|
+| Do not hurry such a retirement | still lost: the change also counted as a rescue |
+| Hurry any change that adds to the last public voters | still lost: the bound on changes held it back until restarts had taken the quorum |
+| Keep the absent voter that was seen last | not built: every voter must choose alike, whatever its release |
+| **Hurry no change that leaves so few, while another public member is away** | settles |
+
+An arc whose public voters all die within one wait is still lost in this way.

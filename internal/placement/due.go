@@ -45,6 +45,9 @@ func (p *Planner) calm() time.Duration { return min(p.damping.Calm, p.damping.De
 
 // hurriedAt is when to make a change that should not wait for Delay, if this is one.
 func (p *Planner) hurriedAt(t *tenure, s survey, plan *wire.Plan, next wire.Cohort) (due time.Duration, hurried bool) {
+	if p.risksLastCoordinator(t, next) {
+		return 0, false
+	}
 	retires := slices.ContainsFunc(t.cohort.Members(), func(m wire.Member) bool {
 		dropped, contact := !has(next.Voters, m.ID) && !has(next.Standbys, m.ID), contactIn(plan, m.ID)
 		return dropped && (contact != nil && contact.Leaving || p.trust.Revoked(m.ID) || t.seat.Barred(m.ID))
@@ -58,6 +61,15 @@ func (p *Planner) hurriedAt(t *tenure, s survey, plan *wire.Plan, next wire.Coho
 	}
 	rescues := s.urgent && slices.ContainsFunc(s.absent, func(id wire.Key) bool { return t.cohort.Seat(id) >= 0 && !has(next.Voters, id) })
 	return t.differs.since + p.answerTime(t)/4, rescues
+}
+
+// risksLastCoordinator reports whether a change cuts the live voters that accept connections to very
+// few, while another such member may yet come back. With none, the rest could never reach each other.
+func (p *Planner) risksLastCoordinator(t *tenure, next wire.Cohort) bool {
+	away := func(m wire.Member) bool { return m.Public && p.overlay.Down(m.ID) }
+	live := func(voters []wire.Member) int { return countPublic(slices.DeleteFunc(slices.Clone(voters), away)) }
+	left := live(next.Voters)
+	return left <= t.cohort.Faults()/2 && left < live(t.cohort.Voters) && slices.ContainsFunc(t.cohort.Members(), away)
 }
 
 // dampedAt is Delay after a change's first cause. If that cause may be older than it looks, Calm

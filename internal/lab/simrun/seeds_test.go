@@ -80,13 +80,22 @@ func requirePromises(t *testing.T, verdict *check.Verdict, tested ...string) {
 	}
 }
 
-// In this run the role was about to go back to a nearer voter that did not know how long another had been dead.
-func TestTheRoleIsNotPassedBackWhileASeatWaitsToBeFilled(t *testing.T) {
-	t.Parallel()
-	s, err := scenario.Load("../../../scenarios/audit-thrift.json", scenario.Overrides{Seed: new(uint64(120017))})
-	require.NoError(t, err)
-	_, result := simulate(t, s, 1)
-	verdict, err := check.Run(result)
-	require.NoError(t, err)
-	requirePromises(t, verdict, "settles", "cohort_changes")
+func TestRunsThatOnceLeftAnArcUnsettled(t *testing.T) {
+	for name, run := range map[string]struct {
+		file string
+		seed uint64
+	}{
+		"the role goes to a voter that does not know how long another has been dead": {"audit-thrift.json", 120017},
+		"a retirement in a cut leaves one live voter that accepts connections":       {"audit-members.json", 140089},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load("../../../scenarios/"+run.file, scenario.Overrides{Seed: &run.seed})
+			require.NoError(t, err)
+			_, result := simulate(t, s, 1)
+			verdict, err := check.Run(result)
+			require.NoError(t, err)
+			requirePromises(t, verdict, "settles", "cohort_changes", "no_stuck_keys")
+		})
+	}
 }
