@@ -1,6 +1,6 @@
 # Climbing towards 40,000 real peers
 
-Each step ran on 8-core hosts with a real 80 ms round trip and 1% loss. `docs/scale.md` has the figures that stand, which are from the second climb.
+Each step ran on 8-core hosts with a real 80 ms round trip and 1% loss. `docs/scale.md` has the figures that stand, which are mostly from the third climb.
 
 | Step | What broke | What we did |
 |---|---|---|
@@ -32,7 +32,8 @@ Untried: sending a read round to 15 voters instead of 18; one message for a vote
 
 ## The second climb
 
-With the cost of a peer cut (`cpu-per-peer.md`), we went to 20 peers on each core, which is what 40,000 need. The letters are those of `docs/scale.md`.
+With the cost of a peer cut (`cpu-per-peer.md`), we went to 20 peers on each core, which is what 40,000 need. Runs A and B had 2,500 peers, and C, D and E 10,000. Their storms' write p99 was 829, 751, 1,138, 990 and 971 ms.
+A and C had `arc_peers` 32 and the others 64; E had 125 hosts of 4 cores. In the cut they answered 98, 98, 83, 73 and 70% of the servable requests.
 
 | Step | What broke | What we did |
 |---|---|---|
@@ -60,3 +61,25 @@ What we would look at next:
 - Relayed entries and redirects are over half of the bytes. Each voter that holds a late entry shares it with all the others.
 - The lab's cut delivers packets and has the receiver hold them, which costs the hosts more than a real cut would.
 - The simulator cannot show any of this until it charges for CPU. 312 real peers on 16 cores show the slow healing, for half a core-hour a run.
+
+## The third climb
+
+464 core-hours were left, and the top step would take 400. So the cut was mended in the simulator ([cut-overload.md](cut-overload.md)), and each step ran once.
+
+| Step | Core-hours | What broke | What we did |
+|---|---|---|---|
+| 1,280 peers, the cut alone | 4 | calm write p99 of 1,759 ms, from one starved host | [relief.md](relief.md) |
+| 10,000, the cut alone | 34 | we gave a start time that the hosts missed by 12 s, because writing it into a file made the binary go out again. The preload then met the peers' first dials. The product's promises held. Relief moved too many roles | a higher threshold |
+| 200 on one machine | | a false `linearizable` alarm | [real-lab.md](real-lab.md) |
+| 640, the timeline | 4 | nothing | |
+| 40,000, the timeline | 393 | the read-back ran out of time on the hottest list; one arc settled in 60.02 s after the storm; the hottest account lost up to half of its reads until 37 s after the healing | larger pages; the rest is open |
+
+We took the 10,000 step as passed on the cut alone, since its calm and storm had passed before and the whole timeline would have left too little for the top step. There was no second try.
+Starting 250 hosts and copying the binary took 3.6 minutes, nearly a third of that step's cost.
+
+The late arc had just begun a new epoch, which one of its voters had not yet reported. We did not trace why its handoff came 15 s after the others'. A pass of the role just before a handoff
+did that in the simulator, and has been mended since. For the hottest account we have only a guess: while the ring is slow, resent votes pass for the second asking and lock it, and locks that last
+longer than the 1.2 s for which reads hold new ones back never all end together.
+
+Wrong guesses: that 40,000 would be slower than 10,000, when its calm p99 was lower than that of two of those three runs; and that the hottest key's coordinator would run out of its one core.
+The hosts were also quieter than before, with 2% of them losing over a tenth of their time, against 15% at the step below. Another day's run could well be over 1 s.
