@@ -161,3 +161,8 @@ A wrong guess: the equivocator's seat was first taken for a former liar that was
 | The read-back takes a list's later pages 1,000 items at a time | Sound. It still needs every item, in the same time |
 | `audit-budgets` gives shares, not counts | The same 4, 3 and 2 peers. One seed gave the same fingerprint both ways |
 | The planted quorum bug patches `Out` | It now reaches every caller of `Out`, and is still caught |
+
+## After that fix
+
+The stuck arc was mended ([damping.md](damping.md)), and the same scenarios and checker ran again on f5a6405 with seeds from 150001. The author of the fix started this sweep.
+Two of 10,070 runs failed, with no wrong answer or lost write: `settle` 150120, a coordinator's change caught halfway, and `budgets` 150229, a bounce of 1.6% that we did not trace.

@@ -54,3 +54,5 @@ It needs two messages to be handled in one turn, which a simulator without CPU t
 ## What is left
 
 At 88% busy the ring still drains slowly: 7% of writes fail 10 to 25 s after the healing. Peers do not shed new requests when their machine is overloaded.
+We saw the far end of that by mistake, when we put two rings of 300 real peers on five cores of a full machine. The lab's clients starved along with the peers, coordinators changed about twice a second,
+and both runs broke `refusals_on_time`. So did `cut-mute` alone on those cores, in its first minute. With 6 cores each the same seeds held. `restarts`, which offers the full peak, overloaded 5 and 6 cores too, and we stopped it.
