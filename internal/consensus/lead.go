@@ -49,6 +49,8 @@ type lead struct {
 
 	reads    reads
 	standbys standbyFeed
+	// pleading is whether the last plea for relief is still open.
+	pleading bool
 
 	wake, retry *host.Alarm
 	retries     int
@@ -82,7 +84,6 @@ func (r *Replica) takeLead() {
 
 func (r *Replica) stepDown() {
 	if l := r.lead; l != nil {
-		r.relief.awaited = false
 		l.wake.Close()
 		l.retry.Close()
 		l.pool.alarm.Close()

@@ -34,10 +34,8 @@ type relief struct {
 	wearySince time.Duration
 	offers     int
 	nextPlea   time.Duration
-	// awaited is whether this coordinator's last plea is still open.
-	awaited bool
-	weary   wire.Key
-	until   time.Duration
+	weary      wire.Key
+	until      time.Duration
 }
 
 // pleadIfWeary is called by a coordinator that has work, so an idle arc sends nothing.
@@ -50,7 +48,7 @@ func (r *Replica) pleadIfWeary() {
 	if f.wearySince = cmp.Or(f.wearySince, now); late < wearyLateness || now-f.wearySince < wearyFor || now < f.nextPlea {
 		return
 	}
-	f.awaited, f.nextPlea = true, now+pleaGap
+	r.lead.pleading, f.nextPlea = true, now+pleaGap
 	plea := &wire.Weary{Cohort: r.cohort.ID, LateMicros: uint32(late.Microseconds())}
 	for _, id := range r.cohort.Coordinators() {
 		if id != r.self && !r.down(id) {
@@ -73,8 +71,8 @@ func (r *Replica) onWeary(from wire.Key, plea *wire.Weary) {
 }
 
 func (r *Replica) onRested(from wire.Key) {
-	if r.relief.awaited && !r.Shuns(from) {
-		r.relief.awaited = false
+	if l := r.lead; l != nil && l.pleading && !r.Shuns(from) {
+		l.pleading = false
 		r.PassTo(from)
 	}
 }

@@ -44,7 +44,7 @@ func (r *route) measure(e *Errand, now time.Duration) {
 	sample := min(now-e.began, 2*r.patience(e.kind))
 	f.Measure(sample)
 	r.courier.pace[e.kind].Measure(sample)
-	if f.provedAt, r.out = now, 0; r.stalled {
+	if f.provedAt, r.out = now, false; r.stalled {
 		r.resume()
 	}
 }

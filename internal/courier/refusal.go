@@ -38,7 +38,7 @@ func (r *route) refused(e *Errand, voter seats, m *wire.Refusal) {
 	case m.Reason == wire.ReasonNoQuorum:
 		*by |= voter
 		e.objection.reachable = int(m.Reachable)
-		if r.out |= voter; e.asked == voter && !r.stalled && !r.courier.thrifty() {
+		if r.out = true; e.asked == voter && !r.stalled && !r.courier.thrifty() {
 			r.ask(e, r.after(0, helpers, r.down()))
 		}
 	case e.merged&voter != 0:

@@ -116,7 +116,7 @@ func (r *route) pickOne(e *Errand, level int, now time.Duration, down seats) (vo
 
 // affordOne puts arcs that are said to be out behind those where a retry may help.
 func (r *route) affordOne() bool {
-	if r.out != 0 {
+	if r.out {
 		return r.courier.canSpare(1)
 	}
 	return r.courier.afford(1)
@@ -173,7 +173,7 @@ func (r *route) linkDown(id wire.Key) {
 		r.noteLate(e, now)
 		count := helpers
 		if r.courier.thrifty() {
-			if count = 1; (gone != r.leader() || r.out != 0) && !r.affordOne() {
+			if count = 1; (gone != r.leader() || r.out) && !r.affordOne() {
 				continue
 			}
 		}

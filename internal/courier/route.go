@@ -25,8 +25,8 @@ type route struct {
 	suspect bool
 	// stalled is whether every voter has been asked in vain since then.
 	stalled bool
-	// out have said since then that they cannot reach a super-majority.
-	out                             seats
+	// out is whether a voter has said since then that it cannot reach a super-majority.
+	out                             bool
 	nextAlert, nextLookup, nextLate time.Duration
 	// solicited may each say once who coordinates. Others are not heeded.
 	solicited seats

@@ -142,10 +142,10 @@ func (o *Overlay) later(call func()) {
 
 func (o *Overlay) wake() {
 	now := o.now()
-	if now >= o.nextRound {
-		o.excuseDelay(now - o.nextRound)
-		o.ration.renew(now - o.nextRound)
-		o.lateness += (min(now-o.nextRound, maxLateness) - o.lateness) / latenessRounds
+	if late := now - o.nextRound; late >= 0 {
+		o.excuseDelay(late)
+		o.ration.renew(late)
+		o.lateness += (min(late, maxLateness) - o.lateness) / latenessRounds
 		o.nextRound = now + roundEvery
 		o.round(now)
 	}

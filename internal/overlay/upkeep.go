@@ -42,7 +42,7 @@ type upkeep struct {
 	// recall asks for every lost peer to be called: one has returned, so a cut may have healed.
 	recall                   bool
 	nextRollCall, nextRecall time.Duration
-	// Each lost neighbour adds to losses, which drains with time. If it overflows there is unrest.
+	// Each neighbour that is lost, or comes back, adds to losses, which drains with time. If it overflows there is unrest.
 	losses      host.Bucket
 	unrestUntil time.Duration
 }
