@@ -129,4 +129,7 @@ type Located struct {
 	Hints []Hint
 }
 
-func init() { register(1, &Locate{}, &Located{}) }
+func init() {
+	register(1, &Locate{})
+	register(2, &Located{})
+}

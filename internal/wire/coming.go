@@ -9,4 +9,6 @@ type Coming struct {
 	Bytes uint32
 }
 
-func init() { register(141, &Coming{}) }
+func init() {
+	register(141, &Coming{})
+}

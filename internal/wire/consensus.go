@@ -208,6 +208,20 @@ type Holding struct {
 }
 
 func init() {
-	register(20, &Proposal{}, &Ballot{}, &ReadRound{}, &ReadBallot{}, &Complaint{}, &TermEnd{},
-		&Timeout{}, &Pass{}, &Fetch{}, &Chain{}, &Probe{}, &Standing{}, &Abstain{}, &Which{}, &Reminder{}, &Notice{})
+	register(20, &Proposal{})
+	register(21, &Ballot{})
+	register(22, &ReadRound{})
+	register(23, &ReadBallot{})
+	register(24, &Complaint{})
+	register(25, &TermEnd{})
+	register(26, &Timeout{})
+	register(27, &Pass{})
+	register(28, &Fetch{})
+	register(29, &Chain{})
+	register(30, &Probe{})
+	register(31, &Standing{})
+	register(32, &Abstain{})
+	register(33, &Which{})
+	register(34, &Reminder{})
+	register(35, &Notice{})
 }

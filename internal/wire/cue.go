@@ -17,4 +17,6 @@ type Cue struct {
 	Signature Signature
 }
 
-func init() { register(125, &Cue{}) }
+func init() {
+	register(125, &Cue{})
+}

@@ -57,4 +57,7 @@ type AskLast struct {
 	Requests []Postponed
 }
 
-func init() { register(100, &Packet{}, &AskLast{}) }
+func init() {
+	register(100, &Packet{})
+	register(101, &AskLast{})
+}

@@ -13,4 +13,6 @@ type DecidedRound struct {
 	Lineages []Lineage
 }
 
-func init() { register(140, &DecidedRound{}) }
+func init() {
+	register(140, &DecidedRound{})
+}

@@ -45,4 +45,11 @@ type Neglect struct {
 	Witnesses []Witness
 }
 
-func init() { register(110, &Pledge{}, &Equivocation{}, &Summons{}, &Charge{}, &Witness{}, &Neglect{}) }
+func init() {
+	register(110, &Pledge{})
+	register(111, &Equivocation{})
+	register(112, &Summons{})
+	register(113, &Charge{})
+	register(114, &Witness{})
+	register(115, &Neglect{})
+}

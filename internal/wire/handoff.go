@@ -94,4 +94,9 @@ type CopyPiece struct {
 	Data Blob
 }
 
-func init() { register(80, &CopyAsk{}, &CopyReport{}, &CopyFetch{}, &CopyPiece{}) }
+func init() {
+	register(80, &CopyAsk{})
+	register(81, &CopyReport{})
+	register(82, &CopyFetch{})
+	register(83, &CopyPiece{})
+}

@@ -21,4 +21,7 @@ type Health struct {
 	Copying []Key
 }
 
-func init() { register(130, &Checkup{}, &Health{}) }
+func init() {
+	register(130, &Checkup{})
+	register(131, &Health{})
+}

@@ -165,6 +165,18 @@ type SavedSize struct {
 }
 
 func init() {
-	register(40, &Ping{}, &Survey{}, &Surveyed{}, &News{}, &Seek{}, &Sought{},
-		&Inquiry{}, &Finding{}, &WantCheckpoints{}, &Checkpoints{}, &Scout{}, &Landmarks{}, &Explore{}, &Explored{})
+	register(40, &Ping{})
+	register(41, &Survey{})
+	register(42, &Surveyed{})
+	register(43, &News{})
+	register(44, &Seek{})
+	register(45, &Sought{})
+	register(46, &Inquiry{})
+	register(47, &Finding{})
+	register(48, &WantCheckpoints{})
+	register(49, &Checkpoints{})
+	register(50, &Scout{})
+	register(51, &Landmarks{})
+	register(52, &Explore{})
+	register(53, &Explored{})
 }

@@ -69,4 +69,10 @@ type Abridged struct {
 	Gaps []Gap
 }
 
-func init() { register(150, &ParcelOffer{}, &ParcelWant{}, &ParcelPiece{}, &ParcelNews{}, &Abridged{}) }
+func init() {
+	register(150, &ParcelOffer{})
+	register(151, &ParcelWant{})
+	register(152, &ParcelPiece{})
+	register(153, &ParcelNews{})
+	register(154, &Abridged{})
+}

@@ -113,5 +113,12 @@ type Shortage struct {
 }
 
 func init() {
-	register(60, &Invite{}, &Unready{}, &Ready{}, &Knock{}, &Absences{}, &Plan{}, &PlanVerdict{}, &Shortage{})
+	register(60, &Invite{})
+	register(61, &Unready{})
+	register(62, &Ready{})
+	register(63, &Knock{})
+	register(64, &Absences{})
+	register(65, &Plan{})
+	register(66, &PlanVerdict{})
+	register(67, &Shortage{})
 }

@@ -92,4 +92,10 @@ type Refusal struct {
 	Reachable uint8
 }
 
-func init() { register(10, &Submit{}, &Receipt{}, &Read{}, &Answers{}, &Refusal{}) }
+func init() {
+	register(10, &Submit{})
+	register(11, &Receipt{})
+	register(12, &Read{})
+	register(13, &Answers{})
+	register(14, &Refusal{})
+}

@@ -57,4 +57,7 @@ type Finals struct {
 	Statements []Final
 }
 
-func init() { register(120, &FinalAsk{}, &Finals{}) }
+func init() {
+	register(120, &FinalAsk{})
+	register(121, &Finals{})
+}

@@ -40,16 +40,13 @@ var (
 	kindOfType = map[reflect.Type]byte{}
 )
 
-// register numbers the samples' types from first upward. Lists only ever grow at the end.
-func register(first byte, samples ...Message) {
-	for i, sample := range samples {
-		kind := first + byte(i)
-		if typeOfKind[kind] != nil {
-			panic(fmt.Sprintf("wire: kind %d is registered twice", kind))
-		}
-		typeOfKind[kind] = reflect.TypeOf(sample).Elem()
-		kindOfType[reflect.TypeOf(sample)] = kind
+// register gives a type of message its number on the wire. A number is never used again.
+func register(kind byte, sample Message) {
+	if typeOfKind[kind] != nil {
+		panic(fmt.Sprintf("wire: kind %d is registered twice", kind))
 	}
+	typeOfKind[kind] = reflect.TypeOf(sample).Elem()
+	kindOfType[reflect.TypeOf(sample)] = kind
 }
 
 // Encode appends a message, with its version and kind, to buf.
