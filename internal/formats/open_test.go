@@ -2,7 +2,6 @@ package formats
 
 import (
 	"archive/zip"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,18 +11,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/backup"
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
-	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // The parts of a fixture, beside a whole ring's directory.
 const (
 	manifestFile = "manifest.json"
 	receiptFile  = "receipt.json"
-	messagesDir  = "messages"
+	deviceFile   = "device.json"
+	exportFile   = "export.jsonl"
 )
 
 // manifest is what the ring had told its app when it was saved.
@@ -37,7 +39,10 @@ type manifest struct {
 	Remembered transfer `json:"remembered"`
 	// Unresolved has committed, and both its keys are still locked.
 	Unresolved transfer `json:"unresolved"`
-	Messages   int      `json:"messages"`
+	// Uncommitted's withdrawal is in a block that is certified, and not yet committed.
+	Uncommitted transfer `json:"uncommitted"`
+	// Exported is the keys as the export has them.
+	Exported map[string]contents `json:"exported"`
 }
 
 type contents struct {
@@ -54,6 +59,10 @@ type transfer struct {
 	From      string `json:"from"`
 	To        string `json:"to"`
 	Amount    int64  `json:"amount"`
+}
+
+func (t transfer) withdrawal() client.Txn {
+	return client.Txn{RequestID: t.RequestID, Ops: []client.Op{{Kind: client.OpAdd, Key: t.From, Amount: -t.Amount}}}
 }
 
 func (w *world) send(t transfer) client.Reply {
@@ -80,20 +89,6 @@ func TestFormatVersion1StillOpens(t *testing.T) {
 }
 
 func checkFixture(t *testing.T, path string) {
-	t.Run("messages", func(t *testing.T) {
-		w, m := unpack(t, path)
-		samples := os.DirFS(filepath.Join(w.dir, messagesDir))
-		names, err := fs.Glob(samples, "*")
-		require.NoError(t, err)
-		require.Len(t, names, m.Messages)
-		for _, name := range names {
-			sample, err := fs.ReadFile(samples, name)
-			require.NoError(t, err)
-			message, err := wire.Decode(sample)
-			require.NoError(t, err, name)
-			require.Equal(t, sample, wire.Encode(nil, message), name)
-		}
-	})
 	t.Run("receipt", func(t *testing.T) {
 		w, m := unpack(t, path)
 		receipt, err := os.ReadFile(filepath.Join(w.dir, receiptFile))
@@ -116,12 +111,50 @@ func checkFixture(t *testing.T, path string) {
 		w, m := reopen(t, path, time.Minute)
 		w.send(m.Remembered)
 		w.send(m.Unresolved)
+		withdrawal := m.Uncommitted.withdrawal()
+		w.do(withdrawal.RequestID, withdrawal.Ops...)
 		w.checkKeys(m)
+	})
+	t.Run("device", func(t *testing.T) {
+		w, m := reopen(t, path, 0)
+		device := w.connect(deviceFile)
+		got, err := device.Get(t.Context(), "{group}/after1")
+		require.NoError(t, err)
+		require.Equal(t, m.Keys["{group}/after1"].Value, string(got.Value))
+		_, err = device.Get(t.Context(), "value/after1")
+		require.ErrorIs(t, err, ringcohort.ErrDenied)
+	})
+	t.Run("export", func(t *testing.T) {
+		w, m := unpack(t, path)
+		checkExport(t, filepath.Join(w.dir, exportFile), m.Exported)
 	})
 	t.Run("ten years later", func(t *testing.T) {
 		w, m := reopen(t, path, 10*365*24*time.Hour)
 		w.checkKeys(m)
 	})
+}
+
+// checkExport imports an export into an empty app.
+func checkExport(t *testing.T, path string, want map[string]contents) {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	db, err := ringcohort.Open(peertest.Start(t, peertest.Config{Peers: 4, Voters: 4}).AppFile)
+	require.NoError(t, err)
+	defer db.Close()
+	imported, err := backup.Import(t.Context(), db, file, false, func(int, int) {})
+	require.NoError(t, err)
+	require.Equal(t, len(want), imported.Written)
+	for key, want := range want {
+		got, err := db.Get(t.Context(), key)
+		require.NoError(t, err)
+		require.Equal(t, want.Value, string(got.Value), key)
+		require.Equal(t, want.Number, got.Number, key)
+		require.Len(t, got.Items, len(want.Items), key)
+		for i, id := range slices.Sorted(maps.Keys(want.Items)) {
+			require.Equal(t, want.Items[id], string(got.Items[i].Value), key)
+		}
+	}
 }
 
 func unpack(t *testing.T, path string) (*world, *manifest) {
@@ -135,9 +168,12 @@ func unpack(t *testing.T, path string) (*world, *manifest) {
 	return w, m
 }
 
+// reopen starts a fixture's ring some time after it was saved, or today if that is 0.
 func reopen(t *testing.T, path string, after time.Duration) (*world, *manifest) {
 	w, m := unpack(t, path)
-	w.offset = time.Until(m.Saved.Add(after))
+	if after > 0 {
+		w.offset = time.Until(m.Saved.Add(after))
+	}
 	w.start()
 	for i, p := range w.peers {
 		require.NoDirExists(t, filepath.Join(steward.HomeIn(w.dir, i), "data.damaged"))

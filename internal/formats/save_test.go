@@ -2,10 +2,12 @@ package formats
 
 import (
 	"archive/zip"
+	"bytes"
 	"cmp"
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +17,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/backup"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/peer"
@@ -51,17 +55,22 @@ func TestSave(t *testing.T) {
 	w.fill("after", m.Deleted)
 	m.Remembered, m.Unresolved = w.accounts("remembered"), w.accounts("unresolved")
 	require.NoError(t, jsonfile.Write(filepath.Join(w.dir, receiptFile), w.send(m.Remembered).Receipt, jsonfile.Public))
+	m.Uncommitted = w.accounts("uncommitted")
 	for _, key := range w.scan() {
 		m.Keys[key] = w.read(key)
 	}
-	w.unresolving.Store(true)
+	w.saveDevice()
+	w.saveExport()
+	m.Exported = maps.Clone(m.Keys)
+	w.stall.change(func() { w.stall.resolutions = true })
 	u := m.Unresolved
 	w.send(u)
 	m.Keys[u.From] = contents{Kind: client.KindCounter, Number: m.Keys[u.From].Number - u.Amount}
 	m.Keys[u.To] = contents{Kind: client.KindCounter, Number: m.Keys[u.To].Number + u.Amount}
+	w.leaveUncommitted(m)
 	w.stop()
 
-	m.Saved, m.Messages = time.Now().UTC(), saveSamples(t, filepath.Join(w.dir, messagesDir))
+	m.Saved = time.Now().UTC()
 	require.NoError(t, jsonfile.Write(filepath.Join(w.dir, manifestFile), m, jsonfile.Public))
 	path := cmp.Or(*keep, filepath.Join(t.TempDir(), "fixture.zip"))
 	w.pack(path)
@@ -121,11 +130,43 @@ func (w *world) checkpoint(s *steward.Steward) (serial uint64) {
 	return serial
 }
 
+func (w *world) saveDevice() {
+	device, err := w.app().Device(identity.Ed25519, []string{"group"}, false, time.Time{})
+	require.NoError(w.t, err)
+	require.NoError(w.t, device.Save(filepath.Join(w.dir, deviceFile)))
+}
+
+func (w *world) saveExport() {
+	spool, err := os.CreateTemp(w.t.TempDir(), "")
+	require.NoError(w.t, err)
+	defer spool.Close()
+	db := w.connect(steward.AppFile)
+	var export bytes.Buffer
+	_, err = backup.Export{Client: db, Versions: backup.VersionsOf(db), Spool: spool, Progress: func(int, int) {}}.Run(w.t.Context(), &export)
+	require.NoError(w.t, err)
+	require.NoError(w.t, os.WriteFile(filepath.Join(w.dir, exportFile), export.Bytes(), 0o600))
+}
+
+// leaveUncommitted stops the ring's first half at a certified write, and its second at a certified handoff.
+func (w *world) leaveUncommitted(m *manifest) {
+	w.stall.change(func() { w.stall.last = map[wire.Hash]*wire.Block{} })
+	w.stall.await(w.t, func(b *wire.Block) bool { return len(b.Entries) > 0 }, func() {
+		w.loop.Post(func() { w.client.Do(m.Uncommitted.withdrawal(), patience, func(client.Reply, error) {}) })
+	})
+	key := m.Uncommitted.From
+	m.Keys[key] = contents{Kind: client.KindCounter, Number: m.Keys[key].Number - m.Uncommitted.Amount}
+	w.stall.await(w.t, func(b *wire.Block) bool { return len(b.Next) > 0 }, w.voterOf(ring.Arc{}.Halves()[1]).Leave)
+}
+
+func (w *world) voterOf(arc ring.Arc) *peer.Peer {
+	return w.peers[slices.IndexFunc(w.peers, func(p *peer.Peer) bool {
+		return slices.ContainsFunc(p.Status().Arcs, func(s node.ArcStatus) bool { return s.Arc == arc.String() && s.Role == node.RoleVoter })
+	})]
+}
+
 // handOff has a voter leave, whose store then holds only what it has released.
 func (w *world) handOff() {
-	leaver := w.peers[slices.IndexFunc(w.peers, func(p *peer.Peer) bool {
-		return slices.ContainsFunc(p.Status().Arcs, func(arc node.ArcStatus) bool { return arc.Role == node.RoleVoter })
-	})]
+	leaver := w.voterOf(ring.Arc{}.Halves()[0])
 	leaver.Leave()
 	require.Eventually(w.t, func() bool { return len(leaver.Status().Arcs) == 0 }, patience, poll, "waiting for a handoff")
 }

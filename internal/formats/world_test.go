@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -15,13 +13,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/transport"
-	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 const (
@@ -37,8 +35,7 @@ type world struct {
 	offset time.Duration
 	ports  sync.Map
 	peers  []*peer.Peer
-	// unresolving has peers ignore the last step of transactions that span arcs.
-	unresolving atomic.Bool
+	stall  stall
 
 	loop   *transport.Loop
 	client *client.Client
@@ -71,7 +68,7 @@ func (w *world) start() {
 		p, err := peer.Start(peer.Options{
 			Home: steward.HomeIn(w.dir, i), Network: w,
 			Wrap: func(h host.Host, build func(host.Host) host.Machine) host.Machine {
-				return filter{build(dated{h, w.offset}), &w.unresolving}
+				return filter{build(dated{h, w.offset}), &w.stall}
 			},
 		})
 		require.NoError(w.t, err)
@@ -96,6 +93,14 @@ func (w *world) stop() {
 		assert.NoError(w.t, p.Close())
 	}
 	w.loop, w.peers = nil, nil
+}
+
+// connect opens the public client with one of the directory's app files.
+func (w *world) connect(file string) *ringcohort.Client {
+	db, err := ringcohort.Open(filepath.Join(w.dir, file), ringcohort.Network(w), ringcohort.Timeout(patience))
+	require.NoError(w.t, err)
+	w.t.Cleanup(func() { assert.NoError(w.t, db.Close()) })
+	return db
 }
 
 func (w *world) app() *client.App {
@@ -139,15 +144,3 @@ type dated struct {
 }
 
 func (d dated) Now() time.Time { return d.Host.Now().Add(d.offset) }
-
-type filter struct {
-	host.Machine
-	unresolving *atomic.Bool
-}
-
-func (f filter) Receive(from host.Sender, m wire.Message) {
-	resolves := func(e wire.Entry) bool { return e.Step == wire.StepResolve }
-	if submit, ok := m.(*wire.Submit); !ok || !f.unresolving.Load() || !slices.ContainsFunc(submit.Entries, resolves) {
-		f.Machine.Receive(from, m)
-	}
-}

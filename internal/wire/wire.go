@@ -58,24 +58,16 @@ func Encode(buf []byte, m Message) []byte {
 	return Append(append(buf, Version, kind), m)
 }
 
-// Blank gives an empty message of a kind, or nil if this release has no such kind.
-func Blank(kind byte) Message {
-	t := typeOfKind[kind]
-	if t == nil {
-		return nil
-	}
-	return reflect.New(t).Interface().(Message)
-}
-
 // Decode reads a message. The result points into data, which must not be reused.
 func Decode(data []byte) (Message, error) {
 	if len(data) < 2 || data[0] != Version {
 		return nil, errors.New("message is not in format version 1")
 	}
-	m := Blank(data[1])
-	if m == nil {
+	t := typeOfKind[data[1]]
+	if t == nil {
 		return nil, fmt.Errorf("%w: %d", ErrUnknownKind, data[1])
 	}
+	m := reflect.New(t).Interface().(Message)
 	if err := ParseUntrusted(data[2:], m); err != nil {
 		return nil, err
 	}

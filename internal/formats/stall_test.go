@@ -1,0 +1,72 @@
+package formats
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// stall loses messages, so that a fixture is saved with work half done.
+type stall struct {
+	mu sync.Mutex
+	// resolutions loses the last step of transactions that span arcs.
+	resolutions bool
+	// at picks an arc's last block, which is certified and never committed.
+	at   func(*wire.Block) bool
+	last map[wire.Hash]*wire.Block
+	// stalled are the last blocks whose certificates have reached a voter.
+	stalled []*wire.Block
+}
+
+func (s *stall) change(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+// await stalls the next arc to propose a matching block.
+func (s *stall) await(t *testing.T, match func(*wire.Block) bool, cause func()) {
+	s.change(func() { s.at = match })
+	cause()
+	require.Eventually(t, func() bool { return s.has(match) }, patience/4, poll, "waiting for a block's certificate")
+}
+
+func (s *stall) has(match func(*wire.Block) bool) (found bool) {
+	s.change(func() { found = slices.ContainsFunc(s.stalled, match) })
+	return found
+}
+
+func (s *stall) loses(m wire.Message) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch m := m.(type) {
+	case *wire.Submit:
+		return s.resolutions && slices.ContainsFunc(m.Entries, func(e wire.Entry) bool { return e.Step == wire.StepResolve })
+	case *wire.Proposal:
+		switch last := s.last[m.Cohort]; {
+		case last != nil && m.Block.Height > last.Height:
+			s.stalled = append(s.stalled, last)
+		case last == nil && s.at != nil && s.at(&m.Block):
+			s.last[m.Cohort] = &m.Block
+		}
+	case *wire.Ballot:
+		return s.last[m.Cohort] != nil && s.last[m.Cohort].Round != m.Round
+	}
+	return false
+}
+
+type filter struct {
+	host.Machine
+	stall *stall
+}
+
+func (f filter) Receive(from host.Sender, m wire.Message) {
+	if !f.stall.loses(m) {
+		f.Machine.Receive(from, m)
+	}
+}
