@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	mainProtocol = "ringcohort/1"
-	bulkProtocol = "ringcohort-bulk/1"
+	mainProtocol = "ringcohort/2"
+	bulkProtocol = "ringcohort-bulk/2"
 
 	handshakeTimeout = 5 * time.Second
 	// maxHandshakes bounds connections that have proved nothing yet. When there are that many,

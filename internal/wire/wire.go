@@ -17,7 +17,7 @@ import (
 )
 
 // Version is the first byte of every encoded message.
-const Version = 1
+const Version = 2
 
 // MaxMessageBytes bounds an encoded message: the largest block, with room for its proofs.
 const MaxMessageBytes = 12 << 20
@@ -61,7 +61,7 @@ func Encode(buf []byte, m Message) []byte {
 // Decode reads a message. The result points into data, which must not be reused.
 func Decode(data []byte) (Message, error) {
 	if len(data) < 2 || data[0] != Version {
-		return nil, errors.New("message is not in format version 1")
+		return nil, fmt.Errorf("message is not in version %d of the protocol", Version)
 	}
 	t := typeOfKind[data[1]]
 	if t == nil {
