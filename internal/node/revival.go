@@ -22,19 +22,19 @@ func (n *Node) halt(h *holding) {
 }
 
 // lastCue is kept on the disk, or a restart would let a liar move a survivor off its last statement.
-func (n *Node) lastCue(arc wire.Arc, generation uint32) *wire.Cue {
-	cue := new(wire.Cue)
-	if stored := n.Disk.Get(arc.Key(cuesPrefix)); stored != nil {
-		if kv.MustParse(stored, cue); cue.Generation >= generation {
-			return cue
-		}
+func (n *Node) lastCue(arc wire.Arc) *wire.Cue {
+	stored := n.Disk.Get(arc.Key(cuesPrefix))
+	if stored == nil {
+		return nil
 	}
-	return nil
+	cue := new(wire.Cue)
+	kv.MustParse(stored, cue)
+	return cue
 }
 
 // onCue lets halted holdings catch up, or stops them.
 func (n *Node) onCue(from host.Sender, cue *wire.Cue) {
-	if !cue.Arc.Valid() || len(n.overlapping(cue.Arc.Arc)) == 0 || !revival.Heeds(n.Trust, cue, n.lastCue(cue.Arc, 0)) {
+	if !cue.Arc.Valid() || len(n.overlapping(cue.Arc.Arc)) == 0 || !revival.Heeds(n.Trust, cue, n.lastCue(cue.Arc)) {
 		return
 	}
 	n.Disk.Write([]kv.Change{{Key: cue.Arc.Key(cuesPrefix), Value: wire.Append(nil, cue)}})
@@ -63,13 +63,9 @@ func (n *Node) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 	if n.Trust.CheckHalt(&ask.Order) != nil {
 		return
 	}
-	uncued := n.lastCue(order.Arc, order.Generation) == nil // the first release's stewards send no cues
 	if h == nil || h.replica == nil || !h.cohort.Has(n.self) || order.Arc != h.cohort.Arc || order.Generation != h.cohort.Generation {
 		for _, earlier := range n.overlapping(order.Arc.Arc) {
 			if earlier.halted() {
-				if uncued && earlier.cohort.Generation == order.Generation {
-					earlier.replica.Thaw(true)
-				}
 				n.lookUp(order.Arc.Start) // it may have to reach the epoch that the stewards ask about
 			}
 		}
@@ -83,9 +79,6 @@ func (n *Node) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 	}
 	n.passOn(from, h, ask)
 	r := h.replica
-	if uncued {
-		r.Thaw(!ask.Settle)
-	}
 	r.Approach(ask.Holder, ask.High)
 	if h.replica != r {
 		return
