@@ -27,8 +27,8 @@ type holding struct {
 	// outdated rings if the holding does not reach the end of its epoch by itself.
 	outdated       *host.Alarm
 	outdatedHeight uint64
-	// successors has a bit for each voter of the next epoch that is known to hold it.
-	successors uint64
+	// successors has, for each cohort of the next epoch, a bit for each voter known to hold it.
+	successors map[wire.Hash]uint64
 	// finals are the statements that a halted holding passes on for members that only dial out.
 	finals map[wire.Key]*wire.Final
 }

@@ -20,12 +20,17 @@ const releaseGap = time.Second
 // it, or a certificate, which stands for a super-majority of them.
 func (n *Node) noteSuccessor(next *lineage.Cohort, holder wire.Key, cert *wire.Cert) {
 	h, seat := n.holdingOf(next.Previous), next.Seat(holder)
+	if h == nil || next.Seat(n.self) < 0 {
+		return
+	}
+	if h.successors == nil {
+		h.successors = map[wire.Hash]uint64{}
+	}
 	switch {
-	case h == nil || next.Seat(n.self) < 0:
 	case cert == nil && seat >= 0:
-		h.successors |= 1 << seat
+		h.successors[next.ID] |= 1 << seat
 	case cert != nil && next.CheckCert(n.Trust, cert) == nil:
-		h.successors = math.MaxUint64
+		h.successors[next.ID] = math.MaxUint64
 	}
 }
 
@@ -38,7 +43,8 @@ func (n *Node) awaitsSuccessor(h *holding, next *lineage.Proved) bool {
 		next.Seat(n.self) < 0 {
 		return false
 	}
-	if holders := bits.OnesCount64(h.successors); holders > 2*next.Faults() || holders > next.Faults() && h.replica.Starved() {
+	holders := bits.OnesCount64(h.successors[next.ID])
+	if holders > 2*next.Faults() || holders > next.Faults() && h.replica.Starved() {
 		return false
 	}
 	for _, voter := range next.Voters {
