@@ -47,3 +47,10 @@ The decoders' limits count elements, and an element of one byte can stand for a 
 walked first, and an array of over 1,024 elements must bring 16 bytes for each. Blocks that are never certified could
 pile up at one for each term, and are dropped beyond 16. About 200 runs of `FuzzNode`, each with 18,000 attempts at a
 mutant, found no panic and no wrong answer.
+
+## Pledges are gone
+
+The reign that kept an honest peer from being framed also let any liar go free: it drew a new reign for each half of the voters, and
+no pair of its pledges convicted. Only the lab's own liar, which kept its reign, was ever barred. Binding the reign to the disk would
+bring back the framing. No answer rested on pledges, and a coordinator that splits the voters is deposed like a silent one, so they
+went, with a signature for each block and a check at each voter.

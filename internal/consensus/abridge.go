@@ -15,6 +15,7 @@ const (
 	// maxIncomplete bounds the messages that wait for their parcels, each of at most maxIncompleteBytes.
 	maxIncomplete      = 8
 	maxIncompleteBytes = 256 << 10
+	longBytes          = 128 << 10
 )
 
 type incomplete struct {
@@ -56,8 +57,7 @@ func editTxns(a *wire.Abridged, edit func(index uint32, t *wire.Txn)) (inner wir
 	return nil
 }
 
-// abridge gives the shortest form of a message that a peer can read. One that has never spoken of
-// a parcel, as an older release never does, gets the message itself.
+// abridge gives the shortest form of a message that a peer can read.
 func (r *Replica) abridge(to wire.Key, m wire.Message) wire.Message {
 	if r.Parcels.Empty() || m.Msgsize() < parcel.MinBytes {
 		return m
@@ -83,7 +83,7 @@ func (r *Replica) sendEntries(to wire.Key, m wire.Message) {
 
 // SendLong keeps a message, if it is long, off the connection that votes and proposals take.
 func SendLong(h host.Host, to host.Addr, m wire.Message) {
-	if m.Msgsize() >= noticeBytes {
+	if m.Msgsize() >= longBytes {
 		h.SendBulk(to, m)
 	} else {
 		h.Send(to, m)
@@ -112,7 +112,6 @@ func (r *Replica) sendProposal(p *wire.Proposal) (size int) {
 		saved = savings[len(savings)-needed]
 	}
 	size -= saved
-	r.giveNotice(p.Block.Round, size)
 	for seat, form := range forms {
 		if form != nil && whole-form.Msgsize() >= saved {
 			r.send(r.cohort.Voters[seat].ID, form)

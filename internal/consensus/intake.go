@@ -177,7 +177,7 @@ func (in *intake) drop(c *cargo) {
 	}
 }
 
-// follow moves cargo to the pool once enough voters have it, or all that ever will.
+// follow moves cargo to the pool once enough voters have it.
 func (in *intake) follow(c *cargo, now time.Duration) {
 	r := in.r
 	var seats [wire.HasAll + 1]uint64
@@ -193,25 +193,19 @@ func (in *intake) follow(c *cargo, now time.Duration) {
 		// Some of the first may be liars, and then the block would wait for the next.
 		c.due = now + (now-c.began)/4
 	}
-	// Voters of an older release never answer, and need the block whole.
-	stuck := !held && now-c.began > 2*r.patience() &&
-		(fetching == 0 || now-c.came > maxSpreadTime/2 && spare+bits.OnesCount64(silent) >= 0)
-	add := in.Pool.Add
-	switch {
-	case held && (silent|fetching == 0 || 2*spare >= r.cohort.Faults() || now >= c.due):
-		add = in.AddHeld
-	case !stuck:
+	if !held || silent|fetching != 0 && 2*spare < r.cohort.Faults() && now < c.due {
 		if now-c.offered >= offerGap {
 			c.offered = now
 			r.sendToVoters(in.offer(c), seats[wire.HasAll])
 		}
 		return
 	}
-	if c.pooled, in.silent = true, silent; r.lapsed(&c.entry) || add(c.entry, now) != nil {
+	c.pooled, in.silent = true, silent
+	if r.lapsed(&c.entry) || in.AddHeld(c.entry, now) != nil {
 		in.drop(c)
 		return
 	}
-	if held && c.fresh {
+	if c.fresh {
 		in.learn(c.size, now-c.began)
 	}
 	offer := in.offer(c)

@@ -175,7 +175,7 @@ func (r *Replica) needsBlock(tip *block) bool {
 
 func (r *Replica) propose(b *block) {
 	l := r.lead
-	p := &wire.Proposal{Cohort: r.cohort.ID, Block: *b.Block, Parent: r.safety.High, Pledge: r.pledge(b)}
+	p := &wire.Proposal{Cohort: r.cohort.ID, Block: *b.Block, Parent: r.safety.High}
 	if b.Round.Step == 0 {
 		p.Term = l.proof
 	}

@@ -39,13 +39,9 @@ func Subject(m wire.Message) (cohort wire.Hash, ok bool) {
 		return m.Cohort, true
 	case *wire.Reminder:
 		return m.Cohort, true
-	case *wire.Notice:
-		return m.Cohort, true
 	case *wire.ParcelOffer:
 		return m.Cohort, true
 	case *wire.Abridged:
-		return m.Cohort, true
-	case *wire.Pledge:
 		return m.Cohort, true
 	case *wire.Summons:
 		return m.Cert.Vote.Cohort, true
@@ -111,10 +107,6 @@ func (r *Replica) receiveFromVoter(from wire.Key, seat int, m wire.Message) {
 		r.onAbstain(seat, m)
 	case *wire.Reminder:
 		r.onReminder(from, seat, m)
-	case *wire.Notice:
-		r.onNotice(from, m)
-	case *wire.Pledge:
-		r.comparePledge(m)
 	case *wire.Summons:
 		r.onSummons(from, m)
 	case *wire.Charge:

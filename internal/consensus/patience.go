@@ -49,10 +49,6 @@ func (r *Replica) Complain() {
 func (r *Replica) checkCoordinator() {
 	r.noteStrain()
 	t, now, patience := &r.terms, r.Host.Elapsed(), r.patience()
-	if wait := r.leewayLeft(); wait > 0 {
-		t.alarm.Within(min(wait, patience))
-		return
-	}
 	overdue := r.reviewDesk(patience)
 	if r.seat < 0 || !r.recovery.done {
 		return
@@ -98,7 +94,6 @@ func (r *Replica) complainToSuccessors() {
 		if next == r.Coordinator() && r.Host.Elapsed()-r.terms.began < r.patience() {
 			continue // or an overdue entry would end each renewed term before it could commit anything
 		}
-		r.showPledge(next)
 		r.complain(term)
 		if !r.down(next) && !shunned {
 			asked++

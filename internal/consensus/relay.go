@@ -140,3 +140,12 @@ func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 	}
 	return overdue && !r.behind()
 }
+
+// abandoned reports whether a large entry is past its deadline, and not worth another sending.
+func (r *Replica) abandoned(s *submission) bool {
+	return hasLarge(&s.entry) && r.pastDeadline(&s.entry, 0)
+}
+
+func (r *Replica) pastDeadline(entry *wire.Entry, after time.Duration) bool {
+	return entry.Step == wire.StepVote && entry.Signed.Txns[0].Deadline < wire.TimeOf(r.Host.Now()).Add(after)
+}

@@ -87,11 +87,9 @@ type Replica struct {
 	halt     halt
 	desk     desk
 	heavy    heavyApps
-	leeway   leeway
 	// incomplete is the abridged messages that wait for their parcels.
 	incomplete []incomplete
 	standIns   reads
-	pledges    pledges
 	pace       pace
 	relief     relief
 	roll       rollCall

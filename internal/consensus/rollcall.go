@@ -165,3 +165,13 @@ func (r *Replica) onWitness(from wire.Key, word *wire.Witness) {
 		r.send(r.self, &wire.Neglect{Witnesses: slices.Clone(s.witnesses)})
 	}
 }
+
+// Barred reports whether there is evidence that keeps a peer from a seat in this arc.
+func (r *Replica) Barred(id wire.Key) bool { return r.Evidence.Against(id, r.cohort.Arc.Arc) != nil }
+
+// Expose sends one peer the evidence against another, if there is any.
+func (r *Replica) Expose(id, to wire.Key) {
+	if m := r.Evidence.Against(id, r.cohort.Arc.Arc); m != nil && to != r.self {
+		r.send(to, m)
+	}
+}

@@ -165,9 +165,6 @@ func (r *Replica) absorb(from wire.Key, cert *wire.Cert) {
 			r.safety.High = cert
 			r.noteProgress()
 		} else {
-			if vote.Round.After(r.catchUp.wanted) {
-				r.showRival(vote)
-			}
 			r.want(from, cert)
 		}
 	}

@@ -58,9 +58,7 @@ func (r *Replica) onReminder(from wire.Key, seat int, m *wire.Reminder) {
 	case l != nil && l.flight != nil && l.flight.vote.Round == m.Round:
 		if l.flight.reminded&(1<<seat) != 0 {
 			l.flight.reminded &^= 1 << seat
-			again := r.abridge(from, r.proposeAgain())
-			r.giveNotice(m.Round, again.Msgsize())
-			r.send(from, again)
+			r.send(from, r.abridge(from, r.proposeAgain()))
 		}
 	case from != r.cohort.Coordinator(m.Round.Term):
 	case m.Round.Term < r.term:

@@ -37,7 +37,7 @@ func (r *Replica) onProposal(from wire.Key, p *wire.Proposal) {
 	// is written in every block could never be read.
 	knownBefore := r.safety.High
 	r.voting.heard = r.Host.Elapsed()
-	if !r.Observe(from, p.Parent) || r.closed || !r.notePledge(from, p) {
+	if !r.Observe(from, p.Parent) || r.closed {
 		return
 	}
 	r.consider(from, p)
@@ -82,10 +82,6 @@ func (r *Replica) consider(from wire.Key, p *wire.Proposal) {
 		return
 	}
 	hash := hashBlock(&p.Block)
-	if !r.follows(&p.Pledge, hash) {
-		r.Complain()
-		return
-	}
 	b := r.find(hash)
 	if b == nil {
 		r.shedForks(parent)

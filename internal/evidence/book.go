@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -15,22 +14,16 @@ import (
 const (
 	// NeglectLasts is how long a voter that did not vote is kept out of that arc.
 	NeglectLasts = 15 * time.Minute
-	// maxCases bounds each kind. The oldest goes first.
+	// maxCases bounds the book. The oldest goes first.
 	maxCases = 256
 )
 
-var prefix = []byte("e")
-
-// Book is the evidence that one peer holds. An equivocation is kept on the disk, and bars its
-// signer from every arc. Neglect bars a voter only from the arc whose cohort saw it, so that a
-// cohort with too many liars harms no other.
+// Book is the evidence that one peer holds. Neglect bars a voter only from the arc whose cohort
+// saw it, so that a cohort with too many liars harms no other.
 type Book struct {
-	host  host.Host
-	disk  kv.Disk
-	trust *identity.Trust
-
-	equivocations []*wire.Equivocation
-	neglects      []neglect
+	host     host.Host
+	trust    *identity.Trust
+	neglects []neglect
 }
 
 type neglect struct {
@@ -39,25 +32,11 @@ type neglect struct {
 	until wire.Time
 }
 
-// Open reads what the disk holds.
-func Open(h host.Host, disk kv.Disk, trust *identity.Trust) *Book {
-	b := &Book{host: h, disk: disk, trust: trust}
-	disk.Scan(kv.Prefixed(prefix), func(_, value []byte) bool {
-		if m := new(wire.Equivocation); wire.Parse(value, m) == nil {
-			b.equivocations = append(b.equivocations, m)
-		}
-		return true
-	})
-	return b
-}
-
-func keyOf(m *wire.Equivocation) []byte { return slices.Concat(prefix, m.Signer[:]) }
+// NewBook makes an empty book.
+func NewBook(h host.Host, trust *identity.Trust) *Book { return &Book{host: h, trust: trust} }
 
 // Against is the message that bars a peer from an arc, or nil.
-func (b *Book) Against(id wire.Key, arc ring.Arc) wire.Message {
-	if m := b.equivocationOf(id); m != nil {
-		return m
-	}
+func (b *Book) Against(id wire.Key, arc ring.Arc) *wire.Neglect {
 	for _, n := range b.neglects {
 		if n.Witnesses[0].Accused == id && n.arc.Covers(arc) && wire.TimeOf(b.host.Now()) < n.until {
 			return n.Neglect
@@ -66,38 +45,14 @@ func (b *Book) Against(id wire.Key, arc ring.Arc) wire.Message {
 	return nil
 }
 
-func (b *Book) equivocationOf(id wire.Key) *wire.Equivocation {
-	for _, m := range b.equivocations {
-		if m.Signer == id {
-			return m
+// Barred lists the peers that are kept out of some arc just now.
+func (b *Book) Barred() (ids []wire.Key) {
+	for _, n := range b.neglects {
+		if id := n.Witnesses[0].Accused; wire.TimeOf(b.host.Now()) < n.until && !slices.Contains(ids, id) {
+			ids = append(ids, id)
 		}
 	}
-	return nil
-}
-
-// Equivocators lists the peers that are barred for good.
-func (b *Book) Equivocators() (ids []wire.Key) {
-	for _, m := range b.equivocations {
-		ids = append(ids, m.Signer)
-	}
 	return ids
-}
-
-// AddEquivocation reports whether the evidence was sound and new. The caller must know that the
-// signer holds a card, or made-up keys would crowd the real ones out.
-func (b *Book) AddEquivocation(m *wire.Equivocation) bool {
-	if b.equivocationOf(m.Signer) != nil || CheckEquivocation(b.trust, m) != nil {
-		return false
-	}
-	changes := []kv.Change{{Key: keyOf(m), Value: wire.Append(nil, m)}}
-	if len(b.equivocations) >= maxCases {
-		changes = append(changes, kv.Change{Key: keyOf(b.equivocations[0])})
-		b.equivocations = slices.Delete(b.equivocations, 0, 1)
-	}
-	b.equivocations = append(b.equivocations, m)
-	b.disk.Write(changes)
-	b.disk.AfterSync(func() {})
-	return true
 }
 
 // AddNeglect reports whether the evidence was sound, recent and new.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -25,7 +24,7 @@ func TestARetiredCohortBearsNoWitness(t *testing.T) {
 	word := wire.Witness{Cohort: cohort.ID, Accused: steward.Key(), Voter: steward.Key()}
 	word.Signature = steward.Sign(WitnessClaim(r.Trust, word).Digest)
 	counts := func() bool {
-		return Open(stoppedClock{}, diskOf{from: r.State}, r.Trust).AddNeglect(cohort, &wire.Neglect{Witnesses: []wire.Witness{word}})
+		return NewBook(stoppedClock{}, r.Trust).AddNeglect(cohort, &wire.Neglect{Witnesses: []wire.Witness{word}})
 	}
 	require.True(t, counts())
 
@@ -34,11 +33,3 @@ func TestARetiredCohortBearsNoWitness(t *testing.T) {
 	require.NoError(t, r.Trust.Adopt(&wire.SignedCharter{Charter: next, Endorsements: []wire.Endorsement{identity.Endorse(steward, &next)}}))
 	require.False(t, counts())
 }
-
-// diskOf can only be scanned.
-type diskOf struct {
-	kv.Disk
-	from kv.Reader
-}
-
-func (d diskOf) Scan(within kv.Range, visit func(key, value []byte) bool) { d.from.Scan(within, visit) }

@@ -1,11 +1,8 @@
-// Package evidence checks and keeps proof that a peer has misbehaved. Nothing here is needed for a
-// right answer: it only decides who is given seats.
+// Package evidence checks and keeps proof that a voter is alive and does not vote. Nothing here is
+// needed for a right answer: it only decides who is given seats.
 //
-// Exactly one pair of signatures convicts: two pledges of different blocks for one round of one
-// reign. A reign is a nonce that never reaches the disk, so no crash, wipe, restored backup or
-// second copy of a peer can make that pair, however many others lie. Two votes in a round, two
-// timeouts in a term and two contacts with one number prove nothing, since a peer with an old
-// disk can be led to sign them.
+// No pair of signatures convicts their signer, since a peer with an old disk can be led to make two
+// proposals or two votes in a round.
 package evidence
 
 import (
@@ -18,34 +15,11 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// PledgeClaim is the signature that a coordinator's pledge must carry.
-func PledgeClaim(t *identity.Trust, signer wire.Key, m wire.Pledge) identity.Claim {
-	signature := m.Signature
-	m.Signature = wire.Signature{}
-	return identity.Claim{Key: signer, Digest: t.Digest("pledge", &m), Signature: signature}
-}
-
 // WitnessClaim is the signature that a witness's word must carry.
 func WitnessClaim(t *identity.Trust, m wire.Witness) identity.Claim {
 	signature := m.Signature
 	m.Signature = wire.Signature{}
 	return identity.Claim{Key: m.Voter, Digest: t.Digest("witness", &m), Signature: signature}
-}
-
-// Conflict reports whether no honest peer signs both pledges.
-func Conflict(a, b *wire.Pledge) bool {
-	return a.Cohort == b.Cohort && a.Round == b.Round && a.Reign == b.Reign && a.Block != b.Block
-}
-
-// CheckEquivocation needs nothing but the charter.
-func CheckEquivocation(t *identity.Trust, m *wire.Equivocation) error {
-	if !Conflict(&m.First, &m.Second) {
-		return errors.New("an honest peer could have made both pledges")
-	}
-	if !t.Verify(PledgeClaim(t, m.Signer, m.First), PledgeClaim(t, m.Signer, m.Second)) {
-		return errors.New("the accused did not sign both pledges")
-	}
-	return nil
 }
 
 // CheckNeglect checks that more than f voters of a trusted cohort bore witness against one of its

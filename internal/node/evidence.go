@@ -1,30 +1,9 @@
 package node
 
 import (
-	"fmt"
-
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
-
-// onEquivocation takes evidence against a peer that this one knows of, and so may meet in a cohort.
-func (n *Node) onEquivocation(m *wire.Equivocation) {
-	_, known := n.overlay.Peer(m.Signer)
-	known = known || n.holdingWhere(func(h *holding) bool { return h.cohort.Has(m.Signer) }) != nil
-	if known && n.env.Evidence.AddEquivocation(m) {
-		n.Log.Warn("a peer proposed two blocks in one round, and is barred from seats", "peer", m.Signer)
-		n.spread(m.Signer, m)
-	}
-}
-
-func (n *Node) barredWarnings() (warnings []string) {
-	for _, id := range n.env.Evidence.Equivocators() {
-		if !n.Trust.Revoked(id) {
-			warnings = append(warnings, fmt.Sprintf("peer %s proposed two blocks in one round, and is barred from seats: the stewards should revoke it", id))
-		}
-	}
-	return warnings
-}
 
 func (n *Node) onNeglect(m *wire.Neglect) {
 	if len(m.Witnesses) == 0 {

@@ -121,34 +121,6 @@ func TestTransactionAcrossArcsIsSpreadOnce(t *testing.T) {
 	}
 }
 
-// An older release skips the kinds that it does not know. With none left, the coordinator acts as an older one.
-func TestLargeWritesReachVotersOfAnOlderRelease(t *testing.T) {
-	for _, count := range []int{6, 9, 18} {
-		t.Run(fmt.Sprint(count), func(t *testing.T) {
-			t.Parallel()
-			w := atHome(t, 1, 10)
-			coordinator, old := w.coordinator("k"), map[*sim.Host]bool{}
-			for _, p := range w.voters("k") {
-				if p != coordinator && len(old) < count {
-					old[p.Host] = true
-				}
-			}
-			w.pass = func(_, to *sim.Host, m wire.Message) bool {
-				switch m.(type) {
-				case *wire.ParcelOffer, *wire.ParcelWant, *wire.ParcelPiece, *wire.ParcelNews, *wire.Abridged:
-					return !old[to]
-				}
-				return true
-			}
-			txn := w.largeTxn(1 << 20)
-			large, small := w.saveLarge(txn)
-			t.Log("saved in", large.Took, "; slowest small write", slices.Max(small))
-			require.NoError(t, large.Err)
-			w.expectSaved(txn)
-		})
-	}
-}
-
 func TestLyingHelpersOnlyDelayALargeWrite(t *testing.T) {
 	for name, lie := range map[string]func(m wire.Message) wire.Message{
 		"corrupt": func(m wire.Message) wire.Message {

@@ -110,7 +110,7 @@ func New(config Config) *Node {
 	n.copier.LimitUpload(n.UploadBytesPerSecond)
 	n.env = &consensus.Env{
 		Host: n.Host, Disk: disk, Trust: n.Trust, Signer: n.Signer, Directory: n.directory,
-		Peers: n.overlay, Owner: owner{n}, Log: n.Log, Evidence: evidence.Open(n.Host, n.Disk, n.Trust),
+		Peers: n.overlay, Owner: owner{n}, Log: n.Log, Evidence: evidence.NewBook(n.Host, n.Trust),
 		Parcels: parcel.NewStore(n.Host, n.self, n.overlay, n.parcelsChanged), Lateness: n.overlay.Lateness,
 	}
 	n.loadHoldings()
@@ -153,8 +153,6 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 		n.onFinals(from, m)
 	case *wire.Located:
 		n.onLocated(from, m)
-	case *wire.Equivocation:
-		n.onEquivocation(m)
 	case *wire.Neglect:
 		n.onNeglect(m)
 	default:
@@ -176,11 +174,6 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 func (n *Node) LinkDown(peer wire.Key) {
 	n.overlay.LinkDown(peer)
 	n.courier.LinkDown(peer)
-	for _, h := range n.holdings {
-		if h.replica != nil {
-			h.replica.LinkDown(peer)
-		}
-	}
 }
 
 func (n *Node) peerChanged(id wire.Key) {

@@ -34,7 +34,7 @@ type Status struct {
 	Leaving         bool        `json:"leaving"`
 	Arcs            []ArcStatus `json:"arcs"`
 	Warnings        []string    `json:"warnings"`
-	// Barred are the peers that this one has proof of equivocation against.
+	// Barred are the peers that this one keeps out of an arc for a while, because they did not vote.
 	Barred []wire.Key `json:"barred,omitempty"`
 }
 
@@ -72,8 +72,7 @@ func (n *Node) Status() Status {
 	if size := n.overlay.Size(); size.Known {
 		status.SizeEstimate = size.Peers
 	}
-	status.Barred = n.env.Evidence.Equivocators()
-	status.Warnings = append(status.Warnings, n.barredWarnings()...)
+	status.Barred = n.env.Evidence.Barred()
 	status.HandoffBytesIn, status.HandoffBytesOut = n.copier.Moved()
 	for _, h := range n.holdings {
 		status.Arcs = append(status.Arcs, n.arcStatus(h))

@@ -74,7 +74,7 @@ func (s *Store) find(test func(*Parcel) bool) *Parcel {
 }
 
 // Expects reports whether a peer is likely to have a parcel: it has not denied that, and has
-// spoken of some parcel, as an older release never does.
+// spoken of some parcel, and so was there when they were offered.
 func (s *Store) Expects(id wire.Key, p *Parcel) bool {
 	if i := p.takerIndex(id); i >= 0 {
 		return p.takers[i].has != wire.HasNone

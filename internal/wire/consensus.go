@@ -2,7 +2,7 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:tuple Block Base Proposal Notice Reminder Ballot ReadRound ReadBallot TermVote Complaint TermEnd Timeout TermProof Pass Fetch Chain Probe Standing Abstain Safety Which Holding
+//msgp:tuple Block Base Proposal Reminder Ballot ReadRound ReadBallot TermVote Complaint TermEnd Timeout TermProof Pass Fetch Chain Probe Standing Abstain Safety Which Holding
 
 // Block is one step of an arc's history.
 type Block struct {
@@ -39,14 +39,6 @@ type Proposal struct {
 	// Lineages prove cohorts that signed evidence in the block.
 	Lineages []Lineage
 	Reads    *ReadRound
-	Pledge   Pledge
-}
-
-// Notice goes ahead of a proposal so large that its sending could be taken for silence.
-type Notice struct {
-	Cohort Hash
-	Round  Round
-	Bytes  uint32
 }
 
 // Reminder stands in for a large proposal that may still be on its way. A voter that never got
@@ -223,5 +215,4 @@ func init() {
 	register(32, &Abstain{})
 	register(33, &Which{})
 	register(34, &Reminder{})
-	register(35, &Notice{})
 }

@@ -719,62 +719,6 @@ func (z *Holding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Notice) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Cohort.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	o, err = z.Round.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Round")
-		return
-	}
-	o = msgp.AppendUint32(o, z.Bytes)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Notice) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Cohort.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	bts, err = z.Round.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Round")
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Notice) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + z.Round.Msgsize() + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Pass) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -889,8 +833,8 @@ func (z *Probe) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -946,11 +890,6 @@ func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o, err = z.Pledge.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Pledge")
-		return
-	}
 	return
 }
 
@@ -962,8 +901,8 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -1078,11 +1017,6 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	bts, err = z.Pledge.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pledge")
-		return
-	}
 	o = bts
 	return
 }
@@ -1112,7 +1046,6 @@ func (z *Proposal) Msgsize() (s int) {
 	} else {
 		s += z.Reads.Msgsize()
 	}
-	s += z.Pledge.Msgsize()
 	return
 }
 

@@ -4,7 +4,7 @@ package wire
 //msgp:limit arrays:65536
 //msgp:tuple DecidedRound
 
-// DecidedRound is a round of reads that see past intents. Only cohorts with rules 2 or later use it.
+// DecidedRound is a round of reads that see past intents.
 type DecidedRound struct {
 	Round ReadRound
 	// Entries are those intents' resolutions, but for any that a proposal has carried.

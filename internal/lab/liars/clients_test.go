@@ -128,7 +128,7 @@ func TestAnotherAppsKeysAreOutOfReach(t *testing.T) {
 	for i, p := range w.nextCoordinators() {
 		p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
 			if proposal, ok := m.(*wire.Proposal); ok {
-				return repledged(p, proposal, func(b *wire.Block) { b.Entries = append(slices.Clone(b.Entries), thefts[i%len(thefts)]) })
+				return edited(proposal, func(b *wire.Block) { b.Entries = append(slices.Clone(b.Entries), thefts[i%len(thefts)]) })
 			}
 			return m
 		})

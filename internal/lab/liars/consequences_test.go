@@ -17,42 +17,21 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-func TestEquivocatorsAreBarredForGood(t *testing.T) {
-	t.Parallel()
-	w := servers(t, 34)
-	lying := w.corrupt("equivocate", w.nextCoordinators())
-	w.serve(time.Minute)
-	require.Zero(t, w.seated(lying))
-
-	// Neither good behaviour, nor everyone's restart, nor newcomers who never saw it undo that.
-	clear(w.lies)
-	for _, p := range w.Peers {
-		p.Restart()
-	}
-	for range 12 {
-		w.Join(simring.PeerConfig{})
-	}
-	w.Run(6 * time.Minute)
-	w.round()
-	require.Zero(t, w.seated(lying))
-	require.Len(t, w.Voters(0), voters)
-	require.Positive(t, w.seated(w.Peers[34:]), "the cohort can still change")
-}
-
 // With few voters shown the second block, the first is certified and nobody complains.
-func TestEquivocationThatStopsNothingIsCaught(t *testing.T) {
+func TestAVoterThatIsShownOtherBlocksKeepsUp(t *testing.T) {
 	t.Parallel()
 	w := servers(t, 28)
 	liar, dupe := w.Coordinator(0), w.Voters(0)[9]
 	liar.Intercept(func(to host.Addr, m wire.Message) wire.Message {
 		if p, ok := m.(*wire.Proposal); ok && to.ID == dupe.ID() {
-			return repledged(liar, p, func(b *wire.Block) { b.Time++ })
+			return edited(p, func(b *wire.Block) { b.Time++ })
 		}
 		return m
 	})
-	w.serve(15 * time.Second)
-	require.Zero(t, w.seated([]*simring.Peer{liar}))
-	require.Equal(t, []wire.Key{liar.ID()}, w.Voters(0)[0].Node.Status().Barred)
+	took := w.serve(15 * time.Second)
+	require.Less(t, took[len(took)/2], briskWrite)
+	w.Run(time.Second)
+	require.Equal(t, liar.Holding(0).Height, dupe.Holding(0).Height)
 }
 
 func TestVotersThatNeverVoteLoseTheirSeatsForAWhile(t *testing.T) {
@@ -94,14 +73,14 @@ func TestStarvedVoterIsNotFramed(t *testing.T) {
 }
 
 // A coordinator is restored from a backup, is led to take the same term again, and proposes another
-// block in the same round. Every pair of pledges that it ever signs is tried as evidence.
+// block in the same round. That is no lie, and costs it nothing.
 func TestRestoredCoordinatorCannotBeFramed(t *testing.T) {
 	t.Parallel()
 	w := servers(t, 28)
 	w.round()
 	first, heir := w.Voters(0)[0], w.Voters(0)[1]
 	backup := heir.Disk().Backup()
-	var pledges []wire.Pledge
+	var blocks []wire.Block
 	var end *wire.TermEnd
 	restored := false
 	w.Filter(func(from, _ *sim.Host, m wire.Message) bool {
@@ -109,15 +88,15 @@ func TestRestoredCoordinatorCannotBeFramed(t *testing.T) {
 		case *wire.TermEnd:
 			end = m
 		case *wire.Proposal:
-			if from == heir.Host && !slices.Contains(pledges, m.Pledge) {
-				pledges = append(pledges, m.Pledge)
+			if from == heir.Host {
+				blocks = append(blocks, m.Block)
 			}
 			return restored // so that the round is still open afterwards
 		}
 		return true
 	})
 	first.Kill()
-	require.True(t, w.RunUntil(10*time.Second, func() bool { return len(pledges) > 0 }))
+	require.True(t, w.RunUntil(10*time.Second, func() bool { return len(blocks) > 0 }))
 	heir.Kill()
 	heir.Disk().Restore(backup)
 	heir.Restart()
@@ -125,15 +104,10 @@ func TestRestoredCoordinatorCannotBeFramed(t *testing.T) {
 	w.Voters(0)[2].Process().Send(heir.Addr(), end)
 	w.serve(20 * time.Second)
 
-	twice := false
-	for _, a := range pledges {
-		for _, b := range pledges {
-			twice = twice || a.Round == b.Round && a.Block != b.Block
-			require.Error(t, evidence.CheckEquivocation(heir.Trust, &wire.Equivocation{Signer: heir.ID(), First: a, Second: b}))
-		}
-	}
+	twice := slices.ContainsFunc(blocks, func(b wire.Block) bool { return b.Round == blocks[0].Round && b.Time != blocks[0].Time })
 	require.True(t, twice, "the test must lead it to propose twice in a round")
 	require.Equal(t, 1, w.seated([]*simring.Peer{heir}))
+	w.expectNobodyFramed()
 }
 
 // It is nearest, so it is offered the role whenever it looks well, and has it in every new epoch.
@@ -231,32 +205,6 @@ func TestJunkBallotsSpoilFewBatches(t *testing.T) {
 	}
 	require.Positive(t, scheme.spoilt)
 	require.LessOrEqual(t, scheme.spoilt, 3*faults)
-}
-
-// The next coordinator misses the evidence as it goes round, as one that joins later does.
-func TestCoordinatorThatMissedTheEvidenceIsShownIt(t *testing.T) {
-	t.Parallel()
-	w := servers(t, 28)
-	liar, heir, dupe := w.Coordinator(0), w.Voters(0)[1], w.Voters(0)[9]
-	liar.Intercept(func(to host.Addr, m wire.Message) wire.Message {
-		if p, ok := m.(*wire.Proposal); ok && to.ID == dupe.ID() {
-			return repledged(liar, p, func(b *wire.Block) { b.Time++ })
-		}
-		return m
-	})
-	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
-		switch m.(type) {
-		case *wire.Pledge, *wire.Equivocation:
-			return to != heir.Host
-		}
-		return true
-	})
-	w.serve(5 * time.Second)
-	require.Equal(t, heir, w.Coordinator(0))
-	require.Equal(t, 1, w.seated([]*simring.Peer{liar}))
-	w.Filter(nil)
-	w.serve(time.Minute)
-	require.Zero(t, w.seated([]*simring.Peer{liar}))
 }
 
 // The first liar passes the role on before any other voter holds the entry that it censors.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/evidence"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -17,8 +16,8 @@ const (
 	relayAfter = 300 * time.Millisecond
 )
 
-// equivocate shows about half of the voters another block for each round, properly pledged.
-func equivocate(l *Liar, to host.Addr, m wire.Message) wire.Message {
+// equivocate shows about half of the voters another block for each round.
+func equivocate(_ *Liar, to host.Addr, m wire.Message) wire.Message {
 	p, ok := m.(*wire.Proposal)
 	if !ok || to.ID[0]&1 == 0 {
 		return m
@@ -26,7 +25,6 @@ func equivocate(l *Liar, to host.Addr, m wire.Message) wire.Message {
 	return changed(p, func(p *wire.Proposal) {
 		p.Block.Time++
 		p.Block.Entries = p.Block.Entries[:len(p.Block.Entries)/2]
-		l.pledge(p)
 	})
 }
 
@@ -135,13 +133,7 @@ func pack(l *Liar, to host.Addr, m wire.Message) wire.Message {
 		next.Voters = slices.DeleteFunc(slices.Clone(next.Voters), func(m wire.Member) bool { return slices.Contains(victims, m.ID) })
 		return changed(p, func(p *wire.Proposal) {
 			p.Block.Entries, p.Block.Next = nil, []wire.Cohort{next}
-			l.pledge(p)
 		})
 	}
 	return m
-}
-
-func (l *Liar) pledge(p *wire.Proposal) {
-	p.Pledge.Block = wire.Sum("block", &p.Block)
-	p.Pledge.Signature = l.Signer.Sign(evidence.PledgeClaim(l.Trust, l.self.ID, p.Pledge).Digest)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/evidence"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/liars"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
@@ -82,12 +81,10 @@ func (w *world) nextCoordinators() []*simring.Peer {
 	return slices.DeleteFunc(w.Voters(0), func(p *simring.Peer) bool { return p.Addr().Dial == "" })[:faults]
 }
 
-// repledged is a proposal of another block, properly signed.
-func repledged(by *simring.Peer, p *wire.Proposal, edit func(*wire.Block)) *wire.Proposal {
+// edited is a proposal of another block.
+func edited(p *wire.Proposal, edit func(*wire.Block)) *wire.Proposal {
 	other := *p
 	edit(&other.Block)
-	other.Pledge.Round, other.Pledge.Block = other.Block.Round, wire.Sum("block", &other.Block)
-	other.Pledge.Signature = by.Signer.Sign(evidence.PledgeClaim(by.Trust, by.ID(), other.Pledge).Digest)
 	return &other
 }
 

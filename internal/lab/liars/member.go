@@ -82,7 +82,7 @@ func boast(l *Liar, to host.Addr, m wire.Message) wire.Message {
 	return m
 }
 
-// slander says that honest peers are dead, idle and two-faced.
+// slander says that honest peers are dead and idle.
 func slander(l *Liar, to host.Addr, m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Finding:
@@ -102,13 +102,10 @@ func (l *Liar) accuse(id wire.Hash, victim wire.Key) {
 	}
 	word := wire.Witness{Cohort: id, Accused: victim, Voter: l.self.ID, Time: wire.TimeOf(l.Now())}
 	word.Signature = l.Signer.Sign(evidence.WitnessClaim(l.Trust, word).Digest)
-	framed := &wire.Equivocation{Signer: victim, First: wire.Pledge{Cohort: id}, Second: wire.Pledge{Cohort: id, Block: id}}
-	framed.First.Signature = l.Signer.Sign(evidence.PledgeClaim(l.Trust, victim, framed.First).Digest)
-	framed.Second.Signature = l.Signer.Sign(evidence.PledgeClaim(l.Trust, victim, framed.Second).Digest)
 	for _, member := range cohort.Members() {
 		for _, lie := range []wire.Message{
 			&wire.News{Gone: []wire.Key{victim}}, &wire.Absences{Cohort: id, Absent: []wire.Key{victim}},
-			&wire.Charge{Cohort: id, Accused: victim}, &word, framed,
+			&wire.Charge{Cohort: id, Accused: victim}, &word,
 			&wire.Neglect{Witnesses: slices.Repeat([]wire.Witness{word}, cohort.Faults()+1)},
 		} {
 			if member.ID != l.self.ID {

@@ -98,8 +98,6 @@ func (z *fuzzer) mutant(from *simring.Peer, real wire.Message) wire.Message {
 		mutate(z.random, m)
 	}
 	switch m := m.(type) {
-	case *wire.Proposal:
-		*m = *repledged(from, m, func(*wire.Block) {})
 	case *wire.Ping:
 		if m.Contact != nil {
 			m.Contact = overlay.SignContact(from.Trust, from.Signer, *m.Contact)

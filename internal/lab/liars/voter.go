@@ -24,7 +24,7 @@ func neverVote(_ *Liar, _ host.Addr, m wire.Message) wire.Message {
 // without running the parent. The peer makes the rest.
 func voteBlindly(l *Liar, from host.Sender, m wire.Message) bool {
 	if p, ok := m.(*wire.Proposal); ok && p.Block.Round.Step == 0 {
-		vote := &wire.Vote{Cohort: p.Cohort, Round: p.Block.Round, Height: p.Block.Height, Block: p.Pledge.Block}
+		vote := &wire.Vote{Cohort: p.Cohort, Round: p.Block.Round, Height: p.Block.Height, Block: wire.Sum("block", &p.Block)}
 		l.add(from.Addr, &wire.Ballot{Cohort: p.Cohort, Round: vote.Round, Signature: l.sign(lineage.PurposeVote, vote)})
 	}
 	return true
