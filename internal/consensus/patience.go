@@ -36,7 +36,7 @@ func (r *Replica) quorumRTT() time.Duration {
 }
 
 func (r *Replica) noteProgress() {
-	r.terms.progressed, r.terms.distrust = r.Host.Elapsed(), false
+	r.terms.progressed, r.terms.distrust = r.Host.Elapsed(), r.terms.distrust && r.terms.endOwed
 }
 
 // Complain asks for another coordinator, until a new block is certified.
@@ -44,6 +44,10 @@ func (r *Replica) Complain() {
 	r.terms.distrust = true
 	r.terms.alarm.Within(0)
 }
+
+// ExpectEnd says whether the epoch ought to have ended. While it ought, a coordinator can neither
+// choose its heir nor lift a complaint by certifying other blocks.
+func (r *Replica) ExpectEnd(owed bool) { r.terms.endOwed = owed }
 
 // checkCoordinator complains if there is cause, and sets the alarm for when there next may be.
 func (r *Replica) checkCoordinator() {

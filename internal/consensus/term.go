@@ -37,6 +37,8 @@ type terms struct {
 	began, progressed time.Duration
 	// distrust is set by a fault of the coordinator's, until a block is certified after all.
 	distrust bool
+	// endOwed is set while the epoch ought to end, which no other block makes up for.
+	endOwed bool
 	// attempts counts the rounds of complaints in this term.
 	attempts   int
 	complained time.Duration
@@ -115,6 +117,7 @@ func (r *Replica) onPass(from wire.Key, pass *wire.Pass) {
 	case pass.Term <= r.term || from != r.Coordinator() || pass.Term > r.term+uint64(len(r.cohort.Coordinators())):
 		r.sendNews(from)
 		r.sendFetch(from)
+	case t.endOwed && !r.down(from):
 	case r.cohort.Coordinator(pass.Term) != from && r.distrustsPass(r.cohort.Coordinator(pass.Term)):
 	case len(r.pending) >= maxUncommitted:
 		r.Complain()
