@@ -3,6 +3,7 @@
 package variant
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -18,11 +19,20 @@ type Edit struct{ File, Old, New string }
 
 // Build compiles a main package with edits to files under root. It changes none of them.
 func Build(t *testing.T, main, root string, edits ...Edit) (program string) {
+	return compile(t, []string{"build"}, main, root, edits)
+}
+
+// BuildTests is Build for the tests of a package.
+func BuildTests(t *testing.T, pkg, root string, edits ...Edit) (program string) {
+	return compile(t, []string{"test", "-c", "-vet=off"}, pkg, root, edits)
+}
+
+func compile(t *testing.T, command []string, pkg, root string, edits []Edit) (program string) {
 	dir, replaced := t.TempDir(), map[string]string{}
 	for _, e := range edits {
 		path, err := filepath.Abs(filepath.Join(root, e.File))
 		require.NoError(t, err)
-		source, err := os.ReadFile(path)
+		source, err := os.ReadFile(cmp.Or(replaced[path], path))
 		require.NoError(t, err)
 		require.True(t, strings.Contains(string(source), e.Old), "%s no longer has %q: make this edit in its new form", e.File, e.Old)
 		replaced[path] = filepath.Join(dir, strings.ReplaceAll(e.File, "/", "-"))
@@ -30,9 +40,9 @@ func Build(t *testing.T, main, root string, edits ...Edit) (program string) {
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replaced})
 	require.NoError(t, err)
-	overlayFile, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, filepath.Base(main))
+	overlayFile, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, filepath.Base(pkg))
 	require.NoError(t, os.WriteFile(overlayFile, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlayFile, "-ldflags=-w", "-o", program, main).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", append(command, "-overlay", overlayFile, "-ldflags=-w", "-o", program, pkg)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return program
 }
