@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/backup"
-	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/safefile"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -56,7 +56,7 @@ func (c *exportCommand) toFile(ctx context.Context, export backup.Export) (keys 
 		return 0, err
 	}
 	defer export.Spool.Close()
-	err = jsonfile.Replace(c.Out, jsonfile.Secret, func(out io.Writer) (err error) {
+	err = safefile.Replace(c.Out, safefile.Secret, func(out io.Writer) (err error) {
 		keys, err = export.Run(ctx, out)
 		return err
 	})

@@ -1,5 +1,5 @@
-// Package jsonfile reads and writes the small files that people keep and pass round. A write is
-// durable and all or nothing.
+// Package jsonfile reads and writes the small files that people keep and pass round. It writes
+// through safefile.
 package jsonfile
 
 import (
@@ -10,15 +10,14 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/lanternfield/ringcohort/internal/safefile"
 )
 
 // The modes of files.
 const (
-	Secret fs.FileMode = 0o600
-	Public fs.FileMode = 0o644
+	Secret = safefile.Secret
+	Public = safefile.Public
 )
 
 // Read refuses fields that T lacks, so that a file of another kind is never taken for an empty T.
@@ -54,43 +53,20 @@ func ReadOptional[T any](path string) (*T, error) {
 
 // Write replaces a file, and makes its directory, private to its owner, if need be.
 func Write(path string, value any, mode fs.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	return Replace(path, mode, func(w io.Writer) error {
-		encoder := json.NewEncoder(w)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(value)
-	})
-}
-
-// Replace leaves an earlier file as it is until all that write gives is on the disk.
-func Replace(path string, mode fs.FileMode, write func(io.Writer) error) error {
-	dir := filepath.Dir(path)
-	file, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(write(file), file.Chmod(mode), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	parent, err := vfs.Default.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return encodeTo(safefile.Write, path, value, mode)
 }
 
 // Create is Write for a file that must not be there yet, such as a private key.
 func Create(path string, value any, mode fs.FileMode) error {
-	if Exists(path) {
-		return fmt.Errorf("%s is already there, and will not be overwritten: choose another place", path)
+	return encodeTo(safefile.Create, path, value, mode)
+}
+
+func encodeTo(write func(string, []byte, fs.FileMode) error, path string, value any, mode fs.FileMode) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
 	}
-	return Write(path, value, mode)
+	return write(path, append(data, '\n'), mode)
 }
 
 // Exists reports whether there is anything at a path.

@@ -1,7 +1,6 @@
 package jsonfile
 
 import (
-	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -29,19 +28,4 @@ func TestAFileIsReadWholeOrRefused(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 1, got.N)
 	}
-}
-
-func TestAFailedWriteLeavesTheOldFileAndNoOther(t *testing.T) {
-	dir := t.TempDir()
-	path := filepath.Join(dir, "file.json")
-	require.NoError(t, Write(path, sample{1}, Public))
-	require.ErrorIs(t, Replace(path, Public, func(w io.Writer) error {
-		_, _ = io.WriteString(w, "half")
-		return io.ErrShortWrite
-	}), io.ErrShortWrite)
-	got, err := Read[sample](path)
-	require.NoError(t, err)
-	require.Equal(t, 1, got.N)
-	left, _ := os.ReadDir(dir)
-	require.Len(t, left, 1)
 }

@@ -14,10 +14,10 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/real/column"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/safefile"
 )
 
 const (
@@ -70,7 +70,7 @@ func Save(path string, origin Origin, p *plan.Plan, r *record.Record, limit int)
 			break
 		}
 	}
-	return size, 1 << f.Thinning, jsonfile.Replace(path, jsonfile.Public, func(w io.Writer) error { return gob.NewEncoder(w).Encode(&f) })
+	return size, 1 << f.Thinning, safefile.Replace(path, safefile.Public, func(w io.Writer) error { return gob.NewEncoder(w).Encode(&f) })
 }
 
 func open(path string) (*file, error) {

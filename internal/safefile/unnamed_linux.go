@@ -1,0 +1,24 @@
+//go:build linux && !android
+
+package safefile
+
+import (
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// openUnnamed gives a file that goes with its process, however that ends, or nil if dir cannot
+// have one.
+func openUnnamed(dir string) *os.File {
+	if _, err := os.Stat("/proc/self/fd"); err != nil {
+		return nil
+	}
+	file, _ := os.OpenFile(dir, os.O_WRONLY|unix.O_TMPFILE, Secret)
+	return file
+}
+
+func nameUnnamed(file *os.File, name string) error {
+	return unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", file.Fd()), unix.AT_FDCWD, name, unix.AT_SYMLINK_FOLLOW)
+}

@@ -1,0 +1,12 @@
+//go:build !linux || android
+
+package safefile
+
+import (
+	"errors"
+	"os"
+)
+
+func openUnnamed(string) *os.File { return nil }
+
+func nameUnnamed(*os.File, string) error { return errors.ErrUnsupported }
