@@ -48,6 +48,8 @@ type Config struct {
 	Join                 []string
 	Capacity             uint64
 	UploadBytesPerSecond uint64
+	// Metered marks a link that is paid for by the byte. Such a peer offers to store nothing.
+	Metered bool
 	// StagedBytes bounds the committed changes that wait in memory to be written together.
 	StagedBytes int
 	Log         *slog.Logger
@@ -116,7 +118,7 @@ func New(config Config) *Node {
 	n.loadHoldings()
 	n.planner = placement.New(placement.Config{
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Card: n.Card,
-		Overlay: n.overlay, Holdings: holdings{n}, Capacity: n.Capacity, Damping: n.Damping,
+		Overlay: n.overlay, Holdings: holdings{n}, Capacity: n.Capacity, Metered: n.Metered, Damping: n.Damping,
 	})
 	n.Host.After(time.Second+time.Duration(n.Host.Rand().Int64N(int64(upkeepGap))), n.upkeep)
 	return n

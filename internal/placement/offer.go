@@ -38,6 +38,8 @@ type offer struct {
 	capacity    uint64
 	storedBytes uint64
 	full        bool
+	// metered hides the reach without changing it, so that it is offered again on another link.
+	metered bool
 	// short times this peer's holding more than its budget has room for, and roomyBudget is the
 	// last budget that had room.
 	short       spell
@@ -81,7 +83,12 @@ func (p *Planner) publish() {
 }
 
 // Reach is the share of the ring that this peer offers to store.
-func (p *Planner) Reach() float64 { return p.offer.control.Reach }
+func (p *Planner) Reach() float64 {
+	if p.offer.metered {
+		return 0
+	}
+	return p.offer.control.Reach
+}
 
 // SetCapacity changes the budget. Reach follows once the change has lasted.
 func (p *Planner) SetCapacity(bytes uint64) {
@@ -141,7 +148,7 @@ func (p *Planner) steadyBudget() uint64 {
 // reviewOffer keeps the offer in line with the budget, and says how soon to look again.
 func (p *Planner) reviewOffer(seats []Seat) time.Duration {
 	o, now := &p.offer, p.host.Elapsed()
-	c := circumstances{now: now, budget: float64(p.roomBytes(1)), limit: p.Reach(), unsure: p.wideLoss.on}
+	c := circumstances{now: now, budget: float64(p.roomBytes(1)), limit: o.control.Reach, unsure: p.wideLoss.on}
 	p.steadyBudget() // to note a dip
 	var bytes, share, widest float64
 	o.stuck = nil
@@ -176,7 +183,7 @@ func (p *Planner) reviewOffer(seats []Seat) time.Duration {
 		c.limit = reachCap(p.settings(), size.Peers)
 	}
 	if o.Provisional && size.Known {
-		o.Provisional, o.control.Reach = false, min(p.Reach(), c.limit)
+		o.Provisional, o.control.Reach = false, min(o.control.Reach, c.limit)
 		p.publish()
 	}
 	if widest > 0 {

@@ -52,6 +52,8 @@ type Config struct {
 	Holdings Holdings
 	// Capacity is the most that the peer may store. 0 means DefaultCapacity.
 	Capacity uint64
+	// Metered makes the peer offer nothing.
+	Metered bool
 	// Damping is nil except in experiments.
 	Damping *Damping
 }
@@ -89,6 +91,7 @@ func New(c Config) *Planner {
 		p.damping = &defaultDamping
 	}
 	p.alarm = host.NewAlarm(p.host, p.tick)
+	p.offer.metered = c.Metered
 	p.startOffer(c.Capacity)
 	p.alarm.Within(0)
 	return p

@@ -230,3 +230,9 @@ func (p *Planner) Copiers(cohort wire.Hash) (ids []wire.Key) {
 	}
 	return ids
 }
+
+// Invited reports whether this voter wants a peer to copy a cohort's arc.
+func (p *Planner) Invited(cohort wire.Hash, peer wire.Key) bool {
+	t := p.tenureOf(cohort)
+	return t != nil && has(p.strangers(t, func(id wire.Key) bool { return !t.cohort.Has(id) }), peer)
+}
