@@ -6,12 +6,8 @@ import "github.com/lanternfield/ringcohort/internal/wire"
 // would let an attempt from a fast clock apply twice. So a memo that is kept for long pays rent
 // instead: it counts against its app's quota, as a key does.
 
-const (
-	// rentedMemos is the first version of the rules that charges for long memos.
-	rentedMemos = 3
-	// rentFree is longer than any request needs whose date is within half an hour of the ring's.
-	rentFree = 2 * Memory
-)
+// rentFree is longer than any request needs whose date is within half an hour of the ring's.
+const rentFree = 2 * Memory
 
 // rentOf depends on the memo alone, so that dropping one gives back what saving it took. Deadline
 // and Floor are never more than MaxLife past a block that saved it.
@@ -23,14 +19,14 @@ func rentOf(m *wire.Memo, stored int) int64 {
 }
 
 func (b *block) chargeRent(memoKey []byte, growth int64) {
-	if growth != 0 && b.Rules >= rentedMemos {
+	if growth != 0 {
 		b.chargeApp(idOf(memoKey, 0), positionOf(memoKey), growth)
 	}
 }
 
 // cannotPayRent refuses an attempt that could make or prolong a long memo, if there is no room left.
 func (p *part) cannotPayRent() bool {
-	if p.Rules < rentedMemos || p.expiry() <= p.Time.Add(rentFree) {
+	if p.expiry() <= p.Time.Add(rentFree) {
 		return false
 	}
 	failed := p.roomFor(1)

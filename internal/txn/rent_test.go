@@ -96,13 +96,3 @@ func TestOnlyARequestDatedFarAheadNeedsRoomForItsMemo(t *testing.T) {
 	first.Attempt++
 	a.expect(wire.VerdictDuplicate, first)
 }
-
-func TestOlderRulesChargeNoRent(t *testing.T) {
-	a, _, x, _ := twoArcs(t)
-	a.Rules = 2
-	a.Become(a.Grant.Card.App, smallQuota)
-	for range 100 {
-		a.expect(wire.VerdictCommitted, ahead(a.stash(x), farAhead))
-	}
-	a.do(put(x, "1"))
-}

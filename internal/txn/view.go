@@ -7,10 +7,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// foreseeable is the first version of the rules in which a resolution does the same to its keys
-// whichever block it is in, and whatever other adds come first.
-const foreseeable = 2
-
 // Resolution is one transaction of an admitted StepResolve entry.
 type Resolution struct {
 	Entry *wire.Entry
@@ -34,7 +30,7 @@ type View struct {
 // Answer runs a query. It is not ok while an intent is in the way, or if the query is malformed.
 func (v *View) Answer(q *wire.Query) (wire.Answer, bool) {
 	answer, ok := Answer(v.State, v.At.Arc, q)
-	if ok || v.At.Rules < foreseeable || slices.ContainsFunc(q.Ops, isListing) || validateQuery(v.At.Arc, q) != nil {
+	if ok || slices.ContainsFunc(q.Ops, isListing) || validateQuery(v.At.Arc, q) != nil {
 		return answer, ok
 	}
 	if v.ahead == nil {

@@ -40,19 +40,6 @@ func TestAGetSeesPastDecidedIntents(t *testing.T) {
 	}
 }
 
-func TestRules1GiveAnAddItsVersionWhenItIsResolved(t *testing.T) {
-	a, b, x, y := twoArcs(t)
-	a.Rules = 1
-	request := a.request(add(x, 1), add(y, 1))
-	a.expect(wire.VerdictYes, request)
-	yes := b.expect(wire.VerdictYes, request)
-	resolution := txn.Unsigned(wire.StepResolve, request, txn.Evidence(&yes))
-	_, ok := a.View(resolution).Answer(a.query(get(x)))
-	require.False(t, ok)
-	a.Commit(resolution)
-	require.Equal(t, a.Height<<16+1, a.read(get(x)).Version)
-}
-
 // A coordinator may answer a get and then leave it out of the round, for want of room. Voters
 // never see that get, and refuse the whole round if another answer rested on it.
 func TestAListingDoesNotRestOnAnEarlierGet(t *testing.T) {

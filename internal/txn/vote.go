@@ -242,15 +242,11 @@ func (p *part) commitIntent() {
 	// A later add may have been applied first. Its version can stay, since nobody has been shown
 	// the counter while this one was pending.
 	for i := range p.cells {
-		switch c := &p.cells[i]; {
-		case c.want.Mode != wire.ModeAdd:
-		case p.Rules >= foreseeable:
+		if c := &p.cells[i]; c.want.Mode == wire.ModeAdd {
 			c.head.Version = max(c.head.Version, before[i])
-		default:
-			c.head.Version = p.nextStamp()
 		}
 	}
-	p.stamps++
+	p.stamps++ // unused, but the versions that stored blocks gave out count it
 	p.result.Shared = true
 	p.apply()
 	for i := range p.memos {

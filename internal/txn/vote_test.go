@@ -153,3 +153,13 @@ func TestAResendFromAFastClockCannotApplyLater(t *testing.T) {
 	a.Time = early.Born
 	a.expect(wire.VerdictDuplicate, early)
 }
+
+// Stored blocks are run again after an upgrade, and must give the versions that were signed.
+func TestAResolutionUsesUpOneVersion(t *testing.T) {
+	a, b, x, y := twoArcs(t)
+	request := a.request(add(x, 1), add(y, 1))
+	a.expect(wire.VerdictYes, request)
+	yes := b.expect(wire.VerdictYes, request)
+	receipts := a.Commit(txn.Unsigned(wire.StepResolve, request, txn.Evidence(&yes)), a.Vote(a.request(add(x, 1))))
+	require.Equal(t, a.Height<<16+2, resultOf(receipts[1]).Ops[0].Version)
+}
