@@ -45,6 +45,24 @@ An ask needed only the order, which every member is shown. Tests gave one lying 
 | Names the highest certificate and withholds the block | The others try one source every few seconds, and miss the honest holder | They also ask each holder that the canvass names |
 | Gives the canvass false addresses | The last teller won | Tellers take turns, and a member's own word stands |
 
+## Cues without dates
+
+Ordering cues by the steward's clock meant that one cue dated a year ahead silenced the arc for a year, and a clock that was
+behind silenced the second run. Three replacements were argued, and the last was built.
+
+| Order cues by | Why not |
+|---|---|
+| Date, ignoring those ahead of the holder's clock | A phone that thinks it is 1970 then obeys nothing |
+| One number, a step above the highest that survivors report | A liar reports the largest number there is |
+| Each holder's own count of the times it was told to settle | Chosen: only the holder raises it, by one, and only a steward can make it |
+
+A holder has to report that count, and that report turned out to be what `recover` lacked elsewhere: a way to learn who
+survives without halting them. Before, a refusal for too few survivors came after they had halted for good.
+
+A relay used to pass a cue on only the first time that it saw it, and only from a non-peer. A survivor near the steward
+could deliver each cue first, and then 5 of 11 honest survivors named the last block. Now the cue names the key that the steward
+connects with, and every copy from that key is passed on: 11 of 11.
+
 ## Which cohort a checkpoint names
 
 A proof must begin at the checkpoint's anchor, but holders drop links that their path can do without, and keep only the

@@ -47,18 +47,21 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("order to halt arc %s in generation %d\n", order.Halt.Arc.Arc, order.Halt.Generation)
-	if missing > 0 || len(order.Endorsements) > 1 {
+	if missing > 0 {
 		if err := jsonfile.Write(c.Order, order, jsonfile.Public); err != nil {
 			return err
 		}
-	}
-	if missing > 0 {
 		fmt.Printf("%d more must sign. The next steward runs: ringcohort recover %s --steward DIR\n", missing, c.Order)
 		return nil
 	}
-	draft, err := s.DraftRevival(ctx, c.access(), order)
+	draft, err := s.DraftRevival(ctx, c.access(), order, c.AcceptLoss)
 	if err != nil {
 		return err
+	}
+	if len(order.Endorsements) > 1 {
+		if err := jsonfile.Write(c.Order, order, jsonfile.Public); err != nil {
+			return err
+		}
 	}
 	if err := c.weigh(s, draft); err != nil {
 		return err
@@ -81,8 +84,7 @@ func (f lossFlag) weigh(s *steward.Steward, draft *steward.Draft) error {
 	case f.AcceptLoss:
 		fmt.Println("  saved writes may be lost")
 	default:
-		return fmt.Errorf("it takes %d more surviving voters to be sure of every saved write: "+
-			"start more of them and run `ringcohort recover` again, or add --accept-loss", -plan.Bears)
+		return steward.TooFew(plan.Bears)
 	}
 	return nil
 }

@@ -87,6 +87,45 @@ func TestTooFewSurvivorsNeedLossToBeAccepted(test *testing.T) {
 	require.Equal(t, "w", strings.TrimSpace(t.run("get k --app app.json --timeout 30s --via %s", ring.Peers[3].Addr)))
 }
 
+func TestARefusedRecoveryHaltsNobody(test *testing.T) {
+	test.Parallel()
+	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0))})
+	t := terminal{test, ring.Dir}
+	t.run("put k v --app app.json --timeout 30s")
+	for i := 1; i < 4; i++ {
+		require.NoError(t, ring.Stop(i))
+	}
+	t.refused("recover * --steward steward --timeout 2s", "has halted none")
+	require.NotContains(t, t.run("status --home %s", ring.Peers[0].Home), "halted")
+	require.NoError(t, errors.Join(ring.Restart(1), ring.Restart(2)))
+	t.run("put k w --app app.json --timeout 30s") // which takes the survivor's vote
+	t.refused("recover * --steward steward --timeout 2s", "needs no recovery")
+}
+
+func TestAnInterruptedRecoveryCanBeFinishedOnceTheArcServesAgain(test *testing.T) {
+	test.Parallel()
+	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0))})
+	t := terminal{test, ring.Dir}
+	t.run("put k v --app app.json --timeout 30s")
+	for i := 1; i < 4; i++ {
+		require.NoError(t, ring.Stop(i))
+	}
+	halted := func() bool { return strings.Contains(fmt.Sprint(ring.Running[0].Status().Warnings), "halted") }
+	recovery := t.command("recover * --steward steward --timeout 3s --accept-loss")
+	require.NoError(t, recovery.Start())
+	require.Eventually(t, halted, time.Minute, 10*time.Millisecond)
+	require.NoError(t, recovery.Process.Kill())
+	require.Error(t, recovery.Wait())
+
+	for i := 1; i < 4; i++ {
+		require.NoError(t, ring.Restart(i))
+	}
+	t.run("put k w --app app.json --timeout 30s")
+	require.Contains(t, t.run("recover * --steward steward --timeout 3s"), "4 of 4 voters survive")
+	require.Equal(t, "w", strings.TrimSpace(t.run("get k --app app.json --timeout 30s")))
+	require.Eventually(t, func() bool { return !halted() }, time.Minute, 50*time.Millisecond)
+}
+
 func TestANewStewardsCardWorksAtAPeerThatMissedTheCheckpoint(test *testing.T) {
 	test.Parallel()
 	ring := peertest.Start(test, peertest.Config{Voters: 5, Depth: new(uint8(0))})

@@ -31,6 +31,8 @@ type holding struct {
 	successors map[wire.Hash]uint64
 	// finals are the statements that a halted holding passes on for members that only dial out.
 	finals map[wire.Key]*wire.Final
+	// canvasser is the steward who last sent a cue.
+	canvasser host.Addr
 }
 
 func (h *holding) arc() ring.Arc { return h.cohort.Arc.Arc }

@@ -151,6 +151,8 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 		n.onFinalAsk(from, m)
 	case *wire.Cue:
 		n.onCue(from, m)
+	case *wire.Presence:
+		n.onPresence(from, m)
 	case *wire.Finals:
 		n.onFinals(from, m)
 	case *wire.Located:

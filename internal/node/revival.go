@@ -9,7 +9,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-var cuesPrefix = []byte("nq")
+var turnsPrefix = []byte("nt")
 
 func (h *holding) halted() bool { return h.replica != nil && h.replica.Halted() }
 
@@ -21,37 +21,57 @@ func (n *Node) halt(h *holding) {
 	n.settle.Within(0)
 }
 
-// lastCue is kept on the disk, or a restart would let a liar move a survivor off its last statement.
-func (n *Node) lastCue(arc wire.Arc) *wire.Cue {
-	stored := n.Disk.Get(arc.Key(cuesPrefix))
-	if stored == nil {
-		return nil
+// cueTurn is kept on the disk, or a restart would let a liar move a survivor off its last statement.
+func (n *Node) cueTurn(arc wire.Arc) wire.Turn {
+	turn := wire.Turn{Member: n.self}
+	if stored := n.Disk.Get(arc.Key(turnsPrefix)); stored != nil {
+		kv.MustParse(stored, &turn)
 	}
-	cue := new(wire.Cue)
-	kv.MustParse(stored, cue)
-	return cue
+	return turn
 }
 
-// onCue lets halted holdings catch up, or stops them.
+// onCue lets a halted holding catch up, or stops it, and says that the holding is there.
 func (n *Node) onCue(from host.Sender, cue *wire.Cue) {
-	if !cue.Arc.Valid() || len(n.overlapping(cue.Arc.Arc)) == 0 || !revival.Heeds(n.Trust, cue, n.lastCue(cue.Arc)) {
+	h := n.holdingWhere(func(h *holding) bool { return h.arc().Covers(cue.Arc.Arc) && h.cohort.Generation == cue.Generation })
+	if h == nil || h.replica == nil || !revival.CheckCue(n.Trust, cue) {
 		return
 	}
-	n.Disk.Write([]kv.Change{{Key: cue.Arc.Key(cuesPrefix), Value: wire.Append(nil, cue)}})
-	for _, h := range n.overlapping(cue.Arc.Arc) {
-		if h.cohort.Generation == cue.Generation {
-			n.passOn(from, h, cue)
-			if h.halted() {
-				h.replica.Thaw(!cue.Settle)
-			}
+	if from.ID == cue.Asker {
+		h.canvasser = from.Addr
+		n.passOn(h, cue)
+	}
+	turn := n.cueTurn(cue.Arc)
+	if cue.Kind != wire.CueCount && revival.TurnIn(cue, n.self) == turn.Number {
+		if h.halted() {
+			h.replica.Thaw(cue.Kind == wire.CueCatchUp)
 		}
+		if cue.Kind == wire.CueSettle {
+			turn.Number++
+			n.Disk.Write([]kv.Change{{Key: cue.Arc.Key(turnsPrefix), Value: wire.Bytes(&turn)}})
+		}
+	}
+	presence := &wire.Presence{
+		Arc: cue.Arc, Generation: cue.Generation, Asker: cue.Asker, Turn: turn, Blank: h.replica.Blank(), Halted: h.halted(),
+	}
+	if final := h.replica.Final(); final != nil {
+		presence.Next = final.Tip.Next
+	}
+	revival.SignPresence(n.Trust, n.Signer, presence)
+	n.Host.Send(from.Addr, presence)
+}
+
+// onPresence hands the steward the answer of a member that only dials out.
+func (n *Node) onPresence(from host.Sender, m *wire.Presence) {
+	h := n.holdingAt(m.Arc.Start)
+	if h != nil && h.canvasser.ID == m.Asker && from.ID == m.Turn.Member && h.cohort.Has(from.ID) && m.Msgsize() <= maxParkedBytes {
+		n.Host.Send(h.canvasser, m)
 	}
 }
 
 // passOn hands what a steward sent to the members that it cannot dial.
-func (n *Node) passOn(from host.Sender, h *holding, m wire.Message) {
+func (n *Node) passOn(h *holding, m wire.Message) {
 	for _, member := range h.cohort.Members() {
-		if !from.IsPeer() && !member.Public && member.ID != n.self {
+		if !member.Public && member.ID != n.self {
 			n.send(member.ID, m)
 		}
 	}
@@ -77,7 +97,9 @@ func (n *Node) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 		}
 		n.halt(h)
 	}
-	n.passOn(from, h, ask)
+	if !from.IsPeer() {
+		n.passOn(h, ask)
+	}
 	r := h.replica
 	r.Approach(ask.Holder, ask.High)
 	if h.replica != r {

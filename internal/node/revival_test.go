@@ -31,11 +31,13 @@ type steward struct {
 	canvass *revival.Canvass
 }
 
-func (w *world) newSteward(key string) *steward {
+func (w *world) newSteward(key string) *steward { return w.newStewardWithClock(key, 0) }
+
+func (w *world) newStewardWithClock(key string, offset time.Duration) *steward {
 	trust, err := identity.NewTrust(w.Genesis.Scheme, w.Genesis.Founding.Charter)
 	require.NoError(w.t, err)
 	s := &steward{world: w, trust: trust, at: w.app.Position(key)}
-	s.host = w.World.Add(sim.HostConfig{Name: "steward", Grant: &w.Genesis.App("steward").Grant})
+	s.host = w.World.Add(sim.HostConfig{Name: "steward", Grant: &w.Genesis.App("steward").Grant, ClockOffset: offset})
 	s.host.Start(func(host.Host, kv.Disk) host.Machine { return s })
 	return s
 }
@@ -64,7 +66,8 @@ func (s *steward) tellAll(m wire.Message) (hints []wire.Hint) {
 func (s *steward) begin(root identity.Signer, life time.Duration, seeds []wire.Hint) {
 	halt := wire.Halt{Arc: s.lost.Arc, Generation: s.lost.Generation, Expires: wire.TimeOf(s.Now().Add(life))}
 	order := &wire.SignedHalt{Halt: halt, Endorsements: []wire.Endorsement{{Root: s.Genesis.Root.Key(), Signature: root.Sign(s.trust.HaltDigest(&halt))}}}
-	s.canvass = revival.NewCanvass(s.host.Process(), s.trust, root, order, s.lost.Cohort, seeds)
+	s.canvass = revival.NewCanvass(s.host.Process(), s.trust, s.host.Addr().ID, root, s.lost.Cohort, seeds)
+	s.canvass.Halt(order)
 }
 
 func (s *steward) halt(root identity.Signer, life time.Duration) []wire.Final {
@@ -273,14 +276,14 @@ func TestRecoveryKeepsAWriteThatNoSurvivorKnewWasCommitted(t *testing.T) {
 }
 
 // impersonate has a member that is shown the order ask the others as the stewards do, many times
-// a second, with whatever settle says, and play them the stewards' first cue again.
-func (w *world) impersonate(liar *simring.Peer, settle bool, pass func(m wire.Message) bool) {
+// a second, play them the stewards' first cue again, and forge one of the given kind.
+func (w *world) impersonate(liar *simring.Peer, kind wire.CueKind, pass func(m wire.Message) bool) {
 	var ask *wire.FinalAsk
 	var cue *wire.Cue
 	w.pass = func(_, _ *sim.Host, m wire.Message) bool {
 		switch m := m.(type) {
 		case *wire.FinalAsk:
-			ask = &wire.FinalAsk{Order: m.Order, Cohort: m.Cohort, Settle: settle}
+			ask = &wire.FinalAsk{Order: m.Order, Cohort: m.Cohort}
 		case *wire.Cue:
 			cue = cmp.Or(cue, m)
 		}
@@ -294,7 +297,10 @@ func (w *world) impersonate(liar *simring.Peer, settle bool, pass func(m wire.Me
 			}
 			if p != liar && cue != nil {
 				forged := *cue
-				forged.Time, forged.Settle = wire.TimeOf(w.Now()), settle
+				forged.Kind, forged.Turns = kind, nil
+				if kind == wire.CueCatchUp {
+					forged.Turns = []wire.Turn{{Member: p.ID(), Number: 1}}
+				}
 				liar.Process().Send(p.Addr(), cue)
 				liar.Process().Send(p.Addr(), &forged)
 			}
@@ -314,7 +320,7 @@ func TestALiarWithTheOrderCannotKeepSurvivorsApart(t *testing.T) {
 	w.Run(time.Second)
 	killAll(lost)
 	catchUpFrom := w.Elapsed() + 3*time.Second // once the order has gone round
-	w.impersonate(liar, true, func(m wire.Message) bool {
+	w.impersonate(liar, wire.CueSettle, func(m wire.Message) bool {
 		_, isChain := m.(*wire.Chain)
 		return !isChain || w.Elapsed() > catchUpFrom
 	})
@@ -337,7 +343,7 @@ func TestALiarWithTheOrderCannotMoveSurvivorsOffTheirStatements(t *testing.T) {
 	w.put("k", "lost")
 	killAll(lost)
 	restartAll(survivors)
-	w.impersonate(survivors[0], false, func(wire.Message) bool { return true })
+	w.impersonate(survivors[0], wire.CueCatchUp, func(wire.Message) bool { return true })
 	s := w.newSteward("k")
 	plan := s.plan()
 

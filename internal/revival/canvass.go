@@ -17,21 +17,23 @@ const (
 	SettleTime = 5 * askEvery
 )
 
-// Canvass is a host.Machine that halts a cohort's members and gathers their statements. It keeps
-// telling them of the highest certificate, so that the honest ones come to name one tip.
+// Canvass is a host.Machine that counts a cohort's members, and then halts them and gathers their
+// statements. It keeps telling them of the highest certificate, so that the honest come to name one tip.
 type Canvass struct {
 	host  host.Host
 	trust *identity.Trust
 	root  identity.Signer
-	order *wire.SignedHalt
 	lost  *lineage.Cohort
 	alarm *host.Alarm
+	// order is nil until Halt.
+	order *wire.SignedHalt
+	// cue is what the members are told, but for its turns and signature.
+	cue wire.Cue
 
-	addrs  map[wire.Key][]hearsay
-	finals map[wire.Key]*wire.Final
-	turn   int
-	settle bool
-	cued   wire.Time
+	addrs   map[wire.Key][]hearsay
+	present map[wire.Key]*wire.Presence
+	finals  map[wire.Key]*wire.Final
+	round   int
 }
 
 // hearsay is where one peer says that a member listens.
@@ -40,10 +42,14 @@ type hearsay struct {
 	addr   string
 }
 
-// NewCanvass starts at once, from any peers' addresses, and runs until it is stopped. root is the
-// key of the steward who runs it.
-func NewCanvass(h host.Host, t *identity.Trust, root identity.Signer, order *wire.SignedHalt, lost *lineage.Cohort, seeds []wire.Hint) *Canvass {
-	c := &Canvass{host: h, trust: t, root: root, order: order, lost: lost, addrs: map[wire.Key][]hearsay{}, finals: map[wire.Key]*wire.Final{}}
+// NewCanvass starts to count at once, from any peers' addresses, and runs until it is stopped. self
+// is the key that h connects with, and root that of the steward who runs it.
+func NewCanvass(h host.Host, t *identity.Trust, self wire.Key, root identity.Signer, lost *lineage.Cohort, seeds []wire.Hint) *Canvass {
+	c := &Canvass{
+		host: h, trust: t, root: root, lost: lost,
+		cue:   wire.Cue{Arc: lost.Arc, Generation: lost.Generation, Kind: wire.CueCount, Asker: self, Root: root.Key()},
+		addrs: map[wire.Key][]hearsay{}, present: map[wire.Key]*wire.Presence{}, finals: map[wire.Key]*wire.Final{},
+	}
 	c.alarm = host.NewAlarm(h, c.askAll)
 	for _, seed := range seeds {
 		c.locate(host.Addr{ID: seed.ID, Dial: seed.Addr})
@@ -52,9 +58,15 @@ func NewCanvass(h host.Host, t *identity.Trust, root identity.Signer, order *wir
 	return c
 }
 
+// Halt shows the members the order, which cannot be undone, and has them catch up with each other.
+func (c *Canvass) Halt(order *wire.SignedHalt) {
+	c.order, c.cue.Kind = order, wire.CueCatchUp
+	c.alarm.Within(0)
+}
+
 // Settle has the members stay where they are. Their statements are their last after SettleTime.
 func (c *Canvass) Settle() {
-	c.settle = true
+	c.cue.Kind = wire.CueSettle
 	c.alarm.Within(0)
 }
 
@@ -67,24 +79,39 @@ func (c *Canvass) locate(to host.Addr) {
 
 func (c *Canvass) askAll() {
 	c.alarm.Within(askEvery)
-	c.turn++
-	ask := &wire.FinalAsk{Order: *c.order, Cohort: c.lost.ID, Settle: c.settle}
-	// Holders take turns, since the one with the highest certificate may be withholding its block.
-	if statements := c.Statements(); len(statements) > 0 {
-		holder := &statements[c.turn%len(statements)]
-		ask.High, ask.Holder = holder.High, holder.Member
-	}
-	c.cued = max(c.cued+1, wire.TimeOf(c.host.Now()))
-	cue := &wire.Cue{Arc: c.lost.Arc, Generation: c.lost.Generation, Time: c.cued, Settle: c.settle, Root: c.root.Key()}
-	cue.Signature = c.root.Sign(cueDigest(c.trust, *cue))
+	c.round++
+	cue := c.cue
 	for _, member := range c.lost.Members() {
-		if member.Public {
-			to := host.Addr{ID: member.ID, Dial: c.addr(member.ID)}
-			c.host.Send(to, cue)
-			c.host.Send(to, ask)
-			c.locate(to)
+		if presence := c.present[member.ID]; presence != nil {
+			cue.Turns = append(cue.Turns, presence.Turn)
 		}
 	}
+	cue.Signature = c.root.Sign(cueDigest(c.trust, cue))
+	ask := c.ask()
+	for _, member := range c.lost.Members() {
+		if !member.Public {
+			continue
+		}
+		to := host.Addr{ID: member.ID, Dial: c.addr(member.ID)}
+		c.host.Send(to, &cue)
+		if ask != nil {
+			c.host.Send(to, ask)
+		}
+		c.locate(to)
+	}
+}
+
+func (c *Canvass) ask() *wire.FinalAsk {
+	if c.order == nil {
+		return nil
+	}
+	ask := &wire.FinalAsk{Order: *c.order, Cohort: c.lost.ID}
+	// Holders take turns, since the one with the highest certificate may be withholding its block.
+	if statements := c.Statements(); len(statements) > 0 {
+		holder := &statements[c.round%len(statements)]
+		ask.High, ask.Holder = holder.High, holder.Member
+	}
+	return ask
 }
 
 // addr takes a member's own word, and until then tries each teller's in turn, since some may lie.
@@ -96,7 +123,7 @@ func (c *Canvass) addr(member wire.Key) string {
 	if len(told) == 0 {
 		return ""
 	}
-	return told[c.turn%len(told)].addr
+	return told[c.round%len(told)].addr
 }
 
 // Statements are the members' latest, in the cohort's order.
@@ -130,12 +157,26 @@ func (c *Canvass) Receive(from host.Sender, m wire.Message) {
 				slices.SortFunc(c.addrs[hint.ID], func(a, b hearsay) int { return bytes.Compare(a.teller[:], b.teller[:]) })
 			}
 		}
+	case *wire.Presence:
+		c.notePresence(m)
 	case *wire.Finals:
 		for i := range m.Statements {
 			if final := &m.Statements[i]; Supersedes(final, c.finals[final.Member]) && Check(c.trust, c.lost, final) == nil {
 				c.finals[final.Member] = final
 			}
 		}
+	}
+}
+
+// notePresence learns no turn once settling has begun, or a liar could save a cue for a later canvass.
+func (c *Canvass) notePresence(m *wire.Presence) {
+	member := m.Turn.Member
+	old := c.present[member]
+	switch {
+	case c.cue.Kind == wire.CueSettle, old != nil && m.Turn.Number < old.Turn.Number:
+	case m.Asker != c.cue.Asker || m.Arc != c.cue.Arc || m.Generation != c.cue.Generation:
+	case c.lost.Has(member) && c.trust.Holds(presenceClaim(c.trust, *m)):
+		c.present[member] = m
 	}
 }
 

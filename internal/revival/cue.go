@@ -12,9 +12,60 @@ func cueDigest(t *identity.Trust, cue wire.Cue) wire.Hash {
 	return t.Digest("cue", &cue)
 }
 
-// Heeds reports whether a cue is a present steward's, and later than the last, which may be nil.
-func Heeds(t *identity.Trust, cue, last *wire.Cue) bool {
-	return (last == nil || cue.Time > last.Time) &&
-		slices.ContainsFunc(t.Charter().Council.Stewards, func(s wire.Steward) bool { return s.Root == cue.Root }) &&
-		t.Verify(identity.Claim{Key: cue.Root, Digest: cueDigest(t, *cue), Signature: cue.Signature})
+// CheckCue reports whether a present steward signed a cue.
+func CheckCue(t *identity.Trust, cue *wire.Cue) bool {
+	return t.IsSteward(cue.Root) && t.Holds(identity.Claim{Key: cue.Root, Digest: cueDigest(t, *cue), Signature: cue.Signature})
+}
+
+// TurnIn is the turn of a member that a cue is good for.
+func TurnIn(cue *wire.Cue, member wire.Key) uint64 {
+	i := slices.IndexFunc(cue.Turns, func(turn wire.Turn) bool { return turn.Member == member })
+	if i < 0 {
+		return 0
+	}
+	return cue.Turns[i].Number
+}
+
+// SignPresence completes a holder's answer to a cue.
+func SignPresence(t *identity.Trust, signer identity.Signer, presence *wire.Presence) {
+	presence.Signature = signer.Sign(presenceClaim(t, *presence).Digest)
+}
+
+func presenceClaim(t *identity.Trust, presence wire.Presence) identity.Claim {
+	claim := identity.Claim{Key: presence.Turn.Member, Signature: presence.Signature}
+	presence.Signature = wire.Signature{}
+	claim.Digest = t.Digest("presence", &presence)
+	return claim
+}
+
+// Headcount is what a recovery could expect, judged before anyone is halted.
+type Headcount struct {
+	// Present counts the members that answered, and Halted those that an earlier order stopped.
+	Present, Halted int
+	// Survivors and Bears are as in a Plan.
+	Survivors, Bears int
+}
+
+// Headcount weighs the answers to cues so far.
+func (c *Canvass) Headcount() Headcount {
+	count := Headcount{Present: len(c.present)}
+	var survivors []wire.Key
+	var next []wire.Cohort
+	named := map[wire.Hash]int{}
+	for member, presence := range c.present {
+		if presence.Halted {
+			count.Halted++
+		}
+		if !presence.Blank {
+			survivors = append(survivors, member)
+		}
+		// A handoff is not proved here, so a few liars must not be able to invent one.
+		id := (&wire.Tip{Next: presence.Next}).Hash()
+		named[id]++
+		if 2*named[id] > len(c.present) {
+			next = presence.Next
+		}
+	}
+	count.Survivors, count.Bears = bound(c.lost, next, survivors)
+	return count
 }

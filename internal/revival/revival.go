@@ -91,22 +91,33 @@ func NewPlan(t *identity.Trust, lost *lineage.Cohort, statements []wire.Final) (
 }
 
 func (p *Plan) count() {
-	p.Survivors = p.survivorsOf(p.Lost)
-	p.Bears = p.Survivors - p.Lost.Faults() - 1
-	// If the tip hands over, the next cohort may have begun without these members.
-	for _, record := range p.Tip.Next {
-		next := &lineage.Cohort{Cohort: record}
-		p.Bears = min(p.Bears, p.survivorsOf(next)-next.Faults()-1)
-	}
-}
-
-func (p *Plan) survivorsOf(cohort *lineage.Cohort) (n int) {
+	var survivors []wire.Key
 	for i := range p.Statements {
-		if final := &p.Statements[i]; !final.Blank && cohort.Seat(final.Member) >= 0 {
-			n++
+		if final := &p.Statements[i]; !final.Blank {
+			survivors = append(survivors, final.Member)
 		}
 	}
-	return n
+	p.Survivors, p.Bears = bound(p.Lost, p.Tip.Next, survivors)
+}
+
+// bound counts the voters among some survivors, and how many of them may lie. If the tip hands over
+// to next, those cohorts may have begun without these members.
+func bound(lost *lineage.Cohort, next []wire.Cohort, survivors []wire.Key) (voters, bears int) {
+	votersOf := func(cohort *lineage.Cohort) (n int) {
+		for _, id := range survivors {
+			if cohort.Seat(id) >= 0 {
+				n++
+			}
+		}
+		return n
+	}
+	voters = votersOf(lost)
+	bears = voters - lost.Faults() - 1
+	for _, record := range next {
+		cohort := &lineage.Cohort{Cohort: record}
+		bears = min(bears, votersOf(cohort)-cohort.Faults()-1)
+	}
+	return voters, bears
 }
 
 func (p *Plan) compare(other *Plan) int {

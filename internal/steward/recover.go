@@ -82,14 +82,14 @@ func (s *Steward) Refresh(ctx context.Context, access Access, draft *Draft) erro
 	return s.adopt(v.trust.Chain())
 }
 
-// DraftOrder makes an unsigned order for an arc that has a holder left and does not answer.
+// DraftOrder makes an unsigned order for an arc that has a holder left and needs recovering.
 func (s *Steward) DraftOrder(ctx context.Context, access Access, arc ring.Arc) (*Order, error) {
 	v, err := s.visit(access)
 	if err != nil {
 		return nil, err
 	}
 	defer v.loop.Close()
-	lost, err := v.lost(ctx, access.patience(), arc)
+	lost, _, err := s.muster(ctx, v, access.patience(), arc)
 	if err != nil {
 		return nil, err
 	}
@@ -97,23 +97,44 @@ func (s *Steward) DraftOrder(ctx context.Context, access Access, arc ring.Arc) (
 	return &Order{SignedHalt: wire.SignedHalt{Halt: halt}, Earlier: v.trust.Chain()}, nil
 }
 
-// lost finds an arc's newest cohort, and makes sure that it does not serve.
-func (v *visit) lost(ctx context.Context, patience time.Duration, arc ring.Arc) (*lineage.Proved, error) {
+// muster finds an arc's newest cohort, and begins to count its members. It refuses an arc that
+// serves, unless a recovery was begun and has left some of them halted.
+func (s *Steward) muster(ctx context.Context, v *visit, patience time.Duration, arc ring.Arc) (*lineage.Proved, *revival.Canvass, error) {
+	root, err := s.signer(rootFile)
+	if err != nil {
+		return nil, nil, err
+	}
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if _, err := v.read(waiting, arc); err == nil {
-		return nil, fmt.Errorf("arc %s answers with proof, and needs no recovery", arc)
-	}
+	_, err = v.read(waiting, arc)
+	serves := err == nil
 	waiting, cancel = context.WithTimeout(ctx, patience)
 	defer cancel()
 	d, err := v.await(waiting, func(done func(courier.Delivery)) *courier.Errand { return v.Locate(arc.Start, true, done) })
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("no holder of arc %s answered; start one that accepts connections, and give its address with --via: %w", arc, err)
+		return nil, nil, fmt.Errorf("no holder of arc %s answered; start one that accepts connections, and give its address with --via: %w", arc, err)
 	case d.Cohort.Arc.Arc != arc:
-		return nil, fmt.Errorf("the ring has no arc %s: its first keys lie in arc %s", arc, d.Cohort.Arc.Arc)
+		return nil, nil, fmt.Errorf("the ring has no arc %s: its first keys lie in arc %s", arc, d.Cohort.Arc.Arc)
 	}
-	return d.Cohort, nil
+	lost := d.Cohort
+	var c *revival.Canvass
+	v.loop.Call(func() {
+		c = revival.NewCanvass(v.loop, v.trust, v.self, root, lost.Cohort, slices.Concat(v.holders, v.seeds))
+		v.also = c
+	})
+	if !serves {
+		return lost, c, nil
+	}
+	var count revival.Headcount
+	v.until(ctx, patience, func() bool {
+		count = c.Headcount()
+		return count.Halted > 0 || count.Present == len(lost.Members())
+	})
+	if count.Halted == 0 {
+		return nil, nil, fmt.Errorf("arc %s answers with proof, and needs no recovery", arc)
+	}
+	return lost, c, nil
 }
 
 // SignOrder adds this steward's signature, and says how many more are needed.
@@ -144,24 +165,37 @@ func (s *Steward) SignOrder(order *Order) (missing int, err error) {
 	return missing - 1, nil
 }
 
-// DraftRevival halts an arc's survivors for good, and drafts the checkpoint that revives it.
-func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order) (*Draft, error) {
+// DraftRevival halts an arc's survivors for good, and drafts the checkpoint that revives it. It
+// first looks for every reason to refuse, and then halts nobody.
+func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order, acceptLoss bool) (*Draft, error) {
 	v, err := s.visit(access)
 	if err != nil {
 		return nil, err
 	}
 	defer v.loop.Close()
-	lost, err := v.lost(ctx, access.patience(), order.Halt.Arc.Arc)
+	lost, c, err := s.muster(ctx, v, access.patience(), order.Halt.Arc.Arc)
 	if err != nil {
 		return nil, err
 	}
-	root, err := s.signer(rootFile)
-	if err != nil {
+	if err := s.mayHalt(ctx, v, access.patience(), order, lost.Cohort); err != nil {
 		return nil, err
 	}
-	plan, peers, err := v.canvass(ctx, access.patience(), root, &order.SignedHalt, lost.Cohort)
+	var count revival.Headcount
+	v.until(ctx, access.patience(), func() bool {
+		count = c.Headcount()
+		return count.Bears >= 0 || acceptLoss && count.Present > 0
+	})
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case count.Present == 0:
+		return nil, fmt.Errorf("no holder of arc %s answered this steward, who may be off the council", lost.Arc.Arc)
+	case count.Bears < 0 && !acceptLoss:
+		return nil, fmt.Errorf("%d of %d voters survive, and this run has halted none: %w", count.Survivors, len(lost.Voters), TooFew(count.Bears))
+	}
+	plan, peers, err := v.canvass(ctx, access.patience(), c, &order.SignedHalt, lost.Cohort)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; survivors may have halted, so run `ringcohort recover` again", err)
 	}
 	draft, _, err := s.DraftCheckpoint(ctx, access, Changes{revival: plan})
 	if err != nil {
@@ -176,13 +210,46 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order)
 	return draft, nil
 }
 
+// TooFew explains a recovery that bears fewer than no liars.
+func TooFew(bears int) error {
+	return fmt.Errorf("it takes %d more surviving voters to be sure of every saved write: "+
+		"start more of them and run `ringcohort recover` again, or add --accept-loss", -bears)
+}
+
+// mayHalt checks that the checkpoint which ends a recovery could be drafted and signed.
+func (s *Steward) mayHalt(ctx context.Context, v *visit, patience time.Duration, order *Order, lost *lineage.Cohort) error {
+	if lost.Generation != order.Halt.Generation {
+		return fmt.Errorf("the order is for another generation of arc %s, which may have been recovered already", lost.Arc.Arc)
+	}
+	if err := v.trust.CheckHalt(&order.SignedHalt); err != nil {
+		return fmt.Errorf("the council has changed, so draft a new order: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if _, err := v.cohortsIn(ctx, lineage.AnchorAt(v.trust, lost.Arc.Start).Arc.Arc); err != nil {
+		return fmt.Errorf("start a holder of each arc that split from the same one as arc %s: %w", lost.Arc.Arc, err)
+	}
+	others := slices.DeleteFunc(slices.Clone(v.trust.Charter().Anchors), func(a wire.Anchor) bool { return a.Arc.Overlaps(lost.Arc.Arc) })
+	return s.checkNoRecoveryUndone(others)
+}
+
+// checkNoRecoveryUndone refuses anchors that leave out a recovery which this steward has signed
+// lately. Its survivors have halted, and its checkpoint may be complete elsewhere.
+func (s *Steward) checkNoRecoveryUndone(anchors []wire.Anchor) error {
+	for _, revived := range s.known.Revived {
+		recent := time.Since(time.UnixMilli(int64(revived.Signed))).Abs() < orderLife
+		if recent && slices.ContainsFunc(anchors, func(a wire.Anchor) bool {
+			return a.Arc.Overlaps(revived.Arc.Arc) && a.Generation < revived.Generation
+		}) {
+			return fmt.Errorf("this steward has signed a recovery of arc %s, which this checkpoint would undo: finish that first", revived.Arc.Arc)
+		}
+	}
+	return nil
+}
+
 // canvass takes all its patience, since every further survivor bears one more liar.
-func (v *visit) canvass(ctx context.Context, patience time.Duration, root identity.Signer, order *wire.SignedHalt, lost *lineage.Cohort) (*revival.Plan, []wire.Hint, error) {
-	var c *revival.Canvass
-	v.loop.Call(func() {
-		c = revival.NewCanvass(v.loop, v.trust, root, order, lost, slices.Concat(v.holders, v.seeds))
-		v.also = c
-	})
+func (v *visit) canvass(ctx context.Context, patience time.Duration, c *revival.Canvass, order *wire.SignedHalt, lost *lineage.Cohort) (*revival.Plan, []wire.Hint, error) {
+	v.loop.Call(func() { c.Halt(order) })
 	select {
 	case <-ctx.Done():
 		return nil, nil, ctx.Err()

@@ -97,13 +97,8 @@ func (s *Steward) judge(draft *Draft) error {
 		}
 		proved[plan.Revived.Anchor()] = true
 	}
-	for _, revived := range s.known.Revived {
-		// Its checkpoint may be complete elsewhere, and this one would bring the lost cohort back.
-		if slices.ContainsFunc(next.Anchors, func(a wire.Anchor) bool {
-			return a.Arc.Overlaps(revived.Arc.Arc) && a.Generation < revived.Generation
-		}) && wire.TimeOf(time.Now()) < revived.Signed.Add(orderLife) {
-			return fmt.Errorf("this steward has signed a recovery of arc %s, which this checkpoint would undo: finish that first", revived.Arc.Arc)
-		}
+	if err := s.checkNoRecoveryUndone(next.Anchors); err != nil {
+		return err
 	}
 	for _, anchor := range next.Anchors {
 		if !proved[anchor] {

@@ -22,6 +22,7 @@ const (
 	arcsAtOnce = 64
 	// directorySize is four times the arcs of a ring of 40,000 peers.
 	directorySize = 1 << 14
+	pollEvery     = 200 * time.Millisecond
 )
 
 // Access says how to reach a running ring. Its zero value is usable.
@@ -41,6 +42,7 @@ type visit struct {
 	loop  *transport.Loop
 	trust *identity.Trust
 	seeds []wire.Hint
+	self  wire.Key
 	app   wire.ID
 	// holders are the members that the last holder to answer named.
 	holders []wire.Hint
@@ -64,7 +66,7 @@ func newVisit(app *client.App, access Access) (*visit, error) {
 			seeds = append(seeds, wire.Hint{Addr: addr})
 		}
 	}
-	v := &visit{loop: loop, trust: trust, seeds: seeds, app: app.Grant.Card.App}
+	v := &visit{loop: loop, trust: trust, seeds: seeds, self: app.Grant.Holder(), app: app.Grant.Card.App}
 	loop.Start(func() host.Machine {
 		v.Courier = courier.New(courier.Config{
 			Host: loop, Trust: trust, Directory: lineage.NewDirectory(trust, directorySize),
@@ -112,6 +114,16 @@ func (v *visit) await(ctx context.Context, start func(done func(courier.Delivery
 	case <-ctx.Done():
 		v.loop.Post(func() { errand.Cancel() })
 		return courier.Delivery{}, ctx.Err()
+	}
+}
+
+// until runs done on the loop, again and again, until it is true or the time is up.
+func (v *visit) until(ctx context.Context, patience time.Duration, done func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for finished := false; !finished && ctx.Err() == nil; {
+		time.Sleep(pollEvery)
+		v.loop.Call(func() { finished = done() })
 	}
 }
 

@@ -2,21 +2,54 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:256
-//msgp:tuple Cue
+//msgp:tuple Cue Turn Presence
 
-// Cue is one steward's word to an arc's halted holders: catch up, or stay where you are. Anyone who
-// has seen the order can make a FinalAsk, so a holder that has had a cue ignores the Settle of those.
-// A member that accepts connections passes it on to those that do not.
+// CueKind is what a cue asks of halted holders.
+type CueKind uint8
+
+// The kinds of cue. Every kind is answered with a Presence.
+const (
+	// CueCount changes nothing.
+	CueCount CueKind = iota
+	CueCatchUp
+	// CueSettle keeps a holder where it is, and ends its turn.
+	CueSettle
+)
+
+// Cue is one steward's word to an arc's holders during a recovery. Anyone who has seen the order can
+// make a FinalAsk, so only a cue moves a halted holder or stops it.
 type Cue struct {
 	Arc        Arc
 	Generation uint32
-	// Time orders the cues, so that an old one cannot be played again.
-	Time      Time
-	Settle    bool
+	Kind       CueKind
+	// Asker is the key that the steward connects with. Members that accept connections pass its
+	// cues on to those that do not, and their answers back.
+	Asker Key
+	// Turns are those that the cue is good for, and 0 for a member that is not listed.
+	Turns     []Turn
 	Root      Key
 	Signature Signature
 }
 
+// Turn counts the times that a member has been told to settle, so that no cue outlives the next.
+type Turn struct {
+	Member Key
+	Number uint64
+}
+
+// Presence is a holder's answer to a cue. Unlike a Final, it promises nothing.
+type Presence struct {
+	Arc        Arc
+	Generation uint32
+	Asker      Key
+	Turn       Turn
+	// Blank and Next are as in a Final.
+	Blank, Halted bool
+	Next          []Cohort
+	Signature     Signature
+}
+
 func init() {
 	register(125, &Cue{})
+	register(190, &Presence{})
 }

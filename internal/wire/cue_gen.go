@@ -14,20 +14,31 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Cue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Arc.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Arc")
 		return
 	}
 	o = msgp.AppendUint32(o, z.Generation)
-	o, err = z.Time.MarshalMsg(o)
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o, err = z.Asker.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Time")
+		err = msgp.WrapError(err, "Asker")
 		return
 	}
-	o = msgp.AppendBool(o, z.Settle)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Turns)))
+	for za0001 := range z.Turns {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Turns[za0001].Member.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Turns", za0001, "Member")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Turns[za0001].Number)
+	}
 	o, err = z.Root.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Root")
@@ -49,8 +60,8 @@ func (z *Cue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Arc.UnmarshalMsg(bts)
@@ -63,15 +74,56 @@ func (z *Cue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Generation")
 		return
 	}
-	bts, err = z.Time.UnmarshalMsg(bts)
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kind")
+			return
+		}
+		z.Kind = CueKind(zb0002)
+	}
+	bts, err = z.Asker.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Time")
+		err = msgp.WrapError(err, "Asker")
 		return
 	}
-	z.Settle, bts, err = msgp.ReadBoolBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Settle")
+		err = msgp.WrapError(err, "Turns")
 		return
+	}
+	if zb0003 > z7440cbb2limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Turns) >= int(zb0003) {
+		z.Turns = (z.Turns)[:zb0003]
+	} else {
+		z.Turns = make([]Turn, zb0003)
+	}
+	for za0001 := range z.Turns {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Turns", za0001)
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		bts, err = z.Turns[za0001].Member.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Turns", za0001, "Member")
+			return
+		}
+		z.Turns[za0001].Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Turns", za0001, "Number")
+			return
+		}
 	}
 	bts, err = z.Root.UnmarshalMsg(bts)
 	if err != nil {
@@ -89,6 +141,224 @@ func (z *Cue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Cue) Msgsize() (s int) {
-	s = 1 + z.Arc.Msgsize() + msgp.Uint32Size + z.Time.Msgsize() + msgp.BoolSize + z.Root.Msgsize() + z.Signature.Msgsize()
+	s = 1 + z.Arc.Msgsize() + msgp.Uint32Size + msgp.Uint8Size + z.Asker.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Turns {
+		s += 1 + z.Turns[za0001].Member.Msgsize() + msgp.Uint64Size
+	}
+	s += z.Root.Msgsize() + z.Signature.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CueKind) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CueKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CueKind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CueKind) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Presence) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Arc.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Arc")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Generation)
+	o, err = z.Asker.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Asker")
+		return
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Turn.Member.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Turn", "Member")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Turn.Number)
+	o = msgp.AppendBool(o, z.Blank)
+	o = msgp.AppendBool(o, z.Halted)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Next)))
+	for za0001 := range z.Next {
+		o, err = z.Next[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", za0001)
+			return
+		}
+	}
+	o, err = z.Signature.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Presence) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	bts, err = z.Arc.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Arc")
+		return
+	}
+	z.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Generation")
+		return
+	}
+	bts, err = z.Asker.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Asker")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Turn")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	bts, err = z.Turn.Member.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Turn", "Member")
+		return
+	}
+	z.Turn.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Turn", "Number")
+		return
+	}
+	z.Blank, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Blank")
+		return
+	}
+	z.Halted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Halted")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	if zb0003 > z7440cbb2limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Next) >= int(zb0003) {
+		z.Next = (z.Next)[:zb0003]
+	} else {
+		z.Next = make([]Cohort, zb0003)
+	}
+	for za0001 := range z.Next {
+		bts, err = z.Next[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", za0001)
+			return
+		}
+	}
+	bts, err = z.Signature.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Presence) Msgsize() (s int) {
+	s = 1 + z.Arc.Msgsize() + msgp.Uint32Size + z.Asker.Msgsize() + 1 + z.Turn.Member.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Next {
+		s += z.Next[za0001].Msgsize()
+	}
+	s += z.Signature.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Turn) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Member.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Member")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Number)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Turn) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Member.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Member")
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Turn) Msgsize() (s int) {
+	s = 1 + z.Member.Msgsize() + msgp.Uint64Size
 	return
 }

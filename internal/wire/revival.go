@@ -47,8 +47,6 @@ type FinalAsk struct {
 	// High is the highest certificate heard of so far, whose blocks Holder should have.
 	High   *Cert
 	Holder Key
-	// Settle ends the catching up: the member stays at the tip that it now names.
-	Settle bool
 }
 
 // Finals answers a FinalAsk, with the sender's statement and those that it has been passed.

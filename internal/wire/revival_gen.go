@@ -157,8 +157,8 @@ func (z *Final) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FinalAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -183,7 +183,6 @@ func (z *FinalAsk) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holder")
 		return
 	}
-	o = msgp.AppendBool(o, z.Settle)
 	return
 }
 
@@ -195,8 +194,8 @@ func (z *FinalAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Order.UnmarshalMsg(bts)
@@ -230,11 +229,6 @@ func (z *FinalAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holder")
 		return
 	}
-	z.Settle, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Settle")
-		return
-	}
 	o = bts
 	return
 }
@@ -247,7 +241,7 @@ func (z *FinalAsk) Msgsize() (s int) {
 	} else {
 		s += z.High.Msgsize()
 	}
-	s += z.Holder.Msgsize() + msgp.BoolSize
+	s += z.Holder.Msgsize()
 	return
 }
 
