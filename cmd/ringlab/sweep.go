@@ -99,7 +99,7 @@ func (t *tally) add(run string, verdict *check.Verdict) {
 		}
 		t.statuses[p.Name][p.Status]++
 		t.cases[p.Name] += p.Checked
-		if p.Status == check.Broken || p.Status == check.Undecided {
+		if p.Failed() {
 			kept = false
 			fmt.Printf("%s: %s %s: %s\n", run, p.Name, p.Status, p.Examples[0])
 		}

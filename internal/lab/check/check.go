@@ -91,6 +91,13 @@ func Run(r *record.Record) (*Verdict, error) {
 	judge("no_false_blame", "restarted peers", "No crash, wipe or old disk gets an honest peer barred.", w.checkBlame)
 	judge("no_crashes", "runs", "Nothing fails but what the scenario breaks.", w.checkProblems)
 	v.Placement, v.Cuts = w.measurePlacement(), w.measureCuts()
+	for _, name := range r.Scenario.Exercises {
+		i := slices.IndexFunc(v.Promises, func(p Promise) bool { return p.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("/exercises: %q is not a promise; docs/promises.md lists them", name)
+		}
+		v.Promises[i].Exercised = true
+	}
 	for i := range v.Promises {
 		v.Promises[i].conclude()
 	}

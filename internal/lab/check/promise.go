@@ -17,7 +17,8 @@ const (
 	Broken Status = "broken"
 	// Undecided means that a search ran out of steps. It fails the run, as Broken does.
 	Undecided Status = "undecided"
-	// Unchecked means that the run never put the promise to the test.
+	// Unchecked means that the run never put the promise to the test. That fails it only if the
+	// scenario exercises the promise.
 	Unchecked Status = "unchecked"
 )
 
@@ -32,7 +33,12 @@ type Promise struct {
 	Violations int      `json:"violations"`
 	Undecided  int      `json:"undecided"`
 	Examples   []string `json:"examples,omitempty"`
+	// Exercised is whether the scenario was written to put the promise to the test.
+	Exercised bool `json:"exercised,omitzero"`
 }
+
+// Failed reports whether the promise fails the run.
+func (p *Promise) Failed() bool { return p.Status != Held && (p.Status != Unchecked || p.Exercised) }
 
 func (p *Promise) pass() { p.Checked++ }
 
@@ -72,5 +78,8 @@ func (p *Promise) conclude() {
 		p.Status = Held
 	default:
 		p.Status = Unchecked
+		if p.Exercised {
+			p.example("the scenario exercises this promise, and the run had no case of it")
+		}
 	}
 }

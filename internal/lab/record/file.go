@@ -100,6 +100,7 @@ func (r *Record) absorb(part *Record) {
 	r.Restarts += part.Restarts
 	r.Loading.add(part.Loading)
 	r.Usage = append(r.Usage, part.Usage...)
+	r.Sent = append(r.Sent, part.Sent...)
 	r.Peers = append(r.Peers, part.Peers...)
 	r.Keys = append(r.Keys, part.Keys...)
 	r.Ops = append(r.Ops, part.Ops...)

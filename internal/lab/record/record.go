@@ -30,6 +30,8 @@ type Record struct {
 	Loading  Loading
 	// Usage stands for the costs of samples that no longer have them. It is in no order.
 	Usage []Usage
+	// Sent is in order of time, and empty unless the runner can tell messages apart.
+	Sent []Sent
 
 	Peers []Peer
 	// Keys are all that any request named, in order.
@@ -242,8 +244,8 @@ type Sample struct {
 	// Barred are the peers that this one has proof of equivocation against.
 	Barred []wire.Key
 
-	// SentBytes is all that the peer has sent, if the runner knows.
-	SentBytes uint64
+	// SentBytes and ReceivedBytes are all of the peer's traffic, with packet headers, if the runner knows.
+	SentBytes, ReceivedBytes uint64
 	// CPU, MemoryBytes and Links, its open connections, are known only of real processes.
 	CPU                time.Duration
 	MemoryBytes, Links uint64

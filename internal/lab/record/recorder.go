@@ -42,6 +42,11 @@ func (r *Recorder) Event(event plan.Event) { add(r, &r.record.Events, event) }
 // Lookup notes how a new client fared.
 func (r *Recorder) Lookup(lookup Lookup) { add(r, &r.record.Lookups, lookup) }
 
+// Sent notes the peers' totals so far, by kind of message. It keeps the map.
+func (r *Recorder) Sent(at time.Duration, bytes map[string]uint64) {
+	add(r, &r.record.Sent, Sent{At: at, Bytes: bytes})
+}
+
 // Sample notes a peer's status.
 func (r *Recorder) Sample(sample Sample) {
 	r.mu.Lock()

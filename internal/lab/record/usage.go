@@ -43,6 +43,13 @@ func (r *Record) SampledUsage() []Usage {
 	return slices.SortedFunc(maps.Values(ticks), func(a, b Usage) int { return cmp.Compare(a.At, b.At) })
 }
 
+// Sent is what all the peers have sent by a time.
+type Sent struct {
+	At time.Duration
+	// Bytes has a total for each kind of message.
+	Bytes map[string]uint64
+}
+
 // Loading is what the preload saved.
 type Loading struct {
 	Keys int

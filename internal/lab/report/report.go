@@ -104,11 +104,11 @@ func New(r *record.Record) (*Report, error) {
 	return report, nil
 }
 
-// Err names the promises that were broken or left undecided, if there are any.
+// Err names the promises that fail the run, if there are any.
 func (r *Report) Err() error {
 	var failed []string
 	for _, promise := range r.verdict.Promises {
-		if promise.Status == check.Broken || promise.Status == check.Undecided {
+		if promise.Failed() {
 			failed = append(failed, fmt.Sprintf("%s is %s", promise.Name, promise.Status))
 		}
 	}

@@ -37,6 +37,8 @@ type Scenario struct {
 	Faults  []Fault  `json:"faults"`
 	Windows []Window `json:"windows"`
 	Record  Record   `json:"record"`
+	// Exercises names the promises that the run must put to the test.
+	Exercises []string `json:"exercises"`
 }
 
 // Ring is the charter's settings.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
+	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
@@ -27,6 +28,6 @@ func TestArcsReachPeersThatTheFoundersDoNotKnow(t *testing.T) {
 	_, result := simulate(t, s, 2)
 	verdict, err := check.Run(result)
 	require.NoError(t, err)
-	requirePromises(t, verdict, "settles", "no_bouncing", "cohort_changes", "saved_writes")
-	require.Less(t, verdict.MovedBytes, 2*verdict.StoredBytes, "arcs go straight to their nearest peers")
+	expected.Promises(t, verdict, "settles", "no_bouncing", "cohort_changes", "saved_writes")
+	expected.AtMost(t, expected.Cost, verdict.MovedBytes, 2*verdict.StoredBytes-1) // arcs go straight to their nearest peers
 }

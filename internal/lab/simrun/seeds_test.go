@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
+	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
@@ -62,21 +63,8 @@ func TestManySeedsKeepEveryPromise(t *testing.T) {
 			_, result := simulate(t, s, 1)
 			verdict, err := check.Run(result)
 			require.NoError(t, err)
-			requirePromises(t, verdict, "linearizable", "saved_writes", "strictly_serializable", "money_conserved", "no_stuck_keys", "cohort_changes")
+			expected.Promises(t, verdict, "linearizable", "saved_writes", "strictly_serializable", "money_conserved", "no_stuck_keys", "cohort_changes")
 		})
-	}
-}
-
-// requirePromises fails if any promise was broken, or if a named one was not put to the test.
-func requirePromises(t *testing.T, verdict *check.Verdict, tested ...string) {
-	t.Helper()
-	status := map[string]check.Status{}
-	for _, promise := range verdict.Promises {
-		status[promise.Name] = promise.Status
-		require.Contains(t, []check.Status{check.Held, check.Unchecked}, promise.Status, "%s: %q", promise.Name, promise.Examples)
-	}
-	for _, name := range tested {
-		require.Equal(t, check.Held, status[name], name)
 	}
 }
 
@@ -95,7 +83,7 @@ func TestRunsThatOnceLeftAnArcUnsettled(t *testing.T) {
 			_, result := simulate(t, s, 1)
 			verdict, err := check.Run(result)
 			require.NoError(t, err)
-			requirePromises(t, verdict, "settles", "cohort_changes", "no_stuck_keys")
+			expected.Promises(t, verdict, "settles", "cohort_changes", "no_stuck_keys")
 		})
 	}
 }
