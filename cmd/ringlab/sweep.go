@@ -33,10 +33,8 @@ type sweepCommand struct {
 type tally struct {
 	sync.Mutex
 	runs, failed int
-	// restless counts the runs that settled in time only because a later offer or split began the wait again.
-	restless int
-	statuses map[string]map[check.Status]int
-	cases    map[string]int
+	statuses     map[string]map[check.Status]int
+	cases        map[string]int
 }
 
 func (c *sweepCommand) Run() error {
@@ -104,9 +102,6 @@ func (t *tally) add(run string, verdict *check.Verdict) {
 			fmt.Printf("%s: %s %s: %s\n", run, p.Name, p.Status, p.Examples[0])
 		}
 	}
-	if s := verdict.Settling; s != nil && s.Longest <= time.Minute && s.Last > time.Minute {
-		t.restless++
-	}
 	if t.runs++; !kept {
 		t.failed++
 	}
@@ -119,6 +114,5 @@ func (t *tally) print(took time.Duration) {
 		runs := t.statuses[name]
 		fmt.Printf(row, name, runs[check.Held], runs[check.Unchecked], runs[check.Broken], runs[check.Undecided], t.cases[name])
 	}
-	fmt.Printf("%d runs settled in time only from a later offer or split\n", t.restless)
 	fmt.Printf("%d runs, %d failed, in %v on %d cores\n", t.runs, t.failed, took.Round(time.Second), runtime.GOMAXPROCS(0))
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,106 +9,139 @@ import (
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
-// bounceLimit is the share of the stored bytes that may bounce in a run.
-const bounceLimit = 0.01
-
-// stay is a peer's time with an arc.
-type stay struct {
-	arc ring.Arc
-	// seen is its latest sample with the arc, and over whether one has lacked it since.
-	seen time.Duration
-	over bool
-	// bouncing is whether the arc is being copied back.
-	bouncing bool
-}
-
-// refillLimit is how long the ring may take to fill the place of a holder that has gone.
+// refillLimit is how long before a peer drops an arc the loss may come that calls it back.
 const refillLimit = 5 * time.Minute
 
-// vacancy is a holder's going for good.
-type vacancy struct {
-	arc ring.Arc
-	at  time.Duration
-	// filled has the parts of the arc whose return it has excused.
-	filled []ring.Arc
+// part is one peer's share in one of the run's narrowest arcs, so that a split hides no return.
+type part struct {
+	peer int
+	*succession
 }
 
-// fill lets a vacancy excuse one peer's return to an arc.
-func fill(vacancies []vacancy, arc ring.Arc, during span) bool {
-	i := slices.IndexFunc(vacancies, func(v vacancy) bool {
-		return v.arc.Overlaps(arc) && during.overlaps(span{v.at, v.at}) && !slices.ContainsFunc(v.filled, arc.Overlaps)
-	})
-	if i >= 0 {
-		vacancies[i].filled = append(vacancies[i].filled, arc)
+// bounces follows which peers drop which arcs, and get them back.
+type bounces struct {
+	*replay
+	// dropped has when each part was given up by a peer that was online.
+	dropped map[part]time.Duration
+	// holders has every peer that has had a whole copy of an arc, and until when it last did.
+	holders map[*succession]map[int]time.Duration
+	// refilled has the start of the last absence of each holder that has excused a return.
+	refilled map[part]time.Duration
+	// bouncing has the arcs that each peer is copying back with no excuse.
+	bouncing map[int][]ring.Arc
+}
+
+// checkBounces requires that no arc goes back to a peer that dropped it while online, unless a
+// holder has gone and its place is empty. It also totals the bytes.
+func (w *world) checkBounces(p *Promise, v *Verdict) {
+	b := &bounces{
+		replay: w.replay(), dropped: map[part]time.Duration{}, holders: map[*succession]map[int]time.Duration{},
+		refilled: map[part]time.Duration{}, bouncing: map[int][]ring.Arc{},
 	}
-	return i >= 0
-}
-
-func (w *world) vacancies() (found []vacancy) {
-	last := make([]*record.Sample, len(w.plan.Members))
-	for i := range w.Samples {
-		if sample := &w.Samples[i]; !sample.Leaving {
-			last[sample.Peer] = sample
+	for _, s := range w.atlas.successions {
+		b.holders[s] = map[int]time.Duration{}
+	}
+	b.advance(never, func(before, now *record.Sample) {
+		if before == nil || !slices.EqualFunc(before.Arcs, now.Arcs, sameStage) {
+			b.noteDrops(before, now)
+			b.noteArrivals(before, now, p)
+		}
+		moved := now.HandoffBytesIn
+		if before != nil && before.Run == now.Run {
+			moved -= before.HandoffBytesIn
+		}
+		v.MovedBytes += moved
+		if arcs := b.bouncing[now.Peer]; len(arcs) > 0 {
+			v.BouncedBytes += moved
+			b.bouncing[now.Peer] = slices.DeleteFunc(arcs, func(arc ring.Arc) bool {
+				held := holdingOf(now, arc)
+				return held == nil || !held.Copying
+			})
+		}
+	})
+	for peer, sample := range b.latest {
+		if sample != nil && !w.timeline.gone[peer].touch(span{never, never}) {
+			v.StoredBytes += w.storedBytes(sample)
 		}
 	}
-	for peer, sample := range last {
-		if sample != nil && w.timeline.gone[peer].touch(span{never, never}) {
-			for _, held := range sample.Arcs {
-				found = append(found, vacancy{arc: held.Arc, at: sample.At})
+	if len(w.timeline.churn) == 0 && p.Violations == 0 {
+		p.Checked = 0 // nothing gave the data a reason to move
+	}
+}
+
+func sameStage(a, b record.Holding) bool { return a.Arc == b.Arc && a.Copying == b.Copying }
+
+func (b *bounces) noteDrops(before, now *record.Sample) {
+	if before == nil {
+		return
+	}
+	// A peer that has just been away may have lost its place by that.
+	_, away := b.timeline.unreliableSince(now.Peer, span{before.At - settleLimit, now.At})
+	for _, held := range before.Arcs {
+		for _, s := range b.atlas.holding(held.Arc) {
+			if holdingOf(now, s.arc) != nil {
+				continue
+			}
+			if !held.Copying {
+				b.holders[s][now.Peer] = now.At
+			}
+			if !away && (!held.Copying || held.CopiedBytes > 0) {
+				b.dropped[part{now.Peer, s}] = now.At
 			}
 		}
 	}
-	return found
 }
 
-// checkBounces totals the bytes. A peer's copies have bounced while it fetches an arc that it held
-// earlier and gave up, unless it has been away in between or takes the place that another holder left.
-func (w *world) checkBounces(p *Promise, v *Verdict) {
-	stays, stored := make([][]stay, len(w.plan.Members)), make([]uint64, len(w.plan.Members))
-	vacancies := w.vacancies()
-	w.Strides(func(before, now *record.Sample) {
-		var bouncing bool
-		moved := now.HandoffBytesIn - before.HandoffBytesIn
-		stays[now.Peer], bouncing = w.follow(stays[now.Peer], now, vacancies)
-		if v.MovedBytes += moved; bouncing {
-			v.BouncedBytes += moved
-		}
-		if stored[now.Peer] = now.StoredBytes; w.plan.DeclaredBytes() > 0 {
-			stored[now.Peer] = w.heldBytes(now)
-		}
-	})
-	for peer, bytes := range stored {
-		if !w.timeline.gone[peer].touch(span{never, never}) {
-			v.StoredBytes += bytes
-		}
-	}
-	switch {
-	case float64(v.BouncedBytes) > bounceLimit*float64(v.StoredBytes):
-		p.fail("%d bytes went back to peers that had given them up, and %d are stored", v.BouncedBytes, v.StoredBytes)
-	case w.timeline.quiet != -never && v.StoredBytes > 0:
-		p.pass()
-	}
-}
-
-func (w *world) follow(stays []stay, now *record.Sample, vacancies []vacancy) (_ []stay, bouncing bool) {
-	for i := range stays {
-		s := &stays[i]
-		j := slices.IndexFunc(now.Arcs, func(held record.Holding) bool { return held.Arc.Overlaps(s.arc) })
-		if j < 0 {
-			s.over, s.bouncing = true, false
-			continue
-		}
-		s.bouncing = s.bouncing || s.over && !w.timeline.absent(now.Peer, -1, span{s.seen - settleLimit, now.At}) &&
-			!fill(vacancies, s.arc, span{s.seen - refillLimit, now.At})
-		bouncing = bouncing || s.bouncing
-		s.seen, s.over, s.bouncing = now.At, false, s.bouncing && now.Arcs[j].Copying
-	}
+func (b *bounces) noteArrivals(before, now *record.Sample, p *Promise) {
 	for _, held := range now.Arcs {
-		if !held.Copying && !slices.ContainsFunc(stays, func(s stay) bool { return s.arc == held.Arc }) {
-			// After a split, the halves are followed and not the whole.
-			stays = slices.DeleteFunc(stays, func(s stay) bool { return s.arc.Covers(held.Arc) })
-			stays = append(stays, stay{arc: held.Arc, seen: now.At})
+		arrived, bounced := false, -never
+		for _, s := range b.atlas.holding(held.Arc) {
+			if !held.Copying {
+				b.holders[s][now.Peer] = never
+			}
+			if holdingOf(before, s.arc) != nil {
+				continue
+			}
+			arrived = true
+			if at, returned := b.dropped[part{now.Peer, s}]; returned && !b.refills(part{now.Peer, s}, at) {
+				bounced = at
+			}
+			delete(b.dropped, part{now.Peer, s})
+		}
+		switch {
+		case bounced != -never:
+			p.fail("arc %v went back to peer%d at %v, which dropped it while online at %v, and no loss needed that", held.Arc, now.Peer, now.At, bounced)
+			b.bouncing[now.Peer] = append(b.bouncing[now.Peer], held.Arc)
+		case arrived:
+			p.pass()
 		}
 	}
-	return stays, bouncing
 }
+
+// refills reports whether a return fills the place of a holder that is still gone, and has excused
+// no other return.
+func (b *bounces) refills(back part, dropped time.Duration) bool {
+	lately := span{b.now - 2*b.Scenario.Record.StatusEvery.Duration, b.now}
+	seated, lost, lostAt := 0, -1, -never
+	for _, peer := range slices.Sorted(maps.Keys(b.holders[back.succession])) {
+		since, gone := b.timeline.unreliableSince(peer, lately)
+		excused, used := b.refilled[part{peer, back.succession}]
+		switch held := holdingOf(b.latest[peer], back.arc); {
+		case peer == back.peer:
+		case !gone && held != nil && hasPlace(held):
+			seated++
+		case gone && dropped-refillLimit <= since && since <= b.holders[back.succession][peer] && (!used || excused != since):
+			lost, lostAt = peer, since
+		}
+	}
+	if lost < 0 || seated >= b.places() {
+		return false
+	}
+	b.refilled[part{lost, back.succession}] = lostAt
+	return true
+}
+
+// hasPlace reports whether a holder is one of the arc's voters or standbys.
+func hasPlace(held *record.Holding) bool { return !held.Copying && held.Role != "learner" }
+
+func (w *world) places() int { return int(w.Scenario.Ring.Voters) + int(w.Scenario.Ring.Standbys) }

@@ -21,16 +21,15 @@ import (
 
 // Verdict is all that the checker finds in a record.
 type Verdict struct {
-	Promises []Promise
-	// Settling is nil unless the run went on long enough after its last fault to tell.
-	Settling                                  *Settling
+	Promises                                  []Promise
 	MaxCohortChanges, MaxCohortChangesInQuiet int
 	StoredBytes, MovedBytes, BouncedBytes     uint64
 	// Outage is the longest of any key.
 	Outage    Outage
 	Placement Placement
 	Cuts      []Cut
-	Lulls     []Lull
+	// Lulls end with the time after the last churn, if there was any.
+	Lulls []Lull
 }
 
 // world is the ring's side of a record.
@@ -40,8 +39,6 @@ type world struct {
 	timeline   *timeline
 	atlas      *atlas
 	byPosition []record.Peer
-	// capacities are the peers' budgets after the last fault.
-	capacities []uint64
 	// barred is when each peer was first reported as barred, by one that never lied.
 	barred map[int]time.Duration
 }
@@ -75,7 +72,7 @@ func Run(r *record.Record) (*Verdict, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Verdict{}
+	v := &Verdict{Lulls: w.findLulls()}
 	w.judgeApps(v)
 	judge := func(name, unit, says string, check func(*Promise)) {
 		p := Promise{Name: name, Unit: unit, Says: says}
@@ -84,10 +81,10 @@ func Run(r *record.Record) (*Verdict, error) {
 	}
 	judge("one_lineage", "handoffs", "Only a super-majority of a cohort names the next.", w.checkHandoffs)
 	judge("settles", "arcs", "Within 60 s of churn stopping, every key is on its nearest eligible peers, with one coordinator.",
-		func(p *Promise) { v.Settling = w.checkSettling(p) })
+		func(p *Promise) { w.checkSettling(p, v.Lulls) })
 	judge("cohort_changes", "arcs", "After churn stops, no key changes voters more than twice.",
-		func(p *Promise) { v.MaxCohortChanges, v.MaxCohortChangesInQuiet = w.checkChanges(p) })
-	judge("no_bouncing", "runs", "Data does not bounce between peers.", func(p *Promise) { w.checkBounces(p, v) })
+		func(p *Promise) { w.checkChanges(p, v) })
+	judge("no_bouncing", "copies", "Data does not bounce between peers.", func(p *Promise) { w.checkBounces(p, v) })
 	judge("no_false_blame", "restarted peers", "No crash, wipe or old disk gets an honest peer barred.", w.checkBlame)
 	judge("no_crashes", "runs", "Nothing fails but what the scenario breaks.", w.checkProblems)
 	v.Placement, v.Cuts = w.measurePlacement(), w.measureCuts()
@@ -101,8 +98,7 @@ func Run(r *record.Record) (*Verdict, error) {
 	for i := range v.Promises {
 		v.Promises[i].conclude()
 	}
-	v.Lulls, err = measureLulls(r)
-	return v, err
+	return v, nil
 }
 
 func newWorld(r *record.Record) (*world, error) {
@@ -116,14 +112,6 @@ func newWorld(r *record.Record) (*world, error) {
 	w := &world{Record: r, plan: p, timeline: newTimeline(r, p)}
 	w.atlas, w.barred = newAtlas(r, w.timeline), w.findBarred()
 	w.byPosition = slices.SortedFunc(slices.Values(r.Peers), func(a, b record.Peer) int { return cmp.Compare(a.Position, b.Position) })
-	for _, member := range p.Members {
-		w.capacities = append(w.capacities, member.Capacity)
-	}
-	for _, event := range r.Events {
-		if event.Action == plan.SetCapacity {
-			w.capacities[event.Peer] = event.Capacity
-		}
-	}
 	return w, nil
 }
 

@@ -1,51 +1,54 @@
 package check
 
 import (
-	"slices"
-	"sort"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 )
 
-// maxLulls bounds the work, since each lull is a replay of all that came before.
-const maxLulls = 3
+// settleLimit is how long after churn stops every key must have settled.
+const settleLimit = 60 * time.Second
 
-// Lull is how the ring settled between two faults, judged as if the run had ended before the second.
+// churn is what starts that time again: a join, a departure, a cut or a change of budget, and the
+// end of one. A peer that lies has left the honest ones. Nothing that the product does is churn.
+var churn = []plan.Action{
+	plan.Join, plan.Start, plan.Leave, plan.Stop, plan.Kill, plan.PowerLoss, plan.Freeze, plan.Thaw, plan.Lie,
+	plan.Cut, plan.Heal, plan.SetCapacity, plan.FillDisk, plan.FreeDisk,
+}
+
+// Lull is how the ring settled in a time without churn.
 type Lull struct {
 	FromS float64 `json:"from_s"`
 	ToS   float64 `json:"to_s"`
-	// SettleS is nil if the lull was too short to tell.
-	SettleS          *float64 `json:"settle_s"`
-	MaxCohortChanges int      `json:"max_cohort_changes"`
-	Settles          Promise  `json:"settles"`
+	// SettleS is when the last arc stopped being unsettled, counted from FromS. It leaves out the wait
+	// for SlowCopies, and LastUnsettledS does not. Both are nil if the run ended too soon to tell.
+	SettleS          *float64   `json:"settle_s"`
+	LastUnsettledS   *float64   `json:"last_unsettled_s"`
+	SlowCopies       []SlowCopy `json:"slow_copies,omitzero"`
+	MaxCohortChanges int        `json:"max_cohort_changes"`
+	Settles          Promise    `json:"settles"`
+
+	span span
 }
 
-func measureLulls(r *record.Record) (lulls []Lull, err error) {
-	for i := 1; i < len(r.Events) && len(lulls) < maxLulls; i++ {
-		from, to := r.Events[i-1].At, r.Events[i].At
-		if to-from <= settleLimit {
-			continue
-		}
-		w, err := newWorld(before(r, i, to))
-		if err != nil {
-			return nil, err
-		}
-		lull := Lull{FromS: from.Seconds(), ToS: to.Seconds(), Settles: Promise{Unit: "arcs"}}
-		if settling := w.checkSettling(&lull.Settles); settling != nil {
-			lull.SettleS = new(settling.Longest.Seconds())
-		}
-		lull.Settles.conclude()
-		_, lull.MaxCohortChanges = w.checkChanges(new(Promise))
-		lulls = append(lulls, lull)
+// whole reports whether the lull lasts long enough for an arc to be late.
+func (l *Lull) whole() bool { return l.span.to-l.span.from >= settleLimit }
+
+// findLulls gives those that outlast the limit, and the last however short it is.
+func (w *world) findLulls() (lulls []Lull) {
+	if len(w.Samples) == 0 {
+		return nil
 	}
-	return lulls, nil
-}
-
-// before is the ring's side of a record, up to an event.
-func before(r *record.Record, event int, at time.Duration) *record.Record {
-	part := *r
-	part.Events = slices.Clip(r.Events[:event])
-	part.Samples = r.Samples[:sort.Search(len(r.Samples), func(i int) bool { return r.Samples[i].At >= at })]
-	return &part
+	end := w.Samples[len(w.Samples)-1].At
+	for i, from := range w.timeline.churn {
+		to, last := end, i+1 == len(w.timeline.churn)
+		if !last {
+			to = min(end, w.timeline.churn[i+1]-1)
+		}
+		lull := Lull{FromS: from.Seconds(), ToS: to.Round(time.Millisecond).Seconds(), Settles: Promise{Unit: "arcs"}, span: span{from, to}}
+		if lull.whole() || last && from < to {
+			lulls = append(lulls, lull)
+		}
+	}
+	return lulls
 }

@@ -3,12 +3,9 @@ package check
 import (
 	"slices"
 
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
-	"github.com/lanternfield/ringcohort/internal/ring"
 )
-
-// acceptShare is how much of its budget a peer fills by taking on arcs.
-const acceptShare = 0.8
 
 // Placement is what a run did to the offers, the arcs and their holders. These are figures and not
 // promises, since what they should be depends on the scenario.
@@ -34,8 +31,8 @@ type Placement struct {
 	SizeErrorP99 float64 `json:"size_error_p99"`
 }
 
-// Accounted counts whole copies of arcs at their certified size, declared bytes included. Moved is
-// each peer's first copy of an arc. Later ones fetch only what differs, which real bytes show.
+// Accounted counts whole copies of arcs at their certified size, declared bytes included. Moved has
+// every copy, even one that fetched only what differed.
 type Accounted struct {
 	Stored  uint64 `json:"stored_bytes"`
 	Moved   uint64 `json:"moved_bytes"`
@@ -67,36 +64,49 @@ func (w *world) heldBytes(sample *record.Sample) (bytes uint64) {
 	return bytes
 }
 
+// storedBytes leaves out declared bytes.
+func (w *world) storedBytes(sample *record.Sample) uint64 {
+	if w.plan.DeclaredBytes() > 0 {
+		return w.heldBytes(sample)
+	}
+	return sample.StoredBytes
+}
+
+// copiedBytes is the size of the copies that a peer finished between two samples.
+func (w *world) copiedBytes(before, now *record.Sample) (bytes uint64) {
+	wiped := before.Run != now.Run && slices.ContainsFunc(w.Events, func(e plan.Event) bool {
+		return e.Action == plan.Wipe && e.Peer == now.Peer && before.At <= e.At && e.At <= now.At
+	})
+	for _, held := range now.Arcs {
+		if was := holdingOf(before, held.Arc); !held.Copying && (was == nil || was.Copying || wiped) {
+			bytes += held.Bytes
+		}
+	}
+	return bytes
+}
+
 func (w *world) measurePlacement() (p Placement) {
-	latest, changes := make([]*record.Sample, len(w.plan.Members)), make([]int, len(w.plan.Members))
-	everHeld := make([][]ring.Arc, len(w.plan.Members))
-	for i := range w.Samples {
-		now := &w.Samples[i]
-		if before := latest[now.Peer]; before != nil && before.SizeEstimate > 0 && before.Reach != now.Reach &&
-			(before.Reach < 1 || w.plan.Members[now.Peer].Founder) {
+	r, changes := w.replay(), make([]int, len(w.plan.Members))
+	r.advance(never, func(before, now *record.Sample) {
+		if before == nil {
+			return
+		}
+		if before.SizeEstimate > 0 && before.Reach != now.Reach && (before.Reach < 1 || w.plan.Members[now.Peer].Founder) {
 			changes[now.Peer]++
 			p.ReachChanges++
 		}
-		for _, held := range now.Arcs {
-			if !held.Copying && !slices.ContainsFunc(everHeld[now.Peer], held.Arc.Overlaps) {
-				everHeld[now.Peer] = append(everHeld[now.Peer], held.Arc)
-				if latest[now.Peer] != nil {
-					p.Accounted.Moved += held.Bytes
-				}
-			}
-		}
-		latest[now.Peer] = now
-	}
+		p.Accounted.Moved += w.copiedBytes(before, now)
+	})
 	p.MaxReachChanges = slices.Max(changes)
 	var estimates []float64
-	for peer, sample := range latest {
+	for peer, sample := range r.latest {
 		if sample == nil {
 			continue
 		}
 		if w.timeline.gone[peer].touch(span{never, never}) {
 			p.LeaversBytes += w.heldBytes(w.lastSampleBeforeGoing(sample))
 			p.Accounted.Leavers += wholeBytes(w.lastSampleBeforeGoing(sample))
-			latest[peer] = nil
+			r.latest[peer] = nil
 			continue
 		}
 		p.Accounted.Stored += wholeBytes(sample)
@@ -104,7 +114,7 @@ func (w *world) measurePlacement() (p Placement) {
 			p.Accounted.Joiners += wholeBytes(sample)
 			p.JoinersBytes += w.heldBytes(sample)
 		}
-		if sample.StoredBytes > w.capacities[peer] {
+		if sample.StoredBytes > r.capacities[peer] {
 			p.OverBudget++
 		}
 		estimates = append(estimates, sample.SizeEstimate)
@@ -116,7 +126,7 @@ func (w *world) measurePlacement() (p Placement) {
 	if slices.Sort(estimates); len(estimates) > 0 {
 		p.SizeErrorP99 = estimates[len(estimates)*99/100]
 	}
-	w.measureArcs(&p, latest)
+	r.measureArcs(&p)
 	return p
 }
 
@@ -132,33 +142,27 @@ func (w *world) lastSampleBeforeGoing(last *record.Sample) *record.Sample {
 	return last
 }
 
-func (w *world) measureArcs(p *Placement, running []*record.Sample) {
+func (r *replay) measureArcs(p *Placement) {
 	holders := map[*cohort]int{}
-	for _, sample := range running {
+	for _, sample := range r.latest {
 		for i := 0; sample != nil && i < len(sample.Arcs); i++ {
-			if held := &sample.Arcs[i]; !held.Copying && held.Role != "learner" {
-				holders[w.atlas.byID[held.Cohort]]++
+			if held := &sample.Arcs[i]; hasPlace(held) {
+				holders[r.atlas.byID[held.Cohort]]++
 			}
 		}
 	}
 	founded := map[*cohort]bool{}
-	for _, s := range w.atlas.successions {
+	for _, s := range r.atlas.successions {
 		founded[s.cohorts[0]] = true
-		changes := 0
-		for i, next := range s.cohorts[1:] {
-			if !slices.Equal(s.cohorts[i].voters, next.voters) {
-				changes++
-			}
-		}
-		if changes > changeLimit {
+		if s.changes(always) > changeLimit {
 			p.RestlessArcs++
 		}
 		c, willing := s.at(never), 0
-		for peer := range outward(w.byPosition, c.arc.Centre()) {
-			if sample := running[peer.Index]; sample != nil && offers(peer, sample.Reach, c.arc.Centre()) && w.hasRoom(sample, c) {
+		for peer := range outward(r.byPosition, c.arc.Centre()) {
+			if sample := r.latest[peer.Index]; sample != nil && offers(peer, sample.Reach, c.arc.Centre()) && r.hasRoom(sample, c) {
 				willing++
 			}
-			if willing == int(w.Scenario.Ring.Voters)+int(w.Scenario.Ring.Standbys) {
+			if willing == r.places() {
 				break
 			}
 		}
@@ -166,6 +170,6 @@ func (w *world) measureArcs(p *Placement, running []*record.Sample) {
 			p.ShortArcs++
 		}
 	}
-	p.Arcs = len(w.atlas.successions)
+	p.Arcs = len(r.atlas.successions)
 	p.Splits = p.Arcs - len(founded)
 }

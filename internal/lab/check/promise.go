@@ -28,11 +28,15 @@ type Promise struct {
 	Says   string `json:"says"`
 	Status Status `json:"status"`
 	// Checked counts the cases that were decided, violations included. Unit says what a case is.
-	Checked    int      `json:"checked"`
-	Unit       string   `json:"unit"`
-	Violations int      `json:"violations"`
-	Undecided  int      `json:"undecided"`
-	Examples   []string `json:"examples,omitempty"`
+	Checked    int    `json:"checked"`
+	Unit       string `json:"unit"`
+	Violations int    `json:"violations"`
+	Undecided  int    `json:"undecided"`
+	// Skipped counts the cases that the record has too little of to judge.
+	Skipped int `json:"skipped"`
+	// Coverage is the share of all the cases that were Checked, or 0 if there were none.
+	Coverage float64  `json:"coverage"`
+	Examples []string `json:"examples,omitempty"`
 	// Exercised is whether the scenario was written to put the promise to the test.
 	Exercised bool `json:"exercised,omitzero"`
 }
@@ -41,6 +45,8 @@ type Promise struct {
 func (p *Promise) Failed() bool { return p.Status != Held && (p.Status != Unchecked || p.Exercised) }
 
 func (p *Promise) pass() { p.Checked++ }
+
+func (p *Promise) skip() { p.Skipped++ }
 
 func (p *Promise) fail(format string, args ...any) {
 	p.Checked++
@@ -64,11 +70,13 @@ func (p *Promise) add(part *Promise) {
 	p.Checked += part.Checked
 	p.Violations += part.Violations
 	p.Undecided += part.Undecided
+	p.Skipped += part.Skipped
 	p.Examples = slices.Concat(p.Examples, part.Examples)
 	p.Examples = p.Examples[:min(len(p.Examples), maxExamples)]
 }
 
 func (p *Promise) conclude() {
+	p.Coverage = float64(p.Checked) / float64(max(1, p.Checked+p.Undecided+p.Skipped))
 	switch {
 	case p.Violations > 0:
 		p.Status = Broken

@@ -9,150 +9,198 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// settleLimit is how long after churn stops every key must have settled.
-const settleLimit = 60 * time.Second
+// slowCopy is how long a copy must take before its time is reported apart.
+const slowCopy = settleLimit / 2
 
-// Settling is how long the slowest arc took.
-type Settling struct {
-	// Longest counts a peer's new offer or a split as churn, which starts its arc's clock again.
-	Longest time.Duration
-	// Last does not: it runs from the last fault until no arc was unsettled again.
-	Last time.Duration
+// SlowCopy is a newcomer that was seated late, and would have been in time but for its copy.
+type SlowCopy struct {
+	Arc   string  `json:"arc"`
+	Peer  int     `json:"peer"`
+	Bytes uint64  `json:"bytes"`
+	CopyS float64 `json:"copy_s"`
+	// LinkS is what the newcomer's downlink needed for those bytes, or 0 if it has no limit.
+	LinkS float64 `json:"link_s"`
 }
 
-// settling follows one arc from the last fault on.
+// settling follows one arc through one lull.
 type settling struct {
 	*succession
-	// since is the last fault, or a later offer or split that changed who should vote.
-	since time.Duration
-	ideal []int
-	// took is the longest that the arc has needed, and why is what was wrong just before.
-	took time.Duration
-	why  string
-	// until is when it last stopped being unsettled.
+	voters []int
+	// until is when it last had a fault other than a missing voter, and why is what that was.
 	until time.Duration
-	// wrong counts the latest rounds of samples in which it was not settled.
-	wrong                int
-	settled, everSettled bool
+	why   string
+	// newcomers are the peers that it has owed a seat.
+	newcomers []*newcomer
+	// judged is whether it has had a super-majority, and disputed what the last round showed.
+	judged, disputed bool
 }
 
-// checkSettling replays the peers' reports after the last fault. It returns nil if
-// there was no fault or the run ended too soon after it.
-func (w *world) checkSettling(p *Promise) *Settling {
-	quiet := w.timeline.quiet
-	if quiet == -never || len(w.Samples) == 0 {
-		return nil
-	}
-	var arcs []*settling
-	for _, s := range w.atlas.successions {
-		arcs = append(arcs, &settling{succession: s, since: quiet, until: quiet})
-	}
-	latest, rest := make([]*record.Sample, len(w.plan.Members)), w.Samples
-	every, end := w.Scenario.Record.StatusEvery.Duration, rest[len(rest)-1].At
-	for now := quiet.Truncate(every) + every; now <= end; now += every {
-		for ; len(rest) > 0 && rest[0].At <= now; rest = rest[1:] {
-			latest[rest[0].Peer] = &rest[0]
+type newcomer struct {
+	peer int
+	// until is when it last lacked its seat.
+	until time.Duration
+	why   string
+	// copying is the time for which it was seen to fetch bytes of the arc, and last its latest sample.
+	copying time.Duration
+	last    *record.Sample
+}
+
+// checkSettling replays the peers' reports through each lull.
+func (w *world) checkSettling(p *Promise, lulls []Lull) {
+	r, every := w.replay(), w.Scenario.Record.StatusEvery.Duration
+	for i := range lulls {
+		lull := &lulls[i]
+		arcs := make([]settling, len(w.atlas.successions))
+		for j, s := range w.atlas.successions {
+			arcs[j] = settling{succession: s, voters: s.at(lull.span.from).voters, until: lull.span.from, disputed: true}
 		}
-		for _, s := range arcs {
-			w.observe(s, now, latest)
+		for now := lull.span.from.Truncate(every) + every; now <= lull.span.to; now += every {
+			r.advance(now, nil)
+			for j := range arcs {
+				arcs[j].observe(r, every)
+			}
+		}
+		w.judgeLull(lull, arcs, r.now)
+		lull.Settles.conclude()
+		p.add(&lull.Settles)
+	}
+}
+
+func (s *settling) observe(r *replay, every time.Duration) {
+	c := s.at(r.now)
+	if !c.hasQuorum(r.unreliable) {
+		return // it cannot change its cohort, and is right not to
+	}
+	s.judged = true
+	dispute := r.dispute(c)
+	// One round of samples can catch a role in mid-pass, or an epoch that changes only standbys.
+	if dispute != "" && s.disputed {
+		s.until, s.why = r.now+every, dispute
+	}
+	s.disputed = dispute != ""
+	s.noteChange(c, r.now, every)
+	ideal := r.idealVoters(c.arc.Centre(), func(peer record.Peer) bool { return r.eligible(peer, c) })
+	for _, peer := range ideal {
+		if !slices.Contains(c.voters, peer) {
+			n := s.newcomer(peer)
+			n.until, n.why = r.now+every, fmt.Sprintf("peer%d should vote in %v, whose voters are %v and not %v", peer, c, c.voters, ideal)
+			if fetched(n.last, r.latest[peer], c) {
+				n.copying += every
+			}
+			n.last = r.latest[peer]
 		}
 	}
-	var slowest Settling
-	told := true
-	for _, s := range arcs {
-		slowest = Settling{Longest: max(slowest.Longest, s.took), Last: max(slowest.Last, s.until-quiet)}
-		switch {
-		case s.took > settleLimit:
-			p.fail("arc %v was unsettled for %v after churn stopped: %s", s.arc, s.took, s.why)
-		case s.everSettled:
-			p.pass()
-		default:
+}
+
+// noteChange counts new voters as a sign that the arc was unsettled, though no sample showed why.
+func (s *settling) noteChange(c *cohort, until, every time.Duration) {
+	if slices.Equal(s.voters, c.voters) {
+		return
+	}
+	if s.disputed {
+		until += every
+	}
+	why, entered := fmt.Sprintf("the voters changed from %v to %v in %v", s.voters, c.voters, c), false
+	for _, peer := range c.voters {
+		if !slices.Contains(s.voters, peer) {
+			n := s.newcomer(peer)
+			n.until, n.why, entered = until, why, true
+		}
+	}
+	if !entered {
+		s.until, s.why = until, why
+	}
+	s.voters = c.voters
+}
+
+func (s *settling) newcomer(peer int) *newcomer {
+	if i := slices.IndexFunc(s.newcomers, func(n *newcomer) bool { return n.peer == peer }); i >= 0 {
+		return s.newcomers[i]
+	}
+	s.newcomers = append(s.newcomers, &newcomer{peer: peer})
+	return s.newcomers[len(s.newcomers)-1]
+}
+
+// fetched reports whether a peer's copy of an arc grew between two samples.
+func fetched(before, now *record.Sample, c *cohort) bool {
+	was, is := holdingOf(before, c.arc), holdingOf(now, c.arc)
+	return was != nil && is != nil && was.Copying && (is.CopiedBytes > was.CopiedBytes || now.HandoffBytesIn > before.HandoffBytesIn)
+}
+
+func (w *world) judgeLull(lull *Lull, arcs []settling, lastRound time.Duration) {
+	p, from := &lull.Settles, lull.span.from
+	slowest, last, told := from, from, true
+	for i := range arcs {
+		s := &arcs[i]
+		until, why := s.until, s.why
+		for _, n := range s.newcomers {
+			last = max(last, n.until)
+			if n.until-from > settleLimit && n.copying > slowCopy && n.until-n.copying-from <= settleLimit {
+				lull.SlowCopies = append(lull.SlowCopies, w.slowCopy(s, n))
+				n.until -= n.copying
+			}
+			if n.until > until {
+				until, why = n.until, n.why
+			}
+		}
+		switch slowest = max(slowest, until); {
+		case until-from > settleLimit:
+			p.fail("arc %v was still unsettled %v after churn stopped at %v: %s", s.arc, until-from, from, why)
+		case !s.judged:
+			p.skip()
+		case until > lastRound && !lull.whole():
+			p.skip()
 			told = false
+		default:
+			p.pass()
 		}
 	}
 	if !told && p.Violations == 0 {
-		p.Checked = 0 // the promise is of every key
-		return nil
+		p.Skipped, p.Checked = len(arcs), 0 // the promise is of every key
 	}
-	return &slowest
-}
-
-func (w *world) observe(s *settling, now time.Duration, latest []*record.Sample) {
-	c, instant := s.at(now), span{now, now}
-	absent := func(peer int) bool { return latest[peer] == nil || w.timeline.absent(peer, -1, instant) }
-	suspect := func(peer int) bool { return w.timeline.suspect[peer].touch(instant) }
-	if !c.hasQuorum(func(peer int) bool { return absent(peer) || suspect(peer) }) {
-		s.settled = false // it cannot change its cohort, and is right not to
-		return
-	}
-	ideal := w.idealVoters(c.arc.Centre(), func(peer record.Peer) bool {
-		sample := latest[peer.Index]
-		if absent(peer.Index) || w.isBarred(peer.Index, now) || !offers(peer, sample.Reach, c.arc.Centre()) {
-			return false
-		}
-		return slices.Contains(c.voters, peer.Index) || !suspect(peer.Index) && w.hasRoom(sample, c)
-	})
-	if s.ideal != nil && !slices.Equal(ideal, s.ideal) {
-		s.since = now
-	}
-	s.ideal = ideal
-	why := misplaced(c, ideal)
-	if why == "" {
-		why = w.disputed(c, latest, func(peer int) bool { return absent(peer) || suspect(peer) })
-	}
-	if s.wrong++; why == "" {
-		s.wrong = 0
-	}
-	// One round of samples can catch a role in mid-pass, or an epoch that changes only standbys.
-	if s.settled = s.wrong == 0 || s.wrong == 1 && s.settled; s.settled {
-		s.everSettled = true
-		return
-	}
-	s.until = now + w.Scenario.Record.StatusEvery.Duration
-	if took := s.until - s.since; took > s.took {
-		s.took, s.why = took, why
+	if p.Checked > 0 {
+		lull.SettleS, lull.LastUnsettledS = new((slowest - from).Seconds()), new((max(last, slowest) - from).Seconds())
 	}
 }
 
-// hasRoom reports whether a peer holds an arc already, or its budget would take it.
-func (w *world) hasRoom(sample *record.Sample, c *cohort) bool {
-	return slices.ContainsFunc(sample.Arcs, func(held record.Holding) bool { return held.Arc.Overlaps(c.arc) }) ||
-		float64(sample.StoredBytes+c.bytes) <= acceptShare*float64(w.capacities[sample.Peer])
-}
-
-// misplaced allows other voters only in seats that no eligible peer is left for.
-func misplaced(c *cohort, ideal []int) string {
-	for _, peer := range ideal {
-		if !slices.Contains(c.voters, peer) {
-			return fmt.Sprintf("peer%d should vote in %v, whose voters are %v and not %v", peer, c, c.voters, ideal)
-		}
+func (w *world) slowCopy(s *settling, n *newcomer) SlowCopy {
+	bytes := s.at(n.until).bytes
+	slow := SlowCopy{Arc: s.arc.String(), Peer: n.peer, Bytes: bytes, CopyS: n.copying.Seconds()}
+	if mbit := w.plan.Members[n.peer].Class.Link.UpMbit * 5; mbit > 0 {
+		slow.LinkS = float64(bytes) * 8 / (mbit * 1e6)
 	}
-	return ""
+	return slow
 }
 
-// disputed requires the running voters to name the same voters and one running coordinator.
-func (w *world) disputed(c *cohort, latest []*record.Sample, ignored func(peer int) bool) string {
+func (r *replay) eligible(peer record.Peer, c *cohort) bool {
+	sample := r.latest[peer.Index]
+	if r.absent(peer.Index) || r.isBarred(peer.Index, r.now) || !offers(peer, sample.Reach, c.arc.Centre()) {
+		return false
+	}
+	return slices.Contains(c.voters, peer.Index) || !r.suspect(peer.Index) && r.hasRoom(sample, c)
+}
+
+// dispute is empty if the running voters name the same voters and one running coordinator.
+func (r *replay) dispute(c *cohort) string {
 	var named *wire.Key
 	for _, peer := range c.voters {
-		if ignored(peer) {
+		if r.unreliable(peer) {
 			continue
 		}
-		i := slices.IndexFunc(latest[peer].Arcs, func(held record.Holding) bool {
-			own := w.atlas.byID[held.Cohort]
+		i := slices.IndexFunc(r.latest[peer].Arcs, func(held record.Holding) bool {
+			own := r.atlas.byID[held.Cohort]
 			return held.Arc == c.arc && !held.Copying && own != nil && slices.Equal(own.voters, c.voters)
 		})
 		if i < 0 {
 			return fmt.Sprintf("peer%d does not know that it votes in %v, or has no copy", peer, c)
 		}
-		if coordinator := &latest[peer].Arcs[i].Coordinator; named == nil {
+		if coordinator := &r.latest[peer].Arcs[i].Coordinator; named == nil {
 			named = coordinator
 		} else if *coordinator != *named {
 			return fmt.Sprintf("peer%d names another coordinator of %v than the rest", peer, c)
 		}
 	}
-	if !slices.ContainsFunc(c.voters, func(peer int) bool {
-		return w.Peers[peer].ID == *named && !w.timeline.gone[peer].touch(span{never, never})
-	}) {
+	if !slices.ContainsFunc(c.voters, func(peer int) bool { return r.Peers[peer].ID == *named && !r.absent(peer) }) {
 		return fmt.Sprintf("the coordinator of %v is no running voter", c)
 	}
 	return ""

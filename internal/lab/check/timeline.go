@@ -10,6 +10,8 @@ import (
 
 type span struct{ from, to time.Duration }
 
+var always = span{-never, never}
+
 func (s span) covers(other span) bool { return s.from <= other.from && other.to <= s.to }
 
 func (s span) overlaps(other span) bool { return s.from <= other.to && other.from <= s.to }
@@ -41,9 +43,12 @@ type timeline struct {
 	// suspect is when it lied or had a full disk, so that the ring may keep it or drop it.
 	down, gone, suspect []spans
 	cuts                []*cut
-	// quiet is the time of the last event, or -never.
-	quiet time.Duration
+	// churn has the time of each event that is churn.
+	churn []time.Duration
 }
+
+// nobody stands for an app that is on no cut's side.
+const nobody = -1
 
 type cut struct {
 	span
@@ -52,7 +57,7 @@ type cut struct {
 
 func newTimeline(r *record.Record, p *plan.Plan) *timeline {
 	n := len(p.Members)
-	t := &timeline{down: make([]spans, n), gone: make([]spans, n), suspect: make([]spans, n), quiet: -never}
+	t := &timeline{down: make([]spans, n), gone: make([]spans, n), suspect: make([]spans, n)}
 	for i := p.Peers; i < n; i++ {
 		t.down[i].begin(-never)
 		t.gone[i].begin(-never)
@@ -86,7 +91,9 @@ func newTimeline(r *record.Record, p *plan.Plan) *timeline {
 		case plan.Heal:
 			cuts[e.Cut].to = e.At
 		}
-		t.quiet = max(t.quiet, e.At)
+		if slices.Contains(churn, e.Action) {
+			t.churn = append(t.churn, e.At)
+		}
 	}
 	return t
 }
@@ -100,7 +107,7 @@ func setOf(list []int) map[int]bool {
 }
 
 // beyond reports whether a peer could not both hear from an app and be heard by it, by any path,
-// at any time of a span. A one-way cut is enough for that. App -1 is on no cut's side.
+// at any time of a span. A one-way cut is enough for that.
 func (t *timeline) beyond(peer, app int, during span) bool {
 	return t.down[peer].cover(during) ||
 		slices.ContainsFunc(t.cuts, func(c *cut) bool { return c.covers(during) && c.peers[peer] != c.apps[app] })
@@ -110,4 +117,20 @@ func (t *timeline) beyond(peer, app int, during span) bool {
 func (t *timeline) absent(peer, app int, during span) bool {
 	return t.gone[peer].touch(during) ||
 		slices.ContainsFunc(t.cuts, func(c *cut) bool { return c.overlaps(during) && c.peers[peer] != c.apps[app] })
+}
+
+// unreliableSince reports whether a peer was absent or suspect at any time of a span, and from when.
+func (t *timeline) unreliableSince(peer int, during span) (since time.Duration, was bool) {
+	since = never
+	for _, one := range slices.Concat(t.gone[peer], t.suspect[peer]) {
+		if one.overlaps(during) {
+			since = min(since, one.from)
+		}
+	}
+	for _, c := range t.cuts {
+		if c.peers[peer] && c.overlaps(during) {
+			since = min(since, c.from)
+		}
+	}
+	return since, since != never
 }

@@ -3,13 +3,13 @@ package check
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
+	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 func TestNoMinorityAnswers(t *testing.T) {
@@ -124,11 +124,75 @@ func TestSettles(t *testing.T) {
 	)
 }
 
-func TestALaterOfferStartsTheClockAgain(t *testing.T) {
+func TestOnlyTheScenarioStartsTheClockAgain(t *testing.T) {
+	withdraw := func(s *story, peer int, at float64) {
+		s.amend(peer, at, func(sample *record.Sample) { sample.Reach = 0 })
+	}
+	judge(t, "settles",
+		tale{"a later offer", Broken, func(s *story) { replaced(90, 1, 2, 3, 5)(s); withdraw(s, 4, 40) }},
+		tale{"offers that never let it settle", Broken, func(s *story) {
+			replaced(200, 1)(s)
+			for peer := 4; peer < 7; peer++ {
+				withdraw(s, peer, float64(50*(peer-3)))
+			}
+		}},
+		tale{"a late change that follows an offer at once", Broken, func(s *story) {
+			s.strike(10, plan.Kill, 0)
+			s.reign(0, 30, 0, 0, 1, 2, 3)
+			s.reign(30, 150, 1, 1, 2, 3, 4)
+			s.reign(150, 200, 2, 1, 2, 3, 5)
+			withdraw(s, 4, 150)
+		}},
+		tale{"a step of a clock", Broken, func(s *story) { replaced(90, 1, 2, 3, 4)(s); s.strike(50, plan.StepClock, 7) }},
+		tale{"a change of budget", Held, func(s *story) { replaced(90, 1, 2, 3, 4)(s); s.strike(50, plan.SetCapacity, 7) }},
+		tale{"no super-majority is left", Unchecked, func(s *story) { s.strike(10, plan.Kill, 0, 1); s.reign(0, 200, 0, 0, 1, 2, 3) }},
+	)
+}
+
+// copies has peer 4 copy the arc, fetch bytes until one time, and get its seat at another.
+func copies(from, until float64, seated int) func(*story) {
+	return func(s *story) {
+		s.strike(10, plan.Kill, 0)
+		s.reign(0, seated, 0, 1, 0, 2, 3)
+		s.reign(seated, 200, 1, 1, 2, 3, 4)
+		s.amend(4, from, func(sample *record.Sample) {
+			sample.HandoffBytesIn = uint64(min(sample.At.Seconds(), until) - from)
+			if len(sample.Arcs) == 0 {
+				sample.Arcs = []record.Holding{{Cohort: s.Samples[0].Arcs[0].Cohort, Role: "learner", Copying: sample.At < seconds(until)}}
+			}
+		})
+	}
+}
+
+func TestASlowCopyIsReportedApart(t *testing.T) {
+	judge(t, "settles",
+		tale{"seated soon after", Held, copies(20, 120, 130)},
+		tale{"still copying at the end", Held, copies(20, 300, 200)},
+		tale{"seated long after", Broken, copies(20, 120, 171)},
+		tale{"begun too late", Broken, copies(71, 120, 121)},
+		tale{"a quick copy", Broken, copies(60, 70, 75)},
+		tale{"a copy that stalls", Broken, func(s *story) {
+			copies(20, 300, 200)(s)
+			s.amend(4, 60, func(sample *record.Sample) { sample.HandoffBytesIn = 40 })
+		}},
+	)
 	s := newStory(t)
-	replaced(90, 1, 2, 3, 5)(s)
-	s.amend(4, 40, func(sample *record.Sample) { sample.Reach = 0 })
-	require.Equal(t, &Settling{Longest: 50 * time.Second, Last: 80 * time.Second}, s.verdict(t).Settling)
+	s.Scenario.Link.UpMbit = 0.0002
+	copies(20, 120, 130)(s)
+	lull := s.verdict(t).Lulls[0]
+	require.Equal(t, []SlowCopy{{Arc: ring.Arc{}.String(), Peer: 4, Bytes: 1000, CopyS: 100, LinkS: 8}}, lull.SlowCopies)
+	require.Equal(t, []float64{20, 120}, []float64{*lull.SettleS, *lull.LastUnsettledS})
+}
+
+func TestAnExercisedPromiseMustBeChecked(t *testing.T) {
+	s := newStory(t)
+	s.Scenario.Exercises = []string{"settles"}
+	for _, p := range s.verdict(t).Promises {
+		require.Equal(t, p.Name == "settles", p.Failed(), p.Name)
+	}
+	s.Scenario.Exercises = []string{"setles"}
+	_, err := Run(s.Record)
+	require.ErrorContains(t, err, `"setles" is not a promise`)
 }
 
 func TestPublicPeersTakeTheFarthestSeats(t *testing.T) {
@@ -154,6 +218,7 @@ func TestCohortChanges(t *testing.T) {
 	judge(t, "cohort_changes",
 		tale{"two", Held, changes(5, 4)},
 		tale{"three", Broken, changes(6, 5, 4)},
+		tale{"three in an earlier lull", Broken, func(s *story) { changes(6, 5, 4)(s); s.strike(110, plan.Kill, 7) }},
 		tale{"epochs that keep the voters", Held, changes(5, 4, 4, 4)},
 		tale{"the run ends too soon", Unchecked, changes(4)},
 	)
@@ -182,11 +247,38 @@ func TestBouncing(t *testing.T) {
 		tale{"back to a peer that was away", Held, func(s *story) { thereAndBack(s); s.strike(10, plan.Kill, 0); s.strike(30, plan.Start, 0) }},
 		tale{"back to fill a place", Held, func(s *story) { twoLeaveAndReturn(s, 0, 2, 4, 5) }},
 		tale{"two back for one place", Broken, func(s *story) { twoLeaveAndReturn(s, 0, 1, 2, 4) }},
+		tale{"back with no bytes to fetch", Broken, func(s *story) {
+			thereAndBack(s)
+			s.amend(0, 40, func(sample *record.Sample) { sample.HandoffBytesIn = 0 })
+		}},
+		tale{"the peer was away only after it dropped the arc", Broken, func(s *story) { thereAndBack(s); s.strike(25, plan.Kill, 0); s.strike(30, plan.Start, 0) }},
+		tale{"the holder that went is back", Broken, func(s *story) { thereAndBack(s); s.strike(25, plan.Kill, 3); s.strike(30, plan.Start, 3) }},
+		tale{"the peer that went held nothing", Broken, func(s *story) { thereAndBack(s); s.strike(25, plan.Kill, 7) }},
+		tale{"the place was filled by another", Broken, func(s *story) {
+			s.reign(0, 20, 0, 0, 1, 2, 3)
+			s.reign(20, 30, 1, 1, 2, 3, 4)
+			s.strike(25, plan.Kill, 3)
+			s.reign(30, 40, 2, 1, 2, 4, 5)
+			s.reign(40, 60, 3, 0, 1, 2, 4)
+		}},
+		tale{"half of a split arc comes back", Broken, func(s *story) {
+			s.reign(0, 20, 0, 0, 1, 2, 3)
+			s.reign(20, 60, 1, 0, 1, 2, 3)
+			for peer := range 4 {
+				s.amend(peer, 20, func(sample *record.Sample) {
+					low, high := sample.Arcs[0], sample.Arcs[0]
+					low.Arc, high.Arc, high.Cohort[2] = low.Arc.Halves()[0], low.Arc.Halves()[1], 1
+					if sample.Arcs = []record.Holding{low, high}; peer == 0 && sample.At < seconds(40) {
+						sample.Arcs = sample.Arcs[:1]
+					}
+				})
+			}
+		}},
 	)
 	s := newStory(t)
 	thereAndBack(s)
 	v := s.verdict(t)
-	require.Equal(t, []uint64{4000, 1700, 700}, []uint64{v.StoredBytes, v.MovedBytes, v.BouncedBytes})
+	require.Equal(t, []uint64{4000, 1700, 700, 2000}, []uint64{v.StoredBytes, v.MovedBytes, v.BouncedBytes, v.Placement.Accounted.Moved})
 }
 
 func TestOnlyLiarsAreBarredAndTheyAreOwedNoSeat(t *testing.T) {
@@ -206,15 +298,15 @@ func TestACrashFailsTheRun(t *testing.T) {
 	judge(t, "no_crashes", tale{"a panic", Broken, func(s *story) { s.Problems = []string{"peer3 exited"} }})
 }
 
-func TestALullIsJudgedAsIfTheRunEndedThere(t *testing.T) {
+func TestEveryLullIsJudged(t *testing.T) {
 	for at, want := range map[int]Status{70: Held, 71: Broken} {
 		s := newStory(t)
 		replaced(at, 1, 2, 3, 4)(s)
 		s.strike(90, plan.Kill, 7)
 		v := s.verdict(t)
-		require.Equal(t, Held, v.promise("settles").Status)
-		require.Len(t, v.Lulls, 1)
-		require.Equal(t, want, v.Lulls[0].Settles.Status)
+		require.Equal(t, want, v.promise("settles").Status)
+		require.Len(t, v.Lulls, 2)
+		require.Equal(t, []Status{want, Held}, []Status{v.Lulls[0].Settles.Status, v.Lulls[1].Settles.Status})
 		require.Equal(t, 1, v.Lulls[0].MaxCohortChanges)
 	}
 }

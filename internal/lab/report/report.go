@@ -96,8 +96,8 @@ func New(r *record.Record) (*Report, error) {
 		w.Lookups = lookupsOf(r.Lookups, window.From.Duration, window.To.Duration)
 		report.Windows[window.Name] = w
 	}
-	if settling := verdict.Settling; settling != nil {
-		report.SettleS, report.LastUnsettledS = new(settling.Longest.Seconds()), new(settling.Last.Seconds())
+	if n := len(verdict.Lulls); n > 0 {
+		report.SettleS, report.LastUnsettledS = verdict.Lulls[n-1].SettleS, verdict.Lulls[n-1].LastUnsettledS
 	}
 	report.LoadedBytes, report.LoadedUntilS = r.Loading.Bytes, r.Loading.Until.Seconds()
 	report.measureCosts()

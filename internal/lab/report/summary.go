@@ -1,11 +1,16 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/lanternfield/ringcohort/internal/lab/check"
 )
 
 // row is one line of the table of waits.
@@ -31,13 +36,8 @@ func (r *Report) rows() (rows []row) {
 
 // figures are the run's single numbers, each as a name and a text.
 func (r *Report) figures() [][2]string {
-	settle := "not measured"
-	if r.SettleS != nil {
-		settle = fmt.Sprintf("%.1f s; with peers' later offers, until %.1f s after the last fault", *r.SettleS, *r.LastUnsettledS)
-	}
 	figures := [][2]string{
 		{"longest outage", fmt.Sprintf("%.2f s, from %.1f s, of %s", r.LongestOutageS, r.LongestOutageFromS, r.LongestOutageKey)},
-		{"settling", settle},
 		{"cohort changes", fmt.Sprintf("at most %d for a key, and %d after churn stopped", r.MaxCohortChanges, r.MaxCohortChangesAfterChurn)},
 		{"bytes", fmt.Sprintf("%s stored, %s moved, %s bounced", humanize.Bytes(r.StoredBytes), humanize.Bytes(r.MovedBytes), humanize.Bytes(r.BouncedBytes))},
 	}
@@ -55,10 +55,7 @@ func (r *Report) figures() [][2]string {
 			humanize.Bytes(a.Stored), humanize.Bytes(a.Moved), humanize.Bytes(a.Leavers), humanize.Bytes(a.Joiners))})
 	}
 	for _, lull := range r.Lulls {
-		if lull.SettleS != nil {
-			figures = append(figures, [2]string{fmt.Sprintf("lull at %.0f s", lull.FromS), fmt.Sprintf("settled in %.1f s, with %d of %d arcs too slow; at most %d cohort changes",
-				*lull.SettleS, lull.Settles.Violations, lull.Settles.Checked, lull.MaxCohortChanges)})
-		}
+		figures = append(figures, [2]string{fmt.Sprintf("lull at %.0f s", lull.FromS), describeLull(&lull)})
 	}
 	for _, spec := range r.record.Scenario.Windows {
 		if lookups := r.Windows[spec.Name].Lookups; lookups != nil {
@@ -89,6 +86,27 @@ func (r *Report) figures() [][2]string {
 	return figures
 }
 
+func describeLull(lull *check.Lull) string {
+	if lull.SettleS == nil {
+		return "settling not measured"
+	}
+	text := fmt.Sprintf("settled in %.1f s, with %d of %d arcs too slow; at most %d cohort changes",
+		*lull.SettleS, lull.Settles.Violations, lull.Settles.Checked, lull.MaxCohortChanges)
+	if len(lull.SlowCopies) > 0 {
+		slowest := slices.MaxFunc(lull.SlowCopies, func(a, b check.SlowCopy) int { return cmp.Compare(a.CopyS, b.CopyS) })
+		text += fmt.Sprintf("; %d slow copies until %.1f s, the slowest of %.0f s where its link needed %.0f",
+			len(lull.SlowCopies), *lull.LastUnsettledS, slowest.CopyS, slowest.LinkS)
+	}
+	return text
+}
+
+func coverage(p *check.Promise) string {
+	if p.Skipped+p.Undecided == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d not judged, so %.1f%% covered", p.Skipped+p.Undecided, math.Floor(1000*p.Coverage)/10)
+}
+
 // Summarise prints the report for a terminal.
 func (r *Report) Summarise(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
@@ -102,7 +120,7 @@ func (r *Report) Summarise(out io.Writer) {
 	}
 	fmt.Fprintln(table)
 	for _, p := range r.verdict.Promises {
-		fmt.Fprintf(table, "%s\t%s\t%d of %d %s failed\n", p.Name, p.Status, p.Violations, p.Checked, p.Unit)
+		fmt.Fprintf(table, "%s\t%s\t%d of %d %s failed\t%s\n", p.Name, p.Status, p.Violations, p.Checked, p.Unit, coverage(&p))
 	}
 	table.Flush()
 	for _, p := range r.verdict.Promises {

@@ -124,8 +124,8 @@ func reportChurn(b *testing.B, result *record.Record) {
 	b.ReportMetric(float64(verdict.Placement.MaxReachChanges), "most-for-a-peer")
 	b.ReportMetric(float64(len(result.Voters)-verdict.Placement.Arcs), "epochs")
 	b.ReportMetric(float64(len(terms)-len(result.Voters)), "failovers")
-	if verdict.Settling != nil {
-		b.ReportMetric(verdict.Settling.Last.Seconds(), "settled-s")
+	if n := len(verdict.Lulls); n > 0 && verdict.Lulls[n-1].LastUnsettledS != nil {
+		b.ReportMetric(*verdict.Lulls[n-1].LastUnsettledS, "settled-s")
 	}
 	b.ReportMetric(float64(unanswered), "unanswered")
 }

@@ -18,9 +18,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/simrun"
 )
 
-var scenarioNames = flag.String("scenarios", "", "a pattern for the scenarios that TestScenarios runs, besides those with an expected failure")
+var scenarioNames = flag.String("scenarios", "audit-*", "a pattern for the scenarios that TestScenarios runs, besides those with an expected failure")
 
-// TestScenarios keeps the scenarios that are expected to fail running, as they are shipped.
+// TestScenarios runs scenarios as they are shipped, which keeps those that are expected to fail running.
 func TestScenarios(t *testing.T) {
 	patterns := []string{*scenarioNames}
 	for _, failure := range expected.List {
