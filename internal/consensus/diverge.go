@@ -15,9 +15,13 @@ func (r *Replica) diverged(b *block, commit *wire.Commit) bool {
 	}
 	r.Log.Error("this peer's results differ from the certified ones; repairing its data. Check the disk and memory",
 		"arc", r.cohort.Arc.Arc, "height", b.Height)
+	r.Close()
 	r.Owner.Stranded(r)
 	return true
 }
+
+// Closed tells a replica that is stranded because it has diverged from one that only lags.
+func (r *Replica) Closed() bool { return r.closed }
 
 // doubtIfOutvoted notes that more than f voters signed other answers than this one's.
 func (r *Replica) doubtIfOutvoted(b *ballots) {

@@ -3,7 +3,6 @@ package handoff
 import (
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -31,7 +30,7 @@ type audit struct {
 // Audit compares a held arc with a manifest that more than f other voters sign. It writes nothing,
 // and the holder carries on meanwhile.
 func (c *Copier) Audit(cohort *lineage.Cohort, done func(Verdict)) *Copy {
-	k := c.Start(cohort, false, nil)
+	k := c.newCopy(cohort, nil)
 	k.audit = &audit{done: done, deadline: k.host.Elapsed() + maxSnapshotAge}
 	return k
 }
@@ -44,12 +43,14 @@ func (k *Copy) stepAudit() {
 		k.conclude(Unchecked)
 		return
 	}
-	if a.own = nil; k.phase != vouching {
+	a.own = nil
+	if k.phase != vouching {
 		return
 	}
-	// Its nonce is zero, so this peer's own vouch never counts towards the f + 1.
-	ask := &wire.CopyAsk{Cohort: k.cohort.ID, Receiver: c.self, Voter: c.self, Hold: true, Height: k.height, Scan: true, Gentle: true}
-	a.own = c.hold(c.findSnapshot(k.cohort.ID, k.height), source, &lease{via: host.Addr{ID: c.self}, ask: ask, renewed: now})
+	// The lease has no route, so this peer's own vouch never counts towards the f + 1.
+	q := k.question(c.self)
+	q.Scan = true
+	a.own = c.hold(source, &lease{question: q, renewed: now})
 	if a.own == nil {
 		k.moving, k.lead = true, min(2*max(k.lead, minLead), maxLead)
 		k.retry()

@@ -7,6 +7,8 @@
 // Invariants:
 //   - Nothing is written unless it hashes to a bucket of a manifest that more than f voters signed.
 //   - A copy is done only when every bucket of one manifest matches and the disk has synced.
+//   - A signature counts only for the question that it names, whoever delivered it.
+//   - A whole copy is not changed until its verified replacement is on the disk.
 //   - The data on disk is the only record of progress, so a crash or a new manifest loses none.
 //   - Heights, timeouts and strikes decide how long a copy takes, never what it holds.
 package handoff
@@ -21,8 +23,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-const purposeStanding = "copy"
-
 // Source is an arc that this peer holds.
 type Source interface {
 	Cohort() *lineage.Cohort
@@ -30,6 +30,8 @@ type Source interface {
 	Base() wire.Base
 	// DriveTo commits empty blocks up to height on the coordinator, and elsewhere does nothing.
 	DriveTo(height uint64)
+	// Admits reports whether a peer that is not a member may copy the arc.
+	Admits(peer wire.Key) bool
 }
 
 // Peers says where other peers are.
@@ -58,11 +60,13 @@ type Copier struct {
 	config Config
 	self   wire.Key
 	copies []*Copy
+	// lastSeq numbers this peer's latest question.
+	lastSeq uint64
 
 	snapshots       []*snapshot
 	scanTurn        int
 	scanner, reaper *host.Alarm
-	driving         pace
+	driving         map[wire.Hash]pace
 
 	uploads     []upload
 	uploadTurn  int
@@ -75,7 +79,7 @@ type Copier struct {
 
 // New makes an idle Copier.
 func New(config Config) *Copier {
-	c := &Copier{config: config, self: config.Signer.Key()}
+	c := &Copier{config: config, self: config.Signer.Key(), driving: map[wire.Hash]pace{}}
 	c.scanner = host.NewAlarm(config.Host, c.scanSlice)
 	c.reaper = host.NewAlarm(config.Host, c.expire)
 	c.uploader = host.NewAlarm(config.Host, c.uploadNext)
@@ -109,18 +113,24 @@ func (c *Copier) Receive(from host.Sender, m wire.Message) bool {
 }
 
 func (c *Copier) onReport(from wire.Key, m *wire.CopyReport) {
-	if m.Receiver == c.self {
+	q := &m.Standing.Question
+	if q.Receiver == c.self {
 		for _, k := range slices.Clone(c.copies) {
 			k.onReport(from, m)
 		}
-	} else if from == m.Voter && len(m.Manifest) <= shortManifestBytes && c.relaysFor(m.Standing.Cohort, from) {
-		c.send(c.config.Peers.Addr(m.Receiver), m)
+	} else if from == q.Voter && len(m.Manifest) <= shortManifestBytes && c.relays(q) {
+		c.send(c.config.Peers.Addr(q.Receiver), m)
 	}
 }
 
-func (c *Copier) relaysFor(cohort wire.Hash, voter wire.Key) bool {
-	source := c.config.Source(cohort)
-	return c.config.Public && source != nil && source.Cohort().Seat(voter) >= 0
+// relays reports whether this peer passes a question, and its answers, between the two ends.
+func (c *Copier) relays(q *wire.CopyQuestion) bool {
+	source := c.config.Source(q.Cohort)
+	return c.config.Public && source != nil && source.Cohort().Seat(q.Voter) >= 0 && admits(source, q.Receiver)
+}
+
+func admits(source Source, peer wire.Key) bool {
+	return source.Cohort().Has(peer) || source.Admits(peer)
 }
 
 // Moved is the bytes of all the messages that copies have received and sent.

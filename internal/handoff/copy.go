@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -24,6 +24,7 @@ const (
 	surveying phase = iota // learning the voters' heights
 	vouching               // waiting for more than f voters to sign one manifest
 	fetching
+	installing // moving a verified replacement into place
 	syncing
 	ended
 )
@@ -33,16 +34,20 @@ type Copy struct {
 	copier *Copier
 	host   host.Host
 	cohort *lineage.Cohort
-	urgent bool
 	done   func(wire.Base)
 	// audit is set if the data is only to be compared.
-	audit  *audit
+	audit *audit
+	// replacement is set if the peer has a whole copy, which stays as it is meanwhile.
+	replacement *replacement
+	// sealed is set once the replacement is verified, and the old copy given up.
+	sealed bool
+	// draft is where the copy is written.
+	draft  draft
 	alarm  *host.Alarm
 	voters []voter // by seat
 	chooser
 	// failures counts attempts since data last arrived, and stalls those that ended in silence.
 	failures, stalls      int
-	wrote                 bool
 	doneBytes, totalBytes uint64
 
 	attempt
@@ -66,6 +71,8 @@ type voter struct {
 	// standing is its latest word under the present nonce.
 	standing *wire.CopyStanding
 	surveyed bool
+	// seq numbers the latest question that it may have from this peer.
+	seq uint64
 	// direct means that it has answered without a relay, and so can send data.
 	direct bool
 	// relay last brought its word.
@@ -77,8 +84,18 @@ type voter struct {
 // Start makes the arc's data on disk equal to the cohort's at some Base, and calls done once that
 // is durable. It tries for ever. Nothing else may write the arc's data meanwhile, and until done
 // is called the data may be a mixture of states.
-func (c *Copier) Start(cohort *lineage.Cohort, urgent bool, done func(wire.Base)) *Copy {
-	k := &Copy{copier: c, host: c.config.Host, cohort: cohort, urgent: urgent, done: done, totalBytes: cohort.Start.Bytes}
+func (c *Copier) Start(cohort *lineage.Cohort, done func(wire.Base)) *Copy {
+	k := c.newCopy(cohort, done)
+	if stored := c.config.Disk.Get(sealKey(cohort)); stored != nil {
+		k.vouch = new(wire.Vouch)
+		kv.MustParse(stored, k.vouch)
+		k.phase, k.sealed = installing, true
+	}
+	return k
+}
+
+func (c *Copier) newCopy(cohort *lineage.Cohort, done func(wire.Base)) *Copy {
+	k := &Copy{copier: c, host: c.config.Host, cohort: cohort, done: done, draft: c.config.Disk, totalBytes: cohort.Start.Bytes}
 	k.alarm = host.NewAlarm(k.host, k.step)
 	for _, member := range cohort.Voters {
 		k.voters = append(k.voters, voter{Member: member})
@@ -90,6 +107,10 @@ func (c *Copier) Start(cohort *lineage.Cohort, urgent bool, done func(wire.Base)
 
 // Cancel stops the copy, and leaves what it has written. done is not called.
 func (k *Copy) Cancel() {
+	if k.sealed {
+		k.sealed = false
+		k.copier.config.Disk.Write([]kv.Change{{Key: sealKey(k.cohort)}})
+	}
 	k.attempt = attempt{phase: ended}
 	k.alarm.Close()
 	k.copier.copies = slices.DeleteFunc(k.copier.copies, func(other *Copy) bool { return other == k })
@@ -110,6 +131,9 @@ func (k *Copy) survey() {
 }
 
 func (k *Copy) retry() {
+	if k.replacement != nil && k.phase == fetching {
+		k.replacement.Resume()
+	}
 	k.failures++
 	k.survey()
 }
@@ -122,11 +146,13 @@ func (k *Copy) step() {
 		k.stepVouch()
 	case fetching:
 		k.stepFetch()
+	case installing:
+		k.installSlice()
 	}
-	if k.audit != nil && k.phase < syncing {
+	if k.audit != nil && k.phase < installing {
 		k.stepAudit()
 	}
-	if k.phase >= syncing {
+	if k.phase >= installing {
 		return
 	}
 	if k.host.Elapsed() >= k.nextAsk {
@@ -153,10 +179,10 @@ func (k *Copy) ask(seat int) {
 	if v.ID == c.self {
 		return
 	}
-	ask := &wire.CopyAsk{
-		Cohort: k.cohort.ID, Nonce: k.nonce, Receiver: c.self, Voter: v.ID,
-		Hold: k.phase != surveying, Height: k.height, Scan: v.scan, Gentle: k.audit != nil,
-	}
+	q := k.question(v.ID)
+	q.Seq, q.Scan = max(c.nextSeq(), v.seq+1), v.scan
+	v.seq = q.Seq
+	ask := SignAsk(c.config.Trust, c.config.Signer, q)
 	if v.Public || c.config.Public || v.direct {
 		c.send(c.config.Peers.Addr(v.ID), ask)
 	}
@@ -183,20 +209,24 @@ func (k *Copy) relays(to *voter) []wire.Key {
 }
 
 func (k *Copy) onReport(from wire.Key, m *wire.CopyReport) {
-	standing, trust := &m.Standing, k.copier.config.Trust
-	seat := k.cohort.Seat(m.Voter)
-	if k.phase >= syncing || standing.Nonce != k.nonce || standing.Cohort != k.cohort.ID || seat < 0 ||
-		!trust.Verify(identity.Claim{Key: m.Voter, Digest: trust.Digest(purposeStanding, standing), Signature: m.Signature}) {
+	standing, q := &m.Standing, &m.Standing.Question
+	seat := k.cohort.Seat(q.Voter)
+	if k.phase >= installing || q.Cohort != k.cohort.ID || seat < 0 || !soundReport(k.copier.config.Trust, m) {
 		return
 	}
 	v := &k.voters[seat]
-	if from == m.Voter {
+	// A peer that has restarted with an earlier clock learns here what number it must exceed.
+	v.seq = max(v.seq, q.Seq)
+	if !sameQuestion(*q, k.question(q.Voter)) {
+		return
+	}
+	if from == q.Voter {
 		v.direct = true
 	} else {
 		v.relay = from
 	}
-	// Relays can reorder reports, and a vouch once given stays true.
-	if k.phase == fetching || v.standing == nil || v.standing.Vouch == nil {
+	// A vouch once given stays true, even if its snapshot has gone.
+	if v.standing == nil || supersedes(standing, v.standing) && (k.phase == fetching || v.standing.Vouch == nil) {
 		v.standing = standing
 	}
 	k.offerManifest(seat, standing.Vouch, m.Manifest)

@@ -111,8 +111,8 @@ func TestBusyArcIsCopiedByReceiversThatShareASnapshot(t *testing.T) {
 		w := newWorld(t, 1, 7, 7)
 		w.fill(1000, 100)
 		w.keepWriting(every)
-		_, first := w.addPeer(true).start(false)
-		_, second := w.addPeer(false).start(false)
+		_, first := w.addPeer(true).start()
+		_, second := w.addPeer(false).start()
 		require.True(t, w.run(3*time.Second, func() bool { return first() && second() }))
 		t.Log("a block every", every, "took", w.now)
 		require.Equal(t, 1, w.peers[0].openSnapshots)
@@ -136,7 +136,7 @@ func lieInReports(change func(*wire.CopyReport)) func(*peer, wire.Message) wire.
 		}
 		lie := *report
 		change(&lie)
-		lie.Signature = p.signer.Sign(p.w.trust.Digest(purposeStanding, &lie.Standing))
+		lie.Signature = SignReport(p.w.trust, p.signer, lie.Standing).Signature
 		return &lie
 	}
 }
@@ -167,9 +167,9 @@ var lies = map[string]func(*peer, wire.Message) wire.Message{
 	"says empty in every voter's name": func(p *peer, m wire.Message) wire.Message {
 		return lieInReports(func(r *wire.CopyReport) {
 			r.Manifest = emptyManifest(p.w)
-			r.Standing.Holding, r.Standing.Vouch = wire.HoldingNow, &wire.Vouch{Manifest: sha256.Sum256(r.Manifest)}
+			r.Standing.Holding, r.Standing.Vouch = wire.HoldingNow, &wire.Vouch{Base: wire.Base{Cohort: p.w.cohort.ID, Height: r.Standing.Question.Height}, Manifest: sha256.Sum256(r.Manifest)}
 			if p.w.random.IntN(2) == 0 {
-				r.Voter = p.w.cohort.Voters[p.w.random.IntN(len(p.w.cohort.Voters))].ID
+				r.Standing.Question.Voter = p.w.cohort.Voters[p.w.random.IntN(len(p.w.cohort.Voters))].ID
 			}
 		})(p, m)
 	},
@@ -230,7 +230,7 @@ func TestTooFewVouchesWriteNothing(t *testing.T) {
 		p.dead = true
 	}
 	p := w.addPeer(true)
-	_, done := p.start(false)
+	_, done := p.start()
 	require.False(t, w.run(time.Minute, done))
 	require.Zero(t, p.Bytes())
 	w.peers[2].dead = false
@@ -248,7 +248,7 @@ func TestCrashLosesOnlyUnsyncedWrites(t *testing.T) {
 	w := newWorld(t, 1, 4, 4)
 	w.fill(2000, 4000)
 	p := w.addPeer(true)
-	k, _ := p.start(false)
+	k, _ := p.start()
 	require.True(t, w.run(time.Minute, halfway(k)))
 	p.synced = p.Clone()
 	require.True(t, w.run(time.Minute, func() bool { return k.phase == syncing }))
@@ -263,7 +263,7 @@ func TestLostSnapshotsLoseNoProgress(t *testing.T) {
 	w := newWorld(t, 1, 4, 4)
 	w.fill(3000, 4000)
 	p := w.addPeer(true)
-	k, done := p.start(false)
+	k, done := p.start()
 	require.True(t, w.run(time.Minute, halfway(k)))
 	for _, holder := range w.peers[:4] {
 		holder.restart()
@@ -277,7 +277,7 @@ func TestLostSnapshotsLoseNoProgress(t *testing.T) {
 func TestCancelledCopyStops(t *testing.T) {
 	w := newWorld(t, 1, 4, 4)
 	w.fill(10, 100)
-	k, done := w.addPeer(true).start(false)
+	k, done := w.addPeer(true).start()
 	require.True(t, w.run(time.Second, func() bool { return k.phase == syncing }))
 	k.Cancel()
 	require.False(t, w.run(2*leaseTime, done))
@@ -300,13 +300,41 @@ func TestUploadsKeepToTheirLimitAndYield(t *testing.T) {
 	}
 }
 
-func TestUrgentCopyGoesFirst(t *testing.T) {
-	w := newWorld(t, 1, 1, 1)
+func TestAVotersCopyGoesFirst(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
 	w.fill(1000, 4000)
+	wiped := w.peers[1]
+	wiped.holds, wiped.synced = false, kv.NewMemory()
+	wiped.restart()
 	w.peers[0].copier.LimitUpload(4 << 20)
-	lazy, lazyDone := w.addPeer(true).start(false)
-	_, urgentDone := w.addPeer(true).start(true)
+	lazy, lazyDone := w.addPeer(true).start()
+	_, urgentDone := wiped.start()
 	require.True(t, w.run(time.Minute, urgentDone))
 	require.False(t, halfway(lazy)())
 	require.True(t, w.run(time.Minute, lazyDone))
+}
+
+func TestAnswersToAnotherQuestionAreIgnored(t *testing.T) {
+	for name, change := range map[string]func(q *wire.CopyQuestion){
+		"height":  func(q *wire.CopyQuestion) { q.Height-- },
+		"attempt": func(q *wire.CopyQuestion) { q.Nonce[0]++ },
+		"asker":   func(q *wire.CopyQuestion) { q.Receiver[0]++ },
+		"cohort":  func(q *wire.CopyQuestion) { q.Cohort[0]++ },
+	} {
+		w := newWorld(t, 1, 4, 4)
+		w.fill(100, 100)
+		p := w.addPeer(true)
+		k, done := p.start()
+		require.True(t, w.run(time.Second, func() bool { return k.phase == vouching }))
+		for _, voter := range w.peers[:4] {
+			q := k.question(voter.signer.Key())
+			change(&q)
+			manifest := emptyManifest(w)
+			vouch := &wire.Vouch{Base: wire.Base{Cohort: q.Cohort, Height: q.Height}, Manifest: sha256.Sum256(manifest)}
+			report := SignReport(w.trust, voter.signer, wire.CopyStanding{Question: q, Holding: wire.HoldingNow, Vouch: vouch})
+			report.Manifest = manifest
+			p.copier.Receive(w.peers[0].sender(), report)
+		}
+		require.True(t, w.run(time.Second, done), name)
+	}
 }

@@ -56,7 +56,7 @@ type local struct {
 	cut bool
 }
 
-func readLocal(state kv.Reader, b *bucket) (l local) {
+func readLocal(state draft, b *bucket) (l local) {
 	state.Scan(b.Range, func(key, value []byte) bool {
 		if l.cut = l.bytes > b.bytes+4*bucketBytes || len(l.records) == maxDigests; !l.cut {
 			l.records = append(l.records, kv.Change{Key: key, Value: value})
@@ -106,7 +106,7 @@ func makePiece(state kv.Reader, fetch *wire.CopyFetch) (piece *wire.CopyPiece, r
 }
 
 // apply writes a piece if, with the records that it keeps, it makes up the bucket.
-func (l *local) apply(disk kv.Disk, b *bucket, piece *wire.CopyPiece) bool {
+func (l *local) apply(disk draft, b *bucket, piece *wire.CopyPiece) bool {
 	if len(piece.Keep) != (len(l.records)+7)/8 || uint64(len(piece.Data)) > b.bytes {
 		return false
 	}

@@ -49,6 +49,10 @@ func (k *Copy) beginFetch(vouch *wire.Vouch) {
 	k.phase, k.moving, k.turn = fetching, false, 0
 	k.began = k.host.Elapsed()
 	k.transfer = transfer{vouch: vouch, progressed: k.began}
+	if k.replacement != nil && !k.replacement.Pause(vouch.Base) {
+		k.Cancel()
+		return
+	}
 	if !slices.ContainsFunc(k.short, k.adoptManifest) {
 		k.fetches = append(k.fetches, k.newFetch(nil, local{}))
 	}
@@ -78,7 +82,7 @@ func (k *Copy) adoptManifest(manifest []byte) bool {
 }
 
 func (k *Copy) newFetch(b *bucket, l local) *fetch {
-	request := &wire.CopyFetch{Cohort: k.cohort.ID, Height: k.height, Salt: k.host.Rand().Uint64(), Urgent: k.urgent}
+	request := &wire.CopyFetch{Cohort: k.cohort.ID, Height: k.height, Salt: k.host.Rand().Uint64()}
 	if b != nil {
 		request.Start, request.End, request.Digests = b.Start, b.End, l.digests(request.Salt)
 	}
@@ -88,8 +92,10 @@ func (k *Copy) newFetch(b *bucket, l local) *fetch {
 func (k *Copy) stepFetch() {
 	k.checkSlice()
 	now := k.host.Elapsed()
-	switch {
-	case len(k.fetches) == 0 && len(k.unchecked) == 0:
+	switch whole := len(k.fetches) == 0 && len(k.unchecked) == 0; {
+	case whole && k.replacement != nil:
+		k.seal()
+	case whole:
 		k.finish()
 	case len(k.fetches) > 0 && k.count((*voter).serves) == 0:
 		k.retry()
@@ -105,8 +111,8 @@ func (k *Copy) stepFetch() {
 
 // checkSlice compares a few buckets with the disk, and queues fetches for those that differ.
 func (k *Copy) checkSlice() {
-	disk, now, limit := k.copier.config.Disk, k.host.Elapsed(), min(firstWindow+k.arrived, window)
-	if k.copier.config.Busy() && !k.urgent {
+	now, limit := k.host.Elapsed(), min(firstWindow+k.arrived, window)
+	if k.copier.config.Busy() && k.cohort.Seat(k.copier.self) < 0 {
 		limit = busyWindow
 	}
 	for read := uint64(0); len(k.unchecked) > 0 && len(k.fetches) < limit; {
@@ -119,14 +125,13 @@ func (k *Copy) checkSlice() {
 		}
 		b := &k.unchecked[0]
 		k.unchecked, k.progressed = k.unchecked[1:], now
-		l := readLocal(disk, b)
+		l := readLocal(k.draft, b)
 		read += l.bytes
 		switch {
 		case !l.cut && hashRecords(l.records) == b.hash:
 			k.doneBytes += b.bytes
 		case b.bytes == 0:
-			k.wrote = true
-			disk.Write(nil, b.Range)
+			k.draft.Write(nil, b.Range)
 		default:
 			k.fetches = append(k.fetches, k.newFetch(b, l))
 		}
@@ -223,10 +228,9 @@ func (k *Copy) accept(f *fetch, piece *wire.CopyPiece) bool {
 	if f.bucket == nil {
 		return k.adoptManifest(piece.Data)
 	}
-	if !f.local.apply(k.copier.config.Disk, f.bucket, piece) {
+	if !f.local.apply(k.draft, f.bucket, piece) {
 		return false
 	}
-	k.wrote = true
 	k.doneBytes += f.bucket.bytes
 	k.arrived, k.arrivedBytes, k.arrivedIn = k.arrived+1, k.arrivedBytes+f.bucket.bytes, k.host.Elapsed()-k.began
 	return true

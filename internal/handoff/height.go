@@ -62,7 +62,8 @@ func (k *Copy) credible(figure func(*wire.CopyStanding) uint64) uint64 {
 // pickHeight tries in turn each height that more than f voters offer, which needs no new block,
 // and then one ahead. Taking turns keeps liars from holding it to a height that never works.
 func (k *Copy) pickHeight() uint64 {
-	offered := k.offeredHeights()
+	floor := k.floor()
+	offered := slices.DeleteFunc(k.offeredHeights(), func(height uint64) bool { return height < floor })
 	choice := len(offered)
 	if !k.moving {
 		choice = k.turn % (len(offered) + 1)
@@ -74,7 +75,7 @@ func (k *Copy) pickHeight() uint64 {
 	// Rounding makes receivers that start together pick the same height.
 	lead := max(k.lead, minLead)
 	grain := uint64(1) << (bits.Len64(lead) - 1)
-	return (k.surveyHeight + lead + grain - 1) / grain * grain
+	return (max(k.surveyHeight, floor) + lead + grain - 1) / grain * grain
 }
 
 // offeredHeights is highest first.

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,9 @@ import (
 )
 
 func holdAsk(receiver, voter *peer, height uint64) *wire.CopyAsk {
-	return &wire.CopyAsk{Cohort: voter.w.cohort.ID, Receiver: receiver.signer.Key(), Voter: voter.signer.Key(), Hold: true, Height: height}
+	return SignAsk(voter.w.trust, receiver.signer, wire.CopyQuestion{
+		Cohort: voter.w.cohort.ID, Receiver: receiver.signer.Key(), Voter: voter.signer.Key(), Seq: receiver.copier.nextSeq(), Hold: true, Height: height,
+	})
 }
 
 func TestHolderServesOnlyPeersAndOnlyTheArc(t *testing.T) {
@@ -29,18 +32,80 @@ func TestHolderServesOnlyPeersAndOnlyTheArc(t *testing.T) {
 	require.Equal(t, &wire.CopyPiece{Gone: true}, piece)
 }
 
-func TestStrangersCannotCrowdOutAMember(t *testing.T) {
+func TestAPeerThatIsNotInvitedGetsNothing(t *testing.T) {
+	w := newWorld(t, 1, 4, 2)
+	w.fill(10, 100)
+	w.addPeer(true).mustCopy(time.Second) // so that there is a snapshot
+	stranger := w.addPeer(true)
+	w.uninvited = stranger.signer.Key()
+	_, done := stranger.start()
+	require.False(t, w.run(leaseTime/2, done))
+	in, _ := stranger.copier.Moved()
+	require.Zero(t, in)
+
+	holder, keys := w.peers[0], arcRanges(w.cohort)[0]
+	var answer wire.Message
+	holder.lie = func(m wire.Message) wire.Message { answer = m; return nil }
+	holder.copier.Receive(stranger.sender(), &wire.CopyFetch{Cohort: w.cohort.ID, Height: 1, Start: keys.Start, End: keys.End})
+	w.wait(time.Second)
+	require.Equal(t, 1, holder.openSnapshots)
+	require.Equal(t, &wire.CopyPiece{Gone: true}, answer)
+}
+
+func TestEachReceiverHasOneSnapshotWhateverOthersAsk(t *testing.T) {
 	w := newWorld(t, 1, 4, 4)
-	holder, member := w.peers[0], w.peers[1]
+	holder, member, greedy := w.peers[0], w.peers[1], w.peers[2]
 	for i := range uint64(50) {
-		stranger := w.addPeer(true)
-		holder.copier.Receive(stranger.sender(), holdAsk(stranger, holder, 1000+i))
+		holder.copier.Receive(greedy.sender(), holdAsk(greedy, holder, 1000+i))
+		forged := holdAsk(greedy, holder, 2000+i)
+		forged.Question.Receiver = member.signer.Key()
+		holder.copier.Receive(greedy.sender(), forged)
 	}
-	require.Len(t, holder.copier.snapshots, maxCohortSnapshots)
+	require.Len(t, holder.copier.snapshots, 1)
 	require.LessOrEqual(t, w.driveTo, uint64(driveStep))
 	holder.copier.Receive(member.sender(), holdAsk(member, holder, 0))
-	require.Len(t, holder.copier.snapshots, maxCohortSnapshots)
 	require.Equal(t, 1, holder.openSnapshots)
+}
+
+func TestAReplayedQuestionDoesNotMoveALease(t *testing.T) {
+	w := newWorld(t, 1, 4, 4)
+	holder, receiver, relay := w.peers[0], w.peers[1], w.peers[2]
+	old := holdAsk(receiver, holder, 5)
+	holder.copier.Receive(receiver.sender(), holdAsk(receiver, holder, 0))
+	holder.copier.Receive(relay.sender(), old)
+	require.Equal(t, 1, holder.openSnapshots)
+}
+
+func TestAReceiverWhoseClockWentBackOutbidsItsOldQuestions(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.fill(10, 100)
+	holder, receiver := w.peers[0], w.addPeer(true)
+	receiver.copier.lastSeq = 1 << 50
+	holder.copier.Receive(receiver.sender(), holdAsk(receiver, holder, 5))
+	w.wait(time.Second)
+	receiver.restart()
+	receiver.mustCopy(2 * time.Second)
+}
+
+func TestAReceiverThatAsksForMuchGetsOnlyItsTurn(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.fill(1000, 4000)
+	holder, keys := w.peers[0], arcRanges(w.cohort)[0]
+	holder.copier.LimitUpload(4 << 20)
+	const greedy = 20
+	for range greedy {
+		p := w.addPeer(true)
+		w.keepCommitting(100*time.Millisecond, func() {
+			holder.copier.Receive(p.sender(), holdAsk(p, holder, 1))
+			for range maxSenderUploads {
+				holder.copier.Receive(p.sender(), &wire.CopyFetch{
+					Cohort: w.cohort.ID, Height: 1, Salt: w.random.Uint64(), Start: keys.Start, End: append(slices.Clone(keys.Start), 0x10),
+				})
+			}
+		})
+	}
+	w.wait(time.Second)
+	w.addPeer(true).mustCopy((greedy + 1) * timeFor(w.states[1].Bytes(), 4<<20))
 }
 
 func TestManifestMustTileTheArc(t *testing.T) {

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	maxSnapshots       = 32
-	maxCohortSnapshots = 8
-	maxLeases          = 64
 	// leaseTime also keeps the log for a receiver that has finished and is about to replay it.
 	leaseTime = 30 * time.Second
 	// maxSnapshotAge bounds how long a copy can pin the log and overwritten data.
@@ -28,7 +25,7 @@ type snapshot struct {
 	cohort *lineage.Cohort
 	height uint64
 	made   time.Duration
-	leases []lease
+	leases []*lease
 
 	state  kv.Snapshot // nil until the height is reached
 	base   wire.Base
@@ -36,28 +33,31 @@ type snapshot struct {
 	vouch  *wire.Vouch // nil until the scan ends
 }
 
-// lease is one receiver's interest in a snapshot.
+// lease is one receiver's interest in a snapshot. A receiver has one in a cohort, so it can cost
+// a voter one snapshot, and can never crowd out another's.
 type lease struct {
-	// via is the receiver, or the voter that relays for it.
-	via     host.Addr
-	ask     *wire.CopyAsk
-	renewed time.Duration
+	question wire.CopyQuestion
+	renewed  time.Duration
+	// routes have each brought a question of this attempt: the receiver itself, or voters that relay.
+	routes []host.Addr
 }
 
-// rank says who keeps a snapshot when there is no room: members, then other peers, then those
-// that are known only by a relay's word, and audits.
-func (l *lease) rank(cohort *lineage.Cohort) int {
-	switch {
-	case l.via.ID != l.ask.Receiver || l.ask.Gentle:
-		return 0
-	case !cohort.Has(l.via.ID):
-		return 1
+func (l *lease) addRoute(via host.Addr) {
+	if !slices.ContainsFunc(l.routes, func(route host.Addr) bool { return route.ID == via.ID }) {
+		l.routes = append(l.routes, via)
 	}
-	return 2
 }
 
-func (l *lease) replaces(old lease) bool {
-	return old.via.ID == l.via.ID && old.ask.Receiver == l.ask.Receiver
+// findLease returns nils if the receiver has none.
+func (c *Copier) findLease(cohort wire.Hash, receiver wire.Key) (*snapshot, *lease) {
+	for _, s := range c.snapshots {
+		for _, l := range s.leases {
+			if s.cohort.ID == cohort && l.question.Receiver == receiver {
+				return s, l
+			}
+		}
+	}
+	return nil, nil
 }
 
 func (c *Copier) findSnapshot(cohort wire.Hash, height uint64) *snapshot {
@@ -67,34 +67,6 @@ func (c *Copier) findSnapshot(cohort wire.Hash, height uint64) *snapshot {
 		}
 	}
 	return nil
-}
-
-// addSnapshot returns nil if there is no room.
-func (c *Copier) addSnapshot(cohort *lineage.Cohort, asker *lease) *snapshot {
-	rivals := slices.DeleteFunc(slices.Clone(c.snapshots), func(s *snapshot) bool { return s.cohort.ID != cohort.ID })
-	if len(rivals) < maxCohortSnapshots {
-		rivals = nil
-		if len(c.snapshots) >= maxSnapshots {
-			rivals = c.snapshots
-		}
-	}
-	if rivals != nil {
-		i := slices.IndexFunc(rivals, func(s *snapshot) bool { return s.yieldsTo(asker.rank(cohort), asker.renewed) })
-		if i < 0 {
-			return nil
-		}
-		rivals[i].leases = nil
-		c.expire()
-	}
-	s := &snapshot{cohort: cohort, height: asker.ask.Height, made: asker.renewed}
-	c.snapshots = append(c.snapshots, s)
-	return s
-}
-
-func (s *snapshot) yieldsTo(rank int, now time.Duration) bool {
-	return !slices.ContainsFunc(s.leases, func(l lease) bool {
-		return l.rank(s.cohort) >= rank && now-l.renewed < 2*renewEvery
-	})
 }
 
 // take must be called while the disk is at the snapshot's height.
@@ -110,33 +82,42 @@ func (c *Copier) Committed(source Source) {
 		if s.state != nil || s.cohort.ID != source.Cohort().ID {
 			continue
 		}
-		if base := source.Base(); base.Height == s.height && !c.overwriting(s.cohort) {
+		if base := source.Base(); base.Height == s.height {
 			c.take(s, base)
 			c.reportAll(s)
 		}
 	}
 }
 
-// overwriting reports whether a copy is changing the arc's data, which then matches no height.
-func (c *Copier) overwriting(cohort *lineage.Cohort) bool {
-	return slices.ContainsFunc(c.copies, func(k *Copy) bool { return k.wrote && k.cohort.Arc.Overlaps(cohort.Arc.Arc) })
-}
-
-// Pinned is the lowest height that a copy is being served from. The log above it must be kept.
+// Pinned is the lowest height that a copy is being served from, or may go back to. The log above it must be kept.
 func (c *Copier) Pinned(cohort wire.Hash) (height uint64, ok bool) {
 	for _, s := range c.snapshots {
 		if s.state != nil && s.cohort.ID == cohort && (!ok || s.height < height) {
 			height, ok = s.height, true
 		}
 	}
+	for _, k := range c.copies {
+		if k.replacement != nil && k.phase == vouching && k.cohort.ID == cohort && (!ok || k.height < height) {
+			height, ok = k.height, true
+		}
+	}
 	return height, ok
+}
+
+// DropSnapshots closes every snapshot, for a store that needs the room that they pin. Their
+// receivers start again at a later height.
+func (c *Copier) DropSnapshots() {
+	for _, s := range c.snapshots {
+		s.leases = nil
+	}
+	c.expire()
 }
 
 // expire drops lapsed leases, and the snapshots that have none left.
 func (c *Copier) expire() {
 	now := c.config.Host.Elapsed()
 	c.snapshots = slices.DeleteFunc(c.snapshots, func(s *snapshot) bool {
-		s.leases = slices.DeleteFunc(s.leases, func(l lease) bool { return now-l.renewed >= leaseTime })
+		s.leases = slices.DeleteFunc(s.leases, func(l *lease) bool { return now-l.renewed >= leaseTime })
 		over := len(s.leases) == 0 || now-s.made >= maxSnapshotAge
 		if over && s.state != nil {
 			s.state.Close()
@@ -149,11 +130,11 @@ func (c *Copier) expire() {
 }
 
 func (s *snapshot) wantsScan() bool {
-	return s.state != nil && s.vouch == nil && slices.ContainsFunc(s.leases, func(l lease) bool { return l.ask.Scan })
+	return s.state != nil && s.vouch == nil && slices.ContainsFunc(s.leases, func(l *lease) bool { return l.question.Scan })
 }
 
 func (s *snapshot) awaitedByCopy() bool {
-	return s.wantsScan() && slices.ContainsFunc(s.leases, func(l lease) bool { return l.ask.Scan && !l.ask.Gentle })
+	return s.wantsScan() && slices.ContainsFunc(s.leases, func(l *lease) bool { return l.question.Scan && !l.question.Gentle })
 }
 
 // scanSlice hashes a little of one snapshot. They take turns, so a large arc holds up no small one.

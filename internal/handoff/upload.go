@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	maxUploads       = 256
 	maxSenderUploads = 16
 	maxFetchKeyBytes = 8 << 10
 	uploadBurst      = 100 * time.Millisecond
@@ -18,14 +17,14 @@ const (
 	// sends at most busyUploadRate or a quarter of its limit.
 	busyUploadRate = 1 << 20
 	busyReadRate   = 16 << 20
-	// urgentTurns of every urgentTurns+1 go to urgent copies. Urgency is the receiver's own word,
-	// so the others must not starve.
+	// urgentTurns of every urgentTurns+1 go to voters, whose copies an arc is waiting for.
 	urgentTurns = 7
 )
 
 type upload struct {
-	to    host.Addr
-	fetch *wire.CopyFetch
+	to     host.Addr
+	fetch  *wire.CopyFetch
+	urgent bool
 }
 
 // LimitUpload caps the data that this peer sends for others' copies. 0 is no cap.
@@ -33,6 +32,11 @@ func (c *Copier) LimitUpload(bytesPerSecond uint64) { c.uploadLimit = bytesPerSe
 
 func (c *Copier) onFetch(from host.Addr, fetch *wire.CopyFetch) {
 	if len(fetch.Digests) > maxDigests*digestBytes || len(fetch.Start)+len(fetch.End) > maxFetchKeyBytes {
+		return
+	}
+	s, _ := c.findLease(fetch.Cohort, from.ID)
+	if s == nil || s.height != fetch.Height {
+		c.sendBulk(from, &wire.CopyPiece{Salt: fetch.Salt, Gone: true})
 		return
 	}
 	queued := 0
@@ -44,20 +48,26 @@ func (c *Copier) onFetch(from host.Addr, fetch *wire.CopyFetch) {
 			queued++
 		}
 	}
-	if queued < maxSenderUploads && len(c.uploads) < maxUploads {
-		c.uploads = append(c.uploads, upload{to: from, fetch: fetch})
+	if queued < maxSenderUploads {
+		c.uploads = append(c.uploads, upload{to: from, fetch: fetch, urgent: s.cohort.Seat(from.ID) >= 0})
 		c.uploader.Within(c.uploading.wait(c.config.Host.Elapsed()))
 	}
 }
 
-// uploadNext serves one fetch.
+// uploadNext serves one fetch, and sends its receiver to the back of the queue.
 func (c *Copier) uploadNext() {
-	next := 0
-	if c.uploadTurn = (c.uploadTurn + 1) % (urgentTurns + 1); c.uploadTurn != 0 {
-		next = max(0, slices.IndexFunc(c.uploads, func(u upload) bool { return u.fetch.Urgent }))
-	}
+	c.uploadTurn = (c.uploadTurn + 1) % (urgentTurns + 1)
+	next := max(0, slices.IndexFunc(c.uploads, func(u upload) bool { return u.urgent == (c.uploadTurn != 0) }))
 	u := c.uploads[next]
-	c.uploads = slices.Delete(c.uploads, next, next+1)
+	var others, own []upload
+	for _, waiting := range slices.Delete(c.uploads, next, next+1) {
+		if waiting.to.ID == u.to.ID {
+			own = append(own, waiting)
+		} else {
+			others = append(others, waiting)
+		}
+	}
+	c.uploads = append(others, own...)
 	piece, read := c.pieceFor(u.fetch)
 	c.sendBulk(u.to, piece)
 

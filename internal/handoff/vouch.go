@@ -1,16 +1,19 @@
 package handoff
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 const (
 	// maxAhead is how far above its own height a voter promises a snapshot.
-	maxAhead = 4 * maxLead
+	maxAhead  = 4 * maxLead
+	maxShared = 8
 	// Asks buy at most driveStep empty blocks at a time, and one each driveInterval in the long run.
 	driveStep     = 32
 	driveInterval = 20 * time.Millisecond
@@ -18,119 +21,131 @@ const (
 )
 
 func (c *Copier) onAsk(from host.Addr, ask *wire.CopyAsk) {
-	if ask.Voter != c.self {
-		if from.ID == ask.Receiver && c.relaysFor(ask.Cohort, ask.Voter) {
-			c.send(c.config.Peers.Addr(ask.Voter), ask)
+	q := &ask.Question
+	if q.Voter != c.self {
+		if from.ID == q.Receiver && c.relays(q) {
+			c.send(c.config.Peers.Addr(q.Voter), ask)
 		}
 		return
 	}
-	asker := lease{via: from, ask: ask, renewed: c.config.Host.Elapsed()}
-	source := c.config.Source(ask.Cohort)
-	var s *snapshot
-	if ask.Hold {
-		// A snapshot outlasts its epoch, so that a long copy survives a handoff.
-		s = c.findSnapshot(ask.Cohort, ask.Height)
-	}
-	if source == nil && s == nil {
+	source := c.config.Source(q.Cohort)
+	s, held := c.findLease(q.Cohort, q.Receiver)
+	var cohort *lineage.Cohort
+	switch {
+	case source != nil && admits(source, q.Receiver):
+		cohort = source.Cohort()
+	case s != nil && q.Hold && q.Height == s.height:
+		cohort = s.cohort // a lease outlasts its epoch, so that a long copy survives a handoff
+	default:
 		return
 	}
-	if source != nil && from.ID != ask.Receiver && source.Cohort().Seat(from.ID) < 0 {
+	if from.ID != q.Receiver && cohort.Seat(from.ID) < 0 || !soundAsk(c.config.Trust, ask) {
 		return
 	}
-	if ask.Hold {
-		s = c.hold(s, source, &asker)
-	}
-	c.report(&asker, s)
-	if s != nil && s.state == nil && source != nil {
-		c.drive(source, s.height)
+	switch {
+	case !q.Hold:
+		c.send(from, c.report(q, nil))
+	case held != nil && q.Seq <= held.question.Seq:
+		// A question that is late or replayed changes nothing, and gets the answer to the latest.
+		held.addRoute(from)
+		c.send(from, c.report(&held.question, s))
+	default:
+		asker := &lease{question: *q, renewed: c.config.Host.Elapsed()}
+		if held != nil && held.question.Nonce == q.Nonce {
+			asker.routes = held.routes
+		}
+		asker.addRoute(from)
+		s = c.hold(source, asker)
+		c.send(from, c.report(q, s))
+		if s != nil && s.state == nil {
+			c.drive(source, s.height)
+		}
 	}
 }
 
 // hold moves the asker's lease to the height that it now wants. It returns nil if it cannot.
-func (c *Copier) hold(s *snapshot, source Source, asker *lease) *snapshot {
-	for _, other := range c.snapshots {
-		if other.cohort.ID == asker.ask.Cohort {
-			other.leases = slices.DeleteFunc(other.leases, asker.replaces)
-		}
+func (c *Copier) hold(source Source, asker *lease) *snapshot {
+	q := &asker.question
+	if old, held := c.findLease(q.Cohort, q.Receiver); old != nil {
+		old.leases = slices.DeleteFunc(old.leases, func(l *lease) bool { return l == held })
 	}
 	defer c.expire()
+	s := c.findSnapshot(q.Cohort, q.Height)
 	if s == nil || s.state == nil {
 		if source == nil {
 			return nil
 		}
-		base, height := source.Base(), asker.ask.Height
-		if height < base.Height || height-base.Height > maxAhead || c.overwriting(source.Cohort()) {
+		base := source.Base()
+		if q.Height < base.Height || q.Height-base.Height > maxAhead {
 			return nil
 		}
 		if s == nil {
-			c.expire()
-			if s = c.addSnapshot(source.Cohort(), asker); s == nil {
-				return nil
-			}
+			s = &snapshot{cohort: source.Cohort(), height: q.Height, made: asker.renewed}
+			c.snapshots = append(c.snapshots, s)
 		}
-		if height == base.Height {
+		if q.Height == base.Height {
 			c.take(s, base)
 		}
 	}
-	if len(s.leases) == maxLeases {
-		i := slices.IndexFunc(s.leases, func(l lease) bool { return l.rank(s.cohort) <= asker.rank(s.cohort) })
-		if i < 0 {
-			return nil
-		}
-		s.leases = slices.Delete(s.leases, i, i+1)
-	}
-	s.leases = append(s.leases, *asker)
+	s.leases = append(s.leases, asker)
 	if s.wantsScan() {
 		c.scanner.Within(c.scanPause())
 	}
 	return s
 }
 
+// drive has a budget for each cohort. Blocks that one receiver asks for serve the others too.
 func (c *Copier) drive(source Source, height uint64) {
-	now, at := c.config.Host.Elapsed(), source.Base().Height
-	if c.driving.wait(now) == 0 {
+	now, at, cohort := c.config.Host.Elapsed(), source.Base().Height, source.Cohort().ID
+	maps.DeleteFunc(c.driving, func(_ wire.Hash, p pace) bool { return p.freeAt < now-driveBurst })
+	if driving := c.driving[cohort]; driving.wait(now) == 0 {
 		blocks := min(height-at, driveStep)
-		c.driving.spend(now, time.Duration(blocks)*driveInterval, driveBurst)
+		driving.spend(now, time.Duration(blocks)*driveInterval, driveBurst)
+		c.driving[cohort] = driving
 		source.DriveTo(at + blocks)
 	}
 }
 
 func (c *Copier) reportAll(s *snapshot) {
-	for i := range s.leases {
-		c.report(&s.leases[i], s)
+	for _, l := range s.leases {
+		if len(l.routes) == 0 {
+			continue
+		}
+		m := c.report(&l.question, s)
+		for _, route := range l.routes {
+			c.send(route, m)
+		}
 	}
 }
 
-// report tells an asker where this voter stands. s is nil if it keeps nothing for the asker.
-func (c *Copier) report(to *lease, s *snapshot) {
-	ask := to.ask
-	m := &wire.CopyReport{Receiver: ask.Receiver, Voter: c.self, Standing: wire.CopyStanding{Cohort: ask.Cohort, Nonce: ask.Nonce}}
-	standing := &m.Standing
-	if source := c.config.Source(ask.Cohort); source != nil {
+// report says where this voter stands. s is nil if it keeps nothing for the question.
+func (c *Copier) report(q *wire.CopyQuestion, s *snapshot) *wire.CopyReport {
+	standing := wire.CopyStanding{Question: *q}
+	if source := c.config.Source(q.Cohort); source != nil {
 		base := source.Base()
 		standing.Height, standing.Bytes = base.Height, base.Tally.Bytes
 	}
 	switch {
-	case !ask.Hold:
-		standing.Shared = c.shared(ask.Cohort)
+	case !q.Hold:
+		standing.Shared = c.shared(q.Cohort)
 	case s == nil:
 		standing.Holding = wire.HoldingNever
 	case s.state == nil:
 		standing.Holding = wire.HoldingSoon
 	default:
 		standing.Holding, standing.Vouch = wire.HoldingNow, s.vouch
-		if s.vouch != nil && ask.Scan && len(s.writer.manifest) <= shortManifestBytes {
-			m.Manifest = s.writer.manifest
-		}
 	}
-	m.Signature = c.config.Signer.Sign(c.config.Trust.Digest(purposeStanding, standing))
-	c.send(to.via, m)
+	m := SignReport(c.config.Trust, c.config.Signer, standing)
+	if standing.Vouch != nil && q.Scan && len(s.writer.manifest) <= shortManifestBytes {
+		m.Manifest = s.writer.manifest
+	}
+	return m
 }
 
 // shared lists only young snapshots, or a stream of receivers would pin one for ever.
 func (c *Copier) shared(cohort wire.Hash) (heights []uint64) {
 	for _, s := range c.snapshots {
-		if s.cohort.ID == cohort && s.state != nil && c.config.Host.Elapsed()-s.made < shareTime {
+		if s.cohort.ID == cohort && s.state != nil && c.config.Host.Elapsed()-s.made < shareTime && len(heights) < maxShared {
 			heights = append(heights, s.height)
 		}
 	}

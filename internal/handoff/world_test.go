@@ -37,6 +37,8 @@ type world struct {
 	// states has the arc at every height.
 	states  []*kv.Memory
 	driveTo uint64
+	// uninvited is the one peer that may not copy.
+	uninvited wire.Key
 }
 
 type event struct {
@@ -188,9 +190,9 @@ func fingerprint(state kv.Reader) wire.Hash {
 }
 
 // start begins a copy, and checks on its end that the right state is durable.
-func (p *peer) start(urgent bool) (k *Copy, done func() bool) {
+func (p *peer) start() (k *Copy, done func() bool) {
 	finished := false
-	k = p.copier.Start(p.w.cohort, urgent, func(base wire.Base) {
+	k = p.copier.Start(p.w.cohort, func(base wire.Base) {
 		require.False(p.w.t, finished)
 		require.Equal(p.w.t, p.w.baseAt(base.Height).Block, base.Block)
 		require.Equal(p.w.t, fingerprint(p.w.states[base.Height]), fingerprint(p.synced))
@@ -201,7 +203,7 @@ func (p *peer) start(urgent bool) (k *Copy, done func() bool) {
 
 func (p *peer) mustCopy(limit time.Duration) (took time.Duration) {
 	began := p.w.now
-	_, done := p.start(false)
+	_, done := p.start()
 	require.True(p.w.t, p.w.run(limit, done), "the copy did not finish")
 	return p.w.now - began
 }
@@ -218,6 +220,7 @@ func (w *world) baseAt(height uint64) wire.Base {
 func (p *peer) Cohort() *lineage.Cohort    { return p.w.cohort }
 func (p *peer) Base() wire.Base            { return p.w.baseAt(p.height) }
 func (p *peer) Addr(id wire.Key) host.Addr { return host.Addr{ID: id} }
+func (p *peer) Admits(id wire.Key) bool    { return id != p.w.uninvited }
 func (p *peer) Down(wire.Key) bool         { return false }
 func (p *peer) Now() time.Time             { return time.Unix(0, 0).Add(p.w.now) }
 func (p *peer) Elapsed() time.Duration     { return p.w.now }

@@ -21,10 +21,17 @@ func (o owner) Full(r *consensus.Replica) bool         { return o.planner.Full(r
 func (o owner) AllowsFull(r *consensus.Replica) bool   { return o.planner.AllowsFull(r) }
 func (o owner) Pinned(cohort wire.Hash) (uint64, bool) { return o.copier.Pinned(cohort) }
 func (o owner) Moved(*consensus.Replica)               { o.settle.Within(0) }
-func (o owner) Stranded(r *consensus.Replica)          { o.stranded(o.holdingOf(r.Cohort().ID)) }
+
+func (o owner) Stranded(r *consensus.Replica) {
+	if h := o.holdingOf(r.Cohort().ID); r.Closed() {
+		o.rotten(h)
+	} else {
+		o.stranded(h)
+	}
+}
 
 func (o owner) Committed(r *consensus.Replica, results []wire.Result) {
-	o.copier.Committed(source{r})
+	o.copier.Committed(source{r, o.Node})
 	if len(results) > 0 {
 		o.planner.Wrote()
 	}
@@ -38,13 +45,17 @@ func (o owner) Ended(r *consensus.Replica, end *wire.Cert, next []*lineage.Cohor
 }
 
 // source is a replica as the copier sees it.
-type source struct{ *consensus.Replica }
+type source struct {
+	*consensus.Replica
+	node *Node
+}
 
-func (s source) Cohort() *lineage.Cohort { return s.Replica.Cohort().Cohort }
+func (s source) Cohort() *lineage.Cohort   { return s.Replica.Cohort().Cohort }
+func (s source) Admits(peer wire.Key) bool { return s.node.planner.Invited(s.Cohort().ID, peer) }
 
 func (n *Node) source(cohort wire.Hash) handoff.Source {
 	if h := n.holdingOf(cohort); h != nil && h.replica != nil {
-		return source{h.replica}
+		return source{h.replica, n}
 	}
 	return nil
 }

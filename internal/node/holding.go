@@ -13,13 +13,16 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// holding is one arc that the peer keeps, in one epoch. It has either a replica or a copy.
+// holding is one arc that the peer keeps, in one epoch. It has a replica, a copy, or both
+// while the replica waits to be replaced.
 type holding struct {
 	cohort   *lineage.Proved
 	replica  *consensus.Replica
 	copy     *handoff.Copy
 	audit    *handoff.Copy
 	finisher *commit.Finisher
+	// replacement is set while the copy is to take the place of whole data.
+	replacement *replacement
 	// unscrubbed is set if the last audit came to no verdict.
 	unscrubbed bool
 	// watched is the coordinator that the overlay was last told of.
@@ -81,17 +84,26 @@ func (n *Node) unhold(h *holding) {
 }
 
 func (h *holding) stop() {
+	h.stopReplica()
+	h.stopCopying()
+}
+
+func (h *holding) stopReplica() {
 	if h.replica != nil {
 		h.replica.Close()
 	}
+	h.stopFinisher()
+	h.replica = nil
+}
+
+func (h *holding) stopCopying() {
 	if h.copy != nil {
 		h.copy.Cancel()
 	}
 	if h.audit != nil {
 		h.audit.Cancel()
 	}
-	h.stopFinisher()
-	h.replica, h.copy, h.audit = nil, nil, nil
+	h.copy, h.audit = nil, nil
 }
 
 func (h *holding) stopFinisher() {
@@ -110,7 +122,7 @@ func (n *Node) settleHoldings() {
 		}
 		if coordinator != h.watched {
 			h.watched = coordinator
-			n.overlay.Watch(h.arc(), h.cohort.Members(), coordinator)
+			n.overlay.Watch(h.arc(), h.goal().Members(), coordinator)
 		}
 		if r == nil || !r.Leading() {
 			h.stopFinisher()
@@ -165,6 +177,9 @@ func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 func (h *holding) bytes() uint64 {
 	if h.replica != nil {
 		return h.replica.Base().Tally.Bytes
+	}
+	if h.replacement != nil {
+		return h.replacement.paused.Tally.Bytes
 	}
 	done, _ := h.copy.Progress()
 	return done

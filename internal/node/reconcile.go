@@ -85,40 +85,47 @@ func (n *Node) copyAfresh(cohort *lineage.Proved) {
 	if !canRun(&cohort.Cohort.Cohort) || n.sawEnd(cohort.Cohort) {
 		return
 	}
+	older := n.overlapping(cohort.Arc.Arc)
+	if len(older) == 1 && older[0].whole() && older[0].arc().Covers(cohort.Arc.Arc) {
+		if h := older[0]; h.goal().ID != cohort.ID {
+			n.replace(h, cohort)
+		}
+		return
+	}
+	changes, cleared := n.supersede(cohort, older)
+	for _, h := range older {
+		n.unhold(h)
+	}
+	n.Disk.Write(changes, cleared...)
+	n.startCopy(n.hold(cohort))
+}
+
+// supersede returns the write that gives up older holdings for a copy of a cohort's arc.
+func (n *Node) supersede(cohort *lineage.Proved, older []*holding) (changes []kv.Change, cleared []kv.Range) {
 	blank := true
-	var changes []kv.Change
-	var cleared []kv.Range
-	for _, h := range n.overlapping(cohort.Arc.Arc) {
+	for _, h := range older {
 		blank = blank && consensus.WasBlank(n.Disk, h.cohort.ID)
 		changes = append(changes, n.release(h.arc(), cohort.Cohort, h.bytes()))
 		cleared = append(cleared, consensus.Records(h.cohort.ID))
-		n.unhold(h)
 		for _, rest := range outside(h.arc(), cohort.Arc.Arc) {
 			n.lookUp(rest.Start)
 		}
 	}
 	changes = append(changes, n.reclaim(cohort.Arc.Arc)...)
-	changes = append(changes, consensus.Remember(cohort.ID, blank), save(recordOf(wire.DutyCopy, cohort)))
-	n.Disk.Write(changes, cleared...)
-	n.startCopy(n.hold(cohort))
+	return append(changes, consensus.Remember(cohort.ID, blank), save(recordOf(wire.DutyCopy, cohort))), cleared
 }
 
-// stranded mends a holding by a copy within its epoch. What it promised as a voter still stands.
-func (n *Node) stranded(h *holding) {
-	h.stop()
-	n.Disk.Write([]kv.Change{save(recordOf(wire.DutyCopy, h.cohort))})
-	n.startCopy(h)
-	n.settle.Within(0)
-}
-
+// startCopy fills a holding that has no whole copy.
 func (n *Node) startCopy(h *holding) {
 	n.Log.Info("copying", "arc", h.arc(), "epoch", h.cohort.Epoch)
-	h.copy = n.copier.Start(h.cohort.Cohort, h.cohort.Seat(n.self) >= 0, func(base wire.Base) {
-		installed, cleared := consensus.Install(&base)
-		n.Disk.Write([]kv.Change{installed, save(recordOf(wire.DutyFollow, h.cohort))}, cleared...)
-		n.Disk.AfterSync(func() {})
-		n.Log.Info("copied", "arc", h.arc(), "height", base.Height)
-		h.copy, h.replica = nil, consensus.Open(n.env, h.cohort)
-		n.settle.Within(0)
-	})
+	h.copy = n.copier.Start(h.cohort.Cohort, func(base wire.Base) { n.copied(h, base) })
+}
+
+func (n *Node) copied(h *holding, base wire.Base) {
+	installed, cleared := consensus.Install(&base)
+	n.Disk.Write([]kv.Change{installed, save(recordOf(wire.DutyFollow, h.cohort)), n.scrubTurn(h.arc())}, cleared...)
+	n.Disk.AfterSync(func() {})
+	n.Log.Info("copied", "arc", h.arc(), "height", base.Height)
+	h.copy = nil
+	n.open(h)
 }

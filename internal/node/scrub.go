@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/handoff"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 const (
@@ -17,6 +18,11 @@ const (
 
 var scrubsPrefix = []byte("ns")
 
+// scrubTurn records that an arc has been checked today.
+func (n *Node) scrubTurn(arc ring.Arc) kv.Change {
+	return kv.Change{Key: arc.Key(scrubsPrefix), Value: n.turn(arc.Centre(), scrubGap)}
+}
+
 // scrub audits one holding that is due. An arc's holders fall due together, so that they share the
 // voters' scans, and different arcs at different times of day.
 func (n *Node) scrub() {
@@ -25,11 +31,10 @@ func (n *Node) scrub() {
 	}
 	for _, h := range n.holdings {
 		// Where f is 0, the one other voter whose word would count may be the rotten one.
-		if h.replica == nil || !h.replica.Current() || h.cohort.Faults() == 0 {
+		if h.copy != nil || !h.replica.Current() || h.cohort.Faults() == 0 {
 			continue
 		}
-		arc := h.arc()
-		turn := kv.Change{Key: arc.Key(scrubsPrefix), Value: n.turn(arc.Centre(), scrubGap)}
+		turn := n.scrubTurn(h.arc())
 		now := n.Host.Elapsed()
 		extra := now >= n.nextExtraScrub && (h.replica.TakeDoubt() || h.unscrubbed)
 		if extra {
@@ -41,7 +46,9 @@ func (n *Node) scrub() {
 		case extra || !bytes.Equal(last, turn.Value):
 			h.audit = n.copier.Audit(h.cohort.Cohort, func(verdict handoff.Verdict) {
 				h.audit, h.unscrubbed = nil, verdict == handoff.Unchecked
-				n.Disk.Write([]kv.Change{turn})
+				if verdict != handoff.Rotten { // or a restart would forget the rot
+					n.Disk.Write([]kv.Change{turn})
+				}
 				n.scrubbed(h, verdict)
 				n.scrub()
 			})
@@ -58,6 +65,6 @@ func (n *Node) scrubbed(h *holding, verdict handoff.Verdict) {
 		n.Log.Warn("could not scrub: too few voters answered", "arc", h.arc())
 	case handoff.Rotten:
 		n.Log.Error("this peer's data differs from the voters'; repairing it. Check the disk and memory", "arc", h.arc())
-		n.stranded(h)
+		n.rotten(h)
 	}
 }

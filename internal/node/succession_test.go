@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
-	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -30,7 +29,10 @@ func TestEachHalfOfASplitCountsItsOwnHolders(t *testing.T) {
 		w.Run(2 * time.Second)
 		others := slices.DeleteFunc(w.Voters(halves[0].Start), func(p *simring.Peer) bool { return p == behind })
 		tellers := others[:holders]
+		copying := false
 		w.pass = func(from, to *sim.Host, m wire.Message) bool {
+			_, asks := m.(*wire.CopyAsk)
+			copying = copying || asks && from == behind.Host
 			_, isLocated := m.(*wire.Located)
 			return to != behind.Host || isLocated && slices.ContainsFunc(tellers, func(p *simring.Peer) bool { return p.Host == from })
 		}
@@ -40,7 +42,6 @@ func TestEachHalfOfASplitCountsItsOwnHolders(t *testing.T) {
 			}
 		}
 		w.Run(5 * time.Second)
-		copying := slices.ContainsFunc(behind.Node.Status().Arcs, func(arc node.ArcStatus) bool { return arc.Copying })
 		require.Equal(t, givesUp, copying, "%d holders", holders)
 	}
 }

@@ -2,7 +2,7 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:64
-//msgp:tuple Bucket Vouch CopyAsk CopyStanding CopyReport CopyFetch CopyPiece
+//msgp:tuple Bucket Vouch CopyQuestion CopyAsk CopyStanding CopyReport CopyFetch CopyPiece
 
 // Bucket is one line of a manifest, which is its buckets' encodings end to end. A bucket starts
 // where the one before it ends, or at the start of the arc's next range.
@@ -18,20 +18,28 @@ type Vouch struct {
 	Manifest Hash
 }
 
-// CopyAsk asks a voter where it stands and, if Hold is set, to keep its state at Height for a
-// while. A CopyReport answers it, and another follows each change.
-type CopyAsk struct {
-	Cohort Hash
-	Nonce  ID
-	// Receiver and Voter let a public voter relay the message.
+// CopyQuestion asks a voter where it stands and, if Hold is set, to keep its state at Height for a
+// while. The receiver signs it, and so does the voter in each answer.
+type CopyQuestion struct {
+	Cohort   Hash
 	Receiver Key
 	Voter    Key
-	Hold     bool
-	Height   uint64
+	// Nonce names the receiver's attempt, and Seq orders its questions to one voter.
+	Nonce  ID
+	Seq    uint64
+	Hold   bool
+	Height uint64
 	// Scan asks for a vouch too, which costs the voter a pass over the arc.
 	Scan bool
-	// Gentle marks an audit, whose scan is paced and whose snapshot gives way to copies.
+	// Gentle marks a question that is in no hurry, whose scan is paced.
 	Gentle bool
+}
+
+// CopyAsk carries a question, perhaps through a public voter. A CopyReport answers it, and another
+// follows each change.
+type CopyAsk struct {
+	Question  CopyQuestion
+	Signature Signature
 }
 
 // CopyHolding is whether a voter has the state that it was asked to keep.
@@ -44,16 +52,15 @@ const (
 	// HoldingSoon means that the voter has not reached the height yet.
 	HoldingSoon
 	HoldingNow
-	// HoldingNever means that the height is past or too far ahead, or that there is no room.
+	// HoldingNever means that the height is past or too far ahead.
 	HoldingNever
 )
 
 // CopyStanding is the statement that a voter signs for a receiver.
 type CopyStanding struct {
-	Cohort Hash
-	Nonce  ID
-	Height uint64
-	Bytes  uint64
+	Question CopyQuestion
+	Height   uint64
+	Bytes    uint64
 	// Shared lists the heights of recent snapshots that another receiver could use too.
 	Shared  []uint64
 	Holding CopyHolding
@@ -62,8 +69,6 @@ type CopyStanding struct {
 
 // CopyReport answers a CopyAsk.
 type CopyReport struct {
-	Receiver  Key
-	Voter     Key
 	Standing  CopyStanding
 	Signature Signature
 	// Manifest comes along if it is short, which saves a round trip.
@@ -80,7 +85,6 @@ type CopyFetch struct {
 	Start, End Blob
 	// Digests has four bytes for each record that the receiver has in the range.
 	Digests Blob
-	Urgent  bool
 }
 
 // CopyPiece answers a CopyFetch.

@@ -70,32 +70,18 @@ func (z *Bucket) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	o, err = z.Cohort.MarshalMsg(o)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Question.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
+		err = msgp.WrapError(err, "Question")
 		return
 	}
-	o, err = z.Nonce.MarshalMsg(o)
+	o, err = z.Signature.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
+		err = msgp.WrapError(err, "Signature")
 		return
 	}
-	o, err = z.Receiver.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Receiver")
-		return
-	}
-	o, err = z.Voter.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Voter")
-		return
-	}
-	o = msgp.AppendBool(o, z.Hold)
-	o = msgp.AppendUint64(o, z.Height)
-	o = msgp.AppendBool(o, z.Scan)
-	o = msgp.AppendBool(o, z.Gentle)
 	return
 }
 
@@ -107,48 +93,18 @@ func (z *CopyAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	bts, err = z.Cohort.UnmarshalMsg(bts)
+	bts, err = z.Question.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
+		err = msgp.WrapError(err, "Question")
 		return
 	}
-	bts, err = z.Nonce.UnmarshalMsg(bts)
+	bts, err = z.Signature.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
-		return
-	}
-	bts, err = z.Receiver.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Receiver")
-		return
-	}
-	bts, err = z.Voter.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voter")
-		return
-	}
-	z.Hold, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hold")
-		return
-	}
-	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Height")
-		return
-	}
-	z.Scan, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Scan")
-		return
-	}
-	z.Gentle, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Gentle")
+		err = msgp.WrapError(err, "Signature")
 		return
 	}
 	o = bts
@@ -157,15 +113,15 @@ func (z *CopyAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyAsk) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + z.Nonce.Msgsize() + z.Receiver.Msgsize() + z.Voter.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Question.Msgsize() + z.Signature.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyFetch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -188,7 +144,6 @@ func (z *CopyFetch) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digests")
 		return
 	}
-	o = msgp.AppendBool(o, z.Urgent)
 	return
 }
 
@@ -200,8 +155,8 @@ func (z *CopyFetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -234,18 +189,13 @@ func (z *CopyFetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digests")
 		return
 	}
-	z.Urgent, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Urgent")
-		return
-	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyFetch) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Start.Msgsize() + z.End.Msgsize() + z.Digests.Msgsize() + msgp.BoolSize
+	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Start.Msgsize() + z.End.Msgsize() + z.Digests.Msgsize()
 	return
 }
 
@@ -340,10 +290,15 @@ func (z *CopyPiece) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *CopyQuestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 9
+	o = append(o, 0x99)
+	o, err = z.Cohort.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
 	o, err = z.Receiver.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Receiver")
@@ -354,6 +309,91 @@ func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Voter")
 		return
 	}
+	o, err = z.Nonce.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Seq)
+	o = msgp.AppendBool(o, z.Hold)
+	o = msgp.AppendUint64(o, z.Height)
+	o = msgp.AppendBool(o, z.Scan)
+	o = msgp.AppendBool(o, z.Gentle)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyQuestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+		return
+	}
+	bts, err = z.Cohort.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	bts, err = z.Receiver.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Receiver")
+		return
+	}
+	bts, err = z.Voter.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voter")
+		return
+	}
+	bts, err = z.Nonce.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seq")
+		return
+	}
+	z.Hold, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hold")
+		return
+	}
+	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Height")
+		return
+	}
+	z.Scan, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Scan")
+		return
+	}
+	z.Gentle, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gentle")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CopyQuestion) Msgsize() (s int) {
+	s = 1 + z.Cohort.Msgsize() + z.Receiver.Msgsize() + z.Voter.Msgsize() + z.Nonce.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *CopyReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Standing.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Standing")
@@ -380,18 +420,8 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Receiver.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Receiver")
-		return
-	}
-	bts, err = z.Voter.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voter")
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Standing.UnmarshalMsg(bts)
@@ -415,23 +445,18 @@ func (z *CopyReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyReport) Msgsize() (s int) {
-	s = 1 + z.Receiver.Msgsize() + z.Voter.Msgsize() + z.Standing.Msgsize() + z.Signature.Msgsize() + z.Manifest.Msgsize()
+	s = 1 + z.Standing.Msgsize() + z.Signature.Msgsize() + z.Manifest.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyStanding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o, err = z.Cohort.MarshalMsg(o)
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Question.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	o, err = z.Nonce.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
+		err = msgp.WrapError(err, "Question")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Height)
@@ -468,18 +493,13 @@ func (z *CopyStanding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
-	bts, err = z.Cohort.UnmarshalMsg(bts)
+	bts, err = z.Question.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	bts, err = z.Nonce.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
+		err = msgp.WrapError(err, "Question")
 		return
 	}
 	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
@@ -560,7 +580,7 @@ func (z *CopyStanding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyStanding) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + z.Nonce.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Shared) * (msgp.Uint64Size)) + msgp.Uint8Size
+	s = 1 + z.Question.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Shared) * (msgp.Uint64Size)) + msgp.Uint8Size
 	if z.Vouch == nil {
 		s += msgp.NilSize
 	} else {
