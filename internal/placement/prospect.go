@@ -234,5 +234,9 @@ func (p *Planner) Copiers(cohort wire.Hash) (ids []wire.Key) {
 // Invited reports whether this voter wants a peer to copy a cohort's arc.
 func (p *Planner) Invited(cohort wire.Hash, peer wire.Key) bool {
 	t := p.tenureOf(cohort)
-	return t != nil && has(p.strangers(t, func(id wire.Key) bool { return !t.cohort.Has(id) }), peer)
+	if t == nil {
+		return false
+	}
+	p.explore(t) // a voter that is far from its arc knows nobody there until it asks
+	return has(p.strangers(t, func(id wire.Key) bool { return !t.cohort.Has(id) }), peer)
 }
