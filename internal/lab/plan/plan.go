@@ -45,6 +45,7 @@ type Peer struct {
 	// Reach is a founder's first offer; 0 is the whole ring.
 	Reach       float64
 	ClockOffset time.Duration
+	Network
 }
 
 // App is one app, which is one client.
@@ -54,6 +55,7 @@ type App struct {
 	Share float64
 	// Keys is how many it has of each of the scenario's Data.
 	Keys []int
+	Network
 }
 
 // New makes the plan of a valid scenario.
@@ -98,7 +100,7 @@ func (p *Plan) addApps() {
 		total += weight(i)
 	}
 	for i := range p.Clients {
-		app := App{Name: fmt.Sprint("app", i), Share: weight(i) / total}
+		app := App{Name: fmt.Sprint("app", i), Share: weight(i) / total, Network: p.networkOf(i, false, false)}
 		for _, data := range p.Data {
 			app.Keys = append(app.Keys, max(data.MinKeys, int(data.KeysPerPeer*float64(p.Peers)*app.Share)))
 		}
@@ -157,6 +159,7 @@ func (p *Plan) addPeer(class *scenario.Class, fairShare float64, random *rand.Ra
 	index := len(p.Members)
 	peer := Peer{
 		Name: fmt.Sprint("peer", index), Class: class, Capacity: uint64(class.Capacity),
+		Network:     p.networkOf(index, class.NAT, class.Mapping),
 		ClockOffset: time.Duration((2*random.Float64() - 1) * float64(class.ClockOffset.Duration)),
 	}
 	_, _ = p.Source("peer", index).Read(peer.Seed[:]) // never fails

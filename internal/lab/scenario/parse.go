@@ -37,6 +37,7 @@ func Load(path string, overrides Overrides) (*Scenario, error) {
 func Parse(data []byte, overrides Overrides) (*Scenario, error) {
 	s := &Scenario{
 		Seed: 1, Peers: 32, Warmup: Duration{20 * time.Second}, Drain: Duration{10 * time.Second},
+		NoUDP:  0.04,
 		Ring:   Ring{Voters: 19, Standbys: 7, ArcPeers: 16},
 		Apps:   Apps{Min: 1, MaxLinks: 1024},
 		Record: Record{MaxOps: 2_000_000},

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 )
 
 // Scenario is one file, with its defaults filled in.
@@ -27,6 +29,9 @@ type Scenario struct {
 
 	// DeclaredPerPeer is unique data, for each founder, that is accounted for and not held.
 	DeclaredPerPeer Bytes `json:"declared_per_peer"`
+
+	// NoUDP is the share of peers, and of clients, whose network carries no UDP.
+	NoUDP float64 `json:"no_udp"`
 
 	Ring    Ring     `json:"ring"`
 	Link    Link     `json:"link"`
@@ -55,6 +60,18 @@ type Link struct {
 	Loss   float64  `json:"loss"`
 	// UpMbit is the uplink's speed, or 0 for no limit.
 	UpMbit float64 `json:"up_mbit"`
+	// DownMbit is five times that by default.
+	DownMbit float64 `json:"down_mbit"`
+	// Queue is the longest that a packet waits in either direction.
+	Queue Duration `json:"queue"`
+}
+
+// Model is the link as the runners model it.
+func (l *Link) Model() netmodel.Link {
+	return netmodel.Link{
+		RTT: l.RTT.Duration, Jitter: l.Jitter.Duration, Loss: l.Loss, Queue: l.Queue.Duration,
+		UpBytesPerSecond: l.UpMbit * 1e6 / 8, DownBytesPerSecond: l.DownMbit * 1e6 / 8,
+	}
 }
 
 // Class is a kind of peer.
@@ -65,6 +82,8 @@ type Class struct {
 	Capacity   Bytes   `json:"capacity"`
 	FairShares float64 `json:"fair_shares"`
 	NAT        bool    `json:"nat"`
+	// Mapping makes a NAT one that opens a port when it is asked to.
+	Mapping bool `json:"mapping"`
 	// Link replaces the scenario's. It is never nil after Parse.
 	Link *Link    `json:"link"`
 	Sync Duration `json:"sync"`

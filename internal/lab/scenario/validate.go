@@ -80,6 +80,7 @@ func (s *Scenario) validate() error {
 	p.need(s.Apps.Zipf >= 0, "apps/zipf", "must not be negative")
 	p.need(s.Apps.MaxLinks >= 1, "apps/max_links", "must be positive")
 	p.need(len(s.Data) <= math.MaxUint8, "data", "has too many families of keys")
+	p.share(s.NoUDP, "no_udp")
 	p.link(&s.Link)
 
 	var shares, public float64
@@ -112,14 +113,16 @@ func (s *Scenario) AppCount() int {
 }
 
 func (p *problems) link(l *Link) {
-	p.durations(map[string]Duration{"link/rtt": l.RTT, "link/jitter": l.Jitter})
+	p.durations(map[string]Duration{"link/rtt": l.RTT, "link/jitter": l.Jitter, "link/queue": l.Queue})
 	p.need(l.Loss >= 0 && l.Loss < 1, "link/loss", "must be at least 0 and below 1")
 	p.need(l.UpMbit >= 0, "link/up_mbit", "must not be negative")
+	p.need(l.DownMbit >= 0, "link/down_mbit", "must not be negative")
 }
 
 func (p *problems) class(c *Class) {
 	p.named(c.Name)
 	p.share(c.Share, "share")
+	p.need(c.NAT || !c.Mapping, "mapping", "goes with nat")
 	p.need(c.FairShares == 0 || c.FairShares > 0 && c.Capacity == 0, "fair_shares", "must be positive, and not given with capacity")
 	p.durations(map[string]Duration{"sync": c.Sync, "clock_offset": c.ClockOffset, "session": c.Session, "absence": c.Absence})
 }

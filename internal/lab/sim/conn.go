@@ -5,16 +5,16 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 const (
 	dialTimeout = 5 * time.Second
-	// stallTimeout is how long a connection resends into silence before it gives up.
-	stallTimeout = 7 * time.Second
 	// synTimeout is TCP's first wait for the answer to a dial.
 	synTimeout = time.Second
-	maxHeld    = 4096
+	// handshakeBytes is what each side sends for TCP's and TLS's handshakes.
+	handshakeBytes = 2 * netmodel.MTU
 )
 
 // end is one process's side of a connection. The other side may read process and other, which
@@ -24,11 +24,9 @@ type end struct {
 	other   *end
 	far     *Host
 	// used orders a process's connections by their last use. It is 0 until the handshake is over.
-	used        uint64
-	lastSent    time.Duration
-	lastArrival time.Duration
-	// held is what waits for the handshake, or for a cut to heal.
-	held *[]parcel
+	used uint64
+	// readable is when the last arrival that had to wait can be read.
+	readable time.Duration
 
 	bulk   bool
 	closed bool
@@ -38,21 +36,20 @@ type end struct {
 	preferred bool
 	// sender is the other side, as the handshake proved it.
 	sender host.Sender
-}
 
-type parcel struct {
-	message wire.Message
-	bulk    bool
+	outflow
 }
 
 func (p *Process) dial(to host.Addr, bulk bool) *end {
 	e := &end{process: p, sender: host.Sender{Addr: to}, bulk: bulk}
+	e.stream = netmodel.NewStream()
 	e.route()
 	p.host.traffic.Dials++
 	e.knock(to, 0)
 	p.After(dialTimeout, func() {
 		if e.other == nil {
 			e.close()
+			e.abandon()
 		}
 	})
 	return e
@@ -61,9 +58,10 @@ func (p *Process) dial(to host.Addr, bulk bool) *end {
 // knock sends the first packet of a handshake, and sends it again into silence.
 func (e *end) knock(to host.Addr, waited time.Duration) {
 	h := e.process.host
-	for _, target := range h.world.listeners[to.Dial] {
-		if h.reaches(target) && target.reaches(h) && !h.loses(target, 2) {
-			h.cause(h.shard.now+h.flight(target), event{host: target, call: &call{fire: func() { target.answer(e, to) }}})
+	addr, _ := e.process.Resolve(to.Dial)
+	for _, target := range h.world.hostsAt(addr.Addr()) {
+		if now := h.shard.now; h.reaches(target) && target.reaches(h) && !h.loses(target, now) && !h.loses(target, now+h.pathTo(target).RTT()) {
+			h.cause(now+h.up.Backlog(now)+h.flight(target), event{host: target, call: &call{fire: func() { target.answer(e, to, addr.Port()) }}})
 			return
 		}
 	}
@@ -73,19 +71,36 @@ func (e *end) knock(to host.Addr, waited time.Duration) {
 }
 
 // answer plays the rest of the TCP and TLS handshakes, which end two round trips after the dial.
-func (h *Host) answer(dialler *end, to host.Addr) {
+func (h *Host) answer(dialler *end, to host.Addr, port uint16) {
 	from := dialler.process.host
-	if !h.reaches(from) || h.off {
+	if !h.reaches(from) || h.off || !h.router.Opened(h.shard.now, port) {
 		return
 	}
 	reply := &call{process: dialler.process, fire: dialler.reset}
-	delay := h.flight(from)
-	if h.Up() && (to.ID == h.id || to.ID == wire.Key{}) && h.admits(from) {
+	delay := h.up.Backlog(h.shard.now) + h.flight(from)
+	if h.Up() && port == ListenPort && (to.ID == h.id || to.ID == wire.Key{}) && h.admits(from) {
 		accepted := &end{process: h.main, other: dialler, far: from, bulk: dialler.bulk}
+		accepted.stream = netmodel.NewStream()
 		reply.fire = func() { dialler.open(accepted) }
-		delay += h.flight(from) + h.flight(from) + h.resending(from, 2, never)
+		delay += h.flight(from) + h.flight(from) + h.shakeHands(from)
 	}
 	h.cause(h.shard.now+delay, event{host: from, call: reply})
+}
+
+// shakeHands draws the delay that loss adds to a handshake's last packets.
+func (h *Host) shakeHands(with *Host) (delay time.Duration) {
+	now, rtt := h.shard.now, h.pathTo(with).RTT()
+	for timeout := 2 * rtt; delay < dialTimeout && (h.loses(with, now+delay) || h.loses(with, now+delay+rtt)); timeout *= 2 {
+		delay += timeout
+	}
+	return delay
+}
+
+// payForHandshake is the same at both ends.
+func (h *Host) payForHandshake() {
+	h.spend(handshakeCost)
+	h.upload(handshakeBytes)
+	h.traffic.BytesIn += handshakeBytes
 }
 
 func (h *Host) admits(other *Host) bool {
@@ -107,15 +122,15 @@ func (e *end) open(accepted *end) {
 		e.sender.ID = far.id
 		e.route()
 	}
-	p.host.spend(handshakeCost)
-	e.signal(accepted.accept)
+	p.host.payForHandshake()
+	e.cause(p.host.shard.now, e.arrivalOf(&parcel{act: accepted.accept}))
 	p.keep(e)
-	e.flush()
+	e.pump()
 }
 
 func (e *end) accept() {
 	p, far := e.process, e.far
-	p.host.spend(handshakeCost)
+	p.host.payForHandshake()
 	e.sender = host.Sender{Addr: host.Addr{ID: far.id}, Grant: far.config.Grant}
 	if !e.sender.IsPeer() {
 		p.host.spend(handshakeCost)
@@ -155,54 +170,7 @@ func (e *end) unroute() {
 	}
 }
 
-func (e *end) send(m wire.Message, bulk bool) {
-	if e.used > 0 {
-		e.process.uses++
-		e.used = e.process.uses
-	}
-	if e.held == nil {
-		if e.other != nil && e.passable() {
-			e.transmit(m, bulk)
-			return
-		}
-		if e.held = new([]parcel); e.other != nil {
-			e.retry(0)
-		}
-	}
-	if e.other != nil {
-		e.process.host.spend(2 * packetCost) // it is sent into the cut, and sent again
-	}
-	if len(*e.held) < maxHeld {
-		*e.held = append(*e.held, parcel{m, bulk})
-	}
-}
-
 func (e *end) passable() bool { return e.process.host.reaches(e.far) }
-
-// retry backs off as TCP does, so a short cut delays messages and a long one loses them.
-func (e *end) retry(waited time.Duration) {
-	wait := min(waited+minRTO, stallTimeout-waited)
-	e.process.After(wait, func() {
-		switch {
-		case e.closed:
-		case e.passable():
-			e.flush()
-		case waited+wait >= stallTimeout:
-			e.close()
-		default:
-			e.retry(waited + wait)
-		}
-	})
-}
-
-func (e *end) flush() {
-	if held := e.held; held != nil {
-		e.held = nil
-		for _, parcel := range *held {
-			e.send(parcel.message, parcel.bulk)
-		}
-	}
-}
 
 func (e *end) receive(m wire.Message, bytes int) {
 	p, h := e.process, e.process.host
@@ -222,7 +190,6 @@ func (e *end) receive(m wire.Message, bytes int) {
 	h.traffic.MessagesIn++
 	h.spend(carryingCost(bytes))
 	h.spendOn(m)
-	h.traffic.BytesIn += uint64(bytes)
 	p.hearing = e
 	p.machine.Receive(e.sender, m)
 	p.hearing = nil
@@ -238,20 +205,15 @@ func (e *end) ping() {
 	}}})
 }
 
-// signal has the other side act, after all that was sent before.
-func (e *end) signal(act func()) {
-	h, far := e.process.host, e.other.process
-	e.lastArrival = max(e.lastArrival, h.shard.now+h.flight(far.host))
-	h.cause(e.lastArrival, event{host: far.host, call: &call{process: far, fire: act}})
-}
-
 // hangUp closes both ends. Closing an idle connection in an orderly way is no LinkDown.
 func (e *end) hangUp(abruptly bool) {
 	e.close()
 	e.retired = !abruptly
 	switch {
 	case e.other == nil || e.process.host.off || !e.passable():
+		e.abandon()
 	case abruptly:
+		e.dropUnwritten()
 		e.signal(e.other.reset)
 	default:
 		e.signal(e.other.retire)
@@ -269,6 +231,7 @@ func (e *end) reset() {
 		return
 	}
 	e.close()
+	e.abandon()
 	replaced := e.process.routed(e.sender.Addr, false) != nil
 	if !e.bulk && e.sender.Link == 0 && e.sender.ID != (wire.Key{}) && !replaced {
 		e.process.machine.LinkDown(e.sender.ID)
@@ -277,7 +240,7 @@ func (e *end) reset() {
 
 func (e *end) close() {
 	if !e.closed {
-		e.closed, e.held = true, nil
+		e.closed = true
 		e.unroute()
 		if p := e.process; e.used > 0 {
 			p.ends = slices.DeleteFunc(p.ends, func(other *end) bool { return other == e })

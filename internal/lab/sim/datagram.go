@@ -1,24 +1,26 @@
 package sim
 
 import (
-	"encoding/binary"
 	"fmt"
-	"slices"
+	"net/netip"
 
 	"github.com/lanternfield/ringcohort/internal/datagram"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// udpBytes is the IPv4 and UDP headers.
-const udpBytes = 28
-
-// carrier runs the product's own datagram code over packets that are each lost or delayed by
-// themselves. Only the sealing is left out.
+// carrier runs the product's own datagram code over a Socket. Only the sealing is left out.
 type carrier struct{ *Process }
 
-// origin is a process's datagram address, which names its host and its run there.
-func (p *Process) origin() string { return string(binary.BigEndian.AppendUint64(nil, p.run)) }
+// sealed stands for a packet that only one key opens, and that proves its sender.
+type sealed struct {
+	from   *Host
+	to     wire.Key
+	packet *wire.Packet
+	bytes  int
+}
+
+func (p *Process) serveDatagrams() { p.socket = p.listen(ListenPort, carrier{p}.open) }
 
 func (p *Process) session() host.Addr { return datagram.SessionOf(p.host.id, p.run) }
 
@@ -32,6 +34,7 @@ func (p *Process) sendDatagrams(to host.Addr, m wire.Message, bulk bool) bool {
 		return false
 	}
 	if p.caller == nil {
+		p.socket = p.listen(0, carrier{p}.open)
 		p.caller = datagram.NewCaller(carrier{p}, p.host.config.Grant, p.run, func(peer wire.Key) { p.machine.LinkDown(peer) })
 	}
 	return p.caller.Send(to, m)
@@ -45,42 +48,21 @@ func (p *Process) datagramServer() *datagram.Server {
 }
 
 func (c carrier) Emit(to wire.Key, addr string, packet *wire.Packet) {
-	h, bytes := c.host, datagram.Size(packet)
-	left, ok := h.depart(bytes+udpBytes, false)
-	if !ok || c.dead {
-		return
-	}
-	h.spend(2 * carryingCost(bytes))
-	h.traffic.PacketsOut++
-	h.traffic.BytesOut += uint64(bytes + udpBytes)
-	targets, run := h.world.listeners[addr], uint64(0)
-	if h.peer {
-		run = binary.BigEndian.Uint64([]byte(addr))
-		targets = h.world.hosts[run>>32:][:1]
-	}
-	i := slices.IndexFunc(targets, func(target *Host) bool { return target.id == to && h.reaches(target) })
-	if i < 0 || h.config.BlocksUDP || targets[i].config.BlocksUDP || h.loses(targets[i], 1) {
-		return
-	}
-	target, from := targets[i], c.Process
-	h.disturb(left+h.flight(target), func() event {
-		return event{host: target, call: &call{fire: func() { target.land(from, run, packet, bytes) }}}
-	})
+	target, _ := c.Resolve(addr) // a packet for nowhere is sent all the same
+	bytes := datagram.Size(packet)
+	c.socket.send(target, bytes, &sealed{from: c.host, to: to, packet: packet, bytes: bytes})
 }
 
-// land gives a packet to the process that listens, or else to the one with the given run.
-func (h *Host) land(from *Process, run uint64, packet *wire.Packet, bytes int) {
-	i := slices.IndexFunc(h.processes, func(p *Process) bool { return p.run == run || run == 0 && p == h.main })
-	if i < 0 || !h.admits(from.host) {
+func (c carrier) open(from netip.AddrPort, payload any) {
+	s, ok := payload.(*sealed)
+	if !ok || s.to != c.host.id || !c.host.admits(s.from) {
 		return
 	}
-	p := h.processes[i]
-	h.spend(2 * carryingCost(bytes))
-	h.traffic.BytesIn += uint64(bytes + udpBytes)
-	if p.speaker = from.host; h.peer {
-		p.datagramServer().Receive(from.host.id, from.origin(), bytes, packet)
-	} else if p.caller != nil {
-		p.caller.Receive(from.host.id, packet)
+	c.speaker = s.from
+	if c.host.peer {
+		c.datagramServer().Receive(s.from.id, from.String(), s.bytes, s.packet)
+	} else {
+		c.caller.Receive(s.from.id, s.packet)
 	}
 }
 

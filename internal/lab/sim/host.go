@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -22,6 +23,8 @@ type HostConfig struct {
 	Grant *wire.Grant
 	// Addr is where it listens. With none it only dials out.
 	Addr string
+	// NAT is the router of a host with no Addr.
+	NAT  netmodel.NAT
 	Link Link
 	// Sync is how long a sync takes, 1 ms by default.
 	Sync time.Duration
@@ -42,21 +45,13 @@ type HostConfig struct {
 // Build makes the state machine that a process runs.
 type Build func(h host.Host, disk kv.Disk) host.Machine
 
-// Traffic counts a host's messages, and their bytes as encoded and framed.
-type Traffic struct {
-	MessagesOut, MessagesIn uint64
-	// BytesOut includes BulkBytesOut.
-	BytesOut, BytesIn, BulkBytesOut uint64
-	Dials, PacketsOut               uint64
-}
-
 // Host is one machine. Its disk, address and clock outlast its processes.
 type Host struct {
 	// What a sender reads comes first, and then what each of the host's own events does.
 	off, frozen bool
 	peer        bool
 	shard       *shard
-	link        Link
+	access      netmodel.Access
 	index       int
 
 	world *World
@@ -69,10 +64,19 @@ type Host struct {
 	source      rand.PCG
 	rand        rand.Rand
 	intercept   func(to host.Addr, m wire.Message) wire.Message
-	uplink      uplink
+	up, down    netmodel.Line
+	measured    measured
 	traffic     Traffic
 	id          wire.Key
 	config      HostConfig
+
+	// ip numbers its public address.
+	ip       int
+	router   netmodel.Router
+	sockets  map[uint16]*Socket
+	lastPort uint16
+
+	sentInDatagrams uint64
 
 	disk      *Disk
 	build     Build
@@ -94,6 +98,7 @@ func (w *World) Add(config HostConfig) *Host {
 		h.processor, h.shard = &w.processors[index%n], w.shards[index%n%len(w.shards)]
 	}
 	h.disk = &Disk{host: h, Memory: kv.NewMemory()}
+	h.access.Seed, h.sockets = mix(mix(w.config.Seed, 1), uint64(index)), map[uint16]*Socket{}
 	h.SetLink(cmp.Or(config.Link, w.config.Link))
 	h.Move(config.Addr)
 	w.hosts = append(w.hosts, h)
@@ -122,9 +127,6 @@ func (h *Host) Elapsed() time.Duration { return h.shard.now }
 // Disk is the host's store. A stop replaces it with what survived, so do not keep it across one.
 func (h *Host) Disk() *Disk { return h.disk }
 
-// Traffic is the totals over all the host's processes.
-func (h *Host) Traffic() Traffic { return h.traffic }
-
 // Process is what Start began, or nil if the host is stopped.
 func (h *Host) Process() *Process { return h.main }
 
@@ -141,6 +143,9 @@ func (h *Host) Start(build Build) {
 	}
 	h.build, h.off = build, false
 	h.main = h.newProcess()
+	if h.peer {
+		h.main.serveDatagrams()
+	}
 	if h.config.Panicked != nil {
 		defer h.survive()
 	}
@@ -200,7 +205,9 @@ func (h *Host) StepClock(by time.Duration) { h.config.ClockOffset += by }
 func (h *Host) Move(addr string) {
 	listeners, old := h.world.listeners, h.config.Addr
 	listeners[old] = slices.DeleteFunc(listeners[old], func(other *Host) bool { return other == h })
-	if h.config.Addr = addr; addr != "" {
+	h.config.Addr = addr
+	h.renumber(listeners[addr])
+	if addr != "" {
 		listeners[addr] = append(listeners[addr], h)
 	}
 }
@@ -215,7 +222,7 @@ func (h *Host) Intercept(change func(to host.Addr, m wire.Message) wire.Message)
 // reaches the hosts that it sees, and the original all the others, until the returned heal.
 func (h *Host) Twin(sees func(*Host) bool) (twin *Host, heal func()) {
 	config := h.config
-	config.Name, config.Link = config.Name+"'", h.link
+	config.Name, config.Link = config.Name+"'", h.access.Link
 	twin = h.world.Add(config)
 	twin.build = h.build
 	twin.disk.Restore(h.disk.Backup())

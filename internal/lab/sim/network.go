@@ -1,34 +1,17 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-const (
-	packetBytes = 1400
-	// frameBytes is the length prefix and the TLS record around a message.
-	frameBytes = 26
-	// minRTO is what Linux adds to the round trip before it resends a lone packet.
-	minRTO = 200 * time.Millisecond
-	// maxBacklog stands for the transport's bounded queues.
-	maxBacklog = 30 * time.Second
-	minRTT     = 100 * time.Microsecond
-)
+const minRTT = 100 * time.Microsecond
 
-// Link is a host's connection to the network. A path has the mean of its two hosts' figures.
-type Link struct {
-	RTT time.Duration
-	// Jitter is a random extra on the round trip, up to this much.
-	Jitter time.Duration
-	// Loss is the share of packets lost each way. It drops datagrams, and only delays messages on links.
-	Loss float64
-	// UpBytesPerSecond is 0 for no limit.
-	UpBytesPerSecond float64
-}
+// Link is a host's connection to the network.
+type Link = netmodel.Link
 
 // Chaos is what no TCP connection does, and the protocol must bear all the same.
 type Chaos struct {
@@ -46,7 +29,7 @@ func (w *World) SetChaos(chaos Chaos) { w.config.Chaos = chaos }
 // SetLink replaces the host's Link.
 func (h *Host) SetLink(link Link) {
 	link.RTT = max(link.RTT, minRTT)
-	h.link = link
+	h.access.Link, h.up, h.down = link, link.Up(), link.Down()
 	h.world.lookahead = min(h.world.lookahead, link.RTT/2)
 }
 
@@ -89,12 +72,11 @@ func (h *Host) reaches(to *Host) bool {
 	return !to.off && !slices.ContainsFunc(h.world.cuts, func(c *cut) bool { return c.blocks(h, to) })
 }
 
-func (h *Host) rtt(to *Host) time.Duration { return (h.link.RTT + to.link.RTT) / 2 }
+func (h *Host) pathTo(to *Host) netmodel.Path { return netmodel.Path{From: &h.access, To: &to.access} }
 
-// flight draws the time that one packet takes.
-func (h *Host) flight(to *Host) time.Duration {
-	return h.rtt(to)/2 + h.upTo((h.link.Jitter+to.link.Jitter)/4)
-}
+func (h *Host) flight(to *Host) time.Duration { return h.pathTo(to).Flight(&h.rand) }
+
+func (h *Host) loses(to *Host, left time.Duration) bool { return h.pathTo(to).Loses(left, &h.rand) }
 
 func (h *Host) upTo(limit time.Duration) time.Duration {
 	return time.Duration(h.rand.Int64N(int64(limit) + 1))
@@ -102,96 +84,39 @@ func (h *Host) upTo(limit time.Duration) time.Duration {
 
 func (h *Host) chance(p float64) bool { return p > 0 && h.rand.Float64() < p }
 
-// loses draws whether any of some packets is lost.
-func (h *Host) loses(to *Host, packets int) bool {
-	loss := (h.link.Loss + to.link.Loss) / 2
-	if packets > 1 && loss > 0 {
-		loss = 1 - math.Pow(1-loss, float64(packets))
+// upload queues a packet on the uplink, and reports false if that is full.
+func (h *Host) upload(bytes int) (left time.Duration, ok bool) {
+	left, ok = h.up.Send(h.shard.now, bytes)
+	if ok {
+		h.traffic.BytesOut += uint64(bytes)
 	}
-	return h.chance(loss)
+	return left, ok
 }
 
-// resending draws the delay that loss adds to a message. TCP resends about a round trip after a
-// later packet shows the gap, or else on a timeout. The next message is not known yet, so the
-// time since the last one stands in for the wait until it.
-func (h *Host) resending(to *Host, packets int, sinceLast time.Duration) (delay time.Duration) {
-	if !h.loses(to, packets) {
-		return 0
+// download takes an arrival through the downlink, and reports whether there is something to do now.
+func (h *Host) download(arrival *event) bool {
+	now := h.shard.now
+	through, passed := now, true
+	if arrival.packetBytes > 0 {
+		through, passed = h.down.Receive(now, int(arrival.packetBytes))
 	}
-	rtt := h.rtt(to)
-	delay = rtt + minRTO
-	if h.rand.IntN(packets) < packets-1 && sinceLast != never {
-		sinceLast = 0
+	if passed && !h.off {
+		h.traffic.BytesIn += uint64(arrival.packetBytes)
 	}
-	delay = min(delay, rtt+rtt/4+min(sinceLast, minRTO))
-	for timeout := rtt + minRTO; delay < stallTimeout && h.loses(to, 1); timeout *= 2 {
-		delay += timeout
+	if arrival.end != nil && !h.off {
+		through = arrival.end.inOrder(arrival, through, passed)
+	} else if !passed {
+		return false
 	}
-	return delay
-}
-
-// uplink is when a host will have sent what it has queued.
-type uplink struct {
-	free, bulkFree time.Duration
-	// last is remembered because a message often goes to a whole cohort.
-	last      wire.Message
-	lastBytes int
-}
-
-// depart queues bytes on the uplink. Ordinary messages pass bulk ones, at half speed.
-func (h *Host) depart(bytes int, bulk bool) (at time.Duration, ok bool) {
-	u, now, rate := &h.uplink, h.shard.now, h.link.UpBytesPerSecond
-	if rate == 0 {
-		return now, true
+	arrival.inbound = false
+	switch {
+	case arrival.message == nil && arrival.call == nil:
+		return false
+	case through > now:
+		h.cause(through, *arrival)
+		return false
 	}
-	takes, queue := time.Duration(float64(bytes)/rate*float64(time.Second)), &u.free
-	if bulk {
-		queue = &u.bulkFree
-	}
-	start := max(now, u.free, *queue)
-	if start > now+maxBacklog {
-		return 0, false
-	}
-	if !bulk && u.bulkFree > now {
-		u.bulkFree += takes
-		takes *= 2
-	}
-	*queue = start + takes
-	return *queue, true
-}
-
-func (h *Host) measure(m wire.Message) int {
-	if u := &h.uplink; u.last != m {
-		h.shard.scratch = wire.Encode(h.shard.scratch[:0], m)
-		u.last, u.lastBytes = m, len(h.shard.scratch)
-	}
-	return h.uplink.lastBytes
-}
-
-func (e *end) transmit(m wire.Message, bulk bool) {
-	h, to := e.process.host, e.far
-	bytes := h.measure(m)
-	if bytes > wire.MaxMessageBytes {
-		return
-	}
-	bytes += frameBytes
-	left, ok := h.depart(bytes, bulk)
-	if !ok {
-		return
-	}
-	h.spend(carryingCost(bytes))
-	h.traffic.MessagesOut++
-	h.traffic.BytesOut += uint64(bytes)
-	if bulk {
-		h.traffic.BulkBytesOut += uint64(bytes)
-	}
-	packets := 1 + bytes/packetBytes
-	e.lastArrival = max(e.lastArrival, left+h.flight(to)+h.resending(to, packets, h.shard.now-e.lastSent))
-	e.lastSent = h.shard.now
-
-	h.disturb(e.lastArrival, func() event {
-		return event{host: to, end: e.other, message: h.world.config.Chaos.copyOf(m), bytes: bytes}
-	})
+	return true
 }
 
 // disturb schedules an arrival, as often and as late as Chaos has it.

@@ -29,6 +29,10 @@ type Process struct {
 	uses    uint64
 	clients uint64
 
+	sockets []*Socket
+
+	// socket carries the caller's or the server's packets.
+	socket *Socket
 	caller *datagram.Caller
 	server *datagram.Server
 	// speaker sent the packet that is being handled.
@@ -73,6 +77,9 @@ func (h *Host) newProcess() *Process {
 func (p *Process) Exit() {
 	for _, e := range slices.SortedFunc(slices.Values(p.ends), leastUsed) {
 		e.hangUp(true)
+	}
+	for _, s := range p.sockets {
+		s.close()
 	}
 	p.dead, p.machine, p.caller, p.server = true, nil, nil, nil
 	p.host.processes = slices.DeleteFunc(p.host.processes, func(other *Process) bool { return other == p })

@@ -38,7 +38,11 @@ type event struct {
 
 	end     *end
 	message wire.Message
-	bytes   int
+	bytes   int32
+	// inbound is set until an arrival's packetBytes have crossed the downlink. Packets may
+	// bring no message or call, and one may come with no packets of its own.
+	packetBytes int32
+	inbound     bool
 }
 
 func (e *event) before(other *event) bool {
@@ -119,9 +123,9 @@ func (c *calendar) turn() {
 func (c *calendar) warm(events []*event) {
 	var sum uint64
 	for _, e := range events {
-		sum += e.host.fingerprint + e.host.traffic.BytesIn + uint64(e.host.uplink.free)
+		sum += e.host.fingerprint + e.host.traffic.BytesIn + e.host.access.Seed
 		if e.end != nil {
-			sum += uint64(e.end.lastSent) + e.end.sender.Link
+			sum += uint64(e.end.readable) + e.end.sender.Link
 		} else if e.call.fire != nil {
 			sum++
 		}

@@ -13,8 +13,10 @@ type shard struct {
 	sent           bool
 	earliest       time.Duration
 	scratch        []byte
+	spareQueue     []parcel
 	// routes are those of all its processes, since one large map misses the cache less than many small.
 	routes map[route]*end
+	kinds  [256]kindTotal
 }
 
 func (s *shard) schedule(e event) {
@@ -59,15 +61,15 @@ func (s *shard) step() {
 		defer h.survive()
 	}
 	switch {
-	case e.end == nil && e.call.fire == nil:
+	case e.inbound && !h.download(&e), e.message == nil && e.call.fire == nil:
 		return
 	case h.frozen:
 		h.backlog = append(h.backlog, e)
 		return
 	case h.waitsForTurn(e):
 		return
-	case e.end != nil:
-		e.end.receive(e.message, e.bytes)
+	case e.message != nil:
+		e.end.receive(e.message, int(e.bytes))
 	case e.call.process == nil || !e.call.process.dead:
 		e.call.fire()
 	}

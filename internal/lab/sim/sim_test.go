@@ -170,15 +170,49 @@ func TestLossDelaysInOrderAndChaosDoesNot(t *testing.T) {
 	require.Less(t, distinct, len(b.heard))
 }
 
-func TestBulkTakesTheUplinkButDelaysNoVote(t *testing.T) {
-	w, a, b := linked(sim.Config{Link: sim.Link{RTT: 80 * ms, UpBytesPerSecond: 1e5}})
+func TestAVotePassesACopyButWaitsInTheUplinksQueue(t *testing.T) {
+	w, a, b := linked(sim.Config{Link: sim.Link{RTT: 80 * ms, UpBytesPerSecond: 1e6}})
 	start := w.Elapsed()
-	a.Process().SendBulk(b.Addr(), &wire.Refusal{Detail: string(make([]byte, 1e6))})
-	w.After(time.Second, func() { a.send(b.Addr(), 2) })
+	a.Process().SendBulk(b.Addr(), &wire.Refusal{Detail: string(make([]byte, 5e6))})
+	w.After(3*time.Second, func() { a.send(b.Addr(), 2) })
 	w.Run(time.Minute)
 	require.Equal(t, []uint64{2, 0}, b.heard)
-	require.InDelta(t, 1.04, (b.at[0] - start).Seconds(), 0.01)
-	require.InDelta(t, 10.2, (b.at[1] - start).Seconds(), 0.01)
+	require.InDelta(t, 3.1, (b.at[0] - start).Seconds(), 0.05)
+	require.InDelta(t, 5.6, (b.at[1] - start).Seconds(), 0.2, "5.18 s with headers, and a slow start")
+	kinds := w.SentByKind()
+	require.InDelta(t, 5e6, kinds["Refusal"], 100)
+	require.InDelta(t, 5e6*1.5*52/1448, kinds["overhead"], 2e4, "headers, and an acknowledgement for every other packet")
+}
+
+func TestSendersShareADownlinkAndKeepTheirOrder(t *testing.T) {
+	w := sim.New(sim.Config{})
+	slow := add(w, wire.RolePeer, sim.HostConfig{Addr: "slow", Link: sim.Link{RTT: 80 * ms, DownBytesPerSecond: 1e6}})
+	for sender := range uint64(4) {
+		p := peer(w, "")
+		for i := range uint64(100) {
+			p.Process().Send(slow.Addr(), &wire.Refusal{Detail: string(make([]byte, 50_000))})
+			p.send(slow.Addr(), 1000*sender+2*i+2)
+		}
+	}
+	w.Run(time.Minute)
+	require.Len(t, slow.heard, 800)
+	require.InDelta(t, 23.7, slow.at[799].Seconds(), 3, "no less than the 20.7 s that a full line takes")
+	last := map[uint64]uint64{}
+	for _, serial := range slices.DeleteFunc(slow.heard, func(serial uint64) bool { return serial == 0 }) {
+		require.Greater(t, serial, last[serial/1000])
+		last[serial/1000] = serial
+	}
+}
+
+func TestAKilledProcessStillSendsWhatItsKernelHad(t *testing.T) {
+	w, a, b := linked(sim.Config{})
+	a.Process().Send(b.Addr(), &wire.Refusal{Detail: string(make([]byte, 40_000))})
+	a.send(b.Addr(), 2)
+	a.Process().Send(b.Addr(), &wire.Refusal{Detail: string(make([]byte, 1e6))})
+	a.Kill()
+	w.Run(time.Second)
+	require.Equal(t, []uint64{0, 2}, b.heard)
+	require.Equal(t, []wire.Key{a.ID()}, b.downs)
 }
 
 func TestAFreezeHoldsEventsWhileClocksGoOn(t *testing.T) {

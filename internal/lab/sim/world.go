@@ -53,6 +53,8 @@ type World struct {
 	rand      *rand.Rand
 	hosts     []*Host
 	listeners map[string][]*Host
+	// addresses has the hosts at each public address, by its number.
+	addresses [][]*Host
 	cuts      []*cut
 	values    shared
 	filter    func(from, to *Host, m wire.Message) bool
@@ -71,6 +73,7 @@ func New(config Config) *World {
 		config:     config,
 		rand:       rand.New(rand.NewPCG(config.Seed, math.MaxUint64)),
 		listeners:  map[string][]*Host{},
+		addresses:  make([][]*Host, 1),
 		processors: newProcessors(config.Cores),
 		shards:     make([]*shard, 1),
 		lookahead:  never,

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -19,6 +20,9 @@ import (
 type PeerConfig struct {
 	Seed identity.Seed
 	NAT  bool
+	// Router is which kind of NAT, a punchable one by default.
+	Router    netmodel.NAT
+	BlocksUDP bool
 	// Capacity is 100 GB by default.
 	Capacity uint64
 	// Reach is a founder's first offer; 0 is the whole ring.
@@ -60,12 +64,14 @@ func (r *Ring) Add(config PeerConfig) *Peer {
 	p := &Peer{ring: r, config: config, Card: r.Genesis.Admit(config.Seed), Signer: r.Genesis.Scheme.Signer(config.Seed)}
 	machine := sim.HostConfig{
 		Name: fmt.Sprint("peer", len(r.Peers)), Grant: &wire.Grant{Card: p.Card},
-		Link: config.Link, Sync: config.Sync, ClockOffset: config.ClockOffset, Panicked: config.Panicked,
+		Link: config.Link, BlocksUDP: config.BlocksUDP, Sync: config.Sync, ClockOffset: config.ClockOffset, Panicked: config.Panicked,
 		Admits: func(grant *wire.Grant) bool {
 			return !p.Trust.Revoked(grant.Card.Key) && !p.Trust.Revoked(grant.Holder())
 		},
 	}
-	if !config.NAT {
+	if config.NAT {
+		machine.NAT = cmp.Or(config.Router, netmodel.Punchable)
+	} else {
 		machine.Addr = machine.Name + ":7400"
 	}
 	p.Host = r.World.Add(machine)

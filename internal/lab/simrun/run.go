@@ -124,15 +124,16 @@ func expectedHeap(peers int) int {
 }
 
 func linkOf(link *scenario.Link) sim.Link {
-	// A scenario's zero is no delay, and the simulator's would be its default.
-	rtt := max(link.RTT.Duration, time.Nanosecond)
-	return sim.Link{RTT: rtt, Jitter: link.Jitter.Duration, Loss: link.Loss, UpBytesPerSecond: link.UpMbit * 1e6 / 8}
+	model := link.Model()
+	model.RTT = max(model.RTT, time.Nanosecond) // the simulator's zero would be its default
+	return model
 }
 
 func (r *Run) peerConfig(index int) simring.PeerConfig {
 	member := &r.plan.Members[index]
 	config := simring.PeerConfig{
-		Seed: member.Seed, NAT: member.Class.NAT, Capacity: member.Capacity, Reach: member.Reach,
+		Seed: member.Seed, NAT: member.Class.NAT, Router: member.Router, BlocksUDP: member.NoUDP,
+		Capacity: member.Capacity, Reach: member.Reach,
 		Link: linkOf(member.Class.Link), Sync: member.Class.Sync.Duration, ClockOffset: member.ClockOffset,
 		Panicked: func(cause any) { r.crashed(index, cause) },
 	}
@@ -154,7 +155,7 @@ func (c appClock) Elapsed() time.Duration { return c.Process.Elapsed() - c.warmu
 
 func (r *Run) startApp(index int) {
 	file := r.Ring.Genesis.App(r.plan.Clients[index].Name)
-	machine := sim.HostConfig{MaxLinks: r.plan.Apps.MaxLinks}
+	machine := sim.HostConfig{MaxLinks: r.plan.Apps.MaxLinks, BlocksUDP: r.plan.Clients[index].NoUDP}
 	if offsets := r.plan.Apps.ClockOffsets; index < len(offsets) {
 		machine.ClockOffset = offsets[index].Duration
 	}
