@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -71,7 +72,7 @@ func TestGreedyAppNeitherStarvesOthersNorDeposesTheCoordinator(t *testing.T) {
 		}
 	}
 	t.Log(saved, "saved of", len(calls))
-	require.Greater(t, saved, seconds*perSecond/3*8/10)
+	expected.AtLeast(t, expected.Answered, saved, seconds*perSecond/3*8/10+1)
 	require.Equal(t, term, w.arc("k").Term)
 	require.NoError(t, greedy.Put("k", "after"))
 }
@@ -115,6 +116,6 @@ func overloadUplinks(t *testing.T, settings wire.Settings, uplink float64, value
 	}
 	t.Log(saved, "saved; term", w.arc("k").Term, "; bytes:", total, sent)
 	require.Greater(t, float64(saved), 0.8*seconds*uplink/float64(25*valueBytes))
-	require.Less(t, total, 2*25*valueBytes*saved)
+	expected.AtMost(t, expected.Cost, total, 2*25*valueBytes*saved)
 	require.Less(t, w.put("k", "after"), time.Second)
 }

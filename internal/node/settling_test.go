@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -153,7 +154,7 @@ func TestBusyMachinesStillServeLargeReads(t *testing.T) {
 		w.Run(100 * time.Millisecond)
 	}
 	w.Run(10 * time.Second)
-	for _, call := range calls[100:] { // the window has opened by then
-		require.NoError(t, call.Err)
-	}
+	late := calls[100:] // the window has opened by then
+	answered := slices.DeleteFunc(slices.Clone(late), func(call *simring.Call) bool { return call.Err != nil })
+	expected.AtLeast(t, expected.Answered, len(answered), len(late))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -32,14 +33,17 @@ func addToBoth(a, b string) client.Txn {
 	return client.Txn{Ops: []client.Op{{Kind: client.OpAdd, Key: a, Amount: 1}, {Kind: client.OpAdd, Key: b, Amount: 1}}}
 }
 
-// counters reads keys one after another, as proved reads.
+// counters reads keys one after another, as proved reads. It leaves out any that get no answer.
 func (w *world) counters(keys ...string) (numbers []int64) {
 	w.t.Helper()
 	for _, key := range keys {
 		got, err := w.app.Get(key)
-		require.NoError(w.t, err)
-		numbers = append(numbers, got.Number)
+		if codeOf(err) != client.CodeUnavailable {
+			require.NoError(w.t, err)
+			numbers = append(numbers, got.Number)
+		}
 	}
+	expected.AtLeast(w.t, expected.Answered, len(numbers), len(keys))
 	return numbers
 }
 

@@ -12,6 +12,7 @@ import (
 // large ring's reports repeat the peer's last list of arcs, so they leave it out.
 func (r *Run) sample() {
 	at := r.now()
+	r.recorder.Sent(at, r.Ring.SentByKind())
 	for i, peer := range r.Ring.Peers {
 		if !peer.Up() || peer.Frozen() {
 			continue
@@ -19,6 +20,7 @@ func (r *Run) sample() {
 		peer.Process().After(0, func() {
 			sample := probe.Sample(new(peer.Node.Status()))
 			sample.At, sample.Peer, sample.Run, sample.SentBytes = at, i, peer.Starts, peer.Traffic().BytesOut
+			sample.ReceivedBytes = peer.Traffic().BytesIn
 			r.moved[i] = sample.HandoffBytesIn
 			if len(sample.Arcs) > 0 && slices.EqualFunc(sample.Arcs, r.reported[i], sameHolding) {
 				sample.Arcs = nil
