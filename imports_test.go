@@ -17,7 +17,7 @@ var layers = [][]string{
 	{"txn", "courier", "overlay", "datagram", "evidence", "parcel"},
 	{"consensus", "handoff", "placement", "revival", "commit"},
 	{"node", "client"},
-	{"safefile", "jsonfile", "store", "transport", "peer", "steward"},
+	{"safefile", "console", "jsonfile", "store", "transport", "peer", "steward"},
 	{".", "txnjson", "whole", "backup"},
 	{"gateway", "gateway/redis", "mobile"},
 	{"dev", "cmd/ringcohort", "examples/club"},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/lanternfield/ringcohort/internal/console"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/peer"
@@ -74,7 +75,6 @@ func (c *peerCommand) Run(ctx context.Context) error {
 	options := peer.Options{
 		Home: string(c.Home), Listen: c.Listen, Advertise: c.Advertise, DialOutOnly: c.DialOutOnly, Join: c.Join,
 		UploadLimit: (*uint64)(c.UploadLimit), MemoryBytes: uint64(c.Memory), Metrics: c.Metrics,
-		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})),
 	}
 	if c.Capacity != nil {
 		if options.Capacity = uint64(*c.Capacity); options.Capacity == 0 {
@@ -91,7 +91,17 @@ func (c *peerCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return peer.Run(ctx, options)
+	log := console.Detach(c.LogLevel)
+	options.Log, options.Fatal = slog.Default(), func(err error) {
+		fmt.Fprintln(log, "ringcohort:", err)
+		log.Flush()
+		os.Exit(1)
+	}
+	if err := peer.Run(ctx, options); err != nil {
+		options.Fatal(err)
+	}
+	log.Flush()
+	return nil
 }
 
 type capacityCommand struct {

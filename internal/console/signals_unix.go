@@ -1,0 +1,10 @@
+//go:build unix
+
+package console
+
+import (
+	"os"
+	"syscall"
+)
+
+var terminalSignals = []os.Signal{syscall.SIGPIPE, syscall.SIGHUP, syscall.SIGTTOU}
