@@ -111,7 +111,8 @@ func (t *trial) strike(killed, frozen int) {
 	t.awaitAnswers()
 }
 
-func newTrial(test *testing.T, peers int) *trial {
+// newTrial founds a ring, and lets prepare change its homes before they first run.
+func newTrial(test *testing.T, peers int, prepare ...func(*trial)) *trial {
 	t := &trial{
 		terminal: terminal{test, test.TempDir()}, peers: make([]*exec.Cmd, peers), began: time.Now(),
 		answers: map[string]int{}, history: map[string][]porcupine.Operation{},
@@ -123,6 +124,9 @@ func newTrial(test *testing.T, peers int) *trial {
 	var err error
 	t.ring, err = steward.MakeRing(plan)
 	require.NoError(t, err)
+	for _, prepare := range prepare {
+		prepare(t)
+	}
 	for i := range peers {
 		t.startPeer(i)
 		t.Cleanup(func() { t.killPeer(i) })

@@ -5,7 +5,7 @@
 //
 // The first byte of a key says who owns it: 'd' is arcs' data (txn), 'c' is agreement (consensus),
 // 'h' its halts, 'e' is evidence, 'n' is what the peer holds (node), 'o' is the overlay, 'p' is
-// placement and 'v' the format.
+// placement, 's' is replacements being copied (handoff), and 'v' and 0 are the store's own.
 package kv
 
 import (
@@ -18,6 +18,10 @@ import (
 // ErrCorrupt marks a store that returned what was never written. Code that finds a stored record
 // unusable panics with an error that wraps it.
 var ErrCorrupt = errors.New("the store is corrupt")
+
+// LostWritesKey is set by a store that finds that it has lost writes which it had synced. What it
+// holds is then a state that it once had. Its owner deletes the key once it has acted on that.
+var LostWritesKey = []byte("vl")
 
 // MustParse reads back a record that this peer stored.
 func MustParse(value []byte, into wire.Record) {

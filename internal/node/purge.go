@@ -36,11 +36,23 @@ func (n *Node) purge() {
 	switch last := n.Disk.Get(purgeKey); {
 	case last == nil:
 		n.Disk.Write([]kv.Change{turn})
-	case !n.purging && !bytes.Equal(last, turn.Value):
+	case !n.purging && (!bytes.Equal(last, turn.Value) || n.wastesScarceRoom()):
 		n.purging = true
 		n.Disk.Purge(func() {
 			n.purging = false
 			n.Disk.Write([]kv.Change{turn})
 		})
 	}
+}
+
+// wastesScarceRoom reports whether a purge would give a nearly full disk enough back to be worth rewriting the store.
+func (n *Node) wastesScarceRoom() bool {
+	used, free := n.Disk.Usage()
+	return free < used/4 && holdings{n}.StoredBytes() < used-used/5
+}
+
+// MakeRoom gives up whatever the peer stores and need not, because its disk is about to fill.
+func (n *Node) MakeRoom() {
+	n.copier.DropSnapshots()
+	holdings{n}.Shed()
 }

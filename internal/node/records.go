@@ -76,6 +76,7 @@ func (n *Node) loadHoldings() {
 		records = append(records, record)
 		return true
 	})
+	n.noteLostWrites(records)
 	for _, record := range records {
 		if record.Duty != wire.DutyFollow && record.Duty != wire.DutyCopy || !canRun(&record.Lineage.Cohort) {
 			n.leftovers = append(n.leftovers, record)
@@ -90,6 +91,21 @@ func (n *Node) loadHoldings() {
 			n.startCopy(h)
 		}
 	}
+}
+
+// noteLostWrites keeps a peer whose store has gone back in time from vouching for what it holds.
+func (n *Node) noteLostWrites(records []*wire.Holding) {
+	if n.Disk.Get(kv.LostWritesKey) == nil {
+		return
+	}
+	n.Log.Error("the store has lost writes that it had synced: the peer will vote again once it has caught up from the other voters")
+	changes := []kv.Change{{Key: kv.LostWritesKey}}
+	for _, record := range records {
+		if record.Duty == wire.DutyFollow || record.Duty == wire.DutyCopy {
+			changes = append(changes, consensus.LoseVoteHistory(n.Disk, cohortOf(record)))
+		}
+	}
+	n.Disk.Write(changes)
 }
 
 func (n *Node) loadCheckpoints() {

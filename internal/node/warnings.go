@@ -21,7 +21,11 @@ func (n *Node) warnings() []string {
 		if h.halted() {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s refuses its keys: the stewards have halted it, and must finish `ringcohort recover`", h.arc()))
-		} else if r := h.replica; r != nil && r.Out() && n.Host.Elapsed() > startGrace {
+		} else if r := h.replica; r != nil && r.Blank() && h.cohort.Seat(n.self) >= 0 && n.Host.Elapsed() > startGrace {
+			warnings = append(warnings, fmt.Sprintf(
+				"this peer does not vote in arc %s: its disk lacks what it may have signed, and it needs to hear from %d other voters whose disks are whole. "+
+					"Start them. If there are too few, the stewards run `ringcohort recover '%[1]s'`", h.arc(), h.cohort.Quorum()))
+		} else if r != nil && r.Out() && n.Host.Elapsed() > startGrace {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s refuses its keys: this peer reaches %d of its %d voters and %d are needed. Check the network and start the missing peers. "+
 					"If they are gone for good, the stewards run `ringcohort recover '%[1]s'`",

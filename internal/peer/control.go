@@ -57,7 +57,9 @@ func (p *Peer) serveControl() error {
 		_ = os.Remove(p.home.path(controlFile)) // the lock, not this file, says whether a peer runs
 		return nil
 	})
-	return jsonfile.Write(p.home.path(controlFile), control{Addr: addr, Token: token}, jsonfile.Secret)
+	return p.disk.WithRoom(func() error {
+		return jsonfile.Write(p.home.path(controlFile), control{Addr: addr, Token: token}, jsonfile.Secret)
+	})
 }
 
 func (p *Peer) obey(o order) error {

@@ -19,23 +19,17 @@ import (
 const (
 	// damagedMark, in data/, says that the store was found corrupt while the peer ran.
 	damagedMark = "DAMAGED"
-	// damagedDir is the last corrupt store, kept in case it is the last copy of something.
+	// damagedDir, in data/ too, is the last corrupt store, kept in case it is the last copy of something.
 	damagedDir = "data.damaged"
 )
 
 // openStore sets a corrupt store aside and starts with an empty one, which is always safe: a peer
 // with an empty disk holds nothing until it has copied it.
 func (p *Peer) openStore(o Options) (*store.Store, error) {
-	p.files = cmp.Or(o.FS, vfs.Default)
-	dir := p.home.path(dataDir)
-	mark := p.files.PathJoin(dir, damagedMark)
+	p.files = cmp.Or(o.FS, realFS)
 	p.fatal = func(err error) {
 		if errors.Is(err, kv.ErrCorrupt) {
-			file, markErr := p.files.Create(mark, vfs.WriteCategoryUnspecified)
-			if markErr == nil {
-				markErr = file.Close()
-			}
-			err = errors.Join(fmt.Errorf("%w; start the peer again, and it will set the store aside and copy its arcs afresh", err), markErr)
+			err = errors.Join(fmt.Errorf("%w; start the peer again, and it will set the store aside and copy its arcs afresh", err), p.markDamaged())
 		}
 		if o.Fatal != nil {
 			o.Fatal(err)
@@ -43,30 +37,69 @@ func (p *Peer) openStore(o Options) (*store.Store, error) {
 		fmt.Fprintln(os.Stderr, "ringcohort:", err)
 		os.Exit(1)
 	}
-	config := store.Config{Dir: dir, FS: o.FS, MemoryBytes: p.settings.MemoryBytes, MostlyAbsent: txn.MemoPrefix, Fatal: p.fatal, Post: func(call func()) {
-		p.loop.Post(p.guarded(call))
-	}}
-	if _, err := p.files.Stat(mark); err != nil {
+	config := store.Config{
+		Dir: p.inData(""), FS: p.files, MemoryBytes: p.settings.MemoryBytes, MostlyAbsent: txn.MemoPrefix, Fatal: p.fatal,
+		Post:    func(call func()) { p.loop.Post(p.guarded(call)) },
+		Cramped: func() { p.node.MakeRoom() },
+	}
+	if _, err := p.files.Stat(p.inData(damagedMark)); err != nil {
 		disk, err := store.Open(config)
 		if !errors.Is(err, kv.ErrCorrupt) {
 			return disk, err
 		}
 		o.Log.Error(err.Error())
 	}
-	aside := p.home.path(damagedDir)
-	o.Log.Error("setting the corrupt store aside, and joining with an empty one", "to", aside)
-	if err := errors.Join(p.files.RemoveAll(aside), p.files.Rename(dir, aside)); err != nil {
+	o.Log.Error("setting the corrupt store aside, and joining with an empty one", "to", p.inData(damagedDir))
+	if err := p.setAside(); err != nil {
 		return nil, err
 	}
 	return store.Open(config)
 }
 
-func (p *Peer) damageWarnings() []string {
-	aside := p.home.path(damagedDir)
-	if _, err := p.files.Stat(aside); err != nil {
-		return nil
+func (p *Peer) inData(name string) string { return p.files.PathJoin(p.home.path(dataDir), name) }
+
+func (p *Peer) markDamaged() error {
+	file, err := p.files.Create(p.inData(damagedMark), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
 	}
-	return []string{fmt.Sprintf("a corrupt store was set aside in %s: check the disk, and delete it once this peer's arcs answer", aside)}
+	return file.Close()
+}
+
+// setAside moves the store's files and not data/ itself, which may be a link or a disk of its own.
+// The mark stays until the end, so that the next start finishes a move that was cut short.
+func (p *Peer) setAside() error {
+	const unfinished = damagedDir + ".partial"
+	store.DropBallast(p.files, p.inData(""))
+	if err := errors.Join(p.markDamaged(), p.files.MkdirAll(p.inData(unfinished), 0o700)); err != nil {
+		return err
+	}
+	names, err := p.files.List(p.inData(""))
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if info, err := p.files.Stat(p.inData(name)); name == damagedMark || err == nil && info.IsDir() {
+			continue
+		}
+		if err := p.files.Rename(p.inData(name), p.files.PathJoin(p.inData(unfinished), name)); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(p.files.RemoveAll(p.inData(damagedDir)), p.files.Remove(p.inData(damagedMark))); err != nil {
+		return err
+	}
+	return p.files.Rename(p.inData(unfinished), p.inData(damagedDir))
+}
+
+func (p *Peer) diskWarnings() []string {
+	warnings := p.disk.Warnings()
+	for _, aside := range []string{p.inData(damagedDir), p.home.path(damagedDir)} { // the second is the first release's
+		if _, err := p.files.Stat(aside); err == nil {
+			warnings = append(warnings, fmt.Sprintf("a corrupt store was set aside in %s: check the disk, and delete it once this peer's arcs answer", aside))
+		}
+	}
+	return warnings
 }
 
 // catch treats a stored record that does not decode like one that fails its checksum.

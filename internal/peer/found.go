@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -63,7 +64,7 @@ func (h Home) Found(founding *wire.Founding, files vfs.FS) error {
 	if err := h.markStarted(true); err != nil {
 		return err
 	}
-	disk, err := store.Open(store.Config{Dir: h.path(dataDir), FS: files})
+	disk, err := store.Open(store.Config{Dir: h.path(dataDir), FS: cmp.Or(files, realFS)})
 	if err == nil {
 		err = errors.Join(node.Found(disk, self, founding), disk.Close())
 	}

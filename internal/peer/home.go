@@ -3,15 +3,13 @@ package peer
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/safefile"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -25,7 +23,6 @@ const (
 	// startedFile lies outside data/, so that a peer whose data is lost is never founded again.
 	startedFile = "started.json"
 	controlFile = "control.json"
-	lockFile    = "lock"
 	dataDir     = "data"
 )
 
@@ -130,21 +127,12 @@ func (a *Admission) Trust() (*identity.Trust, error) {
 }
 
 // lock keeps a second process out of the home. The system releases it when this one dies.
-func (h Home) lock(patience time.Duration) (io.Closer, error) {
-	path, err := filepath.Abs(h.path(lockFile))
-	if err != nil {
-		return nil, err
+func (h Home) lock(patience time.Duration) (*safefile.Lock, error) {
+	lock, err := safefile.LockDir(string(h), patience)
+	if errors.Is(err, safefile.ErrLocked) {
+		return nil, fmt.Errorf("%w in %s: stop it first", errRunning, h)
 	}
-	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
-		lock, err := vfs.Default.Lock(path)
-		var cannotOpen *fs.PathError
-		switch {
-		case err == nil || errors.As(err, &cannotOpen):
-			return lock, err
-		case !time.Now().Before(deadline):
-			return nil, fmt.Errorf("%w in %s: stop it first", errRunning, h)
-		}
-	}
+	return lock, err
 }
 
 var errRunning = errors.New("a peer is already running")

@@ -132,7 +132,7 @@ func (p *Peer) start(o Options) error {
 	if err := p.serveMetrics(); err != nil {
 		return err
 	}
-	if err := errors.Join(p.home.markStarted(false), p.home.saveSettings(p.settings)); err != nil {
+	if err := p.disk.WithRoom(func() error { return errors.Join(p.home.markStarted(false), p.home.saveSettings(p.settings)) }); err != nil {
 		return err
 	}
 	config := node.Config{
@@ -198,7 +198,7 @@ func (p *Peer) Addr() string { return p.addr }
 // Status is the zero Status once the peer has closed.
 func (p *Peer) Status() (status node.Status) {
 	p.loop.Call(func() { status = p.node.Status() })
-	status.Warnings = append(status.Warnings, p.damageWarnings()...)
+	status.Warnings = append(status.Warnings, p.diskWarnings()...)
 	return status
 }
 
@@ -210,7 +210,7 @@ func (p *Peer) SetCapacity(bytes uint64) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.settings.Capacity = bytes
-	if err := p.home.saveSettings(p.settings); err != nil {
+	if err := p.disk.WithRoom(func() error { return p.home.saveSettings(p.settings) }); err != nil {
 		return err
 	}
 	p.loop.Call(func() { p.node.SetCapacity(bytes) })

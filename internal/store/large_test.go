@@ -13,7 +13,7 @@ import (
 )
 
 // Pebble takes another path for a batch of half a write buffer or more, and empties it on commit.
-const largeWrite = ballastStep + 1
+const largeWrite = lookBytes + 1
 
 // filling is a disk whose free space is set by the test.
 type filling struct {
@@ -27,16 +27,15 @@ func (f *filling) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestLargeWritesCountTowardsALookAtTheBallast(t *testing.T) {
 	files := &filling{FS: vfs.NewMem()}
-	files.free.Store(1 << 30)
+	files.free.Store(pieceBytes)
 	s := open(t, files)
 	defer s.Close()
-	_, err := files.Stat(s.ballast.path())
-	require.NoError(t, err)
+	require.Zero(t, s.ballast.bytes(), "the ballast took a disk's last room")
 
-	files.free.Store(minWorkingBytes - 1)
+	files.free.Store(1 << 30)
 	s.Write([]kv.Change{{Key: []byte("k"), Value: make([]byte, largeWrite)}})
-	_, err = files.Stat(s.ballast.path())
-	require.Error(t, err, "the ballast was kept on a disk without working room")
+	s.Write([]kv.Change{{Key: []byte("k"), Value: make([]byte, largeWrite)}})
+	require.Equal(t, canSetAside, s.ballast.bytes() > minWorkingBytes)
 }
 
 func TestACrashKeepsLargeAndSmallWritesInOrder(t *testing.T) {

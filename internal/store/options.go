@@ -10,7 +10,7 @@ import (
 func (s *Store) options() *pebble.Options {
 	memory := s.config.MemoryBytes
 	options := &pebble.Options{
-		FS:                 s.config.FS,
+		FS:                 s.files,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// Pebble takes its write buffers out of the cache's size.
 		CacheSize:                   int64(memory - memory/recentShare - memory/stagedShare - memory/filterShare),

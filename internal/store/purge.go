@@ -5,10 +5,8 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 )
@@ -32,8 +30,6 @@ type purger struct {
 	active  bool
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	// freshLogs makes Pebble's attempts to reuse a log delete it instead.
-	freshLogs atomic.Bool
 }
 
 func (p *purger) note(changes []kv.Change, cleared []kv.Range) {
@@ -47,21 +43,6 @@ func (p *purger) close() {
 		p.stop()
 	}
 	p.running.Wait()
-}
-
-type purgeableFS struct {
-	vfs.FS
-	purger *purger
-}
-
-func (f purgeableFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if !f.purger.freshLogs.Load() {
-		return f.FS.ReuseForWrite(old, name, category)
-	}
-	if err := f.Remove(old); err != nil {
-		return nil, err
-	}
-	return f.Create(name, category)
 }
 
 // Purge implements kv.Disk. It costs nothing if no arc has changed, and otherwise up to one rewrite of the store.
@@ -95,11 +76,17 @@ func (s *Store) purge(ctx context.Context) error {
 	if err := s.replaceLogs(); err != nil {
 		return err
 	}
+	s.files.retryDeletions()
+	return s.compact(ctx, func() bool { return false })
+}
+
+// compact moves the private keys to the last level until that is enough. It goes a slice at a
+// time, since one compaction of everything would need the store's size again.
+func (s *Store) compact(ctx context.Context, enough func() bool) error {
 	levels, err := s.db.SSTables()
 	if err != nil {
 		return err
 	}
-	// A slice at a time, since one compaction of everything would need the store's size again.
 	tables := slices.Concat(levels...)
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Largest.UserKey, b.Largest.UserKey) })
 	bounds, size := [][]byte{private.Start}, uint64(0)
@@ -110,7 +97,7 @@ func (s *Store) purge(ctx context.Context) error {
 		}
 	}
 	bounds = append(bounds, private.End)
-	for i := range len(bounds) - 1 {
+	for i := 0; i < len(bounds)-1 && !enough(); i++ {
 		if err := s.db.Compact(ctx, bounds[i], bounds[i+1], false); err != nil {
 			return err
 		}
@@ -136,8 +123,8 @@ func (s *Store) markHidden() error {
 }
 
 func (s *Store) replaceLogs() error {
-	s.purger.freshLogs.Store(true)
-	defer s.purger.freshLogs.Store(false)
+	s.files.freshLogs.Store(true)
+	defer s.files.freshLogs.Store(false)
 	for range logsKept {
 		if err := s.db.Flush(); err != nil {
 			return err

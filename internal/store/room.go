@@ -1,50 +1,78 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"context"
+	"errors"
+	"math"
 
-// Even opening a store and deleting from it take room. So Usage never offers the working room, and
-// a ballast file holds as much again, to give back when something else fills the disk.
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Even opening a store and deleting from it take room, and an overwritten value takes its room
+// until a compaction meets it. So a store has working room, which only flushes and compactions may
+// use: Usage never offers it, the ballast keeps it from other programs, and a write that finds it
+// dented waits while the store takes back what old values occupy.
 
 const (
-	ballastFile = "ballast"
 	// minWorkingBytes is two logs, and compactionTables about the largest compaction.
 	minWorkingBytes  = 10 << 20
 	compactionTables = 48
-	// ballastStep is how much is written between looks at the ballast.
-	ballastStep = 2 << 20
+	// lookBytes is how much is written between looks at the disk.
+	lookBytes = 2 << 20
 )
 
-// workingBytes lets the write buffers be flushed, and the results compacted.
+// room is how a store stands on its file system.
+type room struct {
+	// used is the store's own files, and left what it can have beside them, its ballast included.
+	used, left uint64
+	working    uint64
+}
+
+func (s *Store) room() room {
+	r := room{used: s.db.Metrics().DiskSpaceUsage()}
+	disk, err := s.files.GetDiskUsage(s.config.Dir)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		r.left = math.MaxInt64 // a file system in memory
+		return r
+	}
+	s.check(err)
+	r.left = disk.AvailBytes + s.ballast.bytes()
+	r.working = min(s.workingBytes(math.MaxInt64), (r.used+r.left+minWorkingBytes)/2)
+	return r
+}
+
+// workingBytes lets a store of some size flush its write buffers, and compact the results.
 func (s *Store) workingBytes(used uint64) uint64 {
 	return minWorkingBytes + min(used, s.config.MemoryBytes+compactionTables*s.tableBytes())
 }
 
-type ballast struct {
-	files vfs.FS
-	dir   string
-	// written counts bytes since the last look.
-	written int
+// Usage implements kv.Disk. Any goroutine may call it.
+func (s *Store) Usage() (used, free uint64) {
+	r := s.room()
+	return r.used, r.left - min(r.left, r.working)
 }
 
-func (b *ballast) path() string { return b.files.PathJoin(b.dir, ballastFile) }
+// WithRoom runs a write to another file on the store's disk, and gives up ballast until it fits.
+func (s *Store) WithRoom(write func() error) error { return s.files.withRoom(write) }
 
-// shed needs no check: if it fails, so does the write that needed the room.
-func (b *ballast) shed() { _ = b.files.Remove(b.path()) }
-
-// keep makes the ballast as large as the working room, or gives it up if the disk has less.
-func (b *ballast) keep(workingBytes uint64) {
-	b.written = 0
-	switch disk, err := b.files.GetDiskUsage(b.dir); {
-	case err != nil: // not made yet, or in memory
-	case disk.AvailBytes < workingBytes:
-		b.shed()
-	case disk.AvailBytes > 3*workingBytes:
-		// A file system that cannot set room aside does without.
-		if file, err := b.files.OpenReadWrite(b.path(), vfs.WriteCategoryUnspecified); err == nil {
-			_ = file.Preallocate(0, int64(workingBytes))
-			_ = file.Close()
-		}
+// makeRoom is called before a write of so many bytes.
+func (s *Store) makeRoom(bytes int) {
+	s.unlooked += bytes
+	if s.unlooked < lookBytes {
+		return
+	}
+	r := s.room()
+	s.unreclaimed += uint64(s.unlooked)
+	s.unlooked = 0
+	s.ballast.want(s.workingBytes(r.used))
+	// A store with nothing to take back would otherwise be compacted for every few writes.
+	if r.left >= r.working || s.unreclaimed < r.left/8 {
+		return
+	}
+	s.unreclaimed = 0
+	s.check(s.db.Flush())
+	s.check(s.compact(context.Background(), func() bool { return s.room().left >= r.working }))
+	if s.room().left < r.working*3/4 && s.config.Cramped != nil {
+		s.config.Post(s.config.Cramped)
 	}
 }
-
-func (s *Store) keepBallast() { s.ballast.keep(s.workingBytes(s.db.Metrics().DiskSpaceUsage())) }

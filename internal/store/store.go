@@ -10,9 +10,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"io/fs"
 	"os"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,8 +31,6 @@ const (
 	filterShare = 32
 )
 
-var formatKey, format = []byte("v"), []byte{1}
-
 // Config says where a store lives and how it reports.
 type Config struct {
 	Dir string
@@ -43,6 +42,9 @@ type Config struct {
 	MostlyAbsent []byte
 	// Post runs AfterSync's callbacks on the owner's goroutine, in order.
 	Post func(func())
+	// Cramped, if set, is posted when the store cannot get its working room back by itself. The
+	// owner should close its snapshots, and delete whatever it can do without.
+	Cramped func()
 	// Fatal is told of an I/O error, on any goroutine, and must not return. If nil, the error is
 	// printed and the process exits.
 	Fatal func(error)
@@ -57,15 +59,21 @@ type Store struct {
 	snapshots map[*snapshot]struct{}
 	recent    recent
 	absences  absences
+	files     *files
+	mark      *syncMark
 	ballast   ballast
 	purger    purger
 	// seeker serves Get from one write to the next. Unlike Pebble's own Get, it asks the last
 	// level's Bloom filters, which matters because every new request id is an absent key.
 	seeker *pebble.Iterator
+	// unlooked and unreclaimed count the bytes written since the store last looked at its room, and
+	// since it last had to make some.
+	unlooked    int
+	unreclaimed uint64
 
 	mu sync.Mutex
-	// dirty is whether anything was written after the last sync began.
-	dirty   bool
+	// written is the number of the last write.
+	written uint64
 	waiting []func()
 	wake    chan struct{}
 	syncer  sync.WaitGroup
@@ -79,33 +87,63 @@ func Open(config Config) (*Store, error) {
 	if config.Fatal == nil {
 		config.Fatal = exit
 	}
-	s := &Store{config: config, snapshots: map[*snapshot]struct{}{}, wake: make(chan struct{}, 1), dirty: true}
+	s := &Store{config: config, snapshots: map[*snapshot]struct{}{}, wake: make(chan struct{}, 1)}
 	s.config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
 	s.recent = newRecent(int(s.config.MemoryBytes / recentShare))
 	s.absences.prefix, s.absences.words = config.MostlyAbsent, int(s.config.MemoryBytes/filterShare/8)
-	s.ballast = ballast{files: config.FS, dir: config.Dir}
-	s.ballast.keep(minWorkingBytes)
+	s.ballast.files, s.ballast.dir = config.FS, config.Dir
+	s.files = &files{FS: config.FS, ballast: &s.ballast, undeleted: map[string]error{}}
 	s.purger.due = true
-	s.config.FS = purgeableFS{vfs.OnDiskFull(config.FS, s.ballast.shed), &s.purger}
-	db, err := pebble.Open(config.Dir, s.options())
-	if pebble.IsCorruptionError(err) {
-		return nil, s.corrupt(err)
+	if err := s.open(); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot open the store in %s: %w", config.Dir, err)
-	}
-	s.db, s.reader = db, reader{from: db, check: s.check}
-	switch found := s.Get(formatKey); {
-	case found == nil:
-		s.Write([]kv.Change{{Key: formatKey, Value: format}})
-	case !bytes.Equal(found, format):
-		s.closeSeeker()
-		db.Close()
-		return nil, fmt.Errorf("the store in %s has format %d, and this release reads %d: install a newer one", config.Dir, found[0], format[0])
-	}
-	s.keepBallast()
+	s.ballast.want(s.workingBytes(s.room().used))
 	s.syncer.Go(s.syncAll)
 	return s, nil
+}
+
+func (s *Store) open() (err error) {
+	s.ballast.find()
+	s.mark, err = openSyncMark(s.files, s.config.Dir)
+	if err != nil {
+		return s.cannotOpen(err)
+	}
+	defer func() {
+		if err != nil {
+			_ = s.mark.file.Close()
+		}
+	}()
+	if s.mark.format > format {
+		return s.tooNew(s.mark.format)
+	}
+	lackedLog, err := s.lacksLog()
+	if err != nil {
+		return s.cannotOpen(err)
+	}
+	db, err := pebble.Open(s.config.Dir, s.options())
+	if err != nil {
+		return s.cannotOpen(err)
+	}
+	s.db, s.reader = db, reader{from: db, check: s.check}
+	if err := s.checkContinuity(lackedLog); err != nil {
+		s.closeSeeker()
+		return errors.Join(err, db.Close())
+	}
+	return nil
+}
+
+// cannotOpen blames the store's files for whatever the system did not refuse, since Pebble marks only some damage as such.
+func (s *Store) cannotOpen(err error) error {
+	var refusal syscall.Errno
+	if errors.As(err, &refusal) && !errors.Is(refusal, fs.ErrNotExist) {
+		return s.failed(err)
+	}
+	return s.corrupt(err)
+}
+
+func (s *Store) failed(err error) error {
+	return fmt.Errorf("the store in %s failed: %w; free some space, or mend the disk or its permissions, and start the peer again. "+
+		"Keep that directory: it may hold the last copy of saved writes", s.config.Dir, err)
 }
 
 func (s *Store) corrupt(err error) error {
@@ -114,11 +152,10 @@ func (s *Store) corrupt(err error) error {
 
 func (s *Store) check(err error) {
 	if err != nil {
-		if pebble.IsCorruptionError(err) {
+		if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 			s.config.Fatal(s.corrupt(err))
 		}
-		s.config.Fatal(fmt.Errorf("the store in %s failed: %w; free some space or repair the disk and start the peer again, "+
-			"or delete that directory and the peer will copy its arcs afresh", s.config.Dir, err))
+		s.config.Fatal(s.failed(err))
 	}
 }
 
@@ -175,6 +212,10 @@ func (s *Store) closeSeeker() {
 
 // Write implements kv.Disk.
 func (s *Store) Write(changes []kv.Change, cleared ...kv.Range) {
+	s.write(s.written+1, changes, cleared)
+}
+
+func (s *Store) write(number uint64, changes []kv.Change, cleared []kv.Range) {
 	s.closeSeeker()
 	s.purger.note(changes, cleared)
 	batch := s.newBatch(changes)
@@ -196,21 +237,19 @@ func (s *Store) Write(changes []kv.Change, cleared ...kv.Range) {
 			s.check(batch.Set(change.Key, change.Value, nil))
 		}
 	}
-	s.ballast.written += batch.Len() // committing empties a large batch
+	s.number(batch, number)
+	s.makeRoom(batch.Len())
 	s.commit(func() error { return batch.Commit(pebble.NoSync) })
-	if s.ballast.written > ballastStep {
-		s.keepBallast()
-	}
 	s.check(batch.Close())
 	s.mu.Lock()
-	s.dirty = true
+	s.written = number
 	s.mu.Unlock()
 }
 
 // newBatch has room for the changes, since growing a large one copies it again and again.
 func (s *Store) newBatch(changes []kv.Change) *pebble.Batch {
-	const headerBytes, changeBytes = 12, 11
-	size := headerBytes
+	const headerBytes, numberBytes, changeBytes = 12, 48, 11
+	size := headerBytes + numberBytes
 	for _, change := range changes {
 		size += changeBytes + len(change.Key) + len(change.Value)
 	}
@@ -230,15 +269,13 @@ func (s *Store) commit(write func() error) {
 // StagedBytes is the memory that the store leaves for a kv.Lazy above it.
 func (s *Store) StagedBytes() int { return int(s.config.MemoryBytes / stagedShare) }
 
-// Usage implements kv.Disk. Any goroutine may call it.
-func (s *Store) Usage() (used, free uint64) {
-	used = s.db.Metrics().DiskSpaceUsage()
-	disk, err := s.config.FS.GetDiskUsage(s.config.Dir)
-	if errors.Is(err, vfs.ErrUnsupported) {
-		return used, math.MaxInt64 // a file system in memory
+// Warnings says what the store's owner must put right. Any goroutine may call it.
+func (s *Store) Warnings() []string {
+	failed := s.files.retryDeletions()
+	if len(failed) == 0 {
+		return nil
 	}
-	s.check(err)
-	return used, disk.AvailBytes - min(disk.AvailBytes, s.workingBytes(used))
+	return []string{fmt.Sprintf("%d old files cannot be deleted, so deleted values are not being erased (%v): mend the disk or its permissions", len(failed), failed[0])}
 }
 
 // Close makes every write durable, and ends any snapshots. The store must no longer be in use.
@@ -251,5 +288,9 @@ func (s *Store) Close() error {
 	for open := range s.snapshots {
 		open.Close()
 	}
-	return s.db.Close()
+	// A stopped store needs none of its logs, which owners take for text and delete.
+	if err := errors.Join(s.db.Flush(), s.db.Close()); err != nil {
+		return errors.Join(err, s.mark.close())
+	}
+	return errors.Join(s.mark.set(s.written), s.mark.close())
 }

@@ -190,10 +190,10 @@ func TestALogThatCannotBeMadeIsReported(t *testing.T) {
 func TestANewerFormatIsRefused(t *testing.T) {
 	files := vfs.NewMem()
 	s := open(t, files)
-	s.Write([]kv.Change{{Key: formatKey, Value: []byte{2}}})
+	s.Write([]kv.Change{{Key: formatKey, Value: []byte{format + 1}}})
 	require.NoError(t, s.Close())
 	_, err := Open(Config{Dir: "home/data", FS: files})
-	require.ErrorContains(t, err, "has format 2")
+	require.ErrorContains(t, err, fmt.Sprint("has format ", format+1))
 }
 
 // BenchmarkPut reads and writes 300-byte values over 100,000 keys, some far hotter than others,

@@ -16,14 +16,16 @@ func (s *Store) AfterSync(done func()) {
 }
 
 func (s *Store) syncAll() {
+	var synced uint64
 	for range s.wake {
 		s.mu.Lock()
-		waiting := s.waiting
-		dirty := s.dirty && waiting != nil
-		s.waiting, s.dirty = nil, s.dirty && !dirty
+		waiting, written := s.waiting, s.written
+		s.waiting = nil
 		s.mu.Unlock()
-		if dirty {
+		if waiting != nil && written > synced {
 			s.commit(func() error { return s.db.LogData(nil, pebble.Sync) })
+			s.check(s.mark.set(written))
+			synced = written
 		}
 		if waiting != nil {
 			s.config.Post(func() {

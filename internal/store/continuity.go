@@ -1,0 +1,155 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+)
+
+// Pebble opens without complaint when a log is missing, or when a log or its manifest is cut short,
+// since a crash can look the same. So the store numbers its writes:
+//
+//   - Each write sets a key for its number and deletes the one before. Lost writes with later ones
+//     after them leave two such keys, and a state that never was.
+//   - After each sync, the number goes in a file outside the store's directory. A store that is
+//     behind that file is sound, and has forgotten what it promised.
+
+// format is the version of the store. Version 1 did not number its writes.
+const format = 2
+
+var formatKey, numberPrefix = []byte("v"), []byte("\x00w")
+
+func numberKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64(bytes.Clone(numberPrefix), number)
+}
+
+// number makes a batch the next write.
+func (s *Store) number(batch *pebble.Batch, number uint64) {
+	s.check(batch.SingleDelete(numberKey(s.written), nil))
+	s.check(batch.Set(numberKey(number), []byte{1}, nil))
+}
+
+// syncMark is the file that has the store's format and the number of its last synced write.
+type syncMark struct {
+	file vfs.File
+	// format is 0 if the file was missing or damaged.
+	format byte
+	number uint64
+}
+
+const syncMarkBytes = 1 + 8 + crc32.Size
+
+func openSyncMark(files vfs.FS, dir string) (*syncMark, error) {
+	parent := files.PathDir(dir)
+	if _, err := files.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+		if err := errors.Join(files.MkdirAll(parent, 0o700), syncDir(files, files.PathDir(parent))); err != nil {
+			return nil, err
+		}
+	}
+	file, err := files.OpenReadWrite(dir+".synced", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	mark := &syncMark{file: file}
+	stored := make([]byte, syncMarkBytes)
+	_, _ = file.ReadAt(stored, 0) // what cannot be read fails the checksum
+	if number := binary.BigEndian.Uint64(stored[1:]); bytes.Equal(stored, encodeSyncMark(stored[0], number)) {
+		mark.format, mark.number = stored[0], number
+		return mark, nil
+	}
+	return mark, syncDir(files, parent)
+}
+
+func encodeSyncMark(format byte, number uint64) []byte {
+	mark := binary.BigEndian.AppendUint64([]byte{format}, number)
+	return binary.BigEndian.AppendUint32(mark, crc32.ChecksumIEEE(mark))
+}
+
+// set does not sync. A mark that a power loss takes back is only lower, which accuses nobody.
+func (m *syncMark) set(number uint64) error {
+	_, err := m.file.WriteAt(encodeSyncMark(format, number), 0)
+	return err
+}
+
+func (m *syncMark) close() error { return errors.Join(m.file.Sync(), m.file.Close()) }
+
+func syncDir(files vfs.FS, path string) error {
+	dir, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (s *Store) tooNew(found byte) error {
+	return fmt.Errorf("the store in %s has format %d, and this release reads %d: install a newer one", s.config.Dir, found, format)
+}
+
+// lacksLog must be asked before Pebble opens the store, and makes a log.
+func (s *Store) lacksLog() (bool, error) {
+	names, err := s.files.List(s.config.Dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, ".log") {
+			return false, nil
+		}
+	}
+	return true, err
+}
+
+// checkContinuity finds out what an opened store has lost, and notes that under kv.LostWritesKey.
+func (s *Store) checkContinuity(lackedLog bool) error {
+	var numbers []uint64
+	s.Scan(kv.Prefixed(numberPrefix), func(key, _ []byte) bool {
+		numbers = append(numbers, binary.BigEndian.Uint64(key[len(numberPrefix):]))
+		return true
+	})
+	lost := false
+	switch found := s.Get(formatKey); {
+	case found == nil && len(numbers) == 0 && s.empty():
+	case found != nil && found[0] > format:
+		return s.tooNew(found[0])
+	case found != nil && found[0] == 1 && len(numbers) == 0:
+		lost = lackedLog || s.mark.number > 0
+	case found != nil && found[0] == format && len(numbers) == 1:
+		s.written = numbers[0]
+		lost = s.mark.format == 0 || s.written < s.mark.number
+		if !lost {
+			return nil
+		}
+	default:
+		return s.corrupt(errors.New("some writes are missing, and later ones are there"))
+	}
+	changes := []kv.Change{{Key: formatKey, Value: []byte{format}}}
+	if lost {
+		changes = append(changes, kv.Change{Key: kv.LostWritesKey, Value: []byte{1}})
+	} else if err := s.setMarkDurably(s.mark.number); err != nil { // a numbered store must never find it missing
+		return err
+	}
+	s.write(max(s.written, s.mark.number)+1, changes, nil)
+	if err := s.db.LogData(nil, pebble.Sync); err != nil {
+		return err
+	}
+	return s.setMarkDurably(s.written)
+}
+
+func (s *Store) setMarkDurably(number uint64) error {
+	return s.WithRoom(func() error { return errors.Join(s.mark.set(number), s.mark.file.Sync()) })
+}
+
+func (s *Store) empty() bool {
+	empty := true
+	s.Scan(kv.Range{End: []byte{0xff}}, func(_, _ []byte) bool { empty = false; return false })
+	return empty
+}

@@ -1,0 +1,24 @@
+# One budget for a peer's disk
+
+**Problem.** Four peers on 400 MiB disks took 1 MiB values until `full`, and then the same keys again. All exited with ENOSPC. `full` refuses only growth, an
+overwritten value keeps its room until a compaction meets it, and nothing tied the rate of writes to that. The ballast was shed as soon as free space fell
+below the working room, which is the normal state of a full peer, so it was gone before it was needed.
+
+| Option | Why not, or what it gives |
+|---|---|
+| Refuse overwrites when full | An app could then not even shrink a value |
+| Refuse Pebble's tables room, to keep some for its log | Then it cannot compact, which is the only way to get room back |
+| Reclaim in the background alone | Nothing keeps writes from outrunning it, which is the fault |
+| Purge whenever the disk is nearly full | Rewrites the store for ever: 86 GB a day even at 1 MB/s. Kept only for when a fifth of the store is waste |
+| A write that finds the working room dented waits for a flush and compactions | **Chosen.** It blocks the peer's loop, which costs time and only on a full disk |
+
+Snapshots for copies pin old values, and no compaction frees those. If the store cannot get three quarters of its room back, the peer drops them, and its spare copies.
+
+**The ballast is now the working room**, not a second one beside it, which halves what a peer keeps from the ring. It is in pieces of 2 MiB. A write that meets ENOSPC gives up
+one and tries again, and each deleted file is taken back at once, so a program that takes all free space gets the room a piece at a time. Pebble's own `OnDiskFull` retries only once.
+A pool of files that are never deleted would deny such a program everything, at the price of a file system of our own.
+
+**A wrong guess.** Dropping the ballast at each start and making it again was simpler. It hands the whole of it to that program.
+
+**Result.** On real 400 MiB file systems, `full` came after 142 values, since recent blocks hold each value a second time. The ring then served two rounds of overwrites, a kill of every
+peer, and reads and deletes beside a program that took any free space every 100 ms, through another kill. It took new keys again once that program's file was gone.
