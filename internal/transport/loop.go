@@ -10,7 +10,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	cryptorand "crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -118,8 +117,6 @@ func New(config Config) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // crypto/rand never fails
 	l := &Loop{
 		config:      config,
 		self:        host.Sender{Addr: host.Addr{ID: config.Grant.Holder()}, Grant: config.Grant},
@@ -128,7 +125,7 @@ func New(config Config) (*Loop, error) {
 		stopped:     make(chan struct{}),
 		clientRoom:  semaphore.NewWeighted(clientRoomBytes),
 		wake:        make(chan struct{}, 1),
-		random:      rand.New(rand.NewChaCha8(seed)),
+		random:      rand.New(systemRandom{}),
 		routes:      map[routeKey]*route{},
 		links:       map[*link]struct{}{},
 		callers:     map[host.Addr]*link{},
