@@ -69,17 +69,14 @@ func Open(appFile string, options ...Option) (*Client, error) {
 
 // Connect makes a client. It dials peers only as requests need them, so it works while the ring is away.
 func Connect(app *App, options ...Option) (*Client, error) {
-	s := settings{timeout: DefaultTimeout}
-	for _, option := range options {
-		option(&s)
-	}
+	s := settingsOf(options)
 	own, err := s.apply(*app)
 	if err != nil {
 		return nil, err
 	}
-	trust, err := identity.NewTrust(identity.Ed25519, own.Charters...)
+	trust, err := trustOf(own)
 	if err != nil {
-		return nil, client.Errorf(client.CodeInvalid, "the app file is unusable: %v", err)
+		return nil, err
 	}
 	var m *memory
 	if s.memory != "" {
@@ -103,6 +100,22 @@ func Connect(app *App, options ...Option) (*Client, error) {
 		go c.keepSaving()
 	}
 	return c, nil
+}
+
+func settingsOf(options []Option) settings {
+	s := settings{timeout: DefaultTimeout}
+	for _, option := range options {
+		option(&s)
+	}
+	return s
+}
+
+func trustOf(app *App) (*identity.Trust, error) {
+	trust, err := identity.NewTrust(identity.Ed25519, app.Charters...)
+	if err != nil {
+		return nil, client.Errorf(client.CodeInvalid, "the app file is unusable: %v", err)
+	}
+	return trust, nil
 }
 
 func (s *settings) apply(app App) (*App, error) {

@@ -41,6 +41,8 @@ type (
 	Entry = client.Entry
 	// Page is a part of a listing.
 	Page = client.Page
+	// Unreadable is a stored key that a listing left out, because the app file cannot unseal it.
+	Unreadable = client.Unreadable
 	// Location is who holds a key.
 	Location = client.Location
 	// Inspection is how an arc is doing.
@@ -103,12 +105,26 @@ var (
 	ErrDenied error = &Error{Code: client.CodeDenied}
 	// ErrFull means that the arc, or the app's quota in it, has no room.
 	ErrFull error = &Error{Code: client.CodeFull}
+	// ErrUnreadable marks a stored name or value that the app file cannot unseal.
+	ErrUnreadable = client.ErrUnreadable
+	// ErrNewerSecret marks one that names a sealing generation which the app file lacks.
+	ErrNewerSecret error = client.ErrNewerSecret
 )
 
 // LoadApp reads an app file.
 func LoadApp(path string) (*App, error) { return client.LoadApp(path) }
 
-// VerifyReceipt checks a receipt file against the app's charter, with no network.
-func VerifyReceipt(app *App, receipt []byte) (*Verified, error) {
-	return client.VerifyReceipt(identity.Ed25519, app, receipt)
+// VerifyReceipt checks a receipt file of this app against its charter, with no network. With
+// Remember, it also knows of the checkpoints in that file.
+func VerifyReceipt(app *App, receipt []byte, options ...Option) (*Verified, error) {
+	trust, err := trustOf(app)
+	if err != nil {
+		return nil, err
+	}
+	if s := settingsOf(options); s.memory != "" {
+		_, _ = (&memory{path: s.memory, trust: trust}).recall() // as for requests, a bad file is no failure
+	}
+	informed := *app
+	informed.Charters = trust.Chain()
+	return client.VerifyReceipt(identity.Ed25519, &informed, receipt)
 }

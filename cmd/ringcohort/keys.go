@@ -68,7 +68,7 @@ func (f appFlags) withClient(body func(*ringcohort.Client) error) error {
 	return f.withApp(func(app *ringcohort.App) error { return f.connect(app, body) })
 }
 
-func (f appFlags) connect(app *ringcohort.App, body func(*ringcohort.Client) error) error {
+func (f appFlags) options() []ringcohort.Option {
 	options := []ringcohort.Option{ringcohort.Timeout(f.Timeout)}
 	if len(f.Via) > 0 {
 		options = append(options, ringcohort.Via(f.Via...))
@@ -76,7 +76,11 @@ func (f appFlags) connect(app *ringcohort.App, body func(*ringcohort.Client) err
 	if f.Remember != "off" {
 		options = append(options, ringcohort.Remember(cmp.Or(f.Remember, f.App+".seen")))
 	}
-	client, err := ringcohort.Connect(app, options...)
+	return options
+}
+
+func (f appFlags) connect(app *ringcohort.App, body func(*ringcohort.Client) error) error {
+	client, err := ringcohort.Connect(app, f.options()...)
 	if err != nil {
 		return err
 	}

@@ -116,7 +116,7 @@ func (c *verifyCommand) Run(context.Context) error {
 		if err != nil {
 			return err
 		}
-		verified, err := ringcohort.VerifyReceipt(app, receipt)
+		verified, err := ringcohort.VerifyReceipt(app, receipt, c.options()...)
 		if err != nil {
 			return err
 		}

@@ -31,7 +31,7 @@ type Error struct {
 	// Arc is where the request got stuck, and Answered how many of its Voters showed life.
 	Arc              string
 	Answered, Voters int
-	// Cause is the context's error, if that ended the request.
+	// Cause is the context's error, if that ended the request, or why a result cannot be unsealed.
 	Cause error
 }
 

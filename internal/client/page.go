@@ -75,18 +75,14 @@ func (c *Client) openPage(kind wire.OpKind, d courier.Delivery) (Page, error) {
 		return Page{}, Errorf(CodeInvalid, "the ring gave %d results for one page", len(d.Answer.Ops))
 	}
 	found := &d.Answer.Ops[0]
-	page := Page{Entries: make([]Entry, len(found.Keys)), Done: 1}
-	for i, listed := range found.Keys {
-		key, err := c.keys.open(useLabel, listed.Name.Key, listed.Label)
-		if err == nil {
-			state := wire.OpResult{Kind: listed.Kind, Version: listed.Version, Value: listed.Value, Number: listed.Number}
-			page.Entries[i].Key = string(key)
-			page.Entries[i].Result, err = c.keys.result(listed.Name.Key, &state)
+	page := Page{Entries: make([]Entry, 0, len(found.Keys)), Done: 1}
+	for i := range found.Keys {
+		listed := &found.Keys[i]
+		if entry, err := c.keys.entry(listed); err == nil {
+			page.Entries = append(page.Entries, entry)
+		} else {
+			page.Unreadable = append(page.Unreadable, Unreadable{Blinded: blindedText(listed.Name), Key: entry.Key, Err: err})
 		}
-		if err != nil {
-			return Page{}, Errorf(CodeDenied, "the key blinded as %s cannot be unsealed: %v", listed.Name.Key, err)
-		}
-		page.Entries[i].More = listed.Kind == wire.KindList && listed.Number > 0
 	}
 	next := cursor{ring.Position(found.Item), found.After}
 	if !found.More {
@@ -99,4 +95,16 @@ func (c *Client) openPage(kind wire.OpKind, d courier.Delivery) (Page, error) {
 		page.Done = math.Ldexp(float64(next.at), -64)
 	}
 	return page, nil
+}
+
+// entry unseals a listed key. With an error it still gives the name, if that could be read.
+func (k *keyring) entry(listed *wire.Listed) (entry Entry, err error) {
+	if entry.Key, err = k.openLabel(listed.Name, listed.Label); err != nil {
+		return entry, err
+	}
+	entry.Result, err = k.result(listed.Name.Key, &wire.OpResult{
+		Kind: listed.Kind, Version: listed.Version, Value: listed.Value, Number: listed.Number,
+		More: listed.Kind == wire.KindList && listed.Number > 0,
+	})
+	return entry, err
 }

@@ -78,11 +78,18 @@ func verifyReceipt(scheme identity.Scheme, app *App, data []byte) (*Verified, er
 		return nil, errors.New("it is from another ring")
 	case wire.Parse(file.Transaction, &body) != nil || txn.Validate(&body) != nil:
 		return nil, errors.New("its transaction is damaged")
+	case body.App != app.Grant.Card.App:
+		return nil, fmt.Errorf("it is for another app, %s", body.App)
+	}
+	proofs, err := parseProofs(file.Proofs, today)
+	if err != nil {
+		return nil, err
 	}
 	verified := &Verified{Ring: today.Ring, App: body.App, Transaction: body.Hash()}
 	uncovered := txn.Positions(&body)
-	for _, proof := range file.Proofs {
-		cohort, receipt, err := proof.check(scheme, app.Charters[0])
+	for _, proof := range proofs {
+		receipt := &proof.receipt
+		cohort, err := proof.checkFromFounding(scheme, app.Charters[0])
 		if err != nil {
 			return nil, err
 		}
@@ -96,10 +103,12 @@ func verifyReceipt(scheme identity.Scheme, app *App, data []byte) (*Verified, er
 		}
 		uncovered = slices.DeleteFunc(uncovered, func(p ring.Position) bool { return cohort.Arc.Contains(p) })
 		verified.Repeat = verified.Repeat || repeat
+		// Retired keys can sign for a cohort of any epoch, so only the path to it shows their age.
+		_, stale := proof.check(today)
 		verified.Arcs = append(verified.Arcs, VerifiedArc{
 			Arc: cohort.Arc.String(), Epoch: cohort.Epoch, Height: receipt.Cert.Vote.Height - 1,
 			Time:   time.UnixMilli(int64(receipt.Cert.Vote.Commit.Time)).UTC(),
-			Signed: len(receipt.Cert.Quorum.Signatures), Voters: len(cohort.Voters), Retired: lineage.Retired(today, cohort.Cohort),
+			Signed: len(receipt.Cert.Quorum.Signatures), Voters: len(cohort.Voters), Retired: stale != nil,
 		})
 	}
 	// One arc's word that the request has committed is enough, since that took every arc's yes.
@@ -110,20 +119,41 @@ func verifyReceipt(scheme identity.Scheme, app *App, data []byte) (*Verified, er
 	return verified, nil
 }
 
-// check begins from the founding charter, since a receipt outlives checkpoints.
-func (p proofFile) check(scheme identity.Scheme, charter wire.SignedCharter) (*lineage.Proved, *wire.Receipt, error) {
-	var path wire.Lineage
-	var receipt wire.Receipt
-	if wire.Parse(p.Lineage, &path) != nil || wire.Parse(p.Receipt, &receipt) != nil || len(receipt.Results) != 1 {
-		return nil, nil, errors.New("a proof is damaged")
+type proof struct {
+	path    wire.Lineage
+	receipt wire.Receipt
+}
+
+// parseProofs also brings today up to the newest checkpoint that any of them carries.
+func parseProofs(files []proofFile, today *identity.Trust) ([]proof, error) {
+	proofs := make([]proof, len(files))
+	for i, file := range files {
+		p := &proofs[i]
+		if wire.Parse(file.Lineage, &p.path) != nil || wire.Parse(file.Receipt, &p.receipt) != nil || len(p.receipt.Results) != 1 {
+			return nil, errors.New("a proof is damaged")
+		}
+		for j := range p.path.Checkpoints {
+			if err := today.Adopt(&p.path.Checkpoints[j]); err != nil {
+				return nil, err
+			}
+		}
 	}
+	return proofs, nil
+}
+
+// checkFromFounding ignores later checkpoints than the proof's own, since a receipt outlives them.
+func (p *proof) checkFromFounding(scheme identity.Scheme, charter wire.SignedCharter) (*lineage.Proved, error) {
 	trust, err := identity.NewTrust(scheme, charter)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	cohort, err := lineage.NewDirectory(trust, 1).Learn(&path)
+	return p.check(trust)
+}
+
+func (p *proof) check(trust *identity.Trust) (*lineage.Proved, error) {
+	cohort, err := lineage.NewDirectory(trust, 1).Learn(&p.path)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return cohort, &receipt, cohort.CheckReceipt(trust, &receipt)
+	return cohort, cohort.CheckReceipt(trust, &p.receipt)
 }

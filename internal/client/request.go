@@ -57,7 +57,7 @@ func (c *Client) prepare(txn *Txn) (*request, *Error) {
 
 func (c *Client) sealOp(op *Op) wire.Op {
 	sealed := wire.Op{
-		Kind: wireOps[op.Kind], Name: c.keys.name(op.Key), Amount: op.Amount, Item: op.Item,
+		Kind: wireOps[op.Kind], Name: c.keys.nameOf(op), Amount: op.Amount, Item: op.Item,
 		Limit: uint32(min(op.Limit, math.MaxInt32)),
 	}
 	if op.Min != nil {
@@ -108,13 +108,8 @@ func (r *request) succeed(found []wire.OpResult, receipt *Receipt) {
 	}
 	reply := Reply{Results: make([]Result, len(found)), RequestID: r.id, Receipt: receipt}
 	for i := range found {
-		if found[i].TooLarge {
-			r.fail(Errorf(CodeTooLarge, "the results pass 4 MiB: read fewer keys at once"))
-			return
-		}
-		var err error
-		if reply.Results[i], err = r.client.keys.result(r.ops[i].Name.Key, &found[i]); err != nil {
-			failure := Errorf(CodeDenied, "what op %d found cannot be unsealed: %v", i, err)
+		var failure *Error
+		if reply.Results[i], failure = r.open(i, &found[i]); failure != nil {
 			if r.writes {
 				// Any other code would say that nothing changed.
 				failure.Code, failure.Message = CodeOutcomeUnknown, "the transaction committed, but "+failure.Message
@@ -126,6 +121,19 @@ func (r *request) succeed(found []wire.OpResult, receipt *Receipt) {
 	done := r.done
 	r.end()
 	done(reply, nil)
+}
+
+func (r *request) open(i int, found *wire.OpResult) (Result, *Error) {
+	if found.TooLarge {
+		return Result{}, Errorf(CodeTooLarge, "the results pass 4 MiB: read fewer keys at once")
+	}
+	result, err := r.client.keys.result(r.ops[i].Name.Key, found)
+	if err != nil {
+		failure := Errorf(CodeDenied, "what op %d found cannot be unsealed: %v", i, err)
+		failure.Cause = err
+		return Result{}, failure
+	}
+	return result, nil
 }
 
 func (r *request) commit() {

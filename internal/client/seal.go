@@ -6,7 +6,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash"
 	"math/rand/v2"
@@ -114,15 +113,15 @@ func (k *keyring) seal(random *rand.Rand, u use, key wire.ID, plain []byte) wire
 
 func (k *keyring) open(u use, key wire.ID, sealed wire.Blob) ([]byte, error) {
 	if len(sealed) < sealOverhead {
-		return nil, errors.New("it is not sealed")
+		return nil, unreadableError("it is not sealed")
 	}
 	sealer := k.sealers[sealed[0]]
 	if sealer == nil {
-		return nil, fmt.Errorf("it is sealed with generation %d, which this app file lacks", sealed[0])
+		return nil, fmt.Errorf("it is sealed with generation %d, which this app file lacks: %w", sealed[0], ErrNewerSecret)
 	}
 	plain, err := sealer.Open([]byte{}, sealed[1:sealHeader], sealed[sealHeader:], k.binding(u, sealed[0], key))
 	if err != nil {
-		return nil, errors.New("it was sealed with another secret or for another key")
+		return nil, unreadableError("it was sealed with another secret or for another key")
 	}
 	return plain, nil
 }

@@ -34,6 +34,8 @@ var wireOps = map[OpKind]wire.OpKind{
 type Op struct {
 	Kind OpKind
 	Key  string
+	// Blinded stands in for Key, to delete or inspect what a page reports as Unreadable.
+	Blinded string
 	// Value is for a put, an append or a replace.
 	Value []byte
 	// Amount is for an add, which fails the transaction if the balance would leave Min to Max.
@@ -117,6 +119,8 @@ type Entry struct {
 // Page is a part of a listing, in no useful order. Each page is read at one instant.
 type Page struct {
 	Entries []Entry
+	// Unreadable has the keys that are left out of Entries.
+	Unreadable []Unreadable
 	// Next is the cursor of the next page, or empty after the last. A page may be empty and yet
 	// have a next.
 	Next string

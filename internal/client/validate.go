@@ -72,7 +72,7 @@ func (t *Txn) keys() (keys []string) {
 		keys = append(keys, check.Key)
 	}
 	for i := range t.Ops {
-		keys = append(keys, t.Ops[i].Key)
+		keys = append(keys, t.Ops[i].Key+t.Ops[i].Blinded)
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys)
@@ -80,11 +80,24 @@ func (t *Txn) keys() (keys []string) {
 
 func (op *Op) hasValue() bool { return op.Kind == OpPut || op.Kind == OpAppend || op.Kind == OpReplace }
 
+func (op *Op) checkName() *Error {
+	if op.Blinded == "" {
+		return checkKey(op.Key)
+	}
+	if _, ok := parseBlinded(op.Blinded); !ok {
+		return Errorf(CodeInvalid, "%.100q is not a blinded name that a listing gave", op.Blinded)
+	}
+	if op.Key != "" || op.hasValue() {
+		return Errorf(CodeInvalid, "an op on a blinded name takes no key and no value")
+	}
+	return nil
+}
+
 func (op *Op) validate() *Error {
 	if wireOps[op.Kind] == 0 {
 		return Errorf(CodeInvalid, "unknown op %q: use get, put, delete, add, append, remove, replace or trim", op.Kind)
 	}
-	if err := checkKey(op.Key); err != nil {
+	if err := op.checkName(); err != nil {
 		return err
 	}
 	byItem := op.Kind == OpRemove || op.Kind == OpReplace || op.Kind == OpTrim

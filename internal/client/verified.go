@@ -1,9 +1,11 @@
 package client
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -31,6 +33,19 @@ type VerifiedOp struct {
 	Item    uint64  `json:"item,omitzero,string"`
 }
 
+// MarshalJSON gives a key that is not UTF-8 as key_base64, since a JSON string cannot hold it.
+func (op VerifiedOp) MarshalJSON() ([]byte, error) {
+	type fields VerifiedOp
+	exact := struct {
+		fields
+		KeyBase64 []byte `json:"key_base64,omitzero"`
+	}{fields: fields(op)}
+	if !utf8.ValidString(op.Key) {
+		exact.Key, exact.KeyBase64 = "", []byte(op.Key)
+	}
+	return json.Marshal(exact)
+}
+
 // VerifiedArc is one cohort's part in a receipt.
 type VerifiedArc struct {
 	Arc    string    `json:"arc"`
@@ -39,7 +54,7 @@ type VerifiedArc struct {
 	Time   time.Time `json:"time"`
 	Signed int       `json:"signed"`
 	Voters int       `json:"voters"`
-	// Retired is whether a checkpoint in the app file has replaced the cohort. Its keys may have
+	// Retired is whether the proof rests on keys that a known checkpoint has replaced. They may have
 	// leaked since, so the receipt is then only as good as the knowledge of when it was got.
 	Retired bool `json:"retired,omitzero"`
 }
@@ -52,10 +67,7 @@ func (v *Verified) describe(keys *keyring, body *wire.Txn) {
 				shown.Kind = kind
 			}
 		}
-		// Whoever wrote the label chose it, so it counts only if it leads back to the name.
-		if label, err := keys.open(useLabel, op.Name.Key, op.Label); err == nil && keys.name(string(label)) == op.Name {
-			shown.Key = string(label)
-		}
+		shown.Key, _ = keys.openLabel(op.Name, op.Label)
 		if !v.Repeat {
 			shown.Value, _ = keys.open(useOf(op.Kind), op.Name.Key, op.Value)
 		}
