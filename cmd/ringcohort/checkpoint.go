@@ -164,8 +164,8 @@ func (c *signCommand) Run(ctx context.Context) error {
 		describe(draft)
 		return nil
 	}
-	if draft.Revival != nil && !s.Has(draft) {
-		if err := s.Refresh(ctx, c.access(), draft); err != nil {
+	if draft.Revival != nil && !s.Has(draft) && s.Completes(draft) {
+		if err := s.Refresh(ctx, c.access()); err != nil {
 			return err
 		}
 	}

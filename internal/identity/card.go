@@ -2,6 +2,7 @@ package identity
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -40,43 +41,73 @@ func deviceDigest(ringID wire.Hash, device wire.Device) wire.Hash {
 // cannot choose it by trying keys.
 func Position(card *wire.Card) ring.Position { return ring.PositionOf(card.Signature[:]) }
 
-// CheckCard checks that a steward admitted a card and has not revoked it.
-func (t *Trust) CheckCard(card *wire.Card) error {
-	switch {
-	case card.Role != wire.RolePeer && card.Role != wire.RoleApp:
-		return errors.New("the card is neither a peer's nor an app's")
-	case !t.admits(card.Issuer) || !t.Holds(CardClaim(t.Ring, *card)):
-		return errors.New("the card was not signed by this ring's stewards")
-	case t.Revoked(card.Key):
-		return errors.New("the card has been revoked")
+// CardID names a card in a checkpoint. A peer's depends only on what a cohort says of it.
+func CardID(card *wire.Card) wire.ID {
+	if card.Role == wire.RolePeer {
+		return MemberCardID(wire.Member{ID: card.Key, Position: Position(card)})
 	}
-	return nil
+	sum := wire.Sum("card id", card)
+	return wire.ID(sum[:])
 }
 
-// admits looks at past councils too: peers keep their cards, and so their positions, when a
-// steward retires. Revoking the admission key itself voids all that it signed.
-func (t *Trust) admits(issuer wire.Key) bool {
-	return !t.Revoked(issuer) && slices.ContainsFunc(t.Chain(), func(signed wire.SignedCharter) bool {
-		return slices.ContainsFunc(signed.Charter.Council.Stewards, func(s wire.Steward) bool {
-			return s.Admission == issuer
-		})
-	})
+// MemberCardID is the CardID of the card that a member holds its seat with.
+func MemberCardID(member wire.Member) wire.ID {
+	sum := wire.Sum("member card id", &wire.Member{ID: member.ID, Position: member.Position})
+	return wire.ID(sum[:])
 }
+
+// ErrRevoked is in the error for a card that is genuine, and has been withdrawn.
+var ErrRevoked = errors.New("has been revoked")
+
+// CheckCard checks that a steward admitted a card and has not revoked it.
+func (t *Trust) CheckCard(card *wire.Card) error { return t.CheckGrant(&wire.Grant{Card: *card}, 0) }
 
 // CheckGrant checks a card, and the device card under it if there is one.
 func (t *Trust) CheckGrant(grant *wire.Grant, now wire.Time) error {
-	if err := t.CheckCard(&grant.Card); err != nil {
-		return err
+	switch card, device := &grant.Card, grant.Device; {
+	case card.Role != wire.RolePeer && card.Role != wire.RoleApp:
+		return errors.New("the card is neither a peer's nor an app's")
+	case !t.IsIssuer(card.Issuer) || !t.Holds(CardClaim(t.Ring, *card)):
+		return errors.New("the card was not signed by this ring's stewards")
+	case device != nil && (card.Role != wire.RoleApp || !t.Holds(Claim{card.Key, deviceDigest(t.Ring, *device), device.Signature})):
+		return errors.New("the device's card was not signed by its app")
 	}
+	return t.CheckStanding(grant, now)
+}
+
+// CheckStanding is the part of CheckGrant whose answer can change.
+func (t *Trust) CheckStanding(grant *wire.Grant, now wire.Time) error {
 	switch device := grant.Device; {
+	case t.Revoked(grant.Card.Key):
+		return fmt.Errorf("the card %w", ErrRevoked)
+	case t.Withdrawn(&grant.Card):
+		return fmt.Errorf("the key of the steward who signed the card %w", ErrRevoked)
 	case device == nil:
 		return nil
-	case grant.Card.Role != wire.RoleApp || !t.Holds(Claim{grant.Card.Key, deviceDigest(t.Ring, *device), device.Signature}):
-		return errors.New("the device's card was not signed by its app")
 	case t.Revoked(device.Key):
-		return errors.New("the device's card has been revoked")
+		return fmt.Errorf("the device's card %w", ErrRevoked)
 	case device.Expires != 0 && now > device.Expires:
 		return errors.New("the device's card has expired")
 	}
 	return nil
+}
+
+// Withdrawn reports whether a card's key is revoked, or its issuer's without this card being kept.
+func (t *Trust) Withdrawn(card *wire.Card) bool {
+	a := t.current.Load()
+	return a.revoked[card.Key] || a.revoked[card.Issuer] && !a.kept[keptCard{card.Issuer, CardID(card)}]
+}
+
+// Dismissed reports whether the stewards have told a card's peer to leave.
+func (t *Trust) Dismissed(card *wire.Card) bool {
+	return slices.ContainsFunc(t.Charter().Clauses, func(c wire.Clause) bool {
+		return c.Kind == wire.ClauseDismiss && (c.Key == card.Key || c.Key == card.Issuer)
+	})
+}
+
+// IsIssuer reports whether a key is the admission key of a steward, past or present.
+func (t *Trust) IsIssuer(key wire.Key) bool {
+	return slices.ContainsFunc(t.Chain(), func(signed wire.SignedCharter) bool {
+		return slices.ContainsFunc(signed.Charter.Council.Stewards, func(s wire.Steward) bool { return s.Admission == key })
+	})
 }

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -51,8 +52,17 @@ type Trust struct {
 }
 
 type adopted struct {
-	chain   []wire.SignedCharter
-	revoked map[wire.Key]bool
+	chain []wire.SignedCharter
+	// charter is what the chain amounts to, and the rest is drawn from it.
+	charter     *wire.Charter
+	fingerprint uint32
+	revoked     map[wire.Key]bool
+	kept        map[keptCard]bool
+}
+
+type keptCard struct {
+	issuer wire.Key
+	card   wire.ID
 }
 
 // NewTrust checks a charter, and any checkpoints that follow it.
@@ -70,10 +80,8 @@ func NewTrust(scheme Scheme, chain ...wire.SignedCharter) (*Trust, error) {
 		return nil, err
 	}
 	t.current.Store(adopt(chain[:1]))
-	for i := range chain[1:] {
-		if err := t.Adopt(&chain[1+i]); err != nil {
-			return nil, err
-		}
+	if err := t.AdoptAll(chain[1:]); err != nil {
+		return nil, err
 	}
 	return t, nil
 }
@@ -86,15 +94,25 @@ func (t *Trust) Fork() *Trust {
 }
 
 func adopt(chain []wire.SignedCharter) *adopted {
-	revoked := map[wire.Key]bool{}
-	for _, key := range chain[len(chain)-1].Charter.Revoked {
-		revoked[key] = true
+	charter := inForce(chain)
+	a := &adopted{chain: chain, charter: charter, revoked: setOf(charter.Revoked), kept: map[keptCard]bool{}}
+	if len(chain) > 1 {
+		digest := CharterDigest(charter)
+		a.fingerprint = binary.BigEndian.Uint32(digest[:])
 	}
-	return &adopted{chain: chain, revoked: revoked}
+	for _, clause := range charter.Clauses {
+		if clause.Kind != wire.ClauseKeep {
+			continue
+		}
+		for _, id := range clause.IDs {
+			a.kept[keptCard{clause.Key, id}] = true
+		}
+	}
+	return a
 }
 
-// Chain is the charter, each checkpoint that changed the council, and the newest checkpoint:
-// all that a newcomer needs to arrive at the same trust.
+// Chain is the charter, each checkpoint that changed the council or has something that later ones
+// left out, and the newest: all that a newcomer needs to arrive at the same trust.
 func (t *Trust) Chain() []wire.SignedCharter { return t.current.Load().chain }
 
 // Since is the part of Chain that someone at the given serial lacks.
@@ -106,32 +124,60 @@ func (t *Trust) Since(serial uint64) []wire.SignedCharter {
 	return chain
 }
 
-// Charter is the newest checkpoint, or the charter if there is none.
-func (t *Trust) Charter() *wire.Charter {
-	chain := t.Chain()
-	return &chain[len(chain)-1].Charter
-}
+// Charter is the newest checkpoint, or the charter if there is none, with whatever it left out of
+// earlier ones. The pointer changes whenever the content does.
+func (t *Trust) Charter() *wire.Charter { return t.current.Load().charter }
 
-// Adopt moves to a newer checkpoint that the present council signed. It ignores older ones.
+// Fingerprint tells apart two parties that have the same serial and different checkpoints.
+func (t *Trust) Fingerprint() uint32 { return t.current.Load().fingerprint }
+
+// Adopt takes in a checkpoint that the present council signed. One that is no newer than the
+// newest is never an error, and counts only if it adds something.
 func (t *Trust) Adopt(next *wire.SignedCharter) error {
 	for {
 		old := t.current.Load()
-		last := len(old.chain) - 1
-		newest := &old.chain[last].Charter
-		if next.Charter.Serial <= newest.Serial {
-			return nil
+		var chain []wire.SignedCharter
+		if next.Charter.Serial > old.charter.Serial {
+			if err := t.checkCharter(&old.charter.Council, next); err != nil {
+				return err
+			}
+			chain = append(slices.Clip(old.chain), *next)
+		} else {
+			chain = t.insert(old, next)
 		}
-		if err := t.checkCharter(&newest.Council, next); err != nil {
-			return err
-		}
-		kept := old.chain
-		if last > 0 && RingID(&newest.Council) == RingID(&kept[last-1].Charter.Council) {
-			kept = kept[:last]
-		}
-		if t.current.CompareAndSwap(old, adopt(append(slices.Clip(kept), *next))) {
+		if chain == nil || t.current.CompareAndSwap(old, adopt(shorten(chain))) {
 			return nil
 		}
 	}
+}
+
+// insert gives the chain with a late checkpoint in its place, or nil. Stewards who have left office
+// cannot add one, and a newcomer must still be able to check the whole chain.
+func (t *Trust) insert(old *adopted, late *wire.SignedCharter) []wire.SignedCharter {
+	at, known := slices.BinarySearchFunc(old.chain, *late, inOrder)
+	if known || late.Charter.Serial == 0 || t.checkCharter(&old.charter.Council, late) != nil {
+		return nil
+	}
+	chain := slices.Insert(slices.Clone(old.chain), at, *late)
+	if CharterDigest(inForce(chain)) == CharterDigest(old.charter) {
+		return nil
+	}
+	for i := at; i < len(chain); i++ {
+		if t.checkCharter(&inForce(chain[:i]).Council, &chain[i]) != nil {
+			return nil
+		}
+	}
+	return chain
+}
+
+// AdoptAll adopts checkpoints in order, up to the first that fails.
+func (t *Trust) AdoptAll(chain []wire.SignedCharter) error {
+	for i := range chain {
+		if err := t.Adopt(&chain[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Digest is the package's Digest for this ring.

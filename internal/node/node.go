@@ -72,6 +72,7 @@ type Node struct {
 	// leftovers are the archives and released data.
 	leftovers []*wire.Holding
 	strangers strangers
+	appCards  appCards
 	usher     commit.Usher
 	lookups   map[ring.Position]*courier.Errand
 
@@ -79,7 +80,8 @@ type Node struct {
 	settle *host.Alarm
 	// leaving rings while the peer waits to see the cohorts that replaced it work.
 	leaving *host.Alarm
-	// serial is the newest checkpoint on the disk.
+	// charter is the newest checkpoint on the disk, and serial is its number.
+	charter  *wire.Charter
 	serial   uint64
 	pruned   time.Duration
 	stopping bool
@@ -95,7 +97,7 @@ func New(config Config) *Node {
 	}
 	disk := kv.NewLazy(config.Host, config.Disk, cmp.Or(config.StagedBytes, 1<<20))
 	config.Disk = disk
-	n := &Node{Config: config, self: config.Signer.Key(), lookups: map[ring.Position]*courier.Errand{}}
+	n := &Node{Config: config, self: config.Signer.Key(), lookups: map[ring.Position]*courier.Errand{}, appCards: appCards{}}
 	n.loadCheckpoints()
 	n.settle = host.NewAlarm(n.Host, n.settleHoldings)
 	n.leaving = host.NewAlarm(n.Host, n.hastenRelease)
@@ -120,6 +122,7 @@ func New(config Config) *Node {
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Card: n.Card,
 		Overlay: n.overlay, Holdings: holdings{n}, Capacity: n.Capacity, Metered: n.Metered, Damping: n.Damping,
 	})
+	n.obeyCheckpoint()
 	n.Host.After(time.Second+time.Duration(n.Host.Rand().Int64N(int64(upkeepGap))), n.upkeep)
 	return n
 }
@@ -135,6 +138,8 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 	isPeer := from.IsPeer()
 	if isPeer {
 		n.overlay.Heard(from)
+	} else {
+		n.noteApp(&from.Grant.Card)
 	}
 	switch m := m.(type) {
 	case *wire.Submit:
@@ -151,6 +156,8 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 		n.onFinalAsk(from, m)
 	case *wire.Cue:
 		n.onCue(from, m)
+	case *wire.CardsAsk:
+		n.onCardsAsk(from, m)
 	case *wire.Presence:
 		n.onPresence(from, m)
 	case *wire.Finals:
@@ -169,9 +176,7 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 			n.courier.Receive(from, m)
 		}
 	}
-	if n.Trust.Charter().Serial != n.serial {
-		n.saveCheckpoints()
-	}
+	n.noticeCheckpoint()
 }
 
 // LinkDown implements host.Machine.

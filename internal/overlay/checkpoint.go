@@ -14,23 +14,24 @@ const (
 	servedPerRound = 4
 )
 
-// checkpointGossip spreads checkpoints. They can be large, so pings carry only the serial, and a
-// peer that is behind asks one other for them.
+// checkpointGossip spreads checkpoints. They can be large, so pings carry only the serial and a
+// fingerprint, and a peer that may lack some asks one other for them.
 type checkpointGossip struct {
-	serial    uint64
-	nextFetch time.Duration
-	served    int
+	serial      uint64
+	fingerprint uint32
+	nextFetch   time.Duration
+	served      int
 }
 
 func (o *Overlay) noticeCheckpoint() {
 	o.gossip.served = 0
-	serial := o.cfg.Trust.Charter().Serial
-	if serial == o.gossip.serial {
+	trust := o.cfg.Trust
+	if trust.Fingerprint() == o.gossip.fingerprint {
 		return
 	}
-	o.gossip.serial, o.stale = serial, true
+	o.gossip.serial, o.gossip.fingerprint, o.stale = trust.Charter().Serial, trust.Fingerprint(), true
 	for _, e := range o.all {
-		if o.cfg.Trust.Revoked(e.id) {
+		if trust.Revoked(e.id) || e.contact != nil && trust.Withdrawn(&e.contact.Card) {
 			o.markDown(e)
 		} else if e.has(guard|finger) && e.state == up && e.reachable() {
 			o.greet(e)
@@ -38,10 +39,17 @@ func (o *Overlay) noticeCheckpoint() {
 	}
 }
 
-func (o *Overlay) fetchCheckpoints(from *entry) {
+func (o *Overlay) compareCheckpoints(from *entry, ping *wire.Ping) {
+	want := &wire.WantCheckpoints{Serial: o.cfg.Trust.Charter().Serial}
+	if ping.Serial < want.Serial || ping.Fingerprint == o.cfg.Trust.Fingerprint() {
+		return
+	}
+	if ping.Serial == want.Serial {
+		want.Serial = 0 // one of the two has an earlier checkpoint that the other missed
+	}
 	if now := o.now(); now >= o.gossip.nextFetch && o.charge(from, fetchCost) {
 		o.gossip.nextFetch = now + fetchEvery
-		o.host.Send(from.to(), &wire.WantCheckpoints{Serial: o.cfg.Trust.Charter().Serial})
+		o.host.Send(from.to(), want)
 	}
 }
 
@@ -57,12 +65,19 @@ func (o *Overlay) onWantCheckpoints(from host.Sender, m *wire.WantCheckpoints) {
 }
 
 func (o *Overlay) onCheckpoints(from host.Sender, m *wire.Checkpoints) {
-	for i := range m.Chain {
-		if o.cfg.Trust.Adopt(&m.Chain[i]) != nil {
-			break
+	_ = o.cfg.Trust.AdoptAll(m.Chain) // the answer shows a steward what was not adopted
+	if !from.IsPeer() {
+		o.host.Send(from.Addr, &wire.Checkpoints{Chain: o.cfg.Trust.Since(0)})
+	}
+}
+
+// Cards lists this peer's card, and those of the peers whose contacts it has.
+func (o *Overlay) Cards() []wire.Card {
+	cards := []wire.Card{o.cfg.Card}
+	for _, e := range o.all {
+		if e.contact != nil {
+			cards = append(cards, e.contact.Card)
 		}
 	}
-	if !from.IsPeer() {
-		o.host.Send(from.Addr, &wire.WantCheckpoints{Serial: o.cfg.Trust.Charter().Serial})
-	}
+	return cards
 }

@@ -72,7 +72,7 @@ func checkContact(t *identity.Trust, c, checked *wire.Contact) error {
 	switch {
 	case c.Card.Role != wire.RolePeer:
 		return errors.New("the contact's card is not a peer's")
-	case t.Revoked(c.Card.Key) || t.Revoked(c.Card.Issuer):
+	case t.Withdrawn(&c.Card):
 		return errors.New("the contact's card has been revoked")
 	case checked != nil && *checked == *c:
 		return nil

@@ -147,7 +147,7 @@ func TestACheckpointFromAnyCardHolderReachesEveryPeer(t *testing.T) {
 		}
 		return nil
 	}))
-	require.Equal(t, []wire.Message{&wire.WantCheckpoints{Serial: 0}, &wire.WantCheckpoints{Serial: 1}}, steward.told)
+	require.Equal(t, []wire.Message{&wire.Checkpoints{Chain: []wire.SignedCharter{}}, &wire.Checkpoints{Chain: door.trust.Since(0)}}, steward.told)
 	w.Run(5 * time.Second)
 	for _, p := range w.peers {
 		known, _ := p.Peer(revoked.ID())

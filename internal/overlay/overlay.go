@@ -75,7 +75,7 @@ func New(cfg Config) *Overlay {
 	o.table = newTable(cfg.Card.Key, identity.Position(&cfg.Card))
 	o.self.since = o.now()
 	o.alarm = host.NewAlarm(cfg.Host, o.wake)
-	o.gossip.serial = cfg.Trust.Charter().Serial
+	o.gossip.serial, o.gossip.fingerprint = cfg.Trust.Charter().Serial, cfg.Trust.Fingerprint()
 	o.surveyor.doors = make([]door, len(cfg.Join))
 	o.load()
 	o.arrange()

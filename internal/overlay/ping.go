@@ -25,7 +25,7 @@ func (o *Overlay) RTT(id wire.Key) time.Duration {
 func seconds(s float32) time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
 
 func (o *Overlay) newPing(held uint64) *wire.Ping {
-	return &wire.Ping{Seq: o.self.seq(), Held: held, Serial: o.gossip.serial, Peers: o.self.sample, LostPercent: o.self.lostPercent}
+	return &wire.Ping{Seq: o.self.seq(), Held: held, Serial: o.gossip.serial, Fingerprint: o.gossip.fingerprint, Peers: o.self.sample, LostPercent: o.self.lostPercent}
 }
 
 func (o *Overlay) ping(e *entry) {
@@ -78,9 +78,7 @@ func (o *Overlay) onPing(from host.Sender, m *wire.Ping) {
 	if m.Seq < e.seq() {
 		o.host.Send(from.Addr, &wire.News{Contacts: []*wire.Contact{e.contact}})
 	}
-	if m.Serial > o.gossip.serial {
-		o.fetchCheckpoints(e)
-	}
+	o.compareCheckpoints(e, m)
 }
 
 func (o *Overlay) timeReply(e *entry, sent time.Duration) {

@@ -47,7 +47,7 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := s.adopt(v.trust.Chain()); err != nil {
+	if err := s.trust.AdoptAll(v.trust.Chain()); err != nil {
 		return nil, nil, err
 	}
 	last, err := jsonfile.ReadOptional[lastSigned](s.path(signedFile))
@@ -123,13 +123,4 @@ func (v *visit) lasting(ctx context.Context, cohort *lineage.Proved) *lineage.Pr
 		}
 	}
 	return sure
-}
-
-func (s *Steward) adopt(chain []wire.SignedCharter) error {
-	for i := range chain {
-		if err := s.trust.Adopt(&chain[i]); err != nil {
-			return err
-		}
-	}
-	return nil
 }

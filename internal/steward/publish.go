@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -16,23 +17,43 @@ const (
 	// maxTold bounds the peers that a steward tells itself. They tell the rest.
 	maxTold       = 64
 	maxRemembered = 16
-	tellEvery     = 200 * time.Millisecond
 )
+
+// ErrNoRing is the error of a steward who reached no peer.
+var ErrNoRing = errors.New("the ring does not answer; give a running peer's address with --via")
 
 // Publish hands the steward's newest checkpoint to the ring, and says how many peers showed that
 // they have adopted it.
 func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err error) {
-	v, err := s.visit(access)
+	if s.trust != nil && s.trust.Charter().Serial == 0 {
+		return 0, errors.New("this steward has no checkpoint to publish: make one with `ringcohort checkpoint`")
+	}
+	h, err := s.exchange(ctx, access, true, func(h *herald) bool { return len(h.agreeing()) > 0 && h.finished() })
 	if err != nil {
 		return 0, err
 	}
-	defer v.loop.Close()
-	if s.trust.Charter().Serial == 0 {
-		return 0, errors.New("this steward has no checkpoint to publish: make one with `ringcohort checkpoint`")
+	if adopted = len(h.agreeing()); adopted == 0 {
+		return 0, errors.New("no peer confirmed the checkpoint: try `ringcohort publish --via ADDR` with a running peer's address")
 	}
-	ctx, cancel := context.WithTimeout(ctx, access.patience())
-	defer cancel()
-	h := &herald{visit: v, serial: s.trust.Charter().Serial, told: map[wire.Hint]bool{}, adopted: map[wire.Key]string{}}
+	return adopted, nil
+}
+
+// Refresh swaps checkpoints with the peers that the steward knows, since she never sees one that
+// others completed. It gives up as soon as they have all refused her.
+func (s *Steward) Refresh(ctx context.Context, access Access) error {
+	h, err := s.exchange(ctx, access, false, (*herald).finished)
+	if err == nil && len(h.answers) == 0 {
+		return errors.Join(ErrNoRing, ctx.Err())
+	}
+	return err
+}
+
+func (s *Steward) exchange(ctx context.Context, access Access, spread bool, done func(*herald) bool) (*herald, error) {
+	v, err := s.visit(access)
+	if err != nil {
+		return nil, err
+	}
+	h := &herald{visit: v, spread: spread, told: map[wire.Hint]time.Duration{}, answers: map[wire.Hint]uint32{}, refused: map[wire.Key]bool{}}
 	first := slices.Clone(v.seeds)
 	for _, r := range s.known.Revived {
 		if lineage.AnchorAt(v.trust, r.Arc.Start).Cohort == r.Hash() {
@@ -46,71 +67,94 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 			h.tell(hint)
 		}
 	})
-	// It ends a moment after the last new confirmation, since some peers are always away.
+	v.until(ctx, access.patience(), func() bool {
+		for peer := range h.told {
+			h.tell(peer)
+		}
+		return done(h)
+	})
+	v.loop.Close()
 	var peers []wire.Hint
-	for before := -1; ctx.Err() == nil && (adopted == 0 || adopted > before); {
-		time.Sleep(tellEvery)
-		before = adopted
-		v.loop.Call(func() { adopted, peers = len(h.adopted), h.again() })
+	if spread {
+		peers = h.agreeing()
 	}
-	if adopted == 0 {
-		return 0, errors.New("no peer confirmed the checkpoint: try `ringcohort publish --via ADDR` with a running peer's address")
-	}
-	return adopted, errors.Join(s.adopt(v.trust.Chain()), s.save(peers))
+	return h, errors.Join(s.trust.AdoptAll(v.trust.Chain()), s.save(peers[:min(len(peers), maxRemembered)]))
 }
 
-// herald tells peers of a checkpoint, and asks them for more peers to tell.
+// herald swaps checkpoints with peers, and if it is to spread them asks for more peers to tell.
 type herald struct {
 	*visit
-	serial uint64
+	spread bool
 	// revived spells out the cohorts that only stewards know of yet.
 	revived []*wire.Located
-	told    map[wire.Hint]bool
-	// adopted has the addresses of the peers that confirmed.
-	adopted map[wire.Key]string
+	// told has when each peer may be told again, and answers the fingerprint of what it then had.
+	told    map[wire.Hint]time.Duration
+	answers map[wire.Hint]uint32
+	refused map[wire.Key]bool
+	// heard is when a peer last answered for the first time.
+	heard time.Duration
 }
 
 func (h *herald) tell(peer wire.Hint) {
-	if !h.told[peer] && len(h.told) == maxTold {
+	now := h.loop.Elapsed()
+	again, known := h.told[peer]
+	if !known && len(h.told) == maxTold || now < again || h.agrees(peer) {
 		return
 	}
-	h.told[peer] = true
+	h.told[peer] = now + askAgainAfter
 	to := host.Addr{ID: peer.ID, Dial: peer.Addr}
 	h.loop.Send(to, &wire.Checkpoints{Chain: h.trust.Since(0)})
 	for _, news := range h.revived {
 		h.loop.Send(to, news)
 	}
-	h.loop.Send(to, &wire.Locate{Position: ring.Position(h.loop.Rand().Uint64()), Serial: h.serial})
+	if h.spread {
+		h.loop.Send(to, &wire.Locate{Position: ring.Position(h.loop.Rand().Uint64()), Serial: h.trust.Charter().Serial})
+	}
 }
 
-// again repeats the news to those who have not confirmed it, and lists some who have.
-func (h *herald) again() (peers []wire.Hint) {
-	for peer := range h.told {
-		if _, ok := h.adopted[peer.ID]; !ok {
-			h.tell(peer)
-		}
-	}
-	for id, addr := range h.adopted {
-		if len(peers) < maxRemembered {
-			peers = append(peers, wire.Hint{ID: id, Addr: addr})
+// agrees matches by address a peer that was told without its id.
+func (h *herald) agrees(peer wire.Hint) bool {
+	return slices.ContainsFunc(h.agreeing(), func(p wire.Hint) bool { return p.ID == peer.ID || p.Addr == peer.Addr })
+}
+
+// agreeing lists the peers whose checkpoints amount to the same as the steward's.
+func (h *herald) agreeing() (peers []wire.Hint) {
+	for peer, fingerprint := range h.answers {
+		if fingerprint == h.trust.Fingerprint() {
+			peers = append(peers, peer)
 		}
 	}
 	return peers
 }
 
+// finished is true a moment after the last new answer, if not before, since some peers are always away.
+func (h *herald) finished() bool {
+	for peer := range h.told {
+		if !h.agrees(peer) && !h.refused[peer.ID] {
+			return len(h.answers) > 0 && h.loop.Elapsed() > h.heard+lastAnswerWait
+		}
+	}
+	return true
+}
+
 func (h *herald) Receive(from host.Sender, m wire.Message) {
 	switch m := m.(type) {
-	case *wire.WantCheckpoints:
-		if m.Serial >= h.serial {
-			h.adopted[from.ID] = from.Dial
+	case *wire.Checkpoints:
+		theirs, err := identity.NewTrust(identity.Ed25519, slices.Concat(h.trust.Chain()[:1], m.Chain)...)
+		if err != nil {
+			return
 		}
+		_ = h.trust.AdoptAll(m.Chain) // one that fails leaves the two disagreeing
+		peer := wire.Hint{ID: from.ID, Addr: from.Dial}
+		if _, known := h.answers[peer]; !known {
+			h.heard = h.loop.Elapsed()
+		}
+		h.answers[peer] = theirs.Fingerprint()
 	case *wire.Located:
 		for _, hint := range m.Hints {
-			if !h.told[hint] {
-				h.tell(hint)
-			}
+			h.tell(hint)
 		}
 	}
 }
 
-func (*herald) LinkDown(wire.Key) {}
+func (h *herald) LinkDown(peer wire.Key) { h.refused[peer] = true }

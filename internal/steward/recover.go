@@ -57,29 +57,10 @@ func (s *Steward) Weigh(draft *Draft) (*revival.Plan, error) {
 	if _, err := s.Trust(); err != nil {
 		return nil, err
 	}
-	if err := s.adopt(draft.Earlier); err != nil {
+	if err := s.trust.AdoptAll(draft.Earlier); err != nil {
 		return nil, err
 	}
 	return draft.Revival.plan(s.trust)
-}
-
-// Refresh takes in the ring's newest checkpoint if this steward's signature would complete a
-// recovery, so that it cannot undo another recovery of the arc that was finished meanwhile.
-func (s *Steward) Refresh(ctx context.Context, access Access, draft *Draft) error {
-	if len(draft.Checkpoint.Endorsements)+1 < int(s.trust.Charter().Council.Threshold) {
-		return nil
-	}
-	v, err := s.visit(access)
-	if err != nil {
-		return err
-	}
-	defer v.loop.Close()
-	ctx, cancel := context.WithTimeout(ctx, access.patience())
-	defer cancel()
-	if _, err := v.cohortsIn(ctx, draft.Revival.Revived.Arc.Arc); err != nil {
-		return fmt.Errorf("the last signature of a recovery needs the ring; give a running peer's address with --via: %w", err)
-	}
-	return s.adopt(v.trust.Chain())
 }
 
 // DraftOrder makes an unsigned order for an arc that has a holder left and needs recovering.
@@ -142,7 +123,7 @@ func (s *Steward) SignOrder(order *Order) (missing int, err error) {
 	if _, err := s.Trust(); err != nil {
 		return 0, err
 	}
-	if err := s.adopt(order.Earlier); err != nil {
+	if err := s.trust.AdoptAll(order.Earlier); err != nil {
 		return 0, err
 	}
 	halt := &order.Halt

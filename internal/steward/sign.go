@@ -23,7 +23,7 @@ func (s *Steward) SignCheckpoint(draft *Draft) (missing int, err error) {
 			return 0, err
 		}
 	}
-	if err := s.adopt(draft.Earlier); err != nil {
+	if err := s.trust.AdoptAll(draft.Earlier); err != nil {
 		return 0, err
 	}
 	old := s.trust.Charter()
@@ -40,6 +40,11 @@ func (s *Steward) SignCheckpoint(draft *Draft) (missing int, err error) {
 		s.known.Revived = append(s.known.Revived, revived{Cohort: r.Revived, Peers: r.Peers, Signed: wire.TimeOf(time.Now())})
 	}
 	return missing, errors.Join(err, s.save(nil))
+}
+
+// Completes reports whether one more signature is all that a draft lacks.
+func (s *Steward) Completes(draft *Draft) bool {
+	return s.trust != nil && len(draft.Checkpoint.Endorsements)+1 >= int(s.trust.Charter().Council.Threshold)
 }
 
 // Has reports whether a draft's checkpoint is complete, and already this steward's newest.

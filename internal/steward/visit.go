@@ -3,7 +3,6 @@ package steward
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"time"
 
@@ -22,7 +21,10 @@ const (
 	arcsAtOnce = 64
 	// directorySize is four times the arcs of a ring of 40,000 peers.
 	directorySize = 1 << 14
-	pollEvery     = 200 * time.Millisecond
+	pollEvery     = 50 * time.Millisecond
+	askAgainAfter = 500 * time.Millisecond
+	// lastAnswerWait is how long a visit waits for more peers after one has answered.
+	lastAnswerWait = time.Second
 )
 
 // Access says how to reach a running ring. Its zero value is usable.
@@ -43,7 +45,6 @@ type visit struct {
 	trust *identity.Trust
 	seeds []wire.Hint
 	self  wire.Key
-	app   wire.ID
 	// holders are the members that the last holder to answer named.
 	holders []wire.Hint
 	// also, if set, shares the courier's links.
@@ -66,7 +67,7 @@ func newVisit(app *client.App, access Access) (*visit, error) {
 			seeds = append(seeds, wire.Hint{Addr: addr})
 		}
 	}
-	v := &visit{loop: loop, trust: trust, seeds: seeds, self: app.Grant.Holder(), app: app.Grant.Card.App}
+	v := &visit{loop: loop, trust: trust, seeds: seeds, self: app.Grant.Holder()}
 	loop.Start(func() host.Machine {
 		v.Courier = courier.New(courier.Config{
 			Host: loop, Trust: trust, Directory: lineage.NewDirectory(trust, directorySize),
@@ -77,12 +78,20 @@ func newVisit(app *client.App, access Access) (*visit, error) {
 	return v, nil
 }
 
-// visit admits an app that has no room to store anything, and whose key is never saved.
+// visit admits an app with no id, no room to store anything, and a key that is never saved. Its card
+// is not checked here, since a steward may have to publish the checkpoint that ends her own key.
 func (s *Steward) visit(access Access) (*visit, error) {
-	app, err := s.InviteApp(rand.Reader, "steward", 1)
+	trust, err := s.Trust()
 	if err != nil {
 		return nil, err
 	}
+	admission, err := s.signer(admissionFile)
+	if err != nil {
+		return nil, err
+	}
+	app := &client.App{Signing: identity.NewSeed(), Charters: trust.Chain(), Peers: s.known.Peers}
+	card := wire.Card{Role: wire.RoleApp, Key: identity.Ed25519.Signer(app.Signing).Key(), QuotaBytes: 1, Serial: trust.Charter().Serial}
+	app.Grant.Card = identity.Admit(trust.Ring, admission, card)
 	return newVisit(app, access)
 }
 
@@ -129,7 +138,7 @@ func (v *visit) until(ctx context.Context, patience time.Duration, done func() b
 
 // read gives the cohort that answered a read of an arc with proof.
 func (v *visit) read(ctx context.Context, arc ring.Arc) (*lineage.Proved, error) {
-	query := wire.Query{App: v.app, Ops: []wire.Op{{Kind: wire.OpScan, Item: uint64(arc.Start), Limit: 1}}}
+	query := wire.Query{Ops: []wire.Op{{Kind: wire.OpScan, Item: uint64(arc.Start), Limit: 1}}}
 	d, err := v.await(ctx, func(done func(courier.Delivery)) *courier.Errand { return v.Read(arc.Start, query, done) })
 	if err == nil && d.Answer == nil {
 		err = fmt.Errorf("arc %s refused a read", arc)

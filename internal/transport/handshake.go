@@ -86,6 +86,10 @@ func (l *Loop) handshake(ctx context.Context, raw net.Conn, dialled *host.Addr, 
 		raw.Close()
 		return nil, err
 	}
+	if l.config.Trust.Withdrawn(&k.sender.Grant.Card) {
+		l.turnAway(k)
+		return nil, fmt.Errorf("its card %w", identity.ErrRevoked)
+	}
 	return k, nil
 }
 
@@ -94,7 +98,8 @@ func (l *Loop) identify(k *link, state tls.ConnectionState, dialled *host.Addr) 
 		return errors.New("it does not speak " + mainProtocol)
 	}
 	grant, err := l.grantIn(state.PeerCertificates[0])
-	if err != nil {
+	getsNotice := errors.Is(err, identity.ErrRevoked) && grant.Device == nil && isOwedNotice(&grant.Card)
+	if err != nil && !getsNotice {
 		return err
 	}
 	k.sender = host.Sender{Addr: host.Addr{ID: grant.Holder()}, Grant: grant}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"time"
-
-	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 const (
@@ -186,24 +184,6 @@ func (l *Loop) linkEnded(k *link, err error) {
 	if k.sender.IsPeer() && !k.bulk {
 		l.machine.LinkDown(k.sender.ID)
 	}
-}
-
-// lapsed is the cheap part of CheckGrant, made for every message.
-func (l *Loop) lapsed(grant *wire.Grant) bool {
-	trust := l.config.Trust
-	lapsed := trust.Revoked(grant.Card.Key) || trust.Revoked(grant.Card.Issuer)
-	if device := grant.Device; device != nil {
-		lapsed = lapsed || trust.Revoked(device.Key) || device.Expires != 0 && wire.TimeOf(l.Now()) > device.Expires
-	}
-	return lapsed
-}
-
-func (l *Loop) stillGranted(k *link) bool {
-	lapsed := l.lapsed(k.sender.Grant)
-	if lapsed {
-		k.close()
-	}
-	return !lapsed
 }
 
 // sweep closes idle links and those whose cards have lapsed, and forgets unused routes.

@@ -62,6 +62,7 @@ type Loop struct {
 	closing sync.Once
 	// clientRoom bounds the memory that clients' half-read large messages hold.
 	clientRoom *semaphore.Weighted
+	turnedAway *semaphore.Weighted
 	counters   counters
 
 	mu    sync.Mutex
@@ -124,6 +125,7 @@ func New(config Config) (*Loop, error) {
 		started:     time.Now(),
 		stopped:     make(chan struct{}),
 		clientRoom:  semaphore.NewWeighted(clientRoomBytes),
+		turnedAway:  semaphore.NewWeighted(maxTurnedAway),
 		wake:        make(chan struct{}, 1),
 		random:      rand.New(systemRandom{}),
 		routes:      map[routeKey]*route{},

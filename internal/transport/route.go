@@ -115,7 +115,7 @@ func (l *Loop) sendFrame(to host.Addr, frame []byte, bulk bool) {
 		to.Dial = main.sender.Dial
 	}
 	switch {
-	case to.Dial != "" && to.Link == 0:
+	case to.Dial != "" && to.Link == 0 && !l.isRevokedPeer():
 		if r := l.dial(to, bulk); r != nil {
 			r.waiting.push(&l.counters, frame)
 		}

@@ -182,7 +182,7 @@ func (s *socket) SendOnLink(to host.Addr, message []byte) bool {
 
 // Deliver implements datagram.Carrier.
 func (s *socket) Deliver(from host.Sender, message []byte) {
-	if m, err := wire.Decode(message); err == nil && !s.lapsed(from.Grant) {
+	if m, err := wire.Decode(message); err == nil && s.config.Trust.CheckStanding(from.Grant, wire.TimeOf(s.Now())) == nil {
 		s.machine.Receive(from, m)
 	}
 }

@@ -2,7 +2,7 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1048576
-//msgp:tuple Steward Council Settings Anchor Charter Endorsement SignedCharter Card Device Grant Founder Founding
+//msgp:tuple Steward Council Settings Anchor Endorsement SignedCharter Card Device Grant Founder Founding
 
 // Steward is one steward's public keys. The root key signs charters and orders; the admission
 // key can only sign cards.
@@ -36,19 +36,6 @@ type Anchor struct {
 	Generation uint32 `json:"generation"`
 	Epoch      uint64 `json:"epoch"`
 	Cohort     Hash   `json:"cohort"`
-}
-
-// Charter is the founding record when Serial is 0, and a checkpoint after that. Its anchors
-// cover the ring once, in order.
-type Charter struct {
-	Ring     Hash     `json:"ring"`
-	Serial   uint64   `json:"serial"`
-	Issued   Time     `json:"issued"`
-	Council  Council  `json:"council"`
-	Settings Settings `json:"settings"`
-	Anchors  []Anchor `json:"anchors"`
-	// Revoked lists peer, app and device keys that no longer count.
-	Revoked []Key `json:"revoked"`
 }
 
 // Endorsement is one steward's root signature.
@@ -85,6 +72,9 @@ type Card struct {
 	Issuer    Key       `json:"issuer"`
 	Signature Signature `json:"signature"`
 }
+
+// IsVisit reports whether a steward made the card for one command of her own.
+func (c *Card) IsVisit() bool { return c.Role == RoleApp && c.App == ID{} }
 
 // Device is an app's own card for one of its devices.
 type Device struct {

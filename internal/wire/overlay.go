@@ -31,8 +31,9 @@ type Ping struct {
 	Stamp int64
 	// Seq is that of the sender's contact, and Held that of its copy of the receiver's.
 	Seq, Held uint64
-	// Serial is the sender's newest checkpoint.
-	Serial uint64
+	// Serial is the sender's newest checkpoint, and Fingerprint that of all its checkpoints.
+	Serial      uint64
+	Fingerprint uint32
 	// Peers is the ring's size judged from the sender's neighbours alone, or 0.
 	Peers float32
 	// LostPercent is the share of its neighbours that the sender has seen go down together.
@@ -129,7 +130,7 @@ type WantCheckpoints struct {
 }
 
 // Checkpoints hands on checkpoints, oldest first. Any card holder may send it. One that is not a
-// peer is answered with a WantCheckpoints, which says where the receiver now stands.
+// peer is answered with all that the receiver then has.
 type Checkpoints struct {
 	Chain []SignedCharter
 }

@@ -721,13 +721,14 @@ func (z *News) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ping) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendBool(o, z.Reply)
 	o = msgp.AppendInt64(o, z.Stamp)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendUint64(o, z.Held)
 	o = msgp.AppendUint64(o, z.Serial)
+	o = msgp.AppendUint32(o, z.Fingerprint)
 	o = msgp.AppendFloat32(o, z.Peers)
 	o = msgp.AppendUint8(o, z.LostPercent)
 	o = msgp.AppendFloat32(o, z.Took)
@@ -751,8 +752,8 @@ func (z *Ping) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Reply, bts, err = msgp.ReadBoolBytes(bts)
@@ -778,6 +779,11 @@ func (z *Ping) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Serial")
+		return
+	}
+	z.Fingerprint, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fingerprint")
 		return
 	}
 	z.Peers, bts, err = msgp.ReadFloat32Bytes(bts)
@@ -817,7 +823,7 @@ func (z *Ping) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ping) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Float32Size + msgp.Uint8Size + msgp.Float32Size
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Float32Size + msgp.Uint8Size + msgp.Float32Size
 	if z.Contact == nil {
 		s += msgp.NilSize
 	} else {

@@ -1,0 +1,87 @@
+package wire
+
+import "github.com/tinylib/msgp/msgp"
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:1048576
+//msgp:ignore Charter
+//msgp:tuple Clause CardsAsk Cards
+//msgp:vartuple CharterFields
+
+// Charter is the founding record when Serial is 0, and a checkpoint after that.
+type Charter CharterFields
+
+// CharterFields are a Charter's, which is encoded without Clauses if it has none.
+type CharterFields struct {
+	Ring     Hash     `json:"ring"`
+	Serial   uint64   `json:"serial"`
+	Issued   Time     `json:"issued"`
+	Council  Council  `json:"council"`
+	Settings Settings `json:"settings"`
+	// Anchors cover the ring once, in order.
+	Anchors []Anchor `json:"anchors"`
+	// Revoked lists the keys of peers, apps, devices and stewards that no longer count.
+	Revoked []Key    `json:"revoked"`
+	Clauses []Clause `json:"clauses,omitempty"`
+}
+
+// Clause is anything else that the stewards rule. Its kind says which fields it uses, and a release
+// passes on the kinds that it does not know.
+type Clause struct {
+	Kind   string `json:"kind"`
+	Key    Key    `json:"key,omitzero"`
+	IDs    []ID   `json:"ids,omitempty"`
+	Number uint64 `json:"number,omitempty"`
+	Text   string `json:"text,omitempty"`
+}
+
+// The kinds of clause.
+const (
+	// ClauseKeep spares the cards with these IDs, though their issuer's Key is revoked.
+	ClauseKeep = "keep"
+	// ClauseDismiss tells the peer with this Key, or those that it admitted, to leave.
+	ClauseDismiss = "dismiss"
+)
+
+// MarshalMsg implements msgp.Marshaler.
+func (c *Charter) MarshalMsg(buf []byte) ([]byte, error) {
+	header := len(buf)
+	buf, err := (*CharterFields)(c).MarshalMsg(buf)
+	if err != nil || len(c.Clauses) > 0 {
+		return buf, err
+	}
+	buf[header]-- // a short array's length is in its first byte, and an empty one has no other
+	return buf[:len(buf)-1], nil
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (c *Charter) UnmarshalMsg(data []byte) ([]byte, error) {
+	const withoutClauses = 7
+	fields, _, err := msgp.ReadArrayHeaderBytes(data)
+	if err == nil && fields != withoutClauses && fields != withoutClauses+1 {
+		return nil, msgp.ArrayError{Wanted: withoutClauses, Got: fields}
+	}
+	c.Clauses = nil
+	return (*CharterFields)(c).UnmarshalMsg(data)
+}
+
+// Msgsize implements msgp.Sizer.
+func (c *Charter) Msgsize() int { return (*CharterFields)(c).Msgsize() }
+
+// CardsAsk is a steward's question: which cards of these issuers has the peer seen, and which do
+// the members of its cohorts hold? The signature also covers the key that the steward connects with.
+type CardsAsk struct {
+	Issuers   []Key
+	Root      Key
+	Signature Signature
+}
+
+// Cards answers a CardsAsk.
+type Cards struct {
+	Cards []Card
+}
+
+func init() {
+	register(191, &CardsAsk{})
+	register(192, &Cards{})
+}
