@@ -1,5 +1,5 @@
 /*
- * A voter that comes back with an empty disk (internal/consensus/recovery.go).
+ * A voter that comes back with an empty disk (internal/safety/restart.go).
  *
  * Four voters, q = 3, one term. Voter 0 is wiped once. Voter 3 lies: it signs everything and
  * reports no certificate. That is one fault more than the cohort bears, so this checks what the

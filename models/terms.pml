@@ -1,5 +1,5 @@
 /*
- * Votes, terms and power cuts in one epoch (internal/consensus: vote.go, term.go).
+ * Votes, terms and power cuts in one epoch (internal/safety: vote.go, timeout.go).
  *
  * Four voters, q = 3. The fourth lies: it signs everything, reports no certificate, and
  * coordinates every term. So any block may be offered, and two honest signatures make a quorum.

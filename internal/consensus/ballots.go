@@ -29,20 +29,28 @@ func (b *ballots) add(r *Replica, seat int, digest wire.Hash, signature wire.Sig
 	}
 }
 
-// quorum returns need true signatures from among the seats, if there are that many.
-func (b *ballots) quorum(r *Replica, seats uint64, need int) (wire.Quorum, bool) {
+// verified returns a super-majority's true signatures from among the seats, if there are that many.
+func (b *ballots) verified(r *Replica, seats uint64) (wire.Quorum, bool) {
+	return b.quorum(r, seats, func(quorum wire.Quorum) bool {
+		others := make([]identity.Claim, 0, len(quorum.Signatures))
+		for rest := quorum.Signers &^ (1 << r.seat); rest != 0; rest &= rest - 1 {
+			others = append(others, b.claims[bits.TrailingZeros64(rest)])
+		}
+		return r.Trust.Verify(others...)
+	})
+}
+
+// quorum is verified, for a caller that checks the batch itself.
+func (b *ballots) quorum(r *Replica, seats uint64, check func(wire.Quorum) bool) (wire.Quorum, bool) {
+	need := r.cohort.Quorum()
 	for bits.OnesCount64(b.good&seats) >= need {
 		quorum := wire.Quorum{Signatures: make([]wire.Signature, 0, need)}
-		others := make([]identity.Claim, 0, need)
 		for rest := b.good & seats; len(quorum.Signatures) < need; rest &= rest - 1 {
 			seat := bits.TrailingZeros64(rest)
 			quorum.Signers |= 1 << seat
 			quorum.Signatures = append(quorum.Signatures, b.claims[seat].Signature)
-			if seat != r.seat {
-				others = append(others, b.claims[seat])
-			}
 		}
-		if r.Trust.Verify(others...) {
+		if check(quorum) {
 			return quorum, true
 		}
 		before := b.good

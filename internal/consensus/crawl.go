@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (r *Replica) noteBallot(b *block) {
 // entries. It may have shown that to their clients, and no voter can sign a read of those keys.
 func (r *Replica) withheld() bool {
 	p := &r.pace
-	if p.closing.Term != r.term || !p.closing.After(roundOf(r.safety.High)) || r.behind() {
+	if p.closing.Term != r.term || !p.closing.After(safety.RoundOf(r.safety.High())) || r.expectsBlock() {
 		return false
 	}
 	wait := p.closed + censorFactor*r.patience() - r.Host.Elapsed()

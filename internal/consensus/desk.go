@@ -21,6 +21,7 @@ const (
 
 var (
 	errNoQuorum   = &txn.Rejection{Reason: wire.ReasonNoQuorum, Detail: "this peer cannot reach a super-majority of the cohort"}
+	errChore      = &txn.Rejection{Reason: wire.ReasonDenied, Detail: "only an arc's own voters may ask it to tidy up"}
 	errOverloaded = &txn.Rejection{Reason: wire.ReasonOverloaded, Detail: "the arc has too many requests waiting"}
 )
 
@@ -66,6 +67,9 @@ func (r *Replica) Submit(from host.Sender, submit *wire.Submit) {
 		entry := &submit.Entries[i]
 		tickets := txn.Tickets(entry)
 		err := txn.Admit(r.Trust, r.Directory, r.cohort.Arc.Arc, entry, now)
+		if (entry.Step == wire.StepForget || entry.Step == wire.StepCensus) && r.cohort.Seat(from.ID) < 0 {
+			err = errChore
+		}
 		if err == nil {
 			var novel []wire.Entry
 			novel, err = r.file(from.Addr, submit.Relayed, entry, tickets)
@@ -123,10 +127,13 @@ func (r *Replica) file(client host.Addr, relayed bool, entry *wire.Entry, ticket
 		}
 		r.lead.wake.Within(0)
 	}
+	header := *entry // its grant and evidence, which the transactions share
+	header.Signed.Txns = nil
+	share := header.Msgsize() / len(tickets)
 	for i, ticket := range tickets {
 		s := d.byTicket[ticket]
 		if s == nil {
-			s = &submission{ticket: ticket, entry: txn.Only(entry, i), size: entry.Signed.Txns[i].Msgsize(), since: now, asked: now, shared: relayed}
+			s = &submission{ticket: ticket, entry: txn.Only(entry, i), size: share + entry.Signed.Txns[i].Msgsize(), since: now, asked: now, shared: relayed}
 			s.unrelayed = r.lead == nil && r.isHeavy(entry)
 			d.byTicket[ticket], d.queue, d.bytes = s, append(d.queue, s), d.bytes+s.size
 			if ticket.Step == wire.StepResolve {

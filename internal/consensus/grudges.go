@@ -94,7 +94,7 @@ func (r *Replica) hasHeir() bool {
 func (r *Replica) noteDeposed(next wire.Key) {
 	t, now, old := &r.terms, r.Host.Elapsed(), r.Coordinator()
 	switch {
-	case old == r.self || next == old || r.down(old) || !r.recovery.done:
+	case old == r.self || next == old || r.down(old) || !r.safety.Recovered():
 	case r.crawling() || r.withheld():
 		r.Grudges.add(old, 2, now)
 	case t.attempts > 0 || t.passed <= t.began && now-t.began > r.patience()/2:

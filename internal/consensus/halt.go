@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (r *Replica) Thaw(on bool) {
 // Approach has a thawed replica catch up with another survivor. Once a fetch has failed it asks each
 // that is ahead, since the one with the highest certificate may be withholding its block.
 func (r *Replica) Approach(holder wire.Key, high *wire.Cert) {
-	if !r.Frozen() && r.Observe(holder, high) && !r.closed && r.catchUp.misses > 0 && roundOf(high).After(roundOf(r.safety.High)) {
+	if !r.Frozen() && r.Observe(holder, high) && !r.closed && r.catchUp.misses > 0 && safety.RoundOf(high).After(safety.RoundOf(r.safety.High())) {
 		r.sendFetch(holder)
 	}
 }
@@ -47,7 +48,7 @@ func (r *Replica) Approach(holder wire.Key, high *wire.Cert) {
 func (r *Replica) Halt() {
 	r.Close()
 	order := &wire.Halt{Arc: r.cohort.Arc, Generation: r.cohort.Generation}
-	r.Disk.Write([]kv.Change{r.journal.put(safetyRecord, &r.safety), {Key: order.Arc.Key(haltPrefix), Value: wire.Bytes(order)}})
+	r.Disk.Write([]kv.Change{r.journal.put(safetyRecord, new(r.safety.Promises())), {Key: order.Arc.Key(haltPrefix), Value: wire.Bytes(order)}})
 }
 
 func halted(disk kv.Reader, cohort *lineage.Proved) (found bool) {
@@ -62,11 +63,11 @@ func halted(disk kv.Reader, cohort *lineage.Proved) (found bool) {
 
 // Final is the replica's highest certified block, unsigned. It is nil while that block is missing.
 func (r *Replica) Final() *wire.Final {
-	b := r.certified(r.safety.High)
+	b := r.certified(r.safety.High())
 	if b == nil {
 		return nil
 	}
-	return &wire.Final{Member: r.self, Blank: r.safety.Blank, High: r.safety.High, Tip: r.tipAt(b)}
+	return &wire.Final{Member: r.self, Blank: r.Blank(), High: r.safety.High(), Tip: r.tipAt(b)}
 }
 
 func (r *Replica) tipAt(b *block) wire.Tip {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -50,7 +51,11 @@ func (j *journal) keyAt(record byte, height uint64) []byte {
 }
 
 func (j *journal) blockKey(b *block) []byte {
-	return append(j.keyAt(blockRecord, b.Height), b.hash[:]...)
+	return j.keyOf(wire.BlockName{Height: b.Height, Hash: b.hash})
+}
+
+func (j *journal) keyOf(name wire.BlockName) []byte {
+	return append(j.keyAt(blockRecord, name.Height), name.Hash[:]...)
 }
 
 func (j *journal) between(record byte, first, end uint64) kv.Range {
@@ -79,9 +84,12 @@ func Remember(cohort wire.Hash, blank bool) kv.Change {
 
 // WasBlank reads back whether a cohort's holder is blank.
 func WasBlank(disk kv.Reader, cohort wire.Hash) bool {
-	var safety wire.Safety
-	kv.MustParse(disk.Get((&journal{cohort: cohort}).key(safetyRecord)), &safety)
-	return safety.Blank
+	return (&journal{cohort: cohort}).promises(disk).Blank
+}
+
+func (j *journal) promises(disk kv.Reader) (promises wire.Safety) {
+	kv.MustParse(disk.Get(j.key(safetyRecord)), &promises)
+	return promises
 }
 
 // Install is the record of a holder whose data has been copied at base. Blocks up to there are
@@ -103,11 +111,9 @@ func Records(cohort wire.Hash) kv.Range {
 
 func (r *Replica) load() {
 	var base wire.Base
-	r.journal = journal{cohort: r.cohort.ID}
 	kv.MustParse(r.Disk.Get(r.journal.key(baseRecord)), &base)
-	kv.MustParse(r.Disk.Get(r.journal.key(safetyRecord)), &r.safety)
 	r.root = rootAt(base)
-	r.term = max(r.safety.Voted.Term, roundOf(r.safety.High).Term, r.promised())
+	r.term = max(r.safety.Promises().Voted.Term, safety.RoundOf(r.safety.High()).Term, r.safety.Promised())
 	r.replay()
 	r.journal.segmentHeight = r.root.Height
 	r.commit = r.journal.certAt(r.Disk, r.root.Height)
@@ -130,8 +136,8 @@ func (r *Replica) replay() {
 			r.Disk.Write([]kv.Change{{Key: record.Key}})
 			continue
 		}
-		last := r.execute(&b, hashBlock(&b), parent)
-		r.pending = append(r.pending, last)
+		last := r.execute(safety.HashBlock(&b), parent)
+		last.size, r.pending = len(record.Value), append(r.pending, last)
 		if bytes.Equal(last.hash[:], mark) {
 			for _, committed := range r.uncommitted(last) {
 				r.makeRoot(committed, nil, false)
@@ -150,8 +156,14 @@ func (j *journal) certAt(disk kv.Reader, height uint64) *wire.Cert {
 	return cert
 }
 
-func (r *Replica) saveSafety() {
-	r.Disk.WriteAhead([]kv.Change{r.journal.put(safetyRecord, &r.safety)})
+// promiseStore is the disk as package safety sees it.
+type promiseStore struct {
+	*kv.Lazy
+	journal *journal
+}
+
+func (s promiseStore) Save(promises *wire.Safety) {
+	s.WriteAhead([]kv.Change{s.journal.put(safetyRecord, promises)})
 }
 
 // Prune starts a new segment and drops those before the last. Calling it now and then bounds how
@@ -173,38 +185,4 @@ func (r *Replica) Prune() {
 func (j *journal) segmentFull(last *block, now time.Duration) bool {
 	return j.segmentBytes > segmentBytes || last.Height-j.segmentHeight > segmentBlocks ||
 		now-j.segmentBegan > burstLife && uint64(j.earlierBytes+j.segmentBytes) > max(burstBytes, last.Tally.Bytes/burstDivisor)
-}
-
-const (
-	// chainBytes is where a chain stops growing, if a certificate can end it there.
-	chainBytes    = 2 << 20
-	maxChainBytes = wire.MaxMessageBytes - 64<<10
-)
-
-// committedChain reads the blocks above one height and up to another, as far as fits.
-func (j *journal) committedChain(disk kv.Reader, above, last uint64) *wire.Chain {
-	chain := &wire.Chain{Cohort: j.cohort}
-	var blocks []wire.Block
-	size := 0
-	disk.Scan(j.between(blockRecord, above+1, last+1), func(_, value []byte) bool {
-		var b wire.Block
-		kv.MustParse(value, &b)
-		if size += len(value); size > maxChainBytes || b.Height != above+1+uint64(len(blocks)) {
-			return false
-		}
-		blocks = append(blocks, b)
-		if cert := j.certAt(disk, b.Height); cert != nil {
-			chain.Blocks, chain.Commit = blocks, cert
-		}
-		return chain.Commit == nil || size < chainBytes && len(blocks) < segmentBlocks/4
-	})
-	chain.Pruned = len(chain.Blocks) == 0
-	chain.More = !chain.Pruned && above+uint64(len(chain.Blocks)) < last
-	return chain
-}
-
-// Archived answers a Fetch for an ended epoch whose records are still on the disk.
-func Archived(disk kv.Reader, fetch *wire.Fetch) *wire.Chain {
-	j := journal{cohort: fetch.Cohort}
-	return j.committedChain(disk, min(fetch.Height, math.MaxUint64-2), math.MaxUint64-1)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -107,7 +108,7 @@ func (r *Replica) advance() {
 	if !r.Leading() {
 		return
 	}
-	l, tip := r.lead, r.certified(r.safety.High)
+	l, tip := r.lead, r.certified(r.safety.High())
 	if tip == nil {
 		r.CatchUp()
 		l.wake.Within(r.patience())
@@ -119,8 +120,8 @@ func (r *Replica) advance() {
 	if l.flight == nil {
 		if b := r.build(tip); b != nil {
 			r.propose(b)
-		} else if l.announced != r.safety.High {
-			l.announced = r.safety.High
+		} else if l.announced != r.safety.High() {
+			l.announced = r.safety.High()
 			r.sendToVoters(&wire.Chain{Cohort: r.cohort.ID, High: l.announced}, r.absent())
 		}
 	}
@@ -146,7 +147,7 @@ func (r *Replica) build(tip *block) *block {
 		record.Next, _ = r.successors(drafts, record, tip) // placement proposes again if it fails
 	}
 	// An epoch's first block stays empty: voters that have yet to hear of the epoch keep only small messages.
-	if tip.next == nil && record.Next == nil && tip.hash != r.cohort.ID && l.pool.Len() > 0 {
+	if tip.next == nil && record.Next == nil && tip.hash != r.cohort.ID && l.pool.Len() > 0 && !r.piledUp(tip) {
 		record.Full = r.Owner.Full(r)
 		record.Entries, b.Effect = l.pool.Fill(b.layer, r.contextOf(b), r.Host.Elapsed(), l.reads.behindIntents())
 		if txn.Thin(record.Entries); len(record.Entries) == 0 {
@@ -157,7 +158,7 @@ func (r *Replica) build(tip *block) *block {
 	if len(record.Entries)+len(record.Next) == 0 && !r.needsBlock(tip) {
 		return nil
 	}
-	b.seal(hashBlock(record))
+	b.seal(safety.HashBlock(record))
 	return b
 }
 
@@ -175,9 +176,14 @@ func (r *Replica) needsBlock(tip *block) bool {
 
 func (r *Replica) propose(b *block) {
 	l := r.lead
-	p := &wire.Proposal{Cohort: r.cohort.ID, Block: *b.Block, Parent: r.safety.High}
+	p := &wire.Proposal{Cohort: r.cohort.ID, Block: *b.Block, Parent: r.safety.High()}
 	if b.Round.Step == 0 {
 		p.Term = l.proof
+	}
+	justified, err := r.safety.Justify(p.Parent, []safety.Block{b.hashed}, p.Term)
+	if err != nil {
+		r.Log.Error("built a block that no voter may sign", "arc", r.cohort.Arc.Arc, "why", err)
+		return
 	}
 	p.Lineages = r.lineagesFor(b.Entries, l.lineages)
 	r.keep(b)
@@ -186,12 +192,12 @@ func (r *Replica) propose(b *block) {
 	size := r.sendProposal(p)
 
 	l.pool.proposed(b)
-	l.flight = &flight{proposal: p, vote: r.voteFor(b), size: min(size, b.size), sent: r.Host.Elapsed()}
+	l.flight = &flight{proposal: p, vote: justified.Statement(b.parent.outcome()), size: min(size, b.size), sent: r.Host.Elapsed()}
 	l.flight.digest = r.Trust.Digest(lineage.PurposeVote, &l.flight.vote)
 	l.retries = 0
 	l.retry.Clear()
 	r.awaitVoters()
-	r.vote(b)
+	r.vote(b, justified)
 	r.renewIfOutvoted()
 }
 
@@ -218,7 +224,12 @@ func (r *Replica) onBallot(seat int, ballot *wire.Ballot) {
 	}
 	f := l.flight
 	f.ballots.add(r, seat, f.digest, ballot.Signature)
-	quorum, ok := f.ballots.quorum(r, allSeats, r.cohort.Quorum())
+	var cert safety.Cert
+	quorum, ok := f.ballots.quorum(r, allSeats, func(quorum wire.Quorum) bool {
+		checked, err := r.safety.Check(&wire.Cert{Vote: f.vote, Quorum: quorum})
+		cert = checked
+		return err == nil
+	})
 	if !ok {
 		return
 	}
@@ -226,7 +237,7 @@ func (r *Replica) onBallot(seat int, ballot *wire.Ballot) {
 	r.paceBlocks(f)
 	l.flight = nil
 	l.retry.Clear()
-	r.absorb(r.self, &wire.Cert{Vote: f.vote, Quorum: quorum})
+	r.absorb(r.self, cert)
 	if r.lead == l {
 		r.advance()
 	}
@@ -246,7 +257,7 @@ func (r *Replica) awaitVoters() {
 func (r *Replica) retryLead() {
 	switch l := r.lead; {
 	case !l.open:
-		r.sendToVoters(r.safety.End, l.timeouts.heard)
+		r.sendToVoters(r.safety.Promises().End, l.timeouts.heard)
 	case l.flight != nil:
 		if l.flight.reminded = ^l.flight.ballots.heard; l.flight.proposal.Block.Msgsize() > largeBytes {
 			r.sendToVoters(&wire.Reminder{Cohort: r.cohort.ID, Round: l.flight.vote.Round}, l.flight.ballots.heard)

@@ -145,19 +145,11 @@ func (r *Replica) absent() (seats uint64) {
 	return seats
 }
 
-// sendAfterSync signs only once everything written so far is durable.
-func (r *Replica) sendAfterSync(to wire.Key, sign func() wire.Message) {
-	r.Disk.AfterSync(func() {
-		switch {
-		case r.closed:
-		case to == r.self:
-			r.Receive(to, sign())
-		default:
-			r.send(to, sign())
-		}
-	})
-}
-
-func (r *Replica) sign(purpose string, statement wire.Record) wire.Signature {
-	return r.Signer.Sign(r.Trust.Digest(purpose, statement))
+// deliver is send, but a message to this peer takes effect at once.
+func (r *Replica) deliver(to wire.Key, m wire.Message) {
+	if to == r.self {
+		r.Receive(to, m)
+	} else {
+		r.send(to, m)
+	}
 }

@@ -54,7 +54,7 @@ func (r *Replica) checkCoordinator() {
 	r.noteStrain()
 	t, now, patience := &r.terms, r.Host.Elapsed(), r.patience()
 	overdue := r.reviewDesk(patience)
-	if r.seat < 0 || !r.recovery.done {
+	if r.seat < 0 || !r.safety.Recovered() {
 		return
 	}
 	if r.Coordinator() == r.self && r.lead == nil {
@@ -63,7 +63,7 @@ func (r *Replica) checkCoordinator() {
 		t.alarm.Within(patience / 2)
 		return
 	}
-	if high := r.safety.High; high == nil || high.Vote.Round.Term < r.term {
+	if high := r.safety.High(); high == nil || high.Vote.Round.Term < r.term {
 		if wait := t.began + 2*patience - now; wait > 0 {
 			t.alarm.Within(wait)
 		} else {

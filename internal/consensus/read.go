@@ -1,15 +1,10 @@
 package consensus
 
 import (
-	"github.com/lanternfield/ringcohort/internal/lineage"
-	"github.com/lanternfield/ringcohort/internal/merkle"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
-
-// Reads use no lease and no disk write. A saved write was known as certified by q voters before
-// any later read began, and any two sets of q share an honest voter. That voter either has
-// applied the write or will not sign, so a stale answer cannot collect q signatures.
 
 func heightOf(cert *wire.Cert) uint64 {
 	if cert == nil {
@@ -18,36 +13,41 @@ func heightOf(cert *wire.Cert) uint64 {
 	return cert.Vote.Height
 }
 
-// isFresh is the freshness rule: no certified block that is not yet applied bears on the query.
-func (r *Replica) isFresh(query *wire.Query, certified []*block) bool {
-	for _, b := range certified {
-		if b.next != nil || len(b.Entries) > 0 && txn.Touches(b.layer, r.cohort.Arc.Arc, query) {
-			return false
+// readState is the committed state as package safety sees it.
+func (r *Replica) readState() safety.State {
+	state := safety.State{Applied: wire.BlockName{Height: r.root.Height, Hash: r.root.hash}}
+	if tip := r.certified(r.safety.High()); tip != nil {
+		for _, b := range r.uncommitted(tip) {
+			state.Unapplied = append(state.Unapplied, safety.Unapplied{Block: b.hashed, Touches: func(query *wire.Query) bool {
+				return len(b.Entries) > 0 && txn.Touches(b.layer, r.cohort.Arc.Arc, query)
+			}})
 		}
 	}
-	return true
+	return state
 }
 
-func (r *Replica) readVote(answers []wire.Answer) (wire.ReadVote, merkle.Tree) {
-	leaves := make([]wire.Hash, len(answers))
-	for i := range answers {
-		leaves[i] = answers[i].Hash()
+// ask marks a round's queries. It gives nil for no round, or one that is too long.
+func (r *Replica) ask(round *wire.ReadRound) []safety.Question {
+	if round == nil || len(round.Queries) > maxRoundQueries {
+		return nil
 	}
-	tree := merkle.New(leaves)
-	return wire.ReadVote{Cohort: r.cohort.ID, Answers: tree.Root(), Count: uint32(len(answers))}, tree
+	questions := make([]safety.Question, len(round.Queries))
+	for i := range round.Queries {
+		questions[i] = r.safety.Ask(&round.Queries[i])
+	}
+	return questions
 }
 
 func (r *Replica) onReadRound(from wire.Key, round *wire.ReadRound, decided []wire.Entry) {
-	if ballot := r.signReads(from, round, r.safety.High, decided); ballot != nil {
+	if ballot := r.signReads(from, round, r.ask(round), decided); ballot != nil {
 		r.send(from, ballot)
 	}
 }
 
-// signReads signs the answers in this voter's committed state, if they are fresh as of known,
-// its highest certificate when it first saw the nonces.
-func (r *Replica) signReads(from wire.Key, round *wire.ReadRound, known *wire.Cert, decided []wire.Entry) *wire.ReadBallot {
+// signReads signs the answers in this voter's committed state, if they are fresh.
+func (r *Replica) signReads(from wire.Key, round *wire.ReadRound, questions []safety.Question, decided []wire.Entry) *wire.ReadBallot {
 	switch {
-	case round == nil || !r.recovery.done || len(round.Queries) > maxRoundQueries:
+	case questions == nil || !r.safety.Recovered():
 		return nil
 	case round.Height > r.root.Height:
 		r.lag(from)
@@ -55,26 +55,18 @@ func (r *Replica) signReads(from wire.Key, round *wire.ReadRound, known *wire.Ce
 	case round.Height < r.root.Height:
 		r.sendNews(from)
 	}
-	var certified []*block
-	if heightOf(known) > r.root.Height {
-		tip := r.certified(known)
-		if tip == nil {
+	answers, size, view := make([]wire.Answer, len(questions)), 0, r.view(decided)
+	for i, question := range questions {
+		answer, ok := view.Answer(question.Query())
+		if !ok || size >= maxRoundBytes {
 			return nil
 		}
-		certified = r.uncommitted(tip)
+		answers[i], size = answer, size+answer.Msgsize()
 	}
-	answers, size, view := make([]wire.Answer, len(round.Queries)), 0, r.view(decided)
-	for i := range round.Queries {
-		query, ok := &round.Queries[i], false
-		if size < maxRoundBytes && r.isFresh(query, certified) {
-			answers[i], ok = view.Answer(query)
-		}
-		if !ok {
-			return nil
-		}
-		size += answers[i].Msgsize()
+	signed, err := r.safety.SignReads(r.readState(), questions, answers)
+	if err != nil {
+		return nil
 	}
-	vote, _ := r.readVote(answers)
-	r.doubtful = r.doubtful || round.Height == r.root.Height && vote.Answers != round.Answers
-	return &wire.ReadBallot{Cohort: r.cohort.ID, ID: round.ID, Signature: r.sign(lineage.PurposeRead, &vote)}
+	r.doubtful = r.doubtful || round.Height == r.root.Height && signed.Vote.Answers != round.Answers
+	return &wire.ReadBallot{Cohort: r.cohort.ID, ID: round.ID, Signature: signed.Signature}
 }

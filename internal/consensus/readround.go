@@ -7,12 +7,13 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/merkle"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // A coordinator, or a voter that stands in, gathers reads into rounds and collects the signatures.
-// What a voter may sign is in read.go.
+// What a voter may sign is for package safety.
 
 const (
 	// Each round costs every voter a signature and two messages. So while another round or a block
@@ -33,11 +34,9 @@ const (
 )
 
 type waitingRead struct {
-	query  *wire.Query
+	safety.Question
 	client host.Addr
 	since  time.Duration
-	// known is the height of the highest certified block when the nonce arrived.
-	known uint64
 	// intentAt counts the commits and resolutions that had come when an intent last stood in the way.
 	intentAt uint64
 	// large is set if its answer was found to need room in the window.
@@ -71,7 +70,7 @@ type reads struct {
 func (s *reads) behindIntents() (queries []*wire.Query) {
 	for _, read := range s.waiting {
 		if read.intentAt != 0 {
-			queries = append(queries, read.query)
+			queries = append(queries, read.Query())
 		}
 	}
 	return queries
@@ -110,7 +109,7 @@ func (r *Replica) Read(from host.Sender, read *wire.Read) bool {
 			err = errOverloaded
 		}
 		if err == nil {
-			l.reads.waiting = append(l.reads.waiting, waitingRead{query: query, client: from.Addr, since: now, known: heightOf(r.safety.High)})
+			l.reads.waiting = append(l.reads.waiting, waitingRead{Question: r.safety.Ask(query), client: from.Addr, since: now})
 		} else if read.Cohort == r.cohort.ID {
 			r.refuse(from.Addr, []wire.Hash{query.Hash()}, err)
 		}
@@ -166,14 +165,13 @@ func (r *Replica) takeReads(view *txn.View) *wire.ReadRound {
 	if len(s.waiting) == 0 || len(s.rounds) >= maxReadRounds {
 		return nil
 	}
-	pending := r.uncommitted(r.certified(r.safety.High))
+	state := r.readState()
 	round := &readRound{sent: now}
 	s.waiting = slices.DeleteFunc(s.waiting, func(read waitingRead) bool { return now-read.since > readLife })
 	still, news := s.waiting[:0], 1+r.root.Height+r.desk.resolutions
 	for _, read := range s.waiting {
-		known := max(read.known, heightOf(l.announced), r.root.Height) - r.root.Height
 		if read.intentAt != news && len(round.reads) < maxRoundQueries && round.size < maxRoundBytes &&
-			r.isFresh(read.query, pending[:min(known, uint64(len(pending)))]) {
+			state.Fresh(read.Query(), max(read.Known(), heightOf(l.announced))) {
 			if r.answer(s, round, view, &read) {
 				continue
 			}
@@ -194,7 +192,7 @@ func (r *Replica) answer(s *reads, round *readRound, view *txn.View, read *waiti
 	if read.large && s.full(round.large) {
 		return false
 	}
-	answer, ok := view.Answer(read.query)
+	answer, ok := view.Answer(read.Query())
 	size := answer.Msgsize()
 	if read.large = ok && size >= largeBytes; !ok || read.large && s.full(round.large) {
 		return false
@@ -202,7 +200,7 @@ func (r *Replica) answer(s *reads, round *readRound, view *txn.View, read *waiti
 	if size >= slowBytes { // not sooner: while a read waits for the window, other voters can help
 		r.Host.Send(read.client, &wire.Coming{Query: answer.Query, Bytes: uint32(size)})
 	}
-	if round.size += size + read.query.Msgsize(); read.large {
+	if round.size += size + read.Query().Msgsize(); read.large {
 		round.large += size
 	}
 	round.reads, round.answers = append(round.reads, *read), append(round.answers, answer)
@@ -211,16 +209,24 @@ func (r *Replica) answer(s *reads, round *readRound, view *txn.View, read *waiti
 
 // openRound signs a round's answers, and gives the message that asks the other voters to.
 func (r *Replica) openRound(s *reads, round *readRound) *wire.ReadRound {
+	questions := make([]safety.Question, len(round.reads))
+	for i, read := range round.reads {
+		questions[i] = read.Question
+	}
+	signed, err := r.safety.SignReads(r.readState(), questions, round.answers)
+	if err != nil {
+		return nil // their clients ask again
+	}
 	round.id = r.Host.Rand().Uint64()
 	ask := &wire.ReadRound{Cohort: r.cohort.ID, ID: round.id, Height: r.root.Height, Queries: make([]wire.Query, len(round.reads))}
 	for i, read := range round.reads {
-		ask.Queries[i] = *read.query
+		ask.Queries[i] = *read.Query()
 	}
-	round.vote, round.tree = r.readVote(round.answers)
+	round.vote, round.tree = signed.Vote, signed.Tree
 	round.digest = r.Trust.Digest(lineage.PurposeRead, &round.vote)
 	ask.Answers = round.vote.Answers
 	s.rounds, s.sent, s.lastLarge = append(s.rounds, round), round.sent, round.large > 0
-	r.send(r.self, &wire.ReadBallot{Cohort: r.cohort.ID, ID: round.id, Signature: r.Signer.Sign(round.digest)})
+	r.send(r.self, &wire.ReadBallot{Cohort: r.cohort.ID, ID: round.id, Signature: signed.Signature})
 	return ask
 }
 
@@ -235,7 +241,7 @@ func (r *Replica) onReadBallot(seat int, ballot *wire.ReadBallot) {
 	}
 	round := s.rounds[i]
 	round.ballots.add(r, seat, round.digest, ballot.Signature)
-	quorum, ok := round.ballots.quorum(r, allSeats, r.cohort.Quorum())
+	quorum, ok := round.ballots.verified(r, allSeats)
 	if !ok {
 		r.doubtIfOutvoted(&round.ballots)
 		return

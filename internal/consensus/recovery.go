@@ -5,64 +5,40 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// The restart rule. A peer cannot tell that its disk is old, so after every start it asks a
-// super-majority where the arc stands, catches up, and sits out the rounds in which it might
-// have voted already: the two after the highest certificate that anyone knows.
+// After every start a holder probes the voters until package safety lets it sign again.
 
 const (
-	purposeStanding = "standing"
-	maxProbeGap     = 2 * time.Second
-	spreaders       = 2
+	maxProbeGap = 2 * time.Second
+	spreaders   = 2
 )
 
 type recovery struct {
 	alarm *host.Alarm
-	nonce wire.ID
 	tries int
-	// heard has a bit for each voter that answered the nonce.
-	heard uint64
 	// enough is set once a super-majority has answered and the rest have had their chance.
-	enough, done bool
-	// high and height are the most that anyone reported.
-	high   wire.Round
-	height uint64
-	floor  wire.Round
+	enough bool
 }
 
-func (c *recovery) answered() int { return bits.OnesCount64(c.heard) }
+func (r *Replica) answered() int { return bits.OnesCount64(r.safety.Heard()) }
 
-func (r *Replica) beginRecovery() {
-	c := &r.recovery
-	c.nonce, c.height = host.NewID(r.Host), r.root.Height
-	if r.seat >= 0 && !r.safety.Blank {
-		c.heard = 1 << r.seat
-		c.hear(r.safety.High)
-	}
-	c.alarm.Within(0)
-}
-
-func (c *recovery) hear(cert *wire.Cert) {
-	if roundOf(cert).After(c.high) {
-		c.high = cert.Vote.Round
-	}
-	if cert != nil {
-		c.height = max(c.height, cert.Vote.Height)
-	}
-}
+func (r *Replica) beginRecovery() { r.recovery.alarm.Within(0) }
 
 func (r *Replica) continueRecovery() {
 	c := &r.recovery
-	if c.answered() >= r.cohort.Quorum() {
+	if r.answered() >= r.cohort.Quorum() {
 		c.enough = true
 		r.finishRecovery()
+	}
+	// More answers are needed after enough if one of those named a block that never came.
+	if r.safety.Recovered() || c.enough && r.expectsBlock() {
 		return
 	}
-	probe := &wire.Probe{Cohort: r.cohort.ID, Asker: r.self, Nonce: c.nonce}
-	r.sendToVoters(probe, c.heard)
+	probe := new(r.safety.Probe())
+	r.sendToVoters(probe, r.safety.Heard())
 	if len(r.cohort.Coordinators()) < len(r.cohort.Voters) {
 		spread := *probe
 		spread.Spread = true
@@ -90,11 +66,10 @@ func (r *Replica) onProbe(from wire.Key, probe *wire.Probe) {
 			}
 		}
 	}
-	if r.safety.Blank {
+	standing := r.safety.Answer(plain)
+	if standing == nil {
 		return
 	}
-	standing := &wire.Standing{Probe: plain, Voter: r.self, High: r.safety.High, End: r.safety.End}
-	standing.Signature = r.sign(purposeStanding, standing)
 	r.send(from, standing)
 	// The asker has just started, so this peer's own probe may have found it down.
 	if c := &r.recovery; !c.enough && from == probe.Asker && c.tries > 1 {
@@ -108,49 +83,33 @@ func (r *Replica) onStanding(from wire.Key, standing *wire.Standing) {
 		r.send(standing.Probe.Asker, standing)
 		return
 	}
-	if seat < 0 || c.enough || c.done || standing.Probe.Nonce != c.nonce || c.heard&(1<<seat) != 0 {
+	highest, err := r.safety.Hear(standing)
+	if err != nil {
 		return
 	}
-	unsigned := *standing
-	unsigned.Signature = wire.Signature{}
-	claim := identity.Claim{Key: standing.Voter, Digest: r.Trust.Digest(purposeStanding, &unsigned), Signature: standing.Signature}
-	if !r.Trust.Verify(claim) {
-		return
-	}
-	if high := standing.High; roundOf(high).After(c.high) {
-		if r.cohort.CheckCert(r.Trust, high) != nil {
-			return
-		}
-		c.hear(high)
-		r.absorb(from, high)
+	if highest.Record() != nil {
+		r.absorb(from, highest)
 	}
 	if end := standing.End; !r.closed && end != nil && end.Term > r.term {
 		r.onTermEnd(from, end)
 	}
-	c.heard |= 1 << seat
-	if c.answered() == r.cohort.Quorum() {
+	if r.answered() == r.cohort.Quorum() {
 		c.alarm.Clear()
 		c.alarm.Within(20*time.Millisecond + r.quorumRTT()/2)
 	}
-	if c.answered() == len(r.cohort.Voters) {
+	if c.enough || r.answered() == len(r.cohort.Voters) {
 		c.alarm.Within(0)
 	}
 }
 
+// finishRecovery waits for the highest block reported while it may yet come, since more than f
+// disks may be old at once.
 func (r *Replica) finishRecovery() {
-	c := &r.recovery
-	if r.closed || c.done || !c.enough || c.high.After(roundOf(r.safety.High)) {
+	awaited := r.safety.Reported().After(safety.RoundOf(r.safety.High())) && r.behind()
+	if r.closed || r.safety.Recovered() || !r.recovery.enough || awaited || !r.safety.Recover() {
 		return
 	}
-	c.done = true
-	c.floor = wire.Round{Term: c.high.Term, Step: c.high.Step + 2}
-	if term := r.promised(); term > c.high.Term {
-		c.floor = wire.Round{Term: term, Step: 1}
-	}
-	r.safety.Blank = false
-	r.saveSafety()
-	r.Disk.AfterSync(func() {})
-	r.abstain(roundOf(r.safety.High).Next())
+	r.abstain(safety.RoundOf(r.safety.High()).Next())
 	r.reconsider()
 	r.terms.began = r.Host.Elapsed()
 	r.terms.alarm.Within(0)
@@ -163,7 +122,7 @@ func (r *Replica) finishRecovery() {
 // abstain reports whether a round is one to sit out, and if so tells the coordinator, which
 // uses such rounds up at once so that the next write does not meet them.
 func (r *Replica) abstain(round wire.Round) bool {
-	floor := r.recovery.floor
+	floor := r.safety.Floor()
 	if r.seat < 0 || round.After(floor) {
 		return false
 	}
@@ -176,11 +135,7 @@ func (r *Replica) onAbstain(seat int, abstain *wire.Abstain) {
 	if l == nil || floor.Term != r.term || !floor.After(l.floors[seat]) {
 		return
 	}
-	limit := wire.Round{Term: r.term, Step: 1}
-	if high := roundOf(r.safety.High); high.Term == r.term {
-		limit.Step = high.Step + 2
-	}
-	if floor.After(limit) {
+	if floor.After(safety.Floor(r.term, safety.RoundOf(r.safety.High()))) {
 		return
 	}
 	l.floors[seat] = floor

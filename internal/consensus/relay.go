@@ -138,7 +138,7 @@ func (r *Replica) reviewDesk(patience time.Duration) (overdue bool) {
 	if len(d.queue) > 0 {
 		r.terms.alarm.Within(patience / 4)
 	}
-	return overdue && !r.behind()
+	return overdue && !r.expectsBlock()
 }
 
 // abandoned reports whether a large entry is past its deadline, and not worth another sending.

@@ -2,13 +2,8 @@
 //
 // It is two-chain HotStuff (Jolteon) with rounds grouped into terms, each under one coordinator.
 // A timeout gives up all the rest of a term, so rounds are used only by blocks, and an idle arc
-// needs no timer. Safety rests on four rules, none of which involves a clock:
-//
-//   - A voter signs at most one block in a round, in rising rounds, after syncing it (vote.go).
-//   - A block directly follows its certified parent, or begins a term and extends the highest
-//     certificate in a super-majority's timeouts (vote.go, term.go).
-//   - A block is committed by a certificate on a child in the very next round (tree.go).
-//   - A voter signs a read only if no certified block that it has not applied touches it (read.go).
+// needs no timer. A block is committed by a certificate on a child in the very next round.
+// Package safety decides what may be signed, and this one what is worth trying.
 package consensus
 
 import (
@@ -21,6 +16,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/parcel"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -31,6 +27,8 @@ type Owner interface {
 	// Full tells a coordinator that the arc has no room, and AllowsFull lets a voter agree.
 	Full(r *Replica) bool
 	AllowsFull(r *Replica) bool
+	// Admits reports whether a peer may be given a cohort's blocks.
+	Admits(cohort *lineage.Cohort, peer wire.Key) bool
 	// Pinned is the height above which blocks must be kept for a copy under way.
 	Pinned(cohort wire.Hash) (uint64, bool)
 	// Committed follows each block of the epoch.
@@ -72,7 +70,7 @@ type Replica struct {
 	doubtful bool
 
 	journal journal
-	safety  wire.Safety
+	safety  *safety.Voter
 	term    uint64
 
 	root    *block
@@ -102,23 +100,21 @@ type Replica struct {
 // Open resumes the replica that Begin or Install left on the disk. It does not vote until a
 // super-majority has told it where the arc stands.
 func Open(env *Env, cohort *lineage.Proved) *Replica {
-	r := open(env, cohort)
+	r := open(env, cohort, safety.Open)
 	r.beginRecovery()
 	return r
 }
 
 // Succeed opens the replica for an epoch that directly follows the one that r has just ended.
 func (r *Replica) Succeed(cohort *lineage.Proved) *Replica {
-	next := open(r.Env, cohort)
+	next := open(r.Env, cohort, r.safety.Succeed)
 	next.inheritRoll(r)
 	next.inheritHeavy(r)
 	next.relief.wearySince = r.relief.wearySince
-	// An epoch whose last block came after this process recovered can hold no forgotten votes.
-	if !r.recovery.done || cohort.Start.Height <= r.recovery.height {
+	if !next.safety.Recovered() {
 		next.beginRecovery()
 		return next
 	}
-	next.recovery.done = true
 	next.enterTerm(0)
 	if next.lead != nil {
 		next.lead.open = true
@@ -127,12 +123,14 @@ func (r *Replica) Succeed(cohort *lineage.Proved) *Replica {
 	return next
 }
 
-func open(env *Env, cohort *lineage.Proved) *Replica {
-	r := &Replica{Env: env, cohort: cohort, self: env.Signer.Key(), heavy: heavyApps{}}
-	r.seat = cohort.Seat(r.self)
-	if r.halt.on = halted(env.Disk, cohort); r.halt.on {
-		r.seat = -1
-	}
+func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safety.Voter) *Replica {
+	r := &Replica{Env: env, cohort: cohort, self: env.Signer.Key(), heavy: heavyApps{}, journal: journal{cohort: cohort.ID}}
+	r.halt.on = halted(env.Disk, cohort)
+	r.safety = openVoter(safety.Config{
+		Trust: env.Trust, Signer: env.Signer, Cohort: cohort.Cohort, Store: promiseStore{env.Disk, &r.journal},
+		Promises: r.journal.promises(env.Disk), Nonce: host.NewID(env.Host), Halted: r.halt.on,
+	})
+	r.seat = r.safety.Seat()
 	r.terms.alarm = host.NewAlarm(env.Host, r.checkCoordinator)
 	r.catchUp.alarm = host.NewAlarm(env.Host, r.retryFetch)
 	r.recovery.alarm = host.NewAlarm(env.Host, r.continueRecovery)
@@ -143,6 +141,7 @@ func open(env *Env, cohort *lineage.Proved) *Replica {
 // Close stops the replica, and leaves its records on the disk.
 func (r *Replica) Close() {
 	r.closed = true
+	r.safety.Close()
 	r.terms.alarm.Close()
 	r.catchUp.alarm.Close()
 	r.recovery.alarm.Close()
@@ -162,18 +161,18 @@ func (r *Replica) Term() uint64 { return r.term }
 func (r *Replica) Coordinator() wire.Key { return r.cohort.Coordinator(r.term) }
 
 // Current reports whether the replica has recovered and knows of no block that it lacks.
-func (r *Replica) Current() bool { return r.recovery.done && !r.behind() }
+func (r *Replica) Current() bool { return r.safety.Recovered() && !r.behind() }
 
-// Leading reports whether the replica is coordinating.
-func (r *Replica) Leading() bool { return r.lead != nil && r.lead.open && r.Current() }
+// Leading reports whether the replica is coordinating. It waits for no block that the timeouts did not report.
+func (r *Replica) Leading() bool { return r.lead != nil && r.lead.open && r.safety.Recovered() }
 
 // Blank reports whether the replica still knows nothing of votes that it may once have cast.
-func (r *Replica) Blank() bool { return r.safety.Blank }
+func (r *Replica) Blank() bool { return r.safety.Promises().Blank }
 
 // Reachable counts the voters that may be up, this one included.
 func (r *Replica) Reachable() int {
-	if !r.recovery.done {
-		return r.recovery.answered()
+	if !r.safety.Recovered() {
+		return r.answered()
 	}
 	count := 0
 	for _, voter := range r.cohort.Voters {
@@ -207,10 +206,3 @@ func (r *Replica) PeerChanged(id wire.Key) {
 func (r *Replica) ringTime() wire.Time { return max(wire.TimeOf(r.Host.Now()), r.root.Time) }
 
 func (r *Replica) down(id wire.Key) bool { return id != r.self && r.Peers.Down(id) }
-
-func roundOf(cert *wire.Cert) wire.Round {
-	if cert == nil {
-		return wire.Round{}
-	}
-	return cert.Vote.Round
-}

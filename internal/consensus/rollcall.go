@@ -66,7 +66,7 @@ func (r *Replica) inheritRoll(last *Replica) {
 func (r *Replica) callRoll() {
 	signed, owed := r.roll.signed, r.roll.owed
 	r.roll.signed, r.roll.forgers, r.roll.owed = 0, 0, nil
-	if !r.Leading() || r.safety.High == nil {
+	if !r.Leading() || r.safety.High() == nil {
 		return
 	}
 	for seat, voter := range r.cohort.Voters {
@@ -78,7 +78,7 @@ func (r *Replica) callRoll() {
 		case *s == nil && signed == 0:
 			continue
 		case *s == nil:
-			*s = &summons{Summons: &wire.Summons{Cert: *r.safety.High}, tries: owed[seat]}
+			*s = &summons{Summons: &wire.Summons{Cert: *r.safety.High()}, tries: owed[seat]}
 		}
 		r.send(voter.ID, (*s).Summons)
 		if (*s).tries++; (*s).tries > chargeAfter {
@@ -91,18 +91,14 @@ func (r *Replica) callRoll() {
 // onSummons signs a vote that a super-majority has signed already, which binds this voter to
 // nothing new, once it has stored that block or a later one.
 func (r *Replica) onSummons(from wire.Key, m *wire.Summons) {
-	vote := &m.Cert.Vote
-	if r.cohort.CheckCert(r.Trust, &m.Cert) != nil {
+	cert, err := r.safety.Check(&m.Cert)
+	if err != nil {
 		return
 	}
-	if r.isNews(&m.Cert) {
-		r.absorb(from, &m.Cert)
+	if r.isNews(cert.Record()) {
+		r.absorb(from, cert)
 	}
-	if !r.closed && r.recovery.done && !vote.Round.After(roundOf(r.safety.High)) {
-		r.sendAfterSync(from, func() wire.Message {
-			return &wire.Ballot{Cohort: vote.Cohort, Round: vote.Round, Signature: r.sign(lineage.PurposeVote, vote)}
-		})
-	}
+	_ = r.safety.Countersign(cert, func(ballot *wire.Ballot) { r.deliver(from, ballot) }) // it is summoned again
 }
 
 func (r *Replica) answerSummons(seat int, ballot *wire.Ballot) {
@@ -118,7 +114,7 @@ func (r *Replica) answerSummons(seat int, ballot *wire.Ballot) {
 
 func (r *Replica) onCharge(from wire.Key, m *wire.Charge) {
 	seat := r.cohort.Seat(m.Accused)
-	if from != r.Coordinator() || seat < 0 || seat == r.seat || !r.Current() || r.safety.High == nil {
+	if from != r.Coordinator() || seat < 0 || seat == r.seat || !r.Current() || r.safety.High() == nil {
 		return
 	}
 	// Two voters that only dial out cannot reach each other, and that is the fault of neither.
@@ -126,7 +122,7 @@ func (r *Replica) onCharge(from wire.Key, m *wire.Charge) {
 	if *slot != nil && (*slot).own || !r.cohort.Voters[seat].Public && !r.cohort.Voters[r.seat].Public {
 		return
 	}
-	s := &summons{Summons: &wire.Summons{Cert: *r.safety.High}, own: true}
+	s := &summons{Summons: &wire.Summons{Cert: *r.safety.High()}, own: true}
 	*slot = s
 	var try func()
 	try = func() {

@@ -43,7 +43,7 @@ func (r *Replica) queueForStandbys(b *block) {
 
 func (r *Replica) feedStandbys() {
 	feed := &r.lead.standbys
-	chain := &wire.Chain{Cohort: r.cohort.ID, Commit: r.commit, High: r.safety.High}
+	chain := &wire.Chain{Cohort: r.cohort.ID, Commit: r.commit, High: r.safety.High()}
 	if tip := r.certified(chain.High); tip != nil {
 		ahead := r.uncommitted(tip)
 		for _, b := range ahead {

@@ -27,7 +27,7 @@ func (r *Replica) standIn(from host.Sender, read *wire.Read) {
 	idle := len(s.waiting) == 0
 	for i := 0; r.seat >= 0 && i < len(read.Queries) && len(s.waiting) < standInReads; i++ {
 		if query := &read.Queries[i]; txn.AdmitQuery(from.Grant, r.cohort.Arc.Arc, query) == nil {
-			s.waiting = append(s.waiting, waitingRead{query: query, client: from.Addr})
+			s.waiting = append(s.waiting, waitingRead{Question: r.safety.Ask(query), client: from.Addr})
 		}
 	}
 	if idle && len(s.waiting) > 0 {
@@ -42,21 +42,25 @@ func (r *Replica) standIn(from host.Sender, read *wire.Read) {
 // sendStandIns drops what cannot be answered just now, which its client will send again.
 func (r *Replica) sendStandIns() {
 	s, now := &r.standIns, r.Host.Elapsed()
-	waiting, tip := s.waiting, r.certified(r.safety.High)
+	waiting, tip := s.waiting, r.certified(r.safety.High())
 	s.waiting, s.sent = nil, now
 	if r.closed || !r.Current() || tip == nil || len(s.rounds) >= standInRounds || r.Out() {
 		return
 	}
-	certified, round, view := r.uncommitted(tip), &readRound{sent: now}, r.view(nil)
+	state, round, view := r.readState(), &readRound{sent: now}, r.view(nil)
 	for _, read := range waiting {
-		if round.size < standInBytes && r.isFresh(read.query, certified) {
+		if round.size < standInBytes && state.Fresh(read.Query(), heightOf(r.safety.High())) {
 			r.answer(s, round, view, &read)
 		}
 	}
 	if len(round.reads) == 0 {
 		return
 	}
-	r.sendToVoters(r.openRound(s, round), r.absent())
+	ask := r.openRound(s, round)
+	if ask == nil {
+		return
+	}
+	r.sendToVoters(ask, r.absent())
 	r.Host.After(r.patience(), func() {
 		s.rounds = slices.DeleteFunc(s.rounds, func(other *readRound) bool { return other == round })
 	})

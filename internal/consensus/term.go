@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -15,9 +16,6 @@ import (
 // obliges every voter to time out, so no voter ever leaves a term alone.
 
 const (
-	purposeComplaint = "complaint"
-	purposeTimeout   = "timeout"
-
 	// complaintLife stops stray complaints from adding up over a long term.
 	complaintLife = 5 * time.Second
 	// passGap bounds how often a coordinator can make voters change term.
@@ -61,13 +59,6 @@ type grievance struct {
 	at time.Duration
 }
 
-func (r *Replica) promised() uint64 {
-	if r.safety.End == nil {
-		return 0
-	}
-	return r.safety.End.Term
-}
-
 func (r *Replica) enterTerm(term uint64) {
 	t, now, before := &r.terms, r.Host.Elapsed(), r.Coordinator()
 	complained := t.attempts > 0
@@ -80,7 +71,7 @@ func (r *Replica) enterTerm(term uint64) {
 	}
 	r.term, t.began, t.attempts, t.distrust = term, now, 0, false
 	r.stepDown()
-	if r.Coordinator() == r.self && r.seat >= 0 && term == r.promised() {
+	if r.Coordinator() == r.self && r.seat >= 0 && term == r.safety.Promised() {
 		r.takeLead()
 	}
 	r.resubmit(before != r.Coordinator(), complained)
@@ -88,14 +79,7 @@ func (r *Replica) enterTerm(term uint64) {
 	r.Owner.Moved(r)
 }
 
-func (r *Replica) termDigest(purpose string, term uint64, high wire.Round) wire.Hash {
-	return r.Trust.Digest(purpose, &wire.TermVote{Cohort: r.cohort.ID, Term: term, High: high})
-}
-
-func (r *Replica) complain(term uint64) {
-	signature := r.Signer.Sign(r.termDigest(purposeComplaint, term, wire.Round{}))
-	r.send(r.cohort.Coordinator(term), &wire.Complaint{Cohort: r.cohort.ID, Term: term, Signature: signature})
-}
+func (r *Replica) complain(term uint64) { r.send(r.cohort.Coordinator(term), r.safety.Complain(term)) }
 
 // PassTo asks the voters to make one of them coordinator. The present one carries on until
 // they do.
@@ -134,8 +118,8 @@ func (r *Replica) onComplaint(from wire.Key, seat int, complaint *wire.Complaint
 		r.sendNews(from)
 		return
 	}
-	digest := r.termDigest(purposeComplaint, term, wire.Round{})
-	if r.cohort.Coordinator(term) != r.self || r.safety.Blank ||
+	digest := r.safety.ComplaintDigest(term)
+	if r.cohort.Coordinator(term) != r.self || r.Blank() ||
 		!r.Trust.Verify(identity.Claim{Key: from, Digest: digest, Signature: complaint.Signature}) {
 		return
 	}
@@ -155,24 +139,21 @@ func (r *Replica) onComplaint(from wire.Key, seat int, complaint *wire.Complaint
 	}
 }
 
-func (r *Replica) provesEnd(end *wire.TermEnd) bool {
-	digest := r.termDigest(purposeComplaint, end.Term, wire.Round{})
-	return r.cohort.CheckQuorum(r.Trust, &end.Complaints, r.cohort.Faults()+1, func(int) wire.Hash { return digest }) == nil
-}
-
 func (r *Replica) onTermEnd(from wire.Key, end *wire.TermEnd) {
 	switch {
-	case end.Term > r.term && r.provesEnd(end):
+	case end.Term > r.term:
 		r.leaveTerm(end)
-	case end.Term == r.term && end.Term == r.promised() && from == r.Coordinator():
+	case end.Term == r.term && end.Term == r.safety.Promised() && from == r.Coordinator():
 		r.timeOut()
-	case end.Term < r.term && max(r.promised(), roundOf(r.safety.High).Term) > end.Term:
+	case end.Term < r.term && max(r.safety.Promised(), safety.RoundOf(r.safety.High()).Term) > end.Term:
 		r.sendNews(from) // only if it is news, or the same message would go to and fro for ever
 	}
 }
 
 func (r *Replica) leaveTerm(end *wire.TermEnd) {
-	r.safety.End = end
+	if r.safety.Leave(end) != nil {
+		return
+	}
 	r.enterTerm(end.Term)
 	if r.lead != nil {
 		r.sendToVoters(end, 0)
@@ -182,15 +163,8 @@ func (r *Replica) leaveTerm(end *wire.TermEnd) {
 }
 
 func (r *Replica) timeOut() {
-	if r.seat < 0 || r.safety.Blank {
-		return
-	}
-	r.saveSafety()
-	end, high := r.safety.End, r.safety.High
-	r.sendAfterSync(r.Coordinator(), func() wire.Message {
-		signature := r.Signer.Sign(r.termDigest(purposeTimeout, end.Term, roundOf(high)))
-		return &wire.Timeout{End: *end, High: high, Signature: signature}
-	})
+	coordinator := r.Coordinator()
+	r.safety.TimeOut(func(timeout *wire.Timeout) { r.deliver(coordinator, timeout) })
 }
 
 func (r *Replica) onTimeout(from wire.Key, seat int, timeout *wire.Timeout) {
@@ -200,9 +174,9 @@ func (r *Replica) onTimeout(from wire.Key, seat int, timeout *wire.Timeout) {
 	if !r.Observe(from, timeout.High) || r.lead == nil || r.lead.open || timeout.End.Term != r.term {
 		return
 	}
-	if l, high := r.lead, roundOf(timeout.High); l.timeouts.heard&(1<<seat) == 0 {
+	if l, high := r.lead, safety.RoundOf(timeout.High); l.timeouts.heard&(1<<seat) == 0 {
 		l.highs[seat] = high
-		l.timeouts.add(r, seat, r.termDigest(purposeTimeout, r.term, high), timeout.Signature)
+		l.timeouts.add(r, seat, r.safety.TimeoutDigest(r.term, high), timeout.Signature)
 		r.advance()
 	}
 }
@@ -215,11 +189,11 @@ func (r *Replica) openTerm() {
 	}
 	var usable uint64
 	for seat, high := range l.highs {
-		if !high.After(roundOf(r.safety.High)) {
+		if !high.After(safety.RoundOf(r.safety.High())) {
 			usable |= 1 << seat
 		}
 	}
-	quorum, ok := l.timeouts.quorum(r, usable, r.cohort.Quorum())
+	quorum, ok := l.timeouts.verified(r, usable)
 	if !ok {
 		return
 	}
@@ -230,22 +204,11 @@ func (r *Replica) openTerm() {
 	r.Owner.Moved(r)
 }
 
-// provesTerm checks that a super-majority left the earlier terms knowing nothing above parent.
-func (r *Replica) provesTerm(proof *wire.TermProof, term uint64, parent wire.Round) bool {
-	if len(proof.Highs) != len(proof.Timeouts.Signatures) ||
-		slices.ContainsFunc(proof.Highs, func(high wire.Round) bool { return high.After(parent) }) {
-		return false
-	}
-	return r.cohort.CheckQuorum(r.Trust, &proof.Timeouts, r.cohort.Quorum(), func(i int) wire.Hash {
-		return r.termDigest(purposeTimeout, term, proof.Highs[i])
-	}) == nil
-}
-
 // sendNews shows a voter that is in an older term why it has ended.
 func (r *Replica) sendNews(to wire.Key) {
-	if end := r.safety.End; end != nil && end.Term > roundOf(r.safety.High).Term {
+	if end := r.safety.Promises().End; end != nil && end.Term > safety.RoundOf(r.safety.High()).Term {
 		r.send(to, end)
-	} else if r.safety.High != nil {
-		r.send(to, &wire.Chain{Cohort: r.cohort.ID, High: r.safety.High})
+	} else if r.safety.High() != nil {
+		r.send(to, &wire.Chain{Cohort: r.cohort.ID, High: r.safety.High()})
 	}
 }

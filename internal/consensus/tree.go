@@ -6,6 +6,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/merkle"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -14,7 +15,9 @@ import (
 // disk. Each pending block keeps its own changes in a layer over its parent's.
 type block struct {
 	*wire.Block
-	hash   wire.Hash
+	hash wire.Hash
+	// hashed is unset in a root that was read from the disk.
+	hashed safety.Block
 	parent *block
 	layer  *kv.Layer
 	txn.Effect
@@ -24,12 +27,10 @@ type block struct {
 	size int
 }
 
-func hashBlock(b *wire.Block) wire.Hash { return wire.Sum("block", b) }
-
 func rootAt(base wire.Base) *block {
 	return &block{
 		Block: &wire.Block{Round: base.Round, Height: base.Height, Time: base.Time},
-		hash:  base.Block, Effect: txn.Effect{Tally: base.Tally},
+		hash:  base.Block, Effect: txn.Effect{Tally: base.Tally}, tree: merkle.New(nil),
 	}
 }
 
@@ -88,21 +89,21 @@ func (r *Replica) contextOf(b *block) txn.Context {
 
 // execute runs a block that is certified, or that this voter has judged valid. A block without
 // entries changes nothing, so the state that an epoch hands over is fixed before it ends.
-func (r *Replica) execute(record *wire.Block, hash wire.Hash, parent *block) *block {
-	return r.executeHashed(record, hash, txn.Bodies(record.Entries), parent)
+func (r *Replica) execute(hashed safety.Block, parent *block) *block {
+	return r.executeHashed(hashed, txn.Bodies(hashed.Record().Entries), parent)
 }
 
-func (r *Replica) executeHashed(record *wire.Block, hash wire.Hash, bodies []wire.Hash, parent *block) *block {
-	b := r.newBlock(record, parent)
+func (r *Replica) executeHashed(hashed safety.Block, bodies []wire.Hash, parent *block) *block {
+	b := r.newBlock(hashed.Record(), parent)
 	if len(b.Entries) > 0 {
 		b.Effect = txn.ExecuteHashed(b.layer, r.contextOf(b), b.Entries, bodies)
 	}
-	b.seal(hash)
+	b.seal(hashed)
 	return b
 }
 
-func (b *block) seal(hash wire.Hash) {
-	b.hash = hash
+func (b *block) seal(hashed safety.Block) {
+	b.hashed, b.hash = hashed, hashed.Hash()
 	leaves := make([]wire.Hash, len(b.Results))
 	for i := range b.Results {
 		leaves[i] = b.Results[i].Hash()
@@ -123,24 +124,18 @@ func (r *Replica) keep(b *block) {
 	r.Disk.WriteAhead([]kv.Change{{Key: r.journal.blockKey(b), Value: stored}})
 }
 
-// voteFor is the statement that voters sign for a pending block.
-func (r *Replica) voteFor(b *block) wire.Vote {
-	vote := wire.Vote{Cohort: r.cohort.ID, Round: b.Round, Height: b.Height, Block: b.hash}
-	if parent := b.parent; b.Round == parent.Round.Next() && parent.hash != r.cohort.ID {
-		vote.Commit = &wire.Commit{
-			Block: parent.hash, Time: parent.Time, Bytes: parent.Tally.Bytes,
-			Results: parent.tree.Root(), ResultCount: uint32(len(parent.Results)),
-		}
-		for _, cohort := range parent.next {
-			vote.Commit.Next = append(vote.Commit.Next, cohort.ID)
-		}
+// outcome is how running a block came out, as a vote for its child reports it.
+func (b *block) outcome() wire.Commit {
+	commit := wire.Commit{Time: b.Time, Bytes: b.Tally.Bytes, Results: b.tree.Root(), ResultCount: uint32(len(b.Results))}
+	for _, cohort := range b.next {
+		commit.Next = append(commit.Next, cohort.ID)
 	}
-	return vote
+	return commit
 }
 
 // isNews reports whether a certificate would raise the high one or commit more.
 func (r *Replica) isNews(cert *wire.Cert) bool {
-	return cert != nil && (cert.Vote.Round.After(roundOf(r.safety.High)) ||
+	return cert != nil && (cert.Vote.Round.After(safety.RoundOf(r.safety.High())) ||
 		cert.Vote.Commit != nil && cert.Vote.Height > r.root.Height+1)
 }
 
@@ -150,19 +145,21 @@ func (r *Replica) Observe(from wire.Key, cert *wire.Cert) bool {
 	if r.closed || !r.isNews(cert) {
 		return true
 	}
-	if r.cohort.CheckCert(r.Trust, cert) != nil {
+	checked, err := r.safety.Check(cert)
+	if err != nil {
 		return false
 	}
-	r.absorb(from, cert)
+	r.absorb(from, checked)
 	return true
 }
 
 // absorb takes in a true certificate. It may end the epoch, and so close the replica.
-func (r *Replica) absorb(from wire.Key, cert *wire.Cert) {
+func (r *Replica) absorb(from wire.Key, checked safety.Cert) {
+	cert := checked.Record()
 	vote, wasBehind := &cert.Vote, r.behind()
-	if vote.Round.After(roundOf(r.safety.High)) {
+	if vote.Round.After(safety.RoundOf(r.safety.High())) {
 		if r.find(vote.Block) != nil || vote.Height <= r.root.Height {
-			r.safety.High = cert
+			r.safety.Raise(checked)
 			r.noteProgress()
 		} else {
 			r.want(from, cert)

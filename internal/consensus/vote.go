@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -35,13 +35,13 @@ func (r *Replica) onProposal(from wire.Key, p *wire.Proposal) {
 	}
 	// The reads' nonces count as seen before the certificate beside them. Otherwise a key that
 	// is written in every block could never be read.
-	knownBefore := r.safety.High
+	questions := r.ask(p.Reads)
 	r.voting.heard = r.Host.Elapsed()
 	if !r.Observe(from, p.Parent) || r.closed {
 		return
 	}
 	r.consider(from, p)
-	if ballot := r.signReads(from, p.Reads, knownBefore, nil); ballot != nil {
+	if ballot := r.signReads(from, p.Reads, questions, nil); ballot != nil {
 		// It needs no sync, but leaving with the block's ballot saves both ends a packet.
 		r.Disk.AfterSync(func() { r.send(from, ballot) })
 	}
@@ -56,16 +56,22 @@ func (r *Replica) consider(from wire.Key, p *wire.Proposal) {
 	case ballot != nil && ballot.Round == round:
 		r.send(from, ballot)
 		return
-	case !round.After(r.voting.seen) || !round.After(r.safety.Voted):
+	case !round.After(r.voting.seen) || !round.After(r.safety.Promises().Voted):
 		r.abstain(round)
 		return
 	}
 	parent := r.certified(p.Parent)
-	if parent == nil || !r.recovery.done {
+	if parent == nil || !r.safety.Recovered() {
 		r.voting.parked = p
 		return
 	}
-	if !r.justified(p, parent) {
+	// A root that was read from the disk has no results to sign, and the round after it is over.
+	if parent == r.root && p.Parent != nil && round == parent.Round.Next() {
+		return
+	}
+	hashed := safety.HashBlock(&p.Block)
+	justified, err := r.safety.Justify(p.Parent, []safety.Block{hashed}, p.Term)
+	if err != nil {
 		return
 	}
 	if round.Term > r.term {
@@ -81,14 +87,13 @@ func (r *Replica) consider(from wire.Key, p *wire.Proposal) {
 		}
 		return
 	}
-	hash := hashBlock(&p.Block)
-	b := r.find(hash)
+	b := r.find(hashed.Hash())
 	if b == nil {
 		r.shedForks(parent)
-		b = r.executeHashed(&p.Block, hash, bodies, parent)
+		b = r.executeHashed(hashed, bodies, parent)
 		r.keep(b)
 	}
-	r.vote(b)
+	r.vote(b, justified)
 }
 
 func (r *Replica) reconsider() {
@@ -96,25 +101,6 @@ func (r *Replica) reconsider() {
 		r.voting.parked = nil
 		r.consider(r.cohort.Coordinator(p.Block.Round.Term), p)
 	}
-}
-
-// justified is the safety rule: the block follows a certified parent directly, or begins a term
-// from a parent at least as high as any that a super-majority reported on leaving the last.
-func (r *Replica) justified(p *wire.Proposal, parent *block) bool {
-	b := &p.Block
-	if b.Parent != parent.hash || b.Height != parent.Height+1 || !b.Round.After(parent.Round) {
-		return false
-	}
-	// Observe checks only a certificate that is news, so one below the high one is unchecked.
-	if high := r.safety.High; parent != r.root && parent != r.certified(high) &&
-		(parent.Round.After(roundOf(high)) || r.cohort.CheckCert(r.Trust, p.Parent) != nil) {
-		return false
-	}
-	if b.Round == parent.Round.Next() {
-		// The round after a committed block's has no need of another certificate.
-		return parent != r.root || parent.hash == r.cohort.ID
-	}
-	return b.Round.Step == 0 && p.Term != nil && r.provesTerm(p.Term, b.Round.Term, parent.Round)
 }
 
 // admit checks a block's contents, and returns its transactions' hashes.
@@ -140,6 +126,8 @@ func (r *Replica) judge(b *wire.Block, parent *block) error {
 		return errors.New("its time is far behind this peer's clock")
 	case parent.next != nil && len(b.Entries)+len(b.Next) > 0:
 		return errors.New("it follows the end of the epoch and is not empty")
+	case len(b.Entries) > 0 && r.piledUp(parent):
+		return errors.New("it has entries, and too much before it is uncommitted")
 	case b.Full && !r.Owner.AllowsFull(r):
 		return errors.New("it says that the arc is full, without evidence")
 	case b.Msgsize() > maxBlockBytes && len(wire.Bytes(b)) > maxBlockBytes:
@@ -159,18 +147,16 @@ func (r *Replica) learn(lineages []wire.Lineage) {
 	}
 }
 
-// vote signs a block, once the block, its ancestors and the promise are on the disk.
-func (r *Replica) vote(b *block) {
+// vote asks for this voter's signature of a block that has been kept.
+func (r *Replica) vote(b *block, justified safety.Justified) {
 	r.voting.seen = b.Round
-	if r.abstain(b.Round) {
-		return
-	}
-	r.safety.Voted = b.Round
-	r.saveSafety()
-	vote := r.voteFor(b)
-	r.sendAfterSync(r.Coordinator(), func() wire.Message {
+	coordinator := r.Coordinator()
+	err := r.safety.Vote(justified, b.parent.outcome(), func(ballot *wire.Ballot) {
 		r.noteBallot(b)
-		r.voting.ballot = &wire.Ballot{Cohort: vote.Cohort, Round: vote.Round, Signature: r.sign(lineage.PurposeVote, &vote)}
-		return r.voting.ballot
+		r.voting.ballot = ballot
+		r.deliver(coordinator, ballot)
 	})
+	if errors.Is(err, safety.ErrSittingOut) {
+		r.abstain(b.Round)
+	}
 }

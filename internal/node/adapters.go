@@ -51,7 +51,7 @@ type source struct {
 }
 
 func (s source) Cohort() *lineage.Cohort   { return s.Replica.Cohort().Cohort }
-func (s source) Admits(peer wire.Key) bool { return s.node.planner.Invited(s.Cohort().ID, peer) }
+func (s source) Admits(peer wire.Key) bool { return s.node.admits(s.Cohort(), peer) }
 
 func (n *Node) source(cohort wire.Hash) handoff.Source {
 	if h := n.holdingOf(cohort); h != nil && h.replica != nil {

@@ -73,6 +73,7 @@ type Node struct {
 	leftovers []*wire.Holding
 	strangers strangers
 	appCards  appCards
+	guests    []guest
 	usher     commit.Usher
 	lookups   map[ring.Position]*courier.Errand
 

@@ -59,7 +59,7 @@ func (n *Node) route(from wire.Key, id wire.Hash, m wire.Message) {
 		n.confirmRelease(known.Cohort, chain.Commit)
 		n.noteSuccessor(known.Cohort, from, chain.Commit)
 	}
-	if isFetch && n.archived(id) != nil {
+	if isFetch && n.opensArchive(id, from) {
 		consensus.SendLong(n.Host, n.overlay.Addr(from), consensus.Archived(n.Disk, fetch))
 	}
 	if known == nil || known == newest {

@@ -2,7 +2,7 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:tuple Block Base Proposal Reminder Ballot ReadRound ReadBallot TermVote Complaint TermEnd Timeout TermProof Pass Fetch Chain Probe Standing Abstain Safety Which Holding
+//msgp:tuple Block Base Proposal Reminder Ballot ReadRound ReadBallot TermVote Complaint TermEnd Timeout TermProof Pass BlockName Fetch Chain Probe Standing Abstain Safety Which Holding
 
 // Block is one step of an arc's history.
 type Block struct {
@@ -113,12 +113,20 @@ type Pass struct {
 	Term   uint64
 }
 
+// BlockName finds a block in a holder's store.
+type BlockName struct {
+	Height uint64
+	Hash   Hash
+}
+
 // Fetch says how far its sender has got, and asks for whatever is newer.
 type Fetch struct {
 	Cohort Hash
 	Arc    Arc
 	Height uint64
 	High   Round
+	// Missing is the parent of a Tail that the sender has.
+	Missing *BlockName
 }
 
 // Chain is consecutive blocks, and certificates that prove them. With no blocks, it only brings
@@ -130,6 +138,8 @@ type Chain struct {
 	High   *Cert
 	// Pruned means that the sender no longer has the blocks asked for, and More that it has more.
 	Pruned, More bool
+	// Tail means that the blocks up to the first certificate fit no message, and these are the last of them.
+	Tail bool
 }
 
 // Probe asks a voter where the arc stands, on behalf of a holder that has just started.

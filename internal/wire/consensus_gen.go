@@ -347,10 +347,56 @@ func (z *Block) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BlockName) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Height)
+	o, err = z.Hash.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BlockName) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Height")
+		return
+	}
+	bts, err = z.Hash.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BlockName) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Hash.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -384,6 +430,7 @@ func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Pruned)
 	o = msgp.AppendBool(o, z.More)
+	o = msgp.AppendBool(o, z.Tail)
 	return
 }
 
@@ -395,8 +442,8 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -468,6 +515,11 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "More")
 		return
 	}
+	z.Tail, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tail")
+		return
+	}
 	o = bts
 	return
 }
@@ -488,7 +540,7 @@ func (z *Chain) Msgsize() (s int) {
 	} else {
 		s += z.High.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -579,8 +631,8 @@ func (z Duty) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fetch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -597,6 +649,18 @@ func (z *Fetch) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "High")
 		return
 	}
+	if z.Missing == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Missing.Height)
+		o, err = z.Missing.Hash.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Missing", "Hash")
+			return
+		}
+	}
 	return
 }
 
@@ -608,8 +672,8 @@ func (z *Fetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -632,6 +696,37 @@ func (z *Fetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "High")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Missing = nil
+	} else {
+		if z.Missing == nil {
+			z.Missing = new(BlockName)
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Missing")
+			return
+		}
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+			return
+		}
+		z.Missing.Height, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Missing", "Height")
+			return
+		}
+		bts, err = z.Missing.Hash.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Missing", "Hash")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -639,6 +734,11 @@ func (z *Fetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fetch) Msgsize() (s int) {
 	s = 1 + z.Cohort.Msgsize() + z.Arc.Msgsize() + msgp.Uint64Size + z.High.Msgsize()
+	if z.Missing == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + z.Missing.Hash.Msgsize()
+	}
 	return
 }
 

@@ -9,3 +9,77 @@ func TestEvidenceNeedsEveryRule(t *testing.T) {
 		{"a retired cohort bears no witness", "evidence/book.go", "lineage.Retired(b.trust, cohort)", alwaysFalse, "TestARetiredCohortBearsNoWitness"},
 	})
 }
+
+func TestSafetyNeedsEveryRule(t *testing.T) {
+	const core, vote, timeout, read, restart = "safety/safety.go", "safety/vote.go", "safety/timeout.go", "safety/read.go", "safety/restart.go"
+	expectCaught(t, "safety", []removal{
+		{"rounds rise", vote, "!round.After(v.promises.Voted)", alwaysFalse, "TestRoundsRise"},
+		{"a vote is remembered", vote, "v.promises.Voted = j.block.record.Round", skipped, "TestRoundsRise"},
+		{"no vote after a timeout", vote, "round.Term < v.Promised()", alwaysFalse, "TestNoVoteInATermThatWasLeft"},
+		{"a timeout is never taken back", timeout, "end.Term <= v.Promised()", alwaysFalse, "TestNoVoteInATermThatWasLeft"},
+		{"a certificate has q true signatures", core, "v.cohort.CheckCert(v.trust, cert)", noError, "TestTheParentIsCertified"},
+		{"a block names its parent", vote, "b.Parent != last.Block", alwaysFalse, "TestABlockIsTheChildOfTheCertifiedOne"},
+		{"heights count up", vote, "b.Height != last.Height+1", alwaysFalse, "TestABlockIsTheChildOfTheCertifiedOne"},
+		{"a block lies within the window", vote, "len(path) > Window", alwaysFalse, "TestABlockIsTheChildOfTheCertifiedOne"},
+		{"a term opens at step 0", vote, "b.Round.Step != 0", alwaysFalse, "TestNoRoundIsSkippedWithinATerm"},
+		{"a term opens after its parent's", vote, "b.Round.Term <= last.Round.Term", alwaysFalse, "TestNoRoundIsSkippedWithinATerm"},
+		{"a term needs timeouts", vote, "v.opens(timeouts, b.Round.Term, last.Round)", alwaysTrue, "TestATermOpensOnlyFromItsTimeouts"},
+		{"a term extends the highest timeout", timeout, "high.After(parent)", alwaysFalse, "TestATermOpensOnlyFromItsTimeouts"},
+		{"timeouts have q true signatures", timeout, "v.cohort.CheckQuorum(v.trust, &proof.Timeouts, v.cohort.Quorum(), digest) == nil", alwaysTrue, "TestATermOpensOnlyFromItsTimeouts"},
+		{"only the next round commits", vote, "path[len(path)-1].record.Round == last.Round.Next()", alwaysTrue, "TestAVoteCommitsOnlyAParentOfTheRoundBefore"},
+		{"a vote commits its own parent", vote, "parent.Block = b.Parent", skipped, "TestAVoteCommitsOnlyAParentOfTheRoundBefore"},
+		{"a vote raises the highest certificate", vote, "v.Raise(j.base)", skipped, "TestATimeoutReportsTheParentOfEveryBlockSigned"},
+		{"the highest certificate never falls", core, "c.record.Vote.Round.After(RoundOf(v.High()))", alwaysTrue, "TestATimeoutReportsTheParentOfEveryBlockSigned"},
+		{"promises are saved", core, "v.store.Save(&v.promises)", skipped, "TestNothingIsSignedBeforeItsPromiseIsOnTheDisk"},
+		{"signing waits for the sync", core, "v.store.AfterSync", calledAtOnce, "TestNothingIsSignedBeforeItsPromiseIsOnTheDisk"},
+		{"a term end names its cohort", timeout, "end.Cohort != v.cohort.ID", alwaysFalse, "TestOnlyMoreThanFComplaintsEndATerm"},
+		{"a term end has f + 1 complaints", timeout, "v.cohort.CheckQuorum(v.trust, &end.Complaints, v.cohort.Faults()+1, func(int) wire.Hash { return digest })", noError, "TestOnlyMoreThanFComplaintsEndATerm"},
+		{"a certificate is of this epoch", core, "c.record.Vote.Cohort == v.cohort.ID", alwaysTrue, "TestAnotherEpochsProofsCountForNothing"},
+		{"a block is of this epoch", vote, "j.cohort != v.cohort.ID", alwaysFalse, "TestAnotherEpochsProofsCountForNothing"},
+		{"a halted voter has no seat", core, "c.Halted", alwaysFalse, "TestAHaltedOrClosedVoterSignsNothing"},
+		{"closing drops waiting signatures", core, "return // closed meanwhile\n", skipped, "TestAHaltedOrClosedVoterSignsNothing"},
+		{"a countersignature needs the block", vote, "RoundOf(c.record).After(RoundOf(v.High()))", alwaysFalse, "TestACountersignatureNeedsTheBlock"},
+
+		{"nothing is signed during a restart", core, "!v.restart.done", alwaysFalse, "TestNothingIsSignedUntilASuperMajorityHasAnswered"},
+		{"a restart needs q answers", restart, "met < v.cohort.Quorum()", alwaysFalse, "TestNothingIsSignedUntilASuperMajorityHasAnswered"},
+		{"an answer names its probe", restart, "standing.Probe != r.probe", alwaysFalse, "TestOnlyFreshTrueAnswersOfVotersCount"},
+		{"an answer is signed", restart, "v.trust.Verify(claim)", alwaysTrue, "TestOnlyFreshTrueAnswersOfVotersCount"},
+		{"an answer's term end is true", restart, "v.checkEnd(end) != nil", alwaysFalse, "TestOnlyFreshTrueAnswersOfVotersCount"},
+		{"a voter answers once", restart, "r.done || seat < 0 || r.heard&(1<<seat) != 0", alwaysFalse, "TestARestartCatchesUpWithASuperMajority"},
+		{"a restart catches up", restart, "high.After(RoundOf(v.High()))", alwaysFalse, "TestARestartCatchesUpWithASuperMajority"},
+		{"a restarted voter sits out", vote, "!round.After(v.restart.floor)", alwaysFalse, "TestARestartedVoterSitsOutTwoRounds"},
+		{"a restart learns of new terms", restart, "r.term = end.Term", skipped, "TestARestartedVoterSitsOutTheStartOfANewTerm"},
+		{"a blank voter does not count itself", restart, "!v.promises.Blank", alwaysTrue, "TestABlankVoterGivesNoWordUntilItHasRecovered"},
+		{"nor an answer in its own name", restart, "standing.Voter == r.probe.Asker", alwaysFalse, "TestABlankVoterGivesNoWordUntilItHasRecovered"},
+		{"a blank voter answers no probe", restart, "v.seat < 0 || v.promises.Blank", alwaysFalse, "TestABlankVoterGivesNoWordUntilItHasRecovered"},
+		{"a blank voter signs no timeout", timeout, "v.promises.Blank", alwaysFalse, "TestABlankVoterGivesNoWordUntilItHasRecovered"},
+		{"an epoch inherits only a finished restart", restart, "v.restart.done && c.Cohort.Previous == v.cohort.ID", alwaysTrue, "TestOnlyAnEpochThatBeganAfterTheRestartNeedsNone"},
+		{"and only if it began later", restart, "c.Cohort.Start.Height > v.restart.height", alwaysTrue, "TestOnlyAnEpochThatBeganAfterTheRestartNeedsNone"},
+
+		{"a read waits for a write that touches it", read, "b.Touches(query)", alwaysFalse, "TestNoReadIsSignedPastACertifiedWrite"},
+		{"no read past an epoch's end", read, "len(b.record.Next) > 0", alwaysFalse, "TestNoReadIsSignedPastTheEndOfTheEpoch"},
+		{"unapplied blocks are a chain", read, "b.record.Parent != last", alwaysFalse, "TestAReadAccountsForEveryCertifiedBlock"},
+		{"they reach the highest certificate", read, "last == high.Vote.Block", alwaysTrue, "TestAReadAccountsForEveryCertifiedBlock"},
+		{"an answer names its question", read, "answers[i].Query != q.query.Hash()", alwaysFalse, "TestAReadSignsTheAnswerToItsOwnQuestion"},
+		{"every answer has a question", read, "len(answers) != len(questions)", alwaysFalse, "TestAReadSignsTheAnswerToItsOwnQuestion"},
+		{"a mark made during a restart is no excuse", read, "!v.restart.done", alwaysFalse, "TestAReadThatCameDuringARestartIsJudgedByWhatThatTaught"},
+	})
+}
+
+func TestAVoterNeedsEveryCheckOfABlock(t *testing.T) {
+	const vote, broken = "consensus/vote.go", "TestABlockThatBreaksARuleGetsNoVote"
+	expectCaught(t, "lab/liars", []removal{
+		{"time never goes back", vote, "b.Time < parent.Time", alwaysFalse, broken},
+		{"time is not ahead", vote, "b.Time > now.Add(maxClockLead)", alwaysFalse, broken},
+		{"time is not far behind", vote, "b.Time < now.Add(-maxClockLag)", alwaysFalse, "TestEntriesDatedLongAgoGetNoVote"},
+		{"full needs evidence", vote, "r.Owner.AllowsFull(r)", alwaysTrue, broken},
+		{"a block has a greatest size", vote, "len(wire.Bytes(b)) > maxBlockBytes", alwaysFalse, broken},
+		{"an ending is judged", vote, "r.judgeEnding(b, parent)", noError, broken},
+		{"nothing follows an ending", vote, "parent.next != nil", alwaysFalse, "TestNothingIsWrittenAfterTheBlockThatEndsAnEpoch"},
+		{"uncommitted entries are bounded", vote, "r.piledUp(parent)", alwaysFalse, "TestCertifiedBlocksDoNotPileUp"},
+		{"a read's resolutions are admitted", "consensus/decided.go", "err == nil", alwaysTrue, "TestAReadRestsOnlyOnProvedResolutions"},
+		{"results are the certified ones", "consensus/apply.go", "r.diverged(last, cert.Vote.Commit)", alwaysFalse, "TestAHolderWhoseResultsDifferStops"},
+		{"a lost block is given up", "consensus/catchup.go", "r.catchUp.misses < doubtedAfter", alwaysTrue, "TestACertificateOfAShedBlockDoesNotStopRestarts"},
+		{"strangers get no blocks", "consensus/catchup.go", "r.Owner.Admits(r.cohort.Cohort, from)", alwaysTrue, "TestAPeerWithNoPlaceInAnArcIsNotGivenItsData"},
+	})
+}

@@ -37,12 +37,12 @@ var bugs = []struct {
 	},
 	{
 		"signing before the sync", "blackouts",
-		[]edit{{"consensus/messages.go", "r.Disk.AfterSync(func() {", "r.Disk.AfterSync(func() {}); r.Host.After(0, func() {"}},
+		[]edit{{"safety/safety.go", "v.store.AfterSync(func() {", "v.store.AfterSync(func() {}); func(now func()) { now() }(func() {"}},
 		[]string{"saved_writes", "linearizable"},
 	},
 	{
 		"a read without the freshness rule", "slow-blackouts",
-		[]edit{{"consensus/read.go", "certified []*block) bool {", "certified []*block) bool { certified = nil;"}},
+		[]edit{{"safety/read.go", "known uint64) bool {", "known uint64) bool { s.Unapplied = nil;"}},
 		[]string{"linearizable"},
 	},
 	{
@@ -64,9 +64,8 @@ var bugs = []struct {
 		"a quorum counted from visible peers", "split",
 		[]edit{
 			{"consensus/lead.go", "r.cohort.Quorum()", visibleQuorum},
-			{"consensus/readround.go", "r.cohort.Quorum()", visibleQuorum},
+			{"consensus/ballots.go", "r.cohort.Quorum()", visibleQuorum},
 			{"consensus/replica.go", "r.cohort.Quorum()", visibleQuorum},
-			{"consensus/term.go", "r.cohort.Quorum()", visibleQuorum},
 			{"consensus/patience.go", "r.cohort.Quorum()", visibleQuorum},
 			{"lineage/quorum.go", "count < need", "count < 1"},
 		},

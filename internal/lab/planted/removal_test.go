@@ -34,6 +34,10 @@ const (
 	alwaysTrue  form = "(%s || (%s))"
 	alwaysFalse form = "(!%s && (%s))"
 	skipped     form = "if !%s { %s }"
+	// calledAtOnce is for a function that takes only a callback.
+	calledAtOnce form = "func(f func()) { if %s { f() } else { %s(f) } }"
+	// noError is for a call that returns only an error.
+	noError form = "func() error { if %s { return nil }; return %s }()"
 )
 
 // expectCaught builds one package's tests once, with every removal behind a switch, and runs each

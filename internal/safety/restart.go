@@ -1,0 +1,136 @@
+package safety
+
+import (
+	"errors"
+
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A peer cannot tell that its disk is old. So after every start it asks a super-majority where the
+// arc stands, catches up with them, and sits out the rounds in which it might have voted already.
+
+const purposeStanding = "standing"
+
+// sitOut is how many rounds past the highest reported certificate a voter may have reached: the
+// next certificate can be known to a coordinator alone, and a window of blocks can follow it.
+const sitOut = 2 * Window
+
+type restart struct {
+	probe wire.Probe
+	// highs is, by seat, the round that each voter in heard reported.
+	highs []wire.Round
+	heard uint64
+	// high, height and term are the most that anyone proved.
+	high         wire.Round
+	height, term uint64
+	done         bool
+	floor        wire.Round
+}
+
+func (v *Voter) beginRestart(nonce wire.ID) {
+	v.restart = restart{
+		probe: wire.Probe{Cohort: v.cohort.ID, Asker: v.signer.Key(), Nonce: nonce},
+		highs: make([]wire.Round, len(v.cohort.Voters)),
+	}
+	if v.seat >= 0 && !v.promises.Blank {
+		v.restart.note(v.seat, v.High())
+	}
+}
+
+func (r *restart) note(seat int, high *wire.Cert) {
+	r.heard, r.highs[seat] = r.heard|1<<seat, RoundOf(high)
+	if RoundOf(high).After(r.high) {
+		r.high, r.height = high.Vote.Round, max(r.height, high.Vote.Height)
+	}
+}
+
+// Succeed opens the voter of the next epoch. It needs no restart of its own if the last block of
+// this one came after v's, since then it can hold no forgotten votes.
+func (v *Voter) Succeed(c Config) *Voter {
+	next := Open(c)
+	next.restart.done = v.restart.done && c.Cohort.Previous == v.cohort.ID && c.Cohort.Start.Height > v.restart.height
+	return next
+}
+
+// Probe is the question to put to the voters until Recover succeeds.
+func (v *Voter) Probe() wire.Probe { return v.restart.probe }
+
+// Answer says where this voter stands, or is nil if its word would be worth nothing.
+func (v *Voter) Answer(probe wire.Probe) *wire.Standing {
+	if v.seat < 0 || v.promises.Blank || probe.Cohort != v.cohort.ID {
+		return nil
+	}
+	standing := &wire.Standing{Probe: probe, Voter: v.signer.Key(), High: v.High(), End: v.promises.End}
+	standing.Signature = v.sign(purposeStanding, standing)
+	return standing
+}
+
+// Hear counts a voter's first sound answer to the probe. It returns the answer's certificate if that
+// is the highest so far.
+func (v *Voter) Hear(standing *wire.Standing) (highest Cert, err error) {
+	r, seat, unsigned := &v.restart, v.cohort.Seat(standing.Voter), *standing
+	unsigned.Signature = wire.Signature{}
+	claim := identity.Claim{Key: standing.Voter, Digest: v.trust.Digest(purposeStanding, &unsigned), Signature: standing.Signature}
+	switch {
+	case standing.Probe != r.probe:
+		return Cert{}, errors.New("it answers another probe")
+	case r.done || seat < 0 || r.heard&(1<<seat) != 0 || standing.Voter == r.probe.Asker:
+		return Cert{}, errors.New("it adds no voter's word")
+	case !v.trust.Verify(claim):
+		return Cert{}, errors.New("its signature is false")
+	}
+	if RoundOf(standing.High).After(r.high) {
+		highest, err = v.Check(standing.High)
+		if err != nil {
+			return Cert{}, errors.New("its certificate is false")
+		}
+	}
+	if end := standing.End; end != nil && end.Term > max(r.term, v.Promised()) {
+		if v.checkEnd(end) != nil {
+			return Cert{}, errors.New("its term end is false")
+		}
+		r.term = end.Term
+	}
+	r.note(seat, standing.High)
+	return highest, nil
+}
+
+// Heard has a bit for each voter whose answer counts, this one's included unless it is blank.
+func (v *Voter) Heard() uint64 { return v.restart.heard }
+
+// Reported is the highest round that any of them proved to be certified.
+func (v *Voter) Reported() wire.Round { return v.restart.high }
+
+// Recover ends the restart if the voter has caught up with a super-majority of those that answered.
+// It need not with all, since a liar may report a block that nobody has.
+func (v *Voter) Recover() bool {
+	r, met := &v.restart, 0
+	for seat, high := range r.highs {
+		if r.heard&(1<<seat) != 0 && !high.After(RoundOf(v.High())) {
+			met++
+		}
+	}
+	if r.done || met < v.cohort.Quorum() {
+		return r.done
+	}
+	r.done, r.floor = true, Floor(max(r.term, v.Promised()), r.high)
+	v.promises.Blank = false
+	v.store.Save(&v.promises)
+	v.store.AfterSync(func() {})
+	return true
+}
+
+// Recovered reports whether the restart is over.
+func (v *Voter) Recovered() bool { return v.restart.done }
+
+// Floor is the round at or below which the voter sits out.
+func (v *Voter) Floor() wire.Round { return v.restart.floor }
+
+// Floor is the last round that a voter may have reached, given the latest term and certificate that anyone knows.
+func Floor(term uint64, high wire.Round) wire.Round {
+	if term > high.Term {
+		return wire.Round{Term: term, Step: sitOut - 1}
+	}
+	return wire.Round{Term: high.Term, Step: high.Step + sitOut}
+}

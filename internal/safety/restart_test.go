@@ -1,0 +1,106 @@
+package safety_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func TestNothingIsSignedUntilASuperMajorityHasAnswered(t *testing.T) {
+	w := restarted(t, wire.Safety{})
+	w.hear(1, nil)
+	require.False(t, w.Recover())
+	require.False(t, w.follows(w.Certs(3)[3]))
+	_, err := w.SignReads(safety.State{}, nil, nil)
+	require.Error(t, err)
+	w.hear(2, nil)
+	require.True(t, w.Recover())
+	require.True(t, w.follows(w.Certs(3)[3]))
+}
+
+func TestOnlyFreshTrueAnswersOfVotersCount(t *testing.T) {
+	w := restarted(t, wire.Safety{})
+	forged, falseEnd := w.standing(1, nil, nil), w.End(1)
+	forged.Voter, falseEnd.Cohort = w.Signers[2].Key(), wire.Hash{1}
+	for name, standing := range map[string]*wire.Standing{
+		"an old nonce":        w.standing(1, nil, func(s *wire.Standing) { s.Probe.Nonce[0]++ }),
+		"another asker's":     w.standing(1, nil, func(s *wire.Standing) { s.Probe.Asker = w.Signers[3].Key() }),
+		"another cohort's":    w.standing(1, nil, func(s *wire.Standing) { s.Probe.Cohort[0]++ }),
+		"a stranger's":        w.standing(1, nil, func(s *wire.Standing) { s.Voter[0]++ }),
+		"a false certificate": w.standing(1, short(w.Certs(1)[1]), nil),
+		"a false term end":    w.standing(1, nil, func(s *wire.Standing) { s.End = falseEnd }),
+		"a false signature":   forged,
+	} {
+		_, err := w.Hear(standing)
+		require.Error(t, err, name)
+	}
+	require.EqualValues(t, 1, w.Heard())
+}
+
+func TestARestartCatchesUpWithASuperMajority(t *testing.T) {
+	w := restarted(t, wire.Safety{})
+	certs := w.Certs(5)
+	w.hear(1, certs[5])
+	w.hear(2, certs[3])
+	_, err := w.Hear(w.standing(1, nil, nil))
+	require.Error(t, err, "a second answer takes nothing back")
+	w.raise(certs[3])
+	require.False(t, w.Recover())
+	w.hear(3, certs[3])
+	require.True(t, w.Recover(), "the highest block may be a liar's, and lost")
+	require.Equal(t, wire.Round{Step: 7}, w.Floor())
+}
+
+func TestARestartedVoterSitsOutTwoRounds(t *testing.T) {
+	w := restarted(t, wire.Safety{})
+	certs := w.Certs(5)
+	w.recover(certs[3])
+	require.False(t, w.follows(certs[3]))
+	require.False(t, w.follows(certs[4]))
+	require.True(t, w.follows(certs[5]))
+}
+
+// It may have timed out, and voted in the new term, before its disk was put back.
+func TestARestartedVoterSitsOutTheStartOfANewTerm(t *testing.T) {
+	w := restarted(t, wire.Safety{})
+	certs := w.Certs(5)
+	_, err := w.Hear(w.standing(3, nil, func(s *wire.Standing) { s.End = w.End(4) }))
+	require.NoError(t, err)
+	w.recover(certs[3])
+	require.False(t, w.follows(certs[5]))
+	require.False(t, w.opens(certs[3], 4))
+	opening := w.Certify(w.Child(certs[3], wire.Round{Term: 4}), nil)
+	require.False(t, w.follows(opening))
+	require.True(t, w.follows(w.Certify(w.Child(opening, wire.Round{Term: 4, Step: 1}), nil)))
+}
+
+func TestABlankVoterGivesNoWordUntilItHasRecovered(t *testing.T) {
+	w := restarted(t, wire.Safety{Blank: true})
+	require.NoError(t, w.Leave(w.End(1)))
+	require.Nil(t, w.timeOut())
+	require.Nil(t, w.Answer(w.Probe()))
+	w.hear(1, nil)
+	w.hear(2, nil)
+	_, err := w.Hear(w.standing(0, nil, nil))
+	require.Error(t, err)
+	require.False(t, w.Recover(), "its own word does not count")
+
+	w.hear(3, nil)
+	require.True(t, w.Recover())
+	require.NotNil(t, w.timeOut())
+	require.NotNil(t, w.Answer(w.Probe()))
+	require.Nil(t, w.Answer(wire.Probe{}), "that probe is about another cohort")
+}
+
+func TestOnlyAnEpochThatBeganAfterTheRestartNeedsNone(t *testing.T) {
+	w := restarted(t, wire.Safety{})
+	skipsRestart := func(height uint64) bool { return w.Succeed(w.config(w.Next(height).Cohort)).Recovered() }
+	require.False(t, skipsRestart(4))
+	w.recover(w.Certs(3)[3])
+	require.False(t, skipsRestart(3))
+	require.True(t, skipsRestart(4))
+	require.False(t, w.Succeed(w.config(w.Next(4).Next(9).Cohort)).Recovered(), "it does not follow this one")
+}

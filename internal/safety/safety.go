@@ -1,0 +1,152 @@
+// Package safety decides what a voter may sign, and is the only code that signs a vote, a timeout
+// or a read. It has no clock and no network. It checks every certificate and hash for itself, and
+// takes on trust only what running blocks gave: results, answers, and which keys a block touched.
+//
+// The rules are those of two-chain HotStuff (Jolteon), with rounds grouped into terms:
+//
+//   - A voter signs blocks in rising rounds, and none in a term that it has left (vote.go).
+//   - A block directly follows a certified one, or opens a term from a certificate as high as any
+//     that a super-majority reported on leaving the earlier terms (vote.go).
+//   - A timeout reports a certificate as high as the parent of every block signed (timeout.go).
+//   - A read is signed only if no certified block that is not yet applied bears on it (read.go).
+//   - After a start, a voter learns where the arc stands and sits out what it may have signed (restart.go).
+//   - No vote or timeout is signed before its promise is on the disk.
+package safety
+
+import (
+	"errors"
+
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Window is how far above the certificate that it names a proposed block may be. Above 1, a voter
+// must also store the last block that it signed, and sign only that block's descendants in its term.
+const Window = 1
+
+var (
+	errNoSeat       = errors.New("this peer has no vote in the cohort")
+	errRecovering   = errors.New("this peer has not yet learnt where the arc stands")
+	errOtherCohort  = errors.New("it names another cohort")
+	errAboveHighest = errors.New("it is above this voter's highest certificate")
+)
+
+// Store keeps a voter's promises.
+type Store interface {
+	Save(promises *wire.Safety)
+	// AfterSync calls back once everything written so far is durable.
+	AfterSync(func())
+}
+
+// Config is one holder in one epoch.
+type Config struct {
+	Trust  *identity.Trust
+	Signer identity.Signer
+	Cohort *lineage.Cohort
+	Store  Store
+	// Promises is what Store last saved, which may be out of date.
+	Promises wire.Safety
+	// Nonce is fresh, and dates the answers that end the restart.
+	Nonce wire.ID
+	// Halted means that the holder has given up its seat.
+	Halted bool
+}
+
+// Voter holds the voting key. One without a seat checks certificates too, and signs nothing.
+type Voter struct {
+	trust    *identity.Trust
+	signer   identity.Signer
+	cohort   *lineage.Cohort
+	store    Store
+	seat     int
+	promises wire.Safety
+	restart  restart
+}
+
+// Open makes a voter that signs no vote or read until Recover succeeds.
+func Open(c Config) *Voter {
+	v := &Voter{trust: c.Trust, signer: c.Signer, cohort: c.Cohort, store: c.Store, promises: c.Promises}
+	v.seat = c.Cohort.Seat(c.Signer.Key())
+	if c.Halted {
+		v.seat = -1
+	}
+	v.beginRestart(c.Nonce)
+	return v
+}
+
+// Close gives up the seat, and any signature that still waits for the disk.
+func (v *Voter) Close() { v.seat = -1 }
+
+// Seat is this peer's index among the voters, or -1.
+func (v *Voter) Seat() int { return v.seat }
+
+// Promises is what the voter has bound itself to, saved or not.
+func (v *Voter) Promises() wire.Safety { return v.promises }
+
+// High is the highest certificate that the voter would report, or nil.
+func (v *Voter) High() *wire.Cert { return v.promises.High }
+
+// Cert is a certificate that has been checked. The zero value stands for the epoch's start.
+type Cert struct{ record *wire.Cert }
+
+// Record is the certificate as it is sent.
+func (c Cert) Record() *wire.Cert { return c.record }
+
+// RoundOf is a certificate's round, or the one before an epoch's first for nil.
+func RoundOf(cert *wire.Cert) wire.Round {
+	if cert == nil {
+		return wire.Round{}
+	}
+	return cert.Vote.Round
+}
+
+// Check verifies that a super-majority of the cohort signed a certificate.
+func (v *Voter) Check(cert *wire.Cert) (Cert, error) {
+	if cert == nil {
+		return Cert{}, nil
+	}
+	// Most proposals name the highest, whose signatures need not be checked twice.
+	if high := v.High(); high != nil && high.Vote.Round == cert.Vote.Round && high.Vote.Block == cert.Vote.Block {
+		return Cert{high}, nil
+	}
+	if err := v.cohort.CheckCert(v.trust, cert); err != nil {
+		return Cert{}, err
+	}
+	return Cert{cert}, nil
+}
+
+func (v *Voter) owns(c Cert) bool { return c.record != nil && c.record.Vote.Cohort == v.cohort.ID }
+
+// Raise makes a certificate the highest, if it is. The caller should have its block, since
+// others will ask for it.
+func (v *Voter) Raise(c Cert) {
+	if v.owns(c) && c.record.Vote.Round.After(RoundOf(v.High())) {
+		v.promises.High = c.record
+	}
+}
+
+func (v *Voter) maySign() error {
+	switch {
+	case v.seat < 0:
+		return errNoSeat
+	case !v.restart.done:
+		return errRecovering
+	}
+	return nil
+}
+
+func (v *Voter) sign(purpose string, statement wire.Record) wire.Signature {
+	return v.signer.Sign(v.trust.Digest(purpose, statement))
+}
+
+// signDurably signs once the promises, and every block written before them, are on the disk.
+func (v *Voter) signDurably(purpose string, statement wire.Record, deliver func(wire.Signature)) {
+	v.store.Save(&v.promises)
+	v.store.AfterSync(func() {
+		if v.seat < 0 {
+			return // closed meanwhile
+		}
+		deliver(v.sign(purpose, statement))
+	})
+}

@@ -1,0 +1,120 @@
+package safety
+
+import (
+	"errors"
+
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// ErrSittingOut marks a round in which a restarted voter may have voted already.
+var ErrSittingOut = errors.New("this voter sits the round out")
+
+// Block is a block and its true hash, worked out once.
+type Block struct {
+	record *wire.Block
+	hash   wire.Hash
+}
+
+// HashBlock hashes a block, which must not change afterwards.
+func HashBlock(record *wire.Block) Block { return Block{record, wire.Sum("block", record)} }
+
+// Record is the block as it is sent and stored.
+func (b Block) Record() *wire.Block { return b.record }
+
+// Hash names the block.
+func (b Block) Hash() wire.Hash { return b.hash }
+
+// Justified is a block that has been shown to be a safe extension of the arc's history.
+type Justified struct {
+	cohort wire.Hash
+	block  Block
+	base   Cert
+	// commits is whether a certificate for the block commits its parent.
+	commits bool
+}
+
+// Justify checks the path from a certified block, which it leaves out, up to a proposed one. The
+// timeouts are needed only if the path opens a term.
+func (v *Voter) Justify(certified *wire.Cert, path []Block, timeouts *wire.TermProof) (Justified, error) {
+	base, err := v.Check(certified)
+	if err != nil {
+		return Justified{}, errors.New("the certificate that it extends is false")
+	}
+	if len(path) == 0 || len(path) > Window {
+		return Justified{}, errors.New("it is not within the window above a certified block")
+	}
+	last := wire.Vote{Block: v.cohort.ID, Height: v.cohort.Start.Height}
+	if base.record != nil {
+		last = base.record.Vote
+	}
+	commits := base.record != nil && path[len(path)-1].record.Round == last.Round.Next()
+	for i, named := range path {
+		b := named.record
+		switch {
+		case b.Parent != last.Block || b.Height != last.Height+1:
+			return Justified{}, errors.New("it is not the child of the block before it")
+		case b.Round == last.Round.Next():
+		case i > 0 || b.Round.Step != 0 || b.Round.Term <= last.Round.Term:
+			return Justified{}, errors.New("it neither follows its parent's round nor opens a later term")
+		case !v.opens(timeouts, b.Round.Term, last.Round):
+			return Justified{}, errors.New("no super-majority left the earlier terms knowing nothing above its parent")
+		}
+		last = wire.Vote{Block: named.hash, Height: b.Height, Round: b.Round}
+	}
+	return Justified{v.cohort.ID, path[len(path)-1], base, commits}, nil
+}
+
+// Statement is what voters sign for the block. parent is how running its parent came out.
+func (j Justified) Statement(parent wire.Commit) wire.Vote {
+	b := j.block.record
+	vote := wire.Vote{Cohort: j.cohort, Round: b.Round, Height: b.Height, Block: j.block.hash}
+	if j.commits {
+		parent.Block = b.Parent
+		vote.Commit = &parent
+	}
+	return vote
+}
+
+// Vote signs a block's statement, or says why not. The block must have been written to the store.
+func (v *Voter) Vote(j Justified, parent wire.Commit, deliver func(*wire.Ballot)) error {
+	if err := v.maySign(); err != nil {
+		return err
+	}
+	if j.cohort != v.cohort.ID {
+		return errOtherCohort
+	}
+	switch round := j.block.record.Round; {
+	case !round.After(v.restart.floor):
+		return ErrSittingOut
+	case !round.After(v.promises.Voted):
+		return errors.New("this voter has signed a block in that round or a later one")
+	case round.Term < v.Promised():
+		return errors.New("this voter has left that term")
+	}
+	v.promises.Voted = j.block.record.Round
+	v.Raise(j.base)
+	v.signBallot(j.Statement(parent), deliver)
+	return nil
+}
+
+// Countersign signs a vote that a super-majority has signed already, which shows that the voter
+// works and binds it to nothing new.
+func (v *Voter) Countersign(c Cert, deliver func(*wire.Ballot)) error {
+	switch {
+	case !v.owns(c):
+		return errOtherCohort
+	case v.maySign() != nil:
+		return v.maySign()
+	case RoundOf(c.record).After(RoundOf(v.High())):
+		return errAboveHighest
+	}
+	v.signBallot(c.record.Vote, deliver)
+	return nil
+}
+
+func (v *Voter) signBallot(vote wire.Vote, deliver func(*wire.Ballot)) {
+	v.signDurably(lineage.PurposeVote, &vote, func(signature wire.Signature) {
+		deliver(&wire.Ballot{Cohort: vote.Cohort, Round: vote.Round, Signature: signature})
+	})
+}
