@@ -43,7 +43,7 @@ func (w *world) measureCut(c *cut, successions map[record.Key]*succession) Cut {
 		during := span{op.Start, op.End}
 		out := func(step record.Step) bool {
 			s := successions[step.Key]
-			return s == nil || !s.at(op.Start).hasQuorum(func(peer int) bool { return w.timeline.absent(peer, int(op.App), during) })
+			return s == nil || !s.at(op.Start).hasQuorum(func(peer int) bool { return w.timeline.absent(peer, op.Client(), during) })
 		}
 		switch {
 		case op.Phase != record.Traffic || op.Resent || op.Outcome == record.Abandoned:

@@ -20,7 +20,7 @@ func (w *world) checkMinority(h *history, p *Promise) {
 		for _, call := range r.calls {
 			margin := faultLag + w.ClockError
 			during := span{r.calls[0].Start - margin, call.End + margin}
-			out := func(f *facet) bool { return w.outOfReach(f.key, during) }
+			out := func(f *facet) bool { return w.outOfReach(f.key, call.Client(), during) }
 			switch i := slices.IndexFunc(r.facets, out); {
 			case i < 0 || call.Outcome == record.Abandoned:
 			case !call.Outcome.Answered():
@@ -34,7 +34,7 @@ func (w *world) checkMinority(h *history, p *Promise) {
 }
 
 // outOfReach gives the benefit of the doubt to every cohort that may have held the key meanwhile.
-func (w *world) outOfReach(k *keyHistory, during span) bool {
+func (w *world) outOfReach(k *keyHistory, client int, during span) bool {
 	s := w.atlas.of(k.Position)
 	if s == nil || during.from < 0 {
 		return false
@@ -43,7 +43,7 @@ func (w *world) outOfReach(k *keyHistory, during span) bool {
 	cohorts := s.cohorts[slices.Index(s.cohorts, first) : slices.Index(s.cohorts, last)+1]
 	unreported := last.epoch-first.epoch >= uint64(len(cohorts))
 	return !unreported && !slices.ContainsFunc(cohorts, func(c *cohort) bool {
-		return c.hasQuorum(func(peer int) bool { return w.timeline.beyond(peer, int(k.App), during) })
+		return c.hasQuorum(func(peer int) bool { return w.timeline.beyond(peer, client, during) })
 	})
 }
 

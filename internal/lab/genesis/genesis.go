@@ -29,10 +29,17 @@ type Ring struct {
 	// DeclaredBytes, set before Found, is data that the charter says the ring starts with. Peers
 	// count it against their budgets, and nobody stores or copies it. A split arc loses its part.
 	DeclaredBytes uint64
+	// Age, set before Found, gives the ring a past.
+	Age Age
+	// Present is what founds a peer's disk, before AddPast. It is Founding, unless the ring has a
+	// past: then its charter is one that no peer is told of, which names the present cohorts.
+	Present *wire.Founding
 
 	seed    uint64
 	council wire.Council
 	public  []wire.Hint
+	// links lead from the charter to each present cohort.
+	links [][]wire.Link
 }
 
 // New makes the steward.
@@ -58,26 +65,40 @@ func (r *Ring) Found(settings wire.Settings, founders []wire.Founder, depth uint
 	founders = slices.SortedFunc(slices.Values(founders), func(a, b wire.Founder) int {
 		return cmp.Compare(identity.Position(&a.Card), identity.Position(&b.Card))
 	})
-	cohorts, err := placement.Found(settings, founders, depth, wire.TimeOf(now))
+	cohorts, err := placement.Found(settings, founders, depth, wire.TimeOf(now.Add(-r.Age.Cohorts)))
 	if err != nil {
 		return err
 	}
 	charter := wire.Charter{Ring: r.ID, Issued: wire.TimeOf(now), Council: r.council, Settings: settings}
 	for i := range cohorts {
 		cohorts[i].Start.Bytes = r.DeclaredBytes >> depth
-		cohort, err := lineage.NewCohort(cohorts[i])
-		if err != nil {
-			return err
-		}
-		charter.Anchors = append(charter.Anchors, cohort.Anchor())
 	}
 	for _, founder := range founders {
 		if founder.Addr != "" {
 			r.public = append(r.public, wire.Hint{ID: founder.Card.Key, Addr: founder.Addr})
 		}
 	}
-	r.Founding = &wire.Founding{Charter: r.Sign(charter), Cohorts: cohorts, Founders: founders}
-	return nil
+	r.Founding = &wire.Founding{Cohorts: cohorts, Founders: founders}
+	r.Present = r.Founding
+	if r.Age != (Age{}) {
+		r.Present = new(*r.Founding)
+		if r.Founding.Charter, err = r.age(charter, cohorts); err != nil {
+			return err
+		}
+	}
+	r.Present.Charter, err = r.anchor(charter, cohorts)
+	return err
+}
+
+func (r *Ring) anchor(charter wire.Charter, cohorts []wire.Cohort) (wire.SignedCharter, error) {
+	for i := range cohorts {
+		cohort, err := lineage.NewCohort(cohorts[i])
+		if err != nil {
+			return wire.SignedCharter{}, err
+		}
+		charter.Anchors = append(charter.Anchors, cohort.Anchor())
+	}
+	return r.Sign(charter), nil
 }
 
 // Sign endorses a charter or a checkpoint.

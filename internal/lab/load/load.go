@@ -41,7 +41,9 @@ type Config struct {
 	Clock    Clock
 	Client   Client
 	// Cold makes a new client of the same app, for one request.
-	Cold     func() (cold Client, exit func(), err error)
+	Cold func() (cold Client, exit func(), err error)
+	// Device gives the client of one of the app's devices, by its number in the plan.
+	Device   func(client int) (Client, error)
 	Position func(key string) ring.Position
 	// File and Scheme check receipts, as an outsider would.
 	File   *client.App
@@ -117,15 +119,12 @@ func (l *Load) next() uint64 {
 
 // send makes one call, and tells then of its end. The result abandons it.
 func (l *Load) send(op record.Op, then func(*record.Op)) (abandon func()) {
-	via, exit := l.Client, func() {}
 	op.App, op.Start = int32(l.App), l.Clock.Elapsed()
 	op.Request = cmp.Or(op.Request, l.next())
-	if op.Cold {
-		var err error
-		if via, exit, err = l.Cold(); err != nil {
-			l.Recorder.Problem("app %d could not make a new client: %v", l.App, err)
-			return func() {}
-		}
+	via, exit, err := l.clientFor(&op)
+	if err != nil {
+		l.Recorder.Problem("app %d could not make a new client: %v", l.App, err)
+		return func() {}
 	}
 	l.open[&op] = true
 	end := func(receipt *client.Receipt) {
@@ -151,6 +150,18 @@ func (l *Load) send(op record.Op, then func(*record.Op)) (abandon func()) {
 			end(nil)
 		}
 	}
+}
+
+func (l *Load) clientFor(op *record.Op) (via Client, exit func(), err error) {
+	switch {
+	case op.Device != 0:
+		via, err = l.Device(int(op.Device))
+	case op.Cold:
+		return l.Cold()
+	default:
+		via = l.Client
+	}
+	return via, func() {}, err
 }
 
 func (l *Load) finish(op *record.Op, receipt *client.Receipt) {

@@ -37,7 +37,7 @@ func (l *Load) startStream(index int) {
 	} else if l.App != 0 {
 		return
 	}
-	s.perSecond /= float64(l.Lane.parts())
+	s.perSecond /= float64(l.Lane.parts() * spec.Burst)
 	s.random = l.Plan.Rand(l.Lane.purpose("stream"), l.App*len(l.Plan.Streams)+index)
 	s.ranks = newZipf(app.Keys[s.data], spec.Zipf)
 	s.schedule(max(0, l.Lane.From))
@@ -68,7 +68,7 @@ func (s *stream) schedule(from time.Duration) {
 		if gap < (until - from).Seconds() {
 			due := from + time.Duration(gap*float64(time.Second))
 			s.load.at(due, func() {
-				s.request(due)
+				s.arrive(due)
 				s.schedule(due)
 			})
 			return
@@ -77,11 +77,33 @@ func (s *stream) schedule(from time.Duration) {
 	}
 }
 
-func (s *stream) request(due time.Duration) {
+// arrive sends a burst, unless the daily wave thins it out.
+func (s *stream) arrive(due time.Duration) {
+	if p := s.load.Plan; p.DailyWave > 0 && !s.chance(p.Activity(due)) {
+		return
+	}
+	device := s.drawDevice()
+	for range s.Burst {
+		s.request(due, device)
+	}
+}
+
+// drawDevice gives 0 for the app's own client. Each device belongs to one lane.
+func (s *stream) drawDevice() int32 {
+	l := s.load
+	app, parts := &l.Plan.Clients[l.App], l.Lane.parts()
+	if l.Lane.Part >= app.Devices || !s.chance(l.Plan.Devices.Share) {
+		return 0
+	}
+	own := (app.Devices - l.Lane.Part + parts - 1) / parts
+	return int32(app.FirstDevice + l.Lane.Part + parts*s.random.IntN(own))
+}
+
+func (s *stream) request(due time.Duration, device int32) {
 	l := s.load
 	op := record.Op{
 		Request: l.next(), Phase: record.Traffic, Stream: int32(s.index), Class: record.Write,
-		Due: due, Timeout: s.Timeout.Duration, Cold: s.chance(s.Cold),
+		Due: due, Timeout: s.Timeout.Duration, Cold: s.chance(s.Cold) || device != 0, Device: device,
 	}
 	s.compose(&op, s.pick(due))
 	abandon := l.send(op, nil)
@@ -89,7 +111,7 @@ func (s *stream) request(due time.Duration) {
 		l.at(due+s.inFlight(), abandon)
 	}
 	if op.Class != record.Read && s.chance(s.Resend) {
-		op.Resent, op.Cold, op.Due = true, s.chance(0.5), due+2*s.inFlight()
+		op.Resent, op.Cold, op.Device, op.Due = true, s.chance(0.5), 0, due+2*s.inFlight()
 		l.at(op.Due, func() { l.send(op, nil) })
 	}
 }
@@ -169,9 +191,17 @@ func (s *stream) compose(op *record.Op, keys []record.Key) {
 		add(client.OpAdd, record.Step{Key: key, Amount: amount})
 	case scenario.Transfer:
 		op.Class = record.Transfer
-		op.Checks = []record.Check{{Key: key, Exists: true}, {Key: keys[1], Exists: true}}
-		add(client.OpAdd, record.Step{Key: key, Amount: -amount, Floor: true})
-		add(client.OpAdd, record.Step{Key: keys[1], Amount: amount})
+		add(client.OpAdd, record.Step{Key: key, Amount: -amount * int64(len(keys)-1), Floor: true})
+		for _, payee := range keys[1:] {
+			add(client.OpAdd, record.Step{Key: payee, Amount: amount})
+		}
+		for _, account := range keys {
+			op.Checks = append(op.Checks, record.Check{Key: account, Exists: true})
+			if s.History != "" {
+				account.Data = uint8(l.Plan.DataIndex(s.History))
+				add(client.OpAppend, record.Step{Key: account, Value: l.newToken()})
+			}
+		}
 	case scenario.Remove, scenario.Trim:
 		add(client.OpKind(s.Op), record.Step{Key: key, Item: item(key, 1)})
 	case scenario.Replace:

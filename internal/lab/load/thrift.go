@@ -40,7 +40,7 @@ func bytesPerPeer(data *scenario.Data) float64 {
 
 // readBackShare is how many of a family's keys a Thrifty load reads back.
 func readBackShare(p *plan.Plan, data *scenario.Data) float64 {
-	if !bulky(data) || slices.ContainsFunc(p.Streams, func(s scenario.Stream) bool { return s.Data == data.Name && !s.Op.Reads() }) {
+	if !bulky(data) || slices.ContainsFunc(p.Streams, func(s scenario.Stream) bool { return s.Data == data.Name && !s.Op.Reads() || s.History == data.Name }) {
 		return 1
 	}
 	return min(1, max(spotShare, spotBytesPerPeer/bytesPerPeer(data)))

@@ -1,4 +1,4 @@
-// Package netmodel is the lab's model of volunteers' networks: links, TCP and home routers. It has
+// Package netmodel is the lab's model of volunteers' equipment: links, TCP, routers and disks. It has
 // no clock and no sockets, so the simulator and the real-process runner share it.
 package netmodel
 
@@ -121,3 +121,10 @@ func (p Path) Loses(left time.Duration, random *rand.Rand) bool {
 	loss := (p.From.Loss + p.To.Loss) / 2
 	return loss > 0 && (random.Float64() < loss*(1-outageShare) || p.From.out(left) || p.To.out(left+p.leastFlight()))
 }
+
+// Unseeded is for real runs, which cannot be replayed. It is safe for concurrent use.
+var Unseeded = rand.New(sharedSource{})
+
+type sharedSource struct{}
+
+func (sharedSource) Uint64() uint64 { return rand.Uint64() }

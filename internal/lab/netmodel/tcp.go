@@ -73,6 +73,9 @@ type Burst struct {
 	Packets, Bytes int
 }
 
+// PacketBytes is what so many bytes of a stream come to, with their headers.
+func PacketBytes(bytes int) int { return bytes + (bytes+segmentBytes-1)/segmentBytes*TCPHeaderBytes }
+
 // AckBytes is what acknowledging packets costs. A lone packet's acknowledgement rides on the reply.
 func AckBytes(bytes int) int { return (bytes + MTU - 1) / MTU / 2 * TCPHeaderBytes }
 

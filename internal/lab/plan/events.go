@@ -37,7 +37,7 @@ const (
 	// FillDisk leaves a peer's file system no free bytes, until FreeDisk.
 	FillDisk Action = "fill_disk"
 	FreeDisk Action = "free_disk"
-	// Cut parts Side and Apps from everyone else, until a Heal with the same Cut.
+	// Cut parts the peers of Side and the clients of Apps from everyone else, until a Heal with the same Cut.
 	Cut         Action = "cut"
 	Heal        Action = "heal"
 	StepClock   Action = "step_clock"
@@ -165,6 +165,11 @@ func (t *timeline) strike(index int, peers []int) {
 		at := fault.At.Duration + time.Duration(round)*fault.Every.Duration
 		if fault.Kind == scenario.Partition {
 			apps := t.random.Perm(len(t.Clients))[:len(t.Clients)*len(peers)/len(t.Members)]
+			for device := len(t.Clients); device < t.ClientCount(); device++ {
+				if t.random.IntN(len(t.Members)) < len(peers) {
+					apps = append(apps, device)
+				}
+			}
 			t.cut(index, at, peers, apps)
 			continue
 		}
@@ -244,30 +249,5 @@ func (t *timeline) strikeOne(index int, at time.Duration, peer int) {
 	case scenario.Lie:
 		member.Liar = true
 		both(Event{Action: Lie, Behaviour: fault.Behaviour}, Event{Action: Lie})
-	}
-}
-
-// churn has a peer go away without notice and come back. One that is away when churn stops stays
-// away, and an absence that would overlap one of its faults is skipped.
-func (t *timeline) churn(peer int) {
-	class, until := t.Members[peer].Class, min(t.ChurnUntil.Duration, t.Duration.Duration)
-	draw := func(mean scenario.Duration) time.Duration {
-		return time.Millisecond + time.Duration(min(t.random.ExpFloat64()*float64(mean.Duration), float64(until)))
-	}
-	if class.Session.Duration == 0 {
-		return
-	}
-	for at := draw(class.Session); at < until; at += draw(class.Session) {
-		away := span{at, at + draw(class.Absence)}
-		if at = away.to; at >= until {
-			away.to = forever
-		}
-		if !t.free(peer, away) {
-			continue
-		}
-		t.Events = append(t.Events, Event{At: away.from, Action: PowerLoss, Fault: -1, Peer: peer})
-		if away.to != forever {
-			t.Events = append(t.Events, Event{At: away.to, Action: Start, Fault: -1, Peer: peer})
-		}
 	}
 }

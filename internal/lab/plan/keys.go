@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
@@ -11,6 +12,10 @@ import (
 // stretch of the ring, it tries names until the app's position for one lies there.
 func (p *Plan) KeyName(data, n int, position func(name string) ring.Position) string {
 	d := &p.Data[data]
+	if d.Beside != "" {
+		group, _, _ := strings.Cut(strings.TrimPrefix(p.KeyName(p.DataIndex(d.Beside), n, position), "{"), "}")
+		return fmt.Sprintf("{%s}%s/%d", group, d.Name, n)
+	}
 	for suffix := ""; ; {
 		name := fmt.Sprintf("%s/%d%s", d.Name, n, suffix)
 		if d.GroupSize > 1 {

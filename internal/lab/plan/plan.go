@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/genesis"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -31,6 +32,8 @@ type Plan struct {
 	Quiet time.Duration
 	// Sample is the share of keys whose requests are kept in the history.
 	Sample float64
+
+	devices []Device
 }
 
 // Peer is one peer.
@@ -48,13 +51,15 @@ type Peer struct {
 	Network
 }
 
-// App is one app, which is one client.
+// App is one app, with its own client.
 type App struct {
 	Name string
 	// Share is its part of the traffic and of the keys.
 	Share float64
 	// Keys is how many it has of each of the scenario's Data.
 	Keys []int
+	// Devices is how many other clients it has, numbered from FirstDevice.
+	FirstDevice, Devices int
 	Network
 }
 
@@ -62,6 +67,7 @@ type App struct {
 func New(s *scenario.Scenario) (*Plan, error) {
 	p := &Plan{Scenario: s}
 	p.addApps()
+	p.addDevices()
 	fairShare := p.fairShareBytes()
 	random := p.Rand("peers", 0)
 	for range s.Peers {
@@ -88,6 +94,11 @@ func (p *Plan) Rand(purpose string, index int) *rand.Rand { return rand.New(p.So
 
 // Settings are the charter's.
 func (p *Plan) Settings() wire.Settings { return wire.Settings(p.Ring) }
+
+// RingAge is how old the ring is at the start.
+func (p *Plan) RingAge() genesis.Age {
+	return genesis.Age{Checkpoint: p.Age.Checkpoint.Duration, Cohorts: p.Age.Cohorts.Duration}
+}
 
 // DeclaredBytes is what the charter says that the ring starts with.
 func (p *Plan) DeclaredBytes() uint64 { return uint64(p.DeclaredPerPeer) * uint64(p.Peers) }
@@ -135,6 +146,9 @@ func (p *Plan) fairShareBytes() float64 {
 		if stream.Op == scenario.Append {
 			unique += p.Requests(stream) * size(&p.Data[p.DataIndex(stream.Data)])
 		}
+		if stream.History != "" {
+			unique += p.Requests(stream) * float64(stream.Keys) * size(&p.Data[p.DataIndex(stream.History)])
+		}
 	}
 	return unique * p.fairReach()
 }
@@ -155,12 +169,16 @@ func (p *Plan) nextClass() *scenario.Class {
 	return class
 }
 
+func clockOffset(class *scenario.Class, random *rand.Rand) time.Duration {
+	return time.Duration((2*random.Float64() - 1) * float64(class.ClockOffset.Duration))
+}
+
 func (p *Plan) addPeer(class *scenario.Class, fairShare float64, random *rand.Rand) *Peer {
 	index := len(p.Members)
 	peer := Peer{
 		Name: fmt.Sprint("peer", index), Class: class, Capacity: uint64(class.Capacity),
 		Network:     p.networkOf(index, class.NAT, class.Mapping),
-		ClockOffset: time.Duration((2*random.Float64() - 1) * float64(class.ClockOffset.Duration)),
+		ClockOffset: clockOffset(class, random),
 	}
 	_, _ = p.Source("peer", index).Read(peer.Seed[:]) // never fails
 	if class.FairShares > 0 {
@@ -168,6 +186,9 @@ func (p *Plan) addPeer(class *scenario.Class, fairShare float64, random *rand.Ra
 	}
 	if reach := placement.FirstReach(p.Settings(), peer.Capacity, uint64(fairShare/p.fairReach()), float64(p.Peers)); reach < 1 {
 		peer.Reach = max(reach, math.SmallestNonzeroFloat64) // 0 would offer everything
+	}
+	if *class.Metered {
+		peer.Reach = math.SmallestNonzeroFloat64
 	}
 	p.Members = append(p.Members, peer)
 	return &p.Members[index]

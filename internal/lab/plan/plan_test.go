@@ -2,11 +2,13 @@ package plan_test
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -117,4 +119,55 @@ func TestLargeScenariosHavePlans(t *testing.T) {
 	for _, path := range paths {
 		replay(t, load(t, path, 100))
 	}
+}
+
+func planOf(t *testing.T, text string) *plan.Plan {
+	s, err := scenario.Parse([]byte(text), scenario.Overrides{})
+	require.NoError(t, err)
+	p, err := plan.New(s)
+	require.NoError(t, err)
+	return p
+}
+
+func TestEveryClassHasItsShareOfRoutersAndOfNetworksWithoutUDP(t *testing.T) {
+	p := planOf(t, `{"peers": 10000, "duration": "1s", "classes": [{"name": "open", "share": 0.25},
+		{"name": "asked", "share": 0.25, "nat": true, "mapping": true}, {"name": "nat", "share": 0.5, "nat": true}]}`)
+	routers, noUDP := map[netmodel.NAT]int{}, map[string]int{}
+	for _, member := range p.Members {
+		routers[member.Router]++
+		if member.NoUDP {
+			noUDP[member.Class.Name]++
+		}
+	}
+	require.InDeltaMapValues(t, map[netmodel.NAT]int{netmodel.Open: 2500, netmodel.Mapping: 2500, netmodel.Punchable: 4000, netmodel.Symmetric: 1000}, routers, 10)
+	require.InDeltaMapValues(t, map[string]int{"open": 100, "asked": 100, "nat": 200}, noUDP, 10)
+}
+
+func TestHeavyTailedSessionsKeepTheirMeanFromTheStart(t *testing.T) {
+	p := planOf(t, `{"peers": 4000, "duration": "10h", "classes": [{"name": "a", "share": 1, "session": "1h", "absence": "1s", "spread": 1.5}]}`)
+	replay(t, p)
+	perHour, left := make([]int, 10), map[int]bool{}
+	for _, e := range p.Events {
+		if e.Action == plan.PowerLoss {
+			perHour[int(e.At.Hours())]++
+			left[e.Peer] = true
+		}
+	}
+	require.InDeltaSlice(t, slices.Repeat([]int{4000}, 10), perHour, 400)
+	require.InDelta(t, 0.11, 1-float64(len(left))/4000, 0.03, "they stay for ten means, which one exponential session in 22,000 does")
+}
+
+func TestFewerPeersAreUpAtNight(t *testing.T) {
+	p := planOf(t, `{"peers": 2000, "duration": "25h", "daily_wave": 0.5, "classes": [{"name": "a", "share": 1, "session": "1h", "absence": "15m"}]}`)
+	upAt := func(at time.Duration) float64 {
+		up := p.Peers
+		for _, e := range p.Events {
+			if e.At < at {
+				up += map[plan.Action]int{plan.Start: 1, plan.PowerLoss: -1}[e.Action]
+			}
+		}
+		return float64(up) / float64(p.Peers)
+	}
+	require.InDelta(t, 0.5, upAt(12*time.Hour), 0.04)
+	require.InDelta(t, 0.8, upAt(24*time.Hour), 0.04)
 }

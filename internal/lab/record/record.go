@@ -7,6 +7,7 @@
 package record
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
@@ -144,8 +145,10 @@ type Op struct {
 	App     int32
 	Request uint64
 	Resent  bool
-	Cold    bool
-	Phase   Phase
+	// Cold is set for a new client and for a Device, which is then its number among the clients.
+	Cold   bool
+	Device int32
+	Phase  Phase
 	// Stream is an index into the scenario's streams, in the Traffic phase.
 	Stream int32
 	Class  Class
@@ -164,6 +167,9 @@ type Op struct {
 	Message, Arc     string
 	Answered, Voters int32
 }
+
+// Client is who sent the request, as a cut names it.
+func (op *Op) Client() int { return int(cmp.Or(op.Device, op.App)) }
 
 // Check is that a key Exists, or if that is false that it has a Version, where 0 means absent.
 type Check struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -76,6 +77,7 @@ func (s *Scenario) fillDefaults() {
 	for i := range s.Classes {
 		c := &s.Classes[i]
 		c.Link = cmp.Or(c.Link, &s.Link)
+		c.Metered = cmp.Or(c.Metered, new(c.Name == "phone-cell"))
 		c.Sync = cmp.Or(c.Sync, Duration{time.Millisecond})
 		c.Absence = cmp.Or(c.Absence, Duration{10 * time.Minute})
 		if c.FairShares == 0 {
@@ -84,6 +86,10 @@ func (s *Scenario) fillDefaults() {
 	}
 	for i := range s.Data {
 		d := &s.Data[i]
+		if j := s.DataIndex(d.Beside); j >= 0 && j < i {
+			first := &s.Data[j]
+			d.KeysPerPeer, d.MinKeys, d.GroupSize, d.Stretch = first.KeysPerPeer, first.MinKeys, first.GroupSize, first.Stretch
+		}
 		d.GroupSize = cmp.Or(d.GroupSize, 1)
 		d.MinKeys = cmp.Or(d.MinKeys, 4*d.GroupSize)
 		d.Bytes = cmp.Or(d.Bytes, [2]Bytes{100, 100})
@@ -92,6 +98,7 @@ func (s *Scenario) fillDefaults() {
 		t := &s.Streams[i]
 		t.Name = cmp.Or(t.Name, string(t.Op)+" "+t.Data)
 		t.Timeout = cmp.Or(t.Timeout, Duration{5 * time.Second})
+		t.Burst = cmp.Or(t.Burst, 1)
 		switch t.Op {
 		case Audit:
 			t.Keys = cmp.Or(t.Keys, 3)
@@ -130,10 +137,15 @@ func (t *Stream) TimesAt(at time.Duration) float64 {
 	return times
 }
 
+// Activity is the daily wave's factor at a time, which is 1 at the start.
+func (s *Scenario) Activity(at time.Duration) float64 {
+	return 1 - s.DailyWave*(1-math.Cos(2*math.Pi*at.Hours()/24))/2
+}
+
 // Requests is how many the stream is expected to make in a run.
 func (s *Scenario) Requests(t *Stream) (total float64) {
 	for at := time.Duration(0); at < s.Duration.Duration; at += time.Second {
-		total += t.TimesAt(at) * t.PerPeer * float64(s.Peers)
+		total += t.TimesAt(at) * s.Activity(at) * t.PerPeer * float64(s.Peers)
 	}
 	return total
 }

@@ -33,6 +33,11 @@ type Scenario struct {
 	// NoUDP is the share of peers, and of clients, whose network carries no UDP.
 	NoUDP float64 `json:"no_udp"`
 
+	// DailyWave is how much quieter the ring is 12 hours after the start, and then once a day.
+	DailyWave float64 `json:"daily_wave"`
+	Age       Age     `json:"age"`
+	Devices   Devices `json:"devices"`
+
 	Ring    Ring     `json:"ring"`
 	Link    Link     `json:"link"`
 	Classes []Class  `json:"classes"`
@@ -44,6 +49,22 @@ type Scenario struct {
 	Record  Record   `json:"record"`
 	// Exercises names the promises that the run must put to the test.
 	Exercises []string `json:"exercises"`
+}
+
+// Age is how old the ring is at the start. Its fields are those of genesis.Age.
+type Age struct {
+	Checkpoint Duration `json:"checkpoint"`
+	Cohorts    Duration `json:"cohorts"`
+}
+
+// Devices are apps' small clients, which share nothing with each other.
+type Devices struct {
+	// Share is their part of every stream.
+	Share float64 `json:"share"`
+	// PerPeer is how many there are for each founder, shared among the apps by size.
+	PerPeer float64 `json:"per_peer"`
+	// Classes, taken in turn, give them their links, routers and clocks.
+	Classes []string `json:"classes"`
 }
 
 // Ring is the charter's settings.
@@ -84,14 +105,26 @@ type Class struct {
 	NAT        bool    `json:"nat"`
 	// Mapping makes a NAT one that opens a port when it is asked to.
 	Mapping bool `json:"mapping"`
+	// Metered peers pay for each byte. It is never nil after Parse.
+	Metered *bool `json:"metered"`
 	// Link replaces the scenario's. It is never nil after Parse.
 	Link *Link    `json:"link"`
 	Sync Duration `json:"sync"`
+	// DiskRate, in bytes a second, and DiskStall make a netmodel.SlowDisk.
+	DiskRate  Bytes    `json:"disk_rate"`
+	DiskStall Duration `json:"disk_stall"`
 	// ClockOffset is the most that a peer's clock is wrong by, either way.
 	ClockOffset Duration `json:"clock_offset"`
 	// Session and Absence are the mean times present and away. With no Session, peers stay.
 	Session Duration `json:"session"`
 	Absence Duration `json:"absence"`
+	// Spread makes both log-normal, with this deviation of their logarithms. Otherwise they are exponential.
+	Spread float64 `json:"spread"`
+}
+
+// SlowDisk is the class's disk as the runners model it.
+func (c *Class) SlowDisk() netmodel.SlowDisk {
+	return netmodel.SlowDisk{BytesPerSecond: float64(c.DiskRate), Stall: c.DiskStall.Duration}
 }
 
 // Apps says how many apps there are and how uneven their sizes.
@@ -125,6 +158,8 @@ type Data struct {
 	GroupSize int `json:"group_size"`
 	// Stretch keeps the keys to the first such share of the ring. 0 is all of it.
 	Stretch float64 `json:"stretch"`
+	// Beside names an earlier family. This one then has a key in the group of each of that one's.
+	Beside string `json:"beside"`
 	// Bytes is the least and greatest size of a value or list item.
 	Bytes [2]Bytes `json:"bytes"`
 	// Preload writes every key during the warm-up: a value, Balance, or one item.
@@ -167,8 +202,12 @@ type Stream struct {
 	OneApp bool `json:"one_app"`
 	// Hot is the share of requests that have the app's first key among theirs.
 	Hot float64 `json:"hot"`
-	// Keys is how many an audit reads.
+	// Keys is how many an audit reads, or a swap or a transfer writes.
 	Keys int `json:"keys"`
+	// History names the lists beside a transfer's accounts, to each of which it appends.
+	History string `json:"history"`
+	// Burst requests arrive together, from one client.
+	Burst int `json:"burst"`
 	// Cold, Resend and Abandon are shares of requests: sent by a new client, sent a second time
 	// with the same id, and cancelled in flight.
 	Cold    float64  `json:"cold"`

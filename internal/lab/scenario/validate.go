@@ -10,9 +10,12 @@ import (
 )
 
 const (
-	maxPeers = 1_000_000
-	maxApps  = 1 << 20
-	maxKeys  = 100_000_000
+	maxPeers  = 1_000_000
+	maxApps   = 1 << 20
+	maxKeys   = 100_000_000
+	maxAge    = 2 * 365 * 24 * time.Hour
+	maxSpread = 3
+	maxBurst  = 100_000
 	// maxDeclared keeps an arc of 16 peers under the size at which it splits.
 	maxDeclared = 100_000_000
 	// MinValueBytes leaves room for the token that makes each value unique.
@@ -81,6 +84,10 @@ func (s *Scenario) validate() error {
 	p.need(s.Apps.MaxLinks >= 1, "apps/max_links", "must be positive")
 	p.need(len(s.Data) <= math.MaxUint8, "data", "has too many families of keys")
 	p.share(s.NoUDP, "no_udp")
+	p.need(s.DailyWave >= 0 && s.DailyWave < 1, "daily_wave", "must be at least 0 and below 1")
+	p.need(s.Age == Age{} || s.Age.Cohorts.Duration >= 0 && s.Age.Cohorts.Duration < s.Age.Checkpoint.Duration && s.Age.Checkpoint.Duration <= maxAge,
+		"age", "must have a checkpoint that is older than the cohorts, and at most %v old", maxAge)
+	p.devices(s)
 	p.link(&s.Link)
 
 	var shares, public float64
@@ -119,12 +126,23 @@ func (p *problems) link(l *Link) {
 	p.need(l.DownMbit >= 0, "link/down_mbit", "must not be negative")
 }
 
+func (p *problems) devices(s *Scenario) {
+	d := &s.Devices
+	p.share(d.Share, "devices/share")
+	p.need(d.PerPeer >= 0 && d.PerPeer*float64(s.Peers) <= maxApps, "devices/per_peer", "must come to at most %d devices", maxApps)
+	unknown := func(name string) bool { return s.ClassIndex(name) < 0 }
+	p.need((d.Share == 0 || len(d.Classes) > 0) && !slices.ContainsFunc(d.Classes, unknown), "devices/classes", "must name entries of /classes")
+}
+
 func (p *problems) class(c *Class) {
 	p.named(c.Name)
 	p.share(c.Share, "share")
 	p.need(c.NAT || !c.Mapping, "mapping", "goes with nat")
 	p.need(c.FairShares == 0 || c.FairShares > 0 && c.Capacity == 0, "fair_shares", "must be positive, and not given with capacity")
-	p.durations(map[string]Duration{"sync": c.Sync, "clock_offset": c.ClockOffset, "session": c.Session, "absence": c.Absence})
+	p.durations(map[string]Duration{
+		"sync": c.Sync, "disk_stall": c.DiskStall, "clock_offset": c.ClockOffset, "session": c.Session, "absence": c.Absence,
+	})
+	p.need(c.Spread >= 0 && c.Spread <= maxSpread, "spread", "must be from 0 to %d", maxSpread)
 }
 
 func (p *problems) data(s *Scenario, d *Data) {
@@ -133,6 +151,8 @@ func (p *problems) data(s *Scenario, d *Data) {
 	p.need(d.KeysPerPeer >= 0 && d.KeysPerPeer*float64(s.Peers) <= maxKeys, "keys_per_peer", "must come to at most %d keys", maxKeys)
 	p.need(d.MinKeys >= 1 && d.MinKeys <= maxKeys, "min_keys", "must be from 1 to %d", maxKeys)
 	p.need(d.Stretch == 0 || d.Stretch >= 0.001 && d.Stretch <= 1, "stretch", "must be from 0.001 to 1")
+	first := s.DataIndex(d.Beside)
+	p.need(d.Beside == "" || first >= 0 && first < s.DataIndex(d.Name) && s.Data[first].Beside == "", "beside", "must name an earlier entry of /data that is beside no other")
 	p.need(d.GroupSize >= 1, "group_size", "must be positive")
 	p.need(d.Bytes[0] >= MinValueBytes && d.Bytes[0] <= d.Bytes[1] && d.Bytes[1] <= 1<<20, "bytes", "must be a least and a greatest size, from 8B to 1MiB")
 	p.need(d.Balance == 0 || d.Balance > 0 && d.Kind == Counter && d.Preload, "balance", "must be positive, and is for preloaded counters")
@@ -149,7 +169,11 @@ func (p *problems) stream(s *Scenario, t *Stream) {
 		p.need(t.Op != Transfer || d.Preload, "op", "transfer needs accounts that exist: set preload")
 		p.need(t.Keys >= 1 && t.Keys <= 128 && (t.Keys-1)*d.GroupSize < d.MinKeys, "keys", "must be from 1 to 128, and no more than the groups in the data's min_keys")
 	}
-	p.need(t.Op == Audit || t.Op == Swap || t.Keys == 1 && t.Op != Transfer || t.Keys == 2 && t.Op == Transfer, "keys", "is for audit and swap")
+	p.need(t.Op == Audit || t.Op == Swap || t.Keys == 1 && t.Op != Transfer || t.Keys >= 2 && t.Op == Transfer, "keys", "is for audit, swap and a transfer of 2 or more")
+	history := s.DataIndex(t.History)
+	p.need(t.History == "" || t.Op == Transfer && history >= 0 && s.Data[history].Kind == List && s.Data[history].Beside == t.Data,
+		"history", "is for a transfer, and must name lists that are beside its accounts")
+	p.need(t.Burst >= 1 && t.Burst <= maxBurst, "burst", "must be from 1 to %d", maxBurst)
 	p.need(t.PerPeer > 0, "per_peer", "must be positive")
 	p.need(t.Zipf >= 0, "zipf", "must not be negative")
 	p.durations(map[string]Duration{"move_every": t.MoveEvery, "timeout": t.Timeout})

@@ -5,10 +5,14 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 )
 
 // writeBack is when an unsynced write has reached the disk anyway.
 const writeBack = 30 * time.Second
+
+// SlowDisk is what a disk adds to the time of a sync.
+type SlowDisk = netmodel.SlowDisk
 
 // Disk implements kv.Disk. Writes made while its host is stopped are durable at once.
 type Disk struct {
@@ -17,8 +21,10 @@ type Disk struct {
 	// unsynced can undo each write that a crash might lose, oldest first.
 	unsynced []undo
 	written  uint64
-	syncing  bool
-	waiting  []func()
+	// dirtyBytes have been written since the last sync began.
+	dirtyBytes int
+	syncing    bool
+	waiting    []func()
 }
 
 type undo struct {
@@ -32,6 +38,7 @@ func (d *Disk) Write(changes []kv.Change, cleared ...kv.Range) {
 	if now := d.host.shard.now; d.host.Up() {
 		before := make([]kv.Change, len(changes))
 		for i, change := range changes {
+			d.dirtyBytes += len(change.Key) + len(change.Value)
 			before[i] = kv.Change{Key: slices.Clone(change.Key), Value: d.Get(change.Key)}
 		}
 		for _, within := range cleared {
@@ -77,7 +84,9 @@ func (d *Disk) sync(p *Process) {
 	if d.syncing, d.waiting = len(waiting) > 0, nil; !d.syncing {
 		return
 	}
-	p.After(d.host.config.Sync, func() {
+	takes := d.host.config.Sync + d.host.config.SlowDisk.Extra(d.dirtyBytes, &d.host.rand)
+	d.dirtyBytes = 0
+	p.After(takes, func() {
 		d.settle(func(u undo) bool { return u.serial <= upTo })
 		for _, done := range waiting {
 			if !p.dead {

@@ -27,12 +27,15 @@ type HostConfig struct {
 	NAT  netmodel.NAT
 	Link Link
 	// Sync is how long a sync takes, 1 ms by default.
-	Sync time.Duration
+	Sync     time.Duration
+	SlowDisk SlowDisk
 	// DiskBytes is the size of its file system.
 	DiskBytes   uint64
 	ClockOffset time.Duration
 	// MaxLinks, if set, makes a process close its least used connection to stay within it.
 	MaxLinks int
+	// Beside is a host that never runs at the same time as this one, so that its events may call it.
+	Beside *Host
 	// BlocksUDP loses all the host's datagrams.
 	BlocksUDP bool
 	// Admits, if set, judges the other end of each new connection, and each datagram's sender.
@@ -97,6 +100,9 @@ func (w *World) Add(config HostConfig) *Host {
 	if n := len(w.processors); n > 0 && h.peer {
 		h.processor, h.shard = &w.processors[index%n], w.shards[index%n%len(w.shards)]
 	}
+	if config.Beside != nil {
+		h.shard = config.Beside.shard
+	}
 	h.disk = &Disk{host: h, Memory: kv.NewMemory()}
 	h.access.Seed, h.sockets = mix(mix(w.config.Seed, 1), uint64(index)), map[uint16]*Socket{}
 	h.SetLink(cmp.Or(config.Link, w.config.Link))
@@ -141,7 +147,10 @@ func (h *Host) Start(build Build) {
 	if h.Up() {
 		h.Kill()
 	}
-	h.build, h.off = build, false
+	h.build = build
+	if h.off { // other hosts read it, and may be running if this one is a device
+		h.off = false
+	}
 	h.main = h.newProcess()
 	if h.peer {
 		h.main.serveDatagrams()

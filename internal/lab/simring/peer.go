@@ -25,10 +25,12 @@ type PeerConfig struct {
 	BlocksUDP bool
 	// Capacity is 100 GB by default.
 	Capacity uint64
+	Metered  bool
 	// Reach is a founder's first offer; 0 is the whole ring.
 	Reach       float64
 	Link        sim.Link
 	Sync        time.Duration
+	SlowDisk    sim.SlowDisk
 	ClockOffset time.Duration
 	// Panicked is as in sim.HostConfig.
 	Panicked func(cause any)
@@ -64,7 +66,8 @@ func (r *Ring) Add(config PeerConfig) *Peer {
 	p := &Peer{ring: r, config: config, Card: r.Genesis.Admit(config.Seed), Signer: r.Genesis.Scheme.Signer(config.Seed)}
 	machine := sim.HostConfig{
 		Name: fmt.Sprint("peer", len(r.Peers)), Grant: &wire.Grant{Card: p.Card},
-		Link: config.Link, BlocksUDP: config.BlocksUDP, Sync: config.Sync, ClockOffset: config.ClockOffset, Panicked: config.Panicked,
+		Link: config.Link, BlocksUDP: config.BlocksUDP, Sync: config.Sync, SlowDisk: config.SlowDisk,
+		ClockOffset: config.ClockOffset, Panicked: config.Panicked,
 		Admits: func(grant *wire.Grant) bool {
 			return !p.Trust.Revoked(grant.Card.Key) && !p.Trust.Revoked(grant.Holder())
 		},
@@ -107,7 +110,8 @@ func (p *Peer) Restart() {
 			p.Node = node.New(node.Config{
 				Host: h, Disk: disk, Trust: p.Trust, Signer: p.Signer, Card: p.Card,
 				Addr: p.Addr().Dial, Join: p.join, Capacity: p.config.Capacity, Damping: p.ring.damping,
-				Log: slog.New(stamped{p.ring.log, p.Host}),
+				Metered: p.config.Metered,
+				Log:     slog.New(stamped{p.ring.log, p.Host}),
 			})
 			return p.Node
 		}

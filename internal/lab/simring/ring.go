@@ -37,8 +37,9 @@ type Config struct {
 	Settings wire.Settings
 	// Arcs is how many the charter has, a power of two. By default that follows from the peers.
 	Arcs uint
-	// DeclaredBytes is as in genesis.Ring, and Damping as in node.Config.
+	// DeclaredBytes and Age are as in genesis.Ring, and Damping as in node.Config.
 	DeclaredBytes uint64
+	Age           genesis.Age
 	Damping       *placement.Damping
 	// Scheme is sim.Scheme by default.
 	Scheme identity.Scheme
@@ -71,7 +72,7 @@ func New(config Config) (*Ring, error) {
 		byID:    map[wire.Key]*Peer{},
 		damping: config.Damping,
 	}
-	r.Genesis.DeclaredBytes = config.DeclaredBytes
+	r.Genesis.DeclaredBytes, r.Genesis.Age = config.DeclaredBytes, config.Age
 	if config.Log != nil {
 		r.log = slog.NewTextHandler(config.Log, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: withoutTime})
 	}
@@ -89,9 +90,10 @@ func New(config Config) (*Ring, error) {
 		return nil, err
 	}
 	for _, p := range r.Peers {
-		if err := node.Found(p.Disk(), p.ID(), r.Genesis.Founding); err != nil {
+		if err := node.Found(p.Disk(), p.ID(), r.Genesis.Present); err != nil {
 			return nil, err
 		}
+		r.Genesis.AddPast(p.Disk())
 		p.Restart()
 	}
 	return r, nil

@@ -39,8 +39,8 @@ func (r *Run) cut(event *plan.Event) {
 	for _, peer := range event.Side {
 		side[r.Ring.Peers[peer].Index()] = true
 	}
-	for _, app := range event.Apps {
-		side[r.apps[app].Index()] = true
+	for _, client := range event.Apps {
+		side[r.clients[client].Index()] = true
 	}
 	r.heals[event.Cut] = r.Ring.Cut(func(from, to *sim.Host) bool { return event.Blocks(side[from.Index()], side[to.Index()]) })
 }

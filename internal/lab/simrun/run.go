@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -58,12 +59,13 @@ type Run struct {
 	plan     *plan.Plan
 	options  Options
 	recorder *record.Recorder
-	apps     []*simring.App
-	loads    []*load.Load
-	lies     []string
-	damaged  map[int]bool
-	backups  map[int]*kv.Memory
-	heals    map[int]func()
+	// clients has the host of each app, and then of each device.
+	clients []*sim.Host
+	loads   []*load.Load
+	lies    []string
+	damaged map[int]bool
+	backups map[int]*kv.Memory
+	heals   map[int]func()
 	// reported is what each peer last said that it holds, and moved what it had copied since its start.
 	reported [][]record.Holding
 	moved    []uint64
@@ -79,7 +81,8 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 	}
 	r := &Run{
 		plan: p, options: options, recorder: record.NewRecorder(p, "sim"),
-		lies: make([]string, len(p.Members)), damaged: map[int]bool{},
+		clients: make([]*sim.Host, p.ClientCount()),
+		lies:    make([]string, len(p.Members)), damaged: map[int]bool{},
 		backups: map[int]*kv.Memory{}, heals: map[int]func(){},
 		reported: make([][]record.Holding, len(p.Members)), moved: make([]uint64, len(p.Members)),
 	}
@@ -91,7 +94,7 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 	r.Ring, err = simring.New(simring.Config{
 		World: sim.Config{Seed: p.Seed, Workers: options.Workers, Link: linkOf(&p.Link), Chaos: options.Chaos, Cores: options.Cores},
 		Peers: peers[:p.Peers], Settings: p.Settings(), Log: options.Log,
-		DeclaredBytes: p.DeclaredBytes(), Damping: options.Damping,
+		DeclaredBytes: p.DeclaredBytes(), Age: p.RingAge(), Damping: options.Damping,
 	})
 	if err != nil {
 		return nil, err
@@ -134,7 +137,8 @@ func (r *Run) peerConfig(index int) simring.PeerConfig {
 	config := simring.PeerConfig{
 		Seed: member.Seed, NAT: member.Class.NAT, Router: member.Router, BlocksUDP: member.NoUDP,
 		Capacity: member.Capacity, Reach: member.Reach,
-		Link: linkOf(member.Class.Link), Sync: member.Class.Sync.Duration, ClockOffset: member.ClockOffset,
+		Link: linkOf(member.Class.Link), Sync: member.Class.Sync.Duration, SlowDisk: member.Class.SlowDisk(),
+		ClockOffset: member.ClockOffset, Metered: *member.Class.Metered,
 		Panicked: func(cause any) { r.crashed(index, cause) },
 	}
 	if member.Liar {
@@ -160,15 +164,28 @@ func (r *Run) startApp(index int) {
 		machine.ClockOffset = offsets[index].Duration
 	}
 	app := r.Ring.Connect(file, machine)
-	r.apps = append(r.apps, app)
+	r.clients[index] = app.Host
 	r.loads = append(r.loads, load.Start(load.Config{
 		Plan: r.plan, App: index, Recorder: r.recorder, Clock: appClock{app.Process(), r.plan.Warmup.Duration},
-		Client: app.Client, Position: app.Position, File: file, Scheme: sim.Scheme,
+		Client: app.Client, Position: app.Position, File: file, Scheme: sim.Scheme, Device: r.addDevices(app, &r.plan.Clients[index]),
 		Cold: func() (load.Client, func(), error) {
 			cold, exit := app.Cold()
 			return cold, exit, nil
 		},
 	}))
+}
+
+func (r *Run) addDevices(app *simring.App, planned *plan.App) func(int) (load.Client, error) {
+	var clients []func() *client.Client
+	for n := planned.FirstDevice; n < planned.FirstDevice+planned.Devices; n++ {
+		device := r.plan.Device(n)
+		machine, client := app.Device(sim.HostConfig{
+			Link: linkOf(device.Class.Link), NAT: device.Router, BlocksUDP: device.NoUDP,
+			ClockOffset: device.ClockOffset, MaxLinks: r.plan.Apps.MaxLinks,
+		})
+		r.clients[n], clients = machine, append(clients, client)
+	}
+	return func(n int) (load.Client, error) { return clients[n-planned.FirstDevice](), nil }
 }
 
 func (r *Run) now() time.Duration { return r.Ring.Elapsed() - r.plan.Warmup.Duration }

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 )
 
 // ErrFull is ENOSPC, in words that tell it from a disk that really is full.
@@ -25,6 +27,8 @@ var ErrFull = fmt.Errorf("%w, as the scenario says", syscall.ENOSPC)
 // FS implements vfs.FS.
 type FS struct {
 	vfs.FS
+	// Slow, set before any use, adds to the time of a sync.
+	Slow      netmodel.SlowDisk
 	syncTakes time.Duration
 	full      atomic.Bool
 	// freed is the room that removals have made since the disk filled.
@@ -208,7 +212,7 @@ func (f *file) sync(real func() error) error {
 	if err := real(); err != nil {
 		return err
 	}
-	time.Sleep(f.disk.syncTakes - time.Since(began))
+	time.Sleep(f.disk.syncTakes + f.disk.Slow.Extra(int(covered-f.synced.Load()), netmodel.Unseeded) - time.Since(began))
 	f.disk.power.RLock()
 	defer f.disk.power.RUnlock()
 	f.synced.Store(covered)

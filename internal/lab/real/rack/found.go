@@ -3,6 +3,7 @@ package rack
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/store"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -45,7 +47,7 @@ func (r *Rack) found(cards []wire.Card, issued time.Time) error {
 		founders[i] = wire.Founder{Card: cards[i], Addr: r.addrOf(i, 0), Reach: r.Plan.Members[i].Reach}
 	}
 	r.genesis = genesis.New(identity.Ed25519, r.Plan.Seed)
-	r.genesis.DeclaredBytes = r.Plan.DeclaredBytes()
+	r.genesis.DeclaredBytes, r.genesis.Age = r.Plan.DeclaredBytes(), r.Plan.RingAge()
 	return r.genesis.Found(r.Plan.Settings(), founders, placement.Depth(len(founders), r.Plan.Settings()), issued)
 }
 
@@ -99,10 +101,21 @@ func (r *Rack) makeHome(home peer.Home, member *plan.Peer) error {
 	if err := errors.Join(os.RemoveAll(string(home)), home.Create(member.Seed, peer.Settings{})); err != nil {
 		return err
 	}
-	if member.Founder {
-		return home.Found(r.genesis.Founding, faultfs.New(0))
-	}
-	return home.Accept(&peer.Admission{
+	admission := &peer.Admission{
 		Ring: r.genesis.ID, Card: r.genesis.Admit(member.Seed), Charters: []wire.SignedCharter{r.genesis.Founding.Charter},
-	})
+	}
+	if !member.Founder {
+		return home.Accept(admission)
+	}
+	if err := home.Found(r.genesis.Present, faultfs.New(0)); err != nil || r.genesis.Present == r.genesis.Founding {
+		return err
+	}
+	// A ring with a past trusts an older charter than the one that founded its disks.
+	admission.Peers = peer.Hints(r.genesis.Founding.Founders)
+	disk, err := store.Open(store.Config{Dir: filepath.Join(string(home), "data"), FS: faultfs.New(0)})
+	if err != nil {
+		return err
+	}
+	r.genesis.AddPast(disk)
+	return errors.Join(disk.Close(), home.Accept(admission))
 }

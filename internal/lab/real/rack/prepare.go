@@ -25,7 +25,8 @@ const (
 	filesPerChild = 3
 	spareFiles    = 256
 	// linksPerKey allows a small app a lookup's hops and some of the cohort.
-	linksPerKey = 10
+	linksPerKey    = 10
+	filesPerDevice = 4
 	// charterAge keeps the charter from being in the future, for a host whose clock is behind.
 	charterAge = time.Minute
 )
@@ -122,7 +123,7 @@ func (c *Config) Fingerprint() string {
 func (r *Rack) arrange(layout wan.Layout, s *Spread) error {
 	peers, cards := Identify(r.Plan)
 	r.Peers, r.world, r.Logs = peers, wan.NewMap(r.Plan, layout, s.RealPaths), cmp.Or(r.Logs, r.dir)
-	if _, err := r.world.HostIPs(); err != nil {
+	if err := r.world.Resolve(); err != nil {
 		return fmt.Errorf("--hosts names one that cannot be found: %w", err)
 	}
 	public := 0
@@ -152,7 +153,7 @@ func (r *Rack) filesNeeded(publicPeers int) int {
 		for _, n := range r.Plan.Clients[seat.App].Keys {
 			keys += n
 		}
-		need += min(publicPeers, r.Plan.Apps.MaxLinks, linksPerKey*keys)
+		need += min(publicPeers, r.Plan.Apps.MaxLinks, linksPerKey*keys) + filesPerDevice*r.Plan.Clients[seat.App].Devices/seat.Lane.Parts
 	}
 	return need
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/real/wan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/transport"
 )
 
 // Runner is what a record calls a real run.
@@ -172,15 +173,20 @@ func (r *Rack) startClient(seat traffic.Seat) error {
 	if config.Lane.Restarts = r.Restarts; r.Restarts > 0 {
 		config.Lane.From = r.Now()
 	}
-	app, disconnect, err := traffic.Start(config, r.zero, r.world.Join(r.world.AppNode(seat.App), r.zero), beforeWrite, r.joinedDoors)
+	app, disconnect, err := traffic.Start(config, r.zero, r.networkOf, beforeWrite, r.joinedDoors)
 	if err == nil {
 		r.apps, r.release = append(r.apps, app), append(r.release, disconnect)
 	}
 	return err
 }
 
+// networkOf gives a number past the plan's clients a network of its own, on no side of any cut.
+func (r *Rack) networkOf(client int) transport.Network {
+	return r.world.Join(r.world.ClientNode(client), r.Plan.ClientNetwork(client), r.zero)
+}
+
 func (r *Rack) scout() {
-	file, network := r.genesis.App("scout"), r.world.Join(r.world.AppNode(len(r.Plan.Clients)), r.zero)
+	file, network := r.genesis.App("scout"), r.networkOf(r.Plan.ClientCount())
 	for at := max(0, r.Now()); r.Lookups > 0; {
 		if at += time.Duration(rand.ExpFloat64() / r.Lookups * float64(time.Second)); at >= r.Plan.Duration.Duration || !r.Await(at) {
 			return
@@ -217,7 +223,7 @@ func (r *Rack) Latest(peer int) *record.Sample { return r.members[peer].latest.L
 
 // Connect makes a client of any app, on no side of any cut. Its requests are not recorded.
 func (r *Rack) Connect(app string, options ...ringcohort.Option) (*ringcohort.Client, error) {
-	network := r.world.Join(r.world.AppNode(len(r.Plan.Clients)), r.zero)
+	network := r.networkOf(r.Plan.ClientCount())
 	return ringcohort.Connect(r.genesis.App(app), append(options, ringcohort.Network(network))...)
 }
 

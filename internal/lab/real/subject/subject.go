@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/probe"
 	"github.com/lanternfield/ringcohort/internal/lab/real/faultfs"
 	"github.com/lanternfield/ringcohort/internal/lab/real/proc"
@@ -37,8 +39,11 @@ type Config struct {
 	Network     *wan.Map
 	Zero        time.Time
 	SampleEvery time.Duration
-	SyncTakes   time.Duration
-	First       Order
+	// Own is what stands between the peer and its link.
+	Own       plan.Network
+	SyncTakes time.Duration
+	SlowDisk  netmodel.SlowDisk
+	First     Order
 	// Liar is nil for a peer that never lies.
 	Liar *Liar
 }
@@ -75,7 +80,8 @@ func Main(orders io.Reader, samples io.Writer) error {
 		return err
 	}
 	s.Zero = wan.Steady(s.Zero)
-	s.disk, s.network = faultfs.New(s.SyncTakes), s.Network.Join(s.Node, s.Zero)
+	s.disk, s.network = faultfs.New(s.SyncTakes), s.Network.Join(s.Node, s.Own, s.Zero)
+	s.disk.Slow = s.SlowDisk
 	s.take(&s.First)
 	go s.listen(decoder)
 	wrap, err := s.wrapper()
@@ -147,7 +153,8 @@ func (s *subject) watch(ctx context.Context, p *peer.Peer, samples *gob.Encoder)
 			}
 		case <-tick.C:
 			sample := probe.Sample(new(p.Status()))
-			sample.At, sample.Peer, sample.SentBytes, sample.CPU = time.Since(s.Zero), s.Node, s.network.SentBytes(), proc.CPU()
+			sample.At, sample.Peer, sample.CPU = time.Since(s.Zero), s.Node, proc.CPU()
+			sample.SentBytes, sample.ReceivedBytes = s.network.Bytes()
 			sample.Links = s.network.Links()
 			if err := samples.Encode(&sample); err != nil {
 				return err

@@ -2,6 +2,8 @@ package traffic
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -45,14 +47,14 @@ func Seats(p *plan.Plan, hosts int, clientRate float64) (seats []Seat) {
 	return seats
 }
 
-// Start connects a client of config.File and schedules its load. Config's Clock, Client, Cold and
-// Position are filled in here. No write is sent until beforeWrite has returned. A new client is
+// Start connects a client of config.File and schedules its load. Config's Clock, Client, Cold,
+// Device and Position are filled in here. No write is sent until beforeWrite has returned. A new client is
 // told of doors as well as the file's peers.
-func Start(config load.Config, zero time.Time, network transport.Network, beforeWrite func(context.Context), doors func() []wire.Hint) (app *App, disconnect func() error, err error) {
+func Start(config load.Config, zero time.Time, networkOf func(client int) transport.Network, beforeWrite func(context.Context), doors func() []wire.Hint) (app *App, disconnect func() error, err error) {
 	if config.Position, err = Positions(config.File); err != nil {
 		return nil, nil, err
 	}
-	connect := func() (*ringcohort.Client, error) {
+	connect := func(network transport.Network) (*ringcohort.Client, error) {
 		file := *config.File
 		file.Peers = slices.Concat(doors(), file.Peers)
 		return ringcohort.Connect(&file, ringcohort.Network(network))
@@ -63,14 +65,29 @@ func Start(config load.Config, zero time.Time, network transport.Network, before
 		}
 		return via.Do(ctx, txn)
 	}
-	warm, err := connect()
+	network := networkOf(config.App)
+	warm, err := connect(network)
 	if err != nil {
 		return nil, nil, err
 	}
 	loop := &load.Loop{Zero: zero}
-	config.Client = loop.Client(func(ctx context.Context, txn client.Txn) (client.Reply, error) { return send(ctx, warm, txn) })
+	adapt := func(via *ringcohort.Client) load.Client {
+		return loop.Client(func(ctx context.Context, txn client.Txn) (client.Reply, error) { return send(ctx, via, txn) })
+	}
+	config.Client = adapt(warm)
+	devices := map[int]*ringcohort.Client{}
+	config.Device = func(n int) (load.Client, error) {
+		if devices[n] == nil {
+			device, err := connect(networkOf(n))
+			if err != nil {
+				return nil, err
+			}
+			devices[n] = device
+		}
+		return adapt(devices[n]), nil
+	}
 	cold := loop.Client(func(ctx context.Context, txn client.Txn) (client.Reply, error) {
-		fresh, err := connect()
+		fresh, err := connect(network)
 		if err != nil {
 			return client.Reply{}, err
 		}
@@ -78,5 +95,14 @@ func Start(config load.Config, zero time.Time, network transport.Network, before
 		return send(ctx, fresh, txn)
 	})
 	config.Cold = func() (load.Client, func(), error) { return cold, func() {}, nil }
-	return start(loop, config), warm.Close, nil
+	disconnect = func() error {
+		var started []*ringcohort.Client
+		loop.Run(func() { started = slices.Collect(maps.Values(devices)) })
+		err := warm.Close()
+		for _, device := range started {
+			err = errors.Join(err, device.Close())
+		}
+		return err
+	}
+	return start(loop, config), disconnect, nil
 }

@@ -7,13 +7,13 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 )
 
 const (
-	// Each write goes out behind its sender's node, its size, the time, and how long it takes.
+	// Each frame goes out behind its sender's node, its size, the time, and how long it takes.
 	headerBytes = 4 + 4 + 8 + 8
-	// A writer waits once the uplink is this far behind, so that connections take turns on it.
-	maxBacklog = 5 * time.Millisecond
 	// clockSlack keeps a host whose clock is behind from hearing a peer lose its power.
 	clockSlack = 100 * time.Millisecond
 )
@@ -23,53 +23,39 @@ const (
 type conn struct {
 	net.Conn
 	network *Network
-	out, in *path
+	in      *path
+	out     *outflow
 	closed  chan struct{}
 	closing sync.Once
 
-	lastWrite  time.Duration
-	writeAlarm alarm
-
-	// unread has come from the socket, and left is how much of the current write is still to give.
+	// unread has come from the socket, and left is how much of the current frame is still to give.
 	unread bytes.Buffer
 	left   int
-	// lag is the least that a write has taken by the two ends' clocks, which need not agree.
-	lag       time.Duration
-	readAlarm alarm
+	// lag is the least that a frame has taken by the two ends' clocks, which need not agree.
+	lag   time.Duration
+	alarm *time.Timer
 }
 
 func (n *Network) wrap(inner net.Conn) *conn {
 	n.links.Add(1)
-	return &conn{Conn: inner, network: n, closed: make(chan struct{}), lastWrite: -forever, lag: forever}
+	return &conn{Conn: inner, network: n, closed: make(chan struct{}), out: newOutflow(inner, n), lag: forever}
 }
 
 func (c *conn) Close() error {
 	c.closing.Do(func() {
 		c.network.links.Add(-1)
 		close(c.closed)
+		_ = c.SetReadDeadline(time.Unix(1, 0)) // ends a read, while the socket stays open to send the rest
+		c.out.close()
 	})
-	return c.Conn.Close()
+	return nil
 }
 
-// Write hides that the other end has gone, which only Read may tell, once the news could have come.
 func (c *conn) Write(data []byte) (int, error) {
-	if c.out == nil {
+	if c.out.path == nil {
 		return 0, errors.New("the other end has not said who it is")
 	}
-	now := c.network.now()
-	leaves := c.network.depart(now, len(data))
-	if leaves-now > maxBacklog {
-		c.sleep(&c.writeAlarm, leaves-maxBacklog)
-		now = c.network.now()
-	}
-	arrives := c.out.arrival(leaves, len(data), now-c.lastWrite)
-	c.lastWrite = now
-
-	header := binary.LittleEndian.AppendUint32(make([]byte, 0, headerBytes+len(data)), uint32(c.network.node))
-	header = binary.LittleEndian.AppendUint32(header, uint32(len(data)))
-	header = binary.LittleEndian.AppendUint64(header, uint64(now))
-	header = binary.LittleEndian.AppendUint64(header, uint64(arrives-now))
-	if _, err := c.Conn.Write(append(header, data...)); errors.Is(err, net.ErrClosed) {
+	if err := c.out.write(data); err != nil {
 		return 0, err
 	}
 	return len(data), nil
@@ -77,7 +63,7 @@ func (c *conn) Write(data []byte) (int, error) {
 
 func (c *conn) Read(into []byte) (n int, err error) {
 	for c.left == 0 && len(into) > 0 {
-		if err := c.awaitWrite(into); err != nil {
+		if err := c.awaitFrame(into); err != nil {
 			return 0, c.ended(err)
 		}
 	}
@@ -91,8 +77,8 @@ func (c *conn) Read(into []byte) (n int, err error) {
 	return n, err
 }
 
-// awaitWrite returns when the other end's next write is due.
-func (c *conn) awaitWrite(scratch []byte) error {
+// awaitFrame returns when the other end's next frame is due.
+func (c *conn) awaitFrame(scratch []byte) error {
 	for c.unread.Len() < headerBytes {
 		n, err := c.Conn.Read(scratch)
 		if err != nil {
@@ -103,45 +89,63 @@ func (c *conn) awaitWrite(scratch []byte) error {
 	header := c.unread.Next(headerBytes)
 	if c.in == nil {
 		far, n := int(binary.LittleEndian.Uint32(header)), c.network
-		c.out, c.in = n.world.path(n.node, far), n.world.path(far, n.node)
+		c.out.path, c.in = n.world.path(n.node, far), n.world.path(far, n.node)
 	}
 	sent, takes := time.Duration(binary.LittleEndian.Uint64(header[8:])), time.Duration(binary.LittleEndian.Uint64(header[16:]))
 	c.lag = min(c.lag, c.network.now()-sent)
-	if !c.sleep(&c.readAlarm, sent+c.lag+takes) {
+	size := int(binary.LittleEndian.Uint32(header[4:]))
+	if !c.sleep(sent+c.lag+takes) || !c.download(netmodel.PacketBytes(size)) {
 		return net.ErrClosed
 	}
-	c.left = int(binary.LittleEndian.Uint32(header[4:]))
+	c.left = size
 	return nil
+}
+
+// download waits for packets to cross the downlink. If that is full, they come again a round trip later.
+func (c *conn) download(bytes int) bool {
+	for n := c.network; ; {
+		now := n.now()
+		through, ok := n.download(now, bytes)
+		if ok {
+			n.upload(now, netmodel.AckBytes(bytes))
+			return c.sleep(through)
+		}
+		if !c.sleep(now + max(c.in.RTT(), time.Millisecond)) {
+			return false
+		}
+	}
 }
 
 // ended holds back the end of a connection for as long as the network would.
 func (c *conn) ended(err error) error {
+	select {
+	case <-c.closed:
+		return net.ErrClosed
+	default:
+	}
 	if c.in != nil {
 		now := c.network.now()
 		if opens := c.in.opens(now + clockSlack); opens > now+clockSlack {
 			now = opens
 		}
-		c.sleep(&c.readAlarm, c.in.opens(now)+c.in.flight())
+		c.sleep(c.in.opens(now) + c.in.flight())
 	}
 	return err
 }
 
-// alarm is a timer that is made at its first use, and then kept.
-type alarm struct{ *time.Timer }
-
 // sleep reports false if the connection was closed first.
-func (c *conn) sleep(a *alarm, until time.Duration) bool {
+func (c *conn) sleep(until time.Duration) bool {
 	wait := until - c.network.now()
 	if wait <= 0 {
 		return true
 	}
-	if a.Timer == nil {
-		a.Timer = time.NewTimer(wait)
+	if c.alarm == nil {
+		c.alarm = time.NewTimer(wait)
 	} else {
-		a.Reset(wait)
+		c.alarm.Reset(wait)
 	}
 	select {
-	case <-a.C:
+	case <-c.alarm.C:
 		return true
 	case <-c.closed:
 		return false

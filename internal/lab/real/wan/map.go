@@ -1,27 +1,25 @@
-// Package wan makes real TCP connections behave as a plan's wide-area network would, without root.
+// Package wan makes real sockets behave as a plan's wide-area network would, without root.
 //
-// A sender stamps each write with how long it should take, and the receiver holds it until then.
-// So what is in flight lies in the kernel's buffers, outlives a killed sender, and needs no
-// goroutine of its own. Every process knows all the cuts beforehand, so nothing announces them.
+// A sender runs netmodel in real time, and stamps its bytes with how long they should still take.
+// The receiver holds them until then. So what is in flight lies in the kernel's buffers, and outlives
+// a killed sender. Every process knows all the cuts beforehand, so nothing announces them.
 package wan
 
 import (
 	"cmp"
 	"context"
-	"math"
 	"net"
 	"net/netip"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
-// forever leaves room to add to.
-const forever = time.Duration(math.MaxInt64 / 4)
+const forever = netmodel.Never
 
 // Layout says where peers listen. They are dealt to the hosts in turn.
 type Layout struct {
@@ -59,19 +57,18 @@ func (l *Layout) peerAt(addr string) (peer int, ok bool) {
 	return (port-l.BasePort)%l.Slots*len(l.Hosts) + host, host >= 0 && port >= l.BasePort
 }
 
-// Map is the whole network and all that will happen to it. Its nodes are the peers, then the apps.
+// Map is the whole network and all that will happen to it. Its nodes are the peers, then the clients.
 type Map struct {
 	Layout
-	// Links has each class's, and last the apps'. Classes indexes it by peer.
-	Links   []scenario.Link
-	Classes []uint16
-	Cuts    []Cut
+	// Links has each class's, and last the apps'. Classes indexes it by peer, and Clients by client.
+	Links            []scenario.Link
+	Classes, Clients []uint16
+	Cuts             []Cut
 	// Outages are in order of node.
 	Outages []Outage
 
-	resolving  sync.Once
-	ips        map[netip.Addr]bool
-	unresolved error
+	// IPs are the hosts' addresses, in order.
+	IPs []netip.Addr
 }
 
 // Span is a stretch of the scenario's time.
@@ -98,10 +95,14 @@ func NewMap(p *plan.Plan, layout Layout, realPaths bool) *Map {
 	}
 	m.Links = append(m.Links, p.Link)
 	for i := 0; realPaths && i < len(m.Links); i++ {
-		m.Links[i] = scenario.Link{UpMbit: m.Links[i].UpMbit}
+		m.Links[i] = scenario.Link{UpMbit: m.Links[i].UpMbit, DownMbit: m.Links[i].DownMbit, Queue: m.Links[i].Queue}
 	}
 	for _, member := range p.Members {
 		m.Classes = append(m.Classes, uint16(p.ClassIndex(member.Class.Name)))
+	}
+	m.Clients = slices.Repeat([]uint16{uint16(len(p.Classes))}, len(p.Clients))
+	for client := len(p.Clients); client < p.ClientCount(); client++ {
+		m.Clients = append(m.Clients, uint16(p.ClassIndex(p.Device(client).Class.Name)))
 	}
 	cuts, outages := map[int]int{}, map[int]int{}
 	for _, event := range p.Events {
@@ -125,30 +126,34 @@ func NewMap(p *plan.Plan, layout Layout, realPaths bool) *Map {
 	return m
 }
 
-// HostIPs looks the hosts up once for all of a process's clients.
-func (m *Map) HostIPs() (map[netip.Addr]bool, error) {
-	m.resolving.Do(func() {
-		m.ips = map[netip.Addr]bool{}
-		for i := 0; i < len(m.Hosts) && m.unresolved == nil; i++ {
-			var found []netip.Addr
-			found, m.unresolved = net.DefaultResolver.LookupNetIP(context.Background(), "ip", m.Hosts[i])
-			for _, ip := range found {
-				m.ips[ip.Unmap()] = true
+// Resolve fills in IPs, once for all of a host's processes.
+func (m *Map) Resolve() error {
+	for _, name := range m.Hosts {
+		found, err := net.DefaultResolver.LookupNetIP(context.Background(), "ip", name)
+		if err != nil {
+			return err
+		}
+		for _, ip := range found {
+			m.IPs = append(m.IPs, ip.Unmap())
+			if ip.IsLoopback() {
+				m.IPs = append(m.IPs, netip.AddrFrom4([4]byte{127, 0, 0, 1})) // where packets to any of them come from
 			}
 		}
-	})
-	return m.ips, m.unresolved
+	}
+	slices.SortFunc(m.IPs, netip.Addr.Compare)
+	m.IPs = slices.Compact(m.IPs)
+	return nil
 }
 
-// AppNode is an app's number among the nodes.
-func (m *Map) AppNode(app int) int { return len(m.Classes) + app }
+// ClientNode is a client's number among the nodes.
+func (m *Map) ClientNode(client int) int { return len(m.Classes) + client }
 
 func (m *Map) sideOf(cut *plan.Event) (side []int32) {
 	for _, peer := range cut.Side {
 		side = append(side, int32(peer))
 	}
-	for _, app := range cut.Apps {
-		side = append(side, int32(m.AppNode(app)))
+	for _, client := range cut.Apps {
+		side = append(side, int32(m.ClientNode(client)))
 	}
 	slices.Sort(side)
 	return side
@@ -158,13 +163,18 @@ func (m *Map) link(node int) *scenario.Link {
 	if node < len(m.Classes) {
 		return &m.Links[m.Classes[node]]
 	}
+	if client := node - len(m.Classes); client < len(m.Clients) {
+		return &m.Links[m.Clients[client]]
+	}
 	return &m.Links[len(m.Links)-1]
 }
 
 // path is one direction between two nodes.
 func (m *Map) path(from, to int) *path {
-	a, b := m.link(from), m.link(to)
-	p := &path{rtt: (a.RTT.Duration + b.RTT.Duration) / 2, jitter: (a.Jitter.Duration + b.Jitter.Duration) / 2, loss: (a.Loss + b.Loss) / 2}
+	access := func(node int) *netmodel.Access {
+		return &netmodel.Access{Link: m.link(node).Model(), Seed: uint64(node)}
+	}
+	p := &path{Path: netmodel.Path{From: access(from), To: access(to)}}
 	for _, cut := range m.Cuts {
 		_, fromSide := slices.BinarySearch(cut.Side, int32(from))
 		_, toSide := slices.BinarySearch(cut.Side, int32(to))

@@ -8,23 +8,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/transport"
 )
 
-// synTimeout is TCP's first wait for the answer to a dial.
-const synTimeout = time.Second
+// These are TCP's first and last waits for the answer to a dial.
+const synTimeout, lastSynTimeout = time.Second, time.Minute
 
 // Network is one node's transport.Network.
 type Network struct {
-	world *Map
-	node  int
-	zero  time.Time
-	sent  atomic.Uint64
-	links atomic.Int64
+	world          *Map
+	node           int
+	zero           time.Time
+	own            plan.Network
+	sent, received atomic.Uint64
+	links          atomic.Int64
 
-	mu sync.Mutex
-	// uplinkFree is when the uplink will have sent all that it has been given.
-	uplinkFree time.Duration
+	mu       sync.Mutex
+	up, down netmodel.Line
 }
 
 // Steady gives a time a monotonic reading, so that waits counted from it ignore the wall clock's steps.
@@ -34,12 +36,13 @@ func Steady(t time.Time) time.Time {
 }
 
 // Join gives a node's view of the network. The scenario's time counts from zero.
-func (m *Map) Join(node int, zero time.Time) *Network {
-	return &Network{world: m, node: node, zero: Steady(zero), uplinkFree: -forever}
+func (m *Map) Join(node int, own plan.Network, zero time.Time) *Network {
+	link := m.link(node).Model()
+	return &Network{world: m, node: node, own: own, zero: Steady(zero), up: link.Up(), down: link.Down()}
 }
 
-// SentBytes counts what the node has written to all its connections, TLS included.
-func (n *Network) SentBytes() uint64 { return n.sent.Load() }
+// Bytes counts what has crossed the node's link, with headers, resends and acknowledgements sent.
+func (n *Network) Bytes() (sent, received uint64) { return n.sent.Load(), n.received.Load() }
 
 // Links counts the node's open connections.
 func (n *Network) Links() uint64 { return uint64(n.links.Load()) }
@@ -76,7 +79,7 @@ func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	out, in := n.world.path(n.node, far), n.world.path(far, n.node)
 	at := n.now()
-	for wait := synTimeout; wait < maxRTO && (out.opens(at) > at || in.opens(at) > at || out.loses(2)); wait *= 2 {
+	for wait := synTimeout; wait < lastSynTimeout && (!out.passes(at) || !in.passes(at)); wait *= 2 {
 		at += wait
 	}
 	if wait := at + out.flight() + in.flight() - n.now(); wait > 0 {
@@ -91,20 +94,29 @@ func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	c := n.wrap(inner)
-	c.out, c.in = out, in
+	c.out.path, c.in = out, in
 	return c, nil
 }
 
-// depart queues bytes on the uplink, and says when the last of them leaves. There is no cap in
-// the warm-up, or loading a ring's data would take as long as it took its owners.
-func (n *Network) depart(now time.Duration, bytes int) time.Duration {
-	n.sent.Add(uint64(bytes))
-	mbit := n.world.link(n.node).UpMbit
-	if mbit == 0 || now < 0 {
-		return now
-	}
+// upload queues a packet on the uplink, and reports false if that is full.
+func (n *Network) upload(now time.Duration, bytes int) (left time.Duration, ok bool) {
+	return n.cross(n.up.Send, &n.sent, now, bytes)
+}
+
+func (n *Network) download(now time.Duration, bytes int) (through time.Duration, ok bool) {
+	return n.cross(n.down.Receive, &n.received, now, bytes)
+}
+
+// cross has no limit in the warm-up, for the reason that nothing is lost then.
+func (n *Network) cross(line func(time.Duration, int) (time.Duration, bool), total *atomic.Uint64, now time.Duration, bytes int) (time.Duration, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.uplinkFree = max(now, n.uplinkFree) + time.Duration(float64(8*bytes)/mbit*float64(time.Microsecond))
-	return n.uplinkFree
+	at, ok := now, true
+	if now >= 0 {
+		at, ok = line(now, bytes)
+	}
+	if ok {
+		total.Add(uint64(bytes))
+	}
+	return at, ok
 }

@@ -8,25 +8,36 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
+	"github.com/lanternfield/ringcohort/internal/transport"
 )
+
+func loopback(t *testing.T, m *Map) *Map {
+	m.Classes, m.Layout = []uint16{0}, Layout{Hosts: []string{"127.0.0.1"}, Slots: 1}
+	require.NoError(t, m.Resolve())
+	return m
+}
+
+func listen(t *testing.T, m *Map, node int, own plan.Network) (transport.PacketConn, netip.AddrPort) {
+	conn, err := m.Join(node, own, time.Now()).ListenPacket("127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	inner := conn
+	if delaying, ok := conn.(*delayingConn); ok {
+		inner = delaying.packetConn
+	}
+	return conn, inner.(*packetConn).PacketConn.(net.Conn).LocalAddr().(*net.UDPAddr).AddrPort()
+}
 
 // datagramsThrough sends some from an app to a peer, and counts those that arrive.
 func datagramsThrough(t *testing.T, m *Map, count int) (arrived int, first time.Duration) {
-	m.Classes, m.Layout = []uint16{0}, Layout{Hosts: []string{"127.0.0.1"}, Slots: 1}
 	began := time.Now()
-	peer, err := m.Join(0, began).ListenPacket("127.0.0.1:0")
-	require.NoError(t, err)
-	inner := peer
-	if delaying, ok := peer.(*delayingConn); ok {
-		inner = delaying.packetConn
-	}
-	to := inner.(*packetConn).PacketConn.(net.Conn).LocalAddr().(*net.UDPAddr).AddrPort()
+	peer, to := listen(t, loopback(t, m), 0, plan.Network{})
 	m.BasePort = int(to.Port())
-	app, err := m.Join(1, began).ListenPacket("127.0.0.1:0")
-	require.NoError(t, err)
-	defer app.Close()
-	_, err = app.WriteToUDPAddrPort(nil, netip.AddrPortFrom(to.Addr(), to.Port()-1))
+	app, _ := listen(t, m, 1, plan.Network{})
+	_, err := app.WriteToUDPAddrPort(nil, netip.AddrPortFrom(to.Addr(), to.Port()-1))
 	require.ErrorContains(t, err, "not an address of this run")
 	for range count {
 		_, err := app.WriteToUDPAddrPort([]byte("hello"), to)
@@ -61,4 +72,37 @@ func TestACutLosesDatagrams(t *testing.T) {
 func TestAPerfectLinkPassesEveryDatagram(t *testing.T) {
 	arrived, _ := datagramsThrough(t, &Map{Links: []scenario.Link{{}}}, 10)
 	require.Equal(t, 10, arrived)
+}
+
+// What a router or a network without UDP drops would come before the datagram that is read.
+func TestARouterLetsInOnlyThoseThatItsSocketWroteTo(t *testing.T) {
+	m := loopback(t, &Map{Links: []scenario.Link{{}}})
+	public, publicAddr := listen(t, m, 0, plan.Network{})
+	home, homeAddr := listen(t, m, 1, plan.Network{Router: netmodel.Punchable})
+	stranger, strangerAddr := listen(t, m, 2, plan.Network{})
+	muted, _ := listen(t, m, 3, plan.Network{NoUDP: true})
+	send := func(from transport.PacketConn, to netip.AddrPort, text string) {
+		_, err := from.WriteToUDPAddrPort([]byte(text), to)
+		require.NoError(t, err)
+	}
+	expect := func(at transport.PacketConn, text string) netip.AddrPort {
+		got := make([]byte, 100)
+		size, from, err := at.ReadFromUDPAddrPort(got)
+		require.NoError(t, err)
+		require.Equal(t, text, string(got[:size]))
+		return from
+	}
+	send(muted, publicAddr, "lost")
+	send(home, publicAddr, "hello")
+	seen := expect(public, "hello")
+	require.NotEqual(t, homeAddr, seen)
+
+	send(stranger, seen, "unasked")
+	send(public, homeAddr, "past the router")
+	send(public, seen, "reply")
+	expect(home, "reply")
+	send(home, strangerAddr, "punch")
+	require.Equal(t, seen, expect(stranger, "punch"))
+	send(stranger, seen, "asked")
+	expect(home, "asked")
 }

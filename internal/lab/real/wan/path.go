@@ -1,31 +1,24 @@
 package wan
 
 import (
-	"math"
-	"math/rand/v2"
 	"time"
+
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 )
 
-const (
-	packetBytes = 1400
-	// These are Linux's: what it adds to the round trip before it resends a lone packet, and the
-	// longest that it waits between resends.
-	minRTO = 200 * time.Millisecond
-	maxRTO = 2 * time.Minute
-)
-
-// path says how long bytes take one way.
+// path is one direction between two nodes.
 type path struct {
-	rtt, jitter time.Duration
-	loss        float64
+	netmodel.Path
 	// blocked is in order of From.
 	blocked []Span
 }
 
-func (p *path) flight() time.Duration { return p.rtt/2 + rand.N(p.jitter/2+1) }
+func (p *path) flight() time.Duration { return p.Flight(netmodel.Unseeded) }
 
-func (p *path) loses(packets int) bool {
-	return p.loss > 0 && rand.Float64() > math.Pow(1-p.loss, float64(packets))
+// passes draws the fate of a packet that leaves at a time. Nothing is lost by chance in the
+// warm-up, or loading a ring's data would take as long as it took its owners.
+func (p *path) passes(left time.Duration) bool {
+	return p.opens(left) == left && (left < 0 || !p.Loses(left, netmodel.Unseeded))
 }
 
 // opens is the first moment, from at on, that no cut is in the way.
@@ -36,27 +29,4 @@ func (p *path) opens(at time.Duration) time.Duration {
 		}
 	}
 	return at
-}
-
-// arrival draws when bytes that leave at a time have all come. TCP resends about a round trip
-// after a later packet shows the gap, and otherwise on a timeout that doubles. The next write is
-// not known yet, so the time since the last one stands in for the wait until it.
-func (p *path) arrival(at time.Duration, bytes int, sinceLast time.Duration) time.Duration {
-	timeout, packets := p.rtt+minRTO, 1+bytes/packetBytes
-	lost := p.opens(at) > at
-	if !lost && p.loses(packets) {
-		if rand.N(packets) < packets-1 {
-			sinceLast = 0
-		}
-		at += min(timeout, p.rtt+p.rtt/4+sinceLast)
-		lost = p.loses(1)
-	}
-	for ; lost; timeout = min(2*timeout, maxRTO) {
-		if p.opens(at) >= forever {
-			return forever
-		}
-		at += timeout
-		lost = p.opens(at) > at || p.loses(1)
-	}
-	return at + p.flight()
 }

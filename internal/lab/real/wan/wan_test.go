@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
@@ -32,11 +33,11 @@ type pair struct {
 func connect(t testing.TB, m *Map, skew time.Duration) pair {
 	zero := time.Now()
 	m.Classes, m.Layout = []uint16{0}, Layout{Hosts: []string{"127.0.0.1"}, Slots: 1}
-	listener, err := m.Join(0, zero.Add(-skew)).Listen("127.0.0.1:0")
+	listener, err := m.Join(0, plan.Network{}, zero.Add(-skew)).Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	m.BasePort = listener.Addr().(*net.TCPAddr).Port
-	p := pair{app: m.Join(1, zero), addr: m.Addr(0, 0)}
+	p := pair{app: m.Join(1, plan.Network{}, zero), addr: m.Addr(0, 0)}
 	p.dialler, err = p.app.Dial(context.Background(), p.addr)
 	require.NoError(t, err)
 	p.acceptor, err = listener.Accept()
@@ -116,22 +117,20 @@ func TestPeerWithoutPowerIsSilentUntilItReturns(t *testing.T) {
 	require.GreaterOrEqual(t, p.app.now(), outage.To)
 }
 
-// One round trip in fifty loses a packet, and waits out a timeout.
-func TestLossShowsAsTCPWouldShowIt(t *testing.T) {
-	p := &path{rtt: 80 * ms, jitter: 10 * ms, loss: 0.01}
-	trips := make([]time.Duration, 100_000)
-	for i := range trips {
-		trips[i] = p.arrival(p.arrival(0, 200, time.Hour), 200, time.Hour)
-	}
-	slices.Sort(trips)
-	require.InDelta(t, 85*ms, trips[50_000], float64(ms))
-	require.InDelta(t, 365*ms, trips[99_000], float64(5*ms))
+// timeToCarry sends bytes one way.
+func timeToCarry(t *testing.T, link scenario.Link, bytes int64) time.Duration {
+	p, began := connect(t, &Map{Links: []scenario.Link{link}}, 0), time.Now()
+	go func() { _, _ = p.dialler.Write(make([]byte, bytes)) }()
+	_, err := io.CopyN(io.Discard, p.acceptor, bytes)
+	require.NoError(t, err)
+	sent, _ := p.app.Bytes()
+	require.Greater(t, float64(sent), 1.035*float64(bytes), "headers count")
+	return time.Since(began)
 }
 
-func TestResendsBackOffAcrossACut(t *testing.T) {
-	p := &path{blocked: []Span{{time.Second, 2 * time.Second}}}
-	require.Equal(t, 999*ms, p.arrival(999*ms, 1, 0))
-	require.Equal(t, time.Second+(200+400+800)*ms, p.arrival(time.Second, 1, 0))
+func TestTheWindowAndTheDownlinkEachHoldBytesBack(t *testing.T) {
+	require.GreaterOrEqual(t, timeToCarry(t, linkOf(80*ms, 0), 100_000), 200*ms, "three flights of a slow start")
+	require.GreaterOrEqual(t, timeToCarry(t, scenario.Link{DownMbit: 8}, 300_000), 280*ms)
 }
 
 func TestAddressesLeadBackToTheirPeers(t *testing.T) {

@@ -1,0 +1,141 @@
+package genesis
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// In an arc's past, a voter and a standby changed places every handoffGap, as volunteers' absences
+// make them. One such voter in 180 never came back, which replaces 2% of the holders each day.
+const (
+	handoffGap     = 15 * time.Minute
+	departureShare = 1.0 / 180
+	blocksPerEpoch = 1000
+)
+
+// Age is how old a ring is when a run begins. The zero Age is a ring that has just been founded.
+type Age struct {
+	// Checkpoint is the time since the charter, and Cohorts since each arc's last handoff.
+	Checkpoint, Cohorts time.Duration
+}
+
+// past makes up one arc's earlier cohorts, of peers who have all gone since.
+type past struct {
+	ring    *Ring
+	random  *rand.Rand
+	signers map[wire.Key]identity.Signer
+	cohort  wire.Cohort
+}
+
+// pastOf starts a past at the charter, with as many seats as the present cohort.
+func (r *Ring) pastOf(present wire.Cohort, issued wire.Time) *past {
+	random := rand.New(rand.NewChaCha8(r.secret(fmt.Sprint("past of ", present.Arc.Arc))))
+	p := &past{ring: r, random: random, signers: map[wire.Key]identity.Signer{}, cohort: present}
+	p.cohort.Start.Time, p.cohort.Voters, p.cohort.Standbys = issued, nil, nil
+	for range present.Voters {
+		p.cohort.Voters = append(p.cohort.Voters, p.stranger())
+	}
+	for range max(len(present.Standbys), 1) {
+		p.cohort.Standbys = append(p.cohort.Standbys, p.stranger())
+	}
+	return p
+}
+
+func (p *past) stranger() wire.Member {
+	signer := p.ring.Scheme.Signer(p.ring.secret(fmt.Sprint("stranger ", p.random.Uint64())))
+	p.signers[signer.Key()] = signer
+	return wire.Member{ID: signer.Key(), Position: p.cohort.Arc.Centre(), Public: true}
+}
+
+// leadTo hands over until the present cohort's start, and then to it. It gives the links that a
+// holder who saw every handoff would have kept.
+func (p *past) leadTo(present *wire.Cohort, trust *identity.Trust) (links []wire.Link) {
+	for {
+		next := p.successor()
+		if next.Start.Time >= present.Start.Time {
+			present.Epoch, present.Previous, present.Start.Height = next.Epoch, next.Previous, next.Start.Height
+			return lineage.Extend(trust, links, p.end(present, trust))
+		}
+		links = lineage.Extend(trust, links, p.end(&next, trust))
+		p.cohort = next
+	}
+}
+
+func (p *past) successor() wire.Cohort {
+	next := p.cohort
+	next.Epoch, next.Previous = next.Epoch+1, p.cohort.Hash()
+	next.Start.Height, next.Start.Time = next.Start.Height+blocksPerEpoch, next.Start.Time.Add(handoffGap)
+	next.Voters, next.Standbys = slices.Clone(next.Voters), slices.Clone(next.Standbys)
+	voter, standby := &next.Voters[p.random.IntN(len(next.Voters))], &next.Standbys[p.random.IntN(len(next.Standbys))]
+	*voter, *standby = *standby, *voter
+	if p.random.Float64() < departureShare {
+		*standby = p.stranger()
+	}
+	return next
+}
+
+// end has a random super-majority certify a handoff.
+func (p *past) end(next *wire.Cohort, trust *identity.Trust) wire.Link {
+	commit := &wire.Commit{Time: next.Start.Time, Bytes: next.Start.Bytes, Next: []wire.Hash{next.Hash()}}
+	cert := wire.Cert{Vote: wire.Vote{Cohort: next.Previous, Height: next.Start.Height + 1, Commit: commit}}
+	digest, voters := trust.Digest(lineage.PurposeVote, &cert.Vote), p.cohort.Voters
+	for _, seat := range slices.Sorted(slices.Values(p.random.Perm(len(voters))[:lineage.QuorumOf(len(voters))])) {
+		cert.Quorum.Signers |= 1 << seat
+		cert.Quorum.Signatures = append(cert.Quorum.Signatures, p.signers[voters[seat].ID].Sign(digest))
+	}
+	return wire.Link{Cohort: p.cohort, End: cert}
+}
+
+// age signs a charter of long ago, and makes the present cohorts its descendants.
+func (r *Ring) age(charter wire.Charter, present []wire.Cohort) (wire.SignedCharter, error) {
+	charter.Issued = charter.Issued.Add(-r.Age.Checkpoint)
+	pasts, first := make([]*past, len(present)), make([]wire.Cohort, len(present))
+	for i := range present {
+		pasts[i] = r.pastOf(present[i], charter.Issued)
+		first[i] = pasts[i].cohort
+	}
+	signed, err := r.anchor(charter, first)
+	if err != nil {
+		return signed, err
+	}
+	trust, err := identity.NewTrust(r.Scheme, signed)
+	if err != nil {
+		return signed, err
+	}
+	r.links = make([][]wire.Link, len(present))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range present {
+		group.Go(func() error {
+			r.links[i] = pasts[i].leadTo(&present[i], trust)
+			return nil
+		})
+	}
+	return signed, group.Wait()
+}
+
+// AddPast gives the arcs on a disk that has just been founded their lineages.
+func (r *Ring) AddPast(disk kv.Disk) {
+	if r.links == nil {
+		return
+	}
+	var changes []kv.Change
+	disk.Scan(kv.Prefixed([]byte("nh")), func(key, value []byte) bool {
+		var holding wire.Holding
+		kv.MustParse(value, &holding)
+		holding.Lineage.Links = r.links[holding.Arc.Start>>(64-holding.Arc.Depth)]
+		changes = append(changes, kv.Change{Key: slices.Clone(key), Value: wire.Append(nil, &holding)})
+		return true
+	})
+	disk.Write(changes)
+}
