@@ -53,6 +53,8 @@ type Config struct {
 	Source func(cohort wire.Hash) Source
 	// Busy reports whether writes are slowing, so that copies should yield.
 	Busy func() bool
+	// Declared is nil except in the lab.
+	Declared Declared
 }
 
 // Copier makes one peer's copies and serves other peers'. It runs no timers while idle.
@@ -148,8 +150,8 @@ func (c *Copier) sendBulk(to host.Addr, m wire.Message) {
 
 // encodedBytes does not encode a piece, whose estimate is close. That of a small message is twice too large.
 func encodedBytes(m wire.Message) uint64 {
-	if _, isPiece := m.(*wire.CopyPiece); isPiece {
-		return uint64(m.Msgsize())
+	if piece, isPiece := m.(*wire.CopyPiece); isPiece {
+		return uint64(m.Msgsize()) + min(piece.Filler, bucketBytes)
 	}
 	return uint64(len(wire.Append(nil, m)))
 }

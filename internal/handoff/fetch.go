@@ -67,8 +67,8 @@ func (k *Copy) adoptManifest(manifest []byte) bool {
 	if err != nil {
 		return false
 	}
-	k.unchecked, k.doneBytes, k.totalBytes = buckets, 0, 0
-	for _, b := range buckets {
+	k.unchecked, k.doneBytes, k.totalBytes = append(k.fillers(), buckets...), 0, 0
+	for _, b := range k.unchecked {
 		k.totalBytes += b.bytes
 	}
 	for seat := range k.voters {
@@ -83,7 +83,9 @@ func (k *Copy) adoptManifest(manifest []byte) bool {
 
 func (k *Copy) newFetch(b *bucket, l local) *fetch {
 	request := &wire.CopyFetch{Cohort: k.cohort.ID, Height: k.height, Salt: k.host.Rand().Uint64()}
-	if b != nil {
+	if b != nil && b.filler {
+		request.Filler = b.bytes
+	} else if b != nil {
 		request.Start, request.End, request.Digests = b.Start, b.End, l.digests(request.Salt)
 	}
 	return &fetch{bucket: b, local: l, request: request, holder: -1, asked: map[int]time.Duration{}}
@@ -125,6 +127,10 @@ func (k *Copy) checkSlice() {
 		}
 		b := &k.unchecked[0]
 		k.unchecked, k.progressed = k.unchecked[1:], now
+		if b.filler {
+			k.fetches = append(k.fetches, k.newFetch(b, local{}))
+			continue
+		}
 		l := readLocal(k.draft, b)
 		read += l.bytes
 		switch {
@@ -228,7 +234,10 @@ func (k *Copy) accept(f *fetch, piece *wire.CopyPiece) bool {
 	if f.bucket == nil {
 		return k.adoptManifest(piece.Data)
 	}
-	if !f.local.apply(k.draft, f.bucket, piece) {
+	switch {
+	case f.bucket.filler && piece.Filler == f.bucket.bytes:
+		k.copier.config.Declared.Arrived(k.cohort.Arc.Arc, piece.Filler)
+	case f.bucket.filler, !f.local.apply(k.draft, f.bucket, piece):
 		return false
 	}
 	k.doneBytes += f.bucket.bytes

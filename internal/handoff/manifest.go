@@ -25,6 +25,8 @@ type bucket struct {
 	kv.Range
 	hash  wire.Hash
 	bytes uint64
+	// filler marks a bucket of declared data, which has no records.
+	filler bool
 }
 
 // manifestWriter cuts a state into buckets, one call at a time.

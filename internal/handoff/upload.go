@@ -90,6 +90,10 @@ func (c *Copier) uploadCost(sent, read uint64) (cost time.Duration) {
 
 func (c *Copier) pieceFor(fetch *wire.CopyFetch) (piece *wire.CopyPiece, read uint64) {
 	if s := c.findSnapshot(fetch.Cohort, fetch.Height); s != nil && s.state != nil {
+		if fetch.Filler > 0 && c.config.Declared != nil {
+			filler := min(fetch.Filler, bucketBytes)
+			return &wire.CopyPiece{Salt: fetch.Salt, Filler: filler}, filler
+		}
 		if len(fetch.End) == 0 && s.vouch != nil {
 			return &wire.CopyPiece{Salt: fetch.Salt, Data: s.writer.manifest}, 0
 		}

@@ -111,6 +111,8 @@ func (n *Node) delete(record *wire.Holding) {
 	cleared := txn.Ranges(record.Arc.Arc)
 	if record.Duty == wire.DutyArchive {
 		cleared = []kv.Range{consensus.Records(cohortOf(record))}
+	} else if n.Declared != nil {
+		n.Declared.Dropped(record.Arc.Arc)
 	}
 	n.Disk.Write([]kv.Change{n.forget(record)}, cleared...)
 }

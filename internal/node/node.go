@@ -55,6 +55,8 @@ type Config struct {
 	Log         *slog.Logger
 	// Damping is nil except in experiments.
 	Damping *placement.Damping
+	// Declared is nil except in the lab.
+	Declared handoff.Declared
 }
 
 // Node is a host.Machine.
@@ -110,7 +112,7 @@ func New(config Config) *Node {
 	n.courier = courier.New(courier.Config{Host: yielding{n.Host}, Trust: n.Trust, Directory: n.directory, Seeds: n.nextHops, Addr: n.overlay.Addr})
 	n.copier = handoff.New(handoff.Config{
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Peers: n.overlay,
-		Public: n.Addr != "", Source: n.source, Busy: n.busy,
+		Public: n.Addr != "", Source: n.source, Busy: n.busy, Declared: n.Declared,
 	})
 	n.copier.LimitUpload(n.UploadBytesPerSecond)
 	n.env = &consensus.Env{

@@ -85,6 +85,8 @@ type CopyFetch struct {
 	Start, End Blob
 	// Digests has four bytes for each record that the receiver has in the range.
 	Digests Blob
+	// Filler asks, in the lab only, for so many bytes of declared data in place of records.
+	Filler uint64
 }
 
 // CopyPiece answers a CopyFetch.
@@ -96,6 +98,8 @@ type CopyPiece struct {
 	Keep Blob
 	// Data is the other records, in order, or the manifest.
 	Data Blob
+	// Filler is the bytes that the lab's network charges for the piece, besides its own.
+	Filler uint64
 }
 
 func init() {

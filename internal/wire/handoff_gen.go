@@ -120,8 +120,8 @@ func (z *CopyAsk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyFetch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -144,6 +144,7 @@ func (z *CopyFetch) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digests")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Filler)
 	return
 }
 
@@ -155,8 +156,8 @@ func (z *CopyFetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -189,13 +190,18 @@ func (z *CopyFetch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digests")
 		return
 	}
+	z.Filler, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Filler")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyFetch) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Start.Msgsize() + z.End.Msgsize() + z.Digests.Msgsize()
+	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Start.Msgsize() + z.End.Msgsize() + z.Digests.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -230,8 +236,8 @@ func (z CopyHolding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyPiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Salt)
 	o = msgp.AppendBool(o, z.Gone)
 	o, err = z.Keep.MarshalMsg(o)
@@ -244,6 +250,7 @@ func (z *CopyPiece) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Data")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Filler)
 	return
 }
 
@@ -255,8 +262,8 @@ func (z *CopyPiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Salt, bts, err = msgp.ReadUint64Bytes(bts)
@@ -279,13 +286,18 @@ func (z *CopyPiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Data")
 		return
 	}
+	z.Filler, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Filler")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyPiece) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Keep.Msgsize() + z.Data.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Keep.Msgsize() + z.Data.Msgsize() + msgp.Uint64Size
 	return
 }
 
