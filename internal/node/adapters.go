@@ -121,10 +121,4 @@ func (n holdings) StoredBytes() (bytes uint64) {
 	return bytes
 }
 
-func (n holdings) Shed() {
-	for _, record := range n.leftovers {
-		if record.Duty == wire.DutySpare {
-			n.delete(record)
-		}
-	}
-}
+func (n holdings) Shed() { n.shedSpares(0) }

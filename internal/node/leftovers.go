@@ -18,8 +18,6 @@ const (
 	pruneGap = 10 * time.Minute
 	// archiveLife is how long an ended epoch's blocks are kept for holders that lag.
 	archiveLife = 10 * time.Minute
-	// spareLife is how long released data is kept, since duties often come back.
-	spareLife = 2 * time.Hour
 )
 
 // noteLeftover notes a leftover, and returns the change that stores the note.
@@ -43,6 +41,7 @@ func (n *Node) release(arc ring.Arc, asOf *lineage.Cohort, bytes uint64) kv.Chan
 
 // reclaim takes an arc out of the released data, so that nothing deletes it under a holding.
 func (n *Node) reclaim(arc ring.Arc) (changes []kv.Change) {
+	n.stopCatchUp(arc)
 	for _, record := range n.leftovers {
 		if record.Duty != wire.DutyArchive && record.Arc.Overlaps(arc) {
 			changes = append(changes, n.forget(record))
@@ -90,8 +89,6 @@ func (n *Node) tidyLeftovers() {
 		switch {
 		case record.Duty == wire.DutyRelease:
 			n.askSuccessor(record)
-		case record.Duty == wire.DutySpare && now > record.Since.Add(spareLife):
-			n.delete(record)
 		case record.Duty == wire.DutyArchive && now > record.Since.Add(archiveLife) && n.succeeded(record.Arc.Arc):
 			n.delete(record)
 		}
@@ -108,13 +105,15 @@ func (n *Node) succeeded(arc ring.Arc) bool {
 }
 
 func (n *Node) delete(record *wire.Holding) {
-	cleared := txn.Ranges(record.Arc.Arc)
 	if record.Duty == wire.DutyArchive {
-		cleared = []kv.Range{consensus.Records(cohortOf(record))}
-	} else if n.Declared != nil {
+		n.Disk.Write(append(n.noteFormer(record), n.forget(record)), consensus.Records(cohortOf(record)))
+		return
+	}
+	n.stopCatchUp(record.Arc.Arc)
+	if n.Declared != nil {
 		n.Declared.Dropped(record.Arc.Arc)
 	}
-	n.Disk.Write([]kv.Change{n.forget(record)}, cleared...)
+	n.Disk.Write([]kv.Change{n.forget(record)}, txn.Ranges(record.Arc.Arc)...)
 }
 
 // askSuccessor asks the cohort that holds released data now for a commit certificate.
@@ -141,7 +140,7 @@ func (n *Node) confirmRelease(cohort *lineage.Cohort, cert *wire.Cert) {
 			covered = cohort.Arc.Arc
 		}
 		spare := partOf(record, covered)
-		spare.Duty, spare.Since = wire.DutySpare, 0
+		spare.Duty = wire.DutySpare
 		n.Disk.Write(append(n.reclaim(covered), n.noteLeftover(spare)))
 	}
 }

@@ -72,12 +72,13 @@ type Node struct {
 
 	holdings []*holding
 	// leftovers are the archives and released data.
-	leftovers []*wire.Holding
-	strangers strangers
-	appCards  appCards
-	guests    []guest
-	usher     commit.Usher
-	lookups   map[ring.Position]*courier.Errand
+	leftovers   []*wire.Holding
+	spareCopies []*spareCopy
+	strangers   strangers
+	appCards    appCards
+	guests      []guest
+	usher       commit.Usher
+	lookups     map[ring.Position]*courier.Errand
 
 	// settle runs what follows from a change of holdings, outside the event that made it.
 	settle *host.Alarm

@@ -12,8 +12,8 @@ import (
 )
 
 // A deleted value lingers in four places, one after another at worst: the memo of a transaction
-// that read it (about an hour), old blocks and archives (half an hour), a released copy (spareLife),
-// and the store's files (purgeGap).
+// that read it (about an hour), old blocks and archives (half an hour), a spare (freshFor),
+// and the store's files (purgeGap, and catchUpFor while the purge waits for spares).
 const (
 	purgeGap = 12 * time.Hour
 	// ErasedWithin is when a deleted value has left the files of every peer that stayed connected.
@@ -33,14 +33,24 @@ func (n *Node) purge() {
 	// Neighbours share arcs, so the position is hashed again to spread their turns.
 	at := ring.PositionOf([]byte(identity.Position(&n.Card).String()))
 	turn := kv.Change{Key: purgeKey, Value: n.turn(at, purgeGap)}
-	switch last := n.Disk.Get(purgeKey); {
-	case last == nil:
+	last := n.Disk.Get(purgeKey)
+	if last == nil {
 		n.Disk.Write([]kv.Change{turn})
-	case !n.purging && (!bytes.Equal(last, turn.Value) || n.wastesScarceRoom()):
+	}
+	if last == nil || n.purging {
+		return
+	}
+	due := !bytes.Equal(last, turn.Value)
+	if due {
+		due = n.freshenSpares()
+	}
+	if due || n.wastesScarceRoom() {
 		n.purging = true
 		n.Disk.Purge(func() {
 			n.purging = false
-			n.Disk.Write([]kv.Change{turn})
+			if due {
+				n.Disk.Write([]kv.Change{turn})
+			}
 		})
 	}
 }

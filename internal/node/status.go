@@ -33,7 +33,9 @@ type Status struct {
 	Checkpoint      uint64      `json:"checkpoint"`
 	Leaving         bool        `json:"leaving"`
 	Arcs            []ArcStatus `json:"arcs"`
-	Warnings        []string    `json:"warnings"`
+	// Spares are the arcs whose data the peer keeps, without a place, in case it is recalled.
+	Spares   []string `json:"spares,omitempty"`
+	Warnings []string `json:"warnings"`
 	// Barred are the peers that this one keeps out of an arc for a while, because they did not vote.
 	Barred []wire.Key `json:"barred,omitempty"`
 }
@@ -73,6 +75,7 @@ func (n *Node) Status() Status {
 		status.SizeEstimate = size.Peers
 	}
 	status.Barred = n.env.Evidence.Barred()
+	status.Spares = n.keptArcs()
 	status.HandoffBytesIn, status.HandoffBytesOut = n.copier.Moved()
 	for _, h := range n.holdings {
 		status.Arcs = append(status.Arcs, n.arcStatus(h))
