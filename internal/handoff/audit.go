@@ -54,12 +54,15 @@ func (k *Copy) stepAudit() {
 	if a.own == nil {
 		k.moving, k.lead = true, min(2*max(k.lead, minLead), maxLead)
 		k.retry()
+	} else if !a.own.auditing {
+		a.own.auditing, a.own.writer = true, nil
+		c.scanner.Within(c.scanPause())
 	}
 }
 
 func (k *Copy) compare(agreed *wire.Vouch) {
 	switch own := k.audit.own; {
-	case own == nil || own.vouch == nil:
+	case own == nil || !own.audited:
 	case wire.Sum("vouch", own.vouch) == wire.Sum("vouch", agreed):
 		k.conclude(Sound)
 	default:

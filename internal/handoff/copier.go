@@ -42,8 +42,10 @@ type Peers interface {
 
 // Config is what a Copier runs on.
 type Config struct {
-	Host   host.Host
-	Disk   kv.Disk
+	Host host.Host
+	Disk kv.Disk
+	// Hashes lies beneath Disk.
+	Hashes *Hashes
 	Trust  *identity.Trust
 	Signer identity.Signer
 	Peers  Peers

@@ -25,17 +25,6 @@ func appendRecord(packed []byte, record kv.Change) []byte {
 	return msgp.AppendBytes(msgp.AppendBytes(packed, record.Key), record.Value)
 }
 
-func hashRecords(records []kv.Change) (sum wire.Hash) {
-	hasher := sha256.New()
-	var packed []byte
-	for _, record := range records {
-		packed = appendRecord(packed[:0], record)
-		hasher.Write(packed)
-	}
-	hasher.Sum(sum[:0])
-	return sum
-}
-
 // salter makes the digests of one fetch.
 type salter struct {
 	salt    uint64
@@ -87,7 +76,7 @@ func makePiece(state kv.Reader, fetch *wire.CopyFetch) (piece *wire.CopyPiece, r
 	piece = &wire.CopyPiece{Salt: fetch.Salt, Keep: make([]byte, (count+7)/8)}
 	s := salter{salt: fetch.Salt}
 	state.Scan(kv.Range{Start: fetch.Start, End: fetch.End}, func(key, value []byte) bool {
-		if read >= bucketBytes {
+		if read >= bucketBytes+maxLeafBytes {
 			piece = &wire.CopyPiece{Salt: fetch.Salt, Gone: true}
 			return false
 		}

@@ -32,36 +32,35 @@ type bucket struct {
 // manifestWriter cuts a state into buckets, one call at a time.
 type manifestWriter struct {
 	left     []kv.Range
+	known    reusable
+	leaves   []leaf
 	manifest []byte
+	// start is where the next leaf starts, or nil at the start of a range.
+	start []byte
 }
 
-// addBucket returns how many bytes it hashed.
-func (w *manifestWriter) addBucket(state kv.Reader) uint64 {
-	line, hasher := wire.Bucket{End: w.left[0].End}, sha256.New()
-	var last, packed []byte
-	state.Scan(w.left[0], func(key, value []byte) bool {
-		if line.Bytes >= bucketBytes {
-			line.End = separator(last, key)
-			return false
-		}
-		last, packed = key, appendRecord(packed[:0], kv.Change{Key: key, Value: value})
-		hasher.Write(packed)
-		line.Bytes += uint64(len(packed))
-		return true
-	})
-	hasher.Sum(line.Hash[:0])
-	w.manifest = wire.Append(w.manifest, &line)
-	w.left = advance(w.left, line.End)
-	return line.Bytes
-}
-
-// separator is the shortest prefix of next that sorts after last.
-func separator(last, next []byte) []byte {
-	shared := 0
-	for shared < len(last) && last[shared] == next[shared] {
-		shared++
+// addBucket returns about how many bytes it hashed.
+func (w *manifestWriter) addBucket(state kv.Reader) (hashed uint64) {
+	within, first, hasher := w.left[0], len(w.leaves), newLeafHasher()
+	line := wire.Bucket{End: w.start}
+	if w.start == nil {
+		line.End = within.Start
 	}
-	return next[:shared+1]
+	for line.Bytes < bucketBytes && !bytes.Equal(line.End, within.End) {
+		l, ok := w.known.at(line.End, within.Start)
+		if !ok {
+			l = hasher.read(state, kv.Range{Start: line.End, End: within.End})
+			hashed += l.bytes
+		}
+		w.leaves, hashed = append(w.leaves, l), hashed+sha256.BlockSize
+		line.End, line.Bytes = l.end, line.Bytes+l.bytes
+	}
+	line.Hash = hashLeaves(w.leaves[first:])
+	w.manifest, w.start = wire.Append(w.manifest, &line), line.End
+	if bytes.Equal(line.End, within.End) {
+		w.left, w.start = w.left[1:], nil
+	}
+	return hashed
 }
 
 // advance cuts the keys below end off the first range, in place.

@@ -99,7 +99,7 @@ func TestAReceiverThatAsksForMuchGetsOnlyItsTurn(t *testing.T) {
 			holder.copier.Receive(p.sender(), holdAsk(p, holder, 1))
 			for range maxSenderUploads {
 				holder.copier.Receive(p.sender(), &wire.CopyFetch{
-					Cohort: w.cohort.ID, Height: 1, Salt: w.random.Uint64(), Start: keys.Start, End: append(slices.Clone(keys.Start), 0x10),
+					Cohort: w.cohort.ID, Height: 1, Salt: w.random.Uint64(), Start: keys.Start, End: append(slices.Clone(keys.Start[:3]), 0x10),
 				})
 			}
 		})

@@ -27,10 +27,14 @@ type snapshot struct {
 	made   time.Duration
 	leases []*lease
 
-	state  kv.Snapshot // nil until the height is reached
-	base   wire.Base
-	writer manifestWriter
-	vouch  *wire.Vouch // nil until the scan ends
+	state    kv.Snapshot // nil until the height is reached
+	base     wire.Base
+	recall   recall
+	writer   *manifestWriter // nil except during a scan
+	manifest []byte
+	vouch    *wire.Vouch // nil until a scan ends
+	// auditing asks for a scan that trusts no remembered hash, and audited says that the vouch is from one.
+	auditing, audited bool
 }
 
 // lease is one receiver's interest in a snapshot. A receiver has one in a cohort, so it can cost
@@ -72,7 +76,7 @@ func (c *Copier) findSnapshot(cohort wire.Hash, height uint64) *snapshot {
 // take must be called while the disk is at the snapshot's height.
 func (c *Copier) take(s *snapshot, base wire.Base) {
 	s.state, s.base = c.config.Disk.Snapshot(), base
-	s.writer.left = arcRanges(s.cohort)
+	s.recall = c.config.Hashes.recall(s.cohort.Arc.Arc)
 	c.scanner.Within(0)
 }
 
@@ -130,7 +134,7 @@ func (c *Copier) expire() {
 }
 
 func (s *snapshot) wantsScan() bool {
-	return s.state != nil && s.vouch == nil && slices.ContainsFunc(s.leases, func(l *lease) bool { return l.question.Scan })
+	return s.state != nil && (s.vouch == nil || s.auditing != s.audited) && slices.ContainsFunc(s.leases, func(l *lease) bool { return l.question.Scan })
 }
 
 func (s *snapshot) awaitedByCopy() bool {
@@ -145,19 +149,32 @@ func (c *Copier) scanSlice() {
 		if !s.wantsScan() {
 			continue
 		}
-		for hashed := uint64(0); hashed < sliceBytes && len(s.writer.left) > 0; {
-			hashed += s.writer.addBucket(s.state)
-		}
-		if len(s.writer.left) == 0 {
-			s.vouch = &wire.Vouch{Base: s.base, Manifest: sha256.Sum256(s.writer.manifest)}
-			c.reportAll(s)
-		}
+		c.scan(s)
 		if slices.ContainsFunc(c.snapshots, (*snapshot).awaitedByCopy) {
 			c.scanner.Within(c.scanPause())
 		} else {
 			c.scanner.Within(busyScanPause)
 		}
 		return
+	}
+}
+
+func (c *Copier) scan(s *snapshot) {
+	if s.writer == nil {
+		s.writer = &manifestWriter{left: arcRanges(s.cohort)}
+		if !s.auditing {
+			s.writer.known = s.recall.reusable()
+		}
+	}
+	w := s.writer
+	for hashed := uint64(0); hashed < sliceBytes && len(w.left) > 0; {
+		hashed += w.addBucket(s.state)
+	}
+	if len(w.left) == 0 {
+		c.config.Hashes.remember(s.recall, w.leaves)
+		s.writer, s.manifest, s.audited = nil, w.manifest, s.auditing
+		s.vouch = &wire.Vouch{Base: s.base, Manifest: sha256.Sum256(s.manifest)}
+		c.reportAll(s)
 	}
 }
 

@@ -95,7 +95,7 @@ func (c *Copier) pieceFor(fetch *wire.CopyFetch) (piece *wire.CopyPiece, read ui
 			return &wire.CopyPiece{Salt: fetch.Salt, Filler: filler}, filler
 		}
 		if len(fetch.End) == 0 && s.vouch != nil {
-			return &wire.CopyPiece{Salt: fetch.Salt, Data: s.writer.manifest}, 0
+			return &wire.CopyPiece{Salt: fetch.Salt, Data: s.manifest}, 0
 		}
 		// A snapshot is of the whole store, and only this arc's data may leave it.
 		wanted := kv.Range{Start: fetch.Start, End: fetch.End}

@@ -136,8 +136,8 @@ func (c *Copier) report(q *wire.CopyQuestion, s *snapshot) *wire.CopyReport {
 		standing.Holding, standing.Vouch = wire.HoldingNow, s.vouch
 	}
 	m := SignReport(c.config.Trust, c.config.Signer, standing)
-	if standing.Vouch != nil && q.Scan && len(s.writer.manifest) <= shortManifestBytes {
-		m.Manifest = s.writer.manifest
+	if standing.Vouch != nil && q.Scan && len(s.manifest) <= shortManifestBytes {
+		m.Manifest = s.manifest
 	}
 	return m
 }

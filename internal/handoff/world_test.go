@@ -55,6 +55,7 @@ type peer struct {
 	copier                    *Copier
 	synced                    *kv.Memory
 	height                    uint64
+	scanned                   int
 	life, openSnapshots       int
 	public, holds, dead, busy bool
 	// lie may replace or drop what the peer sends.
@@ -91,8 +92,9 @@ func (w *world) addPeer(public bool) *peer {
 func (p *peer) restart() {
 	p.life++
 	p.Memory, p.openSnapshots = p.synced.Clone(), 0
+	hashes := NewHashes(p)
 	p.copier = New(Config{
-		Host: p, Disk: p, Trust: p.w.trust, Signer: p.signer, Peers: p, Public: p.public,
+		Host: p, Disk: hashes, Hashes: hashes, Trust: p.w.trust, Signer: p.signer, Peers: p, Public: p.public,
 		Busy: func() bool { return p.busy },
 		Source: func(cohort wire.Hash) Source {
 			if p.holds && cohort == p.w.cohort.ID {
@@ -128,7 +130,7 @@ func (w *world) wait(d time.Duration) { w.run(d, func() bool { return false }) }
 func recordKey(i int) []byte {
 	ranges := txn.Ranges(testArc)
 	sum := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(i)))
-	return slices.Concat(ranges[i%min(2, len(ranges))].Start, sum[:])
+	return slices.Concat(ranges[i%min(2, len(ranges))].Start[:3], sum[:], sum[:7])
 }
 
 func (w *world) record(i, size int) kv.Change {
@@ -153,6 +155,7 @@ func (w *world) commit(changes ...kv.Change) {
 	w.states = append(w.states, state)
 	for _, p := range w.peers {
 		if p.holds && !p.dead {
+			p.copier.config.Disk.Write(changes)
 			p.Memory, p.synced, p.height = state.Clone(), state, w.height()
 			p.copier.Committed(p)
 		}
@@ -255,6 +258,13 @@ func (p *peer) AfterSync(done func()) {
 type countedSnapshot struct {
 	kv.Reader
 	p *peer
+}
+
+func (s countedSnapshot) Scan(within kv.Range, visit func(key, value []byte) bool) {
+	s.Reader.Scan(within, func(key, value []byte) bool {
+		s.p.scanned += len(key) + len(value)
+		return visit(key, value)
+	})
 }
 
 func (s countedSnapshot) Close() { s.p.openSnapshots-- }

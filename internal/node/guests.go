@@ -27,7 +27,7 @@ func (n *Node) admits(cohort *lineage.Cohort, peer wire.Key) bool {
 	if invited {
 		n.guests = append(n.guests, guest{peer, arc, now + archiveLife})
 	}
-	return slices.ContainsFunc(n.guests, func(g guest) bool { return g.id == peer && g.arc.Overlaps(arc) })
+	return slices.ContainsFunc(n.guests, func(g guest) bool { return g.id == peer && g.arc.Overlaps(arc) }) || n.isFormer(peer, arc)
 }
 
 // Admits implements consensus.Owner.

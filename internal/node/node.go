@@ -99,7 +99,8 @@ func New(config Config) *Node {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	disk := kv.NewLazy(config.Host, config.Disk, cmp.Or(config.StagedBytes, 1<<20))
+	hashes := handoff.NewHashes(config.Disk)
+	disk := kv.NewLazy(config.Host, hashes, cmp.Or(config.StagedBytes, 1<<20))
 	config.Disk = disk
 	n := &Node{Config: config, self: config.Signer.Key(), lookups: map[ring.Position]*courier.Errand{}, appCards: appCards{}}
 	n.loadCheckpoints()
@@ -113,7 +114,7 @@ func New(config Config) *Node {
 	n.courier = courier.New(courier.Config{Host: yielding{n.Host}, Trust: n.Trust, Directory: n.directory, Seeds: n.nextHops, Addr: n.overlay.Addr})
 	n.copier = handoff.New(handoff.Config{
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Peers: n.overlay,
-		Public: n.Addr != "", Source: n.source, Busy: n.busy, Declared: n.Declared,
+		Public: n.Addr != "", Source: n.source, Busy: n.busy, Hashes: hashes, Declared: n.Declared,
 	})
 	n.copier.LimitUpload(n.UploadBytesPerSecond)
 	n.env = &consensus.Env{

@@ -1,0 +1,89 @@
+package handoff
+
+import (
+	"crypto/sha256"
+	"hash"
+	"hash/crc32"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A bucket's hash is that of its leaves' hashes. Records themselves say where leaves end, so a
+// change moves no boundary but those beside it, and every other leaf keeps its hash.
+
+// Voters must agree on these, or their manifests differ. The bounds hold whatever keys an app picks.
+const (
+	minLeafBytes  = 4 << 10
+	meanLeafBytes = 12 << 10 // beyond the least
+	maxLeafBytes  = 64 << 10
+)
+
+// leaf is a run of records. It starts where the one before ends, or at the start of its range.
+type leaf struct {
+	end   []byte
+	hash  wire.Hash
+	bytes uint64
+}
+
+// leafHasher cuts records, given in order, into leaves.
+type leafHasher struct {
+	hasher hash.Hash
+	packed []byte
+	bytes  uint64
+}
+
+func newLeafHasher() *leafHasher { return &leafHasher{hasher: sha256.New()} }
+
+// add reports whether the record ends its leaf.
+func (h *leafHasher) add(record kv.Change) (ends bool) {
+	h.packed = appendRecord(h.packed[:0], record)
+	h.hasher.Write(h.packed)
+	h.bytes += uint64(len(h.packed))
+	return h.bytes >= maxLeafBytes || h.bytes >= minLeafBytes && int(crc32.ChecksumIEEE(record.Key)%meanLeafBytes) < len(h.packed)
+}
+
+// take returns the leaf so far, and begins another.
+func (h *leafHasher) take(end []byte) leaf {
+	l := leaf{end: end, bytes: h.bytes}
+	h.hasher.Sum(l.hash[:0])
+	h.hasher.Reset()
+	h.bytes = 0
+	return l
+}
+
+// read hashes the first leaf of a range.
+func (h *leafHasher) read(state kv.Reader, within kv.Range) leaf {
+	end := within.End
+	state.Scan(within, func(key, value []byte) bool {
+		ends := h.add(kv.Change{Key: key, Value: value})
+		if ends {
+			end = append(append(make([]byte, 0, len(key)+1), key...), 0)
+		}
+		return !ends
+	})
+	return h.take(end)
+}
+
+func hashLeaves(leaves []leaf) (sum wire.Hash) {
+	hasher := sha256.New()
+	for i := range leaves {
+		if leaves[i].bytes > 0 {
+			hasher.Write(leaves[i].hash[:])
+		}
+	}
+	hasher.Sum(sum[:0])
+	return sum
+}
+
+// hashRecords is the hash of the bucket that the records make up.
+func hashRecords(records []kv.Change) wire.Hash {
+	var leaves []leaf
+	h := newLeafHasher()
+	for _, record := range records {
+		if h.add(record) {
+			leaves = append(leaves, h.take(nil))
+		}
+	}
+	return hashLeaves(append(leaves, h.take(nil)))
+}
