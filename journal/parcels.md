@@ -64,3 +64,10 @@ Overload for 40 s on 26 peers, one seed. Bytes are those moved for each byte tha
 We hoped for less code, and there is about 1,000 lines more. Only the kept receipts went, since a resend now moves no parcel. Pacing, reminders
 and heavy apps still serve blocks of many small entries. Notices still serve cohorts with older voters: with the wait for them switched off and
 9 or 18 older voters, a 1 MiB value was not saved in a minute. They can go when version 1 peers need no longer be borne.
+
+## Resends that multiplied the work
+
+With 1,500-byte packets and congestion windows, six helpers that claimed to have a parcel and never voted kept a 1 MiB write from being
+saved in 60 s, in one seed of 12, and another took 32 s. Late pieces were asked for again and sent twice, and the client's resends were
+relayed whole on the same connections. Now a piece is not sent again for 8 s, and a resend completes the voter's parcel and is relayed
+by name. All 12 seeds save it, in 9 to 19 s.

@@ -71,6 +71,9 @@ func (r *Replica) Submit(from host.Sender, submit *wire.Submit) {
 			err = errChore
 		}
 		if err == nil {
+			for j := range entry.Signed.Txns {
+				r.Parcels.Complete(&entry.Signed.Txns[j]) // so that it is relayed by name
+			}
 			var novel []wire.Entry
 			novel, err = r.file(from.Addr, submit.Relayed, entry, tickets)
 			if !r.isHeavy(entry) {

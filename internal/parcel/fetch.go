@@ -137,6 +137,9 @@ func (s *Store) giveUpLateAsks() {
 		if now-from.asks[0].at >= wait || s.peers.Down(from.id) {
 			from.lateUntil = now + lateMemory
 			s.forget(from)
+			for _, p := range s.parcels {
+				p.passOver(from.id)
+			}
 		}
 	}
 }

@@ -34,8 +34,9 @@ type Parcel struct {
 	ID      wire.Hash
 	Packing wire.Packing
 
-	origin  wire.Key
-	helpers []wire.Key
+	// offer is the one that is being followed, and others those to turn to if its origin fails.
+	offer
+	others  []offer
 	offered time.Duration
 
 	data []byte
@@ -46,12 +47,40 @@ type Parcel struct {
 	takers []taker
 }
 
+// offer is a coordinator's word that it has the parcel, and that the helpers will.
+type offer struct {
+	origin  wire.Key
+	helpers []wire.Key
+}
+
+// note keeps each origin's latest offer. A new origin waits its turn, since it may be another arc's
+// coordinator that has only the parcel's name.
+func (p *Parcel) note(o offer) {
+	if o.origin == p.origin {
+		p.offer = o
+	} else if i := slices.IndexFunc(p.others, func(other offer) bool { return other.origin == o.origin }); i >= 0 {
+		p.others[i] = o
+	} else if len(p.others) < maxTakers {
+		p.others = append(p.others, o)
+	}
+}
+
+// passOver turns to the next offer, if the one being followed is a failed peer's.
+func (p *Parcel) passOver(failed wire.Key) {
+	if p.origin == failed && len(p.others) > 0 {
+		p.offer, p.others = p.others[0], append(p.others[1:], p.offer)
+	}
+}
+
 // taker is a peer that is known to have been offered the parcel.
 type taker struct {
 	id  wire.Key
 	has wire.Possession
 	// wants has a bit for each piece that it is waiting for.
 	wants uint64
+	// sent has a bit for each piece that it has been sent since sentFrom, and so is not sent again.
+	sent     uint64
+	sentFrom time.Duration
 }
 
 func pieceBytes(total int) int { return max((total+maxPieces-1)/maxPieces, minPieceBytes) }

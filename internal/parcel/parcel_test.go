@@ -126,3 +126,40 @@ func TestNothingOutlastsTheLastParcel(t *testing.T) {
 	s.tidy()
 	require.Zero(t, len(s.parcels)+len(s.early)+len(s.sources))
 }
+
+func TestARepeatedWantCostsNothing(t *testing.T) {
+	s, post := newStore(0)
+	p, _ := s.Pack(txnOf(1, 100_000))
+	want := func() { s.Receive(wire.Key{1}, &wire.ParcelWant{Parcel: p.ID, Pieces: p.everyPiece()}) }
+	for range 10 {
+		want()
+	}
+	require.Len(t, post.sent, len(p.Packing.Pieces))
+	post.now += longestWait + 1
+	want()
+	require.Len(t, post.sent, 2*len(p.Packing.Pieces), "a link may have dropped the first")
+}
+
+func TestAnOriginThatSendsNothingGivesWayToAnother(t *testing.T) {
+	origin, originPost := newStore(0)
+	s, own := newStore(1)
+	liar, liarPost := newStore(2)
+	p, _ := origin.Pack(txnOf(1, 100_000))
+	s.Take(liar.self, &p.Packing, nil)
+	s.Take(origin.self, &p.Packing, nil)
+	s.Take(liar.self, &p.Packing, nil)
+	own.now += 2 * leastWait
+	s.tidy()
+	deliver([]*Store{origin, s, liar}, []*post{originPost, own, liarPost})
+	require.True(t, s.Get(p.ID).Whole())
+}
+
+func TestAResentTransactionCompletesItsParcel(t *testing.T) {
+	s, _ := newStore(1)
+	txn := txnOf(1, 100_000)
+	s.Take(wire.Key{}, &pack(txn.Ops).Packing, nil)
+	s.Complete(txnOf(2, 100_000))
+	require.Len(t, s.parcels, 1)
+	s.Complete(txn)
+	require.NotNil(t, s.Find(txn))
+}

@@ -97,6 +97,14 @@ func (s *Store) Pack(t *wire.Txn) (p *Parcel, fresh bool) {
 	return p, fresh
 }
 
+// Complete makes a parcel that is being fetched whole, if its transaction has come by another way.
+func (s *Store) Complete(t *wire.Txn) {
+	if Large(t) && s.find(func(p *Parcel) bool { return !p.Whole() }) != nil && s.Get(pack(t.Ops).ID) != nil {
+		s.Pack(t)
+		s.host.After(0, s.changed)
+	}
+}
+
 // Take begins to fetch a parcel, or goes on, and answers its origin.
 func (s *Store) Take(origin wire.Key, packing *wire.Packing, helpers []wire.Key) {
 	if !wellPacked(packing) {
@@ -109,7 +117,8 @@ func (s *Store) Take(origin wire.Key, packing *wire.Packing, helpers []wire.Key)
 		p.missing = p.everyPiece()
 		s.add(p, origin)
 	}
-	p.origin, p.helpers, p.offered = origin, helpers, s.host.Elapsed()
+	p.note(offer{origin, helpers})
+	p.offered = s.host.Elapsed()
 	p.taker(origin).has = wire.HasAll
 	s.Tell(origin, id)
 	s.early = slices.DeleteFunc(s.early, func(e earlyWant) bool {
@@ -195,7 +204,10 @@ func (s *Store) Receive(from wire.Key, m wire.Message) bool {
 
 func (s *Store) onWant(from wire.Key, p *Parcel, pieces uint64) {
 	t := p.taker(from)
-	t.has, t.wants = max(t.has, wire.HasSome), t.wants|pieces&p.everyPiece()
+	if now := s.host.Elapsed(); now-t.sentFrom > longestWait { // a link may have dropped them
+		t.sent, t.sentFrom = 0, now
+	}
+	t.has, t.wants = max(t.has, wire.HasSome), t.wants|pieces&p.everyPiece()&^t.sent
 	s.serve(p, t)
 }
 
@@ -204,7 +216,7 @@ func (s *Store) serve(p *Parcel, t *taker) {
 		i := bits.TrailingZeros64(ready)
 		s.host.SendBulk(s.peers.Addr(t.id), &wire.ParcelPiece{Parcel: p.ID, Index: uint8(i), Data: p.piece(i)})
 	}
-	t.wants &= p.missing
+	t.sent, t.wants = t.sent|t.wants&^p.missing, t.wants&p.missing
 }
 
 func (s *Store) onPiece(from wire.Key, m *wire.ParcelPiece) {
