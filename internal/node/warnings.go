@@ -15,7 +15,13 @@ const (
 )
 
 func (n *Node) warnings() []string {
+	if n.Trust.Withdrawn(&n.Card) {
+		return []string{"the stewards have revoked this peer, so it serves nothing: stop it"}
+	}
 	warnings := append([]string{}, n.planner.Warnings()...)
+	if n.Trust.Dismissed(&n.Card) {
+		warnings = append(warnings, "the stewards have dismissed this peer, so it is handing its arcs over: stop it once none is listed")
+	}
 	warnings = append(warnings, n.rulesWarnings()...)
 	for _, h := range n.holdings {
 		if h.halted() {

@@ -49,6 +49,8 @@ type Options struct {
 	FS      vfs.FS
 	// Fatal is as in store.Config.
 	Fatal func(error)
+	// Configure, if set, has the last word on the node's Config.
+	Configure func(*node.Config)
 	// Wrap, if set, comes between the host and the node that build makes.
 	Wrap func(h host.Host, build func(host.Host) host.Machine) host.Machine
 }
@@ -141,6 +143,9 @@ func (p *Peer) start(o Options) error {
 	}
 	if limit := p.settings.UploadLimit; limit != nil {
 		config.UploadBytesPerSecond = *limit
+	}
+	if o.Configure != nil {
+		o.Configure(&config)
 	}
 	build := func(h host.Host) host.Machine {
 		defer p.catch()
