@@ -2,8 +2,8 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -83,59 +83,7 @@ func (c *keygenStewardCommand) Run() error {
 }
 
 type quotaFlag struct {
-	Quota size `placeholder:"SIZE" help:"The most that an app may store in one arc. By default, no limit."`
-}
-
-type admitCommand struct {
-	Requests []string `arg:"" name:"request" help:"Request files, or homes that hold them."`
-	stewardFlag
-	quotaFlag
-	ReplaceKey bool   `help:"Admit a new key to an existing app. First check with its owner that the request is theirs."`
-	Out        string `placeholder:"DIR" help:"Where to put the cards. By default, each goes beside its request."`
-}
-
-func (*admitCommand) Help() string {
-	return examples("admit ada.request.json --steward steward", "admit inbox/*.request.json --steward steward --out outbox")
-}
-
-// Run signs everything before it writes anything, so that one bad request leaves no half-done batch.
-func (c *admitCommand) Run() error {
-	if c.ReplaceKey && len(c.Requests) > 1 {
-		return errors.New("--replace-key takes one request at a time")
-	}
-	s, err := steward.Open(c.Steward)
-	if err != nil {
-		return err
-	}
-	cards, paths := map[string]*peer.Admission{}, []string{}
-	for _, path := range c.Requests {
-		path = steward.Within(path, steward.RequestFile)
-		request, err := jsonfile.Read[steward.Request](path)
-		if err != nil {
-			return err
-		}
-		request.OwnerChecked = c.ReplaceKey
-		out := filepath.Join(cmp.Or(c.Out, filepath.Dir(path)), steward.CardName(path))
-		if cards[out] != nil {
-			return fmt.Errorf("two requests would both be answered in %s: give them different names", out)
-		}
-		if cards[out], err = s.Admit(request, uint64(c.Quota)); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		if filepath.Base(out) == steward.CardFile { // the card goes straight into a home
-			if err := peer.Home(filepath.Dir(out)).MayTake(cards[out]); err != nil {
-				return err
-			}
-		}
-		paths = append(paths, out)
-	}
-	for _, path := range paths {
-		if err := jsonfile.Write(path, cards[path], jsonfile.Public); err != nil {
-			return err
-		}
-		fmt.Printf("admitted %s: %s\n", cards[path].Card.Key, path)
-	}
-	return nil
+	Quota *size `placeholder:"SIZE" help:"The most that an app may store in one arc. By default, no limit."`
 }
 
 type acceptCommand struct {
@@ -176,11 +124,12 @@ type invitePeerCommand struct {
 	newHomeFlags
 }
 
-func (c *invitePeerCommand) Run() error {
-	s, err := steward.Open(c.Steward)
+func (c *invitePeerCommand) Run(ctx context.Context) error {
+	s, lock, err := c.openToAdmit(ctx)
 	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	admission, err := s.InvitePeer(c.Out, identity.NewSeed(), peer.Settings{Advertise: c.Advertise})
 	if err != nil {
 		return err
@@ -200,12 +149,13 @@ type inviteAppCommand struct {
 	Out string `required:"" placeholder:"FILE" help:"The app file to make."`
 }
 
-func (c *inviteAppCommand) Run() error {
-	s, err := steward.Open(c.Steward)
+func (c *inviteAppCommand) Run(ctx context.Context) error {
+	s, lock, err := c.openToAdmit(ctx)
 	if err != nil {
 		return err
 	}
-	app, err := s.InviteApp(rand.Reader, c.Name, uint64(c.Quota))
+	defer lock.Close()
+	app, err := s.InviteApp(rand.Reader, c.Name, c.quota())
 	if err != nil {
 		return err
 	}

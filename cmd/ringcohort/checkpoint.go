@@ -5,26 +5,52 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
-	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
-	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-type draftFlags struct {
-	stewardFlag
-	accessFlags
+type outFlag struct {
 	Out string `default:"checkpoint.json" placeholder:"FILE" help:"Where to write it if other stewards must sign, or join. By default, checkpoint.json."`
 }
 
-func (f *draftFlags) draft(ctx context.Context, changes steward.Changes) error {
-	s, err := steward.Open(f.Steward)
+type outageFlag struct {
+	AcceptOutage bool `help:"Go ahead even if that stops an arc, which must then be recovered."`
+}
+
+type draftFlags struct {
+	stewardFlag
+	accessFlags
+	outFlag
+}
+
+// draft makes, signs and if it can publishes a checkpoint. decide sees the ring's newest checkpoint.
+func (f *draftFlags) draft(ctx context.Context, decide func(*steward.Steward) (steward.Changes, error)) error {
+	s, lock, err := f.open(ctx)
 	if err != nil {
 		return err
+	}
+	defer lock.Close()
+	if err := s.Refresh(ctx, f.access()); err != nil {
+		return err
+	}
+	changes, err := decide(s)
+	if err != nil {
+		return err
+	}
+	var out string
+	if !s.SignsAlone() || changes.Council != nil {
+		out = f.Out
+		defer lockShared(ctx, out)()
+		unfinished, err := s.Unfinished(out)
+		if err != nil {
+			return err
+		}
+		if unfinished.Any() {
+			fmt.Printf("This draft includes the unfinished one in %s. To abandon a draft, delete its file.\n", out)
+		}
+		changes.Include(unfinished)
 	}
 	draft, silent, err := s.DraftCheckpoint(ctx, f.access(), changes)
 	if err != nil {
@@ -33,51 +59,59 @@ func (f *draftFlags) draft(ctx context.Context, changes steward.Changes) error {
 	for _, arc := range silent {
 		fmt.Fprintf(os.Stderr, "warning: arc %s did not answer, and keeps its old anchor\n", arc)
 	}
-	return f.signCheckpoint(ctx, s, draft, f.Out)
+	return f.signCheckpoint(ctx, s, draft, out)
 }
 
-// signCheckpoint also publishes the checkpoint, if this signature is the last that it needs.
+// signCheckpoint also publishes the checkpoint, if this signature is the last that it needs. path
+// is empty if no other steward needs the draft.
 func (f accessFlags) signCheckpoint(ctx context.Context, s *steward.Steward, draft *steward.Draft, path string) error {
-	missing, err := s.SignCheckpoint(draft)
+	changes, err := draft.Changes()
 	if err != nil {
 		return err
 	}
-	newCouncil := describe(draft)
-	if missing > 0 || newCouncil || len(draft.Checkpoint.Endorsements) > 1 {
-		if err := jsonfile.Write(path, draft, jsonfile.Public); err != nil {
-			return err
-		}
+	missing, err := s.SignCheckpointInto(draft, path)
+	switch {
+	case err != nil:
+		return err
+	case missing > 0 && path == "":
+		return errors.New("the council has just changed: run this again")
 	}
+	describe(draft, changes)
 	if missing > 0 {
 		askForSignatures(missing, path)
 		return nil
 	}
-	if newCouncil {
+	if changes.Council != nil {
 		fmt.Printf("Each new steward runs: ringcohort sign %s --steward DIR\n", path)
 	}
 	return f.publish(ctx, s)
 }
 
-// describe prints what a checkpoint changes, and reports whether that includes the stewards.
-func describe(draft *steward.Draft) (newCouncil bool) {
-	next, old := &draft.Checkpoint.Charter, &wire.Charter{}
-	if len(draft.Earlier) > 0 {
-		old = &draft.Earlier[len(draft.Earlier)-1].Charter
-	}
+func describe(draft *steward.Draft, changes steward.Changes) {
+	next := &draft.Checkpoint.Charter
 	fmt.Printf("checkpoint %d: %d arcs, %d with new cohorts\n", next.Serial, len(next.Anchors), len(draft.Proofs))
-	for _, key := range next.Revoked {
-		if !slices.Contains(old.Revoked, key) {
-			fmt.Println("  revokes", key)
+	for _, key := range changes.Revoke {
+		fmt.Println("  revokes", key)
+	}
+	for _, key := range changes.End {
+		fmt.Printf("  revokes %s, and every card that it signed but these:\n", key)
+		cards, unnamed := draft.Kept(key)
+		for _, card := range cards {
+			fmt.Printf("    %s %s\n", map[wire.Role]string{wire.RolePeer: "peer", wire.RoleApp: "app"}[card.Role], card.Key)
+		}
+		if unnamed > 0 {
+			fmt.Printf("    %d more, for holders that are away\n", unnamed)
 		}
 	}
-	if identity.RingID(&next.Council) == identity.RingID(&old.Council) {
-		return false
+	for _, key := range changes.Dismiss {
+		fmt.Println("  dismisses", key)
 	}
-	fmt.Printf("  changes the council to %d of:\n", next.Council.Threshold)
-	for _, member := range next.Council.Stewards {
-		fmt.Printf("    root %s, admission %s\n", member.Root, member.Admission)
+	if council := changes.Council; council != nil {
+		fmt.Printf("  changes the council to %d of:\n", council.Threshold)
+		for _, member := range council.Stewards {
+			fmt.Printf("    root %s, admission %s\n", member.Root, member.Admission)
+		}
 	}
-	return true
 }
 
 func (f accessFlags) publish(ctx context.Context, s *steward.Steward) error {
@@ -92,49 +126,33 @@ type checkpointCommand struct {
 	draftFlags
 	Council   []string `placeholder:"REQUEST" help:"Replace the stewards with those in these request files."`
 	Threshold int      `placeholder:"M" help:"How many of the new stewards must sign. By default, a majority."`
+	keepFlag
+	outageFlag
+}
+
+func (*checkpointCommand) Help() string {
+	return "A steward whom --council leaves out loses both keys, as by `revoke --keep-existing`."
 }
 
 func (c *checkpointCommand) Run(ctx context.Context) (err error) {
-	var changes steward.Changes
+	changes := steward.Changes{AcceptOutage: c.AcceptOutage}
 	if len(c.Council) > 0 {
 		if changes.Council, err = readCouncil("", c.Threshold, c.Council); err != nil {
 			return err
 		}
-	} else if c.Threshold != 0 {
-		return errors.New("--threshold needs --council, which lists the stewards")
+	} else if c.Threshold != 0 || len(c.Keep) > 0 {
+		return errors.New("--threshold and --keep need --council, which lists the stewards")
 	}
-	return c.draft(ctx, changes)
-}
-
-type revokeCommand struct {
-	Keys []string `arg:"" name:"key" help:"Keys in hexadecimal, or the card files, homes, app files or device files that have them."`
-	draftFlags
-}
-
-func (*revokeCommand) Help() string {
-	return "A revocation cannot be undone.\n\n" + examples("revoke lost-phone.json ada.card.json --steward steward")
-}
-
-func (c *revokeCommand) Run(ctx context.Context) error {
-	keys := make([]wire.Key, len(c.Keys))
-	for i, name := range c.Keys {
-		if admission, err := jsonfile.Read[peer.Admission](steward.Within(name, steward.CardFile)); err == nil && admission.Card.Role != 0 {
-			keys[i] = admission.Card.Key
-		} else if app, err := client.LoadApp(name); err == nil {
-			keys[i] = app.Grant.Holder()
-		} else if keys[i].UnmarshalText([]byte(name)) != nil {
-			return fmt.Errorf("%s is not a key of 64 hexadecimal digits, a card file, a home or an app file", name)
-		}
-	}
-	return c.draft(ctx, steward.Changes{Revoke: keys})
+	return c.draft(ctx, func(s *steward.Steward) (steward.Changes, error) { return changes, c.record(s) })
 }
 
 type signCommand struct {
 	File string `arg:"" help:"The charter or checkpoint. The signature is added to it."`
 	stewardFlag
 	accessFlags
-	Show bool `help:"Only say what a checkpoint would change."`
+	Show bool `help:"Only say what it would change."`
 	lossFlag
+	outageFlag
 }
 
 func (*signCommand) Help() string {
@@ -143,11 +161,19 @@ func (*signCommand) Help() string {
 }
 
 func (c *signCommand) Run(ctx context.Context) error {
-	s, err := steward.Open(c.Steward)
+	if c.Show {
+		return c.show()
+	}
+	s, lock, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
-	if founding, err := jsonfile.Read[wire.Founding](c.File); err == nil && !c.Show {
+	defer lock.Close()
+	defer lockShared(ctx, c.File)()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if founding, err := jsonfile.Read[wire.Founding](c.File); err == nil {
 		return signCharter(s, founding, c.File)
 	}
 	draft, err := jsonfile.Read[steward.Draft](c.File)
@@ -155,21 +181,41 @@ func (c *signCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if draft.Revival != nil && !s.Has(draft) {
-		c.AcceptLoss = c.AcceptLoss || c.Show
 		if err := c.weigh(s, draft); err != nil {
 			return err
 		}
 	}
-	if c.Show {
-		describe(draft)
-		return nil
-	}
-	if draft.Revival != nil && !s.Has(draft) && s.Completes(draft) {
-		if err := s.Refresh(ctx, c.access()); err != nil {
+	if s.Completes(draft) {
+		if err := s.Recheck(ctx, c.access(), draft, c.AcceptOutage); err != nil {
 			return err
 		}
 	}
 	return c.signCheckpoint(ctx, s, draft, c.File)
+}
+
+func (c *signCommand) show() error {
+	s, err := steward.Open(c.Steward)
+	if err != nil {
+		return err
+	}
+	if founding, err := jsonfile.Read[wire.Founding](c.File); err == nil {
+		describeCharter(founding)
+		return steward.CheckFounding(founding)
+	}
+	draft, err := jsonfile.Read[steward.Draft](c.File)
+	if err != nil {
+		return err
+	}
+	if draft.Revival != nil && !s.Has(draft) {
+		if err := (lossFlag{AcceptLoss: true}).weigh(s, draft); err != nil {
+			return err
+		}
+	}
+	changes, err := draft.Changes()
+	if err == nil {
+		describe(draft, changes)
+	}
+	return err
 }
 
 type publishCommand struct {
@@ -178,9 +224,10 @@ type publishCommand struct {
 }
 
 func (c *publishCommand) Run(ctx context.Context) error {
-	s, err := steward.Open(c.Steward)
+	s, lock, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	return c.publish(ctx, s)
 }

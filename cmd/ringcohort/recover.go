@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -11,7 +12,9 @@ import (
 
 type recoverCommand struct {
 	Target string `arg:"" name:"arc" help:"The arc that status names, or another steward's order for it."`
-	draftFlags
+	stewardFlag
+	accessFlags
+	outFlag
 	Order string `default:"order.json" placeholder:"FILE" help:"Where to write the order if other stewards must sign it. By default, order.json."`
 	lossFlag
 }
@@ -27,10 +30,11 @@ func (*recoverCommand) Help() string {
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
-	s, err := steward.Open(c.Steward)
+	s, lock, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	var order *steward.Order
 	arc, err := ring.ParseArc(c.Target)
 	if err == nil {
@@ -47,6 +51,12 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("order to halt arc %s in generation %d\n", order.Halt.Arc.Arc, order.Halt.Generation)
+	passedRound := missing > 0 || len(order.Endorsements) > 1
+	if passedRound {
+		if err := s.MayWriteOrder(c.Order, order); err != nil {
+			return err
+		}
+	}
 	if missing > 0 {
 		if err := jsonfile.Write(c.Order, order, jsonfile.Public); err != nil {
 			return err
@@ -54,11 +64,23 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		fmt.Printf("%d more must sign. The next steward runs: ringcohort recover %s --steward DIR\n", missing, c.Order)
 		return nil
 	}
+	var out string
+	if passedRound {
+		out = c.Out
+		defer lockShared(ctx, out)()
+		unfinished, err := s.Unfinished(out)
+		if err != nil {
+			return err
+		}
+		if unfinished.Any() || filepath.Clean(out) == filepath.Clean(c.Order) {
+			return fmt.Errorf("%s is still needed, and will not be overwritten: choose another place with --out", out)
+		}
+	}
 	draft, err := s.DraftRevival(ctx, c.access(), order, c.AcceptLoss)
 	if err != nil {
 		return err
 	}
-	if len(order.Endorsements) > 1 {
+	if passedRound {
 		if err := jsonfile.Write(c.Order, order, jsonfile.Public); err != nil {
 			return err
 		}
@@ -66,7 +88,7 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	if err := c.weigh(s, draft); err != nil {
 		return err
 	}
-	return c.signCheckpoint(ctx, s, draft, c.Out)
+	return c.signCheckpoint(ctx, s, draft, out)
 }
 
 // weigh says what a recovery keeps, and refuses one that may lose writes unless told otherwise.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/placement"
+	"github.com/lanternfield/ringcohort/internal/safefile"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -20,6 +22,7 @@ type stewardCommands struct {
 	Init       initCommand       `cmd:"" group:"Stewards" help:"Make a ring's charter from its founders' cards."`
 	Checkpoint checkpointCommand `cmd:"" group:"Stewards" help:"Vouch for today's cohorts, and perhaps change the stewards."`
 	Revoke     revokeCommand     `cmd:"" group:"Stewards" help:"Withdraw cards, in a checkpoint."`
+	Dismiss    dismissCommand    `cmd:"" group:"Stewards" help:"Tell peers to hand their arcs over, so that they can be revoked."`
 	Recover    recoverCommand    `cmd:"" group:"Stewards" help:"Revive an arc that has lost its super-majority for good."`
 	Sign       signCommand       `cmd:"" group:"Stewards" help:"Check and sign another steward's charter or checkpoint."`
 	Publish    publishCommand    `cmd:"" group:"Stewards" help:"Hand the newest checkpoint to the ring again."`
@@ -27,6 +30,46 @@ type stewardCommands struct {
 
 type stewardFlag struct {
 	Steward string `required:"" env:"RINGCOHORT_STEWARD" placeholder:"DIR" help:"The steward's directory."`
+}
+
+// open reads the steward's directory once no other command is using it. Close the lock when done.
+func (f stewardFlag) open(ctx context.Context) (*steward.Steward, *safefile.Lock, error) {
+	if _, err := steward.Open(f.Steward); err != nil {
+		return nil, nil, err
+	}
+	lock, err := awaitLock(ctx, safefile.LockDir, f.Steward)
+	if err != nil {
+		return nil, nil, err
+	}
+	s, err := steward.Open(f.Steward)
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return s, lock, nil
+}
+
+// lockShared locks a file that stewards may share. One that cannot be locked cannot be replaced
+// either, and may not need to be, so that is left for the write to report.
+func lockShared(ctx context.Context, path string) (unlock func()) {
+	lock, err := awaitLock(ctx, safefile.LockFile, path)
+	if err != nil {
+		return func() {}
+	}
+	return func() { lock.Close() }
+}
+
+// awaitLock waits for as long as another command runs, and says so.
+func awaitLock(ctx context.Context, take func(string, time.Duration) (*safefile.Lock, error), path string) (*safefile.Lock, error) {
+	for first := true; ctx.Err() == nil; first = false {
+		lock, err := take(path, time.Second)
+		if !errors.Is(err, safefile.ErrLocked) {
+			return lock, err
+		}
+		if first {
+			fmt.Fprintf(os.Stderr, "waiting for another command to finish with %s\n", path)
+		}
+	}
+	return nil, ctx.Err()
 }
 
 type accessFlags struct {
@@ -67,11 +110,12 @@ func (*councilCommand) Help() string {
 		examples("council steward ada.request.json bo.request.json --threshold 2 --steward steward")
 }
 
-func (c *councilCommand) Run() error {
-	s, err := steward.Open(c.Steward)
+func (c *councilCommand) Run(ctx context.Context) error {
+	s, lock, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	council, err := readCouncil(c.Name, c.Threshold, c.Requests)
 	if err != nil {
 		return err
@@ -94,11 +138,12 @@ func (*initCommand) Help() string {
 	return examples("init founders/*.card.json --steward steward --out charter.json")
 }
 
-func (c *initCommand) Run() error {
-	s, err := steward.Open(c.Steward)
+func (c *initCommand) Run(ctx context.Context) error {
+	s, lock, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	var founders []wire.Founder
 	for _, path := range c.Cards {
 		admission, err := jsonfile.Read[peer.Admission](steward.Within(path, steward.CardFile))
@@ -106,6 +151,9 @@ func (c *initCommand) Run() error {
 			return fmt.Errorf("%w; a founder's card comes from `ringcohort admit`", err)
 		}
 		founders = append(founders, wire.Founder{Card: admission.Card, Addr: admission.Addr})
+	}
+	if _, err := jsonfile.Read[wire.Founding](c.Out); err == nil {
+		return fmt.Errorf("%s is already there, and will not be overwritten: finish it with `ringcohort sign`, or choose another place", c.Out)
 	}
 	founding, err := s.DraftCharter(c.settings(), placement.Depth(len(founders), c.settings()), founders)
 	if err != nil {
@@ -115,10 +163,11 @@ func (c *initCommand) Run() error {
 	if err := jsonfile.Create(c.Out, founding, jsonfile.Public); err != nil {
 		return err
 	}
-	if err := signCharter(s, founding, c.Out); err != nil {
+	err = signCharter(s, founding, c.Out)
+	if err != nil && len(founding.Charter.Endorsements) == 0 {
 		return errors.Join(err, os.Remove(c.Out))
 	}
-	return nil
+	return err
 }
 
 func signCharter(s *steward.Steward, founding *wire.Founding, path string) error {
@@ -129,15 +178,19 @@ func signCharter(s *steward.Steward, founding *wire.Founding, path string) error
 	if err := jsonfile.Write(path, founding, jsonfile.Public); err != nil {
 		return err
 	}
-	charter := &founding.Charter.Charter
-	fmt.Printf("charter of ring %s: %d founders, %d arcs, up to %d voters and %d standbys in each\n",
-		charter.Ring, len(founding.Founders), len(charter.Anchors), charter.Settings.Voters, charter.Settings.Standbys)
+	describeCharter(founding)
 	if missing > 0 {
 		askForSignatures(missing, path)
 	} else {
 		fmt.Printf("It is complete. Each founder runs: ringcohort found --home HOME --charter %s\n", path)
 	}
 	return nil
+}
+
+func describeCharter(founding *wire.Founding) {
+	charter := &founding.Charter.Charter
+	fmt.Printf("charter of ring %s: %d founders, %d arcs, up to %d voters and %d standbys in each\n",
+		charter.Ring, len(founding.Founders), len(charter.Anchors), charter.Settings.Voters, charter.Settings.Standbys)
 }
 
 func askForSignatures(missing int, path string) {

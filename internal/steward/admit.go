@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -29,6 +30,8 @@ type Request struct {
 	App     *wire.Key     `json:"app,omitempty"`
 	AppID   wire.ID       `json:"app_id,omitzero"`
 	Steward *wire.Steward `json:"steward,omitempty"`
+	// Replaces is the card of the app's last key.
+	Replaces *wire.Card `json:"replaces,omitempty"`
 	// OwnerChecked is the steward's own word that a new key for an existing app came from its owner.
 	OwnerChecked bool `json:"-"`
 }
@@ -52,6 +55,9 @@ func CardName(request string) string {
 
 // NewPeer makes a home, with the request for its card in it.
 func NewPeer(home string, seed identity.Seed, settings peer.Settings) (*Request, error) {
+	if err := checkNoKeys(home); err != nil {
+		return nil, err
+	}
 	if err := peer.Home(home).Create(seed, settings); err != nil {
 		return nil, err
 	}
@@ -114,12 +120,30 @@ func (s *Steward) Admit(request *Request, quotaBytes uint64) (*peer.Admission, e
 		admission.Card = identity.Admit(id, key, card)
 		return admission, nil
 	}
+	if err := s.checkMayAdmit(card.Key); err != nil {
+		return nil, err
+	}
 	card.Serial = s.trust.Charter().Serial
 	admission.Card, admission.Charters, admission.Peers = identity.Admit(id, key, card), s.trust.Chain(), s.known.Peers
 	if err := s.trust.CheckCard(&admission.Card); err != nil {
 		return nil, fmt.Errorf("the ring would refuse this card: %w", err)
 	}
 	return admission, nil
+}
+
+// checkMayAdmit also goes by the last checkpoint that the steward signed, which others may have completed.
+func (s *Steward) checkMayAdmit(key wire.Key) error {
+	if !slices.Contains(s.trust.Charter().Council.Stewards, s.public) {
+		return errors.New("this steward is no longer on the council, and admits nobody")
+	}
+	last, err := jsonfile.ReadOptional[lastSigned](s.path(signedFile))
+	if err != nil {
+		return err
+	}
+	if last.Serial > s.trust.Charter().Serial && (slices.Contains(last.Revokes, key) || slices.Contains(last.Revokes, s.public.Admission)) {
+		return fmt.Errorf("this steward has signed checkpoint %d, in which that key or her own is revoked", last.Serial)
+	}
+	return nil
 }
 
 // InvitePeer makes a home and admits it. Before there is a charter, that makes a founder.
@@ -132,6 +156,9 @@ func (s *Steward) InvitePeer(home string, seed identity.Seed, settings peer.Sett
 	if _, err := NewPeer(home, seed, settings); err != nil {
 		return nil, err
 	}
+	if err := s.Record(admission.Card); err != nil {
+		return nil, err
+	}
 	return admission, jsonfile.Write(filepath.Join(home, CardFile), admission, jsonfile.Public)
 }
 
@@ -142,5 +169,5 @@ func (s *Steward) InviteApp(random io.Reader, name string, quotaBytes uint64) (*
 	if err != nil {
 		return nil, err
 	}
-	return app, AcceptApp(app, admission)
+	return app, errors.Join(AcceptApp(app, admission), s.Record(admission.Card))
 }

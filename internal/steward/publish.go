@@ -42,10 +42,13 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 // others completed. It gives up as soon as they have all refused her.
 func (s *Steward) Refresh(ctx context.Context, access Access) error {
 	h, err := s.exchange(ctx, access, false, (*herald).finished)
-	if err == nil && len(h.answers) == 0 {
-		return errors.Join(ErrNoRing, ctx.Err())
+	switch {
+	case err != nil:
+		return err
+	case len(h.answers) == 0:
+		return ErrNoRing
 	}
-	return err
+	return nil
 }
 
 func (s *Steward) exchange(ctx context.Context, access Access, spread bool, done func(*herald) bool) (*herald, error) {
@@ -66,6 +69,9 @@ func (s *Steward) exchange(ctx context.Context, access Access, spread bool, done
 		for _, hint := range first {
 			h.tell(hint)
 		}
+		for _, hint := range s.unseated { // the handshake shows a peer its revocation
+			v.loop.Send(host.Addr{ID: hint.ID, Dial: hint.Addr}, &wire.Checkpoints{})
+		}
 	})
 	v.until(ctx, access.patience(), func() bool {
 		for peer := range h.told {
@@ -74,6 +80,9 @@ func (s *Steward) exchange(ctx context.Context, access Access, spread bool, done
 		return done(h)
 	})
 	v.loop.Close()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	var peers []wire.Hint
 	if spread {
 		peers = h.agreeing()

@@ -33,5 +33,5 @@ func Rekey(old *client.App) (*client.App, *Request, error) {
 	app.Sealing = append(slices.Clone(old.Sealing), client.SealingSecret{Generation: generation + 1, Secret: identity.NewSeed()})
 	key, id := identity.Ed25519.Signer(app.Signing).Key(), old.Grant.Card.App
 	app.Grant.Card = wire.Card{Role: wire.RoleApp, Key: key, App: id}
-	return &app, &Request{App: &key, AppID: id}, nil
+	return &app, &Request{App: &key, AppID: id, Replaces: &old.Grant.Card}, nil
 }

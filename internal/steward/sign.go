@@ -12,12 +12,22 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// maxSerialStep allows for abandoned drafts, but not for using up every serial at once.
-const maxSerialStep = 1000
+const (
+	// maxSerialStep allows for abandoned drafts, but not for using up every serial at once.
+	maxSerialStep = 1000
+	// maxClockLead is how far a drafter's clock may be ahead of a signer's.
+	maxClockLead = 15 * time.Minute
+)
 
 // SignCheckpoint checks a draft, adds this steward's signature, and says how many more are needed.
 // Once none are, it is the steward's newest checkpoint, ready for Publish.
 func (s *Steward) SignCheckpoint(draft *Draft) (missing int, err error) {
+	return s.SignCheckpointInto(draft, "")
+}
+
+// SignCheckpointInto also writes a draft that it has signed to path, unless that is empty. The file
+// comes before the steward's own record: a new council could do nothing without it.
+func (s *Steward) SignCheckpointInto(draft *Draft, path string) (missing int, err error) {
 	if s.trust == nil {
 		if err := s.joinLate(draft); err != nil {
 			return 0, err
@@ -26,30 +36,54 @@ func (s *Steward) SignCheckpoint(draft *Draft) (missing int, err error) {
 	if err := s.trust.AdoptAll(draft.Earlier); err != nil {
 		return 0, err
 	}
-	old := s.trust.Charter()
 	if s.Has(draft) {
-		return 0, s.save(nil)
+		return 0, errors.Join(s.Record(draft.Cards...), s.save(nil))
 	}
 	if err := s.judge(draft); err != nil {
 		return 0, err
 	}
-	if missing, err = s.endorse(&old.Council, &draft.Checkpoint); err == nil && missing == 0 {
-		err = s.trust.Adopt(&draft.Checkpoint)
+	signatures := slices.Clone(draft.Checkpoint.Endorsements)
+	missing, err = s.endorse(&s.trust.Charter().Council, &draft.Checkpoint)
+	if err != nil {
+		return 0, err
 	}
-	if r := draft.Revival; r != nil && err == nil {
+	if err := s.shareCards(draft); err != nil {
+		return 0, err
+	}
+	if path != "" && !slices.Equal(signatures, draft.Checkpoint.Endorsements) {
+		if err := jsonfile.Write(path, draft, jsonfile.Public); err != nil {
+			return 0, err
+		}
+	}
+	if missing == 0 {
+		if err := s.trust.Adopt(&draft.Checkpoint); err != nil {
+			return 0, err
+		}
+	}
+	if r := draft.Revival; r != nil {
 		s.known.Revived = append(s.known.Revived, revived{Cohort: r.Revived, Peers: r.Peers, Signed: wire.TimeOf(time.Now())})
 	}
-	return missing, errors.Join(err, s.save(nil))
+	return missing, s.save(nil)
 }
 
-// Completes reports whether one more signature is all that a draft lacks.
+// SignsAlone reports whether one signature makes a checkpoint.
+func (s *Steward) SignsAlone() bool { return s.trust.Charter().Council.Threshold == 1 }
+
+// Completes reports whether this steward's signature is the last that a draft lacks.
 func (s *Steward) Completes(draft *Draft) bool {
-	return s.trust != nil && len(draft.Checkpoint.Endorsements)+1 >= int(s.trust.Charter().Council.Threshold)
+	earlier, err := identity.NewTrust(identity.Ed25519, draft.Earlier...)
+	if s.trust == nil || err != nil {
+		return false
+	}
+	endorsements := slices.Clone(draft.Checkpoint.Endorsements)
+	missing, needed, _ := s.tally(&earlier.Charter().Council, identity.CharterDigest(&draft.Checkpoint.Charter), &endorsements)
+	return needed && missing == 1
 }
 
-// Has reports whether a draft's checkpoint is complete, and already this steward's newest.
+// Has reports whether a draft's checkpoint is complete, and already among this steward's.
 func (s *Steward) Has(draft *Draft) bool {
-	return s.trust != nil && identity.CharterDigest(s.trust.Charter()) == identity.CharterDigest(&draft.Checkpoint.Charter)
+	digest := identity.CharterDigest(&draft.Checkpoint.Charter)
+	return s.trust != nil && slices.ContainsFunc(s.trust.Chain(), func(c wire.SignedCharter) bool { return identity.CharterDigest(&c.Charter) == digest })
 }
 
 // joinLate gives a new steward its ring, from the finished checkpoint that puts it on the council.
@@ -66,9 +100,10 @@ func (s *Steward) joinLate(draft *Draft) error {
 // judge makes sure that whoever drafted a checkpoint has slipped nothing into it.
 func (s *Steward) judge(draft *Draft) error {
 	old, next := s.trust.Charter(), &draft.Checkpoint.Charter
-	// What a steward is shown is the difference from the last of Earlier.
-	switch last := len(draft.Earlier) - 1; {
-	case last < 0 || identity.CharterDigest(&draft.Earlier[last].Charter) != identity.CharterDigest(old):
+	// What a steward is shown is the difference from Earlier.
+	earlier, err := identity.NewTrust(identity.Ed25519, draft.Earlier...)
+	switch {
+	case err != nil || identity.CharterDigest(earlier.Charter()) != identity.CharterDigest(old):
 		return fmt.Errorf("the draft does not follow checkpoint %d, this steward's newest: draft a new one", old.Serial)
 	case next.Ring != old.Ring:
 		return errors.New("the checkpoint belongs to another ring")
@@ -78,10 +113,11 @@ func (s *Steward) judge(draft *Draft) error {
 		return errors.New("the checkpoint's number is far beyond the last one's")
 	case next.Settings != old.Settings:
 		return errors.New("the checkpoint changes the ring's settings")
-	case slices.ContainsFunc(old.Revoked, func(key wire.Key) bool { return !slices.Contains(next.Revoked, key) }):
-		return errors.New("the checkpoint leaves out a revoked key: draft a new one")
-	case !slices.ContainsFunc(next.Council.Stewards, func(s wire.Steward) bool { return !slices.Contains(next.Revoked, s.Admission) }):
-		return errors.New("the checkpoint would leave no steward able to admit anyone")
+	case next.Issued > wire.TimeOf(time.Now().Add(maxClockLead)): // the clock chose which cohorts to name
+		return errors.New("the checkpoint is dated in the future: set the clocks of this machine and its drafter's, and draft a new one")
+	}
+	if err := errors.Join(checkChanges(s.trust, next), s.checkKept(next)); err != nil {
+		return err
 	}
 	proved := map[wire.Anchor]bool{}
 	for _, anchor := range old.Anchors {
@@ -115,13 +151,14 @@ func (s *Steward) judge(draft *Draft) error {
 
 // lastSigned is the newest charter or checkpoint that a steward put its root key to.
 type lastSigned struct {
-	Ring   wire.Hash `json:"ring"`
-	Serial uint64    `json:"serial"`
-	Digest wire.Hash `json:"digest"`
+	Ring    wire.Hash  `json:"ring"`
+	Serial  uint64     `json:"serial"`
+	Digest  wire.Hash  `json:"digest"`
+	Revokes []wire.Key `json:"revokes,omitempty"`
 }
 
 // endorse signs, unless enough others have. A steward never signs two records with one serial,
-// since peers that adopted different ones would disagree.
+// since a client that has one of them would not ask for the other.
 func (s *Steward) endorse(by *wire.Council, signed *wire.SignedCharter) (missing int, err error) {
 	charter := &signed.Charter
 	digest := identity.CharterDigest(charter)
@@ -143,7 +180,8 @@ func (s *Steward) endorse(by *wire.Council, signed *wire.SignedCharter) (missing
 	if err != nil {
 		return 0, err
 	}
-	if err := jsonfile.Write(s.path(signedFile), lastSigned{Ring: charter.Ring, Serial: charter.Serial, Digest: digest}, jsonfile.Public); err != nil {
+	last = &lastSigned{Ring: charter.Ring, Serial: charter.Serial, Digest: digest, Revokes: charter.Revoked}
+	if err := jsonfile.Write(s.path(signedFile), last, jsonfile.Public); err != nil {
 		return 0, err
 	}
 	signed.Endorsements = append(signed.Endorsements, identity.Endorse(root, charter))

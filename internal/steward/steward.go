@@ -27,9 +27,10 @@ const (
 	admissionFile = "admission.json"
 	councilFile   = "council.json"
 	// CharterFile is the wire.Founding that founders need.
-	CharterFile = "charter.json"
-	knownFile   = "known.json"
-	signedFile  = "signed.json"
+	CharterFile  = "charter.json"
+	knownFile    = "known.json"
+	signedFile   = "signed.json"
+	registerFile = "register.json"
 )
 
 // Steward is one steward's directory.
@@ -39,6 +40,8 @@ type Steward struct {
 	known  known
 	// trust is nil until the ring has a charter.
 	trust *identity.Trust
+	// unseated are the holders that the checkpoint in hand revokes.
+	unseated []wire.Hint
 }
 
 // known is the newest that a steward has seen of its ring.
@@ -49,19 +52,34 @@ type known struct {
 	Revived []revived `json:"revived,omitempty"`
 }
 
-// Create makes a steward's keys in dir, with a request for the other stewards beside them.
+// Create makes a steward's keys in dir, with a request for the other stewards beside them. The
+// request comes last, so a directory that has one is whole.
 func Create(dir string, root, admission identity.Seed) (*Steward, error) {
 	public := wire.Steward{Root: identity.Ed25519.Signer(root).Key(), Admission: identity.Ed25519.Signer(admission).Key()}
 	s := &Steward{dir: dir, public: public}
-	if err := jsonfile.Create(s.path(RequestFile), Request{Steward: &public}, jsonfile.Public); err != nil {
+	if err := checkNoKeys(dir); err != nil {
 		return nil, err
 	}
-	return s, errors.Join(
-		jsonfile.Create(s.path(rootFile), peer.KeyFile{Seed: root}, jsonfile.Secret),
-		jsonfile.Create(s.path(admissionFile), peer.KeyFile{Seed: admission}, jsonfile.Secret))
+	if err := jsonfile.Create(s.path(rootFile), peer.KeyFile{Seed: root}, jsonfile.Secret); err != nil {
+		return nil, err
+	}
+	if err := jsonfile.Create(s.path(admissionFile), peer.KeyFile{Seed: admission}, jsonfile.Secret); err != nil {
+		return nil, err
+	}
+	return s, jsonfile.Create(s.path(RequestFile), Request{Steward: &public}, jsonfile.Public)
 }
 
-// Open reads a steward's directory.
+// checkNoKeys keeps a home and a steward out of each other's directories, where names would clash.
+func checkNoKeys(dir string) error {
+	for _, name := range []string{RequestFile, admissionFile, CardFile} {
+		if path := filepath.Join(dir, name); jsonfile.Exists(path) {
+			return fmt.Errorf("%s is already there, and will not be overwritten: choose another place", path)
+		}
+	}
+	return nil
+}
+
+// Open reads a steward's directory. A caller that may change it must hold its lock.
 func Open(dir string) (*Steward, error) {
 	s := &Steward{dir: dir}
 	request, err := jsonfile.Read[Request](s.path(RequestFile))
@@ -89,7 +107,11 @@ func (s *Steward) signer(file string) (identity.Signer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("this needs the steward's key: %w", err)
 	}
-	return identity.Ed25519.Signer(key.Seed), nil
+	signer := identity.Ed25519.Signer(key.Seed)
+	if signer.Key() != s.public.Root && signer.Key() != s.public.Admission {
+		return nil, fmt.Errorf("%s is not the key of the steward in %s", s.path(file), s.path(RequestFile))
+	}
+	return signer, nil
 }
 
 // Trust is the newest charter or checkpoint that the steward has seen.

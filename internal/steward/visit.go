@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -21,6 +22,7 @@ const (
 	arcsAtOnce = 64
 	// directorySize is four times the arcs of a ring of 40,000 peers.
 	directorySize = 1 << 14
+	maxAddrs      = 4
 	pollEvery     = 50 * time.Millisecond
 	askAgainAfter = 500 * time.Millisecond
 	// lastAnswerWait is how long a visit waits for more peers after one has answered.
@@ -47,6 +49,8 @@ type visit struct {
 	self  wire.Key
 	// holders are the members that the last holder to answer named.
 	holders []wire.Hint
+	// addrs has where peers are said to listen. Some tellers may lie, so each has a few.
+	addrs map[wire.Key][]string
 	// also, if set, shares the courier's links.
 	also host.Machine
 }
@@ -67,7 +71,7 @@ func newVisit(app *client.App, access Access) (*visit, error) {
 			seeds = append(seeds, wire.Hint{Addr: addr})
 		}
 	}
-	v := &visit{loop: loop, trust: trust, seeds: seeds, self: app.Grant.Holder()}
+	v := &visit{loop: loop, trust: trust, seeds: seeds, self: app.Grant.Holder(), addrs: map[wire.Key][]string{}}
 	loop.Start(func() host.Machine {
 		v.Courier = courier.New(courier.Config{
 			Host: loop, Trust: trust, Directory: lineage.NewDirectory(trust, directorySize),
@@ -98,6 +102,11 @@ func (s *Steward) visit(access Access) (*visit, error) {
 func (v *visit) Receive(from host.Sender, m wire.Message) {
 	if located, ok := m.(*wire.Located); ok && located.Holds {
 		v.holders = located.Hints
+		for _, hint := range located.Hints {
+			if addrs := v.addrs[hint.ID]; len(addrs) < maxAddrs && !slices.Contains(addrs, hint.Addr) {
+				v.addrs[hint.ID] = append(addrs, hint.Addr)
+			}
+		}
 	}
 	v.Courier.Receive(from, m)
 	if v.also != nil {

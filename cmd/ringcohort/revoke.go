@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/peer"
+	"github.com/lanternfield/ringcohort/internal/steward"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// readGrant reads the card in a card file, a home, an app file or a device file.
+func readGrant(path string) (*wire.Grant, bool) {
+	if admission, err := jsonfile.Read[peer.Admission](steward.Within(path, steward.CardFile)); err == nil && admission.Card.Role != 0 {
+		return &wire.Grant{Card: admission.Card}, true
+	}
+	app, err := client.LoadApp(path)
+	if err != nil {
+		return nil, false
+	}
+	return &app.Grant, true
+}
+
+// readKeys takes a steward's request or directory to mean her admission key.
+func readKeys(names []string) ([]wire.Key, error) {
+	keys := make([]wire.Key, len(names))
+	for i, name := range names {
+		if grant, ok := readGrant(name); ok {
+			keys[i] = grant.Holder()
+		} else if request, err := jsonfile.Read[steward.Request](steward.Within(name, steward.RequestFile)); err == nil && request.Steward != nil {
+			keys[i] = request.Steward.Admission
+		} else if keys[i].UnmarshalText([]byte(name)) != nil {
+			return nil, fmt.Errorf("%s is not a key of 64 hexadecimal digits, a card file, a home, an app file or a steward's request", name)
+		}
+	}
+	return keys, nil
+}
+
+type keepFlag struct {
+	Keep []string `placeholder:"CARD" help:"More cards to keep, beside those that the stewards and peers know of: card files, homes or app files."`
+}
+
+func (f keepFlag) record(s *steward.Steward) error {
+	trust, err := s.Trust()
+	if err != nil {
+		return err
+	}
+	var cards []wire.Card
+	for _, path := range f.Keep {
+		grant, ok := readGrant(path)
+		if !ok {
+			return fmt.Errorf("%s is not a card file, a home or an app file", path)
+		}
+		if err := trust.CheckCard(&grant.Card); err != nil {
+			return fmt.Errorf("%s cannot be kept: %w", path, err)
+		}
+		cards = append(cards, grant.Card)
+	}
+	return s.Record(cards...)
+}
+
+type revokeCommand struct {
+	Keys []string `arg:"" name:"key" help:"Keys in hexadecimal, or the card files, homes, app files, device files or stewards' requests that have them."`
+	draftFlags
+	KeepExisting bool `help:"Of a steward's admission key: keep the cards that it is known to have signed."`
+	keepFlag
+	outageFlag
+}
+
+func (*revokeCommand) Help() string {
+	return "A revocation cannot be undone. One that would stop an arc is refused.\n\n" +
+		examples("revoke lost-phone.json ada.card.json --steward steward", "revoke bo.request.json --keep-existing --steward steward")
+}
+
+func (c *revokeCommand) Run(ctx context.Context) error {
+	keys, err := readKeys(c.Keys)
+	if err != nil {
+		return err
+	}
+	if len(c.Keep) > 0 && !c.KeepExisting {
+		return errors.New("--keep needs --keep-existing")
+	}
+	return c.draft(ctx, func(s *steward.Steward) (steward.Changes, error) {
+		changes := steward.Changes{AcceptOutage: c.AcceptOutage}
+		trust, err := s.Trust()
+		if err != nil {
+			return changes, err
+		}
+		for _, key := range keys {
+			if c.KeepExisting && trust.IsIssuer(key) {
+				changes.End = append(changes.End, key)
+			} else {
+				changes.Revoke = append(changes.Revoke, key)
+			}
+		}
+		if c.KeepExisting && len(changes.End) == 0 {
+			return changes, errors.New("--keep-existing is for a steward's admission key, and none of these is one")
+		}
+		return changes, c.record(s)
+	})
+}
+
+type dismissCommand struct {
+	Keys []string `arg:"" name:"key" help:"Peers, named as for revoke. A steward's admission key means every peer that it admitted."`
+	draftFlags
+}
+
+func (*dismissCommand) Help() string {
+	return "The peers hand their arcs over as if their owners had run `leave`, and take no more. " +
+		"Their cards hold until they are revoked. This cannot be undone.\n\n" + examples("dismiss ada.card.json bo.card.json --steward steward")
+}
+
+func (c *dismissCommand) Run(ctx context.Context) error {
+	keys, err := readKeys(c.Keys)
+	if err != nil {
+		return err
+	}
+	return c.draft(ctx, func(*steward.Steward) (steward.Changes, error) { return steward.Changes{Dismiss: keys}, nil })
+}

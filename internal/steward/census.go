@@ -1,0 +1,243 @@
+package steward
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// census learns what a revocation would cost: who is up in the cohorts that it may touch, and
+// which cards its admission keys have signed.
+type census struct {
+	*visit
+	// ask is nil unless an admission key is being revoked.
+	ask     *wire.CardsAsk
+	cohorts []*lineage.Proved
+	cards   map[wire.ID]wire.Card
+	gave    map[wire.Key]bool
+	health  map[wire.Hash]map[wire.Key]*wire.Health
+}
+
+func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Duration, cohorts []*lineage.Proved, changes Changes) (*census, error) {
+	c := &census{visit: v, cards: map[wire.ID]wire.Card{}, gave: map[wire.Key]bool{}, health: map[wire.Hash]map[wire.Key]*wire.Health{}}
+	issuers := slices.DeleteFunc(slices.Concat(changes.Revoke, changes.End), func(key wire.Key) bool { return !v.trust.IsIssuer(key) })
+	if len(issuers) > 0 {
+		root, err := s.signer(rootFile)
+		if err != nil {
+			return nil, err
+		}
+		c.ask = v.trust.AskForCards(root, v.self, issuers)
+		known, err := s.register()
+		if err != nil {
+			return nil, err
+		}
+		c.note(known)
+	}
+	for _, cohort := range cohorts {
+		if c.ask != nil || slices.ContainsFunc(changes.Revoke, cohort.Has) {
+			c.cohorts, c.health[cohort.ID] = append(c.cohorts, cohort), map[wire.Key]*wire.Health{}
+		}
+	}
+	v.loop.Call(func() { v.also = c })
+	defer v.loop.Call(func() { v.also = nil })
+	var arcs errgroup.Group
+	arcs.SetLimit(arcsAtOnce)
+	for _, cohort := range c.cohorts {
+		arcs.Go(func() error { return c.poll(ctx, patience, cohort) })
+	}
+	return c, arcs.Wait()
+}
+
+// poll asks every member that accepts connections, since each has met different apps.
+func (c *census) poll(ctx context.Context, patience time.Duration, cohort *lineage.Proved) error {
+	var answered int
+	var heard, askAt time.Duration
+	c.until(ctx, patience, func() bool {
+		now, health := c.loop.Elapsed(), c.health[cohort.ID]
+		public := slices.DeleteFunc(cohort.Members(), func(m wire.Member) bool { return !m.Public })
+		awaited := slices.DeleteFunc(slices.Clone(public), func(m wire.Member) bool { return health[m.ID] != nil && (c.ask == nil || c.gave[m.ID]) })
+		if done := len(public) - len(awaited); done > answered {
+			answered, heard = done, now
+		}
+		if now >= askAt {
+			askAt = now + askAgainAfter
+			for _, member := range awaited {
+				c.question(member.ID, cohort)
+			}
+		}
+		return len(awaited) == 0 || answered > 0 && now > heard+lastAnswerWait
+	})
+	if answered == 0 {
+		return fmt.Errorf("the holders of arc %s did not say how it stands: try again", cohort.Arc.Arc)
+	}
+	return ctx.Err()
+}
+
+func (c *census) question(member wire.Key, cohort *lineage.Proved) {
+	for _, addr := range c.addrs[member] {
+		to := host.Addr{ID: member, Dial: addr}
+		c.loop.Send(to, &wire.Checkup{Cohort: cohort.ID})
+		c.loop.Send(to, &wire.Locate{Position: cohort.Arc.Start, Serial: c.trust.Charter().Serial, Known: cohort.ID})
+		if c.ask != nil && !c.gave[member] {
+			c.loop.Send(to, c.ask)
+		}
+	}
+}
+
+func (c *census) Receive(from host.Sender, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Health:
+		if health := c.health[m.Cohort]; health != nil {
+			health[from.ID] = m
+		}
+	case *wire.Cards:
+		c.gave[from.ID] = true
+		c.note(m.Cards)
+	}
+}
+
+func (*census) LinkDown(wire.Key) {}
+
+func (c *census) note(cards []wire.Card) {
+	for _, card := range cards {
+		id := identity.CardID(&card)
+		if _, known := c.cards[id]; !known && !card.IsVisit() && c.trust.CheckCard(&card) == nil {
+			c.cards[id] = card
+		}
+	}
+}
+
+// keep fills in a checkpoint's new lists of kept cards, and gives the cards. A seat whose card nobody
+// could show is kept too: its peer has been away, and any steward may have admitted it.
+func (c *census) keep(next *wire.Charter, ended []wire.Key) (kept []wire.Card) {
+	for i := range next.Clauses {
+		clause := &next.Clauses[i]
+		if clause.Kind != wire.ClauseKeep || !slices.Contains(ended, clause.Key) {
+			continue
+		}
+		for id, card := range c.cards {
+			if card.Issuer == clause.Key && !slices.Contains(next.Revoked, card.Key) {
+				clause.IDs, kept = append(clause.IDs, id), append(kept, card)
+			}
+		}
+		for _, cohort := range c.cohorts {
+			for _, member := range cohort.Members() {
+				if _, known := c.cardOf(member); !known && !slices.Contains(next.Revoked, member.ID) {
+					clause.IDs = append(clause.IDs, identity.MemberCardID(member))
+				}
+			}
+		}
+		slices.SortFunc(clause.IDs, func(a, b wire.ID) int { return slices.Compare(a[:], b[:]) })
+		clause.IDs = slices.Compact(clause.IDs)
+	}
+	return kept
+}
+
+func (c *census) cardOf(member wire.Member) (wire.Card, bool) {
+	card, known := c.cards[identity.MemberCardID(member)]
+	return card, known
+}
+
+// unseated lists the members whose cards a checkpoint is known to withdraw.
+func (c *census) unseated(next *wire.Charter) (members []wire.Key) {
+	for _, cohort := range c.cohorts {
+		for _, member := range cohort.Members() {
+			if card, _ := c.cardOf(member); withdraws(next, member, card.Issuer) && !slices.Contains(members, member.ID) {
+				members = append(members, member.ID)
+			}
+		}
+	}
+	return members
+}
+
+func withdraws(next *wire.Charter, member wire.Member, issuer wire.Key) bool {
+	return slices.Contains(next.Revoked, member.ID) || slices.Contains(next.Revoked, issuer) &&
+		!slices.Contains(identity.FindClause(next, wire.ClauseKeep, issuer).IDs, identity.MemberCardID(member))
+}
+
+// checkQuorums refuses a checkpoint that would stop an arc, or keep one from ever coming back. A
+// revoked voter is cut off at once, so it cannot help to hand its seat over.
+func (c *census) checkQuorums(next *wire.Charter) error {
+	for _, cohort := range c.cohorts {
+		var up, taken int
+		var left, leftUp []wire.Member
+		for _, voter := range cohort.Voters {
+			isUp := c.isUp(cohort, voter)
+			if isUp {
+				up++
+			}
+			switch {
+			case c.trust.Revoked(voter.ID):
+			case c.mayLose(next, voter):
+				taken++
+			case isUp:
+				left, leftUp = append(left, voter), append(leftUp, voter)
+			default:
+				left = append(left, voter)
+			}
+		}
+		if up >= cohort.Quorum() {
+			left = leftUp
+		}
+		canServe := len(left) >= cohort.Quorum() && slices.ContainsFunc(left, func(m wire.Member) bool { return m.Public })
+		if taken > 0 && !canServe {
+			return fmt.Errorf("that would stop arc %s: it takes %d of its %d voters and leaves %d, and %d are needed, one of which accepts connections. "+
+				"Have them hand over first: run `ringcohort dismiss` on the same keys, and try again once they have left. "+
+				"If they cannot or will not, add --accept-outage and then run `ringcohort recover`",
+				cohort.Arc.Arc, taken, len(cohort.Voters), len(left), cohort.Quorum())
+		}
+	}
+	return nil
+}
+
+// mayLose takes a voter whose card is unknown to be from any of the issuers in question.
+func (c *census) mayLose(next *wire.Charter, voter wire.Member) bool {
+	card, known := c.cardOf(voter)
+	if known || c.ask == nil {
+		return withdraws(next, voter, card.Issuer)
+	}
+	return slices.ContainsFunc(c.ask.Issuers, func(issuer wire.Key) bool { return withdraws(next, voter, issuer) })
+}
+
+// isUp goes by most members' word for a voter that cannot be dialled.
+func (c *census) isUp(cohort *lineage.Proved, voter wire.Member) bool {
+	health := c.health[cohort.ID]
+	if voter.Public {
+		return health[voter.ID] != nil
+	}
+	balance := 0
+	for _, member := range cohort.Members() {
+		if view := health[member.ID]; view != nil && slices.Contains(view.Down, voter.ID) {
+			balance--
+		} else if view != nil {
+			balance++
+		}
+	}
+	return balance > 0
+}
+
+// hints are where the members that answered listen: those that a checkpoint unseats, and the rest.
+func (c *census) hints(next *wire.Charter) (unseated, staying []wire.Hint) {
+	gone := c.unseated(next)
+	for _, cohort := range c.cohorts {
+		for _, member := range cohort.Members() {
+			for _, addr := range c.addrs[member.ID] {
+				hint := wire.Hint{ID: member.ID, Addr: addr}
+				if slices.Contains(gone, member.ID) {
+					unseated = append(unseated, hint)
+				} else if c.health[cohort.ID][member.ID] != nil && len(staying) < maxRemembered && !slices.Contains(staying, hint) {
+					staying = append(staying, hint)
+				}
+			}
+		}
+	}
+	return unseated, staying
+}

@@ -1,0 +1,145 @@
+package steward
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/revival"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Changes are what a checkpoint does beside naming today's cohorts.
+type Changes struct {
+	Revoke []wire.Key
+	// End has admission keys to revoke, keeping the cards that they are known to have signed.
+	End []wire.Key
+	// Dismiss has peers that are to leave, or admission keys whose peers are.
+	Dismiss []wire.Key
+	// Council replaces the present one, if set. Whoever it leaves out loses both keys.
+	Council *wire.Council
+	// AcceptOutage allows changes that would stop an arc.
+	AcceptOutage bool
+	// revival replaces a lost cohort, if set.
+	revival *revival.Plan
+}
+
+// Any reports whether there is more to a checkpoint than its cohorts.
+func (c Changes) Any() bool { return len(c.Revoke)+len(c.End)+len(c.Dismiss) > 0 || c.Council != nil }
+
+// Changes says what a draft does to the checkpoints that it follows.
+func (d *Draft) Changes() (Changes, error) {
+	earlier, err := identity.NewTrust(identity.Ed25519, d.Earlier...)
+	if err != nil {
+		return Changes{}, fmt.Errorf("the checkpoints that the draft follows do not hold: %w", err)
+	}
+	return changesTo(earlier, &d.Checkpoint.Charter), nil
+}
+
+func changesTo(t *identity.Trust, next *wire.Charter) (c Changes) {
+	for _, key := range next.Revoked {
+		switch kept := hasClause(next, wire.ClauseKeep, key); {
+		case kept && !t.Revoked(key):
+			c.End = append(c.End, key)
+		case !kept && (!t.Revoked(key) || hasClause(t.Charter(), wire.ClauseKeep, key)):
+			c.Revoke = append(c.Revoke, key)
+		}
+	}
+	for _, clause := range next.Clauses {
+		if clause.Kind == wire.ClauseDismiss && !hasClause(t.Charter(), clause.Kind, clause.Key) {
+			c.Dismiss = append(c.Dismiss, clause.Key)
+		}
+	}
+	if identity.RingID(&next.Council) != identity.RingID(&t.Charter().Council) {
+		c.Council = &next.Council
+	}
+	return c
+}
+
+func hasClause(charter *wire.Charter, kind string, key wire.Key) bool {
+	return identity.FindClause(charter, kind, key).Kind != ""
+}
+
+// applyTo changes a copy of the newest checkpoint. It leaves the new lists of kept cards empty.
+func (c Changes) applyTo(t *identity.Trust, next *wire.Charter) error {
+	next.Revoked, next.Clauses = slices.Clone(next.Revoked), slices.Clone(next.Clauses)
+	for _, key := range c.End {
+		switch {
+		case !t.IsIssuer(key):
+			return fmt.Errorf("%s is not a steward's admission key", key)
+		case t.Revoked(key) && !hasClause(next, wire.ClauseKeep, key):
+			return fmt.Errorf("%s has been revoked already, with every card that it signed", key)
+		case slices.Contains(c.Revoke, key):
+			return fmt.Errorf("%s would be revoked both with its cards and without: delete the unfinished draft", key)
+		}
+	}
+	revoked, ended := slices.Clone(c.Revoke), slices.Clone(c.End)
+	if c.Council != nil {
+		for _, old := range next.Council.Stewards {
+			if !slices.ContainsFunc(c.Council.Stewards, func(s wire.Steward) bool { return s.Root == old.Root }) {
+				revoked = append(revoked, old.Root)
+			}
+			if !slices.Contains(c.Council.Stewards, old) {
+				ended = append(ended, old.Admission)
+			}
+		}
+		next.Council = *c.Council
+	}
+	for _, key := range revoked {
+		revoke(next, key)
+	}
+	for _, key := range ended {
+		if !slices.Contains(next.Revoked, key) {
+			revoke(next, key)
+			next.Clauses = append(next.Clauses, wire.Clause{Kind: wire.ClauseKeep, Key: key})
+		}
+	}
+	for _, key := range c.Dismiss {
+		if !hasClause(next, wire.ClauseDismiss, key) {
+			next.Clauses = append(next.Clauses, wire.Clause{Kind: wire.ClauseDismiss, Key: key})
+		}
+	}
+	return nil
+}
+
+func revoke(next *wire.Charter, key wire.Key) {
+	if !slices.Contains(next.Revoked, key) {
+		next.Revoked = append(next.Revoked, key)
+	}
+	next.Clauses = slices.DeleteFunc(next.Clauses, func(c wire.Clause) bool {
+		return c.Key == key && (c.Kind == wire.ClauseKeep || c.Kind == wire.ClauseDismiss)
+	})
+}
+
+// checkChanges refuses a checkpoint that does anything which its Changes would not show, or that
+// would leave the ring without working stewards.
+func checkChanges(t *identity.Trust, next *wire.Charter) error {
+	old, changes := t.Charter(), changesTo(t, next)
+	revoked := func(key wire.Key) bool { return slices.Contains(next.Revoked, key) }
+	for _, member := range next.Council.Stewards {
+		switch sitting := slices.Contains(old.Council.Stewards, member); {
+		case !sitting && (revoked(member.Root) || revoked(member.Admission)):
+			return fmt.Errorf("the keys of steward %.8s have been revoked: make new ones with `ringcohort keygen steward`", member.Root)
+		case slices.Contains(changes.Revoke, member.Root):
+			return fmt.Errorf("%.8s is a steward's root key: end it with `ringcohort checkpoint --council`, leaving that steward out", member.Root)
+		}
+	}
+	switch {
+	case slices.ContainsFunc(old.Revoked, func(key wire.Key) bool { return !revoked(key) }):
+		return errors.New("the checkpoint leaves out a revoked key: draft a new one")
+	case !slices.ContainsFunc(next.Council.Stewards, func(s wire.Steward) bool { return !revoked(s.Admission) }):
+		return errors.New("the checkpoint would leave no steward able to admit anyone: name a new one with `ringcohort checkpoint --council`")
+	}
+	for _, clause := range next.Clauses {
+		shown := clause.Kind == wire.ClauseDismiss || clause.Kind == wire.ClauseKeep && slices.Contains(changes.End, clause.Key)
+		if !shown && !slices.ContainsFunc(old.Clauses, func(c wire.Clause) bool { return sameClause(c, clause) }) {
+			return fmt.Errorf("the checkpoint has a %q clause that this release would not draft", clause.Kind)
+		}
+	}
+	return nil
+}
+
+// sameClause compares encodings, in which an empty list and none are alike.
+func sameClause(a, b wire.Clause) bool { return bytes.Equal(wire.Bytes(&a), wire.Bytes(&b)) }

@@ -1,0 +1,87 @@
+package steward
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/safefile"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Replaceable makes sure, before a command acts, that it can write a T at path and would replace
+// nothing but another T. It gives that one, or nil.
+func Replaceable[T any](path string) (old *T, err error) {
+	if err := safefile.MkdirAll(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() && !info.IsDir() {
+		return nil, nil // opening a pipe would end it
+	}
+	draft, err := safefile.Begin(path, jsonfile.Public)
+	if err != nil {
+		return nil, err
+	}
+	draft.Discard()
+	if info, err := os.Stat(path); err != nil || info.Size() == 0 {
+		return nil, nil
+	}
+	if old, err = jsonfile.Read[T](path); err != nil {
+		return nil, fmt.Errorf("%s is another kind of file, and will not be overwritten: choose another place", path)
+	}
+	return old, nil
+}
+
+// Unfinished is what the draft at path does that the ring has not done yet, and so what would be
+// lost if a new draft simply took its place. It refuses a draft that this steward has not signed.
+func (s *Steward) Unfinished(path string) (Changes, error) {
+	draft, err := Replaceable[Draft](path)
+	if draft == nil {
+		return Changes{}, err
+	}
+	earlier, err := identity.NewTrust(identity.Ed25519, draft.Earlier...)
+	if err != nil || earlier.Ring != s.trust.Ring {
+		return Changes{}, fmt.Errorf("%s is not a draft for this ring, and will not be overwritten: choose another place", path)
+	}
+	changes := changesTo(earlier, &draft.Checkpoint.Charter)
+	now := s.trust.Charter()
+	changes.Revoke = slices.DeleteFunc(changes.Revoke, func(key wire.Key) bool { return s.trust.Revoked(key) && !hasClause(now, wire.ClauseKeep, key) })
+	changes.End = slices.DeleteFunc(changes.End, s.trust.Revoked)
+	changes.Dismiss = slices.DeleteFunc(changes.Dismiss, func(key wire.Key) bool { return s.trust.Revoked(key) || hasClause(now, wire.ClauseDismiss, key) })
+	if identity.RingID(&earlier.Charter().Council) != identity.RingID(&now.Council) {
+		changes.Council = nil
+	}
+	revives := draft.Revival != nil && lineage.AnchorAt(s.trust, draft.Revival.Revived.Arc.Start).Generation < draft.Revival.Revived.Generation
+	if (changes.Any() || revives) && !s.hasSigned(draft) {
+		return Changes{}, fmt.Errorf("%s is another steward's unfinished checkpoint: sign it, delete it, or choose another place with --out", path)
+	}
+	return changes, nil
+}
+
+// MayWriteOrder refuses to put an order in the place of another arc's that still lacks signatures.
+func (s *Steward) MayWriteOrder(path string, order *Order) error {
+	old, err := Replaceable[Order](path)
+	if old != nil && old.Halt.Arc != order.Halt.Arc && s.trust.CheckHalt(&old.SignedHalt) != nil {
+		return fmt.Errorf("%s is an unfinished order for arc %s: delete it, or choose another place with --order", path, old.Halt.Arc.Arc)
+	}
+	return err
+}
+
+func (s *Steward) hasSigned(draft *Draft) bool {
+	digest := identity.CharterDigest(&draft.Checkpoint.Charter)
+	return slices.ContainsFunc(draft.Checkpoint.Endorsements, func(e wire.Endorsement) bool {
+		return identity.Ed25519.Verify(identity.Claim{Key: s.public.Root, Digest: digest, Signature: e.Signature})
+	})
+}
+
+// Include adds an unfinished draft's changes.
+func (c *Changes) Include(other Changes) {
+	c.Revoke, c.End, c.Dismiss = append(c.Revoke, other.Revoke...), append(c.End, other.End...), append(c.Dismiss, other.Dismiss...)
+	if c.Council == nil {
+		c.Council = other.Council
+	}
+}
