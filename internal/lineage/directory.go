@@ -134,10 +134,7 @@ func (d *Directory) follow(links []wire.Link, goal *Cohort) ([]wire.Link, error)
 		if err := checkLinks(d.trust, links[i:], goal); err != nil {
 			return nil, err
 		}
-		for _, link := range links[i:] {
-			before = Extend(d.trust, before, link)
-		}
-		return before, nil
+		return Extend(d.trust, before, links[i:]...), nil
 	}
 	return nil, errors.New("the lineage does not begin at a trusted cohort")
 }
@@ -153,7 +150,7 @@ func checkLinks(t *identity.Trust, links []wire.Link, goal *Cohort) error {
 		if err := cohort.CheckCert(t, &link.End); err != nil {
 			return err
 		}
-		if link.End.Vote.Commit == nil || i > 0 && !vouches(&links[i-1], link) {
+		if link.End.Vote.Commit == nil || i > 0 && !vouches(&links[i-1], link, goal.Epoch+stretchEpochs) {
 			return errors.New("the lineage is broken")
 		}
 	}

@@ -128,7 +128,6 @@ func TestInventedCohortsAreRefused(t *testing.T) {
 	}
 }
 
-// Case 17.
 func TestRepeatedOrMisattributedSignaturesAreRefused(t *testing.T) {
 	h := newHistory(t)
 	cohort := h.now().Cohort
@@ -164,7 +163,7 @@ func (h *history) fewestLinks() int {
 	for i, p := range h.past[1:] {
 		link, length := &p.Links[len(p.Links)-1], i+1
 		for j := i - 1; j >= 0 && (j == i-1 || sameStretch(&links[j].Cohort, &link.Cohort)); j-- {
-			if vouches(links[j], link) {
+			if vouches(links[j], link, h.now().Epoch) {
 				length = min(length, lengths[j]+1)
 			}
 		}
@@ -207,4 +206,36 @@ func BenchmarkCheckpointedProof(b *testing.B) {
 			b.ReportMetric(float64(len(wire.Append(nil, proof))), "bytes")
 		})
 	}
+}
+
+func TestOnlyAgedLinksAreSkippedAcrossStretches(t *testing.T) {
+	h := newHistory(t)
+	h.handOff(draftEpochs + 500)
+	proof := h.now().Proof(h.trust, 0, wire.Hash{})
+	skips := 0
+	for i := 1; i < len(proof.Links); i++ {
+		from, to := &proof.Links[i-1].Cohort, &proof.Links[i].Cohort
+		if to.Epoch > from.Epoch+1 && !sameStretch(from, to) {
+			skips++
+			require.LessOrEqual(t, to.Epoch, uint64(500))
+		}
+	}
+	require.Positive(t, skips)
+	_, err := h.learn(proof)
+	require.NoError(t, err)
+	for _, p := range h.past[len(h.past)-26:] {
+		_, err = h.learn(p.Lasting(0).Proof(h.trust, 0, wire.Hash{}))
+		require.NoError(t, err, "stewards can check the anchor")
+	}
+}
+
+func TestAPathDropsWhatIsBeforeALateCheckpoint(t *testing.T) {
+	h := newHistory(t)
+	h.handOff(300)
+	anchor := h.past[200].Lasting(0)
+	require.NoError(t, h.trust.Adopt(new(h.checkpoint(1, anchor))))
+	h.handOff(1)
+	require.Equal(t, anchor.Epoch, h.now().Links[0].Cohort.Epoch)
+	_, err := h.learn(h.now().Proof(h.trust, 0, wire.Hash{}))
+	require.NoError(t, err)
 }

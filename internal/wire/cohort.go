@@ -3,7 +3,7 @@ package wire
 import "github.com/lanternfield/ringcohort/internal/ring"
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:limit arrays:4096
+//msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
 //msgp:tuple Member Start Cohort Round Commit Vote Quorum Cert Link Lineage Hint Locate Located
 

@@ -9,7 +9,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z551a6b20limitArrays = 4096
+	z551a6b20limitArrays = 65536
 )
 
 // MarshalMsg implements msgp.Marshaler
