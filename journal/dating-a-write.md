@@ -53,3 +53,13 @@ Whether a memo pays is a function of its own fields, so no record changes, and t
   prolonged. It is then as exposed as if it had died, and upgrading it is the cure for both.
 - Shorter memos stay free. Charging them would refuse the deletes and transfers of an honest app at its quota. They last only while
   the app keeps sending.
+
+## The resend's own lead
+
+An id was remembered for 61 minutes, and a resend could be dated 30 minutes ahead, so one made at minute 35 was still valid at minute 64
+(`TestAResendWithinTheHourFromAFastClockAppliesOnce`). A resend with a long timeout could likewise go on for 30 minutes, with no liar at all.
+
+Shortening the lead would send more new clients to an arc for the time. So the lead and the run now share one allowance of 30 minutes from when the
+request was made, and ids last 91 minutes. That is half as many memos again.
+
+Rules 4 also [count every memo](metering.md), short ones too.

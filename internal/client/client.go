@@ -105,6 +105,7 @@ func (c *Client) Do(txn Txn, timeout time.Duration, done func(Reply, error)) (ca
 	}
 	if req.writes {
 		req.id = txn.RequestID
+		c.keys.fingerprint(req.id, txn.Ops, req.ops)
 	}
 	if c.pending >= maxPending || c.pendingBytes+req.bytes > maxPendingBytes {
 		busy := Errorf(CodeUnavailable, "this client is overloaded, with %d requests under way; nothing was sent", c.pending)

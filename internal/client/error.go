@@ -81,7 +81,7 @@ func stuck(code Code, p courier.Progress) *Error {
 
 var refusalCodes = map[wire.Reason]Code{
 	wire.ReasonInvalid: CodeInvalid, wire.ReasonTooLarge: CodeTooLarge,
-	wire.ReasonDenied: CodeDenied, wire.ReasonFull: CodeFull,
+	wire.ReasonDenied: CodeDenied, wire.ReasonFull: CodeFull, wire.ReasonNoQuorum: CodeUnavailable,
 }
 
 // refused quotes the detail, which is a stranger's text on its way to a terminal.

@@ -54,13 +54,16 @@ func TestAReceiptProvesItsTransactionAndNoOther(t *testing.T) {
 		require.ErrorContains(t, err, "not valid", name)
 	}
 
-	request.Ops[0] = put(keys[0], "owed")
 	reply, err = w.try(request)
 	require.NoError(t, err)
 	verified, err = w.verify(reply.Receipt)
 	require.NoError(t, err)
 	require.True(t, verified.Repeat)
-	require.NotContains(t, verified.String(), "owed", "a resend's values were never applied")
+	require.Empty(t, verified.Ops[0].Value, "a resend's values were never applied")
+
+	request.Ops[0] = put(keys[0], "owed")
+	_, err = w.try(request)
+	require.ErrorIs(t, err, &Error{Code: CodeInvalid})
 }
 
 func TestNoChangedByteOfAReceiptsRecordsPasses(t *testing.T) {

@@ -61,7 +61,10 @@ type VerifiedArc struct {
 
 func (v *Verified) describe(keys *keyring, body *wire.Txn) {
 	for _, op := range body.Ops {
-		shown := VerifiedOp{Blinded: op.Name.Key, Amount: op.Amount, Item: op.Item}
+		shown := VerifiedOp{Blinded: op.Name.Key, Item: op.Item}
+		if op.Kind == wire.OpAdd {
+			shown.Amount = op.Amount
+		}
 		for kind, number := range wireOps {
 			if number == op.Kind {
 				shown.Kind = kind

@@ -42,10 +42,11 @@ func (a *attempt) entryFor(to target, alone bool) (wire.Entry, bool) {
 	}
 	a.asked = append(a.asked, to.arc)
 	if a.probing {
-		return txn.Unsigned(wire.StepProbe, a.signed.Txns[0]), true
+		return txn.Unsigned(wire.StepProbe, a.signed.Txns[0], evidenceOf(a.votes)...), true
 	}
 	entry := wire.Entry{Step: wire.StepVote, Signed: a.signed}
-	if alone {
+	// A finisher's own yes shows the others that the attempt was signed, and its deadline accepted.
+	if alone || a.first != nil {
 		entry.Evidence = evidenceOf(a.votes)
 	}
 	return entry, true

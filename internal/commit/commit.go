@@ -82,6 +82,8 @@ func codeOf(reason wire.Reason) Code {
 		return Denied
 	case wire.ReasonFull:
 		return Full
+	case wire.ReasonNoQuorum:
+		return Unavailable
 	}
 	return Invalid
 }

@@ -11,9 +11,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// maxTimeout keeps all of a run's attempts well inside the time for which its id is remembered.
-const maxTimeout = txn.Memory / 2
-
 // Driver runs one app's transactions.
 type Driver struct {
 	host   host.Host
@@ -48,7 +45,7 @@ func newDriver(h host.Host, p post, t *identity.Trust, signer identity.Signer, g
 // calls done, as a later event. cancel abandons it, as if the client had died.
 func (d *Driver) Run(id wire.ID, checks []wire.Check, ops []wire.Op, timeout time.Duration, done func(Outcome)) (cancel func()) {
 	r := &run{
-		Driver: d, done: done, ends: d.host.Elapsed() + min(timeout, maxTimeout),
+		Driver: d, done: done, began: d.host.Elapsed(), ends: d.host.Elapsed() + min(timeout, txn.MaxLead),
 		txn: wire.Txn{App: d.grant.Card.App, ID: id, Checks: checks, Ops: ops},
 	}
 	d.running++

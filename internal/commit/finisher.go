@@ -47,6 +47,7 @@ type Finisher struct {
 
 	forgetter forgetter
 	tidying   errand
+	tidyAlarm *host.Alarm
 }
 
 type sighting struct {
@@ -69,7 +70,7 @@ func NewFinisher(h host.Host, c *courier.Courier, state kv.Reader, arc ring.Arc)
 
 func newFinisher(h host.Host, p post, state kv.Reader, arc ring.Arc) *Finisher {
 	f := &Finisher{host: h, post: p, state: state, arc: arc, young: map[wire.Hash]time.Duration{}}
-	f.alarm = host.NewAlarm(h, f.look)
+	f.alarm, f.tidyAlarm = host.NewAlarm(h, f.look), host.NewAlarm(h, f.Tidy)
 	if txn.Intents(state, arc, nil, func(wire.Hash, func() wire.Signed) bool { return false }) != nil {
 		f.lookAgain(grace / 2) // these were placed under another coordinator, some time ago
 	}
@@ -82,6 +83,9 @@ func (f *Finisher) Committed(results []wire.Result) {
 	for i := range results {
 		result := &results[i]
 		body := result.Ticket.Body
+		if result.Shared || result.Verdict.No() {
+			f.tidyAlarm.Within(readsLapse)
+		}
 		if result.Shared || txn.HoldValues(result.Ops) {
 			f.forgetter.expect()
 		}
@@ -125,6 +129,7 @@ func (f *Finisher) notice(body wire.Hash) {
 // Stop ends all that the finisher has under way.
 func (f *Finisher) Stop() {
 	f.alarm.Close()
+	f.tidyAlarm.Close()
 	for _, j := range f.jobs {
 		j.stop()
 	}

@@ -24,10 +24,10 @@ const (
 // run is one request, through all its attempts.
 type run struct {
 	*Driver
-	txn       wire.Txn
-	positions []ring.Position
-	ends      time.Duration
-	done      func(Outcome)
+	txn         wire.Txn
+	positions   []ring.Position
+	began, ends time.Duration
+	done        func(Outcome)
 
 	timer, pause host.Timer
 	// At most one of these is under way.
@@ -97,7 +97,8 @@ func (r *run) prepare() {
 			})
 			return
 		}
-		if r.clock.reached(cohort.Start.Time); !r.mayBeDated(r.clock.now()) {
+		r.clock.reached(cohort.Start.Time)
+		if !r.mayBeDated(r.clock.now()) {
 			toProbe = r.positions[:1]
 		}
 	}
@@ -108,7 +109,7 @@ func (r *run) prepare() {
 	}
 }
 
-func (r *run) mayBeDated(t wire.Time) bool { return r.clock.allows(t) || !txn.Writes(&r.txn) }
+func (r *run) mayBeDated(t wire.Time) bool { return r.clock.allows(t, r.began) || !txn.Writes(&r.txn) }
 
 func (r *run) probe(positions []ring.Position) {
 	ping := wire.Txn{App: r.txn.App, ID: host.NewID(r.host), Checks: r.txn.Checks}
@@ -120,7 +121,7 @@ func (r *run) probe(positions []ring.Position) {
 		for i := range check.answers {
 			r.observe(&check.answers[i])
 		}
-		if !r.clock.allows(r.clock.now()) {
+		if !r.clock.allows(r.clock.now(), r.began) {
 			r.clock.set(timeOf(&check.answers[0]))
 		}
 		r.lifeCheck = nil
@@ -163,11 +164,9 @@ func (r *run) attemptEnded(stopper *courier.Delivery) {
 	case stopper.Refusal == nil:
 		r.refused(stopper)
 	default:
-		// A refusal is no vote. Other arcs may hold intents that a finisher can complete, and a
-		// card may have lapsed between a commit and its lost receipt.
-		reason := stopper.Refusal.Reason
-		r.doubt = r.doubt || len(a.asked) > 1 || reason == wire.ReasonDenied
-		r.turnAway(codeOf(reason), stopper.Refusal.Detail)
+		// A refusal is no vote. Whoever was sent the attempt can still have it applied.
+		r.doubt = true
+		r.turnAway(codeOf(stopper.Refusal.Reason), stopper.Refusal.Detail)
 	}
 }
 

@@ -48,7 +48,8 @@ func (d *Driver) sign() {
 			r.prepare()
 		}
 	}
-	if err := d.trust.CheckGrant(d.grant, now); err != nil {
+	// Either clock may be ahead, and voters judge the card by their own.
+	if err := d.trust.CheckGrant(d.grant, min(now, wire.TimeOf(d.host.Now()))); err != nil {
 		for _, r := range runs {
 			if r.done != nil {
 				r.turnAway(Denied, err.Error())

@@ -7,14 +7,22 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Tidy gets the items of deleted and trimmed lists removed. A busy arc does that as it goes, but an
-// idle one would keep them.
+// readsLapse is how long it takes the memos of reads to lapse.
+const readsLapse = txn.MaxLife
+
+// Tidy gets the items of deleted and trimmed lists removed, and the memos of past reads. A busy arc
+// does that as it goes, but an idle one would keep them.
 func (f *Finisher) Tidy() {
-	if f.tidying != nil || !txn.HasDeadItems(f.state, f.arc) {
+	reads := txn.HasReadMemos(f.state, f.arc)
+	if reads {
+		f.tidyAlarm.Within(readsLapse)
+	}
+	if f.tidying != nil || !reads && !txn.HasDeadItems(f.state, f.arc) {
 		return
 	}
 	f.tidying = f.post.submit(f.arc.Start, txn.Unsigned(wire.StepForget, wire.Txn{ID: host.NewID(f.host)}), func(d courier.Delivery) {
-		if f.tidying = nil; d.Refusal == nil {
+		f.tidying = nil
+		if d.Refusal == nil && txn.HasDeadItems(f.state, f.arc) {
 			f.Tidy()
 		}
 	})

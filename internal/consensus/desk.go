@@ -60,7 +60,7 @@ func (r *Replica) Submit(from host.Sender, submit *wire.Submit) {
 		return
 	}
 	r.learn(submit.Lineages)
-	now := r.ringTime()
+	now := wire.TimeOf(r.Host.Now())
 	var fresh []wire.Entry
 	var taken []wire.Hash
 	for i := range submit.Entries {

@@ -136,7 +136,7 @@ func (r *Replica) build(tip *block) *block {
 	l := r.lead
 	record := &wire.Block{
 		Round: tip.Round.Next(), Height: tip.Height + 1, Parent: tip.hash,
-		Time: max(tip.Time, wire.TimeOf(r.Host.Now())),
+		Time: r.timeAfter(tip),
 	}
 	if tip.Round.Term < r.term {
 		record.Round = wire.Round{Term: r.term}

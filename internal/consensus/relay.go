@@ -34,7 +34,7 @@ func (r *Replica) relay(to wire.Key, entries []wire.Entry) {
 // lapsed reports whether an entry's card has expired or been revoked since it was admitted. No
 // coordinator can be blamed for leaving it out, and none should propose it.
 func (r *Replica) lapsed(entry *wire.Entry) bool {
-	return entry.Step == wire.StepVote && r.Trust.CheckGrant(&entry.Signed.Grant, r.ringTime()) != nil
+	return entry.Step == wire.StepVote && r.Trust.CheckGrant(&entry.Signed.Grant, wire.TimeOf(r.Host.Now())) != nil
 }
 
 // hand gives submissions to the coordinator, which may be this peer.

@@ -202,7 +202,4 @@ func (r *Replica) PeerChanged(id wire.Key) {
 	}
 }
 
-// ringTime is this peer's clock, or the last committed block's time if that is later.
-func (r *Replica) ringTime() wire.Time { return max(wire.TimeOf(r.Host.Now()), r.root.Time) }
-
 func (r *Replica) down(id wire.Key) bool { return id != r.self && r.Peers.Down(id) }

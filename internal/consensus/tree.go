@@ -84,22 +84,43 @@ func (r *Replica) newBlock(record *wire.Block, parent *block) *block {
 }
 
 func (r *Replica) contextOf(b *block) txn.Context {
-	return txn.Context{Arc: r.cohort.Arc.Arc, Rules: r.cohort.Rules, Height: b.Height, Time: b.Time, Tally: b.parent.Tally, Full: b.Full}
+	return txn.Context{Arc: r.cohort.Arc.Arc, Rules: r.cohort.Rules, Height: b.Height, Time: b.Time, Began: r.cohort.Start.Time, Tally: b.parent.Tally, Full: b.Full}
 }
 
 // execute runs a block that is certified, or that this voter has judged valid. A block without
 // entries changes nothing, so the state that an epoch hands over is fixed before it ends.
 func (r *Replica) execute(hashed safety.Block, parent *block) *block {
-	return r.executeHashed(hashed, txn.Bodies(hashed.Record().Entries), parent)
-}
-
-func (r *Replica) executeHashed(hashed safety.Block, bodies []wire.Hash, parent *block) *block {
 	b := r.newBlock(hashed.Record(), parent)
 	if len(b.Entries) > 0 {
-		b.Effect = txn.ExecuteHashed(b.layer, r.contextOf(b), b.Entries, bodies)
+		b.Effect = txn.Execute(b.layer, r.contextOf(b), b.Entries)
 	}
 	b.seal(hashed)
 	return b
+}
+
+// check is execute for a proposal, which may ask for too much work.
+func (r *Replica) check(hashed safety.Block, bodies []wire.Hash, parent *block) (b *block, err error) {
+	b = r.newBlock(hashed.Record(), parent)
+	if len(b.Entries) > 0 {
+		b.Effect, err = txn.Check(b.layer, r.contextOf(b), b.Entries, bodies)
+	}
+	b.seal(hashed)
+	return b, err
+}
+
+// earliestAfter is the least time that a block's child may have.
+func (r *Replica) earliestAfter(b *block) wire.Time {
+	at := txn.Context{Arc: r.cohort.Arc.Arc, Rules: r.cohort.Rules, Time: b.Time, Began: r.cohort.Start.Time}
+	return txn.Settled(r.stateAfter(b), at)
+}
+
+// timeAfter dates a new block. Time goes back only from where wrong clocks have taken it.
+func (r *Replica) timeAfter(tip *block) wire.Time {
+	now := wire.TimeOf(r.Host.Now())
+	if tip.Time > now.Add(maxClockLead) {
+		return max(now, r.earliestAfter(tip))
+	}
+	return max(now, tip.Time)
 }
 
 func (b *block) seal(hashed safety.Block) {

@@ -89,8 +89,13 @@ func (r *Replica) consider(from wire.Key, p *wire.Proposal) {
 	}
 	b := r.find(hashed.Hash())
 	if b == nil {
+		b, err = r.check(hashed, bodies, parent)
+		if err != nil {
+			r.Log.Info("refused a block", "arc", r.cohort.Arc.Arc, "height", p.Block.Height, "why", err)
+			r.Complain()
+			return
+		}
 		r.shedForks(parent)
-		b = r.executeHashed(hashed, bodies, parent)
 		r.keep(b)
 	}
 	r.vote(b, justified)
@@ -110,7 +115,7 @@ func (r *Replica) admit(p *wire.Proposal, parent *block) ([]wire.Hash, error) {
 		return nil, err
 	}
 	r.learn(p.Lineages)
-	admitted := b.Time.Add(-entryLife) // a card may expire while its entry waits in the pool
+	admitted := min(b.Time, wire.TimeOf(r.Host.Now())).Add(-entryLife) // a card may expire while its entry waits in the pool
 	return txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, b.Entries, admitted)
 }
 
@@ -118,7 +123,7 @@ func (r *Replica) admit(p *wire.Proposal, parent *block) ([]wire.Hash, error) {
 func (r *Replica) judge(b *wire.Block, parent *block) error {
 	now := wire.TimeOf(r.Host.Now())
 	switch {
-	case b.Time < parent.Time:
+	case b.Time < parent.Time && b.Time < r.earliestAfter(parent):
 		return errors.New("its time goes back")
 	case b.Time > parent.Time && b.Time > now.Add(maxClockLead):
 		return errors.New("its time is ahead of this peer's clock")

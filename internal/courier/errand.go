@@ -19,8 +19,9 @@ type Delivery struct {
 	Receipt wire.Receipt
 	// Answer is a read's verified answer.
 	Answer *wire.Answer
-	// Refusal is set instead if more than f voters, or all that accept connections, gave the same
-	// lasting reason: invalid, too large, denied or full.
+	// Refusal is set instead if more than f voters gave the same lasting reason: invalid, too large,
+	// denied or full. If all that accept connections did, but they are fewer and so may all be
+	// lying, its reason is ReasonNoQuorum.
 	Refusal *wire.Refusal
 	// Postponed is set instead, once at most for a vote without evidence, if the arc wants to be
 	// asked after the others. That is not proved: the vote may be cast all the same.

@@ -46,12 +46,16 @@ func (r *route) refused(e *Errand, voter seats, m *wire.Refusal) {
 		r.ask(e, voter)
 	default:
 		e.alone = true
-		if *by |= voter; by.count() < r.witnesses() {
+		*by |= voter
+		if by.count() < r.witnesses() {
 			r.ask(e, r.public)
 			return
 		}
 		delivery := r.delivery()
 		delivery.Refusal = m
+		if by.count() <= r.cohort.Faults() {
+			delivery.Refusal = &wire.Refusal{Reason: wire.ReasonNoQuorum, Detail: "too few voters can be asked to confirm this: " + m.Detail}
+		}
 		e.finish(delivery)
 	}
 }

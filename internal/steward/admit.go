@@ -86,7 +86,7 @@ func AcceptApp(app *client.App, admission *peer.Admission) error {
 	return nil
 }
 
-// Admit signs a card. quotaBytes bounds what an app may store in one arc; 0 is no bound.
+// Admit signs a card. quotaBytes bounds what an app may store in the whole ring; 0 is no bound.
 func (s *Steward) Admit(request *Request, quotaBytes uint64) (*peer.Admission, error) {
 	var card wire.Card
 	switch {
@@ -100,7 +100,7 @@ func (s *Steward) Admit(request *Request, quotaBytes uint64) (*peer.Admission, e
 			return nil, fmt.Errorf("it asks for a new key to the existing app %s, which could overwrite or delete all its data: "+
 				"check with that app's owner that the key is %s, and then pass --replace-key", request.AppID, request.App)
 		}
-		card = wire.Card{Role: wire.RoleApp, Key: *request.App, App: request.AppID, QuotaBytes: quotaBytes}
+		card = wire.Card{Role: wire.RoleApp, Key: *request.App, App: request.AppID, QuotaBytes: quotaBytes, WholeRing: quotaBytes > 0}
 	default:
 		return nil, errors.New("it is not a peer's or an app's request; stewards' requests go to `ringcohort council`")
 	}

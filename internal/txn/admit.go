@@ -26,6 +26,9 @@ func Admit(t *identity.Trust, d *lineage.Directory, arc ring.Arc, entry *wire.En
 // AdmitBlock is Admit for a block's entries, which may have been through Thin. It checks each
 // grant and certificate once, and the signatures in one batch. It returns their Bodies.
 func AdmitBlock(t *identity.Trust, d *lineage.Directory, arc ring.Arc, entries []wire.Entry, now wire.Time) ([]wire.Hash, error) {
+	if countTxns(entries) > blockTxns || countCerts(entries) > blockCerts {
+		return nil, ErrTooMuchWork
+	}
 	g := gate{trust: t, directory: d, arc: arc, now: now, proved: map[wire.Hash]bool{}, bodies: make([]wire.Hash, 0, countTxns(entries))}
 	for i := range entries {
 		if err := g.admit(&entries[i]); err != nil {
@@ -35,6 +38,23 @@ func AdmitBlock(t *identity.Trust, d *lineage.Directory, arc ring.Arc, entries [
 	return g.bodies, g.checkSignatures()
 }
 
+func countCerts(entries []wire.Entry) int {
+	certs := map[wire.Hash]bool{}
+	for i := range entries {
+		cite(certs, &entries[i])
+	}
+	return len(certs)
+}
+
+// cite adds an entry's certificates to a set.
+func cite(certs map[wire.Hash]bool, entry *wire.Entry) {
+	for i := range entry.Evidence {
+		certs[voteOf(&entry.Evidence[i].Cert)] = true
+	}
+}
+
+func voteOf(cert *wire.Cert) wire.Hash { return wire.Sum("vote", &cert.Vote) }
+
 // Thin drops the signatures from each certificate that an earlier entry of the block carries
 // too. Only Pack may have built the entries.
 func Thin(entries []wire.Entry) {
@@ -42,7 +62,7 @@ func Thin(entries []wire.Entry) {
 	for i := range entries {
 		for j := range entries[i].Evidence {
 			cert := &entries[i].Evidence[j].Cert
-			vote := wire.Sum("vote", &cert.Vote)
+			vote := voteOf(cert)
 			if seen[vote] {
 				cert.Quorum = wire.Quorum{}
 			}
@@ -115,7 +135,7 @@ func admitTxns(arc ring.Arc, entry *wire.Entry, bodies []wire.Hash) error {
 				return err
 			}
 		case wire.StepResolve:
-			if heard := hear(entry.Evidence, &bodies[i], slices.DeleteFunc(positions, arc.Contains)); !heard.yes && !heard.no {
+			if heard := hear(entry.Evidence, t, &bodies[i], arc, slices.DeleteFunc(positions, arc.Contains)); !heard.yes && !heard.no {
 				return reject(wire.ReasonInvalid, "the evidence does not decide the transaction")
 			}
 		}
@@ -125,11 +145,11 @@ func admitTxns(arc ring.Arc, entry *wire.Entry, bodies []wire.Hash) error {
 
 func admitChore(arc ring.Arc, entry *wire.Entry) error {
 	t := &entry.Signed.Txns[0]
-	if len(entry.Signed.Txns) > 1 || len(t.Checks) > 0 || len(t.Ops) > MaxOps {
+	if len(entry.Signed.Txns) > 1 || len(t.Checks) > 0 || len(t.Ops) > MaxOps || len(entry.Evidence) > 2*MaxKeys {
 		return reject(wire.ReasonInvalid, "the chore is too long")
 	}
 	for i := range t.Ops {
-		if op := &t.Ops[i]; op.Kind != wire.OpForget || !isMemoKey(arc, op.Label) {
+		if op := &t.Ops[i]; op.Kind != wire.OpForget || len(op.Value) > 0 || !isMemoKey(arc, op.Label) {
 			return reject(wire.ReasonInvalid, "the chore names no vote of arc %v", arc)
 		}
 	}
@@ -181,7 +201,7 @@ func (g *gate) admitReceipt(receipt *wire.Receipt) error {
 			return reject(wire.ReasonInvalid, "the evidence is not what its cohort signed for its arc")
 		}
 	}
-	vote := wire.Sum("vote", &receipt.Cert.Vote)
+	vote := voteOf(&receipt.Cert)
 	if g.proved[vote] {
 		return nil
 	}

@@ -15,7 +15,8 @@ const (
 // block is the execution of one block.
 type block struct {
 	Context
-	layer       *kv.Layer
+	layer       meter
+	upkeep      upkeep
 	results     []wire.Result
 	resultBytes int
 	stamps      uint64
@@ -24,6 +25,9 @@ type block struct {
 	horizon     *wire.Time
 	// counted is whether the block has had its slice of the census, and swept a chore's of dead items.
 	counted, swept bool
+	// proposed is whether the block has no certificate yet, and leftOut whether the present step
+	// may not be in it. See cutShort.
+	proposed, leftOut bool
 	// These are reused from one transaction to the next.
 	result  wire.Result
 	part    part
@@ -32,62 +36,75 @@ type block struct {
 
 // Execute runs admitted entries, which may come in any order and any number of times.
 func Execute(layer *kv.Layer, at Context, entries []wire.Entry) Effect {
-	return ExecuteHashed(layer, at, entries, Bodies(entries))
+	bodies := Bodies(entries)
+	effect, _ := begin(layer, at, len(bodies), false).run(entries, bodies) // only a proposed block fails
+	return effect
 }
 
-// ExecuteHashed is Execute for a caller that has the entries' Bodies already.
-func ExecuteHashed(layer *kv.Layer, at Context, entries []wire.Entry, bodies []wire.Hash) Effect {
-	b := begin(layer, at, len(bodies))
+// Check is Execute for a block that has no certificate yet, given its Bodies. It stops with
+// ErrTooMuchWork where Fill would have ended the block, and the layer is then of no use.
+func Check(layer *kv.Layer, at Context, entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
+	return begin(layer, at, len(bodies), true).run(entries, bodies)
+}
+
+func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
+	b := &block{Context: at, layer: meter{Layer: layer}, results: make([]wire.Result, 0, count), proposed: proposed}
+	layer.Expect(2 * count) // a key and a request id for each
+	b.openUpkeep()
+	b.sweep() // first, because scanning a layer costs less while it is empty
+	b.layer.work = 0
+	return b
+}
+
+func (b *block) run(entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
 	for i := range entries {
 		entry := &entries[i]
 		for j := range entry.Signed.Txns {
-			b.step(entry, &entry.Signed.Txns[j], bodies[len(b.results)], nil)
+			if b.proposed && b.overworked() || !b.step(entry, &entry.Signed.Txns[j], bodies[len(b.results)], nil) {
+				return Effect{}, ErrTooMuchWork
+			}
 		}
 	}
-	return b.end()
-}
-
-func begin(layer *kv.Layer, at Context, count int) *block {
-	b := &block{Context: at, layer: layer, results: make([]wire.Result, 0, count)}
-	layer.Expect(2 * count) // a key and a request id for each
-	b.sweep()               // first, because scanning a layer costs less while it is empty
-	return b
+	return b.end(), nil
 }
 
 func (b *block) end() Effect {
 	b.saveUsages()
+	b.saveUpkeep()
 	return Effect{Results: b.results, Tally: b.Tally}
 }
+
+func (b *block) overworked() bool { return b.layer.work >= blockWork }
 
 func (b *block) exhausted() bool {
 	return b.resultBytes >= blockResultBytes || b.stamps+MaxOps >= 1<<stampBits
 }
 
 // step runs one transaction of an entry. Given a queue, it instead leaves a vote that meets a
-// conflict undone, changes nothing, and reports false.
+// conflict undone, changes nothing, and reports false, as it does for a step that is left out.
 func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *queue) bool {
 	b.result = wire.Result{
 		Ticket: wire.Ticket{Body: body, Step: entry.Step},
 		App:    t.App, ID: t.ID, Attempt: t.Attempt, Arc: wire.Arc{Arc: b.Arc}, Verdict: wire.VerdictDone,
 	}
 	result := &b.result
+	b.leftOut = false
 	switch {
 	case b.exhausted():
 		result.Verdict = wire.VerdictWait
-	case entry.Step == wire.StepVote:
-		if !b.partOf(entry, t, result).vote(patient) {
+	case entry.Step <= wire.StepProbe:
+		if !b.partOf(entry, t, result).step(patient) {
 			return false
 		}
-	case entry.Step == wire.StepResolve:
-		b.partOf(entry, t, result).resolve()
-	case entry.Step == wire.StepProbe:
-		b.partOf(entry, t, result).probe()
 	case entry.Step == wire.StepHorizon:
 		result.Floor = b.findHorizon()
 	case entry.Step == wire.StepCensus:
 		b.takeCensus()
 	case entry.Step == wire.StepForget:
 		b.forget(t, entry.Evidence)
+	}
+	if b.leftOut {
+		return false
 	}
 	b.results = append(b.results, *result)
 	b.resultBytes += result.Msgsize()

@@ -90,7 +90,7 @@ func (c *cell) write(d *draft, op *wire.Op, stamp uint64) failure {
 	switch kind := kindFor(op.Kind); {
 	case op.Kind == wire.OpDelete:
 		if head.Kind == wire.KindList {
-			d.discard(c.key, stamp)
+			d.discard(c.key, stamp, head.ItemBytes)
 		}
 		c.dirty = c.dirty || head.Kind != wire.KindAbsent
 		*head = wire.Head{Locks: head.Locks, Waiter: head.Waiter, WaitEnds: head.WaitEnds}
@@ -151,21 +151,24 @@ func (c *cell) setItem(d *draft, key, old, item []byte) {
 func (c *cell) countItem(item []byte, sign int64) {
 	if item != nil {
 		c.head.Number += sign
-		c.head.ItemBytes += sign * int64(itemOverhead+len(item))
+		c.head.ItemBytes += sign * sizeOfItem(item)
 	}
 }
+
+func sizeOfItem(item []byte) int64 { return int64(itemOverhead + len(item)) }
 
 // trim hides items at once, and leaves deleting them to later blocks.
 func (c *cell) trim(d *draft, last uint64) {
 	if last <= c.head.Trimmed {
 		return
 	}
+	before := c.head.ItemBytes
 	d.reader().Scan(itemsBetween(c.key, c.head.Trimmed, last), func(_, item []byte) bool {
 		c.countItem(item, -1)
 		return true
 	})
 	c.head.Trimmed = last
-	d.discard(c.key, last)
+	d.discard(c.key, last, before-c.head.ItemBytes)
 }
 
 // encodeItem adds a byte, because the store has no empty values.
@@ -179,10 +182,12 @@ func decodeItem(key, item []byte) wire.Item {
 
 // draft holds a transaction's changes to list items, until it is known to succeed.
 type draft struct {
-	below     *kv.Layer
+	below     kv.Reader
 	layer     *kv.Layer
 	growths   []growth
 	discarded bool
+	// dead is what the discarded items counted for.
+	dead int64
 }
 
 type growth struct {
@@ -190,7 +195,7 @@ type growth struct {
 	bytes int
 }
 
-func (d *draft) reader() *kv.Layer {
+func (d *draft) reader() kv.Reader {
 	if d.layer != nil {
 		return d.layer
 	}
@@ -206,10 +211,10 @@ func (d *draft) set(key, old, value []byte) {
 }
 
 // discard queues a list's items for deletion, up to and including the id last.
-func (d *draft) discard(head []byte, last uint64) {
+func (d *draft) discard(head []byte, last uint64, bytes int64) {
 	key := spaceGarbage.twin(head)
 	d.set(key, d.reader().Get(key), binary.BigEndian.AppendUint64(nil, last))
-	d.discarded = true
+	d.discarded, d.dead = true, d.dead+bytes
 }
 
 // escrowLimit keeps sums of MaxOps amounts far from overflow. Larger adds take a write lock.

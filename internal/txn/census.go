@@ -48,7 +48,7 @@ func advanceCensus(state kv.Reader, arc ring.Arc, tally *wire.Tally) {
 func (b *block) takeCensus() {
 	if !b.counted && b.Arc.Depth < ring.MaxDepth {
 		b.counted = true
-		advanceCensus(b.layer, b.Arc, &b.Tally)
+		advanceCensus(&b.layer, b.Arc, &b.Tally)
 	}
 }
 

@@ -93,22 +93,32 @@ func Tickets(entry *wire.Entry) []wire.Ticket {
 	return tickets
 }
 
-// Only is the entry cut down to its i-th transaction and the evidence about it. Pack pools its
-// entries' evidence, so any about another would make voters run a block differently from Fill.
+// Only is the entry cut down to its i-th transaction and the evidence that bears on it, once for
+// each arc. Pack pools its entries' evidence, so any about another would make voters run a block
+// differently from Fill.
 func Only(entry *wire.Entry, i int) wire.Entry {
 	only := *entry
 	only.Signed.Txns = entry.Signed.Txns[i : i+1 : i+1]
-	if entry.Step == wire.StepForget || len(entry.Evidence) == 0 {
+	if len(entry.Evidence) == 0 {
 		return only
 	}
-	body := only.Signed.Txns[0].Hash()
+	type word struct {
+		arc wire.Arc
+		no  bool
+	}
+	body, heard := only.Signed.Txns[0].Hash(), map[word]bool{}
 	only.Evidence = nil
 	for r := range entry.Evidence {
 		receipt := &entry.Evidence[r]
 		var about []wire.Proven
 		for j := range receipt.Results {
-			if receipt.Results[j].Result.Ticket.Body == body {
-				about = append(about, receipt.Results[j])
+			result := &receipt.Results[j].Result
+			bears := result.Ticket.Body == body && (result.Verdict.Yes() || result.Verdict.No())
+			if entry.Step == wire.StepForget {
+				bears = result.Ticket.Step == wire.StepHorizon
+			}
+			if w := (word{result.Arc, result.Verdict.No()}); bears && !heard[w] {
+				heard[w], about = true, append(about, receipt.Results[j])
 			}
 		}
 		if about != nil {
@@ -170,18 +180,22 @@ type testimony struct {
 	no bool
 	// yes is whether every one of those keys is covered by a yes.
 	yes bool
+	// accepted is whether any arc said yes, and signed whether any has seen its app's signature.
+	accepted, signed bool
 }
 
-func hear(evidence []wire.Receipt, body *wire.Hash, others []ring.Position) testimony {
+func hear(evidence []wire.Receipt, t *wire.Txn, body *wire.Hash, here ring.Arc, others []ring.Position) testimony {
 	var heard testimony
 	var covered [MaxKeys]bool
 	for r := range evidence {
 		for i := range evidence[r].Results {
 			result := &evidence[r].Results[i].Result
-			if result.Ticket.Body != *body {
+			if result.Ticket.Body != *body || !isVote(result, t, here, others) {
 				continue
 			}
 			heard.no = heard.no || result.Verdict.No()
+			heard.accepted = heard.accepted || result.Verdict.Yes()
+			heard.signed = heard.signed || heard.accepted || result.Ticket.Step == wire.StepVote
 			for j, p := range others {
 				covered[j] = covered[j] || result.Verdict.Yes() && result.Arc.Contains(p)
 			}
@@ -189,4 +203,11 @@ func hear(evidence []wire.Receipt, body *wire.Hash, others []ring.Position) test
 	}
 	heard.yes = !heard.no && !slices.Contains(covered[:len(others)], false)
 	return heard
+}
+
+// isVote is false for the result of a read that lay within one arc, before that split. It left no
+// trace, so the halves may yet say otherwise.
+func isVote(result *wire.Result, t *wire.Txn, here ring.Arc, others []ring.Position) bool {
+	elsewhere := func(p ring.Position) bool { return !result.Arc.Contains(p) }
+	return !result.Arc.Overlaps(here) || Writes(t) || slices.ContainsFunc(others, elsewhere)
 }

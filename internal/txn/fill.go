@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// blockTxns bounds how long a block takes to check and run.
-	blockTxns = 4096
+	// blockTxns and blockCerts bound the signatures that a block makes its voters check. One
+	// transaction has at most two certificates for each arc that has held one of its keys.
+	blockTxns  = 4096
+	blockCerts = 1024
 	// drainWait is how long a vote is kept from placing an intent in a waiter's way. The intents
 	// already there must have time to end, or a key that is always being added to is never read.
 	drainWait = 1200 * time.Millisecond
@@ -18,7 +20,7 @@ const (
 
 // Fill picks the next block's entries and runs them, exactly as Execute would.
 func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads []*wire.Query) ([]wire.Entry, Effect) {
-	f := filling{block: begin(layer, at, min(p.Len(), blockTxns)), now: now, cited: map[wire.Hash]bool{}}
+	f := filling{block: begin(layer, at, min(p.Len(), blockTxns), true), now: now, cited: map[wire.Hash]bool{}}
 	for _, q := range waitingReads {
 		f.queue.addRead(q)
 	}
@@ -46,23 +48,35 @@ type filling struct {
 	entries []wire.Entry
 	bytes   int
 	held    int
-	full    bool
+	// wasted is the work that went into steps which were then left for later.
+	wasted int
+	full   bool
+}
+
+// fits reports whether the block can take one more waiter, which would add so many bytes.
+func (f *filling) fits(w *waiter, bytes int) bool {
+	return f.bytes+f.held+bytes+w.held <= MaxBlockBytes && len(f.results) < blockTxns &&
+		len(f.cited)+len(w.entry.Evidence) <= blockCerts && !f.exhausted() && !f.overworked() && f.wasted < blockWork
+}
+
+// try runs a waiter, unless it should stay queued. Voters never do the work for one that does.
+func (f *filling) try(w *waiter) bool {
+	before := f.layer.work
+	if f.step(&w.entry, &w.entry.Signed.Txns[0], w.body, &f.queue) {
+		return true
+	}
+	f.wasted, f.layer.work = f.wasted+f.layer.work-before, before
+	return false
 }
 
 // repeatedBytes is the size of the signatures that Thin will drop from an entry's evidence.
 func (f *filling) repeatedBytes(entry *wire.Entry) (bytes int) {
 	for i := range entry.Evidence {
-		if cert := &entry.Evidence[i].Cert; f.cited[cert.Vote.Block] {
+		if cert := &entry.Evidence[i].Cert; f.cited[voteOf(cert)] {
 			bytes += cert.Quorum.Msgsize()
 		}
 	}
 	return bytes
-}
-
-func (f *filling) cite(entry *wire.Entry) {
-	for i := range entry.Evidence {
-		f.cited[entry.Evidence[i].Cert.Vote.Block] = true
-	}
 }
 
 // takeTurn tries a batch of a lane's waiters, and reports whether there were any.
@@ -75,21 +89,29 @@ func (p *Pool) takeTurn(l *lane, f *filling) bool {
 		if !joins(f.entries, &w.entry) {
 			bytes += headerBytes(&w.entry)
 		}
-		f.full = f.full || p.BlockBytes > 0 && f.bytes > 0 && f.bytes+bytes > p.BlockBytes
-		if f.full = f.full || f.bytes+f.held+bytes+w.held > MaxBlockBytes || len(f.results) == blockTxns || f.exhausted(); f.full {
+		f.full = f.full || p.BlockBytes > 0 && f.bytes > 0 && f.bytes+bytes > p.BlockBytes || !f.fits(w, bytes)
+		if f.full {
 			break
 		}
 		f.queue.waited, w.tried = f.now-w.since, true
-		if f.step(&w.entry, &w.entry.Signed.Txns[0], w.body, &f.queue) {
+		if f.try(w) {
 			f.entries, f.bytes, f.held = Pack(f.entries, &w.entry), f.bytes+bytes, f.held+w.held
 			l.waiters[l.next] = nil
-			f.cite(&w.entry)
-			l.taken += w.entry.Signed.Txns[0].Msgsize() - w.held
-			l.bytes, p.bytes = l.bytes-w.bytes-waiterBytes, p.bytes-w.bytes-waiterBytes
+			cite(f.cited, &w.entry)
+			l.taken += w.entry.Signed.Txns[0].Msgsize() - w.held + groupBytes(&w.entry)
+			l.bytes, p.bytes = l.bytes-w.cost, p.bytes-w.cost
 			delete(p.tickets, wire.Ticket{Body: w.body, Step: w.entry.Step})
 		}
 	}
 	return l.next > first
+}
+
+// groupBytes is the part of an entry's header that its app can make large.
+func groupBytes(entry *wire.Entry) int {
+	if device := entry.Signed.Grant.Device; device != nil {
+		return len(device.Groups) * idBytes
+	}
+	return 0
 }
 
 // tidy drops what was taken, and moves the lanes that had no turn to the front.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
@@ -64,6 +65,25 @@ func (a testArc) read(op wire.Op) wire.OpResult {
 	answer, ok := txn.Answer(a.State, a.Context.Arc, a.query(op))
 	require.True(a.T, ok, "an intent is in the way")
 	return answer.Ops[0]
+}
+
+// stored is the bytes of the ring's apps: all but each arc's one record of its own.
+func (a testArc) stored() (bytes int) {
+	a.State.Scan(kv.Prefixed([]byte("d")), func(key, value []byte) bool {
+		if key[1] != 'u' {
+			bytes += len(key) + len(value)
+		}
+		return true
+	})
+	return bytes
+}
+
+// sweepAfter lets time pass, and then enough blocks to look at every memo.
+func (a testArc) sweepAfter(wait time.Duration) {
+	a.Pass(wait)
+	for range 200 {
+		a.Commit()
+	}
 }
 
 func resultOf(receipt wire.Receipt) *wire.Result { return &receipt.Results[0].Result }

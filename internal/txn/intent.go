@@ -13,6 +13,9 @@ var marker = []byte{0}
 
 func isMarker(value []byte) bool { return len(value) == len(marker) }
 
+// lockBytes is what a lock adds to a key, even an absent one.
+const lockBytes = 160
+
 // placeIntent locks the keys, and stores the signed request so that anyone can finish it. Each
 // half of the arc that has keys gets a copy, so that the arc can split meanwhile.
 func (p *part) placeIntent() {
@@ -24,12 +27,38 @@ func (p *part) placeIntent() {
 	signed.Txns = []wire.Txn{*p.txn}
 	request := p.encode(&signed)
 	var copied [2]bool
+	stored := 0
 	for i := range p.memos {
 		at, value := p.memos[i].at, marker
 		if half := halfOf(p.Arc, at); !copied[half] {
 			copied[half], value = true, request
 		}
-		p.set(intentKey(at, p.txn.Deadline, p.body), 0, value)
+		key := intentKey(at, p.txn.Deadline, p.body)
+		p.set(key, 0, value)
+		stored += storedBytes(key, value)
+	}
+	p.chargeIntent(stored, +1)
+}
+
+// intentBytes is about what placeIntent would store.
+func (p *part) intentBytes() int {
+	var copies [2]int
+	for i := range p.memos {
+		copies[halfOf(p.Arc, p.memos[i].at)] = headerBytes(p.entry) + p.txn.Msgsize()
+	}
+	return copies[0] + copies[1] + len(p.cells)*lockBytes
+}
+
+// chargeIntent counts an intent against its app, and keeps room for the most that it can write.
+func (p *part) chargeIntent(stored int, sign int64) {
+	if p.oldRules() {
+		return
+	}
+	p.chargeOverhead(p.txn.App, sign*int64(stored+len(p.cells)*lockBytes))
+	for j, i := range p.opCells {
+		if op := &p.txn.Ops[j]; i >= 0 && op.Kind != wire.OpGet {
+			p.usageOf(p.txn.App).overhead.Reserved += sign * (int64(keyOverhead+len(op.Label)+1) + sizeOfItem(op.Value))
+		}
 	}
 }
 
@@ -37,10 +66,14 @@ func (p *part) liftIntent() {
 	for i := range p.cells {
 		p.cells[i].unlock()
 	}
+	stored := 0
 	for i := range p.memos {
 		key := intentKey(p.memos[i].at, p.txn.Deadline, p.body)
-		p.set(key, storedBytes(key, p.layer.Get(key)), nil)
+		bytes := storedBytes(key, p.layer.Get(key))
+		p.set(key, bytes, nil)
+		stored += bytes
 	}
+	p.chargeIntent(stored, -1)
 }
 
 func halfOf(arc ring.Arc, p ring.Position) int {
@@ -82,14 +115,22 @@ func Intents(state kv.Reader, arc ring.Arc, cursor []byte, visit func(body wire.
 }
 
 // findHorizon is the latest deadline up to which no attempt has, or can ever place, an intent here.
+// It is 0 while the intents are too large to go through.
 func (b *block) findHorizon() wire.Time {
-	if b.horizon == nil {
-		horizon := b.Time - 1
-		b.layer.Scan(spaceIntent.in(b.Arc), func(key, _ []byte) bool {
-			horizon = min(horizon, wire.Time(binary.BigEndian.Uint64(key[prefixBytes:]))-1)
-			return true
-		})
+	if b.horizon != nil {
+		return *b.horizon
+	}
+	horizon, start := b.upkeep.Settled-1, b.layer.work
+	b.layer.Scan(spaceIntent.in(b.Arc), func(key, _ []byte) bool {
+		horizon = min(horizon, wire.Time(binary.BigEndian.Uint64(key[prefixBytes:]))-1)
+		if b.cutShort(start) {
+			horizon = 0
+			return false
+		}
+		return true
+	})
+	if !b.leftOut {
 		b.horizon = &horizon
 	}
-	return *b.horizon
+	return horizon
 }

@@ -12,16 +12,20 @@ import (
 type space byte
 
 const (
-	spaceGroup   space = 'g' // app, group: the group's bytes
-	spaceItem    space = 'i' // app, name, item id: the item
-	spaceHead    space = 'k' // app, name: wire.Head
-	spaceUsage   space = 'q' // app: wire.Usage
-	spaceMemo    space = 'r' // app, request id: wire.Memo
-	spaceIntent  space = 't' // deadline, body: wire.Signed, or a marker
-	spaceGarbage space = 'x' // app, name: the id up to which a list's items await deletion
+	spaceRead     space = 'e' // app, deadline and body: wire.Memo of a read across arcs
+	spaceGroup    space = 'g' // app, group: the group's bytes
+	spaceItem     space = 'i' // app, name, item id: the item
+	spaceHead     space = 'k' // app, name: wire.Head
+	spaceOverhead space = 'o' // app: wire.Overhead
+	spaceUsage    space = 'q' // app: wire.Usage
+	spaceMemo     space = 'r' // app, request id: wire.Memo
+	spaceIntent   space = 't' // deadline, body: wire.Signed, or a marker
+	spaceUpkeep   space = 'u' // nothing: wire.Upkeep
+	spaceGarbage  space = 'x' // app, name: the id up to which a list's items await deletion
 )
 
-var spaces = []space{spaceGroup, spaceItem, spaceHead, spaceUsage, spaceMemo, spaceIntent, spaceGarbage}
+// spaces is in key order.
+var spaces = []space{spaceRead, spaceGroup, spaceItem, spaceHead, spaceOverhead, spaceUsage, spaceMemo, spaceIntent, spaceUpkeep, spaceGarbage}
 
 // MemoPrefix begins the keys of request ids, which every write looks up and seldom finds.
 var MemoPrefix = []byte{'d', byte(spaceMemo)}

@@ -68,7 +68,12 @@ func (c *cell) hindrance() obstacle {
 
 // refusesIntent reports whether the key is too busy for one more lock.
 func (c *cell) refusesIntent(now wire.Time) bool {
-	return len(c.head.Locks) >= maxLocks || now < c.head.WaitEnds && c.head.Waiter < c.want.Born
+	return len(c.head.Locks) >= maxLocks || c.awaited(now) && c.head.Waiter < c.want.Born
+}
+
+// awaited reports whether a request waits for the key. A wait from before time went back is over.
+func (c *cell) awaited(now wire.Time) bool {
+	return now < c.head.WaitEnds && c.head.WaitEnds <= now.Add(waitHolds)
 }
 
 // youngest reports whether the transaction is younger than every intent on the key.
@@ -125,7 +130,7 @@ func (c *cell) unlock() {
 
 // queue keeps younger intents off the key, so that the pending ones drain.
 func (c *cell) queue(now wire.Time) {
-	if now >= c.head.WaitEnds || c.want.Born <= c.head.Waiter {
+	if !c.awaited(now) || c.want.Born <= c.head.Waiter {
 		c.head.Waiter, c.head.WaitEnds, c.dirty = c.want.Born, now.Add(waitHolds), true
 	}
 }

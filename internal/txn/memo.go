@@ -9,6 +9,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// memoBytes is about what a memo takes, without its results and other positions.
+const memoBytes = 160
+
 // memo is a working copy of what one position remembers of a request id.
 type memo struct {
 	wire.Memo
@@ -46,31 +49,55 @@ func Judged(layer *kv.Layer, arc ring.Arc, t *wire.Txn) bool {
 }
 
 func (p *part) saveMemo(m *memo) {
-	if m.stored == 0 && !p.Tally.Resting {
+	if m.stored == 0 && (p.reads || !p.Tally.Resting) {
 		p.Tally.Debt += sweepsPerMemo
 	}
 	value := p.encode(&m.Memo)
 	p.set(m.key, m.stored, value)
-	m.stored = storedBytes(m.key, value)
-	rent := rentOf(&m.Memo, m.stored)
+	stored := storedBytes(m.key, value)
+	rent := rentOf(&m.Memo, stored)
+	p.chargeOverhead(p.txn.App, int64(stored-m.stored))
 	p.chargeRent(m.key, rent-m.rent)
-	m.rent = rent
+	m.stored, m.rent = stored, rent
 }
 
-func (b *block) dropMemo(key, value []byte) {
+// staleMemo is what it takes to drop a memo, whose value may be too large to keep until then.
+type staleMemo struct {
+	key    []byte
+	stored int
+	rent   int64
+}
+
+func staleOf(key, value []byte, m *wire.Memo) staleMemo {
 	stored := storedBytes(key, value)
-	b.set(key, stored, nil)
-	b.chargeRent(key, -rentOf(decodeMemo(value), stored))
+	return staleMemo{key, stored, rentOf(m, stored)}
+}
+
+func (b *block) dropMemos(memos []staleMemo) {
+	for _, m := range memos {
+		b.set(m.key, m.stored, nil)
+		b.chargeOverhead(idOf(m.key, 0), -int64(m.stored))
+		b.chargeRent(m.key, -m.rent)
+	}
+}
+
+// sameRequest reports whether a memo is of this request. The first release's clients sent no
+// fingerprints, so a resend of one of their requests is compared without.
+func (p *part) sameRequest(m *memo) bool {
+	return m.Shape == p.shape(true) || m.Shape == p.shape(false)
 }
 
 // shape hashes the transaction without its times and sealed bytes, which differ by route.
-func (p *part) shape() wire.ID {
+func (p *part) shape(fingerprints bool) wire.ID {
 	buf := p.scratch[:0]
 	for i := range p.txn.Checks {
 		buf = wire.Append(buf, &p.txn.Checks[i])
 	}
 	for _, op := range p.txn.Ops {
 		op.Label, op.Value = nil, nil
+		if !fingerprints && op.Kind != wire.OpAdd {
+			op.Amount = 0
+		}
 		buf, _ = op.MarshalMsg(buf) // an op always encodes
 	}
 	p.scratch = buf
@@ -78,13 +105,18 @@ func (p *part) shape() wire.ID {
 	return wire.ID(sum[:])
 }
 
-// expiry also counts from Born, since a client whose clock ran ahead has signed attempts that
-// only become valid then. Those do no harm if they write nothing.
+// expiry outlasts every attempt of a resend that is made within the hour. It also counts from Born,
+// since a client whose clock ran ahead has signed attempts that only become valid then. Those do
+// no harm if they write nothing.
 func (p *part) expiry() wire.Time {
-	if p.txn.Born > p.Time && Writes(p.txn) {
-		return p.txn.Born.Add(Memory + MaxLife)
+	expires := p.Time.Add(Memory + MaxLife)
+	if !p.oldRules() {
+		expires = max(expires.Add(MaxLead), p.txn.Deadline.Add(Memory))
 	}
-	return p.Time.Add(Memory + MaxLife)
+	if Writes(p.txn) {
+		expires = max(expires, p.txn.Born.Add(Memory+MaxLife))
+	}
+	return expires
 }
 
 // prolong keeps another sending's outcome for as long as this one's attempts may become valid.
@@ -97,16 +129,28 @@ func (p *part) prolong(m *memo) {
 
 // rememberYes stores a yes at each position, with the results of the ops that lie there.
 func (p *part) rememberYes(stamp uint64) {
-	shape := p.shape()
+	shape := p.shape(true)
 	for i := range p.memos {
 		m := &p.memos[i]
 		m.Memo = wire.Memo{
 			Expires: p.expiry(), Floor: m.Floor, Verdict: p.result.Verdict, Body: p.body, Shape: shape,
 			Born: p.txn.Born, Deadline: p.txn.Deadline, Stamp: stamp, Others: p.others, Ops: p.result.Ops,
 		}
-		if len(p.memos) > 1 {
+		if p.reads {
+			m.Others, m.Ops = nil, nil
+		} else if len(p.memos) > 1 {
 			m.Ops = slices.DeleteFunc(slices.Clone(m.Ops), func(r wire.OpResult) bool { return p.cells[p.opCells[r.Op]].at != m.at })
 		}
+		p.saveMemo(m)
+	}
+}
+
+// closeMemos leaves only a floor at each position, so that none says yes to the attempt again.
+func (p *part) closeMemos() {
+	for i := range p.memos {
+		m := &p.memos[i]
+		floor := max(m.Floor, p.txn.Deadline)
+		m.Memo = wire.Memo{Floor: floor, Expires: floor}
 		p.saveMemo(m)
 	}
 }
@@ -140,27 +184,42 @@ func (p *part) floor() (floor wire.Time) {
 	return floor
 }
 
-// bar makes a no final. One position is enough, since the attempt needs a yes from every one.
-func (p *part) bar() {
-	if deadline := p.txn.Deadline; deadline >= p.Time && deadline > p.floor() {
-		m := &p.memos[0]
-		m.Floor, m.Expires = deadline, max(m.Expires, deadline)
-		p.saveMemo(m)
+// bar makes a no final, unless the app has no room even for that. One position is enough, since
+// the attempt needs a yes from every one.
+func (p *part) bar() bool {
+	deadline, m := p.txn.Deadline, &p.memos[0]
+	switch {
+	case deadline < p.upkeep.Settled || deadline <= p.floor() || p.traceless():
+		return true
+	case m.stored == 0 && p.roomFor(0, memoBytes, refusalOverdraft).verdict != 0:
+		return false
 	}
+	m.Floor, m.Expires = deadline, max(m.Expires, deadline)
+	p.saveMemo(m)
+	return true
 }
 
-// refuse votes no.
+// refuse votes no, or not at all if that could not be made final.
 func (p *part) refuse(why failure) {
-	p.bar()
+	if !p.bar() {
+		p.result.Verdict = wire.VerdictWait
+		return
+	}
 	p.result.Verdict, p.result.Detail, p.result.Floor = why.verdict, why.detail, p.floor()
 }
 
-// fail refuses the attempt, and makes a failed check or op the outcome of its whole request.
+// fail refuses the attempt, and makes a write's failed check or op the outcome of its whole request.
 func (p *part) fail(why failure) {
-	if why.verdict == wire.VerdictCheckFailed || why.verdict == wire.VerdictWrongKind {
-		m := &p.memos[0]
-		m.Memo = wire.Memo{Expires: p.expiry(), Floor: p.txn.Deadline, Verdict: why.verdict, Detail: why.detail, Shape: p.shape()}
-		p.saveMemo(m)
+	if p.reads || why.verdict != wire.VerdictCheckFailed && why.verdict != wire.VerdictWrongKind {
+		p.refuse(why)
+		return
 	}
+	if full := p.roomFor(0, memoBytes+len(why.detail), writeOverdraft); full.verdict != 0 {
+		p.refuse(full)
+		return
+	}
+	m := &p.memos[0]
+	m.Memo = wire.Memo{Expires: p.expiry(), Floor: p.txn.Deadline, Verdict: why.verdict, Detail: why.detail, Shape: p.shape(true)}
+	p.saveMemo(m)
 	p.refuse(why)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
@@ -171,7 +170,7 @@ func TestOneArcMatchesTheNaiveModel(t *testing.T) {
 			for i, request := range batch {
 				result := resultOf(first[i])
 				require.Equal(t, model.run(t, request, result.Ops, &newest), result.Verdict)
-				if result.Verdict != wire.VerdictRead {
+				if txn.Writes(&request) {
 					require.Equal(t, result.Hash(), resultOf(again[i]).Hash(), "a repeat gives the same result")
 				}
 			}
@@ -185,11 +184,8 @@ func TestOneArcMatchesTheNaiveModel(t *testing.T) {
 		for _, name := range names {
 			arc.do(wire.Op{Kind: wire.OpDelete, Name: name})
 		}
-		arc.Time = arc.Time.Add(2 * txn.Memory)
-		for range 100 {
-			arc.Commit()
-		}
-		require.Zero(t, arc.Tally.Bytes)
-		arc.State.Scan(kv.Prefixed([]byte("d")), func(key, _ []byte) bool { t.Fatalf("%q is left", key); return false })
+		arc.sweepAfter(2 * txn.Memory)
+		require.Zero(t, arc.stored())
+		require.EqualValues(t, len(arc.State.Get([]byte("du\x00\x00\x00\x00\x00\x00\x00\x00")))+10, arc.Tally.Bytes)
 	})
 }

@@ -22,6 +22,9 @@ type part struct {
 	memos  []memo
 	others []ring.Position
 	draft  draft
+	// reads is whether the memos are those of a read, and crowded whether they were too large to load.
+	reads, crowded bool
+	heard          testimony
 	// keys holds the cells' and memos' keys, which layers copy.
 	keys []byte
 }
@@ -29,7 +32,7 @@ type part struct {
 func (b *block) partOf(entry *wire.Entry, t *wire.Txn, result *wire.Result) *part {
 	p := &b.part
 	*p = part{
-		block: b, entry: entry, txn: t, body: result.Ticket.Body, result: result, draft: draft{below: b.layer},
+		block: b, entry: entry, txn: t, body: result.Ticket.Body, result: result, draft: draft{below: &b.layer},
 		cells: p.cells[:0], checkCells: p.checkCells[:0], opCells: p.opCells[:0], memos: p.memos[:0], others: p.others[:0],
 		keys: p.keys[:0],
 	}
@@ -50,7 +53,37 @@ func (b *block) partOf(entry *wire.Entry, t *wire.Txn, result *wire.Result) *par
 			p.cells[i].needFor(&t.Ops[j])
 		}
 	}
+	p.heard = hear(entry.Evidence, t, &p.body, b.Arc, p.others)
+	p.loadMemos()
 	return p
+}
+
+// loadMemos gives up on more than one request can have stored, which takes an id that was used for many.
+func (p *part) loadMemos() {
+	start := p.layer.work
+	for i := range p.memos {
+		if p.cutShort(start) {
+			p.crowded = true
+			return
+		}
+		p.memos[i].load(&p.layer, p.upkeep.Settled)
+	}
+	p.asRead()
+}
+
+// step does what the entry asks. See block.step for patient.
+func (p *part) step(patient *queue) bool {
+	switch {
+	case p.crowded:
+		p.result.Verdict = wire.VerdictWait
+	case p.entry.Step == wire.StepVote:
+		return p.vote(patient)
+	case p.entry.Step == wire.StepResolve:
+		p.resolve()
+	default:
+		p.probe()
+	}
+	return true
 }
 
 func (p *part) cellFor(name wire.Name) int {
@@ -68,7 +101,6 @@ func (p *part) cellFor(name wire.Name) int {
 	}
 	if !slices.ContainsFunc(p.memos, func(m memo) bool { return m.at == at }) {
 		p.memos = append(p.memos, memo{at: at, key: p.key(spaceMemo, at, p.txn.App, p.txn.ID)})
-		p.memos[len(p.memos)-1].load(p.layer, p.Time)
 	}
 	key := p.key(spaceHead, at, p.txn.App, name.Group, name.Key)
 	p.cells = append(p.cells, cell{name: name, at: at, key: key, want: wire.Lock{Body: p.body, Born: p.txn.Born}})
@@ -84,7 +116,7 @@ func (p *part) key(s space, at ring.Position, ids ...wire.ID) []byte {
 
 func (p *part) loadCells() {
 	for i := range p.cells {
-		p.cells[i].load(p.layer)
+		p.cells[i].load(&p.layer)
 	}
 }
 
@@ -121,6 +153,7 @@ func (p *part) check() failure {
 // balance only if it is applied at once and no other add is pending.
 func (p *part) run(first uint64, atOnce bool) ([]wire.OpResult, failure) {
 	results, room := make([]wire.OpResult, 0, len(p.opCells)), replyBytes
+	start := p.layer.work
 	for j, i := range p.opCells {
 		if i < 0 {
 			continue
@@ -128,11 +161,15 @@ func (p *part) run(first uint64, atOnce bool) ([]wire.OpResult, failure) {
 		op, c, stamp := &p.txn.Ops[j], &p.cells[i], first+uint64(j)
 		var result wire.OpResult
 		var failed failure
-		if op.Kind == wire.OpGet {
-			if result = c.get(p.draft.reader(), op, &room); result.TooLarge {
+		switch {
+		case op.Kind == wire.OpGet:
+			result = c.get(p.draft.reader(), op, &room)
+			if result.TooLarge {
 				failed = failure{wire.VerdictTooLarge, "the results pass 4 MiB: read fewer keys at once"}
 			}
-		} else {
+		case op.Kind == wire.OpTrim && p.cutShort(start):
+			failed = failure{wire.VerdictTooLarge, "the trims before it drop over 32 MiB: trim long lists one at a time"}
+		default:
 			failed, result = c.write(&p.draft, op, stamp), c.summary()
 		}
 		if failed.verdict != 0 {
@@ -167,6 +204,7 @@ func (p *part) apply() {
 		for _, g := range d.growths {
 			p.count(g.key, g.bytes)
 		}
+		p.chargeOverhead(p.txn.App, d.dead)
 		if d.discarded {
 			p.Tally.Debt += sweepSteps
 		}

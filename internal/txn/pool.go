@@ -54,6 +54,8 @@ type waiter struct {
 	since time.Duration
 	// bytes leaves out held, the part that the voters have already.
 	bytes, held int
+	// cost is what it counts for in the pool, with its share of the entry's header.
+	cost int
 	// tried is set once it waits for a key, and no longer for room in a block.
 	tried bool
 }
@@ -113,17 +115,21 @@ func (p *Pool) add(entry wire.Entry, now time.Duration, held bool) error {
 			continue
 		}
 		w := &waiter{entry: Only(&entry, i), body: ticket.Body, since: now}
+		if len(w.entry.Evidence) > blockCerts {
+			return reject(wire.ReasonTooLarge, "the entry has more evidence than a block")
+		}
 		w.bytes = w.entry.Msgsize() - headerBytes(&entry)
 		if held {
 			w.held = entry.Signed.Txns[i].Msgsize()
 			w.bytes -= w.held
 		}
-		l, cost := p.laneOf(from), w.bytes+waiterBytes
-		if l.bytes+cost > poolBytes-p.bytes {
+		w.cost = w.bytes + max(waiterBytes, headerBytes(&entry)/len(entry.Signed.Txns))
+		l := p.laneOf(from)
+		if l.bytes+w.cost > poolBytes-p.bytes {
 			return reject(wire.ReasonOverloaded, "the coordinator's queue is full: retry shortly")
 		}
 		l.waiters = append(l.waiters, w)
-		l.bytes, p.bytes = l.bytes+cost, p.bytes+cost
+		l.bytes, p.bytes = l.bytes+w.cost, p.bytes+w.cost
 		p.tickets[ticket] = struct{}{}
 	}
 	return nil

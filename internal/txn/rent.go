@@ -20,7 +20,7 @@ func rentOf(m *wire.Memo, stored int) int64 {
 
 func (b *block) chargeRent(memoKey []byte, growth int64) {
 	if growth != 0 {
-		b.chargeApp(idOf(memoKey, 0), positionOf(memoKey), growth)
+		b.chargeKeys(idOf(memoKey, 0), positionOf(memoKey), growth)
 	}
 }
 
@@ -29,7 +29,7 @@ func (p *part) cannotPayRent() bool {
 	if p.expiry() <= p.Time.Add(rentFree) {
 		return false
 	}
-	failed := p.roomFor(1)
+	failed := p.roomFor(1, 0, writeOverdraft)
 	if failed.verdict != 0 {
 		p.refuse(failed)
 	}

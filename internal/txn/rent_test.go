@@ -26,14 +26,6 @@ func (a testArc) stash(name wire.Name) wire.Txn {
 	return a.request(put(name, strings.Repeat("x", 1000)), get(name), wire.Op{Kind: wire.OpDelete, Name: name})
 }
 
-// sweepAfter lets time pass, and then enough blocks to look at every memo.
-func (a testArc) sweepAfter(wait time.Duration) {
-	a.Time = a.Time.Add(wait)
-	for range 200 {
-		a.Commit()
-	}
-}
-
 func TestRequestsDatedFarAheadStoreNoMoreThanTheQuota(t *testing.T) {
 	for name, send := range map[string]func(testArc, wire.Name){
 		"results": func(a testArc, x wire.Name) { a.vote(ahead(a.stash(x), farAhead)) },
@@ -57,7 +49,7 @@ func TestRequestsDatedFarAheadStoreNoMoreThanTheQuota(t *testing.T) {
 			a.expect(wire.VerdictFull, a.request(put(x, "1")))
 
 			a.sweepAfter(farAhead)
-			require.Zero(t, a.Tally.Bytes, "the memos are gone, and the app's count with them")
+			require.Zero(t, a.stored(), "the memos are gone, and the app's count with them")
 		})
 	}
 }
@@ -79,7 +71,7 @@ func TestRentFollowsAMemoThroughAnIntentASplitAndItsEnd(t *testing.T) {
 	a.expect(wire.VerdictFull, a.request(put(x, "")))
 
 	a.sweepAfter(2 * farAhead)
-	b.Time = a.Time
+	b.Pass(2 * farAhead)
 	votes, _ := txn.SharedVotes(a.State, a.Context.Arc, nil, 10)
 	horizon := b.Commit(txn.Unsigned(wire.StepHorizon, wire.Txn{}))[0]
 	a.Commit(txn.Unsigned(wire.StepForget, wire.Txn{Ops: []wire.Op{votes[0].Forget}}, txn.Evidence(&horizon)))

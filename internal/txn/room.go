@@ -7,29 +7,86 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// checkRoom checks what run did against the limits on growth. Pending intents are not counted,
-// so they may carry a group or an app somewhat past its limit.
-func (p *part) checkRoom() failure {
-	var total int64
+// Everything that an app stores counts against its quota, and against a full arc. But even a delete
+// must be remembered, so what does not grow its keys may overdraw by a little. Each kind of step
+// leaves some of that to those that matter more.
+const (
+	writeOverdraft   = 4 << 20
+	reliefOverdraft  = 6 << 20 // for deletes and reads
+	refusalOverdraft = 8 << 20
+	// A full arc still grows by one part in reserveShare for those who did not fill it. Its holders
+	// said that they were full with more than that left.
+	reserveShare = 32
+)
+
+var (
+	arcFull       = failure{wire.VerdictFull, "the arc's holders have no room: delete something, or add capacity"}
+	quotaUsed     = failure{wire.VerdictFull, "the app has used its quota in this arc: delete something, or ask the stewards for more"}
+	overdraftUsed = failure{wire.VerdictFull, "the app has no room in this arc to remember more requests: they are forgotten after 90 minutes"}
+)
+
+// QuotaIn is how much an app may store in one arc, or 0 for no bound.
+func QuotaIn(card *wire.Card, arc ring.Arc) uint64 {
+	if card.WholeRing && card.QuotaBytes > 0 {
+		return max(card.QuotaBytes>>arc.Depth, 1)
+	}
+	return card.QuotaBytes
+}
+
+// checkRoom checks what run did, and what a yes to it would store, against the limits on growth.
+// Pending intents may carry a group somewhat past its limit.
+func (p *part) checkRoom(results wire.OpResults, atOnce bool) failure {
+	if p.traceless() {
+		return failure{}
+	}
+	var growth int64
 	for i := range p.cells {
 		c := &p.cells[i]
-		if total += c.growth(); c.growth() > 0 && p.groupAfter(c) > MaxGroupBytes {
+		growth += c.growth()
+		if c.growth() > 0 && p.groupAfter(c) > MaxGroupBytes {
 			return failure{wire.VerdictTooLarge, "a group or list holds at most 256 MiB: trim it, or spread its keys over several groups"}
 		}
 	}
-	return p.roomFor(total)
+	overhead := len(p.memos) * memoBytes
+	if !p.reads {
+		overhead += len(p.memos)*len(p.others)*8 + results.Msgsize()
+	}
+	if !atOnce {
+		overhead += p.intentBytes()
+	}
+	if growth < 0 || p.reads {
+		return p.roomFor(growth, overhead, reliefOverdraft)
+	}
+	return p.roomFor(growth, overhead, writeOverdraft)
 }
 
-// roomFor checks that the arc, and the app's quota in it, can take so many more bytes.
-func (p *part) roomFor(growth int64) failure {
-	switch quota := p.entry.Signed.Grant.Card.QuotaBytes; {
-	case growth <= 0:
-	case p.Full:
-		return failure{wire.VerdictFull, "the arc's holders have no room: delete something, or add capacity"}
-	case quota > 0 && uint64(max(0, p.usageOf(p.txn.App).total()+growth)) > quota:
-		return failure{wire.VerdictFull, "the app has used its quota in this arc: delete something, or ask the stewards for more"}
+// roomFor checks that the arc, and the app's quota in it, can take some growth of its keys and of its overhead.
+func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
+	quota := int64(min(QuotaIn(&p.entry.Signed.Grant.Card, p.Arc), 1<<62))
+	if quota == 0 && !p.Full {
+		return failure{}
+	}
+	u, more := p.usageOf(p.txn.App), growth+int64(overhead)
+	left := quota - u.keyBytes() - growth
+	switch {
+	case growth > 0 && p.Full && !p.mayUseReserve(u, more):
+		return arcFull
+	case growth > 0 && quota > 0 && left < u.overhead.Reserved:
+		return quotaUsed
+	case more <= 0 || p.oldRules():
+	case quota > 0 && u.overhead.Bytes+int64(overhead) > max(left, 0)+overdraft, p.Full && growth <= 0 && u.overhead.Overdraft+more > overdraft:
+		p.Tally.Debt = max(p.Tally.Debt, maxSweepSteps) // some of what it stores may have lapsed
+		return overdraftUsed
 	}
 	return failure{}
+}
+
+// mayUseReserve keeps one app from filling an arc for the others. One that holds half of it may not
+// grow, and any other may take no more of the reserve than it leaves.
+func (p *part) mayUseReserve(u *usage, more int64) bool {
+	arcBytes := int64(p.Tally.Bytes)
+	return !p.oldRules() && 2*(u.keyBytes()+u.overhead.Bytes) < arcBytes &&
+		u.overhead.Overdraft+more <= arcBytes/reserveShare-p.upkeep.Spent
 }
 
 // alone reports whether a key is a group of its own, which needs no separate count.
@@ -64,7 +121,7 @@ func (p *part) charge() {
 		if growth == 0 {
 			continue
 		}
-		p.chargeApp(p.txn.App, c.at, growth)
+		p.chargeKeys(p.txn.App, c.at, growth)
 		if c.alone() {
 			continue
 		}
@@ -75,59 +132,5 @@ func (p *part) charge() {
 			value = binary.AppendVarint(nil, bytes)
 		}
 		p.set(key, storedBytes(key, old), value)
-	}
-}
-
-func (b *block) chargeApp(app wire.ID, at ring.Position, growth int64) {
-	u := b.usageOf(app)
-	u.bytes[halfOf(b.Arc, at)] += growth
-	u.dirty = true
-}
-
-// usage is an app's bytes in each half of the arc, so that a split leaves each half its count.
-// That count is then shared evenly between the new halves, which makes it an estimate after a
-// second split.
-type usage struct {
-	keys   [2][]byte
-	stored [2]int
-	bytes  [2]int64
-	dirty  bool
-}
-
-func (u *usage) total() int64 { return u.bytes[0] + u.bytes[1] }
-
-func (b *block) usageOf(app wire.ID) *usage {
-	if u := b.usageByApp[app]; u != nil {
-		return u
-	}
-	u := &usage{}
-	for i, half := range b.Arc.Halves() {
-		u.keys[i] = spaceUsage.key(half.Start, app)
-		value := b.layer.Get(u.keys[i])
-		var stored wire.Usage
-		decode(value, &stored)
-		u.stored[i] = storedBytes(u.keys[i], value)
-		if i == 0 && stored.Depth < half.Depth {
-			u.bytes[1] = stored.Bytes / 2
-			stored.Bytes -= u.bytes[1]
-		}
-		u.bytes[i] += stored.Bytes
-	}
-	if b.usageByApp == nil {
-		b.usageByApp = map[wire.ID]*usage{}
-	}
-	b.usageByApp[app], b.usages = u, append(b.usages, u)
-	return u
-}
-
-func (b *block) saveUsages() {
-	for _, u := range b.usages {
-		for i := 0; u.dirty && i < 2; i++ {
-			var value []byte
-			if u.bytes[i] != 0 {
-				value = b.encode(&wire.Usage{Depth: b.Arc.Depth + 1, Bytes: u.bytes[i]})
-			}
-			b.set(u.keys[i], u.stored[i], value)
-		}
 	}
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -24,12 +25,14 @@ const (
 
 // sweep deletes some lapsed memos and dead list items.
 func (b *block) sweep() {
-	if b.Tally.Debt += sweepsPerBlock; b.Tally.Debt < sweepSteps {
+	b.Tally.Debt += sweepsPerBlock
+	if b.Tally.Debt < sweepSteps {
 		return
 	}
 	steps := min(b.Tally.Debt, maxSweepSteps)
 	b.Tally.Debt = min(b.Tally.Debt-steps, maxSweepSteps)
 	b.sweepMemos(int(steps))
+	b.sweepReads(int(steps))
 	if !b.sweepItems() {
 		b.Tally.Debt += sweepSteps
 	}
@@ -43,32 +46,49 @@ func (b *block) sweepMemos(steps int) {
 		offset := ring.PositionOf(binary.BigEndian.AppendUint64(nil, b.Height)) >> b.Arc.Depth
 		cursor = spaceMemo.key(b.Arc.Start | offset)
 	}
-	var gone []kv.Change
-	next := scanSome(b.layer, spaceMemo.from(b.Arc, cursor), steps, func(key, value []byte) {
-		if b.Time > expiryOf(value) && lapsed(decodeMemo(value), b.Time) {
-			gone = append(gone, kv.Change{Key: key, Value: value})
+	next, dropped := b.dropLapsed(spaceMemo.from(b.Arc, cursor), steps)
+	if next == nil {
+		next = spaceMemo.key(b.Arc.Start)
+	}
+	b.Tally.Sweep, b.Tally.Resting = next, !dropped
+}
+
+func (b *block) sweepReads(steps int) {
+	if !b.oldRules() {
+		b.upkeep.Sweep, _ = b.dropLapsed(spaceRead.from(b.Arc, b.upkeep.Sweep), steps)
+	}
+}
+
+// dropLapsed looks at some memos, and returns where to go on.
+func (b *block) dropLapsed(within kv.Range, steps int) (next []byte, dropped bool) {
+	var gone []staleMemo
+	now, end := b.upkeep.Settled, b.layer.work+sweepWork
+	next = scanSome(&b.layer, within, steps, func(key, value []byte) bool {
+		if now > expiryOf(value) {
+			if m := decodeMemo(value); lapsed(m, now) {
+				gone = append(gone, staleOf(key, value, m))
+			}
 		}
+		return b.layer.work < end || b.oldRules()
 	})
-	if b.Tally.Sweep = next; next == nil {
-		b.Tally.Sweep = spaceMemo.key(b.Arc.Start)
-	}
-	b.Tally.Resting = len(gone) == 0
-	for _, m := range gone {
-		b.dropMemo(m.Key, m.Value)
-	}
+	b.dropMemos(gone)
+	return next, len(gone) > 0
 }
 
 // sweepItems deletes items that a trim or delete hid, and reports whether none are left.
 func (b *block) sweepItems() (done bool) {
-	const listsAtOnce = 64
+	const listsAtOnce, roomKiB = 64, sweepWork >> 10
 	var lists, gone []kv.Change
-	done = scanSome(b.layer, spaceGarbage.in(b.Arc), listsAtOnce, func(key, value []byte) {
+	done = scanSome(&b.layer, spaceGarbage.in(b.Arc), listsAtOnce, func(key, value []byte) bool {
 		lists = append(lists, kv.Change{Key: key, Value: value})
+		return true
 	}) == nil
+	room := roomKiB
 	for _, list := range lists {
-		dead := itemsBetween(list.Key, 0, binary.BigEndian.Uint64(list.Value))
-		room := sweepSteps * 8
-		b.layer.Scan(dead, func(key, value []byte) bool {
+		if b.oldRules() {
+			room = roomKiB
+		}
+		b.layer.Scan(itemsBetween(list.Key, 0, binary.BigEndian.Uint64(list.Value)), func(key, value []byte) bool {
 			gone = append(gone, kv.Change{Key: key, Value: value})
 			room -= 1 + len(value)>>10
 			return room > 0 && len(gone) < maxSweepSteps
@@ -81,18 +101,25 @@ func (b *block) sweepItems() (done bool) {
 	}
 	for _, record := range gone {
 		b.set(record.Key, storedBytes(record.Key, record.Value), nil)
+		if space(record.Key[1]) == spaceItem {
+			b.chargeOverhead(idOf(record.Key, 0), -sizeOfItem(record.Value))
+		}
 	}
 	return done
 }
 
-// scanSome visits up to steps keys, and returns the key to go on from, or nil at the end.
-func scanSome(state kv.Reader, within kv.Range, steps int, visit func(key, value []byte)) (next []byte) {
+// scanSome visits up to steps keys, while visit returns true. It returns the key to go on from, or
+// nil at the end.
+func scanSome(state kv.Reader, within kv.Range, steps int, visit func(key, value []byte) bool) (next []byte) {
 	state.Scan(within, func(key, value []byte) bool {
-		if steps--; steps < 0 {
+		if steps <= 0 {
 			next = key
 			return false
 		}
-		visit(key, value)
+		steps--
+		if !visit(key, value) {
+			steps = 0
+		}
 		return true
 	})
 	return next
@@ -112,23 +139,29 @@ func decodeMemo(value []byte) *wire.Memo {
 }
 
 // forget deletes the named memos that have expired, and that no other arc can still ask about.
-// A chore that names none deletes dead list items.
+// A chore that names none deletes dead list items, and the memos of past reads.
 func (b *block) forget(chore *wire.Txn, evidence []wire.Receipt) {
 	if len(chore.Ops) == 0 && !b.swept {
 		b.swept = true
+		b.sweepReads(maxSweepSteps)
 		b.sweepItems()
 	}
-	for i := range chore.Ops {
+	var gone []staleMemo
+	start := b.layer.work
+	for i := 0; i < len(chore.Ops) && !b.cutShort(start); i++ {
 		key := chore.Ops[i].Label
-		if !isMemoKey(b.Arc, key) {
+		if !isMemoKey(b.Arc, key) || slices.ContainsFunc(gone, func(m staleMemo) bool { return bytes.Equal(m.key, key) }) {
 			continue
 		}
 		value := b.layer.Get(key)
 		m := decodeMemo(value)
 		unsettled := func(p ring.Position) bool { return horizonAt(evidence, p) < m.Deadline }
-		if m.Verdict == wire.VerdictCommitted && b.Time > m.Expires && !slices.ContainsFunc(m.Others, unsettled) {
-			b.dropMemo(key, value)
+		if m.Verdict == wire.VerdictCommitted && b.upkeep.Settled > m.Expires && !slices.ContainsFunc(m.Others, unsettled) {
+			gone = append(gone, staleOf(key, value, m))
 		}
+	}
+	if !b.leftOut {
+		b.dropMemos(gone)
 	}
 }
 
@@ -154,10 +187,13 @@ type SharedVote struct {
 
 // SharedVotes looks at up to steps memos from cursor on. It returns where to go on, or nil at the end.
 func SharedVotes(state kv.Reader, arc ring.Arc, cursor []byte, steps int) (votes []SharedVote, next []byte) {
-	next = scanSome(state, spaceMemo.from(arc, cursor), steps, func(key, value []byte) {
+	room := sweepWork
+	next = scanSome(state, spaceMemo.from(arc, cursor), steps, func(key, value []byte) bool {
 		if m := decodeMemo(value); m.Verdict == wire.VerdictCommitted && (len(m.Others) > 0 || HoldValues(m.Ops)) {
 			votes = append(votes, SharedVote{Forget: wire.Op{Kind: wire.OpForget, Label: key}, Expires: m.Expires, Others: m.Others})
 		}
+		room -= len(value)
+		return room > 0
 	})
 	return votes, next
 }
@@ -170,4 +206,9 @@ func HoldValues(results []wire.OpResult) bool {
 // HasDeadItems reports whether items that a trim or delete hid are still stored.
 func HasDeadItems(state kv.Reader, arc ring.Arc) bool {
 	return scanSome(state, spaceGarbage.in(arc), 0, nil) != nil
+}
+
+// HasReadMemos reports whether reads across arcs have left memos, lapsed or not.
+func HasReadMemos(state kv.Reader, arc ring.Arc) bool {
+	return scanSome(state, spaceRead.in(arc), 0, nil) != nil
 }

@@ -39,6 +39,8 @@ const (
 	// MaxBatch is how many transactions one entry, or one signature, may cover.
 	MaxBatch      = 64
 	MaxBlockBytes = 6 << 20
+	// MaxDeviceGroups bounds a device's card, which travels and is stored with its transactions.
+	MaxDeviceGroups = 1024
 )
 
 const (
@@ -46,18 +48,25 @@ const (
 	Memory = time.Hour
 	// MaxLife is how far ahead of a block's time an attempt's deadline may be.
 	MaxLife = time.Minute
+	// MaxLead is how long after a request is made its attempts may be dated, by the ring's time.
+	MaxLead = Memory / 2
 )
 
-// Context is where and when a block runs. Time never goes back, and Height never repeats.
+// Context is where and when a block runs. Time never goes back before Settled, and Height never repeats.
 type Context struct {
 	Arc    ring.Arc
 	Rules  uint32
 	Height uint64
 	Time   wire.Time
-	Tally  wire.Tally
+	// Began is the time at which the epoch began.
+	Began wire.Time
+	Tally wire.Tally
 	// Full makes writes that would grow the arc fail.
 	Full bool
 }
+
+// oldRules reports whether the arc still runs rules 3, which the first release's blocks need.
+func (c *Context) oldRules() bool { return c.Rules < 4 }
 
 // Effect is what a block came to: one Result for each ticket, in order, and the new Tally.
 type Effect struct {
@@ -79,3 +88,6 @@ func reject(reason wire.Reason, format string, args ...any) error {
 
 // ErrUnknownCohort means that evidence names a cohort that the directory lacks.
 var ErrUnknownCohort = errors.New("the evidence was signed by an unknown cohort")
+
+// ErrTooMuchWork means that a proposed block goes on after it should have ended.
+var ErrTooMuchWork = errors.New("it reads or writes too much")

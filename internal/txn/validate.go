@@ -65,6 +65,9 @@ func Permits(grant *wire.Grant, t *wire.Txn) error {
 	if device == nil {
 		return nil
 	}
+	if len(device.Groups) > MaxDeviceGroups {
+		return reject(wire.ReasonDenied, "a device's card names at most %d groups: make one for the whole app", MaxDeviceGroups)
+	}
 	if device.ReadOnly && slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return !isRead(op.Kind) }) {
 		return reject(wire.ReasonDenied, "the device may only read")
 	}

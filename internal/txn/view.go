@@ -34,14 +34,16 @@ func (v *View) Answer(q *wire.Query) (wire.Answer, bool) {
 		return answer, ok
 	}
 	if v.ahead == nil {
-		v.ahead = &block{Context: v.At, layer: kv.NewLayer(v.State)}
+		v.ahead = &block{Context: v.At, layer: meter{Layer: kv.NewLayer(v.State)}}
 	}
 	bodies, resolutions := v.resolutionsFor(q)
-	for i, r := range resolutions {
-		v.ahead.partOf(r.Entry, r.Txn, &wire.Result{Ticket: wire.Ticket{Body: bodies[i]}}).resolve()
+	// Resolutions that would not fit one block wait for their blocks.
+	for i := 0; i < len(resolutions) && !v.ahead.overworked(); i++ {
+		r := resolutions[i]
+		v.ahead.partOf(r.Entry, r.Txn, &wire.Result{Ticket: wire.Ticket{Body: bodies[i]}}).step(nil)
+		v.Used = append(v.Used, bodies[i])
 	}
-	v.Used = append(v.Used, bodies...)
-	return Answer(v.ahead.layer, v.At.Arc, q)
+	return Answer(v.ahead.layer.Layer, v.At.Arc, q)
 }
 
 // isListing picks the ops that must wait for the block. In ahead, their answers would depend on
@@ -53,7 +55,7 @@ func (v *View) resolutionsFor(q *wire.Query) (bodies []wire.Hash, resolutions []
 	for i := range q.Ops {
 		op := &q.Ops[i]
 		c := cell{key: headKey(readPosition(q.App, op), q.App, op.Name)}
-		c.load(v.ahead.layer)
+		c.load(v.ahead.layer.Layer)
 		for _, lock := range c.head.Locks {
 			if !conflicts(wire.ModeRead, lock.Mode) || slices.Contains(bodies, lock.Body) {
 				continue

@@ -16,15 +16,14 @@ func (p *part) vote(patient *queue) bool {
 	if p.early() || p.cannotPayRent() || p.repeatOutcome() || p.barred() {
 		return true
 	}
-	heard := hear(p.entry.Evidence, &p.body, p.others)
-	if heard.no {
+	if p.heard.no {
 		p.refuse(failure{verdict: wire.VerdictRetry})
 		return true
 	}
 	p.loadCells()
-	inWay := p.hindrance(heard.yes)
+	inWay := p.hindrance(p.heard.yes)
 	switch {
-	case patient != nil && patient.holds(p, inWay, heard.yes):
+	case patient != nil && patient.holds(p, inWay, p.heard.yes):
 		return false
 	case inWay == olderLock && len(p.others) > 0:
 		// Waiting could deadlock, since the attempt may hold locks elsewhere.
@@ -32,12 +31,12 @@ func (p *part) vote(patient *queue) bool {
 	case inWay != unhindered:
 		p.wait()
 	default:
-		p.decide(heard.yes)
+		p.decide(p.heard.yes)
 	}
 	return true
 }
 
-// probe gives the attempt's vote if it has one, or can no longer get a yes. It changes nothing.
+// probe gives the attempt's vote if it has one, or can no longer get a yes. It never causes one.
 func (p *part) probe() {
 	if !p.repeatVote() && !p.barred() {
 		p.result.Verdict = wire.VerdictWait
@@ -59,12 +58,21 @@ func (p *part) repeatVote() bool {
 }
 
 func (p *part) recallOps() {
-	if p.result.Verdict.Yes() {
+	switch {
+	case !p.result.Verdict.Yes():
+	case p.reads:
+		p.loadCells()
+		p.result.Ops, _ = p.run(0, false) // the locks ensure that it finds the same again
+	default:
 		p.result.Ops = p.rememberedOps()
 	}
 }
 
-func (p *part) tooFarAhead() bool { return p.txn.Deadline > p.Time.Add(MaxLife) }
+// tooFarAhead lets a deadline pass that another arc has accepted. That arc's time may have gone
+// back since, and its intent must still end.
+func (p *part) tooFarAhead() bool {
+	return p.txn.Deadline > p.Time.Add(MaxLife) && (p.oldRules() || !p.heard.accepted)
+}
 
 func (p *part) early() bool {
 	if p.tooFarAhead() {
@@ -82,11 +90,12 @@ func (p *part) repeatOutcome() bool {
 		if m.Verdict == 0 || m.Verdict == wire.VerdictYes {
 			continue
 		}
-		if m.Shape != p.shape() {
+		if !p.sameRequest(m) {
 			p.refuse(failure{wire.VerdictMismatch, "the request id was used for a different request: give this one a new id"})
 			return true
 		}
-		if p.prolong(m); first == nil {
+		p.prolong(m)
+		if first == nil {
 			first = m
 		}
 		if m.Verdict == wire.VerdictCommitted && m.Body == first.Body {
@@ -110,10 +119,12 @@ func (p *part) repeatOutcome() bool {
 // barred refuses an attempt that is past its deadline, or has been refused before.
 func (p *part) barred() bool {
 	switch deadline := p.txn.Deadline; {
-	case p.Time > deadline.Add(Memory):
+	case p.upkeep.Settled > deadline.Add(Memory):
 		p.result.Verdict = wire.VerdictTooOld
-	case p.Time > deadline:
+	case p.upkeep.Settled > deadline:
 		p.result.Verdict = wire.VerdictLate
+	case p.Time > deadline && (p.entry.Step == wire.StepVote || p.heard.signed):
+		p.refuse(failure{verdict: wire.VerdictLate}) // time may yet go back
 	case deadline <= p.floor():
 		p.result.Verdict, p.result.Floor = wire.VerdictRetry, p.floor()
 	default:
@@ -165,10 +176,13 @@ func (p *part) decide(atOnce bool) {
 		ops, failed = p.run(stamp, atOnce)
 	}
 	if failed.verdict == 0 {
-		failed = p.checkRoom()
+		failed = p.checkRoom(ops, atOnce)
 	}
 	if failed.verdict != 0 || !atOnce {
 		p.undo()
+	}
+	if p.leftOut {
+		return
 	}
 	for i := range p.cells {
 		p.cells[i].dequeue()
@@ -183,6 +197,13 @@ func (p *part) decide(atOnce bool) {
 	case len(p.others)+len(p.txn.Checks) == 0 && !Writes(p.txn):
 		p.saveCells()
 		p.result.Verdict = wire.VerdictRead
+		return
+	case p.reads && atOnce:
+		p.saveCells()
+		p.result.Verdict, p.result.Shared = wire.VerdictCommitted, !p.traceless()
+		if p.result.Shared {
+			p.closeMemos()
+		}
 		return
 	case atOnce:
 		p.apply()
@@ -201,35 +222,31 @@ func (p *part) undo() {
 	for i := range p.cells {
 		p.cells[i].revert()
 	}
-	p.draft = draft{below: p.layer}
+	p.draft = draft{below: &p.layer}
 }
 
 // resolve applies or drops the attempt's intent, if the arc holds one.
 func (p *part) resolve() {
-	heard := hear(p.entry.Evidence, &p.body, p.others)
+	heard := p.heard
 	if len(p.memos) == 0 || !heard.yes && !heard.no { // not admitted
 		p.result.Verdict = wire.VerdictWait
 		return
 	}
 	if m := &p.memos[0]; m.Verdict != wire.VerdictYes || m.Body != p.body {
-		if heard.no && p.countYeses() == 0 && !p.tooFarAhead() {
+		// Anyone can get a no to an attempt that no app signed, and must not bar an id with it.
+		if heard.no && (heard.signed || p.oldRules()) && p.countYeses() == 0 && !p.tooFarAhead() {
 			p.bar() // the request for a vote may still be on its way
 		}
 		return
 	}
 	p.loadCells()
 	p.liftIntent()
-	if heard.yes {
+	if heard.yes && !p.reads {
 		p.commitIntent()
 		return
 	}
 	p.saveCells()
-	for i := range p.memos {
-		m := &p.memos[i]
-		floor := max(m.Floor, p.txn.Deadline)
-		m.Memo = wire.Memo{Floor: floor, Expires: floor}
-		p.saveMemo(m)
-	}
+	p.closeMemos()
 }
 
 // commitIntent does what the vote reported, with the stamps that it reserved.

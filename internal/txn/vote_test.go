@@ -86,7 +86,8 @@ func TestAYesIsKeptUntilEveryArcHasResolvedIt(t *testing.T) {
 	a, b, x, y := twoArcs(t)
 	request := a.request(add(x, 1), add(y, 1))
 	last := b.expect(wire.VerdictCommitted, request, a.expect(wire.VerdictYes, request))
-	a.Time, b.Time = a.Time.Add(9*time.Hour), b.Time.Add(9*time.Hour)
+	a.Pass(9 * time.Hour)
+	b.Pass(9 * time.Hour)
 	forget := func() {
 		votes, _ := txn.SharedVotes(b.State, b.Context.Arc, nil, 10)
 		horizon := a.Commit(txn.Unsigned(wire.StepHorizon, wire.Txn{}))[0]
@@ -133,10 +134,9 @@ func TestAReaderCannotMakeAnArcRememberItForEver(t *testing.T) {
 	a.do(put(x, "large"))
 	read := a.request(get(x))
 	read.Checks, read.Born = []wire.Check{{Kind: wire.CheckExists, Name: x}}, 1<<60
+	before := a.stored()
 	a.expect(wire.VerdictCommitted, read)
-	votes, _ := txn.SharedVotes(a.State, a.Context.Arc, nil, 10)
-	require.Len(t, votes, 1)
-	require.Less(t, votes[0].Expires, a.Time.Add(2*txn.Memory))
+	require.Equal(t, before, a.stored())
 }
 
 func TestAResendFromAFastClockCannotApplyLater(t *testing.T) {

@@ -2,7 +2,8 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1048576
-//msgp:tuple Steward Council Settings Anchor Endorsement SignedCharter Card Device Grant Founder Founding
+//msgp:tuple Steward Council Settings Anchor Endorsement SignedCharter CardRecord Device Grant Founder Founding
+//msgp:ignore Card
 
 // Steward is one steward's public keys. The root key signs charters and orders; the admission
 // key can only sign cards.
@@ -65,8 +66,10 @@ type Card struct {
 	Key  Key  `json:"key"`
 	// App is an app's lasting id, which outlives its signing key.
 	App ID `json:"app"`
-	// QuotaBytes bounds what an app may store in one arc; 0 is no bound.
+	// QuotaBytes bounds what an app may store; 0 is no bound. It applies to each arc, unless
+	// WholeRing has the arcs share it by their widths.
 	QuotaBytes uint64 `json:"quota_bytes"`
+	WholeRing  bool   `json:"whole_ring,omitzero"`
 	// Serial is the newest checkpoint that the issuer knew.
 	Serial    uint64    `json:"serial"`
 	Issuer    Key       `json:"issuer"`
@@ -75,6 +78,17 @@ type Card struct {
 
 // IsVisit reports whether a steward made the card for one command of her own.
 func (c *Card) IsVisit() bool { return c.Role == RoleApp && c.App == ID{} }
+
+// CardRecord is a Card as it is encoded, with WholeRing in the top bit of Quota.
+type CardRecord struct {
+	Role      Role
+	Key       Key
+	App       ID
+	Quota     uint64
+	Serial    uint64
+	Issuer    Key
+	Signature Signature
+}
 
 // Device is an app's own card for one of its devices.
 type Device struct {

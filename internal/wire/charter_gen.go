@@ -74,7 +74,7 @@ func (z *Anchor) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Card) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *CardRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
 	o = append(o, 0x97)
@@ -89,7 +89,7 @@ func (z *Card) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "App")
 		return
 	}
-	o = msgp.AppendUint64(o, z.QuotaBytes)
+	o = msgp.AppendUint64(o, z.Quota)
 	o = msgp.AppendUint64(o, z.Serial)
 	o, err = z.Issuer.MarshalMsg(o)
 	if err != nil {
@@ -105,7 +105,7 @@ func (z *Card) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Card) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *CardRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -135,9 +135,9 @@ func (z *Card) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "App")
 		return
 	}
-	z.QuotaBytes, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Quota, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "QuotaBytes")
+		err = msgp.WrapError(err, "Quota")
 		return
 	}
 	z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
@@ -160,7 +160,7 @@ func (z *Card) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Card) Msgsize() (s int) {
+func (z *CardRecord) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + z.Key.Msgsize() + z.App.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Issuer.Msgsize() + z.Signature.Msgsize()
 	return
 }

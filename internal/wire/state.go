@@ -5,7 +5,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Tally Lock Head Memo Usage
+//msgp:tuple Tally Lock Head Memo Usage Overhead Upkeep
 
 // These records are an arc's data as it is stored and copied.
 
@@ -87,4 +87,26 @@ type Memo struct {
 type Usage struct {
 	Depth uint8
 	Bytes int64
+}
+
+// Overhead is what an app stores in an arc of the given depth, beside its keys.
+type Overhead struct {
+	Depth uint8
+	// Bytes counts memos, intents, locks, and list items that await deletion.
+	Bytes int64
+	// Reserved is the most that its pending intents can add to its keys.
+	Reserved int64
+	// Overdraft is how much it has grown since the arc became full.
+	Overdraft int64
+}
+
+// Upkeep is an arc's own state that outlives an epoch, as a Tally does not.
+type Upkeep struct {
+	// Settled is the time that no later block may go back before. Leapt is a later time that has
+	// yet to last, or 0.
+	Settled, Leapt Time
+	// Spent is how much apps' keys have grown since the arc became full.
+	Spent int64
+	// Sweep is where the search for the memos of past reads goes on.
+	Sweep Blob
 }

@@ -432,6 +432,60 @@ func (z Mode) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Overhead) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, z.Depth)
+	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendInt64(o, z.Reserved)
+	o = msgp.AppendInt64(o, z.Overdraft)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Overhead) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Depth, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Depth")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.Reserved, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reserved")
+		return
+	}
+	z.Overdraft, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Overdraft")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Overhead) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Tally) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -502,6 +556,72 @@ func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tally) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Sweep.Msgsize() + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + z.Census.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Upkeep) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Settled.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Settled")
+		return
+	}
+	o, err = z.Leapt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Leapt")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Spent)
+	o, err = z.Sweep.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sweep")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Upkeep) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Settled.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Settled")
+		return
+	}
+	bts, err = z.Leapt.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Leapt")
+		return
+	}
+	z.Spent, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spent")
+		return
+	}
+	bts, err = z.Sweep.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sweep")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Upkeep) Msgsize() (s int) {
+	s = 1 + z.Settled.Msgsize() + z.Leapt.Msgsize() + msgp.Int64Size + z.Sweep.Msgsize()
 	return
 }
 

@@ -67,7 +67,9 @@ type Op struct {
 	// Label is the key's sealed name, stored when a write creates the key.
 	Label Blob
 	// Value is the sealed value of a put, append or replace.
-	Value    Blob
+	Value Blob
+	// Amount is what an add adds. Beside a Value it is a keyed fingerprint of the plain text, which
+	// tells a resend that was sealed afresh from another request with the same id.
 	Amount   int64
 	Min, Max *int64
 	// Item is the list item to remove or replace, the last to trim, or the one that a page follows.

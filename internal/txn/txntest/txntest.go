@@ -52,7 +52,11 @@ func NewRing(t require.TestingT) *Ring {
 
 // Become makes the ring's app another one.
 func (r *Ring) Become(app wire.ID, quotaBytes uint64) {
-	card := wire.Card{Role: wire.RoleApp, Key: r.Signer.Key(), App: app, QuotaBytes: quotaBytes}
+	r.Carry(wire.Card{Role: wire.RoleApp, Key: r.Signer.Key(), App: app, QuotaBytes: quotaBytes})
+}
+
+// Carry has the steward sign a card, and makes it the app's.
+func (r *Ring) Carry(card wire.Card) {
 	r.Grant = wire.Grant{Card: identity.Admit(r.Trust.Ring, r.steward, card)}
 }
 
@@ -91,7 +95,7 @@ func (r *Ring) NewArc(arc ring.Arc) *Arc {
 		Arc: wire.Arc{Arc: arc}, Epoch: uint64(arc.Depth), Voters: []wire.Member{{ID: r.steward.Key(), Public: true}},
 	})
 	require.NoError(r.T, err)
-	a := &Arc{Ring: r, Context: txn.Context{Arc: arc, Rules: lineage.Rules, Time: Epoch}, Cohort: &lineage.Proved{Cohort: cohort}}
+	a := &Arc{Ring: r, Context: txn.Context{Arc: arc, Rules: lineage.Rules, Time: Epoch, Began: Epoch}, Cohort: &lineage.Proved{Cohort: cohort}}
 	r.Directory.Add(a.Cohort)
 	return a
 }
@@ -105,10 +109,17 @@ func (a *Arc) Split() (halves []*Arc) {
 	require.Equal(a.T, a.Tally.Bytes, bytes[0]+bytes[1])
 	for i, arc := range a.Arc.Halves() {
 		half := a.NewArc(arc)
-		half.Height, half.Time, half.Tally.Bytes = a.Height, a.Time, bytes[i]
+		half.Rules, half.Height, half.Time, half.Began, half.Tally.Bytes = a.Rules, a.Height, a.Time, a.Time, bytes[i]
 		halves = append(halves, half)
 	}
 	return halves
+}
+
+// Pass lets time go by in blocks that are close enough for it to settle.
+func (a *Arc) Pass(span time.Duration) {
+	for end := a.Time.Add(span); a.Time < end; a.Commit() {
+		a.Time = min(end, a.Time.Add(time.Minute))
+	}
 }
 
 // Admit judges an entry as the arc's voter would.
@@ -142,6 +153,8 @@ func (a *Arc) Fill(pool *txn.Pool, now time.Duration, waitingReads ...*wire.Quer
 	entries, picked := pool.Fill(filled, a.Context, now, waitingReads)
 	layer, effect := a.execute(entries)
 	require.Equal(a.T, effect, picked)
+	_, err := txn.Check(kv.NewLayer(a.State), a.Context, entries, txn.Bodies(entries))
+	require.NoError(a.T, err, "voters take what Fill picks")
 	require.Equal(a.T, sortedChanges(layer), sortedChanges(filled))
 	return a.certify(layer, effect)
 }
