@@ -160,7 +160,7 @@ func TestAnAttemptFromAFastClockCannotOutliveTheMemoryOfItsResend(t *testing.T) 
 		require.Equal(t, Committed, w.await(w.newDriver(), wire.ID{2}, timeout, add(key, 1)).Code)
 
 		w.pass(max(0, time.Duration(kept.Signed.Txns[0].Deadline-wire.TimeOf(w.Now()))*time.Millisecond-time.Second))
-		a.Time = wire.TimeOf(w.Now())
+		a.Pass(time.Duration(wire.TimeOf(w.Now())-a.Time) * time.Millisecond)
 		a.Commit(kept)
 		require.EqualValues(t, 1, w.balance(key), ahead)
 	}

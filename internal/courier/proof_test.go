@@ -161,3 +161,18 @@ func TestOneBadTransactionDoesNotSinkItsBatch(t *testing.T) {
 		require.Equal(t, i == 1, o.Refusal != nil)
 	}
 }
+
+func TestAnotherArcsCohortProvesNothing(t *testing.T) {
+	w := warmWorld(t)
+	w.read(high)
+	w.Run(time.Second)
+	for _, p := range w.At(low).Peers {
+		p.Script = func(m wire.Message) bool {
+			p.Say(forgery{}.reply(w.At(high), m))
+			return true
+		}
+	}
+	o := w.read(low)
+	w.Run(time.Second)
+	require.Zero(t, o.calls)
+}

@@ -239,3 +239,20 @@ func TestAPathDropsWhatIsBeforeALateCheckpoint(t *testing.T) {
 	_, err := h.learn(h.now().Proof(h.trust, 0, wire.Hash{}))
 	require.NoError(t, err)
 }
+
+func TestALinkNeedsItsCertificate(t *testing.T) {
+	h := newHistory(t)
+	goal := h.cohort(wire.Cohort{Epoch: 1, Voters: []wire.Member{h.newMember()}})
+	link := wire.Link{Cohort: h.now().Cohort.Cohort, End: h.certify(h.now().Cohort)}
+	link.End.Vote.Commit.Next = []wire.Hash{goal.ID}
+	_, err := h.learn(&wire.Lineage{Links: []wire.Link{link}, Cohort: goal.Cohort})
+	require.ErrorContains(t, err, "signature is false")
+}
+
+// The same peers often vote in two arcs, or two epochs.
+func TestVotersSignForOneCohortAtATime(t *testing.T) {
+	h := newHistory(t)
+	record := h.now().Cohort.Cohort
+	record.Epoch++
+	require.Error(t, h.cohort(record).CheckCert(h.trust, new(h.certify(h.now().Cohort))))
+}

@@ -32,11 +32,13 @@ func TestAnAbortedAttemptNeverGetsAYesAgain(t *testing.T) {
 
 func TestAYesStaysAYesPastItsDeadline(t *testing.T) {
 	a, _, x, y := twoArcs(t)
-	request := a.request(add(x, 1), add(y, 1))
-	a.expect(wire.VerdictYes, request)
+	requests := []wire.Txn{a.request(add(x, 1), add(y, 1)), a.request(get(a.NameIn(a.Context.Arc, 1)), get(y))}
+	a.Commit(a.Vote(requests...))
 	a.sweepAfter(3 * txn.Memory)
-	a.expect(wire.VerdictYes, request)
-	require.Equal(t, wire.VerdictYes, resultOf(a.Commit(txn.Unsigned(wire.StepProbe, request))[0]).Verdict)
+	for _, request := range requests {
+		a.expect(wire.VerdictYes, request)
+		require.Equal(t, wire.VerdictYes, resultOf(a.Commit(txn.Unsigned(wire.StepProbe, request))[0]).Verdict)
+	}
 }
 
 func TestOnlyOneAttemptAtARequestHoldsAYes(t *testing.T) {
@@ -51,11 +53,11 @@ func TestAResolutionAppliesOnceAndOnlyItsOwnIntent(t *testing.T) {
 	a, b, x, y := twoArcs(t)
 	request := a.request(add(x, 1), add(y, 1))
 	other := request
-	other.Attempt++
+	other.Born--
 	a.expect(wire.VerdictYes, request)
 	a.resolve(other, b.expect(wire.VerdictYes, other))
-	_, ok := txn.Answer(a.State, a.Context.Arc, a.query(get(x)))
-	require.False(t, ok, "another attempt's yes resolves nothing")
+	a.resolve(request, b.expect(wire.VerdictRetry, request))
+	require.Zero(t, a.read(get(x)).Number, "another attempt's yes resolves nothing")
 
 	request = a.request(add(a.NameIn(a.Context.Arc, 1), 1), add(y, 1))
 	a.expect(wire.VerdictYes, request)
@@ -142,4 +144,11 @@ func TestNoSplitLeavesAnIntentWithoutItsRequest(t *testing.T) {
 	require.Nil(t, lower.Split())
 	lower.resolve(request, b.expect(wire.VerdictYes, request))
 	require.NotNil(t, lower.Split())
+}
+
+func TestEscrowKeepsTheBoundsOfANewAdd(t *testing.T) {
+	a, _, x, y := twoArcs(t)
+	a.do(add(x, 100))
+	a.expect(wire.VerdictYes, a.request(add(x, -60), add(y, 60)))
+	a.expect(wire.VerdictWait, a.request(take(x, 50)))
 }

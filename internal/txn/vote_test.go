@@ -150,7 +150,7 @@ func TestAResendFromAFastClockCannotApplyLater(t *testing.T) {
 	corrected.Attempt, corrected.Deadline = 1, first.Deadline
 	a.expect(wire.VerdictDuplicate, corrected)
 
-	a.Time = early.Born
+	a.Pass(48 * time.Hour)
 	a.expect(wire.VerdictDuplicate, early)
 }
 

@@ -1,0 +1,111 @@
+package planted
+
+import "testing"
+
+func TestTransactionsNeedEveryRule(t *testing.T) {
+	expectCaught(t, "txn", []removal{
+		// Votes are final.
+		{"a no raises the floor", "txn/memo.go", "m.Floor, m.Expires = deadline, max(m.Expires, deadline)", skipped, "TestARefusedAttemptNeverGetsAYes"},
+		{"the floor bars an attempt", "txn/vote.go", "deadline <= p.floor()", alwaysFalse, "TestARefusedAttemptNeverGetsAYes"},
+		{"an abort leaves a floor", "txn/memo.go", "m.Memo = wire.Memo{Floor: floor, Expires: floor}", skipped, "TestAnAbortedAttemptNeverGetsAYesAgain"},
+		{"a yes is repeated", "txn/memo.go", "m.Verdict.Yes() && m.Body == p.body", alwaysFalse, "TestAYesStaysAYesPastItsDeadline"},
+		{"a pending yes never lapses", "txn/memo.go", "m.Verdict != wire.VerdictYes", alwaysTrue, "TestAYesStaysAYesPastItsDeadline"},
+		{"a shared yes never lapses", "txn/memo.go", "len(m.Others) == 0", alwaysTrue, "TestAYesIsKeptUntilEveryArcHasResolvedIt"},
+		{"forgetting needs the others' horizons", "txn/sweep.go", "horizonAt(evidence, p) < m.Deadline", alwaysFalse, "TestAYesIsKeptUntilEveryArcHasResolvedIt"},
+		{"a horizon stops at an intent", "txn/intent.go", "horizon = min(horizon, wire.Time(binary.BigEndian.Uint64(key[prefixBytes:]))-1)", skipped, "TestAYesIsKeptUntilEveryArcHasResolvedIt"},
+
+		// A request applies once.
+		{"one yes for a request", "txn/vote.go", "worst = max(worst, obstacleOf(&wire.Lock{Body: m.Body, Born: m.Born}, &p.cells[0].want))", skipped, "TestOnlyOneAttemptAtARequestHoldsAYes"},
+		{"an outcome is repeated", "txn/vote.go", "p.repeatOutcome()", alwaysFalse, "TestTwoSealingsOfOneRequestApplyOnce"},
+		{"an id is for one request", "txn/vote.go", "!p.sameRequest(m)", alwaysFalse, "TestOtherValuesUnderOneIDAreAnotherRequest"},
+		{"a memo outlasts a resend's lead", "txn/memo.go", "expires = max(expires.Add(MaxLead), p.txn.Deadline.Add(Memory))", skipped, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
+		{"a memo outlasts an early attempt", "txn/memo.go", "expires = max(expires, p.txn.Born.Add(Memory+MaxLife))", skipped, "TestAResendFromAFastClockCannotApplyLater"},
+		{"no far deadline", "txn/vote.go", "p.txn.Deadline > p.Time.Add(MaxLife)", alwaysFalse, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
+		{"a reader has no id", "txn/part.go", "p.asRead()", skipped, "TestAReadOnlyDeviceCannotTakeTheRequestIDOfAWrite"},
+		{"only a signed attempt bars an id", "txn/vote.go", "heard.signed || p.oldRules()", alwaysTrue, "TestAnUnsignedStepCannotBarARequestID"},
+
+		// All of a transaction applies, or none.
+		{"evidence is about its attempt", "txn/entry.go", "result.Ticket.Body != *body", alwaysFalse, "TestEvidenceCountsOnlyForItsOwnAttempt"},
+		{"a yes covers its own arc", "txn/entry.go", "!slices.Contains(covered[:len(others)], false)", alwaysTrue, "TestAYesCoversOnlyItsOwnArc"},
+		{"a resolution is for its own intent", "txn/vote.go", "m.Body != p.body", alwaysFalse, "TestAResolutionAppliesOnceAndOnlyItsOwnIntent"},
+		{"a resolution applies once", "txn/vote.go", "m.Verdict != wire.VerdictYes", alwaysFalse, "TestAResolutionAppliesOnceAndOnlyItsOwnIntent"},
+		{"a no aborts", "txn/vote.go", "heard.yes && !p.reads", alwaysTrue, "TestAnAbortedAttemptNeverGetsAYesAgain"},
+		{"a split keeps an intent's request", "txn/intent.go", "len(all) == len(copied)", alwaysTrue, "TestNoSplitLeavesAnIntentWithoutItsRequest"},
+		{"evidence has a certificate", "txn/admit.go", "return reject(wire.ReasonInvalid, \"the evidence is false: %v\", err)", skipped, "TestAdmitChecksEvidence"},
+		{"evidence is what was signed", "txn/admit.go", "merkle.Proves(commit.Results, commit.ResultCount, p.Result.BareHash(), p.Index, p.Path)", alwaysTrue, "TestAdmitChecksEvidence"},
+		{"a cohort speaks for its own arc", "txn/admit.go", "p.Result.Arc != cohort.Arc", alwaysFalse, "TestAdmitChecksEvidence"},
+
+		// Transactions are isolated.
+		{"locks conflict", "txn/lock.go", "conflicts(c.want.Mode, held.Mode)", alwaysFalse, "TestLocksExcludeEachOther"},
+		{"appends conflict", "txn/lock.go", "a == wire.ModeAppend", alwaysFalse, "TestLocksExcludeEachOther"},
+		{"an absent key may be pending", "txn/lock.go", "c.checksExists && c.head.Kind == wire.KindAbsent", alwaysFalse, "TestLocksExcludeEachOther"},
+		{"an absent key keeps its lock", "txn/part.go", "len(c.head.Locks) > 0", alwaysFalse, "TestAnAbsentKeyIsLockedToo"},
+		{"escrow keeps the new bounds", "txn/lock.go", "low < c.want.Low || high > c.want.High", alwaysFalse, "TestEscrowKeepsTheBoundsOfANewAdd"},
+		{"escrow keeps the pending bounds", "txn/lock.go", "low-min(held.Delta, 0) < held.Low", alwaysFalse, "TestEscrowSaysYesOnTheWorstOutcomeAndNoOnTheBest"},
+		{"escrow shows no balance", "txn/part.go", "result.Version, result.Number = 0, 0", skipped, "TestEscrowSaysYesOnTheWorstOutcomeAndNoOnTheBest"},
+		{"a version never goes back", "txn/vote.go", "c.head.Version = max(c.head.Version, before[i])", skipped, "TestAGetSeesPastDecidedIntents"},
+		{"a get waits for an intent", "txn/query.go", "changing(&c.head)", alwaysFalse, "TestTheLastArcHoldsNoIntent"},
+		{"a listing waits for an intent", "txn/query.go", "ok = !changing(&head)", skipped, "TestNoListingPassesAnIntent"},
+		{"an arc answers for its own keys", "txn/query.go", "!arc.Contains(at)", alwaysFalse, "TestAnArcAnswersOnlyForItsOwnKeys"},
+		{"a listing foresees nothing", "txn/view.go", "slices.ContainsFunc(q.Ops, isListing)", alwaysFalse, "TestAListingDoesNotRestOnAnEarlierGet"},
+		{"a read gets one yes", "txn/vote.go", "if p.result.Shared {\n\t\t\tp.closeMemos()\n\t\t}", skipped, "TestAReadAcrossArcsGetsOneYesFromEach"},
+		{"a read within an arc is no vote", "txn/entry.go", "!isVote(result, t, here, others)", alwaysFalse, "TestAReadWithinAnArcIsNoVoteOnceThatSplits"},
+
+		// Time may go back.
+		{"a leap is not settled at once", "txn/settle.go", "now > u.Settled.Add(smallStep)", alwaysFalse, "TestALeapInTimeForgetsNoRequest"},
+		{"a no in a leap is stored", "txn/vote.go", "p.Time > deadline && (p.entry.Step == wire.StepVote || p.heard.signed)", alwaysFalse, "TestANoDuringALeapInTimeStaysANo"},
+		{"a late no needs settled time", "txn/settle.go", "u.Settled = max(u.Settled, now)", skipped, "TestTimeNeverGoesBackPastANoThatLeftNoTrace"},
+
+		// Only what a card allows is done, and that is bounded.
+		{"the signature holds", "txn/admit.go", "!g.trust.Holds(g.claims...)", alwaysFalse, "TestAdmitChecksLimitsAndSignatures"},
+		{"the signature covers the transaction", "txn/admit.go", "!slices.Contains(entry.Signed.Bodies, bodies[i])", alwaysFalse, "TestAdmitChecksLimitsAndSignatures"},
+		{"the card is checked", "txn/admit.go", "return reject(wire.ReasonDenied, \"%v\", err)", skipped, "TestAdmitKeepsADeviceToItsCard"},
+		{"the card is the app's", "txn/validate.go", "grant.Card.App != t.App", alwaysFalse, "TestAdmitChecksLimitsAndSignatures"},
+		{"a reader does not write", "txn/validate.go", "device.ReadOnly", alwaysFalse, "TestAdmitKeepsADeviceToItsCard"},
+		{"a device keeps to its groups", "txn/validate.go", "!slices.Contains(device.Groups, name.Group)", alwaysFalse, "TestAdmitKeepsADeviceToItsCard"},
+		{"a block's work is bounded", "txn/block.go", "b.proposed && b.overworked()", alwaysFalse, "TestVotersRefuseABlockThatGoesOnTooLong"},
+		{"a step's work is bounded", "txn/meter.go", "b.layer.work-start <= blockWork", alwaysTrue, "TestOneStepDoesBoundedWork"},
+		{"a block's signatures are bounded", "txn/admit.go", "countTxns(entries) > blockTxns", alwaysFalse, "TestVotersRefuseABlockWithTooManySignatures"},
+		{"intents reserve room", "txn/intent.go", "p.chargeIntent(stored, +1)", skipped, "TestPendingIntentsCannotPassTheQuota"},
+	})
+}
+
+func TestSendersNeedEveryRule(t *testing.T) {
+	expectCaught(t, "commit", []removal{
+		{"a write is not dated far ahead", "commit/clock.go", "t <= c.started.Add(began+txn.MaxLead)", alwaysTrue, "TestAnAttemptFromAFastClockCannotOutliveTheMemoryOfItsResend"},
+		{"a refusal is no vote", "commit/run.go", "r.doubt = true", skipped, "TestACardThatExpiresBeforeALostReceiptHidesNoWrite"},
+		{"an early attempt may still apply", "commit/run.go", "r.doubt = r.doubt || !result.Verdict.No()", skipped, "TestFullIsNotFinalWhileAnEarlyAttemptIsAbroad"},
+		{"an unanswered attempt may still apply", "commit/run.go", "r.doubt = r.doubt || a.sent", skipped, "TestNoIntentIsPlacedWhileAnotherArcIsOut"},
+	})
+}
+
+func TestCouriersNeedEveryRule(t *testing.T) {
+	expectCaught(t, "courier", []removal{
+		{"a receipt is checked", "courier/proof.go", "cohort.CheckReceipt(c.trust, m) != nil", alwaysFalse, "TestForgedProofsAreNeverDelivered"},
+		{"answers are checked", "courier/proof.go", "cohort.CheckAnswers(c.trust, m) != nil", alwaysFalse, "TestForgedProofsAreNeverDelivered"},
+		{"the cohort holds the position", "courier/proof.go", "!cohort.Arc.Contains(at)", alwaysFalse, "TestAnotherArcsCohortProvesNothing"},
+		{"no later cohort is known", "courier/proof.go", "newest.Outranks(cohort.Cohort)", alwaysFalse, "TestForgedProofsAreNeverDelivered"},
+		{"a receipt's results were signed", "lineage/quorum.go", "merkle.Proves(commit.Results, commit.ResultCount, p.Result.Hash(), p.Index, p.Path)", alwaysTrue, "TestForgedProofsAreNeverDelivered"},
+		{"the answers were signed", "lineage/quorum.go", "merkle.Proves(vote.Answers, vote.Count, p.Answer.Hash(), p.Index, p.Path)", alwaysTrue, "TestForgedProofsAreNeverDelivered"},
+		{"a refusal needs more than f", "courier/refusal.go", "by.count() < r.witnesses()", alwaysFalse, "TestARefusalNeedsMoreThanFVoters"},
+	})
+}
+
+func TestLineagesNeedEveryRule(t *testing.T) {
+	expectCaught(t, "lineage", []removal{
+		{"enough voters signed", "lineage/quorum.go", "count < need", alwaysFalse, "TestRepeatedOrMisattributedSignaturesAreRefused"},
+		{"the signatures are true", "lineage/quorum.go", "!t.Verify(claims...)", alwaysFalse, "TestRepeatedOrMisattributedSignaturesAreRefused"},
+		{"the proof names its cohort", "lineage/quorum.go", "named != c.ID", alwaysFalse, "TestVotersSignForOneCohortAtATime"},
+		{"a peer has one seat", "lineage/cohort.go", "seen[member.ID] = true", skipped, "TestRepeatedOrMisattributedSignaturesAreRefused"},
+		{"a path begins at an anchor", "lineage/directory.go", "!anchored(d.trust, id, links[i].Cohort.Arc.Start)", alwaysFalse, "TestInventedCohortsAreRefused"},
+		{"each link is signed", "lineage/directory.go", "if err := cohort.CheckCert(t, &link.End); err != nil {\n\t\t\treturn err\n\t\t}", skipped, "TestALinkNeedsItsCertificate"},
+		{"each link is vouched for", "lineage/directory.go", "!vouches(&links[i-1], link, goal.Epoch+stretchEpochs)", alwaysFalse, "TestInventedCohortsAreRefused"},
+		{"the last link names the cohort", "lineage/directory.go", "!slices.Contains(links[len(links)-1].End.Vote.Commit.Next, goal.ID)", alwaysFalse, "TestInventedCohortsAreRefused"},
+		{"more than f vouch", "lineage/path.go", "shared > old.Faults()", alwaysTrue, "TestInventedCohortsAreRefused"},
+		{"no skip over a split or a recovery", "lineage/path.go", "a.Arc == b.Arc && a.Generation == b.Generation", alwaysTrue, "TestInventedCohortsAreRefused"},
+		{"no skip over a young stretch", "lineage/path.go", "link.Cohort.Epoch+draftEpochs < epoch", alwaysTrue, "TestInventedCohortsAreRefused"},
+		{"a retired cohort is not learnt", "lineage/directory.go", "Retired(d.trust, goal)", alwaysFalse, "TestACheckpointRetiresEarlierCohorts"},
+		{"a retired cohort is not kept", "lineage/directory.go", "Retired(d.trust, proved.Cohort)", alwaysFalse, "TestACheckpointRetiresEarlierCohorts"},
+		{"a directory never moves back", "lineage/directory.go", "old.Outranks(proved.Cohort)", alwaysFalse, "TestAClientSleepsThroughAThousandHandoffs"},
+	})
+}
