@@ -21,7 +21,7 @@ func (a testArc) asDevice(device wire.Device) {
 	signer := identity.Ed25519.Signer(identity.Seed{9})
 	device.Key = signer.Key()
 	device = identity.AdmitDevice(a.Trust.Ring, a.Signer, device)
-	a.Ring.Signer, a.Grant.Device = signer, &device
+	a.Signer, a.Grant.Device = signer, &device
 }
 
 // fillFrom commits, block by block, all that an honest coordinator picks from one entry.
@@ -62,7 +62,7 @@ func TestOneEntryCannotStoreManyTimesItsSize(t *testing.T) {
 	entry := a.Vote(txns...)
 	requireReason(t, wire.ReasonDenied, a.Admit(entry))
 
-	a.Ring.Signer = app
+	a.Signer = app
 	a.asDevice(wire.Device{ReadOnly: true, Groups: groups[:txn.MaxDeviceGroups]})
 	for range 3 {
 		for i := range txns {
