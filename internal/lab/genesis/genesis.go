@@ -12,6 +12,8 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/declared"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -27,11 +29,11 @@ type Ring struct {
 	Root, Admission identity.Signer
 	Founding        *wire.Founding
 	// DeclaredBytes, set before Found, is data that the charter says the ring starts with. Peers
-	// count it against their budgets, and nobody stores or copies it. A split arc loses its part.
+	// count it against their budgets and pay to copy it, but nobody stores it.
 	DeclaredBytes uint64
 	// Age, set before Found, gives the ring a past.
 	Age Age
-	// Present is what founds a peer's disk, before AddPast. It is Founding, unless the ring has a
+	// Present is what founds a peer's disk, before Furnish. It is Founding, unless the ring has a
 	// past: then its charter is one that no peer is told of, which names the present cohorts.
 	Present *wire.Founding
 
@@ -99,6 +101,24 @@ func (r *Ring) anchor(charter wire.Charter, cohorts []wire.Cohort) (wire.SignedC
 		charter.Anchors = append(charter.Anchors, cohort.Anchor())
 	}
 	return r.Sign(charter), nil
+}
+
+// Furnish gives the arcs on a disk that has just been founded their declared data and their lineages.
+func (r *Ring) Furnish(disk kv.Disk) {
+	var keys [][]byte
+	disk.Scan(kv.Prefixed([]byte("nh")), func(key, _ []byte) bool {
+		keys = append(keys, slices.Clone(key))
+		return true
+	})
+	for _, key := range keys {
+		var holding wire.Holding
+		kv.MustParse(disk.Get(key), &holding)
+		declared.Account{Disk: disk, RingBytes: r.DeclaredBytes}.Arrived(holding.Arc.Arc, r.DeclaredBytes)
+		if r.links != nil {
+			holding.Lineage.Links = r.links[holding.Arc.Start>>(64-holding.Arc.Depth)]
+			disk.Write([]kv.Change{{Key: key, Value: wire.Append(nil, &holding)}})
+		}
+	}
 }
 
 // Sign endorses a charter or a checkpoint.

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -122,20 +121,4 @@ func (r *Ring) age(charter wire.Charter, present []wire.Cohort) (wire.SignedChar
 		})
 	}
 	return signed, group.Wait()
-}
-
-// AddPast gives the arcs on a disk that has just been founded their lineages.
-func (r *Ring) AddPast(disk kv.Disk) {
-	if r.links == nil {
-		return
-	}
-	var changes []kv.Change
-	disk.Scan(kv.Prefixed([]byte("nh")), func(key, value []byte) bool {
-		var holding wire.Holding
-		kv.MustParse(value, &holding)
-		holding.Lineage.Links = r.links[holding.Arc.Start>>(64-holding.Arc.Depth)]
-		changes = append(changes, kv.Change{Key: slices.Clone(key), Value: wire.Append(nil, &holding)})
-		return true
-	})
-	disk.Write(changes)
 }

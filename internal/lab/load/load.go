@@ -226,11 +226,12 @@ func (l *Load) note(op *record.Op, reply client.Reply, err error) {
 	}
 }
 
-// verify records an op with the verdict on its receipt. It checks the whole charter each time, so
-// it takes fewer receipts as the charter grows.
+// verify records an op with the verdict on its receipt. It checks the whole charter and lineage each
+// time, so it takes fewer receipts as they grow.
 func (l *Load) verify(op record.Op, receipt *client.Receipt) {
 	const arcsPerStride = 128
-	if stride := 1 + len(l.File.Charters[0].Charter.Anchors)/arcsPerStride; l.random.IntN(stride) > 0 {
+	stride := 1 + len(l.File.Charters[0].Charter.Anchors)/arcsPerStride + int(l.Plan.Age.Checkpoint.Hours()/24)
+	if l.random.IntN(stride) > 0 {
 		op.Proof = record.SkippedReceipt
 		l.Recorder.Op(&op, true)
 		return

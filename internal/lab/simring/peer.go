@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/declared"
 	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/node"
@@ -110,8 +111,8 @@ func (p *Peer) Restart() {
 			p.Node = node.New(node.Config{
 				Host: h, Disk: disk, Trust: p.Trust, Signer: p.Signer, Card: p.Card,
 				Addr: p.Addr().Dial, Join: p.join, Capacity: p.config.Capacity, Damping: p.ring.damping,
-				Metered: p.config.Metered,
-				Log:     slog.New(stamped{p.ring.log, p.Host}),
+				Metered: p.config.Metered, Declared: declared.Account{Disk: disk, RingBytes: p.ring.Genesis.DeclaredBytes},
+				Log: slog.New(stamped{p.ring.log, p.Host}),
 			})
 			return p.Node
 		}

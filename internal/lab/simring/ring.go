@@ -93,7 +93,7 @@ func New(config Config) (*Ring, error) {
 		if err := node.Found(p.Disk(), p.ID(), r.Genesis.Present); err != nil {
 			return nil, err
 		}
-		r.Genesis.AddPast(p.Disk())
+		r.Genesis.Furnish(p.Disk())
 		p.Restart()
 	}
 	return r, nil

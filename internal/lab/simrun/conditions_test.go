@@ -65,3 +65,28 @@ func TestDevicesOfAnOldRingPayWithHistoriesOnBothSidesOfACut(t *testing.T) {
 		require.Equal(t, 4, size)
 	}
 }
+
+// Four founders on 10 Mbit/s uplinks need at least 16 s to send a newcomer their 80 MB.
+const wiped = `{
+	"peers": 4, "warmup": "4s", "duration": "150s", "declared_per_peer": "20MB", "ring": {"voters": 5, "standbys": 0},
+	"link": {"rtt": "80ms", "up_mbit": 10},
+	"faults": [{"at": "0s", "kind": "join", "count": 1, "class": "new"},
+	           {"at": "60s", "kind": "kill", "count": 1, "class": "new", "for": "1s"},
+	           {"at": "80s", "kind": "kill", "count": 1, "class": "new", "for": "1s", "disk": "empty"}],
+	"classes": [{"name": "old", "share": 1}, {"name": "new"}]}`
+
+func TestDeclaredDataIsCopiedOverTheLinksAndAgainOnceLost(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(wiped), scenario.Overrides{})
+	require.NoError(t, err)
+	_, result := simulate(t, s, 1)
+	copied, received := make([]float64, 3), 0.0
+	for _, sample := range result.Samples {
+		if sample.Peer == 4 {
+			copied[sample.Run-1], received = float64(sample.HandoffBytesIn), float64(sample.ReceivedBytes)
+			require.True(t, sample.At >= 16*time.Second || sample.HandoffBytesIn < 80e6)
+		}
+	}
+	require.InDeltaSlice(t, []float64{80e6, 0, 80e6}, copied, 8e6)
+	require.Greater(t, received, 1.035*160e6)
+}

@@ -90,14 +90,15 @@ func (r *Rack) makeHomes() error {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			return r.makeHome(peer.Home(m.home), &r.Plan.Members[m.index])
+			return r.makeHome(peer.Home(m.home), m.index)
 		})
 	}
 	return group.Wait()
 }
 
 // makeHome first clears what a start that died here may have left, from which no peer has run.
-func (r *Rack) makeHome(home peer.Home, member *plan.Peer) error {
+func (r *Rack) makeHome(home peer.Home, index int) error {
+	member := &r.Plan.Members[index]
 	if err := errors.Join(os.RemoveAll(string(home)), home.Create(member.Seed, peer.Settings{})); err != nil {
 		return err
 	}
@@ -107,15 +108,15 @@ func (r *Rack) makeHome(home peer.Home, member *plan.Peer) error {
 	if !member.Founder {
 		return home.Accept(admission)
 	}
-	if err := home.Found(r.genesis.Present, faultfs.New(0)); err != nil || r.genesis.Present == r.genesis.Founding {
+	if err := home.Found(r.genesis.Present, faultfs.New(0)); err != nil {
 		return err
 	}
-	// A ring with a past trusts an older charter than the one that founded its disks.
-	admission.Peers = peer.Hints(r.genesis.Founding.Founders)
 	disk, err := store.Open(store.Config{Dir: filepath.Join(string(home), "data"), FS: faultfs.New(0)})
 	if err != nil {
 		return err
 	}
-	r.genesis.AddPast(disk)
+	r.genesis.Furnish(disk)
+	// A ring with a past trusts an older charter than the one that founded its disks.
+	admission.Addr, admission.Peers = r.addrOf(index, 0), peer.Hints(r.genesis.Founding.Founders)
 	return errors.Join(disk.Close(), home.Accept(admission))
 }

@@ -214,7 +214,7 @@ func (m *member) start() {
 	c, err := spawn(r.Program, filepath.Join(r.Logs, peer.Name+".log"), &subject.Config{
 		Home: m.home, Node: m.index, Addr: r.addrOf(m.index, m.moves), Join: m.introductions(), Network: r.world,
 		Zero: r.zero, SampleEvery: r.Plan.Record.StatusEvery.Duration, SyncTakes: peer.Class.Sync.Duration, SlowDisk: peer.Class.SlowDisk(),
-		Own: peer.Network, First: m.Order, Liar: r.liar(peer),
+		Own: peer.Network, Metered: *peer.Class.Metered, DeclaredBytes: r.Plan.DeclaredBytes(), First: m.Order, Liar: r.liar(peer),
 	})
 	if err != nil {
 		r.recorder.Problem("peer %d could not be started: %v", m.index, err)

@@ -14,12 +14,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/lab/declared"
 	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/probe"
 	"github.com/lanternfield/ringcohort/internal/lab/real/faultfs"
 	"github.com/lanternfield/ringcohort/internal/lab/real/proc"
 	"github.com/lanternfield/ringcohort/internal/lab/real/wan"
+	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/peer"
 )
 
@@ -43,7 +45,10 @@ type Config struct {
 	Own       plan.Network
 	SyncTakes time.Duration
 	SlowDisk  netmodel.SlowDisk
-	First     Order
+	Metered   bool
+	// DeclaredBytes is for the whole ring.
+	DeclaredBytes uint64
+	First         Order
 	// Liar is nil for a peer that never lies.
 	Liar *Liar
 }
@@ -91,6 +96,9 @@ func Main(orders io.Reader, samples io.Writer) error {
 	p, err := peer.Start(peer.Options{
 		Home: s.Home, Listen: s.Addr, Advertise: s.Addr, Join: s.Join, Capacity: s.First.Capacity,
 		Log: s.log, Network: s.network, FS: s.disk, Wrap: wrap,
+		Configure: func(c *node.Config) {
+			c.Metered, c.Declared = s.Metered, declared.Account{Disk: c.Disk, RingBytes: s.DeclaredBytes}
+		},
 	})
 	if err != nil {
 		return err

@@ -21,7 +21,9 @@ type Liar struct {
 // wrapper gives peer.Options.Wrap.
 func (s *subject) wrapper() (func(host.Host, func(host.Host) host.Machine) host.Machine, error) {
 	if s.Liar == nil {
-		return func(h host.Host, build func(host.Host) host.Machine) host.Machine { return build(skewed{h, &s.offset}) }, nil
+		return func(h host.Host, build func(host.Host) host.Machine) host.Machine {
+			return emptying{build(labHost{h, &s.offset})}
+		}, nil
 	}
 	trust, err := identity.NewTrust(identity.Ed25519, s.Liar.Charter)
 	config := liars.Config{
@@ -30,14 +32,33 @@ func (s *subject) wrapper() (func(host.Host, func(host.Host) host.Machine) host.
 		Accomplice: func(id wire.Key) bool { return slices.Contains(s.Liar.Gang, id) },
 	}
 	return func(h host.Host, build func(host.Host) host.Machine) host.Machine {
-		return liars.Wrap(config, skewed{h, &s.offset}, build)
+		return emptying{liars.Wrap(config, labHost{h, &s.offset}, build)}
 	}, err
 }
 
-// skewed is a host whose wall clock is wrong.
-type skewed struct {
+// labHost has a wall clock that is wrong, and sends declared data as real bytes.
+type labHost struct {
 	host.Host
 	offset *atomic.Int64
 }
 
-func (s skewed) Now() time.Time { return s.Host.Now().Add(time.Duration(s.offset.Load())) }
+func (h labHost) Now() time.Time { return h.Host.Now().Add(time.Duration(h.offset.Load())) }
+
+func (h labHost) SendBulk(to host.Addr, m wire.Message) {
+	if piece, ok := m.(*wire.CopyPiece); ok && piece.Filler > 0 {
+		filled := *piece
+		filled.Data, m = make([]byte, piece.Filler), &filled
+	}
+	h.Host.SendBulk(to, m)
+}
+
+// emptying takes those bytes out again, so that a copy counts them once.
+type emptying struct{ host.Machine }
+
+func (e emptying) Receive(from host.Sender, m wire.Message) {
+	if piece, ok := m.(*wire.CopyPiece); ok && piece.Filler > 0 {
+		emptied := *piece
+		emptied.Data, m = nil, &emptied
+	}
+	e.Machine.Receive(from, m)
+}
