@@ -126,6 +126,29 @@ func TestAnInterruptedRecoveryCanBeFinishedOnceTheArcServesAgain(test *testing.T
 	require.Eventually(t, func() bool { return !halted() }, time.Minute, 50*time.Millisecond)
 }
 
+func TestVotersThatAllLostWritesCanStillBeRecoveredWithLoss(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put k kept --app app.json --timeout 30s")
+	for i, p := range t.Peers {
+		require.NoError(t, t.Stop(i))
+		t.copyDir(filepath.Join("peers", filepath.Base(p.Home), "data"), fmt.Sprint("backup", i))
+	}
+	for i := range t.Peers {
+		require.NoError(t, t.Restart(i))
+	}
+	t.run("put k lost --app app.json --timeout 30s")
+	for i := range t.Peers {
+		require.NoError(t, t.Stop(i))
+	}
+	for i, p := range t.Peers {
+		data := filepath.Join(p.Home, "data")
+		require.NoError(t, errors.Join(os.RemoveAll(data), os.Rename(filepath.Join(t.dir, fmt.Sprint("backup", i)), data), t.Restart(i)))
+	}
+	t.refused("recover * --steward steward --timeout 2s", "0 of 4 voters survive")
+	require.Contains(t, t.run("recover * --steward steward --timeout 2s --accept-loss"), "may be lost")
+	require.Equal(t, "kept", strings.TrimSpace(t.run("get k --app app.json --timeout 30s")))
+}
+
 func TestANewStewardsCardWorksAtAPeerThatMissedTheCheckpoint(test *testing.T) {
 	test.Parallel()
 	ring := peertest.Start(test, peertest.Config{Voters: 5, Depth: new(uint8(0))})

@@ -134,6 +134,8 @@ func TestOwnersFoundAndGovernARingWithPublicFilesAlone(test *testing.T) {
 	t.run("admit p2 p3 --steward cy")
 	require.Contains(t, t.run("init p0 p1 p2 p3 --steward ada"), "1 more must sign")
 	t.refused("found --home p0 --charter charter.json", "2 must sign")
+	t.refused("init p0 p1 p2 p3 --steward ada", "finish it with `ringcohort sign`")
+	require.Contains(t, t.run("sign charter.json --show --steward bo"), "4 founders")
 	for _, name := range []string{"bo", "ada", "cy"} {
 		require.Contains(t, t.run("sign charter.json --steward %s", name), "complete")
 	}

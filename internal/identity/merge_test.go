@@ -69,7 +69,7 @@ func TestNoLaterCheckpointBringsBackARetiredSteward(t *testing.T) {
 }
 
 func TestStewardsWhoHaveLeftOfficeAddNoLateCheckpoint(t *testing.T) {
-	handover := charter(5, func(c *wire.Charter) { c.Council = council(1, 4) }, 1, 2)
+	handover := charter(5, func(c *wire.Charter) { c.Council, c.Revoked = council(1, 4), []wire.Key{signer(1).Key()} }, 1, 2)
 	require.False(t, adopting(t, handover, charter(1, revoking(wire.Key{1}), 1, 2)).Revoked(wire.Key{1}))
 
 	// Nor does a late change of council void what has been signed since.

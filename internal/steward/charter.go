@@ -15,6 +15,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// firstRules are those of the first release's charters.
+const firstRules = 3
+
 // DraftCharter makes an unsigned charter whose arcs have the given depth.
 func (s *Steward) DraftCharter(settings wire.Settings, depth uint8, founders []wire.Founder) (*wire.Founding, error) {
 	if s.trust != nil {
@@ -46,7 +49,8 @@ func (s *Steward) DraftCharter(settings wire.Settings, depth uint8, founders []w
 }
 
 // CheckFounding checks that a founding's cohorts are the charter's, and that they are the ones
-// that its founders' positions lead to. It does not look at the stewards' signatures.
+// that its founders' positions lead to. An earlier release may have chosen differently, so for a
+// charter of its rules that last is left to the stewards who completed it.
 func CheckFounding(founding *wire.Founding) error {
 	charter := &founding.Charter.Charter
 	if len(charter.Anchors) == 0 || len(charter.Anchors) != len(founding.Cohorts) || len(charter.Anchors) != 1<<charter.Anchors[0].Arc.Depth {
@@ -56,8 +60,16 @@ func CheckFounding(founding *wire.Founding) error {
 	if err != nil {
 		return err
 	}
+	_, err = identity.NewTrust(identity.Ed25519, founding.Charter)
+	complete := err == nil
 	for i, anchor := range charter.Anchors {
-		if founding.Cohorts[i].Hash() != anchor.Cohort || rightful[i].Hash() != anchor.Cohort {
+		cohort := &founding.Cohorts[i]
+		earlier := cohort.Rules >= firstRules && cohort.Rules < lineage.Rules
+		if earlier {
+			rightful[i].Rules = cohort.Rules
+		}
+		vouched := earlier && complete
+		if cohort.Hash() != anchor.Cohort || rightful[i].Hash() != anchor.Cohort && !vouched {
 			return fmt.Errorf("the cohort of arc %s is not the one that the charter and its founders give", anchor.Arc)
 		}
 	}

@@ -49,9 +49,10 @@ func (s *Steward) Unfinished(path string) (Changes, error) {
 	}
 	changes := changesTo(earlier, &draft.Checkpoint.Charter)
 	now := s.trust.Charter()
-	changes.Revoke = slices.DeleteFunc(changes.Revoke, func(key wire.Key) bool { return s.trust.Revoked(key) && !hasClause(now, wire.ClauseKeep, key) })
+	void := func(key wire.Key) bool { return s.trust.Revoked(key) && !hasClause(now, wire.ClauseKeep, key) }
+	changes.Revoke = slices.DeleteFunc(changes.Revoke, void)
 	changes.End = slices.DeleteFunc(changes.End, s.trust.Revoked)
-	changes.Dismiss = slices.DeleteFunc(changes.Dismiss, func(key wire.Key) bool { return s.trust.Revoked(key) || hasClause(now, wire.ClauseDismiss, key) })
+	changes.Dismiss = slices.DeleteFunc(changes.Dismiss, func(key wire.Key) bool { return void(key) || hasClause(now, wire.ClauseDismiss, key) })
 	if identity.RingID(&earlier.Charter().Council) != identity.RingID(&now.Council) {
 		changes.Council = nil
 	}

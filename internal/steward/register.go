@@ -103,6 +103,9 @@ func (d *Draft) Kept(issuer wire.Key) (cards []wire.Card, unnamed int) {
 			delete(ids, id)
 		}
 	}
+	slices.SortFunc(cards, func(a, b wire.Card) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), slices.Compare(a.Key[:], b.Key[:]))
+	})
 	return cards, len(ids)
 }
 

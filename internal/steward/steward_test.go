@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +39,9 @@ func TestACharterWithAPickedCohortIsRefused(t *testing.T) {
 	founding.Cohorts[0].Voters = founding.Cohorts[0].Voters[:1]
 	founding.Charter.Charter.Anchors[0].Cohort = founding.Cohorts[0].Hash()
 	require.ErrorContains(t, CheckFounding(founding), "is not the one")
+	founding.Cohorts[0].Rules = firstRules
+	founding.Charter.Charter.Anchors[0].Cohort = founding.Cohorts[0].Hash()
+	require.ErrorContains(t, CheckFounding(founding), "is not the one", "nor does naming old rules help a drafter")
 }
 
 func TestAStewardSignsNoDraftWithSomethingSlippedIn(t *testing.T) {
@@ -59,6 +63,9 @@ func TestAStewardSignsNoDraftWithSomethingSlippedIn(t *testing.T) {
 		"settings":        draft(func(c *wire.Charter) { c.Settings.Voters = 1 }),
 		"leaves out":      draft(func(c *wire.Charter) { c.Revoked = nil }),
 		"far beyond":      draft(func(c *wire.Charter) { c.Serial = 1 << 63 }),
+		"in the future":   draft(func(c *wire.Charter) { c.Issued = c.Issued.Add(24 * time.Hour) }),
+		"would not draft": draft(func(c *wire.Charter) { c.Clauses = []wire.Clause{{Kind: "other"}} }),
+		"root key":        draft(func(c *wire.Charter) { c.Revoked = []wire.Key{{1}, s.public.Root} }),
 		"no steward able": draft(func(c *wire.Charter) { c.Revoked = []wire.Key{{1}, s.public.Admission} }),
 	} {
 		_, err := s.SignCheckpoint(bad)
