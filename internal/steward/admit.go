@@ -100,7 +100,13 @@ func (s *Steward) Admit(request *Request, quotaBytes uint64) (*peer.Admission, e
 			return nil, fmt.Errorf("it asks for a new key to the existing app %s, which could overwrite or delete all its data: "+
 				"check with that app's owner that the key is %s, and then pass --replace-key", request.AppID, request.App)
 		}
-		card = wire.Card{Role: wire.RoleApp, Key: *request.App, App: request.AppID, QuotaBytes: quotaBytes, WholeRing: quotaBytes > 0}
+		earlier, err := s.earlierCards(request)
+		if err != nil {
+			return nil, err
+		}
+		// A quota that is carried over from a card of the first release still applies to each arc.
+		perArc := slices.ContainsFunc(earlier, func(old wire.Card) bool { return old.QuotaBytes == quotaBytes && !old.WholeRing })
+		card = wire.Card{Role: wire.RoleApp, Key: *request.App, App: request.AppID, QuotaBytes: quotaBytes, WholeRing: quotaBytes > 0 && !perArc}
 	default:
 		return nil, errors.New("it is not a peer's or an app's request; stewards' requests go to `ringcohort council`")
 	}

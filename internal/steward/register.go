@@ -109,21 +109,30 @@ func (d *Draft) Kept(issuer wire.Key) (cards []wire.Card, unnamed int) {
 	return cards, len(ids)
 }
 
-// EarlierQuota is the quota that a request's app has had, so that a new card need not lift it. Of
-// the register's word and the owner's it takes the stricter, since either may be out of date.
-func (s *Steward) EarlierQuota(request *Request) (quotaBytes uint64, err error) {
-	if request.App == nil || s.trust == nil {
-		return 0, nil
-	}
+// earlierCards has an app's newest card in the register, and the one that its request shows.
+func (s *Steward) earlierCards(request *Request) ([]wire.Card, error) {
 	cards, err := s.register()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	cards = slices.DeleteFunc(cards, func(card wire.Card) bool { return card.App != request.AppID })
 	slices.SortStableFunc(cards, func(a, b wire.Card) int { return cmp.Compare(a.Serial, b.Serial) })
 	cards = cards[max(len(cards)-1, 0):]
 	if old := request.Replaces; old != nil && old.App == request.AppID && s.isGenuine(old) {
 		cards = append(cards, *old)
+	}
+	return cards, nil
+}
+
+// EarlierQuota is the quota that a request's app has had, so that a new card need not lift it. Of
+// the register's word and the owner's it takes the stricter, since either may be out of date.
+func (s *Steward) EarlierQuota(request *Request) (quotaBytes uint64, err error) {
+	if request.App == nil || s.trust == nil {
+		return 0, nil
+	}
+	cards, err := s.earlierCards(request)
+	if err != nil {
+		return 0, err
 	}
 	if len(cards) == 0 && request.OwnerChecked && request.AppID != appIDOf(*request.App) {
 		return 0, errors.New("this steward cannot tell what quota the app has had: give --quota again, or --quota 0 for none")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -73,4 +74,17 @@ func TestAStewardSignsNoDraftWithSomethingSlippedIn(t *testing.T) {
 	}
 	_, err = s.Admit(&Request{Peer: &wire.Key{1}}, 0)
 	require.ErrorContains(t, err, "revoked")
+}
+
+func TestOnlyANewQuotaIsForTheWholeRing(t *testing.T) {
+	s := seededRing(t, 1).Steward
+	key := wire.Key{1}
+	admission, err := s.signer(admissionFile)
+	require.NoError(t, err)
+	old := identity.Admit(s.trust.Ring, admission, wire.Card{Role: wire.RoleApp, Key: key, App: appIDOf(key), QuotaBytes: 5e6})
+	for _, quota := range []uint64{5e6, 6e6} {
+		admitted, err := s.Admit(&Request{App: &key, AppID: old.App, Replaces: &old}, quota)
+		require.NoError(t, err)
+		require.Equal(t, quota != old.QuotaBytes, admitted.Card.WholeRing)
+	}
 }
