@@ -24,13 +24,19 @@ type Directory struct {
 	trust  *identity.Trust
 	byID   *simplelru.LRU[wire.Hash, *Proved]
 	newest map[ring.Arc]*Proved
+	pinned map[wire.Hash]pin
 	// deepest bounds the search for the arc that holds a position.
 	deepest uint8
 }
 
+type pin struct {
+	cohort  *Proved
+	holders int
+}
+
 // NewDirectory remembers up to size cohorts, dropping those least recently used.
 func NewDirectory(trust *identity.Trust, size int) *Directory {
-	d := &Directory{trust: trust, newest: map[ring.Arc]*Proved{}}
+	d := &Directory{trust: trust, newest: map[ring.Arc]*Proved{}, pinned: map[wire.Hash]pin{}}
 	d.byID, _ = simplelru.NewLRU(size, func(_ wire.Hash, gone *Proved) { // fails only for a size below 1
 		if d.newest[gone.Arc.Arc] == gone {
 			delete(d.newest, gone.Arc.Arc)
@@ -41,10 +47,34 @@ func NewDirectory(trust *identity.Trust, size int) *Directory {
 
 // Get finds a verified cohort, past or present, by its hash.
 func (d *Directory) Get(id wire.Hash) *Proved {
-	if proved, ok := d.byID.Get(id); ok && !Retired(d.trust, proved.Cohort) {
-		return proved
+	proved, ok := d.byID.Get(id)
+	if !ok {
+		proved = d.pinned[id].cohort
 	}
-	return nil
+	if proved == nil || Retired(d.trust, proved.Cohort) {
+		return nil
+	}
+	return proved
+}
+
+// Pin keeps the cohorts that signed an entry's evidence until release is called, once. Otherwise
+// anyone could push them out with other lineages while the entry waits for its block.
+func (d *Directory) Pin(entry *wire.Entry) (release func()) {
+	var ids []wire.Hash
+	for i := range entry.Evidence {
+		if cohort := d.Get(entry.Evidence[i].Cert.Vote.Cohort); cohort != nil {
+			ids, d.pinned[cohort.ID] = append(ids, cohort.ID), pin{cohort, d.pinned[cohort.ID].holders + 1}
+		}
+	}
+	return func() {
+		for _, id := range ids {
+			if p := d.pinned[id]; p.holders > 1 {
+				d.pinned[id] = pin{p.cohort, p.holders - 1}
+			} else {
+				delete(d.pinned, id)
+			}
+		}
+	}
 }
 
 // At is the newest verified cohort that holds a position, or nil.

@@ -256,3 +256,19 @@ func TestVotersSignForOneCohortAtATime(t *testing.T) {
 	record.Epoch++
 	require.Error(t, h.cohort(record).CheckCert(h.trust, new(h.certify(h.now().Cohort))))
 }
+
+func TestAPinnedCohortOutlastsACrowd(t *testing.T) {
+	h := newHistory(t)
+	h.handOff(5)
+	d, first := NewDirectory(h.trust, 2), h.past[0]
+	d.Add(first)
+	entry := &wire.Entry{Evidence: []wire.Receipt{{Cert: h.certify(first.Cohort)}}}
+	for _, release := range []func(){d.Pin(entry), d.Pin(entry)} {
+		for _, other := range h.past[1:] {
+			d.Add(other)
+		}
+		require.Equal(t, first, d.Get(first.ID))
+		release()
+	}
+	require.Nil(t, d.Get(first.ID))
+}
