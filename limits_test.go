@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
 )
@@ -63,4 +64,24 @@ func TestARequestIDIsForOneRequest(t *testing.T) {
 	list, err := db.Get(t.Context(), "list")
 	require.NoError(t, err)
 	require.Len(t, list.Items, 1)
+}
+
+func TestAnAppThatFillsTheRingLeavesRoomForAnother(t *testing.T) {
+	t.Parallel()
+	const capacity = 20e6
+	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0)), Tune: func(_ int, options *peer.Options) { options.Capacity = capacity }})
+	greedy, modest, value := inviteApp(t, ring, 0), inviteApp(t, ring, 0), bytes.Repeat([]byte{7}, 100_000)
+	fill := func(db *ringcohort.Client, value []byte, most int) (saved int) {
+		for ; saved < most; saved++ {
+			_, err := db.Put(t.Context(), rand.Text(), value)
+			if errors.Is(err, ringcohort.ErrFull) {
+				break
+			}
+			require.NoError(t, err)
+		}
+		return saved
+	}
+	fill(greedy, value, capacity/100_000)
+	require.Eventually(t, func() bool { return fill(greedy, value, 1) == 0 }, time.Minute, time.Second)
+	require.Equal(t, 50, fill(modest, value[:2000], 50))
 }
