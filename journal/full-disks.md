@@ -14,11 +14,12 @@ below the working room, which is the normal state of a full peer, so it was gone
 
 Snapshots for copies pin old values, and no compaction frees those. If the store cannot get three quarters of its room back, the peer drops them, and its spare copies.
 
-**The ballast is now the working room**, not a second one beside it, which halves what a peer keeps from the ring. It is in pieces of 2 MiB. A write that meets ENOSPC gives up
-one and tries again, and each deleted file is taken back at once, so a program that takes all free space gets the room a piece at a time. Pebble's own `OnDiskFull` retries only once.
+**The ballast is now the working room**, not a second one beside it, which halves what a peer keeps from the ring. A write that meets ENOSPC shortens it by 64 KiB
+and tries again, and each deleted file's room is taken back at once, so a program that takes all free space gets little of it. Pebble's own `OnDiskFull` retries only once.
 A pool of files that are never deleted would deny such a program everything, at the price of a file system of our own.
 
-**A wrong guess.** Dropping the ballast at each start and making it again was simpler. It hands the whole of it to that program.
+**Wrong guesses.** The first ballast was files of 2 MiB, since Pebble's file system cannot shorten one. Tables are that size too, so the room of most deleted ones was too small to take back,
+and on a busy machine the other program had it all within the test. Dropping the ballast at each start and making it again was simpler. It hands the whole of it to that program.
 
 **Result.** On real 400 MiB file systems, `full` came after 142 values, since recent blocks hold each value a second time. The ring then served two rounds of overwrites, a kill of every
 peer, and reads and deletes beside a program that took any free space every 100 ms, through another kill. It took new keys again once that program's file was gone.

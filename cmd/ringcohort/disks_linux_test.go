@@ -29,11 +29,6 @@ func onSmallDisks(t *trial) {
 		}
 		t.Cleanup(func() { require.NoError(t, syscall.Unmount(p.Home, syscall.MNT_DETACH)) })
 		require.NoError(t, os.CopyFS(p.Home, os.DirFS(p.Home+".was")))
-		ballast, err := filepath.Glob(filepath.Join(p.Home, "data", "ballast*")) // whose room a copy leaves behind
-		require.NoError(t, err)
-		for _, path := range ballast {
-			require.NoError(t, os.Remove(path))
-		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -48,12 +49,13 @@ type trial struct {
 
 func (t *trial) startPeer(i int) {
 	t.peers[i] = t.command("peer --home " + t.ring.Peers[i].Home)
+	t.peers[i].Stderr = new(strings.Builder)
 	require.NoError(t, t.peers[i].Start())
 }
 
 func (t *trial) killPeer(i int) {
 	require.NoError(t, t.peers[i].Process.Kill())
-	require.EqualError(t, t.peers[i].Wait(), "signal: killed", "peer %d ended by itself", i)
+	require.EqualError(t, t.peers[i].Wait(), "signal: killed", "peer %d ended by itself: %v", i, t.peers[i].Stderr)
 }
 
 func (t *trial) now() int64 { return int64(time.Since(t.began)) }

@@ -70,7 +70,7 @@ func (p *Peer) markDamaged() error {
 // The mark stays until the end, so that the next start finishes a move that was cut short.
 func (p *Peer) setAside() error {
 	const unfinished = damagedDir + ".partial"
-	store.DropBallast(p.files, p.inData(""))
+	_ = p.files.Remove(p.inData(store.BallastFile)) // if it is there
 	if err := errors.Join(p.markDamaged(), p.files.MkdirAll(p.inData(unfinished), 0o700)); err != nil {
 		return err
 	}

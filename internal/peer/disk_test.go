@@ -203,6 +203,13 @@ func (f *smallFile) Preallocate(offset, length int64) error {
 	return nil
 }
 
+func (f *smallFile) Truncate(size int64) error {
+	f.disk.mu.Lock()
+	defer f.disk.mu.Unlock()
+	delete(f.disk.allocated, f.path)
+	return os.Truncate(f.path, size)
+}
+
 func (f *smallFile) Write(data []byte) (int, error) {
 	if err := f.Preallocate(f.written, int64(len(data))); err != nil {
 		return 0, err

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"errors"
-	"fmt"
 	"runtime"
 	"sync"
 
@@ -10,94 +8,102 @@ import (
 )
 
 const (
-	ballastPrefix = "ballast"
-	// pieceBytes is how much of the ballast another program can take each time that the store needs some.
-	pieceBytes = 2 << 20
+	// BallastFile, in a store's directory, has nothing in it.
+	BallastFile = "ballast"
+	// shedBytes is how much another program can take each time that the store needs room.
+	shedBytes = 64 << 10
 	// canSetAside says whether the system gives a file room without writing it.
 	canSetAside = runtime.GOOS == "linux" || runtime.GOOS == "android"
 )
 
-// ballast holds the store's working room in empty files, so that other programs cannot take it.
+// Resizable is a file that can hold ballast.
+type Resizable interface {
+	vfs.File
+	Truncate(size int64) error
+}
+
+// ballast holds the store's working room in a file, so that other programs cannot take it. It
+// gives that up a little at a time, and takes back whatever comes free.
 type ballast struct {
 	files vfs.FS
 	dir   string
 
-	mu             sync.Mutex
-	pieces, wanted int
+	mu sync.Mutex
+	// file is nil where no room can be set aside.
+	file         Resizable
+	held, wanted uint64
 }
 
-func (b *ballast) path(piece int) string {
-	return b.files.PathJoin(b.dir, fmt.Sprintf("%s-%d", ballastPrefix, piece))
-}
-
-// find takes over the pieces of an earlier run.
-func (b *ballast) find() {
-	_ = b.files.Remove(b.files.PathJoin(b.dir, ballastPrefix)) // the first release's, in one piece
-	for {
-		if _, err := b.files.Stat(b.path(b.pieces)); err != nil {
-			return
-		}
-		b.pieces++
+// open takes over the file of an earlier run, which a copy may have left hollow.
+func (b *ballast) open() {
+	file, err := b.files.OpenReadWrite(b.files.PathJoin(b.dir, BallastFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return // a new store has no directory yet
 	}
+	resizable, ok := file.(Resizable)
+	info, err := file.Stat()
+	if !ok || !canSetAside || err != nil {
+		_ = file.Close()
+		return
+	}
+	b.file = resizable
+	b.grow(uint64(info.Size()))
 }
 
-// DropBallast gives back all the room that a closed store holds.
-func DropBallast(files vfs.FS, dir string) {
-	b := ballast{files: files, dir: dir}
-	b.find()
-	for b.shed() {
+func (b *ballast) close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.file != nil {
+		_ = b.file.Close()
 	}
+	b.file, b.held = nil, 0
 }
 
 func (b *ballast) bytes() uint64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return uint64(b.pieces) * pieceBytes
+	return b.held
 }
 
-// shed gives one piece back, and reports whether there was any.
+// shed gives some room back, and reports whether there was any.
 func (b *ballast) shed() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.pieces == 0 {
+	if b.held == 0 {
 		return false
 	}
-	b.pieces--
-	_ = b.files.Remove(b.path(b.pieces)) // if this fails, so does the write that needed the room
-	return true
+	b.held -= min(b.held, shedBytes)
+	return b.file.Truncate(int64(b.held)) == nil
 }
 
 func (b *ballast) want(bytes uint64) {
 	b.mu.Lock()
-	b.wanted = int(bytes / pieceBytes)
+	if b.file == nil && b.wanted == 0 {
+		b.open()
+	}
+	b.wanted = max(b.wanted, bytes)
 	b.mu.Unlock()
 	b.fill()
 }
 
-// fill grows the ballast towards what is wanted, and leaves a piece's worth for the home's other files.
+// fill grows the ballast towards what is wanted, and leaves a little for the home's other files.
 func (b *ballast) fill() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for canSetAside && b.pieces < b.wanted {
-		disk, err := b.files.GetDiskUsage(b.dir)
-		if err != nil || disk.AvailBytes < 2*pieceBytes {
-			return
-		}
-		if b.setAside(b.path(b.pieces)) != nil {
-			b.wanted = 0 // a file system that cannot do it does without
-			return
-		}
-		b.pieces++
+	if b.file == nil || b.held >= b.wanted {
+		return
+	}
+	if disk, err := b.files.GetDiskUsage(b.dir); err == nil && disk.AvailBytes > 2*shedBytes {
+		b.grow(min(b.wanted, b.held+disk.AvailBytes-shedBytes))
 	}
 }
 
-func (b *ballast) setAside(path string) error {
-	file, err := b.files.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+// grow does nothing on a file system that cannot set room aside, or if another program was quicker.
+func (b *ballast) grow(to uint64) {
+	if to > b.held && b.file.Preallocate(int64(b.held), int64(to-b.held)) == nil {
+		b.held = to
 	}
-	if err := errors.Join(file.Preallocate(0, pieceBytes), file.Close()); err != nil {
-		return errors.Join(err, b.files.Remove(path))
+	if b.file.Truncate(int64(b.held)) != nil {
+		b.held = 0
 	}
-	return nil
 }

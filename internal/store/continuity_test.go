@@ -31,6 +31,7 @@ func writeNumbered(s *Store, from, to int) {
 func copyOf(t *testing.T, home string) string {
 	dir := t.TempDir()
 	require.NoError(t, os.CopyFS(dir, os.DirFS(home)))
+	require.NoError(t, os.RemoveAll(filepath.Join(dir, "data", BallastFile)))
 	return dir
 }
 

@@ -26,9 +26,10 @@ func (f *filling) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestLargeWritesCountTowardsALookAtTheBallast(t *testing.T) {
-	files := &filling{FS: vfs.NewMem()}
-	files.free.Store(pieceBytes)
-	s := open(t, files)
+	files := &filling{FS: vfs.Default}
+	files.free.Store(shedBytes)
+	s, err := openHome(t.TempDir(), files)
+	require.NoError(t, err)
 	defer s.Close()
 	require.Zero(t, s.ballast.bytes(), "the ballast took a disk's last room")
 

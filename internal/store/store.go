@@ -103,7 +103,7 @@ func Open(config Config) (*Store, error) {
 }
 
 func (s *Store) open() (err error) {
-	s.ballast.find()
+	s.ballast.open()
 	s.mark, err = openSyncMark(s.files, s.config.Dir)
 	if err != nil {
 		return s.cannotOpen(err)
@@ -111,6 +111,7 @@ func (s *Store) open() (err error) {
 	defer func() {
 		if err != nil {
 			_ = s.mark.file.Close()
+			s.ballast.close()
 		}
 	}()
 	if s.mark.format > format {
@@ -280,6 +281,7 @@ func (s *Store) Warnings() []string {
 
 // Close makes every write durable, and ends any snapshots. The store must no longer be in use.
 func (s *Store) Close() error {
+	defer s.ballast.close()
 	s.purger.close()
 	s.absences.close()
 	close(s.wake)

@@ -16,19 +16,40 @@ const (
 
 type ballast struct {
 	vfs.File
+	disk *FS
 	name string
 }
 
-// OpenReadWrite implements vfs.FS. Only a store's ballast is opened so.
+// OpenReadWrite implements vfs.FS. Only a store's ballast and its sync mark are opened so.
 func (d *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := d.FS.OpenReadWrite(name, category, options...)
-	return ballast{f, name}, err
+	return ballast{f, d, name}, err
 }
 
 func (b ballast) Preallocate(offset, length int64) error {
-	_, err := b.WriteAt(fmt.Appendf(nil, ballastNote, max(offset+length, roomOf(b.name))), 0)
-	return err
+	return b.Truncate(max(offset+length, roomOf(b.name)))
 }
+
+func (b ballast) Truncate(size int64) error {
+	growth := size - roomOf(b.name)
+	if !b.disk.take(growth) {
+		return noSpace(b.name)
+	}
+	b.disk.freed.Add(max(-growth, 0))
+	return os.WriteFile(b.name, fmt.Appendf(nil, ballastNote, size), 0o600)
+}
+
+func (b ballast) Stat() (vfs.FileInfo, error) {
+	info, err := b.File.Stat()
+	return resized{info, roomOf(b.name)}, err
+}
+
+type resized struct {
+	vfs.FileInfo
+	size int64
+}
+
+func (r resized) Size() int64 { return r.size }
 
 // roomOf is what removing a file gives back.
 func roomOf(name string) (bytes int64) {
