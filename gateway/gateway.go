@@ -129,7 +129,10 @@ func (e endpoint) run(w http.ResponseWriter, r *http.Request, name string) error
 	if err != nil {
 		return txnjson.Invalid("bad query: %v", err)
 	}
-	for parameter := range query {
+	for parameter, values := range query {
+		if len(values) > 1 {
+			return txnjson.Invalid("the query parameter %q is given twice", parameter)
+		}
 		// Ignoring it could act on the wrong key: "why?not" would be taken for "why".
 		if parameter != "timeout" && !slices.Contains(e.parameters, parameter) {
 			return txnjson.Invalid("unknown query parameter %q; write a ? in a key as %%3F", parameter)

@@ -36,9 +36,11 @@ func serve(t *testing.T, client store) caller {
 func (c caller) open(method, path, body string, headers ...string) *http.Response {
 	r, err := http.NewRequestWithContext(c.t.Context(), method, c.server.URL+path, strings.NewReader(body))
 	require.NoError(c.t, err)
-	r.Header.Set("Authorization", "Bearer secret")
 	for i := 0; i < len(headers); i += 2 {
-		r.Header.Set(headers[i], headers[i+1])
+		r.Header.Add(headers[i], headers[i+1])
+	}
+	if r.Header["Authorization"] == nil {
+		r.Header.Set("Authorization", "Bearer secret")
 	}
 	response, err := c.server.Client().Transport.RoundTrip(r)
 	require.NoError(c.t, err)
@@ -97,7 +99,7 @@ func TestBadRequestsNeverReachTheRing(t *testing.T) {
 	c.expect(400, "GET", "/v1/keys/k?timeout=5", "")
 	c.expect(400, "GET", "/v1/groups/g?limit=0", "")
 	c.expect(400, "PUT", "/v1/keys/k", "", "If-Match", "")
-	c.expect(400, "PUT", "/v1/keys/k", "", "If-Match", `"1", "2"`)
+	c.expect(400, "PUT", "/v1/keys/k", "", "If-Match", `"1" "2"`)
 	c.expect(400, "PUT", "/v1/keys/k", "", "If-None-Match", `"1"`)
 	c.expect(400, "PUT", "/v1/keys/k", "", "Content-Encoding", "gzip")
 	c.expect(400, "POST", "/v1/txn", `{"ops": [{"op": "get"}]}`)
@@ -148,6 +150,7 @@ func TestOnARing(t *testing.T) {
 	client := wholetest.Ring(t)
 	for name, test := range map[string]func(*testing.T, caller){
 		"any key": anyKey, "conditions": conditions, "transactions": transactions, "paging": paging, "watching": watching,
+		"lists of tags": tagLists, "keys that are not text": keysThatAreNotText,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, serve(t, client)) })
 	}

@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
@@ -13,16 +17,19 @@ import (
 func etag(version uint64) string { return fmt.Sprintf(`"%d"`, version) }
 
 func (g *gateway) get(w http.ResponseWriter, r request) error {
+	match, noneMatch, err := r.preconditions()
+	if err != nil {
+		return err
+	}
 	result, err := g.client.Get(r.Context(), r.name)
 	if err != nil {
 		return err
 	}
-	tag := etag(result.Version)
-	w.Header().Set("ETag", tag)
-	if wanted := r.Header.Get("If-Match"); wanted != "" && !matches(wanted, tag) {
+	w.Header().Set("ETag", etag(result.Version))
+	if match.given && !match.any && !slices.Contains(match.strong, result.Version) {
 		return txnjson.Errorf("check_failed", "the key is at version %d", result.Version)
 	}
-	if matches(r.Header.Get("If-None-Match"), tag) {
+	if noneMatch.any || slices.Contains(slices.Concat(noneMatch.strong, noneMatch.weak), result.Version) {
 		w.WriteHeader(http.StatusNotModified)
 		return nil
 	}
@@ -33,14 +40,8 @@ func (g *gateway) get(w http.ResponseWriter, r request) error {
 	return nil
 }
 
-// matches reports whether a header's list of entity tags covers tag.
-func matches(header, tag string) bool { return header == "*" || strings.Contains(header, tag) }
-
 func (g *gateway) put(w http.ResponseWriter, r request) error {
-	if err := r.checkBody(ringcohort.MaxValueBytes, "value"); err != nil {
-		return err
-	}
-	value, err := txnjson.ReadAtMost(r.Body, ringcohort.MaxValueBytes, "value")
+	value, err := r.writeBody(ringcohort.MaxValueBytes, "value")
 	if err != nil {
 		return err
 	}
@@ -48,15 +49,37 @@ func (g *gateway) put(w http.ResponseWriter, r request) error {
 }
 
 func (g *gateway) delete(w http.ResponseWriter, r request) error {
+	body, err := r.writeBody(ringcohort.MaxValueBytes, "body")
+	if err != nil {
+		return err
+	}
+	if len(body) > 0 {
+		return txnjson.Invalid("a DELETE takes no body: put its condition in If-Match, or send a transaction")
+	}
 	return g.write(w, r, ringcohort.Op{Kind: ringcohort.OpDelete, Key: r.name})
 }
 
 func (g *gateway) write(w http.ResponseWriter, r request, op ringcohort.Op) error {
-	checks, err := r.conditions()
+	match, noneMatch, err := r.preconditions()
 	if err != nil {
 		return err
 	}
-	reply, err := g.client.Do(r.Context(), ringcohort.Txn{RequestID: r.requestID(), Checks: checks, Ops: []ringcohort.Op{op}})
+	txn := ringcohort.Txn{RequestID: r.requestID(), Ops: []ringcohort.Op{op}}
+	if noneMatch.given && !noneMatch.any {
+		return txnjson.Invalid("a write takes only If-None-Match: *; use If-Match to name a version")
+	}
+	if noneMatch.any {
+		txn.Checks = append(txn.Checks, ringcohort.Check{Key: r.name, Exists: new(false)})
+	}
+	if match.any {
+		txn.Checks = append(txn.Checks, ringcohort.Check{Key: r.name, Exists: new(true)})
+	}
+	var reply ringcohort.Reply
+	if match.given && !match.any {
+		reply, err = g.doAtAnyOf(r.Context(), txn, match.strong)
+	} else {
+		reply, err = g.client.Do(r.Context(), txn)
+	}
 	if err != nil {
 		return err
 	}
@@ -67,14 +90,39 @@ func (g *gateway) write(w http.ResponseWriter, r request, op ringcohort.Op) erro
 	return nil
 }
 
+// doAtAnyOf runs a write if its key is at one of the versions. It tries them in the order that a
+// key takes them, so none is missed by a change in between. Each try has a request id made from the
+// write's, so a resend meets the one that was applied.
+func (g *gateway) doAtAnyOf(ctx context.Context, write ringcohort.Txn, versions []uint64) (reply ringcohort.Reply, err error) {
+	id := cmp.Or(write.RequestID, rand.Text())
+	err = txnjson.Errorf("check_failed", "If-Match names no version: give a tag exactly as ETag gave it, with no W/")
+	for i, version := range versions {
+		try := write
+		try.Checks = append(slices.Clip(write.Checks), ringcohort.Check{Key: write.Ops[0].Key, Version: &version})
+		try.RequestID = id
+		if i > 0 {
+			try.RequestID = fmt.Sprintf("%s\x00%d", id, version)
+		}
+		reply, err = g.client.Do(ctx, try)
+		if failure, ok := errors.AsType[*ringcohort.Error](err); ok {
+			failure.RequestID = id
+		}
+		if !errors.Is(err, ringcohort.ErrCheckFailed) {
+			break
+		}
+	}
+	return reply, err
+}
+
 func (g *gateway) txn(w http.ResponseWriter, r request) error {
-	if r.Header.Get("If-Match")+r.Header.Get("If-None-Match") != "" {
+	if r.has("If-Match") || r.has("If-None-Match") {
 		return txnjson.Invalid(`a transaction takes its conditions in "checks", not in If-Match or If-None-Match`)
 	}
-	if err := r.checkBody(txnjson.MaxTxnBytes, "transaction's JSON"); err != nil {
+	body, err := r.writeBody(txnjson.MaxTxnBytes, "transaction's JSON")
+	if err != nil {
 		return err
 	}
-	txn, err := txnjson.ReadTxn(r.Body)
+	txn, err := txnjson.ParseTxn(body)
 	if err != nil {
 		return err
 	}
@@ -85,38 +133,4 @@ func (g *gateway) txn(w http.ResponseWriter, r request) error {
 	}
 	answer(w, txnjson.ReplyTo(txn, reply))
 	return nil
-}
-
-// checkBody refuses a body by its headers, before any of it is read.
-func (r request) checkBody(limit int64, what string) error {
-	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-		return txnjson.Invalid("send the %s without a Content-Encoding", what)
-	}
-	return txnjson.CheckSize(r.ContentLength, limit, what)
-}
-
-// requestID drops the quotes that some libraries put round the header's value.
-func (r request) requestID() string { return strings.Trim(r.Header.Get("Idempotency-Key"), `"`) }
-
-// conditions turns a write's headers into checks. One that it cannot honour, even an empty one, is
-// an error: the write must not go ahead without it.
-func (r request) conditions() (checks []ringcohort.Check, err error) {
-	for _, tag := range r.Header.Values("If-None-Match") {
-		if tag != "*" {
-			return nil, txnjson.Invalid("a write takes only If-None-Match: *; use If-Match to name a version")
-		}
-		checks = append(checks, ringcohort.Check{Key: r.name, Exists: new(false)})
-	}
-	for _, tag := range r.Header.Values("If-Match") {
-		if tag == "*" {
-			checks = append(checks, ringcohort.Check{Key: r.name, Exists: new(true)})
-			continue
-		}
-		version, err := strconv.ParseUint(strings.Trim(tag, `"`), 10, 64)
-		if err != nil {
-			return nil, txnjson.Invalid(`If-Match must be * or one version as ETag gave it, such as "7"`)
-		}
-		checks = append(checks, ringcohort.Check{Key: r.name, Version: &version})
-	}
-	return checks, nil
 }

@@ -25,7 +25,9 @@ type session struct {
 	authorised, resp3, quit bool
 	name                    string
 	watched                 map[string]uint64 // versions
-	multi                   *queue
+	// unguarded is set by a WATCH that failed. A pipelining client sends EXEC before it hears of that.
+	unguarded bool
+	multi     *queue
 }
 
 // queue is the commands between MULTI and EXEC.
@@ -171,18 +173,21 @@ func discard(_ context.Context, s *session, _ []string) any {
 	if s.multi == nil {
 		return failure("ERR DISCARD without MULTI")
 	}
-	s.multi, s.watched = nil, nil
+	s.multi, s.watched, s.unguarded = nil, nil, false
 	return ok
 }
 
 func exec(ctx context.Context, s *session, _ []string) any {
-	queued, watched := s.multi, s.watched
+	queued, watched, unguarded := s.multi, s.watched, s.unguarded
 	if queued == nil {
 		return failure("ERR EXEC without MULTI")
 	}
-	s.multi, s.watched = nil, nil
+	s.multi, s.watched, s.unguarded = nil, nil, false
 	if queued.broken {
 		return failure("EXECABORT Transaction discarded because of previous errors.")
+	}
+	if unguarded {
+		return abandoned{}
 	}
 	return s.transact(ctx, queued.calls, watched)
 }
@@ -196,10 +201,12 @@ func watch(ctx context.Context, s *session, keys []string) any {
 		return already
 	})
 	if len(s.watched)+len(keys) > ringcohort.MaxTxnKeys {
+		s.unguarded = true
 		return txnjson.Errorf("too_large", "at most %d keys can be watched", ringcohort.MaxTxnKeys)
 	}
 	d := newDraft(ctx, s.client)
 	if err := d.load(keys); err != nil {
+		s.unguarded = true
 		return err
 	}
 	if s.watched == nil {
@@ -212,6 +219,6 @@ func watch(ctx context.Context, s *session, keys []string) any {
 }
 
 func unwatch(s *session, _ []string) any {
-	s.watched = nil
+	s.watched, s.unguarded = nil, false
 	return ok
 }

@@ -61,14 +61,15 @@ func (b Bytes) Decode() ([]byte, error) {
 }
 
 type check struct {
-	Key     string  `json:"key"`
+	Name
 	Version *Serial `json:"version"`
 	Exists  *bool   `json:"exists"`
 }
 
 type op struct {
-	Op  ringcohort.OpKind `json:"op"`
-	Key string            `json:"key"`
+	Op ringcohort.OpKind `json:"op"`
+	Name
+	Blinded string `json:"blinded"`
 	Bytes
 	Amount *Int    `json:"amount"`
 	Min    *Int    `json:"min"`
@@ -92,26 +93,35 @@ var opFields = map[ringcohort.OpKind]struct{ needs, may []string }{
 
 // ReadTxn reads one transaction.
 func ReadTxn(r io.Reader) (ringcohort.Txn, error) {
+	data, err := ReadAtMost(r, MaxTxnBytes, "transaction's JSON")
+	if err != nil {
+		return ringcohort.Txn{}, err
+	}
+	return ParseTxn(data)
+}
+
+// ParseTxn is ReadTxn for JSON that has been read.
+func ParseTxn(data []byte) (ringcohort.Txn, error) {
 	var txn ringcohort.Txn
 	var body struct {
 		Checks []check `json:"checks"`
 		Ops    []op    `json:"ops"`
 	}
-	data, err := ReadAtMost(r, MaxTxnBytes, "transaction's JSON")
-	if err != nil {
+	if err := Unmarshal(data, &body); err != nil {
 		return txn, err
 	}
-	if err := Unmarshal(data, &body); err != nil {
+	if err := refuseNulls(data); err != nil {
 		return txn, err
 	}
 	if len(body.Checks)+len(body.Ops) == 0 {
 		return txn, Invalid(`the transaction is empty: give "ops", such as {"ops": [{"op": "get", "key": "k"}]}`)
 	}
 	for i, c := range body.Checks {
-		if c.Key == "" || (c.Version == nil) == (c.Exists == nil) {
+		key, err := c.DecodeKey()
+		if err != nil || (c.Version == nil) == (c.Exists == nil) {
 			return txn, Invalid(`checks[%d] needs a "key", and exactly one of "version" and "exists"`, i)
 		}
-		txn.Checks = append(txn.Checks, ringcohort.Check{Key: c.Key, Version: (*uint64)(c.Version), Exists: c.Exists})
+		txn.Checks = append(txn.Checks, ringcohort.Check{Key: key, Version: (*uint64)(c.Version), Exists: c.Exists})
 	}
 	for i, o := range body.Ops {
 		decoded, err := o.decode()
@@ -128,10 +138,13 @@ func (o *op) decode() (decoded ringcohort.Op, err error) {
 		return decoded, err
 	}
 	decoded = ringcohort.Op{
-		Kind: o.Op, Key: o.Key, Amount: int64(orZero(o.Amount)), Min: (*int64)(o.Min), Max: (*int64)(o.Max),
+		Kind: o.Op, Blinded: o.Blinded, Amount: int64(orZero(o.Amount)), Min: (*int64)(o.Min), Max: (*int64)(o.Max),
 		Item: uint64(max(orZero(o.Item), orZero(o.After))), Limit: int(min(orZero(o.Limit), math.MaxInt32)),
 	}
-	if o.Given() {
+	if o.Blinded == "" {
+		decoded.Key, err = o.DecodeKey()
+	}
+	if err == nil && o.Given() {
 		decoded.Value, err = o.Decode()
 	}
 	return decoded, err
@@ -142,8 +155,8 @@ func (o *op) checkFields() error {
 	switch {
 	case !known:
 		return fmt.Errorf(`has "op": %q; use get, put, delete, add, append, remove, replace or trim`, o.Op)
-	case o.Key == "":
-		return errors.New(`needs a "key"`)
+	case o.Blinded != "" && (o.Op != ringcohort.OpDelete || o.Key != "" || o.KeyBase64 != nil):
+		return errors.New(`has "blinded", which only a delete takes, in place of its key`)
 	case o.Limit != nil && *o.Limit < 1:
 		return errors.New(`needs a "limit" of at least 1`)
 	}

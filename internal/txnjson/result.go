@@ -38,7 +38,7 @@ func ContentsOf(r ringcohort.Result) (c Contents) {
 
 // Result is what one op came to.
 type Result struct {
-	Key     string          `json:"key,omitzero"`
+	Name
 	Found   *bool           `json:"found,omitzero"`
 	Kind    ringcohort.Kind `json:"kind,omitzero"`
 	Version *Serial         `json:"version,omitzero"`
@@ -50,7 +50,7 @@ type Result struct {
 
 // Got is the result of a get. The key may be empty.
 func Got(key string, r ringcohort.Result) Result {
-	got := Result{Key: key, Found: &r.Found, Version: new(Serial(r.Version)), More: r.More}
+	got := Result{Name: NameOf(key), Found: &r.Found, Version: new(Serial(r.Version)), More: r.More}
 	if r.Found {
 		got.Kind, got.Contents = r.Kind, ContentsOf(r)
 	}
@@ -62,13 +62,14 @@ func Got(key string, r ringcohort.Result) Result {
 
 // Page is a part of a group's keys.
 type Page struct {
-	Keys []Result `json:"keys"`
-	Next string   `json:"next,omitzero"`
+	Keys       []Result     `json:"keys"`
+	Unreadable []Unreadable `json:"unreadable,omitzero"`
+	Next       string       `json:"next,omitzero"`
 }
 
 // PageOf describes each key, without the contents of a value or a list.
 func PageOf(page ringcohort.Page) Page {
-	out := Page{Next: page.Next}
+	out := Page{Unreadable: UnreadableOf(page.Unreadable), Next: page.Next}
 	for _, entry := range page.Entries {
 		key := Got(entry.Key, entry.Result)
 		key.Found, key.Contents, key.More = nil, Contents{Number: key.Number}, false

@@ -42,9 +42,21 @@ func Unmarshal(data []byte, v any) error {
 	return Invalid("%s must be %s", field(semantic.JSONPointer), describe(semantic.GoType))
 }
 
+// refuseNulls takes valid JSON. A null is what NaN or an unset variable becomes, so reading it as
+// "not given" would drop a floor or a check that was meant.
+func refuseNulls(data []byte) error {
+	tokens := jsontext.NewDecoder(bytes.NewBuffer(bytes.TrimPrefix(data, []byte(ByteOrderMark))))
+	for token, err := tokens.ReadToken(); err == nil; token, err = tokens.ReadToken() {
+		if token.Kind() == 'n' {
+			return Invalid("%s is null: give it a value, or leave it out", field(tokens.StackPointer()))
+		}
+	}
+	return nil
+}
+
 // Write writes v as one line of JSON.
 func Write(w io.Writer, v any) error {
-	// Error messages may quote a key that is not UTF-8. Values never are: see Bytes.
+	// Error messages may quote a key that is not UTF-8. Keys and values never are: see Name and Bytes.
 	return json.MarshalEncode(jsontext.NewEncoder(w, jsontext.AllowInvalidUTF8(true)), v)
 }
 

@@ -1,0 +1,30 @@
+package redis
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
+)
+
+func TestAnExecAfterAFailedWatchDoesNotRunUnguarded(t *testing.T) {
+	m := &wholetest.Memory{}
+	m.Before = func(txn ringcohort.Txn) error {
+		if txn.Ops[0].Key == "away" {
+			return ringcohort.ErrUnavailable
+		}
+		return nil
+	}
+	c := login(t, serve(t, m))
+	transact := func() string {
+		c.say("MULTI")
+		c.say("SET k v")
+		return c.say("EXEC")
+	}
+	require.Contains(t, c.say("WATCH away"), "UNAVAILABLE")
+	require.Equal(t, "*-1\r\n", transact())
+	require.Equal(t, ":0\r\n", c.say("EXISTS k"))
+	require.Equal(t, "*1\r\n+OK\r\n", transact())
+}
