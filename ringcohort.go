@@ -43,6 +43,8 @@ type (
 	Page = client.Page
 	// Unreadable is a stored key that a listing left out, because the app file cannot unseal it.
 	Unreadable = client.Unreadable
+	// Erasures counts what an app has deleted in one arc.
+	Erasures = client.Erasures
 	// Location is who holds a key.
 	Location = client.Location
 	// Inspection is how an arc is doing.

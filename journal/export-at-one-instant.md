@@ -12,11 +12,23 @@ covers at most 128 keys.
 | Scan until two scans agree | Sound, but one busy key is enough for it never to end |
 | Lock or freeze the app | Needs a new step in every arc, and a dead exporter would stop the app |
 | Snapshots at a timestamp | Right for any load, but arcs share no clock, and every holder would keep old versions |
-| Read the busy keys in one transaction, and show by versions that the rest stood still | Chosen: it needs nothing new from peers |
+| Read the busy keys in one transaction, and show by versions that the rest stood still | Chosen: it needs almost nothing from peers |
 
 **Why it is sound.** Versions never repeat. A key read before the transaction, and seen at the same version after it, had that version
 during it. So the transaction's instant is a valid instant for every key. The same fact lets an interrupted export reuse what it has read.
 
 **What it cannot do.** With more than 128 busy keys it finds no instant, and says so rather than write a torn file
-(`TestExportRefusesWhenItFindsNoInstant`). A large ledger under steady load is that case, and would need snapshots. Absence has no
-version, so a key that comes and goes between two scans is missed.
+(`TestExportRefusesWhenItFindsNoInstant`). A large ledger under steady load is that case, and would need snapshots.
+
+**What was wrong at first.** Absence has no version. A payment into a short-lived key, and out again, was exported as money gone
+(`TestAnExportNeverHidesHalfOfATransactionInAShortLivedKey`). A long list's later pages could also show edits from after the instant.
+No number of scans can see either, so arcs must keep something. These were argued, and the last was built:
+
+| Option | Verdict |
+|---|---|
+| A tombstone for each deleted key | Lets an export go on through deletions, but needs sweeping, a quota, and a clock to say how long a round may take |
+| One count of deletions for the arc | Any other app's deletes would stop this app's exports |
+| Two counts for each app in each arc: keys deleted, and lists changed other than by appending | Chosen. The second matters only if a long list changed while it was read |
+
+The record is about 30 bytes and is never swept, since a count that returned to 0 could hide a deletion. The cost is that an app
+which deletes a key in every round is refused, even if the export saw that key.

@@ -3,7 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +15,61 @@ import (
 )
 
 var negativeNumber = regexp.MustCompile(`^-[0-9]`)
+
+// guards are the flags whose loss would change what a command does to data or to a card. An unset
+// variable or a second use would drop one in silence.
+var guards = []string{"request-id", "if-version", "min", "max", "receipt", "out", "expires", "quota"}
+
+// asTyped replaces kong's own readers, which take 010 for eight and mangle text that is not UTF-8.
+var asTyped = []kong.Option{
+	kong.KindMapper(reflect.String, scalar(func(text string, into reflect.Value) error {
+		into.SetString(text)
+		return nil
+	})),
+	kong.KindMapper(reflect.Int, scalar(setDecimal)),
+	kong.KindMapper(reflect.Uint8, scalar(setDecimal)),
+	kong.KindMapper(reflect.Uint16, scalar(setDecimal)),
+	kong.KindMapper(reflect.Uint32, scalar(setDecimal)),
+	kong.KindMapper(reflect.Uint64, scalar(setDecimal)),
+}
+
+func scalar(set func(text string, into reflect.Value) error) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, into reflect.Value) error {
+		token, err := ctx.Scan.PopValue("flag")
+		if err != nil {
+			return err
+		}
+		return set(token.String(), into)
+	}
+}
+
+func setDecimal(text string, into reflect.Value) error {
+	if n, err := strconv.ParseInt(text, 10, into.Type().Bits()); err == nil && into.CanInt() {
+		into.SetInt(n)
+	} else if n, err := strconv.ParseUint(text, 10, into.Type().Bits()); err == nil && into.CanUint() {
+		into.SetUint(n)
+	} else {
+		return fmt.Errorf("%q is not a whole decimal number in its range", text)
+	}
+	return nil
+}
+
+func checkGuards(parsed *kong.Context) error {
+	seen := map[string]bool{}
+	for _, step := range parsed.Path {
+		if step.Flag == nil || !slices.Contains(guards, step.Flag.Name) {
+			continue
+		}
+		switch name, value := step.Flag.Name, step.Flag.Target; {
+		case seen[name]:
+			return fmt.Errorf("--%s is given twice", name)
+		case value.Kind() == reflect.String && value.Len() == 0:
+			return fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
+		}
+		seen[step.Flag.Name] = true
+	}
+	return nil
+}
 
 // verbatim is an argument kept byte for byte.
 type verbatim string

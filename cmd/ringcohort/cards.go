@@ -83,13 +83,14 @@ func (c *keygenStewardCommand) Run() error {
 }
 
 type quotaFlag struct {
-	Quota *size `placeholder:"SIZE" help:"The most that an app may store in one arc. By default, no limit."`
+	Quota *size `placeholder:"SIZE" help:"The most that the app may store, shared evenly among the arcs. By default, no limit."`
 }
 
 type acceptCommand struct {
 	Card string    `arg:"" help:"The card file."`
 	Home peer.Home `xor:"holder" required:"" placeholder:"HOME" help:"The peer that it is for."`
 	App  string    `xor:"holder" required:"" placeholder:"FILE" help:"The app that it is for."`
+	otherFileFlag
 }
 
 func (c *acceptCommand) Run() error {
@@ -106,17 +107,6 @@ func (c *acceptCommand) Run() error {
 		fmt.Printf("admitted to ring %s\n", admission.Charters[0].Charter.Ring)
 	}
 	return err
-}
-
-func (c *acceptCommand) acceptApp(admission *peer.Admission) error {
-	app, err := client.LoadApp(c.App)
-	if err != nil {
-		return err
-	}
-	if err := steward.AcceptApp(app, admission); err != nil {
-		return err
-	}
-	return app.Save(c.App)
 }
 
 type invitePeerCommand struct {

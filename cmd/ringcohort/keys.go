@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
@@ -100,6 +102,14 @@ func (f appFlags) show(asJSON any, format string, args ...any) error {
 	}
 	_, err := fmt.Printf(format, args...)
 	return err
+}
+
+// showDone is show after a change has been made, which the exit status must not deny.
+func (f appFlags) showDone(asJSON any, text string) {
+	signal.Ignore(syscall.SIGPIPE)
+	if err := f.show(asJSON, "%s\n", text); err != nil {
+		fmt.Fprintln(os.Stderr, "warning: it is done, but the result could not be printed:", err)
+	}
 }
 
 // interruptible ends a wait for standard input when ctx does, since the program catches Ctrl-C.

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
@@ -22,80 +24,145 @@ type exportCommand struct {
 func (c *exportCommand) Run(ctx context.Context) error {
 	return c.withApp(func(app *ringcohort.App) error {
 		return c.connect(app, func(client *ringcohort.Client) error {
-			export := backup.Export{
-				Client: client, Versions: backup.VersionsOf(client),
-				Source: fmt.Sprintf("%x in %x", app.Grant.Card.App[:], app.Ring[:]), Live: c.Live, Progress: keyProgress("read"),
+			exported, err := c.write(ctx, backup.Export{Client: client, App: app, Live: c.Live, Progress: keyProgress("read")})
+			if err != nil {
+				return err
 			}
-			write := c.toFile
-			if c.Out == "" {
-				write = c.toStdout
+			warnOfUnreadable(exported.Unreadable)
+			if slices.ContainsFunc(exported.Unreadable, func(u ringcohort.Unreadable) bool { return errors.Is(u.Err, ringcohort.ErrNewerSecret) }) {
+				return txnjson.Errorf("denied", "exported %d keys, but the export lacks some that a newer app file may be able to read: "+
+					"export with the newest file, or if this is it, delete them", exported.Keys)
 			}
-			keys, err := write(ctx, export)
-			if err == nil {
-				fmt.Fprintf(os.Stderr, "exported %d keys\n", keys)
-			}
-			return err
+			fmt.Fprintf(os.Stderr, "exported %d keys\n", exported.Keys)
+			return nil
 		})
 	})
 }
 
-func (c *exportCommand) toStdout(ctx context.Context, export backup.Export) (keys int, err error) {
-	if export.Spool, err = os.CreateTemp("", "ringcohort-export-"); err != nil {
-		return 0, err
+// write replaces an earlier export only with a complete one.
+func (c *exportCommand) write(ctx context.Context, export backup.Export) (exported backup.Exported, err error) {
+	if c.Out == "" || c.Out == "-" {
+		return exportToStream(ctx, export, os.Stdout)
 	}
-	defer discardFile(export.Spool)
-	return export.Run(ctx, os.Stdout)
-}
-
-// toFile replaces an earlier export only with a complete one.
-func (c *exportCommand) toFile(ctx context.Context, export backup.Export) (keys int, err error) {
-	if info, err := os.Stat(c.Out); err == nil && info.IsDir() {
-		return 0, txnjson.Invalid("%s is a directory: give --out a file's name", c.Out)
+	draft, err := safefile.Begin(c.Out, safefile.Secret)
+	if err != nil {
+		return exported, err
 	}
-	if export.Spool, err = os.OpenFile(c.Out+".partial", os.O_RDWR|os.O_CREATE, 0o600); err != nil {
-		return 0, err
+	defer draft.Discard()
+	if draft.Path() == "" {
+		return exportToStream(ctx, export, draft)
+	}
+	lock, err := safefile.LockFile(c.Out, 0)
+	if err != nil {
+		return exported, err
+	}
+	defer lock.Close()
+	partial := draft.Path() + ".partial"
+	if export.Spool, err = safefile.OpenWorking(partial); err != nil {
+		return exported, err
 	}
 	defer export.Spool.Close()
-	err = safefile.Replace(c.Out, safefile.Secret, func(out io.Writer) (err error) {
-		keys, err = export.Run(ctx, out)
-		return err
-	})
-	if err == nil {
-		discardFile(export.Spool)
+	if exported, err = export.Run(ctx, draft); err != nil {
+		return exported, err
 	}
-	return keys, err
+	if err := draft.Commit(); err != nil {
+		return exported, err
+	}
+	export.Spool.Close() // Windows removes no open file
+	os.Remove(partial)
+	return exported, nil
+}
+
+func exportToStream(ctx context.Context, export backup.Export, out io.Writer) (backup.Exported, error) {
+	spool, discard, err := safefile.Scratch()
+	if err != nil {
+		return backup.Exported{}, err
+	}
+	defer discard()
+	export.Spool = spool
+	return export.Run(ctx, out)
 }
 
 type importCommand struct {
 	File string `arg:"" optional:"" default:"-" help:"An export. By default, standard input."`
 	appFlags
 	Overwrite bool `help:"Replace keys that exist with other contents."`
+	Replace   bool `help:"Make the app exactly the file: overwrite, and delete the keys that the file lacks."`
+	Edited    bool `help:"Accept a file that was changed after its export."`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
 	return c.withClient(func(client *ringcohort.Client) error {
 		// The file is read twice, which a pipe cannot be, and must not change in between.
-		file, err := os.CreateTemp("", "ringcohort-import-")
+		file, discard, err := safefile.Scratch()
 		if err != nil {
 			return err
 		}
-		defer discardFile(file)
+		defer discard()
 		if _, err := interruptible(ctx, func() (int64, error) { return c.copyInput(file) }); err != nil {
 			return err
 		}
-		report, err := backup.Import(ctx, client, file, c.Overwrite, keyProgress("imported"))
+		report, err := backup.Import{
+			Client: client, Overwrite: c.Overwrite, Replace: c.Replace, Edited: c.Edited, Progress: keyProgress("imported"),
+		}.Run(ctx, file)
 		if err != nil {
 			return err
 		}
-		if len(report.Kept) > 0 {
-			return txnjson.Errorf("check_failed", "wrote %d keys and found %d already there, but left %d alone that exist with other contents, such as %q: pass --overwrite to replace them",
-				report.Written, report.Unchanged, len(report.Kept), report.Kept[:min(len(report.Kept), 5)])
-		}
-		if report.Written+report.Unchanged == 0 {
-			fmt.Fprintln(os.Stderr, "warning: the input is empty, which is also what a failed export leaves")
-		}
-		return c.show(report, "wrote %d keys and found %d already there\n", report.Written, report.Unchanged)
+		return c.conclude(report)
 	})
+}
+
+func (c *importCommand) conclude(report backup.Imported) error {
+	switch {
+	case report.Written+report.Unchanged+len(report.Kept) == 0:
+		fmt.Fprintln(os.Stderr, "warning: the input is empty, which is also what a failed export leaves")
+	case !report.Checked && !c.Edited:
+		fmt.Fprintln(os.Stderr, "warning: the file has no checksum, so nothing shows that it is whole")
+	}
+	warnOfUnreadable(report.Unreadable)
+	text := fmt.Sprintf("wrote %d keys and found %d already there", report.Written, report.Unchanged)
+	if c.Replace {
+		text += fmt.Sprintf(", and deleted %d", report.Deleted)
+	}
+	if len(report.Kept) > 0 {
+		text += fmt.Sprintf(", but left %d alone that exist with other contents, such as %q: pass --overwrite to replace them", len(report.Kept), someOf(report.Kept))
+	}
+	switch others := fmt.Sprintf("; %d other keys remain that the file lacks, such as %q", len(report.Others), someOf(report.Others)); {
+	case !report.OthersKnown:
+		text += "; this device cannot see whether other keys remain"
+	case len(report.Others) > 0 && c.Replace:
+		return txnjson.Errorf("check_failed", "%s%s, which were written meanwhile: stop the app, and import again", text, others)
+	case len(report.Others) > 0:
+		text += others + ": pass --replace to delete them"
+	}
+	if len(report.Kept) > 0 {
+		return txnjson.Errorf("check_failed", "%s", text)
+	}
+	others := make([]txnjson.Name, len(report.Others))
+	for i, key := range report.Others {
+		others[i] = txnjson.NameOf(key)
+	}
+	c.showDone(struct {
+		Written   int            `json:"written"`
+		Unchanged int            `json:"unchanged"`
+		Kept      []string       `json:"kept"`
+		Deleted   int            `json:"deleted"`
+		Others    []txnjson.Name `json:"others"`
+	}{report.Written, report.Unchanged, report.Kept, report.Deleted, others}, text)
+	return nil
+}
+
+func someOf(all []string) []string { return all[:min(len(all), 5)] }
+
+// warnOfUnreadable names each key that was left out, and the way to be rid of it.
+func warnOfUnreadable(keys []ringcohort.Unreadable) {
+	for _, u := range keys {
+		if u.Key != "" {
+			fmt.Fprintf(os.Stderr, "warning: left out the key %q, which cannot be read: %v\n", u.Key, u.Err)
+		} else {
+			fmt.Fprintf(os.Stderr, "warning: left out a key that cannot be read: %v. To remove it: ringcohort delete --blinded %s\n", u.Err, u.Blinded)
+		}
+	}
 }
 
 func (c *importCommand) copyInput(to io.Writer) (int64, error) {
@@ -108,11 +175,6 @@ func (c *importCommand) copyInput(to io.Writer) (int64, error) {
 	}
 	defer from.Close()
 	return io.Copy(to, from)
-}
-
-func discardFile(file *os.File) {
-	file.Close()
-	os.Remove(file.Name())
 }
 
 // keyProgress reports on standard error, at most once a second.

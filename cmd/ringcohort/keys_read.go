@@ -48,7 +48,9 @@ func (c *listCommand) Run(ctx context.Context) error {
 				return err
 			}
 			all.Entries, all.Next = append(all.Entries, page.Entries...), page.Next
+			all.Unreadable = append(all.Unreadable, page.Unreadable...)
 		}
+		warnOfUnreadable(all.Unreadable)
 		slices.SortFunc(all.Entries, func(a, b ringcohort.Entry) int { return strings.Compare(a.Key, b.Key) })
 		var names strings.Builder
 		for _, entry := range all.Entries {

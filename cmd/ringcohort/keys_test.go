@@ -16,7 +16,7 @@ import (
 
 func parseKeyCommand(line string) (*keyCommands, *kong.Context, error) {
 	var commands keyCommands
-	parsed, err := kong.Must(&commands).Parse(strings.Fields(line))
+	parsed, err := kong.Must(&commands, asTyped...).Parse(strings.Fields(line))
 	return &commands, parsed, err
 }
 

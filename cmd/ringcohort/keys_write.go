@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/safefile"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -16,40 +17,55 @@ type writeFlags struct {
 	Receipt   string `placeholder:"FILE" help:"Save the cohorts' signed proof of the write."`
 }
 
-// commit runs the transaction that build makes. Without --json it prints only "ok".
+// commit runs the transaction that build makes.
 func (f writeFlags) commit(ctx context.Context, build func() (ringcohort.Txn, error)) error {
-	return f.withClient(func(client *ringcohort.Client) error {
+	return f.write(func(client *ringcohort.Client) (txnjson.Reply, *ringcohort.Receipt, error) {
 		txn, err := interruptible(ctx, build)
 		if err != nil {
-			return err
+			return txnjson.Reply{}, nil, err
 		}
 		txn.RequestID = f.RequestID
 		reply, err := client.Do(ctx, txn)
-		if err != nil {
-			return err
+		if err == nil && f.Receipt != "" && reply.Receipt == nil {
+			err = txnjson.Invalid("a read has no receipt")
 		}
-		return f.acknowledge(txnjson.ReplyTo(txn, reply), reply.Receipt)
+		return txnjson.ReplyTo(txn, reply), reply.Receipt, err
 	})
 }
 
-func (f writeFlags) acknowledge(reply txnjson.Reply, receipt *ringcohort.Receipt) error {
-	if f.Receipt != "" {
-		if err := saveReceipt(f.Receipt, receipt); err != nil {
-			return fmt.Errorf("the transaction committed, but its receipt was not saved: %w", err)
+// write refuses before it runs anything if the receipt has nowhere to go. Once the write is saved,
+// nothing makes it fail. Without --json it prints only "ok".
+func (f writeFlags) write(run func(*ringcohort.Client) (txnjson.Reply, *ringcohort.Receipt, error)) error {
+	return f.withClient(func(client *ringcohort.Client) (err error) {
+		var file *safefile.Draft
+		if f.Receipt != "" {
+			if file, err = safefile.Begin(f.Receipt, safefile.Secret); err != nil {
+				return txnjson.Invalid("nothing was sent, because the receipt could not be saved: %v", err)
+			}
+			defer file.Discard()
 		}
-	}
-	return f.show(reply, "ok\n")
+		reply, receipt, err := run(client)
+		if err != nil {
+			return err
+		}
+		if file != nil {
+			saveReceipt(file, receipt)
+		}
+		f.showDone(reply, "ok")
+		return nil
+	})
 }
 
-func saveReceipt(path string, receipt *ringcohort.Receipt) error {
-	if receipt == nil {
-		return txnjson.Invalid("a read has none")
+// saveReceipt falls back on standard error, since this receipt cannot be had again.
+func saveReceipt(file *safefile.Draft, receipt *ringcohort.Receipt) {
+	data, _ := json.Marshal(receipt) // it has only bytes and numbers
+	_, err := file.Write(data)
+	if err == nil {
+		err = file.Commit()
 	}
-	data, err := json.Marshal(receipt)
 	if err != nil {
-		return err
+		fmt.Fprintf(os.Stderr, "warning: the transaction committed, but its receipt was not saved: %v. Here it is:\n%s\n", err, data)
 	}
-	return os.WriteFile(path, data, 0o600)
 }
 
 type versionFlag struct {
@@ -86,14 +102,21 @@ func (c *putCommand) Run(ctx context.Context) error {
 }
 
 type deleteCommand struct {
-	Key verbatim `arg:"" help:"The key."`
+	Key     verbatim `arg:"" help:"The key."`
+	Blinded bool     `help:"KEY is the blinded name that a listing or an export gave for an unreadable key."`
 	versionFlag
 	writeFlags
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {
 	return c.commit(ctx, func() (ringcohort.Txn, error) {
-		return c.guard(ringcohort.Op{Kind: ringcohort.OpDelete, Key: string(c.Key)}), nil
+		switch {
+		case !c.Blinded:
+			return c.guard(ringcohort.Op{Kind: ringcohort.OpDelete, Key: string(c.Key)}), nil
+		case c.IfVersion != nil:
+			return ringcohort.Txn{}, txnjson.Invalid("--blinded takes no --if-version")
+		}
+		return ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpDelete, Blinded: string(c.Key)}}}, nil
 	})
 }
 
@@ -122,13 +145,10 @@ type transferCommand struct {
 }
 
 func (c *transferCommand) Run(ctx context.Context) error {
-	return c.withClient(func(client *ringcohort.Client) error {
+	return c.write(func(client *ringcohort.Client) (txnjson.Reply, *ringcohort.Receipt, error) {
 		written, err := client.Transfer(ctx, string(c.From), string(c.To), int64(c.Amount),
 			ringcohort.Min(int64(c.Min)), ringcohort.RequestID(c.RequestID))
-		if err != nil {
-			return err
-		}
-		return c.acknowledge(txnjson.Reply{RequestID: written.RequestID}, written.Receipt)
+		return txnjson.Reply{RequestID: written.RequestID}, written.Receipt, err
 	})
 }
 

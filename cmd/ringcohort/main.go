@@ -37,11 +37,12 @@ type commands struct {
 }
 
 func main() {
-	parsed := kong.Parse(new(commands),
+	parsed := kong.Parse(new(commands), append(asTyped,
 		kong.Name("ringcohort"), kong.Description(description), kong.Vars{"version": version()}, cohortDefaults,
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		// A mistyped command is a bad request, and gets that status rather than kong's own.
-		kong.Exit(func(status int) { os.Exit(min(status, 1)) }))
+		kong.Exit(func(status int) { os.Exit(min(status, 1)) }))...)
+	parsed.FatalIfErrorf(checkGuards(parsed))
 	ctx, restore := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, restore) // a second signal ends the program at once
 	parsed.BindTo(ctx, (*context.Context)(nil))

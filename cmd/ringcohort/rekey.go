@@ -1,15 +1,26 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
+	"slices"
+	"time"
 
+	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/steward"
+	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
+const claimTimeout = 30 * time.Second
+
 type rekeyCommand struct {
-	App string `required:"" placeholder:"FILE" help:"The app's present file, which is left as it is."`
-	Out string `required:"" placeholder:"FILE" help:"The app file to make."`
+	App  string   `required:"" placeholder:"FILE" help:"The app's present file, which is left as it is."`
+	Also []string `sep:"none" placeholder:"FILE" help:"Another file of the same app, whose secrets the new one gets too."`
+	Out  string   `required:"" placeholder:"FILE" help:"The app file to make."`
 }
 
 func (*rekeyCommand) Help() string {
@@ -21,17 +32,80 @@ func (*rekeyCommand) Help() string {
 }
 
 func (c *rekeyCommand) Run() error {
-	old, err := client.LoadApp(c.App)
-	if err != nil {
-		return err
+	var files []*client.App
+	for _, path := range append([]string{c.App}, c.Also...) {
+		file, err := client.LoadApp(path)
+		if err != nil {
+			return err
+		}
+		files = append(files, file)
 	}
-	app, request, err := steward.Rekey(old)
+	app, request, err := steward.Rekey(files[0], files[1:]...)
 	if err != nil {
 		return err
 	}
 	if err := saveUnadmitted(c.Out, app, request); err != nil {
 		return err
 	}
-	fmt.Printf("The old key works until the stewards run: ringcohort revoke %s\n", old.Grant.Card.Key)
+	fmt.Println("Old keys work, and the old secret seals, until the stewards have run:")
+	for _, old := range app.Predecessors {
+		fmt.Printf("  ringcohort revoke %s\n", old.Key)
+	}
 	return nil
+}
+
+type otherFileFlag struct {
+	OtherFileLost bool `help:"Accept a rekeyed file although it lacks another's secret. What that one sealed stays unreadable."`
+}
+
+func (c *acceptCommand) acceptApp(admission *peer.Admission) error {
+	app, err := client.LoadApp(c.App)
+	if err != nil {
+		return err
+	}
+	if err := steward.AcceptApp(app, admission); err != nil {
+		return err
+	}
+	if len(app.Sealing) > 1 {
+		if err := c.claimSealing(context.Background(), app); err != nil {
+			return fmt.Errorf("%s was not changed: %w", c.App, err)
+		}
+	}
+	return app.Save(c.App)
+}
+
+// claimSealing lets the ring put an app's rekeys in one order: each file must have the secret of
+// the one that was accepted before it, so the newest always opens everything.
+func (c *acceptCommand) claimSealing(ctx context.Context, app *client.App) error {
+	db, err := ringcohort.Connect(app, ringcohort.Timeout(claimTimeout))
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	record, ours := app.SealingRecord(), app.Sealing[len(app.Sealing)-1].Fingerprint()
+	for {
+		last, err := whole.One(ctx, db, ringcohort.Op{Kind: ringcohort.OpGet, Blinded: record})
+		if err != nil {
+			return err
+		}
+		known := slices.ContainsFunc(app.Sealing, func(s client.SealingSecret) bool { return s.Fingerprint() == last.Number })
+		if last.Found && !known && !c.OtherFileLost {
+			return fmt.Errorf("another rekeyed file of this app was accepted before, and this one could not read what that one seals. "+
+				"Use a copy of that file, or rekey from it. If it is lost, run `ringcohort accept %s --app %s --other-file-lost`", c.Card, c.App)
+		}
+		// The bounds hold only if nobody has changed the record since.
+		claim := []ringcohort.Op{{Kind: ringcohort.OpAdd, Blinded: record, Amount: ours - last.Number, Min: &ours, Max: &ours}}
+		if c.OtherFileLost {
+			claim = []ringcohort.Op{{Kind: ringcohort.OpDelete, Blinded: record}, {Kind: ringcohort.OpAdd, Blinded: record, Amount: ours}}
+		}
+		_, err = db.Do(ctx, ringcohort.Txn{Ops: claim})
+		if errors.Is(err, ringcohort.ErrFull) {
+			// The new key may be the only one left that can make room.
+			fmt.Fprintln(os.Stderr, "warning: the app has no room to record this rekey on the ring: run this command again once it has")
+			return nil
+		}
+		if !errors.Is(err, ringcohort.ErrCheckFailed) {
+			return err
+		}
+	}
 }

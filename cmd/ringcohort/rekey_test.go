@@ -1,6 +1,7 @@
 package main
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
@@ -24,7 +26,10 @@ func TestALeakedKeyIsReplacedAndTheDataKept(test *testing.T) {
 	t.run("admit new.request.json --steward steward --replace-key")
 	t.run("accept new.card.json --app new.json")
 	t.run("put new after --app new.json --timeout 30s")
-	t.refused("get new --app app.json --timeout 30s", "generation 2")
+	for _, old := range []string{"app.json", "phone.json"} {
+		require.Equal(t, "after\n", t.run("get new --timeout 30s --app %s", old))
+		require.Contains(t, t.run("export --timeout 30s --app %s", old), "exported 2 keys")
+	}
 
 	t.run("revoke %s --steward steward", ring.App.Grant.Card.Key)
 	require.Eventually(t, func() bool {
@@ -36,6 +41,44 @@ func TestALeakedKeyIsReplacedAndTheDataKept(test *testing.T) {
 	t.run("device --app new.json --out phone2.json")
 	require.Equal(t, "before\n", t.run("get old --app phone2.json --timeout 30s"))
 	require.Equal(t, "after\n", t.run("get new --app phone2.json --timeout 30s"))
+
+	t.run("put later secret --app phone2.json --timeout 30s")
+	require.Equal(t, "secret\n", t.run("get later --app new.json --timeout 30s"))
+	t.editApp("new.json", "old-secrets.json", func(app *client.App) { app.Sealing = app.Sealing[:1] })
+	t.refused("get later --app old-secrets.json --timeout 30s", "generation 2")
+	t.refused("export --app old-secrets.json --timeout 30s", "a newer app file")
+}
+
+func (t terminal) editApp(from, to string, edit func(*client.App)) {
+	app, err := client.LoadApp(filepath.Join(t.dir, from))
+	require.NoError(t, err)
+	edit(app)
+	require.NoError(t, app.Save(filepath.Join(t.dir, to)))
+}
+
+func TestTwoRekeysFromOneFileNeverSplitTheData(test *testing.T) {
+	test.Parallel()
+	t := terminal{test, peertest.Start(test, peertest.Config{}).Dir}
+	for _, name := range []string{"ada", "bo"} {
+		t.run("rekey --app app.json --out %s.json", name)
+		t.run("admit %s.request.json --steward steward --replace-key", name)
+	}
+	t.run("accept ada.card.json --app ada.json")
+	t.run("accept ada.card.json --app ada.json")
+	t.refused("accept bo.card.json --app bo.json", "accepted before")
+	t.refused("put k v --app bo.json", "no peers")
+	t.run("accept bo.card.json --app bo.json --other-file-lost")
+
+	// Earlier releases let both seal at once.
+	for _, name := range []string{"ada", "bo"} {
+		t.editApp(name+".json", name+".json", func(app *client.App) { app.Predecessors = nil })
+		t.run("put %s mine --app %[1]s.json --timeout 30s", name)
+	}
+	t.refused("get bo --app ada.json --timeout 30s", "another secret")
+	t.run("rekey --app ada.json --also bo.json --out both.json")
+	t.run("admit both.request.json --steward steward --replace-key")
+	t.run("accept both.card.json --app both.json")
+	require.Contains(t, t.run("export --app both.json --timeout 30s"), "exported 2 keys")
 }
 
 func TestOneCommandTurnsACardIntoARunningPeer(test *testing.T) {

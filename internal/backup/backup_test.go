@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,7 +21,7 @@ import (
 func quiet(int, int) {}
 
 func load(t *testing.T, m *wholetest.Memory, text string, overwrite bool) (Imported, error) {
-	return Import(t.Context(), m, strings.NewReader(text), overwrite, quiet)
+	return Import{Client: m, Overwrite: overwrite, Progress: quiet}.Run(t.Context(), strings.NewReader(text))
 }
 
 func filled(t *testing.T, text string) *wholetest.Memory {
@@ -38,7 +39,7 @@ func dump(t *testing.T, m *wholetest.Memory, spool string, live bool) (string, e
 	require.NoError(t, err)
 	defer file.Close()
 	var out strings.Builder
-	_, err = Export{Client: m, Versions: m.Versions, Spool: file, Source: "test", Live: live, Progress: quiet}.Run(t.Context(), &out)
+	_, err = Export{Client: m, App: &ringcohort.App{}, Spool: file, Live: live, Progress: quiet}.Run(t.Context(), &out)
 	return out.String(), err
 }
 
@@ -46,7 +47,12 @@ func assertHolds(t *testing.T, m *wholetest.Memory, want string) {
 	t.Helper()
 	got, err := dump(t, m, "", false)
 	require.NoError(t, err)
-	assert.Equal(t, want, got)
+	assert.Equal(t, want, plain(got))
+}
+
+// plain takes an export's checksums off.
+func plain(export string) string {
+	return regexp.MustCompile(`(?m)[ \t]+$`).ReplaceAllString(export, "")
 }
 
 var sample = `{"key":"a","number":-9223372036854775808}
@@ -54,6 +60,7 @@ var sample = `{"key":"a","number":-9223372036854775808}
 {"key":"c","value_base64":"/wA="}
 {"key":"d","items":[` + strings.Repeat(`{"value":"é"},`, 420) + `{"value_base64":"/w=="}]}
 {"key":"e","items":[]}
+{"key_base64":"/w==","value":"not text"}
 `
 
 func accounts(n int) (text string) {
@@ -74,7 +81,7 @@ func TestABadLineIsNamedAndNothingIsWritten(t *testing.T) {
 	} {
 		m := &wholetest.Memory{}
 		_, err := load(t, m, sample+"\n"+line, false)
-		assert.ErrorContains(t, err, "line 7: ", line)
+		assert.ErrorContains(t, err, "line 8: ", line)
 		assertHolds(t, m, "")
 	}
 }
@@ -84,10 +91,10 @@ func TestImportOverwritesOnlyWhenAsked(t *testing.T) {
 	m := filled(t, before)
 	report, err := load(t, m, sample, false)
 	require.NoError(t, err)
-	assert.Equal(t, Imported{Written: 3, Kept: []string{"a", "d"}}, report)
+	assert.Equal(t, Imported{Written: 4, Kept: []string{"a", "d"}, OthersKnown: true}, report)
 	report, err = load(t, m, before, false)
 	require.NoError(t, err)
-	assert.Equal(t, Imported{Unchanged: 2}, report)
+	assert.Equal(t, Imported{Unchanged: 2, Others: []string{"b", "c", "e", "\xff"}, OthersKnown: true}, report)
 	_, err = load(t, m, sample, true)
 	require.NoError(t, err)
 	assertHolds(t, m, sample)
@@ -130,7 +137,7 @@ func TestExportResumesFromATornSpool(t *testing.T) {
 	reads := allow(m, 1000)
 	out, err = dump(t, m, spool, false)
 	require.NoError(t, err)
-	assert.Equal(t, accounts(100), out)
+	assert.Equal(t, accounts(100), plain(out))
 	assert.EqualValues(t, 41, reads.Load())
 }
 
@@ -149,10 +156,11 @@ func churn(m *wholetest.Memory, busy int) {
 }
 
 func money(t *testing.T, export string) (sum int64) {
-	require.NoError(t, eachRecord(strings.NewReader(export), func(_ int, _ string, r ringcohort.Result) error {
+	_, err := eachRecord(strings.NewReader(export), func(_ int, _ string, r ringcohort.Result) error {
 		sum += r.Number
 		return nil
-	}))
+	})
+	require.NoError(t, err)
 	return sum
 }
 

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,109 +17,135 @@ import (
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
-const maxRounds = 20
+const (
+	maxRounds = 20
+	// upgradePoll is the pause between rounds while an arc has yet to take up counting erasures.
+	upgradePoll = 3 * time.Second
+)
 
 // Export copies an app's keys out.
 //
 // The ring keeps no old versions, so the instant has to be found rather than asked for. Each round
 // reads the busy keys in one transaction and then scans every key's version. A key that was read
-// before that transaction and has the same version after it had that version during it. If that
-// goes for all the other keys, the transaction's instant is the export's. If not, those that changed
-// are read again and counted as busy. Writers are never held up for longer than the one transaction.
+// before that transaction and has the same version after it had that version during it. A key that
+// neither scan saw was absent, unless the arcs have counted a deletion. If that accounts for all the
+// other keys, the transaction's instant is the export's. If not, those that changed are read again
+// and counted as busy. Writers are never held up for longer than the one transaction.
 type Export struct {
-	Client whole.Doer
-	// Versions scans the app, and gives every key's version.
-	Versions func(context.Context) (map[string]uint64, error)
-	// Spool is working space. One that an interrupted export of the same Source left saves reading again.
-	Spool  *os.File
-	Source string
+	Client Client
+	// App names the spool, and seals it.
+	App *ringcohort.App
+	// Spool is working space. One that an interrupted export of the same app left saves reading again.
+	Spool *os.File
 	// Live settles for one pass, in which each key is read at an instant of its own.
 	Live     bool
 	Progress Progress
 }
 
-// VersionsOf scans an app through its client.
-func VersionsOf(client *ringcohort.Client) func(context.Context) (map[string]uint64, error) {
-	return func(ctx context.Context) (map[string]uint64, error) {
-		versions := map[string]uint64{}
-		for cursor := ""; ; {
-			page, err := client.Scan(ctx, cursor, 0)
-			for _, entry := range page.Entries {
-				versions[entry.Key] = entry.Version
-			}
-			if cursor = page.Next; err != nil || cursor == "" {
-				return versions, err
-			}
-		}
-	}
+// Exported is what an export holds, and what it had to leave out.
+type Exported struct {
+	Keys       int
+	Unreadable []ringcohort.Unreadable
 }
 
-// Run writes nothing to out until it has everything. It returns the number of keys.
-func (e Export) Run(ctx context.Context, out io.Writer) (int, error) {
-	s, err := openSpool(e.Spool, e.Source)
+// exporter is one run of an Export.
+type exporter struct {
+	Export
+	// last is the newest scan.
+	last survey
+
+	mu    sync.Mutex
+	spool *spool
+	// skipped has the keys that a scan can name and a get cannot unseal.
+	skipped map[string]error
+}
+
+// Run writes nothing to out until it has everything.
+func (e Export) Run(ctx context.Context, out io.Writer) (Exported, error) {
+	s, err := openSpool(e.Spool, e.App)
 	if err != nil {
-		return 0, err
+		return Exported{}, err
 	}
-	if _, err := e.catchUp(ctx, s, nil); err != nil {
-		return 0, err
+	x := &exporter{Export: e, spool: s, skipped: map[string]error{}}
+	if _, err := x.catchUp(ctx, nil); err != nil {
+		return Exported{}, err
 	}
 	if !e.Live {
-		if err := e.settle(ctx, s); err != nil {
-			return 0, err
+		if err := x.settle(ctx); err != nil {
+			return Exported{}, err
 		}
 	}
-	return len(s.held), s.copyTo(out)
+	unreadable := slices.DeleteFunc(x.last.unreadable, func(u ringcohort.Unreadable) bool { return x.skipped[u.Key] != nil })
+	for _, key := range slices.Sorted(maps.Keys(x.skipped)) {
+		unreadable = append(unreadable, ringcohort.Unreadable{Key: key, Err: x.skipped[key]})
+	}
+	return Exported{Keys: len(s.held), Unreadable: unreadable}, writeChecked(out, s.eachLine)
 }
 
-func (e Export) settle(ctx context.Context, s *spool) error {
+func (x *exporter) settle(ctx context.Context) error {
 	var busy []string
 	for range maxRounds {
-		cut, err := e.readAtOnce(ctx, s, busy)
+		before := x.last
+		cut, stretched, err := x.readAtOnce(ctx, busy)
 		if err != nil {
 			return err
 		}
-		changed, err := e.catchUp(ctx, s, cut)
-		if err != nil || len(changed) == 0 {
+		changed, err := x.catchUp(ctx, cut)
+		if err != nil || len(changed) == 0 && erasedNothing(before, x.last, stretched) {
 			return err
 		}
+		if !x.last.counted() {
+			select {
+			case <-time.After(upgradePoll):
+			case <-ctx.Done():
+			}
+		}
 		// Spare places go to counters: they are cheap to read, and the likeliest to change next.
-		counters := slices.DeleteFunc(s.keys(), func(key string) bool { return !s.held[key].counter })
-		busy = firstDistinct(slices.Concat(changed, busy, counters), ringcohort.MaxTxnKeys)
+		counters := slices.DeleteFunc(x.spool.keys(), func(key string) bool { return !x.spool.held[key].counter })
+		readable := slices.DeleteFunc(slices.Concat(changed, busy, counters), func(key string) bool { return x.skipped[key] != nil })
+		busy = firstDistinct(readable, ringcohort.MaxTxnKeys)
 	}
-	return txnjson.Errorf("unavailable", "found no instant to export in %d rounds: more keys keep changing than one transaction "+
-		"can read (%d). Pause the writers, or pass --live to accept a copy that may hold half of a transaction", maxRounds, ringcohort.MaxTxnKeys)
+	const otherwise = "or pass --live to accept a copy that may hold half of a transaction"
+	if !x.last.counted() {
+		return txnjson.Errorf("unavailable", "found no instant to export: an arc still runs the last release's rules. Finish upgrading its peers, "+otherwise)
+	}
+	return txnjson.Errorf("unavailable", "found no instant to export in %d rounds: keys keep being made or deleted, or more keep changing "+
+		"than one transaction can read (%d). Pause the writers, "+otherwise, maxRounds, ringcohort.MaxTxnKeys)
 }
 
-// readAtOnce reads keys in one transaction, and returns those that it read: none, if they are too large.
-func (e Export) readAtOnce(ctx context.Context, s *spool, keys []string) ([]string, error) {
+// readAtOnce reads keys in one transaction, and returns those that it read: none, if they are too
+// large or one is unreadable. stretched is whether a list changed before its last page was read.
+func (x *exporter) readAtOnce(ctx context.Context, keys []string) (cut []string, stretched bool, err error) {
 	if len(keys) == 0 {
-		return nil, nil
+		return nil, false, nil
 	}
 	var txn ringcohort.Txn
 	for _, key := range keys {
 		txn.Ops = append(txn.Ops, whole.Page(key, 0))
 	}
-	reply, err := e.Client.Do(ctx, txn)
-	if errors.Is(err, ringcohort.ErrTooLarge) {
-		return nil, nil
+	reply, err := x.Client.Do(ctx, txn)
+	if errors.Is(err, ringcohort.ErrTooLarge) || errors.Is(err, ringcohort.ErrUnreadable) {
+		return nil, false, nil
 	} else if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	for i, key := range keys {
-		if err := e.keep(ctx, s, key, reply.Results[i], func() {}); err != nil {
-			return nil, err
+		steady, err := x.finishList(ctx, key, &reply.Results[i])
+		if err := x.keep(key, reply.Results[i], err); err != nil {
+			return nil, false, err
 		}
+		stretched = stretched || !steady
 	}
-	return keys, nil
+	return keys, stretched, nil
 }
 
 // catchUp scans, and reads again every key outside cut whose version is not the one in the spool.
-func (e Export) catchUp(ctx context.Context, s *spool, cut []string) (changed []string, err error) {
-	versions, err := e.Versions(ctx)
-	if err != nil {
+func (x *exporter) catchUp(ctx context.Context, cut []string) (changed []string, err error) {
+	if x.last, err = scan(ctx, x.Client); err != nil {
 		return nil, err
 	}
-	for key := range s.held {
+	versions := x.last.versions
+	for key := range x.spool.held {
 		if _, present := versions[key]; !present {
 			versions[key] = 0
 		}
@@ -125,7 +153,9 @@ func (e Export) catchUp(ctx context.Context, s *spool, cut []string) (changed []
 	for _, key := range cut {
 		delete(versions, key)
 	}
-	maps.DeleteFunc(versions, func(key string, version uint64) bool { return s.held[key].version == version })
+	maps.DeleteFunc(versions, func(key string, version uint64) bool {
+		return x.spool.held[key].version == version || x.skipped[key] != nil
+	})
 	changed = slices.Sorted(maps.Keys(versions))
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -136,27 +166,39 @@ func (e Export) catchUp(ctx context.Context, s *spool, cut []string) (changed []
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			r, err := whole.One(ctx, e.Client, whole.Page(key, 0))
-			if err != nil {
-				return err
+			r, err := whole.One(ctx, x.Client, whole.Page(key, 0))
+			if err == nil {
+				_, err = x.finishList(ctx, key, &r)
 			}
-			return e.keep(ctx, s, key, r, func() { done++; e.Progress(done, len(changed)) })
+			x.mu.Lock()
+			defer x.mu.Unlock()
+			done++
+			x.Progress(done, len(changed))
+			return x.keep(key, r, err)
 		})
 	}
 	return changed, group.Wait()
 }
 
-// keep spools a read. The rest of a long list is read later than its first page, so it is cut to
-// the length that it had then: that undoes appends, though not edits.
-func (e Export) keep(ctx context.Context, s *spool, key string, r ringcohort.Result, done func()) error {
-	steady, err := whole.Extend(ctx, e.Client, key, &r, r.Number)
-	if err != nil {
-		return err
-	}
+// finishList reads the rest of a long list, and cuts it to the length that it had at its first
+// page. That undoes appends, though not edits.
+func (x *exporter) finishList(ctx context.Context, key string, r *ringcohort.Result) (steady bool, err error) {
+	steady, err = whole.Extend(ctx, x.Client, key, r, r.Number)
 	if !steady {
 		r.Items = r.Items[:min(int64(len(r.Items)), r.Number)]
 	}
-	return s.put(key, r, done)
+	return steady, err
+}
+
+// keep takes the outcome of a key's read.
+func (x *exporter) keep(key string, r ringcohort.Result, err error) error {
+	if errors.Is(err, ringcohort.ErrUnreadable) {
+		x.skipped[key] = errors.Unwrap(err)
+		return x.spool.put(key, ringcohort.Result{})
+	} else if err != nil {
+		return err
+	}
+	return x.spool.put(key, r)
 }
 
 func firstDistinct(keys []string, limit int) (distinct []string) {

@@ -3,11 +3,14 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,12 +25,28 @@ const (
 	batchBytes = 1 << 20
 )
 
-// Imported counts what became of a file's keys.
+// Import writes a file's keys to the ring.
+type Import struct {
+	Client Client
+	// Overwrite replaces keys that exist with other contents. Replace also deletes all that the file lacks.
+	Overwrite, Replace bool
+	// Edited accepts a file that fails its checksum, or an empty one for Replace.
+	Edited   bool
+	Progress Progress
+}
+
+// Imported counts what became of a file's keys, and of the app's others.
 type Imported struct {
-	Written   int `json:"written"`
-	Unchanged int `json:"unchanged"`
+	Written, Unchanged, Deleted int
 	// Kept is the keys that the ring already had with other contents, and still has.
-	Kept []string `json:"kept"`
+	Kept []string
+	// Others is the keys that the app has and the file lacks, besides the Unreadable. They are
+	// not known if the card may not scan the app.
+	Others      []string
+	Unreadable  []ringcohort.Unreadable
+	OthersKnown bool
+	// Checked is whether a checksum showed the file to be whole.
+	Checked bool
 }
 
 type fate int
@@ -38,19 +57,71 @@ const (
 	kept
 )
 
-// Import writes a file's keys to the ring. It leaves a key that exists alone, unless told to overwrite.
-func Import(ctx context.Context, client whole.Doer, file io.ReadSeeker, overwrite bool, progress Progress) (Imported, error) {
-	var report Imported
-	total, err := validate(file)
+// Run checks the whole file before it changes anything.
+func (m Import) Run(ctx context.Context, file io.ReadSeeker) (report Imported, err error) {
+	lines, state, err := m.validate(file)
 	if err != nil {
 		return report, fmt.Errorf("nothing was imported: %w", err)
 	}
+	report.Checked = state == intact
+	if m.Replace {
+		// Deleting comes first, since it may be what makes room.
+		if report.Deleted, err = m.deleteOthers(ctx, lines); err != nil {
+			return report, fmt.Errorf("stopped after deleting %d keys; run the same import again to carry on: %w", report.Deleted, err)
+		}
+	}
+	if err := m.writeAll(ctx, file, len(lines), &report); err != nil {
+		return report, err
+	}
+	report.Others, report.Unreadable, err = m.others(ctx, lines)
+	report.OthersKnown = err == nil
+	if err != nil && (m.Replace || !errors.Is(err, ringcohort.ErrDenied)) {
+		return report, fmt.Errorf("imported the file, but could not look for other keys; run the same import again: %w", err)
+	}
+	return report, nil
+}
+
+func (m Import) others(ctx context.Context, lines map[string]int) ([]string, []ringcohort.Unreadable, error) {
+	found, err := scan(ctx, m.Client)
+	maps.DeleteFunc(found.versions, func(key string, _ uint64) bool { return lines[key] != 0 })
+	return slices.Sorted(maps.Keys(found.versions)), found.unreadable, err
+}
+
+func (m Import) deleteOthers(ctx context.Context, lines map[string]int) (int, error) {
+	keys, unreadable, err := m.others(ctx, lines)
+	if err != nil {
+		return 0, err
+	}
+	var ops []ringcohort.Op
+	for _, key := range keys {
+		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpDelete, Key: key})
+	}
+	for _, u := range unreadable {
+		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpDelete, Blinded: u.Blinded})
+	}
+	var deleted atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(workers)
+	for _, op := range ops {
+		group.Go(func() error {
+			_, err := whole.One(ctx, m.Client, op)
+			if err == nil {
+				deleted.Add(1)
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return int(deleted.Load()), err
+}
+
+func (m Import) writeAll(ctx context.Context, file io.ReadSeeker, total int, report *Imported) error {
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
-	err = eachRecord(file, func(line int, key string, want ringcohort.Result) error {
+	_, err := eachRecord(file, func(line int, key string, want ringcohort.Result) error {
 		group.Go(func() error {
-			fate, err := restore(ctx, client, key, want, overwrite)
+			fate, err := restore(ctx, m.Client, key, want, m.Overwrite || m.Replace)
 			if err != nil {
 				return fmt.Errorf("stopped at line %d; run the same import again to carry on: %w", line, err)
 			}
@@ -64,7 +135,7 @@ func Import(ctx context.Context, client whole.Doer, file io.ReadSeeker, overwrit
 			case kept:
 				report.Kept = append(report.Kept, key)
 			}
-			progress(report.Written+report.Unchanged+len(report.Kept), total)
+			m.Progress(report.Written+report.Unchanged+len(report.Kept), total)
 			return nil
 		})
 		return ctx.Err()
@@ -73,19 +144,27 @@ func Import(ctx context.Context, client whole.Doer, file io.ReadSeeker, overwrit
 		err = failed
 	}
 	slices.Sort(report.Kept)
-	return report, err
+	return err
 }
 
-func validate(file io.ReadSeeker) (keys int, err error) {
-	seen := map[string]int{}
-	err = eachRecord(file, func(line int, key string, _ ringcohort.Result) error {
-		if earlier, repeated := seen[key]; repeated {
+// validate gives each key's line.
+func (m Import) validate(file io.ReadSeeker) (map[string]int, integrity, error) {
+	lines := map[string]int{}
+	state, err := eachRecord(file, func(line int, key string, _ ringcohort.Result) error {
+		if earlier, repeated := lines[key]; repeated {
 			return txnjson.Invalid("line %d: the key %q is on line %d too", line, key, earlier)
 		}
-		seen[key] = line
+		lines[key] = line
 		return nil
 	})
-	return len(seen), err
+	switch {
+	case err != nil || m.Edited:
+	case state == damaged:
+		err = txnjson.Invalid("the file fails its checksum, so it was cut short or changed after the export. If you changed it on purpose, pass --edited")
+	case m.Replace && len(lines) == 0:
+		err = txnjson.Invalid("the file is empty, which is also what a failed export leaves. To delete all of the app's keys, pass --edited")
+	}
+	return lines, state, err
 }
 
 func restore(ctx context.Context, client whole.Doer, key string, want ringcohort.Result, overwrite bool) (fate, error) {
@@ -93,30 +172,33 @@ func restore(ctx context.Context, client whole.Doer, key string, want ringcohort
 	if err == nil {
 		_, err = whole.Extend(ctx, client, key, &have, have.Number)
 	}
-	if err != nil {
+	unreadable := errors.Is(err, ringcohort.ErrUnreadable)
+	if err != nil && !unreadable {
 		return kept, err
 	}
-	steps := stepsOf(key, want)
-	done := stepsDone(steps, have, want)
-	switch {
+	steps, done := stepsOf(key, want), 0
+	if !unreadable {
+		done = stepsDone(steps, have, want)
+	}
+	checks := []ringcohort.Check{{Key: key, Version: &have.Version}}
+	switch differs := done == 0 && (have.Found || unreadable); {
 	case done == len(steps):
 		return unchanged, nil
-	case done == 0 && have.Found && !overwrite:
+	case differs && !overwrite:
 		return kept, nil
-	case done == 0 && have.Found:
-		steps[0] = slices.Insert(steps[0], 0, ringcohort.Op{Kind: ringcohort.OpDelete, Key: key})
+	case differs:
+		steps[0], checks = slices.Insert(steps[0], 0, ringcohort.Op{Kind: ringcohort.OpDelete, Key: key}), nil
 	}
-	version := have.Version
 	for _, ops := range steps[done:] {
 		txn := ringcohort.Txn{
-			Checks: []ringcohort.Check{{Key: key, Version: &version}},
+			Checks: checks,
 			Ops:    append(ops, ringcohort.Op{Kind: ringcohort.OpGet, Key: key, Limit: 1}),
 		}
 		reply, err := client.Do(ctx, txn)
 		if err != nil {
 			return kept, err
 		}
-		version = reply.Results[len(ops)].Version
+		checks = []ringcohort.Check{{Key: key, Version: &reply.Results[len(ops)].Version}}
 	}
 	return written, nil
 }

@@ -11,6 +11,9 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
@@ -24,7 +27,7 @@ const (
 type Progress func(done, total int)
 
 type record struct {
-	Key string `json:"key"`
+	txnjson.Name
 	txnjson.Contents
 }
 
@@ -33,7 +36,7 @@ func recordOf(key string, r ringcohort.Result) record {
 	for i := range contents.Items {
 		contents.Items[i].ID = 0 // the ring that imports them gives its own
 	}
-	return record{key, contents}
+	return record{txnjson.NameOf(key), contents}
 }
 
 // parse reads a line as what a get of its key should give.
@@ -43,9 +46,11 @@ func parse(line []byte) (key string, want ringcohort.Result, err error) {
 		return "", want, err
 	}
 	want.Found = true
+	key, err = r.DecodeKey()
 	switch {
-	case r.Key == "" || len(r.Key) > ringcohort.MaxKeyBytes:
-		err = errors.New(`needs a "key" of 1 to 1024 bytes`)
+	case err != nil:
+	case len(key) > ringcohort.MaxKeyBytes:
+		err = errors.New(`has a key of over 1024 bytes`)
 	case r.Given() && r.Number == nil && r.Items == nil:
 		want.Kind = ringcohort.KindValue
 		want.Value, err = decode(r.Bytes)
@@ -61,7 +66,7 @@ func parse(line []byte) (key string, want ringcohort.Result, err error) {
 	default:
 		err = errors.New(`needs exactly one of "value", "value_base64", "number" and "items"`)
 	}
-	return r.Key, want, err
+	return key, want, err
 }
 
 func decode(b txnjson.Bytes) ([]byte, error) {
@@ -72,25 +77,46 @@ func decode(b txnjson.Bytes) ([]byte, error) {
 	return value, txnjson.CheckSize(int64(len(value)), ringcohort.MaxValueBytes, "value")
 }
 
+// integrity is what a file's checksums say of it.
+type integrity int
+
+const (
+	unmarked integrity = iota
+	intact
+	damaged
+)
+
 // eachRecord visits the lines that are not blank, and names the line in any error of its own.
-func eachRecord(file io.ReadSeeker, visit func(line int, key string, want ringcohort.Result) error) error {
+func eachRecord(file io.ReadSeeker, visit func(line int, key string, want ringcohort.Result) error) (integrity, error) {
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return err
+		return damaged, err
 	}
-	lines := bufio.NewScanner(file)
+	var sum checksum
+	marks := map[string]bool{}
+	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(nil, maxLineBytes)
 	for number := 1; lines.Scan(); number++ {
 		line := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte(txnjson.ByteOrderMark)))
 		if len(line) == 0 {
 			continue
 		}
+		sum.add(line)
+		if mark := markOf(lines.Bytes()); mark != "" {
+			marks[mark] = true
+		}
 		key, want, err := parse(line)
 		if err != nil {
-			return txnjson.Invalid("line %d: %s", number, txnjson.ProblemOf(err).Message())
+			return damaged, txnjson.Invalid("line %d: %s", number, txnjson.ProblemOf(err).Message())
 		}
 		if err := visit(number, key, want); err != nil {
-			return err
+			return damaged, err
 		}
 	}
-	return lines.Err()
+	switch {
+	case len(marks) == 0:
+		return unmarked, lines.Err()
+	case len(marks) == 1 && marks[sum.mark()]:
+		return intact, lines.Err()
+	}
+	return damaged, lines.Err()
 }

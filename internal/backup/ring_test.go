@@ -21,14 +21,14 @@ func exportRing(t *testing.T, client *ringcohort.Client) string {
 	require.NoError(t, err)
 	defer spool.Close()
 	var out strings.Builder
-	_, err = Export{Client: client, Versions: VersionsOf(client), Spool: spool, Progress: quiet}.Run(t.Context(), &out)
+	_, err = Export{Client: client, App: &ringcohort.App{}, Spool: spool, Progress: quiet}.Run(t.Context(), &out)
 	require.NoError(t, err)
-	return out.String()
+	return plain(out.String())
 }
 
 func importedRing(t *testing.T, text string) *ringcohort.Client {
 	client := wholetest.Ring(t)
-	_, err := Import(t.Context(), client, strings.NewReader(text), false, quiet)
+	_, err := Import{Client: client, Progress: quiet}.Run(t.Context(), strings.NewReader(text))
 	require.NoError(t, err)
 	return client
 }

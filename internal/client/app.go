@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -30,8 +31,10 @@ type App struct {
 	Signing identity.Seed `json:"signing_key"`
 	// Blinding hides names. It fixes where keys lie, so it never changes.
 	Blinding identity.Seed `json:"blinding_secret"`
-	// Sealing has a secret for each generation. The last seals, and any opens.
-	Sealing []SealingSecret `json:"sealing_secrets"`
+	// Sealing has a secret for each generation. Any opens, and the last seals once every
+	// predecessor is revoked.
+	Sealing      []SealingSecret `json:"sealing_secrets"`
+	Predecessors []Predecessor   `json:"predecessors,omitempty"`
 	// Peers are where lookups begin.
 	Peers []wire.Hint `json:"peers"`
 }
@@ -63,6 +66,9 @@ func (a *App) Device(scheme identity.Scheme, groups []string, readOnly bool, exp
 	}
 	if a.Grant.Device != nil {
 		return App{}, Errorf(CodeDenied, "a device cannot admit another device; use the app's own file")
+	}
+	if len(groups) > txn.MaxDeviceGroups {
+		return App{}, Errorf(CodeTooLarge, "a device has at most %d groups", txn.MaxDeviceGroups)
 	}
 	device := *a
 	device.Sealing, device.Peers, device.Signing = slices.Clone(a.Sealing), slices.Clone(a.Peers), identity.NewSeed()

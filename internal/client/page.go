@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -76,8 +78,17 @@ func (c *Client) openPage(kind wire.OpKind, d courier.Delivery) (Page, error) {
 	}
 	found := &d.Answer.Ops[0]
 	page := Page{Entries: make([]Entry, 0, len(found.Keys)), Done: 1}
+	if counts := d.Answer.Erasures; counts != nil {
+		page.Erasures = Erasures{
+			Arc: fmt.Sprint(d.Cohort.Arc, " ", d.Cohort.Generation), Counted: d.Cohort.Rules >= txn.CountsErasures,
+			Keys: counts.Keys, Items: counts.Items,
+		}
+	}
 	for i := range found.Keys {
 		listed := &found.Keys[i]
+		if listed.Name == c.keys.sealingRecord {
+			continue
+		}
 		if entry, err := c.keys.entry(listed); err == nil {
 			page.Entries = append(page.Entries, entry)
 		} else {

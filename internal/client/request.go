@@ -33,6 +33,7 @@ func (c *Client) prepare(txn *Txn) (*request, *Error) {
 	if err != nil {
 		return nil, err
 	}
+	c.keys.advance(c.trust.Revoked)
 	req := &request{client: c, writes: txn.Writes(), bytes: bytes, ops: make([]wire.Op, len(txn.Ops))}
 	for _, check := range txn.Checks {
 		sealed := wire.Check{Kind: wire.CheckVersion, Name: c.keys.name(check.Key)}

@@ -33,6 +33,7 @@ const (
 	useValue
 	useItem
 	useLabel
+	useRecord
 )
 
 // useOf says how an op's value is sealed.
@@ -47,18 +48,25 @@ func useOf(kind wire.OpKind) use {
 type keyring struct {
 	app     wire.ID
 	blinder hash.Hash
-	sealers map[uint8]cipher.AEAD
-	newest  uint8
-	scratch []byte
+	// sealers has several for one generation in a file that was merged from two rekeys.
+	sealers         map[uint8][]cipher.AEAD
+	newest, sealing uint8
+	predecessors    []Predecessor
+	sealingRecord   wire.Name
+	scratch         []byte
 }
 
 func newKeyring(app *App) *keyring {
-	k := &keyring{app: app.Grant.Card.App, sealers: map[uint8]cipher.AEAD{}}
+	k := &keyring{app: app.Grant.Card.App, sealers: map[uint8][]cipher.AEAD{}, predecessors: app.Predecessors}
 	k.blinder = hmac.New(sha256.New, k.derive(app.Blinding, "ringcohort blinding 1"))
 	for _, sealing := range app.Sealing {
 		k.newest = sealing.Generation
-		k.sealers[k.newest], _ = chacha20poly1305.NewX(k.derive(sealing.Secret, "ringcohort sealing 1")) // fails only for a wrong size of key
+		sealer, _ := chacha20poly1305.NewX(k.derive(sealing.Secret, "ringcohort sealing 1")) // fails only for a wrong size of key
+		k.sealers[k.newest] = append(k.sealers[k.newest], sealer)
 	}
+	k.advance(func(wire.Key) bool { return false })
+	record := k.blind(useRecord, "sealing")
+	k.sealingRecord = wire.Name{Group: record, Key: record}
 	return k
 }
 
@@ -104,26 +112,26 @@ func (k *keyring) binding(u use, generation uint8, key wire.ID) []byte {
 }
 
 func (k *keyring) seal(random *rand.Rand, u use, key wire.ID, plain []byte) wire.Blob {
-	sealed := append(make([]byte, 0, len(plain)+sealOverhead), k.newest)
+	sealed := append(make([]byte, 0, len(plain)+sealOverhead), k.sealing)
 	for len(sealed) < sealHeader {
 		sealed = binary.LittleEndian.AppendUint64(sealed, random.Uint64())
 	}
-	return k.sealers[k.newest].Seal(sealed, sealed[1:], plain, k.binding(u, k.newest, key))
+	return k.sealers[k.sealing][0].Seal(sealed, sealed[1:], plain, k.binding(u, k.sealing, key))
 }
 
 func (k *keyring) open(u use, key wire.ID, sealed wire.Blob) ([]byte, error) {
 	if len(sealed) < sealOverhead {
 		return nil, unreadableError("it is not sealed")
 	}
-	sealer := k.sealers[sealed[0]]
-	if sealer == nil {
+	if k.sealers[sealed[0]] == nil {
 		return nil, fmt.Errorf("it is sealed with generation %d, which this app file lacks: %w", sealed[0], ErrNewerSecret)
 	}
-	plain, err := sealer.Open([]byte{}, sealed[1:sealHeader], sealed[sealHeader:], k.binding(u, sealed[0], key))
-	if err != nil {
-		return nil, unreadableError("it was sealed with another secret or for another key")
+	for _, sealer := range k.sealers[sealed[0]] {
+		if plain, err := sealer.Open([]byte{}, sealed[1:sealHeader], sealed[sealHeader:], k.binding(u, sealed[0], key)); err == nil {
+			return plain, nil
+		}
 	}
-	return plain, nil
+	return nil, unreadableError("it was sealed with another secret or for another key")
 }
 
 // result unseals what an op found.

@@ -126,6 +126,19 @@ type Page struct {
 	Next string
 	// Done is the share of the ring that a scan has covered.
 	Done float64
+	// Erasures comes with the pages of a scan.
+	Erasures Erasures
+}
+
+// Erasures shows what versions cannot: that something was there between two scans, and has gone.
+type Erasures struct {
+	// Arc names the arc, and its generation, within which the counts only rise.
+	Arc string
+	// Counted is false while the arc runs rules that keep no counts.
+	Counted bool
+	// Keys counts the app's transactions that deleted a key, and Items those that did more to a
+	// list than append.
+	Keys, Items uint64
 }
 
 // Location is who holds a key.

@@ -142,7 +142,7 @@ func checkExport(t *testing.T, path string, want map[string]contents) {
 	db, err := ringcohort.Open(peertest.Start(t, peertest.Config{Peers: 4, Voters: 4}).AppFile)
 	require.NoError(t, err)
 	defer db.Close()
-	imported, err := backup.Import(t.Context(), db, file, false, func(int, int) {})
+	imported, err := backup.Import{Client: db, Progress: func(int, int) {}}.Run(t.Context(), file)
 	require.NoError(t, err)
 	require.Equal(t, len(want), imported.Written)
 	for key, want := range want {

@@ -142,7 +142,9 @@ func (w *world) saveExport() {
 	defer spool.Close()
 	db := w.connect(steward.AppFile)
 	var export bytes.Buffer
-	_, err = backup.Export{Client: db, Versions: backup.VersionsOf(db), Spool: spool, Progress: func(int, int) {}}.Run(w.t.Context(), &export)
+	app, err := client.LoadApp(filepath.Join(w.dir, steward.AppFile))
+	require.NoError(w.t, err)
+	_, err = backup.Export{Client: db, App: app, Spool: spool, Progress: func(int, int) {}}.Run(w.t.Context(), &export)
 	require.NoError(w.t, err)
 	require.NoError(w.t, os.WriteFile(filepath.Join(w.dir, exportFile), export.Bytes(), 0o600))
 }

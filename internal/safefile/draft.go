@@ -110,6 +110,9 @@ func Resolve(path string) (string, error) {
 	return "", fmt.Errorf("%s is in a loop of symbolic links", path)
 }
 
+// Path is the file that Commit makes, or "" if the draft goes straight to a pipe or a device.
+func (d *Draft) Path() string { return d.path }
+
 func (d *Draft) Write(data []byte) (int, error) {
 	n, err := d.file.Write(data)
 	if err != nil && d.path != "" {

@@ -64,6 +64,35 @@ func Replace(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	return draft.Commit()
 }
 
+// OpenWorking opens or makes a private file that is changed in place, and kept between runs.
+func OpenWorking(path string) (*os.File, error) {
+	target, err := Resolve(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(target, os.O_RDWR|os.O_CREATE|os.O_EXCL, Secret)
+	if err == nil {
+		return file, Adopt(target)
+	}
+	if !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return os.OpenFile(target, os.O_RDWR, 0)
+}
+
+// Scratch is private working space that has no name, so nothing is left however the process ends.
+// Windows removes the name only at discard.
+func Scratch() (file *os.File, discard func(), err error) {
+	if file, err = os.CreateTemp("", "ringcohort-"); err != nil {
+		return nil, nil, err
+	}
+	os.Remove(file.Name())
+	return file, func() {
+		file.Close()
+		os.Remove(file.Name())
+	}, nil
+}
+
 // MkdirAll durably makes a directory and its parents, each private to the owner of the one above.
 func MkdirAll(dir string) error {
 	info, err := os.Stat(dir)

@@ -18,20 +18,40 @@ func appIDOf(first wire.Key) wire.ID {
 	return wire.ID(sum[:])
 }
 
-// Rekey gives an app a new signing key, and a new secret to seal later writes with. It keeps its id
-// and its data, and is of no use until AcceptApp.
-func Rekey(old *client.App) (*client.App, *Request, error) {
-	generation := old.Sealing[len(old.Sealing)-1].Generation
-	switch {
-	case old.Grant.Device != nil:
-		return nil, nil, errors.New("that is a device's file: revoke it, and make another with `ringcohort device`")
-	case generation == math.MaxUint8:
+// Rekey gives an app a new signing key, and a new secret to seal with once the old keys are revoked.
+// It keeps its id and its data, and is of no use until AcceptApp. The new file also opens whatever
+// the other files of the same app do.
+func Rekey(old *client.App, others ...*client.App) (*client.App, *Request, error) {
+	app := *old
+	app.Signing, app.Charters, app.Peers, app.Sealing, app.Predecessors = identity.NewSeed(), nil, nil, nil, nil
+	generation := uint8(0)
+	for _, file := range append([]*client.App{old}, others...) {
+		switch {
+		case file.Grant.Device != nil:
+			return nil, nil, errors.New("that is a device's file: revoke it, and make another with `ringcohort device`")
+		case file.Grant.Card.App != old.Grant.Card.App || file.Blinding != old.Blinding:
+			return nil, nil, errors.New("the files are not of the same app")
+		}
+		newest := file.Sealing[len(file.Sealing)-1].Generation
+		generation = max(generation, newest)
+		app.Sealing = appendNew(app.Sealing, file.Sealing...)
+		app.Predecessors = appendNew(app.Predecessors, file.Predecessors...)
+		app.Predecessors = appendNew(app.Predecessors, client.Predecessor{Key: file.Grant.Card.Key, Generation: newest})
+	}
+	if generation == math.MaxUint8 {
 		return nil, nil, errors.New("the app has used all its sealing generations: export it, and import it into a new app")
 	}
-	app := *old
-	app.Signing, app.Charters, app.Peers = identity.NewSeed(), nil, nil
-	app.Sealing = append(slices.Clone(old.Sealing), client.SealingSecret{Generation: generation + 1, Secret: identity.NewSeed()})
+	app.Sealing = append(app.Sealing, client.SealingSecret{Generation: generation + 1, Secret: identity.NewSeed()})
 	key, id := identity.Ed25519.Signer(app.Signing).Key(), old.Grant.Card.App
 	app.Grant.Card = wire.Card{Role: wire.RoleApp, Key: key, App: id}
 	return &app, &Request{App: &key, AppID: id, Replaces: &old.Grant.Card}, nil
+}
+
+func appendNew[T comparable](list []T, more ...T) []T {
+	for _, element := range more {
+		if !slices.Contains(list, element) {
+			list = append(list, element)
+		}
+	}
+	return list
 }

@@ -12,6 +12,7 @@ import (
 type space byte
 
 const (
+	spaceErasures space = 'd' // app: wire.Erasures
 	spaceRead     space = 'e' // app, deadline and body: wire.Memo of a read across arcs
 	spaceGroup    space = 'g' // app, group: the group's bytes
 	spaceItem     space = 'i' // app, name, item id: the item
@@ -25,7 +26,7 @@ const (
 )
 
 // spaces is in key order.
-var spaces = []space{spaceRead, spaceGroup, spaceItem, spaceHead, spaceOverhead, spaceUsage, spaceMemo, spaceIntent, spaceUpkeep, spaceGarbage}
+var spaces = []space{spaceErasures, spaceRead, spaceGroup, spaceItem, spaceHead, spaceOverhead, spaceUsage, spaceMemo, spaceIntent, spaceUpkeep, spaceGarbage}
 
 // MemoPrefix begins the keys of request ids, which every write looks up and seldom finds.
 var MemoPrefix = []byte{'d', byte(spaceMemo)}

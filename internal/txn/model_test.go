@@ -180,12 +180,16 @@ func TestOneArcMatchesTheNaiveModel(t *testing.T) {
 			}
 		}
 
-		// Once all is deleted and the hour is over, nothing is left.
+		// Once all is deleted and the hour is over, nothing is left but the count of deletions.
 		for _, name := range names {
 			arc.do(wire.Op{Kind: wire.OpDelete, Name: name})
 		}
 		arc.sweepAfter(2 * txn.Memory)
-		require.Zero(t, arc.stored())
-		require.EqualValues(t, len(arc.State.Get([]byte("du\x00\x00\x00\x00\x00\x00\x00\x00")))+10, arc.Tally.Bytes)
+		counts := 0
+		if erasures := arc.erasures(); erasures != (wire.Erasures{}) {
+			counts = 10 + len(wire.ID{}) + len(wire.Append(nil, &erasures))
+		}
+		require.Equal(t, counts, arc.stored())
+		require.EqualValues(t, len(arc.State.Get([]byte("du\x00\x00\x00\x00\x00\x00\x00\x00")))+10+counts, arc.Tally.Bytes)
 	})
 }

@@ -198,6 +198,7 @@ func (p *part) rerun(first uint64) {
 // apply stores what run did.
 func (p *part) apply() {
 	p.charge()
+	p.countErasures()
 	p.saveCells()
 	if d := &p.draft; d.layer != nil {
 		p.layer.Absorb(d.layer)

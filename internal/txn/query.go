@@ -41,7 +41,11 @@ func Answer(state kv.Reader, arc ring.Arc, q *wire.Query) (a wire.Answer, ok boo
 		}
 		results[i].Op = uint16(i)
 	}
-	return wire.Answer{Query: q.Hash(), Ops: results}, true
+	a = wire.Answer{Query: q.Hash(), Ops: results}
+	if q.Ops[0].Kind == wire.OpScan {
+		a.Erasures = new(erasuresOf(state, arc, q.App))
+	}
+	return a, true
 }
 
 // Touches reports whether a layer's own changes might alter a query's answer, or put an intent in
@@ -53,7 +57,7 @@ func Touches(layer *kv.Layer, arc ring.Arc, q *wire.Query) bool {
 			if layer.Changed(headKey(readPosition(q.App, op), q.App, op.Name)) {
 				return true
 			}
-		} else if len(layer.KeysIn(keysAfter(arc, q.App, op))) > 0 {
+		} else if len(layer.KeysIn(keysAfter(arc, q.App, op))) > 0 || op.Kind == wire.OpScan && layer.Changed(erasuresKey(arc, q.App)) {
 			return true
 		}
 	}

@@ -5,7 +5,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Submit Query Read Answer ReadVote ProvenAnswer Answers Refusal
+//msgp:tuple Submit Query Read Answer Erasures ReadVote ProvenAnswer Answers Refusal
 
 // Submit asks a voter to get entries into the arc that holds Position. Receipts answer it.
 type Submit struct {
@@ -40,6 +40,15 @@ type Read struct {
 type Answer struct {
 	Query Hash
 	Ops   []OpResult
+	// Erasures comes with a page of an OpScan.
+	Erasures *Erasures
+}
+
+// Erasures counts an app's transactions in one arc that left no version behind to show what they
+// took away. An export compares the counts before and after its instant.
+type Erasures struct {
+	// Keys counts those that deleted a key, and Items those that did more to a list than append.
+	Keys, Items uint64
 }
 
 // Hash is the answer's leaf in its batch's Merkle tree.

@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Query.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Query")
@@ -30,6 +30,14 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Erasures == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Erasures.Keys)
+		o = msgp.AppendUint64(o, z.Erasures.Items)
+	}
 	return
 }
 
@@ -41,8 +49,8 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Query.UnmarshalMsg(bts)
@@ -72,6 +80,37 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Erasures = nil
+	} else {
+		if z.Erasures == nil {
+			z.Erasures = new(Erasures)
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erasures")
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Erasures.Keys, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erasures", "Keys")
+			return
+		}
+		z.Erasures.Items, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erasures", "Items")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -81,6 +120,11 @@ func (z *Answer) Msgsize() (s int) {
 	s = 1 + z.Query.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Ops {
 		s += z.Ops[za0001].Msgsize()
+	}
+	if z.Erasures == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size
 	}
 	return
 }
@@ -197,31 +241,63 @@ func (z *Answers) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Erasures) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Keys)
+	o = msgp.AppendUint64(o, z.Items)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Erasures) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Keys, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keys")
+		return
+	}
+	z.Items, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Items")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Erasures) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ProvenAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Answer.Query.MarshalMsg(o)
+	o, err = z.Answer.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Answer", "Query")
+		err = msgp.WrapError(err, "Answer")
 		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Answer.Ops)))
-	for za0001 := range z.Answer.Ops {
-		o, err = z.Answer.Ops[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Answer", "Ops", za0001)
-			return
-		}
 	}
 	o = msgp.AppendUint32(o, z.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Path)))
-	for za0002 := range z.Path {
-		o, err = z.Path[za0002].MarshalMsg(o)
+	for za0001 := range z.Path {
+		o, err = z.Path[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Path", za0002)
+			err = msgp.WrapError(err, "Path", za0001)
 			return
 		}
 	}
@@ -240,67 +316,35 @@ func (z *ProvenAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Answer.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Answer")
 		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	bts, err = z.Answer.Query.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Answer", "Query")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Answer", "Ops")
-		return
-	}
-	if zb0003 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Answer.Ops) >= int(zb0003) {
-		z.Answer.Ops = (z.Answer.Ops)[:zb0003]
-	} else {
-		z.Answer.Ops = make([]OpResult, zb0003)
-	}
-	for za0001 := range z.Answer.Ops {
-		bts, err = z.Answer.Ops[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Answer", "Ops", za0001)
-			return
-		}
 	}
 	z.Index, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Index")
 		return
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Path")
 		return
 	}
-	if zb0004 > za023cff4limitArrays {
+	if zb0002 > za023cff4limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Path) >= int(zb0004) {
-		z.Path = (z.Path)[:zb0004]
+	if cap(z.Path) >= int(zb0002) {
+		z.Path = (z.Path)[:zb0002]
 	} else {
-		z.Path = make([]Hash, zb0004)
+		z.Path = make([]Hash, zb0002)
 	}
-	for za0002 := range z.Path {
-		bts, err = z.Path[za0002].UnmarshalMsg(bts)
+	for za0001 := range z.Path {
+		bts, err = z.Path[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Path", za0002)
+			err = msgp.WrapError(err, "Path", za0001)
 			return
 		}
 	}
@@ -310,13 +354,9 @@ func (z *ProvenAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProvenAnswer) Msgsize() (s int) {
-	s = 1 + 1 + z.Answer.Query.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Answer.Ops {
-		s += z.Answer.Ops[za0001].Msgsize()
-	}
-	s += msgp.Uint32Size + msgp.ArrayHeaderSize
-	for za0002 := range z.Path {
-		s += z.Path[za0002].Msgsize()
+	s = 1 + z.Answer.Msgsize() + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Path {
+		s += z.Path[za0001].Msgsize()
 	}
 	return
 }

@@ -18,11 +18,13 @@ const PageItems = 150
 // Memory runs transactions on a map. Its zero value is empty.
 type Memory struct {
 	// Before runs ahead of each Do, and may fail it.
-	Before func(ringcohort.Txn) error
+	Before     func(ringcohort.Txn) error
+	BeforeScan func()
 
-	mu     sync.Mutex
-	keys   map[string]ringcohort.Result
-	serial uint64
+	mu       sync.Mutex
+	keys     map[string]ringcohort.Result
+	serial   uint64
+	erasures ringcohort.Erasures
 }
 
 // Do runs Before and then Apply.
@@ -74,6 +76,7 @@ func (m *Memory) write(r *ringcohort.Result, op ringcohort.Op) bool {
 	switch op.Kind {
 	case ringcohort.OpDelete:
 		*r = ringcohort.Result{}
+		m.erasures.Keys++
 		return true
 	case ringcohort.OpPut:
 		r.Kind, r.Value = ringcohort.KindValue, op.Value
@@ -85,8 +88,10 @@ func (m *Memory) write(r *ringcohort.Result, op ringcohort.Op) bool {
 	case ringcohort.OpAppend:
 		r.Kind, r.Number, r.Items = ringcohort.KindList, r.Number+1, append(slices.Clip(r.Items), ringcohort.Item{ID: m.serial, Value: op.Value})
 	case ringcohort.OpRemove:
+		m.erasures.Items++
 		r.Number, r.Items = r.Number-1, slices.DeleteFunc(slices.Clone(r.Items), func(i ringcohort.Item) bool { return i.ID == op.Item })
 	case ringcohort.OpTrim:
+		m.erasures.Items++
 		r.Items = after(r.Items, op.Item)
 		r.Number = int64(len(r.Items))
 	}
@@ -104,15 +109,27 @@ func page(r ringcohort.Result, op ringcohort.Op) ringcohort.Result {
 	return r
 }
 
-// Versions gives every key's version.
-func (m *Memory) Versions(context.Context) (map[string]uint64, error) {
+// Scan runs BeforeScan, and gives all the keys in one page.
+func (m *Memory) Scan(context.Context, string, int) (ringcohort.Page, error) {
+	if m.BeforeScan != nil {
+		m.BeforeScan()
+	}
+	var page ringcohort.Page
+	for key, r := range m.Keys() {
+		page.Entries = append(page.Entries, ringcohort.Entry{Key: key, Result: r})
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	versions := map[string]uint64{}
-	for key, r := range m.keys {
-		if r.Found {
-			versions[key] = r.Version
-		}
-	}
-	return versions, nil
+	page.Erasures = m.erasures
+	page.Erasures.Counted = true
+	return page, nil
+}
+
+// Keys gives the keys that exist.
+func (m *Memory) Keys() map[string]ringcohort.Result {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	keys := maps.Clone(m.keys)
+	maps.DeleteFunc(keys, func(_ string, r ringcohort.Result) bool { return !r.Found })
+	return keys
 }
