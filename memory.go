@@ -47,7 +47,7 @@ func (m *memory) recall() (memo, error) {
 	case errors.Is(err, fs.ErrNotExist):
 		return memo{}, nil
 	case err != nil: // it may be some other file, named by mistake
-		return memo{}, fmt.Errorf("%w; delete it, or name another", err)
+		return memo{}, fmt.Errorf("%w; name another file, or remove this one if it only ever held remembered peers", err)
 	case saved.Ring != m.trust.Ring:
 		return memo{}, nil
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/safefile"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -110,6 +112,16 @@ func (f appFlags) showDone(asJSON any, text string) {
 	if err := f.show(asJSON, "%s\n", text); err != nil {
 		fmt.Fprintln(os.Stderr, "warning: it is done, but the result could not be printed:", err)
 	}
+}
+
+// beginOutput starts an export or a receipt. Neither replaces a card, a charter or a peer's settings.
+func beginOutput(path string) (*safefile.Draft, error) {
+	draft, err := safefile.Begin(path, safefile.Secret)
+	if err == nil && draft.Path() != "" && jsonfile.IsDocument(draft.Path()) {
+		draft.Discard()
+		return nil, fmt.Errorf("%s is a JSON document of another kind, and will not be overwritten: choose another place", path)
+	}
+	return draft, err
 }
 
 // interruptible ends a wait for standard input when ctx does, since the program catches Ctrl-C.

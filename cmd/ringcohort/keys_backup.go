@@ -44,7 +44,7 @@ func (c *exportCommand) write(ctx context.Context, export backup.Export) (export
 	if c.Out == "" || c.Out == "-" {
 		return exportToStream(ctx, export, os.Stdout)
 	}
-	draft, err := safefile.Begin(c.Out, safefile.Secret)
+	draft, err := beginOutput(c.Out)
 	if err != nil {
 		return exported, err
 	}

@@ -39,7 +39,7 @@ func (f writeFlags) write(run func(*ringcohort.Client) (txnjson.Reply, *ringcoho
 	return f.withClient(func(client *ringcohort.Client) (err error) {
 		var file *safefile.Draft
 		if f.Receipt != "" {
-			if file, err = safefile.Begin(f.Receipt, safefile.Secret); err != nil {
+			if file, err = beginOutput(f.Receipt); err != nil {
 				return txnjson.Invalid("nothing was sent, because the receipt could not be saved: %v", err)
 			}
 			defer file.Discard()

@@ -48,6 +48,7 @@ func slipsWithFiles(o owner) {
 		o.cannot("export --out "+secret, "holds secret keys")
 		o.cannot("put k v --receipt "+secret, "holds secret keys")
 	}
+	o.cannot("export --out peers/00/card.json", "of another kind")
 	o.cannot("put k v --receipt missing/receipt", "nothing was sent")
 	o.cannot("get k", "not_found")
 	require.Equal(o, keys, o.read("app.json"))

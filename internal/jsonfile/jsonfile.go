@@ -3,6 +3,7 @@
 package jsonfile
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
@@ -67,6 +68,17 @@ func encodeTo(write func(string, []byte, fs.FileMode) error, path string, value 
 		return err
 	}
 	return write(path, append(data, '\n'), mode)
+}
+
+// IsDocument reports whether a file begins as Write's do, with a brace on a line of its own.
+func IsDocument(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	first, _ := bufio.NewReader(file).ReadSlice('\n')
+	return string(bytes.Trim(first, "\ufeff\r\n")) == "{"
 }
 
 // Exists reports whether there is anything at a path.
