@@ -1,5 +1,5 @@
 /*
- * One handoff to four newcomers (internal/consensus/ending.go, internal/node: holding.go, reconcile.go,
+ * One handoff to four newcomers (internal/replica/ending.go, internal/node: holding.go, reconcile.go,
  * succession.go, leftovers.go).
  *
  * Both cohorts have q = 3, and one liar each, which signs everything and helps nobody. The three

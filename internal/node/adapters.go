@@ -3,10 +3,10 @@ package node
 import (
 	"errors"
 
-	"github.com/lanternfield/ringcohort/internal/consensus"
 	"github.com/lanternfield/ringcohort/internal/handoff"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/placement"
+	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -14,15 +14,15 @@ import (
 // owner is the node as its replicas see it.
 type owner struct{ *Node }
 
-func (o owner) Approve(r *consensus.Replica, next []wire.Cohort) bool {
+func (o owner) Approve(r *replica.Replica, next []wire.Cohort) bool {
 	return o.planner.Approve(r, next)
 }
-func (o owner) Full(r *consensus.Replica) bool         { return o.planner.Full(r) }
-func (o owner) AllowsFull(r *consensus.Replica) bool   { return o.planner.AllowsFull(r) }
+func (o owner) Full(r *replica.Replica) bool           { return o.planner.Full(r) }
+func (o owner) AllowsFull(r *replica.Replica) bool     { return o.planner.AllowsFull(r) }
 func (o owner) Pinned(cohort wire.Hash) (uint64, bool) { return o.copier.Pinned(cohort) }
-func (o owner) Moved(*consensus.Replica)               { o.settle.Within(0) }
+func (o owner) Moved(*replica.Replica)                 { o.settle.Within(0) }
 
-func (o owner) Stranded(r *consensus.Replica) {
+func (o owner) Stranded(r *replica.Replica) {
 	if h := o.holdingOf(r.Cohort().ID); r.Closed() {
 		o.rotten(h)
 	} else {
@@ -30,7 +30,7 @@ func (o owner) Stranded(r *consensus.Replica) {
 	}
 }
 
-func (o owner) Committed(r *consensus.Replica, results []wire.Result) {
+func (o owner) Committed(r *replica.Replica, results []wire.Result) {
 	o.copier.Committed(source{r, o.Node})
 	if len(results) > 0 {
 		o.planner.Wrote()
@@ -40,13 +40,13 @@ func (o owner) Committed(r *consensus.Replica, results []wire.Result) {
 	}
 }
 
-func (o owner) Ended(r *consensus.Replica, end *wire.Cert, next []*lineage.Cohort) {
+func (o owner) Ended(r *replica.Replica, end *wire.Cert, next []*lineage.Cohort) {
 	o.ended(o.holdingOf(r.Cohort().ID), end, next)
 }
 
 // source is a replica as the copier sees it.
 type source struct {
-	*consensus.Replica
+	*replica.Replica
 	node *Node
 }
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/consensus"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -219,7 +219,7 @@ func TestVoteIsOnDiskBeforeItIsSent(t *testing.T) {
 		require.True(t, w.RunUntil(5*time.Second, func() bool { return ballot != nil }))
 		voter.PowerOff()
 		var safety wire.Safety
-		require.NoError(t, wire.Parse(voter.Disk().Get(consensus.Remember(ballot.Cohort, false).Key), &safety))
+		require.NoError(t, wire.Parse(voter.Disk().Get(blocklog.Remember(ballot.Cohort, false).Key), &safety))
 		require.False(t, ballot.Round.After(safety.Voted))
 		voter.Restart()
 	}

@@ -30,7 +30,7 @@ func (n *Node) admits(cohort *lineage.Cohort, peer wire.Key) bool {
 	return slices.ContainsFunc(n.guests, func(g guest) bool { return g.id == peer && g.arc.Overlaps(arc) }) || n.isFormer(peer, arc)
 }
 
-// Admits implements consensus.Owner.
+// Admits implements replica.Owner.
 func (o owner) Admits(cohort *lineage.Cohort, peer wire.Key) bool { return o.admits(cohort, peer) }
 
 // opensArchive reports whether an ended epoch's blocks are here, and a peer had a place in that epoch

@@ -3,12 +3,13 @@ package node
 import (
 	"slices"
 
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/commit"
-	"github.com/lanternfield/ringcohort/internal/consensus"
 	"github.com/lanternfield/ringcohort/internal/handoff"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -17,7 +18,7 @@ import (
 // while the replica waits to be replaced.
 type holding struct {
 	cohort   *lineage.Proved
-	replica  *consensus.Replica
+	replica  *replica.Replica
 	copy     *handoff.Copy
 	audit    *handoff.Copy
 	finisher *commit.Finisher
@@ -156,7 +157,7 @@ func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 		// A learner follows on until placement stops it.
 		if canRun(&cohort.Cohort) && (cohort.Has(n.self) || !old.Has(n.self) || n.planner.Lingers(r, cohort)) {
 			kept = append(kept, proved)
-			changes = append(append(changes, consensus.Begin(cohort, r.Blank())...), save(recordOf(wire.DutyFollow, proved)))
+			changes = append(append(changes, blocklog.Begin(cohort, r.Blank())...), save(recordOf(wire.DutyFollow, proved)))
 		} else {
 			changes = append(changes, n.release(cohort.Arc.Arc, cohort, cohort.Start.Bytes))
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/consensus"
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -106,7 +106,7 @@ func (n *Node) succeeded(arc ring.Arc) bool {
 
 func (n *Node) delete(record *wire.Holding) {
 	if record.Duty == wire.DutyArchive {
-		n.Disk.Write(append(n.noteFormer(record), n.forget(record)), consensus.Records(cohortOf(record)))
+		n.Disk.Write(append(n.noteFormer(record), n.forget(record)), blocklog.Records(cohortOf(record)))
 		return
 	}
 	n.stopCatchUp(record.Arc.Arc)

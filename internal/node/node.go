@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/commit"
-	"github.com/lanternfield/ringcohort/internal/consensus"
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/evidence"
 	"github.com/lanternfield/ringcohort/internal/handoff"
@@ -23,7 +22,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/parcel"
 	"github.com/lanternfield/ringcohort/internal/placement"
+	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -63,7 +64,7 @@ type Config struct {
 type Node struct {
 	Config
 	self      wire.Key
-	env       *consensus.Env
+	env       *replica.Env
 	directory *lineage.Directory
 	overlay   *overlay.Overlay
 	courier   *courier.Courier
@@ -117,7 +118,7 @@ func New(config Config) *Node {
 		Public: n.Addr != "", Source: n.source, Busy: n.busy, Hashes: hashes, Declared: n.Declared,
 	})
 	n.copier.LimitUpload(n.UploadBytesPerSecond)
-	n.env = &consensus.Env{
+	n.env = &replica.Env{
 		Host: n.Host, Disk: disk, Trust: n.Trust, Signer: n.Signer, Directory: n.directory,
 		Peers: n.overlay, Owner: owner{n}, Log: n.Log, Evidence: evidence.NewBook(n.Host, n.Trust),
 		Parcels: parcel.NewStore(n.Host, n.self, n.overlay, n.parcelsChanged), Lateness: n.overlay.Lateness,
@@ -136,7 +137,7 @@ func New(config Config) *Node {
 // to the other arcs, and its own proposals must not wait behind that.
 type yielding struct{ host.Host }
 
-func (y yielding) Send(to host.Addr, m wire.Message) { consensus.SendLong(y.Host, to, m) }
+func (y yielding) Send(to host.Addr, m wire.Message) { roster.SendLong(y.Host, to, m) }
 
 // Receive implements host.Machine.
 func (n *Node) Receive(from host.Sender, m wire.Message) {
@@ -172,7 +173,7 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 	case *wire.Neglect:
 		n.onNeglect(m)
 	default:
-		if cohort, ok := consensus.Subject(m); ok {
+		if cohort, ok := replica.Subject(m); ok {
 			if isPeer {
 				n.route(from.ID, cohort, m)
 			}
@@ -224,7 +225,7 @@ func (n *Node) Resign() {
 	n.settle.Within(0)
 }
 
-func (n *Node) resign(r *consensus.Replica) {
+func (n *Node) resign(r *replica.Replica) {
 	coordinators := uint64(len(r.Cohort().Coordinators()))
 	for turn := uint64(1); turn < coordinators; turn++ {
 		if next := r.Cohort().Coordinator(r.Term() + turn); !n.overlay.Down(next) && !r.Shuns(next) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/consensus"
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -74,7 +74,7 @@ func (n *Node) giveUpReplay(h *holding, at ring.Position) {
 func (n *Node) drop(h *holding, newest *lineage.Cohort) {
 	bytes := h.bytes()
 	n.unhold(h)
-	n.Disk.Write([]kv.Change{n.release(h.arc(), newest, bytes)}, consensus.Records(h.cohort.ID))
+	n.Disk.Write([]kv.Change{n.release(h.arc(), newest, bytes)}, blocklog.Records(h.cohort.ID))
 	for _, rest := range outside(h.arc(), newest.Arc.Arc) {
 		n.lookUp(rest.Start) // the peer may have a seat in another part
 	}
@@ -104,15 +104,15 @@ func (n *Node) copyAfresh(cohort *lineage.Proved) {
 func (n *Node) supersede(cohort *lineage.Proved, older []*holding) (changes []kv.Change, cleared []kv.Range) {
 	blank := true
 	for _, h := range older {
-		blank = blank && consensus.WasBlank(n.Disk, h.cohort.ID)
+		blank = blank && blocklog.WasBlank(n.Disk, h.cohort.ID)
 		changes = append(changes, n.release(h.arc(), cohort.Cohort, h.bytes()))
-		cleared = append(cleared, consensus.Records(h.cohort.ID))
+		cleared = append(cleared, blocklog.Records(h.cohort.ID))
 		for _, rest := range outside(h.arc(), cohort.Arc.Arc) {
 			n.lookUp(rest.Start)
 		}
 	}
 	changes = append(changes, n.reclaim(cohort.Arc.Arc)...)
-	return append(changes, consensus.Remember(cohort.ID, blank), save(recordOf(wire.DutyCopy, cohort))), cleared
+	return append(changes, blocklog.Remember(cohort.ID, blank), save(recordOf(wire.DutyCopy, cohort))), cleared
 }
 
 // startCopy fills a holding that has no whole copy.
@@ -122,7 +122,7 @@ func (n *Node) startCopy(h *holding) {
 }
 
 func (n *Node) copied(h *holding, base wire.Base) {
-	installed, cleared := consensus.Install(&base)
+	installed, cleared := blocklog.Install(&base)
 	n.Disk.Write([]kv.Change{installed, save(recordOf(wire.DutyFollow, h.cohort)), n.scrubTurn(h.arc())}, cleared...)
 	n.Disk.AfterSync(func() {})
 	n.Log.Info("copied", "arc", h.arc(), "height", base.Height)

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lanternfield/ringcohort/internal/consensus"
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/overlay"
+	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -60,7 +61,7 @@ func Found(disk kv.Disk, self wire.Key, founding *wire.Founding) error {
 		if cohort.Anchor() != anchors[i] {
 			return fmt.Errorf("the cohort of arc %s is not the one that the charter names", cohort.Arc.Arc)
 		}
-		changes = append(changes, consensus.Begin(cohort, false)...)
+		changes = append(changes, blocklog.Begin(cohort, false)...)
 		changes = append(changes, save(recordOf(wire.DutyFollow, &lineage.Proved{Cohort: cohort})))
 	}
 	overlay.Seed(disk, self, founding)
@@ -86,7 +87,7 @@ func (n *Node) loadHoldings() {
 		must(err)
 		h := n.hold(&lineage.Proved{Cohort: cohort, Links: record.Lineage.Links})
 		if record.Duty == wire.DutyFollow {
-			h.replica = consensus.Open(n.env, h.cohort)
+			h.replica = replica.Open(n.env, h.cohort)
 		} else {
 			n.startCopy(h)
 		}
@@ -102,7 +103,7 @@ func (n *Node) noteLostWrites(records []*wire.Holding) {
 	changes := []kv.Change{{Key: kv.LostWritesKey}}
 	for _, record := range records {
 		if record.Duty == wire.DutyFollow || record.Duty == wire.DutyCopy {
-			changes = append(changes, consensus.LoseVoteHistory(n.Disk, cohortOf(record)))
+			changes = append(changes, blocklog.LoseVoteHistory(n.Disk, cohortOf(record)))
 		}
 	}
 	n.Disk.Write(changes)

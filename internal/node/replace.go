@@ -1,9 +1,9 @@
 package node
 
 import (
-	"github.com/lanternfield/ringcohort/internal/consensus"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -118,7 +118,7 @@ func (r *replacement) GiveUp() (changes []kv.Change, cleared []kv.Range) {
 
 // open runs a holding's replica from what is on the disk.
 func (n *Node) open(h *holding) {
-	h.replica = consensus.Open(n.env, h.cohort)
+	h.replica = replica.Open(n.env, h.cohort)
 	n.haltReplaced()
 	n.settle.Within(0)
 }

@@ -1,10 +1,11 @@
 package node
 
 import (
-	"github.com/lanternfield/ringcohort/internal/consensus"
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/revival"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -17,7 +18,7 @@ func (n *Node) halt(h *holding) {
 	n.Log.Warn("halted by the stewards", "arc", h.arc(), "generation", h.cohort.Generation)
 	h.stopFinisher()
 	h.replica.Halt()
-	h.replica = consensus.Open(n.env, h.cohort)
+	h.replica = replica.Open(n.env, h.cohort)
 	n.settle.Within(0)
 }
 
@@ -148,8 +149,8 @@ func (n *Node) revive(h *holding, revived *lineage.Proved) bool {
 		return false
 	}
 	n.unhold(h)
-	n.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived))), consensus.Records(h.cohort.ID))
-	n.hold(revived).replica = consensus.Open(n.env, revived)
+	n.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived))), blocklog.Records(h.cohort.ID))
+	n.hold(revived).replica = replica.Open(n.env, revived)
 	n.Log.Info("revived", "arc", h.arc(), "generation", revived.Generation)
 	return true
 }

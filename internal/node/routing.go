@@ -3,8 +3,9 @@ package node
 import (
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/consensus"
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func (n *Node) route(from wire.Key, id wire.Hash, m wire.Message) {
 		n.noteSuccessor(known.Cohort, from, chain.Commit)
 	}
 	if isFetch && n.opensArchive(id, from) {
-		consensus.SendLong(n.Host, n.overlay.Addr(from), consensus.Archived(n.Disk, fetch))
+		roster.SendLong(n.Host, n.overlay.Addr(from), blocklog.Archived(n.Disk, fetch))
 	}
 	if known == nil || known == newest {
 		n.park(from, id, m)

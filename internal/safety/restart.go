@@ -107,7 +107,7 @@ func (v *Voter) Reported() wire.Round { return v.restart.high }
 func (v *Voter) Recover() bool {
 	r, met := &v.restart, 0
 	for seat, high := range r.highs {
-		if r.heard&(1<<seat) != 0 && !high.After(RoundOf(v.High())) {
+		if r.heard&(1<<seat) != 0 && !high.After(v.HighRound()) {
 			met++
 		}
 	}

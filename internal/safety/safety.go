@@ -87,6 +87,9 @@ func (v *Voter) Promises() wire.Safety { return v.promises }
 // High is the highest certificate that the voter would report, or nil.
 func (v *Voter) High() *wire.Cert { return v.promises.High }
 
+// HighRound is that certificate's round.
+func (v *Voter) HighRound() wire.Round { return RoundOf(v.High()) }
+
 // Cert is a certificate that has been checked. The zero value stands for the epoch's start.
 type Cert struct{ record *wire.Cert }
 
@@ -121,7 +124,7 @@ func (v *Voter) owns(c Cert) bool { return c.record != nil && c.record.Vote.Coho
 // Raise makes a certificate the highest, if it is. The caller should have its block, since
 // others will ask for it.
 func (v *Voter) Raise(c Cert) {
-	if v.owns(c) && c.record.Vote.Round.After(RoundOf(v.High())) {
+	if v.owns(c) && c.record.Vote.Round.After(v.HighRound()) {
 		v.promises.High = c.record
 	}
 }

@@ -106,7 +106,7 @@ func (v *Voter) Countersign(c Cert, deliver func(*wire.Ballot)) error {
 		return errOtherCohort
 	case v.maySign() != nil:
 		return v.maySign()
-	case RoundOf(c.record).After(RoundOf(v.High())):
+	case RoundOf(c.record).After(v.HighRound()):
 		return errAboveHighest
 	}
 	v.signBallot(c.record.Vote, deliver)

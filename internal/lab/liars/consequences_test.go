@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/consensus"
 	"github.com/lanternfield/ringcohort/internal/evidence"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
@@ -164,7 +164,7 @@ func TestUncertifiedBlocksDoNotPileUp(t *testing.T) {
 	w.round()
 	voter, stuck := w.Voters(0)[9], true
 	records := func() (count int) {
-		voter.Disk().Scan(consensus.Records(w.Arc(0).Cohort), func(_, _ []byte) bool { count++; return true })
+		voter.Disk().Scan(blocklog.Records(w.Arc(0).Cohort), func(_, _ []byte) bool { count++; return true })
 		return count
 	}
 	before := records()

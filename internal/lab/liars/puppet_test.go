@@ -7,11 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/consensus"
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -33,7 +34,7 @@ func takeOver(w *world) *puppet {
 		if chain, ok := m.(*wire.Chain); ok && p.peer == nil && chain.High != nil && (p.high == nil || chain.High.Vote.Round.After(p.high.Vote.Round)) {
 			p.high = chain.High
 		}
-		if _, agreement := consensus.Subject(m); !agreement || p.peer == nil || to != p.peer.Host {
+		if _, agreement := replica.Subject(m); !agreement || p.peer == nil || to != p.peer.Host {
 			return true
 		}
 		seat := slices.IndexFunc(p.voters, func(v *simring.Peer) bool { return v.Host == from })
@@ -46,7 +47,7 @@ func takeOver(w *world) *puppet {
 	p.peer, p.voters, p.cohort, p.term = w.Coordinator(0), w.Voters(0), arc.Cohort, arc.Term
 	require.Equal(w.t, p.voters[0], p.peer)
 	p.peer.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
-		if _, agreement := consensus.Subject(m); agreement && !p.own[m] {
+		if _, agreement := replica.Subject(m); agreement && !p.own[m] {
 			return nil
 		}
 		return m
@@ -164,7 +165,7 @@ func (p *puppet) certifyLostBlock() *wire.Cert {
 	}
 	for _, cert := range slices.Backward(hidden) {
 		kept := false
-		p.voters[1].Disk().Scan(consensus.Records(p.cohort), func(key, _ []byte) bool {
+		p.voters[1].Disk().Scan(blocklog.Records(p.cohort), func(key, _ []byte) bool {
 			kept = bytes.HasSuffix(key, cert.Vote.Block[:])
 			return !kept
 		})

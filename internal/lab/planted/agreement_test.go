@@ -29,7 +29,7 @@ func TestSafetyNeedsEveryRule(t *testing.T) {
 		{"only the next round commits", vote, "path[len(path)-1].record.Round == last.Round.Next()", alwaysTrue, "TestAVoteCommitsOnlyAParentOfTheRoundBefore"},
 		{"a vote commits its own parent", vote, "parent.Block = b.Parent", skipped, "TestAVoteCommitsOnlyAParentOfTheRoundBefore"},
 		{"a vote raises the highest certificate", vote, "v.Raise(j.base)", skipped, "TestATimeoutReportsTheParentOfEveryBlockSigned"},
-		{"the highest certificate never falls", core, "c.record.Vote.Round.After(RoundOf(v.High()))", alwaysTrue, "TestATimeoutReportsTheParentOfEveryBlockSigned"},
+		{"the highest certificate never falls", core, "c.record.Vote.Round.After(v.HighRound())", alwaysTrue, "TestATimeoutReportsTheParentOfEveryBlockSigned"},
 		{"promises are saved", core, "v.store.Save(&v.promises)", skipped, "TestNothingIsSignedBeforeItsPromiseIsOnTheDisk"},
 		{"signing waits for the sync", core, "v.store.AfterSync", calledAtOnce, "TestNothingIsSignedBeforeItsPromiseIsOnTheDisk"},
 		{"a term end names its cohort", timeout, "end.Cohort != v.cohort.ID", alwaysFalse, "TestOnlyMoreThanFComplaintsEndATerm"},
@@ -38,7 +38,7 @@ func TestSafetyNeedsEveryRule(t *testing.T) {
 		{"a block is of this epoch", vote, "j.cohort != v.cohort.ID", alwaysFalse, "TestAnotherEpochsProofsCountForNothing"},
 		{"a halted voter has no seat", core, "c.Halted", alwaysFalse, "TestAHaltedOrClosedVoterSignsNothing"},
 		{"closing drops waiting signatures", core, "return // closed meanwhile\n", skipped, "TestAHaltedOrClosedVoterSignsNothing"},
-		{"a countersignature needs the block", vote, "RoundOf(c.record).After(RoundOf(v.High()))", alwaysFalse, "TestACountersignatureNeedsTheBlock"},
+		{"a countersignature needs the block", vote, "RoundOf(c.record).After(v.HighRound())", alwaysFalse, "TestACountersignatureNeedsTheBlock"},
 
 		{"nothing is signed during a restart", core, "!v.restart.done", alwaysFalse, "TestNothingIsSignedUntilASuperMajorityHasAnswered"},
 		{"a restart needs q answers", restart, "met < v.cohort.Quorum()", alwaysFalse, "TestNothingIsSignedUntilASuperMajorityHasAnswered"},
@@ -46,7 +46,7 @@ func TestSafetyNeedsEveryRule(t *testing.T) {
 		{"an answer is signed", restart, "v.trust.Verify(claim)", alwaysTrue, "TestOnlyFreshTrueAnswersOfVotersCount"},
 		{"an answer's term end is true", restart, "v.checkEnd(end) != nil", alwaysFalse, "TestOnlyFreshTrueAnswersOfVotersCount"},
 		{"a voter answers once", restart, "r.done || seat < 0 || r.heard&(1<<seat) != 0", alwaysFalse, "TestARestartCatchesUpWithASuperMajority"},
-		{"a restart catches up", restart, "high.After(RoundOf(v.High()))", alwaysFalse, "TestARestartCatchesUpWithASuperMajority"},
+		{"a restart catches up", restart, "high.After(v.HighRound())", alwaysFalse, "TestARestartCatchesUpWithASuperMajority"},
 		{"a restarted voter sits out", vote, "!round.After(v.restart.floor)", alwaysFalse, "TestARestartedVoterSitsOutTwoRounds"},
 		{"a restart learns of new terms", restart, "r.term = end.Term", skipped, "TestARestartedVoterSitsOutTheStartOfANewTerm"},
 		{"a blank voter does not count itself", restart, "!v.promises.Blank", alwaysTrue, "TestABlankVoterGivesNoWordUntilItHasRecovered"},
@@ -67,19 +67,19 @@ func TestSafetyNeedsEveryRule(t *testing.T) {
 }
 
 func TestAVoterNeedsEveryCheckOfABlock(t *testing.T) {
-	const vote, broken = "consensus/vote.go", "TestABlockThatBreaksARuleGetsNoVote"
+	const vote, broken = "replica/vote.go", "TestABlockThatBreaksARuleGetsNoVote"
 	expectCaught(t, "lab/liars", []removal{
 		{"time never goes back", vote, "b.Time < parent.Time", alwaysFalse, broken},
 		{"time is not ahead", vote, "b.Time > now.Add(maxClockLead)", alwaysFalse, broken},
 		{"time is not far behind", vote, "b.Time < now.Add(-maxClockLag)", alwaysFalse, "TestEntriesDatedLongAgoGetNoVote"},
 		{"full needs evidence", vote, "r.Owner.AllowsFull(r)", alwaysTrue, broken},
-		{"a block has a greatest size", vote, "len(wire.Bytes(b)) > maxBlockBytes", alwaysFalse, broken},
+		{"a block has a greatest size", vote, "len(wire.Bytes(b)) > blocklog.MaxBlockBytes", alwaysFalse, broken},
 		{"an ending is judged", vote, "r.judgeEnding(b, parent)", noError, broken},
-		{"nothing follows an ending", vote, "parent.next != nil", alwaysFalse, "TestNothingIsWrittenAfterTheBlockThatEndsAnEpoch"},
-		{"uncommitted entries are bounded", vote, "r.piledUp(parent)", alwaysFalse, "TestCertifiedBlocksDoNotPileUp"},
-		{"a read's resolutions are admitted", "consensus/decided.go", "err == nil", alwaysTrue, "TestAReadRestsOnlyOnProvedResolutions"},
-		{"results are the certified ones", "consensus/apply.go", "r.diverged(last, cert.Vote.Commit)", alwaysFalse, "TestAHolderWhoseResultsDifferStops"},
-		{"a lost block is given up", "consensus/catchup.go", "r.catchUp.misses < doubtedAfter", alwaysTrue, "TestACertificateOfAShedBlockDoesNotStopRestarts"},
-		{"strangers get no blocks", "consensus/catchup.go", "r.Owner.Admits(r.cohort.Cohort, from)", alwaysTrue, "TestAPeerWithNoPlaceInAnArcIsNotGivenItsData"},
+		{"nothing follows an ending", vote, "parent.Heirs != nil", alwaysFalse, "TestNothingIsWrittenAfterTheBlockThatEndsAnEpoch"},
+		{"uncommitted entries are bounded", vote, "r.log.PiledUp(parent)", alwaysFalse, "TestCertifiedBlocksDoNotPileUp"},
+		{"a read's resolutions are admitted", "reads/sign.go", "err == nil", alwaysTrue, "TestAReadRestsOnlyOnProvedResolutions"},
+		{"results are the certified ones", "replica/commit.go", "last.Confirms(cert.Vote.Commit)", alwaysTrue, "TestAHolderWhoseResultsDifferStops"},
+		{"a lost block is given up", "blocksync/fetcher.go", "f.misses < doubtedAfter", alwaysTrue, "TestACertificateOfAShedBlockDoesNotStopRestarts"},
+		{"strangers get no blocks", "blocksync/fetcher.go", "f.Admits(from)", alwaysTrue, "TestAPeerWithNoPlaceInAnArcIsNotGivenItsData"},
 	})
 }

@@ -63,10 +63,8 @@ var bugs = []struct {
 	{
 		"a quorum counted from visible peers", "split",
 		[]edit{
-			{"consensus/lead.go", "r.cohort.Quorum()", visibleQuorum},
-			{"consensus/ballots.go", "r.cohort.Quorum()", visibleQuorum},
-			{"consensus/replica.go", "r.cohort.Quorum()", visibleQuorum},
-			{"consensus/patience.go", "r.cohort.Quorum()", visibleQuorum},
+			{"roster/ballots.go", "r.Cohort.Quorum()", visibleQuorum},
+			{"roster/roster.go", "r.Cohort.Quorum()", visibleQuorum},
 			{"lineage/quorum.go", "count < need", "count < 1"},
 		},
 		[]string{"no_minority_answers"},

@@ -1,0 +1,192 @@
+// Package blocklog is one holder's blocks in one epoch: the tree of those that are not yet
+// committed, the committed state beneath them, and the records of both on the disk.
+//
+// It checks no certificate. Its caller says which blocks to keep and which are committed.
+package blocklog
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Log is a cohort's blocks.
+type Log struct {
+	disk    *kv.Lazy
+	cohort  *lineage.Cohort
+	journal journal
+
+	root    *Block
+	pending []*Block
+	// commit is the newest certificate that committed a block here.
+	commit  *wire.Cert
+	segment segment
+}
+
+// Open resumes the log that Begin or Install left on the disk.
+func Open(disk *kv.Lazy, cohort *lineage.Cohort) *Log {
+	l := &Log{disk: disk, cohort: cohort, journal: journal{cohort.ID}}
+	var base wire.Base
+	kv.MustParse(disk.Get(l.journal.key(baseRecord)), &base)
+	l.root = rootAt(base)
+	l.replay()
+	l.segment.height = l.root.Height
+	l.commit = l.journal.certAt(disk, l.root.Height)
+	return l
+}
+
+// replay runs the stored blocks above the base. Those up to the mark had been committed, and
+// their changes were lost while they waited in memory.
+func (l *Log) replay() {
+	mark := l.disk.Get(l.journal.key(markRecord))
+	var stored []kv.Change
+	l.disk.Scan(l.journal.between(blockRecord, l.root.Height+1, math.MaxUint64), func(key, value []byte) bool {
+		stored = append(stored, kv.Change{Key: key, Value: value})
+		return true
+	})
+	for _, record := range stored {
+		var b wire.Block
+		kv.MustParse(record.Value, &b)
+		parent := l.Find(b.Parent)
+		if parent == nil {
+			l.disk.Write([]kv.Change{{Key: record.Key}})
+			continue
+		}
+		last := l.Execute(safety.HashBlock(&b), parent)
+		last.Size, l.pending = len(record.Value), append(l.pending, last)
+		if bytes.Equal(last.Hash[:], mark) {
+			for _, committed := range l.Uncommitted(last) {
+				l.makeRoot(committed, nil, false)
+			}
+		}
+	}
+}
+
+// Root is the last block committed.
+func (l *Log) Root() *Block { return l.root }
+
+// Pending is the blocks above the root, certified or not, with parents first.
+func (l *Log) Pending() []*Block { return l.pending }
+
+// LastCommit is the newest certificate that committed a block here, or nil.
+func (l *Log) LastCommit() *wire.Cert { return l.commit }
+
+// SetLastCommit records the certificate that commits the root, or is about to.
+func (l *Log) SetLastCommit(cert *wire.Cert) { l.commit = cert }
+
+// Find gives the root or a pending block, or nil.
+func (l *Log) Find(hash wire.Hash) *Block {
+	if l.root.Hash == hash {
+		return l.root
+	}
+	for _, b := range l.pending {
+		if b.Hash == hash {
+			return b
+		}
+	}
+	return nil
+}
+
+// Certified is the block that a certificate names, or nil if it is unknown or behind the root.
+// No certificate stands for the epoch's start.
+func (l *Log) Certified(cert *wire.Cert) *Block {
+	if cert == nil {
+		return l.Find(l.cohort.ID)
+	}
+	return l.Find(cert.Vote.Block)
+}
+
+// Uncommitted lists the blocks after the root, up to and including tip.
+func (l *Log) Uncommitted(tip *Block) []*Block {
+	var path []*Block
+	for b := tip; b != l.root; b = b.Prior {
+		path = append(path, b)
+	}
+	slices.Reverse(path)
+	return path
+}
+
+// StateAfter is the arc's data once a block has been run.
+func (l *Log) StateAfter(b *Block) kv.Reader {
+	if b == l.root {
+		return l.disk
+	}
+	return b.Layer
+}
+
+// Draft begins a block, whose entries the caller runs on its layer.
+func (l *Log) Draft(record *wire.Block, parent *Block) *Block {
+	return &Block{
+		Block: record, Prior: parent, Heirs: parent.Heirs,
+		Layer: kv.NewLayer(l.StateAfter(parent)), Effect: txn.Effect{Tally: parent.Tally},
+	}
+}
+
+// Context is what a pending block's entries run in.
+func (l *Log) Context(b *Block) txn.Context {
+	return txn.Context{Arc: l.cohort.Arc.Arc, Rules: l.cohort.Rules, Height: b.Height, Time: b.Time, Began: l.cohort.Start.Time, Tally: b.Prior.Tally, Full: b.Full}
+}
+
+// Execute runs a block that is certified, or that this voter has judged valid. A block without
+// entries changes nothing, so the state that an epoch hands over is fixed before it ends.
+func (l *Log) Execute(hashed safety.Block, parent *Block) *Block {
+	b := l.Draft(hashed.Record(), parent)
+	if len(b.Entries) > 0 {
+		b.Effect = txn.Execute(b.Layer, l.Context(b), b.Entries)
+	}
+	b.Seal(hashed)
+	return b
+}
+
+// Check is Execute for a proposal, which may ask for too much work. bodies is its transactions' hashes.
+func (l *Log) Check(hashed safety.Block, bodies []wire.Hash, parent *Block) (b *Block, err error) {
+	b = l.Draft(hashed.Record(), parent)
+	if len(b.Entries) > 0 {
+		b.Effect, err = txn.Check(b.Layer, l.Context(b), b.Entries, bodies)
+	}
+	b.Seal(hashed)
+	return b, err
+}
+
+// EarliestAfter is the least time that a block's child may have.
+func (l *Log) EarliestAfter(b *Block) wire.Time {
+	at := txn.Context{Arc: l.cohort.Arc.Arc, Rules: l.cohort.Rules, Time: b.Time, Began: l.cohort.Start.Time}
+	return txn.Settled(l.StateAfter(b), at)
+}
+
+// Keep adds a block to the tree and writes it, unsynced.
+func (l *Log) Keep(b *Block) {
+	stored := wire.Bytes(b.Block)
+	b.Size = len(stored)
+	l.pending = append(l.pending, b)
+	l.disk.WriteAhead([]kv.Change{{Key: l.journal.blockKey(b), Value: stored}})
+}
+
+// Tip describes a block as the place where the arc could begin again.
+func (l *Log) Tip(b *Block) wire.Tip {
+	tip := wire.Tip{Base: b.Base(l.cohort.ID)}
+	for _, next := range b.Heirs {
+		tip.Next = append(tip.Next, next.Cohort)
+	}
+	return tip
+}
+
+// Revive gives the changes that make the disk's data the start of a revived cohort, if the
+// log has the block that the cohort starts from.
+func (l *Log) Revive(revived *lineage.Cohort) (changes []kv.Change, ok bool) {
+	for _, b := range append([]*Block{l.root}, l.pending...) {
+		if tip := l.Tip(b); tip.Hash() == revived.Previous {
+			for _, ancestor := range l.Uncommitted(b) {
+				changes = append(changes, ancestor.Layer.Changes()...)
+			}
+			return append(changes, Begin(revived, false)...), true
+		}
+	}
+	return nil, false
+}

@@ -1,0 +1,60 @@
+package blocklog
+
+import (
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+var haltPrefix = []byte("h")
+
+// Remember is the first safety record of a cohort's holder. A blank holder had no earlier part
+// in the arc as far as its disk can tell, which is also how a wiped voter looks.
+func Remember(cohort wire.Hash, blank bool) kv.Change {
+	return (&journal{cohort: cohort}).put(safetyRecord, &wire.Safety{Blank: blank})
+}
+
+// WasBlank reads back whether a cohort's holder is blank.
+func WasBlank(disk kv.Reader, cohort wire.Hash) bool {
+	return (&journal{cohort: cohort}).promises(disk).Blank
+}
+
+// LoseVoteHistory makes a cohort's holder blank, since it may have signed more than its disk shows.
+func LoseVoteHistory(disk kv.Reader, cohort wire.Hash) kv.Change {
+	j := journal{cohort}
+	promises := j.promises(disk)
+	promises.Blank = true
+	return j.put(safetyRecord, &promises)
+}
+
+func (j *journal) promises(disk kv.Reader) (promises wire.Safety) {
+	kv.MustParse(disk.Get(j.key(safetyRecord)), &promises)
+	return promises
+}
+
+// Promises is the voter's stored record.
+func (l *Log) Promises() wire.Safety { return l.journal.promises(l.disk) }
+
+// Save implements safety.Store.
+func (l *Log) Save(promises *wire.Safety) {
+	l.disk.WriteAhead([]kv.Change{l.journal.put(safetyRecord, promises)})
+}
+
+// AfterSync implements safety.Store.
+func (l *Log) AfterSync(done func()) { l.disk.AfterSync(done) }
+
+// Halt stores the voter's last promises, and one more: to vote in no cohort of this arc and generation.
+func (l *Log) Halt(promises wire.Safety) {
+	order := &wire.Halt{Arc: l.cohort.Arc, Generation: l.cohort.Generation}
+	l.disk.Write([]kv.Change{l.journal.put(safetyRecord, &promises), {Key: order.Arc.Key(haltPrefix), Value: wire.Bytes(order)}})
+}
+
+// Halted reports whether such a promise covers this cohort.
+func (l *Log) Halted() (found bool) {
+	l.disk.Scan(kv.Prefixed(haltPrefix), func(_, value []byte) bool {
+		var order wire.Halt
+		kv.MustParse(value, &order)
+		found = order.Generation >= l.cohort.Generation && order.Arc.Overlaps(l.cohort.Arc.Arc)
+		return !found
+	})
+	return found
+}

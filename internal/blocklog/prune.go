@@ -1,0 +1,40 @@
+package blocklog
+
+import "time"
+
+// A log keeps between one and two segments of committed blocks, for holders that lag.
+const (
+	segmentBlocks = 1024
+	segmentBytes  = 16 << 20
+	// Blocks that are older than burstLife may take only a small share of their arc's size.
+	burstLife    = 20 * time.Second
+	burstBytes   = 1 << 20
+	burstDivisor = 16
+)
+
+// segment is the committed blocks since the last pruning.
+type segment struct {
+	height uint64
+	bytes  int
+	began  time.Duration
+	// earlierBytes is the size of the segment before.
+	earlierBytes int
+	// pruned is the height up to which this process has dropped blocks.
+	pruned uint64
+}
+
+// SegmentFull reports whether it is time to prune.
+func (l *Log) SegmentFull(now time.Duration) bool {
+	s := &l.segment
+	return s.bytes > segmentBytes || l.root.Height-s.height > segmentBlocks ||
+		now-s.began > burstLife && uint64(s.earlierBytes+s.bytes) > max(burstBytes, l.root.Tally.Bytes/burstDivisor)
+}
+
+// Prune starts a new segment and drops those before the last, but no block above pinned.
+func (l *Log) Prune(pinned uint64, now time.Duration) {
+	s, keep := &l.segment, min(l.segment.height, pinned)
+	if keep != s.pruned { // an idle arc leaves the store alone
+		l.disk.Write(nil, l.journal.between(blockRecord, 0, keep+1), l.journal.between(certRecord, 0, keep))
+	}
+	*s = segment{height: l.root.Height, began: now, earlierBytes: s.bytes, pruned: keep}
+}

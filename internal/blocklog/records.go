@@ -1,0 +1,82 @@
+package blocklog
+
+import (
+	"encoding/binary"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// The records under a cohort's prefix.
+const (
+	blockRecord  = 'b' // by height and hash; at or below the base, only committed ones
+	certRecord   = 'k' // by the height that it commits
+	markRecord   = 'm' // the hash of the last block whose changes were staged
+	baseRecord   = 'r'
+	safetyRecord = 's'
+)
+
+// journal names one cohort's records.
+type journal struct{ cohort wire.Hash }
+
+func (j *journal) key(record byte) []byte {
+	return append(append(append(make([]byte, 0, 58), 'c'), j.cohort[:16]...), record)
+}
+
+func (j *journal) keyAt(record byte, height uint64) []byte {
+	return binary.BigEndian.AppendUint64(j.key(record), height)
+}
+
+func (j *journal) blockKey(b *Block) []byte {
+	return j.keyOf(wire.BlockName{Height: b.Height, Hash: b.Hash})
+}
+
+func (j *journal) keyOf(name wire.BlockName) []byte {
+	return append(j.keyAt(blockRecord, name.Height), name.Hash[:]...)
+}
+
+func (j *journal) between(record byte, first, end uint64) kv.Range {
+	return kv.Range{Start: j.keyAt(record, first), End: j.keyAt(record, end)}
+}
+
+func (j *journal) put(record byte, value wire.Record) kv.Change {
+	return kv.Change{Key: j.key(record), Value: wire.Bytes(value)}
+}
+
+func (j *journal) upTo(end uint64) []kv.Range {
+	return []kv.Range{j.between(blockRecord, 0, end), j.between(certRecord, 0, end)}
+}
+
+func (j *journal) certAt(disk kv.Reader, height uint64) *wire.Cert {
+	stored := disk.Get(j.keyAt(certRecord, height))
+	if stored == nil {
+		return nil
+	}
+	cert := new(wire.Cert)
+	kv.MustParse(stored, cert)
+	return cert
+}
+
+// Begin is the records of a holder whose data is exactly where a cohort starts.
+func Begin(cohort *lineage.Cohort, blank bool) []kv.Change {
+	start := cohort.Start
+	j := journal{cohort: cohort.ID}
+	return []kv.Change{Remember(cohort.ID, blank), j.put(baseRecord, &wire.Base{
+		Cohort: cohort.ID, Height: start.Height, Block: cohort.ID, Time: start.Time,
+		Tally: wire.Tally{Bytes: start.Bytes},
+	})}
+}
+
+// Install is the record of a holder whose data has been copied at base. Blocks up to there are
+// cleared, since nothing shows that they were the committed ones.
+func Install(base *wire.Base) (kv.Change, []kv.Range) {
+	j := journal{cohort: base.Cohort}
+	return j.put(baseRecord, base), append(j.upTo(base.Height+1), kv.Prefixed(j.key(markRecord)))
+}
+
+// Records is everything that a cohort's holder has stored here.
+func Records(cohort wire.Hash) kv.Range {
+	key := (&journal{cohort: cohort}).key(0)
+	return kv.Prefixed(key[:len(key)-1])
+}

@@ -1,0 +1,103 @@
+package blocksync
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// OnChain takes in blocks and certificates, asked for or not.
+func (f *Fetcher) OnChain(from wire.Key, chain *wire.Chain) {
+	height, high := f.Log.Root().Height, f.Voter.High()
+	tailGrew := f.takeChain(from, chain)
+	if f.Closed {
+		return
+	}
+	// Only a committed block is ever pruned, so a voter's word counts only beside proof of one.
+	if seat := f.Cohort.Seat(from); chain.Pruned && seat >= 0 && f.committed > f.Log.Root().Height && f.pruned&(1<<seat) == 0 {
+		f.pruned |= 1 << seat
+		if bits.OnesCount64(f.pruned) >= min(f.Cohort.Faults()+1, len(f.sources())) {
+			f.NeedsSnapshot()
+			return
+		}
+		f.fetch(f.nextSource())
+	}
+	if f.Log.Root().Height == height && f.Voter.High() == high {
+		if tailGrew {
+			f.fetch(from)
+		}
+		return
+	}
+	f.pruned, f.waiting, f.misses, f.tail = 0, false, 0, stretch{}
+	f.alarm.Clear()
+	if chain.More || f.lacksBlock() {
+		f.fetch(from)
+	}
+	f.Advanced()
+}
+
+// takeChain runs the blocks that the chain's certificates prove. They need no other check: a
+// super-majority has judged them. It reports whether it kept them as a tail instead.
+func (f *Fetcher) takeChain(from wire.Key, chain *wire.Chain) (tailGrew bool) {
+	var certs []safety.Cert
+	for _, cert := range []*wire.Cert{chain.Commit, chain.High} {
+		if !f.IsNews(cert) || len(certs) == 1 && certs[0].Record().Vote.Round == cert.Vote.Round {
+			continue
+		}
+		checked, err := f.Voter.Check(cert)
+		if err != nil {
+			return false
+		}
+		certs = append(certs, checked)
+	}
+	if len(certs) == 0 {
+		return false
+	}
+	linked := link(chain.Blocks, f.Log.Root().Height)
+	proved, extends := linked.before(f.tail)
+	if !extends {
+		proved = linked.provedBy(certs)
+	}
+	proved.certs = slices.Concat(proved.certs, certs)
+	switch {
+	case len(proved.blocks) == 0:
+	case f.Log.Find(proved.blocks[0].Record().Parent) != nil:
+		f.run(proved)
+	case !chain.Tail:
+	case extends && proved.bytes() > blocklog.MaxRunBytes:
+		f.tail = stretch{}
+	case extends:
+		f.tail.blocks, tailGrew = proved.blocks, true
+	case len(f.tail.blocks) == 0 || from == f.source && !f.tailed:
+		f.tail, f.tailed, tailGrew = proved, true, true
+	}
+	for _, cert := range proved.certs {
+		if !f.Closed {
+			f.Absorb(from, cert)
+		}
+	}
+	return tailGrew
+}
+
+// run adds proved blocks, the first of whose parents is here.
+func (f *Fetcher) run(proved stretch) {
+	committed := proved.committed()
+	for i, named := range proved.blocks {
+		b := f.Log.Find(named.Hash())
+		if b == nil {
+			parent := f.Log.Find(named.Record().Parent)
+			f.Log.ShedForks(parent, f.Voter.Promises())
+			b = f.Log.Execute(named, parent)
+			f.Log.Keep(b)
+		}
+		// Applying as it goes keeps layers shallow. The last is left for its certificate.
+		if i+1 < committed {
+			for _, ancestor := range f.Log.Uncommitted(b) {
+				f.Apply(ancestor)
+			}
+		}
+	}
+}

@@ -1,0 +1,214 @@
+// Package blocksync keeps a holder level with its cohort. It fetches the blocks that certificates
+// name, asks where the arc stands after a start, and feeds the standbys.
+package blocksync
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/roster"
+	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// doubtedAfter is how many fetches fail before a certified block is taken to be lost, and
+	// starvedAfter how many fail in about two minutes.
+	doubtedAfter = 3
+	starvedAfter = 36
+)
+
+// Terms is what fetching needs of the pacemaker.
+type Terms interface {
+	Coordinator() wire.Key
+	Timeout() time.Duration
+	LastProposal() time.Duration
+}
+
+// Config ties a Fetcher to its replica.
+type Config struct {
+	*roster.Roster
+	Log   *blocklog.Log
+	Terms Terms
+	// Admits reports whether a peer may be given blocks.
+	Admits func(peer wire.Key) bool
+	// Absorb takes in a certificate, and Apply commits a block that has none of its own.
+	Absorb func(from wire.Key, cert safety.Cert)
+	Apply  func(*blocklog.Block)
+	// Advanced follows new blocks, and Doubted the end of the wait for one.
+	Advanced, Doubted func()
+	// NeedsSnapshot says that the holder lags by more than the voters' blocks can mend.
+	NeedsSnapshot func()
+}
+
+// Fetcher gets the blocks that a holder lacks, and gives others theirs.
+type Fetcher struct {
+	Config
+	alarm *host.Alarm
+	// wanted is the highest round known to be certified, whose block may not be here.
+	wanted wire.Round
+	proof  *wire.Cert
+	// committed is the greatest height known to be committed.
+	committed uint64
+	waiting   bool
+	// misses counts the fetches in a row that brought nothing in time.
+	misses int
+	// turn picks the next voter to ask, and source is the last one asked.
+	turn   int
+	source wire.Key
+	// pruned has a bit for each voter that said it no longer has the blocks needed.
+	pruned uint64
+	// tail is proved blocks whose ancestors are still to come. A source may replace it once in its
+	// turn, since it may be a liar's dead end, and tailed says that it has.
+	tail   stretch
+	tailed bool
+}
+
+// NewFetcher makes one that wants nothing yet.
+func NewFetcher(config Config) *Fetcher {
+	f := &Fetcher{Config: config}
+	f.alarm = host.NewAlarm(f.Host, f.retryFetch)
+	return f
+}
+
+// Close stops it asking.
+func (f *Fetcher) Close() { f.alarm.Close() }
+
+// IsNews reports whether a certificate would raise the high one or commit more.
+func (f *Fetcher) IsNews(cert *wire.Cert) bool {
+	return cert != nil && (cert.Vote.Round.After(f.Voter.HighRound()) ||
+		cert.Vote.Commit != nil && cert.Vote.Height > f.Log.Root().Height+1)
+}
+
+func (f *Fetcher) lacksBlock() bool { return f.wanted.After(f.Voter.HighRound()) }
+
+// ExpectsBlock reports whether a certified block is missing and likely to come. Nothing may wait
+// longer than this for one: if a liar hid its certificate, every signer may have shed it.
+func (f *Fetcher) ExpectsBlock() bool { return f.lacksBlock() && f.misses < doubtedAfter }
+
+// Behind reports whether a block that the holder lacks is committed, or expected.
+func (f *Fetcher) Behind() bool { return f.ExpectsBlock() || f.committed > f.Log.Root().Height }
+
+// Missed reports whether the last fetch brought nothing in time.
+func (f *Fetcher) Missed() bool { return f.misses > 0 }
+
+// Starved reports whether the blocks that the replica lacks have long been asked for in vain.
+func (f *Fetcher) Starved() bool { return f.misses >= starvedAfter }
+
+// Want notes a certified round whose block is missing, and asks a peer that should have it.
+func (f *Fetcher) Want(from wire.Key, cert *wire.Cert) {
+	if !f.lacksBlock() {
+		f.misses = 0
+	}
+	if cert.Vote.Round.After(f.wanted) {
+		f.wanted, f.proof = cert.Vote.Round, cert
+	}
+	if cert.Vote.Commit != nil {
+		f.committed = max(f.committed, cert.Vote.Height-1)
+	}
+	f.Lag(from)
+}
+
+// Lag fetches from a peer that is ahead. While proposals are coming in, the missing ones are most
+// likely queued behind them, so another voter's word gets them a moment to arrive.
+func (f *Fetcher) Lag(from wire.Key) {
+	timeout := f.Terms.Timeout()
+	switch {
+	case f.waiting:
+	case from != f.Terms.Coordinator() && f.Terms.LastProposal() > 0 && f.Host.Elapsed()-f.Terms.LastProposal() < timeout && f.Log.Root().Size > roster.LargeBytes:
+		f.alarm.Within(2 * timeout)
+	default:
+		f.fetch(from)
+	}
+}
+
+func (f *Fetcher) fetch(from wire.Key) {
+	f.waiting, f.source = true, from
+	f.alarm.Clear()
+	f.alarm.Within(f.Terms.Timeout()<<min(f.misses, 2) + roster.SendTime(max(f.Log.Root().Size, f.tail.bytes())))
+	f.Ask(from)
+}
+
+// Ask says how far this holder has got, and so asks a peer for anything newer.
+func (f *Fetcher) Ask(to wire.Key) {
+	if to != f.Self {
+		f.Send(to, &wire.Fetch{
+			Cohort: f.Cohort.ID, Arc: f.Cohort.Arc, Height: f.Log.Root().Height, High: f.Voter.HighRound(), Missing: f.tail.parent(),
+		})
+	}
+}
+
+// sources are the other voters that can be dialled and may be up.
+func (f *Fetcher) sources() []wire.Key {
+	all := slices.DeleteFunc(f.Cohort.Coordinators(), func(id wire.Key) bool { return id == f.Self })
+	if up := slices.DeleteFunc(slices.Clone(all), f.Down); len(up) > 0 {
+		return up
+	}
+	for _, voter := range f.Cohort.Voters {
+		if !voter.Public && voter.ID != f.Self {
+			all = append(all, voter.ID) // reachable if it has dialled this peer
+		}
+	}
+	return all
+}
+
+func (f *Fetcher) nextSource() wire.Key {
+	sources := f.sources()
+	if len(sources) == 0 {
+		return f.Self
+	}
+	f.turn++
+	return sources[(f.turn+max(f.Seat, 0))%len(sources)]
+}
+
+// CatchUp asks a voter for anything newer.
+func (f *Fetcher) CatchUp() {
+	if !f.waiting {
+		f.Ask(f.nextSource())
+	}
+}
+
+// retryFetch shows the certificate too, because a voter serves only blocks that it knows to be
+// certified. It also tries a signer, since those that have the block may all be behind NAT.
+func (f *Fetcher) retryFetch() {
+	f.waiting, f.tailed = false, false
+	if !f.lacksBlock() {
+		f.tail = stretch{}
+		return
+	}
+	f.misses++
+	if f.misses == doubtedAfter {
+		f.Doubted()
+	}
+	source, signers := f.nextSource(), f.Cohort.Signers(&f.proof.Quorum)
+	news := &wire.Chain{Cohort: f.Cohort.ID, High: f.proof}
+	f.Send(source, news)
+	f.fetch(source)
+	if signer := signers[f.turn%len(signers)]; !slices.Contains(f.Cohort.Coordinators(), signer) {
+		f.Send(signer, news)
+		f.Ask(signer)
+	}
+}
+
+// OnFetch answers another holder.
+func (f *Fetcher) OnFetch(from wire.Key, fetch *wire.Fetch) {
+	high := f.Voter.High()
+	if f.Voter.Promised() > max(fetch.High.Term, safety.RoundOf(high).Term) {
+		f.Send(from, f.Voter.Promises().End)
+	}
+	if fetch.Height >= f.Log.Root().Height && !safety.RoundOf(high).After(fetch.High) {
+		if fetch.High.After(safety.RoundOf(high)) && f.Cohort.Seat(from) >= 0 {
+			f.Lag(from)
+		}
+		return
+	}
+	chain := &wire.Chain{Cohort: f.Cohort.ID}
+	if f.Admits(from) {
+		chain = f.Log.Chain(fetch, high)
+	}
+	chain.Commit, chain.High = cmp.Or(chain.Commit, f.Log.LastCommit()), high
+	f.SendEntries(from, chain)
+}

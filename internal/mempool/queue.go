@@ -1,0 +1,279 @@
+package mempool
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/pacemaker"
+	"github.com/lanternfield/ringcohort/internal/parcel"
+	"github.com/lanternfield/ringcohort/internal/roster"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A large transaction would hold up its arc for as long as it took to leave the coordinator once
+// for every voter. So one that does not fit the next block is first spread as a parcel, while
+// other blocks go on, and joins the pool when a super-majority has it.
+
+const (
+	// Poll is how often entries that wait are tried again.
+	Poll = 50 * time.Millisecond
+	// maxSpreading bounds what has been offered and not yet proposed, so that voters still have it then.
+	maxSpreading = parcel.MaxStoreBytes * 3 / 8
+	// maxSpreadTime is about as long as a client lets one attempt live.
+	maxSpreadTime = 25 * time.Second
+	offerGap      = 2 * time.Second
+	// The window grows while parcels take less than briskSpread, and shrinks when they take more.
+	leastSpreading = 512 << 10
+	briskSpread    = 1500 * time.Millisecond
+	// maxTurnWait is how long an app's large transaction may have waited for its turn before more is refused.
+	maxTurnWait = time.Second
+)
+
+// Queue is a coordinator's pool, and the large transactions on their way into it.
+type Queue struct {
+	*txn.Pool
+	m *Mempool
+	// wake tells the coordinator that there is work.
+	wake func()
+	// fastest is the least time that a block has taken to be certified.
+	fastest time.Duration
+	alarm   *host.Alarm
+	// spreading is oldest first.
+	spreading []*spreading
+	// window is how many bytes may be on their way at once. More would only make all of them late.
+	window int
+	// took is how long the last parcel took, which had tookBytes.
+	took      time.Duration
+	tookBytes int
+	// silent has a bit for each voter that did not answer the last offer, and so would not help.
+	silent uint64
+}
+
+// spreading is a large transaction on its way to the voters.
+type spreading struct {
+	entry  wire.Entry
+	ticket wire.Ticket
+	size   int
+	came   time.Duration
+	// parcel is nil while it waits for its turn.
+	parcel         *parcel.Parcel
+	began, offered time.Duration
+	// due is when it will go on without the last voters, once a super-majority has it.
+	due time.Duration
+	// fresh is whether the parcel had not been spread before.
+	fresh, pooled, gone bool
+}
+
+// Lead makes the queue of a voter that has become the coordinator.
+func (m *Mempool) Lead(wake func()) *Queue {
+	q := &Queue{Pool: txn.NewPool(), m: m, wake: wake, window: leastSpreading}
+	q.BlockBytes, q.alarm, m.queue = firstBlockBytes, host.NewAlarm(m.Host, q.review), q
+	return q
+}
+
+// Close ends the queue with its term. The requests stay pending.
+func (q *Queue) Close() {
+	q.alarm.Close()
+	q.m.blockBytes, q.m.queue = q.BlockBytes, nil
+}
+
+// ParcelsChanged says that a parcel has become whole, here or at another peer.
+func (q *Queue) ParcelsChanged() {
+	if len(q.spreading) > 0 {
+		q.alarm.Within(0)
+	}
+}
+
+// appOf is zero for the unsigned steps, which take their turn as one app.
+func appOf(entry *wire.Entry) wire.ID { return entry.Signed.Grant.Card.App }
+
+func hasLarge(entry *wire.Entry) bool {
+	for i := range entry.Signed.Txns {
+		if parcel.Large(&entry.Signed.Txns[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// Len counts large transactions too, so that voters who time it see blocks certified meanwhile.
+func (q *Queue) Len() int { return q.Pool.Len() + len(q.spreading) }
+
+// Backlogged never refuses an app's small entries on account of its large ones.
+func (q *Queue) Backlogged(entry *wire.Entry, now time.Duration) bool {
+	return q.Pool.Backlogged(entry, now) || hasLarge(entry) && len(entry.Evidence) == 0 &&
+		slices.ContainsFunc(q.spreading, func(c *spreading) bool {
+			return c.parcel == nil && appOf(&c.entry) == appOf(entry) && now-c.came > maxTurnWait
+		})
+}
+
+// load is the bytes of the large transactions that count: one app's, and all.
+func (q *Queue) load(app wire.ID, counts func(*spreading) bool) (own, total int) {
+	for _, c := range q.spreading {
+		if !c.gone && counts(c) {
+			if total += c.size; appOf(&c.entry) == app {
+				own += c.size
+			}
+		}
+	}
+	return own, total
+}
+
+// fits lets an app have no more of a limit than is left free, so that there is room for another.
+func (q *Queue) fits(c *spreading, limit int, counts func(*spreading) bool) bool {
+	own, total := q.load(appOf(&c.entry), counts)
+	return own+total+c.size <= limit
+}
+
+// mayBegin lets each app spread one transaction whatever the window.
+func (q *Queue) mayBegin(c *spreading) bool {
+	own, total := q.load(appOf(&c.entry), func(other *spreading) bool { return other.parcel != nil && !other.pooled })
+	return (own == 0 || total+c.size <= q.window) && q.fits(c, maxSpreading, func(other *spreading) bool { return other.parcel != nil })
+}
+
+// Add is the pool's, but for large transactions. While any is being spread all are, since blocks
+// would take the uplink from the parcels.
+func (q *Queue) Add(entry wire.Entry, now time.Duration) error {
+	if !hasLarge(&entry) {
+		return q.Pool.Add(entry, now)
+	}
+	for i, ticket := range txn.Tickets(&entry) {
+		c := &spreading{entry: txn.Only(&entry, i), ticket: ticket, came: now}
+		c.size = c.entry.Msgsize()
+		switch {
+		case !hasLarge(&c.entry) || len(q.spreading) == 0 && q.Bytes()+c.size <= q.BlockBytes:
+			if err := q.Pool.Add(c.entry, now); err != nil {
+				return err
+			}
+		case slices.ContainsFunc(q.spreading, func(other *spreading) bool { return other.ticket == ticket }):
+		case !q.fits(c, maxPendingBytes, func(*spreading) bool { return true }):
+			return roster.ErrOverloaded
+		default:
+			q.spreading = append(q.spreading, c)
+			q.alarm.Within(0)
+		}
+	}
+	return nil
+}
+
+// Proposed forgets the large transactions that a block holds.
+func (q *Queue) Proposed(b *blocklog.Block) {
+	if len(q.spreading) == 0 || b.Size < parcel.MinBytes {
+		return
+	}
+	q.spreading = slices.DeleteFunc(q.spreading, func(c *spreading) bool {
+		return c.pooled && slices.ContainsFunc(b.Results, func(result wire.Result) bool { return result.Ticket == c.ticket })
+	})
+	q.alarm.Within(0)
+}
+
+func (q *Queue) review() {
+	m, now := q.m, q.m.Host.Elapsed()
+	for _, c := range q.spreading {
+		switch {
+		case c.pooled:
+		case now-c.came > maxSpreadTime:
+			q.drop(c)
+		case c.parcel != nil:
+			q.follow(c, now)
+		case q.mayBegin(c):
+			c.parcel, c.fresh = m.Parcels.Pack(&c.entry.Signed.Txns[0])
+			c.began, c.offered = now, now
+			m.Broadcast(q.offer(c), 0)
+			q.follow(c, now)
+		case m.pastDeadline(&c.entry, min(q.took, q.took*time.Duration(c.size)/time.Duration(max(q.tookBytes, 1)))):
+			q.drop(c) // it would be too late, and make those behind it late too
+		}
+	}
+	if q.spreading = slices.DeleteFunc(q.spreading, func(c *spreading) bool { return c.gone }); len(q.spreading) > 0 {
+		q.alarm.Within(Poll)
+	}
+}
+
+// drop clears the pending request too, so that a resend is taken as new.
+func (q *Queue) drop(c *spreading) {
+	c.gone = true
+	if s := q.m.byTicket[c.ticket]; s != nil {
+		q.m.remove(s)
+	}
+}
+
+// follow moves a large transaction to the pool once enough voters have it.
+func (q *Queue) follow(c *spreading, now time.Duration) {
+	m := q.m
+	var seats [wire.HasAll + 1]uint64
+	for seat, voter := range m.Cohort.Voters {
+		if seat != m.Seat && !m.Down(voter.ID) {
+			seats[c.parcel.HeldBy(voter.ID)] |= 1 << seat
+		}
+	}
+	silent, fetching := seats[wire.HasNone], seats[wire.HasSome]
+	spare := bits.OnesCount64(seats[wire.HasAll]) + 1 - m.Cohort.Quorum()
+	held := spare >= 0
+	if held && c.due == 0 {
+		// Some of the first may be liars, and then the block would wait for the next.
+		c.due = now + (now-c.began)/4
+	}
+	if !held || silent|fetching != 0 && 2*spare < m.Cohort.Faults() && now < c.due {
+		if now-c.offered >= offerGap {
+			c.offered = now
+			m.Broadcast(q.offer(c), seats[wire.HasAll])
+		}
+		return
+	}
+	c.pooled, q.silent = true, silent
+	if m.lapsed(&c.entry) || q.AddHeld(c.entry, now) != nil {
+		q.drop(c)
+		return
+	}
+	if c.fresh {
+		q.learn(c.size, now-c.began)
+	}
+	offer := q.offer(c)
+	for _, standby := range m.Cohort.Standbys {
+		m.Send(standby.ID, offer)
+	}
+	q.wake()
+}
+
+// learn takes in how long a parcel took. The coordinator sent all of it once in that time, which
+// on a local network shows that the next could go in a block, and sooner.
+func (q *Queue) learn(size int, took time.Duration) {
+	if q.took, q.tookBytes = took, size; took < briskSpread {
+		q.window = min(q.window+size, maxSpreading)
+	} else {
+		q.window = max(q.window-size, leastSpreading)
+	}
+	broadcast := max(took, time.Millisecond) * time.Duration(len(q.m.Cohort.Voters))
+	growth := min(int(pacemaker.LeastTimeout/broadcast), maxGrowth)
+	q.BlockBytes = min(max(q.BlockBytes, growth*size), txn.MaxBlockBytes)
+}
+
+func (q *Queue) offer(c *spreading) *wire.ParcelOffer {
+	m := q.m
+	offer := &wire.ParcelOffer{Cohort: m.Cohort.ID, Packing: c.parcel.Packing}
+	for seat, voter := range m.Cohort.Voters {
+		if voter.Public && seat != m.Seat && q.silent&(1<<seat) == 0 && !m.Down(voter.ID) {
+			offer.Helpers |= 1 << seat
+		}
+	}
+	return offer
+}
+
+// OnParcelOffer fetches a parcel that the coordinator means to propose.
+func (m *Mempool) OnParcelOffer(from wire.Key, offer *wire.ParcelOffer) {
+	if from != m.Terms.Coordinator() {
+		return
+	}
+	var helpers []wire.Key
+	for seat, voter := range m.Cohort.Voters {
+		if offer.Helpers&(1<<seat) != 0 {
+			helpers = append(helpers, voter.ID)
+		}
+	}
+	m.Parcels.Take(from, &offer.Packing, helpers)
+}

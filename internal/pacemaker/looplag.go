@@ -1,0 +1,42 @@
+package pacemaker
+
+import "time"
+
+// On a busy machine a coordinator's messages wait in the voter's own queue, and those of its
+// neighbours are likely to be waiting too. Replacing the coordinator mends none of that. A voter
+// tells by how late its own alarms ring, so a coordinator's slowness alone earns it nothing.
+
+const (
+	// maxLateness keeps one long pause from passing for a lasting load.
+	maxLateness = time.Second
+	// lagFactor covers the queues that one block passes through, and their spread.
+	lagFactor = 8
+	lagLife   = 10 * time.Second
+	lagGap    = 150 * time.Millisecond
+)
+
+// loopLag is how late this peer has been running.
+type loopLag struct{ mean, at time.Duration }
+
+// noteLag is called as the term's alarm rings, and keeps it ringing for as long as it rings late.
+func (p *Pacemaker) noteLag() {
+	s, now := &p.loopLag, p.Host.Elapsed()
+	if now-s.at > lagLife {
+		s.mean = 0
+	}
+	s.mean, s.at = s.mean+(min(p.alarm.Late(), maxLateness)-s.mean)/8, now
+	if p.LoopLag() > lagGap {
+		p.CheckLag()
+	}
+}
+
+// CheckLag follows something slow, to see whether the cause is this peer.
+func (p *Pacemaker) CheckLag() { p.alarm.Within(lagGap) }
+
+// LoopLag is the extra time that a coordinator gets on that account.
+func (p *Pacemaker) LoopLag() time.Duration {
+	if s := &p.loopLag; p.Host.Elapsed()-s.at <= lagLife {
+		return lagFactor * s.mean
+	}
+	return 0
+}

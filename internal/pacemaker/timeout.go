@@ -1,0 +1,118 @@
+package pacemaker
+
+import "time"
+
+const (
+	// LeastTimeout is the timeout with no round trips and no failed terms.
+	LeastTimeout = 500 * time.Millisecond
+	// CensorFactor is how many times longer one entry may wait while other blocks are certified.
+	CensorFactor = 4
+	// shunnedAfter is how many rounds of complaints pass over the voters that are shunned.
+	shunnedAfter = 3
+)
+
+// Timeout is how long a working coordinator may take to show a new certificate.
+func (p *Pacemaker) Timeout() time.Duration {
+	rtt := p.Peers.RTT(p.Coordinator())
+	if p.Coordinator() == p.Self {
+		rtt = p.QuorumRTT()
+	}
+	doublings := max(p.backoffAt(p.Host.Elapsed())-1, 0) / termsPerDoubling
+	return (LeastTimeout+4*rtt)<<doublings + p.LoopLag()
+}
+
+func (p *Pacemaker) backoffAt(now time.Duration) int {
+	return max(p.backoff-termsPerDoubling*int((now-p.began)/calmAfter), 0)
+}
+
+// Progressed follows each new certificate.
+func (p *Pacemaker) Progressed() {
+	p.progressed, p.distrust = p.Host.Elapsed(), p.distrust && p.endOwed
+}
+
+// LastProgress is when the last new certificate came.
+func (p *Pacemaker) LastProgress() time.Duration { return p.progressed }
+
+// Proposed follows each proposal from a term's coordinator.
+func (p *Pacemaker) Proposed() { p.proposed = p.Host.Elapsed() }
+
+// LastProposal is when the last one came.
+func (p *Pacemaker) LastProposal() time.Duration { return p.proposed }
+
+// Recovered starts the term's time afresh, now that this voter can take part in it.
+func (p *Pacemaker) Recovered() {
+	p.began = p.Host.Elapsed()
+	p.alarm.Within(0)
+}
+
+// CheckWithin has the coordinator judged again, soon enough.
+func (p *Pacemaker) CheckWithin(wait time.Duration) { p.alarm.Within(wait) }
+
+// Complain asks for another coordinator, until a new block is certified.
+func (p *Pacemaker) Complain() {
+	p.distrust = true
+	p.alarm.Within(0)
+}
+
+// ExpectEnd says whether the epoch ought to have ended. While it ought, a coordinator can neither
+// choose its heir nor lift a complaint by certifying other blocks.
+func (p *Pacemaker) ExpectEnd(owed bool) { p.endOwed = owed }
+
+// checkCoordinator complains if there is cause, and sets the alarm for when there next may be.
+func (p *Pacemaker) checkCoordinator() {
+	p.noteLag()
+	now, timeout := p.Host.Elapsed(), p.Timeout()
+	overdue := p.Overdue(timeout)
+	if p.Seat < 0 || !p.Voter.Recovered() {
+		return
+	}
+	if p.Coordinator() == p.Self && !p.Leads() {
+		// An earlier process took this term, and may have proposed blocks that this one forgot.
+		p.PassTo(p.Self)
+		p.alarm.Within(timeout / 2)
+		return
+	}
+	if high := p.Voter.High(); high == nil || high.Vote.Round.Term < p.term {
+		if wait := p.began + 2*timeout - now; wait > 0 {
+			p.alarm.Within(wait)
+		} else {
+			overdue = true
+		}
+	}
+	if !overdue && !p.distrust && !p.Down(p.Coordinator()) && !p.unwanted() && !p.withheld() {
+		p.attempts = 0
+		return
+	}
+	gap := min(timeout<<min(p.attempts/3, 2), complaintLife/2)
+	if p.attempts == 0 || now-p.complained >= gap {
+		p.attempts++
+		p.complained = now
+		p.complainToSuccessors()
+	}
+	p.alarm.Within(p.complained + gap - now)
+}
+
+// complainToSuccessors asks one more of the next coordinators at each attempt. Those known to
+// be down are asked too but not counted, so that voters whose views differ still agree on one.
+// The present coordinator's own next turn comes last, since no other may be alive. If all others
+// are shunned they are asked like any, or it could renew its term for as long as the grudges last.
+func (p *Pacemaker) complainToSuccessors() {
+	turns, choosy := uint64(len(p.Cohort.Coordinators())), p.hasHeir()
+	for term, asked := p.term+1, 0; term <= p.term+turns && asked < p.attempts; term++ {
+		next := p.Cohort.Coordinator(term)
+		shunned := p.Shuns(next) && (choosy || p.Barred(next))
+		if shunned && p.attempts <= shunnedAfter {
+			continue
+		}
+		if next == p.Coordinator() && p.Host.Elapsed()-p.began < p.Timeout() {
+			continue // or an overdue entry would end each renewed term before it could commit anything
+		}
+		p.complain(term)
+		if !p.Down(next) && !shunned {
+			asked++
+		}
+	}
+	if p.attempts > 1 {
+		p.Blocks.CatchUp() // this voter may be the one that missed a change
+	}
+}

@@ -1,0 +1,68 @@
+package reads
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A read's proof is q signatures, whoever gathers them. So a voter that is sent a read stands in
+// for the coordinator, which then cannot stop reads or pages by dying or by ignoring them.
+
+const (
+	// These keep standing in a small load, since clients ask other voters when an arc is slow too.
+	followerGap    = 50 * time.Millisecond
+	followerReads  = 256
+	followerRounds = 2
+	// secondingGap is for a coordinator that is still proposing, and so most likely just slow.
+	secondingGap  = 250 * time.Millisecond
+	followerBytes = 256 << 10
+)
+
+func (s *Server) followerRead(from host.Sender, read *wire.Read) {
+	g, now := &s.follower, s.Host.Elapsed()
+	idle := len(g.waiting) == 0
+	for i := 0; s.Seat >= 0 && i < len(read.Queries) && len(g.waiting) < followerReads; i++ {
+		if query := &read.Queries[i]; txn.AdmitQuery(from.Grant, s.Cohort.Arc.Arc, query) == nil {
+			g.waiting = append(g.waiting, waitingRead{Question: s.Voter.Ask(query), client: from.Addr})
+		}
+	}
+	if idle && len(g.waiting) > 0 {
+		gap := followerGap
+		if now-s.Terms.LastProposal() < secondingGap {
+			gap = secondingGap
+		}
+		s.Host.After(g.sent+gap-now, s.sendFollowerReads)
+	}
+}
+
+// sendFollowerReads drops what cannot be answered just now, which its client will send again.
+func (s *Server) sendFollowerReads() {
+	g, now := &s.follower, s.Host.Elapsed()
+	waiting, tip := g.waiting, s.Log.Certified(s.Voter.High())
+	g.waiting, g.sent = nil, now
+	if s.Closed || !s.Voter.Recovered() || s.Blocks.Behind() || tip == nil || len(g.open) >= followerRounds || s.QuorumLost() {
+		return
+	}
+	state, round, view := s.state(), &readRound{sent: now}, s.View(nil)
+	for _, read := range waiting {
+		if round.size < followerBytes && state.Fresh(read.Query(), math.MaxUint64) {
+			g.answer(round, view, &read)
+		}
+	}
+	if len(round.reads) == 0 {
+		return
+	}
+	ask := g.openRound(round)
+	if ask == nil {
+		return
+	}
+	s.Broadcast(ask, s.Absent())
+	s.Host.After(s.Terms.Timeout(), func() {
+		g.open = slices.DeleteFunc(g.open, func(other *readRound) bool { return other == round })
+	})
+}

@@ -1,0 +1,198 @@
+package reads
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/roster"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// Each round costs every voter a signature and two messages. So while another round or a block
+	// is out, reads wait to share one, for a part of the time that rounds are taking: voters that
+	// fall behind then get fewer. manyReads are worth a round anyway.
+	readGap        = 10 * time.Millisecond
+	maxReadGap     = 120 * time.Millisecond
+	roundsInFlight = 3
+	manyReads      = 256
+	// readLife is how long a read may wait before its client is taken to have moved on.
+	readLife        = 5 * time.Second
+	maxWaitingReads = 1 << 15
+	maxReadRounds   = 64
+)
+
+// Proposer is the coordinator whose blocks the rounds go beside.
+type Proposer interface {
+	// Wake has it call Send, no later than after wait.
+	Wake(wait time.Duration)
+	InFlight() bool
+	// Announced is the height of the last certificate that the voters were sent.
+	Announced() uint64
+	// Proofs is the lineages that the voters need for some entries.
+	Proofs([]wire.Entry) []wire.Lineage
+}
+
+// Resolutions is those that wait for a block.
+type Resolutions interface {
+	Resolutions() uint64
+	Resolution(body wire.Hash) *wire.Entry
+}
+
+// Gatherer is a coordinator's reads in one term.
+type Gatherer struct {
+	rounds
+	proposer Proposer
+	queued   Resolutions
+}
+
+// Lead makes the gatherer of a voter that has become the coordinator.
+func (s *Server) Lead(proposer Proposer, queued Resolutions) *Gatherer {
+	s.lead = &Gatherer{rounds{Server: s}, proposer, queued}
+	return s.lead
+}
+
+// Close drops the reads with the term. Their clients count as displaced.
+func (g *Gatherer) Close() {
+	all := g.waiting
+	for _, round := range g.open {
+		all = append(all, round.reads...)
+	}
+	for _, read := range all {
+		g.displaced = append(g.displaced, read.client)
+	}
+	g.lead = nil
+}
+
+// Waiting counts the reads that are in no round yet.
+func (g *Gatherer) Waiting() int { return len(g.waiting) }
+
+// BehindIntents lists the queries that an intent holds up.
+func (g *Gatherer) BehindIntents() (queries []*wire.Query) {
+	for _, read := range g.waiting {
+		if read.intentAt != 0 {
+			queries = append(queries, read.Query())
+		}
+	}
+	return queries
+}
+
+func (g *Gatherer) add(from host.Sender, read *wire.Read) {
+	for i := range read.Queries {
+		query := &read.Queries[i]
+		err := txn.AdmitQuery(from.Grant, g.Cohort.Arc.Arc, query)
+		if err == nil && len(g.waiting) >= maxWaitingReads {
+			err = roster.ErrOverloaded
+		}
+		if err == nil {
+			g.waiting = append(g.waiting, waitingRead{Question: g.Voter.Ask(query), client: from.Addr, since: g.Host.Elapsed()})
+		} else if read.Cohort == g.Cohort.ID {
+			g.Refuse(from.Addr, []wire.Hash{query.Hash()}, err)
+		}
+	}
+	g.proposer.Wake(0)
+}
+
+// Send starts a round of its own, unless the reads can soon share one.
+func (g *Gatherer) Send() {
+	now := g.Host.Elapsed()
+	if len(g.open) > 0 {
+		timeout := g.Terms.Timeout() / 2
+		for len(g.open) > 0 && now-g.open[0].sent >= timeout {
+			g.paceAnswers(g.open[0])
+			g.waiting = append(g.open[0].reads, g.waiting...)
+			g.open = g.open[1:]
+		}
+		g.proposer.Wake(timeout)
+	}
+	if len(g.waiting) == 0 {
+		return
+	}
+	if wait := g.sent + g.gapBetweenRounds() - now; wait > 0 && (len(g.open) > 0 || g.proposer.InFlight()) {
+		g.proposer.Wake(wait)
+		return
+	}
+	view, wrap := g.viewAlone()
+	if round := g.take(view); round != nil {
+		g.Broadcast(wrap(round), g.Absent())
+		g.proposer.Wake(readGap)
+	} else if len(g.waiting) > 0 {
+		g.proposer.Wake(readLife / 4)
+	}
+}
+
+func (g *Gatherer) gapBetweenRounds() time.Duration {
+	switch {
+	case g.QuorumLost():
+		return g.Terms.Timeout() / 2
+	case len(g.waiting) >= manyReads || g.lastLarge:
+		return readGap
+	default:
+		return min(max(g.takes.Mean/roundsInFlight, readGap), maxReadGap)
+	}
+}
+
+// Take starts a round that rides on a proposal, or gives nil.
+func (g *Gatherer) Take() *wire.ReadRound { return g.take(g.View(nil)) }
+
+// take answers the waiting reads that the voters will sign, given what they were last told.
+func (g *Gatherer) take(view *txn.View) *wire.ReadRound {
+	now := g.Host.Elapsed()
+	if len(g.waiting) == 0 || len(g.open) >= maxReadRounds {
+		return nil
+	}
+	state := g.state()
+	round := &readRound{sent: now}
+	g.waiting = slices.DeleteFunc(g.waiting, func(read waitingRead) bool { return now-read.since > readLife })
+	still, news := g.waiting[:0], 1+g.Log.Root().Height+g.queued.Resolutions()
+	for _, read := range g.waiting {
+		if read.intentAt != news && len(round.reads) < maxRoundQueries && round.size < maxRoundBytes &&
+			state.Fresh(read.Query(), max(read.Known(), g.proposer.Announced())) {
+			if g.answer(round, view, &read) {
+				continue
+			}
+			if read.intentAt = 0; !read.large {
+				read.intentAt = news
+			}
+		}
+		still = append(still, read)
+	}
+	if g.waiting = still; len(round.reads) == 0 {
+		return nil
+	}
+	return g.openRound(round)
+}
+
+// viewAlone is a coordinator's view for a round that goes alone, and so may carry the resolutions
+// that are still queued. wrap makes the round's message.
+func (g *Gatherer) viewAlone() (view *txn.View, wrap func(*wire.ReadRound) wire.Message) {
+	view = g.View(nil)
+	proposed, queued, room := view.Find, map[wire.Hash]*wire.Entry{}, maxDecidedBytes
+	view.Find = func(body wire.Hash) (txn.Resolution, bool) {
+		if found, ok := proposed(body); ok {
+			return found, true
+		}
+		if entry := g.queued.Resolution(body); entry != nil && queued[body] == nil && entry.Msgsize() <= room {
+			queued[body], room = entry, room-entry.Msgsize()
+		}
+		if entry := queued[body]; entry != nil {
+			return txn.Resolution{Entry: entry, Txn: &entry.Signed.Txns[0]}, true
+		}
+		return txn.Resolution{}, false
+	}
+	return view, func(round *wire.ReadRound) wire.Message {
+		var entries []wire.Entry
+		for _, body := range view.Used {
+			if entry := queued[body]; entry != nil {
+				entries = txn.Pack(entries, entry)
+			}
+		}
+		if entries == nil {
+			return round
+		}
+		txn.Thin(entries)
+		return &wire.DecidedRound{Round: *round, Entries: entries, Lineages: g.proposer.Proofs(entries)}
+	}
+}

@@ -1,0 +1,128 @@
+package reads
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/merkle"
+	"github.com/lanternfield/ringcohort/internal/roster"
+	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	maxRoundQueries = 2048
+	maxRoundBytes   = 2 << 20
+	// slowBytes is the size from which a client is told to wait for an answer.
+	slowBytes = 64 << 10
+)
+
+type waitingRead struct {
+	safety.Question
+	client host.Addr
+	since  time.Duration
+	// intentAt counts the commits and resolutions that had come when an intent last stood in the way.
+	intentAt uint64
+	// large is set if its answer was found to need room in the window.
+	large bool
+}
+
+type readRound struct {
+	id      uint64
+	sent    time.Duration
+	reads   []waitingRead
+	answers []wire.Answer
+	size    int
+	tree    merkle.Tree
+	vote    wire.ReadVote
+	digest  wire.Hash
+	ballots roster.Ballots
+	// large is how much of size counts against the window.
+	large int
+}
+
+// rounds is the reads that one gatherer has been sent, and those whose signatures it is collecting.
+type rounds struct {
+	*Server
+	waiting []waitingRead
+	open    []*readRound
+	takes   host.Pace
+	// lastLarge is whether the last round had large answers, which the window paces instead.
+	lastLarge bool
+	sent      time.Duration
+	window    window
+}
+
+// answer adds a read and its answer to a round, unless an intent or the window stands in the way.
+func (g *rounds) answer(round *readRound, view *txn.View, read *waitingRead) bool {
+	if read.large && g.full(round.large) {
+		return false
+	}
+	answer, ok := view.Answer(read.Query())
+	size := answer.Msgsize()
+	if read.large = ok && size >= roster.LargeBytes; !ok || read.large && g.full(round.large) {
+		return false
+	}
+	if size >= slowBytes { // not sooner: while a read waits for the window, other voters can help
+		g.Host.Send(read.client, &wire.Coming{Query: answer.Query, Bytes: uint32(size)})
+	}
+	if round.size += size + read.Query().Msgsize(); read.large {
+		round.large += size
+	}
+	round.reads, round.answers = append(round.reads, *read), append(round.answers, answer)
+	return true
+}
+
+// openRound signs a round's answers, and gives the message that asks the other voters to.
+func (g *rounds) openRound(round *readRound) *wire.ReadRound {
+	questions := make([]safety.Question, len(round.reads))
+	for i, read := range round.reads {
+		questions[i] = read.Question
+	}
+	signed, err := g.Voter.SignReads(g.state(), questions, round.answers)
+	if err != nil {
+		return nil // their clients ask again
+	}
+	round.id = g.Host.Rand().Uint64()
+	ask := &wire.ReadRound{Cohort: g.Cohort.ID, ID: round.id, Height: g.Log.Root().Height, Queries: make([]wire.Query, len(round.reads))}
+	for i, read := range round.reads {
+		ask.Queries[i] = *read.Query()
+	}
+	round.vote, round.tree = signed.Vote, signed.Tree
+	round.digest = g.Trust.Digest(lineage.PurposeRead, &round.vote)
+	ask.Answers = round.vote.Answers
+	g.open, g.sent, g.lastLarge = append(g.open, round), round.sent, round.large > 0
+	g.Send(g.Self, &wire.ReadBallot{Cohort: g.Cohort.ID, ID: round.id, Signature: signed.Signature})
+	return ask
+}
+
+// count reports whether a signature completed a round, whose answers it then sends.
+func (g *rounds) count(seat int, ballot *wire.ReadBallot) bool {
+	i := slices.IndexFunc(g.open, func(round *readRound) bool { return round.id == ballot.ID })
+	if i < 0 {
+		return false
+	}
+	round := g.open[i]
+	round.ballots.Add(g.Roster, seat, round.digest, ballot.Signature)
+	quorum, ok := round.ballots.Verified(g.Roster, roster.AllSeats)
+	if !ok {
+		// More than f voters may have signed other answers than this one's.
+		g.doubtful = g.doubtful || bits.OnesCount64(round.ballots.Heard()&^round.ballots.Good()) > g.Cohort.Faults()
+		return false
+	}
+	g.paceAnswers(round)
+	g.open = slices.Delete(g.open, i, i+1)
+	g.takes.Measure(g.Host.Elapsed() - round.sent)
+	var replies roster.Outbox[wire.ProvenAnswer]
+	for i, read := range round.reads {
+		replies.Add(read.client, wire.ProvenAnswer{Answer: round.answers[i], Index: uint32(i), Path: round.tree.Path(i)})
+	}
+	for i, client := range replies.Clients {
+		g.Host.Send(client, &wire.Answers{Vote: round.vote, Quorum: quorum, Answers: replies.Items[i]})
+	}
+	return true
+}

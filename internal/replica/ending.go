@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Propose asks the coordinator's next block to end the epoch. Only the arcs, rules and members
+// of next are read.
+func (r *Replica) Propose(next []wire.Cohort) {
+	if r.Leading() {
+		r.lead.ending = next
+		if len(next) > 1 && r.log.Root().Tally.Bytes > txn.CensusBytes {
+			r.lead.queue.TakeCensus()
+		}
+		r.lead.Wake(0)
+	}
+}
+
+// successors completes the cohorts that a block at this height and time would hand over to.
+func (r *Replica) successors(drafts []wire.Cohort, b *wire.Block, parent *blocklog.Block) ([]wire.Cohort, error) {
+	arc := r.cohort.Arc.Arc
+	sizes := [2]uint64{parent.Tally.Bytes}
+	switch halves := arc.Halves(); {
+	case len(drafts) == 1 && drafts[0].Arc.Arc == arc:
+	case len(drafts) == 2 && drafts[0].Arc.Arc == halves[0] && drafts[1].Arc.Arc == halves[1] && halves[0].Valid():
+		var ok bool
+		if sizes, ok = txn.Split(r.log.StateAfter(parent), arc, parent.Tally); !ok {
+			return nil, errors.New("the arc cannot split just now")
+		}
+	default:
+		return nil, errors.New("the next cohorts do not cover the arc")
+	}
+	next := slices.Clone(drafts)
+	for i := range next {
+		cohort := &next[i]
+		cohort.Generation, cohort.Epoch, cohort.Previous = r.cohort.Generation, r.cohort.Epoch+1, r.cohort.ID
+		cohort.Start = wire.Start{Height: b.Height, Time: b.Time, Bytes: sizes[i]}
+		// Rules newer than this release are allowed, or old voters could never be replaced by new ones.
+		if cohort.Rules < r.cohort.Rules {
+			return nil, errors.New("the next cohort's rules are older than today's")
+		}
+		if _, err := lineage.NewCohort(*cohort); err != nil {
+			return nil, err
+		}
+	}
+	return next, nil
+}
+
+func (r *Replica) judgeEnding(b *wire.Block, parent *blocklog.Block) error {
+	if len(b.Entries) > 0 {
+		return errors.New("it ends the epoch and has entries")
+	}
+	if !r.Owner.Approve(r, b.Next) {
+		return errors.New("the evidence does not justify the next cohort")
+	}
+	expected, err := r.successors(b.Next, b, parent)
+	if err != nil {
+		return err
+	}
+	for i := range expected {
+		if expected[i].Hash() != b.Next[i].Hash() {
+			return errors.New("the next cohort does not start where this one ends")
+		}
+	}
+	return nil
+}
+
+// end closes the epoch. The coordinator tells everyone concerned. Every other voter tells the
+// next coordinators, so that the new epoch starts even if the old coordinator dies now.
+func (r *Replica) end(cert *wire.Cert) {
+	next := r.log.Root().Heirs
+	news := &wire.Chain{Cohort: r.cohort.ID, Commit: cert}
+	told := map[wire.Key]bool{r.self: true}
+	tell := func(id wire.Key) {
+		if !told[id] {
+			told[id] = true
+			r.roster.Send(id, news)
+		}
+	}
+	if r.lead != nil {
+		r.lead.standbys.Flush()
+		for _, cohort := range append([]*lineage.Cohort{r.cohort.Cohort}, next...) {
+			for _, member := range cohort.Members() {
+				tell(member.ID)
+			}
+		}
+	} else if r.roster.Seat >= 0 {
+		for _, cohort := range next {
+			if first := cohort.Coordinator(0); r.cohort.Seat(first) < 0 {
+				tell(first)
+			}
+		}
+	}
+	r.Close()
+	r.Owner.Ended(r, cert, next)
+}

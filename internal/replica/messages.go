@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Subject is the cohort that a message between holders is about.
+func Subject(m wire.Message) (cohort wire.Hash, ok bool) {
+	switch m := m.(type) {
+	case *wire.Proposal:
+		return m.Cohort, true
+	case *wire.Ballot:
+		return m.Cohort, true
+	case *wire.ReadRound:
+		return m.Cohort, true
+	case *wire.DecidedRound:
+		return m.Round.Cohort, true
+	case *wire.ReadBallot:
+		return m.Cohort, true
+	case *wire.Complaint:
+		return m.Cohort, true
+	case *wire.TermEnd:
+		return m.Cohort, true
+	case *wire.Timeout:
+		return m.End.Cohort, true
+	case *wire.Pass:
+		return m.Cohort, true
+	case *wire.Fetch:
+		return m.Cohort, true
+	case *wire.Chain:
+		return m.Cohort, true
+	case *wire.Probe:
+		return m.Cohort, true
+	case *wire.Standing:
+		return m.Probe.Cohort, true
+	case *wire.Abstain:
+		return m.Cohort, true
+	case *wire.Reminder:
+		return m.Cohort, true
+	case *wire.ParcelOffer:
+		return m.Cohort, true
+	case *wire.Abridged:
+		return m.Cohort, true
+	case *wire.Summons:
+		return m.Cert.Vote.Cohort, true
+	case *wire.Charge:
+		return m.Cohort, true
+	case *wire.Witness:
+		return m.Cohort, true
+	case *wire.Weary:
+		return m.Cohort, true
+	case *wire.Rested:
+		return m.Cohort, true
+	}
+	return wire.Hash{}, false
+}
+
+// Receive handles a peer's message whose Subject is this replica's cohort.
+func (r *Replica) Receive(from wire.Key, m wire.Message) {
+	if _, asks := m.(*wire.Fetch); !asks && r.Frozen() {
+		return
+	}
+	seat := r.cohort.Seat(from)
+	switch m := m.(type) {
+	case *wire.Fetch:
+		if r.lead != nil && seat >= 0 {
+			clear(r.lead.lineages) // a voter that lags has missed some
+		}
+		r.fetcher.OnFetch(from, m)
+	case *wire.Chain:
+		r.fetcher.OnChain(from, m)
+	case *wire.Probe:
+		r.restart.OnProbe(from, m)
+	case *wire.Standing:
+		r.restart.OnStanding(from, m)
+	case *wire.TermEnd:
+		r.terms.OnTermEnd(from, m)
+	case *wire.ParcelOffer:
+		r.mempool.OnParcelOffer(from, m)
+	case *wire.Abridged:
+		r.onAbridged(from, m)
+	default:
+		if seat >= 0 && r.roster.Seat >= 0 {
+			r.receiveFromVoter(from, seat, m)
+		}
+	}
+}
+
+func (r *Replica) receiveFromVoter(from wire.Key, seat int, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Proposal:
+		r.onProposal(from, m)
+	case *wire.Ballot:
+		r.challenger.OnBallot(seat, m)
+		if r.lead != nil {
+			r.lead.onBallot(seat, m)
+		}
+	case *wire.Abstain:
+		if r.lead != nil {
+			r.lead.onAbstain(seat, m)
+		}
+	case *wire.Reminder:
+		if r.lead == nil || !r.lead.onReminder(from, seat, m) {
+			r.onReminder(from, m)
+		}
+	case *wire.ReadRound:
+		r.reads.OnRound(from, m, nil)
+	case *wire.DecidedRound:
+		r.reads.OnDecidedRound(from, m)
+	case *wire.ReadBallot:
+		r.reads.OnBallot(seat, m)
+	case *wire.Complaint:
+		r.terms.OnComplaint(from, seat, m)
+	case *wire.Timeout:
+		r.learnTerm(from, &m.End)
+		if r.Observe(from, m.High) && r.terms.CountTimeout(seat, m) {
+			r.lead.advance()
+		}
+	case *wire.Pass:
+		r.terms.OnPass(from, m)
+	case *wire.Weary:
+		r.terms.OnWeary(from, m)
+	case *wire.Rested:
+		r.terms.OnRested(from)
+	case *wire.Summons:
+		r.onSummons(from, m)
+	case *wire.Charge:
+		if r.Current() {
+			r.challenger.OnCharge(from, m)
+		}
+	case *wire.Witness:
+		if r.lead != nil {
+			r.challenger.OnWitness(from, m)
+		}
+	}
+}
+
+// deliver is send, but a message to this peer takes effect at once.
+func (r *Replica) deliver(to wire.Key, m wire.Message) {
+	if to == r.self {
+		r.Receive(to, m)
+	} else {
+		r.roster.Send(to, m)
+	}
+}
+
+func (r *Replica) onAbridged(from wire.Key, a *wire.Abridged) {
+	if r.cohort.Seat(from) < 0 {
+		return
+	}
+	whole := r.abridged.Restore(from, a)
+	if submit, ok := whole.(*wire.Submit); ok && submit.Relayed {
+		r.Submit(host.Sender{Addr: r.Peers.Addr(from)}, submit)
+	} else if cohort, ok := Subject(whole); ok && cohort == r.cohort.ID {
+		r.Receive(from, whole)
+	}
+}
+
+// ParcelsChanged says that a parcel has become whole, here or at another peer.
+func (r *Replica) ParcelsChanged() {
+	for _, waiting := range r.abridged.TakeWaiting() {
+		if !r.roster.Closed {
+			r.onAbridged(waiting.From, waiting.Message)
+		}
+	}
+	if r.lead != nil {
+		r.lead.queue.ParcelsChanged()
+	}
+}

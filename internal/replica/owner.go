@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/roster"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// What a replica's owner may ask of it.
+
+// Cohort is the epoch that the replica belongs to.
+func (r *Replica) Cohort() *lineage.Proved { return r.cohort }
+
+// Base is the committed state that is on the disk.
+func (r *Replica) Base() wire.Base { return r.log.Root().Base(r.cohort.ID) }
+
+// Term is the latest that the replica knows of.
+func (r *Replica) Term() uint64 { return r.terms.Term() }
+
+// Coordinator is who coordinates that term.
+func (r *Replica) Coordinator() wire.Key { return r.terms.Coordinator() }
+
+// Current reports whether the replica has recovered and knows of no block that it lacks.
+func (r *Replica) Current() bool { return r.voter.Recovered() && !r.fetcher.Behind() }
+
+// Leading reports whether the replica is coordinating. It waits for no block that the timeouts did not report.
+func (r *Replica) Leading() bool { return r.terms.IsOpen() && r.voter.Recovered() }
+
+// Blank reports whether the replica still knows nothing of votes that it may once have cast.
+func (r *Replica) Blank() bool { return r.voter.Promises().Blank }
+
+// Closed tells a replica that is stranded because it has diverged from one that only lags.
+func (r *Replica) Closed() bool { return r.roster.Closed }
+
+// Reachable counts the voters that may be up, this one included.
+func (r *Replica) Reachable() int { return r.roster.Reachable() }
+
+// Out reports whether too few voters may be up to make a super-majority.
+func (r *Replica) Out() bool { return r.roster.QuorumLost() }
+
+// Slow reports whether the oldest waiting entry has taken longer than a write should.
+func (r *Replica) Slow() bool { return r.mempool.Slow() }
+
+// Starved reports whether the blocks that the replica lacks have long been asked for in vain.
+func (r *Replica) Starved() bool { return r.fetcher.Starved() }
+
+// TakeDoubt reports whether a read has come out differently here than elsewhere since the last call.
+func (r *Replica) TakeDoubt() bool { return r.reads.TakeDoubt() }
+
+// Submit takes entries from a client or a voter.
+func (r *Replica) Submit(from host.Sender, submit *wire.Submit) { r.mempool.Submit(from, submit) }
+
+// Read takes a client's queries, and reports false if this peer does not coordinate.
+func (r *Replica) Read(from host.Sender, read *wire.Read) bool { return r.reads.Read(from, read) }
+
+// Displaced lists, once, the clients that should be told where to send again: those whose reads
+// were dropped with a term and, after the replica closes, all that were waiting.
+func (r *Replica) Displaced() []host.Addr {
+	clients := r.reads.TakeDisplaced()
+	if r.roster.Closed {
+		clients = append(clients, r.mempool.Clients()...)
+	}
+	var distinct roster.Outbox[struct{}]
+	for _, client := range clients {
+		distinct.Add(client, struct{}{})
+	}
+	return distinct.Clients
+}
+
+// PassTo asks the voters to make one of them coordinator. The present one carries on until they do.
+func (r *Replica) PassTo(voter wire.Key) { r.terms.PassTo(voter) }
+
+// Complain asks for another coordinator, until a new block is certified.
+func (r *Replica) Complain() { r.terms.Complain() }
+
+// ExpectEnd says whether the epoch ought to have ended.
+func (r *Replica) ExpectEnd(owed bool) { r.terms.ExpectEnd(owed) }
+
+// Shuns reports whether this voter would rather that a peer did not coordinate.
+func (r *Replica) Shuns(id wire.Key) bool { return r.terms.Shuns(id) }
+
+// Barred reports whether there is evidence that keeps a peer from a seat in this arc.
+func (r *Replica) Barred(id wire.Key) bool { return r.challenger.Barred(id) }
+
+// Expose sends one peer the evidence against another, if there is any.
+func (r *Replica) Expose(id, to wire.Key) { r.challenger.Expose(id, to) }
+
+// CatchUp asks a voter for anything newer.
+func (r *Replica) CatchUp() { r.fetcher.CatchUp() }
+
+// Compare has holders check with each other now and then, which finds one that missed the last
+// message before an arc fell idle, or that has lost its disk.
+func (r *Replica) Compare() {
+	r.challenger.Challenge(r.Leading())
+	if r.lead == nil {
+		r.CatchUp()
+		return
+	}
+	for _, member := range r.cohort.Members() {
+		r.fetcher.Ask(member.ID)
+	}
+}
+
+// PeerChanged says that a peer has gone down or come back.
+func (r *Replica) PeerChanged(id wire.Key) {
+	switch {
+	case id == r.Coordinator():
+		r.terms.CheckWithin(0)
+		if !r.roster.Down(id) {
+			r.fetcher.Ask(id)
+		}
+	case r.lead != nil && r.cohort.Has(id) && !r.roster.Down(id):
+		r.fetcher.Ask(id)
+		r.lead.voterReturned()
+	}
+}
+
+// DriveTo commits empty blocks up to a height, so that voters can vouch for one state.
+func (r *Replica) DriveTo(height uint64) {
+	if r.lead != nil && height <= r.log.Root().Height+maxDrive {
+		r.lead.driveTo = max(r.lead.driveTo, height)
+		r.lead.Wake(0)
+	}
+}
+
+// Prune drops old blocks. Calling it now and then bounds how long a quiet arc keeps overwritten values in them.
+func (r *Replica) Prune() {
+	pinned, ok := r.Owner.Pinned(r.cohort.ID)
+	if !ok {
+		pinned = math.MaxUint64
+	}
+	r.log.Prune(pinned, r.Host.Elapsed())
+}

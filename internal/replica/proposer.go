@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/blocksync"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/mempool"
+	"github.com/lanternfield/ringcohort/internal/parcel"
+	"github.com/lanternfield/ringcohort/internal/reads"
+	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	heldBeat = 250 * time.Millisecond
+	// maxDrive bounds the empty blocks that one request for a height can cause.
+	maxDrive = 256
+)
+
+// proposer is a coordinator's work for one term: it builds blocks, and collects their votes.
+type proposer struct {
+	replica  *Replica
+	queue    *mempool.Queue
+	reads    *reads.Gatherer
+	standbys *blocksync.Feed
+
+	ending []wire.Cohort
+	// Empty blocks are proposed until driveTo is committed and the rounds pass floor.
+	driveTo uint64
+	floor   wire.Round
+	// floors is, by seat, the round at or below which a restarted voter abstains.
+	floors []wire.Round
+
+	flight *flight
+	// announced is the last certificate that the voters were sent, and lineages when each of those was.
+	announced *wire.Cert
+	lineages  map[wire.Hash]time.Duration
+
+	wake, retry *host.Alarm
+	retries     int
+}
+
+func newProposer(r *Replica) *proposer {
+	l := &proposer{replica: r, floors: make([]wire.Round, len(r.cohort.Voters)), lineages: map[wire.Hash]time.Duration{}}
+	l.wake, l.retry = host.NewAlarm(r.Host, l.advance), host.NewAlarm(r.Host, l.askAgain)
+	l.queue = r.mempool.Lead(func() { l.Wake(0) })
+	l.reads = r.reads.Lead(l, r.mempool)
+	l.standbys = blocksync.NewFeed(r.roster, r.log)
+	l.Wake(0)
+	return l
+}
+
+func (l *proposer) close() {
+	l.wake.Close()
+	l.retry.Close()
+	l.queue.Close()
+	l.reads.Close()
+	l.standbys.Close()
+}
+
+// Wake, InFlight, Announced and Proofs implement reads.Proposer.
+func (l *proposer) Wake(wait time.Duration) { l.wake.Within(wait) }
+
+func (l *proposer) InFlight() bool { return l.flight != nil }
+
+func (l *proposer) Announced() uint64 {
+	if l.announced == nil {
+		return 0
+	}
+	return l.announced.Vote.Height
+}
+
+func (l *proposer) Proofs(entries []wire.Entry) []wire.Lineage {
+	return l.replica.roster.Lineages(entries, l.lineages)
+}
+
+// advance sends whatever the coordinator can send now: a block, news of a commit, reads.
+func (l *proposer) advance() {
+	r := l.replica
+	r.terms.Open()
+	if !r.Leading() {
+		return
+	}
+	tip := r.log.Certified(r.voter.High())
+	if tip == nil {
+		r.CatchUp()
+		l.Wake(r.terms.Timeout())
+		return
+	}
+	if l.queue.Len()+l.reads.Waiting() > 0 {
+		r.terms.PleadIfWeary()
+	}
+	if l.flight == nil {
+		if b := l.build(tip); b != nil {
+			l.propose(b)
+		} else if l.announced != r.voter.High() {
+			l.announced = r.voter.High()
+			r.roster.Broadcast(&wire.Chain{Cohort: r.cohort.ID, High: l.announced}, r.roster.Absent())
+		}
+	}
+	if l.flight == nil && l.queue.Len() > 0 {
+		l.Wake(mempool.Poll)
+	}
+	l.reads.Send()
+}
+
+// build makes and runs the next block, or returns nil if none is needed.
+func (l *proposer) build(tip *blocklog.Block) *blocklog.Block {
+	r := l.replica
+	record := &wire.Block{
+		Round: tip.Round.Next(), Height: tip.Height + 1, Parent: tip.Hash,
+		Time: l.timeAfter(tip),
+	}
+	if tip.Round.Term < r.terms.Term() {
+		record.Round = wire.Round{Term: r.terms.Term()}
+	}
+	b := r.log.Draft(record, tip)
+	if drafts := l.ending; drafts != nil && tip.Heirs == nil {
+		l.ending = nil
+		record.Next, _ = r.successors(drafts, record, tip) // placement proposes again if it fails
+	}
+	// An epoch's first block stays empty: voters that have yet to hear of the epoch keep only small messages.
+	if tip.Heirs == nil && record.Next == nil && tip.Hash != r.cohort.ID && l.queue.Len() > 0 && !r.log.PiledUp(tip) {
+		record.Full = r.Owner.Full(r)
+		record.Entries, b.Effect = l.queue.Fill(b.Layer, r.log.Context(b), r.Host.Elapsed(), l.reads.BehindIntents())
+		if txn.Thin(record.Entries); len(record.Entries) == 0 {
+			record.Full = false
+			b = r.log.Draft(record, tip)
+		}
+	}
+	if len(record.Entries)+len(record.Next) == 0 && !l.needsBlock(tip) {
+		return nil
+	}
+	b.Seal(safety.HashBlock(record))
+	return b
+}
+
+// timeAfter dates a new block. Time goes back only from where wrong clocks have taken it.
+func (l *proposer) timeAfter(tip *blocklog.Block) wire.Time {
+	now := wire.TimeOf(l.replica.Host.Now())
+	if tip.Time > now.Add(maxClockLead) {
+		return max(now, l.replica.log.EarliestAfter(tip))
+	}
+	return max(now, tip.Time)
+}
+
+// needsBlock reports whether even an empty block is worth proposing. Each term and each epoch
+// commits one at once, which shows the voters that it works.
+func (l *proposer) needsBlock(tip *blocklog.Block) bool {
+	r := l.replica
+	unfinished := slices.ContainsFunc(r.log.Uncommitted(tip), func(b *blocklog.Block) bool {
+		return len(b.Entries) > 0 || b.Heirs != nil
+	})
+	// Voters that time a held entry must see that the coordinator is at work.
+	holding := l.queue.Len() > 0 && r.Host.Elapsed()-r.terms.LastProgress() > heldBeat
+	return unfinished || holding || r.log.Root().Hash == r.cohort.ID || r.log.Root().Round.Term < r.terms.Term() ||
+		r.log.Root().Height < l.driveTo || l.floor.After(tip.Round)
+}
+
+func (l *proposer) propose(b *blocklog.Block) {
+	r := l.replica
+	p := &wire.Proposal{Cohort: r.cohort.ID, Block: *b.Block, Parent: r.voter.High()}
+	if b.Round.Step == 0 {
+		p.Term = r.terms.Proof()
+	}
+	justified, err := r.voter.Justify(p.Parent, []safety.Block{b.Hashed}, p.Term)
+	if err != nil {
+		r.Log.Error("built a block that no voter may sign", "arc", r.cohort.Arc.Arc, "why", err)
+		return
+	}
+	p.Lineages = r.roster.Lineages(b.Entries, l.lineages)
+	r.log.Keep(b)
+	p.Reads = l.reads.Take()
+	l.announced = p.Parent
+	size := l.sendProposal(p)
+
+	l.queue.Proposed(b)
+	l.flight = &flight{proposal: p, vote: justified.Statement(b.Prior.Outcome()), size: min(size, b.Size), sent: r.Host.Elapsed()}
+	l.flight.digest = r.Trust.Digest(lineage.PurposeVote, &l.flight.vote)
+	l.retries = 0
+	l.retry.Clear()
+	l.awaitVoters()
+	r.vote(b, justified)
+	l.renewIfOutvoted()
+}
+
+// sendProposal returns the size of the longest form that it sent. If a super-majority has the
+// block's parcels, the other voters are left to fetch it, since it would hold up all that follows.
+func (l *proposer) sendProposal(p *wire.Proposal) (size int) {
+	r := l.replica
+	if size = p.Block.Msgsize(); size < parcel.MinBytes {
+		r.roster.Broadcast(p, r.roster.Absent())
+		return size
+	}
+	forms := make([]wire.Message, len(r.cohort.Voters))
+	var savings []int
+	whole := p.Msgsize()
+	for seat, voter := range r.cohort.Voters {
+		if seat != r.roster.Seat {
+			forms[seat] = r.Parcels.Abridge(r.cohort.ID, voter.ID, p)
+			savings = append(savings, whole-forms[seat].Msgsize())
+		}
+	}
+	slices.Sort(savings)
+	saved := 0
+	if needed := r.cohort.Quorum() - 1; needed > 0 {
+		saved = savings[len(savings)-needed]
+	}
+	size -= saved
+	for seat, form := range forms {
+		if form != nil && whole-form.Msgsize() >= saved {
+			r.roster.Send(r.cohort.Voters[seat].ID, form)
+		}
+	}
+	return size
+}

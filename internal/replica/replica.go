@@ -1,0 +1,204 @@
+// Package replica is agreement inside one cohort, for one epoch of one arc. It proposes blocks and
+// votes on them, and joins the packages that do the rest: safety, blocklog, blocksync, pacemaker,
+// mempool and reads.
+//
+// The protocol is two-chain HotStuff (Jolteon) with rounds grouped into terms, each under one
+// coordinator. A timeout gives up all the rest of a term, so rounds are used only by blocks, and an
+// idle arc needs no timer. A block is committed by a certificate on a child in the very next round.
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/blocksync"
+	"github.com/lanternfield/ringcohort/internal/evidence"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/mempool"
+	"github.com/lanternfield/ringcohort/internal/pacemaker"
+	"github.com/lanternfield/ringcohort/internal/parcel"
+	"github.com/lanternfield/ringcohort/internal/reads"
+	"github.com/lanternfield/ringcohort/internal/roster"
+	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Owner is the peer that runs a replica.
+type Owner interface {
+	// Approve judges the members of a proposed handoff or split.
+	Approve(r *Replica, next []wire.Cohort) bool
+	// Full tells a coordinator that the arc has no room, and AllowsFull lets a voter agree.
+	Full(r *Replica) bool
+	AllowsFull(r *Replica) bool
+	// Admits reports whether a peer may be given a cohort's blocks.
+	Admits(cohort *lineage.Cohort, peer wire.Key) bool
+	// Pinned is the height above which blocks must be kept for a copy under way.
+	Pinned(cohort wire.Hash) (uint64, bool)
+	// Committed follows each block of the epoch.
+	Committed(r *Replica, results []wire.Result)
+	// Moved follows a change of term or of Current.
+	Moved(r *Replica)
+	// Ended hands over a closed replica, whose committed state is where next begin.
+	Ended(r *Replica, end *wire.Cert, next []*lineage.Cohort)
+	// Stranded says that the replica lags by more than the voters' blocks can mend.
+	Stranded(r *Replica)
+}
+
+// Env is what all of a peer's replicas share.
+type Env struct {
+	Host       host.Host
+	Disk       *kv.Lazy
+	Trust      *identity.Trust
+	Signer     identity.Signer
+	Directory  *lineage.Directory
+	Peers      host.Peers
+	Owner      Owner
+	Log        *slog.Logger
+	Evidence   *evidence.Book
+	Reputation pacemaker.Reputation
+	Parcels    *parcel.Store
+	// Lateness is how late this peer's timers have been ringing.
+	Lateness func() time.Duration
+}
+
+// Replica is one holder's part in a cohort: a voter's, a standby's or a learner's.
+type Replica struct {
+	*Env
+	cohort *lineage.Proved
+	self   wire.Key
+
+	roster     *roster.Roster
+	voter      *safety.Voter
+	log        *blocklog.Log
+	fetcher    *blocksync.Fetcher
+	restart    *blocksync.Restart
+	terms      *pacemaker.Pacemaker
+	mempool    *mempool.Mempool
+	reads      *reads.Server
+	challenger *evidence.Challenger
+	abridged   parcel.Inbox
+
+	voting     voting
+	halt       halt
+	txnsByHalf [2]uint64
+	// lead is nil unless this process took the present term as its coordinator.
+	lead *proposer
+}
+
+// Open resumes the replica that blocklog.Begin or blocklog.Install left on the disk. It does not
+// vote until a super-majority has told it where the arc stands.
+func Open(env *Env, cohort *lineage.Proved) *Replica {
+	r := open(env, cohort, safety.Open)
+	r.restart.Resume()
+	return r
+}
+
+// Succeed opens the replica for an epoch that directly follows the one that r has just ended.
+func (r *Replica) Succeed(cohort *lineage.Proved) *Replica {
+	next := open(r.Env, cohort, r.voter.Succeed)
+	next.challenger.Inherit(r.challenger)
+	next.mempool.InheritHeavy(r.mempool)
+	next.terms.Inherit(r.terms)
+	if !next.voter.Recovered() {
+		next.restart.Resume()
+		return next
+	}
+	next.terms.Enter(0)
+	if next.lead != nil {
+		next.mempool.InheritRequests(r.mempool)
+	}
+	return next
+}
+
+func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safety.Voter) *Replica {
+	r := &Replica{Env: env, cohort: cohort, self: env.Signer.Key(), abridged: parcel.Inbox{Store: env.Parcels}}
+	r.log = blocklog.Open(env.Disk, cohort.Cohort)
+	r.halt.on = r.log.Halted()
+	r.voter = openVoter(safety.Config{
+		Trust: env.Trust, Signer: env.Signer, Cohort: cohort.Cohort,
+		Store: r.log, Promises: r.log.Promises(), Nonce: host.NewID(env.Host), Halted: r.halt.on,
+	})
+	r.roster = &roster.Roster{
+		Host: env.Host, Peers: env.Peers, Trust: env.Trust, Directory: env.Directory, Parcels: env.Parcels,
+		Cohort: cohort, Voter: r.voter, Self: r.self, Seat: r.voter.Seat(),
+	}
+	r.terms = pacemaker.New(pacemaker.Config{
+		Roster: r.roster, Reputation: &env.Reputation, Lateness: env.Lateness, Barred: r.Barred, Crowded: r.log.Crowded,
+		Overdue:   func(timeout time.Duration) bool { return r.mempool.Review(timeout) && !r.fetcher.ExpectsBlock() },
+		Inherited: func() bool { return r.mempool.Inherited() },
+		Announced: func() { r.lead.awaitVoters() },
+		Entered:   r.enteredTerm, Moved: func() { r.Owner.Moved(r) }, Deliver: r.deliver,
+	})
+	r.fetcher = blocksync.NewFetcher(blocksync.Config{
+		Roster: r.roster, Log: r.log, Terms: r.terms, Absorb: r.absorb, Advanced: r.fetched, Doubted: r.doubted,
+		Admits:        func(peer wire.Key) bool { return r.Owner.Admits(cohort.Cohort, peer) },
+		Apply:         func(b *blocklog.Block) { r.apply(b, nil) },
+		NeedsSnapshot: func() { r.Owner.Stranded(r) },
+	})
+	r.terms.Blocks = r.fetcher
+	r.restart = blocksync.NewRestart(r.fetcher, r.learnTerm, r.recovered)
+	r.mempool = mempool.New(r.roster, r.terms)
+	r.reads = reads.New(reads.Config{Roster: r.roster, Log: r.log, Terms: r.terms, Blocks: r.fetcher})
+	r.challenger = evidence.NewChallenger(r.roster, env.Evidence, env.Signer, r.terms.Coordinator)
+	return r
+}
+
+// Close stops the replica, and leaves its records on the disk.
+func (r *Replica) Close() {
+	r.roster.Closed = true
+	r.voter.Close()
+	r.terms.Close()
+	r.fetcher.Close()
+	r.restart.Close()
+	r.stepDown()
+}
+
+func (r *Replica) enteredTerm(newCoordinator, complained bool) {
+	r.stepDown()
+	if r.terms.Leads() {
+		r.lead = newProposer(r)
+	}
+	r.mempool.Resubmit(newCoordinator, complained)
+}
+
+func (r *Replica) stepDown() {
+	if r.lead != nil {
+		r.lead.close()
+		r.lead = nil
+	}
+}
+
+// learnTerm takes a term end only if it is news.
+func (r *Replica) learnTerm(from wire.Key, end *wire.TermEnd) {
+	if end.Term > r.terms.Term() {
+		r.terms.OnTermEnd(from, end)
+	}
+}
+
+func (r *Replica) fetched() {
+	r.restart.Finish()
+	r.reconsider()
+	if r.lead != nil {
+		r.lead.Wake(0)
+	}
+}
+
+func (r *Replica) doubted() {
+	r.restart.Resume()
+	r.terms.CheckWithin(0)
+	r.Owner.Moved(r)
+}
+
+func (r *Replica) recovered() {
+	r.abstain(r.voter.HighRound().Next())
+	r.reconsider()
+	r.terms.Recovered()
+	if r.lead != nil {
+		r.lead.Wake(0)
+	}
+	r.Owner.Moved(r)
+}

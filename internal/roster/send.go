@@ -1,0 +1,82 @@
+package roster
+
+import (
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// LargeBytes is the size from which sending something twice costs more than a round trip.
+	LargeBytes = 16 << 10
+	// longBytes is the size from which a message would hold up votes behind it.
+	longBytes = 128 << 10
+	// SlowestLink, in bytes a second, stretches waits for large blocks.
+	SlowestLink = 1 << 20
+
+	// lineageMemory is how long voters are taken to remember a lineage that they were sent.
+	lineageMemory = time.Minute
+	// From forgetfulDepth on, a ring has so many arcs that a voter's directory may drop a cohort
+	// at any time, and the voter would refuse a block that came without its lineage.
+	forgetfulDepth = 8
+)
+
+// SendTime is how long the slowest link takes to send something once.
+func SendTime(bytes int) time.Duration { return time.Duration(bytes) * time.Second / SlowestLink }
+
+// BroadcastTime is how long the slowest link takes to Send something to every voter.
+func (r *Roster) BroadcastTime(bytes int) time.Duration {
+	return SendTime(bytes * len(r.Cohort.Voters))
+}
+
+// Send sends to any peer, this one too.
+func (r *Roster) Send(to wire.Key, m wire.Message) { r.Host.Send(r.Peers.Addr(to), m) }
+
+// Broadcast sends to the other voters, except those whose seats' bits are set in skip.
+func (r *Roster) Broadcast(m wire.Message, skip uint64) {
+	for seat, voter := range r.Cohort.Voters {
+		if seat != r.Seat && skip&(1<<seat) == 0 {
+			r.Send(voter.ID, m)
+		}
+	}
+}
+
+// SendEntries sends a message that may hold large transactions, without those that the peer has as parcels.
+func (r *Roster) SendEntries(to wire.Key, m wire.Message) {
+	SendLong(r.Host, r.Peers.Addr(to), r.Parcels.Abridge(r.Cohort.ID, to, m))
+}
+
+// SendLong keeps a message, if it is long, off the connection that votes and proposals take.
+func SendLong(h host.Host, to host.Addr, m wire.Message) {
+	if m.Msgsize() >= longBytes {
+		h.SendBulk(to, m)
+	} else {
+		h.Send(to, m)
+	}
+}
+
+// Lineages proves the cohorts that signed the entries' evidence, except those sent lately.
+func (r *Roster) Lineages(entries []wire.Entry, sent map[wire.Hash]time.Duration) []wire.Lineage {
+	now := r.Host.Elapsed()
+	if len(sent) > 1024 || r.Cohort.Arc.Depth >= forgetfulDepth {
+		clear(sent)
+	}
+	proofs := r.Directory.ProofsFor(entries, func(id wire.Hash) bool {
+		at, ok := sent[id]
+		return ok && now-at < lineageMemory || id == r.Cohort.ID
+	})
+	for i := range proofs {
+		sent[proofs[i].Cohort.Hash()] = now
+	}
+	return proofs
+}
+
+// Learn stops at the first false lineage. Whatever needed it is refused afterwards.
+func (r *Roster) Learn(lineages []wire.Lineage) {
+	for i := range lineages {
+		if _, err := r.Directory.Learn(&lineages[i]); err != nil {
+			return
+		}
+	}
+}
