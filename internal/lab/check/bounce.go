@@ -69,7 +69,9 @@ func (w *world) checkBounces(p *Promise, v *Verdict) {
 	}
 }
 
-func sameStage(a, b record.Holding) bool { return a.Arc == b.Arc && a.Copying == b.Copying }
+func sameStage(a, b record.Holding) bool {
+	return a.Arc == b.Arc && a.Copying == b.Copying && a.Whole() == b.Whole()
+}
 
 func (b *bounces) noteDrops(before, now *record.Sample) {
 	if before == nil {
@@ -79,13 +81,11 @@ func (b *bounces) noteDrops(before, now *record.Sample) {
 	_, away := b.timeline.unreliableSince(now.Peer, span{before.At - settleLimit, now.At})
 	for _, held := range before.Arcs {
 		for _, s := range b.atlas.holding(held.Arc) {
-			if holdingOf(now, s.arc) != nil {
-				continue
-			}
-			if !held.Copying {
+			kept := holdingOf(now, s.arc)
+			if held.Whole() && (kept == nil || !kept.Whole()) {
 				b.holders[s][now.Peer] = now.At
 			}
-			if !away && (!held.Copying || held.CopiedBytes > 0) {
+			if kept == nil && !away && (!held.Copying || held.CopiedBytes > 0) {
 				b.dropped[part{now.Peer, s}] = now.At
 			}
 		}
@@ -96,7 +96,7 @@ func (b *bounces) noteArrivals(before, now *record.Sample, p *Promise) {
 	for _, held := range now.Arcs {
 		arrived, bounced := false, -never
 		for _, s := range b.atlas.holding(held.Arc) {
-			if !held.Copying {
+			if held.Whole() {
 				b.holders[s][now.Peer] = never
 			}
 			if holdingOf(before, s.arc) != nil {
@@ -128,7 +128,7 @@ func (b *bounces) refills(back part, dropped time.Duration) bool {
 		excused, used := b.refilled[part{peer, back.succession}]
 		switch held := holdingOf(b.latest[peer], back.arc); {
 		case peer == back.peer:
-		case !gone && held != nil && hasPlace(held):
+		case !gone && held != nil && held.Placed():
 			seated++
 		case gone && dropped-refillLimit <= since && since <= b.holders[back.succession][peer] && (!used || excused != since):
 			lost, lostAt = peer, since
@@ -140,8 +140,5 @@ func (b *bounces) refills(back part, dropped time.Duration) bool {
 	b.refilled[part{lost, back.succession}] = lostAt
 	return true
 }
-
-// hasPlace reports whether a holder is one of the arc's voters or standbys.
-func hasPlace(held *record.Holding) bool { return !held.Copying && held.Role != "learner" }
 
 func (w *world) places() int { return int(w.Scenario.Ring.Voters) + int(w.Scenario.Ring.Standbys) }

@@ -78,6 +78,9 @@ func newAtlas(r *record.Record, t *timeline) *atlas {
 		sample := &r.Samples[i]
 		suspect := t.suspect[sample.Peer].touch(span{sample.At, sample.At})
 		for _, held := range sample.Arcs {
+			if held.Role == record.Spare {
+				continue
+			}
 			if _, heard := rumoured[held.Cohort]; !heard {
 				rumoured[held.Cohort] = sample.At
 			}

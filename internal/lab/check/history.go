@@ -113,6 +113,9 @@ func newHistory(s *scenario.Scenario, keys []*record.KeyInfo, calls []*record.Op
 	for _, r := range h.requests {
 		r.unveil()
 	}
+	for _, k := range h.keys {
+		h.postponeUnseen(k)
+	}
 	return h
 }
 
@@ -144,6 +147,29 @@ func (r *request) unveil() {
 			}
 		}
 	}
+}
+
+// postponeUnseen notes that a doubtful append which the read-back missed, in a list that nothing is
+// taken from, had not been applied by then. Neither had the rest of its transaction.
+func (h *history) postponeUnseen(k *keyHistory) {
+	if k.Kind != scenario.List || !k.readBack() || h.mayDo(k, scenario.Delete, scenario.Remove, scenario.Replace, scenario.Trim) {
+		return
+	}
+	for _, f := range k.facets {
+		if f.fate == doubtful && f.does("append") {
+			f.start = max(f.start, k.pages[0].start)
+		}
+	}
+}
+
+// mayDo reports whether any of these operations may have been applied to a key.
+func (h *history) mayDo(k *keyHistory, ops ...scenario.Op) bool {
+	if !k.Sampled {
+		return h.streams(k.Data, ops...)
+	}
+	return slices.ContainsFunc(k.facets, func(f *facet) bool {
+		return f.possible() && slices.ContainsFunc(ops, func(op scenario.Op) bool { return f.does(string(op)) })
+	})
 }
 
 // streams reports whether the scenario does any of these operations to a family of keys.

@@ -161,6 +161,100 @@ func TestStrictlySerializable(t *testing.T) {
 	)
 }
 
+// Adds return no version when all arcs are asked at once, so only the balances show their order.
+func TestSerializableWithoutVersions(t *testing.T) {
+	both := func(s *story, start, end float64, amount int64) *call {
+		return s.do(start, end, add(ada, amount), add(bo, amount))
+	}
+	twoAdds := func(x, y int64) func(*story) {
+		return func(s *story) {
+			s.accounts()
+			both(s, 0, 9, 1)
+			both(s, 0, 9, 2)
+			s.do(1, 8, balance(ada, x, 50))
+			s.do(1, 8, balance(bo, y, 50))
+		}
+	}
+	aroundAnother := func(x int64) func(*story) {
+		return func(s *story) {
+			s.accounts()
+			both(s, 0, 9, 1)
+			s.do(1, 2, add(ada, 2))
+			s.do(3, 4, balance(bo, 10, 5))
+			s.do(0, 9, balance(ada, x, 50))
+		}
+	}
+	half := func(outcome record.Outcome, y int64) func(*story) {
+		return func(s *story) {
+			s.accounts()
+			if c := s.transfer(0, 9, 3); outcome != record.OK {
+				c.ends(outcome)
+			}
+			s.do(1, 2, balance(ada, 7, 50))
+			s.do(3, 4, balance(bo, y, 50))
+		}
+	}
+	shortLived := func(pivot record.Token, version uint64) func(*story) {
+		return func(s *story) {
+			s.do(1, 2, put(x, 1, 10), put(y, 2, 10))
+			s.do(3, 4, del(x), put(y, 3, 20))
+			s.do(0, 9, got(x, 0, 0), got(y, pivot, version))
+		}
+	}
+	threeLegs := func(third int64) func(*story) {
+		return func(s *story) {
+			s.accounts()
+			s.do(-2, -1, add(cy, 10))
+			s.do(0, 9, add(ada, -3), add(bo, 1), add(cy, 2), appended(1, 10, 1))
+			s.do(1, 2, items(10, 10, 1))
+			s.do(3, 4, balance(cy, third, 50))
+		}
+	}
+	judge(t, "strictly_serializable",
+		tale{"two reads see the same one of two transactions", Held, twoAdds(11, 11)},
+		tale{"two reads each see another of two transactions", Broken, twoAdds(11, 12)},
+		tale{"a transaction after an acknowledged one", Held, aroundAnother(12)},
+		tale{"a transaction both before and after an acknowledged one", Broken, aroundAnother(11)},
+		tale{"a later read sees the other half", Held, half(record.OK, 13)},
+		tale{"a later read misses the other half", Broken, half(record.OK, 10)},
+		tale{"a later read sees the other half of an unanswered transfer", Held, func(s *story) { half(record.Unknown, 13)(s); s.transfer(10, 11, 1) }},
+		tale{"a later read misses the other half of an unanswered transfer", Broken, half(record.Unknown, 10)},
+		tale{"a short-lived key is gone, and the pivot knows", Held, shortLived(3, 20)},
+		tale{"a short-lived key looks unchanged, and the pivot saw it made", Broken, shortLived(2, 10)},
+		tale{"a payment is in the history and in the balance", Held, threeLegs(12)},
+		tale{"a payment is in the history and not yet in a balance", Broken, threeLegs(10)},
+		tale{"an unanswered payment moved money and left no history", Broken, func(s *story) {
+			s.accounts()
+			s.do(0, 5, add(ada, -3), add(bo, 3), appended(1, 0, 0)).ends(record.Unknown)
+			s.do(6, 7, balance(ada, 7, 50), balance(bo, 13, 50))
+			s.final(got(list, 0, 0))
+		}},
+		tale{"two reads of both accounts add up, and disagree on the order", Broken, func(s *story) {
+			s.accounts()
+			s.do(-2, -1, add(cy, 10))
+			s.transfer(0, 9, 1)
+			s.do(0, 9, add(cy, 5))
+			s.do(1, 8, balance(ada, 9, 50), balance(cy, 10, 5))
+			s.do(1, 8, balance(bo, 10, 5), balance(cy, 15, 50))
+		}},
+	)
+}
+
+func TestCoverageLeavesOutKeysThatWereNotSampled(t *testing.T) {
+	s := newStory(t)
+	s.accounts()
+	s.transfer(0, 1, 3)
+	for i := range 3 {
+		s.do(float64(i), 9, add(ada, -1), add(cy, 1))
+	}
+	r := s.finish()
+	r.Keys[2].Sampled = false
+	v, err := Run(r)
+	require.NoError(t, err)
+	p := v.promise("strictly_serializable")
+	require.Equal(t, []any{Held, 1, 3, 0.25}, []any{p.Status, p.Checked, p.Skipped, p.Coverage})
+}
+
 func TestAppliedOnce(t *testing.T) {
 	judge(t, "applied_once",
 		tale{"the first outcome", Held, func(s *story) { s.do(2, 3, put(x, 1, 10)).resends(s.do(0, 1, put(x, 1, 10))) }},

@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"fmt"
-	"hash/maphash"
 	"slices"
 
 	"github.com/anishathalye/porcupine"
@@ -12,7 +11,8 @@ import (
 const (
 	// porcupineMaxFacets is the longest history that porcupine gets. Its memory is quadratic.
 	porcupineMaxFacets = 4096
-	// porcupineSteps is its budget for each facet. Past that, versions guide a search instead.
+	// porcupineSteps is its budget for each facet. Past that, the annealer looks for an
+	// order, and then versions guide a search.
 	porcupineSteps = 64
 )
 
@@ -20,14 +20,15 @@ const (
 // gives every answer.
 func checkLinearizable(h *history, p *Promise) {
 	for _, k := range h.keys {
-		if !k.Sampled {
-			continue
-		}
 		facets := k.constraints()
-		if !slices.ContainsFunc(facets, func(f *facet) bool { return f.fate != doubtful }) {
+		switch {
+		case !slices.ContainsFunc(facets, func(f *facet) bool { return f.fate != doubtful }):
+			continue
+		case !k.Sampled:
+			p.skip()
 			continue
 		}
-		switch result, why := linearize(facets); result {
+		switch result, why := h.linearize(k, facets); result {
 		case porcupine.Ok:
 			p.pass()
 		case porcupine.Illegal:
@@ -38,7 +39,7 @@ func checkLinearizable(h *history, p *Promise) {
 	}
 }
 
-func linearize(facets []*facet) (result porcupine.CheckResult, why string) {
+func (h *history) linearize(k *keyHistory, facets []*facet) (result porcupine.CheckResult, why string) {
 	if why := outOfOrder(facets); why != "" {
 		return porcupine.Illegal, why
 	}
@@ -46,8 +47,8 @@ func linearize(facets []*facet) (result porcupine.CheckResult, why string) {
 	if len(facets) <= porcupineMaxFacets {
 		result = askPorcupine(facets, porcupineSteps*len(facets))
 	}
-	if result == porcupine.Ok {
-		return result, ""
+	if result == porcupine.Ok || result == porcupine.Unknown && h.ordersAlone(k) {
+		return porcupine.Ok, ""
 	}
 	guided, stuck := searchByVersion(facets)
 	if result == porcupine.Unknown {
@@ -109,23 +110,5 @@ func askPorcupine(facets []*facet, steps int) porcupine.CheckResult {
 	for i, f := range facets {
 		operations[i] = porcupine.Operation{Input: f, Call: int64(f.start), Return: int64(f.end)}
 	}
-	model := porcupine.Model{
-		Init: func() any { return state{} },
-		Step: func(s, f, _ any) (bool, any) {
-			if steps--; steps < 0 {
-				return false, s // refusing every step ends the search
-			}
-			next, ok := s.(state).after(f.(*facet))
-			return ok, next
-		},
-		Equal: func(a, b any) bool { return a.(state).contents == b.(state).contents },
-		Hash:  func(s any) uint64 { return maphash.Comparable(hashSeed, s.(state).contents) },
-	}
-	switch {
-	case porcupine.CheckOperations(model, operations):
-		return porcupine.Ok
-	case steps < 0:
-		return porcupine.Unknown
-	}
-	return porcupine.Illegal
+	return runPorcupine(operations, steps, state.after, func(s state) contents { return s.contents })
 }

@@ -62,6 +62,7 @@ func (w *world) checkHandoffs(p *Promise) {
 			case compareCohorts(old, next) == 0:
 				p.fail("%v has two cohorts", next)
 			case old.generation != next.generation || old.epoch+1 != next.epoch:
+				p.skip()
 			case !slices.ContainsFunc(w.births(old, next), func(by time.Duration) bool { return w.couldHandOver(old, by) }):
 				p.fail("%v began at %v, when no super-majority of the cohort before could talk", next, next.seen)
 			default:

@@ -35,12 +35,18 @@ var hashSeed = maphash.MakeSeed()
 
 // after is the state that follows a facet, and whether its answer is right in this state.
 func (s state) after(f *facet) (state, bool) {
-	next, passed, agrees := s.run(f)
-	switch {
-	case f.fate == failedCheck:
-		return s, !passed
-	case f.fate == doubtful && !passed:
+	next, ok := s.applying(f)
+	if !ok && f.fate == doubtful {
 		return s, true
+	}
+	return next, ok
+}
+
+// applying is as after, but takes a doubtful facet to have been applied.
+func (s state) applying(f *facet) (state, bool) {
+	next, passed, agrees := s.run(f)
+	if f.fate == failedCheck {
+		return s, !passed
 	}
 	return next, passed && agrees
 }

@@ -33,25 +33,31 @@ func checkMoney(h *history, p *Promise) {
 		accounts := slices.DeleteFunc(slices.Clone(h.keys), func(k *keyHistory) bool { return k.Data != family })
 		deposits := h.streams(family, scenario.Add)
 		unknown := func(k *keyHistory) bool { return !k.readBack() || deposits && !k.Sampled }
-		if data.Kind != scenario.Counter || !h.streams(family, scenario.Transfer) || slices.ContainsFunc(accounts, unknown) {
+		if data.Kind != scenario.Counter || !slices.ContainsFunc(accounts, (*keyHistory).transfers) {
+			continue
+		}
+		if slices.ContainsFunc(accounts, unknown) {
+			p.skip()
 			continue
 		}
 		var total int64
 		var paidIn bounds
-		transfers := false
 		for _, k := range accounts {
 			total += k.final().Number
 			for _, f := range k.facets {
-				if transfers = transfers || f.Class == record.Transfer; f.possible() && f.Class != record.Transfer {
+				if f.possible() && f.Class != record.Transfer {
 					paidIn.add(f.delta, f.end < k.pages[0].start)
 				}
 			}
 		}
-		switch {
-		case !paidIn.has(total):
-			p.fail("the %s accounts of app %d hold %d, and %v was paid in", data.Name, accounts[0].App, total, paidIn)
-		case transfers:
+		if paidIn.has(total) {
 			p.pass()
+		} else {
+			p.fail("the %s accounts of app %d hold %d, and %v was paid in", data.Name, accounts[0].App, total, paidIn)
 		}
 	}
+}
+
+func (k *keyHistory) transfers() bool {
+	return slices.ContainsFunc(k.facets, func(f *facet) bool { return f.Class == record.Transfer })
 }

@@ -23,6 +23,8 @@ func checkOnce(h *history, p *Promise) {
 			p.fail("what %v wrote was seen under two versions or item ids", r)
 		case len(r.calls) > 1 && r.fate > doubtful:
 			p.pass()
+		case len(r.calls) > 1:
+			p.skip()
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 // Placement is what a run did to the offers, the arcs and their holders. These are figures and not
@@ -32,22 +33,12 @@ type Placement struct {
 }
 
 // Accounted counts whole copies of arcs at their certified size, declared bytes included. Moved has
-// every copy, even one that fetched only what differed.
+// every copy but those that only brought a spare up to date.
 type Accounted struct {
 	Stored  uint64 `json:"stored_bytes"`
 	Moved   uint64 `json:"moved_bytes"`
 	Leavers uint64 `json:"leavers_bytes"`
 	Joiners uint64 `json:"joiners_bytes"`
-}
-
-// wholeBytes is the certified size of a peer's whole copies.
-func wholeBytes(sample *record.Sample) (bytes uint64) {
-	for _, held := range sample.Arcs {
-		if !held.Copying {
-			bytes += held.Bytes
-		}
-	}
-	return bytes
 }
 
 // heldBytes is what a peer really stores of the arcs that it has a whole copy of.
@@ -72,13 +63,22 @@ func (w *world) storedBytes(sample *record.Sample) uint64 {
 	return sample.StoredBytes
 }
 
-// copiedBytes is the size of the copies that a peer finished between two samples.
-func (w *world) copiedBytes(before, now *record.Sample) (bytes uint64) {
+type peerArc struct {
+	peer int
+	arc  ring.Arc
+}
+
+// copiedBytes is the size of the copies that a peer finished between two samples. recalled has the
+// arcs that it is copying over a spare.
+func (w *world) copiedBytes(before, now *record.Sample, recalled map[peerArc]bool) (bytes uint64) {
 	wiped := before.Run != now.Run && slices.ContainsFunc(w.Events, func(e plan.Event) bool {
 		return e.Action == plan.Wipe && e.Peer == now.Peer && before.At <= e.At && e.At <= now.At
 	})
 	for _, held := range now.Arcs {
-		if was := holdingOf(before, held.Arc); !held.Copying && (was == nil || was.Copying || wiped) {
+		switch was, id := holdingOf(before, held.Arc), (peerArc{now.Peer, held.Arc}); {
+		case held.Copying && (was == nil || !was.Copying):
+			recalled[id] = was != nil && was.Role == record.Spare
+		case held.Whole() && (was == nil || wiped || was.Copying && !recalled[id]):
 			bytes += held.Bytes
 		}
 	}
@@ -87,6 +87,7 @@ func (w *world) copiedBytes(before, now *record.Sample) (bytes uint64) {
 
 func (w *world) measurePlacement() (p Placement) {
 	r, changes := w.replay(), make([]int, len(w.plan.Members))
+	recalled := map[peerArc]bool{}
 	r.advance(never, func(before, now *record.Sample) {
 		if before == nil {
 			return
@@ -95,7 +96,7 @@ func (w *world) measurePlacement() (p Placement) {
 			changes[now.Peer]++
 			p.ReachChanges++
 		}
-		p.Accounted.Moved += w.copiedBytes(before, now)
+		p.Accounted.Moved += w.copiedBytes(before, now, recalled)
 	})
 	p.MaxReachChanges = slices.Max(changes)
 	var estimates []float64
@@ -105,13 +106,13 @@ func (w *world) measurePlacement() (p Placement) {
 		}
 		if w.timeline.gone[peer].touch(span{never, never}) {
 			p.LeaversBytes += w.heldBytes(w.lastSampleBeforeGoing(sample))
-			p.Accounted.Leavers += wholeBytes(w.lastSampleBeforeGoing(sample))
+			p.Accounted.Leavers += w.lastSampleBeforeGoing(sample).WholeBytes()
 			r.latest[peer] = nil
 			continue
 		}
-		p.Accounted.Stored += wholeBytes(sample)
+		p.Accounted.Stored += sample.WholeBytes()
 		if !w.plan.Members[peer].Founder {
-			p.Accounted.Joiners += wholeBytes(sample)
+			p.Accounted.Joiners += sample.WholeBytes()
 			p.JoinersBytes += w.heldBytes(sample)
 		}
 		if sample.StoredBytes > r.capacities[peer] {
@@ -146,7 +147,7 @@ func (r *replay) measureArcs(p *Placement) {
 	holders := map[*cohort]int{}
 	for _, sample := range r.latest {
 		for i := 0; sample != nil && i < len(sample.Arcs); i++ {
-			if held := &sample.Arcs[i]; hasPlace(held) {
+			if held := &sample.Arcs[i]; held.Placed() {
 				holders[r.atlas.byID[held.Cohort]]++
 			}
 		}

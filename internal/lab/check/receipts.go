@@ -12,8 +12,8 @@ func checkReceipts(h *history, p *Promise) {
 				p.fail("the receipt of %v is false: %s", r, call.Message)
 			case call.Proof == record.ValidReceipt:
 				p.pass()
-			case call.Proof == record.SkippedReceipt: // neither a pass nor a failure
 			case call.Proof == record.SkippedReceipt: // large rings check a sample
+				p.skip()
 			case call.Outcome == record.OK && r.writes():
 				p.fail("%v has no receipt", r)
 			}

@@ -57,9 +57,16 @@ func (r *replay) suspect(peer int) bool { return r.timeline.suspect[peer].touch(
 
 func (r *replay) unreliable(peer int) bool { return r.absent(peer) || r.suspect(peer) }
 
-// hasRoom reports whether a peer holds an arc already, or its budget would take it.
+// hasRoom reports whether a peer holds an arc already, or its budget would take it. Spares must give way.
 func (r *replay) hasRoom(sample *record.Sample, c *cohort) bool {
-	return holdingOf(sample, c.arc) != nil || float64(sample.StoredBytes+c.bytes) <= acceptShare*float64(r.capacities[sample.Peer])
+	stored := sample.StoredBytes
+	if slices.ContainsFunc(sample.Arcs, func(held record.Holding) bool { return held.Role == record.Spare }) {
+		stored = 0
+		for _, held := range sample.Arcs {
+			stored += held.Bytes
+		}
+	}
+	return holdingOf(sample, c.arc) != nil || float64(stored+c.bytes) <= acceptShare*float64(r.capacities[sample.Peer])
 }
 
 // holdingOf is what a sample, which may be nil, has of any part of an arc.

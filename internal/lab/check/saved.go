@@ -12,6 +12,11 @@ import (
 func checkSaved(h *history, p *Promise) {
 	for _, k := range h.keys {
 		if !k.readBack() {
+			for _, f := range k.facets {
+				if f.fate == acknowledged && f.changes {
+					p.skip()
+				}
+			}
 			continue
 		}
 		lost, explained := h.losses(k), true
@@ -28,6 +33,8 @@ func checkSaved(h *history, p *Promise) {
 				p.fail("%v: what %v saved is gone at the end", k, f)
 			case k.Sampled:
 				p.pass()
+			default:
+				p.skip()
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"hash/maphash"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -40,7 +39,6 @@ type search struct {
 	placed  uint64
 	refuted map[uint64]bool
 	steps   int
-	retreat
 	// stuck is the facet that was due at the latest time that any order reached.
 	stuck *facet
 }
@@ -70,7 +68,6 @@ func searchByVersion(facets []*facet) (result porcupine.CheckResult, stuck *face
 		chain:    ranked(facets),
 		loose:    newList(facets, func(f *facet) bool { return f.fate != doubtful }),
 		optional: newList(facets, func(f *facet) bool { return f.fate == doubtful }),
-		retreat:  retreat{random: rand.New(rand.NewPCG(1, 1))},
 		refuted:  map[uint64]bool{}, steps: searchSteps + min(searchStepsPerItem*len(facets), maxExtraSteps) + len(facets),
 	}
 	s.chainEnds = append(make([]time.Duration, len(s.chain)), never)
@@ -89,21 +86,12 @@ func searchByVersion(facets []*facet) (result porcupine.CheckResult, stuck *face
 // onward reports whether the order can be completed, with the chain just placed up to at.
 func (s *search) onward(at int, now state) (found bool) {
 	if at%chainPerStack != chainPerStack-1 {
-		return s.persist(at, now)
+		return s.from(at, now)
 	}
 	var group sync.WaitGroup
-	group.Go(func() { found = s.persist(at, now) })
+	group.Go(func() { found = s.from(at, now) })
 	group.Wait()
 	return found
-}
-
-func (s *search) persist(at int, now state) bool {
-	for !s.from(at, now) {
-		if !s.arrived(at) {
-			return false
-		}
-	}
-	return true
 }
 
 func (s *search) from(at int, now state) bool {
@@ -115,14 +103,12 @@ func (s *search) from(at int, now state) bool {
 		placed uint64
 		contents
 	}{at, s.placed, now.contents})
-	if s.steps--; s.steps < 0 || s.going || s.refuted[id] {
+	if s.steps--; s.steps < 0 || s.refuted[id] {
 		return false
 	}
-	s.step(at)
 	found := s.branch(at, now)
-	if !found && !s.going {
+	if !found {
 		s.refuted[id] = true
-		s.deadEnd(at)
 	}
 	return found
 }
@@ -149,11 +135,11 @@ func (s *search) branch(at int, now state) bool {
 	}
 	// A fit that leaves out changes that were answered sooner is likely a coincidence.
 	hasty := len(changes) > 0 && changes[0].end < s.chainEnds[at]
-	if fits && hasty == s.stray(16) && s.onward(at+1, next) {
+	if fits && !hasty && s.onward(at+1, next) {
 		return true
 	}
 	for _, l := range s.moves(at, now, changes, horizon) {
-		if s.steps < 0 || s.going {
+		if s.steps < 0 {
 			return false
 		}
 		next, ok := now.after(l.facet)
@@ -213,44 +199,26 @@ func effectOf(f *facet) effect {
 	return e
 }
 
-// moves are the changes worth trying, likeliest first.
+// moves are the changes worth trying.
 func (s *search) moves(at int, now state, moves []*link, horizon time.Duration) []*link {
 	for l := s.optional.next; l != s.optional && l.start <= horizon; l = l.next {
 		moves = append(moves, l)
 	}
 	s.steps -= len(moves) / 64 // a wide choice costs more
-	counter, gap := at < len(s.chain) && s.chain[at].key.Kind == scenario.Counter, int64(0)
-	if counter {
+	if at < len(s.chain) && s.chain[at].key.Kind == scenario.Counter {
 		next := s.chain[at]
-		gap = next.results[len(next.results)-1].Number - next.delta - now.number
+		gap := next.results[len(next.results)-1].Number - next.delta - now.number
 		if versionLeft := 2*(now.version+1) < next.rank(); !versionLeft || !s.mayClose(at, gap) {
 			return nil
 		}
 	}
 	tried := map[effect]bool{}
-	moves = slices.DeleteFunc(moves, func(l *link) bool {
+	return slices.DeleteFunc(moves, func(l *link) bool {
 		e := effectOf(l.facet)
 		repeated := tried[e]
 		tried[e] = true
 		return repeated
 	})
-	if len(moves) == 0 {
-		return nil
-	}
-	first := 0
-	if s.stray(6) {
-		first = s.random.IntN(len(moves))
-	} else if counter && moves[0].end > s.chainEnds[at] {
-		// With no add left that is likely to come first, take the one that best closes the gap.
-		miss := func(l *link) int64 { return max(gap-l.delta, l.delta-gap) }
-		for i, l := range moves {
-			if miss(l) < miss(moves[first]) {
-				first = i
-			}
-		}
-	}
-	moves[0], moves[first] = moves[first], moves[0]
-	return moves
 }
 
 // mayClose reports whether the adds that can precede the chain's next facet may come to a gap.

@@ -59,17 +59,20 @@ func busy(s *story, random *rand.Rand, key record.Key, n int, overlap float64, d
 	}
 }
 
-func constraintsOf(s *story) []*facet {
+func historyOf(s *story) *history {
 	r := s.finish()
-	calls := make([]*record.Op, len(r.Ops))
+	keys, calls := make([]*record.KeyInfo, len(r.Keys)), make([]*record.Op, len(r.Ops))
+	for i := range r.Keys {
+		keys[i] = &r.Keys[i]
+	}
 	for i := range r.Ops {
 		calls[i] = &r.Ops[i]
 	}
-	return newHistory(r.Scenario, []*record.KeyInfo{&r.Keys[0]}, calls).keys[0].constraints()
+	return newHistory(r.Scenario, keys, calls)
 }
 
 func TestTheSearchAgreesWithPorcupine(t *testing.T) {
-	verdicts := map[porcupine.CheckResult]int{}
+	verdicts, annealed := map[porcupine.CheckResult]int{}, 0
 	for seed := range uint64(3000) {
 		s, random := newStory(t), rand.New(rand.NewPCG(seed, 0))
 		busy(s, random, []record.Key{x, ada}[seed%2], 14, 8, 4)
@@ -77,23 +80,31 @@ func TestTheSearchAgreesWithPorcupine(t *testing.T) {
 			c, by := s.calls[random.IntN(len(s.calls))], seconds(random.Float64()/5-0.1)
 			c.Start, c.End = c.Start+by, c.End+by
 		}
-		facets := constraintsOf(s)
+		h := historyOf(s)
+		facets := h.keys[0].constraints()
 		want := askPorcupine(facets, 1e9)
 		got, _ := searchByVersion(facets)
 		require.Equal(t, want, got, "seed %d", seed)
 		require.False(t, want == porcupine.Ok && outOfOrder(facets) != "", "seed %d", seed)
+		if seed < 400 && h.ordersAlone(h.keys[0]) {
+			require.Equal(t, porcupine.Ok, want, "seed %d", seed)
+			annealed++
+		}
 		verdicts[want]++
 	}
+	require.Greater(t, annealed, 100)
 	require.Greater(t, verdicts[porcupine.Ok], 500)
 	require.Greater(t, verdicts[porcupine.Illegal], 500)
 }
 
 func TestHotKeysAreDecided(t *testing.T) {
-	// Blind adds make a counter much harder than a value.
-	for key, overlap := range map[record.Key]float64{x: 100, ada: 10} {
+	for _, c := range []struct {
+		key     record.Key
+		overlap float64
+	}{{x, 100}, {ada, 10}} {
 		s := newStory(t)
-		busy(s, rand.New(rand.NewPCG(1, 0)), key, 10_000, overlap, 100)
-		require.Equal(t, Held, s.verdict(t).promise("linearizable").Status)
+		busy(s, rand.New(rand.NewPCG(1, 0)), c.key, 10_000, c.overlap, 100)
+		require.Equal(t, Held, s.verdict(t).promise("linearizable").Status, c)
 	}
 }
 

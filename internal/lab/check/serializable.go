@@ -4,34 +4,105 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
-// checkSerializable looks for a cycle in what must come before what, by each key's versions and by
-// real time. Write skew and a read of half a transaction are both such cycles.
+// maxJointSearches bounds the work on a history with many keys that no order explains.
+const maxJointSearches = 5
+
+// checkSerializable requires one order of all the requests that keeps to real time and gives every answer.
 func checkSerializable(h *history, p *Promise) {
-	spanning := 0
-	for _, r := range h.requests {
-		if r.applied() && len(r.facets) > 1 && slices.ContainsFunc(r.facets, func(f *facet) bool { return f.rank() > 0 }) {
-			spanning++
-		}
-	}
-	g := make(graph, len(h.requests))
-	for _, k := range h.keys {
-		g.orderByVersion(k, !h.streams(k.Data, "delete"))
-	}
-	g.orderByTime(h.requests)
-	cycle := g.cycle()
-	if p.Checked += spanning; cycle == nil || spanning == 0 {
+	if !slices.ContainsFunc(h.keys, (*keyHistory).shared) {
 		return
 	}
+	o := newOrder(h, h.keys...)
+	if o == nil {
+		p.fail("each of these must follow the next, in a circle: %s", h.circle())
+		return
+	}
+	explained, searches := map[*keyHistory]bool{}, 0
+	for _, k := range h.keys {
+		if o.lanes[k] == nil || !k.shared() {
+			continue
+		}
+		wrong := o.lanes[k].wrong()
+		if wrong == nil {
+			explained[k] = true
+			continue
+		}
+		keys, result := around(wrong), porcupine.Unknown
+		if searches < maxJointSearches {
+			searches++
+			result = searchJointly(keys)
+		}
+		switch {
+		case result == porcupine.Illegal:
+			p.fail("no one order gives the answers of %v, near %v", keys, wrong)
+		case result == porcupine.Unknown && !o.lanes[k].busy():
+			p.giveUp("%v: no order of its transactions was found or ruled out; none explains %v", k, wrong)
+		}
+	}
+	for _, r := range h.requests {
+		switch {
+		case !r.applied() || len(r.facets) < 2:
+		case slices.ContainsFunc(r.facets, func(f *facet) bool { return !o.versioned[f] && !explained[f.key] }):
+			p.skip()
+		default:
+			p.pass()
+		}
+	}
+}
+
+// shared reports whether a request that may have been applied had this key and another.
+func (k *keyHistory) shared() bool {
+	return slices.ContainsFunc(k.facets, func(f *facet) bool { return len(f.facets) > 1 && (f.applied() || f.fate == doubtful) })
+}
+
+// needsLane reports whether versions leave open where some of a key's changes go, and that matters: to a
+// counter's balances, or to a transaction that found a value absent.
+func (k *keyHistory) needsLane() bool {
+	blind := slices.ContainsFunc(k.facets, func(f *facet) bool { return f.possible() && f.rank() == 0 && f.does("add", "delete") })
+	return k.Sampled && blind && (k.Kind == scenario.Counter || k.Kind == scenario.Value && k.shared())
+}
+
+// levels groups the facets whose places follow from versions. Each group goes before the next.
+func (h *history) levels(k *keyHistory) [][]*facet {
+	levels := [][]*facet{nil}
+	if !h.mayDo(k, scenario.Delete) {
+		for _, f := range k.facets {
+			if f.fate == acknowledged && !f.changes && f.stamp == 0 && (len(f.steps) > 0 || !f.checks[0].Exists) {
+				levels[0] = append(levels[0], f) // it found the key absent
+			}
+		}
+	}
+	var rank uint64
+	for _, f := range ranked(k.facets) {
+		if f.rank() != rank {
+			rank, levels = f.rank(), append(levels, nil)
+		}
+		levels[len(levels)-1] = append(levels[len(levels)-1], f)
+	}
+	return levels
+}
+
+// circle describes a cycle in what must come before what, by each key's versions and by real time.
+// Write skew and a read of half a transaction are both such cycles.
+func (h *history) circle() string {
+	g := make(graph, len(h.requests))
+	for _, k := range h.keys {
+		g.orderByVersion(h.levels(k))
+	}
+	g.orderByTime(h.requests)
 	var names []string
-	for _, node := range cycle {
+	for _, node := range g.cycle() {
 		if node < len(h.requests) && len(names) < 8 {
 			names = append(names, h.requests[node].String())
 		}
 	}
-	p.Violations++
-	p.example("each of these must follow the next, in a circle: %s", strings.Join(names, "; "))
+	return strings.Join(names, "; ")
 }
 
 // graph lists what must come before each node. The first nodes are the requests. The others are
@@ -43,20 +114,14 @@ func (g *graph) gate(after ...int) int {
 	return len(*g) - 1
 }
 
-func (g *graph) orderByVersion(k *keyHistory, neverDeleted bool) {
+func (g *graph) orderByVersion(levels [][]*facet) {
 	var passed []int
-	for _, f := range k.facets {
-		if neverDeleted && f.fate == acknowledged && !f.changes && f.stamp == 0 && (len(f.steps) > 0 || !f.checks[0].Exists) {
-			passed = append(passed, f.index) // it found the key absent
+	for _, level := range levels {
+		gate := g.gate(passed...)
+		passed = nil
+		for _, f := range level {
+			(*g)[f.index], passed = append((*g)[f.index], gate), append(passed, f.index)
 		}
-	}
-	var gate int
-	var rank uint64
-	for _, f := range ranked(k.facets) {
-		if f.rank() != rank {
-			rank, gate, passed = f.rank(), g.gate(passed...), nil
-		}
-		(*g)[f.index], passed = append((*g)[f.index], gate), append(passed, f.index)
 	}
 }
 

@@ -165,11 +165,10 @@ func (w *world) judgeLull(lull *Lull, arcs []settling, lastRound time.Duration) 
 
 func (w *world) slowCopy(s *settling, n *newcomer) SlowCopy {
 	bytes := s.at(n.until).bytes
-	slow := SlowCopy{Arc: s.arc.String(), Peer: n.peer, Bytes: bytes, CopyS: n.copying.Seconds()}
-	if mbit := w.plan.Members[n.peer].Class.Link.UpMbit * 5; mbit > 0 {
-		slow.LinkS = float64(bytes) * 8 / (mbit * 1e6)
-	}
-	return slow
+	link := w.plan.Members[n.peer].Class.Link.Model()
+	downlink := link.Down()
+	needed, _ := downlink.Send(0, int(bytes)) // an empty line takes anything
+	return SlowCopy{Arc: s.arc.String(), Peer: n.peer, Bytes: bytes, CopyS: n.copying.Seconds(), LinkS: needed.Seconds()}
 }
 
 func (r *replay) eligible(peer record.Peer, c *cohort) bool {

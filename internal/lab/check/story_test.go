@@ -24,6 +24,7 @@ const storyScenario = `{
 var (
 	x, y    = record.Key{N: 0}, record.Key{N: 1}
 	ada, bo = record.Key{Data: 1, N: 0}, record.Key{Data: 1, N: 1}
+	cy      = record.Key{Data: 1, N: 2}
 	list    = record.Key{Data: 2}
 )
 

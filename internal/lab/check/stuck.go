@@ -16,7 +16,9 @@ func (w *world) checkStuck(h *history, p *Promise) {
 			continue
 		}
 		if first < 0 {
-			if !k.Spared {
+			if k.Spared {
+				p.skip()
+			} else {
 				p.fail("%v was never read back", k)
 			}
 			continue
@@ -26,6 +28,8 @@ func (w *world) checkStuck(h *history, p *Promise) {
 		waits := func(f *facet) bool { return f.writes() && slices.ContainsFunc(f.facets, broken) }
 		if !broken(read) && !slices.ContainsFunc(k.facets, waits) {
 			p.fail("%v could not be read at the end: %s: %s", k, read.Outcome, read.Message)
+		} else {
+			p.skip()
 		}
 	}
 }

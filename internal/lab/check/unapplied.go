@@ -26,6 +26,8 @@ func checkUnapplied(h *history, p *Promise) {
 			p.fail("every account of %v ended with a balance that the other requests do not explain", r)
 		case slices.ContainsFunc(r.facets, func(f *facet) bool { return f.key.readBack() }):
 			p.pass()
+		default:
+			p.skip()
 		}
 	}
 }

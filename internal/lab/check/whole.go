@@ -17,7 +17,7 @@ func checkWhole(h *history, p *Promise) {
 		if !r.applied() || len(r.facets) < 2 {
 			continue
 		}
-		switch counters := r.facets[0].key.Kind == scenario.Counter; {
+		switch counters := !slices.ContainsFunc(r.facets, func(f *facet) bool { return f.key.Kind != scenario.Counter }); {
 		case counters && !r.writes():
 			checkAudit(r, ledgers, p)
 		case !counters && r.writes():
@@ -30,6 +30,7 @@ func (h *history) checkRemains(r *request, losses map[*keyHistory]func(*facet) b
 	var kept, gone *keyHistory
 	for _, f := range r.facets {
 		if !f.key.readBack() || r.end >= f.key.pages[0].start {
+			p.skip()
 			return
 		}
 		if losses[f.key] == nil {
@@ -45,6 +46,8 @@ func (h *history) checkRemains(r *request, losses map[*keyHistory]func(*facet) b
 		p.fail("%v changed %v and not %v", r, kept, gone)
 	} else if kept != nil {
 		p.pass()
+	} else {
+		p.skip() // all of it was overwritten unread
 	}
 }
 
@@ -80,6 +83,7 @@ func checkAudit(audit *request, ledgers map[*keyHistory]*ledger, p *Promise) {
 	overlapping := map[*request]int64{}
 	for _, read := range audit.facets {
 		if !read.key.Sampled {
+			p.skip()
 			return
 		}
 		if ledgers[read.key] == nil {

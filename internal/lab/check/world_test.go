@@ -252,6 +252,11 @@ func TestBouncing(t *testing.T) {
 			s.amend(0, 40, func(sample *record.Sample) { sample.HandoffBytesIn = 0 })
 		}},
 		tale{"the peer was away only after it dropped the arc", Broken, func(s *story) { thereAndBack(s); s.strike(25, plan.Kill, 0); s.strike(30, plan.Start, 0) }},
+		tale{"the peer kept a spare", Held, func(s *story) {
+			thereAndBack(s)
+			s.strike(5, plan.Kill, 7)
+			s.amend(0, 20, func(sample *record.Sample) { sample.Arcs = append(sample.Arcs, record.Holding{Role: record.Spare}) })
+		}},
 		tale{"the holder that went is back", Broken, func(s *story) { thereAndBack(s); s.strike(25, plan.Kill, 3); s.strike(30, plan.Start, 3) }},
 		tale{"the peer that went held nothing", Broken, func(s *story) { thereAndBack(s); s.strike(25, plan.Kill, 7) }},
 		tale{"the place was filled by another", Broken, func(s *story) {
