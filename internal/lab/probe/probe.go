@@ -23,6 +23,10 @@ func Sample(status *node.Status) record.Sample {
 			Coordinator: arc.Coordinator, VoterIDs: arc.Voters,
 		}
 	}
+	for _, name := range status.Spares {
+		arc, _ := ring.ParseArc(name) // the node wrote it
+		sample.Arcs = append(sample.Arcs, record.Holding{Arc: arc, Role: record.Spare})
+	}
 	return sample
 }
 
