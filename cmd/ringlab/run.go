@@ -39,6 +39,7 @@ func (e *realExperiment) config() (config rack.Config, err error) {
 
 type runCommand struct {
 	realExperiment `embed:""`
+	historyFlag    `embed:""`
 }
 
 func (c *runCommand) Run() error {
@@ -47,11 +48,10 @@ func (c *runCommand) Run() error {
 		return err
 	}
 	config.Logs = filepath.Join(c.Out, "logs")
-	_, result, err := carryOut(config)
-	if err != nil {
-		return err
-	}
-	return c.conclude(result)
+	return c.recording(&c.experiment, config.Plan, func() (*record.Record, error) {
+		_, result, err := carryOut(config)
+		return result, err
+	})
 }
 
 func carryOut(config rack.Config) (*rack.Rack, *record.Record, error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lab/liars"
+	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simrun"
 )
@@ -18,12 +19,14 @@ import (
 const peersPerWorker = 25
 
 type simCommand struct {
-	experiment `embed:""`
-	Workers    int     `help:"Hosts to run at once, which never changes the result. By default it suits the machine and the ring." placeholder:"N"`
-	Chaos      float64 `help:"Drop, repeat and reorder this share of messages each, and encode and decode them all." placeholder:"SHARE"`
-	Cores      int     `help:"Make the peers share this many simulated cores. By default their work takes no time." placeholder:"N"`
-	Undamped   bool    `help:"Switch every damping rule off, to measure what they save."`
-	Log        bool    `help:"Write the peers' logs to peers.log in the output directory."`
+	experiment  `embed:""`
+	historyFlag `embed:""`
+	Workers     int     `help:"Hosts to run at once, which never changes the result. By default it suits the machine and the ring." placeholder:"N"`
+	Chaos       float64 `help:"Drop, repeat and reorder this share of messages each, and encode and decode them all." placeholder:"SHARE"`
+	Cores       int     `help:"Make the peers share this many simulated cores. By default their work takes no time." placeholder:"N"`
+	Undamped    bool    `help:"Switch every damping rule off, to measure what they save."`
+	Trace       bool    `help:"Split the slowest 1% of waits by cause. It takes more time and memory, and changes no result."`
+	Log         bool    `help:"Write the peers' logs to peers.log in the output directory."`
 }
 
 func (c *simCommand) Run() error {
@@ -34,7 +37,7 @@ func (c *simCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	options := simrun.Options{Workers: c.Workers, Chaos: chaos(c.Chaos), Progress: os.Stderr}
+	options := simrun.Options{Workers: c.Workers, Chaos: chaos(c.Chaos), Trace: c.Trace, Progress: os.Stderr}
 	if options.Liar, err = liars.Simulated(p); err != nil {
 		return err
 	}
@@ -59,13 +62,15 @@ func (c *simCommand) Run() error {
 		options.Log, options.Workers = buffered, 1
 	}
 	fmt.Fprintf(os.Stderr, "simulating %s with %d peers, %d apps and seed %d\n", p.Name, p.Peers, len(p.Clients), p.Seed)
-	run, err := simrun.New(p, options)
-	if err != nil {
-		return err
-	}
-	result := run.Finish()
-	fmt.Fprintf(os.Stderr, "ran %d events, with fingerprint %016x\n", run.Ring.Events(), run.Ring.Fingerprint())
-	return c.conclude(result)
+	return c.recording(&c.experiment, p, func() (*record.Record, error) {
+		run, err := simrun.New(p, options)
+		if err != nil {
+			return nil, err
+		}
+		result := run.Finish()
+		fmt.Fprintf(os.Stderr, "ran %d events, with fingerprint %016x\n", run.Ring.Events(), run.Ring.Fingerprint())
+		return result, nil
+	})
 }
 
 func chaos(share float64) sim.Chaos {

@@ -37,7 +37,7 @@ func (r *Record) Save(path string) (err error) {
 	defer func() { err = errors.Join(err, zipped.Close(), file.Close()) }()
 
 	head := *r
-	head.Scenario, head.Ops, head.Samples, head.Keys = nil, nil, nil, nil
+	head.Scenario, head.Ops, head.Samples, head.Keys, head.Splits = nil, nil, nil, nil, nil
 	parts := []*Record{&head}
 	for ops := range slices.Chunk(r.Ops, chunk) {
 		parts = append(parts, &Record{Ops: ops})
@@ -47,6 +47,9 @@ func (r *Record) Save(path string) (err error) {
 	}
 	for keys := range slices.Chunk(r.Keys, chunk) {
 		parts = append(parts, &Record{Keys: keys})
+	}
+	for splits := range slices.Chunk(r.Splits, chunk) {
+		parts = append(parts, &Record{Splits: splits})
 	}
 	encoder := gob.NewEncoder(zipped)
 	err = encoder.Encode(header{Scenario: described, Parts: len(parts)})
@@ -100,6 +103,7 @@ func (r *Record) absorb(part *Record) {
 	r.Restarts += part.Restarts
 	r.Loading.add(part.Loading)
 	r.Usage = append(r.Usage, part.Usage...)
+	r.Splits = append(r.Splits, part.Splits...)
 	r.Sent = append(r.Sent, part.Sent...)
 	r.Peers = append(r.Peers, part.Peers...)
 	r.Keys = append(r.Keys, part.Keys...)

@@ -43,6 +43,8 @@ type Record struct {
 	// Events are the plan's, with the times at which they were carried out.
 	Events  []plan.Event
 	Samples []Sample
+	// Splits are in order of Due, and empty unless the run was traced.
+	Splits []Split
 	// Lookups are in no order.
 	Lookups []Lookup
 	// Voters has those of every cohort that a sample names.
@@ -206,8 +208,8 @@ type Result struct {
 
 // Item is one element of a list.
 type Item struct {
-	ID    uint64
-	Value Token
+	ID    uint64 `json:"id"`
+	Value Token  `json:"value"`
 }
 
 // Second counts the traffic that was due in one second, sampled or not. Resends are left out.
@@ -221,9 +223,10 @@ type Second struct {
 
 // Slot says which requests a Second counts.
 type Slot struct {
-	At    int
-	Class Class
-	Cold  bool
+	At     int
+	Class  Class
+	Stream int32
+	Cold   bool
 }
 
 // Lookup is a new client's search for the cohort of a random position.

@@ -42,6 +42,9 @@ func (r *Recorder) Event(event plan.Event) { add(r, &r.record.Events, event) }
 // Lookup notes how a new client fared.
 func (r *Recorder) Lookup(lookup Lookup) { add(r, &r.record.Lookups, lookup) }
 
+// Split notes where a request's time went.
+func (r *Recorder) Split(split Split) { add(r, &r.record.Splits, split) }
+
 // Sent notes the peers' totals so far, by kind of message. It keeps the map.
 func (r *Recorder) Sent(at time.Duration, bytes map[string]uint64) {
 	add(r, &r.record.Sent, Sent{At: at, Bytes: bytes})
@@ -81,7 +84,7 @@ func (r *Recorder) Op(op *Op, keep bool) {
 	if op.Phase != Traffic || op.Resent {
 		return
 	}
-	second := r.seconds.at(Slot{At: int(op.Due / time.Second), Class: op.Class, Cold: op.Cold})
+	second := r.seconds.at(Slot{At: int(op.Due / time.Second), Class: op.Class, Stream: op.Stream, Cold: op.Cold})
 	second.Outcomes[op.Outcome]++
 	if op.Outcome.Answered() {
 		second.Waits[roundUp(op.End-op.Due)]++
@@ -128,7 +131,7 @@ func (r *Record) order(counted seconds) {
 		r.Seconds = append(r.Seconds, second)
 	}
 	slices.SortFunc(r.Seconds, func(a, b Second) int {
-		return cmp.Or(a.At-b.At, cmp.Compare(a.Class, b.Class), falseFirst(a.Cold, b.Cold))
+		return cmp.Or(a.At-b.At, cmp.Compare(a.Class, b.Class), cmp.Compare(a.Stream, b.Stream), falseFirst(a.Cold, b.Cold))
 	})
 	slices.SortFunc(r.Peers, func(a, b Peer) int { return a.Index - b.Index })
 	slices.SortFunc(r.Keys, func(a, b KeyInfo) int { return a.Compare(b.Key) })
@@ -137,6 +140,7 @@ func (r *Record) order(counted seconds) {
 	})
 	slices.SortStableFunc(r.Events, func(a, b plan.Event) int { return cmp.Compare(a.At, b.At) })
 	slices.SortFunc(r.Samples, func(a, b Sample) int { return cmp.Or(cmp.Compare(a.At, b.At), a.Peer-b.Peer) })
+	slices.SortFunc(r.Splits, func(a, b Split) int { return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.Wait, b.Wait)) })
 	slices.Sort(r.Problems)
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Usage adds up what real peers used between their samples at one tick and those before.
+// Usage adds up what peers used between their samples at one tick and those before.
 type Usage struct {
 	At time.Duration
 	// MemoryBytes and Links are sums over Samples.
@@ -25,15 +25,23 @@ func (u *Usage) Add(more *Usage) {
 	u.SentBytes, u.CopyBytes = u.SentBytes+more.SentBytes, u.CopyBytes+more.CopyBytes
 }
 
+// Costed reports whether a sample says what its peer has used.
+func (s *Sample) Costed() bool { return s.MemoryBytes > 0 || s.SentBytes > 0 }
+
+// Tick is the time at which a sample was due.
+func (r *Record) Tick(s *Sample) time.Duration {
+	return s.At.Round(r.Scenario.Record.StatusEvery.Duration)
+}
+
 // SampledUsage is the usage that Samples show, in order of time. The record's Usage is on top of it.
 func (r *Record) SampledUsage() []Usage {
 	ticks := map[time.Duration]Usage{}
 	r.Strides(func(before, now *Sample) {
-		if now.MemoryBytes == 0 {
+		if !now.Costed() {
 			return
 		}
-		u := Usage{At: now.At.Round(r.Scenario.Record.StatusEvery.Duration), Samples: 1, MemoryBytes: now.MemoryBytes, Links: now.Links}
-		if before.MemoryBytes > 0 {
+		u := Usage{At: r.Tick(now), Samples: 1, MemoryBytes: now.MemoryBytes, Links: now.Links}
+		if before.Costed() {
 			u.Watched, u.CPU = now.At-before.At, now.CPU-before.CPU
 			u.SentBytes, u.CopyBytes = now.SentBytes-before.SentBytes, now.HandoffBytesOut-before.HandoffBytesOut
 		}

@@ -97,7 +97,7 @@ func describe(f *scenario.Fault) string {
 func (p *page) charts() []chart {
 	var steps []Window
 	for at := 0; at < int(p.record.Scenario.Duration.Seconds()); at += p.StepSeconds {
-		steps = append(steps, windowOf(p.record.Seconds, at, at+p.StepSeconds))
+		steps = append(steps, windowOf(p.record, at, at+p.StepSeconds))
 	}
 	each := func(name string, value func(w *Window) float64) series {
 		s := series{name: name}

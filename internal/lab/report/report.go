@@ -18,6 +18,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 )
 
@@ -29,7 +30,9 @@ type Report struct {
 	Peers    int    `json:"peers"`
 
 	Promises map[string]check.Promise `json:"promises"`
-	Windows  map[string]Window        `json:"windows"`
+	// RecordedShare is the share of keys whose requests were kept. A promise's coverage is of those.
+	RecordedShare float64           `json:"recorded_share"`
+	Windows       map[string]Window `json:"windows"`
 
 	SettleS                    *float64 `json:"settle_s"`
 	LastUnsettledS             *float64 `json:"last_unsettled_s"`
@@ -79,6 +82,10 @@ func New(r *record.Record) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	p, err := plan.New(r.Scenario)
+	if err != nil {
+		return nil, err
+	}
 	report := &Report{
 		Scenario: r.Scenario.Name, Runner: r.Runner, Seed: r.Scenario.Seed, Peers: r.Scenario.Peers,
 		Promises: map[string]check.Promise{}, Windows: map[string]Window{},
@@ -86,14 +93,16 @@ func New(r *record.Record) (*Report, error) {
 		StoredBytes: verdict.StoredBytes, MovedBytes: verdict.MovedBytes, BouncedBytes: verdict.BouncedBytes,
 		LongestOutageS: verdict.Outage.Span.Seconds(), LongestOutageFromS: verdict.Outage.From.Seconds(),
 		LongestOutageKey: verdict.Outage.Key, Placement: verdict.Placement, Cuts: verdict.Cuts, Lulls: verdict.Lulls,
-		record: r, verdict: verdict,
+		RecordedShare: p.Sample, record: r, verdict: verdict,
 	}
 	for _, promise := range verdict.Promises {
 		report.Promises[promise.Name] = promise
 	}
 	for _, window := range r.Scenario.Windows {
-		w := windowOf(r.Seconds, int(window.From.Seconds()), int(window.To.Seconds()))
+		w := windowOf(r, int(window.From.Seconds()), int(window.To.Seconds()))
 		w.Lookups = lookupsOf(r.Lookups, window.From.Duration, window.To.Duration)
+		w.Slowest = slowestOf(r.Splits, window.From.Duration, window.To.Duration)
+		w.measureClasses(r, p, window.From.Duration, window.To.Duration)
 		report.Windows[window.Name] = w
 	}
 	if n := len(verdict.Lulls); n > 0 {

@@ -73,6 +73,8 @@ func TestWaitsRunFromWhenDueAndUnansweredIsInfinite(t *testing.T) {
 	}
 	require.EqualValues(t, 1, dig(t, report, "windows", "calm", "transfer", "offered"))
 	require.EqualValues(t, 7, dig(t, report, "windows", "calm", "cold", "write", "offered"))
+	require.EqualValues(t, 107, dig(t, report, "windows", "calm", "all", "write", "offered"))
+	require.EqualValues(t, 106, dig(t, report, "windows", "calm", "streams", "get m", "answered"))
 	require.EqualValues(t, 0, dig(t, report, "windows", "calm", "read", "offered"))
 	require.EqualValues(t, 3, dig(t, report, "windows", "storm", "read", "answered"))
 	for _, name := range []string{"settle_s", "max_cohort_changes_after_churn", "max_cohort_changes", "stored_bytes", "moved_bytes", "bounced_bytes"} {
@@ -107,4 +109,29 @@ func TestCostsLeaveOutRestarts(t *testing.T) {
 	require.EqualValues(t, 300, report["client_cpu_ms_per_s"])
 	require.InDelta(t, 20, report["cpu_ms_per_peer_s"], 1e-9)
 	require.EqualValues(t, 30, report["memory_mib_per_peer"])
+}
+
+func TestBytesAreSplitByKindAndByClass(t *testing.T) {
+	recorder := newRecorder(t, "sim")
+	for second := range uint64(6) {
+		at := time.Duration(second) * time.Second
+		recorder.Sent(at, map[string]uint64{"Proposal": 7 + 3000*second, "overhead": 1000 * second})
+		for peer, role := range []string{"coordinator", "standby"} {
+			recorder.Sample(record.Sample{
+				At: at, Peer: peer, SentBytes: 1 + second*uint64(3000-2000*peer), ReceivedBytes: 500 * second,
+				Arcs: []record.Holding{{Role: role, Bytes: 10}},
+			})
+		}
+	}
+	result := recorder.Finish()
+	result.Scenario.Link.UpMbit = 0.08
+	report, _, _ := publish(t, result)
+	calm := dig(t, report, "windows", "calm")
+	require.Equal(t, map[string]any{
+		"sent_bytes_per_s": 2000.0, "copy_bytes_per_s": 0.0, "bytes_per_s_by_kind": map[string]any{"Proposal": 1500.0, "overhead": 500.0},
+	}, dig(t, calm, "costs"))
+	require.Equal(t, map[string]any{
+		"sent_bytes_per_s": 2000.0, "received_bytes_per_s": 500.0, "vote_share": 1.0, "stored_share": 1.0,
+	}, dig(t, calm, "classes", "server"))
+	require.InDelta(t, 0.3, dig(t, calm, "busiest_uplink_share"), 1e-9)
 }

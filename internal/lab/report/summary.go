@@ -30,6 +30,12 @@ func (r *Report) rows() (rows []row) {
 				rows = append(rows, row)
 			}
 		}
+		if w.Cold.Read.Offered > 0 {
+			rows = append(rows, row{spec.Name, "all read", w.All.Read})
+		}
+		if w.Cold.Write.Offered > 0 {
+			rows = append(rows, row{spec.Name, "all write", w.All.Write})
+		}
 	}
 	return rows
 }
@@ -69,21 +75,46 @@ func (r *Report) figures() [][2]string {
 	if r.MemoryMiBPerPeer > 0 {
 		figures = append(figures, [2]string{"each peer", fmt.Sprintf("%.1f ms of CPU a second, %.1f MiB", r.CPUMsPerPeerS, r.MemoryMiBPerPeer)})
 	}
-	describe := func(name string, c *Costs) {
-		if c != nil {
-			figures = append(figures, [2]string{"each peer, " + name, fmt.Sprintf("%.1f ms of CPU a second, %.1f MiB, %.0f connections; sent %.2f kB/s, and %.2f of copies",
-				c.CPUMsPerS, c.MemoryMiB, c.Connections, c.SentBytesPerS/1000, c.CopyBytesPerS/1000)})
-		}
-	}
 	for _, spec := range r.record.Scenario.Windows {
-		describe(spec.Name, r.Windows[spec.Name].Costs)
+		figures = append(figures, r.windowFigures(spec.Name)...)
 	}
-	describe("upkeep", r.Upkeep)
+	if r.Upkeep != nil {
+		figures = append(figures, [2]string{"each peer, upkeep", r.Upkeep.String()})
+	}
 	if r.ClientCPUMsPerS > 0 {
 		figures = append(figures, [2]string{"clients",
 			fmt.Sprintf("%.0f ms of CPU a second, which is %.1f for each peer", r.ClientCPUMsPerS, r.ClientCPUMsPerS/float64(r.Peers))})
 	}
 	return figures
+}
+
+func (r *Report) windowFigures(name string) (figures [][2]string) {
+	w := r.Windows[name]
+	add := func(what, text string) { figures = append(figures, [2]string{what + ", " + name, text}) }
+	if w.Costs != nil {
+		add("each peer", w.Costs.String())
+	}
+	if w.Costs != nil && len(w.Costs.ByKind) > 0 {
+		add("kB/s by kind", largest(w.Costs.ByKind, 1000))
+	}
+	if w.BusiestUplinkShare > 0 {
+		add("busiest uplink", fmt.Sprintf("%.1f%% used", 100*w.BusiestUplinkShare))
+	}
+	if w.Slowest != nil && w.Slowest.Read != nil {
+		add("slowest reads", w.Slowest.Read.String())
+	}
+	if w.Slowest != nil && w.Slowest.Write != nil {
+		add("slowest writes", w.Slowest.Write.String())
+	}
+	return figures
+}
+
+func (c *Costs) String() string {
+	text := fmt.Sprintf("sent %.2f kB/s, and %.2f of copies", c.SentBytesPerS/1000, c.CopyBytesPerS/1000)
+	if c.MemoryMiB == 0 {
+		return text
+	}
+	return fmt.Sprintf("%.1f ms of CPU a second, %.1f MiB, %.0f connections; %s", c.CPUMsPerS, c.MemoryMiB, c.Connections, text)
 }
 
 func describeLull(lull *check.Lull) string {

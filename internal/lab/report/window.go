@@ -11,12 +11,20 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 )
 
-// Window is the requests that were due in a span of time. Those of new clients are only in Cold.
+// Window is the requests that were due in a span of time, and what the peers did meanwhile.
 type Window struct {
+	// Classes leaves out new clients and devices, which are in Cold. All and Streams have both.
 	Classes `json:",inline"`
-	Cold    Classes  `json:"cold"`
-	Costs   *Costs   `json:"costs,omitzero"`
-	Lookups *Lookups `json:"lookups,omitzero"`
+	Cold    Classes          `json:"cold"`
+	All     Classes          `json:"all"`
+	Streams map[string]Waits `json:"streams"`
+	Slowest *Slowest         `json:"slowest,omitzero"`
+	Lookups *Lookups         `json:"lookups,omitzero"`
+
+	Costs   *Costs            `json:"costs,omitzero"`
+	Burdens map[string]Burden `json:"classes,omitzero"`
+	// BusiestUplinkShare is of its limit, for the peer that used most of its own. It is 0 if none has one.
+	BusiestUplinkShare float64 `json:"busiest_uplink_share"`
 }
 
 // Classes divides requests by what they do. Write includes transfers.
@@ -59,26 +67,31 @@ func (m Milliseconds) String() string {
 }
 
 // windowOf covers the seconds from `from` up to, and without, `to`.
-func windowOf(seconds []record.Second, from, to int) Window {
+func windowOf(r *record.Record, from, to int) Window {
+	seconds := r.Seconds
 	index := func(at int) int {
 		i, _ := slices.BinarySearchFunc(seconds, at, func(s record.Second, at int) int { return s.At - at })
 		return i
 	}
 	seconds = seconds[index(from):index(to)]
-	classes := func(cold bool) Classes {
-		return Classes{
-			Read:     waitsOf(seconds, cold, record.Read),
-			Write:    waitsOf(seconds, cold, record.Write, record.Transfer),
-			Transfer: waitsOf(seconds, cold, record.Transfer),
+	classes := func(cold ...bool) Classes {
+		of := func(classes ...record.Class) Waits {
+			return waitsOf(seconds, func(s record.Slot) bool { return slices.Contains(cold, s.Cold) && slices.Contains(classes, s.Class) })
 		}
+		return Classes{Read: of(record.Read), Write: of(record.Write, record.Transfer), Transfer: of(record.Transfer)}
 	}
-	return Window{Classes: classes(false), Cold: classes(true)}
+	w := Window{Classes: classes(false), Cold: classes(true), All: classes(false, true), Streams: map[string]Waits{}}
+	streams := r.Scenario.Streams
+	for _, stream := range streams {
+		w.Streams[stream.Name] = waitsOf(seconds, func(s record.Slot) bool { return streams[s.Stream].Name == stream.Name })
+	}
+	return w
 }
 
-func waitsOf(seconds []record.Second, cold bool, classes ...record.Class) Waits {
+func waitsOf(seconds []record.Second, counted func(record.Slot) bool) Waits {
 	w, counts := Waits{Outcomes: map[record.Outcome]int{}}, map[time.Duration]int{}
 	for _, second := range seconds {
-		if second.Cold != cold || !slices.Contains(classes, second.Class) {
+		if !counted(second.Slot) {
 			continue
 		}
 		for outcome, n := range second.Outcomes {

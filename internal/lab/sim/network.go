@@ -74,7 +74,10 @@ func (h *Host) reaches(to *Host) bool {
 
 func (h *Host) pathTo(to *Host) netmodel.Path { return netmodel.Path{From: &h.access, To: &to.access} }
 
-func (h *Host) flight(to *Host) time.Duration { return h.pathTo(to).Flight(&h.rand) }
+func (h *Host) flight(to *Host) time.Duration {
+	h.shard.flight = h.pathTo(to).Flight(&h.rand)
+	return h.shard.flight
+}
 
 func (h *Host) loses(to *Host, left time.Duration) bool { return h.pathTo(to).Loses(left, &h.rand) }
 
@@ -89,6 +92,7 @@ func (h *Host) upload(bytes int) (left time.Duration, ok bool) {
 	left, ok = h.up.Send(h.shard.now, bytes)
 	if ok {
 		h.traffic.BytesOut += uint64(bytes)
+		h.shard.left = left
 	}
 	return left, ok
 }

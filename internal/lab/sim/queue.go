@@ -35,6 +35,8 @@ type event struct {
 	order uint64
 	host  *Host
 	call  *call
+	// path is nil unless the world is traced.
+	path *leg
 
 	end     *end
 	message wire.Message

@@ -17,9 +17,13 @@ type shard struct {
 	// routes are those of all its processes, since one large map misses the cache less than many small.
 	routes map[route]*end
 	kinds  [256]kindTotal
+	tracer
 }
 
 func (s *shard) schedule(e event) {
+	if s.tracer.on {
+		s.extend(&e, s.now)
+	}
 	to := e.host.shard
 	if to == s {
 		s.queue.push(e)
@@ -60,19 +64,35 @@ func (s *shard) step() {
 	if h.config.Panicked != nil {
 		defer h.survive()
 	}
+	s.begin(&e)
+	if !s.ready(&e) {
+		s.finish()
+		return
+	}
 	switch {
-	case e.inbound && !h.download(&e), e.message == nil && e.call.fire == nil:
-		return
-	case h.frozen:
-		h.backlog = append(h.backlog, e)
-		return
-	case h.waitsForTurn(e):
-		return
 	case e.message != nil:
 		e.end.receive(e.message, int(e.bytes))
 	case e.call.process == nil || !e.call.process.dead:
 		e.call.fire()
 	}
+	s.finish()
 	s.events++
 	h.fingerprint = mix(mix(h.fingerprint, uint64(e.at)), e.order)
+}
+
+// ready reports whether an event can run now. If not, it has been dropped or put off.
+func (s *shard) ready(e *event) bool {
+	h := e.host
+	s.delay = Downlink
+	if e.inbound && !h.download(e) || e.message == nil && e.call.fire == nil {
+		return false
+	}
+	if h.frozen {
+		h.backlog = append(h.backlog, *e)
+		return false
+	}
+	s.delay = CPU
+	waits := h.waitsForTurn(*e)
+	s.delay = ""
+	return !waits
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Chaos Chaos
 	// Cores is how many the peers share. With none, their work takes no time.
 	Cores int
+	// Trace keeps each event's critical path, for Host.Trace. It changes no result.
+	Trace bool
 }
 
 // World is a set of hosts, the network between them, and the true time.
@@ -82,7 +84,7 @@ func New(config Config) *World {
 		w.shards = make([]*shard, config.Workers*shardsPerWorker)
 	}
 	for i := range w.shards {
-		w.shards[i] = &shard{
+		w.shards[i] = &shard{tracer: tracer{on: config.Trace},
 			index: i, routes: map[route]*end{},
 			outbox: make([][]event, len(w.shards)), posted: make([][]event, len(w.shards)),
 		}

@@ -38,6 +38,8 @@ type Options struct {
 	Chaos   sim.Chaos
 	// Cores is as in sim.Config.
 	Cores int
+	// Trace records where each request's time went.
+	Trace bool
 	// Damping replaces the rules that peers run.
 	Damping *placement.Damping
 	// Log takes the peers' logs, and Progress a line for every ten simulated seconds.
@@ -92,7 +94,7 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 	}
 	var err error
 	r.Ring, err = simring.New(simring.Config{
-		World: sim.Config{Seed: p.Seed, Workers: options.Workers, Link: linkOf(&p.Link), Chaos: options.Chaos, Cores: options.Cores},
+		World: sim.Config{Seed: p.Seed, Workers: options.Workers, Link: linkOf(&p.Link), Chaos: options.Chaos, Cores: options.Cores, Trace: options.Trace},
 		Peers: peers[:p.Peers], Settings: p.Settings(), Log: options.Log,
 		DeclaredBytes: p.DeclaredBytes(), Age: p.RingAge(), Damping: options.Damping,
 	})
@@ -166,7 +168,7 @@ func (r *Run) startApp(index int) {
 	app := r.Ring.Connect(file, machine)
 	r.clients[index] = app.Host
 	r.loads = append(r.loads, load.Start(load.Config{
-		Plan: r.plan, App: index, Recorder: r.recorder, Clock: appClock{app.Process(), r.plan.Warmup.Duration},
+		Plan: r.plan, App: index, Recorder: r.recorder, Ended: r.split, Clock: appClock{app.Process(), r.plan.Warmup.Duration},
 		Client: app.Client, Position: app.Position, File: file, Scheme: sim.Scheme, Device: r.addDevices(app, &r.plan.Clients[index]),
 		Cold: func() (load.Client, func(), error) {
 			cold, exit := app.Cold()

@@ -49,7 +49,7 @@ func coarsenSamples(r *record.Record) {
 	r.Usage = append(r.Usage, r.SampledUsage()...)
 	for i := range r.Samples {
 		s := &r.Samples[i]
-		s.CPU, s.MemoryBytes, s.Links, s.SentBytes = 0, 0, 0, 0
+		s.CPU, s.MemoryBytes, s.Links, s.SentBytes, s.ReceivedBytes = 0, 0, 0, 0, 0
 		s.At, s.SizeEstimate, s.StoredBytes = ceil(s.At, 100*time.Millisecond), math.Round(s.SizeEstimate), roundBytes(s.StoredBytes)
 		for j := range s.Arcs {
 			s.Arcs[j].Bytes = roundBytes(s.Arcs[j].Bytes)

@@ -75,7 +75,7 @@ func coarsen(r *record.Record) {
 		}
 		r.Seconds[i].Waits = waits
 	}
-	slices.SortStableFunc(r.Seconds, func(a, b record.Second) int { return cmp.Compare(a.Class, b.Class) })
+	slices.SortStableFunc(r.Seconds, func(a, b record.Second) int { return cmp.Compare(a.Stream, b.Stream) })
 	for i := range r.Lookups {
 		l := &r.Lookups[i]
 		l.At, l.Took = floor(l.At, time.Second), ceil(l.Took, time.Millisecond)
