@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/lanternfield/ringcohort/internal/lab/check"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/report"
@@ -28,6 +29,9 @@ func (e *experiment) plan() (*plan.Plan, error) {
 	s, err := scenario.Load(e.Scenario, e.Overrides)
 	if err != nil {
 		return nil, err
+	}
+	if err := check.Validate(s); err != nil {
+		return nil, fmt.Errorf("%s: %w", e.Scenario, err)
 	}
 	if !(e.Load > 0 && e.Load <= maxLoad) {
 		return nil, fmt.Errorf("--load must be above 0, and at most %d", maxLoad)

@@ -29,7 +29,7 @@ func (w *world) isBarred(peer int, now time.Duration) bool {
 
 // checkBlame requires that only liars are barred. An honest peer is put to the test by a restart,
 // after which it may have forgotten what it signed.
-func (w *world) checkBlame(p *Promise) {
+func (w *world) checkBlame(p *Promise, _ *Verdict) {
 	restarted, liars := map[int]bool{}, map[int]bool{}
 	for _, e := range w.Events {
 		restarted[e.Peer] = restarted[e.Peer] || e.Action == plan.Start

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
 // Verdict is all that the checker finds in a record.
@@ -66,37 +67,53 @@ func (w *world) appChecks() []appCheck {
 	}
 }
 
+// ringCheck judges a promise by the ring's side of the record, and may add figures to the verdict.
+type ringCheck struct {
+	name, unit, says string
+	judge            func(*world, *Promise, *Verdict)
+}
+
+var ringChecks = []ringCheck{
+	{"one_lineage", "handoffs", "Only a super-majority of a cohort names the next.", (*world).checkHandoffs},
+	{"settles", "arcs", "Within 60 s of churn stopping, every key is on its nearest eligible peers, with one coordinator.", (*world).checkSettling},
+	{"cohort_changes", "arcs", "After churn stops, no key changes voters more than twice.", (*world).checkChanges},
+	{"no_bouncing", "copies", "Data does not bounce between peers.", (*world).checkBounces},
+	{"no_false_blame", "restarted peers", "No crash, wipe or old disk gets an honest peer barred.", (*world).checkBlame},
+	{"no_crashes", "runs", "Nothing fails but what the scenario breaks.", (*world).checkProblems},
+}
+
+// Validate requires what a scenario exercises to be promises.
+func Validate(s *scenario.Scenario) error {
+	for _, name := range s.Exercises {
+		if !slices.ContainsFunc(new(world).appChecks(), func(c appCheck) bool { return c.name == name }) &&
+			!slices.ContainsFunc(ringChecks, func(c ringCheck) bool { return c.name == name }) {
+			return fmt.Errorf("/exercises: %q is not a promise; docs/promises.md lists them", name)
+		}
+	}
+	return nil
+}
+
 // Run judges a whole run.
 func Run(r *record.Record) (*Verdict, error) {
+	if err := Validate(r.Scenario); err != nil {
+		return nil, err
+	}
 	w, err := newWorld(r)
 	if err != nil {
 		return nil, err
 	}
 	v := &Verdict{Lulls: w.findLulls()}
 	w.judgeApps(v)
-	judge := func(name, unit, says string, check func(*Promise)) {
-		p := Promise{Name: name, Unit: unit, Says: says}
-		check(&p)
+	for _, check := range ringChecks {
+		p := Promise{Name: check.name, Unit: check.unit, Says: check.says}
+		check.judge(w, &p, v)
 		v.Promises = append(v.Promises, p)
 	}
-	judge("one_lineage", "handoffs", "Only a super-majority of a cohort names the next.", w.checkHandoffs)
-	judge("settles", "arcs", "Within 60 s of churn stopping, every key is on its nearest eligible peers, with one coordinator.",
-		func(p *Promise) { w.checkSettling(p, v.Lulls) })
-	judge("cohort_changes", "arcs", "After churn stops, no key changes voters more than twice.",
-		func(p *Promise) { w.checkChanges(p, v) })
-	judge("no_bouncing", "copies", "Data does not bounce between peers.", func(p *Promise) { w.checkBounces(p, v) })
-	judge("no_false_blame", "restarted peers", "No crash, wipe or old disk gets an honest peer barred.", w.checkBlame)
-	judge("no_crashes", "runs", "Nothing fails but what the scenario breaks.", w.checkProblems)
 	v.Placement, v.Cuts = w.measurePlacement(), w.measureCuts()
-	for _, name := range r.Scenario.Exercises {
-		i := slices.IndexFunc(v.Promises, func(p Promise) bool { return p.Name == name })
-		if i < 0 {
-			return nil, fmt.Errorf("/exercises: %q is not a promise; docs/promises.md lists them", name)
-		}
-		v.Promises[i].Exercised = true
-	}
 	for i := range v.Promises {
-		v.Promises[i].conclude()
+		p := &v.Promises[i]
+		p.Exercised = slices.Contains(r.Scenario.Exercises, p.Name)
+		p.conclude()
 	}
 	return v, nil
 }
@@ -148,7 +165,7 @@ func (w *world) judgeApps(v *Verdict) {
 	v.Outage = slices.MaxFunc(outages, func(a, b Outage) int { return cmp.Compare(a.Span, b.Span) })
 }
 
-func (w *world) checkProblems(p *Promise) {
+func (w *world) checkProblems(p *Promise, _ *Verdict) {
 	for _, problem := range w.Problems {
 		p.fail("%s", problem)
 	}

@@ -49,7 +49,7 @@ func (w *world) outOfReach(k *keyHistory, client int, during span) bool {
 
 // checkHandoffs requires each arc to have one line of cohorts, each begun at a time when a
 // super-majority of the one before could talk. Otherwise a minority could call itself the cohort.
-func (w *world) checkHandoffs(p *Promise) {
+func (w *world) checkHandoffs(p *Promise, _ *Verdict) {
 	judged := map[[2]*cohort]bool{}
 	for _, s := range w.atlas.successions {
 		for i, next := range s.cohorts[1:] {

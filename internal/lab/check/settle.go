@@ -46,10 +46,10 @@ type newcomer struct {
 }
 
 // checkSettling replays the peers' reports through each lull.
-func (w *world) checkSettling(p *Promise, lulls []Lull) {
+func (w *world) checkSettling(p *Promise, v *Verdict) {
 	r, every := w.replay(), w.Scenario.Record.StatusEvery.Duration
-	for i := range lulls {
-		lull := &lulls[i]
+	for i := range v.Lulls {
+		lull := &v.Lulls[i]
 		arcs := make([]settling, len(w.atlas.successions))
 		for j, s := range w.atlas.successions {
 			arcs[j] = settling{succession: s, voters: s.at(lull.span.from).voters, until: lull.span.from, disputed: true}
