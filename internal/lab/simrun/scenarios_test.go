@@ -18,6 +18,8 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/simrun"
 )
 
+var large = flag.Bool("large", false, "have TestScenarios run the listed scenarios of over 100 peers too, which take minutes each")
+
 var scenarioNames = flag.String("scenarios", "audit-*", "a pattern for the scenarios that TestScenarios runs, besides those with an expected failure")
 
 // TestScenarios runs scenarios as they are shipped, which keeps those that are expected to fail running.
@@ -41,11 +43,11 @@ func TestScenarios(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load(file, scenario.Overrides{})
 			require.NoError(t, err)
-			if testing.Short() && s.Peers > 100 {
-				t.Skip("a large ring")
-			}
 			p, err := plan.New(s)
 			require.NoError(t, err)
+			if asked, _ := path.Match(*scenarioNames+".json", path.Base(file)); len(p.Members) > 100 && !asked && !*large {
+				t.Skip("this needs -large")
+			}
 			liar, err := liars.Simulated(p)
 			require.NoError(t, err)
 			_, result := simulateWith(t, s, simrun.Options{Workers: 1 + s.Peers/200, Liar: liar})
