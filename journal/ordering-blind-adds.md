@@ -23,6 +23,9 @@ Accounts 0 to 3 have so many ways to be right that any search finds one.
 | That, and pushing the other key's reads aside when a transfer moves | no gain |
 | That, and placing an unanswered transfer early | no gain |
 
+Small keys then failed another way: on one seed of 300, an outage left 15 transfers among four accounts unanswered, and only one set of them fitted all four balances.
+Hotter attempts find such a set in milliseconds, so attempts now take five temperatures in turn, and a history that would be undecided gets a hundred times as many.
+
 A key by itself decides `linearizable`, so the retreats are gone. The order is only a proposal: the verdict comes from replaying it.
 
 Not built: using the height in each receipt as a first guess. It would probably close the gap, but ties the checker to how versions are made, is only an upper

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A lane gets this many attempts, or fewer if its failure would only lessen the coverage.
-	attempts, busyAttempts = 48, 3
+	// A lane gets a few attempts, or many. It gets the fewest if its failure would only lessen the coverage.
+	fewAttempts, manyAttempts, busyAttempts = 20, 2000, 3
 	// None begins once the lane has had this many moves.
-	laneMoves = 1_500_000
+	laneMoves = 3_000_000
 	// An attempt ends after so many moves that leave no fewer stretches wrong than there have been.
 	stallMoves, stallMovesPerSlot = 2000, 20
 	// candidates is the most moves that one is chosen from.
@@ -21,7 +21,7 @@ const (
 )
 
 // temperatures are the mean rise in cost that a move may have. Attempts take them in turn.
-var temperatures = []float64{0.2, 0.25, 0.35}
+var temperatures = []float64{0.2, 0.25, 0.35, 0.5, 0.7}
 
 // annealer is a local search for an order with no wrong answer. It takes a stretch that is wrong,
 // moves one request into it or out of it, and keeps the move if that helps, or now and then if it does
@@ -49,7 +49,7 @@ type moved struct {
 
 // anneal takes the lanes in from the least busy, whose answers leave the fewest orders open. One that
 // it cannot put right is left out, so that the others stay right.
-func anneal(lanes []*lane) {
+func anneal(lanes []*lane, attempts int) {
 	a := &annealer{random: rand.New(rand.NewPCG(1, 1)), origins: map[*point]instant{}}
 	slices.SortStableFunc(lanes, func(a, b *lane) int { return len(a.slots) - len(b.slots) })
 	for _, l := range lanes {

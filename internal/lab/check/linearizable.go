@@ -47,7 +47,7 @@ func (h *history) linearize(k *keyHistory, facets []*facet) (result porcupine.Ch
 	if len(facets) <= porcupineMaxFacets {
 		result = askPorcupine(facets, porcupineSteps*len(facets))
 	}
-	if result == porcupine.Ok || result == porcupine.Unknown && h.ordersAlone(k) {
+	if result == porcupine.Ok || result == porcupine.Unknown && h.ordersAlone(k, manyAttempts) {
 		return porcupine.Ok, ""
 	}
 	guided, stuck := searchByVersion(facets)

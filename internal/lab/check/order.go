@@ -41,7 +41,7 @@ type point struct {
 }
 
 // newOrder is nil if versions and real time contradict each other.
-func newOrder(h *history, keys ...*keyHistory) *order {
+func newOrder(h *history, attempts int, keys ...*keyHistory) *order {
 	o := &order{points: map[*request]*point{}, lanes: map[*keyHistory]*lane{}, versioned: map[*facet]bool{}}
 	var points []*point
 	pointOf := func(f *facet) *point {
@@ -82,7 +82,7 @@ func newOrder(h *history, keys ...*keyHistory) *order {
 	for _, l := range lanes {
 		l.arrange()
 	}
-	anneal(lanes)
+	anneal(lanes, attempts)
 	return o
 }
 
@@ -182,10 +182,10 @@ func each(levels [][]*point) iter.Seq[*point] {
 }
 
 // ordersAlone reports whether an order of one key's requests was found that gives all its answers.
-func (h *history) ordersAlone(k *keyHistory) bool {
+func (h *history) ordersAlone(k *keyHistory, attempts int) bool {
 	if !k.needsLane() {
 		return false
 	}
-	o := newOrder(h, k)
+	o := newOrder(h, attempts, k)
 	return o != nil && o.lanes[k].wrong() == nil
 }

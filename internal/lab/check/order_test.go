@@ -78,3 +78,29 @@ func TestEveryPaymentOfABusyBankIsCovered(t *testing.T) {
 	require.Greater(t, p.Checked, 3500)
 	require.Zero(t, p.Skipped)
 }
+
+// After an outage, only the balances say which of many unanswered transfers were applied.
+func TestTransfersLeftInDoubtByAnOutageAreDecided(t *testing.T) {
+	for seed := range uint64(40) {
+		s, random := newStory(t), rand.New(rand.NewPCG(seed, 0))
+		balances := make([]int64, 4)
+		key := func(i int) record.Key { return record.Key{Data: ada.Data, N: int32(i)} }
+		for i := range balances {
+			balances[i] = 20
+			s.do(-2, -1, add(key(i), 20))
+		}
+		for i := range 20 {
+			pair, amount := random.Perm(4), 1+random.Int64N(10)
+			s.do(float64(i), float64(i+5), add(key(pair[0]), -amount), add(key(pair[1]), amount)).ends(record.Unknown)
+			if random.IntN(3) == 0 && balances[pair[0]] >= amount {
+				balances[pair[0]], balances[pair[1]] = balances[pair[0]]-amount, balances[pair[1]]+amount
+			}
+		}
+		s.do(30, 31, add(key(0), 1), add(key(1), 1), add(key(2), 1), add(key(3), 1))
+		for i := range balances {
+			s.final(balance(key(i), balances[i]+1, 100))
+		}
+		p := s.verdict(t).promise("strictly_serializable")
+		require.Equal(t, Held, p.Status, "seed %d", seed)
+	}
+}

@@ -86,7 +86,7 @@ func TestTheSearchAgreesWithPorcupine(t *testing.T) {
 		got, _ := searchByVersion(facets)
 		require.Equal(t, want, got, "seed %d", seed)
 		require.False(t, want == porcupine.Ok && outOfOrder(facets) != "", "seed %d", seed)
-		if seed < 400 && h.ordersAlone(h.keys[0]) {
+		if seed < 400 && h.ordersAlone(h.keys[0], fewAttempts) {
 			require.Equal(t, porcupine.Ok, want, "seed %d", seed)
 			annealed++
 		}

@@ -18,10 +18,18 @@ func checkSerializable(h *history, p *Promise) {
 	if !slices.ContainsFunc(h.keys, (*keyHistory).shared) {
 		return
 	}
-	o := newOrder(h, h.keys...)
+	found := h.serialize(fewAttempts)
+	if found.Violations == 0 && found.Undecided > 0 {
+		found = h.serialize(manyAttempts)
+	}
+	p.add(found)
+}
+
+func (h *history) serialize(attempts int) *Promise {
+	p, o := &Promise{}, newOrder(h, attempts, h.keys...)
 	if o == nil {
 		p.fail("each of these must follow the next, in a circle: %s", h.circle())
-		return
+		return p
 	}
 	explained, searches := map[*keyHistory]bool{}, 0
 	for _, k := range h.keys {
@@ -54,6 +62,7 @@ func checkSerializable(h *history, p *Promise) {
 			p.pass()
 		}
 	}
+	return p
 }
 
 // shared reports whether a request that may have been applied had this key and another.
