@@ -1,6 +1,7 @@
 # Settling and bouncing, strictly
 
 The checker let the product's own offers and splits start the 60 s again, failed only the last lull, and allowed 1% of all copies to bounce.
+By those rules 2 of 10,070 runs of the `audit` scenarios failed at f5a6405: one on `settles`, and one where 1.6% of the bytes bounced.
 With none of that, 152 runs of the `audit` scenarios gave one new failure, and the storms none. Two larger scenarios that had passed did not:
 
 | Scenario | What shows |
