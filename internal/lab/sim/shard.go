@@ -21,7 +21,7 @@ type shard struct {
 }
 
 func (s *shard) schedule(e event) {
-	if s.tracer.on {
+	if s.tracing {
 		s.extend(&e, s.now)
 	}
 	to := e.host.shard

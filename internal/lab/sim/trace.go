@@ -63,8 +63,8 @@ func (l *leg) since(from time.Duration) *leg {
 
 // tracer is what a shard knows of the event that it is running.
 type tracer struct {
-	on   bool
-	path *leg
+	tracing bool
+	path    *leg
 	// left and flight are of the packet that was last sent, and delay is why an event is put off, if it is.
 	left, flight time.Duration
 	delay        Cause
@@ -72,7 +72,7 @@ type tracer struct {
 
 // begin makes an event's path the present one.
 func (t *tracer) begin(e *event) {
-	if t.on && e.path != nil && e.at-e.path.oldest > 2*traceSpan {
+	if t.tracing && e.path != nil && e.at-e.path.oldest > 2*traceSpan {
 		e.path = e.path.since(e.at - traceSpan)
 	}
 	t.path, t.left, t.delay = e.path, 0, ""

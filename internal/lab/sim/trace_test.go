@@ -8,7 +8,7 @@ import (
 )
 
 func TestALongPathKeepsOnlyItsEnd(t *testing.T) {
-	s := &shard{tracer: tracer{on: true}}
+	s := &shard{tracer: tracer{tracing: true}}
 	h := &Host{shard: s, peer: true}
 	e := event{}
 	for range 1000 {

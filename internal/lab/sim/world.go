@@ -84,7 +84,7 @@ func New(config Config) *World {
 		w.shards = make([]*shard, config.Workers*shardsPerWorker)
 	}
 	for i := range w.shards {
-		w.shards[i] = &shard{tracer: tracer{on: config.Trace},
+		w.shards[i] = &shard{tracer: tracer{tracing: config.Trace},
 			index: i, routes: map[route]*end{},
 			outbox: make([][]event, len(w.shards)), posted: make([][]event, len(w.shards)),
 		}
