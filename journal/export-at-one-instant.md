@@ -32,3 +32,6 @@ No number of scans can see either, so arcs must keep something. These were argue
 
 The record is about 30 bytes and is never swept, since a count that returned to 0 could hide a deletion. The cost is that an app
 which deletes a key in every round is refused, even if the export saw that key.
+
+On a `ringcohort dev` ring, one client paid through a fresh key and deleted it, pausing up to 30 ms between payments. Of 150 exports, the first
+release gave 29 with the wrong total. With the counts, 140 were right and 10 were refused.
