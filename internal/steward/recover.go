@@ -15,8 +15,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// orderLife is how long stewards have to pass an order round and use it.
-const orderLife = 14 * 24 * time.Hour
+const (
+	// orderLife is how long stewards have to pass an order round and use it.
+	orderLife = 14 * 24 * time.Hour
+	// haltWait is how long a holder that was counted may take to put its halt on the disk.
+	haltWait = time.Minute
+)
 
 // Order is an order to halt an arc, on its way round the stewards.
 type Order struct {
@@ -231,6 +235,7 @@ func (s *Steward) checkNoRecoveryUndone(anchors []wire.Anchor) error {
 // canvass takes all its patience, since every further survivor bears one more liar.
 func (v *visit) canvass(ctx context.Context, patience time.Duration, c *revival.Canvass, order *wire.SignedHalt, lost *lineage.Cohort) (*revival.Plan, []wire.Hint, error) {
 	v.loop.Call(func() { c.Halt(order) })
+	v.until(ctx, haltWait, func() bool { return len(c.Statements()) >= min(c.Headcount().Present, lost.Faults()+1) })
 	select {
 	case <-ctx.Done():
 		return nil, nil, ctx.Err()
