@@ -59,6 +59,8 @@ type request struct {
 	entry   wire.Entry
 	size    int
 	clients []host.Addr
+	// unpin lets the directory forget the cohorts that signed its evidence.
+	unpin func()
 	// since is when the present coordinator was given it, and asked when it was last sent here.
 	since, asked           time.Duration
 	shared, passedOn, done bool
@@ -71,6 +73,21 @@ type request struct {
 // New makes an empty mempool.
 func New(members *roster.Roster, terms Terms) *Mempool {
 	return &Mempool{Roster: members, Terms: terms, byTicket: map[wire.Ticket]*request{}, heavy: heavyApps{}}
+}
+
+// Close lets the requests go, once the next epoch has had its chance to inherit them.
+func (m *Mempool) Close() {
+	if len(m.byTicket) == 0 {
+		return
+	}
+	m.Host.After(0, func() {
+		for _, s := range m.oldest {
+			if !s.done {
+				s.unpin()
+				s.unpin = func() {}
+			}
+		}
+	})
 }
 
 // Submit takes entries from a client or a voter.
@@ -153,6 +170,7 @@ func (m *Mempool) file(client host.Addr, relayed bool, entry *wire.Entry, ticket
 		s := m.byTicket[ticket]
 		if s == nil {
 			s = &request{ticket: ticket, entry: txn.Only(entry, i), size: share + entry.Signed.Txns[i].Msgsize(), since: now, asked: now, shared: relayed}
+			s.unpin = m.Directory.Pin(&s.entry)
 			s.unrelayed = m.queue == nil && m.isHeavy(entry)
 			m.byTicket[ticket], m.oldest, m.bytes = s, append(m.oldest, s), m.bytes+s.size
 			if ticket.Step == wire.StepResolve {
@@ -191,6 +209,7 @@ func (m *Mempool) InheritRequests(last *Mempool) {
 
 func (m *Mempool) remove(s *request) {
 	delete(m.byTicket, s.ticket)
+	s.unpin()
 	m.bytes -= s.size
 	s.done, s.entry = true, wire.Entry{}
 	for len(m.oldest) > 0 && m.oldest[0].done {

@@ -154,6 +154,7 @@ func (r *Replica) Close() {
 	r.terms.Close()
 	r.fetcher.Close()
 	r.restart.Close()
+	r.mempool.Close()
 	r.stepDown()
 }
 
