@@ -83,3 +83,14 @@ func TestAVoterNeedsEveryCheckOfABlock(t *testing.T) {
 		{"strangers get no blocks", "blocksync/fetcher.go", "f.Admits(from)", alwaysTrue, "TestAPeerWithNoPlaceInAnArcIsNotGivenItsData"},
 	})
 }
+
+func TestFetchingNeedsEveryRule(t *testing.T) {
+	const taken = "TestOnlyBlocksThatACertificateProvesAreTaken"
+	const pruned = "TestASnapshotIsNeededOnlyIfEnoughVotersHavePrunedACommittedBlock"
+	expectCaught(t, "blocksync", []removal{
+		{"fetched blocks are a chain", "blocksync/stretch.go", "b.Parent != s.blocks[len(s.blocks)-1].Hash()", alwaysFalse, taken},
+		{"a certificate proves its own block", "blocksync/stretch.go", "b.Hash() == hash", alwaysTrue, taken},
+		{"only a committed block is pruned", "blocksync/chain.go", "f.committed > f.Log.Root().Height", alwaysTrue, pruned},
+		{"it takes f + 1 to say so", "blocksync/chain.go", "bits.OnesCount64(f.pruned) >= min(f.Cohort.Faults()+1, len(f.sources()))", alwaysTrue, pruned},
+	})
+}

@@ -1,0 +1,112 @@
+package reads_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/reads"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/roster/rostertest"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// voter is a server, with a pacemaker, a fetcher and a proposer that do nothing.
+type voter struct {
+	*rostertest.Holder
+	server *reads.Server
+	lagged bool
+}
+
+func (*voter) Timeout() time.Duration             { return time.Second }
+func (*voter) LastProposal() time.Duration        { return -time.Hour }
+func (*voter) LoopLag() time.Duration             { return 0 }
+func (*voter) CheckLag()                          {}
+func (*voter) SendNews(wire.Key)                  {}
+func (*voter) Behind() bool                       { return false }
+func (v *voter) Lag(wire.Key)                     { v.lagged = true }
+func (*voter) Wake(time.Duration)                 {}
+func (*voter) InFlight() bool                     { return false }
+func (*voter) Announced() uint64                  { return 0 }
+func (*voter) Proofs([]wire.Entry) []wire.Lineage { return nil }
+func (*voter) Resolutions() uint64                { return 0 }
+func (*voter) Resolution(wire.Hash) *wire.Entry   { return nil }
+
+func cohort(t *testing.T) (voters []*voter) {
+	for seat := range 7 {
+		v := &voter{Holder: rostertest.New(t, seat)}
+		v.server = reads.New(reads.Config{Roster: v.Roster, Log: v.Log, Terms: v, Blocks: v})
+		voters = append(voters, v)
+	}
+	return voters
+}
+
+func (v *voter) get(key int) {
+	query := wire.Query{App: v.Ring.Grant.Card.App, Ops: []wire.Op{{Kind: wire.OpGet, Name: v.Ring.NameIn(ring.Arc{}, key)}}}
+	v.server.Read(host.Sender{Addr: host.Addr{ID: wire.Key{0xc1}}, Grant: &v.Ring.Grant}, &wire.Read{Cohort: v.Cohort.ID, Queries: []wire.Query{query}})
+}
+
+// gather carries a voter's rounds to the others and all ballots back, and gives what its client is sent.
+func (v *voter) gather(voters []*voter) []*wire.Answers {
+	rounds, seats := rostertest.Take[*wire.ReadRound](v.Holder)
+	for i, round := range rounds {
+		voters[seats[i]].server.OnRound(v.Self, round, nil)
+	}
+	for seat, other := range voters {
+		ballots, _ := rostertest.Take[*wire.ReadBallot](other.Holder)
+		for _, ballot := range ballots {
+			v.server.OnBallot(seat, ballot)
+		}
+	}
+	answers, _ := rostertest.Take[*wire.Answers](v.Holder)
+	return answers
+}
+
+func TestAnyVoterCanGatherAProof(t *testing.T) {
+	voters := cohort(t)
+	voters[3].get(1)
+	voters[3].Run(time.Second / 2)
+	answers := voters[3].gather(voters)
+	require.Len(t, answers, 1)
+	require.NoError(t, voters[3].Cohort.CheckAnswers(voters[3].Trust, answers[0]))
+}
+
+func TestVotersThatKnowOfAWriteStopAStaleAnswer(t *testing.T) {
+	voters := cohort(t)
+	for _, v := range voters[4:] {
+		v.Certify(v.Add(v.Log.Root(), wire.Round{Step: 1}, v.Put(1, 10)))
+	}
+	lead := voters[0]
+	gatherer := lead.server.Lead(lead, lead)
+	lead.get(2)
+	gatherer.Send()
+	require.Len(t, lead.gather(voters), 1, "another key")
+	lead.get(1)
+	gatherer.Send()
+	require.Empty(t, lead.gather(voters))
+	gatherer.Close()
+	require.Len(t, lead.server.TakeDisplaced(), 1)
+}
+
+func TestACoordinatorHoldsAReadUntilTheWriteBeforeItIsApplied(t *testing.T) {
+	lead := cohort(t)[0]
+	gatherer := lead.server.Lead(lead, lead)
+	write := lead.Add(lead.Log.Root(), wire.Round{Step: 1}, lead.Put(1, 10))
+	lead.Certify(write)
+	lead.get(1)
+	require.Nil(t, gatherer.Take())
+	lead.Log.Commit(write, lead.Certify(lead.Add(write, wire.Round{Step: 2})))
+	require.Len(t, gatherer.Take().Queries, 1)
+}
+
+func TestARoundShowsAVoterThatItLagsOrDiffers(t *testing.T) {
+	v := cohort(t)[1]
+	v.server.OnRound(v.ID(0), &wire.ReadRound{Height: 1}, nil)
+	require.True(t, v.lagged)
+	require.Empty(t, v.Sent)
+	require.False(t, v.server.TakeDoubt())
+	v.server.OnRound(v.ID(0), &wire.ReadRound{Answers: wire.Hash{1}}, nil)
+	require.True(t, v.server.TakeDoubt())
+}
