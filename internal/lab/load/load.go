@@ -42,8 +42,8 @@ type Config struct {
 	Client   Client
 	// Cold makes a new client of the same app, for one request.
 	Cold func() (cold Client, exit func(), err error)
-	// Device gives the client of one of the app's devices, by its number in the plan.
-	Device   func(client int) (Client, error)
+	// Device does the same on one of the app's devices, by its number in the plan.
+	Device   func(client int) (opened Client, exit func(), err error)
 	Position func(key string) ring.Position
 	// File and Scheme check receipts, as an outsider would.
 	File   *client.App
@@ -67,6 +67,7 @@ type Load struct {
 	random  *rand.Rand
 	keys    map[record.Key]*keyState
 	hottest map[record.Key]bool
+	devices map[int]*device
 	// serial numbers requests and values.
 	serial uint64
 	open   map[*record.Op]bool
@@ -80,7 +81,7 @@ type Load struct {
 func Start(config Config) *Load {
 	l := &Load{
 		Config: config, random: config.Plan.Rand(config.Lane.purpose("load"), config.App), serial: config.Lane.firstSerial(),
-		keys: map[record.Key]*keyState{}, hottest: map[record.Key]bool{}, open: map[*record.Op]bool{},
+		keys: map[record.Key]*keyState{}, hottest: map[record.Key]bool{}, open: map[*record.Op]bool{}, devices: map[int]*device{},
 	}
 	if l.markHottest(); l.Lane.Restarts == 0 {
 		l.preload()
@@ -101,6 +102,9 @@ func (l *Load) Close() {
 	for op := range l.open {
 		op.Outcome = record.Hung
 		l.finish(op, nil)
+	}
+	for _, n := range slices.Sorted(maps.Keys(l.devices)) {
+		l.closeDevice(n)
 	}
 }
 
@@ -155,13 +159,11 @@ func (l *Load) send(op record.Op, then func(*record.Op)) (abandon func()) {
 func (l *Load) clientFor(op *record.Op) (via Client, exit func(), err error) {
 	switch {
 	case op.Device != 0:
-		via, err = l.Device(int(op.Device))
+		return l.openDevice(int(op.Device))
 	case op.Cold:
 		return l.Cold()
-	default:
-		via = l.Client
 	}
-	return via, func() {}, err
+	return l.Client, func() {}, nil
 }
 
 func (l *Load) finish(op *record.Op, receipt *client.Receipt) {

@@ -38,10 +38,11 @@ func Load(path string, overrides Overrides) (*Scenario, error) {
 func Parse(data []byte, overrides Overrides) (*Scenario, error) {
 	s := &Scenario{
 		Seed: 1, Peers: 32, Warmup: Duration{20 * time.Second}, Drain: Duration{10 * time.Second},
-		NoUDP:  0.04,
-		Ring:   Ring{Voters: 19, Standbys: 7, ArcPeers: 16},
-		Apps:   Apps{Min: 1, MaxLinks: 1024},
-		Record: Record{MaxOps: 2_000_000},
+		NoUDP:   0.04,
+		Ring:    Ring{Voters: 19, Standbys: 7, ArcPeers: 16},
+		Apps:    Apps{Min: 1, MaxLinks: 1024},
+		Devices: Devices{Idle: Duration{10 * time.Second}},
+		Record:  Record{MaxOps: 2_000_000},
 	}
 	if err := json.Unmarshal(data, s, json.RejectUnknownMembers(true)); err != nil {
 		return nil, explain(err)

@@ -63,6 +63,8 @@ type Devices struct {
 	Share float64 `json:"share"`
 	// PerPeer is how many there are for each founder, shared among the apps by size.
 	PerPeer float64 `json:"per_peer"`
+	// Idle is how long after its last request a device closes its app.
+	Idle Duration `json:"idle"`
 	// Classes, taken in turn, give them their links, routers and clocks.
 	Classes []string `json:"classes"`
 }

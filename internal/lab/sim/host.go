@@ -147,10 +147,7 @@ func (h *Host) Start(build Build) {
 	if h.Up() {
 		h.Kill()
 	}
-	h.build = build
-	if h.off { // other hosts read it, and may be running if this one is a device
-		h.off = false
-	}
+	h.build, h.off = build, false
 	h.main = h.newProcess()
 	if h.peer {
 		h.main.serveDatagrams()

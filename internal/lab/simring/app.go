@@ -36,28 +36,17 @@ func (r *Ring) Connect(file *client.App, machine sim.HostConfig) *App {
 	machine.Name, machine.Grant = file.Name, &file.Grant
 	a := &App{Host: r.World.Add(machine), File: file, Timeout: 5 * time.Second, ring: r}
 	a.charter = r.newTrust(a.Host)
-	a.start()
-	return a
-}
-
-// Device makes a host for another client of the app, which the app's own events may call. The
-// result starts that client the first time that it is called.
-func (a *App) Device(machine sim.HostConfig) (*sim.Host, func() *client.Client) {
-	machine.Name, machine.Grant, machine.Beside = a.File.Name, &a.File.Grant, a.Host
-	device := &App{Host: a.ring.World.Add(machine), File: a.File, ring: a.ring, charter: a.charter}
-	return device.Host, func() *client.Client {
-		if device.Client == nil {
-			device.start()
-		}
-		return device.Client
-	}
-}
-
-func (a *App) start() {
 	a.Start(func(h host.Host, _ kv.Disk) host.Machine {
 		a.Client = a.newClient(h)
 		return a.Client
 	})
+	return a
+}
+
+// Device makes another host for the app, with no Client. The app's own events may call its Cold.
+func (a *App) Device(machine sim.HostConfig) *App {
+	machine.Name, machine.Grant, machine.Beside = a.File.Name, &a.File.Grant, a.Host
+	return &App{Host: a.ring.World.Add(machine), File: a.File, ring: a.ring, charter: a.charter}
 }
 
 func (a *App) newClient(h host.Host) *client.Client {

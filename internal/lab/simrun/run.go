@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -170,24 +169,25 @@ func (r *Run) startApp(index int) {
 	r.loads = append(r.loads, load.Start(load.Config{
 		Plan: r.plan, App: index, Recorder: r.recorder, Ended: r.split, Clock: appClock{app.Process(), r.plan.Warmup.Duration},
 		Client: app.Client, Position: app.Position, File: file, Scheme: sim.Scheme, Device: r.addDevices(app, &r.plan.Clients[index]),
-		Cold: func() (load.Client, func(), error) {
-			cold, exit := app.Cold()
-			return cold, exit, nil
-		},
+		Cold: func() (load.Client, func(), error) { return coldClient(app) },
 	}))
 }
 
-func (r *Run) addDevices(app *simring.App, planned *plan.App) func(int) (load.Client, error) {
-	var clients []func() *client.Client
+func coldClient(app *simring.App) (load.Client, func(), error) {
+	cold, exit := app.Cold()
+	return cold, exit, nil
+}
+
+func (r *Run) addDevices(app *simring.App, planned *plan.App) func(int) (load.Client, func(), error) {
+	var devices []*simring.App
 	for n := planned.FirstDevice; n < planned.FirstDevice+planned.Devices; n++ {
-		device := r.plan.Device(n)
-		machine, client := app.Device(sim.HostConfig{
-			Link: linkOf(device.Class.Link), NAT: device.Router, BlocksUDP: device.NoUDP,
-			ClockOffset: device.ClockOffset, MaxLinks: r.plan.Apps.MaxLinks,
+		d := r.plan.Device(n)
+		device := app.Device(sim.HostConfig{
+			Link: linkOf(d.Class.Link), NAT: d.Router, BlocksUDP: d.NoUDP, ClockOffset: d.ClockOffset, MaxLinks: r.plan.Apps.MaxLinks,
 		})
-		r.clients[n], clients = machine, append(clients, client)
+		r.clients[n], devices = device.Host, append(devices, device)
 	}
-	return func(n int) (load.Client, error) { return clients[n-planned.FirstDevice](), nil }
+	return func(n int) (load.Client, func(), error) { return coldClient(devices[n-planned.FirstDevice]) }
 }
 
 func (r *Run) now() time.Duration { return r.Ring.Elapsed() - r.plan.Warmup.Duration }

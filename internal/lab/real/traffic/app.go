@@ -2,8 +2,6 @@ package traffic
 
 import (
 	"context"
-	"errors"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -75,16 +73,9 @@ func Start(config load.Config, zero time.Time, networkOf func(client int) transp
 		return loop.Client(func(ctx context.Context, txn client.Txn) (client.Reply, error) { return send(ctx, via, txn) })
 	}
 	config.Client = adapt(warm)
-	devices := map[int]*ringcohort.Client{}
-	config.Device = func(n int) (load.Client, error) {
-		if devices[n] == nil {
-			device, err := connect(networkOf(n))
-			if err != nil {
-				return nil, err
-			}
-			devices[n] = device
-		}
-		return adapt(devices[n]), nil
+	config.Device = func(n int) (load.Client, func(), error) {
+		device, err := connect(networkOf(n))
+		return adapt(device), func() { go device.Close() }, err
 	}
 	cold := loop.Client(func(ctx context.Context, txn client.Txn) (client.Reply, error) {
 		fresh, err := connect(network)
@@ -95,14 +86,5 @@ func Start(config load.Config, zero time.Time, networkOf func(client int) transp
 		return send(ctx, fresh, txn)
 	})
 	config.Cold = func() (load.Client, func(), error) { return cold, func() {}, nil }
-	disconnect = func() error {
-		var started []*ringcohort.Client
-		loop.Run(func() { started = slices.Collect(maps.Values(devices)) })
-		err := warm.Close()
-		for _, device := range started {
-			err = errors.Join(err, device.Close())
-		}
-		return err
-	}
-	return start(loop, config), disconnect, nil
+	return start(loop, config), warm.Close, nil
 }
