@@ -79,8 +79,11 @@ func (c *Client) frozenTrust() *identity.Trust {
 
 // Receive implements host.Machine.
 func (c *Client) Receive(from host.Sender, m wire.Message) {
-	if health, ok := m.(*wire.Health); ok {
-		c.onHealth(from.ID, health)
+	switch m := m.(type) {
+	case *wire.Health:
+		c.onHealth(from.ID, m)
+	case *wire.Checkpoints:
+		_ = c.trust.AdoptAll(m.Chain) // one that the stewards did not sign changes nothing
 	}
 	c.courier.Receive(from, m)
 }
@@ -137,6 +140,9 @@ func later[T any](c *Client, done func(T, error), err *Error) (cancel func()) {
 func within[T any](c *Client, timeout time.Duration, begin func(func(courier.Delivery)) *courier.Errand,
 	result func(courier.Delivery) (T, error), done func(T, error),
 ) (cancel func()) {
+	if err := c.revoked(); err != nil {
+		return later(c, done, err)
+	}
 	var none T
 	var timer host.Timer
 	errand := begin(func(d courier.Delivery) {
@@ -151,7 +157,7 @@ func within[T any](c *Client, timeout time.Duration, begin func(func(courier.Del
 		errand.Hurry()
 		timer = c.host.After(timeout-timeout/2, func() {
 			errand.Cancel()
-			done(none, stuck(CodeUnavailable, errand.Progress()))
+			done(none, c.explain(stuck(CodeUnavailable, errand.Progress())))
 		})
 	})
 	return func() {

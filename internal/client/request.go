@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -30,8 +31,8 @@ type request struct {
 
 func (c *Client) prepare(txn *Txn) (*request, *Error) {
 	bytes, err := txn.validate()
-	if err != nil {
-		return nil, err
+	if refusal := cmp.Or(err, c.revoked()); refusal != nil {
+		return nil, refusal
 	}
 	c.keys.advance(c.trust.Revoked)
 	req := &request{client: c, writes: txn.Writes(), bytes: bytes, ops: make([]wire.Op, len(txn.Ops))}
@@ -98,6 +99,7 @@ func (r *request) end() {
 func (r *request) fail(err *Error) {
 	done := r.done
 	r.end()
+	err = r.client.explain(err)
 	err.RequestID = r.id
 	done(Reply{}, err)
 }

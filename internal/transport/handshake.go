@@ -86,7 +86,7 @@ func (l *Loop) handshake(ctx context.Context, raw net.Conn, dialled *host.Addr, 
 		raw.Close()
 		return nil, err
 	}
-	if l.config.Trust.Withdrawn(&k.sender.Grant.Card) {
+	if l.hasRevoked(k.sender.Grant) {
 		l.turnAway(k)
 		return nil, fmt.Errorf("its card %w", identity.ErrRevoked)
 	}
@@ -98,8 +98,7 @@ func (l *Loop) identify(k *link, state tls.ConnectionState, dialled *host.Addr) 
 		return errors.New("it does not speak " + mainProtocol)
 	}
 	grant, err := l.grantIn(state.PeerCertificates[0])
-	getsNotice := errors.Is(err, identity.ErrRevoked) && grant.Device == nil && isOwedNotice(&grant.Card)
-	if err != nil && !getsNotice {
+	if err != nil && !errors.Is(err, identity.ErrRevoked) { // the revoked are turned away once they can be told why
 		return err
 	}
 	k.sender = host.Sender{Addr: host.Addr{ID: grant.Holder()}, Grant: grant}

@@ -2,17 +2,20 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// A revoked peer is shown the checkpoint as its link ends, and whenever it meets anyone who has it.
-// Otherwise revoked peers that make up a cohort would never hear, and would go on serving.
+// Whoever is revoked is shown the checkpoint as its link ends, and whenever it meets anyone who has it.
+// Otherwise revoked peers that make up a cohort would go on serving, and revoked apps would retry for ever.
 
-// isOwedNotice is true of a peer, and of a steward, who must not go on signing cards that are void.
-func isOwedNotice(card *wire.Card) bool { return card.Role == wire.RolePeer || card.IsVisit() }
+func (l *Loop) hasRevoked(grant *wire.Grant) bool {
+	return errors.Is(l.config.Trust.CheckStanding(grant, 0), identity.ErrRevoked)
+}
 
 // maxTurnedAway bounds the revoked peers that are being shown it at once.
 const maxTurnedAway = 64
@@ -43,7 +46,7 @@ func (l *Loop) turnAway(k *link) {
 func (l *Loop) stillGranted(k *link) bool {
 	err := l.config.Trust.CheckStanding(k.sender.Grant, wire.TimeOf(l.Now()))
 	if err != nil && !k.retired {
-		if isOwedNotice(&k.sender.Grant.Card) {
+		if errors.Is(err, identity.ErrRevoked) {
 			k.write(l.revocationFrame())
 		}
 		l.linkEnded(k, err)
@@ -52,7 +55,8 @@ func (l *Loop) stillGranted(k *link) bool {
 	return err == nil
 }
 
-// isRevokedPeer reports whether this is one. It has nothing to gain by dialling.
+// isRevokedPeer reports whether this end knows that it is revoked. It has nothing to gain by dialling,
+// unless it is a steward who is handing on the checkpoint that ends her own key.
 func (l *Loop) isRevokedPeer() bool {
-	return l.self.IsPeer() && l.config.Trust.Withdrawn(&l.self.Grant.Card)
+	return !l.self.Grant.Card.IsVisit() && l.hasRevoked(l.self.Grant)
 }
