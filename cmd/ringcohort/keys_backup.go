@@ -29,14 +29,25 @@ func (c *exportCommand) Run(ctx context.Context) error {
 				return err
 			}
 			warnOfUnreadable(exported.Unreadable)
-			if slices.ContainsFunc(exported.Unreadable, func(u ringcohort.Unreadable) bool { return errors.Is(u.Err, ringcohort.ErrNewerSecret) }) {
-				return txnjson.Errorf("denied", "exported %d keys, but the export lacks some that a newer app file may be able to read: "+
-					"export with the newest file, or if this is it, delete them", exported.Keys)
+			if err := checkComplete(ctx, client, app, exported); err != nil {
+				return err
 			}
 			fmt.Fprintf(os.Stderr, "exported %d keys\n", exported.Keys)
 			return nil
 		})
 	})
+}
+
+// checkComplete tells a device's junk from data that only a newer app file can read.
+func checkComplete(ctx context.Context, client *ringcohort.Client, app *ringcohort.App, exported backup.Exported) error {
+	if !slices.ContainsFunc(exported.Unreadable, func(u ringcohort.Unreadable) bool { return errors.Is(u.Err, ringcohort.ErrNewerSecret) }) {
+		return nil
+	}
+	if outdated, err := mayBeOutdated(ctx, client, app); err != nil || !outdated {
+		return err
+	}
+	return txnjson.Errorf("denied", "exported %d keys, but the export lacks some that a newer app file may be able to read: "+
+		"export with the newest file, or if this is it, delete them", exported.Keys)
 }
 
 // write replaces an earlier export only with a complete one.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
@@ -88,8 +87,7 @@ func (c *acceptCommand) claimSealing(ctx context.Context, app *client.App) error
 		if err != nil {
 			return err
 		}
-		known := slices.ContainsFunc(app.Sealing, func(s client.SealingSecret) bool { return s.Fingerprint() == last.Number })
-		if last.Found && !known && !c.OtherFileLost {
+		if last.Found && !app.HasSecret(last.Number) && !c.OtherFileLost {
 			return fmt.Errorf("another rekeyed file of this app was accepted before, and this one could not read what that one seals. "+
 				"Use a copy of that file, or rekey from it. If it is lost, run `ringcohort accept %s --app %s --other-file-lost`", c.Card, c.App)
 		}
@@ -108,4 +106,13 @@ func (c *acceptCommand) claimSealing(ctx context.Context, app *client.App) error
 			return err
 		}
 	}
+}
+
+// mayBeOutdated reports whether another file of the app could have a secret that this one lacks.
+func mayBeOutdated(ctx context.Context, db whole.Doer, app *client.App) (bool, error) {
+	last, err := whole.One(ctx, db, ringcohort.Op{Kind: ringcohort.OpGet, Blinded: app.SealingRecord()})
+	if last.Found {
+		return !app.HasSecret(last.Number), err
+	}
+	return !app.RecordsRekeys, err
 }

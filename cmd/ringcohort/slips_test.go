@@ -116,9 +116,13 @@ func unreadableKeys(o owner) {
 	o.do("export --out before")
 	o.run("device --app app.json --out shopper.json --group shop")
 	o.editApp("shopper.json", "spoilt.json", func(app *client.App) { app.Sealing[0].Secret[0]++ })
-	for _, line := range []string{"put {shop}a junk", "put {shop}b junk", "append {shop}list junk", "put {shop}value junk"} {
+	for _, line := range []string{"put {shop}a junk", "append {shop}list junk", "put {shop}value junk"} {
 		o.run("%s --app spoilt.json --timeout 30s", line)
 	}
+	o.editApp("shopper.json", "later.json", func(app *client.App) { app.Sealing[0].Generation++ })
+	o.run("put {shop}b junk --app later.json --timeout 30s")
+	o.editApp("app.json", "first-release.json", func(app *client.App) { app.RecordsRekeys = false })
+	o.refused("export --app first-release.json --timeout 30s", "a newer app file")
 	report := o.do("export --out after")
 	require.Equal(o, 4, strings.Count(report, "warning: left out"), report)
 	require.Contains(o, o.read("after"), `"ada"`)

@@ -35,6 +35,8 @@ type App struct {
 	// predecessor is revoked.
 	Sealing      []SealingSecret `json:"sealing_secrets"`
 	Predecessors []Predecessor   `json:"predecessors,omitempty"`
+	// RecordsRekeys is false in apps of the first release, whose rekeys may be missing from SealingRecord.
+	RecordsRekeys bool `json:"records_rekeys,omitzero"`
 	// Peers are where lookups begin.
 	Peers []wire.Hint `json:"peers"`
 }
@@ -48,7 +50,7 @@ type SealingSecret struct {
 // NewAppKeys draws an app's id and secrets. The caller sets Grant.Card.Key from Signing, has the
 // card admitted, and sets Charters and Peers. It panics if random fails, as crypto/rand does.
 func NewAppKeys(random io.Reader, name string) App {
-	app := App{Format: AppFormat, Name: name, Sealing: []SealingSecret{{Generation: 1}}}
+	app := App{Format: AppFormat, Name: name, Sealing: []SealingSecret{{Generation: 1}}, RecordsRekeys: true}
 	app.Grant.Card.Role = wire.RoleApp
 	for _, secret := range [][]byte{app.Grant.Card.App[:], app.Signing[:], app.Blinding[:], app.Sealing[0].Secret[:]} {
 		if _, err := io.ReadFull(random, secret); err != nil {

@@ -29,6 +29,11 @@ func (k *keyring) advance(revoked func(wire.Key) bool) {
 // of the newest secret that an admitted file of the app has, or 0.
 func (a *App) SealingRecord() string { return blindedText(newKeyring(a).sealingRecord) }
 
+// HasSecret reports whether the file has the sealing secret with a fingerprint.
+func (a *App) HasSecret(fingerprint int64) bool {
+	return slices.ContainsFunc(a.Sealing, func(s SealingSecret) bool { return s.Fingerprint() == fingerprint })
+}
+
 // Fingerprint tells secrets apart. It is positive, and small enough that two can be subtracted.
 func (s SealingSecret) Fingerprint() int64 {
 	sum := sha256.Sum256(slices.Concat([]byte("ringcohort sealing fingerprint 1"), s.Secret[:]))
