@@ -102,6 +102,8 @@ func describe(draft *steward.Draft, changes steward.Changes) {
 		if unnamed > 0 {
 			fmt.Printf("    %d more, for holders that are away\n", unnamed)
 		}
+		fmt.Println("    Any other card of hers stops working, until a steward admits its holder again. Before this is complete,\n" +
+			"    you can keep more by drafting again with --keep, which also takes her register.json.")
 	}
 	for _, key := range changes.Dismiss {
 		fmt.Println("  dismisses", key)

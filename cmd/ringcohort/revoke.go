@@ -40,7 +40,7 @@ func readKeys(names []string) ([]wire.Key, error) {
 }
 
 type keepFlag struct {
-	Keep []string `placeholder:"CARD" help:"More cards to keep, beside those that the stewards and peers know of: card files, homes or app files."`
+	Keep []string `placeholder:"CARD" help:"More cards to keep, beside those that the stewards and peers know of: card files, homes, app files, or a steward's register.json."`
 }
 
 func (f keepFlag) record(s *steward.Steward) error {
@@ -50,9 +50,13 @@ func (f keepFlag) record(s *steward.Steward) error {
 	}
 	var cards []wire.Card
 	for _, path := range f.Keep {
+		if registered, err := steward.ReadRegister(path); err == nil && len(registered) > 0 {
+			cards = append(cards, registered...)
+			continue
+		}
 		grant, ok := readGrant(path)
 		if !ok {
-			return fmt.Errorf("%s is not a card file, a home or an app file", path)
+			return fmt.Errorf("%s is not a card file, a home, an app file or a steward's register", path)
 		}
 		if err := trust.CheckCard(&grant.Card); err != nil {
 			return fmt.Errorf("%s cannot be kept: %w", path, err)

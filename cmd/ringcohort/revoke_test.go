@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -44,6 +45,17 @@ func (t governed) writes(app string) { t.Helper(); t.run("put k v --timeout 30s 
 func (t governed) shutOut(app string) {
 	t.Helper()
 	t.refused("put k v --timeout 1s --app "+app, "ringcohort:")
+}
+
+// toldWhy expects a final refusal. A busy machine may need several tries to make a link in time.
+func (t governed) toldWhy(app, why string) {
+	t.Helper()
+	for _, line := range []string{"get k", "put k v", "list g"} {
+		require.EventuallyWithT(t, func(c *assert.CollectT) {
+			out, _ := t.command(line + " --timeout 1s --app " + app).CombinedOutput()
+			assert.Contains(c, string(out), "denied: "+why)
+		}, 20*time.Second, 10*time.Millisecond)
+	}
 }
 
 func (t governed) devices(names ...string) {
@@ -172,6 +184,39 @@ func TestALostStewardsKeyEndsAndHerCardsLiveOn(test *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, late.Save(filepath.Join(t.dir, "late.json")))
 	t.shutOut("late.json")
+}
+
+func TestWhoeverIsRevokedIsToldSo(test *testing.T) {
+	t := govern(test, 4)
+	t.devices("lost", "other")
+	t.writes("lost.json")
+	t.run("revoke lost.json --steward steward")
+	t.awaitCheckpoint(1)
+	t.toldWhy("lost.json", "the device's card has been revoked")
+	t.writes("other.json")
+	t.run("revoke app.json --steward steward")
+	t.awaitCheckpoint(2)
+	t.toldWhy("app.json", "the card has been revoked")
+	t.toldWhy("other.json", "the card has been revoked")
+}
+
+func TestCardsThatOnlyADepartingStewardKnowsAreNotLostInSilence(test *testing.T) {
+	t := govern(test, 4)
+	t.council(t.Ring)
+	t.run("invite app registered --steward steward --out registered.json")
+	t.copyDir("steward", "sent")
+	t.run("keygen app --out missed.json")
+	t.run("admit missed.request.json --steward steward")
+	t.run("accept missed.card.json --app missed.json")
+
+	require.Contains(t, t.run("checkpoint --council bo,cy --steward bo --keep sent/register.json"), "Any other card of hers stops working")
+	require.Contains(t, t.run("sign checkpoint.json --steward cy"), "Any other card of hers stops working")
+	t.awaitCheckpoint(2)
+	t.writes("registered.json")
+	t.toldWhy("missed.json", "the key of the steward who signed the card has been revoked")
+	t.run("admit missed.request.json --steward bo")
+	t.run("accept missed.card.json --app missed.json")
+	t.writes("missed.json")
 }
 
 func TestAStewardWhoLeavesTheCouncilAdmitsNobody(test *testing.T) {

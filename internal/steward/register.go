@@ -16,6 +16,15 @@ type register struct {
 	Cards []wire.Card `json:"cards"`
 }
 
+// ReadRegister gives the cards in a register that another steward has sent.
+func ReadRegister(path string) ([]wire.Card, error) {
+	saved, err := jsonfile.Read[register](path)
+	if err != nil {
+		return nil, err
+	}
+	return saved.Cards, nil
+}
+
 // register adds the founders' cards, which the charter's file has.
 func (s *Steward) register() ([]wire.Card, error) {
 	founding, err := jsonfile.ReadOptional[wire.Founding](s.path(CharterFile))
