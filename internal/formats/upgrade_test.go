@@ -36,7 +36,7 @@ func TestUpgrade(t *testing.T) {
 	// The next release also waits less before a handoff, to keep the test short.
 	next := variant.Build(t, "../../cmd/ringcohort", "..",
 		variant.Edit{File: "lineage/cohort.go", Old: fmt.Sprint("const Rules = ", oldRules), New: fmt.Sprint("const Rules = ", newRules)},
-		variant.Edit{File: "placement/damping.go", Old: "40 * time.Second", New: "2 * time.Second"})
+		variant.Edit{File: "placement/damping.go", Old: "15 * time.Second", New: "2 * time.Second"})
 
 	t.Run("one peer at a time", func(t *testing.T) {
 		t.Parallel()

@@ -2,8 +2,10 @@ package node
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/handoff"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/replica"
@@ -14,8 +16,8 @@ import (
 // owner is the node as its replicas see it.
 type owner struct{ *Node }
 
-func (o owner) Approve(r *replica.Replica, next []wire.Cohort) bool {
-	return o.planner.Approve(r, next)
+func (o owner) CheckEnding(r *replica.Replica, b *wire.Block) error {
+	return placement.CheckEnding(o.Trust, r.Cohort().Cohort, b)
 }
 func (o owner) Full(r *replica.Replica) bool           { return o.planner.Full(r) }
 func (o owner) AllowsFull(r *replica.Replica) bool     { return o.planner.AllowsFull(r) }
@@ -78,17 +80,37 @@ func (n holdings) Seats() []placement.Seat {
 	return seats
 }
 
-func (n holdings) Learn(proof *wire.Lineage) error {
-	cohort, err := n.directory.Learn(proof)
-	if err != nil {
-		return err
+func (n holdings) Cohort(id wire.Hash) *lineage.Proved {
+	if h := n.holdingOf(id); h != nil {
+		return h.cohort
 	}
+	if known := n.directory.Get(id); known != nil && n.newestAt(known.Arc.Start) == known {
+		return known
+	}
+	return nil
+}
+
+// Enquire asks one of a cohort's voters at a time, since all of them invite at once and a lineage is
+// long. It also asks a few at random, so that a liar cannot take every turn.
+func (n holdings) Enquire(id wire.Hash, of host.Addr) {
+	if n.mayExplain(n.self, id) || n.Host.Rand().IntN(16) == 0 {
+		n.Host.Send(of, &wire.Which{Cohort: id, Serial: n.serial, Known: n.heldNear(of.ID)})
+	}
+}
+
+func (n holdings) Keeps(arc ring.Arc) bool {
+	return slices.ContainsFunc(n.leftovers, func(record *wire.Holding) bool {
+		return record.Duty != wire.DutyArchive && record.Arc.Overlaps(arc)
+	})
+}
+
+func (n holdings) Learn(cohort *lineage.Proved) error {
 	if !canRun(&cohort.Cohort.Cohort) {
 		return errors.New("the arc runs newer rules than this release")
 	}
 	if len(n.overlapping(cohort.Arc.Arc)) > 0 {
-		n.reconcile(cohort.Arc.Start, cohort.Coordinator(0))
-	} else if n.directory.At(cohort.Arc.Start) == cohort {
+		n.reconcile(cohort.Arc.Start, cohort.Coordinator(n.Host.Rand().Uint64()))
+	} else {
 		n.copyAfresh(cohort)
 	}
 	return nil
@@ -121,4 +143,4 @@ func (n holdings) StoredBytes() (bytes uint64) {
 	return bytes
 }
 
-func (n holdings) Shed() { n.shedSpares(0) }
+func (n holdings) Shed(limit uint64) { n.shedSpares(limit) }

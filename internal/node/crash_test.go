@@ -15,9 +15,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// endingSteps are in order. A split moves no data, so it begins at "Plan".
+// endingSteps are in order. A split moves no data, so it begins at "report".
 var endingSteps = []string{
-	"Invite", "CopyAsk", "CopyReport", "CopyFetch", "CopyPiece", "Ready", "Plan", "PlanVerdict",
+	"Invite", "CopyAsk", "CopyReport", "CopyFetch", "CopyPiece", "ready", "report",
 	"last block", "vote for it", "its child", "vote that commits", "news", "first block", "first vote",
 }
 
@@ -30,9 +30,13 @@ type stepNamer struct {
 
 func (s *stepNamer) name(m wire.Message) string {
 	switch m := m.(type) {
-	case *wire.Plan:
-		if m.Split != (s.cohorts == 2) {
-			return ""
+	case *wire.Readiness:
+		if m.Stance == wire.StanceReady {
+			return "ready"
+		}
+	case *wire.SeatReport:
+		if m.Split == (s.cohorts == 2) {
+			return "report"
 		}
 	case *wire.Proposal:
 		if len(m.Block.Next) == s.cohorts {
@@ -141,7 +145,7 @@ func TestCrashAtEachStepOfAHandoffLosesNothing(t *testing.T) {
 }
 
 func TestCrashAtEachStepOfASplitLosesNothing(t *testing.T) {
-	atEachStep(t, endingSteps[slices.Index(endingSteps, "Plan"):], func(t *testing.T, step, victim string, stop func(*sim.Host)) {
+	atEachStep(t, endingSteps[slices.Index(endingSteps, "report"):], func(t *testing.T, step, victim string, stop func(*sim.Host)) {
 		w := newWorld(t, simring.Config{
 			World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1,
 			Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 4},
@@ -231,8 +235,8 @@ func TestReadyMeansDurable(t *testing.T) {
 	w.fill(40)
 	founders, cut := w.Peers[:4], map[*sim.Host]bool{}
 	w.pass = func(from, _ *sim.Host, m wire.Message) bool {
-		ready, ok := m.(*wire.Ready)
-		if p := w.Peer(from.ID()); ok && !cut[from] && !slices.Contains(founders, p) {
+		ready, ok := m.(*wire.Readiness)
+		if p := w.Peer(from.ID()); ok && ready.Stance == wire.StanceReady && !cut[from] && !slices.Contains(founders, p) {
 			cut[from] = true
 			w.After(0, func() {
 				p.PowerOff()

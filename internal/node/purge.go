@@ -64,5 +64,5 @@ func (n *Node) wastesScarceRoom() bool {
 // MakeRoom gives up whatever the peer stores and need not, because its disk is about to fill.
 func (n *Node) MakeRoom() {
 	n.copier.DropSnapshots()
-	holdings{n}.Shed()
+	n.shedSpares(0)
 }

@@ -9,51 +9,39 @@ type burden struct {
 	farthest float64
 }
 
-func (p *Planner) burdenBeside(arc ring.Arc, seats []Seat) (b burden) {
-	add := func(held ring.Arc, bytes uint64) {
-		if !held.Overlaps(arc) {
-			b.bytes += bytes
-		}
-		if b.largestBytes = max(b.largestBytes, bytes); p.offers(held) {
-			b.farthest = max(b.farthest, reachNeeded(p.position, held))
-		}
-	}
-	for _, seat := range seats {
-		if cohort := seat.Cohort(); !p.lingersIn(cohort) { // such an arc gives way to one that wants this peer
-			add(cohort.Arc.Arc, seat.Base().Tally.Bytes)
-		}
-	}
-	for _, v := range p.visits {
-		if _, total, copying := p.holdings.Copying(v.arc); copying {
-			add(v.arc, max(total, v.bytes))
-		}
-	}
-	return b
-}
-
 func (b burden) fits(moreBytes, budget uint64) bool {
 	room := uint64(acceptShare * float64(budget))
 	return moreBytes <= room && b.bytes+moreBytes <= room
 }
 
-// accepts reports whether this peer will take on an arc. If it holds back only because its budget
-// has dipped, it withdraws the offer, so that the arc's cohort is not left owing it a seat.
-func (p *Planner) accepts(arc ring.Arc, bytes uint64, seats []Seat) bool {
-	if !p.offers(arc) {
-		return false
+// fits reports whether this peer has room for an arc.
+func (o *offer) fits(b burden, arc ring.Arc, bytes uint64) bool {
+	if reachNeeded(o.position, arc) <= b.farthest {
+		return b.fits(bytes, o.roomBytes(1)) // the next dip would shed a farther arc, and not this one
 	}
-	o, b, steady := &p.offer, p.burdenBeside(arc, seats), p.steadyBudget()
-	if reachNeeded(p.position, arc) <= b.farthest {
-		return b.fits(bytes, p.roomBytes(1)) // the next dip would shed a farther arc, and not this one
+	return b.fits(bytes, o.steadyBudget())
+}
+
+// accept reports whether this peer will take on an arc whose size is known to lie between two bounds.
+// It also corrects an offer that the size shows to be wrong, so that no cohort is left owing it a seat.
+func (o *offer) accept(b burden, arc ring.Arc, atLeast, atMost uint64) bool {
+	steady := o.steadyBudget()
+	if o.UniqueBytes == 0 && atLeast > 0 {
+		// The offer was made blind. One arc may be unlike the rest, so it is not cut to nothing.
+		o.UniqueBytes = float64(atLeast) / arc.Share()
+		o.control.Reach = min(o.control.Reach, max(arc.Share(), min(wholeArcs(float64(steady), o.UniqueBytes, arc.Share()),
+			affordable(o.damping, float64(steady), o.UniqueBytes))))
+		o.publish()
 	}
-	if b.fits(bytes, steady) {
+	if o.covers(arc) && o.fits(b, arc, atMost) {
 		return true
 	}
 	if b.largestBytes > 0 {
-		bytes = min(bytes, 2*b.largestBytes) // the size is only the inviter's word
+		atLeast = min(atLeast, 2*b.largestBytes) // an outsize arc says nothing of the others
 	}
-	if !b.fits(bytes, steady) && b.fits(bytes, o.peakBudget) && o.control.withdraw(b.farthest, float64(steady), o.UniqueBytes) {
-		p.publish()
+	dipped := reachNeeded(o.position, arc) > b.farthest && !b.fits(atLeast, steady) && b.fits(atLeast, o.peakBudget)
+	if dipped && o.control.withdraw(b.farthest, float64(steady), o.UniqueBytes) {
+		o.publish()
 	}
 	return false
 }

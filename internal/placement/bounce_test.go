@@ -8,29 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
-
-func TestAReleasedPeerIsAskedBackOnlyForALastingNeed(t *testing.T) {
-	r := newRing(t, 1, 40, 0)
-	released := r.byID[r.arcs[0].Standbys[6].ID]
-	r.start(r.joinNear(r.arcs[0], true))
-	r.requireSettles()
-	a := r.arcs[0]
-	require.False(t, a.Has(released.ID))
-
-	standby := r.byID[a.Standbys[0].ID]
-	standby.Offer(0, false)
-	r.notify(a.Voters)
-	r.Run(3 * time.Second)
-	standby.Offer(1, false)
-	r.Run(10 * time.Second)
-	require.Empty(t, released.copies)
-
-	standby.Offer(0, false)
-	r.Run(time.Minute)
-	require.True(t, r.arcs[0].Has(released.ID))
-}
 
 func TestNewcomersDoNotInviteAPeerThatWasBarredBeforeTheyCame(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
@@ -65,7 +45,12 @@ func crowdedPeer(t *testing.T, spareArcs float64) (r *testRing, p *testPeer, hel
 }
 
 func (r *testRing) invite(p *testPeer, a *testArc) {
-	r.voter(a, 0).send(p.ID, &wire.Invite{Cohort: a.ID, Arc: a.Arc, Bytes: a.bytes, Copy: true, Proof: &wire.Lineage{Cohort: a.Cohort.Cohort}})
+	for seat := range a.Faults() + 1 {
+		voter := r.voter(a, seat)
+		invite := &wire.Invite{Cohort: a.ID, Arc: a.Arc, Voter: voter.ID, Peer: p.ID, Bytes: a.bytes, Copy: true}
+		invite.Signature = voter.key.Sign(inviteClaim(r.trust, *invite).Digest)
+		voter.send(p.ID, invite)
+	}
 	r.Run(5 * time.Second)
 }
 
@@ -74,9 +59,10 @@ func (r *testRing) unseat(p *testPeer, a *testArc) {
 	next, isPeer := a.Cohort.Cohort, func(m wire.Member) bool { return m.ID == p.ID }
 	next.Voters, next.Standbys = slices.DeleteFunc(slices.Clone(next.Voters), isPeer), slices.DeleteFunc(slices.Clone(next.Standbys), isPeer)
 	a.Proved = r.prove(next)
-	for _, m := range a.Voters {
-		r.byID[m.ID].idle = true
-	}
+	r.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+		invite, ok := m.(*wire.Invite)
+		return !ok || invite.Nonce == 0 // only those of r.invite
+	})
 }
 
 func TestADipInTheBudgetEndsOnlyTheCopyOfTheFarthestArc(t *testing.T) {

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -154,7 +153,8 @@ func TestStalledCandidateBlocksNothing(t *testing.T) {
 	r.start(stalled)
 	r.start(r.joinNear(r.arcs[0], true))
 	r.requireSettles()
-	require.True(t, r.RunUntil(time.Hour, func() bool { return len(stalled.copies) == 0 }), "it stops copying once passed over")
+	r.Run(2 * time.Minute)
+	require.Zero(t, r.unsettled(true))
 }
 
 func TestSlowCopyIsSeatedSoonAfterItEnds(t *testing.T) {
@@ -172,29 +172,53 @@ func TestPeerThatOnlyDialsOutIsSeated(t *testing.T) {
 	r.Run(time.Second)
 	for _, near := range r.nearest(p.Position)[1:4] {
 		if near.ID != r.arcs[0].Voters[0].ID {
-			p.send(near.ID, &wire.Unready{}) // the links that its overlay would keep
+			p.send(near.ID, &wire.Doubts{}) // the links that its overlay would keep
 		}
 	}
 	r.requireSettles()
 }
 
-func TestWideLossCopiesOnlyForThinArcs(t *testing.T) {
+func TestAWideLossBringsNewVotersButNoNewStandbys(t *testing.T) {
 	r := newRing(t, 1, 60, 0)
 	r.loss, r.estimate = 0.3, 60
 	lose := func(count int) {
 		for range count {
-			r.kill(r.voter(r.arcs[0], slices.IndexFunc(r.arcs[0].Voters, func(m wire.Member) bool { return r.byID[m.ID].machine.Up() })))
-			r.Run(time.Minute)
+			r.kill(r.voter(r.arcs[0], 5))
+			r.requireSettles()
 		}
 	}
-	lose(11)
+	lose(7)
 	r.Run(10 * time.Minute)
 	require.Zero(t, r.copies)
 	require.Len(t, r.arcs, 1, "nothing splits during a cut")
 	lose(1)
-	r.Run(time.Minute)
-	require.NotZero(t, r.copies)
-	require.Zero(t, r.unsettled(false))
+	require.Equal(t, 1, r.copies)
+}
+
+func TestCopiesAreMadeOnlyBelowTheFloor(t *testing.T) {
+	r := newRing(t, 1, 60, 0)
+	for lost := range 6 {
+		r.kill(r.voter(r.arcs[0], 5))
+		r.Run(2 * time.Minute)
+		require.Equal(t, max(lost-4, 0), r.copies, "an absent holder is awaited")
+		r.Run(3 * time.Minute)
+		require.Equal(t, max(lost-3, 0), r.copies)
+	}
+	require.Len(t, r.arcs[0].Members(), Floor(standard))
+}
+
+func TestAHolderThatComesBackWithItsCopyIsTakenBack(t *testing.T) {
+	for _, keeps := range []bool{true, false} {
+		r := newRing(t, 1, 60, 0)
+		p := r.byID[r.arcs[0].Standbys[3].ID]
+		r.kill(p)
+		r.Run(10 * time.Minute)
+		require.False(t, r.arcs[0].Has(p.ID))
+		p.keeps = keeps
+		r.start(p)
+		r.Run(time.Minute)
+		require.Equal(t, keeps, r.arcs[0].Has(p.ID))
+	}
 }
 
 func TestCoordinatorAloneCannotCondemnAndStillMakesOtherChanges(t *testing.T) {
@@ -209,16 +233,6 @@ func TestCoordinatorAloneCannotCondemnAndStillMakesOtherChanges(t *testing.T) {
 	r.requireSettles()
 }
 
-func TestMoreThanFVotersWordRemovesAPeerThatOthersReach(t *testing.T) {
-	r := newRing(t, 1, 40, 0)
-	accused := r.arcs[0].Voters[18].ID
-	for seat := range 7 {
-		r.voter(r.arcs[0], seat).blindTo = []wire.Key{accused}
-	}
-	r.Run(time.Minute)
-	require.Negative(t, r.arcs[0].Seat(accused))
-}
-
 func TestVotersDeposeACoordinatorThatKeepsAPeerOut(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	r.voter(r.arcs[0], 0).idle = true
@@ -230,7 +244,10 @@ func TestVotersDeposeACoordinatorThatKeepsAPeerOut(t *testing.T) {
 func TestLargeArcSplits(t *testing.T) {
 	r := newRing(t, 1, 30, 0)
 	r.arcs[0].bytes = 3 << 30
-	r.Run(15 * time.Second)
+	r.Run(time.Minute)
+	require.Len(t, r.arcs, 1, "all of its bytes are in one half")
+	r.arcs[0].lowerBytes = 1 << 30
+	r.Run(30 * time.Second)
 	require.Len(t, r.arcs, 2)
 }
 
@@ -253,8 +270,8 @@ func BenchmarkDamping(b *testing.B) {
 		tune func(*Damping)
 	}{
 		{"default", func(*Damping) {}},
-		{"no-delay", func(d *Damping) { d.Delay, d.Grace = 0, 0 }},
-		{"no-gather", func(d *Damping) { d.Gather = false }},
+		{"no-wait", func(d *Damping) { d.MaxWait, d.Grace = 0, 0 }},
+		{"no-calm", func(d *Damping) { d.Calm = 0 }},
 		{"no-urgency", func(d *Damping) { d.UrgentShare = 0 }},
 		{"no-standby-grace", func(d *Damping) { d.StandbyGrace = 0 }},
 	}

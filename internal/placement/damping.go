@@ -5,18 +5,13 @@ import "time"
 // Damping is every rule that holds a change back. It is not a setting: peers run DefaultDamping,
 // and the lab measures the ring with a rule switched off by setting its field to zero.
 type Damping struct {
-	// Delay runs from a cohort's first difference from the ideal to the change that mends it.
-	Delay time.Duration
-	// Calm runs from the latest cause, and cuts Delay short if the first one's age is unknown. It is also
-	// the least time between changes of voters, and must be enough for a coordinator to hear of any join.
+	// Calm is how long an arc must be still before it changes. It must be enough to hear of any join.
 	Calm time.Duration
-	// GrowthDelay replaces Delay while a cohort is under its full size, and after a split.
-	GrowthDelay time.Duration
 	// Grace is how long a voter may be away without losing its seat.
 	Grace time.Duration
-	// Gather makes a change that is due wait, for at most Grace, for the absences and joins that
-	// had begun by then. It is what bounds the changes after churn stops at two.
-	Gather bool
+	// MaxWait is the longest that a change waits for an arc to be still. It is at least Calm and
+	// Grace together, which bounds the changes after churn stops at two.
+	MaxWait time.Duration
 	// UrgentShare is the share of f voters that, once down, are replaced at once.
 	UrgentShare float64
 	// StandbyGrace is how long an absent member is waited for before its copy is made again.
@@ -41,11 +36,9 @@ type Damping struct {
 // DefaultDamping is the rules that peers run.
 func DefaultDamping() Damping {
 	return Damping{
-		Delay:        40 * time.Second,
 		Calm:         15 * time.Second,
-		GrowthDelay:  15 * time.Second,
 		Grace:        30 * time.Second,
-		Gather:       true,
+		MaxWait:      45 * time.Second,
 		UrgentShare:  2.0 / 3,
 		StandbyGrace: 3 * time.Minute,
 		Restraint:    time.Hour,
@@ -78,4 +71,12 @@ func (s *spell) note(holds bool, now, needed time.Duration) bool {
 	}
 	s.on = holds
 	return holds && now-s.since >= needed
+}
+
+// length is how long the condition has held, or 0 if it does not.
+func (s *spell) length(now time.Duration) time.Duration {
+	if !s.on {
+		return 0
+	}
+	return now - s.since
 }

@@ -1,12 +1,17 @@
-// Package placement decides who should hold what: the ideal cohort of an arc, the handoffs and
-// splits that lead to it, and how much of the ring this peer offers to store.
+// Package placement decides who holds what. It has three parts:
 //
-// Nothing here is needed for a right answer, which rests on the lineage alone. What it protects
-// is the cohort itself, with these invariants:
+//   - Decide (decide.go) is a pure function from a cohort and its voters' signed reports to the
+//     next cohort. The reports are in the block that ends the epoch, so every voter checks it.
+//   - The Planner drives that for each arc in which the peer votes. It questions other peers
+//     (watch.go), works out what it can vouch for (view.go), waits (wait.go) and reports
+//     (arc.go). It also answers other voters' questions (guest.go).
+//   - The offer (offer.go, reach.go) is how much of the ring the peer will store.
 //
-//   - A peer takes a vote only after it has signed that it holds a current copy.
+// No right answer rests on any of this, but the bound on lying voters does. The invariants are:
+//
+//   - A voter reports only what it has established itself. Hints choose whom it asks, and no more.
 //   - Absence never shrinks a cohort. Only a voter's signed retirement or a revocation does.
-//   - A voter approves only a change that it has checked against signed evidence, so a
-//     coordinator can delay a change but cannot choose who comes in or goes out.
+//   - A peer takes a vote only after it has signed that it holds a current copy.
+//   - A peer starts a copy only when more than f voters have invited it.
 //   - An arc whose cohort is ideal sends nothing.
 package placement

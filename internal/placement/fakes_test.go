@@ -37,8 +37,8 @@ type testPeer struct {
 	blindTo []wire.Key
 	// stalled peers never finish a copy, and idle ones plan nothing when they coordinate.
 	stalled, idle bool
-	// mute peers' proposals are lost.
-	mute bool
+	// keeps is whether it has a released copy.
+	keeps bool
 	// barred lists the peers that this one holds evidence against.
 	barred []wire.Key
 	budget uint64
@@ -54,10 +54,15 @@ func (p *testPeer) sign(c wire.Contact) *wire.Contact {
 	return &c
 }
 
-func (p *testPeer) Addr(id wire.Key) host.Addr { return p.ring.byID[id].machine.Addr() }
-func (p *testPeer) RTT(wire.Key) time.Duration { return 80 * time.Millisecond }
-func (p *testPeer) Loss() float64              { return p.ring.loss }
-func (p *testPeer) Learn([]wire.Hint)          {}
+func (p *testPeer) Addr(id wire.Key) host.Addr {
+	if id == p.ID {
+		return host.Addr{ID: id, Dial: p.contact.Addr}
+	}
+	return p.ring.byID[id].machine.Addr()
+}
+
+func (p *testPeer) Loss() float64     { return p.ring.loss }
+func (p *testPeer) Learn([]wire.Hint) {}
 
 func (p *testPeer) Down(id wire.Key) bool {
 	return slices.Contains(p.blindTo, id) || p.ring.byID[id].seemsDown()
@@ -67,15 +72,11 @@ func (p *testPeer) seemsDown() bool {
 	return !p.machine.Up() && p.ring.Elapsed()-p.switched >= detection
 }
 
-func (p *testPeer) DownFor(id wire.Key) time.Duration {
-	if !p.Down(id) {
+func (p *testPeer) UpFor(id wire.Key) time.Duration {
+	if p.Down(id) {
 		return 0
 	}
-	return max(p.ring.Elapsed()-p.ring.byID[id].switched-detection, 0)
-}
-
-func (p *testPeer) UpFor(id wire.Key) time.Duration {
-	return p.ring.Elapsed() - p.ring.byID[id].switched
+	return max(p.ring.Elapsed()-p.ring.byID[id].switched, 1)
 }
 
 func (p *testPeer) Probe(id wire.Key, done func(bool)) {
@@ -137,8 +138,18 @@ func (h testHoldings) Seats() (seats []Seat) {
 	return seats
 }
 
-func (h testHoldings) Learn(proof *wire.Lineage) error {
-	arc := proof.Cohort.Arc.Arc
+func (h testHoldings) Cohort(id wire.Hash) *lineage.Proved {
+	if i := slices.IndexFunc(h.ring.arcs, func(a *testArc) bool { return a.ID == id }); i >= 0 {
+		return h.ring.arcs[i].Proved
+	}
+	return nil
+}
+
+func (testHoldings) Enquire(wire.Hash, host.Addr) {}
+func (h testHoldings) Keeps(ring.Arc) bool        { return h.keeps }
+
+func (h testHoldings) Learn(cohort *lineage.Proved) error {
+	arc := cohort.Arc.Arc
 	if _, learns := h.copies[arc]; !learns {
 		h.copies[arc] = h.ring.Elapsed() + time.Second + time.Duration(h.ring.arcAt(arc.Start).bytes/copyRate)*time.Second
 		h.ring.copies++
@@ -159,13 +170,13 @@ func (h testHoldings) StoredBytes() (bytes uint64) {
 }
 
 func (h testHoldings) Unlearn(arc ring.Arc) { delete(h.copies, arc) }
-func (h testHoldings) Shed()                {}
+func (h testHoldings) Shed(uint64)          {}
 
-// testArc stands in for agreement: a proposal takes effect if a super-majority approves it.
+// testArc stands in for agreement: a proposal takes effect if it follows from its reports.
 type testArc struct {
 	*lineage.Proved
-	term, bytes uint64
-	complaints  map[wire.Key]bool
+	term, bytes, lowerBytes uint64
+	complaints              []wire.Key
 	// changes is when the set of voters changed.
 	changes []time.Duration
 }
@@ -186,11 +197,16 @@ func (s testSeat) Base() wire.Base {
 	return wire.Base{Cohort: s.arc.ID, Height: 1000, Time: 1_000_000, Tally: wire.Tally{Bytes: s.arc.bytes}}
 }
 
-func (s testSeat) Propose(next []wire.Cohort) {
+func (s testSeat) Halves() ([2]uint64, bool) {
+	return [2]uint64{s.arc.lowerBytes, s.arc.bytes - s.arc.lowerBytes}, true
+}
+
+func (testSeat) TakeCensus()    {}
+func (testSeat) ExpectEnd(bool) {}
+
+func (s testSeat) Propose(next []wire.Cohort, reports []wire.SeatReport) {
 	r := s.peer.ring
-	if !s.peer.mute {
-		r.After(200*time.Millisecond, func() { r.decide(s.arc, next) })
-	}
+	r.After(200*time.Millisecond, func() { r.decide(s.arc, &wire.Block{Time: wire.TimeOf(r.Now()), Next: next, Reports: reports}) })
 }
 
 func (s testSeat) PassTo(voter wire.Key) {
@@ -207,11 +223,13 @@ func (s testSeat) Expose(id, to wire.Key) {
 	}
 }
 
-func (testSeat) Load() (none [2]uint64) { return none }
-func (testSeat) Shuns(wire.Key) bool    { return false }
+func (testSeat) Shuns(wire.Key) bool { return false }
 
 func (s testSeat) Complain() {
-	if put(&s.arc.complaints, s.peer.ID, true); len(s.arc.complaints) > s.arc.Faults() {
+	if !slices.Contains(s.arc.complaints, s.peer.ID) {
+		s.arc.complaints = append(s.arc.complaints, s.peer.ID)
+	}
+	if len(s.arc.complaints) > s.arc.Faults() {
 		s.peer.ring.nextTerm(s.arc)
 	}
 }

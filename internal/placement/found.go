@@ -44,7 +44,7 @@ func Found(settings wire.Settings, founders []wire.Founder, depth uint8, now wir
 	case depth > maxFoundingDepth:
 		return nil, fmt.Errorf("a ring starts with at most %d arcs", 1<<maxFoundingDepth)
 	}
-	wantPublic := min(public, faults(int(settings.Voters))+1)
+	wantPublic := min(public, keptSeats(int(settings.Voters)))
 	offered := func(i int, arc ring.Arc) bool {
 		return founders[i].Reach == 0 || Covers(members[i].Position, founders[i].Reach, arc)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func TestFoundAgreesWithIdeal(t *testing.T) {
 			founders := someFounders(count, nth)
 			var members []wire.Member
 			for _, f := range founders {
-				members = append(members, memberOf(&wire.Contact{Card: f.Card, Addr: f.Addr}))
+				members = append(members, wire.Member{ID: f.Card.Key, Position: identity.Position(&f.Card), Public: f.Addr != ""})
 			}
 			cohorts, err := Found(standard, founders, Depth(count, standard), 0)
 			require.NoError(t, err)
@@ -38,7 +39,7 @@ func TestFoundAgreesWithIdeal(t *testing.T) {
 				voters, standbys := Ideal(standard, c.Arc.Arc, members)
 				require.True(t, slices.Equal(voters, c.Voters) && slices.Equal(standbys, c.Standbys))
 				require.Len(t, voters, min(count, 19))
-				require.GreaterOrEqual(t, countPublic(voters), min(faults(len(voters))+1, countPublic(members)))
+				require.GreaterOrEqual(t, countPublic(voters), min(keptSeats(len(voters)), countPublic(members)))
 				if count >= 32 && i > 0 {
 					require.NotEqual(t, nearestFirst(c.Arc.Arc, cohorts[i-1].Voters), c.Voters)
 				}

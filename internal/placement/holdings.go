@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -11,8 +12,10 @@ type Seat interface {
 	Cohort() *lineage.Proved
 	// Base is the committed state on this peer's disk.
 	Base() wire.Base
-	// Load counts the transactions committed in each half of the arc.
-	Load() [2]uint64
+	// Halves is the sizes that a split would give, if the arc can split now. A large one cannot
+	// until its coordinator has called TakeCensus.
+	Halves() (sizes [2]uint64, ok bool)
+	TakeCensus()
 	Term() uint64
 	Coordinator() wire.Key
 	// Current is whether the seat has recovered, and is not behind as far as it knows.
@@ -21,11 +24,13 @@ type Seat interface {
 	Leading() bool
 	// Propose tries to end the epoch with one cohort, or with two halves that have the same
 	// members. Only Arc, Rules, Voters and Standbys are given. It may be dropped.
-	Propose(next []wire.Cohort)
+	Propose(next []wire.Cohort, reports []wire.SeatReport)
 	// PassTo hands the coordinator's role on.
 	PassTo(voter wire.Key)
 	// Complain asks for the next coordinator, and takes effect once f + 1 voters have.
 	Complain()
+	// ExpectEnd says whether a change is owed, during which a coordinator cannot choose its heir.
+	ExpectEnd(owed bool)
 	// CatchUp fetches new blocks.
 	CatchUp()
 	// Barred is whether there is evidence that keeps a peer out of this arc, and Expose sends it.
@@ -38,14 +43,19 @@ type Seat interface {
 // Holdings is the data that this peer keeps.
 type Holdings interface {
 	Seats() []Seat
+	// Cohort finds a proved cohort that is not known to have ended, or nil. Enquire asks a peer for its proof.
+	Cohort(id wire.Hash) *lineage.Proved
+	Enquire(id wire.Hash, of host.Addr)
+	// Keeps is whether the peer has a released copy of some of an arc.
+	Keeps(arc ring.Arc) bool
 	// Learn copies a cohort's arc and follows it through later epochs. It appears among the
 	// seats once it has been copied.
-	Learn(proof *wire.Lineage) error
+	Learn(cohort *lineage.Proved) error
 	Copying(arc ring.Arc) (done, total uint64, ok bool)
 	// Unlearn stops learning an arc. It does nothing to a member's seat.
 	Unlearn(arc ring.Arc)
 	// StoredBytes is the certified sizes of held arcs, and of released copies that are still kept.
 	StoredBytes() uint64
-	// Shed deletes released copies now.
-	Shed()
+	// Shed deletes released copies, the farthest first, until no more than a limit is stored.
+	Shed(limitBytes uint64)
 }

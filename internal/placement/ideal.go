@@ -3,7 +3,6 @@ package placement
 import (
 	"slices"
 
-	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -27,36 +26,9 @@ func Ideal(settings wire.Settings, arc ring.Arc, eligible []wire.Member) (voters
 	return voters, rest[:min(len(rest), int(settings.Standbys))]
 }
 
-// seatVoters fills up to the given number of seats from peers in order of preference, and returns
-// the others in the same order.
-func seatVoters(seats int, ranked []wire.Member) (voters, rest []wire.Member) {
-	seats = min(seats, len(ranked))
-	voters, rest = make([]wire.Member, 0, seats), make([]wire.Member, 0, len(ranked)-seats)
-	private := seats - min(faults(seats)+1, countPublic(ranked))
-	for _, peer := range ranked {
-		if len(voters) == seats || !peer.Public && private == 0 {
-			rest = append(rest, peer)
-			continue
-		}
-		voters = append(voters, peer)
-		if !peer.Public {
-			private--
-		}
-	}
-	return voters, rest
-}
-
-// faults is f for a cohort of the given size.
-func faults(voters int) int { return max(voters-lineage.QuorumOf(voters), 0) }
-
-func countPublic(members []wire.Member) (public int) {
-	for _, member := range members {
-		if member.Public {
-			public++
-		}
-	}
-	return public
-}
+// Floor is how many live holders an arc keeps by making new copies: 22 by default. The other
+// places for standbys are for holders that are displaced or come back.
+func Floor(settings wire.Settings) int { return int(settings.Voters) + min(int(settings.Standbys), 3) }
 
 func nearestFirst(arc ring.Arc, members []wire.Member) []wire.Member {
 	centre, sorted := arc.Centre(), slices.Clone(members)

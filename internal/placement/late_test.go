@@ -20,7 +20,11 @@ func amongPhones(t *testing.T, phones int) (r *testRing, public []*testPeer) {
 		p.machine.Move(fmt.Sprintf("phone%d:1", i)) // stands in for the links that an overlay keeps open
 		r.start(p)
 	}
-	r.Run(5 * time.Minute)
+	r.Run(2 * time.Minute)
+	for _, standby := range r.arcs[0].Standbys {
+		r.byID[standby.ID].Leave()
+	}
+	r.Run(time.Minute)
 	a := r.arcs[0]
 	require.Zero(t, r.unsettled(true)+countPublic(a.Standbys))
 	for _, voter := range a.Voters {
@@ -64,23 +68,6 @@ func TestAPublicSeatIsFilledPastManyNearerPhones(t *testing.T) {
 	r.requireSettles()
 }
 
-func TestAPublicSeatIsNotGivenPastManyNearerPublicPeers(t *testing.T) {
-	r, public := amongPhones(t, 80)
-	a, liar, dead := r.arcs[0], public[0], public[len(public)-1]
-	liar.idle = true
-	r.kill(dead)
-	colluder := r.nearest(a.Arc.Centre())[len(r.peers)-1]
-	colluder.copies[a.Arc.Arc] = 0
-	plan := &wire.Plan{Cohort: a.ID, Absent: []wire.Key{dead.ID}, Readies: []wire.Ready{colluder.ready(a)}}
-	next := choose(standard, a.Cohort, plan)
-	require.True(t, has(next[0].Voters, colluder.ID))
-	for _, voter := range a.Voters {
-		liar.send(voter.ID, plan)
-	}
-	r.Run(5 * time.Second)
-	require.Zero(t, r.approvals(a, next))
-}
-
 func TestCoordinatorsThatKnowNothingOfAJoinStillSeatItInTime(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	a := r.arcs[0]
@@ -96,16 +83,9 @@ func TestCoordinatorsThatKnowNothingOfAJoinStillSeatItInTime(t *testing.T) {
 	r.requireSettles()
 }
 
-func TestAChangeThatVotersApprovedDoesNotWaitAgainForANewCoordinator(t *testing.T) {
-	r := newRing(t, 1, 40, 0)
-	a := r.arcs[0]
-	r.voter(a, 0).mute = true
-	r.voter(a, 5).Offer(0, false)
-	require.True(t, r.RunUntil(time.Minute, func() bool { return len(r.voter(a, 1).tenures[0].approved) > 0 }))
-	r.Run(time.Second)
-	r.nextTerm(a)
-	r.Run(6 * time.Second)
-	require.Zero(t, r.unsettled(false))
+func (p *testPeer) withdraw() {
+	p.offer.control.Reach = 0
+	p.offer.publish()
 }
 
 // cutOff loses all of a peer's messages, though the overlay still finds it.
@@ -119,36 +99,19 @@ func TestACandidateThatWasPassedOverInACutIsSeatedAfterIt(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	p := r.start(r.joinNear(r.arcs[0], true))
 	heal := r.cutOff(p)
-	require.True(t, r.RunUntil(5*time.Minute, func() bool {
-		c := r.voter(r.arcs[0], 0).tenures[0].findProspect(p.ID)
-		return c != nil && c.excuses == 2
-	}))
+	r.Run(2 * time.Minute)
 	heal()
 	r.requireSettles()
-}
-
-func TestACandidatesTimeDoesNotRunWhileNobodyAsksIt(t *testing.T) {
-	r := newRing(t, 1, 40, 0)
-	a := r.arcs[0]
-	coordinator, p := r.voter(a, 0), r.start(r.joinNear(a, true))
-	heal := r.cutOff(p)
-	r.Run(12 * time.Second)
-	coordinator.idle = true
-	r.Run(25 * time.Second)
-	heal()
-	coordinator.idle = false
-	r.Run(5 * time.Second)
-	require.Zero(t, coordinator.tenures[0].findProspect(p.ID).excuses)
 }
 
 // The third voter goes just after the first change falls due, which then waits for the second.
 func TestChangesOfVotersAreSpacedOut(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	a := r.arcs[0]
-	for i, at := range []time.Duration{0, r.damping.Delay - time.Second, r.damping.Delay + time.Second} {
+	for i, at := range []time.Duration{0, 40*time.Second - time.Second, 40*time.Second + time.Second} {
 		r.After(at, func() { r.kill(r.voter(a, 5+i)) })
 	}
-	r.Run(r.damping.Delay + time.Second)
+	r.Run(40*time.Second + time.Second)
 	r.requireSettles()
 	changes := r.arcs[0].changes
 	require.Len(t, changes, 2)
@@ -169,7 +132,7 @@ func TestOffersInQuickSuccessionMakeOnePromptChange(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	for seat := range 3 {
 		r.Run(12 * time.Second)
-		r.voter(r.arcs[0], 5+seat).Offer(0, false)
+		r.voter(r.arcs[0], 5+seat).withdraw()
 	}
 	r.Run(r.damping.Calm + leadingTick + 2*time.Second)
 	require.Zero(t, r.unsettled(false))
@@ -187,7 +150,7 @@ func TestAPeerFoundWellAfterACutHasHealedIsSeatedInTime(t *testing.T) {
 
 func TestAStandbyThatWithdrawsItsOfferIsSoonRelieved(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
-	r.byID[r.arcs[0].Standbys[2].ID].Offer(0, false)
+	r.byID[r.arcs[0].Standbys[2].ID].withdraw()
 	r.Run(r.damping.Calm + leadingTick + 2*time.Second)
 	require.Zero(t, r.unsettled(true))
 }
@@ -222,25 +185,22 @@ func TestAFurtherLossIsStillUrgentAfterAChange(t *testing.T) {
 		r.Run(detection + 3*time.Second)
 	}
 	lose(2, 5, 8, 11)
-	r.Run(firstLook - detection)
+	r.Run(noticeTime - detection)
 	lose(3, 6, 9, 12)
 	require.Len(t, r.arcs[0].changes, 2)
 }
 
-func TestPollsThatFailedInACutDoNotDelayTheChangeAfterIt(t *testing.T) {
+func TestALongOutageDoesNotDelayTheChangeAfterIt(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	a := r.arcs[0]
-	coordinator := r.voter(a, 0)
 	for seat := range 8 {
 		r.kill(r.voter(a, 5+seat))
 	}
-	require.True(t, r.RunUntil(10*time.Minute, func() bool { return coordinator.tenures[0].nextPoll-r.Elapsed() > 55*time.Second }))
-	r.Run(5 * time.Second)
+	r.Run(10 * time.Minute)
 	for seat := range 7 {
 		r.start(r.voter(a, 5+seat))
 	}
-	r.Run(r.damping.Calm)
-	require.Zero(t, r.unsettled(false))
+	r.requireSettles()
 }
 
 // Each peer without room is asked again 30 s after it declines, which is while the change waits.
@@ -253,7 +213,7 @@ func TestPeersThatKeepDecliningDoNotDelayAChange(t *testing.T) {
 		r.Run(10 * time.Second)
 	}
 	withdrawn := r.voter(r.arcs[0], 5)
-	withdrawn.Offer(0, false)
+	withdrawn.withdraw()
 	r.Run(r.damping.Calm + leadingTick + 2*time.Second)
 	require.False(t, r.arcs[0].Has(withdrawn.ID))
 }

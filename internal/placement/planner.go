@@ -1,37 +1,35 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// How often a peer looks at its arcs: while it has a change in hand, while it coordinates a
-// settled arc, and otherwise.
+// How soon a peer looks at an arc: after news, while it has a change in hand, while it coordinates
+// a settled arc, and otherwise.
 const (
+	promptTick  = 50 * time.Millisecond
 	busyTick    = time.Second
 	leadingTick = 4 * time.Second
 	idleTick    = 20 * time.Second
 )
-
-// healing is how long restraint outlasts a wide loss, since the last peers are found a little later.
-const healing = time.Minute
 
 // Overlay is what placement needs of *overlay.Overlay.
 type Overlay interface {
 	Addr(id wire.Key) host.Addr
 	Learn(hints []wire.Hint)
 	Down(id wire.Key) bool
-	DownFor(id wire.Key) time.Duration
 	UpFor(id wire.Key) time.Duration
 	Probe(id wire.Key, done func(alive bool))
-	RTT(id wire.Key) time.Duration
 	Around(p ring.Position) []overlay.Peer
 	Explore(p ring.Position, peers int) (known bool)
 	Peer(id wire.Key) (overlay.Peer, bool)
@@ -58,9 +56,8 @@ type Config struct {
 	Damping *Damping
 }
 
-// Planner is one peer's part in placement: it plans changes for the arcs that it coordinates,
-// judges them where it votes, answers invitations, and sets its own reach.
-type Planner struct {
+// env is what all of placement's parts share.
+type env struct {
 	host     host.Host
 	disk     kv.Disk
 	trust    *identity.Trust
@@ -70,105 +67,203 @@ type Planner struct {
 	damping  *Damping
 	self     wire.Key
 	position ring.Position
+	started  time.Duration
 	alarm    *host.Alarm
+	// receive takes the messages that this peer sends to itself.
+	receive func(host.Sender, wire.Message) bool
 
-	tenures []*tenure
-	visits  []*visit
-	offer   offer
-	// wideLoss times how long much of the ring has been out of reach.
-	wideLoss        spell
-	restrained      bool
-	restrainedUntil time.Duration
+	offer     *offer
+	restraint restraint
+}
+
+// Planner is one peer's part in placement.
+type Planner struct {
+	*env
+	arcs  []*arcState
+	guest guest
 }
 
 // New starts a planner. It does not call Holdings until a later event.
 func New(c Config) *Planner {
-	p := &Planner{
+	e := &env{
 		host: c.Host, disk: c.Disk, trust: c.Trust, signer: c.Signer, overlay: c.Overlay, holdings: c.Holdings,
-		damping: c.Damping, self: c.Card.Key, position: identity.Position(&c.Card),
+		damping: cmp.Or(c.Damping, &defaultDamping), self: c.Card.Key, position: identity.Position(&c.Card),
+		started: c.Host.Elapsed(), restraint: restraint{host: c.Host},
 	}
-	if p.damping == nil {
-		p.damping = &defaultDamping
-	}
-	p.alarm = host.NewAlarm(p.host, p.tick)
-	p.offer.metered = c.Metered
-	p.startOffer(c.Capacity)
-	p.alarm.Within(0)
+	p := &Planner{env: e, guest: guest{env: e}}
+	e.alarm, e.receive = host.NewAlarm(e.host, p.tick), p.Receive
+	e.offer = newOffer(e, c.Capacity, c.Metered)
+	e.alarm.Within(0)
 	return p
 }
 
 // Changed says that a seat came, went or changed its epoch or coordinator, or that a watched peer
 // went down or came back.
-func (p *Planner) Changed() { p.alarm.Within(50 * time.Millisecond) }
+func (p *Planner) Changed() {
+	p.alarm.Within(promptTick)
+	for _, a := range p.arcs {
+		a.lookSoon()
+	}
+}
 
 // Wrote says that a held arc has grown, so that a full disk is noticed soon. It is cheap.
 func (p *Planner) Wrote() { p.alarm.Within(2 * busyTick) }
 
-// Receive handles a message, and reports whether it was one of placement's.
+// Receive handles a message, and reports whether it was one of placement's. Only peers may send them.
 func (p *Planner) Receive(from host.Sender, m wire.Message) bool {
-	var handle func()
+	inArc := func(cohort wire.Hash, handle func(*arcState)) {
+		if a := p.arcOf(cohort); a != nil {
+			handle(a)
+		}
+	}
 	switch m := m.(type) {
 	case *wire.Invite:
-		handle = func() { p.onInvite(from, m) }
-	case *wire.Unready:
-		handle = func() { p.onUnready(from.ID, m) }
-	case *wire.Ready:
-		handle = func() { p.onReady(from.ID, m) }
-	case *wire.Knock:
-		handle = func() { p.onKnock(from.ID, m) }
-	case *wire.Absences:
-		handle = func() { p.onAbsences(from.ID, m) }
-	case *wire.Plan:
-		handle = func() { p.onPlan(from.ID, m) }
-	case *wire.PlanVerdict:
-		handle = func() { p.onVerdict(from.ID, m) }
+		if m.Peer == p.self {
+			p.guest.onInvite(from, m)
+			inArc(m.Cohort, func(a *arcState) { a.keepUp(m) })
+		} else {
+			p.relay(from.ID, m.Voter, m.Peer, m)
+		}
+	case *wire.Readiness:
+		if m.Voter == p.self {
+			inArc(m.Cohort, func(a *arcState) { a.onReadiness(m) })
+		} else {
+			p.relay(from.ID, m.Peer, m.Voter, m)
+		}
+	case *wire.Doubts:
+		inArc(m.Cohort, func(a *arcState) { a.onDoubts(from.ID, m) })
+	case *wire.SeatReport:
+		inArc(m.Cohort, func(a *arcState) { a.onReport(from.ID, m) })
+	case *wire.Owed:
+		inArc(m.Cohort, func(a *arcState) { a.onOwed(from.ID, m) })
 	case *wire.Shortage:
-		handle = func() { p.onShortage(from.ID, m) }
+		inArc(m.Cohort, func(a *arcState) { a.onShortage(from.ID, m) })
 	default:
 		return false
-	}
-	if from.IsPeer() {
-		handle()
 	}
 	return true
 }
 
 func (p *Planner) tick() {
 	seats := p.holdings.Seats()
-	lost := p.overlay.Loss() >= p.damping.WideLoss
-	if !p.wideLoss.note(lost, p.host.Elapsed(), p.damping.Restraint) && lost {
-		p.restrainedUntil = p.host.Elapsed() + healing
-	}
-	p.restrained = p.host.Elapsed() < p.restrainedUntil
+	p.restraint.note(p.damping, p.overlay.Loss())
 	p.followSeats(seats)
-	p.endVisits(seats)
-	next := p.reviewOffer(seats)
-	for _, t := range slices.Clone(p.tenures) {
-		p.reportRoom(t)
-		next = min(next, p.tend(t))
+	p.guest.endVisits(seats)
+	next, now := p.offer.review(seats), p.host.Elapsed()
+	for _, a := range slices.Clone(p.arcs) {
+		if a.votes {
+			a.reportRoom()
+		}
+		if now >= a.nextLook {
+			a.nextLook = now + a.look()
+		}
+		next = min(next, a.nextLook-now)
 	}
 	p.alarm.Within(next)
 }
 
-func (p *Planner) settings() wire.Settings { return p.trust.Charter().Settings }
-
-func (p *Planner) send(to wire.Key, m wire.Message) {
-	if to == p.self {
-		self := host.Sender{Addr: host.Addr{ID: to}, Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer}}}
-		p.host.After(0, func() { p.Receive(self, m) })
-		return
+// followSeats keeps one arcState for each arc that this peer holds.
+func (p *Planner) followSeats(seats []Seat) {
+	var kept []*arcState
+	for _, seat := range seats {
+		cohort := seat.Cohort()
+		a := p.findArc(func(a *arcState) bool { return a.cohort.Arc.Covers(cohort.Arc.Arc) })
+		if a == nil || a.cohort.ID != cohort.ID {
+			a = succeed(p.env, a, cohort)
+			a.seat = seat
+			a.showBarred()
+			a.lookSoon()
+		}
+		a.seat = seat
+		if a.followCoordinator() {
+			a.lookSoon()
+		}
+		kept = append(kept, a)
 	}
-	p.host.Send(p.overlay.Addr(to), m)
+	p.arcs = kept
 }
 
-func (p *Planner) tellVoters(t *tenure, m wire.Message) {
-	for _, voter := range t.cohort.Voters {
-		p.send(voter.ID, m)
+func (p *Planner) findArc(match func(*arcState) bool) *arcState {
+	if i := slices.IndexFunc(p.arcs, match); i >= 0 {
+		return p.arcs[i]
 	}
+	return nil
+}
+
+// arcOf finds the cohort that a message names, if this peer holds its arc now.
+func (p *Planner) arcOf(cohort wire.Hash) *arcState {
+	p.followSeats(p.holdings.Seats())
+	return p.findArc(func(a *arcState) bool { return a.cohort.ID == cohort })
+}
+
+// Invited reports whether this voter wants a peer to copy a cohort's arc.
+func (p *Planner) Invited(cohort wire.Hash, peer wire.Key) bool {
+	a := p.arcOf(cohort)
+	return a != nil && slices.ContainsFunc(a.watches, func(w *watch) bool { return w.ID == peer && w.invited.on })
+}
+
+// Copiers lists the invited peers that have lately told this one that they are copying a cohort's arc.
+func (p *Planner) Copiers(cohort wire.Hash) (ids []wire.Key) {
+	if a := p.arcOf(cohort); a != nil {
+		for _, w := range a.watches {
+			if w.invited.on && w.stance == wire.StanceBehind && !a.silent(w) {
+				ids = append(ids, w.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// Lingers decides whether this peer follows an arc for a while after losing its place, so that one
+// which has just come back, or which a cut will recall, needs no copy.
+func (p *Planner) Lingers(seat Seat, next *lineage.Cohort) bool {
+	if !p.offer.covers(next.Arc.Arc) || seat.Barred(p.self) || p.trust.Revoked(p.self) || p.offer.storedBytes > p.offer.roomBytes(acceptShare) {
+		return false
+	}
+	p.guest.visit(next.Arc.Arc).lingering = true
+	return true
+}
+
+// Reach is the share of the ring that this peer offers to store.
+func (p *Planner) Reach() float64 { return p.offer.reach() }
+
+// SetCapacity changes the budget. Reach follows once the change has lasted.
+func (p *Planner) SetCapacity(bytes uint64) {
+	p.offer.capacity = bytes
+	p.Changed()
+}
+
+// Leave retires this peer for good. It keeps each duty until the arc's cohort has relieved it.
+func (p *Planner) Leave() {
+	p.offer.Leaving = true
+	p.offer.publish()
+	p.Changed()
+}
+
+// Leaving reports whether Leave has been called, in this run or an earlier one.
+func (p *Planner) Leaving() bool { return p.offer.Leaving }
+
+// Warnings says, for status, what lasting trouble this peer has with its room and its duties.
+func (p *Planner) Warnings() []string { return p.offer.warnings() }
+
+func (e *env) settings() wire.Settings { return e.trust.Charter().Settings }
+
+// recent reports whether a voter's signed word is too new to be a replay.
+func (e *env) recent(at wire.Time) bool {
+	now := wire.TimeOf(e.host.Now())
+	return at >= now.Add(-wordLasts) && at <= now.Add(wordLasts)
 }
 
 // contactOf is a peer's newest known contact, or nil.
-func (p *Planner) contactOf(id wire.Key) *wire.Contact {
-	peer, _ := p.overlay.Peer(id)
+func (e *env) contactOf(id wire.Key) *wire.Contact {
+	peer, _ := e.overlay.Peer(id)
 	return peer.Contact
+}
+
+func (e *env) send(to wire.Key, m wire.Message) {
+	if to == e.self {
+		e.host.After(0, func() { e.receive(host.Sender{Addr: host.Addr{ID: to}}, m) })
+		return
+	}
+	e.host.Send(e.overlay.Addr(to), m)
 }

@@ -169,7 +169,7 @@ func TestFullNeedsMoreThanFVoters(t *testing.T) {
 		r.voter(a, 1+seat).SetCapacity(1000)
 		r.Run(3 * time.Minute)
 	}
-	claims := leader.findTenure(a.ID).shortage.claims
+	claims := leader.arcOf(a.ID).shortage.claims
 	leader.send(other.ID, &wire.Shortage{Cohort: a.ID, Claims: slices.Repeat([]wire.NoRoom{claims[0].NoRoom}, 7)})
 	r.Run(time.Second)
 	require.False(t, other.AllowsFull(testSeat{other, a}))
@@ -255,8 +255,8 @@ func TestAnInvitationToAnOutsizeArcWithdrawsNoOffer(t *testing.T) {
 	}
 	opposite := r.arcs[2]
 	require.False(t, opposite.Has(p.ID))
-	r.peers[1].send(p.ID, &wire.Invite{Cohort: opposite.ID, Arc: opposite.Arc, Bytes: 1000 << 20, Copy: true})
-	r.Run(time.Second)
+	opposite.bytes = 1000 << 20
+	r.invite(p, opposite)
 	require.Zero(t, p.offers)
 }
 

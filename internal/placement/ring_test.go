@@ -88,7 +88,7 @@ func (r *testRing) add(public bool) *testPeer {
 	if public {
 		c.Addr = fmt.Sprintf("peer%d:1", len(r.peers))
 	}
-	p.contact, p.Member = p.sign(c), memberOf(&c)
+	p.contact, p.Member = p.sign(c), wire.Member{ID: c.Card.Key, Position: identity.Position(&c.Card), Public: public}
 	p.machine = r.Add(sim.HostConfig{Grant: &wire.Grant{Card: c.Card}, Addr: c.Addr})
 	r.peers, r.byID[p.ID], r.sorted = append(r.peers, p), p, map[ring.Position][]*testPeer{}
 	return p
@@ -171,21 +171,12 @@ func (r *testRing) failOver() {
 	r.After(time.Second/2, r.failOver)
 }
 
-func (r *testRing) approvals(a *testArc, next []wire.Cohort) (count int) {
-	for _, m := range a.Voters {
-		if p := r.byID[m.ID]; p.machine.Up() && p.Approve(testSeat{p, a}, next) {
-			count++
-		}
-	}
-	return count
-}
-
-func (r *testRing) decide(a *testArc, next []wire.Cohort) {
-	i := slices.Index(r.arcs, a)
+func (r *testRing) decide(a *testArc, block *wire.Block) {
+	next, i := block.Next, slices.Index(r.arcs, a)
 	if i < 0 || !r.serves(a) {
 		return
 	}
-	if r.approvals(a, next) < a.Quorum() {
+	if CheckEnding(r.trust, a.Cohort, block) != nil {
 		r.refused++
 		r.nextTerm(a)
 		return
@@ -208,17 +199,18 @@ func (r *testRing) decide(a *testArc, next []wire.Cohort) {
 	}
 }
 
-// unsettled counts the arcs whose voters, and if asked standbys, are not the ideal ones.
+// unsettled counts the arcs whose voters are not the ideal ones, or if asked, that are below the floor.
 func (r *testRing) unsettled(standbysToo bool) (count int) {
 	for _, a := range r.arcs {
 		var fit []wire.Member
 		for _, p := range r.peers {
-			if p.machine.Up() && !p.stalled && eligible(p.contact, a.Cohort) && !r.trust.Revoked(p.ID) {
+			if p.machine.Up() && !p.stalled && !p.contact.Leaving && Covers(p.Position, p.contact.Reach, a.Arc.Arc) && !r.trust.Revoked(p.ID) {
 				fit = append(fit, p.Member)
 			}
 		}
-		voters, standbys := Ideal(standard, a.Arc.Arc, fit)
-		if !slices.Equal(voters, a.Voters) || standbysToo && !slices.Equal(standbys, a.Standbys) {
+		voters, _ := Ideal(standard, a.Arc.Arc, fit)
+		holders := slices.DeleteFunc(a.Members(), func(m wire.Member) bool { return !has(fit, m.ID) })
+		if !slices.Equal(voters, a.Voters) || standbysToo && len(holders) < min(len(fit), Floor(standard)) {
 			count++
 		}
 	}

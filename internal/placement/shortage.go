@@ -34,77 +34,61 @@ type shortage struct {
 // Full reports whether more than f voters have no room, so that a coordinator should refuse writes
 // that grow the arc. It sends voters the evidence before it first says so.
 func (p *Planner) Full(seat Seat) bool {
-	t, now := p.findTenure(seat.Cohort().ID), p.host.Elapsed()
-	if t == nil {
+	a, now := p.arcOf(seat.Cohort().ID), p.host.Elapsed()
+	if a == nil {
 		return false
 	}
-	s := &t.shortage
+	s := &a.shortage
 	s.claims = slices.DeleteFunc(s.claims, func(c heardClaim) bool { return now-c.at > claimLasts })
-	if len(s.claims) <= t.cohort.Faults() {
+	if len(s.claims) <= a.cohort.Faults() {
 		return false
 	}
 	if now >= s.shownUntil || s.shownIn != seat.Term() {
 		s.shownUntil, s.shownIn, s.allowsUntil = now+claimEvery, seat.Term(), now+allowanceLasts
-		evidence := &wire.Shortage{Cohort: t.cohort.ID}
+		evidence := &wire.Shortage{Cohort: a.cohort.ID}
 		for _, claim := range s.claims {
 			evidence.Claims = append(evidence.Claims, claim.NoRoom)
 		}
-		p.tellVoters(t, evidence)
+		a.tellVoters(evidence)
 	}
 	return true
 }
 
 // AllowsFull reports whether this voter has lately seen evidence that the arc is full.
 func (p *Planner) AllowsFull(seat Seat) bool {
-	t := p.findTenure(seat.Cohort().ID)
-	return t != nil && p.host.Elapsed() < t.shortage.allowsUntil
-}
-
-// relievesShortage reports whether a change cannot wait without the arc's saying that it is full:
-// it unseats a voter that has run out of room, or most of f voters that have withdrawn their offers.
-func (p *Planner) relievesShortage(t *tenure, plan *wire.Plan, next wire.Cohort) bool {
-	withdrawn := 0
-	for _, voter := range t.cohort.Voters {
-		if contact := contactIn(plan, voter.ID); contact == nil || eligible(contact, t.cohort.Cohort) || has(next.Voters, voter.ID) {
-			continue
-		}
-		if slices.ContainsFunc(t.shortage.claims, func(c heardClaim) bool { return c.Voter == voter.ID }) {
-			return true
-		}
-		withdrawn++
-	}
-	return withdrawn > t.cohort.Faults()/2
+	a := p.arcOf(seat.Cohort().ID)
+	return a != nil && p.host.Elapsed() < a.shortage.allowsUntil
 }
 
 // reportRoom keeps the coordinator told of whether this voter has room.
-func (p *Planner) reportRoom(t *tenure) {
-	s, now := &t.shortage, p.host.Elapsed()
+func (a *arcState) reportRoom() {
+	s, now := &a.shortage, a.host.Elapsed()
 	switch {
-	case p.offer.full && (s.claimedTo != t.coordinator || now-s.claimedAt >= claimEvery):
-		s.claimedTo, s.claimedAt = t.coordinator, now
-		claim := wire.NoRoom{Cohort: t.cohort.ID, Voter: p.self, Time: wire.TimeOf(p.host.Now())}
-		claim.Signature = p.signer.Sign(noRoomClaim(p.trust, claim).Digest)
-		p.send(t.coordinator, &wire.Shortage{Cohort: t.cohort.ID, Claims: []wire.NoRoom{claim}})
-	case !p.offer.full && s.claimedTo != wire.Key{}:
-		p.send(s.claimedTo, &wire.Shortage{Cohort: t.cohort.ID})
+	case a.offer.full && (s.claimedTo != a.coordinator || now-s.claimedAt >= claimEvery):
+		s.claimedTo, s.claimedAt = a.coordinator, now
+		claim := wire.NoRoom{Cohort: a.cohort.ID, Voter: a.self, Time: wire.TimeOf(a.host.Now())}
+		claim.Signature = a.signer.Sign(noRoomClaim(a.trust, claim).Digest)
+		a.send(a.coordinator, &wire.Shortage{Cohort: a.cohort.ID, Claims: []wire.NoRoom{claim}})
+	case !a.offer.full && s.claimedTo != wire.Key{}:
+		a.send(s.claimedTo, &wire.Shortage{Cohort: a.cohort.ID})
 		s.claimedTo = wire.Key{}
 	}
 }
 
-func (p *Planner) onShortage(from wire.Key, m *wire.Shortage) {
-	t, now := p.tenureOf(m.Cohort), p.host.Elapsed()
-	if t == nil || t.cohort.Seat(from) < 0 || len(m.Claims) > len(t.cohort.Voters) {
+func (a *arcState) onShortage(from wire.Key, m *wire.Shortage) {
+	now := a.host.Elapsed()
+	if a.cohort.Seat(from) < 0 || len(m.Claims) > len(a.cohort.Voters) {
 		return
 	}
-	s := &t.shortage
+	s := &a.shortage
 	var sound []heardClaim
 	for _, claim := range m.Claims {
 		repeated := slices.ContainsFunc(sound, func(c heardClaim) bool { return c.Voter == claim.Voter })
-		if !repeated && p.soundWord(t, claim.Cohort, claim.Time, noRoomClaim(p.trust, claim)) {
+		if !repeated && claim.Cohort == a.cohort.ID && a.cohort.Seat(claim.Voter) >= 0 && a.recent(claim.Time) && a.trust.Holds(noRoomClaim(a.trust, claim)) {
 			sound = append(sound, heardClaim{claim, now})
 		}
 	}
-	if len(sound) > t.cohort.Faults() {
+	if len(sound) > a.cohort.Faults() {
 		s.allowsUntil = now + allowanceLasts
 	}
 	if len(m.Claims) <= 1 {

@@ -78,7 +78,6 @@ func (r *Replica) apply(b *blocklog.Block, cert *wire.Cert) {
 	if b.Heirs != nil {
 		return
 	}
-	r.countLoad(b.Entries)
 	r.Owner.Committed(r, b.Results)
 	if r.log.SegmentFull(r.Host.Elapsed()) {
 		r.Prune()

@@ -12,13 +12,31 @@ import (
 
 // Propose asks the coordinator's next block to end the epoch. Only the arcs, rules and members
 // of next are read.
-func (r *Replica) Propose(next []wire.Cohort) {
+func (r *Replica) Propose(next []wire.Cohort, reports []wire.SeatReport) {
 	if r.Leading() {
-		r.lead.ending = next
-		if len(next) > 1 && r.log.Root().Tally.Bytes > txn.CensusBytes {
-			r.lead.queue.TakeCensus()
-		}
+		r.lead.ending = &wire.Block{Next: next, Reports: reports}
 		r.lead.Wake(0)
+	}
+}
+
+// Halves is the sizes that a split would give, if the arc can split now.
+func (r *Replica) Halves() (sizes [2]uint64, ok bool) {
+	root := r.log.Root()
+	return txn.Split(r.log.StateAfter(root), r.cohort.Arc.Arc, root.Tally)
+}
+
+// TakeCensus has a coordinator's next blocks count the halves of a large arc.
+func (r *Replica) TakeCensus() {
+	if r.Leading() && r.log.Root().Tally.Bytes > txn.CensusBytes {
+		r.lead.queue.TakeCensus()
+		r.lead.Wake(0)
+	}
+}
+
+// addEnding makes a block end the epoch as proposed, if it can. If not, placement proposes again.
+func (r *Replica) addEnding(proposed, b *wire.Block, parent *blocklog.Block) {
+	if next, err := r.successors(proposed.Next, b, parent); err == nil {
+		b.Next, b.Reports = next, proposed.Reports
 	}
 }
 
@@ -56,8 +74,8 @@ func (r *Replica) judgeEnding(b *wire.Block, parent *blocklog.Block) error {
 	if len(b.Entries) > 0 {
 		return errors.New("it ends the epoch and has entries")
 	}
-	if !r.Owner.Approve(r, b.Next) {
-		return errors.New("the evidence does not justify the next cohort")
+	if err := r.Owner.CheckEnding(r, b); err != nil {
+		return err
 	}
 	expected, err := r.successors(b.Next, b, parent)
 	if err != nil {

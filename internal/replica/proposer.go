@@ -29,7 +29,7 @@ type proposer struct {
 	reads    *reads.Gatherer
 	standbys *blocksync.Feed
 
-	ending []wire.Cohort
+	ending *wire.Block
 	// Empty blocks are proposed until driveTo is committed and the rounds pass floor.
 	driveTo uint64
 	floor   wire.Round
@@ -120,9 +120,9 @@ func (l *proposer) build(tip *blocklog.Block) *blocklog.Block {
 		record.Round = wire.Round{Term: r.terms.Term()}
 	}
 	b := r.log.Draft(record, tip)
-	if drafts := l.ending; drafts != nil && tip.Heirs == nil {
+	if l.ending != nil && tip.Heirs == nil {
+		r.addEnding(l.ending, record, tip)
 		l.ending = nil
-		record.Next, _ = r.successors(drafts, record, tip) // placement proposes again if it fails
 	}
 	// An epoch's first block stays empty: voters that have yet to hear of the epoch keep only small messages.
 	if tip.Heirs == nil && record.Next == nil && tip.Hash != r.cohort.ID && l.queue.Len() > 0 && !r.log.PiledUp(tip) {

@@ -29,8 +29,8 @@ import (
 
 // Owner is the peer that runs a replica.
 type Owner interface {
-	// Approve judges the members of a proposed handoff or split.
-	Approve(r *Replica, next []wire.Cohort) bool
+	// CheckEnding judges the members of a proposed handoff or split.
+	CheckEnding(r *Replica, b *wire.Block) error
 	// Full tells a coordinator that the arc has no room, and AllowsFull lets a voter agree.
 	Full(r *Replica) bool
 	AllowsFull(r *Replica) bool
@@ -82,9 +82,8 @@ type Replica struct {
 	challenger *evidence.Challenger
 	abridged   parcel.Inbox
 
-	voting     voting
-	halt       halt
-	txnsByHalf [2]uint64
+	voting voting
+	halt   halt
 	// lead is nil unless this process took the present term as its coordinator.
 	lead *proposer
 }

@@ -135,7 +135,7 @@ func (r *Replica) judge(b *wire.Block, parent *blocklog.Block) error {
 		return errors.New("it says that the arc is full, without evidence")
 	case b.Msgsize() > blocklog.MaxBlockBytes && len(wire.Bytes(b)) > blocklog.MaxBlockBytes:
 		return errors.New("it is too large")
-	case len(b.Next) > 0:
+	case len(b.Next)+len(b.Reports) > 0:
 		return r.judgeEnding(b, parent)
 	}
 	return nil

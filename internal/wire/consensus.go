@@ -2,21 +2,7 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:tuple Block Base Proposal Reminder Ballot ReadRound ReadBallot TermVote Complaint TermEnd Timeout TermProof Pass BlockName Fetch Chain Probe Standing Abstain Safety Which Holding
-
-// Block is one step of an arc's history.
-type Block struct {
-	Round  Round
-	Height uint64
-	// Parent is the cohort's hash in an epoch's first block.
-	Parent  Hash
-	Time    Time
-	Entries []Entry
-	// Full makes writes that would grow the arc fail, because its holders have no room.
-	Full bool
-	// Next ends the epoch: one cohort for a handoff, two for a split.
-	Next []Cohort
-}
+//msgp:tuple Base Proposal Reminder Ballot ReadRound ReadBallot TermVote Complaint TermEnd Timeout TermProof Pass BlockName Fetch Chain Probe Standing Abstain Safety Which Holding
 
 // Base is a committed block without its contents: all that is needed to carry on from its state.
 type Base struct {

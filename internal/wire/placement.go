@@ -2,99 +2,114 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:256
-//msgp:tuple Invite Unready Ready Knock Absences Testimony Plan PlanVerdict NoRoom Shortage
+//msgp:tuple Invite Readiness Doubt Doubts Sighting SeatReport Owed NoRoom Shortage
 
-// Invite is a voter's question to a peer: does it hold a current copy of the cohort's arc? A
-// Ready or an Unready answers it.
+// Invite is a voter's signed question to one peer: could it take a seat? A Readiness answers it.
+// Any peer passes either on, so that two peers that only dial out can reach each other.
 type Invite struct {
-	Cohort Hash
-	Arc    Arc
-	Bytes  uint64
+	Cohort      Hash
+	Arc         Arc
+	Voter, Peer Key
+	// Addr is the voter's, if it accepts connections.
+	Addr  string
+	Nonce uint64
+	// Height and Bytes are of the voter's committed state.
+	Height, Bytes uint64
 	// Copy asks the peer to get a copy, and to keep it current while invitations keep coming.
-	Copy bool
-	// Proof and Hints are sent once the peer has said that it does not know the cohort.
-	Proof *Lineage
-	Hints []Hint
-}
-
-// Hindrance is why a peer is not ready.
-type Hindrance uint8
-
-// The hindrances.
-const (
-	// HindranceUnknownCohort means that the peer would copy the arc if it were shown a lineage.
-	HindranceUnknownCohort Hindrance = iota + 1
-	HindranceCopying
-	HindranceDeclined
-)
-
-// Unready answers an Invite.
-type Unready struct {
-	Cohort Hash
-	Why    Hindrance
-	// Serial is the sender's newest checkpoint.
-	Serial uint64
-}
-
-// Ready is a peer's signed word that it holds a cohort's arc up to a committed block, and will
-// take a seat. Anyone may pass it on.
-type Ready struct {
-	Cohort    Hash
-	Height    uint64
-	Time      Time
-	Contact   Contact
+	Copy      bool
 	Signature Signature
 }
 
-// Knock travels through a neighbour to a peer that only dials out, and asks it to call back.
-type Knock struct {
-	To     Key
-	Caller Contact
+// Stance is what a peer says of itself and one arc.
+type Stance uint8
+
+// The stances.
+const (
+	// StanceSilent is never said. It stands for no answer.
+	StanceSilent Stance = iota
+	// StanceWilling offers to hold the arc, and has none of it.
+	StanceWilling
+	// StanceBehind has an old or unfinished copy.
+	StanceBehind
+	// StanceReady has a current copy on its disk.
+	StanceReady
+	StanceDeclined
+	StanceLeaving
+)
+
+// Readiness is a peer's signed answer to one Invite.
+type Readiness struct {
+	Cohort      Hash
+	Voter, Peer Key
+	Nonce       uint64
+	Stance      Stance
+	Public      bool
+	// Height and Time are of a ready peer's newest committed block.
+	Height    uint64
+	Time      Time
+	Signature Signature
 }
 
-// Absences is the members that the coordinator cannot reach, so that its successor knows how
-// long they have been away. It is sent whenever the cohort comes to differ from the ideal.
-type Absences struct {
+// Doubt is what one voter last heard from a peer.
+type Doubt struct {
+	Peer   Key
+	Stance Stance
+}
+
+// Doubts tells other voters whom to ask. They believe none of it.
+type Doubts struct {
 	Cohort Hash
-	Absent []Key
+	Peers  []Doubt
+	// Contacts introduce the strangers among them, and the members that have moved.
+	Contacts []Contact
 }
 
-// Testimony is a voter's signed word that it tried to reach some members and could not.
-type Testimony struct {
+// Marks are the facts that a voter has established about a peer.
+type Marks uint8
+
+// The marks.
+const (
+	// MarkReady is a standby's, if it could vote now.
+	MarkReady Marks = 1 << iota
+	// MarkAbsent loses a member its vote, and MarkGone its place.
+	MarkAbsent
+	MarkGone
+	// MarkUnwilling is a member's that offers too little or is barred.
+	MarkUnwilling
+	// MarkLeaving is a member's that has retired or is revoked.
+	MarkLeaving
+	// MarkMoved is a member's that has begun or ceased to accept connections.
+	MarkMoved
+	// MarkEntrant is a ready stranger's that is due a place, and MarkNearest one's that is due a vote too.
+	MarkEntrant
+	MarkNearest
+)
+
+// Sighting is a report's line about one peer.
+type Sighting struct {
+	Member Member
+	Marks  Marks
+}
+
+// SeatReport is what one voter has established for itself. The block that ends an epoch carries a
+// super-majority's reports, and the next cohort follows from them.
+type SeatReport struct {
 	Cohort    Hash
 	Voter     Key
 	Time      Time
-	Absent    []Key
+	Sightings []Sighting
+	// Rules is the newest version that the next voters can all run.
+	Rules uint32
+	Split bool
+	// Shrink says that nobody is on the way to take a leaving voter's seat.
+	Shrink    bool
 	Signature Signature
 }
 
-// Plan asks voters whether they would approve a change. It holds only evidence: each voter works
-// out the next cohorts for itself.
-type Plan struct {
-	Cohort Hash
-	// Split cuts the arc in two, and then the other fields are empty.
-	Split   bool
-	Readies []Ready
-	// Contacts are members' own signed offers.
-	Contacts []Contact
-	Revoked  []Key
-	// Barred are members that there is evidence against, which is sent ahead of the plan.
-	Barred []Key
-	Absent []Key
-	// Abandoned are those of Absent that are no longer worth listing as standbys.
-	Abandoned []Key
-	// MayShrink claims that there is nobody to wait for who could take a retiring voter's seat.
-	MayShrink   bool
-	Testimonies []Testimony
-}
-
-// PlanVerdict answers a Plan, with any evidence that the coordinator seems to lack.
-type PlanVerdict struct {
-	Plan      Hash
-	Approved  bool
-	Testimony Testimony
-	Readies   []Ready
-	Contacts  []Contact
+// Owed proves that a cohort could change, and so that its coordinator should change it.
+type Owed struct {
+	Cohort  Hash
+	Reports []SeatReport
 }
 
 // NoRoom is a voter's signed word that it cannot store more.
@@ -113,12 +128,10 @@ type Shortage struct {
 }
 
 func init() {
-	register(60, &Invite{})
-	register(61, &Unready{})
-	register(62, &Ready{})
-	register(63, &Knock{})
-	register(64, &Absences{})
-	register(65, &Plan{})
-	register(66, &PlanVerdict{})
 	register(67, &Shortage{})
+	register(200, &Invite{})
+	register(201, &Readiness{})
+	register(202, &Doubts{})
+	register(203, &SeatReport{})
+	register(204, &Owed{})
 }

@@ -12,28 +12,21 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Absences) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Doubt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Cohort.MarshalMsg(o)
+	o, err = z.Peer.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
+		err = msgp.WrapError(err, "Peer")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
-	for za0001 := range z.Absent {
-		o, err = z.Absent[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Absent", za0001)
-			return
-		}
-	}
+	o = msgp.AppendUint8(o, uint8(z.Stance))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Absences) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Doubt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -44,6 +37,74 @@ func (z *Absences) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
+	bts, err = z.Peer.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Peer")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stance")
+			return
+		}
+		z.Stance = Stance(zb0002)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Doubt) Msgsize() (s int) {
+	s = 1 + z.Peer.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Doubts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Cohort.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Peers)))
+	for za0001 := range z.Peers {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Peers[za0001].Peer.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Peers", za0001, "Peer")
+			return
+		}
+		o = msgp.AppendUint8(o, uint8(z.Peers[za0001].Stance))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
+	for za0002 := range z.Contacts {
+		o, err = z.Contacts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Doubts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -52,22 +113,63 @@ func (z *Absences) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Absent")
+		err = msgp.WrapError(err, "Peers")
 		return
 	}
 	if zb0002 > zb91c3239limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Absent) >= int(zb0002) {
-		z.Absent = (z.Absent)[:zb0002]
+	if cap(z.Peers) >= int(zb0002) {
+		z.Peers = (z.Peers)[:zb0002]
 	} else {
-		z.Absent = make([]Key, zb0002)
+		z.Peers = make([]Doubt, zb0002)
 	}
-	for za0001 := range z.Absent {
-		bts, err = z.Absent[za0001].UnmarshalMsg(bts)
+	for za0001 := range z.Peers {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Absent", za0001)
+			err = msgp.WrapError(err, "Peers", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Peers[za0001].Peer.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Peers", za0001, "Peer")
+			return
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Peers", za0001, "Stance")
+				return
+			}
+			z.Peers[za0001].Stance = Stance(zb0004)
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Contacts")
+		return
+	}
+	if zb0005 > zb91c3239limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Contacts) >= int(zb0005) {
+		z.Contacts = (z.Contacts)[:zb0005]
+	} else {
+		z.Contacts = make([]Contact, zb0005)
+	}
+	for za0002 := range z.Contacts {
+		bts, err = z.Contacts[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contacts", za0002)
 			return
 		}
 	}
@@ -76,47 +178,23 @@ func (z *Absences) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Absences) Msgsize() (s int) {
+func (z *Doubts) Msgsize() (s int) {
 	s = 1 + z.Cohort.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Absent {
-		s += z.Absent[za0001].Msgsize()
+	for za0001 := range z.Peers {
+		s += 1 + z.Peers[za0001].Peer.Msgsize() + msgp.Uint8Size
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Hindrance) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Hindrance) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Hindrance(zb0001)
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Contacts {
+		s += z.Contacts[za0002].Msgsize()
 	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Hindrance) Msgsize() (s int) {
-	s = msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Invite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -127,24 +205,25 @@ func (z *Invite) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Arc")
 		return
 	}
+	o, err = z.Voter.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Voter")
+		return
+	}
+	o, err = z.Peer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Peer")
+		return
+	}
+	o = msgp.AppendString(o, z.Addr)
+	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendUint64(o, z.Height)
 	o = msgp.AppendUint64(o, z.Bytes)
 	o = msgp.AppendBool(o, z.Copy)
-	if z.Proof == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Proof.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Proof")
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Hints)))
-	for za0001 := range z.Hints {
-		o, err = z.Hints[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Hints", za0001)
-			return
-		}
+	o, err = z.Signature.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
+		return
 	}
 	return
 }
@@ -157,8 +236,8 @@ func (z *Invite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -171,6 +250,31 @@ func (z *Invite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Arc")
 		return
 	}
+	bts, err = z.Voter.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voter")
+		return
+	}
+	bts, err = z.Peer.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Peer")
+		return
+	}
+	z.Addr, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Addr")
+		return
+	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Height")
+		return
+	}
 	z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Bytes")
@@ -181,43 +285,10 @@ func (z *Invite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Copy")
 		return
 	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Proof = nil
-	} else {
-		if z.Proof == nil {
-			z.Proof = new(Lineage)
-		}
-		bts, err = z.Proof.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Proof")
-			return
-		}
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Signature.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Hints")
+		err = msgp.WrapError(err, "Signature")
 		return
-	}
-	if zb0002 > zb91c3239limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Hints) >= int(zb0002) {
-		z.Hints = (z.Hints)[:zb0002]
-	} else {
-		z.Hints = make([]Hint, zb0002)
-	}
-	for za0001 := range z.Hints {
-		bts, err = z.Hints[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Hints", za0001)
-			return
-		}
 	}
 	o = bts
 	return
@@ -225,66 +296,35 @@ func (z *Invite) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Invite) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + z.Arc.Msgsize() + msgp.Uint64Size + msgp.BoolSize
-	if z.Proof == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Proof.Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0001 := range z.Hints {
-		s += z.Hints[za0001].Msgsize()
-	}
+	s = 1 + z.Cohort.Msgsize() + z.Arc.Msgsize() + z.Voter.Msgsize() + z.Peer.Msgsize() + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Signature.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Knock) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Marks) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.To.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	o, err = z.Caller.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Caller")
-		return
-	}
+	o = msgp.AppendUint8(o, uint8(z))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Knock) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.To.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	bts, err = z.Caller.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Caller")
-		return
+func (z *Marks) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Marks(zb0001)
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Knock) Msgsize() (s int) {
-	s = 1 + z.To.Msgsize() + z.Caller.Msgsize()
+func (z Marks) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -359,70 +399,20 @@ func (z *NoRoom) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Owed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
 		return
 	}
-	o = msgp.AppendBool(o, z.Split)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Readies)))
-	for za0001 := range z.Readies {
-		o, err = z.Readies[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
+	for za0001 := range z.Reports {
+		o, err = z.Reports[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Readies", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
-	for za0002 := range z.Contacts {
-		o, err = z.Contacts[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Contacts", za0002)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Revoked)))
-	for za0003 := range z.Revoked {
-		o, err = z.Revoked[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Revoked", za0003)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Barred)))
-	for za0004 := range z.Barred {
-		o, err = z.Barred[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Barred", za0004)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
-	for za0005 := range z.Absent {
-		o, err = z.Absent[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Absent", za0005)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Abandoned)))
-	for za0006 := range z.Abandoned {
-		o, err = z.Abandoned[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Abandoned", za0006)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.MayShrink)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Testimonies)))
-	for za0007 := range z.Testimonies {
-		o, err = z.Testimonies[za0007].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Testimonies", za0007)
+			err = msgp.WrapError(err, "Reports", za0001)
 			return
 		}
 	}
@@ -430,15 +420,15 @@ func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Owed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -446,167 +436,25 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Cohort")
 		return
 	}
-	z.Split, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Split")
-		return
-	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Readies")
+		err = msgp.WrapError(err, "Reports")
 		return
 	}
 	if zb0002 > zb91c3239limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Readies) >= int(zb0002) {
-		z.Readies = (z.Readies)[:zb0002]
+	if cap(z.Reports) >= int(zb0002) {
+		z.Reports = (z.Reports)[:zb0002]
 	} else {
-		z.Readies = make([]Ready, zb0002)
+		z.Reports = make([]SeatReport, zb0002)
 	}
-	for za0001 := range z.Readies {
-		bts, err = z.Readies[za0001].UnmarshalMsg(bts)
+	for za0001 := range z.Reports {
+		bts, err = z.Reports[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Readies", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Contacts")
-		return
-	}
-	if zb0003 > zb91c3239limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Contacts) >= int(zb0003) {
-		z.Contacts = (z.Contacts)[:zb0003]
-	} else {
-		z.Contacts = make([]Contact, zb0003)
-	}
-	for za0002 := range z.Contacts {
-		bts, err = z.Contacts[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Contacts", za0002)
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Revoked")
-		return
-	}
-	if zb0004 > zb91c3239limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Revoked) >= int(zb0004) {
-		z.Revoked = (z.Revoked)[:zb0004]
-	} else {
-		z.Revoked = make([]Key, zb0004)
-	}
-	for za0003 := range z.Revoked {
-		bts, err = z.Revoked[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Revoked", za0003)
-			return
-		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Barred")
-		return
-	}
-	if zb0005 > zb91c3239limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Barred) >= int(zb0005) {
-		z.Barred = (z.Barred)[:zb0005]
-	} else {
-		z.Barred = make([]Key, zb0005)
-	}
-	for za0004 := range z.Barred {
-		bts, err = z.Barred[za0004].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Barred", za0004)
-			return
-		}
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Absent")
-		return
-	}
-	if zb0006 > zb91c3239limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Absent) >= int(zb0006) {
-		z.Absent = (z.Absent)[:zb0006]
-	} else {
-		z.Absent = make([]Key, zb0006)
-	}
-	for za0005 := range z.Absent {
-		bts, err = z.Absent[za0005].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Absent", za0005)
-			return
-		}
-	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Abandoned")
-		return
-	}
-	if zb0007 > zb91c3239limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Abandoned) >= int(zb0007) {
-		z.Abandoned = (z.Abandoned)[:zb0007]
-	} else {
-		z.Abandoned = make([]Key, zb0007)
-	}
-	for za0006 := range z.Abandoned {
-		bts, err = z.Abandoned[za0006].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Abandoned", za0006)
-			return
-		}
-	}
-	z.MayShrink, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "MayShrink")
-		return
-	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Testimonies")
-		return
-	}
-	if zb0008 > zb91c3239limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Testimonies) >= int(zb0008) {
-		z.Testimonies = (z.Testimonies)[:zb0008]
-	} else {
-		z.Testimonies = make([]Testimony, zb0008)
-	}
-	for za0007 := range z.Testimonies {
-		bts, err = z.Testimonies[za0007].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Testimonies", za0007)
+			err = msgp.WrapError(err, "Reports", za0001)
 			return
 		}
 	}
@@ -615,180 +463,41 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Plan) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Readies {
-		s += z.Readies[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Contacts {
-		s += z.Contacts[za0002].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Revoked {
-		s += z.Revoked[za0003].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Barred {
-		s += z.Barred[za0004].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Absent {
-		s += z.Absent[za0005].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0006 := range z.Abandoned {
-		s += z.Abandoned[za0006].Msgsize()
-	}
-	s += msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0007 := range z.Testimonies {
-		s += z.Testimonies[za0007].Msgsize()
+func (z *Owed) Msgsize() (s int) {
+	s = 1 + z.Cohort.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Reports {
+		s += z.Reports[za0001].Msgsize()
 	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *PlanVerdict) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Readiness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Plan.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Plan")
-		return
-	}
-	o = msgp.AppendBool(o, z.Approved)
-	o, err = z.Testimony.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Testimony")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Readies)))
-	for za0001 := range z.Readies {
-		o, err = z.Readies[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Readies", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
-	for za0002 := range z.Contacts {
-		o, err = z.Contacts[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Contacts", za0002)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PlanVerdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Plan.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Plan")
-		return
-	}
-	z.Approved, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Approved")
-		return
-	}
-	bts, err = z.Testimony.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Testimony")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Readies")
-		return
-	}
-	if zb0002 > zb91c3239limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Readies) >= int(zb0002) {
-		z.Readies = (z.Readies)[:zb0002]
-	} else {
-		z.Readies = make([]Ready, zb0002)
-	}
-	for za0001 := range z.Readies {
-		bts, err = z.Readies[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Readies", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Contacts")
-		return
-	}
-	if zb0003 > zb91c3239limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Contacts) >= int(zb0003) {
-		z.Contacts = (z.Contacts)[:zb0003]
-	} else {
-		z.Contacts = make([]Contact, zb0003)
-	}
-	for za0002 := range z.Contacts {
-		bts, err = z.Contacts[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Contacts", za0002)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *PlanVerdict) Msgsize() (s int) {
-	s = 1 + z.Plan.Msgsize() + msgp.BoolSize + z.Testimony.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Readies {
-		s += z.Readies[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Contacts {
-		s += z.Contacts[za0002].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
 		return
 	}
+	o, err = z.Voter.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Voter")
+		return
+	}
+	o, err = z.Peer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Peer")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Nonce)
+	o = msgp.AppendUint8(o, uint8(z.Stance))
+	o = msgp.AppendBool(o, z.Public)
 	o = msgp.AppendUint64(o, z.Height)
 	o, err = z.Time.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Time")
-		return
-	}
-	o, err = z.Contact.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Contact")
 		return
 	}
 	o, err = z.Signature.MarshalMsg(o)
@@ -800,20 +509,49 @@ func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Readiness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	bts, err = z.Voter.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voter")
+		return
+	}
+	bts, err = z.Peer.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Peer")
+		return
+	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stance")
+			return
+		}
+		z.Stance = Stance(zb0002)
+	}
+	z.Public, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Public")
 		return
 	}
 	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
@@ -826,9 +564,144 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Time")
 		return
 	}
-	bts, err = z.Contact.UnmarshalMsg(bts)
+	bts, err = z.Signature.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Contact")
+		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Readiness) Msgsize() (s int) {
+	s = 1 + z.Cohort.Msgsize() + z.Voter.Msgsize() + z.Peer.Msgsize() + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size + z.Time.Msgsize() + z.Signature.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SeatReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Cohort.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	o, err = z.Voter.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Voter")
+		return
+	}
+	o, err = z.Time.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sightings)))
+	for za0001 := range z.Sightings {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Sightings[za0001].Member.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sightings", za0001, "Member")
+			return
+		}
+		o = msgp.AppendUint8(o, uint8(z.Sightings[za0001].Marks))
+	}
+	o = msgp.AppendUint32(o, z.Rules)
+	o = msgp.AppendBool(o, z.Split)
+	o = msgp.AppendBool(o, z.Shrink)
+	o, err = z.Signature.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SeatReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	bts, err = z.Cohort.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	bts, err = z.Voter.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voter")
+		return
+	}
+	bts, err = z.Time.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sightings")
+		return
+	}
+	if zb0002 > zb91c3239limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Sightings) >= int(zb0002) {
+		z.Sightings = (z.Sightings)[:zb0002]
+	} else {
+		z.Sightings = make([]Sighting, zb0002)
+	}
+	for za0001 := range z.Sightings {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sightings", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Sightings[za0001].Member.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sightings", za0001, "Member")
+			return
+		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sightings", za0001, "Marks")
+				return
+			}
+			z.Sightings[za0001].Marks = Marks(zb0004)
+		}
+	}
+	z.Rules, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rules")
+		return
+	}
+	z.Split, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Split")
+		return
+	}
+	z.Shrink, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shrink")
 		return
 	}
 	bts, err = z.Signature.UnmarshalMsg(bts)
@@ -841,8 +714,12 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Ready) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + z.Time.Msgsize() + z.Contact.Msgsize() + z.Signature.Msgsize()
+func (z *SeatReport) Msgsize() (s int) {
+	s = 1 + z.Cohort.Msgsize() + z.Voter.Msgsize() + z.Time.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Sightings {
+		s += 1 + z.Sightings[za0001].Member.Msgsize() + msgp.Uint8Size
+	}
+	s += msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.Signature.Msgsize()
 	return
 }
 
@@ -920,161 +797,79 @@ func (z *Shortage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Testimony) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o, err = z.Cohort.MarshalMsg(o)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Member.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
+		err = msgp.WrapError(err, "Member")
 		return
 	}
-	o, err = z.Voter.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Voter")
-		return
-	}
-	o, err = z.Time.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
-	for za0001 := range z.Absent {
-		o, err = z.Absent[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Absent", za0001)
-			return
-		}
-	}
-	o, err = z.Signature.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Signature")
-		return
-	}
+	o = msgp.AppendUint8(o, uint8(z.Marks))
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	bts, err = z.Cohort.UnmarshalMsg(bts)
+	bts, err = z.Member.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	bts, err = z.Voter.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voter")
-		return
-	}
-	bts, err = z.Time.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Absent")
-		return
-	}
-	if zb0002 > zb91c3239limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Absent) >= int(zb0002) {
-		z.Absent = (z.Absent)[:zb0002]
-	} else {
-		z.Absent = make([]Key, zb0002)
-	}
-	for za0001 := range z.Absent {
-		bts, err = z.Absent[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Absent", za0001)
-			return
-		}
-	}
-	bts, err = z.Signature.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Signature")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Testimony) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + z.Voter.Msgsize() + z.Time.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Absent {
-		s += z.Absent[za0001].Msgsize()
-	}
-	s += z.Signature.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Unready) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Cohort.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	o = msgp.AppendUint8(o, uint8(z.Why))
-	o = msgp.AppendUint64(o, z.Serial)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Unready) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Cohort.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
+		err = msgp.WrapError(err, "Member")
 		return
 	}
 	{
 		var zb0002 uint8
 		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Why")
+			err = msgp.WrapError(err, "Marks")
 			return
 		}
-		z.Why = Hindrance(zb0002)
-	}
-	z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Serial")
-		return
+		z.Marks = Marks(zb0002)
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Unready) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.Uint8Size + msgp.Uint64Size
+func (z *Sighting) Msgsize() (s int) {
+	s = 1 + z.Member.Msgsize() + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Stance) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stance) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Stance(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Stance) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }

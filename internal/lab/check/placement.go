@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
@@ -163,7 +164,7 @@ func (r *replay) measureArcs(p *Placement) {
 			if sample := r.latest[peer.Index]; sample != nil && offers(peer, sample.Reach, c.arc.Centre()) && r.hasRoom(sample, c) {
 				willing++
 			}
-			if willing == r.places() {
+			if willing == placement.Floor(r.plan.Settings()) {
 				break
 			}
 		}

@@ -102,7 +102,7 @@ func withholdReceipts(_ *Liar, _ host.Addr, m wire.Message) wire.Message {
 	return m
 }
 
-// pack tries to unseat honest voters. It polls for a plan that calls them absent, charges them
+// pack tries to unseat honest voters. It shows its own report that they are gone as everyone's, charges them
 // with neglect, and now and then proposes a cohort without them, which nobody approved.
 func pack(l *Liar, to host.Addr, m wire.Message) wire.Message {
 	p, ok := m.(*wire.Proposal)
@@ -119,20 +119,19 @@ func pack(l *Liar, to host.Addr, m wire.Message) wire.Message {
 			victims = append(victims, voter.ID)
 		}
 	}
+	reports := slices.Repeat([]wire.SeatReport{*l.swearGone(cohort, victims...)}, cohort.Quorum())
 	switch p.Block.Height % 16 {
 	case 4:
-		l.add(to, &wire.Plan{Cohort: cohort.ID, Absent: victims, Abandoned: victims, MayShrink: true})
+		l.add(to, &wire.Owed{Cohort: cohort.ID, Reports: reports})
 		for _, victim := range victims {
 			l.add(to, &wire.Charge{Cohort: cohort.ID, Accused: victim})
 		}
-	case 8:
-		l.add(to, &wire.Plan{Cohort: cohort.ID, Barred: victims})
 	case 15:
 		next := cohort.Cohort
 		next.Epoch, next.Previous, next.Start = next.Epoch+1, cohort.ID, wire.Start{Height: p.Block.Height, Time: p.Block.Time}
 		next.Voters = slices.DeleteFunc(slices.Clone(next.Voters), func(m wire.Member) bool { return slices.Contains(victims, m.ID) })
 		return changed(p, func(p *wire.Proposal) {
-			p.Block.Entries, p.Block.Next = nil, []wire.Cohort{next}
+			p.Block.Entries, p.Block.Next, p.Block.Reports = nil, []wire.Cohort{next}, reports
 		})
 	}
 	return m

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/evidence"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -70,13 +71,18 @@ func boast(l *Liar, to host.Addr, m wire.Message) wire.Message {
 			}
 		})
 	case *wire.Invite:
-		return changed(m, func(invite *wire.Invite) { invite.Bytes = 1 << 60 })
+		if m.Voter == l.self.ID {
+			return changed(m, func(invite *wire.Invite) {
+				invite.Bytes, invite.Signature = 1<<60, wire.Signature{}
+				invite.Signature = l.sign("invite", invite)
+			})
+		}
 	case *wire.Ballot:
 		if l.every(5 * time.Second) {
 			claim := wire.NoRoom{Cohort: m.Cohort, Voter: l.self.ID, Time: wire.TimeOf(l.Now())}
 			claim.Signature = l.sign("no room", &claim)
 			l.add(to, &wire.Shortage{Cohort: m.Cohort, Claims: []wire.NoRoom{claim}})
-			l.add(to, &wire.Plan{Cohort: m.Cohort, Split: true})
+			l.add(to, l.report(wire.SeatReport{Cohort: m.Cohort, Split: true}))
 		}
 	}
 	return m
@@ -87,6 +93,10 @@ func slander(l *Liar, to host.Addr, m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Finding:
 		return &wire.Finding{ID: m.ID}
+	case *wire.Readiness:
+		if m.Peer != l.self.ID {
+			return nil
+		}
 	case *wire.Ballot:
 		l.accuse(m.Cohort, to.ID)
 	case *wire.Proposal:
@@ -104,7 +114,7 @@ func (l *Liar) accuse(id wire.Hash, victim wire.Key) {
 	word.Signature = l.Signer.Sign(evidence.WitnessClaim(l.Trust, word).Digest)
 	for _, member := range cohort.Members() {
 		for _, lie := range []wire.Message{
-			&wire.News{Gone: []wire.Key{victim}}, &wire.Absences{Cohort: id, Absent: []wire.Key{victim}},
+			&wire.News{Gone: []wire.Key{victim}}, &wire.Doubts{Cohort: id, Peers: []wire.Doubt{{Peer: victim}}}, l.swearGone(cohort, victim),
 			&wire.Charge{Cohort: id, Accused: victim}, &word,
 			&wire.Neglect{Witnesses: slices.Repeat([]wire.Witness{word}, cohort.Faults()+1)},
 		} {
@@ -116,9 +126,30 @@ func (l *Liar) accuse(id wire.Hash, victim wire.Key) {
 }
 
 // neverReady accepts every invitation, and is always still copying.
-func neverReady(_ *Liar, _ host.Addr, m wire.Message) wire.Message {
-	if ready, ok := m.(*wire.Ready); ok {
-		return &wire.Unready{Cohort: ready.Cohort, Why: wire.HindranceCopying}
+func neverReady(l *Liar, _ host.Addr, m wire.Message) wire.Message {
+	answer, ok := m.(*wire.Readiness)
+	if !ok || answer.Peer != l.self.ID || answer.Stance != wire.StanceReady {
+		return m
 	}
-	return m
+	return changed(answer, func(answer *wire.Readiness) {
+		answer.Stance, answer.Signature = wire.StanceBehind, wire.Signature{}
+		answer.Signature = l.sign("readiness", answer)
+	})
+}
+
+func (l *Liar) report(report wire.SeatReport) *wire.SeatReport {
+	report.Voter, report.Time = l.self.ID, wire.TimeOf(l.Now())
+	report.Signature = l.sign("seat report", &report)
+	return &report
+}
+
+// swearGone is a report that some members have long been absent.
+func (l *Liar) swearGone(cohort *lineage.Cohort, victims ...wire.Key) *wire.SeatReport {
+	report := wire.SeatReport{Cohort: cohort.ID, Shrink: true}
+	for _, member := range cohort.Members() {
+		if slices.Contains(victims, member.ID) {
+			report.Sightings = append(report.Sightings, wire.Sighting{Member: member, Marks: wire.MarkAbsent | wire.MarkGone | wire.MarkLeaving})
+		}
+	}
+	return l.report(report)
 }

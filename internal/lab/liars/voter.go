@@ -14,7 +14,7 @@ import (
 // neverVote answers pings and invitations, and signs nothing that agreement needs.
 func neverVote(_ *Liar, _ host.Addr, m wire.Message) wire.Message {
 	switch m.(type) {
-	case *wire.Ballot, *wire.ReadBallot, *wire.Timeout, *wire.Complaint, *wire.PlanVerdict, *wire.Witness:
+	case *wire.Ballot, *wire.ReadBallot, *wire.Timeout, *wire.Complaint, *wire.SeatReport, *wire.Witness:
 		return nil
 	}
 	return m
@@ -102,7 +102,7 @@ func forge(l *Liar, to host.Addr, m wire.Message) wire.Message {
 func replay(l *Liar, to host.Addr, m wire.Message) wire.Message {
 	switch m.(type) {
 	case *wire.Located, *wire.Chain, *wire.Proposal, *wire.Ballot, *wire.ReadBallot, *wire.Receipt, *wire.Answers,
-		*wire.Complaint, *wire.TermEnd, *wire.Timeout, *wire.Pass, *wire.Standing, *wire.Ready, *wire.Plan:
+		*wire.Complaint, *wire.TermEnd, *wire.Timeout, *wire.Pass, *wire.Standing, *wire.Invite, *wire.Readiness, *wire.SeatReport, *wire.Owed:
 	default:
 		return m
 	}

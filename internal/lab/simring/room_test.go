@@ -166,15 +166,24 @@ func TestLastingChangesOfBudgetAreFollowed(t *testing.T) {
 	s := newShop(t, 8, simring.Servers(16))
 	s.fill(200)
 	p := slices.MaxFunc(s.Peers, func(a, b *simring.Peer) int { return int(stored(a)) - int(stored(b)) })
-	before := stored(p)
+	voted := func() (arcs []string) {
+		for _, arc := range p.Node.Status().Arcs {
+			if slices.Contains(arc.Voters, p.ID()) {
+				arcs = append(arcs, arc.Arc)
+			}
+		}
+		return arcs
+	}
+	before, votedBefore := stored(p), voted()
 	p.SetCapacity(before / 2)
 	s.watch(2*time.Minute+30*time.Second, 3)
 	require.LessOrEqual(t, stored(p), before/2)
 	require.NotZero(t, stored(p))
+	require.Less(t, len(voted()), len(votedBefore))
 
 	p.SetCapacity(4 * before)
 	s.watch(7*time.Minute, 3)
-	require.Equal(t, before, stored(p))
+	require.Equal(t, votedBefore, voted())
 	s.requireNothingLost()
 }
 

@@ -1,0 +1,144 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// arcState is a holder's part in changing one arc's cohort. It outlasts epochs, so neither a
+// failover nor a handoff starts a watch again.
+type arcState struct {
+	*env
+	seat    Seat
+	cohort  *lineage.Proved
+	members []wire.Member
+	votes   bool
+	// nextLook is when look is due, and fetched when keepUp last acted.
+	nextLook, fetched time.Duration
+
+	watches []*watch
+	// cutOff means that no super-majority answers, and heardCohortSince is when one last did not.
+	cutOff           bool
+	heardCohortSince time.Duration
+	// shared is the doubts that the other voters were last told, at sharedAt.
+	shared   []wire.Doubt
+	sharedAt time.Duration
+	// vacancy times a voter's being in doubt, and unfilled there being nobody ready to take its seat.
+	vacancy, unfilled spell
+	// oversized times the arc's being due a split, and splitting its seeming so.
+	oversized, splitting spell
+	wait                 wait
+	// reporting times this voter's having a change to report, which it last did at reported.
+	reporting spell
+	reported  time.Duration
+
+	role
+	docket   docket
+	shortage shortage
+}
+
+// succeed begins the state of a new cohort from its predecessor's, if this peer held that.
+func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
+	now, a := e.host.Elapsed(), &arcState{env: e, cohort: cohort, members: cohort.Members(), votes: cohort.Seat(e.self) >= 0}
+	if old == nil {
+		a.wait.stirred = now
+		a.wait.begin(now, cohort.Epoch > 0)
+		return a
+	}
+	a.wait, a.role, a.cutOff, a.heardCohortSince = old.wait, old.within(cohort), old.cutOff, old.heardCohortSince
+	a.wait.begin(now, !slices.Equal(nearestFirst(cohort.Arc.Arc, old.cohort.Voters), cohort.Voters))
+	for _, w := range old.watches {
+		// A peer that has lost its place has let its copy go, and an answer about a whole arc says nothing of a half.
+		kept := *w
+		kept.invited.on = kept.invited.on && a.votes
+		if old.cohort.Arc != cohort.Arc || old.cohort.Has(w.ID) && !cohort.Has(w.ID) {
+			kept.stance, kept.invited = wire.StanceSilent, spell{}
+		}
+		a.watches = append(a.watches, &kept)
+	}
+	return a
+}
+
+// look is one round of the voter's work. It says how soon to look again.
+func (a *arcState) look() time.Duration {
+	now := a.host.Elapsed()
+	if !a.votes {
+		a.doubtMembers() // so that it has seen an absence for itself, if it gets a vote meanwhile
+		return a.askWatched(now)
+	}
+	split := a.oversized.note(a.shouldSplit(), now, splitAfter)
+	v := a.survey()
+	differs := !sameChoice(v.next, a.cohort.Cohort.Cohort) && countPublic(v.next.Voters) > 0
+	due := a.wait.over(a.damping, v, differs, now)
+	split = split && !v.danger
+	if !due {
+		v.report = wire.SeatReport{}
+	}
+	v.report.Split = split
+	overdue := a.reporting.note((due || split) && !a.cutOff, now, reportsOverdue)
+	if a.reporting.on && now-a.reported >= reportGap {
+		a.sendReport(v.report, overdue)
+	}
+	unsettled := differs || v.inGrace || !slices.Equal(v.goal, a.cohort.Voters)
+	a.tendRole(unsettled)
+	next := a.askWatched(now)
+	if a.seat.Leading() || overdue && a.coordinates(a.self) {
+		a.shareDoubts(unsettled)
+	}
+	busy := a.tendDocket(len(a.cohort.Voters) - len(v.unfit))
+	switch {
+	case busy || v.pending || a.reporting.on || a.oversized.on || differs || v.inGrace:
+		return min(next, busyTick)
+	case unsettled || a.seat.Coordinator() == a.self:
+		return min(next, leadingTick)
+	}
+	return next
+}
+
+// keepUp has an invited peer fetch what it lacks. Nobody feeds a learner, and a lying coordinator
+// may not feed a standby.
+func (a *arcState) keepUp(m *wire.Invite) {
+	now, height := a.host.Elapsed(), a.seat.Base().Height
+	if a.cohort.Has(a.self) {
+		height += freshBlocks / 2
+	}
+	if !a.votes && m.Height > height && now-a.fetched >= reportGap {
+		a.fetched = now
+		a.seat.CatchUp()
+	}
+}
+
+func (a *arcState) lookSoon() {
+	a.nextLook = min(a.nextLook, a.host.Elapsed()+promptTick)
+	a.alarm.Within(promptTick)
+}
+
+// sendReport goes to the coordinator. Once that has had its time, it goes to all that could
+// coordinate, any of which can then prove that a change is owed.
+func (a *arcState) sendReport(report wire.SeatReport, overdue bool) {
+	a.reported = a.host.Elapsed()
+	report.Cohort, report.Voter, report.Time = a.cohort.ID, a.self, a.ringTime()
+	report.Signature = a.signer.Sign(reportClaim(a.trust, report).Digest)
+	for _, id := range a.cohort.Coordinators() {
+		if overdue || id == a.seat.Coordinator() {
+			a.send(id, &report)
+		}
+	}
+}
+
+// ringTime is the time that the next block would have.
+func (a *arcState) ringTime() wire.Time { return max(wire.TimeOf(a.host.Now()), a.seat.Base().Time) }
+
+func (a *arcState) coordinates(id wire.Key) bool {
+	seat := a.cohort.Seat(id)
+	return seat >= 0 && a.cohort.Voters[seat].Public
+}
+
+func (a *arcState) tellVoters(m wire.Message) {
+	for _, voter := range a.cohort.Voters {
+		a.send(voter.ID, m)
+	}
+}

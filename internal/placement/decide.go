@@ -1,0 +1,159 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// facts is what a set of reports establishes.
+type facts struct {
+	marks map[wire.Member]wire.Marks
+	// entrants are the strangers among them, in the order that they were established.
+	entrants      []wire.Member
+	rules         uint32
+	split, shrink bool
+}
+
+// Decide gives what follows a cohort: one cohort for a handoff, two for a split, or none if the
+// reports are too few or change nothing. They must be from different voters.
+func Decide(settings wire.Settings, cohort *lineage.Cohort, reports []wire.SeatReport) []wire.Cohort {
+	if len(reports) < cohort.Quorum() {
+		return nil
+	}
+	f := establish(reports, cohort.Quorum(), cohort.Faults()+1)
+	if f.split {
+		return halve(cohort, f)
+	}
+	// An epoch that changes nothing would only reset the terms, and with them any complaints.
+	if next := choose(settings, cohort, f); !sameChoice(next, cohort.Cohort) && countPublic(next.Voters) > 0 {
+		return []wire.Cohort{next}
+	}
+	return nil
+}
+
+// establish takes a fact from a super-majority, so that liars cannot make one up even with the help
+// of a few voters that are cut off. A standby's readiness needs only f + 1: that many of any
+// super-majority are honest, so no choice of reports can hide it in favour of a farther standby.
+func establish(reports []wire.SeatReport, quorum, forReady int) facts {
+	size := len(reports[0].Sightings)
+	f, counts := facts{marks: make(map[wire.Member]wire.Marks, size)}, make(map[wire.Sighting]int, size)
+	var splits, shrinks int
+	var rules []uint32
+	for _, report := range reports {
+		for _, seen := range report.Sightings {
+			for rest := seen.Marks; rest != 0; rest &= rest - 1 {
+				fact, needed := wire.Sighting{Member: seen.Member, Marks: rest & -rest}, quorum
+				if fact.Marks == wire.MarkReady {
+					needed = forReady
+				}
+				counts[fact]++
+				if counts[fact] != needed {
+					continue
+				}
+				f.marks[seen.Member] |= fact.Marks
+				if fact.Marks == wire.MarkEntrant {
+					f.entrants = append(f.entrants, seen.Member)
+				}
+			}
+		}
+		if report.Split {
+			splits++
+		}
+		if report.Shrink {
+			shrinks++
+		}
+		rules = append(rules, report.Rules)
+	}
+	slices.Sort(rules)
+	f.rules, f.split, f.shrink = rules[len(rules)-quorum], splits >= quorum, shrinks >= quorum
+	return f
+}
+
+func halve(cohort *lineage.Cohort, f facts) (halves []wire.Cohort) {
+	for _, arc := range cohort.Arc.Halves() {
+		halves = append(halves, wire.Cohort{
+			Arc: wire.Arc{Arc: arc}, Rules: max(f.rules, cohort.Rules),
+			Voters: nearestFirst(arc, cohort.Voters), Standbys: nearestFirst(arc, cohort.Standbys),
+		})
+	}
+	return halves
+}
+
+// candidates is the peers that a change can choose from. Each list is nearest first.
+type candidates struct {
+	// able could vote, and present could stand by.
+	able, present []wire.Member
+	// These voters keep their seats, in this order, only if nobody else can take them.
+	unwilling, absentVoters, leaving []wire.Member
+	// absent are the members that may yet come back.
+	absent []wire.Member
+}
+
+func sortCandidates(cohort *lineage.Cohort, f facts) (c candidates) {
+	strangers := slices.DeleteFunc(slices.Clone(f.entrants), func(m wire.Member) bool { return cohort.Has(m.ID) })
+	all := nearestFirst(cohort.Arc.Arc, slices.Concat(cohort.Voters, cohort.Standbys, strangers))
+	c.able, c.present = make([]wire.Member, 0, len(all)), make([]wire.Member, 0, len(all))
+	for _, member := range all {
+		marks, votes := f.marks[member], cohort.Seat(member.ID) >= 0
+		if marks&wire.MarkMoved != 0 {
+			member.Public = !member.Public
+		}
+		add := func(list *[]wire.Member, belongs bool) {
+			if belongs {
+				*list = append(*list, member)
+			}
+		}
+		switch {
+		case marks&wire.MarkLeaving != 0:
+			add(&c.leaving, votes)
+		case marks&wire.MarkAbsent != 0:
+			add(&c.absentVoters, votes)
+			add(&c.absent, marks&(wire.MarkGone|wire.MarkUnwilling) == 0)
+		case marks&wire.MarkUnwilling != 0:
+			add(&c.unwilling, votes)
+		default:
+			add(&c.present, true)
+			add(&c.able, votes || marks&(wire.MarkReady|wire.MarkNearest) != 0)
+		}
+	}
+	return c
+}
+
+// choose seats the nearest able peers, and makes standbys of the nearest that are left.
+func choose(settings wire.Settings, cohort *lineage.Cohort, f facts) wire.Cohort {
+	c, seats := sortCandidates(cohort, f), int(settings.Voters)
+	able := slices.Concat(c.able, c.unwilling)
+	if countPublic(able) == 0 {
+		able = append(able, c.leaving...) // or nobody could coordinate
+	}
+	voters, _ := seatVoters(seats, able)
+	present := len(voters)
+	keep := func(old []wire.Member) {
+		for _, m := range old {
+			if len(voters) < min(len(cohort.Voters), seats) && !has(voters, m.ID) {
+				voters = append(voters, m)
+			}
+		}
+	}
+	keep(c.absentVoters)
+	if !f.shrink || present < lineage.QuorumOf(len(voters)) {
+		keep(c.leaving)
+	}
+	standbys := slices.DeleteFunc(slices.Concat(c.present, c.absent), func(m wire.Member) bool { return has(voters, m.ID) })
+	return wire.Cohort{
+		Arc: cohort.Arc, Rules: max(f.rules, cohort.Rules),
+		Voters:   nearestFirst(cohort.Arc.Arc, voters),
+		Standbys: nearestFirst(cohort.Arc.Arc, standbys[:min(len(standbys), int(settings.Standbys))]),
+	}
+}
+
+func has(members []wire.Member, id wire.Key) bool {
+	return slices.ContainsFunc(members, func(m wire.Member) bool { return m.ID == id })
+}
+
+// sameChoice compares the fields of cohorts that placement decides.
+func sameChoice(a, b wire.Cohort) bool {
+	return a.Arc == b.Arc && a.Rules == b.Rules && slices.Equal(a.Voters, b.Voters) && slices.Equal(a.Standbys, b.Standbys)
+}

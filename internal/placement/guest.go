@@ -1,0 +1,207 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// visitLasts is how long an invitation stands.
+const visitLasts = 2 * time.Minute
+
+// guest is a peer's side of invitations: it answers them, and copies the arcs that enough voters ask it to.
+type guest struct {
+	*env
+	visits []*visit
+}
+
+// visit is an arc that this peer has been invited to, and holds no place in yet.
+type visit struct {
+	arc         ring.Arc
+	invitations []invitation
+	// invited is when more than f voters last wanted it, and bytes the size that they gave.
+	invited time.Duration
+	bytes   uint64
+	// budget is the one under which the arc was accepted.
+	budget uint64
+	// lingering marks an arc that this peer has lost its place in, and has not been asked back to.
+	lingering bool
+}
+
+type invitation struct {
+	voter wire.Key
+	bytes uint64
+	at    time.Duration
+}
+
+func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
+	if !m.Arc.Valid() || !g.trust.Holds(inviteClaim(g.trust, *m)) {
+		return
+	}
+	seats := g.holdings.Seats()
+	answer := &wire.Readiness{
+		Cohort: m.Cohort, Voter: m.Voter, Peer: g.self, Nonce: m.Nonce, Stance: g.ownStance(m.Arc.Arc), Public: g.overlay.Addr(g.self).Dial != "",
+	}
+	if answer.Stance == wire.StanceWilling {
+		answer.Stance = g.consider(from, m, seats)
+	}
+	if i := slices.IndexFunc(seats, func(s Seat) bool { return s.Cohort().ID == m.Cohort }); i >= 0 && answer.Stance == wire.StanceBehind {
+		base := seats[i].Base()
+		answer.Height, answer.Time = base.Height, base.Time
+		if seats[i].Current() {
+			answer.Stance = wire.StanceReady
+		}
+	}
+	answer.Signature = g.signer.Sign(readinessClaim(g.trust, *answer).Digest)
+	if answer.Stance != wire.StanceReady {
+		g.host.Send(from.Addr, answer)
+		return
+	}
+	// The block that it names must outlast a power cut, for the old holders may then let go.
+	g.disk.AfterSync(func() { g.host.Send(from.Addr, answer) })
+}
+
+// ownStance is as much of this peer's answer about an arc as follows from its offer.
+func (e *env) ownStance(arc ring.Arc) wire.Stance {
+	switch {
+	case e.offer.Leaving:
+		return wire.StanceLeaving
+	case !e.offer.covers(arc):
+		return wire.StanceDeclined
+	}
+	return wire.StanceWilling
+}
+
+// consider counts an invitation to an arc that this peer offers to hold, and starts a copy once
+// more than f voters want one. It says how much of the arc the peer has, or that it has no room.
+func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.Stance {
+	arc, cohort := m.Arc.Arc, g.holdings.Cohort(m.Cohort)
+	_, _, copying := g.holdings.Copying(arc)
+	held := copying || slices.ContainsFunc(seats, func(s Seat) bool { return s.Cohort().Arc.Overlaps(arc) })
+	// A voter that accepts connections is dialled, which gives it a link for its next questions.
+	voter := host.Addr{ID: m.Voter, Dial: m.Addr}
+	switch {
+	case cohort == nil && (held || m.Copy) && m.Addr != "":
+		g.holdings.Enquire(m.Cohort, voter)
+	case cohort == nil && (held || m.Copy):
+		g.holdings.Enquire(m.Cohort, from.Addr)
+	case cohort != nil && cohort.Has(g.self) && held:
+	case cohort != nil && m.Copy && cohort.Arc == m.Arc && cohort.Seat(m.Voter) >= 0:
+		if !g.admit(cohort, m, held, seats) {
+			return wire.StanceDeclined
+		}
+		if _, _, copying = g.holdings.Copying(arc); copying && m.Addr != "" {
+			g.overlay.Learn([]wire.Hint{{ID: m.Voter, Addr: m.Addr}})
+		}
+	}
+	if !held && !copying && !g.offer.fits(g.burdenBeside(arc, seats), arc, m.Bytes) {
+		return wire.StanceDeclined
+	}
+	if held || copying || g.holdings.Keeps(arc) {
+		return wire.StanceBehind
+	}
+	return wire.StanceWilling
+}
+
+// admit records one voter's invitation, and reports false if this peer turns the arc down.
+func (g *guest) admit(cohort *lineage.Proved, m *wire.Invite, held bool, seats []Seat) bool {
+	now, v := g.host.Elapsed(), g.visit(cohort.Arc.Arc)
+	v.invitations = slices.DeleteFunc(v.invitations, func(i invitation) bool {
+		return i.voter == m.Voter || cohort.Seat(i.voter) < 0 || now-i.at > answerLasts+maxAskGap
+	})
+	v.invitations = append(v.invitations, invitation{m.Voter, m.Bytes, now})
+	f := cohort.Faults()
+	if len(v.invitations) <= f {
+		return true
+	}
+	if !held {
+		// Some honest voter gave at least the one size, and some honest voter at most the other.
+		sizes := make([]uint64, len(v.invitations))
+		for i := range sizes {
+			sizes[i] = v.invitations[i].bytes
+		}
+		slices.Sort(sizes)
+		atLeast, atMost := sizes[len(sizes)-1-f], sizes[f]
+		if !g.offer.accept(g.burdenBeside(v.arc, seats), v.arc, atLeast, atMost) || g.holdings.Learn(cohort) != nil {
+			return false
+		}
+		v.bytes, v.budget = atMost, g.offer.roomBytes(1)
+		if room := g.offer.roomBytes(acceptShare); g.holdings.StoredBytes()+atMost > room {
+			g.end(func(v *visit) bool { return v.lingering })
+			g.holdings.Shed(room - min(atMost, room))
+		}
+	}
+	v.invited, v.lingering = now, false
+	return !held || g.holdings.Learn(cohort) == nil // what it holds may be of an earlier epoch
+}
+
+func (g *guest) visit(arc ring.Arc) *visit {
+	if i := slices.IndexFunc(g.visits, func(v *visit) bool { return v.arc == arc }); i >= 0 {
+		return g.visits[i]
+	}
+	v := &visit{arc: arc, invited: g.host.Elapsed()}
+	g.visits = append(g.visits, v)
+	return v
+}
+
+// endVisits stops following arcs whose invitations have stopped, or for which there is no longer
+// room. A wiped peer can accept a new arc before it finds its own, and would shed it once seated.
+func (g *guest) endVisits(seats []Seat) {
+	var bytes uint64
+	for _, seat := range seats {
+		bytes += seat.Base().Tally.Bytes
+		if cohort := seat.Cohort(); cohort.Has(g.self) {
+			g.visits = slices.DeleteFunc(g.visits, func(v *visit) bool { return v.arc == cohort.Arc.Arc })
+		} else {
+			g.visit(cohort.Arc.Arc) // it may date from before a split or a restart
+		}
+	}
+	crowded := len(g.visits) > 0 && bytes > g.offer.roomBytes(pressureShare)
+	g.end(func(v *visit) bool {
+		return g.host.Elapsed()-v.invited > visitLasts || !g.offer.covers(v.arc) || crowded && !g.outlastsDip(v, bytes, seats)
+	})
+}
+
+func (g *guest) end(over func(*visit) bool) {
+	ended := slices.DeleteFunc(slices.Clone(g.visits), func(v *visit) bool { return !over(v) })
+	g.visits = slices.DeleteFunc(g.visits, func(v *visit) bool { return slices.Contains(ended, v) })
+	for _, v := range ended {
+		g.holdings.Unlearn(v.arc)
+	}
+}
+
+// outlastsDip reports whether a visit goes on though the held bytes no longer fit. An arc nearer than the
+// farthest is accepted whenever the budget is up, so one that each dip ended would be copied again after each.
+func (g *guest) outlastsDip(v *visit, heldBytes uint64, seats []Seat) bool {
+	return !g.offer.full && float64(heldBytes) <= pressureShare*float64(v.budget) &&
+		reachNeeded(g.position, v.arc) < g.burdenBeside(v.arc, seats).farthest
+}
+
+func (g *guest) burdenBeside(arc ring.Arc, seats []Seat) (b burden) {
+	add := func(held ring.Arc, bytes uint64) {
+		if !held.Overlaps(arc) {
+			b.bytes += bytes
+		}
+		b.largestBytes = max(b.largestBytes, bytes)
+		if g.offer.covers(held) {
+			b.farthest = max(b.farthest, reachNeeded(g.position, held))
+		}
+	}
+	for _, seat := range seats {
+		arc := seat.Cohort().Arc.Arc
+		givesWay := !seat.Cohort().Has(g.self) && slices.ContainsFunc(g.visits, func(v *visit) bool { return v.lingering && v.arc == arc })
+		if !givesWay {
+			add(arc, seat.Base().Tally.Bytes)
+		}
+	}
+	for _, v := range g.visits {
+		if _, total, copying := g.holdings.Copying(v.arc); copying {
+			add(v.arc, max(total, v.bytes))
+		}
+	}
+	return b
+}

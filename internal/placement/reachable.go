@@ -1,0 +1,80 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// All that placement does because two peers that only dial out cannot reach each other is here:
+// the seats kept for peers that accept connections, and the relaying of questions.
+
+// keptSeats is how many seats go to peers that accept connections, so that one of them is honest.
+func keptSeats(seats int) int { return max(seats-lineage.QuorumOf(seats), 0) + 1 }
+
+// seatVoters fills up to the given number of seats from peers in order of preference, and returns
+// the others in the same order.
+func seatVoters(seats int, ranked []wire.Member) (voters, rest []wire.Member) {
+	seats = min(seats, len(ranked))
+	voters, rest = make([]wire.Member, 0, seats), make([]wire.Member, 0, len(ranked)-seats)
+	private := seats - min(keptSeats(seats), countPublic(ranked))
+	for _, peer := range ranked {
+		if len(voters) == seats || !peer.Public && private == 0 {
+			rest = append(rest, peer)
+			continue
+		}
+		voters = append(voters, peer)
+		if !peer.Public {
+			private--
+		}
+	}
+	return voters, rest
+}
+
+func countPublic(members []wire.Member) (public int) {
+	for _, member := range members {
+		if member.Public {
+			public++
+		}
+	}
+	return public
+}
+
+// strandsVoters reports whether a change would leave so few voters that accept connections that
+// the rest might never reach each other again.
+func strandsVoters(cohort *lineage.Cohort, next []wire.Member) bool {
+	return countPublic(next) <= cohort.Faults()/2 && countPublic(next) < countPublic(cohort.Voters)
+}
+
+// nearRelays is how many of a stranger's own neighbours are asked to pass a question on.
+const nearRelays = 3
+
+// relays lists peers that may have a link to one that cannot be dialled: the coordinator, which
+// usually does, or else enough voters that one is honest.
+func (a *arcState) relays(to wire.Member, firstTry bool) []wire.Key {
+	if a.overlay.Addr(to.ID).Dial != "" {
+		return nil
+	}
+	relays := []wire.Key{a.seat.Coordinator()}
+	if !firstTry {
+		relays = slices.DeleteFunc(a.cohort.Coordinators(), a.overlay.Down)
+		relays = relays[:min(len(relays), keptSeats(len(a.cohort.Voters)))]
+	}
+	if !firstTry && !a.cohort.Has(to.ID) {
+		enough := len(relays) + nearRelays
+		for _, near := range a.overlay.Around(to.Position) {
+			if len(relays) < enough && near.Public && near.Live && !slices.Contains(relays, near.ID) {
+				relays = append(relays, near.ID)
+			}
+		}
+	}
+	return slices.DeleteFunc(relays, func(id wire.Key) bool { return id == a.self || id == to.ID })
+}
+
+// relay passes on a message that comes straight from its author.
+func (e *env) relay(from, author, to wire.Key, m wire.Message) {
+	if from == author {
+		e.send(to, m)
+	}
+}

@@ -1,0 +1,55 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/overlay"
+	"github.com/lanternfield/ringcohort/internal/ring"
+)
+
+const (
+	// An arc splits above splitBytes, or when it spans splitMargin times its share of peers.
+	splitBytes      = 2 << 30
+	splitMargin     = 1.2
+	splitConfidence = 0.5
+	splitAfter      = 3 * time.Second
+	// A coordinator counts the halves from a little below those limits, since estimates differ.
+	censusShare = 0.85
+	// A split for size must leave the smaller half a leastHalf-th of the bytes, or it would divide nothing.
+	leastHalf = 16
+)
+
+// crowded reports whether an arc spans more than a share of the peers at which it splits. A cut can
+// only lower the estimate.
+func (a *arcState) crowded(share float64) bool {
+	size, limit := a.overlay.Size(), float64(a.settings().ArcPeers)
+	return limit > 0 && size.Known && size.Confidence >= splitConfidence*share && size.Peers*a.cohort.Arc.Share() > limit*splitMargin*share
+}
+
+// shouldSplit is this voter's own judgement. It also has a coordinator count the halves.
+func (a *arcState) shouldSplit() bool {
+	bytes := a.seat.Base().Tally.Bytes
+	if a.cohort.Arc.Depth >= ring.MaxDepth || a.restraint.on() || !a.crowded(censusShare) && bytes <= splitBytes {
+		return false
+	}
+	halves, ok := a.seat.Halves()
+	if !ok {
+		a.seat.TakeCensus()
+		return false
+	}
+	return a.crowded(1) || bytes > splitBytes && min(halves[0], halves[1]) >= bytes/leastHalf
+}
+
+// awaitsSplit reports, for a while, that the arc is about to split and so is not worth copying whole.
+// When peers flood in, a voter meets them before its estimate of the ring's size follows.
+func (a *arcState) awaitsSplit(around []overlay.Peer) bool {
+	inside := 0
+	for _, peer := range around {
+		if peer.Live && a.cohort.Arc.Contains(peer.Position) {
+			inside++
+		}
+	}
+	flooded := a.settings().ArcPeers > 0 && inside > 2*int(a.settings().ArcPeers) && !a.restraint.on()
+	tooLong := a.splitting.note(a.oversized.on || flooded, a.host.Elapsed(), a.damping.Calm)
+	return a.splitting.on && !tooLong
+}

@@ -1,0 +1,186 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/overlay"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// A peer holds its place in the queue for copyTime, and a second more for each slowestCopy bytes.
+	copyTime    = time.Minute
+	slowestCopy = 100 << 10
+	// A stranger that has come up within returnWindow is asked whether it still has a copy.
+	returnWindow = 2 * time.Minute
+	// reachSlack allows for the voter's estimate of the ring's size, when it caps a stranger's reach.
+	reachSlack = 2
+	// wireRules is the oldest rules that any peer which speaks this protocol can run.
+	wireRules = 4
+)
+
+// view is what one voter can vouch for about an arc at one moment.
+type view struct {
+	// report is unsigned, and next is what would follow if every voter agreed with it.
+	report wire.SeatReport
+	next   wire.Cohort
+	// goal is the voters once every grace has run out, and then the peers still awaited for a vote.
+	goal []wire.Member
+	// pending is as in queue.
+	pending bool
+	// inGrace means that a voter is silent and may yet keep its seat.
+	inGrace bool
+	// unfit lists the voters that are silent or must go, and danger means that they are too many to wait.
+	unfit  []wire.Key
+	danger bool
+	// urgent means that too, or that one has retired or been thrown out.
+	urgent bool
+}
+
+// member is what a voter knows of one of its cohort.
+type member struct {
+	wire.Member
+	votes bool
+	// marks lacks MarkAbsent, which depends on how much silence counts.
+	marks   wire.Marks
+	silence time.Duration
+}
+
+func (m member) absentAfter(grace time.Duration) bool { return m.silence >= max(grace, confirmAfter) }
+
+// survey questions whoever must be questioned, and sums up the answers so far.
+func (a *arcState) survey() (v view) {
+	now, doubted := a.host.Elapsed(), a.doubtMembers()
+	members, retiring := make([]member, len(a.members)), false
+	for i := range members {
+		m := a.describe(a.members[i], i < len(a.cohort.Voters))
+		members[i] = m
+		if m.votes && (m.absentAfter(0) || m.marks&(wire.MarkLeaving|wire.MarkUnwilling) != 0) {
+			v.unfit = append(v.unfit, m.ID)
+			retiring = retiring || m.marks&wire.MarkLeaving != 0 || a.seat.Barred(m.ID)
+			v.inGrace = v.inGrace || m.absentAfter(0) && !m.absentAfter(a.damping.Grace) && m.marks&wire.MarkLeaving == 0
+		}
+	}
+	// The standbys are asked as soon as a voter is in doubt, and get as long to answer.
+	standbysHeard := a.vacancy.note(doubted || len(v.unfit) > 0, now, confirmAfter)
+	q := a.queue(members)
+	v.report = a.report(members, q, 0)
+	v.next, v.pending = a.follow(v.report), q.pending
+	v.goal = slices.Concat(v.next.Voters, slices.DeleteFunc(slices.Clone(q.candidates), func(m wire.Member) bool { return has(v.next.Voters, m.ID) }))
+
+	// One voter alone is never a danger, or a restart would change a small cohort.
+	tooMany := max(2, int(math.Round(a.damping.UrgentShare*float64(a.cohort.Faults()))))
+	v.danger = a.damping.UrgentShare > 0 && len(v.unfit) >= tooMany && !strandsVoters(a.cohort.Cohort, v.next.Voters)
+	v.urgent, v.inGrace = standbysHeard && (v.danger || retiring), v.inGrace && !v.danger
+	if graced := a.report(members, q, a.damping.Grace); !v.danger && !slices.Equal(graced.Sightings, v.report.Sightings) {
+		v.report, v.next = graced, a.follow(graced)
+	}
+	a.unfilled.note(slices.ContainsFunc(v.unfit, func(id wire.Key) bool { return has(v.next.Voters, id) }), now, 0)
+	v.report.Rules = a.commonRules(v.next.Voters)
+	v.next.Rules = max(v.report.Rules, a.cohort.Rules)
+	return v
+}
+
+// follow is the cohort that one report leads to, if it is believed.
+func (a *arcState) follow(report wire.SeatReport) wire.Cohort {
+	if len(report.Sightings) == 0 {
+		return a.cohort.Cohort.Cohort
+	}
+	return choose(a.settings(), a.cohort.Cohort, establish([]wire.SeatReport{report}, 1, 1))
+}
+
+// doubtMembers watches the members that are not plainly well, and notices whether this voter can
+// hear a super-majority. If not, the fault may be its own, so no silence counts. It reports whether
+// a voter is in doubt.
+func (a *arcState) doubtMembers() (doubted bool) {
+	now, unheard := a.host.Elapsed(), 0
+	for i, member := range a.members {
+		w := a.findWatch(member.ID)
+		peer, known := a.overlay.Peer(member.ID)
+		unfit := known && peer.Contact != nil && (!a.offers(peer) || peer.Member != member)
+		hinted := unfit || a.overlay.Down(member.ID)
+		found := w != nil && (w.doubted || w.unanswered.on || w.refuses() || w.public != member.Public)
+		if member.ID == a.self || !hinted && !found {
+			continue
+		}
+		w = a.watch(member)
+		w.doubted = w.doubted || !w.unanswered.on && (hinted != found || a.overlay.Down(member.ID)) && now-w.heard >= leadingTick
+		if i < len(a.cohort.Voters) {
+			doubted = doubted || member.ID != a.heir
+			if w.unanswered.length(now) >= confirmAfter {
+				unheard++
+			}
+		}
+	}
+	wasCutOff := a.cutOff
+	a.cutOff = unheard > a.cohort.Faults()
+	if a.cutOff || wasCutOff {
+		a.heardCohortSince = now
+	}
+	return doubted
+}
+
+// offers reports whether a peer's contact says that it would hold the arc.
+func (a *arcState) offers(peer overlay.Peer) bool {
+	return !peer.Leaving && max(peer.Rules, wireRules) >= a.cohort.Rules && Covers(peer.Position, peer.Reach, a.cohort.Arc.Arc)
+}
+
+func (a *arcState) describe(seat wire.Member, votes bool) member {
+	w := a.findWatch(seat.ID)
+	if seat.ID == a.self {
+		w = &watch{stance: a.ownStance(a.cohort.Arc.Arc), public: a.overlay.Addr(a.self).Dial != ""}
+	}
+	m := member{Member: seat, votes: votes, silence: a.silence(w)}
+	mark := func(marks wire.Marks, holds bool) {
+		if holds {
+			m.marks |= marks
+		}
+	}
+	mark(wire.MarkLeaving, a.trust.Revoked(m.ID) || w != nil && w.stance == wire.StanceLeaving)
+	mark(wire.MarkUnwilling, a.seat.Barred(m.ID) || w != nil && w.stance == wire.StanceDeclined)
+	mark(wire.MarkGone, m.absentAfter(a.damping.StandbyGrace) && !a.restraint.on())
+	mark(wire.MarkMoved, w != nil && w.public != m.Public)
+	mark(wire.MarkReady, !votes && a.ready(w))
+	return m
+}
+
+// report is what this voter can vouch for, if silence counts after the given grace.
+func (a *arcState) report(members []member, q queue, grace time.Duration) (report wire.SeatReport) {
+	for _, m := range members {
+		if m.absentAfter(grace) {
+			m.marks |= wire.MarkAbsent
+		}
+		if m.marks != 0 {
+			report.Sightings = append(report.Sightings, wire.Sighting{Member: m.Member, Marks: m.marks})
+		}
+	}
+	report.Shrink = !q.pending
+	for i, peer := range slices.Concat(q.candidates, q.standbys) {
+		switch nearest := i < len(q.candidates); {
+		case !a.ready(a.findWatch(peer.ID)):
+			report.Shrink = report.Shrink && !nearest
+		case a.cohort.Has(peer.ID):
+		case nearest:
+			report.Sightings = append(report.Sightings, wire.Sighting{Member: peer, Marks: wire.MarkEntrant | wire.MarkNearest})
+		default:
+			report.Sightings = append(report.Sightings, wire.Sighting{Member: peer, Marks: wire.MarkEntrant})
+		}
+	}
+	return report
+}
+
+// commonRules is the newest version that these voters' contacts all name.
+func (a *arcState) commonRules(voters []wire.Member) uint32 {
+	rules := uint32(math.MaxUint32)
+	for _, voter := range voters {
+		if contact := a.contactOf(voter.ID); contact != nil {
+			rules = min(rules, contact.Rules)
+		} else {
+			rules = min(rules, lineage.Rules)
+		}
+	}
+	return max(rules, wireRules)
+}

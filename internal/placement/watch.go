@@ -1,0 +1,230 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// confirmAfter is how long a question goes unanswered before its peer is taken to be silent.
+	confirmAfter = 2 * time.Second
+	// A peer whose answer matters is asked again after a time that grows from askGap to maxAskGap.
+	// An answer is good for answerLasts.
+	askGap      = time.Second
+	maxAskGap   = 8 * time.Second
+	answerLasts = 20 * time.Second
+	// refusalLasts is how long a voter believes a no. The coordinator asks sooner, and tells the others.
+	refusalLasts = 5 * time.Minute
+	// maxSilentGap bounds the time between questions to a peer that has long been silent.
+	maxSilentGap = 30 * time.Minute
+	// A peer is ready if its newest block is within either of these of the voter's.
+	freshBlocks = 64
+	freshTime   = 30 * time.Second
+)
+
+// watch is what a voter has heard from one peer in answer to its own questions. Nothing else
+// starts or stops these clocks, and they outlast epochs and coordinators.
+type watch struct {
+	wire.Member
+	// stance and public are from the last answer, which came at heard.
+	stance wire.Stance
+	public bool
+	heard  time.Duration
+
+	// unanswered runs from the first question with the present nonce, which was last sent at asked.
+	unanswered spell
+	nonce      uint64
+	asked      time.Duration
+	tries      int
+	// doubted is set by a hint that the last answer, or the silence, is out of date.
+	doubted bool
+	// invited times the peer's being wanted for a place that it lacks.
+	invited spell
+	// used is when the voter last had a use for the watch.
+	used time.Duration
+}
+
+func (a *arcState) findWatch(id wire.Key) *watch {
+	if i := slices.IndexFunc(a.watches, func(w *watch) bool { return w.ID == id }); i >= 0 {
+		return a.watches[i]
+	}
+	return nil
+}
+
+// watch finds or begins the watch on a peer, and keeps it for now.
+func (a *arcState) watch(member wire.Member) *watch {
+	w := a.findWatch(member.ID)
+	if w == nil {
+		w = &watch{public: member.Public, doubted: true}
+		a.watches = append(a.watches, w)
+	}
+	w.Member, w.used = member, a.host.Elapsed()
+	return w
+}
+
+// silence is how long a peer has left questions unanswered, while this voter could hear its cohort.
+func (a *arcState) silence(w *watch) time.Duration {
+	if w == nil || w.tries < 2 {
+		return 0
+	}
+	now := a.host.Elapsed()
+	return min(w.unanswered.length(now), now-a.heardCohortSince)
+}
+
+func (a *arcState) silent(w *watch) bool { return a.silence(w) >= confirmAfter }
+
+func (a *arcState) ready(w *watch) bool {
+	return w != nil && w.stance == wire.StanceReady && a.host.Elapsed()-w.heard < answerLasts && !a.silent(w)
+}
+
+// refuses reports whether a peer's last answer was no.
+func (w *watch) refuses() bool {
+	return w != nil && (w.stance == wire.StanceDeclined || w.stance == wire.StanceLeaving)
+}
+
+// hasCopy reports whether a peer's last answer was that it has some of the arc.
+func (w *watch) hasCopy() bool {
+	return w != nil && (w.stance == wire.StanceBehind || w.stance == wire.StanceReady)
+}
+
+// askGapFor is how long after its last question a peer is asked again, if it is to be.
+func (a *arcState) askGapFor(w *watch) (gap time.Duration, again bool) {
+	now := a.host.Elapsed()
+	silence := w.asked - w.unanswered.since
+	if !a.cutOff {
+		silence = min(silence, w.asked-a.heardCohortSince)
+	}
+	switch upFor := a.overlay.UpFor(w.ID); {
+	case w.doubted, w.unanswered.on && upFor > 0 && upFor < now-w.asked:
+		return askGap, true
+	case w.unanswered.on && silence < a.damping.Grace:
+		return max(silence/4, askGap), true
+	case w.unanswered.on:
+		return min(max(silence, askGap), maxSilentGap), upFor > 0 || a.cohort.Has(w.ID)
+	case w.refuses() && a.seat.Leading():
+		return answerLasts, true
+	case w.refuses():
+		return refusalLasts, true
+	case w.stance == wire.StanceReady:
+		return maxAskGap, w.invited.on
+	}
+	return min(max(w.invited.length(now)/8, askGap), maxAskGap), w.invited.on
+}
+
+// askWatched sends the questions that are due, forgets peers of no more use, and says how soon to go on.
+func (a *arcState) askWatched(lookBegan time.Duration) (next time.Duration) {
+	now, next := a.host.Elapsed(), idleTick
+	a.watches = slices.DeleteFunc(a.watches, func(w *watch) bool { return now-w.used > answerLasts })
+	for _, w := range a.watches {
+		gap, again := a.askGapFor(w)
+		if !again || w.used < lookBegan && !w.doubted {
+			continue
+		}
+		if w.asked == 0 || now-w.asked >= gap {
+			a.ask(w)
+			gap, _ = a.askGapFor(w)
+		}
+		next = min(next, w.asked+gap-now)
+	}
+	return next
+}
+
+func (a *arcState) ask(w *watch) {
+	now, base := a.host.Elapsed(), a.seat.Base()
+	if !w.unanswered.on {
+		w.unanswered, w.nonce, w.tries = spell{on: true, since: now}, a.host.Rand().Uint64(), 0
+	}
+	w.asked, w.tries, w.doubted = max(now, 1), w.tries+1, false
+	invite := &wire.Invite{
+		Cohort: a.cohort.ID, Arc: a.cohort.Arc, Voter: a.self, Peer: w.ID, Addr: a.overlay.Addr(a.self).Dial, Nonce: w.nonce,
+		Height: base.Height, Bytes: base.Tally.Bytes, Copy: w.invited.on,
+	}
+	invite.Signature = a.signer.Sign(inviteClaim(a.trust, *invite).Digest)
+	a.send(w.ID, invite)
+	for _, relay := range a.relays(w.Member, w.tries == 1) {
+		a.send(relay, invite)
+	}
+	if w.tries == 3 && !a.overlay.Down(w.ID) {
+		a.overlay.Probe(w.ID, func(bool) {})
+	}
+}
+
+func (a *arcState) onReadiness(m *wire.Readiness) {
+	w := a.findWatch(m.Peer)
+	if w == nil || !w.unanswered.on || m.Nonce != w.nonce || m.Stance == wire.StanceSilent || m.Stance > wire.StanceLeaving ||
+		!a.trust.Holds(readinessClaim(a.trust, *m)) {
+		return
+	}
+	stance, base := m.Stance, a.seat.Base()
+	if stance == wire.StanceReady && m.Height+freshBlocks < base.Height && m.Time.Add(freshTime) < base.Time {
+		stance = wire.StanceBehind
+	}
+	if stance != w.stance || a.silent(w) {
+		a.lookSoon()
+	}
+	if w.invited.on && stance == wire.StanceReady && w.stance != stance {
+		a.sharedAt = 0
+	}
+	if a.silent(w) {
+		w.invited = spell{} // it gets its time again
+	}
+	w.stance, w.public, w.heard, w.unanswered, w.tries = stance, m.Public, a.host.Elapsed(), spell{}, 0
+}
+
+// doubt is what this voter would tell others of a peer.
+func (a *arcState) doubt(w *watch) wire.Doubt {
+	doubt := wire.Doubt{Peer: w.ID, Stance: wire.StanceWilling}
+	switch {
+	case w.unanswered.on && (a.silent(w) || a.overlay.Down(w.ID)):
+		doubt.Stance = wire.StanceSilent
+	case w.refuses():
+		doubt.Stance = w.stance
+	}
+	return doubt
+}
+
+// shareDoubts tells the other voters, and those that may soon be, what this one has heard, since only a coordinator follows
+// the members closely.
+func (a *arcState) shareDoubts(unsettled bool) {
+	now, m := a.host.Elapsed(), &wire.Doubts{Cohort: a.cohort.ID}
+	news := false
+	for _, w := range a.watches {
+		m.Peers = append(m.Peers, a.doubt(w))
+		news = news || !slices.Contains(a.shared, a.doubt(w))
+		if contact := a.contactOf(w.ID); contact != nil && !a.silent(w) && (!a.cohort.Has(w.ID) || w.public != w.Public) {
+			m.Contacts = append(m.Contacts, *contact)
+		}
+	}
+	if news || unsettled && now-a.sharedAt >= maxAskGap {
+		a.shared, a.sharedAt = m.Peers, now
+		a.tellVoters(m)
+		for _, w := range a.watches {
+			if w.invited.on && w.hasCopy() && a.cohort.Seat(w.ID) < 0 {
+				a.send(w.ID, m)
+			}
+		}
+	}
+}
+
+func (a *arcState) onDoubts(from wire.Key, m *wire.Doubts) {
+	if limit := maxSightings(a.settings()); from == a.self || a.cohort.Seat(from) < 0 || len(m.Peers) > limit || len(m.Contacts) > limit {
+		return
+	}
+	for i := range m.Contacts {
+		if known := a.contactOf(m.Contacts[i].Card.Key); (known == nil || known.Seq < m.Contacts[i].Seq) && a.overlay.Meet(&m.Contacts[i]) != nil {
+			return
+		}
+	}
+	for _, doubt := range m.Peers {
+		w := a.findWatch(doubt.Peer)
+		if i := slices.IndexFunc(a.members, func(m wire.Member) bool { return m.ID == doubt.Peer }); i >= 0 && doubt.Peer != a.self && doubt.Stance != wire.StanceWilling {
+			w = a.watch(a.members[i])
+		}
+		if w != nil && a.doubt(w) != doubt {
+			w.doubted = true
+		}
+	}
+	a.lookSoon()
+}

@@ -1,0 +1,55 @@
+package wire
+
+import "github.com/tinylib/msgp/msgp"
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:limit arrays:65536
+//msgp:ignore Block
+//msgp:vartuple blockFields
+
+// Block is one step of an arc's history.
+type Block blockFields
+
+type blockFields struct {
+	Round  Round
+	Height uint64
+	// Parent is the cohort's hash in an epoch's first block.
+	Parent  Hash
+	Time    Time
+	Entries []Entry
+	// Full makes writes that would grow the arc fail, because its holders have no room.
+	Full bool
+	// Next ends the epoch: one cohort for a handoff, two for a split.
+	Next []Cohort
+	// Reports are what Next follows from.
+	Reports []SeatReport
+}
+
+// MarshalMsg leaves out empty Reports, so that a block stored before there were any keeps its hash.
+func (b *Block) MarshalMsg(buf []byte) ([]byte, error) {
+	header := len(buf)
+	buf, err := (*blockFields)(b).MarshalMsg(buf)
+	if err == nil && len(b.Reports) == 0 {
+		buf[header]-- // a short array's length is in its first byte, and an empty one has no other
+		buf = buf[:len(buf)-1]
+	}
+	return buf, err
+}
+
+// UnmarshalMsg reads a block with or without Reports.
+func (b *Block) UnmarshalMsg(data []byte) ([]byte, error) {
+	fields, _, err := msgp.ReadArrayHeaderBytes(data)
+	if err != nil {
+		return data, err
+	}
+	if fields != blockFieldCount && fields != blockFieldCount-1 {
+		return data, msgp.ArrayError{Wanted: blockFieldCount, Got: fields}
+	}
+	b.Reports = nil
+	return (*blockFields)(b).UnmarshalMsg(data)
+}
+
+// Msgsize bounds the encoded size.
+func (b *Block) Msgsize() int { return (*blockFields)(b).Msgsize() }
+
+const blockFieldCount = 8
