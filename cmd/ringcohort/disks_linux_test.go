@@ -76,10 +76,12 @@ func (s *shelf) put(key string) error {
 
 func (s *shelf) each(do func(key string, value []byte) error) {
 	s.Helper()
-	var all errgroup.Group
+	all, ctx := errgroup.WithContext(s.Context())
 	all.SetLimit(4)
 	for key, value := range s.values.Range {
-		all.Go(func() error { return do(key.(string), value.([]byte)) })
+		if ctx.Err() == nil {
+			all.Go(func() error { return do(key.(string), value.([]byte)) })
+		}
 	}
 	require.NoError(s, all.Wait())
 }
