@@ -43,7 +43,7 @@ func TestAPhoneJoinsSleepsAndCatchesUp(t *testing.T) {
 		}, 3*time.Minute, 20*time.Millisecond)
 		return status
 	}
-	require.EqualValues(t, 1e9, catchUp().Capacity)
+	require.EqualValues(t, 2e9, catchUp().Capacity)
 
 	file, err := os.ReadFile(ring.AppFile)
 	require.NoError(t, err)

@@ -41,7 +41,7 @@ func Accept(home, card string) error {
 // Peer is a running peer that only dials out.
 type Peer struct{ running *peer.Peer }
 
-// Start runs the peer in home. A capacity of 0 keeps the last one, which begins as 1 GB.
+// Start runs the peer in home. A capacity of 0 keeps the last one, which begins as 2 GB.
 func Start(home string, capacityBytes int64) (*Peer, error) {
 	if capacityBytes < 0 {
 		return nil, peer.ErrNoCapacity

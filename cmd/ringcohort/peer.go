@@ -58,7 +58,7 @@ type peerCommand struct {
 	Advertise   string     `placeholder:"ADDR" help:"Where other peers reach this one. By default, the address listened on."`
 	DialOutOnly bool       `help:"Accept no connections, as behind NAT. A peer with no address does this anyway."`
 	Join        []string   `placeholder:"ADDR" help:"Peers to join through. By default, those that came with the card."`
-	Capacity    *size      `placeholder:"SIZE" help:"How much to store. By default, a quarter of the free space, up to 2GB."`
+	Capacity    *size      `placeholder:"SIZE" help:"How much to store. By default, a quarter of the free space, up to 20GB."`
 	UploadLimit *size      `placeholder:"SIZE" help:"The most to send each second for copies, or 0 for no limit."`
 	Memory      size       `placeholder:"SIZE" help:"The store's buffers and cache. By default, 20MiB."`
 	Metrics     string     `placeholder:"ADDR" help:"Serve /healthz and /metrics there. :PORT means loopback, and off turns it off."`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
@@ -191,6 +192,11 @@ func describeCharter(founding *wire.Founding) {
 	charter := &founding.Charter.Charter
 	fmt.Printf("charter of ring %s: %d founders, %d arcs, up to %d voters and %d standbys in each\n",
 		charter.Ring, len(founding.Founders), len(charter.Anchors), charter.Settings.Voters, charter.Settings.Standbys)
+	odds := func(peers int) string {
+		return strconv.FormatFloat(100*steward.CaptureOdds(charter.Settings, peers, 0.02), 'g', 3, 64) + "%"
+	}
+	fmt.Printf("if 2%% of the peers collude, they capture some arc within a year with a chance of %s at 1,000 peers, and %s at 40,000\n",
+		odds(1000), odds(40_000))
 }
 
 func askForSignatures(missing int, path string) {

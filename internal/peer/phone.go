@@ -2,9 +2,9 @@ package peer
 
 import "cmp"
 
-// A phone's budgets. Its capacity is about two arcs of a large ring.
+// A phone's budgets. Its capacity has room for one arc of a large ring, and for it to grow by half.
 const (
-	phoneCapacityBytes        = 1_000_000_000
+	phoneCapacityBytes        = 2_000_000_000
 	phoneMemoryBytes          = 8 << 20
 	phoneUploadBytesPerSecond = 200_000
 )

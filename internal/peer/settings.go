@@ -12,7 +12,7 @@ import (
 
 const (
 	// With no capacity given, a peer offers a quarter of its disk's free space, up to this.
-	maxDefaultCapacityBytes = 2_000_000_000
+	maxDefaultCapacityBytes = 20_000_000_000
 	minMemoryBytes          = 4 << 20
 )
 
