@@ -89,7 +89,7 @@ func TestOneCommandTurnsACardIntoARunningPeer(test *testing.T) {
 	t.refused("peer --home home", "no card yet")
 	t.start("peer --home home --card mail/card.json --phone", "dials out only")
 	require.Eventually(t, func() bool { return t.command("status --home home").Run() == nil }, time.Minute, 50*time.Millisecond)
-	require.Contains(t, t.run("status --home home"), "of 1.0 GB")
+	require.Contains(t, t.run("status --home home"), "of 2.0 GB")
 }
 
 // A card pins the newest checkpoint, so a later one has another signature, and another position.
