@@ -109,7 +109,7 @@ func Run(r *record.Record) (*Verdict, error) {
 		check.judge(w, &p, v)
 		v.Promises = append(v.Promises, p)
 	}
-	v.Placement, v.Cuts = w.measurePlacement(), w.measureCuts()
+	v.Placement, v.Cuts = w.measurePlacement(v.MovedBytes), w.measureCuts()
 	for i := range v.Promises {
 		p := &v.Promises[i]
 		p.Exercised = slices.Contains(r.Scenario.Exercises, p.Name)

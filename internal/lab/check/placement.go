@@ -3,10 +3,8 @@ package check
 import (
 	"slices"
 
-	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/placement"
-	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 // Placement is what a run did to the offers, the arcs and their holders. These are figures and not
@@ -33,8 +31,8 @@ type Placement struct {
 	SizeErrorP99 float64 `json:"size_error_p99"`
 }
 
-// Accounted counts whole copies of arcs at their certified size, declared bytes included. Moved has
-// every copy but those that only brought a spare up to date.
+// Accounted counts whole copies of arcs at their certified size, declared bytes included. Moved is
+// all that copies fetched, so it counts a repeated copy again and a catch-up at what it cost.
 type Accounted struct {
 	Stored  uint64 `json:"stored_bytes"`
 	Moved   uint64 `json:"moved_bytes"`
@@ -64,31 +62,9 @@ func (w *world) storedBytes(sample *record.Sample) uint64 {
 	return sample.StoredBytes
 }
 
-type peerArc struct {
-	peer int
-	arc  ring.Arc
-}
-
-// copiedBytes is the size of the copies that a peer finished between two samples. recalled has the
-// arcs that it is copying over a spare.
-func (w *world) copiedBytes(before, now *record.Sample, recalled map[peerArc]bool) (bytes uint64) {
-	wiped := before.Run != now.Run && slices.ContainsFunc(w.Events, func(e plan.Event) bool {
-		return e.Action == plan.Wipe && e.Peer == now.Peer && before.At <= e.At && e.At <= now.At
-	})
-	for _, held := range now.Arcs {
-		switch was, id := holdingOf(before, held.Arc), (peerArc{now.Peer, held.Arc}); {
-		case held.Copying && (was == nil || !was.Copying):
-			recalled[id] = was != nil && was.Role == record.Spare
-		case held.Whole() && (was == nil || wiped || was.Copying && !recalled[id]):
-			bytes += held.Bytes
-		}
-	}
-	return bytes
-}
-
-func (w *world) measurePlacement() (p Placement) {
+func (w *world) measurePlacement(moved uint64) (p Placement) {
+	p.Accounted.Moved = moved
 	r, changes := w.replay(), make([]int, len(w.plan.Members))
-	recalled := map[peerArc]bool{}
 	r.advance(never, func(before, now *record.Sample) {
 		if before == nil {
 			return
@@ -97,7 +73,6 @@ func (w *world) measurePlacement() (p Placement) {
 			changes[now.Peer]++
 			p.ReachChanges++
 		}
-		p.Accounted.Moved += w.copiedBytes(before, now, recalled)
 	})
 	p.MaxReachChanges = slices.Max(changes)
 	var estimates []float64

@@ -283,7 +283,7 @@ func TestBouncing(t *testing.T) {
 	s := newStory(t)
 	thereAndBack(s)
 	v := s.verdict(t)
-	require.Equal(t, []uint64{4000, 1700, 700, 2000}, []uint64{v.StoredBytes, v.MovedBytes, v.BouncedBytes, v.Placement.Accounted.Moved})
+	require.Equal(t, []uint64{4000, 1700, 700, 1700}, []uint64{v.StoredBytes, v.MovedBytes, v.BouncedBytes, v.Placement.Accounted.Moved})
 }
 
 func TestOnlyLiarsAreBarredAndTheyAreOwedNoSeat(t *testing.T) {
