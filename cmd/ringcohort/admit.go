@@ -129,11 +129,11 @@ func (c *admitCommand) sign(s *steward.Steward, path string) (*peer.Admission, e
 
 func mayWriteCard(path string, admission *peer.Admission) error {
 	old, err := steward.Replaceable[peer.Admission](path)
-	if old == nil || filepath.Base(path) != steward.CardFile {
+	if err != nil || filepath.Base(path) != steward.CardFile {
 		return err
 	}
 	// The card goes straight into a home, or has a name that every home's card shares.
-	if old.Card.Key != admission.Card.Key {
+	if old != nil && old.Card.Key != admission.Card.Key {
 		return fmt.Errorf("%s is another key's card, and will not be overwritten: choose another place with --out", path)
 	}
 	return peer.Home(filepath.Dir(path)).MayTake(admission)

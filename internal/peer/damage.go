@@ -25,7 +25,7 @@ const (
 
 // openStore sets a corrupt store aside and starts with an empty one, which is always safe: a peer
 // with an empty disk holds nothing until it has copied it.
-func (p *Peer) openStore(o Options) (*store.Store, error) {
+func (p *Peer) openStore(o Options, self wire.Key) (*store.Store, error) {
 	p.files = cmp.Or(o.FS, realFS)
 	p.fatal = func(err error) {
 		if errors.Is(err, kv.ErrCorrupt) {
@@ -38,9 +38,14 @@ func (p *Peer) openStore(o Options) (*store.Store, error) {
 		os.Exit(1)
 	}
 	config := store.Config{
-		Dir: p.inData(""), FS: p.files, MemoryBytes: p.settings.MemoryBytes, MostlyAbsent: txn.MemoPrefix, Fatal: p.fatal,
+		Dir: p.inData(""), Owner: self[:], FS: p.files, MemoryBytes: p.settings.MemoryBytes, MostlyAbsent: txn.MemoPrefix, Fatal: p.fatal,
 		Post:    func(call func()) { p.loop.Post(p.guarded(call)) },
 		Cramped: func() { p.node.MakeRoom() },
+	}
+	if target, err := os.Readlink(p.home.path(dataDir)); err == nil {
+		if _, err := os.Stat(p.home.path(dataDir)); err != nil {
+			return nil, fmt.Errorf("%s is a link to %s, which is out of reach: mount that disk, or if it is gone for good, remove the link", p.home.path(dataDir), target)
+		}
 	}
 	if _, err := p.files.Stat(p.inData(damagedMark)); err != nil {
 		disk, err := store.Open(config)

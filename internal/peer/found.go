@@ -43,7 +43,7 @@ func (h Home) Found(founding *wire.Founding, files vfs.FS) error {
 		return err
 	}
 	defer lock.Close()
-	if jsonfile.Exists(h.path(startedFile)) || jsonfile.Exists(h.path(dataDir)) {
+	if jsonfile.Exists(h.path(startedFile)) || jsonfile.Exists(h.path(dataDir)) || jsonfile.Exists(h.path(syncedFile)) {
 		return fmt.Errorf("%s has already been founded or run, and founding it again could lose saved writes. "+
 			"Start it with `ringcohort peer --home %[1]s`; if its data is gone, it will copy its arcs from other peers", h)
 	}
@@ -61,15 +61,15 @@ func (h Home) Found(founding *wire.Founding, files vfs.FS) error {
 		return err
 	}
 	// The mark comes first. A crash then leaves a peer that joins like any other, which is safe.
-	if err := h.markStarted(true); err != nil {
+	if err := h.markStarted(&founder.Card, true); err != nil {
 		return err
 	}
-	disk, err := store.Open(store.Config{Dir: h.path(dataDir), FS: cmp.Or(files, realFS)})
+	disk, err := store.Open(store.Config{Dir: h.path(dataDir), Owner: self[:], FS: cmp.Or(files, realFS)})
 	if err == nil {
 		err = errors.Join(node.Found(disk, self, founding), disk.Close())
 	}
 	if err != nil {
-		return errors.Join(err, os.RemoveAll(h.path(dataDir)), os.Remove(h.path(startedFile)))
+		return errors.Join(err, os.RemoveAll(h.path(dataDir)), os.RemoveAll(h.path(syncedFile)), os.Remove(h.path(startedFile)))
 	}
 	return nil
 }

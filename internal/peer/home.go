@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/safefile"
+	"github.com/lanternfield/ringcohort/internal/store"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -24,6 +25,7 @@ const (
 	startedFile = "started.json"
 	controlFile = "control.json"
 	dataDir     = "data"
+	syncedFile  = dataDir + store.MarkSuffix
 )
 
 // lockPatience outlasts a killed peer's exit, and a command that only looks at the lock.
@@ -48,6 +50,8 @@ type Admission struct {
 type started struct {
 	At      time.Time `json:"at"`
 	Founder bool      `json:"founder"`
+	// Card outlives a lost card.json. It is zero in homes that the first release started.
+	Card wire.ID `json:"card,omitzero"`
 }
 
 func (h Home) path(name string) string { return filepath.Join(string(h), name) }
@@ -80,8 +84,13 @@ func (h Home) Accept(admission *Admission) error {
 
 // MayTake refuses a card that would move a peer which has already run.
 func (h Home) MayTake(admission *Admission) error {
-	if old, err := jsonfile.Read[Admission](h.path(cardFile)); err == nil && old.Card != admission.Card && jsonfile.Exists(h.path(startedFile)) {
-		return fmt.Errorf("%s has already run under another card, which fixed its position: make a new home for this one", h)
+	old, err := jsonfile.Read[Admission](h.path(cardFile))
+	moves := err == nil && old.Card != admission.Card && jsonfile.Exists(h.path(startedFile))
+	if mark, err := jsonfile.Read[started](h.path(startedFile)); err == nil && mark.Card != (wire.ID{}) {
+		moves = mark.Card != identity.CardID(&admission.Card)
+	}
+	if moves {
+		return fmt.Errorf("%s has already run under another card, which fixed its position: accept that one again, or make a new home", h)
 	}
 	return nil
 }
@@ -99,10 +108,15 @@ func (h Home) seed() (identity.Seed, error) {
 
 func (h Home) admission() (*Admission, error) {
 	admission, err := jsonfile.Read[Admission](h.path(cardFile))
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case err == nil || errors.Is(err, fs.ErrPermission):
+		return admission, err
+	case jsonfile.Exists(h.path(startedFile)):
+		return nil, fmt.Errorf("%w; give the card that it had to `ringcohort accept` again, or make a new home", err)
+	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%s has no card yet: send its request.json to a steward, and give the answer to `ringcohort accept`", h)
 	}
-	return admission, err
+	return nil, err
 }
 
 // trust checks that an admission is for the peer with the given key.
@@ -137,9 +151,9 @@ func (h Home) lock(patience time.Duration) (*safefile.Lock, error) {
 
 var errRunning = errors.New("a peer is already running")
 
-func (h Home) markStarted(founder bool) error {
+func (h Home) markStarted(card *wire.Card, founder bool) error {
 	if jsonfile.Exists(h.path(startedFile)) {
 		return nil
 	}
-	return jsonfile.Write(h.path(startedFile), started{At: time.Now().UTC(), Founder: founder}, jsonfile.Public)
+	return jsonfile.Write(h.path(startedFile), started{At: time.Now().UTC(), Founder: founder, Card: identity.CardID(card)}, jsonfile.Public)
 }

@@ -134,7 +134,9 @@ func (p *Peer) start(o Options) error {
 	if err := p.serveMetrics(); err != nil {
 		return err
 	}
-	if err := p.disk.WithRoom(func() error { return errors.Join(p.home.markStarted(false), p.home.saveSettings(p.settings)) }); err != nil {
+	if err := p.disk.WithRoom(func() error {
+		return errors.Join(p.home.markStarted(&admission.Card, false), p.home.saveSettings(p.settings))
+	}); err != nil {
 		return err
 	}
 	config := node.Config{
@@ -171,7 +173,7 @@ func (p *Peer) open(o Options, link transport.Config) (err error) {
 		return fmt.Errorf("%w; stop what is using that address, or give another with --listen", err)
 	}
 	p.addr = cmp.Or(p.settings.Advertise, p.loop.Addr())
-	if p.disk, err = p.openStore(o); err != nil {
+	if p.disk, err = p.openStore(o, link.Grant.Card.Key); err != nil {
 		p.loop.Close()
 		return err
 	}

@@ -26,7 +26,7 @@ import (
 // format is the version of the store. Version 1 did not number its writes.
 const format = 2
 
-var formatKey, numberPrefix = []byte("v"), []byte("\x00w")
+var formatKey, ownerKey, numberPrefix = []byte("v"), []byte("vo"), []byte("\x00w")
 
 func numberKey(number uint64) []byte {
 	return binary.BigEndian.AppendUint64(bytes.Clone(numberPrefix), number)
@@ -46,6 +46,9 @@ type syncMark struct {
 	number uint64
 }
 
+// MarkSuffix turns the name of a store's directory into that of its mark.
+const MarkSuffix = ".synced"
+
 const syncMarkBytes = 1 + 8 + crc32.Size
 
 func openSyncMark(files vfs.FS, dir string) (*syncMark, error) {
@@ -55,7 +58,7 @@ func openSyncMark(files vfs.FS, dir string) (*syncMark, error) {
 			return nil, err
 		}
 	}
-	file, err := files.OpenReadWrite(dir+".synced", vfs.WriteCategoryUnspecified)
+	file, err := files.OpenReadWrite(dir+MarkSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +111,15 @@ func (s *Store) lacksLog() (bool, error) {
 	return true, err
 }
 
+// checkOwner keeps a peer from taking another's record of votes for its own.
+func (s *Store) checkOwner() error {
+	if owner := s.Get(ownerKey); owner != nil && s.config.Owner != nil && !bytes.Equal(owner, s.config.Owner) {
+		return fmt.Errorf("the store in %s belongs to peer %.4x, and this is peer %.4x: put each back in its own home, "+
+			"or move this one away, and the peer will copy its arcs afresh", s.config.Dir, owner, s.config.Owner)
+	}
+	return nil
+}
+
 // checkContinuity finds out what an opened store has lost, and notes that under kv.LostWritesKey.
 func (s *Store) checkContinuity(lackedLog bool) error {
 	var numbers []uint64
@@ -125,13 +137,16 @@ func (s *Store) checkContinuity(lackedLog bool) error {
 	case found != nil && found[0] == format && len(numbers) == 1:
 		s.written = numbers[0]
 		lost = s.mark.format == 0 || s.written < s.mark.number
-		if !lost {
+		if !lost && (s.config.Owner == nil || s.Get(ownerKey) != nil) {
 			return nil
 		}
 	default:
 		return s.corrupt(errors.New("some writes are missing, and later ones are there"))
 	}
 	changes := []kv.Change{{Key: formatKey, Value: []byte{format}}}
+	if s.config.Owner != nil {
+		changes = append(changes, kv.Change{Key: ownerKey, Value: s.config.Owner})
+	}
 	if lost {
 		changes = append(changes, kv.Change{Key: kv.LostWritesKey, Value: []byte{1}})
 	} else if err := s.setMarkDurably(s.mark.number); err != nil { // a numbered store must never find it missing

@@ -34,6 +34,8 @@ const (
 // Config says where a store lives and how it reports.
 type Config struct {
 	Dir string
+	// Owner, if set, names the peer. A store that another has used is refused.
+	Owner []byte
 	// FS is the real file system if nil.
 	FS vfs.FS
 	// MemoryBytes bounds write buffers and cached blocks together. They grow only with use.
@@ -126,7 +128,10 @@ func (s *Store) open() (err error) {
 		return s.cannotOpen(err)
 	}
 	s.db, s.reader = db, reader{from: db, check: s.check}
-	if err := s.checkContinuity(lackedLog); err != nil {
+	if err = s.checkOwner(); err == nil {
+		err = s.checkContinuity(lackedLog)
+	}
+	if err != nil {
 		s.closeSeeker()
 		return errors.Join(err, db.Close())
 	}
