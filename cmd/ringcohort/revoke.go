@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
@@ -32,6 +33,8 @@ func readKeys(names []string) ([]wire.Key, error) {
 			keys[i] = grant.Holder()
 		} else if request, err := jsonfile.Read[steward.Request](steward.Within(name, steward.RequestFile)); err == nil && request.Steward != nil {
 			keys[i] = request.Steward.Admission
+		} else if errors.Is(err, fs.ErrPermission) {
+			return nil, err
 		} else if keys[i].UnmarshalText([]byte(name)) != nil {
 			return nil, fmt.Errorf("%s is not a key of 64 hexadecimal digits, a card file, a home, an app file or a steward's request", name)
 		}

@@ -161,6 +161,7 @@ func TestALostStewardsKeyEndsAndHerCardsLiveOn(test *testing.T) {
 	t.copyDir("steward", "stolen")
 
 	t.refused("revoke steward --steward bo", "would stop arc *")
+	t.refused("revoke steward --steward bo", "--keep-existing")
 	t.refused("revoke used.json --keep-existing --steward bo", "none of these is one")
 	t.writes("app.json")
 	t.run("revoke steward --keep-existing --keep shown.json --steward bo")

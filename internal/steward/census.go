@@ -189,10 +189,14 @@ func (c *census) checkQuorums(next *wire.Charter) error {
 		}
 		canServe := len(left) >= cohort.Quorum() && slices.ContainsFunc(left, func(m wire.Member) bool { return m.Public })
 		if taken > 0 && !canServe {
-			return fmt.Errorf("that would stop arc %s: it takes %d of its %d voters and leaves %d, and %d are needed, one of which accepts connections. "+
-				"Have them hand over first: run `ringcohort dismiss` on the same keys, and try again once they have left. "+
+			keep := ""
+			if c.ask != nil {
+				keep = "To end a steward's key and not her peers' cards, use `ringcohort revoke --keep-existing`. "
+			}
+			return fmt.Errorf("that would stop arc %s: it takes %d of its %d voters and leaves %d, and %d are needed, one of which accepts connections. %s"+
+				"Revoked peers must hand over first: run `ringcohort dismiss` on the same keys, and try again once they have left. "+
 				"If they cannot or will not, add --accept-outage and then run `ringcohort recover`",
-				cohort.Arc.Arc, taken, len(cohort.Voters), len(left), cohort.Quorum())
+				cohort.Arc.Arc, taken, len(cohort.Voters), len(left), cohort.Quorum(), keep)
 		}
 	}
 	return nil

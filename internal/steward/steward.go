@@ -55,7 +55,7 @@ type known struct {
 // Create makes a steward's keys in dir, with a request for the other stewards beside them. The
 // request comes last, so a directory that has one is whole.
 func Create(dir string, root, admission identity.Seed) (*Steward, error) {
-	public := wire.Steward{Root: identity.Ed25519.Signer(root).Key(), Admission: identity.Ed25519.Signer(admission).Key()}
+	public := publicOf(root, admission)
 	s := &Steward{dir: dir, public: public}
 	if err := checkNoKeys(dir); err != nil {
 		return nil, err
@@ -82,10 +82,7 @@ func checkNoKeys(dir string) error {
 // Open reads a steward's directory. A caller that may change it must hold its lock.
 func Open(dir string) (*Steward, error) {
 	s := &Steward{dir: dir}
-	request, err := jsonfile.Read[Request](s.path(RequestFile))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && request.Steward == nil {
-		return nil, fmt.Errorf("%s is not a steward's directory: make one with `ringcohort keygen steward --out DIR`", dir)
-	}
+	public, err := s.publicKeys()
 	if err != nil {
 		return nil, err
 	}
@@ -93,11 +90,34 @@ func Open(dir string) (*Steward, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.public, s.known = *request.Steward, *saved
+	s.public, s.known = *public, *saved
 	if len(saved.Charters) > 0 {
 		s.trust, err = identity.NewTrust(identity.Ed25519, saved.Charters...)
 	}
 	return s, err
+}
+
+// publicKeys works them out again if the request has been sent away, or damaged.
+func (s *Steward) publicKeys() (*wire.Steward, error) {
+	request, err := jsonfile.Read[Request](s.path(RequestFile))
+	switch {
+	case err == nil && request.Steward != nil:
+		return request.Steward, nil
+	case errors.Is(err, fs.ErrPermission):
+		return nil, err
+	case !jsonfile.Exists(s.path(admissionFile)):
+		return nil, fmt.Errorf("%s is not a steward's directory: make one with `ringcohort keygen steward --out DIR`", s.dir)
+	}
+	root, rootErr := jsonfile.Read[peer.KeyFile](s.path(rootFile))
+	admission, err := jsonfile.Read[peer.KeyFile](s.path(admissionFile))
+	if err := errors.Join(rootErr, err); err != nil {
+		return nil, fmt.Errorf("without a sound %s, this needs both of the steward's keys: %w", s.path(RequestFile), err)
+	}
+	return new(publicOf(root.Seed, admission.Seed)), nil
+}
+
+func publicOf(root, admission identity.Seed) wire.Steward {
+	return wire.Steward{Root: identity.Ed25519.Signer(root).Key(), Admission: identity.Ed25519.Signer(admission).Key()}
 }
 
 func (s *Steward) path(name string) string { return filepath.Join(s.dir, name) }
