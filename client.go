@@ -196,7 +196,7 @@ func detach(txn Txn) Txn {
 	txn.Checks, txn.Ops = slices.Clone(txn.Checks), slices.Clone(txn.Ops)
 	for i := range txn.Checks {
 		check := &txn.Checks[i]
-		check.Version, check.Exists = copyOf(check.Version), copyOf(check.Exists)
+		check.Version, check.Exists, check.AbsentSince = copyOf(check.Version), copyOf(check.Exists), copyOf(check.AbsentSince)
 	}
 	for i := range txn.Ops {
 		op := &txn.Ops[i]

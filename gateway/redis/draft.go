@@ -16,6 +16,8 @@ type draft struct {
 	client whole.Doer
 	cells  map[string]*cell
 	order  []*cell
+	// marks is whether load asks for a mark with each absent key.
+	marks bool
 }
 
 // cell is one key of a draft.
@@ -50,7 +52,9 @@ func (d *draft) load(keys []string) error {
 	for _, key := range keys {
 		if c := d.cell(key); !c.read {
 			c.read = true
-			txn.Ops = append(txn.Ops, peek(key))
+			op := peek(key)
+			op.Mark = d.marks
+			txn.Ops = append(txn.Ops, op)
 		}
 	}
 	if len(txn.Ops) == 0 {
@@ -80,18 +84,21 @@ func (d *draft) items(c *cell, want int64) ([]ringcohort.Item, error) {
 	return slices.Concat(c.now.Items, c.pushed), nil
 }
 
-// commit writes the draft if all that it read still stands. A draft that only read is done
-// already: all of its keys were at those versions when load ran.
-func (d *draft) commit() error {
-	var txn ringcohort.Txn
+// commit writes the draft if all that it read still stands, and the other checks hold. With none,
+// a draft that only read is done already: all of its keys were at those versions when load ran.
+func (d *draft) commit(checks []ringcohort.Check) error {
+	txn := ringcohort.Txn{Checks: slices.Clone(checks)}
 	for _, c := range d.order {
 		if c.read {
 			txn.Checks = append(txn.Checks, ringcohort.Check{Key: c.key, Version: &c.stored.Version})
 		}
 		txn.Ops = append(txn.Ops, c.writes()...)
 	}
-	if len(txn.Ops) == 0 {
+	if len(txn.Ops) == 0 && len(checks) == 0 {
 		return nil
+	}
+	if len(txn.Ops) == 0 {
+		txn.Checks = checks
 	}
 	_, err := d.client.Do(d.ctx, txn)
 	return err

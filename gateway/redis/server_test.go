@@ -131,10 +131,6 @@ func compareWithRedis(t *testing.T, client whole.Doer, steps int) {
 			}
 		}
 		command := randomCommand(random)
-		if key, watching := strings.CutPrefix(command, "WATCH "); watching {
-			// Keep clear of the documented difference over an absent key that comes and goes.
-			require.Equal(t, theirs.say("SETNX "+key+" 1"), ours.say("SETNX "+key+" 1"))
-		}
 		require.Equal(t, theirs.say(command), ours.say(command), "step %d: %q", step, command)
 	}
 }

@@ -24,7 +24,7 @@ type session struct {
 	*Server
 	authorised, resp3, quit bool
 	name                    string
-	watched                 map[string]uint64 // versions
+	watched                 map[string]ringcohort.Check
 	// unguarded is set by a WATCH that failed. A pipelining client sends EXEC before it hears of that.
 	unguarded bool
 	multi     *queue
@@ -108,7 +108,7 @@ func (q *queue) add(c call) failure {
 }
 
 // transact runs calls as one transaction, again and again while what they read keeps changing.
-func (s *session) transact(ctx context.Context, calls []call, watched map[string]uint64) any {
+func (s *session) transact(ctx context.Context, calls []call, watched map[string]ringcohort.Check) any {
 	for backoff := time.Millisecond; ; backoff = min(2*backoff, maxBackoff) {
 		replies, err := s.attempt(ctx, calls, watched)
 		if err == nil {
@@ -124,7 +124,7 @@ func (s *session) transact(ctx context.Context, calls []call, watched map[string
 	}
 }
 
-func (s *session) attempt(ctx context.Context, calls []call, watched map[string]uint64) (any, error) {
+func (s *session) attempt(ctx context.Context, calls []call, watched map[string]ringcohort.Check) (any, error) {
 	d := newDraft(ctx, s.client)
 	var needed []string
 	for key := range watched {
@@ -138,8 +138,12 @@ func (s *session) attempt(ctx context.Context, calls []call, watched map[string]
 	if err := d.load(needed); err != nil {
 		return nil, err
 	}
-	for key, version := range watched {
-		if d.cell(key).stored.Version != version {
+	var absences []ringcohort.Check
+	for key, check := range watched {
+		switch stored := d.cell(key).stored; {
+		case check.AbsentSince != nil && !stored.Found:
+			absences = append(absences, check)
+		case check.Version == nil || *check.Version != stored.Version:
 			return abandoned{}, nil
 		}
 	}
@@ -158,7 +162,14 @@ func (s *session) attempt(ctx context.Context, calls []call, watched map[string]
 		}
 		bytes += sizeOf(replies[i])
 	}
-	return replies, d.commit()
+	err := d.commit(absences)
+	if errors.Is(err, ringcohort.ErrCheckFailed) && len(absences) > 0 {
+		// No read shows that a key came and went, so ask whether these checks were the ones that failed.
+		if _, err := s.client.Do(ctx, ringcohort.Txn{Checks: absences}); errors.Is(err, ringcohort.ErrCheckFailed) {
+			return abandoned{}, nil
+		}
+	}
+	return replies, err
 }
 
 func multi(_ context.Context, s *session, _ []string) any {
@@ -205,15 +216,20 @@ func watch(ctx context.Context, s *session, keys []string) any {
 		return txnjson.Errorf("too_large", "at most %d keys can be watched", ringcohort.MaxTxnKeys)
 	}
 	d := newDraft(ctx, s.client)
+	d.marks = true
 	if err := d.load(keys); err != nil {
 		s.unguarded = true
 		return err
 	}
 	if s.watched == nil {
-		s.watched = map[string]uint64{}
+		s.watched = map[string]ringcohort.Check{}
 	}
 	for _, key := range keys {
-		s.watched[key] = d.cell(key).stored.Version
+		if stored := d.cell(key).stored; stored.Found {
+			s.watched[key] = ringcohort.Check{Key: key, Version: new(stored.Version)}
+		} else {
+			s.watched[key] = ringcohort.Check{Key: key, AbsentSince: new(stored.Mark)}
+		}
 	}
 	return ok
 }

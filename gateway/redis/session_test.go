@@ -28,3 +28,21 @@ func TestAnExecAfterAFailedWatchDoesNotRunUnguarded(t *testing.T) {
 	require.Equal(t, ":0\r\n", c.say("EXISTS k"))
 	require.Equal(t, "*1\r\n+OK\r\n", transact())
 }
+
+func TestWatchNoticesAnAbsentKeyThatCameAndWent(t *testing.T) {
+	ring := wholetest.Ring(t)
+	c, other := login(t, serve(t, ring)), login(t, serve(t, ring))
+	exec := func(command string, meanwhile ...string) string {
+		c.say("WATCH lock far away")
+		for _, line := range meanwhile {
+			other.say(line)
+		}
+		c.say("MULTI")
+		c.say(command)
+		return c.say("EXEC")
+	}
+	require.Equal(t, "*-1\r\n", exec("SET done yes", "SET lock held", "DEL lock"))
+	require.Equal(t, "*-1\r\n", exec("GET done", "RPUSH lock held", "DEL lock"))
+	require.Equal(t, ":0\r\n", c.say("EXISTS done"))
+	require.Equal(t, "*1\r\n+OK\r\n", exec("SET done yes", "SET {lock}beside v", "DEL {lock}beside", "DEL lock"))
+}

@@ -38,9 +38,12 @@ func (c *Client) prepare(txn *Txn) (*request, *Error) {
 	req := &request{client: c, writes: txn.Writes(), bytes: bytes, ops: make([]wire.Op, len(txn.Ops))}
 	for _, check := range txn.Checks {
 		sealed := wire.Check{Kind: wire.CheckVersion, Name: c.keys.name(check.Key)}
-		if check.Version != nil {
+		switch {
+		case check.Version != nil:
 			sealed.Version = *check.Version
-		} else if *check.Exists {
+		case check.AbsentSince != nil:
+			sealed.Kind, sealed.Version = wire.CheckAbsentSince, *check.AbsentSince
+		case *check.Exists:
 			sealed.Kind = wire.CheckExists
 		}
 		if err := c.permit(check.Key, sealed.Name.Group, false); err != nil {
@@ -61,6 +64,9 @@ func (c *Client) sealOp(op *Op) wire.Op {
 	sealed := wire.Op{
 		Kind: wireOps[op.Kind], Name: c.keys.nameOf(op), Amount: op.Amount, Item: op.Item,
 		Limit: uint32(min(op.Limit, math.MaxInt32)),
+	}
+	if op.Mark {
+		sealed.Amount = wire.WantMark
 	}
 	if op.Min != nil {
 		sealed.Min = new(*op.Min)

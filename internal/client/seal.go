@@ -140,6 +140,9 @@ func (k *keyring) result(key wire.ID, found *wire.OpResult) (r Result, err error
 		Found: found.Kind != wire.KindAbsent, Kind: kindNames[found.Kind], Version: found.Version,
 		Number: found.Number, Item: found.Item, More: found.More,
 	}
+	if !r.Found {
+		r.Item, r.Mark = 0, found.Item
+	}
 	if len(found.Value) > 0 {
 		if r.Value, err = k.open(useValue, key, found.Value); err != nil {
 			return Result{}, err

@@ -2,12 +2,15 @@ package client
 
 import "github.com/lanternfield/ringcohort/internal/wire"
 
-// Check is a condition on a key, judged before any op runs. It sets one of Version and Exists.
+// Check is a condition on a key, judged before any op runs. It sets one of Version, Exists and AbsentSince.
 type Check struct {
 	Key string
 	// Version is 0 for "must not exist".
 	Version *uint64
 	Exists  *bool
+	// AbsentSince is a Result's Mark. It holds if the key has not existed since that get. It also fails if
+	// the arc cannot tell, because it has split or the app has deleted over 32 keys there meanwhile.
+	AbsentSince *uint64
 }
 
 // OpKind says what an Op does.
@@ -46,6 +49,8 @@ type Op struct {
 	Item uint64
 	// Limit bounds a get's page of a list; 0 is the default.
 	Limit int
+	// Mark asks a get for a Mark, if the key is absent.
+	Mark bool
 }
 
 // Txn is checks and ops that take effect together or not at all.
@@ -97,6 +102,8 @@ type Result struct {
 	Items  []Item
 	// Item is the id that an append gave.
 	Item uint64
+	// Mark is for Check.AbsentSince.
+	Mark uint64
 	// More is whether the list goes on after Items.
 	More bool
 }

@@ -45,7 +45,8 @@ func (t *Txn) validate() (bytes int, err *Error) {
 		if err := checkKey(check.Key); err != nil {
 			return 0, err
 		}
-		if (check.Version == nil) == (check.Exists == nil) {
+		given := []bool{check.Version != nil, check.Exists != nil, check.AbsentSince != nil}
+		if len(slices.DeleteFunc(given, func(set bool) bool { return !set })) != 1 {
 			return 0, Errorf(CodeInvalid, "the check on %q needs either a version or exists", check.Key)
 		}
 	}
@@ -119,6 +120,8 @@ func (op *Op) validate() *Error {
 		problem = "has a negative limit"
 	case op.Limit != 0 && op.Kind != OpGet:
 		problem = "takes no limit"
+	case op.Mark && op.Kind != OpGet:
+		problem = "gives no mark"
 	default:
 		return nil
 	}

@@ -39,6 +39,7 @@ func (p *part) countErasures() {
 	erasures := erasuresOf(&p.layer, p.Arc, p.txn.App)
 	if key {
 		erasures.Keys++
+		p.traceDeletions()
 	}
 	if items {
 		erasures.Items++

@@ -54,3 +54,32 @@ func TestAPageIsNotFreshWhileADeleteBeforeItIsUnapplied(t *testing.T) {
 	txn.Execute(layer, next, []wire.Entry{a.Vote(a.request(wire.Op{Kind: wire.OpDelete, Name: x}))})
 	require.True(t, txn.Touches(layer, next.Arc, a.query(wire.Op{Kind: wire.OpScan, Item: uint64(next.Arc.Last())})))
 }
+
+func TestAMarkShowsWhetherAnAbsentKeyCameAndWent(t *testing.T) {
+	a, _, x, _ := twoArcs(t)
+	beside := wire.Name{Group: x.Group, Key: wire.ID{0xaa}}
+	comeAndGo := func(name wire.Name) {
+		a.do(put(name, "v"))
+		a.do(wire.Op{Kind: wire.OpDelete, Name: name})
+	}
+	mark := func() uint64 { return a.read(wire.Op{Kind: wire.OpGet, Name: x, Amount: wire.WantMark}).Item }
+	expect := func(want wire.Verdict, since uint64) {
+		request := a.request(put(wire.Name{Group: x.Group, Key: wire.ID{0xbb}}, "v"))
+		request.Checks = []wire.Check{{Kind: wire.CheckAbsentSince, Name: x, Version: since}}
+		a.expect(want, request)
+	}
+	first := mark()
+	comeAndGo(x)
+	second := mark()
+	for range 32 {
+		expect(wire.VerdictCheckFailed, first)
+		comeAndGo(beside)
+		expect(wire.VerdictCommitted, second)
+	}
+	expect(wire.VerdictCheckFailed, first) // its trace has gone, so the arc cannot tell
+	expect(wire.VerdictCheckFailed, mark()-1)
+	expect(wire.VerdictCheckFailed, mark()+1<<8)
+	last := mark()
+	a.do(put(x, "v"))
+	expect(wire.VerdictCheckFailed, last)
+}

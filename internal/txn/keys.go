@@ -12,7 +12,7 @@ import (
 type space byte
 
 const (
-	spaceErasures space = 'd' // app: wire.Erasures
+	spaceErasures space = 'd' // app: wire.Erasures; app, zero: deletions
 	spaceRead     space = 'e' // app, deadline and body: wire.Memo of a read across arcs
 	spaceGroup    space = 'g' // app, group: the group's bytes
 	spaceItem     space = 'i' // app, name, item id: the item

@@ -188,6 +188,12 @@ func TestOneArcMatchesTheNaiveModel(t *testing.T) {
 		counts := 0
 		if erasures := arc.erasures(); erasures != (wire.Erasures{}) {
 			counts = 10 + len(wire.ID{}) + len(wire.Append(nil, &erasures))
+			if erasures.Keys > 0 {
+				key := slices.Concat([]byte("dd"), make([]byte, 8), arc.query().App[:], make([]byte, len(wire.ID{})))
+				traces := arc.State.Get(key)
+				require.LessOrEqual(t, len(traces), 8+32*8)
+				counts += len(key) + len(traces)
+			}
 		}
 		require.Equal(t, counts, arc.stored())
 		require.EqualValues(t, len(arc.State.Get([]byte("du\x00\x00\x00\x00\x00\x00\x00\x00")))+10+counts, arc.Tally.Bytes)

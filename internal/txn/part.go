@@ -144,6 +144,9 @@ func (p *part) check() failure {
 			return failure{wire.VerdictCheckFailed, fmt.Sprintf("check %d: the key does not exist", j)}
 		case check.Kind == wire.CheckVersion && head.Version != check.Version:
 			return failure{wire.VerdictCheckFailed, fmt.Sprintf("check %d: the key's version is %d, not %d", j, head.Version, check.Version)}
+		case check.Kind == wire.CheckAbsentSince &&
+			(head.Kind != wire.KindAbsent || !deletionsOf(&p.layer, p.Arc, p.txn.App).spared(p.Arc, check.Name, check.Version)):
+			return failure{wire.VerdictCheckFailed, fmt.Sprintf("check %d: the key may have existed since the mark", j)}
 		}
 	}
 	return failure{}
@@ -164,6 +167,7 @@ func (p *part) run(first uint64, atOnce bool) ([]wire.OpResult, failure) {
 		switch {
 		case op.Kind == wire.OpGet:
 			result = c.get(p.draft.reader(), op, &room)
+			markAbsence(&p.layer, p.Arc, p.txn.App, op, &result)
 			if result.TooLarge {
 				failed = failure{wire.VerdictTooLarge, "the results pass 4 MiB: read fewer keys at once"}
 			}

@@ -33,6 +33,7 @@ func Answer(state kv.Reader, arc ring.Arc, q *wire.Query) (a wire.Answer, ok boo
 			c := cell{key: headKey(at, q.App, op.Name)}
 			c.load(state)
 			results[i], ok = c.get(state, op, &room), !changing(&c.head)
+			markAbsence(state, arc, q.App, op, &results[i])
 		default:
 			results[i], ok = listKeys(state, arc, q.App, op)
 		}
@@ -54,7 +55,7 @@ func Touches(layer *kv.Layer, arc ring.Arc, q *wire.Query) bool {
 	for i := range q.Ops {
 		op := &q.Ops[i]
 		if op.Kind == wire.OpGet {
-			if layer.Changed(headKey(readPosition(q.App, op), q.App, op.Name)) {
+			if layer.Changed(headKey(readPosition(q.App, op), q.App, op.Name)) || wantsMark(op) && layer.Changed(deletionsKey(arc, q.App)) {
 				return true
 			}
 		} else if len(layer.KeysIn(keysAfter(arc, q.App, op))) > 0 || op.Kind == wire.OpScan && layer.Changed(erasuresKey(arc, q.App)) {

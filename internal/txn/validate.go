@@ -20,7 +20,7 @@ func Validate(t *wire.Txn) error {
 		return reject(wire.ReasonInvalid, "the transaction's times are out of range: check the clock")
 	}
 	for i := range t.Checks {
-		if kind := t.Checks[i].Kind; kind != wire.CheckVersion && kind != wire.CheckExists {
+		if kind := t.Checks[i].Kind; kind < wire.CheckVersion || kind > wire.CheckAbsentSince {
 			return reject(wire.ReasonInvalid, "check %d is of unknown kind %d", i, kind)
 		}
 	}

@@ -29,7 +29,12 @@ type CheckKind uint8
 const (
 	CheckVersion CheckKind = iota + 1
 	CheckExists
+	// CheckAbsentSince holds if the key has not existed since a get gave the mark in Version.
+	CheckAbsentSince
 )
+
+// WantMark, as a get's Amount, asks for a mark in the result's Item if the key is absent.
+const WantMark = 1
 
 // Check is a condition on a key, judged before any op runs.
 type Check struct {

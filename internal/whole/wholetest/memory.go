@@ -24,6 +24,7 @@ type Memory struct {
 	mu       sync.Mutex
 	keys     map[string]ringcohort.Result
 	serial   uint64
+	deleted  map[string]uint64 // serials
 	erasures ringcohort.Erasures
 }
 
@@ -43,7 +44,8 @@ func (m *Memory) Apply(txn ringcohort.Txn) (reply ringcohort.Reply, err error) {
 	defer m.mu.Unlock()
 	failed := txnjson.Errorf("check_failed", "a check failed")
 	for _, c := range txn.Checks {
-		if r := m.keys[c.Key]; c.Version != nil && *c.Version != r.Version || c.Exists != nil && *c.Exists != r.Found {
+		if r := m.keys[c.Key]; c.Version != nil && *c.Version != r.Version || c.Exists != nil && *c.Exists != r.Found ||
+			c.AbsentSince != nil && (r.Found || m.deleted[c.Key] > *c.AbsentSince) {
 			return reply, failed
 		}
 	}
@@ -57,13 +59,21 @@ func (m *Memory) Apply(txn ringcohort.Txn) (reply ringcohort.Reply, err error) {
 			return ringcohort.Reply{}, failed
 		}
 		touched[op.Key] = r
+		if op.Mark && !r.Found {
+			r.Mark = m.serial
+		}
 		reply.Results = append(reply.Results, page(r, op))
 	}
 	if len(touched) > 128 {
 		return ringcohort.Reply{}, txnjson.Errorf("too_large", "too many keys")
 	}
 	if m.keys == nil {
-		m.keys = map[string]ringcohort.Result{}
+		m.keys, m.deleted = map[string]ringcohort.Result{}, map[string]uint64{}
+	}
+	for key, r := range touched {
+		if m.keys[key].Found && !r.Found {
+			m.deleted[key] = m.serial
+		}
 	}
 	maps.Copy(m.keys, touched)
 	return reply, nil
