@@ -107,12 +107,12 @@ func TestANetworkWithoutUDPCostsTimeOnlyAtFirst(t *testing.T) {
 	require.Equal(t, packets, app.Traffic().PacketsOut)
 }
 
-func TestALargeValueComesOverALink(t *testing.T) {
+func TestALargeValueNeedsNoConnection(t *testing.T) {
 	r, writer := simulated(t, sim.HostConfig{})
 	require.NoError(t, writer.Put(storedKey, string(make([]byte, 100_000))))
 	reader := r.NewApp("shop")
 	timedGet(t, reader)
-	require.NotZero(t, reader.Traffic().Dials)
+	require.Zero(t, reader.Traffic().Dials)
 	require.Less(t, timedGet(t, reader), 170*time.Millisecond)
 }
 

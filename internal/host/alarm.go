@@ -4,7 +4,7 @@ import "time"
 
 // Alarm is a timer that can be set again and again, and rings at the earliest time asked for.
 type Alarm struct {
-	host  Host
+	host  Clock
 	ring  func()
 	timer Timer
 	due   time.Duration
@@ -12,7 +12,7 @@ type Alarm struct {
 }
 
 // NewAlarm makes an alarm that is not set.
-func NewAlarm(h Host, ring func()) *Alarm { return &Alarm{host: h, ring: ring} }
+func NewAlarm(h Clock, ring func()) *Alarm { return &Alarm{host: h, ring: ring} }
 
 // Within makes the alarm ring after wait, unless it is set to ring sooner.
 func (a *Alarm) Within(wait time.Duration) {

@@ -36,15 +36,20 @@ type Timer interface {
 	Stop()
 }
 
-// Host gives a state machine time, chance and a network. It never calls back from inside a call.
-type Host interface {
-	// Now is the wall clock, which may be wrong and may step.
-	Now() time.Time
-	// Elapsed never goes back, and measures waits.
+// Clock measures waits.
+type Clock interface {
+	// Elapsed never goes back.
 	Elapsed() time.Duration
 	// After calls fire once. With 0, that is after the events that are ready now, which lets
 	// a state machine batch them.
 	After(wait time.Duration, fire func()) Timer
+}
+
+// Host gives a state machine time, chance and a network. It never calls back from inside a call.
+type Host interface {
+	// Now is the wall clock, which may be wrong and may step.
+	Now() time.Time
+	Clock
 	// Rand is unpredictable to others.
 	Rand() *rand.Rand
 	// Send never blocks, and may lose the message. Neither side may change it afterwards.

@@ -68,7 +68,11 @@ func TestSilenceIsNoticedInAboutFourSeconds(t *testing.T) {
 
 func TestARefusedRedialIsDownAtOnceButAClosedLinkIsNot(t *testing.T) {
 	t.Parallel()
-	w, coordinator := cohort(t)
+	// Only a connection closes when its peer is killed.
+	w := newWorld(t, sim.Config{Seed: 20 + *seedOffset*1000, Link: homeLink, Chaos: sim.Chaos{Recode: true}, TCPOnly: true}, 20)
+	w.Run(15 * time.Second)
+	coordinator := w.watchArcs(0)[0]
+	w.Run(5 * time.Second)
 	for _, p := range w.peers {
 		p.LinkDown(coordinator.ID())
 		p.LinkDown(coordinator.ID())

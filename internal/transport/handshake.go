@@ -63,8 +63,8 @@ func (l *Loop) grantIn(certificate *x509.Certificate) (*wire.Grant, error) {
 }
 
 // handshake turns a connection into a link, or closes it. dialled is nil for an accepted one.
-func (l *Loop) handshake(ctx context.Context, raw net.Conn, dialled *host.Addr, protocols ...string) (*link, error) {
-	k := &link{loop: l, raw: raw, room: make(chan struct{}, 1), ended: make(chan struct{})}
+func (l *Loop) handshake(ctx context.Context, raw net.Conn, dialled *host.Addr, protocols ...string) (*connection, error) {
+	k := &connection{loop: l, raw: raw, room: make(chan struct{}, 1), ended: make(chan struct{})}
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
@@ -93,7 +93,7 @@ func (l *Loop) handshake(ctx context.Context, raw net.Conn, dialled *host.Addr, 
 	return k, nil
 }
 
-func (l *Loop) identify(k *link, state tls.ConnectionState, dialled *host.Addr) error {
+func (l *Loop) identify(k *connection, state tls.ConnectionState, dialled *host.Addr) error {
 	if state.NegotiatedProtocol == "" {
 		return errors.New("it does not speak " + mainProtocol)
 	}
@@ -164,7 +164,7 @@ func (s *handshakeSlot) take(parent context.Context) (context.Context, context.C
 }
 
 // offer hands a new link to the loop, and closes it if the loop stops before taking it.
-func (l *Loop) offer(k *link, take func()) {
+func (l *Loop) offer(k *connection, take func()) {
 	keep := context.AfterFunc(l.ctx, k.close)
 	l.Post(func() {
 		if keep() {

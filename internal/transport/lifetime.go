@@ -22,13 +22,13 @@ const (
 )
 
 // adopt makes a new link the one that its peer's messages take.
-func (l *Loop) adopt(k *link) {
+func (l *Loop) adopt(k *connection) {
 	if !k.sender.IsPeer() {
 		l.lastID++
 		k.sender.Link, k.bulk = l.lastID, false
 	}
 	r := l.routeTo(keyOf(k.sender.Addr, k.bulk))
-	if r.link == nil && !l.makeRoom(k) {
+	if r.connection == nil && !l.makeRoom(k) {
 		k.close()
 		delete(l.routes, r.key)
 		return
@@ -41,7 +41,7 @@ func (l *Loop) adopt(k *link) {
 		k.close()
 		l.Post(func() { l.linkEnded(k, err) })
 	})
-	if old := r.link; old != nil && l.outlives(old, k) {
+	if old := r.connection; old != nil && l.outlives(old, k) {
 		l.retire(k)
 		return
 	} else if old != nil {
@@ -50,23 +50,19 @@ func (l *Loop) adopt(k *link) {
 	if other := l.linkTo(k.sender.Addr, !k.bulk); other != nil && other.run != k.run {
 		l.retire(other)
 	}
-	r.link = k
+	r.connection = k
 	if !k.outbound() {
 		for _, t := range r.targets {
 			t.backoff, t.notBefore = 0, 0
 		}
 	}
 	l.forward(r, k)
-	if !k.sender.IsPeer() && l.socket != nil {
-		l.callers[k.session()] = k
-		l.socket.server.Linked(k.session())
-	}
 }
 
 // outlives reports whether an old link is kept in place of a new one. A peer dials again only
 // when the old link is no use to it, so the newest wins, unless the two ends dialled at the same
 // time. Then both keep the link that the lower key dialled.
-func (l *Loop) outlives(old, fresh *link) bool {
+func (l *Loop) outlives(old, fresh *connection) bool {
 	if !l.self.IsPeer() {
 		return old.run == fresh.run // a client's answers come on the link that it asked on
 	}
@@ -77,17 +73,17 @@ func (l *Loop) outlives(old, fresh *link) bool {
 
 // makeRoom ends the longest unused link if there are too many. Clients' links go first, and a
 // client never displaces a peer.
-func (l *Loop) makeRoom(newcomer *link) bool {
+func (l *Loop) makeRoom(newcomer *connection) bool {
 	if len(l.links) < l.config.MaxLinks {
 		return true
 	}
-	rank := func(k *link) int {
+	rank := func(k *connection) int {
 		if k.sender.IsPeer() {
 			return 1
 		}
 		return 0
 	}
-	var victim *link
+	var victim *connection
 	for k := range l.links {
 		if victim == nil || rank(k) < rank(victim) || rank(k) == rank(victim) && k.used < victim.used {
 			victim = k
@@ -101,7 +97,7 @@ func (l *Loop) makeRoom(newcomer *link) bool {
 }
 
 // transmit queues a frame, and starts to doubt a link that stays silent.
-func (l *Loop) transmit(k *link, frame []byte) {
+func (l *Loop) transmit(k *connection, frame []byte) {
 	now := l.Elapsed()
 	k.used = now
 	k.unanswered.CompareAndSwap(0, int64(now))
@@ -119,28 +115,25 @@ func (l *Loop) transmit(k *link, frame []byte) {
 }
 
 // retire ends a link gently: it reads on until the other end has finished with it too.
-func (l *Loop) retire(k *link) {
+func (l *Loop) retire(k *connection) {
 	if !k.retired {
 		l.detach(k)
 		k.write(signalFrame(signalBye))
 	}
 }
 
-func (l *Loop) heardBye(k *link) {
+func (l *Loop) heardBye(k *connection) {
 	l.detach(k)
 	k.finish()
 }
 
 // detach stops messages from taking a link, and bounds the rest of its life.
-func (l *Loop) detach(k *link) {
+func (l *Loop) detach(k *connection) {
 	if k.retired {
 		return
 	}
 	k.retired = true
 	delete(l.links, k)
-	if l.callers[k.session()] == k {
-		delete(l.callers, k.session())
-	}
 	l.counters.links.Add(-1)
 	if k.deadline != nil {
 		k.deadline.Stop()
@@ -154,10 +147,10 @@ func (l *Loop) detach(k *link) {
 		k.close()
 	})
 	r := l.routes[keyOf(k.sender.Addr, k.bulk)]
-	if r == nil || r.link != k {
+	if r == nil || r.connection != k {
 		return
 	}
-	r.link = nil
+	r.connection = nil
 	if !k.sender.IsPeer() {
 		delete(l.routes, r.key)
 	}
@@ -175,7 +168,7 @@ func (l *Loop) detach(k *link) {
 	}
 }
 
-func (l *Loop) linkEnded(k *link, err error) {
+func (l *Loop) linkEnded(k *connection, err error) {
 	if k.retired {
 		return
 	}
@@ -189,6 +182,9 @@ func (l *Loop) linkEnded(k *link, err error) {
 // sweep closes idle links and those whose cards have lapsed, and forgets unused routes.
 func (l *Loop) sweep() {
 	now := l.Elapsed()
+	if s := l.socket; s != nil {
+		s.endpoint.Drop(s.lapsed)
+	}
 	for k := range l.links {
 		limit := longIdleAfter
 		if k.outbound() && (l.listener != nil || !l.self.IsPeer()) {

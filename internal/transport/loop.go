@@ -1,10 +1,9 @@
-// Package transport is the real host.Host: one event loop, links over mutual TLS 1.3, and sealed
-// datagrams between clients and peers.
+// Package transport is the real host.Host: one event loop, sealed UDP for the link layer, and
+// connections over mutual TLS 1.3 for where that does not get through.
 //
-// The state machine, its timers and the table of links belong to the loop's goroutine. Dialling,
-// handshakes, reading, decoding and writing happen elsewhere, so nothing on the network can block
-// the loop: a full outgoing queue drops messages, and a busy loop stops its readers. Messages on
-// one link arrive in order, and any may be lost when a link ends.
+// The state machine, its timers, the link layer and the table of connections belong to the loop's
+// goroutine. Whatever can wait on the network happens elsewhere: a full outgoing queue drops
+// messages, and a busy loop stops its readers.
 package transport
 
 import (
@@ -60,6 +59,7 @@ type Loop struct {
 	workers sync.WaitGroup
 	stopped chan struct{}
 	closing sync.Once
+	running atomic.Bool
 	// clientRoom bounds the memory that clients' half-read large messages hold.
 	clientRoom *semaphore.Weighted
 	turnedAway *semaphore.Weighted
@@ -74,10 +74,8 @@ type Loop struct {
 	timers  timers
 	soon    []*timer
 	routes  map[routeKey]*route
-	links   map[*link]struct{}
+	links   map[*connection]struct{}
 	lastID  uint64
-	// callers has clients' links by the name of their datagram sessions.
-	callers map[host.Addr]*link
 	sweeper *host.Alarm
 	charter *wire.Charter
 	encoded encoded
@@ -85,10 +83,10 @@ type Loop struct {
 
 // event is a call to make, or else a message that cost a link some of its allowance.
 type event struct {
-	call    func()
-	link    *link
-	message wire.Message
-	cost    int64
+	call       func()
+	connection *connection
+	message    wire.Message
+	cost       int64
 }
 
 type counters struct {
@@ -129,8 +127,7 @@ func New(config Config) (*Loop, error) {
 		wake:        make(chan struct{}, 1),
 		random:      rand.New(systemRandom{}),
 		routes:      map[routeKey]*route{},
-		links:       map[*link]struct{}{},
-		callers:     map[host.Addr]*link{},
+		links:       map[*connection]struct{}{},
 	}
 	if config.Listen != "" {
 		if l.listener, err = config.Network.Listen(config.Listen); err != nil {
@@ -140,7 +137,7 @@ func New(config Config) (*Loop, error) {
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.sweeper = host.NewAlarm(l, l.sweep)
 	if l.socket, err = l.openSocket(); err != nil {
-		config.Log.Warn("cannot use UDP, so clients' requests will take longer", "error", err)
+		config.Log.Warn("cannot use UDP, so everything will take longer", "error", err)
 	}
 	return l, nil
 }
@@ -155,9 +152,13 @@ func (l *Loop) Addr() string {
 
 // Start runs build on the loop, before any other event, and then drives what it returns.
 func (l *Loop) Start(build func() host.Machine) {
+	l.running.Store(true)
 	l.workers.Go(func() {
 		l.machine = build()
 		l.run()
+		if l.socket != nil {
+			l.socket.close()
+		}
 		l.flushLinks()
 	})
 	if l.listener != nil {
@@ -197,7 +198,7 @@ func (l *Loop) Close() {
 		if l.listener != nil {
 			l.listener.Close()
 		}
-		if l.socket != nil {
+		if l.socket != nil && !l.running.Load() {
 			l.socket.conn.Close()
 		}
 		l.workers.Wait()
@@ -282,9 +283,9 @@ func (l *Loop) handle(e *event) {
 		e.call()
 		return
 	}
-	e.link.consumed(e.cost)
-	if l.stillGranted(e.link) {
-		e.link.used = l.Elapsed()
-		l.machine.Receive(e.link.sender, e.message)
+	e.connection.consumed(e.cost)
+	if l.stillGranted(e.connection) {
+		e.connection.used = l.Elapsed()
+		l.machine.Receive(e.connection.sender, e.message)
 	}
 }

@@ -25,7 +25,7 @@ func (l *Loop) revocationFrame() []byte {
 }
 
 // turnAway ends a revoked peer's new link. It reads to the end, since a reset could lose the frame.
-func (l *Loop) turnAway(k *link) {
+func (l *Loop) turnAway(k *connection) {
 	if !l.turnedAway.TryAcquire(1) {
 		k.raw.Close()
 		return
@@ -43,7 +43,7 @@ func (l *Loop) turnAway(k *link) {
 }
 
 // stillGranted is the cheap part of CheckGrant, made for every message. It ends a link that fails.
-func (l *Loop) stillGranted(k *link) bool {
+func (l *Loop) stillGranted(k *connection) bool {
 	err := l.config.Trust.CheckStanding(k.sender.Grant, wire.TimeOf(l.Now()))
 	if err != nil && !k.retired {
 		if errors.Is(err, identity.ErrRevoked) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/datagram"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -36,10 +35,10 @@ func keyOf(to host.Addr, bulk bool) routeKey {
 
 // route is the way to one destination: its link, or the attempts to get one.
 type route struct {
-	key     routeKey
-	link    *link
-	waiting queue
-	targets []*target
+	key        routeKey
+	connection *connection
+	waiting    queue
+	targets    []*target
 	// found is who last answered at the address of a route that has no id.
 	found wire.Key
 }
@@ -79,14 +78,10 @@ func (r *route) target(addr string) *target {
 }
 
 // Send implements host.Host.
-func (l *Loop) Send(to host.Addr, m wire.Message) {
-	if s := l.socket; s == nil || s.caller == nil || !datagram.Suits(m) || !s.caller.Send(to, m) {
-		l.send(to, m, false)
-	}
-}
+func (l *Loop) Send(to host.Addr, m wire.Message) { l.send(to, m, false) }
 
 // SendBulk implements host.Host.
-func (l *Loop) SendBulk(to host.Addr, m wire.Message) { l.send(to, m, to.Link == 0 && l.self.IsPeer()) }
+func (l *Loop) SendBulk(to host.Addr, m wire.Message) { l.send(to, m, true) }
 
 func (l *Loop) send(to host.Addr, m wire.Message, bulk bool) {
 	if to.ID == l.self.ID && to.Link == 0 {
@@ -98,41 +93,41 @@ func (l *Loop) send(to host.Addr, m wire.Message, bulk bool) {
 		l.config.Log.Error("dropped a message that is too large", "type", fmt.Sprintf("%T", m), "bytes", len(frame))
 		return
 	}
-	if datagram.IsSession(to) {
-		l.socket.server.Send(to, frame[headerBytes:])
-	} else {
-		l.sendFrame(to, frame, bulk)
+	if l.socket == nil || bulk && !l.self.IsPeer() {
+		l.sendFrame(to, frame, bulk && to.Link == 0 && l.self.IsPeer())
+		return
 	}
+	message := l.socket.endpoint.Describe(to, m, frame[headerBytes:], bulk)
+	message.Note = frame
+	l.socket.endpoint.Send(to, message)
 }
 
-func (l *Loop) sendFrame(to host.Addr, frame []byte, bulk bool) {
+// sendFrame sends over TCP, and reports whether that could be tried.
+func (l *Loop) sendFrame(to host.Addr, frame []byte, bulk bool) bool {
 	if k := l.linkTo(to, bulk); k != nil {
 		l.transmit(k, frame)
-		return
+		return true
 	}
 	main := l.linkTo(to, false)
 	if main != nil && main.outbound() {
 		to.Dial = main.sender.Dial
 	}
+	r := l.routes[keyOf(to, bulk)]
 	switch {
 	case to.Dial != "" && to.Link == 0 && !l.isRevokedPeer():
-		if r := l.dial(to, bulk); r != nil {
-			r.waiting.push(&l.counters, frame)
-		}
+		r = l.dial(to, bulk)
 	case main != nil:
 		if !main.askedBulk {
 			main.askedBulk = true
 			main.write(signalFrame(signalWantBulk))
 		}
 		l.transmit(main, frame)
-	default:
-		if r := l.routes[keyOf(to, bulk)]; r != nil && r.dialling() {
-			r.waiting.push(&l.counters, frame)
-		}
+		return true
 	}
+	return r != nil && r.dialling() && r.waiting.push(&l.counters, frame)
 }
 
-func (l *Loop) linkTo(to host.Addr, bulk bool) *link {
+func (l *Loop) linkTo(to host.Addr, bulk bool) *connection {
 	r := l.routes[keyOf(to, bulk)]
 	if r != nil && r.found != (wire.Key{}) {
 		r = l.routes[keyOf(host.Addr{ID: r.found}, bulk)]
@@ -140,7 +135,7 @@ func (l *Loop) linkTo(to host.Addr, bulk bool) *link {
 	if r == nil {
 		return nil
 	}
-	return r.link
+	return r.connection
 }
 
 func (l *Loop) routeTo(key routeKey) *route {
@@ -168,7 +163,7 @@ func (l *Loop) dial(to host.Addr, bulk bool) *route {
 	}
 	t.busy = true
 	begin := func() {
-		if r.link != nil {
+		if r.connection != nil {
 			t.busy = false
 			return
 		}
@@ -188,7 +183,7 @@ func (l *Loop) dial(to host.Addr, bulk bool) *route {
 	return r
 }
 
-func (l *Loop) connect(to host.Addr, bulk bool) (*link, error) {
+func (l *Loop) connect(to host.Addr, bulk bool) (*connection, error) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
 	raw, err := l.config.Network.Dial(ctx, to.Dial)
@@ -201,7 +196,7 @@ func (l *Loop) connect(to host.Addr, bulk bool) (*link, error) {
 	return l.handshake(ctx, raw, &to, mainProtocol)
 }
 
-func (l *Loop) dialled(r *route, t *target, k *link) {
+func (l *Loop) dialled(r *route, t *target, k *connection) {
 	t.busy = false
 	l.adopt(k)
 	if r.key.ID == (wire.Key{}) {
@@ -214,7 +209,7 @@ func (l *Loop) dialFailed(r *route, t *target, err error) {
 	l.config.Log.Debug("cannot connect", "addr", t.addr, "error", err)
 	t.busy = false
 	t.failed(l.Elapsed())
-	if r.link != nil || r.dialling() {
+	if r.connection != nil || r.dialling() {
 		return
 	}
 	l.forward(r, l.linkTo(r.key.Addr, false))
@@ -225,7 +220,7 @@ func (l *Loop) dialFailed(r *route, t *target, err error) {
 }
 
 // forward passes a route's waiting frames to a link, or drops them if it is nil.
-func (l *Loop) forward(r *route, k *link) {
+func (l *Loop) forward(r *route, k *connection) {
 	for _, frame := range r.waiting.take(&l.counters) {
 		if k != nil {
 			l.transmit(k, frame)
@@ -233,7 +228,7 @@ func (l *Loop) forward(r *route, k *link) {
 	}
 }
 
-func (l *Loop) openBulk(main *link) {
+func (l *Loop) openBulk(main *connection) {
 	if main.outbound() && l.linkTo(main.sender.Addr, true) == nil {
 		l.dial(main.sender.Addr, true)
 	}

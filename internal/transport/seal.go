@@ -1,111 +1,223 @@
 package transport
 
 import (
+	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/flynn/noise"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
-	"golang.org/x/crypto/nacl/box"
 
-	"github.com/lanternfield/ringcohort/internal/datagram"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// A datagram is a version, the sender's key, a random nonce, and a NaCl box from that key to the
-// receiver's. Both keys are those of the cards, in their X25519 form, as in libsodium.
+// A session's handshake is Noise IK between the cards' keys, in their X25519 form. Each message
+// has its sender's run and grant. The first also has a key for the packets that leave before the
+// answer, and every one of those repeats it, so that whichever arrives opens the session.
 const (
-	sealVersion = 1
-	keyAt       = 1
-	nonceAt     = keyAt + len(wire.Key{})
-	boxAt       = nonceAt + 24
-
-	maxSharedKeys = 16384
-	// A packet from an unknown key costs a key agreement, and a false card a signature check,
-	// before either can be refused. Those get one every strangerGap, or strangerBurst's worth at once.
+	// A Hello costs key agreements and a signature check before it can be refused. Those get one
+	// every strangerGap, or strangerBurst's worth at once.
 	strangerGap   = time.Millisecond
 	strangerBurst = time.Second
 )
 
-var errJunk = errors.New("not a packet from a holder of a card")
+var (
+	suite   = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256)
+	errJunk = errors.New("not a packet from a holder of a card")
+)
 
-// sealer seals on any goroutine, and opens on one.
+// sealer has the keys of a loop's sessions.
 type sealer struct {
 	trust  *identity.Trust
-	self   wire.Key
-	secret [32]byte
-	// shared has only keys that this end chose to write to, or that have shown a good card.
-	shared    *lru.Cache[wire.Key, *[32]byte]
-	strangers host.Bucket
+	static noise.DHKey
+	// introduction is this end's run and grant.
+	introduction []byte
+	sessions     map[uint64]*keys
+	strangers    host.Bucket
+	frames       []byte
 }
 
-func newSealer(trust *identity.Trust, self wire.Key, seed identity.Seed) *sealer {
-	shared, _ := lru.New[wire.Key, *[32]byte](maxSharedKeys) // fails only for a size below 1
-	secret := x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(seed[:]))
-	return &sealer{trust: trust, self: self, secret: [32]byte(secret), shared: shared}
+// keys is one end of a session.
+type keys struct {
+	// greeting is this end's handshake message, and handshake is set while it awaits the other's.
+	greeting  []byte
+	handshake *noise.HandshakeState
+	// Only the end that dialled has sendEarly, and only the other receiveEarly.
+	sendEarly, receiveEarly, send, receive noise.Cipher
+
+	dialled wire.Key
+	grant   *wire.Grant
+	run     uint64
 }
 
-// agree gives nil for a key that is no point, or one of small order, on which box would panic.
-func (s *sealer) agree(with wire.Key) *[32]byte {
-	var point curve.EdwardsPoint
-	if point.UnmarshalBinary(with[:]) != nil || point.IsSmallOrder() {
-		return nil
+func newSealer(config *Config, run uint64) *sealer {
+	public, _ := montgomery(config.Grant.Holder()) // it was made from the seed
+	return &sealer{
+		trust:        config.Trust,
+		static:       noise.DHKey{Private: x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(config.Seed[:])), Public: public},
+		introduction: wire.Append(binary.BigEndian.AppendUint64(nil, run), config.Grant),
+		sessions:     map[uint64]*keys{},
 	}
-	shared := new([32]byte)
-	box.Precompute(shared, (*[32]byte)(curve.NewMontgomeryPoint().SetEdwards(&point)), &s.secret)
-	return shared
 }
 
-// seal appends a datagram to into, or gives nil if the key is unusable.
-func (s *sealer) seal(into []byte, to wire.Key, p *wire.Packet) []byte {
-	shared, known := s.shared.Get(to)
-	if !known {
-		if shared = s.agree(to); shared == nil {
+// montgomery refuses a key that is no point, or one of small order.
+func montgomery(key wire.Key) ([]byte, error) {
+	var point curve.EdwardsPoint
+	if point.UnmarshalBinary(key[:]) != nil || point.IsSmallOrder() {
+		return nil, errJunk
+	}
+	return curve.NewMontgomeryPoint().SetEdwards(&point)[:], nil
+}
+
+func (s *sealer) newHandshake(session uint64, peer []byte) (*noise.HandshakeState, error) {
+	prologue := binary.BigEndian.AppendUint64(append([]byte(mainProtocol), s.trust.Ring[:]...), session)
+	return noise.NewHandshakeState(noise.Config{
+		CipherSuite: suite, Pattern: noise.HandshakeIK, Prologue: prologue, Initiator: peer != nil, StaticKeypair: s.static, PeerStatic: peer,
+	})
+}
+
+func (s *sealer) dial(session uint64, peer wire.Key) (*keys, error) {
+	public, err := montgomery(peer)
+	if err != nil {
+		return nil, err
+	}
+	var early [32]byte
+	_, _ = rand.Read(early[:]) // it never fails
+	k := &keys{dialled: peer, sendEarly: suite.Cipher(early)}
+	if k.handshake, err = s.newHandshake(session, public); err != nil {
+		return nil, err
+	}
+	k.greeting, _, _, err = k.handshake.WriteMessage(nil, append(early[:], s.introduction...))
+	return k, err
+}
+
+func (s *sealer) accept(session uint64, hello []byte) (*keys, error) {
+	handshake, err := s.newHandshake(session, nil)
+	if err != nil {
+		return nil, err
+	}
+	payload, _, _, err := handshake.ReadMessage(nil, hello)
+	if err != nil || len(payload) < 32 {
+		return nil, errJunk
+	}
+	k := &keys{receiveEarly: suite.Cipher([32]byte(payload))}
+	if err := s.identify(k, handshake, payload[32:]); err != nil {
+		return nil, err
+	}
+	greeting, receive, send, err := handshake.WriteMessage(nil, s.introduction)
+	if err != nil {
+		return nil, err
+	}
+	k.greeting, k.receive, k.send = greeting, receive.Cipher(), send.Cipher()
+	return k, nil
+}
+
+func (s *sealer) finish(k *keys, welcome []byte) error {
+	payload, send, receive, err := k.handshake.ReadMessage(nil, welcome)
+	if err != nil {
+		return err
+	}
+	err = s.identify(k, k.handshake, payload)
+	k.handshake = nil
+	if err != nil || k.grant.Holder() != k.dialled || k.grant.Card.Role != wire.RolePeer {
+		return errJunk
+	}
+	k.send, k.receive = send.Cipher(), receive.Cipher()
+	return nil
+}
+
+// identify checks the other end's introduction. Noise has proved that it holds its static key.
+func (s *sealer) identify(k *keys, handshake *noise.HandshakeState, introduction []byte) error {
+	grant := new(wire.Grant)
+	if len(introduction) < 8 || wire.ParseUntrusted(introduction[8:], grant) != nil {
+		return errJunk
+	}
+	if public, err := montgomery(grant.Holder()); err != nil || !bytes.Equal(public, handshake.PeerStatic()) {
+		return errJunk
+	}
+	k.grant, k.run = grant, binary.BigEndian.Uint64(introduction)
+	return s.trust.CheckGrant(grant, wire.TimeOf(time.Now()))
+}
+
+// seal appends a packet to into, or gives nil if the peer's key is unusable.
+func (s *sealer) seal(into []byte, peer wire.Key, p *link.Packet) []byte {
+	into = p.AppendHeader(into)
+	if p.Stage == link.Reset {
+		return into
+	}
+	k := s.sessions[p.Session]
+	if k == nil {
+		dialled, err := s.dial(p.Session, peer)
+		if err != nil {
 			return nil
 		}
-		s.shared.Add(to, shared)
+		k, s.sessions[p.Session] = dialled, dialled
 	}
-	var nonce [24]byte
-	_, _ = rand.Read(nonce[:]) // crypto/rand never fails
-	into = append(append(append(into, sealVersion), s.self[:]...), nonce[:]...)
-	return box.SealAfterPrecomputation(into, wire.Encode(make([]byte, 0, datagram.MaxBytes), p), &nonce, shared)
+	header, cipher := into, k.send
+	if p.Stage == link.Hello {
+		cipher = k.sendEarly
+	}
+	if p.Stage != link.Open {
+		into = append(binary.BigEndian.AppendUint16(into, uint16(len(k.greeting))), k.greeting...)
+	}
+	s.frames = p.AppendFrames(s.frames[:0])
+	return cipher.Encrypt(into, p.Number, header, s.frames)
 }
 
-// open authenticates a datagram, and makes the checks on its grant that a handshake would.
-func (s *sealer) open(data []byte, now time.Duration) (from wire.Key, p *wire.Packet, err error) {
-	if len(data) <= datagram.SealBytes || len(data) > datagram.MaxBytes || data[0] != sealVersion {
-		return from, nil, errJunk
+// open authenticates a packet. If it knows no such session, it gives the header alone, and no keys.
+func (s *sealer) open(data []byte, now time.Duration) (*link.Packet, *keys, error) {
+	p := new(link.Packet)
+	body, err := p.ParseHeader(data)
+	if err != nil {
+		return nil, nil, err
 	}
-	from = wire.Key(data[keyAt:])
-	shared, known := s.shared.Get(from)
-	if !known && s.strangers.Take(now, strangerGap, strangerBurst) {
-		shared = s.agree(from)
+	header, k := data[:len(data)-len(body)], s.sessions[p.Session]
+	if p.Stage == link.Reset || k == nil && p.Stage != link.Hello {
+		return p, nil, nil
 	}
-	if shared == nil {
-		return from, nil, errJunk
+	if p.Stage != link.Open {
+		if k, body, err = s.greet(k, p, body, now); err != nil {
+			return nil, nil, err
+		}
 	}
-	plain, ok := box.OpenAfterPrecomputation(nil, data[boxAt:], (*[24]byte)(data[nonceAt:]), shared)
-	if !ok {
-		return from, nil, errJunk
+	cipher := k.receive
+	if p.Stage == link.Hello {
+		cipher = k.receiveEarly
 	}
-	m, err := wire.Decode(plain)
-	if p, ok = m.(*wire.Packet); err != nil || !ok || p.Grant == nil && !known {
-		return from, nil, errJunk
+	if cipher == nil {
+		return nil, nil, errJunk
 	}
-	if p.Grant == nil {
-		return from, p, nil
+	frames, err := cipher.Decrypt(body[:0], p.Number, header, body)
+	if err != nil {
+		return nil, nil, err
 	}
-	if p.Grant.Holder() != from || s.trust.CheckGrant(p.Grant, wire.TimeOf(time.Now())) != nil {
-		s.shared.Remove(from)
-		return from, nil, errJunk
+	if err := p.ParseFrames(frames); err != nil {
+		return nil, nil, err
 	}
-	if !known {
-		s.shared.Add(from, shared)
+	s.sessions[p.Session] = k
+	return p, k, nil
+}
+
+// greet acts on the handshake message at the start of a packet's body, if that is news.
+func (s *sealer) greet(k *keys, p *link.Packet, body []byte, now time.Duration) (_ *keys, rest []byte, err error) {
+	if len(body) < 2 || len(body)-2 < int(binary.BigEndian.Uint16(body)) {
+		return nil, nil, errJunk
 	}
-	return from, p, nil
+	end := 2 + int(binary.BigEndian.Uint16(body))
+	switch {
+	case k == nil && !s.strangers.Take(now, strangerGap, strangerBurst):
+		err = errJunk
+	case k == nil:
+		k, err = s.accept(p.Session, body[2:end])
+	case k.handshake != nil && p.Stage == link.Welcome:
+		err = s.finish(k, body[2:end])
+	}
+	return k, body[end:], err
 }

@@ -1,80 +1,52 @@
 package transport
 
 import (
-	"context"
-	"encoding/binary"
+	"bytes"
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
-	"strconv"
 	"sync/atomic"
-	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"github.com/lanternfield/ringcohort/internal/datagram"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-const (
-	// maxUnhandled bounds the packets that wait for the loop. Clients move to links if theirs are lost.
-	maxUnhandled = 4096
+// maxUnhandled bounds the packets that wait for the loop.
+const maxUnhandled = 4096
 
-	maxNames = 4096
-	nameLife = time.Minute
-	// maxResolving bounds the packets that wait for a host's name to be looked up.
-	maxResolving = 256
-)
-
-// socket is the datagram.Carrier of a client's Caller, or of a public peer's Server.
+// socket is the link.Carrier of a loop's endpoint.
 type socket struct {
 	*Loop
 	conn      PacketConn
-	sealer    *sealer
-	caller    *datagram.Caller
-	server    *datagram.Server
 	unhandled atomic.Int64
 
 	// These belong to the loop.
-	scratch   [datagram.MaxBytes]byte
-	names     *simplelru.LRU[string, *name]
-	resolving int
+	endpoint *link.Endpoint
+	sealer   *sealer
+	names    *names
+	scratch  [link.MaxBytes]byte
 }
 
-// name is an address with a host's name in it.
-type name struct {
-	addr    netip.AddrPort
-	expires time.Duration
-	busy    bool
-	waiting [][]byte
-}
-
-// openSocket gives nil if the network has no datagrams, or to a peer that only dials out.
+// openSocket gives nil if the network has no datagrams.
 func (l *Loop) openSocket() (*socket, error) {
 	network, ok := l.config.Network.(PacketNetwork)
-	if !ok || l.self.IsPeer() != (l.listener != nil) {
+	if !ok {
 		return nil, nil
 	}
 	conn, err := network.ListenPacket(l.Addr())
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Loop: l, conn: conn, sealer: newSealer(l.config.Trust, l.self.ID, l.config.Seed)}
-	s.names, _ = simplelru.NewLRU[string, *name](maxNames, nil) // fails only for a size below 1
-	if l.self.IsPeer() {
-		s.server = datagram.NewServer(s, l.config.Grant)
-	} else {
-		s.caller = datagram.NewCaller(s, l.config.Grant, l.certificate.Leaf.SerialNumber.Uint64(), func(peer wire.Key) { l.machine.LinkDown(peer) })
-	}
+	s := &socket{Loop: l, conn: conn, sealer: newSealer(&l.config, l.certificate.Leaf.SerialNumber.Uint64()), names: newNames(l)}
+	s.endpoint = link.New(s, link.Config{Grant: l.config.Grant, Unreachable: l.self.IsPeer() && l.listener == nil})
 	return s, nil
 }
 
 func (s *socket) readAll() {
-	buffer := make([]byte, 2*datagram.MaxBytes)
+	buffer := make([]byte, 2*link.MaxBytes)
 	for s.ctx.Err() == nil {
-		size, addr, err := s.conn.ReadFromUDPAddrPort(buffer)
+		size, from, err := s.conn.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -83,106 +55,78 @@ func (s *socket) readAll() {
 			continue
 		}
 		s.counters.bytesIn.Add(uint64(size))
-		from, packet, err := s.sealer.open(buffer[:size], s.Elapsed())
-		if err != nil {
-			continue
-		}
 		s.unhandled.Add(1)
-		s.Post(func() {
-			if s.unhandled.Add(-1); s.server != nil {
-				s.server.Receive(from, addr.String(), size, packet)
-			} else {
-				s.caller.Receive(from, packet)
-			}
-		})
+		data, arrival := bytes.Clone(buffer[:size]), link.Arrival{From: unmapped(from), At: s.Elapsed(), Bytes: size}
+		s.Post(func() { s.receive(arrival, data) })
 	}
 }
 
-// Emit implements datagram.Carrier.
-func (s *socket) Emit(to wire.Key, addr string, p *wire.Packet) {
-	data := s.sealer.seal(s.scratch[:0], to, p)
+func unmapped(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}
+
+func (s *socket) receive(arrival link.Arrival, data []byte) {
+	s.unhandled.Add(-1)
+	packet, keys, err := s.sealer.open(data, arrival.At)
+	if err != nil {
+		return
+	}
+	if keys != nil {
+		arrival.Grant, arrival.Run = keys.grant, keys.run
+	}
+	s.endpoint.Receive(arrival, packet)
+}
+
+// close comes after the machine's last event.
+func (s *socket) close() {
+	s.endpoint.Close()
+	s.conn.Close()
+}
+
+// Resolve implements link.Carrier. A revoked peer has nothing to gain by dialling.
+func (s *socket) Resolve(dial string) (netip.AddrPort, bool) {
+	if dial == "" {
+		return netip.AddrPort{}, false
+	}
+	addr := s.names.resolve(dial)
+	return addr, addr.IsValid() && !s.isRevokedPeer()
+}
+
+// Emit implements link.Carrier. Any failure is a lost packet.
+func (s *socket) Emit(to netip.AddrPort, peer wire.Key, p *link.Packet, _ int) {
+	data := s.sealer.seal(s.scratch[:0], peer, p)
 	if data == nil {
 		return
 	}
-	if literal, err := netip.ParseAddrPort(addr); err == nil {
-		s.write(data, literal)
-		return
-	}
-	n, ok := s.names.Get(addr)
-	if !ok {
-		n = &name{}
-		s.names.Add(addr, n)
-	}
-	if s.resolving < maxResolving && s.Elapsed() >= n.expires {
-		s.resolve(addr, n)
-	}
-	if n.addr.IsValid() {
-		s.write(data, n.addr)
-	} else if n.busy && s.resolving < maxResolving {
-		n.waiting, s.resolving = append(n.waiting, slices.Clone(data)), s.resolving+1
-	}
-}
-
-func (s *socket) write(data []byte, to netip.AddrPort) {
-	if _, err := s.conn.WriteToUDPAddrPort(data, to); err == nil { // any failure is a lost packet
+	if _, err := s.conn.WriteToUDPAddrPort(data, to); err == nil {
 		s.counters.bytesOut.Add(uint64(len(data)))
 	}
 }
 
-// resolve looks a name up off the loop. Its old address serves meanwhile.
-func (s *socket) resolve(addr string, n *name) {
-	n.busy, n.expires = true, s.Elapsed()+nameLife
-	s.resolving++
-	s.workers.Go(func() {
-		found := lookUp(s.ctx, addr)
-		s.Post(func() {
-			waiting := n.waiting
-			n.addr, n.busy, n.waiting, s.resolving = found, false, nil, s.resolving-1-len(waiting)
-			for _, data := range waiting {
-				s.write(data, found)
-			}
-		})
-	})
+// Forget implements link.Carrier.
+func (s *socket) Forget(session uint64) { delete(s.sealer.sessions, session) }
+
+// Divert implements link.Carrier.
+func (s *socket) Divert(to host.Addr, m *link.Message) bool {
+	if m == nil {
+		return s.sendFrame(to, signalFrame(signalPing), false)
+	}
+	return s.sendFrame(to, m.Note.([]byte), m.Class == link.Bulk && to.Link == 0)
 }
 
-// lookUp prefers IPv4, as listening on a name does. It gives the zero address on failure.
-func lookUp(ctx context.Context, addr string) netip.AddrPort {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	hostName, digits, _ := net.SplitHostPort(addr)
-	port, err := strconv.ParseUint(digits, 10, 16)
-	if err != nil {
-		return netip.AddrPort{}
-	}
-	all, err := net.DefaultResolver.LookupNetIP(ctx, "ip", hostName)
-	if err != nil {
-		return netip.AddrPort{}
-	}
-	first := max(slices.IndexFunc(all, func(ip netip.Addr) bool { return ip.Unmap().Is4() }), 0)
-	return netip.AddrPortFrom(all[first].Unmap(), uint16(port))
-}
+// Connected implements link.Carrier.
+func (s *socket) Connected(to host.Addr) bool { return s.linkTo(to, false) != nil }
 
-// SendOnLink implements datagram.Carrier.
-func (s *socket) SendOnLink(to host.Addr, message []byte) bool {
-	k := s.callers[to]
-	if s.server != nil && k == nil {
-		return false
-	}
-	frame := signalFrame(signalPing)
-	if message != nil {
-		frame = append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...)
-	}
-	if k != nil {
-		s.transmit(k, frame)
-	} else {
-		s.sendFrame(to, frame, false)
-	}
-	return true
-}
+// Down implements link.Carrier.
+func (s *socket) Down(peer wire.Key) { s.machine.LinkDown(peer) }
 
-// Deliver implements datagram.Carrier.
-func (s *socket) Deliver(from host.Sender, message []byte) {
-	if m, err := wire.Decode(message); err == nil && s.config.Trust.CheckStanding(from.Grant, wire.TimeOf(s.Now())) == nil {
+// Deliver implements link.Carrier.
+func (s *socket) Deliver(from host.Sender, d *link.Delivery) {
+	if m, err := wire.Decode(d.Bytes()); err == nil && !s.lapsed(from.Grant) {
 		s.machine.Receive(from, m)
 	}
+}
+
+func (s *socket) lapsed(grant *wire.Grant) bool {
+	return s.config.Trust.CheckStanding(grant, wire.TimeOf(s.Now())) != nil
 }

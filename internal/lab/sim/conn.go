@@ -139,12 +139,6 @@ func (e *end) accept() {
 	}
 	e.route()
 	p.keep(e)
-	if !e.sender.IsPeer() {
-		session := e.other.process.session()
-		if p.host.shard.routes[p.routeTo(session, false)] = e; p.server != nil {
-			p.server.Linked(session)
-		}
-	}
 }
 
 // route makes this the connection that sends use. The newest wins, since the other side may have
@@ -158,15 +152,9 @@ func (e *end) route() {
 }
 
 func (e *end) unroute() {
-	forget := func(to host.Addr, bulk bool) {
-		if routes, key := e.process.host.shard.routes, e.process.routeTo(to, bulk); routes[key] == e {
-			delete(routes, key)
-		}
-	}
 	e.preferred = false
-	forget(e.sender.Addr, e.bulk)
-	if e.sender.Link != 0 && e.other != nil {
-		forget(e.other.process.session(), false)
+	if routes, key := e.process.host.shard.routes, e.process.routeTo(e.sender.Addr, e.bulk); routes[key] == e {
+		delete(routes, key)
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -19,6 +20,8 @@ const (
 	packetCost    = 60 * time.Microsecond
 	kilobyteCost  = 12 * time.Microsecond
 	handshakeCost = 1500 * time.Microsecond
+	// agreementCost is for the keys and card of a session.
+	agreementCost = 400 * time.Microsecond
 	syncCost      = 250 * time.Microsecond
 	signatureCost = 30 * time.Microsecond
 	// certificateCost is for the signatures of 13 voters.
@@ -79,6 +82,18 @@ func (h *Host) waitsForTurn(e event) bool {
 
 func carryingCost(bytes int) time.Duration {
 	return packetCost + kilobyteCost*time.Duration(bytes)/1024
+}
+
+// packetWork is what a peer spends on a packet to or from another host.
+func packetWork(p *link.Packet, bytes int, other ...*Host) time.Duration {
+	cost := carryingCost(bytes)
+	if p.Number == 1 {
+		cost += agreementCost / 2
+	}
+	if len(other) > 0 && !other[0].peer {
+		cost *= 2
+	}
+	return cost
 }
 
 // handlingCost is what a message's receiver spends on signatures and its disk.

@@ -38,6 +38,8 @@ type HostConfig struct {
 	Beside *Host
 	// BlocksUDP loses all the host's datagrams.
 	BlocksUDP bool
+	// TCPOnly runs no link layer, like a process that could not open its socket.
+	TCPOnly bool
 	// Admits, if set, judges the other end of each new connection, and each datagram's sender.
 	Admits func(*wire.Grant) bool
 	// Panicked, if set, makes a panic in one of the host's events kill the host and not the world.
@@ -79,8 +81,6 @@ type Host struct {
 	sockets  map[uint16]*Socket
 	lastPort uint16
 
-	sentInDatagrams uint64
-
 	disk      *Disk
 	build     Build
 	processes []*Process
@@ -91,6 +91,7 @@ type Host struct {
 // Add makes a host that is powered but runs nothing.
 func (w *World) Add(config HostConfig) *Host {
 	index := len(w.hosts)
+	config.TCPOnly = config.TCPOnly || w.config.TCPOnly
 	config.Name = cmp.Or(config.Name, config.Addr, fmt.Sprint("host", index))
 	config.Sync = cmp.Or(config.Sync, time.Millisecond)
 	config.DiskBytes = cmp.Or(config.DiskBytes, DefaultDiskBytes)
@@ -149,8 +150,8 @@ func (h *Host) Start(build Build) {
 	}
 	h.build, h.off = build, false
 	h.main = h.newProcess()
-	if h.peer {
-		h.main.serveDatagrams()
+	if h.peer && !h.config.TCPOnly {
+		h.main.openEndpoint(ListenPort)
 	}
 	if h.config.Panicked != nil {
 		defer h.survive()

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/datagram"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -31,10 +31,9 @@ type Process struct {
 
 	sockets []*Socket
 
-	// socket carries the caller's or the server's packets.
-	socket *Socket
-	caller *datagram.Caller
-	server *datagram.Server
+	// socket carries the endpoint's packets.
+	socket   *Socket
+	endpoint *link.Endpoint
 	// speaker sent the packet that is being handled.
 	speaker *Host
 }
@@ -81,12 +80,17 @@ func (p *Process) Exit() {
 	for _, s := range p.sockets {
 		s.close()
 	}
-	p.dead, p.machine, p.caller, p.server = true, nil, nil, nil
+	p.dead, p.machine, p.endpoint = true, nil, nil
 	p.host.processes = slices.DeleteFunc(p.host.processes, func(other *Process) bool { return other == p })
 }
 
-// Links is how many connections the process has.
-func (p *Process) Links() int { return len(p.ends) }
+// Links is how many connections and sessions the process has.
+func (p *Process) Links() int {
+	if p.endpoint == nil {
+		return len(p.ends)
+	}
+	return len(p.ends) + p.endpoint.Sessions()
+}
 
 // Now implements host.Host.
 func (p *Process) Now() time.Time { return Origin.Add(p.host.shard.now + p.host.config.ClockOffset) }
@@ -122,13 +126,11 @@ func (p *Process) send(to host.Addr, m wire.Message, bulk bool) {
 		p.After(0, func() { p.machine.Receive(host.Sender{Addr: h.Addr(), Grant: h.config.Grant}, m) })
 		return
 	}
-	if p.sendDatagrams(to, m, bulk) {
-		h.traffic.MessagesOut++
-		return
-	}
-	bulk = bulk && h.peer
-	if e := p.linkTo(to, bulk); e != nil {
-		e.send(m, bulk)
+	h.traffic.MessagesOut++
+	if !h.config.TCPOnly && (h.peer || !bulk) {
+		p.sendPackets(to, m, bulk)
+	} else if e := p.linkTo(to, bulk && h.peer); e != nil {
+		e.send(m)
 	}
 }
 

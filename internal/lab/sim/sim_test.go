@@ -30,6 +30,7 @@ func add(w *sim.World, role wire.Role, config sim.HostConfig) *probe {
 	if config.Grant == nil {
 		config.Grant = &wire.Grant{Card: wire.Card{Role: role, Key: sim.Scheme.Signer(w.NewSeed()).Key()}}
 	}
+	config.TCPOnly = true // the link layer has its own tests
 	return run(w.Add(config))
 }
 

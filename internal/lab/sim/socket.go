@@ -116,36 +116,35 @@ func (s *Socket) RequestMapping(lease time.Duration, granted func(public netip.A
 // Send sends a packet, which the caller must not change afterwards. One over MaxPacketBytes is lost.
 func (s *Socket) Send(to netip.AddrPort, packet []byte) { s.send(to, len(packet), packet) }
 
-func (s *Socket) send(to netip.AddrPort, bytes int, payload any) {
+// send reports whether the packet left the host.
+func (s *Socket) send(to netip.AddrPort, bytes int, payload any) bool {
 	h := s.process.host
 	if s.process.dead || bytes > MaxPacketBytes {
-		return
+		return false
 	}
-	h.spend(2 * carryingCost(bytes))
 	h.traffic.PacketsOut++
 	bytes += netmodel.UDPHeaderBytes
 	from := netip.AddrPortFrom(ipOf(h.ip), h.router.Out(h.shard.now, s.port, to))
 	left, ok := h.upload(bytes)
 	if !ok {
-		return
+		return false
 	}
-	h.sentInDatagrams += uint64(bytes)
 	targets := h.world.hostsAt(to.Addr())
 	i := slices.IndexFunc(targets, h.reaches)
 	if i < 0 || h.config.BlocksUDP || targets[i].config.BlocksUDP || h.loses(targets[i], left) {
-		return
+		return true
 	}
 	target := targets[i]
 	h.disturb(left+h.flight(target), func() event {
-		land := func() { target.land(from, to.Port(), bytes, payload) }
+		land := func() { target.land(from, to.Port(), payload) }
 		return event{host: target, call: &call{fire: land}, inbound: true, packetBytes: int32(bytes)}
 	})
+	return true
 }
 
-func (h *Host) land(from netip.AddrPort, port uint16, bytes int, payload any) {
+func (h *Host) land(from netip.AddrPort, port uint16, payload any) {
 	port, ok := h.router.In(h.shard.now, from, port)
 	if s := h.sockets[port]; ok && s != nil {
-		h.spend(2 * carryingCost(bytes-netmodel.UDPHeaderBytes))
 		s.receive(from, payload)
 	}
 }

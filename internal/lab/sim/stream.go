@@ -40,7 +40,7 @@ type parcel struct {
 	kind  byte
 }
 
-func (e *end) send(m wire.Message, bulk bool) {
+func (e *end) send(m wire.Message) {
 	h := e.process.host
 	if e.used > 0 {
 		e.process.uses++
@@ -52,10 +52,6 @@ func (e *end) send(m wire.Message, bulk bool) {
 	}
 	bytes += frameBytes
 	h.spend(carryingCost(bytes))
-	h.traffic.MessagesOut++
-	if bulk {
-		h.traffic.BulkBytesOut += uint64(bytes)
-	}
 	e.enqueue(parcel{message: m, end: e.stream.Write(bytes), bytes: int32(bytes), kind: kind})
 }
 
@@ -147,7 +143,7 @@ func (e *end) deliver(burst netmodel.Burst) {
 			h.cause(e.lastArrival, arrival)
 			continue
 		}
-		h.countSent(p)
+		h.countSent(p, int(p.bytes))
 		h.disturb(e.lastArrival, func() event {
 			arrival.message = h.world.config.Chaos.copyOf(p.message)
 			return arrival

@@ -19,7 +19,7 @@ const (
 	// Uplink and Downlink are queueing for a line, and crossing it.
 	Uplink   Cause = "uplink"
 	Downlink Cause = "downlink"
-	// Connection is TCP's wait for its window, or for a lost packet.
+	// Connection is the wait for a lost packet, or for TCP's window.
 	Connection Cause = "connection"
 	Sync       Cause = "sync"
 	CPU        Cause = "cpu"

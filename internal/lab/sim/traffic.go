@@ -19,14 +19,13 @@ type Traffic struct {
 // Traffic is the totals over all the host's processes.
 func (h *Host) Traffic() Traffic { return h.traffic }
 
-// SentByKind splits all the peers' BytesOut into each type of message that took a connection,
-// "datagram", and "overhead" for TCP's headers, handshakes, acknowledgements and resends.
+// SentByKind splits all the peers' BytesOut into each type of message, with its parity and resends over
+// UDP, and "overhead" for headers, handshakes, acknowledgements and TCP's resends.
 func (w *World) SentByKind() map[string]uint64 {
 	kinds, overhead := map[string]uint64{}, uint64(0)
 	for _, h := range w.hosts {
 		if h.peer {
-			kinds["datagram"] += h.sentInDatagrams
-			overhead += h.traffic.BytesOut - h.sentInDatagrams
+			overhead += h.traffic.BytesOut
 		}
 	}
 	for _, s := range w.shards {
@@ -47,7 +46,7 @@ type kindTotal struct {
 	sent uint64
 }
 
-func (h *Host) countSent(p *parcel) {
+func (h *Host) countSent(p *parcel, bytes int) {
 	if !h.peer {
 		return
 	}
@@ -55,7 +54,7 @@ func (h *Host) countSent(p *parcel) {
 	if total.name == "" {
 		total.name = reflect.TypeOf(p.message).Elem().Name()
 	}
-	total.sent += uint64(p.bytes)
+	total.sent += uint64(bytes)
 }
 
 // measured is remembered because a message often goes to a whole cohort.

@@ -43,6 +43,8 @@ type Config struct {
 	// Link is for hosts that name none. The default is an 80 ms round trip and nothing else.
 	Link  Link
 	Chaos Chaos
+	// TCPOnly runs no link layer, as on a network that has no UDP at all.
+	TCPOnly bool
 	// Cores is how many the peers share. With none, their work takes no time.
 	Cores int
 	// Trace keeps each event's critical path, for Host.Trace. It changes no result.

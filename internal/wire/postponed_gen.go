@@ -9,7 +9,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	zc379b92climitArrays = 4096
+	z2c10772flimitArrays = 4096
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -50,7 +50,7 @@ func (z *AskLast) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Requests")
 		return
 	}
-	if zb0002 > zc379b92climitArrays {
+	if zb0002 > z2c10772flimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
@@ -100,155 +100,6 @@ func (z *AskLast) Msgsize() (s int) {
 	for za0001 := range z.Requests {
 		s += 1 + z.Requests[za0001].Body.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Packet) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
-	o = msgp.AppendUint8(o, uint8(z.Kind))
-	o = msgp.AppendUint64(o, z.Run)
-	o = msgp.AppendUint64(o, z.Token)
-	if z.Grant == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Grant.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Grant")
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, z.Serial)
-	o = msgp.AppendUint16(o, z.Bytes)
-	o = msgp.AppendUint8(o, z.Part)
-	o, err = z.Data.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
-	}
-	o, err = z.Padding.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Padding")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Packet) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Kind")
-			return
-		}
-		z.Kind = PacketKind(zb0002)
-	}
-	z.Run, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Run")
-		return
-	}
-	z.Token, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Token")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Grant = nil
-	} else {
-		if z.Grant == nil {
-			z.Grant = new(Grant)
-		}
-		bts, err = z.Grant.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Grant")
-			return
-		}
-	}
-	z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Serial")
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	z.Part, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Part")
-		return
-	}
-	bts, err = z.Data.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
-	}
-	bts, err = z.Padding.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Padding")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Packet) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
-	if z.Grant == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Grant.Msgsize()
-	}
-	s += msgp.Uint64Size + msgp.Uint16Size + msgp.Uint8Size + z.Data.Msgsize() + z.Padding.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z PacketKind) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PacketKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = PacketKind(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PacketKind) Msgsize() (s int) {
-	s = msgp.Uint8Size
 	return
 }
 

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/datagram"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -30,7 +29,7 @@ const (
 
 // link is one connection whose other end has proved a grant. It has a goroutine that reads, and
 // another only while there is something to write.
-type link struct {
+type connection struct {
 	loop   *Loop
 	raw    net.Conn
 	conn   *tls.Conn
@@ -62,19 +61,17 @@ type link struct {
 	closeWhenEmpty bool
 }
 
-func (k *link) outbound() bool { return k.sender.Dial != "" }
-
-func (k *link) session() host.Addr { return datagram.SessionOf(k.sender.ID, k.run) }
+func (k *connection) outbound() bool { return k.sender.Dial != "" }
 
 // close skips TLS's closing alert, which could block. Frames show their own truncation.
-func (k *link) close() {
+func (k *connection) close() {
 	k.closing.Do(func() {
 		close(k.ended)
 		k.raw.Close()
 	})
 }
 
-func (k *link) write(frame []byte) {
+func (k *connection) write(frame []byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.queue.push(&k.loop.counters, frame) && !k.writing {
@@ -84,7 +81,7 @@ func (k *link) write(frame []byte) {
 }
 
 // finish closes the link as soon as all that is queued has been written.
-func (k *link) finish() {
+func (k *connection) finish() {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.closeWhenEmpty = true
@@ -96,7 +93,7 @@ func (k *link) finish() {
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10) }}
 
 // drain writes until the queue is empty. What gathers during one write goes out in the next.
-func (k *link) drain() {
+func (k *connection) drain() {
 	w := writers.Get().(*bufio.Writer)
 	w.Reset(k.conn)
 	var written int
@@ -118,7 +115,7 @@ func (k *link) drain() {
 }
 
 // next releases the bytes just written and takes the frames that wait.
-func (k *link) next(written int) [][]byte {
+func (k *connection) next(written int) [][]byte {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.queue.release(&k.loop.counters, written)
@@ -131,7 +128,7 @@ func (k *link) next(written int) [][]byte {
 }
 
 // Read notes that the other end is alive, even in the middle of a long frame.
-func (k *link) Read(into []byte) (int, error) {
+func (k *connection) Read(into []byte) (int, error) {
 	n, err := k.conn.Read(into)
 	if n > 0 {
 		k.unanswered.Store(0)
@@ -148,7 +145,7 @@ func (k *link) Read(into []byte) (int, error) {
 }
 
 // readAll delivers messages until the link ends, and says why it did.
-func (k *link) readAll() error {
+func (k *connection) readAll() error {
 	var header [headerBytes]byte
 	for {
 		size, err := readSize(k, &header)
@@ -160,7 +157,7 @@ func (k *link) readAll() error {
 			return err
 		}
 		k.loop.counters.bytesIn.Add(uint64(headerBytes + size))
-		e := event{link: k, cost: int64(size + messageCostBytes)}
+		e := event{connection: k, cost: int64(size + messageCostBytes)}
 		if size == 1 {
 			e.call = k.signalled(body[0], e.cost)
 		} else if e.message, err = wire.Decode(body); err != nil && !errors.Is(err, wire.ErrUnknownKind) {
@@ -181,7 +178,7 @@ func (k *link) readAll() error {
 	}
 }
 
-func (k *link) readFrame(size int) ([]byte, error) {
+func (k *connection) readFrame(size int) ([]byte, error) {
 	if size > smallFrameBytes && !k.sender.IsPeer() {
 		if err := k.loop.clientRoom.Acquire(k.loop.ctx, int64(size)); err != nil {
 			return nil, err
@@ -193,8 +190,8 @@ func (k *link) readFrame(size int) ([]byte, error) {
 }
 
 // signalled acts on a signal, and returns the part of that which needs the loop, if any.
-func (k *link) signalled(signal byte, cost int64) func() {
-	var act func(*link)
+func (k *connection) signalled(signal byte, cost int64) func() {
+	var act func(*connection)
 	switch signal {
 	case signalPing:
 		k.write(signalFrame(signalPong))
@@ -215,7 +212,7 @@ func (k *link) signalled(signal byte, cost int64) func() {
 	}
 }
 
-func (k *link) consumed(cost int64) {
+func (k *connection) consumed(cost int64) {
 	if left := k.unhandled.Add(-cost); left <= allowanceBytes && left+cost > allowanceBytes {
 		select {
 		case k.room <- struct{}{}:

@@ -1,0 +1,143 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+)
+
+const (
+	// divertAfter is how long a session that has worked may be silent before its messages take TCP.
+	divertAfter = 2 * time.Second
+	// nearRTT is less than any home line takes.
+	nearRTT = 2 * time.Millisecond
+	// connectTime is how long messages take a connection that has yet to open.
+	connectTime = time.Second
+	// deadAfter is how long a message is sent into silence.
+	deadAfter = 7 * time.Second
+
+	// While some sessions answer, silence means a dead or busy peer, which handshakes would only
+	// slow. So one connection is dialled every divertGap, or divertBurst's worth at once.
+	divertGap   = 250 * time.Millisecond
+	divertBurst = 16 * divertGap
+	// blockedAfter silent dials, with no answer from anyone for blockedFor, suggest a network without UDP.
+	blockedAfter = 3
+	blockedFor   = 3 * time.Second
+)
+
+// health is whether a session's packets are being acknowledged.
+type health struct {
+	// since is when the oldest unanswered packet left, and checkAt when to draw conclusions.
+	since, checkAt time.Duration
+	// A silent session has one packet in flight at a time.
+	silent bool
+	// dialledAt is when it turned to TCP, or never.
+	dialledAt time.Duration
+}
+
+var wellness = health{since: never, checkAt: never, dialledAt: never}
+
+func (h *health) due() time.Duration { return h.checkAt }
+
+func (h *health) dead(now time.Duration) bool { return h.silent && now-h.since >= deadAfter }
+
+// expect notes a packet that wants an answer. Silence takes two losses, too far apart for one outage.
+func (h *health) expect(now, timeout time.Duration) {
+	switch {
+	case h.since == never:
+		h.since, h.checkAt = now, now+2*timeout
+	case !h.silent && now >= h.since+parityDelay:
+		h.checkAt = min(h.checkAt, now+timeout)
+	}
+}
+
+func (h *health) assumeBlocked(now time.Duration) {
+	*h = health{since: now, checkAt: now + deadAfter, silent: true, dialledAt: now}
+}
+
+// fallback is what all sessions together suggest about UDP on this network.
+type fallback struct {
+	answered    time.Duration
+	silentDials int
+	dials       host.Bucket
+}
+
+func (f *fallback) blocked(now time.Duration) bool {
+	return f.silentDials >= blockedAfter && now-f.answered > blockedFor
+}
+
+func (f *fallback) mayDial(now time.Duration) bool {
+	return now-f.answered > blockedFor || f.dials.Take(now, divertGap, divertBurst)
+}
+
+func (e *Endpoint) answered(s *session, now time.Duration) {
+	s.health = wellness
+	e.fallback.answered, e.fallback.silentDials = now, 0
+	if !s.flights.empty() {
+		s.health.expect(now, s.timeout())
+	}
+}
+
+// checkHealth turns to TCP in steps. Its refusal is also how a peer that has crashed is told from one that is slow.
+func (e *Endpoint) checkHealth(s *session, now time.Duration) {
+	h, to := &s.health, s.peer.Addr
+	if now < h.checkAt {
+		return
+	}
+	to.Dial = cmp.Or(s.hint, s.path.dial)
+	if addr, ok := e.carrier.Resolve(to.Dial); ok {
+		s.path.try(to.Dial, addr)
+	}
+	fellSilent := !h.silent
+	h.silent, h.checkAt = true, now+s.timeout()
+	if fellSilent && s.stage == Hello {
+		e.fallback.silentDials++
+	}
+	if h.dialledAt == never && e.fallback.mayDial(now) {
+		h.dialledAt = now
+		e.carrier.Divert(to, nil)
+	}
+	e.divertPending(s, to, now)
+	if h.dead(now) {
+		e.withdraw(s)
+		h.checkAt = never
+	}
+	if fellSilent && !e.isPeer && e.fallback.answered > -never {
+		e.carrier.Down(to.ID)
+	}
+}
+
+// divertPending reports whether a session's messages take TCP just now, and if so moves those that wait.
+func (e *Endpoint) divertPending(s *session, to host.Addr, now time.Duration) bool {
+	h := &s.health
+	if !h.silent || s.stage != Hello && now-h.since < divertAfter {
+		return false
+	}
+	connecting := h.dialledAt != never && now-h.dialledAt < connectTime
+	if !connecting && !e.carrier.Connected(to) {
+		return false
+	}
+	for _, m := range s.outbox.pending() {
+		if e.carrier.Divert(to, m.Message) {
+			e.finish(s, m)
+		}
+	}
+	s.outbox.held = slices.DeleteFunc(s.outbox.held, func(m *outgoing) bool { return m.left == 0 })
+	return true
+}
+
+// isNear reports whether a peer is on the same machine or network, and is connected. There TCP loses
+// nothing and fills no uplink, and the kernel carries it for far less.
+func (e *Endpoint) isNear(s *session, to host.Addr, now time.Duration) bool {
+	if !s.delay.timed || s.delay.leastRTT >= nearRTT || to.Link != 0 {
+		return false
+	}
+	connected := e.carrier.Connected(to)
+	if !connected && now >= s.redialAt {
+		s.redialAt = now + connectTime
+		e.carrier.Divert(to, nil)
+	}
+	return connected
+}

@@ -1,0 +1,65 @@
+package link
+
+import (
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Class is a message's priority, highest first.
+type Class uint8
+
+// Urgent messages are small, and Bulk ones can wait.
+const (
+	Urgent Class = iota
+	Normal
+	Bulk
+	classes
+)
+
+const (
+	urgentReplyBytes = 4 * MaxBytes
+	// A larger message to a client waits its turn with the copies.
+	normalReplyBytes = 64 << 10
+	parityBytes      = 16 * MaxBytes
+	// lookupBytes pays for a typical answer to a lookup. Other replies take the peer a round trip to
+	// make, in which the address is proved.
+	lookupBytes = 4 * MaxBytes
+)
+
+// Message is an encoded message and how to carry it. It may go to several addresses, and must not change.
+type Message struct {
+	Bytes []byte
+	// Note is not sent. Within one process, as in the simulator, it arrives beside the bytes.
+	Note  any
+	Class Class
+	// Early lets it leave with the handshake, where an eavesdropper could replay it.
+	Early bool
+	// Parity makes one lost packet cost no round trip.
+	Parity bool
+	// Pay is how many bytes to send at least with a handshake, so that the answer need not wait.
+	Pay int
+}
+
+// Describe gives the Message for an encoded one from this endpoint.
+func (e *Endpoint) Describe(to host.Addr, m wire.Message, encoded []byte, bulk bool) *Message {
+	d := &Message{Bytes: encoded, Class: Normal}
+	clientsLeg, size := !e.isPeer || to.Link != 0, len(encoded)
+	switch {
+	case bulk || to.Link != 0 && size > normalReplyBytes:
+		d.Class = Bulk
+	case size <= MaxBytes || clientsLeg && size <= urgentReplyBytes:
+		d.Class = Urgent
+	}
+	// Between voters, the quorum is itself a kind of parity. A request and its reply have one path.
+	onePath := clientsLeg
+	switch m.(type) {
+	case *wire.Locate:
+		d.Early, d.Pay = true, lookupBytes
+	case *wire.Checkup, *wire.Read, *wire.Submit:
+		d.Early, onePath = true, true
+	case *wire.Receipt, *wire.Answers:
+		onePath = true
+	}
+	d.Parity = onePath && !bulk && size <= parityBytes
+	return d
+}

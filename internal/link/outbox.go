@@ -1,0 +1,215 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// groupShards data shards share one of parity, so a message of one packet goes twice.
+	groupShards = 4
+	// parityDelay keeps one outage from taking both.
+	parityDelay = 20 * time.Millisecond
+
+	maxQueueBytes = 3 * wire.MaxMessageBytes
+	// messageCost is what a message takes beside its bytes.
+	messageCost = 256
+)
+
+// outgoing is a message on its way through one session.
+type outgoing struct {
+	*Message
+	layout
+	// id is 0 until its first shard leaves.
+	id uint64
+	// lacks is how many more shards each group needs, and left how many groups need any.
+	lacks []uint8
+	left  int
+	// progress is when it began, or a shard last arrived.
+	progress   time.Duration
+	paritySent bool
+}
+
+// piece is some consecutive shards of a message.
+type piece struct {
+	*outgoing
+	index, end int
+}
+
+func (p piece) wanted() bool { return p.left > 0 && p.lacks[p.groupOf(p.index)] > 0 }
+
+// outbox is a session's messages that have not yet arrived.
+type outbox struct {
+	// Each class has what must be sent again, and then what has not been sent.
+	again, fresh [classes][]piece
+	// held waits for the handshake's end.
+	held   []*outgoing
+	parity []delayed
+	// begun is the messages with ids, in order, from the oldest that is unfinished.
+	begun  []*outgoing
+	lastID uint64
+	bytes  int
+}
+
+type delayed struct {
+	piece
+	at time.Duration
+}
+
+func (e *Endpoint) enqueue(s *session, m *Message, now time.Duration) {
+	o, cost := &s.outbox, len(m.Bytes)+messageCost
+	if s.ended || len(m.Bytes) == 0 || len(m.Bytes) > wire.MaxMessageBytes || o.bytes+cost > maxQueueBytes {
+		return
+	}
+	o.bytes += cost
+	e.accounts.charge(s, cost)
+	out := &outgoing{Message: m, left: 1}
+	if s.stage == Hello && !m.Early {
+		o.held, s.pingOwed = append(o.held, out), true
+	} else {
+		o.push(out, e.shardRoom(s))
+	}
+	if !s.path.proved || s.health.dead(now) {
+		s.health.expect(now, s.timeout())
+		s.health.checkAt = min(s.health.checkAt, now+deadAfter)
+	}
+	e.keepWithinMemory()
+}
+
+func (o *outbox) push(m *outgoing, room int) {
+	m.layout = layout{bytes: len(m.Bytes), count: (len(m.Bytes) + room - 1) / room, parity: m.Parity}
+	m.left = m.groups()
+	m.lacks = make([]uint8, m.left)
+	for group := range m.lacks {
+		from, to := m.members(group)
+		m.lacks[group] = uint8(to - from)
+	}
+	o.fresh[m.Class] = append(o.fresh[m.Class], piece{m, 0, m.count})
+}
+
+func (o *outbox) releaseHeld(room int) {
+	for _, m := range o.held {
+		if m.left > 0 {
+			o.push(m, room)
+		}
+	}
+	o.held = nil
+}
+
+// head is the next shard of a class that is still wanted, or nil.
+func (o *outbox) head(class Class) *piece {
+	for _, queue := range [...]*[]piece{&o.again[class], &o.fresh[class]} {
+		for len(*queue) > 0 {
+			switch p := &(*queue)[0]; {
+			case p.index == p.end || p.left == 0:
+				*p, *queue = piece{}, (*queue)[1:]
+			case p.wanted():
+				return p
+			default:
+				p.index++
+			}
+		}
+	}
+	return nil
+}
+
+// take gives the shard at the head of a queue.
+func (o *outbox) take(p *piece, now time.Duration) Shard {
+	m := p.outgoing
+	if m.id == 0 {
+		o.lastID++
+		m.id, m.progress, o.begun = o.lastID, now, append(o.begun, m)
+	}
+	if m.parity && p.index == m.count-1 && p.end == m.count && !m.paritySent {
+		m.paritySent = true
+		o.parity = append(o.parity, delayed{piece{m, m.count, m.count + m.groups()}, now + parityDelay})
+	}
+	shard := Shard{Message: m.id, Behind: m.id - o.begun[0].id, Bytes: m.bytes, Count: m.count, Parity: m.parity, Index: p.index, Note: m.Note}
+	shard.Data = m.shard(m.Bytes, p.index)
+	p.index++
+	return shard
+}
+
+func (o *outbox) parityAt() time.Duration {
+	if len(o.parity) == 0 {
+		return never
+	}
+	return o.parity[0].at
+}
+
+func (o *outbox) releaseParity(now time.Duration) {
+	for o.parityAt() <= now {
+		o.resend(o.parity[0].piece)
+		o.parity[0], o.parity = delayed{}, o.parity[1:]
+	}
+}
+
+func (o *outbox) resend(p piece) { o.again[p.Class] = append(o.again[p.Class], p) }
+
+// pending lists the unfinished messages, oldest first.
+func (o *outbox) pending() []*outgoing {
+	all := slices.Concat(o.begun, o.held)
+	for _, queue := range o.fresh {
+		for _, p := range queue {
+			if p.id == 0 {
+				all = append(all, p.outgoing)
+			}
+		}
+	}
+	return slices.DeleteFunc(all, func(m *outgoing) bool { return m.left == 0 })
+}
+
+func (e *Endpoint) shardArrived(s *session, p piece, now time.Duration) {
+	if !p.wanted() {
+		return
+	}
+	group := p.groupOf(p.index)
+	p.progress = now
+	p.lacks[group]--
+	switch {
+	case p.lacks[group] > 0:
+	case p.left > 1:
+		p.left--
+	default:
+		e.finish(s, p.outgoing)
+	}
+}
+
+// shardLost gives up on a message that gets nowhere while others do, as on a path that drops only full packets.
+func (e *Endpoint) shardLost(s *session, p piece, now time.Duration) {
+	switch {
+	case !p.wanted():
+	case now-p.progress < deadAfter:
+		s.outbox.resend(p)
+	default:
+		e.finish(s, p.outgoing)
+		if !s.health.silent {
+			e.carrier.Divert(s.peer.Addr, p.Message)
+		}
+	}
+}
+
+// finish ends a message, whether it arrived or not.
+func (e *Endpoint) finish(s *session, m *outgoing) {
+	o, cost := &s.outbox, len(m.Bytes)+messageCost
+	if m.left == 0 {
+		return
+	}
+	m.left, o.bytes = 0, o.bytes-cost
+	e.accounts.charge(s, -cost)
+	for len(o.begun) > 0 && o.begun[0].left == 0 {
+		o.begun[0], o.begun = nil, o.begun[1:]
+	}
+}
+
+// withdraw takes back all of a session's unfinished messages.
+func (e *Endpoint) withdraw(s *session) (messages []*Message) {
+	for _, m := range s.outbox.pending() {
+		messages = append(messages, m.Message)
+		e.finish(s, m)
+	}
+	s.outbox = outbox{lastID: s.outbox.lastID}
+	return messages
+}

@@ -1,0 +1,261 @@
+package link
+
+import (
+	"bytes"
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// keepAlive holds a router's mapping open, which may lapse after 30 s. All of a peer's go
+	// together, so that a phone's radio can sleep in between.
+	keepAlive = 24 * time.Second
+	// idleAfter ends a session that can be dialled again. An unreachable peer's last longer.
+	idleAfter     = 2 * time.Minute
+	longIdleAfter = 15 * time.Minute
+	// rekeyAfter bounds what stolen keys open, and how long a path's least delay is believed.
+	rekeyAfter = time.Hour
+
+	resetGap   = time.Millisecond
+	resetBurst = time.Second
+
+	// clientBit tells a session's Addr.Link from those of connections, which count up from 1.
+	clientBit = 1 << 63
+)
+
+// session is one end of an exchange under one pair of keys.
+type session struct {
+	id uint64
+	// peer has no grant until a dialled session is answered.
+	peer    host.Sender
+	account *account
+	dialled bool
+	// stage is that of the packets which this end sends.
+	stage Stage
+	ended bool
+
+	// used is when it last had a message either way, and heard and spoke a packet.
+	born, used, heard, spoke time.Duration
+	// due and place are for the agenda, and listed for the turns.
+	due    time.Duration
+	place  int
+	listed [classes]bool
+
+	// hint is the last address that a message was sent to, which is tried too if the path falls silent.
+	hint string
+	// redialAt is when a near peer may next be dialled.
+	redialAt time.Duration
+	path     path
+	health   health
+	outbox   outbox
+	flights  flights
+	arrivals arrivals
+	inbox    inbox
+	delay    delay
+	// pacer is for the path, and is made when that first carries much.
+	pacer    *pacer
+	pingOwed bool
+}
+
+func nameOf(to host.Addr) host.Addr { return host.Addr{ID: to.ID, Link: to.Link} }
+
+func (s *session) works() bool { return s.stage == Open && !s.health.silent }
+
+// controlAt is when a packet must go even if there is no data.
+func (s *session) controlAt(now time.Duration) time.Duration {
+	switch {
+	case !s.path.affords(controlBytes):
+		return never
+	case s.pingOwed && (!s.health.silent || s.flights.empty()):
+		return now
+	}
+	return s.arrivals.ackAt
+}
+
+func (e *Endpoint) all() []*session { return slices.Clone(e.agenda) }
+
+// route gives the session for an address, and dials if it must and can.
+func (e *Endpoint) route(to host.Addr, now time.Duration) *session {
+	s := e.routes[nameOf(to)]
+	if s != nil && s.works() || to.Dial == "" || to.Link != 0 || to.ID == (wire.Key{}) || e.grantBytes > maxGrantBytes {
+		return s
+	}
+	addr, ok := e.carrier.Resolve(to.Dial)
+	switch {
+	case !ok:
+	case s == nil:
+		s = e.dial(to.ID, now)
+		s.path.try(to.Dial, addr)
+		if e.fallback.blocked(now) {
+			s.health.assumeBlocked(now)
+		}
+	case s.health.dead(now):
+		fresh := e.dial(to.ID, now)
+		fresh.path.try(to.Dial, addr)
+		if e.carrier.Connected(to) || e.fallback.blocked(now) {
+			fresh.health.assumeBlocked(now)
+		}
+		if s.dialled {
+			e.end(s)
+		}
+		return fresh
+	case s.health.silent || s.dialled:
+		s.path.try(to.Dial, addr)
+	}
+	return s
+}
+
+func (e *Endpoint) dial(peer wire.Key, now time.Duration) *session {
+	s := e.add(e.carrier.Rand().Uint64(), host.Sender{Addr: host.Addr{ID: peer}}, peer, now)
+	s.dialled, s.stage, s.path.proved = true, Hello, true
+	e.routes[nameOf(s.peer.Addr)] = s
+	return s
+}
+
+// accept begins the session of a Hello. That may be a replay, so it displaces nothing that works.
+func (e *Endpoint) accept(a Arrival, id uint64, now time.Duration) *session {
+	peer := host.Sender{Addr: host.Addr{ID: a.Grant.Holder()}, Grant: a.Grant}
+	if !e.isPeer || peer.ID == e.self {
+		e.carrier.Forget(id)
+		return nil
+	}
+	if !peer.IsPeer() {
+		peer.Link = a.Run | clientBit
+	}
+	s := e.add(id, peer, a.Grant.Card.Key, now)
+	s.stage = Welcome
+	if old := e.routes[peer.Addr]; old == nil || old.health.silent {
+		e.adopt(s, now)
+	}
+	return s
+}
+
+func (e *Endpoint) add(id uint64, peer host.Sender, card wire.Key, now time.Duration) *session {
+	if len(e.sessions) >= maxSessions {
+		e.end(e.accounts.spareSession(e.agenda))
+	}
+	s := &session{id: id, peer: peer, born: now, used: now, heard: now, spoke: now, due: never, health: wellness}
+	s.arrivals.ackAt = never
+	s.account = e.accounts.join(card)
+	e.sessions[id] = s
+	heap.Push(&e.agenda, s)
+	return s
+}
+
+// advance completes the handshake, and settles which of a pair's sessions its messages take.
+func (e *Endpoint) advance(s *session, a Arrival, p *Packet, now time.Duration) {
+	switch {
+	case s.stage == Hello:
+		s.stage, s.peer.Grant, s.peer.Dial = Open, a.Grant, s.path.dial
+	case s.stage == Welcome && p.Stage == Open:
+		s.stage = Open
+		e.adopt(s, now)
+	case s.stage == Open && len(p.Shards) > 0:
+		// Two that dialled each other at once both take the session that the lower key uses.
+		route := e.routes[nameOf(s.peer.Addr)]
+		if route != s && (route == nil || route.health.silent || s.peer.IsPeer() && bytes.Compare(s.peer.ID[:], e.self[:]) < 0 && s.born > route.born-time.Second) {
+			e.adopt(s, now)
+		}
+	}
+}
+
+func (e *Endpoint) adopt(s *session, now time.Duration) {
+	name := nameOf(s.peer.Addr)
+	old := e.routes[name]
+	e.routes[name] = s
+	if old != nil && old != s && old.health.silent {
+		e.move(e.withdraw(old), s, now)
+		e.review(old, now)
+	}
+}
+
+func (e *Endpoint) move(messages []*Message, to *session, now time.Duration) {
+	for _, m := range messages {
+		e.enqueue(to, m, now)
+	}
+	e.review(to, now)
+}
+
+// replace ends a session that the other end has lost or that is too old, and carries on with another if it can.
+func (e *Endpoint) replace(s *session, now time.Duration) {
+	pending := e.withdraw(s)
+	e.end(s)
+	next := e.routes[nameOf(s.peer.Addr)]
+	if next == nil && (s.dialled && e.config.Unreachable || len(pending) > 0 && s.peer.IsPeer()) {
+		next = e.dial(s.peer.ID, now)
+		next.used, next.pingOwed, next.path.dial, next.path.addr, next.path.others = s.used, true, s.path.dial, s.path.addr, s.path.others
+	}
+	if next != nil {
+		e.move(pending, next, now)
+	}
+}
+
+// refuse tells a sender that its session is unknown, in fewer bytes than it sent.
+func (e *Endpoint) refuse(a Arrival, id uint64, now time.Duration) {
+	reset := &Packet{Stage: Reset, Session: id}
+	if bytes := reset.headerBytes(); bytes < a.Bytes && e.resets.Take(now, resetGap, resetBurst) {
+		e.carrier.Emit(a.From, wire.Key{}, reset, bytes)
+	}
+}
+
+func (e *Endpoint) hearBye(s *session) {
+	wasRoute := e.routes[nameOf(s.peer.Addr)] == s
+	e.end(s)
+	if wasRoute && s.peer.IsPeer() {
+		e.carrier.Down(s.peer.ID)
+	}
+}
+
+func (e *Endpoint) end(s *session) {
+	if s.ended {
+		return
+	}
+	e.withdraw(s)
+	e.accounts.charge(s, -s.inbox.bytes)
+	e.accounts.leave(s.account)
+	s.ended, s.inbox = true, inbox{}
+	delete(e.sessions, s.id)
+	if name := nameOf(s.peer.Addr); e.routes[name] == s {
+		delete(e.routes, name)
+	}
+	heap.Remove(&e.agenda, s.place)
+	e.carrier.Forget(s.id)
+}
+
+func (e *Endpoint) keepsAlive(s *session) bool {
+	return e.config.Unreachable && s.dialled && s.stage == Open && e.routes[nameOf(s.peer.Addr)] == s
+}
+
+// idleAt is when an unused session ends. The end that accepted it waits for the other to go quiet.
+func (e *Endpoint) idleAt(s *session) time.Duration {
+	switch {
+	case !s.dialled:
+		return max(s.heard, s.used) + idleAfter + keepAlive
+	case e.keepsAlive(s):
+		return s.used + longIdleAfter
+	}
+	return s.used + idleAfter
+}
+
+func (e *Endpoint) upkeepAt(s *session) time.Duration {
+	due := e.idleAt(s)
+	if e.keepsAlive(s) && !s.pingOwed {
+		due = min(due, ((s.spoke+keepAlive/6)/keepAlive+1)*keepAlive)
+	}
+	return due
+}
+
+func (e *Endpoint) upkeep(s *session, now time.Duration) {
+	switch {
+	case now >= e.idleAt(s):
+		e.end(s)
+	case s.dialled && now-s.born > rekeyAfter && s.works() && s.outbox.bytes == 0 && s.inbox.assembling == 0:
+		e.replace(s, now)
+	case now >= e.upkeepAt(s):
+		s.pingOwed = true
+	}
+}

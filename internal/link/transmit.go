@@ -1,0 +1,219 @@
+package link
+
+import "time"
+
+const (
+	// leastWindow may always be in flight to one peer, and helloWindow before it has answered.
+	leastWindow = 160 << 10
+	helloWindow = 20 * MaxBytes
+	// turnShards is the longest turn. A block goes whole to one voter and then to the next, so that
+	// the first twelve have it soonest.
+	turnShards = 32
+	// A lower class gets one packet in so many, however busy those above it are.
+	normalEvery = 4
+	bulkEvery   = 16
+)
+
+// turns is who sends next: the highest class first, its cards in turn, and each card's sessions in turn.
+type turns struct {
+	cards   [classes][]*account
+	packets int
+}
+
+func (t *turns) waiting() bool {
+	return len(t.cards[Urgent])+len(t.cards[Normal])+len(t.cards[Bulk]) > 0
+}
+
+// offer lists a session in each class in which it can send, and says when its path's pacer may let it in others.
+func (t *turns) offer(s *session, e *Endpoint, now time.Duration) (again time.Duration) {
+	if s.stage == Open && s.outbox.held != nil {
+		s.outbox.releaseHeld(e.shardRoom(s))
+	}
+	again = never
+	for class := range classes {
+		if s.listed[class] {
+			continue
+		}
+		if at := e.readyAt(s, class); at > now {
+			again = min(again, at)
+			continue
+		}
+		s.listed[class] = true
+		if len(s.account.waiting[class]) == 0 {
+			t.cards[class] = append(t.cards[class], s.account)
+		}
+		s.account.waiting[class] = append(s.account.waiting[class], s)
+	}
+	return again
+}
+
+func (t *turns) next() (*session, Class) {
+	first := Urgent
+	switch {
+	case t.packets%bulkEvery == bulkEvery-1:
+		first = Bulk
+	case t.packets%normalEvery == normalEvery-1:
+		first = Normal
+	}
+	for _, class := range [...]Class{first, Urgent, Normal, Bulk} {
+		if cards := t.cards[class]; len(cards) > 0 {
+			return cards[0].waiting[class][0], class
+		}
+	}
+	return nil, 0
+}
+
+// pass ends the turn of the session that next gave.
+func (t *turns) pass(s *session, class Class) {
+	card := s.account
+	s.listed[class] = false
+	card.waiting[class][0], card.waiting[class] = nil, card.waiting[class][1:]
+	t.cards[class][0], t.cards[class] = nil, t.cards[class][1:]
+	if len(card.waiting[class]) > 0 {
+		t.cards[class] = append(t.cards[class], card)
+	}
+}
+
+// paced reports whether a shard waits for its path's pacer. Short bursts need not.
+func (p *piece) paced() bool { return p.Class == Bulk || p.count > turnShards }
+
+// readyAt is when a session may send in a class, as far as it alone is concerned.
+func (e *Endpoint) readyAt(s *session, class Class) time.Duration {
+	p := s.outbox.head(class)
+	if p == nil || s.ended {
+		return never
+	}
+	window := max(leastWindow, int(3*e.uplink.rate*s.flights.rtt.Mean.Seconds()))
+	switch {
+	case s.health.silent:
+		window = 1
+	case s.stage == Hello:
+		window = helloWindow
+	case class == Urgent:
+		window *= 2
+	}
+	switch {
+	case s.flights.bytes >= window || !s.path.affords(min(e.bareBytes(s)+controlFramesBytes+shardHeaderBytes+p.sizeOf(p.index), MaxBytes)):
+		return never
+	case p.paced() && s.pacer != nil:
+		return s.pacer.readyAt()
+	}
+	return 0
+}
+
+// transmit sends for as long as the uplink's pacer allows, and says when it next will.
+func (e *Endpoint) transmit(now time.Duration) time.Duration {
+	for e.turns.waiting() {
+		if at := e.uplink.readyAt(); at > now {
+			return at + burstTime/5
+		}
+		s, class := e.turns.next()
+		sent := e.emitData(s, class, now)
+		if sent {
+			e.turns.packets++
+		}
+		if p := s.outbox.head(class); !sent || class == Bulk || p == nil || p.index%turnShards == 0 {
+			e.turns.pass(s, class)
+			e.review(s, now)
+		}
+		if sent && class == Bulk {
+			e.callWitness(now)
+		}
+	}
+	return never
+}
+
+// bareBytes is the size of a session's next packet with nothing in it.
+func (e *Endpoint) bareBytes(s *session) int {
+	return (&Packet{Stage: s.stage, Number: s.flights.last + 1}).SealedBytes(e.grantBytes)
+}
+
+func (e *Endpoint) shardRoom(s *session) int {
+	return MaxBytes - (&Packet{Stage: s.stage, Number: 1 << 40}).SealedBytes(e.grantBytes) - controlFramesBytes - shardHeaderBytes
+}
+
+// emitData sends a packet that begins with a shard of a class, and reports whether it could.
+func (e *Endpoint) emitData(s *session, class Class, now time.Duration) bool {
+	if e.readyAt(s, class) > now {
+		return false
+	}
+	packet, pay := &Packet{}, 0
+	var pieces []piece
+	room := s.path.room() - e.bareBytes(s) - controlFramesBytes
+	for _, class := range [...]Class{class, Urgent, Normal} {
+		for p := s.outbox.head(class); p != nil; p = s.outbox.head(class) {
+			// Parity is no use beside its own data.
+			if len(pieces) > 0 && (p.sizeOf(p.index)+shardHeaderBytes > room || p.index >= p.count && carries(pieces, p.outgoing)) {
+				break
+			}
+			pieces = append(pieces, piece{p.outgoing, p.index, p.index + 1})
+			pay = max(pay, p.Pay)
+			shard := s.outbox.take(p, now)
+			packet.Shards, room = append(packet.Shards, shard), room-shard.bytes()
+		}
+	}
+	if s.stage == Hello && pay > 0 {
+		packet.Padding = max(room, 0)
+	}
+	e.emit(s, packet, pieces, now)
+	for s.stage == Hello && int(s.flights.last)*MaxBytes < pay {
+		e.emit(s, &Packet{Padding: e.shardRoom(s) + shardHeaderBytes}, nil, now)
+	}
+	return true
+}
+
+func carries(pieces []piece, m *outgoing) bool {
+	for _, p := range pieces {
+		if p.outgoing == m {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Endpoint) emitControl(s *session, now time.Duration) {
+	e.emit(s, &Packet{Ping: s.pingOwed && (!s.health.silent || s.flights.empty())}, nil, now)
+}
+
+// emit completes a packet with what the session owes, and sends it.
+func (e *Endpoint) emit(s *session, p *Packet, pieces []piece, now time.Duration) {
+	s.flights.last++
+	p.Stage, p.Session, p.Number = s.stage, s.id, s.flights.last
+	p.Echo, s.path.echo = s.path.echo, 0
+	if !s.path.proved {
+		p.Challenge = s.path.challenge
+	}
+	if s.arrivals.unacked > 0 {
+		p.Ack = s.arrivals.ack(now)
+		if over := p.SealedBytes(e.grantBytes) - s.path.room(); over > 0 && len(p.Shards) > 0 {
+			p.Ack = Ack{}
+		} else {
+			p.Ack.SeenBytes = max(p.Ack.SeenBytes-max(over, 0), 0)
+			s.arrivals.acked()
+		}
+	}
+	if p.wantsAck() {
+		s.pingOwed = false
+	}
+	bytes := p.SealedBytes(e.grantBytes)
+	if !s.path.affords(bytes) {
+		return
+	}
+	s.spoke, s.path.credit = now, max(s.path.credit-bytes, 0)
+	f := flight{number: p.Number, sentAt: now, bytes: bytes + ipBytes, pieces: pieces, paced: len(pieces) > 0 && pieces[0].paced()}
+	f.uplink = e.uplink.charge(now, f.bytes)
+	if f.paced {
+		if s.pacer == nil {
+			s.pacer = new(newPacer())
+		}
+		f.path = s.pacer.charge(now, f.bytes)
+	}
+	if p.wantsAck() {
+		s.flights.all, s.flights.bytes = append(s.flights.all, f), s.flights.bytes+f.bytes
+		s.health.expect(now, s.timeout())
+	}
+	e.carrier.Emit(s.path.addr, s.peer.ID, p, bytes)
+	for _, other := range s.path.others {
+		e.carrier.Emit(other.addr, s.peer.ID, p, bytes)
+	}
+}

@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+const (
+	maxNames     = 4096
+	nameLife     = time.Minute
+	maxResolving = 256
+)
+
+// names looks hosts' names up off the loop.
+type names struct {
+	loop      *Loop
+	known     *simplelru.LRU[string, *name]
+	resolving int
+}
+
+type name struct {
+	addr    netip.AddrPort
+	expires time.Duration
+}
+
+func newNames(loop *Loop) *names {
+	known, _ := simplelru.NewLRU[string, *name](maxNames, nil) // fails only for a size below 1
+	return &names{loop: loop, known: known}
+}
+
+// resolve gives the zero address for a name that it has yet to find. An old one serves while it looks again.
+func (all *names) resolve(addr string) netip.AddrPort {
+	if literal, err := netip.ParseAddrPort(addr); err == nil {
+		return unmapped(literal)
+	}
+	n, ok := all.known.Get(addr)
+	if !ok {
+		n = &name{}
+		all.known.Add(addr, n)
+	}
+	if l := all.loop; all.resolving < maxResolving && l.Elapsed() >= n.expires {
+		n.expires = l.Elapsed() + nameLife
+		all.resolving++
+		l.workers.Go(func() {
+			found := lookUp(l.ctx, addr)
+			l.Post(func() { n.addr, all.resolving = found, all.resolving-1 })
+		})
+	}
+	return n.addr
+}
+
+// lookUp prefers IPv4, as listening on a name does. It gives the zero address on failure.
+func lookUp(ctx context.Context, addr string) netip.AddrPort {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	hostName, digits, _ := net.SplitHostPort(addr)
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil {
+		return netip.AddrPort{}
+	}
+	all, err := net.DefaultResolver.LookupNetIP(ctx, "ip", hostName)
+	if err != nil {
+		return netip.AddrPort{}
+	}
+	first := max(slices.IndexFunc(all, func(ip netip.Addr) bool { return ip.Unmap().Is4() }), 0)
+	return netip.AddrPortFrom(all[first].Unmap(), uint16(port))
+}
