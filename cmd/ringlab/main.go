@@ -6,6 +6,7 @@ import "github.com/alecthomas/kong"
 var commands struct {
 	Sim    simCommand    `cmd:"" help:"Run a scenario in the simulator."`
 	Sweep  sweepCommand  `cmd:"" help:"Simulate scenarios under many seeds, and list the promises that were broken."`
+	Search searchCommand `cmd:"" help:"Let a liar search for moves that harm a small simulated arc."`
 	Versus versusCommand `cmd:"" passthrough:"" help:"Measure Ringcohort beside etcd and CometBFT."`
 	Load   loadCommand   `cmd:"" help:"Offer steady traffic to a running ring, and check every answer."`
 	Run    runCommand    `cmd:"" help:"Run a scenario on real processes, on this machine."`

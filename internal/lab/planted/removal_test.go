@@ -40,10 +40,20 @@ const (
 	noError form = "func() error { if %s { return nil }; return %s }()"
 )
 
-// expectCaught builds one package's tests once, with every removal behind a switch, and runs each
-// removal's test with only that switch on.
+// expectCaught runs each removal's test with only that rule removed.
 func expectCaught(t *testing.T, pkg string, removals []removal) {
 	t.Parallel()
+	runWithout := buildWithSwitches(t, pkg, removals)
+	for _, r := range removals {
+		t.Run(r.rule, func(t *testing.T) {
+			t.Parallel()
+			require.Contains(t, runWithout(r.rule, r.test), "--- FAIL: "+r.test+" ", "%s does not need this rule", r.test)
+		})
+	}
+}
+
+// buildWithSwitches builds one package's tests once, with every removal behind its rule's switch.
+func buildWithSwitches(t *testing.T, pkg string, removals []removal) (runWithout func(rule, test string, flags ...string) string) {
 	var edits []variant.Edit
 	switched := map[string]bool{}
 	for _, r := range removals {
@@ -58,14 +68,11 @@ func expectCaught(t *testing.T, pkg string, removals []removal) {
 	}
 	dir := filepath.Join(internal, pkg)
 	program := variant.BuildTests(t, dir, internal, edits...)
-	for _, r := range removals {
-		t.Run(r.rule, func(t *testing.T) {
-			t.Parallel()
-			run := exec.CommandContext(t.Context(), program, "-test.failfast", "-test.run", "^"+r.test+"$")
-			run.Dir, run.Env = dir, append(os.Environ(), "RULE_REMOVED="+r.rule)
-			output, _ := run.CombinedOutput() // the verdict is in the output, and a crash gives none
-			require.Contains(t, string(output), "--- FAIL: "+r.test+" ", "%s does not need this rule", r.test)
-		})
+	return func(rule, test string, flags ...string) string {
+		run := exec.CommandContext(t.Context(), program, append(flags, "-test.failfast", "-test.run", "^"+test+"$")...)
+		run.Dir, run.Env = dir, append(os.Environ(), "RULE_REMOVED="+rule)
+		output, _ := run.CombinedOutput() // the verdict is in the output, and a crash gives none
+		return string(output)
 	}
 }
 

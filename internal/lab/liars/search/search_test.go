@@ -1,0 +1,38 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var seeds = flag.Uint64("seeds", 0, "how many seeds to play of each game, in place of a short sweep")
+
+// expectNothingFound stops at the first finding, and tells its story.
+func expectNothingFound(t *testing.T, game *Game, short uint64) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var first *Finding
+	game.Sweep(ctx, 1, cmp.Or(*seeds, short), func(found *Finding) {
+		first = cmp.Or(first, found)
+		stop()
+	})
+	if first != nil {
+		t.Fatal(first.Shrink())
+	}
+}
+
+func TestNoLiarHarmsAgreement(t *testing.T) { expectNothingFound(t, Agreement, 600) }
+
+func TestASeedAlwaysPlaysTheSameRun(t *testing.T) {
+	for _, game := range Games {
+		for seed := range uint64(10) {
+			first, second := game.play(seed, game.script(seed)), game.play(seed, game.script(seed))
+			require.Equal(t, first.story, second.story)
+			require.Equal(t, first.Fingerprint(), second.Fingerprint())
+		}
+	}
+}

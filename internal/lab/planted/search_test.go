@@ -1,0 +1,59 @@
+package planted
+
+import (
+	"flag"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/liars/search"
+)
+
+var searchSeeds = flag.String("seeds", "10000", "how many seeds the searching liar may play to find a removed rule")
+
+// cut is one of the places that enforce a rule.
+type cut struct {
+	file, code string
+	as         form
+}
+
+// The liar is told nothing of the rule, and must go on to do real harm. Where a replica repeats a
+// check of package safety's to save work, both go.
+func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
+	t.Parallel()
+	const vote, replica = "safety/vote.go", "replica/vote.go"
+	const agreement = "TestNoLiarHarmsAgreement"
+	rules := []struct {
+		name, test string
+		harm       search.Harm
+		cuts       []cut
+	}{
+		{"no vote after a timeout", agreement, search.Forked, []cut{
+			{vote, "round.Term < v.Promised()", alwaysFalse}, {replica, "round.Term < r.terms.Term()", alwaysFalse},
+		}},
+		{"rounds rise", agreement, search.Forked, []cut{
+			{vote, "!round.After(v.promises.Voted)", alwaysFalse},
+			{replica, "!round.After(r.voting.seen) || !round.After(r.voter.Promises().Voted)", alwaysFalse},
+		}},
+		{"the parent is certified", agreement, search.Forked, []cut{{vote, "v.Check(certified)", unchecked}}},
+		{"a term needs timeouts", agreement, search.Forked, []cut{{vote, "v.opens(timeouts, b.Round.Term, last.Round)", alwaysTrue}}},
+		{"a read is fresh", agreement, search.WrongAnswer, []cut{{"safety/read.go", "b.Touches(query)", alwaysFalse}}},
+	}
+	var removals []removal
+	for _, rule := range rules {
+		for _, c := range rule.cuts {
+			removals = append(removals, removal{rule: rule.name, file: c.file, code: c.code, as: c.as})
+		}
+	}
+	runWithout := buildWithSwitches(t, "lab/liars/search", removals)
+	for _, rule := range rules {
+		t.Run(rule.name, func(t *testing.T) {
+			output := runWithout(rule.name, rule.test, "-seeds", *searchSeeds)
+			t.Log(output)
+			require.Contains(t, output, rule.harm)
+		})
+	}
+}
+
+// unchecked is for the call that checks the certificate in Justify.
+const unchecked form = "func() (Cert, error) { if %s { return Cert{certified}, nil }; return %s }()"
