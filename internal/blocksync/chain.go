@@ -31,7 +31,7 @@ func (f *Fetcher) OnChain(from wire.Key, chain *wire.Chain) {
 		}
 		return
 	}
-	f.pruned, f.waiting, f.misses, f.tail = 0, false, 0, stretch{}
+	f.pruned, f.waiting, f.misses, f.tail, f.coordinator = 0, false, 0, stretch{}, wire.Key{}
 	f.alarm.Clear()
 	if chain.More || f.lacksBlock() {
 		f.fetch(from)

@@ -59,6 +59,8 @@ type Fetcher struct {
 	// turn picks the next voter to ask, and source is the last one asked.
 	turn   int
 	source wire.Key
+	// coordinator is the last one that was asked out of turn.
+	coordinator wire.Key
 	// pruned has a bit for each voter that said it no longer has the blocks needed.
 	pruned uint64
 	// tail is proved blocks whose ancestors are still to come. A source may replace it once in its
@@ -117,6 +119,9 @@ func (f *Fetcher) Want(from wire.Key, cert *wire.Cert) {
 func (f *Fetcher) Lag(from wire.Key) {
 	timeout := f.Terms.Timeout()
 	switch {
+	case f.waiting && from == f.Terms.Coordinator() && from != f.source && from != f.coordinator:
+		f.coordinator = from
+		f.Ask(from) // it has what it builds on, and the source may be a silent liar
 	case f.waiting:
 	case from != f.Terms.Coordinator() && f.Terms.LastProposal() > 0 && f.Host.Elapsed()-f.Terms.LastProposal() < timeout && f.Log.Root().Size > roster.LargeBytes:
 		f.alarm.Within(2 * timeout)
