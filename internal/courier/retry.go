@@ -63,10 +63,7 @@ func (r *route) retry(e *Errand, now time.Duration, down seats) {
 		}
 	}
 	r.noteLate(e, now)
-	level := e.round + 1
-	if e.objection != nil && e.objection.by[wire.ReasonOverloaded] != 0 {
-		level -= 2 // asking others adds to the load, but must come in the end: it may be a lie
-	}
+	level := r.levelOf(e) + 1
 	choose := r.widen
 	if r.courier.thrifty() {
 		choose = r.pickOne
@@ -85,6 +82,15 @@ func (r *route) retry(e *Errand, now time.Duration, down seats) {
 		r.nextLookup = now + lookupGap
 		r.courier.refresh(e.at, r.cohort)
 	}
+}
+
+// levelOf is how far an errand's circle has widened. Asking others adds to the load of an arc that
+// says it is overloaded, but that may be a lie, so it holds back no errand once one has lapsed.
+func (r *route) levelOf(e *Errand) int {
+	if f := &r.flows[e.kind]; e.objection != nil && e.objection.by[wire.ReasonOverloaded] != 0 && f.provedAt >= f.lapsedAt {
+		return e.round - 2
+	}
+	return e.round
 }
 
 // widen is whom a retry asks, or nobody if it cannot be paid for. An errand's first is free.

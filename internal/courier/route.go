@@ -133,7 +133,7 @@ func (r *route) drop(e *Errand) {
 	f.crowd.waiting--
 	r.promises.broken |= e.promise.by
 	now := r.courier.host.Elapsed()
-	unproved := e.round == 0 && !e.answered || e.round < 2 && f.provedAt <= e.began
+	unproved := e.round == 0 && !e.answered || r.levelOf(e) < 2 && f.provedAt <= e.began
 	if given := now - e.began; given >= eagerWait && unproved {
 		f.lapsed, f.lapsedAt = given, now
 	}
