@@ -37,7 +37,11 @@ func (j *journal) chain(disk kv.Reader, fetch *wire.Fetch, last uint64, high *wi
 	if fetch.Height < last {
 		j.addCommitted(disk, chain, fetch, last)
 	}
-	above := max(fetch.Height, last)
+	// A crash can lose the certificate of the last commits. Then high proves them, as its ancestors.
+	if chain.Pruned && high != nil && j.hasBlockAt(disk, fetch.Height+1) {
+		chain.Pruned = false
+	}
+	above := fetch.Height + uint64(len(chain.Blocks))
 	if high == nil || high.Vote.Height <= above || chain.Pruned || chain.More {
 		return chain
 	}
@@ -52,6 +56,14 @@ func (j *journal) chain(disk kv.Reader, fetch *wire.Fetch, last uint64, high *wi
 		j.addTail(disk, chain, fetch, tip)
 	}
 	return chain
+}
+
+func (j *journal) hasBlockAt(disk kv.Reader, height uint64) (found bool) {
+	disk.Scan(j.between(blockRecord, height, height+1), func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	return found
 }
 
 func (j *journal) addCommitted(disk kv.Reader, chain *wire.Chain, fetch *wire.Fetch, last uint64) {
