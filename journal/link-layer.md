@@ -40,6 +40,8 @@ The simulator passes messages by reference beside as many zeros as they would ta
 - **A copy that began beside an upload** took the standing queue for the path's own delay, and left the upload 2%. The witnesses' word now lowers its base. It now errs the other way: see the figures in `docs/links.md`.
   A burst's spread at the receiver would give the line's rate whoever else is sending, but jitter of 5 ms hides it above about 30 Mbit/s. Not tried.
 - **Renewing a dead session on TCP.** After a cut healed, every pair dialled, and a ring short of CPU took 20 s to serve again. Only a connection that has opened now diverts anything for more than a second.
+- **Timing a packet when the process read it.** With the ring's CPUs full after a cut, lateness passed for a queue, every pacer fell to its floor, and a tenth of requests
+  failed for as long as the run lasted. With the kernel's time of arrival, that ended 12 s after the healing. Dropping messages that have waited 2 s on a silent session, and dialling less, had gained little.
 - **UDP on loopback.** At 6,000 requests a second, 16 peers on a shared machine waited about three times as long as over TCP, in one run. Each packet is a system call there, where TCP takes a whole block in one.
   Peers under 2 ms away use TCP. Segmentation offload would narrow the gap on Linux, and is not tried.
 

@@ -77,7 +77,7 @@ func (e *Endpoint) declareLosses(s *session, now time.Duration) {
 	}
 	if timedOut {
 		f.timeouts++
-		s.pingOwed = s.pingOwed || len(s.outbox.held) > 0 || !s.path.proved && s.outbox.bytes > 0 || !s.health.silent && s.outbox.bytes == 0
+		s.pingOwed = s.pingOwed || s.stage == Hello && s.outbox.bytes > 0 && len(s.outbox.held) > 0 || !s.path.proved && s.outbox.bytes > 0 || !s.health.silent && s.outbox.bytes == 0
 	}
 }
 

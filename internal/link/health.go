@@ -10,17 +10,20 @@ import (
 
 const (
 	// divertAfter is how long a session that has worked may be silent before its messages take TCP.
+	// Those that cannot are then dropped, or a healed cut would begin with a flood of stale ones.
 	divertAfter = 2 * time.Second
 	// nearRTT is less than any home line takes.
 	nearRTT = 2 * time.Millisecond
 	// connectTime is how long messages take a connection that has yet to open.
 	connectTime = time.Second
-	// deadAfter is how long a message is sent into silence.
+	// deadAfter is how long a session is tried before a new one is.
 	deadAfter = 7 * time.Second
 
 	// While some sessions answer, silence means a dead or busy peer, which handshakes would only
-	// slow. So one connection is dialled every divertGap, or divertBurst's worth at once.
-	divertGap   = 250 * time.Millisecond
+	// slow. So one connection is dialled every divertGap, or divertBurst's worth at once. One to a
+	// peer that UDP has reached can only show a crash, and counts as crashGap.
+	divertGap   = time.Second
+	crashGap    = 4 * divertGap
 	divertBurst = 16 * divertGap
 	// blockedAfter silent dials, with no answer from anyone for blockedFor, suggest a network without UDP.
 	blockedAfter = 3
@@ -68,12 +71,16 @@ func (f *fallback) blocked(now time.Duration) bool {
 	return f.silentDials >= blockedAfter && now-f.answered > blockedFor
 }
 
-func (f *fallback) mayDial(now time.Duration) bool {
-	return now-f.answered > blockedFor || f.dials.Take(now, divertGap, divertBurst)
+func (f *fallback) mayDial(s *session, now time.Duration) bool {
+	cost := divertGap
+	if s.reached {
+		cost = crashGap
+	}
+	return now-f.answered > blockedFor || f.dials.Take(now, cost, divertBurst)
 }
 
 func (e *Endpoint) answered(s *session, now time.Duration) {
-	s.health = wellness
+	s.health, s.reached = wellness, true
 	e.fallback.answered, e.fallback.silentDials = now, 0
 	if !s.flights.empty() {
 		s.health.expect(now, s.timeout())
@@ -91,16 +98,21 @@ func (e *Endpoint) checkHealth(s *session, now time.Duration) {
 		s.path.try(to.Dial, addr)
 	}
 	fellSilent := !h.silent
-	h.silent, h.checkAt = true, now+s.timeout()
+	h.silent, h.checkAt = true, now+max(s.timeout(), maxTimeout/2)
 	if fellSilent && s.stage == Hello {
 		e.fallback.silentDials++
 	}
-	if h.dialledAt == never && e.fallback.mayDial(now) {
+	if h.dialledAt == never && e.fallback.mayDial(s, now) {
 		h.dialledAt = now
 		e.carrier.Divert(to, nil)
 	}
 	e.divertPending(s, to, now)
-	if h.dead(now) {
+	for _, m := range s.outbox.pending() {
+		if h.dead(now) || m.Class != Bulk && now-m.progress > divertAfter {
+			e.finish(s, m)
+		}
+	}
+	if s.outbox.bytes == 0 {
 		e.withdraw(s)
 		h.checkAt = never
 	}

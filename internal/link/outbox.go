@@ -27,7 +27,7 @@ type outgoing struct {
 	// lacks is how many more shards each group needs, and left how many groups need any.
 	lacks []uint8
 	left  int
-	// progress is when it began, or a shard last arrived.
+	// progress is when it was queued or begun, or a shard last arrived.
 	progress   time.Duration
 	paritySent bool
 }
@@ -65,15 +65,17 @@ func (e *Endpoint) enqueue(s *session, m *Message, now time.Duration) {
 	}
 	o.bytes += cost
 	e.accounts.charge(s, cost)
-	out := &outgoing{Message: m, left: 1}
+	out := &outgoing{Message: m, left: 1, progress: now}
 	if s.stage == Hello && !m.Early {
 		o.held, s.pingOwed = append(o.held, out), true
 	} else {
 		o.push(out, e.shardRoom(s))
 	}
-	if !s.path.proved || s.health.dead(now) {
+	switch {
+	case s.health.silent:
+		s.health.checkAt = min(s.health.checkAt, now+maxTimeout)
+	case !s.path.proved:
 		s.health.expect(now, s.timeout())
-		s.health.checkAt = min(s.health.checkAt, now+deadAfter)
 	}
 	e.keepWithinMemory()
 }

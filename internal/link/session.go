@@ -36,7 +36,8 @@ type session struct {
 	dialled bool
 	// stage is that of the packets which this end sends.
 	stage Stage
-	ended bool
+	// reached is set once it, or the one that it renews, has been answered.
+	reached, ended bool
 
 	// used is when it last had a message either way, and heard and spoke a packet.
 	born, used, heard, spoke time.Duration
@@ -96,6 +97,7 @@ func (e *Endpoint) route(to host.Addr, now time.Duration) *session {
 	case s.health.dead(now):
 		fresh := e.dial(to.ID, now)
 		fresh.path.try(to.Dial, addr)
+		fresh.reached = s.reached
 		if e.carrier.Connected(to) || e.fallback.blocked(now) {
 			fresh.health.assumeBlocked(now)
 		}

@@ -22,6 +22,8 @@ type PacketNetwork interface {
 // PacketConn is a socket for datagrams. A write must not wait for the other end.
 type PacketConn interface {
 	ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error)
+	// Waited is how long ago the packet last read came, so that a busy machine is not taken for a full line.
+	Waited() time.Duration
 	WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error)
 	Close() error
 }

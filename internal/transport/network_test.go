@@ -60,6 +60,7 @@ func TestADatagramCanBeAnsweredWhereItCameFrom(t *testing.T) {
 	require.NoError(t, err)
 	n, from, err := server.ReadFromUDPAddrPort(buffer)
 	require.NoError(t, err)
+	require.Less(t, server.Waited(), patience)
 	_, err = server.WriteToUDPAddrPort(buffer[:n], from)
 	require.NoError(t, err)
 	n, from, err = client.ReadFromUDPAddrPort(buffer)

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strconv"
 	"syscall"
+	"time"
 	"unsafe"
 )
 
@@ -16,18 +17,39 @@ type quietSocket struct {
 	*net.UDPConn
 	raw syscall.RawConn
 	six bool
+	// stamp is the kernel's note of when the last packet came.
+	stamp struct {
+		syscall.Cmsghdr
+		at syscall.Timespec
+	}
 }
 
 func quietPackets(conn *net.UDPConn) (PacketConn, error) {
 	raw, err := conn.SyscallConn()
-	return &quietSocket{conn, raw, conn.LocalAddr().(*net.UDPAddr).IP.To4() == nil}, err
+	if err == nil {
+		// Without stamps, a packet came when it was read.
+		err = raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1) })
+	}
+	return &quietSocket{UDPConn: conn, raw: raw, six: conn.LocalAddr().(*net.UDPAddr).IP.To4() == nil}, err
+}
+
+func (s *quietSocket) Waited() time.Duration {
+	if s.stamp.Type != syscall.SCM_TIMESTAMPNS {
+		return 0
+	}
+	return max(time.Since(time.Unix(s.stamp.at.Unix())), 0)
 }
 
 func (s *quietSocket) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 	var from syscall.RawSockaddrInet6
-	n, err := whenReady(s.raw.Read, "recvfrom", func(fd uintptr) (uintptr, syscall.Errno) {
-		size := uint32(syscall.SizeofSockaddrInet6)
-		n, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(into))), uintptr(len(into)), 0, uintptr(unsafe.Pointer(&from)), uintptr(unsafe.Pointer(&size)))
+	data := syscall.Iovec{Base: unsafe.SliceData(into), Len: uint64(len(into))}
+	n, err := whenReady(s.raw.Read, "recvmsg", func(fd uintptr) (uintptr, syscall.Errno) {
+		s.stamp.Type = 0
+		message := syscall.Msghdr{
+			Name: (*byte)(unsafe.Pointer(&from)), Namelen: syscall.SizeofSockaddrInet6, Iov: &data, Iovlen: 1,
+			Control: (*byte)(unsafe.Pointer(&s.stamp)), Controllen: uint64(unsafe.Sizeof(s.stamp)),
+		}
+		n, _, errno := syscall.RawSyscall(syscall.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
 		return n, errno
 	})
 	addr := netip.AddrFrom16(from.Addr)

@@ -56,7 +56,7 @@ func (s *socket) readAll() {
 		}
 		s.counters.bytesIn.Add(uint64(size))
 		s.unhandled.Add(1)
-		data, arrival := bytes.Clone(buffer[:size]), link.Arrival{From: unmapped(from), At: s.Elapsed(), Bytes: size}
+		data, arrival := bytes.Clone(buffer[:size]), link.Arrival{From: unmapped(from), At: s.Elapsed() - s.conn.Waited(), Bytes: size}
 		s.Post(func() { s.receive(arrival, data) })
 	}
 }
@@ -67,7 +67,7 @@ func unmapped(addr netip.AddrPort) netip.AddrPort {
 
 func (s *socket) receive(arrival link.Arrival, data []byte) {
 	s.unhandled.Add(-1)
-	packet, keys, err := s.sealer.open(data, arrival.At)
+	packet, keys, err := s.sealer.open(data, s.Elapsed())
 	if err != nil {
 		return
 	}

@@ -96,7 +96,7 @@ func (c carrier) open(from netip.AddrPort, payload any) {
 	}
 	c.speaker = speaker
 	c.host.spend(packetWork(s.packet, s.bytes, speaker))
-	c.endpoint.Receive(link.Arrival{From: from, At: c.Elapsed(), Bytes: s.bytes, Grant: speaker.config.Grant, Run: s.from.run}, s.packet)
+	c.endpoint.Receive(link.Arrival{From: from, At: c.Elapsed() - c.socket.waited, Bytes: s.bytes, Grant: speaker.config.Grant, Run: s.from.run}, s.packet)
 }
 
 func (c carrier) Divert(to host.Addr, m *link.Message) bool {

@@ -113,6 +113,9 @@ func (h *Host) download(arrival *event) bool {
 		return false
 	}
 	arrival.inbound = false
+	if arrival.call != nil {
+		arrival.call.due = through
+	}
 	switch {
 	case arrival.message == nil && arrival.call == nil:
 		return false

@@ -20,6 +20,8 @@ const warmEvery = 32
 
 // call is a function that a host runs.
 type call struct {
+	// due is when a packet reached its host, whose process may be busy or frozen.
+	due time.Duration
 	// process is nil for what the host's kernel does.
 	process *Process
 	fire    func()

@@ -65,6 +65,8 @@ func (p *Process) Resolve(addr string) (netip.AddrPort, bool) {
 type Socket struct {
 	process *Process
 	port    uint16
+	// waited is how long the last packet lay in the kernel.
+	waited  time.Duration
 	receive func(from netip.AddrPort, payload any)
 }
 
@@ -136,15 +138,17 @@ func (s *Socket) send(to netip.AddrPort, bytes int, payload any) bool {
 	}
 	target := targets[i]
 	h.disturb(left+h.flight(target), func() event {
-		land := func() { target.land(from, to.Port(), payload) }
-		return event{host: target, call: &call{fire: land}, inbound: true, packetBytes: int32(bytes)}
+		c := &call{}
+		c.fire = func() { target.land(from, to.Port(), c.due, payload) }
+		return event{host: target, call: c, inbound: true, packetBytes: int32(bytes)}
 	})
 	return true
 }
 
-func (h *Host) land(from netip.AddrPort, port uint16, payload any) {
+func (h *Host) land(from netip.AddrPort, port uint16, at time.Duration, payload any) {
 	port, ok := h.router.In(h.shard.now, from, port)
 	if s := h.sockets[port]; ok && s != nil {
+		s.waited = h.shard.now - at
 		s.receive(from, payload)
 	}
 }

@@ -39,8 +39,15 @@ type packetConn struct {
 // delayingConn delays them too, which costs each two more wake-ups.
 type delayingConn struct {
 	*packetConn
-	arrived chan packet
+	arrived chan held
 	closed  chan struct{}
+	// due is when the packet last read would have come on a machine with time to spare.
+	due time.Time
+}
+
+type held struct {
+	packet
+	due time.Time
 }
 
 type packet struct {
@@ -58,7 +65,7 @@ func (n *Network) ListenPacket(addr string) (_ transport.PacketConn, err error) 
 	if !slices.ContainsFunc(n.world.Links, func(l scenario.Link) bool { return l != scenario.Link{Loss: l.Loss} }) {
 		return c, nil
 	}
-	d := &delayingConn{c, make(chan packet, maxArrived), make(chan struct{})}
+	d := &delayingConn{packetConn: c, arrived: make(chan held, maxArrived), closed: make(chan struct{})}
 	go d.hold()
 	return d, nil
 }
@@ -178,11 +185,12 @@ func (c *delayingConn) hold() {
 			return
 		}
 		p.data = slices.Clone(p.data)
-		time.AfterFunc(wait, func() {
+		due := time.Now().Add(wait - c.packetConn.Waited())
+		time.AfterFunc(time.Until(due), func() {
 			if wait, ok := c.land(&p); ok {
 				time.Sleep(wait)
 				select {
-				case c.arrived <- p:
+				case c.arrived <- held{p, due.Add(wait)}:
 				default:
 				}
 			}
@@ -193,8 +201,11 @@ func (c *delayingConn) hold() {
 func (c *delayingConn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 	select {
 	case p := <-c.arrived:
+		c.due = p.due
 		return copy(into, p.data), p.from, nil
 	case <-c.closed:
 		return 0, netip.AddrPort{}, net.ErrClosed
 	}
 }
+
+func (c *delayingConn) Waited() time.Duration { return max(time.Since(c.due), 0) }
