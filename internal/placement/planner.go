@@ -118,6 +118,9 @@ func (p *Planner) Receive(from host.Sender, m wire.Message) bool {
 	}
 	switch m := m.(type) {
 	case *wire.Invite:
+		if m.Msgsize() > maxInviteBytes {
+			break
+		}
 		if m.Peer == p.self {
 			p.guest.onInvite(from, m)
 			inArc(m.Cohort, func(a *arcState) { a.keepUp(m) })

@@ -128,10 +128,11 @@ func (a *arcState) late(w *watch) bool {
 }
 
 // want picks the peers that are due a vote, and the other strangers that are worth a copy: enough to
-// keep the floor, and those that have come back with a copy while there is a place for it.
+// keep the floor, and those that have come back with a copy while there is a place for it. Only a
+// peer that is near enough to stand by is believed about that.
 func (a *arcState) want(h holders, strangers []wire.Member) (candidates, standbys []wire.Member) {
 	settings, arc := a.settings(), a.cohort.Arc.Arc
-	voters, _ := Ideal(settings, arc, slices.Concat(h.live, strangers))
+	voters, next := Ideal(settings, arc, slices.Concat(h.live, strangers))
 	candidates = slices.DeleteFunc(voters, func(m wire.Member) bool { return has(a.cohort.Voters, m.ID) })
 	held := len(h.live)
 	for _, candidate := range candidates {
@@ -144,7 +145,7 @@ func (a *arcState) want(h holders, strangers []wire.Member) (candidates, standby
 		floor = int(settings.Voters) + a.cohort.Faults() // those that are on their way may be liars
 	}
 	for _, stranger := range strangers {
-		returned := a.findWatch(stranger.ID).hasCopy() && held < int(settings.Voters)+int(settings.Standbys)
+		returned := has(next, stranger.ID) && a.findWatch(stranger.ID).hasCopy() && held < int(settings.Voters)+int(settings.Standbys)
 		if !has(candidates, stranger.ID) && (returned || held < min(floor, int(settings.Voters)+int(settings.Standbys))) {
 			standbys = append(standbys, stranger)
 			held++

@@ -47,11 +47,14 @@ func strandsVoters(cohort *lineage.Cohort, next []wire.Member) bool {
 	return countPublic(next) <= cohort.Faults()/2 && countPublic(next) < countPublic(cohort.Voters)
 }
 
+// maxInviteBytes has room for the longest address.
+const maxInviteBytes = 1 << 10
+
 // nearRelays is how many of a stranger's own neighbours are asked to pass a question on.
 const nearRelays = 3
 
 // relays lists peers that may have a link to one that cannot be dialled: the coordinator, which
-// usually does, or else enough voters that one is honest.
+// usually does, and then every voter that accepts connections, of which one is honest.
 func (a *arcState) relays(to wire.Member, firstTry bool) []wire.Key {
 	if a.overlay.Addr(to.ID).Dial != "" {
 		return nil
@@ -59,7 +62,6 @@ func (a *arcState) relays(to wire.Member, firstTry bool) []wire.Key {
 	relays := []wire.Key{a.seat.Coordinator()}
 	if !firstTry {
 		relays = slices.DeleteFunc(a.cohort.Coordinators(), a.overlay.Down)
-		relays = relays[:min(len(relays), keptSeats(len(a.cohort.Voters)))]
 	}
 	if !firstTry && !a.cohort.Has(to.ID) {
 		enough := len(relays) + nearRelays

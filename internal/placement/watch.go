@@ -97,6 +97,8 @@ func (a *arcState) askGapFor(w *watch) (gap time.Duration, again bool) {
 		silence = min(silence, w.asked-a.heardCohortSince)
 	}
 	switch upFor := a.overlay.UpFor(w.ID); {
+	case w.doubted && !w.unanswered.on:
+		return leadingTick, true // so that a liar's hints cost little
 	case w.doubted, w.unanswered.on && upFor > 0 && upFor < now-w.asked:
 		return askGap, true
 	case w.unanswered.on && silence < a.damping.Grace:
