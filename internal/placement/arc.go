@@ -82,7 +82,7 @@ func (a *arcState) look() time.Duration {
 	if a.reporting.on && now-a.reported >= reportGap {
 		a.sendReport(v.report, overdue)
 	}
-	unsettled := differs || v.inGrace || !slices.Equal(v.goal, a.cohort.Voters)
+	unsettled := differs || v.inGrace || slices.ContainsFunc(v.goal, func(m wire.Member) bool { return a.cohort.Seat(m.ID) < 0 })
 	a.tendRole(unsettled)
 	next := a.askWatched(now)
 	if a.seat.Leading() || overdue && a.coordinates(a.self) {

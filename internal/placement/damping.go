@@ -38,7 +38,7 @@ func DefaultDamping() Damping {
 	return Damping{
 		Calm:         15 * time.Second,
 		Grace:        30 * time.Second,
-		MaxWait:      45 * time.Second,
+		MaxWait:      60 * time.Second,
 		UrgentShare:  2.0 / 3,
 		StandbyGrace: 3 * time.Minute,
 		Restraint:    time.Hour,

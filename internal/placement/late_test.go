@@ -230,3 +230,15 @@ func TestAChangeWaitsForAnAbsentStandbyThatIsDueAVote(t *testing.T) {
 	r.requireSettles()
 	require.Equal(t, 1, r.mostChanges(0))
 }
+
+func TestNewcomersWithSlowCopiesAreSeatedTogether(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	r.arcs[0].bytes = 100 * copyRate
+	for range 3 {
+		r.start(r.joinNear(r.arcs[0], true))
+		r.Run(25 * time.Second)
+	}
+	r.Run(100 * time.Second)
+	require.Zero(t, r.unsettled(false))
+	require.Equal(t, 1, r.mostChanges(0))
+}

@@ -186,7 +186,7 @@ func (o *offer) review(seats []Seat) time.Duration {
 // long the last one that had room stands.
 func (o *offer) outOfRoom(bytes, budget float64) bool {
 	d := o.damping
-	unrelieved := o.short.note(bytes > fullShare*budget, o.host.Elapsed(), d.Pressure+d.MaxWait+d.Grace)
+	unrelieved := o.short.note(bytes > fullShare*budget, o.host.Elapsed(), d.Pressure+d.MaxWait+d.Calm)
 	if !o.short.on {
 		o.roomyBudget = budget
 	}

@@ -10,8 +10,9 @@ import (
 
 // queue is who should hold an arc, as one voter sees it.
 type queue struct {
-	// candidates are due a vote that they lack, and standbys are the other strangers that should hold the arc.
-	candidates, standbys []wire.Member
+	// voters should vote, and candidates are those of them that do not yet. standbys are the other
+	// strangers that should hold the arc.
+	voters, candidates, standbys []wire.Member
 	// pending means that no stranger is wanted yet: the peers near the arc are unknown, or it is about to split.
 	pending bool
 }
@@ -33,7 +34,7 @@ func (a *arcState) queue(members []member) (q queue) {
 	if !q.pending && !a.cutOff {
 		strangers = a.strangers(around, h)
 	}
-	q.candidates, q.standbys = a.want(h, slices.DeleteFunc(strangers, a.passedOver))
+	a.want(&q, h, slices.DeleteFunc(strangers, a.passedOver))
 	a.invite(q)
 	return q
 }
@@ -130,12 +131,13 @@ func (a *arcState) late(w *watch) bool {
 // want picks the peers that are due a vote, and the other strangers that are worth a copy: enough to
 // keep the floor, and those that have come back with a copy while there is a place for it. Only a
 // peer that is near enough to stand by is believed about that.
-func (a *arcState) want(h holders, strangers []wire.Member) (candidates, standbys []wire.Member) {
+func (a *arcState) want(q *queue, h holders, strangers []wire.Member) {
 	settings, arc := a.settings(), a.cohort.Arc.Arc
 	voters, next := Ideal(settings, arc, slices.Concat(h.live, strangers))
-	candidates = slices.DeleteFunc(voters, func(m wire.Member) bool { return has(a.cohort.Voters, m.ID) })
+	q.voters = nearestFirst(arc, voters)
+	q.candidates = slices.DeleteFunc(voters, func(m wire.Member) bool { return has(a.cohort.Voters, m.ID) })
 	held := len(h.live)
-	for _, candidate := range candidates {
+	for _, candidate := range q.candidates {
 		if !a.cohort.Has(candidate.ID) {
 			held++
 		}
@@ -146,12 +148,11 @@ func (a *arcState) want(h holders, strangers []wire.Member) (candidates, standby
 	}
 	for _, stranger := range strangers {
 		returned := has(next, stranger.ID) && a.findWatch(stranger.ID).hasCopy() && held < int(settings.Voters)+int(settings.Standbys)
-		if !has(candidates, stranger.ID) && (returned || held < min(floor, int(settings.Voters)+int(settings.Standbys))) {
-			standbys = append(standbys, stranger)
+		if !has(q.candidates, stranger.ID) && (returned || held < min(floor, int(settings.Voters)+int(settings.Standbys))) {
+			q.standbys = append(q.standbys, stranger)
 			held++
 		}
 	}
-	return candidates, standbys
 }
 
 // awaited is how many absent members still count as holders. In a wide loss they stay awaited, unless

@@ -27,12 +27,14 @@ type view struct {
 	// report is unsigned, and next is what would follow if every voter agreed with it.
 	report wire.SeatReport
 	next   wire.Cohort
-	// goal is the voters once every grace has run out, and then the peers still awaited for a vote.
+	// goal is who should vote, ready or not.
 	goal []wire.Member
 	// pending is as in queue.
 	pending bool
-	// inGrace means that a voter is silent and may yet keep its seat.
+	// inGrace means that a silent voter may yet come back in time, or a candidate get ready.
 	inGrace bool
+	// batching means that the change would only seat newcomers that can wait for others' copies.
+	batching bool
 	// unfit lists the voters that are silent or must go, and danger means that they are too many to wait.
 	unfit  []wire.Key
 	danger bool
@@ -67,21 +69,53 @@ func (a *arcState) survey() (v view) {
 	// The standbys are asked as soon as a voter is in doubt, and get as long to answer.
 	standbysHeard := a.vacancy.note(doubted || len(v.unfit) > 0, now, confirmAfter)
 	q := a.queue(members)
-	v.report = a.report(members, q, 0)
-	v.next, v.pending = a.follow(v.report), q.pending
-	v.goal = slices.Concat(v.next.Voters, slices.DeleteFunc(slices.Clone(q.candidates), func(m wire.Member) bool { return has(v.next.Voters, m.ID) }))
-
+	v.goal, v.pending = q.voters, q.pending
 	// One voter alone is never a danger, or a restart would change a small cohort.
-	tooMany := max(2, int(math.Round(a.damping.UrgentShare*float64(a.cohort.Faults()))))
-	v.danger = a.damping.UrgentShare > 0 && len(v.unfit) >= tooMany && !strandsVoters(a.cohort.Cohort, v.next.Voters)
-	v.urgent, v.inGrace = standbysHeard && (v.danger || retiring), v.inGrace && !v.danger
-	if graced := a.report(members, q, a.damping.Grace); !v.danger && !slices.Equal(graced.Sightings, v.report.Sightings) {
-		v.report, v.next = graced, a.follow(graced)
+	if tooMany := max(2, int(math.Round(a.damping.UrgentShare*float64(a.cohort.Faults())))); a.damping.UrgentShare > 0 && len(v.unfit) >= tooMany {
+		v.report = a.report(members, q, 0)
+		v.next = a.follow(v.report)
+		v.danger = !strandsVoters(a.cohort.Cohort, v.next.Voters)
 	}
+	if !v.danger {
+		v.report = a.report(members, q, a.damping.Grace)
+		v.next = a.follow(v.report)
+	}
+	v.urgent = standbysHeard && (v.danger || retiring)
+	v.inGrace = v.inGrace && !v.danger || slices.ContainsFunc(q.candidates, a.stillCopying)
 	a.unfilled.note(slices.ContainsFunc(v.unfit, func(id wire.Key) bool { return has(v.next.Voters, id) }), now, 0)
+	v.batching = a.batching(v, q)
 	v.report.Rules = a.commonRules(v.next.Voters)
 	v.next.Rules = max(v.report.Rules, a.cohort.Rules)
 	return v
+}
+
+// stillCopying reports whether a candidate is within its grace: Calm and Grace from the join or the
+// absence that it is due a seat by. An absence has lasted Calm before anyone is invited. A silent
+// candidate soon answers or is passed over.
+func (a *arcState) stillCopying(candidate wire.Member) bool {
+	w := a.findWatch(candidate.ID)
+	waited := w.invited.length(a.host.Elapsed()) + a.damping.Calm
+	if upFor := a.overlay.UpFor(candidate.ID); upFor > 0 {
+		waited = min(waited, upFor)
+	}
+	return a.silent(w) || !a.ready(w) && waited < a.damping.Calm+a.damping.Grace
+}
+
+// batching lets a newcomer whose copy was slow wait as long again for those that are still copying,
+// so that one change seats them all.
+func (a *arcState) batching(v view, q queue) bool {
+	copying := slices.ContainsFunc(q.candidates, func(m wire.Member) bool { return !a.ready(a.findWatch(m.ID)) })
+	if !copying || slices.Equal(v.next.Voters, a.cohort.Voters) || len(v.unfit) > 0 {
+		return false
+	}
+	return !slices.ContainsFunc(v.next.Voters, func(m wire.Member) bool {
+		w := a.findWatch(m.ID)
+		if a.cohort.Seat(m.ID) >= 0 || w == nil {
+			return false
+		}
+		took := w.since - w.invited.since
+		return took < a.damping.Calm+a.damping.Grace || a.host.Elapsed()-w.since >= took
+	})
 }
 
 // follow is the cohort that one report leads to, if it is believed.

@@ -28,10 +28,10 @@ const (
 // starts or stops these clocks, and they outlast epochs and coordinators.
 type watch struct {
 	wire.Member
-	// stance and public are from the last answer, which came at heard.
-	stance wire.Stance
-	public bool
-	heard  time.Duration
+	// stance and public are from the last answer, which came at heard. The stance first came at since.
+	stance       wire.Stance
+	public       bool
+	heard, since time.Duration
 
 	// unanswered runs from the first question with the present nonce, which was last sent at asked.
 	unanswered spell
@@ -168,6 +168,9 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	}
 	if w.invited.on && stance == wire.StanceReady && w.stance != stance {
 		a.sharedAt = 0
+	}
+	if stance != w.stance {
+		w.since = a.host.Elapsed()
 	}
 	if a.silent(w) {
 		w.invited = spell{} // it gets its time again
