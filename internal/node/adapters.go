@@ -127,7 +127,9 @@ func (n holdings) Copying(arc ring.Arc) (done, total uint64, ok bool) {
 
 func (n holdings) Unlearn(arc ring.Arc) {
 	for _, h := range n.overlapping(arc) {
-		if arc.Covers(h.arc()) && !h.cohort.Has(n.self) {
+		// A learner that has yet to reach the epoch that seats it must keep what it knows of its votes.
+		seated := h.cohort.Has(n.self) || n.newestAt(h.arc().Start).Has(n.self) || n.newestAt(h.arc().Centre()).Has(n.self)
+		if arc.Covers(h.arc()) && !seated {
 			n.drop(h, h.cohort.Cohort)
 		}
 	}
