@@ -153,7 +153,7 @@ func TestStalledCandidateBlocksNothing(t *testing.T) {
 	r.start(stalled)
 	r.start(r.joinNear(r.arcs[0], true))
 	r.requireSettles()
-	r.Run(2 * time.Minute)
+	require.True(t, r.RunUntil(time.Hour, func() bool { return len(stalled.copies) == 0 }), "it stops copying once passed over")
 	require.Zero(t, r.unsettled(true))
 }
 

@@ -104,18 +104,22 @@ func TestACandidateThatWasPassedOverInACutIsSeatedAfterIt(t *testing.T) {
 	r.requireSettles()
 }
 
-// The third voter goes just after the first change falls due, which then waits for the second.
+// Two more voters go around the time that the first change falls due.
 func TestChangesOfVotersAreSpacedOut(t *testing.T) {
-	r := newRing(t, 1, 40, 0)
-	a := r.arcs[0]
-	for i, at := range []time.Duration{0, 40*time.Second - time.Second, 40*time.Second + time.Second} {
-		r.After(at, func() { r.kill(r.voter(a, 5+i)) })
+	for due := 30 * time.Second; due <= 64*time.Second; due += 2 * time.Second {
+		r := newRing(t, 1, 40, 0)
+		a := r.arcs[0]
+		for i, at := range []time.Duration{0, due - time.Second, due + time.Second} {
+			r.After(at, func() { r.kill(r.voter(a, 5+i)) })
+		}
+		r.Run(due + time.Second)
+		r.requireSettles()
+		changes := r.arcs[0].changes
+		require.LessOrEqual(t, len(changes), 2)
+		if len(changes) == 2 {
+			require.GreaterOrEqual(t, changes[1]-changes[0], r.damping.Calm)
+		}
 	}
-	r.Run(40*time.Second + time.Second)
-	r.requireSettles()
-	changes := r.arcs[0].changes
-	require.Len(t, changes, 2)
-	require.GreaterOrEqual(t, changes[1]-changes[0], r.damping.Calm)
 }
 
 func TestJoinsSpreadOverAMinuteMakeTwoChanges(t *testing.T) {

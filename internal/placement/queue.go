@@ -39,7 +39,8 @@ func (a *arcState) queue(members []member) (q queue) {
 	return q
 }
 
-// invite marks the peers that are wanted for a place that they lack. One that is late stays invited.
+// invite marks the peers that are wanted for a place that they lack. One that is late stays invited for as long
+// again, and is then left alone for a while, so that it starts afresh.
 func (a *arcState) invite(q queue) {
 	now := a.host.Elapsed()
 	invited := slices.Concat(q.candidates, q.standbys)
@@ -51,7 +52,10 @@ func (a *arcState) invite(q queue) {
 		a.watch(peer)
 	}
 	for _, w := range a.watches {
-		wanted := has(invited, w.ID) && !w.refuses() || a.late(w) && a.cohort.Seat(w.ID) < 0 && !a.silent(w) || w.ID == a.heir
+		if !a.cohort.Has(w.ID) && a.late(w, 2) {
+			w.invited, w.restsUntil = spell{}, now+refusalLasts
+		}
+		wanted := has(invited, w.ID) && !w.refuses() || a.late(w, 1) && a.cohort.Seat(w.ID) < 0 && !a.silent(w) || w.ID == a.heir
 		if w.invited.note(wanted && !a.cutOff, now, 0) && a.cohort.Has(w.ID) {
 			w.used = now
 		}
@@ -119,12 +123,12 @@ func (a *arcState) passedOver(peer wire.Member) bool {
 		return false
 	}
 	away := a.silent(w) && (a.silence(w) >= a.damping.Calm || !a.cohort.Has(peer.ID) && a.overlay.UpFor(peer.ID) == 0)
-	return w.refuses() || a.late(w) || away
+	return w.refuses() || a.late(w, 1) || a.host.Elapsed() < w.restsUntil || away
 }
 
-// late reports whether an invited peer has had its time to get ready.
-func (a *arcState) late(w *watch) bool {
-	waited := w.invited.length(a.host.Elapsed())
+// late reports whether an invited peer has had its time to get ready, so many times over.
+func (a *arcState) late(w *watch, times time.Duration) bool {
+	waited := w.invited.length(a.host.Elapsed()) / times
 	return waited > copyTime && !a.ready(w) && waited > copyTime+time.Duration(a.seat.Base().Tally.Bytes/slowestCopy)*time.Second
 }
 

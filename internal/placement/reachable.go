@@ -53,17 +53,18 @@ const maxInviteBytes = 1 << 10
 // nearRelays is how many of a stranger's own neighbours are asked to pass a question on.
 const nearRelays = 3
 
-// relays lists peers that may have a link to one that cannot be dialled: the coordinator, which
-// usually does, and then every voter that accepts connections, of which one is honest.
-func (a *arcState) relays(to wire.Member, firstTry bool) []wire.Key {
-	if a.overlay.Addr(to.ID).Dial != "" {
+// relays lists peers that may have a link to one that cannot be dialled. The coordinator usually
+// does. A thorough question goes through every voter that accepts connections, of which one is honest.
+func (a *arcState) relays(to wire.Member, thorough bool) []wire.Key {
+	linked := a.cohort.Has(to.ID) && a.coordinates(a.self)
+	if a.overlay.Addr(to.ID).Dial != "" || linked && !thorough {
 		return nil
 	}
 	relays := []wire.Key{a.seat.Coordinator()}
-	if !firstTry {
+	if thorough {
 		relays = slices.DeleteFunc(a.cohort.Coordinators(), a.overlay.Down)
 	}
-	if !firstTry && !a.cohort.Has(to.ID) {
+	if thorough && !a.cohort.Has(to.ID) {
 		enough := len(relays) + nearRelays
 		for _, near := range a.overlay.Around(to.Position) {
 			if len(relays) < enough && near.Public && near.Live && !slices.Contains(relays, near.ID) {

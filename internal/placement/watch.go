@@ -17,6 +17,8 @@ const (
 	answerLasts = 20 * time.Second
 	// refusalLasts is how long a voter believes a no. The coordinator asks sooner, and tells the others.
 	refusalLasts = 5 * time.Minute
+	// thoroughEvery is how many questions to a silent peer go by for each that takes every route.
+	thoroughEvery = 3
 	// maxSilentGap bounds the time between questions to a peer that has long been silent.
 	maxSilentGap = 30 * time.Minute
 	// A peer is ready if its newest block is within either of these of the voter's.
@@ -42,6 +44,8 @@ type watch struct {
 	doubted bool
 	// invited times the peer's being wanted for a place that it lacks.
 	invited spell
+	// restsUntil is when a peer that was given up on gets another turn.
+	restsUntil time.Duration
 	// used is when the voter last had a use for the watch.
 	used time.Duration
 }
@@ -101,7 +105,7 @@ func (a *arcState) askGapFor(w *watch) (gap time.Duration, again bool) {
 		return leadingTick, true // so that a liar's hints cost little
 	case w.doubted, w.unanswered.on && upFor > 0 && upFor < now-w.asked:
 		return askGap, true
-	case w.unanswered.on && silence < a.damping.Grace:
+	case w.unanswered.on && silence < a.damping.Grace && !a.cutOff:
 		return max(silence/4, askGap), true
 	case w.unanswered.on:
 		return min(max(silence, askGap), maxSilentGap), upFor > 0 || a.cohort.Has(w.ID)
@@ -138,6 +142,8 @@ func (a *arcState) ask(w *watch) {
 	if !w.unanswered.on {
 		w.unanswered, w.nonce, w.tries = spell{on: true, since: now}, a.host.Rand().Uint64(), 0
 	}
+	// No silence counts before a thorough question has failed, and none lasts long without another.
+	thorough := w.tries%thoroughEvery == 1 || w.tries > 0 && w.doubted || a.silence(w) >= a.damping.Grace
 	w.asked, w.tries, w.doubted = max(now, 1), w.tries+1, false
 	invite := &wire.Invite{
 		Cohort: a.cohort.ID, Arc: a.cohort.Arc, Voter: a.self, Peer: w.ID, Addr: a.overlay.Addr(a.self).Dial, Nonce: w.nonce,
@@ -145,7 +151,7 @@ func (a *arcState) ask(w *watch) {
 	}
 	invite.Signature = a.signer.Sign(inviteClaim(a.trust, *invite).Digest)
 	a.send(w.ID, invite)
-	for _, relay := range a.relays(w.Member, w.tries == 1) {
+	for _, relay := range a.relays(w.Member, thorough) {
 		a.send(relay, invite)
 	}
 	if w.tries == 3 && !a.overlay.Down(w.ID) {
@@ -173,7 +179,7 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 		w.since = a.host.Elapsed()
 	}
 	if a.silent(w) {
-		w.invited = spell{} // it gets its time again
+		w.invited, w.restsUntil = spell{}, 0 // it gets its time again
 	}
 	w.stance, w.public, w.heard, w.unanswered, w.tries = stance, m.Public, a.host.Elapsed(), spell{}, 0
 }
