@@ -19,10 +19,6 @@ const (
 	allowanceBytes   = 1 << 20
 	messageCostBytes = 2 << 10
 
-	clientRoomBytes = 128 << 20
-	// clientFrameTimeout is how long a client may hold a part of clientRoomBytes.
-	clientFrameTimeout = time.Minute
-
 	// pongAfter is how long a link reads without writing before it shows that it is alive.
 	pongAfter = 2 * time.Second
 )
@@ -49,6 +45,7 @@ type connection struct {
 	// reverse. Each is 0 if there has been none.
 	unanswered, unreplied atomic.Int64
 	heard                 atomic.Bool
+	held                  atomic.Int64
 	unhandled             atomic.Int64
 	room                  chan struct{}
 	ended                 chan struct{}
@@ -74,7 +71,11 @@ func (k *connection) close() {
 func (k *connection) write(frame []byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.queue.push(&k.loop.counters, frame) && !k.writing {
+	if !k.queue.push(&k.loop.counters, frame) {
+		return
+	}
+	k.hold(len(frame))
+	if !k.writing {
 		k.writing = true
 		k.loop.workers.Go(k.drain)
 	}
@@ -119,6 +120,7 @@ func (k *connection) next(written int) [][]byte {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.queue.release(&k.loop.counters, written)
+	k.hold(-written)
 	frames := k.queue.frames
 	k.queue.frames, k.writing = nil, frames != nil
 	if !k.writing && k.closeWhenEmpty {
@@ -179,14 +181,12 @@ func (k *connection) readAll() error {
 }
 
 func (k *connection) readFrame(size int) ([]byte, error) {
-	if size > smallFrameBytes && !k.sender.IsPeer() {
-		if err := k.loop.clientRoom.Acquire(k.loop.ctx, int64(size)); err != nil {
-			return nil, err
-		}
-		defer k.loop.clientRoom.Release(int64(size))
-		defer time.AfterFunc(clientFrameTimeout, k.close).Stop()
-	}
-	return readBody(k, size)
+	held := 0
+	defer func() { k.hold(-held) }()
+	return readBody(k, size, func(bytes int) {
+		k.hold(bytes - held)
+		held = bytes
+	})
 }
 
 // signalled acts on a signal, and returns the part of that which needs the loop, if any.

@@ -52,11 +52,12 @@ func readSize(r io.Reader, header *[headerBytes]byte) (int, error) {
 	return int(size), nil
 }
 
-// readBody allocates at most eight times what has really arrived.
-func readBody(r io.Reader, size int) ([]byte, error) {
+// readBody allocates at most eight times what has really arrived, and tells holds of each size.
+func readBody(r io.Reader, size int, holds func(bytes int)) ([]byte, error) {
 	var body []byte
 	for len(body) < size {
 		grown := make([]byte, min(size, max(smallFrameBytes, 8*len(body))))
+		holds(len(grown))
 		if _, err := io.ReadFull(r, grown[copy(grown, body):]); err != nil {
 			return nil, err
 		}

@@ -52,16 +52,15 @@ type Loop struct {
 	certificate tls.Certificate
 	listener    net.Listener
 	// socket is nil if there are no datagrams.
-	socket  *socket
-	started time.Time
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
-	stopped chan struct{}
-	closing sync.Once
-	running atomic.Bool
-	// clientRoom bounds the memory that clients' half-read large messages hold.
-	clientRoom *semaphore.Weighted
+	socket     *socket
+	started    time.Time
+	ctx        context.Context
+	cancel     context.CancelFunc
+	workers    sync.WaitGroup
+	stopped    chan struct{}
+	closing    sync.Once
+	running    atomic.Bool
+	evicting   atomic.Bool
 	turnedAway *semaphore.Weighted
 	counters   counters
 
@@ -90,8 +89,8 @@ type event struct {
 }
 
 type counters struct {
-	links, queuedBytes         atomic.Int64
-	bytesIn, bytesOut, dropped atomic.Uint64
+	links, queuedBytes, heldBytes atomic.Int64
+	bytesIn, bytesOut, dropped    atomic.Uint64
 }
 
 // Stats counts a Loop's traffic since it was made.
@@ -122,7 +121,6 @@ func New(config Config) (*Loop, error) {
 		certificate: certificate,
 		started:     time.Now(),
 		stopped:     make(chan struct{}),
-		clientRoom:  semaphore.NewWeighted(clientRoomBytes),
 		turnedAway:  semaphore.NewWeighted(maxTurnedAway),
 		wake:        make(chan struct{}, 1),
 		random:      rand.New(systemRandom{}),

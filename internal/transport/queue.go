@@ -5,8 +5,8 @@ import "github.com/lanternfield/ringcohort/internal/wire"
 const (
 	maxQueueBytes  = 3 * wire.MaxMessageBytes
 	maxQueueFrames = 1 << 16
-	// Once all queues together hold maxQueuedBytes, each may hold only tightQueueBytes. Slow
-	// readers then lose messages, and votes to everyone else still pass.
+	// Once all queues together hold maxQueuedBytes, each may hold only tightQueueBytes. Connections
+	// are evicted long before, so it takes queues that wait for a dial.
 	maxQueuedBytes  = 512 << 20
 	tightQueueBytes = 64 << 10
 )
