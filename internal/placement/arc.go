@@ -75,10 +75,10 @@ func (a *arcState) look() time.Duration {
 	due := a.wait.over(a.damping, v, differs, now)
 	split = split && !v.danger
 	if !due {
-		v.report = wire.SeatReport{}
+		v.report = wire.SeatReport{Rules: a.commonRules(a.cohort.Voters)} // a split or newer rules move no seat, and need no wait
 	}
 	v.report.Split = split
-	overdue := a.reporting.note((due || split) && !a.cutOff, now, reportsOverdue)
+	overdue := a.reporting.note((due || split || v.report.Rules > a.cohort.Rules) && !a.cutOff, now, reportsOverdue)
 	if a.reporting.on && now-a.reported >= reportGap {
 		a.sendReport(v.report, overdue)
 	}

@@ -39,7 +39,7 @@ func Decide(settings wire.Settings, cohort *lineage.Cohort, reports []wire.SeatR
 func establish(reports []wire.SeatReport, quorum, forReady int) facts {
 	size := len(reports[0].Sightings)
 	f, counts := facts{marks: make(map[wire.Member]wire.Marks, size)}, make(map[wire.Sighting]int, size)
-	var splits, shrinks int
+	var splits, shrinks, sighted int
 	var rules []uint32
 	for _, report := range reports {
 		for _, seen := range report.Sightings {
@@ -58,6 +58,9 @@ func establish(reports []wire.SeatReport, quorum, forReady int) facts {
 				}
 			}
 		}
+		if len(report.Sightings) > 0 {
+			sighted++
+		}
 		if report.Split {
 			splits++
 		}
@@ -65,6 +68,9 @@ func establish(reports []wire.SeatReport, quorum, forReady int) facts {
 			shrinks++
 		}
 		rules = append(rules, report.Rules)
+	}
+	if sighted < quorum {
+		f = facts{} // a report that is only about a split or the rules says nothing of the standbys
 	}
 	slices.Sort(rules)
 	f.rules, f.split, f.shrink = rules[len(rules)-quorum], splits >= quorum, shrinks >= quorum

@@ -130,3 +130,19 @@ func TestVotersRefuseAnEndingThatItsReportsDoNotBearOut(t *testing.T) {
 		require.Error(t, CheckEnding(r.trust, a.Cohort, block), name)
 	}
 }
+
+func TestReportsWithoutSightingsMoveNoSeat(t *testing.T) {
+	r := newRing(t, 1, 60, 0)
+	a := r.arcs[0]
+	cohort := a.Cohort.Cohort
+	cohort.Voters, cohort.Standbys = slices.Concat(a.Voters[:18], a.Standbys[:1]), slices.Concat(a.Voters[18:], a.Standbys[1:])
+	a.Proved = r.prove(cohort)
+	for _, sighted := range []int{12, 13} {
+		e := newEnding(r)
+		for i := range e.reports {
+			e.reports[i].Sightings = nil
+		}
+		e.say(sighted, a.Standbys[0], wire.MarkReady)
+		require.Len(t, e.block().Next, sighted-12)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -137,7 +136,7 @@ func (a *arcState) doubtMembers() (doubted bool) {
 		unfit := known && peer.Contact != nil && (!a.offers(peer) || peer.Member != member)
 		hinted := unfit || a.overlay.Down(member.ID)
 		found := w != nil && (w.doubted || w.unanswered.on || w.refuses() || w.public != member.Public)
-		if member.ID == a.self || !hinted && !found {
+		if member.ID == a.self || !hinted && !found || !a.votes && i >= len(a.cohort.Voters) {
 			continue
 		}
 		w = a.watch(member)
@@ -210,11 +209,11 @@ func (a *arcState) report(members []member, q queue, grace time.Duration) (repor
 func (a *arcState) commonRules(voters []wire.Member) uint32 {
 	rules := uint32(math.MaxUint32)
 	for _, voter := range voters {
-		if contact := a.contactOf(voter.ID); contact != nil {
-			rules = min(rules, contact.Rules)
-		} else {
-			rules = min(rules, lineage.Rules)
+		contact := a.contactOf(voter.ID)
+		if contact == nil {
+			return wireRules
 		}
+		rules = min(rules, contact.Rules)
 	}
 	return max(rules, wireRules)
 }

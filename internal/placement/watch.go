@@ -17,8 +17,6 @@ const (
 	answerLasts = 20 * time.Second
 	// refusalLasts is how long a voter believes a no. The coordinator asks sooner, and tells the others.
 	refusalLasts = 5 * time.Minute
-	// thoroughEvery is how many questions to a silent peer go by for each that takes every route.
-	thoroughEvery = 3
 	// maxSilentGap bounds the time between questions to a peer that has long been silent.
 	maxSilentGap = 30 * time.Minute
 	// A peer is ready if its newest block is within either of these of the voter's.
@@ -40,6 +38,8 @@ type watch struct {
 	nonce      uint64
 	asked      time.Duration
 	tries      int
+	// escalate means that the last question took only the likeliest route, and the next takes all.
+	escalate bool
 	// doubted is set by a hint that the last answer, or the silence, is out of date.
 	doubted bool
 	// invited times the peer's being wanted for a place that it lacks.
@@ -93,6 +93,11 @@ func (w *watch) hasCopy() bool {
 	return w != nil && (w.stance == wire.StanceBehind || w.stance == wire.StanceReady)
 }
 
+func (a *arcState) cameUpSinceAsked(w *watch) bool {
+	upFor := a.overlay.UpFor(w.ID)
+	return upFor > 0 && upFor < a.host.Elapsed()-w.asked
+}
+
 // askGapFor is how long after its last question a peer is asked again, if it is to be.
 func (a *arcState) askGapFor(w *watch) (gap time.Duration, again bool) {
 	now := a.host.Elapsed()
@@ -100,15 +105,15 @@ func (a *arcState) askGapFor(w *watch) (gap time.Duration, again bool) {
 	if !a.cutOff {
 		silence = min(silence, w.asked-a.heardCohortSince)
 	}
-	switch upFor := a.overlay.UpFor(w.ID); {
+	switch {
 	case w.doubted && !w.unanswered.on:
 		return leadingTick, true // so that a liar's hints cost little
-	case w.doubted, w.unanswered.on && upFor > 0 && upFor < now-w.asked:
+	case w.doubted, w.unanswered.on && (w.escalate || a.cameUpSinceAsked(w)):
 		return askGap, true
 	case w.unanswered.on && silence < a.damping.Grace && !a.cutOff:
 		return max(silence/4, askGap), true
 	case w.unanswered.on:
-		return min(max(silence, askGap), maxSilentGap), upFor > 0 || a.cohort.Has(w.ID)
+		return min(max(silence, askGap), maxSilentGap), a.overlay.UpFor(w.ID) > 0 || a.cohort.Has(w.ID)
 	case w.refuses() && a.seat.Leading():
 		return answerLasts, true
 	case w.refuses():
@@ -141,9 +146,12 @@ func (a *arcState) ask(w *watch) {
 	now, base := a.host.Elapsed(), a.seat.Base()
 	if !w.unanswered.on {
 		w.unanswered, w.nonce, w.tries = spell{on: true, since: now}, a.host.Rand().Uint64(), 0
+		w.escalate = false
 	}
-	// No silence counts before a thorough question has failed, and none lasts long without another.
-	thorough := w.tries%thoroughEvery == 1 || w.tries > 0 && w.doubted || a.silence(w) >= a.damping.Grace
+	// No silence counts before a thorough question has failed, and no grace ends without another.
+	hopeful := !w.escalate && (w.tries == 0 || w.doubted || a.cameUpSinceAsked(w))
+	thorough := w.escalate || !hopeful && w.unanswered.length(now) >= a.damping.Grace*3/4
+	w.escalate = hopeful
 	w.asked, w.tries, w.doubted = max(now, 1), w.tries+1, false
 	invite := &wire.Invite{
 		Cohort: a.cohort.ID, Arc: a.cohort.Arc, Voter: a.self, Peer: w.ID, Addr: a.overlay.Addr(a.self).Dial, Nonce: w.nonce,
