@@ -82,8 +82,8 @@ func (n *Node) onWhich(from host.Sender, which *wire.Which) {
 func (n *Node) onLocated(from host.Sender, located *wire.Located) {
 	if located.Lineage != nil {
 		if cohort, err := n.directory.Learn(located.Lineage); err == nil {
-			if cohort.Has(n.self) || len(n.overlapping(cohort.Arc.Arc)) > 0 {
-				n.overlay.Learn(located.Hints)
+			if cohort.Has(n.self) || len(n.overlapping(cohort.Arc.Arc)) > 0 || n.keepsSpareIn(cohort.Arc.Arc) {
+				n.takeHints(from, cohort, located.Hints)
 			}
 			if located.Holds {
 				n.noteSuccessor(cohort.Cohort, from.ID, nil)
@@ -95,6 +95,15 @@ func (n *Node) onLocated(from host.Sender, located *wire.Located) {
 	}
 	if from.IsPeer() {
 		n.courier.Receive(from, located)
+	}
+}
+
+// takeHints notes where another peer says that a proved cohort's members are.
+func (n *Node) takeHints(from host.Sender, cohort *lineage.Proved, hints []wire.Hint) {
+	for _, hint := range hints {
+		if from.IsPeer() && cohort.Has(hint.ID) {
+			n.overlay.Hint(from.ID, hint)
+		}
 	}
 }
 

@@ -46,6 +46,10 @@ func (n *Node) spares() []*wire.Holding {
 	return spares
 }
 
+func (n *Node) keepsSpareIn(arc ring.Arc) bool {
+	return slices.ContainsFunc(n.leftovers, func(record *wire.Holding) bool { return record.Duty == wire.DutySpare && record.Arc.Overlaps(arc) })
+}
+
 // shedSpares deletes spares until the peer stores no more than limit, or has none.
 func (n *Node) shedSpares(limit uint64) {
 	for _, record := range n.spares() {

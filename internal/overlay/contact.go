@@ -12,39 +12,46 @@ import (
 
 const maxAddrBytes = 262 // the longest host name, a colon and a port
 
-// Offer publishes what this peer will store. A reach of r covers the positions within r/2 of the
-// ring on either side. The offer outlasts a restart; a peer that never made one offers nothing.
-func (o *Overlay) Offer(reach float64, leaving bool) {
+// contacts signs this peer's contact, and checks and records the others'.
+type contacts struct {
+	*loop
+	table    *table
+	detector *detector
+	upkeep   *upkeep
+}
+
+func (k *contacts) offer(reach float64, leaving bool) {
 	if !(reach > 0) { // also catches NaN
 		reach = 0
 	}
-	if reach = min(reach, 1); reach != o.self.reach || leaving != o.self.leaving {
-		o.publish(wire.SavedOffer{Seq: o.self.seq(), Reach: reach, Leaving: leaving})
+	reach = min(reach, 1)
+	if reach != k.table.self.reach || leaving != k.table.self.leaving {
+		k.publish(wire.SavedOffer{Seq: k.table.self.seq(), Reach: reach, Leaving: leaving})
 	}
 }
 
 // publish signs a contact that outranks last.Seq. Taking the clock as a floor covers a wiped disk,
 // and counting on from the disk covers a clock that stepped back. For both at once, see outbid.
-func (o *Overlay) publish(last wire.SavedOffer) {
+func (k *contacts) publish(last wire.SavedOffer) {
 	// The step is random, so that a disk restored from a backup does not repeat a number.
-	last.Seq = max(last.Seq+1+o.host.Rand().Uint64N(1024), uint64(max(0, wire.TimeOf(o.host.Now()))))
-	o.keep(offerKey, &last)
-	o.self.take(SignContact(o.cfg.Trust, o.cfg.Signer, wire.Contact{
-		Card: o.cfg.Card, Addr: o.cfg.Addr, Seq: last.Seq,
+	last.Seq = max(last.Seq+1+k.host.Rand().Uint64N(1024), uint64(max(0, wire.TimeOf(k.host.Now()))))
+	keep(k.cfg.Disk, offerKey, &last)
+	k.table.self.take(SignContact(k.cfg.Trust, k.cfg.Signer, wire.Contact{
+		Card: k.cfg.Card, Addr: k.cfg.Addr, Seq: last.Seq,
 		Reach: last.Reach, Leaving: last.Leaving, Rules: lineage.Rules,
 	}))
-	for e := range o.nearest(o.self.position) {
+	for e := range k.table.nearest(k.table.self.position) {
 		e.informed = false
 		if e.has(neighbour|member) && e.state != down && e.reachable() {
-			o.greet(e)
+			k.upkeep.greet(e)
 		}
 	}
 }
 
 // outbid answers a contact that this peer signed in an earlier life and has forgotten.
-func (o *Overlay) outbid(old *wire.Contact) {
-	if mine := o.self.contact; old.Seq > mine.Seq && o.verify(old) == nil {
-		o.publish(wire.SavedOffer{Seq: old.Seq, Reach: mine.Reach, Leaving: mine.Leaving})
+func (k *contacts) outbid(old *wire.Contact) {
+	if mine := k.table.self.contact; old.Seq > mine.Seq && k.verify(old) == nil {
+		k.publish(wire.SavedOffer{Seq: old.Seq, Reach: mine.Reach, Leaving: mine.Leaving})
 	}
 }
 
@@ -59,11 +66,11 @@ func contactDigest(t *identity.Trust, c wire.Contact) wire.Hash {
 	return t.Digest("contact", &c)
 }
 
-func (o *Overlay) verify(c *wire.Contact) error {
-	if e := o.byID[c.Card.Key]; e != nil {
-		return checkContact(o.cfg.Trust, c, e.contact)
+func (k *contacts) verify(c *wire.Contact) error {
+	if e := k.table.byID[c.Card.Key]; e != nil {
+		return checkContact(k.cfg.Trust, c, e.contact)
 	}
-	return checkContact(o.cfg.Trust, c, nil)
+	return checkContact(k.cfg.Trust, c, nil)
 }
 
 // checkContact checks a contact's card, form and signature, but for what it shares with one that
@@ -91,118 +98,89 @@ func checkContact(t *identity.Trust, c, checked *wire.Contact) error {
 }
 
 func (e *entry) take(c *wire.Contact) {
-	e.contact, e.addr, e.public = c, c.Addr, c.Addr != ""
+	e.contact, e.addr, e.public, e.guesses = c, c.Addr, c.Addr != "", nil
 	e.reach, e.leaving, e.rules = c.Reach, c.Leaving, c.Rules
 }
 
 // record stores a verified contact if it is newer than the one held.
-func (o *Overlay) record(e *entry, c *wire.Contact) {
-	if e == o.self || c.Seq <= e.seq() {
+func (k *contacts) record(e *entry, c *wire.Contact) {
+	if e == k.table.self || c.Seq <= e.seq() {
 		return
 	}
 	moved := e.addr != c.Addr
 	changed := moved || e.reach != c.Reach || e.leaving != c.Leaving || e.rules != c.Rules
 	if changed || e.contact != nil {
-		e.news, o.stale = true, true
+		e.news, k.table.stale = true, true
 	}
-	o.unsaved = o.unsaved || changed
+	k.table.unsaved = k.table.unsaved || changed
 	e.take(c)
-	o.place(e, identity.Position(&c.Card))
+	k.table.place(e, identity.Position(&c.Card))
 	if moved && e.check != nil {
-		o.restart(e)
+		k.detector.ping(e)
 	}
 }
 
-// Meet checks a contact that came by another route, and remembers it for some minutes. A valid
-// contact that is older than the one held is no error, and changes nothing.
-func (o *Overlay) Meet(c *wire.Contact) error {
+func (k *contacts) meet(c *wire.Contact) error {
 	if c == nil {
 		return errors.New("the contact is missing")
 	}
-	if err := o.verify(c); err != nil {
+	if err := k.verify(c); err != nil {
 		return err
 	}
-	if e := o.guest(c.Card.Key, keepGuests); e != nil {
+	if e := k.table.guest(c.Card.Key, c.Card.Key, keepGuests); e != nil {
 		fresh := c.Seq > e.seq()
-		o.record(e, c)
+		k.record(e, c)
 		if fresh && e.state != up {
-			o.greet(e)
+			k.detector.probe(e)
 		}
 	}
 	return nil
 }
 
-// Learn notes unproved addresses. They never displace one that is signed, or one that works.
-func (o *Overlay) Learn(hints []wire.Hint) {
-	for _, hint := range hints {
-		if hint.Addr == "" || len(hint.Addr) > maxAddrBytes {
-			continue
-		}
-		e := o.guest(hint.ID, keepGuests)
-		if e == nil || e.contact != nil || e.livePublic() || e.placed && !e.public || e.addr == hint.Addr {
-			continue
-		}
-		e.addr, e.public = hint.Addr, true
-		if e.check != nil {
-			o.restart(e)
-		} else if e.ties != 0 {
-			o.greet(e)
-		}
-	}
-}
-
 // welcome takes a peer's own contact from its own link, if the table has a use for it.
-func (o *Overlay) welcome(from host.Sender, c *wire.Contact) {
-	e := o.byID[from.ID]
+func (k *contacts) welcome(from host.Sender, c *wire.Contact) {
+	e := k.table.byID[from.ID]
 	if c.Card.Key != from.ID || e != nil && c.Seq <= e.seq() {
 		return
 	}
-	if (e != nil || o.fits(identity.Position(&c.Card), true)) && o.verify(c) == nil {
-		o.record(o.entryFor(from.ID), c)
-		o.Heard(from)
+	if (e != nil || k.table.fits(identity.Position(&c.Card), true)) && k.verify(c) == nil {
+		k.record(k.table.entryFor(from.ID), c)
+		k.detector.heard(from)
 	}
 }
 
 // wants reports whether another's word that c's owner is alive would tell this peer anything.
-func (o *Overlay) wants(c *wire.Contact) bool {
-	if c == nil {
-		return false
-	}
-	if e := o.byID[c.Card.Key]; e != nil {
+func (k *contacts) wants(c *wire.Contact) bool {
+	if e := k.table.byID[c.Card.Key]; e != nil {
 		return c.Seq > e.seq() || e.state != up && e.check == nil && !e.queued
 	}
-	return len(o.all) < maxEntries && o.fits(identity.Position(&c.Card), false)
+	return k.table.fits(identity.Position(&c.Card), false)
 }
 
 // hearOf acts on a contact that passed wants, and reports whether it was sound.
-func (o *Overlay) hearOf(from host.Sender, c *wire.Contact) bool {
+func (k *contacts) hearOf(from host.Sender, c *wire.Contact) bool {
 	switch c.Card.Key {
-	case o.self.id:
-		o.outbid(c)
+	case k.table.self.id:
+		k.outbid(c)
 		return false
 	case from.ID:
-		o.welcome(from, c)
-		if e := o.byID[from.ID]; e != nil && !e.informed {
-			o.greet(e) // a survey does not introduce its asker
-		}
+		k.welcome(from, c)
 		return true
 	}
-	if o.verify(c) != nil {
+	if k.verify(c) != nil {
 		return false
 	}
-	e := o.entryFor(c.Card.Key)
-	restarted := e.contact != nil && c.Seq > e.seq()
-	o.record(e, c)
-	switch {
-	case e.state == up:
-	case !e.public && (e.state == unheard || restarted):
-		// It cannot be dialled, so believe the report until a survey says otherwise.
-		o.markUp(e)
-	default:
-		if e.state == down && e.dialable() {
-			e.calls, o.stale = rumourCalls, true
-		}
-		o.greet(e)
+	e := k.table.guest(c.Card.Key, from.ID, keepDown)
+	if e == nil {
+		return true
+	}
+	// A contact may be years old, so it is only a reason to check. New entries wait for their ties.
+	k.record(e, c)
+	if e.state == down && e.dialable() || !e.wasUp && !e.public {
+		e.calls, k.table.stale = rumourCalls, true
+	}
+	if e.state == down || e.state == unheard && e.ties != 0 {
+		k.upkeep.greet(e)
 	}
 	return true
 }

@@ -42,7 +42,16 @@ const (
 	redialSent
 )
 
+// detector decides who is alive.
 type detector struct {
+	*loop
+	table  *table
+	ration *ration
+	// newPing has this peer's latest news.
+	newPing func(held uint64) *wire.Ping
+	// changed is told of each verdict that differs from the last.
+	changed func(e *entry, was state)
+
 	checking []*entry
 	// proven is when the latest ping that anyone answered was sent. An earlier ping that is still
 	// unanswered is not stuck in this peer's own queues or network.
@@ -54,86 +63,75 @@ type detector struct {
 	resumed                 time.Duration // when this peer last found itself running late
 }
 
-// Heard counts any message from a peer as a sign of life.
-func (o *Overlay) Heard(from host.Sender) {
-	e := o.byID[from.ID]
-	if e == nil || e == o.self {
+func (d *detector) heard(from host.Sender) {
+	e := d.table.byID[from.ID]
+	if e == nil || e == d.table.self {
 		return
 	}
-	o.ration.answered = o.ration.answered || !e.linked
-	e.heard, e.linked, o.detector.lastSpeaker = o.now(), true, e
+	d.ration.answered = d.ration.answered || !e.linked
+	e.heard, e.linked, d.lastSpeaker = d.now(), true, e
 	if e.state != up || e.check != nil {
-		o.markUp(e)
+		d.markUp(e)
 	}
 }
 
-// LinkDown checks on a peer at once. Idle links get closed, so only a failed redial is a verdict.
-func (o *Overlay) LinkDown(id wire.Key) {
-	e := o.byID[id]
-	if e == nil || e == o.self {
-		return
-	}
+// linkDown checks on a peer at once, or reports that it should be greeted in its turn. Idle links
+// get closed, so only a failed redial is a verdict.
+func (d *detector) linkDown(e *entry) (greet bool) {
 	wasLinked := e.linked
 	e.linked = false
 	switch {
 	case e.check != nil && e.check.redial == redialSent && e.dialable():
-		o.markDown(e)
+		d.markDown(e)
 	case e.check != nil:
 		if e.dialable() {
 			e.check.redial = redialDue
-			o.alarm.Within(0)
+			d.alarm.Within(0)
 		}
 	case e.ties == 0 || e.state == down || !wasLinked && !e.dialable():
 	case !e.has(member | guard):
-		o.greet(e) // paced, so that a peer which is short of links is not fought for them
+		return true // paced, so that a peer which is short of links is not fought for them
 	default:
 		// Redial as a later event, so that two connections that close together count once.
-		o.open(e).redial = redialDue
-		o.alarm.Within(0)
+		d.open(e).redial = redialDue
+		d.alarm.Within(0)
 	}
+	return false
 }
 
-// Probe checks on a peer now, through public peers if it cannot be dialled, and updates Down.
-func (o *Overlay) Probe(id wire.Key, done func(alive bool)) {
-	e := o.entryFor(id)
-	if e == o.self {
-		o.later(func() { done(true) })
+func (d *detector) probeThen(id wire.Key, done func(alive bool)) {
+	e := d.table.entryFor(id)
+	if e == d.table.self {
+		d.later(func() { done(true) })
 		return
 	}
-	e.keepUntil = max(e.keepUntil, o.now()+keepDown)
-	o.probe(e)
+	e.keepUntil = max(e.keepUntil, d.now()+keepDown)
+	d.probe(e)
 	e.check.waiters = append(e.check.waiters, done)
 }
 
-func (o *Overlay) probe(e *entry) {
+func (d *detector) probe(e *entry) {
 	if e.check == nil {
-		o.open(e)
-		o.restart(e)
+		c := d.open(e)
+		d.ping(e)
+		if !e.reachable() {
+			c.jury = d.empanel(e)
+			c.patience += minPatience // the jurors' own checks
+		}
 	}
 }
 
-func (o *Overlay) open(e *entry) *check {
-	e.check = &check{asked: o.now(), started: o.now(), patience: o.patience(e)}
-	o.detector.checking = append(o.detector.checking, e)
+func (d *detector) open(e *entry) *check {
+	e.check = &check{asked: d.now(), started: d.now(), patience: d.patience(e)}
+	d.checking = append(d.checking, e)
 	return e.check
 }
 
-// restart asks an open check's question afresh.
-func (o *Overlay) restart(e *entry) {
-	c := e.check
-	*c = check{asked: o.now(), started: o.now(), patience: o.patience(e), waiters: c.waiters}
-	o.ping(e)
-	if !e.reachable() {
-		c.jury = o.empanel(e)
-		c.patience += minPatience // the jurors' own checks
-	}
-}
-
-func (o *Overlay) patience(e *entry) time.Duration {
+func (d *detector) patience(e *entry) time.Duration {
 	if e.state == down {
 		return minPatience // it has had its time, and a late answer still brings it back
 	}
-	wait := min(max(2*seconds(max(e.slowest, o.detector.answers.quickest())), minPatience), maxPatience)
+	wait := min(max(2*seconds(max(e.slowest, d.answers.quickest())), minPatience), maxPatience)
 	if !e.linked && e.dialable() {
 		wait += dialAllowance
 	}
@@ -141,26 +139,26 @@ func (o *Overlay) patience(e *entry) time.Duration {
 }
 
 // judge moves the open checks on, and returns when the next verdict is due.
-func (o *Overlay) judge(now time.Duration) (next time.Duration) {
+func (d *detector) judge(now time.Duration) (next time.Duration) {
 	next = math.MaxInt64
-	if len(o.detector.checking) == 0 {
+	if len(d.checking) == 0 {
 		return next
 	}
 	var overdue []*entry
-	for _, e := range o.detector.checking {
+	for _, e := range d.checking {
 		c := e.check
 		if c.redial == redialDue {
 			c.redial = redialSent
-			o.ping(e)
+			d.ping(e)
 		}
 		due := c.started + c.patience
-		if !o.detector.witnessed(c) {
+		if !d.witnessed(c) {
 			callAt := c.started + c.patience/3
-			if o.detector.proven >= c.asked {
+			if d.proven >= c.asked {
 				callAt += c.patience / 3 // all was well just now, and a routine ping may yet serve
 			}
 			if now >= callAt {
-				o.callWitnesses(now)
+				d.callWitnesses(now)
 			} else {
 				next = min(next, callAt)
 			}
@@ -175,63 +173,47 @@ func (o *Overlay) judge(now time.Duration) (next time.Duration) {
 		}
 	}
 	for _, e := range overdue {
-		if e.check.jury.leansAlive() {
-			o.markUp(e)
+		if e.leansAlive() {
+			d.markUp(e)
 		} else {
-			o.markDown(e)
+			d.markDown(e)
 		}
 	}
 	return next
 }
 
-func (o *Overlay) markUp(e *entry) {
-	if o.cfg.Trust.Revoked(e.id) {
-		o.markDown(e)
+func (d *detector) markUp(e *entry) {
+	if d.cfg.Trust.Revoked(e.id) {
+		d.markDown(e)
 		return
 	}
-	if e.state == down {
-		e.informed, o.upkeep.recall = false, o.upkeep.recall || e.wasUp
-	}
-	if e.missed {
-		o.upkeep.noteLoss(o.now())
-	}
-	e.heard, e.wasUp, e.missed, e.calls = o.now(), true, false, 0
-	o.conclude(e, up)
+	e.heard, e.calls = d.now(), 0
+	d.conclude(e, up)
+	e.wasUp = true
 }
 
-func (o *Overlay) markDown(e *entry) {
-	if e.state == up {
-		if e.missed = e.has(neighbour) && !e.leaving; e.missed {
-			o.upkeep.noteLoss(o.now())
-		}
-	}
+func (d *detector) markDown(e *entry) {
 	e.linked = false
-	o.conclude(e, down)
+	d.conclude(e, down)
 }
 
-func (o *Overlay) conclude(e *entry, verdict state) {
+func (d *detector) conclude(e *entry, verdict state) {
 	if was := e.state; was != verdict {
-		e.state, e.since = verdict, o.now()
+		e.state, e.since = verdict, d.now()
 		if verdict == down && e.check != nil {
 			// Extra patience delays the verdict, and must not also delay what follows from it.
 			e.since = min(e.since, e.check.started+minPatience+dialAllowance)
 		}
-		o.stale, o.unsaved = true, true
-		e.news = verdict == up || was == up
-		if e.has(member) && (was == down || verdict == down) && o.cfg.Changed != nil {
-			o.later(func() { o.cfg.Changed(e.id) })
-		}
-		if verdict == down && was == up && e.has(coordinated|guard) && e.has(member) {
-			o.upkeep.rollCall = true
-		}
+		d.table.stale, d.table.unsaved = true, true
+		d.changed(e, was)
 	}
 	if e.check == nil {
 		return
 	}
 	for _, done := range e.check.waiters {
-		o.later(func() { done(verdict == up) })
+		d.later(func() { done(verdict == up) })
 	}
 	e.check = nil
-	i := slices.Index(o.detector.checking, e)
-	o.detector.checking = slices.Delete(o.detector.checking, i, i+1)
+	i := slices.Index(d.checking, e)
+	d.checking = slices.Delete(d.checking, i, i+1)
 }

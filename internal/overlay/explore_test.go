@@ -53,15 +53,15 @@ func TestExploringEndsWithoutAGoodAnswer(t *testing.T) {
 	w := found(t, 150)
 	for _, p := range w.peers {
 		p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
-			switch explored, ok := m.(*wire.Explored); {
+			switch explored, ok := m.(*wire.Found); {
 			case !ok:
 				return m
 			case p.Index()%2 == 0:
 				forged := p.contact()
 				forged.Card.Key[0]++
-				return &wire.Explored{Position: explored.Position, Contacts: []*wire.Contact{nil, &forged}}
+				return &wire.Found{Salt: explored.Salt, Contacts: []*wire.Contact{&forged}}
 			}
-			return nil // as on an older release
+			return nil
 		})
 	}
 	w.Run(10 * time.Second)
@@ -76,18 +76,18 @@ func TestOneLyingGuideDoesNotEndExploring(t *testing.T) {
 	t.Parallel()
 	w := found(t, 300)
 	w.Run(10 * time.Second)
-	lied := false
-	for _, p := range w.peers {
-		p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
-			if explored, ok := m.(*wire.Explored); ok && !lied {
+	lied, p := false, w.any(true)
+	far := p.position + 1<<63
+	for _, guide := range nearest(w.peers, far, 48) {
+		guide.Intercept(func(to host.Addr, m wire.Message) wire.Message {
+			if explored, ok := m.(*wire.Found); ok && to.ID == p.ID() && !lied {
 				lied = true
-				return &wire.Explored{Position: explored.Position, Contacts: make([]*wire.Contact, cohortSize)}
+				return &wire.Found{Salt: explored.Salt, First: explored.First, Last: explored.Last}
 			}
 			return m
 		})
 	}
-	p := w.any(true)
-	far := p.position + 1<<63
 	require.Less(t, w.explore(p, far), 8)
+	require.True(t, lied)
 	require.Zero(t, w.missing(p, far))
 }

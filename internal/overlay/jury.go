@@ -19,44 +19,48 @@ type jury struct {
 	alive, dead int
 }
 
-// leansAlive decides a check that ran out of time before a majority had answered.
-func (j *jury) leansAlive() bool { return j != nil && j.alive > 0 && j.alive >= j.dead }
+// leansAlive decides a check that ran out of time before a majority had answered. One juror can
+// keep a peer up, but cannot bring up one that may have left long ago.
+func (e *entry) leansAlive() bool {
+	j := e.check.jury
+	return j != nil && j.alive >= j.dead && (j.alive > 1 || j.alive > 0 && e.state == up)
+}
 
-func (o *Overlay) empanel(about *entry) *jury {
-	near := o.self.position
+func (d *detector) empanel(about *entry) *jury {
+	near := d.table.self.position
 	if about.placed {
 		near = about.position
 	}
-	pool := o.closest(near, juryPool, (*entry).livePublic)
-	o.host.Rand().Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
+	pool := d.table.closest(near, juryPool, (*entry).livePublic)
+	d.host.Rand().Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
 	j, inquiry := &jury{}, &wire.Inquiry{ID: about.id}
 	for _, juror := range pool[:min(len(pool), jurors)] {
 		j.awaited = append(j.awaited, juror.id)
-		o.host.Send(juror.to(), inquiry)
+		d.host.Send(juror.to(), inquiry)
 	}
 	return j
 }
 
 // onInquiry answers from this peer's own links, and stays silent if it cannot tell.
-func (o *Overlay) onInquiry(from host.Sender, m *wire.Inquiry) {
-	e := o.byID[m.ID]
-	testify := func(alive bool) { o.host.Send(from.Addr, &wire.Finding{ID: m.ID, Alive: alive}) }
+func (d *detector) onInquiry(from host.Sender, m *wire.Inquiry) {
+	e := d.table.byID[m.ID]
+	testify := func(alive bool) { d.host.Send(from.Addr, &wire.Finding{ID: m.ID, Alive: alive}) }
 	switch {
-	case e == nil || e == o.self:
-	case e.linked && o.now()-e.heard < roundEvery:
+	case e == nil || e == d.table.self:
+	case e.linked && d.now()-e.heard < roundEvery:
 		testify(true)
 	case e.state == down:
 		testify(false)
 	case e.reachable() || e.check != nil && e.check.jury == nil:
-		o.probe(e)
+		d.probe(e)
 		if len(e.check.waiters) < maxWaiters {
 			e.check.waiters = append(e.check.waiters, testify)
 		}
 	}
 }
 
-func (o *Overlay) onFinding(from host.Sender, m *wire.Finding) {
-	e := o.byID[m.ID]
+func (d *detector) onFinding(from host.Sender, m *wire.Finding) {
+	e := d.table.byID[m.ID]
 	if e == nil || e.check == nil || e.check.jury == nil {
 		return
 	}
@@ -73,8 +77,8 @@ func (o *Overlay) onFinding(from host.Sender, m *wire.Finding) {
 	}
 	switch {
 	case j.alive >= j.dead+len(j.awaited):
-		o.markUp(e)
+		d.markUp(e)
 	case j.dead > j.alive+len(j.awaited):
-		o.markDown(e)
+		d.markDown(e)
 	}
 }

@@ -1,11 +1,11 @@
 package overlay
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -19,8 +19,7 @@ const (
 	landmarksPerSlot = 8
 	// landmarkStep, in gaps between peers, is the widest slot whose finger is near enough by itself.
 	landmarkStep = 8
-	// scoutEvery is just short of fingerSilence, so that the answer takes the place of a ping. A
-	// finger that never answers, as on an older release, is pinged like any other.
+	// scoutEvery is just short of fingerSilence, so that the answer takes the place of a ping.
 	scoutEvery    = fingerSilence - 2*time.Second
 	landmarksLast = 3 * scoutEvery
 	scoutsAtOnce  = 2
@@ -31,8 +30,15 @@ type district struct {
 	slot
 	scout           *entry // nil while the slot has no live finger
 	due, landmarked time.Duration
-	marks           [landmarksPerSlot]uint32
-	hints           [landmarksPerSlot]wire.Hint
+	landmarks       []signpost
+}
+
+// landmarks keeps the districts.
+type landmarks struct {
+	*loop
+	table     *table
+	finder    *finder
+	districts []*district
 }
 
 func (s slot) spacing() uint64 { return s.step / landmarksPerSlot }
@@ -42,71 +48,65 @@ func (s slot) point(i int) ring.Position {
 }
 
 // chooseScouts keeps a district for each wide slot below the top level that the neighbours do not cover.
-func (o *Overlay) chooseScouts() {
+func (l *landmarks) chooseScouts() {
 	kept := 0
-	for s := range o.slots() {
-		covered := o.span.contains(s.point(0)) && o.span.contains(s.point(landmarksPerSlot-1))
-		if s.index < slotsPerLevel || s.step <= landmarkStep*o.span.gap() || covered {
+	for s := range l.table.slots() {
+		covered := l.table.span.contains(s.point(0)) && l.table.span.contains(s.point(landmarksPerSlot-1))
+		if s.index < slotsPerLevel || s.step <= landmarkStep*l.table.span.gap() || covered {
 			continue
 		}
-		for kept < len(o.districts) && o.districts[kept].index < s.index {
-			o.districts = slices.Delete(o.districts, kept, kept+1)
+		for kept < len(l.districts) && l.districts[kept].index < s.index {
+			l.districts = slices.Delete(l.districts, kept, kept+1)
 		}
-		if kept == len(o.districts) || o.districts[kept].index != s.index {
-			o.districts = slices.Insert(o.districts, kept, district{slot: s})
+		if kept == len(l.districts) || l.districts[kept].index != s.index {
+			l.districts = slices.Insert(l.districts, kept, &district{slot: s})
 		}
-		d := &o.districts[kept]
-		if scout := o.filling(s, (*entry).livePublic); scout != d.scout {
+		d := l.districts[kept]
+		if scout := l.table.filling(s, (*entry).livePublic); scout != d.scout {
 			d.scout, d.due = scout, 0
-			for i := range d.marks {
-				d.marks[i] = math.MaxUint32 // the last scout's landmarks serve until all are replaced
-			}
 		}
 		kept++
 	}
-	o.districts = slices.Delete(o.districts, kept, len(o.districts))
+	l.districts = slices.Delete(l.districts, kept, len(l.districts))
 }
 
-func (o *Overlay) scout(now time.Duration) {
+func (l *landmarks) scout(now time.Duration) {
 	asked := 0
-	for i := 0; i < len(o.districts) && asked < scoutsAtOnce; i++ {
-		if d := &o.districts[i]; now >= d.due && d.scout != nil && d.scout.linked {
-			d.due = now + scoutEvery
-			o.host.Send(d.scout.to(), &wire.Scout{First: d.point(0), Step: d.spacing(), Held: slices.Clone(d.marks[:])})
-			asked++
+	for _, d := range l.districts {
+		if now < d.due || d.scout == nil || !d.scout.linked || asked == scoutsAtOnce {
+			continue
 		}
+		d.due = now + scoutEvery
+		asked++
+		m := l.finder.newFind(d.span(), 1)
+		m.Public = true
+		for i := range landmarksPerSlot {
+			m.Points = append(m.Points, d.point(i))
+		}
+		for _, known := range d.landmarks {
+			m.Marks = append(m.Marks, mark(known.position, known.seq, m.Salt))
+		}
+		l.finder.ask(d.scout.to(), m, func(_ host.Sender, found *wire.Found) { d.update(found, l.now()) })
 	}
 }
 
-func (o *Overlay) onScout(from host.Sender, m *wire.Scout) {
-	if len(m.Held) > landmarksPerSlot {
-		return
-	}
-	reply := &wire.Landmarks{First: m.First}
-	for i, held := range m.Held {
-		landmark, point := wire.Landmark{Point: uint8(i)}, m.First+ring.Position(m.Step*uint64(i))
-		if near := o.closest(point, 1, (*entry).livePublic); len(near) > 0 && point.Distance(near[0].position) <= landmarkStep*o.span.gap() {
-			landmark.Mark, landmark.Hint = mark(near[0], 0), near[0].hint()
-		}
-		if landmark.Mark != held {
-			reply.Changed = append(reply.Changed, landmark)
-		}
-	}
-	o.host.Send(from.Addr, reply)
+// span has a margin, for the peer nearest an outer point.
+func (s slot) span() span {
+	reach := ring.Position(s.step/2 + s.spacing())
+	return span{s.target - reach, s.target + reach}
 }
 
-func (o *Overlay) onLandmarks(from host.Sender, m *wire.Landmarks) {
-	i := slices.IndexFunc(o.districts, func(d district) bool { return d.scout != nil && d.scout.id == from.ID && d.point(0) == m.First })
-	if i < 0 || len(m.Changed) > landmarksPerSlot {
-		return
-	}
-	d := &o.districts[i]
-	d.landmarked = o.now()
-	for _, landmark := range m.Changed {
-		if landmark.Point < landmarksPerSlot && len(landmark.Hint.Addr) <= maxAddrBytes {
-			d.marks[landmark.Point], d.hints[landmark.Point] = landmark.Mark, landmark.Hint
+// update checks no signature, since the client that is given a landmark checks the peer itself.
+func (d *district) update(found *wire.Found, now time.Duration) {
+	d.landmarked = now
+	d.landmarks = slices.DeleteFunc(d.landmarks, func(known signpost) bool { return unmatched(found, known.position, known.seq) })
+	for _, c := range found.Contacts {
+		named := signpost{Hint: wire.Hint{ID: c.Card.Key, Addr: c.Addr}, position: identity.Position(&c.Card), seq: c.Seq}
+		if c.Addr != "" && len(c.Addr) <= maxAddrBytes && d.span().contains(named.position) {
+			d.landmarks = append(slices.DeleteFunc(d.landmarks, func(known signpost) bool { return known.ID == named.ID }), named)
 		}
 	}
+	d.landmarks = slices.Delete(d.landmarks, 0, max(0, len(d.landmarks)-landmarksPerSlot))
 }
 
 func (e *entry) hint() wire.Hint { return wire.Hint{ID: e.id, Addr: e.addr} }
@@ -115,31 +115,30 @@ func (e *entry) hint() wire.Hint { return wire.Hint{ID: e.id, Addr: e.addr} }
 type signpost struct {
 	wire.Hint
 	position ring.Position
+	seq      uint64
 }
 
-// landmarksNear lists the landmarks of the points next to p.
-func (o *Overlay) landmarksNear(p ring.Position) (near []signpost) {
-	for i := range o.districts {
-		d := &o.districts[i]
-		if p.Distance(d.target) > d.step || o.now()-d.landmarked > landmarksLast {
+// landmarksNear lists the two landmarks nearest p, so that a lying scout cannot fill an answer.
+func (l *landmarks) landmarksNear(p ring.Position) (near []signpost) {
+	for _, d := range l.districts {
+		if p.Distance(d.target) > d.step || l.now()-d.landmarked > landmarksLast {
 			continue
 		}
-		for j, hint := range d.hints {
+		for _, known := range d.landmarks {
 			// What this peer knows for itself is not second-guessed.
-			if point := d.point(j); hint.Addr != "" && p.Distance(point) < d.spacing() && !o.span.contains(point) && hint.ID != o.self.id && !o.Down(hint.ID) {
-				near = append(near, signpost{hint, point})
+			if !l.table.span.contains(known.position) && !l.table.isDown(known.ID) {
+				near = append(near, known)
 			}
 		}
 	}
-	return near
+	slices.SortStableFunc(near, func(a, b signpost) int { return p.Compare(a.position, b.position) })
+	return near[:min(len(near), 2)]
 }
 
-// Nearer lists up to n other public peers, nearest p first, for the next hop of a lookup. Each is
-// live, or else one of the two landmarks next to p.
-func (o *Overlay) Nearer(p ring.Position, n int) (hints []wire.Hint) {
-	near := o.landmarksNear(p)
-	for _, e := range o.closest(p, n, (*entry).livePublic) {
-		near = append(near, signpost{e.hint(), e.position})
+func (l *landmarks) nearer(p ring.Position, n int) (hints []wire.Hint) {
+	near := l.landmarksNear(p)
+	for _, e := range l.table.closest(p, n, (*entry).livePublic) {
+		near = append(near, signpost{Hint: e.hint(), position: e.position})
 	}
 	slices.SortStableFunc(near, func(a, b signpost) int { return p.Compare(a.position, b.position) })
 	for _, s := range near {

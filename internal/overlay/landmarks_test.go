@@ -70,17 +70,21 @@ func TestNewcomersFindLandmarksToo(t *testing.T) {
 
 func TestFingersThatGiveNoLandmarksOrBadOnesStillLeadThere(t *testing.T) {
 	t.Parallel()
-	w := foundCrowded(t)
+	w, scouted := foundCrowded(t), map[uint64]bool{}
 	for _, p := range w.peers {
 		p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
-			switch landmarks, ok := m.(*wire.Landmarks); {
-			case !ok:
+			switch found, ok := m.(*wire.Found); {
+			case !ok || !scouted[found.Salt]:
+				if find, ok := m.(*wire.Find); ok && len(find.Points) > 1 {
+					scouted[find.Salt] = true
+				}
 				return m
 			case p.Index()%4 == 0:
-				endless := wire.Hint{Addr: string(make([]byte, 1000))}
-				return &wire.Landmarks{First: landmarks.First, Changed: []wire.Landmark{{Point: 200, Hint: p.hint()}, {Hint: endless}}}
+				endless := p.contact()
+				endless.Addr = string(make([]byte, 1000))
+				return &wire.Found{Salt: found.Salt, Contacts: []*wire.Contact{{Addr: "elsewhere.test:1"}, &endless}}
 			}
-			return nil // as on an older release
+			return nil
 		})
 	}
 	w.Run(65 * time.Second)

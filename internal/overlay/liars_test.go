@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/overlay"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -70,7 +71,8 @@ func TestOnlyItsOwnerCanChangeAContact(t *testing.T) {
 		owner.Process().Send(p.Host.Addr(), &wire.Ping{Contact: c})
 	}
 	require.NoError(t, p.Meet(&old))
-	p.Learn([]wire.Hint{{ID: owner.ID(), Addr: "false.test:1"}, {ID: wire.Key{9}, Addr: "hinted.test:1"}})
+	p.Hint(wire.Key{1}, wire.Hint{ID: owner.ID(), Addr: "false.test:1"})
+	p.Hint(wire.Key{1}, wire.Hint{ID: wire.Key{9}, Addr: "hinted.test:1"})
 	w.Run(2 * time.Second)
 
 	known, _ := p.Peer(owner.ID())
@@ -87,8 +89,16 @@ func TestHintsAreBoundedAndLapse(t *testing.T) {
 	for i := range hints {
 		hints[i] = wire.Hint{ID: wire.Key(w.NewSeed()), Addr: "hinted.test:1"}
 	}
-	p.Learn(hints)
-	require.Empty(t, p.Overlay.Addr(hints[len(hints)-1].ID).Dial)
+	honest := wire.Hint{ID: wire.Key{9}, Addr: "honest.test:1"}
+	for i, hint := range hints {
+		p.Hint(wire.Key{1}, hint)
+		if i == len(hints)/2 {
+			p.Hint(wire.Key{2}, honest)
+		}
+	}
+	kept := slices.DeleteFunc(slices.Clone(hints), func(hint wire.Hint) bool { return p.Overlay.Addr(hint.ID).Dial == "" })
+	require.Less(t, len(kept), 768)
+	require.Equal(t, honest.Addr, p.Overlay.Addr(honest.ID).Dial, "a flood pushes out only its own hints")
 	w.join(false, p.addr())
 	w.agreeWithin(10 * time.Second)
 	w.Run(6 * time.Minute)
@@ -136,7 +146,7 @@ func TestACheckpointFromAnyCardHolderReachesEveryPeer(t *testing.T) {
 
 	forged := w.charter(2)
 	forged.Endorsements[0].Signature[0]++
-	process.Send(door.Host.Addr(), &wire.Survey{})
+	process.Send(door.Host.Addr(), &wire.Find{})
 	process.Send(door.Host.Addr(), &wire.Checkpoints{Chain: []wire.SignedCharter{forged}})
 	process.Send(door.Host.Addr(), &wire.Checkpoints{Chain: []wire.SignedCharter{w.charter(1, revoked.ID())}})
 	t.Log(w.within(time.Minute, func() error {
@@ -153,4 +163,27 @@ func TestACheckpointFromAnyCardHolderReachesEveryPeer(t *testing.T) {
 		known, _ := p.Peer(revoked.ID())
 		require.True(t, p == revoked || !known.Live, "%v counts a revoked peer", p)
 	}
+}
+
+// The member is far away and nobody answers a search, so hints are all that there is to go on.
+func TestAFalseHintDoesNotKeepOutATrueOne(t *testing.T) {
+	t.Parallel()
+	w := found(t, 300)
+	p, far := w.any(true), w.any(true)
+	for p.Overlay.Addr(far.ID()).Dial != "" {
+		far = w.any(true)
+	}
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		_, found := m.(*wire.Found)
+		return !found || to != p.Host
+	})
+	p.Watch(ring.Arc{}, []wire.Member{{ID: far.ID(), Position: far.position, Public: true}}, p.ID())
+	p.Hint(wire.Key{1}, wire.Hint{ID: far.ID(), Addr: "false.test:1"})
+	p.Hint(wire.Key{2}, far.hint())
+	for i := 0; i < 30 && p.UpFor(far.ID()) == 0; i++ {
+		p.Hint(wire.Key{1}, wire.Hint{ID: far.ID(), Addr: fmt.Sprint("false.test:", i)})
+		w.Run(time.Second)
+	}
+	require.Positive(t, p.UpFor(far.ID()))
+	require.Equal(t, far.addr(), p.Overlay.Addr(far.ID()).Dial)
 }

@@ -146,8 +146,8 @@ func TestAPeerThatIsSaidToBeBackIsCalledMoreThanOnce(t *testing.T) {
 	w.Run(20 * time.Minute)
 	heal()
 	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
-		_, survey := m.(*wire.Surveyed)
-		return !survey || to != caller.Host
+		_, found := m.(*wire.Found)
+		return !found || to != caller.Host
 	})
 	heal = w.Cut(func(from, to *sim.Host) bool { return from == caller.Host && to == p.Host })
 	contact := p.contact()

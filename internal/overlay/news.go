@@ -17,15 +17,24 @@ const (
 	maxDebt    = maxNews * reportCost
 )
 
+// news passes word of arrivals and departures round the neighbourhood.
+type news struct {
+	*loop
+	table    *table
+	contacts *contacts
+	upkeep   *upkeep
+	nextNews time.Duration
+}
+
 // announce tells the neighbourhood about the peers that this one guards. Public neighbours hear
 // only of departures, since a live peer can greet them itself.
-func (o *Overlay) announce(now time.Duration) {
-	if now < o.nextNews || !o.self.public {
+func (n *news) announce(now time.Duration) {
+	if now < n.nextNews || !n.table.self.public {
 		return
 	}
 	var contacts []*wire.Contact
 	var gone []wire.Key
-	for _, e := range o.hot {
+	for _, e := range n.table.hot {
 		if !e.news || len(contacts)+len(gone) == maxNews {
 			continue
 		}
@@ -39,50 +48,35 @@ func (o *Overlay) announce(now time.Duration) {
 	if contacts == nil && gone == nil {
 		return
 	}
-	if o.nextNews = now + newsEvery; o.rationed() {
-		o.nextNews = now + scarceNewsEvery
+	n.nextNews = now + newsEvery
+	if n.upkeep.rationed() {
+		n.nextNews = now + scarceNewsEvery
 	}
 	everything, departures := &wire.News{Contacts: contacts, Gone: gone}, &wire.News{Gone: gone}
-	for _, e := range o.all {
+	for _, e := range n.table.all {
 		switch {
 		case e.state != up || !e.has(neighbour|member):
 		case !e.public:
-			o.host.Send(e.to(), everything)
+			n.host.Send(e.to(), everything)
 		case gone != nil:
-			o.host.Send(e.to(), departures)
+			n.host.Send(e.to(), departures)
 		}
 	}
 }
 
-func (o *Overlay) onNews(from host.Sender, m *wire.News) {
-	teller := o.byID[from.ID]
+func (n *news) onNews(from host.Sender, m *wire.News) {
+	teller := n.table.byID[from.ID]
 	if teller == nil || len(m.Contacts)+len(m.Gone) > maxNews {
 		return
 	}
 	for _, c := range m.Contacts {
-		if o.wants(c) && o.charge(teller, reportCost) {
-			o.hearOf(from, c)
+		if c != nil && n.contacts.wants(c) && n.upkeep.charge(teller, reportCost) {
+			n.contacts.hearOf(from, c)
 		}
 	}
 	for _, id := range m.Gone {
-		if e := o.byID[id]; e != nil {
-			o.doubt(e, teller)
+		if e := n.table.byID[id]; e != nil {
+			n.upkeep.doubt(e, teller)
 		}
 	}
-}
-
-// doubt checks a report that a peer has gone.
-func (o *Overlay) doubt(e, teller *entry) {
-	if e != o.self && e.state == up && e.check == nil && o.now()-e.heard > roundEvery && !e.queued && o.charge(teller, reportCost) {
-		if o.rationed() && !e.has(member) {
-			o.greet(e)
-		} else {
-			o.probe(e)
-		}
-	}
-}
-
-// charge reports whether a peer may cause more work, and if so adds to its debt.
-func (o *Overlay) charge(e *entry, cost time.Duration) bool {
-	return e.debt.Take(o.now(), cost, maxDebt)
 }

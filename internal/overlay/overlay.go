@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - An address or offer is replaced only by its owner's signature with a higher number.
-//   - A report of death starts a check, and is never itself a verdict.
+//   - A report of death or of life starts a check, and is never itself a verdict.
 //   - Failure never empties the table, so a peer that was cut off always has someone to call.
 //   - All work runs from one timer, a bounded amount in each round.
 //   - Callers' functions run as later events, never inside a call to the Overlay.
@@ -41,43 +41,70 @@ type Config struct {
 	Changed func(id wire.Key)
 }
 
-// Overlay is one peer's view of the others.
+// Overlay is one peer's view of the others. It wires the parts, each of which uses only those
+// listed before it.
 type Overlay struct {
-	cfg  Config
-	host host.Host
-	table
+	*loop
+	table     *table
+	ration    *ration
+	detector  *detector
+	upkeep    *upkeep
+	contacts  *contacts
+	news      *news
+	gossip    *checkpointGossip
+	finder    *finder
+	searcher  *searcher
+	fingers   *fingers
+	landmarks *landmarks
+	size      *sizer
+	store     *store
 
-	alarm     *host.Alarm
 	nextRound time.Duration
 	lateness  time.Duration
-	callbacks []func()
+}
 
-	watches   []watch
-	detector  detector
-	upkeep    upkeep
-	ration    ration
-	surveyor  surveyor
-	finder    finder
-	districts []district
-	regions   []*region
-	size      sizer
-	gossip    checkpointGossip
-	nextNews  time.Duration
-	nextSave  time.Duration
-	// witnessedLoss is whether this peer has seen a tenth of its neighbours go, and so needs no
-	// reports, which lag behind a healing.
-	witnessedLoss bool
+// loop is the surroundings and the one timer that all the parts share.
+type loop struct {
+	cfg       Config
+	host      host.Host
+	alarm     *host.Alarm
+	callbacks []func()
+}
+
+func (l *loop) now() time.Duration { return l.host.Elapsed() }
+
+func (l *loop) later(call func()) {
+	l.callbacks = append(l.callbacks, call)
+	l.alarm.Within(0)
 }
 
 // New loads the tables from disk and starts to keep them.
 func New(cfg Config) *Overlay {
-	o := &Overlay{cfg: cfg, host: cfg.Host}
-	o.table = newTable(cfg.Card.Key, identity.Position(&cfg.Card))
-	o.self.since = o.now()
-	o.alarm = host.NewAlarm(cfg.Host, o.wake)
-	o.gossip.serial, o.gossip.fingerprint = cfg.Trust.Charter().Serial, cfg.Trust.Fingerprint()
-	o.surveyor.doors = make([]door, len(cfg.Join))
-	o.load()
+	l := &loop{cfg: cfg, host: cfg.Host}
+	t := newTable(l)
+	o := &Overlay{loop: l, table: t, ration: &ration{}}
+	l.alarm = host.NewAlarm(cfg.Host, o.wake)
+	o.detector = &detector{loop: l, table: t, ration: o.ration, newPing: o.newPing}
+	o.upkeep = &upkeep{loop: l, table: t, detector: o.detector, ration: o.ration}
+	o.detector.changed = o.upkeep.changed
+	o.contacts = &contacts{loop: l, table: t, detector: o.detector, upkeep: o.upkeep}
+	o.news = &news{loop: l, table: t, contacts: o.contacts, upkeep: o.upkeep}
+	o.gossip = &checkpointGossip{
+		loop: l, table: t, detector: o.detector, upkeep: o.upkeep,
+		serial: cfg.Trust.Charter().Serial, fingerprint: cfg.Trust.Fingerprint(),
+	}
+	o.finder = &finder{loop: l, table: t}
+	o.searcher = &searcher{
+		loop: l, table: t, finder: o.finder, contacts: o.contacts, upkeep: o.upkeep,
+		neighbours: search{centre: t.self.position, count: 2 * neighboursPerSide}, doors: make([]door, len(cfg.Join)),
+	}
+	o.fingers = &fingers{loop: l, table: t, searcher: o.searcher, upkeep: o.upkeep}
+	o.landmarks = &landmarks{loop: l, table: t, finder: o.finder}
+	o.size = &sizer{loop: l, table: t, searcher: o.searcher, upkeep: o.upkeep}
+	o.store = &store{loop: l, table: t, searcher: o.searcher, upkeep: o.upkeep, size: o.size}
+
+	o.contacts.publish(read[wire.SavedOffer](cfg.Disk, offerKey))
+	o.store.load()
 	o.arrange()
 	// Peers that start together should not stay in step.
 	first := time.Duration(o.host.Rand().Int64N(int64(roundEvery)))
@@ -90,66 +117,92 @@ func New(cfg Config) *Overlay {
 func (o *Overlay) Receive(from host.Sender, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Ping:
-		return handle(o, from, m, (*Overlay).onPing)
-	case *wire.Survey:
-		return handle(o, from, m, (*Overlay).onSurvey)
-	case *wire.Surveyed:
-		return handle(o, from, m, (*Overlay).onSurveyed)
+		return handle(o, from, m, o.onPing)
+	case *wire.Find:
+		return handle(o, from, m, o.finder.onFind)
+	case *wire.Found:
+		return handle(o, from, m, o.finder.onFound)
 	case *wire.News:
-		return handle(o, from, m, (*Overlay).onNews)
-	case *wire.Seek:
-		return handle(o, from, m, (*Overlay).onSeek)
-	case *wire.Sought:
-		return handle(o, from, m, (*Overlay).onSought)
-	case *wire.Explore:
-		return handle(o, from, m, (*Overlay).onExplore)
-	case *wire.Explored:
-		return handle(o, from, m, (*Overlay).onExplored)
-	case *wire.Scout:
-		return handle(o, from, m, (*Overlay).onScout)
-	case *wire.Landmarks:
-		return handle(o, from, m, (*Overlay).onLandmarks)
+		return handle(o, from, m, o.news.onNews)
 	case *wire.Inquiry:
-		return handle(o, from, m, (*Overlay).onInquiry)
+		return handle(o, from, m, o.detector.onInquiry)
 	case *wire.Finding:
-		return handle(o, from, m, (*Overlay).onFinding)
+		return handle(o, from, m, o.detector.onFinding)
 	case *wire.WantCheckpoints:
-		return handle(o, from, m, (*Overlay).onWantCheckpoints)
+		return handle(o, from, m, o.gossip.onWantCheckpoints)
 	case *wire.Checkpoints:
-		o.onCheckpoints(from, m)
+		o.gossip.onCheckpoints(from, m)
 		return true
 	}
 	return false
 }
 
 // handle passes on a message only if another peer in good standing sent it.
-func handle[M any](o *Overlay, from host.Sender, m M, on func(*Overlay, host.Sender, M)) bool {
-	if from.IsPeer() && from.ID != o.self.id && !o.cfg.Trust.Revoked(from.ID) {
-		on(o, from, m)
+func handle[M any](o *Overlay, from host.Sender, m M, on func(host.Sender, M)) bool {
+	if from.IsPeer() && from.ID != o.table.self.id && !o.cfg.Trust.Revoked(from.ID) {
+		on(from, m)
 	}
 	return true
 }
 
-// Lateness is how late this peer's timers have been ringing, which shows how busy its machine is.
-func (o *Overlay) Lateness() time.Duration { return o.lateness }
+func (o *Overlay) newPing(held uint64) *wire.Ping {
+	self := o.table.self
+	return &wire.Ping{
+		Seq: self.seq(), Held: held, Serial: o.gossip.serial, Fingerprint: o.gossip.fingerprint,
+		Peers: self.sample, LostPercent: self.lostPercent,
+	}
+}
 
-func (o *Overlay) now() time.Duration { return o.host.Elapsed() }
-
-func (o *Overlay) later(call func()) {
-	o.callbacks = append(o.callbacks, call)
-	o.alarm.Within(0)
+// onPing hands each part its share of a ping.
+func (o *Overlay) onPing(from host.Sender, m *wire.Ping) {
+	if m.Contact != nil {
+		o.contacts.welcome(from, m.Contact)
+	}
+	e, informed := o.table.byID[from.ID], m.Held == o.table.self.seq()
+	if !m.Reply {
+		reply := o.newPing(0)
+		reply.Reply, reply.Stamp = true, m.Stamp
+		if e != nil {
+			reply.Held = e.seq()
+		}
+		if !informed {
+			reply.Contact = o.table.self.contact
+		}
+		o.host.Send(from.Addr, reply)
+	}
+	if e == nil {
+		return
+	}
+	o.detector.lastPinger = e
+	if m.Reply {
+		o.detector.timeReply(e, time.Duration(m.Stamp))
+	} else {
+		e.took = 0 // the asker times this ping itself, and a reading kept for later would be stale
+		if m.Took > 0 {
+			o.detector.observe(e, m.Took)
+		}
+	}
+	// A reply that shows the other end to have forgotten this peer gets one more ping.
+	if m.Reply && e.informed && !informed || !m.Reply && m.Seq > e.seq() {
+		o.upkeep.greet(e)
+	}
+	e.informed, e.sample, e.lostPercent = informed, m.Peers, m.LostPercent
+	if m.Seq < e.seq() {
+		o.host.Send(from.Addr, &wire.News{Contacts: []*wire.Contact{e.contact}})
+	}
+	o.gossip.compareCheckpoints(e, m)
 }
 
 func (o *Overlay) wake() {
 	now := o.now()
 	if late := now - o.nextRound; late >= 0 {
-		o.excuseDelay(late)
+		o.detector.excuseDelay(late)
 		o.ration.renew(late)
 		o.lateness += (min(late, maxLateness) - o.lateness) / latenessRounds
 		o.nextRound = now + roundEvery
 		o.round(now)
 	}
-	o.alarm.Within(min(o.nextRound, o.judge(now)) - now)
+	o.alarm.Within(min(o.nextRound, o.detector.judge(now)) - now)
 	callbacks := o.callbacks
 	o.callbacks = nil
 	for _, call := range callbacks {
@@ -158,17 +211,29 @@ func (o *Overlay) wake() {
 }
 
 func (o *Overlay) round(now time.Duration) {
-	o.noticeCheckpoint()
-	if o.stale || now >= o.arranged+arrangeEvery {
+	o.gossip.noticeCheckpoint()
+	if o.table.stale || now >= o.table.arranged+arrangeEvery {
 		o.arrange()
 	}
-	o.keepInTouch(now)
-	o.announce(now)
-	o.knock(now)
-	o.survey(now)
-	o.find(now)
-	o.scout(now)
-	o.explore(now)
-	o.measure(now)
-	o.save(now)
+	recalled := o.upkeep.sweep(now)
+	if recalled {
+		o.searcher.hasten(now)
+	}
+	o.upkeep.keepInTouch(now)
+	o.news.announce(now)
+	o.fingers.find(now)
+	o.searcher.step(now)
+	o.landmarks.scout(now)
+	o.size.measure(now)
+	o.store.save(now)
+}
+
+// arrange has each part tie the peers that it needs, and forgets the rest.
+func (o *Overlay) arrange() {
+	o.table.retie()
+	o.fingers.tieFingers()
+	o.searcher.tieNearby()
+	o.landmarks.chooseScouts()
+	o.table.settle()
+	o.upkeep.greetTied()
 }

@@ -58,20 +58,20 @@ func (r *ration) take(now time.Duration, perSecond int) bool {
 	return r.dials.Take(now, gap, max(gap, roundEvery))
 }
 
-func (o *Overlay) rationed() bool {
-	return o.now() < o.upkeep.unrestUntil || o.self.lostPercent >= wideLossPercent
+func (u *upkeep) rationed() bool {
+	return u.now() < u.unrestUntil || u.table.self.lostPercent >= wideLossPercent
 }
 
 // mayCall reports whether a peer can be sent something now, and counts the dial if it needs one.
-func (o *Overlay) mayCall(e *entry) bool {
-	switch r := &o.ration; {
+func (u *upkeep) mayCall(e *entry) bool {
+	switch r := u.ration; {
 	case e.linked || !e.dialable() || e.check != nil:
 		return true
-	case o.now() < r.startingUntil:
-		return r.take(o.now(), maxDialRate)
-	case e.has(coordinated) || e.has(member) && e.state != down || !o.rationed():
+	case u.now() < r.startingUntil:
+		return r.take(u.now(), maxDialRate)
+	case e.has(coordinated) || e.has(member) && e.state != down || !u.rationed():
 		return true
 	default:
-		return r.take(o.now(), r.perSecond)
+		return r.take(u.now(), r.perSecond)
 	}
 }

@@ -5,13 +5,11 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 const (
 	measureEvery = 4 * time.Second
-	// sampledPerSide stays short of the edge, where a departure leaves a hole until the next survey.
+	// sampledPerSide stays short of the edge, where a departure leaves a hole until the next comparison.
 	sampledPerSide = neighboursPerSide - 4
 	minSamples     = 10
 	resampleFor    = 4 * measureEvery
@@ -38,6 +36,14 @@ const doubtful, convincing = 0.25, 0.75
 
 // sizer turns readings into the published estimate.
 type sizer struct {
+	*loop
+	table    *table
+	searcher *searcher
+	upkeep   *upkeep
+
+	// witnessedLoss is whether this peer has seen a tenth of its neighbours go, and so needs no
+	// reports, which lag behind a healing.
+	witnessedLoss bool
 	estimate      Estimate
 	baseline      float64
 	lowFor        time.Duration
@@ -45,72 +51,68 @@ type sizer struct {
 	steadyAt      float64 // the local sample when it last changed much
 	resampleUntil time.Duration
 	restored      bool
-	saved         wire.SavedSize
 }
 
-// Size is the estimate of the ring's size.
-func (o *Overlay) Size() Estimate { return o.size.estimate }
-
-func (o *Overlay) measure(now time.Duration) {
-	s := &o.size
+func (s *sizer) measure(now time.Duration) {
 	since := now - s.measured
 	if since < measureEvery {
 		return
 	}
 	s.measured = now
-	o.self.sample, o.self.lostPercent = float32(o.localSize()), uint8(100*o.lossSeen())
-	o.witnessedLoss = o.witnessedLoss || o.self.lostPercent >= wideLossPercent
-	peers, confidence := o.reading()
+	s.table.self.sample, s.table.self.lostPercent = float32(s.localSize()), uint8(100*s.lossSeen())
+	s.witnessedLoss = s.witnessedLoss || s.table.self.lostPercent >= wideLossPercent
+	peers, confidence := s.reading()
 	if peers > 0 {
 		s.update(peers, confidence, min(since, 2*measureEvery))
 	} else if s.estimate.Confidence > doubtful {
 		s.holdBaseline() // the last reading may have caught the first peers of a cut going
 	}
-	o.resample(now, confidence <= doubtful)
+	s.resample(now, confidence <= doubtful)
 }
 
 // resample asks for fresh samples. They come with every ping, about once a minute, which is too
 // slow only if some are lacking or the neighbourhood shows that the ring is changing fast.
-func (o *Overlay) resample(now time.Duration, lacking bool) {
-	s, local := &o.size, float64(o.self.sample)
+func (s *sizer) resample(now time.Duration, lacking bool) {
+	local := float64(s.table.self.sample)
 	if local > 0 && math.Abs(local-s.steadyAt) > resampleChange*local {
 		if s.steadyAt > 0 || !s.restored { // a first sample is a change only to a newcomer
 			s.resampleUntil = now + resampleFor
 		}
 		s.steadyAt = local
 	}
-	changing := now < s.resampleUntil && !o.span.whole()
+	changing := now < s.resampleUntil && !s.table.span.whole()
 	if !changing && !lacking {
 		return
 	}
-	for e := range o.samplers((*entry).livePublic) {
+	for e := range s.samplers((*entry).livePublic) {
 		if (changing || !e.sampled()) && now-e.heard > minRetry {
-			o.greet(e)
+			s.upkeep.greet(e)
 		}
 	}
 }
 
 // localSize judges the ring from the neighbours alone. It is 0 while they are still being found.
-func (o *Overlay) localSize() float64 {
-	if !o.surveyor.settled || o.isolated {
+func (s *sizer) localSize() float64 {
+	if !s.searcher.neighbours.settled || s.table.isolated {
 		return 0
 	}
 	// Newcomers who have found only each other are not a ring. Knowledge starts with the founders.
-	if !o.size.estimate.Known && !slices.ContainsFunc(o.all, (*entry).sampled) {
+	if !s.estimate.Known && !slices.ContainsFunc(s.table.all, (*entry).sampled) {
 		return 0
 	}
-	if o.span.whole() {
-		return float64(o.live + 1)
+	if s.table.span.whole() {
+		return float64(s.table.live + 1)
 	}
 	var share float64
 	for _, side := range sides {
 		live := 0
-		for e := range o.outward(side) {
+		for e := range s.table.outward(side) {
 			if e.state != up {
 				continue
 			}
-			if live++; live == sampledPerSide {
-				share += math.Ldexp(float64(uint64(e.position-o.self.position)*uint64(side)), -64)
+			live++
+			if live == sampledPerSide {
+				share += math.Ldexp(float64(uint64(e.position-s.table.self.position)*uint64(side)), -64)
 				break
 			}
 		}
@@ -120,18 +122,18 @@ func (o *Overlay) localSize() float64 {
 }
 
 // reading combines the samples of peers spread evenly round the ring. It is 0 if they are too few.
-func (o *Overlay) reading() (peers, confidence float64) {
-	local := float64(o.self.sample)
+func (s *sizer) reading() (peers, confidence float64) {
+	local := float64(s.table.self.sample)
 	if local == 0 {
 		return 0, 0
 	}
 	var room [slotsPerLevel]float64
 	samples := room[:0]
-	for e := range o.samplers((*entry).sampled) {
+	for e := range s.samplers((*entry).sampled) {
 		samples = append(samples, float64(e.sample))
 	}
 	slices.Sort(samples)
-	if o.span.whole() {
+	if s.table.span.whole() {
 		// A count is exact, unless the others' samples show that this peer has missed many of them.
 		if len(samples) >= 3 && samples[(len(samples)-1)/3] > 1.25*local {
 			return 0, 0
@@ -139,11 +141,12 @@ func (o *Overlay) reading() (peers, confidence float64) {
 		return local, 1
 	}
 	// Nearby peers' samples err together, so a set with wide gaps is only better than nothing.
-	partial := 4*len(samples) < 3*topSlots(o.self.public)
-	if len(samples) < minSamples || partial && o.size.baseline > 0 {
+	partial := 4*len(samples) < 3*topSlots(s.table.self.public)
+	if len(samples) < minSamples || partial && s.baseline > 0 {
 		return 0, 0
 	}
-	if peers, confidence = combine(samples); partial {
+	peers, confidence = combine(samples)
+	if partial {
 		confidence = min(confidence, doubtful)
 	}
 	return peers, confidence
@@ -152,10 +155,10 @@ func (o *Overlay) reading() (peers, confidence float64) {
 func (e *entry) sampled() bool { return e.state == up && e.sample >= 1 && e.sample < maxPeers }
 
 // samplers visits one peer from each top-level slot. Their positions choose them, not their claims.
-func (o *Overlay) samplers(usable func(*entry) bool) iter.Seq[*entry] {
+func (s *sizer) samplers(usable func(*entry) bool) iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
-		for s := range slots(o.self.position, o.self.public, 1) {
-			if e := o.filling(s, usable); e != nil && !yield(e) {
+		for slot := range slots(s.table.self.position, s.table.self.public, 1) {
+			if e := s.table.filling(slot, usable); e != nil && !yield(e) {
 				return
 			}
 		}
@@ -185,7 +188,8 @@ func (s *sizer) holdBaseline() {
 
 func (s *sizer) update(peers, confidence float64, elapsed time.Duration) {
 	if peers < suddenDrop*s.baseline {
-		if s.lowFor += elapsed; s.lowFor < dropLasts {
+		s.lowFor += elapsed
+		if s.lowFor < dropLasts {
 			s.holdBaseline()
 			return
 		}

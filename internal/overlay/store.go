@@ -26,14 +26,25 @@ var (
 	tableKey = []byte("ot")
 )
 
+// store keeps the table and the size estimate across restarts.
+type store struct {
+	*loop
+	table    *table
+	searcher *searcher
+	upkeep   *upkeep
+	size     *sizer
+	nextSave time.Duration
+	saved    wire.SavedSize
+}
+
 func write(disk kv.Disk, key []byte, r wire.Record) {
 	disk.Write([]kv.Change{{Key: key, Value: wire.Bytes(r)}})
 }
 
 // keep writes a record and has it synced: an idle peer may write nothing else for days.
-func (o *Overlay) keep(key []byte, r wire.Record) {
-	write(o.cfg.Disk, key, r)
-	o.cfg.Disk.AfterSync(func() {})
+func keep(disk kv.Disk, key []byte, r wire.Record) {
+	write(disk, key, r)
+	disk.AfterSync(func() {})
 }
 
 // read gives the zero record for one that is absent or damaged: all of it can be learned again.
@@ -110,11 +121,10 @@ func foundingFinger(founders []wire.Founder, s slot) (best int, ok bool) {
 }
 
 // load takes the saved peers to be as they were, and has each one checked.
-func (o *Overlay) load() {
-	o.publish(read[wire.SavedOffer](o.cfg.Disk, offerKey))
-	for _, saved := range read[wire.SavedTable](o.cfg.Disk, tableKey).Peers {
-		e := o.entryFor(saved.ID)
-		if e == o.self {
+func (st *store) load() {
+	for _, saved := range read[wire.SavedTable](st.cfg.Disk, tableKey).Peers {
+		e := st.table.entryFor(saved.ID)
+		if e == st.table.self {
 			continue
 		}
 		e.addr, e.public = saved.Addr, saved.Addr != ""
@@ -123,59 +133,59 @@ func (o *Overlay) load() {
 		if saved.Down {
 			e.state = down
 		}
-		o.place(e, saved.Position)
+		st.table.place(e, saved.Position)
 	}
-	o.greetSaved()
-	o.unsaved = false
+	st.greetSaved()
+	st.table.unsaved = false
 
-	size := read[wire.SavedSize](o.cfg.Disk, sizeKey)
-	o.size = sizer{baseline: size.Baseline, lowFor: time.Duration(size.LowForMillis) * time.Millisecond, saved: size}
+	size := read[wire.SavedSize](st.cfg.Disk, sizeKey)
+	st.size.baseline, st.size.lowFor, st.saved = size.Baseline, time.Duration(size.LowForMillis)*time.Millisecond, size
 	if size.Peers > 0 {
-		o.size.restored = true
-		o.size.estimate = Estimate{Peers: size.Peers, Confidence: doubtful, Known: true}
+		st.size.restored = true
+		st.size.estimate = Estimate{Peers: size.Peers, Confidence: doubtful, Known: true}
 	}
 }
 
 // greetSaved calls the nearest first. Those with lower ids wait a little longer, so that two peers
 // that start together seldom dial each other at the same moment.
-func (o *Overlay) greetSaved() {
-	saved := o.closest(o.self.position, len(o.ring), (*entry).dialable)
+func (st *store) greetSaved() {
+	saved := st.table.closest(st.table.self.position, len(st.table.ring), (*entry).dialable)
 	turn := func(e *entry) uint64 {
-		if o.self.public && o.yieldsTo(e) {
-			return o.self.position.Distance(e.position)
+		if st.table.self.public && st.upkeep.yieldsTo(e) {
+			return st.table.self.position.Distance(e.position)
 		}
-		return o.self.position.Distance(e.position) / 2
+		return st.table.self.position.Distance(e.position) / 2
 	}
 	slices.SortStableFunc(saved, func(a, b *entry) int { return cmp.Compare(turn(a), turn(b)) })
 	for _, e := range saved {
-		o.greet(e)
-		o.ration.startingUntil = o.now() + startingLasts
+		st.upkeep.greet(e)
+		st.upkeep.ration.startingUntil = st.now() + startingLasts
 	}
 }
 
-func (o *Overlay) save(now time.Duration) {
-	s := &o.size
+func (st *store) save(now time.Duration) {
+	s := st.size
 	size := wire.SavedSize{Peers: s.estimate.Peers, Baseline: s.baseline, LowForMillis: s.lowFor.Milliseconds()}
-	if math.Abs(size.Peers-s.saved.Peers) > saveSizeChange*s.saved.Peers ||
-		(s.lowFor-time.Duration(s.saved.LowForMillis)*time.Millisecond).Abs() > saveLowEvery {
-		s.saved = size
-		o.keep(sizeKey, &s.saved)
+	if math.Abs(size.Peers-st.saved.Peers) > saveSizeChange*st.saved.Peers ||
+		(s.lowFor-time.Duration(st.saved.LowForMillis)*time.Millisecond).Abs() > saveLowEvery {
+		st.saved = size
+		keep(st.cfg.Disk, sizeKey, &st.saved)
 	}
-	if !o.unsaved || now < o.nextSave {
+	if !st.table.unsaved || now < st.nextSave {
 		return
 	}
-	o.unsaved, o.nextSave = false, now+saveEvery
-	if !o.surveyor.settled {
-		o.nextSave = now + saveWhileJoining
+	st.table.unsaved, st.nextSave = false, now+saveEvery
+	if !st.searcher.neighbours.settled {
+		st.nextSave = now + saveWhileJoining
 	}
 	var saved wire.SavedTable
-	for _, e := range o.ring[1:] {
-		if e.ties != 0 && (e.wasUp || e.state == unheard) && e.public == e.dialable() && len(saved.Peers) < maxEntries {
+	for _, e := range st.table.ring[1:] {
+		if e.ties != 0 && (e.wasUp || e.state == unheard) && e.public == (e.provenAddr() != "") && len(saved.Peers) < maxEntries {
 			saved.Peers = append(saved.Peers, wire.Acquaintance{
-				ID: e.id, Position: e.position, Addr: e.addr,
+				ID: e.id, Position: e.position, Addr: e.provenAddr(),
 				Reach: e.reach, Leaving: e.leaving, Rules: e.rules, Down: e.state == down,
 			})
 		}
 	}
-	o.keep(tableKey, &saved)
+	keep(st.cfg.Disk, tableKey, &saved)
 }

@@ -2,10 +2,12 @@ package overlay
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -14,7 +16,7 @@ const (
 	neighboursPerSide = 48
 	guardsPerSide     = 2
 
-	maxEntries = 768 // beyond this, only neighbours and members are taken in
+	maxEntries = 768 // beyond this, a guest takes another's place
 	maxLost    = 160 // neighbours that are down and still called
 
 	arrangeEvery = 30 * time.Second
@@ -28,6 +30,11 @@ var sides = [2]int{1, -1}
 // span is the positions from first clockwise to last.
 type span struct{ first, last ring.Position }
 
+func spanOf(centre ring.Position, radius uint64) span {
+	radius = min(radius, 1<<63-1)
+	return span{centre - ring.Position(radius), centre + ring.Position(radius)}
+}
+
 func (s span) contains(p ring.Position) bool { return p-s.first <= s.last-s.first }
 
 func (s span) whole() bool { return s.last+1 == s.first }
@@ -35,12 +42,15 @@ func (s span) whole() bool { return s.last+1 == s.first }
 // gap is the mean distance between peers, if the span is a full set of neighbours'.
 func (s span) gap() uint64 { return uint64(s.last-s.first) / (2 * neighboursPerSide) }
 
+// table is the peers that this one knows, and why it keeps each.
 type table struct {
-	self *entry
-	byID map[wire.Key]*entry
-	all  []*entry // every entry but self, oldest first
-	ring []*entry // placed entries, clockwise from self, which is first
-	hot  []*entry // entries that are looked at in every round
+	*loop
+	watches []watch
+	self    *entry
+	byID    map[wire.Key]*entry
+	all     []*entry // every entry but self, oldest first
+	ring    []*entry // placed entries, clockwise from self, which is first
+	hot     []*entry // entries that are looked at in every round
 
 	span     span // where every live peer should be known
 	live     int  // live neighbours
@@ -50,29 +60,67 @@ type table struct {
 	unsaved  bool
 }
 
-func newTable(id wire.Key, position ring.Position) table {
-	self := &entry{id: id, position: position, placed: true, state: up}
-	return table{self: self, byID: map[wire.Key]*entry{id: self}, ring: []*entry{self}}
+func newTable(l *loop) *table {
+	self := &entry{id: l.cfg.Card.Key, position: identity.Position(&l.cfg.Card), placed: true, state: up, wasUp: true, since: l.now()}
+	return &table{loop: l, self: self, byID: map[wire.Key]*entry{self.id: self}, ring: []*entry{self}}
 }
 
 // entryFor finds or makes a peer's entry.
-func (o *Overlay) entryFor(id wire.Key) *entry {
-	e := o.byID[id]
+func (t *table) entryFor(id wire.Key) *entry {
+	e := t.byID[id]
 	if e == nil {
-		e = &entry{id: id, since: o.now(), heard: o.now()}
-		o.byID[id], o.all, o.stale = e, append(o.all, e), true
+		e = &entry{id: id, since: t.now(), heard: t.now()}
+		t.byID[id], t.all, t.stale = e, append(t.all, e), true
 	}
 	return e
 }
 
-// guest keeps a peer's entry for a while, whatever its ties. It is nil if the table is full.
-func (o *Overlay) guest(id wire.Key, stay time.Duration) *entry {
-	if o.byID[id] == nil && len(o.all) >= maxEntries {
-		return nil
+// guest keeps a peer's entry for a while, whatever its ties. It is nil if the table is full of
+// peers that are needed.
+func (t *table) guest(id, sponsor wire.Key, stay time.Duration) *entry {
+	e := t.byID[id]
+	if e == nil {
+		if len(t.all) >= maxEntries && !t.evict() {
+			return nil
+		}
+		e = t.entryFor(id)
+		e.sponsor = binary.BigEndian.Uint32(sponsor[:])
 	}
-	e := o.entryFor(id)
-	e.keepUntil = max(e.keepUntil, o.now()+stay)
+	e.keepUntil = max(e.keepUntil, t.now()+stay)
 	return e
+}
+
+// evict drops the newest guest of whoever has brought the most, so that a flood pushes out only itself.
+func (t *table) evict() bool {
+	var victim *entry
+	counts, most := map[uint32]int{}, 0
+	for _, e := range t.all {
+		if e.ties == 0 && e.check == nil {
+			counts[e.sponsor]++
+			if counts[e.sponsor] >= most {
+				victim, most = e, counts[e.sponsor]
+			}
+		}
+	}
+	t.remove(func(e *entry) bool { return e == victim })
+	return victim != nil
+}
+
+func (t *table) remove(unwanted func(*entry) bool) {
+	t.ring = slices.DeleteFunc(t.ring, unwanted)
+	t.all = slices.DeleteFunc(t.all, func(e *entry) bool {
+		if !unwanted(e) {
+			return false
+		}
+		delete(t.byID, e.id)
+		t.unsaved = t.unsaved || e.placed
+		return true
+	})
+}
+
+func (t *table) isDown(id wire.Key) bool {
+	e := t.byID[id]
+	return e != nil && e.state == down
 }
 
 func (t *table) place(e *entry, position ring.Position) {
@@ -131,6 +179,51 @@ func (t *table) closest(p ring.Position, n int, wanted func(*entry) bool) (found
 	return found
 }
 
+// pick draws one of the n peers nearest p that pass a test, or nil.
+func (t *table) pick(p ring.Position, n int, wanted func(*entry) bool) *entry {
+	pool := t.closest(p, n, wanted)
+	if len(pool) == 0 {
+		return nil
+	}
+	return pool[t.host.Rand().IntN(len(pool))]
+}
+
+// within visits the other placed entries of a span, nearest p first.
+func (t *table) within(p ring.Position, s span) iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for e := range t.nearest(p) {
+			if e != t.self && s.contains(e.position) && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+// around is the span that holds the n live peers nearest p, or the whole ring if fewer are known.
+// It also reports whether any peer there has yet to answer.
+func (t *table) around(p ring.Position, n int) (s span, unsure bool) {
+	for e := range t.nearest(p) {
+		unsure = unsure || e.state == unheard
+		if e.state == up {
+			n--
+		}
+		if n <= 0 {
+			return spanOf(p, p.Distance(e.position)), unsure
+		}
+	}
+	return span{p, p - 1}, unsure
+}
+
+// nearerThan is the span of the positions that are nearer p than a known peer.
+func (t *table) nearerThan(p ring.Position, id wire.Key) span {
+	return spanOf(p, max(p.Distance(t.byID[id].position), 1)-1)
+}
+
+// lacksContacts reports whether a live neighbour is known only from the disk or a cohort.
+func (t *table) lacksContacts() bool {
+	return slices.ContainsFunc(t.all, func(e *entry) bool { return e.has(neighbour) && e.state == up && e.contact == nil })
+}
+
 // outward visits the other placed entries, going one way round from this peer.
 func (t *table) outward(side int) iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
@@ -156,50 +249,50 @@ func (t *table) fits(p ring.Position, firstHand bool) bool {
 	return min(before, after) < neighboursPerSide
 }
 
-// arrange works out every entry's ties from the positions, and forgets entries that have none.
-func (o *Overlay) arrange() {
-	for _, e := range o.all {
+// retie starts to work out every entry's ties afresh, with the neighbours'.
+func (t *table) retie() {
+	for _, e := range t.all {
 		e.ties &= member | coordinated
 	}
-	o.span = span{first: o.tieNeighbours(-1), last: o.tieNeighbours(1)}
-	o.live = 0
-	everyone := true
-	for _, e := range o.ring[1:] {
+	t.span = span{first: t.tieNeighbours(-1), last: t.tieNeighbours(1)}
+	t.live = 0
+	complete := true
+	for _, e := range t.ring[1:] {
 		if e.state == up && e.has(neighbour) {
-			o.live++
+			t.live++
 		} else if e.state == up {
-			everyone = false
+			complete = false
 		}
 	}
 	// A peer whose places are all taken takes in no more, so it cannot tell that there are none.
-	if everyone && o.live < 2*neighboursPerSide {
-		o.span = span{first: o.self.position, last: o.self.position - 1}
+	if complete && t.live < 2*neighboursPerSide {
+		t.span = span{first: t.self.position, last: t.self.position - 1}
 	}
-	o.isolated = !slices.ContainsFunc(o.all, func(e *entry) bool { return e.state == up && e.reachable() })
-	o.tieFingers()
-	o.chooseScouts()
-	o.forget()
+	t.isolated = !slices.ContainsFunc(t.all, func(e *entry) bool { return e.state == up && e.reachable() })
+}
 
-	o.hot = o.hot[:0]
-	for _, e := range o.all {
+// settle forgets the entries that have been given no ties, and lists those to watch closely.
+func (t *table) settle() {
+	t.forget()
+	t.hot = t.hot[:0]
+	for _, e := range t.all {
 		e.news = e.news && e.has(guard)
-		if e.has(guard|coordinated) || e.has(member) && e.state != up || e.calls > 0 {
-			o.hot = append(o.hot, e)
+		if e.ties == 0 && !e.wasUp {
+			e.calls = 0
 		}
-		// An isolated peer gets no news, so what it was told of others no longer holds.
-		if e.ties != 0 && (e.state == unheard || e.state == up && o.isolated) {
-			o.greet(e)
+		if e.has(guard|coordinated) || e.has(member) && e.state != up || e.calls > 0 {
+			t.hot = append(t.hot, e)
 		}
 	}
-	o.stale, o.arranged = false, o.now()
+	t.stale, t.arranged = false, t.now()
 }
 
 // tieNeighbours walks one side, and returns the position of its farthest live neighbour.
-func (o *Overlay) tieNeighbours(side int) (edge ring.Position) {
+func (t *table) tieNeighbours(side int) (edge ring.Position) {
 	var live, public int
-	for e := range o.outward(side) {
+	for e := range t.outward(side) {
 		e.ties |= neighbour
-		if public < guardsPerSide && (e.public || o.self.public) {
+		if public < guardsPerSide && (e.public || t.self.public) {
 			e.ties |= guard
 		}
 		if e.state != up {
@@ -209,23 +302,24 @@ func (o *Overlay) tieNeighbours(side int) (edge ring.Position) {
 			public++
 		}
 		edge = e.position
-		if live++; live == neighboursPerSide {
+		live++
+		if live == neighboursPerSide {
 			break
 		}
 	}
 	return edge
 }
 
-func (o *Overlay) forget() {
-	now := o.now()
+func (t *table) forget() {
+	now := t.now()
 	var lostAt []time.Duration
-	for _, e := range o.all {
+	for _, e := range t.all {
 		if e.state == down && e.wasUp && e.has(neighbour) {
 			lostAt = append(lostAt, e.since)
 		}
 	}
 	oldest := now - keepLost
-	if o.isolated {
+	if t.isolated {
 		oldest = 0
 	}
 	if len(lostAt) > maxLost {
@@ -234,9 +328,9 @@ func (o *Overlay) forget() {
 	}
 	unwanted := func(e *entry) bool {
 		switch {
-		case e == o.self, e.has(member), e.check != nil:
+		case e == t.self, e.has(member), e.check != nil:
 			return false
-		case o.cfg.Trust.Revoked(e.id):
+		case t.cfg.Trust.Revoked(e.id):
 			return true
 		case e.keepUntil > now:
 			return false
@@ -246,13 +340,5 @@ func (o *Overlay) forget() {
 		}
 		return e.ties == 0
 	}
-	o.ring = slices.DeleteFunc(o.ring, unwanted)
-	o.all = slices.DeleteFunc(o.all, func(e *entry) bool {
-		if !unwanted(e) {
-			return false
-		}
-		delete(o.byID, e.id)
-		o.unsaved = o.unsaved || e.placed
-		return true
-	})
+	t.remove(unwanted)
 }

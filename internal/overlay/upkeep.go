@@ -26,6 +26,7 @@ const (
 	memberRetry = 4 * time.Second
 	maxRetry    = 2 * time.Minute
 	// rumourCalls outlast two dials: one that began before a cut healed swallows the first pings.
+	// They also give a newcomer that only dials out the time to reach its jurors.
 	rumourCalls = 6
 
 	scanRounds        = 8 // one pass over the table
@@ -34,7 +35,13 @@ const (
 	sweepEvery        = 5 * time.Second
 )
 
+// upkeep decides whom to check on, and when.
 type upkeep struct {
+	*loop
+	table    *table
+	detector *detector
+	ration   *ration
+
 	cursor    int
 	greetings []*entry
 	// rollCall asks for every member to be checked: one has gone, and cuts take many at once.
@@ -53,79 +60,118 @@ func (u *upkeep) noteLoss(now time.Duration) {
 	}
 }
 
-// greet queues a check, to be made at a bounded rate.
-func (o *Overlay) greet(e *entry) {
-	if !e.queued && e != o.self {
-		e.queued = true
-		o.upkeep.greetings = append(o.upkeep.greetings, e)
+// changed takes in a new verdict.
+func (u *upkeep) changed(e *entry, was state) {
+	e.news = e.state == up || was == up
+	switch {
+	case e.state == up:
+		if was == down {
+			e.informed, u.recall = false, u.recall || e.wasUp
+		}
+		if e.missed {
+			u.noteLoss(u.now())
+		}
+		e.missed = false
+	case was == up:
+		e.missed = e.has(neighbour) && !e.leaving
+		if e.missed {
+			u.noteLoss(u.now())
+		}
+		u.rollCall = u.rollCall || e.has(coordinated|guard) && e.has(member)
+	}
+	if e.has(member) && (was == down || e.state == down) && u.cfg.Changed != nil {
+		u.later(func() { u.cfg.Changed(e.id) })
 	}
 }
 
-func (o *Overlay) keepInTouch(now time.Duration) {
-	u := &o.upkeep
-	o.sweep(now)
-	o.sendGreetings()
-	for _, e := range o.hot {
+// greetTied checks on the peers that have just become of use.
+func (u *upkeep) greetTied() {
+	for _, e := range u.table.all {
+		// An isolated peer gets no news, so what it was told of others no longer holds.
+		// An answer to a question shows a peer alive, but does not introduce this one to it.
+		unintroduced := e.has(neighbour) && e.linked && !e.informed && e.tried == 0
+		if e.ties != 0 && (e.state == unheard || e.state == up && (u.table.isolated || unintroduced)) {
+			u.greet(e)
+		}
+	}
+}
+
+// greet queues a check, to be made at a bounded rate.
+func (u *upkeep) greet(e *entry) {
+	if !e.queued && e != u.table.self {
+		e.queued = true
+		u.greetings = append(u.greetings, e)
+	}
+}
+
+func (u *upkeep) keepInTouch(now time.Duration) {
+	u.sendGreetings()
+	for _, e := range u.table.hot {
 		if e.state != down {
-			o.checkIfSilent(e, now)
+			u.checkIfSilent(e, now)
 		} else if e.has(member) || e.calls > 0 {
-			o.retry(e, now)
+			u.retry(e, now)
 		}
 	}
 	retries := 0
-	for range (len(o.all) + scanRounds - 1) / scanRounds {
-		u.cursor = (u.cursor + 1) % len(o.all)
-		if e := o.all[u.cursor]; e.state != down {
+	for range (len(u.table.all) + scanRounds - 1) / scanRounds {
+		u.cursor = (u.cursor + 1) % len(u.table.all)
+		if e := u.table.all[u.cursor]; e.state != down {
 			if now-e.heard < roundEvery && now-e.tried > neighbourSilence {
 				e.slowest *= forgiveness // a busy link has no pings to show that it has recovered
 			}
-			o.checkIfSilent(e, now)
-		} else if retries < retriesPerRound && e.wasUp && e.has(neighbour) && o.retry(e, now) {
+			u.checkIfSilent(e, now)
+		} else if retries < retriesPerRound && e.wasUp && e.has(neighbour) && u.retry(e, now) {
 			retries++
 		}
 	}
 }
 
-func (o *Overlay) sendGreetings() {
-	u, greeted, limit := &o.upkeep, 0, greetingsPerRound
-	if o.rationed() {
-		limit = 2 * o.ration.perSecond
-		slices.SortStableFunc(u.greetings, func(a, b *entry) int { return o.self.position.Compare(a.position, b.position) })
+func (u *upkeep) sendGreetings() {
+	greeted, limit := 0, greetingsPerRound
+	if u.rationed() {
+		limit = 2 * u.ration.perSecond
+		slices.SortStableFunc(u.greetings, func(a, b *entry) int { return u.table.self.position.Compare(a.position, b.position) })
 	}
 	waiting := u.greetings[:0]
 	for _, e := range u.greetings {
-		if greeted >= greetingsPerRound || greeted >= limit && !e.has(member) || !o.mayCall(e) {
+		if e.ties == 0 && !e.wasUp { // nearer peers have turned up while it waited
+			e.queued = false
+			continue
+		}
+		if greeted >= greetingsPerRound || greeted >= limit && !e.has(member) || !u.mayCall(e) {
 			waiting = append(waiting, e)
 			continue
 		}
 		greeted++
 		e.queued = false
 		switch {
-		case o.byID[e.id] != e:
+		case u.table.byID[e.id] != e:
 		case e.check == nil:
-			o.probe(e)
+			u.detector.probe(e)
 		case !e.informed:
-			o.ping(e)
+			u.detector.ping(e)
 		}
 	}
-	if u.greetings = waiting; len(u.greetings) == 0 {
+	u.greetings = waiting
+	if len(u.greetings) == 0 {
 		u.greetings = nil
 	}
 }
 
 // yieldsTo picks the end of a link that waits longer, so that one ping and its reply serve both.
-func (o *Overlay) yieldsTo(e *entry) bool { return bytes.Compare(o.self.id[:], e.id[:]) > 0 }
+func (u *upkeep) yieldsTo(e *entry) bool { return bytes.Compare(u.table.self.id[:], e.id[:]) > 0 }
 
-func (o *Overlay) checkIfSilent(e *entry, now time.Duration) {
+func (u *upkeep) checkIfSilent(e *entry, now time.Duration) {
 	var allowed time.Duration
 	switch {
 	case e.has(coordinated):
 		allowed = coordinatedSilence
 	case e.has(guard) && e.reachable():
 		allowed = guardSilence
-	case e.has(neighbour) && !e.public && !o.self.public:
-		return // surveys and news cover it
-	case e.has(member), e.has(neighbour) && (e.has(finger) || now < o.upkeep.unrestUntil):
+	case e.has(neighbour) && !e.public && !u.table.self.public:
+		return // searches and news cover it
+	case e.has(member), e.has(neighbour) && (e.has(finger) || now < u.unrestUntil):
 		allowed = neighbourSilence
 	case e.has(finger):
 		allowed = fingerSilence
@@ -134,48 +180,69 @@ func (o *Overlay) checkIfSilent(e *entry, now time.Duration) {
 	default:
 		return
 	}
-	if o.yieldsTo(e) {
+	if u.yieldsTo(e) {
 		allowed += max(allowed/6, roundEvery+lateRound)
 	}
 	unmeasured := e.has(member) && e.linked && e.rtt == 0 && now-e.tried >= guardSilence
-	if (now-e.heard >= allowed || unmeasured) && o.mayCall(e) {
-		o.probe(e)
+	if (now-e.heard >= allowed || unmeasured) && u.mayCall(e) {
+		u.detector.probe(e)
 	}
 }
 
 // retry calls a peer that is down if its turn has come, and reports whether it did.
-func (o *Overlay) retry(e *entry, now time.Duration) bool {
+func (u *upkeep) retry(e *entry, now time.Duration) bool {
 	longest := maxRetry
 	if e.calls > 0 {
 		longest = minRetry
-	} else if e.has(member) || o.isolated {
+	} else if e.has(member) || u.table.isolated {
 		longest = memberRetry
 	}
-	if !e.dialable() || now-e.tried < min(max((now-e.since)/4, minRetry), longest) || !o.mayCall(e) {
+	if !e.dialable() && e.calls == 0 || now-e.tried < min(max((now-e.since)/4, minRetry), longest) || !u.mayCall(e) {
 		return false
 	}
 	e.calls -= min(e.calls, 1)
-	o.ping(e)
+	if e.dialable() {
+		u.detector.ping(e)
+	} else {
+		u.detector.probe(e)
+	}
 	return true
 }
 
-func (o *Overlay) sweep(now time.Duration) {
-	u := &o.upkeep
+// sweep reports whether it has called the lost peers.
+func (u *upkeep) sweep(now time.Duration) (recalled bool) {
 	if u.rollCall && now >= u.nextRollCall {
 		u.rollCall, u.nextRollCall = false, now+2*sweepEvery
-		for _, e := range o.all {
+		for _, e := range u.table.all {
 			if e.has(member) && e.state == up && e.reachable() && now-e.heard > coordinatedSilence {
-				o.greet(e)
+				u.greet(e)
 			}
 		}
 	}
-	if u.recall && now >= u.nextRecall {
-		u.recall, u.nextRecall, o.surveyor.due = false, now+sweepEvery, now+minRetry
-		o.surveyor.fruitless = 0
-		for _, e := range o.all {
-			if e.state == down && e.wasUp && e.dialable() {
-				o.greet(e)
-			}
+	if !u.recall || now < u.nextRecall {
+		return false
+	}
+	u.recall, u.nextRecall = false, now+sweepEvery
+	for _, e := range u.table.all {
+		if e.state == down && e.wasUp && e.dialable() {
+			u.greet(e)
 		}
 	}
+	return true
+}
+
+// doubt checks a report that a peer has gone.
+func (u *upkeep) doubt(e, teller *entry) {
+	if e != u.table.self && e.state == up && e.check == nil && u.now()-e.heard > roundEvery && !e.queued && u.charge(teller, reportCost) {
+		if u.rationed() && !e.has(member) {
+			u.greet(e)
+		} else {
+			u.detector.probe(e)
+		}
+	}
+}
+
+// charge reports whether a peer may cause more work, and if so adds to its debt.
+func (u *upkeep) charge(e *entry, cost time.Duration) bool {
+	return e.debt.Take(u.now(), cost, maxDebt)
 }

@@ -13,47 +13,44 @@ type watch struct {
 	coordinator wire.Key
 }
 
-// Watch says that this peer holds an arc, replacing any earlier call for it. The members' addresses
-// are found and kept, and a dial-out peer keeps a link to each public member. The coordinator and
-// the others follow each other closely.
-func (o *Overlay) Watch(arc ring.Arc, members []wire.Member, coordinator wire.Key) {
+func (t *table) watch(arc ring.Arc, members []wire.Member, coordinator wire.Key) {
 	w := watch{arc: arc, coordinator: coordinator, members: make([]*entry, 0, len(members))}
 	for _, m := range members {
-		e := o.entryFor(m.ID)
-		if e == o.self {
+		e := t.entryFor(m.ID)
+		if e == t.self {
 			continue
 		}
 		if !e.placed {
-			e.public = m.Public || e.dialable()
-			o.place(e, m.Position)
+			e.public = m.Public
+			if !m.Public {
+				e.addr, e.guesses = "", nil
+			}
+			t.place(e, m.Position)
 		}
 		w.members = append(w.members, e)
 	}
-	o.rewatch(arc, w)
+	t.rewatch(arc, w)
 }
 
-// Unwatch says that this peer no longer holds an arc.
-func (o *Overlay) Unwatch(arc ring.Arc) { o.rewatch(arc) }
-
-func (o *Overlay) rewatch(arc ring.Arc, replacement ...watch) {
-	o.watches = slices.DeleteFunc(o.watches, func(w watch) bool {
+func (t *table) rewatch(arc ring.Arc, replacement ...watch) {
+	t.watches = slices.DeleteFunc(t.watches, func(w watch) bool {
 		if w.arc != arc {
 			return false
 		}
 		for _, e := range w.members {
 			e.ties &^= member | coordinated
-			e.keepUntil = max(e.keepUntil, o.now()+keepDown) // it may still be owed a last message
+			e.keepUntil = max(e.keepUntil, t.now()+keepDown) // it may still be owed a last message
 		}
 		return true
 	})
-	o.watches = append(o.watches, replacement...)
-	for _, w := range o.watches {
+	t.watches = append(t.watches, replacement...)
+	for _, w := range t.watches {
 		for _, e := range w.members {
 			e.ties |= member
-			if w.coordinator == o.self.id || w.coordinator == e.id {
+			if w.coordinator == t.self.id || w.coordinator == e.id {
 				e.ties |= coordinated
 			}
 		}
 	}
-	o.stale = true
+	t.stale = true
 }

@@ -31,31 +31,30 @@ func (l *latestAnswers) quickest() float32 {
 
 // excuseDelay gives back to every open check the time that this peer lost, and as much again for
 // working through what piled up.
-func (o *Overlay) excuseDelay(late time.Duration) {
+func (d *detector) excuseDelay(late time.Duration) {
 	if late < lateRound {
 		return
 	}
-	now := o.now()
-	o.detector.resumed = now
-	for _, e := range o.detector.checking {
+	now := d.now()
+	d.resumed = now
+	for _, e := range d.checking {
 		e.check.started = min(now, e.check.started+2*late)
 	}
 }
 
 // witness notes that a ping was answered. If the first answers since a check began were slow, the
 // whole network may be, and the check gets that time too.
-func (o *Overlay) witness(sent, took time.Duration) {
-	d := &o.detector
+func (d *detector) witness(sent, took time.Duration) {
 	for _, e := range d.checking {
 		c := e.check
 		if d.witnessed(c) || sent < c.asked {
 			continue
 		}
 		if took > max(minPatience/3, c.slowness) {
-			c.started, c.slowness = min(o.now(), c.started+took-c.slowness), took
+			c.started, c.slowness = min(d.now(), c.started+took-c.slowness), took
 		}
-		if o.now() >= c.started+c.patience {
-			o.alarm.Within(0) // the verdict waited only for this
+		if d.now() >= c.started+c.patience {
+			d.alarm.Within(0) // the verdict waited only for this
 		}
 	}
 	d.proven = max(d.proven, sent)
@@ -65,8 +64,7 @@ func (d *detector) witnessed(c *check) bool { return d.proven >= c.asked+witness
 
 // callWitnesses pings peers that ought to answer, to learn whose fault a silence is. Busy links,
 // whose queues would hold a ping up, are used only once a first call has brought nothing.
-func (o *Overlay) callWitnesses(now time.Duration) {
-	d := &o.detector
+func (d *detector) callWitnesses(now time.Duration) {
 	if now < d.nextWitness {
 		return
 	}
@@ -76,10 +74,10 @@ func (o *Overlay) callWitnesses(now time.Duration) {
 	}
 	d.nextWitness = now + roundEvery
 	if first != nil && first.check == nil {
-		o.ping(first)
+		d.ping(first)
 	}
 	idle := func(e *entry) bool { return e.linked && e.check == nil && e != first && now-e.heard >= quietFor }
-	if e := o.pick(o.self.position, 16, idle); e != nil {
-		o.ping(e)
+	if e := d.table.pick(d.table.self.position, 16, idle); e != nil {
+		d.ping(e)
 	}
 }

@@ -316,8 +316,7 @@ func (w *world) upkeep(d time.Duration) (c cost) {
 	return c
 }
 
-// lie makes peers give false sizes, empty searches and surveys, false findings, and directions
-// that lead only to each other.
+// lie makes peers give false sizes, false findings, and directions that lead only to each other.
 func lie(liars []*peer, sizeFactor float32) {
 	public := slices.DeleteFunc(slices.Clone(liars), func(p *peer) bool { return !p.public() })
 	for i, p := range public {
@@ -331,18 +330,12 @@ func lie(liars []*peer, sizeFactor float32) {
 				changed.Peers *= sizeFactor
 				changed.Serial += 1000
 				return &changed
-			case *wire.Sought:
-				return &wire.Sought{Position: m.Position}
-			case *wire.Surveyed:
-				return &wire.Surveyed{Salt: m.Salt, First: 1}
-			case *wire.Landmarks:
+			case *wire.Found:
 				if p.accomplice != nil {
-					changed := &wire.Landmarks{First: m.First}
-					for point := range uint8(8) {
-						changed.Changed = append(changed.Changed, wire.Landmark{Point: point, Hint: p.accomplice.hint()})
-					}
-					return changed
+					accomplice := p.accomplice.contact()
+					return &wire.Found{Salt: m.Salt, First: 1, Contacts: []*wire.Contact{&accomplice}}
 				}
+				return &wire.Found{Salt: m.Salt, First: 1}
 			case *wire.Finding:
 				return &wire.Finding{ID: m.ID, Alive: !m.Alive}
 			}

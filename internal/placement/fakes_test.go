@@ -61,8 +61,8 @@ func (p *testPeer) Addr(id wire.Key) host.Addr {
 	return p.ring.byID[id].machine.Addr()
 }
 
-func (p *testPeer) Loss() float64     { return p.ring.loss }
-func (p *testPeer) Learn([]wire.Hint) {}
+func (p *testPeer) Loss() float64            { return p.ring.loss }
+func (p *testPeer) Hint(wire.Key, wire.Hint) {}
 
 func (p *testPeer) Down(id wire.Key) bool {
 	return slices.Contains(p.blindTo, id) || p.ring.byID[id].seemsDown()

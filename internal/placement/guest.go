@@ -95,7 +95,7 @@ func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.St
 			return wire.StanceDeclined
 		}
 		if _, _, copying = g.holdings.Copying(arc); copying && m.Addr != "" {
-			g.overlay.Learn([]wire.Hint{{ID: m.Voter, Addr: m.Addr}})
+			g.overlay.Hint(m.Voter, wire.Hint{ID: m.Voter, Addr: m.Addr})
 		}
 	}
 	if !held && !copying && !g.offer.fits(g.burdenBeside(arc, seats), arc, m.Bytes) {

@@ -26,7 +26,7 @@ const (
 // Overlay is what placement needs of *overlay.Overlay.
 type Overlay interface {
 	Addr(id wire.Key) host.Addr
-	Learn(hints []wire.Hint)
+	Hint(teller wire.Key, hint wire.Hint)
 	Down(id wire.Key) bool
 	UpFor(id wire.Key) time.Duration
 	Probe(id wire.Key, done func(alive bool))

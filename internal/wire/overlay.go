@@ -5,8 +5,8 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1024
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Contact Ping Survey Surveyed News Seek Sought Inquiry Finding Scout Landmark Landmarks
-//msgp:tuple Explore Explored WantCheckpoints Checkpoints Acquaintance SavedTable SavedOffer SavedSize
+//msgp:tuple Contact Ping Find Found News Inquiry Finding
+//msgp:tuple WantCheckpoints Checkpoints Acquaintance SavedTable SavedOffer SavedSize
 
 // Contact is a peer's signed word of where it listens and what it offers.
 type Contact struct {
@@ -45,22 +45,28 @@ type Ping struct {
 	Contact *Contact
 }
 
-// Survey asks how the receiver's view of the live peers from First to Last differs from Marks.
-type Survey struct {
-	// Salt varies the marks, so that a collision does not last, and names the survey.
-	Salt        uint64
+// Find asks for the live peers nearest each of some points, from First to Last, that Marks lacks.
+type Find struct {
+	// Salt varies the marks, so that a collision does not last, and names the question.
+	Salt   uint64
+	Points []ring.Position
+	// Each is how many peers are wanted at a point, and Public that they must accept connections.
+	Each        uint8
+	Public      bool
 	First, Last ring.Position
-	Marks       []uint32
+	// Marks are sorted.
+	Marks []uint32
 }
 
-// Surveyed answers a Survey.
-type Surveyed struct {
+// Found answers a Find.
+type Found struct {
 	Salt uint64
-	// First and Last bound the positions where the sender believes that it knows every peer.
+	// First and Last bound the positions where the sender believes that it knows every peer. For
+	// a point elsewhere it names only a few public ones.
 	First, Last ring.Position
-	// Contacts are live peers that the marks lacked, nearest the asker first.
+	// Contacts are nearest first, point by point.
 	Contacts []*Contact
-	// Unmatched are the marks of peers that the sender does not know to be alive.
+	// Unmatched are the marks of peers that the sender would not have named.
 	Unmatched []uint32
 }
 
@@ -68,49 +74,6 @@ type Surveyed struct {
 type News struct {
 	Contacts []*Contact
 	Gone     []Key
-}
-
-// Seek asks for the peer at a position, or else the public peers nearest it.
-type Seek struct {
-	Position ring.Position
-}
-
-// Sought answers a Seek, nearest first.
-type Sought struct {
-	Position ring.Position
-	Contacts []*Contact
-}
-
-// Explore asks for the live peers nearest a position, whether or not they accept connections.
-type Explore struct {
-	Position ring.Position
-}
-
-// Explored answers an Explore, nearest first.
-type Explored struct {
-	Position ring.Position
-	Contacts []*Contact
-}
-
-// Scout asks for the public peers nearest some evenly spaced points, the first at First.
-type Scout struct {
-	First ring.Position
-	Step  uint64
-	// Held has, for each point, the Mark of the landmark that the asker has there.
-	Held []uint32
-}
-
-// Landmark is the public peer nearest one point of a Scout. It is empty if the sender cannot tell.
-type Landmark struct {
-	Point uint8
-	Mark  uint32
-	Hint  Hint
-}
-
-// Landmarks answers a Scout, for those points where the asker's landmark is not the sender's.
-type Landmarks struct {
-	First   ring.Position
-	Changed []Landmark
 }
 
 // Inquiry asks a public peer to check on one that the sender cannot dial.
@@ -167,17 +130,11 @@ type SavedSize struct {
 
 func init() {
 	register(40, &Ping{})
-	register(41, &Survey{})
-	register(42, &Surveyed{})
 	register(43, &News{})
-	register(44, &Seek{})
-	register(45, &Sought{})
 	register(46, &Inquiry{})
 	register(47, &Finding{})
 	register(48, &WantCheckpoints{})
 	register(49, &Checkpoints{})
-	register(50, &Scout{})
-	register(51, &Landmarks{})
-	register(52, &Explore{})
-	register(53, &Explored{})
+	register(215, &Find{})
+	register(216, &Found{})
 }

@@ -236,118 +236,117 @@ func (z *Contact) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Explore) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Find) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendUint64(o, uint64(z.Position))
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint64(o, z.Salt)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Points)))
+	for za0001 := range z.Points {
+		o = msgp.AppendUint64(o, uint64(z.Points[za0001]))
+	}
+	o = msgp.AppendUint8(o, z.Each)
+	o = msgp.AppendBool(o, z.Public)
+	o = msgp.AppendUint64(o, uint64(z.First))
+	o = msgp.AppendUint64(o, uint64(z.Last))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
+	for za0002 := range z.Marks {
+		o = msgp.AppendUint32(o, z.Marks[za0002])
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Explore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Find) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		z.Position = ring.Position(zb0002)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Explore) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Explored) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, uint64(z.Position))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
-	for za0001 := range z.Contacts {
-		if z.Contacts[za0001] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Contacts[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Contacts", za0001)
-				return
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Explored) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.Salt, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err)
+		err = msgp.WrapError(err, "Salt")
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		z.Position = ring.Position(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Contacts")
+		err = msgp.WrapError(err, "Points")
 		return
 	}
-	if zb0003 > zbba5de3blimitArrays {
+	if zb0002 > zbba5de3blimitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Contacts) >= int(zb0003) {
-		z.Contacts = (z.Contacts)[:zb0003]
+	if cap(z.Points) >= int(zb0002) {
+		z.Points = (z.Points)[:zb0002]
 	} else {
-		z.Contacts = make([]*Contact, zb0003)
+		z.Points = make([]ring.Position, zb0002)
 	}
-	for za0001 := range z.Contacts {
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
+	for za0001 := range z.Points {
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
+				err = msgp.WrapError(err, "Points", za0001)
 				return
 			}
-			z.Contacts[za0001] = nil
-		} else {
-			if z.Contacts[za0001] == nil {
-				z.Contacts[za0001] = new(Contact)
-			}
-			bts, err = z.Contacts[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Contacts", za0001)
-				return
-			}
+			z.Points[za0001] = ring.Position(zb0003)
+		}
+	}
+	z.Each, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Each")
+		return
+	}
+	z.Public, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Public")
+		return
+	}
+	{
+		var zb0004 uint64
+		zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		z.First = ring.Position(zb0004)
+	}
+	{
+		var zb0005 uint64
+		zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		z.Last = ring.Position(zb0005)
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Marks")
+		return
+	}
+	if zb0006 > zbba5de3blimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Marks) >= int(zb0006) {
+		z.Marks = (z.Marks)[:zb0006]
+	} else {
+		z.Marks = make([]uint32, zb0006)
+	}
+	for za0002 := range z.Marks {
+		z.Marks[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks", za0002)
+			return
 		}
 	}
 	o = bts
@@ -355,15 +354,8 @@ func (z *Explored) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Explored) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Contacts {
-		if z.Contacts[za0001] == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Contacts[za0001].Msgsize()
-		}
-	}
+func (z *Find) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Points) * (msgp.Uint64Size)) + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Marks) * (msgp.Uint32Size))
 	return
 }
 
@@ -414,6 +406,141 @@ func (z *Finding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Found) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Salt)
+	o = msgp.AppendUint64(o, uint64(z.First))
+	o = msgp.AppendUint64(o, uint64(z.Last))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
+	for za0001 := range z.Contacts {
+		if z.Contacts[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Contacts[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Contacts", za0001)
+				return
+			}
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unmatched)))
+	for za0002 := range z.Unmatched {
+		o = msgp.AppendUint32(o, z.Unmatched[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Found) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Salt, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Salt")
+		return
+	}
+	{
+		var zb0002 uint64
+		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		z.First = ring.Position(zb0002)
+	}
+	{
+		var zb0003 uint64
+		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		z.Last = ring.Position(zb0003)
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Contacts")
+		return
+	}
+	if zb0004 > zbba5de3blimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Contacts) >= int(zb0004) {
+		z.Contacts = (z.Contacts)[:zb0004]
+	} else {
+		z.Contacts = make([]*Contact, zb0004)
+	}
+	for za0001 := range z.Contacts {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Contacts[za0001] = nil
+		} else {
+			if z.Contacts[za0001] == nil {
+				z.Contacts[za0001] = new(Contact)
+			}
+			bts, err = z.Contacts[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Contacts", za0001)
+				return
+			}
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unmatched")
+		return
+	}
+	if zb0005 > zbba5de3blimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Unmatched) >= int(zb0005) {
+		z.Unmatched = (z.Unmatched)[:zb0005]
+	} else {
+		z.Unmatched = make([]uint32, zb0005)
+	}
+	for za0002 := range z.Unmatched {
+		z.Unmatched[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unmatched", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Found) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Contacts {
+		if z.Contacts[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Contacts[za0001].Msgsize()
+		}
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Unmatched) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Inquiry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -450,155 +577,6 @@ func (z *Inquiry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Inquiry) Msgsize() (s int) {
 	s = 1 + z.ID.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Landmark) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint8(o, z.Point)
-	o = msgp.AppendUint32(o, z.Mark)
-	o, err = z.Hint.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Hint")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Landmark) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Point, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Point")
-		return
-	}
-	z.Mark, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Mark")
-		return
-	}
-	bts, err = z.Hint.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hint")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Landmark) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint32Size + z.Hint.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Landmarks) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, uint64(z.First))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Changed)))
-	for za0001 := range z.Changed {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint8(o, z.Changed[za0001].Point)
-		o = msgp.AppendUint32(o, z.Changed[za0001].Mark)
-		o, err = z.Changed[za0001].Hint.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Changed", za0001, "Hint")
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Landmarks) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "First")
-			return
-		}
-		z.First = ring.Position(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Changed")
-		return
-	}
-	if zb0003 > zbba5de3blimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Changed) >= int(zb0003) {
-		z.Changed = (z.Changed)[:zb0003]
-	} else {
-		z.Changed = make([]Landmark, zb0003)
-	}
-	for za0001 := range z.Changed {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Changed", za0001)
-			return
-		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		z.Changed[za0001].Point, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Changed", za0001, "Point")
-			return
-		}
-		z.Changed[za0001].Mark, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Changed", za0001, "Mark")
-			return
-		}
-		bts, err = z.Changed[za0001].Hint.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Changed", za0001, "Hint")
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Landmarks) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Changed {
-		s += 1 + msgp.Uint8Size + msgp.Uint32Size + z.Changed[za0001].Hint.Msgsize()
-	}
 	return
 }
 
@@ -988,427 +966,6 @@ func (z *SavedTable) Msgsize() (s int) {
 	for za0001 := range z.Peers {
 		s += z.Peers[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Scout) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, uint64(z.First))
-	o = msgp.AppendUint64(o, z.Step)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-	for za0001 := range z.Held {
-		o = msgp.AppendUint32(o, z.Held[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Scout) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "First")
-			return
-		}
-		z.First = ring.Position(zb0002)
-	}
-	z.Step, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Step")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Held")
-		return
-	}
-	if zb0003 > zbba5de3blimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Held) >= int(zb0003) {
-		z.Held = (z.Held)[:zb0003]
-	} else {
-		z.Held = make([]uint32, zb0003)
-	}
-	for za0001 := range z.Held {
-		z.Held[za0001], bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Held", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Scout) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Held) * (msgp.Uint32Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Seek) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendUint64(o, uint64(z.Position))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		z.Position = ring.Position(zb0002)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Seek) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Sought) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, uint64(z.Position))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
-	for za0001 := range z.Contacts {
-		if z.Contacts[za0001] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Contacts[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Contacts", za0001)
-				return
-			}
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Sought) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		z.Position = ring.Position(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Contacts")
-		return
-	}
-	if zb0003 > zbba5de3blimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Contacts) >= int(zb0003) {
-		z.Contacts = (z.Contacts)[:zb0003]
-	} else {
-		z.Contacts = make([]*Contact, zb0003)
-	}
-	for za0001 := range z.Contacts {
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Contacts[za0001] = nil
-		} else {
-			if z.Contacts[za0001] == nil {
-				z.Contacts[za0001] = new(Contact)
-			}
-			bts, err = z.Contacts[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Contacts", za0001)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Sought) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Contacts {
-		if z.Contacts[za0001] == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Contacts[za0001].Msgsize()
-		}
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Survey) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Salt)
-	o = msgp.AppendUint64(o, uint64(z.First))
-	o = msgp.AppendUint64(o, uint64(z.Last))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
-	for za0001 := range z.Marks {
-		o = msgp.AppendUint32(o, z.Marks[za0001])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Salt, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Salt")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "First")
-			return
-		}
-		z.First = ring.Position(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Last")
-			return
-		}
-		z.Last = ring.Position(zb0003)
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Marks")
-		return
-	}
-	if zb0004 > zbba5de3blimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Marks) >= int(zb0004) {
-		z.Marks = (z.Marks)[:zb0004]
-	} else {
-		z.Marks = make([]uint32, zb0004)
-	}
-	for za0001 := range z.Marks {
-		z.Marks[za0001], bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Marks", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Survey) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Marks) * (msgp.Uint32Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Surveyed) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint64(o, z.Salt)
-	o = msgp.AppendUint64(o, uint64(z.First))
-	o = msgp.AppendUint64(o, uint64(z.Last))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Contacts)))
-	for za0001 := range z.Contacts {
-		if z.Contacts[za0001] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Contacts[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Contacts", za0001)
-				return
-			}
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unmatched)))
-	for za0002 := range z.Unmatched {
-		o = msgp.AppendUint32(o, z.Unmatched[za0002])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Surveyed) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Salt, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Salt")
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "First")
-			return
-		}
-		z.First = ring.Position(zb0002)
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Last")
-			return
-		}
-		z.Last = ring.Position(zb0003)
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Contacts")
-		return
-	}
-	if zb0004 > zbba5de3blimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Contacts) >= int(zb0004) {
-		z.Contacts = (z.Contacts)[:zb0004]
-	} else {
-		z.Contacts = make([]*Contact, zb0004)
-	}
-	for za0001 := range z.Contacts {
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Contacts[za0001] = nil
-		} else {
-			if z.Contacts[za0001] == nil {
-				z.Contacts[za0001] = new(Contact)
-			}
-			bts, err = z.Contacts[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Contacts", za0001)
-				return
-			}
-		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Unmatched")
-		return
-	}
-	if zb0005 > zbba5de3blimitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Unmatched) >= int(zb0005) {
-		z.Unmatched = (z.Unmatched)[:zb0005]
-	} else {
-		z.Unmatched = make([]uint32, zb0005)
-	}
-	for za0002 := range z.Unmatched {
-		z.Unmatched[za0002], bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unmatched", za0002)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Surveyed) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Contacts {
-		if z.Contacts[za0001] == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Contacts[za0001].Msgsize()
-		}
-	}
-	s += msgp.ArrayHeaderSize + (len(z.Unmatched) * (msgp.Uint32Size))
 	return
 }
 

@@ -52,10 +52,8 @@ func misroute(l *Liar, _ host.Addr, m wire.Message) wire.Message {
 				})
 			}
 		})
-	case *wire.Sought:
-		return &wire.Sought{Position: m.Position}
-	case *wire.Surveyed:
-		return &wire.Surveyed{Salt: m.Salt, First: m.First, Last: m.Last}
+	case *wire.Found:
+		return &wire.Found{Salt: m.Salt, First: m.First, Last: m.Last}
 	}
 	return m
 }

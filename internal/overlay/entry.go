@@ -40,6 +40,8 @@ const (
 	member
 	// coordinated joins an arc's coordinator to its members.
 	coordinated
+	// nearby joins a peer to those round a far position that it explores.
+	nearby
 )
 
 // entry is one row of the table. A simulation holds millions, so it is kept small.
@@ -49,6 +51,7 @@ type entry struct {
 	addr     string
 	contact  *wire.Contact
 	check    *check
+	guesses  *guesses
 	reach    float64
 
 	since     time.Duration // when state last changed
@@ -61,6 +64,7 @@ type entry struct {
 	took         float32 // seconds that the last ping took, until that is passed on
 	sample       float32 // its own estimate of the ring's size
 	rules        uint32
+	sponsor      uint32 // abbreviates the peer whose word brought it in
 
 	lostPercent uint8 // the loss that it has seen for itself
 	calls       uint8 // prompt retries that it is owed, because another peer says that it is back
@@ -87,6 +91,8 @@ func (e *entry) reachable() bool { return e.dialable() || e.linked }
 
 func (e *entry) livePublic() bool { return e.state == up && e.dialable() }
 
+func (e *entry) worthAsking() bool { return e.state != down && e.dialable() }
+
 func (e *entry) to() host.Addr { return host.Addr{ID: e.id, Dial: e.addr} }
 
 func (e *entry) seq() uint64 {
@@ -101,52 +107,4 @@ func (e *entry) peer() Peer {
 		Member: wire.Member{ID: e.id, Position: e.position, Public: e.public},
 		Reach:  e.reach, Leaving: e.leaving, Rules: e.rules, Live: e.state == up, Contact: e.contact,
 	}
-}
-
-// Addr is how to reach a peer. Dial is empty if its address is unknown or it only dials out.
-func (o *Overlay) Addr(id wire.Key) host.Addr {
-	if e := o.byID[id]; e != nil {
-		return e.to()
-	}
-	return host.Addr{ID: id}
-}
-
-// Peer looks up a peer whose position is known.
-func (o *Overlay) Peer(id wire.Key) (Peer, bool) {
-	if e := o.byID[id]; e != nil && e.placed {
-		return e.peer(), true
-	}
-	return Peer{}, false
-}
-
-// Around lists the known peers, this one included, nearest p first. Within 48 live peers of this
-// one on either side, it leaves none out.
-func (o *Overlay) Around(p ring.Position) []Peer {
-	peers := make([]Peer, 0, len(o.ring))
-	for e := range o.nearest(p) {
-		peers = append(peers, e.peer())
-	}
-	return peers
-}
-
-// Table lists the other known peers, nearest first.
-func (o *Overlay) Table() []Peer { return o.Around(o.self.position)[1:] }
-
-// Down reports whether a peer failed its last check. An unknown peer is not down.
-func (o *Overlay) Down(id wire.Key) bool {
-	e := o.byID[id]
-	return e != nil && e.state == down
-}
-
-// DownFor is how long a peer has been down, or 0 if it is not.
-func (o *Overlay) DownFor(id wire.Key) time.Duration { return o.timeIn(down, id) }
-
-// UpFor is how long this peer has known another to be alive without a break, or 0.
-func (o *Overlay) UpFor(id wire.Key) time.Duration { return o.timeIn(up, id) }
-
-func (o *Overlay) timeIn(s state, id wire.Key) time.Duration {
-	if e := o.byID[id]; e != nil && e.state == s {
-		return max(o.now()-e.since, 1)
-	}
-	return 0
 }
