@@ -32,6 +32,9 @@ transfers a second, and a 1 GB arc took minutes to copy. Copies had their own co
 
 The simulator passes messages by reference beside as many zeros as they would take, so it pays for packets and not for decoding. A run has about twice as many events.
 
+**On separate hosts.** `warm-account.json` on 200 real peers and 5 hosts, with 1,500-byte packets, CUBIC, 80 ms and 1% loss, one run. At 50, 100 and 200 transfers a second on one account,
+ec1a25e had answered 100, 19 and 4% (on 10 hosts). With the link layer and no other work on speed, all were answered, with a p99 of 845, 1,010 and 1,115 ms. A peer took 39 to 49 ms of CPU a second.
+
 ## What failed
 
 - **Timing only packets in flight.** When a queue jumped by 300 ms, every probe timed out before its answer came, so the pacer learned nothing and the witness looked dead. Late answers now count.

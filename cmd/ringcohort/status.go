@@ -30,9 +30,10 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if status.SizeEstimate > 0 {
 		estimate = fmt.Sprintf("about %.0f peers", status.SizeEstimate)
 	}
-	fmt.Fprintf(out, "id\t%s\nposition\t%s\nring size\t%s\nreach\t%.3g%% of the ring\nstored\t%s of %s\ncopied\t%s in, %s out\ncheckpoint\t%v\n",
+	fmt.Fprintf(out, "id\t%s\nposition\t%s\nring size\t%s\nreach\t%.3g%% of the ring\nstored\t%s of %s\ncopied\t%s in, %s out\ntraffic\t%s in, %s out\ncheckpoint\t%v\n",
 		status.ID, status.Position, estimate, 100*status.Reach, humanize.Bytes(status.StoredBytes), humanize.Bytes(status.Capacity),
-		humanize.Bytes(status.HandoffBytesIn), humanize.Bytes(status.HandoffBytesOut), status.Checkpoint)
+		humanize.Bytes(status.HandoffBytesIn), humanize.Bytes(status.HandoffBytesOut),
+		humanize.Bytes(status.ReceivedBytes), humanize.Bytes(status.SentBytes), status.Checkpoint)
 	fmt.Fprint(out, "\nARC\tEPOCH\tROLE\tHEIGHT\tSIZE\tVOTERS UP\tCOORDINATOR\tSTATE\n")
 	for _, arc := range status.Arcs {
 		fmt.Fprintf(out, "%s\t%d\t%s\t%d\t%s\t%d of %d\t%.8s\t%s\n",

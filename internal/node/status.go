@@ -24,15 +24,18 @@ type Status struct {
 	ID       wire.Key `json:"id"`
 	Position string   `json:"position"`
 	// SizeEstimate is 0 while it is unknown.
-	SizeEstimate    float64     `json:"size_estimate"`
-	Reach           float64     `json:"reach"`
-	Capacity        uint64      `json:"capacity"`
-	StoredBytes     uint64      `json:"stored_bytes"`
-	HandoffBytesIn  uint64      `json:"handoff_bytes_in"`
-	HandoffBytesOut uint64      `json:"handoff_bytes_out"`
-	Checkpoint      uint64      `json:"checkpoint"`
-	Leaving         bool        `json:"leaving"`
-	Arcs            []ArcStatus `json:"arcs"`
+	SizeEstimate    float64 `json:"size_estimate"`
+	Reach           float64 `json:"reach"`
+	Capacity        uint64  `json:"capacity"`
+	StoredBytes     uint64  `json:"stored_bytes"`
+	HandoffBytesIn  uint64  `json:"handoff_bytes_in"`
+	HandoffBytesOut uint64  `json:"handoff_bytes_out"`
+	// SentBytes and ReceivedBytes count all traffic since the peer started, without the kernel's headers. Its shell fills them in.
+	SentBytes     uint64      `json:"sent_bytes"`
+	ReceivedBytes uint64      `json:"received_bytes"`
+	Checkpoint    uint64      `json:"checkpoint"`
+	Leaving       bool        `json:"leaving"`
+	Arcs          []ArcStatus `json:"arcs"`
 	// Spares are the arcs whose data the peer keeps, without a place, in case it is recalled.
 	Spares   []string `json:"spares,omitempty"`
 	Warnings []string `json:"warnings"`

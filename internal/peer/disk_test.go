@@ -103,6 +103,7 @@ func TestACorruptStoreIsSetAsideWhenOpened(t *testing.T) {
 	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
 	client := connect(t, ring, 30*time.Second)
 	require.NoError(t, put(t, client, "k", []byte("v")))
+	require.Positive(t, min(ring.Running[0].Status().SentBytes, ring.Running[0].Status().ReceivedBytes))
 	require.NoError(t, ring.Restart(0)) // which adds to the manifest
 	require.NoError(t, ring.Stop(0))
 	manifests, err := filepath.Glob(filepath.Join(ring.Peers[0].Home, "data", "MANIFEST-*"))

@@ -205,6 +205,8 @@ func (p *Peer) Addr() string { return p.addr }
 // Status is the zero Status once the peer has closed.
 func (p *Peer) Status() (status node.Status) {
 	p.loop.Call(func() { status = p.node.Status() })
+	traffic := p.loop.Stats()
+	status.SentBytes, status.ReceivedBytes = traffic.BytesOut, traffic.BytesIn
 	status.Warnings = append(status.Warnings, p.diskWarnings()...)
 	return status
 }
