@@ -50,7 +50,6 @@ func (r *request) read() {
 }
 
 func (r *request) query(at ring.Position) {
-	r.client.driver.NoteRead(at)
 	r.errand = r.client.courier.Read(at, wire.Query{App: r.client.keys.app, Ops: r.ops}, r.answered)
 }
 

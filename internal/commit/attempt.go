@@ -19,10 +19,12 @@ type attempt struct {
 	canvass
 	signed    wire.Signed
 	positions []ring.Position
-	// The arc that holds first is asked before the others, or the one that holds last after them.
-	first, last *ring.Position
-	// lastRate is how often last is known to be used in a second.
-	lastRate int
+	// The arc that holds first, if that is set, is asked before the others. Otherwise the one with the
+	// busiest key is asked after them.
+	first *ring.Position
+	busy  busyKeys
+	// postponed are the arcs that have asked to go last, which each may do once.
+	postponed []ring.Arc
 	// probes makes the attempt ask for votes without causing any, once voters have refused it.
 	probes, probing bool
 
@@ -52,16 +54,33 @@ func (a *attempt) entryFor(to target, alone bool) (wire.Entry, bool) {
 	return entry, true
 }
 
+// insists reports whether an arc must take the vote, however busy its keys.
+func (a *attempt) insists(to target) bool {
+	return slices.ContainsFunc(a.postponed, to.arc.Overlaps) || a.busiest(to.arc) != nil
+}
+
 // putsOff holds back one arc at most for last, although a stale directory's arcs may overlap.
 func (a *attempt) putsOff(arc ring.Arc) bool {
 	if a.first != nil {
 		return !arc.Contains(*a.first) && slices.Contains(a.open, *a.first)
 	}
-	if a.last == nil {
+	last := a.busiest(ring.Arc{})
+	if last == nil {
 		return false
 	}
-	cohort := a.post.cohortAt(*a.last)
+	cohort := a.post.cohortAt(*last)
 	return cohort != nil && cohort.Arc.Arc == arc
+}
+
+// busiest is the open position with the highest load within an arc, or nil if none is busy.
+func (a *attempt) busiest(within ring.Arc) (busiest *ring.Position) {
+	var highest uint32
+	for _, p := range a.open {
+		if load := a.busy.loadAt(p, a.host.Elapsed()); load > highest && within.Contains(p) {
+			busiest, highest = &p, load
+		}
+	}
+	return busiest
 }
 
 func evidenceOf(results []courier.Delivery) (evidence []wire.Receipt) {
@@ -73,8 +92,9 @@ func evidenceOf(results []courier.Delivery) (evidence []wire.Receipt) {
 
 func (a *attempt) hear(d *courier.Delivery) bool {
 	if p := d.Postponed; p != nil {
-		if int(p.Reads) > a.lastRate && slices.Contains(a.open, p.At) {
-			a.last, a.lastRate = &p.At, int(p.Reads)
+		a.postponed = append(a.postponed, d.Cohort.Arc.Arc)
+		if slices.Contains(a.open, p.At) {
+			a.busy.note(p, a.host.Elapsed())
 		}
 		return false
 	}
@@ -161,6 +181,8 @@ func (r *resolution) entryFor(to target, _ bool) (wire.Entry, bool) {
 	})
 	return txn.Unsigned(wire.StepResolve, r.txn, evidence...), true
 }
+
+func (r *resolution) insists(target) bool { return false }
 
 func (r *resolution) hear(d *courier.Delivery) bool {
 	r.whole = r.whole || d.Refusal != nil

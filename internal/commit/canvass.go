@@ -31,6 +31,8 @@ type target struct {
 type canvasser interface {
 	// entryFor reports false to leave an arc for later. alone is whether no other is open.
 	entryFor(to target, alone bool) (wire.Entry, bool)
+	// insists reports whether the arc may not ask to go last.
+	insists(to target) bool
 	// hear takes a result or a refusal. It reports whether the result's arc is done with, and
 	// may stop the canvass.
 	hear(d *courier.Delivery) bool
@@ -85,7 +87,7 @@ func (c *canvass) advance() {
 		}
 		if entry, now := c.owner.entryFor(to, len(targets) == 1); now {
 			a := c.add(to)
-			a.errand = c.post.submit(to.at, entry, func(d courier.Delivery) { c.delivered(a, &d) })
+			a.errand = c.post.submit(to.at, entry, c.owner.insists(to), func(d courier.Delivery) { c.delivered(a, &d) })
 		}
 	}
 }
@@ -133,6 +135,8 @@ func (c *canvass) delivered(a *ask, d *courier.Delivery) {
 	case done:
 		c.open = slices.DeleteFunc(c.open, resultOf(d).Arc.Contains)
 		c.resume(a)
+	case d.Postponed != nil:
+		c.resume(a)
 	default:
 		a.pause = c.host.After(backoff(c.host, c.pauses), func() { c.resume(a) })
 		c.pauses++
@@ -173,6 +177,8 @@ type survey struct {
 }
 
 func (s *survey) entryFor(target, bool) (wire.Entry, bool) { return s.entry, true }
+
+func (s *survey) insists(target) bool { return false }
 
 func (s *survey) hear(d *courier.Delivery) bool {
 	if d.Refusal != nil {

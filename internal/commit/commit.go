@@ -52,7 +52,7 @@ type errand interface {
 
 // post is what this package needs of a courier.
 type post interface {
-	submit(at ring.Position, entry wire.Entry, done func(courier.Delivery)) errand
+	submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand
 	locate(at ring.Position, done func(courier.Delivery)) errand
 	// cohortAt is nil if unknown, and may be out of date.
 	cohortAt(at ring.Position) *lineage.Proved
@@ -60,8 +60,10 @@ type post interface {
 
 type courierPost struct{ *courier.Courier }
 
-func (c courierPost) submit(at ring.Position, entry wire.Entry, done func(courier.Delivery)) errand {
-	return c.Submit(at, entry, done)
+func (c courierPost) submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand {
+	e := c.Submit(at, entry, done)
+	e.Insists = insists
+	return e
 }
 
 func (c courierPost) locate(at ring.Position, done func(courier.Delivery)) errand {

@@ -13,7 +13,7 @@ import (
 
 func TestDoubtEndsOnceManyArcsHaveAnsweredAndNoneIsLost(t *testing.T) {
 	h := couriertest.New().Host
-	s := newSchedule(h)
+	s := newArcHealth(h)
 	hear := func(arcs int) {
 		for i := range arcs {
 			s.observe(&wire.Result{Arc: wire.Arc{Arc: ring.ArcAt(ring.Position(i)<<56, 8)}})

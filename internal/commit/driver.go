@@ -6,7 +6,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -27,7 +26,8 @@ type Driver struct {
 	resolving int
 	resolved  []func()
 	clock     ringClock
-	schedule  schedule
+	health    arcHealth
+	busy      busyKeys
 }
 
 // NewDriver makes a driver that signs as the holder of grant.
@@ -36,7 +36,7 @@ func NewDriver(h host.Host, c *courier.Courier, t *identity.Trust, signer identi
 }
 
 func newDriver(h host.Host, p post, t *identity.Trust, signer identity.Signer, grant *wire.Grant) *Driver {
-	d := &Driver{host: h, post: p, trust: t, signer: signer, grant: grant, clock: ringClock{host: h}, schedule: newSchedule(h)}
+	d := &Driver{host: h, post: p, trust: t, signer: signer, grant: grant, clock: ringClock{host: h}, health: newArcHealth(h), busy: busyKeys{}}
 	d.flush = host.NewAlarm(h, d.sign)
 	return d
 }
@@ -72,13 +72,10 @@ func (d *Driver) resolutionEnded() {
 	}
 }
 
-// NoteRead says that a position is being read, which intents there would hold up.
-func (d *Driver) NoteRead(at ring.Position) { d.schedule.read(at) }
-
 // NoteLoss says that an arc has let a request time out, so that others may be out too.
-func (d *Driver) NoteLoss() { d.schedule.noteLoss() }
+func (d *Driver) NoteLoss() { d.health.noteLoss() }
 
 func (d *Driver) observe(result *courier.Delivery) {
 	d.clock.reached(timeOf(result))
-	d.schedule.observe(resultOf(result))
+	d.health.observe(resultOf(result))
 }

@@ -106,22 +106,31 @@ func TestNoIntentIsPlacedWhileAnotherArcIsOut(t *testing.T) {
 	require.Equal(t, Committed, w.await(d, wire.ID{3}, timeout, transfer(x, y, 1)...).Code)
 }
 
+// Each payment comes from a client of its own, so only the arcs can know that the keys are busy.
 func TestAHotListAndAccountDoNotQueue(t *testing.T) {
-	w, d, x, y := bank(t)
+	w, _, x, y := bank(t)
 	history, committed := w.NameIn(w.arcs[1].Context.Arc, 1), 0
-	for i := range 200 {
+	pay := func(i int) {
 		ops := append(transfer(x, y, 1), wire.Op{Kind: wire.OpAppend, Name: history})
-		d.Run(txntest.ID(i), nil, ops, timeout, func(outcome Outcome) {
+		w.newDriver().Run(txntest.ID(i), nil, ops, timeout, func(outcome Outcome) {
 			require.Equal(t, Committed, outcome.Code)
 			committed++
 		})
+	}
+	for i := range 20 {
+		pay(i)
+		w.pass(100 * time.Millisecond)
+	}
+	clear(w.verdicts)
+	for i := range 200 {
+		pay(20 + i)
 		w.pass(5 * time.Millisecond)
 		w.balance(history) // it is never locked
 	}
 	w.pass(timeout)
-	require.Equal(t, 200, committed)
+	require.Equal(t, 220, committed)
 	require.Zero(t, w.verdicts[wire.VerdictWait]+w.verdicts[wire.VerdictRetry])
-	require.EqualValues(t, 200, w.balance(y))
+	require.EqualValues(t, 220, w.balance(y))
 }
 
 func TestAWrongClockCostsOneAttempt(t *testing.T) {

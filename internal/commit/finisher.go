@@ -185,7 +185,7 @@ func (f *Finisher) finish(body wire.Hash, signed wire.Signed) {
 		f.lookAgain(lookEvery)
 	}
 	j.attempt = attempt{
-		signed: signed, positions: positions, probes: true,
+		signed: signed, positions: positions, probes: true, busy: busyKeys{},
 		first: &positions[slices.IndexFunc(positions, f.arc.Contains)],
 		ended: func(stopper *courier.Delivery) {
 			if j.resolution = j.attempt.resolve(stopper, end); j.resolution == nil {

@@ -134,7 +134,7 @@ func (f *forgetter) deliver(chore wire.Txn) {
 		f.carryOn()
 	}
 	f.timer = f.host.After(choreTime, end)
-	f.delivery = f.post.submit(f.arc.Start, txn.Unsigned(wire.StepForget, chore, evidence...), func(courier.Delivery) { end() })
+	f.delivery = f.post.submit(f.arc.Start, txn.Unsigned(wire.StepForget, chore, evidence...), false, func(courier.Delivery) { end() })
 }
 
 func (f *forgetter) endChore() {

@@ -52,7 +52,6 @@ func (r *run) begin() {
 		return
 	}
 	r.positions = txn.Positions(&r.txn)
-	r.schedule.enter(r.positions)
 	r.watch()
 	r.prepare()
 }
@@ -62,7 +61,7 @@ func (r *run) left() time.Duration { return max(0, r.ends-r.host.Elapsed()) }
 func (r *run) watch() {
 	r.timer = r.host.After(min(r.left(), slowAfter), func() {
 		silent := r.silent()
-		r.schedule.suspect(silent)
+		r.health.suspect(silent)
 		if r.left() > 0 {
 			r.watch()
 		} else {
@@ -87,7 +86,7 @@ func (r *run) silent() []courier.Progress {
 // arcs is out, so arcs that have shown trouble must first show life. An arc's answer also proves
 // the time, if the start of its cohort is too long ago to do so.
 func (r *run) prepare() {
-	toProbe := r.schedule.suspects(r.post, r.positions)
+	toProbe := r.health.suspects(r.post, r.positions)
 	if len(toProbe) == 0 && !r.mayBeDated(r.clock.now()) {
 		cohort := r.post.cohortAt(r.positions[0])
 		if cohort == nil {
@@ -140,13 +139,7 @@ func (r *run) nextAttempt(now wire.Time) wire.Txn {
 }
 
 func (r *run) ask(signed wire.Signed) {
-	r.attempt = &attempt{
-		signed: signed, positions: r.positions, last: r.schedule.last(&r.txn, r.positions),
-		observe: r.observe, ended: r.attemptEnded,
-	}
-	if last := r.attempt.last; last != nil {
-		r.attempt.lastRate = r.schedule.rate(*last)
-	}
+	r.attempt = &attempt{signed: signed, positions: r.positions, busy: r.busy, observe: r.observe, ended: r.attemptEnded}
 	r.attempt.start(r.host, r.post, r.attempt, r.positions)
 }
 
@@ -271,5 +264,4 @@ func (r *run) cancel() {
 	if r.lookup != nil {
 		r.lookup.Cancel()
 	}
-	r.schedule.leave(r.positions)
 }

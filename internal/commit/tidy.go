@@ -20,7 +20,7 @@ func (f *Finisher) Tidy() {
 	if f.tidying != nil || !reads && !txn.HasDeadItems(f.state, f.arc) {
 		return
 	}
-	f.tidying = f.post.submit(f.arc.Start, txn.Unsigned(wire.StepForget, wire.Txn{ID: host.NewID(f.host)}), func(d courier.Delivery) {
+	f.tidying = f.post.submit(f.arc.Start, txn.Unsigned(wire.StepForget, wire.Txn{ID: host.NewID(f.host)}), false, func(d courier.Delivery) {
 		f.tidying = nil
 		if d.Refusal == nil && txn.HasDeadItems(f.state, f.arc) {
 			f.Tidy()

@@ -20,7 +20,7 @@ import (
 
 // world is arcs and clients on a simulated clock, with couriers that skip the network.
 type world struct {
-	host.Host // never called: nothing here sends
+	host.Host // only Send is called, by gates
 	*txntest.Ring
 	random *rand.Rand
 	now    time.Duration
@@ -30,6 +30,8 @@ type world struct {
 	rough bool
 	// verdicts counts results, to show what a test reached.
 	verdicts map[wire.Verdict]int
+	// sentBack is what a gate has just postponed.
+	sentBack *wire.AskLast
 }
 
 type event struct {
@@ -50,6 +52,8 @@ func newWorld(t require.TestingT, seed uint64) *world {
 func (w *world) Now() time.Time         { return time.UnixMilli(int64(txntest.Epoch)).Add(w.now) }
 func (w *world) Elapsed() time.Duration { return w.now }
 func (w *world) Rand() *rand.Rand       { return w.random }
+
+func (w *world) Send(_ host.Addr, m wire.Message) { w.sentBack = m.(*wire.AskLast) }
 
 func (w *world) After(wait time.Duration, fire func()) host.Timer {
 	e := &event{w.now + wait, fire}
@@ -87,6 +91,7 @@ type worldArc struct {
 	pool     *txn.Pool
 	alarm    *host.Alarm
 	finisher *Finisher
+	gate     *Gate
 	waiting  map[wire.Ticket][]*trip
 	seen     []wire.Entry
 	// out is whether the arc has no super-majority.
@@ -94,9 +99,9 @@ type worldArc struct {
 }
 
 func (w *world) hold(arc *txntest.Arc) {
-	a := &worldArc{Arc: arc, pool: txn.NewPool(), waiting: map[wire.Ticket][]*trip{}}
+	a := &worldArc{Arc: arc, pool: txn.NewPool(), gate: NewGate(w), waiting: map[wire.Ticket][]*trip{}}
 	a.alarm = host.NewAlarm(w, func() { w.propose(a) })
-	a.finisher = newFinisher(w, w.newPost(), w.State, arc.Arc)
+	a.finisher = newFinisher(w, w.newPost(false), w.State, arc.Arc)
 	w.arcs = append(w.arcs, a)
 }
 
@@ -144,12 +149,17 @@ func (w *world) propose(a *worldArc) {
 // worldPost knows only the cohorts that have answered it.
 type worldPost struct {
 	*world
-	known *lineage.Directory
+	known  *lineage.Directory
+	client bool
 }
 
-func (w *world) newPost() worldPost { return worldPost{w, lineage.NewDirectory(w.Trust, 64)} }
+func (w *world) newPost(client bool) worldPost {
+	return worldPost{w, lineage.NewDirectory(w.Trust, 64), client}
+}
 
-func (w *world) newDriver() *Driver { return newDriver(w, w.newPost(), w.Trust, w.Signer, &w.Grant) }
+func (w *world) newDriver() *Driver {
+	return newDriver(w, w.newPost(true), w.Trust, w.Signer, &w.Grant)
+}
 
 func (p worldPost) cohortAt(at ring.Position) *lineage.Proved { return p.known.At(at) }
 
@@ -157,8 +167,14 @@ func (p worldPost) locate(at ring.Position, done func(courier.Delivery)) errand 
 	return p.begin(at, done, func(t *trip, a *worldArc) { t.end(courier.Delivery{Cohort: a.Cohort}) })
 }
 
-func (p worldPost) submit(at ring.Position, entry wire.Entry, done func(courier.Delivery)) errand {
+func (p worldPost) submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand {
 	return p.begin(at, done, func(t *trip, a *worldArc) {
+		submit := &wire.Submit{Entries: []wire.Entry{entry}, Insists: insists}
+		if p.client && !a.out && len(a.gate.Sort(host.Sender{Grant: &p.Grant}, a.Context.Arc, submit).Entries) == 0 {
+			word := &p.sentBack.Requests[0]
+			p.travel(func() { t.end(courier.Delivery{Cohort: a.Cohort, Postponed: word}) })
+			return
+		}
 		if rejection := (*txn.Rejection)(nil); errors.As(a.Admit(entry), &rejection) {
 			t.end(courier.Delivery{Cohort: a.Cohort, Refusal: &wire.Refusal{Reason: rejection.Reason, Detail: rejection.Detail}})
 		} else if !a.out {

@@ -23,7 +23,7 @@ type Delivery struct {
 	// denied or full. If all that accept connections did, but they are fewer and so may all be
 	// lying, its reason is ReasonNoQuorum.
 	Refusal *wire.Refusal
-	// Postponed is set instead, once at most for a vote without evidence, if the arc wants to be
+	// Postponed is set instead, for a vote that neither insists nor has evidence, if the arc wants to be
 	// asked after the others. That is not proved: the vote may be cast all the same.
 	Postponed *wire.Postponed
 }
@@ -64,6 +64,9 @@ func (s seats) rest() seats { return s & (s - 1) }
 
 // Errand is one request, which is retried until it is answered or cancelled.
 type Errand struct {
+	// Insists, if it is set at once, keeps a vote from being postponed.
+	Insists bool
+
 	courier        *Courier
 	kind           kind
 	at             ring.Position

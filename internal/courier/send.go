@@ -12,8 +12,8 @@ const (
 	// batchBytes leaves room under wire.MaxMessageBytes for one more request and the lineages.
 	batchBytes    = 1 << 20
 	batchRequests = 1024
-	// insistAfter is the round from which the coordinator is asked over a link.
-	insistAfter = 3
+	// linkAfter is the round from which the coordinator is asked over a link.
+	linkAfter = 3
 )
 
 // batch is requests of one kind that go to the same voters.
@@ -23,6 +23,7 @@ type batch struct {
 	errands []*Errand
 	bytes   int
 	insists bool
+	byLink  bool
 }
 
 // send empties the outbox into as few messages as it can.
@@ -36,13 +37,13 @@ func (r *route) send() {
 		}
 		size := e.size()
 		i := slices.IndexFunc(batches, func(b batch) bool {
-			return b.kind == e.kind && b.to == e.queued && b.bytes+size <= batchBytes && len(b.errands) < batchRequests
+			return b.kind == e.kind && b.to == e.queued && b.insists == e.Insists && b.bytes+size <= batchBytes && len(b.errands) < batchRequests
 		})
 		if i < 0 {
-			i, batches = len(batches), append(batches, batch{kind: e.kind, to: e.queued})
+			i, batches = len(batches), append(batches, batch{kind: e.kind, to: e.queued, insists: e.Insists})
 		}
 		batches[i].errands, batches[i].bytes = append(batches[i].errands, e), batches[i].bytes+size
-		batches[i].insists = batches[i].insists || e.round >= insistAfter
+		batches[i].byLink = batches[i].byLink || e.round >= linkAfter
 		e.queued, e.sent = 0, true
 	}
 	for i := range batches {
@@ -62,16 +63,16 @@ func (r *route) post(b *batch) {
 	for rest := b.to; rest != 0; rest = rest.rest() {
 		peer := r.contact(rest)
 		to := c.book.addr(peer.ID)
-		c.send(to, m, b.insists && seat(rest.lowest()) == r.leader())
+		c.send(to, m, b.byLink && seat(rest.lowest()) == r.leader())
 		if to.Dial == "" && !peer.working && seat(rest.lowest()) == r.leader() {
 			c.refresh(b.errands[0].at, r.cohort) // it gets through only if there happens to be a link
 		}
 	}
 }
 
-// send can insist on a link, since a path may pass small datagrams and lose all full ones.
-func (c *Courier) send(to host.Addr, m wire.Message, insist bool) {
-	if insist && c.client {
+// send can choose a link, since a path may pass small datagrams and lose all full ones.
+func (c *Courier) send(to host.Addr, m wire.Message, byLink bool) {
+	if byLink && c.client {
 		c.host.SendBulk(to, m)
 	} else {
 		c.host.Send(to, m)
@@ -106,5 +107,5 @@ func (r *route) submit(b *batch) *wire.Submit {
 	}
 	entries := append(packed, single...)
 	proofs := r.courier.directory.ProofsFor(entries, func(id wire.Hash) bool { return id == r.cohort.ID })
-	return &wire.Submit{Position: b.errands[0].at, Cohort: r.cohort.ID, Entries: entries, Lineages: proofs}
+	return &wire.Submit{Position: b.errands[0].at, Cohort: r.cohort.ID, Entries: entries, Lineages: proofs, Insists: b.insists}
 }

@@ -76,7 +76,6 @@ func (w *waits) toldToWait(e *Errand, cohort wire.Hash, now time.Duration) (time
 	return last.times, ok && now-last.since > longWait
 }
 
-// takeAskLast heeds a coordinator once for each entry, so it cannot put one off for ever.
 func (c *Courier) takeAskLast(from wire.Key, m *wire.AskLast) {
 	for i := range m.Requests {
 		request := &m.Requests[i]
@@ -84,14 +83,11 @@ func (c *Courier) takeAskLast(from wire.Key, m *wire.AskLast) {
 		for e != nil && (e.route == nil || !e.route.cohort.Arc.Contains(request.At)) {
 			e = e.twin // the same vote goes to each of its arcs
 		}
-		if e == nil || e.kind != kindSubmit || e.entry.Step != wire.StepVote || len(e.entry.Evidence) > 0 {
+		if e == nil || e.kind != kindSubmit || e.entry.Step != wire.StepVote || len(e.entry.Evidence) > 0 || e.Insists {
 			continue
 		}
-		r := e.route
-		key := waitKey{wire.Ticket{Body: e.hash, Step: wire.StepVote}, r.cohort.ID}
-		if _, before := c.waits.find(key); !before && r.seatOf(from)&e.asked != 0 {
-			c.waits.add(key, 0, c.host.Elapsed())
-			delivery := r.delivery()
+		if e.route.seatOf(from)&e.asked != 0 {
+			delivery := e.route.delivery()
 			delivery.Postponed = request
 			e.finish(delivery)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -54,7 +55,7 @@ func TestSavedUpWaitsDoNotKeepAnEntryFromTheOtherVoters(t *testing.T) {
 	require.Len(t, asked, len(w.At(low).Voters))
 }
 
-func TestACoordinatorCanPostponeAVoteOnlyOnce(t *testing.T) {
+func TestACoordinatorCannotPostponeAVoteThatInsists(t *testing.T) {
 	w := warmWorld(t)
 	lead, entry := w.At(low).Lead(), w.entry()
 	lead.Script = func(wire.Message) bool {
@@ -62,7 +63,11 @@ func TestACoordinatorCanPostponeAVoteOnlyOnce(t *testing.T) {
 		return true
 	}
 	for _, postponed := range []bool{true, false} {
-		o := w.send(low, entry)
+		o := w.track(func(done func(courier.Delivery)) *courier.Errand {
+			e := w.courier.Submit(low, entry, done)
+			e.Insists = !postponed
+			return e
+		})
 		w.Run(time.Second)
 		require.Equal(t, 1, o.calls)
 		require.Equal(t, postponed, o.Postponed != nil)

@@ -78,7 +78,7 @@ type Node struct {
 	strangers   strangers
 	appCards    appCards
 	guests      []guest
-	usher       commit.Usher
+	gate        *commit.Gate
 	lookups     map[ring.Position]*courier.Errand
 
 	// settle runs what follows from a change of holdings, outside the event that made it.
@@ -112,6 +112,7 @@ func New(config Config) *Node {
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Card: n.Card,
 		Addr: n.Addr, Join: n.Join, Changed: n.peerChanged,
 	})
+	n.gate = commit.NewGate(n.Host)
 	n.courier = courier.New(courier.Config{Host: yielding{n.Host}, Trust: n.Trust, Directory: n.directory, Seeds: n.nextHops, Addr: n.overlay.Addr})
 	n.copier = handoff.New(handoff.Config{
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Peers: n.overlay,

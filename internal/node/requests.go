@@ -11,10 +11,7 @@ func (n *Node) onSubmit(from host.Sender, submit *wire.Submit) {
 	if !submit.Relayed && (!serving || submit.Cohort != h.cohort.ID || h.replica.Coordinator() != n.self) {
 		n.Host.Send(from.Addr, n.locate(submit.Position, n.serial, submit.Cohort))
 	} else if serving && !from.IsPeer() {
-		var back *wire.AskLast
-		if submit, back = n.usher.Sort(h.arc(), submit, n.Host.Elapsed()); back != nil {
-			n.Host.Send(from.Addr, back)
-		}
+		submit = n.gate.Sort(from, h.arc(), submit)
 	}
 	if serving {
 		h.replica.Submit(from, submit)
@@ -22,7 +19,7 @@ func (n *Node) onSubmit(from host.Sender, submit *wire.Submit) {
 }
 
 func (n *Node) onRead(from host.Sender, read *wire.Read) {
-	n.usher.Read(from.Grant.Card.App, read, n.Host.Elapsed())
+	n.gate.Read(from.Grant.Card.App, read)
 	h := n.holdingAt(read.Position)
 	if h == nil || h.replica == nil || !h.replica.Read(from, read) || read.Cohort != h.cohort.ID {
 		n.Host.Send(from.Addr, n.locate(read.Position, n.serial, read.Cohort))

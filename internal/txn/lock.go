@@ -9,7 +9,7 @@ import (
 
 const (
 	maxLocks = 256
-	// hotLocks is how many locks make a key worth asking last.
+	// hotLocks is how many locks make rules 3 report a key.
 	hotLocks = 3
 	// waitHolds is how long a waiting request keeps younger intents off a key. It asks again sooner.
 	waitHolds = time.Second

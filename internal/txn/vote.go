@@ -133,7 +133,7 @@ func (p *part) barred() bool {
 	return true
 }
 
-// hindrance is the worst that stands in the attempt's way. It also notes a hot key.
+// hindrance is the worst that stands in the attempt's way. Under rules 3 it also notes a hot key.
 func (p *part) hindrance(atOnce bool) obstacle {
 	worst := unhindered
 	for i := range p.memos {
@@ -147,7 +147,7 @@ func (p *part) hindrance(atOnce bool) obstacle {
 		if !atOnce && c.refusesIntent(p.Time) {
 			inWay = olderLock
 		}
-		if inWay != unhindered || len(c.head.Locks) >= hotLocks {
+		if p.oldRules() && (inWay != unhindered || len(c.head.Locks) >= hotLocks) {
 			hot := c.at
 			p.result.Hot = &hot
 		}

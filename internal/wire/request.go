@@ -17,6 +17,8 @@ type Submit struct {
 	Lineages []Lineage
 	// Relayed marks entries that a voter passes on, which wants no receipt.
 	Relayed bool
+	// Insists asks for votes even on busy keys, since another arc goes last.
+	Insists bool
 }
 
 // Query is reads, all in one arc, to be answered from one state.

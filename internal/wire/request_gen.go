@@ -710,8 +710,8 @@ func (z *Refusal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
@@ -735,6 +735,7 @@ func (z *Submit) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Relayed)
+	o = msgp.AppendBool(o, z.Insists)
 	return
 }
 
@@ -746,8 +747,8 @@ func (z *Submit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -813,6 +814,11 @@ func (z *Submit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Relayed")
 		return
 	}
+	z.Insists, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Insists")
+		return
+	}
 	o = bts
 	return
 }
@@ -827,6 +833,6 @@ func (z *Submit) Msgsize() (s int) {
 	for za0002 := range z.Lineages {
 		s += z.Lineages[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }

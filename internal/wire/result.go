@@ -127,7 +127,7 @@ type Result struct {
 	Floor Time
 	// Shared marks a yes, or its resolution, that other arcs' votes go with.
 	Shared bool
-	// Hot is a position that other transactions contend for.
+	// Hot is a position that other transactions contend for. Only rules 3 set it.
 	Hot *ring.Position
 	// Ops has a result for each op in Arc, in order.
 	Ops OpResults

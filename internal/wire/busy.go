@@ -7,20 +7,20 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //msgp:replace ring.Position with:uint64
 //msgp:tuple Postponed AskLast
 
-// Postponed is a vote that would have put an intent on a much-read key.
+// Postponed is a vote that would have put an intent on a busy key.
 type Postponed struct {
 	Body Hash
 	At   ring.Position
-	// Reads is how often the key is read in a second.
-	Reads uint32
+	// Load is how much the intent would be in the way, in reads a second.
+	Load uint32
 }
 
 // AskLast is a coordinator's unproved word that it has dropped some votes, and wants them again
-// with the other arcs' yeses. It takes each of them the second time, with or without.
+// with the other arcs' yeses. It takes them without if their sender insists.
 type AskLast struct {
 	Requests []Postponed
 }
 
 func init() {
-	register(101, &AskLast{})
+	register(175, &AskLast{})
 }

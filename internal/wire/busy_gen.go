@@ -9,7 +9,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z2c10772flimitArrays = 4096
+	z864b9190limitArrays = 4096
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -27,7 +27,7 @@ func (z *AskLast) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendUint64(o, uint64(z.Requests[za0001].At))
-		o = msgp.AppendUint32(o, z.Requests[za0001].Reads)
+		o = msgp.AppendUint32(o, z.Requests[za0001].Load)
 	}
 	return
 }
@@ -50,7 +50,7 @@ func (z *AskLast) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Requests")
 		return
 	}
-	if zb0002 > z2c10772flimitArrays {
+	if zb0002 > z864b9190limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
@@ -84,9 +84,9 @@ func (z *AskLast) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 			z.Requests[za0001].At = ring.Position(zb0004)
 		}
-		z.Requests[za0001].Reads, bts, err = msgp.ReadUint32Bytes(bts)
+		z.Requests[za0001].Load, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Requests", za0001, "Reads")
+			err = msgp.WrapError(err, "Requests", za0001, "Load")
 			return
 		}
 	}
@@ -114,7 +114,7 @@ func (z *Postponed) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, uint64(z.At))
-	o = msgp.AppendUint32(o, z.Reads)
+	o = msgp.AppendUint32(o, z.Load)
 	return
 }
 
@@ -144,9 +144,9 @@ func (z *Postponed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.At = ring.Position(zb0002)
 	}
-	z.Reads, bts, err = msgp.ReadUint32Bytes(bts)
+	z.Load, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Reads")
+		err = msgp.WrapError(err, "Load")
 		return
 	}
 	o = bts

@@ -1,0 +1,93 @@
+package commit
+
+import (
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// A lost arc casts doubt on the others for doubtFor, and afresh at most once in doubtEvery, so
+	// that an overloaded ring gets few probes.
+	doubtFor   = 5 * time.Minute
+	doubtEvery = 10 * time.Second
+	// It ends sooner once doubtEvery has passed with no loss, if so many arcs have answered since.
+	reassuringArcs = 16
+)
+
+// arcHealth learns which arcs to distrust.
+type arcHealth struct {
+	host     host.Host
+	troubled map[ring.Arc]bool
+	// heard is when each arc last gave a result. One that is answering is only slow.
+	heard map[ring.Arc]time.Duration
+	// lostAt is when the present doubt was cast, or 0, and lastLoss when a request last timed out.
+	lostAt, lastLoss time.Duration
+	// reassured counts the arcs that have answered since lastLoss.
+	reassured int
+}
+
+func newArcHealth(h host.Host) arcHealth {
+	return arcHealth{host: h, troubled: map[ring.Arc]bool{}, heard: map[ring.Arc]time.Duration{}}
+}
+
+func (s *arcHealth) observe(result *wire.Result) {
+	delete(s.troubled, result.Arc.Arc)
+	if len(s.heard) >= maxNotes {
+		clear(s.heard)
+	}
+	if s.heard[result.Arc.Arc] < s.lastLoss {
+		s.reassured++
+	}
+	s.heard[result.Arc.Arc] = s.host.Elapsed()
+}
+
+func (s *arcHealth) suspect(silent []courier.Progress) {
+	if len(s.troubled) >= maxNotes {
+		clear(s.troubled)
+	}
+	for _, progress := range silent {
+		if at, ok := s.heard[progress.Arc]; progress.Located && (!ok || s.host.Elapsed()-at >= slowAfter/2) {
+			s.troubled[progress.Arc] = true
+		}
+	}
+}
+
+// noteLoss puts every arc in doubt until it has answered again. A cut takes a third of a large
+// ring's arcs, and finding each by an intent would freeze a key every time.
+func (s *arcHealth) noteLoss() {
+	s.lastLoss, s.reassured = s.host.Elapsed(), 0
+	if s.lostAt == 0 || s.lastLoss-s.lostAt >= doubtEvery {
+		s.lostAt = s.lastLoss
+	}
+}
+
+func (s *arcHealth) doubting() bool {
+	since := s.host.Elapsed() - s.lastLoss
+	return s.lostAt > 0 && since < doubtFor && (since < doubtEvery || s.reassured < reassuringArcs)
+}
+
+// suspects are a transaction's positions in arcs that are troubled or in doubt, or none if it lies
+// in one arc.
+func (s *arcHealth) suspects(p post, positions []ring.Position) (suspects []ring.Position) {
+	doubting := s.doubting()
+	if len(positions) < 2 || len(s.troubled) == 0 && !doubting {
+		return nil
+	}
+	for _, at := range positions {
+		switch cohort := p.cohortAt(at); {
+		case cohort == nil:
+			if doubting {
+				suspects = append(suspects, at)
+			}
+		case cohort.Arc.Contains(positions[0]) && cohort.Arc.Contains(positions[len(positions)-1]):
+			return nil
+		case s.troubled[cohort.Arc.Arc] || doubting && s.heard[cohort.Arc.Arc] < s.lostAt:
+			suspects = append(suspects, at)
+		}
+	}
+	return suspects
+}

@@ -1,0 +1,120 @@
+package commit
+
+import (
+	"maps"
+	"math"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Asking all arcs at once is fastest, but leaves an intent on every key for a while. The arc that
+// is asked last needs none. Only a coordinator sees all of a key's traffic, so it decides which
+// keys are worth that, and clients that know nothing of each other all get the same word.
+
+const (
+	// busyLoad is the load, in reads a second, from which a key goes last.
+	busyLoad = 16
+	// A transaction that meets an intent waits for whole blocks, so it counts as many reads.
+	conflictLoad = 8
+	// loadSpan is about how far back a load is measured.
+	loadSpan = 2 * time.Second
+	// maxNotes bounds each of the tables that only guide a choice.
+	maxNotes = 4096
+)
+
+// keyTraffic measures how much a coordinator's keys are used.
+type keyTraffic map[appKey]*traffic
+
+type appKey struct {
+	app  wire.ID
+	name wire.Name
+}
+
+// A use is a way to use a key. Uses of one kind share it, but for useWrite.
+type use uint8
+
+const (
+	useQuery use = iota
+	useGet
+	useAdd
+	useWrite
+	uses
+)
+
+func useOf(op *wire.Op) use {
+	switch op.Kind {
+	case wire.OpGet:
+		return useGet
+	case wire.OpAdd:
+		return useAdd
+	}
+	return useWrite
+}
+
+// traffic is how often a key was used in a second, as of at.
+type traffic struct {
+	rates [uses]float64
+	at    time.Duration
+}
+
+func (t *traffic) fade(now time.Duration) {
+	left := max(0, 1-float64(now-t.at)/float64(loadSpan))
+	for u := range t.rates {
+		t.rates[u] *= left
+	}
+	t.at = now
+}
+
+// loadOn is how much of the traffic an intent with the given use would hold up.
+func (t *traffic) loadOn(u use) float64 {
+	queries, conflicts := t.rates[useQuery], t.rates[useGet]+t.rates[useAdd]+t.rates[useWrite]
+	if u == useGet {
+		queries = 0
+	}
+	if u != useWrite {
+		conflicts -= t.rates[u]
+	}
+	return queries + conflictLoad*conflicts
+}
+
+func (k keyTraffic) count(key appKey, u use, now time.Duration) {
+	t := k[key]
+	if t == nil {
+		k.makeRoom(now)
+		t = &traffic{at: now}
+		k[key] = t
+	}
+	t.fade(now)
+	t.rates[u] += 1 / loadSpan.Seconds()
+}
+
+// makeRoom keeps the busiest half at most, so that a flood of other keys cannot hide a busy one.
+func (k keyTraffic) makeRoom(now time.Duration) {
+	if len(k) < maxNotes {
+		return
+	}
+	for least := 1.0; len(k) > maxNotes/2; least *= 2 {
+		maps.DeleteFunc(k, func(_ appKey, t *traffic) bool {
+			t.fade(now)
+			return t.loadOn(useWrite) < least
+		})
+	}
+}
+
+// busiest finds the key in an arc whose traffic a transaction's intent would most hold up, if any is busy.
+func (k keyTraffic) busiest(app wire.ID, arc ring.Arc, t *wire.Txn, now time.Duration) (at ring.Position, most uint32) {
+	for i := range t.Ops {
+		op := &t.Ops[i]
+		traffic := k[appKey{app, op.Name}]
+		if traffic == nil {
+			continue
+		}
+		traffic.fade(now)
+		if load := traffic.loadOn(useOf(op)); load >= max(busyLoad, float64(most)) && arc.Contains(op.Name.Position(app)) {
+			at, most = op.Name.Position(app), uint32(min(load, math.MaxInt32))
+		}
+	}
+	return at, most
+}
