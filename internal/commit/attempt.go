@@ -54,9 +54,10 @@ func (a *attempt) entryFor(to target, alone bool) (wire.Entry, bool) {
 	return entry, true
 }
 
-// insists reports whether an arc must take the vote, however busy its keys.
+// insists reports whether an arc must take the vote, however busy its keys: it has been put off
+// once, or another is known to be busier.
 func (a *attempt) insists(to target) bool {
-	return slices.ContainsFunc(a.postponed, to.arc.Overlaps) || a.busiest(to.arc) != nil
+	return slices.ContainsFunc(a.postponed, to.arc.Overlaps) || a.busiest(to.arc) != nil && !to.arc.Contains(*a.busiest(ring.Arc{}))
 }
 
 // putsOff holds back one arc at most for last, although a stale directory's arcs may overlap.
@@ -65,7 +66,7 @@ func (a *attempt) putsOff(arc ring.Arc) bool {
 		return !arc.Contains(*a.first) && slices.Contains(a.open, *a.first)
 	}
 	last := a.busiest(ring.Arc{})
-	if last == nil {
+	if last == nil || !slices.ContainsFunc(a.postponed, arc.Overlaps) {
 		return false
 	}
 	cohort := a.post.cohortAt(*last)

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -9,10 +10,39 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Gate is where a coordinator's votes across arcs come in. It keeps intents off busy keys.
+// watchFor is how long a gate remembers a vote, at least. A finisher has stepped in by then.
+const watchFor = grace
+
+// Gate is where a coordinator's votes across arcs come in. It keeps those on busy keys waiting for
+// the other arcs, and acts on those arcs' shortcuts. All that it does, a client does later anyway.
 type Gate struct {
 	host    host.Host
 	traffic keyTraffic
+	// open has the votes that have come since turned, and older those of the span before.
+	open, older map[openKey]*openVote
+	turned      time.Duration
+}
+
+type openKey struct {
+	arc  ring.Arc
+	body wire.Hash
+}
+
+// openVote is an arc's part of an attempt that the other arcs have yet to decide.
+type openVote struct {
+	client host.Sender
+	entry  wire.Entry
+	// uncertified and undecided are the other positions of which there is no such news yet.
+	uncertified, undecided []ring.Position
+	// waiting is whether the vote has been kept from the arc, and crowded whether it must wait for
+	// the others' yeses themselves.
+	waiting, crowded bool
+}
+
+// Release is an entry for the gate's arc, and who should get its receipt. That is nobody for a resolution.
+type Release struct {
+	Client host.Sender
+	Entry  wire.Entry
 }
 
 // NewGate makes a gate, which has no timers.
@@ -32,14 +62,23 @@ func (g *Gate) Read(app wire.ID, read *wire.Read) {
 func (g *Gate) Sort(from host.Sender, arc ring.Arc, submit *wire.Submit) *wire.Submit {
 	rest, back := *submit, &wire.AskLast{}
 	rest.Entries = make([]wire.Entry, 0, len(submit.Entries))
-	for _, entry := range submit.Entries {
-		if entry.Step == wire.StepVote {
-			entry.Signed.Txns = slices.DeleteFunc(slices.Clone(entry.Signed.Txns), func(t wire.Txn) bool {
-				return g.postpones(from.Grant.Card.App, arc, &t, !submit.Insists && len(entry.Evidence) == 0, back)
-			})
+	for e := range submit.Entries {
+		entry := &submit.Entries[e]
+		if entry.Step != wire.StepVote {
+			rest.Entries = append(rest.Entries, *entry)
+			continue
 		}
-		if len(entry.Signed.Txns) > 0 {
-			rest.Entries = append(rest.Entries, entry)
+		kept := *entry
+		kept.Signed.Txns = nil
+		for i := range entry.Signed.Txns {
+			if word, postponed := g.take(from, arc, entry, i, submit.Insists || len(back.Requests) == maxNotes); postponed {
+				back.Requests = append(back.Requests, word)
+			} else {
+				kept.Signed.Txns = append(kept.Signed.Txns, entry.Signed.Txns[i])
+			}
+		}
+		if kept.Signed.Txns != nil {
+			rest.Entries = append(rest.Entries, kept)
 		}
 	}
 	if back.Requests == nil {
@@ -49,17 +88,97 @@ func (g *Gate) Sort(from host.Sender, arc ring.Arc, submit *wire.Submit) *wire.S
 	return &rest
 }
 
-// postpones adds a vote to back if it may and should, and otherwise counts it.
-func (g *Gate) postpones(app wire.ID, arc ring.Arc, t *wire.Txn, may bool, back *wire.AskLast) bool {
-	now := g.host.Elapsed()
-	if at, load := g.traffic.busiest(app, arc, t, now); may && load > 0 && len(back.Requests) < maxNotes && len(elsewhere(t, arc)) > 0 {
-		back.Requests = append(back.Requests, wire.Postponed{Body: t.Hash(), At: at, Load: load})
-		return true
+// take counts and watches an entry's i-th vote, and says whether it should wait.
+func (g *Gate) take(from host.Sender, arc ring.Arc, entry *wire.Entry, i int, insists bool) (word wire.Postponed, postponed bool) {
+	app, t, now := from.Grant.Card.App, &entry.Signed.Txns[i], g.host.Elapsed()
+	others := elsewhere(t, arc)
+	if len(others) == 0 {
+		g.traffic.countTxn(app, t, now)
+		return word, false
 	}
-	for j := range t.Ops {
-		g.traffic.count(appKey{app, t.Ops[j].Name}, useOf(&t.Ops[j]), now)
+	key := openKey{arc, t.Hash()}
+	switch vote, goesLast := g.find(key), len(entry.Evidence) > 0; {
+	case vote != nil && vote.waiting && goesLast:
+		g.drop(key) // it will leave nothing to resolve
+		return word, false
+	case vote != nil:
+		vote.waiting = false
+		return word, false
+	case goesLast:
+		return word, false
 	}
-	return false
+	busy := g.traffic.busiest(app, arc, t, now)
+	g.traffic.countTxn(app, t, now)
+	postponed = busy.load > 0 && !insists
+	g.watch(key, &openVote{
+		client: from, entry: txn.Only(entry, i), uncertified: others, undecided: slices.Clone(others),
+		waiting: postponed, crowded: busy.crowded,
+	})
+	return wire.Postponed{Body: key.body, At: busy.at, Load: busy.load}, postponed
+}
+
+func (g *Gate) find(key openKey) *openVote {
+	if vote := g.open[key]; vote != nil {
+		return vote
+	}
+	return g.older[key]
+}
+
+func (g *Gate) watch(key openKey, vote *openVote) {
+	if now := g.host.Elapsed(); g.open == nil || now-g.turned >= watchFor || len(g.open) >= maxNotes {
+		g.open, g.older, g.turned = map[openKey]*openVote{}, g.open, now
+	}
+	g.open[key] = vote
+}
+
+func (g *Gate) drop(key openKey) {
+	delete(g.open, key)
+	delete(g.older, key)
+}
+
+// Take gives what another arc's news lets an arc do now. The arc must still admit those entries.
+func (g *Gate) Take(arc ring.Arc, m *wire.Shortcut) (releases []Release) {
+	// The vote is then proposed about when the others commit, and their yeses are here before its
+	// intent is in any read's way.
+	for _, body := range m.Certified {
+		vote := g.find(openKey{arc, body})
+		if vote == nil || !vote.waiting || vote.crowded {
+			continue
+		}
+		vote.uncertified = slices.DeleteFunc(vote.uncertified, m.From.Contains)
+		if len(vote.uncertified) == 0 {
+			vote.waiting, releases = false, append(releases, Release{vote.client, wire.Entry{Step: wire.StepVote, Signed: vote.entry.Signed}})
+		}
+	}
+	for i := 0; m.Votes != nil && i < len(m.Votes.Results); i++ {
+		result := &m.Votes.Results[i].Result
+		key := openKey{arc, result.Ticket.Body}
+		vote := g.find(key)
+		if vote == nil || !slices.ContainsFunc(vote.undecided, result.Arc.Contains) {
+			continue
+		}
+		vote.entry.Evidence = append(vote.entry.Evidence, wire.Receipt{Cert: m.Votes.Cert, Results: m.Votes.Results[i : i+1 : i+1]})
+		vote.undecided = slices.DeleteFunc(vote.undecided, result.Arc.Contains)
+		switch {
+		case result.Verdict.Yes() && len(vote.undecided) > 0:
+			continue
+		case !vote.waiting:
+			releases = append(releases, Release{Entry: txn.Unsigned(wire.StepResolve, vote.entry.Signed.Txns[0], vote.entry.Evidence...)})
+		case result.Verdict.Yes():
+			releases = append(releases, Release{vote.client, vote.entry})
+		}
+		g.drop(key)
+	}
+	return releases
+}
+
+// Committed forgets the votes that a block has left with no intent to resolve.
+func (g *Gate) Committed(results []wire.Result) {
+	for i := 0; len(g.open)+len(g.older) > 0 && i < len(results); i++ {
+		if result := &results[i]; result.Verdict != wire.VerdictYes && result.Ticket.Step != wire.StepProbe {
+			g.drop(openKey{result.Arc.Arc, result.Ticket.Body})
+		}
+	}
 }
 
 // elsewhere is a transaction's positions outside an arc.

@@ -18,6 +18,8 @@ const (
 	busyLoad = 16
 	// A transaction that meets an intent waits for whole blocks, so it counts as many reads.
 	conflictLoad = 8
+	// crowdedRate is the transactions a second from which a key's arc cannot afford a resolution for each.
+	crowdedRate = 30
 	// loadSpan is about how far back a load is measured.
 	loadSpan = 2 * time.Second
 	// maxNotes bounds each of the tables that only guide a choice.
@@ -67,9 +69,11 @@ func (t *traffic) fade(now time.Duration) {
 	t.at = now
 }
 
+func (t *traffic) txnRate() float64 { return t.rates[useGet] + t.rates[useAdd] + t.rates[useWrite] }
+
 // loadOn is how much of the traffic an intent with the given use would hold up.
 func (t *traffic) loadOn(u use) float64 {
-	queries, conflicts := t.rates[useQuery], t.rates[useGet]+t.rates[useAdd]+t.rates[useWrite]
+	queries, conflicts := t.rates[useQuery], t.txnRate()
 	if u == useGet {
 		queries = 0
 	}
@@ -90,6 +94,12 @@ func (k keyTraffic) count(key appKey, u use, now time.Duration) {
 	t.rates[u] += 1 / loadSpan.Seconds()
 }
 
+func (k keyTraffic) countTxn(app wire.ID, t *wire.Txn, now time.Duration) {
+	for i := range t.Ops {
+		k.count(appKey{app, t.Ops[i].Name}, useOf(&t.Ops[i]), now)
+	}
+}
+
 // makeRoom keeps the busiest half at most, so that a flood of other keys cannot hide a busy one.
 func (k keyTraffic) makeRoom(now time.Duration) {
 	if len(k) < maxNotes {
@@ -103,8 +113,15 @@ func (k keyTraffic) makeRoom(now time.Duration) {
 	}
 }
 
-// busiest finds the key in an arc whose traffic a transaction's intent would most hold up, if any is busy.
-func (k keyTraffic) busiest(app wire.ID, arc ring.Arc, t *wire.Txn, now time.Duration) (at ring.Position, most uint32) {
+// busyUse is what a transaction's intent would hold up on the busiest of its keys in an arc.
+type busyUse struct {
+	at      ring.Position
+	load    uint32
+	crowded bool
+}
+
+// busiest is zero unless the transaction has a busy key in the arc.
+func (k keyTraffic) busiest(app wire.ID, arc ring.Arc, t *wire.Txn, now time.Duration) (busiest busyUse) {
 	for i := range t.Ops {
 		op := &t.Ops[i]
 		traffic := k[appKey{app, op.Name}]
@@ -112,9 +129,9 @@ func (k keyTraffic) busiest(app wire.ID, arc ring.Arc, t *wire.Txn, now time.Dur
 			continue
 		}
 		traffic.fade(now)
-		if load := traffic.loadOn(useOf(op)); load >= max(busyLoad, float64(most)) && arc.Contains(op.Name.Position(app)) {
-			at, most = op.Name.Position(app), uint32(min(load, math.MaxInt32))
+		if load := traffic.loadOn(useOf(op)); load >= max(busyLoad, float64(busiest.load)) && arc.Contains(op.Name.Position(app)) {
+			busiest = busyUse{op.Name.Position(app), uint32(min(load, math.MaxInt32)), traffic.txnRate() > crowdedRate}
 		}
 	}
-	return at, most
+	return busiest
 }

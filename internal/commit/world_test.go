@@ -136,6 +136,11 @@ func (w *world) propose(a *worldArc) {
 		result := receipt.Results[0].Result
 		w.verdicts[result.Verdict]++
 		a.finisher.Committed([]wire.Result{result})
+		a.gate.Committed([]wire.Result{result})
+		if w.rough && result.Ticket.Step == wire.StepVote && (result.Verdict.Yes() || result.Verdict.No()) {
+			w.shortcut(&wire.Shortcut{From: result.Arc, Certified: []wire.Hash{result.Ticket.Body}})
+			w.shortcut(&wire.Shortcut{From: result.Arc, Votes: new(txn.Evidence(&receipt))})
+		}
 		for _, t := range a.waiting[result.Ticket] {
 			w.travel(func() { t.end(courier.Delivery{Cohort: a.Cohort, Receipt: receipt}) })
 		}
@@ -144,6 +149,25 @@ func (w *world) propose(a *worldArc) {
 	if a.pool.Len() > 0 {
 		a.alarm.Within(50 * time.Millisecond)
 	}
+}
+
+// shortcut reaches each arc, or not, at its own time.
+func (w *world) shortcut(m *wire.Shortcut) {
+	for _, to := range w.arcs {
+		w.travel(func() {
+			a := w.arcAt(to.Context.Arc.Start)
+			for _, release := range a.gate.Take(a.Context.Arc, m) {
+				require.NoError(w.T, a.Admit(release.Entry))
+				w.enqueue(a, release.Entry)
+			}
+		})
+	}
+}
+
+func (w *world) enqueue(a *worldArc, entry wire.Entry) {
+	require.NoError(w.T, a.pool.Add(entry, w.now))
+	a.seen = append(a.seen, entry)
+	a.alarm.Within(w.upTo(80 * time.Millisecond))
 }
 
 // worldPost knows only the cohorts that have answered it.
@@ -178,10 +202,9 @@ func (p worldPost) submit(at ring.Position, entry wire.Entry, insists bool, done
 		if rejection := (*txn.Rejection)(nil); errors.As(a.Admit(entry), &rejection) {
 			t.end(courier.Delivery{Cohort: a.Cohort, Refusal: &wire.Refusal{Reason: rejection.Reason, Detail: rejection.Detail}})
 		} else if !a.out {
-			require.NoError(p.T, a.pool.Add(entry, p.now))
 			ticket := txn.Tickets(&entry)[0]
-			a.waiting[ticket], a.seen = append(a.waiting[ticket], t), append(a.seen, entry)
-			a.alarm.Within(p.upTo(80 * time.Millisecond))
+			a.waiting[ticket] = append(a.waiting[ticket], t)
+			p.enqueue(a, entry)
 		}
 	})
 }

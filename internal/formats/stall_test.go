@@ -47,6 +47,8 @@ func (s *stall) loses(m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Submit:
 		return s.resolutions && slices.ContainsFunc(m.Entries, func(e wire.Entry) bool { return e.Step == wire.StepResolve })
+	case *wire.Shortcut:
+		return s.resolutions
 	case *wire.Proposal:
 		switch last := s.last[m.Cohort]; {
 		case last != nil && m.Block.Height > last.Height:

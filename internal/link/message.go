@@ -55,7 +55,7 @@ func (e *Endpoint) Describe(to host.Addr, m wire.Message, encoded []byte, bulk b
 	switch m.(type) {
 	case *wire.Locate:
 		d.Early, d.Pay = true, lookupBytes
-	case *wire.Checkup, *wire.Read, *wire.Submit:
+	case *wire.Checkup, *wire.Read, *wire.Submit, *wire.Shortcut:
 		d.Early, onePath = true, true
 	case *wire.Receipt, *wire.Answers:
 		onePath = true

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/commit"
 	"github.com/lanternfield/ringcohort/internal/handoff"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -32,7 +34,16 @@ func (o owner) Stranded(r *replica.Replica) {
 	}
 }
 
-func (o owner) Committed(r *replica.Replica, results []wire.Result) {
+func (o owner) Certified(r *replica.Replica, b *blocklog.Block) {
+	commit.TellCertified(o.courier, votesIn(r, b))
+}
+
+func (o owner) Committed(r *replica.Replica, b *blocklog.Block, cert *wire.Cert) {
+	results := b.Results
+	if r.Leading() && cert != nil {
+		commit.TellCommitted(o.courier, votesIn(r, b), cert)
+	}
+	o.gate.Committed(results)
 	o.copier.Committed(source{r, o.Node})
 	if len(results) > 0 {
 		o.planner.Wrote()

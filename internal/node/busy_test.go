@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -59,4 +60,71 @@ func TestANewClientAsksTheBusiestKeyLast(t *testing.T) {
 			require.Equal(t, c.want, w.verdictsOf(w.NewApp("shop"), a, b))
 		})
 	}
+}
+
+// acquainted has two arcs that have shared transactions, and so know each other's coordinators.
+func acquainted(t *testing.T) (w *world, a, b string) {
+	w, a, b = twoArcs(t)
+	w.SetChaos(sim.Chaos{})
+	for range 3 {
+		_, err := w.app.Go(addToBoth(a, b)).Wait()
+		require.NoError(t, err)
+		w.Run(time.Second)
+	}
+	return w, a, b
+}
+
+func TestCoordinatorsFinishATransferBetweenThemselves(t *testing.T) {
+	for name, reads := range map[string]int{"at once": 0, "one last": 40} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b := acquainted(t)
+			w.keepReading(map[string]int{b: reads}, b)
+			w.pass = func(_, to *sim.Host, _ wire.Message) bool { return to != w.app.Host }
+			call := w.app.Go(addToBoth(a, b))
+			w.Run(10 * time.Millisecond)
+			call.Cancel()
+			w.Run(500 * time.Millisecond)
+			reader := w.NewApp("shop")
+			reader.Timeout = 600 * time.Millisecond // less than a finisher would take
+			for _, key := range []string{a, b} {
+				got, err := reader.Get(key)
+				require.NoError(t, err)
+				require.EqualValues(t, 4, got.Number)
+			}
+		})
+	}
+}
+
+func TestGoingLastCostsLessWithShortcutsAndWorksWithout(t *testing.T) {
+	took := map[string]time.Duration{}
+	for name, change := range map[string]func(*wire.Shortcut) wire.Message{
+		"true": func(m *wire.Shortcut) wire.Message { return m },
+		"lost": func(*wire.Shortcut) wire.Message { return nil },
+		"forged": func(m *wire.Shortcut) wire.Message {
+			if m.Votes == nil {
+				return m
+			}
+			forged, no := *m, m.Votes.Results[0]
+			no.Result.Verdict = wire.VerdictFull
+			forged.Votes = &wire.Receipt{Cert: m.Votes.Cert, Results: []wire.Proven{no}}
+			return &forged
+		},
+	} {
+		w, a, b := acquainted(t)
+		for _, p := range w.Peers {
+			p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+				if shortcut, ok := m.(*wire.Shortcut); ok {
+					return change(shortcut)
+				}
+				return m
+			})
+		}
+		w.keepReading(map[string]int{b: 40}, b)
+		call := w.app.Go(addToBoth(a, b))
+		_, err := call.Wait()
+		require.NoError(t, err, name)
+		require.Equal(t, []int64{4, 4}, w.counters(a, b), name)
+		took[name] = call.Took
+	}
+	require.Less(t, took["true"], took["lost"]*5/6, "4.5 round trips in place of 6")
 }

@@ -151,6 +151,8 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Submit:
 		n.onSubmit(from, m)
+	case *wire.Shortcut:
+		n.onShortcut(from, m)
 	case *wire.Read:
 		n.onRead(from, m)
 	case *wire.Locate:

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/commit"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -16,6 +19,33 @@ func (n *Node) onSubmit(from host.Sender, submit *wire.Submit) {
 	if serving {
 		h.replica.Submit(from, submit)
 	}
+}
+
+// onShortcut acts on another arc's votes before their clients bring them.
+func (n *Node) onShortcut(from host.Sender, m *wire.Shortcut) {
+	if !from.IsPeer() {
+		return
+	}
+	n.courier.Coordinates(from.ID, m.From.Start)
+	h := n.holdingAt(m.Position)
+	leads := h != nil && h.replica != nil && h.replica.Coordinator() == n.self
+	if !leads || m.Cohort != h.cohort.ID {
+		n.Host.Send(from.Addr, n.locate(m.Position, n.serial, m.Cohort))
+	}
+	if !leads {
+		return
+	}
+	for _, release := range n.gate.Take(h.arc(), m) {
+		submit := &wire.Submit{Position: m.Position, Entries: []wire.Entry{release.Entry}}
+		if release.Entry.Step == wire.StepResolve {
+			release.Client.ID, submit.Relayed = n.self, true
+		}
+		h.replica.Submit(release.Client, submit)
+	}
+}
+
+func votesIn(r *replica.Replica, b *blocklog.Block) commit.Block {
+	return commit.Block{Arc: r.Cohort().Arc.Arc, Entries: b.Entries, Results: b.Results, Tree: &b.Tree}
 }
 
 func (n *Node) onRead(from host.Sender, read *wire.Read) {

@@ -78,7 +78,7 @@ func (r *Replica) apply(b *blocklog.Block, cert *wire.Cert) {
 	if b.Heirs != nil {
 		return
 	}
-	r.Owner.Committed(r, b.Results)
+	r.Owner.Committed(r, b, cert)
 	if r.log.SegmentFull(r.Host.Elapsed()) {
 		r.Prune()
 	}

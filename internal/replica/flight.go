@@ -43,6 +43,9 @@ func (l *proposer) onBallot(seat int, ballot *wire.Ballot) {
 	l.queue.Certified(f.size, r.Host.Elapsed()-f.sent)
 	l.flight = nil
 	l.retry.Clear()
+	if b := r.log.Find(f.vote.Block); b != nil {
+		r.Owner.Certified(r, b)
+	}
 	r.absorb(r.self, cert)
 	if r.lead == l {
 		l.advance()

@@ -38,8 +38,10 @@ type Owner interface {
 	Admits(cohort *lineage.Cohort, peer wire.Key) bool
 	// Pinned is the height above which blocks must be kept for a copy under way.
 	Pinned(cohort wire.Hash) (uint64, bool)
-	// Committed follows each block of the epoch.
-	Committed(r *Replica, results []wire.Result)
+	// Certified tells a coordinator that its block has been certified.
+	Certified(r *Replica, b *blocklog.Block)
+	// Committed follows each block of the epoch. cert is nil if only a descendant's commits it.
+	Committed(r *Replica, b *blocklog.Block, cert *wire.Cert)
 	// Moved follows a change of term or of Current.
 	Moved(r *Replica)
 	// Ended hands over a closed replica, whose committed state is where next begin.

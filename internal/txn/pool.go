@@ -25,7 +25,7 @@ const (
 type Pool struct {
 	lanes   []*lane
 	byOwner map[owner]*lane
-	tickets map[wire.Ticket]struct{}
+	tickets map[wire.Ticket]*waiter
 	bytes   int
 	ration  ration
 	// census is whether each block should count a slice of the arc.
@@ -61,7 +61,7 @@ type waiter struct {
 }
 
 // NewPool makes an empty pool.
-func NewPool() *Pool { return &Pool{byOwner: map[owner]*lane{}, tickets: map[wire.Ticket]struct{}{}} }
+func NewPool() *Pool { return &Pool{byOwner: map[owner]*lane{}, tickets: map[wire.Ticket]*waiter{}} }
 
 // Len is the number of queued transactions.
 func (p *Pool) Len() int {
@@ -130,7 +130,12 @@ func (p *Pool) add(entry wire.Entry, now time.Duration, held bool) error {
 		}
 		l.waiters = append(l.waiters, w)
 		l.bytes, p.bytes = l.bytes+w.cost, p.bytes+w.cost
-		p.tickets[ticket] = struct{}{}
+		p.tickets[ticket] = w
+		if vote := p.tickets[wire.Ticket{Body: w.body, Step: wire.StepVote}]; vote != nil && ticket.Step == wire.StepResolve {
+			// The resolution goes first, and would find nothing. With its evidence the vote needs no intent.
+			vote.entry.Evidence = w.entry.Evidence
+			vote.bytes = vote.entry.Msgsize() - headerBytes(&vote.entry) - vote.held
+		}
 	}
 	return nil
 }

@@ -52,3 +52,13 @@ func TestAGreedyAppIsRationedOnlyWhileBlocksAreSlowAndTheArcIsShared(t *testing.
 	require.Greater(t, block(0, time.Second), rationed, "a brisk block raises the ration")
 	require.Equal(t, 200, block(3*time.Second, time.Second), "the other app has gone")
 }
+
+func TestAVoteThatIsStillQueuedTakesItsResolutionsEvidence(t *testing.T) {
+	a, b, x, y := twoArcs(t)
+	request, pool := a.request(add(x, 1), add(y, 1)), txn.NewPool()
+	yes := b.expect(wire.VerdictYes, request)
+	require.NoError(t, pool.Add(a.Vote(request), 0))
+	require.NoError(t, pool.Add(txn.Unsigned(wire.StepResolve, request, txn.Evidence(&yes)), 0))
+	a.Fill(pool, 0)
+	require.EqualValues(t, 1, a.read(get(x)).Number)
+}

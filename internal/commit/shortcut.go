@@ -1,0 +1,80 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/merkle"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A client carries each arc's vote to the others, which takes a round trip. Coordinators also tell
+// each other, which takes half of one. Nothing depends on that, so nothing is acknowledged or resent.
+
+// maxShortcuts bounds the other positions of a transaction that gets them, since each arc tells every other.
+const maxShortcuts = 8
+
+// Block is a block that has been run, as its coordinator has it.
+type Block struct {
+	Arc     ring.Arc
+	Entries []wire.Entry
+	Results []wire.Result
+	Tree    *merkle.Tree
+}
+
+// TellCertified tells other arcs of the yeses in a block that has just been certified.
+func TellCertified(c *courier.Courier, b Block) {
+	b.tell(c, func(v wire.Verdict) bool { return v == wire.VerdictYes }, func(m *wire.Shortcut, i int) {
+		m.Certified = append(m.Certified, b.Results[i].Ticket.Body)
+	})
+}
+
+// TellCommitted gives other arcs the votes in a block that cert commits.
+func TellCommitted(c *courier.Courier, b Block, cert *wire.Cert) {
+	b.tell(c, func(v wire.Verdict) bool { return v.Yes() || v.No() }, func(m *wire.Shortcut, i int) {
+		if m.Votes == nil {
+			m.Votes = &wire.Receipt{Cert: *cert}
+		}
+		m.Votes.Results = append(m.Votes.Results, wire.Proven{Result: b.Results[i].Bare(), Index: uint32(i), Path: b.Tree.Path(i)})
+	})
+}
+
+// tell sends each other arc one message, to which it adds the index of each vote that is news there.
+func (b *Block) tell(c *courier.Courier, isNews func(wire.Verdict) bool, add func(m *wire.Shortcut, i int)) {
+	var cohorts []*lineage.Proved
+	messages := map[*lineage.Proved]*wire.Shortcut{}
+	i := 0
+	for e := range b.Entries {
+		entry := &b.Entries[e]
+		for j := range entry.Signed.Txns {
+			if entry.Step == wire.StepVote && isNews(b.Results[i].Verdict) {
+				for _, to := range otherCohorts(c.Directory(), &entry.Signed.Txns[j], b.Arc) {
+					if messages[to] == nil {
+						cohorts, messages[to] = append(cohorts, to), &wire.Shortcut{Position: to.Arc.Start, Cohort: to.ID, From: wire.Arc{Arc: b.Arc}}
+					}
+					add(messages[to], i)
+				}
+			}
+			i++
+		}
+	}
+	for _, to := range cohorts {
+		c.Tell(to, messages[to])
+	}
+}
+
+// otherCohorts leaves out those that are not known yet. The client's evidence proves them for next time.
+func otherCohorts(d *lineage.Directory, t *wire.Txn, arc ring.Arc) (cohorts []*lineage.Proved) {
+	others := elsewhere(t, arc)
+	if len(others) > maxShortcuts {
+		return nil
+	}
+	for _, at := range others {
+		if cohort := d.At(at); cohort != nil && !slices.Contains(cohorts, cohort) {
+			cohorts = append(cohorts, cohort)
+		}
+	}
+	return cohorts
+}

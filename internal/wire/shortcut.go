@@ -1,0 +1,26 @@
+package wire
+
+import "github.com/lanternfield/ringcohort/internal/ring"
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:limit arrays:4096
+//msgp:replace ring.Position with:uint64
+//msgp:tuple Shortcut
+
+// Shortcut is news of one block's votes, from its coordinator to that of another arc which the same
+// transactions touch. Their clients bring the same news later, so it may be lost.
+type Shortcut struct {
+	// Position lies in the receiver's arc, and Cohort is the one that the sender believes in there.
+	Position ring.Position
+	Cohort   Hash
+	// From is the sender's arc.
+	From Arc
+	// Certified are attempts whose yes is in a certified block. That is not proved, and not yet final.
+	Certified []Hash
+	// Votes, if it is set, has committed results, each made Bare.
+	Votes *Receipt
+}
+
+func init() {
+	register(176, &Shortcut{})
+}
