@@ -18,8 +18,6 @@ const (
 	busyLoad = 16
 	// A transaction that meets an intent waits for whole blocks, so it counts as many reads.
 	conflictLoad = 8
-	// crowdedRate is the transactions a second from which a key's arc cannot afford a resolution for each.
-	crowdedRate = 30
 	// loadSpan is about how far back a load is measured.
 	loadSpan = 2 * time.Second
 	// maxNotes bounds each of the tables that only guide a choice.
@@ -71,16 +69,17 @@ func (t *traffic) fade(now time.Duration) {
 
 func (t *traffic) txnRate() float64 { return t.rates[useGet] + t.rates[useAdd] + t.rates[useWrite] }
 
-// loadOn is how much of the traffic an intent with the given use would hold up.
+// loadOn is how much of the traffic an intent with the given use would hold up. Transactions that
+// can share the key count too, since any of their intents freezes it if another arc goes out.
 func (t *traffic) loadOn(u use) float64 {
-	queries, conflicts := t.rates[useQuery], t.txnRate()
+	queries, sharing := t.rates[useQuery], 0.0
 	if u == useGet {
 		queries = 0
 	}
 	if u != useWrite {
-		conflicts -= t.rates[u]
+		sharing = t.rates[u]
 	}
-	return queries + conflictLoad*conflicts
+	return queries + sharing + conflictLoad*(t.txnRate()-sharing)
 }
 
 func (k keyTraffic) count(key appKey, u use, now time.Duration) {
@@ -117,6 +116,8 @@ func (k keyTraffic) makeRoom(now time.Duration) {
 type busyUse struct {
 	at      ring.Position
 	load    uint32
+	// crowded is whether its transactions alone make it busy. Then it gets no intents at all: its arc
+	// could not afford their resolutions, nor the key the risk of each.
 	crowded bool
 }
 
@@ -130,7 +131,7 @@ func (k keyTraffic) busiest(app wire.ID, arc ring.Arc, t *wire.Txn, now time.Dur
 		}
 		traffic.fade(now)
 		if load := traffic.loadOn(useOf(op)); load >= max(busyLoad, float64(busiest.load)) && arc.Contains(op.Name.Position(app)) {
-			busiest = busyUse{op.Name.Position(app), uint32(min(load, math.MaxInt32)), traffic.txnRate() > crowdedRate}
+			busiest = busyUse{op.Name.Position(app), uint32(min(load, math.MaxInt32)), traffic.txnRate() >= busyLoad}
 		}
 	}
 	return busiest
