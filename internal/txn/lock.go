@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -27,6 +29,16 @@ func conflicts(a, b wire.Mode) bool {
 		return false
 	}
 	return a != b || a == wire.ModeAppend
+}
+
+// age is the Born that a request's locks carry. A batch's requests are born together, and their
+// attempts' hashes would order them anew each time, so that none was sure to become the oldest.
+func (p *part) age(born wire.Time) wire.Time {
+	if p.oldRules() {
+		return born
+	}
+	const idBits = 16
+	return min(born, math.MaxInt64>>idBits)<<idBits | wire.Time(binary.BigEndian.Uint16(p.txn.ID[idBytes-2:]))
 }
 
 // older orders attempts by age, with no ties.

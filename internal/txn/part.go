@@ -103,7 +103,7 @@ func (p *part) cellFor(name wire.Name) int {
 		p.memos = append(p.memos, memo{at: at, key: p.key(spaceMemo, at, p.txn.App, p.txn.ID)})
 	}
 	key := p.key(spaceHead, at, p.txn.App, name.Group, name.Key)
-	p.cells = append(p.cells, cell{name: name, at: at, key: key, want: wire.Lock{Body: p.body, Born: p.txn.Born}})
+	p.cells = append(p.cells, cell{name: name, at: at, key: key, want: wire.Lock{Body: p.body, Born: p.age(p.txn.Born)}})
 	return len(p.cells) - 1
 }
 

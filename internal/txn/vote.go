@@ -138,7 +138,7 @@ func (p *part) hindrance(atOnce bool) obstacle {
 	worst := unhindered
 	for i := range p.memos {
 		if m := &p.memos[i]; m.Verdict == wire.VerdictYes {
-			worst = max(worst, obstacleOf(&wire.Lock{Body: m.Body, Born: m.Born}, &p.cells[0].want))
+			worst = max(worst, obstacleOf(&wire.Lock{Body: m.Body, Born: p.age(m.Born)}, &p.cells[0].want))
 		}
 	}
 	for i := range p.cells {

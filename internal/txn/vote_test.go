@@ -163,3 +163,13 @@ func TestAResolutionUsesUpOneVersion(t *testing.T) {
 	receipts := a.Commit(txn.Unsigned(wire.StepResolve, request, txn.Evidence(&yes)), a.Vote(a.request(add(x, 1))))
 	require.Equal(t, a.Height<<16+2, resultOf(receipts[1]).Ops[0].Version)
 }
+
+func TestRequestsThatWereBornTogetherKeepOneOrder(t *testing.T) {
+	for attempt := range uint32(20) {
+		a, _, x, y := twoArcs(t)
+		first, second := a.request(put(x, "1"), get(y)), a.request(put(x, "2"), get(y))
+		second.Born, second.Attempt = first.Born, attempt
+		a.expect(wire.VerdictYes, second)
+		a.expect(wire.VerdictWait, first)
+	}
+}

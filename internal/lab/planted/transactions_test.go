@@ -15,7 +15,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a horizon stops at an intent", "txn/intent.go", "horizon = min(horizon, wire.Time(binary.BigEndian.Uint64(key[prefixBytes:]))-1)", skipped, "TestAYesIsKeptUntilEveryArcHasResolvedIt"},
 
 		// A request applies once.
-		{"one yes for a request", "txn/vote.go", "worst = max(worst, obstacleOf(&wire.Lock{Body: m.Body, Born: m.Born}, &p.cells[0].want))", skipped, "TestOnlyOneAttemptAtARequestHoldsAYes"},
+		{"one yes for a request", "txn/vote.go", "worst = max(worst, obstacleOf(&wire.Lock{Body: m.Body, Born: p.age(m.Born)}, &p.cells[0].want))", skipped, "TestOnlyOneAttemptAtARequestHoldsAYes"},
 		{"an outcome is repeated", "txn/vote.go", "p.repeatOutcome()", alwaysFalse, "TestTwoSealingsOfOneRequestApplyOnce"},
 		{"an id is for one request", "txn/vote.go", "!p.sameRequest(m)", alwaysFalse, "TestOtherValuesUnderOneIDAreAnotherRequest"},
 		{"a memo outlasts a resend's lead", "txn/memo.go", "expires = max(expires.Add(MaxLead), p.txn.Deadline.Add(Memory))", skipped, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
