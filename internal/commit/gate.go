@@ -2,7 +2,6 @@ package commit
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -10,17 +9,22 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// watchFor is how long a gate remembers a vote, at least. A finisher has stepped in by then.
-const watchFor = grace
+const (
+	// watchFor is how long a gate remembers a vote, at least. A finisher has stepped in by then.
+	watchFor = grace
+	// maxKeptBytes bounds a result that it remembers.
+	maxKeptBytes = 8 << 10
+)
 
 // Gate is where a coordinator's votes across arcs come in. It keeps those on busy keys waiting for
 // the other arcs, and acts on those arcs' shortcuts. All that it does, a client does later anyway.
 type Gate struct {
 	host    host.Host
 	traffic keyTraffic
-	// open has the votes that have come since turned, and older those of the span before.
-	open, older map[openKey]*openVote
-	turned      time.Duration
+	open    recent[openVote]
+	// answered has receipts for yeses, since a shortcut can get one cast while its client is not
+	// asking. A read's is not repeated once it has been resolved.
+	answered recent[wire.Receipt]
 }
 
 type openKey struct {
@@ -64,16 +68,14 @@ func (g *Gate) Sort(from host.Sender, arc ring.Arc, submit *wire.Submit) *wire.S
 	rest.Entries = make([]wire.Entry, 0, len(submit.Entries))
 	for e := range submit.Entries {
 		entry := &submit.Entries[e]
-		if entry.Step != wire.StepVote {
+		if entry.Step != wire.StepVote || len(entry.Signed.Txns) == 0 {
 			rest.Entries = append(rest.Entries, *entry)
 			continue
 		}
 		kept := *entry
 		kept.Signed.Txns = nil
 		for i := range entry.Signed.Txns {
-			if word, postponed := g.take(from, arc, entry, i, submit.Insists || len(back.Requests) == maxNotes); postponed {
-				back.Requests = append(back.Requests, word)
-			} else {
+			if g.take(from, arc, entry, i, submit.Insists || len(back.Requests) == maxNotes, back) {
 				kept.Signed.Txns = append(kept.Signed.Txns, entry.Signed.Txns[i])
 			}
 		}
@@ -81,59 +83,47 @@ func (g *Gate) Sort(from host.Sender, arc ring.Arc, submit *wire.Submit) *wire.S
 			rest.Entries = append(rest.Entries, kept)
 		}
 	}
-	if back.Requests == nil {
-		return submit
+	if back.Requests != nil {
+		g.host.Send(from.Addr, back)
 	}
-	g.host.Send(from.Addr, back)
 	return &rest
 }
 
-// take counts and watches an entry's i-th vote, and says whether it should wait.
-func (g *Gate) take(from host.Sender, arc ring.Arc, entry *wire.Entry, i int, insists bool) (word wire.Postponed, postponed bool) {
+// take counts and watches an entry's i-th vote, and reports whether the arc should get it now.
+// Otherwise it has been answered, or added to back.
+func (g *Gate) take(from host.Sender, arc ring.Arc, entry *wire.Entry, i int, insists bool, back *wire.AskLast) bool {
 	app, t, now := from.Grant.Card.App, &entry.Signed.Txns[i], g.host.Elapsed()
 	others := elsewhere(t, arc)
 	if len(others) == 0 {
 		g.traffic.countTxn(app, t, now)
-		return word, false
+		return true
 	}
 	key := openKey{arc, t.Hash()}
-	switch vote, goesLast := g.find(key), len(entry.Evidence) > 0; {
+	if receipt := g.answered.get(key); receipt != nil {
+		g.host.Send(from.Addr, receipt)
+		return false
+	}
+	switch vote, goesLast := g.open.get(key), len(entry.Evidence) > 0; {
 	case vote != nil && vote.waiting && goesLast:
-		g.drop(key) // it will leave nothing to resolve
-		return word, false
+		g.open.drop(key) // it will leave nothing to resolve
+		return true
 	case vote != nil:
 		vote.waiting = false
-		return word, false
+		return true
 	case goesLast:
-		return word, false
+		return true
 	}
 	busy := g.traffic.busiest(app, arc, t, now)
 	g.traffic.countTxn(app, t, now)
-	postponed = busy.load > 0 && !insists
-	g.watch(key, &openVote{
+	postponed := busy.load > 0 && !insists
+	g.open.put(key, &openVote{
 		client: from, entry: txn.Only(entry, i), uncertified: others, undecided: slices.Clone(others),
 		waiting: postponed, crowded: busy.crowded,
-	})
-	return wire.Postponed{Body: key.body, At: busy.at, Load: busy.load}, postponed
-}
-
-func (g *Gate) find(key openKey) *openVote {
-	if vote := g.open[key]; vote != nil {
-		return vote
+	}, now)
+	if postponed {
+		back.Requests = append(back.Requests, wire.Postponed{Body: key.body, At: busy.at, Load: busy.load})
 	}
-	return g.older[key]
-}
-
-func (g *Gate) watch(key openKey, vote *openVote) {
-	if now := g.host.Elapsed(); g.open == nil || now-g.turned >= watchFor || len(g.open) >= maxNotes {
-		g.open, g.older, g.turned = map[openKey]*openVote{}, g.open, now
-	}
-	g.open[key] = vote
-}
-
-func (g *Gate) drop(key openKey) {
-	delete(g.open, key)
-	delete(g.older, key)
+	return !postponed
 }
 
 // Take gives what another arc's news lets an arc do now. The arc must still admit those entries.
@@ -141,7 +131,7 @@ func (g *Gate) Take(arc ring.Arc, m *wire.Shortcut) (releases []Release) {
 	// The vote is then proposed about when the others commit, and their yeses are here before its
 	// intent is in any read's way.
 	for _, body := range m.Certified {
-		vote := g.find(openKey{arc, body})
+		vote := g.open.get(openKey{arc, body})
 		if vote == nil || !vote.waiting || vote.crowded {
 			continue
 		}
@@ -153,7 +143,7 @@ func (g *Gate) Take(arc ring.Arc, m *wire.Shortcut) (releases []Release) {
 	for i := 0; m.Votes != nil && i < len(m.Votes.Results); i++ {
 		result := &m.Votes.Results[i].Result
 		key := openKey{arc, result.Ticket.Body}
-		vote := g.find(key)
+		vote := g.open.get(key)
 		if vote == nil || !slices.ContainsFunc(vote.undecided, result.Arc.Contains) {
 			continue
 		}
@@ -167,16 +157,21 @@ func (g *Gate) Take(arc ring.Arc, m *wire.Shortcut) (releases []Release) {
 		case result.Verdict.Yes():
 			releases = append(releases, Release{vote.client, vote.entry})
 		}
-		g.drop(key)
+		g.open.drop(key)
 	}
 	return releases
 }
 
-// Committed forgets the votes that a block has left with no intent to resolve.
-func (g *Gate) Committed(results []wire.Result) {
-	for i := 0; len(g.open)+len(g.older) > 0 && i < len(results); i++ {
-		if result := &results[i]; result.Verdict != wire.VerdictYes && result.Ticket.Step != wire.StepProbe {
-			g.drop(openKey{result.Arc.Arc, result.Ticket.Body})
+// Committed takes a coordinator's block, and the certificate that commits it.
+func (g *Gate) Committed(b Block, cert *wire.Cert) {
+	for i := range b.Results {
+		result := &b.Results[i]
+		key := openKey{b.Arc, result.Ticket.Body}
+		if result.Verdict != wire.VerdictYes && result.Ticket.Step != wire.StepProbe {
+			g.open.drop(key) // there is no intent to resolve
+		}
+		if result.Ticket.Step == wire.StepVote && result.Shared && result.Msgsize() <= maxKeptBytes {
+			g.answered.put(key, &wire.Receipt{Cert: *cert, Results: []wire.Proven{b.proven(i)}}, g.host.Elapsed())
 		}
 	}
 }

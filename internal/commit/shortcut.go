@@ -24,6 +24,10 @@ type Block struct {
 	Tree    *merkle.Tree
 }
 
+func (b *Block) proven(i int) wire.Proven {
+	return wire.Proven{Result: b.Results[i], Index: uint32(i), Path: b.Tree.Path(i)}
+}
+
 // TellCertified tells other arcs of the yeses in a block that has just been certified.
 func TellCertified(c *courier.Courier, b Block) {
 	b.tell(c, func(v wire.Verdict) bool { return v == wire.VerdictYes }, func(m *wire.Shortcut, i int) {
@@ -37,7 +41,9 @@ func TellCommitted(c *courier.Courier, b Block, cert *wire.Cert) {
 		if m.Votes == nil {
 			m.Votes = &wire.Receipt{Cert: *cert}
 		}
-		m.Votes.Results = append(m.Votes.Results, wire.Proven{Result: b.Results[i].Bare(), Index: uint32(i), Path: b.Tree.Path(i)})
+		vote := b.proven(i)
+		vote.Result = vote.Result.Bare()
+		m.Votes.Results = append(m.Votes.Results, vote)
 	})
 }
 

@@ -114,8 +114,8 @@ func (k keyTraffic) makeRoom(now time.Duration) {
 
 // busyUse is what a transaction's intent would hold up on the busiest of its keys in an arc.
 type busyUse struct {
-	at      ring.Position
-	load    uint32
+	at   ring.Position
+	load uint32
 	// crowded is whether its transactions alone make it busy. Then it gets no intents at all: its arc
 	// could not afford their resolutions, nor the key the risk of each.
 	crowded bool

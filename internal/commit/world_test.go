@@ -136,7 +136,6 @@ func (w *world) propose(a *worldArc) {
 		result := receipt.Results[0].Result
 		w.verdicts[result.Verdict]++
 		a.finisher.Committed([]wire.Result{result})
-		a.gate.Committed([]wire.Result{result})
 		if w.rough && result.Ticket.Step == wire.StepVote && (result.Verdict.Yes() || result.Verdict.No()) {
 			w.shortcut(&wire.Shortcut{From: result.Arc, Certified: []wire.Hash{result.Ticket.Body}})
 			w.shortcut(&wire.Shortcut{From: result.Arc, Votes: new(txn.Evidence(&receipt))})

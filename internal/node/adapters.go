@@ -42,8 +42,8 @@ func (o owner) Committed(r *replica.Replica, b *blocklog.Block, cert *wire.Cert)
 	results := b.Results
 	if r.Leading() && cert != nil {
 		commit.TellCommitted(o.courier, votesIn(r, b), cert)
+		o.gate.Committed(votesIn(r, b), cert)
 	}
-	o.gate.Committed(results)
 	o.copier.Committed(source{r, o.Node})
 	if len(results) > 0 {
 		o.planner.Wrote()
