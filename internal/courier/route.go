@@ -46,10 +46,9 @@ func (c *Courier) routeTo(cohort *lineage.Proved) *route {
 	}
 	r := &route{courier: c, cohort: cohort}
 	r.alarm = host.NewAlarm(c.host, r.sweep)
-	for i, voter := range cohort.Voters {
-		if voter.Public {
-			r.turns, r.public = append(r.turns, uint8(i)), r.public|seat(i)
-		}
+	for _, id := range cohort.Coordinators() {
+		i := cohort.Seat(id)
+		r.turns, r.public = append(r.turns, uint8(i)), r.public|seat(i)
 	}
 	c.deepest = max(c.deepest, cohort.Arc.Depth)
 	c.routes.Add(cohort.ID, r)

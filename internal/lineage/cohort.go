@@ -35,8 +35,8 @@ func NewCohort(record wire.Cohort) (*Cohort, error) {
 		}
 		seen[member.ID] = true
 	}
-	for _, voter := range c.Voters {
-		if voter.Public {
+	for turn := range c.Voters {
+		if voter := c.Voters[(int(c.First)+turn)%len(c.Voters)]; voter.Public {
 			c.coordinators = append(c.coordinators, voter.ID)
 		}
 	}

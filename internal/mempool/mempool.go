@@ -30,8 +30,9 @@ var errChore = &txn.Rejection{Reason: wire.ReasonDenied, Detail: "only an arc's 
 type Terms interface {
 	Coordinator() wire.Key
 	Timeout() time.Duration
-	LastProgress() time.Duration
+	Waited(since time.Duration) time.Duration
 	CheckWithin(time.Duration)
+	Expect()
 }
 
 // Mempool is one voter's pending requests in one epoch.
@@ -133,7 +134,7 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 	if !submit.Relayed && len(taken) > 0 && m.QuorumLost() {
 		m.Refuse(from.Addr, taken, roster.ErrNoQuorum)
 	}
-	m.Terms.CheckWithin(m.Terms.Timeout() / 2)
+	m.Terms.Expect()
 }
 
 // file records who waits for an admitted entry, and returns the parts that were not here yet.

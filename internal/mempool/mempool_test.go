@@ -17,14 +17,15 @@ const timeout = time.Second
 
 type voter struct {
 	*rostertest.Holder
-	pool     *mempool.Mempool
-	progress time.Duration
+	pool *mempool.Mempool
 }
 
-func (v *voter) Coordinator() wire.Key       { return v.ID(0) }
-func (v *voter) Timeout() time.Duration      { return timeout }
-func (v *voter) LastProgress() time.Duration { return v.progress }
-func (v *voter) CheckWithin(time.Duration)   {}
+func (v *voter) Coordinator() wire.Key                    { return v.ID(0) }
+func (v *voter) Timeout() time.Duration                   { return timeout }
+func (v *voter) Waited(since time.Duration) time.Duration { return v.Host.Elapsed() - since }
+func (v *voter) CheckWithin(time.Duration)                {}
+
+func (v *voter) Expect() {}
 
 func newVoter(t *testing.T, seat int) *voter {
 	v := &voter{Holder: rostertest.New(t, seat)}
@@ -71,18 +72,6 @@ func TestALateEntryIsSharedAndThenOverdue(t *testing.T) {
 	require.True(t, v.pool.Review(timeout))
 	v.Run(mempool.EntryLife)
 	require.False(t, v.pool.Review(timeout), "its client has gone")
-}
-
-func TestOtherBlocksExcuseAnEntryOnlyForAWhile(t *testing.T) {
-	v := newVoter(t, 3)
-	v.submit(v.Put(1, 10))
-	overdueAfter := func(d time.Duration) bool {
-		v.Run(d)
-		v.progress = v.Host.Elapsed()
-		return v.pool.Review(timeout)
-	}
-	require.False(t, overdueAfter(3*timeout))
-	require.True(t, overdueAfter(2*timeout))
 }
 
 func TestOnlyVotersMayAskForChores(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
-	"github.com/lanternfield/ringcohort/internal/pacemaker"
 	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -111,8 +110,7 @@ func (m *Mempool) Review(timeout time.Duration) (overdue bool) {
 			m.relay(m.Terms.Coordinator(), []wire.Entry{s.entry})
 		}
 		allowed := timeout + roster.SendTime(m.bytes) + m.BroadcastTime(largest)
-		silence := now - max(s.since, m.Terms.LastProgress())
-		waited := max(silence, (now-s.since)/pacemaker.CensorFactor)
+		waited := m.Terms.Waited(s.since)
 		if waited >= allowed/2 && m.lapsed(&s.entry) {
 			m.remove(s)
 			continue

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/commit"
@@ -130,8 +131,8 @@ func (n *Node) settleHoldings() {
 		} else if h.finisher == nil {
 			h.finisher = commit.NewFinisher(n.Host, n.courier, n.Disk, h.arc())
 		}
-		if n.stopping && r != nil && coordinator == n.self {
-			n.resign(r)
+		if n.stopping && r != nil && r.Resign() {
+			n.settle.Within(250 * time.Millisecond)
 		}
 	}
 	if len(n.releasing()) > 0 {

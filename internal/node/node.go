@@ -20,6 +20,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/overlay"
+	"github.com/lanternfield/ringcohort/internal/pacemaker"
 	"github.com/lanternfield/ringcohort/internal/parcel"
 	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/replica"
@@ -101,6 +102,8 @@ func New(config Config) *Node {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
 	hashes := handoff.NewHashes(config.Disk)
+	uplink := &pacemaker.Uplink{Host: config.Host}
+	config.Host = uplink
 	disk := kv.NewLazy(config.Host, hashes, cmp.Or(config.StagedBytes, 1<<20))
 	config.Disk = disk
 	n := &Node{Config: config, self: config.Signer.Key(), lookups: map[ring.Position]*courier.Errand{}, appCards: appCards{}}
@@ -122,7 +125,11 @@ func New(config Config) *Node {
 	n.env = &replica.Env{
 		Host: n.Host, Disk: disk, Trust: n.Trust, Signer: n.Signer, Directory: n.directory,
 		Peers: n.overlay, Owner: owner{n}, Log: n.Log, Evidence: evidence.NewBook(n.Host, n.Trust),
-		Parcels: parcel.NewStore(n.Host, n.self, n.overlay, n.parcelsChanged), Lateness: n.overlay.Lateness,
+		Parcels: parcel.NewStore(n.Host, n.self, n.overlay, n.parcelsChanged),
+		Machine: pacemaker.Machine{
+			Uplink: uplink, Lateness: n.overlay.Lateness,
+			Stopping: func() bool { return n.stopping || n.planner.Leaving() },
+		},
 	}
 	n.loadHoldings()
 	n.planner = placement.New(placement.Config{
@@ -226,17 +233,6 @@ func (n *Node) Leave() {
 func (n *Node) Resign() {
 	n.stopping = true
 	n.settle.Within(0)
-}
-
-func (n *Node) resign(r *replica.Replica) {
-	coordinators := uint64(len(r.Cohort().Coordinators()))
-	for turn := uint64(1); turn < coordinators; turn++ {
-		if next := r.Cohort().Coordinator(r.Term() + turn); !n.overlay.Down(next) && !r.Shuns(next) {
-			r.PassTo(next)
-			n.settle.Within(250 * time.Millisecond)
-			return
-		}
-	}
 }
 
 // upkeep is the slow, bounded repair that finds whatever a lost message left undone.

@@ -18,13 +18,13 @@ const (
 // loopLag is how late this peer has been running.
 type loopLag struct{ mean, at time.Duration }
 
-// noteLag is called as the term's alarm rings, and keeps it ringing for as long as it rings late.
-func (p *Pacemaker) noteLag() {
+// noteLag is called as an alarm rings, and keeps it ringing for as long as it rings late.
+func (p *Pacemaker) noteLag(late time.Duration) {
 	s, now := &p.loopLag, p.Host.Elapsed()
 	if now-s.at > lagLife {
 		s.mean = 0
 	}
-	s.mean, s.at = s.mean+(min(p.alarm.Late(), maxLateness)-s.mean)/8, now
+	s.mean, s.at = s.mean+(min(late, maxLateness)-s.mean)/8, now
 	if p.LoopLag() > lagGap {
 		p.CheckLag()
 	}

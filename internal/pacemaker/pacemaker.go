@@ -39,11 +39,9 @@ type Blocks interface {
 // Config ties a Pacemaker to its replica.
 type Config struct {
 	*roster.Roster
-	Blocks     Blocks
-	Reputation *Reputation
-	// Lateness is how late this peer's timers have been ringing.
-	Lateness func() time.Duration
-	Barred   func(wire.Key) bool
+	Blocks  Blocks
+	Machine *Machine
+	Barred  func(wire.Key) bool
 	// Crowded reports whether more blocks are uncommitted than a working coordinator leaves.
 	Crowded func() bool
 	// Overdue reports whether a request has waited too long, and Inherited whether one that an
@@ -81,9 +79,10 @@ type Pacemaker struct {
 	// grievances is, by seat, the last complaint that asked this voter to take over.
 	grievances []grievance
 
-	loopLag loopLag
-	pace    pace
-	relief  relief
+	loopLag  loopLag
+	turn     turn
+	silence  silence
+	transfer transfer
 }
 
 type grievance struct {
@@ -96,15 +95,21 @@ func New(config Config) *Pacemaker {
 	p := &Pacemaker{Config: config}
 	p.term = max(p.Voter.Promises().Voted.Term, p.Voter.HighRound().Term, p.Voter.Promised())
 	p.alarm = host.NewAlarm(p.Host, p.checkCoordinator)
+	p.silence = silence{alarm: host.NewAlarm(p.Host, p.checkSilence), gap: LeastTimeout}
+	p.transfer.alarm = host.NewAlarm(p.Host, p.reviewRole)
 	return p
 }
 
 // Inherit carries on what the last epoch's pacemaker knew.
-func (p *Pacemaker) Inherit(last *Pacemaker) { p.relief.wearySince = last.relief.wearySince }
+func (p *Pacemaker) Inherit(last *Pacemaker) {
+	p.silence.gap, p.silence.slowest, p.silence.slowestAt = last.silence.gap, last.silence.slowest, last.silence.slowestAt
+}
 
 // Close stops it.
 func (p *Pacemaker) Close() {
 	p.alarm.Close()
+	p.silence.alarm.Close()
+	p.transfer.alarm.Close()
 	p.opening = nil
 }
 
@@ -118,17 +123,19 @@ func (p *Pacemaker) Coordinator() wire.Key { return p.Cohort.Coordinator(p.term)
 func (p *Pacemaker) Enter(term uint64) {
 	now, before, complained := p.Host.Elapsed(), p.Coordinator(), p.attempts > 0
 	if term > p.term {
-		p.noteDeposed(p.Cohort.Coordinator(term))
+		p.scoreTerm(p.Cohort.Coordinator(term))
 	}
 	p.backoff = p.backoffAt(now)
 	if complained {
 		p.backoff = min(p.backoff+1, maxDoublings*termsPerDoubling+1)
 	}
 	p.term, p.began, p.attempts, p.distrust, p.opening = term, now, 0, false, nil
-	p.relief.pleading = false
+	p.silence.heard, p.silence.asked, p.silence.long, p.silence.unanswered = now, 0, false, false
+	p.turn, p.transfer = turn{}, transfer{alarm: p.transfer.alarm}
 	if p.Coordinator() == p.Self && p.Seat >= 0 && term == p.Voter.Promised() {
 		// An epoch's first term needs no timeouts.
 		p.opening = &opening{open: term == 0, highs: make([]wire.Round, len(p.Cohort.Voters))}
+		p.transfer.alarm.Within(0)
 	}
 	p.Entered(before != p.Coordinator(), complained)
 	p.alarm.Within(0)
@@ -159,7 +166,8 @@ func (p *Pacemaker) OnPass(from wire.Key, pass *wire.Pass) {
 		p.SendNews(from)
 		p.Blocks.Ask(from)
 	case p.endOwed && !p.Down(from):
-	case p.Cohort.Coordinator(pass.Term) != from && p.distrustsPass(p.Cohort.Coordinator(pass.Term)):
+	// A pass may be a way to keep the role among liars.
+	case p.Cohort.Coordinator(pass.Term) != from && (p.shuns(p.Cohort.Coordinator(pass.Term)) || p.Inherited()):
 	case p.Crowded():
 		p.Complain()
 	// A coordinator under complaint must not escape by choosing who comes next.

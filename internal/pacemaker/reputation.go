@@ -7,102 +7,127 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// A voter remembers which coordinators were deposed, across terms, epochs and arcs. It shuns one
-// that keeps failing: it helps no pass to it, and asks others first when the role is to be filled.
+// A voter keeps one score for each coordinator, across terms, epochs and arcs. It shuns one that keeps
+// failing: it helps no pass to it, and asks others first when the role is to be filled.
 //
-// A grudge is one voter's opinion, and groups that differ could depose each other's choice for
-// ever. So a grudge ends only an epoch's first term, which nobody chose, and only as it begins.
+// A score is one voter's opinion, and groups that differ could depose each other's choice for ever.
+// So an old score ends only an epoch's first term, which no voter chose, and only as it begins.
 // Every later coordinator was asked for by an honest voter, and stays until it fails again.
 
 const (
 	// shunFor is for a second failure, and doubles with each one after that.
-	shunFor    = 5 * time.Minute
-	maxShun    = 6 * time.Hour
-	maxGrudges = 256
+	shunFor   = 5 * time.Minute
+	maxShun   = 6 * time.Hour
+	maxScores = 256
+	// A slow turn scores two and a brisk one takes one off. From crawlScore on a coordinator
+	// crawls, until crawlLife after its last slow turn.
+	crawlScore = 12
+	crawlLife  = 10 * time.Second
 )
 
 // Reputation is what a peer holds against coordinators. The zero value is empty.
-type Reputation struct{ all []grudge }
+type Reputation struct {
+	// scores has the least recently changed first.
+	scores []score
+}
 
-type grudge struct {
+type score struct {
 	id       wire.Key
 	failures int
-	until    time.Duration
+	// shunnedUntil is the time of the last failure, if that earned no shunning.
+	shunnedUntil time.Duration
+	slowness     int
+	slowAt       time.Duration
 }
 
-func (g *Reputation) shuns(id wire.Key, now time.Duration) bool {
-	return slices.ContainsFunc(g.all, func(held grudge) bool { return held.id == id && now < held.until })
-}
-
-// add forgives a first failure, which is more often a crash than a lie.
-func (g *Reputation) add(id wire.Key, failures int, now time.Duration) {
-	held := grudge{id: id}
-	if i := slices.IndexFunc(g.all, func(held grudge) bool { return held.id == id }); i >= 0 {
-		if now-g.all[i].until < maxShun {
-			held = g.all[i]
-		}
-		g.all = slices.Delete(g.all, i, i+1)
+func (r *Reputation) of(id wire.Key) score {
+	if i := slices.IndexFunc(r.scores, func(s score) bool { return s.id == id }); i >= 0 {
+		return r.scores[i]
 	}
-	if now >= held.until { // losing the role for being shunned is no new failure
-		held.failures, held.until = held.failures+failures, now
-		if held.failures > 1 {
-			held.until += min(shunFor<<min(held.failures-2, 8), maxShun)
+	return score{id: id}
+}
+
+func (r *Reputation) put(s score) {
+	others := slices.DeleteFunc(r.scores, func(other score) bool { return other.id == s.id })
+	r.scores = append(others[max(len(others)+1-maxScores, 0):], s)
+}
+
+func (r *Reputation) scoreTurn(id wire.Key, slow bool, now time.Duration) {
+	s := r.of(id)
+	if slow {
+		s.slowness, s.slowAt = min(s.slowness+2, 2*crawlScore), now
+		r.put(s)
+	} else if s.slowness > 0 {
+		s.slowness--
+		r.put(s)
+	}
+}
+
+// fail forgives a first failure, which is more often a crash than a lie.
+func (r *Reputation) fail(id wire.Key, failures int, now time.Duration) {
+	s := r.of(id)
+	if now-s.shunnedUntil >= maxShun {
+		s.failures = 0
+	}
+	if now >= s.shunnedUntil { // losing the role for being shunned is no new failure
+		s.failures, s.shunnedUntil = s.failures+failures, now
+		if s.failures > 1 {
+			s.shunnedUntil += min(shunFor<<min(s.failures-2, 8), maxShun)
 		}
 	}
-	g.all = append(g.all[max(len(g.all)+1-maxGrudges, 0):], held)
+	s.slowness = 0
+	r.put(s)
 }
 
-// Shuns reports whether this voter would rather that a peer did not coordinate.
-func (p *Pacemaker) Shuns(id wire.Key) bool {
-	return id != p.Self && (p.Barred(id) || p.rests(id) || p.Reputation.shuns(id, p.Host.Elapsed()) && !p.blamesTooMany())
+func (p *Pacemaker) failing(id wire.Key) bool {
+	return p.Host.Elapsed() < p.Machine.Reputation.of(id).shunnedUntil
 }
 
-// distrustsPass reports whether a pass may be a way to keep the role among liars: the heir has
-// failed before, or an entry that the coordinator inherited is still waiting.
-func (p *Pacemaker) distrustsPass(heir wire.Key) bool {
-	return p.Shuns(heir) || p.Inherited()
-}
-
-// blamesTooMany means that an honest voter is among the shunned, so the trouble is not theirs.
+// blamesTooMany means that an honest voter is among the failing, so the trouble is not theirs.
 func (p *Pacemaker) blamesTooMany() bool {
 	count := 0
 	for _, voter := range p.Cohort.Voters {
-		if p.Reputation.shuns(voter.ID, p.Host.Elapsed()) {
+		if p.failing(voter.ID) {
 			count++
 		}
 	}
 	return count > p.Cohort.Faults()
 }
 
+// shuns reports whether this voter would rather that a peer did not coordinate.
+func (p *Pacemaker) shuns(id wire.Key) bool {
+	return id != p.Self && (p.Barred(id) || p.failing(id) && !p.blamesTooMany())
+}
+
+func (p *Pacemaker) crawling() bool {
+	s := p.Machine.Reputation.of(p.Coordinator())
+	return s.slowness >= crawlScore && p.Host.Elapsed()-s.slowAt < crawlLife && !p.blamesTooMany()
+}
+
 // unwanted reports whether the coordinator should go though it works, and another could take over.
 func (p *Pacemaker) unwanted() bool {
 	present := p.Coordinator()
 	unchosen := p.term == 0 && p.Host.Elapsed()-p.began < complaintLife
-	shunned := p.Shuns(present) && (unchosen || p.Barred(present))
-	return (shunned || p.crawling()) && p.hasHeir()
+	return (p.shuns(present) && (unchosen || p.Barred(present)) || p.crawling()) && p.hasHeir()
 }
 
-// hasHeir reports whether a voter that is neither down nor shunned could take over.
-func (p *Pacemaker) hasHeir() bool {
-	return slices.ContainsFunc(p.Cohort.Coordinators(), func(id wire.Key) bool {
-		return id != p.Coordinator() && !p.Shuns(id) && !p.Down(id)
-	})
+func (p *Pacemaker) mayInherit(id wire.Key) bool {
+	return id != p.Coordinator() && !p.shuns(id) && !p.Down(id)
 }
 
-// noteDeposed is called as a term ends. A coordinator that is down, or that gave the role up
-// before this voter had cause to complain, has not failed.
-func (p *Pacemaker) noteDeposed(next wire.Key) {
-	now, old := p.Host.Elapsed(), p.Coordinator()
+func (p *Pacemaker) hasHeir() bool { return slices.ContainsFunc(p.Cohort.Coordinators(), p.mayInherit) }
+
+// scoreTerm is called as a term ends. A coordinator that gave the role up before this voter had
+// cause to complain has not failed.
+func (p *Pacemaker) scoreTerm(next wire.Key) {
+	now, old, reputation := p.Host.Elapsed(), p.Coordinator(), &p.Machine.Reputation
 	switch {
-	case old == p.Self || next == old || p.Down(old) || !p.Voter.Recovered():
-	case p.crawling() || p.withheld():
-		p.Reputation.add(old, 2, now)
+	case old == p.Self || next == old || !p.Voter.Recovered():
+	case !p.Down(old) && (p.crawling() || now >= p.turnDeadline()):
+		reputation.fail(old, 2, now)
 	case p.attempts > 0 || p.passed <= p.began && now-p.began > p.Timeout()/2:
-		p.Reputation.add(old, 1, now)
+		reputation.fail(old, 1, now)
 	case p.passed > p.began && now-p.began < complaintLife && p.Cohort.Seat(next) > p.Cohort.Seat(old):
-		p.Reputation.add(old, 1, now) // it took the role only to give it away, perhaps to an accomplice
-	}
-	if next != old {
-		p.pace = pace{}
+		reputation.fail(old, 1, now) // it took the role only to give it away, perhaps to an accomplice
 	}
 }

@@ -1,14 +1,19 @@
 package pacemaker
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// LeastTimeout is the timeout with no round trips and no failed terms.
 	LeastTimeout = 500 * time.Millisecond
-	// CensorFactor is how many times longer one entry may wait while other blocks are certified.
-	CensorFactor = 4
+	// censorFactor is how many times longer one entry may wait while other blocks are certified.
+	censorFactor = 4
 	// shunnedAfter is how many rounds of complaints pass over the voters that are shunned.
 	shunnedAfter = 3
+
+	never = time.Duration(math.MaxInt64)
 )
 
 // Timeout is how long a working coordinator may take to show a new certificate.
@@ -58,9 +63,28 @@ func (p *Pacemaker) Complain() {
 // choose its heir nor lift a complaint by certifying other blocks.
 func (p *Pacemaker) ExpectEnd(owed bool) { p.endOwed = owed }
 
+// Waited is how long the coordinator counts as having had for an entry that it was given at a time.
+// Other blocks excuse it, but only for a while.
+func (p *Pacemaker) Waited(since time.Duration) time.Duration {
+	now := p.Host.Elapsed()
+	return max(now-max(since, p.progressed), (now-since)/censorFactor)
+}
+
+// deadline is when the coordinator must have done what it owes this voter: answered, opened its
+// term, and committed what the voter has signed.
+func (p *Pacemaker) deadline() time.Duration {
+	switch high := p.Voter.High(); {
+	case p.silence.unanswered:
+		return 0
+	case high == nil || high.Vote.Round.Term < p.term:
+		return p.began + 2*p.Timeout()
+	}
+	return p.turnDeadline()
+}
+
 // checkCoordinator complains if there is cause, and sets the alarm for when there next may be.
 func (p *Pacemaker) checkCoordinator() {
-	p.noteLag()
+	p.noteLag(p.alarm.Late())
 	now, timeout := p.Host.Elapsed(), p.Timeout()
 	overdue := p.Overdue(timeout)
 	if p.Seat < 0 || !p.Voter.Recovered() {
@@ -72,14 +96,11 @@ func (p *Pacemaker) checkCoordinator() {
 		p.alarm.Within(timeout / 2)
 		return
 	}
-	if high := p.Voter.High(); high == nil || high.Vote.Round.Term < p.term {
-		if wait := p.began + 2*timeout - now; wait > 0 {
-			p.alarm.Within(wait)
-		} else {
-			overdue = true
+	deadline := p.deadline()
+	if !overdue && now < deadline && !p.distrust && !p.Down(p.Coordinator()) && !p.unwanted() {
+		if deadline != never {
+			p.alarm.Within(deadline - now)
 		}
-	}
-	if !overdue && !p.distrust && !p.Down(p.Coordinator()) && !p.unwanted() && !p.withheld() {
 		p.attempts = 0
 		return
 	}
@@ -95,12 +116,12 @@ func (p *Pacemaker) checkCoordinator() {
 // complainToSuccessors asks one more of the next coordinators at each attempt. Those known to
 // be down are asked too but not counted, so that voters whose views differ still agree on one.
 // The present coordinator's own next turn comes last, since no other may be alive. If all others
-// are shunned they are asked like any, or it could renew its term for as long as the grudges last.
+// are shunned they are asked like any, or it could renew its term for as long as their scores last.
 func (p *Pacemaker) complainToSuccessors() {
 	turns, choosy := uint64(len(p.Cohort.Coordinators())), p.hasHeir()
 	for term, asked := p.term+1, 0; term <= p.term+turns && asked < p.attempts; term++ {
 		next := p.Cohort.Coordinator(term)
-		shunned := p.Shuns(next) && (choosy || p.Barred(next))
+		shunned := p.shuns(next) && (choosy || p.Barred(next))
 		if shunned && p.attempts <= shunnedAfter {
 			continue
 		}

@@ -35,9 +35,10 @@ type arcState struct {
 	reporting spell
 	reported  time.Duration
 
-	role
-	docket   docket
-	shortage shortage
+	coordinator      wire.Key
+	coordinatorSince time.Duration
+	docket           docket
+	shortage         shortage
 }
 
 // succeed begins the state of a new cohort from its predecessor's, if this peer held that.
@@ -48,7 +49,8 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 		a.wait.begin(now, cohort.Epoch > 0)
 		return a
 	}
-	a.wait, a.role, a.cutOff, a.heardCohortSince = old.wait, old.within(cohort), old.cutOff, old.heardCohortSince
+	a.coordinator, a.coordinatorSince = old.coordinator, old.coordinatorSince
+	a.wait, a.cutOff, a.heardCohortSince = old.wait, old.cutOff, old.heardCohortSince
 	a.wait.begin(now, !slices.Equal(nearestFirst(cohort.Arc.Arc, old.cohort.Voters), cohort.Voters))
 	for _, w := range old.watches {
 		// A peer that has lost its place has let its copy go, and an answer about a whole arc says nothing of a half.
@@ -83,7 +85,6 @@ func (a *arcState) look() time.Duration {
 		a.sendReport(v.report, overdue)
 	}
 	unsettled := differs || v.inGrace || slices.ContainsFunc(v.goal, func(m wire.Member) bool { return a.cohort.Seat(m.ID) < 0 })
-	a.tendRole(unsettled)
 	next := a.askWatched(now)
 	if a.seat.Leading() || overdue && a.coordinates(a.self) {
 		a.shareDoubts(unsettled)
@@ -140,5 +141,25 @@ func (a *arcState) coordinates(id wire.Key) bool {
 func (a *arcState) tellVoters(m wire.Message) {
 	for _, voter := range a.cohort.Voters {
 		a.send(voter.ID, m)
+	}
+}
+
+// followCoordinator reports whether the role has moved.
+func (a *arcState) followCoordinator() bool {
+	if a.coordinator == a.seat.Coordinator() {
+		return false
+	}
+	a.coordinator, a.coordinatorSince, a.shared, a.reported = a.seat.Coordinator(), a.host.Elapsed(), nil, 0
+	return true
+}
+
+// showBarred passes on the evidence against nearby peers, which would be invited by whoever lacks it.
+func (a *arcState) showBarred() {
+	to := a.cohort.Voters
+	around := a.overlay.Around(a.cohort.Arc.Centre())
+	for _, peer := range around[:min(len(around), maxSightings(a.settings()))] {
+		for i := 0; i < len(to) && a.seat.Barred(peer.ID); i++ {
+			a.seat.Expose(peer.ID, to[i].ID)
+		}
 	}
 }

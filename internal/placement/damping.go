@@ -19,9 +19,6 @@ type Damping struct {
 	// Restraint is how long refills are held back while WideLoss of this peer's contacts are lost.
 	Restraint time.Duration
 	WideLoss  float64
-	// PassBack is how long a nearer voter must be well to get the coordinator's role back. It
-	// doubles each time that voter loses the role.
-	PassBack time.Duration
 
 	// Pressure is how long a peer must be short of room before it shrinks its reach.
 	Pressure time.Duration
@@ -43,7 +40,6 @@ func DefaultDamping() Damping {
 		StandbyGrace: 3 * time.Minute,
 		Restraint:    time.Hour,
 		WideLoss:     0.15,
-		PassBack:     30 * time.Second,
 		Pressure:     time.Minute,
 		Headroom:     0.3,
 		GrowthMargin: 0.6,

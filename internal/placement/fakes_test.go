@@ -209,12 +209,6 @@ func (s testSeat) Propose(next []wire.Cohort, reports []wire.SeatReport) {
 	r.After(200*time.Millisecond, func() { r.decide(s.arc, &wire.Block{Time: wire.TimeOf(r.Now()), Next: next, Reports: reports}) })
 }
 
-func (s testSeat) PassTo(voter wire.Key) {
-	for s.Coordinator() != voter {
-		s.peer.ring.nextTerm(s.arc)
-	}
-}
-
 func (s testSeat) Barred(id wire.Key) bool { return slices.Contains(s.peer.barred, id) }
 
 func (s testSeat) Expose(id, to wire.Key) {
@@ -222,8 +216,6 @@ func (s testSeat) Expose(id, to wire.Key) {
 		s.peer.ring.After(40*time.Millisecond, func() { other.barred = append(other.barred, id) })
 	}
 }
-
-func (testSeat) Shuns(wire.Key) bool { return false }
 
 func (s testSeat) Complain() {
 	if !slices.Contains(s.arc.complaints, s.peer.ID) {

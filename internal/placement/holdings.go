@@ -25,8 +25,6 @@ type Seat interface {
 	// Propose tries to end the epoch with one cohort, or with two halves that have the same
 	// members. Only Arc, Rules, Voters and Standbys are given. It may be dropped.
 	Propose(next []wire.Cohort, reports []wire.SeatReport)
-	// PassTo hands the coordinator's role on.
-	PassTo(voter wire.Key)
 	// Complain asks for the next coordinator, and takes effect once f + 1 voters have.
 	Complain()
 	// ExpectEnd says whether a change is owed, during which a coordinator cannot choose its heir.
@@ -36,8 +34,6 @@ type Seat interface {
 	// Barred is whether there is evidence that keeps a peer out of this arc, and Expose sends it.
 	Barred(id wire.Key) bool
 	Expose(id, to wire.Key)
-	// Shuns is whether a voter has failed as coordinator too often to be given the role.
-	Shuns(id wire.Key) bool
 }
 
 // Holdings is the data that this peer keeps.

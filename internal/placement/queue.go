@@ -55,7 +55,7 @@ func (a *arcState) invite(q queue) {
 		if !a.cohort.Has(w.ID) && a.late(w, 2) {
 			w.invited, w.restsUntil = spell{}, now+refusalLasts
 		}
-		wanted := has(invited, w.ID) && !w.refuses() || a.late(w, 1) && a.cohort.Seat(w.ID) < 0 && !a.silent(w) || w.ID == a.heir
+		wanted := has(invited, w.ID) && !w.refuses() || a.late(w, 1) && a.cohort.Seat(w.ID) < 0 && !a.silent(w)
 		if w.invited.note(wanted && !a.cutOff, now, 0) && a.cohort.Has(w.ID) {
 			w.used = now
 		}

@@ -142,7 +142,7 @@ func (a *arcState) doubtMembers() (doubted bool) {
 		w = a.watch(member)
 		w.doubted = w.doubted || !w.unanswered.on && (hinted != found || a.overlay.Down(member.ID)) && now-w.heard >= leadingTick
 		if i < len(a.cohort.Voters) {
-			doubted = doubted || member.ID != a.heir
+			doubted = true
 			if w.unanswered.length(now) >= confirmAfter {
 				unheard++
 			}

@@ -71,6 +71,7 @@ func (r *Replica) commitThrough(last *blocklog.Block, cert *wire.Cert) {
 func (r *Replica) apply(b *blocklog.Block, cert *wire.Cert) {
 	r.mempool.Weigh(b)
 	r.log.Commit(b, cert)
+	r.terms.Committed(b.Height)
 	r.mempool.Answer(b, cert)
 	if r.lead != nil {
 		r.lead.standbys.Committed(b)

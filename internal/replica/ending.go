@@ -35,9 +35,18 @@ func (r *Replica) TakeCensus() {
 
 // addEnding makes a block end the epoch as proposed, if it can. If not, placement proposes again.
 func (r *Replica) addEnding(proposed, b *wire.Block, parent *blocklog.Block) {
-	if next, err := r.successors(proposed.Next, b, parent); err == nil {
+	drafts := slices.Clone(proposed.Next)
+	if len(drafts) == 1 && r.terms.StaysOn() {
+		drafts[0].First = r.proposersSeat(&drafts[0], b)
+	}
+	if next, err := r.successors(drafts, b, parent); err == nil {
 		b.Next, b.Reports = next, proposed.Reports
 	}
+}
+
+// proposersSeat is the seat that a block's proposer has in the next cohort, or the nearest if it has none.
+func (r *Replica) proposersSeat(next *wire.Cohort, b *wire.Block) uint8 {
+	return uint8(max((&lineage.Cohort{Cohort: *next}).Seat(r.cohort.Coordinator(b.Round.Term)), 0))
 }
 
 // successors completes the cohorts that a block at this height and time would hand over to.
@@ -59,6 +68,9 @@ func (r *Replica) successors(drafts []wire.Cohort, b *wire.Block, parent *blockl
 		cohort := &next[i]
 		cohort.Generation, cohort.Epoch, cohort.Previous = r.cohort.Generation, r.cohort.Epoch+1, r.cohort.ID
 		cohort.Start = wire.Start{Height: b.Height, Time: b.Time, Bytes: sizes[i]}
+		if cohort.First != 0 && cohort.First != r.proposersSeat(cohort, b) {
+			return nil, errors.New("the next epoch begins under neither its nearest voter nor this coordinator")
+		}
 		// Rules newer than this release are allowed, or old voters could never be replaced by new ones.
 		if cohort.Rules < r.cohort.Rules {
 			return nil, errors.New("the next cohort's rules are older than today's")

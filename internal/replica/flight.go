@@ -83,7 +83,7 @@ func (l *proposer) askAgain() {
 		}
 		if abstaining := l.abstaining(); abstaining != 0 &&
 			bits.OnesCount64(abstaining|l.flight.ballots.Good()) >= r.cohort.Quorum() {
-			r.PassTo(r.self)
+			r.terms.PassTo(r.self)
 		}
 	default:
 		return
@@ -151,6 +151,6 @@ func (l *proposer) renewIfOutvoted() {
 	}
 	if bits.OnesCount64(missing|r.roster.DownSeats()) > r.cohort.Faults() {
 		l.flight.outvoted = true
-		r.PassTo(r.self)
+		r.terms.PassTo(r.self)
 	}
 }

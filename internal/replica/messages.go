@@ -48,9 +48,13 @@ func Subject(m wire.Message) (cohort wire.Hash, ok bool) {
 		return m.Cohort, true
 	case *wire.Witness:
 		return m.Cohort, true
-	case *wire.Weary:
+	case *wire.Heartbeat:
 		return m.Cohort, true
-	case *wire.Rested:
+	case *wire.RoomAsk:
+		return m.Cohort, true
+	case *wire.RoomAnswer:
+		return m.Cohort, true
+	case *wire.UplinkProbe:
 		return m.Cohort, true
 	}
 	return wire.Hash{}, false
@@ -62,6 +66,7 @@ func (r *Replica) Receive(from wire.Key, m wire.Message) {
 		return
 	}
 	seat := r.cohort.Seat(from)
+	r.terms.Heard(from)
 	switch m := m.(type) {
 	case *wire.Fetch:
 		if r.lead != nil && seat >= 0 {
@@ -78,6 +83,8 @@ func (r *Replica) Receive(from wire.Key, m wire.Message) {
 		r.terms.OnTermEnd(from, m)
 	case *wire.ParcelOffer:
 		r.mempool.OnParcelOffer(from, m)
+	case *wire.UplinkProbe:
+		r.Machine.Uplink.OnProbe(r.Peers.Addr(from), m)
 	case *wire.Abridged:
 		r.onAbridged(from, m)
 	default:
@@ -119,10 +126,12 @@ func (r *Replica) receiveFromVoter(from wire.Key, seat int, m wire.Message) {
 		}
 	case *wire.Pass:
 		r.terms.OnPass(from, m)
-	case *wire.Weary:
-		r.terms.OnWeary(from, m)
-	case *wire.Rested:
-		r.terms.OnRested(from)
+	case *wire.Heartbeat:
+		r.terms.OnHeartbeat(from, m)
+	case *wire.RoomAsk:
+		r.terms.OnRoomAsk(from, m)
+	case *wire.RoomAnswer:
+		r.terms.OnRoomAnswer(seat, m)
 	case *wire.Summons:
 		r.onSummons(from, m)
 	case *wire.Charge:

@@ -70,17 +70,14 @@ func (r *Replica) Displaced() []host.Addr {
 	return distinct.Clients
 }
 
-// PassTo asks the voters to make one of them coordinator. The present one carries on until they do.
-func (r *Replica) PassTo(voter wire.Key) { r.terms.PassTo(voter) }
+// Resign asks the voters to relieve this peer as coordinator, and reports whether there was anyone to ask for.
+func (r *Replica) Resign() bool { return r.terms.Resign() }
 
 // Complain asks for another coordinator, until a new block is certified.
 func (r *Replica) Complain() { r.terms.Complain() }
 
 // ExpectEnd says whether the epoch ought to have ended.
 func (r *Replica) ExpectEnd(owed bool) { r.terms.ExpectEnd(owed) }
-
-// Shuns reports whether this voter would rather that a peer did not coordinate.
-func (r *Replica) Shuns(id wire.Key) bool { return r.terms.Shuns(id) }
 
 // Barred reports whether there is evidence that keeps a peer from a seat in this arc.
 func (r *Replica) Barred(id wire.Key) bool { return r.challenger.Barred(id) }

@@ -93,7 +93,7 @@ func (l *proposer) advance() {
 		return
 	}
 	if l.queue.Len()+l.reads.Waiting() > 0 {
-		r.terms.PleadIfWeary()
+		r.terms.Working()
 	}
 	if l.flight == nil {
 		if b := l.build(tip); b != nil {

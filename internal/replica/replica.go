@@ -52,19 +52,17 @@ type Owner interface {
 
 // Env is what all of a peer's replicas share.
 type Env struct {
-	Host       host.Host
-	Disk       *kv.Lazy
-	Trust      *identity.Trust
-	Signer     identity.Signer
-	Directory  *lineage.Directory
-	Peers      host.Peers
-	Owner      Owner
-	Log        *slog.Logger
-	Evidence   *evidence.Book
-	Reputation pacemaker.Reputation
-	Parcels    *parcel.Store
-	// Lateness is how late this peer's timers have been ringing.
-	Lateness func() time.Duration
+	Host      host.Host
+	Disk      *kv.Lazy
+	Trust     *identity.Trust
+	Signer    identity.Signer
+	Directory *lineage.Directory
+	Peers     host.Peers
+	Owner     Owner
+	Log       *slog.Logger
+	Evidence  *evidence.Book
+	Parcels   *parcel.Store
+	Machine   pacemaker.Machine
 }
 
 // Replica is one holder's part in a cohort: a voter's, a standby's or a learner's.
@@ -128,7 +126,7 @@ func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safet
 		Cohort: cohort, Voter: r.voter, Self: r.self, Seat: r.voter.Seat(),
 	}
 	r.terms = pacemaker.New(pacemaker.Config{
-		Roster: r.roster, Reputation: &env.Reputation, Lateness: env.Lateness, Barred: r.Barred, Crowded: r.log.Crowded,
+		Roster: r.roster, Machine: &env.Machine, Barred: r.Barred, Crowded: r.log.Crowded,
 		Overdue:   func(timeout time.Duration) bool { return r.mempool.Review(timeout) && !r.fetcher.ExpectsBlock() },
 		Inherited: func() bool { return r.mempool.Inherited() },
 		Announced: func() { r.lead.awaitVoters() },

@@ -75,7 +75,6 @@ func (r *Replica) consider(from wire.Key, p *wire.Proposal) {
 	if round.Term > r.terms.Term() {
 		r.terms.Enter(round.Term)
 	}
-	r.terms.Followed(&p.Block)
 	bodies, err := r.admit(p, parent)
 	if err != nil {
 		r.Log.Info("refused a block", "arc", r.cohort.Arc.Arc, "height", p.Block.Height, "why", err)

@@ -31,13 +31,22 @@ func (r *Roster) BroadcastTime(bytes int) time.Duration {
 }
 
 // Send sends to any peer, this one too.
-func (r *Roster) Send(to wire.Key, m wire.Message) { r.Host.Send(r.Peers.Addr(to), m) }
+func (r *Roster) Send(to wire.Key, m wire.Message) { r.send(to, m, m.Msgsize()) }
+
+// send warns of a message that takes several round trips, which could be taken for silence.
+func (r *Roster) send(to wire.Key, m wire.Message, size int) {
+	if size >= LargeBytes {
+		r.Host.Send(r.Peers.Addr(to), &wire.Heartbeat{Cohort: r.Cohort.ID, Long: true})
+	}
+	r.Host.Send(r.Peers.Addr(to), m)
+}
 
 // Broadcast sends to the other voters, except those whose seats' bits are set in skip.
 func (r *Roster) Broadcast(m wire.Message, skip uint64) {
+	size := m.Msgsize()
 	for seat, voter := range r.Cohort.Voters {
 		if seat != r.Seat && skip&(1<<seat) == 0 {
-			r.Send(voter.ID, m)
+			r.send(voter.ID, m, size)
 		}
 	}
 }

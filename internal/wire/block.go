@@ -1,7 +1,5 @@
 package wire
 
-import "github.com/tinylib/msgp/msgp"
-
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
 //msgp:ignore Block
@@ -27,26 +25,13 @@ type blockFields struct {
 
 // MarshalMsg leaves out empty Reports, so that a block stored before there were any keeps its hash.
 func (b *Block) MarshalMsg(buf []byte) ([]byte, error) {
-	header := len(buf)
-	buf, err := (*blockFields)(b).MarshalMsg(buf)
-	if err == nil && len(b.Reports) == 0 {
-		buf[header]-- // a short array's length is in its first byte, and an empty one has no other
-		buf = buf[:len(buf)-1]
-	}
-	return buf, err
+	return appendOptional(buf, (*blockFields)(b), len(b.Reports) == 0)
 }
 
 // UnmarshalMsg reads a block with or without Reports.
 func (b *Block) UnmarshalMsg(data []byte) ([]byte, error) {
-	fields, _, err := msgp.ReadArrayHeaderBytes(data)
-	if err != nil {
-		return data, err
-	}
-	if fields != blockFieldCount && fields != blockFieldCount-1 {
-		return data, msgp.ArrayError{Wanted: blockFieldCount, Got: fields}
-	}
 	b.Reports = nil
-	return (*blockFields)(b).UnmarshalMsg(data)
+	return parseOptional(data, (*blockFields)(b), blockFieldCount)
 }
 
 // Msgsize bounds the encoded size.

@@ -5,7 +5,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Member Start Cohort Round Commit Vote Quorum Cert Link Lineage Hint Locate Located
+//msgp:tuple Member Start Round Commit Vote Quorum Cert Link Lineage Hint Locate Located
 
 // Member is a peer's seat in a cohort.
 type Member struct {
@@ -21,23 +21,6 @@ type Start struct {
 	Time   Time
 	Bytes  uint64
 }
-
-// Cohort is who holds one arc for one epoch. Both lists are nearest first.
-type Cohort struct {
-	Arc Arc
-	// Generation counts stewards' recoveries, and outranks Epoch.
-	Generation uint32
-	Epoch      uint64
-	// Rules is the version of the rules that the voters run.
-	Rules    uint32
-	Previous Hash
-	Start    Start
-	Voters   []Member
-	Standbys []Member
-}
-
-// Hash names the cohort everywhere.
-func (c *Cohort) Hash() Hash { return Sum("cohort", c) }
 
 // Round is one chance to certify a block: the Step-th of a coordinator's Term.
 type Round struct {

@@ -35,7 +35,6 @@ var variants = []struct {
 	{"no-urgency", func(d *placement.Damping) { d.UrgentShare = 0 }},
 	{"no-standby-grace", func(d *placement.Damping) { d.StandbyGrace = 0 }},
 	{"no-restraint", func(d *placement.Damping) { d.WideLoss = 2 }},
-	{"no-pass-back", func(d *placement.Damping) { d.PassBack = 0 }},
 }
 
 // flapping has a tenth of the peers away for 70 s in every 140, and another restart often.

@@ -1,0 +1,97 @@
+package pacemaker
+
+import (
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A coordinator that has lost power says nothing at all, while one that is busy is only slow. So a voter
+// that stops hearing from it asks for a heartbeat, and complains as soon as that fails to come, with no
+// wait for a client to notice. Any message will do as the answer.
+
+const (
+	// leastQuiet is the shortest silence that is worth a question, and the least time that its answer gets.
+	leastQuiet = 150 * time.Millisecond
+	// quietGaps is how many usual gaps make a silence. Fewer would have idle spells cost many questions.
+	quietGaps = 5
+	// slowLife is how long a slow answer lengthens the wait for others.
+	slowLife = 20 * time.Second
+)
+
+type silence struct {
+	alarm *host.Alarm
+	// heard is when the coordinator last spoke, and gap the mean time between its messages.
+	heard, gap time.Duration
+	// asked is when the open question was put, or 0.
+	asked time.Duration
+	// slowest is the longest that an answer has lately taken, which was at slowestAt.
+	slowest, slowestAt time.Duration
+	// long is set while a long message is on its way, behind which an answer would wait.
+	long bool
+	// unanswered is the verdict, until the coordinator speaks again.
+	unanswered bool
+}
+
+// Heard follows every message from another holder.
+func (p *Pacemaker) Heard(from wire.Key) {
+	s, now := &p.silence, p.Host.Elapsed()
+	if from != p.Coordinator() || from == p.Self || p.Seat < 0 {
+		return
+	}
+	if took := now - s.asked; s.asked != 0 && took > s.slowestLately(now) {
+		s.slowest, s.slowestAt = min(took, p.Timeout()), now
+	}
+	s.gap += (min(now-s.heard, LeastTimeout) - s.gap) / 16
+	s.heard, s.asked, s.long, s.unanswered = now, 0, false, false
+	if s.quiet() < LeastTimeout {
+		s.alarm.Within(s.quiet())
+	}
+}
+
+func (s *silence) quiet() time.Duration { return max(leastQuiet, quietGaps*s.gap) }
+
+func (s *silence) slowestLately(now time.Duration) time.Duration {
+	return time.Duration(float64(s.slowest) * max(1-float64(now-s.slowestAt)/float64(slowLife), 0))
+}
+
+// Expect says that the coordinator has been given work, and so should soon be heard from.
+func (p *Pacemaker) Expect() {
+	p.alarm.Within(p.Timeout() / 2)
+	if !p.Leads() {
+		p.silence.alarm.Within(p.silence.quiet())
+	}
+}
+
+// OnHeartbeat answers a voter, or notes that a long message follows.
+func (p *Pacemaker) OnHeartbeat(from wire.Key, beat *wire.Heartbeat) {
+	if beat.Ask && p.Leads() {
+		p.Send(from, &wire.Heartbeat{Cohort: p.Cohort.ID})
+	} else if beat.Long && from == p.Coordinator() {
+		p.silence.long = true
+	}
+}
+
+func (p *Pacemaker) checkSilence() {
+	s, now, coordinator := &p.silence, p.Host.Elapsed(), p.Coordinator()
+	p.noteLag(s.alarm.Late())
+	if s.long || s.unanswered || coordinator == p.Self {
+		return
+	}
+	if s.asked == 0 && now-s.heard < s.quiet() {
+		s.alarm.Within(s.heard + s.quiet() - now)
+		return
+	}
+	if s.asked == 0 {
+		s.asked = now
+		p.Send(coordinator, &wire.Heartbeat{Cohort: p.Cohort.ID, Ask: true})
+	}
+	if wait := s.asked + max(leastQuiet, 2*p.Peers.RTT(coordinator), 2*s.slowestLately(now)) + p.LoopLag() - now; wait > 0 {
+		s.alarm.Within(wait)
+		return
+	}
+	// A new coordinator has links to open and a backlog to send.
+	s.unanswered = p.Voter.HighRound().Term == p.term && now-p.began > 2*p.Timeout() && p.backoffAt(now) == 0
+	p.alarm.Within(0)
+}

@@ -1,0 +1,198 @@
+package pacemaker
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// The role belongs with the nearest voter whose uplink and machine have room for the arc. Every request
+// passes through the coordinator twice or more, while a slow voter is just outside the fastest super-majority.
+//
+// A coordinator without room asks who has much more, and one with room asks the nearer voters
+// whether they have plenty. The nearest to say yes gets the role. So it never moves between equals,
+// and a liar's yes wins only what its position would have: once in office it is timed like any other.
+
+const (
+	// headroom is how many times its load an uplink must carry, for a broadcast to leave with little wait.
+	headroom = 4
+	// betterRatio is how many times faster an heir's uplink must be, which is more than two measures of one differ.
+	betterRatio = 1.75
+	// leastUplink, in bytes a second, is taken for granted, so that a quiet arc measures nothing.
+	leastUplink = 500e3
+	// busyLateness is the least that is worth a change of term, which stalls an arc for two round trips.
+	busyLateness = 10 * time.Millisecond
+	// busyFor lets the other voters' measures catch up, if all became busy together.
+	busyFor = 5 * time.Second
+	// punctualRatio is how many times more punctual a busy coordinator's heir must be.
+	punctualRatio = 3
+	// restFor is how long a peer that gave a role up counts as no more punctual than it was, since
+	// the role itself may have made it late.
+	restFor = 10 * time.Minute
+
+	// askGap paces the questions, and a nearer voter must say yes twice running.
+	askGap     = 15 * time.Second
+	answerWait = measureTime + LeastTimeout
+)
+
+// Machine is what a peer's pacemakers share: what it knows of itself, and of other coordinators.
+type Machine struct {
+	Uplink     *Uplink
+	Reputation Reputation
+	// Lateness is how late the peer's timers have been ringing.
+	Lateness func() time.Duration
+	// Stopping makes it give its roles up, and take none.
+	Stopping func() bool
+
+	// busySince is when it ceased to be punctual, or 0. It counts as restLateness late until restUntil.
+	busySince, restLateness, restUntil time.Duration
+}
+
+// transfer is a coordinator's search for an heir.
+type transfer struct {
+	alarm *host.Alarm
+	// asked, answered and willing have a bit for each seat, and willingBefore for those of the last question.
+	asked, answered, willing, willingBefore uint64
+	// relief is whether the question is asked for lack of room.
+	relief              bool
+	askedAt, nextRelief time.Duration
+}
+
+// reviewRole runs for as long as this peer coordinates.
+func (p *Pacemaker) reviewRole() {
+	t, now := &p.transfer, p.Host.Elapsed()
+	if !p.Leads() {
+		return
+	}
+	if t.asked != 0 {
+		p.chooseHeir()
+	}
+	load, peak := p.Machine.Uplink.loads()
+	late := p.Machine.Lateness()
+	short := p.lacksUplink(headroom * load)
+	busy := p.Machine.isBusy(late, now) && load > 0
+	switch {
+	case t.asked != 0 || !p.IsOpen():
+	case short && now >= t.nextRelief:
+		p.askForRoom(true, betterRatio*p.Machine.Uplink.atLeast(), max(late, busyLateness))
+	case busy && now >= t.nextRelief:
+		p.askForRoom(true, headroom*load, late/punctualRatio)
+	case now-max(t.askedAt, p.began) >= askGap:
+		p.askForRoom(false, 2*headroom*peak, max(late, busyLateness/punctualRatio))
+	}
+	if load > 0 || t.asked != 0 {
+		t.alarm.Within(loadWindow)
+	} else if slices.ContainsFunc(p.Cohort.Voters[:p.Seat], func(voter wire.Member) bool { return voter.Public }) {
+		t.alarm.Within(askGap)
+	}
+}
+
+// Working follows a coordinator's work, which wakes the review in an arc that was idle.
+func (p *Pacemaker) Working() { p.transfer.alarm.Within(loadWindow) }
+
+func (p *Pacemaker) lacksUplink(need float64) bool {
+	u := p.Machine.Uplink
+	return need > leastUplink && u.measure(p.Roster) && u.rate < need
+}
+
+func (m *Machine) isBusy(late, now time.Duration) bool {
+	if late < busyLateness/punctualRatio {
+		m.busySince = 0
+		return false
+	}
+	m.busySince = cmp.Or(m.busySince, now)
+	return late >= busyLateness && now-m.busySince >= busyFor
+}
+
+func (p *Pacemaker) askForRoom(relief bool, bytesPerSecond float64, late time.Duration) {
+	t, now := &p.transfer, p.Host.Elapsed()
+	t.willingBefore, t.answered, t.willing, t.relief, t.askedAt = t.willing, 0, 0, relief, now
+	if relief {
+		t.nextRelief = now + askGap
+	}
+	ask := &wire.RoomAsk{Cohort: p.Cohort.ID, BytesPerSecond: uint64(bytesPerSecond), LateMicros: uint32(late.Microseconds())}
+	for seat, voter := range p.Cohort.Voters {
+		if voter.Public && (seat < p.Seat || relief && seat > p.Seat) && p.mayInherit(voter.ID) {
+			t.asked |= 1 << seat
+			p.Send(voter.ID, ask)
+		}
+	}
+}
+
+// OnRoomAsk answers the coordinator, once this peer knows what its uplink carries.
+func (p *Pacemaker) OnRoomAsk(from wire.Key, ask *wire.RoomAsk) {
+	if from != p.Coordinator() {
+		return
+	}
+	m, need := p.Machine, float64(ask.BytesPerSecond)
+	answer := func() {
+		load, _ := m.Uplink.loads()
+		late := m.Lateness()
+		if p.Host.Elapsed() < m.restUntil {
+			late = max(late, m.restLateness)
+		}
+		roomy := (need <= leastUplink || m.Uplink.rate-load >= need) && late.Microseconds() <= int64(ask.LateMicros)
+		p.Send(from, &wire.RoomAnswer{Cohort: p.Cohort.ID, Yes: roomy && p.Voter.Recovered() && !p.Blocks.Behind() && !m.Stopping()})
+	}
+	if need <= leastUplink || m.Uplink.measure(p.Roster) {
+		answer()
+	} else {
+		p.Host.After(measureTime, answer)
+	}
+}
+
+// OnRoomAnswer notes a voter's answer to the open question.
+func (p *Pacemaker) OnRoomAnswer(seat int, answer *wire.RoomAnswer) {
+	t := &p.transfer
+	if !p.Leads() || t.asked&(1<<seat) == 0 {
+		return
+	}
+	t.answered |= 1 << seat
+	if answer.Yes {
+		t.willing |= 1 << seat
+	}
+	p.chooseHeir()
+}
+
+// chooseHeir closes the question once the nearest yes is known, or the rest have had their time.
+func (p *Pacemaker) chooseHeir() {
+	t, now := &p.transfer, p.Host.Elapsed()
+	heirs := t.willing
+	if !t.relief {
+		heirs &= t.willingBefore
+	}
+	nearest := bits.TrailingZeros64(heirs)
+	if bits.TrailingZeros64(t.asked&^t.answered) < nearest && now-t.askedAt < answerWait {
+		return
+	}
+	t.asked = 0
+	if heirs == 0 {
+		return
+	}
+	if t.relief {
+		p.Machine.restLateness, p.Machine.restUntil = p.Machine.Lateness(), now+restFor
+	}
+	p.PassTo(p.Cohort.Voters[nearest].ID)
+}
+
+// Resign passes the role to the next in turn that may be well, with no question asked.
+func (p *Pacemaker) Resign() bool {
+	for turn := uint64(1); p.Coordinator() == p.Self && turn < uint64(len(p.Cohort.Coordinators())); turn++ {
+		if next := p.Cohort.Coordinator(p.term + turn); p.mayInherit(next) {
+			p.PassTo(next)
+			return true
+		}
+	}
+	return false
+}
+
+// StaysOn reports whether this coordinator should begin the next epoch too. In a busy arc, giving
+// the role to the nearest voter might only start a search for one with room.
+func (p *Pacemaker) StaysOn() bool {
+	_, peak := p.Machine.Uplink.loads()
+	return 2*headroom*peak > leastUplink
+}

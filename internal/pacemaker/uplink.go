@@ -1,0 +1,157 @@
+package pacemaker
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/roster"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A peer times its own uplink, only when a busy arc makes that matter. It sends a burst of padding to
+// a few others, and sees how much later their echoes come than after a burst with none.
+
+const (
+	// paddingBytes fits a new connection's congestion window, so only the uplink holds it back.
+	paddingBytes = 12_000
+	maxEchoers   = 8
+	// Bursts are bare and padded in turn. The quickest echo of each kind counts, since loss only adds.
+	bursts   = 6
+	burstGap = 120 * time.Millisecond
+	// measureTime leaves the last echoes time to come.
+	measureTime = (bursts + 3) * burstGap
+	// maxRate, in bytes a second, is as fast as jitter lets a burst tell apart.
+	maxRate = 9e6
+	// A rate is measured again after rateLife, and then falls to no less than rateKept of itself:
+	// other traffic only ever makes it look slower.
+	rateLife = time.Minute
+	rateKept = 0.75
+
+	// sentShare of the bytes counted really leave, since sizes are overstated.
+	sentShare  = 0.75
+	loadWindow = time.Second
+	// peakLife is how long a load takes to be forgotten, by a factor of e.
+	peakLife = 5 * time.Minute
+)
+
+// Uplink is a peer's host, which knows how much it is sending and how much it could.
+type Uplink struct {
+	host.Host
+
+	// sent and sentBulk are the bytes since sentFrom. load, bulk and peak are in bytes a second, as of then.
+	sent, sentBulk   int
+	sentFrom         time.Duration
+	load, bulk, peak float64
+	// last and lastBytes spare a broadcast from being sized for each receiver.
+	last      wire.Message
+	lastBytes int
+
+	// rate is in bytes a second, or 0 if it has never been measured.
+	rate       float64
+	measuredAt time.Duration
+	trial      *trial
+	// nextBurst numbers the bursts, so that an old trial's echoes count for nothing.
+	nextBurst uint32
+}
+
+// trial is a measurement under way.
+type trial struct {
+	first   uint32
+	sentAt  []time.Duration
+	echoers []host.Addr
+	// quickest is, by echoer, the least round trip of a bare burst and of a padded one.
+	quickest [][2]time.Duration
+}
+
+// Send implements host.Host.
+func (u *Uplink) Send(to host.Addr, m wire.Message) {
+	if m != u.last {
+		u.last, u.lastBytes = m, m.Msgsize()
+	}
+	u.sent += u.lastBytes
+	u.Host.Send(to, m)
+}
+
+// SendBulk implements host.Host.
+func (u *Uplink) SendBulk(to host.Addr, m wire.Message) {
+	u.sentBulk += m.Msgsize()
+	u.Host.SendBulk(to, m)
+}
+
+// atLeast is the rate, allowing that a full uplink measures slower than it is.
+func (u *Uplink) atLeast() float64 { return max(u.rate, sentShare*(u.load+u.bulk)) }
+
+// loads is the bytes a second that the peer has lately been sending, and the most for some minutes.
+func (u *Uplink) loads() (load, peak float64) {
+	if span := u.Elapsed() - u.sentFrom; span >= loadWindow {
+		u.load, u.bulk = float64(u.sent)/span.Seconds(), float64(u.sentBulk)/span.Seconds()
+		u.peak = max(u.load, u.peak*math.Exp(-span.Seconds()/peakLife.Seconds()))
+		u.sent, u.sentBulk, u.sentFrom, u.last = 0, 0, u.Elapsed(), nil
+	}
+	return u.load, u.peak
+}
+
+// measure times the uplink within measureTime, unless that was done lately. It reports whether the rate is known now.
+func (u *Uplink) measure(members *roster.Roster) bool {
+	if u.trial != nil || u.rate > 0 && u.Elapsed()-u.measuredAt < rateLife {
+		return u.rate > 0
+	}
+	t := &trial{first: u.nextBurst}
+	for _, member := range members.Cohort.Members() {
+		if member.Public && member.ID != members.Self && !members.Down(member.ID) && len(t.echoers) < maxEchoers {
+			t.echoers, t.quickest = append(t.echoers, members.Peers.Addr(member.ID)), append(t.quickest, [2]time.Duration{})
+		}
+	}
+	u.trial, u.nextBurst = t, u.nextBurst+bursts
+	for i := range uint32(bursts) {
+		u.After(time.Duration(i)*burstGap, func() {
+			probe := &wire.UplinkProbe{Cohort: members.Cohort.ID, Burst: t.first + i, Padding: make([]byte, i%2*paddingBytes)}
+			t.sentAt = append(t.sentAt, u.Elapsed())
+			for _, to := range t.echoers {
+				u.Host.Send(to, probe)
+			}
+		})
+	}
+	u.After(measureTime, func() {
+		u.trial = nil
+		if rate := t.rate(); rate > 0 {
+			u.rate, u.measuredAt = max(rate, rateKept*u.rate), u.Elapsed()
+		}
+	})
+	return u.rate > 0
+}
+
+// OnProbe echoes a member's probe, or times the echo of this peer's.
+func (u *Uplink) OnProbe(from host.Addr, probe *wire.UplinkProbe) {
+	t := u.trial
+	if !probe.Echo {
+		u.Host.Send(from, &wire.UplinkProbe{Cohort: probe.Cohort, Burst: probe.Burst, Echo: true})
+		return
+	}
+	if t == nil || probe.Burst-t.first >= uint32(len(t.sentAt)) {
+		return
+	}
+	if i := slices.IndexFunc(t.echoers, func(a host.Addr) bool { return a.ID == from.ID }); i >= 0 {
+		burst := probe.Burst - t.first
+		quickest, took := &t.quickest[i][burst%2], u.Elapsed()-t.sentAt[burst]
+		*quickest = min(cmp.Or(*quickest, took), took)
+	}
+}
+
+// rate is the median of what the later echoers imply, each having waited for the padding before its own.
+func (t *trial) rate() float64 {
+	var rates []float64
+	for i := len(t.echoers) / 2; i < len(t.echoers); i++ {
+		if bare, padded := t.quickest[i][0], t.quickest[i][1]; bare > 0 && padded > 0 {
+			rates = append(rates, min(float64((i+1)*paddingBytes)/max(padded-bare, 1).Seconds(), maxRate))
+		}
+	}
+	if len(rates) == 0 {
+		return 0
+	}
+	slices.Sort(rates)
+	return rates[len(rates)/2]
+}

@@ -1,0 +1,41 @@
+package wire
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple Heartbeat RoomAsk RoomAnswer UplinkProbe
+
+// Heartbeat is a coordinator's sign of life, or with Ask a voter's request for one.
+type Heartbeat struct {
+	Cohort Hash
+	Ask    bool
+	// Long says that the next message will take a while to arrive.
+	Long bool
+}
+
+// RoomAsk is a coordinator's question whether a voter could carry the role.
+type RoomAsk struct {
+	Cohort Hash
+	// BytesPerSecond is the uplink that it must have to spare, and LateMicros how late its timers may ring.
+	BytesPerSecond uint64
+	LateMicros     uint32
+}
+
+// RoomAnswer gives no figure, so that no voter can outbid a nearer one.
+type RoomAnswer struct {
+	Cohort Hash
+	Yes    bool
+}
+
+// UplinkProbe is one of a burst that times its sender's uplink. It is sent back as an Echo, with no padding.
+type UplinkProbe struct {
+	Cohort  Hash
+	Burst   uint32
+	Echo    bool
+	Padding Blob
+}
+
+func init() {
+	register(162, &Heartbeat{})
+	register(163, &RoomAsk{})
+	register(164, &RoomAnswer{})
+	register(165, &UplinkProbe{})
+}
