@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -14,11 +15,11 @@ import (
 )
 
 // An app sends an entry with another arc's receipt, and at once the lineages of 512 further arcs. It does
-// that five times. The ring has few peers for its arcs, only to keep the test small.
+// that five times. The ring has few peers for its arcs, and small cohorts, only to keep the test small.
 func TestLineagesThatCrowdTheDirectoryDoNotGetABlockRefused(t *testing.T) {
 	for name, crowd := range map[string]int{"control": 100, "512 lineages": 512} {
 		t.Run(name, func(t *testing.T) {
-			r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(128), Arcs: 1024})
+			r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(128), Arcs: 1024, Settings: wire.Settings{Voters: 4, ArcPeers: 1}})
 			require.NoError(t, err)
 			shop, rogue, cohorts := r.NewApp("shop"), r.NewApp("rogue"), r.Genesis.Founding.Cohorts
 			shop.Timeout = time.Minute
@@ -53,13 +54,14 @@ func TestLineagesThatCrowdTheDirectoryDoNotGetABlockRefused(t *testing.T) {
 				receipt = nil
 				rogue.Process().Send(r.Coordinator(far.Arc.Start).Addr(), &wire.Submit{Position: far.Arc.Start, Entries: []wire.Entry{txn.Unsigned(wire.StepProbe, probe)}})
 				require.True(t, r.RunUntil(5*time.Second, func() bool { return receipt != nil }))
-				coordinator := r.Coordinator(at).Addr()
-				rogue.Process().SendBulk(coordinator, &wire.Locate{})
-				r.Run(time.Second)
-				rogue.Process().SendBulk(coordinator, &wire.Submit{
-					Position: at, Entries: []wire.Entry{txn.Unsigned(wire.StepProbe, probe, txn.Evidence(receipt))}, Lineages: []wire.Lineage{{Cohort: far}},
+				// Both arrive before the coordinator builds its next block.
+				coordinator, from := r.Coordinator(at), host.Sender{Addr: host.Addr{Link: 1}, Grant: &rogue.File.Grant}
+				coordinator.Process().After(0, func() {
+					coordinator.Node.Receive(from, &wire.Submit{
+						Position: at, Entries: []wire.Entry{txn.Unsigned(wire.StepProbe, probe, txn.Evidence(receipt))}, Lineages: []wire.Lineage{{Cohort: far}},
+					})
+					coordinator.Node.Receive(from, others)
 				})
-				rogue.Process().SendBulk(coordinator, others)
 				r.Run(100 * time.Millisecond)
 				call := shop.Go(putAll("", "w", "k"))
 				_, err = call.Wait()
