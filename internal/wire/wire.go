@@ -16,7 +16,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
-// Version is the first byte of every encoded message.
+// Version is the first byte of every encoded message, but for compressedBit.
 const Version = 2
 
 // MaxMessageBytes bounds an encoded message: the largest block, with room for its proofs.
@@ -55,20 +55,29 @@ func Encode(buf []byte, m Message) []byte {
 	if !ok {
 		panic(fmt.Sprintf("wire: %T is not a registered message", m))
 	}
-	return Append(append(buf, Version, kind), m)
+	start := len(buf)
+	buf = Append(append(buf, Version, kind), m)
+	return buf[:start+compress(buf[start:])]
 }
 
 // Decode reads a message. The result points into data, which must not be reused.
 func Decode(data []byte) (Message, error) {
-	if len(data) < 2 || data[0] != Version {
+	if len(data) < 2 || data[0]&^compressedBit != Version {
 		return nil, fmt.Errorf("message is not in version %d of the protocol", Version)
 	}
 	t := typeOfKind[data[1]]
 	if t == nil {
 		return nil, fmt.Errorf("%w: %d", ErrUnknownKind, data[1])
 	}
-	m := reflect.New(t).Interface().(Message)
-	if err := ParseUntrusted(data[2:], m); err != nil {
+	m, record := reflect.New(t).Interface().(Message), data[2:]
+	if data[0]&compressedBit != 0 {
+		var err error
+		record, err = expand(record)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := ParseUntrusted(record, m); err != nil {
 		return nil, err
 	}
 	return m, nil

@@ -33,7 +33,7 @@ func samples() (encoded [][]byte) {
 	for _, kind := range slices.Sorted(maps.Keys(typeOfKind)) {
 		m := reflect.New(typeOfKind[kind])
 		populate(m.Elem())
-		encoded = append(encoded, Encode(nil, m.Interface().(Message)))
+		encoded = append(encoded, Append([]byte{Version, kind}, m.Interface().(Message)))
 	}
 	return encoded
 }
@@ -45,7 +45,11 @@ func expectFrugal(t *testing.T, data []byte) (Message, error) {
 	runtime.ReadMemStats(&before)
 	m, err := Decode(data)
 	runtime.ReadMemStats(&after)
-	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2<<20+32*len(data)), "kind %d", data[1])
+	size := len(data)
+	if data[0]&compressedBit != 0 {
+		size *= maxExpansion
+	}
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2<<20+32*size), "kind %d", data[1])
 	return m, err
 }
 
@@ -53,6 +57,7 @@ func FuzzDecode(f *testing.F) {
 	for _, sample := range samples() {
 		f.Add(sample)
 	}
+	f.Add(Encode(nil, roundOf(4, func(int) ID { return ID{} })))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if len(data) < 2 {
 			data = []byte{Version, 0}

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Scheme stands in for Ed25519. A signature is the digest and then the key, so a wrong key or
+// Scheme stands in for Ed25519. A signature is two sums of the digest and the key, so a wrong key or
 // digest fails, and anyone could forge one: simulated liars must sign only through a Signer.
 var Scheme identity.Scheme = standIn{}
 
@@ -29,9 +29,13 @@ type signer wire.Key
 
 func (s signer) Key() wire.Key { return wire.Key(s) }
 
+// Sign repeats no bytes of the key or the digest, so that signatures compress no better than real ones.
 func (s signer) Sign(digest wire.Hash) (signature wire.Signature) {
-	copy(signature[:], digest[:])
-	copy(signature[len(digest):], s[:])
+	for i := 0; i < len(digest); i += 8 {
+		d, k := binary.LittleEndian.Uint64(digest[i:]), binary.LittleEndian.Uint64(s[i:])
+		binary.LittleEndian.PutUint64(signature[i:], d+k)
+		binary.LittleEndian.PutUint64(signature[len(digest)+i:], d+2*k)
+	}
 	return signature
 }
 
