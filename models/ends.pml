@@ -13,6 +13,7 @@
  *
  * LINK_FROM_PARENT     a vote names the heirs once its block's parent has any, committed or not
  * EMPTY_ONCE_CERTIFIED blocks must be empty only after an ending that is certified
+ * ANCESTORS_UNCHECKED  a voter judges the block that it signs, and not those in flight below it
  * START_FROM_NAMED     the heirs start from the block that the ending's proposal named, not its parent
  * READ_NAMES_END       a read may name the ending, or a descendant
  * READ_PAST_END        an ending above the named block does not stop a read
@@ -43,6 +44,13 @@ bool restarted, signedNext;
 #else
 #define MUST_BE_EMPTY(h) (h > ending)
 #endif
+#define BREAKS(h) (MUST_BE_EMPTY(h) && writes >> (h - 1) & 1)
+#ifdef ANCESTORS_UNCHECKED
+#define VALID(h) (!BREAKS(h))
+#else
+#define BREAKS_BELOW(h, gap) (h > gap && h - gap > names[h] && BREAKS((h > gap -> h - gap : 1)))
+#define VALID(h) (!BREAKS(h) && !BREAKS_BELOW(h, 1) && !BREAKS_BELOW(h, 2))
+#endif
 #ifdef LINK_FROM_PARENT
 #define LINKS(h) (h > ending)
 #else
@@ -69,7 +77,7 @@ bool restarted, signedNext;
 #endif
 
 #define CERTIFIED(h) (h == 0 || TWO(votes[h]))
-#define VOTE(v, h) :: d_step { h <= HEIGHTS && h > last[v] && CERTIFIED(names[h]) && !(MUST_BE_EMPTY(h) && writes >> (h - 1) & 1); \
+#define VOTE(v, h) :: d_step { h <= HEIGHTS && h > last[v] && CERTIFIED(names[h]) && VALID(h); \
 	last[v] = h; votes[h] = votes[h] | 1 << v; high[v] = MAX(high[v], names[h]); \
 	linked = linked || CERTIFIED(h) && LINKS(h); \
 	assert(!linked || COMMITTED >= ending && WRITES_TO(COMMITTED) == WRITES_TO(START)) }

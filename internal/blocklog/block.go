@@ -58,7 +58,7 @@ func (b *Block) Seal(hashed safety.Block) {
 	}
 }
 
-// Outcome is how running a block came out, as a vote for its child reports it.
+// Outcome is how running a block came out, as a vote that commits it reports.
 func (b *Block) Outcome() wire.Commit {
 	commit := wire.Commit{Time: b.Time, Bytes: b.Tally.Bytes, Results: b.Tree.Root(), ResultCount: uint32(len(b.Results))}
 	for _, cohort := range b.Heirs {

@@ -50,4 +50,5 @@ func (l *Log) makeRoot(b *Block, cert *wire.Cert, staged bool) {
 		l.disk.Write(append(b.Layer.Changes(), records...))
 	}
 	l.root, l.pending = b, survivors
+	l.applied = append(l.applied[max(len(l.applied)-maxUncommitted, 0):], b.Hash)
 }

@@ -24,17 +24,20 @@ type Log struct {
 
 	root    *Block
 	pending []*Block
+	// applied is the hashes of the last few committed blocks, ending with the root's.
+	applied []wire.Hash
 	// commit is the newest certificate that committed a block here.
 	commit  *wire.Cert
 	segment segment
+	cards   *cards
 }
 
 // Open resumes the log that Begin or Install left on the disk.
 func Open(disk *kv.Lazy, cohort *lineage.Cohort) *Log {
-	l := &Log{disk: disk, cohort: cohort, journal: journal{cohort.ID}}
+	l := &Log{disk: disk, cohort: cohort, journal: journal{cohort.ID}, cards: newCards(rememberedCards)}
 	var base wire.Base
 	kv.MustParse(disk.Get(l.journal.key(baseRecord)), &base)
-	l.root = rootAt(base)
+	l.root, l.applied = rootAt(base), []wire.Hash{base.Block}
 	l.replay()
 	l.segment.height = l.root.Height
 	l.commit = l.journal.certAt(disk, l.root.Height)
@@ -70,6 +73,9 @@ func (l *Log) replay() {
 
 // Root is the last block committed.
 func (l *Log) Root() *Block { return l.root }
+
+// Applied is the hashes of the last few blocks committed, ending with the root's.
+func (l *Log) Applied() []wire.Hash { return l.applied }
 
 // Pending is the blocks above the root, certified or not, with parents first.
 func (l *Log) Pending() []*Block { return l.pending }
@@ -109,6 +115,16 @@ func (l *Log) Uncommitted(tip *Block) []*Block {
 		path = append(path, b)
 	}
 	slices.Reverse(path)
+	return path
+}
+
+// Between lists the blocks above one's height, up to and including tip.
+func (l *Log) Between(below, tip *Block) (path []safety.Block) {
+	for _, b := range l.Uncommitted(tip) {
+		if b.Height > below.Height {
+			path = append(path, b.Hashed)
+		}
+	}
 	return path
 }
 
@@ -165,6 +181,7 @@ func (l *Log) Keep(b *Block) {
 	stored := wire.Bytes(b.Block)
 	b.Size = len(stored)
 	l.pending = append(l.pending, b)
+	l.rememberCards(b.Block)
 	l.disk.WriteAhead([]kv.Change{{Key: l.journal.blockKey(b), Value: stored}})
 }
 

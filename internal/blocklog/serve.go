@@ -90,7 +90,7 @@ func (j *journal) addCommitted(disk kv.Reader, chain *wire.Chain, fetch *wire.Fe
 		disk.Scan(j.between(certRecord, fetch.Height+1, last+1), func(_, value []byte) bool {
 			chain.Commit = new(wire.Cert)
 			kv.MustParse(value, chain.Commit)
-			j.addTail(disk, chain, fetch, wire.BlockName{Height: chain.Commit.Vote.Height - 1, Hash: chain.Commit.Vote.Commit.Block})
+			j.addTail(disk, chain, fetch, wire.BlockName{Height: chain.Commit.Vote.Committed(), Hash: chain.Commit.Vote.Commit.Block})
 			return false
 		})
 	}

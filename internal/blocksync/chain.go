@@ -33,10 +33,14 @@ func (f *Fetcher) OnChain(from wire.Key, chain *wire.Chain) {
 	}
 	f.pruned, f.waiting, f.misses, f.tail, f.coordinator = 0, false, 0, stretch{}, wire.Key{}
 	f.alarm.Clear()
-	if chain.More || f.lacksBlock() {
-		f.fetch(from)
-	}
 	f.Advanced()
+	switch {
+	case f.Closed:
+	case chain.More:
+		f.fetch(from)
+	case f.lacksBlock():
+		f.Lag(from, f.proof.Vote.Height)
+	}
 }
 
 // takeChain runs the blocks that the chain's certificates prove. They need no other check: a

@@ -19,6 +19,8 @@ const (
 	// starvedAfter how many fail in about two minutes.
 	doubtedAfter = 3
 	starvedAfter = 36
+	// MaxOvertaken is how many proposals may pass one whose packets are being sent again.
+	MaxOvertaken = 8 * safety.Window
 )
 
 // Terms is what fetching needs of the pacemaker.
@@ -67,22 +69,25 @@ type Fetcher struct {
 	// turn, since it may be a liar's dead end, and tailed says that it has.
 	tail   stretch
 	tailed bool
+	fed    feeding
 }
 
 // NewFetcher makes one that wants nothing yet.
 func NewFetcher(config Config) *Fetcher {
 	f := &Fetcher{Config: config}
-	f.alarm = host.NewAlarm(f.Host, f.retryFetch)
+	f.alarm, f.fed.alarm = host.NewAlarm(f.Host, f.retryFetch), host.NewAlarm(f.Host, f.checkFeeder)
 	return f
 }
 
 // Close stops it asking.
-func (f *Fetcher) Close() { f.alarm.Close() }
+func (f *Fetcher) Close() {
+	f.alarm.Close()
+	f.fed.alarm.Close()
+}
 
 // IsNews reports whether a certificate would raise the high one or commit more.
 func (f *Fetcher) IsNews(cert *wire.Cert) bool {
-	return cert != nil && (cert.Vote.Round.After(f.Voter.HighRound()) ||
-		cert.Vote.Commit != nil && cert.Vote.Height > f.Log.Root().Height+1)
+	return cert != nil && (cert.Vote.Round.After(f.Voter.HighRound()) || cert.Vote.Committed() > f.Log.Root().Height)
 }
 
 func (f *Fetcher) lacksBlock() bool { return f.wanted.After(f.Voter.HighRound()) }
@@ -108,25 +113,36 @@ func (f *Fetcher) Want(from wire.Key, cert *wire.Cert) {
 	if cert.Vote.Round.After(f.wanted) {
 		f.wanted, f.proof = cert.Vote.Round, cert
 	}
-	if cert.Vote.Commit != nil {
-		f.committed = max(f.committed, cert.Vote.Height-1)
-	}
-	f.Lag(from)
+	f.committed = max(f.committed, cert.Vote.Committed())
+	f.Lag(from, cert.Vote.Height)
 }
 
-// Lag fetches from a peer that is ahead. While proposals are coming in, the missing ones are most
-// likely queued behind them, so another voter's word gets them a moment to arrive.
-func (f *Fetcher) Lag(from wire.Key) {
-	timeout := f.Terms.Timeout()
+// Lag fetches from a peer that has reached a height. While proposals are coming in, the next few
+// have most likely been overtaken on the way, and get a moment to arrive.
+func (f *Fetcher) Lag(from wire.Key, height uint64) {
+	timeout, root := f.Terms.Timeout(), f.Log.Root()
+	proposing := f.Terms.LastProposal() > 0 && f.Host.Elapsed()-f.Terms.LastProposal() < timeout
 	switch {
 	case f.waiting && from == f.Terms.Coordinator() && from != f.source && from != f.coordinator:
 		f.coordinator = from
 		f.Ask(from) // it has what it builds on, and the source may be a silent liar
 	case f.waiting:
-	case from != f.Terms.Coordinator() && f.Terms.LastProposal() > 0 && f.Host.Elapsed()-f.Terms.LastProposal() < timeout && f.Log.Root().Size > roster.LargeBytes:
+	case proposing && from != f.Terms.Coordinator() && root.Size > roster.LargeBytes:
 		f.alarm.Within(2 * timeout)
+	case proposing && height <= root.Height+MaxOvertaken && f.Voter.Recovered():
+		f.alarm.Within(timeout / 2)
 	default:
 		f.fetch(from)
+	}
+}
+
+// Raised follows each rise of the highest certificate. Blocks that have come by themselves need no fetch.
+func (f *Fetcher) Raised() {
+	if !f.waiting {
+		f.alarm.Clear()
+		if f.lacksBlock() {
+			f.Lag(f.Terms.Coordinator(), f.proof.Vote.Height)
+		}
 	}
 }
 
@@ -205,8 +221,12 @@ func (f *Fetcher) OnFetch(from wire.Key, fetch *wire.Fetch) {
 		f.Send(from, f.Voter.Promises().End)
 	}
 	if fetch.Height >= f.Log.Root().Height && !safety.RoundOf(high).After(fetch.High) {
-		if fetch.High.After(safety.RoundOf(high)) && f.Cohort.Seat(from) >= 0 {
-			f.Lag(from)
+		switch {
+		case !fetch.High.After(safety.RoundOf(high)) || f.Cohort.Seat(from) < 0:
+		case from == f.Terms.Coordinator() && f.standbyPlace() >= 0:
+			f.follow(fetch.Height)
+		default:
+			f.Lag(from, fetch.Height)
 		}
 		return
 	}

@@ -121,7 +121,7 @@ func TestAnyRunOfCertifiedBlocksCanBeFetched(t *testing.T) {
 }
 
 func TestOnlyBlocksThatACertificateProvesAreTaken(t *testing.T) {
-	source, laggard := pair(t)
+	source, _ := pair(t)
 	high := source.grow(10, openings(2)...)
 	blocks := source.Log.Chain(&wire.Fetch{}, high).Blocks
 	other, forged := blocks[0], *high
@@ -133,6 +133,7 @@ func TestOnlyBlocksThatACertificateProvesAreTaken(t *testing.T) {
 		"another block":       {Blocks: []wire.Block{other}, High: high},
 		"another ancestor":    {Blocks: []wire.Block{other, blocks[1]}, High: high},
 	} {
+		_, laggard := pair(t)
 		laggard.fetcher.OnChain(source.Self, chain)
 		require.Empty(t, laggard.Log.Pending(), name)
 	}

@@ -106,7 +106,7 @@ func verifyReceipt(scheme identity.Scheme, app *App, data []byte) (*Verified, er
 		// Retired keys can sign for a cohort of any epoch, so only the path to it shows their age.
 		_, stale := proof.check(today)
 		verified.Arcs = append(verified.Arcs, VerifiedArc{
-			Arc: cohort.Arc.String(), Epoch: cohort.Epoch, Height: receipt.Cert.Vote.Height - 1,
+			Arc: cohort.Arc.String(), Epoch: cohort.Epoch, Height: receipt.Cert.Vote.Committed(),
 			Time:   time.UnixMilli(int64(receipt.Cert.Vote.Commit.Time)).UTC(),
 			Signed: len(receipt.Cert.Quorum.Signatures), Voters: len(cohort.Voters), Retired: stale != nil,
 		})

@@ -44,9 +44,11 @@ func newWorld(t testing.TB, config simring.Config) *world {
 	r.Filter(func(from, to *sim.Host, m wire.Message) bool {
 		for _, cert := range certsIn(m) {
 			if cert != nil && cert.Vote.Commit != nil {
-				at, sum := slot{cert.Vote.Cohort, cert.Vote.Height}, wire.Sum("commit", cert.Vote.Commit)
+				commit := *cert.Vote.Commit
+				commit.Between = 0
+				at, sum := slot{cert.Vote.Cohort, cert.Vote.Committed()}, wire.Sum("commit", &commit)
 				if before, ok := committed[at]; ok && before != sum {
-					t.Errorf("two different commits at height %d", at.height-1)
+					t.Errorf("two different commits at height %d", at.height)
 				}
 				committed[at] = sum
 			}
@@ -60,7 +62,7 @@ func newWorld(t testing.TB, config simring.Config) *world {
 func certsIn(m wire.Message) []*wire.Cert {
 	switch m := m.(type) {
 	case *wire.Proposal:
-		return []*wire.Cert{m.Parent}
+		return []*wire.Cert{m.Certified}
 	case *wire.Chain:
 		return []*wire.Cert{m.Commit, m.High}
 	case *wire.Receipt:

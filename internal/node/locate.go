@@ -7,6 +7,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -89,6 +90,7 @@ func (n *Node) onLocated(from host.Sender, located *wire.Located) {
 				n.noteSuccessor(cohort.Cohort, from.ID, nil)
 			}
 			n.reconcile(cohort.Arc.Start, from.ID)
+			n.eachReplica((*replica.Replica).Reconsider)
 		} else if len(n.overlapping(located.Lineage.Cohort.Arc.Arc)) > 0 {
 			n.lookUp(located.Lineage.Cohort.Arc.Start) // the proof may have begun from a cohort unknown here
 		}

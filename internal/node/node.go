@@ -210,10 +210,12 @@ func (n *Node) peerChanged(id wire.Key) {
 	n.settle.Within(0)
 }
 
-func (n *Node) parcelsChanged() {
+func (n *Node) parcelsChanged() { n.eachReplica((*replica.Replica).ParcelsChanged) }
+
+func (n *Node) eachReplica(visit func(*replica.Replica)) {
 	for _, h := range slices.Clone(n.holdings) { // a block may end an epoch
 		if h.replica != nil {
-			h.replica.ParcelsChanged()
+			visit(h.replica)
 		}
 	}
 }

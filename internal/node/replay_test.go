@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/txn"
 )
 
@@ -51,7 +52,7 @@ func TestBlocksReplayWhatWaitedInMemoryAtAPowerCut(t *testing.T) {
 		coordinator.Restart()
 		w.Run(time.Second)
 		alone, _ := w.arcOf(coordinator, "key0")
-		require.GreaterOrEqual(t, alone.Height+1, before.Height, "only the last commit may have been unsynced")
+		require.GreaterOrEqual(t, alone.Height+safety.Window, before.Height, "only the commits since its last vote may have been unsynced")
 		require.GreaterOrEqual(t, storedRequests(coordinator.Disk()), (cut*bursts-1)*counters)
 
 		for _, p := range w.Peers {

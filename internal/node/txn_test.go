@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -148,7 +149,7 @@ func TestAGetSeesPastAnIntentWhoseResolutionIsStillQueued(t *testing.T) {
 	w.counters(a, b)
 	_, err := w.app.Go(addToBoth(a, b)).Wait()
 	require.NoError(t, err)
-	// Every proposal is lost, and so are the first sendings of the resolutions, which then queue behind a put.
+	// Every proposal is lost, and so are the first sendings of the resolutions, which then queue behind a window of puts.
 	decided, resolves := 0, 0
 	w.pass = func(_, _ *sim.Host, m wire.Message) bool {
 		switch m := m.(type) {
@@ -164,7 +165,10 @@ func TestAGetSeesPastAnIntentWhoseResolutionIsStillQueued(t *testing.T) {
 		}
 		return true
 	}
-	w.app.Go(putOf("{"+a+"}other", "v"))
+	for range safety.Window {
+		w.app.Go(putOf("{"+a+"}other", "v"))
+		w.Run(25 * time.Millisecond)
+	}
 	require.Equal(t, []int64{1}, w.counters(a))
 	require.NotZero(t, decided)
 }

@@ -141,6 +141,16 @@ func (s *Store) Tell(to wire.Key, id wire.Hash) {
 	s.host.Send(s.peers.Addr(to), news)
 }
 
+// TellNews tells a peer of the parcels that it has not dealt with this one about, so that it leaves them out of blocks.
+func (s *Store) TellNews(to wire.Key) {
+	for _, p := range s.parcels {
+		if p.takerIndex(to) < 0 {
+			p.taker(to)
+			s.Tell(to, p.ID)
+		}
+	}
+}
+
 // add makes room at the cost of the origin that has the most, so that one arc's coordinator
 // cannot push out another's parcels.
 func (s *Store) add(added *Parcel, origin wire.Key) {

@@ -43,9 +43,9 @@ func (x *resolutions) add(entries []wire.Entry, bodyOf func(n int, t *wire.Txn) 
 	}
 }
 
-// View is the committed state, and what is decided by the pending blocks and some admitted entries.
-func (s *Server) View(entries []wire.Entry) *txn.View {
+// view is the state after a block, and what is decided by the pending blocks and some admitted entries.
+func (s *Server) view(base *blocklog.Block, entries []wire.Entry) *txn.View {
 	known := &resolutions{blocks: s.Log.Pending(), entries: entries}
-	at := txn.Context{Arc: s.Cohort.Arc.Arc, Rules: s.Cohort.Rules, Height: s.Log.Root().Height + 1, Time: s.Log.Root().Time}
-	return &txn.View{State: s.Log.StateAfter(s.Log.Root()), At: at, Find: known.find}
+	at := txn.Context{Arc: s.Cohort.Arc.Arc, Rules: s.Cohort.Rules, Height: base.Height + 1, Time: base.Time}
+	return &txn.View{State: s.Log.StateAfter(base), At: at, Find: known.find}
 }

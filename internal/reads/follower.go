@@ -1,7 +1,6 @@
 package reads
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -28,7 +27,7 @@ func (s *Server) followerRead(from host.Sender, read *wire.Read) {
 	idle := len(g.waiting) == 0
 	for i := 0; s.Seat >= 0 && i < len(read.Queries) && len(g.waiting) < followerReads; i++ {
 		if query := &read.Queries[i]; txn.AdmitQuery(from.Grant, s.Cohort.Arc.Arc, query) == nil {
-			g.waiting = append(g.waiting, waitingRead{Question: s.Voter.Ask(query), client: from.Addr})
+			g.waiting = append(g.waiting, waitingRead{query: query, client: from.Addr})
 		}
 	}
 	if idle && len(g.waiting) > 0 {
@@ -48,16 +47,18 @@ func (s *Server) sendFollowerReads() {
 	if s.Closed || !s.Voter.Recovered() || s.Blocks.Behind() || tip == nil || len(g.open) >= followerRounds || s.QuorumLost() {
 		return
 	}
-	state, round, view := s.state(), &readRound{sent: now}, s.View(nil)
+	state := s.state()
+	base := s.basis(state, waiting)
+	round, view := &readRound{sent: now}, s.view(base, nil)
 	for _, read := range waiting {
-		if round.size < followerBytes && state.Fresh(read.Query(), math.MaxUint64) {
+		if round.size < followerBytes && state.Fresh(read.query, base.Height) {
 			g.answer(round, view, &read)
 		}
 	}
 	if len(round.reads) == 0 {
 		return
 	}
-	ask := g.openRound(round)
+	ask := g.openRound(round, state, base.Height)
 	if ask == nil {
 		return
 	}

@@ -29,8 +29,6 @@ type Proposer interface {
 	// Wake has it call Send, no later than after wait.
 	Wake(wait time.Duration)
 	InFlight() bool
-	// Announced is the height of the last certificate that the voters were sent.
-	Announced() uint64
 	// Proofs is the lineages that the voters need for some entries.
 	Proofs([]wire.Entry) []wire.Lineage
 }
@@ -73,7 +71,7 @@ func (g *Gatherer) Waiting() int { return len(g.waiting) }
 func (g *Gatherer) BehindIntents() (queries []*wire.Query) {
 	for _, read := range g.waiting {
 		if read.intentAt != 0 {
-			queries = append(queries, read.Query())
+			queries = append(queries, read.query)
 		}
 	}
 	return queries
@@ -87,7 +85,7 @@ func (g *Gatherer) add(from host.Sender, read *wire.Read) {
 			err = roster.ErrOverloaded
 		}
 		if err == nil {
-			g.waiting = append(g.waiting, waitingRead{Question: g.Voter.Ask(query), client: from.Addr, since: g.Host.Elapsed()})
+			g.waiting = append(g.waiting, waitingRead{query: query, client: from.Addr, since: g.Host.Elapsed()})
 		} else if read.Cohort == g.Cohort.ID {
 			g.Refuse(from.Addr, []wire.Hash{query.Hash()}, err)
 		}
@@ -135,21 +133,21 @@ func (g *Gatherer) gapBetweenRounds() time.Duration {
 }
 
 // Take starts a round that rides on a proposal, or gives nil.
-func (g *Gatherer) Take() *wire.ReadRound { return g.take(g.View(nil)) }
+func (g *Gatherer) Take() *wire.ReadRound { return g.take(g.view(g.basis(g.state(), g.waiting), nil)) }
 
-// take answers the waiting reads that the voters will sign, given what they were last told.
+// take answers the waiting reads that the voters will sign.
 func (g *Gatherer) take(view *txn.View) *wire.ReadRound {
 	now := g.Host.Elapsed()
 	if len(g.waiting) == 0 || len(g.open) >= maxReadRounds {
 		return nil
 	}
-	state := g.state()
+	state, height := g.state(), view.At.Height-1
 	round := &readRound{sent: now}
 	g.waiting = slices.DeleteFunc(g.waiting, func(read waitingRead) bool { return now-read.since > readLife })
-	still, news := g.waiting[:0], 1+g.Log.Root().Height+g.queued.Resolutions()
+	still, news := g.waiting[:0], 1+g.certifiedHeight()+g.Log.Root().Height+g.queued.Resolutions()
 	for _, read := range g.waiting {
 		if read.intentAt != news && len(round.reads) < maxRoundQueries && round.size < maxRoundBytes &&
-			state.Fresh(read.Query(), max(read.Known(), g.proposer.Announced())) {
+			state.Fresh(read.query, height) {
 			if g.answer(round, view, &read) {
 				continue
 			}
@@ -162,13 +160,13 @@ func (g *Gatherer) take(view *txn.View) *wire.ReadRound {
 	if g.waiting = still; len(round.reads) == 0 {
 		return nil
 	}
-	return g.openRound(round)
+	return g.openRound(round, state, height)
 }
 
 // viewAlone is a coordinator's view for a round that goes alone, and so may carry the resolutions
 // that are still queued. wrap makes the round's message.
 func (g *Gatherer) viewAlone() (view *txn.View, wrap func(*wire.ReadRound) wire.Message) {
-	view = g.View(nil)
+	view = g.view(g.basis(g.state(), g.waiting), nil)
 	proposed, queued, room := view.Find, map[wire.Hash]*wire.Entry{}, maxDecidedBytes
 	view.Find = func(body wire.Hash) (txn.Resolution, bool) {
 		if found, ok := proposed(body); ok {

@@ -22,7 +22,7 @@ const (
 )
 
 type waitingRead struct {
-	safety.Question
+	query  *wire.Query
 	client host.Addr
 	since  time.Duration
 	// intentAt counts the commits and resolutions that had come when an intent last stood in the way.
@@ -62,7 +62,7 @@ func (g *rounds) answer(round *readRound, view *txn.View, read *waitingRead) boo
 	if read.large && g.full(round.large) {
 		return false
 	}
-	answer, ok := view.Answer(read.Query())
+	answer, ok := view.Answer(read.query)
 	size := answer.Msgsize()
 	if read.large = ok && size >= roster.LargeBytes; !ok || read.large && g.full(round.large) {
 		return false
@@ -70,7 +70,7 @@ func (g *rounds) answer(round *readRound, view *txn.View, read *waitingRead) boo
 	if size >= slowBytes { // not sooner: while a read waits for the window, other voters can help
 		g.Host.Send(read.client, &wire.Coming{Query: answer.Query, Bytes: uint32(size)})
 	}
-	if round.size += size + read.Query().Msgsize(); read.large {
+	if round.size += size + read.query.Msgsize(); read.large {
 		round.large += size
 	}
 	round.reads, round.answers = append(round.reads, *read), append(round.answers, answer)
@@ -78,25 +78,20 @@ func (g *rounds) answer(round *readRound, view *txn.View, read *waitingRead) boo
 }
 
 // openRound signs a round's answers, and gives the message that asks the other voters to.
-func (g *rounds) openRound(round *readRound) *wire.ReadRound {
-	questions := make([]safety.Question, len(round.reads))
+func (g *rounds) openRound(round *readRound, state safety.State, height uint64) *wire.ReadRound {
+	round.id = uint64(g.Host.Rand().Uint32())
+	ask := &wire.ReadRound{Cohort: g.Cohort.ID, ID: round.id, Height: height, Queries: make([]wire.Query, len(round.reads))}
 	for i, read := range round.reads {
-		questions[i] = read.Question
+		ask.Queries[i] = *read.query
 	}
-	signed, err := g.Voter.SignReads(g.state(), questions, round.answers)
+	signed, err := g.Voter.SignReads(state, height, ask.Queries, round.answers, g.ballotFor(g.Self, round.id))
 	if err != nil {
 		return nil // their clients ask again
 	}
-	round.id = g.Host.Rand().Uint64()
-	ask := &wire.ReadRound{Cohort: g.Cohort.ID, ID: round.id, Height: g.Log.Root().Height, Queries: make([]wire.Query, len(round.reads))}
-	for i, read := range round.reads {
-		ask.Queries[i] = *read.Query()
-	}
 	round.vote, round.tree = signed.Vote, signed.Tree
 	round.digest = g.Trust.Digest(lineage.PurposeRead, &round.vote)
-	ask.Answers = round.vote.Answers
+	ask.Check = checkOf(&round.vote)
 	g.open, g.sent, g.lastLarge = append(g.open, round), round.sent, round.large > 0
-	g.Send(g.Self, &wire.ReadBallot{Cohort: g.Cohort.ID, ID: round.id, Signature: signed.Signature})
 	return ask
 }
 

@@ -1,4 +1,4 @@
-// Package reads answers queries with no block and no disk write. One voter gathers them into
+// Package reads answers queries with no block. One voter gathers them into
 // rounds, and a super-majority signs the answers. What a voter may sign is for package safety.
 package reads
 
@@ -23,7 +23,7 @@ type Terms interface {
 // Blocks is what reads need of the fetcher.
 type Blocks interface {
 	Behind() bool
-	Lag(ahead wire.Key)
+	Lag(ahead wire.Key, height uint64)
 }
 
 // Config ties a Server to its replica.
@@ -40,6 +40,8 @@ type Server struct {
 	// lead is nil unless this voter coordinates. Otherwise it gathers in follower.
 	lead     *Gatherer
 	follower rounds
+	// early is others' rounds that wait for a block, oldest first.
+	early []request
 	// displaced is clients whose reads were dropped with a term.
 	displaced []host.Addr
 	// doubtful is set by a sign that this peer's data may be wrong, which proves nothing.

@@ -10,26 +10,26 @@ import (
 	"github.com/lanternfield/ringcohort/internal/reads"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/roster/rostertest"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // voter is a server, with a pacemaker, a fetcher and a proposer that do nothing.
 type voter struct {
 	*rostertest.Holder
-	server *reads.Server
-	lagged bool
+	server       *reads.Server
+	lagged, told bool
 }
 
 func (*voter) Timeout() time.Duration             { return time.Second }
 func (*voter) LastProposal() time.Duration        { return -time.Hour }
 func (*voter) LoopLag() time.Duration             { return 0 }
 func (*voter) CheckLag()                          {}
-func (*voter) SendNews(wire.Key)                  {}
+func (v *voter) SendNews(wire.Key)                { v.told = true }
 func (*voter) Behind() bool                       { return false }
-func (v *voter) Lag(wire.Key)                     { v.lagged = true }
+func (v *voter) Lag(wire.Key, uint64)             { v.lagged = true }
 func (*voter) Wake(time.Duration)                 {}
 func (*voter) InFlight() bool                     { return false }
-func (*voter) Announced() uint64                  { return 0 }
 func (*voter) Proofs([]wire.Entry) []wire.Lineage { return nil }
 func (*voter) Resolutions() uint64                { return 0 }
 func (*voter) Resolution(wire.Hash) *wire.Entry   { return nil }
@@ -52,7 +52,7 @@ func (v *voter) get(key int) {
 func (v *voter) gather(voters []*voter) []*wire.Answers {
 	rounds, seats := rostertest.Take[*wire.ReadRound](v.Holder)
 	for i, round := range rounds {
-		voters[seats[i]].server.OnRound(v.Self, round, nil)
+		voters[seats[i]].server.OnRound(v.Self, round)
 	}
 	for seat, other := range voters {
 		ballots, _ := rostertest.Take[*wire.ReadBallot](other.Holder)
@@ -90,7 +90,7 @@ func TestVotersThatKnowOfAWriteStopAStaleAnswer(t *testing.T) {
 	require.Len(t, lead.server.TakeDisplaced(), 1)
 }
 
-func TestACoordinatorHoldsAReadUntilTheWriteBeforeItIsApplied(t *testing.T) {
+func TestAGathererHoldsAReadUntilAWriteThatItDidNotSignIsApplied(t *testing.T) {
 	lead := cohort(t)[0]
 	gatherer := lead.server.Lead(lead, lead)
 	write := lead.Add(lead.Log.Root(), wire.Round{Step: 1}, lead.Put(1, 10))
@@ -103,10 +103,52 @@ func TestACoordinatorHoldsAReadUntilTheWriteBeforeItIsApplied(t *testing.T) {
 
 func TestARoundShowsAVoterThatItLagsOrDiffers(t *testing.T) {
 	v := cohort(t)[1]
-	v.server.OnRound(v.ID(0), &wire.ReadRound{Height: 1}, nil)
+	v.server.OnRound(v.ID(0), &wire.ReadRound{Height: 1})
 	require.True(t, v.lagged)
 	require.Empty(t, v.Sent)
 	require.False(t, v.server.TakeDoubt())
-	v.server.OnRound(v.ID(0), &wire.ReadRound{Answers: wire.Hash{1}}, nil)
+	v.server.OnRound(v.ID(0), &wire.ReadRound{Check: 1})
 	require.True(t, v.server.TakeDoubt())
+}
+
+// signAndCertify has a voter sign a block of a new term, in which it sits nothing out.
+func (v *voter) signAndCertify(t *testing.T, entry wire.Entry) {
+	b := v.Add(v.Log.Root(), wire.Round{Term: 1}, entry)
+	justified, err := v.Voter.Justify(nil, []safety.Block{b.Hashed}, v.Keys.Timeouts(1, wire.Round{}))
+	require.NoError(t, err)
+	require.NoError(t, v.Voter.Vote(justified, wire.Commit{}, func(*wire.Ballot) {}))
+	v.Certify(b)
+}
+
+func TestAReadThatOvertakesItsCertificateIsAnsweredFromTheCertifiedBlock(t *testing.T) {
+	voters := cohort(t)
+	lead, put := voters[0], voters[0].Put(1, 10)
+	gatherer := lead.server.Lead(lead, lead)
+	lead.signAndCertify(t, put)
+	lead.get(1)
+	gatherer.Send()
+	require.Empty(t, lead.gather(voters))
+	for _, v := range voters[1:] {
+		v.signAndCertify(t, put)
+		v.server.BlocksChanged()
+	}
+	require.Empty(t, lead.gather(voters), "the certificate is not on their disks yet")
+	for _, v := range voters {
+		v.Run(time.Millisecond)
+	}
+	answers := lead.gather(voters)
+	require.Len(t, answers, 1)
+	require.Len(t, answers[0].Answers[0].Answer.Ops[0].Value, 10)
+	require.Zero(t, lead.Log.Root().Height)
+}
+
+// Otherwise the others might never hear that the term has ended, and the read could never be proved.
+func TestAVoterThatHasLeftTheNamedBlocksTermSaysSo(t *testing.T) {
+	v := cohort(t)[1]
+	v.signAndCertify(t, v.Put(1, 10))
+	require.NoError(t, v.Voter.Leave(v.Keys.End(2)))
+	v.server.OnRound(v.ID(2), &wire.ReadRound{Height: 1})
+	v.Run(time.Millisecond)
+	require.Empty(t, v.Sent)
+	require.True(t, v.told)
 }

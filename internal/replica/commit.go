@@ -28,6 +28,7 @@ func (r *Replica) absorb(from wire.Key, checked safety.Cert) {
 		if r.log.Find(vote.Block) != nil || vote.Height <= r.log.Root().Height {
 			r.voter.Raise(checked)
 			r.terms.Progressed()
+			r.fetcher.Raised()
 		} else {
 			r.fetcher.Want(from, cert)
 		}
@@ -74,7 +75,7 @@ func (r *Replica) apply(b *blocklog.Block, cert *wire.Cert) {
 	r.terms.Committed(b.Height)
 	r.mempool.Answer(b, cert)
 	if r.lead != nil {
-		r.lead.standbys.Committed(b)
+		r.lead.standbys.Advanced(b.Size)
 	}
 	if b.Heirs != nil {
 		return

@@ -114,7 +114,7 @@ func (r *Replica) end(cert *wire.Cert) {
 		}
 	}
 	if r.lead != nil {
-		r.lead.standbys.Flush()
+		r.lead.standbys.Finish()
 		for _, cohort := range append([]*lineage.Cohort{r.cohort.Cohort}, next...) {
 			for _, member := range cohort.Members() {
 				tell(member.ID)

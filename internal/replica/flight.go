@@ -2,69 +2,98 @@ package replica
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// flight is the block that is collecting votes.
+// flight is a block that is collecting votes.
 type flight struct {
+	block *blocklog.Block
+	// proposal has its certificate in full, whatever was sent.
 	proposal *wire.Proposal
 	vote     wire.Vote
 	digest   wire.Hash
 	ballots  roster.Ballots
-	size     int
-	sent     time.Duration
+	// cert is set once there are enough.
+	cert safety.Cert
+	size int
+	sent time.Duration
 	// reminded has a bit for each voter that may ask for the proposal again.
 	reminded uint64
 	// outvoted is set once too many voters are known to sit the round out.
 	outvoted bool
 }
 
+func (f *flight) certified() bool { return f.cert.Record() != nil }
+
+func (l *proposer) flightIn(round wire.Round) *flight {
+	for _, f := range l.flights {
+		if f.vote.Round == round {
+			return f
+		}
+	}
+	return nil
+}
+
 func (l *proposer) onBallot(seat int, ballot *wire.Ballot) {
-	r := l.replica
-	if l.flight == nil || ballot.Round != l.flight.vote.Round {
+	r, f := l.replica, l.flightIn(ballot.Round)
+	if f == nil || f.certified() {
 		return
 	}
-	f := l.flight
 	f.ballots.Add(r.roster, seat, f.digest, ballot.Signature)
-	var cert safety.Cert
 	quorum, ok := f.ballots.Quorum(r.roster, roster.AllSeats, func(quorum wire.Quorum) bool {
 		checked, err := r.voter.Check(&wire.Cert{Vote: f.vote, Quorum: quorum})
-		cert = checked
+		f.cert = checked
 		return err == nil
 	})
 	if !ok {
 		return
 	}
+	took := r.Host.Elapsed() - f.sent
 	r.challenger.Certified(quorum.Signers)
-	l.queue.Certified(f.size, r.Host.Elapsed()-f.sent)
-	l.flight = nil
-	l.retry.Clear()
-	if b := r.log.Find(f.vote.Block); b != nil {
-		r.Owner.Certified(r, b)
-	}
-	r.absorb(r.self, cert)
-	if r.lead == l {
-		l.advance()
+	l.queue.Certified(f.size, took)
+	l.window.certified(took)
+	r.Owner.Certified(r, f.block)
+	l.land()
+}
+
+// land takes certificates in the order of their blocks. One that was passed over could not be
+// named, and its block's entries would have to run again for their receipts.
+func (l *proposer) land() {
+	r := l.replica
+	for r.lead == l && len(l.flights) > 0 && l.flights[0].certified() {
+		f := l.flights[0]
+		l.flights, l.retries = l.flights[1:], 0
+		l.retry.Clear()
+		if len(l.flights) > 0 {
+			l.awaitVoters()
+		}
+		r.absorb(r.self, f.cert)
+		if r.lead == l {
+			l.advance()
+			l.tellRelayers(f.cert.Record())
+		}
 	}
 }
 
 func (l *proposer) awaitVoters() {
 	r := l.replica
 	wait := min(r.terms.Timeout()/2<<min(l.retries, 3), 2*time.Second)
-	if l.flight != nil {
-		wait += max(r.roster.BroadcastTime(l.flight.size), roster.SendTime(l.flight.proposal.Block.Msgsize()))
+	if len(l.flights) > 0 {
+		f := l.flights[0]
+		wait += max(r.roster.BroadcastTime(f.size), roster.SendTime(f.proposal.Block.Msgsize()))
 	}
 	l.retries++
 	l.retry.Within(wait)
 }
 
-// voterReturned has the block in flight sent again soon, with its lineages.
+// voterReturned has the blocks in flight sent again soon.
 func (l *proposer) voterReturned() {
-	clear(l.lineages)
 	l.retries = 0
 	l.retry.Within(l.replica.terms.Timeout())
 }
@@ -72,17 +101,19 @@ func (l *proposer) voterReturned() {
 // askAgain asks again those who have not answered, since a link may have been down.
 func (l *proposer) askAgain() {
 	r := l.replica
-	switch {
+	switch later := slices.IndexFunc(l.flights, (*flight).certified); {
 	case !r.terms.IsOpen():
 		r.terms.CallForTimeouts()
-	case l.flight != nil:
-		if l.flight.reminded = ^l.flight.ballots.Heard(); l.flight.proposal.Block.Msgsize() > roster.LargeBytes {
-			r.roster.Broadcast(&wire.Reminder{Cohort: r.cohort.ID, Round: l.flight.vote.Round}, l.flight.ballots.Heard())
-		} else {
-			r.roster.Broadcast(l.proposeAgain(), l.flight.ballots.Heard())
+	case later >= 0:
+		l.flights = l.flights[later:]
+		l.land()
+		return
+	case len(l.flights) > 0:
+		for _, f := range l.flights {
+			l.remind(f)
 		}
 		if abstaining := l.abstaining(); abstaining != 0 &&
-			bits.OnesCount64(abstaining|l.flight.ballots.Good()) >= r.cohort.Quorum() {
+			bits.OnesCount64(abstaining|l.flights[0].ballots.Good()) >= r.cohort.Quorum() {
 			r.terms.PassTo(r.self)
 		}
 	default:
@@ -91,23 +122,24 @@ func (l *proposer) askAgain() {
 	l.awaitVoters()
 }
 
-func (l *proposer) proposeAgain() *wire.Proposal {
+func (l *proposer) remind(f *flight) {
 	r := l.replica
-	again := *l.flight.proposal
-	again.Reads, again.Lineages = nil, r.roster.Lineages(again.Block.Entries, map[wire.Hash]time.Duration{})
-	return &again
+	f.reminded = ^f.ballots.Heard()
+	if f.proposal.Block.Msgsize() > roster.LargeBytes {
+		r.roster.Broadcast(&wire.Reminder{Cohort: r.cohort.ID, Round: f.vote.Round}, f.ballots.Heard())
+	} else {
+		r.roster.Broadcast(f.proposal, f.ballots.Heard())
+	}
 }
 
-// onReminder reports whether a reminder that came back is for the block in flight, and sends that once more.
+// onReminder reports whether a reminder that came back is for a block in flight, and sends that once more.
 func (l *proposer) onReminder(from wire.Key, seat int, m *wire.Reminder) bool {
-	if l.flight == nil || l.flight.vote.Round != m.Round {
-		return false
+	r, f := l.replica, l.flightIn(m.Round)
+	if f != nil && f.reminded&(1<<seat) != 0 {
+		f.reminded &^= 1 << seat
+		r.roster.Send(from, r.Parcels.Abridge(r.cohort.ID, from, f.proposal))
 	}
-	if r := l.replica; l.flight.reminded&(1<<seat) != 0 {
-		l.flight.reminded &^= 1 << seat
-		r.roster.Send(from, r.Parcels.Abridge(r.cohort.ID, from, l.proposeAgain()))
-	}
-	return true
+	return f != nil
 }
 
 func (l *proposer) onAbstain(seat int, abstain *wire.Abstain) {
@@ -116,22 +148,21 @@ func (l *proposer) onAbstain(seat int, abstain *wire.Abstain) {
 	if floor.Term != r.terms.Term() || !floor.After(l.floors[seat]) {
 		return
 	}
-	if floor.After(safety.Floor(r.terms.Term(), r.voter.HighRound())) {
+	if floor.After(r.voter.Reach(r.terms.Term(), r.voter.HighRound())) {
 		return
 	}
 	l.floors[seat] = floor
 	if floor.After(l.floor) {
 		l.floor = floor
 	}
-	clear(l.lineages)
 	l.Wake(0)
 	l.renewIfOutvoted()
 }
 
-// abstaining has a bit for each voter that sits out the block in flight.
+// abstaining has a bit for each voter that sits out the oldest block in flight.
 func (l *proposer) abstaining() (seats uint64) {
 	for seat, floor := range l.floors {
-		if !l.flight.vote.Round.After(floor) {
+		if !l.flights[0].vote.Round.After(floor) {
 			seats |= 1 << seat
 		}
 	}
@@ -142,7 +173,7 @@ func (l *proposer) abstaining() (seats uint64) {
 // round out for it ever to be certified, as after a power cut.
 func (l *proposer) renewIfOutvoted() {
 	r := l.replica
-	if l.flight == nil || l.flight.outvoted {
+	if len(l.flights) == 0 || l.flights[0].outvoted {
 		return
 	}
 	missing := l.abstaining()
@@ -150,7 +181,7 @@ func (l *proposer) renewIfOutvoted() {
 		return
 	}
 	if bits.OnesCount64(missing|r.roster.DownSeats()) > r.cohort.Faults() {
-		l.flight.outvoted = true
+		l.flights[0].outvoted = true
 		r.terms.PassTo(r.self)
 	}
 }

@@ -69,9 +69,6 @@ func (r *Replica) Receive(from wire.Key, m wire.Message) {
 	r.terms.Heard(from)
 	switch m := m.(type) {
 	case *wire.Fetch:
-		if r.lead != nil && seat >= 0 {
-			clear(r.lead.lineages) // a voter that lags has missed some
-		}
 		r.fetcher.OnFetch(from, m)
 	case *wire.Chain:
 		r.fetcher.OnChain(from, m)
@@ -112,7 +109,7 @@ func (r *Replica) receiveFromVoter(from wire.Key, seat int, m wire.Message) {
 			r.onReminder(from, m)
 		}
 	case *wire.ReadRound:
-		r.reads.OnRound(from, m, nil)
+		r.reads.OnRound(from, m)
 	case *wire.DecidedRound:
 		r.reads.OnDecidedRound(from, m)
 	case *wire.ReadBallot:

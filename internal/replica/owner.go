@@ -51,7 +51,12 @@ func (r *Replica) Starved() bool { return r.fetcher.Starved() }
 func (r *Replica) TakeDoubt() bool { return r.reads.TakeDoubt() }
 
 // Submit takes entries from a client or a voter.
-func (r *Replica) Submit(from host.Sender, submit *wire.Submit) { r.mempool.Submit(from, submit) }
+func (r *Replica) Submit(from host.Sender, submit *wire.Submit) {
+	if seat := r.cohort.Seat(from.ID); r.lead != nil && submit.Relayed && seat >= 0 {
+		r.lead.relayed[seat] = r.Host.Elapsed()
+	}
+	r.mempool.Submit(from, submit)
+}
 
 // Read takes a client's queries, and reports false if this peer does not coordinate.
 func (r *Replica) Read(from host.Sender, read *wire.Read) bool { return r.reads.Read(from, read) }

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/mempool"
 	"github.com/lanternfield/ringcohort/internal/parcel"
 	"github.com/lanternfield/ringcohort/internal/reads"
+	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -36,10 +37,19 @@ type proposer struct {
 	// floors is, by seat, the round at or below which a restarted voter abstains.
 	floors []wire.Round
 
-	flight *flight
-	// announced is the last certificate that the voters were sent, and lineages when each of those was.
+	// flights is oldest first, and built when one more was last considered.
+	flights []*flight
+	built   time.Duration
+	window  window
+	// named is the last proposal's certificate, and committing the height that it set out to commit.
+	named      *wire.Cert
+	committing uint64
+	// announced is the highest certificate that the voters were sent, and lineages when each of those was.
 	announced *wire.Cert
 	lineages  map[wire.Hash]time.Duration
+	cards     blocklog.Namer
+	// relayed is, by seat, when each voter last passed an entry on.
+	relayed []time.Duration
 
 	wake, retry *host.Alarm
 	retries     int
@@ -47,10 +57,11 @@ type proposer struct {
 
 func newProposer(r *Replica) *proposer {
 	l := &proposer{replica: r, floors: make([]wire.Round, len(r.cohort.Voters)), lineages: map[wire.Hash]time.Duration{}}
+	l.cards, l.relayed = blocklog.NewNamer(), make([]time.Duration, len(r.cohort.Voters))
 	l.wake, l.retry = host.NewAlarm(r.Host, l.advance), host.NewAlarm(r.Host, l.askAgain)
 	l.queue = r.mempool.Lead(func() { l.Wake(0) })
 	l.reads = r.reads.Lead(l, r.mempool)
-	l.standbys = blocksync.NewFeed(r.roster, r.log)
+	l.standbys = blocksync.NewFeed(r.fetcher)
 	l.Wake(0)
 	return l
 }
@@ -63,17 +74,10 @@ func (l *proposer) close() {
 	l.standbys.Close()
 }
 
-// Wake, InFlight, Announced and Proofs implement reads.Proposer.
+// Wake, InFlight and Proofs implement reads.Proposer.
 func (l *proposer) Wake(wait time.Duration) { l.wake.Within(wait) }
 
-func (l *proposer) InFlight() bool { return l.flight != nil }
-
-func (l *proposer) Announced() uint64 {
-	if l.announced == nil {
-		return 0
-	}
-	return l.announced.Vote.Height
-}
+func (l *proposer) InFlight() bool { return len(l.flights) > 0 }
 
 func (l *proposer) Proofs(entries []wire.Entry) []wire.Lineage {
 	return l.replica.roster.Lineages(entries, l.lineages)
@@ -95,23 +99,53 @@ func (l *proposer) advance() {
 	if l.queue.Len()+l.reads.Waiting() > 0 {
 		r.terms.Working()
 	}
-	if l.flight == nil {
-		if b := l.build(tip); b != nil {
-			l.propose(b)
-		} else if l.announced != r.voter.High() {
-			l.announced = r.voter.High()
-			r.roster.Broadcast(&wire.Chain{Cohort: r.cohort.ID, High: l.announced}, r.roster.Absent())
-		}
+	// Anyone who has seen the ballots can make a certificate, and so overtake the flights.
+	l.flights = slices.DeleteFunc(l.flights, func(f *flight) bool {
+		return !f.vote.Round.After(tip.Round) || r.log.Find(f.vote.Block) == nil
+	})
+	if b := l.next(tip); b != nil {
+		l.propose(b)
 	}
-	if l.flight == nil && l.queue.Len() > 0 {
+	l.announceIfIdle()
+	if len(l.flights) == 0 && l.queue.Len() > 0 {
 		l.Wake(mempool.Poll)
 	}
 	l.reads.Send()
 }
 
-// build makes and runs the next block, or returns nil if none is needed.
-func (l *proposer) build(tip *blocklog.Block) *blocklog.Block {
+// next is the block to propose now, or nil. A block that commits another goes at once, whatever is
+// in flight. One that only brings entries goes if the window has room.
+func (l *proposer) next(certified *blocklog.Block) *blocklog.Block {
 	r := l.replica
+	if len(l.flights) == 0 {
+		return l.build(certified, true, l.needsBlock(certified))
+	}
+	// A term's first block goes alone, so that no other needs its timeouts.
+	if r.voter.High() == nil || certified.Round.Term != r.terms.Term() {
+		return nil
+	}
+	tip, bytes := l.flights[len(l.flights)-1].block, 0
+	for _, f := range l.flights {
+		bytes += f.block.Size
+	}
+	room := len(l.flights) < l.window.blocks(r.voter.Window()) && bytes < overlapBytes
+	if l.owesCommit(certified) {
+		return l.build(tip, room, true)
+	}
+	if !room || l.queue.Len() == 0 && l.ending == nil {
+		return nil
+	}
+	if wait := l.built + overlapGap - r.Host.Elapsed(); wait > 0 {
+		l.Wake(wait)
+		return nil
+	}
+	return l.build(tip, true, false)
+}
+
+// build makes and runs a block. Unless it is needed, it gives nil for an empty one.
+func (l *proposer) build(tip *blocklog.Block, fill, needed bool) *blocklog.Block {
+	r := l.replica
+	l.built = r.Host.Elapsed()
 	record := &wire.Block{
 		Round: tip.Round.Next(), Height: tip.Height + 1, Parent: tip.Hash,
 		Time: l.timeAfter(tip),
@@ -125,7 +159,7 @@ func (l *proposer) build(tip *blocklog.Block) *blocklog.Block {
 		l.ending = nil
 	}
 	// An epoch's first block stays empty: voters that have yet to hear of the epoch keep only small messages.
-	if tip.Heirs == nil && record.Next == nil && tip.Hash != r.cohort.ID && l.queue.Len() > 0 && !r.log.PiledUp(tip) {
+	if fill && tip.Heirs == nil && record.Next == nil && tip.Hash != r.cohort.ID && l.queue.Len() > 0 && !r.log.PiledUp(tip) {
 		record.Full = r.Owner.Full(r)
 		record.Entries, b.Effect = l.queue.Fill(b.Layer, r.log.Context(b), r.Host.Elapsed(), l.reads.BehindIntents())
 		if txn.Thin(record.Entries); len(record.Entries) == 0 {
@@ -133,7 +167,7 @@ func (l *proposer) build(tip *blocklog.Block) *blocklog.Block {
 			b = r.log.Draft(record, tip)
 		}
 	}
-	if len(record.Entries)+len(record.Next) == 0 && !l.needsBlock(tip) {
+	if len(record.Entries)+len(record.Next) == 0 && !needed {
 		return nil
 	}
 	b.Seal(safety.HashBlock(record))
@@ -164,28 +198,40 @@ func (l *proposer) needsBlock(tip *blocklog.Block) bool {
 
 func (l *proposer) propose(b *blocklog.Block) {
 	r := l.replica
-	p := &wire.Proposal{Cohort: r.cohort.ID, Block: *b.Block, Parent: r.voter.High()}
+	whole := &wire.Proposal{Cohort: r.cohort.ID, Block: *b.Block, Certified: l.certificateFor(b)}
 	if b.Round.Step == 0 {
-		p.Term = r.terms.Proof()
+		whole.Term = r.terms.Proof()
 	}
-	justified, err := r.voter.Justify(p.Parent, []safety.Block{b.Hashed}, p.Term)
+	named := r.log.Certified(whole.Certified)
+	justified, err := r.voter.Justify(whole.Certified, append(r.log.Between(named, b.Prior), b.Hashed), whole.Term)
 	if err != nil {
 		r.Log.Error("built a block that no voter may sign", "arc", r.cohort.Arc.Arc, "why", err)
 		return
 	}
-	p.Lineages = r.roster.Lineages(b.Entries, l.lineages)
 	r.log.Keep(b)
-	p.Reads = l.reads.Take()
-	l.announced = p.Parent
-	size := l.sendProposal(p)
+	p := *whole
+	p.Block.Entries = l.cards.NameCards(b.Entries)
+	p.Lineages, p.Reads = r.roster.Lineages(b.Entries, l.lineages), l.reads.Take()
+	if p.Certified != nil && p.Certified == l.named {
+		p.Certified = p.Certified.Name()
+	} else {
+		l.named, l.announced = p.Certified, p.Certified
+	}
+	size := l.sendProposal(&p)
 
 	l.queue.Proposed(b)
-	l.flight = &flight{proposal: p, vote: justified.Statement(b.Prior.Outcome()), size: min(size, b.Size), sent: r.Host.Elapsed()}
-	l.flight.digest = r.Trust.Digest(lineage.PurposeVote, &l.flight.vote)
-	l.retries = 0
-	l.retry.Clear()
-	l.awaitVoters()
-	r.vote(b, justified)
+	f := &flight{
+		block: b, proposal: whole, vote: justified.Statement(named.Outcome()),
+		size: min(size, b.Size), sent: r.Host.Elapsed(), reminded: roster.AllSeats,
+	}
+	f.digest = r.Trust.Digest(lineage.PurposeVote, &f.vote)
+	l.flights, l.committing = append(l.flights, f), f.vote.Committed()
+	if len(l.flights) == 1 {
+		l.retries = 0
+		l.retry.Clear()
+		l.awaitVoters()
+	}
+	r.vote(b, named, justified)
 	l.renewIfOutvoted()
 }
 

@@ -4,7 +4,8 @@
 //
 // The protocol is two-chain HotStuff (Jolteon) with rounds grouped into terms, each under one
 // coordinator. A timeout gives up all the rest of a term, so rounds are used only by blocks, and an
-// idle arc needs no timer. A block is committed by a certificate on a child in the very next round.
+// idle arc needs no timer. A block is committed by a certificate on a later one of its term, whose
+// proposal named its own. Up to safety.Window blocks are in flight at once.
 package replica
 
 import (
@@ -181,7 +182,7 @@ func (r *Replica) learnTerm(from wire.Key, end *wire.TermEnd) {
 
 func (r *Replica) fetched() {
 	r.restart.Finish()
-	r.reconsider()
+	r.Reconsider()
 	if r.lead != nil {
 		r.lead.Wake(0)
 	}
@@ -195,7 +196,7 @@ func (r *Replica) doubted() {
 
 func (r *Replica) recovered() {
 	r.abstain(r.voter.HighRound().Next())
-	r.reconsider()
+	r.Reconsider()
 	r.terms.Recovered()
 	if r.lead != nil {
 		r.lead.Wake(0)

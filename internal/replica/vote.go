@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/blocksync"
 	"github.com/lanternfield/ringcohort/internal/mempool"
 	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -21,97 +24,193 @@ const (
 type voting struct {
 	// seen is the last round in which a proposal was taken, voted for or not.
 	seen wire.Round
-	// ballot is the last one sent, for a coordinator that asks again.
-	ballot *wire.Ballot
-	// parked is the latest proposal that came before its parent, or before recovery ended.
-	parked *wire.Proposal
+	// ballots is the last window of those sent, for a coordinator that asks again.
+	ballots []*wire.Ballot
+	// parked is the latest proposals that came before something that they rest on, in order of round.
+	parked []*wire.Proposal
+	// asked is the last of those whose lineages were asked for.
+	asked *wire.Proposal
+}
+
+func (v *voting) ballotIn(round wire.Round) *wire.Ballot {
+	for _, ballot := range v.ballots {
+		if ballot.Round == round {
+			return ballot
+		}
+	}
+	return nil
+}
+
+func (v *voting) findParked(round wire.Round) (int, bool) {
+	return slices.BinarySearchFunc(v.parked, round, func(p *wire.Proposal, round wire.Round) int {
+		return cmp.Or(cmp.Compare(p.Block.Round.Term, round.Term), cmp.Compare(p.Block.Round.Step, round.Step))
+	})
+}
+
+func (v *voting) park(p *wire.Proposal) {
+	if i, found := v.findParked(p.Block.Round); found {
+		v.parked[i] = p
+	} else {
+		v.parked = slices.Insert(v.parked, i, p)
+	}
+	bytes := 0
+	for _, p := range v.parked {
+		bytes += p.Msgsize()
+	}
+	for len(v.parked) > 1 && (len(v.parked) > blocksync.MaxOvertaken || bytes > wire.MaxMessageBytes) {
+		bytes -= v.parked[0].Msgsize()
+		v.parked = slices.Delete(v.parked, 0, 1)
+	}
 }
 
 func (r *Replica) onProposal(from wire.Key, p *wire.Proposal) {
 	if from != r.cohort.Coordinator(p.Block.Round.Term) {
 		return
 	}
-	// The reads' nonces count as seen before the certificate beside them. Otherwise a key that
-	// is written in every block could never be read.
-	questions := r.reads.Ask(p.Reads)
 	r.terms.Proposed()
-	if !r.Observe(from, p.Parent) || r.roster.Closed {
-		return
+	r.roster.Learn(p.Lineages)
+	if r.consider(from, p) {
+		r.Reconsider()
 	}
-	r.consider(from, p)
-	if ballot := r.reads.Sign(from, p.Reads, questions, nil); ballot != nil {
-		// It needs no sync, but leaving with the block's ballot saves both ends a packet.
-		r.Disk.AfterSync(func() { r.roster.Send(from, ballot) })
+	if p.Reads != nil && !r.roster.Closed {
+		r.reads.OnRound(from, p.Reads)
 	}
 }
 
-func (r *Replica) consider(from wire.Key, p *wire.Proposal) {
-	round := p.Block.Round
-	switch ballot := r.voting.ballot; {
+// Reconsider tries the proposals and reads that came before a block, a certificate or a lineage.
+func (r *Replica) Reconsider() {
+	parked := r.voting.parked
+	r.voting.parked = nil
+	for _, p := range parked {
+		if !r.roster.Closed && p.Block.Height > r.log.Root().Height {
+			r.consider(r.cohort.Coordinator(p.Block.Round.Term), p)
+		}
+	}
+	if !r.roster.Closed {
+		r.reads.BlocksChanged()
+	}
+}
+
+// consider reports whether it took the proposal's block.
+func (r *Replica) consider(from wire.Key, p *wire.Proposal) bool {
+	round, lacksCert := p.Block.Round, r.lacks(p.Certified)
+	if !lacksCert && !r.Observe(from, p.Certified) || r.roster.Closed {
+		return false
+	}
+	switch ballot := r.voting.ballotIn(round); {
 	case round.Term < r.terms.Term():
 		r.terms.SendNews(from)
-		return
-	case ballot != nil && ballot.Round == round:
+		return false
+	case ballot != nil:
 		r.roster.Send(from, ballot)
-		return
+		return false
 	case !round.After(r.voting.seen) || !round.After(r.voter.Promises().Voted):
 		r.abstain(round)
-		return
+		return false
 	}
-	parent := r.log.Certified(p.Parent)
-	if parent == nil || !r.voter.Recovered() {
-		r.voting.parked = p
-		return
+	record, parent, hasCards := p.Block, r.log.Find(p.Block.Parent), false
+	if parent != nil {
+		record.Entries, hasCards = r.log.WithCards(record.Entries)
 	}
-	// A root that was read from the disk has no results to sign, and the round after it is over.
-	if parent == r.log.Root() && p.Parent != nil && round == parent.Round.Next() {
-		return
+	if hasCards && r.overtaken(p, parent) {
+		r.voting.seen = round
+		_, err := r.run(safety.HashBlock(&record), parent)
+		return err == nil
 	}
-	hashed := safety.HashBlock(&p.Block)
-	justified, err := r.voter.Justify(p.Parent, []safety.Block{hashed}, p.Term)
-	if err != nil {
-		return
+	// With the parent here, this proposal has not merely passed one that carries what it names.
+	if parent != nil && (lacksCert || !hasCards) {
+		r.roster.Send(from, &wire.Reminder{Cohort: r.cohort.ID, Round: round})
+	}
+	named := r.log.Certified(p.Certified)
+	if lacksCert || !hasCards || named == nil || !r.voter.Recovered() {
+		r.voting.park(p)
+		return false
+	}
+	return r.voteIfSound(from, p, safety.HashBlock(&record), named, parent)
+}
+
+// overtaken reports whether a block after the one that a proposal names is committed already. It
+// needs no vote then, but the proposals that passed it on the way need its block.
+func (r *Replica) overtaken(p *wire.Proposal, parent *blocklog.Block) bool {
+	b, root := &p.Block, r.log.Root()
+	return p.Certified != nil && p.Certified.Vote.Height < root.Height && b.Height < root.Height+safety.Window &&
+		b.Height == parent.Height+1 && b.Round == parent.Round.Next() && b.Round.Term == r.terms.Term()
+}
+
+// voteIfSound votes for a block if it is safe and sound, and reports whether it was.
+func (r *Replica) voteIfSound(from wire.Key, p *wire.Proposal, hashed safety.Block, named, parent *blocklog.Block) bool {
+	round := p.Block.Round
+	justified, err := r.voter.Justify(p.Certified, append(r.log.Between(named, parent), hashed), p.Term)
+	// A root that was read from the disk has no results to sign, and the vote that commits it is over.
+	if err != nil || justified.Commits() && named.Hashed.Record() == nil {
+		return false
 	}
 	if round.Term > r.terms.Term() {
 		r.terms.Enter(round.Term)
 	}
-	bodies, err := r.admit(p, parent)
-	if err != nil {
+	b, err := r.run(hashed, parent)
+	switch {
+	case errors.Is(err, txn.ErrUnknownCohort):
+		r.askForLineages(from, p)
+		r.voting.park(p)
+	case err != nil:
 		r.Log.Info("refused a block", "arc", r.cohort.Arc.Arc, "height", p.Block.Height, "why", err)
-		// This voter may have missed the lineage. If its vote is needed, the block comes again with it.
-		if !errors.Is(err, txn.ErrUnknownCohort) {
-			r.Complain()
-		}
-		return
+		r.Complain()
+	default:
+		r.vote(b, named, justified)
 	}
-	b := r.log.Find(hashed.Hash())
-	if b == nil {
-		b, err = r.log.Check(hashed, bodies, parent)
-		if err != nil {
-			r.Log.Info("refused a block", "arc", r.cohort.Arc.Arc, "height", p.Block.Height, "why", err)
-			r.Complain()
-			return
-		}
-		r.log.ShedForks(parent, r.voter.Promises())
-		r.log.Keep(b)
-	}
-	r.vote(b, justified)
+	return err == nil
 }
 
-func (r *Replica) reconsider() {
-	if p := r.voting.parked; p != nil && !r.roster.Closed {
-		r.voting.parked = nil
-		r.consider(r.cohort.Coordinator(p.Block.Round.Term), p)
+// lacks reports whether a proposal only names a certificate that this voter does not have.
+func (r *Replica) lacks(cert *wire.Cert) bool {
+	if cert == nil || cert.Quorum.Signers != 0 {
+		return false
+	}
+	_, err := r.voter.Check(cert)
+	return err != nil
+}
+
+// run checks a proposed block, and keeps it.
+func (r *Replica) run(hashed safety.Block, parent *blocklog.Block) (*blocklog.Block, error) {
+	bodies, err := r.admit(hashed.Record(), parent)
+	if err != nil {
+		return nil, err
+	}
+	if b := r.log.Find(hashed.Hash()); b != nil {
+		return b, nil
+	}
+	b, err := r.log.Check(hashed, bodies, parent)
+	if err != nil {
+		return nil, err
+	}
+	r.log.ShedForks(parent, r.voter.Promises())
+	r.log.Keep(b)
+	return b, nil
+}
+
+// askForLineages asks about each unknown cohort that signed a block's evidence, once each time that it is proposed.
+func (r *Replica) askForLineages(coordinator wire.Key, p *wire.Proposal) {
+	if r.voting.asked == p {
+		return
+	}
+	r.voting.asked = p
+	entries, asked := p.Block.Entries, map[wire.Hash]bool{}
+	for i := range entries {
+		for j := range entries[i].Evidence {
+			if id := entries[i].Evidence[j].Cert.Vote.Cohort; !asked[id] && r.Directory.Get(id) == nil {
+				asked[id] = true
+				r.roster.Send(coordinator, &wire.Which{Cohort: id, Serial: r.Trust.Charter().Serial})
+			}
+		}
 	}
 }
 
 // admit checks a block's contents, and returns its transactions' hashes.
-func (r *Replica) admit(p *wire.Proposal, parent *blocklog.Block) ([]wire.Hash, error) {
-	b := &p.Block
+func (r *Replica) admit(b *wire.Block, parent *blocklog.Block) ([]wire.Hash, error) {
 	if err := r.judge(b, parent); err != nil {
 		return nil, err
 	}
-	r.roster.Learn(p.Lineages)
 	admitted := min(b.Time, wire.TimeOf(r.Host.Now())).Add(-mempool.EntryLife) // a card may expire while its entry waits in the pool
 	return txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, b.Entries, admitted)
 }
@@ -141,12 +240,12 @@ func (r *Replica) judge(b *wire.Block, parent *blocklog.Block) error {
 }
 
 // vote asks for this voter's signature of a block that has been kept.
-func (r *Replica) vote(b *blocklog.Block, justified safety.Justified) {
+func (r *Replica) vote(b, named *blocklog.Block, justified safety.Justified) {
 	r.voting.seen = b.Round
 	coordinator := r.Coordinator()
-	err := r.voter.Vote(justified, b.Prior.Outcome(), func(ballot *wire.Ballot) {
+	err := r.voter.Vote(justified, named.Outcome(), func(ballot *wire.Ballot) {
 		r.terms.Voted(b)
-		r.voting.ballot = ballot
+		r.voting.ballots = append(r.voting.ballots[max(len(r.voting.ballots)+1-safety.Window, 0):], ballot)
 		r.deliver(coordinator, ballot)
 	})
 	if errors.Is(err, safety.ErrSittingOut) {
@@ -168,15 +267,16 @@ func (r *Replica) abstain(round wire.Round) bool {
 // onReminder relies on links keeping their order: a reminder that finds no proposal before it
 // means that the proposal was lost, and not merely slow.
 func (r *Replica) onReminder(from wire.Key, m *wire.Reminder) {
+	_, parked := r.voting.findParked(m.Round)
 	switch v := &r.voting; {
 	case from != r.cohort.Coordinator(m.Round.Term):
 	case m.Round.Term < r.terms.Term():
 		r.terms.SendNews(from)
-	case v.ballot != nil && v.ballot.Round == m.Round:
-		r.roster.Send(from, v.ballot)
+	case v.ballotIn(m.Round) != nil:
+		r.roster.Send(from, v.ballotIn(m.Round))
 	case !m.Round.After(v.seen):
 		r.abstain(m.Round)
-	case v.parked == nil || v.parked.Block.Round != m.Round:
+	case !parked:
 		r.roster.Send(from, m)
 	}
 }

@@ -16,15 +16,13 @@ type stoppedClock struct{ host.Host }
 
 func (stoppedClock) Elapsed() time.Duration { return 0 }
 
-func TestOnlyASmallRingsVotersAreTakenToRememberLineages(t *testing.T) {
-	for depth, again := range map[uint8]int{7: 0, 8: 1} {
-		world := txntest.NewRing(t)
-		own, other := world.NewArc(ring.ArcAt(0, depth)), world.NewArc(ring.ArcAt(1<<63, depth))
-		r := &Roster{Host: stoppedClock{}, Directory: world.Directory, Cohort: own.Cohort}
-		entry := wire.Entry{Evidence: make([]wire.Receipt, 1)}
-		entry.Evidence[0].Cert.Vote.Cohort = other.Cohort.ID
-		sent := map[wire.Hash]time.Duration{}
-		require.Len(t, r.Lineages([]wire.Entry{entry}, sent), 1)
-		require.Len(t, r.Lineages([]wire.Entry{entry}, sent), again)
-	}
+func TestALineageIsSentOnceWhateverTheRingsSize(t *testing.T) {
+	world := txntest.NewRing(t)
+	own, other := world.NewArc(ring.ArcAt(0, 12)), world.NewArc(ring.ArcAt(1<<63, 12))
+	r := &Roster{Host: stoppedClock{}, Directory: world.Directory, Cohort: own.Cohort}
+	entry := wire.Entry{Evidence: make([]wire.Receipt, 1)}
+	entry.Evidence[0].Cert.Vote.Cohort = other.Cohort.ID
+	sent := map[wire.Hash]time.Duration{}
+	require.Len(t, r.Lineages([]wire.Entry{entry}, sent), 1)
+	require.Empty(t, r.Lineages([]wire.Entry{entry}, sent))
 }

@@ -15,11 +15,9 @@ const (
 	// SlowestLink, in bytes a second, stretches waits for large blocks.
 	SlowestLink = 1 << 20
 
-	// lineageMemory is how long voters are taken to remember a lineage that they were sent.
-	lineageMemory = time.Minute
-	// From forgetfulDepth on, a ring has so many arcs that a voter's directory may drop a cohort
-	// at any time, and the voter would refuse a block that came without its lineage.
-	forgetfulDepth = 8
+	// Voters are taken to remember the last few lineages that they were sent for a while. One that does not asks.
+	lineageMemory      = 10 * time.Minute
+	rememberedLineages = 256
 )
 
 // SendTime is how long the slowest link takes to send something once.
@@ -68,7 +66,7 @@ func SendLong(h host.Host, to host.Addr, m wire.Message) {
 // Lineages proves the cohorts that signed the entries' evidence, except those sent lately.
 func (r *Roster) Lineages(entries []wire.Entry, sent map[wire.Hash]time.Duration) []wire.Lineage {
 	now := r.Host.Elapsed()
-	if len(sent) > 1024 || r.Cohort.Arc.Depth >= forgetfulDepth {
+	if len(sent) > rememberedLineages {
 		clear(sent)
 	}
 	proofs := r.Directory.ProofsFor(entries, func(id wire.Hash) bool {

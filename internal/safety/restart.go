@@ -12,10 +12,6 @@ import (
 
 const purposeStanding = "standing"
 
-// sitOut is how many rounds past the highest reported certificate a voter may have reached: the
-// next certificate can be known to a coordinator alone, and a window of blocks can follow it.
-const sitOut = 2 * Window
-
 type restart struct {
 	probe wire.Probe
 	// highs is, by seat, the round that each voter in heard reported.
@@ -114,7 +110,7 @@ func (v *Voter) Recover() bool {
 	if r.done || met < v.cohort.Quorum() {
 		return r.done
 	}
-	r.done, r.floor = true, Floor(max(r.term, v.Promised()), r.high)
+	r.done, r.floor = true, v.Reach(max(r.term, v.Promised()), r.high)
 	v.promises.Blank = false
 	v.store.Save(&v.promises)
 	v.store.AfterSync(func() {})
@@ -127,8 +123,11 @@ func (v *Voter) Recovered() bool { return v.restart.done }
 // Floor is the round at or below which the voter sits out.
 func (v *Voter) Floor() wire.Round { return v.restart.floor }
 
-// Floor is the last round that a voter may have reached, given the latest term and certificate that anyone knows.
-func Floor(term uint64, high wire.Round) wire.Round {
+// Reach is the last round that a voter may have signed, given the latest term and certificate that
+// anyone knows.
+func (v *Voter) Reach(term uint64, high wire.Round) wire.Round {
+	sitOut := uint64(v.Window()) // these may be certified with only their coordinator knowing,
+	sitOut += uint64(v.Window()) // and these may follow the last of them
 	if term > high.Term {
 		return wire.Round{Term: term, Step: sitOut - 1}
 	}

@@ -13,12 +13,12 @@ func TestNothingIsSignedUntilASuperMajorityHasAnswered(t *testing.T) {
 	w := restarted(t, wire.Safety{})
 	w.hear(1, nil)
 	require.False(t, w.Recover())
-	require.False(t, w.follows(w.Certs(3)[3]))
-	_, err := w.SignReads(safety.State{}, nil, nil)
+	require.False(t, w.follows(w.Certs(9)[9]))
+	_, err := w.SignReads(w.state(nil), 0, nil, nil, func(wire.Signature) {})
 	require.Error(t, err)
 	w.hear(2, nil)
 	require.True(t, w.Recover())
-	require.True(t, w.follows(w.Certs(3)[3]))
+	require.True(t, w.follows(w.Certs(9)[9]))
 }
 
 func TestOnlyFreshTrueAnswersOfVotersCount(t *testing.T) {
@@ -51,30 +51,34 @@ func TestARestartCatchesUpWithASuperMajority(t *testing.T) {
 	require.False(t, w.Recover())
 	w.hear(3, certs[3])
 	require.True(t, w.Recover(), "the highest block may be a liar's, and lost")
-	require.Equal(t, wire.Round{Step: 7}, w.Floor())
+	require.Equal(t, wire.Round{Step: 5 + 2*safety.Window}, w.Floor())
 }
 
-func TestARestartedVoterSitsOutTwoRounds(t *testing.T) {
+func TestARestartedVoterSitsOutTwoWindows(t *testing.T) {
 	w := restarted(t, wire.Safety{})
-	certs := w.Certs(5)
+	certs := w.Certs(3 + 2*safety.Window)
 	w.recover(certs[3])
-	require.False(t, w.follows(certs[3]))
-	require.False(t, w.follows(certs[4]))
-	require.True(t, w.follows(certs[5]))
+	for _, cert := range certs[3 : len(certs)-1] {
+		require.False(t, w.follows(cert))
+	}
+	require.True(t, w.follows(certs[len(certs)-1]))
 }
 
 // It may have timed out, and voted in the new term, before its disk was put back.
 func TestARestartedVoterSitsOutTheStartOfANewTerm(t *testing.T) {
 	w := restarted(t, wire.Safety{})
-	certs := w.Certs(5)
+	certs := w.Certs(11)
 	_, err := w.Hear(w.standing(3, nil, func(s *wire.Standing) { s.End = w.End(4) }))
 	require.NoError(t, err)
 	w.recover(certs[3])
-	require.False(t, w.follows(certs[5]))
+	require.False(t, w.follows(certs[11]))
 	require.False(t, w.opens(certs[3], 4))
-	opening := w.Certify(w.Child(certs[3], wire.Round{Term: 4}), nil)
-	require.False(t, w.follows(opening))
-	require.True(t, w.follows(w.Certify(w.Child(opening, wire.Round{Term: 4, Step: 1}), nil)))
+	cert := w.Certify(w.Child(certs[3], wire.Round{Term: 4}), nil)
+	for range 2*safety.Window - 1 {
+		require.False(t, w.follows(cert))
+		cert = w.Certify(w.Child(cert, cert.Vote.Round.Next()), nil)
+	}
+	require.True(t, w.follows(cert))
 }
 
 func TestABlankVoterGivesNoWordUntilItHasRecovered(t *testing.T) {

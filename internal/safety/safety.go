@@ -2,28 +2,38 @@
 // or a read. It has no clock and no network. It checks every certificate and hash for itself, and
 // takes on trust only what running blocks gave: results, answers, and which keys a block touched.
 //
-// The rules are those of two-chain HotStuff (Jolteon), with rounds grouped into terms:
+// The rules are those of two-chain HotStuff (Jolteon), with rounds grouped into terms, and with
+// several blocks in flight. The models in models/ check them.
 //
 //   - A voter signs blocks in rising rounds, and none in a term that it has left (vote.go).
-//   - A block directly follows a certified one, or opens a term from a certificate as high as any
-//     that a super-majority reported on leaving the earlier terms (vote.go).
-//   - A timeout reports a certificate as high as the parent of every block signed (timeout.go).
-//   - A read is signed only if no certified block that is not yet applied bears on it (read.go).
+//   - A block lies at most a window above a certified ancestor. The blocks between follow round by
+//     round, or open a term from a certificate as high as any that a super-majority reported on
+//     leaving the earlier terms (vote.go).
+//   - Within a term, a block extends the last that the voter signed, or a certificate as high (vote.go).
+//   - A vote commits that ancestor only if it is of the block's own term (vote.go).
+//   - A timeout reports a certificate as high as any that a vote or a read has rested on (timeout.go).
+//   - A read names a block that it helps to commit, and no certified block above that bears on it (read.go).
 //   - After a start, a voter learns where the arc stands and sits out what it may have signed (restart.go).
-//   - No vote or timeout is signed before its promise is on the disk.
+//   - Nothing is signed before its promise is on the disk.
 package safety
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Window is how far above the certificate that it names a proposed block may be. Above 1, a voter
-// must also store the last block that it signed, and sign only that block's descendants in its term.
-const Window = 1
+// Window is how far above the certificate that it names a proposed block may be.
+const Window = 4
+
+const (
+	// windowRules is the first version of the rules with a window above 1.
+	windowRules = 4
+	recentCerts = 8 * Window
+)
 
 var (
 	errNoSeat       = errors.New("this peer has no vote in the cohort")
@@ -62,6 +72,10 @@ type Voter struct {
 	seat     int
 	promises wire.Safety
 	restart  restart
+	// recent is the highest few certificates that have been checked, in order, which a proposal need only name.
+	recent []*wire.Cert
+	// synced is the round of the highest certificate that is known to be on the disk.
+	synced wire.Round
 }
 
 // Open makes a voter that signs no vote or read until Recover succeeds.
@@ -70,6 +84,9 @@ func Open(c Config) *Voter {
 	v.seat = c.Cohort.Seat(c.Signer.Key())
 	if c.Halted {
 		v.seat = -1
+	}
+	if high := v.High(); high != nil {
+		v.remember(high)
 	}
 	v.beginRestart(c.Nonce)
 	return v
@@ -80,6 +97,14 @@ func (v *Voter) Close() { v.seat = -1 }
 
 // Seat is this peer's index among the voters, or -1.
 func (v *Voter) Seat() int { return v.seat }
+
+// Window is the cohort's own, which is 1 under older rules.
+func (v *Voter) Window() int {
+	if v.cohort.Rules < windowRules {
+		return 1
+	}
+	return Window
+}
 
 // Promises is what the voter has bound itself to, saved or not.
 func (v *Voter) Promises() wire.Safety { return v.promises }
@@ -104,19 +129,30 @@ func RoundOf(cert *wire.Cert) wire.Round {
 	return cert.Vote.Round
 }
 
-// Check verifies that a super-majority of the cohort signed a certificate.
+// Check verifies that a super-majority of the cohort signed a certificate, unless it has just done so.
 func (v *Voter) Check(cert *wire.Cert) (Cert, error) {
 	if cert == nil {
 		return Cert{}, nil
 	}
-	// Most proposals name the highest, whose signatures need not be checked twice.
-	if high := v.High(); high != nil && high.Vote.Round == cert.Vote.Round && high.Vote.Block == cert.Vote.Block {
-		return Cert{high}, nil
+	for _, known := range v.recent {
+		if known.Vote.Round == cert.Vote.Round && known.Vote.Block == cert.Vote.Block {
+			return Cert{known}, nil
+		}
 	}
 	if err := v.cohort.CheckCert(v.trust, cert); err != nil {
 		return Cert{}, err
 	}
+	v.remember(cert)
 	return Cert{cert}, nil
+}
+
+func (v *Voter) remember(cert *wire.Cert) {
+	at := len(v.recent)
+	for at > 0 && RoundOf(v.recent[at-1]).After(cert.Vote.Round) {
+		at--
+	}
+	v.recent = slices.Insert(v.recent, at, cert)
+	v.recent = v.recent[max(len(v.recent)-recentCerts, 0):]
 }
 
 func (v *Voter) owns(c Cert) bool { return c.record != nil && c.record.Vote.Cohort == v.cohort.ID }
@@ -146,7 +182,9 @@ func (v *Voter) sign(purpose string, statement wire.Record) wire.Signature {
 // signDurably signs once the promises, and every block written before them, are on the disk.
 func (v *Voter) signDurably(purpose string, statement wire.Record, deliver func(wire.Signature)) {
 	v.store.Save(&v.promises)
+	saved := v.HighRound()
 	v.store.AfterSync(func() {
+		v.synced = saved
 		if v.seat < 0 {
 			return // closed meanwhile
 		}

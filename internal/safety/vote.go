@@ -2,6 +2,7 @@ package safety
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -25,13 +26,23 @@ func (b Block) Record() *wire.Block { return b.record }
 // Hash names the block.
 func (b Block) Hash() wire.Hash { return b.hash }
 
+func includes(blocks []Block, hash wire.Hash) bool {
+	return slices.ContainsFunc(blocks, func(b Block) bool { return b.hash == hash })
+}
+
 // Justified is a block that has been shown to be a safe extension of the arc's history.
 type Justified struct {
 	cohort wire.Hash
-	block  Block
-	base   Cert
-	// commits is whether a certificate for the block commits its parent.
-	commits bool
+	// path leads from the block that base certifies, which it leaves out, to the block itself.
+	path []Block
+	base Cert
+}
+
+func (j Justified) block() Block { return j.path[len(j.path)-1] }
+
+// Commits reports whether a certificate for the block commits the one that its proposal named.
+func (j Justified) Commits() bool {
+	return j.base.record != nil && j.base.record.Vote.Round.Term == j.block().record.Round.Term
 }
 
 // Justify checks the path from a certified block, which it leaves out, up to a proposed one. The
@@ -41,14 +52,13 @@ func (v *Voter) Justify(certified *wire.Cert, path []Block, timeouts *wire.TermP
 	if err != nil {
 		return Justified{}, errors.New("the certificate that it extends is false")
 	}
-	if len(path) == 0 || len(path) > Window {
+	if len(path) == 0 || len(path) > v.Window() {
 		return Justified{}, errors.New("it is not within the window above a certified block")
 	}
 	last := wire.Vote{Block: v.cohort.ID, Height: v.cohort.Start.Height}
 	if base.record != nil {
 		last = base.record.Vote
 	}
-	commits := base.record != nil && path[len(path)-1].record.Round == last.Round.Next()
 	for i, named := range path {
 		b := named.record
 		switch {
@@ -62,40 +72,50 @@ func (v *Voter) Justify(certified *wire.Cert, path []Block, timeouts *wire.TermP
 		}
 		last = wire.Vote{Block: named.hash, Height: b.Height, Round: b.Round}
 	}
-	return Justified{v.cohort.ID, path[len(path)-1], base, commits}, nil
+	return Justified{v.cohort.ID, slices.Clone(path), base}, nil
 }
 
-// Statement is what voters sign for the block. parent is how running its parent came out.
-func (j Justified) Statement(parent wire.Commit) wire.Vote {
-	b := j.block.record
-	vote := wire.Vote{Cohort: j.cohort, Round: b.Round, Height: b.Height, Block: j.block.hash}
-	if j.commits {
-		parent.Block = b.Parent
-		vote.Commit = &parent
+// Statement is what voters sign for the block. named is how running the certified ancestor came out.
+func (j Justified) Statement(named wire.Commit) wire.Vote {
+	b := j.block()
+	vote := wire.Vote{Cohort: j.cohort, Round: b.record.Round, Height: b.record.Height, Block: b.hash}
+	if j.Commits() {
+		named.Block, named.Between = j.base.record.Vote.Block, uint8(len(j.path)-1)
+		vote.Commit = &named
 	}
 	return vote
 }
 
-// Vote signs a block's statement, or says why not. The block must have been written to the store.
-func (v *Voter) Vote(j Justified, parent wire.Commit, deliver func(*wire.Ballot)) error {
+// Vote signs a block's statement, or says why not. The whole path must have been written to the store.
+func (v *Voter) Vote(j Justified, named wire.Commit, deliver func(*wire.Ballot)) error {
 	if err := v.maySign(); err != nil {
 		return err
 	}
 	if j.cohort != v.cohort.ID {
 		return errOtherCohort
 	}
-	switch round := j.block.record.Round; {
+	round := j.block().record.Round
+	switch {
 	case !round.After(v.restart.floor):
 		return ErrSittingOut
 	case !round.After(v.promises.Voted):
 		return errors.New("this voter has signed a block in that round or a later one")
 	case round.Term < v.Promised():
 		return errors.New("this voter has left that term")
+	case round.Term == v.promises.Voted.Term && !v.continues(j):
+		return errors.New("it does not extend the last block that this voter signed")
 	}
-	v.promises.Voted = j.block.record.Round
+	v.promises.Voted = round
+	v.promises.Last = j.block().hash
 	v.Raise(j.base)
-	v.signBallot(j.Statement(parent), deliver)
+	v.signBallot(j.Statement(named), deliver)
 	return nil
+}
+
+// continues keeps a term's certified blocks on one chain. A certificate as high as the last vote
+// will do in that block's place: if the block was certified too, the certificate extends it.
+func (v *Voter) continues(j Justified) bool {
+	return !v.promises.Voted.After(RoundOf(j.base.record)) || includes(j.path, v.promises.Last)
 }
 
 // Countersign signs a vote that a super-majority has signed already, which shows that the voter

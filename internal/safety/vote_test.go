@@ -10,39 +10,40 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-func TestAVoteCommitsOnlyAParentOfTheRoundBefore(t *testing.T) {
+func TestAVoteCommitsOnlyABlockOfItsOwnTerm(t *testing.T) {
 	w := fresh(t)
-	certs := w.Certs(3)
+	certs := w.Certs(9)
 	statement := func(parent *wire.Cert, round wire.Round) wire.Vote {
 		justified, err := w.Justify(parent, []safety.Block{w.Child(parent, round)}, w.Timeouts(round.Term, wire.Round{}))
 		require.NoError(t, err)
 		return justified.Statement(wire.Commit{Block: wire.Hash{9}, Bytes: 5})
 	}
-	require.Equal(t, &wire.Commit{Block: certs[3].Vote.Block, Bytes: 5}, statement(certs[3], wire.Round{Step: 4}).Commit)
-	require.Nil(t, statement(certs[3], wire.Round{Term: 1}).Commit)
+	require.Equal(t, &wire.Commit{Block: certs[9].Vote.Block, Bytes: 5}, statement(certs[9], wire.Round{Step: 10}).Commit)
+	require.Nil(t, statement(certs[9], wire.Round{Term: 1}).Commit)
 	require.Nil(t, statement(nil, wire.Round{Step: 1}).Commit, "the epoch's start is no block")
 
 	var ballot *wire.Ballot
-	b := w.Child(certs[3], wire.Round{Step: 4})
-	require.NoError(t, w.begin(certs[3], b, nil, &ballot))
+	b := w.Child(certs[9], wire.Round{Step: 10})
+	require.NoError(t, w.begin(certs[9], b, nil, &ballot))
 	w.disk.Sync()
-	vote := w.Certify(b, &wire.Commit{Block: certs[3].Vote.Block}).Vote
+	vote := w.Certify(b, &wire.Commit{Block: certs[9].Vote.Block}).Vote
 	require.True(t, w.signed(w.Trust.Digest(lineage.PurposeVote, &vote), ballot.Signature))
 }
 
 func TestRoundsRise(t *testing.T) {
 	w := fresh(t)
-	certs := w.Certs(4)
-	b := w.Child(certs[3], wire.Round{Step: 4})
-	require.True(t, w.votes(certs[3], b, nil))
-	require.False(t, w.votes(certs[3], edited(b, func(b *wire.Block) { b.Time++ }), nil), "a rival")
-	require.False(t, w.follows(certs[2]), "an earlier round")
-	require.True(t, w.follows(certs[4]))
+	certs := w.Certs(10)
+	b := w.Child(certs[9], wire.Round{Step: 10})
+	require.True(t, w.votes(certs[9], b, nil))
+	require.False(t, w.votes(certs[9], edited(b, func(b *wire.Block) { b.Time++ }), nil), "a rival")
+	require.False(t, w.votes(certs[9], b, nil), "the same block, whose proposal might now name another certificate")
+	require.False(t, w.follows(certs[8]), "an earlier round")
+	require.True(t, w.follows(certs[10]))
 }
 
 func TestNoVoteInATermThatWasLeft(t *testing.T) {
 	w := fresh(t)
-	cert := w.Certs(3)[3]
+	cert := w.Certs(9)[9]
 	require.NoError(t, w.Leave(w.End(2)))
 	require.False(t, w.follows(cert))
 	require.False(t, w.opens(cert, 1))
@@ -53,35 +54,33 @@ func TestNoVoteInATermThatWasLeft(t *testing.T) {
 
 func TestTheParentIsCertified(t *testing.T) {
 	w := fresh(t)
-	certs := w.Certs(3)
-	require.False(t, w.follows(short(certs[3])))
-	require.False(t, w.follows(w.Next(0).Certs(3)[3]), "by another cohort")
+	certs := w.Certs(9)
+	require.False(t, w.follows(short(certs[9])))
+	require.False(t, w.follows(w.Next(0).Certs(9)[9]), "by another cohort")
 
-	w.raise(certs[3])
-	forged := *certs[3]
+	w.raise(certs[9])
+	forged := *certs[9]
 	forged.Vote.Block[0]++
 	require.False(t, w.follows(&forged), "another block in the round of the highest certificate")
-	forged = *certs[3]
+	forged = *certs[9]
 	forged.Vote.Round.Step++
 	require.False(t, w.follows(&forged), "that block in another round")
-	require.True(t, w.follows(certs[3]))
+	require.True(t, w.follows(certs[9]))
 }
 
 func TestABlockIsTheChildOfTheCertifiedOne(t *testing.T) {
 	w := fresh(t)
-	certs := w.Certs(4)
-	b := w.Child(certs[3], wire.Round{Step: 4})
-	require.False(t, w.votes(certs[3], edited(b, func(b *wire.Block) { b.Parent = certs[2].Vote.Block }), nil))
-	require.False(t, w.votes(certs[3], edited(b, func(b *wire.Block) { b.Height++ }), nil))
-	_, err := w.Justify(certs[3], []safety.Block{b, w.Child(certs[4], wire.Round{Step: 5})}, nil)
-	require.Error(t, err, "it lies beyond the window")
-	_, err = w.Justify(certs[3], nil, nil)
+	certs := w.Certs(9)
+	b := w.Child(certs[9], wire.Round{Step: 10})
+	require.False(t, w.votes(certs[9], edited(b, func(b *wire.Block) { b.Parent = certs[8].Vote.Block }), nil))
+	require.False(t, w.votes(certs[9], edited(b, func(b *wire.Block) { b.Height++ }), nil))
+	_, err := w.Justify(certs[9], nil, nil)
 	require.Error(t, err)
 }
 
 func TestNoRoundIsSkippedWithinATerm(t *testing.T) {
 	w := fresh(t)
-	cert := w.Certs(3)[3]
+	cert := w.Certs(9)[9]
 	require.False(t, w.votes(cert, w.Child(cert, wire.Round{Term: 1, Step: 1}), w.Timeouts(1, wire.Round{})))
 	later := w.Certify(w.Child(cert, wire.Round{Term: 3}), nil)
 	require.False(t, w.opens(later, 2), "its parent is of a later term")
@@ -89,30 +88,30 @@ func TestNoRoundIsSkippedWithinATerm(t *testing.T) {
 
 func TestATermOpensOnlyFromItsTimeouts(t *testing.T) {
 	w := fresh(t)
-	certs := w.Certs(3)
-	b, high := w.Child(certs[2], wire.Round{Term: 1}), certs[2].Vote.Round
-	few, lowered, cut := w.Timeouts(1, high), w.Timeouts(1, certs[3].Vote.Round), w.Timeouts(1, high)
+	certs := w.Certs(9)
+	b, high := w.Child(certs[8], wire.Round{Term: 1}), certs[8].Vote.Round
+	few, lowered, cut := w.Timeouts(1, high), w.Timeouts(1, certs[9].Vote.Round), w.Timeouts(1, high)
 	few.Timeouts, few.Highs = fewer(few.Timeouts), few.Highs[1:]
 	lowered.Highs = cut.Highs
 	cut.Highs = cut.Highs[1:]
 	for name, timeouts := range map[string]*wire.TermProof{
 		"none": nil, "too few": few, "another term's": w.Timeouts(2, high), "another cohort's": w.Next(0).Timeouts(1, high),
-		"with a higher certificate": w.Timeouts(1, certs[3].Vote.Round), "that hide a higher certificate": lowered, "cut short": cut,
+		"with a higher certificate": w.Timeouts(1, certs[9].Vote.Round), "that hide a higher certificate": lowered, "cut short": cut,
 	} {
-		require.False(t, w.votes(certs[2], b, timeouts), name)
+		require.False(t, w.votes(certs[8], b, timeouts), name)
 	}
-	require.True(t, w.votes(certs[2], b, w.Timeouts(1, high)))
+	require.True(t, w.votes(certs[8], b, w.Timeouts(1, high)))
 }
 
 func TestNothingIsSignedBeforeItsPromiseIsOnTheDisk(t *testing.T) {
 	w := fresh(t)
-	cert := w.Certs(3)[3]
+	cert := w.Certs(9)[9]
 	var ballot *wire.Ballot
-	require.NoError(t, w.begin(cert, w.Child(cert, wire.Round{Step: 4}), nil, &ballot))
+	require.NoError(t, w.begin(cert, w.Child(cert, wire.Round{Step: 10}), nil, &ballot))
 	require.Nil(t, ballot)
 	w.disk.Sync()
 	require.NotNil(t, ballot)
-	require.Equal(t, wire.Safety{Voted: wire.Round{Step: 4}, High: cert}, w.disk.Synced)
+	require.Equal(t, wire.Safety{Voted: wire.Round{Step: 10}, High: cert, Last: w.Child(cert, wire.Round{Step: 10}).Hash()}, w.disk.Synced)
 
 	var timeout *wire.Timeout
 	require.NoError(t, w.Leave(w.End(1)))
@@ -125,14 +124,14 @@ func TestNothingIsSignedBeforeItsPromiseIsOnTheDisk(t *testing.T) {
 
 func TestATimeoutReportsTheParentOfEveryBlockSigned(t *testing.T) {
 	w := fresh(t)
-	certs := w.Certs(3)
-	require.True(t, w.follows(certs[3]))
-	w.raise(certs[1])
+	certs := w.Certs(9)
+	require.True(t, w.follows(certs[9]))
+	w.raise(certs[7])
 	require.Nil(t, w.timeOut(), "no term has ended")
 	require.NoError(t, w.Leave(w.End(1)))
 	timeout := w.timeOut()
-	require.Equal(t, certs[3], timeout.High)
-	require.True(t, w.signed(w.TimeoutDigest(1, certs[3].Vote.Round), timeout.Signature))
+	require.Equal(t, certs[9], timeout.High)
+	require.True(t, w.signed(w.TimeoutDigest(1, certs[9].Vote.Round), timeout.Signature))
 }
 
 func TestOnlyMoreThanFComplaintsEndATerm(t *testing.T) {
@@ -147,22 +146,22 @@ func TestOnlyMoreThanFComplaintsEndATerm(t *testing.T) {
 
 func TestAnotherEpochsProofsCountForNothing(t *testing.T) {
 	w, next := fresh(t), fresh(t).Next(0)
-	other, cert := safety.Open(w.config(next.Cohort)), next.Certs(3)[3]
+	other, cert := safety.Open(w.config(next.Cohort)), next.Certs(9)[9]
 	checked, err := other.Check(cert)
 	require.NoError(t, err)
 	w.Raise(checked)
 	require.Nil(t, w.High())
 
-	justified, err := other.Justify(cert, []safety.Block{next.Child(cert, wire.Round{Step: 4})}, nil)
+	justified, err := other.Justify(cert, []safety.Block{next.Child(cert, wire.Round{Step: 10})}, nil)
 	require.NoError(t, err)
 	require.Error(t, w.Vote(justified, wire.Commit{}, func(*wire.Ballot) {}))
 }
 
 func TestAHaltedOrClosedVoterSignsNothing(t *testing.T) {
 	w := fresh(t)
-	cert := w.Certs(3)[3]
+	cert := w.Certs(9)[9]
 	var ballot *wire.Ballot
-	require.NoError(t, w.begin(cert, w.Child(cert, wire.Round{Step: 4}), nil, &ballot))
+	require.NoError(t, w.begin(cert, w.Child(cert, wire.Round{Step: 10}), nil, &ballot))
 	w.Close()
 	w.disk.Sync()
 	require.Nil(t, ballot)
@@ -173,7 +172,7 @@ func TestAHaltedOrClosedVoterSignsNothing(t *testing.T) {
 	w.hear(3, nil)
 	w.recover(nil)
 	require.False(t, w.opens(cert, 1))
-	_, err := w.SignReads(safety.State{Applied: wire.BlockName{Height: 3}}, nil, nil)
+	_, err := w.SignReads(w.state(nil), 0, nil, nil, func(wire.Signature) {})
 	require.Error(t, err)
 	require.NoError(t, w.Leave(w.End(2)))
 	require.Nil(t, w.timeOut())
@@ -182,7 +181,7 @@ func TestAHaltedOrClosedVoterSignsNothing(t *testing.T) {
 
 func TestACountersignatureNeedsTheBlock(t *testing.T) {
 	w := fresh(t)
-	cert := w.Certs(1)[1]
+	cert := w.Certs(7)[7]
 	checked, err := w.Check(cert)
 	require.NoError(t, err)
 	var ballot *wire.Ballot

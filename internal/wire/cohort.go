@@ -5,7 +5,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Member Start Round Commit Vote Quorum Cert Link Lineage Hint Locate Located
+//msgp:tuple Member Start Round Vote Quorum Cert Link Lineage Hint Locate Located
 
 // Member is a peer's seat in a cohort.
 type Member struct {
@@ -36,27 +36,22 @@ func (r Round) After(other Round) bool {
 // Next is the round that directly follows r.
 func (r Round) Next() Round { return Round{Term: r.Term, Step: r.Step + 1} }
 
-// Commit is what a vote says about the parent of its block.
-type Commit struct {
-	Block Hash
-	Time  Time
-	// Results is the Merkle root of the block's ResultCount results.
-	Results     Hash
-	ResultCount uint32
-	// Bytes is the arc's size after the block.
-	Bytes uint64
-	// Next names the cohorts that take over, once the epoch has ended.
-	Next []Hash
-}
-
-// Vote is the statement that voters sign. Commit is present only if Round directly follows the
-// parent's round, and then a certificate commits the parent, at Height-1.
+// Vote is the statement that voters sign. Commit is present only if the proposal named a certificate
+// of its own term, and then a certificate on the vote commits that one's block.
 type Vote struct {
 	Cohort Hash
 	Round  Round
 	Height uint64
 	Block  Hash
 	Commit *Commit
+}
+
+// Committed is the height of the block that Commit names, or 0 if there is none.
+func (v *Vote) Committed() uint64 {
+	if v.Commit == nil {
+		return 0
+	}
+	return v.Height - 1 - uint64(v.Commit.Between)
 }
 
 // Quorum is signatures by the voters whose bits are set, lowest bit first.
@@ -69,6 +64,11 @@ type Quorum struct {
 type Cert struct {
 	Vote   Vote
 	Quorum Quorum
+}
+
+// Name is the certificate for a receiver that has it already.
+func (c *Cert) Name() *Cert {
+	return &Cert{Vote: Vote{Round: c.Vote.Round, Height: c.Vote.Height, Block: c.Vote.Block}}
 }
 
 // Link is a past cohort and the certificate that ended its epoch.

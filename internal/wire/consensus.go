@@ -2,7 +2,8 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:tuple Base Proposal Reminder Ballot ReadRound ReadBallot TermVote Complaint TermEnd Timeout TermProof Pass BlockName Fetch Chain Probe Standing Abstain Safety Which Holding
+//msgp:tuple Base Proposal Reminder Ballot ReadRound ReadBallot TermVote Complaint TermEnd Timeout TermProof Pass BlockName Fetch Chain Probe Standing Abstain Which Holding
+//msgp:vartuple Safety
 
 // Base is a committed block without its contents: all that is needed to carry on from its state.
 type Base struct {
@@ -17,9 +18,11 @@ type Base struct {
 // Proposal asks voters to sign a block.
 type Proposal struct {
 	Cohort Hash
-	Block  Block
-	// Parent certifies the parent, and is absent if the parent is the epoch's start.
-	Parent *Cert
+	// Block may only name the cards that earlier blocks of its term carried.
+	Block Block
+	// Certified is an ancestor's certificate, or only its Name if the last proposal named it too. It
+	// is absent if the ancestor is the epoch's start.
+	Certified *Cert
 	// Term justifies the first block of a term.
 	Term *TermProof
 	// Lineages prove cohorts that signed evidence in the block.
@@ -28,7 +31,7 @@ type Proposal struct {
 }
 
 // Reminder stands in for a large proposal that may still be on its way. A voter that never got
-// the proposal sends the reminder back, and is then sent it again.
+// the proposal, or lacks a certificate or card that it names, sends a reminder back and is sent it whole.
 type Reminder struct {
 	Cohort Hash
 	Round  Round
@@ -45,11 +48,11 @@ type Ballot struct {
 type ReadRound struct {
 	Cohort Hash
 	ID     uint64
-	// Height is what the coordinator has committed, so that a voter can tell that it lags.
+	// Height is that of the certified block whose state the answers come from.
 	Height  uint64
 	Queries []Query
-	// Answers is the sender's root, so that a voter can tell that its own data differs.
-	Answers Hash
+	// Check is the start of the sender's root, so that a voter can tell that its own data differs.
+	Check uint32
 }
 
 // ReadBallot is one voter's signature of the ReadVote for a ReadRound.
@@ -159,6 +162,8 @@ type Safety struct {
 	End   *TermEnd
 	// Blank marks a holder that began from a copy, and so knows nothing of its earlier votes.
 	Blank bool
+	// Last is the block signed in round Voted. Records stored under rules 3 lack it, and need none.
+	Last Hash
 }
 
 // Which asks for the lineage of a cohort that the receiver has just named. A Located answers it.

@@ -806,12 +806,12 @@ func (z *Proposal) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Block")
 		return
 	}
-	if z.Parent == nil {
+	if z.Certified == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Parent.MarshalMsg(o)
+		o, err = z.Certified.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Parent")
+			err = msgp.WrapError(err, "Certified")
 			return
 		}
 	}
@@ -881,14 +881,14 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			return
 		}
-		z.Parent = nil
+		z.Certified = nil
 	} else {
-		if z.Parent == nil {
-			z.Parent = new(Cert)
+		if z.Certified == nil {
+			z.Certified = new(Cert)
 		}
-		bts, err = z.Parent.UnmarshalMsg(bts)
+		bts, err = z.Certified.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Parent")
+			err = msgp.WrapError(err, "Certified")
 			return
 		}
 	}
@@ -985,10 +985,10 @@ func (z *Proposal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Proposal) Msgsize() (s int) {
 	s = 1 + z.Cohort.Msgsize() + z.Block.Msgsize()
-	if z.Parent == nil {
+	if z.Certified == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Parent.Msgsize()
+		s += z.Certified.Msgsize()
 	}
 	if z.Term == nil {
 		s += msgp.NilSize
@@ -1086,11 +1086,7 @@ func (z *ReadRound) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o, err = z.Answers.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Answers")
-		return
-	}
+	o = msgp.AppendUint32(o, z.Check)
 	return
 }
 
@@ -1143,9 +1139,9 @@ func (z *ReadRound) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	bts, err = z.Answers.UnmarshalMsg(bts)
+	z.Check, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Answers")
+		err = msgp.WrapError(err, "Check")
 		return
 	}
 	o = bts
@@ -1158,7 +1154,7 @@ func (z *ReadRound) Msgsize() (s int) {
 	for za0001 := range z.Queries {
 		s += z.Queries[za0001].Msgsize()
 	}
-	s += z.Answers.Msgsize()
+	s += msgp.Uint32Size
 	return
 }
 
@@ -1215,8 +1211,8 @@ func (z *Reminder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Safety) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Voted.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Voted")
@@ -1249,6 +1245,11 @@ func (z *Safety) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Blank)
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
 	return
 }
 
@@ -1260,71 +1261,96 @@ func (z *Safety) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Voted.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voted")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Voted.UnmarshalMsg(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Voted")
 			return
 		}
-		z.High = nil
-	} else {
-		if z.High == nil {
-			z.High = new(Cert)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.High.UnmarshalMsg(bts)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.High = nil
+		} else {
+			if z.High == nil {
+				z.High = new(Cert)
+			}
+			bts, err = z.High.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "High")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.End = nil
+		} else {
+			if z.End == nil {
+				z.End = new(TermEnd)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End")
+				return
+			}
+			if zb0002 != 3 {
+				err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+				return
+			}
+			bts, err = z.End.Cohort.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End", "Cohort")
+				return
+			}
+			z.End.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End", "Term")
+				return
+			}
+			bts, err = z.End.Complaints.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "End", "Complaints")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Blank, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "High")
+			err = msgp.WrapError(err, "Blank")
 			return
 		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Last.UnmarshalMsg(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Last")
 			return
 		}
-		z.End = nil
-	} else {
-		if z.End == nil {
-			z.End = new(TermEnd)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "End")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
-		if zb0002 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-			return
-		}
-		bts, err = z.End.Cohort.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "End", "Cohort")
-			return
-		}
-		z.End.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "End", "Term")
-			return
-		}
-		bts, err = z.End.Complaints.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "End", "Complaints")
-			return
-		}
-	}
-	z.Blank, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Blank")
-		return
 	}
 	o = bts
 	return
@@ -1343,7 +1369,7 @@ func (z *Safety) Msgsize() (s int) {
 	} else {
 		s += 1 + z.End.Cohort.Msgsize() + msgp.Uint64Size + z.End.Complaints.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + z.Last.Msgsize()
 	return
 }
 

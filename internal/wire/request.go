@@ -58,7 +58,9 @@ func (a *Answer) Hash() Hash { return Sum("answer", a) }
 
 // ReadVote is the statement that voters sign about a batch of answers.
 type ReadVote struct {
-	Cohort  Hash
+	Cohort Hash
+	// Block is the one whose state they come from. A super-majority's signatures commit it.
+	Block   Hash
 	Answers Hash
 	Count   uint32
 }

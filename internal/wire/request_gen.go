@@ -134,19 +134,11 @@ func (z *Answers) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Vote.Cohort.MarshalMsg(o)
+	o, err = z.Vote.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Cohort")
+		err = msgp.WrapError(err, "Vote")
 		return
 	}
-	o, err = z.Vote.Answers.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Answers")
-		return
-	}
-	o = msgp.AppendUint32(o, z.Vote.Count)
 	o, err = z.Quorum.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Quorum")
@@ -175,29 +167,9 @@ func (z *Answers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Vote.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Vote")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	bts, err = z.Vote.Cohort.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Cohort")
-		return
-	}
-	bts, err = z.Vote.Answers.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Answers")
-		return
-	}
-	z.Vote.Count, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Vote", "Count")
 		return
 	}
 	bts, err = z.Quorum.UnmarshalMsg(bts)
@@ -205,20 +177,20 @@ func (z *Answers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Quorum")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Answers")
 		return
 	}
-	if zb0003 > za023cff4limitArrays {
+	if zb0002 > za023cff4limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Answers) >= int(zb0003) {
-		z.Answers = (z.Answers)[:zb0003]
+	if cap(z.Answers) >= int(zb0002) {
+		z.Answers = (z.Answers)[:zb0002]
 	} else {
-		z.Answers = make([]ProvenAnswer, zb0003)
+		z.Answers = make([]ProvenAnswer, zb0002)
 	}
 	for za0001 := range z.Answers {
 		bts, err = z.Answers[za0001].UnmarshalMsg(bts)
@@ -233,7 +205,7 @@ func (z *Answers) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Answers) Msgsize() (s int) {
-	s = 1 + 1 + z.Vote.Cohort.Msgsize() + z.Vote.Answers.Msgsize() + msgp.Uint32Size + z.Quorum.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Vote.Msgsize() + z.Quorum.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Answers {
 		s += z.Answers[za0001].Msgsize()
 	}
@@ -530,11 +502,16 @@ func (z *Read) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ReadVote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	o, err = z.Block.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
 		return
 	}
 	o, err = z.Answers.MarshalMsg(o)
@@ -554,13 +531,18 @@ func (z *ReadVote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	bts, err = z.Block.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
 		return
 	}
 	bts, err = z.Answers.UnmarshalMsg(bts)
@@ -579,7 +561,7 @@ func (z *ReadVote) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReadVote) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + z.Answers.Msgsize() + msgp.Uint32Size
+	s = 1 + z.Cohort.Msgsize() + z.Block.Msgsize() + z.Answers.Msgsize() + msgp.Uint32Size
 	return
 }
 

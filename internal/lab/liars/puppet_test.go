@@ -123,7 +123,7 @@ func (p *puppet) propose(parent *wire.Cert, edit func(*wire.Block)) wire.Vote {
 	}
 	edit(&block)
 	vote := wire.Vote{Cohort: p.cohort, Round: block.Round, Height: block.Height, Block: wire.Sum("block", &block)}
-	p.tell(p.voters[1:voters-faults], &wire.Proposal{Cohort: p.cohort, Block: block, Parent: parent, Term: proof})
+	p.tell(p.voters[1:voters-faults], &wire.Proposal{Cohort: p.cohort, Block: block, Certified: parent, Term: proof})
 	return vote
 }
 

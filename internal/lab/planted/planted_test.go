@@ -42,7 +42,10 @@ var bugs = []struct {
 	},
 	{
 		"a read without the freshness rule", "slow-blackouts",
-		[]edit{{"safety/read.go", "known uint64) bool {", "known uint64) bool { s.Unapplied = nil;"}},
+		[]edit{
+			{"safety/read.go", "height uint64) bool {", "height uint64) bool { s.Certified = nil;"},
+			{"reads/sign.go", "*blocklog.Block {", "*blocklog.Block { state.Certified = nil;"},
+		},
 		[]string{"linearizable"},
 	},
 	{

@@ -32,8 +32,9 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 			{vote, "round.Term < v.Promised()", alwaysFalse}, {replica, "round.Term < r.terms.Term()", alwaysFalse},
 		}},
 		{"rounds rise", agreement, search.Forked, []cut{
-			{vote, "!round.After(v.promises.Voted)", alwaysFalse},
+			{vote, "!round.After(v.promises.Voted)", alwaysFalse}, {vote, "!v.continues(j)", alwaysFalse},
 			{replica, "!round.After(r.voting.seen) || !round.After(r.voter.Promises().Voted)", alwaysFalse},
+			{replica, "ballot != nil", alwaysFalse},
 		}},
 		{"the parent is certified", agreement, search.Forked, []cut{{vote, "v.Check(certified)", unchecked}}},
 		{"a term needs timeouts", agreement, search.Forked, []cut{{vote, "v.opens(timeouts, b.Round.Term, last.Round)", alwaysTrue}}},

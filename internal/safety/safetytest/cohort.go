@@ -33,6 +33,13 @@ func (c *Cohort) Next(height uint64) *Cohort {
 	return c.with(record)
 }
 
+// UnderRules is the same voters under another version of the rules.
+func (c *Cohort) UnderRules(rules uint32) *Cohort {
+	record := c.Cohort.Cohort
+	record.Rules = rules
+	return c.with(record)
+}
+
 func (c *Cohort) with(record wire.Cohort) *Cohort {
 	cohort, err := lineage.NewCohort(record)
 	if err != nil {

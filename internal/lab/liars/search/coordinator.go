@@ -121,7 +121,7 @@ func propose(w *world, d dice) {
 		parent = e.forge(w, d, parent, reported)
 	}
 	for range pick(d, "blocks in a row", 1, 1, 2, 2, 3) {
-		p := &wire.Proposal{Cohort: e.ID, Block: e.draft(w, d, term, parent), Parent: parent, Term: proof}
+		p := &wire.Proposal{Cohort: e.ID, Block: e.draft(w, d, term, parent), Certified: parent, Term: proof}
 		parent = e.offer(w, p, audience)
 		if parent == nil {
 			return
@@ -241,7 +241,7 @@ func (e *epoch) offer(w *world, p *wire.Proposal, audience []*simring.Peer) *wir
 	w.Run(beat + time.Duration(p.Block.Msgsize()>>17)*rtt/2)
 	cert := e.certify(w, p)
 	w.note("block %s of %d bytes, on %s, is offered to %v; certified: %v",
-		nameOf(e.hashed[&p.Block].Hash(), p.Block.Round), p.Block.Msgsize(), e.describe(w, p.Parent), audience, cert != nil)
+		nameOf(e.hashed[&p.Block].Hash(), p.Block.Round), p.Block.Msgsize(), e.describe(w, p.Certified), audience, cert != nil)
 	return cert
 }
 

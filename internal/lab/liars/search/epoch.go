@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
@@ -17,6 +18,7 @@ type epoch struct {
 	blocks map[wire.Hash]*block
 	// hashed spares hashing a block once for each receiver.
 	hashed map[*wire.Block]*block
+	cards  map[wire.ID]wire.Card
 	// certs are the true certificates in the order that they came, and high the highest.
 	certs []*wire.Cert
 	high  *wire.Cert
@@ -52,7 +54,7 @@ func (w *world) addEpoch(record wire.Cohort) {
 		return
 	}
 	w.epochs = append(w.epochs, &epoch{
-		Cohort: cohort, blocks: map[wire.Hash]*block{}, hashed: map[*wire.Block]*block{},
+		Cohort: cohort, blocks: map[wire.Hash]*block{}, hashed: map[*wire.Block]*block{}, cards: map[wire.ID]wire.Card{},
 		ballots: map[wire.Round][]signature{}, complaints: map[uint64][]signature{}, timeouts: map[uint64][]signature{},
 	})
 }
@@ -110,10 +112,27 @@ func (e *epoch) hear(w *world, from wire.Key, m wire.Message) {
 
 func (e *epoch) hearProposal(w *world, p *wire.Proposal) {
 	if e.hashed[&p.Block] == nil {
-		e.addBlock(w, &p.Block)
-		e.addCert(w, p.Parent)
+		whole := e.withCards(&p.Block)
+		e.addBlock(w, whole)
+		e.hashed[&p.Block] = e.hashed[whole]
+		e.addCert(w, p.Certified)
 		e.uncertified = append(e.uncertified, p)
 	}
+}
+
+// withCards puts back the cards that a proposal only names.
+func (e *epoch) withCards(b *wire.Block) *wire.Block {
+	whole := *b
+	whole.Entries = slices.Clone(b.Entries)
+	for i := range whole.Entries {
+		card := &whole.Entries[i].Signed.Grant.Card
+		if name := wire.ID(card.Signature[:]); card.Key == (wire.Key{}) {
+			*card = cmp.Or(e.cards[name], *card)
+		} else {
+			e.cards[name] = *card
+		}
+	}
+	return &whole
 }
 
 func (e *epoch) addBlock(w *world, record *wire.Block) {
@@ -229,14 +248,17 @@ func (e *epoch) openShadow(w *world) bool {
 // statements are what a voter might sign for a proposal, the right one first.
 func (e *epoch) statements(w *world, p *wire.Proposal) []wire.Vote {
 	plain := wire.Vote{Cohort: e.ID, Round: p.Block.Round, Height: p.Block.Height, Block: e.hashed[&p.Block].Hash()}
-	parent := e.run(w, p.Block.Parent)
-	if parent == nil || p.Parent == nil {
+	if p.Certified == nil {
+		return []wire.Vote{plain}
+	}
+	named := e.run(w, p.Certified.Vote.Block)
+	if named == nil {
 		return []wire.Vote{plain}
 	}
 	committing := plain
-	committing.Commit = new(parent.Outcome())
-	committing.Commit.Block = p.Block.Parent
-	if p.Block.Round == p.Parent.Vote.Round.Next() {
+	committing.Commit = new(named.Outcome())
+	committing.Commit.Block, committing.Commit.Between = named.Hash, uint8(p.Block.Height-named.Height-1)
+	if p.Block.Round.Term == p.Certified.Vote.Round.Term {
 		return []wire.Vote{committing, plain}
 	}
 	return []wire.Vote{plain, committing}

@@ -17,6 +17,11 @@ func readByHand(w *world, d dice) {
 	if !ok {
 		return
 	}
+	named := recent(d, "block read", e.certs)
+	if named == nil {
+		return
+	}
+	round.Height = named.Vote.Height
 	w.note("%v are asked to read", audience)
 	w.send(w.liars[0], round, audience...)
 	w.Run(beat)
@@ -31,7 +36,7 @@ func readByHand(w *world, d dice) {
 		if !ok || answer.Ops[0].Number >= committed.Ops[0].Number {
 			continue
 		}
-		vote := &wire.ReadVote{Cohort: e.ID, Answers: merkle.New([]wire.Hash{answer.Hash()}).Root(), Count: 1}
+		vote := &wire.ReadVote{Cohort: e.ID, Block: named.Vote.Block, Answers: merkle.New([]wire.Hash{answer.Hash()}).Root(), Count: 1}
 		if len(e.gather(w, lineage.PurposeRead, vote, ballots)) >= e.Quorum() {
 			w.fail(WrongAnswer, "a count of %d was proved after %d was committed", answer.Ops[0].Number, committed.Ops[0].Number)
 		}
@@ -41,8 +46,8 @@ func readByHand(w *world, d dice) {
 func (e *epoch) lastCommitted() (block wire.Hash) {
 	var height uint64
 	for _, cert := range e.certs {
-		if cert.Vote.Commit != nil && cert.Vote.Height > height {
-			block, height = cert.Vote.Commit.Block, cert.Vote.Height
+		if cert.Vote.Committed() > height {
+			block, height = cert.Vote.Commit.Block, cert.Vote.Committed()
 		}
 	}
 	return block

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+)
+
+// A second block in flight saves its entries the wait for the first, and costs the uplink a
+// proposal and a certificate for every voter. On an uplink with no room that would only lengthen a
+// queue, so the window narrows as blocks take longer than the fastest did.
+
+const (
+	// overlapGap is the least time between blocks that no commit calls for. On a local network a
+	// block is certified sooner, so none overlap.
+	overlapGap = 20 * time.Millisecond
+	// overlapBytes is how much may be in flight beside a new block's entries.
+	overlapBytes = 64 << 10
+	// queueingStep is how much queueing takes one block off the window.
+	queueingStep = 30 * time.Millisecond
+)
+
+// window is how many blocks a coordinator's uplink has room for.
+type window struct {
+	took host.Pace
+	// least is the shortest that a block has taken in the term.
+	least time.Duration
+}
+
+func (w *window) certified(took time.Duration) {
+	w.took.Measure(took)
+	w.least = min(cmp.Or(w.least, took), took)
+}
+
+func (w *window) blocks(most int) int {
+	return max(most-int(max(w.took.Mean-w.least, 0)/queueingStep), 1)
+}

@@ -1,0 +1,39 @@
+package wire
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:limit arrays:65536
+//msgp:ignore Commit
+//msgp:vartuple commitFields
+
+// Commit is what a vote says about the certified block that its proposal named.
+type Commit commitFields
+
+type commitFields struct {
+	Block Hash
+	Time  Time
+	// Results is the Merkle root of the block's ResultCount results.
+	Results     Hash
+	ResultCount uint32
+	// Bytes is the arc's size after the block.
+	Bytes uint64
+	// Next names the cohorts that take over, once the epoch has ended.
+	Next []Hash
+	// Between counts the blocks between that one and the vote's own.
+	Between uint8
+}
+
+const commitFieldCount = 7
+
+// MarshalMsg leaves out a Between of zero, so that what was signed before there was one still verifies.
+func (c *Commit) MarshalMsg(buf []byte) ([]byte, error) {
+	return appendOptional(buf, (*commitFields)(c), c.Between == 0)
+}
+
+// UnmarshalMsg reads a commit with or without Between.
+func (c *Commit) UnmarshalMsg(data []byte) ([]byte, error) {
+	c.Between = 0
+	return parseOptional(data, (*commitFields)(c), commitFieldCount)
+}
+
+// Msgsize bounds the encoded size.
+func (c *Commit) Msgsize() int { return (*commitFields)(c).Msgsize() }
