@@ -23,3 +23,16 @@ and on a busy machine the other program had it all within the test. Dropping the
 
 **Result.** On real 400 MiB file systems, `full` came after 142 values, since recent blocks hold each value a second time. The ring then served two rounds of overwrites, a kill of every
 peer, and reads and deletes beside a program that took any free space every 100 ms, through another kill. It took new keys again once that program's file was gone.
+
+## Refused writes take room too
+
+That test filled its disks through the ring, so its ballast had grown with the store. When another program filled the disks of a *young* ring, four refused puts of
+900 kB ended three peers of seven. A refusal is certified, so its value sits in a block, and an arc keeps up to 32 MiB of those. The ballast had 10 MiB, and the
+compaction that was meant to make room took the last of it.
+
+| Option | Why not, or what it gives |
+|---|---|
+| Refuse before the block | A full arc takes overwrites, so only running the write can tell, and one voter's refusal is not final |
+| A ballast for the whole block log and its compaction | About 80 MiB for each arc of every idle peer |
+| Prune blocks when little room is left, with a ballast of 40 MiB | Under 30 refused transactions of 1 and 4 MiB it fell to 2 MiB, and a peer died in one run of two before pruning took both segments |
+| The same with 64 MiB | **Chosen.** It never fell below 12 MiB in three runs. A holder that lags then needs a copy |

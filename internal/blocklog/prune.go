@@ -6,6 +6,8 @@ import "time"
 const (
 	segmentBlocks = 1024
 	segmentBytes  = 16 << 20
+	// MaxKeptBytes is about the most that two segments take.
+	MaxKeptBytes = 2 * segmentBytes
 	// Blocks that are older than burstLife may take only a small share of their arc's size.
 	burstLife    = 20 * time.Second
 	burstBytes   = 1 << 20

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -62,7 +63,16 @@ func (n *Node) wastesScarceRoom() bool {
 }
 
 // MakeRoom gives up whatever the peer stores and need not, because its disk is about to fill.
-func (n *Node) MakeRoom() {
+func (n *Node) MakeRoom(leftBytes uint64) {
 	n.copier.DropSnapshots()
 	n.shedSpares(0)
+	// Recent blocks spare a lagging holder a copy, so they stay while there is room to compact them.
+	// Each pruning drops one of their two segments.
+	for room := uint64(2 * blocklog.MaxKeptBytes); room > leftBytes && room > 0; room -= blocklog.MaxKeptBytes {
+		for _, h := range n.holdings {
+			if h.replica != nil {
+				h.replica.Prune()
+			}
+		}
+	}
 }

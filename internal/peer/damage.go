@@ -40,7 +40,7 @@ func (p *Peer) openStore(o Options, self wire.Key) (*store.Store, error) {
 	config := store.Config{
 		Dir: p.inData(""), Owner: self[:], FS: p.files, MemoryBytes: p.settings.MemoryBytes, MostlyAbsent: txn.MemoPrefix, Fatal: p.fatal,
 		Post:    func(call func()) { p.loop.Post(p.guarded(call)) },
-		Cramped: func() { p.node.MakeRoom() },
+		Cramped: func(left uint64) { p.node.MakeRoom(left) },
 	}
 	if target, err := os.Readlink(p.home.path(dataDir)); err == nil {
 		if _, err := os.Stat(p.home.path(dataDir)); err != nil {

@@ -14,8 +14,9 @@ import (
 // dented waits while the store takes back what old values occupy.
 
 const (
-	// minWorkingBytes is two logs, and compactionTables about the largest compaction.
-	minWorkingBytes  = 10 << 20
+	// minWorkingBytes lets an empty store log, flush and compact a few of the largest blocks, even if
+	// they refuse their writes. compactionTables is about the largest compaction.
+	minWorkingBytes  = 64 << 20
 	compactionTables = 48
 	// lookBytes is how much is written between looks at the disk.
 	lookBytes = 2 << 20
@@ -37,7 +38,7 @@ func (s *Store) room() room {
 	}
 	s.check(err)
 	r.left = disk.AvailBytes + s.ballast.bytes()
-	r.working = min(s.workingBytes(math.MaxInt64), (r.used+r.left+minWorkingBytes)/2)
+	r.working = min(s.workingBytes(math.MaxInt64), (r.used+r.left)/2+lookBytes)
 	return r
 }
 
@@ -72,7 +73,7 @@ func (s *Store) makeRoom(bytes int) {
 	s.unreclaimed = 0
 	s.check(s.db.Flush())
 	s.check(s.compact(context.Background(), func() bool { return s.room().left >= r.working }))
-	if s.room().left < r.working*3/4 && s.config.Cramped != nil {
-		s.config.Post(s.config.Cramped)
+	if left := s.room().left; left < r.working*3/4 && s.config.Cramped != nil {
+		s.config.Post(func() { s.config.Cramped(left) })
 	}
 }

@@ -46,7 +46,7 @@ type Config struct {
 	Post func(func())
 	// Cramped, if set, is posted when the store cannot get its working room back by itself. The
 	// owner should close its snapshots, and delete whatever it can do without.
-	Cramped func()
+	Cramped func(leftBytes uint64)
 	// Fatal is told of an I/O error, on any goroutine, and must not return. If nil, the error is
 	// printed and the process exits.
 	Fatal func(error)
