@@ -97,8 +97,8 @@ func TestTheWindowNarrowsOnAFullUplink(t *testing.T) {
 	w.put("warm", "v")
 	proposals := w.proposalsTo(w.voters("count")[5])
 	waits := w.expectCounted(w.trickle(400, 27*time.Millisecond))
-	require.Less(t, waits[390], 800*time.Millisecond)
-	require.Less(t, len(*proposals), 140)
+	require.Less(t, waits[200], 600*time.Millisecond)
+	require.Less(t, len(*proposals), 110)
 }
 
 func TestProposalsThatComeOutOfOrderAreNotFetched(t *testing.T) {

@@ -18,7 +18,7 @@ const (
 	// overlapBytes is how much may be in flight beside a new block's entries.
 	overlapBytes = 64 << 10
 	// queueingStep is how much queueing takes one block off the window.
-	queueingStep = 30 * time.Millisecond
+	queueingStep = 15 * time.Millisecond
 )
 
 // window is how many blocks a coordinator's uplink has room for.
