@@ -181,7 +181,8 @@ func (m *Mempool) file(client host.Addr, relayed bool, entry *wire.Entry, ticket
 		if relayed {
 			continue // or voters would keep an entry alive for each other long after its client had gone
 		}
-		if s.asked = now; !slices.Contains(s.clients, client) {
+		s.asked = now
+		if !slices.Contains(s.clients, client) {
 			s.clients = append(s.clients[max(len(s.clients)+1-maxWaiters, 0):], client)
 		}
 	}

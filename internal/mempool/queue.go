@@ -189,7 +189,8 @@ func (q *Queue) review() {
 			q.drop(c) // it would be too late, and make those behind it late too
 		}
 	}
-	if q.spreading = slices.DeleteFunc(q.spreading, func(c *spreading) bool { return c.gone }); len(q.spreading) > 0 {
+	q.spreading = slices.DeleteFunc(q.spreading, func(c *spreading) bool { return c.gone })
+	if len(q.spreading) > 0 {
 		q.alarm.Within(Poll)
 	}
 }
@@ -243,7 +244,8 @@ func (q *Queue) follow(c *spreading, now time.Duration) {
 // learn takes in how long a parcel took. The coordinator sent all of it once in that time, which
 // on a local network shows that the next could go in a block, and sooner.
 func (q *Queue) learn(size int, took time.Duration) {
-	if q.took, q.tookBytes = took, size; took < briskSpread {
+	q.took, q.tookBytes = took, size
+	if took < briskSpread {
 		q.window = min(q.window+size, maxSpreading)
 	} else {
 		q.window = max(q.window-size, leastSpreading)

@@ -103,7 +103,8 @@ func (m *Mempool) Review(timeout time.Duration) (overdue bool) {
 			continue
 		}
 		if s.unrelayed {
-			if s.unrelayed = false; now-s.asked > heavyLife {
+			s.unrelayed = false
+			if now-s.asked > heavyLife {
 				m.remove(s)
 				continue
 			}

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -153,4 +155,31 @@ func TestForgedCertificatesAreRefused(t *testing.T) {
 		return !isReceipt || from == forger.Host
 	}
 	require.Equal(t, client.CodeOutcomeUnknown, codeOf(w.app.Put("k", "forged")))
+}
+
+// The times are simulated: those of writes sent in the half second after the coordinator lost power.
+func BenchmarkSilentCoordinator(b *testing.B) {
+	for _, readsPerSecond := range []time.Duration{1, 30} {
+		b.Run(fmt.Sprint(int(readsPerSecond), "-reads-a-second"), func(b *testing.B) {
+			var took []time.Duration
+			for seed := uint64(1); b.Loop(); seed++ {
+				w := atHome(b, seed, 30)
+				reader := w.NewApp("shop")
+				for i := range 20 * readsPerSecond {
+					w.After(i*time.Second/readsPerSecond, func() { reader.Go(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: "other"}}}) })
+				}
+				for w.Elapsed() < 18*time.Second {
+					w.put("k", "calm")
+					w.Run(time.Second)
+				}
+				w.coordinator("k").PowerOff()
+				w.Run(time.Duration(w.Rand().Int64N(int64(time.Second / 2))))
+				took = append(took, w.put("k", "after"))
+			}
+			slices.Sort(took)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(took[len(took)/2].Milliseconds()), "median-ms")
+			b.ReportMetric(float64(took[len(took)-1].Milliseconds()), "worst-ms")
+		})
+	}
 }

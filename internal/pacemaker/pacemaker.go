@@ -130,7 +130,7 @@ func (p *Pacemaker) Enter(term uint64) {
 		p.backoff = min(p.backoff+1, maxDoublings*termsPerDoubling+1)
 	}
 	p.term, p.began, p.attempts, p.distrust, p.opening = term, now, 0, false, nil
-	p.silence.heard, p.silence.asked, p.silence.long, p.silence.unanswered = now, 0, false, false
+	p.silence.restart(now)
 	p.turn, p.transfer = turn{}, transfer{alarm: p.transfer.alarm}
 	if p.Coordinator() == p.Self && p.Seat >= 0 && term == p.Voter.Promised() {
 		// An epoch's first term needs no timeouts.

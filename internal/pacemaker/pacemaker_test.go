@@ -103,6 +103,15 @@ func TestABusyArcsSilentCoordinatorIsSoonComplainedOf(t *testing.T) {
 	require.Equal(t, []int{1}, v.complaints())
 }
 
+func TestAQuietArcsSilenceCountsFromWhenItIsGivenWork(t *testing.T) {
+	v := newVoter(t, 3)
+	v.Run(time.Minute)
+	require.Empty(t, v.Sent)
+	v.Expect()
+	v.Run(320 * time.Millisecond)
+	require.Equal(t, []int{1}, v.complaints())
+}
+
 func TestSilenceIsNoFaultInACoordinatorThatIs(t *testing.T) {
 	for name, history := range map[string]func(v *voter){
 		"idle": func(v *voter) {

@@ -1,6 +1,7 @@
 package pacemaker
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -24,8 +25,8 @@ type silence struct {
 	alarm *host.Alarm
 	// heard is when the coordinator last spoke, and gap the mean time between its messages.
 	heard, gap time.Duration
-	// asked is when the open question was put, or 0.
-	asked time.Duration
+	// given is when it was first given work after that, and asked when the open question was put. Either may be 0.
+	given, asked time.Duration
 	// slowest is the longest that an answer has lately taken, which was at slowestAt.
 	slowest, slowestAt time.Duration
 	// long is set while a long message is on its way, behind which an answer would wait.
@@ -44,10 +45,22 @@ func (p *Pacemaker) Heard(from wire.Key) {
 		s.slowest, s.slowestAt = min(took, p.Timeout()), now
 	}
 	s.gap += (min(now-s.heard, LeastTimeout) - s.gap) / 16
-	s.heard, s.asked, s.long, s.unanswered = now, 0, false, false
+	s.restart(now)
 	if s.quiet() < LeastTimeout {
 		s.alarm.Within(s.quiet())
 	}
+}
+
+func (s *silence) restart(now time.Duration) {
+	s.heard, s.given, s.asked, s.long, s.unanswered = now, 0, 0, false, false
+}
+
+// askAt is when the silence becomes worth a question.
+func (s *silence) askAt() time.Duration {
+	if s.given != 0 {
+		return min(s.heard+s.quiet(), s.given+leastQuiet)
+	}
+	return s.heard + s.quiet()
 }
 
 func (s *silence) quiet() time.Duration { return max(leastQuiet, quietGaps*s.gap) }
@@ -59,8 +72,9 @@ func (s *silence) slowestLately(now time.Duration) time.Duration {
 // Expect says that the coordinator has been given work, and so should soon be heard from.
 func (p *Pacemaker) Expect() {
 	p.alarm.Within(p.Timeout() / 2)
-	if !p.Leads() {
-		p.silence.alarm.Within(p.silence.quiet())
+	if s := &p.silence; !p.Leads() {
+		s.given = cmp.Or(s.given, p.Host.Elapsed())
+		s.alarm.Within(leastQuiet)
 	}
 }
 
@@ -79,8 +93,8 @@ func (p *Pacemaker) checkSilence() {
 	if s.long || s.unanswered || coordinator == p.Self {
 		return
 	}
-	if s.asked == 0 && now-s.heard < s.quiet() {
-		s.alarm.Within(s.heard + s.quiet() - now)
+	if s.asked == 0 && now < s.askAt() {
+		s.alarm.Within(s.askAt() - now)
 		return
 	}
 	if s.asked == 0 {

@@ -84,9 +84,11 @@ func (s *Store) Expects(id wire.Key, p *Parcel) bool {
 
 // Pack gives a large transaction's parcel, whole, and reports whether it is new here.
 func (s *Store) Pack(t *wire.Txn) (p *Parcel, fresh bool) {
-	if p = s.Find(t); p == nil {
+	p = s.Find(t)
+	if p == nil {
 		packed := pack(t.Ops)
-		if p = s.Get(packed.ID); p == nil {
+		p = s.Get(packed.ID)
+		if p == nil {
 			p, fresh = packed, true
 			s.add(p, s.self)
 		}

@@ -28,7 +28,8 @@ func (r *Replica) Frozen() bool { return r.halt.on && r.Host.Elapsed() >= r.halt
 
 // Thaw lets a halted replica catch up for a moment, or ends that.
 func (r *Replica) Thaw(on bool) {
-	if r.halt.thawedUntil = 0; on {
+	r.halt.thawedUntil = 0
+	if on {
 		r.halt.thawedUntil = r.Host.Elapsed() + thawTime
 	}
 }

@@ -17,8 +17,10 @@ import (
 // An app sends an entry with another arc's receipt, and at once the lineages of 512 further arcs. It does
 // that five times. The ring has few peers for its arcs, and small cohorts, only to keep the test small.
 func TestLineagesThatCrowdTheDirectoryDoNotGetABlockRefused(t *testing.T) {
+	t.Parallel()
 	for name, crowd := range map[string]int{"control": 100, "512 lineages": 512} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(128), Arcs: 1024, Settings: wire.Settings{Voters: 4, ArcPeers: 1}})
 			require.NoError(t, err)
 			shop, rogue, cohorts := r.NewApp("shop"), r.NewApp("rogue"), r.Genesis.Founding.Cohorts
