@@ -80,7 +80,7 @@ type Pacemaker struct {
 	grievances []grievance
 
 	loopLag  loopLag
-	turn     turn
+	turns    []turn
 	silence  silence
 	transfer transfer
 }
@@ -131,7 +131,7 @@ func (p *Pacemaker) Enter(term uint64) {
 	}
 	p.term, p.began, p.attempts, p.distrust, p.opening = term, now, 0, false, nil
 	p.silence.restart(now)
-	p.turn, p.transfer = turn{}, transfer{alarm: p.transfer.alarm}
+	p.turns, p.transfer = nil, transfer{alarm: p.transfer.alarm}
 	if p.Coordinator() == p.Self && p.Seat >= 0 && term == p.Voter.Promised() {
 		// An epoch's first term needs no timeouts.
 		p.opening = &opening{open: term == 0, highs: make([]wire.Round, len(p.Cohort.Voters))}

@@ -151,7 +151,10 @@ func TestOtherBlocksExcuseAnEntryOnlyForAWhile(t *testing.T) {
 
 func TestEntriesThatAVoterSignedMustBeCommitted(t *testing.T) {
 	v := newVoter(t, 3)
-	v.Voted(v.certify(v.Put(1, 10)))
+	first := v.certify(v.Put(1, 10))
+	v.Voted(first)
+	v.Voted(v.certify(v.Put(2, 10)))
+	v.Committed(first.Height)
 	v.Run(3 * timeout)
 	require.Empty(t, v.complaints())
 	v.Run(timeout + timeout/2)

@@ -1,6 +1,7 @@
 package pacemaker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
@@ -14,42 +15,50 @@ import (
 // briskSlack and three round trips is a brisk turn, with one round trip to spare.
 const briskSlack = 150 * time.Millisecond
 
-// turn is the oldest block with entries that this voter has signed in this term, and not seen committed.
+// turn is a block with entries that this voter has signed in this term, and not seen committed.
 type turn struct {
 	height uint64
 	since  time.Duration
-	// bytes is the size of the blocks that it has signed since, that one included.
+	// bytes is the size of that block, and of those that it has signed since.
 	bytes int
+	// overlaps is set if a scored turn was still open, so that one hitch does not count for every block in flight.
+	overlaps bool
 }
 
 // Voted follows each ballot.
 func (p *Pacemaker) Voted(b *blocklog.Block) {
-	if p.turn.height == 0 && len(b.Entries) > 0 && b.Prior != nil && b.Round.Term == p.term && !p.Leads() {
-		p.turn = turn{height: b.Height, since: p.Host.Elapsed()}
+	if len(b.Entries) > 0 && b.Prior != nil && b.Round.Term == p.term && !p.Leads() {
+		overlaps := slices.ContainsFunc(p.turns, func(open turn) bool { return !open.overlaps })
+		p.turns = append(p.turns, turn{height: b.Height, since: p.Host.Elapsed(), overlaps: overlaps})
 		p.alarm.Within(censorFactor * p.Timeout())
 	}
-	p.turn.bytes += b.Size
+	for i := range p.turns {
+		p.turns[i].bytes += b.Size
+	}
 }
 
 // Committed scores the turn that a block ends. The allowance uses the round trip to other voters,
 // since a coordinator can make its own look as long as it likes.
 func (p *Pacemaker) Committed(height uint64) {
-	if p.turn.height == 0 || height < p.turn.height {
+	if len(p.turns) == 0 || height < p.turns[0].height {
 		return
 	}
-	took := p.Host.Elapsed() - p.turn.since
-	slow := took > briskSlack+p.LoopLag()+3*p.QuorumRTT()+roster.SendTime(p.turn.bytes)
-	p.turn = turn{}
-	p.Machine.Reputation.scoreTurn(p.Coordinator(), slow, p.Host.Elapsed())
+	ended, now := p.turns[0], p.Host.Elapsed()
+	p.turns = p.turns[1:]
+	if ended.overlaps {
+		return
+	}
+	slow := now-ended.since > briskSlack+p.LoopLag()+3*p.QuorumRTT()+roster.SendTime(ended.bytes)
+	p.Machine.Reputation.scoreTurn(p.Coordinator(), slow, now)
 	if slow {
 		p.alarm.Within(0)
 	}
 }
 
-// turnDeadline is when the turn's block must be committed. A block that is on its way puts that off.
+// turnDeadline is when the oldest turn's block must be committed. A block that is on its way puts that off.
 func (p *Pacemaker) turnDeadline() time.Duration {
-	if p.turn.height == 0 || p.Blocks.ExpectsBlock() {
+	if len(p.turns) == 0 || p.Blocks.ExpectsBlock() {
 		return never
 	}
-	return p.turn.since + censorFactor*p.Timeout() + p.BroadcastTime(p.turn.bytes)
+	return p.turns[0].since + censorFactor*p.Timeout() + p.BroadcastTime(p.turns[0].bytes)
 }
