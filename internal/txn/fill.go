@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,8 +14,9 @@ const (
 	// transaction has at most two certificates for each arc that has held one of its keys.
 	blockTxns  = 4096
 	blockCerts = 1024
-	// drainWait is how long a vote is kept from placing an intent in a waiter's way. The intents
-	// already there must have time to end, or a key that is always being added to is never read.
+	// drainWait is how long a vote waits for younger intents, or is kept from placing one in a waiter's
+	// way. The intents already there must have time to end, or a key that is always being added to
+	// is never read.
 	drainWait = 1200 * time.Millisecond
 )
 
@@ -141,16 +143,29 @@ func (p *Pool) tidy() {
 // queue is the keys that reads and votes are waiting for, while one block is picked. A name with
 // no Key stands for its whole group.
 type queue struct {
-	wanted map[wire.Name]bool
+	// wanted has the age of the oldest vote that waits for each, or ageless if only reads do.
+	wanted map[wire.Name]wire.Time
 	// waited is how long the vote being tried has been queued.
 	waited time.Duration
 }
 
-func (q *queue) add(name wire.Name) {
+const ageless = math.MaxInt64
+
+func (q *queue) add(name wire.Name, age wire.Time) {
 	if q.wanted == nil {
-		q.wanted = map[wire.Name]bool{}
+		q.wanted = map[wire.Name]wire.Time{}
 	}
-	q.wanted[name] = true
+	if oldest, ok := q.wanted[name]; !ok || age < oldest {
+		q.wanted[name] = age
+	}
+}
+
+// yields reports whether an intent on a key should give way to those who wait for it. One that is
+// older than a pending intent need not, since that may be waiting for it, unless a waiter is older still.
+func (q *queue) yields(c *cell) bool {
+	oldest, wanted := q.wanted[c.name]
+	_, listed := q.wanted[wire.Name{Group: c.name.Group}]
+	return (wanted || listed) && c.youngest() || wanted && oldest < c.want.Born
 }
 
 func (q *queue) addRead(query *wire.Query) {
@@ -159,24 +174,25 @@ func (q *queue) addRead(query *wire.Query) {
 		if query.Ops[i].Kind == wire.OpList {
 			name.Key = wire.ID{}
 		}
-		q.add(name)
+		q.add(name, ageless)
 	}
 }
 
 // holds reports whether a vote should stay queued: it is hindered, or would put an intent in a
-// waiter's way. One that is older than a pending intent goes ahead, since that may be waiting for it.
+// waiter's way.
 func (q *queue) holds(p *part, inWay obstacle, atOnce bool) bool {
 	held := false
 	for i := range p.cells {
 		c := &p.cells[i]
 		if c.hindrance() != unhindered {
-			q.add(c.name)
-		} else if !atOnce && conflicts(c.want.Mode, wire.ModeRead) && (q.wanted[c.name] || q.wanted[wire.Name{Group: c.name.Group}]) {
-			held = held || c.youngest()
+			q.add(c.name, c.want.Born)
+		} else if !atOnce && conflicts(c.want.Mode, wire.ModeRead) {
+			held = held || q.yields(c)
 		}
 	}
-	if inWay != unhindered {
+	if inWay == olderLock {
 		return q.waited < patience
 	}
-	return held && q.waited < drainWait
+	// Only younger intents are in its way, if any, so waiting here closes no cycle.
+	return (held || inWay == youngerLock) && q.waited < drainWait
 }

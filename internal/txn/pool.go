@@ -11,7 +11,7 @@ const (
 	poolBytes = 128 << 20
 	// waiterBytes is roughly what a queued transaction costs beyond its encoding.
 	waiterBytes = 1 << 10
-	// patience is how long a vote that meets a conflict stays queued. It is about the life of an
+	// patience is how long a vote that meets an older intent stays queued. It is about the life of an
 	// intent, and short enough that voters who time the entry see progress.
 	patience = 250 * time.Millisecond
 	// maxBacklog is how long a lane's oldest entry may have waited before new ones are refused.

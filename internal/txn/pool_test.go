@@ -62,3 +62,17 @@ func TestAVoteThatIsStillQueuedTakesItsResolutionsEvidence(t *testing.T) {
 	a.Fill(pool, 0)
 	require.EqualValues(t, 1, a.read(get(x)).Number)
 }
+
+// Told to wait, it would be away for a round trip and more, and younger ones would take the key again.
+func TestAnOlderVoteKeepsItsPlaceInThePool(t *testing.T) {
+	a, b, x, y := twoArcs(t)
+	oldest, middle, holder := a.request(get(x), get(y)), a.request(add(x, 1), add(y, 1)), a.request(add(x, 1), add(y, 1))
+	a.expect(wire.VerdictYes, holder)
+	pool := txn.NewPool()
+	require.NoError(t, pool.Add(a.Vote(oldest, middle), 0))
+	require.Empty(t, a.Fill(pool, time.Second))
+	a.resolve(holder, b.expect(wire.VerdictYes, holder))
+	first := resultOf(a.Fill(pool, time.Second)[0])
+	require.Equal(t, oldest.ID, first.ID)
+	require.Equal(t, wire.VerdictYes, first.Verdict)
+}
