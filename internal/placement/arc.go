@@ -32,8 +32,9 @@ type arcState struct {
 	oversized, splitting spell
 	wait                 wait
 	// reporting times this voter's having a change to report, which it last did at reported.
-	reporting spell
-	reported  time.Duration
+	reporting  spell
+	reported   time.Duration
+	lastReport wire.SeatReport
 
 	coordinator      wire.Key
 	coordinatorSince time.Duration
@@ -80,10 +81,7 @@ func (a *arcState) look() time.Duration {
 		v.report = wire.SeatReport{Rules: a.commonRules(a.cohort.Voters)} // a split or newer rules move no seat, and need no wait
 	}
 	v.report.Split = split
-	overdue := a.reporting.note((due || split || v.report.Rules > a.cohort.Rules) && !a.cutOff, now, reportsOverdue)
-	if a.reporting.on && now-a.reported >= reportGap {
-		a.sendReport(v.report, overdue)
-	}
+	overdue := a.tell(v.report, (due || split || v.report.Rules > a.cohort.Rules) && !a.cutOff)
 	unsettled := differs || v.inGrace || slices.ContainsFunc(v.goal, func(m wire.Member) bool { return a.cohort.Seat(m.ID) < 0 })
 	next := a.askWatched(now)
 	if a.seat.Leading() || overdue && a.coordinates(a.self) {
@@ -91,9 +89,9 @@ func (a *arcState) look() time.Duration {
 	}
 	busy := a.tendDocket(len(a.cohort.Voters) - len(v.unfit))
 	switch {
-	case busy || v.pending || a.reporting.on || a.oversized.on || differs || v.inGrace:
+	case busy || v.pending || v.inGrace || (a.reporting.on || a.oversized.on || differs) && a.reporting.length(now) < a.damping.MaxWait:
 		return min(next, busyTick)
-	case unsettled || a.seat.Coordinator() == a.self:
+	case a.reporting.on || unsettled || a.seat.Coordinator() == a.self:
 		return min(next, leadingTick)
 	}
 	return next
@@ -117,14 +115,31 @@ func (a *arcState) lookSoon() {
 	a.alarm.Within(promptTick)
 }
 
-// sendReport goes to the coordinator. Once that has had its time, it goes to all that could
-// coordinate, any of which can then prove that a change is owed.
-func (a *arcState) sendReport(report wire.SeatReport, overdue bool) {
-	a.reported = a.host.Elapsed()
+// tell sends a report to the coordinator, or withdraws the last if there is nothing to report. Once the
+// coordinator has had its time, it goes to all that could coordinate, any of which can then prove
+// that a change is owed. It says whether that is so.
+func (a *arcState) tell(report wire.SeatReport, worthTelling bool) (overdue bool) {
+	now, wasOn, wasOverdue := a.host.Elapsed(), a.reporting.on, a.reporting.on && a.reported-a.reporting.since >= reportsOverdue
+	overdue = a.reporting.note(worthTelling, now, reportsOverdue)
+	gap := min(max(a.reporting.length(now)/4, reportGap), maxReportGap)
+	if !slices.Equal(report.Sightings, a.lastReport.Sightings) || report.Split != a.lastReport.Split || overdue && !wasOverdue {
+		gap = busyTick
+	}
+	switch {
+	case worthTelling && (!wasOn || now-a.reported >= gap):
+		a.sendReport(report, overdue)
+	case wasOn && !worthTelling:
+		a.sendReport(wire.SeatReport{}, wasOverdue)
+	}
+	return overdue
+}
+
+func (a *arcState) sendReport(report wire.SeatReport, toAll bool) {
+	a.reported, a.lastReport = a.host.Elapsed(), report
 	report.Cohort, report.Voter, report.Time = a.cohort.ID, a.self, a.ringTime()
 	report.Signature = a.signer.Sign(reportClaim(a.trust, report).Digest)
 	for _, id := range a.cohort.Coordinators() {
-		if overdue || id == a.seat.Coordinator() {
+		if toAll || id == a.seat.Coordinator() {
 			a.send(id, &report)
 		}
 	}

@@ -192,6 +192,10 @@ func TestAWideLossBringsNewVotersButNoNewStandbys(t *testing.T) {
 	require.Len(t, r.arcs, 1, "nothing splits during a cut")
 	lose(1)
 	require.Equal(t, 1, r.copies)
+
+	r.replaced = true
+	r.Run(4 * time.Minute)
+	require.Zero(t, r.unsettled(true))
 }
 
 func TestCopiesAreMadeOnlyBelowTheFloor(t *testing.T) {

@@ -8,9 +8,12 @@ import (
 )
 
 const (
-	// A voter repeats its report every reportGap, and one that is not repeated lapses after reportLasts.
-	reportGap   = 2 * time.Second
-	reportLasts = 3 * reportGap
+	// A voter repeats its report after a time that grows from reportGap to maxReportGap. One that
+	// is neither repeated nor withdrawn lapses after reportLasts, and a proof after proofLasts.
+	reportGap    = 2 * time.Second
+	maxReportGap = 20 * time.Second
+	reportLasts  = maxReportGap + 2*reportGap
+	proofLasts   = 3 * reportGap
 	// gatherTime lets the last voters' reports come in, so that one change makes use of them all.
 	gatherTime = time.Second
 	// reportsOverdue is how long a coordinator has to make a change, before voters go round it.
@@ -83,7 +86,7 @@ func (a *arcState) tendDocket(fitVoters int) bool {
 	}
 	next := Decide(a.settings(), a.cohort.Cohort, reports)
 	gathered := d.decidable.note(next != nil, now, gatherTime) || next != nil && len(reports) >= fitVoters
-	d.owed.note(d.owed.on && now-d.proved < reportLasts, now, 0)
+	d.owed.note(d.owed.on && now-d.proved < proofLasts, now, 0)
 	if next == nil && d.owed.on {
 		reports, gathered = d.proof.Reports, true
 	}

@@ -124,7 +124,11 @@ func (p *testPeer) Offer(reach float64, leaving bool) {
 }
 
 func (p *testPeer) Size() overlay.Estimate {
-	return overlay.Estimate{Peers: float64(p.ring.estimate), Confidence: 1, Known: p.ring.estimate > 0}
+	confidence := 1.0
+	if p.ring.loss > 0 && !p.ring.replaced {
+		confidence = 0.25
+	}
+	return overlay.Estimate{Peers: float64(p.ring.estimate), Confidence: confidence, Known: p.ring.estimate > 0}
 }
 
 type testHoldings struct{ *testPeer }

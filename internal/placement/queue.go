@@ -146,7 +146,7 @@ func (a *arcState) want(q *queue, h holders, strangers []wire.Member) {
 			held++
 		}
 	}
-	floor := Floor(settings) - a.awaited(h, strangers)
+	floor := Floor(settings) - h.awaited
 	if a.unfilled.length(a.host.Elapsed()) > copyTime {
 		floor = int(settings.Voters) + a.cohort.Faults() // those that are on their way may be liars
 	}
@@ -157,19 +157,4 @@ func (a *arcState) want(q *queue, h holders, strangers []wire.Member) {
 			held++
 		}
 	}
-}
-
-// awaited is how many absent members still count as holders. In a wide loss they stay awaited, unless
-// as many peers have come since: that ring is being replaced, and has not been cut.
-func (a *arcState) awaited(h holders, strangers []wire.Member) int {
-	count := h.awaited
-	if count == 0 || !a.restraint.on() {
-		return count
-	}
-	for _, peer := range slices.Concat(h.live, strangers) {
-		if a.restraint.cameSince(a.overlay.UpFor(peer.ID)) {
-			count--
-		}
-	}
-	return max(count, 0)
 }

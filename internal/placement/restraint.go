@@ -6,6 +6,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 )
 
+// trustedConfidence is more than an estimate has while it ignores a drop.
+const trustedConfidence = 0.5
+
 // healing is how long restraint outlasts a wide loss, since the last peers are found a little later.
 const healing = time.Minute
 
@@ -26,7 +29,8 @@ func (r *restraint) note(d *Damping, loss float64) {
 
 func (r *restraint) on() bool { return r.host.Elapsed() < r.until }
 
-// cameSince reports whether a peer that has been up for so long came after the loss.
-func (r *restraint) cameSince(upFor time.Duration) bool {
-	return upFor > 0 && upFor < r.loss.length(r.host.Elapsed())
+// expectsReturn reports whether absent holders are still counted on. A ring that has lost many peers
+// and is no smaller has not been cut: its peers are being replaced.
+func (e *env) expectsReturn() bool {
+	return e.restraint.on() && e.overlay.Size().Confidence < trustedConfidence
 }

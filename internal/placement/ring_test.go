@@ -31,6 +31,8 @@ type testRing struct {
 	sorted  map[ring.Position][]*testPeer
 	arcs    []*testArc
 	loss    float64
+	// replaced means that as many peers have come as were lost.
+	replaced bool
 	// estimate is the size that peers believe in, or 0 for unknown.
 	estimate int
 

@@ -9,10 +9,9 @@ import (
 
 const (
 	// An arc splits above splitBytes, or when it spans splitMargin times its share of peers.
-	splitBytes      = 2 << 30
-	splitMargin     = 1.2
-	splitConfidence = 0.5
-	splitAfter      = 3 * time.Second
+	splitBytes  = 2 << 30
+	splitMargin = 1.2
+	splitAfter  = 3 * time.Second
 	// A coordinator counts the halves from a little below those limits, since estimates differ.
 	censusShare = 0.85
 	// A split for size must leave the smaller half a leastHalf-th of the bytes, or it would divide nothing.
@@ -23,7 +22,7 @@ const (
 // only lower the estimate.
 func (a *arcState) crowded(share float64) bool {
 	size, limit := a.overlay.Size(), float64(a.settings().ArcPeers)
-	return limit > 0 && size.Known && size.Confidence >= splitConfidence*share && size.Peers*a.cohort.Arc.Share() > limit*splitMargin*share
+	return limit > 0 && size.Known && size.Confidence >= trustedConfidence*share && size.Peers*a.cohort.Arc.Share() > limit*splitMargin*share
 }
 
 // shouldSplit is this voter's own judgement. It also has a coordinator count the halves.

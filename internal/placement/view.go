@@ -174,7 +174,7 @@ func (a *arcState) describe(seat wire.Member, votes bool) member {
 	}
 	mark(wire.MarkLeaving, a.trust.Revoked(m.ID) || w != nil && w.stance == wire.StanceLeaving)
 	mark(wire.MarkUnwilling, a.seat.Barred(m.ID) || w != nil && w.stance == wire.StanceDeclined)
-	mark(wire.MarkGone, m.absentAfter(a.damping.StandbyGrace) && !a.restraint.on())
+	mark(wire.MarkGone, m.absentAfter(a.damping.StandbyGrace) && !a.expectsReturn())
 	mark(wire.MarkMoved, w != nil && w.public != m.Public)
 	mark(wire.MarkReady, !votes && a.ready(w))
 	return m
