@@ -16,7 +16,6 @@ type Seat interface {
 	// until its coordinator has called TakeCensus.
 	Halves() (sizes [2]uint64, ok bool)
 	TakeCensus()
-	Term() uint64
 	Coordinator() wire.Key
 	// Current is whether the seat has recovered, and is not behind as far as it knows.
 	Current() bool

@@ -164,20 +164,20 @@ func TestFullNeedsMoreThanFVoters(t *testing.T) {
 	r := newRing(t, 1, 19, 0)
 	a := r.arcs[0]
 	leader, other := r.voter(a, 0), r.voter(a, 18)
-	for seat := range 7 {
-		require.False(t, leader.Full(testSeat{leader, a}))
+	for seat := range 6 {
 		r.voter(a, 1+seat).SetCapacity(1000)
 		r.Run(3 * time.Minute)
+		require.False(t, leader.Full(testSeat{leader, a}))
 	}
 	claims := leader.arcOf(a.ID).shortage.claims
 	leader.send(other.ID, &wire.Shortage{Cohort: a.ID, Claims: slices.Repeat([]wire.NoRoom{claims[0].NoRoom}, 7)})
 	r.Run(time.Second)
 	require.False(t, other.AllowsFull(testSeat{other, a}))
 
+	r.voter(a, 7).SetCapacity(1000)
 	r.Run(10 * time.Minute)
+	require.True(t, other.AllowsFull(testSeat{other, a}), "the evidence goes ahead of any block")
 	require.True(t, leader.Full(testSeat{leader, a}))
-	r.Run(time.Second)
-	require.True(t, other.AllowsFull(testSeat{other, a}))
 	r.voter(a, 1).SetCapacity(1 << 30)
 	r.Run(time.Second)
 	require.False(t, leader.Full(testSeat{leader, a}))

@@ -13,6 +13,8 @@ const (
 	claimEvery     = 15 * time.Second
 	claimLasts     = 50 * time.Second
 	allowanceLasts = 2 * time.Minute
+	// evidenceLead is the evidence's head start, since a small block can overtake it.
+	evidenceLead = 500 * time.Millisecond
 )
 
 type heardClaim struct {
@@ -25,33 +27,34 @@ type shortage struct {
 	// claimedTo is the coordinator that has this voter's own claim, if any.
 	claimedTo wire.Key
 	claimedAt time.Duration
-	// claims are those made to this peer, which it last showed to voters in term shownIn, good until shownUntil.
-	claims                  []heardClaim
-	shownIn                 uint64
-	shownUntil, allowsUntil time.Duration
+	// claims are those made to this peer. shown times there being enough, which voters were last sent at shownAt.
+	claims               []heardClaim
+	shown                spell
+	shownAt, allowsUntil time.Duration
 }
 
 // Full reports whether more than f voters have no room, so that a coordinator should refuse writes
-// that grow the arc. It sends voters the evidence before it first says so.
+// that grow the arc. It says so only once the evidence has had time to reach the voters.
 func (p *Planner) Full(seat Seat) bool {
-	a, now := p.arcOf(seat.Cohort().ID), p.host.Elapsed()
-	if a == nil {
-		return false
-	}
-	s := &a.shortage
+	a := p.arcOf(seat.Cohort().ID)
+	return a != nil && a.showShortage()
+}
+
+// showShortage keeps the voters supplied with the evidence that the arc is full, and reports whether they have it.
+func (a *arcState) showShortage() bool {
+	s, now := &a.shortage, a.host.Elapsed()
 	s.claims = slices.DeleteFunc(s.claims, func(c heardClaim) bool { return now-c.at > claimLasts })
-	if len(s.claims) <= a.cohort.Faults() {
-		return false
-	}
-	if now >= s.shownUntil || s.shownIn != seat.Term() {
-		s.shownUntil, s.shownIn, s.allowsUntil = now+claimEvery, seat.Term(), now+allowanceLasts
+	wasShown := s.shown.on
+	arrived := s.shown.note(len(s.claims) > a.cohort.Faults(), now, evidenceLead)
+	if s.shown.on && (!wasShown || now-s.shownAt >= claimEvery) {
+		s.shownAt, s.allowsUntil = now, now+allowanceLasts
 		evidence := &wire.Shortage{Cohort: a.cohort.ID}
 		for _, claim := range s.claims {
 			evidence.Claims = append(evidence.Claims, claim.NoRoom)
 		}
 		a.tellVoters(evidence)
 	}
-	return true
+	return arrived
 }
 
 // AllowsFull reports whether this voter has lately seen evidence that the arc is full.
@@ -96,5 +99,6 @@ func (a *arcState) onShortage(from wire.Key, m *wire.Shortage) {
 		if len(sound) == 1 && sound[0].Voter == from {
 			s.claims = append(s.claims, sound[0])
 		}
+		a.showShortage()
 	}
 }
