@@ -7,7 +7,7 @@ as far as its keys could be read back.
 
 | Scenario | Writes | Reads | Also | Broken promises |
 |---|---|---|---|---|
-| `home-storm`: calm, storm, after | 1,430; **1,400**; 1,140 | 900; **652**; 569 | a peer sends  kB/s in the storm | none |
+| `home-storm`: calm, storm, after | 1,430; **1,400**; 1,140 | 900; **652**; 569 | the longest outage of a key was 7.5 s | none |
 | `home-refill`: calm, storm, refill, after | 1,700; 3,370; 1,250; 1,690 | 935; 1,420; 570; 819 | 99.4% of the storm's writes answered; 93 GB copied | `settles` |
 | `home-hot` | 50% answered | 49% | 24% of transfers | none |
 | `home-ledger`, in the storm | 80% answered | 93% | 47% of transfers, and 52% when calm | `settles` |
@@ -34,4 +34,4 @@ can carry, once a proof is small.
 ## At 40,000 peers
 
 `large/storm-at-once`, cut down to 20 s, took 760 CPU-seconds and 18 GB, and kept every promise that it checked. It ends before any copy begins.
-At the rate of the runs above, the 5 TB of a refill would add a few CPU-hours.
+At the rate of the runs above, the 5 TB of a refill would add up to 9 CPU-hours.
