@@ -114,7 +114,7 @@ func (l *proposer) advance() {
 }
 
 // next is the block to propose now, or nil. A block that commits another goes at once, whatever is
-// in flight. One that only brings entries goes if the window has room.
+// in flight. Entries join those in flight only if a client waits for one, and the window has room.
 func (l *proposer) next(certified *blocklog.Block) *blocklog.Block {
 	r := l.replica
 	if len(l.flights) == 0 {
@@ -128,11 +128,11 @@ func (l *proposer) next(certified *blocklog.Block) *blocklog.Block {
 	for _, f := range l.flights {
 		bytes += f.block.Size
 	}
-	room := len(l.flights) < l.window.blocks(r.voter.Window()) && bytes < overlapBytes
+	fill := (l.queue.HasVotes() || l.ending != nil) && len(l.flights) < l.window.blocks(r.voter.Window()) && bytes < overlapBytes
 	if l.owesCommit(certified) {
-		return l.build(tip, room, true)
+		return l.build(tip, fill, true)
 	}
-	if !room || l.queue.Len() == 0 && l.ending == nil {
+	if !fill {
 		return nil
 	}
 	if wait := l.built + overlapGap - r.Host.Elapsed(); wait > 0 {

@@ -41,6 +41,11 @@ func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads
 	return f.entries, f.end()
 }
 
+// HasVotes reports whether an app's own transaction is queued. No client's answer waits for the other steps.
+func (p *Pool) HasVotes() bool {
+	return slices.ContainsFunc(p.lanes, func(l *lane) bool { return l.owner.signed && len(l.waiters) > 0 })
+}
+
 // filling is a block that is being picked.
 type filling struct {
 	*block
