@@ -1,7 +1,8 @@
 # Several blocks in flight
 
-A write waited for the block before it: half a round trip on average, and a whole one at the tail. A prototype with no safety
-checks took the storm's median from 346 ms to 297. The code is `safety/{vote,read,restart}.go` and `replica/{proposer,flight,window,announce}.go`.
+A write waited for the block before it: half a round trip on average, and a whole one at the tail. A prototype (`experiments/waits` at 94f8069) with no safety
+checks took the storm's median from 346 ms to 297. The rules and their first models are in `experiments/protocols` at 355e339.
+The code is `safety/{vote,read,restart}.go` and `replica/{proposer,flight,window,announce}.go`.
 
 ## Gain
 
