@@ -69,7 +69,7 @@ func (d *Disk) settle(durable func(undo) bool) {
 
 // AfterSync implements kv.Disk. A sync covers only what was written before it began.
 func (d *Disk) AfterSync(done func()) {
-	d.waiting = append(d.waiting, done)
+	d.waiting = append(d.waiting, d.host.shard.resumeAfterSync(done))
 	if p := d.host.main; !d.syncing && d == d.host.disk {
 		d.syncing = true
 		p.After(0, func() { d.sync(p) })

@@ -81,6 +81,18 @@ func (t *tracer) begin(e *event) {
 // finish keeps what the world does between events off the last one's path.
 func (t *tracer) finish() { t.path, t.delay = nil, "" }
 
+// resumeAfterSync keeps a waiter on its own path. Many share one sync, which another began.
+func (s *shard) resumeAfterSync(done func()) func() {
+	if !s.tracing {
+		return done
+	}
+	path := s.path
+	return func() {
+		s.path = path.then(s.now, Sync, "")
+		done()
+	}
+}
+
 // extend gives a new event the present path, and the legs that lead from there to it.
 func (t *tracer) extend(e *event, now time.Duration) {
 	path, message := t.path.then(now, Earlier, ""), e.name()
