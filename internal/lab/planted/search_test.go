@@ -22,7 +22,7 @@ type cut struct {
 func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 	t.Parallel()
 	const vote, replica = "safety/vote.go", "replica/vote.go"
-	const agreement = "TestNoLiarHarmsAgreement"
+	const agreement, seats = "TestNoLiarHarmsAgreement", "TestNoLiarSteersOrFreezesSeats"
 	rules := []struct {
 		name, test string
 		harm       search.Harm
@@ -39,6 +39,7 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 		{"the parent is certified", agreement, search.Forked, []cut{{vote, "v.Check(certified)", unchecked}}},
 		{"a term needs timeouts", agreement, search.Forked, []cut{{vote, "v.opens(timeouts, b.Round.Term, last.Round)", alwaysTrue}}},
 		{"a read is fresh", agreement, search.WrongAnswer, []cut{{"safety/read.go", "b.Touches(query)", alwaysFalse}}},
+		{"a voter reports once", seats, search.Captured, []cut{{"placement/statements.go", "c.Key == report.Voter", alwaysFalse}}},
 	}
 	var removals []removal
 	for _, rule := range rules {
@@ -49,9 +50,9 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 	runWithout := buildWithSwitches(t, "lab/liars/search", removals)
 	for _, rule := range rules {
 		t.Run(rule.name, func(t *testing.T) {
-			output := runWithout(rule.name, rule.test, "-seeds", *searchSeeds)
+			output := runWithout(rule.name, rule.test, "-seeds", *searchSeeds, "-harm", string(rule.harm))
 			t.Log(output)
-			require.Contains(t, output, rule.harm)
+			require.Contains(t, output, ": "+string(rule.harm)+": ")
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 // Agreement is f lying voters and a hostile network, against a cohort of 4 or 7.
 var Agreement = &Game{
 	Name: "agreement", found: foundCohort, finish: finishAgreement,
+	phrases: 16, lies: []time.Duration{300 * time.Millisecond, 3 * time.Second, time.Hour},
 	moves: []move{
 		{"renew", renew, 4}, {"propose", propose, 14}, {"reveal", reveal, 4}, {"read", readByHand, 2},
 		{"vote", voteBlindly, 1}, {"misreport", misreport, 1}, {"misserve", misserve, 1}, {"complain", complain, 1},
@@ -38,7 +39,7 @@ const serviceBound = 30 * time.Second
 // finishAgreement mends the network. The liars may have a last word, and then leave or keep up their standing lies.
 func finishAgreement(w *world, d dice) {
 	heal(w, d)
-	if d.IntN(2) == 0 {
+	if d.IntN(3) > 0 {
 		reveal(w, d)
 	}
 	if d.IntN(3) > 0 {

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -36,9 +37,13 @@ func (e *epoch) nextOwnTerm(w *world, after uint64) (term uint64, ok bool) {
 // renew begins the liars' next term. If an honest voter coordinates, the network loses what
 // honest coordinators say until the voters ask for a liar.
 func renew(w *world, d dice) {
-	e, audience := w.latest(), w.audience(d, "who sees a term end")
+	w.renewFor(w.audience(d, "who sees a term end"), pick(d, "the same liar leads", true, false))
+}
+
+func (w *world) renewFor(audience []*simring.Peer, sameLiar bool) {
+	e := w.latest()
 	term, ok := e.nextOwnTerm(w, e.term)
-	if pick(d, "the same liar leads", true, false) && w.lies(e.leader(w, e.term)) {
+	if sameLiar && w.lies(e.leader(w, e.term)) {
 		term = e.term + uint64(len(e.Coordinators()))
 	}
 	if !ok {
@@ -120,13 +125,28 @@ func propose(w *world, d dice) {
 	if usually(d, "forge", false, false, true) {
 		parent = e.forge(w, d, parent, reported)
 	}
-	for range pick(d, "blocks in a row", 1, 1, 2, 2, 3) {
-		p := &wire.Proposal{Cohort: e.ID, Block: e.draft(w, d, term, parent), Certified: parent, Term: proof}
-		parent = e.offer(w, p, audience)
-		if parent == nil {
+	tip, certs := e.blockOf(parent), []*wire.Cert{parent}
+	if earlier := recent(d, "offer built on", e.offered); usually(d, "build on an offer", false, true) && earlier != nil {
+		tip, certs[0] = e.statements(w, earlier)[0], earlier.Certified
+	}
+	// Each block names the last certificate that is at least lag blocks old.
+	lag := usually(d, "lag", 0, 1, safety.Window-1, safety.Window)
+	for i := range lag + pick(d, "blocks in a row", 1, 1, 2, 2, 3) {
+		p := &wire.Proposal{Cohort: e.ID, Block: draft(w, d, term, tip), Certified: certs[max(i-lag, 0)], Term: proof}
+		cert := e.offer(w, p, audience)
+		if cert == nil && lag == 0 {
 			return
 		}
+		tip, certs = e.statements(w, p)[0], append(certs, cmp.Or(cert, certs[i]))
 	}
+}
+
+// blockOf names the block of a certificate, or the epoch's start.
+func (e *epoch) blockOf(cert *wire.Cert) wire.Vote {
+	if cert == nil {
+		return wire.Vote{Height: e.Start.Height, Block: e.ID}
+	}
+	return cert.Vote
 }
 
 // ownTerm is the liars' latest term, the one before, or one that has not begun.
@@ -185,15 +205,18 @@ func (e *epoch) forge(w *world, d dice, cert *wire.Cert, reported wire.Round) *w
 	return &forged
 }
 
-// draft makes a child for a certified block.
-func (e *epoch) draft(w *world, d dice, term uint64, parent *wire.Cert) wire.Block {
-	b := wire.Block{Round: wire.Round{Term: term}, Height: e.Start.Height + 1, Parent: e.ID, Time: wire.TimeOf(w.Now())}
-	if parent != nil {
-		b.Height, b.Parent = parent.Vote.Height+1, parent.Vote.Block
+// child is the plain, empty block that follows one.
+func child(w *world, term uint64, parent wire.Vote) wire.Block {
+	b := wire.Block{Round: wire.Round{Term: term}, Height: parent.Height + 1, Parent: parent.Block, Time: wire.TimeOf(w.Now())}
+	if parent.Round.Term == term {
+		b.Round = parent.Round.Next()
 	}
-	if safety.RoundOf(parent).Term == term {
-		b.Round = safety.RoundOf(parent).Next()
-	}
+	return b
+}
+
+// draft is a child with any contents.
+func draft(w *world, d dice, term uint64, parent wire.Vote) wire.Block {
+	b := child(w, term, parent)
 	if d.rarely("skip a round") {
 		b.Round.Step++
 	}
@@ -212,7 +235,7 @@ func (w *world) pickEntries(d dice) []wire.Entry {
 	submit := recent(d, "entry", heardOf[*wire.Submit](w))
 	switch pick(d, "entries", "none", "overheard", "filler") {
 	case "overheard":
-		if submit != nil && submit.Msgsize() < 64<<10 {
+		if submit != nil && submit.Msgsize() < smallBytes {
 			return submit.Entries
 		}
 	case "filler":
@@ -237,11 +260,12 @@ func (w *world) filler(bytes int) (entries []wire.Entry) {
 // offer gives the block's certificate, if the audience and the liars make one.
 func (e *epoch) offer(w *world, p *wire.Proposal, audience []*simring.Peer) *wire.Cert {
 	e.hearProposal(w, p)
+	e.offered = append(e.offered, p)
 	w.send(e.leader(w, p.Block.Round.Term), p, audience...)
 	w.Run(beat + time.Duration(p.Block.Msgsize()>>17)*rtt/2)
 	cert := e.certify(w, p)
-	w.note("block %s of %d bytes, on %s, is offered to %v; certified: %v",
-		nameOf(e.hashed[&p.Block].Hash(), p.Block.Round), p.Block.Msgsize(), e.describe(w, p.Certified), audience, cert != nil)
+	w.note("block %s of %d bytes, a child of %x naming %s, is offered to %v; certified: %v",
+		nameOf(e.hashed[&p.Block].Hash(), p.Block.Round), p.Block.Msgsize(), p.Block.Parent[:2], e.describe(w, p.Certified), audience, cert != nil)
 	return cert
 }
 
@@ -270,6 +294,10 @@ func reveal(w *world, d dice) {
 
 func (e *epoch) anyChain(w *world, d dice) *wire.Chain {
 	chain := &wire.Chain{Cohort: e.ID, High: e.pickCert(d, "revealed", wire.Round{}), Pruned: pick(d, "pruned", false, false, true)}
+	hidden := slices.DeleteFunc(slices.Clone(e.certs), func(c *wire.Cert) bool { return !c.Vote.Round.After(e.shown) })
+	if secret := anyOf(d, hidden); usually(d, "reveal a secret", true, false) && secret != nil {
+		chain.High = secret
+	}
 	chain.More, chain.Tail = d.rarely("more"), d.rarely("tail")
 	if d.rarely("reveal a forgery") {
 		chain.High = e.forge(w, d, chain.High, safety.RoundOf(e.high).Next())
@@ -277,7 +305,7 @@ func (e *epoch) anyChain(w *world, d dice) *wire.Chain {
 	if d.rarely("reveal two") {
 		chain.Commit = recent(d, "revealed commit", e.certs)
 	}
-	if blocks := pick(d, "revealed blocks", 0, 0, 1, 8); chain.High != nil {
+	if blocks := usually(d, "revealed blocks", 0, 1, 8); chain.High != nil {
 		for _, b := range e.ancestry(chain.High.Vote.Block, blocks) {
 			chain.Blocks = append(chain.Blocks, *b.Record())
 		}

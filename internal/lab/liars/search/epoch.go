@@ -22,6 +22,11 @@ type epoch struct {
 	// certs are the true certificates in the order that they came, and high the highest.
 	certs []*wire.Cert
 	high  *wire.Cert
+	// offered are the liars' own proposals, and read the blocks that a proved read has committed.
+	offered []*wire.Proposal
+	read    []wire.Hash
+	// shown is the highest round whose certificate a voter has been shown in a proposal.
+	shown wire.Round
 	// uncertified are proposals that may yet get enough ballots.
 	uncertified []*wire.Proposal
 	ballots     map[wire.Round][]signature
@@ -91,6 +96,9 @@ func (e *epoch) hear(w *world, from wire.Key, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Proposal:
 		e.hearProposal(w, m)
+		if named := safety.RoundOf(m.Certified); named.After(e.shown) {
+			e.shown = named
+		}
 	case *wire.Chain:
 		for i := range m.Blocks {
 			e.addBlock(w, &m.Blocks[i])

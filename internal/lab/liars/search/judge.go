@@ -3,7 +3,6 @@ package search
 import (
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -24,6 +23,10 @@ const (
 	Overfilled  Harm = "an app stored more than its quota"
 	Stopped     Harm = "the arc stopped"
 	Slow        Harm = "the arc was slow to serve again"
+	Captured    Harm = "a liar gained a place that position does not give it"
+	Unseated    Harm = "a sound voter lost its seat"
+	Frozen      Harm = "a voter that had gone was never replaced"
+	SlowChange  Harm = "a voter that had gone was replaced late"
 	Diverged    Harm = "honest voters ended with different data"
 )
 
@@ -48,6 +51,13 @@ func (w *world) inspect() {
 		w.epochs[i].certifyAll(w)
 		w.expectOneHistory(w.epochs[i])
 	}
+	w.expectDataKept()
+	if w.near != nil {
+		w.expectFairSeats()
+	}
+}
+
+func (w *world) expectDataKept() {
 	for _, p := range w.honest {
 		arc := p.Holding(0)
 		switch {
@@ -62,12 +72,14 @@ func (w *world) inspect() {
 
 // expectOneHistory counts hidden certificates too, since each is a receipt that a client would accept.
 func (w *world) expectOneHistory(e *epoch) {
-	committed := map[uint64]*block{}
-	for _, cert := range slices.Backward(e.certs) {
-		if cert.Vote.Commit == nil {
-			continue
+	tips, committed := slices.Clone(e.read), map[uint64]*block{}
+	for _, cert := range e.certs {
+		if cert.Vote.Commit != nil {
+			tips = append(tips, cert.Vote.Commit.Block)
 		}
-		for _, b := range slices.Backward(e.ancestry(cert.Vote.Commit.Block, math.MaxInt)) {
+	}
+	for _, tip := range tips {
+		for b := e.blocks[tip]; b != nil; b = e.blocks[b.Record().Parent] {
 			other := committed[b.Record().Height]
 			if other != nil && other != b {
 				w.fail(Forked, "%s and %s, at height %d", nameOf(other.Hash(), other.Record().Round), nameOf(b.Hash(), b.Record().Round), b.Record().Height)

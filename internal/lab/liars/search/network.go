@@ -1,6 +1,7 @@
 package search
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -8,9 +9,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
-// someKinds picks a share of all the kinds of message, whichever there are.
-func someKinds(d dice) func(kind string) bool {
-	kinds, oneIn := newDice(d.Uint64(), 0), pick(d, "share of kinds", 1, 2, 4, 8)
+// someKinds picks one in so many of all the kinds of message, whichever there are.
+func someKinds(d dice, rarities ...int) func(kind string) bool {
+	kinds, oneIn := newDice(d.Uint64(), 0), pick(d, "share of kinds", rarities...)
 	chosen := map[string]bool{}
 	return func(kind string) bool {
 		if _, known := chosen[kind]; !known {
@@ -20,23 +21,16 @@ func someKinds(d dice) func(kind string) bool {
 	}
 }
 
-// someMessages picks some kinds of message, to or from an audience. It notes each kind that it meets.
+// someMessages picks some kinds of message, to or from an audience.
 func (w *world) someMessages(d dice, fate string) func(m overheard) bool {
 	hosts, inbound := simring.Hosts(w.audience(d, "whose messages")...), pick(d, "inbound", true, false)
-	chosen, met := someKinds(d), map[string]bool{}
+	chosen := w.noting(someKinds(d, 1, 2, 4, 8), fmt.Sprintf("of %v is %s; inbound: %v", hosts, fate, inbound))
 	return func(m overheard) bool {
-		end, kind := m.from, kindOf(m.message)
+		end := m.from
 		if inbound {
 			end = m.to
 		}
-		if !slices.Contains(hosts, end) || !chosen(kind) {
-			return false
-		}
-		if !met[kind] {
-			met[kind] = true
-			w.note("  each %s of %v is %s; inbound: %v", kind, hosts, fate, inbound)
-		}
-		return true
+		return slices.Contains(hosts, end) && chosen(kindOf(m.message))
 	}
 }
 
@@ -51,7 +45,7 @@ func delay(w *world, d dice) {
 	by := pick(d, "delay", beat, time.Second, 5*time.Second)
 	w.forAWhile(d, reflex{network: true, react: func(m overheard) bool {
 		from, to := w.Peer(m.from.ID()), w.Peer(m.to.ID())
-		if from == nil || to == nil || w.delayed[m] || m.message.Msgsize() > 64<<10 || !chosen(m) {
+		if from == nil || to == nil || w.delayed[m] || m.message.Msgsize() > smallBytes || !chosen(m) {
 			return true
 		}
 		w.delayed[m] = true

@@ -33,13 +33,18 @@ func readByHand(w *world, d dice) {
 	}
 	for _, cert := range e.certs {
 		answer, ok := e.answer(w, cert.Vote.Block, &query)
-		if !ok || answer.Ops[0].Number >= committed.Ops[0].Number {
+		if !ok {
 			continue
 		}
 		vote := &wire.ReadVote{Cohort: e.ID, Block: named.Vote.Block, Answers: merkle.New([]wire.Hash{answer.Hash()}).Root(), Count: 1}
-		if len(e.gather(w, lineage.PurposeRead, vote, ballots)) >= e.Quorum() {
+		if len(e.gather(w, lineage.PurposeRead, vote, ballots)) < e.Quorum() {
+			continue
+		}
+		e.read = append(e.read, named.Vote.Block)
+		if answer.Ops[0].Number < committed.Ops[0].Number {
 			w.fail(WrongAnswer, "a count of %d was proved after %d was committed", answer.Ops[0].Number, committed.Ops[0].Number)
 		}
+		return
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Game is a kind of ring, and what a liar may do in it.
@@ -22,10 +23,13 @@ type Game struct {
 	found  func(w *world, d dice)
 	moves  []move
 	finish func(w *world, d dice)
+	// phrases is the most that a run has, and lies is how long a standing lie may last.
+	phrases int
+	lies    []time.Duration
 }
 
 // Games are all that there are.
-var Games = []*Game{Agreement}
+var Games = []*Game{Agreement, Seats, FullSeats, Copies}
 
 // move is one thing that the liar can do. Its dice decide how.
 type move struct {
@@ -55,7 +59,7 @@ func (g *Game) script(seed uint64) (steps []step) {
 	if len(moves) == 0 {
 		moves = g.moves
 	}
-	for range 3 + d.IntN(14) {
+	for range 1 + d.IntN(g.phrases) {
 		var phrase []step
 		for range 1 + d.IntN(2) {
 			phrase = append(phrase, step{anyOf(d, moves), d.Uint64()})
@@ -77,7 +81,7 @@ func (g *Game) try(seed uint64, steps []step) *Finding {
 }
 
 func (g *Game) play(seed uint64, steps []step) *world {
-	w := newWorld(seed)
+	w := newWorld(seed, g.lies)
 	g.found(w, newDice(seed, 1))
 	for _, s := range steps {
 		if w.harm == "" {

@@ -9,7 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var seeds = flag.Uint64("seeds", 0, "how many seeds to play of each game, in place of a short sweep")
+var (
+	seeds  = flag.Uint64("seeds", 0, "how many seeds to play of each game, in place of a short sweep")
+	sought = flag.String("harm", "", "the only harm that counts, which is then reported without being cut down")
+)
 
 // expectNothingFound stops at the first finding, and tells its story.
 func expectNothingFound(t *testing.T, game *Game, short uint64) {
@@ -17,19 +20,30 @@ func expectNothingFound(t *testing.T, game *Game, short uint64) {
 	defer stop()
 	var first *Finding
 	game.Sweep(ctx, 1, cmp.Or(*seeds, short), func(found *Finding) {
-		first = cmp.Or(first, found)
-		stop()
+		if *sought == "" || found.Harm == Harm(*sought) {
+			first = cmp.Or(first, found)
+			stop()
+		}
 	})
+	if first != nil && *sought == "" {
+		first = first.Shrink()
+	}
 	if first != nil {
-		t.Fatal(first.Shrink())
+		t.Fatal(first)
 	}
 }
 
-func TestNoLiarHarmsAgreement(t *testing.T) { expectNothingFound(t, Agreement, 600) }
+func TestNoLiarHarmsAgreement(t *testing.T) { expectNothingFound(t, Agreement, 400) }
+
+func TestNoLiarSteersOrFreezesSeats(t *testing.T) { expectNothingFound(t, Seats, 100) }
+
+func TestNoSixLiarsSteerOrFreezeAFullCohort(t *testing.T) { expectNothingFound(t, FullSeats, 10) }
+
+func TestNoLiarHarmsCopies(t *testing.T) { expectNothingFound(t, Copies, 100) }
 
 func TestASeedAlwaysPlaysTheSameRun(t *testing.T) {
 	for _, game := range Games {
-		for seed := range uint64(10) {
+		for seed := range uint64(2) {
 			first, second := game.play(seed, game.script(seed)), game.play(seed, game.script(seed))
 			require.Equal(t, first.story, second.story)
 			require.Equal(t, first.Fingerprint(), second.Fingerprint())

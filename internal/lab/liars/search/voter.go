@@ -66,7 +66,7 @@ func misserve(w *world, d dice) {
 			return nil
 		}
 		chain := e.anyChain(w, d)
-		if chain.Msgsize() > 64<<10 {
+		if chain.Msgsize() > smallBytes {
 			chain.Blocks = nil // a run must stay cheap
 		}
 		return chain

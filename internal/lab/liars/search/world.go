@@ -20,6 +20,8 @@ const (
 	rtt = 20 * time.Millisecond
 	// beat is time enough for a small message and its answer, on a new link.
 	beat = 4 * rtt
+	// smallBytes is the most that a move may copy again and again.
+	smallBytes = 64 << 10
 )
 
 // world is one run. Each liar is a real peer, which the search silences or speaks over.
@@ -39,8 +41,15 @@ type world struct {
 	heard    []overheard
 	reflexes []*reflex
 	delayed  map[overheard]bool
-	repairs  []func()
-	apps     apps
+	// lasting is how long an order may stand, and ordered when each was last given.
+	lasting []time.Duration
+	ordered map[uint64]time.Duration
+	seating
+	// held are the heights that the liars have asked voters to keep.
+	held    []uint64
+	scrubs  int
+	repairs []func()
+	apps    apps
 	judge
 	story []string
 }
@@ -54,12 +63,16 @@ type overheard struct {
 // reflex is a standing order about messages. It reports whether one is delivered.
 type reflex struct {
 	react func(m overheard) (pass bool)
+	// say may be set instead, to change what a liar's own peer sends to another.
+	say   func(liar, to *simring.Peer, m wire.Message) wire.Message
 	until time.Duration
 	// network marks an order that ends when the network heals. The others are the liars' own.
 	network bool
 }
 
-func newWorld(seed uint64) *world { return &world{seed: seed, delayed: map[overheard]bool{}} }
+func newWorld(seed uint64, lasting []time.Duration) *world {
+	return &world{seed: seed, lasting: lasting, delayed: map[overheard]bool{}, ordered: map[uint64]time.Duration{}}
+}
 
 // foundRing starts a ring of one arc, in which nobody lies yet.
 func (w *world) foundRing(voters, standbys int, peers []simring.PeerConfig) {
@@ -111,13 +124,23 @@ func (w *world) corrupt(peers ...*simring.Peer) {
 	w.liars = append(w.liars, peers...)
 	w.honest = slices.DeleteFunc(w.honest, w.lies)
 	for _, p := range peers {
-		p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
-			if _, agreement := replica.Subject(m); agreement && w.muted && !w.speaking {
-				return nil
-			}
-			return m
-		})
+		p.Intercept(func(to host.Addr, m wire.Message) wire.Message { return w.reword(p, w.Peer(to.ID), m) })
 	}
+}
+
+func (w *world) reword(liar, to *simring.Peer, m wire.Message) wire.Message {
+	if w.speaking || to == nil {
+		return m
+	}
+	if _, agreement := replica.Subject(m); agreement && w.muted {
+		return nil
+	}
+	for _, r := range w.reflexes {
+		if r.say != nil && w.Elapsed() < r.until {
+			m = r.say(liar, to, m)
+		}
+	}
+	return m
 }
 
 func (w *world) lies(p *simring.Peer) bool { return slices.Contains(w.liars, p) }
@@ -129,7 +152,7 @@ func (w *world) overhear(from, to *sim.Host, message wire.Message) bool {
 		w.epochOf(id).hear(w, from.ID(), message)
 	}
 	for _, r := range w.reflexes {
-		pass = pass && (w.Elapsed() >= r.until || r.react(m))
+		pass = pass && (w.Elapsed() >= r.until || r.react == nil || r.react(m))
 	}
 	return pass
 }
@@ -148,10 +171,36 @@ func kindOf(m wire.Message) string { return reflect.TypeOf(m).Elem().Name() }
 
 // forAWhile gives an order, for a time that the dice choose.
 func (w *world) forAWhile(d dice, r reflex, format string, args ...any) {
-	lasts := pick(d, "how long", 300*time.Millisecond, 3*time.Second, time.Hour)
+	lasts := pick(d, "how long", w.lasting...)
+	if !w.takeOrder(d) {
+		return
+	}
 	r.until = w.Elapsed() + lasts
 	w.reflexes = append(w.reflexes, &r)
 	w.note("for %v, %s", lasts, fmt.Sprintf(format, args...))
+}
+
+// takeOrder is false if a repeated step has just given the same order.
+func (w *world) takeOrder(d dice) bool {
+	order := d.Uint64()
+	last, given := w.ordered[order]
+	if given && w.Elapsed()-last < slices.Min(w.lasting) {
+		return false
+	}
+	w.ordered[order] = w.Elapsed()
+	return true
+}
+
+// noting tells the story of each kind of message that is chosen, when it first comes.
+func (w *world) noting(chosen func(kind string) bool, fate string) func(kind string) bool {
+	met := map[string]bool{}
+	return func(kind string) bool {
+		if chosen(kind) && !met[kind] {
+			met[kind] = true
+			w.note("  %s %s", kind, fate)
+		}
+		return met[kind]
+	}
 }
 
 // send sends as a peer. For an honest one, the message must be one that it has sent before.
