@@ -19,6 +19,9 @@ The code is `safety/{vote,read,restart}.go` and `replica/{proposer,flight,window
 | The same, with no faults | of 4 | 280 / 385 | 181 / 266 | 108 | |
 | | and no overlap for resolutions alone | 278 / 378 | 182 / 269 | 101 | |
 
+The whole of `home-storm` at 320 peers, with every step but that last row (e74a594), gave a write p50 of 282 and a p99 of 420, 505, 403 and 413 on
+seeds 1 to 4, and a read p99 of 297 to 306. The prototypes gave 297, 392 to 432, and 277 to 307.
+
 Much of the gain on links is probably not the window. Before, a proposal that overtook its parent made the voter fetch at once.
 A window costs more bytes than in the prototype, whose links charged nothing for packets or acknowledgements.
 
