@@ -1,5 +1,7 @@
 # Which arc to ask last
 
+The clients' own choice, which this describes, has given way to [the coordinators'](busy-keys.md).
+
 **The problem.** Asking all arcs at once commits a transfer in one block's time, and leaves an intent on both accounts, behind which
 reads wait. Asking one arc last takes two blocks' time and never locks that arc's key, but holds the other's intent longer.
 
