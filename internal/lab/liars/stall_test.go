@@ -166,7 +166,7 @@ func TestLargeBlocksThatWereCommittedTogetherCanBeFetched(t *testing.T) {
 
 // Any peer has a card, and an arc's blocks hold its counters in the clear.
 func TestAPeerWithNoPlaceInAnArcIsNotGivenItsData(t *testing.T) {
-	w := servers(t, 80)
+	w := servers(t, 40)
 	_, err := w.writer.Do(client.Op{Kind: client.OpAdd, Key: "salary", Amount: 31337})
 	require.NoError(t, err)
 	stranger, standby := w.nearest(ring.Arc{})[len(w.Peers)-1], w.Standbys(0)[0]
@@ -181,7 +181,9 @@ func TestAPeerWithNoPlaceInAnArcIsNotGivenItsData(t *testing.T) {
 		w.Run(time.Second)
 		return given
 	}
-	require.False(t, givesBlocks(stranger))
+	for _, p := range w.Peers {
+		require.True(t, p.Holding(0) != nil || !givesBlocks(p), "%v", p)
+	}
 	require.True(t, givesBlocks(standby))
 
 	w.Voters(0)[8].Leave()
