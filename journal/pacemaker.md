@@ -19,7 +19,7 @@ coordinators, and none looked at the uplink. One that lost power was replaced on
 | + room | | 342 / 561 / 2,170 | 187 / 374 / 637 |
 | + silence (948d7ea) | | 341 / 536 / 850 | 187 / 379 / 624 |
 | 80dce3d | 1,280, 2 | 378 / ∞ / ∞, with 2,039 unanswered | 194 / ∞ / ∞, with 4,902 |
-ROOM1280
+| + room | | 345 / 754 / 3,280, with 6 unanswered | 188 / 523 / 1,390, with 12 unanswered |
 | + silence | | 345 / 706 / 2,690 | 188 / 510 / 1,090, with 8 unanswered |
 
 Over TCP, loss hides most of the gain. Room is what keeps a large ring from collapsing, and silence mostly shows at p99.9.
@@ -39,10 +39,11 @@ A write sent within half a second of its coordinator's loss of power (`Benchmark
 | Take the link layer's estimate | Argued only. It learns a capacity by filling the line, which a voter that has never coordinated has not done |
 | **Each times itself with a burst, and answers yes or no** | Taken. The nearest yes wins, and voters go on timing whoever leads |
 
-On the link layer, uplinks of 1.25, 3.75 and 12.5 MB/s measured 1.1 to 1.4, 3.0 to 4.2 and over 6.3. Three things went wrong first:
+On the link layer, uplinks of 1.25, 3.75 and 12.5 MB/s measured 1.1 to 1.4, 3.0 to 4.2 and over 6.3. Four things went wrong first:
 
 - Fast uplinks measured anything from 5 to 30 MB/s, since a burst leaves within the jitter, and the role moved between equals. Rates now stop at 9.
-- An uplink that was full of parcels or answers measured a third of its rate, and passed to an equal. What a peer is sending now counts as a least rate.
+- An uplink that was full of parcels or answers measured a third of its rate, and passed to an equal. What a peer has lately sent now counts as a least rate.
+- On 1 Mbit/s uplinks the bursts outlasted the trial, which began again at once, and 3 seeds of 4 answered almost no write. More padding now waits for the first to be echoed.
 - Each handoff gave the role back to the nearest voter, which passed it on again: 7 of 33 passes in one run. A cohort now names its first coordinator, and there were none.
 
 ## Telling silent from busy
@@ -52,6 +53,10 @@ A heartbeat from the coordinator would cost every idle arc. So voters notice a g
 
 In the first minute of `home-import`, which overloads every uplink, 7 of 2,838 complaints were of silence. The rest, of late entries and slow
 commits, still changed terms about 260 times. Nothing here mends that: it needs admission by delay, and voters that pass blocks on.
+
+Two costs remain. The next in turn takes over from a dead coordinator whether or not it has room. In one run with every step built, four of the storm's five
+failovers were followed by a pass 1.1 s later, and write p99 was 514 ms, against 393 when calm. Voters could be told beforehand who has room. And one lost heartbeat makes a stray
+complaint, which f liars can add theirs to.
 
 ## What became of the eight
 

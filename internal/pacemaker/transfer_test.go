@@ -69,6 +69,12 @@ func TestTheRoleStaysWhereThereIsRoomOrNobodyHasMore(t *testing.T) {
 	require.NotEmpty(t, best.asks)
 }
 
+func TestASlowLineIsNotBuriedInProbes(t *testing.T) {
+	l := &line{voter: newVoter(t, 0), bytesPerSecond: 30e3}
+	l.send(10*time.Second, 600e3)
+	require.Equal(t, 4*6, l.probes, "three bare bursts and one padded, to six others")
+}
+
 func TestAVoterSaysYesOnlyToWhatItHasMeasured(t *testing.T) {
 	l := &line{voter: newVoter(t, 3), bytesPerSecond: cable}
 	answer := func(bytesPerSecond uint64, late time.Duration) bool {

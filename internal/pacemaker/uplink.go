@@ -50,9 +50,10 @@ type Uplink struct {
 	lastBytes int
 
 	// rate is in bytes a second, or 0 if it has never been measured.
-	rate       float64
-	measuredAt time.Duration
-	trial      *trial
+	rate float64
+	// nextTrial is when it may be measured again.
+	nextTrial time.Duration
+	trial     *trial
 	// nextBurst numbers the bursts, so that an old trial's echoes count for nothing.
 	nextBurst uint32
 }
@@ -82,7 +83,7 @@ func (u *Uplink) SendBulk(to host.Addr, m wire.Message) {
 }
 
 // atLeast is the rate, allowing that a full uplink measures slower than it is.
-func (u *Uplink) atLeast() float64 { return max(u.rate, sentShare*(u.load+u.bulk)) }
+func (u *Uplink) atLeast() float64 { return max(u.rate, sentShare*max(u.load+u.bulk, u.peak)) }
 
 // loads is the bytes a second that the peer has lately been sending, and the most for some minutes.
 func (u *Uplink) loads() (load, peak float64) {
@@ -96,7 +97,7 @@ func (u *Uplink) loads() (load, peak float64) {
 
 // measure times the uplink within measureTime, unless that was done lately. It reports whether the rate is known now.
 func (u *Uplink) measure(members *roster.Roster) bool {
-	if u.trial != nil || u.rate > 0 && u.Elapsed()-u.measuredAt < rateLife {
+	if u.Elapsed() < u.nextTrial {
 		return u.rate > 0
 	}
 	t := &trial{first: u.nextBurst}
@@ -105,11 +106,14 @@ func (u *Uplink) measure(members *roster.Roster) bool {
 			t.echoers, t.quickest = append(t.echoers, members.Peers.Addr(member.ID)), append(t.quickest, [2]time.Duration{})
 		}
 	}
-	u.trial, u.nextBurst = t, u.nextBurst+bursts
+	u.trial, u.nextBurst, u.nextTrial = t, u.nextBurst+bursts, u.Elapsed()+askGap
 	for i := range uint32(bursts) {
 		u.After(time.Duration(i)*burstGap, func() {
 			probe := &wire.UplinkProbe{Cohort: members.Cohort.ID, Burst: t.first + i, Padding: make([]byte, i%2*paddingBytes)}
 			t.sentAt = append(t.sentAt, u.Elapsed())
+			if i > 1 && i%2 == 1 && t.rate() == 0 {
+				return // the first padding has yet to leave, and more would hold up the arc
+			}
 			for _, to := range t.echoers {
 				u.Host.Send(to, probe)
 			}
@@ -118,7 +122,7 @@ func (u *Uplink) measure(members *roster.Roster) bool {
 	u.After(measureTime, func() {
 		u.trial = nil
 		if rate := t.rate(); rate > 0 {
-			u.rate, u.measuredAt = max(rate, rateKept*u.rate), u.Elapsed()
+			u.rate, u.nextTrial = max(rate, rateKept*u.rate), u.Elapsed()+rateLife
 		}
 	})
 	return u.rate > 0
