@@ -81,7 +81,9 @@ func (a *arcState) survey() (v view) {
 	}
 	v.urgent = standbysHeard && (v.danger || retiring)
 	v.inGrace = v.inGrace && !v.danger || slices.ContainsFunc(q.candidates, a.stillCopying)
-	a.unfilled.note(slices.ContainsFunc(v.unfit, func(id wire.Key) bool { return has(v.next.Voters, id) }), now, 0)
+	a.unfilled.note(slices.ContainsFunc(v.report.Sightings, func(seen wire.Sighting) bool {
+		return seen.Marks&(wire.MarkAbsent|wire.MarkLeaving|wire.MarkUnwilling) != 0 && has(v.next.Voters, seen.Member.ID)
+	}), now, 0)
 	v.batching = a.batching(v, q)
 	v.report.Rules = a.commonRules(v.next.Voters)
 	v.next.Rules = max(v.report.Rules, a.cohort.Rules)

@@ -25,9 +25,11 @@ func (w *world) keysIn(arc ring.Arc, n int) (keys []string) {
 
 // The f liars of a large arc invite the voters of a small one, and say that there is nothing to copy.
 func TestAnUnderstatedInvitationDoesNotFillAnotherArcsVoters(t *testing.T) {
+	t.Parallel()
 	const capacity = 6 << 20
 	for name, stated := range map[string]uint64{"control, the true size": 8 << 20, "no size": 0} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(60), Arcs: 2})
 			small, large := w.Genesis.Founding.Cohorts[0], w.Genesis.Founding.Cohorts[1]
 			for _, key := range w.keysIn(large.Arc.Arc, 8) {
@@ -68,8 +70,10 @@ func TestAnUnderstatedInvitationDoesNotFillAnotherArcsVoters(t *testing.T) {
 // The invitations come from a peer that has no place in any arc. It does not know
 // its victim's budget, so it names every size from 1 GB up, in steps of half a percent.
 func TestAStrangersInvitationDoesNotMakeAPeerWithdrawItsOffer(t *testing.T) {
+	t.Parallel()
 	for name, largest := range map[string]uint64{"control": 10e9, "up to 1 TB": 1e12} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			w := servers(t, 60)
 			outsiders := w.nearest(ring.Arc{})[voters+7:]
 			victim, liar := outsiders[0], outsiders[20]
@@ -91,6 +95,7 @@ func TestAStrangersInvitationDoesNotMakeAPeerWithdrawItsOffer(t *testing.T) {
 
 // The f liars invite every outsider again and again, though the cohort is ideal.
 func TestLiarsCannotMakeEveryPeerCopyItsArc(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 60)
 	for i := range 8 {
 		require.NoError(t, w.writer.Put(fmt.Sprint("large", i), string(make([]byte, 1<<20))))
