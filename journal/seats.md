@@ -39,3 +39,21 @@ not forge one, so there is nothing to vote on.
 - **Every invitation prompted a fetch.** With 19 voters asking, a standby on a saturated link was sent the same blocks several times.
 - **Comparing two readings of the clock within one round.** They are equal in the simulator and never on a real host, where no question was repeated. Only
   the tests on real sockets caught it.
+- **Real copies broke the bound of two changes.** Once the lab charged for declared data, `storm-join`'s copies took 40 to 80 s and ended one by one. One arc in 32
+  changed three times, on each of three seeds. Holding a ready newcomer back for the others then made it late on two of them. What worked was a grace for copies: the
+  first change waits 45 s from the join, and so takes everything that is not slow. Only slower newcomers wait for each other. With copies of many minutes and very different
+  links, no rule can keep both the 60 s and the two changes.
+- **Guessing whether a wide loss was a cut from who had joined since.** Young voters saw the loss late, so `growth` ended with 4 arcs of 16 short of standbys. A cut makes
+  the ring smaller and a replacement does not, and the size estimate already says which. None is short now.
+- **Every voter asking through every relay.** In a cut of 320 busy peers that added 4% to the CPU, and recovery went from 4 s to 12 and 18 s on a ring with none to spare.
+  A question now takes the likeliest route, and all routes only after that fails and again before a grace ends. Invitations fell from 2.6 to 1.4 kB/s a peer. The cost of
+  each voter finding out for itself remains: the first release's coordinator asked alone.
+- **A learner forgot itself.** A newcomer that was seated, but could not get the last blocks for two minutes, dropped the arc when its invitations lapsed and came back
+  without its vote history. Twelve of them stopped the arc. A test had passed by two seconds.
+
+## Against the model
+
+`experiments/seats` predicts 0.04 GB for each peer a day on `home-day`, or about three whole copies in a run. The one run made none, and moved 27 MB where the first release
+moved 119 GB. The model's 30% fewer changes of voters came out as 36% fewer handoffs, and 34 changes for the busiest key in place of 66. One seed cannot confirm a mean of three, so
+the model's figures for a week and a year stand unconfirmed. In `cut-random`, seating the nearest live peers during the cut was expected to move more than holding them back. It moved 1.8 GB against 2.6, because
+fewer standbys are made.
