@@ -55,5 +55,5 @@ not forge one, so there is nothing to vote on.
 
 `experiments/seats` predicts 0.04 GB for each peer a day on `home-day`, or about three whole copies in a run. The one run made none, and moved 27 MB where the first release
 moved 119 GB. The model's 30% fewer changes of voters came out as 36% fewer handoffs, and 34 changes for the busiest key in place of 66. One seed cannot confirm a mean of three, so
-the model's figures for a week and a year stand unconfirmed. In `cut-random`, seating the nearest live peers during the cut was expected to move more than holding them back. It moved 1.8 GB against 2.6, because
+the model's figures for a week and a year stand unconfirmed. In `cut-random`, seating the nearest live peers during the cut was expected to move more than holding them back. It moved 1.8 GB against 2.6, probably because
 fewer standbys are made.
