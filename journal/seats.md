@@ -50,6 +50,8 @@ not forge one, so there is nothing to vote on.
   each voter finding out for itself remains: the first release's coordinator asked alone.
 - **A learner forgot itself.** A newcomer that was seated, but could not get the last blocks for two minutes, dropped the arc when its invitations lapsed and came back
   without its vote history. Twelve of them stopped the arc. A test had passed by two seconds.
+- **Leaving a report out could do more than delay.** The searching liar found that a report both named a ready stranger and allowed the cohort to shrink. Liars named only the
+  retirement, the stranger fell short of q, and 19 voters became 18, which bear one liar fewer. A report that names a stranger for a vote now forbids shrinking. The model has no retirements.
 
 ## Against the model
 

@@ -199,6 +199,7 @@ func (a *arcState) report(members []member, q queue, grace time.Duration) (repor
 			report.Shrink = report.Shrink && !nearest
 		case a.cohort.Has(peer.ID):
 		case nearest:
+			report.Shrink = false // or liars could leave the stranger out, and so lower f
 			report.Sightings = append(report.Sightings, wire.Sighting{Member: peer, Marks: wire.MarkEntrant | wire.MarkNearest})
 		default:
 			report.Sightings = append(report.Sightings, wire.Sighting{Member: peer, Marks: wire.MarkEntrant})
