@@ -37,3 +37,6 @@ That must be over the link that is open: with a handshake for each knock, a smal
 
 Greeting a new entry only once it had a tie looked free. But a peer that answered a question first counted as up, was never greeted, and so never got the newcomer's contact:
 an invitation came after 13 s and not 3. That first passed for the luck of a timer; starting the newcomer at eight different times showed otherwise.
+
+When a 30% cut of 320 peers heals, juries send 38,000 messages in 10 s. Asking one juror about a neighbour that had been seen before made that 28,000, of about 120,000 that the overlay sends. It was
+not kept, since it is a special case that lets two liars decide.
