@@ -32,7 +32,10 @@ move the same few phones in and out, and liars never move. So the old formula is
 | 25 | 0.94% | 0.79% | 0.92% |
 | 31 | 0.053% | 0.040% | 0.047% |
 
-3.5 errs less on the hopeful side. The default stays at 19: on home uplinks, 25 voters cost 40% more bytes, and took the storm's write p99 from about 1,100 ms to about 2,000 before the work on waits.
+3.5 errs less on the hopeful side.
+
+25 voters cost 40% more bytes. Over TCP, with the nearest voter coordinating, they also took the storm's write p99 at 160 peers from 976–1,150 ms to 1,740–2,380 (three seeds). With paced links and a
+coordinator that has room, that difference is gone: 420 ms and 400, on one seed. The default stays at 19 only because larger rings were not measured.
 
 **The defaults.** A week of the target under each pair of capacities, before spares caught up:
 
