@@ -166,3 +166,50 @@ A wrong guess: the equivocator's seat was first taken for a former liar that was
 
 The stuck arc was mended ([damping.md](damping.md)), and the same scenarios and checker ran again on f5a6405 with seeds from 150001. The author of the fix started this sweep.
 Two of 10,070 runs failed, with no wrong answer or lost write: `settle` 150120, a coordinator's change caught halfway, and `budgets` 150229, a bounce of 1.6% that we did not trace.
+
+## A worst day, from the manual
+
+Seven real peers and three stewards, with a client that checked every answer, met damaged and deleted files, full disks, slips, killed commands, another user, a lost steward,
+a rekey, refused and real recoveries, and a restore. No saved write was lost but by `--accept-loss`. These were wrong, and are mended:
+
+| Found | Cause |
+|---|---|
+| Four refused writes ended peers on a full disk | See [full-disks.md](full-disks.md) |
+| A peer ran on a copy of another's `data/`, with that one's record of votes | Nothing named a store's owner, and a higher count of writes looks like no loss |
+| After losing `card.json`, a home took a card with another position. With `started.json` and `data/` deleted, it could be founded again | Each guard rested on the file that was lost |
+| A revoked device was told to retry | Only peers were shown their revocation. A client that knows of its own now stops dialling, but a steward must still publish hers |
+| A device's junk made `export` exit 1 | It looked like a newer file's data. The ring's record of rekeys tells them apart, except for apps of the first release, which still exit 1 |
+
+Redis `WATCH` missed an absent key that came and went. The arc's count of deletions would have aborted on any delete there, and starved a lock in a busy app. Counts in 64 buckets
+would abort once in 64 deletes. A trace of the last 32 names is exact until it overflows, and then aborts. Only that one was built.
+
+A ring of 32 peers of ec1a25e was killed under load, and then served checked traffic through kills on a build before the new placement, on 7675ff9 and on b1038b0. Its receipt, resends, device and export worked each time.
+
+## Sweeps while the protocol was being replaced
+
+| Build | New in it | First seed | Simulated | Real | Broken |
+|---|---|---|---|---|---|
+| a5a168e | placement | 731001; real 742001 | 152 | 3 | none |
+| feb46ad | links | 753001 | 171 | 9 | none |
+| 7675ff9 | the pacemaker, blocks in flight, shortcuts | 764001 | 266 | 6 | none |
+| b3a729a | ten scenarios with `--chaos 0.03` | 775001 | 280 | | none |
+
+## Tests changed since ec1a25e
+
+Those not listed are as strict as before, or stricter.
+
+| Change | Finding |
+|---|---|
+| `TestStalledCandidateBlocksNothing` no longer required the copy to stop | Hid a fault: it copied for ever. Mended and restored |
+| `TestChangesOfVotersAreSpacedOut` kept 40 s when the change fell due at 34 | Missed its edge. It now tries a range |
+| The datagram tests of replays and forged addresses went with their package | Written again for `link`. Its bound on sessions and silent peers has only looser counterparts |
+| Limits routed through the list of expected failures | The same limits. Nine lines outlived their causes, and were deleted |
+| The flooding app's share, still listed | It was 957 of the 961 needed on 7675ff9, and 791 on cc640b5. A listed goal can get worse unseen |
+| A change after a long outage has 60 s, not 15; a large arc splits in 30 s, not 15 | Looser. They take 35 s and 23 s, since every voter now waits out the grace, or takes a census. Within the promise |
+| Placement's tests want the floor of holders, not the nearest standbys, and compare votes, not bytes | Looser, by design. Two new tests pin the floor |
+| Tests of pledges, plans, splitting by load, rules 1 and 2, older voters and the wire's samples | Their mechanisms went. Equivocators are no longer barred. Nothing now aims at a far accomplice for a *public* seat |
+| A repeated read need not give the same result; a resend with other values is refused; an old file reads a rekeyed one's writes | The behaviour changed on purpose, and is asserted |
+| A cut power may undo a window of commits, not one; a compressed message may allocate 8 times as much | They follow the new bounds |
+| `TestLineagesThatCrowdTheDirectory…` on cohorts of 4 | Sound. It still fails without the pin |
+| The searching liar plays 400 seeds of agreement, not 600, and replays 2, not 10 | Looser, to pay for three more games |
+| `hot-account` became `warm-account`, and `short-storm` went | The first peaks at 200 transfers a second, not 300, to match runs on real hosts. The `home` scenarios are harder than either |
