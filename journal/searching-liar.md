@@ -1,0 +1,82 @@
+# A liar that searches
+
+## The problem
+
+Ten thousand simulated runs had missed a lying coordinator that stops an arc for good, and four signing rules could be deleted with every test
+still passing. The scripted liars each bend one message of an honest peer. None can hold a certificate back and build on it later, and
+none repeats anything sixteen times. So what was needed was general moves, and a judge that knows nothing of the rules.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What is a finding? | Harm: two committed histories, a stale answer, a stop, a stolen seat | "An honest voter signed twice in a round". It would catch each removed rule at once, but only restates the rule, and would have found none of the faults below |
+| How large a cohort? | 4 or 7 voters: 20 to 30 ms a run | 19 cost about five times as much in the game of seats, where both exist: 370 ms against 80 |
+| How are choices drawn? | Each seed leans its own way on every question, and repeats phrases of one or two moves up to 20 times | Fair dice, by argument only: sixteen siblings in a row would never come |
+| How does it know what voters sign? | It runs every block on a copy of a holder's log that never commits | Reading the digest out of a stand-in signature gives no statement to put in a certificate |
+| Feedback from coverage | None, so seeds are independent and one number replays a run | Not tried |
+
+A replica repeats some of package `safety`'s checks to save work. So a rule must be removed in both places before any harm is possible, and the test does that.
+
+## Rules taken out
+
+The first seed that does the harm, counting from 1, at c9f99eb. Each change to the protocol draws these again. The rates are from 1,500 seeds, before blocks overlapped.
+
+| Rule removed | Harm | First seed | Seeds in 1,500 |
+|---|---|---|---|
+| no vote after one's own timeout | fork | 409 | 14 |
+| rounds rise | fork | 6 | 10 |
+| the parent is certified (only the check in `Justify`) | fork | 98 | 7 |
+| a new term needs timeouts | fork | 7 | 80, with earlier dice |
+| a read is fresh | stale answer | 2 | 10 |
+| a voter's report counts once | far accomplice seated | 45 | |
+
+It did not find two of the window's rules in about 400 seeds each, which is all that was tried: that a vote extends the last block signed, and that a read names no block
+of a term that was left. Nor did it freeze a cohort in 82 seeds without the complaint about an owed change.
+
+## The first release
+
+`experiments/searching-liar`, at 4cd5f87, is the port. The product is unchanged there.
+
+| Known fault | Game | First seed | How often |
+|---|---|---|---|
+| a hidden certificate of a shed block stops the arc | agreement | 2,094 | 3 in the first 21,500 |
+| a cut and one false "pruned" make a voter give up its copy | agreement | 497 | 38 in 29,833 |
+| two large certified blocks stop the arc | agreement | 1,598 | 4 in the first 21,500 |
+| live voters are sworn absent and unseated | seats | 134 | 5 in 500 |
+| a member is sworn absent, and a far accomplice takes a place | seats | 52 | 2 in 500 had one take a place |
+| replayed vouches make a sound holder give up its copy | copies | 336 | 2 in 500 |
+| odd contacts freeze a cohort | seats | 1 | 12 in 500 |
+| a candidate that answers only the coordinator freezes it | seats | 106 | 3 in 500 |
+
+Rows were told apart by reading each finding's shortened story, except in the two rows of discarded copies, where only a few were read. Of the 16 stops, one of the 11 that we read is unexplained, and five were not read. It also crashed that release's
+peers, in signing a timeout with no term end, which nobody had listed.
+
+**Not found there:** accomplices that gain *votes*. The places above are standbys'. With the judge counting only votes, about 5,400 seeds of `seats` and 290 of
+`full-seats` gave none: that needs more members sworn absent than there are standbys. Nor did it show two coordinators that swap the role and never plan among those 500 seeds, though it has both moves.
+
+## What it found in today's code
+
+| Seeds in | Fault | Mend |
+|---|---|---|
+| 542 | A voter that had asked a silent liar for a block waited up to 18 s for each such liar, while honest coordinators needed its vote: 44 s out | it also asks each new coordinator at once |
+| 2,974 | A coordinator that only said "overloaded" shut a client out for good. That word delayed its appeal to other voters by two retries, which its timeout never reached | the word stops counting once a request has lapsed |
+| 771 | One certificate commits two blocks, and a crash keeps the first commit and loses the certificate. Holders then called the block pruned, and a lagging voter never caught up: out for good | the highest certificate proves such blocks |
+| 6,109 of `copies` | Honest reports allowed a shrink and named a ready stranger. Liars left the stranger out, the cohort shrank and bore one liar fewer, and they stopped it for good | a report that names one allows no shrink |
+
+It also crashed the first version of overlapping blocks before that was merged. The last of the four came from changing one field at random, in a game meant for
+something else. No move was written with any of them in mind.
+
+**Not mended:** two lying standbys that answered only half of the voters kept a dead voter seated for 182 s (`seats`, seed 3,579 at 33ee496; 1 in 3,809).
+
+At 33ee496, 9,839 seeds of `agreement` found nothing. With the shrink mended, 6,854 of `copies` found nothing, and nor did 725 of `full-seats`,
+which has five or six liars among 19 voters and up to 19 far accomplices.
+
+## Wrong guesses
+
+- The first dice showed the shed block in no story that we read. By our estimate the liar did build the siblings, and then showed a certificate that everyone had. Letting it prefer
+  one that no voter has seen, and ending most runs with such a last word, gave about 1 in 7,000. That is a general move, but we added it knowing the fault.
+- A single bound of 30 s mixed up slow arcs with dead ones. A miss is now followed for 10 minutes.
+- Seats were first seized in only 1 of 2,000 seeds, because slander was seldom followed by an attempt. Half of all runs now end with one.
+- Stepping every clock by a day, to make scrubs due, applied a pending add twice. Its id had rightly been forgotten, so the move now lets requests end first.
+- The bounds of 30 s and 3 minutes are guesses. Neither follows from the design, whose worst case is longer.
