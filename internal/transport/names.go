@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	maxNames     = 4096
-	nameLife     = time.Minute
+	maxNames = 4096
+	nameLife = time.Minute
+	// maxResolving bounds the lookups under way, and the messages that wait for them.
 	maxResolving = 256
 )
 
@@ -27,6 +28,8 @@ type names struct {
 type name struct {
 	addr    netip.AddrPort
 	expires time.Duration
+	// waiting is not nil during its first lookup.
+	waiting []func()
 }
 
 func newNames(loop *Loop) *names {
@@ -45,14 +48,34 @@ func (all *names) resolve(addr string) netip.AddrPort {
 		all.known.Add(addr, n)
 	}
 	if l := all.loop; all.resolving < maxResolving && l.Elapsed() >= n.expires {
+		if n.expires == 0 {
+			n.waiting = []func(){}
+		}
 		n.expires = l.Elapsed() + nameLife
 		all.resolving++
 		l.workers.Go(func() {
 			found := lookUp(l.ctx, addr)
-			l.Post(func() { n.addr, all.resolving = found, all.resolving-1 })
+			l.Post(func() {
+				waiting := n.waiting
+				n.addr, n.waiting, all.resolving = found, nil, all.resolving-1-len(waiting)
+				for _, resume := range waiting {
+					resume()
+				}
+			})
 		})
 	}
 	return n.addr
+}
+
+// await puts a call off until a name's first lookup ends, and reports false if it did not.
+func (all *names) await(addr string, resume func()) bool {
+	n, ok := all.known.Peek(addr)
+	if !ok || n.waiting == nil || all.resolving >= maxResolving {
+		return false
+	}
+	n.waiting = append(n.waiting, resume)
+	all.resolving++
+	return true
 }
 
 // lookUp prefers IPv4, as listening on a name does. It gives the zero address on failure.

@@ -111,6 +111,9 @@ func (s *socket) Divert(to host.Addr, m *link.Message) bool {
 	if m == nil {
 		return s.sendFrame(to, signalFrame(signalPing), false)
 	}
+	if s.names.await(to.Dial, func() { s.endpoint.Send(to, m) }) {
+		return true
+	}
 	return s.sendFrame(to, m.Note.([]byte), m.Class == link.Bulk && to.Link == 0)
 }
 

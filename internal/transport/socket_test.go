@@ -47,12 +47,9 @@ func TestAHostsNameIsLookedUp(t *testing.T) {
 	peer, client := w.online(w.peerConfig()), w.online(w.config(wire.RoleApp, ""))
 	_, port, _ := net.SplitHostPort(peer.Addr())
 	to := host.Addr{ID: peer.self.ID, Dial: net.JoinHostPort("localhost", port)}
-	require.Eventually(t, func() (sessions bool) {
-		client.tell(to, 1)
-		peer.expect(1)
-		peer.Call(func() { sessions = peer.socket.endpoint.Sessions() > 0 })
-		return sessions
-	}, patience, time.Millisecond)
+	client.tell(to, 1)
+	peer.expect(1)
+	peer.Call(func() { require.Equal(t, 1, peer.socket.endpoint.Sessions(), "the first message took TCP") })
 }
 
 func TestAPeerWithoutUDPIsReachedByAConnection(t *testing.T) {
