@@ -193,6 +193,7 @@ A ring of 32 peers of ec1a25e was killed under load, and then served checked tra
 | feb46ad | links | 753001 | 171 | 9 | none |
 | 7675ff9 | the pacemaker, blocks in flight, shortcuts | 764001 | 266 | 6 | none |
 | b3a729a | ten scenarios with `--chaos 0.03` | 775001 | 280 | | none |
+| 0f9bceb | the last mends | 786001 | 285 | 12 | none |
 
 ## Tests changed since ec1a25e
 
@@ -200,16 +201,16 @@ Those not listed are as strict as before, or stricter.
 
 | Change | Finding |
 |---|---|
-| `TestStalledCandidateBlocksNothing` no longer required the copy to stop | Hid a fault: it copied for ever. Mended and restored |
+| `TestStalledCandidateBlocksNothing` no longer required the copy to stop | Hid a fault: it was still copying after an hour. Mended and restored |
 | `TestChangesOfVotersAreSpacedOut` kept 40 s when the change fell due at 34 | Missed its edge. It now tries a range |
 | The datagram tests of replays and forged addresses went with their package | Written again for `link`. Its bound on sessions and silent peers has only looser counterparts |
 | Limits routed through the list of expected failures | The same limits. Nine lines outlived their causes, and were deleted |
 | The flooding app's share, still listed | It was 957 of the 961 needed on 7675ff9, and 791 on cc640b5. A listed goal can get worse unseen |
-| A change after a long outage has 60 s, not 15; a large arc splits in 30 s, not 15 | Looser. They take 35 s and 23 s, since every voter now waits out the grace, or takes a census. Within the promise |
+| A change after a long outage has 60 s, not 15; a large arc splits in 30 s, not 15 | Looser. They take 35 s and 23 s, which is within the promise |
 | Placement's tests want the floor of holders, not the nearest standbys, and compare votes, not bytes | Looser, by design. Two new tests pin the floor |
 | Tests of pledges, plans, splitting by load, rules 1 and 2, older voters and the wire's samples | Their mechanisms went. Equivocators are no longer barred. Nothing now aims at a far accomplice for a *public* seat |
 | A repeated read need not give the same result; a resend with other values is refused; an old file reads a rekeyed one's writes | The behaviour changed on purpose, and is asserted |
 | A cut power may undo a window of commits, not one; a compressed message may allocate 8 times as much | They follow the new bounds |
 | `TestLineagesThatCrowdTheDirectory…` on cohorts of 4 | Sound. It still fails without the pin |
 | The searching liar plays 400 seeds of agreement, not 600, and replays 2, not 10 | Looser, to pay for three more games |
-| `hot-account` became `warm-account`, and `short-storm` went | The first peaks at 200 transfers a second, not 300, to match runs on real hosts. The `home` scenarios are harder than either |
+| `hot-account` became `warm-account`, and `short-storm` went | The first peaks at 200 transfers a second, not 300, to match runs on real hosts. |
