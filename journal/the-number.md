@@ -29,8 +29,11 @@ So uplinks' queues, which were half of it, are gone. What remains is over four r
 The simulator charges no CPU by default, and that hid the largest miss. On 20 hosts, 1,280 real peers gave a write p99 of 1,414 ms in the storm (a020b5a), where ec1a25e had given 1,115 in a like storm.
 Each took 63 ms of CPU a second, against 25, so the hosts ran at 70 to 85%. Terms passed 25 in several arcs, and two or three busy arcs had most of the unanswered requests.
 
-We have not profiled it. The suspects are more blocks, each with a sync and signatures; a system call and a wake-up for every packet and acknowledgement; compression; and the lab's own
-timer for each packet. The short deadline for a silent coordinator then meets late processes, and overload still deposes one coordinator after another. With half as many peers on each host, nothing went unanswered.
+A profile of 120 real peers and their clients on one machine, at 55 ms a peer, shows no single cause: Go's scheduler sleeping and waking takes 18%, checking signatures 17% (certificates 12),
+sending packets 10%, the store's log and its syncs 7%, allocation 6% and the runtime's monitor 6%. Most of those grow with the number of blocks and packets, and not with requests. So the likely remedies are
+fewer, fuller blocks when CPU is short, and sending and reading packets in batches. Neither is tried.
+
+The short deadline for a silent coordinator then meets late processes, and overload still deposes one coordinator after another. With half as many peers on each host, nothing went unanswered.
 Cutting CPU, and keeping a coordinator under overload, come before any further step on the wait.
 
 **A wrong guess.** The link layer sent a first message over TCP while a host's name was being looked up, since TCP does its own lookup. The lab names its hosts, as volunteers will. So every new pair made a TLS
