@@ -193,9 +193,6 @@ func (e *Endpoint) Close() {
 // Sessions is how many sessions there are.
 func (e *Endpoint) Sessions() int { return len(e.sessions) }
 
-// HeldBytes is the size of the messages that are partly sent or partly received.
-func (e *Endpoint) HeldBytes() int { return e.accounts.held }
-
 // poll does what is due, and then sends what the pacers allow.
 func (e *Endpoint) poll() {
 	now := e.carrier.Elapsed()
@@ -243,7 +240,7 @@ func (e *Endpoint) review(s *session, now time.Duration) {
 	if s.ended {
 		return
 	}
-	due := min(s.controlAt(now), s.flights.lostAt(s), s.health.due(), s.outbox.parityAt(), e.upkeepAt(s), e.turns.offer(s, e, now))
+	due := min(s.controlAt(now), s.flights.lostAt(s), s.health.checkAt, s.outbox.parityAt(), e.upkeepAt(s), e.turns.offer(s, e, now))
 	if due != s.due {
 		s.due = due
 		heap.Fix(&e.agenda, s.place)

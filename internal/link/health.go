@@ -42,8 +42,6 @@ type health struct {
 
 var wellness = health{since: never, checkAt: never, dialledAt: never}
 
-func (h *health) due() time.Duration { return h.checkAt }
-
 func (h *health) dead(now time.Duration) bool { return h.silent && now-h.since >= deadAfter }
 
 // expect notes a packet that wants an answer. Silence takes two losses, too far apart for one outage.

@@ -66,12 +66,15 @@ func nameOf(to host.Addr) host.Addr { return host.Addr{ID: to.ID, Link: to.Link}
 
 func (s *session) works() bool { return s.stage == Open && !s.health.silent }
 
+// pingDue holds back a ping to a silent peer while an earlier packet is still on its way.
+func (s *session) pingDue() bool { return s.pingOwed && (!s.health.silent || s.flights.empty()) }
+
 // controlAt is when a packet must go even if there is no data.
 func (s *session) controlAt(now time.Duration) time.Duration {
 	switch {
 	case !s.path.affords(controlBytes):
 		return never
-	case s.pingOwed && (!s.health.silent || s.flights.empty()):
+	case s.pingDue():
 		return now
 	}
 	return s.arrivals.ackAt

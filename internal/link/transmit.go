@@ -172,7 +172,7 @@ func carries(pieces []piece, m *outgoing) bool {
 }
 
 func (e *Endpoint) emitControl(s *session, now time.Duration) {
-	e.emit(s, &Packet{Ping: s.pingOwed && (!s.health.silent || s.flights.empty())}, nil, now)
+	e.emit(s, &Packet{Ping: s.pingDue()}, nil, now)
 }
 
 // emit completes a packet with what the session owes, and sends it.
