@@ -88,6 +88,11 @@ func TestFormatVersion1StillOpens(t *testing.T) {
 	checkFixture(t, filepath.Join("testdata", "v1.zip"))
 }
 
+func TestFormatVersion2StillOpens(t *testing.T) {
+	t.Parallel()
+	checkFixture(t, filepath.Join("testdata", "v2.zip"))
+}
+
 func checkFixture(t *testing.T, path string) {
 	t.Run("receipt", func(t *testing.T) {
 		w, m := unpack(t, path)
