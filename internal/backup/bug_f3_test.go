@@ -1,0 +1,41 @@
+package backup
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
+)
+
+func TestBugF3ABackupFitsTheQuotaThatItWasMadeUnder(t *testing.T) {
+	if openbug.MayFail(t, "F3") {
+		return
+	}
+	const quota, keys, size = 20_000_000, 160, 100_000
+	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
+	open := func(name string) *ringcohort.Client {
+		app, err := ring.Steward.InviteApp(rand.Reader, name, quota)
+		require.NoError(t, err)
+		db, err := ringcohort.Connect(app, ringcohort.Timeout(time.Minute))
+		require.NoError(t, err)
+		t.Cleanup(func() { db.Close() })
+		return db
+	}
+	lost, fresh := open("lost"), open("fresh")
+	for i := range keys {
+		_, err := lost.Put(t.Context(), fmt.Sprint("photo/", i), []byte(strings.Repeat("a", size)))
+		require.NoError(t, err, "16 MB fits a quota of 20")
+	}
+	backup := exportRing(t, lost)
+
+	report, err := Import{Client: fresh, Progress: quiet}.Run(t.Context(), strings.NewReader(backup))
+	require.NoError(t, err, "restored %d keys of %d", report.Written, keys)
+	require.Equal(t, keys, report.Written)
+}

@@ -1,0 +1,147 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const bugT11Year = 365 * 24 * time.Hour
+
+func bugT11Step(r *simring.Ring, by time.Duration) {
+	for _, h := range r.Hosts() {
+		h.StepClock(by)
+	}
+}
+
+// Every clock is a year ahead for two and a half hours, in which only the lower arc is written to.
+func TestBugT11ClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
+	if openbug.Fails(t, "T11") {
+		return
+	}
+	r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(20), 2)
+	app := r.NewApp("shop")
+	a, b := bugTKeyIn(app, 0, "account"), bugTKeyIn(app, 1, "account")
+	_, err := app.Do(bugTAdd(a, 100), bugTAdd(b, 100))
+	require.NoError(t, err)
+	r.Run(5 * time.Second)
+
+	bugT11Step(r, bugT11Year)
+	for range 15 {
+		_, err = app.Do(bugTAdd(a, 0))
+		require.NoError(t, err)
+		r.Run(10 * time.Minute)
+	}
+	bugT11Step(r, -bugT11Year)
+	r.Run(10 * time.Minute)
+
+	var errs []error
+	for _, step := range []struct {
+		name string
+		ops  []client.Op
+	}{
+		{"a write to the lower arc", []client.Op{bugTAdd(a, 0)}},
+		{"a write to the upper arc", []client.Op{bugTAdd(b, 0)}},
+		{"a transfer", []client.Op{bugTAdd(a, -1), bugTAdd(b, 1)}},
+		{"a read of both", []client.Op{bugTGet(a), bugTGet(b)}},
+		{"a read of both", []client.Op{bugTGet(a), bugTGet(b)}},
+	} {
+		call := r.NewApp("shop").Go(client.Txn{Ops: step.ops})
+		_, err := call.Wait()
+		t.Logf("%s: %v after %v", step.name, err, call.Took)
+		errs = append(errs, err)
+		r.Run(10 * time.Second)
+	}
+	require.NoError(t, errors.Join(errs...))
+}
+
+// Every clock is a year ahead for a few seconds. A write of that time reaches only a liar, and its
+// sender resends it as the error advises. A year later the liar hands it to the coordinator.
+func TestBugT11AnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
+	if openbug.Fails(t, "T11") {
+		return
+	}
+	r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
+	app := r.NewApp("shop")
+	_, err := app.Do(bugTAdd("account", 100))
+	require.NoError(t, err)
+
+	bugT11Step(r, bugT11Year)
+	leapt := r.Elapsed()
+	require.NoError(t, app.Put("other", "v"))
+	var kept *wire.Submit
+	app.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+		if submit, ok := m.(*wire.Submit); ok && submit.Entries[0].Step == wire.StepVote {
+			kept = submit
+			return nil
+		}
+		return m
+	})
+	pay := client.Txn{RequestID: "invoice 17", Ops: []client.Op{bugTAdd("account", -30)}}
+	_, err = app.Go(pay).Wait()
+	require.ErrorIs(t, err, &client.Error{Code: client.CodeOutcomeUnknown})
+	app.Intercept(nil)
+	bugT11Step(r, -bugT11Year)
+	r.Run(time.Minute)
+	_, err = app.Go(pay).Wait()
+	require.NoError(t, err)
+
+	for range 20 { // the id is forgotten
+		r.Run(10 * time.Minute)
+		require.NoError(t, app.Put("other", "v"))
+	}
+	bugT11Step(r, bugT11Year-(r.Elapsed()-leapt)) // the rest of the year passes
+	kept.Cohort = r.Arc(0).Cohort
+	r.Voters(0)[3].Process().Send(r.Coordinator(0).Addr(), kept)
+	r.Run(5 * time.Second)
+	got, err := r.NewApp("shop").Get("account")
+	require.NoError(t, err)
+	require.EqualValues(t, 70, got.Number)
+}
+
+// Every clock is a year ahead for a few seconds, in which a write gets `full`. Its sender makes room,
+// and sends it again once the clocks are right.
+func TestBugT11ARequestRefusedDuringALeapCanBeSentAgain(t *testing.T) {
+	if openbug.Fails(t, "T11") {
+		return
+	}
+	r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
+	file := *r.Genesis.App("shop")
+	file.Grant.Card.QuotaBytes = 100_000
+	file.Grant.Card = identity.Admit(r.Genesis.ID, r.Genesis.Admission, file.Grant.Card)
+	app := r.Connect(&file, sim.HostConfig{})
+	require.NoError(t, app.Put("old", string(make([]byte, 60_000))))
+
+	bugT11Step(r, bugT11Year)
+	save := client.Txn{RequestID: "upload 17", Ops: []client.Op{{Kind: client.OpPut, Key: "new", Value: make([]byte, 60_000)}}}
+	_, err := app.Go(save).Wait()
+	require.ErrorIs(t, err, &client.Error{Code: client.CodeFull})
+	bugT11Step(r, -bugT11Year)
+	r.Run(10 * time.Minute)
+
+	app = r.Connect(&file, sim.HostConfig{})
+	_, err = app.Do(client.Op{Kind: client.OpDelete, Key: "old"})
+	require.NoError(t, err)
+	var farthest wire.Time
+	app.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+		if submit, ok := m.(*wire.Submit); ok && submit.Entries[0].Step == wire.StepVote {
+			farthest = max(farthest, submit.Entries[0].Signed.Txns[0].Deadline)
+		}
+		return m
+	})
+	_, err = app.Go(save).Wait()
+	lead := time.Duration(farthest-wire.TimeOf(r.Now())) * time.Millisecond
+	t.Logf("the resend gave %v, and signed an attempt dated %v ahead", err, lead)
+	require.Less(t, lead, 31*time.Minute)
+	require.NoError(t, err)
+}

@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+)
+
+// One honest peer of 40 has a slow clock, and coordinates one of two arcs.
+func TestBugT3OneSlowClockDoesNotStopReadsAcrossArcs(t *testing.T) {
+	if openbug.Fails(t, "T3") {
+		return
+	}
+	for _, lag := range []time.Duration{50 * time.Second, 70 * time.Second, 4 * time.Minute} {
+		t.Run(lag.String(), func(t *testing.T) {
+			r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)
+			app := r.NewApp("shop")
+			a, b := bugTKeyIn(app, 0, "account"), bugTKeyIn(app, 1, "account")
+			_, err := app.Do(bugTAdd(a, 100), bugTAdd(b, 100))
+			require.NoError(t, err)
+			slow := r.Coordinator(0)
+			require.NotEqual(t, slow, r.Coordinator(1<<63))
+			slow.StepClock(-lag)
+			r.Run(lag + time.Minute)
+
+			const tries = 20
+			var failed int
+			var paying time.Duration
+			var last error
+			for range tries {
+				if _, err := app.Do(bugTGet(a), bugTGet(b)); err != nil {
+					failed, last = failed+1, err
+				}
+				r.Run(5 * time.Second)
+				began := r.Elapsed()
+				_, _ = app.Do(bugTAdd(a, -1), bugTAdd(b, 1))
+				paying += r.Elapsed() - began
+				r.Run(5 * time.Second)
+			}
+			t.Logf("%d of %d reads of both accounts failed (%v); a transfer took %v; the same coordinator: %v",
+				failed, tries, last, paying/tries, r.Coordinator(0) == slow)
+			require.LessOrEqual(t, failed, 1, "a failover may cost one")
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package identity
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+type bugK11Ring struct {
+	random  *rand.Rand
+	signers map[wire.Key]Signer
+}
+
+func (r *bugK11Ring) steward() wire.Steward {
+	var seed Seed
+	for i := range seed {
+		seed[i] = byte(r.random.Uint32())
+	}
+	root := Ed25519.Signer(seed)
+	r.signers[root.Key()] = root
+	return wire.Steward{Root: root.Key(), Admission: wire.Key(seed)}
+}
+
+func (r *bugK11Ring) sign(charter wire.Charter, by ...wire.Steward) wire.SignedCharter {
+	signed := wire.SignedCharter{Charter: charter}
+	for _, s := range by {
+		signed.Endorsements = append(signed.Endorsements, Endorse(r.signers[s.Root], &charter))
+	}
+	return signed
+}
+
+func bugK11Found(seed uint64) (*bugK11Ring, wire.SignedCharter) {
+	r := &bugK11Ring{rand.New(rand.NewPCG(seed, 1)), map[wire.Key]Signer{}}
+	council := wire.Council{Threshold: 1, Stewards: []wire.Steward{r.steward(), r.steward(), r.steward()}}
+	return r, r.sign(wire.Charter{Ring: RingID(&council), Council: council, Settings: wire.DefaultSettings, Anchors: []wire.Anchor{{}}}, council.Stewards[0])
+}
+
+// replacing is the checkpoint after old in which a new steward has the i-th place.
+func (r *bugK11Ring) replacing(old *wire.Charter, i int) wire.Charter {
+	next, gone := *old, old.Council.Stewards[i]
+	next.Serial, next.Revoked = next.Serial+1, append(slices.Clone(next.Revoked), gone.Root, gone.Admission)
+	next.Council.Stewards = slices.Clone(next.Council.Stewards)
+	next.Council.Stewards[i] = r.steward()
+	return next
+}
+
+// Bo replaces Ada while Cy replaces Bo. Everyone merges the two, and Bo's root key is revoked.
+func TestBugK11ARevokedRootKeySignsNothing(t *testing.T) {
+	if openbug.MayFail(t, "K11") {
+		return
+	}
+	r, charter := bugK11Found(1)
+	bo, cy := charter.Charter.Council.Stewards[1], charter.Charter.Council.Stewards[2]
+	withoutBo := r.replacing(&charter.Charter, 1)
+	withoutBo.Serial++
+	trust, err := NewTrust(Ed25519, charter, r.sign(r.replacing(&charter.Charter, 0), bo), r.sign(withoutBo, cy))
+	require.NoError(t, err)
+	require.True(t, trust.Revoked(bo.Root))
+
+	coup := *trust.Charter()
+	coup.Serial, coup.Council = coup.Serial+1, wire.Council{Threshold: 1, Stewards: []wire.Steward{r.steward()}}
+	require.Error(t, trust.Adopt(new(r.sign(coup, bo))), "a revoked root key has handed the ring to a council of its own")
+}
+
+// At each start a peer adopts its stored checkpoints on top of those in its card.json, and takes an error for a corrupt store.
+func TestBugK11StoredCheckpointsLoadAgain(t *testing.T) {
+	if openbug.MayFail(t, "K11") {
+		return
+	}
+	for seed := range uint64(3000) {
+		r, charter := bugK11Found(seed)
+		peer, err := NewTrust(Ed25519, charter)
+		require.NoError(t, err)
+		stewards, card := []*Trust{peer.Fork(), peer.Fork(), peer.Fork()}, peer.Chain()
+		for step := range 8 {
+			drafter := stewards[r.random.IntN(3)]
+			if r.random.IntN(2) == 0 {
+				_ = drafter.AdoptAll(stewards[r.random.IntN(3)].Chain())
+			}
+			old := drafter.Charter()
+			next := r.replacing(old, r.random.IntN(3))
+			if r.random.IntN(2) == 0 {
+				next.Council, next.Revoked = old.Council, append(slices.Clone(old.Revoked), wire.Key{byte(step), 1})
+			}
+			next.Serial += uint64(r.random.IntN(2))
+			_ = drafter.Adopt(new(r.sign(next, old.Council.Stewards[r.random.IntN(3)])))
+			if step == 2 { // the peer is admitted now
+				card = drafter.Chain()
+				peer = drafter.Fork()
+			}
+			_ = peer.AdoptAll(stewards[r.random.IntN(3)].Chain())
+			restarted, err := NewTrust(Ed25519, card...)
+			require.NoError(t, err)
+			require.NoError(t, restarted.AdoptAll(peer.Since(0)), "seed %d, step %d", seed, step)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package liars_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func u2ExpectUnharmed(t *testing.T, r *uRing) {
+	r.Run(10 * time.Second)
+	if len(r.panics) > 0 {
+		err, _ := r.panics[0].(error)
+		t.Errorf("%d of the other arc's %d holders stopped with %q. Taken for a corrupt store: %v", len(r.panics), len(r.holders), r.panics[0], errors.Is(err, kv.ErrCorrupt))
+	}
+	got, err := r.app.Get(r.far)
+	require.NoError(t, err)
+	assert.Equal(t, int64(100), got.Number)
+}
+
+// A real peer that stops with kv.ErrCorrupt sets its whole store aside, with every arc in it.
+func TestBugU2ACapturedArcsCopyCannotCondemnAStore(t *testing.T) {
+	if openbug.Fails(t, "U2") {
+		return
+	}
+	uCases(t, func(t *testing.T, r *uRing) {
+		upkeep := binary.BigEndian.AppendUint64([]byte("du"), uint64(r.captured.Arc.Start))
+		r.data.Write([]kv.Change{{Key: upkeep, Value: []byte("no record")}})
+		r.enlist()
+		b := r.block(r.base)
+		b.Entries = []wire.Entry{txn.Unsigned(wire.StepHorizon, wire.Txn{})}
+		r.commit(&r.own.Cohort, b, 0)
+		u2ExpectUnharmed(t, r)
+	})
+}
+
+func TestBugU2ACapturedArcsBlockCannotStopAPeer(t *testing.T) {
+	if openbug.Fails(t, "U2") {
+		return
+	}
+	uCases(t, func(t *testing.T, r *uRing) {
+		r.enlist()
+		var wide wire.Txn
+		for i := range txn.MaxOps {
+			wide.Ops = append(wide.Ops, wire.Op{Kind: wire.OpGet, Name: wire.Name{Group: wire.ID{byte(i), byte(i >> 8)}}})
+		}
+		b := r.block(r.base)
+		b.Entries = []wire.Entry{txn.Unsigned(wire.StepProbe, wide)}
+		r.commit(&r.own.Cohort, b, 0)
+		u2ExpectUnharmed(t, r)
+	})
+}

@@ -1,0 +1,40 @@
+package simring_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+)
+
+// For 30 s, 24 clients ask for a photo far more often than 10 Mbit/s can carry it.
+func TestL11ALargeValueCanBeReadAgainAfterABurstOfGets(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "L11") {
+		return
+	}
+	peers := slices.Repeat([]simring.PeerConfig{{Link: loadHomeLink(10), Sync: 4 * time.Millisecond}}, 26)
+	l := newLoadRig(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1}, 1, 24)
+	require.NoError(t, l.apps[0].Put("photo", string(make([]byte, 800_000))))
+	l.Run(20 * time.Second)
+	get := func() client.Txn { return client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: "photo"}}} }
+	oneAtATime := func() (calls loadCalls) {
+		for i := range 10 {
+			calls = append(calls, l.apps[i].Go(get()))
+			l.Run(3 * time.Second)
+		}
+		l.Run(3 * time.Second)
+		return calls
+	}
+	require.Equal(t, 10, oneAtATime().answered(), "a get every 3 s is served at first")
+
+	l.offer(30*time.Second, loadStream{perSecond: 12, txn: get})
+	l.Run(30 * time.Second)
+	require.Equal(t, 10, oneAtATime().answered(), "gets answered from 30 to 60 s after the burst")
+}

@@ -1,0 +1,67 @@
+package simring_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+)
+
+// A fifth of 70 peers accept connections, so the cohort has the seven that it keeps seats for, and its standbys
+// only dial out. A copy takes half a minute.
+func bugS5Ring(t *testing.T) (w *bugSWorld, public []*simring.Peer) {
+	peers := simring.Servers(70)
+	for i := range peers {
+		peers[i].NAT, peers[i].Link = i%5 != 0, bugSLink(50)
+	}
+	w = bugSNew(t, simring.Config{Peers: peers, Settings: bugSOneArc, DeclaredBytes: 200e6})
+	require.NoError(t, w.app.Put("k", "saved"))
+	w.Run(time.Minute)
+	public = bugSPublic(w.Voters(0))
+	require.Len(t, public, 7)
+	return w, public
+}
+
+func TestBugS5OneDeathAfterSixRetirementsDoesNotStopAnArc(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "S5") {
+		return
+	}
+	w, public := bugS5Ring(t)
+	began := w.Elapsed()
+	for _, p := range public[1:] {
+		p.Leave()
+	}
+	require.True(t, w.Await(20*time.Minute, func() bool { return !slices.ContainsFunc(public[1:], (*simring.Peer).Up) }))
+	t.Logf("six were let go after %v, which left %d voters that accept connections", w.Elapsed()-began, len(bugSPublic(w.Voters(0))))
+	public[0].Kill()
+	err := w.serves("k", 10*time.Minute)
+	up, _ := w.census(0)
+	t.Logf("%d of 19 voters are running", up)
+	require.NoError(t, err)
+}
+
+func TestBugS5OneDeathAfterSixRestartsDoesNotStopAnArc(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "S5") {
+		return
+	}
+	w, public := bugS5Ring(t)
+	for _, p := range public[1:] {
+		p.PowerOff()
+	}
+	w.Run(70 * time.Second)
+	t.Logf("%d voters accept connections, and %d of those are running", len(bugSPublic(w.Voters(0))), w.seated(0, public[0]))
+	public[0].Kill()
+	for _, p := range public[1:] {
+		p.Restart()
+	}
+	err := w.serves("k", 10*time.Minute)
+	up, _ := w.census(0)
+	t.Logf("%d of 19 voters are running, and %d standbys accept connections", up, len(bugSPublic(w.Standbys(0))))
+	require.NoError(t, err)
+}

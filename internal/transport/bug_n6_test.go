@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// The bound is scaled down from DefaultMaxLinks.
+func TestN6OneAppsConnectionsDoNotCloseAnothers(t *testing.T) {
+	if openbug.MayFail(t, "N6") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := nNewLan(t)
+		peer := n.add(wire.RolePeer, true)
+		peer.Call(func() { peer.config.MaxLinks = 16 })
+		honest, rogue := n.add(wire.RoleApp, false), n.add(wire.RoleApp, false)
+		honest.Post(func() { honest.SendBulk(peer.at(), &wire.Locate{Serial: 1}) }) // a client's way to ask for TCP
+		asker := peer.expect(1)
+		for range 16 {
+			go func() {
+				if k, err := rogue.connect(peer.at(), false); err == nil {
+					time.Sleep(time.Second)
+					k.close()
+				}
+			}()
+		}
+		time.Sleep(300 * time.Millisecond)
+		reached := peer.reaches(honest, asker.Addr, &wire.Refusal{}, 2*time.Second)
+		time.Sleep(2 * time.Second)
+		require.True(t, reached, "the answer to an app with one connection was lost")
+	})
+}
+
+// nLinkBytes is the memory that each connection from a device with so many groups keeps, the test's own included.
+func nLinkBytes(t *testing.T, groups int) (each int) {
+	const links = 100
+	synctest.Test(t, func(t *testing.T) {
+		n := nNewLan(t)
+		peer, device := n.add(wire.RolePeer, true), n.device(wire.Device{Groups: make([]wire.ID, groups)})
+		before := nLiveBytes()
+		for range links {
+			if k, err := device.connect(peer.at(), false); err == nil {
+				raw := k.raw
+				t.Cleanup(func() { raw.Close() })
+			}
+		}
+		time.Sleep(time.Second)
+		each = (nLiveBytes() - before) / links
+	})
+	return each
+}
+
+// The card is good, though no transaction may use one with so many groups.
+func TestN6ADevicesCardTakesLittleMemoryOnEachConnection(t *testing.T) {
+	if openbug.MayFail(t, "N6") {
+		return
+	}
+	more := nLinkBytes(t, 14_000) - nLinkBytes(t, 1)
+	t.Logf("each connection keeps %d kB more, which is %d MB for all that a peer allows", more>>10, more*DefaultMaxLinks>>20)
+	require.Less(t, more*DefaultMaxLinks, maxHeldBytes)
+}

@@ -1,0 +1,87 @@
+package transport
+
+import (
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// nLarge keeps small messages flowing one way for a minute, with a block of 10 kB each second. It counts
+// the last 30 blocks that came within 2 s.
+func nLarge(t *testing.T, from, to *nMachine) (prompt int) {
+	block := nNoise(t, 10_000).Data
+	var sent []time.Time
+	for tick := range 62 * 50 {
+		from.Post(func() { from.Send(to.at(), &wire.Refusal{}) })
+		if tick%50 == 0 && tick < 60*50 {
+			m := &wire.CopyPiece{Data: append([]byte{byte(len(sent))}, block...)}
+			sent = append(sent, time.Now())
+			from.Post(func() { from.Send(to.at(), m) })
+		}
+		time.Sleep(20 * time.Millisecond)
+		for len(to.got) > 0 {
+			if m, ok := (<-to.got).message.(*wire.CopyPiece); ok && m.Data[0] >= 30 && time.Since(sent[m.Data[0]]) < 2*time.Second {
+				prompt, sent[m.Data[0]] = prompt+1, time.Time{}
+			}
+		}
+	}
+	return prompt
+}
+
+func TestN7TCPCarriesWhatAPathOfSmallPacketsCannot(t *testing.T) {
+	if openbug.MayFail(t, "N7") {
+		return
+	}
+	for _, way := range []string{"to the peer that was dialled", "to the peer that dialled", "to a peer that only dials out"} {
+		t.Run(way, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := nNewLan(t)
+				n.lose(func(_, _ netip.AddrPort, data []byte) bool { return len(data) > 1100 })
+				dialler, public := n.add(wire.RolePeer, way != "to a peer that only dials out"), n.add(wire.RolePeer, true)
+				require.True(t, dialler.reaches(public, public.at(), &wire.Refusal{}, time.Second))
+				time.Sleep(time.Second)
+				from, to := public, dialler
+				if way == "to the peer that was dialled" {
+					from, to = to, from
+				}
+				require.Equal(t, 30, nLarge(t, from, to), "blocks that came within 2 s, of those sent in the second half of a minute")
+			})
+		})
+	}
+}
+
+// A liar's hint gives its own address for an honest peer. It passes on that peer's small packets and no others.
+// The sender has the true address from its second message on, and the network between the two is sound.
+func TestN7ATrueAddressIsUsedOnceAFalseOneLosesMessages(t *testing.T) {
+	if openbug.MayFail(t, "N7") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := nNewLan(t)
+		from, to := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true)
+		liar := &nMachine{lan: n, udp: netip.MustParseAddrPort("240.9.9.9:7400")}
+		relay, _ := nNetwork{liar}.ListenPacket("")
+		defer relay.Close()
+		go func() {
+			for data := make([]byte, 2000); ; {
+				size, source, err := relay.ReadFromUDPAddrPort(data)
+				if err != nil {
+					return
+				}
+				if onward := map[netip.AddrPort]netip.AddrPort{from.udp: to.udp, to.udp: from.udp}[source]; size <= 1100 {
+					_, _ = relay.WriteToUDPAddrPort(data[:size], onward)
+				}
+			}
+		}()
+		require.True(t, from.reaches(to, host.Addr{ID: to.self.ID, Dial: liar.udp.String()}, &wire.Refusal{}, time.Second))
+		time.Sleep(time.Second)
+		require.Equal(t, 30, nLarge(t, from, to), "blocks that came within 2 s, of those sent in the second half of a minute")
+	})
+}

@@ -1,0 +1,58 @@
+package txn_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A read sees past a decided delete of x, and takes a mark for k. Before that delete's resolution is
+// in a block, k is made and deleted again.
+func TestBugT10AMarkFromAReadPastAnIntentNoticesADeletion(t *testing.T) {
+	if openbug.Fails(t, "T10") {
+		return
+	}
+	a, b, x, y := twoArcs(t)
+	k := wire.Name{Group: x.Group, Key: wire.ID{1}}
+	a.do(put(x, "1"))
+	move := a.request(wire.Op{Kind: wire.OpDelete, Name: x}, put(y, "1"))
+	yes := a.expect(wire.VerdictYes, move)
+	last := b.expect(wire.VerdictCommitted, move, yes)
+
+	resolution := txn.Unsigned(wire.StepResolve, move, txn.Evidence(&last))
+	query := a.query(get(x), wire.Op{Kind: wire.OpGet, Name: k, Amount: wire.WantMark})
+	answer, ok := a.View(resolution).Answer(query)
+	if !ok { // such a read may also wait for the block
+		a.Commit(resolution)
+		answer, _ = a.View().Answer(query)
+	}
+	mark := answer.Ops[1].Item
+
+	a.do(put(k, "made"))
+	a.do(wire.Op{Kind: wire.OpDelete, Name: k})
+	a.Commit(resolution)
+
+	guarded := a.request(put(k, "only if it never existed"))
+	guarded.Checks = []wire.Check{{Kind: wire.CheckAbsentSince, Name: k, Version: mark}}
+	require.Equal(t, wire.VerdictCheckFailed, resultOf(a.vote(guarded)).Verdict, "the key has existed since the mark")
+}
+
+// Arcs of an upgraded ring run rules 3 until their first handoff, and serve new clients meanwhile.
+func TestBugT10AMarkUnderRules3NoticesADeletion(t *testing.T) {
+	if openbug.Fails(t, "T10") {
+		return
+	}
+	a, _, k, _ := twoArcs(t)
+	a.Rules = 3
+	mark := a.read(wire.Op{Kind: wire.OpGet, Name: k, Amount: wire.WantMark}).Item
+	a.do(put(k, "made"))
+	a.do(wire.Op{Kind: wire.OpDelete, Name: k})
+
+	guarded := a.request(put(k, "only if it never existed"))
+	guarded.Checks = []wire.Check{{Kind: wire.CheckAbsentSince, Name: k, Version: mark}}
+	require.NotEqual(t, wire.VerdictCommitted, resultOf(a.vote(guarded)).Verdict, "the key has existed since the mark")
+}

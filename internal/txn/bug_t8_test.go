@@ -1,0 +1,57 @@
+package txn_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// An app uses 60% of its quota, evenly round the ring. The ring grows from one arc to eight while the
+// app is idle. Then the app deletes every key that it has.
+func TestBugT8AnAppThatHasDeletedEverythingHasRoom(t *testing.T) {
+	if openbug.Fails(t, "T8") {
+		return
+	}
+	const quota, keys = 1_000_000, 560
+	whole := newArc(t, ring.Arc{})
+	whole.Carry(wire.Card{Role: wire.RoleApp, Key: whole.Signer.Key(), App: wire.ID{7}, QuotaBytes: quota, WholeRing: true})
+	value := strings.Repeat("v", 1000)
+	var names []wire.Name
+	for _, eighth := range ring.Divide(3) {
+		for i := range keys / 8 {
+			names = append(names, whole.NameIn(eighth, i))
+			whole.do(put(names[len(names)-1], value))
+		}
+	}
+	arcs := []testArc{whole}
+	for range 3 {
+		var halves []testArc
+		for _, a := range arcs {
+			for _, half := range a.Split() {
+				halves = append(halves, testArc{half, a.requests})
+			}
+		}
+		arcs = halves
+	}
+	require.Len(t, arcs, 8)
+	for i, a := range arcs {
+		for _, name := range names[i*keys/8:][:keys/8] {
+			a.do(wire.Op{Kind: wire.OpDelete, Name: name})
+		}
+		a.sweepAfter(3 * txn.Memory)
+	}
+
+	var refusing []string
+	for i, a := range arcs {
+		if result := resultOf(a.vote(a.request(put(names[i*keys/8], "one small value")))); result.Verdict != wire.VerdictCommitted {
+			refusing = append(refusing, a.Context.Arc.String()+": "+result.Detail)
+		}
+	}
+	require.Empty(t, refusing, "the app has no keys at all")
+}
