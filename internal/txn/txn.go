@@ -68,6 +68,10 @@ type Context struct {
 // oldRules reports whether the arc still runs rules 3, which the first release's blocks need.
 func (c *Context) oldRules() bool { return c.Rules < 4 }
 
+// SinceRules5 reports whether the arc runs rules 5 or later. Stored blocks of earlier rules are run
+// again, so whatever changes a block's results or validity must ask.
+func (c *Context) SinceRules5() bool { return c.Rules >= 5 }
+
 // Effect is what a block came to: one Result for each ticket, in order, and the new Tally.
 type Effect struct {
 	Results []wire.Result

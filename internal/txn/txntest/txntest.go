@@ -178,12 +178,23 @@ func (a *Arc) execute(entries []wire.Entry) (*kv.Layer, txn.Effect) {
 
 func (a *Arc) certify(layer *kv.Layer, effect txn.Effect) []wire.Receipt {
 	a.State.Write(layer.Changes())
-	if a.Tally = effect.Tally; len(effect.Results) == 0 {
+	a.Tally = effect.Tally
+	return a.sign(effect.Results)
+}
+
+// Forge is evidence of a result that no block gave, as an arc whose voters lie could sign.
+func (a *Arc) Forge(result wire.Result) wire.Receipt {
+	result.Arc = wire.Arc{Arc: a.Arc}
+	return txn.Evidence(&a.sign([]wire.Result{result})[0])
+}
+
+func (a *Arc) sign(results []wire.Result) []wire.Receipt {
+	if len(results) == 0 {
 		return nil
 	}
-	leaves := make([]wire.Hash, len(effect.Results))
+	leaves := make([]wire.Hash, len(results))
 	for i := range leaves {
-		leaves[i] = effect.Results[i].Hash()
+		leaves[i] = results[i].Hash()
 	}
 	tree := merkle.New(leaves)
 	vote := wire.Vote{
@@ -193,7 +204,7 @@ func (a *Arc) certify(layer *kv.Layer, effect txn.Effect) []wire.Receipt {
 	signature := a.steward.Sign(a.Trust.Digest(lineage.PurposeVote, &vote))
 	cert := wire.Cert{Vote: vote, Quorum: wire.Quorum{Signers: 1, Signatures: []wire.Signature{signature}}}
 	receipts := make([]wire.Receipt, len(leaves))
-	for i, result := range effect.Results {
+	for i, result := range results {
 		receipts[i] = wire.Receipt{Cert: cert, Results: []wire.Proven{{Result: result, Index: uint32(i), Path: tree.Path(i)}}}
 	}
 	return receipts
