@@ -20,7 +20,7 @@ import (
 )
 
 // admitPatience is short, since a steward may admit without a network.
-const admitPatience = 2 * time.Second
+const admitPatience = 5 * time.Second
 
 // openToAdmit also asks the ring what other stewards have revoked.
 func (f stewardFlag) openToAdmit(ctx context.Context) (*steward.Steward, *safefile.Lock, error) {

@@ -56,7 +56,8 @@ func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Durati
 	return c, arcs.Wait()
 }
 
-// poll asks every member that accepts connections, since each has met different apps.
+// poll asks every member that accepts connections, since each has met different apps. One that
+// is silent counts as down only once the time is up.
 func (c *census) poll(ctx context.Context, patience time.Duration, cohort *lineage.Proved) error {
 	var answered int
 	var heard, askAt time.Duration
@@ -73,12 +74,17 @@ func (c *census) poll(ctx context.Context, patience time.Duration, cohort *linea
 				c.question(member.ID, cohort)
 			}
 		}
-		return len(awaited) == 0 || answered > 0 && now > heard+lastAnswerWait
+		return len(awaited) == 0 || answered > 0 && now > heard+lastAnswerWait && !slices.ContainsFunc(awaited, c.mayListen)
 	})
 	if answered == 0 {
 		return fmt.Errorf("the holders of arc %s did not say how it stands: try again", cohort.Arc.Arc)
 	}
 	return ctx.Err()
+}
+
+// mayListen is false for a member that has refused a connection at every address given for it.
+func (c *census) mayListen(member wire.Member) bool {
+	return slices.ContainsFunc(c.addrs[member.ID], func(addr string) bool { return !c.dials.refused(addr) })
 }
 
 func (c *census) question(member wire.Key, cohort *lineage.Proved) {

@@ -3,6 +3,7 @@ package steward
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,7 +40,7 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 }
 
 // Refresh swaps checkpoints with the peers that the steward knows, since she never sees one that
-// others completed. It gives up as soon as they have all refused her.
+// others completed. It gives up early only if nothing listens at any of their addresses.
 func (s *Steward) Refresh(ctx context.Context, access Access) error {
 	h, err := s.exchange(ctx, access, false, (*herald).finished)
 	switch {
@@ -56,7 +57,7 @@ func (s *Steward) exchange(ctx context.Context, access Access, spread bool, done
 	if err != nil {
 		return nil, err
 	}
-	h := &herald{visit: v, spread: spread, told: map[wire.Hint]time.Duration{}, answers: map[wire.Hint]uint32{}, refused: map[wire.Key]bool{}}
+	h := &herald{visit: v, spread: spread, told: map[wire.Hint]time.Duration{}, answers: map[wire.Hint]uint32{}}
 	first := slices.Clone(v.seeds)
 	for _, r := range s.known.Revived {
 		if lineage.AnchorAt(v.trust, r.Arc.Start).Cohort == r.Hash() {
@@ -99,7 +100,6 @@ type herald struct {
 	// told has when each peer may be told again, and answers the fingerprint of what it then had.
 	told    map[wire.Hint]time.Duration
 	answers map[wire.Hint]uint32
-	refused map[wire.Key]bool
 	// heard is when a peer last answered for the first time.
 	heard time.Duration
 }
@@ -121,9 +121,17 @@ func (h *herald) tell(peer wire.Hint) {
 	}
 }
 
-// agrees matches by address a peer that was told without its id.
+// samePeer matches by address a peer that was told without its id.
+func samePeer(told, answered wire.Hint) bool {
+	return told.ID == answered.ID || told.Addr == answered.Addr
+}
+
 func (h *herald) agrees(peer wire.Hint) bool {
-	return slices.ContainsFunc(h.agreeing(), func(p wire.Hint) bool { return p.ID == peer.ID || p.Addr == peer.Addr })
+	return slices.ContainsFunc(h.agreeing(), func(p wire.Hint) bool { return samePeer(peer, p) })
+}
+
+func (h *herald) answered(peer wire.Hint) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(h.answers)), func(p wire.Hint) bool { return samePeer(peer, p) })
 }
 
 // agreeing lists the peers whose checkpoints amount to the same as the steward's.
@@ -136,14 +144,19 @@ func (h *herald) agreeing() (peers []wire.Hint) {
 	return peers
 }
 
-// finished is true a moment after the last new answer, if not before, since some peers are always away.
+// finished waits for most of the peers that may be there, and a moment for the rest, since some are always away.
 func (h *herald) finished() bool {
+	var silent, behind int
 	for peer := range h.told {
-		if !h.agrees(peer) && !h.refused[peer.ID] {
-			return len(h.answers) > 0 && h.loop.Elapsed() > h.heard+lastAnswerWait
+		switch {
+		case h.agrees(peer):
+		case h.answered(peer):
+			behind++
+		case !h.dials.refused(peer.Addr):
+			silent++
 		}
 	}
-	return true
+	return silent+behind == 0 || len(h.answers) > silent && h.loop.Elapsed() > h.heard+lastAnswerWait
 }
 
 func (h *herald) Receive(from host.Sender, m wire.Message) {
@@ -166,4 +179,4 @@ func (h *herald) Receive(from host.Sender, m wire.Message) {
 	}
 }
 
-func (h *herald) LinkDown(peer wire.Key) { h.refused[peer] = true }
+func (*herald) LinkDown(wire.Key) {}

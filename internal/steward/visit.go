@@ -25,7 +25,7 @@ const (
 	maxAddrs      = 4
 	pollEvery     = 50 * time.Millisecond
 	askAgainAfter = 500 * time.Millisecond
-	// lastAnswerWait is how long a visit waits for more peers after one has answered.
+	// lastAnswerWait is how long a visit waits for more peers after enough have answered.
 	lastAnswerWait = time.Second
 )
 
@@ -44,6 +44,7 @@ func (a Access) patience() time.Duration { return cmp.Or(a.Patience, 10*time.Sec
 type visit struct {
 	*courier.Courier
 	loop  *transport.Loop
+	dials *refusals
 	trust *identity.Trust
 	seeds []wire.Hint
 	self  wire.Key
@@ -60,7 +61,8 @@ func newVisit(app *client.App, access Access) (*visit, error) {
 	if err != nil {
 		return nil, err
 	}
-	loop, err := transport.New(transport.Config{Trust: trust, Seed: app.Signing, Grant: &app.Grant, Network: access.Network})
+	dials, network := watchRefusals(access.Network)
+	loop, err := transport.New(transport.Config{Trust: trust, Seed: app.Signing, Grant: &app.Grant, Network: network})
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +73,7 @@ func newVisit(app *client.App, access Access) (*visit, error) {
 			seeds = append(seeds, wire.Hint{Addr: addr})
 		}
 	}
-	v := &visit{loop: loop, trust: trust, seeds: seeds, self: app.Grant.Holder(), addrs: map[wire.Key][]string{}}
+	v := &visit{loop: loop, dials: dials, trust: trust, seeds: seeds, self: app.Grant.Holder(), addrs: map[wire.Key][]string{}}
 	loop.Start(func() host.Machine {
 		v.Courier = courier.New(courier.Config{
 			Host: loop, Trust: trust, Directory: lineage.NewDirectory(trust, directorySize),

@@ -7,26 +7,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/transport"
 )
 
-// x1Network loses what each peer sends in the 300 ms after its first packet, as a busy peer or a blip on Wi-Fi would.
-type x1Network struct{ transport.PacketNetwork }
+// blipNetwork loses what each peer sends in the 300 ms after its first packet, as a busy peer or a blip on Wi-Fi would.
+type blipNetwork struct{ transport.PacketNetwork }
 
-func (n x1Network) ListenPacket(addr string) (transport.PacketConn, error) {
+func (n blipNetwork) ListenPacket(addr string) (transport.PacketConn, error) {
 	conn, err := n.PacketNetwork.ListenPacket(addr)
-	return &x1Conn{PacketConn: conn, first: map[netip.AddrPort]time.Time{}}, err
+	return &blipConn{PacketConn: conn, first: map[netip.AddrPort]time.Time{}}, err
 }
 
-type x1Conn struct {
+type blipConn struct {
 	transport.PacketConn
 	first map[netip.AddrPort]time.Time
 }
 
-func (c *x1Conn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
+func (c *blipConn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 	for {
 		n, from, err := c.PacketConn.ReadFromUDPAddrPort(into)
 		first, known := c.first[from]
@@ -39,10 +38,7 @@ func (c *x1Conn) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, error) {
 	}
 }
 
-func TestX1AStewardWaitsOutABriefSilence(t *testing.T) {
-	if openbug.MayFail(t, "X1") {
-		return
-	}
+func TestAStewardWaitsOutABriefSilence(t *testing.T) {
 	ring := peertest.Start(t, peertest.Config{})
 	s := ring.Steward
 	for range 8 { // so that the chain takes more than one packet
@@ -54,6 +50,14 @@ func TestX1AStewardWaitsOutABriefSilence(t *testing.T) {
 		require.NoError(t, err)
 	}
 	began := time.Now()
-	err := s.Refresh(t.Context(), steward.Access{Patience: 30 * time.Second, Network: x1Network{transport.Internet}})
+	err := s.Refresh(t.Context(), steward.Access{Patience: 30 * time.Second, Network: blipNetwork{transport.Internet}})
 	require.NoError(t, err, "gave up after %v of its 30 s", time.Since(began))
+}
+
+func TestAStewardDoesNotWaitForPeersThatRefuseHer(t *testing.T) {
+	ring := peertest.Start(t, peertest.Config{})
+	for i := range ring.Peers {
+		require.NoError(t, ring.Stop(i))
+	}
+	require.ErrorIs(t, ring.Steward.Refresh(t.Context(), steward.Access{Patience: time.Hour}), steward.ErrNoRing)
 }
