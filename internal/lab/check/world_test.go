@@ -87,6 +87,30 @@ func TestNoStuckKeys(t *testing.T) {
 	)
 }
 
+func TestServes(t *testing.T) {
+	// refuse leaves a read unanswered every so many seconds from the 20th.
+	refuse := func(count int, every float64) func(*story) {
+		return func(s *story) {
+			s.reign(0, 100, 0, 0, 1, 2, 3)
+			for i := range count {
+				at := 20 + float64(i)*every
+				s.do(at, at+1, got(x, 0, 0)).ends(record.Unavailable)
+			}
+		}
+	}
+	stall := refuse(5, 5)
+	judge(t, "serves",
+		tale{"five refusals over 20 s", Broken, stall},
+		tale{"four", Held, refuse(4, 10)},
+		tale{"under 20 s", Held, refuse(10, 2)},
+		tale{"an answer among them", Held, func(s *story) { stall(s); s.do(32, 33, got(x, 0, 0)) }},
+		tale{"one voter down", Broken, func(s *story) { stall(s); s.strike(10, plan.Kill, 0) }},
+		tale{"no super-majority", Held, func(s *story) { stall(s); s.strike(10, plan.Kill, 0, 1) }},
+		tale{"the app is on the small side", Held, func(s *story) { stall(s); s.cut(10, 50, []int{0, 4, 5}, []int{0}) }},
+		tale{"the cut had healed", Broken, func(s *story) { stall(s); s.cut(5, 15, []int{0, 4, 5}, []int{0}) }},
+	)
+}
+
 // replaced kills the nearest peer at 10 s, and has others vote from a time on.
 func replaced(at int, voters ...int) func(*story) {
 	return func(s *story) {

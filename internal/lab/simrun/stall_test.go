@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
@@ -17,8 +16,8 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// bugQ1Calm has no faults, no limit on links, and about one write a second.
-const bugQ1Calm = `{
+// calmRing has no faults, no limit on links, and about one write a second.
+const calmRing = `{
 	"peers": 7, "warmup": "5s", "duration": "330s", "drain": "6s", "ring": {"voters": 7},
 	"link": {"rtt": "80ms"},
 	"data": [{"name": "m", "kind": "value", "min_keys": 8}],
@@ -26,11 +25,9 @@ const bugQ1Calm = `{
 
 // Every peer is up and connected, and yet no request is served for five minutes. The filter stands
 // for any fault of the product's that does that: the plan knows nothing of it.
-func TestBugQ1TheCheckerFailsARingThatIsWellAndServesNothing(t *testing.T) {
-	if openbug.Fails(t, "Q1") {
-		return
-	}
-	s, err := scenario.Parse([]byte(bugQ1Calm), scenario.Overrides{})
+func TestTheCheckerFailsARingThatIsWellAndServesNothing(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(calmRing), scenario.Overrides{})
 	require.NoError(t, err)
 	p, err := plan.New(s)
 	require.NoError(t, err)
@@ -55,6 +52,6 @@ func TestBugQ1TheCheckerFailsARingThatIsWellAndServesNothing(t *testing.T) {
 
 	verdict, err := check.Run(result)
 	require.NoError(t, err)
-	require.True(t, slices.ContainsFunc(verdict.Promises, func(p check.Promise) bool { return p.Failed() }),
-		"%d of %d requests got no answer, and no promise failed", unanswered, len(result.Ops))
+	require.True(t, slices.ContainsFunc(verdict.Promises, func(p check.Promise) bool { return p.Name == "serves" && p.Status == check.Broken }),
+		"%d of %d requests got no answer, and serves held", unanswered, len(result.Ops))
 }
