@@ -43,8 +43,8 @@ func (f *Fetcher) OnChain(from wire.Key, chain *wire.Chain) {
 	}
 }
 
-// takeChain runs the blocks that the chain's certificates prove. They need no other check: a
-// super-majority has judged them. It reports whether it kept them as a tail instead.
+// takeChain runs the blocks that the chain's certificates prove. A super-majority has judged them,
+// so they are checked only for what could harm another arc. It reports whether it kept them as a tail instead.
 func (f *Fetcher) takeChain(from wire.Key, chain *wire.Chain) (tailGrew bool) {
 	var certs []safety.Cert
 	for _, cert := range []*wire.Cert{chain.Commit, chain.High} {
@@ -93,6 +93,9 @@ func (f *Fetcher) run(proved stretch) {
 		b := f.Log.Find(named.Hash())
 		if b == nil {
 			parent := f.Log.Find(named.Record().Parent)
+			if next := named.Record().Next; len(next) > 0 && (parent.Heirs != nil || f.Cohort.CheckHeirs(next) != nil) {
+				return
+			}
 			f.Log.ShedForks(parent, f.Voter.Promises())
 			b = f.Log.Execute(named, parent)
 			f.Log.Keep(b)

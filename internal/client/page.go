@@ -21,10 +21,13 @@ type cursor struct {
 	after wire.Name
 }
 
-func (c cursor) String() string {
-	return base64.RawURLEncoding.EncodeToString(
-		slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(c.at)), c.after.Group[:], c.after.Key[:]))
+func (c cursor) bytes() []byte {
+	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(c.at)), c.after.Group[:], c.after.Key[:])
 }
+
+func (c cursor) String() string { return base64.RawURLEncoding.EncodeToString(c.bytes()) }
+
+func (c cursor) before(other cursor) bool { return slices.Compare(c.bytes(), other.bytes()) < 0 }
 
 func parseCursor(text string) (cursor, *Error) {
 	if text == "" {
@@ -48,7 +51,7 @@ func (c *Client) List(group, after string, limit int, timeout time.Duration, don
 		return later(c, done, err)
 	}
 	from.after.Group = id
-	return c.page(from.after.Position(c.keys.app), wire.Op{Kind: wire.OpList, Name: from.after}, limit, timeout, done)
+	return c.page(cursor{from.after.Position(c.keys.app), from.after}, wire.Op{Kind: wire.OpList}, limit, timeout, done)
 }
 
 // Scan reads a page of all the app's keys.
@@ -57,26 +60,48 @@ func (c *Client) Scan(after string, limit int, timeout time.Duration, done func(
 	if err = cmp.Or(err, c.permit("a scan of the whole app", wire.ID{}, false)); err != nil {
 		return later(c, done, err)
 	}
-	return c.page(from.at, wire.Op{Kind: wire.OpScan, Name: from.after, Item: uint64(from.at)}, limit, timeout, done)
+	return c.page(from, wire.Op{Kind: wire.OpScan, Item: uint64(from.at)}, limit, timeout, done)
 }
 
-func (c *Client) page(at ring.Position, op wire.Op, limit int, timeout time.Duration, done func(Page, error)) (cancel func()) {
+func (c *Client) page(from cursor, op wire.Op, limit int, timeout time.Duration, done func(Page, error)) (cancel func()) {
 	if limit < 0 {
 		return later(c, done, Errorf(CodeInvalid, "a page's limit cannot be negative"))
 	}
-	op.Limit = uint32(min(limit, math.MaxInt32))
+	op.Name, op.Limit = from.after, uint32(min(limit, math.MaxInt32))
 	return within(c, timeout,
 		func(answered func(courier.Delivery)) *courier.Errand {
-			return c.courier.Read(at, wire.Query{App: c.keys.app, Ops: []wire.Op{op}}, answered)
+			return c.courier.Read(from.at, wire.Query{App: c.keys.app, Ops: []wire.Op{op}}, answered)
 		},
-		func(d courier.Delivery) (Page, error) { return c.openPage(op.Kind, d) }, done)
+		func(d courier.Delivery) (Page, error) { return c.openPage(op.Kind, from, d) }, done)
 }
 
-func (c *Client) openPage(kind wire.OpKind, d courier.Delivery) (Page, error) {
+// inOrder reports whether a page speaks only for the arc that signed it, and for the group if one
+// was asked for, and whether its keys and its sequel move on from the cursor.
+func (c *Client) inOrder(kind wire.OpKind, from cursor, arc ring.Arc, found *wire.OpResult) bool {
+	follows := func(last, next cursor) bool {
+		return last.before(next) && arc.Contains(next.at) && (kind == wire.OpScan || next.after.Group == from.after.Group)
+	}
+	last := from
+	for i := range found.Keys {
+		name := found.Keys[i].Name
+		next := cursor{name.Position(c.keys.app), name}
+		if !follows(last, next) {
+			return false
+		}
+		last = next
+	}
+	sequel := cursor{ring.Position(found.Item), found.After}
+	return !found.More || follows(from, sequel) && !sequel.before(last)
+}
+
+func (c *Client) openPage(kind wire.OpKind, from cursor, d courier.Delivery) (Page, error) {
 	if len(d.Answer.Ops) != 1 {
 		return Page{}, Errorf(CodeInvalid, "the ring gave %d results for one page", len(d.Answer.Ops))
 	}
 	found := &d.Answer.Ops[0]
+	if !c.inOrder(kind, from, d.Cohort.Arc.Arc, found) {
+		return Page{}, Errorf(CodeUnavailable, "arc %v signed a page that strays from what was asked of it: tell the stewards", d.Cohort.Arc.Arc)
+	}
 	page := Page{Entries: make([]Entry, 0, len(found.Keys)), Done: 1}
 	if counts := d.Answer.Erasures; counts != nil {
 		page.Erasures = Erasures{

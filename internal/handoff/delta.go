@@ -116,7 +116,11 @@ func (l *local) apply(disk draft, b *bucket, piece *wire.CopyPiece) bool {
 		if rest, err = value.UnmarshalMsg(rest); err != nil {
 			return false
 		}
-		record := kv.Change{Key: key, Value: value}
+		// The hash is the cohort's to choose, so it does not show that a record is the arc's own.
+		if len(value) == 0 || bytes.Compare(key, b.Start) < 0 || bytes.Compare(key, b.End) >= 0 {
+			return false
+		}
+		record := kv.Change{Key: key, Value: bytes.Clone(value)} // the store may keep it, and must not keep the piece
 		whole, changes = append(whole, record), append(changes, record)
 	}
 	slices.SortFunc(whole, func(a, b kv.Change) int { return bytes.Compare(a.Key, b.Key) })

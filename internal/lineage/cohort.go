@@ -82,7 +82,7 @@ func (c *Cohort) Coordinator(term uint64) wire.Key {
 }
 
 // Outranks reports whether c is later than a cohort whose arc overlaps its own.
-func (c *Cohort) Outranks(other *Cohort) bool { return !c.before(other.Generation, other.Epoch+1) }
+func (c *Cohort) Outranks(other *Cohort) bool { return other.before(c.Generation, c.Epoch) }
 
 func (c *Cohort) before(generation uint32, epoch uint64) bool {
 	return c.Generation < generation || c.Generation == generation && c.Epoch < epoch

@@ -103,7 +103,7 @@ func TestInventedCohortsAreRefused(t *testing.T) {
 		record.Voters = append(record.Voters, h.newMember())
 		change(&record)
 		middle := h.cohort(record)
-		goal := h.cohort(wire.Cohort{Epoch: 3, Voters: []wire.Member{h.newMember()}})
+		goal := h.cohort(wire.Cohort{Epoch: 3, Previous: middle.ID, Arc: middle.Arc, Generation: middle.Generation, Voters: []wire.Member{h.newMember()}})
 		end := wire.Cert{Vote: wire.Vote{Cohort: middle.ID, Commit: &wire.Commit{Next: []wire.Hash{goal.ID}}}}
 		for seat, voter := range middle.Voters {
 			end.Quorum.Signers |= 1 << seat

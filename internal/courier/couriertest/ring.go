@@ -100,6 +100,9 @@ func (c *Cohort) HandOver(peers []*Peer, arcs ...ring.Arc) (next []*Cohort) {
 	var end wire.Commit
 	for _, arc := range arcs {
 		heir := r.Invent(arc, c.Epoch+1, peers)
+		record := heir.Cohort.Cohort
+		record.Generation, record.Previous = c.Generation, c.ID
+		heir.Cohort = must(lineage.NewCohort(record))
 		next, end.Next = append(next, heir), append(end.Next, heir.ID)
 	}
 	for _, heir := range next {

@@ -7,13 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/store"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-func bugH1Heap() uint64 {
+func liveHeap() uint64 {
 	var stats runtime.MemStats
 	runtime.GC()
 	runtime.GC()
@@ -23,10 +22,7 @@ func bugH1Heap() uint64 {
 
 // An arc has as many records of 300 B as of 100 kB. Its pieces are made, sent and written as in a
 // first copy, to a real store with the default memory.
-func TestBugH1ACopyDoesNotStayInMemory(t *testing.T) {
-	if openbug.Fails(t, "H1") {
-		return
-	}
+func TestACopyDoesNotStayInMemory(t *testing.T) {
 	const records, largeBytes, smallBytes = 6000, 100 << 10, 300
 	source, large := kv.NewMemory(), make([]byte, largeBytes)
 	for i := range records {
@@ -42,7 +38,7 @@ func TestBugH1ACopyDoesNotStayInMemory(t *testing.T) {
 	disk, err := store.Open(store.Config{Dir: t.TempDir() + "/data", MostlyAbsent: txn.MemoPrefix, Post: func(call func()) { call() }})
 	require.NoError(t, err)
 	defer disk.Close()
-	before := bugH1Heap()
+	before := liveHeap()
 	for i := range buckets {
 		b := &buckets[i]
 		piece, _ := makePiece(source, &wire.CopyFetch{Start: b.Start, End: b.End})
@@ -50,7 +46,7 @@ func TestBugH1ACopyDoesNotStayInMemory(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, new(local).apply(disk, b, received.(*wire.CopyPiece)))
 	}
-	grown := int64(bugH1Heap()) - int64(before)
+	grown := int64(liveHeap()) - int64(before)
 	t.Logf("copied %d MB, and the heap grew by %d MB", source.Bytes()>>20, grown>>20)
 	require.Less(t, grown, int64(3*store.DefaultMemoryBytes), "the store's memory is %d MB", store.DefaultMemoryBytes>>20)
 }

@@ -7,15 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // The colluders speak only for their own arc. Its copy has one record, whose key lies in the other.
-func TestBugU7ACopyOfACapturedArcCannotWriteOutsideIt(t *testing.T) {
-	if openbug.Fails(t, "U7") {
-		return
-	}
+func TestACopyOfACapturedArcCannotWriteOutsideIt(t *testing.T) {
 	uCases(t, func(t *testing.T, r *uRing) {
 		// Any past or present holder knows the blinded name.
 		key := uHeads(r, r.holders[0].Disk())[0]
@@ -27,10 +23,7 @@ func TestBugU7ACopyOfACapturedArcCannotWriteOutsideIt(t *testing.T) {
 	})
 }
 
-func TestBugU7ACopyOfACapturedArcCannotWriteAPeersOwnRecords(t *testing.T) {
-	if openbug.Fails(t, "U7") {
-		return
-	}
+func TestACopyOfACapturedArcCannotWriteAPeersOwnRecords(t *testing.T) {
 	uCases(t, func(t *testing.T, r *uRing) {
 		// A note that a peer is a former member lets it copy an arc for 30 days.
 		key := r.other.Arc.Key(append([]byte("nf"), r.speaker.peer.Card.Key[:]...))

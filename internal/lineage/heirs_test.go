@@ -8,13 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// y1Halves is a ring of two arcs. It gives the first one's cohort, and a client.
-func y1Halves(h *history) (*Cohort, *Directory) {
+// twoArcs is a ring of two arcs. It gives the first one's cohort, and a client.
+func twoArcs(h *history) (*Cohort, *Directory) {
 	halves := ring.Arc{}.Halves()
 	left, right := h.past[0].Cohort.Cohort, wire.Cohort{Voters: []wire.Member{h.newMember()}}
 	left.Arc.Arc, right.Arc.Arc = halves[0], halves[1]
@@ -24,10 +23,7 @@ func y1Halves(h *history) (*Cohort, *Directory) {
 	return h.cohort(left), NewDirectory(h.newTrust(), 16)
 }
 
-func TestBugY1ACohortHandsOverOnlyItsOwnArcAndGeneration(t *testing.T) {
-	if openbug.Fails(t, "Y1") {
-		return
-	}
+func TestACohortHandsOverOnlyItsOwnArcAndGeneration(t *testing.T) {
 	for name, c := range map[string]struct {
 		edit func(*wire.Cohort)
 		good bool
@@ -41,7 +37,7 @@ func TestBugY1ACohortHandsOverOnlyItsOwnArcAndGeneration(t *testing.T) {
 		for _, further := range []bool{false, true} { // the false step is the last, or one before it
 			t.Run(name, func(t *testing.T) {
 				h := newHistory(t)
-				first, client := y1Halves(h)
+				first, client := twoArcs(h)
 				next := first.Cohort
 				next.Epoch, next.Previous = 1, first.ID
 				c.edit(&next)

@@ -9,17 +9,13 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/merkle"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // The captured arc answers only for itself. Its page says that the sequel begins at the end of the ring.
-func TestBugU3ACapturedArcCannotHideAnothersKeysFromAScan(t *testing.T) {
-	if openbug.Fails(t, "U3") {
-		return
-	}
+func TestACapturedArcCannotHideAnothersKeysFromAScan(t *testing.T) {
 	uCases(t, func(t *testing.T, r *uRing) {
 		r.capture()
 		s := r.speaker

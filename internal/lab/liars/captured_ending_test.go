@@ -9,15 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// u1HandOver ends the captured arc's epoch with a block whose next cohort is of the other arc.
-func u1HandOver(r *uRing, epoch uint64, voters, standbys []wire.Member) wire.Cohort {
+// handOverOtherArc ends the captured arc's epoch with a block whose next cohort is of the other arc.
+func handOverOtherArc(r *uRing, epoch uint64, voters, standbys []wire.Member) wire.Cohort {
 	r.enlist()
 	end := r.block(r.base)
 	end.Next = []wire.Cohort{{
@@ -28,9 +27,9 @@ func u1HandOver(r *uRing, epoch uint64, voters, standbys []wire.Member) wire.Coh
 	return end.Next[0]
 }
 
-// u1Write has the made-up cohort commit an op on the other arc's one key. No app has signed it.
-func u1Write(r *uRing, op wire.Op) {
-	next := u1HandOver(r, r.other.Epoch, uMembers(r.speaker.peer), uMembers(r.holders...))
+// writeInOtherArc has the made-up cohort commit an op on the other arc's one key. No app has signed it.
+func writeInOtherArc(r *uRing, op wire.Op) {
+	next := handOverOtherArc(r, r.other.Epoch, uMembers(r.speaker.peer), uMembers(r.holders...))
 	// The colluders can get the blinded name, and the state to work out the results on, as the test of copying shows.
 	state := r.holders[0].Disk().Backup()
 	head := uHeads(r, state)[0]
@@ -43,28 +42,22 @@ func u1Write(r *uRing, op wire.Op) {
 	r.commit(&next, b, effect.Tally.Bytes, effect.Results...)
 }
 
-func TestBugU1ACapturedArcCannotWriteInAnother(t *testing.T) {
-	if openbug.Fails(t, "U1") {
-		return
-	}
+func TestACapturedArcCannotWriteInAnother(t *testing.T) {
 	uCases(t, func(t *testing.T, r *uRing) {
-		u1Write(r, wire.Op{Kind: wire.OpAdd, Amount: 1000})
+		writeInOtherArc(r, wire.Op{Kind: wire.OpAdd, Amount: 1000})
 		got, err := r.app.Get(r.far)
 		require.NoError(t, err)
 		assert.Equal(t, int64(100), got.Number, "a read that the other arc's true and honest cohort signed")
 	})
 }
 
-func TestBugU1ACapturedArcCannotDeleteInAnother(t *testing.T) {
-	if openbug.Fails(t, "U1") {
-		return
-	}
+func TestACapturedArcCannotDeleteInAnother(t *testing.T) {
 	uCases(t, func(t *testing.T, r *uRing) {
 		copies := func() int {
 			return len(slices.DeleteFunc(slices.Clone(r.Peers), func(p *simring.Peer) bool { return len(uHeads(r, p.Disk())) == 0 }))
 		}
 		before := copies()
-		u1Write(r, wire.Op{Kind: wire.OpDelete})
+		writeInOtherArc(r, wire.Op{Kind: wire.OpDelete})
 		assert.Equal(t, before, copies(), "disks that have the other arc's saved key")
 		got, err := r.app.Get(r.far)
 		require.NoError(t, err)
@@ -72,13 +65,10 @@ func TestBugU1ACapturedArcCannotDeleteInAnother(t *testing.T) {
 	})
 }
 
-func TestBugU1ACapturedArcCannotCopyAnother(t *testing.T) {
-	if openbug.Fails(t, "U1") {
-		return
-	}
+func TestACapturedArcCannotCopyAnother(t *testing.T) {
 	uCases(t, func(t *testing.T, r *uRing) {
 		r.holders = r.holders[3:4] // one is enough
-		next, err := lineage.NewCohort(u1HandOver(r, r.other.Epoch, uMembers(r.holders...), uMembers(r.speaker.peer)))
+		next, err := lineage.NewCohort(handOverOtherArc(r, r.other.Epoch, uMembers(r.holders...), uMembers(r.speaker.peer)))
 		require.NoError(t, err)
 		r.speaker.peer.Process().After(0, func() { r.speaker.copier.Start(next, func(wire.Base) {}) })
 		r.Run(20 * time.Second)
@@ -86,12 +76,9 @@ func TestBugU1ACapturedArcCannotCopyAnother(t *testing.T) {
 	})
 }
 
-func TestBugU1ACapturedArcCannotRedirectAnothersClients(t *testing.T) {
-	if openbug.Fails(t, "U1") {
-		return
-	}
+func TestACapturedArcCannotRedirectAnothersClients(t *testing.T) {
 	uCases(t, func(t *testing.T, r *uRing) {
-		u1HandOver(r, r.other.Epoch+1000, uMembers(r.speaker.peer), nil)
+		handOverOtherArc(r, r.other.Epoch+1000, uMembers(r.speaker.peer), nil)
 		r.Run(time.Minute)
 		got, err := r.NewApp("bank").Get(r.far)
 		require.NoError(t, err)

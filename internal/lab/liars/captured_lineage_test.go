@@ -11,15 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// y1Ring has two arcs. Some voters of the first collude, and none of them has a place in the second.
-type y1Ring struct {
+// usurpedRing has two arcs. Some voters of the first collude, and none of them has a place in the second.
+type usurpedRing struct {
 	*yForgers
 	app *simring.App
 	// near lies in the colluders' arc, and far in the other, which holders keep.
@@ -27,9 +26,9 @@ type y1Ring struct {
 	holders   []*simring.Peer
 }
 
-func newY1Ring(t *testing.T, seed uint64, peers int, settings wire.Settings, colluders int) *y1Ring {
+func newUsurpedRing(t *testing.T, seed uint64, peers int, settings wire.Settings, colluders int) *usurpedRing {
 	settings.ArcPeers = 1000
-	r := &y1Ring{yForgers: newYForgers(t, simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(peers), Arcs: 2, Settings: settings})}
+	r := &usurpedRing{yForgers: newYForgers(t, simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(peers), Arcs: 2, Settings: settings})}
 	r.app = r.NewApp("shop")
 	r.Run(3 * time.Second)
 	captured, other := r.Genesis.Founding.Cohorts[0], r.Genesis.Founding.Cohorts[1]
@@ -56,15 +55,12 @@ func newY1Ring(t *testing.T, seed uint64, peers int, settings wire.Settings, col
 
 // Every cohort that the second arc has ever had is wholly honest, so the threat model promises it
 // no wrong answer and no lost write, whatever happens in the first.
-func TestBugY1ACapturedArcCannotAnswerForAnother(t *testing.T) {
-	if openbug.Fails(t, "Y1") {
-		return
-	}
+func TestACapturedArcCannotAnswerForAnother(t *testing.T) {
 	for name, colluders := range map[string]int{"control with f colluders": 6, "f + 1 colluders": 7} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, " seed ", seed+1), func(t *testing.T) {
 				t.Parallel()
-				r := newY1Ring(t, seed+1, 80, wire.Settings{Voters: 19, Standbys: 3}, colluders)
+				r := newUsurpedRing(t, seed+1, 80, wire.Settings{Voters: 19, Standbys: 3}, colluders)
 				r.tellsClients = true
 				_, err := r.app.Get(r.near) // the speaker coordinates this key's arc
 				require.NoError(t, err)
@@ -91,7 +87,7 @@ func TestBugY1ACapturedArcCannotAnswerForAnother(t *testing.T) {
 	}
 }
 
-func (r *y1Ring) copies() (count int) {
+func (r *usurpedRing) copies() (count int) {
 	for _, p := range r.Peers {
 		has := false
 		for _, within := range txn.Ranges(r.fake.Arc.Arc) {
@@ -108,10 +104,7 @@ func (r *y1Ring) copies() (count int) {
 }
 
 // The colluders send each holder of the other arc one message.
-func TestBugY1ACapturedArcCannotMakeAnothersHoldersDeleteIt(t *testing.T) {
-	if openbug.Fails(t, "Y1") {
-		return
-	}
+func TestACapturedArcCannotMakeAnothersHoldersDeleteIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		peers, colluders int
 		settings         wire.Settings
@@ -124,7 +117,7 @@ func TestBugY1ACapturedArcCannotMakeAnothersHoldersDeleteIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := newY1Ring(t, 1, c.peers, c.settings, c.colluders)
+			r := newUsurpedRing(t, 1, c.peers, c.settings, c.colluders)
 			before := r.copies()
 			for _, holder := range r.holders {
 				r.speaker.Process().Send(holder.Addr(), r.located())
