@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -12,11 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
-const (
-	heartbeat = 15 * time.Second
-	// eventWait is how long a watcher that has stopped reading is kept.
-	eventWait = time.Minute
-)
+const heartbeat = 15 * time.Second
 
 func (g *gateway) list(w http.ResponseWriter, r request) (err error) {
 	limit := 0
@@ -43,13 +40,16 @@ func (g *gateway) watch(w http.ResponseWriter, r request) error {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	// A bad key or an absent ring gets a status, which is too late once the stream has begun.
-	if _, err := whole.One(ctx, g.client, ringcohort.Op{Kind: ringcohort.OpGet, Key: r.name, Limit: 1}); err != nil {
+	// But a watcher that is resuming must wait, since any status but 200 stops it for good.
+	_, err := whole.One(ctx, g.client, ringcohort.Op{Kind: ringcohort.OpGet, Key: r.name, Limit: 1})
+	if err != nil && (!r.has("Last-Event-ID") || !errors.Is(err, ringcohort.ErrUnavailable)) {
 		return err
 	}
 	events := make(chan event)
 	go g.follow(ctx, r.name, r.Header.Get("Last-Event-ID"), events)
 
 	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds the events back
 	comment := event{heading: ": watching\n"}
 	for next, open := comment, true; open && next.send(w); {
 		select {
@@ -82,13 +82,11 @@ func (g *gateway) follow(ctx context.Context, key, lastID string, events chan<- 
 
 // send reports whether the watcher is still there.
 func (e event) send(w http.ResponseWriter) bool {
-	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(eventWait))
 	fmt.Fprint(w, e.heading)
 	if e.data != nil {
 		fmt.Fprint(w, "data: ")
 		_ = txnjson.Write(w, e.data) // a failure shows in Flush
 	}
 	fmt.Fprintln(w)
-	return control.Flush() == nil
+	return http.NewResponseController(w).Flush() == nil
 }

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	_ "embed"
+	"io"
 	"iter"
 	"maps"
 	"net/http"
@@ -29,9 +30,15 @@ var openAPI []byte
 // request is an authorised HTTP request, matched to a route.
 type request struct {
 	*http.Request
+	ctx   context.Context
+	body  io.Reader
 	name  string // the key or group that ends the path
 	query url.Values
 }
+
+// Context outlasts the caller's end of input, unless the answer is a stream: a caller may close its
+// sending side and still wait for the answer.
+func (r request) Context() context.Context { return r.ctx }
 
 type endpoint struct {
 	serve      func(http.ResponseWriter, request) error
@@ -53,6 +60,8 @@ type gateway struct {
 	client store
 	atlas  *atlas
 	token  [sha256.Size]byte
+	// stallWait is how long a caller may pause in sending its request, or in taking its answer.
+	stallWait time.Duration
 	// routes is by path, then method. A path that ends in a slash is followed by a name.
 	routes map[string]map[string]endpoint
 }
@@ -64,7 +73,7 @@ type gateway struct {
 func New(client *ringcohort.Client, token string) http.Handler { return newGateway(client, token) }
 
 func newGateway(client store, token string) *gateway {
-	g := &gateway{client: client, atlas: &atlas{client: client, gap: crawlGap}, token: sha256.Sum256([]byte(token))}
+	g := &gateway{client: client, atlas: &atlas{client: client, gap: crawlGap}, token: sha256.Sum256([]byte(token)), stallWait: time.Minute}
 	g.routes = map[string]map[string]endpoint{
 		"/v1/keys/":        {"GET": {serve: g.get}, "HEAD": {serve: g.get}, "PUT": {serve: g.put}, "DELETE": {serve: g.delete}},
 		"/v1/txn":          {"POST": {serve: g.txn}},
@@ -78,7 +87,8 @@ func newGateway(client store, token string) *gateway {
 	return g
 }
 
-func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (g *gateway) ServeHTTP(plain http.ResponseWriter, r *http.Request) {
+	w := newExchange(plain, r, g.stallWait)
 	// Stored values are strangers' bytes: no browser may run them, and no cache may serve them stale.
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
@@ -104,7 +114,11 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if err := e.run(w, r, name); err != nil {
-		refuse(w, txnjson.ProblemOf(err).Status, err)
+		status := txnjson.ProblemOf(err).Status
+		if err == errNoLength {
+			status = http.StatusLengthRequired
+		}
+		refuse(w, status, err)
 	}
 }
 
@@ -124,10 +138,13 @@ func (g *gateway) route(path string) (methods map[string]endpoint, name string) 
 	return nil, ""
 }
 
-func (e endpoint) run(w http.ResponseWriter, r *http.Request, name string) error {
+func (e endpoint) run(w *exchange, r *http.Request, name string) error {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return txnjson.Invalid("bad query: %v", err)
+	}
+	if r.URL.ForceQuery || r.URL.RawQuery != "" && len(query) == 0 {
+		return txnjson.Invalid("the ? in the path starts an empty query; write a ? in a key as %%3F")
 	}
 	for parameter, values := range query {
 		if len(values) > 1 {
@@ -138,16 +155,20 @@ func (e endpoint) run(w http.ResponseWriter, r *http.Request, name string) error
 			return txnjson.Invalid("unknown query parameter %q; write a ? in a key as %%3F", parameter)
 		}
 	}
-	if query.Has("timeout") && !e.streams {
+	if e.streams {
+		return e.serve(w, request{r, r.Context(), w, name, query})
+	}
+	ctx := context.WithoutCancel(r.Context())
+	if query.Has("timeout") {
 		timeout, err := time.ParseDuration(query.Get("timeout"))
 		if err != nil || timeout <= 0 || timeout > maxTimeout {
 			return txnjson.Invalid("timeout must be a duration such as 500ms or 5s, and at most %v", maxTimeout)
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), timeout)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
-		r = r.WithContext(ctx)
 	}
-	return e.serve(w, request{r, name, query})
+	return e.serve(w, request{r, ctx, w, name, query})
 }
 
 func refuse(w http.ResponseWriter, status int, err error) {

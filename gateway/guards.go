@@ -67,8 +67,14 @@ func (r request) tags(header string) (tags entityTags, err error) {
 	}
 }
 
+// errNoLength is for a body that the server would take to be empty.
+var errNoLength = txnjson.Invalid("an HTTP/1.0 write needs a Content-Length")
+
 // checkWriteHeaders refuses what the gateway cannot honour.
 func (r request) checkWriteHeaders() error {
+	if !r.ProtoAtLeast(1, 1) && r.Method != http.MethodDelete && !r.has("Content-Length") {
+		return errNoLength
+	}
 	for _, header := range []string{"Content-Range", "Range"} {
 		if r.has(header) {
 			return txnjson.Invalid("a write takes no %s: a value is always written whole", header)
@@ -99,7 +105,7 @@ func (r request) writeBody(limit int64, what string) ([]byte, error) {
 	if err := txnjson.CheckSize(r.ContentLength, limit, what); err != nil {
 		return nil, err
 	}
-	body, err := txnjson.ReadAtMost(r.Body, limit, what)
+	body, err := txnjson.ReadAtMost(r.body, limit, what)
 	if err != nil {
 		return nil, err
 	}

@@ -5,15 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
 
 // "why?not" is refused so that it is not taken for "why". So must "why?" be, unless it is taken whole.
-func TestBugF9AKeyThatEndsInAQuestionMarkIsNotTakenForAnother(t *testing.T) {
-	if openbug.MayFail(t, "F9") {
-		return
-	}
+func TestAKeyThatEndsInAQuestionMarkIsNotTakenForAnother(t *testing.T) {
 	c := serve(t, wholetest.Ring(t))
 	for _, method := range []string{"PUT", "DELETE"} {
 		c.expect(204, "PUT", "/v1/keys/why", "keep")
