@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 const (
 	memberPrefix  = "{members}"
 	accountPrefix = "account/"
+	invoicePrefix = "invoice/"
 	historyKey    = "history"
 	shoppingKey   = "{shopping}"
 )
@@ -65,18 +67,30 @@ func (c club) deposit(ctx context.Context, name string, amount int64) error {
 	return explain(err, "no such member")
 }
 
-// pay names the request after the invoice, so that running it again after a timeout cannot pay twice.
+// pay stores the invoice with the payment, so that running it again cannot pay twice, however much later.
+// A request id would not do: it lasts an hour, and for that hour it would repeat a refusal too.
 func (c club) pay(ctx context.Context, from, to string, amount int64, invoice string) error {
+	payment := fmt.Appendf(nil, "%s paid %s %d", from, to, amount)
 	_, err := c.db.Do(ctx, ringcohort.Txn{
-		RequestID: "invoice " + invoice,
-		Checks:    []ringcohort.Check{{Key: accountPrefix + to, Exists: new(true)}},
+		Checks: []ringcohort.Check{{Key: invoicePrefix + invoice, Exists: new(false)}, {Key: accountPrefix + to, Exists: new(true)}},
 		Ops: []ringcohort.Op{
 			{Kind: ringcohort.OpAdd, Key: accountPrefix + from, Amount: -amount, Min: new(int64(0))},
 			{Kind: ringcohort.OpAdd, Key: accountPrefix + to, Amount: amount},
-			{Kind: ringcohort.OpAppend, Key: historyKey, Value: fmt.Appendf(nil, "%s paid %s %d", from, to, amount)},
+			{Kind: ringcohort.OpPut, Key: invoicePrefix + invoice, Value: payment},
+			{Kind: ringcohort.OpAppend, Key: historyKey, Value: payment},
 		},
 	})
-	return explain(err, "no such member, or too little money")
+	if !errors.Is(err, ringcohort.ErrCheckFailed) {
+		return err
+	}
+	earlier, err := c.db.Get(ctx, invoicePrefix+invoice)
+	switch {
+	case errors.Is(err, ringcohort.ErrNotFound):
+		return errors.New("no such member, or too little money")
+	case err == nil && !bytes.Equal(earlier.Value, payment):
+		return fmt.Errorf("that invoice is settled already: %s", earlier.Value)
+	}
+	return err
 }
 
 func (c club) need(ctx context.Context, item string) error {

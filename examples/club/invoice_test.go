@@ -7,14 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
-func TestBugF16AnInvoiceCanBePaidOnceTheMoneyIsThere(t *testing.T) {
-	if openbug.MayFail(t, "F16") {
-		return
-	}
+func TestAnInvoiceCanBePaidOnceTheMoneyIsThere(t *testing.T) {
 	ring := peertest.Start(t, peertest.Config{})
 	try := func(line string) error { return run(t.Context(), ring.AppFile, strings.Fields(line), io.Discard) }
 	require.NoError(t, try("join ada ada@example.org"))
