@@ -20,26 +20,70 @@ import (
 
 type (
 	// App is an app's or a device's file: its keys, its ring's charter and some peers' addresses.
+	//
+	//	Device(nil, groups []string, readOnly bool, expires time.Time) (App, error)
+	//		makes a file with a signing key of its own. No groups means all, and a zero time never
+	//	Save(path string) error
+	//		writes the file, readable by its owner alone
 	App = client.App
 	// Txn is checks and ops that take effect together or not at all.
+	//
+	//	RequestID string   for an hour, a write that repeats it gets the first outcome; drawn if empty
+	//	Checks    []Check  judged before any op runs
+	//	Ops       []Op     run in order
 	Txn = client.Txn
-	// Check is a condition on a key. It sets one of Version and Exists.
+	// Check is a condition on a key. It sets Key, and one other field.
+	//
+	//	Key         string
+	//	Version     *uint64  0 for "must not exist"
+	//	Exists      *bool
+	//	AbsentSince *uint64  a Result's Mark: the key has not existed since that get
 	Check = client.Check
 	// Op is one step of a transaction.
+	//
+	//	Kind     OpKind
+	//	Key      string
+	//	Blinded  string  in place of Key, for what a Page reports as Unreadable
+	//	Value    []byte  for a put, an append or a replace
+	//	Amount   int64   for an add
+	//	Min, Max *int64  an add fails the transaction if the balance would leave them
+	//	Item     uint64  the item to remove or replace, the last to trim, or the one that a get's page follows
+	//	Limit    int     bounds a get's page of a list; 0 is the default
+	//	Mark     bool    asks a get for a Mark, if the key is absent
 	Op = client.Op
 	// OpKind says what an Op does.
 	OpKind = client.OpKind
 	// Reply is a transaction's verified outcome.
+	//
+	//	Results   []Result  one for each op
+	//	RequestID string
+	//	Receipt   *Receipt  nil for gets that went as a proved read
 	Reply = client.Reply
-	// Result is a key's state after an op.
+	// Result is a key's state after an op. Only a get fills in Value and Items.
+	//
+	//	Found   bool
+	//	Kind    Kind
+	//	Version uint64  never repeats for a key, even after a delete
+	//	Value   []byte
+	//	Number  int64   a counter's balance or a list's length
+	//	Items   []Item
+	//	More    bool    whether the list goes on after Items
+	//	Item    uint64  the id that an append gave
+	//	Mark    uint64  for Check.AbsentSince
 	Result = client.Result
 	// Kind is what a key holds.
 	Kind = client.Kind
-	// Item is one element of a list.
+	// Item is one element of a list: its ID, which never changes or repeats, and its Value.
 	Item = client.Item
-	// Entry is one key of a listing.
+	// Entry is one key of a listing: its Key, and an embedded Result with no Items.
 	Entry = client.Entry
-	// Page is a part of a listing.
+	// Page is a part of a listing, read at one instant.
+	//
+	//	Entries    []Entry
+	//	Unreadable []Unreadable  the keys that are left out of Entries
+	//	Next       string        the next page's cursor, or empty after the last
+	//	Done       float64       the share of the ring that a scan has covered
+	//	Erasures   Erasures      comes with a scan
 	Page = client.Page
 	// Unreadable is a stored key that a listing left out, because the app file cannot unseal it.
 	Unreadable = client.Unreadable
@@ -56,6 +100,12 @@ type (
 	// Verified is what a receipt proves.
 	Verified = client.Verified
 	// Error is a request's failure. Test its code with errors.Is and the Err values.
+	//
+	//	Code             Code
+	//	Message          string
+	//	RequestID        string  to retry a write with
+	//	Arc              string  where it got stuck, if that is known
+	//	Answered, Voters int     how many of that arc's voters answered
 	Error = client.Error
 	// Code says what kind of failure an Error is.
 	Code = client.Code

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 )
 
-// WriteOption adds to the transaction of a write. It applies to the write's first key.
+// WriteOption adds to the transaction of a write. Unless it says otherwise, it applies to the write's first key.
 type WriteOption func(*Txn)
 
 // IfVersion makes a write fail its check unless the key is at this version. 0 means that it must not exist.
@@ -23,8 +23,8 @@ func RequestID(id string) WriteOption { return func(t *Txn) { t.RequestID = id }
 // Min makes an Add or a Transfer fail its check if the balance would end below least.
 func Min(least int64) WriteOption { return func(t *Txn) { t.Ops[0].Min = &least } }
 
-// Max makes an Add fail its check if the balance would end above most.
-func Max(most int64) WriteOption { return func(t *Txn) { t.Ops[0].Max = &most } }
+// Max makes an Add fail its check if the balance would end above most. In a Transfer it bounds the payee.
+func Max(most int64) WriteOption { return func(t *Txn) { t.Ops[len(t.Ops)-1].Max = &most } }
 
 // Written is a saved write.
 type Written struct {
@@ -66,7 +66,7 @@ func (c *Client) Append(ctx context.Context, key string, item []byte, options ..
 }
 
 // Transfer moves a positive amount between two counters, which must both exist. It fails its
-// check if from would end below 0, or below the Min that is given.
+// check if from would end below 0, or below the Min that is given, or to would end above the Max.
 func (c *Client) Transfer(ctx context.Context, from, to string, amount int64, options ...WriteOption) (Written, error) {
 	if amount <= 0 {
 		return Written{}, client.Errorf(client.CodeInvalid, "a transfer's amount must be positive, not %d", amount)

@@ -45,7 +45,7 @@ func TestBugF5AFailedStoreDoesNotEndThePhonesApp(t *testing.T) {
 		return
 	}
 	ring, home := peertest.Start(t, peertest.Config{Voters: 5, Depth: new(uint8(0))}), t.TempDir()
-	require.NoError(t, mobile.Accept(home, bugFCard(t, ring, home)))
+	require.NoError(t, mobile.Accept(home, cardFor(t, ring, home)))
 	program, err := os.Executable()
 	require.NoError(t, err)
 	var said strings.Builder

@@ -31,11 +31,11 @@ func Request(home string) (string, error) {
 
 // Accept installs the card that the steward sent back.
 func Accept(home, card string) error {
-	var admission peer.Admission
-	if err := json.Unmarshal([]byte(card), &admission); err != nil {
+	admission, err := jsonfile.Parse[peer.Admission]([]byte(card))
+	if err != nil {
 		return fmt.Errorf("that is not a card: %w", err)
 	}
-	return peer.Home(home).Accept(&admission)
+	return peer.Home(home).Accept(admission)
 }
 
 // Peer is a running peer that only dials out.

@@ -76,6 +76,10 @@ func (c *admitCommand) Run(ctx context.Context) error {
 	var cards []wire.Card
 	for _, path := range c.Requests {
 		path = steward.Within(path, steward.RequestFile)
+		if len(c.Requests) > 1 && isStewards(path) {
+			fmt.Fprintf(os.Stderr, "note: passed over %s, which is a steward's request\n", path)
+			continue
+		}
 		out := filepath.Join(cmp.Or(c.Out, filepath.Dir(path)), steward.CardName(path))
 		if admissions[out] != nil {
 			return fmt.Errorf("two requests would both be answered in %s: give them different names", out)
@@ -88,6 +92,9 @@ func (c *admitCommand) Run(ctx context.Context) error {
 			return err
 		}
 		admissions[out], paths, cards = admission, append(paths, out), append(cards, admission.Card)
+	}
+	if len(cards) == 0 {
+		return errors.New("these are all stewards' requests, which are for `ringcohort council`")
 	}
 	if c.quota() > 0 && !slices.ContainsFunc(cards, func(card wire.Card) bool { return card.Role == wire.RoleApp }) {
 		return errors.New("--quota is for apps: a peer's owner sets its --capacity")
@@ -105,6 +112,12 @@ func (c *admitCommand) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isStewards leaves a file that cannot be read to sign, which reports it.
+func isStewards(path string) bool {
+	request, err := jsonfile.Read[steward.Request](path)
+	return err == nil && request.Steward != nil
 }
 
 func (c *admitCommand) sign(s *steward.Steward, path string) (*peer.Admission, error) {

@@ -159,7 +159,7 @@ func (c *inviteAppCommand) Run(ctx context.Context) error {
 type deviceCommand struct {
 	App      string   `env:"RINGCOHORT_APP" default:".ring/app.json" placeholder:"FILE" help:"The app's own file."`
 	Out      string   `required:"" placeholder:"FILE" help:"The device's file to make."`
-	Group    []string `sep:"none" placeholder:"G" help:"Limit it to keys with this {group} tag. May be repeated."`
+	Group    []string `sep:"none" placeholder:"G" help:"Limit it to keys with this {group} tag, and the key of that name. May be repeated."`
 	ReadOnly bool     `help:"Let it read but not write."`
 	Expires  lifetime `placeholder:"90d" help:"How long its card lasts. By default, until it is revoked."`
 }

@@ -24,30 +24,40 @@ type exportCommand struct {
 func (c *exportCommand) Run(ctx context.Context) error {
 	return c.withApp(func(app *ringcohort.App) error {
 		return c.connect(app, func(client *ringcohort.Client) error {
-			exported, err := c.write(ctx, backup.Export{Client: client, App: app, Live: c.Live, Progress: keyProgress("read")})
+			exported, err := c.write(ctx, backup.Export{
+				Client: client, App: app, Live: c.Live, Progress: keyProgress("read"),
+				Approve: func(exported backup.Exported) error { return checkComplete(ctx, client, app, exported) },
+			})
 			if err != nil {
 				return err
 			}
 			warnOfUnreadable(exported.Unreadable)
-			if err := checkComplete(ctx, client, app, exported); err != nil {
-				return err
-			}
 			fmt.Fprintf(os.Stderr, "exported %d keys\n", exported.Keys)
 			return nil
 		})
 	})
 }
 
-// checkComplete tells a device's junk from data that only a newer app file can read.
+// checkComplete tells a device's junk from data that only another app file can read.
 func checkComplete(ctx context.Context, client *ringcohort.Client, app *ringcohort.App, exported backup.Exported) error {
-	if !slices.ContainsFunc(exported.Unreadable, func(u ringcohort.Unreadable) bool { return errors.Is(u.Err, ringcohort.ErrNewerSecret) }) {
+	unreadable := len(exported.Unreadable)
+	if unreadable == 0 {
 		return nil
 	}
-	if outdated, err := mayBeOutdated(ctx, client, app); err != nil || !outdated {
+	recorded, lacked, err := newestSecret(ctx, client, app)
+	if err != nil {
 		return err
 	}
-	return txnjson.Errorf("denied", "exported %d keys, but the export lacks some that a newer app file may be able to read: "+
-		"export with the newest file, or if this is it, delete them", exported.Keys)
+	newer := slices.ContainsFunc(exported.Unreadable, func(u ringcohort.Unreadable) bool { return errors.Is(u.Err, ringcohort.ErrNewerSecret) })
+	switch {
+	case lacked || newer && !recorded && !app.RecordsRekeys:
+		return txnjson.Errorf("denied", "nothing was exported: %d keys cannot be read, and a newer app file may be able to read them. "+
+			"Export with the newest file, or if this is it, delete them: `ringcohort list GROUP` names them", unreadable)
+	case exported.Keys == 0 || app.Checksum == "" && unreadable > exported.Keys:
+		return txnjson.Errorf("denied", "nothing was exported: this app file can read %d of the app's %d keys, so one of its secrets may be wrong. "+
+			"Compare it with another copy", exported.Keys, exported.Keys+unreadable)
+	}
+	return nil
 }
 
 // write replaces an earlier export only with a complete one.

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
@@ -54,13 +57,21 @@ func (c *listCommand) Run(ctx context.Context) error {
 		slices.SortFunc(all.Entries, func(a, b ringcohort.Entry) int { return strings.Compare(a.Key, b.Key) })
 		var names strings.Builder
 		for _, entry := range all.Entries {
-			fmt.Fprintln(&names, entry.Key)
+			fmt.Fprintln(&names, asLine(entry.Key))
 		}
 		if all.Next != "" && !c.JSON {
 			defer fmt.Fprintf(os.Stderr, "for more, add --after=%s\n", all.Next)
 		}
 		return c.show(txnjson.PageOf(all), "%s", names.String())
 	})
+}
+
+// asLine quotes a name that could pass for another, or act on a terminal. Any device may have chosen it.
+func asLine(key string) string {
+	if strings.ContainsFunc(key, unicode.IsControl) || !utf8.ValidString(key) || strings.HasPrefix(key, `"`) {
+		return strconv.Quote(key)
+	}
+	return key
 }
 
 type watchCommand struct {

@@ -108,11 +108,8 @@ func (c *acceptCommand) claimSealing(ctx context.Context, app *client.App) error
 	}
 }
 
-// mayBeOutdated reports whether another file of the app could have a secret that this one lacks.
-func mayBeOutdated(ctx context.Context, db whole.Doer, app *client.App) (bool, error) {
+// newestSecret reports whether the ring has a record of the app's newest secret, and whether this file lacks that.
+func newestSecret(ctx context.Context, db whole.Doer, app *client.App) (recorded, lacked bool, err error) {
 	last, err := whole.One(ctx, db, ringcohort.Op{Kind: ringcohort.OpGet, Blinded: app.SealingRecord()})
-	if last.Found {
-		return !app.HasSecret(last.Number), err
-	}
-	return !app.RecordsRekeys, err
+	return last.Found, last.Found && !app.HasSecret(last.Number), err
 }

@@ -40,6 +40,8 @@ type Export struct {
 	// Live settles for one pass, in which each key is read at an instant of its own.
 	Live     bool
 	Progress Progress
+	// Approve, if set, may refuse the export before any of it is written.
+	Approve func(Exported) error
 }
 
 // Exported is what an export holds, and what it had to leave out.
@@ -79,7 +81,13 @@ func (e Export) Run(ctx context.Context, out io.Writer) (Exported, error) {
 	for _, key := range slices.Sorted(maps.Keys(x.skipped)) {
 		unreadable = append(unreadable, ringcohort.Unreadable{Key: key, Err: x.skipped[key]})
 	}
-	return Exported{Keys: len(s.held), Unreadable: unreadable}, writeChecked(out, s.eachLine)
+	exported := Exported{Keys: len(s.held), Unreadable: unreadable}
+	if e.Approve != nil {
+		if err := e.Approve(exported); err != nil {
+			return exported, err
+		}
+	}
+	return exported, writeChecked(out, s.eachLine)
 }
 
 func (x *exporter) settle(ctx context.Context) error {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ type App struct {
 	// predecessor is revoked.
 	Sealing      []SealingSecret `json:"sealing_secrets"`
 	Predecessors []Predecessor   `json:"predecessors,omitempty"`
+	// Checksum is what the file said of its secrets. It is empty in the files of earlier releases.
+	Checksum string `json:"secrets_checksum,omitempty"`
 	// RecordsRekeys is false in apps of the first release, whose rekeys may be missing from SealingRecord.
 	RecordsRekeys bool `json:"records_rekeys,omitzero"`
 	// Peers are where lookups begin.
@@ -61,7 +64,7 @@ func NewAppKeys(random io.Reader, name string) App {
 }
 
 // Device makes an app file with a signing key of its own, which may be limited to some groups,
-// to reading, or in time. No groups means all, and a zero time never.
+// to reading, or in time. No groups means all, a zero time never, and a nil scheme the ring's own.
 func (a *App) Device(scheme identity.Scheme, groups []string, readOnly bool, expires time.Time) (App, error) {
 	if err := a.check(); err != nil {
 		return App{}, err
@@ -72,6 +75,7 @@ func (a *App) Device(scheme identity.Scheme, groups []string, readOnly bool, exp
 	if len(groups) > txn.MaxDeviceGroups {
 		return App{}, Errorf(CodeTooLarge, "a device has at most %d groups", txn.MaxDeviceGroups)
 	}
+	scheme = cmp.Or(scheme, identity.Ed25519)
 	device := *a
 	device.Sealing, device.Peers, device.Signing = slices.Clone(a.Sealing), slices.Clone(a.Peers), identity.NewSeed()
 	card := wire.Device{Key: scheme.Signer(device.Signing).Key(), ReadOnly: readOnly}
@@ -121,12 +125,16 @@ func ParseApp(data []byte) (*App, error) {
 	case app.Format != AppFormat:
 		return nil, fmt.Errorf("the app file has format %d, and this release reads format %d; upgrade it", app.Format, AppFormat)
 	}
-	return app, app.checkSecrets()
+	return app, cmp.Or(app.checkSecrets(), app.checkSum())
 }
 
-// parseJSON skips the byte-order mark that some editors add.
+// parseJSON passes over members that a later release has added.
 func parseJSON(data []byte, into any) error {
-	return json.Unmarshal(bytes.TrimPrefix(data, []byte("\xef\xbb\xbf")), into)
+	text, err := io.ReadAll(jsonfile.Text(bytes.NewReader(data)))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, into)
 }
 
 // LoadApp reads an app file.

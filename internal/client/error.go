@@ -2,6 +2,9 @@ package client
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -87,4 +90,12 @@ var refusalCodes = map[wire.Reason]Code{
 // refused quotes the detail, which is a stranger's text on its way to a terminal.
 func refused(r *wire.Refusal) *Error {
 	return Errorf(refusalCodes[r.Reason], "the voters refused the request: %.200q", r.Detail)
+}
+
+// harmless cuts short what peers may have written, and quotes it if it could act on a terminal.
+func harmless(detail string) string {
+	if strings.ContainsFunc(detail, func(r rune) bool { return !strconv.IsPrint(r) || r == utf8.RuneError }) {
+		return fmt.Sprintf("%.300q", detail)
+	}
+	return fmt.Sprintf("%.300s", detail)
 }

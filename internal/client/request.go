@@ -167,14 +167,14 @@ func (r *request) committed(outcome commit.Outcome) {
 		r.succeed(outcome.Results, &Receipt{trust: r.client.frozenTrust(), txn: outcome.Txn, proofs: outcome.Proofs})
 		return
 	}
-	err := Errorf(outcomeCodes[outcome.Code], "%s", outcome.Detail)
+	err := Errorf(outcomeCodes[outcome.Code], "%s", harmless(outcome.Detail))
 	if err.Code == CodeOutcomeUnknown && !r.writes {
 		err.Code = CodeUnavailable
 	}
 	if p := outcome.Progress; p != nil {
 		r.timedOut(*p)
 		err = stuck(err.Code, *p)
-		err.Message += " (" + outcome.Detail + ")"
+		err.Message += " (" + harmless(outcome.Detail) + ")"
 	}
 	r.fail(err)
 }

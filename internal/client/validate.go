@@ -31,6 +31,9 @@ func checkGroup(group string) *Error {
 	if group == "" {
 		return Errorf(CodeInvalid, "a group's name cannot be empty")
 	}
+	if tag := groupOf(group); tag != group && "{"+tag+"}" != group {
+		return Errorf(CodeInvalid, "%q is a key, and not a group: its group is %q, which other keys may share", group, tag)
+	}
 	return checkKey(group)
 }
 

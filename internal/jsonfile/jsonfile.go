@@ -12,6 +12,9 @@ import (
 	"io/fs"
 	"os"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/lanternfield/ringcohort/internal/safefile"
 )
 
@@ -21,15 +24,29 @@ const (
 	Public = safefile.Public
 )
 
-// Read refuses fields that T lacks, so that a file of another kind is never taken for an empty T.
+// Text reads a file as editors save it: in UTF-8, or with a byte-order mark in that or in UTF-16.
+func Text(file io.Reader) io.Reader {
+	return transform.NewReader(file, unicode.BOMOverride(transform.Nop))
+}
+
+// Read is Parse for the file at a path.
 func Read[T any](path string) (*T, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	value, err := Parse[T](data)
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged, or is not the kind of file wanted here: %w", path, err)
+	}
+	return value, nil
+}
+
+// Parse refuses fields that T lacks, so that a file of another kind is never taken for an empty T.
+func Parse[T any](data []byte) (value *T, err error) {
+	decoder := json.NewDecoder(Text(bytes.NewReader(data)))
 	decoder.DisallowUnknownFields()
-	value := new(T)
+	value = new(T)
 	if err = decoder.Decode(value); errors.Is(err, io.EOF) {
 		err = errors.New("it is empty")
 	} else if err == nil {
@@ -37,10 +54,7 @@ func Read[T any](path string) (*T, error) {
 			err = errors.New("more follows the end of its JSON")
 		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s is damaged, or is not the kind of file wanted here: %w", path, err)
-	}
-	return value, nil
+	return value, err
 }
 
 // ReadOptional gives the zero T if there is no file.
@@ -77,8 +91,8 @@ func IsDocument(path string) bool {
 		return false
 	}
 	defer file.Close()
-	first, _ := bufio.NewReader(file).ReadSlice('\n')
-	return string(bytes.Trim(first, "\ufeff\r\n")) == "{"
+	first, _ := bufio.NewReader(Text(file)).ReadSlice('\n')
+	return string(bytes.Trim(first, "\r\n")) == "{"
 }
 
 // Exists reports whether there is anything at a path.

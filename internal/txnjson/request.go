@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
 )
 
 // MaxTxnBytes bounds a transaction's JSON, which may escape every byte as \u00XX.
@@ -93,7 +94,7 @@ var opFields = map[ringcohort.OpKind]struct{ needs, may []string }{
 
 // ReadTxn reads one transaction.
 func ReadTxn(r io.Reader) (ringcohort.Txn, error) {
-	data, err := ReadAtMost(r, MaxTxnBytes, "transaction's JSON")
+	data, err := ReadAtMost(jsonfile.Text(r), MaxTxnBytes, "transaction's JSON")
 	if err != nil {
 		return ringcohort.Txn{}, err
 	}
@@ -107,10 +108,10 @@ func ParseTxn(data []byte) (ringcohort.Txn, error) {
 		Checks []check `json:"checks"`
 		Ops    []op    `json:"ops"`
 	}
-	if err := Unmarshal(data, &body); err != nil {
+	if err := screen(data); err != nil {
 		return txn, err
 	}
-	if err := refuseNulls(data); err != nil {
+	if err := Unmarshal(data, &body); err != nil {
 		return txn, err
 	}
 	if len(body.Checks)+len(body.Ops) == 0 {

@@ -15,6 +15,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lanternfield/ringcohort"
 )
 
 // ByteOrderMark is what some editors put before UTF-8 text.
@@ -42,13 +44,17 @@ func Unmarshal(data []byte, v any) error {
 	return Invalid("%s must be %s", field(semantic.JSONPointer), describe(semantic.GoType))
 }
 
-// refuseNulls takes valid JSON. A null is what NaN or an unset variable becomes, so reading it as
-// "not given" would drop a floor or a check that was meant.
-func refuseNulls(data []byte) error {
+// screen looks over a transaction before any of it is kept, and leaves bad JSON to Unmarshal. A null is what
+// NaN or an unset variable becomes, so reading it as "not given" would drop a floor or a check that was meant.
+func screen(data []byte) error {
 	tokens := jsontext.NewDecoder(bytes.NewBuffer(bytes.TrimPrefix(data, []byte(ByteOrderMark))))
 	for token, err := tokens.ReadToken(); err == nil; token, err = tokens.ReadToken() {
 		if token.Kind() == 'n' {
 			return Invalid("%s is null: give it a value, or leave it out", field(tokens.StackPointer()))
+		}
+		// No object comes near this either, and the decoder keeps the names of those that are open.
+		if _, length := tokens.StackIndex(tokens.StackDepth()); length > ringcohort.MaxTxnSteps {
+			return Errorf("too_large", "a transaction has at most %d ops and as many checks", ringcohort.MaxTxnSteps)
 		}
 	}
 	return nil

@@ -7,15 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
 // Capping the payee and refusing the option are both right.
-func TestBugF13MaxOnATransferIsHonouredOrRefused(t *testing.T) {
-	if openbug.MayFail(t, "F13") {
-		return
-	}
+func TestMaxOnATransferIsHonouredOrRefused(t *testing.T) {
 	db, err := ringcohort.Open(peertest.Start(t, peertest.Config{}).AppFile, ringcohort.Timeout(30*time.Second))
 	require.NoError(t, err)
 	defer db.Close()

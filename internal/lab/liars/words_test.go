@@ -9,17 +9,13 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // One server and 18 phones vote, and the server alone lies. The command line prints this error as it is.
-func TestBugF10ALiarsWordsAreQuotedInAWritesError(t *testing.T) {
-	if openbug.Fails(t, "F10") {
-		return
-	}
+func TestALiarsWordsAreQuotedInAWritesError(t *testing.T) {
 	peers := simring.Servers(voters)
 	for i := range peers[1:] {
 		peers[1+i].NAT = true

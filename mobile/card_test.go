@@ -5,16 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/mobile"
 )
 
 // The command line takes the same card.
-func TestBugF15AcceptTakesACardWithAByteOrderMark(t *testing.T) {
-	if openbug.MayFail(t, "F15") {
-		return
-	}
+func TestAcceptTakesACardWithAByteOrderMark(t *testing.T) {
 	ring, home := peertest.Start(t, peertest.Config{}), t.TempDir()
-	require.NoError(t, mobile.Accept(home, "\ufeff"+bugFCard(t, ring, home)))
+	require.NoError(t, mobile.Accept(home, "\ufeff"+cardFor(t, ring, home)))
 }

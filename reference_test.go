@@ -9,15 +9,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
 // Another module cannot import internal/identity, so nil is the only Scheme that it can pass.
-func TestBugF12AnotherModuleCanMakeADeviceFile(t *testing.T) {
-	if openbug.MayFail(t, "F12") {
-		return
-	}
+func TestAnotherModuleCanMakeADeviceFile(t *testing.T) {
 	device := reflect.ValueOf(peertest.Start(t, peertest.Config{}).App).MethodByName("Device")
 	var arguments []reflect.Value
 	for i := range device.Type().NumIn() {
@@ -27,10 +23,7 @@ func TestBugF12AnotherModuleCanMakeADeviceFile(t *testing.T) {
 }
 
 // docs/go-client.md says that this command has the reference.
-func TestBugF12GoDocShowsTheFieldsOfATransaction(t *testing.T) {
-	if openbug.MayFail(t, "F12") {
-		return
-	}
+func TestGoDocShowsTheFieldsOfATransaction(t *testing.T) {
 	out, err := exec.CommandContext(t.Context(), "go", "doc", "-all", ".").Output()
 	require.NoError(t, err)
 	for _, field := range []string{"Checks", "Amount", "AbsentSince", "Items"} {

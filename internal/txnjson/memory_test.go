@@ -6,15 +6,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 // The body is a sixth of what the gateway accepts, to keep the test small.
-func TestBugF6TooManyOpsAreRefusedBeforeTheyAreAllKept(t *testing.T) {
-	if openbug.MayFail(t, "F6") {
-		return
-	}
+func TestTooManyOpsAreRefusedBeforeTheyAreAllKept(t *testing.T) {
 	body := []byte(`{"ops":[` + strings.Repeat("{},", 4<<20/3) + `{}]}`)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

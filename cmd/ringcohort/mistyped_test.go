@@ -1,0 +1,90 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+)
+
+// mistype copies the app file with one digit of one secret changed.
+func mistype(t governed, member string) {
+	text, err := os.ReadFile(filepath.Join(t.dir, "app.json"))
+	require.NoError(t, err)
+	at := regexp.MustCompile(`"` + member + `": "`).FindIndex(text)
+	require.NotNil(t, at)
+	if digit := &text[at[1]+10]; *digit == '0' {
+		*digit = '1'
+	} else {
+		*digit = '0'
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(t.dir, "copy.json"), text, 0o600))
+}
+
+func exitOf(t governed, line string) int {
+	cmd := t.command(line + " --timeout 30s")
+	out, _ := cmd.CombinedOutput()
+	t.Logf("%s: %.200s", line, out)
+	return cmd.ProcessState.ExitCode()
+}
+
+func TestAWrongBlindingSecretIsNoticed(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put member/ada Ada --app app.json --timeout 30s")
+	t.run("export --out backup.jsonl --app app.json --timeout 30s")
+	mistype(t, "blinding_secret")
+
+	assert.NotEqual(t, 3, exitOf(t, "get member/ada --app copy.json"), "a saved key was reported absent")
+	assert.NotZero(t, exitOf(t, "export --out backup.jsonl --app copy.json"), "an export that could read nothing succeeded")
+	backup, err := os.ReadFile(filepath.Join(t.dir, "backup.jsonl"))
+	require.NoError(t, err)
+	assert.Contains(t, string(backup), "member/ada", "the last good backup was replaced")
+}
+
+func TestAWrongSealingSecretIsNoticed(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put member/ada Ada --app app.json --timeout 30s")
+	mistype(t, "secret")
+	exitOf(t, "put member/ada Lovelace --app copy.json")
+	assert.Zero(t, exitOf(t, "get member/ada --app app.json"), "the app's true file can read neither the old value nor the new")
+}
+
+// mistypeOld is mistype for a file of an earlier release, which has no checksum.
+func mistypeOld(t governed, member string) {
+	mistype(t, member)
+	path := filepath.Join(t.dir, "copy.json")
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, regexp.MustCompile(`"secrets_checksum": "\w+",`).ReplaceAll(text, nil), 0o600))
+}
+
+func TestAMistypedFileWithNoChecksumLeavesTheBackupAlone(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put member/ada Ada --app app.json --timeout 30s")
+	t.run("put member/bo Bo --app app.json --timeout 30s")
+	t.run("export --out backup.jsonl --app app.json --timeout 30s")
+	for _, member := range []string{"secret", "blinding_secret"} {
+		mistypeOld(t, member)
+		t.refused("export --out backup.jsonl --app copy.json --timeout 30s", "secrets may be wrong")
+	}
+	t.run("put stray 1 --app copy.json --timeout 30s")
+	t.refused("export --out backup.jsonl --app copy.json --timeout 30s", "secrets may be wrong")
+	backup, err := os.ReadFile(filepath.Join(t.dir, "backup.jsonl"))
+	require.NoError(t, err)
+	require.Contains(t, string(backup), "member/ada")
+}
+
+func TestAMistypedFileWithNoChecksumIsNoticed(test *testing.T) {
+	if openbug.Fails(test, "R2") {
+		return
+	}
+	t := govern(test, 4)
+	t.run("put member/ada Ada --app app.json --timeout 30s")
+	mistypeOld(t, "blinding_secret")
+	assert.NotEqual(t, 3, exitOf(t, "get member/ada --app copy.json"), "a saved key was reported absent")
+}

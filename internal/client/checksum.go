@@ -1,0 +1,36 @@
+package client
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+)
+
+// The ring cannot tell a mistyped secret from a true one. With the wrong blinding secret every key seems
+// absent, and with the wrong sealing secret every write spoils a value. So the file vouches for them itself.
+
+// MarshalJSON gives the file a checksum of its secrets as they are now.
+func (a App) MarshalJSON() ([]byte, error) {
+	type members App
+	a.Checksum = a.sumOfSecrets()
+	return json.Marshal(members(a))
+}
+
+func (a *App) checkSum() error {
+	if a.Checksum != "" && a.Checksum != a.sumOfSecrets() {
+		return errors.New("the app file is damaged: its secrets do not match its checksum. Use another copy")
+	}
+	return nil
+}
+
+func (a *App) sumOfSecrets() string {
+	sum := sha256.New()
+	for _, part := range [][]byte{[]byte("ringcohort app secrets 1"), a.Grant.Card.App[:], a.Signing[:], a.Blinding[:]} {
+		sum.Write(part)
+	}
+	for _, sealing := range a.Sealing {
+		sum.Write(append(sealing.Secret[:], sealing.Generation))
+	}
+	return hex.EncodeToString(sum.Sum(nil)[:8])
+}
