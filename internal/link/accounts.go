@@ -5,14 +5,17 @@ import "github.com/lanternfield/ringcohort/internal/wire"
 // Every session and byte is charged to a card, which for a device is its app's. When either runs
 // out, the card that holds most gives some up, so one card's backlog costs only that card.
 const (
+	// MaxHeldBytes bounds queued and half-received messages on the largest machine.
+	MaxHeldBytes = 256 << 20
+	// A session takes up to sessionBytes beside its messages, and all together may take as much as those.
 	maxSessions  = 16384
-	maxHeldBytes = 256 << 20
+	sessionBytes = 4 << 10
 )
 
 // account is what one card holds.
 type account struct {
-	card           wire.Key
-	sessions, held int
+	card     wire.Key
+	sessions int
 	// waiting is its sessions that await a turn to send.
 	waiting [classes][]*session
 }
@@ -20,6 +23,7 @@ type account struct {
 type accounts struct {
 	byCard map[wire.Key]*account
 	held   int
+	shared Shared
 }
 
 func (a *accounts) join(card wire.Key) *account {
@@ -39,11 +43,6 @@ func (a *accounts) leave(left *account) {
 	}
 }
 
-func (a *accounts) charge(s *session, bytes int) {
-	s.account.held += bytes
-	a.held += bytes
-}
-
 // spareSession is the longest unused session of the card that has most.
 func (*accounts) spareSession(all []*session) *session {
 	spare := all[0]
@@ -56,14 +55,10 @@ func (*accounts) spareSession(all []*session) *session {
 }
 
 func (e *Endpoint) keepWithinMemory() {
-	for e.accounts.held > maxHeldBytes {
-		largest := e.agenda[0]
-		for _, s := range e.agenda {
-			more := s.account.held - largest.account.held
-			if more > 0 || more == 0 && s.outbox.bytes+s.inbox.bytes > largest.outbox.bytes+largest.inbox.bytes {
-				largest = s
-			}
-		}
-		e.end(largest)
+	for e.accounts.held-e.accounts.shared.Bytes > e.config.HeldBytes {
+		e.end(Spare(e.agenda, func(s *session) Holding {
+			bytes := s.outbox.bytes + s.inbox.bytes
+			return Holding{Card: s.account.card, Peer: s.peer.Link == 0, Amount: bytes, Rank: int64(bytes)}
+		}))
 	}
 }

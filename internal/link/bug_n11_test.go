@@ -13,19 +13,19 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// nCounting notes what goes to each address.
-type nCounting struct {
-	*nPeer
+// counting notes what goes to each address.
+type counting struct {
+	*fed
 	sent            map[netip.AddrPort]int
 	challenge, last uint64
 }
 
-func (*nCounting) Resolve(dial string) (netip.AddrPort, bool) {
+func (*counting) Resolve(dial string) (netip.AddrPort, bool) {
 	addr, err := netip.ParseAddrPort(dial)
 	return addr, err == nil
 }
 
-func (c *nCounting) Emit(to netip.AddrPort, _ wire.Key, p *Packet, bytes int) {
+func (c *counting) Emit(to netip.AddrPort, _ wire.Key, p *Packet, bytes int) {
 	c.sent[to] += bytes
 	if c.last = p.Number; p.Challenge != 0 {
 		c.challenge = p.Challenge
@@ -38,7 +38,7 @@ func TestN11AnAdvertisedAddressThatNeverAnswersGetsLittle(t *testing.T) {
 		return
 	}
 	first, second, bystander := netip.MustParseAddrPort("192.0.2.1:1"), netip.MustParseAddrPort("192.0.2.1:2"), netip.MustParseAddrPort("192.0.2.99:53")
-	c, liar, spent := &nCounting{nPeer: nNewPeer(t), sent: map[netip.AddrPort]int{}}, &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{9}}}, 0
+	c, liar, spent := &counting{fed: newFed(t), sent: map[netip.AddrPort]int{}}, &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{9}}}, 0
 	e := New(c, Config{Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{2}}}})
 	say := func(from netip.AddrPort, p *Packet) {
 		p.Session = 1

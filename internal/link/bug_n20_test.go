@@ -13,8 +13,8 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// nFar is the other end of a session, 80 ms away, which acknowledges each packet at once.
-type nFar struct {
+// farEnd is the other end of a session, 80 ms away, which acknowledges each packet at once.
+type farEnd struct {
 	grant           *wire.Grant
 	addr            host.Addr
 	lies            bool
@@ -23,15 +23,15 @@ type nFar struct {
 	bytes           int
 }
 
-// nUplink is a peer behind 30 Mbit/s with a queue of 100 ms. Nothing else is ever lost or late.
-type nUplink struct {
-	*nPeer
+// homeUplink is a peer behind 30 Mbit/s with a queue of 100 ms. Nothing else is ever lost or late.
+type homeUplink struct {
+	*fed
 	endpoint *Endpoint
-	far      []*nFar
+	far      []*farEnd
 	free     time.Duration
 }
 
-func (u *nUplink) Emit(_ netip.AddrPort, _ wire.Key, p *Packet, bytes int) {
+func (u *homeUplink) Emit(_ netip.AddrPort, _ wire.Key, p *Packet, bytes int) {
 	now, far := u.Elapsed(), u.far[p.Session]
 	if u.free-now > 100*time.Millisecond {
 		return
@@ -55,16 +55,16 @@ func (u *nUplink) Emit(_ netip.AddrPort, _ wire.Key, p *Packet, bytes int) {
 	})
 }
 
-func (u *nUplink) say(session uint64, p *Packet) {
+func (u *homeUplink) say(session uint64, p *Packet) {
 	far := u.far[session]
 	far.number++
 	p.Session, p.Number = session, far.number
 	u.endpoint.Receive(Arrival{From: netip.MustParseAddrPort("192.0.2.1:1"), At: u.Elapsed(), Bytes: MaxBytes, Grant: far.grant}, p)
 }
 
-func (u *nUplink) join(role wire.Role, lies bool) *nFar {
+func (u *homeUplink) join(role wire.Role, lies bool) *farEnd {
 	key := wire.Key{byte(10 + len(u.far))}
-	far := &nFar{grant: &wire.Grant{Card: wire.Card{Role: role, Key: key}}, addr: host.Addr{ID: key}, lies: lies}
+	far := &farEnd{grant: &wire.Grant{Card: wire.Card{Role: role, Key: key}}, addr: host.Addr{ID: key}, lies: lies}
 	if role == wire.RoleApp {
 		far.addr.Link = clientBit
 	}
@@ -74,10 +74,10 @@ func (u *nUplink) join(role wire.Role, lies bool) *nFar {
 	return far
 }
 
-// nBlocksBesideLiars gives the Mbit/s of blocks that reach 12 voters in the second minute, of about 10 that are offered.
+// blocksBesideLiars gives the Mbit/s of blocks that reach 12 voters in the second minute, of about 10 that are offered.
 // Each app is sent answers of one packet, as many as it will take up to 500 a second.
-func nBlocksBesideLiars(t *testing.T, apps int, lie bool) float64 {
-	u := &nUplink{nPeer: nNewPeer(t)}
+func blocksBesideLiars(t *testing.T, apps int, lie bool) float64 {
+	u := &homeUplink{fed: newFed(t)}
 	u.endpoint = New(u, Config{Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{2}}}})
 	for i := range 12 + apps {
 		u.join(map[bool]wire.Role{true: wire.RolePeer, false: wire.RoleApp}[i < 12], lie && i >= 12)
@@ -111,8 +111,8 @@ func TestN20TwoCardsCannotSlowAPeersUplink(t *testing.T) {
 	if openbug.Fails(t, "N20") {
 		return
 	}
-	control := nBlocksBesideLiars(t, 2, false)
+	control := blocksBesideLiars(t, 2, false)
 	require.Greater(t, control, 9.0, "the control")
-	nBlocksBesideLiars(t, 1, true)
-	require.Greater(t, nBlocksBesideLiars(t, 2, true), 0.9*control)
+	blocksBesideLiars(t, 1, true)
+	require.Greater(t, blocksBesideLiars(t, 2, true), 0.9*control)
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 )
 
-// nSlowReaders has a peer on 30 Mbit/s propose 5 Mbit/s of blocks for 20 s. Each app beside it is
+// slowReaders has a peer on 30 Mbit/s propose 5 Mbit/s of blocks for 20 s. Each app beside it is
 // sent 1.6 Mbit/s of answers of 20 kB, over UDP alone. It gives the Mbit/s that the peer sent, and how
 // long each block took to be answered by all 12 voters.
-func nSlowReaders(t *testing.T, apps int, downMbit float64) (sent float64, waits []time.Duration) {
+func slowReaders(t *testing.T, apps int, downMbit float64) (sent float64, waits []time.Duration) {
 	w := sim.New(sim.Config{Seed: 1})
 	server := peer(w, "server", home(30))
 	var voters []*station
@@ -46,8 +46,8 @@ func TestN8ASlowReceiverIsNotSentManyTimesWhatItsLineTakes(t *testing.T) {
 	if openbug.Fails(t, "N8") {
 		return
 	}
-	control, _ := nSlowReaders(t, 1, 50)
-	sent, _ := nSlowReaders(t, 1, 0.5)
+	control, _ := slowReaders(t, 1, 50)
+	sent, _ := slowReaders(t, 1, 0.5)
 	require.Less(t, sent, control+2)
 }
 
@@ -56,9 +56,9 @@ func TestN8SlowReceiversDoNotHoldUpOtherCards(t *testing.T) {
 		return
 	}
 	for _, apps := range []int{2, 6} {
-		_, control := nSlowReaders(t, apps, 50)
+		_, control := slowReaders(t, apps, 50)
 		require.Less(t, quantile(control, 0.5), 500*ms, "the control")
-		_, waits := nSlowReaders(t, apps, 0.5)
+		_, waits := slowReaders(t, apps, 0.5)
 		require.Less(t, quantile(waits, 0.5), 500*ms)
 	}
 }

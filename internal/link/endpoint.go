@@ -49,6 +49,8 @@ type Config struct {
 	Grant *wire.Grant
 	// Unreachable is set for a peer that others cannot dial, which keeps its sessions open for them.
 	Unreachable bool
+	// HeldBytes bounds queued and half-received messages. It is MaxHeldBytes if 0.
+	HeldBytes int
 }
 
 // Arrival is what a carrier knows of a packet that it has opened.
@@ -86,6 +88,7 @@ type Endpoint struct {
 
 // New makes an endpoint with no sessions.
 func New(carrier Carrier, config Config) *Endpoint {
+	config.HeldBytes = cmp.Or(config.HeldBytes, MaxHeldBytes)
 	e := &Endpoint{
 		carrier: carrier, config: config, self: config.Grant.Holder(), isPeer: config.Grant.Card.Role == wire.RolePeer,
 		grantBytes: len(wire.Append(nil, config.Grant)),

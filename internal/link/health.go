@@ -134,7 +134,7 @@ func (e *Endpoint) divertPending(s *session, to host.Addr, now time.Duration) bo
 			e.finish(s, m)
 		}
 	}
-	s.outbox.held = slices.DeleteFunc(s.outbox.held, func(m *outgoing) bool { return m.left == 0 })
+	s.outbox.held = slices.DeleteFunc(s.outbox.held, (*outgoing).finished)
 	return true
 }
 

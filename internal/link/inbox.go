@@ -1,18 +1,22 @@
 package link
 
 import (
-	"maps"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 const (
-	// leastShardBytes keeps a false count from taking much memory.
+	// leastShardBytes bounds the shards of a message.
 	leastShardBytes = 128
-	// These are what the inbox spends on each message that it knows of, and on each place for a shard.
-	entryCost = 64
-	slotCost  = 25
+	// These are what the inbox spends on a delivered message, on one in assembly, and on a shard, which keeps its whole packet.
+	deliveredCost = 32
+	assemblyCost  = 512
+	shardCost     = MaxBytes + 128
+	// maxDelivered bounds the messages that are remembered. An older one may be delivered again.
+	maxDelivered = 1 << 14
 )
 
 // Delivery is a message that has arrived whole.
@@ -20,7 +24,7 @@ type Delivery struct {
 	Note   any
 	layout layout
 	only   []byte
-	shards [][]byte
+	shards map[int][]byte
 }
 
 // Bytes gives the encoded message, which the caller may keep.
@@ -31,21 +35,36 @@ func (d *Delivery) Bytes() []byte {
 	return d.layout.join(d.shards)
 }
 
-// inbox is the messages that a session has partly received.
+// inbox is the messages that a session has partly received. It keeps only what has come, whatever
+// a shard claims, and in trees, which give memory back and find their lowest at once.
 type inbox struct {
-	// messages has those from floor up that it has seen, and nil for one that has been delivered.
-	messages   map[uint64]*assembly
+	// The sender has finished with all messages below floor.
 	floor      uint64
-	assembling int
+	delivered  btree.Set[uint64]
+	assembling btree.Map[uint64, *assembly]
 	bytes      int
 }
 
 type assembly struct {
 	layout
-	shards [][]byte
-	// have counts each group's shards, and whole the groups that have enough.
-	have        []uint8
-	whole, cost int
+	shards map[int][]byte
+	// whole counts the groups that have enough shards.
+	whole int
+}
+
+func (a *assembly) cost() int { return assemblyCost + len(a.shards)*shardCost }
+
+// lacks is how many more shards a group needs. It is negative if the group has one to spare.
+func (a *assembly) lacks(group int) (shards int) {
+	for member, end := a.members(group); member < end; member++ {
+		if a.shards[member] == nil {
+			shards++
+		}
+	}
+	if a.shards[a.count+group] != nil {
+		shards--
+	}
+	return shards
 }
 
 func (e *Endpoint) takeShards(s *session, shards []Shard, now time.Duration) (whole []Delivery) {
@@ -56,7 +75,7 @@ func (e *Endpoint) takeShards(s *session, shards []Shard, now time.Duration) (wh
 			whole = append(whole, d)
 		}
 	}
-	e.accounts.charge(s, s.inbox.bytes-before)
+	e.accounts.held += s.inbox.bytes - before
 	return whole
 }
 
@@ -72,76 +91,53 @@ func (in *inbox) add(shard *Shard) (d Delivery, whole bool) {
 		return d, false
 	}
 	in.raiseFloor(shard.Message - shard.Behind)
-	a, known := in.messages[shard.Message]
-	if shard.Message < in.floor || known && (a == nil || a.layout != l) {
+	if shard.Message < in.floor || in.delivered.Contains(shard.Message) {
 		return d, false
 	}
-	if !known {
-		a = in.begin(shard.Message, l)
-	}
-	if a == nil {
+	a, known := in.assembling.Get(shard.Message)
+	switch {
+	case known && (a.layout != l || a.shards[shard.Index] != nil):
+		return d, false
+	case l.count == 1:
+		in.remember(shard.Message)
 		return Delivery{Note: shard.Note, only: shard.Data}, true
+	case !known:
+		a = &assembly{layout: l, shards: map[int][]byte{}}
+		in.assembling.Set(shard.Message, a)
+		in.bytes += assemblyCost
 	}
-	if a.shards[shard.Index] != nil {
-		return d, false
-	}
-	group := l.groupOf(shard.Index)
 	a.shards[shard.Index] = shard.Data
-	a.have[group]++
-	a.cost, in.bytes = a.cost+MaxBytes, in.bytes+MaxBytes // a shard keeps its whole packet
-	if from, to := l.members(group); int(a.have[group]) == to-from {
+	in.bytes += shardCost
+	if a.lacks(l.groupOf(shard.Index)) == 0 {
 		a.whole++
 	}
 	if a.whole < l.groups() {
 		return d, false
 	}
-	in.release(a)
-	in.messages[shard.Message] = nil
+	in.assembling.Delete(shard.Message)
+	in.bytes -= a.cost()
+	in.remember(shard.Message)
 	return Delivery{Note: shard.Note, layout: l, shards: a.shards}, true
 }
 
-// begin gives nil for a message of one shard, which needs no assembly.
-func (in *inbox) begin(id uint64, l layout) (a *assembly) {
-	if in.messages == nil {
-		in.messages = map[uint64]*assembly{}
-	}
-	if l.count > 1 {
-		a = &assembly{layout: l, shards: make([][]byte, l.shards()), have: make([]uint8, l.groups()), cost: l.shards() * slotCost}
-		in.bytes += a.cost
-		in.assembling++
-	}
-	in.messages[id] = a
-	in.bytes += entryCost
-	return a
-}
-
-func (in *inbox) release(a *assembly) {
-	if a != nil {
-		in.bytes -= a.cost
-		in.assembling--
-	}
-}
-
-// raiseFloor forgets the messages that the sender has finished with.
-func (in *inbox) raiseFloor(floor uint64) {
-	if floor <= in.floor {
-		return
-	}
-	forget := func(id uint64, a *assembly) bool {
-		if id < floor {
-			in.release(a)
-			in.bytes -= entryCost
-		}
-		return id < floor
-	}
-	if floor-in.floor > uint64(len(in.messages)) {
-		maps.DeleteFunc(in.messages, forget)
+func (in *inbox) remember(id uint64) {
+	in.delivered.Insert(id)
+	if in.delivered.Len() > maxDelivered {
+		in.delivered.PopMin()
 	} else {
-		for id := in.floor; id < floor; id++ {
-			if a, known := in.messages[id]; known && forget(id, a) {
-				delete(in.messages, id)
-			}
-		}
+		in.bytes += deliveredCost
 	}
-	in.floor = floor
+}
+
+// raiseFloor forgets the messages that the sender has finished with, and looks at no others.
+func (in *inbox) raiseFloor(floor uint64) {
+	in.floor = max(in.floor, floor)
+	for id, ok := in.delivered.Min(); ok && id < floor; id, ok = in.delivered.Min() {
+		in.delivered.PopMin()
+		in.bytes -= deliveredCost
+	}
+	for id, a, ok := in.assembling.Min(); ok && id < floor; id, a, ok = in.assembling.Min() {
+		in.assembling.PopMin()
+		in.bytes -= a.cost()
+	}
 }

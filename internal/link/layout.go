@@ -67,7 +67,7 @@ func (l layout) shard(message []byte, index int) []byte {
 }
 
 // join makes the message from shards, of which each group lacks one at most.
-func (l layout) join(shards [][]byte) []byte {
+func (l layout) join(shards map[int][]byte) []byte {
 	message := make([]byte, l.bytes)
 	for index := range l.count {
 		from, to := l.span(index)

@@ -38,6 +38,8 @@ type Message struct {
 	Parity bool
 	// Pay is how many bytes to send at least with a handshake, so that the answer need not wait.
 	Pay int
+	// Shared says that messages whose Bytes begin at the same place are the same, and are kept once.
+	Shared bool
 }
 
 // Describe gives the Message for an encoded one from this endpoint.

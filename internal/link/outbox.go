@@ -32,6 +32,11 @@ type outgoing struct {
 	paritySent bool
 }
 
+func (m *outgoing) finished() bool { return m.left == 0 }
+
+// spent stands in for the Message of a finished one, to which queues and flights may still point.
+var spent = new(Message)
+
 // piece is some consecutive shards of a message.
 type piece struct {
 	*outgoing
@@ -47,10 +52,11 @@ type outbox struct {
 	// held waits for the handshake's end.
 	held   []*outgoing
 	parity []delayed
-	// begun is the messages with ids, in order, from the oldest that is unfinished.
-	begun  []*outgoing
-	lastID uint64
-	bytes  int
+	// begun is the messages with ids, in order, from the oldest that is unfinished. It is swept when it reaches sweepAt.
+	begun   []*outgoing
+	sweepAt int
+	lastID  uint64
+	bytes   int
 }
 
 type delayed struct {
@@ -64,7 +70,10 @@ func (e *Endpoint) enqueue(s *session, m *Message, now time.Duration) {
 		return
 	}
 	o.bytes += cost
-	e.accounts.charge(s, cost)
+	e.accounts.held += cost
+	if m.Shared {
+		e.accounts.shared.Add(m.Bytes)
+	}
 	out := &outgoing{Message: m, left: 1, progress: now}
 	if s.stage == Hello && !m.Early {
 		o.held, s.pingOwed = append(o.held, out), true
@@ -121,6 +130,7 @@ func (o *outbox) head(class Class) *piece {
 func (o *outbox) take(p *piece, now time.Duration) Shard {
 	m := p.outgoing
 	if m.id == 0 {
+		o.sweep()
 		o.lastID++
 		m.id, m.progress, o.begun = o.lastID, now, append(o.begun, m)
 	}
@@ -132,6 +142,14 @@ func (o *outbox) take(p *piece, now time.Duration) Shard {
 	shard.Data = m.shard(m.Bytes, p.index)
 	p.index++
 	return shard
+}
+
+// sweep forgets the finished messages behind one that is not, in constant time for each.
+func (o *outbox) sweep() {
+	if len(o.begun) >= o.sweepAt {
+		o.begun = slices.DeleteFunc(o.begun, (*outgoing).finished)
+		o.sweepAt = 2*len(o.begun) + turnShards
+	}
 }
 
 func (o *outbox) parityAt() time.Duration {
@@ -148,7 +166,11 @@ func (o *outbox) releaseParity(now time.Duration) {
 	}
 }
 
-func (o *outbox) resend(p piece) { o.again[p.Class] = append(o.again[p.Class], p) }
+func (o *outbox) resend(p piece) {
+	if !p.finished() {
+		o.again[p.Class] = append(o.again[p.Class], p)
+	}
+}
 
 // pending lists the unfinished messages, oldest first.
 func (o *outbox) pending() []*outgoing {
@@ -160,7 +182,7 @@ func (o *outbox) pending() []*outgoing {
 			}
 		}
 	}
-	return slices.DeleteFunc(all, func(m *outgoing) bool { return m.left == 0 })
+	return slices.DeleteFunc(all, (*outgoing).finished)
 }
 
 func (e *Endpoint) shardArrived(s *session, p piece, now time.Duration) {
@@ -186,10 +208,10 @@ func (e *Endpoint) shardLost(s *session, p piece, now time.Duration) {
 	case now-p.progress < deadAfter:
 		s.outbox.resend(p)
 	default:
-		e.finish(s, p.outgoing)
 		if !s.health.silent {
 			e.carrier.Divert(s.peer.Addr, p.Message)
 		}
+		e.finish(s, p.outgoing)
 	}
 }
 
@@ -199,8 +221,11 @@ func (e *Endpoint) finish(s *session, m *outgoing) {
 	if m.left == 0 {
 		return
 	}
-	m.left, o.bytes = 0, o.bytes-cost
-	e.accounts.charge(s, -cost)
+	if m.Shared {
+		e.accounts.shared.Remove(m.Bytes)
+	}
+	m.left, m.Message, o.bytes = 0, spent, o.bytes-cost
+	e.accounts.held -= cost
 	for len(o.begun) > 0 && o.begun[0].left == 0 {
 		o.begun[0], o.begun = nil, o.begun[1:]
 	}

@@ -140,7 +140,7 @@ func (e *Endpoint) accept(a Arrival, id uint64, now time.Duration) *session {
 }
 
 func (e *Endpoint) add(id uint64, peer host.Sender, card wire.Key, now time.Duration) *session {
-	if len(e.sessions) >= maxSessions {
+	if len(e.sessions) >= min(maxSessions, e.config.HeldBytes/sessionBytes) {
 		e.end(e.accounts.spareSession(e.agenda))
 	}
 	s := &session{id: id, peer: peer, born: now, used: now, heard: now, spoke: now, due: never, health: wellness}
@@ -220,7 +220,7 @@ func (e *Endpoint) end(s *session) {
 		return
 	}
 	e.withdraw(s)
-	e.accounts.charge(s, -s.inbox.bytes)
+	e.accounts.held -= s.inbox.bytes
 	e.accounts.leave(s.account)
 	s.ended, s.inbox = true, inbox{}
 	delete(e.sessions, s.id)
@@ -258,7 +258,7 @@ func (e *Endpoint) upkeep(s *session, now time.Duration) {
 	switch {
 	case now >= e.idleAt(s):
 		e.end(s)
-	case s.dialled && now-s.born > rekeyAfter && s.works() && s.outbox.bytes == 0 && s.inbox.assembling == 0:
+	case s.dialled && now-s.born > rekeyAfter && s.works() && s.outbox.bytes == 0 && s.inbox.assembling.Len() == 0:
 		e.replace(s, now)
 	case now >= e.upkeepAt(s):
 		s.pingOwed = true

@@ -18,7 +18,7 @@ func TestN14APeerWhoseDatagramsOnlyLeaveIsReachedWithoutStalls(t *testing.T) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
-		n := nNewLan(t)
+		n := newLan(t)
 		walled, open := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true)
 		n.lose(func(_, to netip.AddrPort, _ []byte) bool { return to == walled.udp })
 		var slowest time.Duration
@@ -42,7 +42,7 @@ func TestN14APeerWithoutUDPIsDialledAgainAsSoonAsItIsBack(t *testing.T) {
 	}
 	for offset := range 7 {
 		synctest.Test(t, func(t *testing.T) {
-			n := nNewLan(t)
+			n := newLan(t)
 			n.lose(func(_, _ netip.AddrPort, _ []byte) bool { return true })
 			public, phone := n.add(wire.RolePeer, true), n.add(wire.RolePeer, false)
 			for range 100 + 10*offset {

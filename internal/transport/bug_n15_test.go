@@ -16,7 +16,7 @@ func TestN15AnExpiredCardLosesItsSession(t *testing.T) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
-		n := nNewLan(t)
+		n := newLan(t)
 		peer, device := n.add(wire.RolePeer, true), n.device(wire.Device{Expires: wire.TimeOf(time.Now()).Add(time.Minute)})
 		device.tell(peer.at(), 1)
 		asker := peer.expect(1)

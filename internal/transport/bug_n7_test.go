@@ -13,10 +13,10 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// nLarge keeps small messages flowing one way for a minute, with a block of 10 kB each second. It counts
+// promptBlocks keeps small messages flowing one way for a minute, with a block of 10 kB each second. It counts
 // the last 30 blocks that came within 2 s.
-func nLarge(t *testing.T, from, to *nMachine) (prompt int) {
-	block := nNoise(t, 10_000).Data
+func promptBlocks(t *testing.T, from, to *machine) (prompt int) {
+	block := randomPiece(t, 10_000).Data
 	var sent []time.Time
 	for tick := range 62 * 50 {
 		from.Post(func() { from.Send(to.at(), &wire.Refusal{}) })
@@ -42,7 +42,7 @@ func TestN7TCPCarriesWhatAPathOfSmallPacketsCannot(t *testing.T) {
 	for _, way := range []string{"to the peer that was dialled", "to the peer that dialled", "to a peer that only dials out"} {
 		t.Run(way, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				n := nNewLan(t)
+				n := newLan(t)
 				n.lose(func(_, _ netip.AddrPort, data []byte) bool { return len(data) > 1100 })
 				dialler, public := n.add(wire.RolePeer, way != "to a peer that only dials out"), n.add(wire.RolePeer, true)
 				require.True(t, dialler.reaches(public, public.at(), &wire.Refusal{}, time.Second))
@@ -51,7 +51,7 @@ func TestN7TCPCarriesWhatAPathOfSmallPacketsCannot(t *testing.T) {
 				if way == "to the peer that was dialled" {
 					from, to = to, from
 				}
-				require.Equal(t, 30, nLarge(t, from, to), "blocks that came within 2 s, of those sent in the second half of a minute")
+				require.Equal(t, 30, promptBlocks(t, from, to), "blocks that came within 2 s, of those sent in the second half of a minute")
 			})
 		})
 	}
@@ -64,10 +64,10 @@ func TestN7ATrueAddressIsUsedOnceAFalseOneLosesMessages(t *testing.T) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
-		n := nNewLan(t)
+		n := newLan(t)
 		from, to := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true)
-		liar := &nMachine{lan: n, udp: netip.MustParseAddrPort("240.9.9.9:7400")}
-		relay, _ := nNetwork{liar}.ListenPacket("")
+		liar := &machine{lan: n, udp: netip.MustParseAddrPort("240.9.9.9:7400")}
+		relay, _ := lanNetwork{liar}.ListenPacket("")
 		defer relay.Close()
 		go func() {
 			for data := make([]byte, 2000); ; {
@@ -82,6 +82,6 @@ func TestN7ATrueAddressIsUsedOnceAFalseOneLosesMessages(t *testing.T) {
 		}()
 		require.True(t, from.reaches(to, host.Addr{ID: to.self.ID, Dial: liar.udp.String()}, &wire.Refusal{}, time.Second))
 		time.Sleep(time.Second)
-		require.Equal(t, 30, nLarge(t, from, to), "blocks that came within 2 s, of those sent in the second half of a minute")
+		require.Equal(t, 30, promptBlocks(t, from, to), "blocks that came within 2 s, of those sent in the second half of a minute")
 	})
 }

@@ -15,23 +15,23 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// p2Tunnel is a path of 10 ms each way, which silently drops datagrams of over so many bytes. TCP works on it.
-type p2Tunnel struct {
+// tunnel is a path of 10 ms each way, which silently drops datagrams of over so many bytes. TCP works on it.
+type tunnel struct {
 	PacketNetwork
 	fits int
 }
 
-func (n p2Tunnel) ListenPacket(addr string) (PacketConn, error) {
+func (n tunnel) ListenPacket(addr string) (PacketConn, error) {
 	conn, err := n.PacketNetwork.ListenPacket(addr)
-	return p2Socket{conn, n.fits}, err
+	return tunnelSocket{conn, n.fits}, err
 }
 
-type p2Socket struct {
+type tunnelSocket struct {
 	PacketConn
 	fits int
 }
 
-func (s p2Socket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
+func (s tunnelSocket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
 	if len(data) <= s.fits {
 		data := bytes.Clone(data)
 		time.AfterFunc(10*time.Millisecond, func() { _, _ = s.PacketConn.WriteToUDPAddrPort(data, to) })
@@ -51,7 +51,7 @@ func TestBugP2APathThatLosesOnlyFullPacketsCarriesPeersMessages(t *testing.T) {
 			start := func() *end {
 				for {
 					config := w.peerConfig()
-					config.Network = p2Tunnel{Internet, fits}
+					config.Network = tunnel{Internet, fits}
 					if e := w.start(config); e.socket != nil {
 						return e
 					}

@@ -18,6 +18,8 @@ const (
 	// Each counts messageCostBytes more than its size, which bounds their number too.
 	allowanceBytes   = 1 << 20
 	messageCostBytes = 2 << 10
+	// A frame of up to allowedAnywayBytes, such as a vote, never waits for room.
+	allowedAnywayBytes = 4 << 10
 
 	// pongAfter is how long a link reads without writing before it shows that it is alive.
 	pongAfter = 2 * time.Second
@@ -33,6 +35,8 @@ type connection struct {
 	bulk   bool
 	// run differs each time that the other end starts.
 	run uint64
+	// cardBytes is the memory that its certificate and grant take.
+	cardBytes int
 
 	// These belong to the loop.
 	opened, used time.Duration
@@ -68,13 +72,24 @@ func (k *connection) close() {
 	})
 }
 
-func (k *connection) write(frame []byte) {
+func (k *connection) closed() bool {
+	select {
+	case <-k.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+func (k *connection) write(frame []byte) { k.enqueue(queued{frame: frame}) }
+
+func (k *connection) enqueue(f queued) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if !k.queue.push(&k.loop.counters, frame) {
+	if !k.queue.push(k.loop, f) {
 		return
 	}
-	k.hold(len(frame))
+	k.hold(len(f.frame))
 	if !k.writing {
 		k.writing = true
 		k.loop.workers.Go(k.drain)
@@ -97,13 +112,16 @@ var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 16<<10
 func (k *connection) drain() {
 	w := writers.Get().(*bufio.Writer)
 	w.Reset(k.conn)
-	var written int
-	for frames := k.next(0); frames != nil; frames = k.next(written) {
+	for frames := k.next(); frames != nil; frames = k.next() {
 		k.unreplied.Store(0)
-		written = 0
-		for _, frame := range frames {
-			_, _ = w.Write(frame) // Flush repeats any error
-			written += len(frame)
+		written := 0
+		for i, f := range frames {
+			if f.expires == 0 || k.loop.Elapsed() < f.expires {
+				_, _ = w.Write(f.frame) // Flush repeats any error
+				written += len(f.frame)
+			}
+			frames[i] = queued{}
+			k.release(f.frame)
 		}
 		if w.Flush() != nil {
 			k.close()
@@ -115,12 +133,17 @@ func (k *connection) drain() {
 	writers.Put(w)
 }
 
-// next releases the bytes just written and takes the frames that wait.
-func (k *connection) next(written int) [][]byte {
+func (k *connection) release(frame []byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.queue.release(&k.loop.counters, written)
-	k.hold(-written)
+	k.hold(-len(frame))
+	k.queue.release(&k.loop.counters, frame)
+}
+
+// next takes the frames that wait.
+func (k *connection) next() []queued {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	frames := k.queue.frames
 	k.queue.frames, k.writing = nil, frames != nil
 	if !k.writing && k.closeWhenEmpty {
@@ -168,6 +191,10 @@ func (k *connection) readAll() error {
 		if e.call == nil && e.message == nil {
 			continue
 		}
+		if e.message != nil {
+			e.cost = max(e.cost, int64(e.message.Msgsize())) // it may have been compressed
+			k.hold(int(e.cost))
+		}
 		k.unhandled.Add(e.cost)
 		k.loop.post(e)
 		for k.unhandled.Load() > allowanceBytes {
@@ -183,9 +210,10 @@ func (k *connection) readAll() error {
 func (k *connection) readFrame(size int) ([]byte, error) {
 	held := 0
 	defer func() { k.hold(-held) }()
-	return readBody(k, size, func(bytes int) {
-		k.hold(bytes - held)
+	return readBody(k, size, func(bytes int) error {
+		more := bytes - held
 		held = bytes
+		return k.reserve(more)
 	})
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -24,6 +25,9 @@ const (
 // smallFrameBytes is the most that a length prefix alone can make a reader allocate.
 const smallFrameBytes = 128 << 10
 
+// frameSlackBytes of unused capacity are not worth a copy.
+const frameSlackBytes = 64
+
 func signalFrame(signal byte) []byte { return []byte{0, 0, 0, 1, signal} }
 
 // encoded remembers the last message sent, so that a broadcast is encoded once.
@@ -36,6 +40,9 @@ func (e *encoded) frameOf(m wire.Message) []byte {
 	if m != e.message {
 		frame := wire.Encode(make([]byte, headerBytes, headerBytes+2+m.Msgsize()), m)
 		binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerBytes))
+		if cap(frame) > len(frame)+len(frame)/4+frameSlackBytes {
+			frame = bytes.Clone(frame) // queues count only its length
+		}
 		*e = encoded{message: m, frame: frame}
 	}
 	return e.frame
@@ -52,12 +59,15 @@ func readSize(r io.Reader, header *[headerBytes]byte) (int, error) {
 	return int(size), nil
 }
 
-// readBody allocates at most eight times what has really arrived, and tells holds of each size.
-func readBody(r io.Reader, size int, holds func(bytes int)) ([]byte, error) {
+// readBody allocates at most eight times what has really arrived, and asks holds for each size first.
+func readBody(r io.Reader, size int, holds func(bytes int) error) ([]byte, error) {
 	var body []byte
 	for len(body) < size {
-		grown := make([]byte, min(size, max(smallFrameBytes, 8*len(body))))
-		holds(len(grown))
+		next := min(size, max(smallFrameBytes, 8*len(body)))
+		if err := holds(next); err != nil {
+			return nil, err
+		}
+		grown := make([]byte, next)
 		if _, err := io.ReadFull(r, grown[copy(grown, body):]); err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -28,6 +29,9 @@ const (
 	// the oldest is ended once it has had handshakeGrace, so silent ones cannot shut others out.
 	maxHandshakes  = 256
 	handshakeGrace = time.Second
+
+	// maxCertificateBytes has room for a device with as many groups as a transaction allows.
+	maxCertificateBytes = txn.MaxDeviceGroups*(len(wire.ID{})+2) + 4<<10
 )
 
 // grantExtension lies in the arc that X.660 sets aside for examples: only peers ever read it.
@@ -97,6 +101,11 @@ func (l *Loop) identify(k *connection, state tls.ConnectionState, dialled *host.
 	if state.NegotiatedProtocol == "" {
 		return errors.New("it does not speak " + mainProtocol)
 	}
+	certificateBytes := len(state.PeerCertificates[0].Raw)
+	if len(state.PeerCertificates) > 1 || certificateBytes > maxCertificateBytes {
+		return errors.New("its card is too large")
+	}
+	k.cardBytes = 3 * certificateBytes // as it came, parsed, and as a grant
 	grant, err := l.grantIn(state.PeerCertificates[0])
 	if err != nil && !errors.Is(err, identity.ErrRevoked) { // the revoked are turned away once they can be told why
 		return err
@@ -119,10 +128,10 @@ func (l *Loop) identify(k *connection, state tls.ConnectionState, dialled *host.
 }
 
 func (l *Loop) accept() {
-	var slots [maxHandshakes]handshakeSlot
+	slots := make([]handshakeSlot, min(maxHandshakes, l.budget.spareSockets))
 	for i := 0; l.ctx.Err() == nil; i = (i + 1) % len(slots) {
-		raw, err := l.listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
+		raw, err := l.openCounted(l.ctx, l.listener.Accept)
+		if errors.Is(err, net.ErrClosed) || errors.Is(err, context.Canceled) {
 			return
 		}
 		if err != nil {

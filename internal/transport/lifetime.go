@@ -37,8 +37,10 @@ func (l *Loop) adopt(k *connection) {
 	l.links[k] = struct{}{}
 	l.counters.links.Add(1)
 	l.workers.Go(func() {
+		k.hold(k.cardBytes)
 		err := k.readAll()
 		k.close()
+		k.hold(-k.cardBytes)
 		l.Post(func() { l.linkEnded(k, err) })
 	})
 	if old := r.connection; old != nil && l.outlives(old, k) {
@@ -71,33 +73,8 @@ func (l *Loop) outlives(old, fresh *connection) bool {
 	return crossed && old.outbound() == lower
 }
 
-// makeRoom ends the longest unused link if there are too many. Clients' links go first, and a
-// client never displaces a peer.
-func (l *Loop) makeRoom(newcomer *connection) bool {
-	if len(l.links) < l.config.MaxLinks {
-		return true
-	}
-	rank := func(k *connection) int {
-		if k.sender.IsPeer() {
-			return 1
-		}
-		return 0
-	}
-	var victim *connection
-	for k := range l.links {
-		if victim == nil || rank(k) < rank(victim) || rank(k) == rank(victim) && k.used < victim.used {
-			victim = k
-		}
-	}
-	if rank(victim) > rank(newcomer) {
-		return false
-	}
-	l.retire(victim)
-	return true
-}
-
 // transmit queues a frame, and starts to doubt a link that stays silent.
-func (l *Loop) transmit(k *connection, frame []byte) {
+func (l *Loop) transmit(k *connection, f queued) {
 	now := l.Elapsed()
 	k.used = now
 	k.unanswered.CompareAndSwap(0, int64(now))
@@ -111,7 +88,7 @@ func (l *Loop) transmit(k *connection, frame []byte) {
 			}
 		})
 	}
-	k.write(frame)
+	k.enqueue(f)
 }
 
 // retire ends a link gently: it reads on until the other end has finished with it too.
@@ -138,14 +115,7 @@ func (l *Loop) detach(k *connection) {
 	if k.deadline != nil {
 		k.deadline.Stop()
 	}
-	l.workers.Go(func() {
-		select {
-		case <-k.ended:
-		case <-time.After(deadAfter):
-		case <-l.ctx.Done():
-		}
-		k.close()
-	})
+	l.linger(k)
 	r := l.routes[keyOf(k.sender.Addr, k.bulk)]
 	if r == nil || r.connection != k {
 		return

@@ -24,6 +24,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -39,8 +40,10 @@ type Config struct {
 	// Listen is empty for a client, or a peer that only dials out.
 	Listen string
 	// Network is Internet if nil.
-	Network  Network
+	Network Network
+	// MaxLinks is lowered to what the Machine allows, which is ThisMachine if zero.
 	MaxLinks int
+	Machine  Machine
 	Log      *slog.Logger
 }
 
@@ -52,17 +55,19 @@ type Loop struct {
 	certificate tls.Certificate
 	listener    net.Listener
 	// socket is nil if there are no datagrams.
-	socket     *socket
-	started    time.Time
-	ctx        context.Context
-	cancel     context.CancelFunc
-	workers    sync.WaitGroup
-	stopped    chan struct{}
-	closing    sync.Once
-	running    atomic.Bool
-	evicting   atomic.Bool
-	turnedAway *semaphore.Weighted
-	counters   counters
+	socket   *socket
+	started  time.Time
+	ctx      context.Context
+	cancel   context.CancelFunc
+	workers  sync.WaitGroup
+	stopped  chan struct{}
+	closing  sync.Once
+	running  atomic.Bool
+	evicting atomic.Bool
+	budget   budget
+	// Each of these counts connections.
+	sockets, dials, turnedAway *semaphore.Weighted
+	counters                   counters
 
 	mu    sync.Mutex
 	inbox []event
@@ -73,11 +78,12 @@ type Loop struct {
 	timers  timers
 	soon    []*timer
 	routes  map[routeKey]*route
-	links   map[*connection]struct{}
-	lastID  uint64
-	sweeper *host.Alarm
-	charter *wire.Charter
-	encoded encoded
+	// links take messages, and those that are lingering no longer do.
+	links, lingering map[*connection]struct{}
+	lastID           uint64
+	sweeper          *host.Alarm
+	charter          *wire.Charter
+	encoded          encoded
 }
 
 // event is a call to make, or else a message that cost a link some of its allowance.
@@ -91,6 +97,10 @@ type event struct {
 type counters struct {
 	links, queuedBytes, heldBytes atomic.Int64
 	bytesIn, bytesOut, dropped    atomic.Uint64
+	// sharedBytes is shared's Bytes, for reading without the lock.
+	sharedBytes atomic.Int64
+	sharing     sync.Mutex
+	shared      link.Shared
 }
 
 // Stats counts a Loop's traffic since it was made.
@@ -109,7 +119,8 @@ func New(config Config) (*Loop, error) {
 	if config.Network == nil {
 		config.Network = Internet
 	}
-	config.MaxLinks = cmp.Or(config.MaxLinks, DefaultMaxLinks)
+	budget := cmp.Or(config.Machine, ThisMachine()).budget(config.Grant.Card.Role == wire.RolePeer)
+	config.MaxLinks = min(cmp.Or(config.MaxLinks, DefaultMaxLinks), budget.links)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	certificate, err := newCertificate(config.Seed, config.Grant)
 	if err != nil {
@@ -121,11 +132,15 @@ func New(config Config) (*Loop, error) {
 		certificate: certificate,
 		started:     time.Now(),
 		stopped:     make(chan struct{}),
-		turnedAway:  semaphore.NewWeighted(maxTurnedAway),
+		budget:      budget,
+		sockets:     semaphore.NewWeighted(int64(budget.sockets)),
+		dials:       semaphore.NewWeighted(int64(budget.spareSockets)),
+		turnedAway:  semaphore.NewWeighted(int64(min(maxTurnedAway, budget.spareSockets))),
 		wake:        make(chan struct{}, 1),
 		random:      rand.New(systemRandom{}),
 		routes:      map[routeKey]*route{},
 		links:       map[*connection]struct{}{},
+		lingering:   map[*connection]struct{}{},
 	}
 	if config.Listen != "" {
 		if l.listener, err = config.Network.Listen(config.Listen); err != nil {
@@ -281,6 +296,7 @@ func (l *Loop) handle(e *event) {
 		e.call()
 		return
 	}
+	e.connection.hold(-int(e.cost))
 	e.connection.consumed(e.cost)
 	if l.stillGranted(e.connection) {
 		e.connection.used = l.Elapsed()

@@ -94,18 +94,18 @@ func (l *Loop) send(to host.Addr, m wire.Message, bulk bool) {
 		return
 	}
 	if l.socket == nil || bulk && !l.self.IsPeer() {
-		l.sendFrame(to, frame, bulk && to.Link == 0 && l.self.IsPeer())
+		l.sendFrame(to, queued{frame: frame}, bulk && to.Link == 0 && l.self.IsPeer())
 		return
 	}
 	message := l.socket.endpoint.Describe(to, m, frame[headerBytes:], bulk)
-	message.Note = frame
+	message.Note, message.Shared = frame, true
 	l.socket.endpoint.Send(to, message)
 }
 
 // sendFrame sends over TCP, and reports whether that could be tried.
-func (l *Loop) sendFrame(to host.Addr, frame []byte, bulk bool) bool {
+func (l *Loop) sendFrame(to host.Addr, f queued, bulk bool) bool {
 	if k := l.linkTo(to, bulk); k != nil {
-		l.transmit(k, frame)
+		l.transmit(k, f)
 		return true
 	}
 	main := l.linkTo(to, false)
@@ -121,10 +121,10 @@ func (l *Loop) sendFrame(to host.Addr, frame []byte, bulk bool) bool {
 			main.askedBulk = true
 			main.write(signalFrame(signalWantBulk))
 		}
-		l.transmit(main, frame)
+		l.transmit(main, f)
 		return true
 	}
-	return r != nil && r.dialling() && r.waiting.push(&l.counters, frame)
+	return r != nil && r.dialling() && r.waiting.push(l, f)
 }
 
 func (l *Loop) linkTo(to host.Addr, bulk bool) *connection {
@@ -151,7 +151,7 @@ func (l *Loop) routeTo(key routeKey) *route {
 // dial makes sure that an address is being tried. It returns nil if there are too many routes.
 func (l *Loop) dial(to host.Addr, bulk bool) *route {
 	key := keyOf(to, bulk)
-	if l.routes[key] == nil && len(l.routes) >= 2*l.config.MaxLinks {
+	if l.routes[key] == nil && len(l.routes) >= 2*max(l.config.MaxLinks, l.budget.links) {
 		l.counters.dropped.Add(1)
 		l.sweeper.Within(maxBackoff)
 		return nil
@@ -186,7 +186,11 @@ func (l *Loop) dial(to host.Addr, bulk bool) *route {
 func (l *Loop) connect(to host.Addr, bulk bool) (*connection, error) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
-	raw, err := l.config.Network.Dial(ctx, to.Dial)
+	if err := l.dials.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer l.dials.Release(1)
+	raw, err := l.openCounted(ctx, func() (net.Conn, error) { return l.config.Network.Dial(ctx, to.Dial) })
 	if err != nil {
 		return nil, err
 	}
@@ -221,9 +225,9 @@ func (l *Loop) dialFailed(r *route, t *target, err error) {
 
 // forward passes a route's waiting frames to a link, or drops them if it is nil.
 func (l *Loop) forward(r *route, k *connection) {
-	for _, frame := range r.waiting.take(&l.counters) {
+	for _, f := range r.waiting.take(&l.counters) {
 		if k != nil {
-			l.transmit(k, frame)
+			l.transmit(k, f)
 		}
 	}
 }

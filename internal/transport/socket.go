@@ -39,7 +39,7 @@ func (l *Loop) openSocket() (*socket, error) {
 		return nil, err
 	}
 	s := &socket{Loop: l, conn: conn, sealer: newSealer(&l.config, l.certificate.Leaf.SerialNumber.Uint64()), names: newNames(l)}
-	s.endpoint = link.New(s, link.Config{Grant: l.config.Grant, Unreachable: l.self.IsPeer() && l.listener == nil})
+	s.endpoint = link.New(s, link.Config{Grant: l.config.Grant, Unreachable: l.self.IsPeer() && l.listener == nil, HeldBytes: l.budget.heldBytes})
 	return s, nil
 }
 
@@ -109,12 +109,12 @@ func (s *socket) Forget(session uint64) { delete(s.sealer.sessions, session) }
 // Divert implements link.Carrier.
 func (s *socket) Divert(to host.Addr, m *link.Message) bool {
 	if m == nil {
-		return s.sendFrame(to, signalFrame(signalPing), false)
+		return s.sendFrame(to, queued{frame: signalFrame(signalPing)}, false)
 	}
 	if s.names.await(to.Dial, func() { s.endpoint.Send(to, m) }) {
 		return true
 	}
-	return s.sendFrame(to, m.Note.([]byte), m.Class == link.Bulk && to.Link == 0)
+	return s.sendFrame(to, queued{frame: m.Note.([]byte)}, m.Class == link.Bulk && to.Link == 0)
 }
 
 // Connected implements link.Carrier.

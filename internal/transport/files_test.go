@@ -20,25 +20,21 @@ import (
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/transport"
 )
 
 // The peer is a process of its own, with Linux's default hard limit of 4,096 open files.
-func TestN18ConnectionsLeaveTheStoreItsFiles(t *testing.T) {
-	if openbug.MayFail(t, "N18") {
-		return
-	}
-	if os.Getenv("N18_PEER") != "" {
+func TestConnectionsLeaveTheStoreItsFiles(t *testing.T) {
+	if os.Getenv("RINGCOHORT_TEST_PEER") != "" {
 		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 4096, Max: 4096}))
 		fmt.Println(peertest.Start(t, peertest.Config{Peers: 1, Voters: 1}).AppFile)
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		return
 	}
 	var log bytes.Buffer
-	peer := exec.Command(os.Args[0], "-test.run", "TestN18")
-	peer.Env, peer.Stderr = append(os.Environ(), "N18_PEER=1", "TMPDIR="+t.TempDir()), &log
+	peer := exec.Command(os.Args[0], "-test.run", "TestConnectionsLeaveTheStoreItsFiles")
+	peer.Env, peer.Stderr = append(os.Environ(), "RINGCOHORT_TEST_PEER=1", "TMPDIR="+t.TempDir()), &log
 	in, _ := peer.StdinPipe()
 	out, _ := peer.StdoutPipe()
 	require.NoError(t, peer.Start())
@@ -64,7 +60,7 @@ func TestN18ConnectionsLeaveTheStoreItsFiles(t *testing.T) {
 	defer loop.Close()
 	var open []io.Closer
 	for i := range 4096 {
-		conn, err := transport.NConnect(loop, host.Addr{ID: app.Peers[0].ID, Dial: app.Peers[0].Addr})
+		conn, err := transport.Connect(loop, host.Addr{ID: app.Peers[0].ID, Dial: app.Peers[0].Addr})
 		if err != nil {
 			break
 		}

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
-// nSwell sends so many messages of one byte and finishes with none of them, and then with all.
-func nSwell(p *nPeer, session, messages uint64) (last uint64, bytes int) {
+// swell sends so many messages of one byte and finishes with none of them, and then with all.
+func swell(p *fed, session, messages uint64) (last uint64, bytes int) {
 	for last < messages {
 		bytes += p.take(session, func() *Shard {
 			last++
@@ -23,48 +21,39 @@ func nSwell(p *nPeer, session, messages uint64) (last uint64, bytes int) {
 	return last, bytes + p.take(session, func() (s *Shard) { s, shard = shard, nil; return s })
 }
 
-func TestN2ASessionKeepsNoMemoryThatItIsNotChargedFor(t *testing.T) {
-	if openbug.MayFail(t, "N2") {
-		return
-	}
-	p, sent := nNewPeer(t), 0
-	before, _ := nMemory()
+func TestASessionKeepsNoMemoryThatItIsNotChargedFor(t *testing.T) {
+	p, sent := newFed(t), 0
+	before, _ := memory()
 	for session := range uint64(16) {
-		_, bytes := nSwell(p, 1+session, 1_000_000)
+		_, bytes := swell(p, 1+session, 1_000_000)
 		sent += bytes
 	}
-	after, _ := nMemory()
+	after, _ := memory()
 	kept := int(after) - int(before)
 	t.Logf("one app sent %d MB. The peer keeps %d MB, and has charged %d bytes", sent>>20, kept>>20, p.endpoint.accounts.held)
-	require.Less(t, kept, maxHeldBytes)
+	require.Less(t, kept, MaxHeldBytes)
 	runtime.KeepAlive(p)
 }
 
-func TestN2APacketCostsLittleTimeWhateverCameBeforeIt(t *testing.T) {
-	if openbug.MayFail(t, "N2") {
-		return
-	}
-	p := nNewPeer(t)
-	id, bytes := nSwell(p, 1, 1_000_000)
+func TestAPacketCostsLittleTimeWhateverCameBeforeIt(t *testing.T) {
+	p := newFed(t)
+	id, bytes := swell(p, 1, 1_000_000)
 	skip := func() *Shard {
 		id += 3
 		return &Shard{Message: id, Bytes: 1, Count: 1, Data: []byte{1}}
 	}
 	least := time.Hour
 	for range 3 {
-		least = min(least, nTimed(func() { p.take(1, skip) }))
+		least = min(least, threadTime(t, func() { p.take(1, skip) }))
 	}
 	t.Logf("after %d MB, each further packet takes %v", bytes>>20, least)
 	require.Less(t, least, 20*time.Millisecond)
 }
 
 // The messages stay unfinished, far above a floor that rises in long steps.
-func TestN2RaisingTheFloorCostsLittleTime(t *testing.T) {
-	if openbug.MayFail(t, "N2") {
-		return
-	}
+func TestRaisingTheFloorCostsLittleTime(t *testing.T) {
 	const messages, far = 200_000, 1 << 40
-	p, id, floor, bytes := nNewPeer(t), uint64(far), uint64(0), 0
+	p, id, floor, bytes := newFed(t), uint64(far), uint64(0), 0
 	for id < far+messages {
 		bytes += p.take(1, func() *Shard {
 			id++
@@ -77,7 +66,7 @@ func TestN2RaisingTheFloorCostsLittleTime(t *testing.T) {
 	}
 	least := time.Hour
 	for range 3 {
-		least = min(least, nTimed(func() { p.take(1, step) }))
+		least = min(least, threadTime(t, func() { p.take(1, step) }))
 	}
 	t.Logf("after %d MB, each further packet takes %v", bytes>>20, least)
 	require.Less(t, least, 20*time.Millisecond)

@@ -7,19 +7,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // An app on two links reads nothing. Each answer has one value of 16 kB seven times, as for seven gets of one key.
-func TestN4AnswersThatCompressWellStayWithinTheBoundOnMemory(t *testing.T) {
-	if openbug.MayFail(t, "N4") {
-		return
-	}
+func TestAnswersThatCompressWellStayWithinTheBoundOnMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		peer, start := piped(t)
-		rogue, answer := start(wire.RoleApp), bytes.Repeat(nNoise(t, 16_000).Data, 7)
-		before := nLiveBytes()
+		rogue, answer := start(wire.RoleApp), bytes.Repeat(randomPiece(t, 16_000).Data, 7)
+		before := liveBytes()
 		for range 2 {
 			rogue.bareLink(peer.at()).write(new(encoded).frameOf(&wire.Locate{Serial: 2}))
 			asker := peer.expect(2)
@@ -27,8 +24,8 @@ func TestN4AnswersThatCompressWellStayWithinTheBoundOnMemory(t *testing.T) {
 				peer.Call(func() { peer.Send(asker.Addr, &wire.CopyPiece{Data: answer}) })
 			}
 		}
-		kept := nLiveBytes() - before
+		kept := liveBytes() - before
 		t.Logf("the peer counts %d MB, and keeps %d MB", peer.counters.heldBytes.Load()>>20, kept>>20)
-		require.Less(t, kept, maxHeldBytes)
+		require.Less(t, kept, link.MaxHeldBytes)
 	})
 }

@@ -9,19 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// nPicky is an app that acknowledges everything at once, but only one packet in 5 s of its first answer.
-type nPicky struct {
-	*nPeer
+// picky is an app that acknowledges everything at once, but only one packet in 5 s of its first answer.
+type picky struct {
+	*fed
 	got       arrivals
 	challenge uint64
 	next      time.Duration
 }
 
-func (c *nPicky) Emit(_ netip.AddrPort, _ wire.Key, p *Packet, _ int) {
+func (c *picky) Emit(_ netip.AddrPort, _ wire.Key, p *Packet, _ int) {
 	if p.Challenge != 0 {
 		c.challenge = p.Challenge
 	}
@@ -34,14 +33,11 @@ func (c *nPicky) Emit(_ netip.AddrPort, _ wire.Key, p *Packet, _ int) {
 	c.got.note(p.Number, c.Elapsed())
 }
 
-func TestN17AnswersThatHaveArrivedAreNotKept(t *testing.T) {
-	if openbug.Fails(t, "N17") {
-		return
-	}
-	c := &nPicky{nPeer: nNewPeer(t)}
+func TestAnswersThatHaveArrivedAreNotKept(t *testing.T) {
+	c := &picky{fed: newFed(t)}
 	e := New(c, Config{Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{2}}}})
 	e.Receive(c.arrival(1, MaxBytes), &Packet{Stage: Hello, Session: 1, Number: 1, Ping: true})
-	number, app := uint64(1), host.Addr{ID: nApp.Holder(), Link: 1 | clientBit}
+	number, app := uint64(1), host.Addr{ID: fedApp.Holder(), Link: 1 | clientBit}
 	tick := func() {
 		c.Run(10 * time.Millisecond)
 		number++
@@ -50,14 +46,14 @@ func TestN17AnswersThatHaveArrivedAreNotKept(t *testing.T) {
 	}
 	tick()
 	e.Send(app, &Message{Bytes: make([]byte, 1<<20), Class: Bulk})
-	before, _ := nMemory()
+	before, _ := memory()
 	for range 5 * 60 * 100 {
 		tick()
 		if e.accounts.held < 2<<20 {
 			e.Send(app, &Message{Bytes: make([]byte, 20_000), Class: Normal})
 		}
 	}
-	after, _ := nMemory()
+	after, _ := memory()
 	kept := int(after) - int(before)
 	t.Logf("after 5 minutes the peer keeps %d MB, and has charged %d MB", kept>>20, e.accounts.held>>20)
 	require.Less(t, kept, 64<<20)

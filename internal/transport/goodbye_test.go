@@ -7,15 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // TestAnAppThatReadsNothingDoesNotStopCopiesToOthers, but the app says goodbye on each link once it is full.
-func TestN5AnAppThatSaysGoodbyeAndReadsNothingDoesNotStopCopiesToOthers(t *testing.T) {
-	if openbug.MayFail(t, "N5") {
-		return
-	}
+func TestAnAppThatSaysGoodbyeAndReadsNothingDoesNotStopCopiesToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		peer, start := piped(t)
 		honest, rogue := start(wire.RolePeer), start(wire.RoleApp)

@@ -8,21 +8,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // A client without UDP asks 100 peers at once, and each takes 300 ms over its answer. The client's 1,024 links are scaled down to 32.
-func TestN10AClientKeepsTheLinksOnWhichAnswersAreDue(t *testing.T) {
-	if openbug.MayFail(t, "N10") {
-		return
-	}
+func TestAClientKeepsTheLinksOnWhichAnswersAreDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := nNewLan(t)
+		n := newLan(t)
 		n.lose(func(_, _ netip.AddrPort, _ []byte) bool { return true })
 		client := n.add(wire.RoleApp, false)
 		client.Call(func() { client.config.MaxLinks = 32 })
-		var peers []*nMachine
+		var peers []*machine
 		for range 100 {
 			peers = append(peers, n.add(wire.RolePeer, true))
 		}

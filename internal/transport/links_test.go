@@ -7,17 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // The bound is scaled down from DefaultMaxLinks.
-func TestN6OneAppsConnectionsDoNotCloseAnothers(t *testing.T) {
-	if openbug.MayFail(t, "N6") {
-		return
-	}
+func TestOneAppsConnectionsDoNotCloseAnothers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := nNewLan(t)
+		n := newLan(t)
 		peer := n.add(wire.RolePeer, true)
 		peer.Call(func() { peer.config.MaxLinks = 16 })
 		honest, rogue := n.add(wire.RoleApp, false), n.add(wire.RoleApp, false)
@@ -38,13 +35,13 @@ func TestN6OneAppsConnectionsDoNotCloseAnothers(t *testing.T) {
 	})
 }
 
-// nLinkBytes is the memory that each connection from a device with so many groups keeps, the test's own included.
-func nLinkBytes(t *testing.T, groups int) (each int) {
+// linkBytes is the memory that each connection from a device with so many groups keeps, the test's own included.
+func linkBytes(t *testing.T, groups int) (each int) {
 	const links = 100
 	synctest.Test(t, func(t *testing.T) {
-		n := nNewLan(t)
+		n := newLan(t)
 		peer, device := n.add(wire.RolePeer, true), n.device(wire.Device{Groups: make([]wire.ID, groups)})
-		before := nLiveBytes()
+		before := liveBytes()
 		for range links {
 			if k, err := device.connect(peer.at(), false); err == nil {
 				raw := k.raw
@@ -52,17 +49,14 @@ func nLinkBytes(t *testing.T, groups int) (each int) {
 			}
 		}
 		time.Sleep(time.Second)
-		each = (nLiveBytes() - before) / links
+		each = (liveBytes() - before) / links
 	})
 	return each
 }
 
 // The card is good, though no transaction may use one with so many groups.
-func TestN6ADevicesCardTakesLittleMemoryOnEachConnection(t *testing.T) {
-	if openbug.MayFail(t, "N6") {
-		return
-	}
-	more := nLinkBytes(t, 14_000) - nLinkBytes(t, 1)
+func TestADevicesCardTakesLittleMemoryOnEachConnection(t *testing.T) {
+	more := linkBytes(t, 14_000) - linkBytes(t, 1)
 	t.Logf("each connection keeps %d kB more, which is %d MB for all that a peer allows", more>>10, more*DefaultMaxLinks>>20)
-	require.Less(t, more*DefaultMaxLinks, maxHeldBytes)
+	require.Less(t, more*DefaultMaxLinks, link.MaxHeldBytes)
 }
