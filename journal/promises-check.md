@@ -1,0 +1,175 @@
+# What Ringcohort promises, and how each promise is checked
+
+The list has what the brief, the README, the changelog, `docs/` and the Go package docs promised at d6ef6ac. It is frozen: a later page that promises less changes nothing in it.
+Where a page was weaker than the brief, or than another page, the row says so, and the stronger wording is the promise. All rows assume at most f lying voters in a cohort: 6 of 19.
+Goals for waits and bytes are not here.
+
+In "Check", a plain name is a trial, a round or a check of [ringstress](../ringstress/README.md), which uses real processes; `ringstress/all` runs them. `Test…` is one of the project's other tests.
+
+| At d6ef6ac | Means |
+|---|---|
+| held | no case broke it in the runs of ringstress |
+| held (tests) | only the other tests were run, and they passed. That is weak evidence |
+| broken | a bug breaks it; `bug-ID-….md` in this folder tells of each. ringstress as it then was saw only the P ones, Z1, L9 and F8. "Held in ringstress" adds that its trials did not reach the bug, so use the bug's own test too |
+| not checked | it needs a ring of thousands of peers, or nothing checks it |
+
+## The brief's promises
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V1 | A write counts as saved only when a super-majority of its cohort has synced and signed it | brief | `valid_receipts`; `fulldisk` (aborted file systems); `TestNothingIsSignedBeforeItsPromiseIsOnTheDisk` | held |
+| V2 | A saved write survives any crash or restart, of all peers at once too | brief | `saved_writes` in `promises`, `udp`, `fulldisk`; `restores`, `powercuts` | **broken:** K3, G5 (more than f homes restored), K4, W3, Y1, U1, U2; held in ringstress |
+| V3 | A saved write survives any handoff or split, whatever crashes meanwhile | brief | `saved_writes` in `handoffs`, `growth`; `powercuts` | held |
+| V4 | Reads and transactions on one key are linearizable, through pauses and cuts | brief | `linearizable`, `tallies_in_order` in every trial, above all `pauses`; `restores`, `witness` | **broken:** K3, K4, G5, Y1, U1, U7; held in ringstress |
+| V5 | A multi-key transaction commits in full or not at all | brief | `whole_transactions`, `bank_audits` | **broken:** Y2; held in ringstress |
+| V6 | Without a super-majority in reach, nothing is read or written: not by a lone peer, a cut-off side or a former cohort. **Weaker in recovery.md,** which lets old voters serve after `--accept-loss` | brief | `no_minority_answers` in `promises`, `oneway`, `rollbacks`, `recovery` | **broken:** K14; held in ringstress |
+| V7 | That refusal is a clear, retryable error, given within the timeout | brief | `refusals_on_time` | held |
+| V8 | After churn stops, every key settles on one cohort, its nearest live peers, within 60 s. **Weaker in the README, promises.md and placement.md,** which excuse slow copies, shrinking offers and lying standbys | brief | `settles_in_60s`; `ringlab sim scenarios/home-refill.json` | **broken:** S7, S9, S10, S11, S13, Q2; held in ringstress |
+| V9 | After churn stops, no item changes owners more than twice. **Weaker in placement.md** while offers shrink | brief | `two_changes`; `ringlab sim scenarios/home-refill.json` | **broken:** S7; held in ringstress |
+| V10 | Data does not bounce between peers when budgets swing across a boundary | brief | `no_bouncing` in `thrash` | **broken:** Q2; held in ringstress |
+| V11 | When 5% of the peers leave in a minute, handoffs do not swamp writes | brief | `ringlab sim scenarios/home-storm.json` | held in the simulator, at 320 peers on two seeds |
+| V12 | Any peer or client finds a key's cohort and coordinator with no central server | brief | `serves_again`, with a new client; `oldcheckpoint` | **broken:** K1, K2, N9; held in ringstress |
+| V13 | A peer stores a share that follows its spare capacity and the ring's estimated size | brief | `TestLoadFollowsCapacity`, `TestLastingChangesOfBudgetAreFollowed` | **broken:** S15, S17 |
+| V14 | The ring carries 25,000 writes and 120,000 reads a second on 40,000 peers. **scale.md has it for the first release only** | brief | no check at that size | not checked |
+
+## Order and exactly once
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V15 | All reads and transactions, across arcs too, are strictly serializable; checks allow no write skew | transactions.md | `strictly_serializable` | **broken:** T10; held in ringstress |
+| V16 | A get beside another transaction's intent shows all of a decided one, and none of an undecided one | transactions.md | twins and tallies in `pauses` | held |
+| V17 | An add never passes its floor or ceiling, in escrow too, and money is conserved | transactions.md | `bank_audits`, `exact_balances` | held |
+| V18 | Versions and item ids only rise and never repeat, after a delete or a recovery too; a version has one state | transactions.md, recovery.md | `versions_rise`, `one_state_a_version` | held |
+| V19 | A resend with the same request id within an hour, by any route, gets the first outcome and applies once | transactions.md | `exactly_once` (minutes); `TestAnAttemptFromAFastClockCannotOutliveTheMemoryOfItsResend` | **broken:** P1 (T1), T11, W2, Y7 |
+| V20 | An id that is reused for another request on a shared key is `invalid`, and applies nothing | transactions.md | `TestARequestIDIsForOneRequest` | held (tests) |
+| V21 | A dead client's transaction ends whole, and its keys are freed once its arcs serve | transactions.md | round `deadapps`; `no_stuck_keys` | **broken:** T2, T4, T18, T19; held in ringstress |
+| V22 | Wrong clocks never cause a wrong answer or a loss | threat-model.md | `clocks` | **broken:** T11; held in ringstress |
+| V23 | Once wrong clocks are put right, everything serves again. **Weaker in transactions.md** for a leap that lasts | CHANGELOG, transactions.md | `serves_within_the_bound` in `clocks` | **broken:** P4 (G7, T11) |
+
+## What an error tells a client
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V24 | `unavailable` (503, exit 75, `UNAVAILABLE`) means that the call changed nothing | go-client.md, http-api.md, cli.md, redis.md | `unavailable_not_applied` | **broken:** W1; held in ringstress |
+| V25 | `check_failed` (412, exit 4) means that a check truly failed, and nothing changed | the same | `check_failed_not_applied`, `linearizable` | held |
+| V26 | `outcome_unknown` (504, exit 76) gives the request id with which to learn the outcome | the same | `fronts`; `TestKeyCommandsOnARing` | held |
+| V27 | `not_found` (404, exit 3) is proved, and never said of a saved key | the same | `linearizable`, `saved_writes` | **broken:** F2, K3, Y1; held in ringstress |
+| V28 | `invalid`, `too_large`, `denied` and `full` are never said of an applied write, nor of a good request during a fault | the same | `refusals_on_time`, `unavailable_not_applied` | **broken:** T8, F4; held in ringstress |
+| V29 | A saved write exits 0, even if its receipt cannot be stored | cli.md | `TestAnOwnersSlipsLoseNothing` | held (tests) |
+| V30 | A guard (`If-Match`, `Idempotency-Key`, a digest, `min`, `WATCH`) is honoured or refused, never dropped | http-api.md, cli.md, redis.md | `TestAGuardThatCannotBeHonouredIsRefused`, `TestAnExecAfterAFailedWatchDoesNotRunUnguarded` | **broken:** T10, F13 |
+| V31 | HTTP and Redis give the Go client's guarantees, on any gateway; each Redis command or `EXEC` is one transaction | http-api.md, redis.md | `fronts`; `pipelines` | **broken:** F1, F7, F11, F14; held in ringstress |
+
+## Serving
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V32 | With at most f voters absent, an arc serves reads and writes; with 13 of 19 it serves, and with 12 it refuses | threat-model.md | `serves_within_the_bound`; `default`; `longcut`, `oversleep` | **broken:** Z1, S2, S3, S5, T3, L1, L4 |
+| V33 | An arc whose voters only lost power or their network comes back by itself | recovery.md | `serves_within_the_bound`, `no_stuck_keys`; `longcut`, `oversleep` | **broken:** S2, S3; held in ringstress |
+| V34 | A coordinator that is dead, paused, deaf or mute, or that clients cannot hear, is got past | coordinators.md, clients-leg.md | `serves_within_the_bound` in `pauses`, `oneway` | **broken:** L4; held in ringstress |
+| V35 | Messages may be lost, repeated or reordered; with TCP alone everything works | links.md, threat-model.md | round `packets` | **broken:** P2 (N7), N10, N14 |
+| V36 | A peer that only dials out votes, and an arc needs just one live voter that accepts connections | README, phones.md | trials with `-phones` | **broken:** S5, K13; held in ringstress |
+| V37 | An absent voter is replaced, and one that is back within 30 s keeps its seat | placement.md | `absent_voters_are_replaced`; `TestAPeerThatIsBackWithinHalfAMinuteChangesNoCohort` | **broken:** S4, S12, S13; held in ringstress |
+| V38 | `leave` hands every arc over and then stops the peer, whose disk may then go | running-a-ring.md | `leave_finishes` in `handoffs`, `growth`; `leaveall` | **broken:** Z1, S8, K12, K17 |
+| V39 | An arc splits as the ring grows | placement.md | `arcs_split` | held |
+| V40 | No epoch has two cohorts | architecture.md | `one_cohort_an_epoch` | held |
+| V41 | No honest peer crashes, is barred, or computes other results than its cohort | promises.md | `no_crashes`, `no_false_blame`, `no_alarms_logged` | **broken:** L6, L7, H1, S9, S16, T5; held in ringstress |
+| V42 | One app cannot starve another, nor overload depose coordinators without end | promises.md, coordinators.md | `TestGreedyApp…` and `home-ledger`, both in `internal/lab/expected/failures.txt`; `overload`, `hotkeys`; `bursts` | **broken:** T15, G8, L2, L3, L4, L5 |
+| V43 | A running client outlives the peers in its file; with `Remember`, so does the next run | go-client.md | `TestAClientOutlivesThePeersInItsFile` | **broken:** N9 |
+| V44 | The ring runs with every steward away. **Weaker in overlay.md:** a lineage holds under a year of heavy churn | architecture.md | no check from outside | **broken:** L1, T9, T16 |
+| V45 | A stalled log reader or a closed terminal never blocks or ends a peer | CHANGELOG | `TestPeersOutliveTheirTerminalsAndLogReaders` | held (tests) |
+| V46 | `/healthz` gives 503 while a voter is behind or lacks its super-majority | running-a-ring.md | `TestHealthFollowsTheSuperMajority` | **broken:** X5 |
+
+## Limits and room
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V47 | Keys of 1 KiB, values of 1 MiB, and transactions of 128 keys and 4 MiB work; more is `too_large` | transactions.md | `-beside big` in `backup`, `oneway`; `TestBadRequestsAreRefusedBeforeAnythingIsSent` | **broken:** T2, L11; held in ringstress |
+| V48 | A list or group of up to 256 MiB works, and survives handoffs | transactions.md | `biglist`; `long_list_whole` | **broken:** F17; held in ringstress |
+| V49 | All that an app stores counts against its quota, but for 8 MiB an arc; reads store nothing | transactions.md | `readfill`; `TestAQuotaBoundsTheWholeRingAndReadsStoreNoValues` | **broken:** U4; held in ringstress |
+| V50 | One app cannot fill an arc for the others | transactions.md | `TestAnAppThatFillsTheRingLeavesRoomForAnother` | **broken:** U4, U6 |
+| V51 | A full ring says `full`, loses nothing, and serves reads, overwrites and deletes | recovery.md | `overwrite`; `fulldisk -rounds outgrow` | **broken:** P3 |
+| V52 | A peer whose disk another program fills carries on, and hands over | recovery.md | `fulldisk` | held |
+
+## Disks
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V53 | Up to f voters may silently lose their newest state, whole homes included, with no loss or wrong answer. **The brief sets no such bound** | threat-model.md | `rollbacks`, `chaos`; past the bound, `restores` and `witness` | **broken** past the bound: K3, G5; held within it |
+| V54 | A peer whose log or `data/` lost synced writes notices, and catches up before it votes | recovery.md | round `disks`; `TestPeersThatAllLostTheirLogsRefuseRatherThanDenySavedKeys` | **broken:** K4; held in ringstress |
+| V55 | A wiped peer copies its arcs again, never founds a ring, and never makes up a super-majority | running-a-ring.md | `catches_up`; `TestAWipedHomeIsNeverFoundedAgain`, `TestWipedVotersDoNotMakeASuperMajority` | held |
+| V56 | After an I/O error a peer casts no vote, exits 1, and starts again on a sound disk | recovery.md | `bad_disk_exits_1` in `fulldisk` | held |
+| V57 | A corrupt store is set aside and copied afresh; another peer's store is refused | recovery.md | `TestAPeerThatMeetsCorruptionRejoinsOnItsNextStart`, `TestPeersWhoseDisksAreSwappedRefuseEachOthersVotes` | **broken:** K20, K22 |
+| V58 | Rot is found within a day and mended; a holder keeps its copy until the new one is verified | recovery.md, copies.md | `TestScrubbingRepairsRotThatNobodyReads` | held (tests) |
+| V59 | Deleted values leave connected peers' files within 16 hours, or `status` warns | app-keys.md | `TestDeletedValuesLeaveTheFilesOfAnIdleRing` | **broken:** K17, K19, K20 |
+
+## Watches, listings and backups
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V60 | A watch gives the present state, then only later real ones, waits out an outage, and resumes | go-client.md, http-api.md | `watch_…` in `fronts`; `busykeys` | **broken:** L9 (T14), X4 |
+| V61 | A page is of one instant, and a listing gives each lasting key once | go-client.md | `page_of_one_instant`, `listing_each_key_once` | **broken:** U3; held in ringstress |
+| V62 | `Get` gives a whole list at one version | go-client.md | `long_list_whole` | held |
+| V63 | An export is the app's state at one instant, or exits 75 and writes nothing; it bears 128 busy keys | cli.md | `backup`; `busykeys` | **broken:** F8, T13, T17 |
+| V64 | An interrupted export or import resumes, and an import gives the backup | cli.md | `import_restores` in `backup` | **broken:** F3, F17; held in ringstress |
+| V65 | An import refuses a damaged file, and overwrites nothing unasked | cli.md | `TestADamagedExportIsRefused`, `TestImportOverwritesOnlyWhenAsked` | held (tests) |
+| V66 | Every key that can be saved comes back through every front | CHANGELOG | `TestEveryKindSurvivesARing`, `TestKeyCommandsOnARing` | held (tests) |
+| V67 | No command destroys a secret, or leaves a partial or unsealed file | cli.md | `TestAnOwnersSlipsLoseNothing`, `TestAStewardsCommandReplacesOnlyItsOwnKindOfFile` | held (tests) |
+
+## Stewards and recovery
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V68 | `recover` keeps every saved write if over f voters survive, and the arc serves again | recovery.md | `recovery` | **broken:** K6, K13, K18, H2, W3; held in ringstress |
+| V69 | A refused `recover` halts nobody, and an interrupted one can be finished | recovery.md | `halted`, `recovery` | **broken:** K6; held in ringstress |
+| V70 | Old voters that return after a recovery halt, and copy the new state | recovery.md | `recovery` | **broken:** K14, H3; held in ringstress |
+| V71 | A checkpoint reaches every peer, retires older cohorts, and strands no old app file | running-a-ring.md | `checkpoints_spread` in `stewards`; `oldcheckpoint` | **broken:** K1, K2, K15; held in ringstress |
+| V72 | A revoked peer loses its seat, and a revoked app or device is refused, with `denied` | running-a-ring.md | `stewards`; `TestWhoeverIsRevokedIsToldSo`; `silent` | **broken:** K7, K8, K9; held in ringstress |
+| V73 | No later checkpoint undoes a revocation, and overlapping commands all take effect | running-a-ring.md | `TestAStaleDraftDoesNotUndoARevocation`, `TestRevocationsThatOverlapAllHold` | **broken:** K11 |
+| V74 | A revocation that would stop an arc is refused | running-a-ring.md | `revokemany`; `silent` | **broken:** K5; held in ringstress |
+| V75 | A steward can be replaced, and her known cards live on | running-a-ring.md | `stewards`, `rotate` | **broken:** K16, K21; held in ringstress |
+| V76 | An app keeps its data and its request ids through a change of key | app-keys.md | `once_across_a_new_key`; `TestTwoRekeysFromOneFileNeverSplitTheData` | **broken** as to secrecy: Y3, Y5; held in ringstress |
+
+## Liars and secrecy
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V77 | Up to f lying voters cause no wrong answer and no loss | threat-model.md | `TestCohortBearsEveryLie`; the searching liar | **broken:** Y1, Y2, Y7, U1, U2, U7 (by liars in another arc), W1, Y4, Y6; S1 and S14 take liars past f |
+| V78 | Up to f liars cannot stop an arc or a copy | threat-model.md, copies.md | the same; `TestOneVoterCannotStopEveryCopy` | **broken:** G1, G2, G3, G4, S14 |
+| V79 | Liars cannot take seats, unseat live voters or keep a dead one seated. **Weaker in placement.md,** whose limits admit the last two | promises.md | `TestLiarsWithinTheBoundCannotGiveThemselvesMoreSeats`, `TestTwoLiarsCannotUnseatVotersThatAreAlive` | **broken:** S1, S6, S12, S14, S16 |
+| V80 | No card holder can crash, fill or stall an arc's holders | CHANGELOG | `TestAdmitChecksLimitsAndSignatures`; `FuzzNode` | **broken:** N1, N3, N18, T5, T6, T7 |
+| V81 | Holders cannot read names or values | README | `TestWhatIsWrittenIsReadAndNothingLeavesInTheClear` | held (tests) |
+| V82 | Apps keep to their own keys, and devices to their cards | go-client.md | `TestAnotherAppsKeysAreOutOfReach`, `TestADeviceKeepsToItsCard` | **broken:** U5 |
+| V83 | Only members and invited peers get an arc's data | copies.md | `TestAPeerWithNoPlaceInAnArcIsNotGivenItsData` | **broken:** U1 |
+| V84 | A receipt verifies offline, cannot be altered, is refused for another app, and is marked if its keys are retired | go-client.md | `valid_receipts`; `TestNoChangedByteOfAReceiptsRecordsPasses`, `TestAnotherAppsReceiptDoesNotPassAsThisApps` | **broken:** Y1; held in ringstress |
+| V85 | Only holders of good cards are heard; packets cannot be read, changed, replayed or used to amplify | links.md | `TestOnlyAGoodCardsOwnHolderIsHeard`, `TestAReplayIsNotRunAndDivertsNothing`, `TestAnAddressThatNeverAnswersGetsNoMoreThanCameFromIt` | **broken:** N11, N16 |
+| V86 | A peer's memory for sessions and queues is bounded, and no card can take it from others | links.md | `TestAStalledReceiverCostsBoundedMemoryAtBothEnds`, `TestAnAppThatReadsNothingDoesNotStopCopiesToOthers` | **broken:** N2, N4, N5, N6, N17 |
+| V87 | A gateway and a peer's control port serve nothing without their token | http-api.md, running-a-ring.md | `TestNothingWorksWithoutThePassword`, `TestControlNeedsItsTokenAndSecretsArePrivate` | held (tests) |
+
+## Upgrades
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V88 | The first release's stores, receipts, app files, devices and exports work unchanged | CHANGELOG, formats.md | `TestFormatVersion1StillOpens`; `upgrade` | held |
+| V89 | An upgrade from the first release loses nothing, in whatever order peers take it | CHANGELOG | `upgrade` | held |
+| V90 | Later upgrades go a peer at a time under load, and a release that is too old holds nothing and says so | formats.md | `TestUpgrade`; `rolling`, `atonce` | held (tests) |
+
+Of those 90: 17 held, 10 held (tests), 62 broken, 1 not checked.
+
+## Added on a second reading
+
+The brief, the README and the changelog at d6ef6ac were read again in full, and the pages for users were searched for promises. The list lacked these.
+
+| # | Promise | Source | Check | At d6ef6ac |
+|---|---|---|---|---|
+| V91 | The ring holds 4 TB on 40,000 peers that come and go all day | brief | the scenarios in `scenarios/large`, with declared data | not checked |
+| V92 | A recovered arc remembers request ids, and finishes transactions that span arcs. **Not after `--accept-loss`** | recovery.md | `exactly_once`, `whole_transactions` in `recovery` | held |
+| V93 | Neither a steward's wrong clock nor a lying survivor keeps other survivors out of a recovery | CHANGELOG | `TestALiarWithTheOrderCannotKeepSurvivorsApart`, `TestFalseAddressesKeepNoSurvivorFromTheStewards` | held (tests) |
+| V94 | `dismiss` has peers hand over, so that revoking them stops no arc | running-a-ring.md | `TestDismissedVotersHandOverThoughTheyAreMostOfTheCohort` | held (tests) |
+| V95 | `admit` keeps an app's quota when it replaces its card | CHANGELOG | `TestANewCardKeepsItsAppsQuota` | held (tests) |
+| V96 | A device can neither forge a name in a listing nor break listings and exports | CHANGELOG | `TestALimitedDeviceCannotForgeAnotherGroupsKeyInAScan` | held (tests) |
+| V97 | Clones of a virtual machine repeat no nonce or request id | CHANGELOG | `TestClonesDrawDifferentIDs` | held (tests) |
+| V98 | No command cuts a symbolic link, or leaves root's files in another user's directory | CHANGELOG | `TestAWriteGoesWhereALinkOrAPipeLeads`, `TestWhatRootWritesBelongsToTheDirectorysOwner` | held (tests) |
+| V99 | The Redis front gives Redis's own replies, but for the listed differences, and runs a pipeline's commands in order | redis.md | `TestRepliesMatchRedis`; `pipelines` | **broken:** F1, X2 |
+| V100 | A card that expires while its request is under way hides no write, and leaves no key locked | transactions.md | `TestACardThatExpiresBeforeALostReceiptHidesNoWrite`, `TestAnIntentIsFreedAfterItsSignersCardExpires` | held (tests) |
+| V101 | A peer's copies keep to `--upload-limit`, and its store's buffers and cache to `--memory` | running-a-ring.md | `TestUploadsKeepToTheirLimitAndYield` | **broken:** H1 |
+| V102 | Every later release opens what an earlier one stored | formats.md | `TestFormatVersion1StillOpens`, `TestFormatVersion2StillOpens`; `upgrade`, `rolling`, `atonce` | held for the first release |

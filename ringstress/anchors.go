@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort"
+)
+
+// These rounds give stewards' commands a bad view of the ring. A command may be refused, but may never strand an arc.
+
+// turnOver replaces voters until the first arc has had so many more epochs, with some time passing after each.
+func (t *trial) turnOver(epochs uint64, between time.Duration) {
+	epoch := func() uint64 {
+		t.watch.Lock()
+		defer t.watch.Unlock()
+		had := t.e.cohortsOf(1, never, never)
+		return had[len(had)-1].Epoch
+	}
+	for end, tries := epoch()+epochs, uint64(0); epoch() < end && tries < 2*epochs; tries++ {
+		t.join()
+		v := slices.DeleteFunc(t.voters(3), func(p *peer) bool { return p.n < 2 })
+		t.retire(v[0], v[0].beginLeaving())
+		if between > 0 {
+			t.skip(between)
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+// oldCheckpoint lets five weeks of handoffs pass with no checkpoint. One is then made through a holder that slept through them,
+// and another is drafted on a fast clock and signed many handoffs later. It needs a ring of one arc.
+func oldCheckpoint(t *trial) {
+	const day = 24 * time.Hour
+	sleeper := slices.DeleteFunc(t.voters(3), func(p *peer) bool { return p.n < 2 })[0]
+	sleeper.kill()
+	t.phase("five weeks pass, with handoffs and no checkpoint", 0)
+	t.turnOver(7, 7*day)
+	t.serving("five weeks", time.Minute)
+	t.start(sleeper)
+	t.identify(sleeper)
+	out, status := t.command(t.appHost[0], 2*time.Minute, "checkpoint", "--steward", t.stewards[0], "--via", sleeper.addr)
+	t.phase(fmt.Sprintf("a checkpoint through %v, which has just woken: status %d: %.80q", sleeper, status, out), 3)
+	t.serving("a checkpoint through a stale holder", time.Minute)
+
+	council := []string{t.stewards[0], t.dir + "/bo"}
+	sh(t.bin, "keygen", "steward", "--out", council[1])
+	t.decree("checkpoint", "--council", council[0]+"/request.json,"+council[1]+"/request.json", "--threshold", "2")
+	out, status = t.steward(council[1], time.Minute, "sign", "checkpoint.json")
+	t.expect("stewards_commands_work", status == 0, "taking up the ring: %s", out)
+	t.stewards = council
+	t.turnOver(3, 0)
+	t.setClock(7*time.Hour, t.appHost[0])
+	out, status = t.steward(council[1], time.Minute, "checkpoint")
+	t.setClock(0, t.appHost[0])
+	t.phase(fmt.Sprintf("a draft on a clock that is 7 hours ahead: status %d: %.80q", status, out), 0)
+	if status == 0 {
+		t.turnOver(12, 0)
+		t.skip(7 * time.Hour)
+		time.Sleep(3 * time.Second)
+		out, status = t.steward(council[0], time.Minute, "sign", "checkpoint.json")
+		t.phase(fmt.Sprintf("its last signature: status %d: %.80q", status, out), 3)
+	}
+	t.serving("a draft from a fast clock", time.Minute)
+}
+
+// silentArcs revokes while all the voters of one arc are off: an app, which must work, and then those voters, which must not.
+// It needs a ring of one arc, so that the charter knows nothing of the halves.
+func silentArcs(t *trial) {
+	for range 3 * t.peers {
+		t.join()
+	}
+	took, split := until(2*time.Minute, func() bool { return len(t.arcs()) > 1 })
+	t.expect("arcs_split", split, "one arc after %v", took)
+	t.phase("the ring has split since its charter", 20)
+	lostFile := t.newApp("lost")
+	lost := get(ringcohort.Open(lostFile))
+	defer lost.Close()
+
+	silent := t.voters(t.cohort)
+	each(silent, (*peer).kill)
+	t.phase(fmt.Sprint("revoke an app while ", silent, " are off"), 0)
+	out, status := t.steward(t.stewards[0], 2*time.Minute, "revoke", lostFile, "--timeout", "4s")
+	each(silent, t.restart)
+	if t.expect("stewards_commands_work", status == 0, "revoke, with an arc silent: %s", out) {
+		t.spread()
+		parallel(16, 16, func(i int) {
+			_, err := lost.Put(context.Background(), fmt.Sprint("late", i), nil)
+			t.expect("revoked_key_is_refused", err != nil, "late%d was saved", i)
+		})
+	}
+	t.serving("a revocation with an arc silent", time.Minute)
+	t.decree("checkpoint", "--timeout", "4s")
+	t.spread()
+
+	silent = t.voters(t.cohort)
+	each(silent, (*peer).kill)
+	t.phase(fmt.Sprint("revoke ", silent, " while they are off"), 0)
+	args := []string{"revoke", "--timeout", "4s"}
+	for _, p := range silent {
+		args = append(args, p.home)
+	}
+	out, status = t.steward(t.stewards[0], 2*time.Minute, args...)
+	t.expect("revoking_keeps_the_arc", status != 0, "all of an arc's voters were revoked without --accept-outage: %s", out)
+	each(silent, t.restart)
+	t.serving("an attempt to revoke a silent arc's voters", time.Minute)
+}

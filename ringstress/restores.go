@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// These go past the bound of f voters with old disks. A holder or a client that knows better is always in reach, so nothing may be lost.
+
+// restores takes f+1, then a super-majority, and then all of an arc's voters back in time at once. The other holders run on.
+// It needs a ring of one arc, with standbys.
+func restores(t *trial) {
+	for _, n := range []int{t.f() + 1, t.cohort - t.f(), t.cohort} {
+		forget := t.voters(n)
+		each(forget, copyHome)
+		t.phase(fmt.Sprint("copied the homes of ", forget), 6)
+		// A write that had reached only those homes could not be kept by any design.
+		t.filter(t.part(t.appHost[:])...)
+		t.phase("the apps wait, while every holder gets the last write", 4)
+		each(forget, (*peer).kill)
+		each(forget, rollBack)
+		for side := range sides { // or they would know better themselves
+			t.killApp(side)
+		}
+		t.filter()
+		each(forget, t.restart)
+		t.phase(fmt.Sprint(n, " start from their old homes"), 10)
+		t.serving("restoring homes", time.Minute)
+		t.current(t.live())
+	}
+}
+
+func init() {
+	scenarios["witness"] = func(*flag.FlagSet) func() bool { return witness }
+}
+
+// witness restores a super-majority of homes while every other holder is paused. Only a client that saw the later write can notice.
+func witness() bool {
+	r, v := newRing("witness", shape{peers: 9, cohort: 7, standbys: 2, arcPeers: 64}), verdicts{}
+	defer r.close()
+	db, ctx := r.open(), context.Background()
+	defer db.Close()
+	get(db.Put(ctx, "k", []byte("old")))
+	forget := r.seated()[:5]
+	sound := slices.DeleteFunc(r.live(), func(p *peer) bool { return slices.Contains(forget, p) })
+	each(forget, copyHome)
+	for range 30 {
+		get(db.Put(ctx, "k", []byte("saved")))
+	}
+	time.Sleep(time.Second)
+	each(sound, freeze)
+	each(forget, (*peer).kill)
+	each(forget, rollBack)
+	each(forget, func(p *peer) { r.start(p) })
+	read := func(during string, d time.Duration) {
+		for end := now() + d; now() < end; time.Sleep(500 * time.Millisecond) {
+			got, err := db.Get(ctx, "k")
+			v.check("linearizable", !answered(codeOf(err)) || string(got.Value) == "saved", "%s, the client that saved k read %q, %v", during, got.Value, err)
+		}
+	}
+	read("with the sound holders paused", 25*time.Second)
+	each(sound, thaw)
+	read("with all running", 15*time.Second)
+	r.describe(r.live())
+	return v.print()
+}

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// These rounds need shape.old. The ring, its commands and its apps begin on the earlier release that run.sh builds.
+
+// install has every process that starts from now on run the new release.
+func (t *trial) install() { t.bin, t.old = strings.TrimSuffix(t.bin, ".old"), false }
+
+// upgrade moves a loaded ring from the first release, against the changelog's advice: a peer at a time, by kills, with apps of both releases running.
+func upgrade(t *trial) {
+	t.join()
+	t.some(1)[0].kill()
+	t.phase("the first release hands over", 20)
+	t.install()
+	t.killApp(0)
+	t.killApp(1)
+	for _, p := range t.some(len(t.live())) {
+		p.kill()
+		t.start(p)
+		t.phase(fmt.Sprint("upgrade ", p), t.between(0, 12).Seconds())
+	}
+	t.killApp(2)
+	t.killApp(3)
+	t.restartDead()
+}
+
+// stockOld saves records with the earlier release's own command, and gives what reads them back with today's client.
+func (t *trial) stockOld() (readBack func()) {
+	const records = 100
+	parallel(4, records, func(i int) {
+		key := fmt.Sprint("old/", i)
+		out, status := t.command(hub, time.Minute, "put", key, key, "--app", t.app, "--timeout", "30s")
+		t.expect("serves_again", status == 0, "the earlier release saves %s: %s", key, out)
+	})
+	return func() {
+		parallel(4, records, func(i int) {
+			key := fmt.Sprint("old/", i)
+			out, _ := t.command(hub, time.Minute, "get", key, "--app", t.app, "--timeout", "30s")
+			t.expect("stock_intact", out == key, "%s: %s", key, out)
+		})
+	}
+}
+
+// newestRules wants every arc to have left the rules that it had, and every running peer to be current.
+func (t *trial) newestRules(before uint64) {
+	took, ok := until(3*time.Minute, func() bool { return t.oldestRules() > before })
+	t.expect("rules_rise", ok, "an arc still runs rules %d after %v", before, took)
+	t.current(t.live())
+}
+
+func (t *trial) oldestRules() uint64 {
+	var rules []uint64
+	for _, p := range t.live() {
+		if s := t.status(p); s != nil {
+			for _, a := range s.Arcs {
+				if a.Role == "coordinator" || a.Role == "voter" {
+					rules = append(rules, a.Rules)
+				}
+			}
+		}
+	}
+	if rules == nil {
+		return 0
+	}
+	return slices.Min(rules)
+}
+
+// rolling upgrades a peer at a time, as the manual says, but by kills. The ring must serve throughout, to apps of both releases.
+// Half way, f voters die, and one comes back wiped, to copy from peers of either release.
+func rolling(t *trial) {
+	readBack, before := t.stockOld(), t.oldestRules()
+	t.join()
+	t.some(1)[0].kill()
+	t.phase("the earlier release hands over", 40)
+	t.restartDead()
+	t.current(t.live())
+	t.install()
+	t.killApp(0)
+	t.killApp(1)
+	order, from := t.some(len(t.live())), now()
+	for i, p := range order {
+		p.kill()
+		t.start(p)
+		t.phase(fmt.Sprint("upgrade ", p), 2)
+		t.current([]*peer{p})
+		if i == len(order)/2 {
+			t.e.Borne = append(t.e.Borne, span{"the first half of the upgrade", from, now()})
+			dead := t.voters(t.f())
+			each(dead, (*peer).kill)
+			t.bear(fmt.Sprint("kill f in a ring of both releases ", dead), 24)
+			dead[0].wipe()
+			each(dead, t.restart)
+			t.current(dead)
+			from = now()
+		}
+	}
+	t.e.Borne = append(t.e.Borne, span{"the second half of the upgrade", from, now()})
+	t.newestRules(before)
+	t.bear("apps of the earlier release use the new rules", 24)
+	t.killApp(2)
+	t.killApp(3)
+	readBack()
+}
+
+// atOnce kills the whole ring as its first peer ends an epoch, and starts it again on the new release.
+func atOnce(t *trial) {
+	const killAll = 3
+	readBack, before := t.stockOld(), t.oldestRules()
+	victim := t.voters(1)[0]
+	t.install()
+	struck := t.ambush("epoch ended", 2*time.Minute, killAll, victim.kill)
+	t.expect("absent_voters_are_replaced", struck, "%v", victim)
+	t.restartDead()
+	for side := range sides {
+		t.killApp(side)
+	}
+	t.newestRules(before)
+	readBack()
+}
