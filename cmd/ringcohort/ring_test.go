@@ -4,8 +4,6 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +16,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/dev"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/node"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
 const asProgram = "RINGCOHORT_TEST_AS_PROGRAM"
@@ -83,19 +82,7 @@ func (t terminal) start(line, ready string) (stop func()) {
 }
 
 // freePorts finds a run of ports below those that the system hands out by itself.
-func freePorts(n int) (first int) {
-	for free := 0; free < n; free++ {
-		if free == 0 {
-			first = 24000 + rand.IntN(8000)
-		}
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+free)); err != nil {
-			free = -1
-		} else {
-			listener.Close()
-		}
-	}
-	return first
-}
+func freePorts(n int) (first int) { return peertest.FreePorts(n) }
 
 func TestDevStopsAndStartsAgainWithItsData(test *testing.T) {
 	test.Parallel()

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,10 +61,15 @@ func childrenOf(pid int) (children []string) {
 	return children
 }
 
-func alive(pid string) bool {
-	stat, err := os.ReadFile("/proc/" + pid + "/stat")
-	return err == nil && !bytes.Contains(stat, []byte(") Z "))
+// stateOf gives the kernel's letter for a process, or nothing if it is gone.
+func stateOf(pid string) string {
+	stat, _ := os.ReadFile("/proc/" + pid + "/stat")
+	_, rest, _ := strings.Cut(string(stat), ") ")
+	state, _, _ := strings.Cut(rest, " ")
+	return state
 }
+
+func alive(pid string) bool { return !slices.Contains([]string{"", "Z"}, stateOf(pid)) }
 
 const spreadScenario = `{"peers": 9, "ring": {"voters": 7, "standbys": 2}, "warmup": "4s", "duration": "9s", "drain": "1s",
 	"apps": {"min": 2}, "record": {"max_ops": 150},
@@ -92,9 +98,11 @@ func TestSpreadRunSurvivesTheKillingOfAHost(t *testing.T) {
 	}
 	running := []*launched{host(0), host(1), host(2)}
 
-	time.Sleep(time.Until(start.Add(6500 * time.Millisecond))) // its peers are frozen
-	children := childrenOf(running[2].Process.Pid)
-	require.Len(t, children, 3)
+	var children []string
+	require.Eventually(t, func() bool {
+		children = childrenOf(running[2].Process.Pid)
+		return len(children) == 3 && !slices.ContainsFunc(children, func(pid string) bool { return stateOf(pid) != "T" })
+	}, time.Minute, 10*time.Millisecond, "its peers are frozen")
 	require.NoError(t, running[2].Process.Kill())
 	require.Error(t, running[2].Wait())
 	for _, child := range children {

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -96,12 +97,9 @@ func TestControlNeedsItsTokenAndSecretsArePrivate(t *testing.T) {
 }
 
 func TestHealthFollowsTheSuperMajority(t *testing.T) {
-	spare, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	addr := spare.Addr().String()
+	addr := fmt.Sprint("127.0.0.1:", peertest.FreePorts(1))
 	ring := peertest.Start(t, peertest.Config{Tune: func(i int, options *peer.Options) {
 		if i == 0 {
-			spare.Close()
 			options.Metrics = addr
 		}
 	}})
