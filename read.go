@@ -11,7 +11,7 @@ import (
 
 const (
 	pageItems = 1000
-	// listTries bounds how often Get starts over on a list that changes between its pages.
+	// listTries bounds how often Get starts over on a list that is edited between its pages.
 	listTries = 5
 	// A watch polls quickly after a change, and more slowly while the key is still.
 	quickPoll = 50 * time.Millisecond
@@ -39,18 +39,18 @@ func (c *Client) Get(ctx context.Context, key string) (Result, error) {
 func (c *Client) whole(ctx context.Context, key string) (Result, error) {
 	for range listTries {
 		got, err := c.page(ctx, key, 0, pageItems)
-		for page := got; err == nil && page.Version == got.Version; {
-			if got.More = page.More; !page.More || len(page.Items) == 0 {
-				return got, nil
-			}
-			page, err = c.page(ctx, key, page.Items[len(page.Items)-1].ID, pageItems)
-			got.Items = append(got.Items, page.Items...)
+		steady := false
+		if err == nil {
+			steady, err = client.ReadOn(&got, got.Number, func(after uint64) (Result, error) { return c.page(ctx, key, after, pageItems) })
+		}
+		if steady {
+			return got, nil
 		}
 		if err != nil {
 			return Result{}, err
 		}
 	}
-	return Result{}, client.Errorf(client.CodeUnavailable, "the list %q kept changing between its pages; retry, or read it a page at a time", key)
+	return Result{}, client.Errorf(client.CodeUnavailable, "the list %q kept being edited between its pages; retry, or read it a page at a time", key)
 }
 
 // List reads a page of the keys in a group, which is named with or without its braces. The first

@@ -50,6 +50,7 @@ type (
 	//	Item     uint64  the item to remove or replace, the last to trim, or the one that a get's page follows
 	//	Limit    int     bounds a get's page of a list; 0 is the default
 	//	Mark     bool    asks a get for a Mark, if the key is absent
+	//	Unedited uint64  for a remove: a list's Mark, which must still stand
 	Op = client.Op
 	// OpKind says what an Op does.
 	OpKind = client.OpKind
@@ -69,7 +70,7 @@ type (
 	//	Items   []Item
 	//	More    bool    whether the list goes on after Items
 	//	Item    uint64  the id that an append gave
-	//	Mark    uint64  for Check.AbsentSince
+	//	Mark    uint64  for Check.AbsentSince; a list's stays the same while it is only appended to
 	Result = client.Result
 	// Kind is what a key holds.
 	Kind = client.Kind

@@ -5,7 +5,7 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/lanternfield/ringcohort/internal/whole"
+	"github.com/lanternfield/ringcohort"
 )
 
 const many = math.MaxInt
@@ -19,10 +19,13 @@ type command struct {
 	local   func(*session, []string) any                  // touches no key
 	run     func(*draft, []string) any
 
-	// reads names the keys that run looks at.
-	reads func(args []string) []string
-	// direct is a way to run it alone without reading first.
-	direct func(context.Context, whole.Doer, []string) (any, error)
+	// keys names the keys of run.
+	keys   func(args []string) []string
+	writes bool
+	// blind, if it gives any, has ops that do the same without reading first. Their reply is OK, or
+	// with counts, the number that the last of them gets.
+	blind  func(args []string) []ringcohort.Op
+	counts bool
 }
 
 var commands = map[string]command{
@@ -43,33 +46,33 @@ var commands = map[string]command{
 	"config":  {least: 2, most: many, local: config},
 	"command": {most: many, local: commandTable},
 
-	"get":    {least: 1, most: 1, reads: first, run: get},
-	"mget":   {least: 1, most: many, reads: all, run: mget},
-	"set":    {least: 2, most: many, reads: firstIfOptions, run: set},
-	"setnx":  {least: 2, most: 2, reads: first, run: setnx},
-	"mset":   {least: 2, most: many, run: mset},
-	"del":    {least: 1, most: many, reads: all, run: del},
-	"exists": {least: 1, most: many, reads: all, run: exists},
-	"type":   {least: 1, most: 1, reads: first, run: typeOf},
+	"get":    {least: 1, most: 1, keys: first, run: get},
+	"mget":   {least: 1, most: many, keys: all, run: mget},
+	"set":    {least: 2, most: many, keys: first, writes: true, run: set, blind: setBlind},
+	"setnx":  {least: 2, most: 2, keys: first, writes: true, run: setnx},
+	"mset":   {least: 2, most: many, keys: ofPairs, writes: true, run: mset, blind: msetBlind},
+	"del":    {least: 1, most: many, keys: all, writes: true, run: del},
+	"exists": {least: 1, most: many, keys: all, run: exists},
+	"type":   {least: 1, most: 1, keys: first, run: typeOf},
 	"incr":   increment(1, +1),
 	"decr":   increment(1, -1),
 	"incrby": increment(2, +1),
 	"decrby": increment(2, -1),
 
-	"rpush":  {least: 2, most: many, reads: first, run: rpush, direct: rpushDirect},
-	"llen":   {least: 1, most: 1, reads: first, run: llen},
-	"lrange": {least: 3, most: 3, reads: first, run: lrange},
-	"lrem":   {least: 3, most: 3, reads: first, run: lrem},
+	"rpush":  {least: 2, most: many, keys: first, writes: true, run: rpush, blind: rpushBlind, counts: true},
+	"llen":   {least: 1, most: 1, keys: first, run: llen},
+	"lrange": {least: 3, most: 3, keys: first, run: lrange},
+	"lrem":   {least: 3, most: 3, keys: first, writes: true, run: lrem},
 }
 
 func first(args []string) []string { return args[:1] }
 func all(args []string) []string   { return args }
 
-func firstIfOptions(args []string) []string {
-	if len(args) > 2 {
-		return args[:1]
+func ofPairs(args []string) (keys []string) {
+	for i := 0; i < len(args); i += 2 {
+		keys = append(keys, args[i])
 	}
-	return nil
+	return keys
 }
 
 // integer reads a number as Redis does: with no plus sign, spaces or leading zeros.

@@ -18,6 +18,8 @@ type draft struct {
 	order  []*cell
 	// marks is whether load asks for a mark with each absent key.
 	marks bool
+	// alone is whether the draft is of one command, with nothing watched.
+	alone bool
 }
 
 // cell is one key of a draft.
@@ -31,6 +33,8 @@ type cell struct {
 	replaced bool // what is stored no longer counts
 	removed  []uint64
 	pushed   []ringcohort.Item
+	// unedited, if set, is a list's Mark, and stands in for its version: appends do not matter.
+	unedited uint64
 }
 
 func newDraft(ctx context.Context, client whole.Doer) *draft {
@@ -63,7 +67,10 @@ func (d *draft) load(keys []string) error {
 	reply, err := d.client.Do(d.ctx, txn)
 	for i, result := range reply.Results {
 		c := d.cell(txn.Ops[i].Key)
-		c.stored, c.now = result, result
+		c.stored = result
+		if result.Kind != ringcohort.KindList || result.Number > 0 { // Redis has no empty lists
+			c.now = result
+		}
 	}
 	return err
 }
@@ -72,7 +79,11 @@ func peek(key string) ringcohort.Op { return ringcohort.Op{Kind: ringcohort.OpGe
 
 // items returns a list's first want items at least, or all of them.
 func (d *draft) items(c *cell, want int64) ([]ringcohort.Item, error) {
-	steady, err := whole.Extend(d.ctx, d.client, c.key, &c.now, want)
+	// Nothing is removed until all has been read, so while there is more, now differs only in its length.
+	list := c.now
+	list.Number = c.stored.Number
+	steady, err := whole.Extend(d.ctx, d.client, c.key, &list, want)
+	c.now.Items, c.now.More = list.Items, list.More
 	switch {
 	case err != nil:
 		return nil, err
@@ -89,7 +100,7 @@ func (d *draft) items(c *cell, want int64) ([]ringcohort.Item, error) {
 func (d *draft) commit(checks []ringcohort.Check) error {
 	txn := ringcohort.Txn{Checks: slices.Clone(checks)}
 	for _, c := range d.order {
-		if c.read {
+		if c.read && c.unedited == 0 {
 			txn.Checks = append(txn.Checks, ringcohort.Check{Key: c.key, Version: &c.stored.Version})
 		}
 		txn.Ops = append(txn.Ops, c.writes()...)
@@ -120,7 +131,7 @@ func (c *cell) writes() (ops []ringcohort.Op) {
 		}
 	}
 	for _, id := range c.removed {
-		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpRemove, Key: c.key, Item: id})
+		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpRemove, Key: c.key, Item: id, Unedited: c.unedited})
 	}
 	for _, item := range c.pushed {
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpAppend, Key: c.key, Value: item.Value})

@@ -1,12 +1,10 @@
 package redis
 
 import (
-	"context"
 	"math"
 	"slices"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
 func rpush(d *draft, args []string) any {
@@ -22,12 +20,11 @@ func rpush(d *draft, args []string) any {
 	return c.now.Number
 }
 
-func rpushDirect(ctx context.Context, client whole.Doer, args []string) (any, error) {
-	var ops []ringcohort.Op
+func rpushBlind(args []string) (ops []ringcohort.Op) {
 	for _, value := range args[1:] {
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpAppend, Key: args[0], Value: []byte(value)})
 	}
-	return numberAfter(ctx, client, ops...)
+	return thenNumber(ops...)
 }
 
 func llen(d *draft, args []string) any {
@@ -97,6 +94,9 @@ func lrem(d *draft, args []string) any {
 	}
 	for _, i := range slices.Backward(doomed) {
 		c.remove(i)
+	}
+	if d.alone && count > 0 && int64(len(doomed)) == count && !c.replaced {
+		c.unedited = c.stored.Mark // no later item would have been chosen
 	}
 	return int64(len(doomed))
 }

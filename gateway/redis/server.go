@@ -2,15 +2,13 @@
 //
 // Every command, and every MULTI … EXEC, is one transaction on the ring. Commands run against a
 // draft, which reads what they need and then commits on the condition that none of it has changed.
-// Increments and pushes on their own skip the draft, so that a hot key costs no retries.
+// Writes that need not read skip the draft, and neighbours in a pipeline share a transaction.
 package redis
 
 import (
-	"bufio"
 	"context"
 	"crypto/sha256"
 	"errors"
-	"io"
 	"net"
 	"time"
 
@@ -20,13 +18,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
-const (
-	maxConnections = 10000
-	// Bounds on what is buffered for a command that has not yet ended, before AUTH and after.
-	maxStrangerBytes = 64 << 10
-	maxCommandBytes  = 8 << 20
-	authWait         = 30 * time.Second
-)
+const maxConnections = 10000
 
 // Server is the Redis front of one app.
 type Server struct {
@@ -40,7 +32,7 @@ func New(client whole.Doer, token string, timeout time.Duration) *Server {
 	return &Server{client: client, token: sha256.Sum256([]byte(token)), timeout: timeout}
 }
 
-// Serve accepts connections until ctx ends, and then closes them and the listener.
+// Serve accepts connections until ctx ends, and then answers what they have begun and closes them.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var connections errgroup.Group
 	connections.SetLimit(maxConnections)
@@ -64,47 +56,4 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
-}
-
-func (s *Server) converse(ctx context.Context, conn net.Conn) {
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	_ = conn.SetDeadline(time.Now().Add(authWait))
-	session := &session{Server: s}
-	out := bufio.NewWriter(conn)
-	defer out.Flush() //nolint:errcheck // the connection is ending
-	in, room := bufio.NewReader(flushFirst{conn, out}), maxStrangerBytes
-	for !session.quit {
-		words, err := readCommand(in, room)
-		if malformed := protocolError(""); errors.As(err, &malformed) {
-			_, _ = out.Write(redcon.AppendError(nil, "ERR "+malformed.Error()))
-		}
-		if err != nil {
-			return
-		}
-		if len(words) == 0 {
-			continue
-		}
-		reply := session.handle(ctx, words)
-		if session.authorised && room != maxCommandBytes {
-			room = maxCommandBytes
-			_ = conn.SetDeadline(time.Time{})
-		}
-		if _, err := out.Write(session.encode(out.AvailableBuffer(), reply)); err != nil {
-			return
-		}
-	}
-}
-
-// flushFirst sends the replies so far before it waits for more commands.
-type flushFirst struct {
-	from    io.Reader
-	replies *bufio.Writer
-}
-
-func (f flushFirst) Read(into []byte) (int, error) {
-	if err := f.replies.Flush(); err != nil {
-		return 0, err
-	}
-	return f.from.Read(into)
 }

@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,10 @@ type session struct {
 	// unguarded is set by a WATCH that failed. A pipelining client sends EXEC before it hears of that.
 	unguarded bool
 	multi     *queue
+	// barred, if set, is the reply to any write, which is then not begun.
+	barred error
+	// halvings shrinks batches while they keep failing.
+	halvings int
 }
 
 // queue is the commands between MULTI and EXEC.
@@ -61,14 +66,13 @@ func (s *session) handle(ctx context.Context, words [][]byte) any {
 	if c.control != nil {
 		return c.control(ctx, s, c.args)
 	}
-	if c.direct != nil {
-		// An overflow or a wrong kind of key changed nothing. The draft will find what Redis says to it.
-		reply, err := c.direct(ctx, s.client, c.args)
-		if err == nil {
-			return reply
-		} else if !errors.Is(err, ringcohort.ErrCheckFailed) && !errors.Is(err, ringcohort.ErrInvalid) {
-			return err
-		}
+	if s.barred != nil && (c.writes || s.barred == errStopping && c.run != nil) {
+		return s.barred
+	}
+	if replies, err := s.runBlind(ctx, []call{c}); err == nil {
+		return replies[0]
+	} else if err != errMustRead {
+		return err
 	}
 	reply := s.transact(ctx, []call{c}, nil)
 	if replies, ok := reply.([]any); ok {
@@ -93,7 +97,25 @@ func (s *session) parse(words [][]byte) (call, failure) {
 	for _, word := range words[1:] {
 		c.args = append(c.args, string(word))
 	}
-	return c, ""
+	return c, c.checkSizes()
+}
+
+// checkSizes refuses what the ring would, before it can stop the commands that share its transaction.
+func (c call) checkSizes() failure {
+	if c.keys == nil {
+		return ""
+	}
+	for _, key := range c.keys(c.args) {
+		if key == "" {
+			return "INVALID a key cannot be empty"
+		} else if len(key) > ringcohort.MaxKeyBytes {
+			return failure(fmt.Sprintf("TOO_LARGE a key has %d bytes, and the limit is 1 KiB", len(key)))
+		}
+	}
+	if c.writes && slices.ContainsFunc(c.args, func(arg string) bool { return len(arg) > ringcohort.MaxValueBytes }) {
+		return "TOO_LARGE a value is over the limit of 1 MiB"
+	}
+	return ""
 }
 
 func (q *queue) add(c call) failure {
@@ -109,30 +131,36 @@ func (q *queue) add(c call) failure {
 
 // transact runs calls as one transaction, again and again while what they read keeps changing.
 func (s *session) transact(ctx context.Context, calls []call, watched map[string]ringcohort.Check) any {
-	for backoff := time.Millisecond; ; backoff = min(2*backoff, maxBackoff) {
+	var conflict error
+	for backoff := time.Millisecond; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
 		replies, err := s.attempt(ctx, calls, watched)
-		if err == nil {
+		switch {
+		case err == nil:
 			return replies
-		} else if !errors.Is(err, ringcohort.ErrCheckFailed) {
+		case conflict != nil && errors.Is(err, ringcohort.ErrUnavailable):
+			return txnjson.Errorf("unavailable", "nothing was changed: the keys kept changing (%v), and the last try gave: %v", conflict, err)
+		case !errors.Is(err, ringcohort.ErrCheckFailed):
 			return err
 		}
+		conflict = err
 		select {
 		case <-time.After(rand.N(backoff)):
 		case <-ctx.Done():
-			return txnjson.Errorf("unavailable", "nothing was changed: %v", err)
 		}
 	}
+	return txnjson.Errorf("unavailable", "nothing was changed: %v", cmp.Or(conflict, ctx.Err()))
 }
 
 func (s *session) attempt(ctx context.Context, calls []call, watched map[string]ringcohort.Check) (any, error) {
 	d := newDraft(ctx, s.client)
+	d.alone = len(calls) == 1 && len(watched) == 0
 	var needed []string
 	for key := range watched {
 		needed = append(needed, key)
 	}
 	for _, c := range calls {
-		if c.reads != nil {
-			needed = append(needed, c.reads(c.args)...)
+		if c.keys != nil && (c.blind == nil || c.counts || c.blind(c.args) == nil) {
+			needed = append(needed, c.keys(c.args)...)
 		}
 	}
 	if err := d.load(needed); err != nil {
@@ -199,6 +227,9 @@ func exec(ctx context.Context, s *session, _ []string) any {
 	}
 	if unguarded {
 		return abandoned{}
+	}
+	if s.barred != nil {
+		return s.barred
 	}
 	return s.transact(ctx, queued.calls, watched)
 }

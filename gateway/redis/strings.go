@@ -1,13 +1,11 @@
 package redis
 
 import (
-	"context"
 	"math"
 	"slices"
 	"strings"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
 func get(d *draft, args []string) any {
@@ -73,12 +71,34 @@ func mset(d *draft, args []string) any {
 	return ok
 }
 
+func setBlind(args []string) []ringcohort.Op {
+	if len(args) > 2 {
+		return nil
+	}
+	return msetBlind(args)
+}
+
+func msetBlind(args []string) (ops []ringcohort.Op) {
+	if len(args)%2 != 0 {
+		return nil
+	}
+	for pair := range slices.Chunk(args, 2) {
+		c := cell{key: pair[0]}
+		c.replace(ringcohort.Result{Found: true, Kind: ringcohort.KindValue, Value: []byte(pair[1])})
+		ops = append(ops, c.writes()...)
+	}
+	return ops
+}
+
 func del(d *draft, keys []string) any {
 	var count int64
 	for _, key := range keys {
-		if c := d.cell(key); c.now.Found {
-			c.replace(ringcohort.Result{})
+		c := d.cell(key)
+		if c.now.Found {
 			count++
+		}
+		if c.now.Found || c.stored.Found {
+			c.replace(ringcohort.Result{})
 		}
 	}
 	return count
@@ -107,7 +127,7 @@ func typeOf(d *draft, args []string) any {
 // increment makes INCR and its kin. They turn a value that spells a number into a counter.
 func increment(arity int, sign int64) command {
 	return command{
-		least: arity, most: arity, reads: first,
+		least: arity, most: arity, keys: first, writes: true, counts: true,
 		run: func(d *draft, args []string) any {
 			amount, refusal := amountOf(args, sign)
 			if refusal != "" {
@@ -115,12 +135,12 @@ func increment(arity int, sign int64) command {
 			}
 			return add(d.cell(args[0]), amount)
 		},
-		direct: func(ctx context.Context, client whole.Doer, args []string) (any, error) {
+		blind: func(args []string) []ringcohort.Op {
 			amount, refusal := amountOf(args, sign)
 			if refusal != "" {
-				return refusal, nil
+				return nil
 			}
-			return numberAfter(ctx, client, ringcohort.Op{Kind: ringcohort.OpAdd, Key: args[0], Amount: amount})
+			return thenNumber(ringcohort.Op{Kind: ringcohort.OpAdd, Key: args[0], Amount: amount})
 		},
 	}
 }
@@ -156,13 +176,4 @@ func add(c *cell, amount int64) any {
 	}
 	c.replace(ringcohort.Result{Found: true, Kind: ringcohort.KindCounter, Number: after})
 	return after
-}
-
-// numberAfter runs ops on one key, and returns its balance or length after them.
-func numberAfter(ctx context.Context, client whole.Doer, ops ...ringcohort.Op) (any, error) {
-	reply, err := client.Do(ctx, ringcohort.Txn{Ops: append(ops, peek(ops[0].Key))})
-	if err != nil {
-		return nil, err
-	}
-	return reply.Results[len(ops)].Number, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -122,7 +123,7 @@ func (x *exporter) settle(ctx context.Context) error {
 }
 
 // readAtOnce reads keys in one transaction, and returns those that it read: none, if they are too
-// large or one is unreadable. stretched is whether a list changed before its last page was read.
+// large or one is unreadable. stretched is whether a list may have been edited before its last page was read.
 func (x *exporter) readAtOnce(ctx context.Context, keys []string) (cut []string, stretched bool, err error) {
 	if len(keys) == 0 {
 		return nil, false, nil
@@ -138,7 +139,7 @@ func (x *exporter) readAtOnce(ctx context.Context, keys []string) (cut []string,
 		return nil, false, err
 	}
 	for i, key := range keys {
-		steady, err := x.finishList(ctx, key, &reply.Results[i])
+		steady, err := whole.Extend(ctx, x.Client, key, &reply.Results[i], math.MaxInt64)
 		if err := x.keep(key, reply.Results[i], err); err != nil {
 			return nil, false, err
 		}
@@ -176,7 +177,7 @@ func (x *exporter) catchUp(ctx context.Context, cut []string) (changed []string,
 			}
 			r, err := whole.One(ctx, x.Client, whole.Page(key, 0))
 			if err == nil {
-				_, err = x.finishList(ctx, key, &r)
+				_, err = whole.Extend(ctx, x.Client, key, &r, math.MaxInt64)
 			}
 			x.mu.Lock()
 			defer x.mu.Unlock()
@@ -186,16 +187,6 @@ func (x *exporter) catchUp(ctx context.Context, cut []string) (changed []string,
 		})
 	}
 	return changed, group.Wait()
-}
-
-// finishList reads the rest of a long list, and cuts it to the length that it had at its first
-// page. That undoes appends, though not edits.
-func (x *exporter) finishList(ctx context.Context, key string, r *ringcohort.Result) (steady bool, err error) {
-	steady, err = whole.Extend(ctx, x.Client, key, r, r.Number)
-	if !steady {
-		r.Items = r.Items[:min(int64(len(r.Items)), r.Number)]
-	}
-	return steady, err
 }
 
 // keep takes the outcome of a key's read.

@@ -68,6 +68,9 @@ func (c *Client) sealOp(op *Op) wire.Op {
 	if op.Mark {
 		sealed.Amount = wire.WantMark
 	}
+	if op.Unedited != 0 {
+		sealed.Amount = int64(op.Unedited)
+	}
 	if op.Min != nil {
 		sealed.Min = new(*op.Min)
 	}
@@ -141,6 +144,9 @@ func (r *request) open(i int, found *wire.OpResult) (Result, *Error) {
 		failure := Errorf(CodeDenied, "what op %d found cannot be unsealed: %v", i, err)
 		failure.Cause = err
 		return Result{}, failure
+	}
+	if r.ops[i].Kind == wire.OpGet && result.Kind == KindList {
+		result.Item, result.Mark = 0, found.Item
 	}
 	return result, nil
 }

@@ -51,6 +51,8 @@ type Op struct {
 	Limit int
 	// Mark asks a get for a Mark, if the key is absent.
 	Mark bool
+	// Unedited, in a remove, is a list's Mark. The transaction fails its check if more than appends has changed the list since.
+	Unedited uint64
 }
 
 // Txn is checks and ops that take effect together or not at all.
@@ -102,7 +104,8 @@ type Result struct {
 	Items  []Item
 	// Item is the id that an append gave.
 	Item uint64
-	// Mark is for Check.AbsentSince.
+	// Mark is for Check.AbsentSince, if the key is absent. A list's, from a get, stays the same for as long
+	// as it is only appended to, or is 0 if that is not known.
 	Mark uint64
 	// More is whether the list goes on after Items.
 	More bool

@@ -123,6 +123,8 @@ func (op *Op) validate() *Error {
 		problem = "has a negative limit"
 	case op.Limit != 0 && op.Kind != OpGet:
 		problem = "takes no limit"
+	case op.Unedited != 0 && op.Kind != OpRemove:
+		problem = "takes no mark"
 	case op.Mark && op.Kind != OpGet:
 		problem = "gives no mark"
 	default:

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 )
 
 const pageItems = 1000
@@ -28,17 +29,7 @@ func One(ctx context.Context, d Doer, op ringcohort.Op) (ringcohort.Result, erro
 	return reply.Results[0], nil
 }
 
-// Extend adds pages to a list until it has want items or ends. It reports whether all of them were
-// read at the list's own version.
+// Extend is client.ReadOn, for a key.
 func Extend(ctx context.Context, d Doer, key string, list *ringcohort.Result, want int64) (steady bool, err error) {
-	steady = true
-	for list.More && len(list.Items) > 0 && int64(len(list.Items)) < want {
-		page, err := One(ctx, d, Page(key, list.Items[len(list.Items)-1].ID))
-		if err != nil {
-			return false, err
-		}
-		steady = steady && page.Version == list.Version
-		list.Items, list.More = append(list.Items, page.Items...), page.More
-	}
-	return steady, nil
+	return client.ReadOn(list, want, func(after uint64) (ringcohort.Result, error) { return One(ctx, d, Page(key, after)) })
 }

@@ -38,7 +38,7 @@ func (m *Memory) Do(_ context.Context, txn ringcohort.Txn) (ringcohort.Reply, er
 	return m.Apply(txn)
 }
 
-// Apply runs a transaction in full or not at all. It has no replace and no bounds.
+// Apply runs a transaction in full or not at all. It has no bounds.
 func (m *Memory) Apply(txn ringcohort.Txn) (reply ringcohort.Reply, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -55,7 +55,7 @@ func (m *Memory) Apply(txn ringcohort.Txn) (reply ringcohort.Reply, err error) {
 		if !seen {
 			r = m.keys[op.Key]
 		}
-		if op.Kind != ringcohort.OpGet && !m.write(&r, op) {
+		if op.Unedited != 0 && op.Unedited != m.keys[op.Key].Mark || op.Kind != ringcohort.OpGet && !m.write(&r, op) {
 			return ringcohort.Reply{}, failed
 		}
 		touched[op.Key] = r
@@ -100,10 +100,21 @@ func (m *Memory) write(r *ringcohort.Result, op ringcohort.Op) bool {
 	case ringcohort.OpRemove:
 		m.erasures.Items++
 		r.Number, r.Items = r.Number-1, slices.DeleteFunc(slices.Clone(r.Items), func(i ringcohort.Item) bool { return i.ID == op.Item })
+	case ringcohort.OpReplace:
+		m.erasures.Items++
+		at := slices.IndexFunc(r.Items, func(i ringcohort.Item) bool { return i.ID == op.Item })
+		if at < 0 {
+			return false
+		}
+		r.Items = slices.Clone(r.Items)
+		r.Items[at].Value = op.Value
 	case ringcohort.OpTrim:
 		m.erasures.Items++
 		r.Items = after(r.Items, op.Item)
 		r.Number = int64(len(r.Items))
+	}
+	if r.Kind == ringcohort.KindList && (op.Kind != ringcohort.OpAppend || !before.Found) {
+		r.Mark = m.serial
 	}
 	return !before.Found || before.Kind == r.Kind
 }

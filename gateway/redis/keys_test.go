@@ -8,14 +8,10 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
 
-func TestBugF11AListThatAnotherFrontEmptiedIsAbsent(t *testing.T) {
-	if openbug.MayFail(t, "F11") {
-		return
-	}
+func TestAListThatAnotherFrontEmptiedIsAbsent(t *testing.T) {
 	db := wholetest.Ring(t)
 	pushed, err := db.Append(t.Context(), "jobs", []byte("a"))
 	require.NoError(t, err)
@@ -29,10 +25,7 @@ func TestBugF11AListThatAnotherFrontEmptiedIsAbsent(t *testing.T) {
 }
 
 // Either of Redis's ways is right: refuse the command as it is queued and answer EXECABORT, or run the others.
-func TestBugF11OneBadKeyInsideExecFailsAsInRedis(t *testing.T) {
-	if openbug.MayFail(t, "F11") {
-		return
-	}
+func TestOneBadKeyInsideExecFailsAsInRedis(t *testing.T) {
 	c := login(t, serve(t, wholetest.Ring(t)))
 	c.say("MULTI")
 	c.say("SET a 1")

@@ -11,15 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
 
 // Someone else appends to the list once in each trip to the ring: on home links, three times a second.
-func TestBugF7AListThatOthersAppendToCanBeReadAndEdited(t *testing.T) {
-	if openbug.MayFail(t, "F7") {
-		return
-	}
+func TestAListThatOthersAppendToCanBeReadAndEdited(t *testing.T) {
 	for command, want := range map[string]string{
 		"LRANGE shopping 0 1":  "*2\r\n$4\r\nmilk\r\n$4\r\neggs\r\n",
 		"LREM shopping 1 eggs": ":1\r\n",
@@ -43,4 +39,20 @@ func TestBugF7AListThatOthersAppendToCanBeReadAndEdited(t *testing.T) {
 		stop()
 		require.NoError(t, <-done)
 	}
+}
+
+func TestARemovalThatIgnoresAppendsStillNoticesAnEdit(t *testing.T) {
+	ring := &wholetest.Memory{}
+	c := login(t, serve(t, ring))
+	c.say("RPUSH shopping milk eggs tea")
+	ring.Before = func(txn ringcohort.Txn) (err error) {
+		if op := txn.Ops[0]; op.Kind == ringcohort.OpRemove {
+			_, err = ring.Apply(ringcohort.Txn{Ops: []ringcohort.Op{
+				{Kind: ringcohort.OpReplace, Key: "shopping", Item: op.Item, Value: []byte("ham")},
+			}})
+		}
+		return err
+	}
+	require.Equal(t, ":0\r\n", c.say("LREM shopping 1 eggs"), "someone else replaced it first")
+	require.Equal(t, ":3\r\n", c.say("LLEN shopping"))
 }

@@ -9,14 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
-func TestBugF4SmallPushesDoNotUseUpAnAppsQuota(t *testing.T) {
-	if openbug.MayFail(t, "F4") {
-		return
-	}
+func TestSmallPushesDoNotUseUpAnAppsQuota(t *testing.T) {
 	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
 	app, err := ring.Steward.InviteApp(rand.Reader, "club", 10_000_000)
 	require.NoError(t, err)
