@@ -119,6 +119,9 @@ func (k *Copy) Cancel() {
 // Progress is the bytes that match the manifest so far, and an estimate of all until there is one.
 func (k *Copy) Progress() (doneBytes, totalBytes uint64) { return k.doneBytes, k.totalBytes }
 
+// Vouched reports whether more than f voters have signed the state that is being copied.
+func (k *Copy) Vouched() bool { return k.phase >= fetching }
+
 // survey begins an attempt.
 func (k *Copy) survey() {
 	start := k.host.Elapsed() + time.Duration(min(max(k.failures-2, 0), 10))*100*time.Millisecond

@@ -87,7 +87,7 @@ func (n *Node) loadHoldings() {
 		must(err)
 		h := n.hold(&lineage.Proved{Cohort: cohort, Links: record.Lineage.Links})
 		if record.Duty == wire.DutyFollow {
-			h.replica = replica.Open(n.env, h.cohort)
+			n.contained(func() { h.replica = replica.Open(n.env, h.cohort) })()
 		} else {
 			n.startCopy(h)
 		}

@@ -118,6 +118,7 @@ func (r *replacement) GiveUp() (changes []kv.Change, cleared []kv.Range) {
 
 // open runs a holding's replica from what is on the disk.
 func (n *Node) open(h *holding) {
+	defer n.contain()
 	h.replica = replica.Open(n.env, h.cohort)
 	n.haltReplaced()
 	n.settle.Within(0)

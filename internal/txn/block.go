@@ -36,6 +36,7 @@ type block struct {
 
 // Execute runs admitted entries, which may come in any order and any number of times.
 func Execute(layer *kv.Layer, at Context, entries []wire.Entry) Effect {
+	defer Blame(at.Arc)
 	bodies := Bodies(entries)
 	effect, _ := begin(layer, at, len(bodies), false).run(entries, bodies) // only a proposed block fails
 	return effect
@@ -44,6 +45,7 @@ func Execute(layer *kv.Layer, at Context, entries []wire.Entry) Effect {
 // Check is Execute for a block that has no certificate yet, given its Bodies. It stops with
 // ErrTooMuchWork where Fill would have ended the block, and the layer is then of no use.
 func Check(layer *kv.Layer, at Context, entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
+	defer Blame(at.Arc)
 	return begin(layer, at, len(bodies), true).run(entries, bodies)
 }
 

@@ -65,6 +65,7 @@ func (b *block) count(key []byte, growth int) {
 // while a half would be left with an intent but no copy of its request, which takes an intent
 // that has outlived one split already.
 func Split(state kv.Reader, arc ring.Arc, tally wire.Tally) (sizes [2]uint64, ok bool) {
+	defer Blame(arc)
 	if arc.Depth >= ring.MaxDepth {
 		return sizes, false
 	}

@@ -22,6 +22,7 @@ const (
 
 // Fill picks the next block's entries and runs them, exactly as Execute would.
 func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads []*wire.Query) ([]wire.Entry, Effect) {
+	defer Blame(at.Arc)
 	f := filling{block: begin(layer, at, min(p.Len(), blockTxns), true), now: now, cited: map[wire.Hash]bool{}}
 	for _, q := range waitingReads {
 		f.queue.addRead(q)

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -101,9 +102,13 @@ func holdsRequests(state kv.Reader, arc ring.Arc) bool {
 // Intents visits an arc's unresolved requests from cursor on, some more than once, until visit
 // returns false. It returns where that happened, or nil at the end.
 func Intents(state kv.Reader, arc ring.Arc, cursor []byte, visit func(body wire.Hash, request func() wire.Signed) bool) (next []byte) {
+	defer Blame(arc)
 	state.Scan(spaceIntent.from(arc, cursor), func(key, value []byte) bool {
 		request := func() (signed wire.Signed) {
 			decode(value, &signed)
+			if len(signed.Txns) != 1 || countKeys(&signed.Txns[0]) > MaxKeys {
+				panic(badRecord{errors.New("an intent's request is malformed")})
+			}
 			return signed
 		}
 		if !isMarker(value) && !visit(bodyOfIntent(key), request) {

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -95,11 +96,14 @@ func storedBytes(key, value []byte) int {
 	return len(key) + len(value)
 }
 
-// decode reads a stored record, and leaves into alone if there is none. A store that returns
-// what was never written has no right answer to give, so that stops the peer.
+// decode reads a stored record, and leaves into alone if there is none. A bad one stops
+// the arc: see Fault.
 func decode(value []byte, into wire.Record) {
-	if value != nil {
-		kv.MustParse(value, into)
+	if value == nil {
+		return
+	}
+	if err := wire.Parse(value, into); err != nil {
+		panic(badRecord{fmt.Errorf("a %T does not decode: %w", into, err)})
 	}
 }
 

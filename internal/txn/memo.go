@@ -43,6 +43,7 @@ func isMemoKey(arc ring.Arc, key []byte) bool {
 
 // Judged reports whether a block's own changes record a vote on a request, as a repeat's do not.
 func Judged(layer *kv.Layer, arc ring.Arc, t *wire.Txn) bool {
+	defer Blame(arc)
 	return slices.ContainsFunc(Positions(t), func(p ring.Position) bool {
 		return arc.Contains(p) && layer.Changed(spaceMemo.key(p, t.App, t.ID))
 	})

@@ -20,6 +20,7 @@ const (
 
 // Answer runs a query. It is not ok while an intent is in the way, or if the query is malformed.
 func Answer(state kv.Reader, arc ring.Arc, q *wire.Query) (a wire.Answer, ok bool) {
+	defer Blame(arc)
 	if validateForm(q) != nil {
 		return a, false
 	}

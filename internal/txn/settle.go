@@ -35,6 +35,7 @@ func loadUpkeep(state kv.Reader, at *Context) upkeep {
 
 // Settled is the earliest time that a block may have. state and at are its parent's.
 func Settled(state kv.Reader, at Context) wire.Time {
+	defer Blame(at.Arc)
 	if at.oldRules() {
 		return at.Time
 	}

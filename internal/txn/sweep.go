@@ -187,6 +187,7 @@ type SharedVote struct {
 
 // SharedVotes looks at up to steps memos from cursor on. It returns where to go on, or nil at the end.
 func SharedVotes(state kv.Reader, arc ring.Arc, cursor []byte, steps int) (votes []SharedVote, next []byte) {
+	defer Blame(arc)
 	room := sweepWork
 	next = scanSome(state, spaceMemo.from(arc, cursor), steps, func(key, value []byte) bool {
 		if m := decodeMemo(value); m.Verdict == wire.VerdictCommitted && (len(m.Others) > 0 || HoldValues(m.Ops)) {
