@@ -196,13 +196,13 @@ func (l *Log) Tip(b *Block) wire.Tip {
 
 // Revive gives the changes that make the disk's data the start of a revived cohort, if the
 // log has the block that the cohort starts from.
-func (l *Log) Revive(revived *lineage.Cohort) (changes []kv.Change, ok bool) {
+func (l *Log) Revive(revived *lineage.Cohort, blank bool) (changes []kv.Change, ok bool) {
 	for _, b := range append([]*Block{l.root}, l.pending...) {
 		if tip := l.Tip(b); tip.Hash() == revived.Previous {
 			for _, ancestor := range l.Uncommitted(b) {
 				changes = append(changes, ancestor.Layer.Changes()...)
 			}
-			return append(changes, Begin(revived, false)...), true
+			return append(changes, Begin(revived, blank)...), true
 		}
 	}
 	return nil, false

@@ -91,6 +91,7 @@ type Node struct {
 	serial   uint64
 	pruned   time.Duration
 	stopping bool
+	lapses   lapses
 
 	nextExtraScrub time.Duration
 	purging        bool
@@ -110,6 +111,7 @@ func New(config Config) *Node {
 	n.loadCheckpoints()
 	n.settle = host.NewAlarm(n.Host, n.settleHoldings)
 	n.leaving = host.NewAlarm(n.Host, n.hastenRelease)
+	n.lapses.alarm = host.NewAlarm(n.Host, n.reviewSeats)
 	n.directory = lineage.NewDirectory(n.Trust, directorySize)
 	n.overlay = overlay.New(overlay.Config{
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Card: n.Card,
@@ -149,6 +151,7 @@ func (y yielding) Send(to host.Addr, m wire.Message) { roster.SendLong(y.Host, t
 
 // Receive implements host.Machine.
 func (n *Node) Receive(from host.Sender, m wire.Message) {
+	n.noticeSleep()
 	isPeer := from.IsPeer()
 	if isPeer {
 		n.overlay.Heard(from)
@@ -178,6 +181,10 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 		n.onPresence(from, m)
 	case *wire.Finals:
 		n.onFinals(from, m)
+	case *wire.HaltQuery:
+		n.onHaltQuery(from, m)
+	case *wire.NotHalted:
+		n.onNotHalted(from, m)
 	case *wire.Located:
 		n.onLocated(from, m)
 	case *wire.Neglect:
@@ -246,7 +253,7 @@ func (n *Node) upkeep() {
 		n.pruned = now
 	}
 	for _, h := range n.holdings {
-		if h.replica == nil || !h.replica.Current() || n.overlay.Down(h.replica.Coordinator()) {
+		if h.replica == nil || !h.replica.Current() || h.halted() || n.overlay.Down(h.replica.Coordinator()) {
 			n.lookUp(h.arc().Start) // its whole cohort may have been replaced
 		}
 		if h.replica != nil {
@@ -263,6 +270,7 @@ func (n *Node) upkeep() {
 	if position := identity.Position(&n.Card); n.holdingAt(position) == nil && (prune || n.directory.At(position) == nil) {
 		n.lookUp(position)
 	}
+	n.reviewSeats()
 	n.tidyLeftovers()
 	n.scrub()
 	n.purge()

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -10,7 +13,13 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-var turnsPrefix = []byte("nt")
+// What a peer knows of the stewards' cues is deleted when its disk has lost writes.
+var (
+	turnsPrefix = []byte("nkt")
+	// settledPrefix names the cohort in which the peer last obeyed a cue to settle. Any recovery
+	// that began from that cue is newer than whatever the disk has lost.
+	settledPrefix = []byte("nks")
+)
 
 func (h *holding) halted() bool { return h.replica != nil && h.replica.Halted() }
 
@@ -23,11 +32,15 @@ func (n *Node) halt(h *holding) {
 }
 
 // cueTurn is kept on the disk, or a restart would let a liar move a survivor off its last statement.
+// It begins at random, so that a disk which has gone back in time makes no old cue good again.
 func (n *Node) cueTurn(arc wire.Arc) wire.Turn {
 	turn := wire.Turn{Member: n.self}
 	if stored := n.Disk.Get(arc.Key(turnsPrefix)); stored != nil {
 		kv.MustParse(stored, &turn)
+		return turn
 	}
+	turn.Number = 1 + n.Host.Rand().Uint64N(1<<52)
+	n.Disk.Write([]kv.Change{{Key: arc.Key(turnsPrefix), Value: wire.Bytes(&turn)}})
 	return turn
 }
 
@@ -48,14 +61,15 @@ func (n *Node) onCue(from host.Sender, cue *wire.Cue) {
 		}
 		if cue.Kind == wire.CueSettle {
 			turn.Number++
-			n.Disk.Write([]kv.Change{{Key: cue.Arc.Key(turnsPrefix), Value: wire.Bytes(&turn)}})
+			n.Disk.Write([]kv.Change{
+				{Key: cue.Arc.Key(turnsPrefix), Value: wire.Bytes(&turn)},
+				{Key: h.cohort.Arc.Key(settledPrefix), Value: slices.Clone(h.cohort.ID[:])},
+			})
 		}
 	}
 	presence := &wire.Presence{
 		Arc: cue.Arc, Generation: cue.Generation, Asker: cue.Asker, Turn: turn, Blank: h.replica.Blank(), Halted: h.halted(),
-	}
-	if final := h.replica.Final(); final != nil {
-		presence.Next = final.Tip.Next
+		Next: h.replica.Final().Tip.Next,
 	}
 	revival.SignPresence(n.Trust, n.Signer, presence)
 	n.Host.Send(from.Addr, presence)
@@ -107,12 +121,10 @@ func (n *Node) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 		return
 	}
 	final := r.Final()
+	r.SaveFinal()
 	n.Disk.AfterSync(func() {
-		reply := &wire.Finals{Cohort: ask.Cohort}
-		if final != nil {
-			revival.Sign(n.Trust, n.Signer, final)
-			reply.Statements = append(reply.Statements, *final)
-		}
+		revival.Sign(n.Trust, n.Signer, final)
+		reply := &wire.Finals{Cohort: ask.Cohort, Statements: []wire.Final{*final}}
 		for _, member := range h.cohort.Members() {
 			if passed := h.finals[member.ID]; passed != nil && !from.IsPeer() {
 				reply.Statements = append(reply.Statements, *passed)
@@ -144,12 +156,13 @@ func (n *Node) revive(h *holding, revived *lineage.Proved) bool {
 	if h.replica == nil || revived.Generation == h.cohort.Generation || !revived.Has(n.self) {
 		return false
 	}
-	changes, ok := h.replica.Revive(revived.Cohort)
+	settled := bytes.Equal(n.Disk.Get(h.cohort.Arc.Key(settledPrefix)), h.cohort.ID[:])
+	changes, ok := h.replica.Revive(revived.Cohort, settled)
 	if !ok {
 		return false
 	}
 	n.unhold(h)
-	n.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived))), blocklog.Records(h.cohort.ID))
+	n.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived)), n.stamp(h.arc())), blocklog.Records(h.cohort.ID))
 	n.hold(revived).replica = replica.Open(n.env, revived)
 	n.Log.Info("revived", "arc", h.arc(), "generation", revived.Generation)
 	return true
@@ -158,7 +171,7 @@ func (n *Node) revive(h *holding, revived *lineage.Proved) bool {
 // haltReplaced stops voting wherever a checkpoint has begun a later generation.
 func (n *Node) haltReplaced() {
 	for _, h := range n.holdings {
-		if h.replica != nil && lineage.AnchorAt(n.Trust, h.arc().Start).Generation > h.cohort.Generation && !h.halted() {
+		if h.replica != nil && !h.halted() && lineage.Replaced(n.Trust, h.arc(), h.cohort.Generation) {
 			n.halt(h)
 			n.lookUp(h.arc().Start)
 		}

@@ -16,9 +16,18 @@ import (
 const thawTime = 2 * time.Second
 
 type halt struct {
-	on          bool
+	on, lapsed  bool
 	thawedUntil time.Duration
 }
+
+// openHalt holds however the peer came into the cohort: by a start, a handoff, a split or a copy.
+func (r *Replica) openHalt() halt {
+	on := r.log.Halted() || lineage.Replaced(r.Trust, r.cohort.Arc.Arc, r.cohort.Generation)
+	return halt{on: on, lapsed: !on && r.Owner.Lapsed(r.cohort.Cohort)}
+}
+
+// Lapsed reports whether the replica leaves its seat empty, until its owner opens it again.
+func (r *Replica) Lapsed() bool { return r.halt.lapsed }
 
 // Halted reports whether this peer has promised not to vote in the cohort's generation.
 func (r *Replica) Halted() bool { return r.halt.on }
@@ -49,17 +58,28 @@ func (r *Replica) Halt() {
 	r.log.Halt(r.voter.Promises())
 }
 
-// Final is the replica's highest certified block, unsigned. It is nil while that block is missing.
+// Final is the replica's highest certified block, unsigned. The root may be past the highest certificate,
+// since a standby saves none and a block may be committed by one whose own block is missing.
 func (r *Replica) Final() *wire.Final {
-	b := r.log.Certified(r.voter.High())
+	final := &wire.Final{Member: r.self, Blank: r.Blank(), High: r.voter.High()}
+	b := r.log.Certified(final.High)
 	if b == nil {
-		return nil
+		b, final.High = r.log.Root(), nil
+		if cert := r.log.LastCommit(); cert != nil && cert.Vote.Commit != nil && cert.Vote.Commit.Block == b.Hash {
+			final.High = cert
+		}
+		final.Blank = final.Blank || final.High == nil || r.voter.HighRound().After(b.Round)
 	}
-	return &wire.Final{Member: r.self, Blank: r.Blank(), High: r.voter.High(), Tip: r.log.Tip(b)}
+	final.Tip = r.log.Tip(b)
+	return final
 }
 
+// SaveFinal makes Final the same after a restart, once the disk has synced.
+func (r *Replica) SaveFinal() { r.log.Save(new(r.voter.Promises())) }
+
 // Revive gives the changes that make the disk's data the start of a revived cohort, if the
-// replica has the block that the cohort starts from.
-func (r *Replica) Revive(revived *lineage.Cohort) (changes []kv.Change, ok bool) {
-	return r.log.Revive(revived)
+// replica has the block that the cohort starts from. fresh says that the peer cannot have signed
+// anything in that cohort yet, whatever its disk has lost.
+func (r *Replica) Revive(revived *lineage.Cohort, fresh bool) (changes []kv.Change, ok bool) {
+	return r.log.Revive(revived, r.Blank() && !fresh)
 }

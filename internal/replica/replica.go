@@ -37,6 +37,8 @@ type Owner interface {
 	AllowsFull(r *Replica) bool
 	// Admits reports whether a peer may be given a cohort's blocks.
 	Admits(cohort *lineage.Cohort, peer wire.Key) bool
+	// Lapsed reports whether this peer's seat must stay empty, since the arc has long been out.
+	Lapsed(cohort *lineage.Cohort) bool
 	// Pinned is the height above which blocks must be kept for a copy under way.
 	Pinned(cohort wire.Hash) (uint64, bool)
 	// Certified tells a coordinator that its block has been certified.
@@ -117,10 +119,10 @@ func (r *Replica) Succeed(cohort *lineage.Proved) *Replica {
 func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safety.Voter) *Replica {
 	r := &Replica{Env: env, cohort: cohort, self: env.Signer.Key(), abridged: parcel.Inbox{Store: env.Parcels}}
 	r.log = blocklog.Open(env.Disk, cohort.Cohort)
-	r.halt.on = r.log.Halted()
+	r.halt = r.openHalt()
 	r.voter = openVoter(safety.Config{
 		Trust: env.Trust, Signer: env.Signer, Cohort: cohort.Cohort,
-		Store: r.log, Promises: r.log.Promises(), Nonce: host.NewID(env.Host), Halted: r.halt.on,
+		Store: r.log, Promises: r.log.Promises(), Nonce: host.NewID(env.Host), Halted: r.halt.on || r.halt.lapsed,
 	})
 	r.roster = &roster.Roster{
 		Host: env.Host, Peers: env.Peers, Trust: env.Trust, Directory: env.Directory, Parcels: env.Parcels,

@@ -185,5 +185,6 @@ func (*Canvass) LinkDown(wire.Key) {}
 
 // Supersedes reports whether a member's statement is later than its old one, which may be nil.
 func Supersedes(final, old *wire.Final) bool {
-	return old == nil || final.Tip.Base.Round.After(old.Tip.Base.Round)
+	return old == nil || final.Tip.Base.Round.After(old.Tip.Base.Round) ||
+		final.Tip.Base.Round == old.Tip.Base.Round && old.High == nil && final.High != nil
 }

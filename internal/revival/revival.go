@@ -33,7 +33,8 @@ func digest(t *identity.Trust, final wire.Final) wire.Hash {
 	return t.Digest("final", &final)
 }
 
-// Check checks that a member of the cohort signed a statement, and that its tip is certified.
+// Check checks that a member of the cohort signed a statement, and that its tip is certified. Only a blank
+// one, which bounds nothing, may go without proof.
 func Check(t *identity.Trust, lost *lineage.Cohort, final *wire.Final) error {
 	base, high := &final.Tip.Base, final.High
 	switch {
@@ -41,12 +42,24 @@ func Check(t *identity.Trust, lost *lineage.Cohort, final *wire.Final) error {
 		return errors.New("it is not from the lost cohort")
 	case !t.Holds(identity.Claim{Key: final.Member, Digest: digest(t, *final), Signature: final.Signature}):
 		return errors.New("its signature is false")
-	case high == nil && base.Block == lost.ID && base.Height == lost.Start.Height && base.Round == wire.Round{}:
+	case high == nil && (final.Blank || isStart(lost, base)):
 		return nil
-	case high == nil || high.Vote.Block != base.Block || high.Vote.Height != base.Height || high.Vote.Round != base.Round:
+	case high == nil || !proves(&high.Vote, base):
 		return errors.New("its certificate is for another block")
 	}
 	return lost.CheckCert(t, high)
+}
+
+func isStart(lost *lineage.Cohort, base *wire.Base) bool {
+	return base.Block == lost.ID && base.Height == lost.Start.Height && base.Round == wire.Round{}
+}
+
+// proves reports whether a vote is for a block, or commits it. The blocks between follow round by round.
+func proves(vote *wire.Vote, base *wire.Base) bool {
+	if vote.Commit != nil && vote.Commit.Block == base.Block {
+		return vote.Committed() == base.Height && vote.Round == wire.Round{Term: base.Round.Term, Step: base.Round.Step + vote.Height - base.Height}
+	}
+	return vote.Block == base.Block && vote.Height == base.Height && vote.Round == base.Round
 }
 
 // Plan is how a lost cohort's arc carries on.
@@ -59,10 +72,12 @@ type Plan struct {
 	Survivors int
 	// Bears is how many survivors may lie with no saved write lost. Below 0, some may be lost anyway.
 	Bears int
+	// proved is unset if the tip rests on its holders' word alone, since a crash or a copy left them no certificate.
+	proved bool
 }
 
 // NewPlan checks statements, and picks the highest tip that enough survivors name, or failing that
-// the highest.
+// the highest that is proved.
 func NewPlan(t *identity.Trust, lost *lineage.Cohort, statements []wire.Final) (*Plan, error) {
 	var plans []*Plan
 	seen := map[wire.Key]bool{}
@@ -91,6 +106,7 @@ func NewPlan(t *identity.Trust, lost *lineage.Cohort, statements []wire.Final) (
 }
 
 func (p *Plan) count() {
+	p.proved = isStart(p.Lost, &p.Tip.Base) || slices.ContainsFunc(p.Statements, func(final wire.Final) bool { return final.High != nil })
 	var survivors []wire.Key
 	for i := range p.Statements {
 		if final := &p.Statements[i]; !final.Blank {
@@ -123,6 +139,12 @@ func bound(lost *lineage.Cohort, next []wire.Cohort, survivors []wire.Key) (vote
 func (p *Plan) compare(other *Plan) int {
 	if enough := p.Survivors > p.Lost.Faults(); enough != (other.Survivors > p.Lost.Faults()) {
 		return cmp.Compare(p.Survivors, other.Survivors)
+	}
+	switch {
+	case p.proved && !other.proved:
+		return 1
+	case other.proved && !p.proved:
+		return -1
 	}
 	a, b := p.Tip.Base.Round, other.Tip.Base.Round
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Step, b.Step), cmp.Compare(len(p.Statements), len(other.Statements)))

@@ -58,6 +58,7 @@ func TestPlans(t *testing.T) {
 	a := newArc(t)
 	v := a.Voters
 	handsOver := func(f *wire.Final) { f.Tip.Next = []wire.Cohort{{Voters: slices.Concat(v[7:], a.Standbys)}} }
+	unproved := func(f *wire.Final) { f.High, f.Blank = nil, true }
 	for name, c := range map[string]struct {
 		statements    []wire.Final
 		height        uint64
@@ -70,6 +71,9 @@ func TestPlans(t *testing.T) {
 		"the higher of two enough":   {slices.Concat(a.say(v[:12], 4), a.say(v[12:], 5)), 5, 0, 7},
 		"the higher of two too few":  {slices.Concat(a.say(v[:4], 4), a.say(v[4:6], 5)), 5, -5, 2},
 		"liars misstate the size":    {slices.Concat(a.say(v[:5], 5, func(f *wire.Final) { f.Tip.Base.Tally.Bytes = 9 }), a.say(v[5:12], 5)), 5, 0, 7},
+		"only an unproved tip":       {a.say(a.Standbys, 5, unproved), 5, -7, 7},
+		"a proved tip comes first":   {slices.Concat(a.say(v[:1], 4), a.say(v[1:3], 9, unproved)), 4, -6, 1},
+		"one proof serves for all":   {slices.Concat(a.say(v[:1], 4), a.say(v[1:2], 5), a.say(v[2:4], 5, unproved)), 5, -6, 3},
 		"the next cohort may be far": {a.say(v[:12], 5, handsOver), 5, -2, 12},
 	} {
 		plan, err := revival.NewPlan(a.trust, a.Cohort, c.statements)

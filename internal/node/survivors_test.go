@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/revival"
@@ -16,10 +15,7 @@ import (
 
 // The last voter of an arc missed one proposal, an empty one, and got its certificate. Then the other
 // voters were lost. It has every saved write, and a recovery that accepts loss must bring the arc back.
-func TestBugW3ASurvivorThatMissedTheLastProposalCanBeRecovered(t *testing.T) {
-	if openbug.Fails(t, "W3") {
-		return
-	}
+func TestASurvivorThatMissedTheLastProposalCanBeRecovered(t *testing.T) {
 	for standbys, name := range []string{"alone", "with a standby that lags"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, simring.Config{
@@ -30,7 +26,7 @@ func TestBugW3ASurvivorThatMissedTheLastProposalCanBeRecovered(t *testing.T) {
 			survivor := w.voters("old")[9]
 			lost := slices.DeleteFunc(w.voters("old"), func(p *simring.Peer) bool { return p == survivor })
 			laggards := w.Standbys(0)
-			bugW3Sync(w, laggards)
+			syncDisks(w, laggards)
 			killAll(laggards)
 			w.pass = func(_, to *sim.Host, m wire.Message) bool {
 				proposal, ok := m.(*wire.Proposal)
@@ -68,10 +64,7 @@ func TestBugW3ASurvivorThatMissedTheLastProposalCanBeRecovered(t *testing.T) {
 }
 
 // The voters are lost, but perhaps for one that had stopped earlier. The standbys have every saved write.
-func TestBugW3StandbysThatHaveRestartedCanBeRecovered(t *testing.T) {
-	if openbug.Fails(t, "W3") {
-		return
-	}
+func TestStandbysThatHaveRestartedCanBeRecovered(t *testing.T) {
 	for _, c := range []struct {
 		name                 string
 		restarted, earlyStop bool
@@ -93,7 +86,7 @@ func TestBugW3StandbysThatHaveRestartedCanBeRecovered(t *testing.T) {
 			w.put("k", "saved")
 			w.Run(10 * time.Second)
 			killAll(voters)
-			bugW3Sync(w, standbys)
+			syncDisks(w, standbys)
 			if c.restarted {
 				restartAll(standbys)
 			}
@@ -110,8 +103,8 @@ func TestBugW3StandbysThatHaveRestartedCanBeRecovered(t *testing.T) {
 	}
 }
 
-// bugW3Sync lets the peers' writes reach their disks, as they do in time on a real machine.
-func bugW3Sync(w *world, peers []*simring.Peer) {
+// syncDisks lets the peers' writes reach their disks, as they do in time on a real machine.
+func syncDisks(w *world, peers []*simring.Peer) {
 	for _, p := range peers {
 		p.Disk().AfterSync(func() {})
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/probe"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -18,10 +17,7 @@ import (
 
 // Two voters of seven sleep through a split, and through the recovery of one half. Nobody has
 // ordered them to halt in the other half.
-func TestBugH2ARecoveryOfOneHalfHaltsNobodyInTheOther(t *testing.T) {
-	if openbug.Fails(t, "H2") {
-		return
-	}
+func TestARecoveryOfOneHalfHaltsNobodyInTheOther(t *testing.T) {
 	for recovered, name := range []string{"lower half recovered", "upper half recovered"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})

@@ -8,17 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // Some holders sleep while their arc splits and its first half is lost and recovered. The second half is never touched.
-func TestBugK18ARecoveryHaltsNobodyInTheSiblingArc(t *testing.T) {
-	if openbug.Fails(t, "K18") {
-		return
-	}
+func TestARecoveryHaltsNobodyInTheSiblingArc(t *testing.T) {
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 2}, Peers: simring.Servers(26), Arcs: 1, Settings: wire.Settings{Voters: 19, Standbys: 7, ArcPeers: 24}})
 	var keys [2]string
 	for i := 0; keys[0] == "" || keys[1] == ""; i++ {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/probe"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -18,10 +17,7 @@ import (
 
 // Five voters of seven lose power as their arc splits, and one half is recovered without them. They
 // come back and get the checkpoint. They must then sign nothing in that half's old generation.
-func TestBugH3AVoterWithTheCheckpointDoesNotEnterTheOldGeneration(t *testing.T) {
-	if openbug.Fails(t, "H3") {
-		return
-	}
+func TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration(t *testing.T) {
 	for recovered, name := range []string{"lower half recovered", "upper half recovered"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})
@@ -93,9 +89,13 @@ func TestBugH3AVoterWithTheCheckpointDoesNotEnterTheOldGeneration(t *testing.T) 
 			w.Run(5 * time.Minute)
 			got, err := w.NewApp("shop").Get(key)
 			require.NoError(t, err)
-			if saved {
-				require.Equal(t, "new", string(got.Value), "the write was confirmed")
+			require.False(t, saved, "the old generation confirmed a write")
+			require.Equal(t, "old", string(got.Value))
+			other := ""
+			for i := 0; other == "" || halves[recovered].Contains(w.app.Position(other)); i++ {
+				other = fmt.Sprint("key", i)
 			}
+			w.put(other, "the other half has its voters back")
 		})
 	}
 }

@@ -1,0 +1,74 @@
+package revival
+
+import (
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// LapseAfter is how long an arc may be out before its voters must make sure that it was not recovered without them.
+const LapseAfter = 12 * time.Hour
+
+// rollLife is how long a member's word is good for.
+const rollLife = 10 * time.Minute
+
+// Roll is a voter's search for proof that its generation still stands. Stewards who accept loss can
+// recover an arc from any one member, so it takes the word of all.
+type Roll struct {
+	host   host.Host
+	trust  *identity.Trust
+	cohort *lineage.Cohort
+	query  wire.HaltQuery
+	began  time.Time
+	heard  map[wire.Key]bool
+}
+
+// NewRoll has heard from nobody but self.
+func NewRoll(h host.Host, t *identity.Trust, self wire.Key, cohort *lineage.Cohort) *Roll {
+	r := &Roll{host: h, trust: t, cohort: cohort, query: wire.HaltQuery{Arc: cohort.Arc, Generation: cohort.Generation, Asker: self}}
+	r.begin()
+	return r
+}
+
+func (r *Roll) begin() {
+	r.query.Nonce, r.began, r.heard = host.NewID(r.host), r.host.Now(), map[wire.Key]bool{r.query.Asker: true}
+}
+
+// Open has a query for each member whose word is missing. A revoked member cannot give one.
+func (r *Roll) Open() (queries []*wire.HaltQuery) {
+	if r.host.Now().Sub(r.began).Abs() > rollLife {
+		r.begin()
+	}
+	for _, member := range r.cohort.Members() {
+		if !r.heard[member.ID] && !r.trust.Revoked(member.ID) {
+			query := r.query
+			query.Member = member.ID
+			queries = append(queries, &query)
+		}
+	}
+	return queries
+}
+
+// Hear counts an answer, and reports whether it was sound and new.
+func (r *Roll) Hear(answer *wire.NotHalted) bool {
+	asked := r.query
+	asked.Member = answer.Query.Member
+	if answer.Query != asked || r.heard[asked.Member] || !r.cohort.Has(asked.Member) ||
+		!r.trust.Holds(identity.Claim{Key: asked.Member, Digest: queryDigest(r.trust, &asked), Signature: answer.Signature}) {
+		return false
+	}
+	r.heard[asked.Member] = true
+	return true
+}
+
+// SignNotHalted answers a query.
+func SignNotHalted(t *identity.Trust, signer identity.Signer, query *wire.HaltQuery) *wire.NotHalted {
+	return &wire.NotHalted{Query: *query, Signature: signer.Sign(queryDigest(t, query))}
+}
+
+func queryDigest(t *identity.Trust, query *wire.HaltQuery) wire.Hash {
+	return t.Digest("not halted", query)
+}

@@ -1,0 +1,24 @@
+package wire
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple HaltQuery NotHalted
+
+// HaltQuery asks a member whether the stewards may have recovered an arc from it. Any other member
+// passes it on, and passes the answer back.
+type HaltQuery struct {
+	Arc           Arc
+	Generation    uint32
+	Asker, Member Key
+	Nonce         ID
+}
+
+// NotHalted is the member's word that it has neither halted in the generation nor heard of a later one.
+type NotHalted struct {
+	Query     HaltQuery
+	Signature Signature
+}
+
+func init() {
+	register(232, &HaltQuery{})
+	register(233, &NotHalted{})
+}
