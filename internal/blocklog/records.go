@@ -11,6 +11,7 @@ import (
 // The records under a cohort's prefix.
 const (
 	blockRecord  = 'b' // by height and hash; at or below the base, only committed ones
+	forkRecord   = 'f' // a certificate of another history
 	certRecord   = 'k' // by the height that it commits
 	markRecord   = 'm' // the hash of the last block whose changes were staged
 	baseRecord   = 'r'

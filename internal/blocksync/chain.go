@@ -66,6 +66,7 @@ func (f *Fetcher) takeChain(from wire.Key, chain *wire.Chain) (tailGrew bool) {
 		proved = linked.provedBy(certs)
 	}
 	proved.certs = slices.Concat(proved.certs, certs)
+	f.noteRival(proved)
 	switch {
 	case len(proved.blocks) == 0:
 	case f.Log.Find(proved.blocks[0].Record().Parent) != nil:

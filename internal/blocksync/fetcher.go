@@ -53,6 +53,8 @@ type Fetcher struct {
 	// wanted is the highest round known to be certified, whose block may not be here.
 	wanted wire.Round
 	proof  *wire.Cert
+	// shower is the peer that first showed that certificate.
+	shower wire.Key
 	// committed is the greatest height known to be committed.
 	committed uint64
 	waiting   bool
@@ -70,6 +72,8 @@ type Fetcher struct {
 	tail   stretch
 	tailed bool
 	fed    feeding
+	// rival is a certificate whose blocks have shown it to be of another history.
+	rival *wire.Cert
 }
 
 // NewFetcher makes one that wants nothing yet.
@@ -85,9 +89,9 @@ func (f *Fetcher) Close() {
 	f.fed.alarm.Close()
 }
 
-// IsNews reports whether a certificate would raise the high one or commit more.
+// IsNews reports whether a certificate would raise the high one, commit more, or show a fork.
 func (f *Fetcher) IsNews(cert *wire.Cert) bool {
-	return cert != nil && (cert.Vote.Round.After(f.Voter.HighRound()) || cert.Vote.Committed() > f.Log.Root().Height)
+	return cert != nil && (cert.Vote.Round.After(f.Voter.HighRound()) || cert.Vote.Committed() > f.Log.Root().Height || f.Conflicts(cert))
 }
 
 func (f *Fetcher) lacksBlock() bool { return f.wanted.After(f.Voter.HighRound()) }
@@ -111,7 +115,7 @@ func (f *Fetcher) Want(from wire.Key, cert *wire.Cert) {
 		f.misses = 0
 	}
 	if cert.Vote.Round.After(f.wanted) {
-		f.wanted, f.proof = cert.Vote.Round, cert
+		f.wanted, f.proof, f.shower = cert.Vote.Round, cert, from
 	}
 	f.committed = max(f.committed, cert.Vote.Committed())
 	f.Lag(from, cert.Vote.Height)
@@ -211,6 +215,9 @@ func (f *Fetcher) retryFetch() {
 	if signer := signers[f.turn%len(signers)]; !slices.Contains(f.Cohort.Coordinators(), signer) {
 		f.Send(signer, news)
 		f.Ask(signer)
+	}
+	if f.Cohort.Has(f.shower) && f.Cohort.Seat(f.shower) < 0 {
+		f.Ask(f.shower) // every voter's disk may be older than this standby's
 	}
 }
 

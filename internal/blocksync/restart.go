@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -12,9 +13,12 @@ import (
 const (
 	maxProbeGap = 2 * time.Second
 	spreaders   = 2
+	// stragglerWait is how long a voter that a super-majority has answered waits for the other members that
+	// may be up. Any one of them may be the last with the newest blocks, if many disks are old at once.
+	stragglerWait = 5 * time.Second
 )
 
-// Restart probes the voters after a start, until package safety lets the holder sign again.
+// Restart probes the members after a start, until package safety lets the holder sign again.
 type Restart struct {
 	*roster.Roster
 	fetcher *Fetcher
@@ -24,8 +28,9 @@ type Restart struct {
 
 	alarm *host.Alarm
 	tries int
-	// enough is set once a super-majority has answered and the rest have had their chance.
-	enough bool
+	// deadline is set once a super-majority has answered, and enough once the rest have had their chance.
+	deadline time.Duration
+	enough   bool
 }
 
 // NewRestart makes one that answers others' probes, and sends none before Resume.
@@ -43,8 +48,37 @@ func (r *Restart) Close() { r.alarm.Close() }
 
 func (r *Restart) answered() int { return bits.OnesCount64(r.Voter.Heard()) }
 
+func (r *Restart) silent(member wire.Member) bool {
+	return member.ID != r.Self && !r.Voter.HeardFrom(member.ID)
+}
+
+func (r *Restart) awaitsMember() bool {
+	return slices.ContainsFunc(r.Cohort.Members(), func(m wire.Member) bool { return r.silent(m) && !r.Down(m.ID) })
+}
+
+// noteQuorum starts the wait for the other members. A holder without a seat signs nothing, so its wait is short.
+func (r *Restart) noteQuorum() {
+	if r.deadline != 0 || r.answered() < r.Cohort.Quorum() {
+		return
+	}
+	wait := stragglerWait
+	if r.Seat < 0 {
+		wait = 20*time.Millisecond + r.QuorumRTT()/2
+	}
+	r.deadline = r.Host.Elapsed() + wait
+	r.alarm.Within(wait)
+}
+
+// PeerChanged ends the wait for a member that has been found to be down.
+func (r *Restart) PeerChanged() {
+	if r.deadline != 0 && !r.enough && !r.awaitsMember() {
+		r.Resume()
+	}
+}
+
 func (r *Restart) probe() {
-	if r.answered() >= r.Cohort.Quorum() {
+	r.noteQuorum()
+	if r.deadline != 0 && (r.Host.Elapsed() >= r.deadline || !r.awaitsMember()) {
 		r.enough = true
 		r.Finish()
 	}
@@ -54,7 +88,12 @@ func (r *Restart) probe() {
 	}
 	probe := new(r.Voter.Probe())
 	r.Broadcast(probe, r.Voter.Heard())
-	if len(r.Cohort.Coordinators()) < len(r.Cohort.Voters) {
+	for _, standby := range r.Cohort.Standbys {
+		if r.Seat >= 0 && r.silent(standby) {
+			r.Send(standby.ID, probe)
+		}
+	}
+	if slices.ContainsFunc(r.Cohort.Members(), func(m wire.Member) bool { return !m.Public }) {
 		spread := *probe
 		spread.Spread = true
 		for range spreaders {
@@ -65,26 +104,29 @@ func (r *Restart) probe() {
 		r.fetcher.CatchUp() // the epoch may be long over
 	}
 	r.alarm.Within(min(r.fetcher.Terms.Timeout()/4<<min(r.tries, 4), maxProbeGap))
+	if r.deadline != 0 && !r.enough {
+		r.alarm.Within(r.deadline - r.Host.Elapsed())
+	}
 	r.tries++
 }
 
-// OnProbe tells a holder that has started where this voter stands.
+// OnProbe tells a holder that has started where this member stands.
 func (r *Restart) OnProbe(from wire.Key, probe *wire.Probe) {
-	if r.Seat < 0 {
+	if !r.Cohort.Has(r.Self) {
 		return
 	}
 	plain := *probe
 	plain.Spread = false
 	if probe.Spread && from == probe.Asker {
-		for _, voter := range r.Cohort.Voters {
-			if !voter.Public && voter.ID != from && voter.ID != r.Self {
-				r.Send(voter.ID, &plain)
+		for _, member := range r.Cohort.Members() {
+			if !member.Public && member.ID != from && member.ID != r.Self {
+				r.Send(member.ID, &plain)
 			}
 		}
 	}
 	standing := r.Voter.Answer(plain)
 	if standing == nil {
-		return
+		standing = r.Voter.Sighting(plain)
 	}
 	r.Send(from, standing)
 	// The asker has just started, so this peer's own probe may have found it down.
@@ -95,9 +137,12 @@ func (r *Restart) OnProbe(from wire.Key, probe *wire.Probe) {
 
 // OnStanding counts an answer, or passes it on to its asker.
 func (r *Restart) OnStanding(from wire.Key, standing *wire.Standing) {
-	seat := r.Cohort.Seat(standing.Voter)
-	if seat >= 0 && standing.Probe.Asker != r.Self && from == standing.Voter {
+	if r.Cohort.Has(from) && standing.Probe.Asker != r.Self && from == standing.Voter {
 		r.Send(standing.Probe.Asker, standing)
+		return
+	}
+	if r.Voter.Recovered() {
+		r.fetcher.OnChain(from, &wire.Chain{Cohort: r.Cohort.ID, High: standing.High}) // late, but it may still be news
 		return
 	}
 	highest, err := r.Voter.Hear(standing)
@@ -110,21 +155,29 @@ func (r *Restart) OnStanding(from wire.Key, standing *wire.Standing) {
 	if end := standing.End; !r.Closed && end != nil {
 		r.onTermEnd(from, end)
 	}
-	if r.answered() == r.Cohort.Quorum() {
-		r.alarm.Clear()
-		r.alarm.Within(20*time.Millisecond + r.QuorumRTT()/2)
-	}
-	if r.enough || r.answered() == len(r.Cohort.Voters) {
-		r.alarm.Within(0)
+	r.noteQuorum()
+	if r.enough {
+		r.Finish()
+	} else {
+		r.PeerChanged()
 	}
 }
 
 // Finish ends the restart if it can. It waits for the highest block reported while it may yet come, since more than f
-// disks may be old at once.
+// disks may be old at once. For the same reason, a voter signs nothing in an epoch that it knows to be over.
 func (r *Restart) Finish() {
 	awaited := r.Voter.Reported().After(r.Voter.HighRound()) && r.fetcher.Behind()
-	if r.Closed || r.Voter.Recovered() || !r.enough || awaited || !r.Voter.Recover() {
+	if r.Closed || r.Voter.Recovered() || !r.enough || awaited || r.superseded() || !r.Voter.Recover() {
 		return
 	}
+	if r.Voter.Promised() > r.Voter.HighRound().Term { // its timeout has had to wait
+		coordinator := r.fetcher.Terms.Coordinator()
+		r.Voter.TimeOut(func(timeout *wire.Timeout) { r.Send(coordinator, timeout) })
+	}
 	r.done()
+}
+
+func (r *Restart) superseded() bool {
+	newest := r.Directory.At(r.Cohort.Arc.Start)
+	return r.Seat >= 0 && newest != nil && newest.Outranks(r.Cohort.Cohort)
 }

@@ -36,6 +36,7 @@ func (c *Courier) takeReceipt(from wire.Key, m *wire.Receipt) {
 		c.waits.note(&m.Cert.Vote, &m.Results[x.item].Result, c.host.Elapsed())
 	}
 	r := c.routeTo(cohort)
+	r.sawCommit(&m.Cert.Vote)
 	r.certified(m.Cert.Vote.Round.Term)
 	r.flows[kindSubmit].bypass.note(r.seatOf(from), r.leader())
 	r.deliver(matches, func(d Delivery, i int) Delivery {
@@ -54,6 +55,7 @@ func (c *Courier) takeAnswers(from wire.Key, m *wire.Answers) {
 	r := c.routeTo(cohort)
 	r.servedBy(from)
 	for _, x := range matches {
+		r.sawAnswer(&m.Answers[x.item].Answer)
 		r.keepPromise(x.errand, r.seatOf(from), &m.Answers[x.item].Answer)
 	}
 	r.flows[kindRead].bypass.note(r.seatOf(from), r.leader())

@@ -33,6 +33,8 @@ type route struct {
 	// standIns have said that another voter coordinates.
 	standIns seats
 	promises promises
+	// seen is how far this cohort, or those before it, have proved the arc to be.
+	seen wire.Seen
 
 	errands errands
 	outbox  []*Errand
@@ -46,6 +48,9 @@ func (c *Courier) routeTo(cohort *lineage.Proved) *route {
 	}
 	r := &route{courier: c, cohort: cohort}
 	r.alarm = host.NewAlarm(c.host, r.sweep)
+	if previous, ok := c.routes.Peek(cohort.Previous); ok && previous.cohort.Arc.Covers(cohort.Arc.Arc) {
+		r.seen = previous.seen
+	}
 	for _, id := range cohort.Coordinators() {
 		i := cohort.Seat(id)
 		r.turns, r.public = append(r.turns, uint8(i)), r.public|seat(i)

@@ -27,9 +27,12 @@ func (o owner) Pinned(cohort wire.Hash) (uint64, bool) { return o.copier.Pinned(
 func (o owner) Moved(*replica.Replica)                 { o.settle.Within(0) }
 
 func (o owner) Stranded(r *replica.Replica) {
-	if h := o.holdingOf(r.Cohort().ID); r.Closed() {
+	switch h := o.holdingOf(r.Cohort().ID); {
+	case r.Forked():
+		o.stopAtFork(h)
+	case r.Closed():
 		o.rotten(h)
-	} else {
+	default:
 		o.stranded(h)
 	}
 }

@@ -56,6 +56,7 @@ func (n *Node) giveUpReplay(h *holding, at ring.Position) {
 	newest := n.directory.At(at)
 	switch {
 	case newest == nil || !newest.Outranks(h.cohort.Cohort):
+	case h.forked() && newest.Generation == h.cohort.Generation:
 	case !canRun(&newest.Cohort.Cohort):
 		n.drop(h, newest.Cohort)
 	case n.revive(h, newest):

@@ -23,6 +23,10 @@ func (r *Replica) Observe(from wire.Key, cert *wire.Cert) bool {
 // absorb takes in a true certificate. It may end the epoch, and so close the replica.
 func (r *Replica) absorb(from wire.Key, checked safety.Cert) {
 	cert := checked.Record()
+	if r.fetcher.Conflicts(cert) {
+		r.forked(cert)
+		return
+	}
 	vote, wasBehind := &cert.Vote, r.fetcher.Behind()
 	if vote.Round.After(r.voter.HighRound()) {
 		if r.log.Find(vote.Block) != nil || vote.Height <= r.log.Root().Height {

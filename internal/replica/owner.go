@@ -96,6 +96,10 @@ func (r *Replica) CatchUp() { r.fetcher.CatchUp() }
 // Compare has holders check with each other now and then, which finds one that missed the last
 // message before an arc fell idle, or that has lost its disk.
 func (r *Replica) Compare() {
+	if r.Forked() {
+		r.fetcher.ShowHistory()
+		return
+	}
 	r.challenger.Challenge(r.Leading())
 	if r.lead == nil {
 		r.CatchUp()
@@ -108,6 +112,7 @@ func (r *Replica) Compare() {
 
 // PeerChanged says that a peer has gone down or come back.
 func (r *Replica) PeerChanged(id wire.Key) {
+	r.restart.PeerChanged()
 	switch {
 	case id == r.Coordinator():
 		r.terms.CheckWithin(0)

@@ -78,6 +78,8 @@ func (v *Voter) Basis(s State, height uint64) (Basis, error) {
 	switch {
 	case !s.reaches(v.High()):
 		return Basis{}, errors.New("a certified block is left out of account")
+	case v.committed > s.Height+uint64(len(s.Certified)):
+		return Basis{}, errors.New("this voter lacks a block that it knows to be committed")
 	case height <= s.Height && s.Height-height >= uint64(len(s.Applied)):
 		return Basis{}, errors.New("that block was applied too long ago")
 	case height <= s.Height:

@@ -10,13 +10,19 @@ import (
 // A peer cannot tell that its disk is old. So after every start it asks a super-majority where the
 // arc stands, catches up with them, and sits out the rounds in which it might have voted already.
 
-const purposeStanding = "standing"
+const (
+	purposeStanding = "standing"
+	// purposeSighting marks the answer of a member whose word is worth nothing. Its certificates prove themselves.
+	purposeSighting = "sighting"
+)
 
 type restart struct {
 	probe wire.Probe
 	// highs is, by seat, the round that each voter in heard reported.
 	highs []wire.Round
 	heard uint64
+	// sighted is the members that have answered without adding a voter's word.
+	sighted map[wire.Key]bool
 	// high, height and term are the most that anyone proved.
 	high         wire.Round
 	height, term uint64
@@ -27,7 +33,7 @@ type restart struct {
 func (v *Voter) beginRestart(nonce wire.ID) {
 	v.restart = restart{
 		probe: wire.Probe{Cohort: v.cohort.ID, Asker: v.signer.Key(), Nonce: nonce},
-		highs: make([]wire.Round, len(v.cohort.Voters)),
+		highs: make([]wire.Round, len(v.cohort.Voters)), sighted: map[wire.Key]bool{},
 	}
 	if v.seat >= 0 && !v.promises.Blank {
 		v.restart.note(v.seat, v.High())
@@ -36,6 +42,10 @@ func (v *Voter) beginRestart(nonce wire.ID) {
 
 func (r *restart) note(seat int, high *wire.Cert) {
 	r.heard, r.highs[seat] = r.heard|1<<seat, RoundOf(high)
+	r.reach(high)
+}
+
+func (r *restart) reach(high *wire.Cert) {
 	if RoundOf(high).After(r.high) {
 		r.high, r.height = high.Vote.Round, max(r.height, high.Vote.Height)
 	}
@@ -57,23 +67,37 @@ func (v *Voter) Answer(probe wire.Probe) *wire.Standing {
 	if v.seat < 0 || v.promises.Blank || probe.Cohort != v.cohort.ID {
 		return nil
 	}
+	return v.standing(purposeStanding, probe)
+}
+
+// Sighting is the answer of a holder that has no Answer to give: a standby, or a blank or halted voter.
+func (v *Voter) Sighting(probe wire.Probe) *wire.Standing { return v.standing(purposeSighting, probe) }
+
+func (v *Voter) standing(purpose string, probe wire.Probe) *wire.Standing {
 	standing := &wire.Standing{Probe: probe, Voter: v.signer.Key(), High: v.High(), End: v.promises.End}
-	standing.Signature = v.sign(purposeStanding, standing)
+	standing.Signature = v.sign(purpose, standing)
 	return standing
 }
 
-// Hear counts a voter's first sound answer to the probe. It returns the answer's certificate if that
-// is the highest so far.
-func (v *Voter) Hear(standing *wire.Standing) (highest Cert, err error) {
-	r, seat, unsigned := &v.restart, v.cohort.Seat(standing.Voter), *standing
+func (v *Voter) signed(purpose string, standing *wire.Standing) bool {
+	unsigned := *standing
 	unsigned.Signature = wire.Signature{}
-	claim := identity.Claim{Key: standing.Voter, Digest: v.trust.Digest(purposeStanding, &unsigned), Signature: standing.Signature}
+	claim := identity.Claim{Key: standing.Voter, Digest: v.trust.Digest(purpose, &unsigned), Signature: standing.Signature}
+	return v.trust.Verify(claim)
+}
+
+// Hear takes in a member's answer to the probe, and counts a voter's first sound Answer. It returns
+// the answer's certificate if that is the highest so far.
+func (v *Voter) Hear(standing *wire.Standing) (highest Cert, err error) {
+	r, seat := &v.restart, v.cohort.Seat(standing.Voter)
 	switch {
 	case standing.Probe != r.probe:
 		return Cert{}, errors.New("it answers another probe")
-	case r.done || seat < 0 || r.heard&(1<<seat) != 0 || standing.Voter == r.probe.Asker:
-		return Cert{}, errors.New("it adds no voter's word")
-	case !v.trust.Verify(claim):
+	case r.done || !v.cohort.Has(standing.Voter) || v.gaveWord(seat) || standing.Voter == r.probe.Asker:
+		return Cert{}, errors.New("it adds no member's word")
+	}
+	counts := seat >= 0 && v.signed(purposeStanding, standing)
+	if !counts && !v.signed(purposeSighting, standing) {
 		return Cert{}, errors.New("its signature is false")
 	}
 	if RoundOf(standing.High).After(r.high) {
@@ -88,8 +112,20 @@ func (v *Voter) Hear(standing *wire.Standing) (highest Cert, err error) {
 		}
 		r.term = end.Term
 	}
-	r.note(seat, standing.High)
+	if counts {
+		r.note(seat, standing.High)
+	} else {
+		r.sighted[standing.Voter] = true
+		r.reach(standing.High)
+	}
 	return highest, nil
+}
+
+func (v *Voter) gaveWord(seat int) bool { return seat >= 0 && v.restart.heard&(1<<seat) != 0 }
+
+// HeardFrom reports whether a member has answered, whether or not its word counts.
+func (v *Voter) HeardFrom(member wire.Key) bool {
+	return v.restart.sighted[member] || v.gaveWord(v.cohort.Seat(member))
 }
 
 // Heard has a bit for each voter whose answer counts, this one's included unless it is blank.

@@ -108,3 +108,39 @@ func TestOnlyAnEpochThatBeganAfterTheRestartNeedsNone(t *testing.T) {
 	require.True(t, skipsRestart(4))
 	require.False(t, w.Succeed(w.config(w.Next(4).Next(9).Cohort)).Recovered(), "it does not follow this one")
 }
+
+func TestASightingShowsCertificatesAndAddsNoWord(t *testing.T) {
+	w := restarted(t, wire.Safety{})
+	high := w.Certs(3)[3]
+	for _, seat := range []int{1, 2} {
+		config := w.config(w.Cohort.Cohort)
+		config.Signer, config.Promises = w.Signers[seat], wire.Safety{Blank: true, High: high}
+		_, err := w.Hear(safety.Open(config).Sighting(w.Probe()))
+		require.NoError(t, err)
+		require.True(t, w.HeardFrom(w.Signers[seat].Key()))
+	}
+	w.raise(high)
+	require.Equal(t, high.Vote.Round, w.Reported())
+	require.False(t, w.Recover())
+	w.recover(high)
+}
+
+func TestNoTimeoutIsSignedDuringARestart(t *testing.T) {
+	w := restarted(t, wire.Safety{})
+	require.NoError(t, w.Leave(w.End(1)))
+	require.Nil(t, w.timeOut())
+	w.recover(nil)
+	require.NotNil(t, w.timeOut())
+}
+
+func TestNothingIsSignedBelowAKnownCommit(t *testing.T) {
+	w := fresh(t)
+	require.True(t, w.signs(w.state(nil), 0))
+	parent := w.Certs(2)[2]
+	commit := w.Certify(w.Child(parent, parent.Vote.Round.Next()), &wire.Commit{Block: parent.Vote.Block})
+	_, err := w.Check(commit) // its blocks are not here
+	require.NoError(t, err)
+	require.False(t, w.signs(w.state(nil), 0))
+	require.False(t, w.opens(nil, 1))
+	require.True(t, w.opens(parent, 1))
+}

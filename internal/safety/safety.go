@@ -13,6 +13,7 @@
 //   - A vote commits that ancestor only if it is of the block's own term (vote.go).
 //   - A timeout reports a certificate as high as any that a vote or a read has rested on (timeout.go).
 //   - A read names a block that it helps to commit, and no certified block above that bears on it (read.go).
+//   - No vote or read rests on less than what the voter knows to be committed (vote.go, read.go).
 //   - After a start, a voter learns where the arc stands and sits out what it may have signed (restart.go).
 //   - Nothing is signed before its promise is on the disk.
 package safety
@@ -76,9 +77,11 @@ type Voter struct {
 	recent []*wire.Cert
 	// synced is the round of the highest certificate that is known to be on the disk.
 	synced wire.Round
+	// committed is the greatest height that a checked certificate commits.
+	committed uint64
 }
 
-// Open makes a voter that signs no vote or read until Recover succeeds.
+// Open makes a voter that signs no vote, timeout or read until Recover succeeds.
 func Open(c Config) *Voter {
 	v := &Voter{trust: c.Trust, signer: c.Signer, cohort: c.Cohort, store: c.Store, promises: c.Promises}
 	v.seat = c.Cohort.Seat(c.Signer.Key())
@@ -147,6 +150,7 @@ func (v *Voter) Check(cert *wire.Cert) (Cert, error) {
 }
 
 func (v *Voter) remember(cert *wire.Cert) {
+	v.committed = max(v.committed, cert.Vote.Committed())
 	at := len(v.recent)
 	for at > 0 && RoundOf(v.recent[at-1]).After(cert.Vote.Round) {
 		at--

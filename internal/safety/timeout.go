@@ -56,10 +56,10 @@ func (v *Voter) Leave(end *wire.TermEnd) error {
 }
 
 // TimeOut signs the voter's word that it has left the terms before Promised. A blank voter gives
-// none, since it cannot tell what it has voted on.
+// none, since it cannot tell what it has voted on, and nor does one whose disk may yet prove old.
 func (v *Voter) TimeOut(deliver func(*wire.Timeout)) {
 	end, high := v.promises.End, v.High()
-	if end == nil || v.seat < 0 || v.promises.Blank {
+	if end == nil || v.maySign() != nil || v.promises.Blank {
 		return
 	}
 	statement := &wire.TermVote{Cohort: v.cohort.ID, Term: end.Term, High: RoundOf(high)}

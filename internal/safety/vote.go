@@ -102,6 +102,8 @@ func (v *Voter) Vote(j Justified, named wire.Commit, deliver func(*wire.Ballot))
 		return errors.New("this voter has signed a block in that round or a later one")
 	case round.Term < v.Promised():
 		return errors.New("this voter has left that term")
+	case j.block().record.Height <= v.committed:
+		return errors.New("a block is committed at that height already")
 	case round.Term == v.promises.Voted.Term && !v.continues(j):
 		return errors.New("it does not extend the last block that this voter signed")
 	}

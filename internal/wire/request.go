@@ -2,13 +2,17 @@ package wire
 
 import "github.com/lanternfield/ringcohort/internal/ring"
 
-//go:generate go tool msgp -io=false -tests=false
+//go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Submit Query Read Answer Erasures ReadVote ProvenAnswer Answers Refusal
+//msgp:ignore Submit Read
+//msgp:vartuple submitFields readFields
+//msgp:tuple Seen Query Answer Erasures ReadVote ProvenAnswer Answers Refusal
 
 // Submit asks a voter to get entries into the arc that holds Position. Receipts answer it.
-type Submit struct {
+type Submit submitFields
+
+type submitFields struct {
 	Position ring.Position
 	// Cohort is the one that the sender believes in. If it is wrong, a Located comes back too.
 	Cohort  Hash
@@ -19,6 +23,32 @@ type Submit struct {
 	Relayed bool
 	// Insists asks for votes even on busy keys, since another arc goes last.
 	Insists bool
+	Seen    *Seen
+}
+
+const submitFieldCount = 7
+
+// MarshalMsg leaves out a nil Seen.
+func (s *Submit) MarshalMsg(buf []byte) ([]byte, error) {
+	return appendOptional(buf, (*submitFields)(s), s.Seen == nil)
+}
+
+// UnmarshalMsg reads a Submit with or without Seen.
+func (s *Submit) UnmarshalMsg(data []byte) ([]byte, error) {
+	s.Seen = nil
+	return parseOptional(data, (*submitFields)(s), submitFieldCount)
+}
+
+// Msgsize bounds the encoded size.
+func (s *Submit) Msgsize() int { return (*submitFields)(s).Msgsize() }
+
+// Seen is how far a client has proof that an arc has got. A holder that lacks it serves that client
+// nothing. Only cohorts of rules 5 or later can decode it.
+type Seen struct {
+	// Height is that of the newest write behind any answer or receipt.
+	Height uint64
+	// Committed is the block of the newest receipt, or zero.
+	Committed BlockName
 }
 
 // Query is reads, all in one arc, to be answered from one state.
@@ -32,11 +62,30 @@ type Query struct {
 func (q *Query) Hash() Hash { return Sum("query", q) }
 
 // Read asks the coordinator of the arc that holds Position for proved answers.
-type Read struct {
+type Read readFields
+
+type readFields struct {
 	Position ring.Position
 	Cohort   Hash
 	Queries  []Query
+	Seen     *Seen
 }
+
+const readFieldCount = 4
+
+// MarshalMsg leaves out a nil Seen.
+func (r *Read) MarshalMsg(buf []byte) ([]byte, error) {
+	return appendOptional(buf, (*readFields)(r), r.Seen == nil)
+}
+
+// UnmarshalMsg reads a Read with or without Seen.
+func (r *Read) UnmarshalMsg(data []byte) ([]byte, error) {
+	r.Seen = nil
+	return parseOptional(data, (*readFields)(r), readFieldCount)
+}
+
+// Msgsize bounds the encoded size.
+func (r *Read) Msgsize() int { return (*readFields)(r).Msgsize() }
 
 // Answer is what a query found.
 type Answer struct {

@@ -417,89 +417,6 @@ func (z *Query) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, uint64(z.Position))
-	o, err = z.Cohort.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Queries)))
-	for za0001 := range z.Queries {
-		o, err = z.Queries[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Position")
-			return
-		}
-		z.Position = ring.Position(zb0002)
-	}
-	bts, err = z.Cohort.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Queries")
-		return
-	}
-	if zb0003 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Queries) >= int(zb0003) {
-		z.Queries = (z.Queries)[:zb0003]
-	} else {
-		z.Queries = make([]Query, zb0003)
-	}
-	for za0001 := range z.Queries {
-		bts, err = z.Queries[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Queries", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Read) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Cohort.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Queries {
-		s += z.Queries[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *ReadVote) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -690,10 +607,204 @@ func (z *Refusal) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Submit) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Seen) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Height)
+	o, err = z.Committed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Seen) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Height")
+		return
+	}
+	bts, err = z.Committed.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Committed")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Seen) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Committed.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *readFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, uint64(z.Position))
+	o, err = z.Cohort.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Queries)))
+	for za0001 := range z.Queries {
+		o, err = z.Queries[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Queries", za0001)
+			return
+		}
+	}
+	if z.Seen == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Seen.Height)
+		o, err = z.Seen.Committed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen", "Committed")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *readFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+			z.Position = ring.Position(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Cohort.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cohort")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Queries")
+			return
+		}
+		if zb0003 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Queries) >= int(zb0003) {
+			z.Queries = (z.Queries)[:zb0003]
+		} else {
+			z.Queries = make([]Query, zb0003)
+		}
+		for za0001 := range z.Queries {
+			bts, err = z.Queries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Queries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Seen = nil
+		} else {
+			if z.Seen == nil {
+				z.Seen = new(Seen)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen")
+				return
+			}
+			if zb0004 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+				return
+			}
+			z.Seen.Height, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen", "Height")
+				return
+			}
+			bts, err = z.Seen.Committed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen", "Committed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *readFields) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Cohort.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Queries {
+		s += z.Queries[za0001].Msgsize()
+	}
+	if z.Seen == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + z.Seen.Committed.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *submitFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
@@ -718,95 +829,164 @@ func (z *Submit) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Relayed)
 	o = msgp.AppendBool(o, z.Insists)
+	if z.Seen == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Seen.Height)
+		o, err = z.Seen.Committed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen", "Committed")
+			return
+		}
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Submit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *submitFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint64
-		zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+			z.Position = ring.Position(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Cohort.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Position")
+			err = msgp.WrapError(err, "Cohort")
 			return
 		}
-		z.Position = ring.Position(zb0002)
-	}
-	bts, err = z.Cohort.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Entries")
-		return
-	}
-	if zb0003 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Entries) >= int(zb0003) {
-		z.Entries = (z.Entries)[:zb0003]
-	} else {
-		z.Entries = make([]Entry, zb0003)
-	}
-	for za0001 := range z.Entries {
-		bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Entries", za0001)
+			err = msgp.WrapError(err, "Entries")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lineages")
-		return
-	}
-	if zb0004 > za023cff4limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Lineages) >= int(zb0004) {
-		z.Lineages = (z.Lineages)[:zb0004]
-	} else {
-		z.Lineages = make([]Lineage, zb0004)
-	}
-	for za0002 := range z.Lineages {
-		bts, err = z.Lineages[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lineages", za0002)
+		if zb0003 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
-	}
-	z.Relayed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Relayed")
-		return
-	}
-	z.Insists, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Insists")
-		return
+		if cap(z.Entries) >= int(zb0003) {
+			z.Entries = (z.Entries)[:zb0003]
+		} else {
+			z.Entries = make([]Entry, zb0003)
+		}
+		for za0001 := range z.Entries {
+			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineages")
+			return
+		}
+		if zb0004 > za023cff4limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Lineages) >= int(zb0004) {
+			z.Lineages = (z.Lineages)[:zb0004]
+		} else {
+			z.Lineages = make([]Lineage, zb0004)
+		}
+		for za0002 := range z.Lineages {
+			bts, err = z.Lineages[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineages", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Relayed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Relayed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Insists, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Insists")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Seen = nil
+		} else {
+			if z.Seen == nil {
+				z.Seen = new(Seen)
+			}
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen")
+				return
+			}
+			if zb0005 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+				return
+			}
+			z.Seen.Height, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen", "Height")
+				return
+			}
+			bts, err = z.Seen.Committed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen", "Committed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Submit) Msgsize() (s int) {
+func (z *submitFields) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Cohort.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
@@ -816,5 +996,10 @@ func (z *Submit) Msgsize() (s int) {
 		s += z.Lineages[za0002].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize
+	if z.Seen == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + z.Seen.Committed.Msgsize()
+	}
 	return
 }

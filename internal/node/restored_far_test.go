@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -16,10 +15,7 @@ import (
 
 // Some voters' whole homes are restored from older copies. The others stay up and in reach, with
 // every saved write. Nobody lies, and no message is lost.
-func TestBugG5RestoredHomesCatchUpWithTheVotersThatStayedUp(t *testing.T) {
-	if openbug.Fails(t, "G5") {
-		return
-	}
+func TestRestoredHomesCatchUpWithTheVotersThatStayedUp(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		// away voters, which follow the restored ones, miss the last writes and come back at the same time.

@@ -1,0 +1,37 @@
+package courier
+
+import (
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// If every holder of an arc goes back to a backup, only its clients can tell. So each request says
+// how far the client has seen the arc get, and a holder that is not there refuses it.
+
+// seenRules is the first version of the rules whose voters can all decode a wire.Seen.
+const seenRules = 5
+
+func (r *route) sawCommit(vote *wire.Vote) {
+	if height := vote.Committed(); height > r.seen.Committed.Height && len(vote.Commit.Next) == 0 {
+		r.seen.Committed = wire.BlockName{Height: height, Hash: vote.Commit.Block}
+		r.seen.Height = max(r.seen.Height, height)
+	}
+}
+
+func (r *route) sawAnswer(answer *wire.Answer) {
+	for i := range answer.Ops {
+		op := &answer.Ops[i]
+		r.seen.Height = max(r.seen.Height, txn.HeightOf(op.Version))
+		for j := range op.Keys {
+			r.seen.Height = max(r.seen.Height, txn.HeightOf(op.Keys[j].Version))
+		}
+	}
+}
+
+// demand is what a request carries, or nil.
+func (r *route) demand() *wire.Seen {
+	if !r.courier.client || r.cohort.Rules < seenRules || r.seen.Height <= r.cohort.Start.Height {
+		return nil
+	}
+	return new(r.seen)
+}

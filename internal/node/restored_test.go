@@ -1,0 +1,161 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// backedUp saves "old", backs up the first so many holders (19 voters, then 7 standbys), and saves "saved".
+func backedUp(t *testing.T, restored int) (w *world, rest []*simring.Peer, restore func()) {
+	r, err := simring.New(simring.Config{
+		World: sim.Config{Seed: 1}, Peers: simring.Servers(26), Arcs: 1, Settings: wire.Settings{Voters: 19, Standbys: 7, ArcPeers: 64},
+	})
+	require.NoError(t, err)
+	w = &world{Ring: r, t: t, app: r.NewApp("shop")}
+	w.Run(3 * time.Second)
+	w.put("k", "old")
+	w.Run(3 * time.Second)
+	all := slices.Concat(w.voters("k"), w.Standbys(w.app.Position("k")))
+	var backups []*kv.Memory
+	for _, p := range all[:restored] {
+		backups = append(backups, p.Disk().Backup())
+	}
+	w.fill(10)
+	w.put("k", "saved")
+	w.expect("k", "saved")
+	w.Run(5 * time.Second)
+	return w, all[restored:], func() {
+		killAll(all[:restored])
+		for i, backup := range backups {
+			all[i].Disk().Restore(backup)
+		}
+		restartAll(all[:restored])
+		w.Run(2 * time.Second)
+	}
+}
+
+func neverOld(t *testing.T, app *simring.App) {
+	if got, err := app.Get("k"); err == nil {
+		require.Equal(t, "saved", string(got.Value))
+	}
+}
+
+// The six other voters and all the standbys are up and answer, at a round trip of 400 ms.
+func TestRestoredVotersWaitForFarOnesThatAreUp(t *testing.T) {
+	w, rest, restore := backedUp(t, 13)
+	for _, p := range rest {
+		p.SetLink(sim.Link{RTT: 400 * time.Millisecond})
+	}
+	restore()
+	neverOld(t, w.NewApp("shop"))
+}
+
+// Seven standbys are up and near, each with the certificate of the saved write.
+func TestRestoredVotersHearTheStandbys(t *testing.T) {
+	w, _, restore := backedUp(t, 19)
+	restore()
+	neverOld(t, w.NewApp("shop"))
+}
+
+// Every holder goes back, so only the client can tell: it has a receipt from a greater height.
+func TestAClientRefusesAnAnswerBelowAHeightThatItHasSeen(t *testing.T) {
+	w, _, restore := backedUp(t, 26)
+	restore()
+	neverOld(t, w.app)
+}
+
+// The others were paused, so nobody could tell at first. They return with certificates that conflict.
+func TestReturningHoldersEndARollbackOrSaySo(t *testing.T) {
+	w, rest, restore := backedUp(t, 13)
+	for _, p := range rest {
+		p.Freeze()
+	}
+	restore()
+	require.NoError(t, w.NewApp("shop").Put("other", "v"))
+	for _, p := range rest {
+		p.Thaw()
+	}
+	w.Run(5 * time.Minute)
+	neverOld(t, w.NewApp("shop"))
+	require.True(t, warns(rest[0], "has two histories"))
+}
+
+// A reader has no receipt, but a version shows a height. Writes that follow do not hide the rollback from a writer.
+func TestReadersAndWritersRefuseAnArcThatHasGoneBack(t *testing.T) {
+	w, _, restore := backedUp(t, 26)
+	reader := w.NewApp("shop")
+	neverOld(t, reader)
+	for range 20 {
+		w.put("k", "saved")
+	}
+	neverOld(t, reader)
+	restore()
+	w.expectRefused(reader, "k")
+
+	newcomer := w.NewApp("shop")
+	for range 50 {
+		require.NoError(t, newcomer.Put("other", "v"))
+	}
+	w.expectRefused(w.app, "k")
+}
+
+// The others were paused, so nobody could tell at first. They return with certificates that conflict.
+func TestHoldersThatMeetAnotherHistoryKeepTheirDataAndStop(t *testing.T) {
+	for name, c := range map[string]struct{ before, after int }{"the rival is shorter": {20, 1}, "the rival is longer": {0, 30}} {
+		t.Run(name, func(t *testing.T) {
+			w, rest, restore := backedUp(t, 13)
+			for range c.before {
+				w.put("k", "saved")
+			}
+			w.Run(5 * time.Second)
+			for _, p := range rest {
+				p.Freeze()
+			}
+			restore()
+			w.Run(10 * time.Second)
+			writer := w.NewApp("shop")
+			for range c.after {
+				require.NoError(t, writer.Put("other", "v"))
+			}
+			for _, p := range rest {
+				p.Thaw()
+			}
+			w.Run(time.Minute)
+			killAll(rest)
+			restartAll(rest)
+			w.Run(2 * time.Minute)
+			for _, p := range w.Peers {
+				require.True(t, warns(p, "has two histories"), "%+v", p.Node.Status())
+			}
+			w.expectRefused(w.NewApp("shop"), "k")
+
+			// The stewards choose the history that was there first.
+			killAll(slices.DeleteFunc(slices.Clone(w.Peers), func(p *simring.Peer) bool { return slices.Contains(rest, p) }))
+			s := w.newSteward("k")
+			s.publish(s.plan().Revived)
+			w.Run(10 * time.Second)
+			w.expect("k", "saved")
+			w.expectFilled(10)
+			require.False(t, warns(rest[0], "has two histories"))
+		})
+	}
+}
+
+// No disk, message or client shows the saved write. To every peer this run is one in which it was never made.
+func TestASavedWriteOutlivesTheRestoreOfEveryHome(t *testing.T) {
+	if openbug.Fails(t, "K3") {
+		return
+	}
+	w, _, restore := backedUp(t, 26)
+	restore()
+	neverOld(t, w.NewApp("shop"))
+}
