@@ -185,7 +185,7 @@ func (p *Pacemaker) OnComplaint(from wire.Key, seat int, complaint *wire.Complai
 		return
 	}
 	digest := p.Voter.ComplaintDigest(term)
-	if p.Cohort.Coordinator(term) != p.Self || p.Voter.Promises().Blank ||
+	if p.Cohort.Coordinator(term) != p.Self || p.Voter.Promises().Blank && !p.Voter.Recovered() ||
 		!p.Trust.Verify(identity.Claim{Key: from, Digest: digest, Signature: complaint.Signature}) {
 		return
 	}

@@ -100,6 +100,9 @@ func (r *Replica) Compare() {
 		r.fetcher.ShowHistory()
 		return
 	}
+	if r.Blank() && r.voter.Recovered() {
+		r.abstain(r.voter.HighRound().Next()) // an idle arc makes the blocks that end this only when it is asked
+	}
 	r.challenger.Challenge(r.Leading())
 	if r.lead == nil {
 		r.CatchUp()

@@ -111,6 +111,9 @@ func (v *Voter) SignReads(s State, height uint64, queries []wire.Query, answers 
 	if err := v.maySign(); err != nil {
 		return Reads{}, err
 	}
+	if v.promises.Blank {
+		return Reads{}, errBlank
+	}
 	basis, err := v.Basis(s, height)
 	if err != nil {
 		return Reads{}, err
@@ -131,6 +134,7 @@ func (v *Voter) SignReads(s State, height uint64, queries []wire.Query, answers 
 	tree := merkle.New(leaves)
 	vote := wire.ReadVote{Cohort: v.cohort.ID, Answers: tree.Root(), Count: uint32(len(answers))}
 	vote.Block = basis.hash // or ballots that rest on different terms could add up, and commit nothing
+	v.lock(basis.round)
 	if basis.round.After(v.synced) {
 		v.signDurably(lineage.PurposeRead, &vote, deliver)
 	} else {

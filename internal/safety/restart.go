@@ -27,7 +27,8 @@ type restart struct {
 	high         wire.Round
 	height, term uint64
 	done         bool
-	floor        wire.Round
+	// floor is the last round that the voter may have signed, and forgotten the highest certificate that it may have had.
+	floor, forgotten wire.Round
 }
 
 func (v *Voter) beginRestart(nonce wire.ID) {
@@ -56,6 +57,7 @@ func (r *restart) reach(high *wire.Cert) {
 func (v *Voter) Succeed(c Config) *Voter {
 	next := Open(c)
 	next.restart.done = v.restart.done && c.Cohort.Previous == v.cohort.ID && c.Cohort.Start.Height > v.restart.height
+	next.outgrowBlank()
 	return next
 }
 
@@ -147,7 +149,22 @@ func (v *Voter) Recover() bool {
 		return r.done
 	}
 	r.done, r.floor = true, v.Reach(max(r.term, v.Promised()), r.high)
-	v.promises.Blank = false
+	r.forgotten = wire.Round{Term: r.floor.Term, Step: r.floor.Step - uint64(v.Window())}
+	v.locked = v.HighRound()
+	if !v.outgrowBlank() {
+		v.store.Save(&v.promises)
+		v.store.AfterSync(func() {})
+	}
+	return true
+}
+
+// outgrowBlank reports whether the holder has just ceased to be blank. A voter's lost vote may yet help to commit a
+// block whose certificate only a liar has. So its word is good again only once it has a certificate as high.
+func (v *Voter) outgrowBlank() bool {
+	if !v.promises.Blank || !v.restart.done || v.seat >= 0 && v.restart.forgotten.After(v.HighRound()) {
+		return false
+	}
+	v.promises.Blank, v.locked = false, v.HighRound()
 	v.store.Save(&v.promises)
 	v.store.AfterSync(func() {})
 	return true

@@ -94,6 +94,14 @@ func TestABlankVoterGivesNoWordUntilItHasRecovered(t *testing.T) {
 
 	w.hear(3, nil)
 	require.True(t, w.Recover())
+	require.False(t, w.signs(w.state(nil), 0))
+	var cert *wire.Cert
+	for step := range uint64(safety.Window) {
+		require.Nil(t, w.timeOut(), "it may have had a higher certificate")
+		require.Nil(t, w.Answer(w.Probe()))
+		cert = w.Certify(w.Child(cert, wire.Round{Term: 1, Step: step}), nil)
+		w.raise(cert)
+	}
 	require.NotNil(t, w.timeOut())
 	require.NotNil(t, w.Answer(w.Probe()))
 	require.Nil(t, w.Answer(wire.Probe{}), "that probe is about another cohort")

@@ -9,12 +9,14 @@
 //   - A block lies at most a window above a certified ancestor. The blocks between follow round by
 //     round, or open a term from a certificate as high as any that a super-majority reported on
 //     leaving the earlier terms (vote.go).
+//   - No term opens from below a certificate that the voter's own votes or reads rested on (vote.go).
 //   - Within a term, a block extends the last that the voter signed, or a certificate as high (vote.go).
 //   - A vote commits that ancestor only if it is of the block's own term (vote.go).
 //   - A timeout reports a certificate as high as any that a vote or a read has rested on (timeout.go).
 //   - A read names a block that it helps to commit, and no certified block above that bears on it (read.go).
 //   - No vote or read rests on less than what the voter knows to be committed (vote.go, read.go).
 //   - After a start, a voter learns where the arc stands and sits out what it may have signed (restart.go).
+//   - A blank voter stays so until it has a certificate as high as any that it may have forgotten (restart.go).
 //   - Nothing is signed before its promise is on the disk.
 package safety
 
@@ -39,6 +41,7 @@ const (
 var (
 	errNoSeat       = errors.New("this peer has no vote in the cohort")
 	errRecovering   = errors.New("this peer has not yet learnt where the arc stands")
+	errBlank        = errors.New("this voter may have forgotten a higher certificate")
 	errOtherCohort  = errors.New("it names another cohort")
 	errAboveHighest = errors.New("it is above this voter's highest certificate")
 )
@@ -77,6 +80,8 @@ type Voter struct {
 	recent []*wire.Cert
 	// synced is the round of the highest certificate that is known to be on the disk.
 	synced wire.Round
+	// locked is the round of the highest certificate that a vote or a read of this voter's may have rested on.
+	locked wire.Round
 	// committed is the greatest height that a checked certificate commits.
 	committed uint64
 }
@@ -166,6 +171,7 @@ func (v *Voter) owns(c Cert) bool { return c.record != nil && c.record.Vote.Coho
 func (v *Voter) Raise(c Cert) {
 	if v.owns(c) && c.record.Vote.Round.After(v.HighRound()) {
 		v.promises.High = c.record
+		v.outgrowBlank()
 	}
 }
 

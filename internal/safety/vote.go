@@ -11,6 +11,9 @@ import (
 // ErrSittingOut marks a round in which a restarted voter may have voted already.
 var ErrSittingOut = errors.New("this voter sits the round out")
 
+// ErrLocked marks a block that opens a term from below a certificate that the voter has relied on.
+var ErrLocked = errors.New("it leaves out a block that this voter may have helped to commit")
+
 // Block is a block and its true hash, worked out once.
 type Block struct {
 	record *wire.Block
@@ -94,7 +97,7 @@ func (v *Voter) Vote(j Justified, named wire.Commit, deliver func(*wire.Ballot))
 	if j.cohort != v.cohort.ID {
 		return errOtherCohort
 	}
-	round := j.block().record.Round
+	round, base := j.block().record.Round, RoundOf(j.base.record)
 	switch {
 	case !round.After(v.restart.floor):
 		return ErrSittingOut
@@ -102,6 +105,11 @@ func (v *Voter) Vote(j Justified, named wire.Commit, deliver func(*wire.Ballot))
 		return errors.New("this voter has signed a block in that round or a later one")
 	case round.Term < v.Promised():
 		return errors.New("this voter has left that term")
+	case v.promises.Blank && v.restart.forgotten.After(base):
+		return errBlank
+	// The timeouts would rule this out, but one may be from a voter that has since lost its disk, and voted on.
+	case base.Term < round.Term && v.locked.After(base):
+		return ErrLocked
 	case j.block().record.Height <= v.committed:
 		return errors.New("a block is committed at that height already")
 	case round.Term == v.promises.Voted.Term && !v.continues(j):
@@ -110,8 +118,15 @@ func (v *Voter) Vote(j Justified, named wire.Commit, deliver func(*wire.Ballot))
 	v.promises.Voted = round
 	v.promises.Last = j.block().hash
 	v.Raise(j.base)
+	v.lock(base)
 	v.signBallot(j.Statement(named), deliver)
 	return nil
+}
+
+func (v *Voter) lock(round wire.Round) {
+	if round.After(v.locked) {
+		v.locked = round
+	}
 }
 
 // continues keeps a term's certified blocks on one chain. A certificate as high as the last vote

@@ -65,6 +65,11 @@ func TestSafetyNeedsEveryRule(t *testing.T) {
 		{"nor an answer in its own name", restart, "standing.Voter == r.probe.Asker", alwaysFalse, "TestABlankVoterGivesNoWordUntilItHasRecovered"},
 		{"a blank voter answers no probe", restart, "v.seat < 0 || v.promises.Blank", alwaysFalse, "TestABlankVoterGivesNoWordUntilItHasRecovered"},
 		{"a blank voter signs no timeout", timeout, "v.promises.Blank", alwaysFalse, "TestABlankVoterGivesNoWordUntilItHasRecovered"},
+		{"a blank voter waits for what it may have forgotten", restart, "v.restart.forgotten.After(v.HighRound())", alwaysFalse, "TestABlankVotersOldVoteForksNothing"},
+		{"and until then opens no term", vote, "v.restart.forgotten.After(base)", alwaysFalse, "TestABlankVotersOldVoteForksNothing"},
+		{"and signs no read", read, "v.promises.Blank", alwaysFalse, "TestABlankVoterGivesNoWordUntilItHasRecovered"},
+		{"no term opens below the lock", vote, "v.locked.After(base)", alwaysFalse, "TestABlankVotersOldTimeoutForksNothing"},
+		{"a read locks too", read, "v.lock(basis.round)", skipped, "TestNoTermOpensBelowACertificateThatAVoteOrAReadRestedOn"},
 		{"an epoch inherits only a finished restart", restart, "v.restart.done && c.Cohort.Previous == v.cohort.ID", alwaysTrue, "TestOnlyAnEpochThatBeganAfterTheRestartNeedsNone"},
 		{"and only if it began later", restart, "c.Cohort.Start.Height > v.restart.height", alwaysTrue, "TestOnlyAnEpochThatBeganAfterTheRestartNeedsNone"},
 
