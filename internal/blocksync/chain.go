@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -46,6 +47,7 @@ func (f *Fetcher) OnChain(from wire.Key, chain *wire.Chain) {
 // takeChain runs the blocks that the chain's certificates prove. A super-majority has judged them,
 // so they are checked only for what could harm another arc. It reports whether it kept them as a tail instead.
 func (f *Fetcher) takeChain(from wire.Key, chain *wire.Chain) (tailGrew bool) {
+	defer txn.Blame(f.Cohort.Arc.Arc)
 	var certs []safety.Cert
 	for _, cert := range []*wire.Cert{chain.Commit, chain.High} {
 		if !f.IsNews(cert) || len(certs) == 1 && certs[0].Record().Vote.Round == cert.Vote.Round {

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -74,6 +75,7 @@ func (r *Replica) commitThrough(last *blocklog.Block, cert *wire.Cert) {
 
 // apply commits a child of the root, and tells all who wait for it.
 func (r *Replica) apply(b *blocklog.Block, cert *wire.Cert) {
+	defer txn.Blame(r.cohort.Arc.Arc)
 	r.mempool.Weigh(b)
 	r.log.Commit(b, cert)
 	r.terms.Committed(b.Height)
