@@ -7,6 +7,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// carefulRules is the first version of the rules that keeps the last public seats.
+const carefulRules = 5
+
 // facts is what a set of reports establishes.
 type facts struct {
 	marks map[wire.Member]wire.Marks
@@ -146,6 +149,9 @@ func choose(settings wire.Settings, cohort *lineage.Cohort, f facts) wire.Cohort
 	keep(c.absentVoters)
 	if !f.shrink || present < lineage.QuorumOf(len(voters)) {
 		keep(c.leaving)
+	}
+	if cohort.Rules >= carefulRules && !f.shrink {
+		keepPublicSeats(cohort, voters, slices.Concat(c.leaving, c.absentVoters))
 	}
 	standbys := slices.DeleteFunc(slices.Concat(c.present, c.absent), func(m wire.Member) bool { return has(voters, m.ID) })
 	return wire.Cohort{

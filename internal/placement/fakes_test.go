@@ -192,7 +192,7 @@ type testSeat struct {
 
 func (s testSeat) Cohort() *lineage.Proved { return s.arc.Proved }
 func (s testSeat) Coordinator() wire.Key   { return s.arc.Coordinator(s.arc.term) }
-func (s testSeat) Current() bool           { return true }
+func (s testSeat) Recovered() bool         { return true }
 func (s testSeat) Leading() bool           { return s.Coordinator() == s.peer.ID && !s.peer.idle }
 func (s testSeat) CatchUp()                {}
 

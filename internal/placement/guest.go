@@ -10,19 +10,24 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// visitLasts is how long an invitation stands.
-const visitLasts = 2 * time.Minute
+const (
+	// visitLasts is how long a peer follows an arc after more than f voters last wanted it to.
+	visitLasts = 2 * time.Minute
+	// invitationLasts is how long one voter's invitation counts in its own epoch. It outlasts any report
+	// that passes this peer over, or liars could have the voters invite it a few at a time.
+	invitationLasts = wordLasts + answerLasts
+)
 
 // guest is a peer's side of invitations: it answers them, and copies the arcs that enough voters ask it to.
 type guest struct {
 	*env
-	visits []*visit
+	visits      []*visit
+	invitations []invitation
 }
 
 // visit is an arc that this peer has been invited to, and holds no place in yet.
 type visit struct {
-	arc         ring.Arc
-	invitations []invitation
+	arc ring.Arc
 	// invited is when more than f voters last wanted it, and bytes the size that they gave.
 	invited time.Duration
 	bytes   uint64
@@ -33,9 +38,18 @@ type visit struct {
 }
 
 type invitation struct {
-	voter wire.Key
-	bytes uint64
-	at    time.Duration
+	arc    ring.Arc
+	cohort wire.Hash
+	voter  wire.Key
+	bytes  uint64
+	at     time.Duration
+}
+
+func (i invitation) counts(cohort *lineage.Proved, now time.Duration) bool {
+	if i.cohort == cohort.ID {
+		return now-i.at <= invitationLasts
+	}
+	return cohort.Seat(i.voter) >= 0 && now-i.at <= answerLasts+maxAskGap
 }
 
 func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
@@ -52,7 +66,8 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 	if i := slices.IndexFunc(seats, func(s Seat) bool { return s.Cohort().ID == m.Cohort }); i >= 0 && answer.Stance == wire.StanceBehind {
 		base := seats[i].Base()
 		answer.Height, answer.Time = base.Height, base.Time
-		if seats[i].Current() {
+		// Anyone can show this peer a certificate for a block that it lacks, so the voter judges the height.
+		if seats[i].Recovered() {
 			answer.Stance = wire.StanceReady
 		}
 	}
@@ -109,24 +124,27 @@ func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.St
 
 // admit records one voter's invitation, and reports false if this peer turns the arc down.
 func (g *guest) admit(cohort *lineage.Proved, m *wire.Invite, held bool, seats []Seat) bool {
-	now, v := g.host.Elapsed(), g.visit(cohort.Arc.Arc)
-	v.invitations = slices.DeleteFunc(v.invitations, func(i invitation) bool {
-		return i.voter == m.Voter || cohort.Seat(i.voter) < 0 || now-i.at > answerLasts+maxAskGap
-	})
-	v.invitations = append(v.invitations, invitation{m.Voter, m.Bytes, now})
-	f := cohort.Faults()
-	if len(v.invitations) <= f {
+	now, arc := g.host.Elapsed(), cohort.Arc.Arc
+	g.invitations = slices.DeleteFunc(g.invitations, func(i invitation) bool { return i.arc == arc && (i.voter == m.Voter || !i.counts(cohort, now)) })
+	g.invitations = append(g.invitations, invitation{arc, cohort.ID, m.Voter, m.Bytes, now})
+	var sizes []uint64
+	for _, i := range g.invitations {
+		if i.arc == arc {
+			sizes = append(sizes, i.bytes)
+		}
+	}
+	f, v := cohort.Faults(), g.visit(arc)
+	if len(sizes) <= f {
 		return true
 	}
 	if !held {
 		// Some honest voter gave at least the one size, and some honest voter at most the other.
-		sizes := make([]uint64, len(v.invitations))
-		for i := range sizes {
-			sizes[i] = v.invitations[i].bytes
-		}
 		slices.Sort(sizes)
 		atLeast, atMost := sizes[len(sizes)-1-f], sizes[f]
-		if !g.offer.accept(g.burdenBeside(v.arc, seats), v.arc, atLeast, atMost) || g.holdings.Learn(cohort) != nil {
+		if !g.offer.accept(g.burdenBeside(v.arc, seats), v.arc, atLeast, atMost) {
+			return g.offer.covers(v.arc) // atMost may be a liar's, so each voter is answered by the size that it gave
+		}
+		if g.holdings.Learn(cohort) != nil {
 			return false
 		}
 		v.bytes, v.budget = atMost, g.offer.roomBytes(1)
@@ -151,6 +169,7 @@ func (g *guest) visit(arc ring.Arc) *visit {
 // endVisits stops following arcs whose invitations have stopped, or for which there is no longer
 // room. A wiped peer can accept a new arc before it finds its own, and would shed it once seated.
 func (g *guest) endVisits(seats []Seat) {
+	g.invitations = slices.DeleteFunc(g.invitations, func(i invitation) bool { return g.host.Elapsed()-i.at > invitationLasts })
 	var bytes uint64
 	for _, seat := range seats {
 		bytes += seat.Base().Tally.Bytes

@@ -17,8 +17,8 @@ type Seat interface {
 	Halves() (sizes [2]uint64, ok bool)
 	TakeCensus()
 	Coordinator() wire.Key
-	// Current is whether the seat has recovered, and is not behind as far as it knows.
-	Current() bool
+	// Recovered is whether the seat has learned, since this peer started, where the arc stands.
+	Recovered() bool
 	// Leading is whether this peer coordinates, and is current.
 	Leading() bool
 	// Propose tries to end the epoch with one cohort, or with two halves that have the same

@@ -30,21 +30,44 @@ func (a *arcState) queue(members []member) (q queue) {
 	known := a.overlay.Explore(a.cohort.Arc.Centre(), int(settings.Voters)+int(settings.Standbys))
 	around := a.overlay.Around(a.cohort.Arc.Centre())
 	q.pending = a.awaitsSplit(around) || !known
-	var strangers []wire.Member
-	if !q.pending && !a.cutOff {
-		strangers = a.strangers(around, h)
+	if q.pending || a.cutOff {
+		around = nil
 	}
-	a.want(&q, h, slices.DeleteFunc(strangers, a.passedOver))
+	strangers := a.strangers(around, h)
+	a.want(&q, h, strangers)
+	if a.admitting(q) && a.endRests() {
+		strangers = a.strangers(around, h)
+		a.want(&q, h, strangers)
+	}
+	if down := func(m wire.Member) bool { return !a.cohort.Has(m.ID) && a.overlay.Down(m.ID) }; slices.ContainsFunc(slices.Concat(q.candidates, q.standbys), down) {
+		for _, stranger := range strangers {
+			if down(stranger) {
+				a.watch(stranger) // all at once, since there may be many
+			}
+		}
+	}
 	a.invite(q)
 	return q
 }
 
+// admitting reports whether any stranger is wanted.
+func (a *arcState) admitting(q queue) bool {
+	return len(q.standbys) > 0 || slices.ContainsFunc(q.candidates, func(m wire.Member) bool { return !a.cohort.Has(m.ID) })
+}
+
+// endRests gives the peers that were given up on another turn, and reports whether there were any.
+func (a *arcState) endRests() (ended bool) {
+	for _, w := range a.watches {
+		ended, w.restsUntil = ended || a.host.Elapsed() < w.restsUntil, 0
+	}
+	return ended
+}
+
 // invite marks the peers that are wanted for a place that they lack. One that is late stays invited for as long
-// again, and is then left alone for a while, so that it starts afresh.
+// again, and is then left alone for a while, but never while a stranger is wanted in its place. So all the honest
+// voters that name a stranger, who are more than f, have been inviting each nearer one together for its full time.
 func (a *arcState) invite(q queue) {
-	now := a.host.Elapsed()
-	invited := slices.Concat(q.candidates, q.standbys)
-	admitting := slices.ContainsFunc(invited, func(m wire.Member) bool { return !a.cohort.Has(m.ID) })
+	now, invited, admitting := a.host.Elapsed(), slices.Concat(q.candidates, q.standbys), a.admitting(q)
 	if a.vacancy.on || len(q.candidates) > 0 {
 		invited = append(invited, a.cohort.Standbys...)
 	}
@@ -52,7 +75,7 @@ func (a *arcState) invite(q queue) {
 		a.watch(peer)
 	}
 	for _, w := range a.watches {
-		if !a.cohort.Has(w.ID) && a.late(w, 2) {
+		if !admitting && !a.cohort.Has(w.ID) && a.late(w, 2) {
 			w.invited, w.restsUntil = spell{}, now+refusalLasts
 		}
 		wanted := has(invited, w.ID) && !w.refuses() || a.late(w, 1) && a.cohort.Seat(w.ID) < 0 && !a.silent(w)
@@ -79,8 +102,8 @@ func (a *arcState) holders(members []member) (h holders) {
 	return h
 }
 
-// strangers lists enough of the nearest peers that offer to fill a cohort. Those that the overlay
-// calls down are among them, since liars can make it say so.
+// strangers lists enough of the nearest peers that offer, and are not passed over, to fill a cohort.
+// Those that the overlay calls down are among them until they have been asked, since liars can make it say so.
 func (a *arcState) strangers(around []overlay.Peer, h holders) (found []wire.Member) {
 	settings, limit := a.settings(), 1.0
 	if size := a.overlay.Size(); size.Known {
@@ -94,8 +117,9 @@ func (a *arcState) strangers(around []overlay.Peer, h holders) (found []wire.Mem
 		}
 		counts := has(h.live, peer.ID)
 		if !counts && !a.cohort.Has(peer.ID) && (places > 0 || peer.Public) && a.offers(peer) && !a.trust.Revoked(peer.ID) && !a.seat.Barred(peer.ID) {
-			found = append(found, peer.Member)
-			counts = peer.Live && !a.passedOver(peer.Member)
+			if !a.passedOver(peer.Member) {
+				found, counts = append(found, peer.Member), peer.Live
+			}
 			if w := a.findWatch(peer.ID); w != nil || peer.Live && a.justCameUp(peer.ID) {
 				a.watch(peer.Member)
 			}
@@ -133,12 +157,12 @@ func (a *arcState) late(w *watch, times time.Duration) bool {
 }
 
 // want picks the peers that are due a vote, and the other strangers that are worth a copy: enough to
-// keep the floor, and those that have come back with a copy while there is a place for it. Only a
-// peer that is near enough to stand by is believed about that.
+// keep the floor, and those that have come back with a copy while there is a place for it. Anyone can
+// say that it has a copy, so that gets no peer past a nearer one.
 func (a *arcState) want(q *queue, h holders, strangers []wire.Member) {
 	settings, arc := a.settings(), a.cohort.Arc.Arc
 	voters, next := Ideal(settings, arc, slices.Concat(h.live, strangers))
-	q.voters = nearestFirst(arc, voters)
+	q.voters, q.standbys = nearestFirst(arc, voters), nil
 	q.candidates = slices.DeleteFunc(voters, func(m wire.Member) bool { return has(a.cohort.Voters, m.ID) })
 	held := len(h.live)
 	for _, candidate := range q.candidates {
@@ -152,9 +176,13 @@ func (a *arcState) want(q *queue, h holders, strangers []wire.Member) {
 	}
 	for _, stranger := range strangers {
 		returned := has(next, stranger.ID) && a.findWatch(stranger.ID).hasCopy() && held < int(settings.Voters)+int(settings.Standbys)
-		if !has(q.candidates, stranger.ID) && (returned || held < min(floor, int(settings.Voters)+int(settings.Standbys))) {
+		switch {
+		case has(q.candidates, stranger.ID):
+		case returned || held < min(floor, int(settings.Voters)+int(settings.Standbys)):
 			q.standbys = append(q.standbys, stranger)
 			held++
+		default:
+			return
 		}
 	}
 }

@@ -47,6 +47,17 @@ func strandsVoters(cohort *lineage.Cohort, next []wire.Member) bool {
 	return countPublic(next) <= cohort.Faults()/2 && countPublic(next) < countPublic(cohort.Voters)
 }
 
+// keepPublicSeats gives voters that are going their seats back from the farthest newcomers that only dial out,
+// for as long as too few of the next voters would accept connections. They wait for successors that do.
+func keepPublicSeats(cohort *lineage.Cohort, next, going []wire.Member) {
+	going = slices.DeleteFunc(going, func(m wire.Member) bool { return !m.Public || has(next, m.ID) })
+	for i := len(next) - 1; i >= 0 && len(going) > 0 && strandsVoters(cohort, next); i-- {
+		if !next[i].Public && cohort.Seat(next[i].ID) < 0 {
+			next[i], going = going[0], going[1:]
+		}
+	}
+}
+
 // maxInviteBytes has room for the longest address.
 const maxInviteBytes = 1 << 10
 

@@ -209,7 +209,7 @@ func (a *arcState) doubt(w *watch) wire.Doubt {
 func (a *arcState) shareDoubts(unsettled bool) {
 	now, m := a.host.Elapsed(), &wire.Doubts{Cohort: a.cohort.ID}
 	news := false
-	for _, w := range a.watches {
+	for _, w := range a.worthSharing() {
 		m.Peers = append(m.Peers, a.doubt(w))
 		news = news || !slices.Contains(a.shared, a.doubt(w))
 		if contact := a.contactOf(w.ID); contact != nil && !a.silent(w) && (!a.cohort.Has(w.ID) || w.public != w.Public) {
@@ -225,6 +225,18 @@ func (a *arcState) shareDoubts(unsettled bool) {
 			}
 		}
 	}
+}
+
+// worthSharing is as many watches as one message may tell of. Strangers that are passed over are left out first.
+func (a *arcState) worthSharing() []*watch {
+	limit := maxSightings(a.settings())
+	if len(a.watches) <= limit {
+		return a.watches
+	}
+	kept := slices.DeleteFunc(slices.Clone(a.watches), func(w *watch) bool {
+		return !a.cohort.Has(w.ID) && (a.passedOver(w.Member) || a.overlay.Down(w.ID))
+	})
+	return kept[:min(len(kept), limit)]
 }
 
 func (a *arcState) onDoubts(from wire.Key, m *wire.Doubts) {

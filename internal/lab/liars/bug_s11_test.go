@@ -24,7 +24,7 @@ func TestBugS11AStrangerCannotDelayEveryHandoff(t *testing.T) {
 			w := servers(t, 60)
 			w.round()
 			liar := w.addNear()
-			bugSAnswers(liar, func(m *wire.Readiness) {
+			editAnswers(liar, func(m *wire.Readiness) {
 				if m.Stance = wire.StanceBehind; w.Elapsed()%(25*time.Second) < quiet {
 					m.Stance = wire.StanceSilent
 				}

@@ -27,7 +27,7 @@ func TestBugS12LiarsCannotUnseatAVoterThatIsBackInTime(t *testing.T) {
 			victim, doubts := seats[10], &wire.Doubts{Cohort: w.Arc(0).Cohort}
 			for _, liar := range seats[3:][:count] {
 				doubts.Peers = append(doubts.Peers, wire.Doubt{Peer: liar.ID()})
-				bugSAnswers(liar, func(m *wire.Readiness) {
+				editAnswers(liar, func(m *wire.Readiness) {
 					if quiet {
 						m.Stance = wire.StanceSilent
 					}

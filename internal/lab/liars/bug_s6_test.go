@@ -29,7 +29,7 @@ func TestBugS6FourLyingStandbysCannotKeepADeadVoterSeated(t *testing.T) {
 	seats := w.Voters(0)
 	require.Len(t, w.Standbys(0), 4)
 	for _, liar := range w.Standbys(0) {
-		bugSAnswers(liar, func(m *wire.Readiness) {
+		editAnswers(liar, func(m *wire.Readiness) {
 			if m.Stance = wire.StanceBehind; slices.Contains(seats[:faults], w.Peer(m.Voter)) {
 				m.Stance = wire.StanceReady
 			}
@@ -56,7 +56,7 @@ func TestBugS6LyingStrangersCannotStopAnArc(t *testing.T) {
 			w.round()
 			seats, liars := w.Voters(0), w.nearest(ring.Arc{})[voters+7:][:count]
 			for _, liar := range liars {
-				bugSAnswers(liar, func(m *wire.Readiness) {
+				editAnswers(liar, func(m *wire.Readiness) {
 					if m.Stance, m.Height = wire.StanceDeclined, math.MaxUint32; slices.Index(seats, w.Peer(m.Voter))%2 == 0 {
 						m.Stance = wire.StanceReady
 					}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -20,11 +19,8 @@ import (
 // Four of 19 voters lie. They say that they no longer accept connections, which frees four of the seats that
 // are kept for peers that do. They tell that to a few honest voters at a time, so that no honest stranger ever has
 // f + 1 true invitations. The network is perfect, and no honest peer goes away.
-func TestBugS1FourLiarsCannotSeatFarAccomplices(t *testing.T) {
+func TestFourLiarsCannotSeatFarAccomplices(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S1") {
-		return
-	}
 	for name, test := range map[string]struct {
 		overstate bool
 		gap       int // seconds between the two groups of honest voters
@@ -59,7 +55,7 @@ func TestBugS1FourLiarsCannotSeatFarAccomplices(t *testing.T) {
 			sworn := slices.Concat(marked(wire.MarkMoved, liars), marked(wire.MarkEntrant|wire.MarkNearest, far))
 			for _, liar := range liars {
 				doubts.Peers = append(doubts.Peers, wire.Doubt{Peer: liar.ID()})
-				bugSAnswers(liar, func(m *wire.Readiness) { m.Public = !slices.Contains(told, w.Peer(m.Voter)) }, func(m wire.Message) wire.Message {
+				editAnswers(liar, func(m *wire.Readiness) { m.Public = !slices.Contains(told, w.Peer(m.Voter)) }, func(m wire.Message) wire.Message {
 					if _, own := m.(*wire.Doubts); own && m != doubts {
 						return nil
 					}
@@ -75,7 +71,7 @@ func TestBugS1FourLiarsCannotSeatFarAccomplices(t *testing.T) {
 				})
 			}
 			for _, p := range far { // they are ready for anything, with no copy
-				bugSAnswers(p, func(m *wire.Readiness) { m.Stance, m.Height = wire.StanceReady, math.MaxUint32 }, nil)
+				editAnswers(p, func(m *wire.Readiness) { m.Stance, m.Height = wire.StanceReady, math.MaxUint32 }, nil)
 			}
 			w.Run(5 * time.Second)
 

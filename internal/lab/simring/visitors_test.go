@@ -7,17 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // A ring of 22 with default settings has had visitors, which each joined and were then switched off for good.
 // Afterwards its voters are replaced one by one: a peer joins on the far side of the ring, and two minutes later a voter dies.
-func TestBugS4DeadStrangersDoNotHideLiveOnes(t *testing.T) {
+func TestDeadStrangersDoNotHideLiveOnes(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S4") {
-		return
-	}
 	for name, visitors := range map[string]int{"control, 60 visitors": 60, "160 visitors": 160} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -7,18 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // This is TestAVacancyCannotBeGivenToAFarAccomplice with four willing strangers nearer than the
 // accomplice, which has never held the arc and only says that it is ready.
-func TestBugQ7AClaimedCopyBuysNoPlacePastNearerPeers(t *testing.T) {
+func TestAClaimedCopyBuysNoPlacePastNearerPeers(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "Q7") {
-		return
-	}
 	peers := simring.Servers(512)
 	for i := range peers {
 		peers[i].Reach = 1.5 * (voters + 7) / 512

@@ -10,15 +10,14 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// bugS14Ring has one arc, which gets 25 writes a second.
-func bugS14Ring(t *testing.T, peers int) *world {
+// busyRing has one arc, which gets 25 writes a second.
+func busyRing(t *testing.T, peers int) *world {
 	w := servers(t, peers)
 	w.writer.Timeout = 5 * time.Second
 	var write func()
@@ -30,16 +29,16 @@ func bugS14Ring(t *testing.T, peers int) *world {
 	return w
 }
 
-func bugS14NoBlocks(m wire.Message) wire.Message {
+func noBlocks(m wire.Message) wire.Message {
 	if chain, ok := m.(*wire.Chain); ok && len(chain.Blocks) > 0 {
 		return nil
 	}
 	return m
 }
 
-// bugS14Tease has a peer ask the coordinator for its newest certificates, which anyone is given, and pass
+// tease has a peer ask the coordinator for its newest certificates, which anyone is given, and pass
 // them on to the peers that do not vote, but for its friends. It never sends a block, and forges nothing.
-func bugS14Tease(w *world, liar *simring.Peer, friends ...*simring.Peer) {
+func tease(w *world, liar *simring.Peer, friends ...*simring.Peer) {
 	arc := w.Arc(0)
 	var review func()
 	review = func() {
@@ -48,7 +47,7 @@ func bugS14Tease(w *world, liar *simring.Peer, friends ...*simring.Peer) {
 	}
 	review()
 	var passed *wire.Chain
-	liar.Intercept(func(_ host.Addr, m wire.Message) wire.Message { return bugS14NoBlocks(m) })
+	liar.Intercept(func(_ host.Addr, m wire.Message) wire.Message { return noBlocks(m) })
 	w.Filter(func(from, to *sim.Host, m wire.Message) bool {
 		chain, ok := m.(*wire.Chain)
 		if !ok || to != liar.Host || from.ID() != arc.Coordinator || chain.High == nil || passed != nil && passed.High.Vote == chain.High.Vote {
@@ -69,17 +68,14 @@ func bugS14Tease(w *world, liar *simring.Peer, friends ...*simring.Peer) {
 }
 
 // Every member of the cohort is honest. Ten voters die, 70 s apart.
-func TestBugS14OneStrangerCannotStopAnArc(t *testing.T) {
+func TestOneStrangerCannotStopAnArc(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S14") {
-		return
-	}
 	for name, lies := range map[string]bool{"control, no liar": false, "the ring's farthest peer lies": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := bugS14Ring(t, 36)
+			w := busyRing(t, 36)
 			if lies {
-				bugS14Tease(w, w.nearest(ring.Arc{})[35])
+				tease(w, w.nearest(ring.Arc{})[35])
 			}
 			dead := w.Voters(0)[voters-10:]
 			for _, p := range dead {
@@ -95,15 +91,12 @@ func TestBugS14OneStrangerCannotStopAnArc(t *testing.T) {
 }
 
 // The farthest of seven standbys does the same to the other six.
-func TestBugS14TheFarthestStandbyCannotTakeTheNextSeat(t *testing.T) {
+func TestTheFarthestStandbyCannotTakeTheNextSeat(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S14") {
-		return
-	}
-	w := bugS14Ring(t, 36)
+	w := busyRing(t, 36)
 	liar, dead := w.Standbys(0)[6], w.Voters(0)[voters-1:]
-	bugS14Tease(w, liar)
-	bugSAnswers(liar, func(m *wire.Readiness) { m.Stance, m.Height = wire.StanceReady, math.MaxUint32 }, bugS14NoBlocks)
+	tease(w, liar)
+	editAnswers(liar, func(m *wire.Readiness) { m.Stance, m.Height = wire.StanceReady, math.MaxUint32 }, noBlocks)
 	dead[0].Kill()
 	w.Run(3 * time.Minute)
 	require.Zero(t, w.seated(dead))
@@ -111,16 +104,13 @@ func TestBugS14TheFarthestStandbyCannotTakeTheNextSeat(t *testing.T) {
 }
 
 // The ring's seven farthest peers collude, and none has a place at first. A voter dies every two minutes.
-func TestBugS14StrangersCannotCaptureAnArc(t *testing.T) {
+func TestStrangersCannotCaptureAnArc(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S14") {
-		return
-	}
-	w := bugS14Ring(t, 44)
+	w := busyRing(t, 44)
 	gang := w.nearest(ring.Arc{})[44-faults-1:]
-	bugS14Tease(w, gang[0], gang...)
+	tease(w, gang[0], gang...)
 	for _, liar := range gang {
-		bugSAnswers(liar, func(m *wire.Readiness) { m.Stance, m.Height = wire.StanceReady, math.MaxUint32 }, bugS14NoBlocks)
+		editAnswers(liar, func(m *wire.Readiness) { m.Stance, m.Height = wire.StanceReady, math.MaxUint32 }, noBlocks)
 	}
 	for _, p := range w.Voters(0)[voters-8:] {
 		p.Kill()

@@ -7,13 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // A fifth of 70 peers accept connections, so the cohort has the seven that it keeps seats for, and its standbys
 // only dial out. A copy takes half a minute.
-func bugS5Ring(t *testing.T) (w *bugSWorld, public []*simring.Peer) {
+func fewPublic(t *testing.T) (w *bugSWorld, public []*simring.Peer) {
 	peers := simring.Servers(70)
 	for i := range peers {
 		peers[i].NAT, peers[i].Link = i%5 != 0, bugSLink(50)
@@ -26,12 +25,9 @@ func bugS5Ring(t *testing.T) (w *bugSWorld, public []*simring.Peer) {
 	return w, public
 }
 
-func TestBugS5OneDeathAfterSixRetirementsDoesNotStopAnArc(t *testing.T) {
+func TestOneDeathAfterSixRetirementsDoesNotStopAnArc(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S5") {
-		return
-	}
-	w, public := bugS5Ring(t)
+	w, public := fewPublic(t)
 	began := w.Elapsed()
 	for _, p := range public[1:] {
 		p.Leave()
@@ -45,12 +41,9 @@ func TestBugS5OneDeathAfterSixRetirementsDoesNotStopAnArc(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestBugS5OneDeathAfterSixRestartsDoesNotStopAnArc(t *testing.T) {
+func TestOneDeathAfterSixRestartsDoesNotStopAnArc(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S5") {
-		return
-	}
-	w, public := bugS5Ring(t)
+	w, public := fewPublic(t)
 	for _, p := range public[1:] {
 		p.PowerOff()
 	}
