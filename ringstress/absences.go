@@ -43,16 +43,21 @@ func longCut(t *trial) {
 	leaving.Wait()
 }
 
-// oversleep has f voters miss a split and the next 20 minutes, with nobody to take their seats. They return as f others die.
-// It needs a ring of one cohort's peers, about to split.
+// oversleep has a voter miss a split and the next 20 minutes, with nobody to take its seat. It returns as f others die.
+// It needs a ring of one cohort's peers, which four more leave whole and eight split.
 func oversleep(t *trial) {
-	v := t.voters(2 * t.f())
-	dead, asleep := v[:t.f()], v[t.f():]
-	each(asleep, (*peer).kill)
-	t.phase(fmt.Sprint("kill ", asleep, "; peers with no room join, so that the arc splits"), 0)
-	for range t.peers {
-		t.small[t.join("--capacity", "1kB")] = true
+	grow := func() {
+		for range 4 {
+			t.small[t.join("--capacity", "1kB")] = true
+		}
 	}
+	v := t.voters(t.f() + 1)
+	dead, asleep := v[:t.f()], v[t.f():]
+	grow() // first, or the loss of one contact in so few would pass for a cut
+	t.phase("peers with no room join", 5)
+	each(asleep, (*peer).kill)
+	t.phase(fmt.Sprint("kill ", asleep, "; more join, so that the arc splits"), 0)
+	grow()
 	took, split := until(2*time.Minute, func() bool { return len(t.arcs()) > 1 })
 	t.expect("arcs_split", split, "one arc after %v", took)
 	t.phase("20 minutes pass", 0)
@@ -62,7 +67,7 @@ func oversleep(t *trial) {
 	}
 	each(dead, (*peer).kill)
 	each(asleep, t.restart)
-	t.phase(fmt.Sprint("they return, as ", dead, " die"), 0)
-	t.serving("voters slept through a split", time.Minute)
+	t.phase(fmt.Sprint("it returns, as ", dead, " die"), 0)
+	t.serving("a voter slept through a split", time.Minute)
 	each(dead, t.restart)
 }

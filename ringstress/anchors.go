@@ -12,6 +12,7 @@ import (
 // These rounds give stewards' commands a bad view of the ring. A command may be refused, but may never strand an arc.
 
 // turnOver replaces voters until the first arc has had so many more epochs, with some time passing after each.
+// The newest voter goes each time. Cohorts then overlap, so that holders can drop links from their lineages.
 func (t *trial) turnOver(epochs uint64, between time.Duration) {
 	epoch := func() uint64 {
 		t.watch.Lock()
@@ -21,8 +22,8 @@ func (t *trial) turnOver(epochs uint64, between time.Duration) {
 	}
 	for end, tries := epoch()+epochs, uint64(0); epoch() < end && tries < 2*epochs; tries++ {
 		t.join()
-		v := slices.DeleteFunc(t.voters(3), func(p *peer) bool { return p.n < 2 })
-		t.retire(v[0], v[0].beginLeaving())
+		newest := slices.MaxFunc(t.voters(t.cohort), func(a, b *peer) int { return a.n - b.n })
+		t.retire(newest, newest.beginLeaving())
 		if between > 0 {
 			t.skip(between)
 		}
@@ -36,6 +37,8 @@ func oldCheckpoint(t *trial) {
 	const day = 24 * time.Hour
 	sleeper := slices.DeleteFunc(t.voters(3), func(p *peer) bool { return p.n < 2 })[0]
 	sleeper.kill()
+	took, replaced := until(90*time.Second, func() bool { return !slices.Contains(t.arcs()["*"].Voters, sleeper.id) })
+	t.expect("absent_voters_are_replaced", replaced, "%v after %v", sleeper, took)
 	t.phase("five weeks pass, with handoffs and no checkpoint", 0)
 	t.turnOver(7, 7*day)
 	t.serving("five weeks", time.Minute)

@@ -99,7 +99,7 @@ func init() {
 		{name: "atonce", shape: old(far(small(12, 6), 3)), rounds: "atonce", rate: 30, tangle: 40},
 		{name: "restores", shape: far(small(9, 64), 0), rounds: "restores", rate: 30},
 		{name: "longcut", shape: far(noStandbys(9, 7, 64), 0), rounds: "longcut", rate: 15},
-		{name: "oversleep", shape: far(noStandbys(7, 7, 8), 0), rounds: "oversleep", rate: 15, tangle: 30},
+		{name: "oversleep", shape: far(noStandbys(7, 7, 10), 0), rounds: "oversleep", rate: 15, tangle: 30},
 		{name: "oldcheckpoint", shape: far(noStandbys(6, 4, 64), 0), rounds: "oldcheckpoint", rate: 15},
 		{name: "silent", shape: noStandbys(4, 4, 8), rounds: "silent", rate: 15},
 		{name: "bursts", shape: far(small(9, 4), 0), rounds: "bursts", rate: 30, tangle: 40},
