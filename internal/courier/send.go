@@ -80,7 +80,7 @@ func (c *Courier) send(to host.Addr, m wire.Message, byLink bool) {
 }
 
 func (r *route) read(b *batch) *wire.Read {
-	m := &wire.Read{Position: b.errands[0].at, Cohort: r.cohort.ID, Queries: make([]wire.Query, 0, len(b.errands))}
+	m := &wire.Read{Position: b.errands[0].at, Cohort: r.cohort.ID, Queries: make([]wire.Query, 0, len(b.errands)), Seen: r.demand()}
 	asked := make(map[wire.Hash]bool, len(b.errands))
 	for _, e := range b.errands {
 		if !asked[e.hash] {
@@ -107,5 +107,5 @@ func (r *route) submit(b *batch) *wire.Submit {
 	}
 	entries := append(packed, single...)
 	proofs := r.courier.directory.ProofsFor(entries, func(id wire.Hash) bool { return id == r.cohort.ID })
-	return &wire.Submit{Position: b.errands[0].at, Cohort: r.cohort.ID, Entries: entries, Lineages: proofs, Insists: b.insists}
+	return &wire.Submit{Position: b.errands[0].at, Cohort: r.cohort.ID, Entries: entries, Lineages: proofs, Insists: b.insists, Seen: r.demand()}
 }

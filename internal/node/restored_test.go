@@ -68,9 +68,6 @@ func TestRestoredVotersHearTheStandbys(t *testing.T) {
 
 // Every holder goes back, so only the client can tell: it has a receipt from a greater height.
 func TestAClientRefusesAnAnswerBelowAHeightThatItHasSeen(t *testing.T) {
-	if openbug.Fails(t, "K3") {
-		return
-	}
 	w, _, restore := backedUp(t, 26)
 	restore()
 	neverOld(t, w.app)
@@ -94,9 +91,6 @@ func TestReturningHoldersEndARollbackOrSaySo(t *testing.T) {
 
 // A reader has no receipt, but a version shows a height. Writes that follow do not hide the rollback from a writer.
 func TestReadersAndWritersRefuseAnArcThatHasGoneBack(t *testing.T) {
-	if openbug.Fails(t, "K3") {
-		return
-	}
 	w, _, restore := backedUp(t, 26)
 	reader := w.NewApp("shop")
 	neverOld(t, reader)
