@@ -250,6 +250,8 @@ func (r *Replica) vote(b, named *blocklog.Block, justified safety.Justified) {
 	})
 	if errors.Is(err, safety.ErrSittingOut) {
 		r.abstain(b.Round)
+	} else if errors.Is(err, safety.ErrLocked) {
+		r.showLock()
 	}
 }
 
@@ -290,6 +292,9 @@ func (r *Replica) onSummons(from wire.Key, m *wire.Summons) {
 	}
 	if r.fetcher.IsNews(cert.Record()) {
 		r.absorb(from, cert)
+	}
+	if !r.roster.Closed && safety.RoundOf(cert.Record()).After(r.voter.HighRound()) {
+		r.fetcher.Ask(from) // whoever else it waits for may be holding it back
 	}
 	_ = r.voter.Countersign(cert, func(ballot *wire.Ballot) { r.deliver(from, ballot) }) // it is summoned again
 }
