@@ -122,7 +122,10 @@ func (n holdings) Learn(cohort *lineage.Proved) error {
 	if !canRun(&cohort.Cohort.Cohort) {
 		return errors.New("the arc runs newer rules than this release")
 	}
-	if len(n.overlapping(cohort.Arc.Arc)) > 0 {
+	if held := n.overlapping(cohort.Arc.Arc); len(held) > 0 {
+		for _, h := range held {
+			h.invited = n.Host.Elapsed()
+		}
 		n.reconcile(cohort.Arc.Start, cohort.Coordinator(n.Host.Rand().Uint64()))
 	} else {
 		n.copyAfresh(cohort)
@@ -141,9 +144,7 @@ func (n holdings) Copying(arc ring.Arc) (done, total uint64, ok bool) {
 
 func (n holdings) Unlearn(arc ring.Arc) {
 	for _, h := range n.overlapping(arc) {
-		// A learner that has yet to reach the epoch that seats it must keep what it knows of its votes.
-		seated := h.cohort.Has(n.self) || n.newestAt(h.arc().Start).Has(n.self) || n.newestAt(h.arc().Centre()).Has(n.self)
-		if arc.Covers(h.arc()) && !seated {
+		if h.arc() == arc && !n.hasPlaceIn(h) { // each half of an arc that has split has a visit of its own
 			n.drop(h, h.cohort.Cohort)
 		}
 	}

@@ -25,6 +25,8 @@ type holding struct {
 	finisher *commit.Finisher
 	// replacement is set while the copy is to take the place of whole data.
 	replacement *replacement
+	// invited is when enough voters last asked the peer to copy the arc, or when this was first looked at.
+	invited time.Duration
 	// unscrubbed is set if the last audit came to no verdict.
 	unscrubbed bool
 	// watched is the coordinator that the overlay was last told of.
@@ -149,6 +151,7 @@ func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 	n.unhold(h)
 	archive := recordOf(wire.DutyArchive, &lineage.Proved{Cohort: old.Cohort})
 	changes := []kv.Change{erase(recordOf(wire.DutyFollow, old)), n.noteLeftover(archive)}
+	changes = append(changes, noteLastHeld(old.Cohort, r.Blank())...)
 	links := lineage.Extend(n.Trust, old.Links, wire.Link{Cohort: old.Cohort.Cohort, End: *end})
 	var kept, all []*lineage.Proved
 	for _, cohort := range next {

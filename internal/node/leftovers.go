@@ -84,6 +84,7 @@ func isAfter(record *wire.Holding, cohort *lineage.Cohort) bool {
 
 func (n *Node) tidyLeftovers() {
 	n.copier.Tidy()
+	n.dropUnwantedCopies()
 	now := wire.TimeOf(n.Host.Now())
 	for _, record := range n.leftovers {
 		switch {

@@ -74,8 +74,9 @@ func (n *Node) giveUpReplay(h *holding, at ring.Position) {
 // drop releases a holding's data, which stays on the disk as a head start for a later copy.
 func (n *Node) drop(h *holding, newest *lineage.Cohort) {
 	bytes := h.bytes()
+	n.Log.Info("gave up an arc", "arc", h.arc(), "epoch", h.cohort.Epoch)
 	n.unhold(h)
-	n.Disk.Write([]kv.Change{n.release(h.arc(), newest, bytes)}, blocklog.Records(h.cohort.ID))
+	n.Disk.Write(append(noteLastHeld(h.cohort.Cohort, n.wasBlank(h)), n.release(h.arc(), newest, bytes)), blocklog.Records(h.cohort.ID))
 	for _, rest := range outside(h.arc(), newest.Arc.Arc) {
 		n.lookUp(rest.Start) // the peer may have a seat in another part
 	}
@@ -103,9 +104,10 @@ func (n *Node) copyAfresh(cohort *lineage.Proved) {
 
 // supersede returns the write that gives up older holdings for a copy of a cohort's arc.
 func (n *Node) supersede(cohort *lineage.Proved, older []*holding) (changes []kv.Change, cleared []kv.Range) {
-	blank := true
+	blank := !n.signedNothingIn(cohort.Cohort)
 	for _, h := range older {
-		blank = blank && blocklog.WasBlank(n.Disk, h.cohort.ID)
+		blank = blank && n.wasBlank(h)
+		changes = append(changes, noteLastHeld(h.cohort.Cohort, n.wasBlank(h))...)
 		changes = append(changes, n.release(h.arc(), cohort.Cohort, h.bytes()))
 		cleared = append(cleared, blocklog.Records(h.cohort.ID))
 		for _, rest := range outside(h.arc(), cohort.Arc.Arc) {

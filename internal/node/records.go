@@ -106,7 +106,7 @@ func (n *Node) noteLostWrites(records []*wire.Holding) {
 			changes = append(changes, blocklog.LoseVoteHistory(n.Disk, cohortOf(record)))
 		}
 	}
-	n.Disk.Write(changes)
+	n.Disk.Write(changes, kv.Prefixed(intactPrefix))
 }
 
 func (n *Node) loadCheckpoints() {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -15,11 +14,8 @@ import (
 
 // Newcomers have copied the arc and said that they are ready. They are cut off just as the block that seats them
 // is proposed, and come back with their disks as they were.
-func TestBugS2NewVotersThatMissTheirHandoffStillCount(t *testing.T) {
+func TestNewVotersThatMissTheirHandoffStillCount(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S2") {
-		return
-	}
 	for name, test := range map[string]struct {
 		newcomers, deaths int
 		away              time.Duration

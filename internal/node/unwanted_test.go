@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/node"
@@ -22,10 +21,7 @@ import (
 
 // A peer is invited in an absent voter's place, and loses power half-way through its copy. The voter
 // returns, and then so does the peer, which is no longer wanted.
-func TestBugK17ACopyThatIsNoLongerWantedEndsAfterARestart(t *testing.T) {
-	if openbug.Fails(t, "K17") {
-		return
-	}
+func TestACopyThatIsNoLongerWantedEndsAfterARestart(t *testing.T) {
 	peers := simring.Servers(6)
 	for i := range peers {
 		peers[i].Link = sim.Link{RTT: 40 * time.Millisecond, UpBytesPerSecond: 300e3}

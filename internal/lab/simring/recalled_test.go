@@ -7,16 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// bugZ1Ring has the default settings and no faults. Newcomers have pushed some founders out of arc 0*, and the arc has
+// splitRing has the default settings and no faults. Newcomers have pushed some founders out of arc 0*, and the arc has
 // then split. Those founders still follow both halves.
-type bugZ1Ring struct {
+type splitRing struct {
 	*bugSWorld
 	key       string
 	at        ring.Position
@@ -25,8 +24,8 @@ type bugZ1Ring struct {
 	lost time.Duration
 }
 
-func bugZ1New(t *testing.T) *bugZ1Ring {
-	w := &bugZ1Ring{bugSWorld: bugSNew(t, simring.Config{Peers: simring.Servers(26), Arcs: 2})}
+func newSplitRing(t *testing.T) *splitRing {
+	w := &splitRing{bugSWorld: bugSNew(t, simring.Config{Peers: simring.Servers(26), Arcs: 2})}
 	whole := ring.Arc{}.Halves()[0]
 	w.key = w.keyIn(whole.Halves()[0])
 	w.at = w.app.Position(w.key)
@@ -48,11 +47,11 @@ func bugZ1New(t *testing.T) *bugZ1Ring {
 	return w
 }
 
-func (w *bugZ1Ring) members() []*simring.Peer { return slices.Concat(w.Voters(w.at), w.Standbys(w.at)) }
+func (w *splitRing) members() []*simring.Peer { return slices.Concat(w.Voters(w.at), w.Standbys(w.at)) }
 
 // recall has all but nine of the half's members leave, some time after the founders lost their places, so that the half
 // invites them back. It returns the leavers.
-func (w *bugZ1Ring) recall(after time.Duration) []*simring.Peer {
+func (w *splitRing) recall(after time.Duration) []*simring.Peer {
 	w.Run(w.lost + after - w.Elapsed())
 	leavers := w.members()[9:]
 	for _, p := range leavers {
@@ -61,15 +60,12 @@ func (w *bugZ1Ring) recall(after time.Duration) []*simring.Peer {
 	return leavers
 }
 
-func TestBugZ1PeersRecalledToHalfOfTheirOldArcCanVote(t *testing.T) {
+func TestPeersRecalledToHalfOfTheirOldArcCanVote(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "Z1") {
-		return
-	}
 	for _, seconds := range []time.Duration{110, 116, 117, 118, 124} { // the first and the last are controls
 		t.Run((seconds * time.Second).String(), func(t *testing.T) {
 			t.Parallel()
-			w := bugZ1New(t)
+			w := newSplitRing(t)
 			leavers := w.recall(seconds * time.Second)
 			require.True(t, w.Await(time.Minute, func() bool { return w.seated(w.at, w.displaced...) >= 7 }), "set-up: they are seated")
 
@@ -84,12 +80,9 @@ func TestBugZ1PeersRecalledToHalfOfTheirOldArcCanVote(t *testing.T) {
 
 // A peer that is not blank could copy the half again and vote, which would pass the test above. It should not need to.
 // The voters' reports are lost here, so that the invitations go on and the result does not hang on the handoff's timing.
-func TestBugZ1AnInvitedPeerKeepsItsCopyOfAHalf(t *testing.T) {
+func TestAnInvitedPeerKeepsItsCopyOfAHalf(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "Z1") {
-		return
-	}
-	w := bugZ1New(t)
+	w := newSplitRing(t)
 	w.Run(w.lost + 100*time.Second - w.Elapsed())
 	invited := map[*sim.Host]bool{}
 	w.Filter(func(_, to *sim.Host, m wire.Message) bool {

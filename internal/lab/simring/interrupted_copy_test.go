@@ -6,17 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 // A newcomer is switched off during its first copy. A quarter of an hour later its owner starts it, and retires it.
-func TestBugS8APeerThatRestartedDuringACopyCanLeave(t *testing.T) {
+func TestAPeerThatRestartedDuringACopyCanLeave(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S8") {
-		return
-	}
 	w := bugSNew(t, simring.Config{Peers: simring.Servers(30), Settings: bugSOneArc, DeclaredBytes: 50e6})
 	require.NoError(t, w.app.Put("k", "saved"))
 	p := w.admitNear(ring.Arc{}, simring.PeerConfig{Link: bugSLink(10)})

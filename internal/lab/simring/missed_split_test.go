@@ -6,18 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 // Two voters are switched off while their arc splits, and keep their seats because nobody else has room. They
 // come back with their disks as they were, and five others die. That leaves 14 voters of 19 in each half.
-func TestBugS3VotersThatMissedASplitCountInBothHalves(t *testing.T) {
+func TestVotersThatMissedASplitCountInBothHalves(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S3") {
-		return
-	}
 	for name, away := range map[string]time.Duration{"control, for 5 minutes": 5 * time.Minute, "for 15 minutes": 15 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
