@@ -156,7 +156,7 @@ func churn(m *wholetest.Memory, busy int) {
 }
 
 func money(t *testing.T, export string) (sum int64) {
-	_, err := eachRecord(strings.NewReader(export), func(_ int, _ string, r ringcohort.Result) error {
+	_, err := eachRecord(t.Context(), strings.NewReader(export), func(_ int, _ string, r ringcohort.Result) error {
 		sum += r.Number
 		return nil
 	})

@@ -93,6 +93,7 @@ func (e Export) Run(ctx context.Context, out io.Writer) (Exported, error) {
 
 func (x *exporter) settle(ctx context.Context) error {
 	var busy []string
+	var tooLarge bool
 	for range maxRounds {
 		before := x.last
 		cut, stretched, err := x.readAtOnce(ctx, busy)
@@ -109,6 +110,9 @@ func (x *exporter) settle(ctx context.Context) error {
 			case <-ctx.Done():
 			}
 		}
+		if tooLarge = len(cut) < len(busy); tooLarge {
+			busy = nil // so that only those which are still changing are tried
+		}
 		// Spare places go to counters: they are cheap to read, and the likeliest to change next.
 		counters := slices.DeleteFunc(x.spool.keys(), func(key string) bool { return !x.spool.held[key].counter })
 		readable := slices.DeleteFunc(slices.Concat(changed, busy, counters), func(key string) bool { return x.skipped[key] != nil })
@@ -117,6 +121,9 @@ func (x *exporter) settle(ctx context.Context) error {
 	const otherwise = "or pass --live to accept a copy that may hold half of a transaction"
 	if !x.last.counted() {
 		return txnjson.Errorf("unavailable", "found no instant to export: an arc still runs the last release's rules. Finish upgrading its peers, "+otherwise)
+	}
+	if tooLarge {
+		return txnjson.Errorf("unavailable", "found no instant to export: the keys that keep changing hold more than one transaction can read (4 MiB). Pause the writers, "+otherwise)
 	}
 	return txnjson.Errorf("unavailable", "found no instant to export in %d rounds: keys keep being made or deleted, or more keep changing "+
 		"than one transaction can read (%d). Pause the writers, "+otherwise, maxRounds, ringcohort.MaxTxnKeys)

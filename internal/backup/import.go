@@ -59,7 +59,7 @@ const (
 
 // Run checks the whole file before it changes anything.
 func (m Import) Run(ctx context.Context, file io.ReadSeeker) (report Imported, err error) {
-	lines, state, err := m.validate(file)
+	lines, state, err := m.validate(ctx, file)
 	if err != nil {
 		return report, fmt.Errorf("nothing was imported: %w", err)
 	}
@@ -119,7 +119,7 @@ func (m Import) writeAll(ctx context.Context, file io.ReadSeeker, total int, rep
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workers)
-	_, err := eachRecord(file, func(line int, key string, want ringcohort.Result) error {
+	_, err := eachRecord(ctx, file, func(line int, key string, want ringcohort.Result) error {
 		group.Go(func() error {
 			fate, err := restore(ctx, m.Client, key, want, m.Overwrite || m.Replace)
 			if err != nil {
@@ -148,9 +148,9 @@ func (m Import) writeAll(ctx context.Context, file io.ReadSeeker, total int, rep
 }
 
 // validate gives each key's line.
-func (m Import) validate(file io.ReadSeeker) (map[string]int, integrity, error) {
+func (m Import) validate(ctx context.Context, file io.ReadSeeker) (map[string]int, integrity, error) {
 	lines := map[string]int{}
-	state, err := eachRecord(file, func(line int, key string, _ ringcohort.Result) error {
+	state, err := eachRecord(ctx, file, func(line int, key string, _ ringcohort.Result) error {
 		if earlier, repeated := lines[key]; repeated {
 			return txnjson.Invalid("line %d: the key %q is on line %d too", line, key, earlier)
 		}
@@ -190,15 +190,12 @@ func restore(ctx context.Context, client whole.Doer, key string, want ringcohort
 		steps[0], checks = slices.Insert(steps[0], 0, ringcohort.Op{Kind: ringcohort.OpDelete, Key: key}), nil
 	}
 	for _, ops := range steps[done:] {
-		txn := ringcohort.Txn{
-			Checks: checks,
-			Ops:    append(ops, ringcohort.Op{Kind: ringcohort.OpGet, Key: key, Limit: 1}),
-		}
-		reply, err := client.Do(ctx, txn)
+		// A get would do for the version, but holders would remember what it read, at the quota's expense.
+		reply, err := client.Do(ctx, ringcohort.Txn{Checks: checks, Ops: ops})
 		if err != nil {
 			return kept, err
 		}
-		checks = []ringcohort.Check{{Key: key, Version: &reply.Results[len(ops)].Version}}
+		checks = []ringcohort.Check{{Key: key, Version: &reply.Results[len(ops)-1].Version}}
 	}
 	return written, nil
 }

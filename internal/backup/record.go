@@ -7,21 +7,18 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
-const (
-	maxLineBytes = 1<<31 - 1 // the largest list, escaped
-	workers      = 32
-)
+const workers = 32
 
 // Progress hears how many keys of a pass are done. It is never called twice at once.
 type Progress func(done, total int)
@@ -87,21 +84,25 @@ const (
 )
 
 // eachRecord visits the lines that are not blank, and names the line in any error of its own.
-func eachRecord(file io.ReadSeeker, visit func(line int, key string, want ringcohort.Result) error) (integrity, error) {
+func eachRecord(ctx context.Context, file io.ReadSeeker, visit func(line int, key string, want ringcohort.Result) error) (integrity, error) {
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return damaged, err
 	}
 	var sum checksum
 	marks := map[string]bool{}
-	lines := bufio.NewScanner(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
-	lines.Buffer(nil, maxLineBytes)
-	for number := 1; lines.Scan(); number++ {
-		line := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte(txnjson.ByteOrderMark)))
+	lines := bufio.NewReader(jsonfile.Text(file))
+	for number, ended := 1, false; !ended; number++ {
+		raw, err := lines.ReadBytes('\n')
+		if ended = errors.Is(err, io.EOF); err != nil && !ended || ctx.Err() != nil {
+			return damaged, cmp.Or(ctx.Err(), err)
+		}
+		raw = bytes.TrimSuffix(bytes.TrimSuffix(raw, []byte("\n")), []byte("\r"))
+		line := bytes.TrimSpace(bytes.TrimPrefix(raw, []byte(txnjson.ByteOrderMark)))
 		if len(line) == 0 {
 			continue
 		}
 		sum.add(line)
-		if mark := markOf(lines.Bytes()); mark != "" {
+		if mark := markOf(raw); mark != "" {
 			marks[mark] = true
 		}
 		key, want, err := parse(line)
@@ -114,9 +115,9 @@ func eachRecord(file io.ReadSeeker, visit func(line int, key string, want ringco
 	}
 	switch {
 	case len(marks) == 0:
-		return unmarked, lines.Err()
+		return unmarked, nil
 	case len(marks) == 1 && marks[sum.mark()]:
-		return intact, lines.Err()
+		return intact, nil
 	}
-	return damaged, lines.Err()
+	return damaged, nil
 }

@@ -9,14 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 // The list is a quarter of the largest that an app may have.
-func TestBugF17OneLongListIsReadAsFastAsManyKeys(t *testing.T) {
-	if openbug.MayFail(t, "F17") {
-		return
-	}
+func TestOneLongListIsReadAsFastAsManyKeys(t *testing.T) {
 	const count = 64_000
 	value := strings.Repeat("x", 1000)
 	var keys strings.Builder
@@ -27,7 +23,7 @@ func TestBugF17OneLongListIsReadAsFastAsManyKeys(t *testing.T) {
 	list := `{"key":"history","items":[` + strings.Repeat(item+",", count-1) + item + "]}\n"
 	read := func(file string) time.Duration {
 		began := time.Now()
-		_, err := eachRecord(strings.NewReader(file), func(int, string, ringcohort.Result) error { return nil })
+		_, err := eachRecord(t.Context(), strings.NewReader(file), func(int, string, ringcohort.Result) error { return nil })
 		require.NoError(t, err)
 		return time.Since(began)
 	}

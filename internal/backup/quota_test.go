@@ -10,14 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
-func TestBugF3ABackupFitsTheQuotaThatItWasMadeUnder(t *testing.T) {
-	if openbug.MayFail(t, "F3") {
-		return
-	}
+func TestABackupFitsTheQuotaThatItWasMadeUnder(t *testing.T) {
 	const quota, keys, size = 20_000_000, 160, 100_000
 	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
 	open := func(name string) *ringcohort.Client {

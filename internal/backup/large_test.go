@@ -11,18 +11,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
-// bugF8Busy lets the app write just before each scan.
-type bugF8Busy struct {
+// busy lets the app write just before each scan.
+type busy struct {
 	*ringcohort.Client
 	write func(scans int)
 	scans int
 }
 
-func (b *bugF8Busy) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
+func (b *busy) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
 	if cursor == "" {
 		b.scans++
 		b.write(b.scans)
@@ -31,14 +30,11 @@ func (b *bugF8Busy) Scan(ctx context.Context, cursor string, limit int) (ringcoh
 }
 
 // The app has six keys. None is made or deleted, and from the second round on only one counter changes.
-func TestBugF8FiveLargeValuesThatChangedOnceDoNotStopAnExport(t *testing.T) {
-	if openbug.MayFail(t, "F8") {
-		return
-	}
+func TestFiveLargeValuesThatChangedOnceDoNotStopAnExport(t *testing.T) {
 	db, err := ringcohort.Open(peertest.Start(t, peertest.Config{Depth: new(uint8(0))}).AppFile, ringcohort.Timeout(time.Minute))
 	require.NoError(t, err)
 	defer db.Close()
-	app := &bugF8Busy{Client: db, write: func(scans int) {
+	app := &busy{Client: db, write: func(scans int) {
 		for i := 0; i < 5 && scans <= 2; i++ {
 			_, err := db.Put(t.Context(), fmt.Sprint("photo/", i), []byte(strings.Repeat("a", 900_000)))
 			require.NoError(t, err)
