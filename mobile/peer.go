@@ -46,7 +46,7 @@ func Start(home string, capacityBytes int64) (*Peer, error) {
 	if capacityBytes < 0 {
 		return nil, peer.ErrNoCapacity
 	}
-	options := peer.Options{Home: home, Capacity: uint64(capacityBytes)}
+	options := peer.Options{Home: home, Capacity: uint64(capacityBytes), Embedded: true}
 	if err := options.FitPhone(); err != nil {
 		return nil, err
 	}
@@ -57,9 +57,13 @@ func Start(home string, capacityBytes int64) (*Peer, error) {
 	return &Peer{running}, nil
 }
 
-// Status is what `ringcohort status --json` prints.
+// Status is what `ringcohort status --json` prints. If the peer's store has failed, the peer has
+// stopped, and this gives that error. It can then be started again.
 func (p *Peer) Status() (string, error) {
 	status, err := json.Marshal(p.running.Status())
+	if failure := p.running.Failure(); failure != nil {
+		return "", failure
+	}
 	return string(status), err
 }
 

@@ -53,7 +53,7 @@ func (p *Peer) serveControl() error {
 	if err != nil {
 		return err
 	}
-	p.undo = append(p.undo, func() error {
+	p.onClose(func() error {
 		_ = os.Remove(p.home.path(controlFile)) // the lock, not this file, says whether a peer runs
 		return nil
 	})
@@ -88,7 +88,7 @@ func (p *Peer) serve(addr string, handler http.Handler) (string, error) {
 	}
 	server := &http.Server{Handler: handler, ReadTimeout: controlTimeout, IdleTimeout: 2 * time.Minute}
 	go func() { _ = server.Serve(listener) }() // ends with the Shutdown below
-	p.undo = append(p.undo, func() error {
+	p.onClose(func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
 		if server.Shutdown(ctx) != nil {

@@ -16,12 +16,8 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-const (
-	// damagedMark, in data/, says that the store was found corrupt while the peer ran.
-	damagedMark = "DAMAGED"
-	// damagedDir, in data/ too, is the last corrupt store, kept in case it is the last copy of something.
-	damagedDir = "data.damaged"
-)
+// damagedMark, in data/, says that the store was found corrupt while the peer ran.
+const damagedMark = "DAMAGED"
 
 // openStore sets a corrupt store aside and starts with an empty one, which is always safe: a peer
 // with an empty disk holds nothing until it has copied it.
@@ -34,11 +30,15 @@ func (p *Peer) openStore(o Options, self wire.Key) (*store.Store, error) {
 		if o.Fatal != nil {
 			o.Fatal(err)
 		}
+		if o.Embedded {
+			p.fence.Close()
+			p.abandon(err)
+		}
 		fmt.Fprintln(os.Stderr, "ringcohort:", err)
 		os.Exit(1)
 	}
 	config := store.Config{
-		Dir: p.inData(""), Owner: self[:], FS: p.files, MemoryBytes: p.settings.MemoryBytes, MostlyAbsent: txn.MemoPrefix, Fatal: p.fatal,
+		Dir: p.inData(""), Owner: self[:], FS: p.files, MemoryBytes: p.settings.MemoryBytes, MostlyAbsent: txn.MemoPrefix, Fatal: p.fatal, Fence: &p.fence,
 		Post:    func(call func()) { p.loop.Post(p.guarded(call)) },
 		Cramped: func(left uint64) { p.node.MakeRoom(left) },
 	}
@@ -69,42 +69,6 @@ func (p *Peer) markDamaged() error {
 		return err
 	}
 	return file.Close()
-}
-
-// setAside moves the store's files and not data/ itself, which may be a link or a disk of its own.
-// The mark stays until the end, so that the next start finishes a move that was cut short.
-func (p *Peer) setAside() error {
-	const unfinished = damagedDir + ".partial"
-	_ = p.files.Remove(p.inData(store.BallastFile)) // if it is there
-	if err := errors.Join(p.markDamaged(), p.files.MkdirAll(p.inData(unfinished), 0o700)); err != nil {
-		return err
-	}
-	names, err := p.files.List(p.inData(""))
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if info, err := p.files.Stat(p.inData(name)); name == damagedMark || err == nil && info.IsDir() {
-			continue
-		}
-		if err := p.files.Rename(p.inData(name), p.files.PathJoin(p.inData(unfinished), name)); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(p.files.RemoveAll(p.inData(damagedDir)), p.files.Remove(p.inData(damagedMark))); err != nil {
-		return err
-	}
-	return p.files.Rename(p.inData(unfinished), p.inData(damagedDir))
-}
-
-func (p *Peer) diskWarnings() []string {
-	warnings := p.disk.Warnings()
-	for _, aside := range []string{p.inData(damagedDir), p.home.path(damagedDir)} { // the second is the first release's
-		if _, err := p.files.Stat(aside); err == nil {
-			warnings = append(warnings, fmt.Sprintf("a corrupt store was set aside in %s: check the disk, and delete it once this peer's arcs answer", aside))
-		}
-	}
-	return warnings
 }
 
 // catch treats a stored record that does not decode like one that fails its checksum.

@@ -131,6 +131,7 @@ type smallDisk struct {
 	mu        sync.Mutex
 	size      int64
 	allocated map[string]int64
+	refusals  int
 }
 
 func (d *smallDisk) used() (total int64) {
@@ -197,6 +198,7 @@ func (f *smallFile) Preallocate(offset, length int64) error {
 	defer d.mu.Unlock()
 	if growth := offset + length - d.sizeOf(f.path); growth > 0 {
 		if d.used()+growth > d.size {
+			d.refusals++
 			return &fs.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
 		}
 		d.allocated[f.path] = offset + length

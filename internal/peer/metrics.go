@@ -25,6 +25,10 @@ func (p *Peer) serveMetrics() error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := p.disk.Hung(); err != nil { // before the loop is asked, which may be waiting for it
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		status := p.Status()
 		if found := troubles(&status); len(found) > 0 {
 			http.Error(w, strings.Join(found, "\n"), http.StatusServiceUnavailable)

@@ -49,6 +49,8 @@ type Options struct {
 	FS      vfs.FS
 	// Fatal is as in store.Config.
 	Fatal func(error)
+	// Embedded makes a fault of the store stop only the peer, and not the process. Failure then gives it.
+	Embedded bool
 	// Configure, if set, has the last word on the node's Config.
 	Configure func(*node.Config)
 	// Wrap, if set, comes between the host and the node that build makes.
@@ -63,8 +65,10 @@ type Peer struct {
 	disk *store.Store
 	node *node.Node
 	// files holds data/, and fatal ends the peer when that fails.
-	files vfs.FS
-	fatal func(error)
+	files   vfs.FS
+	fatal   func(error)
+	fence   store.Fence
+	failure failure
 	// retired is closed when the peer has been told to stop after leaving.
 	retired  chan struct{}
 	retiring sync.Once
@@ -74,7 +78,8 @@ type Peer struct {
 
 	// undo releases what Start acquired, last first.
 	undo    []func() error
-	closing sync.Once
+	closed  bool
+	undoing sync.Mutex
 }
 
 // Run runs a peer until ctx ends or the peer retires.
@@ -95,7 +100,8 @@ func Run(ctx context.Context, options Options) error {
 func Start(options Options) (*Peer, error) {
 	options.Log = cmp.Or(options.Log, slog.New(slog.DiscardHandler))
 	p := &Peer{home: Home(options.Home), retired: make(chan struct{})}
-	if err := p.start(options); err != nil {
+	p.failure.struck = make(chan struct{})
+	if err := p.unlessFailed(func() error { return p.start(options) }); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	return p, nil
@@ -110,7 +116,7 @@ func (p *Peer) start(o Options) error {
 	if err != nil {
 		return err
 	}
-	p.undo = append(p.undo, lock.Close)
+	p.onClose(lock.Close)
 	admission, err := p.home.admission()
 	if err != nil {
 		return err
@@ -163,6 +169,14 @@ func (p *Peer) start(o Options) error {
 	})
 	p.loop.Call(func() {})
 	o.Log.Info("peer started", "id", admission.Card.Key, "address", cmp.Or(p.addr, "none, dials out only"), "capacity_bytes", config.Capacity)
+	erasing, stop := context.WithCancel(context.Background())
+	var eraser sync.WaitGroup
+	eraser.Go(func() { p.eraseAsides(erasing, o.Log) })
+	p.onClose(func() error {
+		stop()
+		eraser.Wait()
+		return nil
+	})
 	return p.serveControl()
 }
 
@@ -177,9 +191,13 @@ func (p *Peer) open(o Options, link transport.Config) (err error) {
 		p.loop.Close()
 		return err
 	}
-	p.undo = append(p.undo, func() error {
-		p.loop.Close()
-		return p.disk.Close()
+	p.onClose(func() error {
+		return p.unlessFailed(func() error {
+			if p.loop.Close(); p.Failure() != nil {
+				return nil
+			}
+			return p.disk.Close()
+		})
 	})
 	if p.settings.Capacity == 0 {
 		used, free := p.disk.Usage()
@@ -202,12 +220,15 @@ func (p *Peer) joinAddrs(admission *Admission) []string {
 // Addr is where other peers reach this one, or empty if it only dials out.
 func (p *Peer) Addr() string { return p.addr }
 
-// Status is the zero Status once the peer has closed.
-func (p *Peer) Status() (status node.Status) {
-	p.loop.Call(func() { status = p.node.Status() })
+// Status is the zero Status once the peer has closed, but for a warning if it has failed.
+func (p *Peer) Status() node.Status {
+	var status node.Status
+	if err := p.call(func() { status = p.node.Status() }); err != nil {
+		return node.Status{Warnings: []string{err.Error()}}
+	}
 	traffic := p.loop.Stats()
 	status.SentBytes, status.ReceivedBytes = traffic.BytesOut, traffic.BytesIn
-	status.Warnings = append(status.Warnings, p.diskWarnings()...)
+	status.Warnings = append(status.Warnings, slices.Concat(p.disk.Warnings(), p.asideWarnings())...)
 	return status
 }
 
@@ -216,22 +237,25 @@ func (p *Peer) SetCapacity(bytes uint64) error {
 	if bytes == 0 {
 		return ErrNoCapacity
 	}
+	if err := p.Failure(); err != nil {
+		return err
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.settings.Capacity = bytes
-	if err := p.disk.WithRoom(func() error { return p.home.saveSettings(p.settings) }); err != nil {
+	save := func() error { return p.home.saveSettings(p.settings) }
+	if err := p.unlessFailed(func() error { return p.disk.WithRoom(save) }); err != nil {
 		return err
 	}
-	p.loop.Call(func() { p.node.SetCapacity(bytes) })
-	return nil
+	return p.call(func() { p.node.SetCapacity(bytes) })
 }
 
 // Leave starts to hand everything over, which is done when Status has no arcs.
-func (p *Peer) Leave() { p.loop.Call(p.node.Leave) }
+func (p *Peer) Leave() { _ = p.call(p.node.Leave) }
 
 // Resign passes on the peer's turns as coordinator, so that stopping it delays nobody.
 func (p *Peer) Resign() {
-	p.loop.Call(p.node.Resign)
+	_ = p.call(p.node.Resign)
 	coordinates := func(arc node.ArcStatus) bool { return arc.Role == node.RoleCoordinator }
 	for deadline := time.Now().Add(resignPatience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		if !slices.ContainsFunc(p.Status().Arcs, coordinates) {
@@ -240,12 +264,26 @@ func (p *Peer) Resign() {
 	}
 }
 
-// Close stops the peer at once.
+// onClose runs undo at once if the peer has failed while it was starting.
+func (p *Peer) onClose(undo func() error) {
+	p.undoing.Lock()
+	defer p.undoing.Unlock()
+	if p.closed {
+		_ = undo()
+		return
+	}
+	p.undo = append(p.undo, undo)
+}
+
+// Close stops the peer at once. A fault of an embedded peer's store is for Failure to give.
 func (p *Peer) Close() (err error) {
-	p.closing.Do(func() {
-		for _, undo := range slices.Backward(p.undo) {
-			err = errors.Join(err, undo())
+	p.undoing.Lock()
+	defer p.undoing.Unlock()
+	for _, undo := range slices.Backward(p.undo) {
+		if failed := undo(); failed != p.Failure() {
+			err = errors.Join(err, failed)
 		}
-	})
+	}
+	p.undo, p.closed = nil, true
 	return err
 }

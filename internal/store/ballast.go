@@ -3,6 +3,7 @@ package store
 import (
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -10,8 +11,11 @@ import (
 const (
 	// BallastFile, in a store's directory, has nothing in it.
 	BallastFile = "ballast"
-	// shedBytes is how much another program can take each time that the store needs room.
-	shedBytes = 64 << 10
+	// What the ballast gives up, another program can take, so it begins with little. But a file system
+	// may take milliseconds to refuse a write, so the amount doubles while the need goes on.
+	shedBytes     = 64 << 10
+	mostShedBytes = 4 << 20
+	shedMemory    = time.Second
 	// canSetAside says whether the system gives a file room without writing it.
 	canSetAside = runtime.GOOS == "linux" || runtime.GOOS == "android"
 )
@@ -32,6 +36,9 @@ type ballast struct {
 	// file is nil where no room can be set aside.
 	file         Resizable
 	held, wanted uint64
+	// step is how much was last given up, at shedAt.
+	step   uint64
+	shedAt time.Time
 }
 
 // open takes over the file of an earlier run, which a copy may have left hollow.
@@ -72,7 +79,11 @@ func (b *ballast) shed() bool {
 	if b.held == 0 {
 		return false
 	}
-	b.held -= min(b.held, shedBytes)
+	if time.Since(b.shedAt) > shedMemory {
+		b.step = 0
+	}
+	b.step, b.shedAt = max(shedBytes, min(2*b.step, mostShedBytes, b.held/16)), time.Now()
+	b.held -= min(b.held, b.step)
 	return b.file.Truncate(int64(b.held)) == nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"strings"
 
@@ -64,7 +65,9 @@ func openSyncMark(files vfs.FS, dir string) (*syncMark, error) {
 	}
 	mark := &syncMark{file: file}
 	stored := make([]byte, syncMarkBytes)
-	_, _ = file.ReadAt(stored, 0) // what cannot be read fails the checksum
+	if _, err := file.ReadAt(stored, 0); err != nil && !errors.Is(err, io.EOF) { // a short one fails the checksum
+		return nil, errors.Join(err, file.Close())
+	}
 	if number := binary.BigEndian.Uint64(stored[1:]); bytes.Equal(stored, encodeSyncMark(stored[0], number)) {
 		mark.format, mark.number = stored[0], number
 		return mark, nil

@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,6 +18,7 @@ import (
 // and says nothing of a file that it could not delete.
 type files struct {
 	vfs.FS
+	fence   *Fence
 	ballast *ballast
 	// freshLogs makes Pebble's attempts to reuse a log delete it instead.
 	freshLogs atomic.Bool
@@ -27,7 +30,7 @@ type files struct {
 // withRoom gives up ballast until an act finds room.
 func (f *files) withRoom(act func() error) error {
 	for {
-		if err := act(); !errors.Is(err, syscall.ENOSPC) || !f.ballast.shed() {
+		if err := f.fence.pass(act); !errors.Is(err, syscall.ENOSPC) || !f.ballast.shed() {
 			return err
 		}
 	}
@@ -42,8 +45,28 @@ func (f *files) open(open func() (vfs.File, error)) (vfs.File, error) {
 }
 
 func (f *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.open(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	file, err := f.open(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	if err == nil && strings.HasPrefix(f.PathBase(name), "MANIFEST-") { // Pebble names it in a marker before it syncs the directory
+		if err := syncDir(f.FS, f.PathDir(name)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, err
 }
+
+func (f *files) Lock(name string) (io.Closer, error) {
+	lock, err := f.FS.Lock(name)
+	if err != nil {
+		return nil, err
+	}
+	unlock := closeFunc(sync.OnceValue(lock.Close))
+	f.fence.holds(func() { _ = unlock() })
+	return unlock, nil
+}
+
+type closeFunc func() error
+
+func (f closeFunc) Close() error { return f() }
 
 func (f *files) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if !f.freshLogs.Load() {
@@ -60,7 +83,7 @@ func (f *files) Rename(old, name string) error {
 }
 
 func (f *files) Remove(name string) error {
-	err := f.FS.Remove(name)
+	err := f.fence.pass(func() error { return f.FS.Remove(name) })
 	f.ballast.fill() // before another program takes the room
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -20,8 +20,12 @@ const (
 	sliceBytes = 8 << 20
 )
 
-// private is the keys that can hold apps' values: blocks and arcs' data.
+// private is the keys that make a purge due when they change: blocks and arcs' data. Copies stage
+// values under later keys too, and clear them as a range.
 var private = kv.Range{Start: []byte("c"), End: []byte("e")}
+
+// lastKey follows every key, since each begins with a letter.
+var lastKey = []byte{0xff}
 
 type purger struct {
 	// due is whether a private key may have changed since the last purge began.
@@ -80,7 +84,7 @@ func (s *Store) purge(ctx context.Context) error {
 	return s.compact(ctx, func() bool { return false })
 }
 
-// compact moves the private keys to the last level until that is enough. It goes a slice at a
+// compact moves the private keys, and all after them, to the last level until that is enough. It goes a slice at a
 // time, since one compaction of everything would need the store's size again.
 func (s *Store) compact(ctx context.Context, enough func() bool) error {
 	levels, err := s.db.SSTables()
@@ -92,11 +96,11 @@ func (s *Store) compact(ctx context.Context, enough func() bool) error {
 	bounds, size := [][]byte{private.Start}, uint64(0)
 	for _, table := range tables {
 		key := table.Largest.UserKey
-		if size += table.Size; size >= sliceBytes && bytes.Compare(key, bounds[len(bounds)-1]) > 0 && bytes.Compare(key, private.End) < 0 {
+		if size += table.Size; size >= sliceBytes && bytes.Compare(key, bounds[len(bounds)-1]) > 0 && bytes.Compare(key, lastKey) < 0 {
 			bounds, size = append(bounds, key), 0
 		}
 	}
-	bounds = append(bounds, private.End)
+	bounds = append(bounds, lastKey)
 	for i := 0; i < len(bounds)-1 && !enough(); i++ {
 		if err := s.db.Compact(ctx, bounds[i], bounds[i+1], false); err != nil {
 			return err

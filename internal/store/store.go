@@ -14,6 +14,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,6 +51,8 @@ type Config struct {
 	// Fatal is told of an I/O error, on any goroutine, and must not return. If nil, the error is
 	// printed and the process exits.
 	Fatal func(error)
+	// Fence, if set, lets Fatal give up the directory in a process that goes on.
+	Fence *Fence
 }
 
 // Store implements kv.Disk. Only one goroutine may use it.
@@ -72,13 +75,16 @@ type Store struct {
 	// since it last had to make some.
 	unlooked    int
 	unreclaimed uint64
+	reclaimer   reclaimer
 
 	mu sync.Mutex
 	// written is the number of the last write.
 	written uint64
 	waiting []func()
-	wake    chan struct{}
-	syncer  sync.WaitGroup
+	// syncBegan is zero between syncs.
+	syncBegan time.Time
+	wake      chan struct{}
+	syncer    sync.WaitGroup
 }
 
 // Open opens the store in a directory, or makes an empty one.
@@ -94,7 +100,8 @@ func Open(config Config) (*Store, error) {
 	s.recent = newRecent(int(s.config.MemoryBytes / recentShare))
 	s.absences.prefix, s.absences.words = config.MostlyAbsent, int(s.config.MemoryBytes/filterShare/8)
 	s.ballast.files, s.ballast.dir = config.FS, config.Dir
-	s.files = &files{FS: config.FS, ballast: &s.ballast, undeleted: map[string]error{}}
+	s.files = &files{FS: config.FS, fence: cmp.Or(config.Fence, new(Fence)), ballast: &s.ballast, undeleted: map[string]error{}}
+	s.files.fence.holds(s.ballast.close)
 	s.purger.due = true
 	if err := s.open(); err != nil {
 		return nil, err
@@ -276,18 +283,22 @@ func (s *Store) commit(write func() error) {
 func (s *Store) StagedBytes() int { return int(s.config.MemoryBytes / stagedShare) }
 
 // Warnings says what the store's owner must put right. Any goroutine may call it.
-func (s *Store) Warnings() []string {
-	failed := s.files.retryDeletions()
-	if len(failed) == 0 {
-		return nil
+func (s *Store) Warnings() (warnings []string) {
+	if err := s.Hung(); err != nil {
+		warnings = append(warnings, err.Error())
 	}
-	return []string{fmt.Sprintf("%d old files cannot be deleted, so deleted values are not being erased (%v): mend the disk or its permissions", len(failed), failed[0])}
+	if failed := s.files.retryDeletions(); len(failed) > 0 {
+		warnings = append(warnings, fmt.Sprintf(
+			"%d old files cannot be deleted, so deleted values are not being erased (%v): mend the disk or its permissions", len(failed), failed[0]))
+	}
+	return warnings
 }
 
 // Close makes every write durable, and ends any snapshots. The store must no longer be in use.
 func (s *Store) Close() error {
 	defer s.ballast.close()
 	s.purger.close()
+	s.reclaimer.close()
 	s.absences.close()
 	close(s.wake)
 	s.syncer.Wait()

@@ -1,8 +1,24 @@
 package store
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/cockroachdb/pebble/v2"
 )
+
+// hungAfter is far longer than any cohort waits for a vote.
+const hungAfter = 10 * time.Second
+
+// Hung gives an error while a sync is overdue. Any goroutine may call it.
+func (s *Store) Hung() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if waited := time.Since(s.syncBegan); !s.syncBegan.IsZero() && waited > hungAfter {
+		return fmt.Errorf("the disk that holds %s has not finished a sync in %v, so this peer casts no votes: check that disk", s.config.Dir, waited.Round(time.Second))
+	}
+	return nil
+}
 
 // AfterSync implements kv.Disk.
 func (s *Store) AfterSync(done func()) {
@@ -20,13 +36,16 @@ func (s *Store) syncAll() {
 	for range s.wake {
 		s.mu.Lock()
 		waiting, written := s.waiting, s.written
-		s.waiting = nil
+		s.waiting, s.syncBegan = nil, time.Now()
 		s.mu.Unlock()
 		if waiting != nil && written > synced {
 			s.commit(func() error { return s.db.LogData(nil, pebble.Sync) })
 			s.check(s.mark.set(written))
 			synced = written
 		}
+		s.mu.Lock()
+		s.syncBegan = time.Time{}
+		s.mu.Unlock()
 		if waiting != nil {
 			s.config.Post(func() {
 				for _, done := range waiting {

@@ -12,16 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 // These are the writes of a copy that replaces another: handoff stages the records under "sd", and then
 // moves them into place. The app deletes them all, and the store is purged. Which tables Pebble happens
 // to compact varies, so the test tries a few sizes.
-func TestBugK19APurgeErasesWhatACopyOnceStaged(t *testing.T) {
-	if openbug.MayFail(t, "K19") {
-		return
-	}
+func TestAPurgeErasesWhatACopyOnceStaged(t *testing.T) {
 	const slice = 50
 	mark := []byte("a deleted value")
 	value := append(bytes.Clone(mark), make([]byte, 4000)...)

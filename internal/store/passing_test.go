@@ -11,16 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
-func bugK22Open(files vfs.FS) (*Store, error) {
+func openOn(files vfs.FS) (*Store, error) {
 	return Open(Config{Dir: "home/data", FS: files, MemoryBytes: 4 << 20, Post: func(call func()) { call() }})
 }
 
-func bugK22Home(t *testing.T) *vfs.MemFS {
+func savedHome(t *testing.T) *vfs.MemFS {
 	mem := vfs.NewCrashableMem()
-	s, err := bugK22Open(mem)
+	s, err := openOn(mem)
 	require.NoError(t, err)
 	s.Write([]kv.Change{{Key: []byte("dk"), Value: []byte("saved")}})
 	require.NoError(t, s.Close())
@@ -28,12 +27,9 @@ func bugK22Home(t *testing.T) *vfs.MemFS {
 }
 
 // One read of data.synced fails. That start may fail too, but the next must find the store whole.
-func TestBugK22AFailedReadOfTheMarkIsNoLoss(t *testing.T) {
-	if openbug.MayFail(t, "K22") {
-		return
-	}
-	mem := bugK22Home(t)
-	if s, err := bugK22Open(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+func TestAFailedReadOfTheMarkIsNoLoss(t *testing.T) {
+	mem := savedHome(t)
+	if s, err := openOn(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, MarkSuffix) {
 			return syscall.EIO
 		}
@@ -41,20 +37,17 @@ func TestBugK22AFailedReadOfTheMarkIsNoLoss(t *testing.T) {
 	}))); err == nil {
 		require.NoError(t, s.Close())
 	}
-	s, err := bugK22Open(mem)
+	s, err := openOn(mem)
 	require.NoError(t, err)
 	defer s.Close()
 	require.Nil(t, s.Get(kv.LostWritesKey), "a whole store is taken to have lost writes")
 }
 
 // The power fails at each step of a start, on a file system that may keep any of a directory's unsynced entries.
-func TestBugK22APowerCutDuringAStartIsNoDamage(t *testing.T) {
-	if openbug.MayFail(t, "K22") {
-		return
-	}
-	mem, random := bugK22Home(t), rand.New(rand.NewPCG(1, 2))
+func TestAPowerCutDuringAStartIsNoDamage(t *testing.T) {
+	mem, random := savedHome(t), rand.New(rand.NewPCG(1, 2))
 	cuts := make(chan *vfs.MemFS, 4096)
-	s, err := bugK22Open(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	s, err := openOn(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		for i := 0; i < 16 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite; i++ {
 			cuts <- mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 		}
@@ -64,7 +57,7 @@ func TestBugK22APowerCutDuringAStartIsNoDamage(t *testing.T) {
 	require.NoError(t, s.Close())
 	close(cuts)
 	for cut := range cuts {
-		after, err := bugK22Open(cut)
+		after, err := openOn(cut)
 		require.NoError(t, err)
 		require.Equal(t, "saved", string(after.Get([]byte("dk"))))
 		require.NoError(t, after.Close())

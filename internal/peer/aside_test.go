@@ -12,13 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/store"
 )
 
-// bugK20Damage stops a peer, and spoils its manifest. Its tables stay whole.
-func bugK20Damage(t *testing.T, ring *peertest.Ring) {
+// damage stops a peer, and spoils its manifest. Its tables stay whole.
+func damage(t *testing.T, ring *peertest.Ring) {
 	require.NoError(t, ring.Restart(0))
 	require.NoError(t, ring.Stop(0))
 	manifests, err := filepath.Glob(filepath.Join(ring.Peers[0].Home, "data", "MANIFEST-*"))
@@ -28,8 +27,8 @@ func bugK20Damage(t *testing.T, ring *peertest.Ring) {
 	}
 }
 
-// bugK20Plant stands for an app's sealed value, under a key that no arc's copy replaces.
-func bugK20Plant(t *testing.T, ring *peertest.Ring) (holds func() bool) {
+// plant stands for an app's sealed value, under a key that no arc's copy replaces.
+func plant(t *testing.T, ring *peertest.Ring) (holds func() bool) {
 	value, home := []byte(rand.Text()), ring.Peers[0].Home
 	require.NoError(t, ring.Stop(0))
 	disk, err := store.Open(store.Config{Dir: filepath.Join(home, "data")})
@@ -49,14 +48,11 @@ func bugK20Plant(t *testing.T, ring *peertest.Ring) (holds func() bool) {
 }
 
 // The peer has copied its arc afresh and stays connected. The files' dates stand in for 17 hours.
-func TestBugK20ASetAsideStoreIsErasedInTime(t *testing.T) {
+func TestASetAsideStoreIsErasedInTime(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "K20") {
-		return
-	}
 	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
-	holds := bugK20Plant(t, ring)
-	bugK20Damage(t, ring)
+	holds := plant(t, ring)
+	damage(t, ring)
 	require.NoError(t, ring.Restart(0))
 	require.Eventually(t, func() bool { return current(ring.Running[0]) }, 2*time.Minute, 50*time.Millisecond)
 	then := time.Now().Add(-17 * time.Hour)
@@ -68,20 +64,17 @@ func TestBugK20ASetAsideStoreIsErasedInTime(t *testing.T) {
 }
 
 // The other holders are off, so the new store has copied nothing when the same fault strikes again.
-func TestBugK20AnEmptyStoreDoesNotDisplaceTheOneWithTheData(t *testing.T) {
+func TestAnEmptyStoreDoesNotDisplaceTheOneWithTheData(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "K20") {
-		return
-	}
 	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
 	for i := 1; i < 4; i++ {
 		require.NoError(t, ring.Stop(i))
 	}
-	holds := bugK20Plant(t, ring)
-	bugK20Damage(t, ring)
+	holds := plant(t, ring)
+	damage(t, ring)
 	require.NoError(t, ring.Restart(0))
 	require.True(t, holds(), "set-up: the first store is kept")
-	bugK20Damage(t, ring)
+	damage(t, ring)
 	require.NoError(t, ring.Restart(0))
 	require.True(t, holds(), "the only store with data was deleted to keep an empty one")
 }

@@ -15,16 +15,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/mobile"
 )
 
-const bugF5Home = "RINGCOHORT_BUG_F5_HOME"
+const homeVariable = "RINGCOHORT_TEST_PHONE_HOME"
 
 // With that variable set, the test binary stands in for a phone's app, which runs a peer until its input ends.
 func init() {
-	home := os.Getenv(bugF5Home)
+	home := os.Getenv(homeVariable)
 	if home == "" {
 		return
 	}
@@ -40,17 +39,14 @@ func init() {
 	os.Exit(2)
 }
 
-func TestBugF5AFailedStoreDoesNotEndThePhonesApp(t *testing.T) {
-	if openbug.MayFail(t, "F5") {
-		return
-	}
+func TestAFailedStoreDoesNotEndThePhonesApp(t *testing.T) {
 	ring, home := peertest.Start(t, peertest.Config{Voters: 5, Depth: new(uint8(0))}), t.TempDir()
 	require.NoError(t, mobile.Accept(home, cardFor(t, ring, home)))
 	program, err := os.Executable()
 	require.NoError(t, err)
 	var said strings.Builder
 	app := exec.CommandContext(t.Context(), program)
-	app.Env, app.Stderr = append(os.Environ(), bugF5Home+"="+home), &said
+	app.Env, app.Stderr = append(os.Environ(), homeVariable+"="+home), &said
 	in, err := app.StdinPipe()
 	require.NoError(t, err)
 	out, err := app.StdoutPipe()
@@ -73,4 +69,35 @@ func TestBugF5AFailedStoreDoesNotEndThePhonesApp(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	in.Close()
 	require.NoError(t, app.Wait(), "the library ended its app: %s", &said)
+}
+
+func TestAPeerWhoseStoreFailedSaysSoAndStartsAgain(t *testing.T) {
+	ring, home := peertest.Start(t, peertest.Config{Voters: 5, Depth: new(uint8(0))}), t.TempDir()
+	require.NoError(t, mobile.Accept(home, cardFor(t, ring, home)))
+	start := func() *mobile.Peer {
+		phone, err := mobile.Start(home, 0)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			status, err := phone.Status()
+			return err == nil && strings.Contains(status, `"current":true`)
+		}, 5*time.Minute, 50*time.Millisecond)
+		return phone
+	}
+	phone := start()
+	db, err := ringcohort.Open(ring.AppFile, ringcohort.Timeout(time.Minute))
+	require.NoError(t, err)
+	defer db.Close()
+
+	require.NoError(t, os.Rename(filepath.Join(home, "data"), filepath.Join(home, "gone")))
+	value := make([]byte, 100_000)
+	require.Eventually(t, func() bool {
+		_, _ = rand.Read(value)
+		_, _ = db.Put(t.Context(), "k", value)
+		_, err := phone.Status()
+		return err != nil
+	}, 5*time.Minute, 100*time.Millisecond)
+	require.Error(t, phone.SetCapacity(1e9))
+	phone.Leave()
+	require.NoError(t, phone.Stop())
+	require.NoError(t, start().Stop())
 }

@@ -1,0 +1,35 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+)
+
+func TestASyncThatHangsIsReportedUntilItEnds(t *testing.T) {
+	var hanging atomic.Bool
+	released, synced := make(chan struct{}), make(chan struct{})
+	s, err := openOn(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if hanging.Load() && op.Kind == errorfs.OpFileSyncData {
+			<-released
+		}
+		return nil
+	})))
+	require.NoError(t, err)
+	defer s.Close()
+	hanging.Store(true)
+	s.Write([]kv.Change{{Key: []byte("dk"), Value: []byte("v")}})
+	s.AfterSync(func() { close(synced) })
+	require.Eventually(t, func() bool { return s.Hung() != nil }, time.Minute, 100*time.Millisecond)
+	require.Contains(t, strings.Join(s.Warnings(), "\n"), "home/data has not finished a sync")
+	close(released)
+	<-synced
+	require.NoError(t, s.Hung())
+}
