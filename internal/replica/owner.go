@@ -23,8 +23,10 @@ func (r *Replica) Term() uint64 { return r.terms.Term() }
 // Coordinator is who coordinates that term.
 func (r *Replica) Coordinator() wire.Key { return r.terms.Coordinator() }
 
-// Current reports whether the replica has recovered and knows of no block that it lacks.
-func (r *Replica) Current() bool { return r.voter.Recovered() && !r.fetcher.Behind() }
+// Current reports whether the replica has recovered, knows of no block that it lacks, and is no blank voter.
+func (r *Replica) Current() bool {
+	return r.voter.Recovered() && !r.fetcher.Behind() && !r.Blank()
+}
 
 // Leading reports whether the replica is coordinating. It waits for no block that the timeouts did not report.
 func (r *Replica) Leading() bool { return r.terms.IsOpen() && r.voter.Recovered() }
