@@ -47,6 +47,7 @@ type Courier struct {
 	routes  *simplelru.LRU[wire.Hash, *route]
 	busy    []*route
 	lookups []*lookup
+	pulls   []*pull
 	// deepest is the depth of the smallest arc seen, which says what lookups can be shared.
 	deepest uint8
 	parked  []proofMessage
@@ -183,7 +184,14 @@ func (c *Courier) Receive(from host.Sender, m wire.Message) {
 		c.hear(from.ID)
 		c.takeComing(from.ID, m)
 	case *wire.Located:
-		c.takeLocated(from, m)
+		before := c.directory.At(m.Position)
+		if !c.PullRest(from.Addr, m.Lineage, func() { c.takeLocated(from, m, before) }) {
+			c.takeLocated(from, m, before)
+		}
+	case *wire.LineageAsk:
+		c.host.SendBulk(from.Addr, c.directory.Get(m.Cohort).Page(c.trust, m))
+	case *wire.LineagePage:
+		c.TakePage(from.Addr, m)
 	}
 }
 

@@ -79,7 +79,7 @@ func (l *lookup) hearOf(cohort *lineage.Proved) {
 }
 
 func (c *Courier) locate(at ring.Position) *wire.Locate {
-	m := &wire.Locate{Position: at, Serial: c.trust.Charter().Serial}
+	m := &wire.Locate{Position: at, Serial: c.trust.Charter().Serial, Known: lineage.Brief}
 	if known := c.directory.At(at); known != nil {
 		m.Known = known.ID
 	}

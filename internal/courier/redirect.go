@@ -8,11 +8,16 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// TakeLocated is Receive for an owner that has pulled the lineage itself.
+func (c *Courier) TakeLocated(from host.Sender, m *wire.Located) {
+	c.takeLocated(from, m, c.directory.At(m.Position))
+}
+
 // takeLocated learns what a peer can prove, heeds what it was asked for, and moves errands on.
-func (c *Courier) takeLocated(from host.Sender, m *wire.Located) {
+// before is the cohort that was known when the message came.
+func (c *Courier) takeLocated(from host.Sender, m *wire.Located, before *lineage.Proved) {
 	c.hear(from.ID)
 	asked := c.answered(from, m)
-	before := c.directory.At(m.Position)
 	cohort := c.learn(m)
 	news := cohort != nil && (before == nil || cohort.Outranks(before.Cohort))
 	// A peer that does not hold the arc knows only what it last heard, so the search goes on.
@@ -40,6 +45,9 @@ func (c *Courier) takeLocated(from host.Sender, m *wire.Located) {
 	}
 	if asked != nil {
 		asked.follow(m, cohort, from.ID)
+	}
+	if cohort != nil {
+		c.learnt(cohort)
 	}
 }
 

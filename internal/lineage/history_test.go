@@ -78,30 +78,45 @@ func (h *history) now() *Proved { return h.past[len(h.past)-1] }
 
 // certify has a random super-majority sign that a cohort hands over to next.
 func (h *history) certify(by *Cohort, next ...wire.Hash) wire.Cert {
+	cert := h.unsigned(by, next...)
+	h.sign(by, &cert)
+	return cert
+}
+
+func (h *history) unsigned(by *Cohort, next ...wire.Hash) wire.Cert {
 	cert := wire.Cert{Vote: wire.Vote{Cohort: by.ID, Commit: &wire.Commit{Next: next}}}
-	for _, seat := range slices.Sorted(slices.Values(h.random.Perm(len(by.Voters))[:by.Quorum()])) {
+	for _, seat := range h.random.Perm(len(by.Voters))[:by.Quorum()] {
 		cert.Quorum.Signers |= 1 << seat
-		cert.Quorum.Signatures = append(cert.Quorum.Signatures, h.signers[by.Voters[seat].ID].Sign(h.trust.Digest(PurposeVote, &cert.Vote)))
 	}
 	return cert
+}
+
+func (h *history) sign(by *Cohort, cert *wire.Cert) {
+	for _, voter := range by.Signers(&cert.Quorum) {
+		cert.Quorum.Signatures = append(cert.Quorum.Signatures, h.signers[voter].Sign(h.trust.Digest(PurposeVote, &cert.Vote)))
+	}
+}
+
+func (h *history) successor(old *Cohort) *Cohort {
+	record := old.Cohort
+	record.Epoch, record.Previous, record.Voters = old.Epoch+1, old.ID, slices.Clone(old.Voters)
+	record.Start.Time = old.Start.Time.Add(epochGap)
+	for seat := range record.Voters {
+		session := 24 * time.Hour
+		if seat >= 10 {
+			session = 2 * time.Hour
+		}
+		if h.random.Float64() < epochGap.Seconds()/session.Seconds() {
+			record.Voters[seat] = h.newMember()
+		}
+	}
+	return h.cohort(record)
 }
 
 func (h *history) handOff(times int) {
 	for range times {
 		old := h.now()
-		record := old.Cohort.Cohort
-		record.Epoch, record.Previous, record.Voters = old.Epoch+1, old.ID, slices.Clone(old.Voters)
-		record.Start.Time = old.Start.Time.Add(epochGap)
-		for seat := range record.Voters {
-			session := 24 * time.Hour
-			if seat >= 10 {
-				session = 2 * time.Hour
-			}
-			if h.random.Float64() < epochGap.Seconds()/session.Seconds() {
-				record.Voters[seat] = h.newMember()
-			}
-		}
-		next := h.cohort(record)
+		next := h.successor(old.Cohort)
 		link := wire.Link{Cohort: old.Cohort.Cohort, End: h.certify(old.Cohort, next.ID)}
 		h.past = append(h.past, &Proved{Cohort: next, Links: Extend(h.trust, old.Links, link)})
 	}

@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,11 @@ const (
 	// stretchEpochs is about the most that a stretch holds. A verifier allows for them, since the
 	// path to a Lasting cohort is cut from that of a later one.
 	stretchEpochs = 512
+	// maxSkip bounds the search for a link to skip to. Extend has left few that can be skipped.
+	maxSkip = 2 * keptWhole
+	// maxLinks is the most that a stored path can decode with, decades of heavy churn. Only a captured
+	// arc's grows longer, and it then loses its beginning.
+	maxLinks = 1 << 16
 	// clockSlack is more than voters let an ending block's time lag behind their clocks.
 	clockSlack = 15 * time.Minute
 )
@@ -89,26 +95,31 @@ func Extend(t *identity.Trust, path []wire.Link, links ...wire.Link) []wire.Link
 		}
 		kept = append(kept, all[i])
 	}
-	return kept
+	return kept[max(len(kept)-maxLinks, 0):]
 }
 
-// Proof is the shortest lineage for someone who has the checkpoint with the given serial and
-// trusts the cohort known, which may be zero.
+// Proof is a short lineage for someone who has the checkpoint with the given serial and trusts the
+// cohort known, which may be zero. It is whole, and so may fit no message.
 func (p *Proved) Proof(t *identity.Trust, serial uint64, known wire.Hash) *wire.Lineage {
+	return p.proofWithin(t, serial, []wire.Hash{known}, maxLinks, math.MaxInt)
+}
+
+// proofWithin stops short of p once it has so many links, or so many bytes of them.
+func (p *Proved) proofWithin(t *identity.Trust, serial uint64, known []wire.Hash, links, bytes int) *wire.Lineage {
 	proof := &wire.Lineage{Checkpoints: t.Since(serial), Cohort: p.Cohort.Cohort}
-	if known == p.ID || anchored(t, p.ID, p.Arc.Start) {
+	if slices.Contains(known, p.ID) || anchored(t, p.ID, p.Arc.Start) {
 		return proof
 	}
-	from := 0
-	for i := range p.Links {
-		link := &p.Links[i]
-		if id := link.End.Vote.Cohort; id == known || anchored(t, id, link.Cohort.Arc.Start) {
-			from = i
+	from := max(len(p.Links)-1, 0)
+	for ; from > 0; from-- {
+		link := &p.Links[from]
+		if id := link.End.Vote.Cohort; slices.Contains(known, id) || anchored(t, id, link.Cohort.Arc.Start) {
+			break
 		}
 	}
-	for from < len(p.Links) {
-		proof.Links = append(proof.Links, p.Links[from])
-		next := len(p.Links) - 1
+	for from < len(p.Links) && len(proof.Links) < links && bytes > 0 {
+		proof.Links, bytes = append(proof.Links, p.Links[from]), bytes-p.Links[from].Msgsize()
+		next := min(from+maxSkip, len(p.Links)-1)
 		for next > from+1 && !vouches(&p.Links[from], &p.Links[next], p.Epoch) {
 			next--
 		}

@@ -67,6 +67,7 @@ func (n *Node) hold(cohort *lineage.Proved) *holding {
 	h := &holding{cohort: cohort}
 	n.holdings = append(n.holdings, h)
 	n.directory.Add(cohort)
+	n.noteSeat(cohort.Cohort)
 	n.settle.Within(0)
 	return h
 }

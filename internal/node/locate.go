@@ -28,7 +28,7 @@ func (n *Node) locate(p ring.Position, serial uint64, known wire.Hash) *wire.Loc
 	located := &wire.Located{Position: p}
 	cohort := n.newestAt(p)
 	if cohort != nil {
-		located.Lineage = cohort.Proof(n.Trust, serial, known)
+		located.Lineage = cohort.ShortProof(n.Trust, serial, known)
 		for _, member := range cohort.Members() {
 			if addr := n.overlay.Addr(member.ID).Dial; member.Public && addr != "" {
 				located.Hints = append(located.Hints, wire.Hint{ID: member.ID, Addr: addr})
@@ -70,17 +70,29 @@ func (n *Node) redirect(clients []host.Addr, cohort *lineage.Proved) {
 	}
 }
 
-func (n *Node) onWhich(from host.Sender, which *wire.Which) {
-	cohort := n.directory.Get(which.Cohort)
-	if h := n.holdingOf(which.Cohort); h != nil {
-		cohort = h.cohort
+func (n *Node) provedCohort(id wire.Hash) *lineage.Proved {
+	if h := n.holdingOf(id); h != nil {
+		return h.cohort
 	}
-	if cohort != nil {
+	return n.directory.Get(id)
+}
+
+func (n *Node) onWhich(from host.Sender, which *wire.Which) {
+	if cohort := n.provedCohort(which.Cohort); cohort != nil {
 		n.Host.Send(from.Addr, n.locate(cohort.Arc.Start, which.Serial, which.Known))
 	}
 }
 
 func (n *Node) onLocated(from host.Sender, located *wire.Located) {
+	if located.Lineage != nil {
+		n.directory.Witness(from.ID, &located.Lineage.Cohort)
+	}
+	if !n.courier.PullRest(from.Addr, located.Lineage, func() { n.takeLocated(from, located) }) {
+		n.takeLocated(from, located)
+	}
+}
+
+func (n *Node) takeLocated(from host.Sender, located *wire.Located) {
 	if located.Lineage != nil {
 		if cohort, err := n.directory.Learn(located.Lineage); err == nil {
 			if cohort.Has(n.self) || len(n.overlapping(cohort.Arc.Arc)) > 0 || n.keepsSpareIn(cohort.Arc.Arc) {
@@ -96,7 +108,7 @@ func (n *Node) onLocated(from host.Sender, located *wire.Located) {
 		}
 	}
 	if from.IsPeer() {
-		n.courier.Receive(from, located)
+		n.courier.TakeLocated(from, located)
 	}
 }
 

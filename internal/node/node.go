@@ -102,12 +102,13 @@ func New(config Config) *Node {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	hashes := handoff.NewHashes(config.Disk)
-	uplink := &pacemaker.Uplink{Host: config.Host}
+	n := &Node{self: config.Signer.Key(), lookups: map[ring.Position]*courier.Errand{}, appCards: appCards{}}
+	hashes := handoff.NewHashes(containedDisk{config.Disk, n})
+	uplink := &pacemaker.Uplink{Host: containedHost{config.Host, n}}
 	config.Host = uplink
 	disk := kv.NewLazy(config.Host, hashes, cmp.Or(config.StagedBytes, 1<<20))
 	config.Disk = disk
-	n := &Node{Config: config, self: config.Signer.Key(), lookups: map[ring.Position]*courier.Errand{}, appCards: appCards{}}
+	n.Config = config
 	n.loadCheckpoints()
 	n.settle = host.NewAlarm(n.Host, n.settleHoldings)
 	n.leaving = host.NewAlarm(n.Host, n.hastenRelease)
@@ -151,6 +152,7 @@ func (y yielding) Send(to host.Addr, m wire.Message) { roster.SendLong(y.Host, t
 
 // Receive implements host.Machine.
 func (n *Node) Receive(from host.Sender, m wire.Message) {
+	defer n.contain()
 	n.noticeSleep()
 	isPeer := from.IsPeer()
 	if isPeer {
@@ -171,6 +173,8 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 		n.onCheckup(from, m)
 	case *wire.Which:
 		n.onWhich(from, m)
+	case *wire.LineageAsk, *wire.LineagePage, *wire.Cited:
+		n.onCitation(from, m)
 	case *wire.FinalAsk:
 		n.onFinalAsk(from, m)
 	case *wire.Cue:
@@ -204,6 +208,7 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 
 // LinkDown implements host.Machine.
 func (n *Node) LinkDown(peer wire.Key) {
+	defer n.contain()
 	n.overlay.LinkDown(peer)
 	n.courier.LinkDown(peer)
 }

@@ -70,6 +70,7 @@ func Found(disk kv.Disk, self wire.Key, founding *wire.Founding) error {
 }
 
 func (n *Node) loadHoldings() {
+	n.loadSeats()
 	var records []*wire.Holding
 	n.Disk.Scan(kv.Prefixed(holdingsPrefix), func(_, value []byte) bool {
 		record := new(wire.Holding)

@@ -119,6 +119,7 @@ func (r *replacement) GiveUp() (changes []kv.Change, cleared []kv.Range) {
 // open runs a holding's replica from what is on the disk.
 func (n *Node) open(h *holding) {
 	defer n.contain()
+	n.noteSeat(h.cohort.Cohort)
 	h.replica = replica.Open(n.env, h.cohort)
 	n.haltReplaced()
 	n.settle.Within(0)

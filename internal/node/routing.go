@@ -23,6 +23,8 @@ const (
 type strangers struct {
 	parked    []parked
 	explained map[explanation]time.Duration
+	// waitingBytes is the size of the entries that wait for the lineages of cohorts that they cite.
+	waitingBytes int
 }
 
 type parked struct {
@@ -44,6 +46,7 @@ func (n *Node) route(from wire.Key, id wire.Hash, m wire.Message) {
 	if h := n.holdingOf(id); h != nil {
 		if h.replica != nil {
 			h.replica.Receive(from, m)
+			n.pullProposed(h, from, m)
 		}
 		return
 	}
@@ -117,6 +120,7 @@ func (n *Node) replayParked() {
 		case n.Host.Elapsed()-p.at > parkedLife:
 		case h != nil && h.replica != nil:
 			h.replica.Receive(p.from, p.message)
+			n.pullProposed(h, p.from, p.message)
 		default:
 			n.strangers.parked = append(n.strangers.parked, p)
 		}

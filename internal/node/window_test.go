@@ -165,7 +165,7 @@ func TestAVoterAsksForWhatAProposalOnlyNames(t *testing.T) {
 			asked, terms := 0, w.arc(a).Term+w.arc(b).Term
 			w.pass = func(_, _ *sim.Host, m wire.Message) bool {
 				switch m.(type) {
-				case *wire.Which, *wire.Reminder:
+				case *wire.LineageAsk, *wire.Reminder:
 					asked++
 				}
 				return true

@@ -190,8 +190,9 @@ func (r *Replica) run(hashed safety.Block, parent *blocklog.Block) (*blocklog.Bl
 }
 
 // askForLineages asks about each unknown cohort that signed a block's evidence, once each time that it is proposed.
+// Under rules whose voters all give pages, the node pulls those instead.
 func (r *Replica) askForLineages(coordinator wire.Key, p *wire.Proposal) {
-	if r.voting.asked == p {
+	if r.voting.asked == p || r.cohort.Pulls() {
 		return
 	}
 	r.voting.asked = p

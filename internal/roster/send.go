@@ -1,9 +1,11 @@
 package roster
 
 import (
+	"errors"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -69,9 +71,9 @@ func (r *Roster) Lineages(entries []wire.Entry, sent map[wire.Hash]time.Duration
 	if len(sent) > rememberedLineages {
 		clear(sent)
 	}
-	proofs := r.Directory.ProofsFor(entries, func(id wire.Hash) bool {
+	proofs := r.Directory.ProofsFor(r.Cohort.Cohort, entries, func(id wire.Hash) bool {
 		at, ok := sent[id]
-		return ok && now-at < lineageMemory || id == r.Cohort.ID
+		return ok && now-at < lineageMemory
 	})
 	for i := range proofs {
 		sent[proofs[i].Cohort.Hash()] = now
@@ -82,7 +84,7 @@ func (r *Roster) Lineages(entries []wire.Entry, sent map[wire.Hash]time.Duration
 // Learn stops at the first false lineage. Whatever needed it is refused afterwards.
 func (r *Roster) Learn(lineages []wire.Lineage) {
 	for i := range lineages {
-		if _, err := r.Directory.Learn(&lineages[i]); err != nil {
+		if _, err := r.Directory.Learn(&lineages[i]); err != nil && !errors.Is(err, lineage.ErrUnrooted) {
 			return
 		}
 	}

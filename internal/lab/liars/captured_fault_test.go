@@ -10,12 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-func u2ExpectUnharmed(t *testing.T, r *uRing) {
+func expectUnharmed(t *testing.T, r *uRing) {
 	r.Run(10 * time.Second)
 	if len(r.panics) > 0 {
 		err, _ := r.panics[0].(error)
@@ -27,10 +26,7 @@ func u2ExpectUnharmed(t *testing.T, r *uRing) {
 }
 
 // A real peer that stops with kv.ErrCorrupt sets its whole store aside, with every arc in it.
-func TestBugU2ACapturedArcsCopyCannotCondemnAStore(t *testing.T) {
-	if openbug.Fails(t, "U2") {
-		return
-	}
+func TestACapturedArcsCopyCannotCondemnAStore(t *testing.T) {
 	uCases(t, func(t *testing.T, r *uRing) {
 		upkeep := binary.BigEndian.AppendUint64([]byte("du"), uint64(r.captured.Arc.Start))
 		r.data.Write([]kv.Change{{Key: upkeep, Value: []byte("no record")}})
@@ -38,14 +34,11 @@ func TestBugU2ACapturedArcsCopyCannotCondemnAStore(t *testing.T) {
 		b := r.block(r.base)
 		b.Entries = []wire.Entry{txn.Unsigned(wire.StepHorizon, wire.Txn{})}
 		r.commit(&r.own.Cohort, b, 0)
-		u2ExpectUnharmed(t, r)
+		expectUnharmed(t, r)
 	})
 }
 
-func TestBugU2ACapturedArcsBlockCannotStopAPeer(t *testing.T) {
-	if openbug.Fails(t, "U2") {
-		return
-	}
+func TestACapturedArcsBlockCannotStopAPeer(t *testing.T) {
 	uCases(t, func(t *testing.T, r *uRing) {
 		r.enlist()
 		var wide wire.Txn
@@ -55,6 +48,6 @@ func TestBugU2ACapturedArcsBlockCannotStopAPeer(t *testing.T) {
 		b := r.block(r.base)
 		b.Entries = []wire.Entry{txn.Unsigned(wire.StepProbe, wide)}
 		r.commit(&r.own.Cohort, b, 0)
-		u2ExpectUnharmed(t, r)
+		expectUnharmed(t, r)
 	})
 }

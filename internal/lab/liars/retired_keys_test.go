@@ -11,7 +11,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -20,21 +19,18 @@ import (
 
 // Two of four founders leave, and a checkpoint retires their cohort. Then their keys leak. The cohort
 // that the client's checkpoint names has one liar, which is f, and one honest voter that missed it.
-func TestBugY4RetiredKeysCannotBorrowAnHonestVotersSignature(t *testing.T) {
-	if openbug.Fails(t, "Y4") {
-		return
-	}
+func TestRetiredKeysCannotBorrowAnHonestVotersSignature(t *testing.T) {
 	for name, missed := range map[string]bool{"control in which it has the checkpoint": false, "it missed the checkpoint": true} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, " seed ", seed+1), func(t *testing.T) {
 				t.Parallel()
-				y4Run(t, seed+1, missed)
+				lureWithRetiredKeys(t, seed+1, missed)
 			})
 		}
 	}
 }
 
-func y4Run(t *testing.T, seed uint64, missed bool) {
+func lureWithRetiredKeys(t *testing.T, seed uint64, missed bool) {
 	f := newYForgers(t, simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(6), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
 	shop, rogue, founders := f.NewApp("shop"), f.NewApp("rogue"), f.Genesis.Founding.Cohorts[0]
 	f.Run(3 * time.Second)
@@ -63,7 +59,7 @@ func y4Run(t *testing.T, seed uint64, missed bool) {
 	}
 	if missed {
 		isolate()
-		liar.Intercept(yHideCheckpoints)
+		liar.Intercept(hideCheckpoints)
 	}
 	charter := *liar.Trust.Charter()
 	charter.Serial, charter.Anchors = 1, []wire.Anchor{present.Anchor()}
@@ -75,7 +71,7 @@ func y4Run(t *testing.T, seed uint64, missed bool) {
 	}
 	f.Run(time.Second)
 	victim := f.NewApp("shop")
-	victim.Process().After(0, func() { victim.Client.Receive(yAnyPeer(voters[0]), news) })
+	victim.Process().After(0, func() { victim.Client.Receive(senderOf(voters[0]), news) })
 	got, err := victim.Get("k")
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(got.Value))
@@ -121,11 +117,11 @@ func y4Run(t *testing.T, seed uint64, missed bool) {
 	}
 }
 
-func yAnyPeer(p *simring.Peer) host.Sender {
+func senderOf(p *simring.Peer) host.Sender {
 	return host.Sender{Addr: p.Addr(), Grant: &wire.Grant{Card: p.Card}}
 }
 
-func yHideCheckpoints(_ host.Addr, m wire.Message) wire.Message {
+func hideCheckpoints(_ host.Addr, m wire.Message) wire.Message {
 	switch m := m.(type) {
 	case *wire.Checkpoints:
 		return nil

@@ -10,16 +10,12 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/genesis"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // One client on a home line makes six transfers a second. Nothing fails, and no cohort changes.
-func TestL1TransfersWorkAMonthAfterTheLastCheckpoint(t *testing.T) {
-	if openbug.Fails(t, "L1") {
-		return
-	}
+func TestTransfersWorkAMonthAfterTheLastCheckpoint(t *testing.T) {
 	for name, age := range map[string]genesis.Age{"new": {}, "month-old": {Checkpoint: 720 * time.Hour, Cohorts: 3 * time.Hour}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

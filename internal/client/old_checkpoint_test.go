@@ -1,9 +1,7 @@
 package client_test
 
 import (
-	"flag"
 	"fmt"
-	"math/bits"
 	"testing"
 	"time"
 
@@ -11,39 +9,36 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/genesis"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-var (
-	bugT9Seed = flag.Uint64("bugt9.seed", 1, "the seed")
-	bugT9Days = flag.Int("bugt9.days", 7, "the age of the newest checkpoint")
-	bugT9Arcs = flag.Uint("bugt9.arcs", 8, "how many arcs there are, each with 16 peers")
-	bugT9Keys = flag.Int("bugt9.keys", 8, "how many of them the transaction touches")
-	bugT9Mbit = flag.Float64("bugt9.mbit", 10, "the peers' uplinks")
-	bugT9Wait = flag.Duration("bugt9.wait", 45*time.Second, "how long the keys get to become free")
-)
-
-// The newest checkpoint is a week old. One transaction adds 1 to eight counters, in eight arcs. Nothing fails.
-func TestBugT9OneSmallTransactionDoesNotStopARingWhoseCheckpointIsOld(t *testing.T) {
-	if openbug.Fails(t, "T9") {
-		return
+// The newest checkpoint is old. One transaction adds 1 to eight counters, in eight arcs. Nothing fails.
+func TestOneSmallTransactionDoesNotStopARingWhoseCheckpointIsOld(t *testing.T) {
+	for _, days := range []time.Duration{7, 30} {
+		t.Run(fmt.Sprint(int(days), " days"), func(t *testing.T) {
+			t.Parallel()
+			payAcrossEightArcs(t, days*24*time.Hour)
+		})
 	}
-	home := sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: *bugT9Mbit * 1e6 / 8}
+}
+
+func payAcrossEightArcs(t *testing.T, checkpointAge time.Duration) {
+	const arcs, wait = 8, 45 * time.Second
+	home := sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 10e6 / 8}
 	r, err := simring.New(simring.Config{
-		World: sim.Config{Seed: *bugT9Seed, Link: home}, Peers: simring.Servers(16 * int(*bugT9Arcs)), Arcs: *bugT9Arcs,
+		World: sim.Config{Seed: 1, Link: home}, Peers: simring.Servers(16 * arcs), Arcs: arcs,
 		Settings: wire.Settings{Voters: 19, Standbys: 7, ArcPeers: 1000},
-		Age:      genesis.Age{Checkpoint: time.Duration(*bugT9Days) * 24 * time.Hour, Cohorts: time.Minute},
+		Age:      genesis.Age{Checkpoint: checkpointAge, Cohorts: time.Minute},
 	})
 	require.NoError(t, err)
 	r.Run(30 * time.Second)
 	fibre := sim.HostConfig{Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 100e6 / 8}}
 	app := r.Connect(r.Genesis.App("shop"), fibre)
 	var payday client.Txn
-	for i := 0; len(payday.Ops) < *bugT9Keys; i++ {
-		if key := fmt.Sprint("account", i); int(app.Position(key)>>(65-bits.Len(*bugT9Arcs))) == len(payday.Ops) {
+	for i := 0; len(payday.Ops) < arcs; i++ {
+		if key := fmt.Sprint("account", i); int(app.Position(key)>>(61)) == len(payday.Ops) {
 			_, err := app.Do(bugTAdd(key, 100))
 			require.NoError(t, err)
 			payday.Ops = append(payday.Ops, bugTAdd(key, 1))
@@ -60,7 +55,7 @@ func TestBugT9OneSmallTransactionDoesNotStopARingWhoseCheckpointIsOld(t *testing
 		return megabytes / 1e6
 	}
 	saved, before, locked := r.Elapsed(), sent(), len(payday.Ops)
-	for locked > 0 && r.Elapsed()-saved < *bugT9Wait {
+	for locked > 0 && r.Elapsed()-saved < wait {
 		r.Run(10 * time.Second)
 		var gets, others []*simring.Call
 		for _, op := range payday.Ops {

@@ -1,0 +1,181 @@
+package courier
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// pageWait is how long a page may take before the next sender is asked too. It grows with each miss.
+	pageWait  = 2 * time.Second
+	maxMisses = 5
+	// These bound what waits for lineages: from one key, and in all.
+	maxWaitersOfOne = 128
+	maxWaiters      = 2048
+)
+
+// pull gets one cohort's lineage from those who have named it, one of them at a time.
+type pull struct {
+	courier *Courier
+	cohort  wire.Hash
+	sources []*source
+	misses  int
+	alarm   *host.Alarm
+}
+
+type source struct {
+	host.Addr
+	lineage.Transfer
+	// asks counts the requests for its present page.
+	asks    int
+	waiters []func()
+}
+
+// Pull asks one who has named a cohort of an arc for its lineage, and calls then once the cohort is
+// known or that sender has failed. It reports false, and does nothing, if too much is waiting.
+func (c *Courier) Pull(from host.Addr, cohort wire.Hash, arc ring.Arc, then func()) bool {
+	p := c.await(from, cohort, arc, then)
+	if p != nil && !p.begun() {
+		p.ask(p.sourceAt(from))
+	}
+	return p != nil
+}
+
+// PullLater is Pull that first gives a lookup of the arc time to bring the cohort, or one near it.
+func (c *Courier) PullLater(from host.Addr, cohort wire.Hash, arc ring.Arc, then func()) bool {
+	return c.await(from, cohort, arc, then) != nil
+}
+
+func (c *Courier) await(from host.Addr, cohort wire.Hash, arc ring.Arc, then func()) *pull {
+	own, all := 0, 0
+	for _, p := range c.pulls {
+		for _, s := range p.sources {
+			if all += len(s.waiters); s.ID == from.ID {
+				own += len(s.waiters)
+			}
+		}
+	}
+	if own >= maxWaitersOfOne || all >= maxWaiters {
+		return nil
+	}
+	p := c.pullOf(cohort)
+	if p == nil {
+		p = &pull{courier: c, cohort: cohort}
+		p.alarm = host.NewAlarm(c.host, p.missed)
+		p.alarm.Within(2 * pageWait)
+		c.pulls = append(c.pulls, p)
+	}
+	s := p.sourceAt(from)
+	if s == nil {
+		s = &source{Addr: from, Transfer: lineage.Transfer{Cohort: cohort, Arc: arc}}
+		p.sources = append(p.sources, s)
+	}
+	s.waiters = append(s.waiters, then)
+	return p
+}
+
+func (c *Courier) pullOf(cohort wire.Hash) *pull {
+	if i := slices.IndexFunc(c.pulls, func(p *pull) bool { return p.cohort == cohort }); i >= 0 {
+		return c.pulls[i]
+	}
+	return nil
+}
+
+func (p *pull) sourceAt(addr host.Addr) *source {
+	if i := slices.IndexFunc(p.sources, func(s *source) bool { return s.ID == addr.ID && s.Link == addr.Link }); i >= 0 {
+		return p.sources[i]
+	}
+	return nil
+}
+
+func (p *pull) begun() bool {
+	return slices.ContainsFunc(p.sources, func(s *source) bool { return s.asks > 0 })
+}
+
+func (p *pull) ask(s *source) {
+	s.asks++
+	p.courier.send(s.Addr, p.courier.directory.Ask(&s.Transfer), true)
+	p.alarm.Clear()
+	p.alarm.Within(pageWait * time.Duration(1+p.misses))
+}
+
+// next is the latest sender of those that have been asked least.
+func (p *pull) next() (next *source) {
+	for _, s := range p.sources {
+		if next == nil || s.asks <= next.asks {
+			next = s
+		}
+	}
+	return next
+}
+
+func (p *pull) missed() {
+	if p.misses++; p.misses > maxMisses || p.courier.directory.Get(p.cohort) != nil {
+		p.release(p.sources...)
+	} else {
+		p.ask(p.next())
+	}
+}
+
+// release gives up some senders, and lets what waits on them go on.
+func (p *pull) release(sources ...*source) {
+	p.sources = slices.DeleteFunc(slices.Clone(p.sources), func(s *source) bool { return slices.Contains(sources, s) })
+	if c := p.courier; len(p.sources) == 0 {
+		p.alarm.Close()
+		c.pulls = slices.DeleteFunc(c.pulls, func(other *pull) bool { return other == p })
+	} else if !p.begun() {
+		p.ask(p.next())
+	}
+	for _, s := range sources {
+		for _, then := range s.waiters {
+			then()
+		}
+	}
+}
+
+// TakePage takes the answer to a pull, from a peer or a client.
+func (c *Courier) TakePage(from host.Addr, page *wire.LineagePage) {
+	p := c.pullOf(page.Cohort)
+	if p == nil {
+		return
+	}
+	// A client's answer may come by another link than its request did.
+	i := slices.IndexFunc(p.sources, func(s *source) bool { return s.ID == from.ID && s.asks > 0 })
+	if i < 0 {
+		return
+	}
+	s := p.sources[i]
+	switch cohort, err := c.directory.LearnPage(&s.Transfer, page.Lineage); {
+	case errors.Is(err, lineage.ErrRepeated):
+	case err != nil:
+		p.release(s)
+	case cohort == nil:
+		s.asks, p.misses = 0, 0
+		p.ask(s)
+	default:
+		c.learnt(cohort)
+	}
+}
+
+// learnt ends the pull of a cohort that is now known, and begins those that waited for its arc.
+func (c *Courier) learnt(cohort *lineage.Proved) {
+	if p := c.pullOf(cohort.ID); p != nil {
+		p.release(p.sources...)
+	}
+	for _, p := range c.pulls {
+		if s := p.next(); !p.begun() && s.Arc.Overlaps(cohort.Arc.Arc) {
+			p.ask(s)
+		}
+	}
+}
+
+// PullRest has then wait for the rest of a lineage that was cut to its last link, and reports whether it does.
+func (c *Courier) PullRest(from host.Addr, proof *wire.Lineage, then func()) bool {
+	return proof != nil && c.directory.LacksRest(proof) && c.Pull(from, proof.Cohort.Hash(), proof.Cohort.Arc.Arc, then)
+}

@@ -1,0 +1,137 @@
+package lineage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+var (
+	// ErrUnrooted is the error for a lineage that may be true, but of which more is needed.
+	ErrUnrooted = errors.New("the lineage does not begin at a trusted cohort")
+	// ErrRepeated is the error for a page that its transfer has had already.
+	ErrRepeated  = errors.New("the page brings nothing new")
+	errElsewhere = errors.New("the lineage leads to another cohort")
+)
+
+// Learn verifies a lineage, adopts its checkpoints and remembers its cohort.
+func (d *Directory) Learn(proof *wire.Lineage) (*Proved, error) {
+	proved, _, err := d.learn(proof, &Transfer{})
+	if proved == nil && err == nil {
+		err = errElsewhere
+	}
+	return proved, err
+}
+
+// LacksRest reports whether a lineage has only its last link, and that is not enough.
+func (d *Directory) LacksRest(proof *wire.Lineage) bool {
+	if len(proof.Links) != 1 || d.trust.AdoptAll(proof.Checkpoints) != nil {
+		return false
+	}
+	goal := &Cohort{Cohort: proof.Cohort, ID: proof.Cohort.Hash()}
+	if d.Get(goal.ID) != nil || anchored(d.trust, goal.ID, goal.Arc.Start) || Retired(d.trust, goal) {
+		return false
+	}
+	_, _, rest := d.rootOf(proof.Links, goal, &Transfer{})
+	return rest == nil
+}
+
+// learn gives a lineage's cohort, or the path so far if its links are true and stop short.
+func (d *Directory) learn(proof *wire.Lineage, x *Transfer) (*Proved, []wire.Link, error) {
+	if err := d.trust.AdoptAll(proof.Checkpoints); err != nil {
+		return nil, nil, err
+	}
+	if known := d.Get(proof.Cohort.Hash()); known != nil {
+		return known, nil, nil
+	}
+	goal, err := NewCohort(proof.Cohort)
+	if err != nil {
+		return nil, nil, err
+	}
+	if Retired(d.trust, goal) {
+		return nil, nil, errors.New("the cohort is older than the newest checkpoint")
+	}
+	proved := &Proved{Cohort: goal}
+	if !anchored(d.trust, goal.ID, goal.Arc.Start) {
+		root, before, links := d.rootOf(proof.Links, goal, x)
+		if links == nil {
+			return nil, nil, ErrUnrooted
+		}
+		if err := checkLinks(d.trust, links, goal); err != nil {
+			return nil, nil, err
+		}
+		if proved.Links = Extend(d.trust, before, links...); !names(links, goal.ID) {
+			return nil, proved.Links, nil
+		}
+		if !d.traces(goal, root, slices.Concat(before, links)) {
+			return nil, nil, errUntraced
+		}
+	}
+	d.Add(proved)
+	return proved, nil, nil
+}
+
+// rootOf finds the last link whose cohort is trusted. It gives the path from an anchor to that one,
+// the links from it on, and its cohort if that is in the directory.
+func (d *Directory) rootOf(links []wire.Link, goal *Cohort, x *Transfer) (root *Proved, before, rest []wire.Link) {
+	var paths [][]wire.Link
+	if x.serial == d.trust.Charter().Serial {
+		paths = append(paths, x.links)
+	}
+	if newest := d.At(goal.Arc.Start); newest != nil {
+		paths = append(paths, newest.Links)
+	}
+	for i := len(links) - 1; i >= 0; i-- {
+		cohort := &Cohort{Cohort: links[i].Cohort}
+		id := cohort.Hash()
+		if known := d.Get(id); known != nil {
+			return known, known.Links, links[i:]
+		}
+		if anchored(d.trust, id, cohort.Arc.Start) {
+			return nil, nil, links[i:]
+		}
+		for _, path := range paths {
+			last := recent(path)
+			if j := slices.IndexFunc(last, func(l wire.Link) bool { return l.End.Vote.Cohort == id }); j >= 0 && !Retired(d.trust, cohort) {
+				return nil, path[:len(path)-len(last)+j], links[i:]
+			}
+		}
+	}
+	return nil, nil, nil
+}
+
+// checkLinks checks a path towards a goal, whose first cohort is trusted.
+func checkLinks(t *identity.Trust, links []wire.Link, goal *Cohort) error {
+	for i := range links {
+		link := &links[i]
+		cohort, err := NewCohort(link.Cohort)
+		if err != nil {
+			return err
+		}
+		if err := cohort.CheckCert(t, &link.End); err != nil {
+			return err
+		}
+		if link.End.Vote.Commit == nil || i > 0 && !vouches(&links[i-1], link, goal.Epoch+stretchEpochs) {
+			return errors.New("the lineage is broken")
+		}
+		next, id := &goal.Cohort, goal.ID
+		if i+1 < len(links) {
+			next, id = &links[i+1].Cohort, links[i+1].End.Vote.Cohort
+		}
+		if names(links[:i+1], id) {
+			if err := cohort.checkHeir(next); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func lastOf(path []wire.Link) *wire.Link { return &path[len(path)-1] }
+
+// names reports whether a checked path's last link hands over to a cohort.
+func names(path []wire.Link, cohort wire.Hash) bool {
+	return slices.Contains(lastOf(path).End.Vote.Commit.Next, cohort)
+}

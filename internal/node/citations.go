@@ -1,0 +1,146 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/replica"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Entries cite the results of other arcs, whose cohorts a voter may not know. It gets a long lineage
+// from that arc's own holders, since one sender's uplink could not serve all the voters in time, and
+// asks the sender only for what is still missing.
+
+const (
+	// maxCitedArcs bounds the arcs that one message, or all that wait, can have a peer look up.
+	maxCitedArcs = 64
+	// maxWaitingBytes bounds the entries that wait for lineages.
+	maxWaitingBytes = 4 << 20
+)
+
+// citation is an unknown cohort, and where its evidence says that it is.
+type citation struct {
+	cohort wire.Hash
+	arc    ring.Arc
+}
+
+func (n *Node) unknownIn(entries []wire.Entry) (unknown []citation) {
+	for i := range entries {
+		for j := range entries[i].Evidence {
+			receipt := &entries[i].Evidence[j]
+			if id := receipt.Cert.Vote.Cohort; len(unknown) < maxCitedArcs && len(receipt.Results) > 0 && n.directory.Get(id) == nil &&
+				!slices.ContainsFunc(unknown, func(c citation) bool { return c.cohort == id }) {
+				unknown = append(unknown, citation{id, receipt.Results[0].Result.Arc.Arc})
+			}
+		}
+	}
+	return unknown
+}
+
+// pullCited gets the lineages of some cohorts, and then calls then, even if that has failed.
+func (n *Node) pullCited(from host.Addr, unknown []citation, then func()) {
+	waiting := 1
+	done := func() {
+		if waiting--; waiting == 0 {
+			then()
+		}
+	}
+	for _, c := range unknown {
+		pull := n.courier.Pull
+		if lineage.AnchorAt(n.Trust, c.arc.Start).Cohort != c.cohort && n.lookUpCited(c.arc) {
+			pull = n.courier.PullLater
+		}
+		if pull(from, c.cohort, c.arc, done) {
+			waiting++
+		}
+	}
+	done()
+}
+
+// lookUpCited looks for an arc of which no cohort is known, and reports whether it does. Each peer
+// aims at a position of its own, so that they share the asking among the arc's holders.
+func (n *Node) lookUpCited(arc ring.Arc) bool {
+	at := arc.Start | identity.Position(&n.Card)<<32>>arc.Depth
+	if n.directory.At(at) != nil || len(n.lookups) >= maxCitedArcs && n.lookups[at] == nil {
+		return false
+	}
+	n.lookUp(at)
+	return true
+}
+
+// submit gives entries to a holding's replica, and again later those that cite an unknown cohort.
+func (n *Node) submit(h *holding, from host.Sender, submit *wire.Submit) {
+	h.replica.Submit(from, submit)
+	unknown := n.unknownIn(submit.Entries)
+	if len(unknown) == 0 || h.cohort.Seat(n.self) < 0 {
+		return
+	}
+	if !submit.Relayed {
+		n.tellCited(h, unknown)
+	}
+	again := *submit
+	again.Entries = slices.DeleteFunc(slices.Clone(submit.Entries), func(e wire.Entry) bool { return n.unknownIn([]wire.Entry{e}) == nil })
+	size := submit.Msgsize() // the entries keep the whole message in memory
+	if n.strangers.waitingBytes+size > maxWaitingBytes {
+		n.pullCited(from.Addr, unknown, func() {}) // the sender will try again
+		return
+	}
+	n.strangers.waitingBytes += size
+	n.pullCited(from.Addr, unknown, func() {
+		n.strangers.waitingBytes -= size
+		if h := n.holdingAt(again.Position); h != nil && h.replica != nil {
+			h.replica.Submit(from, &again)
+		}
+	})
+}
+
+// tellCited has the other voters look arcs up at the same time, so that no block waits for them.
+func (n *Node) tellCited(h *holding, unknown []citation) {
+	m := &wire.Cited{Cohort: h.cohort.ID}
+	for _, c := range unknown {
+		if n.directory.At(c.arc.Start) == nil {
+			m.Arcs = append(m.Arcs, wire.Arc{Arc: c.arc})
+		}
+	}
+	if len(m.Arcs) == 0 || !n.mayExplain(n.self, unknown[0].cohort) {
+		return
+	}
+	for _, voter := range h.cohort.Voters {
+		if voter.ID != n.self {
+			n.send(voter.ID, m)
+		}
+	}
+}
+
+// pullProposed gets the lineages that a voter's proposal or round of reads needs.
+func (n *Node) pullProposed(h *holding, from wire.Key, m wire.Message) {
+	var entries []wire.Entry
+	switch m := m.(type) {
+	case *wire.Proposal:
+		entries = m.Block.Entries
+	case *wire.DecidedRound:
+		entries = m.Entries
+	}
+	if unknown := n.unknownIn(entries); len(unknown) > 0 && h.cohort.Pulls() && h.cohort.Seat(from) >= 0 {
+		n.pullCited(n.overlay.Addr(from), unknown, func() { n.eachReplica((*replica.Replica).Reconsider) })
+	}
+}
+
+func (n *Node) onCitation(from host.Sender, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.LineageAsk:
+		n.Host.SendBulk(from.Addr, n.provedCohort(m.Cohort).Page(n.Trust, m))
+	case *wire.LineagePage:
+		n.courier.TakePage(from.Addr, m)
+	case *wire.Cited:
+		if h := n.holdingOf(m.Cohort); h != nil && h.cohort.Seat(from.ID) >= 0 {
+			for _, arc := range m.Arcs {
+				n.lookUpCited(arc.Arc)
+			}
+		}
+	}
+}
