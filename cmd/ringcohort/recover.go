@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/revival"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/steward"
 )
@@ -105,6 +106,9 @@ func (f lossFlag) weigh(s *steward.Steward, draft *steward.Draft) error {
 		fmt.Printf("  every saved write is kept if at most %d of the survivors lie\n", plan.Bears)
 	case f.AcceptLoss:
 		fmt.Println("  saved writes may be lost")
+		if plan.Survivors <= plan.Lost.Faults() {
+			fmt.Printf("  so may later ones, if the missing voters are running behind a cut, or start there within %.0f hours of stopping\n", revival.LapseAfter.Hours())
+		}
 	default:
 		return steward.TooFew(plan.Bears)
 	}

@@ -234,3 +234,21 @@ func TestAPeerThatMeetsCorruptionRejoinsOnItsNextStart(test *testing.T) {
 		})
 	}
 }
+
+func TestTheLastSignerRefusesARecoveryWhoseSurvivorsHaveLostItsBlock(test *testing.T) {
+	test.Parallel()
+	ring := peertest.Start(test, peertest.Config{Peers: 7, Voters: 7, Depth: new(uint8(0))})
+	t := terminal{test, ring.Dir}
+	t.council(ring)
+	t.run("put k v --app app.json --timeout 30s")
+	require.NoError(t, errors.Join(ring.Stop(4), ring.Stop(5), ring.Stop(6)))
+	t.run("recover * --steward steward --timeout 3s")
+	require.Contains(t, t.run("recover order.json --steward bo --timeout 3s"), "4 of 7 voters survive")
+	for i := 2; i < 4; i++ {
+		require.NoError(t, errors.Join(ring.Stop(i), os.RemoveAll(ring.Peers[i].Home)))
+	}
+	t.refused("sign checkpoint.json --steward steward --timeout 3s", "still stand where this draft begins")
+	t.run("recover order.json --steward bo --timeout 3s --accept-loss --out second.json")
+	t.run("sign second.json --steward steward --accept-loss")
+	require.Equal(t, "v", strings.TrimSpace(t.run("get k --app app.json --timeout 30s")))
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -130,4 +131,37 @@ func TestAVoterThatWasLongAwayNeedsOnlyTheVotersThatStayed(t *testing.T) {
 	voters[5].Restart()
 	w.Run(15 * time.Second)
 	w.put("k", "new")
+}
+
+// writeBehindACut has five voters of seven go on behind a cut while the stewards recover the arc from the other two.
+func writeBehindACut(t *testing.T) (w *world, writeErr error) {
+	w = newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})
+	w.put("k", "before")
+	w.Run(time.Second)
+	s, unaware := w.newSteward("k"), w.NewApp("shop")
+	heal := w.Partition(append(simring.Hosts(w.voters("k")[5:]...), w.app.Host, s.host)...)
+	w.Run(time.Minute)
+	s.publish(s.plan().Revived)
+	w.Run(5 * time.Second)
+	writeErr = unaware.Put("paid", "yes")
+	heal()
+	w.Run(10 * time.Minute)
+	return w, writeErr
+}
+
+func TestHoldersSayThatARecoveryLeftTheirBlocksOut(t *testing.T) {
+	w, err := writeBehindACut(t)
+	require.NoError(t, err)
+	restartAll(w.Peers)
+	w.Run(time.Minute)
+	require.Len(t, slices.DeleteFunc(slices.Clone(w.Peers), func(p *simring.Peer) bool { return !warns(p, "left out blocks") }), 5)
+}
+
+func TestACohortThatWasReplacedWhileItRanLosesNoWrite(t *testing.T) {
+	if openbug.Fails(t, "R40") {
+		return
+	}
+	if w, err := writeBehindACut(t); err == nil {
+		w.expect("paid", "yes")
+	}
 }

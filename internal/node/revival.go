@@ -121,6 +121,7 @@ func (n *Node) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 		return
 	}
 	final := r.Final()
+	final.NowPublic = n.Addr != "" && slices.ContainsFunc(h.cohort.Members(), func(m wire.Member) bool { return m.ID == n.self && !m.Public })
 	r.SaveFinal()
 	n.Disk.AfterSync(func() {
 		revival.Sign(n.Trust, n.Signer, final)
@@ -153,7 +154,11 @@ func (n *Node) onFinals(from host.Sender, m *wire.Finals) {
 // revive moves a holding into the cohort that the stewards have made from it, in one write. It
 // reports false if the holding lacks the block that the cohort starts from.
 func (n *Node) revive(h *holding, revived *lineage.Proved) bool {
-	if h.replica == nil || revived.Generation == h.cohort.Generation || !revived.Has(n.self) {
+	if h.replica == nil || revived.Generation == h.cohort.Generation {
+		return false
+	}
+	n.noteOrphans(h, revived)
+	if !revived.Has(n.self) {
 		return false
 	}
 	settled := bytes.Equal(n.Disk.Get(h.cohort.Arc.Key(settledPrefix)), h.cohort.ID[:])

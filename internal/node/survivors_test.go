@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/revival"
@@ -110,3 +111,65 @@ func syncDisks(w *world, peers []*simring.Peer) {
 	}
 	w.Run(time.Second)
 }
+
+// The survivors' disks go back to before they halted, after the new generation has saved a write. One of
+// them has kept all that the steward sent, and plays it to the others before they hear of the checkpoint.
+func TestOldCuesDoNotClearALossOfWrites(t *testing.T) {
+	for name, backedUpLate := range map[string]bool{"backed up before the halt": false, "backed up after the statement": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})
+			w.put("k", "old")
+			w.Run(time.Second)
+			voters := w.voters("k")
+			survivors := voters[:4]
+			killAll(voters[4:])
+			backups := map[*simring.Peer][]kv.Change{}
+			backUp := func() {
+				syncDisks(w, survivors)
+				for _, p := range survivors {
+					backups[p] = []kv.Change{{Key: kv.LostWritesKey, Value: []byte{1}}}
+					p.Disk().Scan(wholeStore, func(key, value []byte) bool {
+						backups[p] = append(backups[p], kv.Change{Key: slices.Clone(key), Value: slices.Clone(value)})
+						return true
+					})
+				}
+			}
+			backUp()
+			var sent []wire.Message
+			w.pass = func(_, to *sim.Host, m wire.Message) bool {
+				_, isCue := m.(*wire.Cue)
+				if _, isAsk := m.(*wire.FinalAsk); to == survivors[0].Host && (isCue || isAsk) {
+					sent = append(sent, m)
+				}
+				return true
+			}
+			s := w.newSteward("k")
+			plan := s.plan()
+			w.pass = nil
+			if backedUpLate {
+				backUp()
+			}
+			s.publish(plan.Revived)
+			w.put("k", "saved")
+
+			for _, p := range survivors {
+				p.Kill()
+				p.Disk().Write(nil, wholeStore)
+				p.Disk().Write(backups[p])
+				p.Restart()
+			}
+			for _, m := range sent {
+				for _, p := range survivors[1:] {
+					survivors[0].Process().Send(p.Addr(), m)
+				}
+				w.Run(20 * time.Millisecond)
+			}
+			s.tellAll(&wire.Located{Position: s.at, Lineage: &wire.Lineage{Checkpoints: s.trust.Since(0), Cohort: plan.Revived.Cohort}})
+			w.Run(time.Minute)
+			require.EqualValues(t, 1, survivors[1].Holding(s.at).Generation)
+			w.expectRefused(w.NewApp("shop"), "k")
+		})
+	}
+}
+
+var wholeStore = kv.Range{Start: []byte{0}, End: []byte{255}}

@@ -23,7 +23,11 @@ func (n *Node) warnings() []string {
 		warnings = append(warnings, "the stewards have dismissed this peer, so it is handing its arcs over: stop it once none is listed")
 	}
 	warnings = append(warnings, n.rulesWarnings()...)
+	warnings = append(warnings, n.orphanWarnings()...)
 	for _, h := range n.holdings {
+		if h.forked() {
+			continue // it has a warning of its own
+		}
 		if h.halted() {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s refuses its keys: the stewards have halted it, and must finish `ringcohort recover`", h.arc()))
@@ -31,7 +35,7 @@ func (n *Node) warnings() []string {
 			warnings = append(warnings, fmt.Sprintf(
 				"this peer does not vote in arc %s: the arc has been out for so long that the stewards may have recovered it without this peer. "+
 					"Check the network and start all its voters and standbys. If some are gone for good, the stewards run `ringcohort checkpoint`", h.arc()))
-		} else if r := h.replica; r != nil && r.Blank() && h.cohort.Seat(n.self) >= 0 && n.Host.Elapsed() > startGrace {
+		} else if r := h.replica; r != nil && r.Blank() && !r.Current() && h.cohort.Seat(n.self) >= 0 && n.Host.Elapsed() > startGrace {
 			warnings = append(warnings, fmt.Sprintf(
 				"this peer does not vote in arc %s: its disk lacks what it may have signed, and it needs to hear from %d other voters whose disks are whole. "+
 					"Start them. If there are too few, the stewards run `ringcohort recover '%[1]s'`", h.arc(), h.cohort.Quorum()))

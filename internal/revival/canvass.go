@@ -64,6 +64,12 @@ func (c *Canvass) Halt(order *wire.SignedHalt) {
 	c.alarm.Within(0)
 }
 
+// Recount asks halted members for their statements again, and moves none of them.
+func (c *Canvass) Recount(order *wire.SignedHalt) {
+	c.order = order
+	c.alarm.Within(0)
+}
+
 // Settle has the members stay where they are. Their statements are their last after SettleTime.
 func (c *Canvass) Settle() {
 	c.cue.Kind = wire.CueSettle
@@ -89,10 +95,10 @@ func (c *Canvass) askAll() {
 	cue.Signature = c.root.Sign(cueDigest(c.trust, cue))
 	ask := c.ask()
 	for _, member := range c.lost.Members() {
-		if !member.Public {
+		to := host.Addr{ID: member.ID, Dial: c.addr(member.ID)}
+		if !member.Public && to.Dial == "" {
 			continue
 		}
-		to := host.Addr{ID: member.ID, Dial: c.addr(member.ID)}
 		c.host.Send(to, &cue)
 		if ask != nil {
 			c.host.Send(to, ask)
@@ -136,6 +142,16 @@ func (c *Canvass) Statements() (statements []wire.Final) {
 	return statements
 }
 
+// Ready counts a revived cohort's voters that state the block which it starts from.
+func (c *Canvass) Ready(revived *lineage.Cohort) (voters int) {
+	for _, voter := range revived.Voters {
+		if final := c.finals[voter.ID]; final != nil && final.Tip.Hash() == revived.Previous {
+			voters++
+		}
+	}
+	return voters
+}
+
 // Hints are where the members that have answered listen.
 func (c *Canvass) Hints() (hints []wire.Hint) {
 	for _, member := range c.lost.Members() {
@@ -150,7 +166,8 @@ func (c *Canvass) Hints() (hints []wire.Hint) {
 func (c *Canvass) Receive(from host.Sender, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Located:
-		for _, hint := range m.Hints {
+		// A member that was seated as one that only dials out may have an address by now.
+		for _, hint := range append(slices.Clip(m.Hints), wire.Hint{ID: from.ID, Addr: from.Dial}) {
 			if c.lost.Has(hint.ID) && hint.Addr != "" {
 				others := slices.DeleteFunc(c.addrs[hint.ID], func(h hearsay) bool { return h.teller == from.ID })
 				c.addrs[hint.ID] = append(others, hearsay{from.ID, hint.Addr})

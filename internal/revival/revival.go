@@ -23,6 +23,11 @@ import (
 // heightLeap puts a generation's heights, and so its versions, above any that were lost.
 const heightLeap = 1 << 32
 
+// LeavesOut reports whether a block is surely no ancestor of a cohort of the next generation, or a later one.
+func LeavesOut(later *wire.Cohort, block *wire.Base) bool {
+	return block.Height+heightLeap > later.Start.Height || block.Time > later.Start.Time
+}
+
 // Sign completes a member's final statement.
 func Sign(t *identity.Trust, signer identity.Signer, final *wire.Final) {
 	final.Signature = signer.Sign(digest(t, *final))
@@ -152,10 +157,20 @@ func (p *Plan) compare(other *Plan) int {
 
 // seat makes voters of the members that have the tip, standbys included. Placement does the rest.
 func (p *Plan) seat(t *identity.Trust) (err error) {
-	members := slices.DeleteFunc(p.Lost.Members(), func(m wire.Member) bool {
-		return t.Revoked(m.ID) || !slices.ContainsFunc(p.Statements, func(f wire.Final) bool { return f.Member == m.ID })
-	})
+	var members []wire.Member
+	for _, m := range p.Lost.Members() {
+		if i := slices.IndexFunc(p.Statements, func(f wire.Final) bool { return f.Member == m.ID }); i >= 0 && !t.Revoked(m.ID) {
+			m.Public = m.Public || p.Statements[i].NowPublic
+			members = append(members, m)
+		}
+	}
 	voters := min(len(members), int(t.Charter().Settings.Voters))
+	switch public := slices.IndexFunc(members, func(m wire.Member) bool { return m.Public }); {
+	case public < 0:
+		return fmt.Errorf("none of the survivors of arc %s accepts connections: restart one with --advertise", p.Lost.Arc.Arc)
+	case public >= voters: // somebody must coordinate
+		members[voters-1], members[public] = members[public], members[voters-1]
+	}
 	for _, part := range [][]wire.Member{members[:voters], members[voters:]} {
 		slices.SortFunc(part, func(a, b wire.Member) int { return p.Lost.Arc.Centre().Compare(a.Position, b.Position) })
 	}

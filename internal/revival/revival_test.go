@@ -87,6 +87,20 @@ func TestPlans(t *testing.T) {
 	}
 }
 
+func TestARevivedCohortGetsAVoterThatCanCoordinate(t *testing.T) {
+	a := newArc(t)
+	for _, members := range [][]wire.Member{a.Voters, a.Standbys} {
+		for i := range members {
+			members[i].Public = false
+		}
+	}
+	_, err := revival.NewPlan(a.trust, a.Cohort, a.say(a.Members(), 5))
+	require.ErrorContains(t, err, "--advertise")
+	plan, err := revival.NewPlan(a.trust, a.Cohort, slices.Concat(a.say(a.Voters, 5), a.say(a.Standbys[:1], 5, func(f *wire.Final) { f.NowPublic = true })))
+	require.NoError(t, err)
+	require.Equal(t, []wire.Key{a.Standbys[0].ID}, plan.Revived.Coordinators())
+}
+
 func TestFalseStatementsAreRefused(t *testing.T) {
 	a := newArc(t)
 	one := a.Voters[:1]

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type Revival struct {
 	Revived    wire.Cohort  `json:"revived"`
 	// Peers are where survivors listen.
 	Peers []wire.Hint `json:"peers"`
+	// Order lets the last signer ask them again.
+	Order wire.SignedHalt `json:"order,omitzero"`
 }
 
 type revived struct {
@@ -191,8 +194,43 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 	}
 	draft.Revival = &Revival{
 		Lost: *lost.Proof(s.trust, s.trust.Charter().Serial, wire.Hash{}), Statements: plan.Statements, Revived: plan.Revived.Cohort, Peers: peers,
+		Order: order.SignedHalt,
 	}
 	return draft, nil
+}
+
+// checkSurvivors refuses a recovery whose cohort could not start. Since the draft was made, survivors may have
+// lost their data, or been moved on by another canvass.
+func (s *Steward) checkSurvivors(ctx context.Context, access Access, r *Revival) error {
+	plan, err := r.plan(s.trust)
+	if err != nil {
+		return err
+	}
+	root, err := s.signer(rootFile)
+	if err != nil {
+		return err
+	}
+	v, err := s.visit(access)
+	if err != nil {
+		return err
+	}
+	defer v.loop.Close()
+	var c *revival.Canvass
+	v.loop.Call(func() {
+		c = revival.NewCanvass(v.loop, v.trust, v.self, root, plan.Lost, slices.Concat(r.Peers, v.seeds))
+		c.Recount(&r.Order)
+		v.also = c
+	})
+	ready, needed := 0, plan.Revived.Quorum()
+	v.until(ctx, access.patience(), func() bool {
+		ready = c.Ready(plan.Revived)
+		return ready >= needed
+	})
+	if ready < needed {
+		return cmp.Or(ctx.Err(), fmt.Errorf("%d of the new voters of arc %s still stand where this draft begins, and %d must: "+
+			"start the others, or run `ringcohort recover` again", ready, plan.Lost.Arc.Arc, needed))
+	}
+	return nil
 }
 
 // TooFew explains a recovery that bears fewer than no liars.

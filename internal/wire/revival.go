@@ -2,7 +2,7 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:256
-//msgp:tuple Halt SignedHalt Tip Final FinalAsk Finals
+//msgp:tuple Halt SignedHalt Tip FinalAsk Finals
 
 // Halt is the stewards' order that an arc's holders never again vote in a generation.
 type Halt struct {
@@ -27,17 +27,6 @@ type Tip struct {
 
 // Hash is what a revived cohort has as its Previous.
 func (t *Tip) Hash() Hash { return Sum("tip", t) }
-
-// Final is a member's word that it has halted, and that it knows of no certificate above High.
-type Final struct {
-	Member Key
-	// Blank means that the member may have lost votes with its disk, so that its word bounds nothing.
-	Blank bool
-	// High certifies the tip, and is absent if the tip is the epoch's start.
-	High      *Cert
-	Tip       Tip
-	Signature Signature
-}
 
 // FinalAsk hands a member of Cohort the order, and asks for its Final. A member that accepts
 // connections passes it on to those that do not.
