@@ -1,6 +1,10 @@
 package link
 
-import "github.com/lanternfield/ringcohort/internal/wire"
+import (
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
 
 // Every session and byte is charged to a card, which for a device is its app's. When either runs
 // out, the card that holds most gives some up, so one card's backlog costs only that card.
@@ -17,7 +21,9 @@ type account struct {
 	card     wire.Key
 	sessions int
 	// waiting is its sessions that await a turn to send.
-	waiting [classes][]*session
+	waiting      [classes][]*session
+	testimony    testimony
+	doubtedUntil time.Duration
 }
 
 type accounts struct {

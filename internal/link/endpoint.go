@@ -111,7 +111,7 @@ func (e *Endpoint) Send(to host.Addr, m *Message) {
 		return
 	}
 	s.used, s.hint = now, cmp.Or(to.Dial, s.hint)
-	if e.isNear(s, to, now) && e.carrier.Divert(to, m) {
+	if e.takesConnection(s, to, now) && e.carrier.Divert(to, m) {
 		return
 	}
 	if e.divertPending(s, to, now) && e.carrier.Divert(to, m) {
@@ -153,6 +153,9 @@ func (e *Endpoint) Receive(a Arrival, p *Packet) {
 	}
 	if p.wantsAck() {
 		s.arrivals.owe(now, p.Ping || p.Challenge != 0 || p.Stage == Hello)
+	}
+	if p.Narrow {
+		e.hearNarrow(s, now)
 	}
 	if p.Bye {
 		e.hearBye(s)

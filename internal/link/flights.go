@@ -123,6 +123,9 @@ func (e *Endpoint) settle(s *session, f *flight, arrived bool, now time.Duration
 	if !s.health.silent {
 		e.countFate(s, f, arrived, now)
 	}
+	if s.stage != Hello {
+		s.width.note(f, arrived, now)
+	}
 	for _, p := range f.pieces {
 		if arrived {
 			e.shardArrived(s, p, now)

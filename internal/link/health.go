@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -87,11 +86,10 @@ func (e *Endpoint) answered(s *session, now time.Duration) {
 
 // checkHealth turns to TCP in steps. Its refusal is also how a peer that has crashed is told from one that is slow.
 func (e *Endpoint) checkHealth(s *session, now time.Duration) {
-	h, to := &s.health, s.peer.Addr
+	h, to := &s.health, s.newestAddr()
 	if now < h.checkAt {
 		return
 	}
-	to.Dial = cmp.Or(s.hint, s.path.dial)
 	if addr, ok := e.carrier.Resolve(to.Dial); ok {
 		s.path.try(to.Dial, addr)
 	}
@@ -125,8 +123,12 @@ func (e *Endpoint) divertPending(s *session, to host.Addr, now time.Duration) bo
 	if !h.silent || s.stage != Hello && now-h.since < divertAfter {
 		return false
 	}
-	connecting := h.dialledAt != never && now-h.dialledAt < connectTime
-	if !connecting && !e.carrier.Connected(to) {
+	connected := e.carrier.Connected(to)
+	// Where UDP has never answered, a connection is the only way, so a lost one is dialled again.
+	if !connected && !s.reached && h.dialledAt != never && now-h.dialledAt >= connectTime && e.fallback.mayDial(s, now) {
+		h.dialledAt = now
+	}
+	if connecting := h.dialledAt != never && now-h.dialledAt < connectTime; !connecting && !connected {
 		return false
 	}
 	for _, m := range s.outbox.pending() {
@@ -136,18 +138,4 @@ func (e *Endpoint) divertPending(s *session, to host.Addr, now time.Duration) bo
 	}
 	s.outbox.held = slices.DeleteFunc(s.outbox.held, (*outgoing).finished)
 	return true
-}
-
-// isNear reports whether a peer is on the same machine or network, and is connected. There TCP loses
-// nothing and fills no uplink, and the kernel carries it for far less.
-func (e *Endpoint) isNear(s *session, to host.Addr, now time.Duration) bool {
-	if !s.delay.timed || s.delay.leastRTT >= nearRTT || to.Link != 0 {
-		return false
-	}
-	connected := e.carrier.Connected(to)
-	if !connected && now >= s.redialAt {
-		s.redialAt = now + connectTime
-		e.carrier.Divert(to, nil)
-	}
-	return connected
 }

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"time"
+
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -24,6 +26,9 @@ const (
 	// lookupBytes pays for a typical answer to a lookup. Other replies take the peer a round trip to
 	// make, in which the address is proved.
 	lookupBytes = 4 * MaxBytes
+
+	// waitLife is how long a request or a reply may wait to begin. Whoever still wants it has asked again by then.
+	waitLife = 3 * time.Second
 )
 
 // Message is an encoded message and how to carry it. It may go to several addresses, and must not change.
@@ -38,13 +43,32 @@ type Message struct {
 	Parity bool
 	// Pay is how many bytes to send at least with a handshake, so that the answer need not wait.
 	Pay int
+	// Expires is when it is dropped, if it has not begun to leave. It is 0 for never.
+	Expires time.Duration
 	// Shared says that messages whose Bytes begin at the same place are the same, and are kept once.
 	Shared bool
 }
 
+// IsRequest reports whether a message asks a peer for a service, and is sent again if nothing comes of it.
+func IsRequest(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Locate, *wire.Read, *wire.Submit, *wire.Shortcut:
+		return true
+	}
+	return false
+}
+
+// Expiry is the Expires of a message that is sent now.
+func Expiry(to host.Addr, m wire.Message, now time.Duration) time.Duration {
+	if to.Link != 0 || IsRequest(m) {
+		return now + waitLife
+	}
+	return 0
+}
+
 // Describe gives the Message for an encoded one from this endpoint.
 func (e *Endpoint) Describe(to host.Addr, m wire.Message, encoded []byte, bulk bool) *Message {
-	d := &Message{Bytes: encoded, Class: Normal}
+	d := &Message{Bytes: encoded, Class: Normal, Expires: Expiry(to, m, e.carrier.Elapsed())}
 	clientsLeg, size := !e.isPeer || to.Link != 0, len(encoded)
 	switch {
 	case bulk || to.Link != 0 && size > normalReplyBytes:

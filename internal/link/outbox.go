@@ -65,6 +65,7 @@ type delayed struct {
 }
 
 func (e *Endpoint) enqueue(s *session, m *Message, now time.Duration) {
+	e.dropExpired(s, now)
 	o, cost := &s.outbox, len(m.Bytes)+messageCost
 	if s.ended || len(m.Bytes) == 0 || len(m.Bytes) > wire.MaxMessageBytes || o.bytes+cost > maxQueueBytes {
 		return
@@ -124,6 +125,15 @@ func (o *outbox) head(class Class) *piece {
 		}
 	}
 	return nil
+}
+
+// dropExpired keeps a queue from filling with requests and replies that nobody waits for.
+func (e *Endpoint) dropExpired(s *session, now time.Duration) {
+	for class := range classes {
+		for p := s.outbox.head(class); p != nil && p.id == 0 && p.Expires != 0 && now >= p.Expires; p = s.outbox.head(class) {
+			e.finish(s, p.outgoing)
+		}
+	}
 }
 
 // take gives the shard at the head of a queue.
@@ -201,15 +211,17 @@ func (e *Endpoint) shardArrived(s *session, p piece, now time.Duration) {
 	}
 }
 
-// shardLost gives up on a message that gets nowhere while others do, as on a path that drops only full packets.
+// shardLost gives up on a message that gets nowhere while others do.
 func (e *Endpoint) shardLost(s *session, p piece, now time.Duration) {
-	switch {
+	switch to := s.newestAddr(); {
 	case !p.wanted():
+	case s.width.narrow(now) && e.takesConnection(s, to, now) && e.carrier.Divert(to, p.Message):
+		e.finish(s, p.outgoing)
 	case now-p.progress < deadAfter:
 		s.outbox.resend(p)
 	default:
 		if !s.health.silent {
-			e.carrier.Divert(s.peer.Addr, p.Message)
+			e.carrier.Divert(to, p.Message)
 		}
 		e.finish(s, p.outgoing)
 	}

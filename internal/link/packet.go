@@ -47,6 +47,7 @@ const (
 	flagPadding
 	flagPing
 	flagBye
+	flagNarrow
 )
 
 // Packet is one datagram, without its handshake message.
@@ -58,9 +59,10 @@ type Packet struct {
 	Ack             Ack
 	Challenge, Echo uint64
 	Padding         int
-	// Ping asks only for an acknowledgement, and Bye says that the sender has stopped.
-	Ping, Bye bool
-	Shards    []Shard
+	// Ping asks only for an acknowledgement, and Bye says that the sender has stopped. Narrow says that
+	// its large packets do not arrive.
+	Ping, Bye, Narrow bool
+	Shards            []Shard
 }
 
 // Ack says which packets have come.
@@ -140,7 +142,7 @@ func (p *Packet) AppendHeader(b []byte) []byte {
 // AppendFrames appends the part that is.
 func (p *Packet) AppendFrames(b []byte) []byte {
 	var flags byte
-	for i, set := range [...]bool{p.Ack.Highest != 0, p.Challenge != 0, p.Echo != 0, p.Padding > 0, p.Ping, p.Bye} {
+	for i, set := range [...]bool{p.Ack.Highest != 0, p.Challenge != 0, p.Echo != 0, p.Padding > 0, p.Ping, p.Bye, p.Narrow} {
 		if set {
 			flags |= 1 << i
 		}
@@ -219,7 +221,7 @@ func (p *Packet) ParseHeader(data []byte) (rest []byte, err error) {
 func (p *Packet) ParseFrames(data []byte) error {
 	c := cursor{rest: data}
 	flags := c.take(1)[0]
-	p.Ping, p.Bye = flags&flagPing != 0, flags&flagBye != 0
+	p.Ping, p.Bye, p.Narrow = flags&flagPing != 0, flags&flagBye != 0, flags&flagNarrow != 0
 	if a := &p.Ack; flags&flagAck != 0 {
 		a.Highest, a.At, a.Held = c.varint(), binary.BigEndian.Uint32(c.take(4)), uint32(c.varint())
 		seen := c.take(uint64(c.take(1)[0]))

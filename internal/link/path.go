@@ -10,6 +10,9 @@ import (
 // or false hint never holds up the right one.
 const maxOthers = 3
 
+// triedCredit lets an address that this end chose be challenged at once, and again after a loss.
+const triedCredit = 4 * MaxBytes
+
 // path is where a session's packets go. An address that this end did not choose gets no more bytes
 // than came from it until it has echoed a challenge, so a forged one amplifies nothing.
 type path struct {
@@ -29,7 +32,7 @@ type target struct {
 	addr netip.AddrPort
 }
 
-// try adds an address, which gets each packet too until one of them answers.
+// try adds an address, which gets each packet too until the other end is heard.
 func (p *path) try(dial string, addr netip.AddrPort) {
 	switch t := (target{dial, addr}); {
 	case !p.addr.IsValid():
@@ -41,21 +44,30 @@ func (p *path) try(dial string, addr netip.AddrPort) {
 
 // hear follows the address of a session's newest packet, so a replay from elsewhere diverts nothing.
 func (p *path) hear(a Arrival, packet *Packet, newest bool, random *rand.Rand) {
-	if newest && a.From != p.addr {
-		if i := slices.IndexFunc(p.others, func(t target) bool { return t.addr == a.From }); i >= 0 {
-			p.target, p.proved = p.others[i], true
-		} else {
-			p.addr, p.proved, p.credit, p.challenge = a.From, false, 0, random.Uint64()|1
-		}
+	tried := slices.IndexFunc(p.others, func(t target) bool { return t.addr == a.From })
+	switch {
+	case newest && tried >= 0:
+		p.target = p.others[tried]
+		p.doubt(triedCredit, random)
+	case newest && a.From != p.addr:
+		p.addr = a.From
+		p.doubt(0, random)
+	case p.proved && len(p.others) > 0: // any of them may have got what this packet answers
+		p.doubt(triedCredit, random)
 	}
+	p.others = nil
 	if a.From != p.addr {
 		return
 	}
-	p.others, p.credit = nil, p.credit+a.Bytes
+	p.credit += a.Bytes
 	p.proved = p.proved || packet.Echo == p.challenge
 	if packet.Challenge != 0 {
 		p.echo = packet.Challenge
 	}
+}
+
+func (p *path) doubt(credit int, random *rand.Rand) {
+	p.proved, p.credit, p.challenge = false, credit, random.Uint64()|1
 }
 
 func (p *path) affords(bytes int) bool { return p.proved || p.credit >= bytes }

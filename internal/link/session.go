@@ -48,18 +48,21 @@ type session struct {
 
 	// hint is the last address that a message was sent to, which is tried too if the path falls silent.
 	hint string
-	// redialAt is when a near peer may next be dialled.
+	// redialAt is when it may next dial, though it works.
 	redialAt time.Duration
 	path     path
 	health   health
+	width    width
 	outbox   outbox
 	flights  flights
 	arrivals arrivals
 	inbox    inbox
 	delay    delay
 	// pacer is for the path, and is made when that first carries much.
-	pacer    *pacer
-	pingOwed bool
+	pacer *pacer
+	// strainedUntil is how long a backlog waits for it, after the path has overflowed.
+	strainedUntil time.Duration
+	pingOwed      bool
 }
 
 func nameOf(to host.Addr) host.Addr { return host.Addr{ID: to.ID, Link: to.Link} }
@@ -74,7 +77,7 @@ func (s *session) controlAt(now time.Duration) time.Duration {
 	switch {
 	case !s.path.affords(controlBytes):
 		return never
-	case s.pingDue():
+	case s.pingDue() || s.width.probeOwed:
 		return now
 	}
 	return s.arrivals.ackAt
@@ -121,7 +124,8 @@ func (e *Endpoint) dial(peer wire.Key, now time.Duration) *session {
 	return s
 }
 
-// accept begins the session of a Hello. That may be a replay, so it displaces nothing that works.
+// accept begins the session of a Hello. That may be a replay, and says nothing of the way back, so it
+// displaces nothing that works, not even a silent session whose messages take a connection.
 func (e *Endpoint) accept(a Arrival, id uint64, now time.Duration) *session {
 	peer := host.Sender{Addr: host.Addr{ID: a.Grant.Holder()}, Grant: a.Grant}
 	if !e.isPeer || peer.ID == e.self {
@@ -133,7 +137,7 @@ func (e *Endpoint) accept(a Arrival, id uint64, now time.Duration) *session {
 	}
 	s := e.add(id, peer, a.Grant.Card.Key, now)
 	s.stage = Welcome
-	if old := e.routes[peer.Addr]; old == nil || old.health.silent {
+	if old := e.routes[peer.Addr]; old == nil || old.health.silent && !e.carrier.Connected(peer.Addr) {
 		e.adopt(s, now)
 	}
 	return s
@@ -187,10 +191,10 @@ func (e *Endpoint) move(messages []*Message, to *session, now time.Duration) {
 
 // replace ends a session that the other end has lost or that is too old, and carries on with another if it can.
 func (e *Endpoint) replace(s *session, now time.Duration) {
-	pending := e.withdraw(s)
+	pending, kept := e.withdraw(s), e.keepsAlive(s)
 	e.end(s)
 	next := e.routes[nameOf(s.peer.Addr)]
-	if next == nil && (s.dialled && e.config.Unreachable || len(pending) > 0 && s.peer.IsPeer()) {
+	if next == nil && (kept || len(pending) > 0 && s.peer.IsPeer()) {
 		next = e.dial(s.peer.ID, now)
 		next.used, next.pingOwed, next.path.dial, next.path.addr, next.path.others = s.used, true, s.path.dial, s.path.addr, s.path.others
 	}
@@ -232,16 +236,16 @@ func (e *Endpoint) end(s *session) {
 }
 
 func (e *Endpoint) keepsAlive(s *session) bool {
-	return e.config.Unreachable && s.dialled && s.stage == Open && e.routes[nameOf(s.peer.Addr)] == s
+	return e.config.Unreachable && s.peer.Link == 0 && s.stage == Open && e.routes[nameOf(s.peer.Addr)] == s
 }
 
 // idleAt is when an unused session ends. The end that accepted it waits for the other to go quiet.
 func (e *Endpoint) idleAt(s *session) time.Duration {
 	switch {
-	case !s.dialled:
-		return max(s.heard, s.used) + idleAfter + keepAlive
 	case e.keepsAlive(s):
 		return s.used + longIdleAfter
+	case !s.dialled:
+		return max(s.heard, s.used) + idleAfter + keepAlive
 	}
 	return s.used + idleAfter
 }
@@ -254,11 +258,19 @@ func (e *Endpoint) upkeepAt(s *session) time.Duration {
 	return due
 }
 
+// dueForRenewal also holds for a quiet session that an unreachable peer did not dial, which the other end would soon drop.
+func (e *Endpoint) dueForRenewal(s *session, now time.Duration) bool {
+	if s.dialled {
+		return now-s.born > rekeyAfter
+	}
+	return e.keepsAlive(s) && now-s.used > keepAlive
+}
+
 func (e *Endpoint) upkeep(s *session, now time.Duration) {
 	switch {
 	case now >= e.idleAt(s):
 		e.end(s)
-	case s.dialled && now-s.born > rekeyAfter && s.works() && s.outbox.bytes == 0 && s.inbox.assembling.Len() == 0:
+	case e.dueForRenewal(s, now) && s.works() && s.outbox.bytes == 0 && s.inbox.assembling.Len() == 0:
 		e.replace(s, now)
 	case now >= e.upkeepAt(s):
 		s.pingOwed = true

@@ -74,8 +74,10 @@ func (t *turns) pass(s *session, class Class) {
 	}
 }
 
-// paced reports whether a shard waits for its path's pacer. Short bursts need not.
-func (p *piece) paced() bool { return p.Class == Bulk || p.count > turnShards }
+// paces reports whether a shard waits for its path's pacer. Short bursts need not, until they pile up on a path that loses them.
+func (s *session) paces(p *piece) bool {
+	return p.Class == Bulk || p.count > turnShards || s.outbox.bytes > turnShards*MaxBytes && s.used < s.strainedUntil
+}
 
 // readyAt is when a session may send in a class, as far as it alone is concerned.
 func (e *Endpoint) readyAt(s *session, class Class) time.Duration {
@@ -95,7 +97,7 @@ func (e *Endpoint) readyAt(s *session, class Class) time.Duration {
 	switch {
 	case s.flights.bytes >= window || !s.path.affords(min(e.bareBytes(s)+controlFramesBytes+shardHeaderBytes+p.sizeOf(p.index), MaxBytes)):
 		return never
-	case p.paced() && s.pacer != nil:
+	case s.paces(p) && s.pacer != nil:
 		return s.pacer.readyAt()
 	}
 	return 0
@@ -134,6 +136,7 @@ func (e *Endpoint) shardRoom(s *session) int {
 
 // emitData sends a packet that begins with a shard of a class, and reports whether it could.
 func (e *Endpoint) emitData(s *session, class Class, now time.Duration) bool {
+	e.dropExpired(s, now)
 	if e.readyAt(s, class) > now {
 		return false
 	}
@@ -172,7 +175,9 @@ func carries(pieces []piece, m *outgoing) bool {
 }
 
 func (e *Endpoint) emitControl(s *session, now time.Duration) {
-	e.emit(s, &Packet{Ping: s.pingDue()}, nil, now)
+	p := &Packet{Ping: s.pingDue() || s.width.probeOwed, Narrow: s.width.tell}
+	s.width.probeOwed, s.width.tell = false, false
+	e.emit(s, p, nil, now)
 }
 
 // emit completes a packet with what the session owes, and sends it.
@@ -200,7 +205,7 @@ func (e *Endpoint) emit(s *session, p *Packet, pieces []piece, now time.Duration
 		return
 	}
 	s.spoke, s.path.credit = now, max(s.path.credit-bytes, 0)
-	f := flight{number: p.Number, sentAt: now, bytes: bytes + ipBytes, pieces: pieces, paced: len(pieces) > 0 && pieces[0].paced()}
+	f := flight{number: p.Number, sentAt: now, bytes: bytes + ipBytes, pieces: pieces, paced: len(pieces) > 0 && s.paces(&pieces[0])}
 	f.uplink = e.uplink.charge(now, f.bytes)
 	if f.paced {
 		if s.pacer == nil {
@@ -214,6 +219,8 @@ func (e *Endpoint) emit(s *session, p *Packet, pieces []piece, now time.Duration
 	}
 	e.carrier.Emit(s.path.addr, s.peer.ID, p, bytes)
 	for _, other := range s.path.others {
-		e.carrier.Emit(other.addr, s.peer.ID, p, bytes)
+		probe := *p
+		probe.Challenge = 0 // or this address could prove the other
+		e.carrier.Emit(other.addr, s.peer.ID, &probe, probe.SealedBytes(e.grantBytes))
 	}
 }

@@ -3,10 +3,14 @@ package link
 import "time"
 
 const (
-	// During a copy, some other peer is timed every witnessGap. Its word counts for witnessLife.
+	// During a copy or trouble, some other peer is timed every witnessGap. Its word counts for witnessLife.
 	witnessGap  = 50 * time.Millisecond
 	witnessLife = 250 * time.Millisecond
-	lossWeight  = 1.0 / 128
+	// Trouble calls no more witnesses once the panel has heard mostWitnesses peers, of whom f are a minority.
+	mostWitnesses = 13
+	lossWeight    = 1.0 / 128
+	// strainTime is how long a path is remembered to have overflowed.
+	strainTime = 10 * time.Second
 )
 
 // delay tells how long a session's packets wait in queues on their way out.
@@ -52,6 +56,7 @@ type uplink struct {
 	pacer
 	// opinions are the latest of two cards, from packets that were not part of a copy.
 	opinions  [2]opinion
+	panel     panel
 	witnessAt time.Duration
 	witness   int
 }
@@ -67,7 +72,7 @@ func (u *uplink) secondOpinion(s *session, now time.Duration) *opinion {
 	if o.from == s.account {
 		o = &u.opinions[1]
 	}
-	if o.from == nil || now-o.at >= witnessLife {
+	if o.from == nil || now-o.at >= witnessLife || o.from.doubted(now) {
 		return nil
 	}
 	return o
@@ -82,15 +87,25 @@ func (e *Endpoint) observe(s *session, f *flight, queue, now time.Duration) {
 		common = min(queue, other.queue)
 		own = queue - common
 	}
+	if !f.paced {
+		u.panel.hear(s, queue, now)
+	}
+	doubted := s.account.doubted(now)
 	// Alone, a peer or client that could lie is believed only about its own path.
-	if other != nil || len(e.sessions) == 1 || queue < baseTarget {
+	if !doubted && other != nil || len(e.sessions) == 1 || queue < baseTarget {
 		u.observe(sample{f.uplink, f.sentAt, common})
+		if other != nil && (common > mostTarget || u.loss > lineLoss) && len(u.panel.peers) < mostWitnesses {
+			e.callWitness(now)
+		}
 	}
 	if f.paced {
 		s.pacer.observe(sample{f.path, f.sentAt, own})
 		if a, b := &u.opinions[0], &u.opinions[1]; b.from != nil && now-b.at < witnessLife {
 			s.delay.correct(min(a.queue, b.queue)-queue, now)
 		}
+		return
+	}
+	if doubted {
 		return
 	}
 	if u.opinions[0].from != s.account {
@@ -104,6 +119,9 @@ func (e *Endpoint) countFate(s *session, f *flight, arrived bool, now time.Durat
 	if !arrived {
 		s.delay.loss += lossWeight
 	}
+	if s.delay.loss > lineLoss {
+		s.strainedUntil = now + strainTime
+	}
 	if f.paced {
 		s.pacer.count(arrived)
 	}
@@ -111,7 +129,7 @@ func (e *Endpoint) countFate(s *session, f *flight, arrived bool, now time.Durat
 	overtaken := arrived || f.number < s.flights.highest
 	// Loss is the uplink's if another card has as much, or sees its queue.
 	other := e.uplink.secondOpinion(s, now)
-	shared := other != nil && (!f.paced && s.delay.loss <= other.loss+lineLoss || other.queue > mostTarget)
+	shared := other != nil && !s.account.doubted(now) && (!f.paced && s.delay.loss <= other.loss+lineLoss || other.queue > mostTarget)
 	if overtaken && (shared || len(e.sessions) == 1) {
 		e.uplink.count(arrived)
 	}

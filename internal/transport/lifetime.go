@@ -170,7 +170,7 @@ func (l *Loop) sweep() {
 			delete(l.routes, key)
 		}
 	}
-	if len(l.routes) > 0 {
+	if len(l.routes) > 0 || l.socket != nil && l.socket.endpoint.Sessions() > 0 {
 		l.sweeper.Within(sweepEvery)
 	}
 }

@@ -84,6 +84,7 @@ type Loop struct {
 	sweeper          *host.Alarm
 	charter          *wire.Charter
 	encoded          encoded
+	requests         requests
 }
 
 // event is a call to make, or else a message that cost a link some of its allowance.
@@ -138,6 +139,7 @@ func New(config Config) (*Loop, error) {
 		turnedAway:  semaphore.NewWeighted(int64(min(maxTurnedAway, budget.spareSockets))),
 		wake:        make(chan struct{}, 1),
 		random:      rand.New(systemRandom{}),
+		requests:    requests{byCard: map[wire.Key]*asker{}},
 		routes:      map[routeKey]*route{},
 		links:       map[*connection]struct{}{},
 		lingering:   map[*connection]struct{}{},
@@ -268,13 +270,14 @@ func (l *Loop) run() {
 			l.handle(&batch[i])
 		}
 		clear(batch)
+		l.serveRequests()
 		l.fireTimers()
 		l.encoded = encoded{}
 		if charter := l.config.Trust.Charter(); charter != l.charter {
 			l.charter = charter
 			l.sweep()
 		}
-		if len(l.soon) > 0 {
+		if len(l.soon) > 0 || len(l.requests.turns) > 0 {
 			runtime.Gosched() // on one core, this is the writers' and readers' only chance
 			continue
 		}
@@ -296,10 +299,12 @@ func (l *Loop) handle(e *event) {
 		e.call()
 		return
 	}
-	e.connection.hold(-int(e.cost))
-	e.connection.consumed(e.cost)
-	if l.stillGranted(e.connection) {
-		e.connection.used = l.Elapsed()
-		l.machine.Receive(e.connection.sender, e.message)
+	k := e.connection
+	k.hold(-int(e.cost))
+	if !l.stillGranted(k) {
+		k.consumed(e.cost)
+		return
 	}
+	k.used = l.Elapsed()
+	l.receive(k.sender, e.message, e.cost, k)
 }

@@ -14,6 +14,8 @@ import (
 const (
 	maxNames = 4096
 	nameLife = time.Minute
+	// failureLife is how soon a name is looked up again after a failure, which leaves its old address.
+	failureLife = time.Second
 	// maxResolving bounds the lookups under way, and the messages that wait for them.
 	maxResolving = 256
 )
@@ -57,7 +59,12 @@ func (all *names) resolve(addr string) netip.AddrPort {
 			found := lookUp(l.ctx, addr)
 			l.Post(func() {
 				waiting := n.waiting
-				n.addr, n.waiting, all.resolving = found, nil, all.resolving-1-len(waiting)
+				n.waiting, all.resolving = nil, all.resolving-1-len(waiting)
+				if found.IsValid() {
+					n.addr = found
+				} else {
+					n.expires = l.Elapsed() + failureLife
+				}
 				for _, resume := range waiting {
 					resume()
 				}

@@ -46,7 +46,18 @@ func (internet) ListenPacket(addr string) (PacketConn, error) {
 	}
 	udp := conn.(*net.UDPConn)
 	_ = udp.SetReadBuffer(socketBytes) // a smaller one only loses more of a burst
+	_ = udp.SetWriteBuffer(socketBytes)
 	return quietPackets(udp)
+}
+
+// writePatience is how long a packet waits for a full buffer, where a write cannot be told not to wait at all.
+const writePatience = 2 * time.Millisecond
+
+// writeBriefly gives up on a buffer that is full, as it is for seconds with packets for hosts on this subnet that are off.
+func writeBriefly(conn *net.UDPConn, data []byte, to netip.AddrPort) (int, error) {
+	_ = conn.SetWriteDeadline(time.Now().Add(writePatience)) // these fail only once it is closed
+	defer func() { _ = conn.SetWriteDeadline(time.Time{}) }()
+	return conn.WriteToUDPAddrPort(data, to)
 }
 
 // keepAlive is often enough to hold a home router's mapping open, and lets a phone's radio sleep.

@@ -63,7 +63,7 @@ func (s *quietSocket) ReadFromUDPAddrPort(into []byte) (int, netip.AddrPort, err
 
 func (s *quietSocket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
 	if ip := to.Addr(); !ip.IsValid() || ip.Zone() != "" || !s.six && !ip.Is4() {
-		return s.UDPConn.WriteToUDPAddrPort(data, to)
+		return writeBriefly(s.UDPConn, data, to)
 	}
 	addr := syscall.RawSockaddrInet6{Family: syscall.AF_INET6, Addr: to.Addr().As16()}
 	if !s.six {
@@ -72,6 +72,9 @@ func (s *quietSocket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, e
 	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&addr.Port))[:], to.Port())
 	return whenReady(s.raw.Write, "sendto", func(fd uintptr) (uintptr, syscall.Errno) {
 		n, _, errno := syscall.RawSyscall6(syscall.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), 0, uintptr(unsafe.Pointer(&addr)), syscall.SizeofSockaddrInet6)
+		if errno == syscall.EAGAIN {
+			errno = syscall.ENOBUFS // a lost packet, and no wait
+		}
 		return n, errno
 	})
 }

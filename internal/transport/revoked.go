@@ -17,6 +17,10 @@ func (l *Loop) hasRevoked(grant *wire.Grant) bool {
 	return errors.Is(l.config.Trust.CheckStanding(grant, 0), identity.ErrRevoked)
 }
 
+func (l *Loop) lapsed(grant *wire.Grant) bool {
+	return l.config.Trust.CheckStanding(grant, wire.TimeOf(l.Now())) != nil
+}
+
 // maxTurnedAway bounds the revoked peers that are being shown it at once.
 const maxTurnedAway = 64
 

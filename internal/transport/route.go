@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -94,7 +95,7 @@ func (l *Loop) send(to host.Addr, m wire.Message, bulk bool) {
 		return
 	}
 	if l.socket == nil || bulk && !l.self.IsPeer() {
-		l.sendFrame(to, queued{frame: frame}, bulk && to.Link == 0 && l.self.IsPeer())
+		l.sendFrame(to, queued{frame, link.Expiry(to, m, l.Elapsed())}, bulk && to.Link == 0 && l.self.IsPeer())
 		return
 	}
 	message := l.socket.endpoint.Describe(to, m, frame[headerBytes:], bulk)

@@ -120,6 +120,10 @@ func (s *sealer) accept(session uint64, hello []byte) (*keys, error) {
 }
 
 func (s *sealer) finish(k *keys, welcome []byte) error {
+	// ReadMessage undoes a failed decryption, but not a failed key agreement.
+	if _, err := suite.DH(s.static.Private, welcome[:min(len(welcome), suite.DHLen())]); err != nil {
+		return err
+	}
 	payload, send, receive, err := k.handshake.ReadMessage(nil, welcome)
 	if err != nil {
 		return err

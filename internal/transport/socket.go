@@ -73,6 +73,7 @@ func (s *socket) receive(arrival link.Arrival, data []byte) {
 	}
 	if keys != nil {
 		arrival.Grant, arrival.Run = keys.grant, keys.run
+		s.sweeper.Within(sweepEvery) // which ends the session once its card has expired
 	}
 	s.endpoint.Receive(arrival, packet)
 }
@@ -114,7 +115,7 @@ func (s *socket) Divert(to host.Addr, m *link.Message) bool {
 	if s.names.await(to.Dial, func() { s.endpoint.Send(to, m) }) {
 		return true
 	}
-	return s.sendFrame(to, queued{frame: m.Note.([]byte)}, m.Class == link.Bulk && to.Link == 0)
+	return s.sendFrame(to, queued{m.Note.([]byte), m.Expires}, m.Class == link.Bulk && to.Link == 0)
 }
 
 // Connected implements link.Carrier.
@@ -126,10 +127,6 @@ func (s *socket) Down(peer wire.Key) { s.machine.LinkDown(peer) }
 // Deliver implements link.Carrier.
 func (s *socket) Deliver(from host.Sender, d *link.Delivery) {
 	if m, err := wire.Decode(d.Bytes()); err == nil && !s.lapsed(from.Grant) {
-		s.machine.Receive(from, m)
+		s.Loop.receive(from, m, int64(m.Msgsize()+messageCostBytes), nil)
 	}
-}
-
-func (s *socket) lapsed(grant *wire.Grant) bool {
-	return s.config.Trust.CheckStanding(grant, wire.TimeOf(s.Now())) != nil
 }

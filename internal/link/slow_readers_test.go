@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 )
 
@@ -42,19 +41,13 @@ func slowReaders(t *testing.T, apps int, downMbit float64) (sent float64, waits 
 	return sent, waits
 }
 
-func TestN8ASlowReceiverIsNotSentManyTimesWhatItsLineTakes(t *testing.T) {
-	if openbug.Fails(t, "N8") {
-		return
-	}
+func TestASlowReceiverIsNotSentManyTimesWhatItsLineTakes(t *testing.T) {
 	control, _ := slowReaders(t, 1, 50)
 	sent, _ := slowReaders(t, 1, 0.5)
 	require.Less(t, sent, control+2)
 }
 
-func TestN8SlowReceiversDoNotHoldUpOtherCards(t *testing.T) {
-	if openbug.Fails(t, "N8") {
-		return
-	}
+func TestSlowReceiversDoNotHoldUpOtherCards(t *testing.T) {
 	for _, apps := range []int{2, 6} {
 		_, control := slowReaders(t, apps, 50)
 		require.Less(t, quantile(control, 0.5), 500*ms, "the control")

@@ -7,14 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-func TestN15AnExpiredCardLosesItsSession(t *testing.T) {
-	if openbug.MayFail(t, "N15") {
-		return
-	}
+func TestAnExpiredCardLosesItsSession(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newLan(t)
 		peer, device := n.add(wire.RolePeer, true), n.device(wire.Device{Expires: wire.TimeOf(time.Now()).Add(time.Minute)})

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -40,10 +39,7 @@ func (s tunnelSocket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, e
 }
 
 // Peers that share an arc send each other small messages all the time. A proposal of 2 kB among them must arrive too, if need be over TCP.
-func TestBugP2APathThatLosesOnlyFullPacketsCarriesPeersMessages(t *testing.T) {
-	if openbug.MayFail(t, "P2") {
-		return
-	}
+func TestAPathThatLosesOnlyFullPacketsCarriesPeersMessages(t *testing.T) {
 	for _, fits := range []int{1500, 972} { // the second is what an MTU of 1,000 leaves
 		t.Run(fmt.Sprint(fits), func(t *testing.T) {
 			t.Parallel()

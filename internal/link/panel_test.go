@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -107,10 +106,7 @@ func blocksBesideLiars(t *testing.T, apps int, lie bool) float64 {
 	return float64(bytes) * 8 / 60e6
 }
 
-func TestN20TwoCardsCannotSlowAPeersUplink(t *testing.T) {
-	if openbug.Fails(t, "N20") {
-		return
-	}
+func TestTwoCardsCannotSlowAPeersUplink(t *testing.T) {
 	control := blocksBesideLiars(t, 2, false)
 	require.Greater(t, control, 9.0, "the control")
 	blocksBesideLiars(t, 1, true)

@@ -7,16 +7,12 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // TestAPeerBehindNATStaysWithinReachForLittle, but with messages on their way when the keys change.
-func TestN12APeerBehindNATStaysWithinReachAfterABusyChangeOfKeys(t *testing.T) {
-	if openbug.Fails(t, "N12") {
-		return
-	}
+func TestAPeerBehindNATStaysWithinReachAfterABusyChangeOfKeys(t *testing.T) {
 	for seed := range uint64(8) {
 		w := sim.New(sim.Config{Seed: seed})
 		public, hidden := peer(w, "public", clean), add(w, wire.RolePeer, sim.HostConfig{NAT: netmodel.Punchable, Link: clean})

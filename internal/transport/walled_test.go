@@ -8,15 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // One peer's firewall lets datagrams out and none in. The two have a connection from the first second on.
-func TestN14APeerWhoseDatagramsOnlyLeaveIsReachedWithoutStalls(t *testing.T) {
-	if openbug.MayFail(t, "N14") {
-		return
-	}
+func TestAPeerWhoseDatagramsOnlyLeaveIsReachedWithoutStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newLan(t)
 		walled, open := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true)
@@ -36,10 +32,7 @@ func TestN14APeerWhoseDatagramsOnlyLeaveIsReachedWithoutStalls(t *testing.T) {
 }
 
 // No datagrams pass. The peer restarts in no time, at each point of the 7 s for which a silent session is kept.
-func TestN14APeerWithoutUDPIsDialledAgainAsSoonAsItIsBack(t *testing.T) {
-	if openbug.MayFail(t, "N14") {
-		return
-	}
+func TestAPeerWithoutUDPIsDialledAgainAsSoonAsItIsBack(t *testing.T) {
 	for offset := range 7 {
 		synctest.Test(t, func(t *testing.T) {
 			n := newLan(t)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -33,10 +32,7 @@ func (c *counting) Emit(to netip.AddrPort, _ wire.Key, p *Packet, bytes int) {
 }
 
 // A lying peer advertises a bystander's address, and forges none: it only uses two ports of its own.
-func TestN11AnAdvertisedAddressThatNeverAnswersGetsLittle(t *testing.T) {
-	if openbug.Fails(t, "N11") {
-		return
-	}
+func TestAnAdvertisedAddressThatNeverAnswersGetsLittle(t *testing.T) {
 	first, second, bystander := netip.MustParseAddrPort("192.0.2.1:1"), netip.MustParseAddrPort("192.0.2.1:2"), netip.MustParseAddrPort("192.0.2.99:53")
 	c, liar, spent := &counting{fed: newFed(t), sent: map[netip.AddrPort]int{}}, &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{9}}}, 0
 	e := New(c, Config{Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{2}}}})

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -35,10 +34,7 @@ func promptBlocks(t *testing.T, from, to *machine) (prompt int) {
 	return prompt
 }
 
-func TestN7TCPCarriesWhatAPathOfSmallPacketsCannot(t *testing.T) {
-	if openbug.MayFail(t, "N7") {
-		return
-	}
+func TestTCPCarriesWhatAPathOfSmallPacketsCannot(t *testing.T) {
 	for _, way := range []string{"to the peer that was dialled", "to the peer that dialled", "to a peer that only dials out"} {
 		t.Run(way, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -59,10 +55,7 @@ func TestN7TCPCarriesWhatAPathOfSmallPacketsCannot(t *testing.T) {
 
 // A liar's hint gives its own address for an honest peer. It passes on that peer's small packets and no others.
 // The sender has the true address from its second message on, and the network between the two is sound.
-func TestN7ATrueAddressIsUsedOnceAFalseOneLosesMessages(t *testing.T) {
-	if openbug.MayFail(t, "N7") {
-		return
-	}
+func TestATrueAddressIsUsedOnceAFalseOneLosesMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newLan(t)
 		from, to := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true)

@@ -5,16 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // flynn/noise undoes a failed ReadMessage, but not one that fails in a key agreement, as on a key of zeros.
-func TestN16AForgedWelcomeDoesNotSpoilTheTrueOne(t *testing.T) {
-	if openbug.MayFail(t, "N16") {
-		return
-	}
+func TestAForgedWelcomeDoesNotSpoilTheTrueOne(t *testing.T) {
 	w := newWorld(t)
 	config, app := w.peerConfig(), w.config(wire.RoleApp, "")
 	peer, caller := newSealer(&config, 1), newSealer(&app, 1)

@@ -1,0 +1,134 @@
+package transport
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/link"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// In order of arrival, an overloaded peer's ballots would wait behind requests that have timed out,
+// and it would finish nothing. So requests wait apart, and get a share of each turn of the loop.
+const (
+	requestShare = 4 * time.Millisecond
+	// Cards take turns of cardShare, and repay what they take beyond it.
+	cardShare = 250 * time.Microsecond
+	// Once a card's oldest request has waited backlogAfter, its newest go first, since they can still be
+	// in time. One that has waited requestLife is dropped unchecked: its sender has asked again.
+	backlogAfter = 100 * time.Millisecond
+	requestLife  = 500 * time.Millisecond
+	// Requests may keep one part in requestParts of what a loop's links may hold.
+	requestParts = 2
+)
+
+// request is a message that waits for the machine.
+type request struct {
+	from    host.Sender
+	message wire.Message
+	at      time.Duration
+	bytes   int
+	// connection, if set, has that many bytes less of its allowance meanwhile.
+	connection *connection
+}
+
+// asker is one card's requests, oldest first. An app's devices share one.
+type asker struct {
+	card    wire.Key
+	waiting []request
+	bytes   int
+	owes    time.Duration
+}
+
+// requests is the cards that have any waiting.
+type requests struct {
+	byCard map[wire.Key]*asker
+	turns  []*asker
+	bytes  int
+}
+
+// receive passes a message to the machine, at once unless it is a request. k is nil for a datagram.
+func (l *Loop) receive(from host.Sender, m wire.Message, bytes int64, k *connection) {
+	isRequest := l.self.IsPeer() && (!from.IsPeer() || link.IsRequest(m))
+	if k != nil && (!isRequest || from.IsPeer()) { // a peer's requests must not hold up its votes
+		k.consumed(bytes)
+		k = nil
+	}
+	if !isRequest {
+		l.machine.Receive(from, m)
+		return
+	}
+	all, card := &l.requests, from.Grant.Card.Key
+	a := all.byCard[card]
+	if a == nil {
+		a = &asker{card: card}
+		all.byCard[card], all.turns = a, append(all.turns, a)
+	}
+	a.waiting = append(a.waiting, request{from: from, message: m, at: l.Elapsed(), bytes: int(bytes), connection: k})
+	a.bytes, all.bytes = a.bytes+int(bytes), all.bytes+int(bytes)
+	for all.bytes > l.budget.heldBytes/requestParts+wire.MaxMessageBytes {
+		l.shedRequests()
+	}
+}
+
+// shedRequests drops the older half of what the fullest card has waiting.
+func (l *Loop) shedRequests() {
+	a := link.Spare(slices.Collect(maps.Values(l.requests.byCard)), func(a *asker) link.Holding {
+		return link.Holding{Card: a.card, Amount: a.bytes}
+	})
+	for kept := a.bytes / 2; a.bytes > kept; {
+		l.requests.take(a, false)
+		l.counters.dropped.Add(1)
+	}
+}
+
+func (all *requests) take(a *asker, newest bool) (r request) {
+	if last := len(a.waiting) - 1; newest {
+		r, a.waiting[last], a.waiting = a.waiting[last], request{}, a.waiting[:last]
+	} else {
+		r, a.waiting[0], a.waiting = a.waiting[0], request{}, a.waiting[1:]
+	}
+	a.bytes, all.bytes = a.bytes-r.bytes, all.bytes-r.bytes
+	if r.connection != nil {
+		r.connection.consumed(int64(r.bytes))
+	}
+	return r
+}
+
+func (l *Loop) serveRequests() {
+	all := &l.requests
+	for began := l.Elapsed(); len(all.turns) > 0 && l.Elapsed()-began < requestShare; {
+		a := all.turns[0]
+		all.turns[0], all.turns = nil, all.turns[1:]
+		l.serve(a)
+		if len(a.waiting) > 0 {
+			all.turns = append(all.turns, a)
+		} else {
+			delete(all.byCard, a.card)
+		}
+	}
+}
+
+// serve gives a card its turn.
+func (l *Loop) serve(a *asker) {
+	a.owes -= cardShare
+	for now := l.Elapsed(); len(a.waiting) > 0; {
+		waited := now - a.waiting[0].at
+		if waited >= requestLife {
+			l.requests.take(a, false)
+			l.counters.dropped.Add(1)
+			continue
+		}
+		if a.owes >= 0 {
+			return
+		}
+		if r := l.requests.take(a, waited >= backlogAfter); !l.lapsed(r.from.Grant) {
+			l.machine.Receive(r.from, r.message)
+		}
+		began := now
+		now = l.Elapsed()
+		a.owes += now - began
+	}
+}
