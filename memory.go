@@ -28,11 +28,7 @@ const (
 func Remember(path string) Option { return func(s *settings) { s.memory = path } }
 
 // memo is the content of that file.
-type memo struct {
-	Ring        wire.Hash            `json:"ring"`
-	Checkpoints []wire.SignedCharter `json:"checkpoints"`
-	Peers       []wire.Hint          `json:"peers"`
-}
+type memo client.Remembered
 
 type memory struct {
 	path   string

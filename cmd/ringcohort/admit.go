@@ -22,8 +22,12 @@ import (
 // admitPatience is short, since a steward may admit without a network.
 const admitPatience = 5 * time.Second
 
-// openToAdmit also asks the ring what other stewards have revoked.
-func (f stewardFlag) openToAdmit(ctx context.Context) (*steward.Steward, *safefile.Lock, error) {
+type viaFlag struct {
+	Via []string `placeholder:"ADDR" help:"Enter the ring through these peers, not those that the steward remembers."`
+}
+
+// openToAdmit also asks the ring what other stewards have revoked, and where its peers listen.
+func (f stewardFlag) openToAdmit(ctx context.Context, via []string) (*steward.Steward, *safefile.Lock, error) {
 	s, lock, err := f.open(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -32,9 +36,10 @@ func (f stewardFlag) openToAdmit(ctx context.Context) (*steward.Steward, *safefi
 	if err != nil {
 		return s, lock, nil // founders are admitted before there is a ring
 	}
-	err = s.Refresh(ctx, steward.Access{Patience: admitPatience})
+	err = s.Refresh(ctx, steward.Access{Via: via, Patience: admitPatience})
 	if errors.Is(err, steward.ErrNoRing) {
-		fmt.Fprintf(os.Stderr, "note: the ring did not answer, so this goes by checkpoint %d, the steward's newest\n", trust.Charter().Serial)
+		fmt.Fprintf(os.Stderr, "note: the ring did not answer, so this goes by checkpoint %d, the steward's newest, "+
+			"and names peers that may have moved: to give live ones, use --via ADDR\n", trust.Charter().Serial)
 	} else if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
@@ -51,6 +56,7 @@ func (f quotaFlag) quota() uint64 {
 type admitCommand struct {
 	Requests []string `arg:"" name:"request" help:"Request files, or homes that hold them."`
 	stewardFlag
+	viaFlag
 	quotaFlag
 	ReplaceKey bool   `help:"Admit a new key to an existing app. First check with its owner that the request is theirs."`
 	Out        string `placeholder:"DIR" help:"Where to put the cards. By default, each goes beside its request."`
@@ -66,7 +72,7 @@ func (c *admitCommand) Run(ctx context.Context) error {
 	if c.ReplaceKey && len(c.Requests) > 1 {
 		return errors.New("--replace-key takes one request at a time")
 	}
-	s, lock, err := c.openToAdmit(ctx)
+	s, lock, err := c.openToAdmit(ctx, c.Via)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -111,11 +112,12 @@ func (c *acceptCommand) Run() error {
 
 type invitePeerCommand struct {
 	stewardFlag
+	viaFlag
 	newHomeFlags
 }
 
 func (c *invitePeerCommand) Run(ctx context.Context) error {
-	s, lock, err := c.openToAdmit(ctx)
+	s, lock, err := c.openToAdmit(ctx, c.Via)
 	if err != nil {
 		return err
 	}
@@ -135,12 +137,13 @@ func (c *invitePeerCommand) Run(ctx context.Context) error {
 type inviteAppCommand struct {
 	Name string `arg:"" help:"What to call the app."`
 	stewardFlag
+	viaFlag
 	quotaFlag
 	Out string `required:"" placeholder:"FILE" help:"The app file to make."`
 }
 
 func (c *inviteAppCommand) Run(ctx context.Context) error {
-	s, lock, err := c.openToAdmit(ctx)
+	s, lock, err := c.openToAdmit(ctx, c.Via)
 	if err != nil {
 		return err
 	}
@@ -162,6 +165,7 @@ type deviceCommand struct {
 	Group    []string `sep:"none" placeholder:"G" help:"Limit it to keys with this {group} tag, and the key of that name. May be repeated."`
 	ReadOnly bool     `help:"Let it read but not write."`
 	Expires  lifetime `placeholder:"90d" help:"How long its card lasts. By default, until it is revoked."`
+	Remember string   `env:"RINGCOHORT_REMEMBER" placeholder:"FILE" help:"The remembered peers to give it too, or off. By default, those beside the app's file."`
 }
 
 func (*deviceCommand) Help() string {
@@ -172,6 +176,11 @@ func (c *deviceCommand) Run() error {
 	app, err := client.LoadApp(c.App)
 	if err != nil {
 		return err
+	}
+	if c.Remember != "off" {
+		if err := app.AddRemembered(cmp.Or(c.Remember, c.App+".seen")); err != nil {
+			fmt.Fprintf(os.Stderr, "note: the device gets only the peers in the app's file, which may have moved: %v\n", err)
+		}
 	}
 	var expires time.Time
 	if c.Expires > 0 {

@@ -123,6 +123,17 @@ func (e *Endpoint) Send(to host.Addr, m *Message) {
 	e.review(s, now)
 }
 
+// Withdraw takes a client's request back, even if it has begun to leave.
+func (e *Endpoint) Withdraw(to host.Addr, request wire.Message) {
+	if s := e.routes[nameOf(to)]; s != nil {
+		for _, m := range s.outbox.pending() {
+			if m.request == request {
+				e.finish(s, m)
+			}
+		}
+	}
+}
+
 // Receive takes a packet. For a session whose keys the carrier lacks, that is only the header.
 func (e *Endpoint) Receive(a Arrival, p *Packet) {
 	now, s := e.carrier.Elapsed(), e.sessions[p.Session]

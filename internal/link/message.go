@@ -47,6 +47,8 @@ type Message struct {
 	Expires time.Duration
 	// Shared says that messages whose Bytes begin at the same place are the same, and are kept once.
 	Shared bool
+	// request is what a client's Bytes encode, by which it may be withdrawn.
+	request wire.Message
 }
 
 // IsRequest reports whether a message asks a peer for a service, and is sent again if nothing comes of it.
@@ -58,9 +60,9 @@ func IsRequest(m wire.Message) bool {
 	return false
 }
 
-// Expiry is the Expires of a message that is sent now.
+// Expiry is the Expires of a message that is sent now. A lookup is too small to be worth dropping.
 func Expiry(to host.Addr, m wire.Message, now time.Duration) time.Duration {
-	if to.Link != 0 || IsRequest(m) {
+	if _, lookup := m.(*wire.Locate); to.Link != 0 || IsRequest(m) && !lookup {
 		return now + waitLife
 	}
 	return 0
@@ -85,6 +87,9 @@ func (e *Endpoint) Describe(to host.Addr, m wire.Message, encoded []byte, bulk b
 		d.Early, onePath = true, true
 	case *wire.Receipt, *wire.Answers:
 		onePath = true
+	}
+	if !e.isPeer {
+		d.request = m
 	}
 	d.Parity = onePath && !bulk && size <= parityBytes
 	return d

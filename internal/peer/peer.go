@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -82,8 +83,9 @@ type Peer struct {
 	undoing sync.Mutex
 }
 
-// Run runs a peer until ctx ends or the peer retires.
+// Run runs a peer until ctx ends or the peer retires. It takes the process for its own, and bounds its heap.
 func Run(ctx context.Context, options Options) error {
+	debug.SetMemoryLimit(transport.ThisMachine().HeapBytes())
 	p, err := Start(options)
 	if err != nil {
 		return err

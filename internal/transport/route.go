@@ -84,6 +84,13 @@ func (l *Loop) Send(to host.Addr, m wire.Message) { l.send(to, m, false) }
 // SendBulk implements host.Host.
 func (l *Loop) SendBulk(to host.Addr, m wire.Message) { l.send(to, m, true) }
 
+// Withdraw implements host.Withdrawer. On a connection, a request that has not begun soon expires.
+func (l *Loop) Withdraw(to host.Addr, request wire.Message) {
+	if l.socket != nil {
+		l.socket.endpoint.Withdraw(to, request)
+	}
+}
+
 func (l *Loop) send(to host.Addr, m wire.Message, bulk bool) {
 	if to.ID == l.self.ID && to.Link == 0 {
 		l.Post(func() { l.machine.Receive(l.self, m) })

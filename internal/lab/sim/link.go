@@ -55,6 +55,13 @@ func (p *Process) sendPackets(to host.Addr, m wire.Message, bulk bool) {
 	p.endpoint.Send(to, message)
 }
 
+// Withdraw implements host.Withdrawer.
+func (p *Process) Withdraw(to host.Addr, request wire.Message) {
+	if p.endpoint != nil {
+		p.endpoint.Withdraw(to, request)
+	}
+}
+
 func (c carrier) Emit(to netip.AddrPort, peer wire.Key, packet *link.Packet, bytes int) {
 	if c.host.processor != nil {
 		c.host.spend(packetWork(packet, bytes, c.host.world.hostsAt(to.Addr())...))
@@ -105,7 +112,7 @@ func (c carrier) Divert(to host.Addr, m *link.Message) bool {
 	switch {
 	case e == nil:
 	case m != nil:
-		e.send(m.Note.(*note).message)
+		e.send(m.Note.(*note).message, m.Expires)
 	case e.other != nil && e.passable():
 		e.ping()
 	}

@@ -130,7 +130,7 @@ func (p *Process) send(to host.Addr, m wire.Message, bulk bool) {
 	if !h.config.TCPOnly && (h.peer || !bulk) {
 		p.sendPackets(to, m, bulk)
 	} else if e := p.linkTo(to, bulk && h.peer); e != nil {
-		e.send(m)
+		e.send(m, link.Expiry(to, m, p.Elapsed()))
 	}
 }
 

@@ -38,9 +38,11 @@ type parcel struct {
 	end   uint64
 	bytes int32
 	kind  byte
+	// expires is as in link.Message.
+	expires time.Duration
 }
 
-func (e *end) send(m wire.Message) {
+func (e *end) send(m wire.Message, expires time.Duration) {
 	h := e.process.host
 	if e.used > 0 {
 		e.process.uses++
@@ -52,7 +54,7 @@ func (e *end) send(m wire.Message) {
 	}
 	bytes += frameBytes
 	h.spend(carryingCost(bytes))
-	e.enqueue(parcel{message: m, end: e.stream.Write(bytes), bytes: int32(bytes), kind: kind})
+	e.enqueue(parcel{message: m, end: e.stream.Write(bytes), bytes: int32(bytes), kind: kind, expires: expires})
 }
 
 // signal has the other side act, after all that was sent before.
@@ -97,6 +99,7 @@ func (e *end) pump() {
 		e.abandon()
 		return
 	}
+	e.dropExpired()
 	for {
 		burst, ok := e.stream.Next(now, e)
 		if !ok {
@@ -177,7 +180,7 @@ func (e *end) cause(left time.Duration, arrival event) {
 
 // dropUnwritten loses the messages that a killed process had not yet given to the kernel.
 func (e *end) dropUnwritten() {
-	written := e.stream.Write(0) - uint64(e.stream.Unsent()) + socketBytes
+	written := e.kernelEnd()
 	e.queue = slices.DeleteFunc(e.queue, func(p parcel) bool { return p.end > written })
 	if len(e.queue) == 0 {
 		e.abandon()

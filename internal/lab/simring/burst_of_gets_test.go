@@ -8,17 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // For 30 s, 24 clients ask for a photo far more often than 10 Mbit/s can carry it.
-func TestL11ALargeValueCanBeReadAgainAfterABurstOfGets(t *testing.T) {
+func TestALargeValueCanBeReadAgainAfterABurstOfGets(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "L11") {
-		return
-	}
 	peers := slices.Repeat([]simring.PeerConfig{{Link: loadHomeLink(10), Sync: 4 * time.Millisecond}}, 26)
 	l := newLoadRig(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1}, 1, 24)
 	require.NoError(t, l.apps[0].Put("photo", string(make([]byte, 800_000))))
