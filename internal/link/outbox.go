@@ -123,6 +123,7 @@ func (o *outbox) head(class Class) *piece {
 				p.index++
 			}
 		}
+		*queue = nil // or it would keep the room of its longest backlog
 	}
 	return nil
 }
@@ -240,6 +241,9 @@ func (e *Endpoint) finish(s *session, m *outgoing) {
 	e.accounts.held -= cost
 	for len(o.begun) > 0 && o.begun[0].left == 0 {
 		o.begun[0], o.begun = nil, o.begun[1:]
+	}
+	if len(o.begun) == 0 {
+		o.begun, o.sweepAt = nil, 0
 	}
 }
 

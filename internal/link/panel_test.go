@@ -76,10 +76,15 @@ func (u *homeUplink) join(role wire.Role, lies bool) *farEnd {
 // blocksBesideLiars gives the Mbit/s of blocks that reach 12 voters in the second minute, of about 10 that are offered.
 // Each app is sent answers of one packet, as many as it will take up to 500 a second.
 func blocksBesideLiars(t *testing.T, apps int, lie bool) float64 {
+	return blocksAfter(t, 0, wire.RoleApp, apps, lie)
+}
+
+// blocksAfter begins the blocks only after so many seconds, and gives the others a role.
+func blocksAfter(t *testing.T, seconds int, role wire.Role, apps int, lie bool) float64 {
 	u := &homeUplink{fed: newFed(t)}
 	u.endpoint = New(u, Config{Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer, Key: wire.Key{2}}}})
 	for i := range 12 + apps {
-		u.join(map[bool]wire.Role{true: wire.RolePeer, false: wire.RoleApp}[i < 12], lie && i >= 12)
+		u.join(map[bool]wire.Role{true: wire.RolePeer, false: role}[i < 12], lie && i >= 12)
 	}
 	block, answer := &Message{Bytes: make([]byte, 10_000), Class: Normal}, &Message{Bytes: make([]byte, 1000), Class: Urgent}
 	for tick := range 120 * 100 {
@@ -92,7 +97,7 @@ func blocksBesideLiars(t *testing.T, apps int, lie bool) float64 {
 					u.endpoint.Send(far.addr, answer)
 				}
 			}
-			if i < 12 && tick%10 == 0 {
+			if i < 12 && tick%10 == 0 && tick >= seconds*100 {
 				u.endpoint.Send(far.addr, block)
 			}
 		}
@@ -111,4 +116,10 @@ func TestTwoCardsCannotSlowAPeersUplink(t *testing.T) {
 	require.Greater(t, control, 9.0, "the control")
 	blocksBesideLiars(t, 1, true)
 	require.Greater(t, blocksBesideLiars(t, 2, true), 0.9*control)
+}
+
+// Nothing is sent to the honest voters at first, so they must be asked.
+func TestLiarsCannotSlowAnIdlePeersUplink(t *testing.T) {
+	require.Greater(t, blocksAfter(t, 55, wire.RoleApp, 20, true), 9.0)
+	require.Greater(t, blocksAfter(t, 55, wire.RolePeer, 6, true), 9.0)
 }

@@ -119,7 +119,7 @@ func (e *Endpoint) transmit(now time.Duration) time.Duration {
 			e.review(s, now)
 		}
 		if sent && class == Bulk {
-			e.callWitness(now)
+			e.callWitness(now, func(s *session) bool { return s.outbox.head(Bulk) == nil })
 		}
 	}
 	return never

@@ -95,7 +95,7 @@ func (e *Endpoint) observe(s *session, f *flight, queue, now time.Duration) {
 	if !doubted && other != nil || len(e.sessions) == 1 || queue < baseTarget {
 		u.observe(sample{f.uplink, f.sentAt, common})
 		if other != nil && (common > mostTarget || u.loss > lineLoss) && len(u.panel.peers) < mostWitnesses {
-			e.callWitness(now)
+			e.callWitness(now, func(s *session) bool { return s.account.testimony.reports == 0 && now-s.spoke >= panelTime })
 		}
 	}
 	if f.paced {
@@ -135,8 +135,8 @@ func (e *Endpoint) countFate(s *session, f *flight, arrived bool, now time.Durat
 	}
 }
 
-// callWitness times a peer to which no copy is going, to tell the uplink's queue from a path's.
-func (e *Endpoint) callWitness(now time.Duration) {
+// callWitness times the next suitable peer, to tell the uplink's queue from a path's.
+func (e *Endpoint) callWitness(now time.Duration, suits func(*session) bool) {
 	u := &e.uplink
 	if now < u.witnessAt {
 		return
@@ -144,7 +144,7 @@ func (e *Endpoint) callWitness(now time.Duration) {
 	u.witnessAt = now + witnessGap
 	for range e.agenda {
 		u.witness = (u.witness + 1) % len(e.agenda)
-		if s := e.agenda[u.witness]; s.delay.timed && s.peer.IsPeer() && !s.health.dead(now) && s.outbox.head(Bulk) == nil {
+		if s := e.agenda[u.witness]; s.delay.timed && s.peer.IsPeer() && !s.health.dead(now) && suits(s) {
 			s.pingOwed = true
 			e.review(s, now)
 			return

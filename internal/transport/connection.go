@@ -89,7 +89,7 @@ func (k *connection) enqueue(f queued) {
 	if !k.queue.push(k.loop, f) {
 		return
 	}
-	k.hold(len(f.frame))
+	k.hold(len(f.frame) + frameCostBytes)
 	if !k.writing {
 		k.writing = true
 		k.loop.workers.Go(k.drain)
@@ -136,7 +136,7 @@ func (k *connection) drain() {
 func (k *connection) release(frame []byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.hold(-len(frame))
+	k.hold(-len(frame) - frameCostBytes)
 	k.queue.release(&k.loop.counters, frame)
 }
 

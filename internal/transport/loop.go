@@ -301,10 +301,9 @@ func (l *Loop) handle(e *event) {
 	}
 	k := e.connection
 	k.hold(-int(e.cost))
-	if !l.stillGranted(k) {
-		k.consumed(e.cost)
-		return
+	k.consumed(e.cost)
+	if l.stillGranted(k) {
+		k.used = l.Elapsed()
+		l.receive(k.sender, e.message, int(e.cost))
 	}
-	k.used = l.Elapsed()
-	l.receive(k.sender, e.message, e.cost, k)
 }

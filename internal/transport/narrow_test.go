@@ -78,3 +78,23 @@ func TestATrueAddressIsUsedOnceAFalseOneLosesMessages(t *testing.T) {
 		require.Equal(t, 30, promptBlocks(t, from, to), "blocks that came within 2 s, of those sent in the second half of a minute")
 	})
 }
+
+// Only the way back is narrow, so the client can learn of it only from the peer.
+func TestAClientTakesTCPOnceLargeAnswersAreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newLan(t)
+		peer, client := n.add(wire.RolePeer, true), n.add(wire.RoleApp, false)
+		n.lose(func(from, _ netip.AddrPort, data []byte) bool { return from == peer.udp && len(data) > 1100 })
+		answered := func() bool {
+			client.tell(peer.at(), 1)
+			return peer.reaches(client, peer.expect(1).Addr, randomPiece(t, 10_000), 3*time.Second)
+		}
+		require.True(t, client.reaches(peer, peer.at(), &wire.Refusal{}, time.Second))
+		time.Sleep(time.Second)
+		require.False(t, answered(), "the first answer is lost")
+		for range 20 {
+			require.True(t, answered())
+			time.Sleep(time.Second)
+		}
+	})
+}

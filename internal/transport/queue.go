@@ -9,6 +9,8 @@ import (
 const (
 	maxQueueBytes  = 3 * wire.MaxMessageBytes
 	maxQueueFrames = 1 << 16
+	// frameCostBytes is what a queued frame takes beside its length.
+	frameCostBytes = 128
 	// Once all queues together hold twice the budget, each may hold only tightQueueBytes. Connections
 	// are evicted long before, so it takes queues that wait for a dial.
 	tightQueueBytes = 64 << 10

@@ -30,8 +30,6 @@ type request struct {
 	message wire.Message
 	at      time.Duration
 	bytes   int
-	// connection, if set, has that many bytes less of its allowance meanwhile.
-	connection *connection
 }
 
 // asker is one card's requests, oldest first. An app's devices share one.
@@ -49,14 +47,10 @@ type requests struct {
 	bytes  int
 }
 
-// receive passes a message to the machine, at once unless it is a request. k is nil for a datagram.
-func (l *Loop) receive(from host.Sender, m wire.Message, bytes int64, k *connection) {
-	isRequest := l.self.IsPeer() && (!from.IsPeer() || link.IsRequest(m))
-	if k != nil && (!isRequest || from.IsPeer()) { // a peer's requests must not hold up its votes
-		k.consumed(bytes)
-		k = nil
-	}
-	if !isRequest {
+// receive passes a message to the machine, at once unless it is a request. A waiting request does not stop
+// its connection's reader, or stale ones would gather in the socket, and pass for fresh.
+func (l *Loop) receive(from host.Sender, m wire.Message, bytes int) {
+	if !l.self.IsPeer() || from.IsPeer() && !link.IsRequest(m) {
 		l.machine.Receive(from, m)
 		return
 	}
@@ -66,8 +60,8 @@ func (l *Loop) receive(from host.Sender, m wire.Message, bytes int64, k *connect
 		a = &asker{card: card}
 		all.byCard[card], all.turns = a, append(all.turns, a)
 	}
-	a.waiting = append(a.waiting, request{from: from, message: m, at: l.Elapsed(), bytes: int(bytes), connection: k})
-	a.bytes, all.bytes = a.bytes+int(bytes), all.bytes+int(bytes)
+	a.waiting = append(a.waiting, request{from: from, message: m, at: l.Elapsed(), bytes: bytes})
+	a.bytes, all.bytes = a.bytes+bytes, all.bytes+bytes
 	for all.bytes > l.budget.heldBytes/requestParts+wire.MaxMessageBytes {
 		l.shedRequests()
 	}
@@ -91,9 +85,6 @@ func (all *requests) take(a *asker, newest bool) (r request) {
 		r, a.waiting[0], a.waiting = a.waiting[0], request{}, a.waiting[1:]
 	}
 	a.bytes, all.bytes = a.bytes-r.bytes, all.bytes-r.bytes
-	if r.connection != nil {
-		r.connection.consumed(int64(r.bytes))
-	}
 	return r
 }
 

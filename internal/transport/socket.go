@@ -127,6 +127,6 @@ func (s *socket) Down(peer wire.Key) { s.machine.LinkDown(peer) }
 // Deliver implements link.Carrier.
 func (s *socket) Deliver(from host.Sender, d *link.Delivery) {
 	if m, err := wire.Decode(d.Bytes()); err == nil && !s.lapsed(from.Grant) {
-		s.Loop.receive(from, m, int64(m.Msgsize()+messageCostBytes), nil)
+		s.Loop.receive(from, m, m.Msgsize()+messageCostBytes)
 	}
 }

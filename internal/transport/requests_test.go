@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"encoding/binary"
+	"io"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// slowPeer takes 1 ms over each request, and notes how long each message took from when it was sent.
+type slowPeer struct {
+	began time.Time
+	waits map[wire.Key][]time.Duration
+}
+
+func (*slowPeer) LinkDown(wire.Key) {}
+
+func (p *slowPeer) Receive(from host.Sender, m wire.Message) {
+	var sent uint64
+	switch m := m.(type) {
+	case *wire.Read:
+		sent = uint64(m.Position)
+		time.Sleep(time.Millisecond)
+	case *wire.CopyPiece:
+		sent = binary.BigEndian.Uint64(m.Data)
+	}
+	p.waits[from.ID] = append(p.waits[from.ID], time.Since(p.began)-time.Duration(sent))
+}
+
+// One app asks for three times what the peer can do, for 10 s.
+func TestAFloodOfRequestsHoldsUpNoVoterAndNoOtherApp(t *testing.T) {
+	for name, send := range map[string]func(*Loop, host.Addr, wire.Message){"UDP": (*Loop).Send, "TCP": (*Loop).SendBulk} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := newLan(t)
+				peer, voter, greedy, modest := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true), n.add(wire.RoleApp, false), n.add(wire.RoleApp, false)
+				slow := &slowPeer{began: time.Now(), waits: map[wire.Key][]time.Duration{}}
+				peer.Call(func() { peer.machine = slow })
+				const ticks = 1000
+				for range ticks {
+					now := uint64(time.Since(slow.began))
+					voter.Post(func() { voter.Send(peer.at(), &wire.CopyPiece{Data: binary.BigEndian.AppendUint64(nil, now)}) })
+					modest.Post(func() { send(modest.Loop, peer.at(), &wire.Read{Position: ring.Position(now)}) })
+					greedy.Post(func() {
+						for range 30 {
+							send(greedy.Loop, peer.at(), &wire.Read{Position: ring.Position(now)})
+						}
+					})
+					time.Sleep(10 * time.Millisecond)
+				}
+				time.Sleep(2 * time.Second)
+				peer.Close()
+				for _, other := range []*machine{voter, modest} {
+					require.Len(t, slow.waits[other.self.ID], ticks)
+					require.Less(t, slices.Max(slow.waits[other.self.ID][100:]), 2*oneWay)
+				}
+				require.Greater(t, len(slow.waits[greedy.self.ID]), 8*ticks, "it gets what is left")
+				require.Less(t, slices.Max(slow.waits[greedy.self.ID]), 2*time.Second, "work was done that nobody waits for")
+				require.Zero(t, peer.requests.bytes)
+			})
+		})
+	}
+}
+
+func TestRepliesThatWaitLongOnAConnectionAreDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer, start := piped(t)
+		k := start(wire.RoleApp).bareLink(peer.at())
+		k.write(new(encoded).frameOf(&wire.Locate{Serial: 1}))
+		asker := peer.expect(1)
+		for range 10 {
+			peer.Call(func() { peer.Send(asker.Addr, randomPiece(t, 100_000)) })
+		}
+		time.Sleep(pingAfter + time.Second)
+		require.NoError(t, k.raw.SetReadDeadline(time.Now().Add(time.Second)))
+		read, _ := io.Copy(io.Discard, k.conn)
+		require.InDelta(t, 100_000, read, 1000, "only the reply that had begun")
+		require.Zero(t, peer.Stats().QueuedBytes)
+	})
+}
