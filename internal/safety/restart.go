@@ -161,7 +161,8 @@ func (v *Voter) Recover() bool {
 // outgrowBlank reports whether the holder has just ceased to be blank. A voter's lost vote may yet help to commit a
 // block whose certificate only a liar has. So its word is good again only once it has a certificate as high.
 func (v *Voter) outgrowBlank() bool {
-	if !v.promises.Blank || !v.restart.done || v.seat >= 0 && v.restart.forgotten.After(v.HighRound()) {
+	isVoter := v.cohort.Seat(v.signer.Key()) >= 0 // even one whose seat is empty for now
+	if !v.promises.Blank || !v.restart.done || isVoter && v.restart.forgotten.After(v.HighRound()) {
 		return false
 	}
 	v.promises.Blank, v.locked = false, v.HighRound()
