@@ -9,6 +9,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// VisitQuota leaves a steward's visit no room to store anything.
+const VisitQuota = 1
+
 // Admit signs a card with a steward's admission key.
 func Admit(ringID wire.Hash, admission Signer, card wire.Card) wire.Card {
 	card.Issuer = admission.Key()
@@ -59,6 +62,9 @@ func MemberCardID(member wire.Member) wire.ID {
 // ErrRevoked is in the error for a card that is genuine, and has been withdrawn.
 var ErrRevoked = errors.New("has been revoked")
 
+// ErrUnknownIssuer is the error for a card that is false, or from a steward whom a later checkpoint names.
+var ErrUnknownIssuer = errors.New("the card was not signed by this ring's stewards")
+
 // CheckCard checks that a steward admitted a card and has not revoked it.
 func (t *Trust) CheckCard(card *wire.Card) error { return t.CheckGrant(&wire.Grant{Card: *card}, 0) }
 
@@ -67,8 +73,8 @@ func (t *Trust) CheckGrant(grant *wire.Grant, now wire.Time) error {
 	switch card, device := &grant.Card, grant.Device; {
 	case card.Role != wire.RolePeer && card.Role != wire.RoleApp:
 		return errors.New("the card is neither a peer's nor an app's")
-	case !t.IsIssuer(card.Issuer) || !t.Holds(CardClaim(t.Ring, *card)):
-		return errors.New("the card was not signed by this ring's stewards")
+	case !t.mayHaveIssued(card) || !t.Holds(CardClaim(t.Ring, *card)):
+		return ErrUnknownIssuer
 	case device != nil && (card.Role != wire.RoleApp || !t.Holds(Claim{card.Key, deviceDigest(t.Ring, *device), device.Signature})):
 		return errors.New("the device's card was not signed by its app")
 	}
@@ -107,7 +113,15 @@ func (t *Trust) Dismissed(card *wire.Card) bool {
 
 // IsIssuer reports whether a key is the admission key of a steward, past or present.
 func (t *Trust) IsIssuer(key wire.Key) bool {
-	return slices.ContainsFunc(t.Chain(), func(signed wire.SignedCharter) bool {
-		return slices.ContainsFunc(signed.Charter.Council.Stewards, func(s wire.Steward) bool { return s.Admission == key })
-	})
+	return t.everNamed(func(s wire.Steward) bool { return s.Admission == key })
+}
+
+// mayHaveIssued lets a root key sign a steward's own visit, so that she can replace a lost admission key.
+func (t *Trust) mayHaveIssued(card *wire.Card) bool {
+	visit := card.IsVisit() && card.QuotaBytes == VisitQuota
+	return t.everNamed(func(s wire.Steward) bool { return s.Admission == card.Issuer || s.Root == card.Issuer && visit })
+}
+
+func (t *Trust) everNamed(is func(wire.Steward) bool) bool {
+	return slices.ContainsFunc(t.Chain(), func(signed wire.SignedCharter) bool { return slices.ContainsFunc(signed.Charter.Council.Stewards, is) })
 }

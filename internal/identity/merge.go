@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -11,15 +10,6 @@ import (
 // Stewards sign offline, so two checkpoints may be completed without either knowing of the other.
 // Refusing one would split the ring by who heard which first. They are merged instead: a later
 // checkpoint can add to what an earlier one withdrew, and never take from it.
-
-// inOrder sorts checkpoints by serial, and those with one serial alike for everyone.
-func inOrder(a, b wire.SignedCharter) int {
-	if a.Charter.Serial != b.Charter.Serial {
-		return cmp.Compare(a.Charter.Serial, b.Charter.Serial)
-	}
-	x, y := CharterDigest(&a.Charter), CharterDigest(&b.Charter)
-	return bytes.Compare(x[:], y[:])
-}
 
 // inForce is what a chain amounts to. That is its last checkpoint, unless it left something out.
 func inForce(chain []wire.SignedCharter) *wire.Charter {
@@ -59,6 +49,15 @@ func merge(old, next *wire.Charter) *wire.Charter {
 		}
 	}
 	return &merged
+}
+
+// sitting is a charter's council without its revoked root keys, which two changes of council that missed
+// each other can leave on it. If fewer than its threshold remain, they must all sign.
+func sitting(charter *wire.Charter) wire.Council {
+	council := charter.Council
+	council.Stewards = slices.DeleteFunc(slices.Clone(council.Stewards), func(s wire.Steward) bool { return slices.Contains(charter.Revoked, s.Root) })
+	council.Threshold = uint8(max(1, min(int(council.Threshold), len(council.Stewards))))
+	return council
 }
 
 // FindClause gives a checkpoint's clause about a key, or the zero clause.

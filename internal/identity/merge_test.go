@@ -72,10 +72,10 @@ func TestStewardsWhoHaveLeftOfficeAddNoLateCheckpoint(t *testing.T) {
 	handover := charter(5, func(c *wire.Charter) { c.Council, c.Revoked = council(1, 4), []wire.Key{signer(1).Key()} }, 1, 2)
 	require.False(t, adopting(t, handover, charter(1, revoking(wire.Key{1}), 1, 2)).Revoked(wire.Key{1}))
 
-	// Nor does a late change of council void what has been signed since.
+	// A late change of council holds, and does not void what has been signed since.
 	trust := adopting(t, charter(9, revoking(wire.Key{1}), 1, 2), handover)
 	require.True(t, trust.Revoked(wire.Key{1}))
-	require.True(t, trust.IsSteward(signer(1).Key()))
+	require.False(t, trust.IsSteward(signer(1).Key()))
 }
 
 func TestAnEndedKeyKeepsOnlyTheListedCards(t *testing.T) {

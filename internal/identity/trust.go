@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -49,12 +50,20 @@ type Trust struct {
 
 	current  atomic.Pointer[adopted]
 	verified *lru.Cache[Claim, struct{}]
+	// pinned is set if it adopts nothing.
+	pinned bool
 }
 
 type adopted struct {
 	chain []wire.SignedCharter
+	// digests go with the chain, and so do councils: who could sign after each.
+	digests  []wire.Hash
+	councils []wire.Council
+	// tried says, of genuine checkpoints outside the chain, whether they would add to it.
+	tried sync.Map
 	// charter is what the chain amounts to, and the rest is drawn from it.
 	charter     *wire.Charter
+	digest      wire.Hash
 	fingerprint uint32
 	revoked     map[wire.Key]bool
 	kept        map[keptCard]bool
@@ -65,7 +74,7 @@ type keptCard struct {
 	card   wire.ID
 }
 
-// NewTrust checks a charter, and any checkpoints that follow it.
+// NewTrust checks a charter, and that the checkpoints which follow it are genuine.
 func NewTrust(scheme Scheme, chain ...wire.SignedCharter) (*Trust, error) {
 	if len(chain) == 0 {
 		return nil, errors.New("the charter is missing")
@@ -76,11 +85,14 @@ func NewTrust(scheme Scheme, chain ...wire.SignedCharter) (*Trust, error) {
 	}
 	t := &Trust{Scheme: scheme, Ring: first.Ring}
 	t.verified, _ = lru.New[Claim, struct{}](4096) // fails only for a size below 1
-	if err := t.checkCharter(&first.Council, &chain[0]); err != nil {
+	if err := t.checkForm(first); err != nil {
+		return nil, err
+	}
+	if err := t.checkEndorsed(&first.Council, CharterDigest(first), chain[0].Endorsements); err != nil {
 		return nil, err
 	}
 	t.current.Store(adopt(chain[:1]))
-	if err := t.AdoptAll(chain[1:]); err != nil {
+	if err := t.Restore(chain[1:]...); err != nil {
 		return nil, err
 	}
 	return t, nil
@@ -93,12 +105,27 @@ func (t *Trust) Fork() *Trust {
 	return fork
 }
 
+// Pin is a Trust that has other anchors in place of today's, and adopts nothing. Stewards prove from it
+// a cohort that today's anchors do not lead to.
+func (t *Trust) Pin(anchors []wire.Anchor) *Trust {
+	pinned, a := t.Fork(), adopt(t.Chain())
+	a.charter = new(*a.charter)
+	a.charter.Anchors, pinned.pinned = anchors, true
+	pinned.current.Store(a)
+	return pinned
+}
+
 func adopt(chain []wire.SignedCharter) *adopted {
-	charter := inForce(chain)
-	a := &adopted{chain: chain, charter: charter, revoked: setOf(charter.Revoked), kept: map[keptCard]bool{}}
+	a, charter := &adopted{chain: chain, kept: map[keptCard]bool{}}, &chain[0].Charter
+	for i := range chain {
+		if i > 0 {
+			charter = merge(charter, &chain[i].Charter)
+		}
+		a.digests, a.councils = append(a.digests, CharterDigest(&chain[i].Charter)), append(a.councils, sitting(charter))
+	}
+	a.charter, a.digest, a.revoked = charter, CharterDigest(charter), setOf(charter.Revoked)
 	if len(chain) > 1 {
-		digest := CharterDigest(charter)
-		a.fingerprint = binary.BigEndian.Uint32(digest[:])
+		a.fingerprint = binary.BigEndian.Uint32(a.digest[:])
 	}
 	for _, clause := range charter.Clauses {
 		if clause.Kind != wire.ClauseKeep {
@@ -115,13 +142,33 @@ func adopt(chain []wire.SignedCharter) *adopted {
 // left out, and the newest: all that a newcomer needs to arrive at the same trust.
 func (t *Trust) Chain() []wire.SignedCharter { return t.current.Load().chain }
 
-// Since is the part of Chain that someone at the given serial lacks.
+// Digests names the checkpoints of Chain.
+func (t *Trust) Digests() []wire.Hash { return t.current.Load().digests }
+
+// Since is the part of Chain that someone at the given serial lacks. If his newest may have missed
+// a change of council, it has every checkpoint, or he could not check the later ones.
 func (t *Trust) Since(serial uint64) []wire.SignedCharter {
-	chain := t.Chain()
-	for len(chain) > 0 && chain[0].Charter.Serial <= serial {
-		chain = chain[1:]
+	a := t.current.Load()
+	last := len(a.chain) - 1
+	for a.chain[last].Charter.Serial > serial {
+		last--
 	}
-	return chain
+	if last > 0 && last < len(a.chain)-1 && a.isForkedAt(last) {
+		last = 0
+	}
+	return a.chain[last+1:]
+}
+
+// isForkedAt reports whether the i-th checkpoint may have been made in ignorance of a change of council.
+func (a *adopted) isForkedAt(i int) bool {
+	this := &a.chain[i].Charter
+	return !slices.Equal(a.councils[i].Stewards, this.Council.Stewards) || a.chain[i-1].Charter.Serial == this.Serial
+}
+
+// Council is the sitting council: that of Charter, without any steward whose root key is revoked.
+func (t *Trust) Council() *wire.Council {
+	councils := t.current.Load().councils
+	return &councils[len(councils)-1]
 }
 
 // Charter is the newest checkpoint, or the charter if there is none, with whatever it left out of
@@ -130,55 +177,6 @@ func (t *Trust) Charter() *wire.Charter { return t.current.Load().charter }
 
 // Fingerprint tells apart two parties that have the same serial and different checkpoints.
 func (t *Trust) Fingerprint() uint32 { return t.current.Load().fingerprint }
-
-// Adopt takes in a checkpoint that the present council signed. One that is no newer than the
-// newest is never an error, and counts only if it adds something.
-func (t *Trust) Adopt(next *wire.SignedCharter) error {
-	for {
-		old := t.current.Load()
-		var chain []wire.SignedCharter
-		if next.Charter.Serial > old.charter.Serial {
-			if err := t.checkCharter(&old.charter.Council, next); err != nil {
-				return err
-			}
-			chain = append(slices.Clip(old.chain), *next)
-		} else {
-			chain = t.insert(old, next)
-		}
-		if chain == nil || t.current.CompareAndSwap(old, adopt(shorten(chain))) {
-			return nil
-		}
-	}
-}
-
-// insert gives the chain with a late checkpoint in its place, or nil. Stewards who have left office
-// cannot add one, and a newcomer must still be able to check the whole chain.
-func (t *Trust) insert(old *adopted, late *wire.SignedCharter) []wire.SignedCharter {
-	at, known := slices.BinarySearchFunc(old.chain, *late, inOrder)
-	if known || late.Charter.Serial == 0 || t.checkCharter(&old.charter.Council, late) != nil {
-		return nil
-	}
-	chain := slices.Insert(slices.Clone(old.chain), at, *late)
-	if CharterDigest(inForce(chain)) == CharterDigest(old.charter) {
-		return nil
-	}
-	for i := at; i < len(chain); i++ {
-		if t.checkCharter(&inForce(chain[:i]).Council, &chain[i]) != nil {
-			return nil
-		}
-	}
-	return chain
-}
-
-// AdoptAll adopts checkpoints in order, up to the first that fails.
-func (t *Trust) AdoptAll(chain []wire.SignedCharter) error {
-	for i := range chain {
-		if err := t.Adopt(&chain[i]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // Digest is the package's Digest for this ring.
 func (t *Trust) Digest(purpose string, statement wire.Record) wire.Hash {
@@ -203,37 +201,6 @@ func (t *Trust) Holds(claims ...Claim) bool {
 		t.verified.Add(claim, struct{}{})
 	}
 	return true
-}
-
-func (t *Trust) checkCharter(by *wire.Council, signed *wire.SignedCharter) error {
-	charter := &signed.Charter
-	council := &charter.Council
-	switch {
-	case charter.Ring != t.Ring:
-		return errors.New("the checkpoint belongs to another ring")
-	case council.Threshold == 0 || int(council.Threshold) > len(council.Stewards):
-		return fmt.Errorf("%d of %d stewards is not a usable threshold", council.Threshold, len(council.Stewards))
-	case !tiles(charter.Anchors):
-		return errors.New("the charter's arcs do not cover the ring exactly once")
-	}
-	if err := CheckSettings(charter.Settings); err != nil {
-		return err
-	}
-	return t.checkEndorsed(by, CharterDigest(charter), signed.Endorsements)
-}
-
-func (t *Trust) checkEndorsed(by *wire.Council, digest wire.Hash, endorsements []wire.Endorsement) error {
-	signed := map[wire.Key]bool{}
-	for _, steward := range by.Stewards {
-		i := slices.IndexFunc(endorsements, func(e wire.Endorsement) bool { return e.Root == steward.Root })
-		if i >= 0 && t.Verify(Claim{steward.Root, digest, endorsements[i].Signature}) {
-			signed[steward.Root] = true
-		}
-	}
-	if len(signed) < int(by.Threshold) {
-		return fmt.Errorf("signed by %d stewards, and %d must sign", len(signed), by.Threshold)
-	}
-	return nil
 }
 
 func tiles(anchors []wire.Anchor) bool {

@@ -7,16 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-type bugK11Ring struct {
+type councilRing struct {
 	random  *rand.Rand
 	signers map[wire.Key]Signer
 }
 
-func (r *bugK11Ring) steward() wire.Steward {
+func (r *councilRing) steward() wire.Steward {
 	var seed Seed
 	for i := range seed {
 		seed[i] = byte(r.random.Uint32())
@@ -26,7 +25,7 @@ func (r *bugK11Ring) steward() wire.Steward {
 	return wire.Steward{Root: root.Key(), Admission: wire.Key(seed)}
 }
 
-func (r *bugK11Ring) sign(charter wire.Charter, by ...wire.Steward) wire.SignedCharter {
+func (r *councilRing) sign(charter wire.Charter, by ...wire.Steward) wire.SignedCharter {
 	signed := wire.SignedCharter{Charter: charter}
 	for _, s := range by {
 		signed.Endorsements = append(signed.Endorsements, Endorse(r.signers[s.Root], &charter))
@@ -34,14 +33,14 @@ func (r *bugK11Ring) sign(charter wire.Charter, by ...wire.Steward) wire.SignedC
 	return signed
 }
 
-func bugK11Found(seed uint64) (*bugK11Ring, wire.SignedCharter) {
-	r := &bugK11Ring{rand.New(rand.NewPCG(seed, 1)), map[wire.Key]Signer{}}
+func foundCouncilRing(seed uint64) (*councilRing, wire.SignedCharter) {
+	r := &councilRing{rand.New(rand.NewPCG(seed, 1)), map[wire.Key]Signer{}}
 	council := wire.Council{Threshold: 1, Stewards: []wire.Steward{r.steward(), r.steward(), r.steward()}}
 	return r, r.sign(wire.Charter{Ring: RingID(&council), Council: council, Settings: wire.DefaultSettings, Anchors: []wire.Anchor{{}}}, council.Stewards[0])
 }
 
 // replacing is the checkpoint after old in which a new steward has the i-th place.
-func (r *bugK11Ring) replacing(old *wire.Charter, i int) wire.Charter {
+func (r *councilRing) replacing(old *wire.Charter, i int) wire.Charter {
 	next, gone := *old, old.Council.Stewards[i]
 	next.Serial, next.Revoked = next.Serial+1, append(slices.Clone(next.Revoked), gone.Root, gone.Admission)
 	next.Council.Stewards = slices.Clone(next.Council.Stewards)
@@ -50,11 +49,8 @@ func (r *bugK11Ring) replacing(old *wire.Charter, i int) wire.Charter {
 }
 
 // Bo replaces Ada while Cy replaces Bo. Everyone merges the two, and Bo's root key is revoked.
-func TestBugK11ARevokedRootKeySignsNothing(t *testing.T) {
-	if openbug.MayFail(t, "K11") {
-		return
-	}
-	r, charter := bugK11Found(1)
+func TestARevokedRootKeySignsNothing(t *testing.T) {
+	r, charter := foundCouncilRing(1)
 	bo, cy := charter.Charter.Council.Stewards[1], charter.Charter.Council.Stewards[2]
 	withoutBo := r.replacing(&charter.Charter, 1)
 	withoutBo.Serial++
@@ -68,12 +64,9 @@ func TestBugK11ARevokedRootKeySignsNothing(t *testing.T) {
 }
 
 // At each start a peer adopts its stored checkpoints on top of those in its card.json, and takes an error for a corrupt store.
-func TestBugK11StoredCheckpointsLoadAgain(t *testing.T) {
-	if openbug.MayFail(t, "K11") {
-		return
-	}
+func TestStoredCheckpointsLoadAgain(t *testing.T) {
 	for seed := range uint64(3000) {
-		r, charter := bugK11Found(seed)
+		r, charter := foundCouncilRing(seed)
 		peer, err := NewTrust(Ed25519, charter)
 		require.NoError(t, err)
 		stewards, card := []*Trust{peer.Fork(), peer.Fork(), peer.Fork()}, peer.Chain()
@@ -96,7 +89,40 @@ func TestBugK11StoredCheckpointsLoadAgain(t *testing.T) {
 			_ = peer.AdoptAll(stewards[r.random.IntN(3)].Chain())
 			restarted, err := NewTrust(Ed25519, card...)
 			require.NoError(t, err)
-			require.NoError(t, restarted.AdoptAll(peer.Since(0)), "seed %d, step %d", seed, step)
+			require.NoError(t, restarted.Fork().AdoptAll(peer.Since(0)), "seed %d, step %d", seed, step)
+			require.NoError(t, restarted.Restore(peer.Since(0)...), "seed %d, step %d", seed, step)
+			require.Subset(t, restarted.Charter().Revoked, peer.Charter().Revoked, "seed %d, step %d", seed, step)
 		}
+	}
+}
+
+// Ada revokes a device while Cy replaces her. Some hear of one first, and some of the other.
+func TestARevocationAndAChangeOfCouncilMergeInAnyOrder(t *testing.T) {
+	for _, serials := range [][2]uint64{{1, 1}, {1, 2}, {2, 1}} {
+		r, charter := foundCouncilRing(1)
+		ada, cy := charter.Charter.Council.Stewards[0], charter.Charter.Council.Stewards[2]
+		revocation, change := charter.Charter, r.replacing(&charter.Charter, 0)
+		revocation.Serial, change.Serial, revocation.Revoked = serials[0], serials[1], []wire.Key{{7}}
+		early, err := NewTrust(Ed25519, charter, r.sign(revocation, ada))
+		require.NoError(t, err)
+		late, err := NewTrust(Ed25519, charter, r.sign(change, cy))
+		require.NoError(t, err)
+		client := early.Fork()
+		require.NoError(t, early.AdoptAll(late.Since(0)))
+
+		var witnesses Witnesses
+		two := func(have map[wire.Key]bool) bool { return len(have) >= 2 }
+		witnesses.Hear(late, wire.Key{1}, early.Since(0), two)
+		witnesses.Hear(late, wire.Key{1}, early.Since(0), two)
+		require.False(t, late.Revoked(wire.Key{7}), "one peer with Ada's old key could have made that")
+		witnesses.Hear(late, wire.Key{2}, early.Since(0), two)
+		require.True(t, late.Revoked(wire.Key{7}) && late.Revoked(ada.Root))
+		require.Equal(t, early.Fingerprint(), late.Fingerprint())
+
+		next := *late.Charter()
+		next.Serial++
+		require.NoError(t, late.Adopt(new(r.sign(next, change.Council.Stewards[0]))))
+		require.NoError(t, client.AdoptAll(late.Since(client.Charter().Serial)))
+		require.Equal(t, late.Fingerprint(), client.Fingerprint(), serials)
 	}
 }
