@@ -19,6 +19,10 @@ type outageFlag struct {
 	AcceptOutage bool `help:"Go ahead even if that stops an arc, which must then be recovered."`
 }
 
+type reanchorFlag struct {
+	Reanchor bool `help:"Prove the arcs that are out of reach from earlier checkpoints. This trusts keys that later ones retired."`
+}
+
 type draftFlags struct {
 	stewardFlag
 	accessFlags
@@ -90,6 +94,14 @@ func (f accessFlags) signCheckpoint(ctx context.Context, s *steward.Steward, dra
 func describe(draft *steward.Draft, changes steward.Changes) {
 	next := &draft.Checkpoint.Charter
 	fmt.Printf("checkpoint %d: %d arcs, %d with new cohorts\n", next.Serial, len(next.Anchors), len(draft.Proofs))
+	for _, r := range draft.Reanchored {
+		for i := range r.Proofs {
+			fmt.Printf("  re-anchors arc %s, from checkpoint %d\n", r.Proofs[i].Cohort.Arc.Arc, r.From.Charter.Serial)
+		}
+	}
+	if draft.Deferred > 0 {
+		fmt.Printf("  has no room for the proofs of %d more arcs: run `ringcohort checkpoint` again for those\n", draft.Deferred)
+	}
 	for _, key := range changes.Revoke {
 		fmt.Println("  revokes", key)
 	}
@@ -129,7 +141,10 @@ type checkpointCommand struct {
 	Council   []string `placeholder:"REQUEST" help:"Replace the stewards with those in these request files."`
 	Threshold int      `placeholder:"M" help:"How many of the new stewards must sign. By default, a majority."`
 	keepFlag
+	AcceptLostCards bool `help:"Leave a steward out without her register. Her cards that nobody else knows of stop working."`
 	outageFlag
+	reanchorFlag
+	From []string `placeholder:"FILE" help:"With --reanchor, also try the checkpoints in these cards, app files or drafts."`
 }
 
 func (*checkpointCommand) Help() string {
@@ -137,7 +152,17 @@ func (*checkpointCommand) Help() string {
 }
 
 func (c *checkpointCommand) Run(ctx context.Context) (err error) {
-	changes := steward.Changes{AcceptOutage: c.AcceptOutage}
+	changes := steward.Changes{AcceptOutage: c.AcceptOutage, Reanchor: c.Reanchor}
+	if len(c.From) > 0 && !c.Reanchor {
+		return errors.New("--from needs --reanchor")
+	}
+	for _, path := range c.From {
+		earlier, err := steward.CheckpointsIn(steward.Within(path, steward.CardFile))
+		if err != nil {
+			return err
+		}
+		changes.From = append(changes.From, earlier...)
+	}
 	if len(c.Council) > 0 {
 		if changes.Council, err = readCouncil("", c.Threshold, c.Council); err != nil {
 			return err
@@ -145,7 +170,13 @@ func (c *checkpointCommand) Run(ctx context.Context) (err error) {
 	} else if c.Threshold != 0 || len(c.Keep) > 0 {
 		return errors.New("--threshold and --keep need --council, which lists the stewards")
 	}
-	return c.draft(ctx, func(s *steward.Steward) (steward.Changes, error) { return changes, c.record(s) })
+	return c.draft(ctx, func(s *steward.Steward) (steward.Changes, error) {
+		sent, err := c.record(s)
+		if err == nil && changes.Council != nil && !c.AcceptLostCards {
+			err = s.CheckLeavers(changes.Council, sent)
+		}
+		return changes, err
+	})
 }
 
 type signCommand struct {
@@ -155,6 +186,7 @@ type signCommand struct {
 	Show bool `help:"Only say what it would change."`
 	lossFlag
 	outageFlag
+	reanchorFlag
 }
 
 func (*signCommand) Help() string {
@@ -186,6 +218,9 @@ func (c *signCommand) Run(ctx context.Context) error {
 		if err := c.weigh(s, draft); err != nil {
 			return err
 		}
+	}
+	if len(draft.Reanchored) > 0 && !c.Reanchor && !s.Has(draft) {
+		return errors.New("the draft proves arcs from an earlier checkpoint: check that new clients cannot reach those that --show lists, and add --reanchor")
 	}
 	if s.Completes(draft) {
 		if err := s.Recheck(ctx, c.access(), draft, c.AcceptOutage); err != nil {

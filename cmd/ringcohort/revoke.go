@@ -7,6 +7,7 @@ import (
 	"io/fs"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/steward"
@@ -42,31 +43,42 @@ func readKeys(names []string) ([]wire.Key, error) {
 	return keys, nil
 }
 
+// clientKeys has the keys of the app and device files among names. A card alone could name a peer's key.
+func clientKeys(names []string) (keys []wire.Key) {
+	for _, name := range names {
+		if app, err := client.LoadApp(name); err == nil && identity.Ed25519.Signer(app.Signing).Key() == app.Grant.Holder() {
+			keys = append(keys, app.Grant.Holder())
+		}
+	}
+	return keys
+}
+
 type keepFlag struct {
 	Keep []string `placeholder:"CARD" help:"More cards to keep, beside those that the stewards and peers know of: card files, homes, app files, or a steward's register.json."`
 }
 
-func (f keepFlag) record(s *steward.Steward) error {
+// record adds the cards to the steward's register, and gives those that came from other registers.
+func (f keepFlag) record(s *steward.Steward) (sent []wire.Card, err error) {
 	trust, err := s.Trust()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var cards []wire.Card
 	for _, path := range f.Keep {
 		if registered, err := steward.ReadRegister(path); err == nil && len(registered) > 0 {
-			cards = append(cards, registered...)
+			sent = append(sent, registered...)
 			continue
 		}
 		grant, ok := readGrant(path)
 		if !ok {
-			return fmt.Errorf("%s is not a card file, a home, an app file or a steward's register", path)
+			return nil, fmt.Errorf("%s is not a card file, a home, an app file or a steward's register", path)
 		}
 		if err := trust.CheckCard(&grant.Card); err != nil {
-			return fmt.Errorf("%s cannot be kept: %w", path, err)
+			return nil, fmt.Errorf("%s cannot be kept: %w", path, err)
 		}
 		cards = append(cards, grant.Card)
 	}
-	return s.Record(cards...)
+	return sent, s.Record(append(cards, sent...)...)
 }
 
 type revokeCommand struct {
@@ -91,7 +103,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		return errors.New("--keep needs --keep-existing")
 	}
 	return c.draft(ctx, func(s *steward.Steward) (steward.Changes, error) {
-		changes := steward.Changes{AcceptOutage: c.AcceptOutage}
+		changes := steward.Changes{AcceptOutage: c.AcceptOutage, KeepAnchors: true, Clients: clientKeys(c.Keys)}
 		trust, err := s.Trust()
 		if err != nil {
 			return changes, err
@@ -106,7 +118,8 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		if c.KeepExisting && len(changes.End) == 0 {
 			return changes, errors.New("--keep-existing is for a steward's admission key, and none of these is one")
 		}
-		return changes, c.record(s)
+		_, err = c.record(s)
+		return changes, err
 	})
 }
 
@@ -125,5 +138,7 @@ func (c *dismissCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.draft(ctx, func(*steward.Steward) (steward.Changes, error) { return steward.Changes{Dismiss: keys}, nil })
+	return c.draft(ctx, func(*steward.Steward) (steward.Changes, error) {
+		return steward.Changes{Dismiss: keys, KeepAnchors: true}, nil
+	})
 }

@@ -148,7 +148,7 @@ func TestOwnersFoundAndGovernARingWithPublicFilesAlone(test *testing.T) {
 	}
 	t.refused("get greeting --app phone.json --timeout 500ms", "ringcohort:")
 
-	t.run("checkpoint --council ada,bo,di --steward ada")
+	t.run("checkpoint --council ada,bo,di --keep cy/register.json --steward ada")
 	t.run("sign checkpoint.json --steward bo")
 	t.run("sign checkpoint.json --steward di --via 127.0.0.1:%d", port)
 	t.run("invite app choir --steward di --out choir.json")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/transport"
 )
@@ -20,7 +21,11 @@ const (
 
 // AwaitArcs returns once every arc has answered an app's read with proof. network may be nil.
 func AwaitArcs(ctx context.Context, app *client.App, network transport.Network) error {
-	v, err := newVisit(app, Access{Network: network})
+	trust, err := identity.NewTrust(identity.Ed25519, app.Charters...)
+	if err != nil {
+		return err
+	}
+	v, err := newVisit(trust, app, Access{Network: network})
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -24,24 +25,31 @@ type census struct {
 	cards   map[wire.ID]wire.Card
 	gave    map[wire.Key]bool
 	health  map[wire.Hash]map[wire.Key]*wire.Health
+	// silent are the arcs whose voters are unknown, if any of those may be revoked.
+	silent []ring.Arc
 }
 
-func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Duration, cohorts []*lineage.Proved, changes Changes) (*census, error) {
+func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Duration, found []finding, changes Changes) (*census, error) {
 	c := &census{visit: v, cards: map[wire.ID]wire.Card{}, gave: map[wire.Key]bool{}, health: map[wire.Hash]map[wire.Key]*wire.Health{}}
 	issuers := slices.DeleteFunc(slices.Concat(changes.Revoke, changes.End), func(key wire.Key) bool { return !v.trust.IsIssuer(key) })
+	known, err := s.register()
+	if err != nil {
+		return nil, err
+	}
+	if len(changes.End) > 0 || slices.ContainsFunc(changes.Revoke, func(key wire.Key) bool { return mayHoldSeats(v.trust, key, changes.Clients, known) }) {
+		for _, f := range found {
+			c.silent = append(c.silent, f.silent...)
+		}
+	}
 	if len(issuers) > 0 {
 		root, err := s.signer(rootFile)
 		if err != nil {
 			return nil, err
 		}
 		c.ask = v.trust.AskForCards(root, v.self, issuers)
-		known, err := s.register()
-		if err != nil {
-			return nil, err
-		}
 		c.note(known)
 	}
-	for _, cohort := range cohorts {
+	for _, cohort := range inOffice(found) {
 		if c.ask != nil || slices.ContainsFunc(changes.Revoke, cohort.Has) {
 			c.cohorts, c.health[cohort.ID] = append(c.cohorts, cohort), map[wire.Key]*wire.Health{}
 		}
@@ -54,6 +62,22 @@ func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Durati
 		arcs.Go(func() error { return c.poll(ctx, patience, cohort) })
 	}
 	return c, arcs.Wait()
+}
+
+// mayHoldSeats is false for a key that is known to be no peer's, nor to have admitted any.
+func mayHoldSeats(t *identity.Trust, key wire.Key, clients []wire.Key, register []wire.Card) bool {
+	registeredAs := func(role wire.Role) bool {
+		return slices.ContainsFunc(register, func(card wire.Card) bool { return card.Key == key && card.Role == role })
+	}
+	return t.IsIssuer(key) || registeredAs(wire.RolePeer) || !slices.Contains(clients, key) && !registeredAs(wire.RoleApp) && !t.IsSteward(key)
+}
+
+func (c *census) checkSilent() error {
+	if len(c.silent) == 0 {
+		return nil
+	}
+	return fmt.Errorf("arc %s does not answer, so nothing shows that it can do without what this revokes. Start its holders, or add --accept-outage. "+
+		"An app or a device that is named by its file needs neither", c.silent[0])
 }
 
 // poll asks every member that accepts connections, since each has met different apps. One that

@@ -22,12 +22,23 @@ type Changes struct {
 	Council *wire.Council
 	// AcceptOutage allows changes that would stop an arc.
 	AcceptOutage bool
+	// Clients are those of Revoke that are known to be apps' or devices' keys, and so hold no seat.
+	Clients []wire.Key
+	// KeepAnchors names no new cohorts, so that the draft needs no proofs.
+	KeepAnchors bool
+	// Reanchor proves the arcs that do not answer from earlier checkpoints: the steward's own, and those in From.
+	Reanchor bool
+	From     []wire.SignedCharter
 	// revival replaces a lost cohort, if set.
 	revival *revival.Plan
 }
 
 // Any reports whether there is more to a checkpoint than its cohorts.
 func (c Changes) Any() bool { return len(c.Revoke)+len(c.End)+len(c.Dismiss) > 0 || c.Council != nil }
+
+func (c Changes) mayUnseat() bool {
+	return len(c.End) > 0 || slices.ContainsFunc(c.Revoke, func(key wire.Key) bool { return !slices.Contains(c.Clients, key) })
+}
 
 // Changes says what a draft does to the checkpoints that it follows.
 func (d *Draft) Changes() (Changes, error) {
@@ -113,11 +124,21 @@ func revoke(next *wire.Charter, key wire.Key) {
 	})
 }
 
+// leaveOutLists drops the keys that earlier checkpoints ended, with their long lists of kept cards.
+// Checkpoints merge, so those stay in force.
+func leaveOutLists(t *identity.Trust, next *wire.Charter) {
+	ended := func(key wire.Key) bool { return t.Revoked(key) && hasClause(next, wire.ClauseKeep, key) }
+	next.Revoked = slices.DeleteFunc(next.Revoked, ended)
+	next.Clauses = slices.DeleteFunc(slices.Clone(next.Clauses), func(c wire.Clause) bool { return c.Kind == wire.ClauseKeep && ended(c.Key) })
+}
+
 // checkChanges refuses a checkpoint that does anything which its Changes would not show, or that
 // would leave the ring without working stewards.
 func checkChanges(t *identity.Trust, next *wire.Charter) error {
 	old, changes := t.Charter(), changesTo(t, next)
-	revoked := func(key wire.Key) bool { return slices.Contains(next.Revoked, key) }
+	revoked := func(key wire.Key) bool {
+		return slices.Contains(next.Revoked, key) || hasClause(old, wire.ClauseKeep, key)
+	}
 	for _, member := range next.Council.Stewards {
 		switch sitting := slices.Contains(old.Council.Stewards, member); {
 		case !sitting && (revoked(member.Root) || revoked(member.Admission)):

@@ -73,6 +73,9 @@ func (s *Steward) shareCards(draft *Draft) error {
 	if err := s.Record(draft.Cards...); err != nil {
 		return err
 	}
+	if changes := changesTo(s.trust, &draft.Checkpoint.Charter); changes.Any() && changes.Council == nil && len(changes.End) == 0 {
+		return nil // a revocation stays small
+	}
 	cards, err := s.register()
 	listed := map[wire.Card]bool{}
 	for _, card := range draft.Cards {
@@ -90,14 +93,30 @@ func (s *Steward) shareCards(draft *Draft) error {
 func (s *Steward) checkKept(next *wire.Charter) error {
 	cards, err := s.register()
 	for _, issuer := range changesTo(s.trust, next).End {
-		kept := identity.FindClause(next, wire.ClauseKeep, issuer).IDs
+		kept := map[wire.ID]bool{}
+		for _, id := range identity.FindClause(next, wire.ClauseKeep, issuer).IDs {
+			kept[id] = true
+		}
 		for _, card := range cards {
-			if card.Issuer == issuer && !slices.Contains(next.Revoked, card.Key) && !slices.Contains(kept, identity.CardID(&card)) {
+			if card.Issuer == issuer && !slices.Contains(next.Revoked, card.Key) && !kept[identity.CardID(&card)] {
 				return fmt.Errorf("the checkpoint would void the card of %s, which its drafter did not know of: draft it here instead", card.Key)
 			}
 		}
 	}
 	return err
+}
+
+// CheckLeavers refuses a council that leaves a steward out, unless her cards are known: she is this steward,
+// or they are among those of the registers that were sent.
+func (s *Steward) CheckLeavers(council *wire.Council, sent []wire.Card) error {
+	for _, old := range s.trust.Charter().Council.Stewards {
+		if old != s.public && !slices.Contains(council.Stewards, old) && !s.trust.Revoked(old.Admission) &&
+			!slices.ContainsFunc(sent, func(card wire.Card) bool { return card.Issuer == old.Admission }) {
+			return fmt.Errorf("steward %.8s would leave, and her idle apps and stopped peers would be shut out: let her draft this, "+
+				"or give her %s with --keep. If she has none, or it is lost, add --accept-lost-cards", old.Root, registerFile)
+		}
+	}
+	return nil
 }
 
 // Kept lists the cards that a draft keeps of an admission key, and counts those that it does not show.

@@ -17,6 +17,9 @@ const (
 	maxSerialStep = 1000
 	// maxClockLead is how far a drafter's clock may be ahead of a signer's.
 	maxClockLead = 15 * time.Minute
+	// draftLife is how long new anchors may wait to reach the ring. Holders keep a path from one for
+	// 1,500 epochs, which is two weeks in an arc that changes every 14 minutes.
+	draftLife = 10 * 24 * time.Hour
 )
 
 // SignCheckpoint checks a draft, adds this steward's signature, and says how many more are needed.
@@ -43,7 +46,7 @@ func (s *Steward) SignCheckpointInto(draft *Draft, path string) (missing int, er
 		return 0, err
 	}
 	signatures := slices.Clone(draft.Checkpoint.Endorsements)
-	missing, err = s.endorse(&s.trust.Charter().Council, &draft.Checkpoint)
+	missing, err = s.endorse(s.trust.Council(), &draft.Checkpoint)
 	if err != nil {
 		return 0, err
 	}
@@ -56,9 +59,11 @@ func (s *Steward) SignCheckpointInto(draft *Draft, path string) (missing int, er
 		}
 	}
 	if missing == 0 {
+		before := s.trust.Chain()
 		if err := s.trust.Adopt(&draft.Checkpoint); err != nil {
 			return 0, err
 		}
+		s.noteUnpublished(before, draft)
 	}
 	if r := draft.Revival; r != nil {
 		s.known.Revived = append(s.known.Revived, revived{Cohort: r.Revived, Peers: r.Peers, Signed: wire.TimeOf(time.Now())})
@@ -67,7 +72,7 @@ func (s *Steward) SignCheckpointInto(draft *Draft, path string) (missing int, er
 }
 
 // SignsAlone reports whether one signature makes a checkpoint.
-func (s *Steward) SignsAlone() bool { return s.trust.Charter().Council.Threshold == 1 }
+func (s *Steward) SignsAlone() bool { return s.trust.Council().Threshold == 1 }
 
 // Completes reports whether this steward's signature is the last that a draft lacks.
 func (s *Steward) Completes(draft *Draft) bool {
@@ -76,7 +81,7 @@ func (s *Steward) Completes(draft *Draft) bool {
 		return false
 	}
 	endorsements := slices.Clone(draft.Checkpoint.Endorsements)
-	missing, needed, _ := s.tally(&earlier.Charter().Council, identity.CharterDigest(&draft.Checkpoint.Charter), &endorsements)
+	missing, needed, _ := s.tally(earlier.Council(), identity.CharterDigest(&draft.Checkpoint.Charter), &endorsements)
 	return needed && missing == 1
 }
 
@@ -94,6 +99,7 @@ func (s *Steward) joinLate(draft *Draft) error {
 		return err
 	}
 	s.trust = trust
+	s.noteUnpublished(draft.Earlier, draft)
 	return nil
 }
 
@@ -113,8 +119,12 @@ func (s *Steward) judge(draft *Draft) error {
 		return errors.New("the checkpoint's number is far beyond the last one's")
 	case next.Settings != old.Settings:
 		return errors.New("the checkpoint changes the ring's settings")
-	case next.Issued > wire.TimeOf(time.Now().Add(maxClockLead)): // the clock chose which cohorts to name
+	case next.Issued > wire.TimeOf(time.Now().Add(maxClockLead)):
 		return errors.New("the checkpoint is dated in the future: set the clocks of this machine and its drafter's, and draft a new one")
+	case len(draft.Proofs) > 0 && next.Issued.Add(draftLife) < wire.TimeOf(time.Now()):
+		return errors.New("the draft is over ten days old, and holders may have no path from the cohorts that it names: draft a new one")
+	case len(wire.Bytes(next)) > identity.MaxCheckpointBytes:
+		return errors.New("the checkpoint is too large to be sent: end one steward's key at a time")
 	}
 	if err := errors.Join(checkChanges(s.trust, next), s.checkKept(next)); err != nil {
 		return err
@@ -123,13 +133,16 @@ func (s *Steward) judge(draft *Draft) error {
 	for _, anchor := range old.Anchors {
 		proved[anchor] = true
 	}
-	directory := lineage.NewDirectory(s.trust.Fork(), directorySize)
-	for i := range draft.Proofs {
-		cohort, err := directory.Learn(&draft.Proofs[i])
-		if err != nil {
-			return fmt.Errorf("the proof for arc %s does not hold: %w", draft.Proofs[i].Cohort.Arc, err)
+	if err := addProved(proved, s.trust, draft.Proofs); err != nil {
+		return err
+	}
+	for _, r := range draft.Reanchored {
+		if err := s.trust.CheckGenuine(&r.From); err != nil {
+			return fmt.Errorf("the checkpoint that it re-anchors from does not hold: %w", err)
 		}
-		proved[cohort.Anchor()] = true
+		if err := addProved(proved, s.trust.Pin(r.From.Charter.Anchors), r.Proofs); err != nil {
+			return err
+		}
 	}
 	if draft.Revival != nil {
 		plan, err := draft.Revival.plan(s.trust)
@@ -144,6 +157,21 @@ func (s *Steward) judge(draft *Draft) error {
 	for _, anchor := range next.Anchors {
 		if !proved[anchor] {
 			return fmt.Errorf("the checkpoint names a cohort for arc %s without proof", anchor.Arc)
+		}
+	}
+	return nil
+}
+
+// addProved adds the cohorts that proofs lead to, and the first of each arc that split off on the way.
+func addProved(proved map[wire.Anchor]bool, t *identity.Trust, proofs []wire.Lineage) error {
+	for i := range proofs {
+		cohort, err := lineage.NewDirectory(t.Fork(), 1).Learn(&proofs[i])
+		if err != nil {
+			return fmt.Errorf("the proof for arc %s does not hold: %w", proofs[i].Cohort.Arc, err)
+		}
+		proved[cohort.Anchor()] = true
+		for _, anchor := range halvesOnPath(cohort) {
+			proved[anchor] = true
 		}
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -27,10 +28,11 @@ const (
 	admissionFile = "admission.json"
 	councilFile   = "council.json"
 	// CharterFile is the wire.Founding that founders need.
-	CharterFile  = "charter.json"
-	knownFile    = "known.json"
-	signedFile   = "signed.json"
-	registerFile = "register.json"
+	CharterFile    = "charter.json"
+	knownFile      = "known.json"
+	signedFile     = "signed.json"
+	registerFile   = "register.json"
+	supersededFile = "superseded.json"
 )
 
 // Steward is one steward's directory.
@@ -42,6 +44,9 @@ type Steward struct {
 	trust *identity.Trust
 	// unseated are the holders that the checkpoint in hand revokes.
 	unseated []wire.Hint
+	// surveyed are some cohorts that this command has proved, and voters is where their voters listen.
+	surveyed []*lineage.Cohort
+	voters   []wire.Hint
 }
 
 // known is the newest that a steward has seen of its ring.
@@ -50,6 +55,8 @@ type known struct {
 	Peers    []wire.Hint          `json:"peers"`
 	// Revived are the cohorts of the recoveries that it has signed, since an anchor is only a hash.
 	Revived []revived `json:"revived,omitempty"`
+	// Unpublished is set while the ring may lack a checkpoint that was completed here.
+	Unpublished *unpublished `json:"unpublished,omitempty"`
 }
 
 // Create makes a steward's keys in dir, with a request for the other stewards beside them. The
@@ -105,7 +112,7 @@ func (s *Steward) publicKeys() (*wire.Steward, error) {
 		return request.Steward, nil
 	case errors.Is(err, fs.ErrPermission):
 		return nil, err
-	case !jsonfile.Exists(s.path(admissionFile)):
+	case !jsonfile.Exists(s.path(admissionFile)) && !jsonfile.Exists(s.path(rootFile)):
 		return nil, fmt.Errorf("%s is not a steward's directory: make one with `ringcohort keygen steward --out DIR`", s.dir)
 	}
 	root, rootErr := jsonfile.Read[peer.KeyFile](s.path(rootFile))
@@ -144,6 +151,9 @@ func (s *Steward) Trust() (*identity.Trust, error) {
 
 // save remembers the newest checkpoint, and the peers to ask first next time.
 func (s *Steward) save(peers []wire.Hint) error {
+	if err := s.keepSuperseded(); err != nil {
+		return err
+	}
 	s.known.Charters = s.trust.Chain()
 	if len(peers) > 0 {
 		s.known.Peers = peers

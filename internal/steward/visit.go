@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -46,21 +47,20 @@ type visit struct {
 	loop  *transport.Loop
 	dials *refusals
 	trust *identity.Trust
+	app   *client.App
 	seeds []wire.Hint
 	self  wire.Key
 	// holders are the members that the last holder to answer named.
 	holders []wire.Hint
 	// addrs has where peers are said to listen. Some tellers may lie, so each has a few.
 	addrs map[wire.Key][]string
+	// heard is set once any peer has answered.
+	heard atomic.Bool
 	// also, if set, shares the courier's links.
 	also host.Machine
 }
 
-func newVisit(app *client.App, access Access) (*visit, error) {
-	trust, err := identity.NewTrust(identity.Ed25519, app.Charters...)
-	if err != nil {
-		return nil, err
-	}
+func newVisit(trust *identity.Trust, app *client.App, access Access) (*visit, error) {
 	dials, network := watchRefusals(access.Network)
 	loop, err := transport.New(transport.Config{Trust: trust, Seed: app.Signing, Grant: &app.Grant, Network: network})
 	if err != nil {
@@ -73,15 +73,20 @@ func newVisit(app *client.App, access Access) (*visit, error) {
 			seeds = append(seeds, wire.Hint{Addr: addr})
 		}
 	}
-	v := &visit{loop: loop, dials: dials, trust: trust, seeds: seeds, self: app.Grant.Holder(), addrs: map[wire.Key][]string{}}
+	v := &visit{loop: loop, dials: dials, trust: trust, app: app, seeds: seeds, self: app.Grant.Holder(), addrs: map[wire.Key][]string{}}
 	loop.Start(func() host.Machine {
-		v.Courier = courier.New(courier.Config{
-			Host: loop, Trust: trust, Directory: lineage.NewDirectory(trust, directorySize),
-			Seeds: func(ring.Position) []wire.Hint { return seeds },
-		})
+		v.forgetCohorts()
 		return v
 	})
 	return v, nil
+}
+
+// forgetCohorts frees the lineages that the visit has verified. No errand may be under way.
+func (v *visit) forgetCohorts() {
+	v.Courier = courier.New(courier.Config{
+		Host: v.loop, Trust: v.trust, Directory: lineage.NewDirectory(v.trust, directorySize),
+		Seeds: func(ring.Position) []wire.Hint { return v.seeds },
+	})
 }
 
 // visit admits an app with no id, no room to store anything, and a key that is never saved. Its card
@@ -91,17 +96,27 @@ func (s *Steward) visit(access Access) (*visit, error) {
 	if err != nil {
 		return nil, err
 	}
-	admission, err := s.signer(admissionFile)
+	return s.visitWith(trust.Fork(), access)
+}
+
+func (s *Steward) visitWith(trust *identity.Trust, access Access) (*visit, error) {
+	issuer, err := s.signer(admissionFile)
+	if err != nil || s.known.Unpublished == nil && s.trust.Revoked(s.public.Admission) {
+		if root, rootErr := s.signer(rootFile); rootErr == nil {
+			issuer, err = root, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	app := &client.App{Signing: identity.NewSeed(), Charters: trust.Chain(), Peers: s.known.Peers}
-	card := wire.Card{Role: wire.RoleApp, Key: identity.Ed25519.Signer(app.Signing).Key(), QuotaBytes: 1, Serial: trust.Charter().Serial}
-	app.Grant.Card = identity.Admit(trust.Ring, admission, card)
-	return newVisit(app, access)
+	app := &client.App{Signing: identity.NewSeed(), Peers: s.known.Peers}
+	card := wire.Card{Role: wire.RoleApp, Key: identity.Ed25519.Signer(app.Signing).Key(), QuotaBytes: identity.VisitQuota, Serial: trust.Charter().Serial}
+	app.Grant.Card = identity.Admit(trust.Ring, issuer, card)
+	return newVisit(trust, app, access)
 }
 
 func (v *visit) Receive(from host.Sender, m wire.Message) {
+	v.heard.Store(true)
 	if located, ok := m.(*wire.Located); ok && located.Holds {
 		v.holders = located.Hints
 		for _, hint := range located.Hints {

@@ -10,16 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // An arc hands off every 14 minutes. A draft is made, lies about for three weeks, and is then signed.
-func TestBugK2ADraftThatIsSignedLateLeavesItsArcProvable(t *testing.T) {
-	if openbug.MayFail(t, "K2") {
-		return
-	}
+func TestADraftThatIsSignedLateLeavesItsArcProvable(t *testing.T) {
 	const gap, before, after = 14 * time.Minute, 100, 2200
 	r, err := MakeRing(Plan{
 		Dir: filepath.Join(t.TempDir(), "ring"), Addrs: []string{"127.0.0.1:1", "", "", ""}, Random: rand.NewChaCha8([32]byte{}),

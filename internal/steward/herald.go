@@ -1,0 +1,267 @@
+package steward
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// enoughTold is how many peers a steward tells itself, since they tell the rest. It goes on to
+	// maxTold while it lacks a cohort's word, and takes maxNamed from any one peer.
+	enoughTold = 64
+	maxTold    = 512
+	maxNamed   = 32
+	// slowLine, in bytes a second, says how long a message may take before it is sent again.
+	slowLine = 256 << 10
+)
+
+// herald swaps checkpoints with peers, and if it is to spread them asks for more peers to tell.
+type herald struct {
+	*visit
+	spread bool
+	// revived spells out the cohorts that only stewards know of yet.
+	revived []*wire.Located
+	told    map[wire.Hint]*telling
+	answers map[wire.Key]*answer
+	// cohorts are those that peers have proved.
+	cohorts   map[wire.Hash]*lineage.Cohort
+	witnesses identity.Witnesses
+	// heard is when a peer last answered for the first time.
+	heard time.Duration
+}
+
+// telling has when an address may be told again, and how often it has been.
+type telling struct {
+	again time.Duration
+	times int
+}
+
+// answer is what a peer last said that it has.
+type answer struct {
+	addr        string
+	position    ring.Position
+	have        []wire.Hash
+	fingerprint uint32
+	// swaps is set once it has answered a CheckpointSwap, which an older release skips.
+	swaps bool
+	named int
+}
+
+// swap brings a trust and the ring up to date with each other.
+func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust, spread bool) (*herald, error) {
+	v, err := s.visitWith(trust, access)
+	if err != nil {
+		return nil, err
+	}
+	h := &herald{visit: v, spread: spread, told: map[wire.Hint]*telling{}, answers: map[wire.Key]*answer{}, cohorts: map[wire.Hash]*lineage.Cohort{}}
+	first := slices.Concat(v.seeds, s.voters)
+	for _, r := range s.known.Revived {
+		if lineage.AnchorAt(trust, r.Arc.Start).Cohort == r.Hash() {
+			h.revived = append(h.revived, &wire.Located{Position: r.Arc.Start, Lineage: &wire.Lineage{Cohort: r.Cohort}, Hints: r.Peers})
+			first = slices.Concat(r.Peers, first)
+		}
+	}
+	for _, cohort := range s.surveyed {
+		h.cohorts[cohort.ID] = cohort
+	}
+	v.loop.Call(func() {
+		v.also = h
+		for _, hint := range first {
+			h.tell(hint)
+		}
+		for _, hint := range s.unseated { // the handshake shows a peer its revocation
+			v.loop.Send(host.Addr{ID: hint.ID, Dial: hint.Addr}, &wire.Checkpoints{})
+		}
+		if spread { // a long lineage takes a lookup
+			v.Locate(ring.Position(v.loop.Rand().Uint64()), true, func(d courier.Delivery) { h.cohorts[d.Cohort.ID] = d.Cohort.Cohort })
+		}
+	})
+	v.until(ctx, access.patience(), func() bool {
+		for peer := range h.told {
+			h.tell(peer)
+		}
+		return h.finished() && (!spread || len(h.answers) == 0 || h.confirmed())
+	})
+	v.loop.Close()
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case len(h.answers) == 0:
+		return nil, ErrNoRing
+	}
+	return h, nil
+}
+
+// tell first asks what a peer has, and then sends what it lacks.
+func (h *herald) tell(peer wire.Hint) {
+	if h.trust.Revoked(peer.ID) {
+		return
+	}
+	t, now := h.told[peer], h.loop.Elapsed()
+	if t == nil {
+		t = &telling{}
+		h.told[peer] = t
+	}
+	if now < t.again {
+		return
+	}
+	to, a := host.Addr{ID: peer.ID, Dial: peer.Addr}, h.answerOf(peer)
+	t.again, t.times = now+askAgainAfter, t.times+1
+	if h.wantsCohorts() || h.spread && t.times == 1 {
+		at := ring.Position(h.loop.Rand().Uint64())
+		if a != nil && t.times%2 == 0 {
+			at = a.position
+		}
+		h.loop.Send(to, &wire.Locate{Position: at, Serial: h.trust.Charter().Serial})
+	}
+	if h.agrees(a) {
+		return
+	}
+	swap := &wire.CheckpointSwap{Have: h.trust.Digests()}
+	if a != nil {
+		swap.Chain = h.trust.Lacking(a.have)
+		t.again += time.Duration(swap.Msgsize()) * time.Second / slowLine
+	}
+	if a == nil || a.swaps {
+		h.loop.Send(to, swap)
+	}
+	if a == nil && t.times > 1 || a != nil && !a.swaps {
+		h.loop.Send(to, &wire.Checkpoints{Chain: swap.Chain})
+	}
+	h.announce(to)
+}
+
+func (h *herald) announce(to host.Addr) {
+	for _, news := range h.revived {
+		h.loop.Send(to, news)
+	}
+}
+
+// wantsCohorts is true while some cohort must say that the ring has the steward's checkpoints, or has one that she doubts.
+func (h *herald) wantsCohorts() bool {
+	return (h.spread || len(h.agreeing()) < len(h.answers)) && !h.confirmed()
+}
+
+// answerOf matches by address a peer that was told without its id.
+func (h *herald) answerOf(peer wire.Hint) *answer {
+	if peer.ID != (wire.Key{}) {
+		return h.answers[peer.ID]
+	}
+	for _, a := range h.answers {
+		if a.addr == peer.Addr {
+			return a
+		}
+	}
+	return nil
+}
+
+func (h *herald) agrees(a *answer) bool { return a != nil && a.fingerprint == h.trust.Fingerprint() }
+
+// agreeing lists the peers whose checkpoints amount to the same as the steward's.
+func (h *herald) agreeing() (peers []wire.Hint) {
+	for id, a := range h.answers {
+		if h.agrees(a) {
+			peers = append(peers, wire.Hint{ID: id, Addr: a.addr})
+		}
+	}
+	return peers
+}
+
+// confirmed reports whether more than f voters of a cohort agree, or all that the steward could tell.
+func (h *herald) confirmed() bool {
+	for _, cohort := range h.cohorts {
+		var agree, reachable int
+		for _, voter := range cohort.Voters {
+			if !voter.Public || h.trust.Revoked(voter.ID) {
+				continue
+			}
+			if reachable++; h.agrees(h.answers[voter.ID]) {
+				agree++
+			}
+		}
+		if agree >= min(cohort.Faults()+1, reachable) && len(h.agreeing()) > 0 && !lineage.Retired(h.trust, cohort) {
+			return true
+		}
+	}
+	return false
+}
+
+// finished waits for most of the peers that may be there, and a moment for the rest, since some are always away.
+func (h *herald) finished() bool {
+	var silent, behind int
+	for peer := range h.told {
+		switch a := h.answerOf(peer); {
+		case h.agrees(a) || h.trust.Revoked(peer.ID):
+		case a != nil:
+			behind++
+		case !h.dials.refused(peer.Addr):
+			silent++
+		}
+	}
+	enough := len(h.answers) > silent && (behind == 0 || len(h.agreeing()) > 0) || h.confirmed()
+	return silent+behind == 0 || enough && h.loop.Elapsed() > h.heard+lastAnswerWait
+}
+
+func (h *herald) Receive(from host.Sender, m wire.Message) {
+	if !from.IsPeer() {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.CheckpointSwap:
+		h.take(from, m, true)
+	case *wire.Checkpoints: // from an older release, or with the end of a link whose card they revoke
+		if theirs, err := identity.NewTrust(identity.Ed25519, slices.Concat(h.trust.Chain()[:1], m.Chain)...); err == nil {
+			h.take(from, &wire.CheckpointSwap{Have: theirs.Digests(), Fingerprint: theirs.Fingerprint(), Chain: m.Chain}, false)
+		}
+	case *wire.Located:
+		if m.Lineage != nil {
+			if cohort := h.Directory().Get(m.Lineage.Cohort.Hash()); cohort != nil && len(h.cohorts) < maxTold {
+				h.cohorts[cohort.ID] = cohort.Cohort
+			}
+		}
+		a := h.answers[from.ID]
+		for _, hint := range m.Hints {
+			if room := len(h.told) < enoughTold || len(h.told) < maxTold && !h.confirmed(); room && h.told[hint] == nil && a != nil && a.named < maxNamed {
+				a.named++
+				h.tell(hint)
+			}
+		}
+	}
+}
+
+func (h *herald) take(from host.Sender, m *wire.CheckpointSwap, swaps bool) {
+	before := h.trust.Fingerprint()
+	h.witnesses.Hear(h.trust, from.ID, m.Chain, func(have map[wire.Key]bool) bool {
+		for _, cohort := range h.cohorts {
+			if identity.CountAmong(cohort.Voters, have) > cohort.Faults() && !lineage.Retired(h.trust, cohort) {
+				return true
+			}
+		}
+		return false
+	})
+	a := h.answers[from.ID]
+	if a == nil {
+		a = &answer{addr: from.Dial, position: identity.Position(&from.Grant.Card)}
+		h.answers[from.ID], h.heard = a, h.loop.Elapsed()
+	}
+	news := !slices.Equal(a.have, m.Have) || before != h.trust.Fingerprint()
+	a.have, a.fingerprint, a.swaps = m.Have, m.Fingerprint, a.swaps || swaps
+	if news && h.agrees(a) {
+		h.announce(from.Addr)
+	}
+	for peer, t := range h.told {
+		if news && h.answerOf(peer) == a {
+			t.again = 0
+		}
+	}
+}
+
+func (*herald) LinkDown(wire.Key) {}

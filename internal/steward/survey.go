@@ -1,0 +1,346 @@
+package steward
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/revival"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// An anchor that holders have no path from puts its arc out of reach. So a checkpoint names only what
+// no path may skip: the first or last cohort of a stretch, as of a cohort that has just signed something
+// new, or the first cohort of an arc. No one holder's word, and no steward's clock, can move an anchor.
+
+const (
+	// maxProofBytes bounds a draft's proofs, and anchorsAtOnce the anchors whose lineages are in memory.
+	maxProofBytes = 64 << 20
+	anchorsAtOnce = 256
+	// maxParts bounds the arcs under one anchor, since a captured arc can split without end. One that is
+	// silent takes long, and counts as silentParts.
+	maxParts    = 1 << 13
+	silentParts = 32
+)
+
+// surveyPlan says what a survey is for. It asks no arc that none of this needs.
+type surveyPlan struct {
+	patience time.Duration
+	// everyArc asks for all cohorts in office.
+	everyArc bool
+	// proofBytes is the room for new anchors' proofs.
+	proofBytes int64
+	// revival replaces a cohort, and moves its anchor whatever the room.
+	revival *revival.Plan
+}
+
+// finding is what lies under one anchor.
+type finding struct {
+	// anchors replace it, and proofs lead to those that are new.
+	anchors []wire.Anchor
+	proofs  []wire.Lineage
+	// cohorts are the newest known, without their links, and silent the arcs that did not prove that they serve.
+	cohorts          []*lineage.Proved
+	silent           []ring.Arc
+	serves, deferred bool
+}
+
+func inOffice(found []finding) (cohorts []*lineage.Proved) {
+	for _, f := range found {
+		cohorts = append(cohorts, f.cohorts...)
+	}
+	return cohorts
+}
+
+func allSilent(found []finding) bool {
+	return !slices.ContainsFunc(found, func(f finding) bool { return f.serves })
+}
+
+// part is one of the arcs that an anchor's has become.
+type part struct {
+	arc ring.Arc
+	// cohort is nil if no holder answered.
+	cohort *lineage.Proved
+	// named is the cohort that a checkpoint can name, or nil if the arc does not serve.
+	named *lineage.Proved
+}
+
+type surveyor struct {
+	*visit
+	surveyPlan
+	slots chan struct{}
+	// answered is when any arc last did, in nanoseconds.
+	answered atomic.Int64
+}
+
+func (v *visit) surveyor(plan surveyPlan) *surveyor {
+	return &surveyor{visit: v, surveyPlan: plan, slots: make(chan struct{}, arcsAtOnce)}
+}
+
+// survey gives the newest checkpoint, and a finding for each of its anchors.
+func (v *visit) survey(ctx context.Context, plan surveyPlan) (*wire.Charter, []finding, error) {
+	for {
+		s, charter := v.surveyor(plan), v.trust.Charter()
+		found := make([]finding, len(charter.Anchors))
+		var room atomic.Int64
+		var asked atomic.Bool
+		room.Store(plan.proofBytes)
+		var arcs errgroup.Group
+		arcs.SetLimit(arcsAtOnce)
+		for i, anchor := range charter.Anchors {
+			if i%anchorsAtOnce == anchorsAtOnce-1 {
+				_ = arcs.Wait() // none fails
+				v.loop.Call(v.forgetCohorts)
+			}
+			arcs.Go(func() error {
+				revives := plan.revival != nil && anchor.Arc.Covers(plan.revival.Lost.Arc.Arc)
+				if revives || plan.everyArc || room.Load() > 0 {
+					asked.Store(true)
+					found[i] = s.find(anchor, s.partsOf(ctx, anchor.Arc.Arc))
+				}
+				if f := &found[i]; revives || room.Load() > 0 {
+					for j := range f.proofs {
+						room.Add(-int64(len(wire.Bytes(&f.proofs[j]))))
+					}
+				} else {
+					f.anchors, f.proofs, f.deferred = []wire.Anchor{anchor}, nil, plan.proofBytes > 0
+				}
+				return nil
+			})
+		}
+		_ = arcs.Wait() // none fails
+		switch {
+		case ctx.Err() != nil:
+			return nil, nil, ctx.Err()
+		case asked.Load() && !v.heard.Load():
+			return nil, nil, ErrNoRing
+		case v.trust.Charter() == charter: // or the ring had a newer checkpoint, perhaps with other anchors
+			return charter, found, nil
+		}
+	}
+}
+
+// find picks the anchors that replace one. A part that does not serve gets its arc's first cohort.
+func (s *surveyor) find(old wire.Anchor, parts []part) (f finding) {
+	var firsts []wire.Anchor
+	for _, p := range parts {
+		if p.cohort != nil {
+			f.cohorts = append(f.cohorts, &lineage.Proved{Cohort: p.cohort.Cohort})
+		}
+		anchor, proved := wire.Anchor{}, p.named
+		switch {
+		case s.isLost(p.cohort):
+			anchor, proved = s.revival.Revived.Anchor(), p.cohort
+		case p.named != nil:
+			anchor = p.named.Anchor()
+		default:
+			f.silent = append(f.silent, p.arc)
+			continue
+		}
+		f.serves, f.anchors, firsts = true, append(f.anchors, anchor), append(firsts, halvesOnPath(proved)...)
+		if p.named != nil && anchor != old || p.arc != old.Arc.Arc {
+			f.proofs = append(f.proofs, *proved.Proof(s.trust, s.trust.Charter().Serial, wire.Hash{}))
+		}
+	}
+	served := slices.Clone(f.anchors)
+	for _, first := range firsts {
+		if old.Arc.Covers(first.Arc.Arc) && !slices.Contains(f.anchors, first) &&
+			!slices.ContainsFunc(served, func(a wire.Anchor) bool { return a.Arc.Overlaps(first.Arc.Arc) }) {
+			f.anchors = append(f.anchors, first)
+		}
+	}
+	slices.SortFunc(f.anchors, func(a, b wire.Anchor) int { return cmp.Compare(a.Arc.Start, b.Arc.Start) })
+	if !tile(f.anchors, old.Arc.Arc) {
+		f.anchors, f.proofs = []wire.Anchor{old}, nil
+	}
+	return f
+}
+
+func (s *surveyor) isLost(cohort *lineage.Proved) bool {
+	return s.revival != nil && cohort != nil && cohort.Arc == s.revival.Lost.Arc && cohort.Generation == s.revival.Lost.Generation
+}
+
+// tile reports whether anchors, in order, cover an arc exactly once.
+func tile(anchors []wire.Anchor, arc ring.Arc) bool {
+	next := arc.Start
+	for _, anchor := range anchors {
+		if anchor.Arc.Start != next || !arc.Covers(anchor.Arc.Arc) {
+			return false
+		}
+		next = anchor.Arc.Last() + 1
+	}
+	return len(anchors) > 0 && next == arc.Last()+1
+}
+
+// halvesOnPath names both cohorts that each split on the way to a cohort began.
+func halvesOnPath(cohort *lineage.Proved) (firsts []wire.Anchor) {
+	for i := range cohort.Links {
+		parent, next := &cohort.Links[i].Cohort, cohort.Links[i].End.Vote.Commit.Next
+		if halves := parent.Arc.Halves(); len(next) == len(halves) && halves[0].Valid() {
+			for j, half := range halves {
+				firsts = append(firsts, wire.Anchor{Arc: wire.Arc{Arc: half}, Generation: parent.Generation, Epoch: parent.Epoch + 1, Cohort: next[j]})
+			}
+		}
+	}
+	return firsts
+}
+
+// partsOf lists the arcs that one has split into. If they are too many, it gives the whole as silent.
+func (s *surveyor) partsOf(ctx context.Context, whole ring.Arc) (parts []part) {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	var count atomic.Int64
+	var explore func(arc ring.Arc)
+	explore = func(arc ring.Arc) {
+		s.slots <- struct{}{}
+		p := part{arc: arc}
+		if count.Add(1) <= maxParts {
+			if p = s.ask(ctx, arc); p.named == nil {
+				count.Add(silentParts)
+			}
+		}
+		<-s.slots
+		mu.Lock()
+		defer mu.Unlock()
+		parts = append(parts, p)
+		for arc != p.arc {
+			halves := arc.Halves()
+			if halves[1].Covers(p.arc) {
+				halves[0], halves[1] = halves[1], halves[0]
+			}
+			arc = halves[0]
+			all.Go(func() { explore(halves[1]) })
+		}
+	}
+	explore(whole)
+	if all.Wait(); count.Load() > maxParts {
+		return []part{{arc: whole}}
+	}
+	return parts
+}
+
+// ask finds one part of an arc. It tries both ends, since the arc may have split and one half be silent.
+func (s *surveyor) ask(ctx context.Context, arc ring.Arc) part {
+	places := []ring.Position{arc.Start, arc.Last()}
+	if s.revival != nil && arc.Covers(s.revival.Lost.Arc.Arc) {
+		places = []ring.Position{s.revival.Lost.Arc.Start}
+	}
+	for _, at := range places {
+		d, err := s.patiently(ctx, func(done func(courier.Delivery)) *courier.Errand { return s.Locate(at, true, done) })
+		if err != nil && !s.heard.Load() {
+			break
+		}
+		if err != nil {
+			continue
+		}
+		p := part{cohort: d.Cohort}
+		if !s.isLost(p.cohort) {
+			if served, signedAt, err := s.attest(ctx, at); err == nil {
+				p.cohort, p.named = served, served.Lasting(min(signedAt, wire.TimeOf(time.Now())))
+			}
+		}
+		if p.arc = p.cohort.Arc.Arc; arc.Covers(p.arc) {
+			return p
+		}
+	}
+	return part{arc: arc}
+}
+
+// attest has an arc commit a transaction that changes nothing. Unlike a read, that gets a dead coordinator
+// replaced, and the cohort signs the time. An arc that takes none may answer a read, with no time.
+func (s *surveyor) attest(ctx context.Context, at ring.Position) (*lineage.Proved, wire.Time, error) {
+	d, err := s.patiently(ctx, func(done func(courier.Delivery)) *courier.Errand {
+		arc, now := ring.Arc{}, wire.TimeOf(time.Now())
+		if cohort := s.Directory().At(at); cohort != nil {
+			arc = cohort.Arc.Arc
+		}
+		name, ok := nameIn(arc, s.loop)
+		if !ok {
+			done(courier.Delivery{Refusal: &wire.Refusal{}})
+			return nil
+		}
+		body := wire.Txn{ID: host.NewID(s.loop), Attempt: 1, Born: now, Deadline: now.Add(time.Minute), Ops: []wire.Op{{Kind: wire.OpGet, Name: name}}}
+		signed := txn.Sign(s.trust, identity.Ed25519.Signer(s.app.Signing), &s.app.Grant, body)
+		return s.Submit(name.Position(wire.ID{}), wire.Entry{Step: wire.StepVote, Signed: signed}, done)
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	if commit := d.Receipt.Cert.Vote.Commit; commit != nil {
+		return d.Cohort, commit.Time, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.patience)
+	defer cancel()
+	cohort, err := s.read(ctx, ring.Arc{Start: at})
+	return cohort, 0, err
+}
+
+// nameIn draws a name that lies in an arc, unless the arc is narrower than any that a real ring has.
+func nameIn(arc ring.Arc, h host.Host) (name wire.Name, ok bool) {
+	const deepest = 16
+	for arc.Depth <= deepest && !ok {
+		name.Group = host.NewID(h)
+		ok = arc.Contains(name.Position(wire.ID{}))
+	}
+	return name, ok
+}
+
+// patiently runs an errand until no arc has answered for the survey's patience. Many arcs share one line
+// and one core, so an arc's turn may come late.
+func (s *surveyor) patiently(ctx context.Context, start func(done func(courier.Delivery)) *courier.Errand) (courier.Delivery, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for left := s.patience; left > 0; left = s.patience - time.Since(time.Unix(0, s.answered.Load())) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(left):
+			}
+		}
+	}()
+	d, err := s.await(ctx, start)
+	if err == nil {
+		s.answered.Store(time.Now().UnixNano())
+	}
+	return d, err
+}
+
+// checkProvable refuses a draft if an arc's holders prove their cohort by a path that passes its new anchor by.
+func (v *visit) checkProvable(ctx context.Context, patience time.Duration, draft *Draft) error {
+	s := v.surveyor(surveyPlan{patience: patience})
+	var arcs errgroup.Group
+	arcs.SetLimit(arcsAtOnce)
+	for i := range draft.Proofs {
+		proof := &draft.Proofs[i]
+		id, arc := proof.Cohort.Hash(), proof.Cohort.Arc.Arc
+		if !slices.ContainsFunc(draft.Checkpoint.Charter.Anchors, func(a wire.Anchor) bool { return a.Cohort == id }) {
+			continue
+		}
+		arcs.Go(func() error {
+			d, err := s.patiently(ctx, func(done func(courier.Delivery)) *courier.Errand {
+				_, _ = s.Directory().Learn(proof) // so that holders begin from it if they can
+				return s.Locate(arc.Start, true, done)
+			})
+			if err != nil || d.Cohort.ID == id || slices.ContainsFunc(d.Cohort.Links, func(l wire.Link) bool { return l.End.Vote.Cohort == id }) {
+				return nil
+			}
+			return fmt.Errorf("the holders of arc %s have no path from the cohort that the draft names: draft a new one", arc)
+		})
+	}
+	return errors.Join(arcs.Wait(), ctx.Err())
+}
