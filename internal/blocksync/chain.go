@@ -96,7 +96,7 @@ func (f *Fetcher) run(proved stretch) {
 		b := f.Log.Find(named.Hash())
 		if b == nil {
 			parent := f.Log.Find(named.Record().Parent)
-			if next := named.Record().Next; len(next) > 0 && (parent.Heirs != nil || f.Cohort.CheckHeirs(next) != nil) {
+			if next := named.Record().Next; len(next) > 0 && (parent.Heirs != nil || f.Cohort.CheckHeirs(next, parent.Tally.Bytes) != nil) {
 				return
 			}
 			f.Log.ShedForks(parent, f.Voter.Promises())

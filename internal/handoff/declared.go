@@ -5,6 +5,8 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 // Declared is the lab's account of data that a scenario declares and does not store. A copy
 // fetches it as filler, through the same windows and queues, so that it costs what real data would.
 type Declared interface {
+	// Total is the declared bytes of the whole ring.
+	Total() uint64
 	// Missing is the declared bytes of an arc that this peer lacks.
 	Missing(arc ring.Arc) uint64
 	Arrived(arc ring.Arc, bytes uint64)

@@ -124,7 +124,7 @@ func (l *local) apply(disk draft, b *bucket, piece *wire.CopyPiece) bool {
 		whole, changes = append(whole, record), append(changes, record)
 	}
 	slices.SortFunc(whole, func(a, b kv.Change) int { return bytes.Compare(a.Key, b.Key) })
-	if hashRecords(whole) != b.hash {
+	if !b.isMadeOf(whole) {
 		return false
 	}
 	if l.cut {

@@ -64,7 +64,7 @@ func (k *Copy) adoptManifest(manifest []byte) bool {
 		return false
 	}
 	buckets, err := parseManifest(manifest, arcRanges(k.cohort))
-	if err != nil {
+	if err != nil || k.overstates(buckets) {
 		return false
 	}
 	k.unchecked, k.doneBytes, k.totalBytes = append(k.fillers(), buckets...), 0, 0
@@ -79,6 +79,19 @@ func (k *Copy) adoptManifest(manifest []byte) bool {
 		}
 	}
 	return true
+}
+
+// overstates reports whether the vouched tally is more than the buckets hold. It would count against
+// the room of the peer's other arcs.
+func (k *Copy) overstates(buckets []bucket) bool {
+	var bytes uint64
+	if declared := k.copier.config.Declared; declared != nil {
+		bytes = declared.Total()
+	}
+	for i := range buckets {
+		bytes += buckets[i].bytes
+	}
+	return k.vouch.Base.Tally.Bytes > bytes
 }
 
 func (k *Copy) newFetch(b *bucket, l local) *fetch {
@@ -134,7 +147,7 @@ func (k *Copy) checkSlice() {
 		l := readLocal(k.draft, b)
 		read += l.bytes
 		switch {
-		case !l.cut && hashRecords(l.records) == b.hash:
+		case !l.cut && b.isMadeOf(l.records):
 			k.doneBytes += b.bytes
 		case b.bytes == 0:
 			k.draft.Write(nil, b.Range)

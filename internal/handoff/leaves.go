@@ -76,8 +76,8 @@ func hashLeaves(leaves []leaf) (sum wire.Hash) {
 	return sum
 }
 
-// hashRecords is the hash of the bucket that the records make up.
-func hashRecords(records []kv.Change) wire.Hash {
+// isMadeOf reports whether records, in order, have the bucket's hash and size.
+func (b *bucket) isMadeOf(records []kv.Change) bool {
 	var leaves []leaf
 	h := newLeafHasher()
 	for _, record := range records {
@@ -85,5 +85,10 @@ func hashRecords(records []kv.Change) wire.Hash {
 			leaves = append(leaves, h.take(nil))
 		}
 	}
-	return hashLeaves(append(leaves, h.take(nil)))
+	leaves = append(leaves, h.take(nil))
+	var bytes uint64
+	for i := range leaves {
+		bytes += leaves[i].bytes
+	}
+	return bytes == b.bytes && hashLeaves(leaves) == b.hash
 }

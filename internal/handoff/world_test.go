@@ -182,14 +182,14 @@ func (w *world) obeyDrives() {
 }
 
 func fingerprint(state kv.Reader) wire.Hash {
-	var records []kv.Change
+	hasher := newLeafHasher()
 	for _, r := range txn.Ranges(testArc) {
 		state.Scan(r, func(key, value []byte) bool {
-			records = append(records, kv.Change{Key: key, Value: value})
+			hasher.add(kv.Change{Key: key, Value: value})
 			return true
 		})
 	}
-	return hashRecords(records)
+	return hasher.take(nil).hash
 }
 
 // start begins a copy, and checks on its end that the right state is durable.

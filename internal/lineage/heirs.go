@@ -19,8 +19,9 @@ func (c *Cohort) checkHeir(next *wire.Cohort) error {
 	return nil
 }
 
-// CheckHeirs checks that the cohorts which an ending block names take over c's arc, whole or in halves.
-func (c *Cohort) CheckHeirs(next []wire.Cohort) error {
+// CheckHeirs checks that the cohorts which an ending block names take over c's arc, whole or in halves,
+// and claim no more than its bytes.
+func (c *Cohort) CheckHeirs(next []wire.Cohort, bytes uint64) error {
 	halves := c.Arc.Halves()
 	whole := len(next) == 1 && next[0].Arc == c.Arc
 	split := len(next) == 2 && next[0].Arc.Arc == halves[0] && next[1].Arc.Arc == halves[1]
@@ -34,6 +35,10 @@ func (c *Cohort) CheckHeirs(next []wire.Cohort) error {
 		if err := c.checkHeir(&next[i]); err != nil {
 			return err
 		}
+		if next[i].Start.Bytes > bytes {
+			return errors.New("the next cohorts are larger than the arc")
+		}
+		bytes -= next[i].Start.Bytes
 	}
 	return nil
 }

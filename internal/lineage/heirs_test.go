@@ -52,3 +52,23 @@ func TestACohortHandsOverOnlyItsOwnArcAndGeneration(t *testing.T) {
 		}
 	}
 }
+
+func TestHeirsTakeOverTheArcAndItsBytesAndNoMore(t *testing.T) {
+	h := newHistory(t)
+	own, _ := twoArcs(h)
+	heir := func(arc ring.Arc, bytes uint64) wire.Cohort {
+		return wire.Cohort{Arc: wire.Arc{Arc: arc}, Epoch: 1, Previous: own.ID, Voters: own.Voters, Start: wire.Start{Bytes: bytes}}
+	}
+	whole, halves := own.Arc.Arc, own.Arc.Halves()
+	require.NoError(t, own.CheckHeirs([]wire.Cohort{heir(whole, 100)}, 100))
+	require.NoError(t, own.CheckHeirs([]wire.Cohort{heir(halves[0], 30), heir(halves[1], 70)}, 100))
+	for name, next := range map[string][]wire.Cohort{
+		"one half":          {heir(halves[0], 0)},
+		"the arc twice":     {heir(whole, 0), heir(whole, 0)},
+		"another arc":       {heir(ring.Arc{}.Halves()[1], 0)},
+		"more bytes":        {heir(whole, 101)},
+		"each half as much": {heir(halves[0], 100), heir(halves[1], 100)},
+	} {
+		require.Error(t, own.CheckHeirs(next, 100), name)
+	}
+}

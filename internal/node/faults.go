@@ -18,6 +18,9 @@ func (n *Node) contain() {
 	switch cause := recover().(type) {
 	case nil:
 	case *txn.Fault:
+		if n.Faulted != nil {
+			n.Faulted(cause)
+		}
 		n.Log.Error("an arc's data cannot be run; copying it again. If this recurs, check the memory and tell the stewards", "why", cause)
 		for _, h := range n.overlapping(cause.Arc) {
 			if h.copy == nil || h.whole() {

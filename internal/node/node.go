@@ -59,6 +59,8 @@ type Config struct {
 	Damping *placement.Damping
 	// Declared is nil except in the lab.
 	Declared handoff.Declared
+	// Faulted, which is nil except in the lab, hears of each fault that stops one arc and not the peer.
+	Faulted func(error)
 }
 
 // Node is a host.Machine.

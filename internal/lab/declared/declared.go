@@ -24,6 +24,9 @@ type Account struct {
 	RingBytes uint64
 }
 
+// Total implements handoff.Declared.
+func (a Account) Total() uint64 { return a.RingBytes }
+
 // Missing implements handoff.Declared.
 func (a Account) Missing(arc ring.Arc) uint64 {
 	for up := range arc.Depth + 1 {

@@ -35,6 +35,8 @@ type PeerConfig struct {
 	ClockOffset time.Duration
 	// Panicked is as in sim.HostConfig.
 	Panicked func(cause any)
+	// Faulted is as in node.Config. Without it a fault is a panic, since only a captured arc should cause one.
+	Faulted func(error)
 	// Wrap, if set, stands between the node and its host at every start.
 	Wrap func(p *Peer, h host.Host, build func(host.Host) host.Machine) host.Machine
 	// WrapDisk does the same for its disk.
@@ -112,7 +114,7 @@ func (p *Peer) Restart() {
 				Host: h, Disk: disk, Trust: p.Trust, Signer: p.Signer, Card: p.Card,
 				Addr: p.Addr().Dial, Join: p.join, Capacity: p.config.Capacity, Damping: p.ring.damping,
 				Metered: p.config.Metered, Declared: declared.Account{Disk: disk, RingBytes: p.ring.Genesis.DeclaredBytes},
-				Log: slog.New(stamped{p.ring.log, p.Host}),
+				Log: slog.New(stamped{p.ring.log, p.Host}), Faulted: p.faulted,
 			})
 			return p.Node
 		}
@@ -121,6 +123,13 @@ func (p *Peer) Restart() {
 		}
 		return build(h)
 	})
+}
+
+func (p *Peer) faulted(fault error) {
+	if p.config.Faulted == nil {
+		panic(fault)
+	}
+	p.config.Faulted(fault)
 }
 
 // Twin runs the peer's identity a second time, from a copy of its disk, as sim.Host.Twin says.

@@ -41,6 +41,8 @@ func TestNoSixLiarsSteerOrFreezeAFullCohort(t *testing.T) { expectNothingFound(t
 
 func TestNoLiarHarmsCopies(t *testing.T) { expectNothingFound(t, Copies, 100) }
 
+func TestNoCapturedArcHarmsAnother(t *testing.T) { expectNothingFound(t, WholeCohort, 100) }
+
 func TestASeedAlwaysPlaysTheSameRun(t *testing.T) {
 	for _, game := range Games {
 		for seed := range uint64(2) {

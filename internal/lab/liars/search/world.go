@@ -45,6 +45,7 @@ type world struct {
 	lasting []time.Duration
 	ordered map[uint64]time.Duration
 	seating
+	capture capture
 	// held are the heights that the liars have asked voters to keep.
 	held    []uint64
 	scrubs  int
