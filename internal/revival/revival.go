@@ -82,9 +82,11 @@ type Plan struct {
 }
 
 // NewPlan checks statements, and picks the highest tip that enough survivors name, or failing that
-// the highest that is proved.
+// the highest that is proved. A tip below a proved commit is passed over, however many name it:
+// they all lie, or their disks are old.
 func NewPlan(t *identity.Trust, lost *lineage.Cohort, statements []wire.Final) (*Plan, error) {
 	var plans []*Plan
+	var committed uint64
 	seen := map[wire.Key]bool{}
 	for _, final := range statements {
 		if err := Check(t, lost, &final); err != nil {
@@ -94,6 +96,9 @@ func NewPlan(t *identity.Trust, lost *lineage.Cohort, statements []wire.Final) (
 			return nil, fmt.Errorf("%.8s has two statements", final.Member)
 		}
 		seen[final.Member] = true
+		if final.High != nil {
+			committed = max(committed, final.High.Vote.Committed())
+		}
 		i := slices.IndexFunc(plans, func(p *Plan) bool { return p.Tip.Hash() == final.Tip.Hash() })
 		if i < 0 {
 			i, plans = len(plans), append(plans, &Plan{Lost: lost, Tip: final.Tip})
@@ -103,6 +108,7 @@ func NewPlan(t *identity.Trust, lost *lineage.Cohort, statements []wire.Final) (
 	if len(plans) == 0 {
 		return nil, fmt.Errorf("no holder of arc %s gave a statement", lost.Arc.Arc)
 	}
+	plans = slices.DeleteFunc(plans, func(p *Plan) bool { return p.Tip.Base.Height < committed })
 	for _, p := range plans {
 		p.count()
 	}

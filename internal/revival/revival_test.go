@@ -87,6 +87,27 @@ func TestPlans(t *testing.T) {
 	}
 }
 
+func TestNoPlanLeavesOutABlockThatIsKnownToBeCommitted(t *testing.T) {
+	a := newArc(t)
+	commits := func(f *wire.Final) {
+		vote := f.High.Vote
+		vote.Commit = &wire.Commit{Block: wire.Hash{8}}
+		f.High = &wire.Cert{Vote: vote, Quorum: wire.Quorum{Signers: 1<<13 - 1}}
+		for _, voter := range a.Voters[:13] {
+			f.High.Quorum.Signatures = append(f.High.Quorum.Signatures, a.signers[voter.ID].Sign(a.trust.Digest(lineage.PurposeVote, &vote)))
+		}
+	}
+	for restoredTo, want := range map[uint64]struct {
+		height uint64
+		bears  int
+	}{7: {9, -5}, 8: {8, 6}} {
+		plan, err := revival.NewPlan(a.trust, a.Cohort, slices.Concat(a.say(a.Voters[:13], restoredTo), a.say(a.Voters[13:15], 9, commits)))
+		require.NoError(t, err)
+		require.Equal(t, want.height, plan.Tip.Base.Height)
+		require.Equal(t, want.bears, plan.Bears)
+	}
+}
+
 func TestARevivedCohortGetsAVoterThatCanCoordinate(t *testing.T) {
 	a := newArc(t)
 	for _, members := range [][]wire.Member{a.Voters, a.Standbys} {
