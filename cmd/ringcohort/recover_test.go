@@ -252,3 +252,11 @@ func TestTheLastSignerRefusesARecoveryWhoseSurvivorsHaveLostItsBlock(test *testi
 	t.run("sign second.json --steward steward --accept-loss")
 	require.Equal(t, "v", strings.TrimSpace(t.run("get k --app app.json --timeout 30s")))
 }
+
+// A checkpoint is what ends the wait of voters whose arc has long been out.
+func TestACheckpointReachesHoldersWhoseArcIsOut(test *testing.T) {
+	t := govern(test, 4)
+	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3)))
+	t.run("checkpoint --steward steward --timeout 2s --accept-outage")
+	require.Eventually(t, func() bool { return t.Running[1].Status().Checkpoint == 1 }, time.Minute, 50*time.Millisecond)
+}

@@ -71,9 +71,10 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 			draft.Deferred++
 		}
 	}
-	if !changes.Any() && changes.revival == nil && len(draft.Reanchored) == 0 && allSilent(found) {
+	if !changes.Any() && changes.revival == nil && len(draft.Reanchored) == 0 && !changes.AcceptOutage && allSilent(found) {
 		return nil, nil, cmp.Or(s.checkNoRecoveryUndone(next.Anchors),
-			errors.New("no arc answers with proof. If their holders are up and new clients cannot verify them, add --reanchor"))
+			errors.New("no arc answers with proof. If their holders are up and new clients cannot verify them, add --reanchor. "+
+				"If their status asks for a checkpoint, add --accept-outage"))
 	}
 	if err := changes.applyTo(s.trust, next); err != nil {
 		return nil, nil, err
@@ -118,6 +119,11 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	}
 	if err := s.judge(draft); err != nil {
 		return err
+	}
+	if draft.Revival != nil {
+		if err := s.checkSurvivors(ctx, access, draft.Revival); err != nil {
+			return err
+		}
 	}
 	v, err := s.visit(access)
 	if err != nil {

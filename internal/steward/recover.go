@@ -101,7 +101,8 @@ func (s *Steward) muster(ctx context.Context, v *visit, patience time.Duration, 
 	d, err := v.await(waiting, func(done func(courier.Delivery)) *courier.Errand { return v.Locate(arc.Start, true, done) })
 	switch {
 	case err != nil:
-		return nil, nil, fmt.Errorf("no holder of arc %s answered; start one that accepts connections, and give its address with --via: %w", arc, err)
+		return nil, nil, fmt.Errorf("no holder of arc %s answered; start one that accepts connections, and give its address with --via. "+
+			"If its holders are up, try `ringcohort checkpoint --reanchor`: %w", arc, err)
 	case d.Cohort.Arc.Arc != arc:
 		return nil, nil, fmt.Errorf("the ring has no arc %s: its first keys lie in arc %s", arc, d.Cohort.Arc.Arc)
 	}
@@ -141,7 +142,7 @@ func (s *Steward) SignOrder(order *Order) (missing int, err error) {
 		return 0, fmt.Errorf("the order is for another generation of arc %s, which may have been recovered already", halt.Arc.Arc)
 	}
 	digest := s.trust.HaltDigest(halt)
-	missing, needed, err := s.tally(&s.trust.Charter().Council, digest, &order.Endorsements)
+	missing, needed, err := s.tally(s.trust.Council(), digest, &order.Endorsements)
 	if !needed {
 		return missing, err
 	}
@@ -165,7 +166,7 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 	if err != nil {
 		return nil, err
 	}
-	if err := s.mayHalt(ctx, v, access.patience(), order, lost.Cohort); err != nil {
+	if err := s.mayHalt(v, order, lost.Cohort); err != nil {
 		return nil, err
 	}
 	var count revival.Headcount
@@ -190,7 +191,7 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 		return nil, err
 	}
 	if !slices.Contains(draft.Checkpoint.Charter.Anchors, plan.Revived.Anchor()) {
-		return nil, fmt.Errorf("arc %s has changed, or an arc that split from it has no holder running: try again", lost.Arc.Arc)
+		return nil, fmt.Errorf("arc %s has changed: try again", lost.Arc.Arc)
 	}
 	draft.Revival = &Revival{
 		Lost: *lost.Proof(s.trust, s.trust.Charter().Serial, wire.Hash{}), Statements: plan.Statements, Revived: plan.Revived.Cohort, Peers: peers,
@@ -240,17 +241,12 @@ func TooFew(bears int) error {
 }
 
 // mayHalt checks that the checkpoint which ends a recovery could be drafted and signed.
-func (s *Steward) mayHalt(ctx context.Context, v *visit, patience time.Duration, order *Order, lost *lineage.Cohort) error {
+func (s *Steward) mayHalt(v *visit, order *Order, lost *lineage.Cohort) error {
 	if lost.Generation != order.Halt.Generation {
 		return fmt.Errorf("the order is for another generation of arc %s, which may have been recovered already", lost.Arc.Arc)
 	}
 	if err := v.trust.CheckHalt(&order.SignedHalt); err != nil {
 		return fmt.Errorf("the council has changed, so draft a new order: %w", err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if _, err := v.cohortsIn(ctx, lineage.AnchorAt(v.trust, lost.Arc.Start).Arc.Arc); err != nil {
-		return fmt.Errorf("start a holder of each arc that split from the same one as arc %s: %w", lost.Arc.Arc, err)
 	}
 	others := slices.DeleteFunc(slices.Clone(v.trust.Charter().Anchors), func(a wire.Anchor) bool { return a.Arc.Overlaps(lost.Arc.Arc) })
 	return s.checkNoRecoveryUndone(others)
