@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -29,6 +30,7 @@ func (n *Node) locate(p ring.Position, serial uint64, known wire.Hash) *wire.Loc
 	cohort := n.newestAt(p)
 	if cohort != nil {
 		located.Lineage = cohort.ShortProof(n.Trust, serial, known)
+		located.Lineage.Checkpoints = identity.Page(located.Lineage.Checkpoints)
 		for _, member := range cohort.Members() {
 			if addr := n.overlay.Addr(member.ID).Dial; member.Public && addr != "" {
 				located.Hints = append(located.Hints, wire.Hint{ID: member.ID, Addr: addr})

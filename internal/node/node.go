@@ -80,6 +80,7 @@ type Node struct {
 	spareCopies []*spareCopy
 	strangers   strangers
 	appCards    appCards
+	stewardship stewardship
 	guests      []guest
 	gate        *commit.Gate
 	lookups     map[ring.Position]*courier.Errand
@@ -181,8 +182,8 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 		n.onFinalAsk(from, m)
 	case *wire.Cue:
 		n.onCue(from, m)
-	case *wire.CardsAsk:
-		n.onCardsAsk(from, m)
+	case *wire.CardsAsk, *wire.Checkpoints, *wire.CheckpointSwap:
+		n.onStewards(from, m)
 	case *wire.Presence:
 		n.onPresence(from, m)
 	case *wire.Finals:

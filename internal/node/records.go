@@ -114,9 +114,7 @@ func (n *Node) loadCheckpoints() {
 	if stored := n.Disk.Get(checkpointsKey); stored != nil {
 		var record wire.Lineage
 		kv.MustParse(stored, &record)
-		for i := range record.Checkpoints {
-			must(n.Trust.Adopt(&record.Checkpoints[i]))
-		}
+		must(n.Trust.Restore(record.Checkpoints...))
 	}
 	n.serial = n.Trust.Charter().Serial
 }

@@ -2,17 +2,74 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// maxAppCards bounds the cards of one issuer that a peer remembers.
-const maxAppCards = 4096
+const (
+	// maxAppCards bounds the cards of one issuer that a peer remembers.
+	maxAppCards = 4096
+	// Checkpoints go to all but stewards at swapRate bytes a second, after a burst of swapBurst's worth.
+	swapRate  = 1 << 20
+	swapBurst = 16 * time.Second
+)
 
 var appCardsPrefix = []byte("na")
+
+// stewardship is a peer's part in passing checkpoints on.
+type stewardship struct {
+	witnesses identity.Witnesses
+	swapped   host.Bucket
+}
+
+// onStewards takes the messages that carry what stewards have signed, or ask for it.
+func (n *Node) onStewards(from host.Sender, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.CardsAsk:
+		n.onCardsAsk(from, m)
+	case *wire.CheckpointSwap:
+		n.takeCheckpoints(from, m.Chain)
+		n.answerSwap(from, m)
+	case *wire.Checkpoints:
+		if from.Grant.Card.IsVisit() {
+			n.overlay.Receive(from, m)
+		} else {
+			n.takeCheckpoints(from, m.Chain)
+		}
+	}
+}
+
+func (n *Node) takeCheckpoints(from host.Sender, chain []wire.SignedCharter) {
+	if !from.IsPeer() {
+		_ = n.Trust.AdoptAll(chain) // one that the stewards did not sign changes nothing
+		return
+	}
+	n.stewardship.witnesses.Hear(n.Trust, from.ID, chain, func(have map[wire.Key]bool) bool {
+		vouches := func(c *lineage.Proved) bool {
+			return c != nil && identity.CountAmong(c.Voters, have) > c.Faults() && !lineage.Retired(n.Trust, c.Cohort)
+		}
+		return vouches(n.directory.At(identity.Position(&from.Grant.Card))) || n.holdingWhere(func(h *holding) bool { return vouches(h.cohort) }) != nil
+	})
+}
+
+// answerSwap waits for the disk, since a steward takes the answer to mean that a revocation holds.
+func (n *Node) answerSwap(from host.Sender, m *wire.CheckpointSwap) {
+	if m.Answer {
+		return
+	}
+	answer := &wire.CheckpointSwap{Answer: true, Have: n.Trust.Digests(), Fingerprint: n.Trust.Fingerprint(), Chain: n.Trust.Lacking(m.Have)}
+	if from.Grant.Card.IsVisit() {
+		n.noticeCheckpoint()
+		n.Disk.AfterSync(func() { n.Host.Send(from.Addr, answer) })
+	} else if n.stewardship.swapped.Take(n.Host.Elapsed(), min(time.Duration(answer.Msgsize())*time.Second/swapRate, swapBurst), swapBurst) {
+		n.Host.Send(from.Addr, answer)
+	}
+}
 
 // noticeCheckpoint saves and obeys whatever the last event added to the peer's trust.
 func (n *Node) noticeCheckpoint() {

@@ -56,3 +56,39 @@ func TestDismissedVotersHandOverThoughTheyAreMostOfTheCohort(t *testing.T) {
 	w.expect("k", "v")
 	w.put("k", "w")
 }
+
+func TestAChainLongerThanAMessageReachesEveryone(t *testing.T) {
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 16}})
+	w.put("k", "v")
+	const lists = 4
+	for i := range byte(lists) {
+		next := w.Genesis.Founding.Charter.Charter
+		next.Serial, next.Revoked = uint64(1+i), []wire.Key{{i}}
+		next.Clauses = []wire.Clause{{Kind: wire.ClauseKeep, Key: wire.Key{i}, IDs: make([]wire.ID, 200_000)}}
+		require.NoError(t, w.Peers[0].Trust.Adopt(new(w.Genesis.Sign(next))))
+	}
+	require.Greater(t, len(wire.Bytes(&wire.Checkpoints{Chain: w.Peers[0].Trust.Since(0)})), wire.MaxMessageBytes)
+	require.True(t, w.Await(10*time.Minute, func() bool {
+		return !slices.ContainsFunc(w.Peers, func(p *simring.Peer) bool { return len(p.Trust.Charter().Revoked) != lists })
+	}))
+	w.expect("k", "v")
+}
+
+// Some peers hear first that the steward has been replaced, and the rest of her last revocation.
+func TestPeersTakeAFormerCouncilsCheckpointOnlyOnACohortsWord(t *testing.T) {
+	for witnesses, spreads := range map[int]bool{1: false, 2: true} {
+		w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 16}})
+		w.put("k", "v")
+		revocation, change := w.Genesis.Founding.Charter.Charter, w.Genesis.Founding.Charter.Charter
+		revocation.Serial, revocation.Revoked = 1, []wire.Key{{7}}
+		change.Serial, change.Council = 2, wire.Council{Threshold: 1, Stewards: []wire.Steward{{Root: wire.Key{1}, Admission: wire.Key{2}}}}
+		for i, p := range w.Peers {
+			if i < witnesses {
+				require.NoError(t, p.Trust.Adopt(new(w.Genesis.Sign(revocation))))
+			}
+			require.NoError(t, p.Trust.Adopt(new(w.Genesis.Sign(change))))
+		}
+		w.Run(5 * time.Minute)
+		require.Equal(t, spreads, w.Peers[3].Trust.Revoked(wire.Key{7}), "with %d witnesses", witnesses)
+	}
+}

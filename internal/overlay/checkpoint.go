@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -55,11 +56,14 @@ func (g *checkpointGossip) compareCheckpoints(from *entry, ping *wire.Ping) {
 	if now := g.now(); now >= g.nextFetch && g.upkeep.charge(from, fetchCost) {
 		g.nextFetch = now + fetchEvery
 		g.host.Send(from.to(), want)
+		if chain := g.cfg.Trust.Since(0); want.Serial == 0 && len(identity.Page(chain)) < len(chain) { // it may lie beyond the first page
+			g.host.Send(from.to(), &wire.CheckpointSwap{Have: g.cfg.Trust.Digests()})
+		}
 	}
 }
 
 func (g *checkpointGossip) onWantCheckpoints(from host.Sender, m *wire.WantCheckpoints) {
-	chain := g.cfg.Trust.Since(m.Serial)
+	chain := identity.Page(g.cfg.Trust.Since(m.Serial))
 	if len(chain) == 0 || g.served >= servedPerRound {
 		return
 	}

@@ -218,7 +218,13 @@ func (h *herald) Receive(from host.Sender, m wire.Message) {
 	case *wire.CheckpointSwap:
 		h.take(from, m, true)
 	case *wire.Checkpoints: // from an older release, or with the end of a link whose card they revoke
-		if theirs, err := identity.NewTrust(identity.Ed25519, slices.Concat(h.trust.Chain()[:1], m.Chain)...); err == nil {
+		mine := h.trust.Chain()
+		theirs, err := identity.NewTrust(identity.Ed25519, slices.Concat(mine[:1], m.Chain)...)
+		if err != nil { // the oldest may not have fitted
+			older := slices.DeleteFunc(slices.Clone(mine), func(c wire.SignedCharter) bool { return c.Charter.Serial >= max(m.Chain[0].Charter.Serial, 1) })
+			theirs, err = identity.NewTrust(identity.Ed25519, slices.Concat(older, m.Chain)...)
+		}
+		if err == nil {
 			h.take(from, &wire.CheckpointSwap{Have: theirs.Digests(), Fingerprint: theirs.Fingerprint(), Chain: m.Chain}, false)
 		}
 	case *wire.Located:

@@ -55,7 +55,7 @@ func (s *Steward) exchange(ctx context.Context, access Access, spread bool) (*he
 	if err := s.dropIfHarmful(ctx, access); err != nil {
 		return nil, err
 	}
-	h, err := s.swap(ctx, access, trust.Fork(), spread || s.known.Unpublished != nil)
+	h, err := s.swap(ctx, access, trust.Fork(), spread || s.known.Unpublished != nil || len(access.Via) > 0)
 	if err != nil {
 		return nil, err
 	}

@@ -90,6 +90,10 @@ func (l *Loop) handshake(ctx context.Context, raw net.Conn, dialled *host.Addr, 
 		raw.Close()
 		return nil, err
 	}
+	if err := l.checkStranger(ctx, k); err != nil {
+		raw.Close()
+		return nil, err
+	}
 	if l.hasRevoked(k.sender.Grant) {
 		l.turnAway(k)
 		return nil, fmt.Errorf("its card %w", identity.ErrRevoked)
@@ -107,7 +111,8 @@ func (l *Loop) identify(k *connection, state tls.ConnectionState, dialled *host.
 	}
 	k.cardBytes = 3 * certificateBytes // as it came, parsed, and as a grant
 	grant, err := l.grantIn(state.PeerCertificates[0])
-	if err != nil && !errors.Is(err, identity.ErrRevoked) { // the revoked are turned away once they can be told why
+	stranger := dialled != nil && errors.Is(err, identity.ErrUnknownIssuer) // see checkStranger
+	if err != nil && !stranger && !errors.Is(err, identity.ErrRevoked) {    // the revoked are turned away once they can be told why
 		return err
 	}
 	k.sender = host.Sender{Addr: host.Addr{ID: grant.Holder()}, Grant: grant}

@@ -24,8 +24,13 @@ func (l *Loop) lapsed(grant *wire.Grant) bool {
 // maxTurnedAway bounds the revoked peers that are being shown it at once.
 const maxTurnedAway = 64
 
+// revocationFrame leaves out the oldest checkpoints if they do not all fit.
 func (l *Loop) revocationFrame() []byte {
-	return new(encoded).frameOf(&wire.Checkpoints{Chain: l.config.Trust.Since(0)})
+	m := &wire.Checkpoints{Chain: l.config.Trust.Since(0)}
+	for len(m.Chain) > 1 && m.Msgsize() > identity.MaxCheckpointBytes {
+		m.Chain = m.Chain[1:]
+	}
+	return new(encoded).frameOf(m)
 }
 
 // turnAway ends a revoked peer's new link. It reads to the end, since a reset could lose the frame.
