@@ -1,6 +1,7 @@
 package blocklog
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -68,7 +69,7 @@ func (j *journal) hasBlockAt(disk kv.Reader, height uint64) (found bool) {
 
 func (j *journal) addCommitted(disk kv.Reader, chain *wire.Chain, fetch *wire.Fetch, last uint64) {
 	var blocks []wire.Block
-	size, full := 0, false
+	size, full, enough := 0, false, int(min(cmp.Or(fetch.Bytes, ChainBytes), ChainBytes))
 	disk.Scan(j.between(blockRecord, fetch.Height+1, last+1), func(_, value []byte) bool {
 		var b wire.Block
 		kv.MustParse(value, &b)
@@ -84,7 +85,7 @@ func (j *journal) addCommitted(disk kv.Reader, chain *wire.Chain, fetch *wire.Fe
 		if cert := j.certAt(disk, b.Height); cert != nil {
 			chain.Blocks, chain.Commit = blocks, cert
 		}
-		return chain.Commit == nil || size < ChainBytes && len(blocks) < maxChainBlocks/4
+		return chain.Commit == nil || size < enough && len(blocks) < maxChainBlocks/4
 	})
 	if full && chain.Commit == nil {
 		disk.Scan(j.between(certRecord, fetch.Height+1, last+1), func(_, value []byte) bool {

@@ -34,12 +34,12 @@ func (f *Fetcher) OnChain(from wire.Key, chain *wire.Chain) {
 	}
 	f.pruned, f.waiting, f.misses, f.tail, f.coordinator = 0, false, 0, stretch{}, wire.Key{}
 	f.alarm.Clear()
+	if chain.More { // first, or whatever has waited for these blocks would ask for the next ones too
+		f.fetchMore(from)
+		f.coordinator = f.Terms.Coordinator()
+	}
 	f.Advanced()
-	switch {
-	case f.Closed:
-	case chain.More:
-		f.fetch(from)
-	case f.lacksBlock():
+	if !f.Closed && !chain.More && f.lacksBlock() {
 		f.Lag(from, f.proof.Vote.Height)
 	}
 }

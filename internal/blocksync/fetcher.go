@@ -72,6 +72,7 @@ type Fetcher struct {
 	tail   stretch
 	tailed bool
 	fed    feeding
+	pace   pace
 	// rival is a certificate whose blocks have shown it to be of another history.
 	rival *wire.Cert
 }
@@ -151,9 +152,9 @@ func (f *Fetcher) Raised() {
 }
 
 func (f *Fetcher) fetch(from wire.Key) {
-	f.waiting, f.source = true, from
+	f.waiting, f.source, f.pace.asked = true, from, f.Host.Elapsed()
 	f.alarm.Clear()
-	f.alarm.Within(f.Terms.Timeout()<<min(f.misses, 2) + roster.SendTime(max(f.Log.Root().Size, f.tail.bytes())))
+	f.alarm.Within(f.Terms.Timeout()<<min(f.misses, 2) + f.pace.took + roster.SendTime(max(f.Log.Root().Size, f.tail.bytes())))
 	f.Ask(from)
 }
 
@@ -162,6 +163,7 @@ func (f *Fetcher) Ask(to wire.Key) {
 	if to != f.Self {
 		f.Send(to, &wire.Fetch{
 			Cohort: f.Cohort.ID, Arc: f.Cohort.Arc, Height: f.Log.Root().Height, High: f.Voter.HighRound(), Missing: f.tail.parent(),
+			Bytes: f.fetchBytes(),
 		})
 	}
 }
@@ -185,13 +187,13 @@ func (f *Fetcher) nextSource() wire.Key {
 	if len(sources) == 0 {
 		return f.Self
 	}
-	f.turn++
+	f.turn, f.pace.chosen = f.turn+1, f.Host.Elapsed()
 	return sources[(f.turn+max(f.Seat, 0))%len(sources)]
 }
 
 // CatchUp asks a voter for anything newer.
 func (f *Fetcher) CatchUp() {
-	if !f.waiting {
+	if !f.waiting || f.Host.Elapsed()-f.pace.chosen > secondOpinionGap {
 		f.Ask(f.nextSource())
 	}
 }
@@ -205,6 +207,7 @@ func (f *Fetcher) retryFetch() {
 		return
 	}
 	f.misses++
+	f.pace.narrow()
 	if f.misses == doubtedAfter {
 		f.Doubted()
 	}

@@ -56,6 +56,19 @@ func (r *Restart) awaitsMember() bool {
 	return slices.ContainsFunc(r.Cohort.Members(), func(m wire.Member) bool { return r.silent(m) && !r.Down(m.ID) })
 }
 
+// needsSpread reports whether an answer is still wanted from a member that only dials out. All of those answer each spread probe.
+func (r *Restart) needsSpread() bool {
+	if r.Seat >= 0 && !r.enough && slices.ContainsFunc(r.Cohort.Standbys, func(m wire.Member) bool { return !m.Public && r.silent(m) }) {
+		return true
+	}
+	for seat, voter := range r.Cohort.Voters {
+		if !voter.Public && voter.ID != r.Self && r.Voter.Heard()&(1<<seat) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // noteQuorum starts the wait for the other members. A holder without a seat signs nothing, so its wait is short.
 func (r *Restart) noteQuorum() {
 	if r.deadline != 0 || r.answered() < r.Cohort.Quorum() {
@@ -93,7 +106,7 @@ func (r *Restart) probe() {
 			r.Send(standby.ID, probe)
 		}
 	}
-	if slices.ContainsFunc(r.Cohort.Members(), func(m wire.Member) bool { return !m.Public }) {
+	if r.needsSpread() {
 		spread := *probe
 		spread.Spread = true
 		for range spreaders {

@@ -9,15 +9,14 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// bugS16Drip has a liar send its victims no proposals. It gives them the true blocks more slowly than they are
+// drip has a liar send its victims no proposals. It gives them the true blocks more slowly than they are
 // made, and says each time that more is to come. An app writes 20 times a second.
-func bugS16Drip(w *world, liar *simring.Peer, victims []*simring.Peer, drips bool) {
+func drip(w *world, liar *simring.Peer, victims []*simring.Peer, drips bool) {
 	var write func()
 	write = func() {
 		w.writer.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: "k", Value: []byte("v")}}})
@@ -39,7 +38,7 @@ func bugS16Drip(w *world, liar *simring.Peer, victims []*simring.Peer, drips boo
 				return m
 			}
 			if asking && len(m.Blocks) > 0 && m.Commit != nil && m.High != nil {
-				backlog = append(backlog, bugS16More(m))
+				backlog = append(backlog, withMore(m))
 				next.Height, next.High = m.Commit.Vote.Committed(), m.High.Vote.Round
 			}
 			return nil
@@ -65,11 +64,8 @@ func bugS16Drip(w *world, liar *simring.Peer, victims []*simring.Peer, drips boo
 }
 
 // The coordinator is the only liar. It does that to five honest voters.
-func TestBugS16ACoordinatorCannotHaveHonestVotersBarred(t *testing.T) {
+func TestACoordinatorCannotHaveHonestVotersBarred(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S16") {
-		return
-	}
 	for name, drips := range map[string]bool{"control, it sends them nothing": false, "it sends them blocks slowly": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,7 +73,7 @@ func TestBugS16ACoordinatorCannotHaveHonestVotersBarred(t *testing.T) {
 			w.round()
 			w.Run(time.Second)
 			liar, victims, arc := w.Coordinator(0), w.Voters(0)[5:10], w.Arc(0)
-			bugS16Drip(w, liar, victims, drips)
+			drip(w, liar, victims, drips)
 			w.Run(30 * time.Second)
 
 			// It charges them, and hands round what honest witnesses then sign.
@@ -108,25 +104,22 @@ func TestBugS16ACoordinatorCannotHaveHonestVotersBarred(t *testing.T) {
 	}
 }
 
-func bugS16More(m *wire.Chain) *wire.Chain {
+func withMore(m *wire.Chain) *wire.Chain {
 	more := *m
 	more.More = true
 	return &more
 }
 
 // The coordinator does that to the standbys. The ring has no other peers.
-func TestBugS16ACoordinatorCannotHoldEveryStandbyBack(t *testing.T) {
+func TestACoordinatorCannotHoldEveryStandbyBack(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S16") {
-		return
-	}
 	for name, drips := range map[string]bool{"control, it sends them nothing": false, "it sends them blocks slowly": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := servers(t, voters+7)
 			w.round()
 			w.Run(5 * time.Second)
-			bugS16Drip(w, w.Coordinator(0), w.Standbys(0), drips)
+			drip(w, w.Coordinator(0), w.Standbys(0), drips)
 			w.Run(time.Minute)
 			dead := w.Voters(0)[voters-1:]
 			dead[0].Kill()

@@ -8,17 +8,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // A voter with a downlink of 3 Mbit/s is away for 20 s, and misses about 8 MB. That is 22 s of its link.
-func TestL10ASlowVoterFetchesWhatItMissedOnce(t *testing.T) {
+func TestASlowVoterFetchesWhatItMissedOnce(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "L10") {
-		return
-	}
 	l := newLoadRig(t, simring.Config{World: sim.Config{Seed: 1}, Peers: loadHomePeers(26), Arcs: 1}, 2, 2)
 	voters := l.Voters(0)
 	slow := voters[slices.IndexFunc(voters, func(p *simring.Peer) bool { return p.Addr().Dial == "" })]

@@ -1,0 +1,64 @@
+package blocksync
+
+import (
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A holder that lags by many blocks takes them in a run of answers. It cannot see one arrive, and a
+// second request would only share its link, so it asks for no more than has been coming in good time.
+// It cannot tell a slow source from a liar that holds it back, so each has only a turn.
+
+const (
+	leastFetchBytes = 64 << 10
+	// sizedRules is the first version of the rules whose members can all decode a Fetch's Bytes.
+	sizedRules = 5
+	// sourceTurn is how long one source is asked for more.
+	sourceTurn = 3 * time.Second
+	// secondOpinionGap is how long a wait for others' blocks may keep a holder from asking a voter of its own choice.
+	secondOpinionGap = 10 * time.Second
+)
+
+type pace struct {
+	// doublings is how many times leastFetchBytes has been doubled.
+	doublings int
+	// asked is when the source was last asked, and took how long its last answer needed.
+	asked, took time.Duration
+	// turnBegan is when the present run of answers began or changed source, and answered when it last had one.
+	turnBegan, answered time.Duration
+	// chosen is when the holder last picked a source itself.
+	chosen time.Duration
+}
+
+func (f *Fetcher) fetchBytes() uint32 {
+	if f.Cohort.Rules < sizedRules {
+		return 0
+	}
+	return leastFetchBytes << f.pace.doublings
+}
+
+func (p *pace) narrow() { p.doublings = max(p.doublings-1, 0) }
+
+// fetchMore follows an answer that brought blocks, and said that there are more.
+func (f *Fetcher) fetchMore(from wire.Key) {
+	p, now := &f.pace, f.Host.Elapsed()
+	if from == f.source {
+		p.took = min(now-p.asked, sourceTurn)
+		if timeout := f.Terms.Timeout(); p.took > timeout {
+			p.narrow()
+		} else if p.took < timeout/2 && leastFetchBytes<<p.doublings < blocklog.ChainBytes {
+			p.doublings++
+		}
+	}
+	switch {
+	case now-p.answered > sourceTurn:
+		p.turnBegan = now
+	case now-p.turnBegan > sourceTurn:
+		p.turnBegan, from = now, f.nextSource()
+	}
+	p.answered = now
+	f.fetch(from)
+	p.took = 0
+}
