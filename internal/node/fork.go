@@ -1,7 +1,5 @@
 package node
 
-import "fmt"
-
 // If more than f voters forget or lie, an arc can get two histories, each with saved writes. A holder
 // that meets the other one keeps its own and is halted, until the stewards choose.
 
@@ -15,15 +13,4 @@ func (n *Node) stopAtFork(h *holding) {
 	h.stopCopying()
 	h.replacement = nil
 	n.halt(h)
-}
-
-func (n *Node) forkWarnings() (warnings []string) {
-	for _, h := range n.holdings {
-		if h.forked() {
-			warnings = append(warnings, fmt.Sprintf(
-				"arc %s has two histories, as when many homes are restored from backups. This peer keeps its own, at height %d, and has stopped. "+
-					"Stop the peers whose history is to be given up, and have the stewards run `ringcohort recover '%[1]s'`", h.arc(), h.replica.Base().Height))
-		}
-	}
-	return warnings
 }

@@ -72,7 +72,7 @@ func (n *Node) Status() Status {
 	status := Status{
 		ID: n.self, Position: identity.Position(&n.Card).String(), Reach: n.planner.Reach(),
 		Capacity: n.Capacity, StoredBytes: holdings{n}.StoredBytes(), Checkpoint: n.serial,
-		Leaving: n.planner.Leaving(), Arcs: make([]ArcStatus, 0, len(n.holdings)), Warnings: append(n.warnings(), n.forkWarnings()...),
+		Leaving: n.planner.Leaving(), Arcs: make([]ArcStatus, 0, len(n.holdings)), Warnings: n.warnings(),
 	}
 	if size := n.overlay.Size(); size.Known {
 		status.SizeEstimate = size.Peers

@@ -26,19 +26,24 @@ func (n *Node) warnings() []string {
 	warnings = append(warnings, n.orphanWarnings()...)
 	for _, h := range n.holdings {
 		if h.forked() {
-			continue // it has a warning of its own
-		}
-		if h.halted() {
+			warnings = append(warnings, fmt.Sprintf(
+				"arc %s has two histories, as when many homes are restored from backups. This peer keeps its own, at height %d, and has stopped. "+
+					"Stop the peers whose history is to be given up, and have the stewards run `ringcohort recover '%[1]s'`", h.arc(), h.replica.Base().Height))
+		} else if h.halted() {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s refuses its keys: the stewards have halted it, and must finish `ringcohort recover`", h.arc()))
 		} else if h.lapsed() && n.Host.Elapsed() > startGrace {
 			warnings = append(warnings, fmt.Sprintf(
 				"this peer does not vote in arc %s: the arc has been out for so long that the stewards may have recovered it without this peer. "+
 					"Check the network and start all its voters and standbys. If some are gone for good, the stewards run `ringcohort checkpoint`", h.arc()))
-		} else if r := h.replica; r != nil && r.Blank() && !r.Current() && h.cohort.Seat(n.self) >= 0 && n.Host.Elapsed() > startGrace {
+		} else if r := h.replica; r != nil && r.Blank() && h.cohort.Seat(n.self) >= 0 && n.Host.Elapsed() > startGrace {
 			warnings = append(warnings, fmt.Sprintf(
 				"this peer does not vote in arc %s: its disk lacks what it may have signed, and it needs to hear from %d other voters whose disks are whole. "+
 					"Start them. If there are too few, the stewards run `ringcohort recover '%[1]s'`", h.arc(), h.cohort.Quorum()))
+		} else if r != nil && h.copy == nil && r.Starved() && !r.Current() {
+			warnings = append(warnings, fmt.Sprintf(
+				"this peer lacks saved writes of arc %s, and too few voters have them, as when many homes are restored from backups. "+
+					"Start every holder. If the arc still refuses, stop the peers that give this warning, and have the stewards run `ringcohort recover '%[1]s'`", h.arc()))
 		} else if r != nil && r.Out() && n.Host.Elapsed() > startGrace {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s refuses its keys: this peer reaches %d of its %d voters and %d are needed. Check the network and start the missing peers. "+
