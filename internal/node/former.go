@@ -26,7 +26,7 @@ func membersOf(record *wire.Holding) *lineage.Cohort {
 // noteFormer returns the notes that outlast an archive, and drops those that are too old.
 func (n *Node) noteFormer(archive *wire.Holding) (changes []kv.Change) {
 	n.scanFormer(formerPrefix, func(key []byte, note *wire.Holding) {
-		if wire.TimeOf(n.Host.Now()) > note.Since.Add(formerFor) {
+		if !n.within(formerFor, note.Since) {
 			changes = append(changes, kv.Change{Key: key})
 		}
 	})
@@ -42,7 +42,7 @@ func (n *Node) isFormer(peer wire.Key, arc ring.Arc) bool {
 		return record.Duty == wire.DutyArchive && record.Arc.Covers(arc) && membersOf(record).Has(peer)
 	})
 	n.scanFormer(formerKey(peer), func(_ []byte, note *wire.Holding) {
-		found = found || note.Arc.Covers(arc) && wire.TimeOf(n.Host.Now()) <= note.Since.Add(formerFor)
+		found = found || note.Arc.Covers(arc) && n.within(formerFor, note.Since)
 	})
 	return found
 }

@@ -85,12 +85,11 @@ func isAfter(record *wire.Holding, cohort *lineage.Cohort) bool {
 func (n *Node) tidyLeftovers() {
 	n.copier.Tidy()
 	n.dropUnwantedCopies()
-	now := wire.TimeOf(n.Host.Now())
 	for _, record := range n.leftovers {
 		switch {
 		case record.Duty == wire.DutyRelease:
 			n.askSuccessor(record)
-		case record.Duty == wire.DutyArchive && now > record.Since.Add(archiveLife) && n.succeeded(record.Arc.Arc):
+		case record.Duty == wire.DutyArchive && !n.within(archiveLife, record.Since) && n.succeeded(record.Arc.Arc):
 			n.delete(record)
 		}
 	}

@@ -162,7 +162,8 @@ func (v *Voter) Recover() bool {
 // block whose certificate only a liar has. So its word is good again only once it has a certificate as high.
 func (v *Voter) outgrowBlank() bool {
 	isVoter := v.cohort.Seat(v.signer.Key()) >= 0 // even one whose seat is empty for now
-	if !v.promises.Blank || !v.restart.done || isVoter && v.restart.forgotten.After(v.HighRound()) {
+	lacking := isVoter && v.restart.forgotten.After(v.HighRound())
+	if outgrown := v.promises.Blank && v.restart.done && !lacking; !outgrown {
 		return false
 	}
 	v.promises.Blank, v.locked = false, v.HighRound()

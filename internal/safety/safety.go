@@ -170,7 +170,12 @@ func (v *Voter) owns(c Cert) bool { return c.record != nil && c.record.Vote.Coho
 // others will ask for it.
 func (v *Voter) Raise(c Cert) {
 	if v.owns(c) && c.record.Vote.Round.After(v.HighRound()) {
-		v.promises.High = c.record
+		promises, otherTerm := &v.promises, c.record.Vote.Round.Term != v.HighRound().Term
+		promises.High = c.record
+		// It may be on another fork. The stored one's block can then be shed, so a restart must not bring that back.
+		if otherTerm {
+			v.store.Save(promises)
+		}
 		v.outgrowBlank()
 	}
 }

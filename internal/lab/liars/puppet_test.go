@@ -147,7 +147,10 @@ func (p *puppet) getsVotes(vote wire.Vote) bool {
 
 // certify has those voters sign it. It shows nobody the certificate.
 func (p *puppet) certify(parent *wire.Cert, entries ...wire.Entry) *wire.Cert {
-	vote := p.propose(parent, func(b *wire.Block) { b.Entries = entries })
+	return p.certified(p.propose(parent, func(b *wire.Block) { b.Entries = entries }))
+}
+
+func (p *puppet) certified(vote wire.Vote) *wire.Cert {
 	return &wire.Cert{Vote: vote, Quorum: p.gather(voters-faults, p.sign(lineage.PurposeVote, &vote), func(m wire.Message) (wire.Signature, bool) {
 		ballot, ok := m.(*wire.Ballot)
 		if !ok || ballot.Round != vote.Round {
