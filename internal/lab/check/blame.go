@@ -38,20 +38,10 @@ func (w *world) checkBlame(p *Promise, _ *Verdict) {
 	for peer := range w.Peers {
 		switch at, barred := w.barred[peer]; {
 		case liars[peer]:
-		case barred && w.copiedLately(peer, at):
 		case barred:
 			p.fail("peer%d never lied, and was barred at %v", peer, at)
 		case restarted[peer]:
 			p.pass()
 		}
 	}
-}
-
-// copiedLately reports whether a peer was copying an arc in the time that it takes to be barred.
-// A voter that has no data cannot vote, and rightly gives way to one that can.
-func (w *world) copiedLately(peer int, at time.Duration) bool {
-	const barringTakes = 2 * time.Minute
-	return slices.ContainsFunc(w.Samples, func(s record.Sample) bool {
-		return s.Peer == peer && s.At <= at && at-s.At < barringTakes && slices.ContainsFunc(s.Arcs, func(h record.Holding) bool { return h.Copying })
-	})
 }

@@ -20,8 +20,8 @@ var churn = []plan.Action{
 type Lull struct {
 	FromS float64 `json:"from_s"`
 	ToS   float64 `json:"to_s"`
-	// SettleS is when the last arc stopped being unsettled, counted from FromS. It leaves out the wait
-	// for SlowCopies, and LastUnsettledS does not. Both are nil if the run ended too soon to tell.
+	// SettleS is when the last arc stopped being unsettled, counted from FromS. LastUnsettledS also counts
+	// nearer peers that rightly had no vote. Both are nil if the run ended too soon to tell.
 	SettleS          *float64   `json:"settle_s"`
 	LastUnsettledS   *float64   `json:"last_unsettled_s"`
 	SlowCopies       []SlowCopy `json:"slow_copies,omitzero"`

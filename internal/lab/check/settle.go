@@ -12,7 +12,7 @@ import (
 // slowCopy is how long a copy must take before its time is reported apart.
 const slowCopy = settleLimit / 2
 
-// SlowCopy is a newcomer that was seated late, and would have been in time but for its copy.
+// SlowCopy is a nearer peer that still had no vote at the limit, and whose copy took long.
 type SlowCopy struct {
 	Arc   string  `json:"arc"`
 	Peer  int     `json:"peer"`
@@ -20,6 +20,8 @@ type SlowCopy struct {
 	CopyS float64 `json:"copy_s"`
 	// LinkS is what the newcomer's downlink needed for those bytes, or 0 if it has no limit.
 	LinkS float64 `json:"link_s"`
+	// ForSafety is whether a seat waited for it, empty or with an unfit voter. That breaks the promise.
+	ForSafety bool `json:"for_safety,omitzero"`
 }
 
 // settling follows one arc through one lull.
@@ -31,15 +33,21 @@ type settling struct {
 	why   string
 	// newcomers are the peers that it has owed a seat.
 	newcomers []*newcomer
-	// judged is whether it has had a super-majority, and disputed what the last round showed.
-	judged, disputed bool
+	// judged is whether it has had a super-majority. The last round showed whether it was disputed,
+	// and whether it was unsound: with an empty seat, or a voter that is unfit for one.
+	judged, disputed, unsound bool
 }
 
 type newcomer struct {
 	peer int
-	// until is when it last lacked its seat.
-	until time.Duration
-	why   string
+	// due is when it was first among the nearest, and unseated when it was last so without a vote.
+	due, unseated time.Duration
+	// until is when it last lacked its seat with no excuse.
+	until     time.Duration
+	why       string
+	forSafety bool
+	// advanced is when it last fetched bytes of the arc, or first had reason to.
+	advanced time.Duration
 	// copying is the time for which it was seen to fetch bytes of the arc, and last its latest sample.
 	copying time.Duration
 	last    *record.Sample
@@ -47,7 +55,7 @@ type newcomer struct {
 
 // checkSettling replays the peers' reports through each lull.
 func (w *world) checkSettling(p *Promise, v *Verdict) {
-	r, every := w.replay(), w.Scenario.Record.StatusEvery.Duration
+	r, every := w.readiness(), w.Scenario.Record.StatusEvery.Duration
 	for i := range v.Lulls {
 		lull := &v.Lulls[i]
 		arcs := make([]settling, len(w.atlas.successions))
@@ -55,9 +63,9 @@ func (w *world) checkSettling(p *Promise, v *Verdict) {
 			arcs[j] = settling{succession: s, voters: s.at(lull.span.from).voters, until: lull.span.from, disputed: true}
 		}
 		for now := lull.span.from.Truncate(every) + every; now <= lull.span.to; now += every {
-			r.advance(now, nil)
+			r.advance(now, r.note)
 			for j := range arcs {
-				arcs[j].observe(r, every)
+				arcs[j].observe(r, lull, every)
 			}
 		}
 		w.judgeLull(lull, arcs, r.now)
@@ -66,7 +74,7 @@ func (w *world) checkSettling(p *Promise, v *Verdict) {
 	}
 }
 
-func (s *settling) observe(r *replay, every time.Duration) {
+func (s *settling) observe(r *readiness, lull *Lull, every time.Duration) {
 	c := s.at(r.now)
 	if !c.hasQuorum(r.unreliable) {
 		return // it cannot change its cohort, and is right not to
@@ -80,14 +88,21 @@ func (s *settling) observe(r *replay, every time.Duration) {
 	s.disputed = dispute != ""
 	s.noteChange(c, r.now, every)
 	ideal := r.idealVoters(c.arc.Centre(), func(peer record.Peer) bool { return r.eligible(peer, c) })
+	s.unsound = len(c.voters) < len(ideal) || slices.ContainsFunc(c.voters, func(peer int) bool { return !r.eligible(r.Peers[peer], c) })
 	for _, peer := range ideal {
-		if !slices.Contains(c.voters, peer) {
-			n := s.newcomer(peer)
-			n.until, n.why = r.now+every, fmt.Sprintf("peer%d should vote in %v, whose voters are %v and not %v", peer, c, c.voters, ideal)
-			if fetched(n.last, r.latest[peer], c) {
-				n.copying += every
-			}
-			n.last = r.latest[peer]
+		if slices.Contains(c.voters, peer) {
+			continue
+		}
+		n := s.newcomer(peer, r.now)
+		if fetched(n.last, r.latest[peer], c) {
+			n.copying, n.advanced = n.copying+every, r.now
+		} else if held := holdingOf(n.last, c.arc); held == nil || !held.Copying {
+			n.advanced = r.now
+		}
+		n.last, n.unseated = r.latest[peer], r.now+every
+		if s.unsound || !lull.whole() || !r.mayWait(n, s.succession, lull) {
+			n.until, n.forSafety = r.now+every, s.unsound
+			n.why = fmt.Sprintf("peer%d should vote in %v, whose voters are %v and not %v", peer, c, c.voters, ideal)
 		}
 	}
 }
@@ -103,8 +118,8 @@ func (s *settling) noteChange(c *cohort, until, every time.Duration) {
 	why, entered := fmt.Sprintf("the voters changed from %v to %v in %v", s.voters, c.voters, c), false
 	for _, peer := range c.voters {
 		if !slices.Contains(s.voters, peer) {
-			n := s.newcomer(peer)
-			n.until, n.why, entered = until, why, true
+			n := s.newcomer(peer, until)
+			n.until, n.unseated, n.why, n.forSafety, entered = until, until, why, s.unsound, true
 		}
 	}
 	if !entered {
@@ -113,11 +128,11 @@ func (s *settling) noteChange(c *cohort, until, every time.Duration) {
 	s.voters = c.voters
 }
 
-func (s *settling) newcomer(peer int) *newcomer {
+func (s *settling) newcomer(peer int, now time.Duration) *newcomer {
 	if i := slices.IndexFunc(s.newcomers, func(n *newcomer) bool { return n.peer == peer }); i >= 0 {
 		return s.newcomers[i]
 	}
-	s.newcomers = append(s.newcomers, &newcomer{peer: peer})
+	s.newcomers = append(s.newcomers, &newcomer{peer: peer, due: now})
 	return s.newcomers[len(s.newcomers)-1]
 }
 
@@ -134,13 +149,14 @@ func (w *world) judgeLull(lull *Lull, arcs []settling, lastRound time.Duration) 
 		s := &arcs[i]
 		until, why := s.until, s.why
 		for _, n := range s.newcomers {
-			last = max(last, n.until)
-			if n.until-from > settleLimit && n.copying > slowCopy && n.until-n.copying-from <= settleLimit {
-				lull.SlowCopies = append(lull.SlowCopies, w.slowCopy(s, n))
-				n.until -= n.copying
+			last = max(last, n.unseated)
+			if n.unseated-from > settleLimit && n.copying > slowCopy {
+				lull.SlowCopies = append(lull.SlowCopies, w.slowCopy(s, n, n.forSafety && n.until-from > settleLimit))
 			}
 			if n.until > until {
-				until, why = n.until, n.why
+				if until, why = n.until, n.why; n.forSafety {
+					why = "for safety, " + why
+				}
 			}
 		}
 		switch slowest = max(slowest, until); {
@@ -163,12 +179,12 @@ func (w *world) judgeLull(lull *Lull, arcs []settling, lastRound time.Duration) 
 	}
 }
 
-func (w *world) slowCopy(s *settling, n *newcomer) SlowCopy {
-	bytes := s.at(n.until).bytes
+func (w *world) slowCopy(s *settling, n *newcomer, forSafety bool) SlowCopy {
+	bytes := s.at(n.unseated).bytes
 	link := w.plan.Members[n.peer].Class.Link.Model()
 	downlink := link.Down()
 	needed, _ := downlink.Send(0, int(bytes)) // an empty line takes anything
-	return SlowCopy{Arc: s.arc.String(), Peer: n.peer, Bytes: bytes, CopyS: n.copying.Seconds(), LinkS: needed.Seconds()}
+	return SlowCopy{Arc: s.arc.String(), Peer: n.peer, Bytes: bytes, CopyS: n.copying.Seconds(), LinkS: needed.Seconds(), ForSafety: forSafety}
 }
 
 func (r *replay) eligible(peer record.Peer, c *cohort) bool {

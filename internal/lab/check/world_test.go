@@ -188,24 +188,77 @@ func copies(from, until float64, seated int) func(*story) {
 	}
 }
 
-func TestASlowCopyIsReportedApart(t *testing.T) {
+func TestALateChangeForSafetyFailsAndIsNamed(t *testing.T) {
 	judge(t, "settles",
-		tale{"seated soon after", Held, copies(20, 120, 130)},
-		tale{"still copying at the end", Held, copies(20, 300, 200)},
-		tale{"seated long after", Broken, copies(20, 120, 171)},
-		tale{"begun too late", Broken, copies(71, 120, 121)},
+		tale{"seated soon after", Broken, copies(20, 120, 130)},
+		tale{"still copying at the end", Broken, copies(20, 300, 200)},
 		tale{"a quick copy", Broken, copies(60, 70, 75)},
-		tale{"a copy that stalls", Broken, func(s *story) {
-			copies(20, 300, 200)(s)
-			s.amend(4, 60, func(sample *record.Sample) { sample.HandoffBytesIn = 40 })
-		}},
+		tale{"in time", Held, copies(20, 60, 70)},
 	)
 	s := newStory(t)
 	s.Scenario.Link.UpMbit = 0.0002
 	copies(20, 120, 130)(s)
 	lull := s.verdict(t).Lulls[0]
-	require.Equal(t, []SlowCopy{{Arc: ring.Arc{}.String(), Peer: 4, Bytes: 1000, CopyS: 100, LinkS: 8}}, lull.SlowCopies)
-	require.Equal(t, []float64{20, 120}, []float64{*lull.SettleS, *lull.LastUnsettledS})
+	require.Equal(t, []SlowCopy{{Arc: ring.Arc{}.String(), Peer: 4, Bytes: 1000, CopyS: 100, LinkS: 8, ForSafety: true}}, lull.SlowCopies)
+	require.Contains(t, lull.Settles.Examples[0], "for safety")
+}
+
+// latecomer has peer 5 take a dead voter's seat at 30 s, while the nearer peer 4 copies the arc from one time until another.
+func latecomer(from, until float64, more ...func(*story)) func(*story) {
+	return func(s *story) {
+		s.strike(10, plan.Kill, 0)
+		s.reign(0, 30, 0, 1, 0, 2, 3)
+		s.reign(30, 150, 1, 1, 2, 3, 5)
+		for _, tell := range more {
+			tell(s)
+		}
+		s.amend(4, from, func(sample *record.Sample) {
+			sample.HandoffBytesIn = uint64(min(sample.At.Seconds(), until) - from)
+			if len(sample.Arcs) == 0 {
+				sample.Arcs = []record.Holding{{Cohort: s.Samples[0].Arcs[0].Cohort, Role: "standby", Copying: sample.At < seconds(until)}}
+			}
+		})
+	}
+}
+
+func TestANearerPeerWaitsOnlyIfItsCopyWasLate(t *testing.T) {
+	stays := func(s *story) { s.reign(150, 300, 1, 1, 2, 3, 5) }
+	offersFrom := func(from, until float64) func(*story) {
+		return func(s *story) {
+			s.amend(4, from, func(sample *record.Sample) { sample.Reach = 0 })
+			s.amend(4, until, func(sample *record.Sample) { sample.Reach = 1 })
+		}
+	}
+	judge(t, "settles",
+		tale{"it stands by", Held, latecomer(20, 100)},
+		tale{"it is still copying", Held, latecomer(20, 300)},
+		tale{"it was ready, and passed over", Broken, latecomer(20, 55)},
+		tale{"it was just too late", Held, latecomer(20, 56)},
+		tale{"its copy began after the limit", Broken, latecomer(72, 100)},
+		tale{"its copy stalls", Broken, func(s *story) {
+			latecomer(20, 300)(s)
+			s.amend(4, 60, func(sample *record.Sample) { sample.HandoffBytesIn = 40 })
+		}},
+		tale{"it is seated late", Broken, latecomer(20, 100, func(s *story) { s.reign(150, 300, 2, 1, 2, 3, 4) })},
+		tale{"later churn is elsewhere", Held, latecomer(20, 100, stays, func(s *story) { s.strike(140, plan.Kill, 7) })},
+		tale{"the next change seats it", Held, latecomer(20, 100, func(s *story) { s.strike(140, plan.Kill, 5); s.reign(150, 300, 2, 1, 2, 3, 4) })},
+		tale{"the next change passes it over", Broken, latecomer(20, 100, func(s *story) { s.strike(140, plan.Kill, 5); s.reign(150, 300, 2, 1, 2, 3, 6) })},
+		tale{"it comes back with its copy", Broken, latecomer(20, 100, stays, func(s *story) { s.strike(110, plan.Kill, 4); s.strike(160, plan.Start, 4) })},
+		tale{"its offer grows later", Held, latecomer(110, 115, stays, offersFrom(0, 100))},
+		tale{"its offer grows, and nobody invites it", Broken, latecomer(400, 400, stays, offersFrom(0, 100))},
+		tale{"it has shed the arc", Held, latecomer(400, 400, stays, offersFrom(5, 100), func(s *story) {
+			s.amend(4, 0, func(sample *record.Sample) {
+				if sample.At < seconds(8) {
+					sample.Arcs = []record.Holding{{Cohort: s.Samples[0].Arcs[0].Cohort, Role: "standby"}}
+				}
+			})
+		})},
+	)
+	s := newStory(t)
+	latecomer(20, 100)(s)
+	lull := s.verdict(t).Lulls[0]
+	require.Equal(t, []SlowCopy{{Arc: ring.Arc{}.String(), Peer: 4, Bytes: 1000, CopyS: 80}}, lull.SlowCopies)
+	require.Equal(t, []float64{20, 140}, []float64{*lull.SettleS, *lull.LastUnsettledS})
 }
 
 func TestAnExercisedPromiseMustBeChecked(t *testing.T) {
@@ -318,7 +371,7 @@ func TestOnlyLiarsAreBarredAndTheyAreOwedNoSeat(t *testing.T) {
 	judge(t, "settles", tale{"a barred peer passed over", Held, bar})
 	judge(t, "no_false_blame",
 		tale{"an honest peer", Broken, bar},
-		tale{"one that was still copying", Unchecked, func(s *story) {
+		tale{"one that was still copying", Broken, func(s *story) {
 			bar(s)
 			s.amend(4, 0, func(sample *record.Sample) { sample.Arcs = append(sample.Arcs, record.Holding{Copying: true}) })
 		}},

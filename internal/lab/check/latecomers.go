@@ -1,0 +1,131 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
+	"github.com/lanternfield/ringcohort/internal/lab/record"
+)
+
+// Voters may not change late, so a nearer peer whose copy comes late must go without a vote.
+// These say which copies were in time.
+const (
+	// copyLimit leaves the rest of settleLimit for voters to hear of a copy, and to hand over.
+	copyLimit = 45 * time.Second
+	// noticeLimit is how long before a change of voters a copy must be whole for that change to use it.
+	noticeLimit = 10 * time.Second
+)
+
+// arrivals are the churn after which a peer may be due a vote again. A healing is one for all who were cut off.
+var arrivals = []plan.Action{plan.Join, plan.Start, plan.Thaw, plan.Lie}
+
+// departures are the churn that can cost a voter its seat, besides a cut.
+var departures = []plan.Action{plan.Leave, plan.Stop, plan.Kill, plan.PowerLoss, plan.Freeze}
+
+// readiness follows which peers could take a vote in which arcs.
+type readiness struct {
+	*replay
+	// since is from when each part has been whole, and offered.
+	since map[part]time.Duration
+	// shed has the parts whose offer was withdrawn while they were held. A return would be a bounce.
+	shed map[part]bool
+	// own has each peer's events, and the cuts and healings of its side.
+	own map[int][]plan.Event
+}
+
+func (w *world) readiness() *readiness {
+	r := &readiness{replay: w.replay(), since: map[part]time.Duration{}, shed: map[part]bool{}, own: map[int][]plan.Event{}}
+	sides := map[int][]int{}
+	for _, e := range w.Events {
+		peers := []int{e.Peer}
+		if e.Action == plan.Cut {
+			sides[e.Cut] = e.Side
+		}
+		if e.Action == plan.Cut || e.Action == plan.Heal {
+			peers = sides[e.Cut]
+		}
+		for _, peer := range peers {
+			r.own[peer] = append(r.own[peer], e)
+		}
+	}
+	return r
+}
+
+func (r *readiness) note(before, now *record.Sample) {
+	if before == nil {
+		before = &record.Sample{}
+	}
+	if before.Reach == now.Reach && slices.EqualFunc(before.Arcs, now.Arcs, sameStage) {
+		return
+	}
+	for _, held := range slices.Concat(before.Arcs, now.Arcs) {
+		for _, s := range r.atlas.holding(held.Arc) {
+			p, has := part{now.Peer, s}, holdingOf(now, s.arc)
+			_, was := r.since[p]
+			switch {
+			case !offers(r.Peers[now.Peer], now.Reach, s.at(now.At).arc.Centre()):
+				delete(r.since, p)
+				r.shed[p] = true
+			case has == nil || !has.Whole():
+				delete(r.since, p)
+			case !was:
+				r.since[p] = now.At
+				delete(r.shed, p)
+			}
+		}
+	}
+}
+
+// wasInTime reports whether a peer's copy was ready for the arc's last change of voters, or soon
+// enough after its own arrival, or after the departure of a voter whom that change unseated.
+func (r *readiness) wasInTime(peer int, s *succession) bool {
+	since, ready := r.since[part{peer, s}]
+	if !ready {
+		return false
+	}
+	chance := r.lastOf(peer, r.now, plan.Heal, arrivals) + copyLimit
+	if was, is := s.lastChange(r.now); was != nil {
+		chance = max(chance, is.seen-noticeLimit)
+		for _, voter := range was.voters {
+			if !slices.Contains(is.voters, voter) {
+				chance = max(chance, r.lastOf(voter, is.seen, plan.Cut, departures)+copyLimit)
+			}
+		}
+	}
+	return since <= chance
+}
+
+// lastOf gives the time of a peer's last event of some kinds, or one that is before everything.
+func (r *readiness) lastOf(peer int, until time.Duration, action plan.Action, others []plan.Action) time.Duration {
+	for _, e := range slices.Backward(r.own[peer]) {
+		if e.At <= until && (e.Action == action || slices.Contains(others, e.Action)) {
+			return e.At
+		}
+	}
+	return -never
+}
+
+// lastChange gives the cohorts before and after the latest change of voters, or nil if there was none.
+func (s *succession) lastChange(now time.Duration) (was, is *cohort) {
+	for i := slices.Index(s.cohorts, s.at(now)); i > 0; i-- {
+		if !slices.Equal(s.cohorts[i-1].voters, s.cohorts[i].voters) {
+			return s.cohorts[i-1], s.cohorts[i]
+		}
+	}
+	return nil, nil
+}
+
+// mayWait reports whether a nearer peer is right to have no vote in a sound cohort: its copy came
+// too late or is still coming, it has only lately become due one, or it has shed the arc.
+func (r *readiness) mayWait(n *newcomer, s *succession, lull *Lull) bool {
+	switch held := holdingOf(r.latest[n.peer], s.arc); {
+	case held != nil && held.Whole():
+		return !r.wasInTime(n.peer, s)
+	case held != nil && held.Copying:
+		return r.now-n.advanced < settleLimit
+	case r.shed[part{n.peer, s}]:
+		return true
+	}
+	return n.due-lull.span.from > copyLimit && r.now-n.due < settleLimit
+}
