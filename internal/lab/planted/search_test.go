@@ -23,13 +23,15 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 	t.Parallel()
 	const vote, replica = "safety/vote.go", "replica/vote.go"
 	const agreement, seats = "TestNoLiarHarmsAgreement", "TestNoLiarSteersOrFreezesSeats"
+	// A voter's lock, and the commits that it knows of, guard against a wiped voter's timeout and so against any false one.
+	lock, committed := cut{vote, "v.locked.After(base)", alwaysFalse}, cut{vote, "j.block().record.Height <= v.committed", alwaysFalse}
 	rules := []struct {
 		name, test string
 		harm       search.Harm
 		cuts       []cut
 	}{
 		{"no vote after a timeout", agreement, search.Forked, []cut{
-			{vote, "round.Term < v.Promised()", alwaysFalse}, {replica, "round.Term < r.terms.Term()", alwaysFalse},
+			{vote, "round.Term < v.Promised()", alwaysFalse}, {replica, "round.Term < r.terms.Term()", alwaysFalse}, lock, committed,
 		}},
 		{"rounds rise", agreement, search.Forked, []cut{
 			{vote, "!round.After(v.promises.Voted)", alwaysFalse}, {vote, "!v.continues(j)", alwaysFalse},
@@ -37,7 +39,7 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 			{replica, "ballot != nil", alwaysFalse},
 		}},
 		{"the parent is certified", agreement, search.Forked, []cut{{vote, "v.Check(certified)", unchecked}}},
-		{"a term needs timeouts", agreement, search.Forked, []cut{{vote, "v.opens(timeouts, b.Round.Term, last.Round)", alwaysTrue}}},
+		{"a term needs timeouts", agreement, search.Forked, []cut{{vote, "v.opens(timeouts, b.Round.Term, last.Round)", alwaysTrue}, lock, committed}},
 		{"a read is fresh", agreement, search.WrongAnswer, []cut{{"safety/read.go", "b.Touches(query)", alwaysFalse}}},
 		{"a voter reports once", seats, search.Captured, []cut{{"placement/statements.go", "c.Key == report.Voter", alwaysFalse}}},
 	}
