@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -62,6 +63,20 @@ func markAbsence(state kv.Reader, arc ring.Arc, app wire.ID, op *wire.Op, result
 	if wantsMark(op) && result.Kind == wire.KindAbsent {
 		result.Item = deletionsOf(state, arc, app).mark(arc)
 	}
+}
+
+// VoidMarks spoils the marks among some results, if their arc's rules count no deletions. No check then holds.
+func VoidMarks(rules uint32, ops []wire.Op, results []wire.OpResult) []wire.OpResult {
+	if rules >= CountsErasures {
+		return results
+	}
+	results = slices.Clone(results) // a receipt may hold them
+	for i := range results {
+		if r := &results[i]; int(r.Op) < len(ops) && wantsMark(&ops[r.Op]) && r.Kind == wire.KindAbsent {
+			r.Item = math.MaxUint8 // the depth of no arc
+		}
+	}
+	return results
 }
 
 func wantsMark(op *wire.Op) bool { return op.Kind == wire.OpGet && op.Amount == wire.WantMark }

@@ -93,7 +93,7 @@ func (g *gate) admit(entry *wire.Entry) error {
 		return reject(wire.ReasonInvalid, "an entry holds 1 to %d transactions", MaxBatch)
 	case entry.Msgsize() > MaxBlockBytes:
 		return reject(wire.ReasonTooLarge, "the entry is larger than a block")
-	case entry.Step != wire.StepVote && (signed.Grant.Device != nil || len(signed.Bodies) > 0):
+	case entry.Step != wire.StepVote && (signed.Grant != wire.Grant{} || len(signed.Bodies) > 0):
 		return reject(wire.ReasonInvalid, "only a vote is signed")
 	}
 	g.bodies = appendBodies(g.bodies, entry)
@@ -126,6 +126,9 @@ func admitTxns(arc ring.Arc, entry *wire.Entry, bodies []wire.Hash) error {
 		if !slices.ContainsFunc(positions, arc.Contains) {
 			return reject(wire.ReasonInvalid, "the transaction has no key in arc %v", arc)
 		}
+		if citesStranger(entry.Evidence, &bodies[i], positions) {
+			return reject(wire.ReasonInvalid, "the evidence is from an arc that has none of the transaction's keys")
+		}
 		switch entry.Step {
 		case wire.StepVote:
 			if !slices.Contains(entry.Signed.Bodies, bodies[i]) {
@@ -141,6 +144,18 @@ func admitTxns(arc ring.Arc, entry *wire.Entry, bodies []wire.Hash) error {
 		}
 	}
 	return nil
+}
+
+// citesStranger reports whether an arc speaks of an attempt that has no key there. Only a lying arc does.
+func citesStranger(evidence []wire.Receipt, body *wire.Hash, positions []ring.Position) bool {
+	for r := range evidence {
+		for i := range evidence[r].Results {
+			if result := &evidence[r].Results[i].Result; result.Ticket.Body == *body && !slices.ContainsFunc(positions, result.Arc.Contains) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func admitChore(arc ring.Arc, entry *wire.Entry) error {

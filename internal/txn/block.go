@@ -17,6 +17,8 @@ type block struct {
 	Context
 	layer       meter
 	upkeep      upkeep
+	timeline    timeline
+	recount     recount
 	results     []wire.Result
 	resultBytes int
 	stamps      uint64
@@ -53,6 +55,10 @@ func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
 	b := &block{Context: at, layer: meter{Layer: layer}, results: make([]wire.Result, 0, count), proposed: proposed}
 	layer.Expect(2 * count) // a key and a request id for each
 	b.openUpkeep()
+	if b.SinceRules5() {
+		b.openTimeline()
+		b.advanceRecount()
+	}
 	b.sweep() // first, because scanning a layer costs less while it is empty
 	b.layer.work = 0
 	return b
@@ -73,6 +79,9 @@ func (b *block) run(entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
 func (b *block) end() Effect {
 	b.saveUsages()
 	b.saveUpkeep()
+	if b.SinceRules5() {
+		b.saveTimeline()
+	}
 	return Effect{Results: b.results, Tally: b.Tally}
 }
 

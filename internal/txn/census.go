@@ -63,7 +63,7 @@ func (b *block) count(key []byte, growth int) {
 
 // Split gives each half's Tally.Bytes. It is not ok until the census is over or nearly so, nor
 // while a half would be left with an intent but no copy of its request, which takes an intent
-// that has outlived one split already.
+// that has outlived one split already. See halvesKeepEra too.
 func Split(state kv.Reader, arc ring.Arc, tally wire.Tally) (sizes [2]uint64, ok bool) {
 	defer Blame(arc)
 	if arc.Depth >= ring.MaxDepth {
@@ -71,6 +71,7 @@ func Split(state kv.Reader, arc ring.Arc, tally wire.Tally) (sizes [2]uint64, ok
 	}
 	advanceCensus(state, arc, &tally)
 	halves := arc.Halves()
-	ok = bytes.Equal(tally.Census, censusOver) && holdsRequests(state, halves[0]) && holdsRequests(state, halves[1])
+	ok = bytes.Equal(tally.Census, censusOver) && holdsRequests(state, halves[0]) && holdsRequests(state, halves[1]) &&
+		halvesKeepEra(state, arc)
 	return [2]uint64{tally.Bytes - min(tally.Upper, tally.Bytes), tally.Upper}, ok
 }

@@ -171,7 +171,8 @@ func sameGrant(a, b *wire.Grant) bool {
 }
 
 func provesSame(a, b *wire.Vote) bool {
-	return a.Block == b.Block && a.Cohort == b.Cohort && a.Round == b.Round
+	return a.Block == b.Block && a.Cohort == b.Cohort && a.Round == b.Round &&
+		a.Commit.Results == b.Commit.Results && a.Commit.ResultCount == b.Commit.ResultCount // a lying arc can sign two
 }
 
 // testimony is what an entry's evidence says about one attempt, for its keys outside an arc.
@@ -182,6 +183,8 @@ type testimony struct {
 	yes bool
 	// accepted is whether any arc said yes, and signed whether any has seen its app's signature.
 	accepted, signed bool
+	// repeated is whether any arc has found that the request has committed already.
+	repeated bool
 }
 
 func hear(evidence []wire.Receipt, t *wire.Txn, body *wire.Hash, here ring.Arc, others []ring.Position) testimony {
@@ -195,6 +198,7 @@ func hear(evidence []wire.Receipt, t *wire.Txn, body *wire.Hash, here ring.Arc, 
 			}
 			heard.no = heard.no || result.Verdict.No()
 			heard.accepted = heard.accepted || result.Verdict.Yes()
+			heard.repeated = heard.repeated || result.Verdict == wire.VerdictDuplicate
 			heard.signed = heard.signed || heard.accepted || result.Ticket.Step == wire.StepVote
 			for j, p := range others {
 				covered[j] = covered[j] || result.Verdict.Yes() && result.Arc.Contains(p)

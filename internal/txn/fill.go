@@ -197,7 +197,8 @@ func (q *queue) holds(p *part, inWay obstacle, atOnce bool) bool {
 		}
 	}
 	if inWay == olderLock {
-		return q.waited < patience
+		// An attempt across arcs may hold, elsewhere, what the older one waits for.
+		return len(p.others) == 0 && q.waited < patience
 	}
 	// Only younger intents are in its way, if any, so waiting here closes no cycle.
 	return (held || inWay == youngerLock) && q.waited < drainWait

@@ -67,7 +67,7 @@ func (a testArc) read(op wire.Op) wire.OpResult {
 	return answer.Ops[0]
 }
 
-// stored is the bytes of the ring's apps: all but each arc's one record of its own.
+// stored is the bytes of the ring's apps: all but each arc's own records.
 func (a testArc) stored() (bytes int) {
 	a.State.Scan(kv.Prefixed([]byte("d")), func(key, value []byte) bool {
 		if key[1] != 'u' {

@@ -83,6 +83,17 @@ func (c *cell) refusesIntent(now wire.Time) bool {
 	return len(c.head.Locks) >= maxLocks || c.awaited(now) && c.head.Waiter < c.want.Born
 }
 
+// heldByReaders reports whether a lock on the key only reads it.
+func (c *cell) heldByReaders() bool {
+	return slices.ContainsFunc(c.head.Locks, func(l wire.Lock) bool { return !conflicts(wire.ModeRead, l.Mode) })
+}
+
+// prolongsReads reports whether the transaction would share a lock with other readers while a request
+// waits. Senders pick their own ages, so no age gives that right, or the key need never be free.
+func (c *cell) prolongsReads(now wire.Time) bool {
+	return !conflicts(c.want.Mode, wire.ModeRead) && c.awaited(now) && c.heldByReaders()
+}
+
 // awaited reports whether a request waits for the key. A wait from before time went back is over.
 func (c *cell) awaited(now wire.Time) bool {
 	return now < c.head.WaitEnds && c.head.WaitEnds <= now.Add(waitHolds)

@@ -22,18 +22,25 @@ type memo struct {
 	rent int64
 }
 
-func (m *memo) load(state kv.Reader, now wire.Time) {
-	value := state.Get(m.key)
+func (b *block) loadMemo(m *memo) {
+	value := b.layer.Get(m.key)
 	decode(value, &m.Memo)
 	m.stored = storedBytes(m.key, value)
 	m.rent = rentOf(&m.Memo, m.stored)
-	if lapsed(&m.Memo, now) {
+	if b.lapsed(&m.Memo) {
 		m.Memo = wire.Memo{}
+	}
+	if space(m.key[1]) == spaceMemo && b.timeline.voids(m.Era, m.Floor) {
+		m.Floor, m.Era = 0, 0 // one from a leap would bar its id until then
 	}
 }
 
 // lapsed reports whether a memo can go without hearing from any other arc.
-func lapsed(m *wire.Memo, now wire.Time) bool {
+func (b *block) lapsed(m *wire.Memo) bool {
+	now := b.upkeep.Settled
+	if m.Verdict != 0 {
+		now = b.forgetsBy()
+	}
 	return now > m.Expires && m.Verdict != wire.VerdictYes && len(m.Others) == 0
 }
 
@@ -134,7 +141,7 @@ func (p *part) rememberYes(stamp uint64) {
 	for i := range p.memos {
 		m := &p.memos[i]
 		m.Memo = wire.Memo{
-			Expires: p.expiry(), Floor: m.Floor, Verdict: p.result.Verdict, Body: p.body, Shape: shape,
+			Expires: p.expiry(), Floor: m.Floor, Era: m.Era, Verdict: p.result.Verdict, Body: p.body, Shape: shape,
 			Born: p.txn.Born, Deadline: p.txn.Deadline, Stamp: stamp, Others: p.others, Ops: p.result.Ops,
 		}
 		if p.reads {
@@ -151,7 +158,7 @@ func (p *part) closeMemos() {
 	for i := range p.memos {
 		m := &p.memos[i]
 		floor := max(m.Floor, p.txn.Deadline)
-		m.Memo = wire.Memo{Floor: floor, Expires: floor}
+		m.Memo = wire.Memo{Floor: floor, Expires: floor, Era: max(m.Era, p.era())}
 		p.saveMemo(m)
 	}
 }
@@ -189,13 +196,14 @@ func (p *part) floor() (floor wire.Time) {
 // the attempt needs a yes from every one.
 func (p *part) bar() bool {
 	deadline, m := p.txn.Deadline, &p.memos[0]
+	bars := func(m memo) bool { return deadline <= m.Floor && p.era() <= m.Era }
 	switch {
-	case deadline < p.upkeep.Settled || deadline <= p.floor() || p.traceless():
+	case deadline < p.upkeep.Settled || slices.ContainsFunc(p.memos, bars) || p.outdated() || p.traceless():
 		return true
-	case m.stored == 0 && p.roomFor(0, memoBytes, refusalOverdraft).verdict != 0:
+	case m.stored == 0 && !p.roomToBar():
 		return false
 	}
-	m.Floor, m.Expires = deadline, max(m.Expires, deadline)
+	m.Floor, m.Expires, m.Era = max(m.Floor, deadline), max(m.Expires, deadline), max(m.Era, p.era())
 	p.saveMemo(m)
 	return true
 }
@@ -220,7 +228,7 @@ func (p *part) fail(why failure) {
 		return
 	}
 	m := &p.memos[0]
-	m.Memo = wire.Memo{Expires: p.expiry(), Floor: p.txn.Deadline, Verdict: why.verdict, Detail: why.detail, Shape: p.shape(true)}
+	m.Memo = wire.Memo{Expires: p.expiry(), Floor: p.txn.Deadline, Verdict: why.verdict, Detail: why.detail, Shape: p.shape(true), Era: max(m.Era, p.era())}
 	p.saveMemo(m)
 	p.refuse(why)
 }

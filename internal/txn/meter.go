@@ -52,3 +52,22 @@ func (b *block) cutShort(start int) bool {
 	b.leftOut = b.oldRules()
 	return true
 }
+
+// readCounter adds up the bytes that queries read.
+type readCounter struct {
+	kv.Reader
+	bytes *int
+}
+
+func (c readCounter) Get(key []byte) []byte {
+	value := c.Reader.Get(key)
+	*c.bytes += len(value)
+	return value
+}
+
+func (c readCounter) Scan(within kv.Range, visit func(key, value []byte) bool) {
+	c.Reader.Scan(within, func(key, value []byte) bool {
+		*c.bytes += len(key) + len(value)
+		return visit(key, value)
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
@@ -196,6 +197,11 @@ func TestOneArcMatchesTheNaiveModel(t *testing.T) {
 			}
 		}
 		require.Equal(t, counts, arc.stored())
-		require.EqualValues(t, len(arc.State.Get([]byte("du\x00\x00\x00\x00\x00\x00\x00\x00")))+10+counts, arc.Tally.Bytes)
+		arc.State.Scan(kv.Prefixed([]byte("du")), func(key, value []byte) bool {
+			require.Less(t, len(key)+len(value), 100)
+			counts += len(key) + len(value)
+			return true
+		})
+		require.EqualValues(t, counts, arc.Tally.Bytes)
 	})
 }

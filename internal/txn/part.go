@@ -61,19 +61,22 @@ func (b *block) partOf(entry *wire.Entry, t *wire.Txn, result *wire.Result) *par
 // loadMemos gives up on more than one request can have stored, which takes an id that was used for many.
 func (p *part) loadMemos() {
 	start := p.layer.work
-	for i := range p.memos {
-		if p.cutShort(start) {
-			p.crowded = true
-			return
+	for i := 0; i < len(p.memos) && !p.crowded; i++ {
+		if p.crowded = p.cutShort(start); !p.crowded {
+			p.loadMemo(&p.memos[i])
 		}
-		p.memos[i].load(&p.layer, p.upkeep.Settled)
 	}
-	p.asRead()
+	if !p.crowded || p.SinceRules5() {
+		p.asRead()
+	}
 }
 
 // step does what the entry asks. See block.step for patient.
 func (p *part) step(patient *queue) bool {
 	switch {
+	case p.crowded && p.SinceRules5() && p.entry.Step != wire.StepResolve && p.upkeep.Settled > p.txn.Deadline:
+		// A yes takes all of its id's memos, so there is none here, and other arcs' intents need a no.
+		p.result.Verdict = wire.VerdictTooOld
 	case p.crowded:
 		p.result.Verdict = wire.VerdictWait
 	case p.entry.Step == wire.StepVote:

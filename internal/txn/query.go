@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -16,10 +17,18 @@ const (
 	pageBytes = 2 << 20
 	// scanSteps bounds the keys, of any app, that one page looks at.
 	scanSteps = 4096
+	// scanBytes bounds what it reads of them.
+	scanBytes = 2 * pageBytes
 )
 
 // Answer runs a query. It is not ok while an intent is in the way, or if the query is malformed.
 func Answer(state kv.Reader, arc ring.Arc, q *wire.Query) (a wire.Answer, ok bool) {
+	return (&View{At: Context{Arc: arc, Rules: lineage.Rules}}).answerFrom(state, q)
+}
+
+// answerFrom follows the arc's rules, since voters of two releases must sign the same answers.
+func (v *View) answerFrom(store kv.Reader, q *wire.Query) (a wire.Answer, ok bool) {
+	state, arc := readCounter{store, &v.Read}, v.At.Arc
 	defer Blame(arc)
 	if validateForm(q) != nil {
 		return a, false
@@ -30,13 +39,15 @@ func Answer(state kv.Reader, arc ring.Arc, q *wire.Query) (a wire.Answer, ok boo
 		switch at := readPosition(q.App, op); {
 		case !arc.Contains(at):
 			ok = false
+		case op.Kind == wire.OpGet && room < 0 && v.At.SinceRules5():
+			results[i].TooLarge = true
 		case op.Kind == wire.OpGet:
 			c := cell{key: headKey(at, q.App, op.Name)}
 			c.load(state)
 			results[i], ok = c.get(state, op, &room), !changing(&c.head)
 			markAbsence(state, arc, q.App, op, &results[i])
 		default:
-			results[i], ok = listKeys(state, arc, q.App, op)
+			results[i], ok = v.listKeys(state, q.App, op)
 		}
 		if !ok {
 			return a, false
@@ -122,13 +133,14 @@ func keysAfter(arc ring.Arc, app wire.ID, op *wire.Op) kv.Range {
 	return within
 }
 
-func listKeys(state kv.Reader, arc ring.Arc, app wire.ID, op *wire.Op) (result wire.OpResult, ok bool) {
+func (v *View) listKeys(state kv.Reader, app wire.ID, op *wire.Op) (result wire.OpResult, ok bool) {
 	ok = true
-	room, steps := pageBytes, 0
+	arc, room, steps, end := v.At.Arc, pageBytes, 0, v.Read+scanBytes
 	state.Scan(keysAfter(arc, app, op), func(key, value []byte) bool {
 		p, owner := positionOf(key), idOf(key, 0)
 		steps++
-		if result.More = steps > scanSteps || len(result.Keys) == pageLimit(op) || room <= 0; result.More {
+		tired := steps > scanSteps || steps > 1 && v.Read > end && v.At.SinceRules5()
+		if result.More = tired || len(result.Keys) == pageLimit(op) || room <= 0; result.More {
 			return false
 		}
 		if owner != app {
@@ -144,7 +156,15 @@ func listKeys(state kv.Reader, arc ring.Arc, app wire.ID, op *wire.Op) (result w
 		}
 		var head wire.Head
 		decode(value, &head)
-		result.Item, result.After = uint64(p), wire.Name{Group: idOf(key, 1), Key: idOf(key, 2)}
+		name := wire.Name{Group: idOf(key, 1), Key: idOf(key, 2)}
+		if changing(&head) && op.Kind == wire.OpScan {
+			// A busy app seldom has a whole page of keys free at once.
+			if result.More = len(result.Keys) > 0 && v.At.SinceRules5(); result.More {
+				return false
+			}
+			v.InWay = &name
+		}
+		result.Item, result.After = uint64(p), name
 		if head.Kind != wire.KindAbsent {
 			room -= len(head.Label) + len(head.Value)
 			result.Keys = append(result.Keys, wire.Listed{

@@ -25,12 +25,12 @@ func (p *part) asRead() {
 	memos := make([]memo, len(p.memos))
 	for i := range memos {
 		memos[i] = memo{at: p.memos[i].at, key: p.key(spaceRead, p.memos[i].at, p.txn.App, id)}
-		memos[i].load(&p.layer, p.upkeep.Settled)
+		p.loadMemo(&memos[i])
 	}
 	stored := func(m memo) bool { return m.stored > 0 }
 	votedOn := func(m memo) bool { return m.Body == p.body || m.Floor >= p.txn.Deadline }
-	if len(p.others) == 0 || slices.ContainsFunc(memos, stored) || !slices.ContainsFunc(p.memos, votedOn) {
-		p.memos, p.reads = memos, true
+	if len(p.others) == 0 || slices.ContainsFunc(memos, stored) || !p.crowded && !slices.ContainsFunc(p.memos, votedOn) {
+		p.memos, p.reads, p.crowded = memos, true, false
 	}
 }
 

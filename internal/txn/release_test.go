@@ -19,7 +19,7 @@ import (
 // These are what the tests compute when they are run in those releases' trees.
 const (
 	firstRelease  = "3608b484538beaeecac5e698ee414c64c4876c456f34379ca19fcff5d78f47e9"
-	secondRelease = "62b994fb73abfcc67c5ae4725b5e5465f2efd3cd13f5afd2a5ba7b2873df584b"
+	secondRelease = "681316b8ac56b2757edb40155c1349d0271132321076041376a5f327305b6b8f"
 )
 
 // Blocks that the first release stored are run again, and must come to what its voters signed.
@@ -141,11 +141,11 @@ func TestRules4GiveWhatTheSecondReleaseGave(t *testing.T) {
 	}
 	verdicts := map[wire.Verdict]bool{}
 	send := func(to *txntest.Arc, entry wire.Entry) (evidence []wire.Receipt) {
-		if !slices.Contains(arcs, to) || to.Admit(entry) != nil {
+		if entry.Step <= wire.StepProbe && !slices.ContainsFunc(txn.Positions(&entry.Signed.Txns[0]), to.Arc.Contains) {
 			return nil
 		}
 		to.Time, to.Full = max(now, txn.Settled(to.State, to.Context)), random.IntN(10) == 0
-		receipt := to.Commit(entry)[0]
+		receipt := to.Replay(entry)[0]
 		verdicts[resultOf(receipt).Verdict] = true
 		sum.Write(wire.Append(wire.Bytes(resultOf(receipt)), &to.Tally))
 		return []wire.Receipt{txn.Evidence(&receipt)}

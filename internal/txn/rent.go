@@ -20,7 +20,7 @@ func rentOf(m *wire.Memo, stored int) int64 {
 
 func (b *block) chargeRent(memoKey []byte, growth int64) {
 	if growth != 0 {
-		b.chargeKeys(idOf(memoKey, 0), positionOf(memoKey), growth)
+		b.chargeKeys(memoKey, growth)
 	}
 }
 

@@ -14,6 +14,9 @@ const (
 	writeOverdraft   = 4 << 20
 	reliefOverdraft  = 6 << 20 // for deletes and reads
 	refusalOverdraft = 8 << 20
+	// hearsayBytes is the overhead up to which an app is charged for a refusal on another arc's word.
+	// That arc may lie, so it must leave the app room to write.
+	hearsayBytes = 1 << 20
 	// A full arc still grows by one part in reserveShare for those who did not fill it. Its holders
 	// said that they were full with more than that left.
 	reserveShare = 32
@@ -81,6 +84,14 @@ func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
 	return failure{}
 }
 
+// roomToBar reports whether the app may be charged for the mark of a refusal.
+func (p *part) roomToBar() bool {
+	if p.SinceRules5() && p.entry.Step != wire.StepVote && p.usageOf(p.txn.App).overhead.Bytes > hearsayBytes {
+		return false
+	}
+	return p.roomFor(0, memoBytes, refusalOverdraft).verdict == 0
+}
+
 // mayUseReserve keeps one app from filling an arc for the others. One that holds half of it may not
 // grow, and any other may take no more of the reserve than it leaves.
 func (p *part) mayUseReserve(u *usage, more int64) bool {
@@ -121,7 +132,7 @@ func (p *part) charge() {
 		if growth == 0 {
 			continue
 		}
-		p.chargeKeys(p.txn.App, c.at, growth)
+		p.chargeKeys(c.key, growth)
 		if c.alone() {
 			continue
 		}

@@ -75,6 +75,7 @@ func TestEvidenceCountsOnlyForItsOwnAttempt(t *testing.T) {
 
 func TestAnAttemptIsRememberedWhileItOrAResendCanApply(t *testing.T) {
 	a, _, x, _ := twoArcs(t)
+	a.Pass(2 * txn.Memory) // a new arc forgets nothing at first
 	request := a.request(add(x, 1))
 	a.expect(wire.VerdictCommitted, request)
 	resend := request

@@ -26,6 +26,13 @@ func leap(do func(), arcs ...testArc) {
 	}
 }
 
+// inNewEra is the attempt that follows one which the arc refuses, since its time has gone back.
+func (a testArc) inNewEra(t wire.Txn) wire.Txn {
+	t.Attempt = txn.EraOf(resultOf(a.expect(wire.VerdictRetry, t)))
+	require.NotZero(a.T, t.Attempt)
+	return t
+}
+
 func TestALeapInTimeForgetsNoRequest(t *testing.T) {
 	a, _, x, _ := twoArcs(t)
 	request := a.request(add(x, 1))
@@ -35,7 +42,7 @@ func TestALeapInTimeForgetsNoRequest(t *testing.T) {
 		a.Commit(txn.Unsigned(wire.StepForget, wire.Txn{Ops: []wire.Op{{Kind: wire.OpForget, Label: onlyMemo(a)}}}))
 	}, a)
 	request.Deadline = a.Time.Add(time.Second)
-	a.expect(wire.VerdictDuplicate, request)
+	a.expect(wire.VerdictDuplicate, a.inNewEra(request))
 }
 
 func onlyMemo(a testArc) (key []byte) {
@@ -55,7 +62,7 @@ func TestANoDuringALeapInTimeStaysANo(t *testing.T) {
 		require.Less(t, resultOf(a.Commit(txn.Unsigned(wire.StepHorizon, wire.Txn{}))[0]).Floor, probed.Deadline)
 	}, a)
 	a.expect(wire.VerdictRetry, voted)
-	a.expect(wire.VerdictYes, probed)
+	a.expect(wire.VerdictYes, a.inNewEra(probed))
 }
 
 func TestTimeNeverGoesBackPastANoThatLeftNoTrace(t *testing.T) {
@@ -82,7 +89,7 @@ func TestWhatBeganDuringALeapInTimeEnds(t *testing.T) {
 	b.expect(wire.VerdictEarly, request)
 	last := b.expect(wire.VerdictCommitted, request, yes)
 	a.resolve(request, last)
-	a.expect(wire.VerdictYes, a.request(put(x, "3"), get(y)))
+	a.expect(wire.VerdictYes, a.inNewEra(a.request(put(x, "3"), get(y))))
 
 	b.sweepAfter(3 * txn.Memory)
 	b.Time = request.Deadline

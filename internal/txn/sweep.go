@@ -65,7 +65,7 @@ func (b *block) dropLapsed(within kv.Range, steps int) (next []byte, dropped boo
 	now, end := b.upkeep.Settled, b.layer.work+sweepWork
 	next = scanSome(&b.layer, within, steps, func(key, value []byte) bool {
 		if now > expiryOf(value) {
-			if m := decodeMemo(value); lapsed(m, now) {
+			if m := decodeMemo(value); b.lapsed(m) {
 				gone = append(gone, staleOf(key, value, m))
 			}
 		}
@@ -156,7 +156,7 @@ func (b *block) forget(chore *wire.Txn, evidence []wire.Receipt) {
 		value := b.layer.Get(key)
 		m := decodeMemo(value)
 		unsettled := func(p ring.Position) bool { return horizonAt(evidence, p) < m.Deadline }
-		if m.Verdict == wire.VerdictCommitted && b.upkeep.Settled > m.Expires && !slices.ContainsFunc(m.Others, unsettled) {
+		if m.Verdict == wire.VerdictCommitted && b.forgetsBy() > m.Expires && !slices.ContainsFunc(m.Others, unsettled) {
 			gone = append(gone, staleOf(key, value, m))
 		}
 	}
@@ -183,6 +183,8 @@ type SharedVote struct {
 	Forget  wire.Op
 	Expires wire.Time
 	Others  []ring.Position
+	// Values is whether it holds any.
+	Values bool
 }
 
 // SharedVotes looks at up to steps memos from cursor on. It returns where to go on, or nil at the end.
@@ -191,7 +193,7 @@ func SharedVotes(state kv.Reader, arc ring.Arc, cursor []byte, steps int) (votes
 	room := sweepWork
 	next = scanSome(state, spaceMemo.from(arc, cursor), steps, func(key, value []byte) bool {
 		if m := decodeMemo(value); m.Verdict == wire.VerdictCommitted && (len(m.Others) > 0 || HoldValues(m.Ops)) {
-			votes = append(votes, SharedVote{Forget: wire.Op{Kind: wire.OpForget, Label: key}, Expires: m.Expires, Others: m.Others})
+			votes = append(votes, SharedVote{Forget: wire.Op{Kind: wire.OpForget, Label: key}, Expires: m.Expires, Others: m.Others, Values: HoldValues(m.Ops)})
 		}
 		room -= len(value)
 		return room > 0

@@ -7,6 +7,7 @@
 //   - A position never says yes to an attempt after saying no, and says no after yes only once
 //     some position's no has been certified, or every position has resolved the attempt.
 //   - A position holds at most one unaborted yes for each request id.
+//   - A request is remembered for as long as any attempt at it that a Driver signs can get a yes.
 //   - A yes locks its keys, so that applying it later cannot fail or give other results.
 //   - All state is keyed by position, so votes follow their keys through splits.
 //   - Execution depends only on the state, the Context and the entries.
@@ -50,6 +51,8 @@ const (
 	MaxLife = time.Minute
 	// MaxLead is how long after a request is made its attempts may be dated, by the ring's time.
 	MaxLead = Memory / 2
+	// MaxSkew is how far apart the times may be that voters with true clocks accept for one block.
+	MaxSkew = 6 * time.Minute
 )
 
 // Context is where and when a block runs. Time never goes back before Settled, and Height never repeats.

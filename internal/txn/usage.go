@@ -1,15 +1,14 @@
 package txn
 
 import (
-	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // usage is a working copy of what an app stores in the arc.
 //
-// Its keys are counted for each half of the arc, so that a split leaves each half its count. That
-// count is then shared evenly between the new halves, which makes it an estimate after a second
-// split. Its overhead is short-lived, so a split just begins that count afresh.
+// Its keys have two counts: behind the recount's cursor, and what has been added ahead of it. Before
+// rules 5 they are for the halves of the arc instead, and a split shares each evenly between its own
+// halves. Its overhead is short-lived, so a split just begins that count afresh.
 type usage struct {
 	halves   [2]usageRecord
 	bytes    [2]int64
@@ -25,9 +24,25 @@ type usageRecord struct {
 
 func (u *usage) keyBytes() int64 { return u.bytes[0] + u.bytes[1] }
 
-func (b *block) chargeKeys(app wire.ID, at ring.Position, growth int64) {
-	u := b.usageOf(app)
-	u.bytes[halfOf(b.Arc, at)] += growth
+// usageDepth marks the counts that this arc has saved. Under rules 5 no others are of use.
+func (b *block) usageDepth() uint8 {
+	if b.SinceRules5() {
+		return 128 + b.Arc.Depth
+	}
+	return b.Arc.Depth + 1
+}
+
+// chargeKeys counts the growth of a head, or of a memo's rent, against its app.
+func (b *block) chargeKeys(key []byte, growth int64) {
+	u := b.usageOf(idOf(key, 0))
+	switch {
+	case !b.SinceRules5():
+		u.bytes[halfOf(b.Arc, positionOf(key))] += growth
+	case b.recount.passed(key):
+		u.bytes[0] += growth
+	default:
+		u.bytes[1] = max(u.bytes[1]+growth, 0)
+	}
 	u.halves[0].dirty, u.halves[1].dirty = true, true
 	b.upkeep.Spent += growth
 	b.overdraw(u, growth)
@@ -68,7 +83,12 @@ func (b *block) usageOf(app wire.ID) *usage {
 	for i, half := range b.Arc.Halves() {
 		var stored wire.Usage
 		u.halves[i] = load(spaceUsage.key(half.Start, app), &stored)
-		if i == 0 && stored.Depth < half.Depth {
+		switch {
+		case b.SinceRules5():
+			if stored.Depth != b.usageDepth() || i == 1 && b.recount.over() {
+				stored.Bytes = 0
+			}
+		case i == 0 && stored.Depth < half.Depth:
 			u.bytes[1] = stored.Bytes / 2
 			stored.Bytes -= u.bytes[1]
 		}
@@ -97,7 +117,7 @@ func (b *block) saveUsages() {
 	}
 	for _, u := range b.usages {
 		for i := range u.halves {
-			save(&u.halves[i], &wire.Usage{Depth: b.Arc.Depth + 1, Bytes: u.bytes[i]}, u.bytes[i] == 0)
+			save(&u.halves[i], &wire.Usage{Depth: b.usageDepth(), Bytes: u.bytes[i]}, u.bytes[i] == 0)
 		}
 		// What was stored before the count began is given back too, and must not leave it negative.
 		o := wire.Overhead{Bytes: max(u.overhead.Bytes, 0), Reserved: max(u.overhead.Reserved, 0), Overdraft: b.whileFull(u.overhead.Overdraft)}

@@ -23,18 +23,23 @@ type View struct {
 	Find func(body wire.Hash) (Resolution, bool)
 	// Used has the attempts whose resolutions the answers rest on.
 	Used []wire.Hash
+	// Read counts the bytes that the answers have read from the store.
+	Read int
+	// InWay is the key whose intent stopped the last query, if that was a scan.
+	InWay *wire.Name
 	// ahead is the state with those applied. It is never stored.
 	ahead *block
 }
 
 // Answer runs a query. It is not ok while an intent is in the way, or if the query is malformed.
 func (v *View) Answer(q *wire.Query) (wire.Answer, bool) {
-	answer, ok := Answer(v.State, v.At.Arc, q)
-	if ok || slices.ContainsFunc(q.Ops, isListing) || validateQuery(v.At.Arc, q) != nil {
+	v.InWay = nil
+	answer, ok := v.answerFrom(v.State, q)
+	if ok || slices.ContainsFunc(q.Ops, waitsForBlock) || validateQuery(v.At.Arc, q) != nil {
 		return answer, ok
 	}
 	if v.ahead == nil {
-		v.ahead = &block{Context: v.At, layer: meter{Layer: kv.NewLayer(v.State)}}
+		v.ahead = &block{Context: v.At, layer: meter{Layer: kv.NewLayer(readCounter{v.State, &v.Read})}}
 	}
 	bodies, resolutions := v.resolutionsFor(q)
 	// Resolutions that would not fit one block wait for their blocks.
@@ -43,18 +48,22 @@ func (v *View) Answer(q *wire.Query) (wire.Answer, bool) {
 		v.ahead.partOf(r.Entry, r.Txn, &wire.Result{Ticket: wire.Ticket{Body: bodies[i]}}).step(nil)
 		v.Used = append(v.Used, bodies[i])
 	}
-	return Answer(v.ahead.layer.Layer, v.At.Arc, q)
+	return v.answerFrom(v.ahead.layer.Layer, q)
 }
 
-// isListing picks the ops that must wait for the block. In ahead, their answers would depend on
-// which gets had come before.
-func isListing(op wire.Op) bool { return op.Kind != wire.OpGet }
+// waitsForBlock picks the ops whose answers rest on more than their own key. In ahead, a listing would
+// depend on which gets had come before, and a mark would count deletions that others can yet overtake.
+func waitsForBlock(op wire.Op) bool { return op.Kind != wire.OpGet || wantsMark(&op) }
 
 // resolutionsFor has one for each intent in a query's way, or else none at all.
 func (v *View) resolutionsFor(q *wire.Query) (bodies []wire.Hash, resolutions []Resolution) {
+	end := v.Read + 2*replyBytes // more than any answer holds
 	for i := range q.Ops {
 		op := &q.Ops[i]
 		c := cell{key: headKey(readPosition(q.App, op), q.App, op.Name)}
+		if v.Read > end {
+			return nil, nil
+		}
 		c.load(v.ahead.layer.Layer)
 		for _, lock := range c.head.Locks {
 			if !conflicts(wire.ModeRead, lock.Mode) || slices.Contains(bodies, lock.Body) {

@@ -13,7 +13,7 @@ func (p *part) vote(patient *queue) bool {
 		p.recallOps()
 		return true
 	}
-	if p.early() || p.cannotPayRent() || p.repeatOutcome() || p.barred() {
+	if p.predatesEra() || p.early() || p.cannotPayRent() || p.repeatOutcome() || p.barred() {
 		return true
 	}
 	if p.heard.no {
@@ -27,6 +27,7 @@ func (p *part) vote(patient *queue) bool {
 		return false
 	case inWay == olderLock && len(p.others) > 0:
 		// Waiting could deadlock, since the attempt may hold locks elsewhere.
+		p.claimTurn()
 		p.refuse(failure{verdict: wire.VerdictRetry})
 	case inWay != unhindered:
 		p.wait()
@@ -38,8 +39,11 @@ func (p *part) vote(patient *queue) bool {
 
 // probe gives the attempt's vote if it has one, or can no longer get a yes. It never causes one.
 func (p *part) probe() {
-	if !p.repeatVote() && !p.barred() {
+	if !p.repeatVote() && !p.predatesEra() && !p.barred() {
 		p.result.Verdict = wire.VerdictWait
+	}
+	if p.txn.Deadline == 0 && p.timeline.Void > p.upkeep.Settled { // a sender asks for the time
+		p.result.Floor = wire.Time(p.timeline.Era)
 	}
 }
 
@@ -71,7 +75,18 @@ func (p *part) recallOps() {
 // tooFarAhead lets a deadline pass that another arc has accepted. That arc's time may have gone
 // back since, and its intent must still end.
 func (p *part) tooFarAhead() bool {
-	return p.txn.Deadline > p.Time.Add(MaxLife) && (p.oldRules() || !p.heard.accepted)
+	accepted := p.heard.accepted && !p.oldRules() || p.heard.repeated && p.SinceRules5()
+	return p.txn.Deadline > p.Time.Add(MaxLife) && !accepted
+}
+
+// predatesEra refuses an attempt that must name a later era, and says which. One that is past its
+// deadline may have been applied and forgotten, and is left to barred.
+func (p *part) predatesEra() bool {
+	if !p.outdated() || p.upkeep.Settled > p.txn.Deadline {
+		return false
+	}
+	p.result.Verdict, p.result.Floor = wire.VerdictRetry, wire.Time(p.timeline.Era)
+	return true
 }
 
 func (p *part) early() bool {
@@ -126,7 +141,7 @@ func (p *part) barred() bool {
 	case p.Time > deadline && (p.entry.Step == wire.StepVote || p.heard.signed):
 		p.refuse(failure{verdict: wire.VerdictLate}) // time may yet go back
 	case deadline <= p.floor():
-		p.result.Verdict, p.result.Floor = wire.VerdictRetry, p.floor()
+		p.refuse(failure{verdict: wire.VerdictRetry})
 	default:
 		return false
 	}
@@ -144,7 +159,7 @@ func (p *part) hindrance(atOnce bool) obstacle {
 	for i := range p.cells {
 		c := &p.cells[i]
 		inWay := c.hindrance()
-		if !atOnce && c.refusesIntent(p.Time) {
+		if !atOnce && (c.refusesIntent(p.Time) || p.SinceRules5() && c.prolongsReads(p.Time)) {
 			inWay = olderLock
 		}
 		if p.oldRules() && (inWay != unhindered || len(c.head.Locks) >= hotLocks) {
@@ -164,6 +179,16 @@ func (p *part) wait() {
 	}
 	p.saveCells()
 	p.result.Verdict = wire.VerdictWait
+}
+
+// claimTurn keeps further readers off the keys that readers keep from this attempt, for the next one's sake.
+func (p *part) claimTurn() {
+	for i := range p.cells {
+		if c := &p.cells[i]; p.SinceRules5() && c.heldByReaders() && c.hindrance() != unhindered {
+			c.queue(p.Time)
+		}
+	}
+	p.saveCells()
 }
 
 // decide votes on an attempt that no lock hinders. Pending adds need no care here: the stored
@@ -234,7 +259,9 @@ func (p *part) resolve() {
 	}
 	if m := &p.memos[0]; m.Verdict != wire.VerdictYes || m.Body != p.body {
 		// Anyone can get a no to an attempt that no app signed, and must not bar an id with it.
-		if heard.no && (heard.signed || p.oldRules()) && p.countYeses() == 0 && !p.tooFarAhead() {
+		// Nor may a lying arc bar one for long.
+		far := p.tooFarAhead() || p.SinceRules5() && p.txn.Deadline > p.Time.Add(MaxLife)
+		if heard.no && (heard.signed || p.oldRules()) && p.countYeses() == 0 && !far {
 			p.bar() // the request for a vote may still be on its way
 		}
 		return

@@ -2,10 +2,12 @@ package wire
 
 import "github.com/lanternfield/ringcohort/internal/ring"
 
-//go:generate go tool msgp -io=false -tests=false
+//go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Tally Lock Head Memo Usage Overhead Upkeep
+//msgp:tuple Tally Lock Head Usage Overhead Upkeep Timeline Leap Recount
+//msgp:ignore Memo
+//msgp:vartuple memoFields
 
 // These records are an arc's data as it is stored and copied.
 
@@ -64,7 +66,9 @@ type Head struct {
 }
 
 // Memo is what one position remembers of one request id.
-type Memo struct {
+type Memo memoFields
+
+type memoFields struct {
 	// Expires comes first, so that a sweep need decode no more.
 	Expires Time
 	// Floor refuses every attempt, other than Body, whose deadline is no later.
@@ -81,7 +85,25 @@ type Memo struct {
 	// Others are the positions that may not have resolved Body yet.
 	Others []ring.Position
 	Ops    []OpResult
+	// Era is the latest that an attempt which Floor refuses has named.
+	Era uint32
 }
+
+const memoFieldCount = 12
+
+// MarshalMsg leaves out an empty Era, which rules before 5 never set.
+func (m *Memo) MarshalMsg(buf []byte) ([]byte, error) {
+	return appendOptional(buf, (*memoFields)(m), m.Era == 0)
+}
+
+// UnmarshalMsg reads a memo with or without an Era.
+func (m *Memo) UnmarshalMsg(data []byte) ([]byte, error) {
+	m.Era = 0
+	return parseOptional(data, (*memoFields)(m), memoFieldCount)
+}
+
+// Msgsize bounds the encoded size.
+func (m *Memo) Msgsize() int { return (*memoFields)(m).Msgsize() }
 
 // Usage is the bytes that an app stores in an arc of the given depth.
 type Usage struct {
@@ -109,4 +131,24 @@ type Upkeep struct {
 	Spent int64
 	// Sweep is where the search for the memos of past reads goes on.
 	Sweep Blob
+}
+
+// Timeline is what an arc knows of the steps that its time has taken.
+type Timeline struct {
+	// Highest is the latest time of a block since time last went back, and Began that of its epoch's start.
+	Highest, Began Time
+	// Leaps are the steps ahead that do not count yet: the oldest, and all since.
+	Leaps [2]Leap
+	// Era rises when time goes back. An attempt of an earlier one is refused if its deadline is up to Void.
+	Era  uint32
+	Void Time
+}
+
+// Leap is how far time has stepped ahead, and how much more must go by before that counts.
+type Leap struct{ By, Owed Time }
+
+// Recount is how far an arc of the given depth has got with counting what its apps store.
+type Recount struct {
+	Depth  uint8
+	Cursor Blob
 }

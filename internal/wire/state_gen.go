@@ -151,6 +151,56 @@ func (z *Head) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Leap) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.By.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "By")
+		return
+	}
+	o, err = z.Owed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Owed")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Leap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.By.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "By")
+		return
+	}
+	bts, err = z.Owed.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Owed")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Leap) Msgsize() (s int) {
+	s = 1 + z.By.Msgsize() + z.Owed.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Lock) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -225,181 +275,6 @@ func (z *Lock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lock) Msgsize() (s int) {
 	s = 1 + z.Body.Msgsize() + z.Born.Msgsize() + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Memo) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o, err = z.Expires.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Expires")
-		return
-	}
-	o, err = z.Floor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	o, err = z.Verdict.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Verdict")
-		return
-	}
-	o = msgp.AppendString(o, z.Detail)
-	o, err = z.Body.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Body")
-		return
-	}
-	o, err = z.Shape.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shape")
-		return
-	}
-	o, err = z.Born.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Born")
-		return
-	}
-	o, err = z.Deadline.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Deadline")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Stamp)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
-	for za0001 := range z.Others {
-		o = msgp.AppendUint64(o, uint64(z.Others[za0001]))
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ops)))
-	for za0002 := range z.Ops {
-		o, err = z.Ops[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Ops", za0002)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Memo) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	bts, err = z.Expires.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Expires")
-		return
-	}
-	bts, err = z.Floor.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	bts, err = z.Verdict.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Verdict")
-		return
-	}
-	z.Detail, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Detail")
-		return
-	}
-	bts, err = z.Body.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Body")
-		return
-	}
-	bts, err = z.Shape.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shape")
-		return
-	}
-	bts, err = z.Born.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Born")
-		return
-	}
-	bts, err = z.Deadline.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Deadline")
-		return
-	}
-	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Stamp")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Others")
-		return
-	}
-	if zb0002 > ze2bed3a0limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Others) >= int(zb0002) {
-		z.Others = (z.Others)[:zb0002]
-	} else {
-		z.Others = make([]ring.Position, zb0002)
-	}
-	for za0001 := range z.Others {
-		{
-			var zb0003 uint64
-			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Others", za0001)
-				return
-			}
-			z.Others[za0001] = ring.Position(zb0003)
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ops")
-		return
-	}
-	if zb0004 > ze2bed3a0limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Ops) >= int(zb0004) {
-		z.Ops = (z.Ops)[:zb0004]
-	} else {
-		z.Ops = make([]OpResult, zb0004)
-	}
-	for za0002 := range z.Ops {
-		bts, err = z.Ops[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Ops", za0002)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Memo) Msgsize() (s int) {
-	s = 1 + z.Expires.Msgsize() + z.Floor.Msgsize() + z.Verdict.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + z.Body.Msgsize() + z.Shape.Msgsize() + z.Born.Msgsize() + z.Deadline.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Others) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Ops {
-		s += z.Ops[za0002].Msgsize()
-	}
 	return
 }
 
@@ -486,6 +361,52 @@ func (z *Overhead) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Recount) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, z.Depth)
+	o, err = z.Cursor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cursor")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recount) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Depth, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Depth")
+		return
+	}
+	bts, err = z.Cursor.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cursor")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Recount) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + z.Cursor.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Tally) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -556,6 +477,123 @@ func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tally) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Sweep.Msgsize() + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + z.Census.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Timeline) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Highest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Highest")
+		return
+	}
+	o, err = z.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Began")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0001 := range z.Leaps {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Leaps[za0001].By.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaps", za0001, "By")
+			return
+		}
+		o, err = z.Leaps[za0001].Owed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaps", za0001, "Owed")
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.Era)
+	o, err = z.Void.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Void")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Timeline) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = z.Highest.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Highest")
+		return
+	}
+	bts, err = z.Began.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Began")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Leaps")
+		return
+	}
+	if zb0002 != uint32(2) {
+		err = msgp.ArrayError{Wanted: uint32(2), Got: zb0002}
+		return
+	}
+	for za0001 := range z.Leaps {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaps", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Leaps[za0001].By.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaps", za0001, "By")
+			return
+		}
+		bts, err = z.Leaps[za0001].Owed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaps", za0001, "Owed")
+			return
+		}
+	}
+	z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Era")
+		return
+	}
+	bts, err = z.Void.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Void")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Timeline) Msgsize() (s int) {
+	s = 1 + z.Highest.Msgsize() + z.Began.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Leaps {
+		s += 1 + z.Leaps[za0001].By.Msgsize() + z.Leaps[za0001].Owed.Msgsize()
+	}
+	s += msgp.Uint32Size + z.Void.Msgsize()
 	return
 }
 
@@ -664,5 +702,228 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Usage) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *memoFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 12
+	o = append(o, 0x9c)
+	o, err = z.Expires.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Expires")
+		return
+	}
+	o, err = z.Floor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	o, err = z.Verdict.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Verdict")
+		return
+	}
+	o = msgp.AppendString(o, z.Detail)
+	o, err = z.Body.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Body")
+		return
+	}
+	o, err = z.Shape.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shape")
+		return
+	}
+	o, err = z.Born.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Born")
+		return
+	}
+	o, err = z.Deadline.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Deadline")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Stamp)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
+	for za0001 := range z.Others {
+		o = msgp.AppendUint64(o, uint64(z.Others[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ops)))
+	for za0002 := range z.Ops {
+		o, err = z.Ops[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ops", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.Era)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *memoFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Expires.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Floor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Floor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Verdict.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Verdict")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Detail, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Detail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Body.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Body")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Shape.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shape")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Born.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Born")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Deadline.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deadline")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Others")
+			return
+		}
+		if zb0002 > ze2bed3a0limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Others) >= int(zb0002) {
+			z.Others = (z.Others)[:zb0002]
+		} else {
+			z.Others = make([]ring.Position, zb0002)
+		}
+		for za0001 := range z.Others {
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Others", za0001)
+					return
+				}
+				z.Others[za0001] = ring.Position(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ops")
+			return
+		}
+		if zb0004 > ze2bed3a0limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ops) >= int(zb0004) {
+			z.Ops = (z.Ops)[:zb0004]
+		} else {
+			z.Ops = make([]OpResult, zb0004)
+		}
+		for za0002 := range z.Ops {
+			bts, err = z.Ops[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ops", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *memoFields) Msgsize() (s int) {
+	s = 1 + z.Expires.Msgsize() + z.Floor.Msgsize() + z.Verdict.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + z.Body.Msgsize() + z.Shape.Msgsize() + z.Born.Msgsize() + z.Deadline.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Others) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Ops {
+		s += z.Ops[za0002].Msgsize()
+	}
+	s += msgp.Uint32Size
 	return
 }

@@ -92,7 +92,7 @@ type Arc struct {
 // NewArc starts an empty arc.
 func (r *Ring) NewArc(arc ring.Arc) *Arc {
 	cohort, err := lineage.NewCohort(wire.Cohort{
-		Arc: wire.Arc{Arc: arc}, Epoch: uint64(arc.Depth), Voters: []wire.Member{{ID: r.steward.Key(), Public: true}},
+		Arc: wire.Arc{Arc: arc}, Epoch: uint64(arc.Depth), Rules: lineage.Rules, Voters: []wire.Member{{ID: r.steward.Key(), Public: true}},
 	})
 	require.NoError(r.T, err)
 	a := &Arc{Ring: r, Context: txn.Context{Arc: arc, Rules: lineage.Rules, Time: Epoch, Began: Epoch}, Cohort: &lineage.Proved{Cohort: cohort}}
@@ -144,6 +144,13 @@ func (a *Arc) Commit(entries ...wire.Entry) []wire.Receipt {
 	a.Height++
 	layer, effect := a.execute(entries)
 	return a.certify(layer, effect)
+}
+
+// Replay runs a block that has a certificate already, and so is not admitted again.
+func (a *Arc) Replay(entries ...wire.Entry) []wire.Receipt {
+	a.Height++
+	layer := kv.NewLayer(a.State)
+	return a.certify(layer, txn.Execute(layer, a.Context, entries))
 }
 
 // Fill commits the block that a pool picks, and checks that executing it gives the same.

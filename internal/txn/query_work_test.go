@@ -7,25 +7,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// bugT6Counter counts the bytes that a store has had to read.
-type bugT6Counter struct {
+// countedStore counts the bytes that a store has had to read.
+type countedStore struct {
 	kv.Reader
 	bytes int
 }
 
-func (c *bugT6Counter) Get(key []byte) []byte {
+func (c *countedStore) Get(key []byte) []byte {
 	value := c.Reader.Get(key)
 	c.bytes += len(value)
 	return value
 }
 
-func (c *bugT6Counter) Scan(within kv.Range, visit func(key, value []byte) bool) {
+func (c *countedStore) Scan(within kv.Range, visit func(key, value []byte) bool) {
 	c.Reader.Scan(within, func(key, value []byte) bool {
 		c.bytes += len(key) + len(value)
 		return visit(key, value)
@@ -33,10 +32,7 @@ func (c *bugT6Counter) Scan(within kv.Range, visit func(key, value []byte) bool)
 }
 
 // A whole block may read 32 MiB. A round of reads has up to 2,048 queries, and every voter runs each.
-func TestBugT6OneQueryReadsLessThanAWholeBlockMay(t *testing.T) {
-	if openbug.Fails(t, "T6") {
-		return
-	}
+func TestOneQueryReadsLessThanAWholeBlockMay(t *testing.T) {
 	a := newArc(t, ring.Arc{})
 	photo := strings.Repeat("p", 1<<20)
 	for i := range 200 {
@@ -51,7 +47,7 @@ func TestBugT6OneQueryReadsLessThanAWholeBlockMay(t *testing.T) {
 		"one value 512 times":           a.query(gets...),
 	} {
 		t.Run(name, func(t *testing.T) {
-			store := &bugT6Counter{Reader: a.State}
+			store := &countedStore{Reader: a.State}
 			answer, _ := txn.Answer(store, ring.Arc{}, q)
 			t.Logf("a query of %d bytes read %d MiB, for an answer of %d bytes", len(wire.Bytes(q)), store.bytes>>20, len(wire.Bytes(&answer)))
 			require.LessOrEqual(t, store.bytes, 32<<20)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -14,10 +13,7 @@ import (
 
 // An app uses 60% of its quota, evenly round the ring. The ring grows from one arc to eight while the
 // app is idle. Then the app deletes every key that it has.
-func TestBugT8AnAppThatHasDeletedEverythingHasRoom(t *testing.T) {
-	if openbug.Fails(t, "T8") {
-		return
-	}
+func TestAnAppThatHasDeletedEverythingHasRoom(t *testing.T) {
 	const quota, keys = 1_000_000, 560
 	whole := newArc(t, ring.Arc{})
 	whole.Carry(wire.Card{Role: wire.RoleApp, Key: whole.Signer.Key(), App: wire.ID{7}, QuotaBytes: quota, WholeRing: true})
@@ -54,4 +50,24 @@ func TestBugT8AnAppThatHasDeletedEverythingHasRoom(t *testing.T) {
 		}
 	}
 	require.Empty(t, refusing, "the app has no keys at all")
+}
+
+// The lower half's keys take several blocks to count, and change meanwhile on both sides of the cursor.
+func TestARecountIsExactWhateverIsWrittenMeanwhile(t *testing.T) {
+	const share, size = 30_000_000, 200_000
+	whole := newArc(t, ring.Arc{})
+	whole.Carry(wire.Card{Role: wire.RoleApp, Key: whole.Signer.Key(), App: wire.ID{7}, QuotaBytes: 2 * share, WholeRing: true})
+	lower, value := ring.Arc{}.Halves()[0], strings.Repeat("v", size)
+	for i := range 100 {
+		whole.do(put(whole.NameIn(lower, i), value))
+	}
+	a := testArc{whole.Split()[0], whole.requests}
+	for i := range 20 {
+		a.do(remove(a.NameIn(lower, i)), remove(a.NameIn(lower, 20+i)), put(a.NameIn(lower, 100+i), value))
+	}
+	keys := 80
+	for resultOf(a.vote(a.request(put(a.NameIn(lower, 100+keys), value)))).Verdict == wire.VerdictCommitted {
+		keys++
+	}
+	require.Equal(t, share/size-1, keys)
 }

@@ -5,17 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // A read sees past a decided delete of x, and takes a mark for k. Before that delete's resolution is
 // in a block, k is made and deleted again.
-func TestBugT10AMarkFromAReadPastAnIntentNoticesADeletion(t *testing.T) {
-	if openbug.Fails(t, "T10") {
-		return
-	}
+func TestAMarkFromAReadPastAnIntentNoticesADeletion(t *testing.T) {
 	a, b, x, y := twoArcs(t)
 	k := wire.Name{Group: x.Group, Key: wire.ID{1}}
 	a.do(put(x, "1"))
@@ -42,17 +38,17 @@ func TestBugT10AMarkFromAReadPastAnIntentNoticesADeletion(t *testing.T) {
 }
 
 // Arcs of an upgraded ring run rules 3 until their first handoff, and serve new clients meanwhile.
-func TestBugT10AMarkUnderRules3NoticesADeletion(t *testing.T) {
-	if openbug.Fails(t, "T10") {
-		return
-	}
+func TestAMarkUnderRules3NoticesADeletion(t *testing.T) {
 	a, _, k, _ := twoArcs(t)
 	a.Rules = 3
-	mark := a.read(wire.Op{Kind: wire.OpGet, Name: k, Amount: wire.WantMark}).Item
+	ops := []wire.Op{{Kind: wire.OpGet, Name: k, Amount: wire.WantMark}}
+	mark := txn.VoidMarks(a.Rules, ops, []wire.OpResult{a.read(ops[0])})[0].Item // as the client takes it
 	a.do(put(k, "made"))
 	a.do(wire.Op{Kind: wire.OpDelete, Name: k})
 
 	guarded := a.request(put(k, "only if it never existed"))
 	guarded.Checks = []wire.Check{{Kind: wire.CheckAbsentSince, Name: k, Version: mark}}
-	require.NotEqual(t, wire.VerdictCommitted, resultOf(a.vote(guarded)).Verdict, "the key has existed since the mark")
+	a.expect(wire.VerdictCheckFailed, guarded)
+	a.Rules, guarded.ID = 5, wire.ID{1}
+	a.expect(wire.VerdictCheckFailed, guarded)
 }
