@@ -26,7 +26,7 @@ func (s *Server) followerRead(from host.Sender, read *wire.Read) {
 	g, now := &s.follower, s.Host.Elapsed()
 	idle := len(g.waiting) == 0
 	for i := 0; s.Seat >= 0 && i < len(read.Queries) && len(g.waiting) < followerReads; i++ {
-		if query := &read.Queries[i]; txn.AdmitQuery(from.Grant, s.Cohort.Arc.Arc, query) == nil {
+		if query := &read.Queries[i]; txn.AdmitQuery(from.Grant, s.Cohort.Arc.Arc, query) == nil && g.owes(query) == 0 {
 			g.waiting = append(g.waiting, waitingRead{query: query, client: from.Addr})
 		}
 	}
@@ -51,7 +51,7 @@ func (s *Server) sendFollowerReads() {
 	base := s.basis(state, waiting)
 	round, view := &readRound{sent: now}, s.view(base, nil)
 	for _, read := range waiting {
-		if round.size < followerBytes && state.Fresh(read.query, base.Height) {
+		if round.size < followerBytes && g.fits(round, view, read.query) && state.Fresh(read.query, base.Height) {
 			g.answer(round, view, &read)
 		}
 	}

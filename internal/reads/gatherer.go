@@ -48,7 +48,7 @@ type Gatherer struct {
 
 // Lead makes the gatherer of a voter that has become the coordinator.
 func (s *Server) Lead(proposer Proposer, queued Resolutions) *Gatherer {
-	s.lead = &Gatherer{rounds{Server: s}, proposer, queued}
+	s.lead = &Gatherer{rounds{Server: s, rate: wasteRate}, proposer, queued}
 	return s.lead
 }
 
@@ -67,10 +67,14 @@ func (g *Gatherer) Close() {
 // Waiting counts the reads that are in no round yet.
 func (g *Gatherer) Waiting() int { return len(g.waiting) }
 
-// BehindIntents lists the queries that an intent holds up.
+// BehindIntents lists the queries that an intent holds up. A get of the locked key stands for a scan.
 func (g *Gatherer) BehindIntents() (queries []*wire.Query) {
 	for _, read := range g.waiting {
-		if read.intentAt != 0 {
+		switch {
+		case read.intentAt == 0:
+		case read.inWay != nil:
+			queries = append(queries, &wire.Query{App: read.query.App, Ops: []wire.Op{{Kind: wire.OpGet, Name: *read.inWay}}})
+		default:
 			queries = append(queries, read.query)
 		}
 	}
@@ -81,7 +85,7 @@ func (g *Gatherer) add(from host.Sender, read *wire.Read) {
 	for i := range read.Queries {
 		query := &read.Queries[i]
 		err := txn.AdmitQuery(from.Grant, g.Cohort.Arc.Arc, query)
-		if err == nil && len(g.waiting) >= maxWaitingReads {
+		if err == nil && (len(g.waiting) >= maxWaitingReads || len(g.waiting) >= maxWaitingInDebt && g.owes(query) > 0) {
 			err = roster.ErrOverloaded
 		}
 		if err == nil {
@@ -144,10 +148,10 @@ func (g *Gatherer) take(view *txn.View) *wire.ReadRound {
 	state, height := g.state(), view.At.Height-1
 	round := &readRound{sent: now}
 	g.waiting = slices.DeleteFunc(g.waiting, func(read waitingRead) bool { return now-read.since > readLife })
+	wake := readLife
 	still, news := g.waiting[:0], 1+g.certifiedHeight()+g.Log.Root().Height+g.queued.Resolutions()
 	for _, read := range g.waiting {
-		if read.intentAt != news && len(round.reads) < maxRoundQueries && round.size < maxRoundBytes &&
-			state.Fresh(read.query, height) {
+		if read.intentAt != news && g.fits(round, view, read.query) && state.Fresh(read.query, height) {
 			if g.answer(round, view, &read) {
 				continue
 			}
@@ -155,7 +159,16 @@ func (g *Gatherer) take(view *txn.View) *wire.ReadRound {
 				read.intentAt = news
 			}
 		}
+		if owes := g.owes(read.query); owes > 0 {
+			wake = min(wake, owes)
+		}
 		still = append(still, read)
+	}
+	if view.Read >= roundReadBytes {
+		wake = min(wake, readGap)
+	}
+	if wake < readLife {
+		g.proposer.Wake(wake)
 	}
 	if g.waiting = still; len(round.reads) == 0 {
 		return nil

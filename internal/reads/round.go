@@ -29,6 +29,8 @@ type waitingRead struct {
 	intentAt uint64
 	// large is set if its answer was found to need room in the window.
 	large bool
+	// inWay is the key that last stopped it, if it is a scan.
+	inWay *wire.Name
 }
 
 type readRound struct {
@@ -55,6 +57,19 @@ type rounds struct {
 	lastLarge bool
 	sent      time.Duration
 	window    window
+	debts     debts[account]
+	// rate is the bytes a second at which those are paid.
+	rate int
+}
+
+// owes is how long a query must wait for what its like have wasted.
+func (g *rounds) owes(q *wire.Query) time.Duration {
+	return g.debts.wait(accountOf(q), g.Host.Elapsed())
+}
+
+// fits reports whether a round has room for a query, and its app may have it run.
+func (g *rounds) fits(round *readRound, view *txn.View, q *wire.Query) bool {
+	return len(round.reads) < maxRoundQueries && round.size < maxRoundBytes && view.Read < roundReadBytes && g.owes(q) == 0
 }
 
 // answer adds a read and its answer to a round, unless an intent or the window stands in the way.
@@ -62,9 +77,15 @@ func (g *rounds) answer(round *readRound, view *txn.View, read *waitingRead) boo
 	if read.large && g.full(round.large) {
 		return false
 	}
+	before := view.Read
 	answer, ok := view.Answer(read.query)
-	size := answer.Msgsize()
-	if read.large = ok && size >= roster.LargeBytes; !ok || read.large && g.full(round.large) {
+	size, given := answer.Msgsize(), 0
+	read.large, read.inWay = ok && size >= roster.LargeBytes, view.InWay
+	if ok && (!read.large || !g.full(round.large)) {
+		given = size
+	}
+	g.debts.charge(accountOf(read.query), wasted(view.Read-before, given), g.rate, g.Host.Elapsed())
+	if given == 0 {
 		return false
 	}
 	if size >= slowBytes { // not sooner: while a read waits for the window, other voters can help

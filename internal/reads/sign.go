@@ -124,7 +124,17 @@ func (s *Server) sign(r request) {
 		base = s.Log.Find(state.Certified[round.Height-base.Height-1].Hash())
 	}
 	answers, size, view := make([]wire.Answer, len(round.Queries)), 0, s.view(base, r.decided)
+	if now := s.Host.Elapsed(); r.from != s.Cohort.Coordinator(s.Voter.HighRound().Term) {
+		// A coordinator that wastes more only stalls its own blocks, and is replaced for that.
+		if s.signed.wait(r.from, now) > 0 {
+			return
+		}
+		defer func() { s.signed.charge(r.from, wasted(view.Read, size), wasteRate, now) }()
+	}
 	for i := range round.Queries {
+		if view.Read >= 2*roundReadBytes {
+			return
+		}
 		answer, ok := view.Answer(&round.Queries[i])
 		if !ok && !r.retried { // the block that resolves an intent may be on its way
 			r.retried = true

@@ -10,37 +10,33 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// bugG6Disk counts the bytes that a peer reads from its store.
-type bugG6Disk struct {
+// countedDisk counts the bytes that a peer reads from its store.
+type countedDisk struct {
 	kv.Disk
 	read func(bytes int)
 }
 
-func (d bugG6Disk) Get(key []byte) []byte {
+func (d countedDisk) Get(key []byte) []byte {
 	value := d.Disk.Get(key)
 	d.read(len(value))
 	return value
 }
 
-func (d bugG6Disk) Scan(within kv.Range, visit func(key, value []byte) bool) {
+func (d countedDisk) Scan(within kv.Range, visit func(key, value []byte) bool) {
 	d.Disk.Scan(within, func(key, value []byte) bool {
 		d.read(len(key) + len(value))
 		return visit(key, value)
 	})
 }
 
-// A block may read 32 MiB. Nothing bounds a round of reads, which every voter runs on its one event loop.
+// A block may read 32 MiB. So is a round of reads bounded, which every voter runs on its one event loop.
 // Both clients here are the ordinary one, with a read-only device's card.
-func TestBugG6ARoundOfReadsDoesBoundedWork(t *testing.T) {
-	if openbug.Fails(t, "G6") {
-		return
-	}
+func TestARoundOfReadsDoesBoundedWork(t *testing.T) {
 	const limit, requests = 8 * 32 << 20, 500
 	for _, kind := range []string{"scans by an app with no keys", "gets of one large value"} {
 		t.Run(kind, func(t *testing.T) {
@@ -50,7 +46,7 @@ func TestBugG6ARoundOfReadsDoesBoundedWork(t *testing.T) {
 				var at time.Duration
 				var bytes int
 				peers[i].WrapDisk = func(disk kv.Disk) kv.Disk {
-					return bugG6Disk{disk, func(more int) {
+					return countedDisk{disk, func(more int) {
 						if w == nil {
 							return
 						}
@@ -95,4 +91,50 @@ func TestBugG6ARoundOfReadsDoesBoundedWork(t *testing.T) {
 			}
 		})
 	}
+}
+
+// One app has 4,000 member records of 16 kB. A read-only device of another app, which has no keys at
+// all, asks for the first page of a scan 100 times a second, for 20 s.
+func TestScansOfAnEmptyAppDoNotStopAnotherApp(t *testing.T) {
+	peers, read := simring.Servers(4), make([]int, 4)
+	for i := range peers {
+		peers[i].WrapDisk = func(disk kv.Disk) kv.Disk { return countedDisk{disk, func(bytes int) { read[i] += bytes }} }
+	}
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	for batch := range 40 {
+		var ops []client.Op
+		for i := range 100 {
+			ops = append(ops, client.Op{Kind: client.OpPut, Key: fmt.Sprint("member/", batch, "/", i), Value: make([]byte, 16_000)})
+		}
+		_, err := w.app.Do(ops...)
+		require.NoError(t, err)
+	}
+	w.Run(time.Minute)
+	file, err := w.Genesis.App("empty").Device(sim.Scheme, nil, true, time.Time{})
+	require.NoError(t, err)
+	kiosk := w.Connect(&file, sim.HostConfig{})
+
+	clear(read)
+	var calls []*simring.Call
+	pages := 0
+	for i := range 2000 {
+		kiosk.Client.Scan("", 1, 5*time.Second, func(_ client.Page, err error) {
+			if err == nil {
+				pages++
+			}
+		})
+		if i%50 == 0 {
+			calls = append(calls, w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpAdd, Key: "visits", Amount: 1}}}),
+				w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: "member/0/0"}}}))
+		}
+		w.Run(10 * time.Millisecond)
+	}
+	for i := range read {
+		require.Less(t, read[i]/20, 48<<20, "bytes a second")
+	}
+	for _, call := range calls {
+		_, err := call.Wait()
+		require.NoError(t, err)
+	}
+	require.NotZero(t, pages)
 }
