@@ -99,12 +99,13 @@ func (c *Client) Position(key string) ring.Position {
 // Do runs a transaction. It keeps none of txn's values. After cancel there is no call, and a write
 // may still take effect. Errors are of type *Error.
 func (c *Client) Do(txn Txn, timeout time.Duration, done func(Reply, error)) (cancel func()) {
+	call := commit.CallNow(c.host)
 	req, err := c.prepare(&txn)
 	if err != nil {
 		return later(c, done, err)
 	}
 	if req.writes && txn.RequestID == "" {
-		txn.RequestID = host.NewID(c.host).String()
+		txn.RequestID, call.NewID = host.NewID(c.host).String(), true
 	}
 	if req.writes {
 		req.id = txn.RequestID
@@ -119,7 +120,7 @@ func (c *Client) Do(txn Txn, timeout time.Duration, done func(Reply, error)) (ca
 	if err := req.hopeless(); err != nil {
 		return later(c, done, err)
 	}
-	req.done = done
+	req.done, req.call = done, call
 	c.pending, c.pendingBytes = c.pending+1, c.pendingBytes+req.bytes
 	req.deadline = c.host.Elapsed() + timeout
 	req.start()

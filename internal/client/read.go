@@ -7,6 +7,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func (r *request) answered(d courier.Delivery) {
 	case d.Refusal != nil:
 		r.fail(refused(d.Refusal))
 	default:
-		r.succeed(d.Answer.Ops, nil)
+		r.succeed(txn.VoidMarks(d.Cohort.Rules, r.ops, d.Answer.Ops), nil)
 	}
 }
 

@@ -102,7 +102,10 @@ func verifyReceipt(scheme identity.Scheme, app *App, data []byte) (*Verified, er
 			return nil, fmt.Errorf("arc %s did not say yes", cohort.Arc)
 		}
 		uncovered = slices.DeleteFunc(uncovered, func(p ring.Position) bool { return cohort.Arc.Contains(p) })
-		verified.Repeat = verified.Repeat || repeat
+		if len(verified.Arcs) > 0 && verified.Repeat != repeat {
+			return nil, errors.New("its arcs disagree on whether it was a repeat")
+		}
+		verified.Repeat = repeat
 		// Retired keys can sign for a cohort of any epoch, so only the path to it shows their age.
 		_, stale := proof.check(today)
 		verified.Arcs = append(verified.Arcs, VerifiedArc{
@@ -111,8 +114,7 @@ func verifyReceipt(scheme identity.Scheme, app *App, data []byte) (*Verified, er
 			Signed: len(receipt.Cert.Quorum.Signatures), Voters: len(cohort.Voters), Retired: stale != nil,
 		})
 	}
-	// One arc's word that the request has committed is enough, since that took every arc's yes.
-	if len(uncovered) > 0 && !verified.Repeat {
+	if len(uncovered) > 0 {
 		return nil, errors.New("some of its keys have no arc's yes")
 	}
 	verified.describe(newKeyring(app), &body)

@@ -60,6 +60,10 @@ func TestAReceiptProvesItsTransactionAndNoOther(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, verified.Repeat)
 	require.Empty(t, verified.Ops[0].Value, "a resend's values were never applied")
+	half := *reply.Receipt
+	half.proofs = half.proofs[:1]
+	_, err = w.verify(&half)
+	require.ErrorContains(t, err, "not valid", "one arc cannot speak for another's keys")
 
 	request.Ops[0] = put(keys[0], "owed")
 	_, err = w.try(request)

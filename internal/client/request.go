@@ -22,6 +22,7 @@ type request struct {
 	ops    []wire.Op
 	done   func(Reply, error)
 
+	call     commit.Call
 	timeout  time.Duration
 	deadline time.Duration
 	errand   *courier.Errand
@@ -159,7 +160,7 @@ func (r *request) commit() {
 	} else {
 		id = host.NewID(c.host)
 	}
-	r.abandon = c.driver.Run(id, r.checks, r.ops, r.left(), r.committed)
+	r.abandon = c.driver.RunSince(r.call, id, r.checks, r.ops, r.left(), r.committed)
 }
 
 var outcomeCodes = map[commit.Code]Code{

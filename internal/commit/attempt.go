@@ -14,6 +14,13 @@ import (
 // resolveTime is how long a resolution is pursued before it is left to the arcs' finishers.
 const resolveTime = 5 * time.Second
 
+// sendingTime is what a large transaction adds to that, since it goes whole to each arc, and there to
+// each voter, over home uplinks.
+func sendingTime(t *wire.Txn, positions int) time.Duration {
+	const bytesPerSecond, longest = 300_000, 5 * time.Minute
+	return min(time.Duration(t.Msgsize()*positions/bytesPerSecond)*time.Second, longest)
+}
+
 // attempt gathers the votes on one signed transaction.
 type attempt struct {
 	canvass
@@ -25,6 +32,8 @@ type attempt struct {
 	busy  busyKeys
 	// postponed are the arcs that have asked to go last, which each may do once.
 	postponed []ring.Arc
+	// behind are the arcs that have found the deadline too far ahead. They take it from another's yes.
+	behind []ring.Arc
 	// probes makes the attempt ask for votes without causing any, once voters have refused it.
 	probes, probing bool
 
@@ -42,13 +51,17 @@ func (a *attempt) entryFor(to target, alone bool) (wire.Entry, bool) {
 	if !alone && a.putsOff(to.arc) {
 		return wire.Entry{}, false
 	}
+	behind := slices.ContainsFunc(a.behind, to.arc.Overlaps)
+	if behind && len(a.votes) == 0 {
+		return wire.Entry{}, false
+	}
 	a.asked = append(a.asked, to.arc)
 	if a.probing {
 		return txn.Unsigned(wire.StepProbe, a.signed.Txns[0], evidenceOf(a.votes)...), true
 	}
 	entry := wire.Entry{Step: wire.StepVote, Signed: a.signed}
 	// A finisher's own yes shows the others that the attempt was signed, and its deadline accepted.
-	if alone || a.first != nil {
+	if alone || behind || a.first != nil {
 		entry.Evidence = evidenceOf(a.votes)
 	}
 	return entry, true
@@ -66,7 +79,7 @@ func (a *attempt) putsOff(arc ring.Arc) bool {
 		return !arc.Contains(*a.first) && slices.Contains(a.open, *a.first)
 	}
 	last := a.busiest(ring.Arc{})
-	if last == nil || !slices.ContainsFunc(a.postponed, arc.Overlaps) {
+	if last == nil || len(a.behind) > 0 || !slices.ContainsFunc(a.postponed, arc.Overlaps) {
 		return false
 	}
 	cohort := a.post.cohortAt(*last)
@@ -112,13 +125,25 @@ func (a *attempt) hear(d *courier.Delivery) bool {
 		case verdict.Yes() || verdict == wire.VerdictRead || verdict == wire.VerdictDuplicate:
 			a.votes = append(a.votes, *d)
 			return true
-		case verdict == wire.VerdictWait:
+		case verdict == wire.VerdictWait, verdict == wire.VerdictEarly && a.mayBeShown(result.Arc.Arc):
 			return false
 		}
 	}
 	a.stop()
 	a.ended(d)
 	return false
+}
+
+// mayBeShown notes that an arc is behind, and reports whether another's yes may yet move it.
+func (a *attempt) mayBeShown(arc ring.Arc) bool {
+	if slices.ContainsFunc(a.behind, arc.Overlaps) {
+		return false
+	}
+	a.behind = append(a.behind, arc)
+	mayAccept := func(p ring.Position) bool {
+		return !slices.ContainsFunc(a.behind, func(arc ring.Arc) bool { return arc.Contains(p) })
+	}
+	return slices.ContainsFunc(a.positions, mayAccept)
 }
 
 func (a *attempt) complete() { a.ended(nil) }
@@ -159,7 +184,7 @@ func (a *attempt) resolve(stopper *courier.Delivery, done func()) *resolution {
 		return nil
 	}
 	r := &resolution{txn: a.signed.Txns[0], evidence: evidenceOf(proof), done: done}
-	r.timer = a.host.After(resolveTime, r.complete)
+	r.timer = a.host.After(resolveTime+sendingTime(&r.txn, len(locked)), r.complete)
 	r.start(a.host, a.post, r, locked)
 	return r
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -25,7 +26,7 @@ type Driver struct {
 	// resolving counts the resolutions under way, and resolved waits for there to be none.
 	resolving int
 	resolved  []func()
-	clock     ringClock
+	clock     arcClocks
 	health    arcHealth
 	busy      busyKeys
 }
@@ -36,7 +37,7 @@ func NewDriver(h host.Host, c *courier.Courier, t *identity.Trust, signer identi
 }
 
 func newDriver(h host.Host, p post, t *identity.Trust, signer identity.Signer, grant *wire.Grant) *Driver {
-	d := &Driver{host: h, post: p, trust: t, signer: signer, grant: grant, clock: ringClock{host: h}, health: newArcHealth(h), busy: busyKeys{}}
+	d := &Driver{host: h, post: p, trust: t, signer: signer, grant: grant, clock: arcClocks{readings: map[ring.Arc]*reading{}}, health: newArcHealth(h), busy: busyKeys{}}
 	d.flush = host.NewAlarm(h, d.sign)
 	return d
 }
@@ -44,8 +45,13 @@ func newDriver(h host.Host, p post, t *identity.Trust, signer identity.Signer, g
 // Run makes attempts at a transaction until it has an outcome or the timeout passes, and then
 // calls done, as a later event. cancel abandons it, as if the client had died.
 func (d *Driver) Run(id wire.ID, checks []wire.Check, ops []wire.Op, timeout time.Duration, done func(Outcome)) (cancel func()) {
+	return d.RunSince(CallNow(d.host), id, checks, ops, timeout, done)
+}
+
+// RunSince is Run for a call that was made earlier. The timeout counts from now.
+func (d *Driver) RunSince(call Call, id wire.ID, checks []wire.Check, ops []wire.Op, timeout time.Duration, done func(Outcome)) (cancel func()) {
 	r := &run{
-		Driver: d, done: done, began: d.host.Elapsed(), ends: d.host.Elapsed() + min(timeout, txn.MaxLead),
+		Driver: d, done: done, call: call, ends: d.host.Elapsed() + min(timeout, txn.MaxLead),
 		txn: wire.Txn{App: d.grant.Card.App, ID: id, Checks: checks, Ops: ops},
 	}
 	d.running++
@@ -76,6 +82,9 @@ func (d *Driver) resolutionEnded() {
 func (d *Driver) NoteLoss() { d.health.noteLoss() }
 
 func (d *Driver) observe(result *courier.Delivery) {
-	d.clock.reached(timeOf(result))
+	r := d.clock.hear(result)
+	if verdict := resultOf(result).Verdict; verdict == wire.VerdictEarly || verdict == wire.VerdictLate || verdict == wire.VerdictTooOld {
+		r.set(wire.TimeOf(d.host.Now()))
+	}
 	d.health.observe(resultOf(result))
 }

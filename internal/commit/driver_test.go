@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -133,22 +134,34 @@ func TestAHotListAndAccountDoNotQueue(t *testing.T) {
 	require.EqualValues(t, 220, w.balance(y))
 }
 
+type missetHost struct {
+	host.Host
+	by time.Duration
+}
+
+func (h missetHost) Now() time.Time { return h.Host.Now().Add(h.by) }
+
+// misset steps the wall clock of a driver's host.
+func misset(d *Driver, by time.Duration) { d.host = missetHost{d.host, by} }
+
 func TestAWrongClockCostsOneAttempt(t *testing.T) {
-	for _, wrong := range []time.Duration{-48 * time.Hour, -time.Minute, 10 * time.Minute} {
+	for _, wrong := range []time.Duration{-time.Minute, 10 * time.Minute} {
 		w, d, x, y := bank(t)
-		d.clock.skew = wire.Time(wrong.Milliseconds())
+		misset(d, wrong)
 		outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
 		require.Equal(t, Committed, outcome.Code, wrong)
 		require.EqualValues(t, 2, outcome.Txn.Attempt)
 	}
 }
 
-func TestAClockThatIsFarAheadCostsNoAttempt(t *testing.T) {
-	w, d, x, y := bank(t)
-	d.clock.skew = wire.Time((48 * time.Hour).Milliseconds())
-	outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
-	require.Equal(t, Committed, outcome.Code)
-	require.EqualValues(t, 1, outcome.Txn.Attempt)
+func TestAClockThatIsFarOutCostsNoAttempt(t *testing.T) {
+	for _, wrong := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+		w, d, x, y := bank(t)
+		misset(d, wrong)
+		outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
+		require.Equal(t, Committed, outcome.Code)
+		require.EqualValues(t, 1, outcome.Txn.Attempt)
+	}
 }
 
 // The sender dies as soon as its first attempt is out, and a lying voter keeps that for later.
@@ -158,7 +171,8 @@ func TestAnAttemptFromAFastClockCannotOutliveTheMemoryOfItsResend(t *testing.T) 
 		a, fast := w.arcs[0], w.newDriver()
 		key := w.NameIn(a.Context.Arc, 1)
 		w.pass(3 * time.Hour)
-		a.seen, fast.clock.skew = nil, wire.Time(ahead.Milliseconds())
+		a.seen = nil
+		misset(fast, ahead)
 		die := fast.Run(wire.ID{2}, nil, []wire.Op{add(key, 1)}, timeout, func(Outcome) {})
 		isVote := func(e wire.Entry) bool { return e.Step == wire.StepVote }
 		for !slices.ContainsFunc(a.seen, isVote) {
@@ -212,7 +226,8 @@ func TestFullIsNotFinalWhileAnEarlyAttemptIsAbroad(t *testing.T) {
 	w, d, _, _ := bank(t)
 	a := w.arcs[0]
 	key, seen := w.NameIn(a.Context.Arc, 1), len(a.seen)
-	d.clock.skew, a.Full = wire.Time((2 * time.Minute).Milliseconds()), true
+	misset(d, 2*time.Minute)
+	a.Full = true
 	outcome := w.await(d, wire.ID{2}, timeout, add(key, 1))
 	w.pass(2 * time.Minute)
 	a.Time, a.Full = wire.TimeOf(w.Now()), false
@@ -230,4 +245,16 @@ func TestAClientCanWaitForItsKeysToBeUnlocked(t *testing.T) {
 	})
 	w.pass(timeout)
 	require.Zero(t, left)
+}
+
+func TestAnIdleArcForgetsTheValuesThatAWriteReadOnTime(t *testing.T) {
+	w, d, x, _ := bank(t)
+	key := wire.Name{Group: x.Group, Key: wire.ID{1}}
+	w.pass(5 * time.Hour)
+	require.Equal(t, Committed, w.await(d, wire.ID{2}, timeout, wire.Op{Kind: wire.OpPut, Name: key, Value: wire.Blob("v")}, get(key)).Code)
+	w.pass(95 * time.Minute)
+	votes, _ := txn.SharedVotes(w.State, ring.Arc{}, nil, txn.MaxBatch)
+	require.Empty(t, votes)
+	w.pass(2 * time.Hour)
+	require.Empty(t, w.events)
 }

@@ -20,10 +20,13 @@ const (
 	usualLife = 5 * time.Second
 	// lookEvery spaces out the scans for intents.
 	lookEvery = 250 * time.Millisecond
-	// jobTime ends a job whose arcs do not answer, so that other intents get a turn.
+	// jobTime ends a job's turn, if its arcs do not answer.
 	jobTime  = 5 * time.Second
 	maxJobs  = 512
 	maxYoung = 1 << 16
+	// The other voters step in after backupGrace, and backupGap apart, since a coordinator may lie.
+	backupGrace = 20 * time.Second
+	backupGap   = 5 * time.Second
 )
 
 // Finisher drives an arc's old intents to their end, and gets its old votes forgotten. It cannot
@@ -33,6 +36,8 @@ type Finisher struct {
 	post  post
 	state kv.Reader
 	arc   ring.Arc
+	// delay is how long it leaves an intent to the coordinator, or 0 if it is the coordinator's.
+	delay time.Duration
 
 	// young has when each intent that is still in its grace was seen, and byAge their order.
 	young map[wire.Hash]time.Duration
@@ -48,6 +53,8 @@ type Finisher struct {
 	forgetter forgetter
 	tidying   errand
 	tidyAlarm *host.Alarm
+	// tidyUntil is when keepTicking ends.
+	tidyUntil time.Duration
 }
 
 type sighting struct {
@@ -55,26 +62,30 @@ type sighting struct {
 	due  time.Duration
 }
 
-// job finishes one intent.
-type job struct {
-	body       wire.Hash
-	attempt    attempt
-	resolution *resolution
-	timer      host.Timer
-}
-
 // NewFinisher starts a finisher. state always shows the arc's last committed block.
 func NewFinisher(h host.Host, c *courier.Courier, state kv.Reader, arc ring.Arc) *Finisher {
-	return newFinisher(h, courierPost{c}, state, arc)
+	return newFinisher(h, courierPost{c}, state, arc, 0)
 }
 
-func newFinisher(h host.Host, p post, state kv.Reader, arc ring.Arc) *Finisher {
+// NewBackupFinisher starts one for a voter that does not coordinate, which does only what is long overdue.
+func NewBackupFinisher(h host.Host, c *courier.Courier, state kv.Reader, arc ring.Arc, seat int) *Finisher {
+	return newFinisher(h, courierPost{c}, state, arc, 1+seat)
+}
+
+// Leads reports whether it is a coordinator's.
+func (f *Finisher) Leads() bool { return f.delay == 0 }
+
+func newFinisher(h host.Host, p post, state kv.Reader, arc ring.Arc, rank int) *Finisher {
 	f := &Finisher{host: h, post: p, state: state, arc: arc, young: map[wire.Hash]time.Duration{}}
+	var leeway time.Duration
+	if rank > 0 {
+		f.delay, leeway = backupGrace+time.Duration(rank-1)*backupGap, 2*forgetting+time.Duration(rank)*passEvery
+	}
 	f.alarm, f.tidyAlarm = host.NewAlarm(h, f.look), host.NewAlarm(h, f.Tidy)
 	if txn.Intents(state, arc, nil, func(wire.Hash, func() wire.Signed) bool { return false }) != nil {
-		f.lookAgain(grace / 2) // these were placed under another coordinator, some time ago
+		f.lookAgain(max(grace/2, f.delay)) // these were placed under another coordinator, some time ago
 	}
-	f.forgetter.start(h, p, state, arc)
+	f.forgetter.start(h, p, state, arc, leeway, f.keepTicking)
 	return f
 }
 
@@ -83,8 +94,11 @@ func (f *Finisher) Committed(results []wire.Result) {
 	for i := range results {
 		result := &results[i]
 		body := result.Ticket.Body
-		if result.Shared || result.Verdict.No() {
+		if f.Leads() && (result.Shared || result.Verdict.No()) {
 			f.tidyAlarm.Within(readsLapse)
+		}
+		if result.Verdict == wire.VerdictFull || result.Verdict.Yes() && txn.HoldValues(result.Ops) {
+			f.keepTicking()
 		}
 		if result.Shared || txn.HoldValues(result.Ops) {
 			f.forgetter.expect()
@@ -93,6 +107,8 @@ func (f *Finisher) Committed(results []wire.Result) {
 			if seen, ok := f.young[body]; ok {
 				f.measure(f.host.Elapsed() - seen)
 				delete(f.young, body)
+			} else if i := slices.IndexFunc(f.jobs, func(j *job) bool { return j.body == body }); i >= 0 && f.jobs[i].resolution == nil {
+				f.jobs[i].end()
 			}
 		} else if _, known := f.young[body]; result.Verdict == wire.VerdictYes && !known {
 			f.notice(body)
@@ -109,6 +125,9 @@ func (f *Finisher) measure(took time.Duration) {
 
 // wait is longer in a slow ring, where finishing what clients are about to finish would only slow it more.
 func (f *Finisher) wait() time.Duration {
+	if !f.Leads() {
+		return f.delay
+	}
 	if f.host.Elapsed()-f.measured > usualLife {
 		return grace
 	}
@@ -117,7 +136,7 @@ func (f *Finisher) wait() time.Duration {
 
 func (f *Finisher) notice(body wire.Hash) {
 	if len(f.byAge) == maxYoung {
-		f.lookAgain(grace)
+		f.lookAgain(max(grace, f.delay))
 		return
 	}
 	now, wait := f.host.Elapsed(), f.wait()
@@ -172,36 +191,6 @@ func (f *Finisher) look() {
 		return true
 	})
 	if partial || f.cursor != nil {
-		f.lookAgain(lookEvery)
-	}
-}
-
-// finish gets this arc's own yes first, so that a sole other arc can apply the transaction at once.
-func (f *Finisher) finish(body wire.Hash, signed wire.Signed) {
-	j, positions := &job{body: body}, txn.Positions(&signed.Txns[0])
-	end := func() {
-		j.stop()
-		f.jobs = slices.DeleteFunc(f.jobs, func(other *job) bool { return other == j })
-		f.lookAgain(lookEvery)
-	}
-	j.attempt = attempt{
-		signed: signed, positions: positions, probes: true, busy: busyKeys{},
-		first: &positions[slices.IndexFunc(positions, f.arc.Contains)],
-		ended: func(stopper *courier.Delivery) {
-			if j.resolution = j.attempt.resolve(stopper, end); j.resolution == nil {
-				end()
-			}
-		},
-	}
-	j.timer = f.host.After(jobTime, end)
-	f.jobs = append(f.jobs, j)
-	j.attempt.start(f.host, f.post, &j.attempt, positions)
-}
-
-func (j *job) stop() {
-	j.timer.Stop()
-	j.attempt.stop()
-	if j.resolution != nil {
-		j.resolution.cancel()
+		f.lookAgain(max(lookEvery, f.delay))
 	}
 }

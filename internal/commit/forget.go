@@ -17,7 +17,7 @@ const (
 	readSteps = 2048
 	readEvery = 50 * time.Millisecond
 	// passEvery is the least time between passes.
-	passEvery = time.Minute
+	passEvery = tickEvery
 	// choreArcs bounds the horizons that one chore carries, but for those of its first vote.
 	choreArcs = 64
 	choreTime = 5 * time.Second
@@ -31,6 +31,10 @@ type forgetter struct {
 	state kv.Reader
 	arc   ring.Arc
 	alarm *host.Alarm
+	// sawValues is called for each vote that holds values, which must go on time.
+	sawValues func()
+	// leeway is how long an expired vote is left to the coordinator.
+	leeway time.Duration
 
 	// cursor is where the pass goes on, and next the earliest expiry that it has seen, or 0.
 	cursor  []byte
@@ -44,10 +48,10 @@ type forgetter struct {
 	timer    host.Timer
 }
 
-func (f *forgetter) start(h host.Host, p post, state kv.Reader, arc ring.Arc) {
-	*f = forgetter{host: h, post: p, state: state, arc: arc, alarm: host.NewAlarm(h, f.work)}
+func (f *forgetter) start(h host.Host, p post, state kv.Reader, arc ring.Arc, leeway time.Duration, sawValues func()) {
+	*f = forgetter{host: h, post: p, state: state, arc: arc, leeway: leeway, sawValues: sawValues, alarm: host.NewAlarm(h, f.work)}
 	if votes, more := txn.SharedVotes(state, arc, nil, txn.MaxBatch); len(votes) > 0 || more != nil {
-		f.alarm.Within(passEvery)
+		f.alarm.Within(passEvery + leeway)
 	}
 }
 
@@ -55,7 +59,7 @@ func (f *forgetter) start(h host.Host, p post, state kv.Reader, arc ring.Arc) {
 func (f *forgetter) expect() {
 	if !f.expecting {
 		f.expecting = true
-		f.alarm.Within(txn.Memory + txn.MaxLife + passEvery)
+		f.alarm.Within(txn.Memory + txn.MaxLife + passEvery + f.leeway)
 	}
 }
 
@@ -74,6 +78,10 @@ func (f *forgetter) work() {
 		var votes []txn.SharedVote
 		votes, f.cursor = txn.SharedVotes(f.state, f.arc, f.cursor, readSteps)
 		for _, vote := range votes {
+			if vote.Values {
+				f.sawValues()
+			}
+			vote.Expires = vote.Expires.Add(f.leeway)
 			if f.next == 0 || vote.Expires < f.next {
 				f.next = vote.Expires
 			}

@@ -2,6 +2,8 @@ package commit
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -24,19 +26,22 @@ const (
 // run is one request, through all its attempts.
 type run struct {
 	*Driver
-	txn         wire.Txn
-	positions   []ring.Position
-	began, ends time.Duration
-	done        func(Outcome)
+	txn       wire.Txn
+	positions []ring.Position
+	call      Call
+	ends      time.Duration
+	done      func(Outcome)
 
 	timer, pause host.Timer
 	// At most one of these is under way.
-	lookup    errand
+	lookups   []errand
 	lifeCheck *survey
 	attempt   *attempt
 	// floor is what the next attempt's deadline must exceed.
-	floor wire.Time
-	// doubt is whether an attempt was sent and has no certified no.
+	floor    wire.Time
+	window   window
+	attempts uint32
+	// doubt is whether an attempt may be in others' hands, and has no certified no.
 	doubt bool
 	// busyUntil is how long an arc's last "try again" explains a wait better than silence does.
 	busyUntil time.Duration
@@ -70,36 +75,34 @@ func (r *run) watch() {
 	})
 }
 
-func (r *run) silent() []courier.Progress {
+func (r *run) silent() (progress []courier.Progress) {
 	switch {
 	case r.attempt != nil:
 		return r.attempt.silent()
 	case r.lifeCheck != nil:
 		return r.lifeCheck.silent()
-	case r.lookup != nil:
-		return []courier.Progress{r.lookup.Progress()}
 	}
-	return nil
+	for _, lookup := range r.lookups {
+		if lookup != nil {
+			progress = append(progress, lookup.Progress())
+		}
+	}
+	return progress
 }
 
 // prepare gets the next attempt signed. An intent blocks its keys for as long as another of its
-// arcs is out, so arcs that have shown trouble must first show life. An arc's answer also proves
-// the time, if the start of its cohort is too long ago to do so.
+// arcs is out, so arcs that have shown trouble must first show life. Their answers prove their time too.
 func (r *run) prepare() {
 	toProbe := r.health.suspects(r.post, r.positions)
-	if len(toProbe) == 0 && !r.mayBeDated(r.clock.now()) {
-		cohort := r.post.cohortAt(r.positions[0])
-		if cohort == nil {
-			r.lookup = r.post.locate(r.positions[0], func(courier.Delivery) {
-				r.lookup = nil
-				r.prepare()
-			})
+	if txn.Writes(&r.txn) {
+		if r.call.leadLeft(r.host) < 0 {
+			r.pause = r.host.After(0, func() { r.turnAway(Unavailable, outlived) })
 			return
 		}
-		r.clock.reached(cohort.Start.Time)
-		if !r.mayBeDated(r.clock.now()) {
-			toProbe = r.positions[:1]
+		if r.locate() {
+			return
 		}
+		toProbe = append(toProbe, r.date(wire.TimeOf(r.host.Now())).unproved...)
 	}
 	if len(toProbe) == 0 {
 		r.queue(r)
@@ -108,20 +111,48 @@ func (r *run) prepare() {
 	}
 }
 
-func (r *run) mayBeDated(t wire.Time) bool { return r.clock.allows(t, r.began) || !txn.Writes(&r.txn) }
+// locate looks up the arcs that are not known, if there are any, and then prepares again.
+func (r *run) locate() bool {
+	waiting := 0
+	for _, at := range r.positions {
+		if r.post.cohortAt(at) == nil {
+			waiting++
+			i := len(r.lookups)
+			r.lookups = append(r.lookups, r.post.locate(at, func(courier.Delivery) {
+				r.lookups[i] = nil
+				if waiting--; waiting == 0 {
+					r.lookups = nil
+					r.prepare()
+				}
+			}))
+		}
+	}
+	return waiting > 0
+}
+
+// date is what the run's arcs make of the host's clock. A read needs no proof, since playing it again does no harm.
+func (r *run) date(wall wire.Time) date {
+	d := r.clock.date(r.post.cohortAt, r.positions, wall, r.call.leadLeft(r.host))
+	if !txn.Writes(&r.txn) {
+		return date{now: d.now, latest: math.MaxInt64}
+	}
+	return d
+}
 
 func (r *run) probe(positions []ring.Position) {
 	ping := wire.Txn{App: r.txn.App, ID: host.NewID(r.host), Checks: r.txn.Checks}
 	for i := range r.txn.Ops {
 		ping.Ops = append(ping.Ops, wire.Op{Kind: wire.OpGet, Name: r.txn.Ops[i].Name})
 	}
-	check := &survey{entry: txn.Unsigned(wire.StepProbe, ping), refused: func(why *wire.Refusal) { r.turnAway(codeOf(why.Reason), why.Detail) }}
+	check := &survey{entry: txn.Unsigned(wire.StepProbe, ping), refused: r.turnedAway}
 	check.done = func() {
+		wall := wire.TimeOf(r.host.Now())
 		for i := range check.answers {
-			r.observe(&check.answers[i])
-		}
-		if !r.clock.allows(r.clock.now(), r.began) {
-			r.clock.set(timeOf(&check.answers[0]))
+			r.health.observe(resultOf(&check.answers[i]))
+			// An answer is late by its journey, so a clock that is nearly right is the better one.
+			if reading := r.clock.hear(&check.answers[i]); max(reading.time-wall-reading.skew, wall+reading.skew-reading.time) > wire.Time(0).Add(minLife) {
+				reading.set(wall)
+			}
 		}
 		r.lifeCheck = nil
 		r.queue(r)
@@ -130,12 +161,23 @@ func (r *run) probe(positions []ring.Position) {
 	check.start(r.host, r.post, check, positions)
 }
 
-func (r *run) nextAttempt(now wire.Time) wire.Txn {
-	if r.txn.Attempt++; r.txn.Attempt == 1 {
-		r.txn.Born = now
+const outlived = "the call has lasted too long by the ring's time: the machine slept, or a clock was wrong"
+
+// nextAttempt makes r.txn the next attempt. It reports false if that cannot be safely dated.
+func (r *run) nextAttempt(d date) bool {
+	if r.call.NewID && !r.doubt || !txn.Writes(&r.txn) {
+		r.window = window{}
 	}
-	r.txn.Deadline = max(now.Add(min(max(r.left(), minLife), maxLife)), r.floor+1)
-	return r.txn
+	if !r.window.allows(d, max(d.now, r.floor.Add(-maxLife))) {
+		return false
+	}
+	r.window = r.window.after(d, r.call.leadLeft(r.host))
+	if r.attempts++; r.attempts == 1 {
+		r.txn.Born = d.now
+	}
+	r.txn.Attempt = max(r.attempts, d.era)
+	r.txn.Deadline = max(d.now.Add(min(max(r.left(), minLife), maxLife)), r.floor+1)
+	return true
 }
 
 func (r *run) ask(signed wire.Signed) {
@@ -151,7 +193,7 @@ func (r *run) attemptEnded(stopper *courier.Delivery) {
 	}
 	switch duplicates := a.count(wire.VerdictDuplicate); {
 	case stopper == nil && (duplicates == 0 || duplicates == len(a.votes)):
-		r.finish(Outcome{Code: Committed, Results: merge(a.votes, len(r.txn.Ops)), Proofs: a.votes})
+		r.finish(Outcome{Code: Committed, Results: merge(a.votes, &r.txn), Proofs: a.votes})
 	case stopper == nil:
 		r.finish(tooOld)
 	case stopper.Refusal == nil:
@@ -159,14 +201,19 @@ func (r *run) attemptEnded(stopper *courier.Delivery) {
 	default:
 		// A refusal is no vote. Whoever was sent the attempt can still have it applied.
 		r.doubt = true
-		r.turnAway(codeOf(stopper.Refusal.Reason), stopper.Refusal.Detail)
+		r.turnedAway(stopper.Refusal)
 	}
+}
+
+// turnedAway quotes a refusal, whose words are a voter's own.
+func (r *run) turnedAway(why *wire.Refusal) {
+	r.turnAway(codeOf(why.Reason), fmt.Sprintf("%.200q", why.Detail))
 }
 
 // turnAway ends a run that can go no further. Only Unknown leaves open that a write took effect.
 func (r *run) turnAway(code Code, detail string) {
 	if r.doubt && txn.Writes(&r.txn) {
-		code, detail = Unknown, "the request was refused after it had been sent: "+detail
+		code, detail = Unknown, "the request was stopped after it had been sent: "+detail
 	}
 	r.finish(Outcome{Code: code, Detail: detail})
 }
@@ -189,32 +236,31 @@ func (r *run) refused(d *courier.Delivery) {
 		return
 	}
 	switch {
+	case result.Verdict == wire.VerdictRetry && txn.EraOf(result) != 0:
+		r.floor = 0
 	case result.Verdict == wire.VerdictRetry:
 		r.floor, r.busyUntil = max(r.txn.Deadline, result.Floor), r.host.Elapsed()+slowAfter
 	case result.Verdict == wire.VerdictTooOld && blockTime <= r.txn.Deadline:
 		r.finish(tooOld)
 		return
 	default:
-		// The attempt was late or early. No run lasts long enough to be forgotten, so one that
-		// seems too old was signed by a slow clock.
-		r.doubt = r.doubt || !result.Verdict.No()
+		// The attempt was late or early. One that is too old may have been applied and forgotten.
+		r.doubt = r.doubt || !result.Verdict.No() || result.Verdict == wire.VerdictTooOld
 		r.floor = 0
-		r.clock.set(blockTime)
 	}
-	r.pause = r.host.After(backoff(r.host, int(r.txn.Attempt)-1), r.prepare)
+	r.pause = r.host.After(backoff(r.host, int(r.attempts)-1), r.prepare)
 }
 
 // merge puts each arc's results in the order of the ops. Two votes overlap if an arc split
-// between them, and then they agree.
-func merge(votes []courier.Delivery, ops int) []wire.OpResult {
-	last := resultOf(&votes[len(votes)-1])
-	if len(last.Ops) == ops {
-		return last.Ops
-	}
-	results := make([]wire.OpResult, ops)
+// between them, and then they agree. No arc is believed about another's keys.
+func merge(votes []courier.Delivery, t *wire.Txn) []wire.OpResult {
+	results := make([]wire.OpResult, len(t.Ops))
 	for i := range votes {
-		for _, result := range resultOf(&votes[i]).Ops {
-			results[result.Op] = result
+		vote := resultOf(&votes[i])
+		for _, result := range txn.VoidMarks(votes[i].Cohort.Rules, t.Ops, vote.Ops) {
+			if int(result.Op) < len(results) && (len(votes) == 1 || vote.Arc.Contains(t.Ops[result.Op].Name.Position(t.App))) {
+				results[result.Op] = result
+			}
 		}
 	}
 	return results
@@ -230,7 +276,9 @@ func (r *run) timeOut(silent []courier.Progress) {
 	}
 	if a := r.attempt; a != nil {
 		a.stop()
-		r.doubt = r.doubt || a.sent
+		// Its signature has gone with the rest of its batch, and whoever saw the last attempt can guess this one.
+		guessable := r.attempts > 1 && len(a.signed.Bodies) > 1
+		r.doubt = r.doubt || a.sent || guessable
 	}
 	if r.doubt && txn.Writes(&r.txn) {
 		outcome.Code = Unknown
@@ -261,7 +309,9 @@ func (r *run) cancel() {
 	if r.lifeCheck != nil {
 		r.lifeCheck.stop()
 	}
-	if r.lookup != nil {
-		r.lookup.Cancel()
+	for _, lookup := range r.lookups {
+		if lookup != nil {
+			lookup.Cancel()
+		}
 	}
 }

@@ -38,18 +38,26 @@ func (d *Driver) sign() {
 	queued := d.unsigned
 	d.unsigned = nil
 	// One reading of the clock is both checked and signed, since it may step at any moment.
-	now := d.clock.now()
+	wall := wire.TimeOf(d.host.Now())
+	// Either clock may be ahead, and voters judge the card by their own.
+	earliest := wall
 	for _, r := range queued {
-		switch {
-		case r.done == nil:
-		case r.mayBeDated(now):
-			runs = append(runs, r)
-		default:
+		if r.done == nil {
+			continue
+		}
+		switch date := r.date(wall); {
+		case len(date.unproved) > 0:
 			r.prepare()
+		case r.nextAttempt(date):
+			runs, earliest = append(runs, r), min(earliest, date.now)
+		case r.floor > date.now.Add(txn.MaxLife):
+			r.turnAway(Unavailable, "the request was refused while clocks were far ahead, which bars its id: send it under a new one")
+		default:
+			r.turnAway(Unavailable, outlived)
 		}
 	}
-	// Either clock may be ahead, and voters judge the card by their own.
-	if err := d.trust.CheckGrant(d.grant, min(now, wire.TimeOf(d.host.Now()))); err != nil {
+	runs = slices.DeleteFunc(runs, func(r *run) bool { return r.done == nil }) // an outcome's callback may cancel others
+	if err := d.trust.CheckGrant(d.grant, earliest); err != nil {
 		for _, r := range runs {
 			if r.done != nil {
 				r.turnAway(Denied, err.Error())
@@ -68,7 +76,7 @@ func (d *Driver) sign() {
 		runs = runs[len(batch):]
 		txns := make([]wire.Txn, len(batch))
 		for i, r := range batch {
-			txns[i] = r.nextAttempt(now)
+			txns[i] = r.txn
 		}
 		signed := txn.Sign(d.trust, d.signer, d.grant, txns...)
 		for i, r := range batch {

@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"time"
+
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -10,14 +12,29 @@ import (
 // readsLapse is how long it takes the memos of reads to lapse.
 const readsLapse = txn.MaxLife
 
+const (
+	// An arc counts at most a minute for each block, so one that is to forget on time needs a block every tickEvery.
+	tickEvery = 50 * time.Second
+	// forgetting is how long that must go on.
+	forgetting = txn.Memory + txn.MaxLead + 5*txn.MaxLife
+)
+
+// keepTicking sees that an idle arc forgets what it now remembers: stored values, or requests that fill an app's room.
+func (f *Finisher) keepTicking() {
+	if f.Leads() {
+		f.tidyUntil = f.host.Elapsed() + forgetting
+		f.tidyAlarm.Within(tickEvery)
+	}
+}
+
 // Tidy gets the items of deleted and trimmed lists removed, and the memos of past reads. A busy arc
 // does that as it goes, but an idle one would keep them.
 func (f *Finisher) Tidy() {
-	reads := txn.HasReadMemos(f.state, f.arc)
-	if reads {
-		f.tidyAlarm.Within(readsLapse)
+	waiting := f.Leads() && (f.host.Elapsed() < f.tidyUntil || txn.HasReadMemos(f.state, f.arc))
+	if waiting {
+		f.tidyAlarm.Within(tickEvery)
 	}
-	if f.tidying != nil || !reads && !txn.HasDeadItems(f.state, f.arc) {
+	if f.tidying != nil || !waiting && !txn.HasDeadItems(f.state, f.arc) {
 		return
 	}
 	f.tidying = f.post.submit(f.arc.Start, txn.Unsigned(wire.StepForget, wire.Txn{ID: host.NewID(f.host)}), false, func(d courier.Delivery) {

@@ -96,12 +96,14 @@ type worldArc struct {
 	seen     []wire.Entry
 	// out is whether the arc has no super-majority.
 	out bool
+	// wrong is what its voters' clocks are ahead by.
+	wrong time.Duration
 }
 
 func (w *world) hold(arc *txntest.Arc) {
 	a := &worldArc{Arc: arc, pool: txn.NewPool(), gate: NewGate(w), waiting: map[wire.Ticket][]*trip{}}
 	a.alarm = host.NewAlarm(w, func() { w.propose(a) })
-	a.finisher = newFinisher(w, w.newPost(false), w.State, arc.Arc)
+	a.finisher = newFinisher(w, w.newPost(false), w.State, arc.Arc, 0)
 	w.arcs = append(w.arcs, a)
 }
 
@@ -122,8 +124,13 @@ func (w *world) split(a *worldArc) {
 	}
 }
 
+// tick dates an arc's next block.
+func (w *world) tick(a *worldArc) {
+	a.Time = max(wire.TimeOf(w.Now().Add(a.wrong)), txn.Settled(a.State, a.Context))
+}
+
 func (w *world) propose(a *worldArc) {
-	a.Time = wire.TimeOf(w.Now())
+	w.tick(a)
 	var receipts []wire.Receipt
 	if w.rough && w.random.IntN(3) == 0 {
 		old := a.seen[w.random.IntN(len(a.seen))]

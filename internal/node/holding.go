@@ -111,6 +111,22 @@ func (h *holding) stopCopying() {
 	h.copy, h.audit = nil, nil
 }
 
+// settleFinisher gives each voter the finisher that suits its role.
+func (n *Node) settleFinisher(h *holding) {
+	seat := h.cohort.Seat(n.self)
+	switch r := h.replica; {
+	case r == nil || seat < 0 || h.halted():
+		h.stopFinisher()
+	case h.finisher != nil && h.finisher.Leads() == r.Leading():
+	case r.Leading():
+		h.stopFinisher()
+		h.finisher = commit.NewFinisher(n.Host, n.courier, n.Disk, h.arc())
+	default:
+		h.stopFinisher()
+		h.finisher = commit.NewBackupFinisher(n.Host, n.courier, n.Disk, h.arc(), seat)
+	}
+}
+
 func (h *holding) stopFinisher() {
 	if h.finisher != nil {
 		h.finisher.Stop()
@@ -129,11 +145,7 @@ func (n *Node) settleHoldings() {
 			h.watched = coordinator
 			n.overlay.Watch(h.arc(), h.goal().Members(), coordinator)
 		}
-		if r == nil || !r.Leading() {
-			h.stopFinisher()
-		} else if h.finisher == nil {
-			h.finisher = commit.NewFinisher(n.Host, n.courier, n.Disk, h.arc())
-		}
+		n.settleFinisher(h)
 		if n.stopping && r != nil && r.Resign() {
 			n.settle.Within(250 * time.Millisecond)
 		}

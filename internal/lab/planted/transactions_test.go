@@ -5,9 +5,9 @@ import "testing"
 func TestTransactionsNeedEveryRule(t *testing.T) {
 	expectCaught(t, "txn", []removal{
 		// Votes are final.
-		{"a no raises the floor", "txn/memo.go", "m.Floor, m.Expires = deadline, max(m.Expires, deadline)", skipped, "TestARefusedAttemptNeverGetsAYes"},
+		{"a no raises the floor", "txn/memo.go", "m.Floor, m.Expires, m.Era = max(m.Floor, deadline), max(m.Expires, deadline), max(m.Era, p.era())", skipped, "TestARefusedAttemptNeverGetsAYes"},
 		{"the floor bars an attempt", "txn/vote.go", "deadline <= p.floor()", alwaysFalse, "TestARefusedAttemptNeverGetsAYes"},
-		{"an abort leaves a floor", "txn/memo.go", "m.Memo = wire.Memo{Floor: floor, Expires: floor}", skipped, "TestAnAbortedAttemptNeverGetsAYesAgain"},
+		{"an abort leaves a floor", "txn/memo.go", "m.Memo = wire.Memo{Floor: floor, Expires: floor, Era: max(m.Era, p.era())}", skipped, "TestAnAbortedAttemptNeverGetsAYesAgain"},
 		{"a yes is repeated", "txn/memo.go", "m.Verdict.Yes() && m.Body == p.body", alwaysFalse, "TestAYesStaysAYesPastItsDeadline"},
 		{"a pending yes never lapses", "txn/memo.go", "m.Verdict != wire.VerdictYes", alwaysTrue, "TestAYesStaysAYesPastItsDeadline"},
 		{"a shared yes never lapses", "txn/memo.go", "len(m.Others) == 0", alwaysTrue, "TestAYesIsKeptUntilEveryArcHasResolvedIt"},
@@ -20,7 +20,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"an id is for one request", "txn/vote.go", "!p.sameRequest(m)", alwaysFalse, "TestOtherValuesUnderOneIDAreAnotherRequest"},
 		{"a memo outlasts a resend's lead", "txn/memo.go", "expires = max(expires.Add(MaxLead), p.txn.Deadline.Add(Memory))", skipped, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
 		{"a memo outlasts an early attempt", "txn/memo.go", "expires = max(expires, p.txn.Born.Add(Memory+MaxLife))", skipped, "TestAResendFromAFastClockCannotApplyLater"},
-		{"no far deadline", "txn/vote.go", "p.txn.Deadline > p.Time.Add(MaxLife)", alwaysFalse, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
+		{"no far deadline", "txn/vote.go", "p.txn.Deadline > p.Time.Add(MaxLife) && !accepted", alwaysFalse, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
 		{"a reader has no id", "txn/part.go", "p.asRead()", skipped, "TestAReadOnlyDeviceCannotTakeTheRequestIDOfAWrite"},
 		{"only a signed attempt bars an id", "txn/vote.go", "heard.signed || p.oldRules()", alwaysTrue, "TestAnUnsignedStepCannotBarARequestID"},
 
@@ -33,6 +33,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a split keeps an intent's request", "txn/intent.go", "len(all) == len(copied)", alwaysTrue, "TestNoSplitLeavesAnIntentWithoutItsRequest"},
 		{"evidence has a certificate", "txn/admit.go", "return reject(wire.ReasonInvalid, \"the evidence is false: %v\", err)", skipped, "TestAdmitChecksEvidence"},
 		{"evidence is what was signed", "txn/admit.go", "merkle.Proves(commit.Results, commit.ResultCount, p.Result.BareHash(), p.Index, p.Path)", alwaysTrue, "TestAdmitChecksEvidence"},
+		{"evidence is from the attempt's arcs", "txn/admit.go", "citesStranger(entry.Evidence, &bodies[i], positions)", alwaysFalse, "TestNoArcSpeaksOfAnAttemptThatHasNoKeyThere"},
 		{"a cohort speaks for its own arc", "txn/admit.go", "p.Result.Arc != cohort.Arc", alwaysFalse, "TestAdmitChecksEvidence"},
 
 		// Transactions are isolated.
@@ -47,12 +48,15 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a get waits for an intent", "txn/query.go", "changing(&c.head)", alwaysFalse, "TestTheLastArcHoldsNoIntent"},
 		{"a listing waits for an intent", "txn/query.go", "ok = !changing(&head)", skipped, "TestNoListingPassesAnIntent"},
 		{"an arc answers for its own keys", "txn/query.go", "!arc.Contains(at)", alwaysFalse, "TestAnArcAnswersOnlyForItsOwnKeys"},
-		{"a listing foresees nothing", "txn/view.go", "slices.ContainsFunc(q.Ops, isListing)", alwaysFalse, "TestAListingDoesNotRestOnAnEarlierGet"},
+		{"a listing foresees nothing", "txn/view.go", "slices.ContainsFunc(q.Ops, waitsForBlock)", alwaysFalse, "TestAListingDoesNotRestOnAnEarlierGet"},
 		{"a read gets one yes", "txn/vote.go", "if p.result.Shared {\n\t\t\tp.closeMemos()\n\t\t}", skipped, "TestAReadAcrossArcsGetsOneYesFromEach"},
 		{"a read within an arc is no vote", "txn/entry.go", "!isVote(result, t, here, others)", alwaysFalse, "TestAReadWithinAnArcIsNoVoteOnceThatSplits"},
 
 		// Time may go back.
 		{"a leap is not settled at once", "txn/settle.go", "now > u.Settled.Add(smallStep)", alwaysFalse, "TestALeapInTimeForgetsNoRequest"},
+		{"a leap does not count at once", "txn/timeline.go", "by > step", alwaysFalse, "TestNoLeapsCutAMemoryShort"},
+		{"going back begins an era", "txn/timeline.go", "now.Add(MaxSkew) < t.Highest", alwaysFalse, "TestAnAttemptFromALeapIsVoidInEveryPartOfTheArc"},
+		{"a split keeps the era", "txn/timeline.go", "t.stored[1] > 0", alwaysTrue, "TestAnAttemptFromALeapIsVoidInEveryPartOfTheArc"},
 		{"a no in a leap is stored", "txn/vote.go", "p.Time > deadline && (p.entry.Step == wire.StepVote || p.heard.signed)", alwaysFalse, "TestANoDuringALeapInTimeStaysANo"},
 		{"a late no needs settled time", "txn/settle.go", "u.Settled = max(u.Settled, now)", skipped, "TestTimeNeverGoesBackPastANoThatLeftNoTrace"},
 
@@ -72,10 +76,11 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 
 func TestSendersNeedEveryRule(t *testing.T) {
 	expectCaught(t, "commit", []removal{
-		{"a write is not dated far ahead", "commit/clock.go", "t <= c.started.Add(began+txn.MaxLead)", alwaysTrue, "TestAnAttemptFromAFastClockCannotOutliveTheMemoryOfItsResend"},
+		{"a write is not dated far ahead", "commit/clock.go", "t <= certified.Add(lead)", alwaysTrue, "TestAClockThatIsFarOutCostsNoAttempt"},
+		{"a call's attempts are dated together", "commit/clock.go", "t <= w.until", alwaysTrue, "TestAWriteAppliesOnceWhateverTheClocksDo"},
 		{"a refusal is no vote", "commit/run.go", "r.doubt = true", skipped, "TestACardThatExpiresBeforeALostReceiptHidesNoWrite"},
-		{"an early attempt may still apply", "commit/run.go", "r.doubt = r.doubt || !result.Verdict.No()", skipped, "TestFullIsNotFinalWhileAnEarlyAttemptIsAbroad"},
-		{"an unanswered attempt may still apply", "commit/run.go", "r.doubt = r.doubt || a.sent", skipped, "TestNoIntentIsPlacedWhileAnotherArcIsOut"},
+		{"an early attempt may still apply", "commit/run.go", "r.doubt = r.doubt || !result.Verdict.No() || result.Verdict == wire.VerdictTooOld", skipped, "TestFullIsNotFinalWhileAnEarlyAttemptIsAbroad"},
+		{"an unanswered attempt may still apply", "commit/run.go", "a.sent", alwaysFalse, "TestNoIntentIsPlacedWhileAnotherArcIsOut"},
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -14,10 +13,7 @@ import (
 
 // A dishonest app gives a read across arcs the same id as eleven writes with large results. Then it
 // goes away. Another app makes one transfer between the same arcs.
-func TestBugT18NoAppCanLeaveAnIntentForEver(t *testing.T) {
-	if openbug.Fails(t, "T18") {
-		return
-	}
+func TestNoAppCanLeaveAnIntentForEver(t *testing.T) {
 	w := newWorld(t, 1)
 	a, b, id := w.arcs[0], w.arcs[1], wire.ID{42}
 	app := w.Grant.Card.App

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -17,10 +16,7 @@ import (
 
 // A transfer between two honest arcs is retrying behind a lock. Meanwhile its client writes another
 // key, in a captured arc, which says that it is three hours later. One voter keeps what it sees.
-func TestBugY7ACapturedArcsTimeCannotGetAnotherArcsWriteAppliedTwice(t *testing.T) {
-	if openbug.Fails(t, "Y7") {
-		return
-	}
+func TestACapturedArcsTimeCannotGetAnotherArcsWriteAppliedTwice(t *testing.T) {
 	const later = 3 * time.Hour
 	for name, ahead := range map[string]time.Duration{"control with the true time": 0, "three hours ahead": later} {
 		for seed := range uint64(3) {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -37,11 +36,8 @@ func (l *loadRig) loadReadsOf(perSecond float64, keys int, count func() int) loa
 	}}
 }
 
-func TestL5TransactionsOnTwelveListsRecoverFromAPause(t *testing.T) {
+func TestTransactionsOnTwelveListsRecoverFromAPause(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "L5") {
-		return
-	}
 	l := loadNearRig(t)
 	few := func() int { return 2 + l.random.IntN(3) }
 	reads, writes := l.loadReadsOf(6, 12, few), loadStream{perSecond: 20, txn: func() (txn client.Txn) {
@@ -72,11 +68,8 @@ func TestL5TransactionsOnTwelveListsRecoverFromAPause(t *testing.T) {
 }
 
 // There is no fault at all. One transaction alone takes about 25 ms.
-func TestL5TransfersAndAuditsOfFifteenAccountsDoNotStall(t *testing.T) {
+func TestTransfersAndAuditsOfFifteenAccountsDoNotStall(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "L5") {
-		return
-	}
 	l := loadNearRig(t)
 	audits, transfers := l.loadReadsOf(6, 15, func() int { return 12 }), loadStream{perSecond: 20, txn: func() client.Txn {
 		order := l.random.Perm(15)

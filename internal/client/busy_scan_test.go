@@ -8,16 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // 200 accounts in two arcs pay each other at random. No key is busy, and nothing fails.
-func TestBugT17ALedgerInUseCanBeScanned(t *testing.T) {
-	if openbug.Fails(t, "T17") {
-		return
-	}
+func TestALedgerInUseCanBeScanned(t *testing.T) {
 	for _, perSecond := range []int{2, 20, 60} {
 		t.Run(fmt.Sprint(perSecond, " transfers a second"), func(t *testing.T) {
 			r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(26), 2)

@@ -11,24 +11,23 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
-// bugT1Phone is a host whose monotonic clock and timers stand still while it is suspended, as Go's
+// phone is a host whose monotonic clock and timers stand still while it is suspended, as Go's
 // do on Linux, Android and macOS. Its wall clock is always right.
-type bugT1Phone struct {
+type phone struct {
 	host.Host
 	slept time.Duration
 }
 
-func (p *bugT1Phone) Elapsed() time.Duration { return p.Host.Elapsed() - p.slept }
+func (p *phone) Elapsed() time.Duration { return p.Host.Elapsed() - p.slept }
 
-type bugT1Timer struct{ host.Timer }
+type timer struct{ host.Timer }
 
-func (p *bugT1Phone) After(wait time.Duration, fire func()) host.Timer {
-	timer, due := &bugT1Timer{}, p.Elapsed()+wait
+func (p *phone) After(wait time.Duration, fire func()) host.Timer {
+	timer, due := &timer{}, p.Elapsed()+wait
 	var ring func()
 	ring = func() {
 		if left := due - p.Elapsed(); left > 0 {
@@ -42,15 +41,12 @@ func (p *bugT1Phone) After(wait time.Duration, fire func()) host.Timer {
 }
 
 // One call of Do. The phone is suspended after the write has left and before its receipt comes.
-func TestBugT1AWriteFromAPhoneThatSleepsAppliesOnce(t *testing.T) {
-	if openbug.Fails(t, "T1") {
-		return
-	}
+func TestAWriteFromAPhoneThatSleepsAppliesOnce(t *testing.T) {
 	for _, sleep := range []time.Duration{30 * time.Minute, 3 * time.Hour} {
 		t.Run(sleep.String(), func(t *testing.T) {
 			r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
 			office, file := r.NewApp("shop"), *r.Genesis.App("shop")
-			phone := &bugT1Phone{}
+			phone := &phone{}
 			device := r.World.Add(sim.HostConfig{Name: "phone", Grant: &file.Grant})
 			var c *client.Client
 			device.Start(func(h host.Host, _ kv.Disk) host.Machine {

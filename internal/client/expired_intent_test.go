@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -17,10 +16,7 @@ import (
 
 // Seven of 19 voters accept connections. A device's card expires just after it has placed an intent.
 // One voter, which does not coordinate, is honest in all but that it sends no refusals.
-func TestBugT19AnExpiredCardsIntentEndsWithOneSilentVoter(t *testing.T) {
-	if openbug.Fails(t, "T19") {
-		return
-	}
+func TestAnExpiredCardsIntentEndsWithOneSilentVoter(t *testing.T) {
 	for name, lies := range map[string]bool{"honest": false, "lying": true} {
 		t.Run(name, func(t *testing.T) {
 			peers := simring.Servers(19)

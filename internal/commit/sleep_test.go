@@ -9,23 +9,22 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// p1Laptop is a client's machine that can be suspended. As on Linux, Android and macOS, its wall clock
+// laptop is a client's machine that can be suspended. As on Linux, Android and macOS, its wall clock
 // goes on meanwhile, and its monotonic clock and its timers do not.
-type p1Laptop struct {
+type laptop struct {
 	worldPost
 	slept, wakes time.Duration
 	// deaf loses every answer.
 	deaf bool
 }
 
-func (l *p1Laptop) Elapsed() time.Duration { return l.now - l.slept }
+func (l *laptop) Elapsed() time.Duration { return l.now - l.slept }
 
-func (l *p1Laptop) After(wait time.Duration, fire func()) host.Timer {
+func (l *laptop) After(wait time.Duration, fire func()) host.Timer {
 	timer, due := &event{fire: fire}, l.Elapsed()+wait
 	var ring func()
 	ring = func() {
@@ -39,21 +38,21 @@ func (l *p1Laptop) After(wait time.Duration, fire func()) host.Timer {
 	return timer
 }
 
-func (l *p1Laptop) sleep(span time.Duration) { l.slept, l.wakes = l.slept+span, l.now+span }
+func (l *laptop) sleep(span time.Duration) { l.slept, l.wakes = l.slept+span, l.now+span }
 
-// p1Errand is sent again every half second that the laptop is awake, as a courier's is.
-type p1Errand struct {
+// laptopErrand is sent again every half second that the laptop is awake, as a courier's is.
+type laptopErrand struct {
 	errand
 	again host.Timer
 }
 
-func (e *p1Errand) Cancel() {
+func (e *laptopErrand) Cancel() {
 	e.errand.Cancel()
 	e.again.Stop()
 }
 
-func (l *p1Laptop) submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand {
-	e := new(p1Errand)
+func (l *laptop) submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand {
+	e := new(laptopErrand)
 	var send func()
 	send = func() {
 		sent := l.worldPost.submit(at, entry, insists, func(d courier.Delivery) {
@@ -70,25 +69,22 @@ func (l *p1Laptop) submit(at ring.Position, entry wire.Entry, insists bool, done
 }
 
 // The lid closes after a write has left and before its receipt has come. The app makes one call, and never retries.
-func TestBugP1AWriteInFlightWhenItsMachineSleepsAppliesOnce(t *testing.T) {
-	if openbug.Fails(t, "P1") {
-		return
-	}
+func TestAWriteInFlightWhenItsMachineSleepsAppliesOnce(t *testing.T) {
 	for _, nap := range []time.Duration{20 * time.Minute, 3 * time.Hour, 9 * time.Hour} {
 		for _, kind := range []string{"add", "transfer"} {
 			t.Run(fmt.Sprint(kind, "/", nap), func(t *testing.T) {
 				w, other, x, y := bank(t)
-				laptop := &p1Laptop{worldPost: w.newPost(true)}
-				d := newDriver(laptop, laptop, w.Trust, w.Signer, &w.Grant)
+				lid := &laptop{worldPost: w.newPost(true)}
+				d := newDriver(lid, lid, w.Trust, w.Signer, &w.Grant)
 				require.Equal(t, Committed, w.await(d, wire.ID{2}, timeout, add(x, 0), add(y, 0)).Code)
 				w.pass(time.Second)
 
 				ops := map[string][]wire.Op{"add": {add(x, -30)}, "transfer": transfer(x, y, 30)}[kind]
 				var outcome Outcome
-				laptop.deaf = true
+				lid.deaf = true
 				d.Run(wire.ID{3}, nil, ops, timeout, func(o Outcome) { outcome = o })
 				w.pass(100 * time.Millisecond)
-				laptop.sleep(nap)
+				lid.sleep(nap)
 				for i := range int(nap/time.Minute) - 1 { // the ring goes on, for others
 					ends := w.now + time.Minute
 					require.Equal(t, Committed, w.await(other, wire.ID{4, byte(i), byte(i >> 8)}, timeout, add(x, 0), add(y, 0)).Code)
@@ -97,7 +93,7 @@ func TestBugP1AWriteInFlightWhenItsMachineSleepsAppliesOnce(t *testing.T) {
 				require.EqualValues(t, 970, w.balance(x), "the write was applied while the laptop slept")
 				require.Zero(t, outcome.Code)
 
-				laptop.deaf = false
+				lid.deaf = false
 				w.pass(2 * time.Minute)
 				require.Contains(t, []Code{Committed, Unknown}, outcome.Code, outcome.Detail)
 				require.EqualValues(t, 970, w.balance(x), "one call paid twice, and ended with code %v after %d attempts", outcome.Code, outcome.Txn.Attempt)

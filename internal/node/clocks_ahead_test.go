@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -17,10 +16,7 @@ import (
 
 // Every peer's clock is ahead for a while, and is then put right. Two arcs take a write in turn
 // meanwhile, one every five minutes. Afterwards nothing may stay broken.
-func TestBugG7ClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
-	if openbug.Fails(t, "G7") {
-		return
-	}
+func TestClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
 	for name, c := range map[string]struct{ ahead, lasts time.Duration }{
 		"control":                        {0, 150 * time.Minute},
 		"a year ahead for 150 minutes":   {365 * 24 * time.Hour, 150 * time.Minute},

@@ -8,17 +8,13 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // One coordinator is honest in all but this: it finishes no intents. A client dies in mid-transfer.
-func TestBugT4OneCoordinatorCannotKeepADeadClientsKeysLocked(t *testing.T) {
-	if openbug.Fails(t, "T4") {
-		return
-	}
+func TestOneCoordinatorCannotKeepADeadClientsKeysLocked(t *testing.T) {
 	for name, lies := range map[string]bool{"honest": false, "lying": true} {
 		t.Run(name, func(t *testing.T) {
 			r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)

@@ -9,16 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/merkle"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// u4Resolutions is a batch of attempts that the app never signed, with a deadline a century away.
+// unsignedResolutions is a batch of attempts that the app never signed, with a deadline a century away.
 // Each has a key in both arcs, and both a yes and a no from the captured one.
-func u4Resolutions(r *uRing, app wire.ID, batch int) wire.Entry {
+func unsignedResolutions(r *uRing, app wire.ID, batch int) wire.Entry {
 	var ops [2]wire.Op
 	for i := range byte(64) {
 		op := wire.Op{Kind: wire.OpDelete, Name: wire.Name{Group: wire.ID{i}}}
@@ -49,10 +48,7 @@ func u4Resolutions(r *uRing, app wire.ID, batch int) wire.Entry {
 }
 
 // The app has 1 MiB of quota and one small key, and sends the captured arc nothing.
-func TestBugU4ACapturedArcCannotUseUpAnAppsRoomInAnother(t *testing.T) {
-	if openbug.Fails(t, "U4") {
-		return
-	}
+func TestACapturedArcCannotUseUpAnAppsRoomInAnother(t *testing.T) {
 	for name, colluders := range map[string]int{"control with f colluders": 1, "f + 1 colluders": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -70,7 +66,7 @@ func TestBugU4ACapturedArcCannotUseUpAnAppsRoomInAnother(t *testing.T) {
 			at := r.other.Arc.Start
 			for batch := range 900 {
 				r.speaker.peer.Process().Send(r.Coordinator(at).Addr(), &wire.Submit{
-					Position: at, Cohort: r.Arc(at).Cohort, Entries: []wire.Entry{u4Resolutions(r, file.Grant.Card.App, batch)}, Lineages: []wire.Lineage{*r.proof},
+					Position: at, Cohort: r.Arc(at).Cohort, Entries: []wire.Entry{unsignedResolutions(r, file.Grant.Card.App, batch)}, Lineages: []wire.Lineage{*r.proof},
 				})
 				r.Run(100 * time.Millisecond)
 			}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -18,10 +17,7 @@ import (
 
 // A transfer has one key in the first arc and one in the second. Colluders have captured a third,
 // which it does not touch. One more colluder is an ordinary voter of the first arc, and so sees it.
-func TestBugY2AnArcThatATransactionDoesNotTouchCannotBreakIt(t *testing.T) {
-	if openbug.Fails(t, "Y2") {
-		return
-	}
+func TestAnArcThatATransactionDoesNotTouchCannotBreakIt(t *testing.T) {
 	for name, colluders := range map[string]int{"control with f colluders": 6, "f + 1 colluders": 7} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, " seed ", seed+1), func(t *testing.T) {

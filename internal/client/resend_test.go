@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -16,10 +15,7 @@ import (
 
 // A write is saved while its coordinator's clock is slow by less than the voters allow. It is sent
 // again 59 minutes later with a long timeout, by a phone that then has no network for 29 minutes.
-func TestBugW2AResendWithinTheHourAppliesOnce(t *testing.T) {
-	if openbug.Fails(t, "W2") {
-		return
-	}
+func TestAResendWithinTheHourAppliesOnce(t *testing.T) {
 	for _, slow := range []time.Duration{0, 4 * time.Minute} {
 		t.Run("slow by "+slow.String(), func(t *testing.T) {
 			r, err := simring.New(simring.Config{
@@ -58,10 +54,7 @@ func TestBugW2AResendWithinTheHourAppliesOnce(t *testing.T) {
 
 // Every clock is right. The resend comes after 59 minutes with a timeout of an hour, and first waits
 // unsent for 10 minutes, behind other writes to an arc that has said it is overloaded.
-func TestBugW2AResendThatWasHeldAppliesOnce(t *testing.T) {
-	if openbug.Fails(t, "W2") {
-		return
-	}
+func TestAResendThatWasHeldAppliesOnce(t *testing.T) {
 	r, err := simring.New(simring.Config{
 		World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Arcs: 1, Settings: wire.Settings{Voters: 19, ArcPeers: 1000},
 	})

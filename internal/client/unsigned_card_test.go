@@ -12,7 +12,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -20,10 +19,7 @@ import (
 )
 
 // An ordinary app sends pairs of resolutions whose unsigned, unchecked cards differ.
-func TestBugT5AnAppCannotMakeCoordinatorsDisagreeWithTheirVoters(t *testing.T) {
-	if openbug.Fails(t, "T5") {
-		return
-	}
+func TestAnAppCannotMakeCoordinatorsDisagreeWithTheirVoters(t *testing.T) {
 	for name, quota := range map[string]uint64{"control": 0, "a card in a resolution": 1} {
 		t.Run(name, func(t *testing.T) {
 			var log bytes.Buffer

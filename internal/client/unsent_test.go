@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -19,10 +18,7 @@ import (
 // A busy client's first attempts get a certified no, here for a slow clock. It signs their second
 // attempts in one batch, and some time out before they are sent. The coordinator has the first
 // attempts and the batch's signature, and that is all it needs to have the unsent ones applied.
-func TestBugW1AWriteThatEndsUnavailableIsNeverApplied(t *testing.T) {
-	if openbug.Fails(t, "W1") {
-		return
-	}
+func TestAWriteThatEndsUnavailableIsNeverApplied(t *testing.T) {
 	r, err := simring.New(simring.Config{
 		World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Arcs: 1, Settings: wire.Settings{Voters: 19, ArcPeers: 1000},
 	})

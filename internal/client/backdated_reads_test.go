@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -17,10 +16,7 @@ import (
 
 // A device that may only read sends one arc two small reads a second, which name a key of another
 // arc too and claim to have been made in 1970.
-func TestBugT7AReadOnlyDeviceCannotStopWrites(t *testing.T) {
-	if openbug.Fails(t, "T7") {
-		return
-	}
+func TestAReadOnlyDeviceCannotStopWrites(t *testing.T) {
 	for name, backdated := range map[string]bool{"true age": false, "backdated": true} {
 		t.Run(name, func(t *testing.T) {
 			r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)

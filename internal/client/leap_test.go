@@ -10,25 +10,21 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-const bugT11Year = 365 * 24 * time.Hour
+const year = 365 * 24 * time.Hour
 
-func bugT11Step(r *simring.Ring, by time.Duration) {
+func step(r *simring.Ring, by time.Duration) {
 	for _, h := range r.Hosts() {
 		h.StepClock(by)
 	}
 }
 
 // Every clock is a year ahead for two and a half hours, in which only the lower arc is written to.
-func TestBugT11ClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
-	if openbug.Fails(t, "T11") {
-		return
-	}
+func TestClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
 	r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(20), 2)
 	app := r.NewApp("shop")
 	a, b := bugTKeyIn(app, 0, "account"), bugTKeyIn(app, 1, "account")
@@ -36,13 +32,13 @@ func TestBugT11ClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
 	require.NoError(t, err)
 	r.Run(5 * time.Second)
 
-	bugT11Step(r, bugT11Year)
+	step(r, year)
 	for range 15 {
 		_, err = app.Do(bugTAdd(a, 0))
 		require.NoError(t, err)
 		r.Run(10 * time.Minute)
 	}
-	bugT11Step(r, -bugT11Year)
+	step(r, -year)
 	r.Run(10 * time.Minute)
 
 	var errs []error
@@ -67,16 +63,13 @@ func TestBugT11ClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
 
 // Every clock is a year ahead for a few seconds. A write of that time reaches only a liar, and its
 // sender resends it as the error advises. A year later the liar hands it to the coordinator.
-func TestBugT11AnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
-	if openbug.Fails(t, "T11") {
-		return
-	}
+func TestAnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
 	r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
 	app := r.NewApp("shop")
 	_, err := app.Do(bugTAdd("account", 100))
 	require.NoError(t, err)
 
-	bugT11Step(r, bugT11Year)
+	step(r, year)
 	leapt := r.Elapsed()
 	require.NoError(t, app.Put("other", "v"))
 	var kept *wire.Submit
@@ -91,7 +84,7 @@ func TestBugT11AnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
 	_, err = app.Go(pay).Wait()
 	require.ErrorIs(t, err, &client.Error{Code: client.CodeOutcomeUnknown})
 	app.Intercept(nil)
-	bugT11Step(r, -bugT11Year)
+	step(r, -year)
 	r.Run(time.Minute)
 	_, err = app.Go(pay).Wait()
 	require.NoError(t, err)
@@ -100,7 +93,7 @@ func TestBugT11AnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
 		r.Run(10 * time.Minute)
 		require.NoError(t, app.Put("other", "v"))
 	}
-	bugT11Step(r, bugT11Year-(r.Elapsed()-leapt)) // the rest of the year passes
+	step(r, year-(r.Elapsed()-leapt)) // the rest of the year passes
 	kept.Cohort = r.Arc(0).Cohort
 	r.Voters(0)[3].Process().Send(r.Coordinator(0).Addr(), kept)
 	r.Run(5 * time.Second)
@@ -111,10 +104,7 @@ func TestBugT11AnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
 
 // Every clock is a year ahead for a few seconds, in which a write gets `full`. Its sender makes room,
 // and sends it again once the clocks are right.
-func TestBugT11ARequestRefusedDuringALeapCanBeSentAgain(t *testing.T) {
-	if openbug.Fails(t, "T11") {
-		return
-	}
+func TestARequestRefusedDuringALeapCanBeSentAgain(t *testing.T) {
 	r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
 	file := *r.Genesis.App("shop")
 	file.Grant.Card.QuotaBytes = 100_000
@@ -122,11 +112,11 @@ func TestBugT11ARequestRefusedDuringALeapCanBeSentAgain(t *testing.T) {
 	app := r.Connect(&file, sim.HostConfig{})
 	require.NoError(t, app.Put("old", string(make([]byte, 60_000))))
 
-	bugT11Step(r, bugT11Year)
+	step(r, year)
 	save := client.Txn{RequestID: "upload 17", Ops: []client.Op{{Kind: client.OpPut, Key: "new", Value: make([]byte, 60_000)}}}
 	_, err := app.Go(save).Wait()
 	require.ErrorIs(t, err, &client.Error{Code: client.CodeFull})
-	bugT11Step(r, -bugT11Year)
+	step(r, -year)
 	r.Run(10 * time.Minute)
 
 	app = r.Connect(&file, sim.HostConfig{})

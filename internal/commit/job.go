@@ -1,0 +1,80 @@
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// job finishes one intent. It works in turns, and keeps the votes that it has got.
+type job struct {
+	*Finisher
+	body       wire.Hash
+	attempt    attempt
+	resolution *resolution
+	timer      host.Timer
+	turns      int
+}
+
+// finish gets this arc's own yes first, so that a sole other arc can apply the transaction at once.
+func (f *Finisher) finish(body wire.Hash, signed wire.Signed) {
+	if len(signed.Txns) != 1 {
+		return // only a lying cohort's copy has such an intent
+	}
+	j, positions := &job{Finisher: f, body: body}, txn.Positions(&signed.Txns[0])
+	own := slices.IndexFunc(positions, f.arc.Contains)
+	if own < 0 {
+		return
+	}
+	j.attempt = attempt{signed: signed, positions: positions, probes: true, busy: busyKeys{}, first: &positions[own], ended: j.decided}
+	f.jobs = append(f.jobs, j)
+	j.timer = f.host.After(j.turnTime(), j.nextTurn)
+	j.attempt.start(f.host, f.post, &j.attempt, positions)
+}
+
+func (j *job) turnTime() time.Duration {
+	return jobTime + sendingTime(&j.attempt.signed.Txns[0], len(j.attempt.positions))
+}
+
+// nextTurn probes if the last turn asked for votes, and the other way round. Voters may have
+// refused the signer's card without enough of them saying so.
+func (j *job) nextTurn() {
+	if j.turns++; len(j.jobs) == maxJobs || j.delay > 0 && j.turns == 2 {
+		j.end()
+		return
+	}
+	a := &j.attempt
+	a.stop()
+	a.probing = !a.probing
+	j.timer = j.host.After(j.turnTime(), j.nextTurn)
+	a.start(j.host, j.post, a, a.open)
+}
+
+func (j *job) decided(stopper *courier.Delivery) {
+	j.timer.Stop()
+	a := &j.attempt
+	if sendingTime(&a.signed.Txns[0], len(a.positions)) > grace {
+		a.asked = append(a.asked[:0], j.arc) // the others' finishers are as far on by now
+	}
+	if j.resolution = a.resolve(stopper, j.end); j.resolution == nil {
+		j.end()
+	}
+}
+
+func (j *job) end() {
+	j.stop()
+	j.jobs = slices.DeleteFunc(j.jobs, func(other *job) bool { return other == j })
+	j.lookAgain(max(lookEvery, j.delay))
+}
+
+func (j *job) stop() {
+	j.timer.Stop()
+	j.attempt.stop()
+	if j.resolution != nil {
+		j.resolution.cancel()
+	}
+}
