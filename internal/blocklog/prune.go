@@ -8,8 +8,9 @@ const (
 	segmentBytes  = 16 << 20
 	// MaxKeptBytes is about the most that two segments take.
 	MaxKeptBytes = 2 * segmentBytes
-	// Blocks that are older than burstLife may take only a small share of their arc's size.
-	burstLife    = 20 * time.Second
+	// Blocks that are older than burstLife may take only a small share of their arc's size. Until then
+	// a holder on a slow line may still be fetching them, and would otherwise have to copy them all again.
+	burstLife    = time.Minute
 	burstBytes   = 1 << 20
 	burstDivisor = 16
 )
