@@ -185,9 +185,7 @@ func (c *Courier) Receive(from host.Sender, m wire.Message) {
 		c.takeComing(from.ID, m)
 	case *wire.Located:
 		before := c.directory.At(m.Position)
-		if !c.PullRest(from.Addr, m.Lineage, func() { c.takeLocated(from, m, before) }) {
-			c.takeLocated(from, m, before)
-		}
+		c.PullRest(from.Addr, m, func(m *wire.Located) { c.takeLocated(from, m, before) })
 	case *wire.LineageAsk:
 		c.host.SendBulk(from.Addr, c.directory.Get(m.Cohort).Page(c.trust, m))
 	case *wire.LineagePage:

@@ -15,9 +15,11 @@ const (
 	// pageWait is how long a page may take before the next sender is asked too. It grows with each miss.
 	pageWait  = 2 * time.Second
 	maxMisses = 5
-	// These bound what waits for lineages: from one key, and in all.
+	// These bound what waits for lineages: from one key, and from all peers or all clients.
 	maxWaitersOfOne = 128
-	maxWaiters      = 2048
+	maxWaiters      = 1024
+	// maxKeptBytes is more than any true Located has beside its checkpoints, if it has one link.
+	maxKeptBytes = 64 << 10
 )
 
 // pull gets one cohort's lineage from those who have named it, one of them at a time.
@@ -25,8 +27,9 @@ type pull struct {
 	courier *Courier
 	cohort  wire.Hash
 	sources []*source
-	misses  int
-	alarm   *host.Alarm
+	// misses counts the waits that have run out since the last page, and slow all that have.
+	misses, slow int
+	alarm        *host.Alarm
 }
 
 type source struct {
@@ -56,7 +59,10 @@ func (c *Courier) await(from host.Addr, cohort wire.Hash, arc ring.Arc, then fun
 	own, all := 0, 0
 	for _, p := range c.pulls {
 		for _, s := range p.sources {
-			if all += len(s.waiters); s.ID == from.ID {
+			if (s.Link == 0) == (from.Link == 0) {
+				all += len(s.waiters)
+			}
+			if s.ID == from.ID {
 				own += len(s.waiters)
 			}
 		}
@@ -100,9 +106,9 @@ func (p *pull) begun() bool {
 
 func (p *pull) ask(s *source) {
 	s.asks++
-	p.courier.send(s.Addr, p.courier.directory.Ask(&s.Transfer), true)
+	p.courier.send(s.Addr, p.courier.directory.Ask(&s.Transfer), p.slow > 0)
 	p.alarm.Clear()
-	p.alarm.Within(pageWait * time.Duration(1+p.misses))
+	p.alarm.Within(pageWait * time.Duration(1+min(p.slow, maxMisses)))
 }
 
 // next is the latest sender of those that have been asked least.
@@ -116,7 +122,10 @@ func (p *pull) next() (next *source) {
 }
 
 func (p *pull) missed() {
-	if p.misses++; p.misses > maxMisses || p.courier.directory.Get(p.cohort) != nil {
+	if p.begun() {
+		p.misses, p.slow = p.misses+1, p.slow+1
+	}
+	if p.misses > maxMisses || p.courier.directory.Get(p.cohort) != nil {
 		p.release(p.sources...)
 	} else {
 		p.ask(p.next())
@@ -175,7 +184,14 @@ func (c *Courier) learnt(cohort *lineage.Proved) {
 	}
 }
 
-// PullRest has then wait for the rest of a lineage that was cut to its last link, and reports whether it does.
-func (c *Courier) PullRest(from host.Addr, proof *wire.Lineage, then func()) bool {
-	return proof != nil && c.directory.LacksRest(proof) && c.Pull(from, proof.Cohort.Hash(), proof.Cohort.Arc.Arc, then)
+// PullRest calls take with a message, after pulling the rest of its lineage if that was cut to its last link.
+func (c *Courier) PullRest(from host.Addr, m *wire.Located, take func(*wire.Located)) {
+	if m.Lineage != nil && c.directory.LacksRest(m.Lineage) {
+		kept, proof := *m, m.Lineage
+		kept.Lineage = &wire.Lineage{Links: proof.Links, Cohort: proof.Cohort} // its checkpoints are adopted
+		if kept.Msgsize() <= maxKeptBytes && c.Pull(from, proof.Cohort.Hash(), proof.Cohort.Arc.Arc, func() { take(&kept) }) {
+			return
+		}
+	}
+	take(m)
 }

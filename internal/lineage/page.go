@@ -18,7 +18,7 @@ const (
 	briefLinks  = 16
 	// wholeBytes is the longest proof that is sent in one piece, and pageBytes ends a page.
 	wholeBytes = 2 << 20
-	pageBytes  = 512 << 10
+	pageBytes  = 1 << 20
 	// recentLinks is how much of a known path an asker offers as places to begin from.
 	recentLinks = 32
 	// pullingRules are the first whose voters all ask for pages.

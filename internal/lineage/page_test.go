@@ -22,10 +22,9 @@ func pull(t *testing.T, h *history, d *Directory, cohort *Proved) (learnt *Prove
 	return learnt, bytes
 }
 
-func TestAColdProofArrivesHoweverLongTheStewardsAreAway(t *testing.T) {
-	t.Parallel()
-	const years, epochsPerDay = 4, 103
-	h := newHistory(t)
+// after is the arc's cohort some years on, with the path that a holder would have.
+func (h *history) after(years int) *Proved {
+	const epochsPerDay = 103
 	cohort, path := h.now().Cohort, []wire.Link(nil)
 	for range years {
 		var links []wire.Link
@@ -38,7 +37,13 @@ func TestAColdProofArrivesHoweverLongTheStewardsAreAway(t *testing.T) {
 	for i := range path { // only the links that are kept are worth signing
 		h.sign(h.cohort(path[i].Cohort), &path[i].End)
 	}
-	present := &Proved{Cohort: cohort, Links: path}
+	return &Proved{Cohort: cohort, Links: path}
+}
+
+func TestAColdProofArrivesHoweverLongTheStewardsAreAway(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t)
+	present := h.after(4)
 	for _, known := range []wire.Hash{{}, Brief} {
 		short := present.ShortProof(h.trust, 0, known)
 		require.Len(t, short.Links, 1)
@@ -63,10 +68,11 @@ func TestAPastCohortIsProvedFromThePathOfThePresentOne(t *testing.T) {
 }
 
 func TestAPageMustBeFullAndNew(t *testing.T) {
+	t.Parallel()
 	h := newHistory(t)
-	h.handOff(2500)
-	d, x := NewDirectory(h.newTrust(), 16), &Transfer{Cohort: h.now().ID}
-	page := h.now().Page(h.trust, d.Ask(x)).Lineage
+	present := h.after(1)
+	d, x := NewDirectory(h.newTrust(), 16), &Transfer{Cohort: present.ID}
+	page := present.Page(h.trust, d.Ask(x)).Lineage
 	_, err := d.LearnPage(x, &wire.Lineage{Links: page.Links[:3], Cohort: page.Cohort})
 	require.ErrorIs(t, err, errElsewhere)
 	cohort, err := d.LearnPage(x, page)

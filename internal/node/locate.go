@@ -89,9 +89,7 @@ func (n *Node) onLocated(from host.Sender, located *wire.Located) {
 	if located.Lineage != nil {
 		n.directory.Witness(from.ID, &located.Lineage.Cohort)
 	}
-	if !n.courier.PullRest(from.Addr, located.Lineage, func() { n.takeLocated(from, located) }) {
-		n.takeLocated(from, located)
-	}
+	n.courier.PullRest(from.Addr, located, func(located *wire.Located) { n.takeLocated(from, located) })
 }
 
 func (n *Node) takeLocated(from host.Sender, located *wire.Located) {
