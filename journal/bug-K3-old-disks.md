@@ -15,13 +15,16 @@ beside a true commit certificate from above the root. Nothing compared a certifi
 | Sound holders return late | A conflicting certificate halts the holder, as a steward's order would. It is stored, shown to the members, and `status` warns. `recover` is the way out |
 | Only a client knows | `Read` and `Submit` carry `Seen`: a height, taken from receipts and from versions, and the last receipt's block. A holder that lacks it refuses |
 
-**Tests.** `restored_test.go` and `restored_far_test.go` in `internal/node`; three in `safety/restart_test.go`, each with a planted removal.
+**Tests.** `restored*_test.go` in `internal/node`; three in `safety/restart_test.go`, each with a planted removal. On real processes, with 7 voters restored and the standbys up, the read
+gave the saved value. With 5 restored and the rest paused it gave the old one, and once all were back the arc refused and warned.
 
 **Cost.** A restarted voter signs up to 5 s later if a member is silent and not yet known to be down. Standbys of the last release never answer, so during an upgrade each restart
 takes that long. Requests are about 45 bytes longer under rules 5. One holder with true proof of a fork stops the whole arc.
 
 **Not taken.** Ending the wait once f + 1 voters answer that did not restart: they may be the ones that missed the write. A floor that voters check when they sign reads: one app's false
 floor would fail the round for all. Comparing heights alone: a restart's empty blocks soon pass them.
+
+If the sound holders are at most f and have pruned the blocks, the arc refuses and the restored voters warn: too few can vouch for a copy.
 
 ## What is left, and why it has no fix
 
