@@ -26,10 +26,11 @@ type naiveKey struct {
 	value   wire.Blob
 	number  int64
 	items   []wire.Item
+	edited  uint64
 }
 
 func (k naiveKey) get(op wire.Op) wire.OpResult {
-	result := wire.OpResult{Kind: k.kind, Version: k.version, Value: k.value, Number: k.number + int64(len(k.items))}
+	result := wire.OpResult{Kind: k.kind, Version: k.version, Value: k.value, Number: k.number + int64(len(k.items)), Item: k.edited}
 	for _, item := range k.items {
 		if item.ID > op.Item && len(result.Items) == int(op.Limit) {
 			result.More = true
@@ -50,6 +51,9 @@ func (k naiveKey) write(op wire.Op, stamp uint64) (naiveKey, wire.Verdict) {
 	}
 	if k.kind != kind && k.kind != wire.KindAbsent {
 		return k, wire.VerdictWrongKind
+	}
+	if kind == wire.KindList && (op.Kind != wire.OpAppend || k.kind == wire.KindAbsent) {
+		k.edited = stamp
 	}
 	k.kind, k.version, k.items = kind, stamp, slices.Clone(k.items)
 	switch i := slices.IndexFunc(k.items, func(item wire.Item) bool { return item.ID == op.Item }); {
@@ -86,6 +90,9 @@ func (n naive) run(t *rapid.T, request wire.Txn, real []wire.OpResult, newest *u
 		want, stamp := after[op.Name].get(op), uint64(math.MaxUint64)
 		if real != nil {
 			stamp = real[i].Version
+		}
+		if op.Kind == wire.OpRemove && op.Amount != 0 && uint64(op.Amount) != n[op.Name].edited {
+			return wire.VerdictCheckFailed
 		}
 		if op.Kind != wire.OpGet {
 			k, failed := after[op.Name].write(op, stamp)
@@ -136,6 +143,9 @@ func (n naive) draw(t *rapid.T) (checks []wire.Check, ops []wire.Op) {
 		}
 		if items := n[op.Name].items; len(items) > 0 && rapid.Bool().Draw(t, "names an item") {
 			op.Item = rapid.SampledFrom(items).Draw(t, "item").ID
+		}
+		if op.Kind == wire.OpRemove {
+			op.Amount = rapid.SampledFrom([]int64{0, int64(n[op.Name].edited), op.Amount}).Draw(t, "mark")
 		}
 		switch bound := amounts.Draw(t, "bound"); rapid.IntRange(0, 9).Draw(t, "condition") {
 		case 6:

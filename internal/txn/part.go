@@ -176,8 +176,10 @@ func (p *part) run(first uint64, atOnce bool) ([]wire.OpResult, failure) {
 			}
 		case op.Kind == wire.OpTrim && p.cutShort(start):
 			failed = failure{wire.VerdictTooLarge, "the trims before it drop over 32 MiB: trim long lists one at a time"}
+		case op.Kind == wire.OpRemove && op.Amount != 0 && uint64(op.Amount) != c.before.Edited && p.SinceRules5():
+			failed = failure{wire.VerdictCheckFailed, "the list has been edited"}
 		default:
-			failed, result = c.write(&p.draft, op, stamp), c.summary()
+			failed, result = p.write(c, op, stamp), c.summary()
 		}
 		if failed.verdict != 0 {
 			return nil, failure{failed.verdict, fmt.Sprintf("op %d: %s", j, failed.detail)}
@@ -193,11 +195,20 @@ func (p *part) run(first uint64, atOnce bool) ([]wire.OpResult, failure) {
 	return results, failure{}
 }
 
+// write also notes a list's last edit, by which a reader of several pages tells that it has only grown.
+func (p *part) write(c *cell, op *wire.Op, stamp uint64) failure {
+	failed := c.write(&p.draft, op, stamp)
+	if p.SinceRules5() && c.head.Kind == wire.KindList && (op.Kind != wire.OpAppend || c.head.Edited == 0) {
+		c.head.Edited = stamp
+	}
+	return failed
+}
+
 // rerun does the writes of a run again.
 func (p *part) rerun(first uint64) {
 	for j, i := range p.opCells {
 		if op := &p.txn.Ops[j]; i >= 0 && op.Kind != wire.OpGet {
-			p.cells[i].write(&p.draft, op, first+uint64(j)) // the locks ensure that it succeeds again
+			p.write(&p.cells[i], op, first+uint64(j)) // the locks ensure that it succeeds again
 		}
 	}
 }

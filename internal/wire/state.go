@@ -5,9 +5,9 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Tally Lock Head Usage Overhead Upkeep Timeline Leap Recount
-//msgp:ignore Memo
-//msgp:vartuple memoFields
+//msgp:tuple Tally Lock Usage Overhead Upkeep Timeline Leap Recount
+//msgp:ignore Head Memo
+//msgp:vartuple headFields memoFields
 
 // These records are an arc's data as it is stored and copied.
 
@@ -50,7 +50,9 @@ type Lock struct {
 }
 
 // Head is a stored key. An absent key has one only while it is locked.
-type Head struct {
+type Head headFields
+
+type headFields struct {
 	Kind    Kind
 	Version uint64
 	Label   Blob
@@ -63,7 +65,25 @@ type Head struct {
 	// Waiter is when the oldest waiting request was born. Younger ones may place no intent
 	// before WaitEnds.
 	Waiter, WaitEnds Time
+	// Edited is a version of a list since which it has only been appended to.
+	Edited uint64
 }
+
+const headFieldCount = 11
+
+// MarshalMsg leaves out an empty Edited, which rules before 5 never set.
+func (h *Head) MarshalMsg(buf []byte) ([]byte, error) {
+	return appendOptional(buf, (*headFields)(h), h.Edited == 0)
+}
+
+// UnmarshalMsg reads a head with or without Edited.
+func (h *Head) UnmarshalMsg(data []byte) ([]byte, error) {
+	h.Edited = 0
+	return parseOptional(data, (*headFields)(h), headFieldCount)
+}
+
+// Msgsize bounds the encoded size.
+func (h *Head) Msgsize() int { return (*headFields)(h).Msgsize() }
 
 // Memo is what one position remembers of one request id.
 type Memo memoFields

@@ -13,144 +13,6 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Head) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
-	o, err = z.Kind.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Kind")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Version)
-	o, err = z.Label.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Label")
-		return
-	}
-	o, err = z.Value.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Number)
-	o = msgp.AppendUint64(o, z.Trimmed)
-	o = msgp.AppendInt64(o, z.ItemBytes)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Locks)))
-	for za0001 := range z.Locks {
-		o, err = z.Locks[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Locks", za0001)
-			return
-		}
-	}
-	o, err = z.Waiter.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Waiter")
-		return
-	}
-	o, err = z.WaitEnds.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "WaitEnds")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Head) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
-		return
-	}
-	bts, err = z.Kind.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Kind")
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	bts, err = z.Label.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Label")
-		return
-	}
-	bts, err = z.Value.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	z.Number, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	z.Trimmed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Trimmed")
-		return
-	}
-	z.ItemBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ItemBytes")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Locks")
-		return
-	}
-	if zb0002 > ze2bed3a0limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Locks) >= int(zb0002) {
-		z.Locks = (z.Locks)[:zb0002]
-	} else {
-		z.Locks = make([]Lock, zb0002)
-	}
-	for za0001 := range z.Locks {
-		bts, err = z.Locks[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Locks", za0001)
-			return
-		}
-	}
-	bts, err = z.Waiter.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Waiter")
-		return
-	}
-	bts, err = z.WaitEnds.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "WaitEnds")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Head) Msgsize() (s int) {
-	s = 1 + z.Kind.Msgsize() + msgp.Uint64Size + z.Label.Msgsize() + z.Value.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Locks {
-		s += z.Locks[za0001].Msgsize()
-	}
-	s += z.Waiter.Msgsize() + z.WaitEnds.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Leap) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -702,6 +564,188 @@ func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Usage) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *headFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	o, err = z.Kind.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Kind")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Version)
+	o, err = z.Label.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Label")
+		return
+	}
+	o, err = z.Value.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Number)
+	o = msgp.AppendUint64(o, z.Trimmed)
+	o = msgp.AppendInt64(o, z.ItemBytes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Locks)))
+	for za0001 := range z.Locks {
+		o, err = z.Locks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Locks", za0001)
+			return
+		}
+	}
+	o, err = z.Waiter.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Waiter")
+		return
+	}
+	o, err = z.WaitEnds.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "WaitEnds")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Edited)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *headFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Kind.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kind")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Label.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Label")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Value.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Trimmed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trimmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ItemBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ItemBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Locks")
+			return
+		}
+		if zb0002 > ze2bed3a0limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Locks) >= int(zb0002) {
+			z.Locks = (z.Locks)[:zb0002]
+		} else {
+			z.Locks = make([]Lock, zb0002)
+		}
+		for za0001 := range z.Locks {
+			bts, err = z.Locks[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Locks", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Waiter.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waiter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.WaitEnds.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaitEnds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Edited, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Edited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *headFields) Msgsize() (s int) {
+	s = 1 + z.Kind.Msgsize() + msgp.Uint64Size + z.Label.Msgsize() + z.Value.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Locks {
+		s += z.Locks[za0001].Msgsize()
+	}
+	s += z.Waiter.Msgsize() + z.WaitEnds.Msgsize() + msgp.Uint64Size
 	return
 }
 

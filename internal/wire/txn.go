@@ -34,6 +34,7 @@ const (
 )
 
 // WantMark, as a get's Amount, asks for a mark in the result's Item if the key is absent.
+// A remove's Amount, if set, is the Edited that its list must have had before the transaction.
 const WantMark = 1
 
 // Check is a condition on a key, judged before any op runs.

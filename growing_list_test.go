@@ -11,14 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
-func TestL9ALongListThatKeepsGrowingCanBeReadAndWatched(t *testing.T) {
-	if openbug.MayFail(t, "L9") {
-		return
-	}
+func TestALongListThatKeepsGrowingCanBeReadAndWatched(t *testing.T) {
 	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
 	reader, writer := open(t, ring.AppFile), open(t, ring.AppFile)
 	const items = 10_000

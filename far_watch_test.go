@@ -11,34 +11,30 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/transport"
 )
 
-// bugT14Far puts a client 80 ms from the ring.
-type bugT14Far struct{ transport.Network }
+// far puts a client 80 ms from the ring.
+type far struct{ transport.Network }
 
-type bugT14Conn struct{ net.Conn }
+type farConn struct{ net.Conn }
 
-func (n bugT14Far) Dial(ctx context.Context, addr string) (net.Conn, error) {
+func (n far) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	conn, err := n.Network.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	return bugT14Conn{conn}, nil
+	return farConn{conn}, nil
 }
 
-func (c bugT14Conn) Write(data []byte) (int, error) {
+func (c farConn) Write(data []byte) (int, error) {
 	time.Sleep(80 * time.Millisecond)
 	return c.Conn.Write(data)
 }
 
 // A list of 5,000 items gets up to 50 appends a second. Nothing fails.
-func TestBugT14AWatchOfABusyLongListGivesItsState(t *testing.T) {
-	if openbug.MayFail(t, "T14") {
-		return
-	}
-	writer, watcher, key := open(t, appFile), open(t, appFile, ringcohort.Network(bugT14Far{transport.TCP})), rand.Text()
+func TestAWatchOfABusyLongListGivesItsState(t *testing.T) {
+	writer, watcher, key := open(t, appFile), open(t, appFile, ringcohort.Network(far{transport.TCP})), rand.Text()
 	var batch ringcohort.Txn
 	for range 500 {
 		batch.Ops = append(batch.Ops, ringcohort.Op{Kind: ringcohort.OpAppend, Key: key, Value: make([]byte, 100)})

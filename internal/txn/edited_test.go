@@ -1,0 +1,40 @@
+package txn_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func TestAListsMarkChangesWithAllButAppends(t *testing.T) {
+	a := newArc(t, ring.Arc{})
+	list := a.NameIn(ring.Arc{}, 0)
+	push := wire.Op{Kind: wire.OpAppend, Name: list, Value: []byte("x")}
+	edit := func(kind wire.OpKind) wire.Op {
+		return wire.Op{Kind: kind, Name: list, Item: a.read(get(list)).Items[0].ID, Value: []byte("y")}
+	}
+	for name, change := range map[string]func(){
+		"remove":  func() { a.do(edit(wire.OpRemove)) },
+		"replace": func() { a.do(edit(wire.OpReplace)) },
+		"trim":    func() { a.do(edit(wire.OpTrim)) },
+		"remake":  func() { a.do(wire.Op{Kind: wire.OpDelete, Name: list}, push) },
+	} {
+		a.do(push, push, push)
+		mark := a.read(get(list)).Item
+		a.do(push)
+		require.NotZero(t, mark)
+		require.Equal(t, mark, a.read(get(list)).Item)
+
+		change()
+		guarded := edit(wire.OpRemove)
+		guarded.Amount = int64(mark)
+		a.expect(wire.VerdictCheckFailed, a.request(guarded))
+		require.NotEqual(t, mark, a.read(get(list)).Item, name)
+		guarded.Amount = int64(a.read(get(list)).Item)
+		a.do(push)
+		a.do(guarded)
+	}
+}
