@@ -34,6 +34,9 @@ type attempt struct {
 	postponed []ring.Arc
 	// behind are the arcs that have found the deadline too far ahead. They take it from another's yes.
 	behind []ring.Arc
+	// recalls, if set, is the attempt's hash, by which each arc is asked until it is among the unsure.
+	recalls *wire.Hash
+	unsure  []ring.Arc
 	// probes makes the attempt ask for votes without causing any, once voters have refused it.
 	probes, probing bool
 
@@ -56,6 +59,10 @@ func (a *attempt) entryFor(to target, alone bool) (wire.Entry, bool) {
 		return wire.Entry{}, false
 	}
 	a.asked = append(a.asked, to.arc)
+	if a.recalling(to.arc) {
+		t := &a.signed.Txns[0]
+		return txn.Recall(t, *a.recalls, nameAt(t, to.at)), true
+	}
 	if a.probing {
 		return txn.Unsigned(wire.StepProbe, a.signed.Txns[0], evidenceOf(a.votes)...), true
 	}
@@ -65,6 +72,18 @@ func (a *attempt) entryFor(to target, alone bool) (wire.Entry, bool) {
 		entry.Evidence = evidenceOf(a.votes)
 	}
 	return entry, true
+}
+
+func (a *attempt) recalling(arc ring.Arc) bool {
+	return a.recalls != nil && !slices.ContainsFunc(a.unsure, arc.Overlaps)
+}
+
+// nameAt is one of a transaction's keys at one of its positions.
+func nameAt(t *wire.Txn, at ring.Position) wire.Name {
+	if i := slices.IndexFunc(t.Ops, func(op wire.Op) bool { return op.Name.Position(t.App) == at }); i >= 0 {
+		return t.Ops[i].Name
+	}
+	return t.Checks[slices.IndexFunc(t.Checks, func(c wire.Check) bool { return c.Name.Position(t.App) == at })].Name
 }
 
 // insists reports whether an arc must take the vote, however busy its keys: it has been put off
@@ -122,6 +141,9 @@ func (a *attempt) hear(d *courier.Delivery) bool {
 			a.observe(d)
 		}
 		switch verdict := result.Verdict; {
+		case a.recalls != nil && result.Ticket.Body != *a.recalls && !verdict.Yes():
+			a.unsure = append(a.unsure, result.Arc.Arc)
+			return false
 		case verdict.Yes() || verdict == wire.VerdictRead || verdict == wire.VerdictDuplicate:
 			a.votes = append(a.votes, *d)
 			return true

@@ -258,3 +258,24 @@ func TestAnIdleArcForgetsTheValuesThatAWriteReadOnTime(t *testing.T) {
 	w.pass(2 * time.Hour)
 	require.Empty(t, w.events)
 }
+
+func TestALargeTransactionIsFinishedWhetherOrNotTheOtherArcHasIt(t *testing.T) {
+	for _, has := range []bool{false, true} {
+		w, d, x, y := bank(t)
+		for _, a := range w.arcs {
+			a.finisher.post.(worldPost).known.Add(a.Cohort) // a peer knows its own
+		}
+		ops := append(transfer(x, y, 30), wire.Op{Kind: wire.OpPut, Name: wire.Name{Group: x.Group}, Value: make([]byte, 1<<20)})
+		w.arcs[1].out, w.arcs[1].seen = !has, nil
+		cancel := d.Run(wire.ID{3}, nil, ops, timeout, func(Outcome) {})
+		w.pass(time.Millisecond)
+		cancel()
+		w.pass(time.Second)
+		w.arcs[1].out = false
+		w.pass(timeout)
+		require.EqualValues(t, 970, w.balance(x))
+		require.EqualValues(t, 30, w.balance(y))
+		asks := slices.DeleteFunc(w.arcs[1].seen, func(e wire.Entry) bool { return e.Step != wire.StepVote })
+		require.EqualValues(t, 1, len(asks), "the arc is asked in full only once")
+	}
+}

@@ -31,10 +31,16 @@ func (f *Finisher) finish(body wire.Hash, signed wire.Signed) {
 		return
 	}
 	j.attempt = attempt{signed: signed, positions: positions, probes: true, busy: busyKeys{}, first: &positions[own], ended: j.decided}
+	if cohort := f.post.cohortAt(positions[own]); j.large() && cohort != nil && txn.TakesRecalls(cohort.Rules) {
+		j.attempt.recalls = &j.body
+	}
 	f.jobs = append(f.jobs, j)
 	j.timer = f.host.After(j.turnTime(), j.nextTurn)
 	j.attempt.start(f.host, f.post, &j.attempt, positions)
 }
+
+// large reports whether sending the transaction to every arc would take a noticeable time.
+func (j *job) large() bool { return j.turnTime() > jobTime }
 
 func (j *job) turnTime() time.Duration {
 	return jobTime + sendingTime(&j.attempt.signed.Txns[0], len(j.attempt.positions))
@@ -57,8 +63,8 @@ func (j *job) nextTurn() {
 func (j *job) decided(stopper *courier.Delivery) {
 	j.timer.Stop()
 	a := &j.attempt
-	if sendingTime(&a.signed.Txns[0], len(a.positions)) > grace {
-		a.asked = append(a.asked[:0], j.arc) // the others' finishers are as far on by now
+	if j.large() {
+		a.asked = append(a.asked[:0], j.arc) // each other arc's own finisher has the transaction already
 	}
 	if j.resolution = a.resolve(stopper, j.end); j.resolution == nil {
 		j.end()

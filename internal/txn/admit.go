@@ -100,7 +100,7 @@ func (g *gate) admit(entry *wire.Entry) error {
 	var err error
 	switch entry.Step {
 	case wire.StepVote, wire.StepResolve, wire.StepProbe:
-		err = admitTxns(arc, entry, g.bodies[len(g.bodies)-len(signed.Txns):])
+		err = admitTxns(arc, entry, g.bodies[len(g.bodies)-len(signed.Txns):], len(entry.Evidence) > 0 && g.takesRecalls())
 	case wire.StepHorizon, wire.StepForget, wire.StepCensus:
 		err = admitChore(arc, entry)
 	default:
@@ -115,7 +115,13 @@ func (g *gate) admit(entry *wire.Entry) error {
 	return err
 }
 
-func admitTxns(arc ring.Arc, entry *wire.Entry, bodies []wire.Hash) error {
+// takesRecalls is false for an arc that may have voters of an earlier release, which would refuse its block.
+func (g *gate) takesRecalls() bool {
+	cohort := g.directory.At(g.arc.Start)
+	return cohort == nil || TakesRecalls(cohort.Rules)
+}
+
+func admitTxns(arc ring.Arc, entry *wire.Entry, bodies []wire.Hash, recalls bool) error {
 	positions := make([]ring.Position, 0, 8)
 	for i := range entry.Signed.Txns {
 		t := &entry.Signed.Txns[i]
@@ -138,7 +144,7 @@ func admitTxns(arc ring.Arc, entry *wire.Entry, bodies []wire.Hash) error {
 				return err
 			}
 		case wire.StepResolve:
-			if heard := hear(entry.Evidence, t, &bodies[i], arc, slices.DeleteFunc(positions, arc.Contains)); !heard.yes && !heard.no {
+			if heard := hear(entry.Evidence, t, &bodies[i], arc, slices.DeleteFunc(positions, arc.Contains), recalls); !heard.yes && !heard.no {
 				return reject(wire.ReasonInvalid, "the evidence does not decide the transaction")
 			}
 		}
@@ -150,7 +156,7 @@ func admitTxns(arc ring.Arc, entry *wire.Entry, bodies []wire.Hash) error {
 func citesStranger(evidence []wire.Receipt, body *wire.Hash, positions []ring.Position) bool {
 	for r := range evidence {
 		for i := range evidence[r].Results {
-			if result := &evidence[r].Results[i].Result; result.Ticket.Body == *body && !slices.ContainsFunc(positions, result.Arc.Contains) {
+			if result := &evidence[r].Results[i].Result; isAbout(result, body, true) && !slices.ContainsFunc(positions, result.Arc.Contains) {
 				return true
 			}
 		}

@@ -103,6 +103,8 @@ func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *qu
 	switch {
 	case b.exhausted():
 		result.Verdict = wire.VerdictWait
+	case b.SinceRules5() && isRecall(entry, t):
+		b.recall(t)
 	case entry.Step <= wire.StepProbe:
 		if !b.partOf(entry, t, result).step(patient) {
 			return false

@@ -113,7 +113,7 @@ func Only(entry *wire.Entry, i int) wire.Entry {
 		var about []wire.Proven
 		for j := range receipt.Results {
 			result := &receipt.Results[j].Result
-			bears := result.Ticket.Body == body && (result.Verdict.Yes() || result.Verdict.No())
+			bears := isAbout(result, &body, true) && (result.Verdict.Yes() || result.Verdict.No())
 			if entry.Step == wire.StepForget {
 				bears = result.Ticket.Step == wire.StepHorizon
 			}
@@ -187,13 +187,13 @@ type testimony struct {
 	repeated bool
 }
 
-func hear(evidence []wire.Receipt, t *wire.Txn, body *wire.Hash, here ring.Arc, others []ring.Position) testimony {
+func hear(evidence []wire.Receipt, t *wire.Txn, body *wire.Hash, here ring.Arc, others []ring.Position, recalls bool) testimony {
 	var heard testimony
 	var covered [MaxKeys]bool
 	for r := range evidence {
 		for i := range evidence[r].Results {
 			result := &evidence[r].Results[i].Result
-			if result.Ticket.Body != *body || !isVote(result, t, here, others) {
+			if !isAbout(result, body, recalls) || !isVote(result, t, here, others) {
 				continue
 			}
 			heard.no = heard.no || result.Verdict.No()

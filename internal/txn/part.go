@@ -53,7 +53,7 @@ func (b *block) partOf(entry *wire.Entry, t *wire.Txn, result *wire.Result) *par
 			p.cells[i].needFor(&t.Ops[j])
 		}
 	}
-	p.heard = hear(entry.Evidence, t, &p.body, b.Arc, p.others)
+	p.heard = hear(entry.Evidence, t, &p.body, b.Arc, p.others, b.SinceRules5())
 	p.loadMemos()
 	return p
 }

@@ -25,7 +25,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"only a signed attempt bars an id", "txn/vote.go", "heard.signed || p.oldRules()", alwaysTrue, "TestAnUnsignedStepCannotBarARequestID"},
 
 		// All of a transaction applies, or none.
-		{"evidence is about its attempt", "txn/entry.go", "result.Ticket.Body != *body", alwaysFalse, "TestEvidenceCountsOnlyForItsOwnAttempt"},
+		{"evidence is about its attempt", "txn/entry.go", "!isAbout(result, body, recalls)", alwaysFalse, "TestEvidenceCountsOnlyForItsOwnAttempt"},
 		{"a yes covers its own arc", "txn/entry.go", "!slices.Contains(covered[:len(others)], false)", alwaysTrue, "TestAYesCoversOnlyItsOwnArc"},
 		{"a resolution is for its own intent", "txn/vote.go", "m.Body != p.body", alwaysFalse, "TestAResolutionAppliesOnceAndOnlyItsOwnIntent"},
 		{"a resolution applies once", "txn/vote.go", "m.Verdict != wire.VerdictYes", alwaysFalse, "TestAResolutionAppliesOnceAndOnlyItsOwnIntent"},

@@ -13,7 +13,7 @@ import (
 )
 
 // The app's quota is 4 MB, on a ring of 16 arcs. All that it stores is one list.
-func TestBugT12AnAppWithOneListCanUseHalfOfItsQuota(t *testing.T) {
+func TestAnAppWithOneListCanUseHalfOfItsQuota(t *testing.T) {
 	if openbug.Fails(t, "T12") {
 		return
 	}

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -9,25 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
-var (
-	bugT2Seed = flag.Uint64("bugt2.seed", 1, "the seed")
-	bugT2Wait = flag.Duration("bugt2.wait", time.Minute, "how long the keys get to become free")
-	bugT2Exit = flag.Bool("bugt2.exit", true, "whether the client exits a second after its answer, as Close lets it")
-)
-
 // Eight photos of 250 kB in eight arcs are saved in one transaction. Peers have 10 Mbit/s. Nothing fails.
-func TestBugT2ALargeTransactionFreesItsKeys(t *testing.T) {
-	if openbug.Fails(t, "T2") {
-		return
-	}
+func TestALargeTransactionFreesItsKeys(t *testing.T) {
 	const arcs, bytes = 8, 250_000
 	home := sim.Link{RTT: 80 * time.Millisecond, Loss: 0.01, UpBytesPerSecond: 10e6 / 8}
-	r := bugTRing(t, sim.Config{Seed: *bugT2Seed, Link: home}, simring.Servers(128), arcs)
+	r := bugTRing(t, sim.Config{Seed: 1, Link: home}, simring.Servers(128), arcs)
 	fibre := sim.HostConfig{Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 100e6 / 8}}
 	writer, reader := r.Connect(r.Genesis.App("shop"), fibre), r.NewApp("shop")
 	var album client.Txn
@@ -42,9 +31,7 @@ func TestBugT2ALargeTransactionFreesItsKeys(t *testing.T) {
 	_, err := call.Wait()
 	require.NoError(t, err)
 	r.Run(time.Second)
-	if *bugT2Exit {
-		writer.Kill()
-	}
+	writer.Kill() // as Close lets it
 
 	sent := func() (megabytes uint64) {
 		for _, p := range r.Peers {
@@ -53,7 +40,7 @@ func TestBugT2ALargeTransactionFreesItsKeys(t *testing.T) {
 		return megabytes / 1e6
 	}
 	saved, before, locked := r.Elapsed(), sent(), arcs
-	for locked > 0 && r.Elapsed()-saved < *bugT2Wait {
+	for locked > 0 && r.Elapsed()-saved < time.Minute {
 		r.Run(25 * time.Second)
 		var checks []*simring.Call
 		for _, op := range album.Ops { // a check needs no large answer
