@@ -8,4 +8,4 @@
 
 **Tests.** `TestOneLiarCannotSwallowARevocation`, whose liar also fakes the new `CheckpointSwap`.
 
-**Cost and limits.** Where f or fewer unrevoked voters accept connections, all of those must confirm, and they might all lie. A captured arc that is the steward's only way in can still confirm falsely. If every arc has f or fewer voters up, the command fails although they have the checkpoint.
+**Cost and limits.** Where f or fewer unrevoked voters accept connections, all of those must confirm, and they might all lie. Such a cohort must also show that it is recent. A captured arc that is the steward's only way in can still confirm falsely. If every arc has f or fewer voters up, the command fails although they have the checkpoint.

@@ -48,6 +48,7 @@ func (s *Steward) Unfinished(path string) (Changes, error) {
 		return Changes{}, fmt.Errorf("%s is not a draft for this ring, and will not be overwritten: choose another place", path)
 	}
 	changes := changesTo(earlier, &draft.Checkpoint.Charter)
+	changes.Clients = draft.Clients
 	now := s.trust.Charter()
 	void := func(key wire.Key) bool { return s.trust.Revoked(key) && !hasClause(now, wire.ClauseKeep, key) }
 	changes.Revoke = slices.DeleteFunc(changes.Revoke, void)
@@ -81,6 +82,7 @@ func (s *Steward) hasSigned(draft *Draft) bool {
 
 // Include adds an unfinished draft's changes.
 func (c *Changes) Include(other Changes) {
+	c.Clients = appendNew(c.Clients, other.Clients...)
 	c.Revoke, c.End, c.Dismiss = append(c.Revoke, other.Revoke...), append(c.End, other.End...), append(c.Dismiss, other.Dismiss...)
 	if c.Council == nil {
 		c.Council = other.Council

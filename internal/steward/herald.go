@@ -32,7 +32,9 @@ type herald struct {
 	told    map[wire.Hint]*telling
 	answers map[wire.Key]*answer
 	// cohorts are those that peers have proved.
-	cohorts   map[wire.Hash]*lineage.Cohort
+	cohorts map[wire.Hash]*lineage.Cohort
+	// inOffice is set for those known to be recent, and false while a read is finding that out.
+	inOffice  map[wire.Hash]bool
 	witnesses identity.Witnesses
 	// heard is when a peer last answered for the first time.
 	heard time.Duration
@@ -61,16 +63,16 @@ func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust
 	if err != nil {
 		return nil, err
 	}
-	h := &herald{visit: v, spread: spread, told: map[wire.Hint]*telling{}, answers: map[wire.Key]*answer{}, cohorts: map[wire.Hash]*lineage.Cohort{}}
+	h := &herald{visit: v, spread: spread, told: map[wire.Hint]*telling{}, answers: map[wire.Key]*answer{}, cohorts: map[wire.Hash]*lineage.Cohort{}, inOffice: map[wire.Hash]bool{}}
 	first := slices.Concat(v.seeds, s.voters)
 	for _, r := range s.known.Revived {
 		if lineage.AnchorAt(trust, r.Arc.Start).Cohort == r.Hash() {
 			h.revived = append(h.revived, &wire.Located{Position: r.Arc.Start, Lineage: &wire.Lineage{Cohort: r.Cohort}, Hints: r.Peers})
-			first = slices.Concat(r.Peers, first)
+			first, h.inOffice[r.Hash()] = slices.Concat(r.Peers, first), true
 		}
 	}
 	for _, cohort := range s.surveyed {
-		h.cohorts[cohort.ID] = cohort
+		h.cohorts[cohort.ID], h.inOffice[cohort.ID] = cohort, true
 	}
 	v.loop.Call(func() {
 		v.also = h
@@ -81,7 +83,7 @@ func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust
 			v.loop.Send(host.Addr{ID: hint.ID, Dial: hint.Addr}, &wire.Checkpoints{})
 		}
 		if spread { // a long lineage takes a lookup
-			v.Locate(ring.Position(v.loop.Rand().Uint64()), true, func(d courier.Delivery) { h.cohorts[d.Cohort.ID] = d.Cohort.Cohort })
+			v.Locate(ring.Position(v.loop.Rand().Uint64()), true, func(d courier.Delivery) { h.note(d.Cohort.Cohort) })
 		}
 	})
 	v.until(ctx, access.patience(), func() bool {
@@ -175,19 +177,34 @@ func (h *herald) agreeing() (peers []wire.Hint) {
 	return peers
 }
 
+// note counts on a proved cohort. One that has few voters to tell must first answer a read, or a liar
+// could pick some old cohort in which it is the only one.
+func (h *herald) note(cohort *lineage.Cohort) {
+	if len(h.cohorts) >= maxTold {
+		return
+	}
+	h.cohorts[cohort.ID] = cohort
+	if _, asked := h.inOffice[cohort.ID]; !asked && len(h.reachable(cohort)) <= cohort.Faults() {
+		h.inOffice[cohort.ID] = false
+		h.Read(cohort.Arc.Start, probeOf(cohort.Arc.Arc), func(d courier.Delivery) {
+			if d.Answer != nil {
+				h.cohorts[d.Cohort.ID], h.inOffice[d.Cohort.ID] = d.Cohort.Cohort, true
+			}
+		})
+	}
+}
+
+func (h *herald) reachable(cohort *lineage.Cohort) []wire.Key {
+	return slices.DeleteFunc(cohort.Coordinators(), h.trust.Revoked)
+}
+
 // confirmed reports whether more than f voters of a cohort agree, or all that the steward could tell.
 func (h *herald) confirmed() bool {
 	for _, cohort := range h.cohorts {
-		var agree, reachable int
-		for _, voter := range cohort.Voters {
-			if !voter.Public || h.trust.Revoked(voter.ID) {
-				continue
-			}
-			if reachable++; h.agrees(h.answers[voter.ID]) {
-				agree++
-			}
-		}
-		if agree >= min(cohort.Faults()+1, reachable) && len(h.agreeing()) > 0 && !lineage.Retired(h.trust, cohort) {
+		voters := h.reachable(cohort)
+		all := len(voters)
+		agree := len(slices.DeleteFunc(voters, func(id wire.Key) bool { return !h.agrees(h.answers[id]) }))
+		if (agree > cohort.Faults() || agree == all && h.inOffice[cohort.ID] && len(h.agreeing()) > 0) && !lineage.Retired(h.trust, cohort) {
 			return true
 		}
 	}
@@ -229,8 +246,8 @@ func (h *herald) Receive(from host.Sender, m wire.Message) {
 		}
 	case *wire.Located:
 		if m.Lineage != nil {
-			if cohort := h.Directory().Get(m.Lineage.Cohort.Hash()); cohort != nil && len(h.cohorts) < maxTold {
-				h.cohorts[cohort.ID] = cohort.Cohort
+			if cohort := h.Directory().Get(m.Lineage.Cohort.Hash()); cohort != nil {
+				h.note(cohort.Cohort)
 			}
 		}
 		a := h.answers[from.ID]

@@ -3,6 +3,7 @@ package steward
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -248,7 +249,7 @@ func (s *surveyor) ask(ctx context.Context, arc ring.Arc) part {
 		}
 		p := part{cohort: d.Cohort}
 		if !s.isLost(p.cohort) {
-			if served, signedAt, err := s.attest(ctx, at); err == nil {
+			if served, signedAt, err := s.attest(ctx, p.cohort.Arc.Arc); err == nil {
 				p.cohort, p.named = served, served.Lasting(min(signedAt, wire.TimeOf(time.Now())))
 			}
 		}
@@ -261,17 +262,13 @@ func (s *surveyor) ask(ctx context.Context, arc ring.Arc) part {
 
 // attest has an arc commit a transaction that changes nothing. Unlike a read, that gets a dead coordinator
 // replaced, and the cohort signs the time. An arc that takes none may answer a read, with no time.
-func (s *surveyor) attest(ctx context.Context, at ring.Position) (*lineage.Proved, wire.Time, error) {
+func (s *surveyor) attest(ctx context.Context, arc ring.Arc) (*lineage.Proved, wire.Time, error) {
+	name, ok := nameIn(arc)
+	if !ok {
+		return s.attestByRead(ctx, arc)
+	}
 	d, err := s.patiently(ctx, func(done func(courier.Delivery)) *courier.Errand {
-		arc, now := ring.Arc{}, wire.TimeOf(time.Now())
-		if cohort := s.Directory().At(at); cohort != nil {
-			arc = cohort.Arc.Arc
-		}
-		name, ok := nameIn(arc, s.loop)
-		if !ok {
-			done(courier.Delivery{Refusal: &wire.Refusal{}})
-			return nil
-		}
+		now := wire.TimeOf(time.Now())
 		body := wire.Txn{ID: host.NewID(s.loop), Attempt: 1, Born: now, Deadline: now.Add(time.Minute), Ops: []wire.Op{{Kind: wire.OpGet, Name: name}}}
 		signed := txn.Sign(s.trust, identity.Ed25519.Signer(s.app.Signing), &s.app.Grant, body)
 		return s.Submit(name.Position(wire.ID{}), wire.Entry{Step: wire.StepVote, Signed: signed}, done)
@@ -282,17 +279,21 @@ func (s *surveyor) attest(ctx context.Context, at ring.Position) (*lineage.Prove
 	if commit := d.Receipt.Cert.Vote.Commit; commit != nil {
 		return d.Cohort, commit.Time, nil
 	}
+	return s.attestByRead(ctx, arc)
+}
+
+func (s *surveyor) attestByRead(ctx context.Context, arc ring.Arc) (*lineage.Proved, wire.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.patience)
 	defer cancel()
-	cohort, err := s.read(ctx, ring.Arc{Start: at})
+	cohort, err := s.read(ctx, arc)
 	return cohort, 0, err
 }
 
 // nameIn draws a name that lies in an arc, unless the arc is narrower than any that a real ring has.
-func nameIn(arc ring.Arc, h host.Host) (name wire.Name, ok bool) {
+func nameIn(arc ring.Arc) (name wire.Name, ok bool) {
 	const deepest = 16
 	for arc.Depth <= deepest && !ok {
-		name.Group = host.NewID(h)
+		_, _ = rand.Read(name.Group[:]) // crypto/rand never fails
 		ok = arc.Contains(name.Position(wire.ID{}))
 	}
 	return name, ok

@@ -162,10 +162,13 @@ func (v *visit) until(ctx context.Context, patience time.Duration, done func() b
 	}
 }
 
+func probeOf(arc ring.Arc) wire.Query {
+	return wire.Query{Ops: []wire.Op{{Kind: wire.OpScan, Item: uint64(arc.Start), Limit: 1}}}
+}
+
 // read gives the cohort that answered a read of an arc with proof.
 func (v *visit) read(ctx context.Context, arc ring.Arc) (*lineage.Proved, error) {
-	query := wire.Query{Ops: []wire.Op{{Kind: wire.OpScan, Item: uint64(arc.Start), Limit: 1}}}
-	d, err := v.await(ctx, func(done func(courier.Delivery)) *courier.Errand { return v.Read(arc.Start, query, done) })
+	d, err := v.await(ctx, func(done func(courier.Delivery)) *courier.Errand { return v.Read(arc.Start, probeOf(arc), done) })
 	if err == nil && d.Answer == nil {
 		err = fmt.Errorf("arc %s refused a read", arc)
 	}
