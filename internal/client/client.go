@@ -40,6 +40,7 @@ type Client struct {
 	// held counts the requests that wait, unsent, for room in a crowded arc.
 	held     int
 	checkups []*checkup
+	polls    []*checkpointPoll
 	// detours counts, for each arc, the reads that are also going as transactions.
 	detours map[ring.Arc]int
 	outages []*outage
@@ -86,6 +87,9 @@ func (c *Client) Receive(from host.Sender, m wire.Message) {
 		_ = c.trust.AdoptAll(m.Chain) // one that the stewards did not sign changes nothing
 	}
 	c.courier.Receive(from, m)
+	if located, ok := m.(*wire.Located); ok && len(c.polls) > 0 {
+		c.onLocated(from.ID, located)
+	}
 }
 
 // LinkDown implements host.Machine.

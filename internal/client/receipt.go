@@ -134,10 +134,8 @@ func parseProofs(files []proofFile, today *identity.Trust) ([]proof, error) {
 		if wire.Parse(file.Lineage, &p.path) != nil || wire.Parse(file.Receipt, &p.receipt) != nil || len(p.receipt.Results) != 1 {
 			return nil, errors.New("a proof is damaged")
 		}
-		for j := range p.path.Checkpoints {
-			if err := today.Adopt(&p.path.Checkpoints[j]); err != nil {
-				return nil, err
-			}
+		if err := today.AdoptAll(p.path.Checkpoints); err != nil {
+			return nil, err
 		}
 	}
 	return proofs, nil

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"hash"
 	"math"
 	"time"
 
@@ -21,6 +22,8 @@ type request struct {
 	checks []wire.Check
 	ops    []wire.Op
 	done   func(Reply, error)
+	// marker made the ops' fingerprints, if they have been made again.
+	marker hash.Hash
 
 	call     commit.Call
 	timeout  time.Duration
@@ -170,6 +173,9 @@ var outcomeCodes = map[commit.Code]Code{
 
 func (r *request) committed(outcome commit.Outcome) {
 	r.abandon = nil
+	if r.resendAsBefore(outcome) {
+		return
+	}
 	if outcome.Code == commit.Committed {
 		r.succeed(outcome.Results, &Receipt{trust: r.client.frozenTrust(), txn: outcome.Txn, proofs: outcome.Proofs})
 		return

@@ -51,15 +51,25 @@ type keyring struct {
 	// sealers has several for one generation in a file that was merged from two rekeys.
 	sealers         map[uint8][]cipher.AEAD
 	newest, sealing uint8
-	predecessors    []Predecessor
-	sealingRecord   wire.Name
-	scratch         []byte
+	// markers make each generation's fingerprints. The oldest of markersByAge is the blinder.
+	markers       map[uint8]hash.Hash
+	markersByAge  []hash.Hash
+	predecessors  []Predecessor
+	sealingRecord wire.Name
+	scratch       []byte
 }
 
 func newKeyring(app *App) *keyring {
 	k := &keyring{app: app.Grant.Card.App, sealers: map[uint8][]cipher.AEAD{}, predecessors: app.Predecessors}
 	k.blinder = hmac.New(sha256.New, k.derive(app.Blinding, "ringcohort blinding 1"))
+	k.markers, k.markersByAge = map[uint8]hash.Hash{}, []hash.Hash{k.blinder}
 	for _, sealing := range app.Sealing {
+		if sealing.Generation <= 1 {
+			k.markers[sealing.Generation] = k.blinder
+		} else if k.markers[sealing.Generation] == nil {
+			marker := hmac.New(sha256.New, k.derive(sealing.Secret, "ringcohort fingerprints 1"))
+			k.markers[sealing.Generation], k.markersByAge = marker, append(k.markersByAge, marker)
+		}
 		k.newest = sealing.Generation
 		sealer, _ := chacha20poly1305.NewX(k.derive(sealing.Secret, "ringcohort sealing 1")) // fails only for a wrong size of key
 		k.sealers[k.newest] = append(k.sealers[k.newest], sealer)
@@ -85,11 +95,13 @@ func groupOf(key string) string {
 	return key
 }
 
-func (k *keyring) blind(u use, text string) wire.ID {
+func (k *keyring) blind(u use, text string) wire.ID { return k.sum(k.blinder, u, text) }
+
+func (k *keyring) sum(mac hash.Hash, u use, text string) wire.ID {
 	k.scratch = append(append(k.scratch[:0], byte(u)), text...)
-	k.blinder.Reset()
-	k.blinder.Write(k.scratch)
-	k.scratch = k.blinder.Sum(k.scratch[:0])
+	mac.Reset()
+	mac.Write(k.scratch)
+	k.scratch = mac.Sum(k.scratch[:0])
 	return wire.ID(k.scratch)
 }
 

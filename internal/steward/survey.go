@@ -141,7 +141,8 @@ func (s *surveyor) find(old wire.Anchor, parts []part) (f finding) {
 		if p.cohort != nil {
 			f.cohorts = append(f.cohorts, &lineage.Proved{Cohort: p.cohort.Cohort})
 		}
-		anchor, proved := wire.Anchor{}, p.named
+		var anchor wire.Anchor
+		proved := p.named
 		switch {
 		case s.isLost(p.cohort):
 			anchor, proved = s.revival.Revived.Anchor(), p.cohort

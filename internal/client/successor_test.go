@@ -8,16 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // A thief has the file from before a rekey, and sees one transaction as any holder does.
-func TestBugY5AnOldFileCannotTestGuessesAtANewValue(t *testing.T) {
-	if openbug.Fails(t, "Y5") {
-		return
-	}
+func TestAnOldFileCannotTestGuessesAtANewValue(t *testing.T) {
 	w := newWorld(t)
 	thief := newKeyring(&w.app)
 	renewed := w.app
@@ -44,4 +40,19 @@ func TestBugY5AnOldFileCannotTestGuessesAtANewValue(t *testing.T) {
 			t.Fatalf("the old file found the request id %q, and then the value %q", id, guess[0].Value)
 		}
 	}
+}
+
+func TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce(t *testing.T) {
+	w := newWorld(t)
+	add := func(item string) error {
+		_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte(item)}}})
+		return err
+	}
+	require.NoError(t, add("paid"))
+	renewed := w.app
+	renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}}, SealingSecret{Generation: 3, Secret: identity.Seed{8}})
+	w.use(&renewed)
+	require.NoError(t, add("paid"))
+	require.ErrorContains(t, add("refunded"), "different request")
+	require.Len(t, w.do(Op{Kind: OpGet, Key: "log"}).Results[0].Items, 1)
 }
