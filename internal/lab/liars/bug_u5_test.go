@@ -20,7 +20,7 @@ func TestBugU5AnExpiredCardCannotWriteThroughALyingCoordinator(t *testing.T) {
 	const late = 4*time.Minute + 30*time.Second
 	for name, lie := range map[string]time.Duration{"control with an honest coordinator": 0, "a lying coordinator": late} {
 		t.Run(name, func(t *testing.T) {
-			r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(24), Settings: uNineteen})
+			r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(24), Settings: nineteenVoters})
 			require.NoError(t, err)
 			owner := r.NewApp("shop")
 			r.Run(3 * time.Second)

@@ -12,9 +12,9 @@ import (
 
 // The colluders speak only for their own arc. Its copy has one record, whose key lies in the other.
 func TestACopyOfACapturedArcCannotWriteOutsideIt(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		// Any past or present holder knows the blinded name.
-		key := uHeads(r, r.holders[0].Disk())[0]
+		key := otherArcsKeys(r, r.holders[0].Disk())[0]
 		r.smuggled = &kv.Change{Key: key, Value: wire.Bytes(&wire.Head{Kind: wire.KindCounter, Version: 1, Number: 1100})}
 		r.enlist()
 		got, err := r.app.Get(r.far)
@@ -24,7 +24,7 @@ func TestACopyOfACapturedArcCannotWriteOutsideIt(t *testing.T) {
 }
 
 func TestACopyOfACapturedArcCannotWriteAPeersOwnRecords(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		// A note that a peer is a former member lets it copy an arc for 30 days.
 		key := r.other.Arc.Key(append([]byte("nf"), r.speaker.peer.Card.Key[:]...))
 		r.smuggled = &kv.Change{Key: key, Value: wire.Bytes(&wire.Holding{Arc: r.other.Arc, Since: wire.TimeOf(r.Now())})}

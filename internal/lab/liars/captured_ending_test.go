@@ -16,7 +16,7 @@ import (
 )
 
 // handOverOtherArc ends the captured arc's epoch with a block whose next cohort is of the other arc.
-func handOverOtherArc(r *uRing, epoch uint64, voters, standbys []wire.Member) wire.Cohort {
+func handOverOtherArc(r *capturedRing, epoch uint64, voters, standbys []wire.Member) wire.Cohort {
 	r.enlist()
 	end := r.block(r.base)
 	end.Next = []wire.Cohort{{
@@ -28,11 +28,11 @@ func handOverOtherArc(r *uRing, epoch uint64, voters, standbys []wire.Member) wi
 }
 
 // writeInOtherArc has the made-up cohort commit an op on the other arc's one key. No app has signed it.
-func writeInOtherArc(r *uRing, op wire.Op) {
-	next := handOverOtherArc(r, r.other.Epoch, uMembers(r.speaker.peer), uMembers(r.holders...))
+func writeInOtherArc(r *capturedRing, op wire.Op) {
+	next := handOverOtherArc(r, r.other.Epoch, membersOf(r.speaker.peer), membersOf(r.holders...))
 	// The colluders can get the blinded name, and the state to work out the results on, as the test of copying shows.
 	state := r.holders[0].Disk().Backup()
-	head := uHeads(r, state)[0]
+	head := otherArcsKeys(r, state)[0]
 	op.Name = wire.Name{Group: wire.ID(head[26:]), Key: wire.ID(head[42:])}
 	b := r.block(wire.Base{Height: next.Start.Height, Block: next.Hash()})
 	b.Entries = []wire.Entry{txn.Unsigned(wire.StepVote, wire.Txn{
@@ -43,7 +43,7 @@ func writeInOtherArc(r *uRing, op wire.Op) {
 }
 
 func TestACapturedArcCannotWriteInAnother(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		writeInOtherArc(r, wire.Op{Kind: wire.OpAdd, Amount: 1000})
 		got, err := r.app.Get(r.far)
 		require.NoError(t, err)
@@ -52,9 +52,9 @@ func TestACapturedArcCannotWriteInAnother(t *testing.T) {
 }
 
 func TestACapturedArcCannotDeleteInAnother(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		copies := func() int {
-			return len(slices.DeleteFunc(slices.Clone(r.Peers), func(p *simring.Peer) bool { return len(uHeads(r, p.Disk())) == 0 }))
+			return len(slices.DeleteFunc(slices.Clone(r.Peers), func(p *simring.Peer) bool { return len(otherArcsKeys(r, p.Disk())) == 0 }))
 		}
 		before := copies()
 		writeInOtherArc(r, wire.Op{Kind: wire.OpDelete})
@@ -66,19 +66,19 @@ func TestACapturedArcCannotDeleteInAnother(t *testing.T) {
 }
 
 func TestACapturedArcCannotCopyAnother(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		r.holders = r.holders[3:4] // one is enough
-		next, err := lineage.NewCohort(handOverOtherArc(r, r.other.Epoch, uMembers(r.holders...), uMembers(r.speaker.peer)))
+		next, err := lineage.NewCohort(handOverOtherArc(r, r.other.Epoch, membersOf(r.holders...), membersOf(r.speaker.peer)))
 		require.NoError(t, err)
 		r.speaker.peer.Process().After(0, func() { r.speaker.copier.Start(next, func(wire.Base) {}) })
 		r.Run(20 * time.Second)
-		assert.Zero(t, len(uHeads(r, r.data)), "keys that a peer with no place in the arc, and no invitation, has copied")
+		assert.Zero(t, len(otherArcsKeys(r, r.data)), "keys that a peer with no place in the arc, and no invitation, has copied")
 	})
 }
 
 func TestACapturedArcCannotRedirectAnothersClients(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
-		handOverOtherArc(r, r.other.Epoch+1000, uMembers(r.speaker.peer), nil)
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
+		handOverOtherArc(r, r.other.Epoch+1000, membersOf(r.speaker.peer), nil)
 		r.Run(time.Minute)
 		got, err := r.NewApp("bank").Get(r.far)
 		require.NoError(t, err)

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-func expectUnharmed(t *testing.T, r *uRing) {
+func expectUnharmed(t *testing.T, r *capturedRing) {
 	r.Run(10 * time.Second)
 	if len(r.panics) > 0 {
 		err, _ := r.panics[0].(error)
@@ -27,7 +27,7 @@ func expectUnharmed(t *testing.T, r *uRing) {
 
 // A real peer that stops with kv.ErrCorrupt sets its whole store aside, with every arc in it.
 func TestACapturedArcsCopyCannotCondemnAStore(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		upkeep := binary.BigEndian.AppendUint64([]byte("du"), uint64(r.captured.Arc.Start))
 		r.data.Write([]kv.Change{{Key: upkeep, Value: []byte("no record")}})
 		r.enlist()
@@ -39,7 +39,7 @@ func TestACapturedArcsCopyCannotCondemnAStore(t *testing.T) {
 }
 
 func TestACapturedArcsBlockCannotStopAPeer(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		r.enlist()
 		var wide wire.Txn
 		for i := range txn.MaxOps {

@@ -19,7 +19,7 @@ import (
 
 // usurpedRing has two arcs. Some voters of the first collude, and none of them has a place in the second.
 type usurpedRing struct {
-	*yForgers
+	*forgers
 	app *simring.App
 	// near lies in the colluders' arc, and far in the other, which holders keep.
 	near, far string
@@ -28,7 +28,7 @@ type usurpedRing struct {
 
 func newUsurpedRing(t *testing.T, seed uint64, peers int, settings wire.Settings, colluders int) *usurpedRing {
 	settings.ArcPeers = 1000
-	r := &usurpedRing{yForgers: newYForgers(t, simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(peers), Arcs: 2, Settings: settings})}
+	r := &usurpedRing{forgers: newForgers(t, simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(peers), Arcs: 2, Settings: settings})}
 	r.app = r.NewApp("shop")
 	r.Run(3 * time.Second)
 	captured, other := r.Genesis.Founding.Cohorts[0], r.Genesis.Founding.Cohorts[1]

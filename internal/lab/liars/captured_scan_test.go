@@ -16,7 +16,7 @@ import (
 
 // The captured arc answers only for itself. Its page says that the sequel begins at the end of the ring.
 func TestACapturedArcCannotHideAnothersKeysFromAScan(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		r.capture()
 		s := r.speaker
 		s.takes = func(from host.Sender, m wire.Message) bool {

@@ -14,7 +14,7 @@ import (
 
 // The captured arc's copy is empty, and is said to have a petabyte. Every peer has 100 GB free.
 func TestACapturedArcsFalseSizeCannotFillAnother(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		r.claimed = 1e15
 		r.enlist()
 		r.Run(10 * time.Minute)
@@ -23,7 +23,7 @@ func TestACapturedArcsFalseSizeCannotFillAnother(t *testing.T) {
 }
 
 func TestACapturedArcsHeirCannotClaimAFalseSize(t *testing.T) {
-	uCases(t, func(t *testing.T, r *uRing) {
+	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		r.enlist()
 		end, next := r.block(r.base), r.own.Cohort
 		next.Epoch, next.Previous, next.Start = next.Epoch+1, r.own.ID, wire.Start{Height: end.Height, Time: end.Time, Bytes: 1e15}
@@ -39,7 +39,7 @@ func TestACapturedArcsJunkCannotFillAnother(t *testing.T) {
 	if openbug.Fails(t, "R12") {
 		return
 	}
-	r := newURing(t, 1, 16, wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}, 2)
+	r := newCapturedRing(t, 1, 16, wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}, 2)
 	for _, holder := range r.holders {
 		holder.SetCapacity(10e6)
 	}

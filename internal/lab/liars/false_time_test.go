@@ -22,7 +22,7 @@ func TestACapturedArcsTimeCannotGetAnotherArcsWriteAppliedTwice(t *testing.T) {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, " seed ", seed+1), func(t *testing.T) {
 				t.Parallel()
-				f := newYForgers(t, simring.Config{
+				f := newForgers(t, simring.Config{
 					World: sim.Config{Seed: seed + 1}, Peers: simring.Servers(32), Arcs: 4, Settings: wire.Settings{Voters: 4, ArcPeers: 1000},
 				})
 				app, other, cohorts := f.NewApp("bank"), f.NewApp("bank"), f.Genesis.Founding.Cohorts

@@ -17,7 +17,7 @@ import (
 
 // unsignedResolutions is a batch of attempts that the app never signed, with a deadline a century away.
 // Each has a key in both arcs, and both a yes and a no from the captured one.
-func unsignedResolutions(r *uRing, app wire.ID, batch int) wire.Entry {
+func unsignedResolutions(r *capturedRing, app wire.ID, batch int) wire.Entry {
 	var ops [2]wire.Op
 	for i := range byte(64) {
 		op := wire.Op{Kind: wire.OpDelete, Name: wire.Name{Group: wire.ID{i}}}
@@ -52,7 +52,7 @@ func TestACapturedArcCannotUseUpAnAppsRoomInAnother(t *testing.T) {
 	for name, colluders := range map[string]int{"control with f colluders": 1, "f + 1 colluders": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := newURing(t, 1, 16, wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}, colluders)
+			r := newCapturedRing(t, 1, 16, wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}, colluders)
 			file := r.Genesis.App("club")
 			file.Grant.Card.QuotaBytes, file.Grant.Card.WholeRing = 1<<20, true
 			file.Grant.Card = identity.Admit(r.Genesis.ID, r.Genesis.Admission, file.Grant.Card)

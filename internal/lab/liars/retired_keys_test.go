@@ -31,7 +31,7 @@ func TestRetiredKeysCannotBorrowAnHonestVotersSignature(t *testing.T) {
 }
 
 func lureWithRetiredKeys(t *testing.T, seed uint64, missed bool) {
-	f := newYForgers(t, simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(6), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	f := newForgers(t, simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(6), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
 	shop, rogue, founders := f.NewApp("shop"), f.NewApp("rogue"), f.Genesis.Founding.Cohorts[0]
 	f.Run(3 * time.Second)
 	require.NoError(t, shop.Put("k", "saved"))
@@ -83,7 +83,7 @@ func lureWithRetiredKeys(t *testing.T, seed uint64, missed bool) {
 	// The leaked keys name a cohort of the liar and the honest voter, and the liar starts to run it.
 	status := f.Arc(0)
 	lure := f.forge([]wire.Link{{Cohort: founders, End: f.commits[founders.Hash()]}}, leaked, func(next *wire.Cohort) {
-		next.Voters, next.Start = yMembers([]*simring.Peer{liar, honest}), wire.Start{Height: status.Height, Time: present.Start.Time, Bytes: status.Bytes}
+		next.Voters, next.Start = membersOf(liar, honest), wire.Start{Height: status.Height, Time: present.Start.Time, Bytes: status.Bytes}
 	})
 	lured, err := lineage.NewCohort(lure.Cohort)
 	require.NoError(t, err)

@@ -22,7 +22,7 @@ func TestAnArcThatATransactionDoesNotTouchCannotBreakIt(t *testing.T) {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, " seed ", seed+1), func(t *testing.T) {
 				t.Parallel()
-				f := newYForgers(t, simring.Config{
+				f := newForgers(t, simring.Config{
 					World: sim.Config{Seed: seed + 1}, Peers: simring.Servers(140), Arcs: 4, Settings: wire.Settings{Voters: 19, Standbys: 3, ArcPeers: 1000},
 				})
 				app, cohorts := f.NewApp("bank"), f.Genesis.Founding.Cohorts
