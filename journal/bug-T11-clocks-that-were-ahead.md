@@ -16,4 +16,4 @@ whose time has gone back, until it has passed the wrong time. Arcs on rules 3 an
 
 **What failed, or is left.** Two designs were dropped on paper. Refusing the leap's dates outright stops the arc when they come. Keeping the ids of that hour until then keeps their values for a year.
 
-Endings and empty blocks run nothing, so two cases can go unnoticed: a leap that began an epoch in which no entry ever ran, and a return that is followed by two splits with no entry between.
+Endings run nothing, so an arc may not split twice with no block between while it has an era, or may need one.

@@ -20,6 +20,7 @@ func TestAnArcWhoseLeapHasSettledStillForgets(t *testing.T) {
 	w, d, x, _ := bank(t)
 	a, key := w.arcs[0], wire.Name{Group: x.Group}
 	a.wrong = year
+	w.await(d, wire.ID{3}, timeout, get(x)) // the client learns of the leap
 	for i := range 15 {
 		require.Equal(t, Committed, w.await(d, txntest.ID(i), timeout, add(x, 1)).Code)
 		w.pass(10 * time.Minute)

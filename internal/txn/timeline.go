@@ -57,6 +57,7 @@ func (b *block) openTimeline() {
 }
 
 func (b *block) saveTimeline() {
+	b.timeline.Unsettled = b.timeline.Highest > b.upkeep.Settled.Add(MaxSkew)
 	value := b.encode(&b.timeline.Timeline)
 	for i, half := range b.Arc.Halves() {
 		b.set(timelineKey(half), b.timeline.stored[i], value)
@@ -137,9 +138,9 @@ func EraOf(result *wire.Result) uint32 {
 	return uint32(result.Floor)
 }
 
-// halvesKeepEra is false while a split would leave a half without the era that it must insist on.
-// Any block mends that.
+// halvesKeepEra is false while a split would leave a half without the era that it must insist on, or
+// unable to see that it needs one. Any block mends that, a census too.
 func halvesKeepEra(state kv.Reader, arc ring.Arc) bool {
 	t := loadTimeline(state, arc)
-	return t.stored[1] > 0 || t.Void <= t.Highest
+	return t.stored[1] > 0 || t.Void <= t.Highest && !t.Unsettled
 }

@@ -21,6 +21,7 @@ func TestNoLeapsCutAMemoryShort(t *testing.T) {
 				a.Commit()
 			}
 			for range splits {
+				a.Commit()
 				a.Arc = a.Split()[1]
 			}
 			a.sweepAfter(80 * time.Minute)
@@ -34,20 +35,23 @@ func TestNoLeapsCutAMemoryShort(t *testing.T) {
 }
 
 func TestAnAttemptFromALeapIsVoidInEveryPartOfTheArc(t *testing.T) {
-	a, _, _, _ := twoArcs(t)
-	x := a.NameIn(a.Context.Arc.Halves()[1].Halves()[1], 0)
-	var kept wire.Txn
-	leap(func() { kept = a.request(add(x, 1)) }, a)
-	a.Commit()
-	a.Arc = a.Split()[1]
-	require.Nil(t, a.Split(), "the upper half would not know of the leap")
-	a.Commit()
-	a.Arc = a.Split()[1]
+	for _, noticed := range []bool{true, false} {
+		a, _, _, _ := twoArcs(t)
+		x := a.NameIn(a.Context.Arc.Halves()[1].Halves()[1], 0)
+		var kept wire.Txn
+		if leap(func() { kept = a.request(add(x, 1)) }, a); noticed {
+			a.Commit()
+		}
+		a.Arc = a.Split()[1]
+		require.Nil(t, a.Split(), "the upper half would not know of the leap")
+		a.Commit()
+		a.Arc = a.Split()[1]
 
-	a.Time = kept.Deadline
-	a.expect(wire.VerdictCommitted, a.inNewEra(kept))
-	a.Pass(txn.Memory)
-	a.do(add(x, 1))
+		a.Time = kept.Deadline
+		a.expect(wire.VerdictCommitted, a.inNewEra(kept))
+		a.Pass(txn.Memory)
+		a.do(add(x, 1))
+	}
 }
 
 func TestANoFromALeapBarsOnlyItsOwnAttempt(t *testing.T) {

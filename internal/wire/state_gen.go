@@ -345,8 +345,8 @@ func (z *Tally) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Timeline) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Highest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Highest")
@@ -378,6 +378,7 @@ func (z *Timeline) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Void")
 		return
 	}
+	o = msgp.AppendBool(o, z.Unsettled)
 	return
 }
 
@@ -389,8 +390,8 @@ func (z *Timeline) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	bts, err = z.Highest.UnmarshalMsg(bts)
@@ -445,6 +446,11 @@ func (z *Timeline) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Void")
 		return
 	}
+	z.Unsettled, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unsettled")
+		return
+	}
 	o = bts
 	return
 }
@@ -455,7 +461,7 @@ func (z *Timeline) Msgsize() (s int) {
 	for za0001 := range z.Leaps {
 		s += 1 + z.Leaps[za0001].By.Msgsize() + z.Leaps[za0001].Owed.Msgsize()
 	}
-	s += msgp.Uint32Size + z.Void.Msgsize()
+	s += msgp.Uint32Size + z.Void.Msgsize() + msgp.BoolSize
 	return
 }
 
