@@ -19,10 +19,10 @@ import (
 func TestAReadOnlyDeviceCannotStopWrites(t *testing.T) {
 	for name, backdated := range map[string]bool{"true age": false, "backdated": true} {
 		t.Run(name, func(t *testing.T) {
-			r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)
+			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)
 			office := r.NewApp("shop")
-			account, far := bugTKeyIn(office, 0, "account"), bugTKeyIn(office, 1, "far")
-			_, err := office.Do(bugTAdd(account, 100))
+			account, far := keyInHalf(office, 0, "account"), keyInHalf(office, 1, "far")
+			_, err := office.Do(addOp(account, 100))
 			require.NoError(t, err)
 
 			file, err := office.File.Device(sim.Scheme, nil, true, time.Time{})
@@ -35,7 +35,7 @@ func TestAReadOnlyDeviceCannotStopWrites(t *testing.T) {
 				}
 				return m
 			})
-			_, err = kiosk.Do(bugTGet(account), bugTGet(far))
+			_, err = kiosk.Do(getOp(account), getOp(far))
 			require.NoError(t, err)
 			kiosk.Intercept(nil)
 
@@ -59,7 +59,7 @@ func TestAReadOnlyDeviceCannotStopWrites(t *testing.T) {
 
 			tried, saved := 0, 0
 			for ; r.Elapsed() < end-10*time.Second; r.Run(time.Second) {
-				if _, err = office.Go(client.Txn{Ops: []client.Op{bugTAdd(account, 1)}}).Wait(); err == nil {
+				if _, err = office.Go(client.Txn{Ops: []client.Op{addOp(account, 1)}}).Wait(); err == nil {
 					saved++
 				}
 				tried++

@@ -17,10 +17,10 @@ import (
 func TestOneCoordinatorCannotKeepADeadClientsKeysLocked(t *testing.T) {
 	for name, lies := range map[string]bool{"honest": false, "lying": true} {
 		t.Run(name, func(t *testing.T) {
-			r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)
+			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)
 			phone, office := r.NewApp("shop"), r.NewApp("shop")
-			from, to := bugTKeyIn(phone, 0, "account"), bugTKeyIn(phone, 1, "account")
-			_, err := phone.Do(bugTAdd(from, 100), bugTAdd(to, 100))
+			from, to := keyInHalf(phone, 0, "account"), keyInHalf(phone, 1, "account")
+			_, err := phone.Do(addOp(from, 100), addOp(to, 100))
 			require.NoError(t, err)
 			r.Run(5 * time.Second)
 
@@ -38,7 +38,7 @@ func TestOneCoordinatorCannotKeepADeadClientsKeysLocked(t *testing.T) {
 				submit, ok := m.(*wire.Submit)
 				return !ok || sender != phone.Host || submit.Position>>63 == 0
 			})
-			phone.Go(client.Txn{Ops: []client.Op{bugTAdd(from, -30), bugTAdd(to, 30)}})
+			phone.Go(client.Txn{Ops: []client.Op{addOp(from, -30), addOp(to, 30)}})
 			r.Run(400 * time.Millisecond)
 			phone.PowerOff()
 

@@ -32,7 +32,7 @@ func TestBugT15AGreedyAppDoesNotStarveAnotherOnHomeUplinks(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			home := sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 10e6 / 8}
-			r := bugTRing(t, sim.Config{Seed: 1, Link: home}, simring.Servers(26), 1)
+			r := settledRing(t, sim.Config{Seed: 1, Link: home}, simring.Servers(26), 1)
 			greedy, victim := r.NewApp("greedy"), r.NewApp("shop")
 			require.NoError(t, greedy.Put("k", "v"))
 			require.NoError(t, victim.Put("k", "v"))
@@ -54,7 +54,7 @@ func TestBugT15AGreedyAppDoesNotStarveAnotherOnHomeUplinks(t *testing.T) {
 					greedy.Process().Send(r.Coordinator(0).Addr(), &wire.Submit{Cohort: r.Arc(0).Cohort, Entries: []wire.Entry{probe}})
 				}
 				if i%c.perSecond == 0 {
-					writes = append(writes, victim.Go(client.Txn{Ops: []client.Op{bugTAdd("visits", 1)}}))
+					writes = append(writes, victim.Go(client.Txn{Ops: []client.Op{addOp("visits", 1)}}))
 				}
 				r.Run(time.Second / time.Duration(c.perSecond))
 			}

@@ -18,10 +18,10 @@ func TestBugT3OneSlowClockDoesNotStopReadsAcrossArcs(t *testing.T) {
 	}
 	for _, lag := range []time.Duration{50 * time.Second, 70 * time.Second, 4 * time.Minute} {
 		t.Run(lag.String(), func(t *testing.T) {
-			r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)
+			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)
 			app := r.NewApp("shop")
-			a, b := bugTKeyIn(app, 0, "account"), bugTKeyIn(app, 1, "account")
-			_, err := app.Do(bugTAdd(a, 100), bugTAdd(b, 100))
+			a, b := keyInHalf(app, 0, "account"), keyInHalf(app, 1, "account")
+			_, err := app.Do(addOp(a, 100), addOp(b, 100))
 			require.NoError(t, err)
 			slow := r.Coordinator(0)
 			require.NotEqual(t, slow, r.Coordinator(1<<63))
@@ -33,12 +33,12 @@ func TestBugT3OneSlowClockDoesNotStopReadsAcrossArcs(t *testing.T) {
 			var paying time.Duration
 			var last error
 			for range tries {
-				if _, err := app.Do(bugTGet(a), bugTGet(b)); err != nil {
+				if _, err := app.Do(getOp(a), getOp(b)); err != nil {
 					failed, last = failed+1, err
 				}
 				r.Run(5 * time.Second)
 				began := r.Elapsed()
-				_, _ = app.Do(bugTAdd(a, -1), bugTAdd(b, 1))
+				_, _ = app.Do(addOp(a, -1), addOp(b, 1))
 				paying += r.Elapsed() - began
 				r.Run(5 * time.Second)
 			}

@@ -16,11 +16,11 @@ import (
 func TestALedgerInUseCanBeScanned(t *testing.T) {
 	for _, perSecond := range []int{2, 20, 60} {
 		t.Run(fmt.Sprint(perSecond, " transfers a second"), func(t *testing.T) {
-			r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(26), 2)
+			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(26), 2)
 			payer, auditor := r.NewApp("shop"), r.NewApp("shop")
 			account := func() string { return fmt.Sprint("account", r.Rand().IntN(200)) }
 			for i := range 200 {
-				payer.Go(client.Txn{Ops: []client.Op{bugTAdd(fmt.Sprint("account", i), 100)}})
+				payer.Go(client.Txn{Ops: []client.Op{addOp(fmt.Sprint("account", i), 100)}})
 			}
 			r.Run(5 * time.Second)
 
@@ -38,7 +38,7 @@ func TestALedgerInUseCanBeScanned(t *testing.T) {
 				auditor.Client.Scan(cursor, 0, 5*time.Second, scan)
 			}
 			for end := r.Elapsed() + time.Minute; r.Elapsed() < end; r.Run(time.Duration(r.Rand().ExpFloat64() * float64(time.Second) / float64(perSecond))) {
-				transfers = append(transfers, payer.Go(client.Txn{Ops: []client.Op{bugTAdd(account(), -1), bugTAdd(account(), 1)}}))
+				transfers = append(transfers, payer.Go(client.Txn{Ops: []client.Op{addOp(account(), -1), addOp(account(), 1)}}))
 				if len(transfers) == 2*perSecond {
 					auditor.Client.Scan("", 0, 5*time.Second, scan)
 				}

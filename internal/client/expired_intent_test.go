@@ -23,10 +23,10 @@ func TestAnExpiredCardsIntentEndsWithOneSilentVoter(t *testing.T) {
 			for i := range peers[7:] {
 				peers[7+i].NAT = true
 			}
-			r := bugTRing(t, sim.Config{Seed: 1}, peers, 2)
+			r := settledRing(t, sim.Config{Seed: 1}, peers, 2)
 			office := r.NewApp("shop")
-			from, to := bugTKeyIn(office, 0, "account"), bugTKeyIn(office, 1, "account")
-			_, err := office.Do(bugTAdd(from, 100), bugTAdd(to, 100))
+			from, to := keyInHalf(office, 0, "account"), keyInHalf(office, 1, "account")
+			_, err := office.Do(addOp(from, 100), addOp(to, 100))
 			require.NoError(t, err)
 			r.Run(5 * time.Second)
 
@@ -46,7 +46,7 @@ func TestAnExpiredCardsIntentEndsWithOneSilentVoter(t *testing.T) {
 				submit, ok := m.(*wire.Submit)
 				return !ok || sender != phone.Host || submit.Position>>63 == 0
 			})
-			phone.Go(client.Txn{Ops: []client.Op{bugTAdd(from, -30), bugTAdd(to, 30)}})
+			phone.Go(client.Txn{Ops: []client.Op{addOp(from, -30), addOp(to, 30)}})
 			r.Run(time.Second)
 			phone.PowerOff()
 

@@ -16,7 +16,7 @@ import (
 func TestALargeTransactionFreesItsKeys(t *testing.T) {
 	const arcs, bytes = 8, 250_000
 	home := sim.Link{RTT: 80 * time.Millisecond, Loss: 0.01, UpBytesPerSecond: 10e6 / 8}
-	r := bugTRing(t, sim.Config{Seed: 1, Link: home}, simring.Servers(128), arcs)
+	r := settledRing(t, sim.Config{Seed: 1, Link: home}, simring.Servers(128), arcs)
 	fibre := sim.HostConfig{Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 100e6 / 8}}
 	writer, reader := r.Connect(r.Genesis.App("shop"), fibre), r.NewApp("shop")
 	var album client.Txn

@@ -25,16 +25,16 @@ func step(r *simring.Ring, by time.Duration) {
 
 // Every clock is a year ahead for two and a half hours, in which only the lower arc is written to.
 func TestClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
-	r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(20), 2)
+	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(20), 2)
 	app := r.NewApp("shop")
-	a, b := bugTKeyIn(app, 0, "account"), bugTKeyIn(app, 1, "account")
-	_, err := app.Do(bugTAdd(a, 100), bugTAdd(b, 100))
+	a, b := keyInHalf(app, 0, "account"), keyInHalf(app, 1, "account")
+	_, err := app.Do(addOp(a, 100), addOp(b, 100))
 	require.NoError(t, err)
 	r.Run(5 * time.Second)
 
 	step(r, year)
 	for range 15 {
-		_, err = app.Do(bugTAdd(a, 0))
+		_, err = app.Do(addOp(a, 0))
 		require.NoError(t, err)
 		r.Run(10 * time.Minute)
 	}
@@ -46,11 +46,11 @@ func TestClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
 		name string
 		ops  []client.Op
 	}{
-		{"a write to the lower arc", []client.Op{bugTAdd(a, 0)}},
-		{"a write to the upper arc", []client.Op{bugTAdd(b, 0)}},
-		{"a transfer", []client.Op{bugTAdd(a, -1), bugTAdd(b, 1)}},
-		{"a read of both", []client.Op{bugTGet(a), bugTGet(b)}},
-		{"a read of both", []client.Op{bugTGet(a), bugTGet(b)}},
+		{"a write to the lower arc", []client.Op{addOp(a, 0)}},
+		{"a write to the upper arc", []client.Op{addOp(b, 0)}},
+		{"a transfer", []client.Op{addOp(a, -1), addOp(b, 1)}},
+		{"a read of both", []client.Op{getOp(a), getOp(b)}},
+		{"a read of both", []client.Op{getOp(a), getOp(b)}},
 	} {
 		call := r.NewApp("shop").Go(client.Txn{Ops: step.ops})
 		_, err := call.Wait()
@@ -64,9 +64,9 @@ func TestClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
 // Every clock is a year ahead for a few seconds. A write of that time reaches only a liar, and its
 // sender resends it as the error advises. A year later the liar hands it to the coordinator.
 func TestAnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
-	r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
+	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
 	app := r.NewApp("shop")
-	_, err := app.Do(bugTAdd("account", 100))
+	_, err := app.Do(addOp("account", 100))
 	require.NoError(t, err)
 
 	step(r, year)
@@ -80,7 +80,7 @@ func TestAnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
 		}
 		return m
 	})
-	pay := client.Txn{RequestID: "invoice 17", Ops: []client.Op{bugTAdd("account", -30)}}
+	pay := client.Txn{RequestID: "invoice 17", Ops: []client.Op{addOp("account", -30)}}
 	_, err = app.Go(pay).Wait()
 	require.ErrorIs(t, err, &client.Error{Code: client.CodeOutcomeUnknown})
 	app.Intercept(nil)
@@ -105,7 +105,7 @@ func TestAnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
 // Every clock is a year ahead for a few seconds, in which a write gets `full`. Its sender makes room,
 // and sends it again once the clocks are right.
 func TestARequestRefusedDuringALeapCanBeSentAgain(t *testing.T) {
-	r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
+	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
 	file := *r.Genesis.App("shop")
 	file.Grant.Card.QuotaBytes = 100_000
 	file.Grant.Card = identity.Admit(r.Genesis.ID, r.Genesis.Admission, file.Grant.Card)

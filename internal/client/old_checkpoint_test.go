@@ -39,9 +39,9 @@ func payAcrossEightArcs(t *testing.T, checkpointAge time.Duration) {
 	var payday client.Txn
 	for i := 0; len(payday.Ops) < arcs; i++ {
 		if key := fmt.Sprint("account", i); int(app.Position(key)>>(61)) == len(payday.Ops) {
-			_, err := app.Do(bugTAdd(key, 100))
+			_, err := app.Do(addOp(key, 100))
 			require.NoError(t, err)
-			payday.Ops = append(payday.Ops, bugTAdd(key, 1))
+			payday.Ops = append(payday.Ops, addOp(key, 1))
 		}
 	}
 	call := app.Go(payday)
@@ -59,8 +59,8 @@ func payAcrossEightArcs(t *testing.T, checkpointAge time.Duration) {
 		r.Run(10 * time.Second)
 		var gets, others []*simring.Call
 		for _, op := range payday.Ops {
-			gets = append(gets, app.Go(client.Txn{Ops: []client.Op{bugTGet(op.Key)}}))
-			others = append(others, app.Go(client.Txn{Ops: []client.Op{bugTAdd("{"+op.Key+"}other", 1)}}))
+			gets = append(gets, app.Go(client.Txn{Ops: []client.Op{getOp(op.Key)}}))
+			others = append(others, app.Go(client.Txn{Ops: []client.Op{addOp("{"+op.Key+"}other", 1)}}))
 		}
 		out := 0
 		locked = 0

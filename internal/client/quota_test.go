@@ -18,7 +18,7 @@ func TestAnAppWithOneListCanUseHalfOfItsQuota(t *testing.T) {
 		return
 	}
 	const quota, item = 4_000_000, 10_000
-	r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(26), 16)
+	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(26), 16)
 	file := *r.Genesis.App("shop")
 	file.Grant.Card.QuotaBytes, file.Grant.Card.WholeRing = quota, true
 	file.Grant.Card = identity.Admit(r.Genesis.ID, r.Genesis.Admission, file.Grant.Card)

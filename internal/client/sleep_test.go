@@ -44,7 +44,7 @@ func (p *phone) After(wait time.Duration, fire func()) host.Timer {
 func TestAWriteFromAPhoneThatSleepsAppliesOnce(t *testing.T) {
 	for _, sleep := range []time.Duration{30 * time.Minute, 3 * time.Hour} {
 		t.Run(sleep.String(), func(t *testing.T) {
-			r := bugTRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
+			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
 			office, file := r.NewApp("shop"), *r.Genesis.App("shop")
 			phone := &phone{}
 			device := r.World.Add(sim.HostConfig{Name: "phone", Grant: &file.Grant})
@@ -63,11 +63,11 @@ func TestAWriteFromAPhoneThatSleepsAppliesOnce(t *testing.T) {
 				done = false
 				c.Do(client.Txn{Ops: []client.Op{op}}, 5*time.Second, func(_ client.Reply, err error) { done, outcome = true, err })
 			}
-			do(bugTAdd("account", 100))
+			do(addOp("account", 100))
 			require.True(t, r.RunUntil(10*time.Second, func() bool { return done }))
 			require.NoError(t, outcome)
 
-			do(bugTAdd("account", -30))
+			do(addOp("account", -30))
 			r.Run(100 * time.Millisecond)
 			require.False(t, done)
 			frozenAt := r.Elapsed()

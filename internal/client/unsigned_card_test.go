@@ -30,12 +30,12 @@ func TestAnAppCannotMakeCoordinatorsDisagreeWithTheirVoters(t *testing.T) {
 			require.NoError(t, err)
 			r.Run(5 * time.Second)
 			rogue, victim := r.NewApp("rogue"), r.NewApp("shop")
-			here, there, other := bugTKeyIn(rogue, 0, "k"), bugTKeyIn(rogue, 1, "k"), bugTKeyIn(victim, 0, "k")
+			here, there, other := keyInHalf(rogue, 0, "k"), keyInHalf(rogue, 1, "k"), keyInHalf(victim, 0, "k")
 
 			// Remembered results give it 9 MiB of overhead in the lower arc.
 			require.NoError(t, rogue.Put(here, strings.Repeat("v", 1<<20)))
 			for range 9 {
-				_, err := rogue.Do(bugTGet(here), bugTAdd("{"+here+"}n", 1))
+				_, err := rogue.Do(getOp(here), addOp("{"+here+"}n", 1))
 				require.NoError(t, err)
 			}
 			var shape wire.Txn
@@ -45,7 +45,7 @@ func TestAnAppCannotMakeCoordinatorsDisagreeWithTheirVoters(t *testing.T) {
 				}
 				return m
 			})
-			_, err = rogue.Do(bugTAdd("{"+here+"}n", 1), bugTAdd(there, 1))
+			_, err = rogue.Do(addOp("{"+here+"}n", 1), addOp(there, 1))
 			require.NoError(t, err)
 			rogue.Intercept(nil)
 
@@ -84,7 +84,7 @@ func TestAnAppCannotMakeCoordinatorsDisagreeWithTheirVoters(t *testing.T) {
 			for end := r.Elapsed() + time.Minute; r.Elapsed() < end; {
 				for entries := refused(); len(entries) > 2*22; entries = entries[2:] {
 					rogue.Process().Send(r.Coordinator(0).Addr(), &wire.Submit{Cohort: r.Arc(0).Cohort, Entries: entries[:2]})
-					victim.Go(client.Txn{Ops: []client.Op{bugTAdd(other, 1)}})
+					victim.Go(client.Txn{Ops: []client.Op{addOp(other, 1)}})
 					messages++
 					r.Run(500 * time.Millisecond)
 				}
@@ -92,7 +92,7 @@ func TestAnAppCannotMakeCoordinatorsDisagreeWithTheirVoters(t *testing.T) {
 			rogue.Kill()
 			terms, ended := r.Arc(0).Term-term, r.Elapsed()
 			for err = errors.New("untried"); err != nil && r.Elapsed()-ended < 30*time.Minute; r.Run(time.Second) {
-				_, err = victim.Do(bugTAdd(other, 1))
+				_, err = victim.Do(addOp(other, 1))
 			}
 			out := r.Elapsed() - ended
 			repairs := strings.Count(log.String(), "results differ from the certified ones")
