@@ -105,6 +105,11 @@ func (r *route) redirect(from wire.Key, m *wire.Located, solicited bool) {
 			moved |= voter
 		}
 	}
+	for _, standby := range r.cohort.Standbys { // they may be all that is left to ask
+		if i := slices.IndexFunc(m.Hints, func(hint wire.Hint) bool { return hint.ID == standby.ID }); i >= 0 {
+			r.courier.book.entry(standby.ID, standby.Position).suggest(m.Hints[i].Addr)
+		}
+	}
 	named := r.leader()
 	if m.Holds && m.Term >= r.provedTerm {
 		turn := r.turnOf(m.Term)
