@@ -14,13 +14,14 @@ whose stamp is too old, whether it was off, asleep or cut off, follows like a st
 | A checkpoint under 12 hours old that keeps the generation | The stewards have spoken since |
 
 A clock that is far behind the stamp counts like one that is far ahead. The check also runs before the first message after a sleep.
+On Linux the boot clock tells a sleep from a step of the wall clock. Without that, stepping every clock by a day stopped an arc that had one liar or one dead member.
 
 **What failed.** Word from any peer outside the cohort proves nothing, since it may be behind the same cut. Word from most members
 proves nothing either, since loss can be accepted from one.
 
 **Tests.** `TestAReplacedCohortConfirmsNothingAfterALongOutage`, and for the ways back, the others in `node/lapse_test.go`.
 
-**Cost.** An arc that has been out for 11 to 12 hours or more needs all its members, or a new checkpoint. A voter that was away that long votes about
+**Cost.** An arc that has been out for 11 to 12 hours or more needs all its members, or a new checkpoint, so one liar can then make it wait for the stewards. A voter that was away that long votes about
 a round trip later. Each holder syncs one small record an hour for each arc. Peers of earlier releases do not say "not halted".
 
-**Left.** Voters that never stopped, or not for so long: see [R40](bug-R40-replaced-while-running.md).
+**Left.** A paused virtual machine whose clocks both stood still does not know that it was away. Voters that never stopped, or not for so long: see [R40](bug-R40-replaced-while-running.md).

@@ -29,8 +29,9 @@ var stampsPrefix = []byte("nl")
 
 type lapses struct {
 	alarm *host.Alarm
-	// looked is when the seats were last looked at, by the clock that also runs while the machine sleeps.
+	// looked and uptime are when the seats were last looked at.
 	looked time.Time
+	uptime time.Duration
 	rolls  map[wire.Hash]*roll
 }
 
@@ -82,7 +83,13 @@ func (n *Node) noticeSleep() {
 
 // reviewSeats lets seats lapse, takes them up again, and stamps the arcs that are in working order.
 func (n *Node) reviewSeats() {
-	n.lapses.looked = n.Host.Now()
+	uptime := n.Host.Elapsed()
+	if n.Uptime != nil {
+		uptime = n.Uptime()
+	}
+	// A peer that has been running all along can believe what it sees, whatever its clock has done.
+	awake := !n.lapses.looked.IsZero() && (uptime-n.lapses.uptime).Abs() < stampGap
+	n.lapses.looked, n.lapses.uptime = n.Host.Now(), uptime
 	earlier := n.lapses.rolls
 	n.lapses.rolls = map[wire.Hash]*roll{}
 	for _, h := range n.holdings {
@@ -90,7 +97,7 @@ func (n *Node) reviewSeats() {
 		case r == nil || h.halted():
 		case h.lapsed():
 			n.seekWord(h, earlier[h.cohort.ID])
-		case n.seatLapsed(h.cohort.Cohort):
+		case (!awake || r.Out()) && n.seatLapsed(h.cohort.Cohort):
 			h.stopReplica()
 			n.open(h)
 		case stamp == 0 || !r.Out() && !n.within(stampGap, stamp):

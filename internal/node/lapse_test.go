@@ -165,3 +165,15 @@ func TestACohortThatWasReplacedWhileItRanLosesNoWrite(t *testing.T) {
 		w.expect("paid", "yes")
 	}
 }
+
+func TestAStepOfEveryClockLapsesNoSeatInAnArcThatWorks(t *testing.T) {
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	w.put("k", "v")
+	w.voters("k")[3].Kill()
+	w.Run(time.Minute)
+	for _, h := range w.Hosts() {
+		h.StepClock(24 * time.Hour)
+	}
+	w.Run(time.Minute)
+	w.put("k", "new")
+}

@@ -55,6 +55,8 @@ type Config struct {
 	// StagedBytes bounds the committed changes that wait in memory to be written together.
 	StagedBytes int
 	Log         *slog.Logger
+	// Uptime runs while the machine sleeps, and does not move when its clock is set. Nil stands for Host.Elapsed.
+	Uptime func() time.Duration
 	// Damping is nil except in experiments.
 	Damping *placement.Damping
 	// Declared is nil except in the lab.

@@ -149,7 +149,7 @@ func (p *Peer) start(o Options) error {
 	}
 	config := node.Config{
 		Disk: p.disk, StagedBytes: p.disk.StagedBytes(), Trust: trust, Signer: identity.Ed25519.Signer(seed), Card: admission.Card,
-		Addr: p.addr, Join: p.joinAddrs(admission), Capacity: p.settings.Capacity, Log: o.Log,
+		Addr: p.addr, Join: p.joinAddrs(admission), Capacity: p.settings.Capacity, Log: o.Log, Uptime: uptime,
 	}
 	if limit := p.settings.UploadLimit; limit != nil {
 		config.UploadBytesPerSecond = *limit
