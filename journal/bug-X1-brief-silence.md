@@ -8,6 +8,6 @@
 **Fix.** The steward ignores `LinkDown`, and watches her own dials: only a refused connection is a refusal. `Refresh` waits until most of the peers that have not refused have answered.
 The census waits out its timeout for any member that has not refused. `admit` gives a silent ring 5 s, up from 2.
 
-**Tests.** `TestAStewardWaitsOutABriefSilence`, `TestAStewardDoesNotWaitForPeersThatRefuseHer`.
+**Tests.** `TestAStewardWaitsOutABriefSilence`, `TestAStewardDoesNotWaitForPeersThatRefuseHer`, `TestAStewardDoesNotGoByOnePeerWhileMostAreSilent`, `TestAVoterThatIsSlowToAnswerIsNotCountedAsDown`.
 
 **Cost.** Where dead peers are silent, a command takes its whole timeout.

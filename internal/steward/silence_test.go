@@ -1,7 +1,10 @@
 package steward_test
 
 import (
+	"context"
+	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/transport"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // blipNetwork loses what each peer sends in the 300 ms after its first packet, as a busy peer or a blip on Wi-Fi would.
@@ -60,4 +64,45 @@ func TestAStewardDoesNotWaitForPeersThatRefuseHer(t *testing.T) {
 		require.NoError(t, ring.Stop(i))
 	}
 	require.ErrorIs(t, ring.Steward.Refresh(t.Context(), steward.Access{Patience: time.Hour}), steward.ErrNoRing)
+}
+
+// lateNetwork connects to some addresses only once it is opened.
+type lateNetwork struct {
+	transport.Network
+	late   []string
+	opened context.Context
+}
+
+func slowToReach(t *testing.T, peers ...steward.Member) lateNetwork {
+	opened, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	t.Cleanup(cancel)
+	n := lateNetwork{Network: transport.TCP, opened: opened}
+	for _, p := range peers {
+		n.late = append(n.late, p.Addr)
+	}
+	return n
+}
+
+func (n lateNetwork) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if slices.Contains(n.late, addr) {
+		select {
+		case <-n.opened.Done():
+		case <-ctx.Done():
+		}
+	}
+	return n.Network.Dial(ctx, addr)
+}
+
+func TestAStewardDoesNotGoByOnePeerWhileMostAreSilent(t *testing.T) {
+	ring := peertest.Start(t, peertest.Config{})
+	network := slowToReach(t, ring.Peers[1:]...)
+	require.NoError(t, ring.Steward.Refresh(t.Context(), steward.Access{Patience: time.Minute, Network: network}))
+	require.Error(t, network.opened.Err(), "it did not wait for them")
+}
+
+func TestAVoterThatIsSlowToAnswerIsNotCountedAsDown(t *testing.T) {
+	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
+	access := steward.Access{Patience: time.Minute, Network: slowToReach(t, ring.Peers[3])}
+	_, _, err := ring.Steward.DraftCheckpoint(t.Context(), access, steward.Changes{Revoke: []wire.Key{ring.Peers[0].ID}})
+	require.NoError(t, err)
 }
