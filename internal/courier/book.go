@@ -27,19 +27,39 @@ type contact struct {
 	// working is whether the peer has spoken since it last kept us waiting. No hint may then
 	// change its address.
 	working bool
+	// other is an address that was suggested meanwhile. It is tried once the peer stops working.
+	other string
 }
 
 func (c *contact) hear(now time.Duration) {
 	c.heardAt, c.heard, c.failed, c.working = now, true, false, true
 }
 
-func (c *contact) fail(now time.Duration) { c.failedAt, c.failed, c.working = now, true, false }
+func (c *contact) fail(now time.Duration) {
+	c.failedAt, c.failed = now, true
+	c.doubt()
+}
+
+// doubt notes that the peer has kept us waiting.
+func (c *contact) doubt() {
+	if c.other != "" {
+		c.Addr, c.other = c.other, ""
+	}
+	c.working = false
+}
 
 func (c *contact) down(now time.Duration) bool { return c.failed && now-c.failedAt < downFor }
 
 // suggest takes an unproved address, and reports whether it is a new one.
 func (c *contact) suggest(addr string) bool {
-	if addr == "" || addr == c.Addr || len(addr) > maxAddrBytes || c.working && c.Addr != "" {
+	if addr == c.Addr {
+		c.other = ""
+	}
+	if addr == "" || addr == c.Addr || len(addr) > maxAddrBytes {
+		return false
+	}
+	if c.working && c.Addr != "" {
+		c.other = addr
 		return false
 	}
 	c.Addr, c.failed = addr, false

@@ -79,6 +79,7 @@ type Errand struct {
 	born           time.Duration
 	sent, answered bool
 	tries          int
+	postings       []posting
 
 	// An errand is on a route or in a lookup, at index. Once ended it keeps its last route.
 	route  *route
@@ -110,6 +111,7 @@ func (e *Errand) Cancel() {
 	}
 	e.leave()
 	e.done = nil
+	e.withdraw()
 	if e.kind != kindLocate {
 		e.courier.forget(e)
 	}

@@ -44,6 +44,7 @@ func (r *route) measure(e *Errand, now time.Duration) {
 	sample := min(now-e.began, 2*r.patience(e.kind))
 	f.Measure(sample)
 	r.courier.pace[e.kind].Measure(sample)
+	r.keepAddresses(e, now)
 	if f.provedAt, r.out = now, false; r.stalled {
 		r.resume()
 	}

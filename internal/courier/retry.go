@@ -58,7 +58,7 @@ func (r *route) queueMoves(e *Errand, now time.Duration) bool {
 func (r *route) retry(e *Errand, now time.Duration, down seats) {
 	for rest := e.asked; rest != 0; rest = rest.rest() {
 		if peer := r.contact(rest); peer.heardAt <= e.began {
-			peer.working = false
+			peer.doubt()
 			r.suspect = r.suspect || seat(rest.lowest()) == r.leader()
 		}
 	}

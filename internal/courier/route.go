@@ -28,6 +28,7 @@ type route struct {
 	// out is whether a voter has said since then that it cannot reach a super-majority.
 	out                             bool
 	nextAlert, nextLookup, nextLate time.Duration
+	nextAddresses                   time.Duration
 	// solicited may each say once who coordinates. Others are not heeded.
 	solicited seats
 	// standIns have said that another voter coordinates.

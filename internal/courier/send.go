@@ -64,6 +64,7 @@ func (r *route) post(b *batch) {
 		peer := r.contact(rest)
 		to := c.book.addr(peer.ID)
 		c.send(to, m, b.byLink && seat(rest.lowest()) == r.leader())
+		b.notePosting(to, m)
 		if to.Dial == "" && !peer.working && seat(rest.lowest()) == r.leader() {
 			c.refresh(b.errands[0].at, r.cohort) // it gets through only if there happens to be a link
 		}

@@ -9,17 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // An app on a home line saves 30 photos at once. They time out after 5 s, and it never sends them again.
-func TestL8AClientStopsSendingWritesThatHaveTimedOut(t *testing.T) {
+func TestAClientStopsSendingWritesThatHaveTimedOut(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "L8") {
-		return
-	}
 	l := newLoadRig(t, simring.Config{World: sim.Config{Seed: 1}, Peers: loadHomePeers(26), Arcs: 1}, 0, 0)
 	home := l.Connect(l.Genesis.App("app0"), sim.HostConfig{Link: loadHomeLink(10)})
 	l.apps = append(l.apps, home)

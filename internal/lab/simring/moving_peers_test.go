@@ -8,16 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
-// Failure case B2. Each peer restarts at a new address, 30 s after the last, and the coordinator after all the others.
-func TestN9ABusyClientFollowsPeersThatMoveOneByOne(t *testing.T) {
-	if openbug.Fails(t, "N9") {
-		return
-	}
+// Each peer restarts at a new address, 30 s after the last, and the coordinator after all the others.
+func TestABusyClientFollowsPeersThatMoveOneByOne(t *testing.T) {
 	s := newShop(t, 1, simring.Servers(voters))
 	for _, h := range s.Hosts() {
 		h.SetLink(sim.Link{RTT: 80 * time.Millisecond}) // a retry after a loss would happen to bring new addresses

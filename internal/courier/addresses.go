@@ -1,0 +1,20 @@
+package courier
+
+import "time"
+
+// addressLife is how often a client in use asks where an arc's voters listen. A coordinator that serves
+// it says nothing of the others, who may all have moved by the time that they are needed.
+const addressLife = time.Minute
+
+// keepAddresses follows a proof.
+func (r *route) keepAddresses(e *Errand, now time.Duration) {
+	c := r.courier
+	if !c.client || now < r.nextAddresses {
+		return
+	}
+	if r.nextAddresses != 0 { // the first came with the cohort
+		r.solicited |= r.leader()
+		c.host.Send(c.book.addr(r.id(r.leader())), c.locate(e.at))
+	}
+	r.nextAddresses = now + addressLife
+}
