@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/link"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -59,4 +60,12 @@ func TestADevicesCardTakesLittleMemoryOnEachConnection(t *testing.T) {
 	more := linkBytes(t, 14_000) - linkBytes(t, 1)
 	t.Logf("each connection keeps %d kB more, which is %d MB for all that a peer allows", more>>10, more*DefaultMaxLinks>>20)
 	require.Less(t, more*DefaultMaxLinks, link.MaxHeldBytes)
+}
+
+func TestTheLargestCardThatATransactionMayUseGetsIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newLan(t)
+		peer, device := n.add(wire.RolePeer, true), n.device(wire.Device{Groups: make([]wire.ID, txn.MaxDeviceGroups)})
+		require.True(t, device.reaches(peer, peer.at(), &wire.Locate{}, time.Second))
+	})
 }
