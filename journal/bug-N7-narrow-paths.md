@@ -4,8 +4,8 @@
 
 **Cause.** Each message was tried for 7 s, nothing was remembered, and it then went to an address that was empty or false.
 
-**Fix.** `link/narrow.go`: when large packets are lost twice running, a small probe follows each loss. After four rounds in which only the probe arrives, the session takes TCP to the newest address for 10 minutes, and a new flag tells the other end, so that a phone or client connects. A cut loses the probes too, so it counts as one round at most.
+**Fix.** `link/narrow.go`: when large packets are lost twice running, a small probe follows each loss. After four rounds in which only the probe arrives, large messages take TCP to the newest address, until a full probe gets through. A new flag tells the other end, so that a phone or client connects. A cut loses the probes too, so it counts as one round at most. At first all messages took TCP for 10 minutes, so a ring stayed off UDP long after its paths had healed.
 
-**Tests.** `TestTCPCarriesWhatAPathOfSmallPacketsCannot`, `TestATrueAddressIsUsedOnceAFalseOneLosesMessages`, `TestAClientTakesTCPOnceLargeAnswersAreLost`, `TestAPathThatLosesOnlyFullPacketsCarriesPeersMessages`.
+**Tests.** `TestTCPCarriesWhatAPathOfSmallPacketsCannot`, `TestATrueAddressIsUsedOnceAFalseOneLosesMessages`, `TestUDPIsTakenAgainOnceThePathHasWidened`, `TestAClientTakesTCPOnceLargeAnswersAreLost`, `TestAPathThatLosesOnlyFullPacketsCarriesPeersMessages`.
 
-**Cost.** About a second to find out, every 10 minutes. Older phones and clients ignore the flag, and stay as they were.
+**Cost.** About a second to find out. A client loses one reply, every 10 minutes. Older phones and clients ignore the flag, and stay as they were.

@@ -111,7 +111,11 @@ func (e *Endpoint) Send(to host.Addr, m *Message) {
 		return
 	}
 	s.used, s.hint = now, cmp.Or(to.Dial, s.hint)
-	if e.takesConnection(s, to, now) && e.carrier.Divert(to, m) {
+	s.width.retry(now)
+	if e.takesConnection(s, to, m, now) && e.carrier.Divert(to, m) {
+		if s.width.probeOwed {
+			e.review(s, now)
+		}
 		return
 	}
 	if e.divertPending(s, to, now) && e.carrier.Divert(to, m) {

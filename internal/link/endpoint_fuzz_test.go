@@ -117,7 +117,7 @@ func (c *scripted) packet() {
 		}
 	}
 	p.Echo, p.Challenge = oneOf(c, s.path.challenge, s.path.challenge, 0), oneOf[uint64](c, 0, 0, 7)
-	p.Ping, p.Bye = c.pick(4) == 1, c.pick(64) == 1
+	p.Ping, p.Bye, p.Narrow = c.pick(4) == 1, c.pick(64) == 1, c.pick(16) == 1
 	for range c.pick(3) {
 		shard := Shard{Message: s.inbox.floor + oneOf[uint64](c, 0, 1, 2, 1000, math.MaxUint64), Behind: uint64(c.pick(3)), Parity: c.pick(2) == 0, Index: c.pick(7)}
 		shard.Count = oneOf(c, 1, 1, 2, 5)

@@ -9,14 +9,17 @@ import (
 
 // A path may pass small packets and lose all large ones, and then looks well. So once large ones are
 // lost twice running, each further loss is followed by a small probe. If the probes arrive and the
-// large packets still do not, both ends take TCP.
+// large packets still do not, large messages take TCP until a full packet gets through again.
 const (
-	// Every path carries packets of leastPathBytes.
+	// Every path carries packets of leastPathBytes, and so messages of narrowBytes.
 	leastPathBytes = 576
+	narrowBytes    = leastPathBytes - 128
+	// fullBytes is less than a probe for a full packet has.
+	fullBytes = MaxBytes - controlFramesBytes
 	// A path is narrow after narrowRounds of a loss and then an arrival, which no run of bad luck lasts.
 	narrowRounds = 4
-	// narrowFor is how long that is believed.
-	narrowFor = 10 * time.Minute
+	// toldFor is how long a client believes that the way back is narrow, which it cannot probe.
+	toldFor = 10 * time.Minute
 )
 
 // width is what a session knows of the packets that its path carries.
@@ -26,41 +29,44 @@ type width struct {
 	// lost is the number of the last of those, and passed of the smaller packet that ended the last round.
 	lost, passed uint64
 	rounds       int
-	// lostAt is when a loss was last noticed.
-	lostAt time.Duration
-	// narrowUntil is 0 for a path that has never been found narrow. tell is set while the other end must be told.
-	narrowUntil     time.Duration
-	probeOwed, tell bool
+	// lostAt is when a loss was last noticed, and fullAt when a narrow path is next tried with a full packet.
+	lostAt, fullAt time.Duration
+	// A small probe may be owed, and with it a full one, or word for the other end.
+	probeOwed, fullOwed, tell bool
 }
 
-func (w *width) narrow(now time.Duration) bool { return now < w.narrowUntil }
+func (w *width) narrow() bool { return w.rounds >= narrowRounds }
 
 // note takes in a packet's fate.
 func (w *width) note(f *flight, arrived bool, now time.Duration) {
 	switch {
 	case !arrived && f.bytes > leastPathBytes:
-		if w.lostBytes != 0 && f.sentAt >= w.lostAt {
-			w.probeOwed = true
-		}
-		if w.lostBytes == 0 || w.probeOwed {
-			w.lostAt = now
+		if w.lostBytes == 0 || f.sentAt >= w.lostAt {
+			w.lostAt, w.probeOwed = now, w.lostBytes != 0
 		}
 		w.lostBytes, w.lost = min(cmp.Or(w.lostBytes, f.bytes), f.bytes), f.number
 	case !arrived || w.lostBytes == 0:
-	case f.bytes >= w.lostBytes:
-		*w = width{narrowUntil: w.narrowUntil}
+	case f.bytes >= fullBytes || f.bytes >= w.lostBytes && !w.narrow():
+		*w = width{}
 	case f.number > w.lost && w.lost > w.passed:
 		w.passed, w.rounds = f.number, w.rounds+1
-		if w.rounds >= narrowRounds {
-			w.narrowUntil, w.tell, w.probeOwed = now+narrowFor, true, true
+		if w.narrow() {
+			w.tell, w.probeOwed = true, true
 		}
 	}
 }
 
-// hearNarrow takes the other end's word, which may be unable to dial this one.
+// retry has a narrow path that is in use tried now and then.
+func (w *width) retry(now time.Duration) {
+	if w.narrow() && now >= w.fullAt {
+		w.fullAt, w.fullOwed, w.probeOwed = now+deadAfter, true, true
+	}
+}
+
+// hearNarrow takes the word of the other end, which may be unable to dial this one.
 func (e *Endpoint) hearNarrow(s *session, now time.Duration) {
-	s.width.narrowUntil = now + narrowFor
-	e.takesConnection(s, s.newestAddr(), now)
+	s.toldUntil = now + toldFor
+	e.connect(s, s.newestAddr(), now, deadAfter)
 }
 
 // newestAddr is not always the address that the session uses, which may be a liar's that passes on only what it likes.
@@ -70,20 +76,28 @@ func (s *session) newestAddr() host.Addr {
 	return to
 }
 
-// takesConnection reports whether there is a connection that is better than a working session, and dials
-// if one would be. To a peer on the same machine or network, TCP loses nothing and fills no uplink,
-// and the kernel carries it for far less.
-func (e *Endpoint) takesConnection(s *session, to host.Addr, now time.Duration) bool {
-	near := s.delay.timed && s.delay.leastRTT < nearRTT
-	if !near && !s.width.narrow(now) || to.Link != 0 {
+// takesConnection reports whether there is a connection that is better for a message than a working session.
+func (e *Endpoint) takesConnection(s *session, to host.Addr, m *Message, now time.Duration) bool {
+	switch {
+	case s.delay.timed && s.delay.leastRTT < nearRTT:
+		// On one machine or network TCP loses nothing and fills no uplink, and the kernel carries it for far less.
+		return e.connect(s, to, now, connectTime)
+	case s.width.narrow() && len(m.Bytes) > narrowBytes:
+		return e.connect(s, to, now, deadAfter)
+	case !e.isPeer && now < s.toldUntil: // an answer comes the way that its request went
+		return e.connect(s, to, now, deadAfter)
+	}
+	return false
+}
+
+// connect reports whether there is a connection to a peer, and otherwise dials, at most once in a gap.
+func (e *Endpoint) connect(s *session, to host.Addr, now, gap time.Duration) bool {
+	if to.Link != 0 {
 		return false
 	}
 	connected := e.carrier.Connected(to)
 	if !connected && now >= s.redialAt {
-		s.redialAt = now + deadAfter
-		if near {
-			s.redialAt = now + connectTime
-		}
+		s.redialAt = now + gap
 		e.carrier.Divert(to, nil)
 	}
 	return connected

@@ -216,7 +216,7 @@ func (e *Endpoint) shardArrived(s *session, p piece, now time.Duration) {
 func (e *Endpoint) shardLost(s *session, p piece, now time.Duration) {
 	switch to := s.newestAddr(); {
 	case !p.wanted():
-	case s.width.narrow(now) && e.takesConnection(s, to, now) && e.carrier.Divert(to, p.Message):
+	case s.width.narrow() && e.connect(s, to, now, deadAfter) && e.carrier.Divert(to, p.Message):
 		e.finish(s, p.outgoing)
 	case now-p.progress < deadAfter:
 		s.outbox.resend(p)

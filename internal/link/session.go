@@ -50,14 +50,16 @@ type session struct {
 	hint string
 	// redialAt is when it may next dial, though it works.
 	redialAt time.Duration
-	path     path
-	health   health
-	width    width
-	outbox   outbox
-	flights  flights
-	arrivals arrivals
-	inbox    inbox
-	delay    delay
+	// toldUntil is how long the way back is believed to be narrow.
+	toldUntil time.Duration
+	path      path
+	health    health
+	width     width
+	outbox    outbox
+	flights   flights
+	arrivals  arrivals
+	inbox     inbox
+	delay     delay
 	// pacer is for the path, and is made when that first carries much.
 	pacer *pacer
 	// strainedUntil is how long a backlog waits for it, after the path has overflowed.

@@ -143,6 +143,9 @@ func (e *Endpoint) emitData(s *session, class Class, now time.Duration) bool {
 	packet, pay := &Packet{}, 0
 	var pieces []piece
 	room := s.path.room() - e.bareBytes(s) - controlFramesBytes
+	if s.width.narrow() {
+		room = min(room, narrowBytes+shardHeaderBytes)
+	}
 	for _, class := range [...]Class{class, Urgent, Normal} {
 		for p := s.outbox.head(class); p != nil; p = s.outbox.head(class) {
 			// Parity is no use beside its own data.
@@ -175,8 +178,11 @@ func carries(pieces []piece, m *outgoing) bool {
 }
 
 func (e *Endpoint) emitControl(s *session, now time.Duration) {
+	if s.width.fullOwed && s.path.proved {
+		e.emit(s, &Packet{Ping: true, Padding: e.shardRoom(s) + shardHeaderBytes}, nil, now)
+	}
 	p := &Packet{Ping: s.pingDue() || s.width.probeOwed, Narrow: s.width.tell}
-	s.width.probeOwed, s.width.tell = false, false
+	s.width.probeOwed, s.width.fullOwed, s.width.tell = false, false, false
 	e.emit(s, p, nil, now)
 }
 
@@ -190,7 +196,7 @@ func (e *Endpoint) emit(s *session, p *Packet, pieces []piece, now time.Duration
 	}
 	if s.arrivals.unacked > 0 {
 		p.Ack = s.arrivals.ack(now)
-		if over := p.SealedBytes(e.grantBytes) - s.path.room(); over > 0 && len(p.Shards) > 0 {
+		if over := p.SealedBytes(e.grantBytes) - s.path.room(); over > 0 && len(p.Shards)+p.Padding > 0 {
 			p.Ack = Ack{}
 		} else {
 			p.Ack.SeenBytes = max(p.Ack.SeenBytes-max(over, 0), 0)

@@ -98,3 +98,23 @@ func TestAClientTakesTCPOnceLargeAnswersAreLost(t *testing.T) {
 		}
 	})
 }
+
+func TestUDPIsTakenAgainOnceThePathHasWidened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newLan(t)
+		from, to := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true)
+		n.lose(func(_, _ netip.AddrPort, data []byte) bool { return len(data) > 1100 })
+		require.Equal(t, 30, promptBlocks(t, from, to))
+		full := 0
+		n.lose(func(_, _ netip.AddrPort, data []byte) bool {
+			if len(data) > 1100 {
+				full++
+			}
+			return false
+		})
+		require.Equal(t, 30, promptBlocks(t, from, to))
+		from.Close()
+		to.Close()
+		require.Greater(t, full, 50*9, "full packets, of which a block has 9")
+	})
+}
