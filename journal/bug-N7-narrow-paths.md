@@ -4,7 +4,7 @@
 
 **Cause.** Each message was tried for 7 s, nothing was remembered, and it then went to an address that was empty or false.
 
-**Fix.** `link/narrow.go`: when large packets are lost twice running, a small probe follows each loss. After four rounds in which only the probe arrives, large messages take TCP to the newest address, until a full probe gets through. A new flag tells the other end, so that a phone or client connects. A cut loses the probes too, so it counts as one round at most. At first all messages took TCP for 10 minutes, so a ring stayed off UDP long after its paths had healed.
+**Fix.** `link/narrow.go`: when large packets are lost twice running, a small probe follows each loss. After four rounds in which only the probe arrives, large messages take TCP to the newest address, until a full probe gets through. A new flag tells the other end, so that a phone or client connects. A cut loses the probes too, so it counts as one round at most. A full queue drops large packets first too, so rounds do not count for 3 s after one has arrived. At first all messages took TCP for 10 minutes, so a ring stayed off UDP long after its paths had healed.
 
 **Tests.** `TestTCPCarriesWhatAPathOfSmallPacketsCannot`, `TestATrueAddressIsUsedOnceAFalseOneLosesMessages`, `TestUDPIsTakenAgainOnceThePathHasWidened`, `TestAClientTakesTCPOnceLargeAnswersAreLost`, `TestAPathThatLosesOnlyFullPacketsCarriesPeersMessages`.
 

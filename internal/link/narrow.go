@@ -18,6 +18,8 @@ const (
 	fullBytes = MaxBytes - controlFramesBytes
 	// A path is narrow after narrowRounds of a loss and then an arrival, which no run of bad luck lasts.
 	narrowRounds = 4
+	// A full queue drops large packets first too. So rounds do not count for proofLife after one has arrived.
+	proofLife = 3 * time.Second
 	// toldFor is how long a client believes that the way back is narrow, which it cannot probe.
 	toldFor = 10 * time.Minute
 )
@@ -31,6 +33,8 @@ type width struct {
 	rounds       int
 	// lostAt is when a loss was last noticed, and fullAt when a narrow path is next tried with a full packet.
 	lostAt, fullAt time.Duration
+	// countsAt is when rounds begin to count.
+	countsAt time.Duration
 	// A small probe may be owed, and with it a full one, or word for the other end.
 	probeOwed, fullOwed, tell bool
 }
@@ -47,8 +51,8 @@ func (w *width) note(f *flight, arrived bool, now time.Duration) {
 		w.lostBytes, w.lost = min(cmp.Or(w.lostBytes, f.bytes), f.bytes), f.number
 	case !arrived || w.lostBytes == 0:
 	case f.bytes >= fullBytes || f.bytes >= w.lostBytes && !w.narrow():
-		*w = width{}
-	case f.number > w.lost && w.lost > w.passed:
+		*w = width{countsAt: now + proofLife}
+	case f.number > w.lost && w.lost > w.passed && now >= w.countsAt:
 		w.passed, w.rounds = f.number, w.rounds+1
 		if w.narrow() {
 			w.tell, w.probeOwed = true, true

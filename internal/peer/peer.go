@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -85,7 +86,9 @@ type Peer struct {
 
 // Run runs a peer until ctx ends or the peer retires. It takes the process for its own, and bounds its heap.
 func Run(ctx context.Context, options Options) error {
-	debug.SetMemoryLimit(transport.ThisMachine().HeapBytes())
+	if debug.SetMemoryLimit(-1) == math.MaxInt64 { // unless GOMEMLIMIT has set one
+		debug.SetMemoryLimit(transport.ThisMachine().HeapBytes())
+	}
 	p, err := Start(options)
 	if err != nil {
 		return err

@@ -18,6 +18,8 @@ import (
 const (
 	// A peer leaves storeFiles to its store, which keeps up to 500 tables open, and to its local endpoints.
 	storeFiles = 640
+	// runtimeBytes is what threads, the store and the runtime map beside the heap.
+	runtimeBytes = 200 << 20
 	// idleLinkBytes is about what a connection keeps while it carries nothing.
 	idleLinkBytes = 64 << 10
 	// Messages get one part in memoryParts of the memory on UDP, and as much on TCP, but at least leastHeldBytes.
@@ -36,7 +38,7 @@ var ThisMachine = sync.OnceValue(func() Machine {
 })
 
 // HeapBytes is what the collector should keep a peer's heap under. The rest is for gaps in the heap, and for the system.
-func (m Machine) HeapBytes() int64 { return m.MemoryBytes / 2 }
+func (m Machine) HeapBytes() int64 { return max((m.MemoryBytes-runtimeBytes)/2, m.MemoryBytes/4) }
 
 // budget is a loop's part of its machine.
 type budget struct {
