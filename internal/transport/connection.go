@@ -177,23 +177,12 @@ func (k *connection) readAll() error {
 		if err != nil {
 			return err
 		}
-		body, err := k.readFrame(size)
+		e, err := k.readEvent(size)
 		if err != nil {
-			return err
-		}
-		k.loop.counters.bytesIn.Add(uint64(headerBytes + size))
-		e := event{connection: k, cost: int64(size + messageCostBytes)}
-		if size == 1 {
-			e.call = k.signalled(body[0], e.cost)
-		} else if e.message, err = wire.Decode(body); err != nil && !errors.Is(err, wire.ErrUnknownKind) {
 			return err
 		}
 		if e.call == nil && e.message == nil {
 			continue
-		}
-		if e.message != nil {
-			e.cost = max(e.cost, int64(e.message.Msgsize())) // it may have been compressed
-			k.hold(int(e.cost))
 		}
 		k.unhandled.Add(e.cost)
 		k.loop.post(e)
@@ -207,14 +196,36 @@ func (k *connection) readAll() error {
 	}
 }
 
-func (k *connection) readFrame(size int) ([]byte, error) {
+// readEvent reads a frame's body. A message stays charged from before it is allocated until the loop takes it.
+func (k *connection) readEvent(size int) (e event, err error) {
 	held := 0
-	defer func() { k.hold(-held) }()
-	return readBody(k, size, func(bytes int) error {
+	defer func() {
+		if e.message != nil {
+			held -= int(e.cost)
+		}
+		k.hold(-held)
+	}()
+	body, err := readBody(k, size, func(bytes int) error {
 		more := bytes - held
 		held = bytes
 		return k.reserve(more)
 	})
+	if err != nil {
+		return event{}, err
+	}
+	k.loop.counters.bytesIn.Add(uint64(headerBytes + size))
+	cost := int64(size + messageCostBytes)
+	if size == 1 {
+		return event{call: k.signalled(body[0], cost), connection: k, cost: cost}, nil
+	}
+	m, err := wire.Decode(body)
+	switch {
+	case errors.Is(err, wire.ErrUnknownKind):
+		return event{}, nil
+	case err != nil:
+		return event{}, err
+	}
+	return event{message: m, connection: k, cost: max(cost, int64(m.Msgsize()))}, nil // it may have been compressed
 }
 
 // signalled acts on a signal, and returns the part of that which needs the loop, if any.
