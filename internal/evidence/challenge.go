@@ -104,6 +104,14 @@ func (c *Challenger) OnBallot(seat int, ballot *wire.Ballot) {
 	}
 }
 
+// Excuse ends the summons of a voter that says it is copying the arc. Placement then finds it absent.
+func (c *Challenger) Excuse(id wire.Key) {
+	if seat := c.Cohort.Seat(id); seat >= 0 {
+		c.summoned[seat] = nil
+		delete(c.owed, seat)
+	}
+}
+
 // OnCharge has a voter that is current summon the accused itself.
 func (c *Challenger) OnCharge(from wire.Key, m *wire.Charge) {
 	seat := c.Cohort.Seat(m.Accused)

@@ -94,6 +94,15 @@ func (n holdings) Seats() []placement.Seat {
 	return seats
 }
 
+func (n holdings) Unable() (cohorts []*lineage.Proved) {
+	for _, h := range n.holdings {
+		if h.replica == nil && h.copy != nil && h.cohort.Seat(n.self) >= 0 {
+			cohorts = append(cohorts, h.cohort)
+		}
+	}
+	return cohorts
+}
+
 func (n holdings) Cohort(id wire.Hash) *lineage.Proved {
 	if h := n.holdingOf(id); h != nil {
 		return h.cohort

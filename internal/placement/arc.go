@@ -31,6 +31,12 @@ type arcState struct {
 	// oversized times the arc's being due a split, and splitting its seeming so.
 	oversized, splitting spell
 	wait                 wait
+	window               window
+	// vacant means that a voter is due to lose its seat.
+	vacant bool
+	// replacing lists the voters that this one has reported a successor for in this epoch, and spared those
+	// that the last ending left seated in spite of that.
+	replacing, spared []wire.Key
 	// reporting times this voter's having a change to report, which it last did at reported.
 	reporting  spell
 	reported   time.Duration
@@ -46,21 +52,26 @@ type arcState struct {
 func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	now, a := e.host.Elapsed(), &arcState{env: e, cohort: cohort, members: cohort.Members(), votes: cohort.Seat(e.self) >= 0}
 	if old == nil {
-		a.wait.stirred = now
+		a.wait.stirred, a.window = now, window{churned: never, lastTwo: [2]time.Duration{never, never}}
 		a.wait.begin(now, cohort.Epoch > 0)
 		return a
 	}
 	a.coordinator, a.coordinatorSince = old.coordinator, old.coordinatorSince
 	a.wait, a.cutOff, a.heardCohortSince = old.wait, old.cutOff, old.heardCohortSince
-	a.wait.begin(now, !slices.Equal(nearestFirst(cohort.Arc.Arc, old.cohort.Voters), cohort.Voters))
+	newVoters := !slices.Equal(nearestFirst(cohort.Arc.Arc, old.cohort.Voters), cohort.Voters)
+	a.wait.begin(now, newVoters)
+	a.spared = slices.DeleteFunc(slices.Clone(old.replacing), func(id wire.Key) bool { return cohort.Seat(id) < 0 })
+	a.docket.evaded = old.docket.evaded || slices.ContainsFunc(a.spared, func(id wire.Key) bool { return slices.Contains(old.spared, id) })
+	a.window = old.windowAfter(cohort, newVoters)
 	for _, w := range old.watches {
 		// A peer that has lost its place has let its copy go, and an answer about a whole arc says nothing of a half.
-		kept := *w
-		kept.invited.on = kept.invited.on && a.votes
+		w := new(*w) // each half of a split has its own
+		w.invited.on = w.invited.on && a.votes
+		w.named.on = w.named.on && !newVoters
 		if old.cohort.Arc != cohort.Arc || old.cohort.Has(w.ID) && !cohort.Has(w.ID) {
-			kept.stance, kept.invited = wire.StanceSilent, spell{}
+			w.stance, w.invited, w.enlisted = wire.StanceSilent, spell{}, false
 		}
-		a.watches = append(a.watches, &kept)
+		a.watches = append(a.watches, w)
 	}
 	return a
 }
@@ -81,10 +92,14 @@ func (a *arcState) look() time.Duration {
 		v.report = wire.SeatReport{Rules: a.commonRules(a.cohort.Voters)} // a split or newer rules move no seat, and need no wait
 	}
 	v.report.Split = split
+	a.noteNamed(v.report)
+	if due {
+		a.replacing = slices.DeleteFunc(slices.Clone(v.unfit), func(id wire.Key) bool { return has(v.next.Voters, id) })
+	}
 	overdue := a.tell(v.report, (due || split || v.report.Rules > a.cohort.Rules) && !a.cutOff)
-	unsettled := differs || v.inGrace || slices.ContainsFunc(v.goal, func(m wire.Member) bool { return a.cohort.Seat(m.ID) < 0 })
+	unsettled := differs || v.inGrace || v.expecting
 	next := a.askWatched(now)
-	if a.seat.Leading() || overdue && a.coordinates(a.self) {
+	if a.seat.Leading() || overdue && a.coordinates(a.self) || slices.ContainsFunc(a.watches, a.overlooked) {
 		a.shareDoubts(unsettled)
 	}
 	busy := a.tendDocket(len(a.cohort.Voters) - len(v.unfit))
@@ -164,6 +179,7 @@ func (a *arcState) followCoordinator() bool {
 	if a.coordinator == a.seat.Coordinator() {
 		return false
 	}
+	a.docket.evaded, a.spared = false, nil
 	a.coordinator, a.coordinatorSince, a.shared, a.reported = a.seat.Coordinator(), a.host.Elapsed(), nil, 0
 	return true
 }

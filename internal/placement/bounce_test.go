@@ -98,3 +98,20 @@ func TestADisplacedPeerLingersUntilAnotherArcWantsTheRoom(t *testing.T) {
 	require.Contains(t, p.copies, others[0].Arc.Arc)
 	require.NotContains(t, p.copies, lost.Arc.Arc)
 }
+
+func TestAnArcGoesBackToAPeerThatShedItOnlyForChurn(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	r.estimate = 16
+	p := r.voter(r.arcs[0], 5)
+	p.SetCapacity(1 << 20)
+	r.requireSettles()
+	require.False(t, r.arcs[0].Has(p.ID))
+
+	p.SetCapacity(1 << 30)
+	r.Run(90 * time.Minute)
+	require.EqualValues(t, 1, p.Reach())
+	require.Zero(t, r.copies)
+
+	r.kill(r.voter(r.arcs[0], 9))
+	r.requireSettles()
+}

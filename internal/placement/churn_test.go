@@ -156,13 +156,34 @@ func TestStalledCandidateBlocksNothing(t *testing.T) {
 	require.Zero(t, r.unsettled(true))
 }
 
-func TestSlowCopyIsSeatedSoonAfterItEnds(t *testing.T) {
+func TestASlowNewcomerStandsByUntilTheNextChurn(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	r.arcs[0].bytes = 600 * copyRate
-	r.start(r.joinNear(r.arcs[0], true))
+	p := r.start(r.joinNear(r.arcs[0], true))
 	r.Run(600 * time.Second)
 	require.Zero(t, r.epochs)
+	r.Run(time.Minute)
+	require.Contains(t, r.arcs[0].Standbys, p.Member)
+
+	quiet := r.messages()
+	r.Run(20 * time.Minute)
+	require.Equal(t, quiet, r.messages())
+	require.Zero(t, r.mostChanges(0))
+
+	r.kill(r.voter(r.arcs[0], 5))
 	r.requireSettles()
+}
+
+func TestAQuickNewcomerIsSeatedInTimeThoughAnotherIsSlow(t *testing.T) {
+	for copy := range uint64(8) {
+		r := newRing(t, 1, 40, 0)
+		r.arcs[0].bytes = (5 + 5*copy) * copyRate
+		slow := r.joinNear(r.arcs[0], true)
+		slow.stalled = true
+		r.start(slow)
+		r.start(r.joinNear(r.arcs[0], true))
+		r.requireSettles()
+	}
 }
 
 func TestPeerThatOnlyDialsOutIsSeated(t *testing.T) {

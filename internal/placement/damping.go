@@ -20,7 +20,7 @@ type Damping struct {
 	Restraint time.Duration
 	WideLoss  float64
 
-	// Pressure is how long a peer must be short of room before it shrinks its reach.
+	// Pressure is how long a peer must be short of room before it shrinks its reach. It leaves time to be replaced within a minute.
 	Pressure time.Duration
 	// Headroom is the share of the budget that a change of reach aims to leave free.
 	Headroom float64
@@ -40,7 +40,7 @@ func DefaultDamping() Damping {
 		StandbyGrace: 3 * time.Minute,
 		Restraint:    time.Hour,
 		WideLoss:     0.15,
-		Pressure:     time.Minute,
+		Pressure:     30 * time.Second,
 		Headroom:     0.3,
 		GrowthMargin: 0.6,
 		Dwell:        5 * time.Minute,

@@ -7,8 +7,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// carefulRules is the first version of the rules that keeps the last public seats.
+// carefulRules is the first version of the rules that keeps the last public seats, admits no stranger without
+// the nearer ones, and gives any entrant a seat that would stay empty.
 const carefulRules = 5
+
+// going is the marks that cost a voter its seat.
+const going = wire.MarkAbsent | wire.MarkLeaving | wire.MarkUnwilling
 
 // facts is what a set of reports establishes.
 type facts struct {
@@ -28,6 +32,9 @@ func Decide(settings wire.Settings, cohort *lineage.Cohort, reports []wire.SeatR
 	f := establish(reports, cohort.Quorum(), cohort.Faults()+1)
 	if f.split {
 		return halve(cohort, f)
+	}
+	if cohort.Rules >= carefulRules {
+		f.admitNearer(settings, cohort, reports)
 	}
 	// An epoch that changes nothing would only reset the terms, and with them any complaints.
 	if next := choose(settings, cohort, f); !sameChoice(next, cohort.Cohort) && countPublic(next.Voters) > 0 {
@@ -78,6 +85,48 @@ func establish(reports []wire.SeatReport, quorum, forReady int) facts {
 	slices.Sort(rules)
 	f.rules, f.split, f.shrink = rules[len(rules)-quorum], splits >= quorum, shrinks >= quorum
 	return f
+}
+
+// admitNearer takes a report that names a stranger as agreeing that any nearer one is due as much. Such a one
+// then needs only f + 1 to name it, like a standby. So liars cannot leave it out in favour of a farther
+// one, and it cannot hold a seat up by answering only half of the voters.
+func (f *facts) admitNearer(settings wire.Settings, cohort *lineage.Cohort, reports []wire.SeatReport) {
+	if f.marks == nil {
+		return
+	}
+	public := countPublic(slices.DeleteFunc(cohort.Members(), func(m wire.Member) bool { return f.marks[m]&(going|wire.MarkMoved) != 0 }))
+	scarce := public < keptSeats(int(settings.Voters)) // a far peer may then be named only for accepting connections
+	for _, mark := range []wire.Marks{wire.MarkEntrant, wire.MarkNearest} {
+		named := map[wire.Member]int{}
+		for _, report := range reports {
+			for _, seen := range report.Sightings {
+				peer := seen.Member
+				if seen.Marks&mark == 0 || f.marks[peer]&mark != 0 || mark == wire.MarkEntrant && has(f.entrants, peer.ID) {
+					continue
+				}
+				named[peer]++
+				if named[peer] != cohort.Faults()+1 || countReports(reports, func(other wire.Sighting) bool {
+					return other.Marks&mark != 0 && (peer.Public || !other.Member.Public || !scarce) &&
+						cohort.Arc.Centre().Compare(peer.Position, other.Member.Position) <= 0
+				}) < cohort.Quorum() {
+					continue
+				}
+				f.marks[peer] |= mark
+				if mark == wire.MarkEntrant {
+					f.entrants = append(f.entrants, peer)
+				}
+			}
+		}
+	}
+}
+
+func countReports(reports []wire.SeatReport, says func(wire.Sighting) bool) (count int) {
+	for _, report := range reports {
+		if slices.ContainsFunc(report.Sightings, says) {
+			count++
+		}
+	}
+	return count
 }
 
 func halve(cohort *lineage.Cohort, f facts) (halves []wire.Cohort) {
@@ -138,7 +187,6 @@ func choose(settings wire.Settings, cohort *lineage.Cohort, f facts) wire.Cohort
 		able = append(able, c.leaving...) // or nobody could coordinate
 	}
 	voters, _ := seatVoters(seats, able)
-	present := len(voters)
 	keep := func(old []wire.Member) {
 		for _, m := range old {
 			if len(voters) < min(len(cohort.Voters), seats) && !has(voters, m.ID) {
@@ -146,6 +194,10 @@ func choose(settings wire.Settings, cohort *lineage.Cohort, f facts) wire.Cohort
 			}
 		}
 	}
+	if cohort.Rules >= carefulRules {
+		keep(slices.DeleteFunc(slices.Clone(c.present), func(m wire.Member) bool { return cohort.Has(m.ID) }))
+	}
+	present := len(voters)
 	keep(c.absentVoters)
 	if !f.shrink || present < lineage.QuorumOf(len(voters)) {
 		keep(c.leaving)

@@ -146,3 +146,25 @@ func TestReportsWithoutSightingsMoveNoSeat(t *testing.T) {
 		require.Len(t, e.block().Next, sighted-12)
 	}
 }
+
+// Liars report only their accomplice, and the honest voters that complete the super-majority report a nearer stranger too.
+func TestAStrangerIsNotLeftOutForAFartherOne(t *testing.T) {
+	r := newRing(t, 1, 60, 0)
+	a := r.arcs[0]
+	near, far := r.nearest(a.Arc.Centre())[30].Member, r.nearest(a.Arc.Centre())[59].Member
+	for _, test := range []struct {
+		rules  uint32
+		naming int
+		seated bool
+	}{{carefulRules, 7, true}, {carefulRules, 6, false}, {carefulRules - 1, 7, false}} {
+		cohort := a.Cohort.Cohort
+		cohort.Rules, cohort.Standbys = test.rules, nil
+		e := &ending{testRing: r, arc: &testArc{Proved: r.prove(cohort)}, reports: make([]wire.SeatReport, 13)}
+		e.say(13, a.Voters[9], wire.MarkAbsent)
+		e.say(13, far, wire.MarkEntrant|wire.MarkNearest)
+		e.say(test.naming, near, wire.MarkEntrant|wire.MarkNearest)
+		next := Decide(standard, e.arc.Cohort, e.reports)[0]
+		require.Equal(t, test.seated, has(next.Voters, near.ID), "%+v", test)
+		require.Equal(t, !test.seated, has(next.Voters, far.ID), "%+v", test)
+	}
+}

@@ -3,7 +3,7 @@
 //   - Decide (decide.go) is a pure function from a cohort and its voters' signed reports to the
 //     next cohort. The reports are in the block that ends the epoch, so every voter checks it.
 //   - The Planner drives that for each arc in which the peer votes. It questions other peers
-//     (watch.go), works out what it can vouch for (view.go), waits (wait.go) and reports
+//     (watch.go), works out what it can vouch for (view.go), waits (wait.go, window.go) and reports
 //     (arc.go). It also answers other voters' questions (guest.go).
 //   - The offer (offer.go, reach.go) is how much of the ring the peer will store.
 //
@@ -13,5 +13,6 @@
 //   - Absence never shrinks a cohort. Only a voter's signed retirement or a revocation does.
 //   - A peer takes a vote only after it has signed that it holds a current copy.
 //   - A peer starts a copy only when more than f voters have invited it.
-//   - An arc whose cohort is ideal sends nothing.
+//   - Sound voters change only within a minute of churn.
+//   - An arc whose cohort has settled sends nothing.
 package placement

@@ -32,6 +32,9 @@ type docket struct {
 	proof  *wire.Owed
 	proved time.Duration
 	owed   spell
+	// evaded means that this coordinator has twice running ended an epoch and left the same unfit voter seated.
+	// It can do that by leaving reports out, and each new epoch would give it its time again.
+	evaded bool
 }
 
 type heardReport struct {
@@ -99,9 +102,10 @@ func (a *arcState) tendDocket(fitVoters int) bool {
 		d.acted = now
 		a.tellVoters(&wire.Owed{Cohort: a.cohort.ID, Reports: reports})
 	}
-	a.seat.ExpectEnd(d.owed.on)
-	if min(d.owed.length(now), now-a.coordinatorSince) >= reportsOverdue {
+	d.evaded = d.evaded && a.vacant
+	a.seat.ExpectEnd(d.owed.on || d.evaded)
+	if d.evaded || min(d.owed.length(now), now-a.coordinatorSince) >= reportsOverdue {
 		a.seat.Complain()
 	}
-	return d.decidable.on || d.owed.on
+	return d.decidable.on || d.owed.on || d.evaded
 }

@@ -37,6 +37,8 @@ type testPeer struct {
 	blindTo []wire.Key
 	// stalled peers never finish a copy, and idle ones plan nothing when they coordinate.
 	stalled, idle bool
+	// picks chooses the reports that it proposes.
+	picks func(*testArc, []wire.SeatReport) []wire.SeatReport
 	// keeps is whether it has a released copy.
 	keeps bool
 	// barred lists the peers that this one holds evidence against.
@@ -149,6 +151,8 @@ func (h testHoldings) Cohort(id wire.Hash) *lineage.Proved {
 	return nil
 }
 
+func (testHoldings) Unable() []*lineage.Proved { return nil }
+
 func (testHoldings) Enquire(wire.Hash, host.Addr) {}
 func (h testHoldings) Keeps(ring.Arc) bool        { return h.keeps }
 
@@ -204,11 +208,19 @@ func (s testSeat) Halves() ([2]uint64, bool) {
 	return [2]uint64{s.arc.lowerBytes, s.arc.bytes - s.arc.lowerBytes}, true
 }
 
-func (testSeat) TakeCensus()    {}
-func (testSeat) ExpectEnd(bool) {}
+func (testSeat) TakeCensus()     {}
+func (testSeat) ExpectEnd(bool)  {}
+func (testSeat) Excuse(wire.Key) {}
 
 func (s testSeat) Propose(next []wire.Cohort, reports []wire.SeatReport) {
 	r := s.peer.ring
+	if s.peer.picks != nil {
+		reports = s.peer.picks(s.arc, slices.Clone(reports))
+		next = Decide(standard, s.arc.Cohort, reports)
+	}
+	if next == nil {
+		return
+	}
 	r.After(200*time.Millisecond, func() { r.decide(s.arc, &wire.Block{Time: wire.TimeOf(r.Now()), Next: next, Reports: reports}) })
 }
 

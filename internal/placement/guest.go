@@ -13,6 +13,8 @@ import (
 const (
 	// visitLasts is how long a peer follows an arc after more than f voters last wanted it to.
 	visitLasts = 2 * time.Minute
+	// readyBinds is how long voters may go on acting on a peer's word that it is ready.
+	readyBinds = answerLasts + reportLasts
 	// invitationLasts is how long one voter's invitation counts in its own epoch. It outlasts any report
 	// that passes this peer over, or liars could have the voters invite it a few at a time.
 	invitationLasts = wordLasts + answerLasts
@@ -23,6 +25,11 @@ type guest struct {
 	*env
 	visits      []*visit
 	invitations []invitation
+	// had lists the arcs that this peer has held or begun to copy since it started.
+	had []ring.Arc
+	// resumed means that the visits from before a restart are known.
+	resumed    bool
+	nextExcuse time.Duration
 }
 
 // visit is an arc that this peer has been invited to, and holds no place in yet.
@@ -35,6 +42,8 @@ type visit struct {
 	budget uint64
 	// lingering marks an arc that this peer has lost its place in, and has not been asked back to.
 	lingering bool
+	// boundUntil is when its last word that it is ready can no longer get it a place.
+	boundUntil time.Duration
 }
 
 type invitation struct {
@@ -69,7 +78,11 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 		// Anyone can show this peer a certificate for a block that it lacks, so the voter judges the height.
 		if seats[i].Recovered() {
 			answer.Stance = wire.StanceReady
+			g.noteReady(seats[i].Cohort(), m)
 		}
+	}
+	if answer.Stance == wire.StanceBehind && slices.ContainsFunc(g.holdings.Unable(), func(c *lineage.Proved) bool { return c.ID == m.Cohort }) {
+		return // a voter with no copy is as good as absent
 	}
 	answer.Signature = g.signer.Sign(readinessClaim(g.trust, *answer).Digest)
 	if answer.Stance != wire.StanceReady {
@@ -78,6 +91,30 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 	}
 	// The block that it names must outlast a power cut, for the old holders may then let go.
 	g.disk.AfterSync(func() { g.host.Send(from.Addr, answer) })
+}
+
+// excuseSelf keeps telling the cohorts in which this peer cannot vote yet why, and says how soon to go on.
+func (g *guest) excuseSelf() time.Duration {
+	unable, now := g.holdings.Unable(), g.host.Elapsed()
+	if len(unable) == 0 {
+		return idleTick
+	}
+	if now >= g.nextExcuse {
+		g.nextExcuse = now + leadingTick
+		for _, cohort := range unable {
+			for _, voter := range cohort.Voters {
+				g.send(voter.ID, &wire.Copying{Cohort: cohort.ID})
+			}
+		}
+	}
+	return g.nextExcuse - now
+}
+
+// noteReady binds a peer with no place to an answer that may get it one.
+func (g *guest) noteReady(cohort *lineage.Proved, m *wire.Invite) {
+	if !cohort.Has(g.self) && cohort.Seat(m.Voter) >= 0 {
+		g.visit(cohort.Arc.Arc).boundUntil = g.host.Elapsed() + readyBinds
+	}
 }
 
 // ownStance is as much of this peer's answer about an arc as follows from its offer.
@@ -116,7 +153,7 @@ func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.St
 	if !held && !copying && !g.offer.fits(g.burdenBeside(arc, seats), arc, m.Bytes) {
 		return wire.StanceDeclined
 	}
-	if held || copying || g.holdings.Keeps(arc) {
+	if held || copying || g.holdings.Keeps(arc) || slices.ContainsFunc(g.had, arc.Overlaps) {
 		return wire.StanceBehind
 	}
 	return wire.StanceWilling
@@ -147,6 +184,7 @@ func (g *guest) admit(cohort *lineage.Proved, m *wire.Invite, held bool, seats [
 		if g.holdings.Learn(cohort) != nil {
 			return false
 		}
+		g.noteHad(arc)
 		v.bytes, v.budget = atMost, g.offer.roomBytes(1)
 		if room := g.offer.roomBytes(acceptShare); g.holdings.StoredBytes()+atMost > room {
 			g.end(func(v *visit) bool { return v.lingering })
@@ -173,17 +211,32 @@ func (g *guest) endVisits(seats []Seat) {
 	var bytes uint64
 	for _, seat := range seats {
 		bytes += seat.Base().Tally.Bytes
+		g.noteHad(seat.Cohort().Arc.Arc)
 		if cohort := seat.Cohort(); cohort.Has(g.self) {
 			g.visits = slices.DeleteFunc(g.visits, func(v *visit) bool { return v.arc == cohort.Arc.Arc })
 		} else {
-			g.visit(cohort.Arc.Arc) // it may date from before a split or a restart
+			v := g.visit(cohort.Arc.Arc) // it may date from before a split or a restart
+			if !g.resumed {
+				v.boundUntil = g.host.Elapsed() + readyBinds
+			}
 		}
 	}
+	g.resumed = true
 	crowded := len(g.visits) > 0 && bytes > g.offer.roomBytes(pressureShare)
 	g.end(func(v *visit) bool {
-		return g.host.Elapsed()-v.invited > visitLasts || !g.offer.covers(v.arc) || crowded && !g.outlastsDip(v, bytes, seats)
+		noRoom := !g.offer.covers(v.arc) && !g.bound(v) || crowded && !g.outlastsDip(v, bytes, seats)
+		return noRoom || g.host.Elapsed()-v.invited > visitLasts && !g.bound(v)
 	})
 }
+
+func (g *guest) noteHad(arc ring.Arc) {
+	if !slices.Contains(g.had, arc) {
+		g.had = append(g.had, arc)
+	}
+}
+
+// bound reports whether this peer may yet be seated on its word that it is ready.
+func (g *guest) bound(v *visit) bool { return g.host.Elapsed() < v.boundUntil }
 
 func (g *guest) end(over func(*visit) bool) {
 	ended := slices.DeleteFunc(slices.Clone(g.visits), func(v *visit) bool { return !over(v) })

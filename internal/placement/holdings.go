@@ -33,11 +33,15 @@ type Seat interface {
 	// Barred is whether there is evidence that keeps a peer out of this arc, and Expose sends it.
 	Barred(id wire.Key) bool
 	Expose(id, to wire.Key)
+	// Excuse stops a voter's being charged, for now, with not voting.
+	Excuse(id wire.Key)
 }
 
 // Holdings is the data that this peer keeps.
 type Holdings interface {
 	Seats() []Seat
+	// Unable lists the cohorts in which this peer has a vote, and cannot use it until it has copied the arc.
+	Unable() []*lineage.Proved
 	// Cohort finds a proved cohort that is not known to have ended, or nil. Enquire asks a peer for its proof.
 	Cohort(id wire.Hash) *lineage.Proved
 	Enquire(id wire.Hash, of host.Addr)

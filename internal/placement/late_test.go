@@ -243,6 +243,10 @@ func TestNewcomersWithSlowCopiesAreSeatedTogether(t *testing.T) {
 		r.Run(25 * time.Second)
 	}
 	r.Run(100 * time.Second)
-	require.Zero(t, r.unsettled(false))
+	require.Zero(t, r.mostChanges(0))
+	require.Equal(t, 3, r.copies)
+
+	r.voter(r.arcs[0], 5).Leave()
+	r.requireSettles()
 	require.Equal(t, 1, r.mostChanges(0))
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -78,4 +79,31 @@ func TestAFarPeerIsNotTakenBack(t *testing.T) {
 	}
 	r.Run(time.Minute)
 	require.Equal(t, a, r.arcs[0])
+}
+
+// A standby keeps beginning and ceasing to accept connections. The coordinator picks reports that decide only that.
+func TestACoordinatorCannotKeepADeadVoterByMakingOnlyTrifles(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	liar, friend, dead := r.voter(r.arcs[0], 0), r.byID[r.arcs[0].Standbys[6].ID], r.voter(r.arcs[0], 9)
+	friend.machine.Move("friend:1")
+	move := func() {
+		c := *friend.contact
+		c.Seq, c.Addr = c.Seq+1, map[bool]string{false: "friend:1"}[friend.Public]
+		friend.contact, friend.Public = friend.sign(c), !friend.Public
+	}
+	r.After(25*time.Second, move)
+	liar.picks = func(a *testArc, reports []wire.SeatReport) []wire.SeatReport {
+		own := wire.SeatReport{Cohort: a.ID, Voter: liar.ID, Time: wire.TimeOf(r.Now()), Sightings: []wire.Sighting{{Member: a.Standbys[6], Marks: wire.MarkMoved}}}
+		own.Signature = liar.key.Sign(reportClaim(r.trust, own).Digest)
+		reports = append(slices.DeleteFunc(reports, func(m wire.SeatReport) bool { return m.Voter == liar.ID })[:a.Quorum()-1], own)
+		if Decide(standard, a.Cohort, reports) != nil {
+			r.After(200*time.Millisecond, move)
+		}
+		return reports
+	}
+	r.kill(dead)
+	r.Run(90 * time.Second)
+	require.Greater(t, r.epochs, 2)
+	require.Zero(t, r.refused)
+	require.Negative(t, r.arcs[0].Seat(dead.ID))
 }

@@ -53,6 +53,7 @@ type offer struct {
 	// unrelieved times this peer's holding a vote that it no longer offers to.
 	unrelieved spell
 	stuck      []ring.Arc
+	gauge      gauge
 }
 
 func newOffer(e *env, capacity uint64, metered bool) *offer {
@@ -168,6 +169,9 @@ func (o *offer) review(seats []Seat) time.Duration {
 	if o.Provisional && size.Known {
 		o.Provisional, o.control.Reach = false, min(o.control.Reach, c.limit)
 		o.publish()
+	}
+	if len(seats) == 0 && o.UniqueBytes > 0 && o.control.Reach < c.limit && !o.Leaving && !o.metered {
+		o.askSize()
 	}
 	if widest > 0 {
 		c.limit = min(c.limit, wholeArcs(c.budget, c.uniqueBytes, widest))

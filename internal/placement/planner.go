@@ -141,6 +141,12 @@ func (p *Planner) Receive(from host.Sender, m wire.Message) bool {
 		inArc(m.Cohort, func(a *arcState) { a.onOwed(from.ID, m) })
 	case *wire.Shortage:
 		inArc(m.Cohort, func(a *arcState) { a.onShortage(from.ID, m) })
+	case *wire.Copying:
+		inArc(m.Cohort, func(a *arcState) { a.onCopying(from.ID) })
+	case *wire.SizeAsk:
+		p.offer.onSizeAsk(from, m)
+	case *wire.ArcSize:
+		p.offer.onArcSize(from.ID, m)
 	default:
 		return false
 	}
@@ -152,7 +158,7 @@ func (p *Planner) tick() {
 	p.restraint.note(p.damping, p.overlay.Loss())
 	p.followSeats(seats)
 	p.guest.endVisits(seats)
-	next, now := p.offer.review(seats), p.host.Elapsed()
+	next, now := min(p.offer.review(seats), p.guest.excuseSelf()), p.host.Elapsed()
 	for _, a := range slices.Clone(p.arcs) {
 		if a.votes {
 			a.reportRoom()

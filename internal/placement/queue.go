@@ -15,6 +15,8 @@ type queue struct {
 	voters, candidates, standbys []wire.Member
 	// pending means that no stranger is wanted yet: the peers near the arc are unknown, or it is about to split.
 	pending bool
+	// settled means that the voters are to stay as they are. There are then no candidates.
+	settled bool
 }
 
 // holders sorts an arc's willing members by whether they answer.
@@ -24,8 +26,9 @@ type holders struct {
 	awaited int
 }
 
-// queue works out who should hold the arc, and invites those that are not in place.
-func (a *arcState) queue(members []member) (q queue) {
+// queue works out who should hold the arc, and invites those that are not in place. Unless the voters are
+// sound, it is never too late to change them.
+func (a *arcState) queue(members []member, sound bool) (q queue) {
 	settings, h := a.settings(), a.holders(members)
 	known := a.overlay.Explore(a.cohort.Arc.Centre(), int(settings.Voters)+int(settings.Standbys))
 	around := a.overlay.Around(a.cohort.Arc.Centre())
@@ -39,15 +42,35 @@ func (a *arcState) queue(members []member) (q queue) {
 		strangers = a.strangers(around, h)
 		a.want(&q, h, strangers)
 	}
-	if down := func(m wire.Member) bool { return !a.cohort.Has(m.ID) && a.overlay.Down(m.ID) }; slices.ContainsFunc(slices.Concat(q.candidates, q.standbys), down) {
-		for _, stranger := range strangers {
-			if down(stranger) {
-				a.watch(stranger) // all at once, since there may be many
-			}
-		}
+	a.askTheDown(q, strangers)
+	a.noteChurn(q.voters)
+	if q.settled = sound && a.staysAsItIs(q.candidates); q.settled {
+		q.candidates, q.standbys = nil, a.latecomers(q, h)
 	}
 	a.invite(q)
 	return q
+}
+
+// askTheDown questions all the strangers that the overlay calls down at once, if they are too many to take in turn.
+func (a *arcState) askTheDown(q queue, strangers []wire.Member) {
+	down := slices.DeleteFunc(strangers, func(m wire.Member) bool { return !a.overlay.Down(m.ID) })
+	if len(down) > len(a.members) && a.admitting(q) {
+		for _, stranger := range down {
+			a.watch(stranger)
+		}
+	}
+}
+
+// latecomers is the strangers that are wanted when all of them can only stand by. An arc goes back to a
+// peer that has had it only for churn, or to keep the floor. So a candidate is first asked whether it has.
+func (a *arcState) latecomers(q queue, h holders) []wire.Member {
+	wanted := slices.DeleteFunc(slices.Concat(q.candidates, q.standbys), func(m wire.Member) bool { return a.cohort.Has(m.ID) })
+	for i := len(wanted) - 1; i >= 0 && len(h.live)+h.awaited+len(wanted) > Floor(a.settings()); i-- {
+		if w := a.watch(wanted[i]); has(q.candidates, w.ID) && !w.enlisted && w.stance != wire.StanceWilling {
+			wanted = slices.Delete(wanted, i, i+1)
+		}
+	}
+	return wanted
 }
 
 // admitting reports whether any stranger is wanted.
@@ -76,11 +99,15 @@ func (a *arcState) invite(q queue) {
 	}
 	for _, w := range a.watches {
 		if !admitting && !a.cohort.Has(w.ID) && a.late(w, 2) {
-			w.invited, w.restsUntil = spell{}, now+refusalLasts
+			w.invited, w.enlisted, w.restsUntil = spell{}, false, now+refusalLasts
 		}
-		wanted := has(invited, w.ID) && !w.refuses() || a.late(w, 1) && a.cohort.Seat(w.ID) < 0 && !a.silent(w)
+		wanted := has(invited, w.ID) && !w.refuses() || a.late(w, 1) && a.cohort.Seat(w.ID) < 0 && !a.away(w)
 		if w.invited.note(wanted && !a.cutOff, now, 0) && a.cohort.Has(w.ID) {
 			w.used = now
+		}
+		w.enlisted = w.invited.on || w.enlisted && a.away(w)
+		if w.enlisted && w.stance == wire.StanceBehind {
+			w.copied = now + leadingTick
 		}
 		// Nobody is let in past a nearer peer on the strength of an old silence.
 		w.doubted = w.doubted || admitting && !a.cohort.Has(w.ID) && a.silent(w) && now-w.asked >= answerLasts
@@ -124,7 +151,7 @@ func (a *arcState) strangers(around []overlay.Peer, h holders) (found []wire.Mem
 				a.watch(peer.Member)
 			}
 		}
-		if counts {
+		if counts = counts && !a.stuck(peer.Member); counts {
 			places--
 		}
 		if counts && peer.Public {
@@ -146,8 +173,12 @@ func (a *arcState) passedOver(peer wire.Member) bool {
 	if w == nil {
 		return false
 	}
-	away := a.silent(w) && (a.silence(w) >= a.damping.Calm || !a.cohort.Has(peer.ID) && a.overlay.UpFor(peer.ID) == 0)
-	return w.refuses() || a.late(w, 1) || a.host.Elapsed() < w.restsUntil || away
+	return w.refuses() || a.late(w, 1) || a.host.Elapsed() < w.restsUntil || a.away(w)
+}
+
+// away reports whether a peer's silence is more than a full link would explain.
+func (a *arcState) away(w *watch) bool {
+	return a.silent(w) && (a.silence(w) >= a.damping.Calm || !a.cohort.Has(w.ID) && a.overlay.UpFor(w.ID) == 0)
 }
 
 // late reports whether an invited peer has had its time to get ready, so many times over.
@@ -156,33 +187,72 @@ func (a *arcState) late(w *watch, times time.Duration) bool {
 	return waited > copyTime && !a.ready(w) && waited > copyTime+time.Duration(a.seat.Base().Tally.Bytes/slowestCopy)*time.Second
 }
 
-// want picks the peers that are due a vote, and the other strangers that are worth a copy: enough to
-// keep the floor, and those that have come back with a copy while there is a place for it. Anyone can
-// say that it has a copy, so that gets no peer past a nearer one.
-func (a *arcState) want(q *queue, h holders, strangers []wire.Member) {
-	settings, arc := a.settings(), a.cohort.Arc.Arc
-	voters, next := Ideal(settings, arc, slices.Concat(h.live, strangers))
-	q.voters, q.standbys = nearestFirst(arc, voters), nil
-	q.candidates = slices.DeleteFunc(voters, func(m wire.Member) bool { return has(a.cohort.Voters, m.ID) })
-	held := len(h.live)
-	for _, candidate := range q.candidates {
-		if !a.cohort.Has(candidate.ID) {
-			held++
+// noteNamed starts the time of each peer that a report offers for a vacant seat. A liar can show a vacancy to just
+// enough voters to start copies, so only so many strangers are ever found stuck in this way.
+func (a *arcState) noteNamed(report wire.SeatReport) {
+	now, room := a.host.Elapsed(), 2*keptSeats(len(a.cohort.Voters))
+	for _, w := range a.watches {
+		// While a change is owed, only its coordinator holds it up.
+		w.named.on = w.named.on && a.vacant && (!a.docket.owed.on || a.stuck(w.Member))
+		if w.named.on && !a.cohort.Has(w.ID) {
+			room--
 		}
 	}
+	for _, seen := range report.Sightings {
+		w := a.findWatch(seen.Member.ID)
+		if w == nil || w.named.on || !a.vacant || seen.Marks&(wire.MarkReady|wire.MarkEntrant) == 0 {
+			continue
+		}
+		w.named.note(a.cohort.Has(w.ID) || room > 0, now, 0)
+		if !a.cohort.Has(w.ID) {
+			room--
+		}
+	}
+}
+
+// stuck reports whether a peer has failed to fill a vacant seat: it keeps breaking off, or has been reported ready
+// in vain, and so may be telling other voters otherwise. It keeps its turn, and the next peer is wanted as well.
+// Under older rules, liars could then leave it out in favour of that one.
+func (a *arcState) stuck(peer wire.Member) bool {
+	if !a.vacant || a.cohort.Seat(peer.ID) >= 0 {
+		return false
+	}
+	w := a.findWatch(peer.ID)
+	return w != nil && (w.lapses > 1 || a.cohort.Rules >= carefulRules && w.named.length(a.host.Elapsed()) >= stuckAfter)
+}
+
+// want picks the peers that are due a vote, and the other strangers that are worth a copy: enough to fill the
+// seats and keep the floor without those that are stuck, and those that have come back with a copy while there
+// is a place for it. Anyone can say that it has a copy, so that gets no peer past a nearer one.
+func (a *arcState) want(q *queue, h holders, strangers []wire.Member) {
+	settings, arc := a.settings(), a.cohort.Arc.Arc
+	places, eligible := int(settings.Voters)+int(settings.Standbys), slices.Concat(h.live, strangers)
+	voters, next := Ideal(settings, arc, eligible)
+	q.voters, q.standbys = nearestFirst(arc, voters), nil
+	q.candidates = slices.DeleteFunc(voters, func(m wire.Member) bool { return has(a.cohort.Voters, m.ID) })
+
+	reliable, seated := slices.DeleteFunc(eligible, a.stuck), q.voters
+	if len(reliable) < len(eligible) {
+		seated, _ = Ideal(settings, arc, reliable)
+	}
+	held := len(slices.DeleteFunc(reliable, func(m wire.Member) bool { return !a.cohort.Has(m.ID) && !has(seated, m.ID) }))
 	floor := Floor(settings) - h.awaited
 	if a.unfilled.length(a.host.Elapsed()) > copyTime {
 		floor = int(settings.Voters) + a.cohort.Faults() // those that are on their way may be liars
 	}
+	leftOut := false
 	for _, stranger := range strangers {
-		returned := has(next, stranger.ID) && a.findWatch(stranger.ID).hasCopy() && held < int(settings.Voters)+int(settings.Standbys)
+		w := a.findWatch(stranger.ID)
+		returned := !leftOut && has(next, stranger.ID) && w.hasCopy() && (w.invited.on || a.host.Elapsed()-w.arrived < returnWindow)
 		switch {
 		case has(q.candidates, stranger.ID):
-		case returned || held < min(floor, int(settings.Voters)+int(settings.Standbys)):
+		case has(seated, stranger.ID) || !leftOut && a.stuck(stranger):
+			q.standbys = append(q.standbys, stranger)
+		case held < places && (returned || held < floor):
 			q.standbys = append(q.standbys, stranger)
 			held++
 		default:
-			return
+			leftOut = true
 		}
 	}
 }

@@ -21,7 +21,7 @@ const (
 
 	// An offer that is overstated times too large, but causes no pressure, is corrected at leisure.
 	overstated      = 2
-	overstatedAfter = 10
+	overstatedAfter = 20
 	// A gain too small for GrowthMargin is taken once it has lasted slowDwells dwells.
 	slowMargin = 0.15
 	slowDwells = 12

@@ -241,7 +241,9 @@ func TestAPeerThatHoldsBackFromAnArcStopsOfferingIt(t *testing.T) {
 
 		p.SetCapacity(1600 << 10)
 		r.Run(65 * time.Minute)
-		require.GreaterOrEqual(t, r.arcs[0].Seat(p.ID), 0, "a budget that has lasted is used")
+		require.True(t, r.arcs[0].Has(p.ID), "a budget that has lasted is used")
+		r.kill(r.voter(r.arcs[0], 5))
+		r.requireSettles()
 	}
 }
 

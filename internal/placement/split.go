@@ -28,7 +28,7 @@ func (a *arcState) crowded(share float64) bool {
 // shouldSplit is this voter's own judgement. It also has a coordinator count the halves.
 func (a *arcState) shouldSplit() bool {
 	bytes := a.seat.Base().Tally.Bytes
-	if a.cohort.Arc.Depth >= ring.MaxDepth || a.restraint.on() || !a.crowded(censusShare) && bytes <= splitBytes {
+	if a.cohort.Arc.Depth >= ring.MaxDepth || a.expectsReturn() || !a.crowded(censusShare) && bytes <= splitBytes {
 		return false
 	}
 	halves, ok := a.seat.Halves()

@@ -13,6 +13,8 @@ const (
 	// A peer holds its place in the queue for copyTime, and a second more for each slowestCopy bytes.
 	copyTime    = time.Minute
 	slowestCopy = 100 << 10
+	// stuckAfter is long enough for every honest voter to report a vacancy that one has reported.
+	stuckAfter = 15 * time.Second
 	// A stranger that has come up within returnWindow is asked whether it still has a copy.
 	returnWindow = 2 * time.Minute
 	// reachSlack allows for the voter's estimate of the ring's size, when it caps a stranger's reach.
@@ -26,18 +28,20 @@ type view struct {
 	// report is unsigned, and next is what would follow if every voter agreed with it.
 	report wire.SeatReport
 	next   wire.Cohort
-	// goal is who should vote, ready or not.
-	goal []wire.Member
+	// goal is who should vote, ready or not, and expecting means that some peer is invited to a place that it lacks.
+	goal      []wire.Member
+	expecting bool
 	// pending is as in queue.
 	pending bool
 	// inGrace means that a silent voter may yet come back in time, or a candidate get ready.
 	inGrace bool
-	// batching means that the change would only seat newcomers that can wait for others' copies.
-	batching bool
+	// vacantFor is the longest that a voter has been silent, and closing means that the window is about to close.
+	vacantFor time.Duration
+	closing   bool
 	// unfit lists the voters that are silent or must go, and danger means that they are too many to wait.
 	unfit  []wire.Key
 	danger bool
-	// urgent means that too, or that one has retired or been thrown out.
+	// urgent means that too, or that as many are unfit in other ways, or that one has retired or been thrown out.
 	urgent bool
 }
 
@@ -55,22 +59,33 @@ func (m member) absentAfter(grace time.Duration) bool { return m.silence >= max(
 // survey questions whoever must be questioned, and sums up the answers so far.
 func (a *arcState) survey() (v view) {
 	now, doubted := a.host.Elapsed(), a.doubtMembers()
-	members, retiring := make([]member, len(a.members)), false
+	members := make([]member, len(a.members))
+	var retiring, moved bool
+	var lost, unwilling int
 	for i := range members {
 		m := a.describe(a.members[i], i < len(a.cohort.Voters))
-		members[i] = m
-		if m.votes && (m.absentAfter(0) || m.marks&(wire.MarkLeaving|wire.MarkUnwilling) != 0) {
-			v.unfit = append(v.unfit, m.ID)
-			retiring = retiring || m.marks&wire.MarkLeaving != 0 || a.seat.Barred(m.ID)
-			v.inGrace = v.inGrace || m.absentAfter(0) && !m.absentAfter(a.damping.Grace) && m.marks&wire.MarkLeaving == 0
+		members[i], moved = m, moved || m.votes && m.marks&wire.MarkMoved != 0
+		if !m.votes || !m.absentAfter(0) && m.marks&going == 0 {
+			continue
+		}
+		v.unfit, v.vacantFor = append(v.unfit, m.ID), max(v.vacantFor, m.silence)
+		retiring = retiring || m.marks&wire.MarkLeaving != 0 || a.seat.Barred(m.ID)
+		v.inGrace = v.inGrace || m.absentAfter(0) && !m.absentAfter(a.damping.Grace) && m.marks&wire.MarkLeaving == 0
+		switch {
+		case a.lost(m):
+			lost++
+		case m.marks&going != 0:
+			unwilling++
 		}
 	}
 	// The standbys are asked as soon as a voter is in doubt, and get as long to answer.
 	standbysHeard := a.vacancy.note(doubted || len(v.unfit) > 0, now, confirmAfter)
-	q := a.queue(members)
-	v.goal, v.pending = q.voters, q.pending
+	q := a.queue(members, len(v.unfit) == 0 && !moved)
+	v.goal, v.pending, v.closing = q.voters, q.pending, a.window.closing(now)
+	v.expecting = len(q.candidates)+len(q.standbys) > 0
 	// One voter alone is never a danger, or a restart would change a small cohort.
-	if tooMany := max(2, int(math.Round(a.damping.UrgentShare*float64(a.cohort.Faults())))); a.damping.UrgentShare > 0 && len(v.unfit) >= tooMany {
+	tooMany := max(2, int(math.Round(a.damping.UrgentShare*float64(a.cohort.Faults()))))
+	if a.damping.UrgentShare > 0 && lost >= tooMany {
 		v.report = a.report(members, q, 0)
 		v.next = a.follow(v.report)
 		v.danger = !strandsVoters(a.cohort.Cohort, v.next.Voters)
@@ -79,15 +94,24 @@ func (a *arcState) survey() (v view) {
 		v.report = a.report(members, q, a.damping.Grace)
 		v.next = a.follow(v.report)
 	}
-	v.urgent = standbysHeard && (v.danger || retiring)
+	v.urgent = standbysHeard && (v.danger || retiring || a.damping.UrgentShare > 0 && unwilling > 0 && lost+unwilling >= tooMany)
 	v.inGrace = v.inGrace && !v.danger || slices.ContainsFunc(q.candidates, a.stillCopying)
-	a.unfilled.note(slices.ContainsFunc(v.report.Sightings, func(seen wire.Sighting) bool {
-		return seen.Marks&(wire.MarkAbsent|wire.MarkLeaving|wire.MarkUnwilling) != 0 && has(v.next.Voters, seen.Member.ID)
-	}), now, 0)
-	v.batching = a.batching(v, q)
+	a.vacant = losesSeat(v.report, a.cohort.Voters) && !a.cutOff
+	a.unfilled.note(losesSeat(v.report, v.next.Voters), now, 0)
 	v.report.Rules = a.commonRules(v.next.Voters)
 	v.next.Rules = max(v.report.Rules, a.cohort.Rules)
 	return v
+}
+
+// lost reports whether a voter no longer helps to make a super-majority. One that merely ignores questions may.
+func (a *arcState) lost(m member) bool {
+	silent := m.absentAfter(0) && (!a.findWatch(m.ID).evasive || a.overlay.Down(m.ID))
+	return silent || a.seat.Barred(m.ID) || a.trust.Revoked(m.ID)
+}
+
+// losesSeat reports whether a report would take the seat of any of some voters.
+func losesSeat(report wire.SeatReport, voters []wire.Member) bool {
+	return slices.ContainsFunc(report.Sightings, func(seen wire.Sighting) bool { return seen.Marks&going != 0 && has(voters, seen.Member.ID) })
 }
 
 // stillCopying reports whether a candidate is within its grace: Calm and Grace from the join or the
@@ -100,23 +124,6 @@ func (a *arcState) stillCopying(candidate wire.Member) bool {
 		waited = min(waited, upFor)
 	}
 	return a.silent(w) || !a.ready(w) && waited < a.damping.Calm+a.damping.Grace
-}
-
-// batching lets a newcomer whose copy was slow wait as long again for those that are still copying,
-// so that one change seats them all.
-func (a *arcState) batching(v view, q queue) bool {
-	copying := slices.ContainsFunc(q.candidates, func(m wire.Member) bool { return !a.ready(a.findWatch(m.ID)) })
-	if !copying || slices.Equal(v.next.Voters, a.cohort.Voters) || len(v.unfit) > 0 {
-		return false
-	}
-	return !slices.ContainsFunc(v.next.Voters, func(m wire.Member) bool {
-		w := a.findWatch(m.ID)
-		if a.cohort.Seat(m.ID) >= 0 || w == nil {
-			return false
-		}
-		took := w.since - w.invited.since
-		return took < a.damping.Calm+a.damping.Grace || a.host.Elapsed()-w.since >= took
-	})
 }
 
 // follow is the cohort that one report leads to, if it is believed.
@@ -187,6 +194,9 @@ func (a *arcState) report(members []member, q queue, grace time.Duration) (repor
 	for _, m := range members {
 		if m.absentAfter(grace) {
 			m.marks |= wire.MarkAbsent
+		}
+		if q.settled {
+			m.marks &^= wire.MarkReady // or a nearer standby would get a vote
 		}
 		if m.marks != 0 {
 			report.Sightings = append(report.Sightings, wire.Sighting{Member: m.Member, Marks: m.marks})

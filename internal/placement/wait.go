@@ -9,7 +9,8 @@ import (
 
 // wait is the one rule for when a voter reports a change: once the arc is still, which means that
 // nobody is within its grace and the goal has stood for Calm. It waits at most MaxWait for that,
-// and not at all when a further voter retires, or puts the arc in danger by going.
+// and not at all when a further voter retires, or puts the arc in danger by going. Nor does it wait
+// past the window's last call, or for longer than that after a voter fell silent and the voters last changed.
 //
 // So after churn stops, one change may come early. The next comes at least Calm later, when all of
 // the churn is known, and settles it.
@@ -44,8 +45,7 @@ func (w *wait) over(d *Damping, v view, differs bool, now time.Duration) bool {
 		w.leftOver = v.unfit
 	}
 	w.leftOver = slices.DeleteFunc(slices.Clone(w.leftOver), func(id wire.Key) bool { return !slices.Contains(v.unfit, id) })
-	differs = differs && !v.batching
-	overdue := w.differs.note(differs, now, d.MaxWait)
+	overdue := w.differs.note(differs, now, d.MaxWait) || v.closing || v.vacantFor >= lastCall && (w.seated == 0 || now-w.seated >= lastCall)
 	still := !v.inGrace && now-w.stirred >= d.Calm
 	return differs && (still || overdue || v.urgent && len(v.unfit) > len(w.leftOver))
 }

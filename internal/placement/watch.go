@@ -44,8 +44,18 @@ type watch struct {
 	doubted bool
 	// invited times the peer's being wanted for a place that it lacks.
 	invited spell
+	// enlisted means that it is invited, or was until it fell silent.
+	enlisted bool
 	// restsUntil is when a peer that was given up on gets another turn.
 	restsUntil time.Duration
+	// named times this voter's having reported it ready, for a seat that is still not filled.
+	named spell
+	// lapses counts the times that it has been away or declined.
+	lapses int
+	// arrived is when it came up, or came back from a long silence. copied is until when it may have been copying.
+	arrived, copied time.Duration
+	// evasive means that it has answered the overlay since the unanswered question.
+	evasive bool
 	// used is when the voter last had a use for the watch.
 	used time.Duration
 }
@@ -61,7 +71,7 @@ func (a *arcState) findWatch(id wire.Key) *watch {
 func (a *arcState) watch(member wire.Member) *watch {
 	w := a.findWatch(member.ID)
 	if w == nil {
-		w = &watch{public: member.Public, doubted: true}
+		w = &watch{public: member.Public, doubted: true, arrived: a.cameUp(member.ID)}
 		a.watches = append(a.watches, w)
 	}
 	w.Member, w.used = member, a.host.Elapsed()
@@ -146,7 +156,7 @@ func (a *arcState) ask(w *watch) {
 	now, base := a.host.Elapsed(), a.seat.Base()
 	if !w.unanswered.on {
 		w.unanswered, w.nonce, w.tries = spell{on: true, since: now}, a.host.Rand().Uint64(), 0
-		w.escalate = false
+		w.escalate, w.evasive = false, false
 	}
 	// No silence counts before a thorough question has failed, and no grace ends without another.
 	hopeful := !w.escalate && (w.tries == 0 || w.doubted || a.cameUpSinceAsked(w))
@@ -162,8 +172,8 @@ func (a *arcState) ask(w *watch) {
 	for _, relay := range a.relays(w.Member, thorough) {
 		a.send(relay, invite)
 	}
-	if w.tries == 3 && !a.overlay.Down(w.ID) {
-		a.overlay.Probe(w.ID, func(bool) {})
+	if nonce := w.nonce; w.tries == 2 && !a.overlay.Down(w.ID) {
+		a.overlay.Probe(w.ID, func(alive bool) { w.evasive = alive && w.nonce == nonce })
 	}
 }
 
@@ -183,13 +193,35 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if w.invited.on && stance == wire.StanceReady && w.stance != stance {
 		a.sharedAt = 0
 	}
+	if w.arrived == never {
+		w.arrived = a.host.Elapsed()
+	}
 	if stance != w.stance {
 		w.since = a.host.Elapsed()
 	}
-	if a.silent(w) {
+	if a.away(w) || stance != w.stance && stance >= wire.StanceDeclined {
+		w.lapses++
+	}
+	if a.away(w) {
 		w.invited, w.restsUntil = spell{}, 0 // it gets its time again
 	}
+	if w.unanswered.length(a.host.Elapsed()) >= a.damping.Calm && !(w.evasive && a.cohort.Has(w.ID)) {
+		w.arrived = a.host.Elapsed()
+	}
 	w.stance, w.public, w.heard, w.unanswered, w.tries = stance, m.Public, a.host.Elapsed(), spell{}, 0
+}
+
+// onCopying spares a voter that has no copy the bar for not voting. It is questioned, and loses its seat as an absent one.
+func (a *arcState) onCopying(from wire.Key) {
+	seat := a.cohort.Seat(from)
+	if seat < 0 || from == a.self {
+		return
+	}
+	a.seat.Excuse(from)
+	if w := a.watch(a.cohort.Voters[seat]); !w.unanswered.on {
+		w.doubted = true
+		a.lookSoon()
+	}
 }
 
 // doubt is what this voter would tell others of a peer.
@@ -225,6 +257,11 @@ func (a *arcState) shareDoubts(unsettled bool) {
 			}
 		}
 	}
+}
+
+// overlooked reports whether a stranger seems to lack other voters' invitations. They may not know of it.
+func (a *arcState) overlooked(w *watch) bool {
+	return w.stance == wire.StanceWilling && w.invited.length(a.host.Elapsed()) >= reportsOverdue && !a.silent(w)
 }
 
 // worthSharing is as many watches as one message may tell of. Strangers that are passed over are left out first.

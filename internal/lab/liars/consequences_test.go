@@ -46,6 +46,10 @@ func TestVotersThatNeverVoteLoseTheirSeatsForAWhile(t *testing.T) {
 			w.Run(evidence.NeglectLasts - 3*time.Minute)
 			require.Zero(t, w.seated(lying))
 			w.Run(6 * time.Minute)
+			require.Empty(t, w.Coordinator(0).Node.Status().Barred)
+			require.Zero(t, w.seated(lying), "the end of a bar is no churn")
+			w.Voters(0)[voters-1].Kill()
+			w.Run(time.Minute)
 			require.Equal(t, faults, w.seated(lying))
 		})
 	}

@@ -181,8 +181,16 @@ func TestLastingChangesOfBudgetAreFollowed(t *testing.T) {
 	require.NotZero(t, stored(p))
 	require.Less(t, len(voted()), len(votedBefore))
 
+	shrunk, kept := p.Node.Status().Reach, voted()
 	p.SetCapacity(4 * before)
 	s.watch(7*time.Minute, 3)
+	require.Greater(t, p.Node.Status().Reach, shrunk)
+	require.Equal(t, kept, voted(), "an offer that grows is no churn")
+
+	p.Kill()
+	s.Run(20 * time.Second)
+	p.Restart()
+	s.Run(time.Minute)
 	require.Equal(t, votedBefore, voted())
 	s.requireNothingLost()
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -17,9 +16,6 @@ import (
 // A peer joins and a voter leaves, over and over. For the first seven turns one voter is off, and every peer pauses for an hour after each.
 func TestLeavesEndAfterTheWholeRingHasPaused(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R90") {
-		return
-	}
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r, err := simring.New(simring.Config{

@@ -8,17 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // A sponsor retires its machines with `leave`: 18 of an arc's 26 holders, and a moment later the peers
 // that were invited in their place. Each stops only once its status lists no arc. The settings are the defaults.
-func TestBugK12InvitedPeersThatLeaveDoNotStopTheArc(t *testing.T) {
-	if openbug.Fails(t, "K12") {
-		return
-	}
+func TestInvitedPeersThatLeaveDoNotStopTheArc(t *testing.T) {
 	for _, gap := range []time.Duration{2100, 2200, 2300, 2400, 2500} {
 		t.Run(fmt.Sprint(gap*time.Millisecond), func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(64)})

@@ -6,18 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 // Newcomers join an arc of 100 MB in one instant, and nothing else happens. The test asks only what the brief
 // promises: it does not ask that they get seats.
-func TestBugS7SlowCopiesDoNotChangeACohortLate(t *testing.T) {
+func TestSlowCopiesDoNotChangeACohortLate(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S7") {
-		return
-	}
 	for name, downlinks := range map[string][]float64{
 		"control, a copy of 8 s":              {100},
 		"a copy of 80 s":                      {10},

@@ -10,17 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // Eight of 27 peers have 5 MB each. An app stores 6 MB, so they give the arc up, and then deletes it all.
 // Three hours later, seven of the other peers die, ten minutes apart.
-func TestBugS15APeerThatShedItsLastArcOffersAgain(t *testing.T) {
+func TestAPeerThatShedItsLastArcOffersAgain(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S15") {
-		return
-	}
 	for name, megabytes := range map[string]int{"control, the data always fits": 2, "it is too large for a while": 6} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -7,16 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // An honest voter restarts, and is away for 15 s. Three liars stop answering questions meanwhile.
-func TestBugS12LiarsCannotUnseatAVoterThatIsBackInTime(t *testing.T) {
+func TestLiarsCannotUnseatAVoterThatIsBackInTime(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S12") {
-		return
-	}
 	for name, count := range map[string]int{"control, no liars": 0, "three liars": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -7,17 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // One peer in eight has room for the arc, and half of those only dial out. The rest are phones with no room for it.
 // Holders die slowly, and there are always more than 19 live peers that offer the arc.
-func TestBugS13WillingPeersAreFoundAmongManyThatAreNot(t *testing.T) {
+func TestWillingPeersAreFoundAmongManyThatAreNot(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S13") {
-		return
-	}
 	peers := simring.Servers(300)
 	for i := range peers {
 		if peers[i].NAT = i%16 != 0; i%8 != 0 {

@@ -7,17 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // A voter's disk is replaced, and it copies its arc again at its link's full speed, which takes three minutes.
 // An app writes once a second.
-func TestBugS9AVoterThatIsCopyingIsNotBarred(t *testing.T) {
+func TestAVoterThatIsCopyingIsNotBarred(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S9") {
-		return
-	}
 	w := bugSNew(t, simring.Config{Peers: simring.Servers(30), Settings: bugSOneArc, DeclaredBytes: 200e6})
 	var write func()
 	write = func() {

@@ -6,17 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 // Ten of 30 peers go for good, one every 10 s, and then 22 join. There is no data to copy.
-func TestBugS10NoSplitComesAnHourAfterChurnStops(t *testing.T) {
+func TestNoSplitComesAnHourAfterChurnStops(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S10") {
-		return
-	}
 	w := bugSNew(t, simring.Config{Peers: simring.Servers(30)})
 	w.Run(time.Minute)
 	for _, p := range w.Peers[:10] {
@@ -31,11 +27,8 @@ func TestBugS10NoSplitComesAnHourAfterChurnStops(t *testing.T) {
 }
 
 // A peer has room for one arc, and is among the nearest to a second. Its owner raises its capacity, once.
-func TestBugS10NoOfferGrowsMinutesAfterChurnStops(t *testing.T) {
+func TestNoOfferGrowsMinutesAfterChurnStops(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S10") {
-		return
-	}
 	w := bugSNew(t, simring.Config{Peers: simring.Servers(60), DeclaredBytes: 40e6})
 	centre := ring.ArcAt(0, 2).Centre()
 	p := w.admit(simring.PeerConfig{Capacity: 15e6}, func(at ring.Position) bool {

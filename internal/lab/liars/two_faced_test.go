@@ -8,18 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // Every voter is honest. Four standbys tell six voters that they are ready, and the others that they are behind.
-func TestBugS6FourLyingStandbysCannotKeepADeadVoterSeated(t *testing.T) {
+func TestFourLyingStandbysCannotKeepADeadVoterSeated(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S6") {
-		return
-	}
 	w := servers(t, 60)
 	w.round()
 	for _, p := range w.Standbys(0)[4:] {
@@ -44,11 +40,8 @@ func TestBugS6FourLyingStandbysCannotKeepADeadVoterSeated(t *testing.T) {
 
 // Every member is honest. The nearest strangers tell half of the voters that they are ready, and the others
 // that they have no room. They copy nothing. A voter dies every five minutes.
-func TestBugS6LyingStrangersCannotStopAnArc(t *testing.T) {
+func TestLyingStrangersCannotStopAnArc(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S6") {
-		return
-	}
 	for name, count := range map[string]int{"control, none": 0, "four": 4, "ten": 10} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -6,18 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // One peer with no place in the arc says that it is copying, and ignores questions for 12 s in every 25.
 // Five minutes after it began, a voter dies. Seven honest standbys are ready.
-func TestBugS11AStrangerCannotDelayEveryHandoff(t *testing.T) {
+func TestAStrangerCannotDelayEveryHandoff(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "S11") {
-		return
-	}
 	for name, quiet := range map[string]time.Duration{"control, it always answers": 0, "it is silent now and then": 12 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,105 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A window closes windowLasts after churn was noticed, which leaves time to notice it and to commit a change within a
+// minute. From lastCall nothing more is waited for.
+const (
+	lastCall    = 47 * time.Second
+	windowLasts = 53 * time.Second
+)
+
+// never is earlier than any time that matters.
+const never = -time.Hour
+
+// window is when sound voters may give way to nearer peers: soon after churn, and at most twice. A peer that is
+// ready later stands by. Churn is a peer's coming or going, or a split, and never a timer's running out.
+type window struct {
+	churned time.Duration
+	// lastTwo is when this peer saw the voters change, the earlier first.
+	lastTwo [2]time.Duration
+}
+
+func (w *window) noteChurn(at time.Duration) {
+	w.churned = max(w.churned, at)
+}
+
+func (w *window) open(now time.Duration) bool {
+	twice := w.lastTwo[0] > w.churned-2*confirmAfter // churn comes a little before it is noticed
+	return now-w.churned < windowLasts && !twice
+}
+
+func (w *window) closing(now time.Duration) bool { return w.open(now) && now-w.churned >= lastCall }
+
+// cameUp is when the overlay last found a peer alive after not knowing it to be, or never if it does not now.
+func (a *arcState) cameUp(id wire.Key) time.Duration {
+	if upFor := a.overlay.UpFor(id); upFor > 0 {
+		return a.host.Elapsed() - upFor
+	}
+	return never
+}
+
+// noteChurn dates the coming of the peers that are due a vote, the going of those that were, and the loss of a super-majority.
+func (a *arcState) noteChurn(goal []wire.Member) {
+	now := a.host.Elapsed()
+	if a.cutOff {
+		a.window.noteChurn(now)
+	}
+	for _, peer := range goal {
+		w, cameUp := a.findWatch(peer.ID), a.cameUp(peer.ID)
+		if w == nil {
+			a.window.noteChurn(cameUp)
+			continue
+		}
+		a.window.noteChurn(w.arrived)
+		if cameUp > w.copied { // or its link may only have been full
+			a.window.noteChurn(cameUp)
+		}
+		if a.cohort.Seat(peer.ID) < 0 {
+			w.used = now
+		}
+	}
+	for _, peer := range a.wait.goal {
+		if w := a.findWatch(peer.ID); a.away(w) {
+			a.window.noteChurn(now - a.silence(w))
+		}
+	}
+}
+
+// windowAfter is the window of a cohort that follows this one. It dates whatever cost voters their seats.
+func (a *arcState) windowAfter(next *lineage.Proved, newVoters bool) window {
+	now, after := a.host.Elapsed(), a.window
+	if next.Arc != a.cohort.Arc {
+		after.noteChurn(now)
+	}
+	if newVoters {
+		after.lastTwo = [2]time.Duration{after.lastTwo[1], now}
+	}
+	for _, voter := range a.cohort.Voters {
+		switch w := a.findWatch(voter.ID); {
+		case slices.Contains(next.Voters, voter):
+		case a.silent(w):
+			after.noteChurn(now - a.silence(w))
+		case w.refuses() && w.stance == wire.StanceDeclined:
+			after.noteChurn(w.since - a.damping.Pressure)
+		case w.refuses():
+			after.noteChurn(w.since)
+		case has(next.Voters, voter.ID) || a.seat.Barred(voter.ID) || a.trust.Revoked(voter.ID):
+			after.noteChurn(now - a.damping.Calm)
+		}
+	}
+	return after
+}
+
+// staysAsItIs reports whether it is too late for a cohort of sound voters to change. It never is for one that
+// has an empty seat, or that a candidate would save from having few voters that accept connections.
+func (a *arcState) staysAsItIs(candidates []wire.Member) bool {
+	stranded := countPublic(a.cohort.Voters) <= a.cohort.Faults()/2 && countPublic(candidates) > 0
+	return !a.window.open(a.host.Elapsed()) && len(a.cohort.Voters) >= int(a.settings().Voters) && !stranded
+}
