@@ -70,6 +70,10 @@ func (p *Peer) Status() (string, error) {
 // SetCapacity changes how much the peer stores.
 func (p *Peer) SetCapacity(bytes int64) error { return p.running.SetCapacity(uint64(max(bytes, 0))) }
 
+// SetMetered says whether the phone is on a link that is paid for by the byte, and is remembered.
+// While it is, the peer hands its arcs over and takes no others.
+func (p *Peer) SetMetered(metered bool) error { return p.running.SetMetered(metered) }
+
 // Leave starts to hand everything over, which is done when Status lists no arcs.
 func (p *Peer) Leave() { p.running.Leave() }
 

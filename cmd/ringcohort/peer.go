@@ -59,6 +59,7 @@ type peerCommand struct {
 	DialOutOnly bool       `help:"Accept no connections, as behind NAT. A peer with no address does this anyway."`
 	Join        []string   `placeholder:"ADDR" help:"Peers to join through. By default, those that came with the card."`
 	Capacity    *size      `placeholder:"SIZE" help:"How much to store. By default, a quarter of the free space, up to 20GB."`
+	Metered     *bool      `negatable:"" help:"The link is paid for by the byte: offer to store nothing."`
 	UploadLimit *size      `placeholder:"SIZE" help:"The most to send each second for copies, or 0 for no limit."`
 	Memory      size       `placeholder:"SIZE" help:"The store's buffers and cache. By default, 20MiB."`
 	Metrics     string     `placeholder:"ADDR" help:"Serve /healthz and /metrics there. :PORT means loopback, and off turns it off."`
@@ -74,7 +75,7 @@ func (*peerCommand) Help() string {
 func (c *peerCommand) Run(ctx context.Context) error {
 	options := peer.Options{
 		Home: string(c.Home), Listen: c.Listen, Advertise: c.Advertise, DialOutOnly: c.DialOutOnly, Join: c.Join,
-		UploadLimit: (*uint64)(c.UploadLimit), MemoryBytes: uint64(c.Memory), Metrics: c.Metrics,
+		UploadLimit: (*uint64)(c.UploadLimit), Metered: c.Metered, MemoryBytes: uint64(c.Memory), Metrics: c.Metrics,
 	}
 	if c.Capacity != nil {
 		if options.Capacity = uint64(*c.Capacity); options.Capacity == 0 {

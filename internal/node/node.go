@@ -243,6 +243,12 @@ func (n *Node) SetCapacity(bytes uint64) {
 	n.planner.SetCapacity(bytes)
 }
 
+// SetMetered says whether the peer's link is paid for by the byte.
+func (n *Node) SetMetered(metered bool) {
+	n.Metered = metered
+	n.planner.SetMetered(metered)
+}
+
 // Leave asks the peer's cohorts to do without it. It has left when Status lists no arcs.
 func (n *Node) Leave() {
 	n.planner.Leave()

@@ -43,6 +43,7 @@ type Options struct {
 	DialOutOnly           bool
 	Capacity, MemoryBytes uint64
 	UploadLimit           *uint64
+	Metered               *bool
 	Metrics               string
 
 	Log *slog.Logger
@@ -135,7 +136,7 @@ func (p *Peer) start(o Options) error {
 	}
 	if err := p.settings.update(Settings{
 		Listen: o.Listen, Advertise: o.Advertise, Join: o.Join, DialOutOnly: o.DialOutOnly,
-		Capacity: o.Capacity, MemoryBytes: o.MemoryBytes, UploadLimit: o.UploadLimit, Metrics: o.Metrics,
+		Capacity: o.Capacity, MemoryBytes: o.MemoryBytes, UploadLimit: o.UploadLimit, Metered: o.Metered, Metrics: o.Metrics,
 	}); err != nil {
 		return err
 	}
@@ -152,7 +153,7 @@ func (p *Peer) start(o Options) error {
 	}
 	config := node.Config{
 		Disk: p.disk, StagedBytes: p.disk.StagedBytes(), Trust: trust, Signer: identity.Ed25519.Signer(seed), Card: admission.Card,
-		Addr: p.addr, Join: p.joinAddrs(admission), Capacity: p.settings.Capacity, Log: o.Log, Uptime: uptime,
+		Addr: p.addr, Join: p.joinAddrs(admission), Capacity: p.settings.Capacity, Metered: p.settings.Metered != nil, Log: o.Log, Uptime: uptime,
 	}
 	if limit := p.settings.UploadLimit; limit != nil {
 		config.UploadBytesPerSecond = *limit
@@ -242,17 +243,29 @@ func (p *Peer) SetCapacity(bytes uint64) error {
 	if bytes == 0 {
 		return ErrNoCapacity
 	}
+	return p.change(Settings{Capacity: bytes}, func() { p.node.SetCapacity(bytes) })
+}
+
+// SetMetered says whether the link is paid for by the byte, and remembers it.
+func (p *Peer) SetMetered(metered bool) error {
+	return p.change(Settings{Metered: &metered}, func() { p.node.SetMetered(metered) })
+}
+
+// change saves some settings, and then applies them to the running node.
+func (p *Peer) change(given Settings, apply func()) error {
 	if err := p.Failure(); err != nil {
 		return err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.settings.Capacity = bytes
+	if err := p.settings.update(given); err != nil {
+		return err
+	}
 	save := func() error { return p.home.saveSettings(p.settings) }
 	if err := p.unlessFailed(func() error { return p.disk.WithRoom(save) }); err != nil {
 		return err
 	}
-	return p.call(func() { p.node.SetCapacity(bytes) })
+	return p.call(apply)
 }
 
 // Leave starts to hand everything over, which is done when Status has no arcs.

@@ -30,6 +30,8 @@ type Settings struct {
 	DialOutOnly bool `json:"-"`
 	// Capacity is the budget for stored bytes.
 	Capacity uint64 `json:"capacity_bytes,omitempty"`
+	// Metered points to true if the link is paid for by the byte. The peer then offers to store nothing.
+	Metered *bool `json:"metered,omitempty"`
 	// UploadLimit bounds the bytes of copies sent each second. It points to 0 for no bound.
 	UploadLimit *uint64 `json:"upload_bytes_per_second,omitempty"`
 	// MemoryBytes bounds the store's buffers and cache.
@@ -61,6 +63,9 @@ func (s *Settings) update(given Settings) error {
 	s.Listen, s.Advertise = cmp.Or(given.Listen, s.Listen), cmp.Or(given.Advertise, s.Advertise)
 	s.Capacity, s.MemoryBytes = cmp.Or(given.Capacity, s.Capacity), cmp.Or(given.MemoryBytes, s.MemoryBytes)
 	s.UploadLimit = cmp.Or(given.UploadLimit, s.UploadLimit)
+	if s.Metered = cmp.Or(given.Metered, s.Metered); s.Metered != nil && !*s.Metered {
+		s.Metered = nil
+	}
 	if given.Join != nil {
 		s.Join = given.Join
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -114,4 +115,19 @@ func TestAnArcGoesBackToAPeerThatShedItOnlyForChurn(t *testing.T) {
 
 	r.kill(r.voter(r.arcs[0], 9))
 	r.requireSettles()
+}
+
+func TestAnArcDoesNotGoBackToAPeerThatShedItAndRestarted(t *testing.T) {
+	if openbug.Fails(t, "R21") {
+		return
+	}
+	r := newRing(t, 1, 40, 0)
+	r.estimate = 16
+	p := r.voter(r.arcs[0], 5)
+	p.SetCapacity(1 << 20)
+	r.requireSettles()
+	r.kill(p)
+	r.start(p)
+	r.Run(90 * time.Minute)
+	require.Zero(t, r.copies)
 }

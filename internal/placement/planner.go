@@ -242,6 +242,13 @@ func (p *Planner) SetCapacity(bytes uint64) {
 	p.Changed()
 }
 
+// SetMetered withdraws this peer's offer, or makes it again. It keeps each duty until the arc's cohort has relieved it.
+func (p *Planner) SetMetered(metered bool) {
+	p.offer.metered = metered
+	p.offer.publish()
+	p.Changed()
+}
+
 // Leave retires this peer for good. It keeps each duty until the arc's cohort has relieved it.
 func (p *Planner) Leave() {
 	p.offer.Leaving = true

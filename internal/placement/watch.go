@@ -205,7 +205,7 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if a.away(w) {
 		w.invited, w.restsUntil = spell{}, 0 // it gets its time again
 	}
-	if w.unanswered.length(a.host.Elapsed()) >= a.damping.Calm && !(w.evasive && a.cohort.Has(w.ID)) {
+	if w.unanswered.length(a.host.Elapsed()) >= a.damping.Calm && (!w.evasive || !a.cohort.Has(w.ID)) {
 		w.arrived = a.host.Elapsed()
 	}
 	w.stance, w.public, w.heard, w.unanswered, w.tries = stance, m.Public, a.host.Elapsed(), spell{}, 0
