@@ -20,7 +20,7 @@ func TestWillingPeersAreFoundAmongManyThatAreNot(t *testing.T) {
 			peers[i].Metered, peers[i].Reach = true, 1e-12
 		}
 	}
-	w := bugSNew(t, simring.Config{Peers: peers, Settings: bugSOneArc})
+	w := newHonestRing(t, simring.Config{Peers: peers, Settings: unsplit})
 	w.Run(time.Minute)
 	for _, p := range w.Standbys(0) {
 		p.Kill()

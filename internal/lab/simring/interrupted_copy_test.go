@@ -13,9 +13,9 @@ import (
 // A newcomer is switched off during its first copy. A quarter of an hour later its owner starts it, and retires it.
 func TestAPeerThatRestartedDuringACopyCanLeave(t *testing.T) {
 	t.Parallel()
-	w := bugSNew(t, simring.Config{Peers: simring.Servers(30), Settings: bugSOneArc, DeclaredBytes: 50e6})
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(30), Settings: unsplit, DeclaredBytes: 50e6})
 	require.NoError(t, w.app.Put("k", "saved"))
-	p := w.admitNear(ring.Arc{}, simring.PeerConfig{Link: bugSLink(10)})
+	p := w.admitNear(ring.Arc{}, simring.PeerConfig{Link: homeLink(10)})
 	p.Restart()
 	require.True(t, w.Await(time.Minute, func() bool { held := p.Holding(0); return held != nil && held.CopiedBytes > 10e6 }))
 	p.Kill()

@@ -27,7 +27,7 @@ func TestNewVotersThatMissTheirHandoffStillCount(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := bugSNew(t, simring.Config{Peers: simring.Servers(30), Settings: bugSOneArc})
+			w := newHonestRing(t, simring.Config{Peers: simring.Servers(30), Settings: unsplit})
 			require.NoError(t, w.app.Put("k", "saved"))
 			old := w.Voters(0)
 			_, heal := cutOffNewcomers(t, w, test.newcomers)
@@ -47,7 +47,7 @@ func TestNewVotersThatMissTheirHandoffStillCount(t *testing.T) {
 }
 
 // cutOffNewcomers has peers join, and cuts them off as the block that seats them is proposed.
-func cutOffNewcomers(t *testing.T, w *bugSWorld, count int) (fresh []*simring.Peer, heal func()) {
+func cutOffNewcomers(t *testing.T, w *honestRing, count int) (fresh []*simring.Peer, heal func()) {
 	for range count {
 		fresh = append(fresh, w.admitNear(ring.Arc{}, simring.PeerConfig{}))
 		fresh[len(fresh)-1].Restart()
@@ -66,7 +66,7 @@ func cutOffNewcomers(t *testing.T, w *bugSWorld, count int) (fresh []*simring.Pe
 // The same newcomers find that their stores have gone back in time, so they may have voted after all.
 func TestLostWritesVoidWhatAPeerKnewOfArcsThatItGaveUp(t *testing.T) {
 	t.Parallel()
-	w := bugSNew(t, simring.Config{Peers: simring.Servers(30), Settings: bugSOneArc})
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(30), Settings: unsplit})
 	require.NoError(t, w.app.Put("k", "saved"))
 	fresh, heal := cutOffNewcomers(t, w, 7)
 	w.Run(3 * time.Minute)

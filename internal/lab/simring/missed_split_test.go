@@ -17,7 +17,7 @@ func TestVotersThatMissedASplitCountInBothHalves(t *testing.T) {
 	for name, away := range map[string]time.Duration{"control, for 5 minutes": 5 * time.Minute, "for 15 minutes": 15 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := bugSNew(t, simring.Config{Peers: simring.Servers(19), Arcs: 1})
+			w := newHonestRing(t, simring.Config{Peers: simring.Servers(19), Arcs: 1})
 			halves := ring.Arc{}.Halves()
 			for _, half := range halves {
 				require.NoError(t, w.app.Put(w.keyIn(half), "saved"))

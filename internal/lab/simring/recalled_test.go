@@ -16,7 +16,7 @@ import (
 // splitRing has the default settings and no faults. Newcomers have pushed some founders out of arc 0*, and the arc has
 // then split. Those founders still follow both halves.
 type splitRing struct {
-	*bugSWorld
+	*honestRing
 	key       string
 	at        ring.Position
 	displaced []*simring.Peer
@@ -25,7 +25,7 @@ type splitRing struct {
 }
 
 func newSplitRing(t *testing.T) *splitRing {
-	w := &splitRing{bugSWorld: bugSNew(t, simring.Config{Peers: simring.Servers(26), Arcs: 2})}
+	w := &splitRing{honestRing: newHonestRing(t, simring.Config{Peers: simring.Servers(26), Arcs: 2})}
 	whole := ring.Arc{}.Halves()[0]
 	w.key = w.keyIn(whole.Halves()[0])
 	w.at = w.app.Position(w.key)

@@ -24,7 +24,7 @@ func TestAPeerThatShedItsLastArcOffersAgain(t *testing.T) {
 			for i := range 8 {
 				peers[i].Capacity = 5e6
 			}
-			w := bugSNew(t, simring.Config{Peers: peers, Settings: bugSOneArc})
+			w := newHonestRing(t, simring.Config{Peers: peers, Settings: unsplit})
 			small, large := w.Peers[:8], w.Peers[8:]
 			for i := range megabytes * 4 {
 				require.NoError(t, w.app.Put(fmt.Sprint("photo", i), strings.Repeat("x", 250_000)))

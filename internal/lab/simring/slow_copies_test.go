@@ -22,10 +22,10 @@ func TestSlowCopiesDoNotChangeACohortLate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := bugSNew(t, simring.Config{Peers: simring.Servers(30), Settings: bugSOneArc, DeclaredBytes: 100e6})
+			w := newHonestRing(t, simring.Config{Peers: simring.Servers(30), Settings: unsplit, DeclaredBytes: 100e6})
 			require.NoError(t, w.app.Put("k", "saved"))
 			for _, mbit := range downlinks {
-				w.admitNear(ring.Arc{}, simring.PeerConfig{Link: bugSLink(mbit)}).Restart()
+				w.admitNear(ring.Arc{}, simring.PeerConfig{Link: homeLink(mbit)}).Restart()
 			}
 			w.requireSettled(0, 10*time.Minute)
 		})

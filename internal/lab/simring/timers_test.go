@@ -13,7 +13,7 @@ import (
 // Ten of 30 peers go for good, one every 10 s, and then 22 join. There is no data to copy.
 func TestNoSplitComesAnHourAfterChurnStops(t *testing.T) {
 	t.Parallel()
-	w := bugSNew(t, simring.Config{Peers: simring.Servers(30)})
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(30)})
 	w.Run(time.Minute)
 	for _, p := range w.Peers[:10] {
 		p.Kill()
@@ -29,7 +29,7 @@ func TestNoSplitComesAnHourAfterChurnStops(t *testing.T) {
 // A peer has room for one arc, and is among the nearest to a second. Its owner raises its capacity, once.
 func TestNoOfferGrowsMinutesAfterChurnStops(t *testing.T) {
 	t.Parallel()
-	w := bugSNew(t, simring.Config{Peers: simring.Servers(60), DeclaredBytes: 40e6})
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(60), DeclaredBytes: 40e6})
 	centre := ring.ArcAt(0, 2).Centre()
 	p := w.admit(simring.PeerConfig{Capacity: 15e6}, func(at ring.Position) bool {
 		return centre.Distance(at) > 1<<61 && centre.Distance(at) < 1<<61+1<<57

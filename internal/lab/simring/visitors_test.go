@@ -17,7 +17,7 @@ func TestDeadStrangersDoNotHideLiveOnes(t *testing.T) {
 	for name, visitors := range map[string]int{"control, 60 visitors": 60, "160 visitors": 160} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := bugSNew(t, simring.Config{Peers: simring.Servers(22)})
+			w := newHonestRing(t, simring.Config{Peers: simring.Servers(22)})
 			founders, key := slices.Clone(w.Peers), w.keyIn(w.Genesis.Founding.Cohorts[0].Arc.Arc)
 			require.NoError(t, w.app.Put(key, "saved"))
 			for range visitors {

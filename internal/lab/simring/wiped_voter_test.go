@@ -14,7 +14,7 @@ import (
 // An app writes once a second.
 func TestAVoterThatIsCopyingIsNotBarred(t *testing.T) {
 	t.Parallel()
-	w := bugSNew(t, simring.Config{Peers: simring.Servers(30), Settings: bugSOneArc, DeclaredBytes: 200e6})
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(30), Settings: unsplit, DeclaredBytes: 200e6})
 	var write func()
 	write = func() {
 		w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: "k", Value: []byte("v")}}})
@@ -23,7 +23,7 @@ func TestAVoterThatIsCopyingIsNotBarred(t *testing.T) {
 	write()
 	p, began := w.Voters(0)[5], w.Elapsed()
 	p.Wipe()
-	p.SetLink(bugSLink(10))
+	p.SetLink(homeLink(10))
 	p.Restart()
 	barred := w.Await(5*time.Minute, func() bool { return len(w.Coordinator(0).Node.Status().Barred) > 0 })
 	if at := w.Elapsed() - began; barred {
