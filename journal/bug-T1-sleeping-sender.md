@@ -10,7 +10,7 @@ attempts of a call must also lie in one window of dates and in one era, which ne
 A call whose id the client drew may leave its window while nothing can have been applied, so a leap of the ring's time costs it nothing.
 
 **Tests.** `TestAWriteFromAPhoneThatSleepsAppliesOnce`, `TestAWriteInFlightWhenItsMachineSleepsAppliesOnce`, and the seeded search
-`TestAWriteAppliesOnceWhateverTheClocksDo` (`-once.seeds`).
+`TestAWriteAppliesOnceWhateverTheClocksDo` (`-once.seeds`). That fails at seed 0 on the old code, and passed 8,000 seeds on the new.
 
 **Cost.** A write ends after 18 minutes, whatever its timeout. A call with the app's own id can end `unavailable` once after the ring's time has leapt.
 

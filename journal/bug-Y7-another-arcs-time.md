@@ -4,7 +4,7 @@
 
 **Cause.** All requests shared one clock, which any arc could set.
 
-**Fix.** The client keeps each arc's last certified time apart, and dates an attempt only by its own arcs. It no longer extends a certified time by its monotonic clock: the arc could not know of such a date, and so could not void it (T11).
+**Fix.** The client keeps each arc's last certified time apart, and dates an attempt only by its own arcs. It no longer extends a certified time by its monotonic clock: the arc could not know of such a date, and so could not void it (T11). For the same reason it goes by no cohort's start but a founding one.
 
 **Tests.** `TestACapturedArcsTimeCannotGetAnotherArcsWriteAppliedTwice`, and the search of T1, where a third arc lies.
 

@@ -72,7 +72,7 @@ type date struct {
 	// latest is the last date that this arc's certificate allows.
 	latest wire.Time
 	era    uint32
-	// unheard is whether an arc is known only by its cohort's start, which shows no era.
+	// unheard is whether an arc is known only by its founding, which shows no era.
 	unheard bool
 	// unproved are the positions whose arcs have certified no time near their supposed one.
 	unproved []ring.Position
@@ -110,7 +110,8 @@ func (c *arcClocks) date(cohortAt func(ring.Position) *lineage.Proved, positions
 	for i, at := range positions {
 		if cohort := cohortAt(at); cohort != nil && c.readings[cohort.Arc.Arc] != nil {
 			readings[i] = *c.readings[cohort.Arc.Arc]
-		} else if d.unheard = true; cohort != nil {
+		} else if d.unheard = true; cohort != nil && cohort.Epoch == 0 && cohort.Generation == 0 {
+			// A later cohort starts at an ending, which runs nothing, so its arc might never void that time.
 			readings[i].time = cohort.Start.Time
 		}
 		d.era, eraHeard = max(d.era, readings[i].era), max(eraHeard, readings[i].eraHeard)

@@ -240,3 +240,16 @@ func (h *history) offer(entry wire.Entry) {
 		h.enqueue(a, entry)
 	}
 }
+
+// An epoch may begin in a leap and end with no block run, and then its arc never learns of that time.
+func TestNoWriteIsDatedByTheStartOfAnEpochAlone(t *testing.T) {
+	w := newWorld(t, 1)
+	a, d := w.arcs[0], w.newDriver()
+	require.NotZero(t, a.Cohort.Epoch)
+	a.Cohort.Start.Time = wire.TimeOf(w.Now().Add(year))
+	misset(d, year)
+	require.Equal(t, Committed, w.await(d, wire.ID{1}, timeout, add(w.NameIn(a.Context.Arc, 0), 1)).Code)
+	for _, entry := range a.seen {
+		require.Less(t, entry.Signed.Txns[0].Deadline, wire.TimeOf(w.Now().Add(txn.MaxLead)))
+	}
+}
