@@ -260,3 +260,21 @@ func TestACheckpointReachesHoldersWhoseArcIsOut(test *testing.T) {
 	t.run("checkpoint --steward steward --timeout 2s --accept-outage")
 	require.Eventually(t, func() bool { return t.Running[1].Status().Checkpoint == 1 }, time.Minute, 50*time.Millisecond)
 }
+
+// Too few have halted to stop the others, who come back and serve while the draft goes round.
+func TestTheLastSignerRefusesARecoveryThatTheArcHasOvertaken(test *testing.T) {
+	test.Parallel()
+	ring := peertest.Start(test, peertest.Config{Peers: 4, Voters: 4, Depth: new(uint8(0))})
+	t := terminal{test, ring.Dir}
+	t.council(ring)
+	t.run("put k old --app app.json --timeout 30s")
+	require.NoError(t, errors.Join(ring.Stop(1), ring.Stop(2), ring.Stop(3)))
+	t.run("recover * --steward steward --timeout 3s")
+	require.Contains(t, t.run("recover order.json --steward bo --timeout 3s --accept-loss"), "1 of 4 voters survive")
+	require.NoError(t, errors.Join(ring.Restart(1), ring.Restart(2), ring.Restart(3)))
+	t.run("put k new --app app.json --timeout 60s")
+	t.refused("sign checkpoint.json --steward steward --accept-loss --timeout 3s", "have come back")
+	require.Contains(t, t.run("recover order.json --steward bo --timeout 3s --out second.json"), "every saved write is kept")
+	t.run("sign second.json --steward steward")
+	require.Equal(t, "new", strings.TrimSpace(t.run("get k --app app.json --timeout 30s")))
+}

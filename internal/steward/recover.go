@@ -85,6 +85,18 @@ func (s *Steward) DraftOrder(ctx context.Context, access Access, arc ring.Arc) (
 	return &Order{SignedHalt: wire.SignedHalt{Halt: halt}, Earlier: v.trust.Chain()}, nil
 }
 
+// newest finds the cohort that holds an arc's first keys, and says whether it answers a read.
+func (v *visit) newest(ctx context.Context, patience time.Duration, arc ring.Arc) (cohort *lineage.Proved, serves bool, err error) {
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err = v.read(waiting, arc)
+	serves = err == nil
+	waiting, cancel = context.WithTimeout(ctx, patience)
+	defer cancel()
+	d, err := v.await(waiting, func(done func(courier.Delivery)) *courier.Errand { return v.Locate(arc.Start, true, done) })
+	return d.Cohort, serves, err
+}
+
 // muster finds an arc's newest cohort, and begins to count its members. It refuses an arc that
 // serves, unless a recovery was begun and has left some of them halted.
 func (s *Steward) muster(ctx context.Context, v *visit, patience time.Duration, arc ring.Arc) (*lineage.Proved, *revival.Canvass, error) {
@@ -92,21 +104,14 @@ func (s *Steward) muster(ctx context.Context, v *visit, patience time.Duration, 
 	if err != nil {
 		return nil, nil, err
 	}
-	waiting, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	_, err = v.read(waiting, arc)
-	serves := err == nil
-	waiting, cancel = context.WithTimeout(ctx, patience)
-	defer cancel()
-	d, err := v.await(waiting, func(done func(courier.Delivery)) *courier.Errand { return v.Locate(arc.Start, true, done) })
+	lost, serves, err := v.newest(ctx, patience, arc)
 	switch {
 	case err != nil:
 		return nil, nil, fmt.Errorf("no holder of arc %s answered; start one that accepts connections, and give its address with --via. "+
 			"If its holders are up, try `ringcohort checkpoint --reanchor`: %w", arc, err)
-	case d.Cohort.Arc.Arc != arc:
-		return nil, nil, fmt.Errorf("the ring has no arc %s: its first keys lie in arc %s", arc, d.Cohort.Arc.Arc)
+	case lost.Arc.Arc != arc:
+		return nil, nil, fmt.Errorf("the ring has no arc %s: its first keys lie in arc %s", arc, lost.Arc.Arc)
 	}
-	lost := d.Cohort
 	var c *revival.Canvass
 	v.loop.Call(func() {
 		c = revival.NewCanvass(v.loop, v.trust, v.self, root, lost.Cohort, slices.Concat(v.holders, v.seeds))
@@ -200,8 +205,8 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 	return draft, nil
 }
 
-// checkSurvivors refuses a recovery whose cohort could not start. Since the draft was made, survivors may have
-// lost their data, or been moved on by another canvass.
+// checkSurvivors refuses a recovery that no longer fits its arc. Since the draft was made, survivors may have
+// lost their data or been moved on by another canvass, and lost voters may have come back.
 func (s *Steward) checkSurvivors(ctx context.Context, access Access, r *Revival) error {
 	plan, err := r.plan(s.trust)
 	if err != nil {
@@ -222,6 +227,9 @@ func (s *Steward) checkSurvivors(ctx context.Context, access Access, r *Revival)
 		c.Recount(&r.Order)
 		v.also = c
 	})
+	if plan.Bears < 0 && v.overtaken(ctx, access.patience(), c, plan) {
+		return fmt.Errorf("voters of arc %s have come back, and this draft may leave out what they have saved: run `ringcohort recover` again", plan.Lost.Arc.Arc)
+	}
 	ready, needed := 0, plan.Revived.Quorum()
 	v.until(ctx, access.patience(), func() bool {
 		ready = c.Ready(plan.Revived)
@@ -232,6 +240,18 @@ func (s *Steward) checkSurvivors(ctx context.Context, access Access, r *Revival)
 			"start the others, or run `ringcohort recover` again", ready, plan.Lost.Arc.Arc, needed))
 	}
 	return nil
+}
+
+// overtaken reports whether a recovery made now would start from another block than plan does.
+func (v *visit) overtaken(ctx context.Context, patience time.Duration, c *revival.Canvass, plan *revival.Plan) (overtaken bool) {
+	if cohort, serves, err := v.newest(ctx, patience, plan.Lost.Arc.Arc); serves || err == nil && cohort.Outranks(plan.Lost) {
+		return true
+	}
+	v.loop.Call(func() {
+		now, _ := revival.NewPlan(v.trust, plan.Lost, c.Statements()) // one that seats nobody still has its tip
+		overtaken = now != nil && now.Tip.Hash() != plan.Tip.Hash()
+	})
+	return overtaken
 }
 
 // TooFew explains a recovery that bears fewer than no liars.
