@@ -9,7 +9,7 @@ whose stamp is too old, whether it was off, asleep or cut off, follows like a st
 
 | Word | Why it is enough |
 |---|---|
-| Fresh answers to its probe from half a super-majority, whose seats have not lapsed | One is honest, and saw the arc work lately. This is the usual case of one voter that was away, and older peers answer too |
+| Fresh answers to its probe from half a super-majority, whose seats have not lapsed, if a super-majority is there in all ([R44](bug-R44-minority-vouches-for-itself.md)) | One is honest, and saw the arc work lately. This is the usual case of one voter that was away, and older peers answer too |
 | A signed "not halted" from every member, standbys included, within ten minutes | A recovery halts at least one member |
 | A checkpoint under 12 hours old that keeps the generation | The stewards have spoken since |
 

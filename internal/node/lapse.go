@@ -2,6 +2,7 @@ package node
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,9 +21,13 @@ import (
 
 const (
 	// stampGap is how often a holder notes that its arc still has a super-majority.
-	stampGap    = time.Hour
+	stampGap = time.Hour
+	// wakeTime is how long a peer must run without a break before it has found out who is down.
+	wakeTime    = 2 * upkeepGap
 	firstAskGap = 125 * time.Millisecond
 	maxAskGap   = 2 * time.Second
+	// asksBeforeWarning take about ten seconds.
+	asksBeforeWarning = 8
 )
 
 var stampsPrefix = []byte("nl")
@@ -32,7 +37,9 @@ type lapses struct {
 	// looked and uptime are when the seats were last looked at.
 	looked time.Time
 	uptime time.Duration
-	rolls  map[wire.Hash]*roll
+	// drowsyUntil is the uptime before which the peer may still see the ring as it was before a sleep.
+	drowsyUntil time.Duration
+	rolls       map[wire.Hash]*roll
 }
 
 type roll struct {
@@ -87,8 +94,11 @@ func (n *Node) reviewSeats() {
 	if n.Uptime != nil {
 		uptime = n.Uptime()
 	}
+	if !n.lapses.looked.IsZero() && (uptime-n.lapses.uptime).Abs() > wakeTime {
+		n.lapses.drowsyUntil = uptime + wakeTime
+	}
 	// A peer that has been running all along can believe what it sees, whatever its clock has done.
-	awake := !n.lapses.looked.IsZero() && (uptime-n.lapses.uptime).Abs() < stampGap
+	awake := uptime >= n.lapses.drowsyUntil
 	n.lapses.looked, n.lapses.uptime = n.Host.Now(), uptime
 	earlier := n.lapses.rolls
 	n.lapses.rolls = map[wire.Hash]*roll{}
@@ -98,9 +108,8 @@ func (n *Node) reviewSeats() {
 		case h.lapsed():
 			n.seekWord(h, earlier[h.cohort.ID])
 		case (!awake || r.Out()) && n.seatLapsed(h.cohort.Cohort):
-			h.stopReplica()
-			n.open(h)
-		case stamp == 0 || !r.Out() && !n.within(stampGap, stamp):
+			n.reopen(h)
+		case stamp == 0 || awake && !r.Out() && !n.within(stampGap, stamp):
 			n.Disk.Write([]kv.Change{n.stamp(h.arc())})
 			n.Disk.AfterSync(func() {})
 		}
@@ -109,19 +118,18 @@ func (n *Node) reviewSeats() {
 
 // seekWord takes up a lapsed seat if it may, and otherwise asks those who have not answered.
 func (n *Node) seekWord(h *holding, r *roll) {
-	if r == nil {
-		r = &roll{Roll: revival.NewRoll(n.Host, n.Trust, n.self, h.cohort.Cohort)}
-	}
-	queries := r.Open()
-	// Half a super-majority is more than f. Two sets that large make the arc serve, so none can just keep each other from lapsing.
-	if len(queries) == 0 || 2*h.replica.Reachable() >= h.cohort.Quorum() || !n.seatLapsed(h.cohort.Cohort) {
+	fresh := r != nil && !r.Stale()
+	if !n.seatLapsed(h.cohort.Cohort) || fresh && r.Settled(h.replica.Seated()) {
 		n.Disk.Write([]kv.Change{n.stamp(h.arc())})
-		h.stopReplica()
-		n.open(h)
+		n.reopen(h)
 		return
 	}
+	if !fresh {
+		r = &roll{Roll: revival.NewRoll(n.Host, n.Trust, n.self, h.cohort.Cohort)}
+		n.reopen(h) // so that the answers to its probe are as new as the roll's
+	}
 	relay := h.cohort.Coordinator(uint64(r.asks))
-	for _, query := range queries {
+	for _, query := range r.Open() {
 		n.send(query.Member, query)
 		if relay != n.self && relay != query.Member && n.overlay.Addr(query.Member).Dial == "" {
 			n.send(relay, query)
@@ -130,6 +138,26 @@ func (n *Node) seekWord(h *holding, r *roll) {
 	n.lapses.rolls[h.cohort.ID] = r
 	n.lapses.alarm.Within(min(firstAskGap<<min(r.asks, 8), maxAskGap))
 	r.asks++
+	if r.asks == asksBeforeWarning {
+		n.Log.Warn(n.lapseWarning(h))
+	}
+}
+
+func (n *Node) reopen(h *holding) {
+	h.stopReplica()
+	n.open(h)
+}
+
+func (n *Node) lapseWarning(h *holding) string {
+	var silent string
+	if r := n.lapses.rolls[h.cohort.ID]; r != nil {
+		for _, query := range r.Open() {
+			silent += fmt.Sprintf(" %.8s", query.Member)
+		}
+	}
+	return fmt.Sprintf("this peer does not vote in arc %s: the arc has been out for so long that the stewards may have recovered it without this peer. "+
+		"Check the clock and the network, and start or upgrade these members:%s. If some are gone for good, "+
+		"the stewards run `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", h.arc(), silent, revival.LapseAfter.Hours())
 }
 
 func (n *Node) onHaltQuery(from host.Sender, query *wire.HaltQuery) {
@@ -154,7 +182,7 @@ func (n *Node) onNotHalted(from host.Sender, answer *wire.NotHalted) {
 		return
 	}
 	if h := n.holdingAt(query.Arc.Start); h != nil && from.IsPeer() {
-		if r := n.lapses.rolls[h.cohort.ID]; r != nil && r.Hear(answer) && len(r.Open()) == 0 {
+		if r := n.lapses.rolls[h.cohort.ID]; r != nil && r.Hear(answer) && h.lapsed() && r.Settled(h.replica.Seated()) {
 			n.lapses.alarm.Within(0)
 		}
 	}

@@ -33,9 +33,7 @@ func (n *Node) warnings() []string {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s refuses its keys: the stewards have halted it, and must finish `ringcohort recover`", h.arc()))
 		} else if h.lapsed() && n.Host.Elapsed() > startGrace {
-			warnings = append(warnings, fmt.Sprintf(
-				"this peer does not vote in arc %s: the arc has been out for so long that the stewards may have recovered it without this peer. "+
-					"Check the network and start all its voters and standbys. If some are gone for good, the stewards run `ringcohort checkpoint --accept-outage`", h.arc()))
+			warnings = append(warnings, n.lapseWarning(h))
 		} else if r := h.replica; r != nil && r.Blank() && h.cohort.Seat(n.self) >= 0 && n.Host.Elapsed() > startGrace {
 			warnings = append(warnings, fmt.Sprintf(
 				"this peer does not vote in arc %s: its disk lacks what it may have signed, and it needs to hear from %d other voters whose disks are whole. "+

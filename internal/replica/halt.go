@@ -29,6 +29,9 @@ func (r *Replica) openHalt() halt {
 // Lapsed reports whether the replica leaves its seat empty, until its owner opens it again.
 func (r *Replica) Lapsed() bool { return r.halt.lapsed }
 
+// Seated has a bit for each voter that has said, since the replica was opened, that it still votes.
+func (r *Replica) Seated() uint64 { return r.voter.Heard() }
+
 // Halted reports whether this peer has promised not to vote in the cohort's generation.
 func (r *Replica) Halted() bool { return r.halt.on }
 

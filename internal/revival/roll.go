@@ -1,6 +1,7 @@
 package revival
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -16,7 +17,7 @@ const LapseAfter = 12 * time.Hour
 const rollLife = 10 * time.Minute
 
 // Roll is a voter's search for proof that its generation still stands. Stewards who accept loss can
-// recover an arc from any one member, so it takes the word of all.
+// recover an arc from any one member, so it takes the word of all, or of voters that never left.
 type Roll struct {
 	host   host.Host
 	trust  *identity.Trust
@@ -28,20 +29,30 @@ type Roll struct {
 
 // NewRoll has heard from nobody but self.
 func NewRoll(h host.Host, t *identity.Trust, self wire.Key, cohort *lineage.Cohort) *Roll {
-	r := &Roll{host: h, trust: t, cohort: cohort, query: wire.HaltQuery{Arc: cohort.Arc, Generation: cohort.Generation, Asker: self}}
-	r.begin()
-	return r
+	return &Roll{
+		host: h, trust: t, cohort: cohort, began: h.Now(), heard: map[wire.Key]bool{self: true},
+		query: wire.HaltQuery{Arc: cohort.Arc, Generation: cohort.Generation, Asker: self, Nonce: host.NewID(h)},
+	}
 }
 
-func (r *Roll) begin() {
-	r.query.Nonce, r.began, r.heard = host.NewID(r.host), r.host.Now(), map[wire.Key]bool{r.query.Asker: true}
+// Stale reports whether what has been heard is too old to go by.
+func (r *Roll) Stale() bool { return r.host.Now().Sub(r.began).Abs() > rollLife }
+
+// Settled reports whether the generation stands. seated has a bit for each voter that has said, since the roll
+// began, that it still votes. Half a super-majority of those is more than f, so one is honest and saw the arc work
+// lately. The arc must also be able to work now, or a minority could vouch for each other in turn for ever.
+func (r *Roll) Settled(seated uint64) bool {
+	present := 0
+	for seat, voter := range r.cohort.Voters {
+		if seated&(1<<seat) != 0 || r.heard[voter.ID] {
+			present++
+		}
+	}
+	return len(r.Open()) == 0 || 2*bits.OnesCount64(seated) >= r.cohort.Quorum() && present >= r.cohort.Quorum()
 }
 
 // Open has a query for each member whose word is missing. A revoked member cannot give one.
 func (r *Roll) Open() (queries []*wire.HaltQuery) {
-	if r.host.Now().Sub(r.began).Abs() > rollLife {
-		r.begin()
-	}
 	for _, member := range r.cohort.Members() {
 		if !r.heard[member.ID] && !r.trust.Revoked(member.ID) {
 			query := r.query
