@@ -11,4 +11,4 @@ Taking any whole chain that verifies was rejected: the leaked keys of a former c
 
 **Tests.** `TestARevocationOutlastsAChangeOfCouncilThatMissedIt`, `TestARevokedRootKeySignsNothing`, `TestStoredCheckpointsLoadAgain`, `TestARevocationAndAChangeOfCouncilMergeInAnyOrder`.
 
-**Cost and limits.** A late change of council now holds, where it was refused. A former council's keys together with a captured arc could add a checkpoint. A client that has only the change of council lacks the other until the next checkpoint. Peers of an earlier release do not merge these.
+**Cost and limits.** A late change of council now holds, where it was refused. At first any one cohort's word was enough: see [R80](bug-R80-former-council-and-one-arc.md). A client that has only the change of council lacks the other until the next checkpoint. Peers of an earlier release do not merge these.

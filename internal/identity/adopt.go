@@ -17,6 +17,13 @@ import (
 //
 // Anyone may send checkpoints, so each costs a hash until it proves genuine, and one merge at most.
 
+const (
+	// maxPassedOver bounds the checkpoints of former councils that one chain is searched for, and
+	// maxTried the verdicts that are remembered. A leaked key can sign any number.
+	maxPassedOver = 8
+	maxTried      = 1 << 12
+)
+
 // offer is a checkpoint whose signatures have been checked.
 type offer struct {
 	*wire.SignedCharter
@@ -47,7 +54,7 @@ func (t *Trust) AdoptAll(chain []wire.SignedCharter) error {
 // signed in office and missed by the change of council, or may be forged.
 func (t *Trust) Sift(chain []wire.SignedCharter) (doubted []wire.SignedCharter, err error) {
 	councils, met := []*wire.Council{t.Council()}, map[wire.Hash]bool{}
-	for i := range chain {
+	for i, passed := 0, 0; i < len(chain) && passed < maxPassedOver; i++ {
 		digest := CharterDigest(&chain[i].Charter)
 		if met[digest] {
 			continue
@@ -62,8 +69,11 @@ func (t *Trust) Sift(chain []wire.SignedCharter) (doubted []wire.SignedCharter, 
 		case slices.ContainsFunc(councils, func(c *wire.Council) bool { return o.signedBy(c) == nil }):
 			t.add(o)
 			councils = append(councils, t.Council())
-		case t.current.Load().adds(o):
-			doubted = append(doubted, chain[i])
+		default:
+			passed++
+			if t.current.Load().adds(o) {
+				doubted = append(doubted, chain[i])
+			}
 		}
 	}
 	return doubted, nil
@@ -155,7 +165,9 @@ func (a *adopted) adds(o *offer) bool {
 		at, known := a.place(o.Charter.Serial, o.digest)
 		named := slices.ContainsFunc(a.chain[:at], func(c wire.SignedCharter) bool { return RingID(&c.Charter.Council) == RingID(&o.Charter.Council) })
 		adds = !known && (!named || CharterDigest(inForce(a.with(o))) != a.digest)
-		a.tried.Store(o.digest, adds)
+		if a.triedCount.Add(1) <= maxTried {
+			a.tried.Store(o.digest, adds)
+		}
 	}
 	return adds == true
 }

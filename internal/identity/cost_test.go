@@ -31,7 +31,7 @@ func TestUnsignedCheckpointsCostLittleToRefuse(t *testing.T) {
 
 	ghost := wire.SignedCharter{Charter: signed(2, 0).Charter, Endorsements: []wire.Endorsement{{Root: steward.Key()}}}
 	for name, sent := range map[string]wire.SignedCharter{"empty": {Charter: wire.Charter{Serial: 2}}, "well formed": ghost, "genuine and old": signed(1, 0)} {
-		chain := slices.Repeat([]wire.SignedCharter{sent}, 1024)
+		chain := slices.Repeat([]wire.SignedCharter{sent}, 65536)
 		for i := 0; name != "genuine and old" && i < len(chain); i++ {
 			chain[i].Charter.Issued = wire.Time(i)
 		}
@@ -49,6 +49,31 @@ func TestUnsignedCheckpointsCostLittleToRefuse(t *testing.T) {
 			assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(8<<20), name)
 		}
 	}
+}
+
+// With the leaked key of a steward who has left, there is no end of genuine checkpoints.
+func TestAFormerCouncilsCheckpointsCostLittleToPassOver(t *testing.T) {
+	former, sitting := identity.Ed25519.Signer(identity.NewSeed()), identity.Ed25519.Signer(identity.NewSeed())
+	councilOf := func(s identity.Signer) wire.Council {
+		return wire.Council{Threshold: 1, Stewards: []wire.Steward{{Root: s.Key(), Admission: s.Key()}}}
+	}
+	signed := func(serial uint64, council identity.Signer) wire.SignedCharter {
+		charter := wire.Charter{
+			Ring: identity.RingID(new(councilOf(former))), Serial: serial, Council: councilOf(council), Settings: wire.DefaultSettings, Anchors: []wire.Anchor{{}},
+		}
+		return wire.SignedCharter{Charter: charter, Endorsements: []wire.Endorsement{identity.Endorse(former, &charter)}}
+	}
+	var checks int
+	trust, err := identity.NewTrust(countingScheme{identity.Ed25519, &checks}, signed(0, former), signed(1, sitting))
+	require.NoError(t, err)
+	var chain []wire.SignedCharter
+	for serial := range uint64(1024) {
+		chain = append(chain, signed(2+serial, former))
+	}
+	checks = 0
+	require.NoError(t, trust.AdoptAll(chain))
+	require.LessOrEqual(t, checks, 16)
+	require.True(t, trust.IsSteward(sitting.Key()))
 }
 
 type countingScheme struct {

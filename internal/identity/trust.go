@@ -60,7 +60,8 @@ type adopted struct {
 	digests  []wire.Hash
 	councils []wire.Council
 	// tried says, of genuine checkpoints outside the chain, whether they would add to it.
-	tried sync.Map
+	tried      sync.Map
+	triedCount atomic.Int64
 	// charter is what the chain amounts to, and the rest is drawn from it.
 	charter     *wire.Charter
 	digest      wire.Hash

@@ -5,8 +5,8 @@ import "github.com/lanternfield/ringcohort/internal/wire"
 // maxWitnessed bounds the pairs of checkpoint and peer that Witnesses remembers.
 const maxWitnessed = 1 << 12
 
-// Witnesses settles the checkpoints that Sift doubts. If more than f voters of a cohort have one, an
-// honest peer adopted it while its signers were in office. The zero value is ready for use.
+// Witnesses settles the checkpoints that Sift doubts. If more than f voters of a cohort that is not captured
+// have one, an honest peer adopted it while its signers were in office. The zero value is ready for use.
 type Witnesses struct {
 	have  map[wire.Hash]map[wire.Key]bool
 	pairs int

@@ -49,12 +49,17 @@ func (n *Node) takeCheckpoints(from host.Sender, chain []wire.SignedCharter) {
 		_ = n.Trust.AdoptAll(chain) // one that the stewards did not sign changes nothing
 		return
 	}
-	n.stewardship.witnesses.Hear(n.Trust, from.ID, chain, func(have map[wire.Key]bool) bool {
-		vouches := func(c *lineage.Proved) bool {
-			return c != nil && identity.CountAmong(c.Voters, have) > c.Faults() && !lineage.Retired(n.Trust, c.Cohort)
-		}
-		return vouches(n.directory.At(identity.Position(&from.Grant.Card))) || n.holdingWhere(func(h *holding) bool { return vouches(h.cohort) }) != nil
-	})
+	n.stewardship.witnesses.Hear(n.Trust, from.ID, chain, n.vouchedFor)
+}
+
+// vouchedFor wants the word of the arc that this peer lies in, and of each in which it votes. With any one
+// arc's word, a captured arc could pass a former council's checkpoint from cohort to cohort round the ring.
+func (n *Node) vouchedFor(have map[wire.Key]bool) bool {
+	vouches := func(c *lineage.Proved) bool { return identity.CountAmong(c.Voters, have) > c.Faults() }
+	home := n.newestAt(identity.Position(&n.Card))
+	return home != nil && vouches(home) && !lineage.Retired(n.Trust, home.Cohort) && n.holdingWhere(func(h *holding) bool {
+		return h.cohort.Seat(n.Card.Key) >= 0 && !h.halted() && !vouches(h.cohort)
+	}) == nil
 }
 
 // answerSwap waits for the disk, since a steward takes the answer to mean that a revocation holds.

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -90,5 +92,47 @@ func TestPeersTakeAFormerCouncilsCheckpointOnlyOnACohortsWord(t *testing.T) {
 		}
 		w.Run(5 * time.Minute)
 		require.Equal(t, spreads, w.Peers[3].Trust.Revoked(wire.Key{7}), "with %d witnesses", witnesses)
+	}
+}
+
+// afterAChangeOfCouncil gives some peers a checkpoint of the first council that the change of council missed.
+func afterAChangeOfCouncil(t *testing.T, has func(w *world, p *simring.Peer) bool) *world {
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: mixed(120), Arcs: 4})
+	w.put("k", "v")
+	w.Run(time.Minute)
+	revocation, change := w.Genesis.Founding.Charter.Charter, w.Genesis.Founding.Charter.Charter
+	revocation.Serial, revocation.Revoked = 1, []wire.Key{{7}}
+	change.Serial, change.Council = 2, wire.Council{Threshold: 1, Stewards: []wire.Steward{{Root: wire.Key{1}, Admission: wire.Key{2}}}}
+	for _, p := range w.Peers {
+		if has(w, p) {
+			require.NoError(t, p.Trust.Adopt(new(w.Genesis.Sign(revocation))))
+		}
+		require.NoError(t, p.Trust.Adopt(new(w.Genesis.Sign(change))))
+	}
+	w.Run(5 * time.Minute)
+	return w
+}
+
+// Every voter of one arc lies, and has the root key of a steward who has left.
+func TestACapturedArcCannotSpreadAFormerCouncilsCheckpoint(t *testing.T) {
+	var liars []*simring.Peer
+	w := afterAChangeOfCouncil(t, func(w *world, p *simring.Peer) bool {
+		if liars == nil {
+			liars = w.voters("k")
+		}
+		return slices.Contains(liars, p)
+	})
+	captured := ring.ArcAt(w.app.Position("k"), 2)
+	for i, p := range w.Peers {
+		if !slices.Contains(liars, p) && !captured.Contains(identity.Position(&p.Node.Card)) {
+			require.False(t, p.Trust.Revoked(wire.Key{7}), "peer %d, of another arc, has adopted it", i)
+		}
+	}
+}
+
+func TestPeersThatMissedAFormerCouncilsCheckpointGetItFromTheirArcs(t *testing.T) {
+	w := afterAChangeOfCouncil(t, func(w *world, p *simring.Peer) bool { return slices.Index(w.Peers, p)%3 != 0 })
+	for i, p := range w.Peers {
+		require.True(t, p.Trust.Revoked(wire.Key{7}), "peer %d lacks it", i)
 	}
 }

@@ -262,14 +262,7 @@ func (h *herald) Receive(from host.Sender, m wire.Message) {
 
 func (h *herald) take(from host.Sender, m *wire.CheckpointSwap, swaps bool) {
 	before := h.trust.Fingerprint()
-	h.witnesses.Hear(h.trust, from.ID, m.Chain, func(have map[wire.Key]bool) bool {
-		for _, cohort := range h.cohorts {
-			if identity.CountAmong(cohort.Voters, have) > cohort.Faults() && !lineage.Retired(h.trust, cohort) {
-				return true
-			}
-		}
-		return false
-	})
+	h.witnesses.Hear(h.trust, from.ID, m.Chain, h.vouchedFor)
 	a := h.answers[from.ID]
 	if a == nil {
 		a = &answer{addr: from.Dial, position: identity.Position(&from.Grant.Card)}
@@ -285,6 +278,19 @@ func (h *herald) take(from host.Sender, m *wire.CheckpointSwap, swaps bool) {
 			t.again = 0
 		}
 	}
+}
+
+// vouchedFor wants a cohort's word from each half of the ring. A captured arc lies in one, however it splits.
+func (h *herald) vouchedFor(have map[wire.Key]bool) bool {
+	var vouched [2]bool
+	for _, cohort := range h.cohorts {
+		if identity.CountAmong(cohort.Voters, have) > cohort.Faults() && !lineage.Retired(h.trust, cohort) {
+			for i, half := range (ring.Arc{}).Halves() {
+				vouched[i] = vouched[i] || half.Overlaps(cohort.Arc.Arc)
+			}
+		}
+	}
+	return vouched[0] && vouched[1]
 }
 
 func (*herald) LinkDown(wire.Key) {}
