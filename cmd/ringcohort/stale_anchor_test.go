@@ -254,3 +254,19 @@ func TestARevocationsDraftIsSmallHoweverOldTheAnchors(test *testing.T) {
 	require.Contains(t, t.run("revoke phone.json --steward steward"), "0 with new cohorts")
 	require.Contains(t, t.run("checkpoint --steward steward"), "1 with new cohorts")
 }
+
+// The draft was made while the arc was silent, or by a steward who has a retired cohort's keys.
+func TestTheLastSignerDoesNotAnchorAgainAnArcThatServes(test *testing.T) {
+	test.Parallel()
+	t := terminal{test, test.TempDir()}
+	ring, past := runAged(t)
+	draft := draftNaming(t, ring.Steward, past[500].Lasting(0))
+	draft.Proofs, draft.Reanchored = nil, []steward.Reanchoring{{From: draft.Earlier[0], Proofs: draft.Proofs}}
+	require.NoError(t, jsonfile.Write(filepath.Join(t.dir, "again.json"), draft, jsonfile.Public))
+	t.refused("sign again.json --reanchor --steward steward", "serves from the anchor that it has")
+	t.refused(fmt.Sprint("sign again.json --reanchor --steward steward --via 127.0.0.1:", freePorts(1)), "does not answer")
+
+	draft.Checkpoint.Charter.Issued = wire.TimeOf(time.Now().Add(-11 * 24 * time.Hour))
+	_, err := ring.Steward.SignCheckpoint(draft)
+	require.ErrorContains(t, err, "over ten days old")
+}

@@ -32,6 +32,9 @@ type Draft struct {
 	Clients []wire.Key `json:"clients,omitempty"`
 }
 
+// movesAnchors is true of a draft that grows too old to sign or publish.
+func (d *Draft) movesAnchors() bool { return len(d.Proofs)+len(d.Reanchored) > 0 }
+
 // DraftCheckpoint names the cohort of every arc that proves it is serving. Any other keeps its old
 // anchor, and is listed as silent, so that one lost arc cannot hold up a revocation.
 func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Changes) (draft *Draft, silent []ring.Arc, err error) {
@@ -111,7 +114,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	}
 	next := &draft.Checkpoint.Charter
 	err := s.Refresh(ctx, access)
-	if errors.Is(err, ErrNoRing) && draft.Revival == nil && (acceptOutage || !draft.Unseats) {
+	if errors.Is(err, ErrNoRing) && draft.Revival == nil && len(draft.Reanchored) == 0 && (acceptOutage || !draft.Unseats) {
 		return nil
 	}
 	if err != nil || s.Has(draft) {
@@ -131,6 +134,9 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	}
 	defer v.loop.Close()
 	if err := v.checkProvable(ctx, access.patience(), draft); err != nil {
+		return err
+	}
+	if err := v.checkOutOfReach(ctx, access.patience(), draft); err != nil {
 		return err
 	}
 	changes := changesTo(s.trust, next)

@@ -81,7 +81,7 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 		s.known.Unpublished = &unpublished{Before: before}
 	}
 	u := s.known.Unpublished
-	if u.Revives = u.Revives || draft.Revival != nil; u.Expires == 0 && len(draft.Proofs)+len(draft.Reanchored) > 0 {
+	if u.Revives = u.Revives || draft.Revival != nil; u.Expires == 0 && draft.movesAnchors() {
 		u.Expires = draft.Checkpoint.Charter.Issued.Add(draftLife)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -146,4 +147,32 @@ func (s *Steward) proveFrom(ctx context.Context, access Access, anchors []wire.A
 	}
 	err = arcs.Wait()
 	return proofs, err
+}
+
+// checkOutOfReach refuses a draft that anchors again an arc which serves. The arc may only have been silent
+// when it was made, and retired keys could name a cohort with older data, or one of their own.
+func (v *visit) checkOutOfReach(ctx context.Context, patience time.Duration, draft *Draft) error {
+	if len(draft.Reanchored) == 0 {
+		return nil
+	}
+	proved := map[wire.Anchor]bool{}
+	if err := addProved(proved, v.trust, draft.Proofs); err != nil {
+		return err
+	}
+	s := v.surveyor(surveyPlan{patience: patience})
+	var arcs errgroup.Group
+	arcs.SetLimit(arcsAtOnce)
+	for _, old := range v.trust.Charter().Anchors {
+		replaces := func(a wire.Anchor) bool { return a != old && !proved[a] && a.Arc.Overlaps(old.Arc.Arc) }
+		if !slices.ContainsFunc(draft.Checkpoint.Charter.Anchors, replaces) {
+			continue
+		}
+		arcs.Go(func() error {
+			if slices.ContainsFunc(s.partsOf(ctx, old.Arc.Arc), func(p part) bool { return p.named != nil }) {
+				return fmt.Errorf("arc %s serves from the anchor that it has, and must not be given another: draft a new checkpoint", old.Arc.Arc)
+			}
+			return nil
+		})
+	}
+	return errors.Join(arcs.Wait(), ctx.Err())
 }

@@ -121,7 +121,7 @@ func (s *Steward) judge(draft *Draft) error {
 		return errors.New("the checkpoint changes the ring's settings")
 	case next.Issued > wire.TimeOf(time.Now().Add(maxClockLead)):
 		return errors.New("the checkpoint is dated in the future: set the clocks of this machine and its drafter's, and draft a new one")
-	case len(draft.Proofs) > 0 && next.Issued.Add(draftLife) < wire.TimeOf(time.Now()):
+	case draft.movesAnchors() && next.Issued.Add(draftLife) < wire.TimeOf(time.Now()):
 		return errors.New("the draft is over ten days old, and holders may have no path from the cohorts that it names: draft a new one")
 	case len(wire.Bytes(next)) > identity.MaxCheckpointBytes:
 		return errors.New("the checkpoint is too large to be sent: end one steward's key at a time")

@@ -1,0 +1,11 @@
+# R82: `sign --reanchor` moved the anchor of an arc that was serving
+
+**Showed.** A draft re-anchored a serving arc at an old cohort that its holders had skipped. The last steward signed it, and the arc was out of reach. With retired keys it could have named any cohort.
+
+**Cause.** Only the drafter looked whether the arc was silent. The last signer's checks, and the limit of ten days, covered ordinary proofs alone.
+
+**Fix.** The last signer must reach the ring, and refuses if any arc that the draft re-anchors serves from its present anchor. The ten days hold for these drafts too.
+
+**Test.** `TestTheLastSignerDoesNotAnchorAgainAnArcThatServes`.
+
+**Cost and limits.** The last signature waits out two timeouts for an arc that is out of reach. An arc that is down both when the draft is made and when it is signed can still be given to whoever has a retired cohort's keys.
