@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
@@ -16,16 +17,25 @@ const strangerWeight = maxTurnedAway / 4
 // checkStranger asks a dialled peer whose card has an unknown issuer for the checkpoints that name her.
 // Those prove themselves. Nothing else that it sends is believed before its card holds.
 func (l *Loop) checkStranger(ctx context.Context, k *connection) error {
-	trust := l.config.Trust
-	unknown := func() bool { return errors.Is(trust.CheckGrant(k.sender.Grant, 0), identity.ErrUnknownIssuer) }
-	if !unknown() {
-		return nil
-	}
-	if !l.turnedAway.TryAcquire(strangerWeight) {
+	check := func() error { return l.config.Trust.CheckGrant(k.sender.Grant, wire.TimeOf(time.Now())) }
+	unknown := func() bool { return errors.Is(check(), identity.ErrUnknownIssuer) }
+	if unknown() && !l.askStranger(ctx, k, unknown) {
 		return identity.ErrUnknownIssuer
 	}
+	// Her checkpoint may also have come by another way, after the handshake stopped short at her key.
+	if err := check(); !errors.Is(err, identity.ErrRevoked) {
+		return err
+	}
+	return nil
+}
+
+// askStranger reports whether the connection is still open.
+func (l *Loop) askStranger(ctx context.Context, k *connection, unknown func() bool) bool {
+	if !l.turnedAway.TryAcquire(strangerWeight) {
+		return false
+	}
 	defer l.turnedAway.Release(strangerWeight)
-	stop := context.AfterFunc(ctx, func() { k.raw.Close() })
+	trust, stop := l.config.Trust, context.AfterFunc(ctx, func() { k.raw.Close() })
 	for progress := true; progress && unknown(); {
 		have := trust.Digests()
 		if _, err := k.conn.Write(new(encoded).frameOf(&wire.CheckpointSwap{Have: have})); err == nil {
@@ -33,13 +43,23 @@ func (l *Loop) checkStranger(ctx context.Context, k *connection) error {
 		}
 		progress = !slices.Equal(have, trust.Digests())
 	}
-	if !stop() {
-		return identity.ErrUnknownIssuer
-	}
-	if err := trust.CheckGrant(k.sender.Grant, wire.TimeOf(time.Now())); !errors.Is(err, identity.ErrRevoked) {
-		return err
-	}
-	return nil
+	return stop()
+}
+
+var errNoRoom = errors.New("the links have no room for a stranger's frame")
+
+// readFromStranger counts a frame in the links' budget, and takes only what they leave: it evicts none.
+func (l *Loop) readFromStranger(from io.Reader, size int) ([]byte, error) {
+	var held int64
+	defer func() { l.counters.heldBytes.Add(-held) }()
+	return readBody(from, size, func(bytes int) error {
+		more := int64(bytes) - held
+		held += more
+		if l.counters.heldBytes.Add(more)-l.counters.sharedBytes.Load() > int64(l.budget.heldBytes) {
+			return errNoRoom
+		}
+		return nil
+	})
 }
 
 // awaitCheckpoints skips other frames, and gives nil if the connection ends first.
@@ -50,7 +70,7 @@ func (k *connection) awaitCheckpoints() []wire.SignedCharter {
 		if err != nil {
 			return nil
 		}
-		body, err := readBody(k.conn, size, func(int) error { return nil })
+		body, err := k.loop.readFromStranger(k.conn, size)
 		if err != nil {
 			return nil
 		}
