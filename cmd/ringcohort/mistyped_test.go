@@ -1,6 +1,9 @@
 package main
 
 import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -9,7 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // mistype copies the app file with one digit of one secret changed.
@@ -87,4 +92,16 @@ func TestAMistypedFileWithNoChecksumIsNoticed(test *testing.T) {
 	t.run("put member/ada Ada --app app.json --timeout 30s")
 	mistypeOld(t, "blinding_secret")
 	assert.NotEqual(t, 3, exitOf(t, "get member/ada --app copy.json"), "a saved key was reported absent")
+}
+
+// With a wrong key for its predecessor, a file would never hear that it must stop sealing with the old secret.
+func TestAWrongPredecessorIsNoticed(t *testing.T) {
+	app := client.NewAppKeys(rand.Reader, "club")
+	app.Predecessors = []client.Predecessor{{Key: wire.Key{0xab, 0xcd, 0xef, 0x12, 0x34, 0x56}, Generation: 1}}
+	text, err := json.Marshal(app)
+	require.NoError(t, err)
+	_, err = client.ParseApp(text)
+	require.NoError(t, err)
+	_, err = client.ParseApp(bytes.Replace(text, []byte("abcdef123456"), []byte("abcdef123457"), 1))
+	require.ErrorContains(t, err, "checksum")
 }

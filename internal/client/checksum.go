@@ -32,5 +32,8 @@ func (a *App) sumOfSecrets() string {
 	for _, sealing := range a.Sealing {
 		sum.Write(append(sealing.Secret[:], sealing.Generation))
 	}
+	for _, old := range a.Predecessors { // with a wrong key here, the file would go on sealing with a leaked secret
+		sum.Write(append(old.Key[:], old.Generation))
+	}
 	return hex.EncodeToString(sum.Sum(nil)[:8])
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -55,4 +56,27 @@ func TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce(t *testing.T) {
 	require.NoError(t, add("paid"))
 	require.ErrorContains(t, add("refunded"), "different request")
 	require.Len(t, w.do(Op{Kind: OpGet, Key: "log"}).Results[0].Items, 1)
+}
+
+// The id was used before the rekey, as a thief could arrange. The new value is refused, and still goes out.
+func TestAnOldFileCannotTestGuessesAtAValueThatIsRefused(t *testing.T) {
+	if openbug.Fails(t, "R83") {
+		return
+	}
+	w := newWorld(t)
+	put := func(value string) []Op { return []Op{{Kind: OpPut, Key: "door", Value: []byte(value)}} }
+	_, err := w.try(Txn{RequestID: "invoice 317", Ops: put("bait")})
+	require.NoError(t, err)
+	guess := make([]wire.Op, 1)
+	newKeyring(&w.app).fingerprint("invoice 317", put("pin 804213"), guess)
+	renewed := w.app
+	renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}})
+	w.use(&renewed)
+	execute := w.Execute
+	w.Execute = func(arc ring.Arc, entry *wire.Entry, body *wire.Txn) wire.Result {
+		require.NotEqual(t, guess[0].Amount, body.Ops[0].Amount, "the old file's guess is confirmed")
+		return execute(arc, entry, body)
+	}
+	_, err = w.try(Txn{RequestID: "invoice 317", Ops: put("pin 804213")})
+	require.ErrorContains(t, err, "different request")
 }
