@@ -37,7 +37,10 @@ var bugs = []struct {
 	},
 	{
 		"signing before the sync", "blackouts",
-		[]edit{{"safety/safety.go", "v.store.AfterSync(func() {", "v.store.AfterSync(func() {}); func(now func()) { now() }(func() {"}},
+		[]edit{
+			{"safety/safety.go", "v.store.AfterSync(func() {", "v.store.AfterSync(func() {}); func(now func()) { now() }(func() {"},
+			{"replica/seen.go", "seen == nil", "true"}, // or the clients would be refused, and never be shown the loss
+		},
 		[]string{"saved_writes", "linearizable"},
 	},
 	{
