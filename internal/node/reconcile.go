@@ -54,8 +54,13 @@ func (n *Node) reconcile(at ring.Position, from wire.Key) {
 
 func (n *Node) giveUpReplay(h *holding, at ring.Position) {
 	newest := n.directory.At(at)
+	if newest == nil || !newest.Outranks(h.cohort.Cohort) {
+		return
+	}
+	if h.replica != nil {
+		h.replica.CheckDescent(newest)
+	}
 	switch {
-	case newest == nil || !newest.Outranks(h.cohort.Cohort):
 	case h.forked() && newest.Generation == h.cohort.Generation:
 	case !canRun(&newest.Cohort.Cohort):
 		n.drop(h, newest.Cohort)

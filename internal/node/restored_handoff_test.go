@@ -8,10 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
+
+// shutDown stops a peer with all its writes on the disk. After a crash it may not know that its last block was committed.
+func shutDown(p *simring.Peer) {
+	whole := p.Disk().Backup()
+	p.Kill()
+	p.Disk().Restore(whole)
+}
 
 // The restored voters go on without the one that has the saved writes, and give its seat away before it returns.
 func TestAHolderKeepsItsHistoryWhenTheOtherHasChangedCohort(t *testing.T) {
@@ -33,7 +41,7 @@ func TestAHolderKeepsItsHistoryWhenTheOtherHasChangedCohort(t *testing.T) {
 				w.put("k", "saved")
 			}
 			w.Run(3 * time.Second)
-			sound.Kill()
+			shutDown(sound)
 			killAll(restored)
 			for i, p := range restored {
 				p.Disk().Restore(backups[i])
@@ -55,4 +63,62 @@ func TestAHolderKeepsItsHistoryWhenTheOtherHasChangedCohort(t *testing.T) {
 			require.Equal(t, before.Height, sound.Holding(0).Height)
 		})
 	}
+}
+
+// expectHistoryKept backs up three voters, and then gives the fourth's seat to a peer that alone keeps the writes that follow.
+// The three are restored, and end so many epochs of their own before that peer returns.
+func expectHistoryKept(t *testing.T, savedWrites int, rivalEpochs uint64) {
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(5), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 64}})
+	w.Filter(nil)
+	w.put("k", "old")
+	w.Run(3 * time.Second)
+	restored, gone := w.voters("k")[:3], w.voters("k")[3]
+	var backups []*kv.Memory
+	for _, p := range restored {
+		backups = append(backups, p.Disk().Backup())
+	}
+	fourth := func() *simring.Peer {
+		return slices.DeleteFunc(w.voters("k"), func(p *simring.Peer) bool { return slices.Contains(restored, p) })[0]
+	}
+	gone.Kill()
+	require.True(t, w.Await(10*time.Minute, func() bool { return fourth() != gone }), "set-up: the seat changes hands")
+	sound := fourth()
+	for range savedWrites {
+		w.put("k", "saved")
+	}
+	w.Run(3 * time.Second)
+	shutDown(sound)
+	killAll(restored)
+	for i, p := range restored {
+		p.Disk().Restore(backups[i])
+	}
+	restartAll(restored)
+	for w.arc("k").Epoch < rivalEpochs {
+		last := fourth()
+		if last.Up() {
+			last.Kill()
+		}
+		newcomer := w.Join(simring.PeerConfig{})
+		require.True(t, w.Await(time.Hour, func() bool { return slices.Contains(w.voters("k"), newcomer) }), "set-up: the rival changes cohort")
+	}
+
+	sound.Restart()
+	before := *sound.Holding(0)
+	w.Run(5 * time.Minute)
+	require.True(t, warns(sound, "has two histories"), sound.Node.Status())
+	require.Equal(t, before.Cohort, sound.Holding(0).Cohort)
+	require.Equal(t, before.Height, sound.Holding(0).Height)
+}
+
+func TestAVoterKeepsItsHistoryWhenTheBackupsAreOfAnEarlierEpoch(t *testing.T) {
+	t.Run("the rival's path shows another cohort", func(t *testing.T) { expectHistoryKept(t, 1, 2) })
+	t.Run("the rival's path skips the epoch, and it is shorter", func(t *testing.T) { expectHistoryKept(t, 100, 5) })
+}
+
+// The rival's path skips the voter's epoch, so nothing tells it from a true descendant's.
+func TestAVoterKeepsItsHistoryHoweverFarTheOtherHasGone(t *testing.T) {
+	if openbug.Fails(t, "R32") {
+		return
+	}
+	expectHistoryKept(t, 1, 5)
 }
