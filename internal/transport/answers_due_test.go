@@ -3,7 +3,6 @@ package transport
 import (
 	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +12,7 @@ import (
 
 // A client without UDP asks 100 peers at once, and each takes 300 ms over its answer. The client's 1,024 links are scaled down to 32.
 func TestAClientKeepsTheLinksOnWhichAnswersAreDue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
 		n.lose(func(_, _ netip.AddrPort, _ []byte) bool { return true })
 		client := n.add(wire.RoleApp, false)

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -22,13 +21,13 @@ func (n *lan) smallPeer() *machine {
 
 func TestTheBudgetFollowsFromTheMachine(t *testing.T) {
 	require.Equal(t, budget{sockets: 384, spareSockets: 48, links: 192, heldBytes: 32 << 20}, smallMachine.budget(true))
-	require.Equal(t, budget{sockets: 8192, spareSockets: 1024, links: 4096, heldBytes: 256 << 20}, Machine{Files: 16384, MemoryBytes: 8 << 30}.budget(true))
+	require.Equal(t, budget{sockets: 8192, spareSockets: 1024, links: 4096, heldBytes: 256 << 20}, largeMachine.budget(true))
 	require.Positive(t, Machine{Files: 1, MemoryBytes: 1}.budget(true).spareSockets)
 }
 
 // While the loop is busy, 150 connections of one app each bring a message of 1 MB.
 func TestMessagesThatWaitForTheLoopStayWithinTheBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
 		peer, greedy, modest := n.smallPeer(), n.add(wire.RoleApp, false), n.add(wire.RoleApp, false)
 		var links []*connection
@@ -55,7 +54,7 @@ func TestMessagesThatWaitForTheLoopStayWithinTheBudget(t *testing.T) {
 func TestABlockForManyVotersIsChargedOnce(t *testing.T) {
 	for name, udp := range map[string]bool{"UDP": true, "TCP": false} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
 				n := newLan(t)
 				coordinator, block := n.smallPeer(), randomPiece(t, 4<<20)
 				var voters []*machine

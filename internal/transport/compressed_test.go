@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +12,7 @@ import (
 
 // An app on two links reads nothing. Each answer has one value of 16 kB seven times, as for seven gets of one key.
 func TestAnswersThatCompressWellStayWithinTheBoundOnMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		peer, start := piped(t)
 		rogue, answer := start(wire.RoleApp), bytes.Repeat(randomPiece(t, 16_000).Data, 7)
 		before := liveBytes()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -13,18 +14,29 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// A peer reorders requests that have waited, so they are sent where no time passes.
+func TestRequestsArriveInOrderAndWhole(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		peer, start := piped(t)
+		arriveInOrderAndWhole(t, start(wire.RoleApp), peer, func(n uint64) wire.Message { return &wire.Locate{Serial: n} })
+	})
+}
+
 func TestMessagesArriveInOrderAndWhole(t *testing.T) {
 	w := newWorld(t)
-	a, b := w.peer(), w.start(w.config(wire.RoleApp, ""))
+	arriveInOrderAndWhole(t, w.peer(), w.peer(), func(n uint64) wire.Message { return &wire.Refusal{Detail: fmt.Sprint(n)} })
+}
+
+func arriveInOrderAndWhole(t *testing.T, from, to *end, nth func(uint64) wire.Message) {
 	for n := range uint64(5000) {
-		b.tell(host.Addr{Dial: a.Addr()}, n)
+		from.Post(func() { from.Send(host.Addr{Dial: to.Addr()}, nth(n)) })
 	}
 	large := &wire.Refusal{Detail: strings.Repeat("x", wire.MaxMessageBytes-100)}
-	b.Post(func() { b.Send(host.Addr{Dial: a.Addr()}, large) })
+	from.Post(func() { from.Send(host.Addr{Dial: to.Addr()}, large) })
 	for n := range uint64(5000) {
-		a.expect(n)
+		require.Equal(t, nth(n), next(t, to.got).message)
 	}
-	require.True(t, large.Detail == next(t, a.got).message.(*wire.Refusal).Detail)
+	require.True(t, large.Detail == next(t, to.got).message.(*wire.Refusal).Detail)
 }
 
 func TestClientsThatShareAKeyGetTheirOwnReplies(t *testing.T) {

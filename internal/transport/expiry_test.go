@@ -2,7 +2,6 @@ package transport
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +10,7 @@ import (
 )
 
 func TestAnExpiredCardLosesItsSession(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
 		peer, device := n.add(wire.RolePeer, true), n.device(wire.Device{Expires: wire.TimeOf(time.Now()).Add(time.Minute)})
 		device.tell(peer.at(), 1)

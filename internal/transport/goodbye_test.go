@@ -2,7 +2,6 @@ package transport
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +11,7 @@ import (
 
 // TestAnAppThatReadsNothingDoesNotStopCopiesToOthers, but the app says goodbye on each link once it is full.
 func TestAnAppThatSaysGoodbyeAndReadsNothingDoesNotStopCopiesToOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		peer, start := piped(t)
 		honest, rogue := start(wire.RolePeer), start(wire.RoleApp)
 		honest.tell(peer.at(), 1)

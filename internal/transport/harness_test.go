@@ -16,6 +16,9 @@ import (
 
 const patience = 20 * time.Second
 
+// largeMachine gives tests the same budget everywhere.
+var largeMachine = Machine{Files: 16384, MemoryBytes: 8 << 30}
+
 // world is a ring's steward, who is both root and admission key.
 type world struct {
 	tb      testing.TB
@@ -43,7 +46,7 @@ func (w *world) config(role wire.Role, listen string) Config {
 	require.NoError(w.tb, err)
 	seed := identity.NewSeed()
 	card := identity.Admit(trust.Ring, w.steward, wire.Card{Role: role, Key: identity.Ed25519.Signer(seed).Key()})
-	return Config{Trust: trust, Seed: seed, Grant: &wire.Grant{Card: card}, Listen: listen, Network: TCP}
+	return Config{Trust: trust, Seed: seed, Grant: &wire.Grant{Card: card}, Listen: listen, Network: TCP, Machine: largeMachine}
 }
 
 func (w *world) peerConfig() Config { return w.config(wire.RolePeer, "127.0.0.1:0") }

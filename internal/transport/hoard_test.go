@@ -70,30 +70,31 @@ func arrives(at *end, within time.Duration) bool {
 func TestAnAppThatReadsNothingDoesNotStopCopiesToOthers(t *testing.T) {
 	for name, links := range map[string]int{"control": 2, "16 links": 16} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			peer, start := piped(t)
-			honest, rogue := start(wire.RolePeer), start(wire.RoleApp)
-			honest.tell(peer.at(), 1)
-			receiver := peer.expect(1)
-			var bare []*connection
-			for range links {
-				k := rogue.bareLink(peer.at())
-				bare = append(bare, k)
-				k.write(new(encoded).frameOf(&wire.Locate{Serial: 2}))
-				asker := peer.expect(2)
-				for range 36 { // as for that many gets of one value
-					peer.Call(func() { peer.Send(asker.Addr, &wire.CopyPiece{Data: make([]byte, 1<<20-100)}) })
+			inBubble(t, func(t *testing.T) {
+				peer, start := piped(t)
+				honest, rogue := start(wire.RolePeer), start(wire.RoleApp)
+				honest.tell(peer.at(), 1)
+				receiver := peer.expect(1)
+				var bare []*connection
+				for range links {
+					k := rogue.bareLink(peer.at())
+					bare = append(bare, k)
+					k.write(new(encoded).frameOf(&wire.Locate{Serial: 2}))
+					asker := peer.expect(2)
+					for range 36 { // as for that many gets of one value
+						peer.Call(func() { peer.Send(asker.Addr, &wire.CopyPiece{Data: make([]byte, 1<<20-100)}) })
+					}
 				}
-			}
-			for range 10 {
-				for _, k := range bare {
-					k.write(signalFrame(signalPong))
+				for range 10 {
+					for _, k := range bare {
+						k.write(signalFrame(signalPong))
+					}
+					time.Sleep(time.Second)
 				}
-				time.Sleep(time.Second)
-			}
-			peer.Call(func() { peer.Send(receiver.Addr, &wire.CopyPiece{Data: make([]byte, 256<<10)}) })
-			t.Logf("after 10 s the peer holds %d MB for one app", peer.Stats().QueuedBytes>>20)
-			require.True(t, arrives(honest, 3*time.Second), "a piece of a copy, on an idle link to an honest peer, was dropped")
+				peer.Call(func() { peer.Send(receiver.Addr, &wire.CopyPiece{Data: make([]byte, 256<<10)}) })
+				t.Logf("after 10 s the peer holds %d MB for one app", peer.Stats().QueuedBytes>>20)
+				require.True(t, arrives(honest, 3*time.Second), "a piece of a copy, on an idle link to an honest peer, was dropped")
+			})
 		})
 	}
 }
@@ -102,15 +103,16 @@ func TestAnAppThatReadsNothingDoesNotStopCopiesToOthers(t *testing.T) {
 func TestAnAppThatSendsOnlyLengthsDoesNotStopOthersLargeWrites(t *testing.T) {
 	for name, links := range map[string]int{"control": 2, "11 links": 11} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			peer, start := piped(t)
-			honest, rogue := start(wire.RoleApp), start(wire.RoleApp)
-			for range links {
-				rogue.bareLink(peer.at()).write(binary.BigEndian.AppendUint32(nil, wire.MaxMessageBytes))
-			}
-			time.Sleep(time.Second)
-			honest.Post(func() { honest.Send(peer.at(), &wire.CopyPiece{Data: make([]byte, 200<<10)}) })
-			require.True(t, arrives(peer, 10*time.Second), "%d bytes from one app hold up another's message of 200 kB", 4*links)
+			inBubble(t, func(t *testing.T) {
+				peer, start := piped(t)
+				honest, rogue := start(wire.RoleApp), start(wire.RoleApp)
+				for range links {
+					rogue.bareLink(peer.at()).write(binary.BigEndian.AppendUint32(nil, wire.MaxMessageBytes))
+				}
+				time.Sleep(time.Second)
+				honest.Post(func() { honest.Send(peer.at(), &wire.CopyPiece{Data: make([]byte, 200<<10)}) })
+				require.True(t, arrives(peer, 10*time.Second), "%d bytes from one app hold up another's message of 200 kB", 4*links)
+			})
 		})
 	}
 }

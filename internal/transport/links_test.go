@@ -2,7 +2,6 @@ package transport
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +13,7 @@ import (
 
 // The bound is scaled down from DefaultMaxLinks.
 func TestOneAppsConnectionsDoNotCloseAnothers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
 		peer := n.add(wire.RolePeer, true)
 		peer.Call(func() { peer.config.MaxLinks = 16 })
@@ -39,7 +38,7 @@ func TestOneAppsConnectionsDoNotCloseAnothers(t *testing.T) {
 // linkBytes is the memory that each connection from a device with so many groups keeps, the test's own included.
 func linkBytes(t *testing.T, groups int) (each int) {
 	const links = 100
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
 		peer, device := n.add(wire.RolePeer, true), n.device(wire.Device{Groups: make([]wire.ID, groups)})
 		before := liveBytes()
@@ -63,7 +62,7 @@ func TestADevicesCardTakesLittleMemoryOnEachConnection(t *testing.T) {
 }
 
 func TestTheLargestCardThatATransactionMayUseGetsIn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
 		peer, device := n.add(wire.RolePeer, true), n.device(wire.Device{Groups: make([]wire.ID, txn.MaxDeviceGroups)})
 		require.True(t, device.reaches(peer, peer.at(), &wire.Locate{}, time.Second))

@@ -66,8 +66,8 @@ type Loop struct {
 	evicting atomic.Bool
 	budget   budget
 	// Each of these counts connections.
-	sockets, dials, turnedAway *semaphore.Weighted
-	counters                   counters
+	sockets, dials, silentDials, turnedAway *semaphore.Weighted
+	counters                                counters
 
 	mu    sync.Mutex
 	inbox []event
@@ -136,10 +136,11 @@ func New(config Config) (*Loop, error) {
 		budget:      budget,
 		sockets:     semaphore.NewWeighted(int64(budget.sockets)),
 		dials:       semaphore.NewWeighted(int64(budget.spareSockets)),
+		silentDials: semaphore.NewWeighted(int64(max(budget.spareSockets/2, 1))),
 		turnedAway:  semaphore.NewWeighted(int64(min(maxTurnedAway, budget.spareSockets))),
 		wake:        make(chan struct{}, 1),
 		random:      rand.New(systemRandom{}),
-		requests:    requests{byCard: map[wire.Key]*asker{}},
+		requests:    requests{bySource: map[source]*asker{}},
 		routes:      map[routeKey]*route{},
 		links:       map[*connection]struct{}{},
 		lingering:   map[*connection]struct{}{},

@@ -3,7 +3,6 @@ package transport
 import (
 	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -37,7 +36,7 @@ func promptBlocks(t *testing.T, from, to *machine) (prompt int) {
 func TestTCPCarriesWhatAPathOfSmallPacketsCannot(t *testing.T) {
 	for _, way := range []string{"to the peer that was dialled", "to the peer that dialled", "to a peer that only dials out"} {
 		t.Run(way, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
 				n := newLan(t)
 				n.lose(func(_, _ netip.AddrPort, data []byte) bool { return len(data) > 1100 })
 				dialler, public := n.add(wire.RolePeer, way != "to a peer that only dials out"), n.add(wire.RolePeer, true)
@@ -56,7 +55,7 @@ func TestTCPCarriesWhatAPathOfSmallPacketsCannot(t *testing.T) {
 // A liar's hint gives its own address for an honest peer. It passes on that peer's small packets and no others.
 // The sender has the true address from its second message on, and the network between the two is sound.
 func TestATrueAddressIsUsedOnceAFalseOneLosesMessages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
 		from, to := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true)
 		liar := &machine{lan: n, udp: netip.MustParseAddrPort("240.9.9.9:7400")}
@@ -81,7 +80,7 @@ func TestATrueAddressIsUsedOnceAFalseOneLosesMessages(t *testing.T) {
 
 // Only the way back is narrow, so the client can learn of it only from the peer.
 func TestAClientTakesTCPOnceLargeAnswersAreLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
 		peer, client := n.add(wire.RolePeer, true), n.add(wire.RoleApp, false)
 		n.lose(func(from, _ netip.AddrPort, data []byte) bool { return from == peer.udp && len(data) > 1100 })
@@ -100,7 +99,7 @@ func TestAClientTakesTCPOnceLargeAnswersAreLost(t *testing.T) {
 }
 
 func TestUDPIsTakenAgainOnceThePathHasWidened(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
 		from, to := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true)
 		n.lose(func(_, _ netip.AddrPort, data []byte) bool { return len(data) > 1100 })

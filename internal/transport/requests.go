@@ -17,9 +17,13 @@ const (
 	// Cards take turns of cardShare, and repay what they take beyond it.
 	cardShare = 250 * time.Microsecond
 	// Once a card's oldest request has waited backlogAfter, its newest go first, since they can still be
-	// in time. One that has waited requestLife is dropped unchecked: its sender has asked again.
+	// in time. One that has waited requestLife is dropped unchecked: its sender has asked again. The
+	// newest never is, or a loop whose turns are long would serve nobody.
 	backlogAfter = 100 * time.Millisecond
 	requestLife  = 500 * time.Millisecond
+	// A voter relays an entry once, and deposes a coordinator that leaves its oldest out. So relays
+	// keep their order, and last relayLife.
+	relayLife = 3 * time.Second
 	// Requests may keep one part in requestParts of what a loop's links may hold.
 	requestParts = 2
 )
@@ -32,19 +36,25 @@ type request struct {
 	bytes   int
 }
 
-// asker is one card's requests, oldest first. An app's devices share one.
+// source is a card, which an app's devices share. A peer's relays are a source of their own.
+type source struct {
+	card   wire.Key
+	relays bool
+}
+
+// asker is one source's requests, oldest first.
 type asker struct {
-	card    wire.Key
+	source
 	waiting []request
 	bytes   int
 	owes    time.Duration
 }
 
-// requests is the cards that have any waiting.
+// requests is the sources that have any waiting.
 type requests struct {
-	byCard map[wire.Key]*asker
-	turns  []*asker
-	bytes  int
+	bySource map[source]*asker
+	turns    []*asker
+	bytes    int
 }
 
 // receive passes a message to the machine, at once unless it is a request. A waiting request does not stop
@@ -54,11 +64,12 @@ func (l *Loop) receive(from host.Sender, m wire.Message, bytes int) {
 		l.machine.Receive(from, m)
 		return
 	}
-	all, card := &l.requests, from.Grant.Card.Key
-	a := all.byCard[card]
+	submit, _ := m.(*wire.Submit)
+	all, by := &l.requests, source{card: from.Grant.Card.Key, relays: from.IsPeer() && submit != nil && submit.Relayed}
+	a := all.bySource[by]
 	if a == nil {
-		a = &asker{card: card}
-		all.byCard[card], all.turns = a, append(all.turns, a)
+		a = &asker{source: by}
+		all.bySource[by], all.turns = a, append(all.turns, a)
 	}
 	a.waiting = append(a.waiting, request{from: from, message: m, at: l.Elapsed(), bytes: bytes})
 	a.bytes, all.bytes = a.bytes+bytes, all.bytes+bytes
@@ -69,8 +80,8 @@ func (l *Loop) receive(from host.Sender, m wire.Message, bytes int) {
 
 // shedRequests drops the older half of what the fullest card has waiting.
 func (l *Loop) shedRequests() {
-	a := link.Spare(slices.Collect(maps.Values(l.requests.byCard)), func(a *asker) link.Holding {
-		return link.Holding{Card: a.card, Amount: a.bytes}
+	a := link.Spare(slices.Collect(maps.Values(l.requests.bySource)), func(a *asker) link.Holding {
+		return link.Holding{Card: a.card, Amount: a.bytes, Rank: int64(a.bytes)}
 	})
 	for kept := a.bytes / 2; a.bytes > kept; {
 		l.requests.take(a, false)
@@ -97,7 +108,7 @@ func (l *Loop) serveRequests() {
 		if len(a.waiting) > 0 {
 			all.turns = append(all.turns, a)
 		} else {
-			delete(all.byCard, a.card)
+			delete(all.bySource, a.source)
 		}
 	}
 }
@@ -105,9 +116,13 @@ func (l *Loop) serveRequests() {
 // serve gives a card its turn.
 func (l *Loop) serve(a *asker) {
 	a.owes -= cardShare
+	life := requestLife
+	if a.relays {
+		life = relayLife
+	}
 	for now := l.Elapsed(); len(a.waiting) > 0; {
 		waited := now - a.waiting[0].at
-		if waited >= requestLife {
+		if waited >= life && len(a.waiting) > 1 {
 			l.requests.take(a, false)
 			l.counters.dropped.Add(1)
 			continue
@@ -115,7 +130,7 @@ func (l *Loop) serve(a *asker) {
 		if a.owes >= 0 {
 			return
 		}
-		if r := l.requests.take(a, waited >= backlogAfter); !l.lapsed(r.from.Grant) {
+		if r := l.requests.take(a, waited >= backlogAfter && !a.relays); !l.lapsed(r.from.Grant) {
 			l.machine.Receive(r.from, r.message)
 		}
 		began := now

@@ -39,7 +39,7 @@ func (p *slowPeer) Receive(from host.Sender, m wire.Message) {
 func TestAFloodOfRequestsHoldsUpNoVoterAndNoOtherApp(t *testing.T) {
 	for name, send := range map[string]func(*Loop, host.Addr, wire.Message){"UDP": (*Loop).Send, "TCP": (*Loop).SendBulk} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			inBubble(t, func(t *testing.T) {
 				n := newLan(t)
 				peer, voter, greedy, modest := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true), n.add(wire.RoleApp, false), n.add(wire.RoleApp, false)
 				slow := &slowPeer{began: time.Now(), waits: map[wire.Key][]time.Duration{}}
@@ -71,7 +71,7 @@ func TestAFloodOfRequestsHoldsUpNoVoterAndNoOtherApp(t *testing.T) {
 }
 
 func TestRepliesThatWaitLongOnAConnectionAreDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		peer, start := piped(t)
 		k := start(wire.RoleApp).bareLink(peer.at())
 		k.write(new(encoded).frameOf(&wire.Locate{Serial: 1}))
@@ -84,5 +84,55 @@ func TestRepliesThatWaitLongOnAConnectionAreDropped(t *testing.T) {
 		read, _ := io.Copy(io.Discard, k.conn)
 		require.InDelta(t, 100_000, read, 1000, "only the reply that had begun")
 		require.Zero(t, peer.Stats().QueuedBytes)
+	})
+}
+
+// positions takes so long over each request, and notes them in order.
+type positions struct {
+	each time.Duration
+	got  []ring.Position
+}
+
+func (*positions) LinkDown(wire.Key) {}
+
+func (p *positions) Receive(_ host.Sender, m wire.Message) {
+	if submit, ok := m.(*wire.Submit); ok {
+		p.got = append(p.got, submit.Position)
+	}
+	time.Sleep(p.each)
+}
+
+// A voter relays an entry once, and deposes a coordinator that leaves its oldest out. This is a second's work.
+func TestABurstOfRelaysIsServedWholeAndInOrder(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := newLan(t)
+		coordinator, voter, served := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true), &positions{each: 10 * time.Millisecond}
+		coordinator.Call(func() { coordinator.machine = served })
+		var sent []ring.Position
+		for at := range ring.Position(100) {
+			sent = append(sent, at)
+			frame := new(encoded).frameOf(&wire.Submit{Position: at, Relayed: true})
+			voter.Post(func() { voter.sendFrame(coordinator.at(), queued{frame: frame}, false) })
+		}
+		time.Sleep(3 * time.Second)
+		coordinator.Close()
+		require.Equal(t, sent, served.got)
+	})
+}
+
+// One turn of the loop takes a second. If all did, dropping every stale request would serve none.
+func TestAPeerWithLongTurnsStillServesRequests(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := newLan(t)
+		peer, app, served := n.add(wire.RolePeer, true), n.add(wire.RoleApp, false), &positions{}
+		peer.Call(func() { peer.machine = served })
+		peer.Call(func() {
+			peer.receive(app.self, &wire.Submit{Position: 1}, messageCostBytes)
+			peer.receive(app.self, &wire.Submit{Position: 2}, messageCostBytes)
+			time.Sleep(time.Second)
+		})
+		synctest.Wait()
+		peer.Close()
+		require.Equal(t, []ring.Position{2}, served.got)
 	})
 }

@@ -50,6 +50,8 @@ type target struct {
 	backoff   time.Duration
 	notBefore time.Duration
 	busy      bool
+	// silent is whether its last dial timed out.
+	silent bool
 }
 
 func (t *target) failed(now time.Duration) {
@@ -175,8 +177,12 @@ func (l *Loop) dial(to host.Addr, bulk bool) *route {
 			t.busy = false
 			return
 		}
+		connect := l.connect
+		if t.silent {
+			connect = l.connectToSilent
+		}
 		l.workers.Go(func() {
-			if k, err := l.connect(to, bulk); err != nil {
+			if k, err := connect(to, bulk); err != nil {
 				l.Post(func() { l.dialFailed(r, t, err) })
 			} else {
 				l.offer(k, func() { l.dialled(r, t, k) })
@@ -191,13 +197,23 @@ func (l *Loop) dial(to host.Addr, bulk bool) *route {
 	return r
 }
 
+// connectToSilent leaves half of the dials to addresses that may answer.
+func (l *Loop) connectToSilent(to host.Addr, bulk bool) (*connection, error) {
+	if err := l.silentDials.Acquire(l.ctx, 1); err != nil {
+		return nil, err
+	}
+	defer l.silentDials.Release(1)
+	return l.connect(to, bulk)
+}
+
+// connect begins its timeout only when its turn has come, since those before it may use up theirs.
 func (l *Loop) connect(to host.Addr, bulk bool) (*connection, error) {
-	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
-	defer cancel()
-	if err := l.dials.Acquire(ctx, 1); err != nil {
+	if err := l.dials.Acquire(l.ctx, 1); err != nil {
 		return nil, err
 	}
 	defer l.dials.Release(1)
+	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
+	defer cancel()
 	raw, err := l.openCounted(ctx, func() (net.Conn, error) { return l.config.Network.Dial(ctx, to.Dial) })
 	if err != nil {
 		return nil, err
@@ -209,7 +225,7 @@ func (l *Loop) connect(to host.Addr, bulk bool) (*connection, error) {
 }
 
 func (l *Loop) dialled(r *route, t *target, k *connection) {
-	t.busy = false
+	t.busy, t.silent = false, false
 	l.adopt(k)
 	if r.key.ID == (wire.Key{}) {
 		r.found = k.sender.ID
@@ -219,14 +235,14 @@ func (l *Loop) dialled(r *route, t *target, k *connection) {
 
 func (l *Loop) dialFailed(r *route, t *target, err error) {
 	l.config.Log.Debug("cannot connect", "addr", t.addr, "error", err)
-	t.busy = false
+	var network net.Error
+	t.busy, t.silent = false, errors.As(err, &network) && network.Timeout()
 	t.failed(l.Elapsed())
 	if r.connection != nil || r.dialling() {
 		return
 	}
 	l.forward(r, l.linkTo(r.key.Addr, false))
-	var network net.Error
-	if silent := errors.As(err, &network) && network.Timeout(); !silent && !r.key.bulk && r.key.ID != (wire.Key{}) {
+	if !t.silent && !r.key.bulk && r.key.ID != (wire.Key{}) {
 		l.machine.LinkDown(r.key.ID)
 	}
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +12,7 @@ import (
 
 // One peer's firewall lets datagrams out and none in. The two have a connection from the first second on.
 func TestAPeerWhoseDatagramsOnlyLeaveIsReachedWithoutStalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
 		walled, open := n.add(wire.RolePeer, true), n.add(wire.RolePeer, true)
 		n.lose(func(_, to netip.AddrPort, _ []byte) bool { return to == walled.udp })
@@ -34,7 +33,7 @@ func TestAPeerWhoseDatagramsOnlyLeaveIsReachedWithoutStalls(t *testing.T) {
 // No datagrams pass. The peer restarts in no time, at each point of the 7 s for which a silent session is kept.
 func TestAPeerWithoutUDPIsDialledAgainAsSoonAsItIsBack(t *testing.T) {
 	for offset := range 7 {
-		synctest.Test(t, func(t *testing.T) {
+		inBubble(t, func(t *testing.T) {
 			n := newLan(t)
 			n.lose(func(_, _ netip.AddrPort, _ []byte) bool { return true })
 			public, phone := n.add(wire.RolePeer, true), n.add(wire.RolePeer, false)
