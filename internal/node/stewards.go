@@ -17,6 +17,8 @@ const (
 	// Checkpoints go to all but stewards at swapRate bytes a second, after a burst of swapBurst's worth.
 	swapRate  = 1 << 20
 	swapBurst = 16 * time.Second
+	// askWitnessesEvery spaces a peer's questions about a checkpoint that it doubts.
+	askWitnessesEvery = 30 * time.Second
 )
 
 var appCardsPrefix = []byte("na")
@@ -25,6 +27,7 @@ var appCardsPrefix = []byte("na")
 type stewardship struct {
 	witnesses identity.Witnesses
 	swapped   host.Bucket
+	asked     host.Bucket
 }
 
 // onStewards takes the messages that carry what stewards have signed, or ask for it.
@@ -54,12 +57,29 @@ func (n *Node) takeCheckpoints(from host.Sender, chain []wire.SignedCharter) {
 
 // vouchedFor wants the word of the arc that this peer lies in, and of each in which it votes. With any one
 // arc's word, a captured arc could pass a former council's checkpoint from cohort to cohort round the ring.
+// Now and then it asks the voters that it has not heard, since gossip meets few of them.
 func (n *Node) vouchedFor(have map[wire.Key]bool) bool {
-	vouches := func(c *lineage.Proved) bool { return identity.CountAmong(c.Voters, have) > c.Faults() }
 	home := n.newestAt(identity.Position(&n.Card))
-	return home != nil && vouches(home) && !lineage.Retired(n.Trust, home.Cohort) && n.holdingWhere(func(h *holding) bool {
-		return h.cohort.Seat(n.Card.Key) >= 0 && !h.halted() && !vouches(h.cohort)
-	}) == nil
+	if home == nil || lineage.Retired(n.Trust, home.Cohort) {
+		return false
+	}
+	cohorts := []*lineage.Proved{home}
+	for _, h := range n.holdings {
+		if h.cohort.ID != home.ID && h.cohort.Seat(n.self) >= 0 && !h.halted() {
+			cohorts = append(cohorts, h.cohort)
+		}
+	}
+	cohorts = slices.DeleteFunc(cohorts, func(c *lineage.Proved) bool { return identity.CountAmong(c.Voters, have) > c.Faults() })
+	if len(cohorts) > 0 && n.stewardship.asked.Take(n.Host.Elapsed(), askWitnessesEvery, askWitnessesEvery) {
+		for _, cohort := range cohorts {
+			for _, voter := range cohort.Voters {
+				if voter.ID != n.self && !have[voter.ID] {
+					n.send(voter.ID, &wire.CheckpointSwap{Have: n.Trust.Digests()})
+				}
+			}
+		}
+	}
+	return len(cohorts) == 0
 }
 
 // answerSwap waits for the disk, since a steward takes the answer to mean that a revocation holds.

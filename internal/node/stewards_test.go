@@ -109,7 +109,6 @@ func afterAChangeOfCouncil(t *testing.T, has func(w *world, p *simring.Peer) boo
 		}
 		require.NoError(t, p.Trust.Adopt(new(w.Genesis.Sign(change))))
 	}
-	w.Run(5 * time.Minute)
 	return w
 }
 
@@ -122,6 +121,7 @@ func TestACapturedArcCannotSpreadAFormerCouncilsCheckpoint(t *testing.T) {
 		}
 		return slices.Contains(liars, p)
 	})
+	w.Run(5 * time.Minute)
 	captured := ring.ArcAt(w.app.Position("k"), 2)
 	for i, p := range w.Peers {
 		if !slices.Contains(liars, p) && !captured.Contains(identity.Position(&p.Node.Card)) {
@@ -132,6 +132,7 @@ func TestACapturedArcCannotSpreadAFormerCouncilsCheckpoint(t *testing.T) {
 
 func TestPeersThatMissedAFormerCouncilsCheckpointGetItFromTheirArcs(t *testing.T) {
 	w := afterAChangeOfCouncil(t, func(w *world, p *simring.Peer) bool { return slices.Index(w.Peers, p)%3 != 0 })
+	w.Run(90 * time.Second)
 	for i, p := range w.Peers {
 		require.True(t, p.Trust.Revoked(wire.Key{7}), "peer %d lacks it", i)
 	}
