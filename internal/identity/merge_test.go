@@ -76,6 +76,8 @@ func TestStewardsWhoHaveLeftOfficeAddNoLateCheckpoint(t *testing.T) {
 	trust := adopting(t, charter(9, revoking(wire.Key{1}), 1, 2), handover)
 	require.True(t, trust.Revoked(wire.Key{1}))
 	require.False(t, trust.IsSteward(signer(1).Key()))
+	require.Equal(t, handover.Charter.Council, *trust.Council())
+	require.Error(t, trust.Adopt(charter(10, nil, 1, 2)))
 }
 
 func TestAnEndedKeyKeepsOnlyTheListedCards(t *testing.T) {
