@@ -83,12 +83,13 @@ type surveyor struct {
 	*visit
 	surveyPlan
 	slots chan struct{}
-	// answered is when any arc last did, in nanoseconds.
+	began time.Time
+	// answered is when any arc last did, in nanoseconds since began, so that setting the clock changes no wait.
 	answered atomic.Int64
 }
 
 func (v *visit) surveyor(plan surveyPlan) *surveyor {
-	return &surveyor{visit: v, surveyPlan: plan, slots: make(chan struct{}, arcsAtOnce)}
+	return &surveyor{visit: v, surveyPlan: plan, slots: make(chan struct{}, arcsAtOnce), began: time.Now()}
 }
 
 // survey gives the newest checkpoint, and a finding for each of its anchors.
@@ -307,7 +308,7 @@ func (s *surveyor) patiently(ctx context.Context, start func(done func(courier.D
 	defer cancel()
 	go func() {
 		defer cancel()
-		for left := s.patience; left > 0; left = s.patience - time.Since(time.Unix(0, s.answered.Load())) {
+		for left := s.patience; left > 0; left = s.patience - time.Since(s.began.Add(time.Duration(s.answered.Load()))) {
 			select {
 			case <-ctx.Done():
 				return
@@ -317,7 +318,7 @@ func (s *surveyor) patiently(ctx context.Context, start func(done func(courier.D
 	}()
 	d, err := s.await(ctx, start)
 	if err == nil {
-		s.answered.Store(time.Now().UnixNano())
+		s.answered.Store(int64(time.Since(s.began)))
 	}
 	return d, err
 }
