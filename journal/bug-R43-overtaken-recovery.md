@@ -8,9 +8,11 @@
 **Fix.** If the draft accepts loss, she also reads the arc, and plans again from the statements that she gets now. She refuses if the arc serves,
 has a later cohort, or would start from another block. `recover` then makes a draft that keeps the write.
 
-**Test.** `TestTheLastSignerRefusesARecoveryThatTheArcHasOvertaken`, on real peers.
+A complete recovery that had not been published did the same, with the steward's next command. That now reads the arc first, and drops the checkpoint if the old generation answers.
 
-**Cost.** That signature takes one `--timeout` longer. Voters that came back are halted by the asking, so the arc is out until the new draft is signed.
+**Tests.** `TestTheLastSignerRefusesARecoveryThatTheArcHasOvertaken` and `TestAnUnpublishedRecoveryDoesNotUndoWhatReturningVotersSaved`, on real peers.
+
+**Cost.** That signature, or a late `publish`, takes one `--timeout` longer. Voters that came back are halted by the asking, so the arc is out until the new draft is signed.
 If they have replaced the halted members meanwhile, no recovery is needed, but those who signed the draft sign no checkpoint for 14 days.
 
-**Left.** `publish` of a complete recovery does not look, and nothing can see voters that return in the seconds after the look. Both are part of [R40](bug-R40-replaced-while-running.md).
+**Left.** A late `publish` misses an arc that came back and went out again, and nothing can see voters that return in the seconds after the look. Both are part of [R40](bug-R40-replaced-while-running.md).

@@ -74,6 +74,8 @@ type unpublished struct {
 	Expires wire.Time `json:"expires,omitzero"`
 	// Revives is set if one recovers an arc, which another steward may do too.
 	Revives bool `json:"revives,omitempty"`
+	// fresh is set if this very command completed the recovery, and so has just seen its arc out.
+	fresh bool
 }
 
 func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
@@ -81,6 +83,7 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 		s.known.Unpublished = &unpublished{Before: before}
 	}
 	u := s.known.Unpublished
+	u.fresh = draft.Revival != nil && !u.Revives
 	if u.Revives = u.Revives || draft.Revival != nil; u.Expires == 0 && draft.movesAnchors() {
 		u.Expires = draft.Checkpoint.Charter.Issued.Add(draftLife)
 	}
@@ -91,7 +94,7 @@ func (u *unpublished) expired() bool {
 }
 
 // dropIfHarmful reads the ring before anything is handed to it. It forgets the checkpoints that the ring
-// lacks if they would strand an arc: with anchors that are too old, or by unseating another's recovery.
+// lacks if they would harm an arc: with anchors that are too old, or by unseating another's recovery or a cohort that has come back.
 func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 	u := s.known.Unpublished
 	if u == nil || !u.Revives && !u.expired() {
@@ -117,6 +120,14 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 			why = "is over ten days old"
 		case inRing.Generation > lineage.AnchorAt(before, mine.Arc.Start).Generation && inRing.Generation == mine.Generation:
 			why = fmt.Sprintf("would undo another recovery of arc %s", mine.Arc.Arc)
+		case mine.Generation > inRing.Generation && !u.fresh:
+			back, err := s.stillServes(ctx, access, theirs.Fork(), mine)
+			if err != nil {
+				return err
+			}
+			if back {
+				why = fmt.Sprintf("would throw away writes in arc %s, which serves again", mine.Arc.Arc)
+			}
 		}
 	}
 	if why == "" {

@@ -254,6 +254,19 @@ func (v *visit) overtaken(ctx context.Context, patience time.Duration, c *reviva
 	return overtaken
 }
 
+// stillServes reports whether the generation that a recovery's anchor replaces answers a read.
+func (s *Steward) stillServes(ctx context.Context, access Access, trust *identity.Trust, revived wire.Anchor) (bool, error) {
+	v, err := s.visitWith(trust, access)
+	if err != nil {
+		return false, err
+	}
+	defer v.loop.Close()
+	waiting, cancel := context.WithTimeout(ctx, access.patience())
+	defer cancel()
+	cohort, err := v.read(waiting, revived.Arc.Arc)
+	return err == nil && cohort.Generation < revived.Generation, ctx.Err()
+}
+
 // TooFew explains a recovery that bears fewer than no liars.
 func TooFew(bears int) error {
 	return fmt.Errorf("it takes %d more surviving voters to be sure of every saved write: "+
