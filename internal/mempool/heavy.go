@@ -16,26 +16,42 @@ import (
 // keep, for their receipts, the entries of an app that they can see filling the blocks.
 
 const (
-	// heavyBytes of one block make an app heavy, until a few blocks could have come without it.
+	// heavyBytes within two timeouts make an app heavy for two more. Blocks of under leastWeighed do not count.
 	heavyBytes   = 32 << 10
+	leastWeighed = 8 << 10
 	maxHeavyApps = 256
+	// epochPause is how long an app stays heavy as an epoch begins.
+	epochPause = 3 * time.Second
 )
 
-type heavyApps map[wire.ID]time.Duration
+type heavyApps map[wire.ID]usage
 
-// Weigh notes the apps that fill a block, which is about to be committed.
+// usage is the bytes that an app has been served before a time, and until when it is heavy.
+type usage struct {
+	bytes         int
+	before, until time.Duration
+}
+
+// Weigh notes the apps that fill a block, which is about to be committed with its receipts.
 func (m *Mempool) Weigh(b *blocklog.Block) {
-	if b.Size < heavyBytes || m.Seat < 0 {
+	if b.Size < leastWeighed || m.Seat < 0 {
 		return
 	}
-	now := m.Host.Elapsed()
+	now, span := m.Host.Elapsed(), 2*m.Terms.Timeout()
+	m.busyUntil = now + m.Terms.Due(0)
 	if len(m.heavy) >= maxHeavyApps {
-		maps.DeleteFunc(m.heavy, func(_ wire.ID, until time.Duration) bool { return until <= now })
+		maps.DeleteFunc(m.heavy, func(_ wire.ID, u usage) bool { return max(u.before, u.until) <= now })
 	}
 	for app, size := range servedBytes(b, m.Cohort.Arc.Arc) {
-		if size >= heavyBytes {
-			m.heavy[app] = now + 2*m.Terms.Timeout()
+		u := m.heavy[app]
+		if now >= u.before {
+			u.bytes, u.before = 0, now+span
 		}
+		u.bytes += size
+		if u.bytes >= heavyBytes {
+			u = usage{until: now + span}
+		}
+		m.heavy[app] = u
 	}
 }
 
@@ -60,16 +76,17 @@ func servedBytes(b *blocklog.Block, arc ring.Arc) map[wire.ID]int {
 	return bytes
 }
 
-func (m *Mempool) isHeavy(entry *wire.Entry) bool {
-	return entry.Step == wire.StepVote && m.heavy[entry.Signed.Grant.Card.App] > m.Host.Elapsed()
+// isHeavy is never true of an unsigned step, since a coordinator can make those up.
+func (m *Mempool) isHeavy(s *request) bool {
+	return s.ticket.Step == wire.StepVote && m.heavy[s.sender].until > m.Host.Elapsed()
 }
 
 // InheritHeavy allows for the pause between epochs, after which clients send everything again.
 func (m *Mempool) InheritHeavy(last *Mempool) {
 	now := m.Host.Elapsed()
-	for app, until := range last.heavy {
-		if until > now {
-			m.heavy[app] = now + heavyLife
+	for app, u := range last.heavy {
+		if u.until > now {
+			m.heavy[app] = usage{until: now + epochPause}
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package mempool holds the entries that a voter has been handed and has not yet seen committed.
-// Any voter can give the receipt, since each runs the blocks, and each times the coordinator by its
-// oldest entry. A coordinator also has a Queue, from which it fills blocks.
+// Any voter can give the receipt, since each runs the blocks, and each times the coordinator by a
+// few of its entries. A coordinator also has a Queue, from which it fills blocks.
 package mempool
 
 import (
@@ -15,13 +15,12 @@ import (
 )
 
 const (
-	maxPendingEntries = 1 << 15
-	maxPendingBytes   = 32 << 20
-	maxWaiters        = 8
-	// EntryLife is how long an entry is kept after it was last sent.
+	maxPendingBytes = 32 << 20
+	// requestBytes is roughly what a request costs beyond its encoding.
+	requestBytes = 1 << 10
+	maxWaiters   = 8
+	// EntryLife is the longest that an entry is kept after it was last sent.
 	EntryLife = 20 * time.Second
-	// heavyLife is the same for an entry that was never relayed.
-	heavyLife = 3 * time.Second
 )
 
 var errChore = &txn.Rejection{Reason: wire.ReasonDenied, Detail: "only an arc's own voters may ask it to tidy up"}
@@ -31,6 +30,9 @@ type Terms interface {
 	Coordinator() wire.Key
 	Timeout() time.Duration
 	Waited(since time.Duration) time.Duration
+	Due(bytes int) time.Duration
+	LastProgress() time.Duration
+	LoopLag() time.Duration
 	CheckWithin(time.Duration)
 	Expect()
 }
@@ -42,38 +44,79 @@ type Mempool struct {
 
 	byTicket map[wire.Ticket]*request
 	// oldest is in order of arrival, and may still hold requests that are done.
-	oldest []*request
-	bytes  int
+	oldest  []*request
+	bytes   int
+	senders map[wire.ID]*sender
+	// windows has the bytes that are being timed.
+	windows map[window]int
 	// resolutions counts those that have been filed, each of which may free a read.
 	resolutions uint64
 	heavy       heavyApps
+	// busyUntil follows each block that is large enough to fill a home uplink for a while.
+	busyUntil time.Duration
 	// nudged is when late entries were last sent to the coordinator again, and shared to all voters.
 	nudged, shared time.Duration
 
 	// queue is nil unless this voter coordinates, and blockBytes how large its blocks could be when it last did.
 	queue      *Queue
 	blockBytes int
+	// led is whether it had a queue in the last term.
+	led bool
 }
 
 type request struct {
 	ticket  wire.Ticket
 	entry   wire.Entry
 	size    int
+	sender  wire.ID
 	clients []host.Addr
 	// unpin lets the directory forget the cohorts that signed its evidence.
 	unpin func()
-	// since is when the present coordinator was given it, and asked when it was last sent here.
-	since, asked           time.Duration
-	shared, passedOn, done bool
-	// unrelayed is set if it was kept back because its app was heavy.
-	unrelayed bool
-	// told is whether it was this voter that shared it.
-	told bool
+	came  time.Duration
+	// asked is when it was last sent here. wantsVerdict is set if that was after its deadline, as a
+	// finisher or a client with a slow clock does, or if it is a coordinator's that a voter times.
+	asked              time.Duration
+	wantsVerdict, done bool
+	// timing is nil unless this voter has given it to the coordinator.
+	timing *timing
+}
+
+// sender is an app or a peer that has requests here.
+type sender struct {
+	bytes int
+	// timedAt is when one of them was last given to the coordinator.
+	timedAt time.Duration
+}
+
+// origin is where an entry came from.
+type origin struct {
+	host.Addr
+	relayed bool
+	// sender is who is charged for it: the app that signed it, or else the app or peer that sent it.
+	// The unsigned steps that voters relay share the zero id.
+	sender wire.ID
+}
+
+func originOf(from host.Sender, relayed bool, entry *wire.Entry) origin {
+	o := origin{Addr: from.Addr, relayed: relayed}
+	switch {
+	case entry.Step == wire.StepVote:
+		o.sender = entry.Signed.Grant.Card.App
+	case relayed:
+	case from.Grant == nil || from.IsPeer():
+		copy(o.sender[:], from.ID[:])
+	default:
+		o.sender = from.Grant.Card.App
+	}
+	return o
 }
 
 // New makes an empty mempool.
 func New(members *roster.Roster, terms Terms) *Mempool {
-	return &Mempool{Roster: members, Terms: terms, byTicket: map[wire.Ticket]*request{}, heavy: heavyApps{}}
+	return &Mempool{
+		Roster: members, Terms: terms,
+		byTicket: map[wire.Ticket]*request{}, senders: map[wire.ID]*sender{}, windows: map[window]int{}, heavy: heavyApps{},
+	}
 }
 
 // Close lets the requests go, once the next epoch has had its chance to inherit them.
@@ -98,7 +141,7 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 	}
 	m.Learn(submit.Lineages)
 	now := wire.TimeOf(m.Host.Now())
-	var fresh []wire.Entry
+	var fresh []*request
 	var taken []wire.Hash
 	for i := range submit.Entries {
 		entry := &submit.Entries[i]
@@ -111,11 +154,9 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 			for j := range entry.Signed.Txns {
 				m.Parcels.Complete(&entry.Signed.Txns[j]) // so that it is relayed by name
 			}
-			var novel []wire.Entry
-			novel, err = m.file(from.Addr, submit.Relayed, entry, tickets)
-			if !m.isHeavy(entry) {
-				fresh = append(fresh, novel...)
-			}
+			var timed []*request
+			timed, err = m.file(originOf(from, submit.Relayed, entry), entry, tickets)
+			fresh = append(fresh, timed...)
 		}
 		bodies := make([]wire.Hash, len(tickets))
 		for i, ticket := range tickets {
@@ -128,41 +169,22 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 			m.Refuse(from.Addr, bodies, err)
 		}
 	}
-	if m.queue == nil {
-		m.relay(m.Terms.Coordinator(), fresh)
-	}
+	m.relay(m.Terms.Coordinator(), fresh)
 	if !submit.Relayed && len(taken) > 0 && m.QuorumLost() {
 		m.Refuse(from.Addr, taken, roster.ErrNoQuorum)
 	}
 	m.Terms.Expect()
 }
 
-// file records who waits for an admitted entry, and returns the parts that were not here yet.
-func (m *Mempool) file(client host.Addr, relayed bool, entry *wire.Entry, tickets []wire.Ticket) ([]wire.Entry, error) {
-	now := m.Host.Elapsed()
-	// A coordinator's pool has bounds of its own, which are fair between apps. It takes what voters
-	// relay even when it is behind, since they would depose it otherwise.
-	if m.queue == nil && (len(m.byTicket) >= maxPendingEntries || m.bytes >= maxPendingBytes) ||
-		m.queue != nil && !relayed && m.byTicket[tickets[0]] == nil && m.queue.Backlogged(entry, now) {
-		return nil, roster.ErrOverloaded
-	}
-	var novel []wire.Entry
-	if !slices.ContainsFunc(tickets, func(t wire.Ticket) bool { return m.byTicket[t] != nil }) {
-		novel = []wire.Entry{*entry}
-	} else {
-		for i, ticket := range tickets {
-			if m.byTicket[ticket] == nil {
-				novel = append(novel, txn.Only(entry, i))
-			}
-		}
-	}
+// file records who waits for an admitted entry, and returns the parts that this voter begins to time.
+func (m *Mempool) file(from origin, entry *wire.Entry, tickets []wire.Ticket) (timed []*request, err error) {
 	if m.queue != nil {
-		for _, part := range novel {
-			if err := m.queue.Add(part, now); err != nil {
-				return nil, err
-			}
-		}
-		m.queue.wake()
+		err = m.queue.admit(from, entry, tickets)
+	} else if !m.hasRoom(from, entry, tickets) {
+		err = roster.ErrOverloaded
+	}
+	if err != nil {
+		return nil, err
 	}
 	header := *entry // its grant and evidence, which the transactions share
 	header.Signed.Txns = nil
@@ -170,23 +192,49 @@ func (m *Mempool) file(client host.Addr, relayed bool, entry *wire.Entry, ticket
 	for i, ticket := range tickets {
 		s := m.byTicket[ticket]
 		if s == nil {
-			s = &request{ticket: ticket, entry: txn.Only(entry, i), size: share + entry.Signed.Txns[i].Msgsize(), since: now, asked: now, shared: relayed}
-			s.unpin = m.Directory.Pin(&s.entry)
-			s.unrelayed = m.queue == nil && m.isHeavy(entry)
-			m.byTicket[ticket], m.oldest, m.bytes = s, append(m.oldest, s), m.bytes+s.size
-			if ticket.Step == wire.StepResolve {
-				m.resolutions++
+			s = m.add(&request{ticket: ticket, entry: txn.Only(entry, i), size: share + entry.Signed.Txns[i].Msgsize(), sender: from.sender})
+		}
+		var via wire.Key
+		if from.relayed {
+			// That does not renew it, or voters would keep it alive for each other long after its client had gone.
+			via, s.wantsVerdict = from.ID, s.wantsVerdict || m.queue != nil
+		} else {
+			s.asked, s.wantsVerdict = m.Host.Elapsed(), s.wantsVerdict || m.pastDeadline(&s.entry, 0)
+			if !slices.Contains(s.clients, from.Addr) {
+				s.clients = append(s.clients[max(len(s.clients)+1-maxWaiters, 0):], from.Addr)
 			}
 		}
-		if relayed {
-			continue // or voters would keep an entry alive for each other long after its client had gone
-		}
-		s.asked = now
-		if !slices.Contains(s.clients, client) {
-			s.clients = append(s.clients[max(len(s.clients)+1-maxWaiters, 0):], client)
+		switch {
+		case m.queue != nil || s.timing != nil:
+		case m.startTiming(s, via):
+			timed = append(timed, s)
+		case len(s.clients) == 0:
+			m.remove(s)
 		}
 	}
-	return novel, nil
+	return timed, nil
+}
+
+// hasRoom lets a sender hold no more than is left free. The windows bound the small entries that voters share.
+func (m *Mempool) hasRoom(from origin, entry *wire.Entry, tickets []wire.Ticket) bool {
+	used := m.bytes + requestBytes*len(m.byTicket)
+	if own := m.senders[from.sender]; own != nil {
+		used += own.bytes
+	}
+	return used < maxPendingBytes || from.relayed && entry.Msgsize() <= maxSharedBytes || len(tickets) == 1 && m.byTicket[tickets[0]] != nil
+}
+
+func (m *Mempool) add(s *request) *request {
+	s.came, s.asked, s.unpin = m.Host.Elapsed(), m.Host.Elapsed(), m.Directory.Pin(&s.entry)
+	m.byTicket[s.ticket], m.oldest, m.bytes = s, append(m.oldest, s), m.bytes+s.size
+	if m.senders[s.sender] == nil {
+		m.senders[s.sender] = &sender{}
+	}
+	m.senders[s.sender].bytes += s.size + requestBytes
+	if s.ticket.Step == wire.StepResolve {
+		m.resolutions++
+	}
+	return s
 }
 
 // InheritRequests lets a coordinator carry on in the next epoch with the entries that were waiting, and
@@ -200,11 +248,11 @@ func (m *Mempool) InheritRequests(last *Mempool) {
 		return // the entries were admitted for the whole of an arc that has split
 	}
 	for _, s := range last.oldest {
-		if s.done || m.lapsed(&s.entry) {
+		if s.done || m.lapsed(&s.entry) || m.expired(s) {
 			continue
 		}
 		for _, client := range s.clients {
-			_, _ = m.file(client, false, &s.entry, []wire.Ticket{s.ticket}) // its client sends it again in any case
+			_, _ = m.file(origin{Addr: client, sender: s.sender}, &s.entry, []wire.Ticket{s.ticket}) // its client sends it again in any case
 		}
 	}
 }
@@ -212,7 +260,12 @@ func (m *Mempool) InheritRequests(last *Mempool) {
 func (m *Mempool) remove(s *request) {
 	delete(m.byTicket, s.ticket)
 	s.unpin()
+	m.stopTiming(s)
 	m.bytes -= s.size
+	m.senders[s.sender].bytes -= s.size + requestBytes
+	if m.senders[s.sender].bytes == 0 {
+		delete(m.senders, s.sender)
+	}
 	s.done, s.entry = true, wire.Entry{}
 	for len(m.oldest) > 0 && m.oldest[0].done {
 		m.oldest[0] = nil
@@ -221,37 +274,44 @@ func (m *Mempool) remove(s *request) {
 }
 
 // Answer sends receipts for a committed block. Without a certificate of the block's own
-// there is no receipt, so its entries go round again and repeat their results.
+// there is no receipt, so its entries are still owed: they go round again and repeat their results.
 func (m *Mempool) Answer(b *blocklog.Block, cert *wire.Cert) {
 	if len(m.byTicket) == 0 {
 		return
 	}
 	var replies roster.Outbox[wire.Proven]
 	var again []*request
+	freed := false
 	for i := range b.Results {
 		s := m.byTicket[b.Results[i].Ticket]
 		if s == nil {
 			continue
 		}
-		if cert == nil && len(s.clients) > 0 {
-			s.since = m.Host.Elapsed()
+		if cert == nil && (len(s.clients) > 0 || s.timing != nil) {
+			if s.timing != nil {
+				s.timing.since = m.Host.Elapsed()
+			}
 			again = append(again, s)
 			continue
 		}
 		for _, client := range s.clients {
 			replies.Add(client, wire.Proven{Result: b.Results[i], Index: uint32(i), Path: b.Tree.Path(i)})
 		}
+		freed = freed || s.timing != nil
 		m.remove(s)
 	}
 	for i, client := range replies.Clients {
 		m.Host.Send(client, &wire.Receipt{Cert: *cert, Results: replies.Items[i]})
 	}
 	m.hand(again)
+	if freed {
+		m.timeMore()
+	}
 }
 
 // Slow reports whether the oldest waiting entry has taken longer than a write should.
 func (m *Mempool) Slow() bool {
-	return len(m.oldest) > 0 && m.Host.Elapsed()-m.oldest[0].since > m.Terms.Timeout()/2
+	return len(m.oldest) > 0 && m.Host.Elapsed()-m.oldest[0].came > m.Terms.Timeout()/2
 }
 
 // Clients lists those who wait for a receipt, perhaps more than once.

@@ -25,7 +25,10 @@ func (v *voter) Timeout() time.Duration                   { return timeout }
 func (v *voter) Waited(since time.Duration) time.Duration { return v.Host.Elapsed() - since }
 func (v *voter) CheckWithin(time.Duration)                {}
 
-func (v *voter) Expect() {}
+func (v *voter) Expect()                     {}
+func (v *voter) Due(int) time.Duration       { return 8 * timeout }
+func (v *voter) LastProgress() time.Duration { return 0 }
+func (v *voter) LoopLag() time.Duration      { return 0 }
 
 func newVoter(t *testing.T, seat int) *voter {
 	v := &voter{Holder: rostertest.New(t, seat)}

@@ -21,6 +21,8 @@ import (
 const (
 	// Poll is how often entries that wait are tried again.
 	Poll = 50 * time.Millisecond
+	// inlineBytes is how large a transaction may be that goes in a block of any size, if nothing else waits.
+	inlineBytes = 64 << 10
 	// maxSpreading bounds what has been offered and not yet proposed, so that voters still have it then.
 	maxSpreading = parcel.MaxStoreBytes * 3 / 8
 	// maxSpreadTime is about as long as a client lets one attempt live.
@@ -57,6 +59,7 @@ type Queue struct {
 type spreading struct {
 	entry  wire.Entry
 	ticket wire.Ticket
+	sender wire.ID
 	size   int
 	came   time.Duration
 	// parcel is nil while it waits for its turn.
@@ -88,9 +91,6 @@ func (q *Queue) ParcelsChanged() {
 	}
 }
 
-// appOf is zero for the unsigned steps, which take their turn as one app.
-func appOf(entry *wire.Entry) wire.ID { return entry.Signed.Grant.Card.App }
-
 func hasLarge(entry *wire.Entry) bool {
 	for i := range entry.Signed.Txns {
 		if parcel.Large(&entry.Signed.Txns[i]) {
@@ -103,11 +103,41 @@ func hasLarge(entry *wire.Entry) bool {
 // Len counts large transactions too, so that voters who time it see blocks certified meanwhile.
 func (q *Queue) Len() int { return q.Pool.Len() + len(q.spreading) }
 
-// Backlogged never refuses an app's small entries on account of its large ones.
-func (q *Queue) Backlogged(entry *wire.Entry, now time.Duration) bool {
-	return q.Pool.Backlogged(entry, now) || hasLarge(entry) && len(entry.Evidence) == 0 &&
+// admit queues the parts of an entry that are not pending yet. It takes what voters relay even when
+// it is behind, since they time that.
+func (q *Queue) admit(from origin, entry *wire.Entry, tickets []wire.Ticket) error {
+	now := q.m.Host.Elapsed()
+	pending := func(t wire.Ticket) bool { return q.m.byTicket[t] != nil }
+	if !from.relayed && !pending(tickets[0]) && q.backlogged(from.sender, entry, now) {
+		return roster.ErrOverloaded
+	}
+	defer q.wake()
+	if !slices.ContainsFunc(tickets, pending) {
+		return q.add(from.sender, *entry, now)
+	}
+	for i, ticket := range tickets {
+		if pending(ticket) {
+			continue
+		}
+		if err := q.add(from.sender, txn.Only(entry, i), now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// shed drops what is no longer pending, unless voters have been made to fetch it.
+func (q *Queue) shed() {
+	q.Keep(func(ticket wire.Ticket) bool {
+		return q.m.byTicket[ticket] != nil || slices.ContainsFunc(q.spreading, func(c *spreading) bool { return c.ticket == ticket })
+	})
+}
+
+// backlogged never refuses an app's small entries on account of its large ones.
+func (q *Queue) backlogged(sender wire.ID, entry *wire.Entry, now time.Duration) bool {
+	return q.Backlogged(sender, entry, now) || hasLarge(entry) && len(entry.Evidence) == 0 &&
 		slices.ContainsFunc(q.spreading, func(c *spreading) bool {
-			return c.parcel == nil && appOf(&c.entry) == appOf(entry) && now-c.came > maxTurnWait
+			return c.parcel == nil && c.sender == sender && now-c.came > maxTurnWait
 		})
 }
 
@@ -115,7 +145,7 @@ func (q *Queue) Backlogged(entry *wire.Entry, now time.Duration) bool {
 func (q *Queue) load(app wire.ID, counts func(*spreading) bool) (own, total int) {
 	for _, c := range q.spreading {
 		if !c.gone && counts(c) {
-			if total += c.size; appOf(&c.entry) == app {
+			if total += c.size; c.sender == app {
 				own += c.size
 			}
 		}
@@ -125,28 +155,28 @@ func (q *Queue) load(app wire.ID, counts func(*spreading) bool) (own, total int)
 
 // fits lets an app have no more of a limit than is left free, so that there is room for another.
 func (q *Queue) fits(c *spreading, limit int, counts func(*spreading) bool) bool {
-	own, total := q.load(appOf(&c.entry), counts)
+	own, total := q.load(c.sender, counts)
 	return own+total+c.size <= limit
 }
 
 // mayBegin lets each app spread one transaction whatever the window.
 func (q *Queue) mayBegin(c *spreading) bool {
-	own, total := q.load(appOf(&c.entry), func(other *spreading) bool { return other.parcel != nil && !other.pooled })
+	own, total := q.load(c.sender, func(other *spreading) bool { return other.parcel != nil && !other.pooled })
 	return (own == 0 || total+c.size <= q.window) && q.fits(c, maxSpreading, func(other *spreading) bool { return other.parcel != nil })
 }
 
-// Add is the pool's, but for large transactions. While any is being spread all are, since blocks
+// add is the pool's, but for large transactions. While any is being spread all are, since blocks
 // would take the uplink from the parcels.
-func (q *Queue) Add(entry wire.Entry, now time.Duration) error {
+func (q *Queue) add(sender wire.ID, entry wire.Entry, now time.Duration) error {
 	if !hasLarge(&entry) {
-		return q.Pool.Add(entry, now)
+		return q.AddFrom(sender, entry, now)
 	}
 	for i, ticket := range txn.Tickets(&entry) {
-		c := &spreading{entry: txn.Only(&entry, i), ticket: ticket, came: now}
+		c := &spreading{entry: txn.Only(&entry, i), ticket: ticket, sender: sender, came: now}
 		c.size = c.entry.Msgsize()
 		switch {
-		case !hasLarge(&c.entry) || len(q.spreading) == 0 && q.Bytes()+c.size <= q.BlockBytes:
-			if err := q.Pool.Add(c.entry, now); err != nil {
+		case !hasLarge(&c.entry) || len(q.spreading) == 0 && q.Bytes()+c.size <= max(q.BlockBytes, inlineBytes):
+			if err := q.AddFrom(sender, c.entry, now); err != nil {
 				return err
 			}
 		case slices.ContainsFunc(q.spreading, func(other *spreading) bool { return other.ticket == ticket }):
@@ -176,7 +206,7 @@ func (q *Queue) review() {
 	for _, c := range q.spreading {
 		switch {
 		case c.pooled:
-		case now-c.came > maxSpreadTime:
+		case now-c.came > maxSpreadTime || c.parcel == nil && m.pastDeadline(&c.entry, 0) && len(c.entry.Evidence) == 0:
 			q.drop(c)
 		case c.parcel != nil:
 			q.follow(c, now)
@@ -227,7 +257,7 @@ func (q *Queue) follow(c *spreading, now time.Duration) {
 		return
 	}
 	c.pooled, q.silent = true, silent
-	if m.lapsed(&c.entry) || q.AddHeld(c.entry, now) != nil {
+	if m.lapsed(&c.entry) || q.AddHeld(c.sender, c.entry, now) != nil {
 		q.drop(c)
 		return
 	}

@@ -13,10 +13,17 @@ const (
 	lagFactor = 8
 	lagLife   = 10 * time.Second
 	lagGap    = 150 * time.Millisecond
+	// lagFall is how long it takes to fall by a factor of e. It cannot fall with each alarm, since a
+	// starved process rings many on time between its stalls, and few during them.
+	lagFall = 3 * time.Second
 )
 
 // loopLag is how late this peer has been running.
-type loopLag struct{ mean, at time.Duration }
+type loopLag struct {
+	mean, at time.Duration
+	// watchUntil keeps it measured after a slow turn, which the coordinator would otherwise be blamed for.
+	watchUntil time.Duration
+}
 
 // noteLag is called as an alarm rings, and keeps it ringing for as long as it rings late.
 func (p *Pacemaker) noteLag(late time.Duration) {
@@ -24,8 +31,12 @@ func (p *Pacemaker) noteLag(late time.Duration) {
 	if now-s.at > lagLife {
 		s.mean = 0
 	}
-	s.mean, s.at = s.mean+(min(late, maxLateness)-s.mean)/8, now
-	if p.LoopLag() > lagGap {
+	weight := 1.0 / 8
+	if late < s.mean {
+		weight = min(weight, float64(now-s.at)/float64(lagFall))
+	}
+	s.mean, s.at = s.mean+time.Duration(weight*float64(min(late, maxLateness)-s.mean)), now
+	if p.LoopLag() > lagGap || now < s.watchUntil {
 		p.CheckLag()
 	}
 }

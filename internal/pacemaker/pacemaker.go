@@ -75,7 +75,9 @@ type Pacemaker struct {
 	complained time.Duration
 	// backoff counts the recent terms that ended in complaints, which lengthen the timeout.
 	backoff int
-	passed  time.Duration
+	// passed is when this voter last followed a pass, and passedTo the highest term that one has named in this term.
+	passed   time.Duration
+	passedTo uint64
 	// grievances is, by seat, the last complaint that asked this voter to take over.
 	grievances []grievance
 
@@ -123,7 +125,7 @@ func (p *Pacemaker) Coordinator() wire.Key { return p.Cohort.Coordinator(p.term)
 func (p *Pacemaker) Enter(term uint64) {
 	now, before, complained := p.Host.Elapsed(), p.Coordinator(), p.attempts > 0
 	if term > p.term {
-		p.scoreTerm(p.Cohort.Coordinator(term))
+		p.scoreTerm(term)
 	}
 	p.backoff = p.backoffAt(now)
 	if complained {
@@ -131,6 +133,7 @@ func (p *Pacemaker) Enter(term uint64) {
 	}
 	p.term, p.began, p.attempts, p.distrust, p.opening = term, now, 0, false, nil
 	p.silence.restart(now)
+	p.passedTo = 0
 	p.turns, p.transfer = nil, transfer{alarm: p.transfer.alarm}
 	if p.Coordinator() == p.Self && p.Seat >= 0 && term == p.Voter.Promised() {
 		// An epoch's first term needs no timeouts.
@@ -168,11 +171,13 @@ func (p *Pacemaker) OnPass(from wire.Key, pass *wire.Pass) {
 	case p.endOwed && !p.Down(from):
 	// A pass may be a way to keep the role among liars.
 	case p.Cohort.Coordinator(pass.Term) != from && (p.shuns(p.Cohort.Coordinator(pass.Term)) || p.Inherited()):
+	// The complaints that it earns can be kept, and used to take the role back from any successor.
+	case p.failing(from) && p.failing(p.Cohort.Coordinator(pass.Term)):
 	case p.Crowded():
 		p.Complain()
 	// A coordinator under complaint must not escape by choosing who comes next.
 	case (p.attempts == 0 || p.Down(from)) && (p.passed == 0 || now-p.passed >= passGap):
-		p.passed = now
+		p.passed, p.passedTo = now, max(p.passedTo, pass.Term)
 		p.complain(pass.Term)
 	}
 }

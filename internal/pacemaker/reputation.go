@@ -38,6 +38,7 @@ type score struct {
 	shunnedUntil time.Duration
 	slowness     int
 	slowAt       time.Duration
+	dating
 }
 
 func (r *Reputation) of(id wire.Key) score {
@@ -75,7 +76,7 @@ func (r *Reputation) fail(id wire.Key, failures int, now time.Duration) {
 			s.shunnedUntil += min(shunFor<<min(s.failures-2, 8), maxShun)
 		}
 	}
-	s.slowness = 0
+	s.slowness, s.swings = 0, 0
 	r.put(s)
 }
 
@@ -108,7 +109,7 @@ func (p *Pacemaker) crawling() bool {
 func (p *Pacemaker) unwanted() bool {
 	present := p.Coordinator()
 	unchosen := p.term == 0 && p.Host.Elapsed()-p.began < complaintLife
-	return (p.shuns(present) && (unchosen || p.Barred(present)) || p.crawling()) && p.hasHeir()
+	return (p.shuns(present) && (unchosen || p.Barred(present)) || p.crawling() || p.swinging()) && p.hasHeir()
 }
 
 func (p *Pacemaker) mayInherit(id wire.Key) bool {
@@ -119,12 +120,14 @@ func (p *Pacemaker) hasHeir() bool { return slices.ContainsFunc(p.Cohort.Coordin
 
 // scoreTerm is called as a term ends. A coordinator that gave the role up before this voter had
 // cause to complain has not failed.
-func (p *Pacemaker) scoreTerm(next wire.Key) {
-	now, old, reputation := p.Host.Elapsed(), p.Coordinator(), &p.Machine.Reputation
+func (p *Pacemaker) scoreTerm(nextTerm uint64) {
+	now, old, next, reputation := p.Host.Elapsed(), p.Coordinator(), p.Cohort.Coordinator(nextTerm), &p.Machine.Reputation
 	switch {
 	case old == p.Self || next == old || !p.Voter.Recovered():
-	case !p.Down(old) && (p.crawling() || now >= p.turnDeadline()):
+	case !p.Down(old) && (p.crawling() || p.swinging() || now >= p.turnDeadline()):
 		reputation.fail(old, 2, now)
+	case !p.Down(old) && p.passedTo > nextTerm:
+		reputation.fail(old, 2, now) // the complaints that its pass earned are unspent, and could end its successor's term
 	case p.attempts > 0 || p.passed <= p.began && now-p.began > p.Timeout()/2:
 		reputation.fail(old, 1, now)
 	case p.passed > p.began && now-p.began < complaintLife && p.Cohort.Seat(next) > p.Cohort.Seat(old):

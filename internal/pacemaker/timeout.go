@@ -3,6 +3,8 @@ package pacemaker
 import (
 	"math"
 	"time"
+
+	"github.com/lanternfield/ringcohort/internal/roster"
 )
 
 const (
@@ -10,6 +12,10 @@ const (
 	LeastTimeout = 500 * time.Millisecond
 	// censorFactor is how many times longer one entry may wait while other blocks are certified.
 	censorFactor = 4
+	// backlogTime is how long a home uplink takes to propose all that the voters may be timing.
+	backlogTime = 4 * time.Second
+	// spreadFactor is how many times longer a large entry may take to reach all the voters than one.
+	spreadFactor = 8
 	// shunnedAfter is how many rounds of complaints pass over the voters that are shunned.
 	shunnedAfter = 3
 
@@ -22,6 +28,16 @@ func (p *Pacemaker) Timeout() time.Duration {
 	if p.Coordinator() == p.Self {
 		rtt = p.QuorumRTT()
 	}
+	return p.timeoutAt(rtt)
+}
+
+// Due is the longest that an entry of some size may wait for its receipt, whatever else the
+// coordinator does. Not even the round trip is the coordinator's, which it could stretch.
+func (p *Pacemaker) Due(bytes int) time.Duration {
+	return censorFactor*p.timeoutAt(p.QuorumRTT()) + backlogTime + spreadFactor*roster.SendTime(bytes)
+}
+
+func (p *Pacemaker) timeoutAt(rtt time.Duration) time.Duration {
 	doublings := max(p.backoffAt(p.Host.Elapsed())-1, 0) / termsPerDoubling
 	return (LeastTimeout+4*rtt)<<doublings + p.LoopLag()
 }

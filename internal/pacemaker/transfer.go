@@ -73,7 +73,7 @@ func (p *Pacemaker) reviewRole() {
 	}
 	load, peak := p.Machine.Uplink.loads()
 	late := p.Machine.Lateness()
-	short := p.lacksUplink(headroom * load)
+	short := p.LoopLag() < burstGap && p.lacksUplink(headroom*load) // a machine that stalls cannot time its uplink
 	busy := p.Machine.isBusy(late, now) && load > 0
 	switch {
 	case t.asked != 0 || !p.IsOpen():
@@ -131,7 +131,7 @@ func (p *Pacemaker) OnRoomAsk(from wire.Key, ask *wire.RoomAsk) {
 	m, need := p.Machine, float64(ask.BytesPerSecond)
 	answer := func() {
 		load, _ := m.Uplink.loads()
-		late := m.Lateness()
+		late := max(m.Lateness(), p.LoopLag()/lagFactor)
 		if p.Host.Elapsed() < m.restUntil {
 			late = max(late, m.restLateness)
 		}

@@ -48,9 +48,12 @@ func (p *Pacemaker) Committed(height uint64) {
 	if ended.overlaps {
 		return
 	}
-	slow := now-ended.since > briskSlack+p.LoopLag()+3*p.QuorumRTT()+roster.SendTime(ended.bytes)
+	// A full uplink is no crawl. Blocks are sized to leave it within a timeout, and a turn has two.
+	sending := max(roster.SendTime(ended.bytes), min(p.BroadcastTime(ended.bytes), 2*p.timeoutAt(p.QuorumRTT())))
+	slow := now-ended.since > briskSlack+p.LoopLag()+3*p.QuorumRTT()+sending
 	p.Machine.Reputation.scoreTurn(p.Coordinator(), slow, now)
 	if slow {
+		p.loopLag.watchUntil = now + lagFall
 		p.alarm.Within(0)
 	}
 }

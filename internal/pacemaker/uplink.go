@@ -103,7 +103,9 @@ func (u *Uplink) measure(members *roster.Roster) bool {
 	t := &trial{first: u.nextBurst}
 	for _, member := range members.Cohort.Members() {
 		if member.Public && member.ID != members.Self && !members.Down(member.ID) && len(t.echoers) < maxEchoers {
-			t.echoers, t.quickest = append(t.echoers, members.Peers.Addr(member.ID)), append(t.quickest, [2]time.Duration{})
+			// If the bare bursts alone met a queue, the padding would seem to take no time.
+			usual := [2]time.Duration{members.Peers.RTT(member.ID)}
+			t.echoers, t.quickest = append(t.echoers, members.Peers.Addr(member.ID)), append(t.quickest, usual)
 		}
 	}
 	u.trial, u.nextBurst, u.nextTrial = t, u.nextBurst+bursts, u.Elapsed()+askGap

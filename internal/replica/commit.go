@@ -76,7 +76,9 @@ func (r *Replica) commitThrough(last *blocklog.Block, cert *wire.Cert) {
 // apply commits a child of the root, and tells all who wait for it.
 func (r *Replica) apply(b *blocklog.Block, cert *wire.Cert) {
 	defer txn.Blame(r.cohort.Arc.Arc)
-	r.mempool.Weigh(b)
+	if cert != nil {
+		r.mempool.Weigh(b)
+	}
 	r.log.Commit(b, cert)
 	r.terms.Committed(b.Height)
 	r.mempool.Answer(b, cert)

@@ -118,7 +118,8 @@ func (l *proposer) advance() {
 func (l *proposer) next(certified *blocklog.Block) *blocklog.Block {
 	r := l.replica
 	if len(l.flights) == 0 {
-		return l.build(certified, true, l.needsBlock(certified))
+		// A term's first block stays empty, so that its time tells round trips from sending.
+		return l.build(certified, certified.Round.Term == r.terms.Term(), l.needsBlock(certified))
 	}
 	// A term's first block goes alone, so that no other needs its timeouts.
 	if r.voter.High() == nil || certified.Round.Term != r.terms.Term() {
@@ -128,7 +129,8 @@ func (l *proposer) next(certified *blocklog.Block) *blocklog.Block {
 	for _, f := range l.flights {
 		bytes += f.block.Size
 	}
-	fill := (l.queue.HasVotes() || l.ending != nil) && len(l.flights) < l.window.blocks(r.voter.Window()) && bytes < overlapBytes
+	fill := (l.queue.HasVotes() || l.ending != nil) && len(l.flights) < l.window.blocks(r.voter.Window()) &&
+		bytes < min(overlapBytes, l.queue.BlockBytes/2)
 	if l.owesCommit(certified) {
 		return l.build(tip, fill, true)
 	}

@@ -157,9 +157,19 @@ func (r *Replica) voteIfSound(from wire.Key, p *wire.Proposal, hashed safety.Blo
 		r.Log.Info("refused a block", "arc", r.cohort.Arc.Arc, "height", p.Block.Height, "why", err)
 		r.Complain()
 	default:
+		r.noteDate(b, parent)
 		r.vote(b, named, justified)
 	}
 	return err == nil
+}
+
+// noteDate tells the pacemaker what the coordinator's clock read, unless the arc's time was ahead and so set the block's.
+func (r *Replica) noteDate(b, parent *blocklog.Block) {
+	now := wire.TimeOf(r.Host.Now())
+	held := b.Time > now && b.Time == parent.Time || b.Time > now.Add(maxClockLead)
+	if len(b.Entries) > 0 && !held {
+		r.terms.Dated(time.Duration(b.Time-now) * time.Millisecond)
+	}
 }
 
 // lacks reports whether a proposal only names a certificate that this voter does not have.
@@ -212,7 +222,7 @@ func (r *Replica) admit(b *wire.Block, parent *blocklog.Block) ([]wire.Hash, err
 	if err := r.judge(b, parent); err != nil {
 		return nil, err
 	}
-	admitted := min(b.Time, wire.TimeOf(r.Host.Now())).Add(-mempool.EntryLife) // a card may expire while its entry waits in the pool
+	admitted := wire.TimeOf(r.Host.Now()).Add(-mempool.EntryLife) // a card may expire while its entry waits in the pool
 	return txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, b.Entries, admitted)
 }
 

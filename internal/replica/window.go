@@ -15,7 +15,7 @@ const (
 	// overlapGap is the least time between blocks that no commit calls for. On a local network a
 	// block is certified sooner, so none overlap.
 	overlapGap = 20 * time.Millisecond
-	// overlapBytes is how much may be in flight beside a new block's entries.
+	// overlapBytes is the most that may be in flight beside a new block's entries, or half a block if that is less.
 	overlapBytes = 64 << 10
 	// queueingStep is how much queueing takes one block off the window.
 	queueingStep = 15 * time.Millisecond

@@ -107,8 +107,7 @@ func (p *Pool) takeTurn(l *lane, f *filling) bool {
 			l.waiters[l.next] = nil
 			cite(f.cited, &w.entry)
 			l.taken += w.entry.Signed.Txns[0].Msgsize() - w.held + groupBytes(&w.entry)
-			l.bytes, p.bytes = l.bytes-w.cost, p.bytes-w.cost
-			delete(p.tickets, wire.Ticket{Body: w.body, Step: w.entry.Step})
+			p.forget(l, w)
 		}
 	}
 	return l.next > first
@@ -138,6 +137,7 @@ func (p *Pool) tidy() {
 		if l.owner.signed {
 			p.ration.largest = max(p.ration.largest, l.taken)
 		}
+		l.skipped = l.next == 0
 		l.waiters, l.next, l.taken = slices.DeleteFunc(l.waiters, func(w *waiter) bool { return w == nil }), 0, 0
 		if len(l.waiters) == 0 {
 			delete(p.byOwner, l.owner)

@@ -20,8 +20,8 @@ const (
 	backlogBlocks = 4
 )
 
-// Pool is a coordinator's queue of admitted entries. Apps take turns, and the unsigned steps,
-// which free keys, have the first turn.
+// Pool is a coordinator's queue of admitted entries. Apps take turns, and so do the senders of
+// unsigned steps. Those free keys, and so go before any app that had a turn in the last block.
 type Pool struct {
 	lanes   []*lane
 	byOwner map[owner]*lane
@@ -34,7 +34,7 @@ type Pool struct {
 	BlockBytes int
 }
 
-// owner is an app, or zero for the unsigned steps.
+// owner is the app that signed a vote, or whoever sent an unsigned step.
 type owner struct {
 	signed bool
 	app    wire.ID
@@ -46,6 +46,8 @@ type lane struct {
 	bytes   int
 	// next is how many of the waiters the present Fill has tried, and taken the size of those that it took.
 	next, taken int
+	// skipped is set if the last block had no room for any of them.
+	skipped bool
 }
 
 type waiter struct {
@@ -79,8 +81,8 @@ func (p *Pool) TakeCensus() { p.census = true }
 
 // Backlogged reports whether an entry is new work for a lane that is already far behind. Refusing
 // it at once keeps the wait of the rest short, and leaves other apps' lanes alone.
-func (p *Pool) Backlogged(entry *wire.Entry, now time.Duration) bool {
-	l := p.byOwner[ownerOf(entry)]
+func (p *Pool) Backlogged(sender wire.ID, entry *wire.Entry, now time.Duration) bool {
+	l := p.byOwner[ownerOf(sender, entry)]
 	if l == nil || len(entry.Evidence) > 0 {
 		return false
 	}
@@ -92,23 +94,32 @@ func (p *Pool) Backlogged(entry *wire.Entry, now time.Duration) bool {
 	return waited > maxBacklog || waited > patience && l.bytes > backlogBlocks*p.BlockBytes
 }
 
-func ownerOf(entry *wire.Entry) owner {
+func ownerOf(sender wire.ID, entry *wire.Entry) owner {
 	if entry.Step == wire.StepVote {
 		return owner{signed: true, app: entry.Signed.Grant.Card.App}
 	}
-	return owner{}
+	return owner{app: sender}
 }
 
 // Add queues an admitted entry's transactions, but for those that are queued already. An app may
 // hold no more than is left free, so there is always room for another. Its error is a *Rejection.
-func (p *Pool) Add(entry wire.Entry, now time.Duration) error { return p.add(entry, now, false) }
+func (p *Pool) Add(entry wire.Entry, now time.Duration) error {
+	return p.AddFrom(wire.ID{}, entry, now)
+}
 
-// AddHeld is Add for transactions that the voters have already. They do not count against
+// AddFrom is Add, but charges an unsigned step to its sender.
+func (p *Pool) AddFrom(sender wire.ID, entry wire.Entry, now time.Duration) error {
+	return p.add(sender, entry, now, false)
+}
+
+// AddHeld is AddFrom for transactions that the voters have already. They do not count against
 // BlockBytes, and the caller bounds their memory.
-func (p *Pool) AddHeld(entry wire.Entry, now time.Duration) error { return p.add(entry, now, true) }
+func (p *Pool) AddHeld(sender wire.ID, entry wire.Entry, now time.Duration) error {
+	return p.add(sender, entry, now, true)
+}
 
-func (p *Pool) add(entry wire.Entry, now time.Duration, held bool) error {
-	from := ownerOf(&entry)
+func (p *Pool) add(sender wire.ID, entry wire.Entry, now time.Duration, held bool) error {
+	from := ownerOf(sender, &entry)
 	p.ration.note(from, now)
 	for i, ticket := range Tickets(&entry) {
 		if _, queued := p.tickets[ticket]; queued {
@@ -140,6 +151,26 @@ func (p *Pool) add(entry wire.Entry, now time.Duration, held bool) error {
 	return nil
 }
 
+// Keep drops the queued transactions that are no longer wanted.
+func (p *Pool) Keep(wanted func(wire.Ticket) bool) {
+	for _, l := range p.lanes {
+		l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
+			gone := !wanted(w.ticket())
+			if gone {
+				p.forget(l, w)
+			}
+			return gone
+		})
+	}
+}
+
+func (p *Pool) forget(l *lane, w *waiter) {
+	l.bytes, p.bytes = l.bytes-w.cost, p.bytes-w.cost
+	delete(p.tickets, w.ticket())
+}
+
+func (w *waiter) ticket() wire.Ticket { return wire.Ticket{Body: w.body, Step: w.entry.Step} }
+
 // headerBytes is the part of an entry that its transactions share.
 func headerBytes(entry *wire.Entry) int {
 	header := wire.Entry{Signed: entry.Signed}
@@ -152,11 +183,11 @@ func (p *Pool) laneOf(o owner) *lane {
 	if l == nil {
 		l = &lane{owner: o}
 		p.byOwner[o] = l
-		if o.signed {
-			p.lanes = append(p.lanes, l)
-		} else {
-			p.lanes = slices.Insert(p.lanes, 0, l)
+		place := slices.IndexFunc(p.lanes, func(other *lane) bool { return !other.skipped })
+		if o.signed || place < 0 {
+			place = len(p.lanes)
 		}
+		p.lanes = slices.Insert(p.lanes, place, l)
 	}
 	return l
 }

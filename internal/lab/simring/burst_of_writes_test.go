@@ -7,17 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // Every write of the burst has timed out 5 s after it ends. No peer fails, and no client retries.
-func TestL2AnArcComesBackAfterABurstFromManyApps(t *testing.T) {
+func TestAnArcComesBackAfterABurstFromManyApps(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "L2") {
-		return
-	}
 	peers := slices.Repeat([]simring.PeerConfig{{Link: loadHomeLink(10), Sync: 4 * time.Millisecond}}, 26)
 	l := newLoadRig(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1}, 24, 24)
 	light := l.puts(5, 100)

@@ -8,20 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // One lying coordinator proposes nothing. It asks to renew its term, keeps the complaints that this
 // earns it, and makes a term end of them only once the voters have replaced it.
-func TestBugG1KeptComplaintsDoNotGiveALiarTheRoleForEver(t *testing.T) {
-	if openbug.Fails(t, "G1") {
-		return
-	}
+func TestKeptComplaintsDoNotGiveALiarTheRoleForEver(t *testing.T) {
 	for _, keeps := range []bool{false, true} {
 		t.Run(fmt.Sprint("keeps complaints: ", keeps), func(t *testing.T) {
-			w := bugGWorld(t, 1)
+			w := quietWorld(t, 1)
 			liar, seats, arc := w.Coordinator(0), w.Voters(0), w.Arc(0)
 			own := map[wire.Message]bool{}
 			tell := func(m wire.Message) {
@@ -79,7 +75,7 @@ func TestBugG1KeptComplaintsDoNotGiveALiarTheRoleForEver(t *testing.T) {
 			w.Run(time.Second)
 
 			height := w.Arc(0).Height
-			saved, tried, err := bugGWrites(w, 10*time.Minute)
+			saved, tried, err := writeFor(w, 10*time.Minute)
 			_, readErr := w.reader.Get("{g}value")
 			t.Logf("%d of %d writes saved in 10 minutes; the liar took the role back %d times; %d blocks committed; last error: %v; a read: %v",
 				saved, tried, returns, w.Arc(0).Height-height, err, readErr)

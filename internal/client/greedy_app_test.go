@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -17,10 +16,7 @@ import (
 
 // A greedy app sends 15 transactions of 12 kB a second, or 1.5 Mbit/s, to one arc on 10 Mbit/s uplinks.
 // Probes need no signature, so a read-only device can send them too.
-func TestBugT15AGreedyAppDoesNotStarveAnotherOnHomeUplinks(t *testing.T) {
-	if openbug.Fails(t, "T15") {
-		return
-	}
+func TestAGreedyAppDoesNotStarveAnotherOnHomeUplinks(t *testing.T) {
 	for _, c := range []struct {
 		name      string
 		step      wire.Step

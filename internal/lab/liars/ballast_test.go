@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -15,18 +14,15 @@ import (
 
 // One lying coordinator leaves every put out. Every 10 s it also relays one unsigned probe of 2 MiB
 // to each voter, which stretches the time that the voter allows it past the life of any entry.
-func TestBugG2ALargePendingEntryDoesNotExcuseACensor(t *testing.T) {
-	if openbug.Fails(t, "G2") {
-		return
-	}
+func TestALargePendingEntryDoesNotExcuseACensor(t *testing.T) {
 	for _, megabytes := range []int{0, 2} {
 		t.Run(fmt.Sprint("a probe of ", megabytes, " MiB"), func(t *testing.T) {
 			const span = 5 * time.Minute
-			w := bugGWorld(t, 1)
+			w := quietWorld(t, 1)
 			liar, seats, cohort := w.Coordinator(0), w.Voters(0), w.Arc(0).Cohort
 			w.corrupt("censor", []*simring.Peer{liar})
 			var count byte
-			bugGEvery(w, 10*time.Second, span+time.Minute, func() {
+			repeatFor(w, 10*time.Second, span+time.Minute, func() {
 				count++
 				probe := wire.Txn{ID: wire.ID{count}}
 				for range megabytes {
@@ -41,7 +37,7 @@ func TestBugG2ALargePendingEntryDoesNotExcuseACensor(t *testing.T) {
 			})
 			w.Run(5 * time.Second)
 
-			saved, tried, err := bugGWrites(w, span)
+			saved, tried, err := writeFor(w, span)
 			t.Logf("%d of %d writes saved in %v; the liar still coordinates: %v, in term %d; last error: %v",
 				saved, tried, span, w.Coordinator(0) == liar, w.Arc(0).Term, err)
 			require.GreaterOrEqual(t, saved, tried-2, "one liar of 19 should cost one failover")

@@ -6,21 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // One lying coordinator commits every entry promptly, in a block whose time makes it late or else early.
 // Voters let a block be 5 minutes behind or 30 s ahead, and let time go back after a leap.
-func TestBugG4ACoordinatorThatMisdatesEveryWriteIsReplaced(t *testing.T) {
-	if openbug.Fails(t, "G4") {
-		return
-	}
+func TestACoordinatorThatMisdatesEveryWriteIsReplaced(t *testing.T) {
 	for _, name := range []string{"control", "liar"} {
 		t.Run(name, func(t *testing.T) {
 			const span = 10 * time.Minute
-			w := bugGWorld(t, 1)
-			l := bugGLead(w)
+			w := quietWorld(t, 1)
+			l := usurp(w)
 			w.Run(2 * time.Minute)
 			l.serve(span+time.Minute, func(entries []wire.Entry, done func(*wire.Cert)) {
 				at := w.Now()
@@ -32,7 +28,7 @@ func TestBugG4ACoordinatorThatMisdatesEveryWriteIsReplaced(t *testing.T) {
 				}
 				l.propose(l.high, at, entries, func(cert *wire.Cert) { l.propose(cert, at, nil, done) })
 			})
-			saved, tried, err := bugGWrites(w, span)
+			saved, tried, err := writeFor(w, span)
 			got, readErr := w.reader.Get("key")
 			t.Logf("%d of %d writes saved in %v; the key holds %q (%v); the liar still coordinates: %v, in term %d; last error: %v",
 				saved, tried, span, got.Value, readErr, w.Coordinator(0) == l.peer, w.Arc(0).Term, err)

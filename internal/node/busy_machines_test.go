@@ -6,17 +6,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // This is TestBusyMachinesKeepTheirCoordinator, with its load and its limit, on 20 seeds in place of one.
-func TestBugQ3BusyMachinesKeepTheirCoordinatorOnEverySeed(t *testing.T) {
-	if openbug.Fails(t, "Q3") {
-		return
-	}
+func TestBusyMachinesKeepTheirCoordinatorOnEverySeed(t *testing.T) {
 	for seed := uint64(1); seed <= 20; seed++ {
 		for _, stall := range []time.Duration{500 * time.Millisecond, time.Second} {
 			w := newWorld(t, simring.Config{

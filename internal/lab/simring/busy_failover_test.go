@@ -7,18 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // The ring has two arcs, each of which takes 75 new records a second throughout. The voter that is
 // next in turn has 10 Mbit/s. Others have 100, as the coordinator that fails did.
-func TestL4ABusyArcOutlivesItsCoordinator(t *testing.T) {
+func TestABusyArcOutlivesItsCoordinator(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "L4") {
-		return
-	}
 	peers := loadHomePeers(26)
 	peers[16].Link = loadHomeLink(10)
 	l := newLoadRig(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1}, 24, 24)

@@ -6,16 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // One honest peer of 40 has a slow clock, and coordinates one of two arcs.
-func TestBugT3OneSlowClockDoesNotStopReadsAcrossArcs(t *testing.T) {
-	if openbug.Fails(t, "T3") {
-		return
-	}
+func TestOneSlowClockDoesNotStopReadsAcrossArcs(t *testing.T) {
 	for _, lag := range []time.Duration{50 * time.Second, 70 * time.Second, 4 * time.Minute} {
 		t.Run(lag.String(), func(t *testing.T) {
 			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)

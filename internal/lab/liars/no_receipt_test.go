@@ -6,21 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // One lying coordinator commits every entry promptly, but only through an empty child, so that no
 // certificate ever signs the results. The control names the block's own certificate.
-func TestBugG3ACoordinatorThatLetsNoReceiptBeMadeIsReplaced(t *testing.T) {
-	if openbug.Fails(t, "G3") {
-		return
-	}
+func TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced(t *testing.T) {
 	for _, name := range []string{"control", "liar"} {
 		t.Run(name, func(t *testing.T) {
 			const span = 3 * time.Minute
-			w := bugGWorld(t, 1)
-			l := bugGLead(w)
+			w := quietWorld(t, 1)
+			l := usurp(w)
 			l.serve(span+time.Minute, func(entries []wire.Entry, done func(*wire.Cert)) {
 				commit := func(cert *wire.Cert) { l.propose(cert, w.Now(), nil, done) }
 				if name == "control" {
@@ -30,7 +26,7 @@ func TestBugG3ACoordinatorThatLetsNoReceiptBeMadeIsReplaced(t *testing.T) {
 					l.propose(l.high, w.Now(), nil, commit)
 				}
 			})
-			saved, tried, err := bugGWrites(w, span)
+			saved, tried, err := writeFor(w, span)
 			got, readErr := w.reader.Get("key")
 			t.Logf("%d of %d writes saved in %v; the key holds %q (%v); the liar still coordinates: %v, in term %d; last error: %v",
 				saved, tried, span, got.Value, readErr, w.Coordinator(0) == l.peer, w.Arc(0).Term, err)

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -18,10 +17,7 @@ import (
 
 // 19 voters have 10 Mbit/s uplinks. One device sends 2 or 6 values of 10 kB a second, as puts or as unsigned probes,
 // for a minute. Another app puts a few bytes twice a second meanwhile.
-func TestBugG8OneDeviceDoesNotStarveAnotherAppOnHomeUplinks(t *testing.T) {
-	if openbug.Fails(t, "G8") {
-		return
-	}
+func TestOneDeviceDoesNotStarveAnotherAppOnHomeUplinks(t *testing.T) {
 	for _, c := range []struct {
 		probes    bool
 		perSecond int

@@ -1,0 +1,11 @@
+# One large pending entry excused a censor
+
+**Showed.** A censor that relayed a probe of 2 MiB every 10 s saved 0 of 10 writes in 5 minutes, and stayed.
+
+**Cause.** Every entry's allowance grew with the largest pending one, past an entry's life.
+
+**Fix.** A timed entry is due by a time that depends only on its own size (`Pacemaker.Due`). What each voter shares has a window of its own, and no sender may fill the pool.
+
+**Tests.** `TestALargePendingEntryDoesNotExcuseACensor`, `TestJunkFromALiarNeitherCrowdsOutNorExcusesAnEntry`.
+
+**Left.** A write of over 16 KiB is dropped at its deadline, since an honest coordinator may be unable to spread it in time. So a censor of those alone goes only if a client waits until one is due.
