@@ -313,7 +313,7 @@ func (r *ring) heard(p *peer, line string) {
 	if t := r.trap.Load(); t != nil && strings.Contains(line, t.words) && p.running() != nil && r.trap.CompareAndSwap(t, nil) {
 		go t.strike(p)
 	}
-	for _, words := range []string{"results differ from the certified", "data differs from the voters", "no voter may sign", "corrupt store", "message that is too large", "panic", "DATA RACE"} {
+	for _, words := range []string{"results differ from the certified", "data differs from the voters", "cannot be run", "no voter may sign", "corrupt store", "message that is too large", "panic", "DATA RACE"} {
 		if strings.Contains(line, words) {
 			r.mu.Lock()
 			r.alarms = append(r.alarms, fmt.Sprint(p, " ", line))

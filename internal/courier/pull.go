@@ -111,10 +111,11 @@ func (p *pull) ask(s *source) {
 	p.alarm.Within(pageWait * time.Duration(1+min(p.slow, maxMisses)))
 }
 
-// next is the latest sender of those that have been asked least.
+// next is the latest sender of those that have been asked least, and a peer if it can be, since an app
+// can make any number of keys.
 func (p *pull) next() (next *source) {
 	for _, s := range p.sources {
-		if next == nil || s.asks <= next.asks {
+		if next == nil || s.asks < next.asks || s.asks == next.asks && (s.Link == 0 || next.Link != 0) {
 			next = s
 		}
 	}

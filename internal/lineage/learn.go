@@ -31,11 +31,11 @@ func (d *Directory) LacksRest(proof *wire.Lineage) bool {
 		return false
 	}
 	goal := &Cohort{Cohort: proof.Cohort, ID: proof.Cohort.Hash()}
-	if d.Get(goal.ID) != nil || anchored(d.trust, goal.ID, goal.Arc.Start) || Retired(d.trust, goal) {
+	if d.Get(goal.ID).Traced() || anchored(d.trust, goal.ID, goal.Arc.Start) || Retired(d.trust, goal) {
 		return false
 	}
-	_, _, rest := d.rootOf(proof.Links, goal, &Transfer{})
-	return rest == nil
+	root, _, rest := d.rootOf(proof.Links, goal, &Transfer{})
+	return rest == nil || root != nil && root.untraced
 }
 
 // learn gives a lineage's cohort, or the path so far if its links are true and stop short.
@@ -43,7 +43,7 @@ func (d *Directory) learn(proof *wire.Lineage, x *Transfer) (*Proved, []wire.Lin
 	if err := d.trust.AdoptAll(proof.Checkpoints); err != nil {
 		return nil, nil, err
 	}
-	if known := d.Get(proof.Cohort.Hash()); known != nil {
+	if known := d.Get(proof.Cohort.Hash()); known.Traced() {
 		return known, nil, nil
 	}
 	goal, err := NewCohort(proof.Cohort)
@@ -65,16 +65,17 @@ func (d *Directory) learn(proof *wire.Lineage, x *Transfer) (*Proved, []wire.Lin
 		if proved.Links = Extend(d.trust, before, links...); !names(links, goal.ID) {
 			return nil, proved.Links, nil
 		}
-		if !d.traces(goal, root, slices.Concat(before, links)) {
-			return nil, nil, errUntraced
-		}
+		proved.untraced = !d.traces(goal, root, slices.Concat(before, links))
 	}
 	d.Add(proved)
+	if proved.untraced {
+		return nil, nil, errUntraced
+	}
 	return proved, nil, nil
 }
 
 // rootOf finds the last link whose cohort is trusted. It gives the path from an anchor to that one,
-// the links from it on, and its cohort if that is in the directory.
+// the links from it on, and its cohort if that is in the directory. An untraced one is the last resort.
 func (d *Directory) rootOf(links []wire.Link, goal *Cohort, x *Transfer) (root *Proved, before, rest []wire.Link) {
 	var paths [][]wire.Link
 	if x.serial == d.trust.Charter().Serial {
@@ -86,8 +87,10 @@ func (d *Directory) rootOf(links []wire.Link, goal *Cohort, x *Transfer) (root *
 	for i := len(links) - 1; i >= 0; i-- {
 		cohort := &Cohort{Cohort: links[i].Cohort}
 		id := cohort.Hash()
-		if known := d.Get(id); known != nil {
+		if known := d.Get(id); known.Traced() {
 			return known, known.Links, links[i:]
+		} else if known != nil && root == nil {
+			root, before, rest = known, known.Links, links[i:]
 		}
 		if anchored(d.trust, id, cohort.Arc.Start) {
 			return nil, nil, links[i:]
@@ -99,7 +102,7 @@ func (d *Directory) rootOf(links []wire.Link, goal *Cohort, x *Transfer) (root *
 			}
 		}
 	}
-	return nil, nil, nil
+	return root, before, rest
 }
 
 // checkLinks checks a path towards a goal, whose first cohort is trusted.

@@ -77,6 +77,7 @@ func (p *Proved) Page(t *identity.Trust, ask *wire.LineageAsk) *wire.LineagePage
 		// An asker that has p only as a link in a later path still needs the link that names it.
 		known := slices.DeleteFunc(slices.Clone(ask.Known), func(id wire.Hash) bool { return id == p.ID })
 		page.Lineage = p.proofWithin(t, ask.Serial, known, maxLinks, pageBytes)
+		page.Lineage.Checkpoints = identity.Page(page.Lineage.Checkpoints)
 	}
 	return page
 }
@@ -97,8 +98,9 @@ func (d *Directory) Ask(x *Transfer) *wire.LineageAsk {
 	if x.serial != ask.Serial {
 		x.links, links = nil, nil
 	}
+	ask.Known = []wire.Hash{AnchorAt(d.trust, x.Arc.Start).Cohort} // the sender may lack the checkpoint
 	if newest := d.At(x.Arc.Start); links == nil && newest != nil {
-		ask.Known, links = []wire.Hash{newest.ID}, newest.Links
+		ask.Known, links = append(ask.Known, newest.ID), newest.Links
 	}
 	for _, link := range recent(links) {
 		ask.Known = append(ask.Known, link.End.Vote.Cohort)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -92,4 +93,28 @@ func TestACapturedArcsEndlessPathStillDecodes(t *testing.T) {
 	}
 	stored := wire.Bytes(&wire.Holding{Lineage: wire.Lineage{Links: Extend(h.trust, links[:200], links[200:]...)}})
 	require.NoError(t, wire.Parse(stored, new(wire.Holding)))
+}
+
+func TestAPageFitsAMessageHoweverManyCheckpointsTheAskerLacks(t *testing.T) {
+	h := newHistory(t)
+	charter := h.charter.Charter
+	var chain []wire.SignedCharter
+	for range 4 {
+		charter.Serial++
+		revoked := wire.Key{byte(charter.Serial)}
+		charter.Revoked, charter.Clauses = []wire.Key{revoked}, []wire.Clause{{Kind: wire.ClauseKeep, Key: revoked, IDs: make([]wire.ID, 200_000)}}
+		chain = append(chain, wire.SignedCharter{Charter: charter, Endorsements: []wire.Endorsement{identity.Endorse(h.root, &charter)}})
+	}
+	page := h.now().Page(h.newTrust(chain...), &wire.LineageAsk{Cohort: h.now().ID})
+	require.NotEmpty(t, page.Lineage.Checkpoints)
+	require.Less(t, len(wire.Bytes(page)), wire.MaxMessageBytes)
+}
+
+func TestASenderThatLacksTheAskersCheckpointBeginsFromItsAnchor(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t)
+	present := h.after(1)
+	anchor := &Proved{Cohort: h.cohort(present.Links[len(present.Links)-100].Cohort)}
+	learnt, _ := pull(t, h, NewDirectory(h.newTrust(h.checkpoint(1, anchor)), 16), present)
+	require.Equal(t, present.ID, learnt.ID)
 }

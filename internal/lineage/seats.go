@@ -1,7 +1,7 @@
 package lineage
 
 import (
-	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -11,9 +11,10 @@ import (
 
 // Others trust a cohort because more than f voters of an earlier one signed for it. That is sound
 // only if a voter signs for nothing but descendants of the cohorts that it has voted in, whichever
-// checkpoints it has missed. So a directory believes no path that goes round its owner's last seat.
+// checkpoints it has missed. So if a path goes round the last seat of a directory's owner, At never
+// gives its cohort, and the owner does not join it or name it to others. Get does, to check its results.
 
-var errUntraced = errors.New("the lineage cannot be traced from the cohort that this peer last voted in")
+var errUntraced = fmt.Errorf("%w: it goes round the one that this peer last voted in", ErrUnrooted)
 
 // seat is the last cohort of an arc that the directory's owner voted in.
 type seat struct {
@@ -71,10 +72,25 @@ func (s *seat) leadsTo(goal *Cohort, path []wire.Link) bool {
 	return bits.OnesCount64(voters) > s.Faults()
 }
 
-// traces reports whether a goal is before the owner's last seat in its arc, or is shown to follow it.
+// binds reports whether a path to goal must follow the seat: goal is later, and the seat is the
+// owner's last in some part of its arc. The epochs of a split's two halves do not compare.
+func (d *Directory) binds(s *seat, goal *Cohort) bool {
+	if !s.Arc.Overlaps(goal.Arc.Arc) || s.ID == goal.ID || s.Generation != goal.Generation || s.Outranks(goal) || Retired(d.trust, s.Cohort) {
+		return false
+	}
+	return !slices.ContainsFunc(d.seats, func(later *seat) bool {
+		return later.Outranks(s.Cohort) && (later.Arc.Covers(s.Arc.Arc) || later.Arc.Covers(goal.Arc.Arc))
+	})
+}
+
+// traces reports whether a goal is shown to follow every seat that binds it.
 // root is the cohort that the path was checked from, if that had been learnt itself.
 func (d *Directory) traces(goal *Cohort, root *Proved, path []wire.Link) bool {
-	s := d.lastSeat(goal.Arc.Arc)
-	return s == nil || s.ID == goal.ID || s.Generation != goal.Generation || s.Outranks(goal) ||
-		root != nil && (root.ID == s.ID || root.Outranks(s.Cohort)) || s.leadsTo(goal, path)
+	return !slices.ContainsFunc(d.seats, func(s *seat) bool {
+		rooted := root.Traced() && (root.ID == s.ID || root.Outranks(s.Cohort))
+		return d.binds(s, goal) && !rooted && !s.leadsTo(goal, path)
+	})
 }
+
+// Traced reports whether p is known, by a path that goes round no seat.
+func (p *Proved) Traced() bool { return p != nil && !p.untraced }

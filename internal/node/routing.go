@@ -52,6 +52,9 @@ func (n *Node) route(from wire.Key, id wire.Hash, m wire.Message) {
 	}
 	fetch, isFetch := m.(*wire.Fetch)
 	known := n.directory.Get(id)
+	if !known.Traced() { // its members' own word may yet show that it is real
+		known = nil
+	}
 	var newest *lineage.Proved
 	switch {
 	case known != nil:

@@ -117,6 +117,41 @@ func lureWithRetiredKeys(t *testing.T, seed uint64, missed bool) {
 	}
 }
 
+// A peer has voted, given up its seat and restarted. Then the keys of an earlier cohort leak.
+func TestAFormerVoterRemembersItsSeatThroughARestart(t *testing.T) {
+	for name, remembers := range map[string]bool{"with its record": true, "control in which the record is erased": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newForgers(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+			shop, founders := f.NewApp("shop"), f.Genesis.Founding.Cohorts[0]
+			f.Run(3 * time.Second)
+			require.NoError(t, shop.Put("k", "saved"))
+			leaked := f.Voters(0)[2:]
+			for _, p := range leaked {
+				p.Leave()
+			}
+			f.Run(10 * time.Minute)
+			former := f.Voters(0)[3]
+			former.SetCapacity(0)
+			require.True(t, f.Await(time.Hour, func() bool { return former.Holding(0) == nil }))
+			f.Run(time.Minute)
+			former.Kill()
+			if !remembers {
+				former.Disk().Write(nil, kv.Prefixed([]byte("nv")))
+			}
+			former.Restart()
+			f.Run(time.Minute)
+
+			lure := f.forge([]wire.Link{{Cohort: founders, End: f.commits[founders.Hash()]}}, leaked, func(next *wire.Cohort) {
+				next.Voters = membersOf(leaked[0], former)
+			})
+			shop.Process().Send(former.Addr(), &wire.Located{Lineage: lure, Holds: true})
+			f.Run(5 * time.Second)
+			require.Equal(t, remembers, former.Holding(0) == nil)
+		})
+	}
+}
+
 func senderOf(p *simring.Peer) host.Sender {
 	return host.Sender{Addr: p.Addr(), Grant: &wire.Grant{Card: p.Card}}
 }

@@ -2,6 +2,7 @@ package simring_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,4 +61,31 @@ func TestVotersThatAllMeetAFaultKeepTheirDataAndTryAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(got.Value))
 	require.NoError(t, app.Put("other", "v"))
+}
+
+// The voters start with blocks that they have yet to run again, so the fault comes as the holding opens.
+func TestVotersThatMeetAFaultAsTheyStartTryAgain(t *testing.T) {
+	r, app, faults := ringThatCountsFaults(t)
+	require.NoError(t, app.Put("k", "saved again"))
+	sound := map[*simring.Peer][]byte{}
+	for _, p := range r.Peers {
+		p.Kill()
+		sound[p] = p.Disk().Get(upkeepKey)
+		p.Disk().Write([]kv.Change{{Key: upkeepKey, Value: []byte("no record")}})
+		p.Restart()
+	}
+	r.Run(2 * time.Minute)
+	require.Positive(t, *faults)
+	for _, p := range r.Peers {
+		require.Len(t, p.Node.Status().Arcs, 1)
+		p.Disk().Write([]kv.Change{{Key: upkeepKey, Value: sound[p]}})
+	}
+	r.Run(time.Minute)
+	got, err := app.Get("k")
+	require.NoError(t, err)
+	require.Equal(t, "saved again", string(got.Value))
+
+	r.Peers[0].Kill()
+	newcomer := r.Join(simring.PeerConfig{})
+	require.True(t, r.Await(5*time.Minute, func() bool { return slices.Contains(r.Voters(0), newcomer) }), "placement goes on")
 }
