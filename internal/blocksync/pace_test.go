@@ -40,3 +40,20 @@ func TestASourceThatAlwaysHasMoreGetsOnlyATurn(t *testing.T) {
 	_, seats := runOfAnswers(t, 900*time.Millisecond, 12)
 	require.GreaterOrEqual(t, len(slices.Compact(seats)), 3)
 }
+
+// Whoever shows a certificate is asked first, so a liar could otherwise always be the one that is waited for.
+func TestAHolderThatIsKeptWaitingStillAsksAVoterOfItsOwnChoice(t *testing.T) {
+	source, laggard := pair(t)
+	source.grow(1, wire.Round{Step: 1})
+	laggard.Run(time.Minute)
+	laggard.fetcher.OnChain(source.Self, &wire.Chain{High: source.Voter.High()})
+	asks := func() int {
+		fetches, _ := rostertest.Take[*wire.Fetch](laggard.Holder)
+		return len(fetches)
+	}
+	require.Equal(t, 1, asks())
+	laggard.fetcher.CatchUp()
+	require.Equal(t, 1, asks())
+	laggard.fetcher.CatchUp()
+	require.Zero(t, asks(), "it has just chosen one")
+}
