@@ -25,6 +25,13 @@ func TestTheBudgetFollowsFromTheMachine(t *testing.T) {
 	require.Positive(t, Machine{Files: 1, MemoryBytes: 1}.budget(true).spareSockets)
 }
 
+func TestTheSmallestMachineHasRoomToHearAStranger(t *testing.T) {
+	w := newWorld(t)
+	config := w.config(wire.RoleApp, "")
+	config.Machine.Files = 64
+	require.True(t, w.start(config).turnedAway.TryAcquire(strangerWeight))
+}
+
 // While the loop is busy, 150 connections of one app each bring a message of 1 MB.
 func TestMessagesThatWaitForTheLoopStayWithinTheBudget(t *testing.T) {
 	inBubble(t, func(t *testing.T) {

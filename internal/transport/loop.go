@@ -137,7 +137,7 @@ func New(config Config) (*Loop, error) {
 		sockets:     semaphore.NewWeighted(int64(budget.sockets)),
 		dials:       semaphore.NewWeighted(int64(budget.spareSockets)),
 		silentDials: semaphore.NewWeighted(int64(max(budget.spareSockets/2, 1))),
-		turnedAway:  semaphore.NewWeighted(int64(min(maxTurnedAway, budget.spareSockets))),
+		turnedAway:  semaphore.NewWeighted(int64(min(maxTurnedAway, max(budget.spareSockets, strangerWeight)))),
 		wake:        make(chan struct{}, 1),
 		random:      rand.New(systemRandom{}),
 		requests:    requests{bySource: map[source]*asker{}},
