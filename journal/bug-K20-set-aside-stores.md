@@ -4,7 +4,7 @@
 
 **Cause.** `setAside` always removed the earlier store, and nothing else ever did.
 
-**Fix.** A later store goes inside the first. All are erased once an hour has passed and the peer's arcs are current, or it has been in touch for an hour and has none.
+**Fix.** A later store goes inside the first. All are erased once an hour has passed and the peer's arcs are current, and [those nearby have holders](bug-R47-last-copy-erased.md).
 
 **Test.** `internal/peer/aside_test.go`.
 

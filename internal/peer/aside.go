@@ -66,24 +66,35 @@ func (p *Peer) asides() (paths []string, last time.Time) {
 func (p *Peer) asideWarnings() (warnings []string) {
 	paths, _ := p.asides()
 	for _, path := range paths {
-		warnings = append(warnings, fmt.Sprintf("a corrupt store was set aside in %s: check the disk. It is erased once this peer's arcs are current again", path))
+		warnings = append(warnings, fmt.Sprintf("a corrupt store was set aside in %s: check the disk. It is erased once this peer's arcs are current again, and those nearby have holders", path))
 	}
 	return warnings
 }
 
+// nearbyArcsAreHeld asks the ring, since an arc that has no holder left invites nobody, and so is in no status.
+func (p *Peer) nearbyArcsAreHeld(ctx context.Context) bool {
+	answer := make(chan bool, 1)
+	if p.call(func() { p.node.CheckNearbyArcs(func(held bool) { answer <- held }) }) != nil {
+		return false
+	}
+	select {
+	case held := <-answer:
+		return held
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // eraseAsides waits until no such store can be the last copy of anything, since no purge reaches their deleted values.
 func (p *Peer) eraseAsides(ctx context.Context, log *slog.Logger) {
-	began := time.Now()
 	for paths, last := p.asides(); len(paths) > 0; paths, last = p.asides() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(asidePoll):
 		}
-		status := p.Status()
-		behind := slices.ContainsFunc(status.Arcs, func(arc node.ArcStatus) bool { return !arc.Current })
-		inTouch := len(status.Arcs) > 0 || status.SizeEstimate > 0 && time.Since(began) > asideGrace
-		if behind || !inTouch || time.Since(last).Abs() < asideGrace {
+		behind := slices.ContainsFunc(p.Status().Arcs, func(arc node.ArcStatus) bool { return !arc.Current })
+		if behind || time.Since(last).Abs() < asideGrace || !p.nearbyArcsAreHeld(ctx) {
 			continue
 		}
 		for _, path := range paths {

@@ -3,6 +3,7 @@ package peer_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -47,7 +48,15 @@ func plant(t *testing.T, ring *peertest.Ring) (holds func() bool) {
 	}
 }
 
-// The peer has copied its arc afresh and stays connected. The files' dates stand in for 17 hours.
+// ageAside lets the files' dates stand in for 17 hours.
+func ageAside(ring *peertest.Ring) {
+	then := time.Now().Add(-17 * time.Hour)
+	_ = filepath.WalkDir(filepath.Join(ring.Peers[0].Home, "data", "data.damaged"), func(path string, _ fs.DirEntry, _ error) error {
+		return os.Chtimes(path, then, then)
+	})
+}
+
+// The peer has copied its arc afresh and stays connected.
 func TestASetAsideStoreIsErasedInTime(t *testing.T) {
 	t.Parallel()
 	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
@@ -55,10 +64,7 @@ func TestASetAsideStoreIsErasedInTime(t *testing.T) {
 	damage(t, ring)
 	require.NoError(t, ring.Restart(0))
 	require.Eventually(t, func() bool { return current(ring.Running[0]) }, 2*time.Minute, 50*time.Millisecond)
-	then := time.Now().Add(-17 * time.Hour)
-	_ = filepath.WalkDir(filepath.Join(ring.Peers[0].Home, "data", "data.damaged"), func(path string, _ fs.DirEntry, _ error) error {
-		return os.Chtimes(path, then, then)
-	})
+	ageAside(ring)
 	require.NoError(t, ring.Restart(0))
 	require.Eventually(t, func() bool { return !holds() }, 65*time.Second, time.Second, "the value is still in the peer's files")
 }
@@ -77,4 +83,21 @@ func TestAnEmptyStoreDoesNotDisplaceTheOneWithTheData(t *testing.T) {
 	damage(t, ring)
 	require.NoError(t, ring.Restart(0))
 	require.True(t, holds(), "the only store with data was deleted to keep an empty one")
+}
+
+// Every peer is in touch with the others, and none holds anything.
+func TestASetAsideStoreIsKeptWhileItsArcHasNoHolder(t *testing.T) {
+	t.Parallel()
+	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
+	for i := 1; i < 4; i++ {
+		require.NoError(t, errors.Join(ring.Stop(i), os.RemoveAll(filepath.Join(ring.Peers[i].Home, "data"))))
+	}
+	holds := plant(t, ring)
+	damage(t, ring)
+	for i := range 4 {
+		require.NoError(t, ring.Restart(i))
+	}
+	ageAside(ring)
+	require.Never(t, func() bool { return !holds() }, 35*time.Second, time.Second, "the last copy was erased")
+	require.Empty(t, ring.Running[0].Status().Arcs)
 }

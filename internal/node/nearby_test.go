@@ -1,0 +1,38 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func TestAPeerFindsOutThatANearbyArcHasNoHolder(t *testing.T) {
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(40), Arcs: 4, Settings: wire.Settings{Voters: 4, Standbys: 1}})
+	holds := func(p *simring.Peer) bool {
+		_, ok := w.arcOf(p, "k")
+		return ok
+	}
+	holders := slices.DeleteFunc(slices.Clone(w.Peers), func(p *simring.Peer) bool { return !holds(p) })
+	others := slices.DeleteFunc(slices.Clone(w.Peers), holds)
+	expect := func(held bool) {
+		t.Helper()
+		var answers []bool
+		for _, p := range others {
+			p.Node.CheckNearbyArcs(func(got bool) { answers = append(answers, got) })
+		}
+		w.Run(time.Minute)
+		require.Equal(t, slices.Repeat([]bool{held}, len(others)), answers)
+	}
+	expect(true)
+	killAll(holders)
+	expect(false)
+	restartAll(holders)
+	w.Run(time.Minute)
+	expect(true)
+}
