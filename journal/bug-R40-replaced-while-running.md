@@ -9,8 +9,11 @@ five confirm from then on is lost when the cut heals. So it is if they stopped, 
 The two and the stewards get exactly those that they would if the five were dead, and then `--accept-loss` must work. Clocks are the same in both.
 It would take a lease that stewards renew, and the ring must run without them.
 
-For voters that did stop, making `--accept-loss` wait 12 hours would close the gap. It would keep every such arc out for that long, and still
-not cover the first case, which the steward cannot tell from it. A steward can choose to wait.
+**Tried.** Making `--accept-loss` wait 12 hours covers only voters that stopped when the survivors lost sight of them. In the simulator, five ran on behind
+the cut for 3 hours and stopped. The steward waited out the 12, and an hour later the five started and confirmed a write. No wait is long enough, since she
+cannot know when they stopped. It would also keep every such arc out for half a day, so it is left to her.
+
+Voters that come back with no cut, before the recovery is published, are [R43](bug-R43-overtaken-recovery.md).
 
 **Done instead.** `recover` names the risk. A holder whose last block a later generation leaves out logs its height and time, and warns for 14 days.
 The orphaned values are not kept: nothing could read them, and deleted values must leave a peer's disk within hours.
