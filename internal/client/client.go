@@ -83,6 +83,8 @@ func (c *Client) Receive(from host.Sender, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Health:
 		c.onHealth(from.ID, m)
+	case *wire.CheckpointSwap:
+		c.onSwap(from.ID, m)
 	case *wire.Checkpoints:
 		_ = c.trust.AdoptAll(m.Chain) // one that the stewards did not sign changes nothing
 	}

@@ -34,3 +34,41 @@ func TestARunningClientSealsItsNextWriteWithTheNewSecret(t *testing.T) {
 	require.NoError(t, renewed.Put(storedKey, "secret"))
 	require.ErrorIs(t, readByOldFile(), client.ErrNewerSecret)
 }
+
+// The client's newest checkpoint was completed without knowing of the revocation, which has no higher number.
+func TestAClientHearsOfARevocationThatItsCheckpointMissed(t *testing.T) {
+	r, old := simulated(t, sim.HostConfig{})
+	file := *old.File
+	file.Sealing = append(slices.Clone(file.Sealing), client.SealingSecret{Generation: 2, Secret: identity.Seed{7}})
+	file.Predecessors = []client.Predecessor{{Key: wire.Key{9}, Generation: 1}}
+	renewed := r.Connect(&file, sim.HostConfig{})
+	revocation, routine := r.Genesis.Founding.Charter.Charter, r.Genesis.Founding.Charter.Charter
+	revocation.Serial, revocation.Revoked, routine.Serial = 1, []wire.Key{{9}}, 2
+	for _, checkpoint := range []wire.Charter{routine, revocation} {
+		for _, p := range r.Peers {
+			require.NoError(t, p.Trust.Adopt(new(r.Genesis.Sign(checkpoint))))
+		}
+		require.NoError(t, renewed.Put(storedKey, "secret"))
+	}
+	_, err := old.Go(client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: storedKey}}}).Wait()
+	require.ErrorIs(t, err, client.ErrNewerSecret)
+}
+
+func TestNoWriteIsSealedWhileAFormerCouncilsRevocationIsInDoubt(t *testing.T) {
+	r, old := simulated(t, sim.HostConfig{})
+	file := *old.File
+	file.Sealing = append(slices.Clone(file.Sealing), client.SealingSecret{Generation: 2, Secret: identity.Seed{7}})
+	file.Predecessors = []client.Predecessor{{Key: wire.Key{9}, Generation: 1}}
+	renewed := r.Connect(&file, sim.HostConfig{})
+	revocation, change := r.Genesis.Founding.Charter.Charter, r.Genesis.Founding.Charter.Charter
+	revocation.Serial, revocation.Revoked = 1, []wire.Key{{9}}
+	change.Serial, change.Council = 2, wire.Council{Threshold: 1, Stewards: []wire.Steward{{Root: wire.Key{1}, Admission: wire.Key{2}}}}
+	for _, p := range r.Peers {
+		require.NoError(t, p.Trust.Adopt(new(r.Genesis.Sign(change))))
+	}
+	require.NoError(t, renewed.Put(storedKey, "shared"))
+	for _, p := range r.Peers {
+		require.NoError(t, p.Trust.Restore(r.Genesis.Sign(revocation)))
+	}
+	require.ErrorContains(t, renewed.Put(storedKey, "secret"), "nothing was sent")
+}

@@ -91,7 +91,7 @@ func (n *Node) answerSwap(from host.Sender, m *wire.CheckpointSwap) {
 	if from.Grant.Card.IsVisit() {
 		n.noticeCheckpoint()
 		n.Disk.AfterSync(func() { n.Host.Send(from.Addr, answer) })
-	} else if n.stewardship.swapped.Take(n.Host.Elapsed(), min(time.Duration(answer.Msgsize())*time.Second/swapRate, swapBurst), swapBurst) {
+	} else if len(answer.Chain) == 0 || n.stewardship.swapped.Take(n.Host.Elapsed(), min(time.Duration(answer.Msgsize())*time.Second/swapRate, swapBurst), swapBurst) {
 		n.Host.Send(from.Addr, answer)
 	}
 }
