@@ -8,6 +8,6 @@
 
 **Test.** `TestRetiredKeysCannotBorrowAnHonestVotersSignature`, `TestAFormerVoterBelievesNoPathThatGoesRoundItsSeat`, `TestAFormerVoterFollowsEveryTruePath`.
 
-**Cost.** One record for each arc, under `nv`. A former voter whose true path fails all three tests stays out of that arc, and cannot check its results, until a later path passes or a checkpoint comes. That takes a path that skips its seat, and all but f of its fellow voters never signing or speaking again. Seats that ended before this release are not known, and a wiped peer counts among the f.
+**Cost.** One record for each arc, under `nv`. A former voter whose true path fails all three tests stays out of that arc until a later path passes or a checkpoint comes. That takes a path that skips its seat, and all but f of its fellow voters never signing or speaking again. Seats that ended before this release are not known, and a wiped peer counts among the f. See also [R11](bug-R11-seats-in-two-halves.md), [R13](bug-R13-untraced-results.md) and [R14](bug-R14-voter-that-missed-its-seat.md), which is open.
 
 **What failed.** Requiring the path to go through the held cohort would strand most peers that sleep, since holders drop the links that can be skipped. No rule for the client alone works: the links between a late checkpoint's anchor and its adoption are gone already.

@@ -9,7 +9,7 @@ random. With any one of the fixes of Y1, U1, U2, U6 and U7 taken out, it finds h
 | A lineage | anyone trust a cohort, route to it and take its answers; holders give up their holdings | each heir is of the same arc or a half, and of the same generation (Y1) |
 | | a peer store the path | a bound on its links (R10). Its memory is bounded only by what the arc sends |
 | | a peer or client forget other cohorts, to make room | they are fetched again. Those that waiting entries cite are pinned |
-| | a voter sign for a cohort | it must follow that voter's last seat (Y4) |
+| | a voter sign for a cohort | it must follow that voter's last seats (Y4, R11). **Not if the voter never heard of its seat** (R14) |
 | | a steward name an anchor | the anchor lies in that arc. A checkpoint retires a cohort wider than its anchors |
 | A cohort's members | any peer copy the arc and run its blocks | the rows below. Consent would not do, since neighbours hold both arcs |
 | A copy | a peer write records | only keys of the arc (U7); one that cannot be read closes that holding (U2) |
