@@ -5,7 +5,8 @@
 **Cause.** Nothing dropped a write past its deadline. Voters relayed and timed all that they held, the coordinator had to take it, and each change of term sent it all again with a new life.
 
 **Fix.** A write is dropped at its deadline (`mempool/expiry.go`), and a voter relays and times only a small window (`mempool/timing.go`). Dropping alone would let a censor wait out a
-5 s deadline, so a timed entry outlives it, until the coordinator changes. So does one that is sent again after it, or has another arc's yes. A large write that is dead is not spread.
+5 s deadline, so a timed entry outlives it, until the coordinator changes. So does one that is sent again after it, or has another arc's yes. A large write that dies in the queue is not spread.
+Dropping those that *arrive* late too left a client with a slow clock without the verdict that corrects it (`TestAClientWithASlowClockCanBeginWithALargeWrite`).
 
 **Tests.** `TestAnArcComesBackAfterABurstFromManyApps`, and `mempool/timing_test.go`. `home-import --peers 40` now answers 67% of its flood and every write after it, and keeps `serves`.
 

@@ -28,7 +28,15 @@ func (m *Mempool) sweep() {
 
 // unwanted lets a small entry that is being timed outlive its deadline, or a censor would only have to wait for that.
 func (m *Mempool) unwanted(s *request) bool {
-	return m.Host.Elapsed()-s.asked > EntryLife || m.expired(s) && (hasLarge(&s.entry) || s.timing == nil && !s.wantsVerdict)
+	switch {
+	case m.Host.Elapsed()-s.asked > EntryLife:
+		return true
+	case s.askedLate || !m.expired(s):
+		return false
+	case hasLarge(&s.entry):
+		return m.queue == nil || !m.queue.spreads(s.ticket)
+	}
+	return s.timing == nil && !s.timedElsewhere
 }
 
 // expired reports whether a vote is past its deadline. One with evidence has an intent elsewhere, which needs the verdict.

@@ -73,10 +73,13 @@ type request struct {
 	// unpin lets the directory forget the cohorts that signed its evidence.
 	unpin func()
 	came  time.Duration
-	// asked is when it was last sent here. wantsVerdict is set if that was after its deadline, as a
-	// finisher or a client with a slow clock does, or if it is a coordinator's that a voter times.
-	asked              time.Duration
-	wantsVerdict, done bool
+	// asked is when it was last sent here.
+	asked time.Duration
+	// askedLate is set if it was sent after its deadline, as by a finisher or a client with a slow clock.
+	askedLate bool
+	// timedElsewhere is set at a coordinator if a voter times it.
+	timedElsewhere bool
+	done           bool
 	// timing is nil unless this voter has given it to the coordinator.
 	timing *timing
 }
@@ -194,12 +197,13 @@ func (m *Mempool) file(from origin, entry *wire.Entry, tickets []wire.Ticket) (t
 		if s == nil {
 			s = m.add(&request{ticket: ticket, entry: txn.Only(entry, i), size: share + entry.Signed.Txns[i].Msgsize(), sender: from.sender})
 		}
+		s.askedLate = m.pastDeadline(&s.entry, 0)
 		var via wire.Key
 		if from.relayed {
 			// That does not renew it, or voters would keep it alive for each other long after its client had gone.
-			via, s.wantsVerdict = from.ID, s.wantsVerdict || m.queue != nil
+			via, s.timedElsewhere = from.ID, m.queue != nil
 		} else {
-			s.asked, s.wantsVerdict = m.Host.Elapsed(), s.wantsVerdict || m.pastDeadline(&s.entry, 0)
+			s.asked = m.Host.Elapsed()
 			if !slices.Contains(s.clients, from.Addr) {
 				s.clients = append(s.clients[max(len(s.clients)+1-maxWaiters, 0):], from.Addr)
 			}

@@ -128,9 +128,12 @@ func (q *Queue) admit(from origin, entry *wire.Entry, tickets []wire.Ticket) err
 
 // shed drops what is no longer pending, unless voters have been made to fetch it.
 func (q *Queue) shed() {
-	q.Keep(func(ticket wire.Ticket) bool {
-		return q.m.byTicket[ticket] != nil || slices.ContainsFunc(q.spreading, func(c *spreading) bool { return c.ticket == ticket })
-	})
+	q.Keep(func(ticket wire.Ticket) bool { return q.m.byTicket[ticket] != nil || q.spreads(ticket) })
+}
+
+// spreads reports whether a large transaction has been offered to the voters.
+func (q *Queue) spreads(ticket wire.Ticket) bool {
+	return slices.ContainsFunc(q.spreading, func(c *spreading) bool { return c.ticket == ticket && c.parcel != nil })
 }
 
 // backlogged never refuses an app's small entries on account of its large ones.
@@ -204,9 +207,9 @@ func (q *Queue) Proposed(b *blocklog.Block) {
 func (q *Queue) review() {
 	m, now := q.m, q.m.Host.Elapsed()
 	for _, c := range q.spreading {
-		switch {
+		switch s := m.byTicket[c.ticket]; {
 		case c.pooled:
-		case now-c.came > maxSpreadTime || c.parcel == nil && m.pastDeadline(&c.entry, 0) && len(c.entry.Evidence) == 0:
+		case now-c.came > maxSpreadTime || c.parcel == nil && (s == nil || m.unwanted(s)):
 			q.drop(c)
 		case c.parcel != nil:
 			q.follow(c, now)

@@ -36,7 +36,7 @@ func (m *Mempool) hand(requests []*request) {
 		case m.lapsed(&s.entry) || m.unwanted(s):
 			m.remove(s)
 		case m.queue != nil:
-			s.wantsVerdict = s.wantsVerdict || s.timing != nil
+			s.timedElsewhere = s.timedElsewhere || s.timing != nil
 			m.stopTiming(s)
 			if m.queue.add(s.sender, s.entry, m.Host.Elapsed()) != nil {
 				m.remove(s) // its client will send it again

@@ -17,7 +17,7 @@ import (
 func TestEachHalfOfASplitCountsItsOwnHolders(t *testing.T) {
 	for holders, givesUp := range map[int]bool{7: false, 13: true} {
 		w := newWorld(t, simring.Config{
-			World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Arcs: 1, Settings: wire.Settings{Voters: 19, ArcPeers: 2},
+			World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Arcs: 1, Settings: wire.Settings{Voters: 19, ArcPeers: 11}, // it splits once
 		})
 		behind := w.voters("k")[18]
 		w.pass = func(_, to *sim.Host, m wire.Message) bool {

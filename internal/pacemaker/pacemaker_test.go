@@ -124,6 +124,10 @@ func TestSilenceIsNoFaultInACoordinatorThatIs(t *testing.T) {
 			v.hear(5*time.Second, 20*time.Millisecond)
 			v.OnHeartbeat(v.ID(0), &wire.Heartbeat{Long: true})
 		},
+		"spreading a parcel": func(v *voter) {
+			v.hear(5*time.Second, 20*time.Millisecond)
+			v.Spreading(v.ID(0), 1<<20)
+		},
 		"known to be slow": func(v *voter) {
 			v.hear(time.Second, 10*time.Millisecond)
 			v.hear(600*time.Millisecond, 600*time.Millisecond)

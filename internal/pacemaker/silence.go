@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -31,6 +32,8 @@ type silence struct {
 	slowest, slowestAt time.Duration
 	// long is set while a long message is on its way, behind which an answer would wait.
 	long bool
+	// spreadUntil is how long the pieces of a parcel may be in its way.
+	spreadUntil time.Duration
 	// unanswered is the verdict, until the coordinator speaks again.
 	unanswered bool
 }
@@ -87,10 +90,17 @@ func (p *Pacemaker) OnHeartbeat(from wire.Key, beat *wire.Heartbeat) {
 	}
 }
 
+// Spreading follows a peer's offer of a parcel.
+func (p *Pacemaker) Spreading(from wire.Key, bytes int) {
+	if s := &p.silence; from == p.Coordinator() {
+		s.spreadUntil = max(s.spreadUntil, p.Host.Elapsed()+spreadFactor*roster.SendTime(min(bytes, wire.MaxMessageBytes)))
+	}
+}
+
 func (p *Pacemaker) checkSilence() {
 	s, now, coordinator := &p.silence, p.Host.Elapsed(), p.Coordinator()
 	p.noteLag(s.alarm.Late())
-	if s.long || s.unanswered || coordinator == p.Self {
+	if s.long || now < s.spreadUntil || s.unanswered || coordinator == p.Self {
 		return
 	}
 	if s.asked == 0 && now < s.askAt() {

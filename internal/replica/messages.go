@@ -79,6 +79,7 @@ func (r *Replica) Receive(from wire.Key, m wire.Message) {
 	case *wire.TermEnd:
 		r.terms.OnTermEnd(from, m)
 	case *wire.ParcelOffer:
+		r.terms.Spreading(from, int(m.Packing.Bytes))
 		r.mempool.OnParcelOffer(from, m)
 	case *wire.UplinkProbe:
 		r.Machine.Uplink.OnProbe(r.Peers.Addr(from), m)

@@ -25,5 +25,6 @@ func TestAWriteOutlivesItsCoordinator(t *testing.T) {
 	got, err := r.NewApp("shop").Get("greeting")
 	require.NoError(t, err)
 	require.Equal(t, "hello", string(got.Value))
+	require.NoError(t, app.Put("greeting", "again")) // any voter can serve a read
 	require.NotSame(t, first, r.Coordinator(at))
 }
