@@ -104,8 +104,8 @@ type Result struct {
 	Items  []Item
 	// Item is the id that an append gave.
 	Item uint64
-	// Mark is for Check.AbsentSince, if the key is absent. A list's, from a get, stays the same for as long
-	// as it is only appended to, or is 0 if that is not known.
+	// Mark is for Check.AbsentSince, if the key is absent. A list's stays the same for as long as it is
+	// only appended to. It may be 0, and always is if the get sets Mark or its transaction writes.
 	Mark uint64
 	// More is whether the list goes on after Items.
 	More bool

@@ -16,6 +16,7 @@ func TestAListsMarkChangesWithAllButAppends(t *testing.T) {
 	edit := func(kind wire.OpKind) wire.Op {
 		return wire.Op{Kind: kind, Name: list, Item: a.read(get(list)).Items[0].ID, Value: []byte("y")}
 	}
+	markOf := func() uint64 { return a.read(wire.Op{Kind: wire.OpGet, Name: list, Amount: wire.WantEdited}).Item }
 	for name, change := range map[string]func(){
 		"remove":  func() { a.do(edit(wire.OpRemove)) },
 		"replace": func() { a.do(edit(wire.OpReplace)) },
@@ -23,17 +24,18 @@ func TestAListsMarkChangesWithAllButAppends(t *testing.T) {
 		"remake":  func() { a.do(wire.Op{Kind: wire.OpDelete, Name: list}, push) },
 	} {
 		a.do(push, push, push)
-		mark := a.read(get(list)).Item
+		mark := markOf()
 		a.do(push)
 		require.NotZero(t, mark)
-		require.Equal(t, mark, a.read(get(list)).Item)
+		require.Zero(t, a.read(get(list)).Item, "earlier releases would take it for an item's id")
+		require.Equal(t, mark, markOf())
 
 		change()
 		guarded := edit(wire.OpRemove)
 		guarded.Amount = int64(mark)
 		a.expect(wire.VerdictCheckFailed, a.request(guarded))
-		require.NotEqual(t, mark, a.read(get(list)).Item, name)
-		guarded.Amount = int64(a.read(get(list)).Item)
+		require.NotEqual(t, mark, markOf(), name)
+		guarded.Amount = int64(markOf())
 		a.do(push)
 		a.do(guarded)
 	}

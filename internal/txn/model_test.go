@@ -30,7 +30,10 @@ type naiveKey struct {
 }
 
 func (k naiveKey) get(op wire.Op) wire.OpResult {
-	result := wire.OpResult{Kind: k.kind, Version: k.version, Value: k.value, Number: k.number + int64(len(k.items)), Item: k.edited}
+	result := wire.OpResult{Kind: k.kind, Version: k.version, Value: k.value, Number: k.number + int64(len(k.items))}
+	if op.Amount == wire.WantEdited {
+		result.Item = k.edited
+	}
 	for _, item := range k.items {
 		if item.ID > op.Item && len(result.Items) == int(op.Limit) {
 			result.More = true
@@ -143,6 +146,9 @@ func (n naive) draw(t *rapid.T) (checks []wire.Check, ops []wire.Op) {
 		}
 		if items := n[op.Name].items; len(items) > 0 && rapid.Bool().Draw(t, "names an item") {
 			op.Item = rapid.SampledFrom(items).Draw(t, "item").ID
+		}
+		if op.Kind == wire.OpGet && rapid.Bool().Draw(t, "wants a mark") {
+			op.Amount = wire.WantEdited
 		}
 		if op.Kind == wire.OpRemove {
 			op.Amount = rapid.SampledFrom([]int64{0, int64(n[op.Name].edited), op.Amount}).Draw(t, "mark")

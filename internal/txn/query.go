@@ -108,7 +108,9 @@ func (c *cell) get(state kv.Reader, op *wire.Op, room *int) wire.OpResult {
 		var bytes int
 		result.Items, result.More, bytes = readItems(state, itemsBetween(c.key, max(op.Item, c.head.Trimmed), math.MaxUint64), pageLimit(op), min(pageBytes, *room))
 		result.TooLarge, *room = result.More && len(result.Items) == 0, *room-bytes
-		result.Item = c.head.Edited
+		if op.Amount == wire.WantEdited {
+			result.Item = c.head.Edited
+		}
 	}
 	return result
 }

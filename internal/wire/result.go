@@ -47,7 +47,7 @@ type OpResult struct {
 	// Number is a counter's balance or a list's length.
 	Number int64
 	Items  []Item
-	// Item is the id that an append gave, the Edited of a list that a get found, or the Item to ask for an OpScan's sequel with.
+	// Item is the id that an append gave, the Edited that a get asked for, or the Item to ask for an OpScan's sequel with.
 	Item uint64
 	// More is whether a page has a sequel. A page of keys may have one even if it is empty.
 	More bool

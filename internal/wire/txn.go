@@ -34,8 +34,11 @@ const (
 )
 
 // WantMark, as a get's Amount, asks for a mark in the result's Item if the key is absent.
-// A remove's Amount, if set, is the Edited that its list must have had before the transaction.
 const WantMark = 1
+
+// WantEdited, as a get's Amount, asks for a list's Edited in the result's Item.
+// A remove's Amount, if set, is the Edited that its list must have had before the transaction.
+const WantEdited = 2
 
 // Check is a condition on a key, judged before any op runs.
 type Check struct {
