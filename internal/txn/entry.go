@@ -105,6 +105,8 @@ func Only(entry *wire.Entry, i int) wire.Entry {
 	type word struct {
 		arc wire.Arc
 		no  bool
+		// recalled keeps a yes that older rules ignore from displacing one that they count.
+		recalled bool
 	}
 	body, heard := only.Signed.Txns[0].Hash(), map[word]bool{}
 	only.Evidence = nil
@@ -117,7 +119,7 @@ func Only(entry *wire.Entry, i int) wire.Entry {
 			if entry.Step == wire.StepForget {
 				bears = result.Ticket.Step == wire.StepHorizon
 			}
-			if w := (word{result.Arc, result.Verdict.No()}); bears && !heard[w] {
+			if w := (word{result.Arc, result.Verdict.No(), result.Ticket.Body != body}); bears && !heard[w] {
 				heard[w], about = true, append(about, receipt.Results[j])
 			}
 		}
@@ -157,7 +159,7 @@ func joins(packed []wire.Entry, entry *wire.Entry) bool {
 	}
 	last := &packed[len(packed)-1]
 	a, b := &last.Signed, &entry.Signed
-	if last.Step != entry.Step || len(a.Txns)+len(b.Txns) > MaxBatch {
+	if last.Step != entry.Step || len(a.Txns)+len(b.Txns) > MaxBatch || citesRecall(last) || citesRecall(entry) {
 		return false
 	}
 	return entry.Step == wire.StepResolve || entry.Step == wire.StepVote &&

@@ -1,6 +1,10 @@
 package txn
 
-import "github.com/lanternfield/ringcohort/internal/wire"
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
 
 // Asking an arc for its vote takes the whole transaction, which may be megabytes. A recall is a probe
 // that names the attempt by its hash instead. It gets a yes that the arc holds already, and nothing else.
@@ -30,5 +34,15 @@ func (b *block) recall(t *wire.Txn) {
 
 // isAbout reports whether a result is of an attempt, or of its recall if those count.
 func isAbout(result *wire.Result, body *wire.Hash, recalls bool) bool {
-	return result.Ticket.Body == *body || recalls && result.Verdict.Yes() && result.Detail == string(body[:])
+	return result.Ticket.Body == *body || recalls && isRecalled(result) && result.Detail == string(body[:])
+}
+
+func isRecalled(result *wire.Result) bool { return result.Verdict.Yes() && result.Detail != "" }
+
+// citesRecall reports whether an entry's evidence must not be pooled. A recalled yes names two
+// transactions, and a lying arc may pick both.
+func citesRecall(entry *wire.Entry) bool {
+	return slices.ContainsFunc(entry.Evidence, func(receipt wire.Receipt) bool {
+		return slices.ContainsFunc(receipt.Results, func(p wire.Proven) bool { return isRecalled(&p.Result) })
+	})
 }
