@@ -46,9 +46,11 @@ type Finisher struct {
 	usual, measured time.Duration
 	// overdue is whether the state may hold an intent that is neither young nor a job's.
 	overdue bool
-	cursor  []byte
-	jobs    []*job
-	alarm   *host.Alarm
+	// restUntil is when a backup may next begin jobs.
+	restUntil time.Duration
+	cursor    []byte
+	jobs      []*job
+	alarm     *host.Alarm
 
 	forgetter forgetter
 	tidying   errand
@@ -179,6 +181,11 @@ func (f *Finisher) look() {
 	if !f.overdue {
 		return
 	}
+	if now < f.restUntil {
+		f.alarm.Within(f.restUntil - now)
+		return
+	}
+	f.restUntil = now + f.delay
 	partial := f.cursor != nil
 	f.overdue = false
 	f.cursor = txn.Intents(f.state, f.arc, f.cursor, func(body wire.Hash, request func() wire.Signed) bool {
