@@ -23,13 +23,15 @@ const (
 	maxWaitingInDebt = 1024
 )
 
-// account is an app's gets or its listings, so that an export does not hold up its own app.
+// account is an app's listings, its large gets or its other gets, so that an export does not hold up its own app.
 type account struct {
-	app     wire.ID
-	listing bool
+	app            wire.ID
+	listing, large bool
 }
 
-func accountOf(q *wire.Query) account { return account{q.App, q.Ops[0].Kind != wire.OpGet} }
+func (s *Server) accountOf(q *wire.Query) account {
+	return account{q.App, q.Ops[0].Kind != wire.OpGet, s.largeGets.has(q)}
+}
 
 // debts has when each debtor will have paid.
 type debts[K comparable] map[K]time.Duration

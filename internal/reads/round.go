@@ -64,7 +64,7 @@ type rounds struct {
 
 // owes is how long a query must wait for what its like have wasted.
 func (g *rounds) owes(q *wire.Query) time.Duration {
-	return g.debts.wait(accountOf(q), g.Host.Elapsed())
+	return g.debts.wait(g.accountOf(q), g.Host.Elapsed())
 }
 
 // fits reports whether a round has room for a query, and its app may have it run.
@@ -74,7 +74,8 @@ func (g *rounds) fits(round *readRound, view *txn.View, q *wire.Query) bool {
 
 // answer adds a read and its answer to a round, unless an intent or the window stands in the way.
 func (g *rounds) answer(round *readRound, view *txn.View, read *waitingRead) bool {
-	if read.large && g.full(round.large) {
+	debtor := g.accountOf(read.query)
+	if read.large = read.large || debtor.large; read.large && g.full(round.large) {
 		return false
 	}
 	before := view.Read
@@ -84,7 +85,8 @@ func (g *rounds) answer(round *readRound, view *txn.View, read *waitingRead) boo
 	if ok && (!read.large || !g.full(round.large)) {
 		given = size
 	}
-	g.debts.charge(accountOf(read.query), wasted(view.Read-before, given), g.rate, g.Host.Elapsed())
+	g.largeGets.note(read.query, &answer)
+	g.debts.charge(debtor, wasted(view.Read-before, given), g.rate, g.Host.Elapsed())
 	if given == 0 {
 		return false
 	}

@@ -43,7 +43,8 @@ type Server struct {
 	// early is others' rounds that wait for a block, oldest first.
 	early []request
 	// signed is what the rounds of voters that do not coordinate have wasted.
-	signed debts[wire.Key]
+	signed    debts[wire.Key]
+	largeGets largeGets
 	// displaced is clients whose reads were dropped with a term.
 	displaced []host.Addr
 	// doubtful is set by a sign that this peer's data may be wrong, which proves nothing.
@@ -52,7 +53,7 @@ type Server struct {
 
 // New makes a server with nothing waiting.
 func New(config Config) *Server {
-	s := &Server{Config: config}
+	s := &Server{Config: config, largeGets: largeGets{}}
 	s.follower.Server, s.follower.rate = s, followerRate
 	return s
 }

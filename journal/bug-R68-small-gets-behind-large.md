@@ -1,0 +1,13 @@
+# An app's large gets stopped its small ones (R68)
+
+**How it showed.** While devices asked for a photo 100 times a second, 32 of the same app's 50 small gets timed out. Before reads had debts, none did.
+
+**Cause.** Each large get was run, put off by the window, and charged as waste. All of an app's gets shared that debt, and the large ones were first in line.
+
+**Fix.** A voter remembers which gets had large results (`reads/large.go`). More of those wait for the window without being run, and have a debt of their own.
+
+**Tests.** `TestAnAppsLargeGetsDoNotStopItsSmallOnes`.
+
+**Cost.** Up to 16,384 names for each arc.
+
+**What is left.** The first get of each large value is still charged to all of the app's gets if it is put off: 30 ms for 1 MiB. Its size is unknown until it has been read.
