@@ -17,4 +17,4 @@ A call whose id the client drew may leave its window while nothing can have been
 **What failed, or is left.** The first window had only an upper end. The search broke it at seed 95: a resend was dated in a leap of three days, the clocks went back while its machine slept with both
 clocks stopped, and the next attempt was "earlier" though hours had passed. Hence the lower end, and the era.
 
-One case has no fix. A resend whose machine stops both clocks before it has heard anything cannot be told from one that was made after the sleep.
+A resend whose machine stops both clocks before it is dated is in [R66](bug-R66-both-clocks-stop.md).

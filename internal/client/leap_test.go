@@ -25,6 +25,15 @@ func step(r *simring.Ring, by time.Duration) {
 
 // Every clock is a year ahead for two and a half hours, in which only the lower arc is written to.
 func TestClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
+	leapForHours(t, 15, 10*time.Minute)
+}
+
+// All of the lower arc's leap settles, so only the upper arc begins an era.
+func TestAnArcInANewEraSharesTransactionsWithOneWhoseLeapHasSettled(t *testing.T) {
+	leapForHours(t, 170, time.Minute)
+}
+
+func leapForHours(t *testing.T, writes int, gap time.Duration) {
 	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(20), 2)
 	app := r.NewApp("shop")
 	a, b := keyInHalf(app, 0, "account"), keyInHalf(app, 1, "account")
@@ -33,10 +42,10 @@ func TestClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
 	r.Run(5 * time.Second)
 
 	step(r, year)
-	for range 15 {
+	for range writes {
 		_, err = app.Do(addOp(a, 0))
 		require.NoError(t, err)
-		r.Run(10 * time.Minute)
+		r.Run(gap)
 	}
 	step(r, -year)
 	r.Run(10 * time.Minute)

@@ -3,6 +3,7 @@ package commit
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/courier"
@@ -18,9 +19,11 @@ import (
 //
 //  1. An attempt is dated within lead of a time that one of its own arcs has certified. No clock
 //     stands in for that, neither the sender's nor another arc's. If that time was false, the arc
-//     voids the attempt when it finds out.
+//     voids the attempt when it finds out. It cannot void one that names another arc's later era, so
+//     for that its time must have settled.
 //  2. The age of the call comes out of that lead, so a resend that is made within the hour ends
 //     before the first sending's memory does. Age goes by whichever of the host's clocks has counted more.
+//     If an arc's time has jumped ahead of both, the machine may have slept since the call, so that counts too.
 //  3. An attempt is dated within lead of the earlier ones of its call, and in their era, unless nothing
 //     can have been applied yet. That bounds the call's age even if both clocks stood still.
 
@@ -38,12 +41,17 @@ type Call struct {
 // CallNow is a call that is being made.
 func CallNow(h host.Host) Call { return Call{elapsed: h.Elapsed(), wall: wire.TimeOf(h.Now())} }
 
-// leadLeft is what the call's age leaves of the lead. Elapsed stands still while a machine sleeps.
-func (c Call) leadLeft(h host.Host) time.Duration {
-	if wall := wire.TimeOf(h.Now()); wall <= c.wall.Add(lead) {
-		return lead - max(h.Elapsed()-c.elapsed, time.Duration(max(wall-c.wall, 0))*time.Millisecond)
+// ageAt is the call's age at a later one. Elapsed stands still while a machine sleeps.
+func (c Call) ageAt(now Call) time.Duration {
+	return max(now.elapsed-c.elapsed, span(c.wall, now.wall))
+}
+
+// span is how much later one time is than another, from none up to decades.
+func span(from, to wire.Time) time.Duration {
+	if to <= from {
+		return 0
 	}
-	return -1
+	return time.Duration(min(uint64(to-from), 1<<40)) * time.Millisecond
 }
 
 // arcClocks is what each arc has certified of its time.
@@ -63,6 +71,12 @@ type reading struct {
 	// skew is what the arc was last seen to be ahead of the host's clock by.
 	skew wire.Time
 	era  uint32
+	// settled is a time that the arc can no longer go back past, if it has been asked.
+	settled wire.Time
+	// at is when the result was heard.
+	at Call
+	// jump is how far the arc's time has lately outrun the host's clocks, and jumpSeen the Elapsed when it last did.
+	jump, jumpSeen time.Duration
 }
 
 // date is what a run's arcs make of one reading of the host's clock.
@@ -76,15 +90,28 @@ type date struct {
 	unheard bool
 	// unproved are the positions whose arcs have certified no time near their supposed one.
 	unproved []ring.Position
+	// unsettled is whether now rests on a time that may go back, and leave the attempt valid.
+	unsettled bool
+	// lead is what is left of the call's.
+	lead time.Duration
 }
 
-func (c *arcClocks) hear(d *courier.Delivery) *reading {
-	result, height := resultOf(d), d.Receipt.Cert.Vote.Height
-	r := c.readings[d.Cohort.Arc.Arc]
-	if r == nil {
-		r = new(reading)
-		c.readings[d.Cohort.Arc.Arc] = r
+// readingOf begins a new arc's reading with the time of the one that it has split from, if that is known.
+func (c *arcClocks) readingOf(arc ring.Arc) *reading {
+	if c.readings[arc] == nil {
+		c.readings[arc] = new(reading)
+		for depth := range arc.Depth {
+			if old := c.readings[ring.ArcAt(arc.Start, depth)]; old != nil {
+				c.readings[arc] = &reading{time: old.time, at: old.at, jump: old.jump, jumpSeen: old.jumpSeen}
+			}
+		}
 	}
+	return c.readings[arc]
+}
+
+func (c *arcClocks) hear(d *courier.Delivery, now Call) *reading {
+	result, height := resultOf(d), d.Receipt.Cert.Vote.Height
+	r := c.readingOf(d.Cohort.Arc.Arc)
 	if cmp.Or(cmp.Compare(d.Cohort.Generation, r.generation), cmp.Compare(height, r.height)) < 0 {
 		return r
 	}
@@ -92,8 +119,30 @@ func (c *arcClocks) hear(d *courier.Delivery) *reading {
 	if era := txn.EraOf(result); era > r.era {
 		r.era, r.eraHeard = era, c.results
 	}
-	r.generation, r.height, r.time, r.heard = d.Cohort.Generation, height, timeOf(d), c.results
+	if result.Ticket.Step == wire.StepHorizon {
+		r.settled = result.Floor
+	}
+	r.noteJump(timeOf(d), now)
+	r.generation, r.height, r.time, r.heard, r.at = d.Cohort.Generation, height, timeOf(d), c.results, now
 	return r
+}
+
+// noteJump ignores what a change of coordinator can explain.
+func (r *reading) noteJump(to wire.Time, now Call) {
+	if jump := span(r.time, to) - r.at.ageAt(now); r.time != 0 && jump > txn.MaxSkew {
+		if now.elapsed-r.jumpSeen > lead {
+			r.jump = 0
+		}
+		r.jump, r.jumpSeen = min(r.jump+jump, txn.MaxLead), now.elapsed
+	}
+}
+
+// jumpSince is what may have to be added to a call's age. A new id has no earlier sending to outlive.
+func (r *reading) jumpSince(call Call) time.Duration {
+	if call.NewID || r.jumpSeen <= call.elapsed {
+		return 0
+	}
+	return r.jump
 }
 
 // set corrects an arc's supposed time by its last result.
@@ -104,8 +153,9 @@ func allows(certified, t wire.Time, lead time.Duration) bool {
 	return t <= certified.Add(lead) && t >= certified.Add(-txn.MaxSkew)
 }
 
-func (c *arcClocks) date(cohortAt func(ring.Position) *lineage.Proved, positions []ring.Position, wall wire.Time, lead time.Duration) (d date) {
+func (c *arcClocks) date(cohortAt func(ring.Position) *lineage.Proved, positions []ring.Position, call, at Call) (d date) {
 	var eraHeard uint64
+	var jump time.Duration
 	readings := make([]reading, len(positions))
 	for i, at := range positions {
 		if cohort := cohortAt(at); cohort != nil && c.readings[cohort.Arc.Arc] != nil {
@@ -115,17 +165,22 @@ func (c *arcClocks) date(cohortAt func(ring.Position) *lineage.Proved, positions
 			readings[i].time = cohort.Start.Time
 		}
 		d.era, eraHeard = max(d.era, readings[i].era), max(eraHeard, readings[i].eraHeard)
+		jump = max(jump, readings[i].jumpSince(call))
 	}
+	d.lead = lead - call.ageAt(at) - jump
 	for i, r := range readings {
-		now := wall + r.skew
+		now := at.wall + r.skew
 		// Arcs may have leapt together, so an attempt that names an era must not rest on an older time.
-		if !allows(r.time, now, lead) || r.heard < eraHeard {
+		if !allows(r.time, now, d.lead) || r.heard < eraHeard {
 			d.unproved = append(d.unproved, positions[i])
 		}
 		if i == 0 || now > d.now {
-			d.now, d.latest = now, r.time.Add(lead)
+			d.now, d.latest = now, r.time.Add(d.lead)
 		}
 	}
+	d.unsettled = d.era != 0 && !slices.ContainsFunc(readings, func(r reading) bool {
+		return r.era == d.era && d.now <= r.time.Add(d.lead) || d.now <= r.settled.Add(d.lead)
+	})
 	return d
 }
 
@@ -141,9 +196,9 @@ func (w window) allows(d date, t wire.Time) bool {
 	return t <= d.latest && (!w.set || w.from <= t && t <= w.until && d.era <= w.era)
 }
 
-// after is the window once an attempt has been dated, with so much lead left.
-func (w window) after(d date, lead time.Duration) window {
-	next := window{set: true, from: d.now.Add(-txn.MaxLead), until: d.now.Add(lead), era: d.era}
+// after is the window once an attempt has been dated.
+func (w window) after(d date) window {
+	next := window{set: true, from: d.now.Add(-txn.MaxLead), until: d.now.Add(d.lead), era: d.era}
 	if d.unheard {
 		next.era = math.MaxUint32
 	}

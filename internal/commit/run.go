@@ -43,6 +43,8 @@ type run struct {
 	attempts uint32
 	// doubt is whether an attempt may be in others' hands, and has no certified no.
 	doubt bool
+	// askedSettled is whether its arcs have been asked how far their times have settled.
+	askedSettled bool
 	// busyUntil is how long an arc's last "try again" explains a wait better than silence does.
 	busyUntil time.Duration
 }
@@ -95,14 +97,15 @@ func (r *run) silent() (progress []courier.Progress) {
 func (r *run) prepare() {
 	toProbe := r.health.suspects(r.post, r.positions)
 	if txn.Writes(&r.txn) {
-		if r.call.leadLeft(r.host) < 0 {
+		date := r.date(CallNow(r.host))
+		if date.lead < 0 {
 			r.pause = r.host.After(0, func() { r.turnAway(Unavailable, outlived) })
 			return
 		}
 		if r.locate() {
 			return
 		}
-		toProbe = append(toProbe, r.date(wire.TimeOf(r.host.Now())).unproved...)
+		toProbe = append(toProbe, date.unproved...)
 	}
 	if len(toProbe) == 0 {
 		r.queue(r)
@@ -131,8 +134,8 @@ func (r *run) locate() bool {
 }
 
 // date is what the run's arcs make of the host's clock. A read needs no proof, since playing it again does no harm.
-func (r *run) date(wall wire.Time) date {
-	d := r.clock.date(r.post.cohortAt, r.positions, wall, r.call.leadLeft(r.host))
+func (r *run) date(now Call) date {
+	d := r.clock.date(r.post.cohortAt, r.positions, r.call, now)
 	if !txn.Writes(&r.txn) {
 		return date{now: d.now, latest: math.MaxInt64}
 	}
@@ -144,13 +147,25 @@ func (r *run) probe(positions []ring.Position) {
 	for i := range r.txn.Ops {
 		ping.Ops = append(ping.Ops, wire.Op{Kind: wire.OpGet, Name: r.txn.Ops[i].Name})
 	}
-	check := &survey{entry: txn.Unsigned(wire.StepProbe, ping), refused: r.turnedAway}
+	r.survey(txn.Unsigned(wire.StepProbe, ping), positions)
+}
+
+// askSettled gets each arc's horizon, which its time can never go back past.
+func (r *run) askSettled() {
+	r.askedSettled = true
+	r.survey(txn.Unsigned(wire.StepHorizon, wire.Txn{App: r.txn.App, ID: host.NewID(r.host)}), r.positions)
+}
+
+// survey sends some arcs an entry, reads their clocks from the answers, and queues the run.
+func (r *run) survey(entry wire.Entry, positions []ring.Position) {
+	check := &survey{entry: entry, refused: r.turnedAway}
 	check.done = func() {
-		wall := wire.TimeOf(r.host.Now())
+		now := CallNow(r.host)
+		wall := now.wall
 		for i := range check.answers {
 			r.health.observe(resultOf(&check.answers[i]))
 			// An answer is late by its journey, so a clock that is nearly right is the better one.
-			if reading := r.clock.hear(&check.answers[i]); max(reading.time-wall-reading.skew, wall+reading.skew-reading.time) > wire.Time(0).Add(minLife) {
+			if reading := r.clock.hear(&check.answers[i], now); max(reading.time-wall-reading.skew, wall+reading.skew-reading.time) > wire.Time(0).Add(minLife) {
 				reading.set(wall)
 			}
 		}
@@ -171,7 +186,7 @@ func (r *run) nextAttempt(d date) bool {
 	if !r.window.allows(d, max(d.now, r.floor.Add(-maxLife))) {
 		return false
 	}
-	r.window = r.window.after(d, r.call.leadLeft(r.host))
+	r.window = r.window.after(d)
 	if r.attempts++; r.attempts == 1 {
 		r.txn.Born = d.now
 	}

@@ -38,16 +38,20 @@ func (d *Driver) sign() {
 	queued := d.unsigned
 	d.unsigned = nil
 	// One reading of the clock is both checked and signed, since it may step at any moment.
-	wall := wire.TimeOf(d.host.Now())
+	now := CallNow(d.host)
 	// Either clock may be ahead, and voters judge the card by their own.
-	earliest := wall
+	earliest := now.wall
 	for _, r := range queued {
 		if r.done == nil {
 			continue
 		}
-		switch date := r.date(wall); {
-		case len(date.unproved) > 0:
+		switch date := r.date(now); {
+		case len(date.unproved) > 0 || date.lead < 0:
 			r.prepare()
+		case date.unsettled && !r.askedSettled:
+			r.askSettled()
+		case date.unsettled:
+			r.turnAway(Unavailable, "the clocks of one of its arcs have been put right, and another's are still far ahead: try again later")
 		case r.nextAttempt(date):
 			runs, earliest = append(runs, r), min(earliest, date.now)
 		case r.floor > date.now.Add(txn.MaxLife):

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -100,4 +101,43 @@ func TestAWriteInFlightWhenItsMachineSleepsAppliesOnce(t *testing.T) {
 			})
 		}
 	}
+}
+
+// resendAndSleep has a write applied, and resent half an hour later by a machine that at once stops both of its
+// clocks for three hours. before is what that machine's client did earlier. It returns how often the write applied.
+func resendAndSleep(t *testing.T, before func(*world, *Driver, wire.Op)) int64 {
+	w, other, x, _ := bank(t)
+	h, m := &history{world: w}, &machine{laptop: laptop{worldPost: w.newPost(true)}, leaked: func(wire.Entry) {}}
+	d := newDriver(m, m, w.Trust, w.Signer, &w.Grant)
+	before(w, d, add(x, 0))
+	require.Equal(t, Committed, w.await(other, wire.ID{9}, timeout, add(x, 1)).Code)
+	h.busy(30*time.Minute, time.Minute)
+
+	var outcome Outcome
+	d.Run(wire.ID{9}, nil, []wire.Op{add(x, 1)}, timeout, func(o Outcome) { outcome = o })
+	m.sleep(3 * time.Hour)
+	m.wrong -= 3 * time.Hour
+	h.busy(3*time.Hour+time.Minute, time.Minute)
+	require.NotZero(t, outcome.Code)
+	require.Equal(t, Committed, w.await(d, wire.ID{10}, timeout, add(x, 0)).Code, "later calls are served")
+	return w.balance(x) - 1000
+}
+
+func TestAResendAppliesOnceIfBothClocksStopBeforeItIsDated(t *testing.T) {
+	for _, splits := range []bool{false, true} {
+		require.EqualValues(t, 1, resendAndSleep(t, func(w *world, d *Driver, op wire.Op) {
+			require.Equal(t, Committed, w.await(d, wire.ID{8}, timeout, op).Code)
+			if splits {
+				w.split(w.arcs[0])
+			}
+		}), "splits: %v", splits)
+	}
+}
+
+// Such a client sees just what one with a slow clock sees, whose call is made on waking and must be served.
+func TestAResendByANewClientAppliesOnceIfBothClocksStop(t *testing.T) {
+	if openbug.Fails(t, "R67") {
+		return
+	}
+	require.EqualValues(t, 1, resendAndSleep(t, func(*world, *Driver, wire.Op) {}))
 }

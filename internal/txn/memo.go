@@ -30,8 +30,8 @@ func (b *block) loadMemo(m *memo) {
 	if b.lapsed(&m.Memo) {
 		m.Memo = wire.Memo{}
 	}
-	if space(m.key[1]) == spaceMemo && b.timeline.voids(m.Era, m.Floor) {
-		m.Floor, m.Era = 0, 0 // one from a leap would bar its id until then
+	if space(m.key[1]) == spaceMemo {
+		b.dropVoidFloor(&m.Memo)
 	}
 }
 

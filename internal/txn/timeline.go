@@ -24,6 +24,8 @@ const (
 	probation = Memory + MaxLead + MaxLife
 	// firstEra is above any count of attempts. An attempt names an era by taking it as its number.
 	firstEra = 1 << 30
+	// noEra stands for the era of an attempt that names none.
+	noEra = 1
 )
 
 // timeline is a working copy of the arc's wire.Timeline. Each half of the arc has a copy, so that it
@@ -57,7 +59,7 @@ func (b *block) openTimeline() {
 }
 
 func (b *block) saveTimeline() {
-	b.timeline.Unsettled = b.timeline.Highest > b.upkeep.Settled.Add(MaxSkew)
+	b.timeline.Unsettled = b.timeline.Highest > b.upkeep.Settled.Add(MaxSkew) || b.timeline.Void >= b.upkeep.Settled
 	value := b.encode(&b.timeline.Timeline)
 	for i, half := range b.Arc.Halves() {
 		b.set(timelineKey(half), b.timeline.stored[i], value)
@@ -118,12 +120,25 @@ func (b *block) forgetsBy() wire.Time {
 	return min(b.upkeep.Settled, b.timeline.counted())
 }
 
-// era is the one that the attempt names, or 0.
+// era is the one that the attempt names. It is 0 under rules that note none.
 func (p *part) era() uint32 {
-	if p.txn.Attempt < firstEra || !p.SinceRules5() {
+	switch {
+	case !p.SinceRules5():
 		return 0
+	case p.txn.Attempt < firstEra:
+		return noEra
 	}
 	return p.txn.Attempt
+}
+
+// dropVoidFloor frees an id from a floor that was set in a leap, if the era refuses all that the floor did.
+func (b *block) dropVoidFloor(m *wire.Memo) {
+	switch {
+	case m.Floor != 0 && m.Era == 0 && b.SinceRules5():
+		m.Era = math.MaxUint32 // it is from earlier rules, so its attempt may have named any
+	case b.timeline.voids(m.Era, m.Floor):
+		m.Floor, m.Era = 0, 0
+	}
 }
 
 // outdated reports whether the attempt may have been signed before time went back.
@@ -142,5 +157,5 @@ func EraOf(result *wire.Result) uint32 {
 // unable to see that it needs one. Any block mends that, a census too.
 func halvesKeepEra(state kv.Reader, arc ring.Arc) bool {
 	t := loadTimeline(state, arc)
-	return t.stored[1] > 0 || t.Void <= t.Highest && !t.Unsettled
+	return t.stored[1] > 0 || !t.Unsettled
 }

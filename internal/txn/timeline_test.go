@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -75,4 +76,35 @@ func TestANoFromALeapBarsOnlyItsOwnAttempt(t *testing.T) {
 	a.expect(wire.VerdictYes, resend)
 	a.Time = refused.Deadline
 	a.expect(wire.VerdictRetry, refused)
+}
+
+// Rules 4 do not note which era a refused attempt named, and it may be a later one than the arc's own.
+func TestANoFromRules4OutlastsANewEra(t *testing.T) {
+	a, _, x, y := twoArcs(t)
+	a.Rules = 4
+	older, refused := a.request(put(x, "1"), put(y, "1")), a.request(put(x, "2"), put(y, "2"))
+	leap(func() {
+		older.Deadline, refused.Deadline, refused.Attempt = a.Time.Add(time.Second), a.Time.Add(time.Second), math.MaxUint32
+		a.expect(wire.VerdictYes, older)
+		a.expect(wire.VerdictRetry, refused)
+		a.Rules = 5
+		a.Commit(txn.Unsigned(wire.StepResolve, older, a.Forge(wire.Result{Ticket: wire.Ticket{Body: older.Hash()}, Verdict: wire.VerdictRetry})))
+	}, a)
+	a.Commit()
+	a.Time = refused.Deadline
+	a.expect(wire.VerdictRetry, refused)
+}
+
+// An era's refusals leave no mark, so no part of the arc may lose the era while time can go back to them.
+func TestAnEraIsKeptUntilItsEndHasSettled(t *testing.T) {
+	a, _, _, _ := twoArcs(t)
+	var end wire.Time
+	leap(func() { a.Commit(); end = a.Time.Add(txn.MaxLead + txn.MaxLife) }, a)
+	a.Commit()
+	a.Time = end.Add(-3 * time.Hour)
+	a.Pass(3*time.Hour - time.Second)
+	a.Time = end.Add(2 * time.Minute)
+	a.Commit()
+	a.Arc = a.Split()[1]
+	require.Nil(t, a.Split(), "the upper half would not know of the era")
 }

@@ -162,7 +162,7 @@ type Timeline struct {
 	// Era rises when time goes back. An attempt of an earlier one is refused if its deadline is up to Void.
 	Era  uint32
 	Void Time
-	// Unsettled is whether time may yet go back far enough for a new era.
+	// Unsettled is whether time may yet go back far enough for a new era, or to Void.
 	Unsettled bool
 }
 
