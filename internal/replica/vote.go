@@ -165,10 +165,10 @@ func (r *Replica) voteIfSound(from wire.Key, p *wire.Proposal, hashed safety.Blo
 
 // noteDate tells the pacemaker what the coordinator's clock read, unless the arc's time was ahead and so set the block's.
 func (r *Replica) noteDate(b, parent *blocklog.Block) {
-	now := wire.TimeOf(r.Host.Now())
-	held := b.Time > now && b.Time == parent.Time || b.Time > now.Add(maxClockLead)
+	lead := time.Duration(b.Time-wire.TimeOf(r.Host.Now())) * time.Millisecond
+	held := lead > 0 && b.Time == parent.Time || lead > maxClockLead
 	if len(b.Entries) > 0 && !held {
-		r.terms.Dated(time.Duration(b.Time-now) * time.Millisecond)
+		r.terms.Dated(lead)
 	}
 }
 
