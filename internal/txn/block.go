@@ -68,7 +68,7 @@ func (b *block) run(entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
 	for i := range entries {
 		entry := &entries[i]
 		for j := range entry.Signed.Txns {
-			if b.proposed && b.overworked() || b.crowdsOut() || !b.step(entry, &entry.Signed.Txns[j], bodies[len(b.results)], nil) {
+			if b.proposed && b.overfull() || !b.step(entry, &entry.Signed.Txns[j], bodies[len(b.results)], nil) {
 				return Effect{}, ErrTooMuchWork
 			}
 		}
@@ -87,9 +87,9 @@ func (b *block) end() Effect {
 
 func (b *block) overworked() bool { return b.layer.work >= blockWork }
 
-// crowdsOut reports whether a proposed block has no room for more results. A coordinator could otherwise answer
+// overfull reports whether a proposed block may have no more. A coordinator could otherwise answer
 // any entry with a wait, by putting it last.
-func (b *block) crowdsOut() bool { return b.proposed && b.SinceRules5() && b.exhausted() }
+func (b *block) overfull() bool { return b.overworked() || b.SinceRules5() && b.exhausted() }
 
 func (b *block) exhausted() bool {
 	return b.resultBytes >= blockResultBytes || b.stamps+MaxOps >= 1<<stampBits
