@@ -316,7 +316,7 @@ func checkEffects(e *evidence, requests []*call, final map[string]result, v verd
 		if traces > 1 {
 			v.check("whole_transactions", found == 0 || found == traces, "%s %v (%s): %d of %d parts remain", r.ID, r.Steps, r.Code, found, traces)
 		}
-		if r.Code == "unknown" && traces == 0 && (r.Front == "redis" || e.Leaps != nil) { // it could not be resent
+		if traces == 0 && e.unresolved(r) {
 			for _, s := range r.Steps {
 				more[s.Key], less[s.Key] = more[s.Key]+max(s.Amount, 0), less[s.Key]+min(s.Amount, 0)
 			}
@@ -337,6 +337,11 @@ func checkEffects(e *evidence, requests []*call, final map[string]result, v verd
 		}
 		v.check("exact_balances", res.Number >= sums[key]+less[key] && res.Number <= sums[key]+more[key], "%s is %d, and its applied requests make %d", key, res.Number, sums[key])
 	}
+}
+
+// unresolved says whether a request's outcome is unknown, and may be beyond the reach of a resend.
+func (e *evidence) unresolved(r *call) bool {
+	return r.Code == "unknown" && (r.Front == "redis" || e.Leaps != nil)
 }
 
 // checkLists is Elle's list-append check: write-write, write-read, read-write and real-time edges must make no cycle.

@@ -76,7 +76,15 @@ func doctor(real *evidence, base verdicts) bool {
 		}},
 		{"a transfer made twice", "exact_balances", func(e *evidence) {
 			c := pick(e, func(c *call) bool { return c.Kind == "audit" && c.Final })
-			c.Results[0].Number, c.Results[1].Number = c.Results[0].Number-1, c.Results[1].Number+1
+			amount := int64(1) // more than the adds that may count or not could explain
+			for _, r := range merge(e.Calls, verdicts{}) {
+				for _, s := range r.Steps {
+					if s.Key == account(0) && r.Kind == "pay" && len(r.Steps) == 2 && e.unresolved(r) {
+						amount += max(s.Amount, -s.Amount)
+					}
+				}
+			}
+			c.Results[0].Number, c.Results[1].Number = c.Results[0].Number-amount, c.Results[1].Number+amount
 		}},
 		{"an answer with no peer in reach", "no_minority_answers", func(e *evidence) {
 			c := pick(e, func(c *call) bool { return once(c) && !c.Final && c.Try == 0 })

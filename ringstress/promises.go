@@ -219,6 +219,9 @@ func (p plan) run() bool {
 	say("largest peer: peak %.0f MB, %d descriptors", most.peak, most.fds)
 	udp, tcp := t.betweenPeers()
 	say("packets between peers: %d over UDP, %d over TCP", udp, tcp)
+	if t.wire != nil {
+		say("the harness delivered %d of %d packets over 10 ms late", t.wire.late.Load(), t.wire.carried.Load())
+	}
 	if t.wire != nil && !p.old {
 		t.expect("udp_was_used", udp > tcp, "%d over UDP, and %d over TCP", udp, tcp)
 	}

@@ -37,4 +37,5 @@ if [[ -n $release ]]; then
 fi
 echo "logs and histories: $out"
 # All traffic stays in a fresh network namespace with no way out. It, and any mounts, vanish with their processes.
-STRESS_OUT=$out exec unshare --net --mount "$out/ringstress" "${@:-promises}"
+# Linux may share the cores by session, and each peer has its own. So the harness, which carries their packets, needs one too. It ends with setsid.
+STRESS_OUT=$out exec setsid --fork --wait setpriv --pdeathsig KILL unshare --net --mount "$out/ringstress" "${@:-promises}"
