@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
+)
+
+func TestFiveLargeValuesThatKeepChangingDoNotStopAnExport(t *testing.T) {
+	if openbug.Fails(t, "R91") {
+		return
+	}
+	db, err := ringcohort.Open(peertest.Start(t, peertest.Config{Depth: new(uint8(0))}).AppFile, ringcohort.Timeout(time.Minute))
+	require.NoError(t, err)
+	defer db.Close()
+	app := &busy{Client: db, write: func(int) {
+		for i := range 5 {
+			_, err := db.Put(t.Context(), fmt.Sprint("photo/", i), []byte(strings.Repeat("a", 900_000)))
+			require.NoError(t, err)
+		}
+	}}
+	spool, err := os.CreateTemp(t.TempDir(), "")
+	require.NoError(t, err)
+	defer spool.Close()
+	exported, err := Export{Client: app, App: &ringcohort.App{}, Spool: spool, Progress: quiet}.Run(t.Context(), new(strings.Builder))
+	require.NoError(t, err)
+	require.Equal(t, 5, exported.Keys)
+}
