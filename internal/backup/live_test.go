@@ -17,9 +17,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
 
-// bugT13App is an app in use, whose pages take as long as on a calm ring. A scan of a map has one
+// liveApp is an app in use, whose pages take as long as on a calm ring. A scan of a map has one
 // page, so the time for all of them passes first. Other requests take no time.
-type bugT13App struct {
+type liveApp struct {
 	*wholetest.Memory
 	rows int
 	// work is done once in each gap.
@@ -27,32 +27,32 @@ type bugT13App struct {
 	gap, owed time.Duration
 }
 
-const bugT13Page = 160 * time.Millisecond // two round trips of 80 ms
+const pageTime = 160 * time.Millisecond // two round trips of 80 ms
 
-func (a *bugT13App) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
+func (a *liveApp) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
 	if limit == 0 {
 		limit = 100
 	}
-	for a.owed += time.Duration(a.rows/min(limit, 1000)+1) * bugT13Page; a.owed >= a.gap; a.owed -= a.gap {
+	for a.owed += time.Duration(a.rows/min(limit, 1000)+1) * pageTime; a.owed >= a.gap; a.owed -= a.gap {
 		a.work()
 	}
 	return a.Memory.Scan(ctx, cursor, limit)
 }
 
-func bugT13Accounts(t *testing.T, rows int) *bugT13App {
-	a := &bugT13App{Memory: &wholetest.Memory{}, rows: rows}
+func liveAccounts(t *testing.T, rows int) *liveApp {
+	a := &liveApp{Memory: &wholetest.Memory{}, rows: rows}
 	for i := range rows {
 		a.apply(t, ringcohort.Op{Kind: ringcohort.OpAdd, Key: fmt.Sprint("account/", i), Amount: 100})
 	}
 	return a
 }
 
-func (a *bugT13App) apply(t *testing.T, ops ...ringcohort.Op) {
+func (a *liveApp) apply(t *testing.T, ops ...ringcohort.Op) {
 	_, err := a.Apply(ringcohort.Txn{Ops: ops})
 	require.NoError(t, err)
 }
 
-func (a *bugT13App) export(t *testing.T) {
+func (a *liveApp) export(t *testing.T) {
 	spool, err := os.Create(filepath.Join(t.TempDir(), "spool"))
 	require.NoError(t, err)
 	defer spool.Close()
@@ -62,8 +62,8 @@ func (a *bugT13App) export(t *testing.T) {
 	require.EqualValues(t, 100*a.rows, money(t, out.String()))
 }
 
-func TestBugT13ALiveLedgerCanBeExported(t *testing.T) {
-	if openbug.MayFail(t, "T13") {
+func TestALiveLedgerCanBeExported(t *testing.T) {
+	if openbug.Fails(t, "T13") {
 		return
 	}
 	for _, c := range []struct {
@@ -71,7 +71,7 @@ func TestBugT13ALiveLedgerCanBeExported(t *testing.T) {
 		gap  time.Duration
 	}{{50_000, time.Second / 3}, {50_000, 10 * time.Second}, {5_000, time.Second}} {
 		t.Run(fmt.Sprintf("%d accounts and a payment every %v", c.rows, c.gap.Round(time.Millisecond)), func(t *testing.T) {
-			a, random := bugT13Accounts(t, c.rows), rand.New(rand.NewPCG(1, 2))
+			a, random := liveAccounts(t, c.rows), rand.New(rand.NewPCG(1, 2))
 			a.gap, a.work = c.gap, func() {
 				a.apply(t,
 					ringcohort.Op{Kind: ringcohort.OpAdd, Key: fmt.Sprint("account/", random.IntN(c.rows)), Amount: -1},
@@ -82,11 +82,11 @@ func TestBugT13ALiveLedgerCanBeExported(t *testing.T) {
 	}
 }
 
-func TestBugT13AnAppThatDeletesKeysCanBeExported(t *testing.T) {
-	if openbug.MayFail(t, "T13") {
+func TestAnAppThatDeletesKeysCanBeExported(t *testing.T) {
+	if openbug.Fails(t, "T13") {
 		return
 	}
-	a, session := bugT13Accounts(t, 5_000), 0
+	a, session := liveAccounts(t, 5_000), 0
 	a.gap, a.work = 5*time.Second, func() {
 		session++
 		a.apply(t, ringcohort.Op{Kind: ringcohort.OpPut, Key: fmt.Sprint("session/", session), Value: []byte("x")})
