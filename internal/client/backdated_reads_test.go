@@ -17,6 +17,7 @@ import (
 // A device that may only read sends one arc two small reads a second, which name a key of another
 // arc too and claim to have been made in 1970.
 func TestAReadOnlyDeviceCannotStopWrites(t *testing.T) {
+	t.Parallel()
 	for name, backdated := range map[string]bool{"true age": false, "backdated": true} {
 		t.Run(name, func(t *testing.T) {
 			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)

@@ -15,6 +15,7 @@ import (
 
 // One coordinator is honest in all but this: it finishes no intents. A client dies in mid-transfer.
 func TestOneCoordinatorCannotKeepADeadClientsKeysLocked(t *testing.T) {
+	t.Parallel()
 	for name, lies := range map[string]bool{"honest": false, "lying": true} {
 		t.Run(name, func(t *testing.T) {
 			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)

@@ -14,6 +14,7 @@ import (
 
 // 200 accounts in two arcs pay each other at random. No key is busy, and nothing fails.
 func TestALedgerInUseCanBeScanned(t *testing.T) {
+	t.Parallel()
 	for _, perSecond := range []int{2, 20, 60} {
 		t.Run(fmt.Sprint(perSecond, " transfers a second"), func(t *testing.T) {
 			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(26), 2)

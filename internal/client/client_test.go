@@ -97,6 +97,7 @@ func requireCode(t *testing.T, code Code, err error) {
 }
 
 func TestWhatIsWrittenIsReadAndNothingLeavesInTheClear(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	written, err := w.try(Txn{RequestID: "secret order", Ops: []Op{
 		put("{secret group}a", "secret value"), put("{secret group}empty", ""),
@@ -117,6 +118,7 @@ func TestWhatIsWrittenIsReadAndNothingLeavesInTheClear(t *testing.T) {
 }
 
 func TestChecksAndRequestIDs(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	create := Txn{Checks: []Check{{Key: "n", Exists: new(false)}}, Ops: []Op{{Kind: OpAdd, Key: "n", Amount: 1}}}
 	first, err := w.try(create)
@@ -131,6 +133,7 @@ func TestChecksAndRequestIDs(t *testing.T) {
 }
 
 func TestBadRequestsAreRefusedBeforeAnythingIsSent(t *testing.T) {
+	t.Parallel()
 	mebibyte := strings.Repeat("x", 1<<20)
 	var manyKeys []Op
 	for i := range MaxTxnKeys + 1 {
@@ -164,6 +167,7 @@ func TestBadRequestsAreRefusedBeforeAnythingIsSent(t *testing.T) {
 }
 
 func TestGetsInTwoArcsGoAsATransaction(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	keys := w.keysApart()
 	w.do(put(keys[0], "low"), put(keys[1], "high"))
@@ -173,6 +177,7 @@ func TestGetsInTwoArcsGoAsATransaction(t *testing.T) {
 }
 
 func TestIgnoredReadsAlsoGoAsAFewTransactions(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.do(put("k", "v"))
 	w.At(w.client.Position("k")).Lead().Script = func(m wire.Message) bool {
@@ -199,6 +204,7 @@ func TestIgnoredReadsAlsoGoAsAFewTransactions(t *testing.T) {
 }
 
 func TestSilenceIsRetryableAndNamesTheArc(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.do(put("k", "v"))
 	cohort := w.At(w.client.Position("k"))
@@ -219,6 +225,7 @@ func TestSilenceIsRetryableAndNamesTheArc(t *testing.T) {
 }
 
 func TestBusyKeysAreNotBlamedOnTheNetwork(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.do(put("k", "v"))
 	execute := w.Execute
@@ -235,6 +242,7 @@ func TestBusyKeysAreNotBlamedOnTheNetwork(t *testing.T) {
 
 // A get that was held may begin like this, if its process was paused meanwhile.
 func TestAGetMayBeginWithNoTimeLeft(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.do(put("k", "v"))
 	for _, ops := range [][]Op{{get("k")}, {get("k"), get("l")}} {
@@ -244,6 +252,7 @@ func TestAGetMayBeginWithNoTimeLeft(t *testing.T) {
 }
 
 func TestAWriteThatNeverLeftIsUnavailable(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	for _, p := range w.Peers {
 		p.Dead = true
@@ -253,6 +262,7 @@ func TestAWriteThatNeverLeftIsUnavailable(t *testing.T) {
 }
 
 func TestADeviceKeepsToItsCard(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.do(put("{list}a", "milk"), put("ledger", "x"))
 	device, err := w.app.Device(identity.Ed25519, []string{"list"}, true, w.Now().Add(time.Hour))
@@ -273,6 +283,7 @@ func TestADeviceKeepsToItsCard(t *testing.T) {
 }
 
 func TestPagesCoverEachKeyOnceThroughASplit(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	var all, grouped []string
 	for i := range 10 {

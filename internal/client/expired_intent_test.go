@@ -17,6 +17,7 @@ import (
 // Seven of 19 voters accept connections. A device's card expires just after it has placed an intent.
 // One voter, which does not coordinate, is honest in all but that it sends no refusals.
 func TestAnExpiredCardsIntentEndsWithOneSilentVoter(t *testing.T) {
+	t.Parallel()
 	for name, lies := range map[string]bool{"honest": false, "lying": true} {
 		t.Run(name, func(t *testing.T) {
 			peers := simring.Servers(19)

@@ -18,6 +18,7 @@ import (
 // f + 1 keys of a cohort that the app's own checkpoint has retired invent a successor with a high
 // epoch. Every cohort since that checkpoint is honest.
 func TestRetiredKeysCannotForgeAReceiptThatLooksCurrent(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	keys := w.keysApart()
 	founders := w.At(0)
@@ -77,6 +78,7 @@ func (w *world) scanAll() (entries []Entry, err error) {
 }
 
 func TestALimitedDeviceCannotForgeAnotherGroupsKeyInAScan(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	const victim = "{members}treasurer"
 	w.do(put(victim, "ada"))
@@ -98,6 +100,7 @@ func TestALimitedDeviceCannotForgeAnotherGroupsKeyInAScan(t *testing.T) {
 
 // No name leads to the key, so no client can delete it, and every export fails from now on.
 func TestALimitedDeviceCannotBreakEveryScanOfItsApp(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.do(put("{members}treasurer", "ada"))
 	w.asShopper(func(_ *keyring, group wire.ID) wire.Op {
@@ -110,6 +113,7 @@ func TestALimitedDeviceCannotBreakEveryScanOfItsApp(t *testing.T) {
 // Another app copies a sealed name from any receipt that it was shown, and adds to it in its own
 // keys. No peer lies.
 func TestAnotherAppsReceiptDoesNotPassAsThisApps(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	shown := w.do(Op{Kind: OpAdd, Key: "treasury", Amount: 1}).Receipt.txn.Ops[0]
 	other := testApp(2)
@@ -126,6 +130,7 @@ func TestAnotherAppsReceiptDoesNotPassAsThisApps(t *testing.T) {
 }
 
 func TestABadEntryIsReportedAndCanBeDeleted(t *testing.T) {
+	t.Parallel()
 	const key = "{shopping}milk"
 	for name, c := range map[string]struct {
 		key   string

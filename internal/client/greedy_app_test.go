@@ -17,6 +17,7 @@ import (
 // A greedy app sends 15 transactions of 12 kB a second, or 1.5 Mbit/s, to one arc on 10 Mbit/s uplinks.
 // Probes need no signature, so a read-only device can send them too.
 func TestAGreedyAppDoesNotStarveAnotherOnHomeUplinks(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name      string
 		step      wire.Step

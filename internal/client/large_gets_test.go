@@ -15,6 +15,7 @@ import (
 
 // Twenty devices ask for ten photos 100 times a second, which is far more than the peers can send.
 func TestAnAppsLargeGetsDoNotStopItsSmallOnes(t *testing.T) {
+	t.Parallel()
 	link := sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 50e6 / 8}
 	r, err := simring.New(simring.Config{
 		World: sim.Config{Seed: 1, Link: link}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 1000},

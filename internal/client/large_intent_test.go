@@ -14,6 +14,7 @@ import (
 
 // Eight photos of 250 kB in eight arcs are saved in one transaction. Peers have 10 Mbit/s. Nothing fails.
 func TestALargeTransactionFreesItsKeys(t *testing.T) {
+	t.Parallel()
 	const arcs, bytes = 8, 250_000
 	home := sim.Link{RTT: 80 * time.Millisecond, Loss: 0.01, UpBytesPerSecond: 10e6 / 8}
 	r := settledRing(t, sim.Config{Seed: 1, Link: home}, simring.Servers(128), arcs)

@@ -25,11 +25,13 @@ func step(r *simring.Ring, by time.Duration) {
 
 // Every clock is a year ahead for two and a half hours, in which only the lower arc is written to.
 func TestClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
+	t.Parallel()
 	leapForHours(t, 15, 10*time.Minute)
 }
 
 // All of the lower arc's leap settles, so only the upper arc begins an era.
 func TestAnArcInANewEraSharesTransactionsWithOneWhoseLeapHasSettled(t *testing.T) {
+	t.Parallel()
 	leapForHours(t, 170, time.Minute)
 }
 
@@ -73,6 +75,7 @@ func leapForHours(t *testing.T, writes int, gap time.Duration) {
 // Every clock is a year ahead for a few seconds. A write of that time reaches only a liar, and its
 // sender resends it as the error advises. A year later the liar hands it to the coordinator.
 func TestAnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
+	t.Parallel()
 	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
 	app := r.NewApp("shop")
 	_, err := app.Do(addOp("account", 100))
@@ -114,6 +117,7 @@ func TestAnAttemptSignedDuringALeapAppliesOnce(t *testing.T) {
 // Every clock is a year ahead for a few seconds, in which a write gets `full`. Its sender makes room,
 // and sends it again once the clocks are right.
 func TestARequestRefusedDuringALeapCanBeSentAgain(t *testing.T) {
+	t.Parallel()
 	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
 	file := *r.Genesis.App("shop")
 	file.Grant.Card.QuotaBytes = 100_000

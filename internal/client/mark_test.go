@@ -12,6 +12,7 @@ import (
 
 // Rules 3 count no deletions, so their marks prove nothing.
 func TestAMarkFromRules3NeverHolds(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	for rules, holds := range map[uint32]bool{3: false, 4: true} {
 		cohort := *w.At(w.client.Position("k")).Cohort

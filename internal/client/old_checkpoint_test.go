@@ -16,6 +16,7 @@ import (
 
 // The newest checkpoint is old. One transaction adds 1 to eight counters, in eight arcs. Nothing fails.
 func TestOneSmallTransactionDoesNotStopARingWhoseCheckpointIsOld(t *testing.T) {
+	t.Parallel()
 	for _, days := range []time.Duration{7, 30} {
 		t.Run(fmt.Sprint(int(days), " days"), func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 
 // The app's quota is 4 MB, on a ring of 16 arcs. All that it stores is one list.
 func TestAnAppWithOneListCanUseHalfOfItsQuota(t *testing.T) {
+	t.Parallel()
 	if openbug.Fails(t, "T12") {
 		return
 	}

@@ -17,6 +17,7 @@ func (w *world) verify(receipt any) (*Verified, error) {
 }
 
 func TestAReceiptProvesItsTransactionAndNoOther(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	keys := w.keysApart()
 	w.At(0).HandOver(w.Outsiders()[7:], w.At(0).Arc.Arc)
@@ -71,6 +72,7 @@ func TestAReceiptProvesItsTransactionAndNoOther(t *testing.T) {
 }
 
 func TestNoChangedByteOfAReceiptsRecordsPasses(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	data, err := json.Marshal(w.do(put("k", "v")).Receipt)
 	require.NoError(t, err)

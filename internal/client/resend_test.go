@@ -16,6 +16,7 @@ import (
 // A write is saved while its coordinator's clock is slow by less than the voters allow. It is sent
 // again 59 minutes later with a long timeout, by a phone that then has no network for 29 minutes.
 func TestAResendWithinTheHourAppliesOnce(t *testing.T) {
+	t.Parallel()
 	for _, slow := range []time.Duration{0, 4 * time.Minute} {
 		t.Run("slow by "+slow.String(), func(t *testing.T) {
 			r, err := simring.New(simring.Config{
@@ -55,6 +56,7 @@ func TestAResendWithinTheHourAppliesOnce(t *testing.T) {
 // Every clock is right. The resend comes after 59 minutes with a timeout of an hour, and first waits
 // unsent for 10 minutes, behind other writes to an arc that has said it is overloaded.
 func TestAResendThatWasHeldAppliesOnce(t *testing.T) {
+	t.Parallel()
 	r, err := simring.New(simring.Config{
 		World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Arcs: 1, Settings: wire.Settings{Voters: 19, ArcPeers: 1000},
 	})

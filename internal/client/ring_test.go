@@ -34,6 +34,7 @@ func timedGet(t *testing.T, app *simring.App) time.Duration {
 }
 
 func TestPagesGetPastACoordinatorThatIgnoresReads(t *testing.T) {
+	t.Parallel()
 	r, app := simulated(t, sim.HostConfig{})
 	censor := r.Coordinator(app.Position(storedKey))
 	r.Filter(func(_, to *sim.Host, m wire.Message) bool {
@@ -58,6 +59,7 @@ func TestPagesGetPastACoordinatorThatIgnoresReads(t *testing.T) {
 }
 
 func TestReadsDoNotWaitForANewCoordinator(t *testing.T) {
+	t.Parallel()
 	r, app := simulated(t, sim.HostConfig{})
 	dead := r.Coordinator(app.Position(storedKey))
 	dead.PowerOff()
@@ -66,6 +68,7 @@ func TestReadsDoNotWaitForANewCoordinator(t *testing.T) {
 }
 
 func TestALostReadIsSentAgainThoughPatienceIsLongerThanItsTimeout(t *testing.T) {
+	t.Parallel()
 	for name, read := range map[string]func(*simring.App, func(error)){
 		"get": func(app *simring.App, done func(error)) {
 			get := client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: storedKey}}}
@@ -95,12 +98,14 @@ func TestALostReadIsSentAgainThoughPatienceIsLongerThanItsTimeout(t *testing.T) 
 }
 
 func TestAClientNeedsNoConnection(t *testing.T) {
+	t.Parallel()
 	_, app := simulated(t, sim.HostConfig{})
 	timedGet(t, app)
 	require.Zero(t, app.Traffic().Dials)
 }
 
 func TestANetworkWithoutUDPCostsTimeOnlyAtFirst(t *testing.T) {
+	t.Parallel()
 	_, app := simulated(t, sim.HostConfig{BlocksUDP: true})
 	packets := app.Traffic().PacketsOut
 	require.Less(t, timedGet(t, app), 170*time.Millisecond)
@@ -108,6 +113,7 @@ func TestANetworkWithoutUDPCostsTimeOnlyAtFirst(t *testing.T) {
 }
 
 func TestALargeValueNeedsNoConnection(t *testing.T) {
+	t.Parallel()
 	r, writer := simulated(t, sim.HostConfig{})
 	require.NoError(t, writer.Put(storedKey, string(make([]byte, 100_000))))
 	reader := r.NewApp("shop")
@@ -117,6 +123,7 @@ func TestALargeValueNeedsNoConnection(t *testing.T) {
 }
 
 func TestNewClientsTransfersDoNotLockAMuchReadAccount(t *testing.T) {
+	t.Parallel()
 	r, reader := simulated(t, sim.HostConfig{})
 	hot, other := "hot", "a"
 	for r.Arc(reader.Position(other)).Arc == r.Arc(reader.Position(hot)).Arc {
@@ -145,6 +152,7 @@ func TestNewClientsTransfersDoNotLockAMuchReadAccount(t *testing.T) {
 }
 
 func TestAFloodIsRefusedUnsentOnceTheArcFallsBehind(t *testing.T) {
+	t.Parallel()
 	peers := simring.Servers(4)
 	for i := range peers {
 		peers[i].Sync = 400 * time.Millisecond

@@ -15,6 +15,7 @@ import (
 )
 
 func TestASealedBlobOpensOnlyAsWhatItWas(t *testing.T) {
+	t.Parallel()
 	app, twin := testApp(1), testApp(1)
 	twin.Grant.Card.App[0]++ // the same secrets under another app's id
 	keys, random := newKeyring(&app), rand.New(rand.NewPCG(1, 1))
@@ -39,6 +40,7 @@ func TestASealedBlobOpensOnlyAsWhatItWas(t *testing.T) {
 }
 
 func TestANewGenerationOpensOldValuesAndKeepsNames(t *testing.T) {
+	t.Parallel()
 	app, random := testApp(1), rand.New(rand.NewPCG(1, 1))
 	old := newKeyring(&app)
 	app.Sealing = append(app.Sealing, SealingSecret{2, identity.Seed{7}})
@@ -51,6 +53,7 @@ func TestANewGenerationOpensOldValuesAndKeepsNames(t *testing.T) {
 }
 
 func TestGroupsAndNames(t *testing.T) {
+	t.Parallel()
 	app, other := testApp(1), testApp(2)
 	keys, seen := newKeyring(&app), map[wire.ID]bool{}
 	for key, group := range map[string]string{
@@ -65,6 +68,7 @@ func TestGroupsAndNames(t *testing.T) {
 }
 
 func TestTheAppFileIsPrivateAndSurvivesAnEditor(t *testing.T) {
+	t.Parallel()
 	w, path := newWorld(t), filepath.Join(t.TempDir(), "app.json")
 	require.NoError(t, os.WriteFile(path, nil, 0o644))
 	require.NoError(t, w.app.Save(path))

@@ -42,6 +42,7 @@ func (p *phone) After(wait time.Duration, fire func()) host.Timer {
 
 // One call of Do. The phone is suspended after the write has left and before its receipt comes.
 func TestAWriteFromAPhoneThatSleepsAppliesOnce(t *testing.T) {
+	t.Parallel()
 	for _, sleep := range []time.Duration{30 * time.Minute, 3 * time.Hour} {
 		t.Run(sleep.String(), func(t *testing.T) {
 			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)

@@ -12,6 +12,7 @@ import (
 
 // One honest peer of 40 has a slow clock, and coordinates one of two arcs.
 func TestOneSlowClockDoesNotStopReadsAcrossArcs(t *testing.T) {
+	t.Parallel()
 	for _, lag := range []time.Duration{50 * time.Second, 70 * time.Second, 4 * time.Minute} {
 		t.Run(lag.String(), func(t *testing.T) {
 			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)

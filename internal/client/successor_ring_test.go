@@ -14,6 +14,7 @@ import (
 
 // The client is running when the old key is revoked, and f of its arc's voters have not heard, as liars would claim.
 func TestARunningClientSealsItsNextWriteWithTheNewSecret(t *testing.T) {
+	t.Parallel()
 	r, old := simulated(t, sim.HostConfig{})
 	file := *old.File
 	file.Sealing = append(slices.Clone(file.Sealing), client.SealingSecret{Generation: 2, Secret: identity.Seed{7}})
@@ -37,6 +38,7 @@ func TestARunningClientSealsItsNextWriteWithTheNewSecret(t *testing.T) {
 
 // The client's newest checkpoint was completed without knowing of the revocation, which has no higher number.
 func TestAClientHearsOfARevocationThatItsCheckpointMissed(t *testing.T) {
+	t.Parallel()
 	r, old := simulated(t, sim.HostConfig{})
 	file := *old.File
 	file.Sealing = append(slices.Clone(file.Sealing), client.SealingSecret{Generation: 2, Secret: identity.Seed{7}})
@@ -55,6 +57,7 @@ func TestAClientHearsOfARevocationThatItsCheckpointMissed(t *testing.T) {
 }
 
 func TestNoWriteIsSealedWhileAFormerCouncilsRevocationIsInDoubt(t *testing.T) {
+	t.Parallel()
 	r, old := simulated(t, sim.HostConfig{})
 	file := *old.File
 	file.Sealing = append(slices.Clone(file.Sealing), client.SealingSecret{Generation: 2, Secret: identity.Seed{7}})

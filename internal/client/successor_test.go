@@ -15,6 +15,7 @@ import (
 
 // A thief has the file from before a rekey, and sees one transaction as any holder does.
 func TestAnOldFileCannotTestGuessesAtANewValue(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	thief := newKeyring(&w.app)
 	renewed := w.app
@@ -44,6 +45,7 @@ func TestAnOldFileCannotTestGuessesAtANewValue(t *testing.T) {
 }
 
 func TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	add := func(item string) error {
 		_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte(item)}}})
@@ -60,6 +62,7 @@ func TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce(t *testing.T) {
 
 // The id was used before the rekey, as a thief could arrange. The new value is refused, and still goes out.
 func TestAnOldFileCannotTestGuessesAtAValueThatIsRefused(t *testing.T) {
+	t.Parallel()
 	if openbug.Fails(t, "R83") {
 		return
 	}

@@ -19,6 +19,7 @@ import (
 // attempts in one batch, and some time out before they are sent. The coordinator has the first
 // attempts and the batch's signature, and that is all it needs to have the unsent ones applied.
 func TestAWriteThatEndsUnavailableIsNeverApplied(t *testing.T) {
+	t.Parallel()
 	r, err := simring.New(simring.Config{
 		World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Arcs: 1, Settings: wire.Settings{Voters: 19, ArcPeers: 1000},
 	})

@@ -20,6 +20,7 @@ import (
 
 // An ordinary app sends pairs of resolutions whose unsigned, unchecked cards differ.
 func TestAnAppCannotMakeCoordinatorsDisagreeWithTheirVoters(t *testing.T) {
+	t.Parallel()
 	for name, quota := range map[string]uint64{"control": 0, "a card in a resolution": 1} {
 		t.Run(name, func(t *testing.T) {
 			var log bytes.Buffer

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAVoterThatIsCutOffIsSentNoBlocksAndCatchesUp(t *testing.T) {
+	t.Parallel()
 	w := oneCohort(t, simring.Servers(4))
 	coordinator := w.coordinator("k")
 	others := slices.DeleteFunc(slices.Clone(w.Peers), func(p *simring.Peer) bool { return p == coordinator })

@@ -17,6 +17,7 @@ import (
 
 // A holder's clock is a year ahead as an epoch ends, and is then put right.
 func TestAnArchiveDatedByAFastClockIsStillErased(t *testing.T) {
+	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	w := oneArc(t, simring.Servers(5), 1)
 	var sealed []byte

@@ -13,6 +13,7 @@ import (
 
 // This is TestBusyMachinesKeepTheirCoordinator, with its load and its limit, on 20 seeds in place of one.
 func TestBusyMachinesKeepTheirCoordinatorOnEverySeed(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= 20; seed++ {
 		for _, stall := range []time.Duration{500 * time.Millisecond, time.Second} {
 			w := newWorld(t, simring.Config{

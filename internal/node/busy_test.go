@@ -44,6 +44,7 @@ func (w *world) verdictsOf(app *simring.App, a, b string) (verdicts [2]wire.Verd
 }
 
 func TestANewClientAsksTheBusiestKeyLast(t *testing.T) {
+	t.Parallel()
 	const intent, last = wire.VerdictYes, wire.VerdictCommitted
 	for name, c := range map[string]struct {
 		reads [2]int
@@ -75,6 +76,7 @@ func acquainted(t *testing.T) (w *world, a, b string) {
 }
 
 func TestCoordinatorsFinishATransferBetweenThemselves(t *testing.T) {
+	t.Parallel()
 	for name, reads := range map[string]int{"at once": 0, "one last": 40} {
 		t.Run(name, func(t *testing.T) {
 			w, a, b := acquainted(t)
@@ -96,6 +98,7 @@ func TestCoordinatorsFinishATransferBetweenThemselves(t *testing.T) {
 }
 
 func TestGoingLastCostsLessWithShortcutsAndWorksWithout(t *testing.T) {
+	t.Parallel()
 	took := map[string]time.Duration{}
 	for name, change := range map[string]func(*wire.Shortcut) wire.Message{
 		"true": func(m *wire.Shortcut) wire.Message { return m },

@@ -18,6 +18,7 @@ var seeds = flag.Uint64("seeds", 24, "how many seeds the random fault tests try"
 // Small cohorts make quorums tight and epochs frequent, so that few seeds reach rare branches.
 // One peer, the most that a cohort of four bears, runs twice and may lose its disk.
 func TestRandomFaultsLoseNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 )
 
 func TestALateCheckpointLetsColdClientsInAndRetiresReceipts(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{
 		World: sim.Config{Seed: 7}, Peers: simring.Servers(10), Arcs: 1, Settings: wire.Settings{Voters: 7, Standbys: 3, ArcPeers: 1000},
 	})

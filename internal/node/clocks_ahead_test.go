@@ -17,6 +17,7 @@ import (
 // Every peer's clock is ahead for a while, and is then put right. Two arcs take a write in turn
 // meanwhile, one every five minutes. Afterwards nothing may stay broken.
 func TestClocksThatWereAheadForHoursLeaveNothingBroken(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ ahead, lasts time.Duration }{
 		"control":                        {0, 150 * time.Minute},
 		"a year ahead for 150 minutes":   {365 * 24 * time.Hour, 150 * time.Minute},

@@ -13,6 +13,7 @@ import (
 )
 
 func TestALargeAnswerCrossesAHomeUplinkOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{
 		World: sim.Config{Seed: 3, Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1.25e6}},
 		Peers: mixed(19), Arcs: 1, Settings: wire.Settings{Voters: 19, ArcPeers: 64},

@@ -122,6 +122,7 @@ func (w *world) expectOneCohort(keys int) {
 }
 
 func TestCrashAtEachStepOfAHandoffLosesNothing(t *testing.T) {
+	t.Parallel()
 	atEachStep(t, endingSteps, func(t *testing.T, step, victim string, stop func(*sim.Host)) {
 		w := oneArc(t, simring.Servers(4), 0)
 		w.fill(8)
@@ -145,6 +146,7 @@ func TestCrashAtEachStepOfAHandoffLosesNothing(t *testing.T) {
 }
 
 func TestCrashAtEachStepOfASplitLosesNothing(t *testing.T) {
+	t.Parallel()
 	atEachStep(t, endingSteps[slices.Index(endingSteps, "report"):], func(t *testing.T, step, victim string, stop func(*sim.Host)) {
 		w := newWorld(t, simring.Config{
 			World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1,
@@ -163,6 +165,7 @@ func TestCrashAtEachStepOfASplitLosesNothing(t *testing.T) {
 
 // Case 3.
 func TestPeerWhoseAddressesAreAllDownWaits(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4)})
 	w.put("k", "v")
 	founders := w.Peers[:4]
@@ -183,6 +186,7 @@ func TestPeerWhoseAddressesAreAllDownWaits(t *testing.T) {
 // Cases 6 and 10. A crash keeps a random prefix of the unsynced writes, so over these moments
 // each voter comes back before, within and after the block, and is then sent it again.
 func TestPowerLossAroundABlockAppliesItOnce(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, simring.Servers(4), 0)
 	w.app.Timeout = 20 * time.Second
 	var total int64
@@ -205,6 +209,7 @@ func TestPowerLossAroundABlockAppliesItOnce(t *testing.T) {
 
 // Case 6: the sync is slower than the network, so a vote sent first would outrun it.
 func TestVoteIsOnDiskBeforeItIsSent(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, simring.Servers(4), 0)
 	w.put("k", "v")
 	w.app.Timeout = 20 * time.Second
@@ -231,6 +236,7 @@ func TestVoteIsOnDiskBeforeItIsSent(t *testing.T) {
 
 // Case 11. Each newcomer loses power as it says that it is ready, and then all the founders go.
 func TestReadyMeansDurable(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, simring.Servers(4), 0)
 	w.fill(40)
 	founders, cut := w.Peers[:4], map[*sim.Host]bool{}
@@ -259,6 +265,7 @@ func TestReadyMeansDurable(t *testing.T) {
 
 // Case 19.
 func TestVotersThatOnlyDialOutTakeFullPart(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, []simring.PeerConfig{{}, {}, {NAT: true}, {NAT: true}}, 0)
 	w.put("k", "v")
 	w.Peers[2].Wipe()
@@ -274,6 +281,7 @@ func TestVotersThatOnlyDialOutTakeFullPart(t *testing.T) {
 
 // The client's directory names only voters that have since gone, and one of its addresses lives.
 func TestClientThatSleptThroughEveryFounderLeavingFindsTheArc(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, simring.Servers(4), 0)
 	founders, late, file := w.Peers[:4], w.Add(simring.PeerConfig{}), *w.app.File
 	file.Peers = append(slices.Clone(file.Peers), wire.Hint{Addr: late.Addr().Dial})

@@ -16,6 +16,7 @@ import (
 // Twelve voters survive, and six that only dial out have missed the last write. One survivor is near the
 // steward, whose uplink is slow. It hands each cue to the others before the steward's own copy arrives.
 func TestALiarThatForwardsCuesFirstKeepsNoSurvivorBehind(t *testing.T) {
+	t.Parallel()
 	for name, forwards := range map[string]bool{"control": false, "it forwards them": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: mixed(19), Arcs: 1})
@@ -65,6 +66,7 @@ func TestALiarThatForwardsCuesFirstKeepsNoSurvivorBehind(t *testing.T) {
 
 // The first canvass misses the one survivor that has the last write, so the second must move the others.
 func TestNothingLeftByOneCanvassSilencesTheNext(t *testing.T) {
+	t.Parallel()
 	for name, clock := range map[string]time.Duration{"right": 0, "a year ahead": 365 * 24 * time.Hour, "a day behind": -24 * time.Hour} {
 		for _, wrongFirst := range []bool{true, false} {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Arcs: 1})
@@ -119,6 +121,7 @@ func TestNothingLeftByOneCanvassSilencesTheNext(t *testing.T) {
 }
 
 func TestSurvivorsAreCountedWithoutBeingHalted(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: mixed(19), Arcs: 1})
 	w.put("k", "v")
 	public := slices.DeleteFunc(w.voters("k"), func(p *simring.Peer) bool { return p.Addr().Dial == "" })

@@ -16,6 +16,7 @@ import (
 )
 
 func TestWriteTakesThreeRoundTripsAndReadTwo(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 32)
 	w.put("k", "cold")
 	require.Less(t, w.put("k", "warm"), 260*time.Millisecond)
@@ -28,6 +29,7 @@ func TestWriteTakesThreeRoundTripsAndReadTwo(t *testing.T) {
 }
 
 func TestLostCoordinatorIsReplaced(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]struct {
 		strike func(*simring.Peer)
 		within time.Duration
@@ -49,6 +51,7 @@ func TestLostCoordinatorIsReplaced(t *testing.T) {
 }
 
 func TestReadsAloneReplaceASilentCoordinator(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 32)
 	w.put("k", "v")
 	w.coordinator("k").PowerOff()
@@ -56,6 +59,7 @@ func TestReadsAloneReplaceASilentCoordinator(t *testing.T) {
 }
 
 func TestSixDeadServeAndSevenRefuse(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 19) // no standbys, so nobody can take the dead voters' seats
 	w.put("k", "v")
 	voters := w.voters("k")
@@ -74,6 +78,7 @@ func TestSixDeadServeAndSevenRefuse(t *testing.T) {
 }
 
 func TestCensoringCoordinatorIsReplaced(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 32)
 	w.put("k", "v")
 	censor, victim := w.coordinator("k"), w.NewApp("shop")
@@ -89,6 +94,7 @@ func TestCensoringCoordinatorIsReplaced(t *testing.T) {
 }
 
 func TestCoordinatorWithFarFutureTimeIsReplaced(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 32)
 	w.put("k", "v")
 	liar := w.coordinator("k")
@@ -104,6 +110,7 @@ func TestCoordinatorWithFarFutureTimeIsReplaced(t *testing.T) {
 }
 
 func TestResigningCostsNoFailover(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 32)
 	w.put("k", "v")
 	leaver := w.coordinator("k")
@@ -116,6 +123,7 @@ func TestResigningCostsNoFailover(t *testing.T) {
 
 // Case 8.
 func TestFrozenCoordinatorGivesNoStaleRead(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 32)
 	w.put("k", "old")
 	sleeper, reader := w.coordinator("k"), w.NewApp("shop")
@@ -135,6 +143,7 @@ func TestFrozenCoordinatorGivesNoStaleRead(t *testing.T) {
 
 // Case 17.
 func TestForgedCertificatesAreRefused(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 19)
 	w.put("k", "v")
 	forger := w.coordinator("k")

@@ -16,6 +16,7 @@ import (
 // As its term opens, a coordinator hears of a certified block that it lacks. Its own first block
 // then outranks that one, so it catches up without ever fetching anything.
 func TestACoordinatorThatWasBehindForAMomentStillFinishesIntents(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{
 		World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 2, Settings: wire.Settings{Voters: 4, ArcPeers: 64},
 	})

@@ -18,6 +18,7 @@ import (
 // 19 voters have 10 Mbit/s uplinks. One device sends 2 or 6 values of 10 kB a second, as puts or as unsigned probes,
 // for a minute. Another app puts a few bytes twice a second meanwhile.
 func TestOneDeviceDoesNotStarveAnotherAppOnHomeUplinks(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		probes    bool
 		perSecond int

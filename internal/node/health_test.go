@@ -14,6 +14,7 @@ import (
 )
 
 func TestAnInspectionNamesAPeerForAsLongAsItCopies(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1})
 	w.fill(50)
 	newcomer := w.Join(simring.PeerConfig{})

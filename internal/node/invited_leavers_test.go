@@ -15,6 +15,7 @@ import (
 // A sponsor retires its machines with `leave`: 18 of an arc's 26 holders, and a moment later the peers
 // that were invited in their place. Each stops only once its status lists no arc. The settings are the defaults.
 func TestInvitedPeersThatLeaveDoNotStopTheArc(t *testing.T) {
+	t.Parallel()
 	for _, gap := range []time.Duration{2100, 2200, 2300, 2400, 2500} {
 		t.Run(fmt.Sprint(gap*time.Millisecond), func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(64)})

@@ -18,6 +18,7 @@ const longOutage = 13 * time.Hour
 // A super-majority is away for a long time, and the stewards recover the arc from the other voters. It then
 // returns, cut off from those, beside a client that has not heard of the recovery.
 func TestAReplacedCohortConfirmsNothingAfterALongOutage(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(w *world, lost []*simring.Peer) (back func()){
 		"off": func(_ *world, lost []*simring.Peer) func() {
 			killAll(lost)
@@ -150,6 +151,7 @@ func writeBehindACut(t *testing.T) (w *world, writeErr error) {
 }
 
 func TestHoldersSayThatARecoveryLeftTheirBlocksOut(t *testing.T) {
+	t.Parallel()
 	w, err := writeBehindACut(t)
 	require.NoError(t, err)
 	restartAll(w.Peers)
@@ -158,6 +160,7 @@ func TestHoldersSayThatARecoveryLeftTheirBlocksOut(t *testing.T) {
 }
 
 func TestACohortThatWasReplacedWhileItRanLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	if openbug.Fails(t, "R40") {
 		return
 	}
@@ -167,6 +170,7 @@ func TestACohortThatWasReplacedWhileItRanLosesNoWrite(t *testing.T) {
 }
 
 func TestAStepOfEveryClockLapsesNoSeatInAnArcThatWorks(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
 	w.put("k", "v")
 	w.voters("k")[3].Kill()

@@ -123,6 +123,7 @@ func TestTransactionAcrossArcsIsSpreadOnce(t *testing.T) {
 }
 
 func TestLyingHelpersOnlyDelayALargeWrite(t *testing.T) {
+	t.Parallel()
 	for name, lie := range map[string]func(m wire.Message) wire.Message{
 		"corrupt": func(m wire.Message) wire.Message {
 			if piece, ok := m.(*wire.ParcelPiece); ok {
@@ -158,6 +159,7 @@ func TestLyingHelpersOnlyDelayALargeWrite(t *testing.T) {
 }
 
 func TestLargeWriteOutlastsCrashesWhileItSpreads(t *testing.T) {
+	t.Parallel()
 	for _, after := range []time.Duration{2 * time.Second, 3 * time.Second, 3500 * time.Millisecond} {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			t.Parallel()

@@ -20,6 +20,7 @@ import (
 var fourVoters = wire.Settings{Voters: 4, ArcPeers: 4}
 
 func TestLargeArcSplitsUnderLoadWithExactSizes(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 7}, Peers: simring.Servers(4), Arcs: 1, Settings: fourVoters})
 	for i := range 120 {
 		w.put(fmt.Sprint("large", i), strings.Repeat("x", 200_000))
@@ -44,6 +45,7 @@ func TestLargeArcSplitsUnderLoadWithExactSizes(t *testing.T) {
 
 // Slow disks bound this ring to about 12 MB a second, and one app offers three times that.
 func TestGreedyAppNeitherStarvesOthersNorDeposesTheCoordinator(t *testing.T) {
+	t.Parallel()
 	peers := simring.Servers(4)
 	for i := range peers {
 		peers[i].Sync = 400 * time.Millisecond

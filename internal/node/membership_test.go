@@ -13,6 +13,7 @@ import (
 )
 
 func TestRingGrowsAndOutlivesItsFounders(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 5}, Peers: simring.Servers(4)})
 	w.fill(40)
 	sleeper := w.NewApp("shop")
@@ -44,6 +45,7 @@ func TestRingGrowsAndOutlivesItsFounders(t *testing.T) {
 }
 
 func TestShortAbsenceChangesNoCohort(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 32)
 	w.Run(2 * time.Minute)
 	before, away := w.arc("k"), w.coordinator("k")
@@ -56,6 +58,7 @@ func TestShortAbsenceChangesNoCohort(t *testing.T) {
 }
 
 func TestStandbysTakeLostSeats(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 6}, Peers: mixed(60)})
 	w.fill(40)
 	bank := w.openBank(2 * time.Second)
@@ -74,6 +77,7 @@ func TestStandbysTakeLostSeats(t *testing.T) {
 
 // Case 2.
 func TestMinorityChangesNothing(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 32)
 	w.put("k", "v")
 	before, minority, inside := w.arc("k"), w.voters("k")[:12], w.NewApp("shop")

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAPeerFindsOutThatANearbyArcHasNoHolder(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(40), Arcs: 4, Settings: wire.Settings{Voters: 4, Standbys: 1}})
 	holds := func(p *simring.Peer) bool {
 		_, ok := w.arcOf(p, "k")

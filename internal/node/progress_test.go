@@ -37,6 +37,7 @@ func (w *world) throughPeer(p *simring.Peer) *simring.App {
 
 // The others have the block and not its certificate, and the restarted voter has the opposite.
 func TestCertificateKnownOnlyToARestartedVoterStopsNothing(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, simring.Servers(4), 0)
 	w.put("k", "old")
 	w.Run(time.Second)
@@ -68,6 +69,7 @@ func TestCertificateKnownOnlyToARestartedVoterStopsNothing(t *testing.T) {
 }
 
 func TestOnlyLiveCoordinatorGetsAnotherTerm(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, []simring.PeerConfig{{}, {}, {NAT: true}, {NAT: true}}, 0)
 	w.put("k", "old")
 	leader, other := w.Peers[0], w.Peers[1]
@@ -86,6 +88,7 @@ func TestOnlyLiveCoordinatorGetsAnotherTerm(t *testing.T) {
 // Four holders are too few to vouch for a copy to a cohort of 19, so the newcomers must go on
 // asking for the old epoch's last blocks.
 func TestNewcomersThatMissTheLastBlocksStillTakeOver(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{
 		World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Settings: wire.Settings{Voters: 19, ArcPeers: 64},
 	})
@@ -109,6 +112,7 @@ func TestNewcomersThatMissTheLastBlocksStillTakeOver(t *testing.T) {
 }
 
 func TestRestartedPeerDoesNotRejoinAnEpochThatItSawEnd(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, simring.Servers(5), 1)
 	w.put("k", "v")
 	leaver, teller := w.voters("k")[3], w.voters("k")[0]
@@ -123,6 +127,7 @@ func TestRestartedPeerDoesNotRejoinAnEpochThatItSawEnd(t *testing.T) {
 }
 
 func TestCohortIsProvedLongAfterACheckpoint(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, simring.Servers(6), 7)
 	w.put("k", "v")
 	churnUntil := func(epoch uint64) {
@@ -152,6 +157,7 @@ func TestCohortIsProvedLongAfterACheckpoint(t *testing.T) {
 
 // A voter admits the entry, and the card runs out before the next coordinator can propose it.
 func TestCardThatExpiresWhileItsEntryWaitsStopsNothing(t *testing.T) {
+	t.Parallel()
 	for life := 200 * time.Millisecond; life < 2*time.Second; life += 200 * time.Millisecond {
 		t.Run(fmt.Sprint(life), func(t *testing.T) {
 			w := oneArc(t, simring.Servers(4), 0)
@@ -173,6 +179,7 @@ func TestCardThatExpiresWhileItsEntryWaitsStopsNothing(t *testing.T) {
 
 // Each of its terms would otherwise leave the voters one more block to keep.
 func TestCoordinatorThatRenewsItsTermForEverIsReplaced(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, simring.Servers(4), 0)
 	w.put("k", "v")
 	stalling := w.coordinator("k")
@@ -196,6 +203,7 @@ func TestCoordinatorThatRenewsItsTermForEverIsReplaced(t *testing.T) {
 // Four honest voters hold the new epoch, and f liars say that they do. If the rest believed them, and
 // gave up the old epoch for a copy, too few would ever vouch for it.
 func TestLiarsCannotTalkNewcomersOutOfTheLastBlocks(t *testing.T) {
+	t.Parallel()
 	w := fourFoundersAnd15Newcomers(t)
 	liars, lostUntil := simring.Hosts(w.Peers[4:10]...), time.Duration(0)
 	w.pass = func(from, to *sim.Host, m wire.Message) bool {
@@ -221,6 +229,7 @@ func TestLiarsCannotTalkNewcomersOutOfTheLastBlocks(t *testing.T) {
 
 // Seven hold the new epoch: enough to vouch for a copy, and too few to be believed at once.
 func TestNewcomersThatNeverGetTheLastBlocksCopyInTheEnd(t *testing.T) {
+	t.Parallel()
 	w := fourFoundersAnd15Newcomers(t)
 	old, lucky, ending := w.arc("k").Cohort, simring.Hosts(w.Peers[:7]...), false
 	w.pass = func(_, to *sim.Host, m wire.Message) bool {
@@ -249,6 +258,7 @@ func fourFoundersAnd15Newcomers(t *testing.T) *world {
 
 // Two voters learn of a term from its proposal alone, so the last end that they hold is older.
 func TestAnOldTermEndIsNotSentToAndFro(t *testing.T) {
+	t.Parallel()
 	w := oneCohort(t, simring.Servers(7))
 	pair := w.voters("k")[5:]
 	var end *wire.TermEnd

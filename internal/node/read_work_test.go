@@ -37,6 +37,7 @@ func (d countedDisk) Scan(within kv.Range, visit func(key, value []byte) bool) {
 // A block may read 32 MiB. So is a round of reads bounded, which every voter runs on its one event loop.
 // Both clients here are the ordinary one, with a read-only device's card.
 func TestARoundOfReadsDoesBoundedWork(t *testing.T) {
+	t.Parallel()
 	const limit, requests = 8 * 32 << 20, 500
 	for _, kind := range []string{"scans by an app with no keys", "gets of one large value"} {
 		t.Run(kind, func(t *testing.T) {
@@ -96,6 +97,7 @@ func TestARoundOfReadsDoesBoundedWork(t *testing.T) {
 // One app has 4,000 member records of 16 kB. A read-only device of another app, which has no keys at
 // all, asks for the first page of a scan 100 times a second, for 20 s.
 func TestScansOfAnEmptyAppDoNotStopAnotherApp(t *testing.T) {
+	t.Parallel()
 	peers, read := simring.Servers(4), make([]int, 4)
 	for i := range peers {
 		peers[i].WrapDisk = func(disk kv.Disk) kv.Disk { return countedDisk{disk, func(bytes int) { read[i] += bytes }} }

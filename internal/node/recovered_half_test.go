@@ -18,6 +18,7 @@ import (
 // Two voters of seven sleep through a split, and through the recovery of one half. Nobody has
 // ordered them to halt in the other half.
 func TestARecoveryOfOneHalfHaltsNobodyInTheOther(t *testing.T) {
+	t.Parallel()
 	for recovered, name := range []string{"lower half recovered", "upper half recovered"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})

@@ -25,6 +25,7 @@ func (w *world) stutter(d time.Duration, peers ...*simring.Peer) {
 }
 
 func TestACoordinatorOnABusyMachineIsRelievedAndLeftToRest(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, simring.Servers(4), 0)
 	busy := w.coordinator("k")
 	w.stutter(10*time.Second, busy)
@@ -38,6 +39,7 @@ func TestACoordinatorOnABusyMachineIsRelievedAndLeftToRest(t *testing.T) {
 }
 
 func TestTheRoleStaysWhenEveryMachineIsBusy(t *testing.T) {
+	t.Parallel()
 	w := oneArc(t, simring.Servers(4), 0)
 	term := w.arc("k").Term
 	w.stutter(time.Minute, w.Peers...)

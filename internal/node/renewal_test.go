@@ -34,6 +34,7 @@ func dropProposalsOf(p *simring.Peer) func(from, to *sim.Host, m wire.Message) b
 
 // The entry stays overdue in a renewed term, so the voters have cause to complain as it begins.
 func TestARenewedTermLastsLongEnoughToCommit(t *testing.T) {
+	t.Parallel()
 	w, present, other := twoCoordinators(t)
 	term, drop := w.arc("k").Term, dropProposalsOf(present)
 	w.pass = func(from, to *sim.Host, m wire.Message) bool {
@@ -53,6 +54,7 @@ func TestARenewedTermLastsLongEnoughToCommit(t *testing.T) {
 }
 
 func TestAFailingCoordinatorGivesWayToOneThatIsShunned(t *testing.T) {
+	t.Parallel()
 	w, shunned, failing := twoCoordinators(t)
 	height := w.arc("k").Height
 	w.pass = func(_, _ *sim.Host, m wire.Message) bool {

@@ -15,6 +15,7 @@ import (
 
 // A holder comes back too late for blocks, and its copy gets only one piece.
 func TestAHolderKeepsItsDataUntilAVerifiedCopyIsOnItsDisk(t *testing.T) {
+	t.Parallel()
 	for name, epochEnds := range map[string]bool{"within its epoch": false, "for a later epoch": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 3}, Peers: simring.Servers(20), Settings: wire.Settings{Voters: 19, Standbys: 7, ArcPeers: 1000}})

@@ -18,6 +18,7 @@ import (
 // Five voters of seven lose power as their arc splits, and one half is recovered without them. They
 // come back and get the checkpoint. They must then sign nothing in that half's old generation.
 func TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration(t *testing.T) {
+	t.Parallel()
 	for recovered, name := range []string{"lower half recovered", "upper half recovered"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})

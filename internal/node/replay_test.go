@@ -35,6 +35,7 @@ func (w *world) addToAll(counters int) {
 }
 
 func TestBlocksReplayWhatWaitedInMemoryAtAPowerCut(t *testing.T) {
+	t.Parallel()
 	const counters, bursts = 100, 2
 	w := servers(t, 7)
 	for cut := 1; cut <= 3; cut++ {

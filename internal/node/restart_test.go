@@ -13,6 +13,7 @@ import (
 )
 
 func TestWholeRingSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 3}, Peers: mixed(40)})
 	bank := w.openBank(40 * time.Millisecond)
 	for range 3 {
@@ -31,6 +32,7 @@ func TestWholeRingSurvivesPowerLoss(t *testing.T) {
 
 // Cases 1 and 7.
 func TestPeersRestartedAloneRefuse(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 32)
 	w.put("k", "v")
 	voters := w.voters("k")
@@ -47,6 +49,7 @@ func TestPeersRestartedAloneRefuse(t *testing.T) {
 }
 
 func TestRestartCostsTheNextWriteNothing(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 19)
 	w.put("k", "v")
 	for _, p := range w.voters("k") {
@@ -65,6 +68,7 @@ func TestRestartCostsTheNextWriteNothing(t *testing.T) {
 
 // Case 5: the mended voter is then needed for every super-majority.
 func TestEmptyOrOldDiskCatchesUp(t *testing.T) {
+	t.Parallel()
 	for _, disk := range []string{"empty", "old", "older than the blocks kept"} {
 		t.Run(disk, func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 4}, Peers: simring.Servers(19), Arcs: 1})
@@ -96,6 +100,7 @@ func TestEmptyOrOldDiskCatchesUp(t *testing.T) {
 }
 
 func TestWipedVotersDoNotMakeASuperMajority(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 19)
 	w.put("k", "v")
 	for _, p := range w.voters("k")[2:] {

@@ -16,6 +16,7 @@ import (
 // Some voters' whole homes are restored from older copies. The others stay up and in reach, with
 // every saved write. Nobody lies, and no message is lost.
 func TestRestoredHomesCatchUpWithTheVotersThatStayedUp(t *testing.T) {
+	t.Parallel()
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		// away voters, which follow the restored ones, miss the last writes and come back at the same time.

@@ -23,6 +23,7 @@ func shutDown(p *simring.Peer) {
 
 // The restored voters go on without the one that has the saved writes, and give its seat away before it returns.
 func TestAHolderKeepsItsHistoryWhenTheOtherHasChangedCohort(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		saved, rival int
 		away         time.Duration
@@ -111,12 +112,14 @@ func expectHistoryKept(t *testing.T, savedWrites int, rivalEpochs uint64) {
 }
 
 func TestAVoterKeepsItsHistoryWhenTheBackupsAreOfAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
 	t.Run("the rival's path shows another cohort", func(t *testing.T) { expectHistoryKept(t, 1, 2) })
 	t.Run("the rival's path skips the epoch, and it is shorter", func(t *testing.T) { expectHistoryKept(t, 100, 5) })
 }
 
 // The rival's path skips the voter's epoch, so nothing tells it from a true descendant's.
 func TestAVoterKeepsItsHistoryHoweverFarTheOtherHasGone(t *testing.T) {
+	t.Parallel()
 	if openbug.Fails(t, "R32") {
 		return
 	}

@@ -16,6 +16,7 @@ import (
 
 // Every member that accepts connections is restored. The others cannot be dialled, and must find them again.
 func TestRestoredVotersWaitForSoundOnesThatOnlyDialOut(t *testing.T) {
+	t.Parallel()
 	for _, off := range []time.Duration{0, 20 * time.Second, 3 * time.Minute, time.Hour} {
 		t.Run(fmt.Sprint("off for ", off), func(t *testing.T) {
 			peers := simring.Servers(7)

@@ -51,6 +51,7 @@ func neverOld(t *testing.T, app *simring.App) {
 
 // The six other voters and all the standbys are up and answer, at a round trip of 400 ms.
 func TestRestoredVotersWaitForFarOnesThatAreUp(t *testing.T) {
+	t.Parallel()
 	w, rest, restore := backedUp(t, 13)
 	for _, p := range rest {
 		p.SetLink(sim.Link{RTT: 400 * time.Millisecond})
@@ -61,6 +62,7 @@ func TestRestoredVotersWaitForFarOnesThatAreUp(t *testing.T) {
 
 // Seven standbys are up and near, each with the certificate of the saved write.
 func TestRestoredVotersHearTheStandbys(t *testing.T) {
+	t.Parallel()
 	w, _, restore := backedUp(t, 19)
 	restore()
 	neverOld(t, w.NewApp("shop"))
@@ -68,6 +70,7 @@ func TestRestoredVotersHearTheStandbys(t *testing.T) {
 
 // Every holder goes back, so only the client can tell: it has a receipt from a greater height.
 func TestAClientRefusesAnAnswerBelowAHeightThatItHasSeen(t *testing.T) {
+	t.Parallel()
 	w, _, restore := backedUp(t, 26)
 	restore()
 	neverOld(t, w.app)
@@ -75,6 +78,7 @@ func TestAClientRefusesAnAnswerBelowAHeightThatItHasSeen(t *testing.T) {
 
 // The others were paused, so nobody could tell at first. They return with certificates that conflict.
 func TestReturningHoldersEndARollbackOrSaySo(t *testing.T) {
+	t.Parallel()
 	w, rest, restore := backedUp(t, 13)
 	for _, p := range rest {
 		p.Freeze()
@@ -91,6 +95,7 @@ func TestReturningHoldersEndARollbackOrSaySo(t *testing.T) {
 
 // A reader has no receipt, but a version shows a height. Writes that follow do not hide the rollback from a writer.
 func TestReadersAndWritersRefuseAnArcThatHasGoneBack(t *testing.T) {
+	t.Parallel()
 	w, _, restore := backedUp(t, 26)
 	reader := w.NewApp("shop")
 	neverOld(t, reader)
@@ -110,6 +115,7 @@ func TestReadersAndWritersRefuseAnArcThatHasGoneBack(t *testing.T) {
 
 // The others were paused, so nobody could tell at first. They return with certificates that conflict.
 func TestHoldersThatMeetAnotherHistoryKeepTheirDataAndStop(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ before, after int }{"the rival is shorter": {20, 1}, "the rival is longer": {0, 30}} {
 		t.Run(name, func(t *testing.T) {
 			w, rest, restore := backedUp(t, 13)
@@ -152,6 +158,7 @@ func TestHoldersThatMeetAnotherHistoryKeepTheirDataAndStop(t *testing.T) {
 
 // No disk, message or client shows the saved write. To every peer this run is one in which it was never made.
 func TestASavedWriteOutlivesTheRestoreOfEveryHome(t *testing.T) {
+	t.Parallel()
 	if openbug.Fails(t, "K3") {
 		return
 	}

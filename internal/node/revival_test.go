@@ -135,6 +135,7 @@ func (w *world) sevenOf(key string) []*simring.Peer {
 }
 
 func TestRecoveryKeepsEverySavedWrite(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		w := newWorld(t, simring.Config{World: sim.Config{Seed: seed}, Peers: mixed(40), Arcs: 4})
 		key := account(0)
@@ -182,6 +183,7 @@ func TestRecoveryKeepsEverySavedWrite(t *testing.T) {
 }
 
 func TestOnlyTheStewardsOrderHaltsAndItLasts(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Arcs: 1})
 	w.put("k", "old")
 	s, voters := w.newSteward("k"), w.voters("k")
@@ -211,6 +213,7 @@ func TestOnlyTheStewardsOrderHaltsAndItLasts(t *testing.T) {
 }
 
 func TestRecoveryWithLossStartsFromWhatTheSurvivorsSaid(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 2}, Peers: simring.Servers(19), Arcs: 1})
 	w.put("k", "kept")
 	w.Run(time.Second)
@@ -239,6 +242,7 @@ func TestRecoveryWithLossStartsFromWhatTheSurvivorsSaid(t *testing.T) {
 }
 
 func TestWipedVotersAreNotSurvivors(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 3}, Peers: simring.Servers(19), Arcs: 1})
 	w.fill(20)
 	for _, p := range w.voters("k")[:7] {
@@ -256,6 +260,7 @@ func TestWipedVotersAreNotSurvivors(t *testing.T) {
 }
 
 func TestRecoveryKeepsAWriteThatNoSurvivorKnewWasCommitted(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 4}, Peers: simring.Servers(19), Arcs: 1})
 	w.put("k", "old")
 	voters, saved := w.voters("k"), false
@@ -311,6 +316,7 @@ func (w *world) impersonate(liar *simring.Peer, kind wire.CueKind, pass func(m w
 }
 
 func TestALiarWithTheOrderCannotKeepSurvivorsApart(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 5}, Peers: simring.Servers(19), Arcs: 1})
 	w.put("k", "old")
 	voters := w.voters("k")
@@ -334,6 +340,7 @@ func TestALiarWithTheOrderCannotKeepSurvivorsApart(t *testing.T) {
 }
 
 func TestALiarWithTheOrderCannotMoveSurvivorsOffTheirStatements(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 2}, Peers: simring.Servers(19), Arcs: 1})
 	w.put("k", "kept")
 	w.Run(time.Second)
@@ -357,6 +364,7 @@ func TestALiarWithTheOrderCannotMoveSurvivorsOffTheirStatements(t *testing.T) {
 
 // The liar names the highest certificate and serves no blocks. Only one honest survivor has them.
 func TestALiarThatWithholdsItsBlockKeepsNoSurvivorBehind(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 6}, Peers: simring.Servers(19), Arcs: 1})
 	w.put("k", "old")
 	w.Run(time.Second)
@@ -382,6 +390,7 @@ func TestALiarThatWithholdsItsBlockKeepsNoSurvivorBehind(t *testing.T) {
 }
 
 func TestFalseAddressesKeepNoSurvivorFromTheStewards(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 7}, Peers: simring.Servers(19), Arcs: 1})
 	w.put("k", "v")
 	voters := w.voters("k")

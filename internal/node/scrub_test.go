@@ -44,6 +44,7 @@ func (w *world) nextDay() {
 }
 
 func TestScrubbingRepairsRotThatNobodyReads(t *testing.T) {
+	t.Parallel()
 	for _, load := range []string{"idle", "busy"} {
 		t.Run(load, func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 5}, Peers: mixed(26), Arcs: 1})
@@ -87,6 +88,7 @@ func TestScrubbingRepairsRotThatNobodyReads(t *testing.T) {
 }
 
 func TestAVoterWithWrongResultsRepairsItself(t *testing.T) {
+	t.Parallel()
 	get := client.Op{Kind: client.OpGet, Key: "key0"}
 	for name, ops := range map[string][]client.Op{"a read": {get}, "a transaction": {get, {Kind: client.OpDelete, Key: "k"}}} {
 		t.Run(name, func(t *testing.T) {

@@ -41,6 +41,7 @@ func (w *world) termsIn(d time.Duration) int {
 // Three of seven voters can coordinate. Each keeps its commit certificates from three others, who
 // depose it and shun it. No voter blames more than f, and every coordinator is shunned by more.
 func TestVotersWhoseGrudgesDifferSettleOnOneCoordinator(t *testing.T) {
+	t.Parallel()
 	peers := simring.Servers(7)
 	for i := range peers {
 		peers[i].NAT = i >= 3
@@ -70,6 +71,7 @@ func TestVotersWhoseGrudgesDifferSettleOnOneCoordinator(t *testing.T) {
 
 // The entry's client has gone quiet, as one does while older requests are being answered.
 func TestLostRelaysDeposeNobody(t *testing.T) {
+	t.Parallel()
 	w := oneCohort(t, simring.Servers(7))
 	busy := w.openBank(100 * time.Millisecond)
 	coordinator, term, lostUntil := w.coordinator("k"), w.arc("k").Term, w.Elapsed()+3*time.Second
@@ -103,6 +105,7 @@ func (w *world) writeEvery(gap time.Duration) {
 }
 
 func TestBusyMachinesKeepTheirCoordinator(t *testing.T) {
+	t.Parallel()
 	for _, stall := range []time.Duration{500 * time.Millisecond, time.Second} {
 		w := oneCohort(t, mixed(19))
 		w.writeEvery(200 * time.Millisecond)
@@ -114,6 +117,7 @@ func TestBusyMachinesKeepTheirCoordinator(t *testing.T) {
 }
 
 func TestACoordinatorThatAloneIsBusyIsReplacedOnce(t *testing.T) {
+	t.Parallel()
 	w := oneCohort(t, mixed(19))
 	w.writeEvery(200 * time.Millisecond)
 	w.starve(w.coordinator("k"), time.Second)
@@ -122,6 +126,7 @@ func TestACoordinatorThatAloneIsBusyIsReplacedOnce(t *testing.T) {
 
 // The reads ask for 1.6 times what the coordinator's uplink carries.
 func TestLargeReadsNeitherDeposeTheCoordinatorNorStarveWrites(t *testing.T) {
+	t.Parallel()
 	w := oneCohort(t, mixed(19))
 	w.put("photo", strings.Repeat("x", 100_000))
 	for _, p := range w.Peers {
@@ -143,6 +148,7 @@ func TestLargeReadsNeitherDeposeTheCoordinatorNorStarveWrites(t *testing.T) {
 
 // Slow rounds are no sign of a full uplink then.
 func TestBusyMachinesStillServeLargeReads(t *testing.T) {
+	t.Parallel()
 	w := oneCohort(t, mixed(19))
 	w.put("photo", strings.Repeat("x", 100_000))
 	for _, p := range w.Peers {

@@ -15,6 +15,7 @@ import (
 
 // Some holders sleep while their arc splits and its first half is lost and recovered. The second half is never touched.
 func TestARecoveryHaltsNobodyInTheSiblingArc(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 2}, Peers: simring.Servers(26), Arcs: 1, Settings: wire.Settings{Voters: 19, Standbys: 7, ArcPeers: 24}})
 	var keys [2]string
 	for i := 0; keys[0] == "" || keys[1] == ""; i++ {

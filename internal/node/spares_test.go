@@ -49,6 +49,7 @@ func (w *world) laterBy(d, running time.Duration) {
 }
 
 func TestASpareCatchesUpAndARecallFetchesOnlyTheDifference(t *testing.T) {
+	t.Parallel()
 	w, former, newcomers := withSpare(t)
 	received := former.Node.Status().HandoffBytesIn
 	for day := range 3 {
@@ -69,6 +70,7 @@ func TestASpareCatchesUpAndARecallFetchesOnlyTheDifference(t *testing.T) {
 }
 
 func TestASpareThatCannotCatchUpIsErasedDespiteRestarts(t *testing.T) {
+	t.Parallel()
 	w, former, _ := withSpare(t)
 	w.pass = func(from, _ *sim.Host, m wire.Message) bool {
 		_, asks := m.(*wire.CopyAsk)
@@ -83,6 +85,7 @@ func TestASpareThatCannotCatchUpIsErasedDespiteRestarts(t *testing.T) {
 }
 
 func TestASpareGoesWhenItsRoomIsNeeded(t *testing.T) {
+	t.Parallel()
 	w, former, _ := withSpare(t)
 	former.SetCapacity(spareBytes / 2)
 	w.Run(time.Minute)
@@ -90,6 +93,7 @@ func TestASpareGoesWhenItsRoomIsNeeded(t *testing.T) {
 }
 
 func TestAPeerThatNeverHeldAnArcCannotCopyIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(60), Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})
 	w.put("k", "v")
 	centre := ring.Arc{}.Centre()

@@ -13,6 +13,7 @@ import (
 
 // Every voter is lost, and so is every peer in the app's file. The client was told of the standbys when it looked the arc up.
 func TestARunningClientFindsAnArcThatWasRecoveredFromItsStandbys(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{
 		World: sim.Config{Seed: 1}, Peers: simring.Servers(26), Arcs: 1, Settings: wire.Settings{Voters: 19, Standbys: 7, ArcPeers: 1000},
 	})

@@ -22,6 +22,7 @@ func (s *steward) tell(p *simring.Peer, serial uint64, change func(*wire.Charter
 }
 
 func TestCheckpointsThatMissedEachOtherAllReachEveryPeerAndItsDisk(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: mixed(40), Arcs: 2})
 	s := w.newSteward("k")
 	for i, serial := range []uint64{1, 1, 2} {
@@ -41,6 +42,7 @@ func TestCheckpointsThatMissedEachOtherAllReachEveryPeerAndItsDisk(t *testing.T)
 }
 
 func TestDismissedVotersHandOverThoughTheyAreMostOfTheCohort(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{
 		World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 16},
 	})
@@ -60,6 +62,7 @@ func TestDismissedVotersHandOverThoughTheyAreMostOfTheCohort(t *testing.T) {
 }
 
 func TestAChainLongerThanAMessageReachesEveryone(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 16}})
 	w.put("k", "v")
 	const lists = 4
@@ -78,6 +81,7 @@ func TestAChainLongerThanAMessageReachesEveryone(t *testing.T) {
 
 // Some peers hear first that the steward has been replaced, and the rest of her last revocation.
 func TestPeersTakeAFormerCouncilsCheckpointOnlyOnACohortsWord(t *testing.T) {
+	t.Parallel()
 	for witnesses, spreads := range map[int]bool{1: false, 2: true} {
 		w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 16}})
 		w.put("k", "v")
@@ -114,6 +118,7 @@ func afterAChangeOfCouncil(t *testing.T, has func(w *world, p *simring.Peer) boo
 
 // Every voter of one arc lies, and has the root key of a steward who has left.
 func TestACapturedArcCannotSpreadAFormerCouncilsCheckpoint(t *testing.T) {
+	t.Parallel()
 	var liars []*simring.Peer
 	w := afterAChangeOfCouncil(t, func(w *world, p *simring.Peer) bool {
 		if liars == nil {
@@ -131,6 +136,7 @@ func TestACapturedArcCannotSpreadAFormerCouncilsCheckpoint(t *testing.T) {
 }
 
 func TestPeersThatMissedAFormerCouncilsCheckpointGetItFromTheirArcs(t *testing.T) {
+	t.Parallel()
 	w := afterAChangeOfCouncil(t, func(w *world, p *simring.Peer) bool { return slices.Index(w.Peers, p)%3 != 0 })
 	w.Run(90 * time.Second)
 	for i, p := range w.Peers {

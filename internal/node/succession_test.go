@@ -15,6 +15,7 @@ import (
 
 // A voter misses a split, and cannot get its last blocks. The same peers have other seats in each half.
 func TestEachHalfOfASplitCountsItsOwnHolders(t *testing.T) {
+	t.Parallel()
 	for holders, givesUp := range map[int]bool{7: false, 13: true} {
 		w := newWorld(t, simring.Config{
 			World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Arcs: 1, Settings: wire.Settings{Voters: 19, ArcPeers: 11}, // it splits once

@@ -17,6 +17,7 @@ import (
 // The last voter of an arc missed one proposal, an empty one, and got its certificate. Then the other
 // voters were lost. It has every saved write, and a recovery that accepts loss must bring the arc back.
 func TestASurvivorThatMissedTheLastProposalCanBeRecovered(t *testing.T) {
+	t.Parallel()
 	for standbys, name := range []string{"alone", "with a standby that lags"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, simring.Config{
@@ -66,6 +67,7 @@ func TestASurvivorThatMissedTheLastProposalCanBeRecovered(t *testing.T) {
 
 // The voters are lost, but perhaps for one that had stopped earlier. The standbys have every saved write.
 func TestStandbysThatHaveRestartedCanBeRecovered(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name                 string
 		restarted, earlyStop bool
@@ -115,6 +117,7 @@ func syncDisks(w *world, peers []*simring.Peer) {
 // The survivors' disks go back to before they halted, after the new generation has saved a write. One of
 // them has kept all that the steward sent, and plays it to the others before they hear of the checkpoint.
 func TestOldCuesDoNotClearALossOfWrites(t *testing.T) {
+	t.Parallel()
 	for name, backedUpLate := range map[string]bool{"backed up before the halt": false, "backed up after the statement": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})

@@ -50,6 +50,7 @@ func (w *world) counters(keys ...string) (numbers []int64) {
 
 // Two clients each check both keys and write a different one. Exactly one may win.
 func TestNoWriteSkewAcrossArcs(t *testing.T) {
+	t.Parallel()
 	w, a, b := twoArcs(t)
 	apps := []*simring.App{w.NewApp("shop"), w.NewApp("shop")}
 	for i := range 40 {
@@ -68,6 +69,7 @@ func TestNoWriteSkewAcrossArcs(t *testing.T) {
 }
 
 func TestNoReadSeesPartOfATransaction(t *testing.T) {
+	t.Parallel()
 	w, a, b := twoArcs(t)
 	writer, last := w.NewApp("shop"), int64(0)
 	var write func()
@@ -89,6 +91,7 @@ func TestNoReadSeesPartOfATransaction(t *testing.T) {
 }
 
 func TestOneRequestThroughTwoClientsAppliesOnce(t *testing.T) {
+	t.Parallel()
 	w, a, b := twoArcs(t)
 	apps := []*simring.App{w.NewApp("shop"), w.NewApp("shop")}
 	for i := range int64(40) {
@@ -112,6 +115,7 @@ func TestOneRequestThroughTwoClientsAppliesOnce(t *testing.T) {
 
 // Case 9. Only one arc is sent the request, and the client dies when that arc has voted.
 func TestDeathBetweenTwoArcsVotesLeavesAllOrNothing(t *testing.T) {
+	t.Parallel()
 	for _, alsoDies := range []string{"nobody", "the first coordinator", "the second coordinator"} {
 		t.Run(alsoDies, func(t *testing.T) {
 			w, a, b := twoArcs(t)
@@ -144,6 +148,7 @@ func TestDeathBetweenTwoArcsVotesLeavesAllOrNothing(t *testing.T) {
 }
 
 func TestAGetSeesPastAnIntentWhoseResolutionIsStillQueued(t *testing.T) {
+	t.Parallel()
 	w, a, b := twoArcs(t)
 	w.SetChaos(sim.Chaos{})
 	w.counters(a, b)

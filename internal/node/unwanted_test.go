@@ -22,6 +22,7 @@ import (
 // A peer is invited in an absent voter's place, and loses power half-way through its copy. The voter
 // returns, and then so does the peer, which is no longer wanted.
 func TestACopyThatIsNoLongerWantedEndsAfterARestart(t *testing.T) {
+	t.Parallel()
 	peers := simring.Servers(6)
 	for i := range peers {
 		peers[i].Link = sim.Link{RTT: 40 * time.Millisecond, UpBytesPerSecond: 300e3}

@@ -60,6 +60,7 @@ func overlapping(proposals []*wire.Proposal) (count int) {
 }
 
 func TestAWriteDoesNotWaitForTheBlockBeforeIt(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 19)
 	w.put("warm", "v")
 	alone := w.put("warm", "v")
@@ -89,6 +90,7 @@ func TestAWriteDoesNotWaitForTheBlockBeforeIt(t *testing.T) {
 }
 
 func TestTheWindowNarrowsOnAFullUplink(t *testing.T) {
+	t.Parallel()
 	peers := simring.Servers(19)
 	for i := range peers {
 		peers[i].Link = sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 4e6 / 8}
@@ -102,6 +104,7 @@ func TestTheWindowNarrowsOnAFullUplink(t *testing.T) {
 }
 
 func TestProposalsThatComeOutOfOrderAreNotFetched(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 19)
 	w.put("warm", "v")
 	w.SetChaos(sim.Chaos{Delay: 0.1, MaxDelay: 120 * time.Millisecond})
@@ -120,6 +123,7 @@ func TestProposalsThatComeOutOfOrderAreNotFetched(t *testing.T) {
 }
 
 func TestAFullWindowSurvivesItsCoordinatorOrItsEpoch(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(w *world){
 		"the coordinator loses power": func(w *world) { w.coordinator("count").PowerOff() },
 		"the coordinator leaves":      func(w *world) { w.coordinator("count").Leave() },
@@ -143,6 +147,7 @@ func TestAFullWindowSurvivesItsCoordinatorOrItsEpoch(t *testing.T) {
 
 // All that the proposals would only name is taken out of them, as if the voters had forgotten it.
 func TestAVoterAsksForWhatAProposalOnlyNames(t *testing.T) {
+	t.Parallel()
 	for name, forget := range map[string]func(p *wire.Proposal){
 		"a lineage": func(p *wire.Proposal) { p.Lineages = nil },
 		"a card": func(p *wire.Proposal) {
@@ -196,6 +201,7 @@ func TestAVoterAsksForWhatAProposalOnlyNames(t *testing.T) {
 }
 
 func TestVotersFeedTheStandbysAndASilentOneIsReplaced(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 26)
 	w.put("k", "v")
 	w.Run(3 * time.Second)

@@ -15,6 +15,7 @@ import (
 // One lying coordinator leaves every put out. Every 10 s it also relays one unsigned probe of 2 MiB
 // to each voter, which stretches the time that the voter allows it past the life of any entry.
 func TestALargePendingEntryDoesNotExcuseACensor(t *testing.T) {
+	t.Parallel()
 	for _, megabytes := range []int{0, 2} {
 		t.Run(fmt.Sprint("a probe of ", megabytes, " MiB"), func(t *testing.T) {
 			const span = 5 * time.Minute

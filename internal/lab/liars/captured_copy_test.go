@@ -12,6 +12,7 @@ import (
 
 // The colluders speak only for their own arc. Its copy has one record, whose key lies in the other.
 func TestACopyOfACapturedArcCannotWriteOutsideIt(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		// Any past or present holder knows the blinded name.
 		key := otherArcsKeys(r, r.holders[0].Disk())[0]
@@ -24,6 +25,7 @@ func TestACopyOfACapturedArcCannotWriteOutsideIt(t *testing.T) {
 }
 
 func TestACopyOfACapturedArcCannotWriteAPeersOwnRecords(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		// A note that a peer is a former member lets it copy an arc for 30 days.
 		key := r.other.Arc.Key(append([]byte("nf"), r.speaker.peer.Card.Key[:]...))

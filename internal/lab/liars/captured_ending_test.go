@@ -43,6 +43,7 @@ func writeInOtherArc(r *capturedRing, op wire.Op) {
 }
 
 func TestACapturedArcCannotWriteInAnother(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		writeInOtherArc(r, wire.Op{Kind: wire.OpAdd, Amount: 1000})
 		got, err := r.app.Get(r.far)
@@ -52,6 +53,7 @@ func TestACapturedArcCannotWriteInAnother(t *testing.T) {
 }
 
 func TestACapturedArcCannotDeleteInAnother(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		copies := func() int {
 			return len(slices.DeleteFunc(slices.Clone(r.Peers), func(p *simring.Peer) bool { return len(otherArcsKeys(r, p.Disk())) == 0 }))
@@ -66,6 +68,7 @@ func TestACapturedArcCannotDeleteInAnother(t *testing.T) {
 }
 
 func TestACapturedArcCannotCopyAnother(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		r.holders = r.holders[3:4] // one is enough
 		next, err := lineage.NewCohort(handOverOtherArc(r, r.other.Epoch, membersOf(r.holders...), membersOf(r.speaker.peer)))
@@ -77,6 +80,7 @@ func TestACapturedArcCannotCopyAnother(t *testing.T) {
 }
 
 func TestACapturedArcCannotRedirectAnothersClients(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		handOverOtherArc(r, r.other.Epoch+1000, membersOf(r.speaker.peer), nil)
 		r.Run(time.Minute)

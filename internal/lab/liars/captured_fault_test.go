@@ -27,6 +27,7 @@ func expectUnharmed(t *testing.T, r *capturedRing) {
 
 // A real peer that stops with kv.ErrCorrupt sets its whole store aside, with every arc in it.
 func TestACapturedArcsCopyCannotCondemnAStore(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		upkeep := binary.BigEndian.AppendUint64([]byte("du"), uint64(r.captured.Arc.Start))
 		r.data.Write([]kv.Change{{Key: upkeep, Value: []byte("no record")}})
@@ -39,6 +40,7 @@ func TestACapturedArcsCopyCannotCondemnAStore(t *testing.T) {
 }
 
 func TestACapturedArcsBlockCannotStopAPeer(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		r.enlist()
 		var wide wire.Txn

@@ -56,6 +56,7 @@ func newUsurpedRing(t *testing.T, seed uint64, peers int, settings wire.Settings
 // Every cohort that the second arc has ever had is wholly honest, so the threat model promises it
 // no wrong answer and no lost write, whatever happens in the first.
 func TestACapturedArcCannotAnswerForAnother(t *testing.T) {
+	t.Parallel()
 	for name, colluders := range map[string]int{"control with f colluders": 6, "f + 1 colluders": 7} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, " seed ", seed+1), func(t *testing.T) {
@@ -105,6 +106,7 @@ func (r *usurpedRing) copies() (count int) {
 
 // The colluders send each holder of the other arc one message.
 func TestACapturedArcCannotMakeAnothersHoldersDeleteIt(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		peers, colluders int
 		settings         wire.Settings

@@ -16,6 +16,7 @@ import (
 
 // The captured arc answers only for itself. Its page says that the sequel begins at the end of the ring.
 func TestACapturedArcCannotHideAnothersKeysFromAScan(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		r.capture()
 		s := r.speaker

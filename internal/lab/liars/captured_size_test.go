@@ -14,6 +14,7 @@ import (
 
 // The captured arc's copy is empty, and is said to have a petabyte. Every peer has 100 GB free.
 func TestACapturedArcsFalseSizeCannotFillAnother(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		r.claimed = 1e15
 		r.enlist()
@@ -23,6 +24,7 @@ func TestACapturedArcsFalseSizeCannotFillAnother(t *testing.T) {
 }
 
 func TestACapturedArcsHeirCannotClaimAFalseSize(t *testing.T) {
+	t.Parallel()
 	withAndWithoutCapture(t, func(t *testing.T, r *capturedRing) {
 		r.enlist()
 		end, next := r.block(r.base), r.own.Cohort
@@ -36,6 +38,7 @@ func TestACapturedArcsHeirCannotClaimAFalseSize(t *testing.T) {
 
 // The captured arc's copy really has 12 MB, and the other arc's holders each have a budget of 10.
 func TestACapturedArcsJunkCannotFillAnother(t *testing.T) {
+	t.Parallel()
 	if openbug.Fails(t, "R12") {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 
 // Only one of two arcs is written to while the clocks are wrong, so their times are a year apart.
 func TestClocksThatWereAYearAheadLeaveNothingBroken(t *testing.T) {
+	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	for name, upset := range map[string]func(w *world){
 		"running": func(*world) {},

@@ -35,6 +35,7 @@ func TestAVoterThatIsShownOtherBlocksKeepsUp(t *testing.T) {
 }
 
 func TestVotersThatNeverVoteLoseTheirSeatsForAWhile(t *testing.T) {
+	t.Parallel()
 	for _, behaviour := range []string{"silent", "junk"} {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()
@@ -116,6 +117,7 @@ func TestRestoredCoordinatorCannotBeFramed(t *testing.T) {
 
 // It is nearest, so it is offered the role whenever it looks well, and has it in every new epoch.
 func TestFailingCoordinatorStopsGettingTheRole(t *testing.T) {
+	t.Parallel()
 	for _, behaviour := range []string{"censor", "crawl"} {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,7 @@ import (
 // A coordinator and a device lie about the time, which setting their clocks back stands for.
 // The other 18 voters' clocks are right, and by those the card expired 4 minutes ago.
 func TestAnExpiredCardCannotWriteThroughALyingCoordinator(t *testing.T) {
+	t.Parallel()
 	const late = 4*time.Minute + 30*time.Second
 	for name, lie := range map[string]time.Duration{"control with an honest coordinator": 0, "a lying coordinator": late} {
 		t.Run(name, func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 // A transfer between two honest arcs is retrying behind a lock. Meanwhile its client writes another
 // key, in a captured arc, which says that it is three hours later. One voter keeps what it sees.
 func TestACapturedArcsTimeCannotGetAnotherArcsWriteAppliedTwice(t *testing.T) {
+	t.Parallel()
 	const later = 3 * time.Hour
 	for name, ahead := range map[string]time.Duration{"control with the true time": 0, "three hours ahead": later} {
 		for seed := range uint64(3) {

@@ -49,6 +49,7 @@ func unsignedResolutions(r *capturedRing, app wire.ID, batch int) wire.Entry {
 
 // The app has 1 MiB of quota and one small key, and sends the captured arc nothing.
 func TestACapturedArcCannotUseUpAnAppsRoomInAnother(t *testing.T) {
+	t.Parallel()
 	for name, colluders := range map[string]int{"control with f colluders": 1, "f + 1 colluders": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -21,6 +21,7 @@ import (
 // Peers do not keep contacts on the disk, so after the ring restarts they have none for a voter that did not.
 // An app, or a peer, sends each voter another address for it every second.
 func TestAnAppsHintsDoNotKeepADeadVoterSeated(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		addresses int
 		byPeer    bool
@@ -63,6 +64,7 @@ func TestAnAppsHintsDoNotKeepADeadVoterSeated(t *testing.T) {
 
 // One peer repeats the signed contacts of 20 phones that left the ring long ago.
 func TestOldContactsDoNotPassForAWideLoss(t *testing.T) {
+	t.Parallel()
 	for name, ghosts := range map[string]int{"control": 0, "twenty": 20} {
 		t.Run(name, func(t *testing.T) {
 			w := servers(t, 60)
@@ -102,6 +104,7 @@ func TestOldContactsDoNotPassForAWideLoss(t *testing.T) {
 // Of a newcomer's joining addresses, one is a liar's, and that answers first. It names three
 // lots of peers that it has made up, and as many that have left the ring.
 func TestOneLyingJoiningAddressDoesNotKeepANewcomerOut(t *testing.T) {
+	t.Parallel()
 	for name, hints := range map[string]int{"control": 1, "256 hints each": 256} {
 		t.Run(name, func(t *testing.T) {
 			w := servers(t, 60)

@@ -15,6 +15,7 @@ import (
 // One lying coordinator proposes nothing. It asks to renew its term, keeps the complaints that this
 // earns it, and makes a term end of them only once the voters have replaced it.
 func TestKeptComplaintsDoNotGiveALiarTheRoleForEver(t *testing.T) {
+	t.Parallel()
 	for _, keeps := range []bool{false, true} {
 		t.Run(fmt.Sprint("keeps complaints: ", keeps), func(t *testing.T) {
 			w := quietWorld(t, 1)

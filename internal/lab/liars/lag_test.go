@@ -13,6 +13,7 @@ import (
 // A voter has missed a block, and has long asked for it in vain. Its vote is then needed by a new
 // coordinator, which builds on that block and so has it.
 func TestAVoterThatWaitsForABlockAsksANewCoordinatorAtOnce(t *testing.T) {
+	t.Parallel()
 	w := servers(t, voters)
 	w.round()
 	seats := w.Voters(0)

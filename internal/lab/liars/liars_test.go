@@ -16,6 +16,7 @@ import (
 // The f liars are the next f coordinators. Then an honest voter is wiped and another leaves, so
 // that there are copies, lookups and a new epoch to lie about, and the liars' turns come again.
 func TestCohortBearsEveryLie(t *testing.T) {
+	t.Parallel()
 	for _, behaviour := range liars.Behaviours() {
 		t.Run(behaviour, func(t *testing.T) {
 			t.Parallel()

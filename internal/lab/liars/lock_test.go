@@ -13,6 +13,7 @@ import (
 // A lying coordinator has one voter rely on a certificate that nobody else knows, and falls silent. Five more liars
 // help to open terms from below it, and vote for nothing. So every block needs that voter, whose timeouts are lost.
 func TestAVoterThatIsLockedAloneCostsOneTerm(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, 28))
 	hidden := p.certify(p.high)
 	locked, silent := p.voters[voters-faults-1], p.voters[voters-faults+1:]

@@ -12,6 +12,7 @@ import (
 // One lying coordinator commits every entry promptly, in a block whose time makes it late or else early.
 // Voters let a block be 5 minutes behind or 30 s ahead, and let time go back after a leap.
 func TestACoordinatorThatMisdatesEveryWriteIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"control", "liar"} {
 		t.Run(name, func(t *testing.T) {
 			const span = 10 * time.Minute

@@ -12,6 +12,7 @@ import (
 // One lying coordinator commits every entry promptly, but only through an empty child, so that no
 // certificate ever signs the results. The control names the block's own certificate.
 func TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"control", "liar"} {
 		t.Run(name, func(t *testing.T) {
 			const span = 3 * time.Minute

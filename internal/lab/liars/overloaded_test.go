@@ -15,6 +15,7 @@ import (
 // The coordinator commits nothing, and tells every client that it is overloaded. No other voter
 // knows that a write waits until a client turns to it, however soon each request is given up.
 func TestACoordinatorThatSaysOverloadedCannotKeepAClientFromTheOthers(t *testing.T) {
+	t.Parallel()
 	for _, timeout := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second} {
 		w := servers(t, voters)
 		w.round()

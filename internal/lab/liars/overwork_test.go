@@ -34,6 +34,7 @@ func (w *world) signsEdited(edit func(*wire.Block)) (signed bool) {
 }
 
 func TestNoVoterSignsABlockThatWorksTooMuch(t *testing.T) {
+	t.Parallel()
 	for reads, signed := range map[int]bool{8: true, txn.MaxBatch: false} {
 		w := servers(t, voters)
 		var large wire.Txn
@@ -56,6 +57,7 @@ func TestNoVoterSignsABlockThatWorksTooMuch(t *testing.T) {
 }
 
 func TestNoVoterSignsABlockFromBeforeTheSettledTime(t *testing.T) {
+	t.Parallel()
 	for back, signed := range map[time.Duration]bool{time.Second: true, 20 * time.Second: false} {
 		w := servers(t, voters)
 		w.round()

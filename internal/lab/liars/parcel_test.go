@@ -15,6 +15,7 @@ import (
 // The liar votes in one arc and coordinates the next. It offers the first arc's parcels as its own,
 // names no helpers, and sends no pieces.
 func TestAnotherArcsCoordinatorCannotStopLargeWrites(t *testing.T) {
+	t.Parallel()
 	for name, repeats := range map[string]bool{"control": false, "it repeats the offers": true} {
 		t.Run(name, func(t *testing.T) {
 			peers := simring.Servers(voters)

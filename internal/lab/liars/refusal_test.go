@@ -18,6 +18,7 @@ import (
 
 // One server and 18 phones vote. The server alone lies: it commits a write, and says "full".
 func TestARefusalByTheFewPublicVotersIsNotFinal(t *testing.T) {
+	t.Parallel()
 	peers := simring.Servers(voters)
 	for i := range peers[1:] {
 		peers[1+i].NAT = true
@@ -43,6 +44,7 @@ func TestARefusalByTheFewPublicVotersIsNotFinal(t *testing.T) {
 
 // A card's groups are in no parcel, so a block must carry them whole.
 func TestOnePaddedEntryDoesNotStopOtherApps(t *testing.T) {
+	t.Parallel()
 	for name, groups := range map[string]int{"control": 1, "padded": 160_000, "largest allowed": txn.MaxDeviceGroups} {
 		t.Run(name, func(t *testing.T) {
 			peers := simring.Servers(28)

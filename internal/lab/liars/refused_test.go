@@ -17,6 +17,7 @@ import (
 // blocks that come with no proposal.
 
 func TestABlockThatBreaksARuleGetsNoVote(t *testing.T) {
+	t.Parallel()
 	later := func(d time.Duration) func(*wire.Block) { return func(b *wire.Block) { b.Time = b.Time.Add(d) } }
 	unsigned := wire.Entry{Step: wire.StepVote, Signed: wire.Signed{Txns: []wire.Txn{{Ops: []wire.Op{{Kind: wire.OpPut}}}}}}
 	for name, edit := range map[string]func(*wire.Block){
@@ -37,6 +38,7 @@ func TestABlockThatBreaksARuleGetsNoVote(t *testing.T) {
 
 // Time that stood still would keep requests from expiring.
 func TestEntriesDatedLongAgoGetNoVote(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, voters))
 	then := wire.TimeOf(p.Now())
 	p.Run(6 * time.Minute)
@@ -46,6 +48,7 @@ func TestEntriesDatedLongAgoGetNoVote(t *testing.T) {
 
 // The next cohort starts from the state at the block that names it, so a later write would be lost.
 func TestNothingIsWrittenAfterTheBlockThatEndsAnEpoch(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 28)
 	w.round()
 	liar, voter := w.Coordinator(0), w.Voters(0)[5]
@@ -79,6 +82,7 @@ func TestNothingIsWrittenAfterTheBlockThatEndsAnEpoch(t *testing.T) {
 
 // The coordinator hides a resolution that nobody certified among those that a round of reads relies on.
 func TestAReadRestsOnlyOnProvedResolutions(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, voters))
 	signs := func(entries ...wire.Entry) bool {
 		clear(p.heard)
@@ -94,6 +98,7 @@ func TestAReadRestsOnlyOnProvedResolutions(t *testing.T) {
 
 // A holder's results are wrong, as if its disk had rotted. It must not go on from them.
 func TestAHolderWhoseResultsDifferStops(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 28)
 	w.round()
 	w.Run(3 * time.Second)

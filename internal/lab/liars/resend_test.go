@@ -15,6 +15,7 @@ import (
 // The first sending commits. The resend comes within the hour, from a clock that is 29 minutes
 // fast, and reaches only a liar.
 func TestAResendWithinTheHourFromAFastClockAppliesOnce(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 28)
 	pay := client.Txn{RequestID: "invoice 17", Ops: []client.Op{{Kind: client.OpAdd, Key: "account", Amount: -30}}}
 	_, err := w.writer.Go(pay).Wait()

@@ -20,6 +20,7 @@ import (
 // Two of four founders leave, and a checkpoint retires their cohort. Then their keys leak. The cohort
 // that the client's checkpoint names has one liar, which is f, and one honest voter that missed it.
 func TestRetiredKeysCannotBorrowAnHonestVotersSignature(t *testing.T) {
+	t.Parallel()
 	for name, missed := range map[string]bool{"control in which it has the checkpoint": false, "it missed the checkpoint": true} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, " seed ", seed+1), func(t *testing.T) {
@@ -119,6 +120,7 @@ func lureWithRetiredKeys(t *testing.T, seed uint64, missed bool) {
 
 // A peer has voted, given up its seat and restarted. Then the keys of an earlier cohort leak.
 func TestAFormerVoterRemembersItsSeatThroughARestart(t *testing.T) {
+	t.Parallel()
 	for name, remembers := range map[string]bool{"with its record": true, "control in which the record is erased": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 // The liar shows a hidden certificate, which voters store. It then shows higher ones on other forks, until they
 // shed the first one's block. A restart must not take them back to a certificate whose block nobody has.
 func TestARestartDoesNotGoBackToAShedBlock(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, 28))
 	var hidden []*wire.Chain
 	for range 18 {

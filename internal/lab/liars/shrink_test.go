@@ -15,6 +15,7 @@ import (
 // A voter retires, and a stranger is ready for its seat. Two liars report only the retirement, and
 // one honest report comes late. A cohort of 6 would bear one liar, so these two could then stop it.
 func TestLiarsCannotShrinkACohortWhileAStrangerIsReady(t *testing.T) {
+	t.Parallel()
 	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(9), Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})
 	require.NoError(t, err)
 	r.Run(time.Minute)

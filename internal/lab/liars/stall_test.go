@@ -45,6 +45,7 @@ func (p *puppet) expectRecovery(wait time.Duration) {
 
 // Voters shed a block that they signed. Its hidden certificate then names a block that nobody has.
 func TestACertificateOfAShedBlockDoesNotStopTheArc(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, 28))
 	p.tell(p.voters[1:], &wire.Chain{Cohort: p.cohort, High: p.certifyLostBlock()})
 	p.expectRecovery(time.Hour)
@@ -52,6 +53,7 @@ func TestACertificateOfAShedBlockDoesNotStopTheArc(t *testing.T) {
 
 // Every voter restarts, and the liar answers each one's probe with that certificate.
 func TestACertificateOfAShedBlockDoesNotStopRestarts(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, 28))
 	lost := p.certifyLostBlock()
 	p.peer.SetLink(sim.Link{RTT: 10 * time.Millisecond})
@@ -78,6 +80,7 @@ func TestACertificateOfAShedBlockDoesNotStopRestarts(t *testing.T) {
 
 // The control: the same, one term short of shedding.
 func TestACertificateOfAKeptBlockDoesNotStopTheArc(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, 28))
 	var hidden []*wire.Cert
 	for range 14 {
@@ -97,6 +100,7 @@ func probes(id byte, megabytes int) (entries []wire.Entry) {
 
 // Two certified, uncommitted blocks do not fit one Chain, and the older has no certificate that anyone keeps.
 func TestTwoLargeUncommittedBlocksDoNotStopTheArc(t *testing.T) {
+	t.Parallel()
 	for name, megabytes := range map[string]int{"control, 5 MB each": 5, "7 MB each": 7} {
 		t.Run(name, func(t *testing.T) {
 			p := takeOver(servers(t, 28))
@@ -111,6 +115,7 @@ func TestTwoLargeUncommittedBlocksDoNotStopTheArc(t *testing.T) {
 // While no voter reaches another, the liar says that the block of its hidden certificate is pruned. If all
 // gave up their replicas, nobody could vouch for a copy or answer the stewards.
 func TestOneLiarAndACutDoNotMakeEveryVoterGiveUpItsData(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, 28))
 	lost := p.certifyLostBlock()
 	p.tell(p.voters[1:], &wire.Chain{Cohort: p.cohort, High: lost})
@@ -134,6 +139,7 @@ func TestOneLiarAndACutDoNotMakeEveryVoterGiveUpItsData(t *testing.T) {
 
 // Each term adds a full block on top of the last, and none is committed.
 func TestCertifiedBlocksDoNotPileUp(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, 28))
 	tip := p.high
 	for i := range byte(3) {
@@ -145,6 +151,7 @@ func TestCertifiedBlocksDoNotPileUp(t *testing.T) {
 
 // A voter that was away needs blocks that one certificate commits together, and that fit no message.
 func TestLargeBlocksThatWereCommittedTogetherCanBeFetched(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, 28))
 	away := p.voters[voters-1]
 	heal := p.Cut(func(from, to *sim.Host) bool { return from == away.Host || to == away.Host })
@@ -166,6 +173,7 @@ func TestLargeBlocksThatWereCommittedTogetherCanBeFetched(t *testing.T) {
 
 // Any peer has a card, and an arc's blocks hold its counters in the clear.
 func TestAPeerWithNoPlaceInAnArcIsNotGivenItsData(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 40)
 	_, err := w.writer.Do(client.Op{Kind: client.OpAdd, Key: "salary", Amount: 31337})
 	require.NoError(t, err)
@@ -195,6 +203,7 @@ func TestAPeerWithNoPlaceInAnArcIsNotGivenItsData(t *testing.T) {
 // A restarted voter first hears of the present term from a liar, which has changed the cohort that the
 // term's end names. The signatures do not cover that field.
 func TestATermEndThatNamesAnotherCohortIsNotKept(t *testing.T) {
+	t.Parallel()
 	w := servers(t, 28)
 	w.round()
 	cohort, seats := w.Arc(0).Cohort, w.Voters(0)

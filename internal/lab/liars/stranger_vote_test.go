@@ -18,6 +18,7 @@ import (
 // A transfer has one key in the first arc and one in the second. Colluders have captured a third,
 // which it does not touch. One more colluder is an ordinary voter of the first arc, and so sees it.
 func TestAnArcThatATransactionDoesNotTouchCannotBreakIt(t *testing.T) {
+	t.Parallel()
 	for name, colluders := range map[string]int{"control with f colluders": 6, "f + 1 colluders": 7} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, " seed ", seed+1), func(t *testing.T) {

@@ -62,6 +62,7 @@ func countCopying(peers []*simring.Peer) (count int) {
 // passes on what they sign. It also tries to fill their room for snapshots, so that every scrub picks a height
 // that is still to come and all verdicts fall at the next writes.
 func TestVouchesForAnotherHeightDoNotMakeSoundHoldersGiveUpTheirData(t *testing.T) {
+	t.Parallel()
 	for name, passesOn := range map[string]bool{"control": false, "old vouches are passed on": true} {
 		t.Run(name, func(t *testing.T) {
 			peers := simring.Servers(26)
@@ -163,6 +164,7 @@ func TestVouchesForAnotherHeightDoNotMakeSoundHoldersGiveUpTheirData(t *testing.
 // One voter, which does not coordinate, asks the others for a height that is past, under the nonce of
 // whoever is copying. It passes on their signed "never", and serves nothing itself.
 func TestOneVoterCannotStopEveryCopy(t *testing.T) {
+	t.Parallel()
 	for name, passesOn := range map[string]bool{"control": false, "refusals are passed on": true} {
 		t.Run(name, func(t *testing.T) {
 			w := servers(t, 60)
@@ -200,6 +202,7 @@ func TestOneVoterCannotStopEveryCopy(t *testing.T) {
 
 // Each liar keeps one snapshot, of a height of its own, at every voter. None is a voter, or all but two are.
 func TestLiarsCannotTakeAllTheRoomForSnapshots(t *testing.T) {
+	t.Parallel()
 	for name, pick := range map[string]func(w *world) []*simring.Peer{
 		"control, seven outsiders": func(w *world) []*simring.Peer { return w.nearest(ring.Arc{})[53:] },
 		"eight outsiders":          func(w *world) []*simring.Peer { return w.nearest(ring.Arc{})[52:] },
@@ -235,6 +238,7 @@ func TestLiarsCannotTakeAllTheRoomForSnapshots(t *testing.T) {
 
 // A voter claims to relay leases for other holders.
 func TestOneVoterCannotStopEveryScrub(t *testing.T) {
+	t.Parallel()
 	for name, leases := range map[string]int{"control": cohortSnapshots - 1, "eight leases": cohortSnapshots} {
 		t.Run(name, func(t *testing.T) {
 			w := servers(t, 26)
@@ -264,6 +268,7 @@ func TestOneVoterCannotStopEveryScrub(t *testing.T) {
 
 // One public voter keeps every question that it is asked to relay, and repeats them all for ever.
 func TestARelayThatRepeatsOldQuestionsStopsNoCopy(t *testing.T) {
+	t.Parallel()
 	peers := simring.Servers(26)
 	for i := range peers {
 		peers[i].NAT = i%2 == 1

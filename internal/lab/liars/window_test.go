@@ -32,6 +32,7 @@ func (p *puppet) openWith(timeouts *wire.TermProof, edits ...func(*wire.Block)) 
 func unchanged(*wire.Block) {}
 
 func TestOnlyTheChildOfTheBlockThatAVoterSignedGetsItsVote(t *testing.T) {
+	t.Parallel()
 	getsVotes := func(rival int, withTimeouts bool) bool {
 		p := takeOver(servers(t, voters))
 		timeouts := p.renew()
@@ -48,6 +49,7 @@ func TestOnlyTheChildOfTheBlockThatAVoterSignedGetsItsVote(t *testing.T) {
 
 // A certificate for the child would commit its parent, which nobody has judged sound.
 func TestABlockThatBreaksARuleCannotHideBehindItsChild(t *testing.T) {
+	t.Parallel()
 	p := takeOver(servers(t, voters))
 	timeouts := p.renew()
 	broken := p.openWith(timeouts, func(b *wire.Block) { b.Full = true })[0]
@@ -55,6 +57,7 @@ func TestABlockThatBreaksARuleCannotHideBehindItsChild(t *testing.T) {
 }
 
 func TestNothingIsWrittenBehindAnEndingThatIsStillInFlight(t *testing.T) {
+	t.Parallel()
 	for _, entries := range [][]wire.Entry{nil, probes(1, 1)} {
 		w := servers(t, 28)
 		w.round()

@@ -16,6 +16,7 @@ import (
 
 // One server and 18 phones vote, and the server alone lies. The command line prints this error as it is.
 func TestALiarsWordsAreQuotedInAWritesError(t *testing.T) {
+	t.Parallel()
 	peers := simring.Servers(voters)
 	for i := range peers[1:] {
 		peers[1+i].NAT = true

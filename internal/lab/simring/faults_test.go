@@ -31,6 +31,7 @@ func ringThatCountsFaults(t *testing.T) (r *simring.Ring, app *simring.App, faul
 }
 
 func TestAVoterCopiesAnArcAgainWhoseRecordDoesNotDecode(t *testing.T) {
+	t.Parallel()
 	for seat := range 2 { // the coordinator, and another
 		r, app, faults := ringThatCountsFaults(t)
 		voters := r.Voters(0)
@@ -44,6 +45,7 @@ func TestAVoterCopiesAnArcAgainWhoseRecordDoesNotDecode(t *testing.T) {
 }
 
 func TestVotersThatAllMeetAFaultKeepTheirDataAndTryAgain(t *testing.T) {
+	t.Parallel()
 	r, app, faults := ringThatCountsFaults(t)
 	sound := r.Peers[0].Disk().Get(upkeepKey)
 	setAll := func(value []byte) {
@@ -65,6 +67,7 @@ func TestVotersThatAllMeetAFaultKeepTheirDataAndTryAgain(t *testing.T) {
 
 // The voters start with blocks that they have yet to run again, so the fault comes as the holding opens.
 func TestVotersThatMeetAFaultAsTheyStartTryAgain(t *testing.T) {
+	t.Parallel()
 	r, app, faults := ringThatCountsFaults(t)
 	require.NoError(t, app.Put("k", "saved again"))
 	sound := map[*simring.Peer][]byte{}

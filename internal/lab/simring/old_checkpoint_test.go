@@ -16,6 +16,7 @@ import (
 
 // One client on a home line makes six transfers a second. Nothing fails, and no cohort changes.
 func TestTransfersWorkAMonthAfterTheLastCheckpoint(t *testing.T) {
+	t.Parallel()
 	for name, age := range map[string]genesis.Age{"new": {}, "month-old": {Checkpoint: 720 * time.Hour, Cohorts: 3 * time.Hour}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

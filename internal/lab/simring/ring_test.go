@@ -11,6 +11,7 @@ import (
 )
 
 func TestAWriteOutlivesItsCoordinator(t *testing.T) {
+	t.Parallel()
 	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(32)})
 	require.NoError(t, err)
 	r.Run(3 * time.Second)

@@ -13,6 +13,7 @@ import (
 
 // Declared bytes all count in an arc's lower half, as those of one position would.
 func TestAnArcWhoseBytesAreAtOnePositionDoesNotSplitAgainAndAgain(t *testing.T) {
+	t.Parallel()
 	r, err := simring.New(simring.Config{
 		World: sim.Config{Seed: 1}, Peers: simring.Servers(1), Settings: wire.Settings{Voters: 1, ArcPeers: 16}, DeclaredBytes: 3 << 30,
 	})
