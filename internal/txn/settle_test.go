@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -56,12 +57,16 @@ func onlyMemo(a testArc) (key []byte) {
 func TestANoDuringALeapInTimeStaysANo(t *testing.T) {
 	a, _, x, y := twoArcs(t)
 	voted, probed := a.request(add(x, 1), add(y, 1)), a.request(add(x, 1), add(y, 1))
+	named := a.request(add(x, 1), add(y, 1))
+	named.Attempt = math.MaxUint32 // no era refuses it, so only its floor can
 	leap(func() {
 		a.expect(wire.VerdictLate, voted)
+		a.expect(wire.VerdictLate, named)
 		require.Equal(t, wire.VerdictWait, resultOf(a.Commit(txn.Unsigned(wire.StepProbe, probed))[0]).Verdict)
 		require.Less(t, resultOf(a.Commit(txn.Unsigned(wire.StepHorizon, wire.Txn{}))[0]).Floor, probed.Deadline)
 	}, a)
 	a.expect(wire.VerdictRetry, voted)
+	a.expect(wire.VerdictRetry, named)
 	a.expect(wire.VerdictYes, a.inNewEra(probed))
 }
 
