@@ -23,7 +23,7 @@ A model made this reading of `link`, `transport` and `courier`. It wrote none of
 - Under the race detector `transport` crashed in one of two runs, inside Go 1.26's runtime: a bubble's timers share one of the detector's contexts, and two threads fired them at once. `inBubble` takes one processor. The bubbles' tests then passed 12 times each.
 - `TestMessagesArriveInOrderAndWhole` sent requests, which are reordered after 100 ms. It now runs twice: as it was in simulated time, and between peers on real sockets.
 - The two tests of `hoard_test.go` now run in simulated time, with the same limits.
-- The real sockets' tests were run with the process stopped again and again for up to 0.8 s, and passed. With stops of 2.5 s `TestPeersAndClientsNeedNoConnection` failed 4 of 25 times, since a silent session drops its messages. It now demands the first try in simulated time, and allows four on real sockets.
+- The real sockets' tests were run with the process stopped again and again for up to 0.8 s, and passed. With stops of 2.5 s `TestPeersAndClientsNeedNoConnection` failed 4 of 25 times, since a silent session drops its messages. It now runs in simulated time too. Its four tries on real sockets were taken out again by the [third reading](third-reading.md).
 - Tests in `transport` now have a fixed budget, whatever the machine's limits.
 - `TestATraceNamesWhatSlowsWrites/uplink` passed on 20 of 20 seeds.
 

@@ -29,38 +29,24 @@ func TestPeersAndClientsNeedNoConnection(t *testing.T) {
 		inBubble(t, func(t *testing.T) {
 			n := newLan(t)
 			peer, caller := n.add(wire.RolePeer, true), n.add(role, false)
-			answersArrive(t, peer.end, caller.end, 1)
+			answersArrive(t, peer.end, caller.end)
 			require.Zero(t, peer.Stats().Links)
 		})
-		// A session that a busy machine keeps silent for 2 s drops its messages.
 		w := newWorld(t)
-		answersArrive(t, w.online(w.peerConfig()), w.online(w.config(role, "")), 4)
+		answersArrive(t, w.online(w.peerConfig()), w.online(w.config(role, "")))
 	}
 }
 
-// answersArrive sends each of three answers up to so many times.
-func answersArrive(t *testing.T, peer, caller *end, tries int) {
+func answersArrive(t *testing.T, peer, caller *end) {
 	caller.tell(peer.at(), 1)
 	from := peer.expect(1)
 	require.Equal(t, caller.self.Grant, from.Grant)
-	var sent []wire.Message
 	for _, bytes := range []int{10, 5000, 3_000_000} {
 		reply := &wire.Refusal{Detail: strings.Repeat("x", bytes)}
-		sent = append(sent, reply)
-		for try, arrived := 0, false; !arrived; try++ {
-			require.Less(t, try, tries, "an answer of %d bytes was lost", bytes)
-			peer.Post(func() { peer.Send(from.Addr, reply) })
-			for late := time.After(patience); !arrived && late != nil; {
-				select {
-				case got := <-caller.got:
-					require.Contains(t, sent, got.message)
-					require.Equal(t, peer.self.Grant, got.from.Grant)
-					arrived = len(got.message.(*wire.Refusal).Detail) == bytes
-				case <-late:
-					late = nil
-				}
-			}
-		}
+		peer.Post(func() { peer.Send(from.Addr, reply) })
+		got := next(t, caller.got)
+		require.Equal(t, reply, got.message)
+		require.Equal(t, peer.self.Grant, got.from.Grant)
 	}
 	caller.Call(func() { require.Equal(t, 1, caller.socket.endpoint.Sessions()) })
 }
