@@ -197,3 +197,20 @@ func TestAnArcWithNoHolderLeftCanBeStartedAgain(t *testing.T) {
 	_, err = r.Steward.DraftRevival(t.Context(), access, order, true)
 	require.NoError(t, err)
 }
+
+// The half that is up has a revocation that the change of council missed, and the steward cannot take its word alone.
+func TestAStewardPublishesToAHalfThatHasAFormerCouncilsCheckpoint(t *testing.T) {
+	r := startHalves(t)
+	heir, change, revocation := r.replaceSteward(t, func(c *wire.Charter) { c.Revoked = []wire.Key{{7}} })
+	for i, p := range r.Peers {
+		require.NoError(t, r.trustOf(i).Restore(revocation, change))
+		if !r.inFirst(p.ID) {
+			require.NoError(t, r.Stop(i))
+		}
+	}
+	_, err := heir.Publish(t.Context(), steward.Access{Via: addrsOf(r.first), Patience: 20 * time.Second})
+	require.NoError(t, err)
+	trust, err := heir.Trust()
+	require.NoError(t, err)
+	require.False(t, trust.Revoked(wire.Key{7}))
+}

@@ -38,6 +38,8 @@ type herald struct {
 	witnesses identity.Witnesses
 	// heard is when a peer last answered for the first time.
 	heard time.Duration
+	// over is set once no more answers can come.
+	over bool
 }
 
 // telling has when an address may be told again, and how often it has been.
@@ -93,6 +95,7 @@ func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust
 		return h.finished() && (!spread || len(h.answers) == 0 || h.confirmed())
 	})
 	v.loop.Close()
+	h.over = true
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -165,9 +168,13 @@ func (h *herald) answerOf(peer wire.Hint) *answer {
 	return nil
 }
 
-func (h *herald) agrees(a *answer) bool { return a != nil && a.fingerprint == h.trust.Fingerprint() }
+// agrees reports whether a peer's checkpoints amount to the same as the steward's. In the end it is enough
+// that it has all of hers, since she may never get the word that she needs to take a former council's.
+func (h *herald) agrees(a *answer) bool {
+	return a != nil && (a.fingerprint == h.trust.Fingerprint() || h.over && len(h.trust.Lacking(a.have)) == 0)
+}
 
-// agreeing lists the peers whose checkpoints amount to the same as the steward's.
+// agreeing lists the peers that agree.
 func (h *herald) agreeing() (peers []wire.Hint) {
 	for id, a := range h.answers {
 		if h.agrees(a) {
