@@ -70,7 +70,8 @@ type (
 	//	Items   []Item
 	//	More    bool    whether the list goes on after Items
 	//	Item    uint64  the id that an append gave
-	//	Mark    uint64  for Check.AbsentSince; a list's stays the same while it is only appended to
+	//	Mark    uint64  for Check.AbsentSince; a list's stays the same while it is only appended to,
+	//	                and is 0 if the get sets Mark or its transaction writes
 	Result = client.Result
 	// Kind is what a key holds.
 	Kind = client.Kind
