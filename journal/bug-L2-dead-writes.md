@@ -8,7 +8,7 @@
 5 s deadline, so a timed entry outlives it, until the coordinator changes. So does one that is sent again after it, or has another arc's yes. A large write that dies in the queue is not spread.
 Dropping those that *arrive* late too left a client with a slow clock without the verdict that corrects it (`TestAClientWithASlowClockCanBeginWithALargeWrite`).
 
-**Tests.** `TestAnArcComesBackAfterABurstFromManyApps`, and `mempool/timing_test.go`. `home-import --peers 40` now answers 67% of its flood and every write after it, and keeps `serves`.
+**Tests.** `TestAnArcComesBackAfterABurstFromManyApps`, and `mempool/timing_test.go`. `home-import --peers 40` now answers 55% of its flood and every write after it, and keeps `serves`.
 
 **Cost.** A client that can reach only other voters gets about 16 KiB through each for every commit.
 
