@@ -6,6 +6,8 @@
 
 **Fix.** A timed entry is due by a time that depends only on its own size (`Pacemaker.Due`). What each voter shares has a window of its own, and no sender may fill the pool.
 
-**Tests.** `TestALargePendingEntryDoesNotExcuseACensor`, `TestJunkFromALiarNeitherCrowdsOutNorExcusesAnEntry`.
+A second reading filled the clients' window with two lying peers' probes, so that no write was timed. What peers send now has a window apart from the apps'.
+
+**Tests.** `TestLyingPeersCannotFillTheWindowForAppsWrites`, `TestALargePendingEntryDoesNotExcuseACensor`, `TestJunkFromALiarNeitherCrowdsOutNorExcusesAnEntry`.
 
 **Left.** A write of over 16 KiB is dropped at its deadline, since an honest coordinator may be unable to spread it in time. So a censor of those alone goes only if a client waits until one is due.

@@ -8,4 +8,6 @@
 Judging each verdict by the voter's clock was rejected: the client dates by the arc's time, so a liar can keep all of its attempts outside the voters' minute.
 Under rules 5 voters also refuse a block with an entry behind 4 MiB of results, which would get a certified `wait`.
 
-**Tests.** `TestACoordinatorThatMisdatesEveryWriteIsReplaced`, `TestOnlyAClockThatKeepsSwingingCostsTheRole`, `TestVotersRefuseABlockWithAnEntryBehindAllTheResultsThatItMayHold`.
+A second reading let an empty block make each leap, so that the block with the entries only kept its parent's time: 0 of 6 writes in 3 minutes. Every block that moves the time now counts.
+
+**Tests.** `TestACoordinatorThatLeapsInEmptyBlocksIsReplaced`, `TestACoordinatorThatMisdatesEveryWriteIsReplaced`, `TestOnlyAClockThatKeepsSwingingCostsTheRole`, `TestVotersRefuseABlockWithAnEntryBehindAllTheResultsThatItMayHold`.

@@ -79,7 +79,9 @@ type request struct {
 	askedLate bool
 	// timedElsewhere is set at a coordinator if a voter times it.
 	timedElsewhere bool
-	done           bool
+	// byApp is set once an app's own client has sent it, and not only peers.
+	byApp bool
+	done  bool
 	// timing is nil unless this voter has given it to the coordinator.
 	timing *timing
 }
@@ -94,19 +96,19 @@ type sender struct {
 // origin is where an entry came from.
 type origin struct {
 	host.Addr
-	relayed bool
+	relayed, app bool
 	// sender is who is charged for it: the app that signed it, or else the app or peer that sent it.
 	// The unsigned steps that voters relay share the zero id.
 	sender wire.ID
 }
 
 func originOf(from host.Sender, relayed bool, entry *wire.Entry) origin {
-	o := origin{Addr: from.Addr, relayed: relayed}
+	o := origin{Addr: from.Addr, relayed: relayed, app: from.Grant != nil && !from.IsPeer()}
 	switch {
 	case entry.Step == wire.StepVote:
 		o.sender = entry.Signed.Grant.Card.App
 	case relayed:
-	case from.Grant == nil || from.IsPeer():
+	case !o.app:
 		copy(o.sender[:], from.ID[:])
 	default:
 		o.sender = from.Grant.Card.App
@@ -203,7 +205,7 @@ func (m *Mempool) file(from origin, entry *wire.Entry, tickets []wire.Ticket) (t
 			// That does not renew it, or voters would keep it alive for each other long after its client had gone.
 			via, s.timedElsewhere = from.ID, m.queue != nil
 		} else {
-			s.asked = m.Host.Elapsed()
+			s.asked, s.byApp = m.Host.Elapsed(), s.byApp || from.app
 			if !slices.Contains(s.clients, from.Addr) {
 				s.clients = append(s.clients[max(len(s.clients)+1-maxWaiters, 0):], from.Addr)
 			}
@@ -256,7 +258,7 @@ func (m *Mempool) InheritRequests(last *Mempool) {
 			continue
 		}
 		for _, client := range s.clients {
-			_, _ = m.file(origin{Addr: client, sender: s.sender}, &s.entry, []wire.Ticket{s.ticket}) // its client sends it again in any case
+			_, _ = m.file(origin{Addr: client, app: s.byApp, sender: s.sender}, &s.entry, []wire.Ticket{s.ticket}) // its client sends it again in any case
 		}
 	}
 }

@@ -14,8 +14,8 @@ import (
 // so if voters relayed all that they were sent, a flood would depose one coordinator after another.
 // The rest wait for their receipts, or for their turn.
 //
-// A timed entry is owed a receipt by a time that nothing else in the arc puts off. Its clients'
-// entries and each other voter's have separate windows, so a liar can fill only its own.
+// A timed entry is owed a receipt by a time that nothing else in the arc puts off. Apps' entries,
+// peers' own and those that each voter shares have separate windows, so no liar can fill the apps'.
 
 const (
 	// maxSharedBytes bounds what a voter has shared with all the others and not yet seen answered.
@@ -30,14 +30,17 @@ const (
 // window names a set of timed entries, or with own set, one sender's part of it.
 type window struct {
 	// via is the voter that shared them, or zero for those that clients sent.
-	via        wire.Key
-	large, own bool
-	sender     wire.ID
+	via wire.Key
+	// apps is set if those clients were not peers.
+	apps, large, own bool
+	sender           wire.ID
 }
 
 // timing is a voter's clock on one entry.
 type timing struct {
 	via wire.Key
+	// all and own are the windows that it counts in.
+	all, own window
 	// owed is when the present coordinator was given it, and since when that last ran it.
 	owed, since time.Duration
 	// told is whether this voter has shared it, and passedOn whether a coordinator has left it to its heir.
@@ -52,7 +55,7 @@ func (s *request) windows(via wire.Key) (all, own window) {
 	all = window{via: via, large: s.large()}
 	own = window{via: via, large: s.large(), own: true}
 	if via == (wire.Key{}) {
-		own.sender = s.sender
+		all.apps, own.apps, own.sender = s.byApp, s.byApp, s.sender
 	}
 	return all, own
 }
@@ -65,7 +68,7 @@ func (m *Mempool) startTiming(s *request, via wire.Key) bool {
 	}
 	now := m.Host.Elapsed()
 	m.windows[all], m.windows[own] = m.windows[all]+s.weight(), m.windows[own]+s.weight()
-	s.timing, m.senders[s.sender].timedAt = &timing{via: via, owed: now, since: now}, now
+	s.timing, m.senders[s.sender].timedAt = &timing{via: via, all: all, own: own, owed: now, since: now}, now
 	return true
 }
 
@@ -73,8 +76,7 @@ func (m *Mempool) stopTiming(s *request) {
 	if s.timing == nil {
 		return
 	}
-	all, own := s.windows(s.timing.via)
-	for _, w := range []window{all, own} {
+	for _, w := range []window{s.timing.all, s.timing.own} {
 		m.windows[w] -= s.weight()
 		if m.windows[w] == 0 {
 			delete(m.windows, w)

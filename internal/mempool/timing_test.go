@@ -96,3 +96,19 @@ func TestJunkFromALiarNeitherCrowdsOutNorExcusesAnEntry(t *testing.T) {
 	v.Run(v.Due(0))
 	require.True(t, v.pool.Review(timeout))
 }
+
+// A censor's accomplices send probes as a finisher would, and it answers them just in time.
+func TestLyingPeersCannotFillTheWindowForAppsWrites(t *testing.T) {
+	v := newVoter(t, 3)
+	as := func(id wire.Key, grant *wire.Grant, entry wire.Entry) {
+		v.pool.Submit(host.Sender{Addr: host.Addr{ID: id}, Grant: grant}, &wire.Submit{Cohort: v.Cohort.ID, Entries: []wire.Entry{entry}})
+	}
+	peer, write := &wire.Grant{Card: wire.Card{Role: wire.RolePeer}}, v.Put(1, 4000)
+	for seat := range 2 {
+		as(v.ID(seat), peer, probe(10+seat, 15_000))
+	}
+	require.Len(t, v.relayed(), 2)
+	as(v.ID(0), peer, write) // nor by sending the write first
+	as(client, &v.Ring.Grant, write)
+	require.Equal(t, []wire.ID{txntest.ID(1)}, v.relayed())
+}

@@ -21,7 +21,7 @@ type dating struct {
 	swungAt time.Duration
 }
 
-// Dated follows each proposal with entries, whose time was so far ahead of this voter's clock.
+// Dated follows each proposal that has entries or moves the time, which was so far ahead of this voter's clock.
 func (p *Pacemaker) Dated(lead time.Duration) {
 	s, now := p.Machine.Reputation.of(p.Coordinator()), p.Host.Elapsed()
 	if (lead - s.lead).Abs() < swing {

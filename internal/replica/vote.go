@@ -114,7 +114,10 @@ func (r *Replica) consider(from wire.Key, p *wire.Proposal) bool {
 	}
 	if hasCards && r.overtaken(p, parent) {
 		r.voting.seen = round
-		_, err := r.run(safety.HashBlock(&record), parent)
+		b, err := r.run(safety.HashBlock(&record), parent)
+		if err == nil {
+			r.noteDate(b, parent)
+		}
 		return err == nil
 	}
 	// With the parent here, this proposal has not merely passed one that carries what it names.
@@ -164,10 +167,11 @@ func (r *Replica) voteIfSound(from wire.Key, p *wire.Proposal, hashed safety.Blo
 }
 
 // noteDate tells the pacemaker what the coordinator's clock read, unless the arc's time was ahead and so set the block's.
+// An empty block that moves the time counts, or it could make the leaps for those with entries.
 func (r *Replica) noteDate(b, parent *blocklog.Block) {
 	lead := time.Duration(b.Time-wire.TimeOf(r.Host.Now())) * time.Millisecond
 	held := lead > 0 && b.Time == parent.Time || lead > maxClockLead
-	if len(b.Entries) > 0 && !held {
+	if (len(b.Entries) > 0 || b.Time != parent.Time) && !held {
 		r.terms.Dated(lead)
 	}
 }

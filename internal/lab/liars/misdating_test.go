@@ -37,3 +37,23 @@ func TestACoordinatorThatMisdatesEveryWriteIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// An empty block makes each leap, so the block with the entries only keeps its parent's time.
+func TestACoordinatorThatLeapsInEmptyBlocksIsReplaced(t *testing.T) {
+	t.Parallel()
+	const span = 3 * time.Minute
+	w := quietWorld(t, 1)
+	l := usurp(w)
+	w.Run(5 * time.Minute)
+	l.serve(span+time.Minute, func(entries []wire.Entry, done func(*wire.Cert)) {
+		at := w.Now().Add(29 * time.Second)
+		if entries[0].Signed.Txns[0].Deadline >= wire.TimeOf(at) {
+			at = time.UnixMilli(int64(max(l.log.EarliestAfter(l.tip), wire.TimeOf(w.Now().Add(-4*time.Minute)))))
+		}
+		l.propose(l.high, at, nil, func(cert *wire.Cert) {
+			l.propose(cert, at, entries, func(cert *wire.Cert) { l.propose(cert, at, nil, done) })
+		})
+	})
+	saved, tried, err := writeFor(w, span)
+	require.GreaterOrEqual(t, saved, tried-1, "one liar of 19 should cost one failover; last error: %v", err)
+}
