@@ -7,6 +7,7 @@ A real clock that is set back during the command would lengthen the wait as much
 
 **Fix.** It keeps the time since the survey began.
 
-**Test.** None in the suite, which cannot set a real process's clock.
+**Test.** `TestAClockThatIsSetBackLengthensNoSurvey` builds the survey with a `time.Since` whose wall clock is an hour behind. Without the fix it waits until the test's deadline.
+The run under ringstress was not repeated.
 
 **Cost.** None.
