@@ -67,8 +67,8 @@ func TestAHolderKeepsItsHistoryWhenTheOtherHasChangedCohort(t *testing.T) {
 }
 
 // expectHistoryKept backs up three voters, and then gives the fourth's seat to a peer that alone keeps the writes that follow.
-// The three are restored, and end so many epochs of their own before that peer returns.
-func expectHistoryKept(t *testing.T, savedWrites int, rivalEpochs uint64) {
+// The three are restored, and end so many epochs of their own. That peer stays away a while longer, and returns.
+func expectHistoryKept(t *testing.T, savedWrites int, rivalEpochs uint64, away time.Duration) {
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(5), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 64}})
 	w.Filter(nil)
 	w.put("k", "old")
@@ -103,6 +103,10 @@ func expectHistoryKept(t *testing.T, savedWrites int, rivalEpochs uint64) {
 		require.True(t, w.Await(time.Hour, func() bool { return slices.Contains(w.voters("k"), newcomer) }), "set-up: the rival changes cohort")
 	}
 
+	w.Run(away)
+	if away > 0 {
+		restored[0].Kill() // or the word of all would end a lapse
+	}
 	sound.Restart()
 	before := *sound.Holding(0)
 	w.Run(5 * time.Minute)
@@ -113,8 +117,8 @@ func expectHistoryKept(t *testing.T, savedWrites int, rivalEpochs uint64) {
 
 func TestAVoterKeepsItsHistoryWhenTheBackupsAreOfAnEarlierEpoch(t *testing.T) {
 	t.Parallel()
-	t.Run("the rival's path shows another cohort", func(t *testing.T) { expectHistoryKept(t, 1, 2) })
-	t.Run("the rival's path skips the epoch, and it is shorter", func(t *testing.T) { expectHistoryKept(t, 100, 5) })
+	t.Run("the rival's path shows another cohort", func(t *testing.T) { expectHistoryKept(t, 1, 2, 0) })
+	t.Run("the rival's path skips the epoch, and it is shorter", func(t *testing.T) { expectHistoryKept(t, 100, 5, 0) })
 }
 
 // The rival's path skips the voter's epoch, so nothing tells it from a true descendant's.
@@ -123,5 +127,13 @@ func TestAVoterKeepsItsHistoryHoweverFarTheOtherHasGone(t *testing.T) {
 	if openbug.Fails(t, "R32") {
 		return
 	}
-	expectHistoryKept(t, 1, 5)
+	expectHistoryKept(t, 1, 5, 0)
+}
+
+// Its seat has lapsed, so it looks for no proof: after so long, the keys of its own cohort may have been retired.
+func TestAVoterKeepsItsHistoryHoweverLongItWasAway(t *testing.T) {
+	if openbug.Fails(t, "R32") {
+		return
+	}
+	expectHistoryKept(t, 1, 2, longOutage)
 }

@@ -20,17 +20,22 @@ func (r *Replica) forked(rival *wire.Cert) {
 }
 
 // CheckDescent looks for proof that a later cohort does not descend from this one: its path has another cohort in this
-// epoch, or it began below a block that is committed here. Only a voter does, since retired keys can fool other holders.
+// epoch, or a handoff at a height that is committed here. The heights of a half prove nothing, since it may be captured,
+// and a halt holds in the other half too. Only a voter looks, since retired keys can fool other holders.
 // A cohort that a checkpoint names has no path, and is the stewards' choice.
 func (r *Replica) CheckDescent(later *lineage.Proved) {
 	own := r.cohort
-	if r.roster.Seat < 0 || later.Generation != own.Generation || len(later.Links) == 0 {
+	if r.roster.Seat < 0 || later.Generation != own.Generation {
 		return
 	}
 	isRival := func(l wire.Link) bool {
-		return l.Cohort.Generation == own.Generation && l.Cohort.Epoch == own.Epoch && l.End.Vote.Cohort != own.ID
+		if l.Cohort.Generation != own.Generation || l.Cohort.Epoch < own.Epoch {
+			return false
+		}
+		return l.Cohort.Epoch == own.Epoch && l.End.Vote.Cohort != own.ID ||
+			l.Cohort.Arc.Covers(own.Arc.Arc) && l.End.Vote.Committed() <= r.log.Root().Height
 	}
-	if later.Start.Height <= r.log.Root().Height || slices.ContainsFunc(later.Links, isRival) {
-		r.forked(&later.Links[len(later.Links)-1].End)
+	if i := slices.IndexFunc(later.Links, isRival); i >= 0 {
+		r.forked(&later.Links[i].End)
 	}
 }
