@@ -5,9 +5,10 @@
 **Cause.** Each large get was run, put off by the window, and charged as waste. All of an app's gets shared that debt, and the large ones were first in line.
 
 **Fix.** A voter remembers which gets had large results (`reads/large.go`). More of those wait for the window without being run, and have a debt of their own.
+At first it missed a query whose small results add up, and 31 of 50 small gets still timed out beside an album of 64 values. It now remembers those too, by their first get and their length.
 
-**Tests.** `TestAnAppsLargeGetsDoNotStopItsSmallOnes`.
+**Tests.** `TestAnAppsLargeGetsDoNotStopItsSmallOnes`, `TestAnAppsLargeBatchesDoNotStopItsSmallGets`.
 
 **Cost.** Up to 16,384 names for each arc.
 
-**What is left.** The first get of each large value is still charged to all of the app's gets if it is put off: 30 ms for 1 MiB. Its size is unknown until it has been read.
+**What is left.** The first get of each large value or batch is still charged to all of the app's gets if it is put off: 30 ms for 1 MiB. Its size is unknown until it has been read.

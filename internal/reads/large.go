@@ -18,10 +18,15 @@ type get struct {
 	app  wire.ID
 	name wire.Name
 	item uint64
+	// batch, if set, makes this a query of so many gets that begins with this one. Small results add up.
+	batch int
 }
 
+func batchOf(q *wire.Query) get { return get{q.App, q.Ops[0].Name, q.Ops[0].Item, len(q.Ops)} }
+
 func (l largeGets) has(q *wire.Query) bool {
-	return len(l) > 0 && slices.ContainsFunc(q.Ops, func(op wire.Op) bool { return op.Kind == wire.OpGet && l[get{q.App, op.Name, op.Item}] })
+	isLarge := func(op wire.Op) bool { return op.Kind == wire.OpGet && l[get{q.App, op.Name, op.Item, 0}] }
+	return len(l) > 0 && (l[batchOf(q)] || slices.ContainsFunc(q.Ops, isLarge))
 }
 
 func (l largeGets) note(q *wire.Query, answer *wire.Answer) {
@@ -30,10 +35,17 @@ func (l largeGets) note(q *wire.Query, answer *wire.Answer) {
 	}
 	for i := range answer.Ops {
 		op := &q.Ops[i]
-		if key := (get{q.App, op.Name, op.Item}); op.Kind == wire.OpGet && answer.Ops[i].Msgsize() >= roster.LargeBytes {
-			l[key] = true
-		} else {
-			delete(l, key)
-		}
+		l.set(get{q.App, op.Name, op.Item, 0}, op.Kind == wire.OpGet && answer.Ops[i].Msgsize() >= roster.LargeBytes)
+	}
+	if len(answer.Ops) > 1 {
+		l.set(batchOf(q), answer.Msgsize() >= roster.LargeBytes)
+	}
+}
+
+func (l largeGets) set(key get, large bool) {
+	if large {
+		l[key] = true
+	} else {
+		delete(l, key)
 	}
 }
