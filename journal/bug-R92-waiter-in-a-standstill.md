@@ -6,6 +6,10 @@ With no other load, a read of 12 accounts in 4 arcs then failed 39 times of 39. 
 **Cause.** A request that waits for a key keeps younger transactions across arcs off it for one second of the arc's time (`cell.awaited`, in `txn/lock.go`).
 An arc whose leap has settled stands at that time, so the second lasts until the true time gets there. The rule is the same at d6ef6ac. With the rule turned off, the test passes.
 
-**Fix.** None yet. The wait must end by something other than the arc's time.
+**Fix.** Under rules 5, a wait ends when it turns an attempt away from a key that has no lock, in a block whose time is no later than an earlier one's (`claimTurn`, in `txn/vote.go`).
+A request that still wants the key has had its chance by then, and waits anew if it is hindered again.
 
-**Test.** `TestRequestsThatGaveUpHoldNoKeyOnceALeapHasSettled`, marked. Its twin, with no leap, passes.
+**Cost.** One refused attempt for each such wait. While time stands still, or just after a change to a coordinator with a slower clock, a slow request can lose its turn.
+`lateclocks` had not been run again when this was written.
+
+**Test.** `TestRequestsThatGaveUpHoldNoKeyOnceALeapHasSettled`, which failed before. Its twin has no leap.

@@ -6,19 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 func TestRequestsThatGaveUpHoldNoKey(t *testing.T) { giveUpAfterALeap(t, 0) }
 
-func TestRequestsThatGaveUpHoldNoKeyOnceALeapHasSettled(t *testing.T) {
-	if openbug.Fails(t, "R92") {
-		return
-	}
-	giveUpAfterALeap(t, year)
-}
+func TestRequestsThatGaveUpHoldNoKeyOnceALeapHasSettled(t *testing.T) { giveUpAfterALeap(t, year) }
 
 // giveUpAfterALeap has all voters' clocks ahead for hours. Once they are right, transfers and reads
 // contend for two keys, and their clients give up. Ten minutes later one client is alone.

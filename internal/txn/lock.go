@@ -160,6 +160,8 @@ func (c *cell) queue(now wire.Time) {
 
 func (c *cell) dequeue() {
 	if c.head.WaitEnds != 0 && c.head.Waiter == c.want.Born {
-		c.head.Waiter, c.head.WaitEnds, c.dirty = 0, 0, true
+		c.endWait()
 	}
 }
+
+func (c *cell) endWait() { c.head.Waiter, c.head.WaitEnds, c.dirty = 0, 0, true }

@@ -33,6 +33,8 @@ const (
 type timeline struct {
 	wire.Timeline
 	stored [2]int
+	// stands is whether this block's time is no later than an earlier one's.
+	stands bool
 }
 
 func timelineKey(half ring.Arc) []byte { return spaceUpkeep.key(half.Start, wire.ID{}) }
@@ -55,6 +57,7 @@ func (b *block) openTimeline() {
 		t.Began = b.Began
 		t.pass(b.Began)
 	}
+	t.stands = b.Time <= t.Highest
 	t.pass(b.Time)
 }
 

@@ -182,10 +182,15 @@ func (p *part) wait() {
 }
 
 // claimTurn keeps further readers off the keys that readers keep from this attempt, for the next one's sake.
+// It also ends a wait for a free key while time stands still, since that would never run out.
 func (p *part) claimTurn() {
 	for i := range p.cells {
-		if c := &p.cells[i]; p.SinceRules5() && c.heldByReaders() && c.hindrance() != unhindered {
+		switch c := &p.cells[i]; {
+		case !p.SinceRules5():
+		case c.heldByReaders() && c.hindrance() != unhindered:
 			c.queue(p.Time)
+		case p.timeline.stands && len(c.head.Locks) == 0 && c.refusesIntent(p.Time):
+			c.endWait()
 		}
 	}
 	p.saveCells()
