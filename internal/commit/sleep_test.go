@@ -141,3 +141,16 @@ func TestAResendByANewClientAppliesOnceIfBothClocksStop(t *testing.T) {
 	}
 	require.EqualValues(t, 1, resendAndSleep(t, func(*world, *Driver, wire.Op) {}))
 }
+
+// A clock that is put forward looks like a sleep before the call, and so hides as long a one after it.
+func TestAResendAppliesOnceIfAClockIsPutRightAndThenBothStop(t *testing.T) {
+	if openbug.Fails(t, "R67") {
+		return
+	}
+	require.EqualValues(t, 1, resendAndSleep(t, func(w *world, d *Driver, op wire.Op) {
+		m := d.host.(*machine)
+		m.wrong = -3 * time.Hour
+		require.Equal(t, Committed, w.await(d, wire.ID{8}, timeout, op).Code)
+		m.wrong = 0
+	}))
+}
