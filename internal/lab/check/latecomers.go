@@ -28,6 +28,8 @@ type readiness struct {
 	*replay
 	// since is from when each part has been whole, and offered.
 	since map[part]time.Duration
+	// standing is from when each has been that as a standby.
+	standing map[part]time.Duration
 	// shed has the parts whose offer was withdrawn while they were held. A return would be a bounce.
 	shed map[part]bool
 	// own has each peer's events, and the cuts and healings of its side.
@@ -35,7 +37,9 @@ type readiness struct {
 }
 
 func (w *world) readiness() *readiness {
-	r := &readiness{replay: w.replay(), since: map[part]time.Duration{}, shed: map[part]bool{}, own: map[int][]plan.Event{}}
+	r := &readiness{
+		replay: w.replay(), since: map[part]time.Duration{}, standing: map[part]time.Duration{}, shed: map[part]bool{}, own: map[int][]plan.Event{},
+	}
 	sides := map[int][]int{}
 	for _, e := range w.Events {
 		peers := []int{e.Peer}
@@ -56,7 +60,7 @@ func (r *readiness) note(before, now *record.Sample) {
 	if before == nil {
 		before = &record.Sample{}
 	}
-	if before.Reach == now.Reach && slices.EqualFunc(before.Arcs, now.Arcs, sameStage) {
+	if before.Reach == now.Reach && slices.EqualFunc(before.Arcs, now.Arcs, func(a, b record.Holding) bool { return sameStage(a, b) && a.Role == b.Role }) {
 		return
 	}
 	for _, held := range slices.Concat(before.Arcs, now.Arcs) {
@@ -72,6 +76,11 @@ func (r *readiness) note(before, now *record.Sample) {
 			case !was:
 				r.since[p] = now.At
 				delete(r.shed, p)
+			}
+			if _, whole := r.since[p]; !whole || !has.Placed() || has.Votes() {
+				delete(r.standing, p)
+			} else if _, stood := r.standing[p]; !stood {
+				r.standing[p] = now.At
 			}
 		}
 	}
@@ -94,6 +103,21 @@ func (r *readiness) wasInTime(peer int, s *succession) bool {
 		}
 	}
 	return since <= chance
+}
+
+// skippedStandbys lists the standbys that were ready for an arc's last change of voters, and nearer than a peer
+// that it left seated. They need not be among the nearest, since a seat that a latecomer cannot take is due to the next.
+func (r *readiness) skippedStandbys(s *succession) []int {
+	_, is := s.lastChange(r.now)
+	if is == nil {
+		return nil
+	}
+	due := r.idealVoters(is.arc.Centre(), func(peer record.Peer) bool {
+		since, stands := r.standing[part{peer.Index, s}]
+		ready := stands && since+noticeLimit <= is.seen && r.lastOf(peer.Index, r.now, plan.Heal, arrivals)+copyLimit <= is.seen
+		return slices.Contains(is.voters, peer.Index) || ready && r.eligible(peer, is)
+	})
+	return slices.DeleteFunc(due, func(peer int) bool { return slices.Contains(is.voters, peer) })
 }
 
 // lastOf gives the time of a peer's last event of some kinds, or one that is before everything.

@@ -57,13 +57,19 @@ func (r *replay) suspect(peer int) bool { return r.timeline.suspect[peer].touch(
 
 func (r *replay) unreliable(peer int) bool { return r.absent(peer) || r.suspect(peer) }
 
-// hasRoom reports whether a peer holds an arc already, or its budget would take it. Spares must give way.
+// hasRoom reports whether a peer holds an arc already, or its budget would take it. Spares must give way,
+// and an arc that it is copying needs room for the whole.
 func (r *replay) hasRoom(sample *record.Sample, c *cohort) bool {
 	stored := sample.StoredBytes
 	if slices.ContainsFunc(sample.Arcs, func(held record.Holding) bool { return held.Role == record.Spare }) {
 		stored = 0
 		for _, held := range sample.Arcs {
 			stored += held.Bytes
+		}
+	}
+	for _, held := range sample.Arcs {
+		if whole := r.atlas.byID[held.Cohort]; held.Copying && whole != nil {
+			stored += whole.bytes - min(held.Bytes, whole.bytes)
 		}
 	}
 	return holdingOf(sample, c.arc) != nil || float64(stored+c.bytes) <= acceptShare*float64(r.capacities[sample.Peer])

@@ -33,6 +33,8 @@ type settling struct {
 	why   string
 	// newcomers are the peers that it has owed a seat.
 	newcomers []*newcomer
+	// skipped are the standbys that the last change of voters passed over for farther ones.
+	skipped []int
 	// judged is whether it has had a super-majority. The last round showed whether it was disputed,
 	// and whether it was unsound: with an empty seat, or a voter that is unfit for one.
 	judged, disputed, unsound bool
@@ -86,7 +88,15 @@ func (s *settling) observe(r *readiness, lull *Lull, every time.Duration) {
 		s.until, s.why = r.now+every, dispute
 	}
 	s.disputed = dispute != ""
+	if !slices.Equal(s.voters, c.voters) {
+		s.skipped = r.skippedStandbys(s.succession)
+	}
 	s.noteChange(c, r.now, every)
+	for _, peer := range s.skipped {
+		if r.eligible(r.Peers[peer], c) {
+			s.until, s.why = r.now+every, fmt.Sprintf("peer%d stood by, and was passed over in %v, whose voters are %v", peer, c, c.voters)
+		}
+	}
 	ideal := r.idealVoters(c.arc.Centre(), func(peer record.Peer) bool { return r.eligible(peer, c) })
 	s.unsound = len(c.voters) < len(ideal) || slices.ContainsFunc(c.voters, func(peer int) bool { return !r.eligible(r.Peers[peer], c) })
 	for _, peer := range ideal {

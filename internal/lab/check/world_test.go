@@ -212,13 +212,17 @@ func latecomer(from, until float64, more ...func(*story)) func(*story) {
 		for _, tell := range more {
 			tell(s)
 		}
-		s.amend(4, from, func(sample *record.Sample) {
-			sample.HandoffBytesIn = uint64(min(sample.At.Seconds(), until) - from)
-			if len(sample.Arcs) == 0 {
-				sample.Arcs = []record.Holding{{Cohort: s.Samples[0].Arcs[0].Cohort, Role: "standby", Copying: sample.At < seconds(until)}}
-			}
-		})
+		copiesLate(s, from, until)
 	}
+}
+
+func copiesLate(s *story, from, until float64) {
+	s.amend(4, from, func(sample *record.Sample) {
+		sample.HandoffBytesIn = uint64(min(sample.At.Seconds(), until) - from)
+		if len(sample.Arcs) == 0 {
+			sample.Arcs = []record.Holding{{Cohort: s.Samples[0].Arcs[0].Cohort, Role: "standby", Copying: sample.At < seconds(until)}}
+		}
+	})
 }
 
 func TestANearerPeerWaitsOnlyIfItsCopyWasLate(t *testing.T) {
@@ -227,6 +231,13 @@ func TestANearerPeerWaitsOnlyIfItsCopyWasLate(t *testing.T) {
 		return func(s *story) {
 			s.amend(4, from, func(sample *record.Sample) { sample.Reach = 0 })
 			s.amend(4, until, func(sample *record.Sample) { sample.Reach = 1 })
+		}
+	}
+	standsBy := func(peer int) func(*story) {
+		return func(s *story) {
+			s.amend(peer, 0, func(sample *record.Sample) {
+				sample.Arcs = []record.Holding{{Cohort: s.Samples[0].Arcs[0].Cohort, Role: "standby"}}
+			})
 		}
 	}
 	judge(t, "settles",
@@ -243,6 +254,14 @@ func TestANearerPeerWaitsOnlyIfItsCopyWasLate(t *testing.T) {
 		tale{"later churn is elsewhere", Held, latecomer(20, 100, stays, func(s *story) { s.strike(140, plan.Kill, 7) })},
 		tale{"the next change seats it", Held, latecomer(20, 100, func(s *story) { s.strike(140, plan.Kill, 5); s.reign(150, 300, 2, 1, 2, 3, 4) })},
 		tale{"the next change passes it over", Broken, latecomer(20, 100, func(s *story) { s.strike(140, plan.Kill, 5); s.reign(150, 300, 2, 1, 2, 3, 6) })},
+		tale{"the nearest standby stands in", Held, latecomer(20, 100, standsBy(6))},
+		tale{"a farther standby stands in", Broken, func(s *story) {
+			s.strike(10, plan.Kill, 0)
+			s.reign(0, 30, 0, 1, 0, 2, 3)
+			s.reign(30, 150, 1, 1, 2, 3, 6)
+			copiesLate(s, 20, 100)
+			standsBy(5)(s)
+		}},
 		tale{"it comes back with its copy", Broken, latecomer(20, 100, stays, func(s *story) { s.strike(110, plan.Kill, 4); s.strike(160, plan.Start, 4) })},
 		tale{"its offer grows later", Held, latecomer(110, 115, stays, offersFrom(0, 100))},
 		tale{"its offer grows, and nobody invites it", Broken, latecomer(400, 400, stays, offersFrom(0, 100))},
@@ -259,6 +278,19 @@ func TestANearerPeerWaitsOnlyIfItsCopyWasLate(t *testing.T) {
 	lull := s.verdict(t).Lulls[0]
 	require.Equal(t, []SlowCopy{{Arc: ring.Arc{}.String(), Peer: 4, Bytes: 1000, CopyS: 80}}, lull.SlowCopies)
 	require.Equal(t, []float64{20, 140}, []float64{*lull.SettleS, *lull.LastUnsettledS})
+}
+
+func TestAnArcThatIsBeingCopiedTakesItsWholeRoom(t *testing.T) {
+	s := newStory(t)
+	s.reign(0, 10, 0, 0, 1, 2, 3)
+	w, err := newWorld(s.finish())
+	require.NoError(t, err)
+	halves, r := ring.Arc{}.Halves(), w.replay()
+	copier := &record.Sample{StoredBytes: 100, Arcs: []record.Holding{{Arc: halves[0], Cohort: s.Samples[0].Arcs[0].Cohort, Copying: true, Bytes: 100}}}
+	for capacity, fits := range map[uint64]bool{2490: false, 2500: true} {
+		r.capacities[0] = capacity
+		require.Equal(t, fits, r.hasRoom(copier, &cohort{arc: halves[1], bytes: 1000}), capacity)
+	}
 }
 
 func TestAnExercisedPromiseMustBeChecked(t *testing.T) {
