@@ -250,3 +250,39 @@ func TestNewcomersWithSlowCopiesAreSeatedTogether(t *testing.T) {
 	r.requireSettles()
 	require.Equal(t, 1, r.mostChanges(0))
 }
+
+// The voters have to look for the arc's neighbours again, just as it becomes too late to change them.
+func TestASlowNewcomerStaysInvitedWhileNoStrangerIsWanted(t *testing.T) {
+	r := newRing(t, 1, 30, 0)
+	r.arcs[0].bytes = 300 * copyRate
+	p := r.start(r.joinNear(r.arcs[0], true))
+	r.Run(lastCall)
+	for _, peer := range r.peers {
+		peer.unexplored = 15
+	}
+	r.Run(6 * time.Minute)
+	require.Contains(t, r.arcs[0].Standbys, p.Member)
+	require.Equal(t, 1, r.copies)
+}
+
+// Seven voters first ask the newcomer when it is too late for a vote, and hear that it is behind.
+func TestASlowNewcomerGetsItsPlaceFromVotersThatCameLater(t *testing.T) {
+	r := newRing(t, 1, 30, 0)
+	a := r.arcs[0]
+	a.bytes = 300 * copyRate
+	for seat := range a.Faults() + 1 {
+		r.voter(a, seat).unexplored = 1 << 20
+	}
+	p := r.start(r.joinNear(a, true))
+	r.Run(time.Minute)
+	for _, peer := range r.peers {
+		peer.unexplored = 0
+	}
+	r.Run(6 * time.Minute)
+	require.Contains(t, r.arcs[0].Standbys, p.Member)
+	require.Equal(t, 1, r.copies)
+
+	quiet := r.messages()
+	r.Run(10 * time.Minute)
+	require.Equal(t, quiet, r.messages())
+}

@@ -62,11 +62,11 @@ func (a *arcState) askTheDown(q queue, strangers []wire.Member) {
 }
 
 // latecomers is the strangers that are wanted when all of them can only stand by. An arc goes back to a
-// peer that has had it only for churn, or to keep the floor. So a candidate is first asked whether it has.
+// peer that has dropped it only for churn, or to keep the floor. So a candidate is first asked whether it has.
 func (a *arcState) latecomers(q queue, h holders) []wire.Member {
 	wanted := slices.DeleteFunc(slices.Concat(q.candidates, q.standbys), func(m wire.Member) bool { return a.cohort.Has(m.ID) })
 	for i := len(wanted) - 1; i >= 0 && len(h.live)+h.awaited+len(wanted) > Floor(a.settings()); i-- {
-		if w := a.watch(wanted[i]); has(q.candidates, w.ID) && !w.enlisted && w.stance != wire.StanceWilling {
+		if w := a.watch(wanted[i]); has(q.candidates, w.ID) && !w.enlisted && w.stance != wire.StanceWilling && w.stance != wire.StanceReady {
 			wanted = slices.Delete(wanted, i, i+1)
 		}
 	}
@@ -105,7 +105,7 @@ func (a *arcState) invite(q queue) {
 		if w.invited.note(wanted && !a.cutOff, now, 0) && a.cohort.Has(w.ID) {
 			w.used = now
 		}
-		w.enlisted = w.invited.on || w.enlisted && a.away(w)
+		w.enlisted = w.invited.on || w.enlisted && (a.away(w) || q.pending)
 		if w.enlisted && w.stance == wire.StanceBehind {
 			w.copied = now + leadingTick
 		}

@@ -44,7 +44,7 @@ type watch struct {
 	doubted bool
 	// invited times the peer's being wanted for a place that it lacks.
 	invited spell
-	// enlisted means that it is invited, or was until it fell silent.
+	// enlisted means that it is invited, or was until it fell silent or the queue was pending.
 	enlisted bool
 	// restsUntil is when a peer that was given up on gets another turn.
 	restsUntil time.Duration
@@ -290,7 +290,8 @@ func (a *arcState) onDoubts(from wire.Key, m *wire.Doubts) {
 		if i := slices.IndexFunc(a.members, func(m wire.Member) bool { return m.ID == doubt.Peer }); i >= 0 && doubt.Peer != a.self && doubt.Stance != wire.StanceWilling {
 			w = a.watch(a.members[i])
 		}
-		if w != nil && a.doubt(w) != doubt {
+		// A stranger that was behind when this voter first asked may have been copying for the others.
+		if w != nil && (a.doubt(w) != doubt || w.stance == wire.StanceBehind && !w.enlisted && !a.cohort.Has(w.ID)) {
 			w.doubted = true
 		}
 	}
