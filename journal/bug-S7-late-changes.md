@@ -14,5 +14,5 @@ Outside it a voter reports no standby as ready and no stranger as due a vote, so
 **What failed.** Opening the window whenever the ideal cohort changed makes every timer a cause. Counting any broken silence as a return kept it open throughout
 a copy, since a full link leaves questions unanswered for 2 s and more.
 
-**Still open.** A lighter `home-refill`, at 80 peers and seed 104, made at most one change after churn, and nothing bounced. But it broke `settles` in one arc of eight:
-a newcomer that the checker found due a vote never got one. That is not traced.
+**Since.** A lighter `home-refill`, at 80 peers and seed 104, broke `settles` in one arc of eight, through [a fault of the checker](bug-R22-room-of-a-copy.md).
+A slow newcomer could also [lose its turn](bug-R24-slow-newcomer-forgotten.md). A seat with no standby [still waits for a copy](bug-R25-no-standby-left.md).

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 // One peer in eight has room for the arc, and half of those only dial out. The rest are phones with no room for it.
@@ -35,4 +37,26 @@ func TestWillingPeersAreFoundAmongManyThatAreNot(t *testing.T) {
 	idle := slices.DeleteFunc(slices.Clone(w.Peers), func(p *simring.Peer) bool { return !p.Up() || p.Index()%8 != 0 || p.Holding(0) != nil })
 	t.Logf("%d voters are running, there are %d standbys, and %d willing peers have no place", up, len(w.Standbys(0)), len(idle))
 	require.Equal(t, 19, up, "a dead voter is replaced while a peer offers its arc")
+}
+
+// Besides the voters, only a newcomer at the far side of the ring offers the arc.
+func TestAWillingPeerIsFoundThoughItIsNoVotersNeighbour(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R27") {
+		return
+	}
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(200), Settings: unsplit})
+	voters := w.Voters(0)
+	for _, p := range w.Peers {
+		if !slices.Contains(voters, p) {
+			p.Process().After(0, func() { p.Node.SetMetered(true) })
+		}
+	}
+	far := w.admit(simring.PeerConfig{}, func(at ring.Position) bool { return at < 1<<58 })
+	far.Restart()
+	w.Run(3 * time.Minute)
+	require.EqualValues(t, 1, far.Node.Status().Reach, "set-up: it offers the arc")
+	voters[5].Kill()
+	w.Run(4 * time.Minute)
+	require.True(t, slices.Contains(w.Voters(0), far), "a dead voter is replaced while a peer offers its arc")
 }
