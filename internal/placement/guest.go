@@ -112,9 +112,10 @@ func (g *guest) excuseSelf() time.Duration {
 
 // noteReady binds a peer with no place to an answer that may get it one.
 func (g *guest) noteReady(cohort *lineage.Proved, m *wire.Invite) {
-	if !cohort.Has(g.self) && cohort.Seat(m.Voter) >= 0 {
-		g.visit(cohort.Arc.Arc).boundUntil = g.host.Elapsed() + readyBinds
+	if cohort.Has(g.self) || cohort.Seat(m.Voter) < 0 {
+		return
 	}
+	g.visit(cohort.Arc.Arc).boundUntil = g.host.Elapsed() + readyBinds
 }
 
 // ownStance is as much of this peer's answer about an arc as follows from its offer.
