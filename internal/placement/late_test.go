@@ -286,3 +286,17 @@ func TestASlowNewcomerGetsItsPlaceFromVotersThatCameLater(t *testing.T) {
 	r.Run(10 * time.Minute)
 	require.Equal(t, quiet, r.messages())
 }
+
+func TestAPauseOfTheWholeRingDoesNotCostANewcomerItsVote(t *testing.T) {
+	r := newRing(t, 1, 30, 0)
+	r.start(r.joinNear(r.arcs[0], true))
+	r.Run(10 * time.Second)
+	for _, p := range r.peers {
+		p.machine.Freeze()
+	}
+	r.Run(5 * time.Hour)
+	for _, p := range r.peers {
+		p.machine.Thaw()
+	}
+	r.requireSettles()
+}

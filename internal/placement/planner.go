@@ -81,6 +81,8 @@ type Planner struct {
 	*env
 	arcs  []*arcState
 	guest guest
+	// due is the latest that the next tick should come.
+	due time.Duration
 }
 
 // New starts a planner. It does not call Holdings until a later event.
@@ -90,7 +92,7 @@ func New(c Config) *Planner {
 		damping: cmp.Or(c.Damping, &defaultDamping), self: c.Card.Key, position: identity.Position(&c.Card),
 		started: c.Host.Elapsed(), restraint: restraint{host: c.Host},
 	}
-	p := &Planner{env: e, guest: guest{env: e}}
+	p := &Planner{env: e, guest: guest{env: e}, due: e.started}
 	e.alarm, e.receive = host.NewAlarm(e.host, p.tick), p.Receive
 	e.offer = newOffer(e, c.Capacity, c.Metered)
 	e.alarm.Within(0)
@@ -160,6 +162,9 @@ func (p *Planner) tick() {
 	p.guest.endVisits(seats)
 	next, now := min(p.offer.review(seats), p.guest.excuseSelf()), p.host.Elapsed()
 	for _, a := range slices.Clone(p.arcs) {
+		if now-p.due > confirmAfter+p.damping.Calm {
+			a.resume()
+		}
 		if a.votes {
 			a.reportRoom()
 		}
@@ -168,6 +173,7 @@ func (p *Planner) tick() {
 		}
 		next = min(next, a.nextLook-now)
 	}
+	p.due = now + next
 	p.alarm.Within(next)
 }
 

@@ -72,6 +72,15 @@ func (a *arcState) noteChurn(goal []wire.Member) {
 	}
 }
 
+// resume counts this peer's own pause as churn, and against no invited peer. If all were paused, nobody saw anyone go or come back.
+func (a *arcState) resume() {
+	now := a.host.Elapsed()
+	a.window.noteChurn(now)
+	for _, w := range a.watches {
+		w.invited.since = now
+	}
+}
+
 // windowAfter is the window of a cohort that follows this one. It dates whatever cost voters their seats.
 func (a *arcState) windowAfter(next *lineage.Proved, newVoters bool) window {
 	now, after := a.host.Elapsed(), a.window
