@@ -12,7 +12,8 @@ This reading is model-made, by a reader that wrote none of the fixes. It had und
 | S7, S10, Q2 | 120 runs of random joins, slow copies, deaths, departures and restarts | **broken**: [R24](bug-R24-slow-newcomer-forgotten.md), fixed. After that, no run had a late change, a third change, a nearer peer with no place, or lasting traffic |
 | S7 | the run that left a newcomer without its vote | the checker's fault: [R22](bug-R22-room-of-a-copy.md), fixed |
 | S7's rest | a storm that takes every standby | real: [R25](bug-R25-no-standby-left.md), open |
-| S7, the window | read | Only comings, goings, splits and a lost super-majority open it. One voter's false "return" changes nothing, as a standby needs f + 1 reports |
+| S7, the window | a pause of the whole ring, which `ringstress` met | **broken**: [R93](bug-R93-pause-uses-up-the-window.md), fixed |
+| S7, the window | read | Besides that, only comings, goings, splits and a lost super-majority open it. One voter's false "return" changes nothing, as a standby needs f + 1 reports |
 | S13 | a willing peer on the far side of 200 | a founder is found, and a newcomer is not: [R27](bug-R27-far-willing-peer.md), open |
 | S9 | read | A liar can end any summons by saying that it copies, and still answer questions. It could already keep its seat by answering summonses |
 | S12's rest | read | No bug: the voter did go away, and the promise counts from then |
