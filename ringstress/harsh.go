@@ -271,7 +271,8 @@ func (t *trial) ambush(words string, limit time.Duration, blow int, cause func()
 	set := &trap{words, func(p *peer) {
 		freeze(p)
 		if blow%6 >= 3 {
-			each(t.live(), freeze)
+			// The cause may be waiting for a newcomer's first status. The blow still reaches that peer.
+			each(slices.DeleteFunc(t.live(), t.unidentified), freeze)
 		}
 		struck <- p
 	}}

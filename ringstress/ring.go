@@ -380,6 +380,12 @@ func (r *ring) byID(id string) *peer {
 	return nil
 }
 
+func (r *ring) unidentified(p *peer) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return p.id == ""
+}
+
 func (r *ring) identify(p *peer) {
 	if _, ok := until(30*time.Second, func() bool {
 		s := r.status(p)
