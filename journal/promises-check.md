@@ -173,3 +173,88 @@ The brief, the README and the changelog at d6ef6ac were read again in full, and 
 | V100 | A card that expires while its request is under way hides no write, and leaves no key locked | transactions.md | `TestACardThatExpiresBeforeALostReceiptHidesNoWrite`, `TestAnIntentIsFreedAfterItsSignersCardExpires` | held (tests) |
 | V101 | A peer's copies keep to `--upload-limit`, and its store's buffers and cache to `--memory` | running-a-ring.md | `TestUploadsKeepToTheirLimitAndYield` | **broken:** H1 |
 | V102 | Every later release opens what an earlier one stored | formats.md | `TestFormatVersion1StillOpens`, `TestFormatVersion2StillOpens`; `upgrade`, `rolling`, `atonce` | held for the first release |
+
+## Results after the fixes
+
+40 recorded trials had 751,161 calls and 3,193 faults. **None showed a wrong answer or a lost write.** They found three bugs: R91, R92 and R93.
+The runs were spread over several commits, since fixes were still being made. No one commit has had all of the trials.
+
+### Each trial
+
+The first run was `ringstress/all` at 37dfcf2, ten trials at a time on 22 cores. It was stopped before its last five trials. Later runs had a mended harness, and up to eight at a time. Every run is listed.
+
+These passed at 37dfcf2, and were not run again: `backup`, `fulldisk`, `halted`, `leaveall`, `longcut`, `oldcheckpoint`, `outgrow`, `oversleep`, `overwrite`, `pipelines`, `promises`, `readfill`, `recovery`, `revokemany`, `rollbacks`, `rotate`, `silent`, `stewards`, `witness`.
+
+| Trial | At 37dfcf2 | Later |
+|---|---|---|
+| `ages` | **failed:** [R93](bug-R93-pause-uses-up-the-window.md), and planted fault | not run |
+| `atonce` | not run | passed at cee31c9 |
+| `bursts` | **failed:** L2 and L8, and planted fault | passed at cee31c9 |
+| `busykeys` | **failed:** [R91](bug-R91-busy-large-values.md) | not run |
+| `chaos` | **failed:** starved network | not run |
+| `clocks` | **failed:** starved network | passed at 9ef3182 |
+| `default` | **failed:** collapsed | not run |
+| `doubles` | **failed:** starved network | not run |
+| `eons` | **failed:** planted fault | not run |
+| `fronts` | **failed:** starved network | passed at cee31c9 |
+| `growth` | **failed:** starved network, and a slow copy | passed at cee31c9 |
+| `handoffs` | **failed:** starved network | **failed** at cee31c9: starved peers |
+| `lateclocks` | **failed:** starved network, and [R92](bug-R92-waiter-in-a-standstill.md) | passed at cee31c9 |
+| `oneway` | **failed:** starved network | passed at 9ef3182 |
+| `pauses` | **failed:** starved network | **failed** at cee31c9: starved peers |
+| `powercuts` | not run | **failed** at 9ef3182: ambush; passed at 0dd8e71 |
+| `restores` | not run | passed at cee31c9 |
+| `rolling` | **failed:** collapsed | passed at cee31c9 |
+| `thrash` | **failed:** sampled in a handoff | not run |
+| `udp` | **failed:** starved network | passed at cee31c9 |
+| `upgrade` | **failed:** starved network | passed at 9ef3182 |
+
+### What the failures were
+
+| Cause | Whose | Evidence |
+|---|---|---|
+| starved network | the harness's; mended | `serves_within_the_bound` or `settles_in_60s`, and `growth`'s `backup_finishes`. Linux shared the cores by session. Each peer had its own, and all the harnesses, which carry the packets, had one between them. They waited 10 to 15 s for each second that they ran, and peers 2 s. Every trial on a plain bridge served. Single arcs also saved nothing for up to a minute while they served reads. That fits L2 and L8, which were then open, but was not proved |
+| collapsed | probably the same | Both rings of 32 peers stopped serving, and were ended after 32 minutes, so **their records were not judged.** Peers of `rolling` reached as few as 0 of 19 voters. It was failing before its first peer was upgraded |
+| a slow copy | the product's, by design | Two newcomers had their copies 44 s after the last restart, and were still standbys when the 3 minutes' watch ended. V8 does not excuse that |
+| R91 | the product's; open | Five values of 1 MiB that keep changing stop an export. It is the rest of F8 |
+| R92 | the product's; fixed in aa4d8e0 | `no_stuck_keys`: with no other load, a read across arcs failed for 150 s. It was the rest of P4 |
+| R93 | the product's; fixed in c64022e | A pause of the whole ring used up the minute in which voters may change, and two nearer peers never got their seats back. The fixes of S7 and S10 had brought it in |
+| L2 and L8 | the product's; fixed in 3a7fa35 | No write was saved for 35 s after the burst |
+| planted fault | the harness's | What it planted was a legal outcome. In `eons` and `ages`, a transfer of 1 lay within the adds of unknown outcome; it is now larger than those. In `bursts`, a tally of 0 followed no saved add; that is not mended |
+| sampled in a handoff | the harness's; not mended | One sample fell in a handoff that changed only a standby, 246 s into the quiet. The voter that seemed behind ended the epoch within 6 ms of the others |
+| starved peers | the machine's | `settles_in_60s`: the cohorts were right, and one voter lagged for over 6 s, at 63 s and at 81 s. Peers were then waiting 10 to 13 s for each second that they ran |
+| ambush | the harness's; mended | It froze a newcomer whose first status it was waiting for, and panicked. The record was not judged |
+
+`udp` was run on d6ef6ac and on cee31c9 at once, on the same cores, and both passed. In its quiet times, 99.3% of multi-key requests were answered at the first try on the old code, and 94.9% on the new.
+Peers sent about a quarter more packets. That is one pair of runs, on different seeds, and was not traced.
+
+### Each promise
+
+"Held" means that no run broke it, but for the causes above that are fixed or are not the product's. "Held (tests)" means that the tests in its row passed at 9ef3182, as did all others that the list names, but for V42's.
+An open bug breaks a promise even if no trial reaches it; the README lists them. The tests of the fixed bugs were not run as part of this check.
+
+| Promises | Result |
+|---|---|
+| V1, V3, V5, V7, V9, V12, V15, V16, V17, V18, V21, V22, V23, V24, V25, V26, V28, V31, V32, V33, V34, V35, V36, V38, V39, V40, V41, V47, V49, V51, V52, V54, V55, V56, V60, V61, V62, V64, V68, V69, V74, V75, V84, V88, V89, V90, V92, V99, V102 | held |
+| V13, V20, V29, V30, V43, V45, V46, V57, V58, V65, V66, V67, V73, V77, V80, V81, V82, V83, V85, V86, V87, V93, V94, V95, V96, V97, V98, V100, V101 | held (tests) |
+| V2, V4, V27, V53 | **broken:** K3 and R32, if a super-majority of homes go back in time; V27 by R2 too. Held in ringstress |
+| V6, V70 | **broken:** R40, after `recover --accept-loss`. Held in ringstress |
+| V8 | **broken:** a peer whose copy is slow stands by until the next churn, by design, as `growth` showed once; R25, R27 |
+| V10 | **broken:** R21. Held in ringstress |
+| V19 | **broken:** R67. Held in ringstress |
+| V37 | **broken:** R25 and R27 delay a replacement. Held in ringstress |
+| V42 | **broken:** both of its lines are still in `failures.txt`. Held in `bursts` |
+| V50 | **broken:** R12, by a captured arc |
+| V59 | **broken:** R62 |
+| V63 | **broken:** R91, T13 |
+| V71, V72 | **broken:** R14 and R84, past the bound on liars. Held in ringstress |
+| V76 | **broken** as to secrecy: R83. Held in ringstress |
+| V78 | **broken:** R50 |
+| V79 | **broken:** R23, R26 |
+| V11, V14, V44, V48, V91 | not checked |
+
+Of the 102: 49 held, 29 held (tests), 19 broken, 5 not checked.
+
+### Other runs
+
+Not run: `overload`, `biglist`, `hotkeys`, `bulk` and `soak`; the scenarios at full size; the searching liar on new seeds; the race detector.
