@@ -9,4 +9,4 @@ It reported two histories and halted. A halt holds in the whole of the old arc u
 
 **Test.** `TestACapturedHalfHaltsNobodyInTheOther`.
 
-**Cost.** None. A rival that has split is judged by its height at the split, which is the lower one.
+**Cost.** A rival that has split is judged by its height at the split, which is the lower one. If it split before the voter's epoch, its height is not judged at all, which widens R32 a little.
