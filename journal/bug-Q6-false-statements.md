@@ -1,0 +1,31 @@
+# Q6: statements in the manual that were false
+
+**How it showed.** A reading of the manual at d6ef6ac against its code found 21 statements that were false, or that contradicted another page.
+
+**Cause.** Pages were not rewritten with their subjects, figures did not say which release they measured, and some promises had bugs.
+
+**Fix.** Each was read again beside today's code. No promise was weakened: where an open bug breaks one, its page points to the README's known issues.
+
+| Statement | Now |
+|---|---|
+| Figures in waits.md, promises.md, threat-model.md, phones.md, large-writes.md, churn.md and links.md | They name their release: ec1a25e is the first, and d6ef6ac the second. performance.md had called a build from before the first "the second release" |
+| The waits meet their goals, with default settings | They miss them on real peers, and 15% of the peers were metered |
+| `failures.txt` has every missed goal; `planted` removes every safety rule | promises.md says what each lacks |
+| The first release upgrades a peer at a time (K23) | Only later ones do |
+| Clocks play no part | The promise stands, with a link to the rules that keep it and to [R67](bug-R67-new-client-both-clocks.md), which breaks it |
+| Load never moves the role; a 30% cut overloads nothing | The pages name the misses that remain |
+| Standbys are sent blocks, pieces take bulk connections, a peer cannot tell an old disk, `data/` has everything else | Corrected |
+| clients-leg.md's datagrams, overlay.md's lineages, `data.damaged/`, the README's 60 s and the second release's five fixes | Mended earlier, with their bugs |
+
+formats.md also lists the stored members that the second release lacks.
+
+**Test.** None. A script, which is not kept, found that every test, relative link, anchor, path and flag that the manual names exists.
+
+**Left.**
+
+- No figure was measured again. `home-storm` and `home-refill` have not run at full size since the fixes.
+- The error in `internal/txn/room.go` says that requests are forgotten after 90 minutes. It is 91.
+- `planted` still lacks guards that no test was seen to reach (Q8), such as those of `replica/ending.go`.
+- `TestACutDoesNotOverloadARingWithLittleCPUToSpare` misses its limit on some seeds, and `home-ledger` is still in `failures.txt`.
+- What the second release does with each new member was read from the code, and not tried.
+- Only these statements were checked, and not every sentence of the manual.
