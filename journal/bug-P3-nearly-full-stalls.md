@@ -2,12 +2,12 @@
 
 **How it showed.** On ext4, reads got no answer for up to 24 s while one client overwrote large values.
 
-**Cause.** The store compacted on the event loop, and the compaction met a slow ENOSPC for each 64 KiB that the ballast gave up.
+**Cause.** The store compacts on the event loop, and the compaction met a slow ENOSPC for each 64 KiB that the ballast gave up.
 
-**Fix.** The compaction runs beside the loop, and a write waits for it only once a quarter of the working room is gone. What the ballast gives up doubles while the need goes on, up to a sixteenth of itself or 4 MiB.
+**Fix.** What the ballast gives up doubles while the need goes on, up to a sixteenth of itself or 2 MiB. If 8 MiB of what it gave up has gone without the store writing it, another program is taking it, and the amount stays at 64 KiB for ten minutes.
 
-**Test.** `TestAStoreOnAFullDiskIsNotRefusedForEveryFewWrites`, and the case `overwrite` of ringstress.
+**Test.** `internal/peer/ballast_test.go`, and the case `overwrite` of ringstress.
 
-**Cost.** Another program that is filling the disk can take the ballast in fewer steps.
+**Cost.** The loop still waits for the compaction itself, which takes seconds. While another program is taking every free byte, the old stalls come back, which is better than running out of room.
 
-**What failed.** Nothing else was tried.
+**What failed.** The first fix doubled without looking for theft, and compacted beside the loop while writes went on into a quarter of the working room. Under load, `TestARingThatAnAppHasFilledServesOverwritesReadsAndDeletes` then lost a peer to ENOSPC beside a program that filled the disk. The new test shows that such a program could drain the ballast. Whether the overlapping compaction also played a part was not settled, so it was taken out. Taking 512 KiB for a theft brought the stalls back on ext4, which is slow to count freed room.

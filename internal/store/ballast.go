@@ -14,8 +14,12 @@ const (
 	// What the ballast gives up, another program can take, so it begins with little. But a file system
 	// may take milliseconds to refuse a write, so the amount doubles while the need goes on.
 	shedBytes     = 64 << 10
-	mostShedBytes = 4 << 20
+	mostShedBytes = 2 << 20
 	shedMemory    = time.Second
+	// Once another program has taken mostLostBytes, the amount stays small for theftMemory. Less than
+	// that shows nothing, since ext4 counts room as free only some time after it is given up.
+	mostLostBytes = 4 * mostShedBytes
+	theftMemory   = 10 * time.Minute
 	// canSetAside says whether the system gives a file room without writing it.
 	canSetAside = runtime.GOOS == "linux" || runtime.GOOS == "android"
 )
@@ -39,6 +43,11 @@ type ballast struct {
 	// step is how much was last given up, at shedAt.
 	step   uint64
 	shedAt time.Time
+	// lent is what has been given up, and neither written nor taken back. Some was last found gone at robbedAt.
+	lent     uint64
+	robbedAt time.Time
+	// inUse is what the store's writes under way may have taken.
+	inUse uint64
 }
 
 // open takes over the file of an earlier run, which a copy may have left hollow.
@@ -79,12 +88,30 @@ func (b *ballast) shed() bool {
 	if b.held == 0 {
 		return false
 	}
-	if time.Since(b.shedAt) > shedMemory {
+	if disk, err := b.files.GetDiskUsage(b.dir); err != nil || b.lent > disk.AvailBytes+b.inUse+mostLostBytes {
+		b.lent, b.robbedAt = 0, time.Now()
+	}
+	if time.Since(b.shedAt) > shedMemory || time.Since(b.robbedAt) < theftMemory {
 		b.step = 0
 	}
 	b.step, b.shedAt = max(shedBytes, min(2*b.step, mostShedBytes, b.held/16)), time.Now()
+	b.lent += min(b.held, b.step)
 	b.held -= min(b.held, b.step)
 	return b.file.Truncate(int64(b.held)) == nil
+}
+
+// use runs an act in which the store itself takes up to so much room.
+func (b *ballast) use(bytes uint64, act func() error) error {
+	b.mu.Lock()
+	b.inUse += bytes
+	b.mu.Unlock()
+	err := act()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.inUse -= bytes; err == nil {
+		b.lent -= min(b.lent, bytes)
+	}
+	return err
 }
 
 func (b *ballast) want(bytes uint64) {
@@ -112,6 +139,7 @@ func (b *ballast) fill() {
 // grow does nothing on a file system that cannot set room aside, or if another program was quicker.
 func (b *ballast) grow(to uint64) {
 	if to > b.held && b.file.Preallocate(int64(b.held), int64(to-b.held)) == nil {
+		b.lent -= min(b.lent, to-b.held)
 		b.held = to
 	}
 	if b.file.Truncate(int64(b.held)) != nil {

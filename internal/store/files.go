@@ -116,10 +116,16 @@ type roomyFile struct {
 }
 
 func (f roomyFile) Write(data []byte) (written int, err error) {
-	err = f.files.withRoom(func() error {
-		n, err := f.File.Write(data[written:])
-		written += n
-		return err
+	err = f.files.ballast.use(uint64(len(data)), func() error {
+		return f.files.withRoom(func() error {
+			n, err := f.File.Write(data[written:])
+			written += n
+			return err
+		})
 	})
 	return written, err
+}
+
+func (f roomyFile) Preallocate(offset, length int64) error {
+	return f.files.ballast.use(uint64(length), func() error { return f.File.Preallocate(offset, length) })
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,7 +11,7 @@ import (
 // Even opening a store and deleting from it take room, and an overwritten value takes its room
 // until a compaction meets it. So a store has working room, which only flushes and compactions may
 // use: Usage never offers it, the ballast keeps it from other programs, and a write that finds it
-// dented has the store take back what old values occupy. It waits for that only if a quarter is gone.
+// dented waits while the store takes back what old values occupy.
 
 const (
 	// minWorkingBytes lets an empty store log, flush and compact a few of the largest blocks, even if
@@ -69,50 +67,13 @@ func (s *Store) makeRoom(bytes int) {
 	s.unlooked = 0
 	s.ballast.want(s.workingBytes(r.used))
 	// A store with nothing to take back would otherwise be compacted for every few writes.
-	if r.left < r.working && s.unreclaimed >= r.left/8 && s.reclaimer.idle() {
-		s.unreclaimed = 0
-		s.reclaimer.start(func(ctx context.Context) { s.reclaim(ctx, r.working) })
-	}
-	if r.left < r.working*3/4 {
-		s.reclaimer.running.Wait()
-	}
-}
-
-func (s *Store) reclaim(ctx context.Context, working uint64) {
-	s.check(s.db.Flush())
-	err := s.compact(ctx, func() bool { return s.room().left >= working })
-	if ctx.Err() != nil {
+	if r.left >= r.working || s.unreclaimed < r.left/8 {
 		return
 	}
-	s.check(err)
-	if left := s.room().left; left < working*3/4 && s.config.Cramped != nil {
+	s.unreclaimed = 0
+	s.check(s.db.Flush())
+	s.check(s.compact(context.Background(), func() bool { return s.room().left >= r.working }))
+	if left := s.room().left; left < r.working*3/4 && s.config.Cramped != nil {
 		s.config.Post(func() { s.config.Cramped(left) })
 	}
-}
-
-// reclaimer runs one compaction at a time beside the store's owner, whose reads and votes would otherwise wait for it.
-type reclaimer struct {
-	stop    context.CancelFunc
-	busy    atomic.Bool
-	running sync.WaitGroup
-}
-
-func (r *reclaimer) idle() bool { return !r.busy.Load() }
-
-func (r *reclaimer) start(work func(context.Context)) {
-	ctx, stop := context.WithCancel(context.Background())
-	r.stop = stop
-	r.busy.Store(true)
-	r.running.Go(func() {
-		defer r.busy.Store(false)
-		defer stop()
-		work(ctx)
-	})
-}
-
-func (r *reclaimer) close() {
-	if r.stop != nil {
-		r.stop()
-	}
-	r.running.Wait()
 }

@@ -75,7 +75,6 @@ type Store struct {
 	// since it last had to make some.
 	unlooked    int
 	unreclaimed uint64
-	reclaimer   reclaimer
 
 	mu sync.Mutex
 	// written is the number of the last write.
@@ -298,7 +297,6 @@ func (s *Store) Warnings() (warnings []string) {
 func (s *Store) Close() error {
 	defer s.ballast.close()
 	s.purger.close()
-	s.reclaimer.close()
 	s.absences.close()
 	close(s.wake)
 	s.syncer.Wait()
