@@ -16,3 +16,13 @@ It found no new loss, wrong answer or stop, and no fix to undo. It found one old
 | R24 | Can a false "ready" pass a nearer peer, or hints cause a flood? | No. Only a candidate is kept for it, and a hint brings at most one question in 4 s to a peer that answers |
 | R28 | Is `settles` as strict? | It only adds a way to fail |
 | R22 | Is `settles` as strict? | It excuses one more peer: one with no room once its copies are whole. The product counts room in that way (`burdenBeside`), so the old demand was wrong. The count of short arcs uses the same rule, and changes with it |
+
+Two later changes were checked in the same way, with tests.
+
+| Change | Asked | Answer |
+|---|---|---|
+| P3's ballast | Can it deadlock, race or underflow? | None was found. No lock is held across a write, and each subtraction is bounded or undoes its own addition |
+| P3's ballast | Can a store run out of room where d6ef6ac's did not? | Yes. Another program gets about 10 MiB before it is noticed. On a model disk where it took all free room after every file write, a new store failed after 34 to 44 overwrites of 500 kB, and d6ef6ac's after 44 to 59 (ten runs each). After every eighth file write, the new store lasted no less (three runs each). No test holds this case |
+| P3's ballast | Can its tests fail by chance? | Neither did in 40 runs, 25 of them with the race detector. The first counted 35 to 41 refusals, of 200 allowed. The second lost 12,160 KiB each time, of 12,288 allowed, and by its arithmetic no pause takes that above 12,224 |
+| The race run | Is a test weaker? | Hardly. The same packages run, but `TestUnsignedCheckpointsCostLittleToRefuse`, which starts no goroutine, now runs only without the race detector. Its limit is the same |
+| The race run | Is `sync.Pool` the only reason for that test's excess? | Yes. It allocates at most 3.8 MB without the detector and 15.8 MB with it, and 3.8 MB with it again once the pool's random drop is taken out |
