@@ -176,36 +176,40 @@ The brief, the README and the changelog at d6ef6ac were read again in full, and 
 
 ## Results after the fixes
 
-40 recorded trials had 751,161 calls and 3,193 faults. **None showed a wrong answer or a lost write.** They found three bugs: R91, R92 and R93.
-The runs were spread over several commits, since fixes were still being made. No one commit has had all of the trials.
+52 recorded trials had 956,293 calls and 4,893 faults. **None showed a wrong answer or a lost write.** They found three bugs: R91, R92 and R93.
+The runs were spread over several commits, since fixes were still being made. No one commit has had all of the trials, and none is later than 0dd8e71.
+The ballast was changed after that, so `fulldisk`, `outgrow` and `overwrite` here speak of its earlier form.
 
 ### Each trial
 
-The first run was `ringstress/all` at 37dfcf2, ten trials at a time on 22 cores. It was stopped before its last five trials. Later runs had a mended harness, and up to eight at a time. Every run is listed.
+The first run was `ringstress/all` at 37dfcf2, ten trials at a time on 22 cores. It was stopped before its last five trials. Later runs had a mended harness, and up to eight at a time. `overload` is not part of `all`. Every run is listed.
 
 These passed at 37dfcf2, and were not run again: `backup`, `fulldisk`, `halted`, `leaveall`, `longcut`, `oldcheckpoint`, `outgrow`, `oversleep`, `overwrite`, `pipelines`, `promises`, `readfill`, `recovery`, `revokemany`, `rollbacks`, `rotate`, `silent`, `stewards`, `witness`.
 
 | Trial | At 37dfcf2 | Later |
 |---|---|---|
-| `ages` | **failed:** [R93](bug-R93-pause-uses-up-the-window.md), and planted fault | not run |
+| `ages` | **failed:** [R93](bug-R93-pause-uses-up-the-window.md), and planted fault | passed at 0dd8e71 |
 | `atonce` | not run | passed at cee31c9 |
 | `bursts` | **failed:** L2 and L8, and planted fault | passed at cee31c9 |
 | `busykeys` | **failed:** [R91](bug-R91-busy-large-values.md) | not run |
-| `chaos` | **failed:** starved network | not run |
+| `chaos` | **failed:** starved network | passed at 9ef3182 |
 | `clocks` | **failed:** starved network | passed at 9ef3182 |
-| `default` | **failed:** collapsed | not run |
-| `doubles` | **failed:** starved network | not run |
-| `eons` | **failed:** planted fault | not run |
+| `default` | **failed:** collapsed | passed at 9ef3182 |
+| `doubles` | **failed:** starved network | passed at 0dd8e71 |
+| `eons` | **failed:** planted fault | passed at 0dd8e71 |
 | `fronts` | **failed:** starved network | passed at cee31c9 |
 | `growth` | **failed:** starved network, and a slow copy | passed at cee31c9 |
-| `handoffs` | **failed:** starved network | **failed** at cee31c9: starved peers |
-| `lateclocks` | **failed:** starved network, and [R92](bug-R92-waiter-in-a-standstill.md) | passed at cee31c9 |
+| `handoffs` | **failed:** starved network | **failed** at cee31c9: starved peers; passed at 0dd8e71 |
+| `lateclocks` | **failed:** starved network, and [R92](bug-R92-waiter-in-a-standstill.md) | passed at cee31c9; passed at 0dd8e71 |
+| `moves` | not run | passed at 0dd8e71 |
+| `narrow` | not run | passed at 0dd8e71 |
 | `oneway` | **failed:** starved network | passed at 9ef3182 |
-| `pauses` | **failed:** starved network | **failed** at cee31c9: starved peers |
+| `overload` | not run | **failed** at 0dd8e71: one late write; **failed** at 0dd8e71: low goodput |
+| `pauses` | **failed:** starved network | **failed** at cee31c9: starved peers; **failed** at 0dd8e71: starved peers; passed at 0dd8e71 |
 | `powercuts` | not run | **failed** at 9ef3182: ambush; passed at 0dd8e71 |
 | `restores` | not run | passed at cee31c9 |
 | `rolling` | **failed:** collapsed | passed at cee31c9 |
-| `thrash` | **failed:** sampled in a handoff | not run |
+| `thrash` | **failed:** sampled in a handoff | passed at 9ef3182 |
 | `udp` | **failed:** starved network | passed at cee31c9 |
 | `upgrade` | **failed:** starved network | passed at 9ef3182 |
 
@@ -222,11 +226,12 @@ These passed at 37dfcf2, and were not run again: `backup`, `fulldisk`, `halted`,
 | L2 and L8 | the product's; fixed in 3a7fa35 | No write was saved for 35 s after the burst |
 | planted fault | the harness's | What it planted was a legal outcome. In `eons` and `ages`, a transfer of 1 lay within the adds of unknown outcome; it is now larger than those. In `bursts`, a tally of 0 followed no saved add; that is not mended |
 | sampled in a handoff | the harness's; not mended | One sample fell in a handoff that changed only a standby, 246 s into the quiet. The voter that seemed behind ended the epoch within 6 ms of the others |
-| starved peers | the machine's | `settles_in_60s`: the cohorts were right, and one voter lagged for over 6 s, at 63 s and at 81 s. Peers were then waiting 10 to 13 s for each second that they ran |
+| starved peers | the machine's | `settles_in_60s`: the cohorts were right, and one voter lagged for over 6 s, at 63, 70 and 81 s. Peers were then waiting 9 to 13 s for each second that they ran. `pauses` passed once they waited under 4 s |
+| one late write, low goodput | **not traced; open** | `overload` failed 2 runs of 2, on a busy machine. In one, a single write timed out 25 s after the overload. In the other, goodput at three times capacity was 43% of it, and half is wanted; the first had 51%. Both recovered, and lost nothing. It was 4% at d6ef6ac, and 89% with L3's fix but not L2's, so a later fix may have cost it. No test is marked for it |
 | ambush | the harness's; mended | It froze a newcomer whose first status it was waiting for, and panicked. The record was not judged |
 
-`udp` was run on d6ef6ac and on cee31c9 at once, on the same cores, and both passed. In its quiet times, 99.3% of multi-key requests were answered at the first try on the old code, and 94.9% on the new.
-Peers sent about a quarter more packets. That is one pair of runs, on different seeds, and was not traced.
+`udp` and `pauses` were each run on d6ef6ac and on the new code at once, on the same cores, and all four passed. In the quiet times, the share of multi-key requests that were answered at the first try
+went from 99.3% to 94.9% in `udp`, and from 95.6% to 99.0% in `pauses`. Both carried about a quarter more packets on the new code, which was not traced. The two runs on d6ef6ac are not in the counts.
 
 ### Each promise
 
@@ -243,7 +248,7 @@ An open bug breaks a promise even if no trial reaches it; the README lists them.
 | V10 | **broken:** R21. Held in ringstress |
 | V19 | **broken:** R67. Held in ringstress |
 | V37 | **broken:** R25 and R27 delay a replacement. Held in ringstress |
-| V42 | **broken:** both of its lines are still in `failures.txt`. Held in `bursts` |
+| V42 | **broken:** both of its lines are still in `failures.txt`, and `overload` fails; R29. Held in `bursts` |
 | V50 | **broken:** R12, by a captured arc |
 | V59 | **broken:** R62 |
 | V63 | **broken:** R91, T13 |
@@ -257,4 +262,10 @@ Of the 102: 49 held, 29 held (tests), 19 broken, 5 not checked.
 
 ### Other runs
 
-Not run: `overload`, `biglist`, `hotkeys`, `bulk` and `soak`; the scenarios at full size; the searching liar on new seeds; the race detector.
+These ran at 0dd8e71.
+
+- The simulator: 300 runs of the audit scenarios and of one with swinging budgets, on seeds from 20,001. None broke a promise.
+- The real-process cases that first showed G6, H1, K3, N7, N9 (a gateway follows moves), X2, X3, X4 (both), X5 and X6 passed, as did the one with many clients.
+- N9's other case failed as written: once every peer that a steward knows has moved, a new app's file finds nobody. It passed with `invite --via`, which the fix added for that.
+
+Not run: `biglist`, `hotkeys`, `bulk` and `soak`; the burst of large puts; the scenarios at full size, so V11; the searching liar on new seeds; trials under the race detector.
