@@ -240,13 +240,14 @@ An open bug breaks a promise even if no trial reaches it; the README lists them.
 
 | Promises | Result |
 |---|---|
-| V1, V3, V5, V7, V9, V12, V15, V16, V17, V18, V21, V22, V23, V24, V25, V26, V28, V31, V32, V33, V34, V35, V36, V38, V39, V40, V41, V47, V49, V51, V52, V54, V55, V56, V60, V61, V62, V64, V68, V69, V74, V75, V84, V88, V89, V90, V92, V99, V102 | held |
+| V1, V3, V5, V7, V9, V12, V15, V16, V17, V18, V21, V22, V24, V25, V26, V28, V31, V32, V33, V34, V35, V36, V38, V39, V40, V41, V47, V49, V51, V52, V54, V55, V56, V60, V61, V62, V64, V68, V69, V74, V75, V84, V88, V89, V90, V92, V99, V102 | held |
 | V13, V20, V29, V30, V43, V45, V46, V57, V58, V65, V66, V67, V73, V77, V80, V81, V82, V83, V85, V86, V87, V93, V94, V95, V96, V97, V98, V100, V101 | held (tests) |
 | V2, V4, V27, V53 | **broken:** K3 and R32, if a super-majority of homes go back in time; V27 by R2 too. Held in ringstress |
 | V6, V70 | **broken:** R40, after `recover --accept-loss`. Held in ringstress |
 | V8 | **broken:** a peer whose copy is slow stands by until the next churn, by design, as `growth` showed once; R25, R27 |
 | V10 | **broken:** R21. Held in ringstress |
 | V19 | **broken:** R67. Held in ringstress |
+| V23 | **broken:** R29. Held in ringstress |
 | V37 | **broken:** R25 and R27 delay a replacement. Held in ringstress |
 | V42 | **broken:** both of its lines are still in `failures.txt`, and `overload` fails; R29. Held in `bursts` |
 | V50 | **broken:** R12, by a captured arc |
@@ -258,7 +259,7 @@ An open bug breaks a promise even if no trial reaches it; the README lists them.
 | V79 | **broken:** R23, R26 |
 | V11, V14, V44, V48, V91 | not checked |
 
-Of the 102: 49 held, 29 held (tests), 19 broken, 5 not checked.
+Of the 102: 48 held, 29 held (tests), 20 broken, 5 not checked.
 
 ### Other runs
 
