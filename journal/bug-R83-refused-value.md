@@ -1,11 +1,13 @@
-# R83: an old file can test guesses at a value whose request id was used before (open)
+# R83: an old file can test guesses at a value whose request id was used before
 
 **Showed.** A request id was used before a rekey. A different put with that id was refused, but had by then gone out with the old secret's fingerprint.
 
-**Cause.** A refusal does not say which fingerprint the arc remembers, so the client tries the older keys to learn whether this is a resend (Y5).
+**Cause.** A refusal did not say which fingerprint the arc remembers, so the client sent the older ones to learn whether this was a resend (Y5).
 
-**Fix.** None yet. It needs an id that repeats while holders remember it, the old file, and a holder's view of the transaction.
+**Fix.** Under rules 5 the refusal carries the remembered hash of the request. The client tries the older fingerprints against it by itself, and sends only one that matches, which the arc has seen already. A memo also keeps an `Outline`, a hash without fingerprints, and the arc gives its hash only to a request with the same outline. Otherwise a limited device could test guesses at requests on other groups.
 
-**Test.** `TestAnOldFileCannotTestGuessesAtAValueThatIsRefused`, marked as open.
+**Test.** `TestAnOldFileCannotTestGuessesAtAValueThatIsRefused`, with three kinds of bait; `TestARefusalTellsNothingOfARequestOnOtherKeys`; and `TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce`, now across a change of rules too.
 
-**What failed.** Argued, not built: without the second try, a true resend across the change is refused although it was applied, which is a wrong answer. Left to try: have the refusal carry the remembered digest, under new rules, so that the client compares it unseen.
+**Cost.** 10 bytes in each remembered request. An id that an arc remembered under older rules is still tried the old way, and a captured arc can claim that of any id on its own keys.
+
+**What failed.** With no second try at all, a true resend across the change is refused although it was applied, which is a wrong answer.

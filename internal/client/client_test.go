@@ -24,6 +24,7 @@ const timeout = 5 * time.Second
 // world is a client and scripted peers that run the real execution, with no agreement.
 type world struct {
 	*couriertest.Ring
+	rules  uint32
 	t      *testing.T
 	app    App
 	client *Client
@@ -41,7 +42,7 @@ func newWorld(t *testing.T) *world {
 		one := *entry
 		one.Signed.Txns = []wire.Txn{*body}
 		height++
-		return txn.Execute(state, txn.Context{Arc: arc, Height: height, Time: wire.TimeOf(w.Now())}, []wire.Entry{one}).Results[0]
+		return txn.Execute(state, txn.Context{Arc: arc, Rules: w.rules, Height: height, Time: wire.TimeOf(w.Now())}, []wire.Entry{one}).Results[0]
 	}
 	w.Answer = func(arc ring.Arc, q *wire.Query) wire.Answer {
 		answer, _ := txn.Answer(state, arc, q)

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/lanternfield/ringcohort/internal/commit"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -43,8 +44,9 @@ func (r *request) mark(marker hash.Hash) (changed bool) {
 	return changed
 }
 
-// resendAsBefore tries the next older fingerprints, if an arc has proved that it knows the request's id
-// by others. The request may first have been sent before the secret changed.
+// resendAsBefore tries older fingerprints, if an arc has proved that it knows the request's id by others.
+// The request may first have been sent before the secret changed. It sends none that the refusal rules
+// out, since an old file could test guesses against them.
 func (r *request) resendAsBefore(outcome commit.Outcome) bool {
 	if outcome.Code != commit.Invalid || len(outcome.Proofs) == 0 || outcome.Proofs[0].Receipt.Results[0].Result.Verdict != wire.VerdictMismatch {
 		return false
@@ -54,9 +56,11 @@ func (r *request) resendAsBefore(outcome commit.Outcome) bool {
 	if i := slices.IndexFunc(r.ops, func(op wire.Op) bool { return len(op.Value) > 0 }); i >= 0 && used == nil {
 		used = keys.markers[r.ops[i].Value[0]]
 	}
-	if i := slices.Index(keys.markersByAge, used); i < 1 || !r.mark(keys.markersByAge[i-1]) {
-		return false
+	for i := slices.Index(keys.markersByAge, used); i >= 1 && r.mark(keys.markersByAge[i-1]); i-- {
+		if txn.MayBeRemembered(&outcome.Proofs[0].Receipt.Results[0].Result, r.checks, r.ops) {
+			r.commit()
+			return true
+		}
 	}
-	r.commit()
-	return true
+	return false
 }

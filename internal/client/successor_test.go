@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -44,42 +43,67 @@ func TestAnOldFileCannotTestGuessesAtANewValue(t *testing.T) {
 	}
 }
 
+// The arc may take newer rules between the two sendings.
 func TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	add := func(item string) error {
-		_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte(item)}}})
-		return err
+	for _, rules := range [][2]uint32{{0, 0}, {4, 4}, {4, 5}, {5, 5}} {
+		w := newWorld(t)
+		add := func(item string) error {
+			_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte(item)}}})
+			return err
+		}
+		w.rules = rules[0]
+		require.NoError(t, add("paid"))
+		renewed := w.app
+		renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}}, SealingSecret{Generation: 3, Secret: identity.Seed{8}})
+		w.use(&renewed)
+		w.rules = rules[1]
+		require.NoError(t, add("paid"), rules)
+		require.ErrorContains(t, add("refunded"), "different request", rules)
+		require.Len(t, w.do(Op{Kind: OpGet, Key: "log"}).Results[0].Items, 1, rules)
 	}
-	require.NoError(t, add("paid"))
-	renewed := w.app
-	renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}}, SealingSecret{Generation: 3, Secret: identity.Seed{8}})
-	w.use(&renewed)
-	require.NoError(t, add("paid"))
-	require.ErrorContains(t, add("refunded"), "different request")
-	require.Len(t, w.do(Op{Kind: OpGet, Key: "log"}).Results[0].Items, 1)
 }
 
 // The id was used before the rekey, as a thief could arrange. The new value is refused, and still goes out.
 func TestAnOldFileCannotTestGuessesAtAValueThatIsRefused(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R83") {
-		return
-	}
-	w := newWorld(t)
 	put := func(value string) []Op { return []Op{{Kind: OpPut, Key: "door", Value: []byte(value)}} }
-	_, err := w.try(Txn{RequestID: "invoice 317", Ops: put("bait")})
-	require.NoError(t, err)
-	guess := make([]wire.Op, 1)
-	newKeyring(&w.app).fingerprint("invoice 317", put("pin 804213"), guess)
-	renewed := w.app
-	renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}})
-	w.use(&renewed)
-	execute := w.Execute
-	w.Execute = func(arc ring.Arc, entry *wire.Entry, body *wire.Txn) wire.Result {
-		require.NotEqual(t, guess[0].Amount, body.Ops[0].Amount, "the old file's guess is confirmed")
-		return execute(arc, entry, body)
+	for _, bait := range [][]Op{put("bait"), {{Kind: OpDelete, Key: "door"}}, append(put("bait"), Op{Kind: OpDelete, Key: "gate"})} {
+		w := newWorld(t)
+		w.rules = 5
+		_, err := w.try(Txn{RequestID: "invoice 317", Ops: bait})
+		require.NoError(t, err)
+		guess := make([]wire.Op, 1)
+		newKeyring(&w.app).fingerprint("invoice 317", put("pin 804213"), guess)
+		renewed := w.app
+		renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}})
+		w.use(&renewed)
+		execute := w.Execute
+		w.Execute = func(arc ring.Arc, entry *wire.Entry, body *wire.Txn) wire.Result {
+			require.NotEqual(t, guess[0].Amount, body.Ops[0].Amount, "the old file's guess is confirmed")
+			return execute(arc, entry, body)
+		}
+		_, err = w.try(Txn{RequestID: "invoice 317", Ops: put("pin 804213")})
+		require.ErrorContains(t, err, "different request")
 	}
-	_, err = w.try(Txn{RequestID: "invoice 317", Ops: put("pin 804213")})
+}
+
+// A device that may use only one of a request's keys could otherwise test guesses at the rest of it.
+func TestARefusalTellsNothingOfARequestOnOtherKeys(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.rules = 5
+	put := Op{Kind: OpPut, Key: "door", Value: []byte("open")}
+	_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{put, {Kind: OpAdd, Key: "{door}/salary", Amount: 5200}}})
+	require.NoError(t, err)
+	execute := w.Execute
+	var refusal wire.Result
+	w.Execute = func(arc ring.Arc, entry *wire.Entry, body *wire.Txn) wire.Result {
+		refusal = execute(arc, entry, body)
+		return refusal
+	}
+	_, err = w.try(Txn{RequestID: "invoice 317", Ops: []Op{put}})
 	require.ErrorContains(t, err, "different request")
+	require.Len(t, refusal.Ops, 1)
+	require.Empty(t, refusal.Ops[0].Value)
 }

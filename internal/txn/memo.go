@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -89,30 +88,6 @@ func (b *block) dropMemos(memos []staleMemo) {
 	}
 }
 
-// sameRequest reports whether a memo is of this request. The first release's clients sent no
-// fingerprints, so a resend of one of their requests is compared without.
-func (p *part) sameRequest(m *memo) bool {
-	return m.Shape == p.shape(true) || m.Shape == p.shape(false)
-}
-
-// shape hashes the transaction without its times and sealed bytes, which differ by route.
-func (p *part) shape(fingerprints bool) wire.ID {
-	buf := p.scratch[:0]
-	for i := range p.txn.Checks {
-		buf = wire.Append(buf, &p.txn.Checks[i])
-	}
-	for _, op := range p.txn.Ops {
-		op.Label, op.Value = nil, nil
-		if !fingerprints && op.Kind != wire.OpAdd {
-			op.Amount = 0
-		}
-		buf, _ = op.MarshalMsg(buf) // an op always encodes
-	}
-	p.scratch = buf
-	sum := sha256.Sum256(buf)
-	return wire.ID(sum[:])
-}
-
 // expiry outlasts every attempt of a resend that is made within the hour. It also counts from Born,
 // since a client whose clock ran ahead has signed attempts that only become valid then. Those do
 // no harm if they write nothing.
@@ -137,11 +112,11 @@ func (p *part) prolong(m *memo) {
 
 // rememberYes stores a yes at each position, with the results of the ops that lie there.
 func (p *part) rememberYes(stamp uint64) {
-	shape := p.shape(true)
+	shape, outline := p.shape(true), p.outline()
 	for i := range p.memos {
 		m := &p.memos[i]
 		m.Memo = wire.Memo{
-			Expires: p.expiry(), Floor: m.Floor, Era: m.Era, Verdict: p.result.Verdict, Body: p.body, Shape: shape,
+			Expires: p.expiry(), Floor: m.Floor, Era: m.Era, Verdict: p.result.Verdict, Body: p.body, Shape: shape, Outline: outline,
 			Born: p.txn.Born, Deadline: p.txn.Deadline, Stamp: stamp, Others: p.others, Ops: p.result.Ops,
 		}
 		if p.reads {
@@ -228,7 +203,10 @@ func (p *part) fail(why failure) {
 		return
 	}
 	m := &p.memos[0]
-	m.Memo = wire.Memo{Expires: p.expiry(), Floor: p.txn.Deadline, Verdict: why.verdict, Detail: why.detail, Shape: p.shape(true), Era: max(m.Era, p.era())}
+	m.Memo = wire.Memo{
+		Expires: p.expiry(), Floor: p.txn.Deadline, Verdict: why.verdict, Detail: why.detail,
+		Shape: p.shape(true), Outline: p.outline(), Era: max(m.Era, p.era()),
+	}
 	p.saveMemo(m)
 	p.refuse(why)
 }

@@ -106,7 +106,7 @@ func (p *part) repeatOutcome() bool {
 			continue
 		}
 		if !p.sameRequest(m) {
-			p.refuse(failure{wire.VerdictMismatch, "the request id was used for a different request: give this one a new id"})
+			p.refuseAsDifferent(m)
 			return true
 		}
 		p.prolong(m)

@@ -2,12 +2,14 @@ package wire
 
 import "github.com/tinylib/msgp/msgp"
 
-// A stored record can gain one last field if that is left out while it is zero or empty, when it takes one byte.
+// A stored record can gain last fields if each is left out while it and those after it are zero or empty,
+// when it takes one byte.
 
-func appendOptional(buf []byte, fields Record, leaveOut bool) ([]byte, error) {
+// appendOptional is told, in order, whether each of the optional fields is empty.
+func appendOptional(buf []byte, fields Record, empty ...bool) ([]byte, error) {
 	header := len(buf)
 	buf, err := fields.MarshalMsg(buf)
-	if err == nil && leaveOut {
+	for i := len(empty) - 1; err == nil && i >= 0 && empty[i]; i-- {
 		buf[header]-- // a short array's length is in its first byte
 		buf = buf[:len(buf)-1]
 	}
@@ -15,12 +17,16 @@ func appendOptional(buf []byte, fields Record, leaveOut bool) ([]byte, error) {
 }
 
 func parseOptional(data []byte, fields Record, count uint32) ([]byte, error) {
+	return parseFields(data, fields, count-1, count)
+}
+
+func parseFields(data []byte, fields Record, least, most uint32) ([]byte, error) {
 	got, _, err := msgp.ReadArrayHeaderBytes(data)
 	if err != nil {
 		return data, err
 	}
-	if got != count && got != count-1 {
-		return data, msgp.ArrayError{Wanted: count, Got: got}
+	if got < least || got > most {
+		return data, msgp.ArrayError{Wanted: most, Got: got}
 	}
 	return fields.UnmarshalMsg(data)
 }

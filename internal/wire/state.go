@@ -107,19 +107,21 @@ type memoFields struct {
 	Ops    []OpResult
 	// Era is the latest that an attempt which Floor refuses has named.
 	Era uint32
+	// Outline is a hash of what Shape covers, but for the values' fingerprints.
+	Outline uint64
 }
 
-const memoFieldCount = 12
+const memoFieldCount = 13
 
-// MarshalMsg leaves out an empty Era, which rules before 5 never set.
+// MarshalMsg leaves out an empty Era and Outline, which rules before 5 never set.
 func (m *Memo) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*memoFields)(m), m.Era == 0)
+	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0)
 }
 
-// UnmarshalMsg reads a memo with or without an Era.
+// UnmarshalMsg reads a memo with or without an Era and Outline.
 func (m *Memo) UnmarshalMsg(data []byte) ([]byte, error) {
-	m.Era = 0
-	return parseOptional(data, (*memoFields)(m), memoFieldCount)
+	m.Era, m.Outline = 0, 0
+	return parseFields(data, (*memoFields)(m), memoFieldCount-2, memoFieldCount)
 }
 
 // Msgsize bounds the encoded size.

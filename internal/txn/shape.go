@@ -1,0 +1,69 @@
+package txn
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// sameRequest reports whether a memo is of this request. The first release's clients sent no
+// fingerprints, so a resend of one of their requests is compared without.
+func (p *part) sameRequest(m *memo) bool {
+	return m.Shape == p.shape(true) || m.Shape == p.shape(false)
+}
+
+// shape hashes the transaction without its times and sealed bytes, which differ by route.
+func (p *part) shape(fingerprints bool) wire.ID {
+	p.scratch = appendShape(p.scratch[:0], p.txn.Checks, p.txn.Ops, fingerprints)
+	return shapeOf(p.scratch)
+}
+
+func shapeOf(encoded []byte) wire.ID {
+	sum := sha256.Sum256(encoded)
+	return wire.ID(sum[:])
+}
+
+func appendShape(buf []byte, checks []wire.Check, ops []wire.Op, fingerprints bool) []byte {
+	for i := range checks {
+		buf = wire.Append(buf, &checks[i])
+	}
+	for _, op := range ops {
+		op.Label, op.Value = nil, nil
+		if !fingerprints && op.Kind != wire.OpAdd {
+			op.Amount = 0
+		}
+		buf, _ = op.MarshalMsg(buf) // an op always encodes
+	}
+	return buf
+}
+
+// outline is never 0, except under the rules that remember none.
+func (p *part) outline() uint64 {
+	if !p.SinceRules5() {
+		return 0
+	}
+	shape := p.shape(false)
+	return binary.BigEndian.Uint64(shape[:]) | 1
+}
+
+// refuseAsDifferent gives the remembered shape to a request that differs from it only in fingerprints.
+// Any other gets an empty one, or a device could test guesses at requests on keys that it may not read.
+func (p *part) refuseAsDifferent(m *memo) {
+	p.refuse(failure{wire.VerdictMismatch, "the request id was used for a different request: give this one a new id"})
+	if p.result.Verdict != wire.VerdictMismatch || m.Outline == 0 {
+		return
+	}
+	p.result.Ops = []wire.OpResult{{}}
+	if m.Outline == p.outline() {
+		p.result.Ops[0].Value = bytes.Clone(m.Shape[:])
+	}
+}
+
+// MayBeRemembered reports whether the arc that gave a mismatch could know these checks and ops as the
+// request with that id. A memo made before rules 5 rules nothing out.
+func MayBeRemembered(mismatch *wire.Result, checks []wire.Check, ops []wire.Op) bool {
+	shape := shapeOf(appendShape(nil, checks, ops, true))
+	return len(mismatch.Ops) == 0 || bytes.Equal(mismatch.Ops[0].Value, shape[:])
+}
