@@ -45,13 +45,16 @@ func (p *Peer) unlessFailed(act func() error) error {
 	}
 }
 
-// call runs an event on the loop, and waits for it unless the peer has failed or closed.
-func (p *Peer) call(event func()) error {
+// whileAlive is unlessFailed for an act that must not begin once the peer has failed.
+func (p *Peer) whileAlive(act func()) error {
 	if err := p.Failure(); err != nil {
 		return err
 	}
 	return p.unlessFailed(func() error {
-		p.loop.Call(event)
+		act()
 		return nil
 	})
 }
+
+// call runs an event on the loop, and waits for it unless the peer has failed or closed.
+func (p *Peer) call(event func()) error { return p.whileAlive(func() { p.loop.Call(event) }) }

@@ -229,12 +229,14 @@ func (p *Peer) Addr() string { return p.addr }
 // Status is the zero Status once the peer has closed, but for a warning if it has failed.
 func (p *Peer) Status() node.Status {
 	var status node.Status
-	if err := p.call(func() { status = p.node.Status() }); err != nil {
+	if err := p.whileAlive(func() {
+		p.loop.Call(func() { status = p.node.Status() })
+		traffic := p.loop.Stats()
+		status.SentBytes, status.ReceivedBytes = traffic.BytesOut, traffic.BytesIn
+		status.Warnings = slices.Concat(status.Warnings, p.disk.Warnings(), p.asideWarnings())
+	}); err != nil {
 		return node.Status{Warnings: []string{err.Error()}}
 	}
-	traffic := p.loop.Stats()
-	status.SentBytes, status.ReceivedBytes = traffic.BytesOut, traffic.BytesIn
-	status.Warnings = append(status.Warnings, slices.Concat(p.disk.Warnings(), p.asideWarnings())...)
 	return status
 }
 
