@@ -88,9 +88,10 @@ type quotaFlag struct {
 }
 
 type acceptCommand struct {
-	Card string    `arg:"" help:"The card file."`
-	Home peer.Home `xor:"holder" required:"" placeholder:"HOME" help:"The peer that it is for."`
-	App  string    `xor:"holder" required:"" placeholder:"FILE" help:"The app that it is for."`
+	Card    string        `arg:"" help:"The card file."`
+	Home    peer.Home     `xor:"holder" required:"" placeholder:"HOME" help:"The peer that it is for."`
+	App     string        `xor:"holder" required:"" placeholder:"FILE" help:"The app that it is for."`
+	Timeout time.Duration `default:"30s" help:"How long the ring may take to check a rekeyed app file, or one with no checksum."`
 	otherFileFlag
 }
 

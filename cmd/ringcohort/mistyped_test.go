@@ -13,7 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -77,7 +78,12 @@ func TestAMistypedFileWithNoChecksumLeavesTheBackupAlone(test *testing.T) {
 		mistypeOld(t, member)
 		t.refused("export --out backup.jsonl --app copy.json --timeout 30s", "secrets may be wrong")
 	}
-	t.run("put stray 1 --app copy.json --timeout 30s")
+	// An earlier release would write with such a file. This one does so only if the checksum is mistyped to match.
+	stray, err := client.LoadApp(filepath.Join(t.dir, "copy.json"))
+	require.NoError(t, err)
+	client.Vouch(stray)
+	require.NoError(t, stray.Save(filepath.Join(t.dir, "stray.json")))
+	t.run("put stray 1 --app stray.json --timeout 30s")
 	t.refused("export --out backup.jsonl --app copy.json --timeout 30s", "secrets may be wrong")
 	backup, err := os.ReadFile(filepath.Join(t.dir, "backup.jsonl"))
 	require.NoError(t, err)
@@ -85,13 +91,35 @@ func TestAMistypedFileWithNoChecksumLeavesTheBackupAlone(test *testing.T) {
 }
 
 func TestAMistypedFileWithNoChecksumIsNoticed(test *testing.T) {
-	if openbug.Fails(test, "R2") {
-		return
-	}
 	t := govern(test, 4)
 	t.run("put member/ada Ada --app app.json --timeout 30s")
 	mistypeOld(t, "blinding_secret")
 	assert.NotEqual(t, 3, exitOf(t, "get member/ada --app copy.json"), "a saved key was reported absent")
+	t.run("device --app copy.json --out phone.json")
+	t.refused("get member/ada --app phone.json --timeout 30s", "secrets may be wrong")
+	mistypeOld(t, "secret")
+	t.refused("put member/ada Lovelace --app copy.json --timeout 30s", "secrets may be wrong")
+	assert.Contains(t, t.run("get member/ada --app app.json --timeout 30s"), "Ada")
+}
+
+func TestAcceptGivesAChecksumOnlyToAFileThatTheRingBearsOut(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put member/ada Ada --app app.json --timeout 30s")
+	app, err := client.LoadApp(filepath.Join(t.dir, "app.json"))
+	require.NoError(t, err)
+	card := peer.Admission{Card: app.Grant.Card, Charters: app.Charters, Peers: app.Peers}
+	require.NoError(t, jsonfile.Write(filepath.Join(t.dir, "again.card.json"), &card, jsonfile.Secret))
+	for _, member := range []string{"secret", "blinding_secret"} {
+		mistypeOld(t, member)
+		t.refused("accept again.card.json --app copy.json", "secrets may be wrong")
+	}
+	app.Checksum = ""
+	require.NoError(t, os.Remove(filepath.Join(t.dir, "copy.json")))
+	require.NoError(t, app.Save(filepath.Join(t.dir, "copy.json")))
+	t.run("accept again.card.json --app copy.json")
+	app, err = client.LoadApp(filepath.Join(t.dir, "copy.json"))
+	require.NoError(t, err)
+	require.NotEmpty(t, app.Checksum)
 }
 
 // With a wrong key for its predecessor, a file would never hear that it must stop sealing with the old secret.

@@ -2,10 +2,10 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -13,8 +13,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
-
-const claimTimeout = 30 * time.Second
 
 type rekeyCommand struct {
 	App  string   `required:"" placeholder:"FILE" help:"The app's present file, which is left as it is."`
@@ -62,6 +60,7 @@ func (c *acceptCommand) acceptApp(admission *peer.Admission) error {
 	if err != nil {
 		return err
 	}
+	unused := len(app.Charters) == 0 && len(app.Sealing) == 1
 	if err := steward.AcceptApp(app, admission); err != nil {
 		return err
 	}
@@ -70,13 +69,39 @@ func (c *acceptCommand) acceptApp(admission *peer.Admission) error {
 			return fmt.Errorf("%s was not changed: %w", c.App, err)
 		}
 	}
+	if unused {
+		client.Vouch(app)
+	} else if app.Checksum == "" {
+		if err := c.vouch(context.Background(), app); err != nil {
+			return fmt.Errorf("%s was not changed: %w", c.App, err)
+		}
+	}
 	return app.Save(c.App)
+}
+
+// vouch gives a file of an earlier release a checksum, if the ring bears its secrets out.
+func (c *acceptCommand) vouch(ctx context.Context, app *client.App) error {
+	db, err := ringcohort.Connect(app, ringcohort.Timeout(c.Timeout))
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	// Any request by name waits for that.
+	_, err = whole.One(ctx, db, ringcohort.Op{Kind: ringcohort.OpGet, Key: rand.Text()})
+	if errors.Is(err, ringcohort.ErrUnavailable) {
+		fmt.Fprintln(os.Stderr, "warning: the ring did not answer in time, so the file still has no checksum: run this command again with a longer --timeout")
+		return nil
+	}
+	if err == nil {
+		client.Vouch(app)
+	}
+	return err
 }
 
 // claimSealing lets the ring put an app's rekeys in one order: each file must have the secret of
 // the one that was accepted before it, so the newest always opens everything.
 func (c *acceptCommand) claimSealing(ctx context.Context, app *client.App) error {
-	db, err := ringcohort.Connect(app, ringcohort.Timeout(claimTimeout))
+	db, err := ringcohort.Connect(app, ringcohort.Timeout(c.Timeout))
 	if err != nil {
 		return err
 	}

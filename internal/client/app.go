@@ -60,6 +60,7 @@ func NewAppKeys(random io.Reader, name string) App {
 			panic(fmt.Errorf("cannot draw an app's secrets: %w", err))
 		}
 	}
+	Vouch(&app)
 	return app
 }
 

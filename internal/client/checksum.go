@@ -10,10 +10,15 @@ import (
 // The ring cannot tell a mistyped secret from a true one. With the wrong blinding secret every key seems
 // absent, and with the wrong sealing secret every write spoils a value. So the file vouches for them itself.
 
-// MarshalJSON gives the file a checksum of its secrets as they are now.
+// Vouch gives the file a checksum. Its secrets must be new, or borne out by the ring.
+func Vouch(a *App) { a.Checksum = a.sumOfSecrets() }
+
+// MarshalJSON brings the file's checksum up to date. A file with none gets none, since it may be mistyped already.
 func (a App) MarshalJSON() ([]byte, error) {
 	type members App
-	a.Checksum = a.sumOfSecrets()
+	if a.Checksum != "" {
+		Vouch(&a)
+	}
 	return json.Marshal(members(a))
 }
 

@@ -44,6 +44,8 @@ type Client struct {
 	// detours counts, for each arc, the reads that are also going as transactions.
 	detours map[ring.Arc]int
 	outages []*outage
+	// vetting is nil once the app file is known to be sound.
+	vetting *vetting
 }
 
 // New makes a client. It sends nothing until it is asked to.
@@ -67,6 +69,9 @@ func New(h host.Host, t *identity.Trust, app *App) (*Client, error) {
 		Seeds: func(ring.Position) []wire.Hint { return seeds },
 	})
 	c.driver = commit.NewDriver(h, c.courier, t, signer, &c.grant)
+	if app.Checksum == "" {
+		c.vetting = newVetting(c, app)
+	}
 	return c, nil
 }
 
@@ -129,7 +134,7 @@ func (c *Client) Do(txn Txn, timeout time.Duration, done func(Reply, error)) (ca
 	req.done, req.call = done, call
 	c.pending, c.pendingBytes = c.pending+1, c.pendingBytes+req.bytes
 	req.deadline = c.host.Elapsed() + timeout
-	req.start()
+	req.vet(&txn)
 	return req.end
 }
 

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// evidence is what an app's stored keys say of a file's secrets.
+type evidence struct {
+	keys    *keyring
+	secrets []SealingSecret
+	// A readable key bears out the blinding secret.
+	readable, unreadable int
+	// right and doubted are by generation of the sealing secret.
+	right, doubted [256]bool
+}
+
+func (e *evidence) add(listed *wire.Listed) {
+	if listed.Name == e.keys.sealingRecord {
+		for _, s := range e.secrets {
+			e.right[s.Generation] = e.right[s.Generation] || s.Fingerprint() == listed.Number
+		}
+		return
+	}
+	count, marks := &e.readable, &e.right
+	if _, err := e.keys.entry(listed); err != nil {
+		count, marks = &e.unreadable, &e.doubted
+	}
+	*count++
+	for _, sealed := range []wire.Blob{listed.Label, listed.Value} {
+		if len(sealed) > 0 {
+			marks[sealed[0]] = true
+		}
+	}
+}
+
+// enough is whether every secret that the file may write with has been borne out.
+func (e *evidence) enough() bool {
+	return e.readable > 0 && e.right[e.keys.sealing] && e.right[e.keys.newest]
+}
+
+// refusal is the verdict once there is enough, or no more. Any secret suits an app with no keys.
+func (e *evidence) refusal() *Error {
+	wrong := func(generation uint8) bool { return e.doubted[generation] && !e.right[generation] }
+	if e.unreadable == 0 || e.readable > 0 && !wrong(e.keys.sealing) && !wrong(e.keys.newest) {
+		return nil
+	}
+	return Errorf(CodeDenied, "nothing was sent: this app file has no checksum and cannot read the app's stored keys, so one of its secrets may be wrong. "+
+		"Compare it with another copy")
+}

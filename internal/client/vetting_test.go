@@ -1,0 +1,129 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func ringOfSixteenArcs(t *testing.T) *simring.Ring {
+	t.Parallel()
+	r, err := simring.New(simring.Config{Peers: make([]simring.PeerConfig, 32), Arcs: 4, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	require.NoError(t, err)
+	r.Run(5 * time.Second)
+	return r
+}
+
+// oldFile connects with a copy of a file that has no checksum, and perhaps a slip.
+func oldFile(r *simring.Ring, file *client.App, slip func(*client.App)) *simring.App {
+	old := *file
+	old.Checksum, old.Sealing = "", slices.Clone(file.Sealing)
+	if slip != nil {
+		slip(&old)
+	}
+	return r.Connect(&old, sim.HostConfig{})
+}
+
+func slipInBlinding(file *client.App) { file.Blinding[3]++ }
+func slipInSealing(file *client.App)  { file.Sealing[len(file.Sealing)-1].Secret[3]++ }
+
+func listOf(r *simring.Ring, app *simring.App, group string) (page client.Page, err error) {
+	app.Client.List(group, "", 0, app.Timeout, func(p client.Page, e error) { page, err = p, e })
+	r.Run(app.Timeout)
+	return page, err
+}
+
+var errDenied = &client.Error{Code: client.CodeDenied}
+
+func TestAMistypedOldFileIsRefusedWhereverTheAppsOneKeyLies(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	for i := range 4 {
+		app := r.NewApp(fmt.Sprint("club", i))
+		require.NoError(t, oldFile(r, app.File, nil).Put("{members}ada", "Ada"), "an app with no keys")
+		for _, slip := range []func(*client.App){slipInBlinding, slipInSealing, func(file *client.App) { file.Sealing[0].Generation = 7 }} {
+			wrong := oldFile(r, app.File, slip)
+			_, err := wrong.Do(getOp("{members}ada"))
+			require.ErrorIs(t, err, errDenied)
+			require.ErrorIs(t, wrong.Put("{members}ada", "Lovelace"), errDenied)
+			_, err = wrong.Go(client.Txn{Checks: []client.Check{{Key: "{members}ada", Exists: new(false)}}}).Wait()
+			require.ErrorIs(t, err, errDenied)
+		}
+		reply, err := oldFile(r, app.File, nil).Do(getOp("absent"), getOp("{members}ada"))
+		require.NoError(t, err)
+		require.Equal(t, "Ada", string(reply.Results[1].Value))
+		page, err := listOf(r, oldFile(r, app.File, nil), "members")
+		require.NoError(t, err)
+		require.Len(t, page.Entries, 1)
+	}
+}
+
+func TestALimitedDevicesOldFileIsCheckedAgainstItsGroups(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	app := r.NewApp("club")
+	require.NoError(t, app.Put("{members}ada", "Ada"))
+	device, err := app.File.Device(r.Genesis.Scheme, []string{"empty", "members"}, false, time.Time{})
+	require.NoError(t, err)
+	require.ErrorIs(t, oldFile(r, &device, slipInSealing).Put("{empty}x", "1"), errDenied)
+	require.NoError(t, oldFile(r, &device, nil).Put("{empty}x", "1"))
+}
+
+func TestJunkDoesNotShutAnOldFileOut(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	app := r.NewApp("club")
+	junk := *app.File
+	slipInBlinding(&junk)
+	vandal := r.Connect(&junk, sim.HostConfig{})
+	for i := range 40 {
+		require.NoError(t, vandal.Put(fmt.Sprint("junk", i), "x"))
+	}
+	old := oldFile(r, app.File, nil)
+	require.ErrorIs(t, old.Put("bo", "Bo"), errDenied, "nothing tells this from a wrong secret")
+	require.NoError(t, app.Put("ada", "Ada"))
+	require.NoError(t, old.Put("bo", "Bo"))
+}
+
+// Most keys are still sealed with the first secret, and say nothing of the second.
+func TestASlipInTheNewestSecretOfAnOldFileIsNoticed(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	app := r.NewApp("club")
+	for i := range 20 {
+		require.NoError(t, app.Put(fmt.Sprint("key", i), "x"))
+	}
+	rekeyed := *app.File
+	rekeyed.Sealing = append(slices.Clone(rekeyed.Sealing), client.SealingSecret{Generation: 2, Secret: identity.Seed{7}})
+	require.NoError(t, oldFile(r, &rekeyed, nil).Put("ada", "Ada"))
+	require.ErrorIs(t, oldFile(r, &rekeyed, slipInSealing).Put("key0", "spoilt"), errDenied)
+}
+
+func TestASilentArcHoldsAnOldFileUpOnlyIfNoOtherHasAKey(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	app := r.NewApp("club")
+	low, high := keyInHalf(app, 0, "a"), keyInHalf(app, 1, "b")
+	require.NoError(t, app.Put(low, "1"))
+	silentHalf := 1
+	r.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+		read, ok := m.(*wire.Read)
+		return !ok || !slices.ContainsFunc(read.Queries, func(q wire.Query) bool {
+			return q.Ops[0].Kind == wire.OpScan && int(q.Ops[0].Item>>63) == silentHalf
+		})
+	})
+	require.NoError(t, oldFile(r, app.File, nil).Put(high, "1"))
+	_, err := app.Do(client.Op{Kind: client.OpDelete, Key: low})
+	require.NoError(t, err)
+	wrong := oldFile(r, app.File, slipInBlinding)
+	_, err = wrong.Do(getOp(high))
+	require.ErrorIs(t, err, &client.Error{Code: client.CodeUnavailable})
+	silentHalf = -1
+	wrong.Timeout = time.Minute
+	_, err = wrong.Do(getOp(high))
+	require.ErrorIs(t, err, errDenied)
+}
