@@ -4,7 +4,7 @@
 
 **Cause.** Keys never left the busy set, and a set that was too large was not read at all.
 
-**Fix.** After a read that was too large, only the keys that are still changing are tried. If they stay too large, the error says so, and the export still fails: that is [T13](bug-T13-live-exports.md).
+**Fix.** After a read that was too large, only the keys that are still changing are tried. If they stay too large, the error says so. That is now only the way for an export that gets no snapshot: see [T13](bug-T13-live-exports.md).
 
 **Test.** `TestFiveLargeValuesThatChangedOnceDoNotStopAnExport`.
 

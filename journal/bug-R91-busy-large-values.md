@@ -1,10 +1,13 @@
-# R91: five large values that keep changing stop every export (open)
+# R91: five large values that kept changing stopped every export
 
-**How it showed.** ringstress's `busykeys` rewrites five values of 1 MiB, ten times a second. The export exits 75, says why, and writes nothing. With three it succeeds.
-The manual promised that an export bears 128 busy keys (V63). It is the rest of F8, whose fix covers large values that stop changing.
+**How it showed.** ringstress's `busykeys` rewrites five values of 1 MiB, ten times a second. The export exited 75 and wrote nothing.
 
-**Cause.** The busy keys are read in one transaction, which can return 4 MiB.
+**Cause.** The busy keys were read in one transaction, which can return 4 MiB.
 
-**Fix.** None was tried. Pause the writers, or pass `--live`.
+**Fix.** They are read from a snapshot: see [T13](bug-T13-live-exports.md).
 
-**Test.** `TestFiveLargeValuesThatKeepChangingDoNotStopAnExport`, marked. `busykeys` fails until it is fixed.
+**Test.** `TestFiveLargeValuesThatKeepChangingDoNotStopAnExport`, whose values now also change after the pin.
+
+**Cost.** Each value is kept once more while the export reads, and beyond 2 MiB the quota must have room for that.
+
+**What failed.** Nothing else was tried.

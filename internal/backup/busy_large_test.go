@@ -10,14 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
 func TestFiveLargeValuesThatKeepChangingDoNotStopAnExport(t *testing.T) {
-	if openbug.Fails(t, "R91") {
-		return
-	}
 	db, err := ringcohort.Open(peertest.Start(t, peertest.Config{Depth: new(uint8(0))}).AppFile, ringcohort.Timeout(time.Minute))
 	require.NoError(t, err)
 	defer db.Close()

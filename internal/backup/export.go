@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
@@ -26,7 +27,8 @@ const (
 
 // Export copies an app's keys out.
 //
-// The ring keeps no old versions, so the instant has to be found rather than asked for. Each round
+// It reads every key, and scans again. If anything has changed, it asks for a snapshot and reads what
+// differs there. Where none is to be had, the instant has to be found. Each round then
 // reads the busy keys in one transaction and then scans every key's version. A key that was read
 // before that transaction and has the same version after it had that version during it. A key that
 // neither scan saw was absent, unless the arcs have counted a deletion. If that accounts for all the
@@ -70,7 +72,7 @@ func (e Export) Run(ctx context.Context, out io.Writer) (Exported, error) {
 		return Exported{}, err
 	}
 	x := &exporter{Export: e, spool: s, skipped: map[string]error{}}
-	if _, err := x.catchUp(ctx, nil); err != nil {
+	if _, err := x.catchUp(ctx, present{e.Client}, nil); err != nil {
 		return Exported{}, err
 	}
 	if !e.Live {
@@ -94,15 +96,21 @@ func (e Export) Run(ctx context.Context, out io.Writer) (Exported, error) {
 func (x *exporter) settle(ctx context.Context) error {
 	var busy []string
 	var tooLarge bool
-	for range maxRounds {
+	var noSnapshot error
+	for round := range maxRounds {
 		before := x.last
 		cut, stretched, err := x.readAtOnce(ctx, busy)
 		if err != nil {
 			return err
 		}
-		changed, err := x.catchUp(ctx, cut)
+		changed, err := x.catchUp(ctx, present{x.Client}, cut)
 		if err != nil || len(changed) == 0 && erasedNothing(before, x.last, stretched) {
 			return err
+		}
+		if v, ok := x.Client.(viewer); ok && round == 0 {
+			if noSnapshot = x.readSnapshot(ctx, v); !refusesSnapshots(noSnapshot) {
+				return noSnapshot
+			}
 		}
 		if !x.last.counted() {
 			select {
@@ -118,15 +126,31 @@ func (x *exporter) settle(ctx context.Context) error {
 		readable := slices.DeleteFunc(slices.Concat(changed, busy, counters), func(key string) bool { return x.skipped[key] != nil })
 		busy = firstDistinct(readable, ringcohort.MaxTxnKeys)
 	}
-	const otherwise = "or pass --live to accept a copy that may hold half of a transaction"
+	otherwise := "or pass --live to accept a copy that may hold half of a transaction"
+	if noSnapshot != nil {
+		otherwise += ". A snapshot would do, but: " + txnjson.ProblemOf(noSnapshot).Message()
+	}
 	if !x.last.counted() {
-		return txnjson.Errorf("unavailable", "found no instant to export: an arc still runs the last release's rules. Finish upgrading its peers, "+otherwise)
+		return txnjson.Errorf("unavailable", "found no instant to export: an arc still runs the last release's rules. Finish upgrading its peers, %s", otherwise)
 	}
 	if tooLarge {
-		return txnjson.Errorf("unavailable", "found no instant to export: the keys that keep changing hold more than one transaction can read (4 MiB). Pause the writers, "+otherwise)
+		return txnjson.Errorf("unavailable", "found no instant to export: the keys that keep changing hold more than one transaction can read (4 MiB). Pause the writers, %s", otherwise)
 	}
 	return txnjson.Errorf("unavailable", "found no instant to export in %d rounds: keys keep being made or deleted, or more keep changing "+
-		"than one transaction can read (%d). Pause the writers, "+otherwise, maxRounds, ringcohort.MaxTxnKeys)
+		"than one transaction can read (%d). Pause the writers, %s", maxRounds, ringcohort.MaxTxnKeys, otherwise)
+}
+
+func (x *exporter) readSnapshot(ctx context.Context, v viewer) error {
+	return v.View(ctx, func(s ringcohort.Snapshot) error {
+		clear(x.skipped) // they may have been mended since
+		_, err := x.catchUp(ctx, s, nil)
+		return err
+	})
+}
+
+// refusesSnapshots picks the errors that come before any is read: of old peers, a device that may only read, or an app with no room.
+func refusesSnapshots(err error) bool {
+	return errors.Is(err, client.ErrNoPins) || errors.Is(err, ringcohort.ErrDenied) || errors.Is(err, ringcohort.ErrFull)
 }
 
 // readAtOnce reads keys in one transaction, and returns those that it read: none, if they are too
@@ -156,8 +180,8 @@ func (x *exporter) readAtOnce(ctx context.Context, keys []string) (cut []string,
 }
 
 // catchUp scans, and reads again every key outside cut whose version is not the one in the spool.
-func (x *exporter) catchUp(ctx context.Context, cut []string) (changed []string, err error) {
-	if x.last, err = scan(ctx, x.Client); err != nil {
+func (x *exporter) catchUp(ctx context.Context, from ringcohort.Snapshot, cut []string) (changed []string, err error) {
+	if x.last, err = scan(ctx, from); err != nil {
 		return nil, err
 	}
 	versions := x.last.versions
@@ -182,10 +206,7 @@ func (x *exporter) catchUp(ctx context.Context, cut []string) (changed []string,
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			r, err := whole.One(ctx, x.Client, whole.Page(key, 0))
-			if err == nil {
-				_, err = whole.Extend(ctx, x.Client, key, &r, math.MaxInt64)
-			}
+			r, err := from.Get(ctx, key)
 			x.mu.Lock()
 			defer x.mu.Unlock()
 			done++

@@ -82,7 +82,7 @@ func (m Import) Run(ctx context.Context, file io.ReadSeeker) (report Imported, e
 }
 
 func (m Import) others(ctx context.Context, lines map[string]int) ([]string, []ringcohort.Unreadable, error) {
-	found, err := scan(ctx, m.Client)
+	found, err := scan(ctx, present{m.Client})
 	maps.DeleteFunc(found.versions, func(key string, _ uint64) bool { return lines[key] != 0 })
 	return slices.Sorted(maps.Keys(found.versions)), found.unreadable, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
@@ -19,6 +20,8 @@ type busy struct {
 	*ringcohort.Client
 	write func(scans int)
 	scans int
+	// oldPeers refuses snapshots.
+	oldPeers bool
 }
 
 func (b *busy) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
@@ -29,12 +32,22 @@ func (b *busy) Scan(ctx context.Context, cursor string, limit int) (ringcohort.P
 	return b.Client.Scan(ctx, cursor, limit)
 }
 
+func (b *busy) View(ctx context.Context, read func(ringcohort.Snapshot) error) error {
+	if b.oldPeers {
+		return client.ErrNoPins
+	}
+	return b.Client.View(ctx, func(s ringcohort.Snapshot) error {
+		b.write(b.scans)
+		return read(s)
+	})
+}
+
 // The app has six keys. None is made or deleted, and from the second round on only one counter changes.
 func TestFiveLargeValuesThatChangedOnceDoNotStopAnExport(t *testing.T) {
 	db, err := ringcohort.Open(peertest.Start(t, peertest.Config{Depth: new(uint8(0))}).AppFile, ringcohort.Timeout(time.Minute))
 	require.NoError(t, err)
 	defer db.Close()
-	app := &busy{Client: db, write: func(scans int) {
+	app := &busy{Client: db, oldPeers: true, write: func(scans int) {
 		for i := 0; i < 5 && scans <= 2; i++ {
 			_, err := db.Put(t.Context(), fmt.Sprint("photo/", i), []byte(strings.Repeat("a", 900_000)))
 			require.NoError(t, err)

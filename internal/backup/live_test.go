@@ -4,24 +4,23 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
-	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
-// liveApp is an app in use, whose pages take as long as on a calm ring. A scan of a map has one
-// page, so the time for all of them passes first. Other requests take no time.
+// liveApp is an app in use, on a ring whose pages count as taking as long as on home links.
 type liveApp struct {
-	*wholetest.Memory
-	rows int
+	*ringcohort.Client
 	// work is done once in each gap.
 	work      func()
 	gap, owed time.Duration
@@ -29,68 +28,133 @@ type liveApp struct {
 
 const pageTime = 160 * time.Millisecond // two round trips of 80 ms
 
-func (a *liveApp) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
-	if limit == 0 {
-		limit = 100
-	}
-	for a.owed += time.Duration(a.rows/min(limit, 1000)+1) * pageTime; a.owed >= a.gap; a.owed -= a.gap {
+func (a *liveApp) pass() {
+	for a.owed += pageTime; a.owed >= a.gap; a.owed -= a.gap {
 		a.work()
 	}
-	return a.Memory.Scan(ctx, cursor, limit)
 }
 
-func liveAccounts(t *testing.T, rows int) *liveApp {
-	a := &liveApp{Memory: &wholetest.Memory{}, rows: rows}
+func (a *liveApp) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
+	a.pass()
+	return a.Client.Scan(ctx, cursor, limit)
+}
+
+func (a *liveApp) View(ctx context.Context, read func(ringcohort.Snapshot) error) error {
+	return a.Client.View(ctx, func(s ringcohort.Snapshot) error { return read(liveSnapshot{s, a}) })
+}
+
+type liveSnapshot struct {
+	ringcohort.Snapshot
+	app *liveApp
+}
+
+func (s liveSnapshot) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
+	s.app.pass()
+	return s.Snapshot.Scan(ctx, cursor, limit)
+}
+
+func account(i int) string { return fmt.Sprint("account/", i) }
+
+func ledger(t *testing.T, rows int) (*ringcohort.App, *ringcohort.Client) {
+	ring := peertest.Start(t, peertest.Config{Peers: 4, Voters: 4, Depth: new(uint8(2))})
+	db, err := ringcohort.Connect(ring.App, ringcohort.Timeout(time.Minute))
+	require.NoError(t, err)
+	t.Cleanup(func() { db.Close() })
+	var group errgroup.Group
+	group.SetLimit(128)
 	for i := range rows {
-		a.apply(t, ringcohort.Op{Kind: ringcohort.OpAdd, Key: fmt.Sprint("account/", i), Amount: 100})
+		group.Go(func() error {
+			_, err := db.Add(t.Context(), account(i), 100)
+			return err
+		})
 	}
-	return a
-}
-
-func (a *liveApp) apply(t *testing.T, ops ...ringcohort.Op) {
-	_, err := a.Apply(ringcohort.Txn{Ops: ops})
-	require.NoError(t, err)
-}
-
-func (a *liveApp) export(t *testing.T) {
-	spool, err := os.Create(filepath.Join(t.TempDir(), "spool"))
-	require.NoError(t, err)
-	defer spool.Close()
-	var out strings.Builder
-	_, err = Export{Client: a, App: &ringcohort.App{}, Spool: spool, Progress: quiet}.Run(t.Context(), &out)
-	require.NoError(t, err)
-	require.EqualValues(t, 100*a.rows, money(t, out.String()))
+	require.NoError(t, group.Wait())
+	return ring.App, db
 }
 
 func TestALiveLedgerCanBeExported(t *testing.T) {
-	if openbug.Fails(t, "T13") {
-		return
-	}
-	for _, c := range []struct {
-		rows int
-		gap  time.Duration
-	}{{50_000, time.Second / 3}, {50_000, 10 * time.Second}, {5_000, time.Second}} {
-		t.Run(fmt.Sprintf("%d accounts and a payment every %v", c.rows, c.gap.Round(time.Millisecond)), func(t *testing.T) {
-			a, random := liveAccounts(t, c.rows), rand.New(rand.NewPCG(1, 2))
-			a.gap, a.work = c.gap, func() {
-				a.apply(t,
-					ringcohort.Op{Kind: ringcohort.OpAdd, Key: fmt.Sprint("account/", random.IntN(c.rows)), Amount: -1},
-					ringcohort.Op{Kind: ringcohort.OpAdd, Key: fmt.Sprint("account/", random.IntN(c.rows)), Amount: 1})
+	const rows = 50_000
+	_, db := ledger(t, rows)
+	random, payments := rand.New(rand.NewPCG(1, 2)), 0
+	// Each payment goes through a key that it makes, and that the next one deletes.
+	app := &liveApp{Client: db, gap: time.Second / 3, work: func() {
+		ops := []ringcohort.Op{add(account(random.IntN(rows)), -1), add(fmt.Sprint("escrow/", payments+1), 1)}
+		if payments > 0 {
+			ops = append(ops, ringcohort.Op{Kind: ringcohort.OpDelete, Key: fmt.Sprint("escrow/", payments)}, add(account(random.IntN(rows)), 1))
+		}
+		payments++
+		_, err := db.Do(t.Context(), ringcohort.Txn{Ops: ops})
+		require.NoError(t, err)
+	}}
+	export := exportRing(t, app)
+	require.EqualValues(t, 100*rows, money(t, export))
+	require.Equal(t, 1, strings.Count(export, "escrow/"))
+	require.Equal(t, rows, strings.Count(export, "account/"))
+}
+
+// One writer counts up through keys of several arcs, each in a write of its own, while others transfer.
+func TestASnapshotIsOfOneInstantWhileWritersRace(t *testing.T) {
+	const rows, steps = 24, 8
+	_, db := ledger(t, rows)
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	keepOn := func(write func(i int) error) {
+		writers.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				assert.NoError(t, write(i), "a hold only delays a write")
 			}
-			a.export(t)
 		})
+	}
+	for range 4 {
+		keepOn(func(int) error {
+			_, err := db.Do(context.Background(), ringcohort.Txn{Ops: []ringcohort.Op{add(account(rand.N(rows)), -1), add(account(rand.N(rows)), 1)}})
+			return err
+		})
+	}
+	keepOn(func(i int) error {
+		_, err := db.Add(context.Background(), fmt.Sprint("step/", i%steps), 1)
+		return err
+	})
+	for range 12 {
+		var sum int64
+		var counts [steps]int64
+		require.NoError(t, db.View(ctx, func(s ringcohort.Snapshot) error {
+			sum = 0
+			for i := range rows + steps {
+				key := account(i)
+				if i >= rows {
+					key = fmt.Sprint("step/", i-rows)
+				}
+				got, err := s.Get(ctx, key)
+				if err != nil {
+					return err
+				} else if i < rows {
+					sum += got.Number
+				} else {
+					counts[i-rows] = got.Number
+				}
+			}
+			return nil
+		}))
+		require.EqualValues(t, 100*rows, sum)
+		slices.Reverse(counts[:])
+		require.True(t, slices.IsSorted(counts[:]) && counts[steps-1]-counts[0] <= 1, counts)
 	}
 }
 
-func TestAnAppThatDeletesKeysCanBeExported(t *testing.T) {
-	if openbug.Fails(t, "T13") {
-		return
-	}
-	a, session := liveAccounts(t, 5_000), 0
-	a.gap, a.work = 5*time.Second, func() {
-		session++
-		a.apply(t, ringcohort.Op{Kind: ringcohort.OpPut, Key: fmt.Sprint("session/", session), Value: []byte("x")})
-		a.apply(t, ringcohort.Op{Kind: ringcohort.OpDelete, Key: fmt.Sprint("session/", session)})
-	}
-	a.export(t)
+func TestADeviceThatMayOnlyReadExportsWithoutHoldingWriters(t *testing.T) {
+	file, db := ledger(t, 3)
+	device, err := file.Device(nil, nil, true, time.Time{})
+	require.NoError(t, err)
+	reader, err := ringcohort.Connect(&device, ringcohort.Timeout(time.Minute))
+	require.NoError(t, err)
+	defer reader.Close()
+	require.ErrorIs(t, reader.View(t.Context(), nil), ringcohort.ErrDenied)
+	app := &liveApp{Client: reader, gap: pageTime, work: func() {
+		_, err := db.Do(t.Context(), ringcohort.Txn{Ops: []ringcohort.Op{add(account(0), -1), add(account(1), 1)}})
+		require.NoError(t, err)
+	}}
+	require.EqualValues(t, 300, money(t, exportRing(t, app)))
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
 
-func exportRing(t *testing.T, client *ringcohort.Client) string {
+func exportRing(t *testing.T, client Client) string {
 	spool, err := os.CreateTemp(t.TempDir(), "")
 	require.NoError(t, err)
 	defer spool.Close()

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/lanternfield/ringcohort"
@@ -14,6 +15,24 @@ type Client interface {
 	Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error)
 }
 
+// viewer is a Client that has snapshots.
+type viewer interface {
+	View(ctx context.Context, read func(ringcohort.Snapshot) error) error
+}
+
+var _ viewer = (*ringcohort.Client)(nil)
+
+// present reads an app as a snapshot is read, but each page at an instant of its own.
+type present struct{ Client }
+
+func (p present) Get(ctx context.Context, key string) (ringcohort.Result, error) {
+	r, err := whole.One(ctx, p, whole.Page(key, 0))
+	if err == nil {
+		_, err = whole.Extend(ctx, p, key, &r, math.MaxInt64)
+	}
+	return r, err
+}
+
 // survey is what one scan of a whole app found.
 type survey struct {
 	versions   map[string]uint64
@@ -22,10 +41,10 @@ type survey struct {
 	erasures []ringcohort.Erasures
 }
 
-func scan(ctx context.Context, client Client) (survey, error) {
+func scan(ctx context.Context, from ringcohort.Snapshot) (survey, error) {
 	found := survey{versions: map[string]uint64{}}
 	for cursor := ""; ; {
-		page, err := client.Scan(ctx, cursor, 0)
+		page, err := from.Scan(ctx, cursor, 0)
 		if err != nil {
 			return survey{}, err
 		}

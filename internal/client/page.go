@@ -56,11 +56,16 @@ func (c *Client) List(group, after string, limit int, timeout time.Duration, don
 
 // Scan reads a page of all the app's keys.
 func (c *Client) Scan(after string, limit int, timeout time.Duration, done func(Page, error)) (cancel func()) {
+	return c.ScanPinned(nil, after, limit, timeout, done)
+}
+
+// ScanPinned is Scan of the state that some pins keep, or of the present one if they are nil.
+func (c *Client) ScanPinned(pins Pins, after string, limit int, timeout time.Duration, done func(Page, error)) (cancel func()) {
 	from, err := parseCursor(after)
 	if err = cmp.Or(err, c.permit("a scan of the whole app", wire.ID{}, false)); err != nil {
 		return later(c, done, err)
 	}
-	return c.page(from, wire.Op{Kind: wire.OpScan, Item: uint64(from.at)}, limit, timeout, done)
+	return c.page(from, wire.Op{Kind: wire.OpScan, Item: uint64(from.at), Label: pins.label(from.at)}, limit, timeout, done)
 }
 
 func (c *Client) page(from cursor, op wire.Op, limit int, timeout time.Duration, done func(Page, error)) (cancel func()) {
@@ -72,7 +77,12 @@ func (c *Client) page(from cursor, op wire.Op, limit int, timeout time.Duration,
 		func(answered func(courier.Delivery)) *courier.Errand {
 			return c.courier.Read(from.at, wire.Query{App: c.keys.app, Ops: []wire.Op{op}}, answered)
 		},
-		func(d courier.Delivery) (Page, error) { return c.openPage(op.Kind, from, d) }, done)
+		func(d courier.Delivery) (Page, error) {
+			if pinLost(&op, d) {
+				return Page{}, errPinLost(d.Cohort.Arc.Arc)
+			}
+			return c.openPage(op.Kind, from, d)
+		}, done)
 }
 
 // inOrder reports whether a page speaks only for the arc that signed it, and for the group if one

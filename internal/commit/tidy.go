@@ -27,14 +27,14 @@ func (f *Finisher) keepTicking() {
 	}
 }
 
-// Tidy gets the items of deleted and trimmed lists removed, and the memos of past reads. A busy arc
-// does that as it goes, but an idle one would keep them.
+// Tidy gets the items of deleted and trimmed lists removed, old pins and the memos of past reads. A busy
+// arc does that as it goes, but an idle one would keep them.
 func (f *Finisher) Tidy() {
 	waiting := f.Leads() && (f.host.Elapsed() < f.tidyUntil || txn.HasReadMemos(f.state, f.arc))
 	if waiting {
 		f.tidyAlarm.Within(tickEvery)
 	}
-	if f.tidying != nil || !waiting && !txn.HasDeadItems(f.state, f.arc) {
+	if f.tidying != nil || !waiting && !txn.HasDeadItems(f.state, f.arc) && !txn.HasPins(f.state, f.arc) {
 		return
 	}
 	f.tidying = f.post.submit(f.arc.Start, txn.Unsigned(wire.StepForget, wire.Txn{ID: host.NewID(f.host)}), false, func(d courier.Delivery) {

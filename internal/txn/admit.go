@@ -100,11 +100,14 @@ func (g *gate) admit(entry *wire.Entry) error {
 	var err error
 	switch entry.Step {
 	case wire.StepVote, wire.StepResolve, wire.StepProbe:
-		err = admitTxns(arc, entry, g.bodies[len(g.bodies)-len(signed.Txns):], len(entry.Evidence) > 0 && g.takesRecalls())
+		err = admitTxns(arc, entry, g.bodies[len(g.bodies)-len(signed.Txns):], len(entry.Evidence) > 0 && g.takes(TakesRecalls))
 	case wire.StepHorizon, wire.StepForget, wire.StepCensus:
 		err = admitChore(arc, entry)
 	default:
 		err = reject(wire.ReasonInvalid, "unknown step %d", entry.Step)
+	}
+	if err == nil && slices.ContainsFunc(signed.Txns, func(t wire.Txn) bool { return isPin(&t) }) && !g.takes(TakesPins) {
+		err = reject(wire.ReasonInvalid, "arc %v still runs the last release's rules, which have no pins", arc)
 	}
 	if err == nil && entry.Step == wire.StepVote {
 		err = g.admitSigner(signed)
@@ -115,10 +118,10 @@ func (g *gate) admit(entry *wire.Entry) error {
 	return err
 }
 
-// takesRecalls is false for an arc that may have voters of an earlier release, which would refuse its block.
-func (g *gate) takesRecalls() bool {
+// takes is false for an arc that may have voters of an earlier release, which would refuse its block.
+func (g *gate) takes(known func(rules uint32) bool) bool {
 	cohort := g.directory.At(g.arc.Start)
-	return cohort == nil || TakesRecalls(cohort.Rules)
+	return cohort == nil || known(cohort.Rules)
 }
 
 func admitTxns(arc ring.Arc, entry *wire.Entry, bodies []wire.Hash, recalls bool) error {

@@ -24,6 +24,7 @@ type block struct {
 	stamps      uint64
 	usages      []*usage
 	usageByApp  map[wire.ID]*usage
+	pinsByApp   map[wire.ID]*pins
 	horizon     *wire.Time
 	// counted is whether the block has had its slice of the census, and swept a chore's of dead items.
 	counted, swept bool
@@ -133,6 +134,7 @@ func (b *block) nextStamp() uint64 { return b.Height<<stampBits + b.stamps + 1 }
 
 // set writes a key, or deletes it if value is nil. stored is what the key counted for before.
 func (b *block) set(key []byte, stored int, value []byte) {
+	b.keepForPins(key)
 	b.layer.Set(key, value)
 	b.count(key, storedBytes(key, value)-stored)
 }

@@ -219,10 +219,11 @@ func (p *part) apply() {
 	p.countErasures()
 	p.saveCells()
 	if d := &p.draft; d.layer != nil {
-		p.layer.Absorb(d.layer)
 		for _, g := range d.growths {
+			p.keepForPins(g.key)
 			p.count(g.key, g.bytes)
 		}
+		p.layer.Absorb(d.layer)
 		p.chargeOverhead(p.txn.App, d.dead)
 		if d.discarded {
 			p.Tally.Debt += sweepSteps

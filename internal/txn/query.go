@@ -27,11 +27,17 @@ func Answer(state kv.Reader, arc ring.Arc, q *wire.Query) (a wire.Answer, ok boo
 }
 
 // answerFrom follows the arc's rules, since voters of two releases must sign the same answers.
+// A query of a pin that has gone gets no results.
 func (v *View) answerFrom(store kv.Reader, q *wire.Query) (a wire.Answer, ok bool) {
-	state, arc := readCounter{store, &v.Read}, v.At.Arc
+	state, arc := kv.Reader(readCounter{store, &v.Read}), v.At.Arc
 	defer Blame(arc)
 	if validateForm(q) != nil {
 		return a, false
+	}
+	if readsPin(q) && v.At.SinceRules5() {
+		if state, ok = pinnedFor(state, arc, q); !ok {
+			return wire.Answer{Query: q.Hash()}, true
+		}
 	}
 	results, room := make([]wire.OpResult, len(q.Ops)), replyBytes
 	for i := range q.Ops {
@@ -64,6 +70,9 @@ func (v *View) answerFrom(store kv.Reader, q *wire.Query) (a wire.Answer, ok boo
 // Touches reports whether a layer's own changes might alter a query's answer, or put an intent in
 // its way. Heads are enough to look at, since they hold the locks and change with their items.
 func Touches(layer *kv.Layer, arc ring.Arc, q *wire.Query) bool {
+	if readsPin(q) && layer.Changed(pinsKey(arc, q.App)) {
+		return true
+	}
 	for i := range q.Ops {
 		op := &q.Ops[i]
 		if op.Kind == wire.OpGet {

@@ -23,7 +23,7 @@ const (
 	maxSweepSteps = 8192
 )
 
-// sweep deletes some lapsed memos and dead list items.
+// sweep deletes some lapsed memos, dead list items and ended pins.
 func (b *block) sweep() {
 	b.Tally.Debt += sweepsPerBlock
 	if b.Tally.Debt < sweepSteps {
@@ -33,7 +33,7 @@ func (b *block) sweep() {
 	b.Tally.Debt = min(b.Tally.Debt-steps, maxSweepSteps)
 	b.sweepMemos(int(steps))
 	b.sweepReads(int(steps))
-	if !b.sweepItems() {
+	if items, pins := b.sweepItems(), b.sweepPins(); !items || !pins {
 		b.Tally.Debt += sweepSteps
 	}
 }
@@ -139,12 +139,13 @@ func decodeMemo(value []byte) *wire.Memo {
 }
 
 // forget deletes the named memos that have expired, and that no other arc can still ask about.
-// A chore that names none deletes dead list items, and the memos of past reads.
+// A chore that names none deletes dead list items, ended pins and the memos of past reads.
 func (b *block) forget(chore *wire.Txn, evidence []wire.Receipt) {
 	if len(chore.Ops) == 0 && !b.swept {
 		b.swept = true
 		b.sweepReads(maxSweepSteps)
 		b.sweepItems()
+		b.sweepPins()
 	}
 	var gone []staleMemo
 	start := b.layer.work
@@ -206,9 +207,9 @@ func HoldValues(results []wire.OpResult) bool {
 	return slices.ContainsFunc(results, func(r wire.OpResult) bool { return len(r.Value) > 0 || len(r.Items) > 0 })
 }
 
-// HasDeadItems reports whether items that a trim or delete hid are still stored.
+// HasDeadItems reports whether items that a trim or delete hid, or ended pins, are still stored.
 func HasDeadItems(state kv.Reader, arc ring.Arc) bool {
-	return scanSome(state, spaceGarbage.in(arc), 0, nil) != nil
+	return scanSome(state, spaceGarbage.in(arc), 0, nil) != nil || hasEndedPins(state, arc)
 }
 
 // HasReadMemos reports whether reads across arcs have left memos, lapsed or not.

@@ -20,6 +20,10 @@ func (p *part) vote(patient *queue) bool {
 		p.refuse(failure{verdict: wire.VerdictRetry})
 		return true
 	}
+	if isPin(p.txn) {
+		p.movePin()
+		return true
+	}
 	p.loadCells()
 	inWay := p.hindrance(p.heard.yes)
 	switch {
@@ -150,6 +154,9 @@ func (p *part) barred() bool {
 
 // hindrance is the worst that stands in the attempt's way. Under rules 3 it also notes a hot key.
 func (p *part) hindrance(atOnce bool) obstacle {
+	if p.heldBack() {
+		return olderLock
+	}
 	worst := unhindered
 	for i := range p.memos {
 		if m := &p.memos[i]; m.Verdict == wire.VerdictYes {
@@ -242,6 +249,7 @@ func (p *part) decide(atOnce bool) {
 		p.placeIntent()
 		p.result.Verdict = wire.VerdictYes
 	}
+	p.passPins()
 	p.result.Shared = len(p.others) > 0
 	p.stamps += uint64(len(p.txn.Ops))
 	p.rememberYes(stamp)

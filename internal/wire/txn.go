@@ -67,13 +67,17 @@ const (
 	OpScan
 	// OpForget names, by Label, a vote to forget. Only a StepForget has it.
 	OpForget
+	// OpPin moves the pin with the id Item towards the PinPhase in Limit, in the arc that holds Name. A new
+	// one holds writes back for at most Amount milliseconds. Its result has the pin's Stamp as its Version,
+	// and the arc's depth as its Item. It needs a transaction of its own.
+	OpPin
 )
 
 // Op is one step of a transaction, or one read of a query.
 type Op struct {
 	Kind OpKind
 	Name Name
-	// Label is the key's sealed name, stored when a write creates the key.
+	// Label is the key's sealed name, stored when a write creates the key. In a query it may name a pin.
 	Label Blob
 	// Value is the sealed value of a put, append or replace.
 	Value Blob

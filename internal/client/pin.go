@@ -1,0 +1,129 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"sort"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/commit"
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Causes of an Error.
+var (
+	// ErrNoPins means that an arc's rules have none.
+	ErrNoPins = errors.New("an arc still runs the last release's rules")
+	// ErrPinLost means that an arc has given up a pinned state.
+	ErrPinLost = errors.New("the pinned state is gone")
+)
+
+// Pin is what a reader knows of its wire.Pin in one arc.
+type Pin struct {
+	Arc       ring.Arc
+	ID, Stamp uint64
+	Phase     wire.PinPhase
+	// Name is a key in the arc, by which steps find it.
+	Name wire.Name
+}
+
+// Pins has one for each arc, in the ring's order.
+type Pins []Pin
+
+// At is the pin of the arc that holds a position.
+func (pins Pins) At(p ring.Position) *Pin {
+	return &pins[sort.Search(len(pins), func(i int) bool { return pins[i].Arc.Last() >= p })]
+}
+
+func (pins Pins) label(p ring.Position) []byte {
+	if pins == nil {
+		return nil
+	}
+	pin := pins.At(p)
+	return txn.PinLabel(pin.ID, pin.Stamp)
+}
+
+// pinLost also distrusts rules that would have passed over the label.
+func pinLost(op *wire.Op, d courier.Delivery) bool {
+	return op.Label != nil && (len(d.Answer.Ops) != 1 || !txn.TakesPins(d.Cohort.Rules))
+}
+
+func errPinLost(arc ring.Arc) *Error {
+	err := Errorf(CodeUnavailable, "arc %v gave up the pinned state: more changed than the app's quota there has room to keep, "+
+		"the arc split, or the reading took over 90 minutes", arc)
+	err.Cause = ErrPinLost
+	return err
+}
+
+// ArcToPin finds the arc that holds a position now. It fails if that arc, or this client's card, allows no pins.
+func (c *Client) ArcToPin(at ring.Position, timeout time.Duration, done func(ring.Arc, error)) (cancel func()) {
+	if err := c.permit("a snapshot of the whole app", wire.ID{}, true); err != nil {
+		return later(c, done, err)
+	}
+	return within(c, timeout,
+		func(found func(courier.Delivery)) *courier.Errand { return c.courier.Locate(at, true, found) },
+		func(d courier.Delivery) (ring.Arc, error) {
+			if !txn.TakesPins(d.Cohort.Rules) {
+				return ring.Arc{}, &Error{Code: CodeUnavailable, Message: ErrNoPins.Error(), Cause: ErrNoPins}
+			}
+			return d.Cohort.Arc.Arc, nil
+		}, done)
+}
+
+// App is the id of the client's app. It may be called from any goroutine.
+func (c *Client) App() wire.ID { return c.grant.Card.App }
+
+// MovePin asks an arc to take a pin towards a phase, and gives the pin as it then is. It has ended
+// if the arc has split, or has fixed another state than before.
+func (c *Client) MovePin(pin Pin, want wire.PinPhase, hold, timeout time.Duration, done func(Pin, error)) (cancel func()) {
+	op := wire.Op{Kind: wire.OpPin, Name: pin.Name, Item: pin.ID, Limit: uint32(want), Amount: hold.Milliseconds()}
+	call := commit.CallNow(c.host)
+	call.NewID = true
+	return c.driver.RunSince(call, host.NewID(c.host), nil, []wire.Op{op}, timeout, func(outcome commit.Outcome) {
+		if outcome.Code != commit.Committed {
+			err := Errorf(outcomeCodes[outcome.Code], "%s", harmless(outcome.Detail))
+			if err.Code == CodeOutcomeUnknown {
+				err.Code = CodeUnavailable // no key has changed
+			}
+			if outcome.Progress != nil {
+				err = stuck(err.Code, *outcome.Progress)
+			}
+			done(pin, c.explain(err))
+			return
+		}
+		got := &outcome.Results[0]
+		if pin.Phase = wire.PinPhase(got.Number); got.Item != uint64(pin.Arc.Depth) || pin.Stamp != 0 && got.Version != pin.Stamp {
+			pin.Phase = wire.PinEnded
+		}
+		pin.Stamp = got.Version
+		done(pin, nil)
+	})
+}
+
+// GetPinned reads a key as some pins keep it, or the page of its list that follows an item.
+func (c *Client) GetPinned(pins Pins, key string, after uint64, timeout time.Duration, done func(Result, error)) (cancel func()) {
+	op := wire.Op{Kind: wire.OpGet, Name: c.keys.name(key), Item: after, Limit: txn.MaxPage}
+	if err := cmp.Or(checkKey(key), c.permit(key, op.Name.Group, false)); err != nil {
+		return later(c, done, err)
+	}
+	at := op.Name.Position(c.keys.app)
+	op.Label = pins.label(at)
+	return within(c, timeout,
+		func(answered func(courier.Delivery)) *courier.Errand {
+			return c.courier.Read(at, wire.Query{App: c.keys.app, Ops: []wire.Op{op}}, answered)
+		},
+		func(d courier.Delivery) (Result, error) {
+			if pinLost(&op, d) {
+				return Result{}, errPinLost(d.Cohort.Arc.Arc)
+			}
+			result, err := (&request{client: c, ops: []wire.Op{op}}).open(0, &d.Answer.Ops[0])
+			if err != nil {
+				return Result{}, err
+			}
+			return result, nil
+		}, done)
+}

@@ -1,0 +1,158 @@
+package ringcohort
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	pinTries = 4
+	// A first try may hold writes back for leastHold, beyond holdTrips times what it took to reach every arc.
+	leastHold = 2 * time.Second
+	holdTrips = 4
+	// arcsAtOnce keeps well within maxLinks.
+	arcsAtOnce = 512
+)
+
+// Snapshot is a whole app as it was at one instant.
+type Snapshot interface {
+	// Scan is Client.Scan of that instant.
+	Scan(ctx context.Context, cursor string, limit int) (Page, error)
+	// Get reads all that a key held. An absent key is no error.
+	Get(ctx context.Context, key string) (Result, error)
+}
+
+// View calls read with the app's state at one instant, and returns its error. It first holds the
+// app's writes back for a few round trips, so it needs a card that may write to the whole app.
+// read is called again, with a later instant, if an arc gave the state up.
+func (c *Client) View(ctx context.Context, read func(Snapshot) error) (err error) {
+	for try := range pinTries {
+		s := &snapshot{Client: c}
+		if err := s.findArcs(ctx); err != nil {
+			return err
+		}
+		// This changes nothing, and shows that no hold will wait for an arc that is out.
+		began := time.Now()
+		if err := s.move(ctx, wire.PinEnded, 0); err != nil {
+			return err
+		}
+		hold := min((leastHold+holdTrips*time.Since(began))<<try, txn.MaxHold)
+		began = time.Now()
+		err = s.pin(ctx, hold)
+		held, again := time.Since(began), errors.Is(err, ErrUnavailable)
+		if err == nil {
+			err = read(s)
+			again = errors.Is(err, client.ErrPinLost)
+		}
+		s.unpin(ctx)
+		if !again {
+			break
+		}
+		pause(ctx, held) // the writers' turn
+	}
+	return err
+}
+
+type snapshot struct {
+	*Client
+	pins client.Pins
+}
+
+func (s *snapshot) findArcs(ctx context.Context) error {
+	for at := ring.Position(0); at != 0 || s.pins == nil; at = s.pins[len(s.pins)-1].Arc.Last() + 1 {
+		arc, err := call(ctx, s.Client, "", func(timeout time.Duration, done func(ring.Arc, error)) func() {
+			return s.core.ArcToPin(at, timeout, done)
+		})
+		if err != nil {
+			return err
+		}
+		if arc.Start != at {
+			return client.Errorf(client.CodeUnavailable, "the ring names arc %v, and also a part of it; retry", arc)
+		}
+		s.pins = append(s.pins, client.Pin{Arc: arc, ID: rand.Uint64()})
+	}
+	// Only a name leads to an arc. A ring of n even arcs takes about n ln n draws.
+	for nameless := len(s.pins); nameless > 0 && ctx.Err() == nil; {
+		var name wire.Name
+		for i := range name.Group {
+			name.Group[i] = byte(rand.Uint32())
+		}
+		if pin := s.pins.At(name.Position(s.core.App())); pin.Name == (wire.Name{}) {
+			pin.Name, nameless = name, nameless-1
+		}
+	}
+	return nil
+}
+
+// pin releases no arc until all are held, which is what makes their states those of one instant.
+func (s *snapshot) pin(ctx context.Context, hold time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, hold)
+	defer cancel()
+	if err := s.move(ctx, wire.PinHeld, hold); err != nil {
+		return err
+	}
+	return s.move(ctx, wire.PinReleased, 0)
+}
+
+// unpin is tried even after an interrupt. An arc that misses it ends its pin in time.
+func (s *snapshot) unpin(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), DefaultTimeout)
+	defer cancel()
+	_ = s.move(ctx, wire.PinEnded, 0)
+}
+
+// move takes every arc's pin to a phase.
+func (s *snapshot) move(ctx context.Context, want wire.PinPhase, hold time.Duration) error {
+	var group errgroup.Group
+	group.SetLimit(arcsAtOnce)
+	for i := range s.pins {
+		group.Go(func() error { return s.moveOne(ctx, &s.pins[i], want, hold) })
+	}
+	return group.Wait()
+}
+
+func (s *snapshot) moveOne(ctx context.Context, pin *client.Pin, want wire.PinPhase, hold time.Duration) error {
+	for wait := quickPoll; ; wait = min(2*wait, slowPoll) {
+		before := *pin
+		after, err := call(ctx, s.Client, "", func(timeout time.Duration, done func(client.Pin, error)) func() {
+			return s.core.MovePin(before, want, hold, timeout, done)
+		})
+		if err != nil || want == wire.PinEnded {
+			return err
+		}
+		if *pin = after; pin.Phase == want {
+			return nil
+		}
+		if pause(ctx, wait); pin.Phase != wire.PinDraining || ctx.Err() != nil {
+			return client.Errorf(client.CodeUnavailable, "found no instant: arc %v split, or the app's transactions there did not end in time; retry", pin.Arc)
+		}
+	}
+}
+
+func (s *snapshot) Scan(ctx context.Context, cursor string, limit int) (Page, error) {
+	return call(ctx, s.Client, "", func(timeout time.Duration, done func(Page, error)) func() {
+		return s.core.ScanPinned(s.pins, cursor, limit, timeout, done)
+	})
+}
+
+func (s *snapshot) Get(ctx context.Context, key string) (Result, error) {
+	page := func(after uint64) (Result, error) {
+		return call(ctx, s.Client, "", func(timeout time.Duration, done func(Result, error)) func() {
+			return s.core.GetPinned(s.pins, key, after, timeout, done)
+		})
+	}
+	got, err := page(0)
+	if err == nil {
+		_, err = client.ReadOn(&got, got.Number, page)
+	}
+	return got, err
+}
