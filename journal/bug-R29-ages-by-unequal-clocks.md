@@ -1,6 +1,6 @@
 # R29: a client whose clock is ahead starves on busy keys
 
-**Open.** Nothing is lost, and no answer is wrong. The calls time out.
+Nothing was lost, and no answer was wrong. The calls timed out.
 
 **How it shows.** Eight clients keep adding to two keys in two arcs, and a ninth reads both, 20 times, with a timeout of 5 s. These are the reads that were answered, over 8 seeds of `commit`'s simulated arcs.
 
@@ -15,6 +15,11 @@ On the tests' own seed, 3 s ahead costs nothing, and from 5 s to 40 s no read is
 **Cause.** Age settles a conflict, and a request's age is its client's idea of the arc's time (`Born`, in `commit/run.go`). Results correct that only when an attempt is early or late.
 So a client that is ahead by more than its timeout is younger than each new rival for the whole call. While an arc's time stands still, every client runs ahead of it until it is corrected, each at its own moment: two were 55 s apart.
 
-**Not tried.** A client could take `Born` from its arcs' last certified time, plus what has elapsed since. That should mend a fast clock, but not a standstill.
+**Fix.** When an attempt is refused as busy, the request's `Born` becomes the furthest time that its arcs have certified, less the call's age, if that is over half a second earlier (`backdate`).
+Taking off the age is what orders requests in a standstill. No rule changes, since senders have always stated their own ages.
 
-**Tests.** `TestEachReadOfBusyKeysGetsItsTurnThoughItsClockIsFast` and `TestEachReadOfBusyKeysGetsItsTurnOnceALeapHasSettled`, both marked. Their twin, with true clocks, passes.
+**What failed.** Adding the time since each arc was last heard. In a standstill that made the reader young again, and 2 of 160 reads timed out.
+
+**Cost.** None seen. A client that is behind still counts as older than it is.
+
+**Tests.** `TestEachReadOfBusyKeysGetsItsTurnThoughItsClockIsFast` and `TestEachReadOfBusyKeysGetsItsTurnOnceALeapHasSettled` failed before. Each had all 800 reads answered over 40 seeds.

@@ -184,6 +184,16 @@ func (c *arcClocks) date(cohortAt func(ring.Position) *lineage.Proved, positions
 	return d
 }
 
+// latest is the furthest time that the arcs at some positions have certified, or 0.
+func (c *arcClocks) latest(cohortAt func(ring.Position) *lineage.Proved, positions []ring.Position) (t wire.Time) {
+	for _, at := range positions {
+		if cohort := cohortAt(at); cohort != nil && c.readings[cohort.Arc.Arc] != nil {
+			t = max(t, c.readings[cohort.Arc.Arc].time)
+		}
+	}
+	return t
+}
+
 // window is the dates that a call's attempts so far leave for another. Its zero value leaves all.
 type window struct {
 	set         bool

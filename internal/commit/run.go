@@ -21,6 +21,8 @@ const (
 	maxLife = txn.MaxLife / 2
 	// slowAfter is the silence that counts as a sign of trouble.
 	slowAfter = 1500 * time.Millisecond
+	// ageSlack is about how long a block's time takes to reach a client.
+	ageSlack = 500 * time.Millisecond
 )
 
 // run is one request, through all its attempts.
@@ -255,6 +257,7 @@ func (r *run) refused(d *courier.Delivery) {
 		r.floor = 0
 	case result.Verdict == wire.VerdictRetry:
 		r.floor, r.busyUntil = max(r.txn.Deadline, result.Floor), r.host.Elapsed()+slowAfter
+		r.backdate()
 	case result.Verdict == wire.VerdictTooOld && blockTime <= r.txn.Deadline:
 		r.finish(tooOld)
 		return
@@ -264,6 +267,16 @@ func (r *run) refused(d *courier.Delivery) {
 		r.floor = 0
 	}
 	r.pause = r.host.After(backoff(r.host, int(r.attempts)-1), r.prepare)
+}
+
+// backdate has the request's age go by its arcs' certified times. If the host's clock is ahead of them,
+// as it is of an arc that stands still, the request could otherwise stay younger than each new rival.
+// A small error is left, since a wait for a key is filed under the age.
+func (r *run) backdate() {
+	born := r.clock.latest(r.post.cohortAt, r.positions).Add(r.call.elapsed - r.host.Elapsed())
+	if born > 0 && born.Add(ageSlack) < r.txn.Born {
+		r.txn.Born = born
+	}
 }
 
 // merge puts each arc's results in the order of the ops. Two votes overlap if an arc split

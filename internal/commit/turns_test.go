@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -17,18 +16,12 @@ func TestEachReadOfBusyKeysGetsItsTurn(t *testing.T) {
 }
 
 func TestEachReadOfBusyKeysGetsItsTurnThoughItsClockIsFast(t *testing.T) {
-	if openbug.Fails(t, "R29") {
-		return
-	}
 	w, reader, x, y := bank(t)
 	misset(reader, 10*time.Second)
 	w.readAmongAdds(reader, x, y)
 }
 
 func TestEachReadOfBusyKeysGetsItsTurnOnceALeapHasSettled(t *testing.T) {
-	if openbug.Fails(t, "R29") {
-		return
-	}
 	w, reader, x, y := bank(t)
 	for _, a := range w.arcs {
 		a.wrong = year
