@@ -104,6 +104,8 @@ func TestServes(t *testing.T) {
 		tale{"four", Held, refuse(4, 10)},
 		tale{"under 20 s", Held, refuse(10, 2)},
 		tale{"an answer among them", Held, func(s *story) { stall(s); s.do(32, 33, got(x, 0, 0)) }},
+		tale{"only writes are answered", Broken, func(s *story) { stall(s); s.do(32, 33, put(x, 1, 1)) }},
+		tale{"a full arc has answered", Held, func(s *story) { stall(s); s.do(32, 33, got(x, 0, 0)).ends("full") }},
 		tale{"one voter down", Broken, func(s *story) { stall(s); s.strike(10, plan.Kill, 0) }},
 		tale{"no super-majority", Held, func(s *story) { stall(s); s.strike(10, plan.Kill, 0, 1) }},
 		tale{"the app is on the small side", Held, func(s *story) { stall(s); s.cut(10, 50, []int{0, 4, 5}, []int{0}) }},
