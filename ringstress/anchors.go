@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -36,8 +38,7 @@ func (t *trial) turnOver(epochs uint64, between time.Duration) {
 func oldCheckpoint(t *trial) {
 	const day = 24 * time.Hour
 	sleeper := slices.DeleteFunc(t.voters(3), func(p *peer) bool { return p.n < 2 })[0]
-	sleeper.kill()
-	took, replaced := until(90*time.Second, func() bool { return !slices.Contains(t.arcs()["*"].Voters, sleeper.id) })
+	took, replaced := t.replace(sleeper)
 	t.expect("absent_voters_are_replaced", replaced, "%v after %v", sleeper, took)
 	t.phase("five weeks pass, with handoffs and no checkpoint", 0)
 	t.turnOver(7, 7*day)
@@ -109,4 +110,32 @@ func silentArcs(t *trial) {
 	t.expect("revoking_keeps_the_arc", status != 0, "all of an arc's voters were revoked without --accept-outage: %s", out)
 	each(silent, t.restart)
 	t.serving("an attempt to revoke a silent arc's voters", time.Minute)
+}
+
+// unattended takes the steward's directory away, and lets a year and a half pass, with a voter lost and back in each quarter. Then every peer restarts.
+func unattended(t *trial) {
+	must(os.Rename(t.stewards[0], t.stewards[0]+".away"))
+	for quarter := range 6 {
+		victim := t.voters(1)[0]
+		t.phase(fmt.Sprint("quarter ", quarter+1, " with no steward: kill ", victim), 0)
+		took, replaced := t.replace(victim)
+		t.expect("absent_voters_are_replaced", replaced, "%v after %v", victim, took)
+		t.skip(91 * 24 * time.Hour)
+		t.start(victim)
+		t.serving(fmt.Sprint(quarter+1, " quarters"), time.Minute)
+		t.current(t.live())
+	}
+	all := t.live()
+	each(all, (*peer).kill)
+	each(all, t.restart)
+	t.serving("a restart of every peer", time.Minute)
+	must(os.Rename(t.stewards[0]+".away", t.stewards[0]))
+}
+
+// replace kills a peer, and waits until it votes in no arc.
+func (t *trial) replace(p *peer) (took time.Duration, replaced bool) {
+	p.kill()
+	return until(90*time.Second, func() bool {
+		return !slices.ContainsFunc(slices.Collect(maps.Values(t.arcs())), func(c cohort) bool { return slices.Contains(c.Voters, p.id) })
+	})
 }

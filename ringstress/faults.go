@@ -22,7 +22,8 @@ var rounds = map[string]func(t *trial){
 	"pauses": pauses, "oneway": oneWay, "packets": packets, "narrow": narrow, "ghosts": ghosts, "rollbacks": rollbacks, "handoffs": handoffs, "splits": splits,
 	"deadapps": deadApps, "clocks": clocks, "chaos": chaos, "doubles": doubles, "moves": moves, "ages": ages, "eons": eons, "lateclocks": lateClocks, "naps": naps, "upgrade": upgrade,
 	"rolling": rolling, "atonce": atOnce, "restores": restores, "longcut": longCut, "oversleep": oversleep,
-	"oldcheckpoint": oldCheckpoint, "silent": silentArcs, "bursts": bursts,
+	"oldcheckpoint": oldCheckpoint, "silent": silentArcs, "bursts": bursts, "unattended": unattended,
+	"midway": midway, "firstmidway": firstMidway, "slowcopies": slowCopies, "latecopy": lateCopy,
 }
 
 func (t *trial) f() int { return (t.cohort - 1) / 3 }

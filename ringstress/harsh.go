@@ -265,12 +265,12 @@ func ghosts(t *trial) {
 	t.filter()
 }
 
-// ambush runs cause, and strikes within a millisecond or so of the first peer's logging some words. That peer is then alone in what it knows.
-func (t *trial) ambush(words string, limit time.Duration, blow int, cause func()) bool {
+// spring runs cause, and pauses the first peer that logs some words, or all peers, within a millisecond or so. It gives that first peer, if there was one.
+func (t *trial) spring(words string, limit time.Duration, all bool, cause func()) *peer {
 	struck := make(chan *peer, 1)
 	set := &trap{words, func(p *peer) {
 		freeze(p)
-		if blow%6 >= 3 {
+		if all {
 			// The cause may be waiting for a newcomer's first status. The blow still reaches that peer.
 			each(slices.DeleteFunc(t.live(), t.unidentified), freeze)
 		}
@@ -278,15 +278,23 @@ func (t *trial) ambush(words string, limit time.Duration, blow int, cause func()
 	}}
 	t.trap.Store(set)
 	cause()
-	var first *peer
 	select {
-	case first = <-struck:
+	case first := <-struck:
+		return first
 	case <-time.After(limit):
 		if t.trap.CompareAndSwap(set, nil) {
 			say("nobody logged %q", words)
-			return false
+			return nil
 		}
-		first = <-struck
+		return <-struck
+	}
+}
+
+// ambush strikes as spring pauses, so that the first peer is alone in what it knows.
+func (t *trial) ambush(words string, limit time.Duration, blow int, cause func()) bool {
+	first := t.spring(words, limit, blow%6 >= 3, cause)
+	if first == nil {
+		return false
 	}
 	all := t.live()
 	for _, p := range t.peerList() {

@@ -97,6 +97,12 @@ func init() {
 		{name: "upgrade", shape: old(far(small(12, 6), 3)), rounds: "upgrade,crashes", rate: 40, tangle: 40},
 		{name: "rolling", shape: old(far(usual, 4)), rounds: "rolling,crashes", rate: 20, tangle: 30},
 		{name: "atonce", shape: old(far(small(12, 6), 3)), rounds: "atonce", rate: 30, tangle: 40},
+		{name: "midway", shape: old(far(small(12, 6), 3)), rounds: "midway", rate: 30, tangle: 40},
+		{name: "firstatonce", shape: old(far(small(12, 6), 3)), rounds: "atonce", rate: 30, tangle: 40},
+		{name: "firstmidway", shape: old(far(small(12, 6), 3)), rounds: "firstmidway", rate: 30, tangle: 40},
+		{name: "slowcopies", shape: far(noStandbys(7, 7, 64), 0), rounds: "slowcopies", rate: 15},
+		{name: "latecopy", shape: far(noStandbys(7, 7, 64), 0), rounds: "latecopy", rate: 15},
+		{name: "unattended", shape: far(small(10, 4), 2), rounds: "unattended", rate: 15, tangle: 30},
 		{name: "restores", shape: far(small(9, 64), 0), rounds: "restores", rate: 30},
 		{name: "longcut", shape: far(noStandbys(9, 7, 64), 0), rounds: "longcut", rate: 15},
 		{name: "oversleep", shape: far(noStandbys(7, 7, 10), 0), rounds: "oversleep", rate: 15, tangle: 30},
@@ -363,7 +369,7 @@ func (t *trial) named(ids []string) (peers []*peer) {
 // and each must have been current in the newest epoch within 6 s. One sample is too strict, since a lost packet makes a voter lack a block for a moment.
 func (t *trial) unsettled() string {
 	for i := range uint64(16) {
-		had := t.e.cohortsOf(i<<60|1, never, never)
+		had := t.e.cohortsOf(i<<60|1, 0, never)
 		c := had[len(had)-1]
 		voters, bits := t.named(c.Voters), strings.TrimSuffix(c.Arc, "*")
 		centre := get(strconv.ParseUint((bits + "1" + strings.Repeat("0", 63))[:64], 2, 64))
@@ -375,12 +381,23 @@ func (t *trial) unsettled() string {
 			return fmt.Sprintf("arc %s has voters %v, and the nearest are %v", c.Arc, voters, nearest)
 		}
 		for _, p := range voters {
-			if t.sample[p] != nil && t.taken-t.upToDate[fmt.Sprint(p, c.Arc, c.Epoch)] > 6*time.Second {
+			if t.sample[p] != nil && t.taken-t.lastCurrent(p, had) > 6*time.Second {
 				return fmt.Sprintf("voter %v is not current in epoch %d of arc %s", p, c.Epoch, c.Arc)
 			}
 		}
 	}
 	return ""
+}
+
+// lastCurrent is when a peer was last current in the newest of some cohorts. After a handoff that kept the arc and its voters,
+// the epoch before counts too, but only up to that handoff.
+func (t *trial) lastCurrent(p *peer, had []cohort) time.Duration {
+	n := len(had) - 1
+	last := t.upToDate[fmt.Sprint(p, had[n].Arc, had[n].Epoch)]
+	if n > 0 && had[n-1].Arc == had[n].Arc && slices.Equal(had[n-1].Voters, had[n].Voters) {
+		last = max(last, min(t.lastCurrent(p, had[:n]), had[n].Seen))
+	}
+	return last
 }
 
 // seat picks the voters from peers in order of distance: the nearest, with at least f+1 that accept connections.

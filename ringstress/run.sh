@@ -11,7 +11,7 @@ mkdir -p "$out/build"
 cp "$here"/*.go "$here"/go.{mod,sum} "$out/build/"
 go mod edit -C "$out/build" -replace "github.com/lanternfield/ringcohort=$src"
 overlay=()
-if [[ "$*" =~ clocks|ages|naps|eons|oversleep|oldcheckpoint ]]; then
+if [[ "$*" =~ clocks|ages|naps|eons|oversleep|oldcheckpoint|unattended ]]; then
 	# Go ignores faketime. So these programs get a package time that adds the errors in the file that RINGSTRESS_CLOCK names.
 	# Since leaves the error out for a plain wall time, because the peer measures the kernel's stamps on packets with it.
 	time=$(go env -C "$src" GOROOT)/src/time
@@ -24,8 +24,8 @@ fi
 go build -C "$src" "${overlay[@]}" -buildvcs=false -o "$out/ringcohort" ./cmd/ringcohort
 go build -C "$out/build" "${overlay[@]}" -mod=mod -buildvcs=false -o "$out/ringstress" .
 case ${1:-} in
-upgrade) release=ec1a25e ;;          # format 1
-rolling | atonce) release=d6ef6ac ;; # format 2
+upgrade | first*) release=ec1a25e ;;          # format 1
+rolling | atonce | midway) release=d6ef6ac ;; # format 2
 *) release= ;;
 esac
 if [[ -n $release ]]; then

@@ -14,6 +14,7 @@ func (t *trial) install() { t.bin, t.old = strings.TrimSuffix(t.bin, ".old"), fa
 
 // upgrade moves a loaded ring from the first release, against the changelog's advice: a peer at a time, by kills, with apps of both releases running.
 func upgrade(t *trial) {
+	readBack := t.stockOld()
 	t.join()
 	t.some(1)[0].kill()
 	t.phase("the first release hands over", 20)
@@ -28,6 +29,7 @@ func upgrade(t *trial) {
 	t.killApp(2)
 	t.killApp(3)
 	t.restartDead()
+	readBack()
 }
 
 // stockOld saves records with the earlier release's own command, and gives what reads them back with today's client.
@@ -38,7 +40,9 @@ func (t *trial) stockOld() (readBack func()) {
 		out, status := t.command(hub, time.Minute, "put", key, key, "--app", t.app, "--timeout", "30s")
 		t.expect("serves_again", status == 0, "the earlier release saves %s: %s", key, out)
 	})
+	useFiles := t.oldFiles()
 	return func() {
+		defer useFiles()
 		parallel(4, records, func(i int) {
 			key := fmt.Sprint("old/", i)
 			out, _ := t.command(hub, time.Minute, "get", key, "--app", t.app, "--timeout", "30s")
@@ -47,10 +51,37 @@ func (t *trial) stockOld() (readBack func()) {
 	}
 }
 
-// newestRules wants every arc to have left the rules that it had, and every running peer to be current.
-func (t *trial) newestRules(before uint64) {
-	took, ok := until(3*time.Minute, func() bool { return t.oldestRules() > before })
-	t.expect("rules_rise", ok, "an arc still runs rules %d after %v", before, took)
+// oldFiles has the earlier release make an app file, a receipt, a device's file and an export, and gives what uses them with today's command.
+func (t *trial) oldFiles() (use func()) {
+	want := func(promise, output, line string) {
+		out, status := t.command(hub, 2*time.Minute, strings.Fields(line)...)
+		t.expect(promise, status == 0 && (output == "" || out == output), "%s: status %d: %s", line, status, out)
+	}
+	const pay = "transfer ada bo 30 --request-id paid --app club.json --timeout 60s"
+	t.newApp("club")
+	t.newApp("spare")
+	for _, line := range []string{
+		"add ada 100 --app club.json --timeout 60s", "add bo 0 --app club.json --timeout 60s", pay + " --receipt paid.json",
+		"device --app club.json --out phone.json", "export --app club.json --out club.jsonl --timeout 60s",
+	} {
+		want("serves_again", "", line)
+	}
+	return func() {
+		want("exactly_once", "", pay)
+		want("exactly_once", "70", "get ada --app club.json --timeout 60s")
+		want("valid_receipts", "", "verify paid.json --app club.json")
+		want("old_files_work", "", "add bo 1 --app phone.json --timeout 60s")
+		want("old_files_work", "31", "get bo --app phone.json --timeout 60s")
+		want("import_restores", "", "import club.jsonl --app spare.json --timeout 60s")
+		want("import_restores", "30", "get bo --app spare.json --timeout 60s")
+	}
+}
+
+// newestRules wants every arc to have left the rules of the earlier releases, and every running peer to be current.
+func (t *trial) newestRules() {
+	const secondRelease = 4
+	took, ok := until(3*time.Minute, func() bool { return t.oldestRules() > secondRelease })
+	t.expect("rules_rise", ok, "an arc still runs rules %d after %v", t.oldestRules(), took)
 	t.current(t.live())
 }
 
@@ -74,7 +105,7 @@ func (t *trial) oldestRules() uint64 {
 // rolling upgrades a peer at a time, as the manual says, but by kills. The ring must serve throughout, to apps of both releases.
 // Half way, f voters die, and one comes back wiped, to copy from peers of either release.
 func rolling(t *trial) {
-	readBack, before := t.stockOld(), t.oldestRules()
+	readBack := t.stockOld()
 	t.join()
 	t.some(1)[0].kill()
 	t.phase("the earlier release hands over", 40)
@@ -101,7 +132,7 @@ func rolling(t *trial) {
 		}
 	}
 	t.e.Borne = append(t.e.Borne, span{"the second half of the upgrade", from, now()})
-	t.newestRules(before)
+	t.newestRules()
 	t.bear("apps of the earlier release use the new rules", 24)
 	t.killApp(2)
 	t.killApp(3)
@@ -111,7 +142,7 @@ func rolling(t *trial) {
 // atOnce kills the whole ring as its first peer ends an epoch, and starts it again on the new release.
 func atOnce(t *trial) {
 	const killAll = 3
-	readBack, before := t.stockOld(), t.oldestRules()
+	readBack := t.stockOld()
 	victim := t.voters(1)[0]
 	t.install()
 	struck := t.ambush("epoch ended", 2*time.Minute, killAll, victim.kill)
@@ -120,6 +151,42 @@ func atOnce(t *trial) {
 	for side := range sides {
 		t.killApp(side)
 	}
-	t.newestRules(before)
+	t.newestRules()
+	readBack()
+}
+
+// midway upgrades a peer at a time, by kills, with a handoff under way as each third of the ring begins.
+func midway(t *trial) { t.upgradeInHandoffs(3) }
+
+// firstMidway has one such handoff, which the upgrade leaves half done: the first release cannot talk to later ones.
+func firstMidway(t *trial) { t.upgradeInHandoffs(1) }
+
+func (t *trial) upgradeInHandoffs(handoffs int) {
+	readBack, old := t.stockOld(), t.some(len(t.live()))
+	renew := func(p *peer) {
+		p.kill()
+		t.start(p)
+		old = slices.DeleteFunc(old, func(o *peer) bool { return o == p })
+		t.phase(fmt.Sprint("upgrade ", p), t.between(0, 3).Seconds())
+	}
+	for left := handoffs; left > 0; left-- {
+		victim := t.voters(1)[0]
+		t.phase(fmt.Sprint("kill ", victim, ", and wait for its handoff"), 0)
+		first := t.spring("epoch ended", 2*time.Minute, false, victim.kill)
+		t.install()
+		if t.expect("absent_voters_are_replaced", first != nil, "%v", victim) {
+			renew(first)
+		}
+		renew(victim)
+		for len(old) > t.peers*(left-1)/handoffs {
+			renew(old[0])
+		}
+		t.killApp(left)
+		t.current(t.live())
+	}
+	for side := range sides {
+		t.killApp(side)
+	}
+	t.newestRules()
 	readBack()
 }
