@@ -32,10 +32,13 @@ type halves struct {
 	trusts sync.Map
 }
 
-func startHalves(t *testing.T) *halves {
+func startHalves(t *testing.T) *halves { return startArcs(t, 1) }
+
+// startArcs divides each half further. The first arc's voters then have no vote in the second half.
+func startArcs(t *testing.T, depth uint8) *halves {
 	for {
 		r := &halves{}
-		r.Ring = peertest.Start(t, peertest.Config{Peers: 12, Tune: func(i int, o *peer.Options) {
+		r.Ring = peertest.Start(t, peertest.Config{Peers: 6 << depth, Depth: &depth, Tune: func(i int, o *peer.Options) {
 			var self wire.Key
 			o.Configure = func(c *node.Config) { self = c.Card.Key; r.trusts.Store(i, c.Trust) }
 			o.Wrap = func(h host.Host, build func(host.Host) host.Machine) host.Machine {
@@ -47,7 +50,7 @@ func startHalves(t *testing.T) *halves {
 			return slices.ContainsFunc(r.Founding.Cohorts[arc].Voters, func(m wire.Member) bool { return m.ID == id })
 		}
 		r.first = slices.DeleteFunc(slices.Clone(r.Peers), func(p steward.Member) bool { return !votes(0, p.ID) })
-		if !slices.ContainsFunc(r.first, func(p steward.Member) bool { return votes(1, p.ID) }) {
+		if !slices.ContainsFunc(r.first, func(p steward.Member) bool { return votes(1<<depth-1, p.ID) || votes(1<<(depth-1), p.ID) }) {
 			return r
 		}
 		require.NoError(t, r.Close())
@@ -160,21 +163,47 @@ func TestAStewardTakesAFormerCouncilsCheckpointFromBothHalvesOfTheRing(t *testin
 
 // The steward knows only the voters of a captured arc, who keep her from the rest of the ring.
 func TestACapturedArcCannotSwallowARevocation(t *testing.T) {
+	revokeThroughCaptors(t, startArcs(t, 2))
+}
+
+// To the steward this is just the same as a ring with one arc down, in which a revocation must succeed.
+func TestACapturedHalfCannotSwallowARevocation(t *testing.T) {
 	if openbug.MayFail(t, "R84") {
 		return
 	}
-	r := startHalves(t)
-	shown, err := identity.NewTrust(identity.Ed25519, r.Founding.Charter)
-	require.NoError(t, err)
-	r.lying.Store(shown)
-	access, device := steward.Access{Via: addrsOf(r.first)}, []wire.Key{{7}}
+	revokeThroughCaptors(t, startHalves(t))
+}
+
+func TestARevocationIsConfirmedInBothHalvesThoughAnArcIsSilent(t *testing.T) {
+	r := startArcs(t, 2)
+	var up []steward.Member
+	for i, p := range r.Peers {
+		if r.inFirst(p.ID) {
+			require.NoError(t, r.Stop(i))
+		} else {
+			up = append(up, p)
+		}
+	}
+	require.NoError(t, r.revokeDevice(t, up[:1]))
+}
+
+func (r *halves) revokeDevice(t *testing.T, via []steward.Member) error {
+	access, device := steward.Access{Via: addrsOf(via)}, []wire.Key{{7}}
 	draft, _, err := r.Steward.DraftCheckpoint(t.Context(), access, steward.Changes{KeepAnchors: true, Revoke: device, Clients: device})
 	require.NoError(t, err)
 	_, err = r.Steward.SignCheckpoint(draft)
 	require.NoError(t, err)
-	if _, err = r.Steward.Publish(t.Context(), access); err == nil {
+	_, err = r.Steward.Publish(t.Context(), access)
+	return err
+}
+
+func revokeThroughCaptors(t *testing.T, r *halves) {
+	shown, err := identity.NewTrust(identity.Ed25519, r.Founding.Charter)
+	require.NoError(t, err)
+	r.lying.Store(shown)
+	if r.revokeDevice(t, r.first) == nil {
 		honest := slices.IndexFunc(r.Peers, func(p steward.Member) bool { return !r.inFirst(p.ID) })
-		require.Eventually(t, func() bool { return r.trustOf(honest).Revoked(device[0]) }, 10*time.Second, 50*time.Millisecond,
+		require.Eventually(t, func() bool { return r.trustOf(honest).Revoked(wire.Key{7}) }, 10*time.Second, 50*time.Millisecond,
 			"it was published, and the other arc has not heard of it")
 	}
 }

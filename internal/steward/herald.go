@@ -23,10 +23,21 @@ const (
 	slowLine = 256 << 10
 )
 
+// aim is how much a herald must bring about.
+type aim int
+
+const (
+	toLearn aim = iota
+	// toSpread wants one cohort's word that it has the steward's checkpoints.
+	toSpread
+	// toBeSure also wants word from beyond any one arc, which may be captured.
+	toBeSure
+)
+
 // herald swaps checkpoints with peers, and if it is to spread them asks for more peers to tell.
 type herald struct {
 	*visit
-	spread bool
+	aim aim
 	// revived spells out the cohorts that only stewards know of yet.
 	revived []*wire.Located
 	told    map[wire.Hint]*telling
@@ -37,7 +48,8 @@ type herald struct {
 	inOffice  map[wire.Hash]bool
 	witnesses identity.Witnesses
 	// heard is when a peer last answered for the first time.
-	heard time.Duration
+	heard     time.Duration
+	seekAgain time.Duration
 	// over is set once no more answers can come.
 	over bool
 }
@@ -60,12 +72,12 @@ type answer struct {
 }
 
 // swap brings a trust and the ring up to date with each other.
-func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust, spread bool) (*herald, error) {
+func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust, aim aim) (*herald, error) {
 	v, err := s.visitWith(trust, access)
 	if err != nil {
 		return nil, err
 	}
-	h := &herald{visit: v, spread: spread, told: map[wire.Hint]*telling{}, answers: map[wire.Key]*answer{}, cohorts: map[wire.Hash]*lineage.Cohort{}, inOffice: map[wire.Hash]bool{}}
+	h := &herald{visit: v, aim: aim, told: map[wire.Hint]*telling{}, answers: map[wire.Key]*answer{}, cohorts: map[wire.Hash]*lineage.Cohort{}, inOffice: map[wire.Hash]bool{}}
 	first := slices.Concat(v.seeds, s.voters)
 	for _, r := range s.known.Revived {
 		if lineage.AnchorAt(trust, r.Arc.Start).Cohort == r.Hash() {
@@ -84,15 +96,13 @@ func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust
 		for _, hint := range s.unseated { // the handshake shows a peer its revocation
 			v.loop.Send(host.Addr{ID: hint.ID, Dial: hint.Addr}, &wire.Checkpoints{})
 		}
-		if spread { // a long lineage takes a lookup
-			v.Locate(ring.Position(v.loop.Rand().Uint64()), true, func(d courier.Delivery) { h.note(d.Cohort.Cohort) })
-		}
 	})
 	v.until(ctx, access.patience(), func() bool {
 		for peer := range h.told {
 			h.tell(peer)
 		}
-		return h.finished() && (!spread || len(h.answers) == 0 || h.confirmed())
+		h.seek()
+		return h.finished() && (aim == toLearn || len(h.answers) == 0 || h.confirmed())
 	})
 	v.loop.Close()
 	h.over = true
@@ -103,6 +113,28 @@ func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust
 		return nil, ErrNoRing
 	}
 	return h, nil
+}
+
+// seek looks up a cohort in each half that has not confirmed, and tells its voters. A long lineage takes a lookup,
+// and in a large ring the peers that others name are seldom of one cohort.
+func (h *herald) seek() {
+	if h.aim == toLearn || h.loop.Elapsed() < h.seekAgain || h.confirmed() {
+		return
+	}
+	h.seekAgain = h.loop.Elapsed() + askAgainAfter
+	for i, confirmed := range h.halvesWith(h.confirms) {
+		if confirmed {
+			continue
+		}
+		h.Locate(ring.Arc{}.Halves()[i].Start|ring.Position(h.loop.Rand().Uint64()>>1), true, func(d courier.Delivery) {
+			h.note(d.Cohort.Cohort)
+			for _, voter := range h.reachable(d.Cohort.Cohort) {
+				if addr := h.Addr(voter); addr.Dial != "" {
+					h.tell(wire.Hint{ID: voter, Addr: addr.Dial})
+				}
+			}
+		})
+	}
 }
 
 // tell first asks what a peer has, and then sends what it lacks.
@@ -120,7 +152,7 @@ func (h *herald) tell(peer wire.Hint) {
 	}
 	to, a := host.Addr{ID: peer.ID, Dial: peer.Addr}, h.answerOf(peer)
 	t.again, t.times = now+askAgainAfter, t.times+1
-	if h.wantsCohorts() || h.spread && t.times == 1 {
+	if h.wantsCohorts() || h.aim > toLearn && t.times == 1 {
 		at := ring.Position(h.loop.Rand().Uint64())
 		if a != nil && t.times%2 == 0 {
 			at = a.position
@@ -152,7 +184,7 @@ func (h *herald) announce(to host.Addr) {
 
 // wantsCohorts is true while some cohort must say that the ring has the steward's checkpoints, or has one that she doubts.
 func (h *herald) wantsCohorts() bool {
-	return (h.spread || len(h.agreeing()) < len(h.answers)) && !h.confirmed()
+	return (h.aim > toLearn || len(h.agreeing()) < len(h.answers)) && !h.confirmed()
 }
 
 // answerOf matches by address a peer that was told without its id.
@@ -205,17 +237,36 @@ func (h *herald) reachable(cohort *lineage.Cohort) []wire.Key {
 	return slices.DeleteFunc(cohort.Coordinators(), h.trust.Revoked)
 }
 
-// confirmed reports whether more than f voters of a cohort agree, or all that the steward could tell.
+// confirmed reports whether a cohort has given its word. To be sure, one must in each half of the ring
+// that has several anchors: a captured arc lies in one half, and a silent arc leaves another there to ask.
 func (h *herald) confirmed() bool {
-	for _, cohort := range h.cohorts {
-		voters := h.reachable(cohort)
-		all := len(voters)
-		agree := len(slices.DeleteFunc(voters, func(id wire.Key) bool { return !h.agrees(h.answers[id]) }))
-		if (agree > cohort.Faults() || agree == all && h.inOffice[cohort.ID] && len(h.agreeing()) > 0) && !lineage.Retired(h.trust, cohort) {
-			return true
+	halves := h.halvesWith(h.confirms)
+	for i, half := range (ring.Arc{}).Halves() {
+		if h.aim == toBeSure && !halves[i] && lineage.AnchorAt(h.trust, half.Start).Arc.Depth > half.Depth {
+			return false
 		}
 	}
-	return false
+	return halves[0] || halves[1]
+}
+
+// confirms reports whether more than f voters of a cohort agree, or all that the steward could tell.
+func (h *herald) confirms(cohort *lineage.Cohort) bool {
+	voters := h.reachable(cohort)
+	all := len(voters)
+	agree := len(slices.DeleteFunc(voters, func(id wire.Key) bool { return !h.agrees(h.answers[id]) }))
+	return agree > cohort.Faults() || agree == all && h.inOffice[cohort.ID] && len(h.agreeing()) > 0
+}
+
+// halvesWith says which halves of the ring have such a cohort, that is not retired.
+func (h *herald) halvesWith(such func(*lineage.Cohort) bool) (found [2]bool) {
+	for _, cohort := range h.cohorts {
+		if such(cohort) && !lineage.Retired(h.trust, cohort) {
+			for i, half := range (ring.Arc{}).Halves() {
+				found[i] = found[i] || half.Overlaps(cohort.Arc.Arc)
+			}
+		}
+	}
+	return found
 }
 
 // finished waits for most of the peers that may be there, and a moment for the rest, since some are always away.
@@ -289,14 +340,7 @@ func (h *herald) take(from host.Sender, m *wire.CheckpointSwap, swaps bool) {
 
 // vouchedFor wants a cohort's word from each half of the ring. A captured arc lies in one, however it splits.
 func (h *herald) vouchedFor(have map[wire.Key]bool) bool {
-	var vouched [2]bool
-	for _, cohort := range h.cohorts {
-		if identity.CountAmong(cohort.Voters, have) > cohort.Faults() && !lineage.Retired(h.trust, cohort) {
-			for i, half := range (ring.Arc{}).Halves() {
-				vouched[i] = vouched[i] || half.Overlaps(cohort.Arc.Arc)
-			}
-		}
-	}
+	vouched := h.halvesWith(func(cohort *lineage.Cohort) bool { return identity.CountAmong(cohort.Voters, have) > cohort.Faults() })
 	return vouched[0] && vouched[1]
 }
 

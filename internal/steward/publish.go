@@ -22,18 +22,25 @@ const (
 var ErrNoRing = errors.New("the ring does not answer; give a running peer's address with --via")
 
 // Publish hands the steward's newest checkpoint to the ring, and says how many peers showed that
-// they have adopted it. Those must include an honest one: more than f voters of some cohort.
+// they have adopted it. Those must include an honest one: more than f voters of some cohort, in both
+// halves of a ring that has several arcs in each. A recovery needs only one, since every other arc may be lost too.
 func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err error) {
 	if s.trust != nil && s.trust.Charter().Serial == 0 {
 		return 0, errors.New("this steward has no checkpoint to publish: make one with `ringcohort checkpoint`")
 	}
 	const again = "try `ringcohort publish --via ADDR` with a running voter's address"
-	h, err := s.exchange(ctx, access, true)
+	aim := toBeSure
+	if u := s.known.Unpublished; u != nil && u.Revives {
+		aim = toSpread
+	}
+	h, err := s.exchange(ctx, access, aim)
 	switch {
 	case errors.Is(err, ErrNoRing) || err == nil && len(h.agreeing()) == 0:
 		return 0, errors.New("no peer confirmed the checkpoint: " + again)
 	case err != nil:
 		return 0, err
+	case !h.confirmed() && h.halvesWith(h.confirms) != [2]bool{}:
+		return 0, fmt.Errorf("%d peers have the checkpoint, but no arc confirmed it in one half of the ring, which may never hear of it: %s", len(h.agreeing()), again)
 	case !h.confirmed():
 		return 0, fmt.Errorf("too few voters of any one arc confirmed the checkpoint to be sure that it will spread: %s", again)
 	}
@@ -43,11 +50,11 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 // Refresh swaps checkpoints with the peers that the steward knows, since she never sees one that
 // others completed. It gives up early only if nothing listens at any of their addresses.
 func (s *Steward) Refresh(ctx context.Context, access Access) error {
-	_, err := s.exchange(ctx, access, false)
+	_, err := s.exchange(ctx, access, toLearn)
 	return err
 }
 
-func (s *Steward) exchange(ctx context.Context, access Access, spread bool) (*herald, error) {
+func (s *Steward) exchange(ctx context.Context, access Access, aim aim) (*herald, error) {
 	trust, err := s.Trust()
 	if err != nil {
 		return nil, err
@@ -55,7 +62,10 @@ func (s *Steward) exchange(ctx context.Context, access Access, spread bool) (*he
 	if err := s.dropIfHarmful(ctx, access); err != nil {
 		return nil, err
 	}
-	h, err := s.swap(ctx, access, trust.Fork(), spread || s.known.Unpublished != nil || len(access.Via) > 0)
+	if s.known.Unpublished != nil || len(access.Via) > 0 {
+		aim = max(aim, toSpread)
+	}
+	h, err := s.swap(ctx, access, trust.Fork(), aim)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +115,7 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 		return err
 	}
 	theirs := before.Fork()
-	if _, err := s.swap(ctx, access, theirs, false); err != nil {
+	if _, err := s.swap(ctx, access, theirs, toLearn); err != nil {
 		return err
 	}
 	merged := theirs.Fork()
