@@ -51,7 +51,7 @@ func (c *Client) List(group, after string, limit int, timeout time.Duration, don
 		return later(c, done, err)
 	}
 	from.after.Group = id
-	return c.page(cursor{from.after.Position(c.keys.app), from.after}, wire.Op{Kind: wire.OpList}, limit, timeout, done)
+	return c.vetList(cursor{from.after.Position(c.keys.app), from.after}, limit, timeout, done)
 }
 
 // Scan reads a page of all the app's keys.

@@ -218,3 +218,20 @@ func (r *request) vet(txn *Txn) {
 		r.start()
 	})
 }
+
+// vetList reads a page of a group once the file may be used.
+func (c *Client) vetList(from cursor, limit int, timeout time.Duration, done func(Page, error)) (cancel func()) {
+	op, deadline := wire.Op{Kind: wire.OpList}, c.host.Elapsed()+timeout
+	if c.vetting == nil {
+		return c.page(from, op, limit, timeout, done)
+	}
+	var stop func()
+	stop = c.vetting.await(from.at, timeout, func(refusal *Error) {
+		if refusal != nil {
+			done(Page{}, refusal)
+			return
+		}
+		stop = c.page(from, op, limit, deadline-c.host.Elapsed(), done)
+	})
+	return func() { stop() }
+}

@@ -56,6 +56,8 @@ func TestAMistypedOldFileIsRefusedWhereverTheAppsOneKeyLies(t *testing.T) {
 			require.ErrorIs(t, wrong.Put("{members}ada", "Lovelace"), errDenied)
 			_, err = wrong.Go(client.Txn{Checks: []client.Check{{Key: "{members}ada", Exists: new(false)}}}).Wait()
 			require.ErrorIs(t, err, errDenied)
+			_, err = listOf(r, wrong, "members")
+			require.ErrorIs(t, err, errDenied)
 		}
 		reply, err := oldFile(r, app.File, nil).Do(getOp("absent"), getOp("{members}ada"))
 		require.NoError(t, err)
