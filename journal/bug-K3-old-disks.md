@@ -36,5 +36,4 @@ are the same in both, and so is what it does. The argument holds, with three thi
 - *Other arcs and former members.* They may hold a later cohort or a certificate. Once a peer hears of one it stops, as above. In a ring of one arc, or with no handoff since the backup, they have nothing.
 - *State outside the home,* such as a counter in a TPM. That would tell, but not for a machine that is restored whole, and volunteers' machines offer none in common.
 
-`TestASavedWriteOutlivesTheRestoreOfEveryHome` shows the case, and is marked. Two smaller gaps are of the same kind. A client forgets what it has seen when its process ends. A fork is noticed only while one side
-still has its blocks at the other's height, or the later term is the shorter.
+`TestASavedWriteOutlivesTheRestoreOfEveryHome` shows the case, and is marked. A smaller gap is of the same kind: a client forgets what it has seen when its process ends.

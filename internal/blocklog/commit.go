@@ -27,7 +27,7 @@ func (l *Log) makeRoot(b *Block, cert *wire.Cert, staged bool) {
 		base := b.Base(l.cohort.ID)
 		b.Layer.Set(j.key(baseRecord), wire.Bytes(&base))
 	}
-	var records []kv.Change
+	records := l.noteMilestones(b)
 	if cert != nil {
 		records = append(records, kv.Change{Key: j.keyAt(certRecord, b.Height), Value: wire.Bytes(cert)})
 	}

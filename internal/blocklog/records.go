@@ -10,12 +10,13 @@ import (
 
 // The records under a cohort's prefix.
 const (
-	blockRecord  = 'b' // by height and hash; at or below the base, only committed ones
-	forkRecord   = 'f' // a certificate of another history
-	certRecord   = 'k' // by the height that it commits
-	markRecord   = 'm' // the hash of the last block whose changes were staged
-	baseRecord   = 'r'
-	safetyRecord = 's'
+	ancestryRecord = 'a'
+	blockRecord    = 'b' // by height and hash; at or below the base, only committed ones
+	forkRecord     = 'f' // a certificate of another history
+	certRecord     = 'k' // by the height that it commits
+	markRecord     = 'm' // the hash of the last block whose changes were staged
+	baseRecord     = 'r'
+	safetyRecord   = 's'
 )
 
 // journal names one cohort's records.
@@ -69,11 +70,12 @@ func Begin(cohort *lineage.Cohort, blank bool) []kv.Change {
 	})}
 }
 
-// Install is the record of a holder whose data has been copied at base. Blocks up to there are
-// cleared, since nothing shows that they were the committed ones.
-func Install(base *wire.Base) (kv.Change, []kv.Range) {
+// Install is the records of a holder whose data has been copied at base. Blocks up to there are
+// cleared, since nothing shows that they were the committed ones, and so is the ancestry.
+func Install(base *wire.Base) ([]kv.Change, []kv.Range) {
 	j := journal{cohort: base.Cohort}
-	return j.put(baseRecord, base), append(j.upTo(base.Height+1), kv.Prefixed(j.key(markRecord)))
+	changes := []kv.Change{j.put(baseRecord, base), j.put(ancestryRecord, &wire.Ancestry{Partial: true})}
+	return changes, append(j.upTo(base.Height+1), kv.Prefixed(j.key(markRecord)))
 }
 
 // Records is everything that a cohort's holder has stored here.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/blocksync"
 	"github.com/lanternfield/ringcohort/internal/commit"
 	"github.com/lanternfield/ringcohort/internal/handoff"
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -25,6 +26,9 @@ type holding struct {
 	finisher *commit.Finisher
 	// replacement is set while the copy is to take the place of whole data.
 	replacement *replacement
+	descent     descent
+	// backfill asks for the ancestry that a copy lacks.
+	backfill *blocksync.Inquiry
 	// invited is when enough voters last asked the peer to copy the arc, or when this was first looked at.
 	invited time.Duration
 	// unscrubbed is set if the last audit came to no verdict.
@@ -91,6 +95,12 @@ func (n *Node) unhold(h *holding) {
 func (h *holding) stop() {
 	h.stopReplica()
 	h.stopCopying()
+	h.stopAsking()
+}
+
+func (h *holding) stopAsking() {
+	h.descent.close()
+	h.stopBackfill()
 }
 
 func (h *holding) stopReplica() {
@@ -174,7 +184,7 @@ func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 		// A learner follows on until placement stops it.
 		if canRun(&cohort.Cohort) && (cohort.Has(n.self) || !old.Has(n.self) || n.planner.Lingers(r, cohort)) {
 			kept = append(kept, proved)
-			changes = append(append(changes, blocklog.Begin(cohort, r.Blank())...), save(recordOf(wire.DutyFollow, proved)))
+			changes = append(append(changes, blocklog.Begin(cohort, r.Blank())...), blocklog.Inherit(n.Disk, cohort), save(recordOf(wire.DutyFollow, proved)))
 		} else {
 			changes = append(changes, n.release(cohort.Arc.Arc, cohort, cohort.Start.Bytes))
 		}
@@ -183,7 +193,9 @@ func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 	n.Disk.AfterSync(func() {}) // others give up the old epoch on hearing that this peer holds the new
 	n.Log.Info("epoch ended", "arc", old.Arc.Arc, "epoch", old.Epoch, "arcs_after", len(next), "arcs_kept", len(kept))
 	for _, proved := range kept {
-		n.hold(proved).replica = r.Succeed(proved)
+		next := n.hold(proved)
+		next.replica = r.Succeed(proved)
+		n.completeAncestry(next)
 	}
 	displaced := r.Displaced()
 	for _, proved := range all {

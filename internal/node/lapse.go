@@ -78,7 +78,8 @@ func (n *Node) seatLapsed(cohort *lineage.Cohort) bool {
 
 func (o owner) Lapsed(cohort *lineage.Cohort) bool {
 	o.lapses.alarm.Within(0)
-	return o.seatLapsed(cohort)
+	h := o.holdingOf(cohort.ID)
+	return h != nil && h.descent.disputed || o.seatLapsed(cohort)
 }
 
 // noticeSleep comes before each message, since no timer runs while a machine sleeps.
@@ -104,7 +105,7 @@ func (n *Node) reviewSeats() {
 	n.lapses.rolls = map[wire.Hash]*roll{}
 	for _, h := range n.holdings {
 		switch r, stamp := h.replica, n.lastStamp(h.arc()); {
-		case r == nil || h.halted():
+		case r == nil || h.halted() || h.descent.disputed:
 		case h.lapsed():
 			n.seekWord(h, earlier[h.cohort.ID])
 		case (!awake || r.Out()) && n.seatLapsed(h.cohort.Cohort):

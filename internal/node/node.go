@@ -194,6 +194,10 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 		n.onHaltQuery(from, m)
 	case *wire.NotHalted:
 		n.onNotHalted(from, m)
+	case *wire.AncestryAsk:
+		n.onAncestryAsk(from, m)
+	case *wire.AncestryAnswer:
+		n.onAncestryAnswer(from, m)
 	case *wire.Located:
 		n.onLocated(from, m)
 	case *wire.Neglect:
@@ -269,11 +273,12 @@ func (n *Node) upkeep() {
 		n.pruned = now
 	}
 	for _, h := range n.holdings {
-		if h.replica == nil || !h.replica.Current() || h.halted() || n.overlay.Down(h.replica.Coordinator()) {
+		if h.replica == nil || !h.replica.Current() || h.halted() || h.descent.disputed || n.overlay.Down(h.replica.Coordinator()) {
 			n.lookUp(h.arc().Start) // its whole cohort may have been replaced
 		}
 		if h.replica != nil {
 			h.replica.Compare()
+			n.completeAncestry(h)
 			if prune {
 				h.replica.Prune()
 			}

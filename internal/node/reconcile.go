@@ -60,18 +60,21 @@ func (n *Node) giveUpReplay(h *holding, at ring.Position) {
 	if h.replica != nil {
 		h.replica.CheckDescent(newest)
 	}
-	switch {
+	holdsBack := func(h *holding) bool {
+		return h.forked() && newest.Generation == h.cohort.Generation || !n.mayGiveUp(h, newest, func() { n.giveUpReplay(h, at) })
+	}
+	switch runs := canRun(&newest.Cohort.Cohort); {
 	case h.forked() && newest.Generation == h.cohort.Generation:
-	case !canRun(&newest.Cohort.Cohort):
-		n.drop(h, newest.Cohort)
-	case n.revive(h, newest):
-	case h.replica != nil && h.replica.Base().Height > h.outdatedHeight && newest.Generation == h.cohort.Generation:
+	case runs && n.revive(h, newest):
+	case runs && h.replica != nil && h.replica.Base().Height > h.outdatedHeight && newest.Generation == h.cohort.Generation:
 		n.reconcile(at, n.self)
-	case n.awaitsSuccessor(h, newest):
+	case runs && n.awaitsSuccessor(h, newest):
 		n.reconcile(at, n.self)
-	case newest.Has(n.self) || !h.cohort.Has(n.self) && newest.Arc == h.cohort.Arc:
-		n.copyAfresh(newest)
-	default:
+	case runs && (newest.Has(n.self) || !h.cohort.Has(n.self) && newest.Arc == h.cohort.Arc):
+		if !slices.ContainsFunc(n.overlapping(newest.Arc.Arc), holdsBack) {
+			n.copyAfresh(newest)
+		}
+	case !holdsBack(h):
 		n.drop(h, newest.Cohort)
 	}
 }
@@ -131,9 +134,11 @@ func (n *Node) startCopy(h *holding) {
 
 func (n *Node) copied(h *holding, base wire.Base) {
 	installed, cleared := blocklog.Install(&base)
-	n.Disk.Write([]kv.Change{installed, save(recordOf(wire.DutyFollow, h.cohort)), n.scrubTurn(h.arc())}, cleared...)
+	n.Disk.Write(append(installed, save(recordOf(wire.DutyFollow, h.cohort)), n.scrubTurn(h.arc())), cleared...)
 	n.Disk.AfterSync(func() {})
 	n.Log.Info("copied", "arc", h.arc(), "height", base.Height)
 	h.copy = nil
+	h.stopBackfill()
 	n.open(h)
+	n.completeAncestry(h)
 }

@@ -123,6 +123,7 @@ func (n *Node) saveCheckpoints() {
 	n.serial = n.Trust.Charter().Serial
 	n.Disk.Write([]kv.Change{{Key: checkpointsKey, Value: wire.Append(nil, &wire.Lineage{Checkpoints: n.Trust.Since(0)})}})
 	n.haltReplaced()
+	n.doubtRivals()
 	n.Disk.AfterSync(func() {})
 	n.settle.Within(0)
 }

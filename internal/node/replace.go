@@ -34,14 +34,16 @@ func (h *holding) goal() *lineage.Proved {
 // stranded mends a holding that lags by more than blocks can mend. Its replica runs on until
 // there is something better, and what it promised as a voter still stands afterwards.
 func (n *Node) stranded(h *holding) {
-	if h.copy == nil {
+	if h.copy == nil && h.descent.retry == nil && n.mayGiveUp(h, h.cohort, func() { n.stranded(h) }) {
 		n.replace(h, h.cohort)
 	}
 }
 
 // rotten mends a holding whose data differs from the voters'.
 func (n *Node) rotten(h *holding) {
-	n.stranded(h)
+	if h.copy == nil {
+		n.replace(h, h.cohort)
+	}
 	h.replacement.rotten = true
 	h.replacement.closeReplica()
 }
@@ -111,6 +113,7 @@ func (r *replacement) GiveUp() (changes []kv.Change, cleared []kv.Range) {
 	if h.outdated != nil {
 		h.outdated.Close()
 	}
+	h.stopAsking()
 	*h = holding{cohort: r.cohort, copy: h.copy}
 	n.settle.Within(0)
 	return changes, cleared

@@ -35,7 +35,8 @@ func TestEachHalfOfASplitCountsItsOwnHolders(t *testing.T) {
 			_, asks := m.(*wire.CopyAsk)
 			copying = copying || asks && from == behind.Host
 			_, isLocated := m.(*wire.Located)
-			return to != behind.Host || isLocated && slices.ContainsFunc(tellers, func(p *simring.Peer) bool { return p.Host == from })
+			_, isAncestry := m.(*wire.AncestryAnswer)
+			return to != behind.Host || (isLocated || isAncestry) && slices.ContainsFunc(tellers, func(p *simring.Peer) bool { return p.Host == from })
 		}
 		for _, p := range tellers {
 			for _, half := range halves {

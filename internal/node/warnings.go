@@ -25,7 +25,7 @@ func (n *Node) warnings() []string {
 	warnings = append(warnings, n.rulesWarnings()...)
 	warnings = append(warnings, n.orphanWarnings()...)
 	for _, h := range n.holdings {
-		if h.forked() {
+		if h.forked() || h.descent.disputed && h.replica != nil {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s has two histories, as when many homes are restored from backups. This peer keeps its own, at height %d, and has stopped. "+
 					"Stop the peers whose history is to be given up, and have the stewards run `ringcohort recover '%[1]s'`", h.arc(), h.replica.Base().Height))

@@ -1,11 +1,24 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
+
+// flushDelay is how long a commit waits for the sync of the next vote.
+const flushDelay = 50 * time.Millisecond
+
+// flushCommit makes the last commit durable if no vote has. A holder that forgot it in a crash would take
+// a history without that block for an ordinary change of term.
+func (r *Replica) flushCommit() {
+	if r.voter.Promises().Voted == r.votedAtCommit {
+		r.log.AfterSync(func() {})
+	}
+}
 
 // Observe takes in a certificate that has not been checked, and fetches from a peer whatever
 // blocks it needs. It reports false for a forgery that would have been news.
@@ -80,6 +93,10 @@ func (r *Replica) apply(b *blocklog.Block, cert *wire.Cert) {
 		r.mempool.Weigh(b)
 	}
 	r.log.Commit(b, cert)
+	if len(b.Entries) > 0 {
+		r.votedAtCommit = r.voter.Promises().Voted
+		r.flush.Within(flushDelay)
+	}
 	r.terms.Committed(b.Height)
 	r.mempool.Answer(b, cert)
 	if r.lead != nil {

@@ -87,6 +87,9 @@ type Replica struct {
 
 	voting voting
 	halt   halt
+	flush  *host.Alarm
+	// votedAtCommit is the last round signed before the last block with entries was committed.
+	votedAtCommit wire.Round
 	// lead is nil unless this process took the present term as its coordinator.
 	lead *proposer
 }
@@ -119,7 +122,7 @@ func (r *Replica) Succeed(cohort *lineage.Proved) *Replica {
 func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safety.Voter) *Replica {
 	r := &Replica{Env: env, cohort: cohort, self: env.Signer.Key(), abridged: parcel.Inbox{Store: env.Parcels}}
 	r.log = blocklog.Open(env.Disk, cohort.Cohort)
-	r.halt = r.openHalt()
+	r.halt, r.flush = r.openHalt(), host.NewAlarm(env.Host, r.flushCommit)
 	r.voter = openVoter(safety.Config{
 		Trust: env.Trust, Signer: env.Signer, Cohort: cohort.Cohort,
 		Store: r.log, Promises: r.log.Promises(), Nonce: host.NewID(env.Host), Halted: r.halt.on || r.halt.lapsed,

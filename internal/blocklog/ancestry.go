@@ -1,0 +1,86 @@
+package blocklog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Blocks are soon pruned, and lineages skip epochs, so neither shows whether a later state descends from
+// an earlier one. A holder therefore keeps the first and last block of each term. That tells any two histories
+// apart, since they part only where more than f voters restart, and those always open a term.
+
+// MaxMilestones is how many a holder keeps, which is some weeks' in a busy arc.
+const MaxMilestones = 4096
+
+func milestoneOf(base wire.Base) wire.Milestone {
+	since := base.Height - base.Round.Step
+	if base.Round.Term == 0 { // its step 0 is the epoch's start
+		since++
+	}
+	return wire.Milestone{Since: since, Height: base.Height, Block: binary.BigEndian.Uint64(base.Block[:])}
+}
+
+// Contradicts reports whether two milestones cannot be of one history.
+func Contradicts(a, b wire.Milestone) bool {
+	return a.Height == b.Height && a.Block != b.Block || a.Since != b.Since && a.Since <= b.Height && b.Since <= a.Height
+}
+
+func (j *journal) milestones(disk kv.Reader) (ancestry wire.Ancestry) {
+	if stored := disk.Get(j.key(ancestryRecord)); stored != nil {
+		kv.MustParse(stored, &ancestry)
+	}
+	return ancestry
+}
+
+// merged keeps one milestone for each height, the earlier of those given.
+func merged(known []wire.Milestone, more ...wire.Milestone) []wire.Milestone {
+	all := slices.Concat(known, more)
+	slices.SortStableFunc(all, func(a, b wire.Milestone) int { return cmp.Compare(a.Height, b.Height) })
+	all = slices.CompactFunc(all, func(a, b wire.Milestone) bool { return a.Height == b.Height })
+	return all[max(len(all)-MaxMilestones, 0):]
+}
+
+// noteMilestones gives what to store as a child of the root is committed.
+func (l *Log) noteMilestones(b *Block) []kv.Change {
+	first := l.root.Hash == l.cohort.ID
+	opens := first || b.Round.Term != l.root.Round.Term
+	if l.root.Heirs != nil || !opens && b.Heirs == nil { // the next epoch uses the heights after an ending again
+		return nil
+	}
+	ancestry := l.journal.milestones(l.disk)
+	if opens && !first {
+		ancestry.Milestones = append(ancestry.Milestones, milestoneOf(l.root.Base(l.cohort.ID)))
+	}
+	ancestry.Milestones = merged(ancestry.Milestones, milestoneOf(b.Base(l.cohort.ID)))
+	return []kv.Change{l.journal.put(ancestryRecord, &ancestry)}
+}
+
+// Ancestry is that of a cohort's holder, up to its last committed block.
+func Ancestry(disk kv.Reader, cohort wire.Hash) wire.Ancestry {
+	j := journal{cohort}
+	ancestry := j.milestones(disk)
+	if stored := disk.Get(j.key(baseRecord)); stored != nil {
+		var base wire.Base
+		kv.MustParse(stored, &base)
+		if base.Block != cohort {
+			ancestry.Milestones = merged(ancestry.Milestones, milestoneOf(base))
+		}
+	}
+	return ancestry
+}
+
+// Inherit carries an ended epoch's ancestry into the next.
+func Inherit(disk kv.Reader, next *lineage.Cohort) kv.Change {
+	return (&journal{next.ID}).put(ancestryRecord, new((&journal{next.Previous}).milestones(disk)))
+}
+
+// Complete adds the milestones from before a copy.
+func Complete(disk kv.Reader, cohort wire.Hash, earlier []wire.Milestone) kv.Change {
+	j := journal{cohort}
+	return j.put(ancestryRecord, &wire.Ancestry{Milestones: merged(j.milestones(disk).Milestones, earlier...)})
+}

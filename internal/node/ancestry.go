@@ -1,0 +1,78 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/blocksync"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/roster"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// strangersMilestones are enough to judge one term.
+const strangersMilestones = 4
+
+func (n *Node) inquirer() blocksync.Inquirer {
+	return blocksync.Inquirer{Host: n.Host, Trust: n.Trust, Peers: n.overlay, Self: n.self}
+}
+
+// completeAncestry has a holding that began from a copy learn what came before, so that the arc
+// remembers its past however its voters change.
+func (n *Node) completeAncestry(h *holding) {
+	if h.replica == nil || h.backfill != nil || !blocklog.Ancestry(n.Disk, h.cohort.ID).Partial {
+		return
+	}
+	h.backfill = n.inquirer().Inquire(h.cohort.Cohort, 0, h.replica.Base().Height, func() {
+		if h.backfill.Over() {
+			n.Disk.Write([]kv.Change{blocklog.Complete(n.Disk, h.cohort.ID, h.backfill.Agreed())})
+			h.stopBackfill()
+		}
+	})
+}
+
+func (h *holding) stopBackfill() {
+	if h.backfill != nil {
+		h.backfill.Close()
+		h.backfill = nil
+	}
+}
+
+func (n *Node) onAncestryAsk(from host.Sender, ask *wire.AncestryAsk) {
+	switch h := n.holdingOf(ask.Cohort); {
+	case !from.IsPeer():
+	case h == nil:
+		n.route(from.ID, ask.Cohort, ask)
+	case ask.Voter != n.self:
+		if from.ID == ask.Asker && h.cohort.Seat(ask.Voter) >= 0 {
+			n.send(ask.Voter, ask)
+		}
+	case h.whole():
+		limit := strangersMilestones
+		if n.admits(h.cohort.Cohort, from.ID) {
+			limit = blocklog.MaxMilestones
+		}
+		own := blocklog.Ancestry(n.Disk, h.cohort.ID).Milestones
+		roster.SendLong(n.Host, from.Addr, blocksync.AnswerAncestry(n.Trust, n.Signer, ask, own, limit))
+	}
+}
+
+func (n *Node) onAncestryAnswer(from host.Sender, answer *wire.AncestryAnswer) {
+	switch ask := &answer.Ask; {
+	case !from.IsPeer():
+	case ask.Asker != n.self:
+		if h := n.holdingOf(ask.Cohort); h != nil && from.ID == ask.Voter && h.cohort.Seat(from.ID) >= 0 && answer.Msgsize() <= maxParkedBytes {
+			roster.SendLong(n.Host, n.overlay.Addr(ask.Asker), answer)
+		}
+	default:
+		for _, h := range slices.Clone(n.holdings) {
+			if h.backfill != nil {
+				h.backfill.Hear(answer)
+			}
+			for _, q := range slices.Clone(h.descent.inquiries) {
+				q.Hear(answer)
+			}
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/blocksync"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A holder that cannot reach a later state by blocks asks that state's voters whether its own last block
+// is in their past, before it gives anything up. If not, it keeps its data, leaves its seat empty and warns.
+// That is no halt, and nothing of it is stored: retired keys can make up such voters, so a checkpoint, a
+// restart or a later cohort has it ask again.
+
+// descent is a holding's questions about its last committed block.
+type descent struct {
+	// own is the milestones of the holding's last term.
+	own       []wire.Milestone
+	inquiries []*blocksync.Inquiry
+	// witnesses are the cohorts that must all deny the block. They are the holders of the arc's two ends, since one half may be captured.
+	witnesses []wire.Hash
+	// retry is set while the holding waits, and runs once it may give its data up.
+	retry    func()
+	disputed bool
+}
+
+func (d *descent) close() {
+	for _, q := range d.inquiries {
+		q.Close()
+	}
+	d.inquiries, d.retry = nil, nil
+}
+
+func (n *Node) lastTerm(h *holding) []wire.Milestone {
+	all := blocklog.Ancestry(n.Disk, h.cohort.ID).Milestones
+	return slices.DeleteFunc(slices.Clone(all), func(m wire.Milestone) bool { return m.Since != all[len(all)-1].Since })
+}
+
+// mayGiveUp reports whether a holding's data may yield to a later cohort's, or to its own cohort's.
+// If not it asks, and calls retry should that change. A later generation is the stewards' choice.
+func (n *Node) mayGiveUp(h *holding, later *lineage.Proved, retry func()) bool {
+	if !h.whole() || later.Generation != h.cohort.Generation || h.replacement != nil && h.goal().ID == later.ID {
+		return true
+	}
+	d, own := &h.descent, n.lastTerm(h)
+	if len(own) == 0 {
+		return true
+	}
+	if !slices.Equal(own, d.own) {
+		d.close()
+	}
+	earlier := d.inquiries
+	d.own, d.retry, d.inquiries, d.witnesses = own, retry, nil, nil
+	inquire := func(cohort *lineage.Cohort) {
+		of := func(q *blocksync.Inquiry) bool { return q.Cohort.ID == cohort.ID }
+		if i := slices.IndexFunc(earlier, of); i >= 0 {
+			d.inquiries, earlier = append(d.inquiries, earlier[i]), slices.Delete(earlier, i, i+1)
+		} else if !slices.ContainsFunc(d.inquiries, of) {
+			last := own[len(own)-1]
+			d.inquiries = append(d.inquiries, n.inquirer().Inquire(cohort, last.Since, last.Height, func() { n.heardOfDescent(h) }))
+		}
+	}
+	inquire(later.Cohort)
+	for _, end := range []ring.Position{h.arc().Start, h.arc().Last()} {
+		witness := later
+		if !later.Arc.Contains(end) {
+			witness = n.newestAt(end)
+		}
+		d.witnesses = append(d.witnesses, witness.ID)
+		if witness.Outranks(h.cohort.Cohort) && witness.Generation == later.Generation {
+			inquire(witness.Cohort)
+		} else if witness != later {
+			n.lookUp(end)
+		}
+	}
+	for _, q := range earlier {
+		q.Close()
+	}
+	return n.judgeDescent(h)
+}
+
+func (n *Node) heardOfDescent(h *holding) {
+	if retry := h.descent.retry; retry != nil && n.judgeDescent(h) {
+		retry()
+	}
+}
+
+// judgeDescent reports whether some cohort has cleared the holding.
+func (n *Node) judgeDescent(h *holding) (cleared bool) {
+	d := &h.descent
+	undecided := slices.Clone(d.witnesses)
+	for _, q := range d.inquiries {
+		switch q.Descent(d.own) {
+		case blocksync.Pending:
+		case blocksync.Diverges:
+			q.Close()
+			undecided = slices.DeleteFunc(undecided, func(id wire.Hash) bool { return id == q.Cohort.ID })
+		case blocksync.Forgotten:
+			n.Log.Warn("too few voters can say whether the arc still descends from this peer's copy, which it gives up", "arc", h.arc())
+			fallthrough
+		case blocksync.Extends:
+			d.close()
+			d.inquiries, d.disputed = []*blocksync.Inquiry{q}, false // its answers still hold
+			return true
+		}
+	}
+	if len(undecided) == 0 && !d.disputed {
+		n.Log.Error("the arc has two histories; this peer keeps its own, and stops", "arc", h.arc(), "height", d.own[len(d.own)-1].Height)
+		d.disputed = true
+		if h.replica != nil {
+			n.reopen(h)
+		}
+	}
+	return false
+}
+
+// doubtRivals follows a new checkpoint, from which the cohorts that a holding has not followed must be proved again.
+func (n *Node) doubtRivals() {
+	for _, h := range n.holdings {
+		if h.descent.disputed {
+			h.descent.close()
+			h.descent.disputed = false
+			n.directory.Forget(h.arc())
+			n.directory.Add(h.cohort)
+			n.lookUp(h.arc().Start)
+		}
+	}
+}

@@ -1,0 +1,247 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// absence is a ring of four voters, with one holder that crashed after "saved" was written.
+type absence struct {
+	*world
+	absent *simring.Peer
+}
+
+// newAbsence stops the holder that pick chooses. With restore, every other home then goes back to before that write.
+func newAbsence(t *testing.T, seed uint64, peers int, restore bool, pick func(*world) *simring.Peer) *absence {
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(peers), Arcs: 1, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 64}})
+	w.Filter(nil)
+	w.put("k", "old")
+	w.Run(3 * time.Second)
+	backups := map[*simring.Peer]*kv.Memory{}
+	for _, p := range w.Peers {
+		backups[p] = p.Disk().Backup()
+	}
+	w.put("k", "saved")
+	w.Run(3 * time.Second)
+	a := &absence{w, pick(w)}
+	a.absent.Kill()
+	if restore {
+		others := slices.DeleteFunc(slices.Clone(w.Peers), func(p *simring.Peer) bool { return p == a.absent || !p.Up() })
+		killAll(others)
+		for _, p := range others {
+			p.Disk().Restore(backups[p])
+		}
+		restartAll(others)
+		w.app = w.NewApp("shop")
+	}
+	w.Run(10 * time.Second)
+	for range 10 {
+		w.put("other", "v")
+	}
+	return a
+}
+
+func lastVoter(w *world) *simring.Peer    { return w.voters("k")[3] }
+func firstStandby(w *world) *simring.Peer { return w.Standbys(0)[0] }
+
+// turnOver replaces every peer that is running, one at a time.
+func (a *absence) turnOver(newcomer func(i int) simring.PeerConfig) {
+	for i, p := range slices.Clone(a.Peers) {
+		a.Join(newcomer(i))
+		a.Run(time.Minute)
+		if p.Up() {
+			p.Leave()
+			require.True(a.t, a.Await(time.Hour, func() bool { return !p.Up() }), "set-up: it leaves")
+		}
+	}
+}
+
+func (a *absence) split() {
+	s := a.newSteward("k")
+	smaller := *s.trust.Charter()
+	smaller.Serial, smaller.Settings.ArcPeers = 1, 2
+	require.NoError(a.t, s.trust.Adopt(new(a.Genesis.Sign(smaller))))
+	s.tellAll(&wire.Checkpoints{Chain: s.trust.Since(0)})
+	require.True(a.t, a.Await(3*time.Hour, func() bool { return a.Arc(0).Arc != "*" }), "set-up: the arc splits")
+}
+
+func (a *absence) checkpoint() {
+	s := a.newSteward("k")
+	s.tellAll(&wire.Locate{Position: s.at})
+	s.publish(s.lost.Cohort)
+}
+
+// comeBack starts the absent holder, and tells it where the others are now.
+func (a *absence) comeBack() (height uint64) {
+	a.absent.Restart()
+	height = a.absent.Holding(0).Height
+	for _, p := range a.Peers {
+		if p.Up() && p != a.absent && p.Addr().Dial != "" {
+			a.absent.Process().Send(p.Addr(), &wire.Locate{})
+		}
+	}
+	a.Run(5 * time.Minute)
+	return height
+}
+
+func (a *absence) expectKept() {
+	height := a.comeBack()
+	require.True(a.t, warns(a.absent, "has two histories"), "%+v", a.absent.Node.Status())
+	require.Equal(a.t, height, a.absent.Holding(0).Height)
+}
+
+func (a *absence) expectMovedOn() {
+	height := a.comeBack()
+	require.False(a.t, warns(a.absent, "has two histories"))
+	if held := a.absent.Holding(0); held != nil {
+		require.Greater(a.t, held.Height, height)
+	}
+}
+
+// In each case the others have pruned the blocks at the holder's height, and no path shows where they parted from it.
+func TestAHolderGivesItsDataUpOnlyToItsDescendants(t *testing.T) {
+	t.Parallel()
+	servers := func(int) simring.PeerConfig { return simring.PeerConfig{} }
+	for name, c := range map[string]struct {
+		peers     int
+		pick      func(*world) *simring.Peer
+		meanwhile func(*absence)
+	}{
+		"in its own epoch":          {4, lastVoter, func(*absence) {}},
+		"it was a standby":          {6, firstStandby, func(a *absence) { a.Join(simring.PeerConfig{}) }},
+		"every other peer has left": {5, lastVoter, func(a *absence) { a.turnOver(servers) }},
+		"the arc has split":         {6, firstStandby, (*absence).split},
+		"a checkpoint names the others": {5, lastVoter, func(a *absence) {
+			a.Run(10 * time.Minute)
+			a.checkpoint()
+		}},
+	} {
+		for restored, expect := range map[bool]func(*absence){true: (*absence).expectKept, false: (*absence).expectMovedOn} {
+			t.Run(fmt.Sprint(name, ", restored ", restored), func(t *testing.T) {
+				t.Parallel()
+				a := newAbsence(t, 1, c.peers, restored, c.pick)
+				c.meanwhile(a)
+				a.Run(40 * time.Minute)
+				expect(a)
+			})
+		}
+	}
+}
+
+// The arc is idle after the write, so no later vote syncs the news that it was committed.
+func TestAHolderThatCrashesKnowsWhatItHadCommitted(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		for _, pick := range []func(*world) *simring.Peer{lastVoter, firstStandby} {
+			var committed uint64
+			a := newAbsence(t, seed+1, 5, false, func(w *world) *simring.Peer {
+				committed = pick(w).Holding(0).Height
+				return pick(w)
+			})
+			a.absent.Restart()
+			require.Equal(t, committed, a.absent.Holding(0).Height, "seed %d", seed+1)
+		}
+	}
+}
+
+func TestTheStewardsCanRecoverTheHistoryThatAHolderKept(t *testing.T) {
+	t.Parallel()
+	a := newAbsence(t, 1, 6, true, firstStandby)
+	a.Run(40 * time.Minute)
+	a.expectKept()
+	killAll(a.Peers)
+	a.absent.Restart()
+	s := a.newSteward("k")
+	s.publish(s.plan().Revived)
+	a.Run(10 * time.Second)
+	a.Join(simring.PeerConfig{})
+	a.app = a.NewApp("shop")
+	a.expect("k", "saved")
+}
+
+// The keys of a sleeper's cohort leak once it is retired. They make up an heir whose one voter denies the sleeper's blocks.
+func TestRetiredKeysHoldASleeperBackOnlyUntilItHasTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	expectSleeperBack(t, wire.Round{Term: 1000})
+}
+
+// They also sign a commit in an early round, which is proof of two histories.
+func TestRetiredKeysCannotHaltASleeperForGood(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R100") {
+		return
+	}
+	expectSleeperBack(t, wire.Round{})
+}
+
+// The others have changed term so often that they no longer know the holder's height.
+func TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R32") {
+		return
+	}
+	a := newAbsence(t, 1, 4, true, lastVoter)
+	for range blocklog.MaxMilestones/2 + 10 {
+		a.Coordinator(0).Restart()
+		a.put("other", "v")
+	}
+	a.Run(30 * time.Minute)
+	a.expectKept()
+}
+
+func expectSleeperBack(t *testing.T, forged wire.Round) {
+	a := newAbsence(t, 1, 5, false, lastVoter)
+	require.True(t, a.Await(time.Hour, func() bool { return !slices.Contains(a.voters("k"), a.absent) }))
+	liar := a.Add(simring.PeerConfig{})
+	a.Run(longOutage)
+	a.checkpoint()
+
+	founders := a.Genesis.Founding.Cohorts[0]
+	link := func(from wire.Cohort, next *wire.Cohort) wire.Link {
+		end := wire.Cert{Vote: wire.Vote{Cohort: from.Hash(), Round: forged, Height: 1000, Commit: &wire.Commit{Next: []wire.Hash{next.Hash()}}}}
+		for seat, voter := range from.Voters {
+			end.Quorum.Signers |= 1 << seat
+			end.Quorum.Signatures = append(end.Quorum.Signatures, a.Peer(voter.ID).Signer.Sign(a.absent.Trust.Digest(lineage.PurposeVote, &end.Vote)))
+		}
+		return wire.Link{Cohort: from, End: end}
+	}
+	bridge := founders
+	bridge.Epoch = 1000
+	heir := bridge
+	heir.Epoch, heir.Previous, heir.Voters, heir.Standbys = 1001, bridge.Hash(), []wire.Member{{ID: liar.ID(), Public: true}}, nil
+	proof := &wire.Lineage{Links: []wire.Link{link(founders, &founders), link(bridge, &heir)}, Cohort: heir}
+	madeUp, err := lineage.NewCohort(heir)
+	require.NoError(t, err)
+	liar.Disk().Write(append(blocklog.Begin(madeUp, false),
+		blocklog.Complete(liar.Disk(), madeUp.ID, []wire.Milestone{{Since: 0, Height: 1000}}),
+		kv.Change{Key: heir.Arc.Key([]byte("nh")), Value: wire.Bytes(&wire.Holding{Duty: wire.DutyFollow, Arc: heir.Arc, Lineage: *proof})}))
+
+	heal := a.Partition(a.absent.Host, liar.Host)
+	liar.Restart()
+	a.absent.Restart()
+	a.Run(time.Second)
+	liar.Process().Send(a.absent.Addr(), &wire.Located{Lineage: proof, Holds: true, Hints: []wire.Hint{{ID: liar.ID(), Addr: liar.Addr().Dial}}})
+	a.Run(time.Minute)
+	require.True(t, warns(a.absent, "has two histories"), "set-up: it is fooled")
+	require.Equal(t, founders.Hash(), a.absent.Holding(0).Cohort)
+
+	liar.Kill()
+	heal()
+	require.True(t, a.Await(time.Hour, func() bool {
+		held := a.absent.Holding(0)
+		return held != nil && held.Current && held.Cohort == a.Arc(0).Cohort
+	}), "%+v", a.absent.Node.Status())
+	require.False(t, warns(a.absent, "has two histories"))
+}
