@@ -75,6 +75,21 @@ var bugs = []struct {
 		},
 		[]string{"no_minority_answers"},
 	},
+	{
+		"a late change of voters", "newcomers",
+		[]edit{{"placement/window.go", "return now-w.churned < windowLasts && !twice", "return now-w.churned < windowLasts && !twice || now-w.churned > 2*windowLasts"}},
+		[]string{"settles"},
+	},
+	{
+		"a third change of voters", "newcomers",
+		[]edit{{"placement/window.go", "&& !twice", "&& (twice || !twice)"}, {"placement/wait.go", "differs && (still ||", "differs && (true || still ||"}},
+		[]string{"cohort_changes"},
+	},
+	{
+		"a ready peer that is passed over", "newcomers",
+		[]edit{{"placement/decide.go", "votes || marks&", "votes || member.Position%2 == 0 && marks&"}},
+		[]string{"settles"},
+	},
 }
 
 // build compiles the simulator with edits.
