@@ -15,6 +15,7 @@ A nearer peer may lack a vote only as `docs/promises.md` lists under "Lulls".
 | a peer that shed the arc offers it again, and is not invited | failed, while inviting it failed `no_bouncing` | passes |
 
 **Tests.** `TestANearerPeerWaitsOnlyIfItsCopyWasLate`, `TestALateChangeForSafetyFailsAndIsNamed` and `TestCohortChanges` plant each case in a record.
+`TestTheCheckerCatchesPlantedBugs` plants a late change, a third change and a passed-over peer in the product.
 
 **Left.** A quick copy that the product begins between 45 and 60 s passes as late. New data that forces a split does not start the clock again, so such a run fails.
 `TestTheWindowNarrowsOnAFullUplink` still has only its eased limit, on the median.

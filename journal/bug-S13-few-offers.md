@@ -8,4 +8,4 @@
 
 **Test.** `simring/few_offers_test.go`.
 
-**Left.** A willing peer that is no voter's neighbour, and is not among those 42, is [still not found](bug-R27-far-willing-peer.md). That needs fewer than about one peer in fifty to offer.
+**Left.** A willing peer that is no voter's neighbour, and is not among those 42, was [still not found](bug-R27-far-willing-peer.md). That needs fewer than about one peer in fifty to offer.

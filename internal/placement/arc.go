@@ -28,6 +28,8 @@ type arcState struct {
 	sharedAt time.Duration
 	// vacancy times a voter's being in doubt, and unfilled there being nobody ready to take its seat.
 	vacancy, unfilled spell
+	// starved times there being too few willing peers, of those that this voter knows, to keep the floor.
+	starved spell
 	// oversized times the arc's being due a split, and splitting its seeming so.
 	oversized, splitting spell
 	wait                 wait
@@ -62,6 +64,7 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	a.wait.begin(now, newVoters)
 	a.spared = slices.DeleteFunc(slices.Clone(old.replacing), func(id wire.Key) bool { return cohort.Seat(id) < 0 })
 	a.docket.evaded = old.docket.evaded || slices.ContainsFunc(a.spared, func(id wire.Key) bool { return slices.Contains(old.spared, id) })
+	a.starved = old.starved
 	a.window = old.windowAfter(cohort, newVoters)
 	for _, w := range old.watches {
 		// A peer that has lost its place has let its copy go, and an answer about a whole arc says nothing of a half.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -118,9 +117,6 @@ func TestAnArcGoesBackToAPeerThatShedItOnlyForChurn(t *testing.T) {
 }
 
 func TestAnArcDoesNotGoBackToAPeerThatShedItAndRestarted(t *testing.T) {
-	if openbug.Fails(t, "R21") {
-		return
-	}
 	r := newRing(t, 1, 40, 0)
 	r.estimate = 16
 	p := r.voter(r.arcs[0], 5)
@@ -130,4 +126,34 @@ func TestAnArcDoesNotGoBackToAPeerThatShedItAndRestarted(t *testing.T) {
 	r.start(p)
 	r.Run(90 * time.Minute)
 	require.Zero(t, r.copies)
+}
+
+func TestAnArcDoesNotGoBackToAPeerThatShedItForChurnThatLosesNoHolder(t *testing.T) {
+	for name, churn := range map[string]func(r *testRing, shedder *testPeer){
+		"a nearer peer joins": func(r *testRing, _ *testPeer) { r.start(r.joinNear(r.arcs[0], true)) },
+		"it restarts":         func(r *testRing, p *testPeer) { r.kill(p); r.Run(time.Minute); r.start(p) },
+		"a voter is away within its grace": func(r *testRing, _ *testPeer) {
+			voter := r.voter(r.arcs[0], 9)
+			r.kill(voter)
+			r.Run(25 * time.Second)
+			r.start(voter)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRing(t, 1, 40, 0)
+			r.estimate = 16
+			p := r.voter(r.arcs[0], 5)
+			p.SetCapacity(1 << 20)
+			r.requireSettles()
+			p.SetCapacity(1 << 30)
+			r.Run(90 * time.Minute)
+			require.EqualValues(t, 1, p.Reach())
+
+			churn(r, p)
+			require.False(t, r.RunUntil(10*time.Minute, func() bool { return len(p.copies) > 0 }))
+			sent := r.messages()
+			r.Run(10 * time.Minute)
+			require.Equal(t, sent, r.messages(), "the arc is quiet")
+		})
+	}
 }

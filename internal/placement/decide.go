@@ -18,9 +18,11 @@ const going = wire.MarkAbsent | wire.MarkLeaving | wire.MarkUnwilling
 type facts struct {
 	marks map[wire.Member]wire.Marks
 	// entrants are the strangers among them, in the order that they were established.
-	entrants      []wire.Member
-	rules         uint32
-	split, shrink bool
+	entrants []wire.Member
+	// awaited are the other strangers that are due a place, and disputed those of them that some report calls ready.
+	awaited, disputed []wire.Member
+	rules             uint32
+	split, shrink     bool
 }
 
 // Decide gives what follows a cohort: one cohort for a handoff, two for a split, or none if the
@@ -35,6 +37,7 @@ func Decide(settings wire.Settings, cohort *lineage.Cohort, reports []wire.SeatR
 	}
 	if cohort.Rules >= carefulRules {
 		f.admitNearer(settings, cohort, reports)
+		f.noteAwaited(cohort, reports, cohort.Faults()+1)
 	}
 	// An epoch that changes nothing would only reset the terms, and with them any complaints.
 	if next := choose(settings, cohort, f); !sameChoice(next, cohort.Cohort) && countPublic(next.Voters) > 0 {
@@ -118,6 +121,35 @@ func (f *facts) admitNearer(settings wire.Settings, cohort *lineage.Cohort, repo
 			}
 		}
 	}
+}
+
+// noteAwaited finds the strangers that an entrant would pass. Each honest report that names the entrant names or
+// awaits every nearer one that is willing, so no choice of reports, old or new, has too few of both kinds together.
+func (f *facts) noteAwaited(cohort *lineage.Cohort, reports []wire.SeatReport, needed int) {
+	counts, named := map[wire.Member]int{}, map[wire.Member]bool{}
+	for _, report := range reports {
+		for _, seen := range report.Sightings {
+			peer, ready := seen.Member, seen.Marks&wire.MarkEntrant != 0
+			if !ready && seen.Marks != wire.Awaited || cohort.Has(peer.ID) || has(f.entrants, peer.ID) {
+				continue
+			}
+			counts[peer], named[peer] = counts[peer]+1, named[peer] || ready
+			if counts[peer] == needed && !has(f.awaited, peer.ID) && countNearer(cohort, f.entrants, peer) < len(f.entrants) {
+				f.awaited = append(f.awaited, peer)
+			}
+		}
+	}
+	f.disputed = slices.DeleteFunc(slices.Clone(f.awaited), func(m wire.Member) bool { return !named[m] })
+}
+
+// countNearer is how many of some peers are nearer to an arc's centre than another.
+func countNearer(cohort *lineage.Cohort, peers []wire.Member, than wire.Member) (nearer int) {
+	for _, peer := range peers {
+		if cohort.Arc.Centre().Compare(peer.Position, than.Position) < 0 {
+			nearer++
+		}
+	}
+	return nearer
 }
 
 func countReports(reports []wire.SeatReport, says func(wire.Sighting) bool) (count int) {
@@ -205,12 +237,24 @@ func choose(settings wire.Settings, cohort *lineage.Cohort, f facts) wire.Cohort
 	if cohort.Rules >= carefulRules && !f.shrink {
 		keepPublicSeats(cohort, voters, slices.Concat(c.leaving, c.absentVoters))
 	}
-	standbys := slices.DeleteFunc(slices.Concat(c.present, c.absent), func(m wire.Member) bool { return has(voters, m.ID) })
 	return wire.Cohort{
 		Arc: cohort.Arc, Rules: max(f.rules, cohort.Rules),
 		Voters:   nearestFirst(cohort.Arc.Arc, voters),
-		Standbys: nearestFirst(cohort.Arc.Arc, standbys[:min(len(standbys), int(settings.Standbys))]),
+		Standbys: chooseStandbys(int(settings.Standbys), cohort, f, c, voters),
 	}
+}
+
+// chooseStandbys gives the places to the nearest that have no vote, and what is left to absent members. A stranger gets
+// none that a nearer one is awaited for. One whose readiness is disputed stands by, which alone earns it no vote.
+func chooseStandbys(places int, cohort *lineage.Cohort, f facts, c candidates, voters []wire.Member) []wire.Member {
+	votes := func(m wire.Member) bool { return has(voters, m.ID) }
+	present := slices.DeleteFunc(slices.Clone(c.present), votes)
+	due := slices.Concat(present, f.awaited)
+	present = slices.DeleteFunc(slices.Concat(present, f.disputed), func(m wire.Member) bool {
+		return !cohort.Has(m.ID) && countNearer(cohort, due, m) >= places
+	})
+	standbys := slices.DeleteFunc(slices.Concat(nearestFirst(cohort.Arc.Arc, present), c.absent), votes)
+	return nearestFirst(cohort.Arc.Arc, standbys[:min(len(standbys), places)])
 }
 
 func has(members []wire.Member, id wire.Key) bool {

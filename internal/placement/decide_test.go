@@ -168,3 +168,49 @@ func TestAStrangerIsNotLeftOutForAFartherOne(t *testing.T) {
 		require.Equal(t, !test.seated, has(next.Voters, far.ID), "%+v", test)
 	}
 }
+
+// The honest reports are split between those that await some nearer strangers and those that name them. Liars name only their accomplice.
+func TestNoSplitOfTheReportsGetsAStrangerAPlacePastNearerOnes(t *testing.T) {
+	r := newRing(t, 1, 60, 0)
+	a := r.arcs[0]
+	strangers := r.nearest(a.Arc.Centre())[26:]
+	for nearer := 1; nearer <= 8; nearer++ {
+		for naming := range 8 {
+			cohort := a.Cohort.Cohort
+			cohort.Standbys = nil
+			e := &ending{testRing: r, arc: &testArc{Proved: r.prove(cohort)}, reports: make([]wire.SeatReport, 13)}
+			accomplice := strangers[nearer].Member
+			e.say(13, accomplice, wire.MarkEntrant)
+			for _, peer := range strangers[:nearer] {
+				e.say(7, peer.Member, wire.Awaited)
+				for _, report := range e.reports[:naming] {
+					report.Sightings[len(report.Sightings)-1].Marks = wire.MarkEntrant
+				}
+			}
+			var standbys []wire.Member
+			if next := Decide(standard, e.arc.Cohort, e.reports); next != nil {
+				standbys = next[0].Standbys
+			}
+			require.Equal(t, nearer < 7, has(standbys, accomplice.ID), "%d nearer, named by %d", nearer, naming)
+			require.Equal(t, naming > 0, has(standbys, strangers[0].ID), "%d nearer, named by %d", nearer, naming)
+		}
+	}
+}
+
+func TestOneReportGetsAnAwaitedStrangerNoVote(t *testing.T) {
+	r := newRing(t, 1, 60, 0)
+	a := r.arcs[0]
+	near, far := r.nearest(a.Arc.Centre())[30].Member, r.nearest(a.Arc.Centre())[31].Member
+	cohort := a.Cohort.Cohort
+	cohort.Standbys = nil
+	e := &ending{testRing: r, arc: &testArc{Proved: r.prove(cohort)}, reports: make([]wire.SeatReport, 13)}
+	e.say(13, a.Voters[8], wire.MarkAbsent)
+	e.say(13, a.Voters[9], wire.MarkAbsent)
+	e.say(13, far, wire.MarkEntrant)
+	e.say(13, near, wire.Awaited)
+	e.reports[0].Sightings[3].Marks = wire.MarkEntrant | wire.MarkNearest
+	next := Decide(standard, e.arc.Cohort, e.reports)[0]
+	require.True(t, has(next.Voters, far.ID))
+	require.False(t, has(next.Voters, near.ID))
+	require.True(t, has(next.Standbys, near.ID))
+}

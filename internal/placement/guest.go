@@ -27,6 +27,8 @@ type guest struct {
 	invitations []invitation
 	// had lists the arcs that this peer has held or begun to copy since it started.
 	had []ring.Arc
+	// shed lists those that it gave up by withdrawing its offer, and has not held since. It outlasts a restart.
+	shed []ring.Arc
 	// resumed means that the visits from before a restart are known.
 	resumed    bool
 	nextExcuse time.Duration
@@ -52,6 +54,8 @@ type invitation struct {
 	voter  wire.Key
 	bytes  uint64
 	at     time.Duration
+	nonce  uint64
+	meant  bool
 }
 
 func (i invitation) counts(cohort *lineage.Proved, now time.Duration) bool {
@@ -71,6 +75,9 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 	}
 	if answer.Stance == wire.StanceWilling {
 		answer.Stance = g.consider(from, m, seats)
+	}
+	if answer.Stance == wire.StanceWilling && slices.ContainsFunc(g.shed, m.Arc.Overlaps) {
+		answer.Height = wire.HasShed
 	}
 	if i := slices.IndexFunc(seats, func(s Seat) bool { return s.Cohort().ID == m.Cohort }); i >= 0 && answer.Stance == wire.StanceBehind {
 		base := seats[i].Base()
@@ -154,7 +161,7 @@ func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.St
 	if !held && !copying && !g.offer.fits(g.burdenBeside(arc, seats), arc, m.Bytes) {
 		return wire.StanceDeclined
 	}
-	if held || copying || g.holdings.Keeps(arc) || slices.ContainsFunc(g.had, arc.Overlaps) {
+	if held || copying || g.holdings.Keeps(arc) || slices.ContainsFunc(g.had, arc.Overlaps) && !slices.ContainsFunc(g.shed, arc.Overlaps) {
 		return wire.StanceBehind
 	}
 	return wire.StanceWilling
@@ -162,12 +169,12 @@ func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.St
 
 // admit records one voter's invitation, and reports false if this peer turns the arc down.
 func (g *guest) admit(cohort *lineage.Proved, m *wire.Invite, held bool, seats []Seat) bool {
-	now, arc := g.host.Elapsed(), cohort.Arc.Arc
+	now, arc, meant := g.host.Elapsed(), cohort.Arc.Arc, held || g.holdings.Keeps(cohort.Arc.Arc) || g.meant(m)
 	g.invitations = slices.DeleteFunc(g.invitations, func(i invitation) bool { return i.arc == arc && (i.voter == m.Voter || !i.counts(cohort, now)) })
-	g.invitations = append(g.invitations, invitation{arc, cohort.ID, m.Voter, m.Bytes, now})
+	g.invitations = append(g.invitations, invitation{arc, cohort.ID, m.Voter, m.Bytes, now, m.Nonce, meant})
 	var sizes []uint64
 	for _, i := range g.invitations {
-		if i.arc == arc {
+		if i.arc == arc && i.meant {
 			sizes = append(sizes, i.bytes)
 		}
 	}
@@ -212,7 +219,12 @@ func (g *guest) endVisits(seats []Seat) {
 	var bytes uint64
 	for _, seat := range seats {
 		bytes += seat.Base().Tally.Bytes
-		g.noteHad(seat.Cohort().Arc.Arc)
+		arc := seat.Cohort().Arc.Arc
+		g.noteHad(arc)
+		g.noteShed(arc)
+		if g.offer.covers(arc) {
+			g.forgetShed(arc)
+		}
 		if cohort := seat.Cohort(); cohort.Has(g.self) {
 			g.visits = slices.DeleteFunc(g.visits, func(v *visit) bool { return v.arc == cohort.Arc.Arc })
 		} else {
@@ -243,6 +255,9 @@ func (g *guest) end(over func(*visit) bool) {
 	ended := slices.DeleteFunc(slices.Clone(g.visits), func(v *visit) bool { return !over(v) })
 	g.visits = slices.DeleteFunc(g.visits, func(v *visit) bool { return slices.Contains(ended, v) })
 	for _, v := range ended {
+		if _, _, copying := g.holdings.Copying(v.arc); copying {
+			g.noteShed(v.arc)
+		}
 		g.holdings.Unlearn(v.arc)
 	}
 }

@@ -30,10 +30,22 @@ func TestASeatIsFilledInTimeThoughAStormTookTheStandbys(t *testing.T) {
 	r.requireRefilled(r.arcs[0])
 }
 
-func TestStrangersThatNeverFinishACopyDoNotHoldUpASeat(t *testing.T) {
-	if openbug.Fails(t, "R26") {
-		return
+func TestASeatWaitsForACopyOnlyIfNoStandbyIsLeftAndForLittleElse(t *testing.T) {
+	const copyTakes = 100 * time.Second
+	for left, limit := range []time.Duration{copyTakes + 30*time.Second, time.Minute} {
+		r := newRing(t, 1, 40, 0)
+		a := r.arcs[0]
+		a.bytes = copyRate * uint64(copyTakes.Seconds())
+		for _, standby := range a.Standbys[:len(a.Standbys)-left] {
+			r.kill(r.byID[standby.ID])
+		}
+		dead := r.voter(a, 5)
+		r.kill(dead)
+		require.True(t, r.RunUntil(limit, func() bool { return r.arcs[0].Seat(dead.ID) < 0 }), "with %d standbys", left)
 	}
+}
+
+func TestStrangersThatNeverFinishACopyDoNotHoldUpASeat(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	a := r.arcs[0]
 	for _, liar := range r.nearest(a.Arc.Centre())[len(a.Members()):][:a.Faults()] {

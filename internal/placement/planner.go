@@ -92,7 +92,7 @@ func New(c Config) *Planner {
 		damping: cmp.Or(c.Damping, &defaultDamping), self: c.Card.Key, position: identity.Position(&c.Card),
 		started: c.Host.Elapsed(), restraint: restraint{host: c.Host},
 	}
-	p := &Planner{env: e, guest: guest{env: e}, due: e.started}
+	p := &Planner{env: e, guest: guest{env: e, shed: loadShed(e.disk)}, due: e.started}
 	e.alarm, e.receive = host.NewAlarm(e.host, p.tick), p.Receive
 	e.offer = newOffer(e, c.Capacity, c.Metered)
 	e.alarm.Within(0)

@@ -24,6 +24,8 @@ type holders struct {
 	live []wire.Member
 	// awaited counts those that are away, and expected back with their copies.
 	awaited int
+	// lost counts the voters that have retired, or been away for their whole grace.
+	lost int
 }
 
 // queue works out who should hold the arc, and invites those that are not in place. Unless the voters are
@@ -43,7 +45,11 @@ func (a *arcState) queue(members []member, sound bool) (q queue) {
 		a.want(&q, h, strangers)
 	}
 	a.askTheDown(q, strangers)
+	if around != nil {
+		a.widenSearch(q, h, around)
+	}
 	a.noteChurn(q.voters)
+	q.candidates = a.withoutShedders(q, h)
 	if q.settled = sound && a.staysAsItIs(q.candidates); q.settled {
 		q.candidates, q.standbys = nil, a.latecomers(q, h)
 	}
@@ -64,13 +70,17 @@ func (a *arcState) askTheDown(q queue, strangers []wire.Member) {
 // latecomers is the strangers that are wanted when all of them can only stand by. An arc goes back to a
 // peer that has dropped it only for churn, or to keep the floor. So a candidate is first asked whether it has.
 func (a *arcState) latecomers(q queue, h holders) []wire.Member {
-	wanted := slices.DeleteFunc(slices.Concat(q.candidates, q.standbys), func(m wire.Member) bool { return a.cohort.Has(m.ID) })
+	wanted := a.wantedStrangers(q)
 	for i := len(wanted) - 1; i >= 0 && len(h.live)+h.awaited+len(wanted) > Floor(a.settings()); i-- {
 		if w := a.watch(wanted[i]); has(q.candidates, w.ID) && !w.enlisted && w.stance != wire.StanceWilling && w.stance != wire.StanceReady {
 			wanted = slices.Delete(wanted, i, i+1)
 		}
 	}
 	return wanted
+}
+
+func (a *arcState) wantedStrangers(q queue) []wire.Member {
+	return slices.DeleteFunc(slices.Concat(q.candidates, q.standbys), func(m wire.Member) bool { return a.cohort.Has(m.ID) })
 }
 
 // admitting reports whether any stranger is wanted.
@@ -117,6 +127,9 @@ func (a *arcState) invite(q queue) {
 func (a *arcState) holders(members []member) (h holders) {
 	h.live = make([]wire.Member, 0, len(members))
 	for _, m := range members {
+		if m.votes && (m.marks&wire.MarkLeaving != 0 || m.absentAfter(a.damping.Grace)) {
+			h.lost++
+		}
 		switch {
 		case m.marks&(wire.MarkLeaving|wire.MarkUnwilling|wire.MarkGone) != 0:
 		case m.absentAfter(a.damping.Calm):
@@ -132,10 +145,7 @@ func (a *arcState) holders(members []member) (h holders) {
 // strangers lists enough of the nearest peers that offer, and are not passed over, to fill a cohort.
 // Those that the overlay calls down are among them until they have been asked, since liars can make it say so.
 func (a *arcState) strangers(around []overlay.Peer, h holders) (found []wire.Member) {
-	settings, limit := a.settings(), 1.0
-	if size := a.overlay.Size(); size.Known {
-		limit = reachSlack * reachCap(settings, size.Peers)
-	}
+	settings, limit := a.settings(), a.reachLimit()
 	places, publicPlaces := int(settings.Voters)+int(settings.Standbys), keptSeats(int(settings.Voters))
 	room := maxSightings(settings) - len(a.members)
 	for _, peer := range around {
@@ -237,7 +247,7 @@ func (a *arcState) want(q *queue, h holders, strangers []wire.Member) {
 	}
 	held := len(slices.DeleteFunc(reliable, func(m wire.Member) bool { return !a.cohort.Has(m.ID) && !has(seated, m.ID) }))
 	floor := Floor(settings) - h.awaited
-	if a.unfilled.length(a.host.Elapsed()) > copyTime {
+	if a.unfilled.length(a.host.Elapsed()) > hedgeAfter {
 		floor = int(settings.Voters) + a.cohort.Faults() // those that are on their way may be liars
 	}
 	leftOut := false

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -15,9 +14,6 @@ import (
 // Six liars fall silent to one honest voter, which invites stranger after stranger in vain until it names their
 // accomplice. They keep that report, and fall silent to six more, which name the nearer strangers and then the accomplice too.
 func TestAKeptReportGetsNoStrangerAPlacePastNearerOnes(t *testing.T) {
-	if openbug.Fails(t, "R23") {
-		return
-	}
 	r := newRing(t, 1, 60, 0)
 	r.Run(5 * time.Minute)
 	a := r.arcs[0]
@@ -46,9 +42,7 @@ func TestAKeptReportGetsNoStrangerAPlacePastNearerOnes(t *testing.T) {
 				r.byID[voter.ID].blindTo = append(r.byID[voter.ID].blindTo, liar.ID)
 			}
 		}
-		if !r.RunUntil(10*time.Minute, func() bool { return len(naming) == count }) {
-			return
-		}
+		require.True(t, r.RunUntil(10*time.Minute, func() bool { return len(naming) == count }), "set-up: they name the accomplice")
 	}
 
 	block := &wire.Block{Time: wire.TimeOf(r.Now())}

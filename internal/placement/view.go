@@ -15,6 +15,8 @@ const (
 	slowestCopy = 100 << 10
 	// stuckAfter is long enough for every honest voter to report a vacancy that one has reported.
 	stuckAfter = 15 * time.Second
+	// hedgeAfter is how long a seat has no ready taker before f more strangers are invited. It is enough to hear from the standbys.
+	hedgeAfter = 5 * time.Second
 	// A stranger that has come up within returnWindow is asked whether it still has a copy.
 	returnWindow = 2 * time.Minute
 	// reachSlack allows for the voter's estimate of the ring's size, when it caps a stranger's reach.
@@ -131,7 +133,10 @@ func (a *arcState) follow(report wire.SeatReport) wire.Cohort {
 	if len(report.Sightings) == 0 {
 		return a.cohort.Cohort.Cohort
 	}
-	return choose(a.settings(), a.cohort.Cohort, establish([]wire.SeatReport{report}, 1, 1))
+	reports := []wire.SeatReport{report}
+	f := establish(reports, 1, 1)
+	f.noteAwaited(a.cohort.Cohort, reports, 1)
+	return choose(a.settings(), a.cohort.Cohort, f)
 }
 
 // doubtMembers watches the members that are not plainly well, and notices whether this voter can
@@ -215,7 +220,31 @@ func (a *arcState) report(members []member, q queue, grace time.Duration) (repor
 			report.Sightings = append(report.Sightings, wire.Sighting{Member: peer, Marks: wire.MarkEntrant})
 		}
 	}
+	if a.cohort.Rules >= carefulRules {
+		report.Sightings = a.withAwaited(report.Sightings)
+	}
 	return report
+}
+
+// withAwaited adds the invited strangers that some lines leave out, though they name a farther one.
+func (a *arcState) withAwaited(lines []wire.Sighting) []wire.Sighting {
+	var named, awaited []wire.Member
+	for _, seen := range lines {
+		if seen.Marks&wire.MarkEntrant != 0 {
+			named = append(named, seen.Member)
+		}
+	}
+	for _, w := range a.watches {
+		if w.invited.on && !a.cohort.Has(w.ID) && !has(named, w.ID) && countNearer(a.cohort.Cohort, named, w.Member) < len(named) {
+			awaited = append(awaited, w.Member)
+		}
+	}
+	for _, peer := range nearestFirst(a.cohort.Arc.Arc, awaited) {
+		if len(lines) < maxSightings(a.settings()) {
+			lines = append(lines, wire.Sighting{Member: peer, Marks: wire.Awaited})
+		}
+	}
+	return lines
 }
 
 // commonRules is the newest version that these voters' contacts all name.

@@ -32,6 +32,8 @@ type watch struct {
 	stance       wire.Stance
 	public       bool
 	heard, since time.Duration
+	// shed means that it is willing, and says that it once gave the arc up.
+	shed bool
 
 	// unanswered runs from the first question with the present nonce, which was last sent at asked.
 	unanswered spell
@@ -208,6 +210,7 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if w.unanswered.length(a.host.Elapsed()) >= a.damping.Calm && (!w.evasive || !a.cohort.Has(w.ID)) {
 		w.arrived = a.host.Elapsed()
 	}
+	w.shed = stance == wire.StanceWilling && m.Height == wire.HasShed
 	w.stance, w.public, w.heard, w.unanswered, w.tries = stance, m.Public, a.host.Elapsed(), spell{}, 0
 }
 
@@ -290,8 +293,8 @@ func (a *arcState) onDoubts(from wire.Key, m *wire.Doubts) {
 		if i := slices.IndexFunc(a.members, func(m wire.Member) bool { return m.ID == doubt.Peer }); i >= 0 && doubt.Peer != a.self && doubt.Stance != wire.StanceWilling {
 			w = a.watch(a.members[i])
 		}
-		// A stranger that was behind when this voter first asked may have been copying for the others.
-		if w != nil && (a.doubt(w) != doubt || w.stance == wire.StanceBehind && !w.enlisted && !a.cohort.Has(w.ID)) {
+		// A stranger that was behind, or had shed the arc, when this voter first asked may have been copying for the others.
+		if w != nil && (a.doubt(w) != doubt || (w.shed || w.stance == wire.StanceBehind) && !w.enlisted && !a.cohort.Has(w.ID)) {
 			w.doubted = true
 		}
 	}

@@ -109,6 +109,9 @@ func (a *arcState) windowAfter(next *lineage.Proved, newVoters bool) window {
 // staysAsItIs reports whether it is too late for a cohort of sound voters to change. It never is for one that
 // has an empty seat, or that a candidate would save from having few voters that accept connections.
 func (a *arcState) staysAsItIs(candidates []wire.Member) bool {
-	stranded := countPublic(a.cohort.Voters) <= a.cohort.Faults()/2 && countPublic(candidates) > 0
-	return !a.window.open(a.host.Elapsed()) && len(a.cohort.Voters) >= int(a.settings().Voters) && !stranded
+	return !a.window.open(a.host.Elapsed()) && len(a.cohort.Voters) >= int(a.settings().Voters) && !a.stranded(candidates)
+}
+
+func (a *arcState) stranded(candidates []wire.Member) bool {
+	return countPublic(a.cohort.Voters) <= a.cohort.Faults()/2 && countPublic(candidates) > 0
 }

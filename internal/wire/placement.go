@@ -44,11 +44,14 @@ type Readiness struct {
 	Nonce       uint64
 	Stance      Stance
 	Public      bool
-	// Height and Time are of a ready peer's newest committed block.
+	// Height and Time are of a ready peer's newest committed block. A willing peer's Height is 0, or HasShed.
 	Height    uint64
 	Time      Time
 	Signature Signature
 }
+
+// HasShed is the Height of a willing peer that once gave the arc up by withdrawing its offer.
+const HasShed = 1
 
 // Doubt is what one voter last heard from a peer.
 type Doubt struct {
@@ -84,6 +87,9 @@ const (
 	MarkEntrant
 	MarkNearest
 )
+
+// Awaited is the marks of a stranger that the voter has invited, and has not found ready.
+const Awaited Marks = 0
 
 // Sighting is a report's line about one peer.
 type Sighting struct {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
@@ -103,7 +104,7 @@ func (b *bounces) noteArrivals(before, now *record.Sample, p *Promise) {
 				continue
 			}
 			arrived = true
-			if at, returned := b.dropped[part{now.Peer, s}]; returned && !b.refills(part{now.Peer, s}, at) {
+			if at, returned := b.dropped[part{now.Peer, s}]; returned && !b.wipedSince(now.Peer, at) && !b.refills(part{now.Peer, s}, at) {
 				bounced = at
 			}
 			delete(b.dropped, part{now.Peer, s})
@@ -116,6 +117,14 @@ func (b *bounces) noteArrivals(before, now *record.Sample, p *Promise) {
 			p.pass()
 		}
 	}
+}
+
+// wipedSince reports whether a peer has lost its disk since some time. It would then need a copy of
+// an arc whether or not it had dropped it, and is like any newcomer.
+func (r *replay) wipedSince(peer int, at time.Duration) bool {
+	return slices.ContainsFunc(r.Events, func(e plan.Event) bool {
+		return e.Action == plan.Wipe && e.Peer == peer && at <= e.At && e.At <= r.now
+	})
 }
 
 // refills reports whether a return fills the place of a holder that is still gone, and has excused

@@ -30,15 +30,15 @@ type readiness struct {
 	since map[part]time.Duration
 	// standing is from when each has been that as a standby.
 	standing map[part]time.Duration
-	// shed has the parts whose offer was withdrawn while they were held. A return would be a bounce.
-	shed map[part]bool
+	// shed is when each part was last held with its offer withdrawn. A return would be a bounce.
+	shed map[part]time.Duration
 	// own has each peer's events, and the cuts and healings of its side.
 	own map[int][]plan.Event
 }
 
 func (w *world) readiness() *readiness {
 	r := &readiness{
-		replay: w.replay(), since: map[part]time.Duration{}, standing: map[part]time.Duration{}, shed: map[part]bool{}, own: map[int][]plan.Event{},
+		replay: w.replay(), since: map[part]time.Duration{}, standing: map[part]time.Duration{}, shed: map[part]time.Duration{}, own: map[int][]plan.Event{},
 	}
 	sides := map[int][]int{}
 	for _, e := range w.Events {
@@ -70,7 +70,7 @@ func (r *readiness) note(before, now *record.Sample) {
 			switch {
 			case !offers(r.Peers[now.Peer], now.Reach, s.at(now.At).arc.Centre()):
 				delete(r.since, p)
-				r.shed[p] = true
+				r.shed[p] = before.At
 			case has == nil || !has.Whole():
 				delete(r.since, p)
 			case !was:
@@ -143,12 +143,13 @@ func (s *succession) lastChange(now time.Duration) (was, is *cohort) {
 // mayWait reports whether a nearer peer is right to have no vote in a sound cohort: its copy came
 // too late or is still coming, it has only lately become due one, or it has shed the arc.
 func (r *readiness) mayWait(n *newcomer, s *succession, lull *Lull) bool {
+	shedAt, shed := r.shed[part{n.peer, s}]
 	switch held := holdingOf(r.latest[n.peer], s.arc); {
 	case held != nil && held.Whole():
 		return !r.wasInTime(n.peer, s)
 	case held != nil && held.Copying:
 		return r.now-n.advanced < settleLimit
-	case r.shed[part{n.peer, s}]:
+	case shed && !r.wipedSince(n.peer, shedAt):
 		return true
 	}
 	return n.due-lull.span.from > copyLimit && r.now-n.due < settleLimit

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
@@ -42,9 +41,6 @@ func TestWillingPeersAreFoundAmongManyThatAreNot(t *testing.T) {
 // Besides the voters, only a newcomer at the far side of the ring offers the arc.
 func TestAWillingPeerIsFoundThoughItIsNoVotersNeighbour(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R27") {
-		return
-	}
 	w := newHonestRing(t, simring.Config{Peers: simring.Servers(200), Settings: unsplit})
 	voters := w.Voters(0)
 	for _, p := range w.Peers {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
 func isFull(err error) bool {
@@ -187,11 +188,23 @@ func TestLastingChangesOfBudgetAreFollowed(t *testing.T) {
 	require.Greater(t, p.Node.Status().Reach, shrunk)
 	require.Equal(t, kept, voted(), "an offer that grows is no churn")
 
+	spares := p.Node.Status().Spares
 	p.Kill()
 	s.Run(20 * time.Second)
 	p.Restart()
 	s.Run(time.Minute)
-	require.Equal(t, votedBefore, voted())
+	require.Subset(t, slices.Concat(kept, spares), voted(), "an arc that it has deleted comes back only for a loss")
+
+	for _, name := range votedBefore {
+		if !slices.Contains(voted(), name) {
+			arc, err := ring.ParseArc(name)
+			require.NoError(t, err)
+			s.Voters(arc.Start)[0].Kill()
+			s.Run(time.Minute)
+			require.Contains(t, voted(), name)
+		}
+	}
+	require.Subset(t, voted(), votedBefore)
 	s.requireNothingLost()
 }
 

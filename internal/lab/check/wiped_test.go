@@ -1,0 +1,45 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
+	"github.com/lanternfield/ringcohort/internal/lab/record"
+)
+
+func TestAPeerThatShedAnArcAndLostItsDiskIsANewcomer(t *testing.T) {
+	thereAndBack := func(wiped int, at float64) func(*story) {
+		return func(s *story) {
+			s.reign(0, 20, 0, 0, 1, 2, 3)
+			s.reign(20, 40, 1, 1, 2, 3, 4)
+			s.reign(40, 60, 2, 0, 1, 2, 3)
+			s.strike(5, plan.Kill, 6)
+			s.strike(at, plan.Wipe, wiped)
+		}
+	}
+	judge(t, "no_bouncing",
+		tale{"it is wiped after the drop", Held, thereAndBack(0, 30)},
+		tale{"it was wiped before", Broken, thereAndBack(0, 10)},
+		tale{"it is wiped after the return", Broken, thereAndBack(0, 50)},
+		tale{"another is wiped", Broken, thereAndBack(7, 30)},
+	)
+
+	neverInvited := func(wipedAt float64) func(*story) {
+		return latecomer(400, 400, func(s *story) {
+			s.reign(150, 300, 1, 1, 2, 3, 5)
+			s.strike(wipedAt, plan.Wipe, 4)
+			s.amend(4, 0, func(sample *record.Sample) {
+				if sample.At < seconds(8) {
+					sample.Arcs = []record.Holding{{Cohort: s.Samples[0].Arcs[0].Cohort, Role: "standby"}}
+				}
+				if seconds(5) <= sample.At && sample.At < seconds(100) {
+					sample.Reach = 0
+				}
+			})
+		})
+	}
+	judge(t, "settles",
+		tale{"it is wiped after it shed the arc", Broken, neverInvited(50)},
+		tale{"it was wiped before", Held, neverInvited(1)},
+	)
+}
