@@ -4,6 +4,10 @@
 
 **Cause.** A recovery begins from survivors' statements, and its cohort is made of survivors.
 
-**Fix.** None yet, and none was tried: it needs a new kind of recovery, which seats other peers on spares or on an empty arc, and settles the transactions that crossed it.
+**Fix.** None. The data is gone by then, and the manual has always given this limit. A way out would be a new kind of recovery, and was designed but not built:
+
+- A checkpoint names a first cohort of the next generation, made of a serving arc's voters, that begins empty.
+- A peer may begin empty only once, or wiped members would later answer "absent" for saved keys. So each must first store a mark, on a cue that quotes its random turn, and spend it when it begins.
+- It needs a flag of its own. A steward cannot tell a lost arc from one behind a cut, and its holders would erase their data on meeting the checkpoint. That is a new way to lose every key of an arc, which is worse than this bug.
 
 **Test.** `TestAnArcWithNoHolderLeftCanBeStartedAgain`, marked as open.
