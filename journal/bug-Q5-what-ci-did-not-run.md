@@ -10,10 +10,11 @@ The rest was found by reading.
 | the tests of `experiments/seats` never ran | they run |
 | the race run left out `backup`, `console` and `lab/real` | it has them |
 | no `audit` scenario had to exercise `no_minority_answers` | `audit-blackouts` and `audit-cuts` must. Each did on 6 seeds of 6 |
+| no test ran the brief's storm, thrash and cuts | `TestTheBriefsThreeFailuresAtASmallSize` runs `storm`, `thrash`, `partition` and `restarts` at 48 peers, otherwise unchanged, in about seven minutes of a core |
 | a port was freed before its test used it | `peertest.FreePorts` holds a block of ports against other tests for the life of the process |
 | `TestSpreadRunSurvivesTheKillingOfAHost` slept until its peers should be frozen | it waits until they are. Its fixed ports are on loopback addresses of its own |
 
 **Cost.** The added tests take about a minute, and the added packages a few minutes of a core under the race detector.
 
-**Left.** No test runs the scenarios beside `audit-*`, even scaled down: at 40 peers they take one to three minutes each on a busy machine.
-A line in `failures.txt` has no figure, so it never fails. Tests of real commands put almost no faults on UDP; ringstress does, and CI only builds it.
+**Left.** No test runs the other scenarios: at 40 peers they take one to three minutes each on a busy machine.
+A line in `failures.txt` has no figure, so it never fails. Of the tests with real peers, only `TestEveryOtherFaultIsCarriedOut` has links slow enough for UDP. ringstress has many such trials, and CI only builds it.

@@ -43,17 +43,33 @@ func TestScenarios(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load(file, scenario.Overrides{})
 			require.NoError(t, err)
-			p, err := plan.New(s)
-			require.NoError(t, err)
-			if asked, _ := path.Match(*scenarioNames+".json", path.Base(file)); len(p.Members) > 100 && !asked && !*large {
+			if asked, _ := path.Match(*scenarioNames+".json", path.Base(file)); s.Peers > 100 && !asked && !*large {
 				t.Skip("this needs -large")
 			}
-			liar, err := liars.Simulated(p)
-			require.NoError(t, err)
-			_, result := simulateWith(t, s, simrun.Options{Workers: 1 + s.Peers/200, Liar: liar})
-			verdict, err := check.Run(result)
-			require.NoError(t, err)
-			expected.Promises(t, verdict)
+			requirePromises(t, s)
 		})
 	}
+}
+
+func TestTheBriefsThreeFailuresAtASmallSize(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"storm", "thrash", "partition", "restarts"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load("../../../scenarios/"+name+".json", scenario.Overrides{Peers: new(48)})
+			require.NoError(t, err)
+			requirePromises(t, s)
+		})
+	}
+}
+
+func requirePromises(t *testing.T, s *scenario.Scenario) {
+	p, err := plan.New(s)
+	require.NoError(t, err)
+	liar, err := liars.Simulated(p)
+	require.NoError(t, err)
+	_, result := simulateWith(t, s, simrun.Options{Workers: 1 + s.Peers/200, Liar: liar})
+	verdict, err := check.Run(result)
+	require.NoError(t, err)
+	expected.Promises(t, verdict)
 }
