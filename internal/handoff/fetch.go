@@ -11,10 +11,14 @@ import (
 const (
 	window     = 16
 	busyWindow = 4
-	// firstWindow grows by one with each piece, so that a slow link shows before it is swamped.
+	// firstWindow halves with each stall, and grows by one with each piece that comes within promptTime,
+	// so that a slow link shows before it is swamped.
 	firstWindow = 4
-	// slowestDownlink is the bytes a second below which a receiver blames its holders.
-	slowestDownlink = 100 << 10
+	promptTime  = stallTime / 2
+	// slowDownlink is the bytes a second below which a receiver blames its holders. Once an attempt has
+	// stalled, that has not helped, and it takes slowestDownlink.
+	slowDownlink    = 100 << 10
+	slowestDownlink = 4 << 10
 	// stallTime without a good piece ends an attempt. It doubles each time, for slow links' sake.
 	stallTime = 15 * time.Second
 )
@@ -27,8 +31,8 @@ type transfer struct {
 	fetches    []*fetch
 	progressed time.Duration
 	checking   pace
-	// arrived counts the buckets fetched so far, whose arrivedBytes took arrivedIn.
-	arrived      int
+	// prompt counts the pieces that came within promptTime. All the arrivedBytes took arrivedIn.
+	prompt       int
 	arrivedBytes uint64
 	arrivedIn    time.Duration
 }
@@ -126,9 +130,9 @@ func (k *Copy) stepFetch() {
 
 // checkSlice compares a few buckets with the disk, and queues fetches for those that differ.
 func (k *Copy) checkSlice() {
-	now, limit := k.host.Elapsed(), min(firstWindow+k.arrived, window)
+	now, limit := k.host.Elapsed(), min(max(firstWindow>>k.stalls, 1)+k.prompt, window)
 	if k.copier.config.Busy() && k.cohort.Seat(k.copier.self) < 0 {
-		limit = busyWindow
+		limit = min(limit, busyWindow)
 	}
 	for read := uint64(0); len(k.unchecked) > 0 && len(k.fetches) < limit; {
 		if read >= sliceBytes {
@@ -193,7 +197,10 @@ func (k *Copy) downlinkTime() time.Duration {
 			bytes += f.bucket.bytes
 		}
 	}
-	slowest := timeFor(bytes, slowestDownlink)
+	slowest := timeFor(bytes, slowDownlink)
+	if k.stalls > 0 {
+		slowest = timeFor(bytes, slowestDownlink)
+	}
 	if k.arrivedBytes == 0 {
 		return slowest
 	}
@@ -225,6 +232,9 @@ func (k *Copy) onPiece(from wire.Key, piece *wire.CopyPiece) {
 		k.fetches = slices.Delete(k.fetches, i, i+1)
 		k.progressed, k.failures = now, 0
 		v.credit(now - asked)
+		if f.bucket != nil && now-asked < promptTime {
+			k.prompt++
+		}
 		return
 	}
 	switch {
@@ -254,7 +264,7 @@ func (k *Copy) accept(f *fetch, piece *wire.CopyPiece) bool {
 		return false
 	}
 	k.doneBytes += f.bucket.bytes
-	k.arrived, k.arrivedBytes, k.arrivedIn = k.arrived+1, k.arrivedBytes+f.bucket.bytes, k.host.Elapsed()-k.began
+	k.arrivedBytes, k.arrivedIn = k.arrivedBytes+f.bucket.bytes, k.host.Elapsed()-k.began
 	return true
 }
 

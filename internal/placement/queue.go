@@ -97,8 +97,8 @@ func (a *arcState) endRests() (ended bool) {
 }
 
 // invite marks the peers that are wanted for a place that they lack. One that is late stays invited for as long
-// again, and is then left alone for a while, but never while a stranger is wanted in its place. So all the honest
-// voters that name a stranger, who are more than f, have been inviting each nearer one together for its full time.
+// again, or longer if it is copying, and is then left alone for a while, but never while a stranger is wanted in its place. So all
+// the honest voters that name a stranger, who are more than f, have been inviting each nearer one together for its full time.
 func (a *arcState) invite(q queue) {
 	now, invited, admitting := a.host.Elapsed(), slices.Concat(q.candidates, q.standbys), a.admitting(q)
 	if a.vacancy.on || len(q.candidates) > 0 {
@@ -108,7 +108,7 @@ func (a *arcState) invite(q queue) {
 		a.watch(peer)
 	}
 	for _, w := range a.watches {
-		if !admitting && !a.cohort.Has(w.ID) && a.late(w, 2) {
+		if !admitting && !a.cohort.Has(w.ID) && a.late(w, 2) && !a.mayBeCrawling(w) {
 			w.invited, w.enlisted, w.restsUntil = spell{}, false, now+refusalLasts
 		}
 		wanted := has(invited, w.ID) && !w.refuses() || a.late(w, 1) && a.cohort.Seat(w.ID) < 0 && !a.away(w)
@@ -195,6 +195,11 @@ func (a *arcState) away(w *watch) bool {
 func (a *arcState) late(w *watch, times time.Duration) bool {
 	waited := w.invited.length(a.host.Elapsed()) / times
 	return waited > copyTime && !a.ready(w) && waited > copyTime+time.Duration(a.seat.Base().Tally.Bytes/slowestCopy)*time.Second
+}
+
+// mayBeCrawling reports whether a late peer may be copying over the slowest link. It holds up nobody, and left alone it would have to begin again.
+func (a *arcState) mayBeCrawling(w *watch) bool {
+	return w.stance == wire.StanceBehind && w.invited.length(a.host.Elapsed()) < crawlTime+time.Duration(a.seat.Base().Tally.Bytes/crawlRate)*time.Second
 }
 
 // noteNamed starts the time of each peer that a report offers for a vacant seat. A liar can show a vacancy to just

@@ -13,6 +13,9 @@ const (
 	// A peer holds its place in the queue for copyTime, and a second more for each slowestCopy bytes.
 	copyTime    = time.Minute
 	slowestCopy = 100 << 10
+	// While it copies, it stays invited for crawlTime, and a second more for each crawlRate bytes.
+	crawlTime = 15 * time.Minute
+	crawlRate = 2 << 10
 	// stuckAfter is long enough for every honest voter to report a vacancy that one has reported.
 	stuckAfter = 15 * time.Second
 	// hedgeAfter is how long a seat has no ready taker before f more strangers are invited. It is enough to hear from the standbys.
