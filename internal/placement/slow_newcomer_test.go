@@ -1,0 +1,17 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+)
+
+func TestVotersAreTheNearestWithinAMinuteThoughACopyIsSlow(t *testing.T) {
+	if openbug.Fails(t, "R170") {
+		return
+	}
+	r := newRing(t, 1, 40, 0)
+	r.arcs[0].bytes = 100 * copyRate
+	r.start(r.joinNear(r.arcs[0], true))
+	r.requireSettles()
+}
