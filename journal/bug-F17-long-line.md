@@ -6,7 +6,7 @@
 
 **Fix.** `bufio.Reader.ReadBytes`, which is linear, and a look at the context for each line.
 
-**Test.** `TestOneLongListIsReadAsFastAsManyKeys`.
+**Test.** `TestNoByteOfALongLineIsSearchedTwice` plants ends of lines in bytes that have been searched, and `TestOneLongListTakesNoMoreCopyingThanManyKeys` counts allocated bytes. They replace a comparison of real times.
 
 **Cost.** None. A list is still held in memory whole.
 

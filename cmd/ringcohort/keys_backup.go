@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
@@ -125,6 +126,10 @@ func (c *importCommand) Run(ctx context.Context) error {
 		}
 		report, err := backup.Import{
 			Client: client, Overwrite: c.Overwrite, Replace: c.Replace, Edited: c.Edited, Progress: keyProgress("imported"),
+			Waiting: sync.OnceFunc(func() {
+				fmt.Fprintln(os.Stderr, "waiting for room: the ring remembers each write for about 90 minutes, and that counts against the quota. "+
+					"The import carries on by itself, and is quicker with a larger quota")
+			}),
 		}.Run(ctx, file)
 		if err != nil {
 			return err

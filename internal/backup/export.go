@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,8 +11,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -63,6 +62,8 @@ type exporter struct {
 	spool *spool
 	// skipped has the keys that a scan can name and a get cannot unseal.
 	skipped map[string]error
+	// itemBytes is about the size of an item in the lists that were read last, or 0 before the first.
+	itemBytes int64
 }
 
 // Run writes nothing to out until it has everything.
@@ -198,14 +199,13 @@ func (x *exporter) catchUp(ctx context.Context, from ringcohort.Snapshot, cut []
 	})
 	changed = slices.Sorted(maps.Keys(versions))
 
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(workers)
+	group, ctx := newFlight(ctx)
 	done := 0
 	for _, key := range changed {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
+		if ctx.Err() != nil {
+			break
+		}
+		group.start(ctx, x.likelyBytes(key), func() error {
 			r, err := from.Get(ctx, key)
 			x.mu.Lock()
 			defer x.mu.Unlock()
@@ -214,7 +214,15 @@ func (x *exporter) catchUp(ctx context.Context, from ringcohort.Snapshot, cut []
 			return x.keep(key, r, err)
 		})
 	}
-	return changed, group.Wait()
+	stopped := ctx.Err()
+	return changed, cmp.Or(group.Wait(), stopped)
+}
+
+// likelyBytes guesses for a list, since a scan gives only its length.
+func (x *exporter) likelyBytes(key string) int64 {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.last.sizes[key] + x.last.lengths[key]*cmp.Or(x.itemBytes, flightBytes)
 }
 
 // keep takes the outcome of a key's read.
@@ -224,6 +232,9 @@ func (x *exporter) keep(key string, r ringcohort.Result, err error) error {
 		return x.spool.put(key, ringcohort.Result{})
 	} else if err != nil {
 		return err
+	}
+	if len(r.Items) > 0 {
+		x.itemBytes = max(x.itemBytes/2, 1+bytesOf(r)/int64(len(r.Items)))
 	}
 	return x.spool.put(key, r)
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
@@ -33,6 +32,8 @@ type Import struct {
 	// Edited accepts a file that fails its checksum, or an empty one for Replace.
 	Edited   bool
 	Progress Progress
+	// Waiting, if set, is called by each write that must wait for room, about once a minute.
+	Waiting func()
 }
 
 // Imported counts what became of a file's keys, and of the app's others.
@@ -55,6 +56,8 @@ const (
 	written fate = iota
 	unchanged
 	kept
+	// absent is of a key that was left for a later pass.
+	absent
 )
 
 // Run checks the whole file before it changes anything.
@@ -63,14 +66,21 @@ func (m Import) Run(ctx context.Context, file io.ReadSeeker) (report Imported, e
 	if err != nil {
 		return report, fmt.Errorf("nothing was imported: %w", err)
 	}
-	report.Checked = state == intact
+	report.Checked, m.Client = state == intact, patient{m.Client, m.Waiting}
 	if m.Replace {
 		// Deleting comes first, since it may be what makes room.
 		if report.Deleted, err = m.deleteOthers(ctx, lines); err != nil {
 			return report, fmt.Errorf("stopped after deleting %d keys; run the same import again to carry on: %w", report.Deleted, err)
 		}
 	}
-	if err := m.writeAll(ctx, file, len(lines), &report); err != nil {
+	fates := map[string]fate{}
+	err = m.writeAll(ctx, file, len(lines), fates, false)
+	if errors.Is(err, ringcohort.ErrFull) && (m.Overwrite || m.Replace) {
+		if err = m.writeAll(ctx, file, len(lines), fates, true); err == nil {
+			err = m.writeAll(ctx, file, len(lines), fates, false)
+		}
+	}
+	if report.count(fates); err != nil {
 		return report, err
 	}
 	report.Others, report.Unreadable, err = m.others(ctx, lines)
@@ -100,10 +110,9 @@ func (m Import) deleteOthers(ctx context.Context, lines map[string]int) (int, er
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpDelete, Blinded: u.Blinded})
 	}
 	var deleted atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(workers)
+	group, ctx := newFlight(ctx)
 	for _, op := range ops {
-		group.Go(func() error {
+		group.start(ctx, 0, func() error {
 			_, err := whole.One(ctx, m.Client, op)
 			if err == nil {
 				deleted.Add(1)
@@ -115,36 +124,57 @@ func (m Import) deleteOthers(ctx context.Context, lines map[string]int) (int, er
 	return int(deleted.Load()), err
 }
 
-func (m Import) writeAll(ctx context.Context, file io.ReadSeeker, total int, report *Imported) error {
+func (r *Imported) count(fates map[string]fate) {
+	for key, fate := range fates {
+		switch fate {
+		case written:
+			r.Written++
+		case unchanged:
+			r.Unchanged++
+		case kept:
+			r.Kept = append(r.Kept, key)
+		}
+	}
+	slices.Sort(r.Kept)
+}
+
+// writeAll restores the keys that have no fate yet. To make room, it takes only those that exist, and passes
+// over any that does not fit: what the later lines shrink may be what an earlier one needs.
+func (m Import) writeAll(ctx context.Context, file io.ReadSeeker, total int, fates map[string]fate, makeRoom bool) error {
 	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(workers)
+	var full error // it cancels no other write, which could then land during the next pass
+	done := maps.Clone(fates)
+	group, ctx := newFlight(ctx)
 	_, err := eachRecord(ctx, file, func(line int, key string, want ringcohort.Result) error {
-		group.Go(func() error {
-			fate, err := restore(ctx, m.Client, key, want, m.Overwrite || m.Replace)
+		if _, ok := done[key]; ok {
+			return nil
+		}
+		group.start(ctx, bytesOf(want), func() error {
+			fate, err := m.restore(ctx, key, want, makeRoom)
 			if err != nil {
-				return fmt.Errorf("stopped at line %d; run the same import again to carry on: %w", line, err)
+				err = fmt.Errorf("stopped at line %d; run the same import again to carry on: %w", line, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			switch fate {
-			case written:
-				report.Written++
-			case unchanged:
-				report.Unchanged++
-			case kept:
-				report.Kept = append(report.Kept, key)
+			switch {
+			case errors.Is(err, ringcohort.ErrFull):
+				if !makeRoom {
+					full = err
+				}
+			case err != nil:
+				return err
+			case fate != absent:
+				fates[key] = fate
+				m.Progress(len(fates), total)
 			}
-			m.Progress(report.Written+report.Unchanged+len(report.Kept), total)
 			return nil
 		})
-		return ctx.Err()
+		mu.Lock()
+		defer mu.Unlock()
+		return cmp.Or(full, ctx.Err())
 	})
-	if failed := group.Wait(); failed != nil {
-		err = failed
-	}
-	slices.Sort(report.Kept)
-	return err
+	failed := group.Wait()
+	return cmp.Or(failed, full, err)
 }
 
 // validate gives each key's line.
@@ -167,7 +197,8 @@ func (m Import) validate(ctx context.Context, file io.ReadSeeker) (map[string]in
 	return lines, state, err
 }
 
-func restore(ctx context.Context, client whole.Doer, key string, want ringcohort.Result, overwrite bool) (fate, error) {
+func (m Import) restore(ctx context.Context, key string, want ringcohort.Result, onlyExisting bool) (fate, error) {
+	client, overwrite := m.Client, m.Overwrite || m.Replace
 	have, err := whole.One(ctx, client, whole.Page(key, 0))
 	if err == nil {
 		_, err = whole.Extend(ctx, client, key, &have, have.Number)
@@ -184,6 +215,8 @@ func restore(ctx context.Context, client whole.Doer, key string, want ringcohort
 	switch differs := done == 0 && (have.Found || unreadable); {
 	case done == len(steps):
 		return unchanged, nil
+	case onlyExisting && !differs:
+		return absent, nil
 	case differs && !overwrite:
 		return kept, nil
 	case differs:

@@ -2,17 +2,43 @@ package backup
 
 import (
 	"fmt"
+	"io"
+	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
 )
 
+// tripwire hands text over in short pieces, and plants a line's end in each once the next is asked for.
+// Only a reader that searches the same bytes again finds one.
+type tripwire struct {
+	text io.Reader
+	last []byte
+}
+
+func (w *tripwire) Read(into []byte) (int, error) {
+	if len(w.last) > 0 {
+		w.last[0] = '\n'
+	}
+	n, err := w.text.Read(into[:min(len(into), 1000)])
+	w.last = into[:n]
+	return n, err
+}
+
+func TestNoByteOfALongLineIsSearchedTwice(t *testing.T) {
+	var lengths []int
+	require.NoError(t, splitLines(&tripwire{text: strings.NewReader(strings.Repeat("x", 1<<20))}, func(_ int, line []byte) error {
+		lengths = append(lengths, len(line))
+		return nil
+	}))
+	require.Equal(t, []int{1 << 20}, lengths)
+}
+
 // The list is a quarter of the largest that an app may have.
-func TestOneLongListIsReadAsFastAsManyKeys(t *testing.T) {
+func TestOneLongListTakesNoMoreCopyingThanManyKeys(t *testing.T) {
 	const count = 64_000
 	value := strings.Repeat("x", 1000)
 	var keys strings.Builder
@@ -21,12 +47,15 @@ func TestOneLongListIsReadAsFastAsManyKeys(t *testing.T) {
 	}
 	item := `{"value":"` + value + `"}`
 	list := `{"key":"history","items":[` + strings.Repeat(item+",", count-1) + item + "]}\n"
-	read := func(file string) time.Duration {
-		began := time.Now()
+	allocated := func(file string) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
 		_, err := eachRecord(t.Context(), strings.NewReader(file), func(int, string, ringcohort.Result) error { return nil })
 		require.NoError(t, err)
-		return time.Since(began)
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
 	}
-	asKeys, asList := read(keys.String()), read(list)
-	require.Less(t, asList, 5*asKeys+2*time.Second, "the same 64 MB took %v as separate keys", asKeys)
+	asKeys, asList := allocated(keys.String()), allocated(list)
+	t.Logf("%d MB as keys, %d MB as a list", asKeys>>20, asList>>20)
+	require.Less(t, asList, 2*asKeys)
 }

@@ -7,7 +7,6 @@ package backup
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +16,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
-
-const workers = 32
 
 // Progress hears how many keys of a pass are done. It is never called twice at once.
 type Progress func(done, total int)
@@ -90,16 +87,10 @@ func eachRecord(ctx context.Context, file io.ReadSeeker, visit func(line int, ke
 	}
 	var sum checksum
 	marks := map[string]bool{}
-	lines := bufio.NewReader(jsonfile.Text(file))
-	for number, ended := 1, false; !ended; number++ {
-		raw, err := lines.ReadBytes('\n')
-		if ended = errors.Is(err, io.EOF); err != nil && !ended || ctx.Err() != nil {
-			return damaged, cmp.Or(ctx.Err(), err)
-		}
-		raw = bytes.TrimSuffix(bytes.TrimSuffix(raw, []byte("\n")), []byte("\r"))
+	err := splitLines(jsonfile.Text(file), func(number int, raw []byte) error {
 		line := bytes.TrimSpace(bytes.TrimPrefix(raw, []byte(txnjson.ByteOrderMark)))
-		if len(line) == 0 {
-			continue
+		if ctx.Err() != nil || len(line) == 0 {
+			return ctx.Err()
 		}
 		sum.add(line)
 		if mark := markOf(raw); mark != "" {
@@ -107,17 +98,32 @@ func eachRecord(ctx context.Context, file io.ReadSeeker, visit func(line int, ke
 		}
 		key, want, err := parse(line)
 		if err != nil {
-			return damaged, txnjson.Invalid("line %d: %s", number, txnjson.ProblemOf(err).Message())
+			return txnjson.Invalid("line %d: %s", number, txnjson.ProblemOf(err).Message())
 		}
-		if err := visit(number, key, want); err != nil {
-			return damaged, err
-		}
-	}
+		return visit(number, key, want)
+	})
 	switch {
+	case err != nil:
+		return damaged, err
 	case len(marks) == 0:
 		return unmarked, nil
 	case len(marks) == 1 && marks[sum.mark()]:
 		return intact, nil
 	}
 	return damaged, nil
+}
+
+// splitLines searches each byte once, as a bufio.Scanner does not. A line may be a whole list.
+func splitLines(text io.Reader, visit func(number int, line []byte) error) error {
+	lines := bufio.NewReader(text)
+	for number, ended := 1, false; !ended; number++ {
+		line, err := lines.ReadBytes('\n')
+		if ended = errors.Is(err, io.EOF); err != nil && !ended {
+			return err
+		}
+		if err := visit(number, bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
@@ -35,22 +36,33 @@ func (p present) Get(ctx context.Context, key string) (ringcohort.Result, error)
 
 // survey is what one scan of a whole app found.
 type survey struct {
-	versions   map[string]uint64
-	unreadable []ringcohort.Unreadable
+	versions map[string]uint64
+	// sizes has each value's bytes, and lengths each list's items.
+	sizes, lengths map[string]int64
+	unreadable     []ringcohort.Unreadable
 	// erasures has an element for each page.
 	erasures []ringcohort.Erasures
 }
 
+// scan asks for as many keys at once as would fit a flight, if they were like the last page's.
 func scan(ctx context.Context, from ringcohort.Snapshot) (survey, error) {
-	found := survey{versions: map[string]uint64{}}
-	for cursor := ""; ; {
-		page, err := from.Scan(ctx, cursor, 0)
+	found := survey{versions: map[string]uint64{}, sizes: map[string]int64{}, lengths: map[string]int64{}}
+	for cursor, limit := "", 1; ; {
+		page, err := from.Scan(ctx, cursor, limit)
 		if err != nil {
 			return survey{}, err
 		}
+		largest := 1
 		for _, entry := range page.Entries {
-			found.versions[entry.Key] = entry.Version
+			found.versions[entry.Key], largest = entry.Version, max(largest, len(entry.Value))
+			switch entry.Kind {
+			case ringcohort.KindValue:
+				found.sizes[entry.Key] = int64(len(entry.Value))
+			case ringcohort.KindList:
+				found.lengths[entry.Key] = entry.Number
+			}
 		}
+		limit = max(min(4*limit, flightBytes/largest, txn.DefaultPage), 1)
 		found.unreadable, found.erasures = append(found.unreadable, page.Unreadable...), append(found.erasures, page.Erasures)
 		if cursor = page.Next; cursor == "" {
 			return found, nil

@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
+)
+
+// slowLink carries one request's values after another's, at 10 Mbit/s of a test's own time.
+type slowLink struct {
+	*wholetest.Memory
+	mu   sync.Mutex
+	free time.Time
+}
+
+func (l *slowLink) Do(ctx context.Context, txn ringcohort.Txn) (ringcohort.Reply, error) {
+	reply, err := l.Memory.Do(ctx, txn)
+	var bytes int64
+	for i := range reply.Results {
+		if bytes += int64(len(txn.Ops[i].Value)); txn.Ops[i].Kind == ringcohort.OpGet {
+			bytes += bytesOf(reply.Results[i])
+		}
+	}
+	l.mu.Lock()
+	wait := max(time.Until(l.free), 0) + time.Duration(bytes)*800*time.Nanosecond
+	l.free = time.Now().Add(wait)
+	l.mu.Unlock()
+	if wait > ringcohort.DefaultTimeout {
+		return ringcohort.Reply{}, ringcohort.ErrUnavailable
+	}
+	time.Sleep(wait)
+	return reply, err
+}
+
+func TestLargeValuesAndListsCrossASlowLink(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // as synctest needs under the race detector
+	for _, line := range []string{`{"key":"%02d","value":"%s"}`, `{"key":"%02d","items":[{"value":"%s"}]}`} {
+		var file strings.Builder
+		for i := range 16 {
+			fmt.Fprintf(&file, line+"\n", i, strings.Repeat("x", 500_000))
+		}
+		synctest.Test(t, func(t *testing.T) {
+			link := &slowLink{Memory: &wholetest.Memory{}}
+			_, err := Import{Client: link, Progress: quiet}.Run(t.Context(), strings.NewReader(file.String()))
+			require.NoError(t, err)
+			require.True(t, file.String() == exportRing(t, link))
+		})
+	}
+}

@@ -1,0 +1,41 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/txn"
+)
+
+// Arcs remember each write for a while, and for a small key that takes more room than the key. So an app
+// that filled its quota over months cannot be written again in one go.
+const (
+	roomPoll = time.Minute
+	// roomPatience lets a write lose the room of one whole round of forgetting to its neighbours.
+	roomPatience = 4 * time.Hour
+)
+
+// patient is a Client whose writes wait until arcs have forgotten enough earlier ones.
+type patient struct {
+	Client
+	waiting func()
+}
+
+func (p patient) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, error) {
+	for waited := time.Duration(0); ; waited += roomPoll {
+		reply, err := p.Client.Do(ctx, t)
+		if !errors.Is(err, ringcohort.ErrFull) || !txn.FullOfRequests(err.Error()) || waited >= roomPatience {
+			return reply, err
+		}
+		if p.waiting != nil {
+			p.waiting()
+		}
+		select {
+		case <-time.After(roomPoll):
+		case <-ctx.Done():
+			return reply, err
+		}
+	}
+}

@@ -1,0 +1,6 @@
+package txn
+
+import "strings"
+
+// FullOfRequests reports whether the text of a `full` error says that room will come by waiting.
+func FullOfRequests(message string) bool { return strings.Contains(message, overdraftUsed.detail) }
