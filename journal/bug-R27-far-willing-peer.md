@@ -8,7 +8,7 @@
 It goes on while a seat has no candidate. If only standbys are lacking, it searches for a minute in each 15. While a far stranger is wanted, the regions up to it stay explored,
 so that it is not forgotten, and a nearer one is found too. Each voter searches for itself, and there is no new message.
 
-**Test.** `TestAWillingPeerIsFoundThoughItIsNoVotersNeighbour`.
+**Tests.** `TestAWillingPeerIsFoundThoughItIsNoVotersNeighbour`, in which the seat is filled in 34 s, and `TestEachVoterFindsAFarWillingPeerToStandBy`.
 
 **Cost.** While it searches, a voter runs up to 32 more of the overlay's searches, and knows up to about 830 more peers.
 

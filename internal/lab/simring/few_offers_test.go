@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // One peer in eight has room for the arc, and half of those only dial out. The rest are phones with no room for it.
@@ -55,4 +57,24 @@ func TestAWillingPeerIsFoundThoughItIsNoVotersNeighbour(t *testing.T) {
 	voters[5].Kill()
 	w.Run(4 * time.Minute)
 	require.True(t, slices.Contains(w.Voters(0), far), "a dead voter is replaced while a peer offers its arc")
+}
+
+// The same, but no voter dies, and the coordinator tells the others of nobody.
+func TestEachVoterFindsAFarWillingPeerToStandBy(t *testing.T) {
+	t.Parallel()
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(200), Settings: unsplit})
+	voters := w.Voters(0)
+	for _, p := range w.Peers {
+		if !slices.Contains(voters, p) {
+			p.Process().After(0, func() { p.Node.SetMetered(true) })
+		}
+	}
+	coordinator := w.Coordinator(0)
+	w.Filter(func(from, _ *sim.Host, m wire.Message) bool {
+		_, hint := m.(*wire.Doubts)
+		return !hint || from.ID() != coordinator.ID()
+	})
+	far := w.admit(simring.PeerConfig{}, func(at ring.Position) bool { return at < 1<<58 })
+	far.Restart()
+	require.True(t, w.Await(4*time.Minute, func() bool { return slices.Contains(w.Standbys(0), far) }))
 }
