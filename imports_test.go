@@ -14,7 +14,7 @@ const module = "github.com/lanternfield/ringcohort"
 // layers is the table in docs/architecture.md, lowest first. The root package is ".".
 var layers = [][]string{
 	{"ring", "wire", "host", "kv", "merkle", "identity", "lineage"},
-	{"txn", "courier", "overlay", "link", "evidence", "parcel", "safety", "roster", "blocklog"},
+	{"txn", "courier", "overlay", "link", "evidence", "parcel", "room", "safety", "roster", "blocklog"},
 	{"blocksync", "pacemaker", "mempool", "reads", "replica", "handoff", "placement", "revival", "commit"},
 	{"node", "client"},
 	{"safefile", "console", "jsonfile", "store", "transport", "peer", "steward"},

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**What failed.** Real junk still does the same: see [R12](bug-R12-junk-fills-holders.md).
+**What failed.** Real junk did the same: see [R12](bug-R12-junk-fills-holders.md).

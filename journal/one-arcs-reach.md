@@ -13,10 +13,10 @@ random. With any one of the fixes of Y1, U1, U2, U6 and U7 taken out, it finds h
 | | a steward name an anchor | the anchor lies in that arc. A checkpoint retires a cohort wider than its anchors |
 | A cohort's members | any peer copy the arc and run its blocks | the rows below. Consent would not do, since neighbours hold both arcs |
 | A copy | a peer write records | only keys of the arc (U7); one that cannot be read closes that holding (U2) |
-| | a peer count bytes against its budget | they must be there (U6). **Real junk is not confined** (R12) |
+| | a peer count bytes against its budget | they must be there (U6). Real junk stops at the arc's room (R12) |
 | A fetched block | a peer run entries | they write only the arc's keys; a panic closes that holding (U2) |
-| | a peer open new holdings | heirs tile the arc (U1) and fit its bytes (U6). **Their number is not bounded**, but for a depth of 32 |
-| | a peer spend time | **only a message's size.** The bound on a block's work is checked by voters alone |
+| | a peer open new holdings | heirs tile the arc (U1) and fit its bytes (U6). A peer keeps 32 slivers, and 16 archives of an arc (R12) |
+| | a peer spend time | the voters' bound on a block's work, and one on a message's (R12). **Not for empty blocks** (R150) |
 | A later cohort's commit | a peer delete released data | only the part that this cohort's arc covers |
 | An answer or a receipt | a client end a request | only for positions in the arc |
 | | a client list keys and move a cursor | within the arc, and forwards (U3) |

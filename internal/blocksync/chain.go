@@ -89,9 +89,12 @@ func (f *Fetcher) takeChain(from wire.Key, chain *wire.Chain) (tailGrew bool) {
 	return tailGrew
 }
 
+// eventWork is the bytes read after which the rest of a chain is left to be fetched again.
+const eventWork = 128 << 20
+
 // run adds proved blocks, the first of whose parents is here.
 func (f *Fetcher) run(proved stretch) {
-	committed := proved.committed()
+	committed, work := proved.committed(), 0
 	for i, named := range proved.blocks {
 		b := f.Log.Find(named.Hash())
 		if b == nil {
@@ -99,8 +102,15 @@ func (f *Fetcher) run(proved stretch) {
 			if next := named.Record().Next; len(next) > 0 && (parent.Heirs != nil || f.Cohort.CheckHeirs(next, parent.Tally.Bytes) != nil) {
 				return
 			}
+			if work > eventWork || f.Log.Overgrown(named.Record(), parent) || len(named.Record().Entries) > 0 && !f.Room.Allows(f.Cohort.Arc.Arc, 0) {
+				return
+			}
+			var err error
+			if b, err = f.Log.RunFetched(named, parent, &work); err != nil {
+				return
+			}
+			f.Room.Took(f.Cohort.Arc.Arc, max(int64(b.Layer.Growth()), int64(b.Tally.Bytes-parent.Tally.Bytes)))
 			f.Log.ShedForks(parent, f.Voter.Promises())
-			b = f.Log.Execute(named, parent)
 			f.Log.Keep(b)
 		}
 		// Applying as it goes keeps layers shallow. The last is left for its certificate.

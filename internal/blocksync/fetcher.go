@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/room"
 	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -35,6 +36,7 @@ type Config struct {
 	*roster.Roster
 	Log   *blocklog.Log
 	Terms Terms
+	Room  *room.Meter
 	// Admits reports whether a peer may be given blocks.
 	Admits func(peer wire.Key) bool
 	// Absorb takes in a certificate, and Apply commits a block that has none of its own.

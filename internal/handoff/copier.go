@@ -20,6 +20,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/room"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -55,6 +56,7 @@ type Config struct {
 	Source func(cohort wire.Hash) Source
 	// Busy reports whether writes are slowing, so that copies should yield.
 	Busy func() bool
+	Room *room.Meter
 	// Declared is nil except in the lab.
 	Declared Declared
 }

@@ -170,6 +170,9 @@ func (k *Copy) dispatch(f *fetch, now time.Duration) {
 		k.voters[f.holder].strike(now, 1)
 		k.unassign(f)
 	}
+	if !k.hasRoomFor(f) {
+		return
+	}
 	if f.holder = k.pickHolder(f); f.holder < 0 {
 		if f.bucket == nil {
 			k.addScanners(len(k.voters)) // no voter that signed can be made to send the manifest
@@ -216,7 +219,7 @@ func (k *Copy) unassign(f *fetch) {
 
 func (k *Copy) onPiece(from wire.Key, piece *wire.CopyPiece) {
 	i := slices.IndexFunc(k.fetches, func(f *fetch) bool { return f.request.Salt == piece.Salt })
-	if i < 0 {
+	if i < 0 || !k.hasRoomFor(k.fetches[i]) {
 		return
 	}
 	f, seat, now := k.fetches[i], k.cohort.Seat(from), k.host.Elapsed()
@@ -263,6 +266,7 @@ func (k *Copy) accept(f *fetch, piece *wire.CopyPiece) bool {
 	case f.bucket.filler, !f.local.apply(k.draft, f.bucket, piece):
 		return false
 	}
+	k.copier.config.Room.Took(k.cohort.Arc.Arc, int64(f.bucket.bytes)-int64(f.local.bytes))
 	k.doneBytes += f.bucket.bytes
 	k.arrivedBytes, k.arrivedIn = k.arrivedBytes+f.bucket.bytes, k.host.Elapsed()-k.began
 	return true

@@ -43,6 +43,19 @@ func (l *Layer) Changed(key []byte) bool {
 // Len is how many keys this layer itself sets or deletes.
 func (l *Layer) Len() int { return len(l.changes) }
 
+// Growth is how many more bytes of keys and values there are with this layer than without it.
+func (l *Layer) Growth() (bytes int) {
+	for key, value := range l.changes {
+		if value != nil {
+			bytes += len(key) + len(value)
+		}
+		if old := l.below.Get([]byte(key)); old != nil {
+			bytes -= len(key) + len(old)
+		}
+	}
+	return bytes
+}
+
 // Changes lists the layer's own changes, in no order.
 func (l *Layer) Changes() []Change {
 	changes := make([]Change, 0, len(l.changes)+4)

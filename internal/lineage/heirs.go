@@ -13,7 +13,7 @@ func (c *Cohort) checkHeir(next *wire.Cohort) error {
 	switch {
 	case !next.Arc.Valid() || !c.Arc.Covers(next.Arc.Arc) || next.Arc.Depth > c.Arc.Depth+1 || next.Generation != c.Generation:
 		return errors.New("a cohort hands over what is not its own")
-	case next.Previous != c.ID || next.Epoch != c.Epoch+1 || next.Epoch == 0:
+	case next.Previous != c.ID || next.Epoch != c.Epoch+1 || next.Epoch == 0 || next.Rules < c.Rules:
 		return errors.New("a cohort hands over to one that does not follow it")
 	}
 	return nil

@@ -181,8 +181,9 @@ func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 		proved := &lineage.Proved{Cohort: cohort, Links: links}
 		n.directory.Add(proved)
 		all = append(all, proved)
+		surplus := len(next) > 1 && n.oneSliverTooMany(cohort.Arc.Arc, cohort.Start.Bytes)
 		// A learner follows on until placement stops it.
-		if canRun(&cohort.Cohort) && (cohort.Has(n.self) || !old.Has(n.self) || n.planner.Lingers(r, cohort)) {
+		if canRun(&cohort.Cohort) && !surplus && (cohort.Has(n.self) || !old.Has(n.self) || n.planner.Lingers(r, cohort)) {
 			kept = append(kept, proved)
 			changes = append(append(changes, blocklog.Begin(cohort, r.Blank())...), blocklog.Inherit(n.Disk, cohort), save(recordOf(wire.DutyFollow, proved)))
 		} else {
@@ -191,6 +192,7 @@ func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 	}
 	n.Disk.Write(changes)
 	n.Disk.AfterSync(func() {}) // others give up the old epoch on hearing that this peer holds the new
+	n.trimArchives(old.Arc.Arc)
 	n.Log.Info("epoch ended", "arc", old.Arc.Arc, "epoch", old.Epoch, "arcs_after", len(next), "arcs_kept", len(kept))
 	for _, proved := range kept {
 		next := n.hold(proved)

@@ -85,6 +85,7 @@ func isAfter(record *wire.Holding, cohort *lineage.Cohort) bool {
 func (n *Node) tidyLeftovers() {
 	n.copier.Tidy()
 	n.dropUnwantedCopies()
+	n.reviewRoom()
 	for _, record := range n.leftovers {
 		switch {
 		case record.Duty == wire.DutyRelease:
@@ -110,6 +111,7 @@ func (n *Node) delete(record *wire.Holding) {
 		return
 	}
 	n.stopCatchUp(record.Arc.Arc)
+	n.env.Room.Deleted(record.Arc.Arc)
 	if n.Declared != nil {
 		n.Declared.Dropped(record.Arc.Arc)
 	}

@@ -125,14 +125,15 @@ func New(config Config) *Node {
 	})
 	n.gate = commit.NewGate(n.Host)
 	n.courier = courier.New(courier.Config{Host: yielding{n.Host}, Trust: n.Trust, Directory: n.directory, Seeds: n.nextHops, Addr: n.overlay.Addr})
+	meter := n.newMeter()
 	n.copier = handoff.New(handoff.Config{
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Peers: n.overlay,
-		Public: n.Addr != "", Source: n.source, Busy: n.busy, Hashes: hashes, Declared: n.Declared,
+		Public: n.Addr != "", Source: n.source, Busy: n.busy, Hashes: hashes, Room: meter, Declared: n.Declared,
 	})
 	n.copier.LimitUpload(n.UploadBytesPerSecond)
 	n.env = &replica.Env{
 		Host: n.Host, Disk: disk, Trust: n.Trust, Signer: n.Signer, Directory: n.directory,
-		Peers: n.overlay, Owner: owner{n}, Log: n.Log, Evidence: evidence.NewBook(n.Host, n.Trust),
+		Peers: n.overlay, Owner: owner{n}, Room: meter, Log: n.Log, Evidence: evidence.NewBook(n.Host, n.Trust),
 		Parcels: parcel.NewStore(n.Host, n.self, n.overlay, n.parcelsChanged),
 		Machine: pacemaker.Machine{
 			Uplink: uplink, Lateness: n.overlay.Lateness,

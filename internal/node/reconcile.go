@@ -92,7 +92,7 @@ func (n *Node) drop(h *holding, newest *lineage.Cohort) {
 
 // copyAfresh starts to hold a cohort's arc from a verified copy, in place of older holdings.
 func (n *Node) copyAfresh(cohort *lineage.Proved) {
-	if !canRun(&cohort.Cohort.Cohort) || n.sawEnd(cohort.Cohort) {
+	if !canRun(&cohort.Cohort.Cohort) || n.sawEnd(cohort.Cohort) || n.oneSliverTooMany(cohort.Arc.Arc, 0) {
 		return
 	}
 	older := n.overlapping(cohort.Arc.Arc)

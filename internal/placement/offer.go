@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/room"
 )
 
 const (
@@ -38,7 +39,9 @@ type offer struct {
 	control     reachControl
 	capacity    uint64
 	storedBytes uint64
-	full        bool
+	// held is the sizes of the seats, and full is set if together they leave no room.
+	held []room.Stored
+	full bool
 	// metered hides the reach without changing it, so that it is offered again on another link.
 	metered bool
 	// short times this peer's holding more than its budget has room for, and roomyBudget is the
@@ -93,6 +96,12 @@ func (o *offer) reach() float64 {
 
 func (o *offer) warnings() (warnings []string) {
 	now := o.host.Elapsed()
+	for _, s := range o.held {
+		if !o.full && !o.short.on && o.outgrown(s.Arc) {
+			warnings = append(warnings, fmt.Sprintf("no room for arc %v: it has %d bytes, and the rest of the budget is kept for this peer's other arcs; "+
+				"raise the capacity, free some disk or add peers", s.Arc, s.Bytes))
+		}
+	}
 	if o.full || o.short.on {
 		warnings = append(warnings, fmt.Sprintf("no room: %d bytes are stored and the budget is %d; raise the capacity, free some disk or add peers",
 			o.storedBytes, o.roomBytes(1)))
@@ -135,12 +144,15 @@ func (o *offer) review(seats []Seat) time.Duration {
 	c := circumstances{now: now, budget: float64(o.roomBytes(1)), limit: o.control.Reach, unsure: o.restraint.loss.on}
 	o.steadyBudget() // to note a dip
 	var bytes, share, widest float64
-	o.stuck = nil
+	o.stuck, o.held = nil, nil
+	for _, seat := range seats {
+		o.held = append(o.held, room.Stored{Arc: seat.Cohort().Arc.Arc, Bytes: seat.Base().Tally.Bytes})
+	}
 	for _, seat := range seats {
 		cohort, size := seat.Cohort(), float64(seat.Base().Tally.Bytes)
 		bytes, share, widest = bytes+size, share+cohort.Arc.Share(), max(widest, cohort.Arc.Share())
 		if cohort.Has(o.self) {
-			c.loads = append(c.loads, load{need: reachNeeded(o.position, cohort.Arc.Arc), bytes: size})
+			c.loads = append(c.loads, load{need: reachNeeded(o.position, cohort.Arc.Arc), bytes: o.weight(cohort.Arc.Arc, size, c.budget)})
 		}
 		if cohort.Seat(o.self) >= 0 && !o.covers(cohort.Arc.Arc) {
 			o.stuck = append(o.stuck, cohort.Arc.Arc)

@@ -66,13 +66,14 @@ func (p *Planner) AllowsFull(seat Seat) bool {
 // reportRoom keeps the coordinator told of whether this voter has room.
 func (a *arcState) reportRoom() {
 	s, now := &a.shortage, a.host.Elapsed()
+	full := a.offer.full || a.offer.outgrown(a.cohort.Arc.Arc)
 	switch {
-	case a.offer.full && (s.claimedTo != a.coordinator || now-s.claimedAt >= claimEvery):
+	case full && (s.claimedTo != a.coordinator || now-s.claimedAt >= claimEvery):
 		s.claimedTo, s.claimedAt = a.coordinator, now
 		claim := wire.NoRoom{Cohort: a.cohort.ID, Voter: a.self, Time: wire.TimeOf(a.host.Now())}
 		claim.Signature = a.signer.Sign(noRoomClaim(a.trust, claim).Digest)
 		a.send(a.coordinator, &wire.Shortage{Cohort: a.cohort.ID, Claims: []wire.NoRoom{claim}})
-	case !a.offer.full && s.claimedTo != wire.Key{}:
+	case !full && s.claimedTo != wire.Key{}:
 		a.send(s.claimedTo, &wire.Shortage{Cohort: a.cohort.ID})
 		s.claimedTo = wire.Key{}
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/pacemaker"
 	"github.com/lanternfield/ringcohort/internal/parcel"
 	"github.com/lanternfield/ringcohort/internal/reads"
+	"github.com/lanternfield/ringcohort/internal/room"
 	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -65,6 +66,7 @@ type Env struct {
 	Log       *slog.Logger
 	Evidence  *evidence.Book
 	Parcels   *parcel.Store
+	Room      *room.Meter
 	Machine   pacemaker.Machine
 }
 
@@ -139,7 +141,7 @@ func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safet
 		Entered:   r.enteredTerm, Moved: func() { r.Owner.Moved(r) }, Deliver: r.deliver,
 	})
 	r.fetcher = blocksync.NewFetcher(blocksync.Config{
-		Roster: r.roster, Log: r.log, Terms: r.terms, Absorb: r.absorb, Advanced: r.fetched, Doubted: r.doubted,
+		Roster: r.roster, Log: r.log, Terms: r.terms, Room: env.Room, Absorb: r.absorb, Advanced: r.fetched, Doubted: r.doubted,
 		Admits:        func(peer wire.Key) bool { return r.Owner.Admits(cohort.Cohort, peer) },
 		Apply:         func(b *blocklog.Block) { r.apply(b, nil) },
 		NeedsSnapshot: func() { r.Owner.Stranded(r) },

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -39,9 +38,6 @@ func TestACapturedArcsHeirCannotClaimAFalseSize(t *testing.T) {
 // The captured arc's copy really has 12 MB, and the other arc's holders each have a budget of 10.
 func TestACapturedArcsJunkCannotFillAnother(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R12") {
-		return
-	}
 	r := newCapturedRing(t, 1, 16, wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}, 2)
 	for _, holder := range r.holders {
 		holder.SetCapacity(10e6)

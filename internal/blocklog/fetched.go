@@ -1,0 +1,58 @@
+package blocklog
+
+import (
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A captured cohort can certify what no honest voter would sign, so fetched blocks have bounds too.
+
+const (
+	// boundedRules are the first under which voters bound a block's work.
+	boundedRules = 4
+	// seekBytes is what each access to the state counts for, beside the bytes that it reads.
+	seekBytes = 1 << 10
+)
+
+// Overgrown reports whether no honest voter would sign a block, since too much before it is uncommitted.
+// They do sign any number of empty ones.
+func (l *Log) Overgrown(b *wire.Block, parent *Block) bool {
+	return len(b.Entries)+len(b.Reports)+len(b.Next) > 0 && bytesOf(l.Uncommitted(parent)) > MaxRunBytes
+}
+
+// RunFetched runs a certified block, unless it asks for more work than voters allow. It adds the bytes that it reads to work.
+func (l *Log) RunFetched(hashed safety.Block, parent *Block, work *int) (b *Block, err error) {
+	b = l.Draft(hashed.Record(), parent)
+	b.Layer.Rebase(counted{l.StateAfter(parent), work})
+	switch {
+	case len(b.Entries) == 0:
+	case l.cohort.Rules < boundedRules:
+		b.Effect = txn.Execute(b.Layer, l.Context(b), b.Entries)
+	default:
+		b.Effect, err = txn.Check(b.Layer, l.Context(b), b.Entries, txn.Bodies(b.Entries))
+	}
+	b.Layer.Rebase(l.StateAfter(parent))
+	b.Seal(hashed)
+	return b, err
+}
+
+type counted struct {
+	kv.Reader
+	bytes *int
+}
+
+func (c counted) Get(key []byte) []byte {
+	value := c.Reader.Get(key)
+	*c.bytes += seekBytes + len(value)
+	return value
+}
+
+func (c counted) Scan(within kv.Range, visit func(key, value []byte) bool) {
+	*c.bytes += seekBytes
+	c.Reader.Scan(within, func(key, value []byte) bool {
+		*c.bytes += len(key) + len(value)
+		return visit(key, value)
+	})
+}

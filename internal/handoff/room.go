@@ -1,0 +1,21 @@
+package handoff
+
+import (
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Footprint gives the two places that an arc's records may be in: its own, and a replacement's stage.
+func Footprint(arc ring.Arc) (places [2][]kv.Range) {
+	for _, r := range txn.Ranges(arc) {
+		places[0], places[1] = append(places[0], r), append(places[1], staged(r))
+	}
+	return places
+}
+
+func (k *Copy) hasRoomFor(f *fetch) bool {
+	return f.bucket == nil || f.bucket.bytes <= f.local.bytes ||
+		k.copier.config.Room.Allows(k.cohort.Arc.Arc, min(f.bucket.bytes-f.local.bytes, wire.MaxMessageBytes))
+}
