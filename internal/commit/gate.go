@@ -64,7 +64,7 @@ func (g *Gate) Read(app wire.ID, read *wire.Read) {
 // Sort takes out of a client's entries the votes that would put an intent on a busy key, and tells
 // the client to ask for those last.
 func (g *Gate) Sort(from host.Sender, arc ring.Arc, submit *wire.Submit) *wire.Submit {
-	rest, back := *submit, &wire.AskLast{}
+	rest, back, size := *submit, &wire.AskLast{}, submit.Msgsize()
 	rest.Entries = make([]wire.Entry, 0, len(submit.Entries))
 	for e := range submit.Entries {
 		entry := &submit.Entries[e]
@@ -75,7 +75,7 @@ func (g *Gate) Sort(from host.Sender, arc ring.Arc, submit *wire.Submit) *wire.S
 		kept := *entry
 		kept.Signed.Txns = nil
 		for i := range entry.Signed.Txns {
-			if g.take(from, arc, entry, i, submit.Insists || len(back.Requests) == maxNotes, back) {
+			if g.take(from, arc, entry, i, size, submit.Insists || len(back.Requests) == maxNotes, back) {
 				kept.Signed.Txns = append(kept.Signed.Txns, entry.Signed.Txns[i])
 			}
 		}
@@ -91,7 +91,7 @@ func (g *Gate) Sort(from host.Sender, arc ring.Arc, submit *wire.Submit) *wire.S
 
 // take counts and watches an entry's i-th vote, and reports whether the arc should get it now.
 // Otherwise it has been answered, or added to back.
-func (g *Gate) take(from host.Sender, arc ring.Arc, entry *wire.Entry, i int, insists bool, back *wire.AskLast) bool {
+func (g *Gate) take(from host.Sender, arc ring.Arc, entry *wire.Entry, i, messageBytes int, insists bool, back *wire.AskLast) bool {
 	app, t, now := from.Grant.Card.App, &entry.Signed.Txns[i], g.host.Elapsed()
 	others := elsewhere(t, arc)
 	if len(others) == 0 {
@@ -116,10 +116,11 @@ func (g *Gate) take(from host.Sender, arc ring.Arc, entry *wire.Entry, i int, in
 	busy := g.traffic.busiest(app, arc, t, now)
 	g.traffic.countTxn(app, t, now)
 	postponed := busy.load > 0 && !insists
+	kept := wire.Own(new(txn.Only(entry, i)), messageBytes)
 	g.open.put(key, &openVote{
-		client: from, entry: txn.Only(entry, i), uncertified: others, undecided: slices.Clone(others),
+		client: from, entry: *kept, uncertified: others, undecided: slices.Clone(others),
 		waiting: postponed, crowded: busy.crowded,
-	}, now)
+	}, kept.Msgsize(), now)
 	if postponed {
 		back.Requests = append(back.Requests, wire.Postponed{Body: key.body, At: busy.at, Load: busy.load})
 	}
@@ -140,6 +141,7 @@ func (g *Gate) Take(arc ring.Arc, m *wire.Shortcut) (releases []Release) {
 			vote.waiting, releases = false, append(releases, Release{vote.client, wire.Entry{Step: wire.StepVote, Signed: vote.entry.Signed}})
 		}
 	}
+	size := m.Msgsize()
 	for i := 0; m.Votes != nil && i < len(m.Votes.Results); i++ {
 		result := &m.Votes.Results[i].Result
 		key := openKey{arc, result.Ticket.Body}
@@ -147,7 +149,9 @@ func (g *Gate) Take(arc ring.Arc, m *wire.Shortcut) (releases []Release) {
 		if vote == nil || !slices.ContainsFunc(vote.undecided, result.Arc.Contains) {
 			continue
 		}
-		vote.entry.Evidence = append(vote.entry.Evidence, wire.Receipt{Cert: m.Votes.Cert, Results: m.Votes.Results[i : i+1 : i+1]})
+		word := wire.Own(&wire.Receipt{Cert: m.Votes.Cert, Results: m.Votes.Results[i : i+1 : i+1]}, size)
+		g.open.charge(word.Msgsize(), g.host.Elapsed())
+		vote.entry.Evidence = append(vote.entry.Evidence, *word)
 		vote.undecided = slices.DeleteFunc(vote.undecided, result.Arc.Contains)
 		switch {
 		case result.Verdict.Yes() && len(vote.undecided) > 0:
@@ -171,7 +175,8 @@ func (g *Gate) Committed(b Block, cert *wire.Cert) {
 			g.open.drop(key) // there is no intent to resolve
 		}
 		if result.Ticket.Step == wire.StepVote && result.Shared && result.Msgsize() <= maxKeptBytes {
-			g.answered.put(key, &wire.Receipt{Cert: *cert, Results: []wire.Proven{b.proven(i)}}, g.host.Elapsed())
+			receipt := &wire.Receipt{Cert: *cert, Results: []wire.Proven{b.proven(i)}}
+			g.answered.put(key, receipt, receipt.Msgsize(), g.host.Elapsed())
 		}
 	}
 }

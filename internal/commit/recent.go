@@ -2,10 +2,14 @@ package commit
 
 import "time"
 
-// recent is a table whose rows last for watchFor or more, unless maxNotes newer ones have come.
+// maxRecentBytes bounds the newer rows of a table, which may not have been checked yet.
+const maxRecentBytes = 8 << 20
+
+// recent is a table whose rows last for watchFor or more, unless maxNotes or maxRecentBytes of newer ones have come.
 type recent[V any] struct {
 	rows, older map[openKey]*V
 	turned      time.Duration
+	bytes       int
 }
 
 func (r *recent[V]) get(key openKey) *V {
@@ -15,11 +19,17 @@ func (r *recent[V]) get(key openKey) *V {
 	return r.older[key]
 }
 
-func (r *recent[V]) put(key openKey, row *V, now time.Duration) {
-	if r.rows == nil || now-r.turned >= watchFor || len(r.rows) >= maxNotes {
-		r.rows, r.older, r.turned = map[openKey]*V{}, r.rows, now
-	}
+func (r *recent[V]) put(key openKey, row *V, bytes int, now time.Duration) {
+	r.charge(bytes, now)
 	r.rows[key] = row
+}
+
+// charge makes room for a new row, or for more in an old one.
+func (r *recent[V]) charge(bytes int, now time.Duration) {
+	if r.rows == nil || now-r.turned >= watchFor || len(r.rows) >= maxNotes || r.bytes+bytes > maxRecentBytes {
+		r.rows, r.older, r.turned, r.bytes = map[openKey]*V{}, r.rows, now, 0
+	}
+	r.bytes += bytes
 }
 
 func (r *recent[V]) drop(key openKey) {

@@ -39,6 +39,7 @@ type Courier struct {
 
 	// waiting finds errands by the hash of their body or query. Equal hashes form a chain.
 	waiting map[wire.Hash]*Errand
+	coming  map[coming]bool
 	// fresh errands are placed, and dirty routes sent, at the end of the instant.
 	fresh []*Errand
 	dirty []*route
@@ -63,7 +64,7 @@ type Courier struct {
 func New(config Config) *Courier {
 	c := &Courier{
 		host: config.Host, trust: config.Trust, directory: config.Directory, seeds: config.Seeds,
-		book: newBook(config.Addr), client: config.Addr == nil, waiting: map[wire.Hash]*Errand{},
+		book: newBook(config.Addr), client: config.Addr == nil, waiting: map[wire.Hash]*Errand{}, coming: map[coming]bool{},
 	}
 	c.routes, _ = simplelru.NewLRU[wire.Hash, *route](maxRoutes, nil) // fails only for a size below 1
 	c.flush = host.NewAlarm(c.host, c.endInstant)
@@ -183,6 +184,7 @@ func (c *Courier) Receive(from host.Sender, m wire.Message) {
 	case *wire.Coming:
 		c.hear(from.ID)
 		c.takeComing(from.ID, m)
+		c.watchComing(coming{from.Addr, m.Query})
 	case *wire.Located:
 		before := c.directory.At(m.Position)
 		c.PullRest(from.Addr, m, func(m *wire.Located) { c.takeLocated(from, m, before) })

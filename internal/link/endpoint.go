@@ -59,7 +59,7 @@ type Arrival struct {
 	// At is when it came, and Bytes its sealed size.
 	At    time.Duration
 	Bytes int
-	// Grant and Run are set for a packet of a handshake. The grant has been checked, and the run
+	// Grant and Run are set for a packet of a handshake, and for a signed Reset. The grant has been checked, and the run
 	// differs each time that its holder starts.
 	Grant *wire.Grant
 	Run   uint64
@@ -146,7 +146,7 @@ func (e *Endpoint) Receive(a Arrival, p *Packet) {
 		return
 	case p.Stage == Reset:
 		if s != nil && s.stage != Hello {
-			e.replace(s, now)
+			e.hearReset(s, a, p, now)
 		}
 		return
 	case s == nil && p.Stage != Hello:
@@ -160,7 +160,7 @@ func (e *Endpoint) Receive(a Arrival, p *Packet) {
 	if !s.arrivals.note(p.Number, a.At) {
 		return
 	}
-	s.heard = now
+	s.heard, s.disowned = now, false
 	s.path.hear(a, p, s.arrivals.highest == p.Number, e.carrier.Rand())
 	e.advance(s, a, p, now)
 	if p.Ack.Highest != 0 {

@@ -90,6 +90,10 @@ func (e *Endpoint) checkHealth(s *session, now time.Duration) {
 	if now < h.checkAt {
 		return
 	}
+	if s.disowned {
+		e.replace(s, now)
+		return
+	}
 	if addr, ok := e.carrier.Resolve(to.Dial); ok {
 		s.path.try(to.Dial, addr)
 	}

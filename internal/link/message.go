@@ -47,6 +47,8 @@ type Message struct {
 	Expires time.Duration
 	// Shared says that messages whose Bytes begin at the same place are the same, and are kept once.
 	Shared bool
+	// Awaited may change, since a reply goes to one address.
+	Awaited Awaited
 	// request is what a client's Bytes encode, by which it may be withdrawn.
 	request wire.Message
 }
@@ -70,7 +72,7 @@ func Expiry(to host.Addr, m wire.Message, now time.Duration) time.Duration {
 
 // Describe gives the Message for an encoded one from this endpoint.
 func (e *Endpoint) Describe(to host.Addr, m wire.Message, encoded []byte, bulk bool) *Message {
-	d := &Message{Bytes: encoded, Class: Normal, Expires: Expiry(to, m, e.carrier.Elapsed())}
+	d := &Message{Bytes: encoded, Class: Normal, Expires: Expiry(to, m, e.carrier.Elapsed()), Awaited: AwaitedIn(to, m, len(encoded))}
 	clientsLeg, size := !e.isPeer || to.Link != 0, len(encoded)
 	switch {
 	case bulk || to.Link != 0 && size > normalReplyBytes:

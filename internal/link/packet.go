@@ -31,8 +31,8 @@ const (
 // Stage is how far a packet's sender has got with the handshake.
 type Stage uint8
 
-// A Hello is repeated until it is answered, and a Welcome until an Open packet comes. A Reset is
-// not sealed, and says that a session is unknown. Stage 1 was the first release's.
+// A Hello is repeated until it is answered, and a Welcome until an Open packet comes. A Reset
+// says that a session is unknown. Stage 1 was the first release's.
 const (
 	Hello Stage = iota + 2
 	Welcome
@@ -54,6 +54,8 @@ const (
 type Packet struct {
 	Stage           Stage
 	Session, Number uint64
+	// Signed is set for a Reset that has its sender's run and signature.
+	Signed bool
 
 	// Ack is absent if its Highest is 0.
 	Ack             Ack

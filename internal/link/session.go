@@ -33,11 +33,15 @@ type session struct {
 	// peer has no grant until a dialled session is answered.
 	peer    host.Sender
 	account *account
+	// run is the other end's, when it shook hands.
+	run     uint64
 	dialled bool
 	// stage is that of the packets which this end sends.
 	stage Stage
 	// reached is set once it, or the one that it renews, has been answered.
 	reached, ended bool
+	// disowned is set if a Reset has come since its last sealed packet.
+	disowned bool
 
 	// used is when it last had a message either way, and heard and spoke a packet.
 	born, used, heard, spoke time.Duration
@@ -138,7 +142,7 @@ func (e *Endpoint) accept(a Arrival, id uint64, now time.Duration) *session {
 		peer.Link = a.Run | clientBit
 	}
 	s := e.add(id, peer, a.Grant.Card.Key, now)
-	s.stage = Welcome
+	s.stage, s.run = Welcome, a.Run
 	if old := e.routes[peer.Addr]; old == nil || old.health.silent && !e.carrier.Connected(peer.Addr) {
 		e.adopt(s, now)
 	}
@@ -161,7 +165,7 @@ func (e *Endpoint) add(id uint64, peer host.Sender, card wire.Key, now time.Dura
 func (e *Endpoint) advance(s *session, a Arrival, p *Packet, now time.Duration) {
 	switch {
 	case s.stage == Hello:
-		s.stage, s.peer.Grant, s.peer.Dial = Open, a.Grant, s.path.dial
+		s.stage, s.run, s.peer.Grant, s.peer.Dial = Open, a.Run, a.Grant, s.path.dial
 	case s.stage == Welcome && p.Stage == Open:
 		s.stage = Open
 		e.adopt(s, now)
@@ -202,14 +206,6 @@ func (e *Endpoint) replace(s *session, now time.Duration) {
 	}
 	if next != nil {
 		e.move(pending, next, now)
-	}
-}
-
-// refuse tells a sender that its session is unknown, in fewer bytes than it sent.
-func (e *Endpoint) refuse(a Arrival, id uint64, now time.Duration) {
-	reset := &Packet{Stage: Reset, Session: id}
-	if bytes := reset.headerBytes(); bytes < a.Bytes && e.resets.Take(now, resetGap, resetBurst) {
-		e.carrier.Emit(a.From, wire.Key{}, reset, bytes)
 	}
 }
 

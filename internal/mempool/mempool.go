@@ -148,6 +148,7 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 	now := wire.TimeOf(m.Host.Now())
 	var fresh []*request
 	var taken []wire.Hash
+	messageBytes := submit.Msgsize()
 	for i := range submit.Entries {
 		entry := &submit.Entries[i]
 		tickets := txn.Tickets(entry)
@@ -160,7 +161,7 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 				m.Parcels.Complete(&entry.Signed.Txns[j]) // so that it is relayed by name
 			}
 			var timed []*request
-			timed, err = m.file(originOf(from, submit.Relayed, entry), entry, tickets)
+			timed, err = m.file(originOf(from, submit.Relayed, entry), entry, tickets, messageBytes)
 			fresh = append(fresh, timed...)
 		}
 		bodies := make([]wire.Hash, len(tickets))
@@ -182,7 +183,7 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 }
 
 // file records who waits for an admitted entry, and returns the parts that this voter begins to time.
-func (m *Mempool) file(from origin, entry *wire.Entry, tickets []wire.Ticket) (timed []*request, err error) {
+func (m *Mempool) file(from origin, entry *wire.Entry, tickets []wire.Ticket, messageBytes int) (timed []*request, err error) {
 	if m.queue != nil {
 		err = m.queue.admit(from, entry, tickets)
 	} else if !m.hasRoom(from, entry, tickets) {
@@ -197,7 +198,7 @@ func (m *Mempool) file(from origin, entry *wire.Entry, tickets []wire.Ticket) (t
 	for i, ticket := range tickets {
 		s := m.byTicket[ticket]
 		if s == nil {
-			s = m.add(&request{ticket: ticket, entry: txn.Only(entry, i), size: share + entry.Signed.Txns[i].Msgsize(), sender: from.sender})
+			s = m.add(&request{ticket: ticket, entry: *wire.Own(new(txn.Only(entry, i)), messageBytes), size: share + entry.Signed.Txns[i].Msgsize(), sender: from.sender})
 		}
 		s.askedLate = m.pastDeadline(&s.entry, 0)
 		var via wire.Key
@@ -258,7 +259,7 @@ func (m *Mempool) InheritRequests(last *Mempool) {
 			continue
 		}
 		for _, client := range s.clients {
-			_, _ = m.file(origin{Addr: client, app: s.byApp, sender: s.sender}, &s.entry, []wire.Ticket{s.ticket}) // its client sends it again in any case
+			_, _ = m.file(origin{Addr: client, app: s.byApp, sender: s.sender}, &s.entry, []wire.Ticket{s.ticket}, 0) // its client sends it again in any case
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/pacemaker"
 	"github.com/lanternfield/ringcohort/internal/parcel"
@@ -54,7 +55,9 @@ type Config struct {
 	Metered bool
 	// StagedBytes bounds the committed changes that wait in memory to be written together.
 	StagedBytes int
-	Log         *slog.Logger
+	// PendingBytes bounds the writes and reads that wait in all of the peer's arcs. It is link.MaxHeldBytes if 0.
+	PendingBytes int
+	Log          *slog.Logger
 	// Uptime runs while the machine sleeps, and does not move when its clock is set. Nil stands for Host.Elapsed.
 	Uptime func() time.Duration
 	// Damping is nil except in experiments.
@@ -112,7 +115,7 @@ func New(config Config) *Node {
 	uplink := &pacemaker.Uplink{Host: containedHost{config.Host, n}}
 	config.Host = uplink
 	disk := kv.NewLazy(config.Host, hashes, cmp.Or(config.StagedBytes, 1<<20))
-	config.Disk = disk
+	config.Disk, config.PendingBytes = disk, cmp.Or(config.PendingBytes, link.MaxHeldBytes)
 	n.Config = config
 	n.loadCheckpoints()
 	n.settle = host.NewAlarm(n.Host, n.settleHoldings)
@@ -132,7 +135,7 @@ func New(config Config) *Node {
 	})
 	n.copier.LimitUpload(n.UploadBytesPerSecond)
 	n.env = &replica.Env{
-		Host: n.Host, Disk: disk, Trust: n.Trust, Signer: n.Signer, Directory: n.directory,
+		Host: announcing{n.Host}, Disk: disk, Trust: n.Trust, Signer: n.Signer, Directory: n.directory,
 		Peers: n.overlay, Owner: owner{n}, Room: meter, Log: n.Log, Evidence: evidence.NewBook(n.Host, n.Trust),
 		Parcels: parcel.NewStore(n.Host, n.self, n.overlay, n.parcelsChanged),
 		Machine: pacemaker.Machine{

@@ -154,6 +154,7 @@ func (p *Peer) start(o Options) error {
 	config := node.Config{
 		Disk: p.disk, StagedBytes: p.disk.StagedBytes(), Trust: trust, Signer: identity.Ed25519.Signer(seed), Card: admission.Card,
 		Addr: p.addr, Join: p.joinAddrs(admission), Capacity: p.settings.Capacity, Metered: p.settings.Metered != nil, Log: o.Log, Uptime: uptime,
+		PendingBytes: transport.ThisMachine().HeldBytes(),
 	}
 	if limit := p.settings.UploadLimit; limit != nil {
 		config.UploadBytesPerSecond = *limit
@@ -189,6 +190,7 @@ func (p *Peer) start(o Options) error {
 // open takes the peer's port and its store.
 func (p *Peer) open(o Options, link transport.Config) (err error) {
 	link.Listen, link.Network, link.Log = p.settings.listen(), o.Network, o.Log
+	link.Awaits = func(from wire.Key, m wire.Message) bool { return p.node.Awaits(from, m) }
 	if p.loop, err = transport.New(link); err != nil {
 		return fmt.Errorf("%w; stop what is using that address, or give another with --listen", err)
 	}

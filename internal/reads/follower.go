@@ -24,10 +24,10 @@ const (
 
 func (s *Server) followerRead(from host.Sender, read *wire.Read) {
 	g, now := &s.follower, s.Host.Elapsed()
-	idle := len(g.waiting) == 0
+	idle, size := len(g.waiting) == 0, read.Msgsize()
 	for i := 0; s.Seat >= 0 && i < len(read.Queries) && len(g.waiting) < followerReads; i++ {
 		if query := &read.Queries[i]; txn.AdmitQuery(from.Grant, s.Cohort.Arc.Arc, query) == nil && g.owes(query) == 0 {
-			g.waiting = append(g.waiting, waitingRead{query: query, client: from.Addr})
+			g.waiting = append(g.waiting, newWaitingRead(from.Addr, query, size, now))
 		}
 	}
 	if idle && len(g.waiting) > 0 {

@@ -19,9 +19,8 @@ const (
 	roundsInFlight = 3
 	manyReads      = 256
 	// readLife is how long a read may wait before its client is taken to have moved on.
-	readLife        = 5 * time.Second
-	maxWaitingReads = 1 << 15
-	maxReadRounds   = 64
+	readLife      = 5 * time.Second
+	maxReadRounds = 64
 )
 
 // Proposer is the coordinator whose blocks the rounds go beside.
@@ -44,11 +43,12 @@ type Gatherer struct {
 	rounds
 	proposer Proposer
 	queued   Resolutions
+	held     held
 }
 
 // Lead makes the gatherer of a voter that has become the coordinator.
 func (s *Server) Lead(proposer Proposer, queued Resolutions) *Gatherer {
-	s.lead = &Gatherer{rounds{Server: s, rate: wasteRate}, proposer, queued}
+	s.lead = &Gatherer{rounds: rounds{Server: s, rate: wasteRate}, proposer: proposer, queued: queued}
 	return s.lead
 }
 
@@ -82,14 +82,16 @@ func (g *Gatherer) BehindIntents() (queries []*wire.Query) {
 }
 
 func (g *Gatherer) add(from host.Sender, read *wire.Read) {
+	size, room := read.Msgsize(), g.HasRoom == nil || g.HasRoom(from.Grant.Card.App)
 	for i := range read.Queries {
 		query := &read.Queries[i]
 		err := txn.AdmitQuery(from.Grant, g.Cohort.Arc.Arc, query)
-		if err == nil && (len(g.waiting) >= maxWaitingReads || len(g.waiting) >= maxWaitingInDebt && g.owes(query) > 0) {
+		if err == nil && (!room || !g.held.hasRoom(query.App) || len(g.waiting) >= maxWaitingInDebt && g.owes(query) > 0) {
 			err = roster.ErrOverloaded
 		}
 		if err == nil {
-			g.waiting = append(g.waiting, waitingRead{query: query, client: from.Addr, since: g.Host.Elapsed()})
+			g.waiting = append(g.waiting, newWaitingRead(from.Addr, query, size, g.Host.Elapsed()))
+			g.held.add(&g.waiting[len(g.waiting)-1])
 		} else if read.Cohort == g.Cohort.ID {
 			g.Refuse(from.Addr, []wire.Hash{query.Hash()}, err)
 		}
@@ -170,7 +172,9 @@ func (g *Gatherer) take(view *txn.View) *wire.ReadRound {
 	if wake < readLife {
 		g.proposer.Wake(wake)
 	}
-	if g.waiting = still; len(round.reads) == 0 {
+	g.waiting = still
+	g.held.recount(still)
+	if len(round.reads) == 0 {
 		return nil
 	}
 	return g.openRound(round, state, height)

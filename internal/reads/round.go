@@ -25,6 +25,7 @@ type waitingRead struct {
 	query  *wire.Query
 	client host.Addr
 	since  time.Duration
+	bytes  int
 	// intentAt counts the commits and resolutions that had come when an intent last stood in the way.
 	intentAt uint64
 	// large is set if its answer was found to need room in the window.

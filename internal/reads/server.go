@@ -32,6 +32,8 @@ type Config struct {
 	Log    *blocklog.Log
 	Terms  Terms
 	Blocks Blocks
+	// HasRoom, if set, reports whether the whole peer can keep more of an app's requests.
+	HasRoom func(app wire.ID) bool
 }
 
 // Server is one voter's part in reads: it signs others' rounds, and gathers its own.

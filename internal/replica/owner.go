@@ -57,7 +57,14 @@ func (r *Replica) Submit(from host.Sender, submit *wire.Submit) {
 	if seat := r.cohort.Seat(from.ID); r.lead != nil && submit.Relayed && seat >= 0 {
 		r.lead.relayed[seat] = r.Host.Elapsed()
 	}
-	r.mempool.Submit(from, submit)
+	r.mempool.Submit(from, r.mempool.Fitting(from, submit, r.Owner.HasRoom))
+}
+
+// Held is the memory that waiting writes and reads take: one sender's, and all.
+func (r *Replica) Held(sender wire.ID) (own, all int) {
+	own, all = r.mempool.Held(sender)
+	ownReads, allReads := r.reads.Held(sender)
+	return own + ownReads, all + allReads
 }
 
 // Read takes a client's queries, and reports false if this peer does not coordinate.

@@ -40,6 +40,11 @@ var ThisMachine = sync.OnceValue(func() Machine {
 // HeapBytes is what the collector should keep a peer's heap under. The rest is for gaps in the heap, and for the system.
 func (m Machine) HeapBytes() int64 { return max((m.MemoryBytes-runtimeBytes)/2, m.MemoryBytes/4) }
 
+// HeldBytes is what messages may take on UDP, and as much on TCP. Requests that a peer has taken in get as much again.
+func (m Machine) HeldBytes() int {
+	return int(min(max(m.MemoryBytes/memoryParts, leastHeldBytes), link.MaxHeldBytes))
+}
+
 // budget is a loop's part of its machine.
 type budget struct {
 	// sockets bounds all connections. Half may be links, and spareSockets each may be dialling,
@@ -50,7 +55,7 @@ type budget struct {
 
 func (m Machine) budget(isPeer bool) budget {
 	files := int(min(m.Files, 1<<20))
-	b := budget{sockets: files / 2, heldBytes: int(min(max(m.MemoryBytes/memoryParts, leastHeldBytes), link.MaxHeldBytes))}
+	b := budget{sockets: files / 2, heldBytes: m.HeldBytes()}
 	if isPeer {
 		b.sockets = max(files-storeFiles, files/4)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -58,6 +59,8 @@ type connection struct {
 	mu      sync.Mutex
 	queue   queue
 	writing bool
+	// awaited is that of the frame that is being written.
+	awaited link.Awaited
 	// closeWhenEmpty ends the link once the queue is written.
 	closeWhenEmpty bool
 }
@@ -117,6 +120,7 @@ func (k *connection) drain() {
 		written := 0
 		for i, f := range frames {
 			if f.expires == 0 || k.loop.Elapsed() < f.expires {
+				k.begin(f)
 				_, _ = w.Write(f.frame) // Flush repeats any error
 				written += len(f.frame)
 			}
@@ -133,9 +137,25 @@ func (k *connection) drain() {
 	writers.Put(w)
 }
 
+func (k *connection) begin(f queued) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.awaited = f.awaited
+}
+
+// abandon closes the connection, which is the only way to end a frame early, if nobody waits for that one.
+func (k *connection) abandon(query wire.Hash) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.awaited.GiveUp(query) {
+		k.close()
+	}
+}
+
 func (k *connection) release(frame []byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.awaited = nil
 	k.hold(-len(frame) - frameCostBytes)
 	k.queue.release(&k.loop.counters, frame)
 }
@@ -224,6 +244,10 @@ func (k *connection) readEvent(size int) (e event, err error) {
 		return event{}, nil
 	case err != nil:
 		return event{}, err
+	}
+	if unwanted, ok := m.(*wire.Unwanted); ok {
+		k.abandon(unwanted.Query)
+		return event{}, nil
 	}
 	return event{message: m, connection: k, cost: max(cost, int64(m.Msgsize()))}, nil // it may have been compressed
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"maps"
 	"time"
 )
 
@@ -164,6 +165,7 @@ func (l *Loop) sweep() {
 			l.retire(k)
 		}
 	}
+	maps.DeleteFunc(l.allowances, func(_ source, paidAt time.Duration) bool { return paidAt <= now })
 	for key, r := range l.routes {
 		if l.linkTo(key.Addr, key.bulk) == nil && !r.dialling() {
 			l.forward(r, nil)

@@ -44,7 +44,9 @@ type Config struct {
 	// MaxLinks is lowered to what the Machine allows, which is ThisMachine if zero.
 	MaxLinks int
 	Machine  Machine
-	Log      *slog.Logger
+	// Awaits, if set, is called on the loop. It picks the messages that an arc waits for, which get a larger allowance.
+	Awaits func(from wire.Key, m wire.Message) bool
+	Log    *slog.Logger
 }
 
 // Loop drives one state machine. Its host.Host methods may be called only on the loop, apart
@@ -85,6 +87,7 @@ type Loop struct {
 	charter          *wire.Charter
 	encoded          encoded
 	requests         requests
+	allowances       allowances
 }
 
 // event is a call to make, or else a message that cost a link some of its allowance.
@@ -141,6 +144,7 @@ func New(config Config) (*Loop, error) {
 		wake:        make(chan struct{}, 1),
 		random:      rand.New(systemRandom{}),
 		requests:    requests{bySource: map[source]*asker{}},
+		allowances:  allowances{},
 		routes:      map[routeKey]*route{},
 		links:       map[*connection]struct{}{},
 		lingering:   map[*connection]struct{}{},

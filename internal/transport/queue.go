@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -21,6 +22,7 @@ type queued struct {
 	frame []byte
 	// expires is 0 for never.
 	expires time.Duration
+	awaited link.Awaited
 }
 
 // queue is frames that wait to be written. bytes includes those being written now.

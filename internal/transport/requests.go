@@ -36,11 +36,15 @@ type request struct {
 	bytes   int
 }
 
-// source is a card, which an app's devices share. A peer's relays are a source of their own.
+// source is a card, which an app's devices share. A peer's relays are a source of their own, and so is
+// what it sends under each allowance.
 type source struct {
-	card   wire.Key
-	relays bool
+	card      wire.Key
+	relays    bool
+	allowance allowance
 }
+
+func (s source) inOrder() bool { return s.relays || s.allowance != allowance{} }
 
 // asker is one source's requests, oldest first.
 type asker struct {
@@ -57,22 +61,27 @@ type requests struct {
 	bytes    int
 }
 
-// receive passes a message to the machine, at once unless it is a request. A waiting request does not stop
+// receive passes a message to the machine, at once unless it is a request or past a peer's allowance. A waiting request does not stop
 // its connection's reader, or stale ones would gather in the socket, and pass for fresh.
 func (l *Loop) receive(from host.Sender, m wire.Message, bytes int) {
-	if !l.self.IsPeer() || from.IsPeer() && !link.IsRequest(m) {
+	if !l.self.IsPeer() {
 		l.machine.Receive(from, m)
 		return
 	}
 	submit, _ := m.(*wire.Submit)
-	all, by := &l.requests, source{card: from.Grant.Card.Key, relays: from.IsPeer() && submit != nil && submit.Relayed}
+	all, by := &l.requests, source{card: from.Grant.Card.Key, relays: from.IsPeer() && submit != nil && submit.Relayed, allowance: l.allowanceFor(from, m)}
 	a := all.bySource[by]
+	if a == nil && l.allows(by) {
+		l.spend(by, from, m)
+		return
+	}
 	if a == nil {
 		a = &asker{source: by}
 		all.bySource[by], all.turns = a, append(all.turns, a)
 	}
 	a.waiting = append(a.waiting, request{from: from, message: m, at: l.Elapsed(), bytes: bytes})
 	a.bytes, all.bytes = a.bytes+bytes, all.bytes+bytes
+	l.catchUp(a)
 	for all.bytes > l.budget.heldBytes/requestParts+wire.MaxMessageBytes {
 		l.shedRequests()
 	}
@@ -117,7 +126,7 @@ func (l *Loop) serveRequests() {
 func (l *Loop) serve(a *asker) {
 	a.owes -= cardShare
 	life := requestLife
-	if a.relays {
+	if a.inOrder() {
 		life = relayLife
 	}
 	for now := l.Elapsed(); len(a.waiting) > 0; {
@@ -130,7 +139,7 @@ func (l *Loop) serve(a *asker) {
 		if a.owes >= 0 {
 			return
 		}
-		if r := l.requests.take(a, waited >= backlogAfter && !a.relays); !l.lapsed(r.from.Grant) {
+		if r := l.requests.take(a, waited >= backlogAfter && !a.inOrder()); !l.lapsed(r.from.Grant) {
 			l.machine.Receive(r.from, r.message)
 		}
 		began := now

@@ -104,8 +104,11 @@ func (l *Loop) send(to host.Addr, m wire.Message, bulk bool) {
 		return
 	}
 	if l.socket == nil || bulk && !l.self.IsPeer() {
-		l.sendFrame(to, queued{frame, link.Expiry(to, m, l.Elapsed())}, bulk && to.Link == 0 && l.self.IsPeer())
+		l.sendFrame(to, queued{frame, link.Expiry(to, m, l.Elapsed()), link.AwaitedIn(to, m, len(frame))}, bulk && to.Link == 0 && l.self.IsPeer())
 		return
+	}
+	if _, unwanted := m.(*wire.Unwanted); unwanted && l.linkTo(to, false) != nil { // the answer may be coming either way
+		l.sendFrame(to, queued{frame: frame}, false)
 	}
 	message := l.socket.endpoint.Describe(to, m, frame[headerBytes:], bulk)
 	message.Note, message.Shared = frame, true

@@ -26,6 +26,8 @@ const (
 	// every strangerGap, or strangerBurst's worth at once.
 	strangerGap   = time.Millisecond
 	strangerBurst = time.Second
+
+	purposeReset = "reset"
 )
 
 var (
@@ -37,6 +39,7 @@ var (
 type sealer struct {
 	trust  *identity.Trust
 	static noise.DHKey
+	signer identity.Signer
 	// introduction is this end's run and grant.
 	introduction []byte
 	sessions     map[uint64]*keys
@@ -62,6 +65,7 @@ func newSealer(config *Config, run uint64) *sealer {
 	return &sealer{
 		trust:        config.Trust,
 		static:       noise.DHKey{Private: x25519.EdPrivateKeyToX25519(ed25519.NewKeyFromSeed(config.Seed[:])), Public: public},
+		signer:       identity.Ed25519.Signer(config.Seed),
 		introduction: wire.Append(binary.BigEndian.AppendUint64(nil, run), config.Grant),
 		sessions:     map[uint64]*keys{},
 	}
@@ -153,6 +157,11 @@ func (s *sealer) identify(k *keys, handshake *noise.HandshakeState, introduction
 // seal appends a packet to into, or gives nil if the peer's key is unusable.
 func (s *sealer) seal(into []byte, peer wire.Key, p *link.Packet) []byte {
 	into = p.AppendHeader(into)
+	if p.Signed {
+		run := s.introduction[:8]
+		signature := s.signer.Sign(s.resetDigest(p.Session, run))
+		return append(append(into, run...), signature[:]...)
+	}
 	if p.Stage == link.Reset {
 		return into
 	}
@@ -183,7 +192,12 @@ func (s *sealer) open(data []byte, now time.Duration) (*link.Packet, *keys, erro
 		return nil, nil, err
 	}
 	header, k := data[:len(data)-len(body)], s.sessions[p.Session]
-	if p.Stage == link.Reset || k == nil && p.Stage != link.Hello {
+	if p.Stage == link.Reset {
+		signer := s.signerOfReset(k, p.Session, body, now)
+		p.Signed = signer != nil
+		return p, signer, nil
+	}
+	if k == nil && p.Stage != link.Hello {
 		return p, nil, nil
 	}
 	if p.Stage != link.Open {
@@ -224,4 +238,21 @@ func (s *sealer) greet(k *keys, p *link.Packet, body []byte, now time.Duration) 
 		err = s.finish(k, body[2:end])
 	}
 	return k, body[end:], err
+}
+
+func (s *sealer) resetDigest(session uint64, run []byte) wire.Hash {
+	statement := wire.ID(append(binary.BigEndian.AppendUint64(nil, session), run...))
+	return s.trust.Digest(purposeReset, &statement)
+}
+
+// signerOfReset gives the other end's grant and present run, or nil if a Reset does not prove them.
+func (s *sealer) signerOfReset(k *keys, session uint64, proof []byte, now time.Duration) *keys {
+	if k == nil || k.grant == nil || len(proof) != link.ResetProofBytes || !s.strangers.Take(now, strangerGap, strangerBurst) {
+		return nil
+	}
+	run, signature := proof[:8], wire.Signature(proof[8:])
+	if !identity.Ed25519.Verify(identity.Claim{Key: k.grant.Holder(), Digest: s.resetDigest(session, run), Signature: signature}) {
+		return nil
+	}
+	return &keys{grant: k.grant, run: binary.BigEndian.Uint64(run)}
 }

@@ -115,7 +115,7 @@ func (s *socket) Divert(to host.Addr, m *link.Message) bool {
 	if s.names.await(to.Dial, func() { s.endpoint.Send(to, m) }) {
 		return true
 	}
-	return s.sendFrame(to, queued{m.Note.([]byte), m.Expires}, m.Class == link.Bulk && to.Link == 0)
+	return s.sendFrame(to, queued{m.Note.([]byte), m.Expires, m.Awaited}, m.Class == link.Bulk && to.Link == 0)
 }
 
 // Connected implements link.Carrier.
@@ -126,7 +126,10 @@ func (s *socket) Down(peer wire.Key) { s.machine.LinkDown(peer) }
 
 // Deliver implements link.Carrier.
 func (s *socket) Deliver(from host.Sender, d *link.Delivery) {
-	if m, err := wire.Decode(d.Bytes()); err == nil && !s.lapsed(from.Grant) {
+	m, err := wire.Decode(d.Bytes())
+	if unwanted, ok := m.(*wire.Unwanted); ok {
+		s.endpoint.Abandon(from.Addr, unwanted.Query)
+	} else if err == nil && !s.lapsed(from.Grant) {
 		s.Loop.receive(from, m, m.Msgsize()+messageCostBytes)
 	}
 }

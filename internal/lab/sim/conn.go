@@ -175,6 +175,10 @@ func (e *end) receive(m wire.Message, bytes int) {
 	case !e.preferred && !e.closed && !e.bulk && e.sender.Link == 0 && p.routed(e.sender.Addr, false) == nil:
 		e.route()
 	}
+	if unwanted, ok := m.(*wire.Unwanted); ok {
+		e.abandonReply(unwanted.Query)
+		return
+	}
 	h.traffic.MessagesIn++
 	h.spend(carryingCost(bytes))
 	h.spendOn(m)

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"sort"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // kernelEnd is the offset in the stream up to which the kernel has its bytes.
@@ -28,4 +30,12 @@ func (e *end) dropExpired() {
 	}
 	e.queue = e.queue[:first+len(slices.DeleteFunc(e.queue[first:], expired))]
 	e.stream.Truncate(e.stream.Write(0) - dropped)
+}
+
+// abandonReply closes the connection if nobody waits for the message that the kernel is being given, as the transport does.
+func (e *end) abandonReply(query wire.Hash) {
+	i := slices.IndexFunc(e.queue, func(p parcel) bool { return p.end > e.kernelEnd() })
+	if i >= 0 && e.queue[i].awaited.GiveUp(query) {
+		e.hangUp(true)
+	}
 }

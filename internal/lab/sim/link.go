@@ -129,6 +129,10 @@ func (c carrier) Down(peer wire.Key) { c.machine.LinkDown(peer) }
 // Deliver applies Chaos to whole messages too, since the link layer would hide it.
 func (c carrier) Deliver(from host.Sender, d *link.Delivery) {
 	h, speaker, m := c.host, c.speaker, d.Note.(*note).message
+	if unwanted, ok := m.(*wire.Unwanted); ok {
+		c.endpoint.Abandon(from.Addr, unwanted.Query)
+		return
+	}
 	receive := func() {
 		if m := h.world.config.Chaos.copyOf(m); !c.dead && (h.world.filter == nil || h.world.filter(speaker, h, m)) && !c.dead {
 			h.traffic.MessagesIn++

@@ -128,6 +128,9 @@ func (p *Process) send(to host.Addr, m wire.Message, bulk bool) {
 	}
 	h.traffic.MessagesOut++
 	if !h.config.TCPOnly && (h.peer || !bulk) {
+		if _, unwanted := m.(*wire.Unwanted); unwanted && p.routed(to, false) != nil { // as the transport does
+			p.routed(to, false).send(m, 0)
+		}
 		p.sendPackets(to, m, bulk)
 	} else if e := p.linkTo(to, bulk && h.peer); e != nil {
 		e.send(m, link.Expiry(to, m, p.Elapsed()))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -38,8 +39,9 @@ type parcel struct {
 	end   uint64
 	bytes int32
 	kind  byte
-	// expires is as in link.Message.
+	// expires and awaited are as in link.Message.
 	expires time.Duration
+	awaited link.Awaited
 }
 
 func (e *end) send(m wire.Message, expires time.Duration) {
@@ -54,7 +56,7 @@ func (e *end) send(m wire.Message, expires time.Duration) {
 	}
 	bytes += frameBytes
 	h.spend(carryingCost(bytes))
-	e.enqueue(parcel{message: m, end: e.stream.Write(bytes), bytes: int32(bytes), kind: kind, expires: expires})
+	e.enqueue(parcel{message: m, end: e.stream.Write(bytes), bytes: int32(bytes), kind: kind, expires: expires, awaited: link.AwaitedIn(e.sender.Addr, m, bytes)})
 }
 
 // signal has the other side act, after all that was sent before.

@@ -34,3 +34,24 @@ func TestALargeValueCanBeReadAgainAfterABurstOfGets(t *testing.T) {
 	l.Run(30 * time.Second)
 	require.Equal(t, 10, oneAtATime().answered(), "gets answered from 30 to 60 s after the burst")
 }
+
+// Each of the clients has an answer on its way when the burst ends, and the uplink would need a minute for those.
+func TestAnswersThatNobodyWaitsForAreTakenBack(t *testing.T) {
+	t.Parallel()
+	peers := slices.Repeat([]simring.PeerConfig{{Link: loadHomeLink(10)}}, 4)
+	l := newLoadRig(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1}, 1, 80)
+	require.NoError(t, l.apps[0].Put("photo", string(make([]byte, 1_000_000))))
+	l.Run(10 * time.Second)
+	get := func() client.Txn { return client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: "photo"}}} }
+	l.offer(20*time.Second, loadStream{perSecond: 20, txn: get})
+	l.Run(10 * time.Second)
+	sent := func() (bytes uint64) {
+		for _, p := range l.Peers {
+			bytes += p.Host.Traffic().BytesOut
+		}
+		return bytes
+	}
+	before := sent()
+	l.Run(30 * time.Second)
+	require.Less(t, sent()-before, uint64(1_000_000), "bytes sent from 5 s after the last call ended")
+}

@@ -27,6 +27,8 @@ type PeerConfig struct {
 	// Capacity is 100 GB by default.
 	Capacity uint64
 	Metered  bool
+	// PendingBytes is as in node.Config.
+	PendingBytes int
 	// Reach is a founder's first offer; 0 is the whole ring.
 	Reach       float64
 	Link        sim.Link
@@ -114,7 +116,7 @@ func (p *Peer) Restart() {
 				Host: h, Disk: disk, Trust: p.Trust, Signer: p.Signer, Card: p.Card,
 				Addr: p.Addr().Dial, Join: p.join, Capacity: p.config.Capacity, Damping: p.ring.damping,
 				Metered: p.config.Metered, Declared: declared.Account{Disk: disk, RingBytes: p.ring.Genesis.DeclaredBytes},
-				Log: slog.New(stamped{p.ring.log, p.Host}), Faulted: p.faulted,
+				Log: slog.New(stamped{p.ring.log, p.Host}), Faulted: p.faulted, PendingBytes: p.config.PendingBytes,
 			})
 			return p.Node
 		}

@@ -1,0 +1,37 @@
+package commit_test
+
+import (
+	"runtime"
+	"testing"
+	"weak"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/commit"
+	"github.com/lanternfield/ringcohort/internal/courier/couriertest"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// The gate sees a vote before anything has checked it, so even a card that may not write can send these.
+func TestAGateKeepsABoundedAmountOfUncheckedVotes(t *testing.T) {
+	gate, from := commit.NewGate(couriertest.New().Host), host.Sender{Grant: &wire.Grant{}}
+	var values []weak.Pointer[byte]
+	for i := range 100 {
+		value := make([]byte, 1<<20)
+		values = append(values, weak.Make(&value[0]))
+		vote := wire.Txn{Attempt: uint32(i), Ops: []wire.Op{{Kind: wire.OpPut, Value: value}, {Kind: wire.OpGet, Name: wire.Name{Group: wire.ID{1}}}}}
+		gate.Sort(from, ring.ArcAt(0, 32), &wire.Submit{Entries: []wire.Entry{{Step: wire.StepVote, Signed: wire.Signed{Txns: []wire.Txn{vote}}}}})
+	}
+	runtime.GC()
+	kept := 0
+	for _, value := range values {
+		if value.Value() != nil {
+			kept++
+		}
+	}
+	require.Positive(t, kept)
+	require.LessOrEqual(t, kept, 16)
+	runtime.KeepAlive(gate)
+}
