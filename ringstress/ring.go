@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -140,6 +141,8 @@ type shape struct {
 	phones                            int     // of every ten peers, how many only dial out
 	wan                               weather // if it has a delay, hosts are joined by the wire
 	old                               bool    // the ring begins on an earlier release
+
+	limits []string // for prlimit, if the peers are to have any
 }
 
 type ring struct {
@@ -416,6 +419,9 @@ func (r *ring) start(p *peer, flags ...string) {
 	}
 	if r.cores != "" {
 		argv = append([]string{"taskset", "-c", r.cores}, argv...)
+	}
+	if r.limits != nil {
+		argv = slices.Concat([]string{"prlimit"}, r.limits, argv)
 	}
 	started := spawnHeard(p.home+".log", func(line string) { r.heard(p, line) }, p.wrap(argv...)...)
 	p.mu.Lock()
