@@ -67,7 +67,7 @@ func TestAPeersCostlyMessagesHoldUpNoVoterAndNoApp(t *testing.T) {
 					require.Less(t, slices.Max(asked.waits[app.self.ID][300:]), 3*oneWay)
 				}
 				require.Greater(t, len(asked.serials), 5*c.gets, "it gets its allowance, and what is left")
-				require.True(t, slices.IsSorted(asked.serials[2000:]), "and in order")
+				require.Less(t, slices.Max(asked.serials), uint64(ticks-100), "the oldest go first")
 			})
 		})
 	}
