@@ -6,9 +6,12 @@
 
 **Fix.** A coordinator that loses the role with a pass's complaints unspent has failed twice. No pass between two such coordinators is followed, nor from one to itself, however many are shunned.
 
-**Test.** `TestKeptComplaintsDoNotGiveALiarTheRoleForEver`: every write is saved, and the liar returns once.
+That still let the liar return once. Voters that depose a coordinator now ask for the same successors a whole round of turns later, which is past any term that a pass can name.
+They do so whether or not they saw a pass: a liar needs only f honest complaints beside its own, too few to choose a term by themselves.
 
-**Cost.** An honest coordinator that has failed twice, and restarts, is deposed and cannot renew its term.
+**Test.** `TestKeptComplaintsDoNotGiveALiarTheRoleForEver`: every write is saved, and no voter enters a term of the liar's.
 
-**Left.** Such a liar costs two failovers, not one. A complaint that ends only its own term needs terms that name their coordinator, which changes every certificate.
-Asking for a term a whole round of turns later would void kept complaints too, but only for voters that all saw the pass. Neither was built.
+**Cost.** An honest coordinator that has failed twice, and restarts, is deposed and cannot renew its term. A failover raises the term by one more than the number of possible coordinators, so terms no longer count failovers.
+Voters of the second release ask for the earlier term. Of any q voters, f + 1 run the same release, so a mixed cohort still agrees, and may open two terms under one successor.
+
+**Changed tests.** Three counted failovers by terms, and now multiply: `TestCardThatExpiresWhileItsEntryWaitsStopsNothing`, `TestAVoterThatIsLockedAloneCostsOneTerm` and `TestUncertifiedBlocksDoNotPileUp`. The searching liar waits for the later term.

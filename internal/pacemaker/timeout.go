@@ -133,9 +133,12 @@ func (p *Pacemaker) checkCoordinator() {
 // be down are asked too but not counted, so that voters whose views differ still agree on one.
 // The present coordinator's own next turn comes last, since no other may be alive. If all others
 // are shunned they are asked like any, or it could renew its term for as long as their scores last.
+//
+// The terms asked for lie a whole round of turns ahead, past any that a pass can name. So the
+// complaints that a coordinator has earned with a pass, and kept, are void once it is deposed.
 func (p *Pacemaker) complainToSuccessors() {
 	turns, choosy := uint64(len(p.Cohort.Coordinators())), p.hasHeir()
-	for term, asked := p.term+1, 0; term <= p.term+turns && asked < p.attempts; term++ {
+	for term, asked := p.term+turns+1, 0; term <= p.term+2*turns && asked < p.attempts; term++ {
 		next := p.Cohort.Coordinator(term)
 		shunned := p.shuns(next) && (choosy || p.Barred(next))
 		if shunned && p.attempts <= shunnedAfter {

@@ -179,7 +179,7 @@ func TestUncertifiedBlocksDoNotPileUp(t *testing.T) {
 		return !isBallot || !stuck
 	})
 	w.writer.Go(putAll("", "v", "k"))
-	require.True(t, w.Await(20*time.Minute, func() bool { return voter.Holding(0).Term > 60 }))
+	require.True(t, w.Await(20*time.Minute, func() bool { return voter.Holding(0).Term > 60*(voters+1) }))
 	require.LessOrEqual(t, records(), before+16)
 	stuck = false
 	w.round()

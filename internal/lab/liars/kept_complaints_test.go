@@ -39,7 +39,7 @@ func TestKeptComplaintsDoNotGiveALiarTheRoleForEver(t *testing.T) {
 				}
 				return m
 			})
-			next, kept, returns := arc.Term+voters, map[*sim.Host]wire.Signature{}, 0
+			next, kept, returned := arc.Term+voters, map[*sim.Host]wire.Signature{}, false
 			takeBack := func() {
 				end := &wire.TermEnd{Cohort: arc.Cohort, Term: next}
 				for seat, v := range seats {
@@ -50,13 +50,13 @@ func TestKeptComplaintsDoNotGiveALiarTheRoleForEver(t *testing.T) {
 				}
 				if len(end.Complaints.Signatures) > faults {
 					clear(kept)
-					next, returns = next+voters, returns+1
+					next += voters
 					tell(end)
 					w.After(5*time.Millisecond, func() { tell(&wire.Pass{Cohort: arc.Cohort, Term: next}) })
 				}
 			}
 			w.Filter(func(from, to *sim.Host, m wire.Message) bool {
-				if to != liar.Host {
+				if to != liar.Host || from == liar.Host {
 					return true
 				}
 				switch m := m.(type) {
@@ -65,8 +65,10 @@ func TestKeptComplaintsDoNotGiveALiarTheRoleForEver(t *testing.T) {
 						kept[from] = m.Signature
 					}
 					return false
+				case *wire.Timeout:
+					returned = true
 				case *wire.TermEnd:
-					if keeps && m.Term > next-voters && m.Term < next {
+					if keeps && m.Term%voters != next%voters {
 						w.After(0, takeBack)
 					}
 				}
@@ -78,9 +80,10 @@ func TestKeptComplaintsDoNotGiveALiarTheRoleForEver(t *testing.T) {
 			height := w.Arc(0).Height
 			saved, tried, err := writeFor(w, 10*time.Minute)
 			_, readErr := w.reader.Get("{g}value")
-			t.Logf("%d of %d writes saved in 10 minutes; the liar took the role back %d times; %d blocks committed; last error: %v; a read: %v",
-				saved, tried, returns, w.Arc(0).Height-height, err, readErr)
+			t.Logf("%d of %d writes saved in 10 minutes; the liar took the role back: %v; %d blocks committed; last error: %v; a read: %v",
+				saved, tried, returned, w.Arc(0).Height-height, err, readErr)
 			require.GreaterOrEqual(t, saved, tried-1, "one liar of 19 should cost one failover")
+			require.False(t, returned, "a voter left its term for one of the liar's")
 		})
 	}
 }

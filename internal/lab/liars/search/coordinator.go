@@ -61,8 +61,11 @@ func (w *world) renewFor(audience []*simring.Peer, sameLiar bool) {
 		w.send(leader, &wire.Pass{Cohort: e.ID, Term: term}, w.honest...)
 		w.RunUntil(beat, enough)
 	}
-	if !enough() && !w.starve(enough) {
-		return
+	if !enough() {
+		term += uint64(len(e.Coordinators())) // voters that lose patience ask for a round of turns later
+		if !w.starve(enough) {
+			return
+		}
 	}
 	w.note("term %d is announced to %v", term, audience)
 	e.term, e.own = max(e.term, term), append(e.own, term)
