@@ -95,6 +95,7 @@ type grievance struct {
 // New begins in the latest term that the voter's promises name.
 func New(config Config) *Pacemaker {
 	p := &Pacemaker{Config: config}
+	p.OwnUplink = p.Machine.Uplink.known
 	p.term = max(p.Voter.Promises().Voted.Term, p.Voter.HighRound().Term, p.Voter.Promised())
 	p.alarm = host.NewAlarm(p.Host, p.checkCoordinator)
 	p.silence = silence{alarm: host.NewAlarm(p.Host, p.checkSilence), gap: LeastTimeout}

@@ -23,6 +23,7 @@ const (
 	// betterRatio is how many times faster an heir's uplink must be, which is more than two measures of one differ.
 	betterRatio = 1.75
 	// leastUplink, in bytes a second, is taken for granted, so that a quiet arc measures nothing.
+	// A coordinator that lacks room must ask for more, or all would say yes and the role go round for ever.
 	leastUplink = 500e3
 	// busyLateness is the least that is worth a change of term, which stalls an arc for two round trips.
 	busyLateness = 10 * time.Millisecond
@@ -78,7 +79,7 @@ func (p *Pacemaker) reviewRole() {
 	switch {
 	case t.asked != 0 || !p.IsOpen():
 	case short && now >= t.nextRelief:
-		p.askForRoom(true, betterRatio*p.Machine.Uplink.atLeast(), max(late, busyLateness))
+		p.askForRoom(true, max(betterRatio*p.Machine.Uplink.atLeast(), leastUplink+1), max(late, busyLateness))
 	case busy && now >= t.nextRelief:
 		p.askForRoom(true, headroom*load, late/punctualRatio)
 	case now-max(t.askedAt, p.began) >= askGap:

@@ -12,8 +12,12 @@ import (
 // showing a commit only to its clients, which stops reads of those keys. So voters also time how long
 // the entries that they sign take to be committed.
 
-// briskSlack and three round trips is a brisk turn, with one round trip to spare.
-const briskSlack = 150 * time.Millisecond
+const (
+	// briskSlack and three round trips is a brisk turn, with one round trip to spare.
+	briskSlack = 150 * time.Millisecond
+	// telltaleBytes is the least broadcast whose slowness is worth a measure of this voter's own uplink.
+	telltaleBytes = 32 << 10
+)
 
 // turn is a block with entries that this voter has signed in this term, and not seen committed.
 type turn struct {
@@ -49,8 +53,12 @@ func (p *Pacemaker) Committed(height uint64) {
 		return
 	}
 	// A full uplink is no crawl. Blocks are sized to leave it within a timeout, and a turn has two.
-	sending := max(roster.SendTime(ended.bytes), min(p.BroadcastTime(ended.bytes), 2*p.timeoutAt(p.QuorumRTT())))
-	slow := now-ended.since > briskSlack+p.LoopLag()+3*p.QuorumRTT()+sending
+	sending := max(roster.SendTime(ended.bytes), min(p.BroadcastTime(ended.bytes), p.AtOwnPace(2*p.timeoutAt(p.QuorumRTT()))))
+	excess := now - ended.since - briskSlack - p.LoopLag() - 3*p.QuorumRTT() - sending
+	slow := excess > 0
+	if slow && excess < roster.MaxSlowness*sending && ended.bytes*len(p.Cohort.Voters) >= telltaleBytes {
+		p.Machine.Uplink.measure(p.Roster) // a slow uplink could explain it, and this voter's may be no better
+	}
 	p.Machine.Reputation.scoreTurn(p.Coordinator(), slow, now)
 	if slow {
 		p.loopLag.watchUntil = now + lagFall

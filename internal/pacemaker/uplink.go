@@ -82,6 +82,8 @@ func (u *Uplink) SendBulk(to host.Addr, m wire.Message) {
 	u.Host.SendBulk(to, m)
 }
 
+func (u *Uplink) known() float64 { return u.rate }
+
 // atLeast is the rate, allowing that a full uplink measures slower than it is.
 func (u *Uplink) atLeast() float64 { return max(u.rate, sentShare*max(u.load+u.bulk, u.peak)) }
 

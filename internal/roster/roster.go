@@ -25,6 +25,8 @@ type Roster struct {
 	Cohort    *lineage.Proved
 	Voter     *safety.Voter
 	Self      wire.Key
+	// OwnUplink is the bytes a second that this peer's uplink is known to carry, or 0.
+	OwnUplink func() float64
 	// Seat is this peer's index among the voters, or -1.
 	Seat int
 	// Closed is set once the replica has stopped, which any certificate can bring about.

@@ -16,6 +16,8 @@ const (
 	longBytes = 128 << 10
 	// SlowestLink, in bytes a second, stretches waits for large blocks.
 	SlowestLink = 1 << 20
+	// MaxSlowness bounds how much longer a voter waits on account of its own uplink, whose measure liars can sway.
+	MaxSlowness = 8
 
 	// Voters are taken to remember the last few lineages that they were sent for a while. One that does not asks.
 	lineageMemory      = 10 * time.Minute
@@ -25,9 +27,18 @@ const (
 // SendTime is how long the slowest link takes to send something once.
 func SendTime(bytes int) time.Duration { return time.Duration(bytes) * time.Second / SlowestLink }
 
-// BroadcastTime is how long the slowest link takes to Send something to every voter.
+// AtOwnPace stretches a time for sending if this peer's uplink is slower than SlowestLink. Another
+// coordinator is then likely to be as slow, and a voter asks no more of one than it could do itself.
+func (r *Roster) AtOwnPace(sending time.Duration) time.Duration {
+	if r.OwnUplink == nil || r.OwnUplink() == 0 {
+		return sending
+	}
+	return time.Duration(float64(sending) * min(max(SlowestLink/r.OwnUplink(), 1), MaxSlowness))
+}
+
+// BroadcastTime is how long the slowest link, or this peer's, takes to Send something to every voter.
 func (r *Roster) BroadcastTime(bytes int) time.Duration {
-	return SendTime(bytes * len(r.Cohort.Voters))
+	return r.AtOwnPace(SendTime(bytes * len(r.Cohort.Voters)))
 }
 
 // Send sends to any peer, this one too.
