@@ -10,4 +10,4 @@ A second reading filled the clients' window with two lying peers' probes, so tha
 
 **Tests.** `TestLyingPeersCannotFillTheWindowForAppsWrites`, `TestALargePendingEntryDoesNotExcuseACensor`, `TestJunkFromALiarNeitherCrowdsOutNorExcusesAnEntry`.
 
-**Left.** A write of over 16 KiB is dropped at its deadline, since an honest coordinator may be unable to spread it in time. So a censor of those alone goes only if a client waits until one is due.
+A censor of large writes alone is [R141](bug-R141-censor-of-large-writes.md).

@@ -1,10 +1,13 @@
-# Apps that side with a censor keep a write from being timed (open)
+# Apps that sided with a censor kept a write from being timed
 
-**Shows.** Devices of two apps fill a voter's window with probes, and those of two more send theirs just before the first are answered. Another app's write is then never relayed or timed, so a coordinator can leave it out and stay.
+**Showed.** Devices of two apps filled a voter's window with probes, and those of two more sent theirs just before the first were answered. Another app's write was then never relayed or timed, so a coordinator could leave it out and stay.
 Seen in one voter's mempool, and not tried on a whole arc.
 
-**Cause.** A voter times only 32 KiB from apps, so that a flood cannot depose every coordinator. It forgets an app that has nothing pending, and among apps that have had no turn the newest goes first.
+**Cause.** A voter times only 32 KiB from apps, so that a flood cannot depose every coordinator. It forgot an app that had nothing pending, and among apps that had had no turn the newest went first.
 
-**Test.** `TestAppsThatTakeTurnsCannotKeepAnothersWriteFromBeingTimed` is marked.
+**Fix.** A voter remembers the last turn of up to 8,192 senders, for its epoch. That alone left two ways round: small probes could take each bit of room as it came free, and the censor could free room only once the write had run out.
+So the first in turn that finds no room is next in its window, and outlives its deadline as a timed write does.
 
-**Not built.** Taking those apps in order of arrival would only delay the turn by up to 6 s for each two apps, which can outlast the write. A fix must remember each app's turns while it has nothing pending.
+**Tests.** `TestAppsThatTakeTurnsCannotKeepAnothersWriteFromBeingTimed`, `TestSmallProbesCannotKeepAWindowTooFullForAWrite`.
+
+**Cost.** Each pair of such apps can still put the turn off by one due time, about 7 s. A voter may relay one more dead write for each window.

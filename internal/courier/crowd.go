@@ -26,18 +26,22 @@ const (
 type crowd struct {
 	waiting    int
 	strainEnds time.Duration
+	// swampedUntil follows a refusal by a voter that does not coordinate.
+	swampedUntil time.Duration
+	// turnedAway is oldest first, and may hold errands that have ended.
+	turnedAway []*Errand
 	// proofs counts those of the second that began at since, and of the one before.
-	proofs  [2]int
-	appeals int
-	since   time.Duration
+	proofs           [2]int
+	appeals, retries int
+	since            time.Duration
 }
 
 func (c *crowd) turn(now time.Duration) {
 	switch age := now - c.since; {
 	case age >= 2*time.Second:
-		c.proofs, c.appeals, c.since = [2]int{}, 0, now
+		c.proofs, c.appeals, c.retries, c.since = [2]int{}, 0, 0, now
 	case age >= time.Second:
-		c.proofs, c.appeals, c.since = [2]int{0, c.proofs[0]}, 0, c.since+time.Second
+		c.proofs, c.appeals, c.retries, c.since = [2]int{0, c.proofs[0]}, 0, 0, c.since+time.Second
 	}
 }
 
@@ -46,10 +50,41 @@ func (c *crowd) served(now time.Duration) {
 	c.proofs[0]++
 }
 
+func (c *crowd) turnAway(e *Errand) {
+	for len(c.turnedAway) > 0 && c.turnedAway[0].ended() {
+		c.turnedAway[0], c.turnedAway = nil, c.turnedAway[1:]
+	}
+	if !e.turnedAway {
+		e.turnedAway, c.turnedAway = true, append(c.turnedAway, e)
+	}
+}
+
+// refill follows each proof, and offers its place to an errand that the coordinator had no room for. Those
+// count against the limit, so the arc would otherwise stand idle until their waits ran out.
+func (r *route) refill(c *crowd) {
+	for len(c.turnedAway) > 0 {
+		e := c.turnedAway[0]
+		c.turnedAway[0], c.turnedAway = nil, c.turnedAway[1:]
+		if !e.ended() && r.errands.has(e) && e.round == 0 {
+			e.asked = e.queued
+			r.ask(e, r.leader())
+			return
+		}
+	}
+}
+
 func (c *crowd) mayAppeal(now time.Duration) bool {
 	c.turn(now)
 	c.appeals++
-	return c.appeals <= maxAppeals
+	return c.appeals == 1 || c.appeals <= maxAppeals && now >= c.swampedUntil
+}
+
+// mayRetry holds a courier to the rate at which it is served, while the other voters are swamped too. Hundreds
+// of clients that each keep within their budgets can still leave an arc no time for anything but reading their retries.
+func (c *crowd) mayRetry(now time.Duration) bool {
+	c.turn(now)
+	c.retries++
+	return now >= c.swampedUntil || c.retries <= 1+max(c.proofs[0], c.proofs[1])
 }
 
 func (c *crowd) strain(now time.Duration) { c.strainEnds = now + strainLife }

@@ -54,3 +54,25 @@ func TestEqualGetsShareAQueryOnlyUntilItIsSent(t *testing.T) {
 	require.NotEqual(t, first.Answer.Query, later.Answer.Query)
 	require.Zero(t, cancelled.calls)
 }
+
+// The coordinator drops every request unread, as it does most of a flood, and the other voters refuse them.
+func TestACourierRetriesOnceASecondWhileAllVotersAreSwamped(t *testing.T) {
+	w := warmWorld(t)
+	c := w.At(low)
+	for _, p := range c.Peers {
+		p.Script = func(m wire.Message) bool {
+			if submit, ok := m.(*wire.Submit); ok && p != c.Lead() {
+				p.Say(&wire.Refusal{Requests: submit.Entries[0].Signed.Bodies, Reason: wire.ReasonOverloaded})
+			}
+			return true
+		}
+	}
+	const seconds, perSecond = 5, 10
+	for range seconds * perSecond {
+		w.submit(low)
+		w.Run(time.Second / perSecond)
+	}
+	retries := len(couriertest.Only[*wire.Submit](w.Host)) - seconds*perSecond
+	require.Greater(t, retries, seconds, "a few must still reach the others, who may have to depose a liar")
+	require.LessOrEqual(t, retries, seconds*couriertest.Voters)
+}

@@ -95,6 +95,8 @@ type leg struct {
 	round int
 	// putOff is whether a retry is due, and the budget had no room for it.
 	putOff bool
+	// turnedAway is set once the coordinator has had no room for it.
+	turnedAway bool
 	// asked have had the request in this round, or will when queued is sent.
 	asked, queued seats
 	// merged were sent it in one entry with others, so their refusal may be another's fault.

@@ -107,6 +107,7 @@ func (r *route) deliver(matches []match, fill func(Delivery, int) Delivery) {
 				}
 				measured = true
 				r.flows[e.kind].crowd.served(now)
+				r.refill(&r.flows[e.kind].crowd)
 				r.flows[e.kind].newest = max(r.flows[e.kind].newest, e.began)
 			}
 			r.courier.budget.proved(e)

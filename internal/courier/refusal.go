@@ -34,7 +34,13 @@ func (r *route) refused(e *Errand, voter seats, m *wire.Refusal) {
 	switch {
 	case m.Reason == wire.ReasonOverloaded:
 		*by |= voter
-		r.flows[e.kind].crowd.strain(r.courier.host.Elapsed())
+		crowd := &r.flows[e.kind].crowd
+		crowd.strain(r.courier.host.Elapsed())
+		if voter != r.leader() {
+			crowd.swampedUntil = crowd.strainEnds
+		} else {
+			crowd.turnAway(e)
+		}
 	case m.Reason == wire.ReasonNoQuorum:
 		*by |= voter
 		e.objection.reachable = int(m.Reachable)

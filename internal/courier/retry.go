@@ -95,6 +95,9 @@ func (r *route) levelOf(e *Errand) int {
 
 // widen is whom a retry asks, or nobody if it cannot be paid for. An errand's first is free.
 func (r *route) widen(e *Errand, level int, now time.Duration, down seats) (voters seats, looksUp bool) {
+	if !r.flows[e.kind].crowd.mayRetry(now) {
+		return 0, false
+	}
 	if voters = r.leader(); level > 0 && r.flows[e.kind].crowd.mayAppeal(now) {
 		voters, looksUp = voters|r.appealTo(e, level, down), (level > 1 || r.stalled) && now >= r.nextLookup
 	}

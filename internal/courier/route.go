@@ -119,7 +119,7 @@ func (r *route) join(e *Errand) {
 	r.flows[e.kind].crowd.waiting++
 	e.route, e.leg = r, leg{began: now}
 	r.wait(e, now)
-	if r.suspect && r.mayAddHelper(now) {
+	if r.suspect && now >= r.flows[e.kind].crowd.swampedUntil && r.mayAddHelper(now) {
 		r.ask(e, r.after(0, 1, r.down()))
 	}
 	if r.suspect && r.contact(r.leader()).down(now) {

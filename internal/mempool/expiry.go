@@ -10,12 +10,18 @@ import (
 // A block that carries a dead write only to call it late costs as much as one that saves it. So
 // work is dropped as soon as nobody waits for it, and an overload ends when its cause does.
 
+// starvedAfter is how long a busy coordinator may save none of an app's large writes.
+const starvedAfter = 20 * time.Second
+
 // sweep drops the requests that are no longer worth a place in a block.
 func (m *Mempool) sweep() {
 	// An arc that is out would otherwise come back to 20 s of requests that nobody waits for.
 	out := len(m.oldest) > 0 && m.QuorumLost()
 	count := len(m.byTicket)
 	for _, s := range slices.Clone(m.oldest) {
+		if !s.done && !out {
+			m.insistIfStarved(s)
+		}
 		if !s.done && (m.unwanted(s) || out && m.pastDeadline(&s.entry, 0)) {
 			m.remove(s)
 		}
@@ -26,9 +32,30 @@ func (m *Mempool) sweep() {
 	}
 }
 
-// unwanted lets a small entry that is being timed outlive its deadline, or a censor would only have to wait for that.
+// insistIfStarved keeps timing a large write that has run out, if load does not explain that. An honest coordinator
+// may have had no time for it, but apps take turns, and so only a censor saves none of an app's for long.
+func (m *Mempool) insistIfStarved(s *request) {
+	t, now := s.timing, m.Host.Elapsed()
+	if t == nil || t.via != (wire.Key{}) || t.insisted || !s.large() || !m.expired(s) {
+		return
+	}
+	since, known := m.starved[s.sender]
+	if !known {
+		since = now
+		remember(m.starved, s.sender, now)
+	}
+	if now >= m.busyUntil || now-since >= starvedAfter {
+		t.insisted = true
+		m.relay(m.Terms.Coordinator(), []*request{s}) // it keeps what it is sent after the deadline
+	}
+}
+
+// unwanted lets a small entry outlive its deadline while it is timed or next to be, or a censor would only have to wait for that.
 func (m *Mempool) unwanted(s *request) bool {
+	all, _ := s.windows(wire.Key{})
 	switch {
+	case s.timing != nil && s.timing.insisted:
+		return m.Host.Elapsed()-s.asked > EntryLife+m.Terms.Due(s.size)
 	case m.Host.Elapsed()-s.asked > EntryLife:
 		return true
 	case s.askedLate || !m.expired(s):
@@ -36,7 +63,7 @@ func (m *Mempool) unwanted(s *request) bool {
 	case hasLarge(&s.entry):
 		return m.queue == nil || !m.queue.spreads(s.ticket)
 	}
-	return s.timing == nil && !s.timedElsewhere
+	return s.timing == nil && !s.timedElsewhere && m.next[all] != s
 }
 
 // expired reports whether a vote is past its deadline. One with evidence has an intent elsewhere, which needs the verdict.

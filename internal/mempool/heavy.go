@@ -43,6 +43,9 @@ func (m *Mempool) Weigh(b *blocklog.Block) {
 		maps.DeleteFunc(m.heavy, func(_ wire.ID, u usage) bool { return max(u.before, u.until) <= now })
 	}
 	for app, size := range servedBytes(b, m.Cohort.Arc.Arc) {
+		if size > maxSharedBytes {
+			delete(m.starved, app)
+		}
 		u := m.heavy[app]
 		if now >= u.before {
 			u.bytes, u.before = 0, now+span

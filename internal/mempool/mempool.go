@@ -19,6 +19,8 @@ const (
 	// requestBytes is roughly what a request costs beyond its encoding.
 	requestBytes = 1 << 10
 	maxWaiters   = 8
+	// swampedAt is how many requests a voter that runs late takes before it refuses any.
+	swampedAt = 256
 	// EntryLife is the longest that an entry is kept after it was last sent.
 	EntryLife = 20 * time.Second
 )
@@ -49,6 +51,12 @@ type Mempool struct {
 	senders map[wire.ID]*sender
 	// windows has the bytes that are being timed.
 	windows map[window]int
+	// next has, for a window that is full, the request that must be timed in it before any other.
+	next map[window]*request
+	// turns is when each sender last had a request timed. It outlasts their requests.
+	turns map[wire.ID]time.Duration
+	// starved is, by app, when a large write that this voter timed first ran out, with none saved since.
+	starved map[wire.ID]time.Duration
 	// resolutions counts those that have been filed, each of which may free a read.
 	resolutions uint64
 	heavy       heavyApps
@@ -89,8 +97,8 @@ type request struct {
 // sender is an app or a peer that has requests here.
 type sender struct {
 	bytes int
-	// timedAt is when one of them was last given to the coordinator.
-	timedAt time.Duration
+	// untimed counts those that this voter does not time.
+	untimed int
 }
 
 // origin is where an entry came from.
@@ -121,6 +129,7 @@ func New(members *roster.Roster, terms Terms) *Mempool {
 	return &Mempool{
 		Roster: members, Terms: terms,
 		byTicket: map[wire.Ticket]*request{}, senders: map[wire.ID]*sender{}, windows: map[window]int{}, heavy: heavyApps{},
+		next: map[window]*request{}, turns: map[wire.ID]time.Duration{}, starved: map[wire.ID]time.Duration{},
 	}
 }
 
@@ -152,7 +161,11 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 	for i := range submit.Entries {
 		entry := &submit.Entries[i]
 		tickets := txn.Tickets(entry)
-		err := txn.Admit(m.Trust, m.Directory, m.Cohort.Arc.Arc, entry, now)
+		source := originOf(from, submit.Relayed, entry)
+		var err error = roster.ErrOverloaded
+		if !m.swamped(source, entry, tickets) {
+			err = txn.Admit(m.Trust, m.Directory, m.Cohort.Arc.Arc, entry, now)
+		}
 		if (entry.Step == wire.StepForget || entry.Step == wire.StepCensus) && m.Cohort.Seat(from.ID) < 0 {
 			err = errChore
 		}
@@ -161,7 +174,7 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 				m.Parcels.Complete(&entry.Signed.Txns[j]) // so that it is relayed by name
 			}
 			var timed []*request
-			timed, err = m.file(originOf(from, submit.Relayed, entry), entry, tickets, messageBytes)
+			timed, err = m.file(source, entry, tickets, messageBytes)
 			fresh = append(fresh, timed...)
 		}
 		bodies := make([]wire.Hash, len(tickets))
@@ -180,6 +193,22 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 		m.Refuse(from.Addr, taken, roster.ErrNoQuorum)
 	}
 	m.Terms.Expect()
+}
+
+// swamped reports whether a client's new entry is to be refused before its signature is checked. In an
+// overload clients turn to every voter, and one that checked all that it cannot relay would have no time left to vote.
+// A coordinator takes what voters relay even when it is behind, since they time that.
+func (m *Mempool) swamped(from origin, entry *wire.Entry, tickets []wire.Ticket) bool {
+	if from.relayed || len(tickets) == 0 || m.byTicket[tickets[0]] != nil {
+		return false
+	}
+	now := m.Host.Elapsed()
+	if m.queue != nil {
+		return m.queue.backlogged(from.sender, entry, now)
+	}
+	own := m.senders[from.sender]
+	return len(m.byTicket) >= swampedAt && own != nil && own.untimed > 0 && len(entry.Evidence) == 0 &&
+		m.Terms.LoopLag() > busyLag && now-m.Terms.LastProgress() < m.Terms.Timeout()
 }
 
 // file records who waits for an admitted entry, and returns the parts that this voter begins to time.
@@ -238,6 +267,7 @@ func (m *Mempool) add(s *request) *request {
 		m.senders[s.sender] = &sender{}
 	}
 	m.senders[s.sender].bytes += s.size + requestBytes
+	m.senders[s.sender].untimed++
 	if s.ticket.Step == wire.StepResolve {
 		m.resolutions++
 	}
@@ -270,6 +300,7 @@ func (m *Mempool) remove(s *request) {
 	m.stopTiming(s)
 	m.bytes -= s.size
 	m.senders[s.sender].bytes -= s.size + requestBytes
+	m.senders[s.sender].untimed--
 	if m.senders[s.sender].bytes == 0 {
 		delete(m.senders, s.sender)
 	}

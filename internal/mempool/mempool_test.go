@@ -17,7 +17,8 @@ const timeout = time.Second
 
 type voter struct {
 	*rostertest.Holder
-	pool *mempool.Mempool
+	pool            *mempool.Mempool
+	lag, progressed time.Duration
 }
 
 func (v *voter) Coordinator() wire.Key                    { return v.ID(0) }
@@ -27,8 +28,8 @@ func (v *voter) CheckWithin(time.Duration)                {}
 
 func (v *voter) Expect()                     {}
 func (v *voter) Due(int) time.Duration       { return 8 * timeout }
-func (v *voter) LastProgress() time.Duration { return 0 }
-func (v *voter) LoopLag() time.Duration      { return 0 }
+func (v *voter) LastProgress() time.Duration { return v.progressed }
+func (v *voter) LoopLag() time.Duration      { return v.lag }
 
 func newVoter(t *testing.T, seat int) *voter {
 	v := &voter{Holder: rostertest.New(t, seat)}

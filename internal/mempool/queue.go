@@ -103,14 +103,10 @@ func hasLarge(entry *wire.Entry) bool {
 // Len counts large transactions too, so that voters who time it see blocks certified meanwhile.
 func (q *Queue) Len() int { return q.Pool.Len() + len(q.spreading) }
 
-// admit queues the parts of an entry that are not pending yet. It takes what voters relay even when
-// it is behind, since they time that.
+// admit queues the parts of an entry that are not pending yet.
 func (q *Queue) admit(from origin, entry *wire.Entry, tickets []wire.Ticket) error {
 	now := q.m.Host.Elapsed()
 	pending := func(t wire.Ticket) bool { return q.m.byTicket[t] != nil }
-	if !from.relayed && !pending(tickets[0]) && q.backlogged(from.sender, entry, now) {
-		return roster.ErrOverloaded
-	}
 	defer q.wake()
 	if !slices.ContainsFunc(tickets, pending) {
 		return q.add(from.sender, *entry, now)
@@ -218,6 +214,7 @@ func (q *Queue) review() {
 			c.began, c.offered = now, now
 			m.Broadcast(q.offer(c), 0)
 			q.follow(c, now)
+		case s.askedLate && s.timedElsewhere: // a voter insists on it
 		case m.pastDeadline(&c.entry, min(q.took, q.took*time.Duration(c.size)/time.Duration(max(q.tookBytes, 1)))):
 			q.drop(c) // it would be too late, and make those behind it late too
 		}

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	windowBytes = 2 * maxSharedBytes
 	// busySlack is how many times longer a busy arc's blocks may take. An entry may wait there until it is due.
 	busySlack = 2
+	// maxRemembered is more senders than a ring has apps.
+	maxRemembered = 8192
 )
 
 // window names a set of timed entries, or with own set, one sender's part of it.
@@ -45,6 +48,8 @@ type timing struct {
 	owed, since time.Duration
 	// told is whether this voter has shared it, and passedOn whether a coordinator has left it to its heir.
 	told, passedOn bool
+	// insisted is set on a large write that is timed past its deadline.
+	insisted bool
 }
 
 func (s *request) large() bool { return s.size > maxSharedBytes }
@@ -63,12 +68,20 @@ func (s *request) windows(via wire.Key) (all, own window) {
 // startTiming reports whether there was room to. The caller then relays the request.
 func (m *Mempool) startTiming(s *request, via wire.Key) bool {
 	all, own := s.windows(via)
-	if m.windows[all]+m.windows[own]+s.weight() > windowBytes || m.isHeavy(s) {
+	if next := m.next[all]; m.isHeavy(s) || next != nil && next != s && !next.done {
+		return false
+	}
+	if m.windows[all]+m.windows[own]+s.weight() > windowBytes {
 		return false
 	}
 	now := m.Host.Elapsed()
 	m.windows[all], m.windows[own] = m.windows[all]+s.weight(), m.windows[own]+s.weight()
-	s.timing, m.senders[s.sender].timedAt = &timing{via: via, all: all, own: own, owed: now, since: now}, now
+	s.timing = &timing{via: via, all: all, own: own, owed: now, since: now, insisted: via != wire.Key{} && s.large() && s.askedLate}
+	m.senders[s.sender].untimed--
+	if via == (wire.Key{}) {
+		delete(m.next, all)
+		remember(m.turns, s.sender, now)
+	}
 	return true
 }
 
@@ -83,11 +96,22 @@ func (m *Mempool) stopTiming(s *request) {
 		}
 	}
 	s.timing = nil
+	m.senders[s.sender].untimed++
+}
+
+// remember notes a time for a sender. A table that is full forgets its older half.
+func remember(times map[wire.ID]time.Duration, id wire.ID, at time.Duration) {
+	if times[id] = at; len(times) > maxRemembered {
+		median := slices.Sorted(maps.Values(times))[len(times)/2]
+		maps.DeleteFunc(times, func(_ wire.ID, at time.Duration) bool { return at <= median })
+	}
 }
 
 // timeMore fills the windows. Senders take turns, each with its newest request, which has the longest to live.
+// The first that finds no room is next in its window, or others could keep that full with smaller ones.
 func (m *Mempool) timeMore() {
 	if m.queue != nil {
+		clear(m.next)
 		return
 	}
 	var waiting []*request
@@ -96,8 +120,18 @@ func (m *Mempool) timeMore() {
 			waiting = append(waiting, s)
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b *request) int { return cmp.Compare(m.senders[a.sender].timedAt, m.senders[b.sender].timedAt) })
-	m.relay(m.Terms.Coordinator(), slices.DeleteFunc(waiting, func(s *request) bool { return m.unwanted(s) || !m.startTiming(s, wire.Key{}) }))
+	slices.SortStableFunc(waiting, func(a, b *request) int { return cmp.Compare(m.turns[a.sender], m.turns[b.sender]) })
+	waiting = slices.DeleteFunc(waiting, m.unwanted)
+	clear(m.next)
+	var timed []*request
+	for _, s := range waiting {
+		if m.startTiming(s, wire.Key{}) {
+			timed = append(timed, s)
+		} else if all, own := s.windows(wire.Key{}); m.next[all] == nil && m.windows[own] == 0 {
+			m.next[all] = s
+		}
+	}
+	m.relay(m.Terms.Coordinator(), timed)
 }
 
 // Review drops what nobody wants any more, shares entries that are getting late with the
@@ -136,7 +170,7 @@ func (m *Mempool) Review(timeout time.Duration) (overdue bool) {
 		case m.lapsed(&s.entry):
 			m.remove(s)
 			continue
-		case waited >= allowed/2 || !s.large(): // to share a large one would make it later still
+		case waited >= allowed/2 || !s.large() || t.insisted: // to share a large one would make it later still
 			late = append(late, s)
 		}
 		overdue = overdue || waited >= allowed || owed >= due

@@ -120,7 +120,7 @@ func TestABurstOfRelaysIsServedWholeAndInOrder(t *testing.T) {
 	})
 }
 
-// One turn of the loop takes a second. If all did, dropping every stale request would serve none.
+// One turn of the loop takes two seconds. If all did, dropping every stale request would serve none.
 func TestAPeerWithLongTurnsStillServesRequests(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		n := newLan(t)
@@ -129,10 +129,27 @@ func TestAPeerWithLongTurnsStillServesRequests(t *testing.T) {
 		peer.Call(func() {
 			peer.receive(app.self, &wire.Submit{Position: 1}, messageCostBytes)
 			peer.receive(app.self, &wire.Submit{Position: 2}, messageCostBytes)
-			time.Sleep(time.Second)
+			time.Sleep(hitchLife)
 		})
 		synctest.Wait()
 		peer.Close()
 		require.Equal(t, []ring.Position{2}, served.got)
+	})
+}
+
+// A stall has left a second's work. A client that an overload has made patient would not ask again in time.
+func TestABacklogThatALoopCanClearLosesNoRequest(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := newLan(t)
+		peer, app, served := n.add(wire.RolePeer, true), n.add(wire.RoleApp, false), &positions{each: 10 * time.Millisecond}
+		peer.Call(func() {
+			peer.machine = served
+			for range 100 {
+				peer.receive(app.self, &wire.Submit{}, messageCostBytes)
+			}
+		})
+		time.Sleep(3 * time.Second)
+		peer.Close()
+		require.Len(t, served.got, 100)
 	})
 }
