@@ -56,16 +56,29 @@ func TestVotersWhoseGrudgesDifferSettleOnOneCoordinator(t *testing.T) {
 		coordinator, height := w.coordinator("k"), w.arc("k").Height
 		victims := simring.Hosts(wronged[coordinator]...)
 		w.pass = func(_, to *sim.Host, m wire.Message) bool {
-			chain, ok := m.(*wire.Chain)
-			return !ok || !slices.Contains(victims, to) || chain.High.Vote.Height <= height+1
+			var cert *wire.Cert
+			switch m := m.(type) {
+			case *wire.Chain:
+				cert = m.High
+			case *wire.Summons:
+				cert = &m.Cert
+			}
+			return cert == nil || !slices.Contains(victims, to) || cert.Vote.Height <= height+1
 		}
 		w.put("k", "withheld")
 		require.True(t, w.RunUntil(time.Minute, func() bool { return w.coordinator("k") != coordinator }))
 		w.pass = nil
 		w.Run(2 * time.Second)
 	}
-	require.LessOrEqual(t, w.termsIn(time.Minute), 1, "the role may only go back to the nearest")
-	require.Zero(t, w.termsIn(10*time.Minute), "not even as the grudges expire")
+	seat := func() int { return slices.Index(w.voters("k"), w.coordinator("k")) }
+	for end := w.Elapsed() + 11*time.Minute; w.Elapsed() < end; {
+		before := seat()
+		if terms := w.termsIn(5 * time.Second); terms > 0 {
+			require.Equal(t, 1, terms)
+			require.Less(t, seat(), before, "the role may only go back to a nearer voter, as the grudges expire")
+		}
+	}
+	require.Zero(t, w.termsIn(10*time.Minute))
 	w.put("k", "settled")
 }
 

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,7 +46,11 @@ func TestStormSettles(t *testing.T) {
 				r.Run(5 * time.Minute)
 				require.Zero(t, r.unsettled(true))
 				for _, a := range r.arcs {
-					require.Equal(t, a.Voters[0].ID, a.Coordinator(a.term))
+					// The fakes have no pacemaker, which is what gives the role back to a voter that returns within its epoch.
+					heir := slices.IndexFunc(a.Voters, func(m wire.Member) bool { return m.ID == a.Coordinator(a.term) })
+					for _, nearer := range a.Voters[:heir] {
+						require.True(t, kind == "returning" && slices.Contains(killed, r.byID[nearer.ID]), "a nearer voter lost the role though it never left")
+					}
 				}
 				quiet := r.messages()
 				r.Run(5 * time.Minute)
