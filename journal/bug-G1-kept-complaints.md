@@ -15,3 +15,4 @@ They do so whether or not they saw a pass: a liar needs only f honest complaints
 Voters of the second release ask for the earlier term. Of any q voters, f + 1 run the same release, so a mixed cohort still agrees, and may open two terms under one successor.
 
 **Changed tests.** Three counted failovers by terms, and now multiply: `TestCardThatExpiresWhileItsEntryWaitsStopsNothing`, `TestAVoterThatIsLockedAloneCostsOneTerm` and `TestUncertifiedBlocksDoNotPileUp`. The searching liar waits for the later term.
+The tests of shed blocks got their sixteenth term by this very bug. Their set-up now loses the complaints that would depose the liar first.

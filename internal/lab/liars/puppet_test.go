@@ -26,6 +26,8 @@ type puppet struct {
 	high   *wire.Cert
 	own    map[wire.Message]bool
 	heard  map[int][]wire.Message
+	// shielded has the network lose the complaints that would depose it.
+	shielded bool
 }
 
 func takeOver(w *world) *puppet {
@@ -33,6 +35,9 @@ func takeOver(w *world) *puppet {
 	w.Filter(func(from, to *sim.Host, m wire.Message) bool {
 		if chain, ok := m.(*wire.Chain); ok && p.peer == nil && chain.High != nil && (p.high == nil || chain.High.Vote.Round.After(p.high.Vote.Round)) {
 			p.high = chain.High
+		}
+		if _, complaint := m.(*wire.Complaint); complaint && p.shielded && to != p.peer.Host {
+			return false
 		}
 		if _, agreement := replica.Subject(m); !agreement || p.peer == nil || to != p.peer.Host {
 			return true
@@ -163,9 +168,11 @@ func (p *puppet) certified(vote wire.Vote) *wire.Cert {
 // certifyLostBlock certifies 16 siblings, and gives the highest certificate whose block the voters have shed.
 func (p *puppet) certifyLostBlock() *wire.Cert {
 	var hidden []*wire.Cert
+	p.shielded = true
 	for range 16 {
 		hidden = append(hidden, p.certify(p.high))
 	}
+	p.shielded = false
 	for _, cert := range slices.Backward(hidden) {
 		kept := false
 		p.voters[1].Disk().Scan(blocklog.Records(p.cohort), func(key, _ []byte) bool {

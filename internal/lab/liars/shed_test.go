@@ -13,6 +13,7 @@ func TestARestartDoesNotGoBackToAShedBlock(t *testing.T) {
 	t.Parallel()
 	p := takeOver(servers(t, 28))
 	var hidden []*wire.Chain
+	p.shielded = true
 	for range 18 {
 		var block wire.Block
 		cert := p.certified(p.propose(p.high, func(b *wire.Block) { block = *b }))
@@ -25,6 +26,7 @@ func TestARestartDoesNotGoBackToAShedBlock(t *testing.T) {
 	}
 	p.Run(200 * time.Millisecond)
 	p.peer.Kill()
+	p.shielded = false
 	for _, v := range p.voters[1:] {
 		v.Disk().AfterSync(func() {}) // as any other arc's vote would
 	}
