@@ -83,7 +83,11 @@ func (p *Pacemaker) ExpectEnd(owed bool) { p.endOwed = owed }
 // Other blocks excuse it, but only for a while.
 func (p *Pacemaker) Waited(since time.Duration) time.Duration {
 	now := p.Host.Elapsed()
-	return max(now-max(since, p.progressed), (now-since)/censorFactor)
+	excused := max(since, p.progressed)
+	if p.Voter.HighRound().Term < p.term {
+		excused = max(excused, p.began+p.Timeout()) // opening a term takes a round of syncs of its own
+	}
+	return max(now-excused, (now-since)/censorFactor)
 }
 
 // deadline is when the coordinator must have done what it owes this voter: answered, opened its
