@@ -15,7 +15,12 @@
 
 Two tests' set-ups were at fault. One expected a new coordinator after a read, which any voter can serve. In the other the halves of a split split again at once.
 
-**Left.** `TestVotersWhoseGrudgesDiffer…` fails on 3 seeds of 20: twice the role goes back to the nearest voter as a grudge expires, as designed, and once only two of its three victims complain.
-`TestStormSettles/returning*` wants a pacemaker that its fakes lack. `TestOfferOutlastsRestarts` and `TestAFounderThatHoldsNoArc…` still fail on some seeds, and are not traced.
+Four more failed on some seeds:
+
+| Test | Cause | Now |
+|---|---|---|
+| `TestVotersWhoseGrudgesDiffer…` | A summons brought its victims the certificate that it meant to withhold. And the role may go back to a nearer voter as a grudge expires | It withholds those too. Every change in 11 minutes must be to a nearer voter, and none may come in the next 10 |
+| `TestStormSettles/returning*` | It wanted the role given back, and its fakes have no pacemaker | Only voters that left may be nearer than the coordinator |
+| `TestOfferOutlastsRestarts`, `TestAFounderThatHoldsNoArc…` | The product's: a peer never synced its offer, so a crash could lose it | Unchanged. The offer is synced |
 
 **Cost.** A coordinator that dies while it spreads a large write is found by the ordinary timeout. After a stall, a voter gives its coordinator extra time for a few seconds longer.

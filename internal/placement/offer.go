@@ -81,6 +81,7 @@ func (o *offer) publish() {
 	o.Reach = o.control.reachMemory
 	record, _ := binary.Append(nil, binary.BigEndian, &o.storedOffer) // fails only for a field of no fixed size
 	o.disk.Write([]kv.Change{{Key: offerKey, Value: record}})
+	o.disk.AfterSync(func() {}) // an idle peer may sync nothing else before a crash
 	if old := o.contactOf(o.self); old == nil || old.Reach != o.reach() || old.Leaving != o.Leaving {
 		o.overlay.Offer(o.reach(), o.Leaving)
 	}

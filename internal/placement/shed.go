@@ -28,6 +28,7 @@ func (g *guest) noteShed(arc ring.Arc) {
 	if !g.offer.covers(arc) && !slices.Contains(g.shed, arc) {
 		g.shed = append(g.shed, arc)
 		g.disk.Write([]kv.Change{{Key: arc.Key(shedPrefix), Value: wire.Bytes(&wire.Arc{Arc: arc})}})
+		g.disk.AfterSync(func() {})
 	}
 }
 
