@@ -10,9 +10,6 @@ import (
 // A block that carries a dead write only to call it late costs as much as one that saves it. So
 // work is dropped as soon as nobody waits for it, and an overload ends when its cause does.
 
-// starvedAfter is how long a busy coordinator may save none of an app's large writes.
-const starvedAfter = 20 * time.Second
-
 // sweep drops the requests that are no longer worth a place in a block.
 func (m *Mempool) sweep() {
 	// An arc that is out would otherwise come back to 20 s of requests that nobody waits for.
@@ -29,24 +26,6 @@ func (m *Mempool) sweep() {
 	m.oldest = slices.DeleteFunc(m.oldest, func(s *request) bool { return s.done })
 	if m.queue != nil && len(m.byTicket) < count {
 		m.queue.shed()
-	}
-}
-
-// insistIfStarved keeps timing a large write that has run out, if load does not explain that. An honest coordinator
-// may have had no time for it, but apps take turns, and so only a censor saves none of an app's for long.
-func (m *Mempool) insistIfStarved(s *request) {
-	t, now := s.timing, m.Host.Elapsed()
-	if t == nil || t.via != (wire.Key{}) || t.insisted || !s.large() || !m.expired(s) {
-		return
-	}
-	since, known := m.starved[s.sender]
-	if !known {
-		since = now
-		remember(m.starved, s.sender, now)
-	}
-	if now >= m.busyUntil || now-since >= starvedAfter {
-		t.insisted = true
-		m.relay(m.Terms.Coordinator(), []*request{s}) // it keeps what it is sent after the deadline
 	}
 }
 

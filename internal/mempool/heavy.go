@@ -34,7 +34,14 @@ type usage struct {
 
 // Weigh notes the apps that fill a block, which is about to be committed with its receipts.
 func (m *Mempool) Weigh(b *blocklog.Block) {
-	if b.Size < leastWeighed || m.Seat < 0 {
+	if b.Size < leastWeighed && len(m.starving) == 0 || m.Seat < 0 {
+		return
+	}
+	served := servedBytes(b, m.Cohort.Arc.Arc)
+	for app, size := range served {
+		m.fed(app, size)
+	}
+	if b.Size < leastWeighed {
 		return
 	}
 	now, span := m.Host.Elapsed(), 2*m.Terms.Timeout()
@@ -42,10 +49,7 @@ func (m *Mempool) Weigh(b *blocklog.Block) {
 	if len(m.heavy) >= maxHeavyApps {
 		maps.DeleteFunc(m.heavy, func(_ wire.ID, u usage) bool { return max(u.before, u.until) <= now })
 	}
-	for app, size := range servedBytes(b, m.Cohort.Arc.Arc) {
-		if size > maxSharedBytes {
-			delete(m.starved, app)
-		}
+	for app, size := range served {
 		u := m.heavy[app]
 		if now >= u.before {
 			u.bytes, u.before = 0, now+span

@@ -55,8 +55,9 @@ type Mempool struct {
 	next map[window]*request
 	// turns is when each sender last had a request timed. It outlasts their requests.
 	turns map[wire.ID]time.Duration
-	// starved is, by app, when a large write that this voter timed first ran out, with none saved since.
-	starved map[wire.ID]time.Duration
+	// starving is when the first timed one of some writes ran out, if none has been saved since.
+	starving    map[writes]time.Duration
+	blamedUntil time.Duration
 	// resolutions counts those that have been filed, each of which may free a read.
 	resolutions uint64
 	heavy       heavyApps
@@ -129,7 +130,7 @@ func New(members *roster.Roster, terms Terms) *Mempool {
 	return &Mempool{
 		Roster: members, Terms: terms,
 		byTicket: map[wire.Ticket]*request{}, senders: map[wire.ID]*sender{}, windows: map[window]int{}, heavy: heavyApps{},
-		next: map[window]*request{}, turns: map[wire.ID]time.Duration{}, starved: map[wire.ID]time.Duration{},
+		next: map[window]*request{}, turns: map[wire.ID]time.Duration{}, starving: map[writes]time.Duration{},
 	}
 }
 
@@ -336,6 +337,7 @@ func (m *Mempool) Answer(b *blocklog.Block, cert *wire.Cert) {
 			replies.Add(client, wire.Proven{Result: b.Results[i], Index: uint32(i), Path: b.Tree.Path(i)})
 		}
 		freed = freed || s.timing != nil
+		m.blameIfStarved(s)
 		m.remove(s)
 	}
 	for i, client := range replies.Clients {

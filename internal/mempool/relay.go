@@ -56,6 +56,12 @@ func (m *Mempool) hand(requests []*request) {
 // role among themselves for ever.
 func (m *Mempool) Resubmit(newCoordinator, complained bool) {
 	now := m.Host.Elapsed()
+	if newCoordinator {
+		m.blamedUntil = 0
+	}
+	if newCoordinator && complained {
+		clear(m.starving)
+	}
 	for _, s := range slices.Clone(m.oldest) {
 		t := s.timing
 		switch {

@@ -100,10 +100,10 @@ func (m *Mempool) stopTiming(s *request) {
 }
 
 // remember notes a time for a sender. A table that is full forgets its older half.
-func remember(times map[wire.ID]time.Duration, id wire.ID, at time.Duration) {
+func remember[K comparable](times map[K]time.Duration, id K, at time.Duration) {
 	if times[id] = at; len(times) > maxRemembered {
 		median := slices.Sorted(maps.Values(times))[len(times)/2]
-		maps.DeleteFunc(times, func(_ wire.ID, at time.Duration) bool { return at <= median })
+		maps.DeleteFunc(times, func(_ K, at time.Duration) bool { return at <= median })
 	}
 }
 
@@ -138,8 +138,9 @@ func (m *Mempool) timeMore() {
 // other voters, so that they time them too, and reports whether one is overdue.
 func (m *Mempool) Review(timeout time.Duration) (overdue bool) {
 	m.sweep()
+	overdue = m.Host.Elapsed() < m.blamedUntil
 	if len(m.oldest) == 0 {
-		return false
+		return overdue
 	}
 	m.Terms.CheckWithin(timeout / 4)
 	if m.Terms.Coordinator() == m.Self {
@@ -165,7 +166,7 @@ func (m *Mempool) Review(timeout time.Duration) (overdue bool) {
 			waited = (now - max(t.since, m.Terms.LastProgress())) / busySlack
 		}
 		switch {
-		case waited < allowed/2 && owed < due/2:
+		case waited < allowed/2 && owed < due/2 && !m.urgent(s):
 			continue
 		case m.lapsed(&s.entry):
 			m.remove(s)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -40,4 +41,51 @@ func TestACensorOfLargeWritesLosesItsRole(t *testing.T) {
 			require.NotEqual(t, censor, w.Coordinator(0))
 		})
 	}
+}
+
+func TestACoordinatorThatAnswersAnAppOnlyTooLateLosesItsRole(t *testing.T) {
+	t.Parallel()
+	answerOnlyTooLate(t, 10)
+}
+
+func TestACoordinatorThatAnswersLargeWritesOnlyTooLateLosesItsRole(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R147") {
+		return
+	}
+	answerOnlyTooLate(t, 100_000)
+}
+
+// answerOnlyTooLate has a coordinator get each of an app's writes only once its client has given up, and answer that it came too late.
+// Another app keeps the arc busy, so that no write is overdue by then.
+func answerOnlyTooLate(t *testing.T, valueBytes int) {
+	const span = 2 * time.Minute
+	w := quietWorld(t, 1)
+	censor, victim := w.Coordinator(0), w.NewApp("victim")
+	require.NoError(t, victim.Put("k", "v"))
+	w.Filter(func(from, to *sim.Host, m wire.Message) bool {
+		submit, ok := m.(*wire.Submit)
+		if !ok || to != censor.Host {
+			return true
+		}
+		left := time.Duration(-1)
+		for _, e := range submit.Entries {
+			for _, write := range e.Signed.Txns {
+				if write.App == victim.File.Grant.Card.App {
+					left = max(left, time.Duration(write.Deadline-wire.TimeOf(w.Now()))*time.Millisecond)
+				}
+			}
+		}
+		if left >= 0 && submit.Relayed {
+			w.After(left+10*time.Millisecond, func() { w.Peer(from.ID()).Process().Send(censor.Addr(), m) })
+		}
+		return left < 0
+	})
+	repeatFor(w, 500*time.Millisecond, span, func() { w.writer.Go(putAll("", strings.Repeat("x", 10_000), "other")) })
+	w.Run(2 * time.Second)
+
+	for end := w.Elapsed() + span - 10*time.Second; victim.Put("k", strings.Repeat("x", valueBytes)) != nil; {
+		require.Less(t, w.Elapsed(), end, "no write was saved")
+	}
+	require.NotEqual(t, censor, w.Coordinator(0))
 }

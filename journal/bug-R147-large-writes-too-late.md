@@ -1,0 +1,10 @@
+# A censor that answers large writes only after the deadline keeps its role (open)
+
+**Shows.** [R140](bug-R140-answers-too-late.md)'s liar, with writes of 100 kB. The app saves none.
+
+**Cause.** A large write is due after its client has given up, and any receipt pays the debt. Only the two or three voters that its client turned to see it in time, which is too few to end a term.
+
+**Test.** `TestACoordinatorThatAnswersLargeWritesOnlyTooLateLosesItsRole` is marked.
+
+**Not built.** R140's rule, as it stands, would let one app depose every coordinator with writes of 4 MiB that no home uplink spreads in 5 s. It needs a least time that grows with the size, and then covers only writes up to about 200 kB.
+A client that waits until its write is due is not affected.
