@@ -51,6 +51,8 @@ type Machine struct {
 
 	// busySince is when it ceased to be punctual, or 0. It counts as restLateness late until restUntil.
 	busySince, restLateness, restUntil time.Duration
+	// syncTime is how long its votes have lately waited for the disk.
+	syncTime time.Duration
 }
 
 // transfer is a coordinator's search for an heir.

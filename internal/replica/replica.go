@@ -129,7 +129,7 @@ func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safet
 	r.halt, r.flush = r.openHalt(), host.NewAlarm(env.Host, r.flushCommit)
 	r.voter = openVoter(safety.Config{
 		Trust: env.Trust, Signer: env.Signer, Cohort: cohort.Cohort,
-		Store: r.log, Promises: r.log.Promises(), Nonce: host.NewID(env.Host), Halted: r.halt.on || r.halt.lapsed,
+		Store: env.Machine.TimeSyncs(env.Host, r.log), Promises: r.log.Promises(), Nonce: host.NewID(env.Host), Halted: r.halt.on || r.halt.lapsed,
 	})
 	r.roster = &roster.Roster{
 		Host: env.Host, Peers: env.Peers, Trust: env.Trust, Directory: env.Directory, Parcels: env.Parcels,
