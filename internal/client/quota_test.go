@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
@@ -15,9 +14,6 @@ import (
 // The app's quota is 4 MB, on a ring of 16 arcs. All that it stores is one list.
 func TestAnAppWithOneListCanUseHalfOfItsQuota(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "T12") {
-		return
-	}
 	const quota, item = 4_000_000, 10_000
 	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(26), 16)
 	file := *r.Genesis.App("shop")

@@ -49,6 +49,9 @@ type run struct {
 	askedSettled bool
 	// busyUntil is how long an arc's last "try again" explains a wait better than silence does.
 	busyUntil time.Duration
+	// full is the refusal for which it awaits a loan, and triedRoom whether it has been sent again without one.
+	full      *courier.Delivery
+	triedRoom bool
 }
 
 func (r *run) begin() {
@@ -242,14 +245,37 @@ var finalCodes = map[wire.Verdict]Code{
 	wire.VerdictTooLarge: TooLarge, wire.VerdictFull: Full,
 }
 
+// fail ends the run with a final no.
+func (r *run) fail(d *courier.Delivery) {
+	result := resultOf(d)
+	if r.doubt && result.Verdict != wire.VerdictCheckFailed && result.Verdict != wire.VerdictWrongKind {
+		r.turnAway(finalCodes[result.Verdict], result.Detail) // no arc remembers this no, so it stops no earlier attempt
+		return
+	}
+	r.finish(Outcome{Code: finalCodes[result.Verdict], Detail: result.Detail, Proofs: []courier.Delivery{*d}})
+}
+
+// borrowed sends the request again if its arc has gained room, or once if it seems to have had enough.
+func (r *run) borrowed(gained, roomy bool) {
+	full := r.full
+	if r.full = nil; !gained && (!roomy || r.triedRoom) {
+		r.fail(full)
+		return
+	}
+	r.triedRoom, r.floor = !gained, max(r.txn.Deadline, resultOf(full).Floor)
+	r.prepare()
+}
+
 func (r *run) refused(d *courier.Delivery) {
 	result, blockTime := resultOf(d), timeOf(d)
-	if code, final := finalCodes[result.Verdict]; final {
-		if r.doubt && result.Verdict != wire.VerdictCheckFailed && result.Verdict != wire.VerdictWrongKind {
-			r.turnAway(code, result.Detail) // no arc remembers this no, so it stops no earlier attempt
-			return
-		}
-		r.finish(Outcome{Code: code, Detail: result.Detail, Proofs: []courier.Delivery{*d}})
+	arc := result.Arc.Arc
+	if bytes := txn.RoomWanted(&r.txn, result); bytes > 0 && r.grant.Card.WholeRing && arc.Depth > 0 && slices.ContainsFunc(r.positions, arc.Contains) {
+		r.full = new(*d)
+		r.borrow(r, arc, bytes)
+		return
+	}
+	if _, final := finalCodes[result.Verdict]; final {
+		r.fail(d)
 		return
 	}
 	switch {
@@ -296,7 +322,13 @@ func merge(votes []courier.Delivery, t *wire.Txn) []wire.OpResult {
 
 func (r *run) timeOut(silent []courier.Progress) {
 	outcome := Outcome{Code: Unavailable, Detail: "the timeout came before the next attempt could be sent; try a longer one"}
-	if r.host.Elapsed() < r.busyUntil {
+	if r.full != nil && !r.searches[resultOf(r.full).Arc.Arc].gained {
+		r.fail(r.full)
+		return
+	}
+	if r.full != nil {
+		outcome.Detail = "the app's quota was still being moved to the key's arc at the timeout; try again"
+	} else if r.host.Elapsed() < r.busyUntil {
 		outcome.Detail = "other transactions kept the keys busy until the timeout; try again, or with a longer timeout"
 	} else if len(silent) > 0 {
 		outcome.Detail = "an arc did not answer before the timeout"

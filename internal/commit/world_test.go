@@ -41,9 +41,12 @@ type event struct {
 
 func (e *event) Stop() { e.fire = nil }
 
-func newWorld(t require.TestingT, seed uint64) *world {
+func newWorld(t require.TestingT, seed uint64) *world { return worldOf(t, seed, 1) }
+
+// worldOf has 2^depth arcs.
+func worldOf(t require.TestingT, seed uint64, depth uint8) *world {
 	w := &world{Ring: txntest.NewRing(t), random: rand.New(rand.NewPCG(seed, 1)), verdicts: map[wire.Verdict]int{}}
-	for _, arc := range ring.Divide(1) {
+	for _, arc := range ring.Divide(depth) {
 		w.hold(w.NewArc(arc))
 	}
 	return w
@@ -184,7 +187,7 @@ type worldPost struct {
 }
 
 func (w *world) newPost(client bool) worldPost {
-	return worldPost{w, lineage.NewDirectory(w.Trust, 64), client}
+	return worldPost{w, lineage.NewDirectory(w.Trust, 8192), client}
 }
 
 func (w *world) newDriver() *Driver {

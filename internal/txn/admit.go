@@ -109,6 +109,9 @@ func (g *gate) admit(entry *wire.Entry) error {
 	if err == nil && slices.ContainsFunc(signed.Txns, func(t wire.Txn) bool { return isPin(&t) }) && !g.takes(TakesPins) {
 		err = reject(wire.ReasonInvalid, "arc %v still runs the last release's rules, which have no pins", arc)
 	}
+	if err == nil && slices.ContainsFunc(signed.Txns, func(t wire.Txn) bool { return isLoan(&t) }) && !g.takes(takesLoans) {
+		err = reject(wire.ReasonInvalid, "arc %v still runs the last release's rules, which have no loans", arc)
+	}
 	if err == nil && entry.Step == wire.StepVote {
 		err = g.admitSigner(signed)
 	}

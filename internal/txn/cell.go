@@ -78,7 +78,7 @@ func kindFor(op wire.OpKind) wire.Kind {
 	switch op {
 	case wire.OpPut:
 		return wire.KindValue
-	case wire.OpAdd:
+	case wire.OpAdd, wire.OpLend:
 		return wire.KindCounter
 	}
 	return wire.KindList
@@ -118,6 +118,10 @@ func (c *cell) write(d *draft, op *wire.Op, stamp uint64) failure {
 			return outOfBounds
 		}
 		head.Number = sum
+	case wire.OpLend:
+		if head.Number += op.Amount; head.Number == 0 {
+			head.Kind, head.Version = wire.KindAbsent, 0
+		}
 	case wire.OpAppend:
 		c.setItem(d, itemKey(c.key, stamp), nil, encodeItem(op.Value))
 	case wire.OpTrim:
@@ -238,7 +242,9 @@ func (c *cell) needFor(op *wire.Op) {
 		c.need(wire.ModeRead)
 	case op.Kind == wire.OpAppend:
 		c.need(wire.ModeAppend)
-	case op.Kind == wire.OpAdd && modest(&op.Amount) && modest(op.Min) && modest(op.Max):
+	case asksRoom(op):
+		c.need(wire.ModeExists)
+	case op.Kind == wire.OpLend, op.Kind == wire.OpAdd && modest(&op.Amount) && modest(op.Min) && modest(op.Max):
 		c.reserve(op)
 		c.need(wire.ModeAdd)
 	default:

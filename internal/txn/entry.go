@@ -51,10 +51,10 @@ func positionsIn(spare []ring.Position, t *wire.Txn) []ring.Position {
 	return slices.Compact(positions)
 }
 
-// Writes reports whether a transaction has any op but gets.
+// Writes reports whether a transaction has any op but gets, or an ask about its room.
 func Writes(t *wire.Txn) bool {
 	for i := range t.Ops {
-		if t.Ops[i].Kind != wire.OpGet {
+		if t.Ops[i].Kind != wire.OpGet && !asksRoom(&t.Ops[i]) {
 			return true
 		}
 	}

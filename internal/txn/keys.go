@@ -13,18 +13,22 @@ import (
 type space byte
 
 const (
-	spaceErasures space = 'd' // app: wire.Erasures; app, zero: deletions
+	spaceErasures space = 'd' // app: wire.Erasures; app, zero: deletions; see also spaceLoan
 	spaceRead     space = 'e' // app, deadline and body: wire.Memo of a read across arcs
 	spaceGroup    space = 'g' // app, group: the group's bytes
 	spaceItem     space = 'i' // app, name, item id: the item
 	spaceHead     space = 'k' // app, name: wire.Head
 	spaceOverhead space = 'o' // app: wire.Overhead
-	spaceUsage    space = 'q' // app: wire.Usage
+	spaceUsage    space = 'q' // app: wire.Usage; see also lentKey and owedKey
 	spaceMemo     space = 'r' // app, request id: wire.Memo
 	spaceIntent   space = 't' // deadline, body: wire.Signed, or a marker
 	spaceUpkeep   space = 'u' // nothing: wire.Upkeep; zero: wire.Timeline; one: wire.Recount; see also pinsKey and keptPrefix
 	spaceGarbage  space = 'x' // app, name: the id up to which a list's items await deletion
 )
+
+// spaceLoan has, after app, group and the other end's group, the wire.Head of a loan's counter. It sorts
+// before the keys, so that a recount knows an arc's allowance before its use.
+const spaceLoan = spaceErasures
 
 // spaces is in key order.
 var spaces = []space{spaceErasures, spaceRead, spaceGroup, spaceItem, spaceHead, spaceOverhead, spaceUsage, spaceMemo, spaceIntent, spaceUpkeep, spaceGarbage}

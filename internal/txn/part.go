@@ -105,7 +105,11 @@ func (p *part) cellFor(name wire.Name) int {
 	if !slices.ContainsFunc(p.memos, func(m memo) bool { return m.at == at }) {
 		p.memos = append(p.memos, memo{at: at, key: p.key(spaceMemo, at, p.txn.App, p.txn.ID)})
 	}
-	key := p.key(spaceHead, at, p.txn.App, name.Group, name.Key)
+	s := spaceHead
+	if isLoan(p.txn) {
+		s = spaceLoan
+	}
+	key := p.key(s, at, p.txn.App, name.Group, name.Key)
 	p.cells = append(p.cells, cell{name: name, at: at, key: key, want: wire.Lock{Body: p.body, Born: p.age(p.txn.Born)}})
 	return len(p.cells) - 1
 }
@@ -132,6 +136,9 @@ func (p *part) saveCells() {
 		var value []byte
 		if c.head.Kind != wire.KindAbsent || len(c.head.Locks) > 0 {
 			value = p.encode(&c.head)
+		}
+		if isLoanKey(c.key) && p.recount.passed(c.key) {
+			p.countLoan(c.key, decodeHead(p.layer.Get(c.key)), &c.head) // c.before shares its locks with c.head
 		}
 		p.set(c.key, c.stored, value)
 	}
@@ -174,6 +181,8 @@ func (p *part) run(first uint64, atOnce bool) ([]wire.OpResult, failure) {
 			if result.TooLarge {
 				failed = failure{wire.VerdictTooLarge, "the results pass 4 MiB: read fewer keys at once"}
 			}
+		case asksRoom(op):
+			result = p.tellRoom(c)
 		case op.Kind == wire.OpTrim && p.cutShort(start):
 			failed = failure{wire.VerdictTooLarge, "the trims before it drop over 32 MiB: trim long lists one at a time"}
 		case op.Kind == wire.OpRemove && op.Amount != 0 && uint64(op.Amount) != c.before.Edited && p.SinceRules5():

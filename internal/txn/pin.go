@@ -169,7 +169,7 @@ func (p *part) addPin(all *pins, op *wire.Op) *wire.Pin {
 	all.List = append(all.List, wire.Pin{
 		ID: op.Item, Phase: wire.PinDraining, Depth: p.Arc.Depth, Began: p.Time, Height: p.Height,
 		HoldEnds: p.Time + wire.Time(min(max(op.Amount, 0), MaxHold.Milliseconds())),
-		Quota:    int64(min(QuotaIn(&p.entry.Signed.Grant.Card, p.Arc), 1<<62)),
+		Quota:    p.allowance(),
 	})
 	return &all.List[len(all.List)-1]
 }

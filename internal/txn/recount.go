@@ -30,7 +30,7 @@ func (b *block) advanceRecount() {
 		return
 	}
 	end := b.layer.work + CensusBytes
-	for _, s := range []space{spaceHead, spaceMemo} {
+	for _, s := range []space{spaceLoan, spaceHead, spaceMemo} {
 		if within := s.from(b.Arc, r.Cursor); !r.passed(within.End) {
 			if r.Cursor = b.countApps(within, end); r.Cursor != nil {
 				break
@@ -46,18 +46,20 @@ func (b *block) advanceRecount() {
 	b.set(key, storedBytes(key, value), b.encode(&r.Recount))
 }
 
-// countApps charges keys and rent until the meter reads end. It returns where to go on, or nil.
+// countApps charges loans, keys and rent until the meter reads end. It returns where to go on, or nil.
 func (b *block) countApps(within kv.Range, end int) (next []byte) {
 	var apps []wire.ID
+	var loans []kv.Change
 	sizes := map[wire.ID]int64{}
 	next = scanSome(&b.layer, within, maxSweepSteps, func(key, value []byte) bool {
 		var size int64
-		if space(key[1]) == spaceMemo {
+		switch s := space(key[1]); {
+		case s == spaceMemo:
 			size = rentOf(decodeMemo(value), storedBytes(key, value))
-		} else {
-			var head wire.Head
-			decode(value, &head)
-			size = sizeOf(&head)
+		case isLoanKey(key):
+			size, loans = sizeOf(decodeHead(value)), append(loans, kv.Change{Key: key, Value: value})
+		case s == spaceHead:
+			size = sizeOf(decodeHead(value))
 		}
 		if app := idOf(key, 0); size > 0 {
 			if sizes[app] == 0 {
@@ -67,9 +69,18 @@ func (b *block) countApps(within kv.Range, end int) (next []byte) {
 		}
 		return b.layer.work < end
 	})
+	for _, loan := range loans {
+		b.countLoan(loan.Key, &wire.Head{}, decodeHead(loan.Value))
+	}
 	for _, app := range apps {
 		u := b.usageOf(app)
 		u.bytes[0], u.halves[0].dirty = u.bytes[0]+sizes[app], true
 	}
 	return next
+}
+
+func decodeHead(value []byte) *wire.Head {
+	head := new(wire.Head)
+	decode(value, head)
+	return head
 }

@@ -24,11 +24,23 @@ const (
 
 var (
 	arcFull       = failure{wire.VerdictFull, "the arc's holders have no room: delete something, or add capacity"}
-	quotaUsed     = failure{wire.VerdictFull, "the app has used its quota in this arc: delete something, or ask the stewards for more"}
-	overdraftUsed = failure{wire.VerdictFull, "the app has no room in this arc to remember more requests: they are forgotten after 90 minutes"}
+	quotaUsed     = failure{wire.VerdictFull, "the app has used its quota: delete something, or ask the stewards for more"}
+	overdraftUsed = failure{wire.VerdictFull, "the app has no room to remember more requests: they are kept for at least 91 minutes"}
+	// beforeRules5 has the earlier words for those, which are part of a block's results.
+	beforeRules5 = map[failure]string{
+		quotaUsed:     "the app has used its quota in this arc: delete something, or ask the stewards for more",
+		overdraftUsed: "the app has no room in this arc to remember more requests: they are forgotten after 90 minutes",
+	}
 )
 
-// QuotaIn is how much an app may store in one arc, or 0 for no bound.
+func (p *part) worded(why failure) failure {
+	if !p.SinceRules5() {
+		why.detail = beforeRules5[why]
+	}
+	return why
+}
+
+// QuotaIn is how much an app may store in one arc before any loans, or 0 for no bound.
 func QuotaIn(card *wire.Card, arc ring.Arc) uint64 {
 	if card.WholeRing && card.QuotaBytes > 0 {
 		return max(card.QuotaBytes>>arc.Depth, 1)
@@ -57,6 +69,9 @@ func (p *part) checkRoom(results wire.OpResults, atOnce bool) failure {
 	if !atOnce {
 		overhead += p.intentBytes()
 	}
+	if isLoan(p.txn) {
+		return p.checkLoan(overhead)
+	}
 	if growth < 0 || p.reads {
 		return p.roomFor(growth, overhead, reliefOverdraft)
 	}
@@ -65,7 +80,7 @@ func (p *part) checkRoom(results wire.OpResults, atOnce bool) failure {
 
 // roomFor checks that the arc, and the app's quota in it, can take some growth of its keys and of its overhead.
 func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
-	quota := int64(min(QuotaIn(&p.entry.Signed.Grant.Card, p.Arc), 1<<62))
+	quota := p.allowance()
 	if quota == 0 && !p.Full {
 		return failure{}
 	}
@@ -75,11 +90,11 @@ func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
 	case growth > 0 && p.Full && !p.mayUseReserve(u, more):
 		return arcFull
 	case growth > 0 && quota > 0 && left < u.overhead.Reserved:
-		return quotaUsed
+		return p.worded(quotaUsed)
 	case more <= 0 || p.oldRules():
 	case quota > 0 && u.overhead.Bytes+int64(overhead) > max(left, 0)+overdraft, p.Full && growth <= 0 && u.overhead.Overdraft+more > overdraft:
 		p.Tally.Debt = max(p.Tally.Debt, maxSweepSteps) // some of what it stores may have lapsed
-		return overdraftUsed
+		return p.worded(overdraftUsed)
 	}
 	return failure{}
 }
@@ -101,7 +116,9 @@ func (p *part) mayUseReserve(u *usage, more int64) bool {
 }
 
 // alone reports whether a key is a group of its own, which needs no separate count.
-func (c *cell) alone() bool { return c.name.Key == c.name.Group || c.name.Key == wire.ID{} }
+func (c *cell) alone() bool {
+	return c.name.Key == c.name.Group || c.name.Key == wire.ID{} || isLoanKey(c.key)
+}
 
 func (p *part) groupKey(c *cell) []byte { return spaceGroup.key(c.at, p.txn.App, c.name.Group) }
 

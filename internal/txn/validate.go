@@ -28,7 +28,7 @@ func Validate(t *wire.Txn) error {
 	for i := range t.Ops {
 		op := &t.Ops[i]
 		switch {
-		case (op.Kind < wire.OpGet || op.Kind > wire.OpTrim) && !isPin(t):
+		case (op.Kind < wire.OpGet || op.Kind > wire.OpTrim) && !isPin(t) && !isLoan(t):
 			return reject(wire.ReasonInvalid, "op %d is of kind %d, which a transaction cannot have", i, op.Kind)
 		case len(op.Label) > MaxLabelBytes:
 			return reject(wire.ReasonTooLarge, "op %d: a key is at most 1 KiB", i)
@@ -72,7 +72,7 @@ func Permits(grant *wire.Grant, t *wire.Txn) error {
 		return reject(wire.ReasonDenied, "the device may only read")
 	}
 	barred := func(name wire.Name) bool { return !slices.Contains(device.Groups, name.Group) }
-	if len(device.Groups) > 0 && (slices.ContainsFunc(t.Checks, func(c wire.Check) bool { return barred(c.Name) }) ||
+	if len(device.Groups) > 0 && !isLoan(t) && (slices.ContainsFunc(t.Checks, func(c wire.Check) bool { return barred(c.Name) }) ||
 		slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return op.Kind == wire.OpScan || op.Kind == wire.OpPin || barred(op.Name) })) {
 		return reject(wire.ReasonDenied, "the device may only use the groups on its card")
 	}

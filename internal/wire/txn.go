@@ -71,6 +71,9 @@ const (
 	// one holds writes back for at most Amount milliseconds. Its result has the pin's Stamp as its Version,
 	// and the arc's depth as its Item. It needs a transaction of its own.
 	OpPin
+	// OpLend moves Amount parts of the app's quota from the arc of Name.Group to that of the group in Name.Key.
+	// Its transaction has only it and its mirror. With no Amount it stands alone, and asks how much room is left.
+	OpLend
 )
 
 // Op is one step of a transaction, or one read of a query.

@@ -43,7 +43,7 @@ func NewRing(t require.TestingT) *Ring {
 		wire.SignedCharter{Charter: charter, Endorsements: []wire.Endorsement{identity.Endorse(steward, &charter)}})
 	require.NoError(t, err)
 	r := &Ring{
-		T: t, Trust: trust, Directory: lineage.NewDirectory(trust, 256), State: kv.NewMemory(),
+		T: t, Trust: trust, Directory: lineage.NewDirectory(trust, 8192), State: kv.NewMemory(),
 		Signer: identity.Ed25519.Signer(identity.Seed{2}), steward: steward,
 	}
 	r.Become(wire.ID{7}, 0)

@@ -1,0 +1,213 @@
+package commit
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// When an arc refuses a write for the app's quota, the driver has other arcs lend it room. Nobody knows
+// where room is left, so it asks lenders at random: groups with no keys, a few to each arc, that all
+// clients share. One that has nothing left names its borrowers, who repay it if they have room to spare.
+// So room that deletes have freed in one arc of thousands is as easy to find as it was to borrow.
+
+const (
+	// A search gives up after maxMisses lenders in a row. If one in twenty can lend, one search in 700 does.
+	maxMisses = 128
+	// Lenders lie at random, so these leave about one arc in 55 without any.
+	lendersPerArc = 4
+	leastLenders  = 64
+	maxErrands    = 32
+	// askTime passes over an arc that is out.
+	askTime  = 2 * time.Second
+	lendTime = 5 * time.Second
+	// leastLoan is the bytes that are worth a loan's records.
+	leastLoan = 256
+)
+
+// search gets room for one arc, for all the runs that it has refused meanwhile.
+type search struct {
+	*Driver
+	arc ring.Arc
+	// group is where the loans will lie.
+	group   wire.ID
+	waiting []*run
+	// wanted is the parts of the quota that no lender has been asked for, and moving those that one has.
+	wanted, moving int64
+	// The lenders are taken in steps of stride, which is odd, so that each comes once.
+	lenders, next, stride, tried uint64
+	errands, misses              int
+	// spare are the lenders that answered while others' loans, which may yet fail, covered all that is wanted.
+	spare []wire.ID
+	// spent are the borrowers that have been found to have nothing to repay with.
+	spent         []wire.ID
+	gained, ended bool
+}
+
+// borrow looks for room for a run, and then calls its borrowed.
+func (d *Driver) borrow(r *run, arc ring.Arc, bytes int64) {
+	if s := d.searches[arc]; s != nil {
+		s.waiting = append(s.waiting, r)
+		return
+	}
+	s := &search{Driver: d, arc: arc, waiting: []*run{r}, lenders: max(leastLenders, uint64(lendersPerArc)<<min(arc.Depth, 32))}
+	s.next, s.stride = d.host.Rand().Uint64(), d.host.Rand().Uint64()|1
+	s.group = nameAt(&r.txn, r.positions[slices.IndexFunc(r.positions, arc.Contains)]).Group
+	d.searches[arc] = s
+	s.ask(s.group, func(room wire.OpResult) {
+		if !room.More || room.Number >= bytes {
+			s.end(room.More)
+			return
+		}
+		// A quarter of a share more spares the next writes a search.
+		s.wanted = txn.PartsOf(&s.grant.Card, bytes-room.Number) + 1 + s.share()/4
+		s.goOn(int(min(s.wanted/max(s.share(), 1), maxErrands)) + 2)
+	})
+}
+
+// share is an arc's, in parts, and so the most that this one takes from a lender.
+func (s *search) share() int64 { return txn.WholeQuota >> s.arc.Depth }
+
+func (s *search) do(ops []wire.Op, timeout time.Duration, done func(Outcome)) {
+	call := CallNow(s.host)
+	call.NewID = true
+	s.RunSince(call, host.NewID(s.host), nil, ops, timeout, func(o Outcome) {
+		if !s.ended {
+			done(o)
+		}
+	})
+}
+
+// ask gives a zero result if there is no answer.
+func (s *search) ask(group wire.ID, done func(wire.OpResult)) {
+	s.do(txn.AskRoom(group), askTime, func(o Outcome) {
+		if o.Code == Committed {
+			done(o.Results[0])
+		} else {
+			done(wire.OpResult{})
+		}
+	})
+}
+
+// goOn tries up to so many more lenders, or ends the search.
+func (s *search) goOn(more int) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(r *run) bool { return r.done == nil })
+	for ; more > 0 && len(s.waiting) > 0 && s.wanted > 0 && s.errands < maxErrands && s.misses+s.errands < maxMisses; more-- {
+		lender, ok := s.nextLender()
+		if !ok {
+			break
+		}
+		s.errands++
+		s.ask(lender, func(room wire.OpResult) { s.consider(lender, room) })
+	}
+	if s.errands == 0 || s.wanted <= 0 && s.moving == 0 {
+		s.end(false)
+	}
+}
+
+func (s *search) nextLender() (lender wire.ID, ok bool) {
+	if len(s.spare) > 0 {
+		lender, s.spare = s.spare[0], s.spare[1:]
+		return lender, true
+	}
+	copy(lender[:], "lender")
+	binary.BigEndian.PutUint64(lender[8:], s.next%s.lenders)
+	s.next, s.tried = s.next+s.stride, s.tried+1
+	return lender, s.tried <= s.lenders
+}
+
+// spares ends the errand to a lender that is not needed yet, and reports whether it did.
+func (s *search) spares(lender wire.ID) bool {
+	if s.wanted > 0 {
+		return false
+	}
+	s.errands, s.spare = s.errands-1, append(s.spare, lender)
+	s.goOn(0)
+	return true
+}
+
+// offered is the parts to take from an arc that has told its room, or 0 if they are too few.
+func (s *search) offered(room wire.OpResult, most int64) int64 {
+	parts := min(int64(min(room.Item, txn.WholeQuota)), most, s.share())
+	if txn.BytesOf(&s.grant.Card, parts) < leastLoan {
+		return 0
+	}
+	return min(parts, s.wanted)
+}
+
+func (s *search) holds(group wire.ID) bool {
+	return s.arc.Contains(wire.Name{Group: group}.Position(s.grant.Card.App))
+}
+
+func (s *search) consider(lender wire.ID, room wire.OpResult) {
+	if s.spares(lender) {
+		return
+	}
+	if parts := s.offered(room, txn.WholeQuota); parts > 0 && !s.holds(lender) {
+		s.move(parts, lender, s.group)
+		return
+	}
+	loans := slices.DeleteFunc(slices.Clone(room.Keys), func(loan wire.Listed) bool {
+		return s.holds(loan.Name.Key) || slices.Contains(s.spent, loan.Name.Key)
+	})
+	if len(loans) == 0 {
+		s.settle(false)
+		return
+	}
+	loan := loans[s.host.Rand().IntN(len(loans))]
+	s.ask(loan.Name.Key, func(room wire.OpResult) {
+		switch parts := s.offered(room, loan.Number); {
+		case s.spares(lender):
+		case parts > 0 && s.holds(lender):
+			s.move(parts, loan.Name.Key, lender)
+		case parts > 0:
+			s.move(parts, loan.Name.Key, lender, s.group)
+		default:
+			if room.Item == 0 {
+				s.spent = append(s.spent, loan.Name.Key)
+			}
+			s.settle(false)
+		}
+	})
+}
+
+// move has each group of a path lend parts to the next.
+func (s *search) move(parts int64, path ...wire.ID) {
+	s.wanted, s.moving = s.wanted-parts, s.moving+parts
+	s.do(txn.Lend(path[0], path[1], parts), lendTime, func(o Outcome) {
+		s.moving -= parts
+		if o.Code != Committed || len(path) > 2 {
+			s.wanted += parts
+		}
+		if o.Code == Committed && len(path) > 2 {
+			s.move(parts, path[1:]...)
+		} else {
+			s.settle(o.Code == Committed)
+		}
+	})
+}
+
+// settle ends the errand to one lender. Each that ends makes way for two, so a long search soon widens.
+func (s *search) settle(gained bool) {
+	s.errands, s.misses = s.errands-1, s.misses+1
+	if gained {
+		s.gained, s.misses = true, 0
+	}
+	s.goOn(2)
+}
+
+// end tells the runs. roomy is whether the arc had room for the first of them after all.
+func (s *search) end(roomy bool) {
+	s.ended = true
+	delete(s.searches, s.arc)
+	for _, r := range s.waiting {
+		if r.done != nil {
+			r.borrowed(s.gained, roomy)
+		}
+	}
+}

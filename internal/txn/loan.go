@@ -1,0 +1,204 @@
+package txn
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Each arc begins with its share of an app's quota, by width. A loan moves some of that from one arc to
+// another, in an ordinary transaction on two counters, so the arcs' allowances always sum to the quota.
+// The counters lie at the positions of two groups and follow them through splits, as keys do.
+//
+// Two limits confine an arc that lies. No arc takes more from a stretch of the ring as wide as itself
+// than that stretch's share, so a liar cannot make room out of nothing. And every arc keeps a part of its
+// own share, so a liar that keeps asking cannot get it all.
+
+const (
+	// WholeQuota is a quota in the parts that loans are counted in, so that they follow a new card's quota.
+	WholeQuota = 1 << 20
+	// An arc keeps one part in keptShare of its own share.
+	keptShare = 8
+	// maxBorrowers bounds the loans that an ask lists.
+	maxBorrowers = 4
+)
+
+var cannotLend = failure{wire.VerdictFull, "that much of the app's quota cannot be moved between these arcs"}
+
+// AskRoom is the op that asks the arc of a group about the app's quota. Its result has the bytes that
+// are left there in Number, which may be negative, and the parts that the arc may lend in Item. More
+// is whether it takes part in loans now, and Keys are some that the group has made.
+func AskRoom(group wire.ID) []wire.Op {
+	return []wire.Op{{Kind: wire.OpLend, Name: wire.Name{Group: group}}}
+}
+
+// Lend is the ops that move parts of the quota from one group's arc to another's. A loan the other way repays it.
+func Lend(from, to wire.ID, parts int64) []wire.Op {
+	return []wire.Op{
+		{Kind: wire.OpLend, Name: wire.Name{Group: from, Key: to}, Amount: parts},
+		{Kind: wire.OpLend, Name: wire.Name{Group: to, Key: from}, Amount: -parts},
+	}
+}
+
+func asksRoom(op *wire.Op) bool { return op.Kind == wire.OpLend && op.Amount == 0 }
+
+// isLoan reports whether a transaction is just what AskRoom or Lend gives.
+func isLoan(t *wire.Txn) bool {
+	if len(t.Checks) > 0 || len(t.Ops) == 0 || t.Ops[0].Kind != wire.OpLend {
+		return false
+	}
+	first := &t.Ops[0]
+	want := AskRoom(first.Name.Group)
+	if first.Amount > 0 && first.Amount <= WholeQuota && first.Name.Group != first.Name.Key {
+		want = Lend(first.Name.Group, first.Name.Key, first.Amount)
+	}
+	return slices.EqualFunc(t.Ops, want, func(a, b wire.Op) bool {
+		return a.Kind == b.Kind && a.Name == b.Name && a.Amount == b.Amount && len(a.Label)+len(a.Value) == 0 && a.Min == nil && a.Max == nil
+	})
+}
+
+// takesLoans reports whether an arc with some rules knows of loans.
+func takesLoans(rules uint32) bool { return (&Context{Rules: rules}).SinceRules5() }
+
+func isLoanKey(key []byte) bool {
+	return len(key) == prefixBytes+3*idBytes && space(key[1]) == spaceLoan
+}
+
+// BytesOf is some parts of a card's quota, rounded down.
+func BytesOf(card *wire.Card, parts int64) int64 {
+	quota, parts := int64(min(card.QuotaBytes, 1<<61)), min(max(parts, -WholeQuota), WholeQuota)
+	return quota/WholeQuota*parts + quota%WholeQuota*parts/WholeQuota
+}
+
+// PartsOf is how many whole parts of a card's quota some bytes make.
+func PartsOf(card *wire.Card, bytes int64) int64 {
+	return int64(min(max(float64(bytes)/float64(card.QuotaBytes), 0), 1) * WholeQuota)
+}
+
+// lentKey names the count of the parts that an app has lent out of the arc, less those that it has borrowed.
+func (b *block) lentKey(app wire.ID) []byte { return spaceUsage.key(b.Arc.Start, app, wire.ID{}) }
+
+// owedKey names the count of what it owes to the stretch of the ring that has the other end of a loan.
+func (b *block) owedKey(loan []byte) []byte {
+	app, stretch := idOf(loan, 0), wire.ID{1}
+	other := wire.Name{Group: idOf(loan, 2)}.Position(app)
+	binary.BigEndian.PutUint64(stretch[1:], uint64(ring.ArcAt(other, b.Arc.Depth).Start))
+	return spaceUsage.key(b.Arc.Start, app, stretch)
+}
+
+// loanCount ignores a count from before a split. The recount makes it afresh.
+func (b *block) loanCount(key []byte) int64 {
+	var count wire.Usage
+	if decode(b.layer.Layer.Get(key), &count); count.Depth != b.Arc.Depth {
+		return 0
+	}
+	return count.Bytes
+}
+
+func (b *block) addToLoanCount(key []byte, parts int64) {
+	if parts == 0 {
+		return
+	}
+	var value []byte
+	if parts += b.loanCount(key); parts != 0 {
+		value = b.encode(&wire.Usage{Depth: b.Arc.Depth, Bytes: parts})
+	}
+	b.set(key, storedBytes(key, b.layer.Layer.Get(key)), value)
+}
+
+// lentBy and owedBy are the most that a loan's counter can come to either way, however its intents end.
+func lentBy(head *wire.Head) int64 {
+	_, high := (&cell{head: *head}).outcomes()
+	return high
+}
+
+func owedBy(head *wire.Head) int64 {
+	low, _ := (&cell{head: *head}).outcomes()
+	return max(-low, 0)
+}
+
+// countLoan keeps the counts in step with a change to a loan's counter.
+func (b *block) countLoan(key []byte, before, after *wire.Head) {
+	b.addToLoanCount(b.lentKey(idOf(key, 0)), lentBy(after)-lentBy(before))
+	b.addToLoanCount(b.owedKey(key), owedBy(after)-owedBy(before))
+}
+
+// allowance is how much the app may store in the arc, or 0 for no bound.
+func (p *part) allowance() int64 {
+	card := &p.entry.Signed.Grant.Card
+	share := int64(min(QuotaIn(card, p.Arc), 1<<62))
+	if !p.SinceRules5() || !card.WholeRing || share == 0 {
+		return share
+	}
+	return max(share-BytesOf(card, p.loanCount(p.lentKey(p.txn.App))), 1)
+}
+
+// dealsInLoans is false until the arc's counts are exact.
+func (p *part) dealsInLoans() bool {
+	card := &p.entry.Signed.Grant.Card
+	return card.WholeRing && card.QuotaBytes > 0 && p.recount.over() && !p.Full
+}
+
+// lendable is the parts that the arc has beyond those that it keeps.
+func (p *part) lendable() int64 {
+	share := int64(WholeQuota >> p.Arc.Depth)
+	return share - share/keptShare - p.loanCount(p.lentKey(p.txn.App))
+}
+
+// tellRoom answers AskRoom. What it calls free leaves some of the overdraft for the writes to come.
+func (p *part) tellRoom(c *cell) wire.OpResult {
+	u := p.usageOf(p.txn.App)
+	result := wire.OpResult{Number: p.allowance() - u.keyBytes() - max(u.overhead.Reserved, u.overhead.Bytes-writeOverdraft*3/4)}
+	if result.More = p.dealsInLoans(); !result.More {
+		return result
+	}
+	result.Item = uint64(max(min(p.lendable(), PartsOf(&p.entry.Signed.Grant.Card, result.Number-2*keyOverhead)), 0))
+	scanSome(&p.layer, kv.Prefixed(spaceLoan.key(c.at, p.txn.App, c.name.Group)), 16*maxBorrowers, func(key, value []byte) bool {
+		if !isLoanKey(key) {
+			return true
+		}
+		if head := decodeHead(value); head.Number > 0 {
+			result.Keys = append(result.Keys, wire.Listed{Name: wire.Name{Group: c.name.Group, Key: idOf(key, 2)}, Number: head.Number})
+		}
+		return len(result.Keys) < maxBorrowers
+	})
+	return result
+}
+
+// checkLoan checks what run did to a loan's counters. A borrower may be over its allowance, so the
+// room for its counter is not checked. The limit on what it owes bounds how many it has.
+func (p *part) checkLoan(overhead int) failure {
+	var growth int64
+	for i := range p.cells {
+		c := &p.cells[i]
+		owed := owedBy(&c.head) - owedBy(&c.before)
+		if !p.dealsInLoans() || c.want.Delta > max(p.lendable(), 0) || owed > 0 && p.loanCount(p.owedKey(c.key))+owed > WholeQuota>>p.Arc.Depth {
+			return cannotLend
+		}
+		if c.want.Delta > 0 {
+			growth = BytesOf(&p.entry.Signed.Grant.Card, c.want.Delta) + keyOverhead
+		}
+	}
+	if growth > 0 {
+		return p.roomFor(growth, overhead, writeOverdraft)
+	}
+	return p.roomFor(0, overhead, reliefOverdraft)
+}
+
+// RoomWanted is enough bytes for a transaction that an arc has refused, or 0 if no loan can help it.
+func RoomWanted(t *wire.Txn, refusal *wire.Result) int64 {
+	bytes := int64(t.Msgsize() + len(t.Ops)*(keyOverhead+itemOverhead+memoBytes))
+	switch why := (failure{refusal.Verdict, refusal.Detail}); {
+	case isLoan(t):
+	case why == quotaUsed:
+		return bytes
+	case why == overdraftUsed && Writes(t) && slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return op.Kind == wire.OpGet }):
+		return 3*bytes + replyBytes
+	case why == overdraftUsed:
+		return 3 * bytes // each half of the arc may store a copy
+	}
+	return 0
+}
