@@ -33,6 +33,8 @@ type Ring struct {
 	DeclaredBytes uint64
 	// Age, set before Found, gives the ring a past.
 	Age Age
+	// Rules, set before Found, are the founding cohorts' if they are not the newest.
+	Rules uint32
 	// Present is what founds a peer's disk, before Furnish. It is Founding, unless the ring has a
 	// past: then its charter is one that no peer is told of, which names the present cohorts.
 	Present *wire.Founding
@@ -73,7 +75,7 @@ func (r *Ring) Found(settings wire.Settings, founders []wire.Founder, depth uint
 	}
 	charter := wire.Charter{Ring: r.ID, Issued: wire.TimeOf(now), Council: r.council, Settings: settings}
 	for i := range cohorts {
-		cohorts[i].Start.Bytes = r.DeclaredBytes >> depth
+		cohorts[i].Start.Bytes, cohorts[i].Rules = r.DeclaredBytes>>depth, cmp.Or(r.Rules, cohorts[i].Rules)
 	}
 	for _, founder := range founders {
 		if founder.Addr != "" {
