@@ -158,16 +158,16 @@ func (c *Client) Close() error {
 // Do runs a transaction. The context's deadline is its timeout. A write that is cancelled once it
 // has begun gives ErrOutcomeUnknown.
 func (c *Client) Do(ctx context.Context, txn Txn) (Reply, error) {
-	writeID := ""
+	writeID, do := "", (*client.Client).Do
 	if txn.Writes() {
 		if txn.RequestID == "" {
-			txn.RequestID = rand.Text()
+			txn.RequestID, do = rand.Text(), (*client.Client).DoFirst
 		}
 		writeID = txn.RequestID
 	}
 	txn = detach(txn)
 	reply, err := call(ctx, c, writeID, func(timeout time.Duration, done func(Reply, error)) func() {
-		return c.core.Do(txn, timeout, done)
+		return do(c.core, txn, timeout, done)
 	})
 	if failure, ok := errors.AsType[*Error](err); ok {
 		if key, named := failedKey(&txn, failure.Message); named {

@@ -10,4 +10,4 @@
 
 **Cost.** Such transactions take a further round.
 
-**What failed, or is left.** An arc that stands at a future time still forgets nothing until then, and its partners keep their marks of those transactions as long. That is R62, and `TestAnArcWhoseLeapHasSettledStillForgets` is marked as open. Letting it run on needs a time for each arc in every attempt.
+**What failed, or is left.** An arc that stands at a future time still forgets nothing until then, and its partners keep their marks of those transactions as long. That was [R62](bug-R62-arc-ahead-forgets-nothing.md). Letting it run on needs a time for each arc in every attempt.

@@ -110,7 +110,17 @@ func (c *Client) Position(key string) ring.Position {
 // Do runs a transaction. It keeps none of txn's values. After cancel there is no call, and a write
 // may still take effect. Errors are of type *Error.
 func (c *Client) Do(txn Txn, timeout time.Duration, done func(Reply, error)) (cancel func()) {
+	return c.do(txn, false, timeout, done)
+}
+
+// DoFirst is Do for a transaction whose RequestID was drawn for this call, and so has never been sent.
+func (c *Client) DoFirst(txn Txn, timeout time.Duration, done func(Reply, error)) (cancel func()) {
+	return c.do(txn, true, timeout, done)
+}
+
+func (c *Client) do(txn Txn, newID bool, timeout time.Duration, done func(Reply, error)) (cancel func()) {
 	call := commit.CallNow(c.host)
+	call.NewID = newID
 	req, err := c.prepare(&txn)
 	if err != nil {
 		return later(c, done, err)

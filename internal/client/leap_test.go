@@ -63,11 +63,13 @@ func leapForHours(t *testing.T, writes int, gap time.Duration) {
 		{"a read of both", []client.Op{getOp(a), getOp(b)}},
 		{"a read of both", []client.Op{getOp(a), getOp(b)}},
 	} {
-		call := r.NewApp("shop").Go(client.Txn{Ops: step.ops})
-		_, err := call.Wait()
-		t.Logf("%s: %v after %v", step.name, err, call.Took)
-		errs = append(errs, err)
-		r.Run(10 * time.Second)
+		for _, id := range []string{"", step.name} { // a new client's own id needs the voters' clocks
+			call := r.NewApp("shop").Go(client.Txn{RequestID: id, Ops: step.ops})
+			_, err := call.Wait()
+			t.Logf("%s: %v after %v", step.name, err, call.Took)
+			errs = append(errs, err)
+			r.Run(10 * time.Second)
+		}
 	}
 	require.NoError(t, errors.Join(errs...))
 }

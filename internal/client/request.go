@@ -143,6 +143,9 @@ func (r *request) succeed(found []wire.OpResult, receipt *Receipt) {
 }
 
 func (r *request) open(i int, found *wire.OpResult) (Result, *Error) {
+	if found.TooLarge && r.writes {
+		return Result{}, Errorf(CodeOutcomeUnknown, "that was over an hour ago, and what op %d read has been erased", i)
+	}
 	if found.TooLarge {
 		return Result{}, Errorf(CodeTooLarge, "the results pass 4 MiB: read fewer keys at once")
 	}

@@ -24,6 +24,7 @@ import (
 //  2. The age of the call comes out of that lead, so a resend that is made within the hour ends
 //     before the first sending's memory does. Age goes by whichever of the host's clocks has counted more.
 //     If an arc's time has jumped ahead of both, the machine may have slept since the call, so that counts too.
+//     So does all by which the voters' clocks are ahead of the host's, unless that was known before the call.
 //  3. An attempt is dated within lead of the earlier ones of its call, and in their era, unless nothing
 //     can have been applied yet. That bounds the call's age even if both clocks stood still.
 
@@ -65,7 +66,8 @@ type arcClocks struct {
 type reading struct {
 	generation uint32
 	height     uint64
-	time       wire.Time
+	// clock is what its voters' clocks read, as far as that result shows.
+	time, clock wire.Time
 	// heard is its place among all results, and eraHeard that of the one that gave the era.
 	heard, eraHeard uint64
 	// skew is what the arc was last seen to be ahead of the host's clock by.
@@ -102,7 +104,7 @@ func (c *arcClocks) readingOf(arc ring.Arc) *reading {
 		c.readings[arc] = new(reading)
 		for depth := range arc.Depth {
 			if old := c.readings[ring.ArcAt(arc.Start, depth)]; old != nil {
-				c.readings[arc] = &reading{time: old.time, at: old.at, jump: old.jump, jumpSeen: old.jumpSeen}
+				c.readings[arc] = &reading{time: old.time, clock: old.clock, at: old.at, jump: old.jump, jumpSeen: old.jumpSeen}
 			}
 		}
 	}
@@ -122,14 +124,25 @@ func (c *arcClocks) hear(d *courier.Delivery, now Call) *reading {
 	if result.Ticket.Step == wire.StepHorizon {
 		r.settled = result.Floor
 	}
-	r.noteJump(timeOf(d), now)
+	r.noteJump(timeOf(d), txn.ClockOf(result, timeOf(d)), now)
 	r.generation, r.height, r.time, r.heard, r.at = d.Cohort.Generation, height, timeOf(d), c.results, now
 	return r
 }
 
-// noteJump ignores what a change of coordinator can explain.
-func (r *reading) noteJump(to wire.Time, now Call) {
-	if jump := span(r.time, to) - r.at.ageAt(now); r.time != 0 && jump > txn.MaxSkew {
+// noteJump takes an arc's time and its voters' clocks. It ignores what a change of coordinator can explain.
+//
+// That they are ahead of the host's wall clock is put down to a slow clock only as far as the last result
+// showed one, and not if it has since been put forward, or may have been while the machine slept.
+func (r *reading) noteJump(to, voters wire.Time, now Call) {
+	jump := span(now.wall, voters)
+	if r.time != 0 {
+		least := r.clock.Add(now.elapsed - r.at.elapsed)
+		if voters == r.time { // an arc that stands still shows its clocks only to a probe
+			voters = least
+		}
+		jump = max(span(r.time.Add(r.at.ageAt(now)), to), span(max(now.wall, least), voters))
+	}
+	if r.clock = voters; jump > txn.MaxSkew {
 		if now.elapsed-r.jumpSeen > lead {
 			r.jump = 0
 		}

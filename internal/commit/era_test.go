@@ -41,7 +41,9 @@ func TestAnotherArcsEraDoesNotSaveAnAttemptFromALeap(t *testing.T) {
 			}
 
 			m := &machine{laptop: laptop{worldPost: w.newPost(true)}, mute: true, leaked: func(e wire.Entry) { h.kept = append(h.kept, e) }}
-			outcome := w.await(newDriver(m, m, w.Trust, w.Signer, &w.Grant), wire.ID{9}, timeout, h.ops...)
+			d := newDriver(m, m, w.Trust, w.Signer, &w.Grant)
+			require.Equal(t, Unavailable, w.await(d, wire.ID{9}, timeout, h.ops...).Code, "a new client cannot tell the leap from a sleep")
+			outcome := w.await(d, wire.ID{9}, timeout, h.ops...)
 			setClocks(second, -c.lag)
 			second.wrong = 0
 			require.Equal(t, Committed, w.await(w.newDriver(), wire.ID{9}, timeout, h.ops...).Code)

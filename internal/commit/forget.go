@@ -81,6 +81,9 @@ func (f *forgetter) work() {
 			if vote.Values {
 				f.sawValues()
 			}
+			if due, far := txn.ErasureDue(vote.Expires, vote.Noticed, now); far && vote.Values {
+				vote.Expires = max(due, 1) // its values go sooner
+			}
 			vote.Expires = vote.Expires.Add(f.leeway)
 			if f.next == 0 || vote.Expires < f.next {
 				f.next = vote.Expires

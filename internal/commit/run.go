@@ -181,7 +181,7 @@ func (r *run) survey(entry wire.Entry, positions []ring.Position) {
 	check.start(r.host, r.post, check, positions)
 }
 
-const outlived = "the call has lasted too long by the ring's time: the machine slept, or a clock was wrong"
+const outlived = "the call has lasted too long by the ring's time: the machine slept, or its clock or the ring's is wrong"
 
 // nextAttempt makes r.txn the next attempt. It reports false if that cannot be safely dated.
 func (r *run) nextAttempt(d date) bool {

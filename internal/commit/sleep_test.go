@@ -134,23 +134,40 @@ func TestAResendAppliesOnceIfBothClocksStopBeforeItIsDated(t *testing.T) {
 	}
 }
 
-// Such a client sees just what one with a slow clock sees, whose call is made on waking and must be served.
 func TestAResendByANewClientAppliesOnceIfBothClocksStop(t *testing.T) {
-	if openbug.Fails(t, "R67") {
-		return
-	}
 	require.EqualValues(t, 1, resendAndSleep(t, func(*world, *Driver, wire.Op) {}))
 }
 
 // A clock that is put forward looks like a sleep before the call, and so hides as long a one after it.
 func TestAResendAppliesOnceIfAClockIsPutRightAndThenBothStop(t *testing.T) {
-	if openbug.Fails(t, "R67") {
-		return
-	}
 	require.EqualValues(t, 1, resendAndSleep(t, func(w *world, d *Driver, op wire.Op) {
 		m := d.host.(*machine)
 		m.wrong = -3 * time.Hour
+		w.await(d, wire.ID{8}, timeout, op) // its first call may be refused
 		require.Equal(t, Committed, w.await(d, wire.ID{8}, timeout, op).Code)
 		m.wrong = 0
 	}))
+}
+
+// Such a client sees just what one with a true clock sees, whose call is made on waking and must be served.
+func TestAResendByANewClientAppliesOnceIfItsClockIsFastAndBothStop(t *testing.T) {
+	if openbug.Fails(t, "R67") {
+		return
+	}
+	require.EqualValues(t, 1, resendAndSleep(t, func(_ *world, d *Driver, _ wire.Op) { d.host.(*machine).wrong = 3 * time.Hour }))
+}
+
+func TestOnlyASlowClockPaysForASleep(t *testing.T) {
+	for wrong, want := range map[time.Duration]Code{0: Committed, 3 * time.Hour: Committed, -3 * time.Hour: Unavailable} {
+		w, _, x, _ := bank(t)
+		m := &machine{laptop: laptop{worldPost: w.newPost(true)}, wrong: wrong, leaked: func(wire.Entry) {}}
+		d := newDriver(m, m, w.Trust, w.Signer, &w.Grant)
+		for i := range byte(2) { // as a new client, and after a sleep in which its wall clock ran
+			require.Equal(t, want, w.await(d, wire.ID{2, i}, timeout, add(x, 1)).Code, wrong)
+			require.Equal(t, Committed, w.await(d, wire.ID{2, i}, timeout, add(x, 1)).Code, wrong)
+			m.sleep(5 * time.Hour)
+			w.pass(5 * time.Hour)
+		}
+		require.EqualValues(t, 1002, w.balance(x))
+	}
 }

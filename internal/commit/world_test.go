@@ -129,7 +129,8 @@ func (w *world) split(a *worldArc) {
 
 // tick dates an arc's next block.
 func (w *world) tick(a *worldArc) {
-	a.Time = max(wire.TimeOf(w.Now().Add(a.wrong)), txn.Settled(a.State, a.Context))
+	a.Clock = wire.TimeOf(w.Now().Add(a.wrong))
+	a.Time = max(a.Clock, txn.Settled(a.State, a.Context))
 }
 
 func (w *world) propose(a *worldArc) {

@@ -227,7 +227,11 @@ func (r *Replica) admit(b *wire.Block, parent *blocklog.Block) ([]wire.Hash, err
 		return nil, err
 	}
 	admitted := wire.TimeOf(r.Host.Now()).Add(-mempool.EntryLife) // a card may expire while its entry waits in the pool
-	return txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, b.Entries, admitted)
+	bodies, err := txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, b.Entries, admitted)
+	if err != nil {
+		return nil, err
+	}
+	return bodies, txn.CheckClock(r.cohort.Rules, b, wire.TimeOf(r.Host.Now()))
 }
 
 // judge checks all of a block but its entries.

@@ -16,6 +16,9 @@ import (
 // Admit makes every check that Execute relies on: form, limits, signature, grant and evidence.
 // Its error is a *Rejection or ErrUnknownCohort.
 func Admit(t *identity.Trust, d *lineage.Directory, arc ring.Arc, entry *wire.Entry, now wire.Time) error {
+	if entry.Step == wire.StepClock {
+		return reject(wire.ReasonInvalid, "only a coordinator gives a block its clock")
+	}
 	g := gate{trust: t, directory: d, arc: arc, now: now}
 	if err := g.admit(entry); err != nil {
 		return err
@@ -101,7 +104,7 @@ func (g *gate) admit(entry *wire.Entry) error {
 	switch entry.Step {
 	case wire.StepVote, wire.StepResolve, wire.StepProbe:
 		err = admitTxns(arc, entry, g.bodies[len(g.bodies)-len(signed.Txns):], len(entry.Evidence) > 0 && g.takes(TakesRecalls))
-	case wire.StepHorizon, wire.StepForget, wire.StepCensus:
+	case wire.StepHorizon, wire.StepForget, wire.StepCensus, wire.StepClock:
 		err = admitChore(arc, entry)
 	default:
 		err = reject(wire.ReasonInvalid, "unknown step %d", entry.Step)

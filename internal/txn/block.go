@@ -26,6 +26,8 @@ type block struct {
 	usageByApp  map[wire.ID]*usage
 	pinsByApp   map[wire.ID]*pins
 	horizon     *wire.Time
+	// reading is what the block's StepClock gives, or 0.
+	reading wire.Time
 	// counted is whether the block has had its slice of the census, and swept a chore's of dead items.
 	counted, swept bool
 	// proposed is whether the block has no certificate yet, and leftOut whether the present step
@@ -118,6 +120,8 @@ func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *qu
 		result.Floor = b.findHorizon()
 	case entry.Step == wire.StepCensus:
 		b.takeCensus()
+	case entry.Step == wire.StepClock:
+		b.reading = t.Born
 	case entry.Step == wire.StepForget:
 		b.forget(t, entry.Evidence)
 	}

@@ -27,10 +27,11 @@ func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads
 	for _, q := range waitingReads {
 		f.queue.addRead(q)
 	}
+	if entry, due := p.clockEntry(&at); due {
+		f.addChore(entry)
+	}
 	if p.census = p.census && !slices.Equal(at.Tally.Census, censusOver); p.census {
-		entry := Unsigned(wire.StepCensus, wire.Txn{})
-		f.step(&entry, &entry.Signed.Txns[0], entry.Signed.Txns[0].Hash(), nil)
-		f.entries = Pack(f.entries, &entry)
+		f.addChore(Unsigned(wire.StepCensus, wire.Txn{}))
 	}
 	for tried := true; tried && !f.full; {
 		tried = false
@@ -59,6 +60,11 @@ type filling struct {
 	// wasted is the work that went into steps which were then left for later.
 	wasted int
 	full   bool
+}
+
+func (f *filling) addChore(entry wire.Entry) {
+	f.step(&entry, &entry.Signed.Txns[0], entry.Signed.Txns[0].Hash(), nil)
+	f.entries = Pack(f.entries, &entry)
 }
 
 // fits reports whether the block can take one more waiter, which would add so many bytes.

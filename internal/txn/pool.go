@@ -32,6 +32,8 @@ type Pool struct {
 	census bool
 	// BlockBytes, if set, ends a block before it passes this size. The first entry always goes in.
 	BlockBytes int
+	// Clock is what the coordinator's clock reads. It is set before each Fill.
+	Clock wire.Time
 }
 
 // owner is the app that signed a vote, or whoever sent an unsigned step.

@@ -148,6 +148,7 @@ func (b *block) forget(chore *wire.Txn, evidence []wire.Receipt) {
 		b.sweepPins()
 	}
 	var gone []staleMemo
+	var kept [][]byte
 	start := b.layer.work
 	for i := 0; i < len(chore.Ops) && !b.cutShort(start); i++ {
 		key := chore.Ops[i].Label
@@ -159,10 +160,16 @@ func (b *block) forget(chore *wire.Txn, evidence []wire.Receipt) {
 		unsettled := func(p ring.Position) bool { return horizonAt(evidence, p) < m.Deadline }
 		if m.Verdict == wire.VerdictCommitted && b.forgetsBy() > m.Expires && !slices.ContainsFunc(m.Others, unsettled) {
 			gone = append(gone, staleOf(key, value, m))
+		} else if m.Verdict == wire.VerdictCommitted && HoldValues(m.Ops) {
+			kept = append(kept, key)
 		}
 	}
-	if !b.leftOut {
-		b.dropMemos(gone)
+	if b.leftOut {
+		return
+	}
+	b.dropMemos(gone)
+	for _, key := range kept {
+		b.ageValues(key)
 	}
 }
 
@@ -181,9 +188,9 @@ func horizonAt(evidence []wire.Receipt, p ring.Position) (horizon wire.Time) {
 // one that holds values, which must not wait for a sweep that an idle arc never makes.
 type SharedVote struct {
 	// Forget is the op that drops it, in a StepForget.
-	Forget  wire.Op
-	Expires wire.Time
-	Others  []ring.Position
+	Forget           wire.Op
+	Expires, Noticed wire.Time
+	Others           []ring.Position
 	// Values is whether it holds any.
 	Values bool
 }
@@ -194,7 +201,7 @@ func SharedVotes(state kv.Reader, arc ring.Arc, cursor []byte, steps int) (votes
 	room := sweepWork
 	next = scanSome(state, spaceMemo.from(arc, cursor), steps, func(key, value []byte) bool {
 		if m := decodeMemo(value); m.Verdict == wire.VerdictCommitted && (len(m.Others) > 0 || HoldValues(m.Ops)) {
-			votes = append(votes, SharedVote{Forget: wire.Op{Kind: wire.OpForget, Label: key}, Expires: m.Expires, Others: m.Others, Values: HoldValues(m.Ops)})
+			votes = append(votes, SharedVote{Forget: wire.Op{Kind: wire.OpForget, Label: key}, Expires: m.Expires, Noticed: m.Noticed, Others: m.Others, Values: HoldValues(m.Ops)})
 		}
 		room -= len(value)
 		return room > 0

@@ -49,6 +49,9 @@ func (p *part) probe() {
 	if p.txn.Deadline == 0 && p.timeline.Void > p.upkeep.Settled { // a sender asks for the time
 		p.result.Floor = wire.Time(p.timeline.Era)
 	}
+	if p.txn.Deadline == 0 && p.reading != 0 {
+		p.result.Ops = []wire.OpResult{{Number: int64(p.reading)}}
+	}
 }
 
 func (p *part) repeatVote() bool {

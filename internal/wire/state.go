@@ -109,19 +109,21 @@ type memoFields struct {
 	Era uint32
 	// Outline is a hash of what Shape covers, but for the values' fingerprints.
 	Outline uint64
+	// Noticed is what the voters' clocks read when they found that Ops would be kept for too long.
+	Noticed Time
 }
 
-const memoFieldCount = 13
+const memoFieldCount = 14
 
-// MarshalMsg leaves out an empty Era and Outline, which rules before 5 never set.
+// MarshalMsg leaves out an empty Era, Outline and Noticed, which rules before 5 never set.
 func (m *Memo) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0)
+	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0, m.Noticed == 0)
 }
 
-// UnmarshalMsg reads a memo with or without an Era and Outline.
+// UnmarshalMsg reads a memo with or without those three.
 func (m *Memo) UnmarshalMsg(data []byte) ([]byte, error) {
-	m.Era, m.Outline = 0, 0
-	return parseFields(data, (*memoFields)(m), memoFieldCount-2, memoFieldCount)
+	m.Era, m.Outline, m.Noticed = 0, 0, 0
+	return parseFields(data, (*memoFields)(m), memoFieldCount-3, memoFieldCount)
 }
 
 // Msgsize bounds the encoded size.

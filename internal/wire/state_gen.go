@@ -758,8 +758,8 @@ func (z *headFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *memoFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Expires.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Expires")
@@ -811,6 +811,11 @@ func (z *memoFields) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Era)
 	o = msgp.AppendUint64(o, z.Outline)
+	o, err = z.Noticed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Noticed")
+		return
+	}
 	return
 }
 
@@ -965,6 +970,14 @@ func (z *memoFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Noticed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Noticed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -983,6 +996,6 @@ func (z *memoFields) Msgsize() (s int) {
 	for za0002 := range z.Ops {
 		s += z.Ops[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size
+	s += msgp.Uint32Size + msgp.Uint64Size + z.Noticed.Msgsize()
 	return
 }

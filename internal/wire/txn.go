@@ -139,6 +139,8 @@ const (
 	StepForget
 	// StepCensus counts one more slice of the arc, as a split needs.
 	StepCensus
+	// StepClock has the coordinator's clock in Born. Only it adds one, at the start of a block.
+	StepClock
 )
 
 // Entry is one element of a block.

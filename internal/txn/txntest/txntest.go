@@ -3,6 +3,7 @@
 package txntest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -87,6 +88,8 @@ type Arc struct {
 	*Ring
 	txn.Context
 	Cohort *lineage.Proved
+	// Clock is what its voter's clock reads, if that is not the arc's time.
+	Clock wire.Time
 }
 
 // NewArc starts an empty arc.
@@ -157,7 +160,9 @@ func (a *Arc) Replay(entries ...wire.Entry) []wire.Receipt {
 func (a *Arc) Fill(pool *txn.Pool, now time.Duration, waitingReads ...*wire.Query) []wire.Receipt {
 	a.Height++
 	filled := kv.NewLayer(a.State)
+	pool.Clock = a.Clock
 	entries, picked := pool.Fill(filled, a.Context, now, waitingReads)
+	require.NoError(a.T, txn.CheckClock(a.Rules, &wire.Block{Time: a.Time, Entries: entries}, cmp.Or(a.Clock, a.Time)))
 	layer, effect := a.execute(entries)
 	require.Equal(a.T, effect, picked)
 	_, err := txn.Check(kv.NewLayer(a.State), a.Context, entries, txn.Bodies(entries))
@@ -177,7 +182,9 @@ func (a *Arc) execute(entries []wire.Entry) (*kv.Layer, txn.Effect) {
 	var block wire.Block
 	require.NoError(a.T, wire.Parse(wire.Append(nil, &wire.Block{Entries: entries}), &block))
 	for _, entry := range block.Entries {
-		require.NoError(a.T, a.Admit(entry))
+		if entry.Step != wire.StepClock {
+			require.NoError(a.T, a.Admit(entry))
+		}
 	}
 	layer := kv.NewLayer(a.State)
 	return layer, txn.Execute(layer, a.Context, entries)
