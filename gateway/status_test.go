@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -132,21 +131,7 @@ func TestTheOverviewFollowsARealRingDown(t *testing.T) {
 // Set RINGCOHORT_SCREENSHOTS to a directory to see the page.
 func TestALargeRingInABrowser(t *testing.T) {
 	t.Parallel()
-	program, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not installed")
-	}
-	c := serveLarge(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WindowSize(1200, 900))...)
-	defer cancel()
-	ctx, cancel = chromedp.NewContext(ctx)
-	defer cancel()
-	shows := func(id, text string) chromedp.Action[chromedp.Void] {
-		return chromedp.Poll[chromedp.Void](fmt.Sprintf("document.getElementById(%q).innerText.includes(%q)", id, text))
-	}
+	c, ctx := serveLarge(t), browser(t)
 	require.NoError(t, chromedp.Do(ctx,
 		chromedp.Navigate(c.server.URL+"/status#token=wrong"), shows("problem", "token"),
 		chromedp.SendKeys("#token", "secret\r"),

@@ -1,5 +1,5 @@
 // Everything shown came from strangers, so it only ever enters the page as text.
-const refreshMs = 2000, listed = 100, centre = 640, arcRadius = 470, peerRadius = 530;
+const refreshMs = 2000, silenceMs = 15000, listed = 100, centre = 640, arcRadius = 470, peerRadius = 530;
 const worstFirst = ["out", "silent", "at_risk"];
 const $ = id => document.getElementById(id);
 const palette = getComputedStyle(document.documentElement);
@@ -15,7 +15,9 @@ function takeToken() {
 }
 
 async function get(path) {
-  const response = await fetch("v1/" + path, {headers: {Authorization: "Bearer " + sessionStorage.token}});
+  // A header holds bytes, and fetch throws at any other character.
+  const token = String.fromCharCode(...new TextEncoder().encode(sessionStorage.token));
+  const response = await fetch("v1/" + path, {headers: {Authorization: "Bearer " + token}, signal: AbortSignal.timeout(silenceMs)});
   const refused = response.status === 401;
   $("login").hidden = !refused;
   document.querySelector("main").hidden = refused;
@@ -29,7 +31,7 @@ async function attempt(work) {
     await work();
     $("problem").hidden = true;
   } catch (error) {
-    $("problem").textContent = error instanceof TypeError ? "The gateway does not answer. What is shown may be old." : error.message;
+    $("problem").textContent = error instanceof TypeError || error instanceof DOMException ? "The gateway does not answer. What is shown may be old." : error.message;
     $("problem").hidden = false;
   }
 }
