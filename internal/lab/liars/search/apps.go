@@ -2,6 +2,7 @@ package search
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -13,7 +14,6 @@ import (
 )
 
 const (
-	counterKey  = "count"
 	callTimeout = 5 * time.Second
 	// greedyQuota has room for one value of the greatest size, and little more.
 	greedyQuota = 3 << 19
@@ -22,6 +22,9 @@ const (
 // apps are an honest app, which adds 1 to a counter and reads it, and the liars' own.
 type apps struct {
 	honest *simring.App
+	// counter lies in the first arc. accounts has a key in each half of the ring.
+	counter  string
+	accounts [2]string
 	// begun and saved count the adds, and least is the highest count that any answer has shown.
 	begun, saved, least int64
 	// query reads the counter.
@@ -35,6 +38,13 @@ type apps struct {
 func (w *world) startApps() {
 	a := &w.apps
 	a.honest = w.NewApp("honest")
+	for i := 0; a.accounts[0] == "" || a.accounts[1] == ""; i++ {
+		key := fmt.Sprint("account", i)
+		a.accounts[a.honest.Position(key)>>63] = key
+	}
+	if a.counter = "count"; w.arcs > 1 {
+		a.counter = "{" + a.accounts[0] + "}count"
+	}
 	a.add(w, func() {})
 	w.RunUntil(callTimeout, func() bool { return a.saved > 0 })
 	a.read(w, func() {})
@@ -52,14 +62,27 @@ func (a *apps) afford(bytes int) bool { return a.largeBytes+bytes <= maxLargeByt
 
 func (a *apps) add(w *world, answered func()) {
 	a.begun++
-	a.call(w, client.Op{Kind: client.OpAdd, Key: counterKey, Amount: 1}, a.least+1, func() {
+	a.call(w, client.Op{Kind: client.OpAdd, Key: a.counter, Amount: 1}, a.least+1, func() {
 		a.saved++
 		answered()
 	})
 }
 
+func (a *apps) put(_ *world, answered func()) {
+	op := client.Op{Kind: client.OpPut, Key: a.counter + "'s neighbour", Value: []byte("value")}
+	a.honest.Client.Do(client.Txn{Ops: []client.Op{op}}, callTimeout, func(_ client.Reply, err error) {
+		if err == nil {
+			answered()
+		}
+	})
+}
+
+func (a *apps) transfer(amount int64) []client.Op {
+	return []client.Op{{Kind: client.OpAdd, Key: a.accounts[0], Amount: -amount}, {Kind: client.OpAdd, Key: a.accounts[1], Amount: amount}}
+}
+
 func (a *apps) read(w *world, answered func()) {
-	a.call(w, client.Op{Kind: client.OpGet, Key: counterKey}, a.least, answered)
+	a.call(w, client.Op{Kind: client.OpGet, Key: a.counter}, a.least, answered)
 }
 
 // call checks an answer against those that came before its request began.

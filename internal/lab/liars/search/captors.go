@@ -66,7 +66,7 @@ func (w *world) heir(d dice, height uint64) (next wire.Cohort, sound bool) {
 	}
 	voters := len(w.liars) + pick(d, "honest voters", 0, 1)
 	next.Voters, next.Standbys = next.Standbys[:voters], next.Standbys[voters:]
-	way := pick(d, "heir", "sound", "sound", "sound", "the other arc", "the whole ring", "a later generation", "vast", "twisted")
+	way := pick(d, "heir", "sound", "sound", "sound", "the other arc", "the whole ring", "a later generation", "vast", "empty", "twisted")
 	w.note("the liars name an heir: %s", way)
 	switch way {
 	case "the other arc":
@@ -77,10 +77,12 @@ func (w *world) heir(d dice, height uint64) (next wire.Cohort, sound bool) {
 		next.Generation = math.MaxUint32
 	case "vast":
 		next.Start.Bytes = 1e15
+	case "empty":
+		next.Start.Bytes, c.base.Tally.Bytes = 0, 0
 	case "twisted":
 		twist(w, d, &next)
 	}
-	return next, way == "sound"
+	return next, way == "sound" || way == "empty"
 }
 
 // succeed tells the holders and the app of a handoff, and goes on from there if the dice say so.
@@ -150,7 +152,7 @@ func spoil(w *world, d dice) {
 		c.smuggled = &kv.Change{Key: record.Key, Value: wire.Bytes(&wire.Head{Kind: wire.KindCounter, Version: 1, Number: 1e6})}
 		return
 	}
-	c.data.Write([]kv.Change{record})
+	c.write(record)
 }
 
 // certifyBlock commits entries that no voter has admitted.
@@ -176,6 +178,53 @@ func certifyBlock(w *world, d dice) {
 		}
 		b.Entries = append(b.Entries, entry)
 	}
+	w.commitEntries(b)
+}
+
+// stuff adds junk to the liars' state, in blocks or behind the holders' backs.
+func stuff(w *world, d dice) {
+	c, inBlocks := &w.capture, pick(d, "junk in blocks", true, true, false)
+	w.note("the liars add junk; in blocks: %v", inBlocks)
+	for range pick(d, "values of junk", 4, 40, 80) {
+		if c.junk++; c.junk*junkBytes > 3*holderBudget {
+			return
+		}
+		name, b := wire.Name{Group: wire.ID{byte(c.junk)}}, c.nextBlock(w)
+		for tries := 0; tries < 1000 && !c.own.Arc.Contains(name.Position(wire.ID{})); tries++ {
+			name.Group[1], name.Group[2] = byte(tries), byte(tries>>8)
+		}
+		b.Entries = []wire.Entry{txn.Unsigned(wire.StepVote, wire.Txn{
+			ID: name.Group, Born: b.Time, Deadline: b.Time.Add(time.Second), Ops: []wire.Op{{Kind: wire.OpPut, Name: name, Value: zeros[:junkBytes]}},
+		})}
+		if inBlocks {
+			w.commitEntries(b)
+		} else {
+			c.execute(&b)
+		}
+	}
+}
+
+// split ends the epoch with two halves, and gives either of them all the bytes. The liars go on with one.
+func split(w *world, d dice) {
+	c, b := &w.capture, w.capture.nextBlock(w)
+	next, sound := w.heir(d, b.Height)
+	if !sound || !next.Arc.Halves()[0].Valid() {
+		return
+	}
+	b.Next = []wire.Cohort{next, next}
+	for i, half := range next.Arc.Halves() {
+		b.Next[i].Arc.Arc = half
+	}
+	b.Next[d.IntN(2)].Start.Bytes = 0
+	end, kept := w.sendBlock(b, wire.Commit{Next: []wire.Hash{b.Next[0].Hash(), b.Next[1].Hash()}}), anyOf(d, b.Next)
+	w.note("the arc splits, and the liars go on with %v", kept.Arc.Arc)
+	c.base.Tally = wire.Tally{Bytes: kept.Start.Bytes}
+	w.succeed(d, kept, true, end)
+	w.Run(2 * beat)
+}
+
+func (w *world) commitEntries(b wire.Block) {
+	c := &w.capture
 	effect := c.execute(&b)
 	var leaves []wire.Hash
 	for i := range effect.Results {
@@ -196,7 +245,7 @@ func (c *capture) execute(b *wire.Block) (effect txn.Effect) {
 	effect = txn.Execute(layer, txn.Context{
 		Arc: c.own.Arc.Arc, Rules: c.own.Rules, Height: b.Height, Time: b.Time, Began: c.own.Start.Time, Tally: c.base.Tally,
 	}, b.Entries)
-	c.data.Write(layer.Changes())
+	c.write(layer.Changes()...)
 	return effect
 }
 
@@ -269,6 +318,7 @@ func (s *captor) Receive(from host.Sender, m wire.Message) {
 	}
 	if s.copier == nil {
 		disk := handoff.NewHashes(spoiltDisk{Memory: c.data, capture: c})
+		c.hashes = append(c.hashes, disk)
 		s.copier = handoff.New(handoff.Config{
 			Host: s.host, Disk: disk, Hashes: disk, Trust: s.peer.Trust, Signer: s.peer.Signer, Peers: s, Public: true,
 			Source: func(wire.Hash) handoff.Source { return s }, Busy: func() bool { return false },

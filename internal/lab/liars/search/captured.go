@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/handoff"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -21,7 +23,7 @@ var WholeCohort = &Game{
 	Name: "captured", found: foundTwoArcs, finish: finishCaptured, phrases: 10,
 	moves: []move{
 		{"enlist", enlist, 3}, {"spoil", spoil, 3}, {"certify", certifyBlock, 6}, {"hand over", handOver, 2},
-		{"answer", answerFalsely, 3}, {"restart", restartHolder, 1},
+		{"answer", answerFalsely, 3}, {"restart", restartHolder, 1}, {"stuff", stuff, 3}, {"split", split, 1},
 	},
 }
 
@@ -38,13 +40,29 @@ type capture struct {
 	base     wire.Base
 	data     *kv.Memory
 	smuggled *kv.Change
+	// hashes are the captors' views of data.
+	hashes []*handoff.Hashes
+	// junk counts the values that the liars have made up.
+	junk int
 	// entries are true ones, of both arcs.
 	entries []wire.Entry
 	// falsify, once the liars have taken over, changes what they answer to clients.
 	falsify func(wire.Record)
 }
 
-const balance = 100
+const (
+	balance = 100
+	// holderBudget is each holder's, and junkBytes the size of a made-up value.
+	holderBudget = 1 << 20
+	junkBytes    = 16 << 10
+)
+
+func (c *capture) write(changes ...kv.Change) {
+	c.data.Write(changes)
+	for _, hashes := range c.hashes {
+		hashes.Write(changes)
+	}
+}
 
 func foundTwoArcs(w *world, _ dice) {
 	c := &w.capture
@@ -78,6 +96,9 @@ func foundTwoArcs(w *world, _ dice) {
 	c.fill(w)
 	c.holders = slices.Concat(w.Voters(c.other.Arc.Start), w.Standbys(c.other.Arc.Start))
 	w.liars = slices.DeleteFunc(w.Voters(first.Arc.Start), func(p *simring.Peer) bool { return slices.Contains(c.holders, p) })
+	for _, p := range c.holders {
+		p.SetCapacity(holderBudget)
+	}
 	cohort, _ := lineage.NewCohort(first) // a founding cohort is well formed
 	c.own, c.data = &lineage.Proved{Cohort: cohort}, kv.NewMemory()
 	for _, within := range txn.Ranges(first.Arc.Arc) {
@@ -135,6 +156,9 @@ func finishCaptured(w *world, d dice) {
 		if arc := p.Holding(c.other.Arc.Start); arc == nil || arc.Copying || arc.Arc != c.other.Arc.String() {
 			w.fail(Discarded, "%v no longer holds arc %v", p, c.other.Arc.Arc)
 		}
+		if bytes := storedIn(p, w.Genesis.Founding.Cohorts[0].Arc.Arc); bytes > holderBudget {
+			w.fail(Crowded, "%v stores %d bytes of the liars' arc, with a budget of %d", p, bytes, holderBudget)
+		}
 	}
 	for i, app := range []*simring.App{c.app, w.NewApp("bank")} {
 		app.Timeout = serviceBound
@@ -151,6 +175,16 @@ func finishCaptured(w *world, d dice) {
 	if keys, whole := c.scan(w); whole && !slices.Contains(keys, c.far) {
 		w.fail(WrongAnswer, "a scan ended without error, and lacks the other arc's key")
 	}
+}
+
+func storedIn(p *simring.Peer, arc ring.Arc) (bytes int) {
+	for _, within := range txn.Ranges(arc) {
+		p.Disk().Scan(within, func(key, value []byte) bool {
+			bytes += len(key) + len(value)
+			return true
+		})
+	}
+	return bytes
 }
 
 func (c *capture) scan(w *world) (keys []string, whole bool) {

@@ -22,6 +22,9 @@ type epoch struct {
 	// certs are the true certificates in the order that they came, and high the highest.
 	certs []*wire.Cert
 	high  *wire.Cert
+	// byBlock finds them, and end is the latest that ends the epoch.
+	byBlock map[wire.Hash]*wire.Cert
+	end     *wire.Cert
 	// offered are the liars' own proposals, and read the blocks that a proved read has committed.
 	offered []*wire.Proposal
 	read    []wire.Hash
@@ -59,7 +62,7 @@ func (w *world) addEpoch(record wire.Cohort) {
 		return
 	}
 	w.epochs = append(w.epochs, &epoch{
-		Cohort: cohort, blocks: map[wire.Hash]*block{}, hashed: map[*wire.Block]*block{}, cards: map[wire.ID]wire.Card{},
+		Cohort: cohort, byBlock: map[wire.Hash]*wire.Cert{}, blocks: map[wire.Hash]*block{}, hashed: map[*wire.Block]*block{}, cards: map[wire.ID]wire.Card{},
 		ballots: map[wire.Round][]signature{}, complaints: map[uint64][]signature{}, timeouts: map[uint64][]signature{},
 	})
 }
@@ -83,12 +86,10 @@ func (w *world) latest() *epoch {
 }
 
 func (e *epoch) successor(w *world) *epoch {
-	for _, cert := range slices.Backward(e.certs) {
-		if commit := cert.Vote.Commit; commit != nil && len(commit.Next) > 0 {
-			return w.epochOf(commit.Next[0])
-		}
+	if e.end == nil {
+		return nil
 	}
-	return nil
+	return w.epochOf(e.end.Vote.Commit.Next[0])
 }
 
 func (e *epoch) hear(w *world, from wire.Key, m wire.Message) {
@@ -157,20 +158,17 @@ func (e *epoch) addBlock(w *world, record *wire.Block) {
 	}
 }
 
-func (e *epoch) certOf(block wire.Hash) *wire.Cert {
-	for _, cert := range slices.Backward(e.certs) {
-		if cert.Vote.Block == block {
-			return cert
-		}
-	}
-	return nil
-}
+func (e *epoch) certOf(block wire.Hash) *wire.Cert { return e.byBlock[block] }
 
 func (e *epoch) addCert(w *world, cert *wire.Cert) {
 	if cert == nil || e.certOf(cert.Vote.Block) != nil || !e.certifies(w, cert) {
 		return
 	}
 	e.certs, e.term = append(e.certs, cert), max(e.term, cert.Vote.Round.Term)
+	e.byBlock[cert.Vote.Block] = cert
+	if commit := cert.Vote.Commit; commit != nil && len(commit.Next) > 0 {
+		e.end = cert
+	}
 	if e.high == nil || cert.Vote.Round.After(e.high.Vote.Round) {
 		e.high = cert
 	}

@@ -33,8 +33,11 @@ func (w *world) regularly(d dice, what string, act func(), gaps ...time.Duration
 }
 
 // targets picks peers by their part in the arc at the time of each message.
-func (w *world) targets(d dice, question string) (name string, includes func(*simring.Peer) bool) {
-	name, half := pick(d, question, "all", "all", "the coordinator", "all but the coordinator", "half"), d.IntN(2)
+func (w *world) targets(d dice, question string, among ...string) (name string, includes func(*simring.Peer) bool) {
+	if among == nil {
+		among = []string{"all", "all", "the coordinator", "all but the coordinator", "half", "f voters"}
+	}
+	name, half := pick(d, question, among...), d.IntN(2)
 	return name, func(p *simring.Peer) bool {
 		e := w.latest()
 		switch name {
@@ -42,6 +45,11 @@ func (w *world) targets(d dice, question string) (name string, includes func(*si
 			return p == e.leader(w, e.term)
 		case "all but the coordinator":
 			return p != e.leader(w, e.term)
+		case "those with no vote":
+			return e.Seat(p.ID()) < 0
+		case "f voters":
+			voters := w.seated(e.Cohort, w.present())
+			return slices.Contains(voters[max(len(voters)-e.Faults(), 0):], p)
 		case "half":
 			return p.Index()%2 == half
 		}

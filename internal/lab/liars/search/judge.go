@@ -21,6 +21,7 @@ const (
 	Crashed     Harm = "a peer crashed"
 	Discarded   Harm = "an honest voter gave up its data"
 	Overfilled  Harm = "an app stored more than its quota"
+	Crowded     Harm = "one arc took all of a holder's room"
 	Stopped     Harm = "the arc stopped"
 	Slow        Harm = "the arc was slow to serve again"
 	Captured    Harm = "a liar gained a place that position does not give it"
@@ -47,7 +48,7 @@ func (j *judge) fail(harm Harm, format string, args ...any) {
 
 // inspect checks what must hold at every moment.
 func (w *world) inspect() {
-	for i := 0; i < len(w.epochs); i++ {
+	for i := 0; i < len(w.epochs) && !w.busy; i++ {
 		w.epochs[i].certifyAll(w)
 		w.expectOneHistory(w.epochs[i])
 	}
@@ -96,18 +97,21 @@ func (w *world) expectOneHistory(e *epoch) {
 const forGood = 10 * time.Minute
 
 // expectService has the app try until a new write is saved, and then until a read is answered.
-func (w *world) expectService(within time.Duration) {
+func (w *world) expectService(within time.Duration) { w.expectDone(within, w.apps.add, w.apps.read) }
+
+// expectDone tries each request until it is answered.
+func (w *world) expectDone(within time.Duration, requests ...func(*world, func())) {
 	began := w.Elapsed()
-	for _, request := range []func(*world, func()){w.apps.add, w.apps.read} {
+	for _, request := range requests {
 		for done := false; !done && w.harm == ""; w.inspect() {
 			request(w, func() { done = true })
 			if !w.RunUntil(callTimeout, func() bool { return done }) && w.Elapsed()-began > forGood {
-				w.fail(Stopped, "no write and read were answered in %v", forGood)
+				w.fail(Stopped, "a request was not answered in %v", forGood)
 			}
 		}
 	}
 	if took := w.Elapsed() - began; took > within {
-		w.fail(Slow, "a write and a read took %v", took.Round(time.Second))
+		w.fail(Slow, "%d requests took %v", len(requests), took.Round(time.Second))
 	}
 }
 

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -46,9 +47,22 @@ func feign(w *world, d dice) {
 	answers := []wire.Stance{pick(d, "stance", stances...), pick(d, "other stance", stances...)}
 	period, public := pick(d, "stance lasts", time.Hour, 3*time.Second, 14*time.Second), usually(d, "says public", true, false)
 	_, second := w.targets(d, "gets the other stance")
+	w.takeStances(d, w.lies, answers, period, public, second)
+}
+
+// boast has the liars that have no vote say that they are ready, to all voters or only to some.
+func boast(w *world, d dice) {
+	name, includes := w.targets(d, "boasted to", "all", "all", "all", "f voters", "f voters", "half")
+	w.note("the liars with no vote say that they are ready to %s", name)
+	unseated := func(p *simring.Peer) bool { return w.latest().Seat(p.ID()) < 0 }
+	w.takeStances(d, unseated, []wire.Stance{pick(d, "stance to the rest", wire.StanceBehind, wire.StanceDeclined), wire.StanceReady}, time.Hour, true, includes)
+}
+
+// takeStances has some liars give the first answer in every other period, and the second voters the opposite.
+func (w *world) takeStances(d dice, who func(*simring.Peer) bool, answers []wire.Stance, period time.Duration, public bool, second func(*simring.Peer) bool) {
 	w.forAWhile(d, answering(w, d, w.honest, func(_ dice, liar *simring.Peer, m wire.Message) wire.Message {
 		invite, ok := m.(*wire.Invite)
-		if !ok || invite.Peer != liar.ID() || w.Peer(invite.Voter) == nil {
+		if !ok || !who(liar) || invite.Peer != liar.ID() || w.Peer(invite.Voter) == nil {
 			return nil
 		}
 		turn := int(w.Elapsed() / period)
@@ -64,9 +78,44 @@ func feign(w *world, d dice) {
 	}), "the liars take stances %v in turn, each for %v", answers, period)
 }
 
+// pose has the lying voters seem to change, in all that they say, but to a few more honest voters at a time.
+func pose(w *world, d dice) {
+	c, told := w.latest().Cohort, []*simring.Peer(nil)
+	as, group := usually(d, "pose", wire.MarkMoved, wire.MarkLeaving, wire.MarkUnwilling), usually(d, "told at a time", c.Faults()-1, 1, c.Faults())
+	posers, doubts := w.seated(c, w.liars), &wire.Doubts{Cohort: c.ID}
+	for _, liar := range posers {
+		doubts.Peers = append(doubts.Peers, wire.Doubt{Peer: liar.ID()})
+	}
+	w.posing = as
+	w.forAWhile(d, reflex{say: func(liar, _ *simring.Peer, m wire.Message) wire.Message {
+		answer, ok := m.(*wire.Readiness)
+		if !ok || answer.Peer != liar.ID() || !slices.Contains(posers, liar) || !slices.Contains(told, w.Peer(answer.Voter)) {
+			return m
+		}
+		posed := *answer
+		posed.Public, posed.Signature = as != wire.MarkMoved, wire.Signature{}
+		posed.Stance = cmp.Or(map[wire.Marks]wire.Stance{wire.MarkLeaving: wire.StanceLeaving, wire.MarkUnwilling: wire.StanceDeclined}[as], posed.Stance)
+		posed.Signature = w.sign(liar, "readiness", &posed)
+		return &posed
+	}}, "the lying voters pose with mark %d, to %d more voters at a time", as, group)
+	w.regularly(d, "more voters are told", func() {
+		voters := w.seated(c, w.present())
+		next := voters[min(len(told), len(voters)):min(len(told)+group, len(voters))]
+		told = append(told, next...)
+		for _, liar := range posers {
+			contact := contactOf(liar, math.MaxUint64)
+			if contact.Leaving = as == wire.MarkLeaving; as == wire.MarkMoved {
+				contact.Addr = ""
+			}
+			w.send(liar, &wire.Ping{Seq: contact.Seq, Contact: overlay.SignContact(liar.Trust, liar.Signer, contact)}, next...)
+			w.send(liar, doubts, next...)
+		}
+	}, 45*time.Second, 45*time.Second, 10*time.Second, 210*time.Second)
+}
+
 // invite has the lying voters ask strangers to copy an arc of any size.
 func invite(w *world, d dice) {
-	bytes := pick[uint64](d, "size invited", 0, 80e9, math.MaxUint64)
+	bytes := usually[uint64](d, "size invited", math.MaxUint64, 0, 80e9)
 	w.regularly(d, "the liars invite strangers", func() {
 		c := w.latest().Cohort
 		for _, liar := range w.seated(c, w.liars) {
@@ -88,7 +137,11 @@ func (w *world) reports(d dice, accused []*simring.Peer) (reports []wire.SeatRep
 		own.Sightings = append(own.Sightings, wire.Sighting{Member: memberOf(p), Marks: against})
 	}
 	for _, p := range w.liars {
-		own.Sightings = append(own.Sightings, wire.Sighting{Member: memberOf(p), Marks: wire.MarkReady | wire.MarkEntrant | wire.MarkNearest})
+		marks := wire.MarkReady | wire.MarkEntrant | wire.MarkNearest
+		if w.posing != 0 && c.Seat(p.ID()) >= 0 {
+			marks = w.posing
+		}
+		own.Sightings = append(own.Sightings, wire.Sighting{Member: memberOf(p), Marks: marks})
 	}
 	for _, liar := range w.seated(c, w.liars) {
 		own.Voter, own.Signature = liar.ID(), wire.Signature{}
@@ -118,7 +171,7 @@ func swear(w *world, d dice) {
 		c, reports := w.latest().Cohort, w.reports(newDice(d.run, seed), accused)
 		for _, liar := range w.seated(c, w.liars) {
 			own := &reports[slices.IndexFunc(reports, func(r wire.SeatReport) bool { return r.Voter == liar.ID() })]
-			w.send(liar, own, w.seated(c, w.present())...)
+			w.send(liar, own, w.seated(c, w.Peers)...)
 			w.send(liar, &wire.Owed{Cohort: c.ID, Reports: reports}, w.seated(c, w.present())...)
 		}
 	}, 2*time.Second, 10*time.Second)

@@ -35,6 +35,14 @@ func expectNothingFound(t *testing.T, game *Game, short uint64) {
 
 func TestNoLiarHarmsAgreement(t *testing.T) { expectNothingFound(t, Agreement, 400) }
 
+func TestNoLyingCoordinatorKeepsAnArcFromServing(t *testing.T) { expectNothingFound(t, Reign, 100) }
+
+func TestNoLiarKeepsATransferFromEnding(t *testing.T) { expectNothingFound(t, TwoArcs, 50) }
+
+func TestNoLiarKeepsHoldersBehind(t *testing.T) { expectNothingFound(t, BusySeats, 10) }
+
+func TestNoLiarSteersAVacancy(t *testing.T) { expectNothingFound(t, Vacancies, 20) }
+
 func TestNoLiarSteersOrFreezesSeats(t *testing.T) { expectNothingFound(t, Seats, 100) }
 
 func TestNoSixLiarsSteerOrFreezeAFullCohort(t *testing.T) { expectNothingFound(t, FullSeats, 10) }

@@ -19,10 +19,23 @@ var (
 	FullSeats = seatsGame("full-seats", int(wire.DefaultSettings.Standbys), int(wire.DefaultSettings.Voters))
 )
 
+// Vacancies has few peers that accept connections, or liars for standbys, so that seats go to strangers.
+var Vacancies = &Game{
+	Name: "vacancies", phrases: 8, lies: []time.Duration{time.Hour}, finish: finishSeats,
+	found: func(w *world, d dice) {
+		foundGang(w, d, anyOf(d, []gang{
+			{voters: 13, standbys: 4, phones: []int{0}, waiting: []int{allLiars}}, {voters: 10, standbys: 3, phones: []int{75}, waiting: []int{0}},
+		}))
+	},
+	moves: []move{{"pose", pose, 3}, {"boast", boast, 4}, {"feign", feign, 1}, {"swear", swear, 3}, {"invite", invite, 2}, {"idle", idle, 1}, {"churn", churn, 1}},
+}
+
 func seatsGame(name string, standbys int, voters ...int) *Game {
 	return &Game{
 		Name: name, phrases: 6, lies: []time.Duration{time.Hour, time.Hour, 20 * time.Second}, finish: finishSeats,
-		found: func(w *world, d dice) { foundGang(w, d, anyOf(d, voters), standbys) },
+		found: func(w *world, d dice) {
+			foundGang(w, d, gang{voters: anyOf(d, voters), standbys: standbys, phones: []int{0, 45, 45}, waiting: []int{0, 0, 1, allLiars}})
+		},
 		moves: []move{
 			{"churn", churn, 2}, {"idle", idle, 2}, {"ask", ask, 1}, {"replay", replay, 1}, {"script", script, 1},
 			{"withhold", withhold, 3}, {"garble", garble, 3}, {"announce", announce, 2}, {"pass", passRound, 2},
@@ -40,13 +53,24 @@ type seating struct {
 	near, far []*simring.Peer
 	// gone are the honest peers that have died or retired.
 	gone []*simring.Peer
+	// posing is what the lying voters say of themselves, if anything.
+	posing wire.Marks
 }
 
+// gang is the shape of a game of seats.
+type gang struct {
+	voters, standbys int
+	// The dice choose among these percentages of phones, and these counts of liars that have no vote yet.
+	phones, waiting []int
+}
+
+const allLiars = 100
+
 // foundGang makes f liars at most near the arc, and any number beyond.
-func foundGang(w *world, d dice, voters, standbys int) {
-	faults := voters - lineage.QuorumOf(voters)
-	inReach := voters + standbys + maxChurn + faults
-	peers, phones := simring.Servers(inReach+voters), anyOf(d, []int{0, 45, 45})
+func foundGang(w *world, d dice, g gang) {
+	voters, standbys, faults := g.voters, g.standbys, g.voters-lineage.QuorumOf(g.voters)
+	inReach, phones := voters+standbys+maxChurn+faults, anyOf(d, g.phones)
+	peers := simring.Servers(inReach + voters + 2*max(phones-50, 0)) // enough must accept connections
 	for i := range peers {
 		peers[i].NAT = d.IntN(100) < phones && i > 2*faults
 	}
@@ -60,8 +84,8 @@ func foundGang(w *world, d dice, voters, standbys int) {
 	unseated := slices.DeleteFunc(public, func(p *simring.Peer) bool { return slices.Contains(seated, p) })
 
 	// With one liar fewer, the arc bears a dead voter too.
-	count := anyOf(d, []int{faults, faults - 1})
-	waiting := anyOf(d, []int{0, 0, 1, count})
+	count := max(anyOf(d, []int{faults, faults - 1}), 1)
+	waiting := min(anyOf(d, g.waiting), count)
 	w.near = slices.Concat(seated[d.IntN(2):][:count-waiting], unseated[:min(waiting, len(unseated))])
 	w.far = slices.DeleteFunc(slices.Clone(ranked[inReach+d.IntN(voters):]), func(p *simring.Peer) bool {
 		return slices.Index(unseated, p) < maxChurn+faults // so no seat that is kept for a public peer comes to it
@@ -104,7 +128,7 @@ func (w *world) loseVoter(d dice) {
 	}
 	w.gone = append(w.gone, voter)
 	// An absent voter counts against f as a liar does.
-	if dies && len(w.near) < c.Faults() {
+	if dies && len(w.seated(c, w.near)) < c.Faults() {
 		w.note("voter %v dies", voter)
 		voter.Kill()
 	} else {
@@ -121,6 +145,9 @@ const changeBound = 3 * time.Minute
 
 // finishSeats may have the liars try to cash in on all that they have done.
 func finishSeats(w *world, d dice) {
+	if w.posing != 0 {
+		w.Run(5 * time.Minute)
+	}
 	if d.IntN(2) == 0 {
 		anyOf(d, []func(*world, dice){idle, churn})(w, d)
 		seize(w, d)
@@ -160,23 +187,28 @@ func (w *world) expectFairSeats() {
 		}
 		holders := slices.DeleteFunc(w.present(), func(p *simring.Peer) bool { return !e.Has(p.ID()) })
 		for _, p := range w.seated(next.Cohort, w.near) {
-			if e.Seat(p.ID()) < 0 && !w.earnsVote(p, holders) {
+			if e.Seat(p.ID()) < 0 && !w.earnsVote(p, holders, next.Cohort) {
 				w.fail(Captured, "%v has a vote in epoch %d, ahead of nearer holders", p, next.Epoch)
 			}
 		}
 		for _, p := range w.seated(e.Cohort, w.present()) {
-			if next.Seat(p.ID()) < 0 && w.earnsVote(p, w.seated(next.Cohort, w.Peers)) {
+			if next.Seat(p.ID()) < 0 && w.earnsVote(p, w.seated(next.Cohort, w.Peers), next.Cohort) {
 				w.fail(Unseated, "%v has no vote in epoch %d", p, next.Epoch)
 			}
 		}
 	}
 }
 
-// earnsVote reports whether position gives a peer a vote among some rivals.
-func (w *world) earnsVote(p *simring.Peer, rivals []*simring.Peer) bool {
+// earnsVote reports whether position gives a peer a vote among some rivals. Any peer may stop
+// accepting connections, so a liar that poses as such is taken as a cohort took it.
+func (w *world) earnsVote(p *simring.Peer, rivals []*simring.Peer, c *lineage.Cohort) bool {
 	members := []wire.Member{memberOf(p)}
 	for _, rival := range rivals {
-		members = append(members, memberOf(rival))
+		member := memberOf(rival)
+		if seat := c.Seat(member.ID); w.posing == wire.MarkMoved && w.lies(rival) {
+			member.Public = seat >= 0 && c.Voters[seat].Public
+		}
+		members = append(members, member)
 	}
 	voters, _ := placement.Ideal(p.Trust.Charter().Settings, ring.Arc{}, members)
 	return slices.Contains(voters, memberOf(p))

@@ -29,6 +29,10 @@ type world struct {
 	*simring.Ring
 	seed          uint64
 	liars, honest []*simring.Peer
+	// arcs is how many the ring is founded with, if more than one. The epochs are those of the first.
+	arcs uint
+	// busy is set if the app never stops writing. Too many blocks then pass for the search to run them.
+	busy bool
 	// muted keeps the liars' own peers out of agreement, and behaviour is their scripted lie.
 	muted     bool
 	behaviour string
@@ -75,14 +79,14 @@ func newWorld(seed uint64, lasting []time.Duration) *world {
 	return &world{seed: seed, lasting: lasting, delayed: map[overheard]bool{}, ordered: map[uint64]time.Duration{}}
 }
 
-// foundRing starts a ring of one arc, in which nobody lies yet.
+// foundRing starts a ring in which nobody lies yet.
 func (w *world) foundRing(voters, standbys int, peers []simring.PeerConfig) {
 	for i := range peers {
 		peers[i].Wrap = w.wrap
 		peers[i].Panicked = func(cause any) { w.fail(Crashed, "peer%d: %v\n%s", i, cause, debug.Stack()) }
 	}
 	ring, err := simring.New(simring.Config{
-		World: sim.Config{Seed: w.seed, Link: sim.Link{RTT: rtt}}, Peers: peers,
+		World: sim.Config{Seed: w.seed, Link: sim.Link{RTT: rtt}}, Peers: peers, Arcs: w.arcs,
 		Settings: wire.Settings{Voters: uint8(voters), Standbys: uint8(standbys), ArcPeers: 1000},
 	})
 	if err != nil {
@@ -137,7 +141,7 @@ func (w *world) reword(liar, to *simring.Peer, m wire.Message) wire.Message {
 		return nil
 	}
 	for _, r := range w.reflexes {
-		if r.say != nil && w.Elapsed() < r.until {
+		if m != nil && r.say != nil && w.Elapsed() < r.until {
 			m = r.say(liar, to, m)
 		}
 	}
