@@ -28,8 +28,10 @@ type arcState struct {
 	sharedAt time.Duration
 	// vacancy times a voter's being in doubt, and unfilled there being nobody ready to take its seat.
 	vacancy, unfilled spell
-	// starved times there being too few willing peers, of those that this voter knows, to keep the floor.
+	// starved times there being too few willing peers, of those that this voter knows, to keep the floor or the
+	// seats for peers that accept connections. scarce means that an unwilling voter keeps one of those.
 	starved spell
+	scarce  bool
 	// oversized times the arc's being due a split, and splitting its seeming so.
 	oversized, splitting spell
 	wait                 wait

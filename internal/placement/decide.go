@@ -218,7 +218,10 @@ func choose(settings wire.Settings, cohort *lineage.Cohort, f facts) wire.Cohort
 	if countPublic(able) == 0 {
 		able = append(able, c.leaving...) // or nobody could coordinate
 	}
-	voters, _ := seatVoters(seats, able)
+	voters, rest := seatVoters(seats, able)
+	if cohort.Rules >= carefulRules {
+		relieve(cohort, voters, c.unwilling, slices.DeleteFunc(rest, func(m wire.Member) bool { return !has(c.able, m.ID) }))
+	}
 	keep := func(old []wire.Member) {
 		for _, m := range old {
 			if len(voters) < min(len(cohort.Voters), seats) && !has(voters, m.ID) {

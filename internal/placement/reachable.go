@@ -58,6 +58,43 @@ func keepPublicSeats(cohort *lineage.Cohort, next, going []wire.Member) {
 	}
 }
 
+// relieve gives the seats that unwilling voters have only for accepting connections to able peers that do not,
+// for as long as enough of the next voters would.
+func relieve(cohort *lineage.Cohort, next, unwilling, able []wire.Member) {
+	for i := len(next) - 1; i >= 0 && len(able) > 0; i-- {
+		voter := next[i]
+		if !has(unwilling, voter.ID) {
+			continue
+		}
+		next[i] = able[0]
+		if strandsVoters(cohort, next) {
+			next[i] = voter
+			return
+		}
+		able = able[1:]
+	}
+}
+
+// keepIrreplaceable takes voters that no longer offer the arc for sound ones, if their seats are kept for peers
+// that accept connections and no other offers. Copies for phones would fill no such seat.
+func (a *arcState) keepIrreplaceable(members []member) {
+	withdrawn := func(m member) bool {
+		return m.votes && m.Public && m.marks == wire.MarkUnwilling && !a.seat.Barred(m.ID)
+	}
+	a.scarce = false
+	if !slices.ContainsFunc(members, withdrawn) {
+		return
+	}
+	h := a.holders(members)
+	lacking := keptSeats(int(a.settings().Voters)) - countPublic(h.live) - countPublic(a.strangers(a.overlay.Around(a.cohort.Arc.Centre()), h))
+	for i := range members {
+		if lacking > 0 && withdrawn(members[i]) && !members[i].absentAfter(0) {
+			members[i].marks, a.scarce = 0, true
+			lacking--
+		}
+	}
+}
+
 // maxInviteBytes has room for the longest address.
 const maxInviteBytes = 1 << 10
 

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
-// An arc that lacks only standbys searches its whole reach for searchFor, once in each searchEvery.
+// An arc that lacks only standbys, or voters that accept connections, searches its whole reach for searchFor, once in each searchEvery.
 const (
 	searchFor   = time.Minute
 	searchEvery = 15 * time.Minute
@@ -29,7 +29,8 @@ func (a *arcState) reachLimit() float64 {
 func (a *arcState) widenSearch(q queue, h holders, around []overlay.Peer) {
 	settings, arc, size, now := a.settings(), a.cohort.Arc.Arc, a.overlay.Size(), a.host.Elapsed()
 	wanted := a.wantedStrangers(q)
-	starved := a.starved.note(len(h.live)+h.awaited+len(wanted) < Floor(settings), now, 0)
+	fewPublic := a.scarce || countPublic(q.voters) < keptSeats(int(settings.Voters))
+	starved := a.starved.note(fewPublic || len(h.live)+h.awaited+len(wanted) < Floor(settings), now, 0)
 	reach := 0.0
 	for _, stranger := range wanted {
 		if slices.IndexFunc(around, func(p overlay.Peer) bool { return p.ID == stranger.ID }) >= regionPeers*3/2 {

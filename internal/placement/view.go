@@ -68,8 +68,11 @@ func (a *arcState) survey() (v view) {
 	var retiring, moved bool
 	var lost, unwilling int
 	for i := range members {
-		m := a.describe(a.members[i], i < len(a.cohort.Voters))
-		members[i], moved = m, moved || m.votes && m.marks&wire.MarkMoved != 0
+		members[i] = a.describe(a.members[i], i < len(a.cohort.Voters))
+	}
+	a.keepIrreplaceable(members)
+	for _, m := range members {
+		moved = moved || m.votes && m.marks&wire.MarkMoved != 0
 		if !m.votes || !m.absentAfter(0) && m.marks&going == 0 {
 			continue
 		}

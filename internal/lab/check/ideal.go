@@ -35,6 +35,12 @@ func offers(peer record.Peer, reach float64, centre ring.Position) bool {
 	return reach > 0 && math.Ldexp(float64(centre.Distance(peer.Position)), -64) <= reach/2
 }
 
+// publicSeats is f + 1.
+func (w *world) publicSeats() int {
+	seats := int(w.Scenario.Ring.Voters)
+	return seats - 2*seats/3
+}
+
 // idealVoters are the nearest eligible peers, in order of index. A cohort needs f + 1 voters that
 // accept connections, and the nearest that do displace the farthest that do not.
 func (w *world) idealVoters(centre ring.Position, eligible func(record.Peer) bool) []int {
@@ -43,7 +49,7 @@ func (w *world) idealVoters(centre ring.Position, eligible func(record.Peer) boo
 	public := 0
 	private := func(peer int) bool { return w.plan.Members[peer].Class.NAT }
 	for peer := range outward(w.byPosition, centre) {
-		if len(voters) == seats && public > seats-(2*seats/3+1) {
+		if len(voters) == seats && public >= w.publicSeats() {
 			break
 		}
 		if !eligible(peer) || len(voters) == seats && private(peer.Index) {

@@ -97,8 +97,10 @@ func (s *settling) observe(r *readiness, lull *Lull, every time.Duration) {
 			s.until, s.why = r.now+every, fmt.Sprintf("peer%d stood by, and was passed over in %v, whose voters are %v", peer, c, c.voters)
 		}
 	}
-	ideal := r.idealVoters(c.arc.Centre(), func(peer record.Peer) bool { return r.eligible(peer, c) })
-	s.unsound = len(c.voters) < len(ideal) || slices.ContainsFunc(c.voters, func(peer int) bool { return !r.eligible(r.Peers[peer], c) })
+	kept := r.irreplaceable(c)
+	fit := func(peer record.Peer) bool { return r.eligible(peer, c) || slices.Contains(kept, peer.Index) }
+	ideal := r.idealVoters(c.arc.Centre(), fit)
+	s.unsound = len(c.voters) < len(ideal) || slices.ContainsFunc(c.voters, func(peer int) bool { return !fit(r.Peers[peer]) })
 	for _, peer := range ideal {
 		if slices.Contains(c.voters, peer) {
 			continue
@@ -203,6 +205,31 @@ func (r *replay) eligible(peer record.Peer, c *cohort) bool {
 		return false
 	}
 	return slices.Contains(c.voters, peer.Index) || !r.suspect(peer.Index) && r.hasRoom(sample, c)
+}
+
+// irreplaceable lists the running voters that do not offer their arc, and have seats that are kept for peers that accept
+// connections, of which too few in the whole ring are eligible. Nobody can take those seats.
+func (r *replay) irreplaceable(c *cohort) (kept []int) {
+	public := func(peer int) bool { return !r.plan.Members[peer].Class.NAT }
+	withdrawn := func(peer int) bool {
+		return public(peer) && !r.absent(peer) && !r.isBarred(peer, r.now) && !r.eligible(r.Peers[peer], c)
+	}
+	if !slices.ContainsFunc(c.voters, withdrawn) {
+		return nil
+	}
+	lacking := r.publicSeats()
+	for peer := range outward(r.byPosition, c.arc.Centre()) {
+		switch {
+		case public(peer.Index) && r.eligible(peer, c):
+			lacking--
+		case slices.Contains(c.voters, peer.Index) && withdrawn(peer.Index):
+			kept = append(kept, peer.Index)
+		}
+		if lacking == 0 {
+			return nil
+		}
+	}
+	return kept[:min(len(kept), lacking)]
 }
 
 // dispute is empty if the running voters name the same voters and one running coordinator.

@@ -1,0 +1,57 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// withNoPublicStrangers is amongPhones, once every other peer that accepts connections has stopped offering.
+func withNoPublicStrangers(t *testing.T) (r *testRing, public []*testPeer) {
+	r, public = amongPhones(t, 50)
+	for _, p := range r.peers {
+		if p.Public && !r.arcs[0].Has(p.ID) {
+			p.SetMetered(true)
+		}
+	}
+	r.Run(5 * time.Minute)
+	return r, public
+}
+
+func TestAPublicVoterThatNobodyCanReplaceCausesNoCopies(t *testing.T) {
+	r, public := withNoPublicStrangers(t)
+	copies, epochs := r.copies, r.epochs
+	public[3].SetMetered(true)
+	r.Run(20 * time.Minute)
+	require.True(t, has(r.arcs[0].Voters, public[3].ID))
+	require.Equal(t, []int{copies, epochs}, []int{r.copies, r.epochs})
+
+	successor := r.join()
+	r.Run(time.Minute)
+	require.True(t, has(r.arcs[0].Voters, successor.ID))
+	require.False(t, r.arcs[0].Has(public[3].ID))
+}
+
+func TestABarredPublicVoterGivesWayToAPhoneUnlessTooFewAreLeft(t *testing.T) {
+	r, public := withNoPublicStrangers(t)
+	for i, culprit := range public[3:] {
+		for _, p := range r.peers {
+			p.barred = append(p.barred, culprit.ID)
+		}
+		r.Run(time.Minute)
+		require.Equal(t, i == 3, has(r.arcs[0].Voters, culprit.ID), "culprit %d", i)
+		require.Len(t, r.arcs[0].Voters, 19)
+	}
+}
+
+func TestAnUnwillingPublicVoterDoesNotWaitForASlowSuccessor(t *testing.T) {
+	r, public := amongPhones(t, 34)
+	r.arcs[0].bytes = 100 * copyRate
+	public[3].SetMetered(true)
+	r.Run(time.Minute)
+	require.False(t, r.arcs[0].Has(public[3].ID))
+	settled := r.Elapsed()
+	r.Run(20 * time.Minute)
+	require.Zero(t, r.mostChanges(settled))
+}
