@@ -30,4 +30,8 @@ Those are single runs of `TestOneListCanUseMostOfAQuotaAndThenAnother`, on `comm
 
 **What failed.** Lenders that answered while other loans were pending were dropped, and a second list on two arcs got 56%. They are now kept in case those loans fail.
 
+An arc that had borrowed for its remembered requests left others to say that the quota was used, on which an import gives up. The client now says that waiting will help (`TestFullSaysSoIfRoomIsOnlyLentForRememberedRequests`).
+
+**What is left.** The very last of a quota depends on how the loans fell: [R121](bug-R121-last-of-a-quota.md). A snapshot's copies get no loans, and must fit the arc's allowance.
+
 **Also.** The refusal for overhead said that requests are forgotten after 90 minutes. It is 91 or more, and rules 5 say so. `TestAnOverdraftSaysHowLongRequestsAreKept` checks both wordings.

@@ -47,6 +47,8 @@ type search struct {
 	// spent are the borrowers that have been found to have nothing to repay with.
 	spent         []wire.ID
 	gained, ended bool
+	// passing is whether another arc has room that remembered requests take up for now.
+	passing bool
 }
 
 // borrow looks for room for a run, and then calls its borrowed.
@@ -87,6 +89,7 @@ func (s *search) do(ops []wire.Op, timeout time.Duration, done func(Outcome)) {
 func (s *search) ask(group wire.ID, done func(wire.OpResult)) {
 	s.do(txn.AskRoom(group), askTime, func(o Outcome) {
 		if o.Code == Committed {
+			s.passing = s.passing || o.Results[0].Version > leastLoan && !s.holds(group)
 			done(o.Results[0])
 		} else {
 			done(wire.OpResult{})
@@ -207,7 +210,7 @@ func (s *search) end(roomy bool) {
 	delete(s.searches, s.arc)
 	for _, r := range s.waiting {
 		if r.done != nil {
-			r.borrowed(s.gained, roomy)
+			r.borrowed(s, roomy)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package commit
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
@@ -117,4 +120,34 @@ func TestLoansFollowTheirGroupThroughASplit(t *testing.T) {
 	w.arcAt(name.Position(w.Grant.Card.App)).Commit()
 	require.Equal(t, before-quota/8, owed(), "only the arc's own share is halved")
 	require.Greater(t, w.fill(d, quota/40, func(int) wire.Name { return name }), quota/4)
+}
+
+// An import waits for such room, and gives up on any other.
+func TestFullSaysSoIfRoomIsOnlyLentForRememberedRequests(t *testing.T) {
+	w := quotaWorld(t, 1, 16_000_000)
+	d, x, y := w.newDriver(), w.NameIn(w.arcs[0].Context.Arc, 0), w.NameIn(w.arcs[1].Context.Arc, 0)
+	value := make(wire.Blob, 1_000_000)
+	for i := 0; w.await(d, host.NewID(w), timeout, wire.Op{Kind: wire.OpPut, Name: x, Value: value}, get(x)).Code == Committed; i++ {
+		require.Less(t, i, 20)
+	}
+	large := []wire.Op{{Kind: wire.OpAppend, Name: y, Value: value}, {Kind: wire.OpAppend, Name: y, Value: value}}
+	outcome := w.await(d, wire.ID{1}, timeout, large...)
+	require.Equal(t, Full, outcome.Code)
+	require.True(t, txn.FullOfRequests(outcome.Detail), outcome.Detail)
+	w.pass(2 * time.Hour)
+	require.Equal(t, Committed, w.await(d, wire.ID{1}, timeout, large...).Code)
+}
+
+// Loans have records, and leave crumbs, which differ from one writing of the same keys to the next.
+func TestKeysThatFilledAQuotaWithLoansFitItAgain(t *testing.T) {
+	if openbug.Fails(t, "R121") {
+		return
+	}
+	var fitted []int
+	for seed := range uint64(4) {
+		w := quotaWorld(t, 6, 2_000_000)
+		w.random = rand.New(rand.NewPCG(seed, 1))
+		fitted = append(fitted, w.fill(w.newDriver(), 2_000, func(i int) wire.Name { return list(i + 1) }))
+	}
+	require.Equal(t, slices.Min(fitted), slices.Max(fitted))
 }

@@ -246,24 +246,32 @@ var finalCodes = map[wire.Verdict]Code{
 }
 
 // fail ends the run with a final no.
-func (r *run) fail(d *courier.Delivery) {
+func (r *run) fail(d *courier.Delivery, detail string) {
 	result := resultOf(d)
 	if r.doubt && result.Verdict != wire.VerdictCheckFailed && result.Verdict != wire.VerdictWrongKind {
-		r.turnAway(finalCodes[result.Verdict], result.Detail) // no arc remembers this no, so it stops no earlier attempt
+		r.turnAway(finalCodes[result.Verdict], detail) // no arc remembers this no, so it stops no earlier attempt
 		return
 	}
-	r.finish(Outcome{Code: finalCodes[result.Verdict], Detail: result.Detail, Proofs: []courier.Delivery{*d}})
+	r.finish(Outcome{Code: finalCodes[result.Verdict], Detail: detail, Proofs: []courier.Delivery{*d}})
 }
 
 // borrowed sends the request again if its arc has gained room, or once if it seems to have had enough.
-func (r *run) borrowed(gained, roomy bool) {
-	full := r.full
-	if r.full = nil; !gained && (!roomy || r.triedRoom) {
-		r.fail(full)
+func (r *run) borrowed(s *search, roomy bool) {
+	if !s.gained && (!roomy || r.triedRoom) {
+		r.failFull(s)
 		return
 	}
-	r.triedRoom, r.floor = !gained, max(r.txn.Deadline, resultOf(full).Floor)
+	r.triedRoom, r.floor, r.full = !s.gained, max(r.txn.Deadline, resultOf(r.full).Floor), nil
 	r.prepare()
+}
+
+// failFull says whether waiting may help, which the arc that refused cannot know.
+func (r *run) failFull(s *search) {
+	if s.passing {
+		r.fail(r.full, txn.FullOfRequestsDetail())
+	} else {
+		r.fail(r.full, resultOf(r.full).Detail)
+	}
 }
 
 func (r *run) refused(d *courier.Delivery) {
@@ -275,7 +283,7 @@ func (r *run) refused(d *courier.Delivery) {
 		return
 	}
 	if _, final := finalCodes[result.Verdict]; final {
-		r.fail(d)
+		r.fail(d, result.Detail)
 		return
 	}
 	switch {
@@ -322,11 +330,11 @@ func merge(votes []courier.Delivery, t *wire.Txn) []wire.OpResult {
 
 func (r *run) timeOut(silent []courier.Progress) {
 	outcome := Outcome{Code: Unavailable, Detail: "the timeout came before the next attempt could be sent; try a longer one"}
-	if r.full != nil && !r.searches[resultOf(r.full).Arc.Arc].gained {
-		r.fail(r.full)
-		return
-	}
 	if r.full != nil {
+		if s := r.searches[resultOf(r.full).Arc.Arc]; !s.gained {
+			r.failFull(s)
+			return
+		}
 		outcome.Detail = "the app's quota was still being moved to the key's arc at the timeout; try again"
 	} else if r.host.Elapsed() < r.busyUntil {
 		outcome.Detail = "other transactions kept the keys busy until the timeout; try again, or with a longer timeout"

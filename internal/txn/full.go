@@ -3,4 +3,9 @@ package txn
 import "strings"
 
 // FullOfRequests reports whether the text of a `full` error says that room will come by waiting.
-func FullOfRequests(message string) bool { return strings.Contains(message, overdraftUsed.detail) }
+func FullOfRequests(message string) bool {
+	return strings.Contains(message, overdraftUsed.detail) || strings.Contains(message, beforeRules5[overdraftUsed])
+}
+
+// FullOfRequestsDetail is such a text.
+func FullOfRequestsDetail() string { return overdraftUsed.detail }

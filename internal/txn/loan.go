@@ -29,8 +29,9 @@ const (
 var cannotLend = failure{wire.VerdictFull, "that much of the app's quota cannot be moved between these arcs"}
 
 // AskRoom is the op that asks the arc of a group about the app's quota. Its result has the bytes that
-// are left there in Number, which may be negative, and the parts that the arc may lend in Item. More
-// is whether it takes part in loans now, and Keys are some that the group has made.
+// are left there in Number, which may be negative, and the parts that the arc may lend in Item. Version is
+// the bytes that forgetting will add. More is whether it takes part in loans now, and Keys are some
+// that the group has made.
 func AskRoom(group wire.ID) []wire.Op {
 	return []wire.Op{{Kind: wire.OpLend, Name: wire.Name{Group: group}}}
 }
@@ -151,7 +152,8 @@ func (p *part) lendable() int64 {
 // tellRoom answers AskRoom. What it calls free leaves some of the overdraft for the writes to come.
 func (p *part) tellRoom(c *cell) wire.OpResult {
 	u := p.usageOf(p.txn.App)
-	result := wire.OpResult{Number: p.allowance() - u.keyBytes() - max(u.overhead.Reserved, u.overhead.Bytes-writeOverdraft*3/4)}
+	left, passing := p.allowance()-u.keyBytes()-u.overhead.Reserved, max(u.overhead.Bytes-writeOverdraft*3/4-u.overhead.Reserved, 0)
+	result := wire.OpResult{Number: left - passing, Version: uint64(max(min(passing, left), 0))}
 	if result.More = p.dealsInLoans(); !result.More {
 		return result
 	}

@@ -148,6 +148,8 @@ func TestAnOverdraftSaysHowLongRequestsAreKept(t *testing.T) {
 		a.Become(a.Grant.Card.App, 2<<20)
 		a.do(put(x, megabyte))
 		a.until(9, func(int) wire.Txn { return a.request(get(x), put(x, megabyte)) })
-		require.Contains(t, resultOf(a.expect(wire.VerdictFull, a.request(get(x), put(x, megabyte)))).Detail, words)
+		detail := resultOf(a.expect(wire.VerdictFull, a.request(get(x), put(x, megabyte)))).Detail
+		require.Contains(t, detail, words)
+		require.True(t, txn.FullOfRequests(detail))
 	}
 }
