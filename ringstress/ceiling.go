@@ -27,7 +27,8 @@ func init() {
 		flags.IntVar(&s.arcPeers, "arc-peers", 16, "1 makes several arcs")
 		flags.DurationVar(&s.wan.delay, "delay", 0, "one way; peers then use UDP")
 		copyMB := flags.Int("copy", 1000, "MB in the arc that a newcomer copies, or 0")
-		clients, apps := flags.Int("clients", 300, "in the bursts, or 0"), flags.Int("apps", 8, "")
+		clients, apps := flags.Int("clients", 300, "in the bursts, or 0"), flags.Int("apps", 16, "")
+		rounds := flags.Int("rounds", 2, "of each burst")
 		return func() bool {
 			s.hosts = s.wan.delay > 0
 			c := &ceiling{ring: newRing("ceiling", s), held: true}
@@ -36,7 +37,7 @@ func init() {
 				c.copies(*copyMB)
 			}
 			if *clients > 0 {
-				c.bursts(*clients, *apps)
+				c.bursts(*clients, *apps, *rounds)
 			}
 			return c.held && len(c.crashes) == 0
 		}
@@ -107,7 +108,7 @@ func (c *ceiling) copies(megabytes int) {
 	})
 }
 
-func (c *ceiling) bursts(clients, apps int) {
+func (c *ceiling) bursts(clients, apps, rounds int) {
 	ctx, value := context.Background(), noise(1_000_000)
 	files, dbs := make([]string, apps), make([]*ringcohort.Client, clients)
 	for i := range files {
@@ -122,8 +123,10 @@ func (c *ceiling) bursts(clients, apps int) {
 	burst := func(name string, request func(db *ringcohort.Client, i int) error) {
 		c.during(name, func(m *meter) {
 			parallel(3*clients, 3*clients, func(i int) {
-				due := now()
-				m.note(due, request(dbs[i%clients], i%clients))
+				for range rounds {
+					due := now()
+					m.note(due, request(dbs[i%clients], i%clients))
+				}
 			})
 		})
 	}

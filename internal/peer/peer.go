@@ -90,6 +90,7 @@ func Run(ctx context.Context, options Options) error {
 	if debug.SetMemoryLimit(-1) == math.MaxInt64 { // unless GOMEMLIMIT has set one
 		debug.SetMemoryLimit(transport.ThisMachine().HeapBytes())
 	}
+	returnLargeBlocks()
 	p, err := Start(options)
 	if err != nil {
 		return err
