@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
@@ -157,4 +158,37 @@ func TestADeviceThatMayOnlyReadExportsWithoutHoldingWriters(t *testing.T) {
 		require.NoError(t, err)
 	}}
 	require.EqualValues(t, 300, money(t, exportRing(t, app)))
+}
+
+func TestASnapshotLastsThroughAHandoff(t *testing.T) {
+	ring := peertest.Start(t, peertest.Config{Peers: 5, Depth: new(uint8(0))})
+	db, err := ringcohort.Connect(ring.App, ringcohort.Timeout(time.Minute))
+	require.NoError(t, err)
+	defer db.Close()
+	ctx, calls := t.Context(), 0
+	put := func(value string) {
+		_, err := db.Put(ctx, "key", []byte(value))
+		require.NoError(t, err)
+	}
+	index := func(voter string) int {
+		return slices.IndexFunc(ring.Running, func(p *peer.Peer) bool { return p != nil && p.Status().ID.String() == voter })
+	}
+	put("old")
+	require.NoError(t, db.View(ctx, func(s ringcohort.Snapshot) error {
+		calls++
+		require.Equal(t, 1, calls)
+		put("new")
+		before, err := db.Locate(ctx, "key")
+		require.NoError(t, err)
+		ring.Running[index(before.Cohort[0])].Leave()
+		require.Eventually(t, func() bool {
+			now, err := db.Locate(ctx, "key")
+			return err == nil && len(now.Cohort) == 4 && !slices.Contains(now.Cohort, before.Cohort[0])
+		}, 2*time.Minute, 100*time.Millisecond)
+		put("newer")
+		require.NoError(t, ring.Stop(index(before.Cohort[1]))) // so the newcomer must sign, from its copy
+		got, err := s.Get(ctx, "key")
+		require.Equal(t, "old", string(got.Value))
+		return err
+	}))
 }

@@ -249,3 +249,16 @@ func TestWhoMayPin(t *testing.T) {
 	a.Cohort.Rules = 4
 	require.ErrorContains(t, a.Admit(a.Vote(hold)), "no pins", "a voter of the last release would refuse the block")
 }
+
+func TestAPinEndsRatherThanMakeOneBlockCopyWithoutBound(t *testing.T) {
+	a := newArc(t, ring.Arc{})
+	var deletes []wire.Op
+	for i := range 50 {
+		a.do(put(a.NameIn(ring.Arc{}, i), strings.Repeat("v", 1<<20)))
+		deletes = append(deletes, wire.Op{Kind: wire.OpDelete, Name: a.NameIn(ring.Arc{}, i)})
+	}
+	label := a.pin(1)
+	a.do(deletes...)
+	require.False(t, a.pinLasts(label))
+	require.Less(t, a.pinBytes(), 45<<20)
+}
