@@ -1,6 +1,9 @@
 package blocklog
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A log keeps between one and two segments of committed blocks, for holders that lag.
 const (
@@ -33,8 +36,12 @@ func (l *Log) SegmentFull(now time.Duration) bool {
 		now-s.began > burstLife && uint64(s.earlierBytes+s.bytes) > max(burstBytes, l.root.Tally.Bytes/burstDivisor)
 }
 
-// Prune starts a new segment and drops those before the last, but no block above pinned.
+// Prune starts a new segment and drops those before the last, but no block above pinned. It drops none while
+// the epoch is about to end, however long that takes: they may be the next voters' only way in.
 func (l *Log) Prune(pinned uint64, now time.Duration) {
+	if slices.ContainsFunc(l.pending, func(b *Block) bool { return b.Heirs != nil }) {
+		return
+	}
 	s, keep := &l.segment, min(l.segment.height, pinned)
 	if keep != s.pruned { // an idle arc leaves the store alone
 		l.disk.Write(nil, l.journal.between(blockRecord, 0, keep+1), l.journal.between(certRecord, 0, keep))

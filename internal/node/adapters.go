@@ -153,7 +153,7 @@ func (n holdings) Copying(arc ring.Arc) (done, total uint64, ok bool) {
 
 func (n holdings) Unlearn(arc ring.Arc) {
 	for _, h := range n.overlapping(arc) {
-		if h.arc() == arc && !n.hasPlaceIn(h) { // each half of an arc that has split has a visit of its own
+		if h.arc() == arc && !n.hasPlaceIn(h) && !n.mayBeSeated(h) { // each half of an arc that has split has a visit of its own
 			n.drop(h, h.cohort.Cohort)
 		}
 	}

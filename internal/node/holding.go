@@ -31,6 +31,9 @@ type holding struct {
 	backfill *blocksync.Inquiry
 	// invited is when enough voters last asked the peer to copy the arc, or when this was first looked at.
 	invited time.Duration
+	// out is whether the arc lacked a super-majority when that was last looked at, and unsureUntil is a while after it last did.
+	out         bool
+	unsureUntil time.Duration
 	// unscrubbed is set if the last audit came to no verdict.
 	unscrubbed bool
 	// watched is the coordinator that the overlay was last told of.
@@ -150,6 +153,7 @@ func (n *Node) settleHoldings() {
 		if r != nil {
 			coordinator = r.Coordinator()
 			n.redirect(r.Displaced(), h.cohort)
+			n.noteOutage(h)
 		}
 		if coordinator != h.watched {
 			h.watched = coordinator

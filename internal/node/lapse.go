@@ -89,8 +89,9 @@ func (n *Node) noticeSleep() {
 	}
 }
 
-// reviewSeats lets seats lapse, takes them up again, and stamps the arcs that are in working order.
-func (n *Node) reviewSeats() {
+// drowsy reports whether the peer has just slept. One that has been running all along can believe what it
+// sees, whatever its clock has done.
+func (n *Node) drowsy() bool {
 	uptime := n.Host.Elapsed()
 	if n.Uptime != nil {
 		uptime = n.Uptime()
@@ -98,9 +99,14 @@ func (n *Node) reviewSeats() {
 	if !n.lapses.looked.IsZero() && (uptime-n.lapses.uptime).Abs() > wakeTime {
 		n.lapses.drowsyUntil = uptime + wakeTime
 	}
-	// A peer that has been running all along can believe what it sees, whatever its clock has done.
-	awake := uptime >= n.lapses.drowsyUntil
-	n.lapses.looked, n.lapses.uptime = n.Host.Now(), uptime
+	n.lapses.uptime = uptime
+	return uptime < n.lapses.drowsyUntil
+}
+
+// reviewSeats lets seats lapse, takes them up again, and stamps the arcs that are in working order.
+func (n *Node) reviewSeats() {
+	awake := !n.drowsy()
+	n.lapses.looked = n.Host.Now()
 	earlier := n.lapses.rolls
 	n.lapses.rolls = map[wire.Hash]*roll{}
 	for _, h := range n.holdings {
