@@ -27,7 +27,7 @@ func (n *Node) reconcile(at ring.Position, from wire.Key) {
 	if slices.ContainsFunc(older, func(h *holding) bool { return !newest.Outranks(h.cohort.Cohort) }) {
 		return
 	}
-	if len(older) == 0 && newest.Has(n.self) {
+	if len(older) == 0 && newest.Has(n.self) && (!n.planner.TooFar(newest.Arc.Arc) || holdings{n}.Keeps(newest.Arc.Arc)) {
 		n.copyAfresh(newest)
 	}
 	for _, h := range older {

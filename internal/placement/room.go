@@ -36,3 +36,10 @@ func (o *offer) usableBytes() uint64 {
 // UsableBytes is how much this peer's arcs may take together. A budget that has fallen below what they
 // have does not count, since they cannot shrink to fit it.
 func (p *Planner) UsableBytes() uint64 { return p.offer.usableBytes() }
+
+// TooFar reports whether an arc lies beyond twice the most that this peer may offer. Only a captured cohort,
+// or one that has yet to notice a far larger ring, would have it as a member.
+func (p *Planner) TooFar(arc ring.Arc) bool {
+	size := p.overlay.Size()
+	return size.Known && !Covers(p.position, 2*max(reachCap(p.settings(), size.Peers), p.offer.reach()), arc)
+}

@@ -1,7 +1,6 @@
 package steward
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -31,10 +30,10 @@ const (
 	// maxProofBytes bounds a draft's proofs, and anchorsAtOnce the anchors whose lineages are in memory.
 	maxProofBytes = 64 << 20
 	anchorsAtOnce = 256
-	// maxParts bounds the arcs under one anchor, since a captured arc can split without end. One that is
-	// silent takes long, and counts as silentParts.
-	maxParts    = 1 << 13
-	silentParts = 32
+	// A captured arc can split without end. So a survey looks maxSplits below an anchor, and asks about
+	// maxSilent arcs there that do not answer.
+	maxSplits = 13
+	maxSilent = (maxSplits + 1) * (arcsAtOnce + 1)
 )
 
 // surveyPlan says what a survey is for. It asks no arc that none of this needs.
@@ -158,15 +157,8 @@ func (s *surveyor) find(old wire.Anchor, parts []part) (f finding) {
 			f.proofs = append(f.proofs, *proved.Proof(s.trust, s.trust.Charter().Serial, wire.Hash{}))
 		}
 	}
-	served := slices.Clone(f.anchors)
-	for _, first := range firsts {
-		if old.Arc.Covers(first.Arc.Arc) && !slices.Contains(f.anchors, first) &&
-			!slices.ContainsFunc(served, func(a wire.Anchor) bool { return a.Arc.Overlaps(first.Arc.Arc) }) {
-			f.anchors = append(f.anchors, first)
-		}
-	}
-	slices.SortFunc(f.anchors, func(a, b wire.Anchor) int { return cmp.Compare(a.Arc.Start, b.Arc.Start) })
-	if !tile(f.anchors, old.Arc.Arc) {
+	// A captured arc's path may leave a gap. It then keeps its own first cohort, and holds back no other.
+	if f.anchors = cover(old.Arc.Arc, f.anchors, firsts); f.anchors == nil {
 		f.anchors, f.proofs = []wire.Anchor{old}, nil
 	}
 	return f
@@ -176,16 +168,25 @@ func (s *surveyor) isLost(cohort *lineage.Proved) bool {
 	return s.revival != nil && cohort != nil && cohort.Arc == s.revival.Lost.Arc && cohort.Generation == s.revival.Lost.Generation
 }
 
-// tile reports whether anchors, in order, cover an arc exactly once.
-func tile(anchors []wire.Anchor, arc ring.Arc) bool {
-	next := arc.Start
-	for _, anchor := range anchors {
-		if anchor.Arc.Start != next || !arc.Covers(anchor.Arc.Arc) {
-			return false
-		}
-		next = anchor.Arc.Last() + 1
+// cover gives anchors, in order, that cover an arc exactly once, or nil. It takes the first cohort of a part
+// where those that serve will not do.
+func cover(arc ring.Arc, served, firsts []wire.Anchor) []wire.Anchor {
+	outside := func(a wire.Anchor) bool { return !arc.Covers(a.Arc.Arc) }
+	exact := func(a wire.Anchor) bool { return a.Arc.Arc == arc }
+	served, firsts = slices.DeleteFunc(slices.Clone(served), outside), slices.DeleteFunc(slices.Clone(firsts), outside)
+	if i := slices.IndexFunc(served, exact); i >= 0 {
+		return served[i : i+1]
 	}
-	return len(anchors) > 0 && next == arc.Last()+1
+	if len(served) > 0 {
+		halves := arc.Halves()
+		if lower, upper := cover(halves[0], served, firsts), cover(halves[1], served, firsts); lower != nil && upper != nil {
+			return slices.Concat(lower, upper)
+		}
+	}
+	if i := slices.IndexFunc(firsts, exact); i >= 0 {
+		return firsts[i : i+1]
+	}
+	return nil
 }
 
 // halvesOnPath names both cohorts that each split on the way to a cohort began.
@@ -201,24 +202,44 @@ func halvesOnPath(cohort *lineage.Proved) (firsts []wire.Anchor) {
 	return firsts
 }
 
-// partsOf lists the arcs that one has split into. If they are too many, it gives the whole as silent.
-func (s *surveyor) partsOf(ctx context.Context, whole ring.Arc) (parts []part) {
+// partsOf lists the arcs that one has split into.
+func (s *surveyor) partsOf(ctx context.Context, whole ring.Arc) []part {
+	return s.explore(whole, func(arc ring.Arc) part { return s.ask(ctx, arc) })
+}
+
+// explore gives as silent whatever lies too deep, or among too many silent arcs. A narrower stretch may have
+// fewer of those, by more than are asked at once, so a captured one leaves the rest to be asked.
+func (s *surveyor) explore(whole ring.Arc, ask func(ring.Arc) part) (parts []part) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	var count atomic.Int64
+	silent := map[ring.Arc]int{}
+	worthAsking := func(arc ring.Arc) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		for splits := range arc.Depth - whole.Depth + 1 {
+			if silent[ring.ArcAt(arc.Start, whole.Depth+splits)] >= maxSilent-int(splits)*(arcsAtOnce+1) {
+				return false
+			}
+		}
+		return true
+	}
 	var explore func(arc ring.Arc)
 	explore = func(arc ring.Arc) {
 		s.slots <- struct{}{}
-		p := part{arc: arc}
-		if count.Add(1) <= maxParts {
-			if p = s.ask(ctx, arc); p.named == nil {
-				count.Add(silentParts)
-			}
+		defer func() { <-s.slots }()
+		p, asked := part{arc: arc}, worthAsking(arc)
+		if asked {
+			p = ask(arc)
 		}
-		<-s.slots
+		if p.arc.Depth > whole.Depth+maxSplits {
+			p = part{arc: ring.ArcAt(p.arc.Start, whole.Depth+maxSplits)}
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		parts = append(parts, p)
+		for depth := whole.Depth; asked && p.named == nil && depth <= p.arc.Depth; depth++ {
+			silent[ring.ArcAt(p.arc.Start, depth)]++
+		}
 		for arc != p.arc {
 			halves := arc.Halves()
 			if halves[1].Covers(p.arc) {
@@ -229,9 +250,7 @@ func (s *surveyor) partsOf(ctx context.Context, whole ring.Arc) (parts []part) {
 		}
 	}
 	explore(whole)
-	if all.Wait(); count.Load() > maxParts {
-		return []part{{arc: whole}}
-	}
+	all.Wait()
 	return parts
 }
 

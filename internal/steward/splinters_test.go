@@ -1,0 +1,74 @@
+package steward
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/courier/couriertest"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// splitRing has an anchor whose arc has since split, and whose first half is captured.
+func splitRing() (s *surveyor, old wire.Anchor, captured, honest *couriertest.Cohort) {
+	r := couriertest.New()
+	parent := r.Cohorts[0]
+	halves := parent.Arc.Halves()
+	heirs := parent.HandOver(parent.Peers, halves[:]...)
+	return &surveyor{visit: &visit{trust: r.Trust}, slots: make(chan struct{}, arcsAtOnce)}, parent.Anchor(), heirs[0], heirs[1]
+}
+
+func serving(c *couriertest.Cohort) part {
+	return part{arc: c.Arc.Arc, cohort: c.Proved, named: c.Proved}
+}
+
+func TestACapturedArcThatSplitsWithoutEndHoldsBackNoOtherAnchor(t *testing.T) {
+	for name, depth := range map[string]uint8{"into silent parts": 13, "into the narrowest": ring.MaxDepth} {
+		t.Run(name, func(t *testing.T) {
+			s, old, captured, honest := splitRing()
+			var asks atomic.Int64
+			parts := s.explore(old.Arc.Arc, func(arc ring.Arc) part {
+				if asks.Add(1); captured.Arc.Contains(arc.Start) {
+					return part{arc: ring.ArcAt(arc.Start, depth)}
+				}
+				return serving(honest)
+			})
+			require.Equal(t, []wire.Anchor{captured.Anchor(), honest.Anchor()}, s.find(old, parts).anchors)
+			require.Less(t, asks.Load(), int64(maxSilent))
+		})
+	}
+}
+
+func TestACapturedArcThatLeavesAGapHoldsBackNoOtherAnchor(t *testing.T) {
+	s, old, captured, honest := splitRing()
+	halves := captured.Arc.Halves()
+	parts := []part{serving(captured.HandOver(captured.Peers, halves[0])[0]), {arc: halves[1]}, serving(honest)}
+	f := s.find(old, parts)
+	require.Equal(t, []wire.Anchor{captured.Anchor(), honest.Anchor()}, f.anchors)
+	proved := map[wire.Anchor]bool{}
+	require.NoError(t, addProved(proved, s.trust, f.proofs))
+	require.False(t, slices.ContainsFunc(f.anchors, func(a wire.Anchor) bool { return !proved[a] }), "a signer would refuse it")
+}
+
+// The ring has 16 peers, and no data.
+func TestACapturedArcCannotSwellACheckpoint(t *testing.T) {
+	if openbug.Fails(t, "R152") {
+		return
+	}
+	const splinters = 128
+	s, old, captured, honest := splitRing()
+	open := []*couriertest.Cohort{captured}
+	for range splinters - 1 {
+		halves := open[0].Arc.Halves()
+		open = append(open[1:], open[0].HandOver(captured.Peers, halves[:]...)...)
+	}
+	parts := []part{serving(honest)}
+	for _, c := range open {
+		parts = append(parts, serving(c))
+	}
+	require.Less(t, len(s.find(old, parts).anchors), splinters)
+}
