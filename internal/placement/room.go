@@ -41,5 +41,5 @@ func (p *Planner) UsableBytes() uint64 { return p.offer.usableBytes() }
 // or one that has yet to notice a far larger ring, would have it as a member.
 func (p *Planner) TooFar(arc ring.Arc) bool {
 	size := p.overlay.Size()
-	return size.Known && !Covers(p.position, 2*max(reachCap(p.settings(), size.Peers), p.offer.reach()), arc)
+	return size.Known && !Covers(p.position, 2*reachCap(p.settings(), size.Peers), arc)
 }

@@ -285,6 +285,6 @@ func TestACapturedArcCannotEnlistPeersFarFromIt(t *testing.T) {
 	r := newCapturedRing(t, 1, 240, wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}, 2)
 	r.enlist()
 	for _, holder := range r.holders {
-		require.Nil(t, holder.Holding(r.captured.Arc.Start))
+		require.True(t, holder.Holding(r.captured.Arc.Start) == nil, "it offers %v, and estimates %v peers", holder.Node.Status().Reach, holder.Node.Status().SizeEstimate)
 	}
 }
