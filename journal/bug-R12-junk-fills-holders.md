@@ -14,7 +14,7 @@ handoff, pile up uncommitted blocks, and have one small message read any amount.
 - A fetched block must be within the voters' bounds on work and on what is uncommitted, and a chain is left after 128 MiB of reading. An heir cannot go back to rules that had no such bound.
 - A peer keeps 32 slivers in the width that an arc should have, and 16 archives of an arc.
 
-**Tests.** `TestACapturedArcsJunkCannotFillAnother`, `liars/captured_room_test.go` and `internal/room`. The searching liar has junk and splits among its moves.
+**Tests.** `TestACapturedArcsJunkCannotFillAnother`, `TestAnHonestArcThatFillsItsRoomGoesOnServing`, `liars/captured_room_test.go` and `internal/room`. The searching liar has junk and splits among its moves.
 
 **Cost.** An honest arc that is far larger than a peer's others is shed or `full` sooner: at 75% of what it could take before beside one empty arc, and 56% beside three.
 A holder that is past its room by the sixteenth falls behind until it has more, and then counts as absent. Each change in a fetched block costs one more read, and an arc is read through once after a start, when it has taken a 256th of the budget in that way.
