@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,9 @@ const (
 	// A first try may hold writes back for leastHold, beyond holdTrips times what it took to reach every arc.
 	leastHold = 2 * time.Second
 	holdTrips = 4
+	// An arc that has lost a pin borrows firstRoom for the next, and then roomGrowth times as much each time.
+	firstRoom  = 8 << 20
+	roomGrowth = 6
 	// arcsAtOnce keeps well within maxLinks.
 	arcsAtOnce = 512
 )
@@ -35,6 +39,7 @@ type Snapshot interface {
 // app's writes back for a few round trips, so it needs a card that may write to the whole app.
 // read is called again, with a later instant, if an arc gave the state up.
 func (c *Client) View(ctx context.Context, read func(Snapshot) error) (err error) {
+	room := int64(firstRoom)
 	for try := range pinTries {
 		s := &snapshot{Client: c}
 		if err := s.findArcs(ctx); err != nil {
@@ -49,13 +54,22 @@ func (c *Client) View(ctx context.Context, read func(Snapshot) error) (err error
 		began = time.Now()
 		err = s.pin(ctx, hold)
 		held, again := time.Since(began), errors.Is(err, ErrUnavailable)
+		var lost client.Pins
 		if err == nil {
 			err = read(s)
-			again = errors.Is(err, client.ErrPinLost)
+			if again = errors.Is(err, client.ErrPinLost); again {
+				lost = s.lost(ctx)
+			}
 		}
 		s.unpin(ctx)
-		if !again {
+		if !again || try == pinTries-1 {
 			break
+		}
+		for _, pin := range lost {
+			_, _ = s.step(ctx, pin, 0, room) // whatever it has borrowed may be enough
+		}
+		if lost != nil {
+			room *= roomGrowth
 		}
 		pause(ctx, held) // the writers' turn
 	}
@@ -110,6 +124,18 @@ func (s *snapshot) unpin(ctx context.Context) {
 	_ = s.move(ctx, wire.PinEnded, 0)
 }
 
+// lost lists the pins that arcs have ended.
+func (s *snapshot) lost(ctx context.Context) client.Pins {
+	_ = s.move(ctx, wire.PinReleased, 0) // it fails for just those, and notes their phase
+	return slices.DeleteFunc(slices.Clone(s.pins), func(pin client.Pin) bool { return pin.Phase != wire.PinEnded })
+}
+
+func (s *snapshot) step(ctx context.Context, pin client.Pin, want wire.PinPhase, amount int64) (client.Pin, error) {
+	return call(ctx, s.Client, "", func(timeout time.Duration, done func(client.Pin, error)) func() {
+		return s.core.MovePin(pin, want, amount, timeout, done)
+	})
+}
+
 // move takes every arc's pin to a phase.
 func (s *snapshot) move(ctx context.Context, want wire.PinPhase, hold time.Duration) error {
 	var group errgroup.Group
@@ -122,10 +148,7 @@ func (s *snapshot) move(ctx context.Context, want wire.PinPhase, hold time.Durat
 
 func (s *snapshot) moveOne(ctx context.Context, pin *client.Pin, want wire.PinPhase, hold time.Duration) error {
 	for wait := quickPoll; ; wait = min(2*wait, slowPoll) {
-		before := *pin
-		after, err := call(ctx, s.Client, "", func(timeout time.Duration, done func(client.Pin, error)) func() {
-			return s.core.MovePin(before, want, hold, timeout, done)
-		})
+		after, err := s.step(ctx, *pin, want, hold.Milliseconds())
 		if err != nil || want == wire.PinEnded {
 			return err
 		}

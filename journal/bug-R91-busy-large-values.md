@@ -11,3 +11,6 @@
 **Cost.** Each value is kept once more while the export reads, and beyond 2 MiB the quota must have room for that.
 
 **What failed.** Nothing else was tried.
+
+**With loans.** An arc that has borrowed has little to spare, so its pin ended though the quota was free elsewhere. The reader now has such an arc borrow before its next try: `TestASnapshotUsesQuotaThatOtherArcsHaveFree`.
+An export whose snapshots all lack room goes on to the old rounds, which may still succeed.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
@@ -149,9 +148,9 @@ func (x *exporter) readSnapshot(ctx context.Context, v viewer) error {
 	})
 }
 
-// refusesSnapshots picks the errors that come before any is read: of old peers, a device that may only read, or an app with no room.
+// refusesSnapshots picks the errors that rounds may not meet: of old peers, a device that may only read, or an app with no room.
 func refusesSnapshots(err error) bool {
-	return errors.Is(err, client.ErrNoPins) || errors.Is(err, ringcohort.ErrDenied) || errors.Is(err, ringcohort.ErrFull)
+	return errors.Is(err, ringcohort.ErrUnavailable) || errors.Is(err, ringcohort.ErrDenied) || errors.Is(err, ringcohort.ErrFull)
 }
 
 // readAtOnce reads keys in one transaction, and returns those that it read: none, if they are too

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
@@ -34,7 +33,7 @@ func (b *busy) Scan(ctx context.Context, cursor string, limit int) (ringcohort.P
 
 func (b *busy) View(ctx context.Context, read func(ringcohort.Snapshot) error) error {
 	if b.oldPeers {
-		return client.ErrNoPins
+		return ringcohort.ErrUnavailable
 	}
 	return b.Client.View(ctx, func(s ringcohort.Snapshot) error {
 		b.write(b.scans)

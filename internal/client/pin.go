@@ -14,13 +14,8 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Causes of an Error.
-var (
-	// ErrNoPins means that an arc's rules have none.
-	ErrNoPins = errors.New("an arc still runs the last release's rules")
-	// ErrPinLost means that an arc has given up a pinned state.
-	ErrPinLost = errors.New("the pinned state is gone")
-)
+// ErrPinLost, as an Error's Cause, means that an arc has given up a pinned state.
+var ErrPinLost = errors.New("the pinned state is gone")
 
 // Pin is what a reader knows of its wire.Pin in one arc.
 type Pin struct {
@@ -68,7 +63,7 @@ func (c *Client) ArcToPin(at ring.Position, timeout time.Duration, done func(rin
 		func(found func(courier.Delivery)) *courier.Errand { return c.courier.Locate(at, true, found) },
 		func(d courier.Delivery) (ring.Arc, error) {
 			if !txn.TakesPins(d.Cohort.Rules) {
-				return ring.Arc{}, &Error{Code: CodeUnavailable, Message: ErrNoPins.Error(), Cause: ErrNoPins}
+				return ring.Arc{}, Errorf(CodeUnavailable, "arc %v still runs the last release's rules", d.Cohort.Arc.Arc)
 			}
 			return d.Cohort.Arc.Arc, nil
 		}, done)
@@ -78,9 +73,9 @@ func (c *Client) ArcToPin(at ring.Position, timeout time.Duration, done func(rin
 func (c *Client) App() wire.ID { return c.grant.Card.App }
 
 // MovePin asks an arc to take a pin towards a phase, and gives the pin as it then is. It has ended
-// if the arc has split, or has fixed another state than before.
-func (c *Client) MovePin(pin Pin, want wire.PinPhase, hold, timeout time.Duration, done func(Pin, error)) (cancel func()) {
-	op := wire.Op{Kind: wire.OpPin, Name: pin.Name, Item: pin.ID, Limit: uint32(want), Amount: hold.Milliseconds()}
+// if the arc has split, or has fixed another state than before. amount is the wire.OpPin's.
+func (c *Client) MovePin(pin Pin, want wire.PinPhase, amount int64, timeout time.Duration, done func(Pin, error)) (cancel func()) {
+	op := wire.Op{Kind: wire.OpPin, Name: pin.Name, Item: pin.ID, Limit: uint32(want), Amount: amount}
 	call := commit.CallNow(c.host)
 	call.NewID = true
 	return c.driver.RunSince(call, host.NewID(c.host), nil, []wire.Op{op}, timeout, func(outcome commit.Outcome) {

@@ -195,6 +195,8 @@ func RoomWanted(t *wire.Txn, refusal *wire.Result) int64 {
 	bytes := int64(t.Msgsize() + len(t.Ops)*(keyOverhead+itemOverhead+memoBytes))
 	switch why := (failure{refusal.Verdict, refusal.Detail}); {
 	case isLoan(t):
+	case why == quotaUsed && isPin(t):
+		return bytes + roomToPin(&t.Ops[0])
 	case why == quotaUsed:
 		return bytes
 	case why == overdraftUsed && Writes(t) && slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return op.Kind == wire.OpGet }):

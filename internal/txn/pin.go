@@ -131,7 +131,7 @@ func (p *part) movePin() {
 	op, all := &p.txn.Ops[0], p.pinsOf(p.txn.App)
 	pin, want := all.find(op.Item), wire.PinPhase(op.Limit)
 	ends := want == wire.PinEnded && pin != nil && !ended(*pin)
-	if failed := p.roomFor(0, memoBytes, reliefOverdraft); failed.verdict != 0 && !ends {
+	if failed := p.roomFor(roomToPin(op), memoBytes, reliefOverdraft); failed.verdict != 0 && !ends {
 		p.refuse(failed)
 		return
 	}
@@ -155,6 +155,14 @@ func (p *part) movePin() {
 	p.result.Ops = []wire.OpResult{{Version: pin.Stamp, Number: int64(pin.Phase), Item: uint64(p.Arc.Depth)}}
 	p.rememberYes(p.nextStamp())
 	p.stamps++
+}
+
+// roomToPin is the bytes that a step asks room for. Its refusal has the sender borrow them.
+func roomToPin(op *wire.Op) int64 {
+	if op.Limit != 0 {
+		return 0
+	}
+	return min(max(op.Amount, 0), maxKept)
 }
 
 // addPin ends the oldest pin if there are too many. The new one must then be asked for again, after a sweep.

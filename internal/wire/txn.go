@@ -69,7 +69,8 @@ const (
 	OpForget
 	// OpPin moves the pin with the id Item towards the PinPhase in Limit, in the arc that holds Name. A new
 	// one holds writes back for at most Amount milliseconds. Its result has the pin's Stamp as its Version,
-	// and the arc's depth as its Item. It needs a transaction of its own.
+	// and the arc's depth as its Item. It needs a transaction of its own. With no phase it changes nothing, and
+	// is refused unless the arc has room in the quota for Amount bytes of copies.
 	OpPin
 	// OpLend moves Amount parts of the app's quota from the arc of Name.Group to that of the group in Name.Key.
 	// Its transaction has only it and its mirror. With no Amount it stands alone, and asks how much room is left.
