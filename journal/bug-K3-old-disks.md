@@ -37,3 +37,6 @@ are the same in both, and so is what it does. The argument holds, with three thi
 - *State outside the home,* such as a counter in a TPM. That would tell, but not for a machine that is restored whole, and volunteers' machines offer none in common.
 
 `TestASavedWriteOutlivesTheRestoreOfEveryHome` shows the case, and is marked. A smaller gap is of the same kind: a client forgets what it has seen when its process ends.
+
+The argument was checked again for its weakest step, that the arc *must* serve in run B. It could refuse until every member has answered, as it does after 12 hours. That would turn a power cut with one dead member
+into an outage that only the stewards end, and would still leave the run in which every home is restored, which is the marked test. Nor does it help that the others are silent in A and dead in B, since a peer cannot tell those apart.

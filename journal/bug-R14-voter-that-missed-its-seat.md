@@ -1,15 +1,20 @@
-# R14: retired keys can borrow the signature of a voter that missed its seat (open)
+# R14: retired keys could borrow the signature of a voter that missed its seat
 
 **How it showed.** By reading [Y4](bug-Y4-borrowed-signature.md)'s fix, and then in a test. An honest peer is cut off as it gets a seat, and hears neither of that nor of the checkpoint. More than f leaked keys of a retired cohort have it sign for one that they made up. With f liars in its true cohort, a client that has the checkpoint believes the made-up one.
 
-**Cause.** A skip counts every voter of the trusted cohort, and only those that know of their seat refuse a path that goes round it.
+**Cause.** A skip counted every voter of the trusted cohort, and only those that know of their seat refuse a path that goes round it. A voter that traced a path from its own seat counted its fellows in the same way, so it could be lured next.
 
-**Fix.** None yet. The threat model counts such a voter among the f.
+**Fix.** From a cohort of rules 5, a skip counts only the voters that signed both certificates. A voter stores which of its fellows it has seen sign, and needs more than f of those, or more than 2f of any.
 
-**Test.** `TestRetiredKeysCannotBorrowTheSignatureOfAVoterThatMissedItsSeat`, which is marked.
+The second release shortens paths by the old rule. A peer that is sent such a path looks the arc up among its holders. A receipt with one still verifies, and is marked `Retired`.
 
-**Cost.** None.
+**Tests.** `TestRetiredKeysCannotBorrowTheSignatureOfAVoterThatMissedItsSeat`, `TestAVoterBelievesOnlyFellowsThatKnowOfTheirSeats`, `TestAPathThatTheSecondReleaseShortenedIsBelievedOnlyIfAllowed`.
+The lab's forgers now add their own signatures to the link that they skip from, as real ones would. No test runs a client of the second release against such a path.
 
-**What failed.** No rule for the peer can do it. If the leaked cohort is the last that it knew, the true heir and the made-up one look alike. Tracing from every cohort that it has held, with or without a vote, would leave only that case, but would keep more honest peers out ([R13](bug-R13-untraced-results.md)).
+**Cost.** Paths are about twice as long: 1,218 links after 90 days, where they had 554. They pass 2 MiB, the most that the second release receives, after about two months with no checkpoint.
+Of 719 seats in a week of churn, 34 cannot be traced from the path alone, where none could not before. Such a peer needs its fellows' word, or stays out of the arc until the next checkpoint.
+So a sleeper also asks a cohort that it cannot trace whether it is a [rival](bug-R32-backups-of-an-earlier-epoch.md), or it would not warn of one.
 
-A rule for the verifier would close it: count only the voters that signed both certificates. That was tried, and a year's path grew from 2,129 links to 4,512. Every stored path would fail it, so it could hold only for new rules. Clients of d6ef6ac would still shorten those paths by the old rule, and send proofs that no voter accepts.
+**What stays.** Stored paths of rules 4 would fail the new rule, so a skip from such a cohort still counts every voter. That ends with the first checkpoint that names cohorts of rules 5.
+
+**What failed.** No rule for the peer alone can do it. If the leaked cohort is the last that it knew, the true heir and the made-up one look alike.

@@ -19,3 +19,15 @@ Voters that come back with no cut, before the recovery is published, are [R43](b
 The orphaned values are not kept: nothing could read them, and deleted values must leave a peer's disk within hours.
 
 **Tests.** `TestACohortThatWasReplacedWhileItRanLosesNoWrite` is marked. `TestHoldersSayThatARecoveryLeftTheirBlocksOut` shows the warning.
+
+## Other remedies, and why each fails
+
+The two runs above differ only in what the stewards and the two survivors do, so a fix must make the five hear from one of those before they confirm.
+
+| Remedy | Why not |
+|---|---|
+| The five need a lease from outside their cohort, such as from neighbouring arcs, and a recovery waits for it to end | Its grantors may be behind the same cut, and then cannot be told to stop. A recovery that needs them can be blocked for ever by the very loss that it is for. A ring of one arc has none |
+| The five need word from every member, as after a lapse | One dead phone would stop every arc |
+| The five stop after 12 hours unless they have replaced the missing voters | They can replace them with peers on their own side of the cut |
+| The client needs a recent checkpoint | That is the stewards' lease, held by the client |
+| Their writes are merged when the cut heals | Both sides may have spent one balance, so no order of the two histories is linearizable |

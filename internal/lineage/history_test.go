@@ -27,10 +27,12 @@ type history struct {
 	past []*Proved
 }
 
-func newHistory(tb testing.TB) *history {
+func newHistory(tb testing.TB) *history { return newHistoryUnder(tb, 0) }
+
+func newHistoryUnder(tb testing.TB, rules uint32) *history {
 	h := &history{TB: tb, random: rand.New(rand.NewPCG(1, 2)), signers: map[wire.Key]identity.Signer{}}
 	h.root = h.signers[h.newMember().ID]
-	var first wire.Cohort
+	first := wire.Cohort{Rules: rules}
 	for range 19 {
 		first.Voters = append(first.Voters, h.newMember())
 	}

@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
@@ -13,6 +14,7 @@ var (
 	ErrUnrooted = errors.New("the lineage does not begin at a trusted cohort")
 	// ErrRepeated is the error for a page that its transfer has had already.
 	ErrRepeated  = errors.New("the page brings nothing new")
+	errLoose     = fmt.Errorf("%w: it was shortened by an earlier release's rule", ErrUnrooted)
 	errElsewhere = errors.New("the lineage leads to another cohort")
 )
 
@@ -61,6 +63,9 @@ func (d *Directory) learn(proof *wire.Lineage, x *Transfer) (*Proved, []wire.Lin
 		}
 		if err := checkLinks(d.trust, links, goal); err != nil {
 			return nil, nil, err
+		}
+		if loose(links, goal) && !d.AcceptLoose(goal.Arc.Arc) {
+			return nil, nil, errLoose
 		}
 		if proved.Links = Extend(d.trust, before, links...); !names(links, goal.ID) {
 			return nil, proved.Links, nil
@@ -130,6 +135,16 @@ func checkLinks(t *identity.Trust, links []wire.Link, goal *Cohort) error {
 		}
 	}
 	return nil
+}
+
+// loose reports whether a checked path rests on a voter that may not have known of its seat.
+func loose(links []wire.Link, goal *Cohort) bool {
+	for i := 1; i < len(links); i++ {
+		if links[i-1].Cohort.Rules >= knowingRules && !surelyVouches(&links[i-1], &links[i], goal.Epoch+stretchEpochs) {
+			return true
+		}
+	}
+	return false
 }
 
 func lastOf(path []wire.Link) *wire.Link { return &path[len(path)-1] }

@@ -163,7 +163,7 @@ func (h *history) fewestLinks() int {
 	for i, p := range h.past[1:] {
 		link, length := &p.Links[len(p.Links)-1], i+1
 		for j := i - 1; j >= 0 && (j == i-1 || sameStretch(&links[j].Cohort, &link.Cohort)); j-- {
-			if vouches(links[j], link, h.now().Epoch) {
+			if surelyVouches(links[j], link, h.now().Epoch) {
 				length = min(length, lengths[j]+1)
 			}
 		}
@@ -174,7 +174,7 @@ func (h *history) fewestLinks() int {
 
 // BenchmarkColdProof checks the proof that a client with only an old checkpoint is sent.
 func BenchmarkColdProof(b *testing.B) {
-	h := newHistory(b)
+	h := newHistoryUnder(b, Rules)
 	for _, epochs := range []int{103, 1000, 3086, 9258} { // a day, ..., 30 days and 90 days
 		h.handOff(epochs + 1 - len(h.past))
 		proof := h.now().Proof(h.trust, 0, wire.Hash{})
@@ -192,7 +192,7 @@ func BenchmarkColdProof(b *testing.B) {
 
 // BenchmarkCheckpointedProof is the proof after 30 days, when stewards last signed some days ago.
 func BenchmarkCheckpointedProof(b *testing.B) {
-	h := newHistory(b)
+	h := newHistoryUnder(b, Rules)
 	h.handOff(3086)
 	for _, days := range []int{0, 1, 7} {
 		drafted := h.past[len(h.past)-1-int(time.Duration(days)*24*time.Hour/epochGap)]

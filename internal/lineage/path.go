@@ -28,6 +28,9 @@ const (
 	maxLinks = 1 << 16
 	// clockSlack is more than voters let an ending block's time lag behind their clocks.
 	clockSlack = 15 * time.Minute
+	// knowingRules are the first whose paths count only the voters that are shown to know of their seats.
+	knowingRules = 5
+	everyone     = math.MaxUint64
 )
 
 func stretchOf(t wire.Time) int64 { return int64(t) / stretch.Milliseconds() }
@@ -58,11 +61,29 @@ func (p *Proved) Lasting(servedAt wire.Time) *Proved {
 	return &Proved{Cohort: cohort, Links: p.Links[:first:first]}
 }
 
+// knowing has a bit for each voter whose later signatures speak for a cohort, given some who signed in it. One that
+// never heard of its seat would sign for any cohort that retired keys made up. Paths of older rules count it all the same.
+func knowing(cohort *wire.Cohort, signers uint64) uint64 {
+	if cohort.Rules < knowingRules {
+		return everyone
+	}
+	return signers
+}
+
 // vouches reports whether trusting one link's cohort justifies trusting a later link's. It does
 // if it names that cohort, or if more than f of its voters signed the later certificate: one of
-// them is honest, and an honest peer signs only for a real cohort.
+// them is honest, and an honest voter signs only for descendants of the seats that it knows of.
 // epoch is that of the cohort which the path leads to.
 func vouches(trusted, later *wire.Link, epoch uint64) bool {
+	return vouchesBy(everyone, trusted, later, epoch)
+}
+
+// surelyVouches counts only the voters that signed both certificates.
+func surelyVouches(trusted, later *wire.Link, epoch uint64) bool {
+	return vouchesBy(knowing(&trusted.Cohort, trusted.End.Quorum.Signers), trusted, later, epoch)
+}
+
+func vouchesBy(voters uint64, trusted, later *wire.Link, epoch uint64) bool {
 	if slices.Contains(trusted.End.Vote.Commit.Next, later.End.Vote.Cohort) {
 		return true
 	}
@@ -72,7 +93,7 @@ func vouches(trusted, later *wire.Link, epoch uint64) bool {
 	}
 	old, shared := &Cohort{Cohort: trusted.Cohort}, 0
 	for _, signer := range (&Cohort{Cohort: later.Cohort}).Signers(&later.End.Quorum) {
-		if old.Seat(signer) >= 0 {
+		if seat := old.Seat(signer); seat >= 0 && voters&(1<<seat) != 0 {
 			shared++
 		}
 	}
@@ -90,7 +111,7 @@ func Extend(t *identity.Trust, path []wire.Link, links ...wire.Link) []wire.Link
 		case i >= old:
 		case anchored(t, link.End.Vote.Cohort, link.Cohort.Arc.Start):
 			kept = kept[:0]
-		case len(kept) > 0 && vouches(&kept[len(kept)-1], &all[i+1], epoch):
+		case len(kept) > 0 && surelyVouches(&kept[len(kept)-1], &all[i+1], epoch):
 			continue
 		}
 		kept = append(kept, all[i])
@@ -120,7 +141,7 @@ func (p *Proved) proofWithin(t *identity.Trust, serial uint64, known []wire.Hash
 	for from < len(p.Links) && len(proof.Links) < links && bytes > 0 {
 		proof.Links, bytes = append(proof.Links, p.Links[from]), bytes-p.Links[from].Msgsize()
 		next := min(from+maxSkip, len(p.Links)-1)
-		for next > from+1 && !vouches(&p.Links[from], &p.Links[next], p.Epoch) {
+		for next > from+1 && !surelyVouches(&p.Links[from], &p.Links[next], p.Epoch) {
 			next--
 		}
 		from = max(next, from+1)

@@ -21,6 +21,8 @@ type seat struct {
 	*Cohort
 	// named is, for each of its voters, the cohort that it last said holds a part of the arc.
 	named []wire.Hash
+	// signers are the voters that have been seen to sign in it.
+	signers uint64
 }
 
 // Seated notes a cohort that the directory's owner has voted in, and reports whether that is news.
@@ -31,6 +33,23 @@ func (d *Directory) Seated(c *Cohort) bool {
 	d.seats = slices.DeleteFunc(d.seats, func(s *seat) bool { return s.Arc == c.Arc || Retired(d.trust, s.Cohort) })
 	d.seats = append(d.seats, &seat{Cohort: c, named: make([]wire.Hash, len(c.Voters))})
 	return true
+}
+
+// Signed notes voters that have signed in one of the owner's seats. It gives all that have, and whether that is news.
+func (d *Directory) Signed(cohort wire.Hash, signers uint64) (all uint64, news bool) {
+	for _, s := range d.seats {
+		if s.ID == cohort {
+			news, s.signers = signers&^s.signers != 0, s.signers|signers
+			return s.signers, news
+		}
+	}
+	return 0, false
+}
+
+// enough reports whether some voters include an honest one that knows of the seat. A cohort that any path
+// can begin from has at most f that do not.
+func (s *seat) enough(voters uint64) bool {
+	return bits.OnesCount64(voters&knowing(&s.Cohort.Cohort, s.signers)) > s.Faults() || bits.OnesCount64(voters) > 2*s.Faults()
 }
 
 func (d *Directory) lastSeat(arc ring.Arc) (last *seat) {
@@ -49,8 +68,8 @@ func (d *Directory) Witness(peer wire.Key, cohort *wire.Cohort) {
 	}
 }
 
-// leadsTo reports whether a checked path passes through the seat's cohort, or more than f of its
-// voters have signed later links or named the goal. One of those is honest, and keeps this rule too.
+// leadsTo reports whether a checked path passes through the seat's cohort, or enough of its
+// voters have signed later links or named the goal. One of those keeps this rule too.
 func (s *seat) leadsTo(goal *Cohort, path []wire.Link) bool {
 	var voters uint64
 	for i, named := range s.named {
@@ -58,7 +77,7 @@ func (s *seat) leadsTo(goal *Cohort, path []wire.Link) bool {
 			voters |= 1 << i
 		}
 	}
-	for i := len(path) - 1; i >= 0 && path[i].Cohort.Epoch >= s.Epoch && bits.OnesCount64(voters) <= s.Faults(); i-- {
+	for i := len(path) - 1; i >= 0 && path[i].Cohort.Epoch >= s.Epoch && !s.enough(voters); i-- {
 		link := &path[i]
 		if link.Cohort.Epoch == s.Epoch {
 			return link.End.Vote.Cohort == s.ID
@@ -69,7 +88,7 @@ func (s *seat) leadsTo(goal *Cohort, path []wire.Link) bool {
 			}
 		}
 	}
-	return bits.OnesCount64(voters) > s.Faults()
+	return s.enough(voters)
 }
 
 // binds reports whether a path to goal must follow the seat: goal is later, and the seat is the

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -120,10 +120,7 @@ func TestAFormerVoterStillChecksTheResultsOfACohortThatItCannotTrace(t *testing.
 
 // An honest peer was cut off as it got its seat, and never heard of that or of the checkpoint.
 func TestRetiredKeysCannotBorrowTheSignatureOfAVoterThatMissedItsSeat(t *testing.T) {
-	if openbug.Fails(t, "R14") {
-		return
-	}
-	h := newHistory(t)
+	h := newHistoryUnder(t, Rules)
 	h.handOff(200)
 	present := h.now()
 	liarsAndOne := present.Voters[:present.Faults()+1]
@@ -143,4 +140,38 @@ func TestRetiredKeysCannotBorrowTheSignatureOfAVoterThatMissedItsSeat(t *testing
 	client := NewDirectory(h.newTrust(h.checkpoint(1, present)), 16)
 	_, err := client.Learn(&wire.Lineage{Cohort: forged.Cohort.Cohort, Links: []wire.Link{{Cohort: present.Cohort.Cohort, End: receipt}, *lastOf(forged.Links)}})
 	require.Error(t, err)
+}
+
+// The voter that missed its seat, and f liars, must not lure one that knows of its own.
+func TestAVoterBelievesOnlyFellowsThatKnowOfTheirSeats(t *testing.T) {
+	h := newHistoryUnder(t, Rules)
+	h.handOff(200)
+	seat := h.now()
+	lure, f := h.madeUp(1000, seat.Voters), seat.Faults()
+	voter := NewDirectory(h.newTrust(), 16)
+	voter.Seated(seat.Cohort)
+	voter.Signed(seat.ID, (1<<seat.Quorum()-1)<<1) // the first voter has not been seen to sign
+	for _, witness := range seat.Voters[:f+2] {
+		_, err := voter.Learn(whole(lure))
+		require.ErrorIs(t, err, errUntraced)
+		voter.Witness(witness.ID, &lure.Cohort.Cohort)
+	}
+	_, err := voter.Learn(whole(lure))
+	require.NoError(t, err)
+}
+
+func TestAPathThatTheSecondReleaseShortenedIsBelievedOnlyIfAllowed(t *testing.T) {
+	h := newHistoryUnder(t, Rules)
+	h.handOff(10)
+	_, err := h.learn(h.now().Proof(h.trust, 0, wire.Hash{}))
+	require.NoError(t, err)
+
+	proof := &wire.Lineage{Cohort: h.now().Cohort.Cohort, Links: []wire.Link{h.past[1].Links[0], *lastOf(h.now().Links)}}
+	require.True(t, loose(proof.Links, h.now().Cohort), "set-up")
+	client := NewDirectory(h.newTrust(), 16)
+	_, err = client.Learn(proof)
+	require.ErrorIs(t, err, ErrUnrooted)
+	client.AcceptLoose = func(ring.Arc) bool { return true }
+	_, err = client.Learn(proof)
+	require.NoError(t, err)
 }

@@ -43,6 +43,9 @@ func (o owner) Certified(r *replica.Replica, b *blocklog.Block) {
 
 func (o owner) Committed(r *replica.Replica, b *blocklog.Block, cert *wire.Cert) {
 	results := b.Results
+	if cert != nil {
+		o.noteSigners(r.Cohort().Cohort, cert)
+	}
 	if r.Leading() && cert != nil {
 		commit.TellCommitted(o.courier, votesIn(r, b), cert)
 		o.gate.Committed(votesIn(r, b), cert)
@@ -57,6 +60,7 @@ func (o owner) Committed(r *replica.Replica, b *blocklog.Block, cert *wire.Cert)
 }
 
 func (o owner) Ended(r *replica.Replica, end *wire.Cert, next []*lineage.Cohort) {
+	o.noteSigners(r.Cohort().Cohort, end)
 	o.ended(o.holdingOf(r.Cohort().ID), end, next)
 }
 

@@ -82,6 +82,20 @@ func (n *Node) mayGiveUp(h *holding, later *lineage.Proved, retry func()) bool {
 	return n.judgeDescent(h)
 }
 
+// questionUntraced lets a long sleeper warn of a rival that it cannot trace from its seat, and so would never follow.
+// A voter in office must not ask, or retired keys could empty its seat.
+func (n *Node) questionUntraced(id wire.Hash) {
+	later := n.directory.Get(id)
+	if later == nil {
+		return
+	}
+	for _, h := range n.overlapping(later.Arc.Arc) {
+		if h.lapsed() && later.Outranks(h.cohort.Cohort) && n.newestAt(later.Arc.Start).ID == h.cohort.ID {
+			n.mayGiveUp(h, later, func() {})
+		}
+	}
+}
+
 func (n *Node) heardOfDescent(h *holding) {
 	if retry := h.descent.retry; retry != nil && n.judgeDescent(h) {
 		retry()

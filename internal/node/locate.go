@@ -105,6 +105,7 @@ func (n *Node) takeLocated(from host.Sender, located *wire.Located) {
 			n.eachReplica((*replica.Replica).Reconsider)
 		} else if len(n.overlapping(located.Lineage.Cohort.Arc.Arc)) > 0 {
 			n.lookUp(located.Lineage.Cohort.Arc.Start) // the proof may have begun from a cohort unknown here
+			n.questionUntraced(located.Lineage.Cohort.Hash())
 		}
 	}
 	if from.IsPeer() {

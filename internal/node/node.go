@@ -122,6 +122,7 @@ func New(config Config) *Node {
 	n.leaving = host.NewAlarm(n.Host, n.hastenRelease)
 	n.lapses.alarm = host.NewAlarm(n.Host, n.reviewSeats)
 	n.directory = lineage.NewDirectory(n.Trust, directorySize)
+	n.directory.AcceptLoose = n.refuseLoose
 	n.overlay = overlay.New(overlay.Config{
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Card: n.Card,
 		Addr: n.Addr, Join: n.Join, Changed: n.peerChanged,
