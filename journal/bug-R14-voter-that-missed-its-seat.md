@@ -9,7 +9,7 @@
 The second release shortens paths by the old rule. A peer that is sent such a path looks the arc up among its holders. A receipt with one still verifies, and is marked `Retired`.
 
 **Tests.** `TestRetiredKeysCannotBorrowTheSignatureOfAVoterThatMissedItsSeat`, `TestAVoterBelievesOnlyFellowsThatKnowOfTheirSeats`, `TestAPathThatTheSecondReleaseShortenedIsBelievedOnlyIfAllowed`.
-The lab's forgers now add their own signatures to the link that they skip from, as real ones would. No test runs a client of the second release against such a path.
+The lab's forgers now add their own signatures to the link that they skip from, as real ones would. `TestAPeerLooksAnArcUpWhenItIsSentAPathOfTheSecondRelease` makes its path by dropping a link; no client of that release was run.
 
 **Cost.** Paths are about twice as long: 1,218 links after 90 days, where they had 554. They pass 2 MiB, the most that the second release receives, after about two months with no checkpoint.
 Of 719 seats in a week of churn, 34 cannot be traced from the path alone, where none could not before. Such a peer needs its fellows' word, or stays out of the arc until the next checkpoint.

@@ -13,7 +13,7 @@ dropped its data with no warning. It is a gap in the fix of [K3](bug-K3-old-disk
   drops or replaces its data, it asks the later cohort's voters for the milestones around its own last block. It goes on once more than f show that block in their past. If more than f
   contradict it, at both ends of its arc, it keeps its data, leaves its seat empty and warns.
 
-Terms are enough, since two histories part only where more than f voters restart, and those open a term. The second part stores no halt, so voters that retired keys made up hold a sleeper back only until its next checkpoint or start.
+Terms are enough, since two histories part only where more than f voters restart, and those open a term. The second part stores no halt, so the word of voters that retired keys made up holds a sleeper back only until its next checkpoint or start. Their other ways are [R100](bug-R100-retired-keys-halt-a-sleeper.md).
 
 **Tests.** `TestAVoterKeepsItsHistory…`, and `node/descent_test.go`, where each case has a control with no restore.
 

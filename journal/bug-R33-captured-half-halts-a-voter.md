@@ -10,4 +10,4 @@ It reported two histories and halted. A halt holds in the whole of the old arc u
 **Test.** `TestACapturedHalfHaltsNobodyInTheOther`.
 
 **Cost.** A rival that has split is judged by its height at the split, which is the lower one. If it split before the voter's epoch, its path proves nothing. The holder then
-[asks the voters at both ends of its arc](bug-R32-backups-of-an-earlier-epoch.md), and keeps its data if both deny its last block: see "the arc has split" in `TestAHolderGivesItsDataUpOnlyToItsDescendants`.
+[asks the voters at both ends of its arc](bug-R32-backups-of-an-earlier-epoch.md), and keeps its data if both deny its last block: `TestAVoterKeepsItsHistoryWhenTheOtherSplitBeforeItsEpoch`.

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/blocksync"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
@@ -57,9 +59,9 @@ func lastVoter(w *world) *simring.Peer    { return w.voters("k")[3] }
 func firstStandby(w *world) *simring.Peer { return w.Standbys(0)[0] }
 
 // turnOver replaces every peer that is running, one at a time.
-func (a *absence) turnOver(newcomer func(i int) simring.PeerConfig) {
-	for i, p := range slices.Clone(a.Peers) {
-		a.Join(newcomer(i))
+func (a *absence) turnOver() {
+	for _, p := range slices.Clone(a.Peers) {
+		a.Join(simring.PeerConfig{})
 		a.Run(time.Minute)
 		if p.Up() {
 			p.Leave()
@@ -113,7 +115,6 @@ func (a *absence) expectMovedOn() {
 // In each case the others have pruned the blocks at the holder's height, and no path shows where they parted from it.
 func TestAHolderGivesItsDataUpOnlyToItsDescendants(t *testing.T) {
 	t.Parallel()
-	servers := func(int) simring.PeerConfig { return simring.PeerConfig{} }
 	for name, c := range map[string]struct {
 		peers     int
 		pick      func(*world) *simring.Peer
@@ -121,7 +122,7 @@ func TestAHolderGivesItsDataUpOnlyToItsDescendants(t *testing.T) {
 	}{
 		"in its own epoch":          {4, lastVoter, func(*absence) {}},
 		"it was a standby":          {6, firstStandby, func(a *absence) { a.Join(simring.PeerConfig{}) }},
-		"every other peer has left": {5, lastVoter, func(a *absence) { a.turnOver(servers) }},
+		"every other peer has left": {5, lastVoter, (*absence).turnOver},
 		"the arc has split":         {6, firstStandby, (*absence).split},
 		"a checkpoint names the others": {5, lastVoter, func(a *absence) {
 			a.Run(10 * time.Minute)
@@ -244,4 +245,78 @@ func expectSleeperBack(t *testing.T, forged wire.Round) {
 		return held != nil && held.Current && held.Cohort == a.Arc(0).Cohort
 	}), "%+v", a.absent.Node.Status())
 	require.False(t, warns(a.absent, "has two histories"))
+}
+
+// The backups are from two epochs before the holder's. The others then split, and hand each half on until their paths skip its epoch.
+func TestAVoterKeepsItsHistoryWhenTheOtherSplitBeforeItsEpoch(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 64}})
+	w.Filter(nil)
+	w.put("k", "old")
+	w.Run(3 * time.Second)
+	restored, backups := w.voters("k"), map[*simring.Peer]*kv.Memory{}
+	for _, p := range restored {
+		backups[p] = p.Disk().Backup()
+	}
+	a := &absence{w, restored[3]}
+	for range 2 {
+		a.absent.Kill()
+		a.absent = w.Join(simring.PeerConfig{})
+		require.True(t, w.Await(time.Hour, func() bool { return slices.Contains(w.voters("k"), a.absent) }), "set-up: it is seated")
+	}
+	for range 300 {
+		w.put("k", "saved")
+	}
+	w.Run(3 * time.Second)
+	killAll(w.Peers)
+	for _, p := range restored {
+		p.Disk().Restore(backups[p])
+	}
+	restartAll(restored)
+	a.split()
+	for last := restored[3]; w.Arc(0).Epoch < 5; {
+		last.Kill()
+		last = w.Join(simring.PeerConfig{})
+		require.True(t, w.Await(time.Hour, func() bool { return slices.Contains(w.Voters(0), last) }), "set-up: the rival changes cohort")
+	}
+	w.Run(time.Minute)
+	a.expectKept()
+}
+
+// Too few of the others accept connections to settle the question by themselves.
+func TestAHolderThatOnlyDialsOutAsksVotersThatDoToo(t *testing.T) {
+	t.Parallel()
+	peers := simring.Servers(7)
+	for i := 2; i < len(peers); i++ {
+		peers[i].NAT, peers[i].BlocksUDP = true, true
+	}
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 64}})
+	w.put("k", "v")
+	w.Run(time.Second)
+	a := &absence{w, w.Peers[6]}
+	a.absent.Kill()
+	w.fill(10)
+	w.Run(40 * time.Minute)
+	a.expectMovedOn()
+	require.Positive(t, a.absent.Node.Status().HandoffBytesIn, "set-up: blocks would not do")
+}
+
+// One voter of four denies every block that it is asked about.
+func TestALiarCannotMakeAHolderDisputeItsArc(t *testing.T) {
+	t.Parallel()
+	a := newAbsence(t, 1, 4, false, lastVoter)
+	a.Run(40 * time.Minute)
+	liar, lies := a.voters("k")[0], 0
+	liar.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+		if answer, ok := m.(*wire.AncestryAnswer); ok {
+			lies++
+			return blocksync.AnswerAncestry(liar.Trust, liar.Signer, &answer.Ask, []wire.Milestone{{Height: 1000}}, 1)
+		}
+		return m
+	})
+	for _, p := range a.voters("k")[1:3] {
+		p.SetLink(sim.Link{RTT: 400 * time.Millisecond})
+	}
+	a.expectMovedOn()
+	require.Positive(t, lies)
 }
