@@ -13,6 +13,8 @@ import (
 
 const (
 	leastCrowd = 32
+	// swampedCrowd takes its place while the other voters are swamped too, since most of those are then never read.
+	swampedCrowd = 8
 	// timeoutShare leaves time for a transaction's other steps.
 	timeoutShare = 3
 	// strainLife is how long the limit outlasts the last refusal, a voter's or its own.
@@ -91,7 +93,7 @@ func (c *crowd) strain(now time.Duration) { c.strainEnds = now + strainLife }
 
 // Crowded reports whether a new request should be refused, and not sent to wait out its timeout.
 func (c *Courier) Crowded(at ring.Position, writes bool, timeout time.Duration) (ring.Arc, bool) {
-	if len(c.waiting) < leastCrowd {
+	if len(c.waiting) < swampedCrowd {
 		return ring.Arc{}, false
 	}
 	cohort := c.directory.At(at)
@@ -107,7 +109,11 @@ func (c *Courier) Crowded(at ring.Position, writes bool, timeout time.Duration) 
 	crowd.turn(now)
 	// Silence is no sign of overload: after a change of coordinator, everything is served at once.
 	behind := now < crowd.strainEnds || now-f.provedAt < strainLife && f.provedAt-f.newest > share
-	room := leastCrowd + int(float64(max(crowd.proofs[0], crowd.proofs[1]))*share.Seconds())
+	least := leastCrowd
+	if now < crowd.swampedUntil {
+		least = swampedCrowd
+	}
+	room := least + int(float64(max(crowd.proofs[0], crowd.proofs[1]))*share.Seconds())
 	crowded := behind && crowd.waiting >= room
 	if crowded {
 		crowd.strain(now)

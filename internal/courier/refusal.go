@@ -36,10 +36,13 @@ func (r *route) refused(e *Errand, voter seats, m *wire.Refusal) {
 		*by |= voter
 		crowd := &r.flows[e.kind].crowd
 		crowd.strain(r.courier.host.Elapsed())
-		if voter != r.leader() {
-			crowd.swampedUntil = crowd.strainEnds
-		} else {
+		if e.kind != kindSubmit {
+			return
+		}
+		if voter == r.leader() {
 			crowd.turnAway(e)
+		} else {
+			crowd.swampedUntil = crowd.strainEnds
 		}
 	case m.Reason == wire.ReasonNoQuorum:
 		*by |= voter
