@@ -81,6 +81,7 @@ func (c *acceptCommand) acceptApp(admission *peer.Admission) error {
 
 // vouch gives a file of an earlier release a checksum, if the ring bears its secrets out.
 func (c *acceptCommand) vouch(ctx context.Context, app *client.App) error {
+	client.VetThoroughly(app)
 	db, err := ringcohort.Connect(app, ringcohort.Timeout(c.Timeout))
 	if err != nil {
 		return err

@@ -42,6 +42,9 @@ type App struct {
 	RecordsRekeys bool `json:"records_rekeys,omitzero"`
 	// Peers are where lookups begin.
 	Peers []wire.Hint `json:"peers"`
+
+	// thorough is set by VetThoroughly, and never saved.
+	thorough bool
 }
 
 // SealingSecret is one generation of an app's secret for values.

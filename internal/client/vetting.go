@@ -14,7 +14,8 @@ import (
 
 // A file with no checksum may be mistyped, so no request that names a key is sent until the app's
 // stored keys have borne its secrets out. One readable key usually does. Any device can leave junk,
-// so a file is refused only when every key has been seen.
+// so a file is refused only when every key has been seen. A sound file must not depend on every arc,
+// or on reading a large ring, so a search that finds nothing against the file is soon given up.
 
 const (
 	maxStretches = 32
@@ -22,6 +23,9 @@ const (
 	// firstPageWait doubles for a stretch whose page does not come, since its link may be slow.
 	firstPageWait = 4 * time.Second
 	largestPage   = 256
+	// A search that finds nothing against the file takes one part in timeoutParts of a request's timeout, up to longestSearch.
+	timeoutParts  = 3
+	longestSearch = 5 * time.Second
 )
 
 // vetting searches the ring, while a request waits for that.
@@ -31,6 +35,8 @@ type vetting struct {
 	stretches []*stretch
 	waiting   []*vetted
 	again     *host.Alarm
+	// thorough is set if it may not be given up.
+	thorough bool
 }
 
 // stretch is a group, or a range of positions, that is left to search.
@@ -45,12 +51,18 @@ type stretch struct {
 
 // vetted is a request that waits.
 type vetted struct {
+	at    ring.Position
 	timer host.Timer
 	done  func(*Error)
+	// search counts from began, which moves on until the request's arc has been found.
+	began, search time.Duration
 }
 
+// VetThoroughly makes a file's clients wait until the ring has borne it out, however long that takes.
+func VetThoroughly(a *App) { a.thorough = true }
+
 func newVetting(c *Client, app *App) *vetting {
-	v := &vetting{client: c, evidence: evidence{keys: c.keys, secrets: slices.Clone(app.Sealing)}}
+	v := &vetting{client: c, evidence: evidence{keys: c.keys, secrets: slices.Clone(app.Sealing)}, thorough: app.thorough}
 	v.again = host.NewAlarm(c.host, v.widen)
 	var groups []wire.ID
 	if device := app.Grant.Device; device != nil {
@@ -76,7 +88,7 @@ func (v *vetting) add(kind wire.OpKind, from cursor, last ring.Position) {
 
 // await calls done later, with nil if the file may be used. The search also looks at the request's own position.
 func (v *vetting) await(at ring.Position, timeout time.Duration, done func(*Error)) (cancel func()) {
-	w := &vetted{done: done}
+	w := &vetted{at: at, done: done, began: v.client.host.Elapsed(), search: min(timeout/timeoutParts, longestSearch)}
 	cancel = func() {
 		w.timer.Stop()
 		w.done = nil
@@ -89,6 +101,9 @@ func (v *vetting) await(at ring.Position, timeout time.Duration, done func(*Erro
 	v.waiting = append(v.waiting, w)
 	for _, s := range v.stretches {
 		v.split(s, at)
+	}
+	if i := slices.IndexFunc(v.stretches, func(s *stretch) bool { return s.from.at == at }); i >= maxStretches {
+		v.stretches[0], v.stretches[i] = v.stretches[i], v.stretches[0]
 	}
 	v.again.Within(0)
 	return cancel
@@ -112,11 +127,12 @@ func (v *vetting) widen() {
 }
 
 func (v *vetting) advance() {
-	if len(v.stretches) == 0 || v.evidence.enough() {
+	v.waiting = slices.DeleteFunc(v.waiting, func(w *vetted) bool { return w.done == nil })
+	v.client.keys.advance(v.client.trust.Revoked)
+	if len(v.stretches) == 0 || v.evidence.enough() || v.overdue() && !v.thorough && v.evidence.refusal() == nil {
 		v.conclude()
 		return
 	}
-	v.waiting = slices.DeleteFunc(v.waiting, func(w *vetted) bool { return w.done == nil })
 	if len(v.waiting) == 0 {
 		return
 	}
@@ -126,6 +142,19 @@ func (v *vetting) advance() {
 			v.read(s)
 		}
 	}
+}
+
+// overdue reports whether a request has waited its part. Time in which the ring was out of reach does not count.
+func (v *vetting) overdue() bool {
+	now := v.client.host.Elapsed()
+	for _, w := range v.waiting {
+		if v.client.courier.Directory().At(w.at) == nil {
+			w.began = now
+		} else if now-w.began >= w.search {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *vetting) read(s *stretch) {
@@ -177,7 +206,7 @@ func (v *vetting) conclude() {
 	refusal := v.evidence.refusal()
 	v.client.vetting = nil
 	if refusal != nil {
-		v.client.vetting = newVetting(v.client, &App{Grant: v.client.grant, Sealing: v.evidence.secrets})
+		v.client.vetting = newVetting(v.client, &App{Grant: v.client.grant, Sealing: v.evidence.secrets, thorough: v.thorough})
 	}
 	v.release(refusal)
 }
@@ -207,7 +236,9 @@ func (r *request) vet(txn *Txn) {
 	}
 	var at ring.Position
 	if len(r.ops) > 0 {
-		at = r.ops[0].Name.Position(c.keys.app)
+		at = r.position()
+	} else {
+		at = r.checks[0].Name.Position(c.keys.app)
 	}
 	r.abandon = c.vetting.await(at, r.left(), func(refusal *Error) {
 		r.abandon = nil

@@ -106,7 +106,8 @@ func TestASlipInTheNewestSecretOfAnOldFileIsNoticed(t *testing.T) {
 	require.ErrorIs(t, oldFile(r, &rekeyed, slipInSealing).Put("key0", "spoilt"), errDenied)
 }
 
-func TestASilentArcHoldsAnOldFileUpOnlyIfNoOtherHasAKey(t *testing.T) {
+// That is the check which `accept` makes.
+func TestASilentArcHoldsAThoroughCheckUpOnlyIfNoOtherHasAKey(t *testing.T) {
 	r := ringOfSixteenArcs(t)
 	app := r.NewApp("club")
 	low, high := keyInHalf(app, 0, "a"), keyInHalf(app, 1, "b")
@@ -118,10 +119,10 @@ func TestASilentArcHoldsAnOldFileUpOnlyIfNoOtherHasAKey(t *testing.T) {
 			return q.Ops[0].Kind == wire.OpScan && int(q.Ops[0].Item>>63) == silentHalf
 		})
 	})
-	require.NoError(t, oldFile(r, app.File, nil).Put(high, "1"))
+	require.NoError(t, oldFile(r, app.File, client.VetThoroughly).Put(high, "1"))
 	_, err := app.Do(client.Op{Kind: client.OpDelete, Key: low})
 	require.NoError(t, err)
-	wrong := oldFile(r, app.File, slipInBlinding)
+	wrong := oldFile(r, app.File, func(file *client.App) { slipInBlinding(file); client.VetThoroughly(file) })
 	_, err = wrong.Do(getOp(high))
 	require.ErrorIs(t, err, &client.Error{Code: client.CodeUnavailable})
 	silentHalf = -1
