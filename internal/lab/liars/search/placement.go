@@ -86,7 +86,7 @@ func pose(w *world, d dice) {
 	for _, liar := range posers {
 		doubts.Peers = append(doubts.Peers, wire.Doubt{Peer: liar.ID()})
 	}
-	w.posing = as
+	w.posing |= as
 	w.forAWhile(d, reflex{say: func(liar, _ *simring.Peer, m wire.Message) wire.Message {
 		answer, ok := m.(*wire.Readiness)
 		if !ok || answer.Peer != liar.ID() || !slices.Contains(posers, liar) || !slices.Contains(told, w.Peer(answer.Voter)) {

@@ -205,7 +205,7 @@ func (w *world) earnsVote(p *simring.Peer, rivals []*simring.Peer, c *lineage.Co
 	members := []wire.Member{memberOf(p)}
 	for _, rival := range rivals {
 		member := memberOf(rival)
-		if seat := c.Seat(member.ID); w.posing == wire.MarkMoved && w.lies(rival) {
+		if seat := c.Seat(member.ID); w.posing&wire.MarkMoved != 0 && w.lies(rival) {
 			member.Public = seat >= 0 && c.Voters[seat].Public
 		}
 		members = append(members, member)
