@@ -19,9 +19,12 @@ func (m *Mempool) Held(sender wire.ID) (own, all int) {
 
 // Fitting refuses the new entries of senders for whom the whole peer has no room, and gives the rest. The windows
 // bound the small entries that voters share.
-func (m *Mempool) Fitting(from host.Sender, submit *wire.Submit, hasRoom func(sender wire.ID) bool) *wire.Submit {
+func (m *Mempool) Fitting(from host.Sender, submit *wire.Submit, hasRoom func(sender wire.ID, bytes int, freesKeys bool) bool) *wire.Submit {
+	taken := 0
 	refuses := func(entry wire.Entry) bool {
-		if hasRoom(originOf(from, submit.Relayed, &entry).sender) || submit.Relayed && entry.Msgsize() <= maxSharedBytes {
+		size, freesKeys := entry.Msgsize(), entry.Step != wire.StepVote || len(entry.Evidence) > 0
+		if hasRoom(originOf(from, submit.Relayed, &entry).sender, taken+size, freesKeys) || submit.Relayed && size <= maxSharedBytes {
+			taken += size
 			return false
 		}
 		var bodies []wire.Hash

@@ -7,16 +7,27 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// HasRoom implements replica.Owner. A sender may hold no more than is left free, so there is always room for another.
-func (o owner) HasRoom(sender wire.ID) bool {
-	used := 0
+// reserveParts gives two reserves beyond the room, each of one part. The arcs divide the first, so that
+// one which is stalled or flooded cannot stop the others. The second is for what frees keys.
+const reserveParts = 4
+
+// HasRoom implements replica.Owner. A sender may hold no more than is left free, so that there is room for another.
+func (o owner) HasRoom(r *replica.Replica, sender wire.ID, bytes int, freesKeys bool) bool {
+	room, reserve := o.PendingBytes, o.PendingBytes/reserveParts
+	if own, all := r.Held(sender); (own+all+bytes)*len(o.holdings) <= reserve {
+		return true
+	}
+	if freesKeys {
+		room += 2 * reserve
+	}
+	used := bytes
 	for _, h := range o.holdings {
 		if h.replica != nil {
 			own, all := h.replica.Held(sender)
 			used += own + all
 		}
 	}
-	return used < o.PendingBytes
+	return used <= room
 }
 
 // Awaits reports whether an arc stands still until a message is handled: any from its coordinator, or a voter's ballot.

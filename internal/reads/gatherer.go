@@ -82,7 +82,8 @@ func (g *Gatherer) BehindIntents() (queries []*wire.Query) {
 }
 
 func (g *Gatherer) add(from host.Sender, read *wire.Read) {
-	size, room := read.Msgsize(), g.HasRoom == nil || g.HasRoom(from.Grant.Card.App)
+	size := read.Msgsize()
+	room := g.HasRoom == nil || g.HasRoom(from.Grant.Card.App, size, false)
 	for i := range read.Queries {
 		query := &read.Queries[i]
 		err := txn.AdmitQuery(from.Grant, g.Cohort.Arc.Arc, query)

@@ -33,7 +33,7 @@ type Config struct {
 	Terms  Terms
 	Blocks Blocks
 	// HasRoom, if set, reports whether the whole peer can keep more of an app's requests.
-	HasRoom func(app wire.ID) bool
+	HasRoom func(app wire.ID, bytes int, freesKeys bool) bool
 }
 
 // Server is one voter's part in reads: it signs others' rounds, and gathers its own.

@@ -57,7 +57,11 @@ func (r *Replica) Submit(from host.Sender, submit *wire.Submit) {
 	if seat := r.cohort.Seat(from.ID); r.lead != nil && submit.Relayed && seat >= 0 {
 		r.lead.relayed[seat] = r.Host.Elapsed()
 	}
-	r.mempool.Submit(from, r.mempool.Fitting(from, submit, r.Owner.HasRoom))
+	r.mempool.Submit(from, r.mempool.Fitting(from, submit, r.hasRoom))
+}
+
+func (r *Replica) hasRoom(sender wire.ID, bytes int, freesKeys bool) bool {
+	return r.Owner.HasRoom(r, sender, bytes, freesKeys)
 }
 
 // Held is the memory that waiting writes and reads take: one sender's, and all.

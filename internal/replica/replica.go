@@ -36,8 +36,8 @@ type Owner interface {
 	// Full tells a coordinator that the arc has no room, and AllowsFull lets a voter agree.
 	Full(r *Replica) bool
 	AllowsFull(r *Replica) bool
-	// HasRoom reports whether the peer, with all its arcs, can keep more of a sender's requests.
-	HasRoom(sender wire.ID) bool
+	// HasRoom reports whether the peer, with all its arcs, can keep some more bytes of a sender's requests.
+	HasRoom(r *Replica, sender wire.ID, bytes int, freesKeys bool) bool
 	// Admits reports whether a peer may be given a cohort's blocks.
 	Admits(cohort *lineage.Cohort, peer wire.Key) bool
 	// Lapsed reports whether this peer's seat must stay empty, since the arc has long been out.
@@ -151,7 +151,7 @@ func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safet
 	r.terms.Blocks = r.fetcher
 	r.restart = blocksync.NewRestart(r.fetcher, r.learnTerm, r.recovered)
 	r.mempool = mempool.New(r.roster, r.terms)
-	r.reads = reads.New(reads.Config{Roster: r.roster, Log: r.log, Terms: r.terms, Blocks: r.fetcher, HasRoom: env.Owner.HasRoom})
+	r.reads = reads.New(reads.Config{Roster: r.roster, Log: r.log, Terms: r.terms, Blocks: r.fetcher, HasRoom: r.hasRoom})
 	r.challenger = evidence.NewChallenger(r.roster, env.Evidence, env.Signer, r.terms.Coordinator)
 	return r
 }
