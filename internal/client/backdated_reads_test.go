@@ -18,7 +18,7 @@ import (
 // arc too and claim to have been made in 1970.
 func TestAReadOnlyDeviceCannotStopWrites(t *testing.T) {
 	t.Parallel()
-	for name, backdated := range map[string]bool{"true age": false, "backdated": true} {
+	for name, backdated := range map[string]bool{"true age": false, "backdated": true, "transfers": true} {
 		t.Run(name, func(t *testing.T) {
 			r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(40), 2)
 			office := r.NewApp("shop")
@@ -58,9 +58,13 @@ func TestAReadOnlyDeviceCannotStopWrites(t *testing.T) {
 			again()
 			r.Run(2 * time.Second)
 
+			ops := []client.Op{addOp(account, 1)}
+			if name == "transfers" {
+				ops = append(ops, addOp(keyInHalf(office, 1, "payer"), -1))
+			}
 			tried, saved := 0, 0
 			for ; r.Elapsed() < end-10*time.Second; r.Run(time.Second) {
-				if _, err = office.Go(client.Txn{Ops: []client.Op{addOp(account, 1)}}).Wait(); err == nil {
+				if _, err = office.Go(client.Txn{Ops: ops}).Wait(); err == nil {
 					saved++
 				}
 				tried++

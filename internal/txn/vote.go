@@ -191,13 +191,16 @@ func (p *part) wait() {
 	p.result.Verdict = wire.VerdictWait
 }
 
+// claimingAttempt is the first that claims a turn. Honest readers have usually gone by then.
+const claimingAttempt = 5
+
 // claimTurn keeps further readers off the keys that readers keep from this attempt, for the next one's sake.
 // It also ends a wait for a free key while time stands still, since that would never run out.
 func (p *part) claimTurn() {
 	for i := range p.cells {
 		switch c := &p.cells[i]; {
 		case !p.SinceRules5():
-		case c.heldByReaders() && c.hindrance() != unhindered:
+		case c.heldByReaders() && c.hindrance() != unhindered && p.txn.Attempt >= claimingAttempt:
 			c.queue(p.Time)
 		case p.timeline.stands && len(c.head.Locks) == 0 && c.refusesIntent(p.Time):
 			c.endWait()

@@ -173,3 +173,19 @@ func TestRequestsThatWereBornTogetherKeepOneOrder(t *testing.T) {
 		a.expect(wire.VerdictWait, first)
 	}
 }
+
+// If each refused write kept readers off, honest reads and transfers would keep refusing each other.
+func TestAWriteKeepsReadersOffOnlyOnceItHasBeenRefusedOften(t *testing.T) {
+	a, _, x, y := twoArcs(t)
+	a.expect(wire.VerdictYes, a.request(get(x), get(y)))
+	write := a.request(add(x, 1), add(y, 1))
+	for write.Attempt = 1; write.Attempt <= 5; write.Attempt++ {
+		write.Deadline++
+		a.expect(wire.VerdictRetry, write)
+		want := wire.VerdictYes
+		if write.Attempt == 5 {
+			want = wire.VerdictRetry
+		}
+		a.expect(want, a.request(get(x), get(y)))
+	}
+}
