@@ -20,9 +20,7 @@ const (
 	// in time. One that has waited requestLife is dropped unchecked: its sender has asked again. The
 	// newest never is, or a loop whose turns are long would serve nobody.
 	backlogAfter = 100 * time.Millisecond
-	requestLife  = 500 * time.Millisecond
-	// A backlog is no overload until it has stood for hitchLife. The loop may yet catch up.
-	hitchLife = 2 * time.Second
+	requestLife  = 1500 * time.Millisecond
 	// A voter relays an entry once, and deposes a coordinator that leaves its oldest out. So relays
 	// keep their order, and last relayLife.
 	relayLife = 3 * time.Second
@@ -54,8 +52,6 @@ type asker struct {
 	waiting []request
 	bytes   int
 	owes    time.Duration
-	// since is when it last had none waiting.
-	since time.Duration
 }
 
 // requests is the sources that have any waiting.
@@ -80,7 +76,7 @@ func (l *Loop) receive(from host.Sender, m wire.Message, bytes int) {
 		return
 	}
 	if a == nil {
-		a = &asker{source: by, since: l.Elapsed()}
+		a = &asker{source: by}
 		all.bySource[by], all.turns = a, append(all.turns, a)
 	}
 	a.waiting = append(a.waiting, request{from: from, message: m, at: l.Elapsed(), bytes: bytes})
@@ -135,7 +131,7 @@ func (l *Loop) serve(a *asker) {
 	}
 	for now := l.Elapsed(); len(a.waiting) > 0; {
 		waited := now - a.waiting[0].at
-		if waited >= life && now-a.since >= hitchLife && len(a.waiting) > 1 {
+		if waited >= life && len(a.waiting) > 1 {
 			l.requests.take(a, false)
 			l.counters.dropped.Add(1)
 			continue

@@ -129,7 +129,7 @@ func TestAPeerWithLongTurnsStillServesRequests(t *testing.T) {
 		peer.Call(func() {
 			peer.receive(app.self, &wire.Submit{Position: 1}, messageCostBytes)
 			peer.receive(app.self, &wire.Submit{Position: 2}, messageCostBytes)
-			time.Sleep(hitchLife)
+			time.Sleep(2 * time.Second)
 		})
 		synctest.Wait()
 		peer.Close()
