@@ -10,7 +10,7 @@
 
 **Cost.** More attempts when transactions across arcs conflict.
 
-With [T7](bug-T7-backdated-reads.md)'s claim on a key, that is why contended trials carried a quarter more packets than at d6ef6ac. In the simulator, 14 peers took 15 transfers and 15 reads of two keys a second, all on four counters,
+With [T7](bug-T7-backdated-reads.md)'s claim on a key, that is the likely reason why contended trials carried a quarter more packets than at d6ef6ac. Most of it was a bug, [R122](bug-R122-reads-and-transfers-refuse-each-other.md). In the simulator, 14 peers took 15 transfers and 15 reads of two keys a second, all on four counters,
 beside as many plain requests, while one peer after another restarted. One seed, 120 s:
 
 | Build | Packets | Votes in proposals | Mean wait of a transfer, and of a read | Timed out, of about 3,660 |
@@ -18,6 +18,6 @@ beside as many plain requests, while one peer after another restarted. One seed,
 | Just before both fixes | 269,278 | 36,818 | 209 and 155 ms | 0 |
 | With both | 373,768 | 80,902 | 511 and 845 ms | 86 |
 | Without this one | 270,537 | 37,300 | 215 and 186 ms | 0 |
-| Without T7's | 290,636 | 42,574 | 242 and 187 ms | 0 |
+| Without T7's, and the same with R122 fixed | 290,636 | 42,574 | 242 and 187 ms | 0 |
 
 With 40 counters and no faults, packets rose by 1 to 2%, and in an idle ring not at all.
