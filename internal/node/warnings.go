@@ -2,8 +2,10 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -21,6 +23,9 @@ func (n *Node) warnings() []string {
 	warnings := append([]string{}, n.planner.Warnings()...)
 	if n.Trust.Dismissed(&n.Card) {
 		warnings = append(warnings, "the stewards have dismissed this peer, so it is handing its arcs over: stop it once none is listed")
+	}
+	if len(n.holdings) == 0 && n.Host.Elapsed() > startGrace && !slices.ContainsFunc(n.overlay.Table(), func(p overlay.Peer) bool { return p.Live }) {
+		warnings = append(warnings, "this peer reaches no other, so it does nothing for the ring: check its network and its clock, or give a running peer's address with --join")
 	}
 	warnings = append(warnings, n.rulesWarnings()...)
 	warnings = append(warnings, n.orphanWarnings()...)
