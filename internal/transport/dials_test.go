@@ -52,3 +52,26 @@ func TestAddressesThatNeverAnswerHoldUpOtherDialsOnlyAtFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestASweepDoesNotForgetThatAddressesHaveJustBeenSilent(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := newLan(t)
+		from := n.smallPeer()
+		from.Close()
+		from.setup.Network = blackHoles{from.setup.Network}
+		from.restart()
+		sendToSilent := func() {
+			for i := range 48 {
+				from.Send(host.Addr{ID: wire.Key{1, byte(i)}, Dial: fmt.Sprint("off", i)}, &wire.Refusal{})
+			}
+		}
+		from.Post(func() {
+			from.Send(host.Addr{ID: wire.Key{2}, Dial: "off"}, &wire.Refusal{}) // sweeps count from the first route
+			from.After(sweepEvery-handshakeTimeout-100*time.Millisecond, sendToSilent)
+			from.After(sweepEvery+100*time.Millisecond, sendToSilent)
+		})
+		time.Sleep(sweepEvery + 200*time.Millisecond)
+		live := n.add(wire.RolePeer, true)
+		require.True(t, from.reaches(live, live.at(), &wire.Refusal{}, 10*oneWay))
+	})
+}

@@ -167,7 +167,7 @@ func (l *Loop) sweep() {
 	}
 	maps.DeleteFunc(l.allowances, func(_ source, paidAt time.Duration) bool { return paidAt <= now })
 	for key, r := range l.routes {
-		if l.linkTo(key.Addr, key.bulk) == nil && !r.dialling() {
+		if l.linkTo(key.Addr, key.bulk) == nil && !r.dialling() && !r.justSilent(now) {
 			l.forward(r, nil)
 			delete(l.routes, key)
 		}

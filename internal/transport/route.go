@@ -63,6 +63,11 @@ func (r *route) dialling() bool {
 	return slices.ContainsFunc(r.targets, func(t *target) bool { return t.busy })
 }
 
+// justSilent reports whether a dial has timed out so lately that the next message may not have come yet.
+func (r *route) justSilent(now time.Duration) bool {
+	return slices.ContainsFunc(r.targets, func(t *target) bool { return t.silent && now < t.notBefore+maxBackoff })
+}
+
 // target finds or adds an address. It returns nil if too many are being tried.
 func (r *route) target(addr string) *target {
 	if i := slices.IndexFunc(r.targets, func(t *target) bool { return t.addr == addr }); i >= 0 {

@@ -78,8 +78,15 @@ func (r *Ring) start() (err error) {
 		Dir: r.Dir, Depth: cmp.Or(r.config.Depth, new(uint8(1))),
 		Settings: wire.Settings{Voters: cmp.Or(r.config.Voters, 4), Standbys: r.config.Standbys},
 	}
-	for range r.Running {
-		listener, err := transport.TCP.Listen("127.0.0.1:0")
+	// A port that the kernel picked could go to anyone while its peer is stopped.
+	var port int
+	for i := range r.Running {
+		if i%(blockSize-1) == 0 {
+			var claim net.Listener
+			port, claim = claimPorts(min(len(r.Running)-i, blockSize-1))
+			r.network.listeners.Store(claim.Addr().String(), claim)
+		}
+		listener, err := transport.TCP.Listen(loopback(port + i%(blockSize-1)))
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,13 @@ var claims sync.Map
 // FreePorts gives the first of n loopback ports in a row, for TCP and UDP. No other caller, in any
 // process, gets them while this process lives, because it listens on the port before them.
 func FreePorts(n int) (first int) {
+	first, claim := claimPorts(n)
+	claims.Store(first, claim)
+	return first
+}
+
+// claimPorts keeps other callers from the ports until claim is closed.
+func claimPorts(n int) (first int, claim net.Listener) {
 	if n >= blockSize {
 		panic(fmt.Sprintf("a test can have at most %d ports in a row", blockSize-1))
 	}
@@ -26,8 +33,7 @@ func FreePorts(n int) (first int) {
 			continue
 		}
 		if unused(port+1, n) {
-			claims.Store(port, claim)
-			return port + 1
+			return port + 1, claim
 		}
 		claim.Close()
 	}
