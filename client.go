@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/snapshot"
 	"github.com/lanternfield/ringcohort/internal/transport"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -37,7 +38,11 @@ type Client struct {
 	core    *client.Client
 	timeout time.Duration
 	memory  *memory
+	snapshots
 }
+
+// snapshots lets an export take them, and no program outside this module.
+type snapshots = snapshot.Source
 
 type settings struct {
 	via     []string
@@ -96,6 +101,7 @@ func Connect(app *App, options ...Option) (*Client, error) {
 	}
 	loop.Start(func() host.Machine { return core })
 	c := &Client{loop: loop, core: core, timeout: s.timeout, memory: m}
+	c.snapshots = snapshot.NewSource(core, func(ctx context.Context, r snapshot.Request) (any, error) { return call(ctx, c, "", r) })
 	if m != nil {
 		go c.keepSaving()
 	}

@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"blocksync", "pacemaker", "mempool", "reads", "replica", "handoff", "placement", "revival", "commit"},
 	{"node", "client"},
 	{"safefile", "console", "jsonfile", "store", "transport", "peer", "steward"},
-	{".", "txnjson", "whole", "backup"},
+	{"snapshot", ".", "txnjson", "whole", "backup"},
 	{"gateway", "gateway/redis", "mobile"},
 	{"dev", "cmd/ringcohort", "examples/club"},
 }

@@ -27,7 +27,7 @@ func TestFiveLargeValuesThatKeepChangingDoNotStopAnExport(t *testing.T) {
 	spool, err := os.CreateTemp(t.TempDir(), "")
 	require.NoError(t, err)
 	defer spool.Close()
-	exported, err := Export{Client: app, App: &ringcohort.App{}, Spool: spool, Progress: quiet}.Run(t.Context(), new(strings.Builder))
+	exported, err := Export{Client: app, App: &ringcohort.App{}, Spool: spool, Progress: quiet, view: app.View}.Run(t.Context(), new(strings.Builder))
 	require.NoError(t, err)
 	require.Equal(t, 5, exported.Keys)
 }

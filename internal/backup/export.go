@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/snapshot"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
@@ -43,6 +44,9 @@ type Export struct {
 	Progress Progress
 	// Approve, if set, may refuse the export before any of it is written.
 	Approve func(Exported) error
+
+	// view takes a snapshot. It is the Client's own, if that has any, unless a test has set it.
+	view func(context.Context, func(snapshot.Reader) error) error
 }
 
 // Exported is what an export holds, and what it had to leave out.
@@ -70,6 +74,9 @@ func (e Export) Run(ctx context.Context, out io.Writer) (Exported, error) {
 	s, err := openSpool(e.Spool, e.App)
 	if err != nil {
 		return Exported{}, err
+	}
+	if c, ok := e.Client.(snapshot.Client); ok && e.view == nil {
+		e.view = func(ctx context.Context, read func(snapshot.Reader) error) error { return snapshot.View(ctx, c, read) }
 	}
 	x := &exporter{Export: e, spool: s, skipped: map[string]error{}}
 	if _, err := x.catchUp(ctx, present{e.Client}, nil); err != nil {
@@ -107,8 +114,8 @@ func (x *exporter) settle(ctx context.Context) error {
 		if err != nil || len(changed) == 0 && erasedNothing(before, x.last, stretched) {
 			return err
 		}
-		if v, ok := x.Client.(viewer); ok && round == 0 {
-			if noSnapshot = x.readSnapshot(ctx, v); !refusesSnapshots(noSnapshot) {
+		if x.view != nil && round == 0 {
+			if noSnapshot = x.readSnapshot(ctx); !refusesSnapshots(noSnapshot) {
 				return noSnapshot
 			}
 		}
@@ -140,8 +147,8 @@ func (x *exporter) settle(ctx context.Context) error {
 		"than one transaction can read (%d). Pause the writers, %s", maxRounds, ringcohort.MaxTxnKeys, otherwise)
 }
 
-func (x *exporter) readSnapshot(ctx context.Context, v viewer) error {
-	return v.View(ctx, func(s ringcohort.Snapshot) error {
+func (x *exporter) readSnapshot(ctx context.Context) error {
+	return x.view(ctx, func(s snapshot.Reader) error {
 		clear(x.skipped) // they may have been mended since
 		_, err := x.catchUp(ctx, s, nil)
 		return err
@@ -180,7 +187,7 @@ func (x *exporter) readAtOnce(ctx context.Context, keys []string) (cut []string,
 }
 
 // catchUp scans, and reads again every key outside cut whose version is not the one in the spool.
-func (x *exporter) catchUp(ctx context.Context, from ringcohort.Snapshot, cut []string) (changed []string, err error) {
+func (x *exporter) catchUp(ctx context.Context, from snapshot.Reader, cut []string) (changed []string, err error) {
 	if x.last, err = scan(ctx, from); err != nil {
 		return nil, err
 	}

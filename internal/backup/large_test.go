@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
+	"github.com/lanternfield/ringcohort/internal/snapshot"
 )
 
 // busy lets the app write just before each scan.
@@ -31,11 +32,11 @@ func (b *busy) Scan(ctx context.Context, cursor string, limit int) (ringcohort.P
 	return b.Client.Scan(ctx, cursor, limit)
 }
 
-func (b *busy) View(ctx context.Context, read func(ringcohort.Snapshot) error) error {
+func (b *busy) View(ctx context.Context, read func(snapshot.Reader) error) error {
 	if b.oldPeers {
 		return ringcohort.ErrUnavailable
 	}
-	return b.Client.View(ctx, func(s ringcohort.Snapshot) error {
+	return snapshot.View(ctx, b, func(s snapshot.Reader) error {
 		b.write(b.scans)
 		return read(s)
 	})
@@ -57,7 +58,7 @@ func TestFiveLargeValuesThatChangedOnceDoNotStopAnExport(t *testing.T) {
 	spool, err := os.CreateTemp(t.TempDir(), "")
 	require.NoError(t, err)
 	defer spool.Close()
-	exported, err := Export{Client: app, App: &ringcohort.App{}, Spool: spool, Progress: quiet}.Run(t.Context(), new(strings.Builder))
+	exported, err := Export{Client: app, App: &ringcohort.App{}, Spool: spool, Progress: quiet, view: app.View}.Run(t.Context(), new(strings.Builder))
 	require.NoError(t, err)
 	require.Equal(t, 6, exported.Keys)
 }

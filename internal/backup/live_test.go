@@ -17,6 +17,7 @@ import (
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
+	"github.com/lanternfield/ringcohort/internal/snapshot"
 )
 
 // liveApp is an app in use, on a ring whose pages count as taking as long as on home links.
@@ -40,18 +41,18 @@ func (a *liveApp) Scan(ctx context.Context, cursor string, limit int) (ringcohor
 	return a.Client.Scan(ctx, cursor, limit)
 }
 
-func (a *liveApp) View(ctx context.Context, read func(ringcohort.Snapshot) error) error {
-	return a.Client.View(ctx, func(s ringcohort.Snapshot) error { return read(liveSnapshot{s, a}) })
+func (a *liveApp) View(ctx context.Context, read func(snapshot.Reader) error) error {
+	return snapshot.View(ctx, a, func(s snapshot.Reader) error { return read(liveSnapshot{s, a}) })
 }
 
 type liveSnapshot struct {
-	ringcohort.Snapshot
+	snapshot.Reader
 	app *liveApp
 }
 
 func (s liveSnapshot) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
 	s.app.pass()
-	return s.Snapshot.Scan(ctx, cursor, limit)
+	return s.Reader.Scan(ctx, cursor, limit)
 }
 
 func account(i int) string { return fmt.Sprint("account/", i) }
@@ -121,7 +122,7 @@ func TestASnapshotIsOfOneInstantWhileWritersRace(t *testing.T) {
 	for range 12 {
 		var sum int64
 		var counts [steps]int64
-		require.NoError(t, db.View(ctx, func(s ringcohort.Snapshot) error {
+		require.NoError(t, snapshot.View(ctx, db, func(s snapshot.Reader) error {
 			sum = 0
 			for i := range rows + steps {
 				key := account(i)
@@ -152,7 +153,7 @@ func TestADeviceThatMayOnlyReadExportsWithoutHoldingWriters(t *testing.T) {
 	reader, err := ringcohort.Connect(&device, ringcohort.Timeout(time.Minute))
 	require.NoError(t, err)
 	defer reader.Close()
-	require.ErrorIs(t, reader.View(t.Context(), nil), ringcohort.ErrDenied)
+	require.ErrorIs(t, snapshot.View(t.Context(), reader, nil), ringcohort.ErrDenied)
 	app := &liveApp{Client: reader, gap: pageTime, work: func() {
 		_, err := db.Do(t.Context(), ringcohort.Txn{Ops: []ringcohort.Op{add(account(0), -1), add(account(1), 1)}})
 		require.NoError(t, err)
@@ -174,7 +175,7 @@ func TestASnapshotLastsThroughAHandoff(t *testing.T) {
 		return slices.IndexFunc(ring.Running, func(p *peer.Peer) bool { return p != nil && p.Status().ID.String() == voter })
 	}
 	put("old")
-	require.NoError(t, db.View(ctx, func(s ringcohort.Snapshot) error {
+	require.NoError(t, snapshot.View(ctx, db, func(s snapshot.Reader) error {
 		calls++
 		require.Equal(t, 1, calls)
 		put("new")

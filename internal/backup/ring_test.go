@@ -13,15 +13,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/snapshot"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
+
+// viewer is an app that acts as its snapshot is taken.
+type viewer interface {
+	View(context.Context, func(snapshot.Reader) error) error
+}
 
 func exportRing(t *testing.T, client Client) string {
 	spool, err := os.CreateTemp(t.TempDir(), "")
 	require.NoError(t, err)
 	defer spool.Close()
 	var out strings.Builder
-	_, err = Export{Client: client, App: &ringcohort.App{}, Spool: spool, Progress: quiet}.Run(t.Context(), &out)
+	export := Export{Client: client, App: &ringcohort.App{}, Spool: spool, Progress: quiet}
+	if own, ok := client.(viewer); ok {
+		export.view = own.View
+	}
+	_, err = export.Run(t.Context(), &out)
 	require.NoError(t, err)
 	return plain(out.String())
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/snapshot"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
@@ -16,12 +17,7 @@ type Client interface {
 	Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error)
 }
 
-// viewer is a Client that has snapshots.
-type viewer interface {
-	View(ctx context.Context, read func(ringcohort.Snapshot) error) error
-}
-
-var _ viewer = (*ringcohort.Client)(nil)
+var _ snapshot.Client = (*ringcohort.Client)(nil)
 
 // present reads an app as a snapshot is read, but each page at an instant of its own.
 type present struct{ Client }
@@ -45,7 +41,7 @@ type survey struct {
 }
 
 // scan asks for as many keys at once as would fit a flight, if they were like the last page's.
-func scan(ctx context.Context, from ringcohort.Snapshot) (survey, error) {
+func scan(ctx context.Context, from snapshot.Reader) (survey, error) {
 	found := survey{versions: map[string]uint64{}, sizes: map[string]int64{}, lengths: map[string]int64{}}
 	for cursor, limit := "", 1; ; {
 		page, err := from.Scan(ctx, cursor, limit)

@@ -1,4 +1,5 @@
-package ringcohort
+// Package snapshot reads a whole app at one instant, for exports. See docs/snapshots.md.
+package snapshot
 
 import (
 	"context"
@@ -23,25 +24,29 @@ const (
 	// An arc that has lost a pin borrows firstRoom for the next, and then roomGrowth times as much each time.
 	firstRoom  = 8 << 20
 	roomGrowth = 6
-	// arcsAtOnce keeps well within maxLinks.
+	// arcsAtOnce keeps well within the Go client's links.
 	arcsAtOnce = 512
+	// An arc that waits for the app's intents is asked again after quickPoll at first, and slowPoll at most.
+	quickPoll    = 50 * time.Millisecond
+	slowPoll     = 500 * time.Millisecond
+	unpinTimeout = 5 * time.Second
 )
 
-// Snapshot is a whole app as it was at one instant.
-type Snapshot interface {
-	// Scan is Client.Scan of that instant.
-	Scan(ctx context.Context, cursor string, limit int) (Page, error)
+// Reader is a whole app as it was at one instant.
+type Reader interface {
+	// Scan is the Go client's Scan of that instant.
+	Scan(ctx context.Context, cursor string, limit int) (client.Page, error)
 	// Get reads all that a key held. An absent key is no error.
-	Get(ctx context.Context, key string) (Result, error)
+	Get(ctx context.Context, key string) (client.Result, error)
 }
 
 // View calls read with the app's state at one instant, and returns its error. It first holds the
 // app's writes back for a few round trips, so it needs a card that may write to the whole app.
 // read is called again, with a later instant, if an arc gave the state up.
-func (c *Client) View(ctx context.Context, read func(Snapshot) error) (err error) {
+func View(ctx context.Context, c Client, read func(Reader) error) (err error) {
 	room := int64(firstRoom)
 	for try := range pinTries {
-		s := &snapshot{Client: c}
+		s := &snapshot{Source: c.source()}
 		if err := s.findArcs(ctx); err != nil {
 			return err
 		}
@@ -53,7 +58,7 @@ func (c *Client) View(ctx context.Context, read func(Snapshot) error) (err error
 		hold := min((leastHold+holdTrips*time.Since(began))<<try, txn.MaxHold)
 		began = time.Now()
 		err = s.pin(ctx, hold)
-		held, again := time.Since(began), errors.Is(err, ErrUnavailable)
+		held, again := time.Since(began), errors.Is(err, &client.Error{Code: client.CodeUnavailable})
 		var lost client.Pins
 		if err == nil {
 			err = read(s)
@@ -77,13 +82,13 @@ func (c *Client) View(ctx context.Context, read func(Snapshot) error) (err error
 }
 
 type snapshot struct {
-	*Client
+	Source
 	pins client.Pins
 }
 
 func (s *snapshot) findArcs(ctx context.Context) error {
 	for at := ring.Position(0); at != 0 || s.pins == nil; at = s.pins[len(s.pins)-1].Arc.Last() + 1 {
-		arc, err := call(ctx, s.Client, "", func(timeout time.Duration, done func(ring.Arc, error)) func() {
+		arc, err := call(ctx, s.Source, func(timeout time.Duration, done func(ring.Arc, error)) func() {
 			return s.core.ArcToPin(at, timeout, done)
 		})
 		if err != nil {
@@ -119,7 +124,7 @@ func (s *snapshot) pin(ctx context.Context, hold time.Duration) error {
 
 // unpin is tried even after an interrupt. An arc that misses it ends its pin in time.
 func (s *snapshot) unpin(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), DefaultTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unpinTimeout)
 	defer cancel()
 	_ = s.move(ctx, wire.PinEnded, 0)
 }
@@ -131,7 +136,7 @@ func (s *snapshot) lost(ctx context.Context) client.Pins {
 }
 
 func (s *snapshot) step(ctx context.Context, pin client.Pin, want wire.PinPhase, amount int64) (client.Pin, error) {
-	return call(ctx, s.Client, "", func(timeout time.Duration, done func(client.Pin, error)) func() {
+	return call(ctx, s.Source, func(timeout time.Duration, done func(client.Pin, error)) func() {
 		return s.core.MovePin(pin, want, amount, timeout, done)
 	})
 }
@@ -161,15 +166,15 @@ func (s *snapshot) moveOne(ctx context.Context, pin *client.Pin, want wire.PinPh
 	}
 }
 
-func (s *snapshot) Scan(ctx context.Context, cursor string, limit int) (Page, error) {
-	return call(ctx, s.Client, "", func(timeout time.Duration, done func(Page, error)) func() {
+func (s *snapshot) Scan(ctx context.Context, cursor string, limit int) (client.Page, error) {
+	return call(ctx, s.Source, func(timeout time.Duration, done func(client.Page, error)) func() {
 		return s.core.ScanPinned(s.pins, cursor, limit, timeout, done)
 	})
 }
 
-func (s *snapshot) Get(ctx context.Context, key string) (Result, error) {
-	page := func(after uint64) (Result, error) {
-		return call(ctx, s.Client, "", func(timeout time.Duration, done func(Result, error)) func() {
+func (s *snapshot) Get(ctx context.Context, key string) (client.Result, error) {
+	page := func(after uint64) (client.Result, error) {
+		return call(ctx, s.Source, func(timeout time.Duration, done func(client.Result, error)) func() {
 			return s.core.GetPinned(s.pins, key, after, timeout, done)
 		})
 	}
@@ -178,4 +183,11 @@ func (s *snapshot) Get(ctx context.Context, key string) (Result, error) {
 		_, err = client.ReadOn(&got, got.Number, page)
 	}
 	return got, err
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
 }
