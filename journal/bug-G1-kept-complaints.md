@@ -12,7 +12,7 @@ They do so whether or not they saw a pass: a liar needs only f honest complaints
 **Test.** `TestKeptComplaintsDoNotGiveALiarTheRoleForEver`: every write is saved, and no voter enters a term of the liar's.
 
 **Cost.** An honest coordinator that has failed twice, and restarts, is deposed and cannot renew its term. A failover raises the term by one more than the number of possible coordinators, so terms no longer count failovers.
-Voters of the second release ask for the earlier term. Of any q voters, f + 1 run the same release, so a mixed cohort still agrees, and may open two terms under one successor.
+Voters of the second release ask for the earlier term, so all do under older rules. That, and voters split across terms, stopped an arc: [R230](bug-R230-voters-split-across-terms.md).
 
 **Changed tests.** Three counted failovers by terms, and now multiply: `TestCardThatExpiresWhileItsEntryWaitsStopsNothing`, `TestAVoterThatIsLockedAloneCostsOneTerm` and `TestUncertifiedBlocksDoNotPileUp`. The searching liar waits for the later term.
 The tests of shed blocks got their sixteenth term by this very bug. Their set-up now loses the complaints that would depose the liar first.

@@ -30,6 +30,8 @@ type crowd struct {
 	strainEnds time.Duration
 	// swampedUntil follows a refusal by a voter that does not coordinate.
 	swampedUntil time.Duration
+	// helped is how far round the other voters its appeals have gone meanwhile.
+	helped int
 	// turnedAway is oldest first, and may hold errands that have ended.
 	turnedAway []*Errand
 	// proofs counts those of the second that began at since, and of the one before.

@@ -99,7 +99,7 @@ func (r *route) widen(e *Errand, level int, now time.Duration, down seats) (vote
 		return 0, false
 	}
 	if voters = r.leader(); level > 0 && r.flows[e.kind].crowd.mayAppeal(now) {
-		voters, looksUp = voters|r.appealTo(e, level, down), (level > 1 || r.stalled) && now >= r.nextLookup
+		voters, looksUp = voters|r.appealTo(e, level, now, down), (level > 1 || r.stalled) && now >= r.nextLookup
 	}
 	cost := voters.count()
 	if looksUp {
@@ -140,7 +140,12 @@ func (r *route) mayAddHelper(now time.Duration) bool {
 }
 
 // appealTo is who else is asked at a level: every voter once, and otherwise a few in turn.
-func (r *route) appealTo(e *Errand, level int, down seats) seats {
+// While voters say that they are swamped few errands get past the first level, and liars may be first in turn.
+func (r *route) appealTo(e *Errand, level int, now time.Duration, down seats) seats {
+	if crowd := &r.flows[e.kind].crowd; now < crowd.swampedUntil {
+		crowd.helped = (crowd.helped + helpers) % len(r.turns)
+		return r.after(crowd.helped, helpers, down)
+	}
 	if level == 2 && max(e.size(), e.promise.bytes) <= broadcastBytes {
 		return r.public
 	}

@@ -72,9 +72,10 @@ func TestVotersWhoseGrudgesDifferSettleOnOneCoordinator(t *testing.T) {
 	}
 	seat := func() int { return slices.Index(w.voters("k"), w.coordinator("k")) }
 	for end := w.Elapsed() + 11*time.Minute; w.Elapsed() < end; {
-		before := seat()
+		before, term := seat(), w.arc("k").Term
 		if terms := w.termsIn(5 * time.Second); terms > 0 {
 			require.Equal(t, 1, terms)
+			require.Less(t, w.arc("k").Term-term, uint64(len(wronged)), "a coordinator was deposed, and did not pass")
 			require.Less(t, seat(), before, "the role may only go back to a nearer voter, as the grudges expire")
 		}
 	}

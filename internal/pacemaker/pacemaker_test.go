@@ -1,6 +1,7 @@
 package pacemaker_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -188,4 +189,22 @@ func TestACoordinatorThatCrawlsIsDeposedAndThenPassedOver(t *testing.T) {
 	v.Complain()
 	v.Run(0)
 	require.Equal(t, []int{1}, v.complaints(), "not seat 0, whose turn is next")
+}
+
+// A captured cohort can end its terms up to the last, and be barred for it.
+func TestAVoterThatShunsEverySuccessorGetsPastTheLastTerm(t *testing.T) {
+	for short := range uint64(20) {
+		v := newVoter(t, 3)
+		asked := 0
+		v.Self = wire.Key{1} // as if it only dialled out, and so had no turn
+		v.Barred = func(wire.Key) bool {
+			asked++
+			require.Less(t, asked, 1000, "it goes round for ever, %d terms before the last", short)
+			return true
+		}
+		v.OnTermEnd(v.ID(0), v.Keys.End(math.MaxUint64-short))
+		v.Complain()
+		v.Run(0)
+		require.NotZero(t, asked)
+	}
 }

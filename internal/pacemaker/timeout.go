@@ -18,6 +18,8 @@ const (
 	spreadFactor = 8
 	// shunnedAfter is how many rounds of complaints pass over the voters that are shunned.
 	shunnedAfter = 3
+	// leapingRules are the first under which voters ask for terms a round of turns ahead.
+	leapingRules = 5
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -140,9 +142,15 @@ func (p *Pacemaker) checkCoordinator() {
 //
 // The terms asked for lie a whole round of turns ahead, past any that a pass can name. So the
 // complaints that a coordinator has earned with a pass, and kept, are void once it is deposed.
+// Under older rules they do not, since some voters may run a release that asks for the very next.
 func (p *Pacemaker) complainToSuccessors() {
 	turns, choosy := uint64(len(p.Cohort.Coordinators())), p.hasHeir()
-	for term, asked := p.term+turns+1, 0; term <= p.term+2*turns && asked < p.attempts; term++ {
+	first := p.term + 1
+	if p.Cohort.Rules >= leapingRules {
+		first += turns
+	}
+	for turn, asked := uint64(0), 0; turn < turns && asked < p.attempts; turn++ {
+		term := first + turn
 		next := p.Cohort.Coordinator(term)
 		shunned := p.shuns(next) && (choosy || p.Barred(next))
 		if shunned && p.attempts <= shunnedAfter {
@@ -150,6 +158,9 @@ func (p *Pacemaker) complainToSuccessors() {
 		}
 		if next == p.Coordinator() && p.Host.Elapsed()-p.began < p.Timeout() {
 			continue // or an overdue entry would end each renewed term before it could commit anything
+		}
+		if p.attempts > 1 && p.Voter.HighRound().Term < p.term && next != p.Self && !p.Down(next) {
+			p.SendNews(next) // voters in different terms ask for different ones, and no certificate shows this one
 		}
 		p.complain(term)
 		if !p.Down(next) && !shunned {

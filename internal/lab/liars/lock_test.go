@@ -33,4 +33,5 @@ func TestAVoterThatIsLockedAloneCostsOneTerm(t *testing.T) {
 	})
 	require.NoError(t, p.writer.Put("after", "the liar"))
 	require.LessOrEqual(t, p.Arc(0).Term, p.term+2*(voters+1), "one term is wasted at most")
+	require.LessOrEqual(t, (p.Arc(0).Term-p.term)%voters, uint64(2), "and one successor's turn")
 }
