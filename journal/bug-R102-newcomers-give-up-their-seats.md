@@ -10,6 +10,8 @@ If the ending block waited for twenty minutes, the old voters also pruned the bl
 
 **Tests.** `TestACohortOfNewcomersThatMissedItsHandoffBegins`, with a case for each half. `TestLostWritesVoidWhatAPeerKnewOfArcsThatItGaveUp` now lets pings through its cut, so that its peers still give the arc up.
 
+The first version of the fix kept learners in epochs that they knew to be over, which the search also found. Seeds 1 to 1,500 now pass, with cohorts of 4, 7 and 10.
+
 **Cost.** A learner keeps its copy, and cannot finish `leave`, for as long as the arc is out. Deleted values stay in old blocks for as long as an ending waits.
 
 **Not taken.** Letting the old voters vouch for the new epoch's first state would also cover newcomers that are wiped. It needs copies to be served from released data, with proof that it has not moved since.
