@@ -72,6 +72,33 @@ something else. No move was written with any of them in mind.
 At 33ee496, 9,839 seeds of `agreement` found nothing. With the shrink mended, 6,854 of `copies` found nothing, and nor did 725 of `full-seats`,
 which has five or six liars among 19 voters and up to 19 far accomplices.
 
+## Standing lies
+
+It had missed G1 to G4, S1, S6, S14, S16 and T4. Its coordinator played a few moves and left, its arcs were idle and single, and no voter died while f liars stood by.
+Four games and their moves were added, knowing those faults, and their dice were tuned on d6ef6ac until each showed. So this shows that it has the moves, and not that it would find their like.
+Each finding was matched to its fault by its story, and not by taking one fix out. On d6ef6ac a miss was followed for 3 to 10 minutes.
+
+| Fault | Game | A seed on d6ef6ac | Move |
+|---|---|---|---|
+| G1 | `reign` | 2, with earlier dice | `hoard` |
+| G2 | `reign` | 262, with earlier dice | `censor` and `relay` |
+| G3 | `reign` | 4 | `govern`, naming an older certificate |
+| G4 | `reign` | 461 | `govern`, dating against the entries |
+| T4 | `two-arcs` | 67 | `abandon`, and a coordinator that ignores receipts |
+| S14 | `busy-seats` | 54 | `tease` |
+| S16 | `busy-seats` | 120 | `ration` and `accuse` |
+| S6 | `vacancies` | 35 | `boast` |
+| S1 | `vacancies` | 87 | `pose`, `invite` and `swear` |
+
+| Game | Seeds at 2426054 | Seeds at b38b735 | Findings |
+|---|---|---|---|
+| `reign` | 10,000 | 2,210 | none |
+| `two-arcs` | 3,107 | 460 | none |
+| `captured` | 1,898 | 435 | a holder shed an honest arc for junk: [R153](bug-R153-junk-takes-free-room.md) |
+| `vacancies` | 507 | 36 | one, the judge's: it forgot a liar's first pose at its second |
+| `busy-seats` | 322 | 59 | none |
+| `seats` | | 343 | none |
+
 ## Wrong guesses
 
 - The first dice showed the shed block in no story that we read. By our estimate the liar did build the siblings, and then showed a certificate that everyone had. Letting it prefer
