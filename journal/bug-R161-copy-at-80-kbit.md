@@ -13,6 +13,6 @@ After a stall the receiver halves its first window, allows for 4 KiB/s, and wide
 
 **Tests.** `TestACopyAt80KbitIsNeverGivenUpAndEnds`, `TestACopyLeavesRoomForVotesOnAnUplinkOf80Kbit`. In the simulator 10 MB took 20 minutes over the newcomer's own 80 kbit/s, which needs 17, and 46 minutes from holders with such uplinks.
 
-**Cost.** A liar that says that it is copying is served for longer at a stretch, at the lowest priority.
+**Cost.** A liar that says that it is copying is served for longer at a stretch, at the lowest priority. A pacer that has followed such a line down takes about 25 s to come up again, where it took 5.
 
 **Left.** The first stalls waste about 5 MB. Where every voter has 80 kbit/s, a sixth of the writes timed out during that copy, since each pacer begins at 1 MB/s and takes about a minute to come down.

@@ -132,12 +132,22 @@ func (c *ceiling) bursts(clients, apps, rounds int) {
 	}
 	burst("puts of 1 MB", func(db *ringcohort.Client, i int) error { _, err := db.Put(ctx, photo(i), value); return err })
 	burst("gets of 1 MB", func(db *ringcohort.Client, i int) error { _, err := db.Get(ctx, photo(i)); return err })
-	burst("transactions of 1 MB on 4 keys", func(db *ringcohort.Client, i int) error {
+	putParts := func(db *ringcohort.Client, i, bytes int) error {
 		var txn ringcohort.Txn
 		for k := range 4 {
-			txn.Ops = append(txn.Ops, ringcohort.Op{Kind: ringcohort.OpPut, Key: fmt.Sprint("part", i, "-", k), Value: value[:len(value)/4]})
+			txn.Ops = append(txn.Ops, ringcohort.Op{Kind: ringcohort.OpPut, Key: fmt.Sprint("part", i, "-", k), Value: value[:bytes/4]})
 		}
 		_, err := db.Do(ctx, txn)
 		return err
+	}
+	burst("transactions of 1 MB on 4 keys", func(db *ringcohort.Client, i int) error { return putParts(db, i, len(value)) })
+	var locked atomic.Int64
+	ended := now()
+	parallel(clients, clients, func(i int) {
+		if _, free := until(2*time.Minute, func() bool { return putParts(dbs[i], i, 0) == nil }); !free {
+			locked.Add(1)
+		}
 	})
+	say("%v later, %d clients' keys are still locked", now()-ended, locked.Load())
+	c.held = c.held && locked.Load() == 0
 }
