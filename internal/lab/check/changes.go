@@ -1,6 +1,9 @@
 package check
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // changeLimit is how often a key's voters may change after churn stops.
 const changeLimit = 2
@@ -15,13 +18,23 @@ func (s *succession) changes(during span) (n int) {
 	return n
 }
 
+// mostChanges is the most changes in any part of a span that lies between some causes, which are in order.
+func (s *succession) mostChanges(during span, causes []time.Duration) (most int) {
+	for _, at := range causes {
+		if during.covers(span{at, at}) {
+			most, during.from = max(most, s.changes(span{during.from, at})), at
+		}
+	}
+	return max(most, s.changes(during))
+}
+
 // checkChanges counts the changes of each key's voters: in the whole run, and in each lull.
 func (w *world) checkChanges(p *Promise, v *Verdict) {
 	for _, s := range w.atlas.successions {
 		v.MaxCohortChanges = max(v.MaxCohortChanges, s.changes(always))
 		for i := range v.Lulls {
 			lull := &v.Lulls[i]
-			changes := s.changes(lull.span)
+			changes := s.mostChanges(lull.span, w.overfills[s])
 			lull.MaxCohortChanges = max(lull.MaxCohortChanges, changes)
 			v.MaxCohortChangesInQuiet = max(v.MaxCohortChangesInQuiet, changes)
 			switch {

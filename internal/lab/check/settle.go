@@ -28,6 +28,8 @@ type SlowCopy struct {
 type settling struct {
 	*succession
 	voters []int
+	// from is when its time began: with the lull, or when new data last overfilled a holder.
+	from time.Duration
 	// until is when it last had a fault other than a missing voter, and why is what that was.
 	until time.Duration
 	why   string
@@ -62,17 +64,28 @@ func (w *world) checkSettling(p *Promise, v *Verdict) {
 		lull := &v.Lulls[i]
 		arcs := make([]settling, len(w.atlas.successions))
 		for j, s := range w.atlas.successions {
-			arcs[j] = settling{succession: s, voters: s.at(lull.span.from).voters, until: lull.span.from, disputed: true}
+			arcs[j] = settling{succession: s, voters: s.at(lull.span.from).voters, from: lull.span.from, until: lull.span.from, disputed: true}
 		}
 		for now := lull.span.from.Truncate(every) + every; now <= lull.span.to; now += every {
 			r.advance(now, r.note)
 			for j := range arcs {
+				arcs[j].noteOverfills(w.overfills[arcs[j].succession], now)
 				arcs[j].observe(r, lull, every)
 			}
 		}
 		w.judgeLull(lull, arcs, r.now)
 		lull.Settles.conclude()
 		p.add(&lull.Settles)
+	}
+}
+
+// noteOverfills starts the arc's time again, unless it is late already.
+func (s *settling) noteOverfills(times []time.Duration, now time.Duration) {
+	for _, at := range times {
+		limit := s.from + settleLimit
+		if s.from < at && at <= now && s.until <= limit && !slices.ContainsFunc(s.newcomers, func(n *newcomer) bool { return n.until > limit }) {
+			s.from = at
+		}
 	}
 }
 
@@ -163,7 +176,7 @@ func (w *world) judgeLull(lull *Lull, arcs []settling, lastRound time.Duration) 
 		for _, n := range s.newcomers {
 			last = max(last, n.unseated)
 			if n.unseated-from > settleLimit && n.copying > slowCopy {
-				lull.SlowCopies = append(lull.SlowCopies, w.slowCopy(s, n, n.forSafety && n.until-from > settleLimit))
+				lull.SlowCopies = append(lull.SlowCopies, w.slowCopy(s, n, n.forSafety && n.until-s.from > settleLimit))
 			}
 			if n.until > until {
 				if until, why = n.until, n.why; n.forSafety {
@@ -171,12 +184,12 @@ func (w *world) judgeLull(lull *Lull, arcs []settling, lastRound time.Duration) 
 				}
 			}
 		}
-		switch slowest = max(slowest, until); {
-		case until-from > settleLimit:
-			p.fail("arc %v was still unsettled %v after churn stopped at %v: %s", s.arc, until-from, from, why)
+		switch slowest = max(slowest, from+until-s.from); {
+		case until-s.from > settleLimit:
+			p.fail("arc %v was still unsettled %v after churn stopped at %v: %s", s.arc, until-s.from, s.from, why)
 		case !s.judged:
 			p.skip()
-		case until > lastRound && !lull.whole():
+		case until > lastRound && lull.span.to-s.from < settleLimit:
 			p.skip()
 			told = false
 		default:

@@ -1,0 +1,21 @@
+# The scenarios with quiet ends
+
+Each had its `drain` set to 20 or 90 minutes, and ran with seed 9101 unless another is given. Every promise held, except where the table says.
+
+| Scenarios | Peers | Quiet minutes | Result |
+|---|---|---|---|
+| every `audit`, on its own seed, now in the tests | as shipped | 20 | held |
+| `audit-budgets`, seeds 7001 to 7016 | as shipped | 20 | nothing bounced. Before [R21](bug-R21-shed-and-forgotten.md), 7014 and 7015 failed |
+| `audit-budgets` (and 9102), `-settle`, `-members`, `-healing`, `-liars-1` | as shipped | 90 | held |
+| `thrash`, and seed 9102 with 20 minutes | as shipped | 90 | nothing bounced |
+| `restarts`, `growth` | as shipped | 20 | held |
+| the four `cut`s, the five `storm-`s, `partition` | 80 | 20 | held |
+| `liars` | 80 | 20 | failed through [R130](bug-R130-new-data-is-a-cause.md), and holds since |
+| `storm`, `peak`, `timeline`, `lanternfield`, `hottest-account`, `ingest`, `home-storm`, `-ledger`, `-hot`, `-bigapp`, `-import` | 64 | 20 | held |
+| `home-day` | 40 | 20 | held |
+| `phones`, seed 1 | 100 | 20 | `settles` failed in 1 of 40, where it was 31 before [R171](bug-R171-public-seat-nobody-can-take.md) |
+
+That one is [R25](bug-R25-no-standby-left.md). Four holders went within three minutes, which used up the standbys, and then a voter. Seven strangers copied 1.25 GB at once,
+and the first took over six minutes where its link needed 67 s. The seat was filled 146 s after the last churn. Copies do not favour the stranger that a seat waits for.
+
+The runs span several commits of one morning. `large/*` was not run. `home-refill` as shipped takes over an hour of one core for each seed.
