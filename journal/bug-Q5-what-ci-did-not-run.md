@@ -17,4 +17,6 @@ The rest was found by reading.
 **Cost.** The added tests take about a minute, and the added packages a few minutes of a core under the race detector.
 
 **Left.** No test runs the other scenarios: at 40 peers they take one to three minutes each on a busy machine.
-A line in `failures.txt` has no figure, so it never fails. Of the tests with real peers, only `TestEveryOtherFaultIsCarriedOut` has links slow enough for UDP. ringstress has many such trials, and CI only builds it.
+Of the tests with real peers, only `TestEveryOtherFaultIsCarriedOut` has links slow enough for UDP. ringstress has many such trials, and CI only builds it.
+
+A line in `failures.txt` had no figure, so it never failed. Once its last line was gone, the list and its package were removed, and with them CI's one allowed skip. Its tests hold the same limits, and a miss now fails unless it is a known issue.

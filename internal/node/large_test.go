@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -88,9 +87,9 @@ func TestLargestTransactionHoldsNothingUpOnHomeUplinks(t *testing.T) {
 	}
 	large, small := w.saveLarge(txn)
 	require.NoError(t, large.Err)
-	expected.AtMost(t, expected.Wait, slices.Max(small), 2*time.Second)
+	require.LessOrEqual(t, slices.Max(small), 2*time.Second)
 	w.Run(15 * time.Second)
-	expected.AtMost(t, expected.Cost, w.arc("k").Term-term, 0)
+	require.Equal(t, term, w.arc("k").Term)
 	require.Less(t, moved, 2*len(w.Peers)*client.MaxTxnBytes)
 	w.expectSaved(txn)
 }
@@ -151,8 +150,8 @@ func TestLyingHelpersOnlyDelayALargeWrite(t *testing.T) {
 			large, small := w.saveLarge(txn)
 			t.Log("saved in", large.Took, "; slowest small write", slices.Max(small))
 			require.NoError(t, large.Err)
-			expected.AtMost(t, expected.Wait, slices.Max(small), 5*time.Second)
-			expected.AtMost(t, expected.Cost, w.arc("k").Term-term, 0)
+			require.LessOrEqual(t, slices.Max(small), 5*time.Second)
+			require.Equal(t, term, w.arc("k").Term)
 			w.expectSaved(txn)
 		})
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -74,7 +73,7 @@ func TestGreedyAppNeitherStarvesOthersNorDeposesTheCoordinator(t *testing.T) {
 		}
 	}
 	t.Log(saved, "saved of", len(calls))
-	expected.AtLeast(t, expected.Answered, saved, seconds*perSecond/3*8/10+1)
+	require.GreaterOrEqual(t, saved, seconds*perSecond/3*8/10+1)
 	require.Equal(t, term, w.arc("k").Term)
 	require.NoError(t, greedy.Put("k", "after"))
 }
@@ -118,6 +117,6 @@ func overloadUplinks(t *testing.T, settings wire.Settings, uplink float64, value
 	}
 	t.Log(saved, "saved; term", w.arc("k").Term, "; bytes:", total, sent)
 	require.Greater(t, float64(saved), 0.8*seconds*uplink/float64(25*valueBytes))
-	expected.AtMost(t, expected.Cost, total, 2*25*valueBytes*saved)
+	require.LessOrEqual(t, total, 2*25*valueBytes*saved)
 	require.Less(t, w.put("k", "after"), time.Second)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -176,5 +175,5 @@ func TestBusyMachinesStillServeLargeReads(t *testing.T) {
 	w.Run(10 * time.Second)
 	late := calls[100:] // the window has opened by then
 	answered := slices.DeleteFunc(slices.Clone(late), func(call *simring.Call) bool { return call.Err != nil })
-	expected.AtLeast(t, expected.Answered, len(answered), len(late))
+	require.GreaterOrEqual(t, len(answered), len(late))
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/safety"
@@ -44,7 +43,7 @@ func (w *world) counters(keys ...string) (numbers []int64) {
 			numbers = append(numbers, got.Number)
 		}
 	}
-	expected.AtLeast(w.t, expected.Answered, len(numbers), len(keys))
+	require.GreaterOrEqual(w.t, len(numbers), len(keys))
 	return numbers
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/liars"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -44,9 +43,7 @@ func TestCohortBearsEveryLie(t *testing.T) {
 			require.Less(t, last[len(last)/2], briskWrite)
 			require.Equal(t, len(honest)-1, w.seated(honest), "an honest voter lost its seat")
 			require.Len(t, w.Voters(0), voters)
-			if held := standby.Holding(0); !held.Current {
-				expected.AtMost(t, expected.Wait, max(w.Arc(0).Height-held.Height, 1), 0) // in blocks
-			}
+			require.True(t, standby.Holding(0).Current, "a standby is behind")
 			w.expectNobodyFramed()
 			if behaviour != "never_ready" { // a voter is not asked whether it is ready
 				require.Positive(t, w.liesTold())

@@ -10,8 +10,6 @@
 // The test still runs, in a process of its own so that a panic counts too, and its failure is logged.
 // Every marked bug has a line under "Known issues" in the README.
 // With RINGCOHORT_OPEN_BUGS=fail the marks do nothing, and each such test fails like any other.
-//
-// Goals of time and bytes that are missed are in package expected, which can excuse nothing else.
 package openbug
 
 import (

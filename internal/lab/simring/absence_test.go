@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
@@ -102,7 +101,7 @@ func TestRetiringUnderLoadGoesUnnoticed(t *testing.T) {
 	t.Logf("the slowest write took %v, and %v while three voters retired", calm, busy)
 	require.False(t, slices.ContainsFunc(leavers, (*simring.Peer).Up))
 	require.Len(t, s.Standbys(0), 2)
-	expected.AtMost(t, expected.Wait, busy, time.Second)
+	require.LessOrEqual(t, busy, time.Second)
 }
 
 // Failure case 18. The simulator has no CPU to overload, so every message and sync is late instead.

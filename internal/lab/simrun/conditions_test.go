@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
@@ -35,7 +34,7 @@ func TestDevicesOfAnOldRingPayWithHistoriesOnBothSidesOfACut(t *testing.T) {
 	require.Equal(t, result.Ops, parallel.Ops)
 	verdict, err := check.Run(result)
 	require.NoError(t, err)
-	expected.Promises(t, verdict, "linearizable", "strictly_serializable", "money_conserved", "valid_receipts", "no_minority_answers", "one_lineage")
+	assertPromises(t, verdict, "linearizable", "strictly_serializable", "money_conserved", "valid_receipts", "no_minority_answers", "one_lineage")
 	require.GreaterOrEqual(t, result.Samples[0].Arcs[0].Epoch, uint64(84), "21 hours of handoffs")
 
 	positions := map[record.Key]any{}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
@@ -29,8 +28,8 @@ func TestArcsReachPeersThatTheFoundersDoNotKnow(t *testing.T) {
 	_, result := simulate(t, s, 2)
 	verdict, err := check.Run(result)
 	require.NoError(t, err)
-	expected.Promises(t, verdict, "settles", "no_bouncing", "cohort_changes", "saved_writes")
+	assertPromises(t, verdict, "settles", "no_bouncing", "cohort_changes", "saved_writes")
 	// Arcs go straight to their nearest peers, so there are no more copies than places.
 	copies := verdict.Promises[slices.IndexFunc(verdict.Promises, func(p check.Promise) bool { return p.Name == "no_bouncing" })].Checked
-	expected.AtMost(t, expected.Cost, copies, 26*verdict.Placement.Arcs)
+	require.LessOrEqual(t, copies, 26*verdict.Placement.Arcs)
 }

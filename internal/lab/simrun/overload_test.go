@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 	"github.com/lanternfield/ringcohort/internal/lab/simrun"
 )
@@ -35,9 +34,9 @@ func TestACutDoesNotOverloadARingWithLittleCPUToSpare(t *testing.T) {
 	run, result := simulateWith(t, s, simrun.Options{Workers: 2, Cores: 15})
 	verdict, err := check.Run(result)
 	require.NoError(t, err)
-	expected.Promises(t, verdict, "linearizable", "saved_writes", "no_stuck_keys", "no_minority_answers")
+	assertPromises(t, verdict, "linearizable", "saved_writes", "no_stuck_keys", "no_minority_answers")
 	cut := verdict.Cuts[0]
 	t.Logf("%+v, with %v of CPU", cut, run.Ring.CPU())
-	expected.AtLeast(t, expected.Answered, float64(cut.Answered), 0.95*float64(cut.Servable))
-	expected.AtMost(t, expected.Wait, cut.RecoveredS, 10.0)
+	require.GreaterOrEqual(t, float64(cut.Answered), 0.95*float64(cut.Servable))
+	require.LessOrEqual(t, cut.RecoveredS, 10.0)
 }

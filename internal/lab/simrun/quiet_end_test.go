@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/liars"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
@@ -36,7 +35,7 @@ func TestTheAuditScenariosStaySettledForTwentyQuietMinutes(t *testing.T) {
 			_, result := simulateWith(t, s, simrun.Options{Workers: 1, Liar: liar})
 			verdict, err := check.Run(result)
 			require.NoError(t, err)
-			expected.Promises(t, verdict)
+			assertPromises(t, verdict)
 		})
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
-	"github.com/lanternfield/ringcohort/internal/lab/expected"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
@@ -63,7 +62,7 @@ func TestManySeedsKeepEveryPromise(t *testing.T) {
 			_, result := simulate(t, s, 1)
 			verdict, err := check.Run(result)
 			require.NoError(t, err)
-			expected.Promises(t, verdict, "linearizable", "saved_writes", "strictly_serializable", "money_conserved", "no_stuck_keys", "cohort_changes")
+			assertPromises(t, verdict, "linearizable", "saved_writes", "strictly_serializable", "money_conserved", "no_stuck_keys", "cohort_changes")
 		})
 	}
 }
@@ -83,7 +82,7 @@ func TestRunsThatOnceLeftAnArcUnsettled(t *testing.T) {
 			_, result := simulate(t, s, 1)
 			verdict, err := check.Run(result)
 			require.NoError(t, err)
-			expected.Promises(t, verdict, "settles", "cohort_changes", "no_stuck_keys")
+			assertPromises(t, verdict, "settles", "cohort_changes", "no_stuck_keys")
 		})
 	}
 }
