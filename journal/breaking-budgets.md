@@ -6,7 +6,7 @@ Each fix's test was run with the fix taken out, and failed, for R83, R84, R160, 
 |---|---|---|
 | R2 | Sound files with arcs out, locked keys, rekeys, devices and a busy ledger. Tests of snapshots, imports, exports, watches and gateways, with the check forced on for every file | [R200](bug-R200-sound-old-files-held-up.md), fixed at the price of [R201](bug-R201-slip-out-of-reach.md) |
 | R83 | A transaction across arcs, and a failed check, resent after a rekey and a restart of all peers, under rules 4 and 5 | nothing |
-| R84 | Read only | nothing |
+| R84 | A revocation with every arc of one half stopped | It reached all 16 running peers, and ended with the documented error |
 | R160 | Read only | nothing |
 | R161 | The pacer with 10 to 40% loss, and on a line that goes from 80 kbit/s back to 10 Mbit/s. The rest was only read | Loss costs no more than before. Full speed returns after about 25 s, where it took 5 |
 | R162 | Read, beside the second release's parser | nothing |
