@@ -10,4 +10,4 @@
 
 **Cost.** Such a voter sends its bursts of padding once a minute while turns are slow, and bears a liar's crawling for longer. A coordinator on 1 Mbit/s does not pass to one on 3.
 
-**Limit.** On 1 Mbit/s the first write of 30 kB, with the first measure beside it, took over 5 s and cost a failover.
+**Left.** [R233](bug-R233-one-megabit.md), on 1 Mbit/s.

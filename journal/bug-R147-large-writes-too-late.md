@@ -7,4 +7,7 @@
 **Test.** `TestACoordinatorThatAnswersLargeWritesOnlyTooLateLosesItsRole` is marked.
 
 **Not built.** R140's rule, as it stands, would let one app depose every coordinator with writes of 4 MiB that no home uplink spreads in 5 s. It needs a least time that grows with the size, and then covers only writes up to about 200 kB.
-A client that waits until its write is due is not affected.
+A client that waits until its write is due is not affected. One that gives a write of 2 MiB only 5 s never turns to another voter, so a censor can simply drop it.
+
+**Failed.** R140's rule for writes of up to 128 KiB, shared at once while their app is starved. The test still failed, even at 20 kB. And an honest arc on 3 Mbit/s, offered too many writes of 100 kB,
+went from 39 saved and no failover to none saved and 12, and lost a seventh of another app's small writes.
