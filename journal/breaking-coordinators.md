@@ -10,7 +10,8 @@ All runs were simulated. No real peer of the second release took part.
 | R140, R141 | An app that sends an honest coordinator on 3 or 10 Mbit/s more than it can save, at 100 kB to 4 MiB, beside another's small writes | Seven loads cost no failover and no small write. A heavier one did, as before the fixes: [R233](bug-R233-one-megabit.md), open |
 | R141 | Censors of 2 and 4 MiB | With a timeout of 30 s the next write is saved after 54 to 104 s. With 5 s, never: [R147](bug-R147-large-writes-too-late.md) |
 | R142 | 1 Mbit/s, with 4, 7 and 19 voters | R233 |
-| R50, R144, R145, R146, and the synced offer of Q3 | Read only | Nothing found |
+| G1, R50, R140 to R142, R144 to R146 | Taking each out | Their tests fail, but for those of R144 and R145, which now have their own. R146's fails only on some seeds, the default among them |
+| R50, R144 to R146, and the synced offer of Q3 | Otherwise only read | Nothing found |
 
 | Changed test | Verdict |
 |---|---|

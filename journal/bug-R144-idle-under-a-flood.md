@@ -6,6 +6,6 @@
 
 **Fix.** Each receipt offers its place to one refused write, once for each write.
 
-**Test.** The same, which now saves 1,260 to 1,303 on three seeds.
+**Test.** The same, which now saves 1,260 to 1,303 on three seeds. With the other fixes it passes without this one, so `TestAReceiptOffersItsPlaceToARefusedWrite` holds the rule.
 
 The list's other line was `home-ledger`'s `settles`. That passed before any of these changes, with no change of term in its last minute. The list is now empty.

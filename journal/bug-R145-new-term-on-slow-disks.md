@@ -6,7 +6,7 @@
 
 **Fix.** Until a term has a certificate, its first timeout does not count against an entry.
 
-**Test.** The same, unchanged, which now allows no failover in its last minute.
+**Test.** The same, unchanged, which now allows no failover in its last minute. With the other fixes it passes without this one, so `TestOpeningATermDoesNotCountAgainstAnEntry` holds the rule.
 
 **Cost.** A liar that takes a term and proposes nothing lasts one timeout longer.
 

@@ -79,3 +79,23 @@ func TestACourierRetriesOnceASecondWhileAllVotersAreSwamped(t *testing.T) {
 	require.Greater(t, retries, seconds, "a few must still reach the others, who may have to depose a liar")
 	require.LessOrEqual(t, retries, seconds*couriertest.Voters)
 }
+
+func TestAReceiptOffersItsPlaceToARefusedWrite(t *testing.T) {
+	w := warmWorld(t)
+	lead, refuses := w.At(low).Lead(), true
+	lead.Script = func(m wire.Message) bool {
+		submit, ok := m.(*wire.Submit)
+		if !ok || !refuses {
+			return false
+		}
+		refuses = false
+		lead.Say(&wire.Refusal{Requests: submit.Entries[0].Signed.Bodies, Reason: wire.ReasonOverloaded})
+		return true
+	}
+	w.submit(low)
+	w.Run(roundTrip / 4)
+	served := w.submit(low)
+	w.Run(3*roundTrip + roundTrip/4)
+	require.Equal(t, 1, served.calls)
+	require.Len(t, couriertest.Only[*wire.Submit](w.Host), 3, "the refused write is sent again before its wait runs out")
+}

@@ -208,3 +208,11 @@ func TestAVoterThatShunsEverySuccessorGetsPastTheLastTerm(t *testing.T) {
 		require.NotZero(t, asked)
 	}
 }
+
+func TestOpeningATermDoesNotCountAgainstAnEntry(t *testing.T) {
+	v := newVoter(t, 3)
+	v.OnTermEnd(v.ID(1), v.Keys.End(1))
+	since := v.Host.Elapsed()
+	v.Run(timeout + timeout/2)
+	require.Equal(t, timeout/2, v.Waited(since))
+}
