@@ -9,7 +9,7 @@ import (
 )
 
 // A pin keeps a copy of each head and list item before its first change. The copies count as the app's
-// overhead. Writes come first: a pin that has no room for a copy ends.
+// overhead. Writes come first: a pin that has no room for a copy ends, as does one that leaves a write none.
 
 const (
 	// smallKept is what an app's pins may keep even in a full arc or quota. It leaves writes half of their overdraft.
@@ -63,12 +63,31 @@ func (b *block) keepForPins(key []byte) {
 
 // roomToKeep is asked at each change, so that a pin also gives way to an app that grows.
 func (b *block) roomToKeep(all *pins, pin *wire.Pin, more int64) bool {
-	kept, u := more, b.usageOf(all.app)
-	for i := range all.List {
-		kept += all.List[i].Bytes
-	}
+	kept, u := all.keptBytes()+more, b.usageOf(all.app)
 	inQuota := pin.Quota == 0 || u.keyBytes()+u.overhead.Bytes+more <= pin.Quota
 	return (kept <= smallKept || kept <= maxKept && inQuota && !b.Full) && (more == 0 || b.layer.work < 4*blockWork)
+}
+
+func (all *pins) keptBytes() (bytes int64) {
+	for i := range all.List {
+		bytes += all.List[i].Bytes
+	}
+	return bytes
+}
+
+// giveWay ends the pins whose copies may be why an attempt has no room. It is then tried again, after a sweep.
+func (p *part) giveWay(failed failure) failure {
+	if failed != overdraftUsed || !p.SinceRules5() || p.pinsOf(p.txn.App).keptBytes() <= 0 {
+		return failed
+	}
+	all := p.pinsOf(p.txn.App)
+	for i := range all.List {
+		if pin := &all.List[i]; pin.Bytes > 0 {
+			p.endPin(pin)
+		}
+	}
+	p.savePins(all)
+	return failure{verdict: wire.VerdictRetry}
 }
 
 // dropKept deletes an ended pin's copies until the meter reads end, and reports whether none are left.

@@ -145,7 +145,7 @@ func (p *part) movePin() {
 		pin = &wire.Pin{Phase: wire.PinEnded}
 	case ends:
 		p.endPin(pin)
-	case want == wire.PinHeld && pin.Phase == wire.PinDraining && p.drained():
+	case want == wire.PinHeld && pin.Phase == wire.PinDraining && p.drained(pin):
 		pin.Phase, pin.Stamp = wire.PinHeld, p.nextStamp()
 	case want == wire.PinReleased && pin.Phase == wire.PinHeld:
 		pin.Phase = wire.PinReleased
@@ -182,15 +182,15 @@ func (p *part) addPin(all *pins, op *wire.Op) *wire.Pin {
 	return &all.List[len(all.List)-1]
 }
 
-// drained reports whether the app is known to have no intent of a write in the arc.
-func (p *part) drained() bool {
-	start, drained := p.layer.work, true
-	Intents(&p.layer, p.Arc, nil, func(_ wire.Hash, request func() wire.Signed) bool {
+// drained reports whether the app is known to have no intent of a write in the arc. It goes on from
+// where the last step stopped, since any new one would have ended the pin.
+func (p *part) drained(pin *wire.Pin) bool {
+	start := p.layer.work
+	pin.Cursor = string(Intents(&p.layer, p.Arc, []byte(pin.Cursor), func(_ wire.Hash, request func() wire.Signed) bool {
 		t := &request().Txns[0]
-		drained = (t.App != p.txn.App || !Writes(t)) && !p.cutShort(start)
-		return drained
-	})
-	return drained
+		return (t.App != p.txn.App || !Writes(t)) && !p.cutShort(start)
+	}))
+	return pin.Cursor == ""
 }
 
 // eachPins visits the pins of as many apps as one sweep looks at.

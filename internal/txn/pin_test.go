@@ -262,3 +262,44 @@ func TestAPinEndsRatherThanMakeOneBlockCopyWithoutBound(t *testing.T) {
 	require.False(t, a.pinLasts(label))
 	require.Less(t, a.pinBytes(), 45<<20)
 }
+
+func TestAnotherAppsIntentsDoNotKeepAPinFromBeingFixed(t *testing.T) {
+	a, b, x, y := twoArcs(t)
+	app := a.Grant.Card.App
+	payment := a.request(add(x, -1), add(y, 1))
+	yes := a.expect(wire.VerdictYes, payment)
+	a.Become(txntest.ID(99), 0)
+	for i := range 40 {
+		a.expect(wire.VerdictYes, a.request(put(a.NameIn(a.Context.Arc, i), strings.Repeat("v", 1<<20)), add(b.NameIn(b.Context.Arc, 0), 1)))
+	}
+	a.Become(app, 0)
+	for range 8 {
+		a.movePin(1, wire.PinHeld, wire.PinDraining)
+	}
+	a.resolve(payment, b.expect(wire.VerdictCommitted, payment, yes))
+	for range 6 {
+		a.vote(a.pinRequest(1, wire.PinHeld))
+	}
+	a.pin(1)
+}
+
+func TestWhatAPinKeepsMakesNoWriteFull(t *testing.T) {
+	const mib = 1 << 20
+	a, b, _, _ := twoArcs(t)
+	a.Become(txntest.ID(5), 16*mib+mib/2)
+	large := func(i int) wire.Op { return put(a.NameIn(a.Context.Arc, i), strings.Repeat("v", mib)) }
+	for i := range 8 {
+		a.do(large(i))
+	}
+	label := a.pin(1)
+	for i := range 8 {
+		a.do(large(i))
+	}
+	require.True(t, a.pinLasts(label))
+	ops := []wire.Op{large(8), large(9), large(10), add(b.NameIn(b.Context.Arc, 0), 1)}
+	a.expect(wire.VerdictRetry, a.request(ops...))
+	require.False(t, a.pinLasts(label))
+	a.Commit() // a block sweeps only so much
+	a.Commit()
+	a.expect(wire.VerdictYes, a.request(ops...))
+}

@@ -219,7 +219,7 @@ func (p *part) decide(atOnce bool) {
 		ops, failed = p.run(stamp, atOnce)
 	}
 	if failed.verdict == 0 {
-		failed = p.checkRoom(ops, atOnce)
+		failed = p.giveWay(p.checkRoom(ops, atOnce))
 	}
 	if failed.verdict != 0 || !atOnce {
 		p.undo()

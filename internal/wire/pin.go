@@ -35,6 +35,8 @@ type Pin struct {
 	HoldEnds Time
 	// Quota is the app's in this arc, or 0. Bytes is what has been kept.
 	Quota, Bytes int64
+	// Cursor is the stored key of an intent. None before it is a write of the app's.
+	Cursor string
 }
 
 // Pins is an app's pins in one arc, oldest first.

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Phase))
 	o = msgp.AppendUint8(o, z.Depth)
@@ -33,6 +33,7 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Quota)
 	o = msgp.AppendInt64(o, z.Bytes)
+	o = msgp.AppendString(o, z.Cursor)
 	return
 }
 
@@ -44,8 +45,8 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -97,13 +98,18 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Bytes")
 		return
 	}
+	z.Cursor, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cursor")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pin) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.Began.Msgsize() + msgp.Uint64Size + z.HoldEnds.Msgsize() + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint8Size + msgp.Uint64Size + z.Began.Msgsize() + msgp.Uint64Size + z.HoldEnds.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Cursor)
 	return
 }
 
