@@ -99,6 +99,9 @@ func Connect(app *App, options ...Option) (*Client, error) {
 		loop.Close()
 		return nil, err
 	}
+	if m != nil {
+		m.recallSightings(core)
+	}
 	loop.Start(func() host.Machine { return core })
 	c := &Client{loop: loop, core: core, timeout: s.timeout, memory: m}
 	c.snapshots = snapshot.NewSource(core, func(ctx context.Context, r snapshot.Request) (any, error) { return call(ctx, c, "", r) })

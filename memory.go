@@ -23,6 +23,9 @@ const (
 // client still finds the ring when the peers in its app file have all left. The file holds no
 // secrets, and nothing in it is trusted. Any number of clients of one ring may share it.
 //
+// While the machine's clock is behind the ring's, a second file, with ".clocks" added to the name, keeps
+// the ring's time. That one is trusted, and lets a new client's write with its own request id be served.
+//
 // It is written within a minute of news, and by Close. A file that cannot be read or written never
 // fails a request: Close reports it.
 func Remember(path string) Option { return func(s *settings) { s.memory = path } }
@@ -65,6 +68,9 @@ func (c *Client) save() error {
 		return nil // a client that is offline would forget everyone
 	}
 	old, err := m.recall()
+	if err == nil {
+		err = c.saveSightings()
+	}
 	if err != nil {
 		return unremembered(err)
 	}

@@ -15,8 +15,8 @@ An arc whose leap has settled would have refused every command that names its id
 **Tests.** `TestAResendByANewClientAppliesOnceIfBothClocksStop` and `TestAResendAppliesOnceIfAClockIsPutRightAndThenBothStop` failed before. `TestOnlyASlowClockPaysForASleep` pins the cost.
 `TestClocksThatWereAheadForHoursLeaveNothingBroken` now also has new clients that name their ids.
 
-**Cost.** While a machine's clock is over 18 minutes behind the voters', a write with the app's own id ends `unavailable` once for each arc, and once again after each sleep. A command is a new client each time, so
-`--request-id` fails there until the clock is set. So it does in an arc that stands far ahead under rules 4.
+**Cost.** While a machine's clock is over 18 minutes behind the voters', a write with the app's own id ends `unavailable` once for each arc, and once again after each sleep. So it does in an arc that stands far ahead under rules 4.
+A command is a new client each time, and so always failed: [R210](bug-R210-commands-with-a-slow-clock.md).
 
 **What is left.** The clock is fast when the call is made, the client has no result from the arc that shows it, and both clocks then stop before the first one comes. The sleep is underrated by what the clock was ahead, and the rules have about 13 minutes to spare.
 

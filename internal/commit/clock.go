@@ -37,6 +37,8 @@ type Call struct {
 	wall    wire.Time
 	// NewID is whether the id was drawn for this call, so that nothing has been sent under it before.
 	NewID bool
+	// Restores is whether it puts back keys that the app has held, and so may borrow the arcs' margins.
+	Restores bool
 }
 
 // CallNow is a call that is being made.
@@ -58,6 +60,8 @@ func span(from, to wire.Time) time.Duration {
 // arcClocks is what each arc has certified of its time.
 type arcClocks struct {
 	readings map[ring.Arc]*reading
+	// recalled is what earlier clients on this machine saw, which dates no attempt.
+	recalled map[ring.Arc]pace
 	// results counts those that have been heard.
 	results uint64
 }
@@ -66,8 +70,7 @@ type arcClocks struct {
 type reading struct {
 	generation uint32
 	height     uint64
-	// clock is what its voters' clocks read, as far as that result shows.
-	time, clock wire.Time
+	time       wire.Time
 	// heard is its place among all results, and eraHeard that of the one that gave the era.
 	heard, eraHeard uint64
 	// skew is what the arc was last seen to be ahead of the host's clock by.
@@ -75,11 +78,22 @@ type reading struct {
 	era  uint32
 	// settled is a time that the arc can no longer go back past, if it has been asked.
 	settled wire.Time
-	// at is when the result was heard.
-	at Call
-	// jump is how far the arc's time has lately outrun the host's clocks, and jumpSeen the Elapsed when it last did.
-	jump, jumpSeen time.Duration
+	pace    pace
 }
+
+// pace follows an arc's time against the host's clocks.
+type pace struct {
+	// time is that of its last result, clock what its voters' clocks then read, and at when it was heard.
+	time, clock wire.Time
+	at          Call
+	// jumps are the last few by which it has outrun the host's clocks, oldest first.
+	jumps []seenJump
+}
+
+type seenJump struct{ by, seen time.Duration }
+
+// maxJumps add up to more than any call's lead.
+const maxJumps = int(lead/txn.MaxSkew) + 1
 
 // date is what a run's arcs make of one reading of the host's clock.
 type date struct {
@@ -102,9 +116,11 @@ type date struct {
 func (c *arcClocks) readingOf(arc ring.Arc) *reading {
 	if c.readings[arc] == nil {
 		c.readings[arc] = new(reading)
-		for depth := range arc.Depth {
-			if old := c.readings[ring.ArcAt(arc.Start, depth)]; old != nil {
-				c.readings[arc] = &reading{time: old.time, clock: old.clock, at: old.at, jump: old.jump, jumpSeen: old.jumpSeen}
+		for depth := range arc.Depth + 1 {
+			if old := c.readings[ring.ArcAt(arc.Start, depth)]; old != nil && depth < arc.Depth {
+				c.readings[arc] = &reading{time: old.time, pace: old.pace}
+			} else if saved, ok := c.recalled[ring.ArcAt(arc.Start, depth)]; ok && c.readings[arc].time == 0 {
+				c.readings[arc].pace = saved
 			}
 		}
 	}
@@ -124,8 +140,8 @@ func (c *arcClocks) hear(d *courier.Delivery, now Call) *reading {
 	if result.Ticket.Step == wire.StepHorizon {
 		r.settled = result.Floor
 	}
-	r.noteJump(timeOf(d), txn.ClockOf(result, timeOf(d)), now)
-	r.generation, r.height, r.time, r.heard, r.at = d.Cohort.Generation, height, timeOf(d), c.results, now
+	r.pace.noteJump(timeOf(d), txn.ClockOf(result, timeOf(d)), now)
+	r.generation, r.height, r.time, r.heard = d.Cohort.Generation, height, timeOf(d), c.results
 	return r
 }
 
@@ -133,29 +149,30 @@ func (c *arcClocks) hear(d *courier.Delivery, now Call) *reading {
 //
 // That they are ahead of the host's wall clock is put down to a slow clock only as far as the last result
 // showed one, and not if it has since been put forward, or may have been while the machine slept.
-func (r *reading) noteJump(to, voters wire.Time, now Call) {
+// A result from a time that the arc has gone back on showed nothing.
+func (p *pace) noteJump(to, voters wire.Time, now Call) {
 	jump := span(now.wall, voters)
-	if r.time != 0 {
-		least := r.clock.Add(now.elapsed - r.at.elapsed)
-		if voters == r.time { // an arc that stands still shows its clocks only to a probe
+	if p.time != 0 && to >= p.time.Add(-txn.MaxSkew) {
+		least := p.clock.Add(now.elapsed - p.at.elapsed)
+		if voters == p.time { // an arc that stands still shows its clocks only to a probe
 			voters = least
 		}
-		jump = max(span(r.time.Add(r.at.ageAt(now)), to), span(max(now.wall, least), voters))
+		jump = max(span(p.time.Add(p.at.ageAt(now)), to), span(max(now.wall, least), voters))
 	}
-	if r.clock = voters; jump > txn.MaxSkew {
-		if now.elapsed-r.jumpSeen > lead {
-			r.jump = 0
-		}
-		r.jump, r.jumpSeen = min(r.jump+jump, txn.MaxLead), now.elapsed
+	p.time, p.clock, p.at = to, voters, now
+	if jump > txn.MaxSkew { // the halves of a split share their parent's list, so this makes a new one
+		p.jumps = slices.Concat(p.jumps[max(len(p.jumps)+1-maxJumps, 0):], []seenJump{{min(jump, txn.MaxLead), now.elapsed}})
 	}
 }
 
 // jumpSince is what may have to be added to a call's age. A new id has no earlier sending to outlive.
-func (r *reading) jumpSince(call Call) time.Duration {
-	if call.NewID || r.jumpSeen <= call.elapsed {
-		return 0
+func (p *pace) jumpSince(call Call) (sum time.Duration) {
+	for _, jump := range p.jumps {
+		if !call.NewID && jump.seen > call.elapsed {
+			sum += jump.by
+		}
 	}
-	return r.jump
+	return sum
 }
 
 // set corrects an arc's supposed time by its last result.
@@ -168,7 +185,7 @@ func allows(certified, t wire.Time, lead time.Duration) bool {
 
 func (c *arcClocks) date(cohortAt func(ring.Position) *lineage.Proved, positions []ring.Position, call, at Call) (d date) {
 	var eraHeard uint64
-	var jump time.Duration
+	var jumped time.Duration
 	readings := make([]reading, len(positions))
 	for i, at := range positions {
 		if cohort := cohortAt(at); cohort != nil && c.readings[cohort.Arc.Arc] != nil {
@@ -178,9 +195,9 @@ func (c *arcClocks) date(cohortAt func(ring.Position) *lineage.Proved, positions
 			readings[i].time = cohort.Start.Time
 		}
 		d.era, eraHeard = max(d.era, readings[i].era), max(eraHeard, readings[i].eraHeard)
-		jump = max(jump, readings[i].jumpSince(call))
+		jumped = max(jumped, readings[i].pace.jumpSince(call))
 	}
-	d.lead = lead - call.ageAt(at) - jump
+	d.lead = lead - call.ageAt(at) - jumped
 	for i, r := range readings {
 		now := at.wall + r.skew
 		// Arcs may have leapt together, so an attempt that names an era must not rest on an older time.

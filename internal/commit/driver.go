@@ -38,7 +38,7 @@ func NewDriver(h host.Host, c *courier.Courier, t *identity.Trust, signer identi
 }
 
 func newDriver(h host.Host, p post, t *identity.Trust, signer identity.Signer, grant *wire.Grant) *Driver {
-	d := &Driver{host: h, post: p, trust: t, signer: signer, grant: grant, clock: arcClocks{readings: map[ring.Arc]*reading{}}, health: newArcHealth(h), busy: busyKeys{}, searches: map[ring.Arc]*search{}}
+	d := &Driver{host: h, post: p, trust: t, signer: signer, grant: grant, clock: arcClocks{readings: map[ring.Arc]*reading{}, recalled: map[ring.Arc]pace{}}, health: newArcHealth(h), busy: busyKeys{}, searches: map[ring.Arc]*search{}}
 	d.flush = host.NewAlarm(h, d.sign)
 	return d
 }

@@ -106,11 +106,11 @@ func TestAWriteInFlightWhenItsMachineSleepsAppliesOnce(t *testing.T) {
 // resendAndSleep has a write applied, and resent half an hour later by a machine that at once stops both of its
 // clocks for three hours. before is what that machine's client did earlier. It returns how often the write applied.
 func resendAndSleep(t *testing.T, before func(*world, *Driver, wire.Op)) int64 {
-	w, other, x, _ := bank(t)
+	w, _, x, _ := bank(t)
 	h, m := &history{world: w}, &machine{laptop: laptop{worldPost: w.newPost(true)}, leaked: func(wire.Entry) {}}
 	d := newDriver(m, m, w.Trust, w.Signer, &w.Grant)
 	before(w, d, add(x, 0))
-	require.Equal(t, Committed, w.await(other, wire.ID{9}, timeout, add(x, 1)).Code)
+	require.Equal(t, Committed, w.await(w.newDriver(), wire.ID{9}, timeout, add(x, 1)).Code)
 	h.busy(30*time.Minute, time.Minute)
 
 	var outcome Outcome
@@ -169,5 +169,45 @@ func TestOnlyASlowClockPaysForASleep(t *testing.T) {
 			w.pass(5 * time.Hour)
 		}
 		require.EqualValues(t, 1002, w.balance(x))
+	}
+}
+
+// A phone is awake for a moment at a time, so its own clock has all these sleeps close together.
+func TestAClockThatIsALittleSlowPaysForNoSleep(t *testing.T) {
+	w, _, x, _ := bank(t)
+	m := &machine{laptop: laptop{worldPost: w.newPost(true)}, wrong: -8 * time.Minute, leaked: func(wire.Entry) {}}
+	d := newDriver(m, m, w.Trust, w.Signer, &w.Grant)
+	for i := range byte(6) {
+		require.Equal(t, Committed, w.await(d, wire.ID{2, i}, timeout, add(x, 1)).Code, "call %d", i)
+		m.sleep(time.Hour)
+		w.pass(time.Hour)
+	}
+}
+
+// The leap looked like a slow clock, which would explain the sleep.
+func TestAResendAppliesOnceIfALeapIsUndoneAndBothClocksStop(t *testing.T) {
+	require.EqualValues(t, 1, resendAndSleep(t, func(w *world, d *Driver, op wire.Op) {
+		w.arcs[0].wrong = year
+		w.await(d, wire.ID{8}, timeout, op)
+		w.arcs[0].wrong = 0
+	}))
+}
+
+// Each is a new client that knows what the last one saw. The arcs' clocks are right, and the machine's is slow.
+func TestAnEarlierClientsSightingHidesNoSleep(t *testing.T) {
+	for name, putRight := range map[string]time.Duration{"still slow": 0, "put right": 3 * time.Hour} {
+		require.EqualValues(t, 1, resendAndSleep(t, func(w *world, d *Driver, op wire.Op) {
+			m := d.host.(*machine)
+			m.wrong = -3 * time.Hour
+			earlier := newDriver(m, m, w.Trust, w.Signer, &w.Grant)
+			require.Equal(t, Unavailable, w.await(earlier, wire.ID{8}, timeout, op).Code)
+			next := newDriver(m, m, w.Trust, w.Signer, &w.Grant)
+			for arc, s := range earlier.Sightings() {
+				next.Recall(arc, *s)
+				d.Recall(arc, *s)
+			}
+			require.Equal(t, Committed, w.await(next, wire.ID{8}, timeout, op).Code)
+			m.wrong += putRight
+		}), name)
 	}
 }
