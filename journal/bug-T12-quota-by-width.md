@@ -32,6 +32,6 @@ Those are single runs of `TestOneListCanUseMostOfAQuotaAndThenAnother`, on `comm
 
 An arc that had borrowed for its remembered requests left others to say that the quota was used, on which an import gives up. The client now says that waiting will help (`TestFullSaysSoIfRoomIsOnlyLentForRememberedRequests`).
 
-**What is left.** The very last of a quota depends on how the loans fell: [R121](bug-R121-last-of-a-quota.md). A snapshot's copies get no loans, and must fit the arc's allowance.
+**What is left.** The figures above are from before [a second look](breaking-transactions.md), which fixed several more bugs, and left R212 and R217 open. A snapshot's copies get no loans, and must fit the arc's allowance.
 
 **Also.** The refusal for overhead said that requests are forgotten after 90 minutes. It is 91 or more, and rules 5 say so. `TestAnOverdraftSaysHowLongRequestsAreKept` checks both wordings.

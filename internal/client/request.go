@@ -16,12 +16,12 @@ import (
 type request struct {
 	client *Client
 	// id is empty unless the request writes.
-	id     string
-	writes bool
-	bytes  int
-	checks []wire.Check
-	ops    []wire.Op
-	done   func(Reply, error)
+	id               string
+	writes, restores bool
+	bytes            int
+	checks           []wire.Check
+	ops              []wire.Op
+	done             func(Reply, error)
 	// marker made the ops' fingerprints, if they have been made again.
 	marker hash.Hash
 
@@ -39,7 +39,7 @@ func (c *Client) prepare(txn *Txn) (*request, *Error) {
 		return nil, refusal
 	}
 	c.keys.advance(c.trust.Revoked)
-	req := &request{client: c, writes: txn.Writes(), bytes: bytes, ops: make([]wire.Op, len(txn.Ops))}
+	req := &request{client: c, writes: txn.Writes(), restores: txn.restores, bytes: bytes, ops: make([]wire.Op, len(txn.Ops))}
 	for _, check := range txn.Checks {
 		sealed := wire.Check{Kind: wire.CheckVersion, Name: c.keys.name(check.Key)}
 		switch {
@@ -169,6 +169,7 @@ func (r *request) commit() {
 	} else {
 		id = host.NewID(c.host)
 	}
+	r.call.Restores = r.restores
 	r.abandon = c.driver.RunSince(r.call, id, r.checks, r.ops, r.left(), r.committed)
 }
 

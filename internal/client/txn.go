@@ -62,6 +62,14 @@ type Txn struct {
 	RequestID string
 	Checks    []Check
 	Ops       []Op
+
+	restores bool
+}
+
+// Restoring marks a transaction that puts back keys which the app has held, and so may slightly pass its quota.
+func Restoring(t Txn) Txn {
+	t.restores = true
+	return t
 }
 
 // Writes reports whether the transaction can change anything.

@@ -13,21 +13,27 @@ import (
 
 // When an arc refuses a write for the app's quota, the driver has other arcs lend it room. Nobody knows
 // where room is left, so it asks lenders at random: groups with no keys, a few to each arc, that all
-// clients share. One that has nothing left names its borrowers, who repay it if they have room to spare.
+// clients share. An arc that has nothing left names its borrowers, who repay it if they have room to spare.
 // So room that deletes have freed in one arc of thousands is as easy to find as it was to borrow.
 
 const (
 	// A search gives up after maxMisses lenders in a row. If one in twenty can lend, one search in 700 does.
 	maxMisses = 128
+	// tellingMisses make a write `full` at its timeout. Fewer leave that open.
+	tellingMisses = maxMisses / 4
 	// Lenders lie at random, so these leave about one arc in 55 without any.
 	lendersPerArc = 4
 	leastLenders  = 64
-	maxErrands    = 32
+	// With half as many errands, a write of some tens of shares often outlasts the default timeout.
+	maxErrands = 64
 	// askTime passes over an arc that is out.
 	askTime  = 2 * time.Second
 	lendTime = 5 * time.Second
+	askAgain = 20 * time.Millisecond
 	// leastLoan is the bytes that are worth a loan's records.
 	leastLoan = 256
+	// An arc that lies can ask for any amount, so one call gets it at most so many shares, and times its own size.
+	callShares = 4
 )
 
 // search gets room for one arc, for all the runs that it has refused meanwhile.
@@ -37,6 +43,9 @@ type search struct {
 	// group is where the loans will lie.
 	group   wire.ID
 	waiting []*run
+	// first began it. It stays out of the lenders' margins until they have nothing else.
+	first  *run
+	margin bool
 	// wanted is the parts of the quota that no lender has been asked for, and moving those that one has.
 	wanted, moving int64
 	// The lenders are taken in steps of stride, which is odd, so that each comes once.
@@ -45,8 +54,10 @@ type search struct {
 	// spare are the lenders that answered while others' loans, which may yet fail, covered all that is wanted.
 	spare []wire.ID
 	// spent are the borrowers that have been found to have nothing to repay with.
-	spent         []wire.ID
-	gained, ended bool
+	spent []wire.ID
+	// had is the bytes that the arc had left at first, and gained the parts that have come.
+	had, gained int64
+	ended       bool
 	// passing is whether another arc has room that remembered requests take up for now.
 	passing bool
 }
@@ -57,19 +68,47 @@ func (d *Driver) borrow(r *run, arc ring.Arc, bytes int64) {
 		s.waiting = append(s.waiting, r)
 		return
 	}
-	s := &search{Driver: d, arc: arc, waiting: []*run{r}, lenders: max(leastLenders, uint64(lendersPerArc)<<min(arc.Depth, 32))}
+	s := &search{Driver: d, arc: arc, first: r, waiting: []*run{r}, lenders: max(leastLenders, uint64(lendersPerArc)<<min(arc.Depth, 32))}
+	most := callShares*(s.share()+txn.PartsOf(&d.grant.Card, bytes)+1) - r.moved[arc]
+	if most <= 0 {
+		r.turnAway(Unavailable, txn.StillBorrowing)
+		return
+	}
 	s.next, s.stride = d.host.Rand().Uint64(), d.host.Rand().Uint64()|1
 	s.group = nameAt(&r.txn, r.positions[slices.IndexFunc(r.positions, arc.Contains)]).Group
 	d.searches[arc] = s
-	s.ask(s.group, func(room wire.OpResult) {
-		if !room.More || room.Number >= bytes {
-			s.end(room.More)
-			return
+	s.begin(bytes, most)
+}
+
+// begin asks the arc itself what it lacks, until it can tell.
+func (s *search) begin(bytes, most int64) {
+	s.do(txn.AskRoom(s.group), askTime, func(o Outcome) {
+		s.dropEnded()
+		var room wire.OpResult
+		if o.Code == Committed {
+			room = o.Results[0]
 		}
-		// A quarter of a share more spares the next writes a search.
-		s.wanted = txn.PartsOf(&s.grant.Card, bytes-room.Number) + 1 + s.share()/4
-		s.goOn(int(min(s.wanted/max(s.share(), 1), maxErrands)) + 2)
+		switch later := o.Code == Unavailable || !room.More && room.Item != 0; {
+		case later && len(s.waiting) > 0:
+			s.host.After(askAgain, func() { s.begin(bytes, most) })
+		case !room.More || room.Number >= bytes && !slices.ContainsFunc(s.waiting, func(r *run) bool { return r.triedRoom }):
+			s.end(room.More)
+		default:
+			// A quarter of a share more spares the next writes a search.
+			lacks := bytes
+			if room.Number < bytes {
+				lacks -= max(room.Number, -1<<62)
+			}
+			s.wanted, s.errands = min(txn.PartsOf(&s.grant.Card, lacks)+1+s.share()/4, most), 1
+			s.had = room.Number
+			s.goOn(int(min(s.wanted/max(s.share(), 1), maxErrands)) + 1)
+			s.consider(s.group, room)
+		}
 	})
+}
+
+func (s *search) dropEnded() {
+	s.waiting = slices.DeleteFunc(s.waiting, func(r *run) bool { return r.done == nil })
 }
 
 // share is an arc's, in parts, and so the most that this one takes from a lender.
@@ -78,6 +117,9 @@ func (s *search) share() int64 { return txn.WholeQuota >> s.arc.Depth }
 func (s *search) do(ops []wire.Op, timeout time.Duration, done func(Outcome)) {
 	call := CallNow(s.host)
 	call.NewID = true
+	if s.margin {
+		ops = txn.WithMargin(ops)
+	}
 	s.RunSince(call, host.NewID(s.host), nil, ops, timeout, func(o Outcome) {
 		if !s.ended {
 			done(o)
@@ -99,7 +141,7 @@ func (s *search) ask(group wire.ID, done func(wire.OpResult)) {
 
 // goOn tries up to so many more lenders, or ends the search.
 func (s *search) goOn(more int) {
-	s.waiting = slices.DeleteFunc(s.waiting, func(r *run) bool { return r.done == nil })
+	s.dropEnded()
 	for ; more > 0 && len(s.waiting) > 0 && s.wanted > 0 && s.errands < maxErrands && s.misses+s.errands < maxMisses; more-- {
 		lender, ok := s.nextLender()
 		if !ok {
@@ -108,7 +150,15 @@ func (s *search) goOn(more int) {
 		s.errands++
 		s.ask(lender, func(room wire.OpResult) { s.consider(lender, room) })
 	}
-	if s.errands == 0 || s.wanted <= 0 && s.moving == 0 {
+	switch {
+	case s.errands == 0 && s.gained == 0 && !s.margin && slices.ContainsFunc(s.waiting, func(r *run) bool { return r.call.Restores }):
+		s.margin, s.tried, s.misses, s.spent = true, 0, 0, nil
+		s.goOn(2)
+	case s.errands == 0 && s.gained == 0 && len(s.waiting) > 0:
+		// The lenders may have had nothing because other clients were borrowing it for this arc.
+		s.errands++
+		s.ask(s.group, func(room wire.OpResult) { s.end(room.More && room.Number > s.had) })
+	case s.errands == 0 || s.wanted <= 0 && s.moving == 0:
 		s.end(false)
 	}
 }
@@ -137,7 +187,7 @@ func (s *search) spares(lender wire.ID) bool {
 // offered is the parts to take from an arc that has told its room, or 0 if they are too few.
 func (s *search) offered(room wire.OpResult, most int64) int64 {
 	parts := min(int64(min(room.Item, txn.WholeQuota)), most, s.share())
-	if txn.BytesOf(&s.grant.Card, parts) < leastLoan {
+	if bytes := txn.BytesOf(&s.grant.Card, parts); bytes < leastLoan/2 || bytes < leastLoan && !s.margin {
 		return 0
 	}
 	return min(parts, s.wanted)
@@ -159,22 +209,22 @@ func (s *search) consider(lender wire.ID, room wire.OpResult) {
 		return s.holds(loan.Name.Key) || slices.Contains(s.spent, loan.Name.Key)
 	})
 	if len(loans) == 0 {
-		s.settle(false)
+		s.settle(0)
 		return
 	}
 	loan := loans[s.host.Rand().IntN(len(loans))]
 	s.ask(loan.Name.Key, func(room wire.OpResult) {
 		switch parts := s.offered(room, loan.Number); {
 		case s.spares(lender):
-		case parts > 0 && s.holds(lender):
-			s.move(parts, loan.Name.Key, lender)
+		case parts > 0 && s.holds(loan.Name.Group):
+			s.move(parts, loan.Name.Key, loan.Name.Group)
 		case parts > 0:
-			s.move(parts, loan.Name.Key, lender, s.group)
+			s.move(parts, loan.Name.Key, loan.Name.Group, s.group)
 		default:
 			if room.Item == 0 {
 				s.spent = append(s.spent, loan.Name.Key)
 			}
-			s.settle(false)
+			s.settle(0)
 		}
 	})
 }
@@ -187,19 +237,22 @@ func (s *search) move(parts int64, path ...wire.ID) {
 		if o.Code != Committed || len(path) > 2 {
 			s.wanted += parts
 		}
-		if o.Code == Committed && len(path) > 2 {
+		switch {
+		case o.Code != Committed:
+			s.settle(0)
+		case len(path) > 2:
 			s.move(parts, path[1:]...)
-		} else {
-			s.settle(o.Code == Committed)
+		default:
+			s.settle(parts)
 		}
 	})
 }
 
 // settle ends the errand to one lender. Each that ends makes way for two, so a long search soon widens.
-func (s *search) settle(gained bool) {
+func (s *search) settle(gained int64) {
 	s.errands, s.misses = s.errands-1, s.misses+1
-	if gained {
-		s.gained, s.misses = true, 0
+	if gained > 0 {
+		s.gained, s.misses = s.gained+gained, 0
 	}
 	s.goOn(2)
 }
@@ -208,6 +261,10 @@ func (s *search) settle(gained bool) {
 func (s *search) end(roomy bool) {
 	s.ended = true
 	delete(s.searches, s.arc)
+	if s.first.moved == nil {
+		s.first.moved = map[ring.Arc]int64{}
+	}
+	s.first.moved[s.arc] += s.gained
 	for _, r := range s.waiting {
 		if r.done != nil {
 			r.borrowed(s, roomy)

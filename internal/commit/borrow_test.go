@@ -1,8 +1,8 @@
 package commit
 
 import (
+	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
@@ -53,7 +52,7 @@ func TestOneListCanUseMostOfAQuotaAndThenAnother(t *testing.T) {
 			d, name := w.newDriver(), w.NameIn(w.arcs[n-1].Context.Arc, 0)
 			saved := w.fill(d, item, func(int) wire.Name { return name })
 			t.Logf("depth %d, list %d: %d bytes", depth, n, saved)
-			require.Greater(t, saved, quota*2/3, "depth %d, list %d", depth, n)
+			require.Greater(t, saved, quota*3/4, "depth %d, list %d", depth, n)
 			require.Equal(t, Committed, w.await(d, host.NewID(w), timeout, wire.Op{Kind: wire.OpDelete, Name: name}).Code)
 			for range 100 { // its items are swept
 				w.arcs[n-1].Commit()
@@ -140,14 +139,43 @@ func TestFullSaysSoIfRoomIsOnlyLentForRememberedRequests(t *testing.T) {
 
 // Loans have records, and leave crumbs, which differ from one writing of the same keys to the next.
 func TestKeysThatFilledAQuotaWithLoansFitItAgain(t *testing.T) {
-	if openbug.Fails(t, "R121") {
-		return
+	const quota, item = 500_000, 2_000
+	for name, groups := range map[string]int{"one list": 1, "many keys": quota} {
+		t.Run(name, func(t *testing.T) {
+			key := func(i int) wire.Name { return list(1 + i%groups) }
+			most := 0
+			for seed := range uint64(3) {
+				w := quotaWorld(t, 4, quota)
+				w.random = rand.New(rand.NewPCG(seed, 1))
+				most = max(most, w.fill(w.newDriver(), item, key)/item)
+			}
+			for seed := range uint64(3) {
+				w := quotaWorld(t, 4, quota)
+				w.random = rand.New(rand.NewPCG(seed, 2))
+				d := w.newDriver()
+				for i := range most {
+					require.Equal(t, Committed, w.restore(d, appendTo(key(most-1-i), item)), fmt.Sprint("key ", i, " of ", most))
+				}
+				more := 0
+				for ; w.restore(d, appendTo(key(most+more), item)) == Committed; more++ {
+					require.Less(t, (most+more)*item, quota*11/10, "the margin has an end")
+				}
+			}
+		})
 	}
-	var fitted []int
-	for seed := range uint64(4) {
-		w := quotaWorld(t, 6, 2_000_000)
-		w.random = rand.New(rand.NewPCG(seed, 1))
-		fitted = append(fitted, w.fill(w.newDriver(), 2_000, func(i int) wire.Name { return list(i + 1) }))
+}
+
+// restore writes as an import does, which tries again while loans are on their way.
+func (w *world) restore(d *Driver, op wire.Op) Code {
+	for {
+		call, outcome := CallNow(w), Outcome{}
+		call.NewID, call.Restores = true, true
+		d.RunSince(call, host.NewID(w), nil, []wire.Op{op}, timeout, func(o Outcome) { outcome = o })
+		for outcome.Code == 0 {
+			w.pass(10 * time.Millisecond)
+		}
+		if outcome.Detail != txn.StillBorrowing {
+			return outcome.Code
+		}
 	}
-	require.Equal(t, slices.Min(fitted), slices.Max(fitted))
 }

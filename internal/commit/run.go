@@ -52,6 +52,10 @@ type run struct {
 	// full is the refusal for which it awaits a loan, and triedRoom whether it has been sent again without one.
 	full      *courier.Delivery
 	triedRoom bool
+	// asked is when the last attempt began, and took how long that refusal was in coming.
+	asked, took time.Duration
+	// moved is the parts of the quota that its searches have got for each arc.
+	moved map[ring.Arc]int64
 }
 
 func (r *run) begin() {
@@ -181,7 +185,7 @@ func (r *run) survey(entry wire.Entry, positions []ring.Position) {
 	check.start(r.host, r.post, check, positions)
 }
 
-const outlived = "the call has lasted too long by the ring's time: the machine slept, or its clock or the ring's is wrong"
+const outlived = "the call has lasted too long by the ring's time: the machine slept, or its clock or the ring's is wrong; try again"
 
 // nextAttempt makes r.txn the next attempt. It reports false if that cannot be safely dated.
 func (r *run) nextAttempt(d date) bool {
@@ -201,6 +205,7 @@ func (r *run) nextAttempt(d date) bool {
 }
 
 func (r *run) ask(signed wire.Signed) {
+	r.asked = r.host.Elapsed()
 	r.attempt = &attempt{signed: signed, positions: r.positions, busy: r.busy, observe: r.observe, ended: r.attemptEnded}
 	r.attempt.start(r.host, r.post, r.attempt, r.positions)
 }
@@ -255,13 +260,17 @@ func (r *run) fail(d *courier.Delivery, detail string) {
 	r.finish(Outcome{Code: finalCodes[result.Verdict], Detail: detail, Proofs: []courier.Delivery{*d}})
 }
 
-// borrowed sends the request again if its arc has gained room, or once if it seems to have had enough.
+// borrowed sends the request again if its arc has gained room, or may have enough after all.
 func (r *run) borrowed(s *search, roomy bool) {
-	if !s.gained && (!roomy || r.triedRoom) {
+	if s.gained == 0 && !roomy {
 		r.failFull(s)
 		return
 	}
-	r.triedRoom, r.floor, r.full = !s.gained, max(r.txn.Deadline, resultOf(r.full).Floor), nil
+	if r.left() < min(2*r.took, slowAfter) { // it would be sent too late to learn its outcome
+		r.turnAway(Unavailable, txn.StillBorrowing)
+		return
+	}
+	r.triedRoom, r.floor, r.full = s.gained == 0, max(r.txn.Deadline, resultOf(r.full).Floor), nil
 	r.prepare()
 }
 
@@ -278,7 +287,7 @@ func (r *run) refused(d *courier.Delivery) {
 	result, blockTime := resultOf(d), timeOf(d)
 	arc := result.Arc.Arc
 	if bytes := txn.RoomWanted(&r.txn, result); bytes > 0 && r.grant.Card.WholeRing && arc.Depth > 0 && slices.ContainsFunc(r.positions, arc.Contains) {
-		r.full = new(*d)
+		r.full, r.took = new(*d), r.host.Elapsed()-r.asked
 		r.borrow(r, arc, bytes)
 		return
 	}
@@ -331,11 +340,11 @@ func merge(votes []courier.Delivery, t *wire.Txn) []wire.OpResult {
 func (r *run) timeOut(silent []courier.Progress) {
 	outcome := Outcome{Code: Unavailable, Detail: "the timeout came before the next attempt could be sent; try a longer one"}
 	if r.full != nil {
-		if s := r.searches[resultOf(r.full).Arc.Arc]; !s.gained {
+		if s := r.searches[resultOf(r.full).Arc.Arc]; s.gained+r.moved[s.arc] == 0 && s.misses >= tellingMisses && !r.call.Restores {
 			r.failFull(s)
 			return
 		}
-		outcome.Detail = "the app's quota was still being moved to the key's arc at the timeout; try again"
+		outcome.Detail = txn.StillBorrowing
 	} else if r.host.Elapsed() < r.busyUntil {
 		outcome.Detail = "other transactions kept the keys busy until the timeout; try again, or with a longer timeout"
 	} else if len(silent) > 0 {

@@ -9,3 +9,6 @@ func FullOfRequests(message string) bool {
 
 // FullOfRequestsDetail is such a text.
 func FullOfRequestsDetail() string { return overdraftUsed.detail }
+
+// StillBorrowing is the text of an `unavailable` error for a write whose arc was being lent room.
+const StillBorrowing = "the app's quota was still being moved to the key's arc; try again"

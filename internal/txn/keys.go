@@ -19,7 +19,7 @@ const (
 	spaceItem     space = 'i' // app, name, item id: the item
 	spaceHead     space = 'k' // app, name: wire.Head
 	spaceOverhead space = 'o' // app: wire.Overhead
-	spaceUsage    space = 'q' // app: wire.Usage; see also lentKey and owedKey
+	spaceUsage    space = 'q' // app: wire.Usage; see also lentKey, owedKey and debtorKey
 	spaceMemo     space = 'r' // app, request id: wire.Memo
 	spaceIntent   space = 't' // deadline, body: wire.Signed, or a marker
 	spaceUpkeep   space = 'u' // nothing: wire.Upkeep; zero: wire.Timeline; one: wire.Recount; see also pinsKey and keptPrefix

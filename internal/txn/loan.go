@@ -23,15 +23,18 @@ const (
 	// An arc keeps one part in keptShare of its own share.
 	keptShare = 8
 	// maxBorrowers bounds the loans that an ask lists.
-	maxBorrowers = 4
+	maxBorrowers = 8
+	// An arc lends a restore one part in marginShare of its share, and marginBytes, that it does not have.
+	marginShare = 16
+	marginBytes = 512
 )
 
 var cannotLend = failure{wire.VerdictFull, "that much of the app's quota cannot be moved between these arcs"}
 
 // AskRoom is the op that asks the arc of a group about the app's quota. Its result has the bytes that
 // are left there in Number, which may be negative, and the parts that the arc may lend in Item. Version is
-// the bytes that forgetting will add. More is whether it takes part in loans now, and Keys are some
-// that the group has made.
+// the bytes that forgetting will add, and Keys are some loans that the arc has made. More is whether it takes
+// part in loans now. If not, Item is 1 while that is only for a recount.
 func AskRoom(group wire.ID) []wire.Op {
 	return []wire.Op{{Kind: wire.OpLend, Name: wire.Name{Group: group}}}
 }
@@ -42,6 +45,13 @@ func Lend(from, to wire.ID, parts int64) []wire.Op {
 		{Kind: wire.OpLend, Name: wire.Name{Group: from, Key: to}, Amount: parts},
 		{Kind: wire.OpLend, Name: wire.Name{Group: to, Key: from}, Amount: -parts},
 	}
+}
+
+// WithMargin lets an ask or a loan draw on the lender's margin. Loans leave crumbs and have records, so keys
+// that filled a quota once may need a little more the next time. Only a restore uses it, so it is there for one.
+func WithMargin(ops []wire.Op) []wire.Op {
+	ops[0].Item = 1
+	return ops
 }
 
 func asksRoom(op *wire.Op) bool { return op.Kind == wire.OpLend && op.Amount == 0 }
@@ -90,6 +100,27 @@ func (b *block) owedKey(loan []byte) []byte {
 	return spaceUsage.key(b.Arc.Start, app, stretch)
 }
 
+// debtorsPrefix begins the names of the counts that list the loans which an app has made from the arc.
+func (b *block) debtorsPrefix(app wire.ID) []byte {
+	return spaceUsage.key(b.Arc.Start, app, wire.ID{2})
+}
+
+// debtorKey names the count of what a loan's other end owes. That end comes first, since it is spread at random.
+func (b *block) debtorKey(loan []byte) []byte {
+	group, other := idOf(loan, 1), idOf(loan, 2)
+	return slices.Concat(b.debtorsPrefix(idOf(loan, 0)), other[:], group[:])
+}
+
+// staleLoanCount reports whether a record is one of those counts, from before a split.
+func (b *block) staleLoanCount(key, value []byte) bool {
+	if space(key[1]) != spaceUsage || len(key) <= prefixBytes+idBytes {
+		return false
+	}
+	var count wire.Usage
+	decode(value, &count)
+	return count.Depth != b.Arc.Depth
+}
+
 // loanCount ignores a count from before a split. The recount makes it afresh.
 func (b *block) loanCount(key []byte) int64 {
 	var count wire.Usage
@@ -125,16 +156,25 @@ func owedBy(head *wire.Head) int64 {
 func (b *block) countLoan(key []byte, before, after *wire.Head) {
 	b.addToLoanCount(b.lentKey(idOf(key, 0)), lentBy(after)-lentBy(before))
 	b.addToLoanCount(b.owedKey(key), owedBy(after)-owedBy(before))
+	b.addToLoanCount(b.debtorKey(key), max(after.Number, 0)-max(before.Number, 0))
 }
 
 // allowance is how much the app may store in the arc, or 0 for no bound.
 func (p *part) allowance() int64 {
 	card := &p.entry.Signed.Grant.Card
-	share := int64(min(QuotaIn(card, p.Arc), 1<<62))
-	if !p.SinceRules5() || !card.WholeRing || share == 0 {
-		return share
+	if !p.SinceRules5() || !card.WholeRing || card.QuotaBytes == 0 {
+		return p.ownShare()
 	}
-	return max(share-BytesOf(card, p.loanCount(p.lentKey(p.txn.App))), 1)
+	return max(p.shareAfterLoans(), 1)
+}
+
+func (p *part) ownShare() int64 {
+	return int64(min(QuotaIn(&p.entry.Signed.Grant.Card, p.Arc), 1<<62))
+}
+
+// shareAfterLoans is negative if a split has left the arc with more of its parent's loans than it can cover.
+func (p *part) shareAfterLoans() int64 {
+	return p.ownShare() - BytesOf(&p.entry.Signed.Grant.Card, p.loanCount(p.lentKey(p.txn.App)))
 }
 
 // dealsInLoans is false until the arc's counts are exact.
@@ -143,51 +183,81 @@ func (p *part) dealsInLoans() bool {
 	return card.WholeRing && card.QuotaBytes > 0 && p.recount.over() && !p.Full
 }
 
+// margin is what the transaction may draw beyond what the arc has, in parts and in bytes.
+func (p *part) margin() (parts, bytes int64) {
+	if p.txn.Ops[0].Item == 0 {
+		return 0, 0
+	}
+	return WholeQuota >> p.Arc.Depth / marginShare, p.ownShare()/marginShare + marginBytes
+}
+
 // lendable is the parts that the arc has beyond those that it keeps.
 func (p *part) lendable() int64 {
 	share := int64(WholeQuota >> p.Arc.Depth)
-	return share - share/keptShare - p.loanCount(p.lentKey(p.txn.App))
+	margin, _ := p.margin()
+	return share - share/keptShare + margin - p.loanCount(p.lentKey(p.txn.App))
+}
+
+// bytesLeft is what the app's keys, pending ones too, leave of its room in the arc.
+func (p *part) bytesLeft() int64 {
+	u := p.usageOf(p.txn.App)
+	return p.shareAfterLoans() - u.keyBytes() - u.overhead.Reserved
 }
 
 // tellRoom answers AskRoom. What it calls free leaves some of the overdraft for the writes to come.
-func (p *part) tellRoom(c *cell) wire.OpResult {
+func (p *part) tellRoom() wire.OpResult {
 	u := p.usageOf(p.txn.App)
-	left, passing := p.allowance()-u.keyBytes()-u.overhead.Reserved, max(u.overhead.Bytes-writeOverdraft*3/4-u.overhead.Reserved, 0)
+	left, passing := p.bytesLeft(), max(u.overhead.Bytes-writeOverdraft*3/4-u.overhead.Reserved, 0)
 	result := wire.OpResult{Number: left - passing, Version: uint64(max(min(passing, left), 0))}
 	if result.More = p.dealsInLoans(); !result.More {
+		if !p.recount.over() {
+			result.Item = 1
+		}
 		return result
 	}
-	result.Item = uint64(max(min(p.lendable(), PartsOf(&p.entry.Signed.Grant.Card, result.Number-2*keyOverhead)), 0))
-	scanSome(&p.layer, kv.Prefixed(spaceLoan.key(c.at, p.txn.App, c.name.Group)), 16*maxBorrowers, func(key, value []byte) bool {
-		if !isLoanKey(key) {
-			return true
-		}
-		if head := decodeHead(value); head.Number > 0 {
-			result.Keys = append(result.Keys, wire.Listed{Name: wire.Name{Group: c.name.Group, Key: idOf(key, 2)}, Number: head.Number})
-		}
-		return len(result.Keys) < maxBorrowers
-	})
+	_, margin := p.margin()
+	result.Item = uint64(max(min(p.lendable(), PartsOf(&p.entry.Signed.Grant.Card, result.Number+margin-2*keyOverhead)), 0))
+	result.Keys = p.someLoans()
 	return result
+}
+
+// someLoans begins where the request's id falls, so that no loans can hide others for long.
+func (p *part) someLoans() (loans []wire.Listed) {
+	prefix := p.debtorsPrefix(p.txn.App)
+	all, first := kv.Prefixed(prefix), slices.Concat(prefix, p.txn.ID[:])
+	for _, within := range []kv.Range{{Start: first, End: all.End}, {Start: all.Start, End: first}} {
+		scanSome(&p.layer, within, maxBorrowers-len(loans), func(key, value []byte) bool {
+			var count wire.Usage
+			decode(value, &count)
+			loans = append(loans, wire.Listed{Name: wire.Name{Group: idOf(key, 3), Key: idOf(key, 2)}, Number: count.Bytes})
+			return true
+		})
+	}
+	return loans
 }
 
 // checkLoan checks what run did to a loan's counters. A borrower may be over its allowance, so the
 // room for its counter is not checked. The limit on what it owes bounds how many it has.
 func (p *part) checkLoan(overhead int) failure {
-	var growth int64
 	for i := range p.cells {
 		c := &p.cells[i]
 		owed := owedBy(&c.head) - owedBy(&c.before)
-		if !p.dealsInLoans() || c.want.Delta > max(p.lendable(), 0) || owed > 0 && p.loanCount(p.owedKey(c.key))+owed > WholeQuota>>p.Arc.Depth {
+		if !p.dealsInLoans() || c.want.Delta > 0 && !p.mayLend(c) || owed > 0 && p.loanCount(p.owedKey(c.key))+owed > WholeQuota>>p.Arc.Depth {
 			return cannotLend
 		}
-		if c.want.Delta > 0 {
-			growth = BytesOf(&p.entry.Signed.Grant.Card, c.want.Delta) + keyOverhead
-		}
-	}
-	if growth > 0 {
-		return p.roomFor(growth, overhead, writeOverdraft)
 	}
 	return p.roomFor(0, overhead, reliefOverdraft)
+}
+
+// mayLend judges the end that gives. A device of a few groups may only borrow for those, or repay a loan.
+func (p *part) mayLend(c *cell) bool {
+	grant := &p.entry.Signed.Grant
+	if d := grant.Device; d != nil && len(d.Groups) > 0 && !slices.Contains(d.Groups, c.name.Key) && lentBy(&c.head) > 0 {
+		return false
+	}
+	_, margin := p.margin()
+	passing := max(p.usageOf(p.txn.App).overhead.Bytes-writeOverdraft, 0)
+	return c.want.Delta <= p.lendable() && BytesOf(&grant.Card, c.want.Delta)+keyOverhead <= p.bytesLeft()+margin-passing
 }
 
 // RoomWanted is enough bytes for a transaction that an arc has refused, or 0 if no loan can help it.

@@ -182,7 +182,7 @@ func (p *part) run(first uint64, atOnce bool) ([]wire.OpResult, failure) {
 				failed = failure{wire.VerdictTooLarge, "the results pass 4 MiB: read fewer keys at once"}
 			}
 		case asksRoom(op):
-			result = p.tellRoom(c)
+			result = p.tellRoom()
 		case op.Kind == wire.OpTrim && p.cutShort(start):
 			failed = failure{wire.VerdictTooLarge, "the trims before it drop over 32 MiB: trim long lists one at a time"}
 		case op.Kind == wire.OpRemove && op.Amount != 0 && uint64(op.Amount) != c.before.Edited && p.SinceRules5():

@@ -30,7 +30,7 @@ func (b *block) advanceRecount() {
 		return
 	}
 	end := b.layer.work + CensusBytes
-	for _, s := range []space{spaceLoan, spaceHead, spaceMemo} {
+	for _, s := range []space{spaceLoan, spaceHead, spaceUsage, spaceMemo} {
 		if within := s.from(b.Arc, r.Cursor); !r.passed(within.End) {
 			if r.Cursor = b.countApps(within, end); r.Cursor != nil {
 				break
@@ -46,10 +46,11 @@ func (b *block) advanceRecount() {
 	b.set(key, storedBytes(key, value), b.encode(&r.Recount))
 }
 
-// countApps charges loans, keys and rent until the meter reads end. It returns where to go on, or nil.
+// countApps charges loans, keys and rent until the meter reads end, and drops the parent's counts of loans.
+// It returns where to go on, or nil.
 func (b *block) countApps(within kv.Range, end int) (next []byte) {
 	var apps []wire.ID
-	var loans []kv.Change
+	var loans, stale []kv.Change
 	sizes := map[wire.ID]int64{}
 	next = scanSome(&b.layer, within, maxSweepSteps, func(key, value []byte) bool {
 		var size int64
@@ -58,6 +59,8 @@ func (b *block) countApps(within kv.Range, end int) (next []byte) {
 			size = rentOf(decodeMemo(value), storedBytes(key, value))
 		case isLoanKey(key):
 			size, loans = sizeOf(decodeHead(value)), append(loans, kv.Change{Key: key, Value: value})
+		case b.staleLoanCount(key, value):
+			stale = append(stale, kv.Change{Key: key, Value: value})
 		case s == spaceHead:
 			size = sizeOf(decodeHead(value))
 		}
@@ -69,6 +72,9 @@ func (b *block) countApps(within kv.Range, end int) (next []byte) {
 		}
 		return b.layer.work < end
 	})
+	for _, count := range stale {
+		b.set(count.Key, storedBytes(count.Key, count.Value), nil)
+	}
 	for _, loan := range loans {
 		b.countLoan(loan.Key, &wire.Head{}, decodeHead(loan.Value))
 	}

@@ -74,6 +74,7 @@ const (
 	OpPin
 	// OpLend moves Amount parts of the app's quota from the arc of Name.Group to that of the group in Name.Key.
 	// Its transaction has only it and its mirror. With no Amount it stands alone, and asks how much room is left.
+	// With an Item in the first op, it may draw on the lender's margin.
 	OpLend
 )
 

@@ -1,0 +1,212 @@
+package commit
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func appendTo(name wire.Name, bytes int) wire.Op {
+	return wire.Op{Kind: wire.OpAppend, Name: name, Value: make(wire.Blob, bytes)}
+}
+
+// freeRoom is the sum of what the arcs say that they have left.
+func (w *world) freeRoom(arcs []*worldArc) (bytes int64) {
+	d := w.newDriver()
+	for _, a := range arcs {
+		outcome := w.await(d, host.NewID(w), timeout, txn.AskRoom(w.NameIn(a.Context.Arc, 0).Group)...)
+		require.Equal(w.T, Committed, outcome.Code, outcome.Detail)
+		bytes += outcome.Results[0].Number
+	}
+	return bytes
+}
+
+func (w *world) splitAll() {
+	for _, a := range slices.Clone(w.arcs) {
+		a.Commit(txn.Unsigned(wire.StepCensus, wire.Txn{}))
+		w.split(a)
+	}
+}
+
+// crowd has each of some clients append items, one after another, and counts the outcomes.
+func (w *world) crowd(clients, items int, op func(client int) wire.Op, meanwhile func()) map[Code]int {
+	codes, left := map[Code]int{}, clients*items
+	for c := range clients {
+		d := w.newDriver()
+		var next func(i int)
+		next = func(i int) {
+			d.Run(host.NewID(w), nil, []wire.Op{op(c)}, 2*timeout, func(o Outcome) {
+				codes[o.Code]++
+				if left--; i < items {
+					next(i + 1)
+				}
+			})
+		}
+		next(1)
+	}
+	for ; left > 0; w.pass(100 * time.Millisecond) {
+		meanwhile()
+	}
+	return codes
+}
+
+// They use three quarters of the quota. On two arcs, the first few of them borrow all that there is for the rest.
+func TestClientsThatBorrowAtOnceAreNeverToldFull(t *testing.T) {
+	for _, depth := range []uint8{1, 2, 6} {
+		codes := quotaWorld(t, depth, 16_000_000).crowd(30, 10, func(int) wire.Op { return appendTo(list(1), 40_000) }, func() {})
+		require.Equal(t, map[Code]int{Committed: 300}, codes, "depth %d", depth)
+	}
+}
+
+func TestAShortTimeoutIsNotTakenForAFullQuota(t *testing.T) {
+	for _, short := range []time.Duration{400 * time.Millisecond, 500 * time.Millisecond, 600 * time.Millisecond} {
+		w := quotaWorld(t, 4, 4_000_000)
+		outcome := w.await(w.newDriver(), wire.ID{1}, short, appendTo(list(1), 500_000))
+		require.NotEqual(t, Full, outcome.Code, short)
+	}
+}
+
+func TestAnArcThatIsCountingAfreshBorrowsOnceItHas(t *testing.T) {
+	w := quotaWorld(t, 0, 64_000_000)
+	d, group := w.newDriver(), list(1).Group
+	for i := range byte(40) {
+		put := wire.Op{Kind: wire.OpPut, Name: wire.Name{Group: group, Key: wire.ID{1, i}}, Value: make(wire.Blob, 1_000_000)}
+		require.Equal(t, Committed, w.await(d, host.NewID(w), timeout, put).Code)
+	}
+	for len(w.arcs) < 8 {
+		w.splitAll()
+	}
+	for range 10 {
+		outcome := w.await(d, host.NewID(w), 2*timeout, appendTo(list(1), 100_000))
+		require.Equal(t, Committed, outcome.Code, outcome.Detail)
+	}
+}
+
+// Messages are lost and entries repeated, and every arc splits twice while loans are under way.
+func TestLoansNeitherMakeNorLoseRoomThroughSplits(t *testing.T) {
+	const quota, item = 4_000_000, 20_000
+	w := quotaWorld(t, 2, quota)
+	w.rough = true
+	ticks := 0
+	w.crowd(4, 30, func(c int) wire.Op { return appendTo(list(1+c/3), item) }, func() {
+		if ticks++; ticks == 40 || ticks == 60 {
+			w.splitAll()
+		}
+	})
+	w.rough = false
+	w.pass(time.Minute)
+	require.Greater(t, len(w.arcs), 12)
+	d := w.newDriver()
+	for n := 1; n <= 2; n++ {
+		require.Equal(t, Committed, w.await(d, host.NewID(w), timeout, wire.Op{Kind: wire.OpDelete, Name: list(n)}).Code)
+	}
+	require.InDelta(t, quota-5_000, w.freeRoom(w.arcs), 5_000, "only the loans' records are left")
+	for _, a := range w.arcs {
+		ask := w.await(d, host.NewID(w), timeout, txn.AskRoom(w.NameIn(a.Context.Arc, 0).Group)...)
+		for _, loan := range ask.Results[0].Keys {
+			require.True(t, a.Context.Arc.Contains(wire.Name{Group: loan.Name.Group}.Position(w.Grant.Card.App)), "it lists a loan of its sibling's")
+		}
+	}
+}
+
+// It lends all that it may, to its own group and to another, from groups that no client would think of.
+func TestRoomThatADeviceTookAndDoesNotUseComesBack(t *testing.T) {
+	const quota = 4_000_000
+	w := quotaWorld(t, 4, quota)
+	own, stranger := w.NameIn(w.arcs[0].Context.Arc, 0).Group, w.NameIn(w.arcs[1].Context.Arc, 0).Group
+	w.Grant.Device = new(identity.AdmitDevice(w.Trust.Ring, w.Signer, wire.Device{Key: w.Signer.Key(), Groups: []wire.ID{own}}))
+	d := w.newDriver()
+	for _, a := range w.arcs[2:] {
+		from, parts := w.NameIn(a.Context.Arc, 1).Group, int64(txn.WholeQuota/16*7/8)
+		require.NotEqual(t, Committed, w.await(d, host.NewID(w), timeout, txn.Lend(from, stranger, parts)...).Code, "it borrows only for its groups")
+		require.Equal(t, Committed, w.await(d, host.NewID(w), timeout, txn.Lend(from, own, parts)...).Code)
+	}
+	w.Grant.Device = nil
+	name := w.NameIn(w.arcs[5].Context.Arc, 0)
+	require.Greater(t, w.fill(w.newDriver(), 50_000, func(int) wire.Name { return name }), quota*3/4)
+}
+
+// greedyPost has one arc's voters sign that the app is far over its allowance there, whatever they have been lent.
+type greedyPost struct {
+	worldPost
+	liar *worldArc
+	full wire.Result
+}
+
+func (p greedyPost) submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand {
+	return p.worldPost.submit(at, entry, insists, func(d courier.Delivery) {
+		result, op := *resultOf(&d), entry.Signed.Txns[0].Ops[0]
+		switch {
+		case d.Cohort != p.liar.Cohort || entry.Step != wire.StepVote:
+		case op.Kind == wire.OpAppend:
+			result.Verdict, result.Detail = p.full.Verdict, p.full.Detail
+			d.Receipt.Results = []wire.Proven{{Result: result}}
+		case op.Amount == 0:
+			result.Ops = []wire.OpResult{{Number: math.MinInt64 / 2, More: true}}
+			d.Receipt.Results = []wire.Proven{{Result: result}}
+		}
+		done(d)
+	})
+}
+
+// takenByALiar is how many other arcs' shares, of 256, a captured arc gets by refusing some small writes.
+func takenByALiar(t *testing.T, writes int) float64 {
+	const share = 100_000
+	w := quotaWorld(t, 8, 256*share)
+	liar := w.arcs[0]
+	name := w.NameIn(liar.Context.Arc, 0)
+	tooLarge := wire.Txn{App: w.Grant.Card.App, Deadline: liar.Time, Ops: []wire.Op{appendTo(name, 2*share)}}
+	post := greedyPost{w.newPost(true), liar, liar.Commit(w.Vote(tooLarge))[0].Results[0].Result}
+	d := newDriver(w, post, w.Trust, w.Signer, &w.Grant)
+	for range writes {
+		require.NotEqual(t, Committed, w.await(d, host.NewID(w), 2*timeout, appendTo(name, 10)).Code)
+	}
+	w.pass(time.Minute)
+	return 255 - float64(w.freeRoom(w.arcs[1:]))/share
+}
+
+func TestOneWriteMovesOnlyAFewSharesToACapturedArc(t *testing.T) {
+	require.InDelta(t, 4, takenByALiar(t, 1), 0.1)
+}
+
+func TestACapturedArcTakesNoRoomFromOthers(t *testing.T) {
+	if openbug.Fails(t, "R212") {
+		return
+	}
+	require.Less(t, takenByALiar(t, 3), 1.0)
+}
+
+// The borrower goes on from a copy that was made before its loans, as a recovery that accepts a loss may have it.
+func TestAnArcThatLosesItsLoansLosesNoQuota(t *testing.T) {
+	if openbug.Fails(t, "R217") {
+		return
+	}
+	const quota = 4_000_000
+	w := quotaWorld(t, 2, quota)
+	a := w.arcs[0]
+	name := w.NameIn(a.Context.Arc, 0)
+	w.fill(w.newDriver(), 100_000, func(int) wire.Name { return name })
+	w.pass(time.Minute)
+	var lost []kv.Change
+	for _, within := range txn.Ranges(a.Context.Arc) {
+		w.State.Scan(within, func(key, _ []byte) bool {
+			lost = append(lost, kv.Change{Key: key})
+			return true
+		})
+	}
+	w.State.Write(lost)
+	a.Tally = wire.Tally{}
+	require.Greater(t, w.fill(w.newDriver(), 100_000, func(int) wire.Name { return name }), quota*3/4)
+}
