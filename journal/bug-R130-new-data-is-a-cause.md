@@ -9,4 +9,4 @@ It is judged from sizes and budgets, so no offer or timer of the product's can d
 
 **Test.** `TestOnlyNewDataThatOverfillsAHolderStartsItsArcsClockAgain`. In the same run those four phones are still replaced then, and `settles` holds.
 
-**Left.** New data that forces a split starts no time, so such a run still fails.
+New data that forces a split is [R265](bug-R265-a-forced-split-is-a-cause.md).

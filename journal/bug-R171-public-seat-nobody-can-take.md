@@ -10,9 +10,9 @@ phones that could not have it. The checker wanted a phone seated. A barred voter
 
 - While no successor is known, voters take such a voter for a sound one, report nothing, and search now and then for a successor.
 - Under rules 5, one that is reported gives way to any able peer, as a dead one does, unless 3 or fewer would then accept connections.
-- `settles` accepts a running voter beyond its offer only in one of those f + 1 seats, and only if the whole ring has too few eligible peers for them. It never accepts a barred or dead one.
+- `settles` tells a running voter beyond its offer in one of those f + 1 seats apart. It accepted that at first, and now fails it as [R264](bug-R264-public-voter-not-relieved.md).
 
-**Tests.** `placement/scarce_test.go`, and `TestAVoterMayStayBeyondItsOfferOnlyInASeatThatNobodyCanTake`.
+**Tests.** `placement/scarce_test.go`, and `TestAVoterKeptForAcceptingConnectionsIsToldApart`.
 
 **Cost.** A cohort can have as few as 4 voters that accept connections until its next churn, where it kept an unwilling one until the successor was ready.
 

@@ -11,7 +11,7 @@ The accomplice had q reports, and the nearer ones only f. It became a standby ou
 and each of those names or awaits every nearer willing peer, whenever it was signed. A stranger with f + 1 such lines:
 
 - keeps its rank among the 7 places, so a stranger stands by only if it is among the 26 nearest willing peers;
-- stands by itself, if any report calls it ready. That earns it no vote, which still needs f + 1 reports that it is ready.
+- stands by itself, if any report calls it ready and [no member gives way for it](bug-R261-standbys-with-no-copy.md). That earns it no vote, which still needs f + 1 reports that it is ready.
 
 The line has no marks, so the record is unchanged, and older peers pass over it.
 

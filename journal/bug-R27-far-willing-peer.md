@@ -10,6 +10,6 @@ so that it is not forgotten, and a nearer one is found too. Each voter searches 
 
 **Tests.** `TestAWillingPeerIsFoundThoughItIsNoVotersNeighbour`, in which the seat is filled in 34 s, and `TestEachVoterFindsAFarWillingPeerToStandBy`.
 
-**Cost.** While it searches, a voter runs up to 32 more of the overlay's searches, and knows up to about 830 more peers.
+**Cost.** While it searches, a voter runs up to [40 more](bug-R263-searches-used-up.md) of the overlay's searches, and knows up to about 830 more peers.
 
 **Rejected.** Having peers volunteer. Each would have to keep looking up every arc in its reach, though nearly none is short.

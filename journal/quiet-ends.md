@@ -13,9 +13,12 @@ Each had its `drain` set to 20 or 90 minutes, and ran with seed 9101 unless anot
 | `liars` | 80 | 20 | failed through [R130](bug-R130-new-data-is-a-cause.md), and holds since |
 | `storm`, `peak`, `timeline`, `lanternfield`, `hottest-account`, `ingest`, `home-storm`, `-ledger`, `-hot`, `-bigapp`, `-import` | 64 | 20 | held |
 | `home-day` | 40 | 20 | held |
-| `phones`, seed 1 | 100 | 20 | `settles` failed in 1 of 40, where it was 31 before [R171](bug-R171-public-seat-nobody-can-take.md) |
+| `phones`, seed 1 | 100 | 20 | `settles` failed in 1 of 40, where it was 31 before [R171](bug-R171-public-seat-nobody-can-take.md). The check then excused [R264](bug-R264-public-voter-not-relieved.md), so it will now fail more |
 
 That one is [R25](bug-R25-no-standby-left.md). Four holders went within three minutes, which used up the standbys, and then a voter. Seven strangers copied 1.25 GB at once,
 and the first took over six minutes where its link needed 67 s. The seat was filled 146 s after the last churn. Copies do not favour the stranger that a seat waits for.
 
-The runs span several commits of one morning. `large/*` was not run. `home-refill` as shipped takes over an hour of one core for each seed.
+The runs span several commits of one morning. `large/*` was not run.
+
+**`home-refill` as shipped has no verdict.** Seeds 9101 to 9103 ran on 2228a16 with an early, uncommitted form of 3ec2798, and so without R171. After 72 minutes they had reached 400, 410 and 390 s of 600.
+Their processes then ended with no result and no error of their own. Each had 22 GB of memory. What ended them is not known.

@@ -157,3 +157,61 @@ func TestAnArcDoesNotGoBackToAPeerThatShedItForChurnThatLosesNoHolder(t *testing
 		})
 	}
 }
+
+func TestGettingBackHalfOfAShedArcBringsNoOtherHalf(t *testing.T) {
+	r := newRing(t, 1, 30, 0)
+	r.estimate = 16
+	p := r.voter(r.arcs[0], 0)
+	p.SetMetered(true)
+	r.requireSettles()
+	r.estimate = 30
+	r.Run(3 * time.Minute)
+	require.Len(t, r.arcs, 2)
+	p.SetMetered(false)
+	r.Run(3 * time.Minute)
+	require.Empty(t, p.copies)
+	own, other := p.Position, p.Position^1<<63
+	centre := r.arcAt(other).Arc.Centre()
+	require.Less(t, slices.Index(r.nearest(centre), p), 18, "set-up: it is due a vote in both")
+
+	only := slices.IndexFunc(r.arcAt(own).Voters, func(m wire.Member) bool { return !r.arcAt(other).Has(m.ID) })
+	r.kill(r.voter(r.arcAt(own), only))
+	r.Run(3 * time.Minute)
+	require.True(t, r.arcAt(own).Has(p.ID), "set-up: a loss brings one half back")
+
+	for _, peer := range r.peers {
+		if peer.machine.Up() {
+			r.kill(peer)
+			r.start(peer)
+		}
+	}
+	require.False(t, r.RunUntil(5*time.Minute, func() bool { return len(p.copies) > 0 }))
+}
+
+func TestAPeerThatShedAnArcCountsOnlyInvitationsThatFollowItsAnswer(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	r.estimate = 16
+	p := r.voter(r.arcs[0], 5)
+	p.SetMetered(true)
+	r.requireSettles()
+	p.SetMetered(false)
+	a := r.arcs[0]
+	invite := func(voters []wire.Member, nonce uint64) {
+		for _, voter := range voters {
+			m := &wire.Invite{Cohort: a.ID, Arc: a.Arc, Voter: voter.ID, Peer: p.ID, Nonce: nonce, Bytes: a.bytes, Copy: true}
+			m.Signature = r.byID[voter.ID].key.Sign(inviteClaim(r.trust, *m).Digest)
+			r.byID[voter.ID].send(p.ID, m)
+		}
+		r.Run(time.Second)
+	}
+	invite(a.Voters, 1)
+	invite(a.Voters, 1)
+	require.Empty(t, p.copies, "a question that is sent again")
+	r.Run(answerLasts)
+	invite(a.Voters, 2)
+	require.Empty(t, p.copies, "its answer is too old")
+	invite(a.Voters[:a.Faults()], 3)
+	require.Empty(t, p.copies, "only f voters mean it")
+	invite(a.Voters[a.Faults():][:1], 3)
+	require.Len(t, p.copies, 1)
+}

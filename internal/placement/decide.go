@@ -248,15 +248,23 @@ func choose(settings wire.Settings, cohort *lineage.Cohort, f facts) wire.Cohort
 }
 
 // chooseStandbys gives the places to the nearest that have no vote, and what is left to absent members. A stranger gets
-// none that a nearer one is awaited for. One whose readiness is disputed stands by, which alone earns it no vote.
+// none that a nearer one is awaited for. One whose readiness is disputed may have no copy, so it displaces only strangers.
 func chooseStandbys(places int, cohort *lineage.Cohort, f facts, c candidates, voters []wire.Member) []wire.Member {
 	votes := func(m wire.Member) bool { return has(voters, m.ID) }
 	present := slices.DeleteFunc(slices.Clone(c.present), votes)
 	due := slices.Concat(present, f.awaited)
-	present = slices.DeleteFunc(slices.Concat(present, f.disputed), func(m wire.Member) bool {
-		return !cohort.Has(m.ID) && countNearer(cohort, due, m) >= places
-	})
-	standbys := slices.DeleteFunc(slices.Concat(nearestFirst(cohort.Arc.Arc, present), c.absent), votes)
+	outranked := func(m wire.Member) bool { return !cohort.Has(m.ID) && countNearer(cohort, due, m) >= places }
+	present = slices.DeleteFunc(present, outranked)
+	var members []wire.Member
+	strangers := slices.DeleteFunc(slices.Clone(f.disputed), outranked)
+	for _, m := range present[:min(len(present), places)] {
+		if cohort.Has(m.ID) {
+			members = append(members, m)
+		} else {
+			strangers = append(strangers, m)
+		}
+	}
+	standbys := slices.DeleteFunc(slices.Concat(members, nearestFirst(cohort.Arc.Arc, strangers), c.absent), votes)
 	return nearestFirst(cohort.Arc.Arc, standbys[:min(len(standbys), places)])
 }
 

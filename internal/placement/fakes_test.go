@@ -23,6 +23,8 @@ const (
 type testPeer struct {
 	// unexplored is how many calls of Explore it takes before Around knows anyone.
 	unexplored int
+	// explored has each position that Explore was called for, if it is not nil.
+	explored map[ring.Position]bool
 	*Planner
 	wire.Member
 	ring    *testRing
@@ -106,7 +108,10 @@ func (p *testPeer) Around(at ring.Position) (peers []overlay.Peer) {
 	return peers
 }
 
-func (p *testPeer) Explore(ring.Position, int) bool {
+func (p *testPeer) Explore(at ring.Position, _ int) bool {
+	if p.explored != nil {
+		p.explored[at] = true
+	}
 	p.unexplored = max(p.unexplored-1, 0)
 	return p.unexplored == 0
 }

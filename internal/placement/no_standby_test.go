@@ -1,12 +1,14 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // requireRefilled kills every standby and a voter, whose seat must be filled within the minute.
@@ -52,4 +54,37 @@ func TestStrangersThatNeverFinishACopyDoNotHoldUpASeat(t *testing.T) {
 		liar.stalled = true
 	}
 	r.requireRefilled(a)
+}
+
+// Eight nearer peers join, and only the farthest has its copy soon. One voter says that all of them are ready.
+func TestOneLiarCannotSwapTheStandbysForPeersWithNoCopy(t *testing.T) {
+	r := newRing(t, 1, 40, 0)
+	a := r.arcs[0]
+	a.bytes = 600 * copyRate
+	var joiners []wire.Member
+	for range 8 {
+		joiners = append(joiners, r.start(r.joinNear(a, true)).Member)
+	}
+	joiners = nearestFirst(a.Arc.Arc, joiners)
+	liar := r.voter(a, 0)
+	for _, p := range r.peers {
+		p.picks = func(_ *testArc, reports []wire.SeatReport) []wire.SeatReport {
+			i := slices.IndexFunc(reports, func(report wire.SeatReport) bool { return report.Voter == liar.ID })
+			if i >= 0 {
+				reports[i].Sightings = slices.Clone(reports[i].Sightings)
+				for j, seen := range reports[i].Sightings {
+					if seen.Marks == wire.Awaited {
+						reports[i].Sightings[j].Marks = wire.MarkEntrant
+					}
+				}
+				reports[i].Signature = liar.key.Sign(reportClaim(r.trust, reports[i]).Digest)
+			}
+			return reports
+		}
+	}
+	r.Run(25 * time.Second)
+	r.byID[joiners[7].ID].copies[a.Arc.Arc] = 0
+	require.True(t, r.RunUntil(time.Minute, func() bool { return has(r.arcs[0].Voters, joiners[7].ID) }), "set-up: one was in time")
+	kept := slices.DeleteFunc(slices.Clone(r.arcs[0].Standbys), func(m wire.Member) bool { return !a.Has(m.ID) })
+	require.GreaterOrEqual(t, len(kept), len(a.Standbys)-1, "standbys that have a copy")
 }

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // withNoPublicStrangers is amongPhones, once every other peer that accepts connections has stopped offering.
@@ -54,4 +58,34 @@ func TestAnUnwillingPublicVoterDoesNotWaitForASlowSuccessor(t *testing.T) {
 	settled := r.Elapsed()
 	r.Run(20 * time.Minute)
 	require.Zero(t, r.mostChanges(settled))
+}
+
+func TestAPublicVoterThatWithdrawsIsRelievedWhilePhonesHaveRoom(t *testing.T) {
+	if openbug.Fails(t, "R264") {
+		return
+	}
+	r, public := withNoPublicStrangers(t)
+	public[3].SetMetered(true)
+	r.Run(time.Minute)
+	require.False(t, has(r.arcs[0].Voters, public[3].ID))
+}
+
+// A stranger that accepts connections offers the arc, and then answers only every second voter.
+func TestATwoFacedSuccessorCausesNoEndlessCopiesAndHoldsUpNoHandoff(t *testing.T) {
+	r, public := withNoPublicStrangers(t)
+	a, liar := r.arcs[0], r.join()
+	r.Filter(func(from, to *sim.Host, _ wire.Message) bool { return from.ID() != liar.ID || a.Seat(to.ID())%2 == 0 })
+	public[3].SetMetered(true)
+	r.Run(time.Minute)
+	settled := r.Elapsed()
+	r.Run(10 * time.Minute)
+	copies := r.copies
+	r.Run(15 * time.Minute)
+	require.Zero(t, r.mostChanges(settled))
+	require.Equal(t, copies, r.copies)
+
+	r.join()
+	r.Run(time.Minute)
+	require.False(t, r.arcs[0].Has(public[3].ID))
+	require.Equal(t, a.Faults()+1, countPublic(r.arcs[0].Voters))
 }

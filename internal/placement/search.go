@@ -1,11 +1,13 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // An arc that lacks only standbys, or voters that accept connections, searches its whole reach for searchFor, once in each searchEvery.
@@ -14,6 +16,8 @@ const (
 	searchEvery = 15 * time.Minute
 	// regionPeers is the width of one of a search's regions. The overlay keeps more than that, so they overlap.
 	regionPeers = 26
+	// sightPeers is how many neighbours the overlay follows on each side.
+	sightPeers = 48
 )
 
 // reachLimit is the most reach that this voter believes of any peer.
@@ -43,10 +47,26 @@ func (a *arcState) widenSearch(q queue, h holders, around []overlay.Peer) {
 	if !size.Known || size.Peers <= regionPeers {
 		return
 	}
-	width := regionPeers / size.Peers
-	for offset := width; offset-width/2 < reach/2; offset += width {
-		step := ring.Position(min(offset, 0.5) * (1 << 64))
-		a.overlay.Explore(arc.Centre()+step, regionPeers)
-		a.overlay.Explore(arc.Centre()-step, regionPeers)
+	if reach > regionPeers/size.Peers {
+		a.exploreRegions(reach, size.Peers)
 	}
+}
+
+// exploreRegions covers a reach round the arc's centre. The overlay runs only so many searches, so the regions lie on
+// a grid, which all of this peer's arcs share, and which small changes in the ring's size leave alone.
+func (a *arcState) exploreRegions(reach, peers float64) {
+	regions := math.Ceil(math.Exp2(math.Ceil(4*math.Log2(peers/regionPeers)) / 4))
+	centre := float64(a.cohort.Arc.Centre()) / (1 << 64)
+	for i := math.Round((centre - reach/2) * regions); i <= math.Round((centre+reach/2)*regions); i++ {
+		a.overlay.Explore(ring.Position(math.Mod(i+regions, regions)/regions*(1<<64)), regionPeers)
+	}
+}
+
+// beyondSight reports whether a peer is no voter's neighbour, nor the centre's. Only a search finds it, at a time that says nothing of when it came.
+func (a *arcState) beyondSight(peer wire.Member) bool {
+	size := a.overlay.Size()
+	near := func(at ring.Position) bool {
+		return float64(at.Distance(peer.Position))/(1<<64)*size.Peers <= sightPeers
+	}
+	return size.Known && !near(a.cohort.Arc.Centre()) && !slices.ContainsFunc(a.cohort.Voters, func(m wire.Member) bool { return near(m.Position) })
 }

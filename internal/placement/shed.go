@@ -25,21 +25,35 @@ func loadShed(disk kv.Reader) (arcs []ring.Arc) {
 
 // noteShed remembers an arc that this peer has, if it no longer offers it.
 func (g *guest) noteShed(arc ring.Arc) {
-	if !g.offer.covers(arc) && !slices.Contains(g.shed, arc) {
+	if !g.offer.covers(arc) {
+		g.rememberShed(arc)
+	}
+}
+
+func (g *guest) rememberShed(arc ring.Arc) {
+	if !slices.Contains(g.shed, arc) {
 		g.shed = append(g.shed, arc)
 		g.disk.Write([]kv.Change{{Key: arc.Key(shedPrefix), Value: wire.Bytes(&wire.Arc{Arc: arc})}})
 		g.disk.AfterSync(func() {})
 	}
 }
 
-// forgetShed is for an arc that this peer holds, and offers.
+// forgetShed is for an arc that this peer holds, and offers. The rest of a wider one that it shed stays shed.
 func (g *guest) forgetShed(held ring.Arc) {
-	for _, arc := range g.shed {
-		if arc.Overlaps(held) {
-			g.disk.Write([]kv.Change{{Key: arc.Key(shedPrefix)}})
+	for i := 0; i < len(g.shed); {
+		arc := g.shed[i]
+		if !arc.Overlaps(held) {
+			i++
+			continue
 		}
+		if !held.Covers(arc) {
+			for _, half := range arc.Halves() {
+				g.rememberShed(half)
+			}
+		}
+		g.disk.Write([]kv.Change{{Key: arc.Key(shedPrefix)}})
+		g.shed = slices.Delete(g.shed, i, i+1)
 	}
-	g.shed = slices.DeleteFunc(g.shed, held.Overlaps)
 }
 
 // meant reports whether an invitation is to count. One to an arc that this peer has shed does only if its voter

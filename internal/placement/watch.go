@@ -73,7 +73,7 @@ func (a *arcState) findWatch(id wire.Key) *watch {
 func (a *arcState) watch(member wire.Member) *watch {
 	w := a.findWatch(member.ID)
 	if w == nil {
-		w = &watch{public: member.Public, doubted: true, arrived: a.cameUp(member.ID)}
+		w = &watch{public: member.Public, doubted: true, arrived: a.cameUp(member)}
 		a.watches = append(a.watches, w)
 	}
 	w.Member, w.used = member, a.host.Elapsed()

@@ -15,8 +15,11 @@ const (
 	windowLasts = 53 * time.Second
 )
 
-// never is earlier than any time that matters.
-const never = -time.Hour
+// never is earlier than any time that matters. So is allAlong, which is the arrival of a peer that has been seen.
+const (
+	never    = -time.Hour
+	allAlong = never / 2
+)
 
 // window is when sound voters may give way to nearer peers: soon after churn, and at most twice. A peer that is
 // ready later stands by. Churn is a peer's coming or going, or a split, and never a timer's running out.
@@ -38,8 +41,12 @@ func (w *window) open(now time.Duration) bool {
 func (w *window) closing(now time.Duration) bool { return w.open(now) && now-w.churned >= lastCall }
 
 // cameUp is when the overlay last found a peer alive after not knowing it to be, or never if it does not now.
-func (a *arcState) cameUp(id wire.Key) time.Duration {
-	if upFor := a.overlay.UpFor(id); upFor > 0 {
+// A peer that only a search finds is taken to have been there all along.
+func (a *arcState) cameUp(peer wire.Member) time.Duration {
+	if a.beyondSight(peer) {
+		return allAlong
+	}
+	if upFor := a.overlay.UpFor(peer.ID); upFor > 0 {
 		return a.host.Elapsed() - upFor
 	}
 	return never
@@ -52,7 +59,7 @@ func (a *arcState) noteChurn(goal []wire.Member) {
 		a.window.noteChurn(now)
 	}
 	for _, peer := range goal {
-		w, cameUp := a.findWatch(peer.ID), a.cameUp(peer.ID)
+		w, cameUp := a.findWatch(peer.ID), a.cameUp(peer)
 		if w == nil {
 			a.window.noteChurn(cameUp)
 			continue

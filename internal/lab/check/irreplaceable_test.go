@@ -12,7 +12,7 @@ import (
 )
 
 // Two of the four seats are kept for peers that accept connections. Voters 1 to 3 do not offer the arc.
-func TestAVoterMayStayBeyondItsOfferOnlyInASeatThatNobodyCanTake(t *testing.T) {
+func TestAVoterKeptForAcceptingConnectionsIsToldApart(t *testing.T) {
 	for name, test := range map[string]struct{ public, dead, kept []int }{
 		"no other accepts connections":  {public: []int{1, 2}, kept: []int{1, 2}},
 		"no more than the seats":        {public: []int{1, 2, 3}, kept: []int{1, 2}},
@@ -37,4 +37,20 @@ func TestAVoterMayStayBeyondItsOfferOnlyInASeatThatNobodyCanTake(t *testing.T) {
 		r.advance(seconds(50), nil)
 		require.Equal(t, test.kept, r.irreplaceable(w.atlas.successions[0].at(r.now)), name)
 	}
+}
+
+func TestAVoterKeptForAcceptingConnectionsStillBreaksThePromise(t *testing.T) {
+	s := newStory(t)
+	s.reign(0, 100, 0, 0, 1, 2, 3)
+	s.strike(5, plan.Kill, 7)
+	s.amend(1, 0, func(sample *record.Sample) { sample.Reach = 0 })
+	w, err := newWorld(s.finish())
+	require.NoError(t, err)
+	for peer := range w.plan.Members {
+		w.plan.Members[peer].Class = &scenario.Class{NAT: peer > 1}
+	}
+	var p Promise
+	w.checkSettling(&p, &Verdict{Lulls: w.findLulls()})
+	require.EqualValues(t, 1, p.Violations)
+	require.Contains(t, p.Examples[0], "only because it accepts connections")
 }

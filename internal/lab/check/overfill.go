@@ -5,16 +5,34 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
-// pressureShare is how much of its budget a peer fills before it must shed an arc.
-const pressureShare = 0.9
+const (
+	// pressureShare is how much of its budget a peer fills before it must shed an arc.
+	pressureShare = 0.9
+	// splitBytes is the size above which an arc splits.
+	splitBytes = 2 << 30
+)
 
-// findOverfills gives the times at which the traffic's writes overfilled a holder of each arc. That is a
+// findOverfills gives the times at which the traffic's writes overfilled a holder of each arc, or made it split. That is a
 // new cause for that arc alone, like a change of budget. Taking on an arc is the product's doing, and is none.
 func (w *world) findOverfills() map[*succession][]time.Duration {
 	times, r, every := map[*succession][]time.Duration{}, w.replay(), w.Scenario.Record.StatusEvery.Duration
+	oversized := map[ring.Arc]bool{}
 	note := func(before, now *record.Sample) {
+		for _, held := range now.Arcs {
+			if oversized[held.Arc] || held.Bytes <= splitBytes {
+				continue
+			}
+			oversized[held.Arc] = true
+			was := holdingOf(before, held.Arc)
+			for _, s := range w.atlas.holding(held.Arc) {
+				if s.arc != held.Arc && was != nil && was.Bytes <= splitBytes {
+					times[s] = append(times[s], now.At)
+				}
+			}
+		}
 		limit := uint64(pressureShare * float64(r.capacities[now.Peer]))
 		if before == nil || placedBytes(now) <= limit || placedBytes(before) > limit ||
 			!slices.EqualFunc(before.Arcs, now.Arcs, func(a, b record.Holding) bool { return a.Arc == b.Arc && a.Placed() == b.Placed() }) {

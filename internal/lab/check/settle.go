@@ -33,6 +33,8 @@ type settling struct {
 	// until is when it last had a fault other than a missing voter, and why is what that was.
 	until time.Duration
 	why   string
+	// withheld is when it last kept a voter beyond its offer for accepting connections, though a peer that does not could serve.
+	withheld time.Duration
 	// newcomers are the peers that it has owed a seat.
 	newcomers []*newcomer
 	// skipped are the standbys that the last change of voters passed over for farther ones.
@@ -83,7 +85,7 @@ func (w *world) checkSettling(p *Promise, v *Verdict) {
 func (s *settling) noteOverfills(times []time.Duration, now time.Duration) {
 	for _, at := range times {
 		limit := s.from + settleLimit
-		if s.from < at && at <= now && s.until <= limit && !slices.ContainsFunc(s.newcomers, func(n *newcomer) bool { return n.until > limit }) {
+		if s.from < at && at <= now && max(s.until, s.withheld) <= limit && !slices.ContainsFunc(s.newcomers, func(n *newcomer) bool { return n.until > limit }) {
 			s.from = at
 		}
 	}
@@ -113,6 +115,10 @@ func (s *settling) observe(r *readiness, lull *Lull, every time.Duration) {
 	kept := r.irreplaceable(c)
 	fit := func(peer record.Peer) bool { return r.eligible(peer, c) || slices.Contains(kept, peer.Index) }
 	ideal := r.idealVoters(c.arc.Centre(), fit)
+	if len(kept) > 0 && slices.ContainsFunc(r.idealVoters(c.arc.Centre(), func(peer record.Peer) bool { return r.eligible(peer, c) }),
+		func(peer int) bool { return !slices.Contains(c.voters, peer) }) {
+		s.withheld = r.now + every
+	}
 	s.unsound = len(c.voters) < len(ideal) || slices.ContainsFunc(c.voters, func(peer int) bool { return !fit(r.Peers[peer]) })
 	for _, peer := range ideal {
 		if slices.Contains(c.voters, peer) {
@@ -184,6 +190,9 @@ func (w *world) judgeLull(lull *Lull, arcs []settling, lastRound time.Duration) 
 				}
 			}
 		}
+		if s.withheld > until && until-s.from <= settleLimit { // it hides no other failure
+			until, why = s.withheld, "for safety, a voter beyond its offer keeps its seat only because it accepts connections"
+		}
 		switch slowest = max(slowest, from+until-s.from); {
 		case until-s.from > settleLimit:
 			p.fail("arc %v was still unsettled %v after churn stopped at %v: %s", s.arc, until-s.from, s.from, why)
@@ -221,7 +230,7 @@ func (r *replay) eligible(peer record.Peer, c *cohort) bool {
 }
 
 // irreplaceable lists the running voters that do not offer their arc, and have seats that are kept for peers that accept
-// connections, of which too few in the whole ring are eligible. Nobody can take those seats.
+// connections, of which too few in the whole ring are eligible.
 func (r *replay) irreplaceable(c *cohort) (kept []int) {
 	public := func(peer int) bool { return !r.plan.Members[peer].Class.NAT }
 	withdrawn := func(peer int) bool {

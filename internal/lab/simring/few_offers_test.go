@@ -78,3 +78,38 @@ func TestEachVoterFindsAFarWillingPeerToStandBy(t *testing.T) {
 	far.Restart()
 	require.True(t, w.Await(4*time.Minute, func() bool { return slices.Contains(w.Standbys(0), far) }))
 }
+
+// Fewer than f + 1 voters accept connections. A peer that does joins at the far side of the ring, between two searches.
+func TestASearchThatFindsAPeerLateIsNoChurn(t *testing.T) {
+	t.Parallel()
+	peers := simring.Servers(200)
+	for i := range peers {
+		peers[i].NAT = i%4 != 0
+	}
+	w := newHonestRing(t, simring.Config{Peers: peers, Settings: unsplit})
+	voters := w.Voters(0)
+	leaver := voters[slices.IndexFunc(voters, func(p *simring.Peer) bool { return !peers[p.Index()].NAT })]
+	for _, p := range w.Peers {
+		if !peers[p.Index()].NAT && !slices.Contains(voters, p) {
+			p.Process().After(0, func() { p.Node.SetMetered(true) })
+		}
+	}
+	w.Run(time.Minute)
+	leaver.Kill()
+	w.Run(5 * time.Minute)
+	far := w.admit(simring.PeerConfig{}, func(at ring.Position) bool { return at < 1<<58 })
+	far.Restart()
+	w.Run(time.Minute)
+	settled := w.Voters(0)
+	require.NotContains(t, indices(settled), far.Index(), "set-up: no voter knows of it yet")
+	w.Run(12 * time.Minute)
+	require.Equal(t, indices(settled), indices(w.Voters(0)))
+	require.Contains(t, indices(w.Standbys(0)), far.Index())
+}
+
+func indices(peers []*simring.Peer) (list []int) {
+	for _, p := range peers {
+		list = append(list, p.Index())
+	}
+	return list
+}

@@ -167,6 +167,12 @@ func TestLastingChangesOfBudgetAreFollowed(t *testing.T) {
 	s := newShop(t, 8, simring.Servers(16))
 	s.fill(200)
 	p := slices.MaxFunc(s.Peers, func(a, b *simring.Peer) int { return int(stored(a)) - int(stored(b)) })
+	var votedBytes uint64
+	for _, arc := range p.Node.Status().Arcs {
+		if slices.Contains(arc.Voters, p.ID()) {
+			votedBytes += arc.Bytes
+		}
+	}
 	voted := func() (arcs []string) {
 		for _, arc := range p.Node.Status().Arcs {
 			if slices.Contains(arc.Voters, p.ID()) {
@@ -176,9 +182,10 @@ func TestLastingChangesOfBudgetAreFollowed(t *testing.T) {
 		return arcs
 	}
 	before, votedBefore := stored(p), voted()
-	p.SetCapacity(before / 2)
+	budget := min(before/2, votedBytes*4/3) // it sheds down to 70%, which must be too little for its votes
+	p.SetCapacity(budget)
 	s.watch(2*time.Minute+30*time.Second, 3)
-	require.LessOrEqual(t, stored(p), before/2)
+	require.LessOrEqual(t, stored(p), budget)
 	require.NotZero(t, stored(p))
 	require.Less(t, len(voted()), len(votedBefore))
 
@@ -194,6 +201,7 @@ func TestLastingChangesOfBudgetAreFollowed(t *testing.T) {
 	p.Restart()
 	s.Run(time.Minute)
 	require.Subset(t, slices.Concat(kept, spares), voted(), "an arc that it has deleted comes back only for a loss")
+	require.Subset(t, voted(), kept, "a restart costs it no vote")
 
 	for _, name := range votedBefore {
 		if !slices.Contains(voted(), name) {
