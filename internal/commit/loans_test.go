@@ -210,3 +210,18 @@ func TestAnArcThatLosesItsLoansLosesNoQuota(t *testing.T) {
 	a.Tally = wire.Tally{}
 	require.Greater(t, w.fill(w.newDriver(), 100_000, func(int) wire.Name { return name }), quota*3/4)
 }
+
+func TestOnlyArcsOnRules5TakePartInLoans(t *testing.T) {
+	const quota, item = 4_000_000, 50_000
+	w := quotaWorld(t, 2, quota)
+	for _, a := range w.arcs[2:] {
+		a.Rules, a.Cohort.Rules = 4, 4
+	}
+	fill := func(a *worldArc) int {
+		return w.fill(w.newDriver(), item, func(int) wire.Name { return w.NameIn(a.Context.Arc, 0) })
+	}
+	require.InDelta(t, quota/4*15/8, fill(w.arcs[0]), item)
+	require.InDelta(t, quota/4, fill(w.arcs[2]), item)
+	w.pass(time.Minute)
+	require.Zero(t, w.intents())
+}

@@ -194,13 +194,19 @@ func (p *part) wait() {
 // claimingAttempt is the first that claims a turn. Honest readers have usually gone by then.
 const claimingAttempt = 5
 
+// refusedOften goes by the request's age if its attempts are numbered by an era, and that age can be told.
+func (p *part) refusedOften() bool {
+	young := p.txn.Attempt >= firstEra && p.txn.Born.Add(-waitHolds) < p.Time && p.Time < p.txn.Born.Add(waitHolds)
+	return p.txn.Attempt >= claimingAttempt && !young
+}
+
 // claimTurn keeps further readers off the keys that readers keep from this attempt, for the next one's sake.
 // It also ends a wait for a free key while time stands still, since that would never run out.
 func (p *part) claimTurn() {
 	for i := range p.cells {
 		switch c := &p.cells[i]; {
 		case !p.SinceRules5():
-		case c.heldByReaders() && c.hindrance() != unhindered && p.txn.Attempt >= claimingAttempt:
+		case c.heldByReaders() && c.hindrance() != unhindered && p.refusedOften():
 			c.queue(p.Time)
 		case p.timeline.stands && len(c.head.Locks) == 0 && c.refusesIntent(p.Time):
 			c.endWait()

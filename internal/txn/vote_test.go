@@ -189,3 +189,17 @@ func TestAWriteKeepsReadersOffOnlyOnceItHasBeenRefusedOften(t *testing.T) {
 		a.expect(want, a.request(get(x), get(y)))
 	}
 }
+
+// Such an attempt's number is its era, and says nothing of how often it has been refused.
+func TestAWriteThatNamesAnEraKeepsReadersOffOnlyOnceItIsOld(t *testing.T) {
+	a, _, x, y := twoArcs(t)
+	a.expect(wire.VerdictYes, a.request(get(x), get(y)))
+	write := a.request(add(x, 1), add(y, 1))
+	write.Attempt = 1 << 30
+	a.expect(wire.VerdictRetry, write)
+	a.expect(wire.VerdictYes, a.request(get(x), get(y)))
+	a.Pass(2 * time.Second)
+	write.Deadline += 2000
+	a.expect(wire.VerdictRetry, write)
+	a.expect(wire.VerdictRetry, a.request(get(x), get(y)))
+}
