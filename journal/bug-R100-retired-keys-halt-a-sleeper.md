@@ -1,12 +1,15 @@
-# R100: retired keys can halt a sleeper for good (open)
+# R100: retired keys can keep a sleeper out for good (open)
 
-**Shows.** A holder sleeps while its cohort is retired, and a super-majority of that cohort's keys leak. Before the sleeper has the checkpoint, they show it a certificate that conflicts with its blocks.
-It halts, and stays out of that arc until a recovery, or until its `data/` is deleted. It loses nothing and answers nothing wrongly.
+**Shows.** A holder sleeps while its cohort is retired, and a super-majority of that cohort's keys leak. Before the sleeper has the checkpoint, they run that cohort again and feed it blocks.
+The true cohort then denies its last block, so it [keeps its data](bug-R32-backups-of-an-earlier-epoch.md), and stays out of that arc until a recovery, or until its `data/` is deleted. It loses nothing and answers nothing wrongly.
 
-**Cause.** A fork's halt is stored like a steward's, for the whole generation.
+**Test.** `TestRetiredKeysCannotFeedASleeperBlocksThatItKeeps`, which is marked.
 
-**Test.** `TestRetiredKeysCannotHaltASleeperForGood`, which is marked.
-
-**Not taken.** The halt could end once the checkpoint's cohort shows the sleeper's last block in its past. But the same keys have two other ways, found by reading and not run. They can feed the sleeper blocks,
-and it then [keeps those](bug-R32-backups-of-an-earlier-epoch.md) as it would a true history that restored homes had lost. Or they can seat it in a made-up cohort whose epoch is above the checkpoint's, which nothing retires.
+**Why it stays.** That test is also a run in which the old voters are honest, restored from backups, and confirm a write. The sleeper cannot tell the two apart, and in the second it holds the only copy.
+By reading, the keys can also seat it in a made-up cohort whose epoch is above the checkpoint's, which nothing retires.
 A whole fix would treat all that a long sleeper takes in as provisional, until it knows that it has the newest checkpoint. Nothing tells it that, since the ring must run with the stewards away.
+
+**Fixed: the halt.** One forged certificate used to be enough, since a fork's halt was stored for the whole generation. It now ends once a checkpoint has retired the holder's cohort, and more than f voters of the
+newest show its last block in their past. It stands if they cannot tell, or if the holder has given the stewards its last statement, on which a recovery may rest.
+
+**Tests.** `TestRetiredKeysCannotHaltASleeperForGood`, `TestACheckpointEndsNoHaltAtATrueFork`, `TestASleeperThatHasAnsweredTheStewardsStaysHalted`.

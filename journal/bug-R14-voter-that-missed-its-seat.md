@@ -12,7 +12,7 @@ The second release shortens paths by the old rule. A peer that is sent such a pa
 The lab's forgers now add their own signatures to the link that they skip from, as real ones would. `TestAPeerLooksAnArcUpWhenItIsSentAPathOfTheSecondRelease` makes its path by dropping a link; no client of that release was run.
 
 **Cost.** Paths are about twice as long: 1,218 links after 90 days, where they had 554. They pass 2 MiB, the most that the second release receives, after about two months with no checkpoint.
-Of 719 seats in a week of churn, 34 cannot be traced from the path alone, where none could not before. Such a peer needs its fellows' word, or stays out of the arc until the next checkpoint.
+Of 719 seats in a week of churn, 34 cannot be traced from the path alone, where none could not before. That was measured before [R243](bug-R243-sleepers-that-cannot-trace.md), which makes it rare. Such a peer needs its fellows' word, or stays out of the arc until the next checkpoint.
 So a sleeper also asks a cohort that it cannot trace whether it is a [rival](bug-R32-backups-of-an-earlier-epoch.md), or it would not warn of one.
 
 **What stays.** Stored paths of rules 4 would fail the new rule, so a skip from such a cohort still counts every voter. That ends with the first checkpoint that names cohorts of rules 5.

@@ -20,8 +20,9 @@ Terms are enough, since two histories part only where more than f voters restart
 **Cost.** A holder that cannot catch up by blocks takes one more round trip, and keeps the arc for as long as f or fewer of the later voters answer. In an arc of older rules it waits 3 s and goes on.
 Each holder stores up to 4,096 milestones for an arc, about 80 kB, and gets them from each voter after a copy. There are two new kinds of message.
 
-**Left open.** Milestones reach back about 2,000 terms, which is some weeks in a busy arc. A holder that is older than that, or than its voters' upgrade, logs that it cannot tell and gives up its data.
+**Left open.** Milestones reach back about 2,000 terms that had blocks, which is some weeks in a busy arc. A holder that is older than that, or than its voters' upgrade, logs that it cannot tell and gives up its data.
 `TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm` shows it, and is marked. Keeping them all would cost each newcomer megabytes from every voter. A peer that left at a handoff keeps only a spare, and does not ask.
 
-**What failed.** Reading the holder's epoch from the last eight links: they are skipped when sent, and would move the limit only to eight epochs. Comparing blocks' times is no proof, since time goes back after wrong clocks.
+**What failed.** Keeping the data whenever the voters cannot tell was tried, and the marked test's run with no restore then leaves the holder out for good: past the milestones, the two look alike.
+Every phone that was off for some weeks would stay out of its arcs and keep deleted values. Reading the holder's epoch from the last eight links: they are skipped when sent, and would move the limit only to eight epochs. Comparing blocks' times is no proof, since time goes back after wrong clocks.
 Comparing keys' versions misses a key that the rival never had, which looks deleted. Setting the data aside whenever descent is unproved would copy an arc at every long sleep, warn of nothing, and keep deleted values past their time.

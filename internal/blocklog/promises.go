@@ -2,6 +2,7 @@ package blocklog
 
 import (
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -47,6 +48,17 @@ func (l *Log) Halt(promises wire.Safety) {
 	order := &wire.Halt{Arc: l.cohort.Arc, Generation: l.cohort.Generation}
 	l.disk.Write([]kv.Change{l.journal.put(safetyRecord, &promises), {Key: order.Arc.Key(haltPrefix), Value: wire.Bytes(order)}})
 }
+
+// NoteStated makes a halt final, since a recovery may now rest on it.
+func (l *Log) NoteStated() {
+	l.disk.Write([]kv.Change{{Key: l.journal.key(statedRecord), Value: []byte{1}}})
+}
+
+// Stated reports whether the halt is final.
+func (l *Log) Stated() bool { return l.disk.Get(l.journal.key(statedRecord)) != nil }
+
+// Unhalt takes back a halt that is not.
+func Unhalt(cohort *lineage.Cohort) kv.Change { return kv.Change{Key: cohort.Arc.Key(haltPrefix)} }
 
 // Halted reports whether such a promise covers this cohort.
 func (l *Log) Halted() (found bool) {

@@ -17,6 +17,7 @@ const (
 	markRecord     = 'm' // the hash of the last block whose changes were staged
 	baseRecord     = 'r'
 	safetyRecord   = 's'
+	statedRecord   = 't' // the holder has told the stewards where it ended
 )
 
 // journal names one cohort's records.

@@ -17,12 +17,14 @@ const (
 	maxInquiryGap   = 8 * time.Second
 	// inquiryWait is how long the voters that know get to answer, once enough have that do not.
 	inquiryWait = 3 * time.Second
+	// lastWait follows that while f liars may be all but one of those heard. A slow line carries every answer in it.
+	lastWait = 3 * time.Minute
 )
 
 // Descent is what a cohort's voters say of a holder's last committed block.
 type Descent uint8
 
-// The verdicts. Each but Pending rests on more than f voters.
+// The verdicts. Each but Pending rests on more than f voters, or on the cohort's own record.
 const (
 	Pending Descent = iota
 	// Extends and Diverges say whether the block is in the cohort's past.
@@ -43,7 +45,9 @@ type Inquirer struct {
 // Inquiry asks a cohort's voters for the milestones that bear on some heights, until it is closed.
 type Inquiry struct {
 	Inquirer
-	Cohort   *lineage.Cohort
+	Cohort *lineage.Cohort
+	// Spared has a bit for each voter that is not asked.
+	Spared   uint64
 	from, to uint64
 	// changed follows each answer, and the end of each wait.
 	changed func()
@@ -73,7 +77,7 @@ func (q *Inquiry) question(voter wire.Key) wire.AncestryAsk {
 func (q *Inquiry) silent() []wire.Member {
 	return slices.DeleteFunc(slices.Clone(q.Cohort.Voters), func(voter wire.Member) bool {
 		_, answered := q.answers[voter.ID]
-		return answered || voter.ID == q.Self
+		return answered || voter.ID == q.Self || q.Spared&(1<<q.Cohort.Seat(voter.ID)) != 0
 	})
 }
 
@@ -113,14 +117,29 @@ func (q *Inquiry) Hear(answer *wire.AncestryAnswer) {
 	}
 }
 
-// Over reports whether the voters have had their chance, and enough have answered.
-func (q *Inquiry) Over() bool {
-	return q.deadline != 0 && (q.Host.Elapsed() >= q.deadline || len(q.silent()) == 0)
+// Heard has a bit for each voter that has answered.
+func (q *Inquiry) Heard() (voters uint64) {
+	for id := range q.answers {
+		voters |= 1 << q.Cohort.Seat(id)
+	}
+	return voters
 }
 
-// Descent judges the milestones of a holder's last term.
-func (q *Inquiry) Descent(own []wire.Milestone) Descent {
+func (q *Inquiry) waited(more time.Duration) bool {
+	return q.deadline != 0 && (q.Host.Elapsed() >= q.deadline+more || len(q.silent()) == 0)
+}
+
+// Over reports whether more than f honest voters have answered, or have had their chance.
+func (q *Inquiry) Over() bool {
+	return len(q.answers) > 2*q.Cohort.Faults() && q.waited(0) || q.waited(lastWait)
+}
+
+// Descent judges the milestones of the last term of a cohort's holder.
+func (q *Inquiry) Descent(held *lineage.Cohort, own []wire.Milestone) Descent {
 	last, extends, diverges := own[len(own)-1], 0, 0
+	if q.Cohort.Outranks(held) && q.Cohort.Start.Height < last.Height { // it may have no block that high to compare
+		return Diverges
+	}
 	contradicts := func(theirs wire.Milestone) bool {
 		return slices.ContainsFunc(own, func(m wire.Milestone) bool { return blocklog.Contradicts(m, theirs) })
 	}
@@ -137,7 +156,7 @@ func (q *Inquiry) Descent(own []wire.Milestone) Descent {
 		return Diverges
 	case extends > q.Cohort.Faults():
 		return Extends
-	case q.Over():
+	case q.Over(), q.waited(0) && (diverges == 0 || !q.Cohort.Pulls()):
 		return Forgotten
 	}
 	return Pending

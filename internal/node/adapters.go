@@ -44,7 +44,7 @@ func (o owner) Certified(r *replica.Replica, b *blocklog.Block) {
 func (o owner) Committed(r *replica.Replica, b *blocklog.Block, cert *wire.Cert) {
 	results := b.Results
 	if cert != nil {
-		o.noteSigners(r.Cohort().Cohort, cert)
+		o.noteSigners(r.Cohort().Cohort, cert.Quorum.Signers)
 	}
 	if r.Leading() && cert != nil {
 		commit.TellCommitted(o.courier, votesIn(r, b), cert)
@@ -60,7 +60,7 @@ func (o owner) Committed(r *replica.Replica, b *blocklog.Block, cert *wire.Cert)
 }
 
 func (o owner) Ended(r *replica.Replica, end *wire.Cert, next []*lineage.Cohort) {
-	o.noteSigners(r.Cohort().Cohort, end)
+	o.noteSigners(r.Cohort().Cohort, end.Quorum.Signers)
 	o.ended(o.holdingOf(r.Cohort().ID), end, next)
 }
 

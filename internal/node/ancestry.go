@@ -54,7 +54,13 @@ func (n *Node) onAncestryAsk(from host.Sender, ask *wire.AncestryAsk) {
 			limit = blocklog.MaxMilestones
 		}
 		own := blocklog.Ancestry(n.Disk, h.cohort.ID).Milestones
-		roster.SendLong(n.Host, from.Addr, blocksync.AnswerAncestry(n.Trust, n.Signer, ask, own, limit))
+		answer := blocksync.AnswerAncestry(n.Trust, n.Signer, ask, own, limit)
+		send := func() { roster.SendLong(n.Host, from.Addr, answer) }
+		if h.cohort.Seat(ask.Asker) >= 0 {
+			n.Disk.AfterSync(send) // a fellow takes it as word that this peer will not forget its seat
+		} else {
+			send()
+		}
 	}
 }
 
@@ -67,11 +73,10 @@ func (n *Node) onAncestryAnswer(from host.Sender, answer *wire.AncestryAnswer) {
 		}
 	default:
 		for _, h := range slices.Clone(n.holdings) {
-			if h.backfill != nil {
-				h.backfill.Hear(answer)
-			}
-			for _, q := range slices.Clone(h.descent.inquiries) {
-				q.Hear(answer)
+			for _, q := range append([]*blocksync.Inquiry{h.backfill, h.rollCall}, h.descent.inquiries...) {
+				if q != nil {
+					q.Hear(answer)
+				}
 			}
 		}
 	}

@@ -47,7 +47,7 @@ func (n *Node) mayGiveUp(h *holding, later *lineage.Proved, retry func()) bool {
 	}
 	d, own := &h.descent, n.lastTerm(h)
 	if len(own) == 0 {
-		return true
+		return !h.forked()
 	}
 	if !slices.Equal(own, d.own) {
 		d.close()
@@ -107,12 +107,16 @@ func (n *Node) judgeDescent(h *holding) (cleared bool) {
 	d := &h.descent
 	undecided := slices.Clone(d.witnesses)
 	for _, q := range d.inquiries {
-		switch q.Descent(d.own) {
+		switch q.Descent(h.cohort.Cohort, d.own) {
 		case blocksync.Pending:
 		case blocksync.Diverges:
 			q.Close()
 			undecided = slices.DeleteFunc(undecided, func(id wire.Hash) bool { return id == q.Cohort.ID })
 		case blocksync.Forgotten:
+			if h.forked() { // it has proof of two histories, and yields only to proof
+				q.Close()
+				continue
+			}
 			n.Log.Warn("too few voters can say whether the arc still descends from this peer's copy, which it gives up", "arc", h.arc())
 			fallthrough
 		case blocksync.Extends:
@@ -134,7 +138,7 @@ func (n *Node) judgeDescent(h *holding) (cleared bool) {
 // doubtRivals follows a new checkpoint, from which the cohorts that a holding has not followed must be proved again.
 func (n *Node) doubtRivals() {
 	for _, h := range n.holdings {
-		if h.descent.disputed {
+		if h.descent.disputed || h.forked() {
 			h.descent.close()
 			h.descent.disputed = false
 			n.directory.Forget(h.arc())

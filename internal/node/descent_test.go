@@ -141,6 +141,38 @@ func TestAHolderGivesItsDataUpOnlyToItsDescendants(t *testing.T) {
 	}
 }
 
+// The others are still below the height at which the holder's last term began, so none of their milestones bears on it.
+func TestAHolderKeepsItsHistoryWhenACheckpointNamesAShorterOne(t *testing.T) {
+	t.Parallel()
+	a := newAbsence(t, 1, 6, true, func(w *world) *simring.Peer {
+		for range 200 {
+			w.put("k", "saved")
+		}
+		w.Coordinator(0).Restart()
+		w.put("k", "saved")
+		w.Run(3 * time.Second)
+		return firstStandby(w)
+	})
+	a.Join(simring.PeerConfig{})
+	a.Run(40 * time.Minute)
+	a.checkpoint()
+	a.expectKept()
+}
+
+// Of the restored voters, one says at once that it cannot tell, and one is heard late.
+func TestAHolderWaitsForMoreVotersOnceOneContradictsIt(t *testing.T) {
+	t.Parallel()
+	a := newAbsence(t, 1, 4, true, lastVoter)
+	a.Run(40 * time.Minute)
+	liar, late, heardAt := a.voters("k")[0], a.voters("k")[1], a.Elapsed()+time.Minute
+	pleadIgnorance(liar)
+	a.Filter(func(from, _ *sim.Host, m wire.Message) bool {
+		_, answers := m.(*wire.AncestryAnswer)
+		return !answers || from != late.Host || a.Elapsed() > heardAt
+	})
+	a.expectKept()
+}
+
 // The arc is idle after the write, so no later vote syncs the news that it was committed.
 func TestAHolderThatCrashesKnowsWhatItHadCommitted(t *testing.T) {
 	t.Parallel()
@@ -159,11 +191,16 @@ func TestAHolderThatCrashesKnowsWhatItHadCommitted(t *testing.T) {
 
 func TestTheStewardsCanRecoverTheHistoryThatAHolderKept(t *testing.T) {
 	t.Parallel()
+	t.Run("it has restarted", func(t *testing.T) { expectRecovered(t, (*simring.Peer).Restart) })
+	t.Run("it still disputes the arc", func(t *testing.T) { expectRecovered(t, func(*simring.Peer) {}) })
+}
+
+func expectRecovered(t *testing.T, meanwhile func(*simring.Peer)) {
 	a := newAbsence(t, 1, 6, true, firstStandby)
 	a.Run(40 * time.Minute)
 	a.expectKept()
-	killAll(a.Peers)
-	a.absent.Restart()
+	killAll(slices.DeleteFunc(slices.Clone(a.Peers), func(p *simring.Peer) bool { return p == a.absent }))
+	meanwhile(a.absent)
 	s := a.newSteward("k")
 	s.publish(s.plan().Revived)
 	a.Run(10 * time.Second)
@@ -181,10 +218,62 @@ func TestRetiredKeysHoldASleeperBackOnlyUntilItHasTheCheckpoint(t *testing.T) {
 // They also sign a commit in an early round, which is proof of two histories.
 func TestRetiredKeysCannotHaltASleeperForGood(t *testing.T) {
 	t.Parallel()
+	expectSleeperBack(t, wire.Round{})
+}
+
+// haltAtFork has the holder meet the restored homes while they still have the blocks at its height.
+func haltAtFork(t *testing.T) *absence {
+	a := newAbsence(t, 1, 6, true, firstStandby)
+	a.Filter(func(from, _ *sim.Host, m wire.Message) bool {
+		_, isChain := m.(*wire.Chain)
+		return !isChain || from != a.absent.Host // or they would halt too
+	})
+	a.absent.Restart()
+	a.Run(10 * time.Second)
+	require.True(t, warns(a.absent, "has two histories"))
+	a.absent.Kill()
+	a.Join(simring.PeerConfig{})
+	a.Run(40 * time.Minute)
+	a.checkpoint()
+	return a
+}
+
+func TestACheckpointEndsNoHaltAtATrueFork(t *testing.T) {
+	t.Parallel()
+	t.Run("its voters contradict the holder", func(t *testing.T) { haltAtFork(t).expectKept() })
+	t.Run("they cannot tell", func(t *testing.T) {
+		a := haltAtFork(t)
+		for _, p := range a.voters("k") {
+			pleadIgnorance(p)
+		}
+		a.expectKept()
+	})
+}
+
+// The leaked keys run the retired cohort again from old disks, where only the sleeper hears them.
+func TestRetiredKeysCannotFeedASleeperBlocksThatItKeeps(t *testing.T) {
+	t.Parallel()
 	if openbug.Fails(t, "R100") {
 		return
 	}
-	expectSleeperBack(t, wire.Round{})
+	a := newAbsence(t, 1, 4, false, lastVoter)
+	retired, disks := a.voters("k")[:3], map[*simring.Peer]*kv.Memory{}
+	for _, p := range retired {
+		disks[p] = p.Disk().Backup()
+	}
+	a.turnOver()
+	a.checkpoint()
+	heal := a.Partition(append(simring.Hosts(retired...), a.absent.Host, a.app.Host)...)
+	for _, p := range retired {
+		p.Disk().Restore(disks[p])
+	}
+	restartAll(append(retired, a.absent))
+	a.Run(10 * time.Second)
+	a.put("k", "made up")
+	a.Run(3 * time.Second)
+	killAll(retired)
+	heal()
+	a.expectMovedOn()
 }
 
 // The others have changed term so often that they no longer know the holder's height.
@@ -202,8 +291,28 @@ func TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm(t *testing.T) 
 	a.expectKept()
 }
 
-func expectSleeperBack(t *testing.T, forged wire.Round) {
-	a := newAbsence(t, 1, 5, false, lastVoter)
+// A recovery may rest on the sleeper's statement, whatever first halted it.
+func TestASleeperThatHasAnsweredTheStewardsStaysHalted(t *testing.T) {
+	t.Parallel()
+	a, release := foolSleeper(t, wire.Round{})
+	held, s := a.absent.Holding(0), a.newSteward("k")
+	release()
+	heal := a.Partition(a.absent.Host, s.host)
+	halt := wire.Halt{Expires: wire.TimeOf(a.Now().Add(time.Hour))}
+	root := a.Genesis.Root
+	order := wire.SignedHalt{Halt: halt, Endorsements: []wire.Endorsement{{Root: root.Key(), Signature: root.Sign(s.trust.HaltDigest(&halt))}}}
+	s.host.Process().Send(a.absent.Addr(), &wire.FinalAsk{Cohort: held.Cohort, Order: order})
+	a.Run(time.Second)
+	a.absent.Restart()
+	heal()
+	a.Run(10 * time.Minute)
+	require.EqualValues(t, 1, a.absent.Trust.Charter().Serial, "set-up: it has the checkpoint")
+	require.Equal(t, held.Cohort, a.absent.Holding(0).Cohort)
+}
+
+// foolSleeper shows it a made-up heir, and cuts it off from all else until release.
+func foolSleeper(t *testing.T, forged wire.Round) (a *absence, release func()) {
+	a = newAbsence(t, 1, 5, false, lastVoter)
 	require.True(t, a.Await(time.Hour, func() bool { return !slices.Contains(a.voters("k"), a.absent) }))
 	liar := a.Add(simring.PeerConfig{})
 	a.Run(longOutage)
@@ -237,9 +346,13 @@ func expectSleeperBack(t *testing.T, forged wire.Round) {
 	a.Run(time.Minute)
 	require.True(t, warns(a.absent, "has two histories"), "set-up: it is fooled")
 	require.Equal(t, founders.Hash(), a.absent.Holding(0).Cohort)
-
 	liar.Kill()
-	heal()
+	return a, heal
+}
+
+func expectSleeperBack(t *testing.T, forged wire.Round) {
+	a, release := foolSleeper(t, forged)
+	release()
 	require.True(t, a.Await(time.Hour, func() bool {
 		held := a.absent.Holding(0)
 		return held != nil && held.Current && held.Cohort == a.Arc(0).Cohort

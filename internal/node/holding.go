@@ -29,6 +29,8 @@ type holding struct {
 	descent     descent
 	// backfill asks for the ancestry that a copy lacks.
 	backfill *blocksync.Inquiry
+	// rollCall asks the fellow voters that have not been seen to sign.
+	rollCall *blocksync.Inquiry
 	// invited is when enough voters last asked the peer to copy the arc, or when this was first looked at.
 	invited time.Duration
 	// out is whether the arc lacked a super-majority when that was last looked at, and unsureUntil is a while after it last did.
@@ -104,6 +106,7 @@ func (h *holding) stop() {
 func (h *holding) stopAsking() {
 	h.descent.close()
 	h.stopBackfill()
+	h.stopRollCall()
 }
 
 func (h *holding) stopReplica() {

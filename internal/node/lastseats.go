@@ -3,6 +3,8 @@ package node
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -18,9 +20,37 @@ var lastSeatsPrefix = []byte("nv")
 // signersPrefix has that cohort's hash, and then a bit for each voter that was seen to sign in it.
 var signersPrefix = []byte("nw")
 
-func (n *Node) noteSigners(cohort *lineage.Cohort, cert *wire.Cert) {
-	if all, news := n.directory.Signed(cohort.ID, cert.Quorum.Signers); news {
+func (n *Node) noteSigners(cohort *lineage.Cohort, signers uint64) {
+	if all, news := n.directory.Signed(cohort.ID, signers); news {
 		n.Disk.Write([]kv.Change{{Key: cohort.Arc.Key(signersPrefix), Value: binary.BigEndian.AppendUint64(slices.Clone(cohort.ID[:]), all)}})
+		n.Disk.AfterSync(func() {}) // in an idle arc nothing else would
+	}
+}
+
+// askUnseenFellows gets a signed answer from each voter that certificates have done without. Later paths may skip
+// this cohort by their signatures, and a sleeper that had never seen them sign could not trace those.
+func (n *Node) askUnseenFellows(h *holding) {
+	h.stopRollCall()
+	seat := h.cohort.Seat(n.self)
+	if seat < 0 || !h.cohort.Pulls() || !h.replica.Current() {
+		return
+	}
+	spared, _ := n.directory.Signed(h.cohort.ID, 0)
+	for i, voter := range h.cohort.Voters {
+		if i == seat || n.overlay.Down(voter.ID) {
+			spared |= 1 << i
+		}
+	}
+	if bits.OnesCount64(spared) < len(h.cohort.Voters) {
+		h.rollCall = n.inquirer().Inquire(h.cohort.Cohort, math.MaxUint64, 0, func() { n.noteSigners(h.cohort.Cohort, h.rollCall.Heard()) })
+		h.rollCall.Spared = spared
+	}
+}
+
+func (h *holding) stopRollCall() {
+	if h.rollCall != nil {
+		h.rollCall.Close()
+		h.rollCall = nil
 	}
 }
 

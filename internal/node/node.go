@@ -284,6 +284,7 @@ func (n *Node) upkeep() {
 		if h.replica != nil {
 			h.replica.Compare()
 			n.completeAncestry(h)
+			n.askUnseenFellows(h)
 			if prune {
 				h.replica.Prune()
 			}

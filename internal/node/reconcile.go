@@ -32,6 +32,7 @@ func (n *Node) reconcile(at ring.Position, from wire.Key) {
 	}
 	for _, h := range older {
 		if h.halted() && h.replica.Frozen() && newest.Generation == h.cohort.Generation {
+			n.reviewFork(h, at)
 			continue
 		}
 		if h.outdated == nil {
@@ -80,11 +81,12 @@ func (n *Node) giveUpReplay(h *holding, at ring.Position) {
 }
 
 // drop releases a holding's data, which stays on the disk as a head start for a later copy.
-func (n *Node) drop(h *holding, newest *lineage.Cohort) {
+func (n *Node) drop(h *holding, newest *lineage.Cohort, with ...kv.Change) {
 	bytes := h.bytes()
 	n.Log.Info("gave up an arc", "arc", h.arc(), "epoch", h.cohort.Epoch)
 	n.unhold(h)
-	n.Disk.Write(append(noteLastHeld(h.cohort.Cohort, n.wasBlank(h)), n.release(h.arc(), newest, bytes)), blocklog.Records(h.cohort.ID))
+	changes := append(noteLastHeld(h.cohort.Cohort, n.wasBlank(h)), n.release(h.arc(), newest, bytes))
+	n.Disk.Write(append(changes, with...), blocklog.Records(h.cohort.ID))
 	for _, rest := range outside(h.arc(), newest.Arc.Arc) {
 		n.lookUp(rest.Start) // the peer may have a seat in another part
 	}

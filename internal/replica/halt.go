@@ -78,7 +78,13 @@ func (r *Replica) Final() *wire.Final {
 }
 
 // SaveFinal makes Final the same after a restart, once the disk has synced.
-func (r *Replica) SaveFinal() { r.log.Save(new(r.voter.Promises())) }
+func (r *Replica) SaveFinal() {
+	r.log.Save(new(r.voter.Promises()))
+	r.log.NoteStated()
+}
+
+// Stated reports whether the stewards may have this holder's Final.
+func (r *Replica) Stated() bool { return r.log.Stated() }
 
 // Revive gives the changes that make the disk's data the start of a revived cohort, if the
 // replica has the block that the cohort starts from. fresh says that the peer cannot have signed
