@@ -72,7 +72,7 @@ func (f *Fetcher) takeChain(from wire.Key, chain *wire.Chain) (tailGrew bool) {
 	switch {
 	case len(proved.blocks) == 0:
 	case f.Log.Find(proved.blocks[0].Record().Parent) != nil:
-		f.run(proved)
+		f.run(from, proved)
 	case !chain.Tail:
 	case extends && proved.bytes() > blocklog.MaxRunBytes:
 		f.tail = stretch{}
@@ -93,7 +93,7 @@ func (f *Fetcher) takeChain(from wire.Key, chain *wire.Chain) (tailGrew bool) {
 const eventWork = 128 << 20
 
 // run adds proved blocks, the first of whose parents is here.
-func (f *Fetcher) run(proved stretch) {
+func (f *Fetcher) run(from wire.Key, proved stretch) {
 	committed, work := proved.committed(), 0
 	for i, named := range proved.blocks {
 		b := f.Log.Find(named.Hash())
@@ -102,7 +102,7 @@ func (f *Fetcher) run(proved stretch) {
 			if next := named.Record().Next; len(next) > 0 && (parent.Heirs != nil || f.Cohort.CheckHeirs(next, parent.Tally.Bytes) != nil) {
 				return
 			}
-			if work > eventWork || f.Log.Overgrown(named.Record(), parent) || len(named.Record().Entries) > 0 && !f.Room.Allows(f.Cohort.Arc.Arc, 0) {
+			if work > eventWork || f.Log.Overgrown(named.Record(), parent) || !f.hasRoomFor(from, named.Record()) {
 				return
 			}
 			var err error
@@ -121,3 +121,13 @@ func (f *Fetcher) run(proved stretch) {
 		}
 	}
 }
+
+// hasRoomFor lets through, past the arc's room, a block whose entries a voter would admit. A captured
+// cohort could have this peer vote for that one anyway, and an honest cohort may need its vote for the next.
+func (f *Fetcher) hasRoomFor(from wire.Key, b *wire.Block) bool {
+	f.lacksRoom = len(b.Entries) > 0 && !f.Room.Allows(f.Cohort.Arc.Arc, 0) && !f.Admissible(from, b)
+	return !f.lacksRoom
+}
+
+// LacksRoom reports whether the holder is behind because it had no room for the last block that it was sent.
+func (f *Fetcher) LacksRoom() bool { return f.lacksRoom && f.lacksBlock() }

@@ -37,6 +37,8 @@ type Config struct {
 	Log   *blocklog.Log
 	Terms Terms
 	Room  *room.Meter
+	// Admissible checks the entries of a block that a peer has sent, as its voters did.
+	Admissible func(from wire.Key, b *wire.Block) bool
 	// Admits reports whether a peer may be given blocks.
 	Admits func(peer wire.Key) bool
 	// Absorb takes in a certificate, and Apply commits a block that has none of its own.
@@ -60,6 +62,7 @@ type Fetcher struct {
 	// committed is the greatest height known to be committed.
 	committed uint64
 	waiting   bool
+	lacksRoom bool
 	// misses counts the fetches in a row that brought nothing in time.
 	misses int
 	// turn picks the next voter to ask, and source is the last one asked.

@@ -49,6 +49,7 @@ type Copy struct {
 	// failures counts attempts since data last arrived, and stalls those that ended in silence.
 	failures, stalls      int
 	doneBytes, totalBytes uint64
+	lacksRoom             bool
 
 	attempt
 }

@@ -16,6 +16,12 @@ func Footprint(arc ring.Arc) (places [2][]kv.Range) {
 }
 
 func (k *Copy) hasRoomFor(f *fetch) bool {
-	return f.bucket == nil || f.bucket.bytes <= f.local.bytes ||
-		k.copier.config.Room.Allows(k.cohort.Arc.Arc, min(f.bucket.bytes-f.local.bytes, wire.MaxMessageBytes))
+	if f.bucket == nil || f.bucket.bytes <= f.local.bytes {
+		return true
+	}
+	k.lacksRoom = !k.copier.config.Room.Allows(k.cohort.Arc.Arc, min(f.bucket.bytes-f.local.bytes, wire.MaxMessageBytes))
+	return !k.lacksRoom
 }
+
+// LacksRoom reports whether the copy waits because its arc is past its room.
+func (k *Copy) LacksRoom() bool { return k.lacksRoom }

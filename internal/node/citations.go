@@ -116,7 +116,7 @@ func (n *Node) tellCited(h *holding, unknown []citation) {
 	}
 }
 
-// pullProposed gets the lineages that a voter's proposal or round of reads needs.
+// pullProposed gets the lineages that a voter's proposal, round of reads or chain needs.
 func (n *Node) pullProposed(h *holding, from wire.Key, m wire.Message) {
 	var entries []wire.Entry
 	switch m := m.(type) {
@@ -124,6 +124,10 @@ func (n *Node) pullProposed(h *holding, from wire.Key, m wire.Message) {
 		entries = m.Block.Entries
 	case *wire.DecidedRound:
 		entries = m.Entries
+	case *wire.Chain:
+		if h.replica != nil { // the chain may have ended the epoch
+			entries = h.replica.TakeUnproved()
+		}
 	}
 	if unknown := n.unknownIn(entries); len(unknown) > 0 && h.cohort.Pulls() && h.cohort.Seat(from) >= 0 {
 		n.pullCited(n.overlay.Addr(from), unknown, func() { n.eachReplica((*replica.Replica).Reconsider) })

@@ -49,6 +49,10 @@ func (n *Node) stored(duties ...wire.Duty) []room.Stored {
 	return all
 }
 
+func (h *holding) lacksRoom() bool {
+	return h.copy != nil && h.copy.LacksRoom() || h.replica != nil && h.replica.LacksRoom()
+}
+
 // oneSliverTooMany reports whether an arc of some size is a sliver, and the peer has all that it keeps there.
 func (n *Node) oneSliverTooMany(arc ring.Arc, bytes uint64) bool {
 	size := n.overlay.Size()

@@ -39,6 +39,9 @@ func (n *Node) warnings() []string {
 				"arc %s refuses its keys: the stewards have halted it, and must finish `ringcohort recover`", h.arc()))
 		} else if h.lapsed() && n.Host.Elapsed() > startGrace {
 			warnings = append(warnings, n.lapseWarning(h))
+		} else if h.lacksRoom() {
+			warnings = append(warnings, fmt.Sprintf(
+				"this peer cannot catch up with arc %s: the rest of its budget is kept for its other arcs. Raise the capacity, or delete some of the arc's keys", h.arc()))
 		} else if r := h.replica; r != nil && r.Blank() && h.cohort.Seat(n.self) >= 0 && n.Host.Elapsed() > startGrace {
 			warnings = append(warnings, fmt.Sprintf(
 				"this peer does not vote in arc %s: its disk lacks what it may have signed, and it needs to hear from %d other voters whose disks are whole. "+

@@ -1,25 +1,30 @@
 package placement
 
-import "github.com/lanternfield/ringcohort/internal/ring"
+import (
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/room"
+)
 
 // burden is what a peer holds or is copying.
 type burden struct {
 	bytes, largestBytes uint64
+	arcs                []room.Stored
 	// farthest is the least reach that covers all of it that is still offered.
 	farthest float64
 }
 
 func (b burden) fits(moreBytes, budget uint64) bool {
-	room := uint64(acceptShare * float64(budget))
-	return moreBytes <= room && b.bytes+moreBytes <= room
+	most := uint64(acceptShare * float64(budget))
+	return moreBytes <= most && b.bytes+moreBytes <= most
 }
 
 // fits reports whether this peer has room for an arc.
 func (o *offer) fits(b burden, arc ring.Arc, bytes uint64) bool {
-	if reachNeeded(o.position, arc) <= b.farthest {
-		return b.fits(bytes, o.roomBytes(1)) // the next dip would shed a farther arc, and not this one
+	budget := o.roomBytes(1) // the next dip would shed a farther arc, and not this one
+	if reachNeeded(o.position, arc) > b.farthest {
+		budget = o.steadyBudget()
 	}
-	return b.fits(bytes, o.steadyBudget())
+	return b.fits(bytes, budget) && o.fitsRooms(b.arcs, room.Stored{Arc: arc, Bytes: bytes}, budget)
 }
 
 // accept reports whether this peer will take on an arc whose size is known to lie between two bounds.

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/room"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -194,9 +195,9 @@ func (g *guest) admit(cohort *lineage.Proved, m *wire.Invite, held bool, seats [
 		}
 		g.noteHad(arc)
 		v.bytes, v.budget = atMost, g.offer.roomBytes(1)
-		if room := g.offer.roomBytes(acceptShare); g.holdings.StoredBytes()+atMost > room {
+		if most := g.offer.roomBytes(acceptShare); g.holdings.StoredBytes()+atMost > most {
 			g.end(func(v *visit) bool { return v.lingering })
-			g.holdings.Shed(room - min(atMost, room))
+			g.holdings.Shed(most - min(atMost, most))
 		}
 	}
 	v.invited, v.lingering = now, false
@@ -272,7 +273,7 @@ func (g *guest) outlastsDip(v *visit, heldBytes uint64, seats []Seat) bool {
 func (g *guest) burdenBeside(arc ring.Arc, seats []Seat) (b burden) {
 	add := func(held ring.Arc, bytes uint64) {
 		if !held.Overlaps(arc) {
-			b.bytes += bytes
+			b.bytes, b.arcs = b.bytes+bytes, append(b.arcs, room.Stored{Arc: held, Bytes: bytes})
 		}
 		b.largestBytes = max(b.largestBytes, bytes)
 		if g.offer.covers(held) {

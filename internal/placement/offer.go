@@ -48,6 +48,9 @@ type offer struct {
 	// last budget that had room.
 	short       spell
 	roomyBudget float64
+	// usable is what the arcs' rooms are parts of, and cramped times a fall in it that leaves one too little.
+	usable  uint64
+	cramped spell
 	// dipBudget is the least budget of the last slowDwells dwells, and dipAt when it was last seen.
 	dipBudget uint64
 	dipAt     time.Duration
@@ -174,6 +177,7 @@ func (o *offer) review(seats []Seat) time.Duration {
 		o.storedBytes = o.holdings.StoredBytes()
 	}
 	o.full = o.outOfRoom(bytes, c.budget) || o.diskNearlyFull()
+	o.reviewRooms()
 
 	size := o.overlay.Size()
 	if size.Known {

@@ -49,6 +49,15 @@ func (r *Replica) Slow() bool { return r.mempool.Slow() }
 // Starved reports whether the blocks that the replica lacks have long been asked for in vain.
 func (r *Replica) Starved() bool { return r.fetcher.Starved() }
 
+// LacksRoom reports whether the replica is behind because its arc is past its room.
+func (r *Replica) LacksRoom() bool { return r.fetcher.LacksRoom() }
+
+// TakeUnproved gives the entries of a fetched block that has waited for a lineage since the last call.
+func (r *Replica) TakeUnproved() (entries []wire.Entry) {
+	entries, r.unproved = r.unproved, nil
+	return entries
+}
+
 // TakeDoubt reports whether a read has come out differently here than elsewhere since the last call.
 func (r *Replica) TakeDoubt() bool { return r.reads.TakeDoubt() }
 

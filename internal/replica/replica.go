@@ -89,6 +89,9 @@ type Replica struct {
 	challenger *evidence.Challenger
 	abridged   parcel.Inbox
 
+	// unproved is the entries of a fetched block that cite an unknown cohort.
+	unproved []wire.Entry
+
 	voting voting
 	halt   halt
 	flush  *host.Alarm
@@ -145,6 +148,7 @@ func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safet
 	r.fetcher = blocksync.NewFetcher(blocksync.Config{
 		Roster: r.roster, Log: r.log, Terms: r.terms, Room: env.Room, Absorb: r.absorb, Advanced: r.fetched, Doubted: r.doubted,
 		Admits:        func(peer wire.Key) bool { return r.Owner.Admits(cohort.Cohort, peer) },
+		Admissible:    r.admissible,
 		Apply:         func(b *blocklog.Block) { r.apply(b, nil) },
 		NeedsSnapshot: func() { r.Owner.Stranded(r) },
 	})

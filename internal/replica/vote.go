@@ -154,7 +154,10 @@ func (r *Replica) voteIfSound(from wire.Key, p *wire.Proposal, hashed safety.Blo
 	b, err := r.run(hashed, parent)
 	switch {
 	case errors.Is(err, txn.ErrUnknownCohort):
-		r.askForLineages(from, p)
+		if r.voting.asked != p {
+			r.voting.asked = p
+			r.askForLineages(from, p.Block.Entries)
+		}
 		r.voting.park(p)
 	case err != nil:
 		r.Log.Info("refused a block", "arc", r.cohort.Arc.Arc, "height", p.Block.Height, "why", err)
@@ -203,19 +206,18 @@ func (r *Replica) run(hashed safety.Block, parent *blocklog.Block) (*blocklog.Bl
 	return b, nil
 }
 
-// askForLineages asks about each unknown cohort that signed a block's evidence, once each time that it is proposed.
+// askForLineages asks about each unknown cohort that signed a block's evidence.
 // Under rules whose voters all give pages, the node pulls those instead.
-func (r *Replica) askForLineages(coordinator wire.Key, p *wire.Proposal) {
-	if r.voting.asked == p || r.cohort.Pulls() {
+func (r *Replica) askForLineages(sender wire.Key, entries []wire.Entry) {
+	if r.cohort.Pulls() {
 		return
 	}
-	r.voting.asked = p
-	entries, asked := p.Block.Entries, map[wire.Hash]bool{}
+	asked := map[wire.Hash]bool{}
 	for i := range entries {
 		for j := range entries[i].Evidence {
 			if id := entries[i].Evidence[j].Cert.Vote.Cohort; !asked[id] && r.Directory.Get(id) == nil {
 				asked[id] = true
-				r.roster.Send(coordinator, &wire.Which{Cohort: id, Serial: r.Trust.Charter().Serial})
+				r.roster.Send(sender, &wire.Which{Cohort: id, Serial: r.Trust.Charter().Serial})
 			}
 		}
 	}
@@ -232,6 +234,16 @@ func (r *Replica) admit(b *wire.Block, parent *blocklog.Block) ([]wire.Hash, err
 		return nil, err
 	}
 	return bodies, txn.CheckClock(r.cohort.Rules, b, wire.TimeOf(r.Host.Now()))
+}
+
+// admissible checks a certified block's entries, by the earliest clock that one of its voters may have had.
+func (r *Replica) admissible(from wire.Key, b *wire.Block) bool {
+	_, err := txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, b.Entries, b.Time.Add(-maxClockLead-mempool.EntryLife))
+	if errors.Is(err, txn.ErrUnknownCohort) {
+		r.askForLineages(from, b.Entries)
+		r.unproved = b.Entries
+	}
+	return err == nil
 }
 
 // judge checks all of a block but its entries.

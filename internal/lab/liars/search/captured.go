@@ -13,7 +13,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
-	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -154,10 +153,7 @@ func finishCaptured(w *world, d dice) {
 	c := &w.capture
 	w.Run(anyOf(d, []time.Duration{5 * time.Second, 5 * time.Second, 2 * time.Minute}))
 	for _, p := range c.holders {
-		// Junk can make a holder shed the arcs that lie beyond it, which is R153. Another peer must then have its vote.
-		shed := c.junk > 0 && !placement.Covers(memberOf(p).Position, p.Node.Status().Reach, c.other.Arc.Arc) &&
-			len(w.Voters(c.other.Arc.Start)) == len(c.other.Voters)
-		if arc := p.Holding(c.other.Arc.Start); !shed && (arc == nil || arc.Copying || arc.Arc != c.other.Arc.String()) {
+		if arc := p.Holding(c.other.Arc.Start); arc == nil || arc.Copying || arc.Arc != c.other.Arc.String() {
 			w.fail(Discarded, "%v no longer holds arc %v, and offers %.2f of the ring", p, c.other.Arc.Arc, p.Node.Status().Reach)
 		}
 		if bytes := storedIn(p, w.Genesis.Founding.Cohorts[0].Arc.Arc); bytes > holderBudget {

@@ -1,0 +1,196 @@
+package liars_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// The bounds on a captured arc must not harm an honest one that is far larger than its neighbours.
+
+const hundredth = smallBudget / 100
+
+// lopsidedRing has data in its first arc alone.
+type lopsidedRing struct {
+	*simring.Ring
+	t   *testing.T
+	app *simring.App
+	// keys are those that have been written, and next is where to look for another.
+	keys []string
+	next int
+}
+
+func newLopsidedRing(t *testing.T, seed uint64, peers int, arcs uint) *lopsidedRing {
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(peers), Arcs: arcs, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	require.NoError(t, err)
+	r.Run(10 * time.Second)
+	return &lopsidedRing{Ring: r, t: t, app: r.NewApp("shop")}
+}
+
+func (r *lopsidedRing) limit(peers ...*simring.Peer) {
+	for _, p := range peers {
+		p.SetCapacity(smallBudget)
+	}
+	r.Run(10 * time.Second)
+}
+
+// grow writes up to so many hundredths of a small budget, and stops if the arc is full.
+func (r *lopsidedRing) grow(hundredths int, pause time.Duration) {
+	for range hundredths {
+		key := r.newKey(r.Genesis.Founding.Cohorts[0])
+		if err := r.app.Put(key, string(make([]byte, hundredth))); err != nil {
+			require.ErrorContains(r.t, err, "full")
+			return
+		}
+		r.keys = append(r.keys, key)
+		r.Run(pause)
+	}
+}
+
+func (r *lopsidedRing) newKey(in wire.Cohort) string {
+	for {
+		r.next++
+		if key := fmt.Sprint("key", r.next); in.Arc.Contains(r.app.Position(key)) {
+			return key
+		}
+	}
+}
+
+func (r *lopsidedRing) deleteAll() {
+	for _, key := range r.keys {
+		_, err := r.app.Do(client.Op{Kind: client.OpDelete, Key: key})
+		require.NoError(r.t, err)
+	}
+	r.keys = nil
+}
+
+
+// Nobody can take the small voter's seat, and one voter's lack of room does not make an arc full.
+func TestAVoterCatchesUpWithAnArcThatHasPassedItsRoom(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*lopsidedRing){
+		"and stays so":   func(*lopsidedRing) {},
+		"and is emptied": func(r *lopsidedRing) { r.deleteAll(); r.grow(1, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newLopsidedRing(t, 1, 4, 2)
+			r.limit(r.Peers[0])
+			r.Peers[0].Kill()
+			r.grow(88, 0)
+			meanwhile(r)
+			r.Peers[0].Restart()
+			r.Run(time.Minute)
+			r.Peers[1].Kill()
+			r.deleteAll()
+		})
+	}
+}
+
+// The blocks past the room cite a cohort of another arc, which the voter has never heard of.
+func TestAVoterPastItsRoomLearnsTheCohortsThatItsBlocksCite(t *testing.T) {
+	t.Parallel()
+	r := newLopsidedRing(t, 1, 40, 32)
+	small := r.Voters(0)[1]
+	for _, p := range r.Voters(0) {
+		if len(p.Node.Status().Arcs) > len(small.Node.Status().Arcs) {
+			small = p
+		}
+	}
+	require.Greater(t, len(small.Node.Status().Arcs), 1, "set-up: it has other arcs")
+	far := r.Genesis.Founding.Cohorts[16]
+	r.Voters(far.Arc.Start)[0].Leave()
+	r.Run(time.Minute)
+	require.NotZero(t, r.Arc(far.Arc.Start).Epoch, "set-up: the charter does not name the cited cohort")
+	r.limit(small)
+	small.Kill()
+	r.grow(88, 0)
+	_, err := r.app.Do(client.Op{Kind: client.OpAdd, Key: r.newKey(far), Amount: 1}, client.Op{Kind: client.OpPut, Key: r.keys[0]})
+	require.NoError(t, err)
+	r.grow(1, 12*time.Second)
+	height := r.Arc(0).Height
+	small.Restart()
+	require.True(t, r.Await(10*time.Second, func() bool { return small.Holding(0) != nil && small.Holding(0).Height >= height }))
+}
+
+// Every peer has the same budget and a few arcs, so one is as short of room for the large arc as the next.
+func TestAnArcThatIsShedForItsRoomDoesNotBounce(t *testing.T) {
+	t.Parallel()
+	r := newLopsidedRing(t, 1, 8, 8)
+	for i := range 100 {
+		require.NoError(t, r.app.Put(fmt.Sprint("small", i), string(make([]byte, 1000))))
+	}
+	r.limit(r.Peers...)
+	r.grow(60, time.Second)
+	r.Run(2 * time.Minute)
+	epoch := r.Arc(0).Epoch
+	r.Run(15 * time.Minute)
+	require.Equal(t, epoch, r.Arc(0).Epoch)
+	require.False(t, slices.ContainsFunc(r.Peers, func(p *simring.Peer) bool { return p.Holding(0) != nil && p.Holding(0).Copying }))
+}
+
+// The data still fits the lower budget, but the arc no longer fits its part of it.
+func TestADipInTheBudgetsMakesNoArcFullAtOnce(t *testing.T) {
+	t.Parallel()
+	r := newLopsidedRing(t, 1, 4, 2)
+	r.limit(r.Peers...)
+	r.grow(55, 0)
+	r.Run(10 * time.Second)
+	for _, p := range r.Peers {
+		p.SetCapacity(0.7 * smallBudget)
+	}
+	r.Run(20 * time.Second)
+	r.grow(1, 2*time.Minute)
+	require.Len(t, r.keys, 56)
+	r.grow(1, 0)
+	require.Len(t, r.keys, 56, "a fall that lasts counts")
+}
+
+// wipedPastItsRoom has an arc that fits the budgets and not its room, as an older release could leave it. One voter has lost its disk.
+func wipedPastItsRoom(t *testing.T) (r *lopsidedRing, copied func() bool) {
+	r = newLopsidedRing(t, 1, 4, 2)
+	r.grow(88, 0)
+	r.limit(r.Peers...)
+	r.Run(time.Minute)
+	r.Peers[0].Wipe()
+	r.Filter(func(_, _ *sim.Host, m wire.Message) bool { // or it might copy the large arc before it had found the other
+		_, piece := m.(*wire.CopyPiece)
+		return !piece || r.Peers[0].Holding(1<<63) != nil
+	})
+	r.Peers[0].Restart()
+	r.Run(3 * time.Minute)
+	return r, func() bool { return r.Peers[0].Holding(0) != nil && !r.Peers[0].Holding(0).Copying }
+}
+
+func TestAWipedVoterCopiesAnArcThatFitsItsBudget(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R252") {
+		return
+	}
+	_, copied := wipedPastItsRoom(t)
+	require.True(t, copied())
+}
+
+func TestACopyThatWaitsForRoomSaysSoAndEndsOnceItHasSome(t *testing.T) {
+	t.Parallel()
+	for name, remedy := range map[string]func(*lopsidedRing){
+		"by deletes":  func(r *lopsidedRing) { r.keys = r.keys[:40]; r.deleteAll() },
+		"by capacity": func(r *lopsidedRing) { r.Peers[0].SetCapacity(2 * smallBudget) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, copied := wipedPastItsRoom(t)
+			require.Contains(t, fmt.Sprint(r.Peers[0].Node.Status().Warnings), "cannot catch up with arc 0*")
+			remedy(r)
+			require.True(t, r.Await(3*time.Minute, copied))
+			require.NotContains(t, fmt.Sprint(r.Peers[0].Node.Status().Warnings), "cannot catch up")
+		})
+	}
+}

@@ -1,0 +1,16 @@
+# R250: a voter past its room stayed behind for good
+
+**How it showed.** In a test of [R12's fix](bug-R12-junk-fills-holders.md), with no liar. One of four voters had a small budget, and was down while its arc grew to 88% of that. It never caught up,
+not even after every key had been deleted, and the arc stopped when another voter died. Before that fix it caught up.
+
+**Cause.** A holder past its room refused every fetched block with entries, so it never reached the deletes. One voter's lack of room does not make an arc `full`.
+
+**Fix.** Past the room, a holder checks a fetched block's entries as a voter does, and runs the block if they pass. It asks for any lineage that they cite. That gives a captured arc nothing new, since
+it can have the peer vote for such a block. A holder that does wait for room says so, in place of the warning that suggests `recover`.
+
+**Tests.** `TestAVoterCatchesUpWithAnArcThatHasPassedItsRoom`, `TestAVoterPastItsRoomLearnsTheCohortsThatItsBlocksCite`.
+
+**Cost.** Such a holder checks the signatures in the blocks that it fetches.
+
+**Left.** A block fails that check if its app has been revoked since, or if nobody can prove a cohort that it cites any more. The holder then waits for room, as in [R252](bug-R252-no-copy-past-the-room.md).
+By reading, a captured arc that also has an app's key can forge that app's quota in a copy, and then pass its room with signed writes. It could before, by votes.
