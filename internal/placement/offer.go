@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -51,6 +52,11 @@ type offer struct {
 	// usable is what the arcs' rooms are parts of, and cramped times a fall in it that leaves one too little.
 	usable  uint64
 	cramped spell
+	// outsize is the held arcs that are no longer offered. pressed times others' nearing the end of their
+	// rooms, and ampleBudget is the last budget at which none did.
+	outsize     []ring.Arc
+	pressed     spell
+	ampleBudget float64
 	// dipBudget is the least budget of the last slowDwells dwells, and dipAt when it was last seen.
 	dipBudget uint64
 	dipAt     time.Duration
@@ -120,7 +126,7 @@ func (o *offer) warnings() (warnings []string) {
 }
 
 func (o *offer) covers(arc ring.Arc) bool {
-	return !o.Leaving && Covers(o.position, o.reach(), arc)
+	return !o.Leaving && Covers(o.position, o.reach(), arc) && !slices.Contains(o.outsize, arc)
 }
 
 // roomBytes is a share of the budget. The store's own bytes count as room, or shedding would
@@ -156,7 +162,7 @@ func (o *offer) review(seats []Seat) time.Duration {
 		cohort, size := seat.Cohort(), float64(seat.Base().Tally.Bytes)
 		bytes, share, widest = bytes+size, share+cohort.Arc.Share(), max(widest, cohort.Arc.Share())
 		if cohort.Has(o.self) {
-			c.loads = append(c.loads, load{need: reachNeeded(o.position, cohort.Arc.Arc), bytes: o.weight(cohort.Arc.Arc, size, c.budget)})
+			c.loads = append(c.loads, load{need: reachNeeded(o.position, cohort.Arc.Arc), bytes: size})
 		}
 		if cohort.Seat(o.self) >= 0 && !o.covers(cohort.Arc.Arc) {
 			o.stuck = append(o.stuck, cohort.Arc.Arc)
@@ -178,6 +184,7 @@ func (o *offer) review(seats []Seat) time.Duration {
 	}
 	o.full = o.outOfRoom(bytes, c.budget) || o.diskNearlyFull()
 	o.reviewRooms()
+	o.shedOutsize(c.budget)
 
 	size := o.overlay.Size()
 	if size.Known {
@@ -196,7 +203,7 @@ func (o *offer) review(seats []Seat) time.Duration {
 	if !o.Leaving && o.control.step(c) {
 		o.publish()
 	}
-	if o.full || o.short.on || o.control.pressure > 0 || o.storedBytes > before && float64(o.storedBytes) > c.budget/4 {
+	if o.full || o.short.on || o.pressed.on || o.control.pressure > 0 || o.storedBytes > before && float64(o.storedBytes) > c.budget/4 {
 		return leadingTick
 	}
 	return idleTick

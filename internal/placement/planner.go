@@ -136,7 +136,10 @@ func (p *Planner) Receive(from host.Sender, m wire.Message) bool {
 			p.relay(from.ID, m.Peer, m.Voter, m)
 		}
 	case *wire.Doubts:
-		inArc(m.Cohort, func(a *arcState) { a.onDoubts(from.ID, m) })
+		inArc(m.Cohort, func(a *arcState) {
+			a.noteRefusal(from.ID, m)
+			a.onDoubts(from.ID, m)
+		})
 	case *wire.SeatReport:
 		inArc(m.Cohort, func(a *arcState) { a.onReport(from.ID, m) })
 	case *wire.Owed:
@@ -165,6 +168,7 @@ func (p *Planner) tick() {
 		if now-p.due > confirmAfter+p.damping.Calm {
 			a.resume()
 		}
+		a.reportOutsize()
 		if a.votes {
 			a.reportRoom()
 		}

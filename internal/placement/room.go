@@ -3,9 +3,11 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/room"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // outgrown reports whether an arc had more than its room at the last review.
@@ -24,17 +26,54 @@ func (o *offer) fitsRooms(held []room.Stored, more room.Stored, budget uint64) b
 	return !over(more, acceptShare) && !slices.ContainsFunc(held, func(s room.Stored) bool { return o.covers(s.Arc) && over(s, pressureShare) })
 }
 
-// weight is what an arc counts for towards pressure. One that nears the end of its room counts for what
-// is kept from it too, so that the peer sheds before it has to refuse writes.
-func (o *offer) weight(arc ring.Arc, bytes, budget float64) float64 {
-	own, free := float64(room.For(arc, uint64(pressureShare*budget), o.held)), pressureShare*budget
+// shedOutsize stops offering each arc that has neared the end of its room, so that the peer is relieved of it
+// before it has to refuse writes. Shrinking the reach would shed every arc beyond it too.
+func (o *offer) shedOutsize(budget float64) {
+	over := func(s room.Stored, budget float64) bool { return s.Bytes > room.For(s.Arc, uint64(budget), o.held) }
+	o.outsize = slices.DeleteFunc(o.outsize, func(arc ring.Arc) bool {
+		return !slices.ContainsFunc(o.held, func(s room.Stored) bool { return s.Arc == arc && over(s, acceptShare*budget) })
+	})
+	var pressed []room.Stored
+	total := 0.0
 	for _, s := range o.held {
-		free -= float64(s.Bytes)
+		if total += float64(s.Bytes); over(s, pressureShare*budget) && o.covers(s.Arc) {
+			pressed = append(pressed, s)
+		}
 	}
-	if bytes <= own || free < 0 {
-		return bytes
+	if total > pressureShare*budget { // the reach shrinks for that
+		return
 	}
-	return bytes + free + (bytes - own)
+	lasted := o.pressed.note(len(pressed) > 0, o.host.Elapsed(), o.damping.Pressure)
+	if !o.pressed.on {
+		o.ampleBudget = budget
+	}
+	for _, s := range pressed {
+		if lasted || over(s, pressureShare*o.ampleBudget) { // a budget that has dipped may come back
+			o.outsize = append(o.outsize, s.Arc)
+		}
+	}
+}
+
+// refusal is a member's hint that it sheds one arc, which its contact cannot show.
+func refusal(member wire.Key) wire.Doubt {
+	return wire.Doubt{Peer: member, Stance: wire.StanceDeclined}
+}
+
+func (a *arcState) reportOutsize() {
+	if s, now := &a.shortage, a.host.Elapsed(); slices.Contains(a.offer.outsize, a.cohort.Arc.Arc) && now >= s.nextRefusal {
+		s.nextRefusal = now + claimEvery
+		a.tellVoters(&wire.Doubts{Cohort: a.cohort.ID, Peers: []wire.Doubt{refusal(a.self)}})
+	}
+}
+
+func (a *arcState) noteRefusal(from wire.Key, m *wire.Doubts) {
+	if s := &a.shortage; a.cohort.Has(from) && slices.Contains(m.Peers, refusal(from)) {
+		if s.refusesUntil == nil {
+			s.refusesUntil = map[wire.Key]time.Duration{}
+		}
+		s.refusesUntil[from] = a.host.Elapsed() + claimLasts
+		a.lookSoon()
+	}
 }
 
 func (o *offer) usableBytes() uint64 {

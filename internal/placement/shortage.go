@@ -31,6 +31,9 @@ type shortage struct {
 	claims               []heardClaim
 	shown                spell
 	shownAt, allowsUntil time.Duration
+	// refusesUntil is how long each member's refusal stands, and nextRefusal when this peer repeats its own.
+	refusesUntil map[wire.Key]time.Duration
+	nextRefusal  time.Duration
 }
 
 // Full reports whether more than f voters have no room, so that a coordinator should refuse writes

@@ -154,7 +154,7 @@ func (a *arcState) doubtMembers() (doubted bool) {
 		w := a.findWatch(member.ID)
 		peer, known := a.overlay.Peer(member.ID)
 		unfit := known && peer.Contact != nil && (!a.offers(peer) || peer.Member != member)
-		hinted := unfit || a.overlay.Down(member.ID)
+		hinted := unfit || a.overlay.Down(member.ID) || now < a.shortage.refusesUntil[member.ID]
 		found := w != nil && (w.doubted || w.unanswered.on || w.refuses() || w.public != member.Public)
 		if member.ID == a.self || !hinted && !found || !a.votes && i >= len(a.cohort.Voters) {
 			continue

@@ -288,3 +288,23 @@ func TestACapturedArcCannotEnlistPeersFarFromIt(t *testing.T) {
 		require.True(t, holder.Holding(r.captured.Arc.Start) == nil, "it offers %v, and estimates %v peers", holder.Node.Status().Reach, holder.Node.Status().SizeEstimate)
 	}
 }
+
+// Some holder is nearer to the junk than to the other arc.
+func TestACapturedArcCannotMakeAHolderShedAnother(t *testing.T) {
+	t.Parallel()
+	for side := range 2 {
+		r := smallCapturedRing(t)
+		r.enlist()
+		for range 3 { // towards one end of the other arc
+			halves := r.own.Arc.Halves()
+			r.begin(r.handOver(halves[:]...)[side])
+		}
+		for i := range 100 {
+			r.commitEntries(r.madeUp(i, wire.Op{Kind: wire.OpPut, Value: make([]byte, 40e3)}))
+		}
+		r.Run(3 * time.Minute)
+		for _, holder := range r.holders {
+			require.NotNil(t, holder.Holding(r.other.Arc.Start), "%v offers %.2f of the ring", holder, holder.Node.Status().Reach)
+		}
+	}
+}

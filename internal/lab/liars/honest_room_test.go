@@ -121,13 +121,33 @@ func TestAVoterPastItsRoomLearnsTheCohortsThatItsBlocksCite(t *testing.T) {
 	require.True(t, r.Await(10*time.Second, func() bool { return small.Holding(0) != nil && small.Holding(0).Height >= height }))
 }
 
-// Every peer has the same budget and a few arcs, so one is as short of room for the large arc as the next.
-func TestAnArcThatIsShedForItsRoomDoesNotBounce(t *testing.T) {
-	t.Parallel()
+// eightArcs has a little data in each, so that no peer's offer is made blind.
+func eightArcs(t *testing.T) *lopsidedRing {
 	r := newLopsidedRing(t, 1, 8, 8)
 	for i := range 100 {
 		require.NoError(t, r.app.Put(fmt.Sprint("small", i), string(make([]byte, 1000))))
 	}
+	return r
+}
+
+// Two of the large arc's first voters have small budgets.
+func TestAnArcThatNearsItsRoomMovesAloneAndIsNeverFull(t *testing.T) {
+	t.Parallel()
+	r := eightArcs(t)
+	first := r.Voters(0)[:2]
+	r.limit(first...)
+	r.grow(75, 30*time.Second)
+	require.Len(t, r.keys, 75)
+	require.NotSubset(t, r.Voters(0), first)
+	for _, other := range r.Genesis.Founding.Cohorts[1:] {
+		require.Zero(t, r.Arc(other.Arc.Start).Epoch)
+	}
+}
+
+// Every peer has the same budget and a few arcs, so one is as short of room for the large arc as the next.
+func TestAnArcThatIsShedForItsRoomDoesNotBounce(t *testing.T) {
+	t.Parallel()
+	r := eightArcs(t)
 	r.limit(r.Peers...)
 	r.grow(60, time.Second)
 	r.Run(2 * time.Minute)
