@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -71,4 +72,38 @@ func TestACapturedArcCannotSwellACheckpoint(t *testing.T) {
 		parts = append(parts, serving(c))
 	}
 	require.Less(t, len(s.find(old, parts).anchors), splinters)
+}
+
+func TestEveryPartOfAnHonestArcThatServesIsAnchored(t *testing.T) {
+	for seed := range uint64(20) {
+		s, old, lower, upper := splitRing()
+		dice, leaves := rand.New(rand.NewPCG(seed, 0)), []*couriertest.Cohort{lower, upper}
+		for range dice.IntN(30) {
+			if i := dice.IntN(len(leaves)); leaves[i].Arc.Depth < old.Arc.Depth+maxSplits {
+				halves := leaves[i].Arc.Halves()
+				leaves = slices.Replace(leaves, i, i+1, leaves[i].HandOver(leaves[i].Peers, halves[:]...)...)
+			}
+		}
+		var parts []part
+		var want []wire.Anchor
+		for _, leaf := range leaves {
+			if leaf = leaf.HandOver(leaf.Peers, leaf.Arc.Arc)[0]; dice.IntN(3) == 0 {
+				parts = append(parts, part{arc: leaf.Arc.Arc})
+			} else {
+				parts, want = append(parts, serving(leaf)), append(want, leaf.Anchor())
+			}
+		}
+		f := s.find(old, s.explore(old.Arc.Arc, func(arc ring.Arc) part {
+			return parts[slices.IndexFunc(parts, func(p part) bool { return p.arc.Contains(arc.Start) })]
+		}))
+		require.Subset(t, f.anchors, want)
+		proved, next := map[wire.Anchor]bool{old: true}, old.Arc.Start
+		require.NoError(t, addProved(proved, s.trust, f.proofs))
+		for _, anchor := range f.anchors {
+			require.Equal(t, next, anchor.Arc.Start)
+			require.True(t, proved[anchor], "a signer would refuse it")
+			next = anchor.Arc.Last() + 1
+		}
+		require.Equal(t, old.Arc.Last()+1, next)
+	}
 }
