@@ -162,7 +162,7 @@ func (o *offer) review(seats []Seat) time.Duration {
 		cohort, size := seat.Cohort(), float64(seat.Base().Tally.Bytes)
 		bytes, share, widest = bytes+size, share+cohort.Arc.Share(), max(widest, cohort.Arc.Share())
 		if cohort.Has(o.self) {
-			c.loads = append(c.loads, load{need: reachNeeded(o.position, cohort.Arc.Arc), bytes: size})
+			c.loads = append(c.loads, load{need: reachNeeded(o.position, cohort.Arc.Arc), bytes: o.weight(cohort.Arc.Arc, size, c.budget)})
 		}
 		if cohort.Seat(o.self) >= 0 && !o.covers(cohort.Arc.Arc) {
 			o.stuck = append(o.stuck, cohort.Arc.Arc)

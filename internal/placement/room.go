@@ -26,25 +26,36 @@ func (o *offer) fitsRooms(held []room.Stored, more room.Stored, budget uint64) b
 	return !over(more, acceptShare) && !slices.ContainsFunc(held, func(s room.Stored) bool { return o.covers(s.Arc) && over(s, pressureShare) })
 }
 
-// shedOutsize stops offering each arc that has neared the end of its room, so that the peer is relieved of it
-// before it has to refuse writes. Shrinking the reach would shed every arc beyond it too.
+// A peer sheds when an arc nears the end of its room, before it has to refuse writes. One that is nearly full
+// shrinks its reach. Any other sheds that arc alone, and keeps those beyond it.
+
+func (o *offer) heldBytes() (bytes float64) {
+	for _, s := range o.held {
+		bytes += float64(s.Bytes)
+	}
+	return bytes
+}
+
+// weight is what an arc counts for towards pressure: past its room in a nearly full peer, also what is kept from it.
+func (o *offer) weight(arc ring.Arc, bytes, budget float64) float64 {
+	own, free := float64(room.For(arc, uint64(pressureShare*budget), o.held)), pressureShare*budget-o.heldBytes()
+	if bytes <= own || free < 0 || o.heldBytes() <= acceptShare*budget || slices.Contains(o.outsize, arc) {
+		return bytes
+	}
+	return bytes + free + (bytes - own)
+}
+
+// shedOutsize reviews which arcs are shed alone.
 func (o *offer) shedOutsize(budget float64) {
 	over := func(s room.Stored, budget float64) bool { return s.Bytes > room.For(s.Arc, uint64(budget), o.held) }
 	o.outsize = slices.DeleteFunc(o.outsize, func(arc ring.Arc) bool {
 		return !slices.ContainsFunc(o.held, func(s room.Stored) bool { return s.Arc == arc && over(s, acceptShare*budget) })
 	})
-	var pressed []room.Stored
-	total := 0.0
-	for _, s := range o.held {
-		if total += float64(s.Bytes); over(s, pressureShare*budget) && o.covers(s.Arc) {
-			pressed = append(pressed, s)
-		}
-	}
-	if total > pressureShare*budget { // the reach shrinks for that
-		return
-	}
+	pressed := slices.DeleteFunc(slices.Clone(o.held), func(s room.Stored) bool {
+		return !over(s, pressureShare*budget) || !o.covers(s.Arc) || o.heldBytes() > acceptShare*budget
+	})
 	lasted := o.pressed.note(len(pressed) > 0, o.host.Elapsed(), o.damping.Pressure)
-	if !o.pressed.on {
+	if !o.pressed.on && o.heldBytes() <= acceptShare*budget {
 		o.ampleBudget = budget
 	}
 	for _, s := range pressed {
