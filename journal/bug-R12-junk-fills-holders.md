@@ -17,7 +17,7 @@ handoff, pile up uncommitted blocks, and have one small message read any amount.
 **Tests.** `TestACapturedArcsJunkCannotFillAnother`, `TestAnHonestArcThatFillsItsRoomGoesOnServing`, `liars/captured_room_test.go` and `internal/room`. The searching liar has junk and splits among its moves.
 
 **Cost.** An honest arc that is far larger than a peer's others is shed or `full` sooner: at 75% of what it could take before beside one empty arc, and 56% beside three.
-A holder that is past its room by the sixteenth falls behind until it has more, and then counts as absent. Each change in a fetched block costs one more read, and an arc is read through once after a start, when it has taken a 256th of the budget in that way.
+It also did [other harm to honest arcs](breaking-one-arcs-room.md), of which [R252](bug-R252-no-copy-past-the-room.md) is left. Each change in a fetched block costs one more read, and an arc is read through once after a start, when it has taken a 256th of the budget in that way.
 
 **What failed.** Giving up an arc that outgrows the budget would make the voters of an honest, full ring drop data that nobody else can take. Giving it up only without a vote fails because the colluders can hand out votes.
 Giving it up only on a certificate that the peer would not have signed is safe, but the junk can stop just short of that. Trusting the cohort's tally fails because forged records can lower it at will.

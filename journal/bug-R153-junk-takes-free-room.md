@@ -1,7 +1,7 @@
 # R153: a captured arc's junk keeps other arcs from finding holders (open)
 
 **How it showed.** A captured arc filled every peer that had no place in an honest one to 79% of its budget. Two voters of the honest arc retired, nobody took their seats, and it shrank to three.
-The searching liar also had a holder shed an honest arc that lay beyond the junk, in one seed of 1,898. Its judge allows that now, if there was junk and the arc still has all of its voters.
+Junk can also make a holder whose other arcs are large shed those beyond it. For any other holder, see [R254](bug-R254-outsize-arc-sheds-others.md).
 
 **Cause.** [An arc's room](bug-R12-junk-fills-holders.md) protects the arcs that a peer holds, and not those that it may be asked to. The junk also inflates the peer's estimate of the ring's data, and so shrinks its offer.
 
