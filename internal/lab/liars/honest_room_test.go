@@ -73,7 +73,6 @@ func (r *lopsidedRing) deleteAll() {
 	r.keys = nil
 }
 
-
 // Nobody can take the small voter's seat, and one voter's lack of room does not make an arc full.
 func TestAVoterCatchesUpWithAnArcThatHasPassedItsRoom(t *testing.T) {
 	t.Parallel()
