@@ -77,7 +77,8 @@ func (all *pins) keptBytes() (bytes int64) {
 
 // giveWay ends the pins whose copies may be why an attempt has no room. It is then tried again, after a sweep.
 func (p *part) giveWay(failed failure) failure {
-	if failed != overdraftUsed || !p.SinceRules5() || p.pinsOf(p.txn.App).keptBytes() <= 0 {
+	cramped := failed == overdraftUsed || failed == cannotLend && p.usageOf(p.txn.App).overhead.Bytes > writeOverdraft
+	if !cramped || !p.SinceRules5() || p.pinsOf(p.txn.App).keptBytes() <= 0 {
 		return failed
 	}
 	all := p.pinsOf(p.txn.App)

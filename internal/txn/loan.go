@@ -204,10 +204,12 @@ func (p *part) bytesLeft() int64 {
 	return p.shareAfterLoans() - u.keyBytes() - u.overhead.Reserved
 }
 
-// tellRoom answers AskRoom. What it calls free leaves some of the overdraft for the writes to come.
+// tellRoom answers AskRoom. What it calls free leaves some of the overdraft for the writes to come,
+// and includes what pins keep, since they give way.
 func (p *part) tellRoom() wire.OpResult {
 	u := p.usageOf(p.txn.App)
-	left, passing := p.bytesLeft(), max(u.overhead.Bytes-writeOverdraft*3/4-u.overhead.Reserved, 0)
+	kept := p.pinsOf(p.txn.App).keptBytes()
+	left, passing := p.bytesLeft(), max(u.overhead.Bytes-kept-writeOverdraft*3/4-u.overhead.Reserved, 0)
 	result := wire.OpResult{Number: left - passing, Version: uint64(max(min(passing, left), 0))}
 	if result.More = p.dealsInLoans(); !result.More {
 		if !p.recount.over() {

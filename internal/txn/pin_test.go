@@ -296,6 +296,8 @@ func TestWhatAPinKeepsMakesNoWriteFull(t *testing.T) {
 		a.do(large(i))
 	}
 	require.True(t, a.pinLasts(label))
+	room := resultOf(a.vote(a.request(txn.AskRoom(large(0).Name.Group)...))).Ops[0]
+	require.Greater(t, room.Number, int64(8*mib), "other arcs may borrow what the copies take")
 	ops := []wire.Op{large(8), large(9), large(10), add(b.NameIn(b.Context.Arc, 0), 1)}
 	a.expect(wire.VerdictRetry, a.request(ops...))
 	require.False(t, a.pinLasts(label))
