@@ -11,7 +11,7 @@ The export reads everything first, as before, so a pin lasts for one scan and an
 **Test.** `TestALiveLedgerCanBeExported` and `TestASnapshotIsOfOneInstantWhileWritersRace`, on real peers, and `txn/pin_test.go`. The first replaces two tests on a map, which has no pins: it has their heaviest load, and makes and deletes a key in every payment.
 
 **Cost.** A hold of about two commits for the app's writers, or of 2 to 30 s if the reader dies in it. The copies count against the quota. Each block reads one more record for each app that writes. One new op.
-With 12 peers on loopback and 30 writers, no write took over 0.33 s during six exports, or 2.3 s with 1.8 s added to each hold. The hold grows with the number of arcs, and has not been measured on thousands.
+With 12 peers on loopback and 30 writers, no write took over 0.33 s during six exports, or 2.3 s with 1.8 s added to each hold. The hold grows with the number of arcs: see [the second reading](breaking-backups.md).
 
 **What failed.** On paper: a store's own snapshot at a pinned height is lost in a restart or a handoff, cannot be charged, and gives no cut across arcs. Pins without a hold can have one write and miss an earlier one in another arc.
-Read-only devices get no pin, since they could then stall the writers.
+Read-only devices get no pin, since they could then stall the writers ([R220](bug-R220-read-only-exports.md)).

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
 
@@ -54,6 +55,36 @@ func TestLargeValuesAndListsCrossASlowLink(t *testing.T) {
 			_, err := Import{Client: link, Progress: quiet}.Run(t.Context(), strings.NewReader(file.String()))
 			require.NoError(t, err)
 			require.True(t, file.String() == exportRing(t, link))
+		})
+	}
+}
+
+// A request's size is guessed from the file's value, or from the lists that were read before.
+func TestUnexpectedlyLargeValuesCrossASlowLink(t *testing.T) {
+	if openbug.Fails(t, "R223") {
+		return
+	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	lists := func(prefix string, itemBytes int) (file string) {
+		for i := range 32 {
+			file += fmt.Sprintf(`{"key":"%s/%02d","items":[{"value":"%s"}]}`+"\n", prefix, i, strings.Repeat("x", itemBytes))
+		}
+		return file
+	}
+	for name, cross := range map[string]func(*testing.T, *slowLink){
+		"an export": func(t *testing.T, link *slowLink) { exportRing(t, link) },
+		"an import over them": func(t *testing.T, link *slowLink) {
+			_, err := Import{Client: link, Overwrite: true, Progress: quiet}.Run(t.Context(), strings.NewReader(lists("photos", 1)))
+			require.NoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				link := &slowLink{Memory: &wholetest.Memory{}}
+				_, err := Import{Client: link, Progress: quiet}.Run(t.Context(), strings.NewReader(lists("notes", 10)+lists("photos", 500_000)))
+				require.NoError(t, err)
+				cross(t, link)
+			})
 		})
 	}
 }

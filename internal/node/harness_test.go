@@ -26,6 +26,8 @@ type world struct {
 	app *simring.App
 	// pass, if set, may drop messages.
 	pass func(from, to *sim.Host, m wire.Message) bool
+	// forger, if set, is a liar whose own certificates may be made up.
+	forger *sim.Host
 }
 
 func newWorld(t testing.TB, config simring.Config) *world {
@@ -43,7 +45,7 @@ func newWorld(t testing.TB, config simring.Config) *world {
 	committed := map[slot]wire.Hash{}
 	r.Filter(func(from, to *sim.Host, m wire.Message) bool {
 		for _, cert := range certsIn(m) {
-			if cert != nil && cert.Vote.Commit != nil {
+			if cert != nil && cert.Vote.Commit != nil && from != w.forger {
 				commit := *cert.Vote.Commit
 				commit.Between = 0
 				at, sum := slot{cert.Vote.Cohort, cert.Vote.Committed()}, wire.Sum("commit", &commit)
