@@ -13,6 +13,8 @@ Each fix's test failed with the fix taken out, but for the rule that a peer whic
 
 No ring of mixed releases was run. From reading, d6ef6ac ignores the height in a willing peer's answer.
 
+With these fixes, every `audit` scenario holds with 20 quiet minutes, and so do seeds 7014 and 7015 of `audit-budgets`.
+
 An accomplice among the 26 nearest breaks no promise by standing by first. Its position gives it that place, and the odds in the threat model already take colluders to be always ready.
 
 ## Checks that those fixes changed
