@@ -1,6 +1,7 @@
 package ringcohort
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"os"
@@ -14,26 +15,29 @@ import (
 // earlier releases refuse a memory with a field that they do not know.
 const sightingsSuffix = ".clocks"
 
-// recallSightings runs before the loop has any request. Close reports a bad file.
-func (m *memory) recallSightings(core *client.Client) {
-	if saved, err := jsonfile.Read[client.Sightings](m.path + sightingsSuffix); err == nil {
-		core.Recall(*saved, uptime())
+// sightings is empty if the file is damaged, or is from another machine or start. Uptimes from there could
+// overrate the time that has passed, and so hide a sleep.
+func (m *memory) sightings() client.Sightings {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	boot := string(bytes.TrimSpace(id))
+	if saved, err := jsonfile.Read[client.Sightings](m.path + sightingsSuffix); err == nil && saved.Boot == boot {
+		return *saved
 	}
+	return client.Sightings{Boot: boot}
 }
+
+// recallSightings runs before the loop has any request.
+func (m *memory) recallSightings(core *client.Client) { core.Recall(m.sightings(), uptime()) }
 
 // saveSightings makes no file while the clock is right.
 func (c *Client) saveSightings() error {
-	path := c.memory.path + sightingsSuffix
-	old, err := jsonfile.ReadOptional[client.Sightings](path)
-	if err != nil {
-		return err
-	}
-	next := *old
-	c.loop.Call(func() { next = c.core.Sighted(*old, uptime()) })
+	old := c.memory.sightings()
+	next := old
+	c.loop.Call(func() { next = c.core.Sighted(old, uptime()) })
 	if maps.Equal(next.Arcs, old.Arcs) {
 		return nil
 	}
-	return jsonfile.Write(path, next, jsonfile.Public)
+	return jsonfile.Write(c.memory.path+sightingsSuffix, next, jsonfile.Public)
 }
 
 // uptime is 0 on a system that has no such file.

@@ -7,7 +7,7 @@ This came with the fix of [R67](bug-R67-new-client-both-clocks.md). Nothing was 
 **Cause.** A client is refused once for each arc, and then knows its clock's error. Each command is a new client.
 
 **Fix.** `Remember`, which commands use by default, keeps the last time of each arc that was ahead of the machine's clock, in a second file (`commit/sightings.go`). That time had come before the new call was made, so it bounds the call's age.
-It is counted on by the machine's uptime, or its wall clock if that has counted less. Neither a restart nor a clock that is put right can make that too much.
+It is counted on by the machine's uptime, or its wall clock if that has counted less. Neither a restart nor a clock that is put right can make that too much. Another machine could: [R275](bug-R275-times-from-another-machine.md).
 
 **Rejected.** Having the command retry by itself. If the refusal was for a sleep, that retry is the second application. A field in the first file would have made earlier releases refuse it.
 

@@ -16,7 +16,9 @@ const maxSightings = 4096
 
 // Sightings is the file in which a machine's clients keep the times of arcs that were ahead of its clock.
 type Sightings struct {
-	Ring wire.Hash           `json:"ring"`
+	Ring wire.Hash `json:"ring"`
+	// Boot names the start of the machine that the uptimes count from.
+	Boot string              `json:"boot"`
 	Arcs map[string]Sighting `json:"arcs"`
 }
 
@@ -29,7 +31,7 @@ type Sighting struct {
 }
 
 // Recall takes in such a file, before any request. uptime is the machine's, or 0 if that is not known.
-// What it has grown by has passed, even if the machine has started again or its clock has been set.
+// What it has grown by has passed, even if the machine's clock has been set.
 func (c *Client) Recall(saved Sightings, uptime time.Duration) {
 	wall := wire.TimeOf(c.host.Now())
 	for name, s := range saved.Arcs {
@@ -42,7 +44,7 @@ func (c *Client) Recall(saved Sightings, uptime time.Duration) {
 
 // Sighted is such a file with this client's news.
 func (c *Client) Sighted(saved Sightings, uptime time.Duration) Sightings {
-	next := Sightings{Ring: c.trust.Ring, Arcs: map[string]Sighting{}}
+	next := Sightings{Ring: c.trust.Ring, Boot: saved.Boot, Arcs: map[string]Sighting{}}
 	if saved.Ring == next.Ring {
 		maps.Copy(next.Arcs, saved.Arcs)
 	}
