@@ -22,3 +22,5 @@ The runs span several commits of one morning. `large/*` was not run.
 
 **`home-refill` as shipped has no verdict.** Seeds 9101 to 9103 ran on 2228a16 with an early, uncommitted form of 3ec2798, and so without R171. After 72 minutes they had reached 400, 410 and 390 s of 600.
 Their processes then ended with no result and no error of their own. Each had 22 GB of memory. What ended them is not known.
+
+At 64 peers, seed 9101, as otherwise shipped and with the fixes of 5925071, it broke no promise: 8 arcs settled, and none of 238 copies bounced.
