@@ -23,3 +23,11 @@ An arc past its room was made by lowering capacities, and not by upgrading peers
 | The seats judge takes a posing liar to accept connections only if its cohort does | As strict. It applies only after `pose`, which the older games lack, and only to a liar as another's rival |
 | A voter may die while fewer than f liars are seated, where all liars used to count | Stricter: more voters die |
 | The captured harnesses write through `Hashes` | As strict: only the liars' own store changed |
+
+## The strict judge
+
+Seeds 1 to 319 and 520 to 919 of `captured` found nothing, and nor did 1618. Seed 346 did not end in a minute, where a seed usually takes a third of a second. At a35bade, before these fixes, it did not end in 25 s either.
+Its simulated time does pass. About 100 canvasses a second get answers from the captured arc, and both stack samples had a peer hashing evidence in `attempt.entryFor`.
+The cause is not known. A captured arc may be able to keep its holders' finishers busy, which no judge would see, since work takes no simulated time.
+
+R150 to R152, and the rest of R153, were not attempted again.
