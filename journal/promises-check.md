@@ -24,7 +24,7 @@ In "Check", a plain name is a trial, a round or a check of [ringstress](../rings
 | V5 | A multi-key transaction commits in full or not at all | brief | `whole_transactions`, `bank_audits` | **broken:** Y2; held in ringstress |
 | V6 | Without a super-majority in reach, nothing is read or written: not by a lone peer, a cut-off side or a former cohort. **Weaker in recovery.md,** which lets old voters serve after `--accept-loss` | brief | `no_minority_answers` in `promises`, `oneway`, `rollbacks`, `recovery` | **broken:** K14; held in ringstress |
 | V7 | That refusal is a clear, retryable error, given within the timeout | brief | `refusals_on_time` | held |
-| V8 | After churn stops, every key settles on one cohort, its nearest live peers, within 60 s. **Weaker in the README, promises.md and placement.md,** which excuse slow copies, shrinking offers and lying standbys | brief | `settles_in_60s`; `ringlab sim scenarios/home-refill.json` | **broken:** S7, S9, S10, S11, S13, Q2; held in ringstress |
+| V8 | After churn stops, every key settles on one cohort, its nearest live peers, within 60 s. **Weaker in the README, promises.md and placement.md,** which excuse slow copies, shrinking offers and lying standbys | brief | `settles_in_60s`; `latecopy`; `ringlab sim scenarios/home-refill.json` | **broken:** S7, S9, S10, S11, S13, Q2; held in ringstress |
 | V9 | After churn stops, no item changes owners more than twice. **Weaker in placement.md** while offers shrink | brief | `two_changes`; `ringlab sim scenarios/home-refill.json` | **broken:** S7; held in ringstress |
 | V10 | Data does not bounce between peers when budgets swing across a boundary | brief | `no_bouncing` in `thrash` | **broken:** Q2; held in ringstress |
 | V11 | When 5% of the peers leave in a minute, handoffs do not swamp writes | brief | `ringlab sim scenarios/home-storm.json` | held in the simulator, at 320 peers on two seeds |
@@ -75,7 +75,7 @@ In "Check", a plain name is a trial, a round or a check of [ringstress](../rings
 | V41 | No honest peer crashes, is barred, or computes other results than its cohort | promises.md | `no_crashes`, `no_false_blame`, `no_alarms_logged` | **broken:** L6, L7, H1, S9, S16, T5; held in ringstress |
 | V42 | One app cannot starve another, nor overload depose coordinators without end | promises.md, coordinators.md | `TestGreedyApp…` and `home-ledger`, both in `internal/lab/expected/failures.txt`; `overload`, `hotkeys`; `bursts` | **broken:** T15, G8, L2, L3, L4, L5 |
 | V43 | A running client outlives the peers in its file; with `Remember`, so does the next run | go-client.md | `TestAClientOutlivesThePeersInItsFile` | **broken:** N9 |
-| V44 | The ring runs with every steward away. **Weaker in overlay.md:** a lineage holds under a year of heavy churn | architecture.md | no check from outside | **broken:** L1, T9, T16 |
+| V44 | The ring runs with every steward away. **Weaker in overlay.md:** a lineage holds under a year of heavy churn | architecture.md | `unattended`; `lanternfield` with an old checkpoint | **broken:** L1, T9, T16 |
 | V45 | A stalled log reader or a closed terminal never blocks or ends a peer | CHANGELOG | `TestPeersOutliveTheirTerminalsAndLogReaders` | held (tests) |
 | V46 | `/healthz` gives 503 while a voter is behind or lacks its super-majority | running-a-ring.md | `TestHealthFollowsTheSuperMajority` | **broken:** X5 |
 
@@ -171,102 +171,72 @@ The brief, the README and the changelog at d6ef6ac were read again in full, and 
 | V98 | No command cuts a symbolic link, or leaves root's files in another user's directory | CHANGELOG | `TestAWriteGoesWhereALinkOrAPipeLeads`, `TestWhatRootWritesBelongsToTheDirectorysOwner` | held (tests) |
 | V99 | The Redis front gives Redis's own replies, but for the listed differences, and runs a pipeline's commands in order | redis.md | `TestRepliesMatchRedis`; `pipelines` | **broken:** F1, X2 |
 | V100 | A card that expires while its request is under way hides no write, and leaves no key locked | transactions.md | `TestACardThatExpiresBeforeALostReceiptHidesNoWrite`, `TestAnIntentIsFreedAfterItsSignersCardExpires` | held (tests) |
-| V101 | A peer's copies keep to `--upload-limit`, and its store's buffers and cache to `--memory` | running-a-ring.md | `TestUploadsKeepToTheirLimitAndYield` | **broken:** H1 |
+| V101 | A peer's copies keep to `--upload-limit`, and its store's buffers and cache to `--memory` | running-a-ring.md | `TestUploadsKeepToTheirLimitAndYield`; `slowcopies` | **broken:** H1 |
 | V102 | Every later release opens what an earlier one stored | formats.md | `TestFormatVersion1StillOpens`, `TestFormatVersion2StillOpens`; `upgrade`, `rolling`, `atonce` | held for the first release |
 
-## Results after the fixes
+## Results at b38b735
 
-52 recorded trials had 956,293 calls and 4,893 faults. **None showed a wrong answer or a lost write.** They found three bugs: R91, R92 and R93.
-The runs were spread over several commits, since fixes were still being made. No one commit has had all of the trials, and none is later than 0dd8e71.
-The ballast was changed after that, so `fulldisk`, `outgrow` and `overwrite` here speak of its earlier form.
+`ringstress/all` ran whole on that one commit, seven trials at a time on 22 cores: 44 passed and 4 failed, with 563,298 recorded calls and 2,954 faults.
+**No run showed a lost write or a wrong answer,** but for K3's own script. The checker caught every fault that was planted in its records. Later commits have had only the runs that name them.
 
-### Each trial
+### What failed
 
-The first run was `ringstress/all` at 37dfcf2, ten trials at a time on 22 cores. It was stopped before its last five trials. Later runs had a mended harness, and up to eight at a time. `overload` is not part of `all`. Every run is listed.
-
-These passed at 37dfcf2, and were not run again: `backup`, `fulldisk`, `halted`, `leaveall`, `longcut`, `oldcheckpoint`, `outgrow`, `oversleep`, `overwrite`, `pipelines`, `promises`, `readfill`, `recovery`, `revokemany`, `rollbacks`, `rotate`, `silent`, `stewards`, `witness`.
-
-| Trial | At 37dfcf2 | Later |
+| Run | What broke | Trace |
 |---|---|---|
-| `ages` | **failed:** [R93](bug-R93-pause-uses-up-the-window.md), and planted fault | passed at 0dd8e71 |
-| `atonce` | not run | passed at cee31c9 |
-| `bursts` | **failed:** L2 and L8, and planted fault | passed at cee31c9 |
-| `busykeys` | **failed:** [R91](bug-R91-busy-large-values.md) | not run |
-| `chaos` | **failed:** starved network | passed at 9ef3182 |
-| `clocks` | **failed:** starved network | passed at 9ef3182 |
-| `default` | **failed:** collapsed | passed at 9ef3182 |
-| `doubles` | **failed:** starved network | passed at 0dd8e71 |
-| `eons` | **failed:** planted fault | passed at 0dd8e71 |
-| `fronts` | **failed:** starved network | passed at cee31c9 |
-| `growth` | **failed:** starved network, and a slow copy | passed at cee31c9 |
-| `handoffs` | **failed:** starved network | **failed** at cee31c9: starved peers; passed at 0dd8e71 |
-| `lateclocks` | **failed:** starved network, and [R92](bug-R92-waiter-in-a-standstill.md) | passed at cee31c9; passed at 0dd8e71 |
-| `moves` | not run | passed at 0dd8e71 |
-| `narrow` | not run | passed at 0dd8e71 |
-| `oneway` | **failed:** starved network | passed at 9ef3182 |
-| `overload` | not run | **failed** at 0dd8e71: one late write; **failed** at 0dd8e71: low goodput |
-| `pauses` | **failed:** starved network | **failed** at cee31c9: starved peers; **failed** at 0dd8e71: starved peers; passed at 0dd8e71 |
-| `powercuts` | not run | **failed** at 9ef3182: ambush; passed at 0dd8e71 |
-| `restores` | not run | passed at cee31c9 |
-| `rolling` | **failed:** collapsed | passed at cee31c9 |
-| `thrash` | **failed:** sampled in a handoff | passed at 9ef3182 |
-| `udp` | **failed:** starved network | passed at cee31c9 |
-| `upgrade` | **failed:** starved network | passed at 9ef3182 |
+| `latecopy` | `settles_in_60s` | [R170](bug-R170-slow-newcomer-has-no-vote.md) |
+| `overwrite` | no read was answered for 10 s | [P3](bug-P3-nearly-full-stalls.md), on busy cores. Not run again. It passed near 2228a16, as did `fulldisk` and `outgrow` |
+| `oneway` | with no TCP, 9 of 41 contended transactions were answered, and a quarter are wanted | Probably starved cores: waits had doubled before that fault. It passed on four cores of its own |
+| `pauses` | one voter lagged for over 6 s, 79 s into the quiet | Probably the same: the cohorts were right. It passed on four cores of its own |
+| `hotkeys`, with lists and a bank | most reads and many writes timed out | It ran beside `all`, and its peers got 1.3 of the 2 cores that they use. It passed on cores of its own |
+| `overload` | with one app, 505 writes failed 25 to 35 s after the overload. With 100, goodput was 44%, writes failed for all 35 s, and 175 of 527,890 keys were not read back | **Not settled, and no test is marked for it.** See below |
+| `phones`, at 100 peers | one seat of 40 arcs and lulls was filled after 136 s | [R25](bug-R25-no-standby-left.md): the arc had no standby. At 2228a16, 31 failed, which was [R171](bug-R171-public-seat-nobody-can-take.md) |
+| the sweep: 798 runs of the `audit` scenarios, on seeds from 430,001 | `serves` twice, and `settles` once | [R174](bug-R174-wiped-voter-seated-late.md), [R175](bug-R175-one-app-unserved-in-a-cut.md), [R176](bug-R176-new-client-far-behind.md) |
+| K3's script | it could not read `status --json` | [R173](bug-R173-null-warnings.md), since fixed. A copy that bears that passed. With 5 of 7 homes restored and the rest paused, a read gave the old value, as K3 says |
+| N9's script with dead addresses | a new app's file finds nobody once every peer that its steward knows has moved | As before: the script lacks the `invite --via` that the fix added |
 
-### What the failures were
+`overload` passed at 5925071 with one app and with 100, with goodput of 54% and 79%. That does not show a fix. The machine was busier, so the capacity that it measured, and the load that it offered, were about half.
+In the runs that failed, the peers still used all of their two cores at half of that capacity, and their stores had grown fivefold. Capacity may have fallen meanwhile. A control with no overload passed, but at the lower rate.
 
-| Cause | Whose | Evidence |
-|---|---|---|
-| starved network | the harness's; mended | `serves_within_the_bound` or `settles_in_60s`, and `growth`'s `backup_finishes`. Linux shared the cores by session. Each peer had its own, and all the harnesses, which carry the packets, had one between them. They waited 10 to 15 s for each second that they ran, and peers 2 s. Every trial on a plain bridge served. Single arcs also saved nothing for up to a minute while they served reads. That fits L2 and L8, which were then open, but was not proved |
-| collapsed | probably the same | Both rings of 32 peers stopped serving, and were ended after 32 minutes, so **their records were not judged.** Peers of `rolling` reached as few as 0 of 19 voters. It was failing before its first peer was upgraded |
-| a slow copy | the product's, by design | Two newcomers had their copies 44 s after the last restart, and were still standbys when the 3 minutes' watch ended. V8 does not excuse that |
-| R91 | the product's; open | Five values of 1 MiB that keep changing stop an export. It is the rest of F8 |
-| R92 | the product's; fixed in aa4d8e0 | `no_stuck_keys`: with no other load, a read across arcs failed for 150 s. It was the rest of P4 |
-| R93 | the product's; fixed in c64022e | A pause of the whole ring used up the minute in which voters may change, and two nearer peers never got their seats back. The fixes of S7 and S10 had brought it in |
-| L2 and L8 | the product's; fixed in 3a7fa35 | No write was saved for 35 s after the burst |
-| planted fault | the harness's | What it planted was a legal outcome. In `eons` and `ages`, a transfer of 1 lay within the adds of unknown outcome; it is now larger than those. In `bursts`, a tally of 0 followed no saved add; that is not mended |
-| sampled in a handoff | the harness's; not mended | One sample fell in a handoff that changed only a standby, 246 s into the quiet. The voter that seemed behind ended the epoch within 6 ms of the others |
-| starved peers | the machine's | `settles_in_60s`: the cohorts were right, and one voter lagged for over 6 s, at 63, 70 and 81 s. Peers were then waiting 9 to 13 s for each second that they ran. `pauses` passed once they waited under 4 s |
-| one late write, low goodput | **not traced; open** | `overload` failed 2 runs of 2, on a busy machine. In one, a single write timed out 25 s after the overload. In the other, goodput at three times capacity was 43% of it, and half is wanted; the first had 51%. Both recovered, and lost nothing. It was 4% at d6ef6ac, and 89% with L3's fix but not L2's, so a later fix may have cost it. No test is marked for it |
-| ambush | the harness's; mended | It froze a newcomer whose first status it was waiting for, and panicked. The record was not judged |
+### What else passed
 
-`udp` and `pauses` were each run on d6ef6ac and on the new code at once, on the same cores, and all four passed. In the quiet times, the share of multi-key requests that were answered at the first try
-went from 99.3% to 94.9% in `udp`, and from 95.6% to 99.0% in `pauses`. Both carried about a quarter more packets on the new code, which was not traced. The two runs on d6ef6ac are not in the counts.
+- On real processes: `biglist`, `ceiling`, 1,300 clients, and the cases that first showed G6, H1, N7, N9 (a gateway follows moves), and X2 to X6. `rolling` also passed at 5925071. `bulk` and the burst of large puts passed at 2228a16.
+- `home-storm` at 320 simulated peers, on a new seed. Every request in the storm was answered, and the slowest 1% of writes took 404 ms.
+- `lanternfield` at 100 peers, over its whole timeline, with a checkpoint 90 days old; at 2228a16 also with one of 30 days. It kept every promise, but in its last window only 76% of new clients' writes were answered in time, against 92% at 2228a16.
+
+Not run: `soak`; the searching liar on new seeds; trials under the race detector. `large/storm-peak` at 40,000 peers was stopped in its warm-up, after 8 minutes on 3 cores and 36 GB.
 
 ### Each promise
 
-"Held" means that no run broke it, but for the causes above that are fixed or are not the product's. "Held (tests)" means that the tests in its row passed at 9ef3182, as did all others that the list names, but for V42's.
-An open bug breaks a promise even if no trial reaches it; the README lists them. The tests of the fixed bugs were not run as part of this check.
+"Held" means that no run above broke it, but for the three that passed on cores of their own. V11 held in the simulator. An open bug breaks a promise even if no run reaches it; the ids are the README's at 500c3ca, and those above.
+"Held (tests)" is weak evidence. Those tests passed at 20ae3ff, in a run of CI that had two unrelated failures and did not reach the race detector. They were not run at b38b735.
 
 | Promises | Result |
 |---|---|
-| V1, V3, V5, V7, V9, V12, V15, V16, V17, V18, V21, V22, V24, V25, V26, V28, V31, V32, V33, V34, V35, V36, V38, V39, V40, V41, V47, V49, V51, V52, V54, V55, V56, V60, V61, V62, V64, V68, V69, V74, V75, V84, V88, V89, V90, V92, V99, V102 | held |
-| V13, V20, V29, V30, V43, V45, V46, V57, V58, V65, V66, V67, V73, V77, V80, V81, V82, V83, V85, V86, V87, V93, V94, V95, V96, V97, V98, V100, V101 | held (tests) |
-| V2, V4, V27, V53 | **broken:** K3 and R32, if a super-majority of homes go back in time; V27 by R2 too. Held in ringstress |
-| V6, V70 | **broken:** R40, after `recover --accept-loss`. Held in ringstress |
-| V8 | **broken:** a peer whose copy is slow stands by until the next churn, by design, as `growth` showed once; R25, R27 |
-| V10 | **broken:** R21. Held in ringstress |
-| V19 | **broken:** R67. Held in ringstress |
-| V23 | **broken:** R29. Held in ringstress |
-| V37 | **broken:** R25 and R27 delay a replacement. Held in ringstress |
-| V42 | **broken:** both of its lines are still in `failures.txt`, and `overload` fails; R29. Held in `bursts` |
-| V50 | **broken:** R12, by a captured arc |
-| V59 | **broken:** R62 |
-| V63 | **broken:** R91, T13 |
-| V71, V72 | **broken:** R14 and R84, past the bound on liars. Held in ringstress |
-| V76 | **broken** as to secrecy: R83. Held in ringstress |
-| V78 | **broken:** R50 |
-| V79 | **broken:** R23, R26 |
-| V11, V14, V44, V48, V91 | not checked |
+| V1, V3, V5, V9, V10, V11, V12, V15, V16, V17, V18, V21, V22, V24, V25, V26, V28, V31, V33, V34, V35, V36, V38, V39, V40, V41, V44, V47, V48, V52, V54, V55, V56, V60, V61, V62, V68, V69, V74, V75, V76, V84, V88, V89, V90, V92, V99, V101, V102 | held |
+| V20, V29, V30, V43, V45, V46, V57, V58, V59, V65, V66, V67, V73, V77, V79, V81, V82, V83, V85, V87, V93, V94, V95, V96, V97, V98, V100 | held (tests) |
+| V2, V4, V53 | **broken:** K3 and R32, if a super-majority of homes go back in time |
+| V7 | **broken:** R175 in the sweep: the error names the wrong arc |
+| V6, V70 | **broken:** R40, after `recover --accept-loss` |
+| V8 | **broken:** R170 in `latecopy`; R25 in `phones`; R174 in the sweep; R264 |
+| V13 | **broken:** R264, R252 |
+| V19 | **broken:** R67 |
+| V23 | **broken:** R120 |
+| V27 | **broken:** K3, R32, R201 |
+| V32 | **broken:** R176 in the sweep; R233 |
+| V37 | **broken:** R25 in `phones`; R252 |
+| V42 | **broken:** `overload`; R203, R204 |
+| V49 | **broken:** R212 and R217 make an app's quota wrong |
+| V50, V71, V72, V80, V86 | **broken:** past the bound on liars: R84, R100, R150 to R153 |
+| V51 | **broken:** P3, in `overwrite` |
+| V63 | **broken:** R220, R223 |
+| V64 | **broken:** R121, since fixed; R223 |
+| V78 | **broken:** R147 |
+| V14, V91 | not checked |
 
-Of the 102: 48 held, 29 held (tests), 20 broken, 5 not checked.
+Of the 102: 49 held, 27 held (tests), 24 broken, 2 not checked.
 
-### Other runs
+### Earlier checks
 
-These ran at 0dd8e71.
-
-- The simulator: 300 runs of the audit scenarios and of one with swinging budgets, on seeds from 20,001. None broke a promise.
-- The real-process cases that first showed G6, H1, K3, N7, N9 (a gateway follows moves), X2, X3, X4 (both), X5 and X6 passed, as did the one with many clients.
-- N9's other case failed as written: once every peer that a steward knows has moved, a new app's file finds nobody. It passed with `invite --via`, which the fix added for that.
-
-Not run: `biglist`, `hotkeys`, `bulk` and `soak`; the burst of large puts; the scenarios at full size, so V11; the searching liar on new seeds; trials under the race detector.
+Between 37dfcf2 and 0dd8e71, 52 recorded trials had 956,293 calls, with no lost write or wrong answer. They found R91, R92 and R93. This file at 2228a16 lists each run.
+Three faults of the harness were mended then or since: its network was starved of CPU, two planted faults could be legal outcomes, and a sample in a handoff of standbys passed for a voter that lagged.
+[A second reader](review-of-changed-tests.md) checked the tests that had been changed by 2228a16.

@@ -1,0 +1,42 @@
+package simrun_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
+)
+
+// These seeds broke a promise in a sweep. Any change to the protocol plays a seed differently, so a pass alone shows no fix.
+
+func TestEveryAppIsServedByASoundArcThroughAWideCut(t *testing.T) {
+	t.Parallel()
+	if openbug.MayFail(t, "R175") {
+		return
+	}
+	replay(t, "audit-healing", 430024)
+}
+
+func TestANewClientWhoseClockIsFarBehindCanWriteAcrossArcs(t *testing.T) {
+	t.Parallel()
+	if openbug.MayFail(t, "R176") {
+		return
+	}
+	replay(t, "audit-clocks", 430039)
+}
+
+func TestAWipedVoterIsNotSeatedAgainLate(t *testing.T) {
+	t.Parallel()
+	if openbug.MayFail(t, "R174") {
+		return
+	}
+	replay(t, "audit-budgets", 430028)
+}
+
+func replay(t *testing.T, name string, seed uint64) {
+	s, err := scenario.Load("../../../scenarios/"+name+".json", scenario.Overrides{Seed: &seed})
+	require.NoError(t, err)
+	requirePromises(t, s)
+}
