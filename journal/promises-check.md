@@ -199,7 +199,8 @@ In the runs that failed, the peers still used all of their two cores at half of 
 
 ### What else passed
 
-- On real processes: `biglist`, `ceiling`, 1,300 clients, and the cases that first showed G6, H1, N7, N9 (a gateway follows moves), and X2 to X6. `rolling` also passed at 5925071. `bulk` and the burst of large puts passed at 2228a16.
+- On real processes: `biglist`, `ceiling`, `bulk`, the burst of large puts, 1,300 clients, and the cases that first showed G6, H1, N7, N9 (a gateway follows moves), and X2 to X6. `rolling` also passed at 5925071.
+  In the burst, some calls ended 3 s after their timeout, with 900 puts of 1 MB at once on two cores. That was not traced.
 - `home-storm` at 320 simulated peers, on a new seed. Every request in the storm was answered, and the slowest 1% of writes took 404 ms.
 - `lanternfield` at 100 peers, over its whole timeline, with a checkpoint 90 days old; at 2228a16 also with one of 30 days. It kept every promise, but in its last window only 76% of new clients' writes were answered in time, against 92% at 2228a16.
 
