@@ -10,3 +10,5 @@ Likewise a holder gave up saved writes when one restored voter denied its block,
 **Tests.** `TestLiarsCannotMakeANewcomerForgetTheArcsPast`, `TestAHolderWaitsForMoreVotersOnceOneContradictsIt`. `TestANewcomerOnASlowLineGetsTheArcsPastOnce` bounds the repeats.
 
 **Cost.** A liar can hold a sleeper back for three minutes, if the honest voters cannot tell and some are down.
+
+Three minutes proved too short: see [R270](bug-R270-a-denial-that-lapsed.md) and [R272](bug-R272-a-cut-erases-the-past.md).

@@ -84,3 +84,9 @@ func Complete(disk kv.Reader, cohort wire.Hash, earlier []wire.Milestone) kv.Cha
 	j := journal{cohort}
 	return j.put(ancestryRecord, &wire.Ancestry{Milestones: merged(j.milestones(disk).Milestones, earlier...)})
 }
+
+// Supplement adds some of them, and leaves the ancestry partial.
+func Supplement(disk kv.Reader, cohort wire.Hash, earlier []wire.Milestone) kv.Change {
+	j := journal{cohort}
+	return j.put(ancestryRecord, &wire.Ancestry{Milestones: merged(j.milestones(disk).Milestones, earlier...), Partial: true})
+}

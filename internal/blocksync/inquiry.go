@@ -129,9 +129,12 @@ func (q *Inquiry) waited(more time.Duration) bool {
 	return q.deadline != 0 && (q.Host.Elapsed() >= q.deadline+more || len(q.silent()) == 0)
 }
 
+// HeardMost reports whether more than f honest voters have answered.
+func (q *Inquiry) HeardMost() bool { return len(q.answers) > 2*q.Cohort.Faults() }
+
 // Over reports whether more than f honest voters have answered, or have had their chance.
 func (q *Inquiry) Over() bool {
-	return len(q.answers) > 2*q.Cohort.Faults() && q.waited(0) || q.waited(lastWait)
+	return q.HeardMost() && q.waited(0) || q.waited(lastWait)
 }
 
 // Descent judges the milestones of the last term of a cohort's holder.
@@ -156,7 +159,7 @@ func (q *Inquiry) Descent(held *lineage.Cohort, own []wire.Milestone) Descent {
 		return Diverges
 	case extends > q.Cohort.Faults():
 		return Extends
-	case q.Over(), q.waited(0) && (diverges == 0 || !q.Cohort.Pulls()):
+	case q.waited(0) && (diverges == 0 || !q.Cohort.Pulls() || q.HeardMost()): // a denial does not lapse
 		return Forgotten
 	}
 	return Pending

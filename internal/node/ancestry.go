@@ -24,10 +24,16 @@ func (n *Node) completeAncestry(h *holding) {
 	if h.replica == nil || h.backfill != nil || !blocklog.Ancestry(n.Disk, h.cohort.ID).Partial {
 		return
 	}
+	var stored uint64 // the voters whose answers are on the disk
 	h.backfill = n.inquirer().Inquire(h.cohort.Cohort, 0, h.replica.Base().Height, func() {
-		if h.backfill.Over() {
-			n.Disk.Write([]kv.Change{blocklog.Complete(n.Disk, h.cohort.ID, h.backfill.Agreed())})
+		switch q := h.backfill; {
+		case !q.Over():
+		case q.HeardMost() || !q.Cohort.Pulls():
+			n.Disk.Write([]kv.Change{blocklog.Complete(n.Disk, h.cohort.ID, q.Agreed())})
 			h.stopBackfill()
+		case q.Heard() != stored: // liars may have left much out, so the silent are still asked
+			stored = q.Heard()
+			n.Disk.Write([]kv.Change{blocklog.Supplement(n.Disk, h.cohort.ID, q.Agreed())})
 		}
 	})
 }

@@ -113,8 +113,7 @@ func (n *Node) judgeDescent(h *holding) (cleared bool) {
 			q.Close()
 			undecided = slices.DeleteFunc(undecided, func(id wire.Hash) bool { return id == q.Cohort.ID })
 		case blocksync.Forgotten:
-			if h.forked() { // it has proof of two histories, and yields only to proof
-				q.Close()
+			if h.forked() { // it has proof of two histories, and yields only to proof, which the silent may still give
 				continue
 			}
 			n.Log.Warn("too few voters can say whether the arc still descends from this peer's copy, which it gives up", "arc", h.arc())
