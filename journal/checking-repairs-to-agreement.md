@@ -26,3 +26,5 @@ These verdicts are by reading.
 | `TestScenarios` | As strict: the list was empty, so it runs the same scenarios. An empty `-scenarios` now fails, and CI allows no skip |
 | The other users of `internal/lab/expected`, in simring, simrun and node | Every limit keeps its value and direction. `assertPromises` makes both of the old checks. A missed limit now ends the test at once |
 | That package's own tests | Rightly gone with it |
+| `TestLastingChangesOfBudgetAreFollowed` in simring (5925071) | Its assertions are as strict, and it gains one. Its workload changed: the cut may be deeper than half, so it no longer shows that halving alone costs a vote |
+| The node tests' check of certificates (26dd346) | As strict for every older test: only the export search names a forger, and what honest peers pass on is still checked |
