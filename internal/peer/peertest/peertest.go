@@ -86,7 +86,7 @@ func (r *Ring) start() (err error) {
 			port, claim = claimPorts(min(len(r.Running)-i, blockSize-1))
 			r.network.listeners.Store(claim.Addr().String(), claim)
 		}
-		listener, err := transport.TCP.Listen(loopback(port + i%(blockSize-1)))
+		listener, err := r.network.Listen(loopback(port + i%(blockSize-1)))
 		if err != nil {
 			return err
 		}
@@ -152,5 +152,9 @@ func (n *reserved) Listen(addr string) (net.Listener, error) {
 	if listener, ok := n.listeners.LoadAndDelete(addr); ok {
 		return listener.(net.Listener), nil
 	}
-	return n.PacketNetwork.Listen(addr)
+	return onceFree(n.PacketNetwork.Listen, addr)
+}
+
+func (n *reserved) ListenPacket(addr string) (transport.PacketConn, error) {
+	return onceFree(n.PacketNetwork.ListenPacket, addr)
 }

@@ -1,10 +1,13 @@
 package peertest
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
+	"syscall"
+	"time"
 )
 
 // Ports are handed out in blocks, below those that the kernel gives to outgoing connections.
@@ -41,6 +44,8 @@ func claimPorts(n int) (first int, claim net.Listener) {
 }
 
 func unused(first, n int) bool {
+	syscall.ForkLock.RLock() // or a child could keep the sockets that are tried here
+	defer syscall.ForkLock.RUnlock()
 	for port := first; port < first+n; port++ {
 		listener, err := net.Listen("tcp", loopback(port))
 		if err != nil {
@@ -54,6 +59,16 @@ func unused(first, n int) bool {
 		socket.Close()
 	}
 	return true
+}
+
+// onceFree waits for a port that this process has just closed. A child that another test is starting
+// keeps a copy of every socket until its program is loaded.
+func onceFree[T any](listen func(string) (T, error), addr string) (T, error) {
+	for end := time.Now().Add(5 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if socket, err := listen(addr); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(end) {
+			return socket, err
+		}
+	}
 }
 
 func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -17,4 +18,16 @@ func TestARingsPortsAreNeverGivenToOthers(t *testing.T) {
 		_, err := net.Listen("tcp", loopback(port-(port-firstPort)%blockSize))
 		require.Error(t, err, "another test may claim its block")
 	}
+}
+
+func TestAPeerRestartsThoughItsSocketsOutliveItForAMoment(t *testing.T) {
+	r := Start(t, Config{Peers: 4})
+	require.NoError(t, r.Stop(0))
+	listener, err := net.Listen("tcp", r.Peers[0].Addr)
+	require.NoError(t, err)
+	socket, err := net.ListenPacket("udp", r.Peers[0].Addr)
+	require.NoError(t, err)
+	time.AfterFunc(300*time.Millisecond, func() { listener.Close() })
+	time.AfterFunc(600*time.Millisecond, func() { socket.Close() })
+	require.NoError(t, r.Restart(0))
 }
