@@ -145,6 +145,8 @@ func TestALargeRingInABrowser(t *testing.T) {
 	facts, err := chromedp.Run(ctx, chromedp.Evaluate[[]any]("[location.href, document.title, document.images.length]"))
 	require.NoError(t, err)
 	require.Equal(t, []any{c.server.URL + "/status", "Ringcohort status", 0.0}, facts)
+	// RINGCOHORT_SCREENSHOTS saves pictures of the page; the gain was not measured. It is off because a test should leave no
+	// files. Turn it on to renew the manual's pictures. No journal entry covers it.
 	if dir := os.Getenv("RINGCOHORT_SCREENSHOTS"); dir != "" {
 		picture, err := chromedp.Run(ctx, chromedp.CaptureScreenshot())
 		require.NoError(t, err)

@@ -139,6 +139,8 @@ func init() {
 			flags.IntVar(&p.arcPeers, "arc-peers", p.arcPeers, "")
 			flags.StringVar(&p.rounds, "rounds", p.rounds, fmt.Sprint("some of ", slices.Sorted(maps.Keys(rounds))))
 			flags.StringVar(&p.beside, "beside", p.beside, fmt.Sprint("some of ", slices.Sorted(maps.Keys(workloads))))
+			// -fronts checks the gateways too; the gain was not measured. It is off in trials that are about peers, since gateways
+			// take cores. Turn it on to try those faults on HTTP and Redis. See journal/promises-check.md.
 			flags.BoolVar(&p.fronts, "fronts", p.fronts, "also use HTTP, Redis, watches and listings")
 			flags.IntVar(&p.phones, "phones", p.phones, "of every ten peers, how many only dial out")
 			flags.IntVar(&p.tangle, "tangle", p.tangle, "percent of the requests that contend for a few keys across arcs")

@@ -256,6 +256,9 @@ func (r *ring) hostAt(ip string) *host {
 		sh("ip", "link", "set", link, "master", "br0", "up")
 	}
 	sh(h.wrap("sh", "-c", "ip link set lo up && ip addr add "+h.ip+"/24 dev eth0 && ip link set eth0 up")...)
+	// RINGSTRESS_CLOCKS gives each host a clock that can be wrong, or leap; the gain was not measured. It is off because it
+	// needs programs built with a changed package time. run.sh turns it on for the trials that move clocks. See
+	// journal/promises-check.md.
 	if os.Getenv("RINGSTRESS_CLOCKS") != "" {
 		h.clock = r.dir + "/" + link + ".clock"
 		must(os.WriteFile(h.clock, make([]byte, 16), 0o644))

@@ -34,8 +34,10 @@ type options struct {
 	Modes    []string      `placeholder:"MODE" help:"Modes to try, for the systems that have any of them."`
 	Keys     int           `default:"100000" help:"How many keys or accounts."`
 	Arcs     int           `default:"4" enum:"1,2,4,8,16,32" help:"Ringcohort's arcs."`
-	Profile  bool          `help:"Write CPU and allocation profiles of Ringcohort's busiest peer, its median peer and the load generator to DIR/profiles."`
-	Source   string        `hidden:"" env:"RINGCOHORT_SOURCE" default:".." type:"path"`
+	// Profile shows where the time goes: it found signatures to be 4% of a voter's, and lookups 19%. It is off because it
+	// builds the peers with a profiling port. Turn it on to explain a result. See journal/throughput.md.
+	Profile bool   `help:"Write CPU and allocation profiles of Ringcohort's busiest peer, its median peer and the load generator to DIR/profiles."`
+	Source  string `hidden:"" env:"RINGCOHORT_SOURCE" default:".." type:"path"`
 }
 
 func (o *options) Validate() error {

@@ -58,6 +58,8 @@ type admitCommand struct {
 	stewardFlag
 	viaFlag
 	quotaFlag
+	// ReplaceKey gives an app a new key, with its data and quota; the gain was not measured. It is off because anyone can ask
+	// for a key to an app, a thief included. Turn it on once the owner has confirmed the request. See journal/rekeying.md.
 	ReplaceKey bool   `help:"Admit a new key to an existing app. First check with its owner that the request is theirs."`
 	Out        string `placeholder:"DIR" help:"Where to put the cards. By default, each goes beside its request."`
 }

@@ -161,9 +161,12 @@ func (c *inviteAppCommand) Run(ctx context.Context) error {
 }
 
 type deviceCommand struct {
-	App      string   `env:"RINGCOHORT_APP" default:".ring/app.json" placeholder:"FILE" help:"The app's own file."`
-	Out      string   `required:"" placeholder:"FILE" help:"The device's file to make."`
-	Group    []string `sep:"none" placeholder:"G" help:"Limit it to keys with this {group} tag, and the key of that name. May be repeated."`
+	App   string   `env:"RINGCOHORT_APP" default:".ring/app.json" placeholder:"FILE" help:"The app's own file."`
+	Out   string   `required:"" placeholder:"FILE" help:"The device's file to make."`
+	Group []string `sep:"none" placeholder:"G" help:"Limit it to keys with this {group} tag, and the key of that name. May be repeated."`
+	// ReadOnly keeps a lost or faulty device from changing data; the gain was not measured. It is off because most devices
+	// write, and a read-only one may fail to export an app in use. Turn it on for a device that only shows data. See
+	// journal/bug-R220-read-only-exports.md.
 	ReadOnly bool     `help:"Let it read but not write."`
 	Expires  lifetime `placeholder:"90d" help:"How long its card lasts. By default, until it is revoked."`
 	Remember string   `env:"RINGCOHORT_REMEMBER" placeholder:"FILE" help:"The remembered peers to give it too, or off. By default, those beside the app's file."`

@@ -16,10 +16,16 @@ type outFlag struct {
 }
 
 type outageFlag struct {
+	// AcceptOutage lets a revocation go ahead although it stops an arc, or might; the gain was not measured. It is off because
+	// that arc must then be recovered. Turn it on if the revocation matters more than the arc's service. See
+	// journal/bug-K5-silent-voters.md.
 	AcceptOutage bool `help:"Go ahead even if that stops an arc, which must then be recovered."`
 }
 
 type reanchorFlag struct {
+	// Reanchor brings back an arc that a checkpoint put out of reach; the gain was not measured. It is off because it trusts
+	// retired keys. Turn it on if an arc's holders run and new clients still cannot prove its cohort. See
+	// journal/bug-K1-stale-anchor.md.
 	Reanchor bool `help:"Prove the arcs that are out of reach from earlier checkpoints. This trusts keys that later ones retired."`
 }
 
@@ -141,6 +147,9 @@ type checkpointCommand struct {
 	Council   []string `placeholder:"REQUEST" help:"Replace the stewards with those in these request files."`
 	Threshold int      `placeholder:"M" help:"How many of the new stewards must sign. By default, a majority."`
 	keepFlag
+	// AcceptLostCards lets the council drop a steward whose register is not to be had; the gain was not measured. It is off
+	// because cards that only she knew of are revoked for good. Turn it on if she and her register are gone. See
+	// journal/bug-K21-leavers-cards.md.
 	AcceptLostCards bool `help:"Leave a steward out without her register. Her cards that nobody else knows of stop working."`
 	outageFlag
 	reanchorFlag
@@ -183,6 +192,8 @@ type signCommand struct {
 	File string `arg:"" help:"The charter or checkpoint. The signature is added to it."`
 	stewardFlag
 	accessFlags
+	// Show lets a steward read a draft without signing it; the gain was not measured. It is off because the command is there
+	// to sign. Turn it on first for a draft from someone else. No journal entry covers it.
 	Show bool `help:"Only say what it would change."`
 	lossFlag
 	outageFlag

@@ -18,8 +18,11 @@ import (
 
 type exportCommand struct {
 	appFlags
-	Out  string `placeholder:"FILE" help:"Write to FILE, not standard output. If interrupted, the same command carries on from FILE.partial."`
-	Live bool   `help:"Read each key once, without looking for one instant. Under load the copy may hold half of a transaction."`
+	Out string `placeholder:"FILE" help:"Write to FILE, not standard output. If interrupted, the same command carries on from FILE.partial."`
+	// Live gets an export in one pass where no single instant can be found; the time saved was not measured. It is off because
+	// the copy can hold half of a transaction. Turn it on if the app's keys do not depend on each other. See
+	// journal/export-at-one-instant.md.
+	Live bool `help:"Read each key once, without looking for one instant. Under load the copy may hold half of a transaction."`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
@@ -108,9 +111,16 @@ func exportToStream(ctx context.Context, export backup.Export, out io.Writer) (b
 type importCommand struct {
 	File string `arg:"" optional:"" default:"-" help:"An export. By default, standard input."`
 	appFlags
+	// Overwrite lets an import go over keys that exist; the gain was not measured. It is off because it destroys newer values,
+	// and it merges: a ledger of 100 came back as 160. Turn it on to put back some keys and keep the rest. See
+	// journal/whole-backups.md.
 	Overwrite bool `help:"Replace keys that exist with other contents."`
-	Replace   bool `help:"Make the app exactly the file: overwrite, and delete the keys that the file lacks."`
-	Edited    bool `help:"Accept a file that was changed after its export."`
+	// Replace restores the app exactly, so that its totals are the file's; the gain was not measured. It is off because it
+	// deletes every key that the file lacks. Turn it on to go back to a backup. See journal/whole-backups.md.
+	Replace bool `help:"Make the app exactly the file: overwrite, and delete the keys that the file lacks."`
+	// Edited lets a changed file in; the gain was not measured. It is off because a file that was cut short fails its checksum
+	// in the same way. Turn it on if you made the change yourself. See journal/whole-backups.md.
+	Edited bool `help:"Accept a file that was changed after its export."`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {

@@ -17,7 +17,9 @@ import (
 
 type getCommand struct {
 	Key verbatim `arg:"" help:"The key."`
-	Raw bool     `help:"Print the bytes with no newline after them."`
+	// Raw gives a value's exact bytes; the gain was not measured. It is off because a terminal needs the newline. Turn it on
+	// to send a value to a file or a pipe. No journal entry covers it.
+	Raw bool `help:"Print the bytes with no newline after them."`
 	appFlags
 }
 

@@ -102,8 +102,10 @@ func (c *putCommand) Run(ctx context.Context) error {
 }
 
 type deleteCommand struct {
-	Key     verbatim `arg:"" help:"The key."`
-	Blinded bool     `help:"KEY is the blinded name that a listing or an export gave for an unreadable key."`
+	Key verbatim `arg:"" help:"The key."`
+	// Blinded can delete a key whose name cannot be read; the gain was not measured. It is off because an ordinary name may
+	// look like a blinded one. Turn it on when a listing or an export warns of such a key. No journal entry covers it.
+	Blinded bool `help:"KEY is the blinded name that a listing or an export gave for an unreadable key."`
 	versionFlag
 	writeFlags
 }

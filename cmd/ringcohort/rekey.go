@@ -52,6 +52,9 @@ func (c *rekeyCommand) Run() error {
 }
 
 type otherFileFlag struct {
+	// OtherFileLost lets an app go on without a secret that an earlier rekey made; the gain was not measured. It is off
+	// because what that secret sealed stays unreadable. Turn it on if the other file is lost, or a thief made it. See
+	// journal/rekeying.md.
 	OtherFileLost bool `help:"Accept a rekeyed file although it lacks another's secret. What that one sealed stays unreadable."`
 }
 

@@ -84,6 +84,9 @@ func (f keepFlag) record(s *steward.Steward) (sent []wire.Card, err error) {
 type revokeCommand struct {
 	Keys []string `arg:"" name:"key" help:"Keys in hexadecimal, or the card files, homes, app files, device files or stewards' requests that have them."`
 	draftFlags
+	// KeepExisting ends an admission key without putting out the peers and apps that it admitted; the gain was not measured.
+	// It is off because a thief's cards may be among those kept. Turn it on if the key was lost, and not misused. See
+	// journal/revocation.md.
 	KeepExisting bool `help:"Of a steward's admission key: keep the cards that it is known to have signed."`
 	keepFlag
 	outageFlag

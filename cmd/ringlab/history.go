@@ -12,6 +12,8 @@ import (
 )
 
 type historyFlag struct {
+	// History lets other tools judge or chart a run; the gain was not measured. It is off because the file grows with every
+	// request. Turn it on to study one run. No journal entry covers it.
 	History string `help:"Write every request, and every peer's samples, to this file as JSON Lines. It lifts record.max_ops." placeholder:"FILE"`
 }
 

@@ -19,14 +19,16 @@ import (
 
 type hostCommand struct {
 	realExperiment `embed:""`
-	Hosts          []string       `required:"" help:"Every host's name or address, in the same order on each." placeholder:"NAME"`
-	Index          int            `required:"" help:"Which of them this is, from 0." placeholder:"I"`
-	Start          instant        `required:"" help:"When the warm-up begins, in Unix seconds or RFC 3339. Peers' homes are made before it." placeholder:"TIME"`
-	BasePort       int            `default:"8000" help:"The first of the ports that peers listen on."`
-	RealNetwork    bool           `help:"Leave delay and loss to the real network. Cuts and uplink caps still apply."`
-	Linger         time.Duration  `default:"25s" help:"How long peers stay up after the read-back, for hosts that are slower."`
-	Nice           int            `default:"19" help:"How far the peers' priority is below the clients'. Give 0 on a machine that other work shares."`
-	ResultSize     scenario.Bytes `default:"240KB" help:"The size to thin the result file down to."`
+	Hosts          []string `required:"" help:"Every host's name or address, in the same order on each." placeholder:"NAME"`
+	Index          int      `required:"" help:"Which of them this is, from 0." placeholder:"I"`
+	Start          instant  `required:"" help:"When the warm-up begins, in Unix seconds or RFC 3339. Peers' homes are made before it." placeholder:"TIME"`
+	BasePort       int      `default:"8000" help:"The first of the ports that peers listen on."`
+	// RealNetwork keeps delay and loss from being added twice; the gain was not measured. It is off because hosts in one room
+	// have almost none. Turn it on if the hosts' own links delay and drop packets. See journal/real-lab.md.
+	RealNetwork bool           `help:"Leave delay and loss to the real network. Cuts and uplink caps still apply."`
+	Linger      time.Duration  `default:"25s" help:"How long peers stay up after the read-back, for hosts that are slower."`
+	Nice        int            `default:"19" help:"How far the peers' priority is below the clients'. Give 0 on a machine that other work shares."`
+	ResultSize  scenario.Bytes `default:"240KB" help:"The size to thin the result file down to."`
 }
 
 func (*hostCommand) Help() string {

@@ -15,7 +15,9 @@ type searchCommand struct {
 	First uint64        `default:"1" help:"First seed." placeholder:"S"`
 	Seeds uint64        `default:"10000" help:"Seeds to play." placeholder:"N"`
 	For   time.Duration `help:"Begin no new seed after this long." placeholder:"TIME"`
-	Story bool          `help:"Cut each finding down to the moves that it needs, and print them."`
+	// Story makes a finding short enough to read; the gain was not measured. It is off because it plays the seed again many
+	// times. Turn it on once a seed has found something. See journal/searching-liar.md.
+	Story bool `help:"Cut each finding down to the moves that it needs, and print them."`
 }
 
 func (c *searchCommand) Run() error {

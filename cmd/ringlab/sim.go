@@ -21,12 +21,22 @@ const peersPerWorker = 25
 type simCommand struct {
 	experiment  `embed:""`
 	historyFlag `embed:""`
-	Workers     int     `help:"Hosts to run at once, which never changes the result. By default it suits the machine and the ring." placeholder:"N"`
-	Chaos       float64 `help:"Drop, repeat and reorder this share of messages each, and encode and decode them all." placeholder:"SHARE"`
-	Cores       int     `help:"Make the peers share this many simulated cores. By default their work takes no time." placeholder:"N"`
-	Undamped    bool    `help:"Switch every damping rule off, to measure what they save."`
-	Trace       bool    `help:"Split the slowest 1% of waits by cause. It takes more time and memory, and changes no result."`
-	Log         bool    `help:"Write the peers' logs to peers.log in the output directory."`
+	Workers     int `help:"Hosts to run at once, which never changes the result. By default it suits the machine and the ring." placeholder:"N"`
+	// Chaos finds faults in the handling and encoding of messages; the gain was not measured. It is off because the waits are
+	// then not the scenario's. Turn it on to look for bugs. No journal entry covers it.
+	Chaos float64 `help:"Drop, repeat and reorder this share of messages each, and encode and decode them all." placeholder:"SHARE"`
+	// Cores shows collapses that come from a lack of CPU, such as 7% of writes answered after a cut healed. It is off because
+	// real peers each have their own machine. Turn it on to model a run on shared hosts. See journal/cut-overload.md.
+	Cores int `help:"Make the peers share this many simulated cores. By default their work takes no time." placeholder:"N"`
+	// Undamped shows what damping saves: 10,456 MB moved in 13.5 hours, against 101 MB in a damped day (docs/churn.md). It is
+	// off because peers always damp. Turn it on only for that comparison. See journal/large-runs.md.
+	Undamped bool `help:"Switch every damping rule off, to measure what they save."`
+	// Trace names the causes of the slowest waits. It is off because it keeps a chain for every event; neither its gain nor
+	// its cost was measured. Turn it on to explain a slow run. See journal/critical-paths.md.
+	Trace bool `help:"Split the slowest 1% of waits by cause. It takes more time and memory, and changes no result."`
+	// Log shows what each peer did; the gain was not measured. It is off because the file grows with every peer and minute.
+	// Turn it on to trace a failed seed. No journal entry covers it.
+	Log bool `help:"Write the peers' logs to peers.log in the output directory."`
 }
 
 func (c *simCommand) Run() error {

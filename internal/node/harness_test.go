@@ -32,6 +32,8 @@ type world struct {
 
 func newWorld(t testing.TB, config simring.Config) *world {
 	t.Helper()
+	// RINGCOHORT_TEST_LOG prints the peers' logs; the gain was not measured. It is off because they bury the results. Turn it
+	// on to trace one test. No journal entry covers it.
 	if os.Getenv("RINGCOHORT_TEST_LOG") != "" {
 		config.Log = os.Stderr
 	}

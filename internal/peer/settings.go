@@ -20,6 +20,7 @@ const (
 const Off = "off"
 
 // Settings are the choices that a home remembers. A zero field keeps what is remembered.
+// The flags of peerCommand, in cmd/ringcohort, say why each switch is off by default and when to turn it on.
 type Settings struct {
 	// Listen and Advertise each follow from the other if only one is given. With neither, the
 	// peer only dials out.

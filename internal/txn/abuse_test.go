@@ -164,6 +164,8 @@ func TestASmallBlockDoesBoundedWork(t *testing.T) {
 
 // A refusal raises the floor in its id's memo, and so rewrites all the results that the memo holds.
 // With RINGCOHORT_TEST_HUGE set (5 GB of disk), an unmetered block would pass Pebble's 4 GiB.
+// That shows the crash itself, and is off because of the disk. Turn it on after changing how blocks are metered. See
+// journal/metering.md.
 func TestABlockOfRefusalsChangesBoundedBytes(t *testing.T) {
 	entries := 1
 	if os.Getenv("RINGCOHORT_TEST_HUGE") != "" {

@@ -37,6 +37,8 @@ type world struct {
 func newWorld(t *testing.T, config simring.Config) *world {
 	t.Helper()
 	w := &world{t: t, lies: map[wire.Key]string{}}
+	// RINGCOHORT_TEST_LOG prints the peers' logs; the gain was not measured. It is off because they bury the results. Turn it
+	// on to trace one test. No journal entry covers it.
 	if os.Getenv("RINGCOHORT_TEST_LOG") != "" {
 		config.Log = os.Stderr
 	}

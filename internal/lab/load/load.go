@@ -52,6 +52,8 @@ type Config struct {
 	// The rest is for real runs, and may be left out.
 	Lane Lane
 	// Thrifty suits the preload and the read-back to a ring whose work costs CPU time.
+	// It is off because simulated work is free, and a thrifty load reads only a share of the keys back. Turn it on for real
+	// hosts. The saving was not measured. No journal entry covers it.
 	Thrifty bool
 	// Ended is told of every request that ends.
 	Ended func(*record.Op)

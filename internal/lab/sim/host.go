@@ -39,6 +39,7 @@ type HostConfig struct {
 	// BlocksUDP loses all the host's datagrams.
 	BlocksUDP bool
 	// TCPOnly runs no link layer, like a process that could not open its socket.
+	// It is Config.TCPOnly for one host, with the same gain, reason and use. See journal/link-layer.md.
 	TCPOnly bool
 	// Admits, if set, judges the other end of each new connection, and each datagram's sender.
 	Admits func(*wire.Grant) bool

@@ -18,8 +18,12 @@ type flags struct {
 	Listen string `required:"" help:"The address for other validators."`
 	RPC    string `required:"" help:"The address for clients."`
 	Peers  string `help:"Validators to dial, as ID@ADDR,ID@ADDR."`
-	Gossip bool   `help:"Share transactions before they are proposed."`
-	Quiet  bool   `help:"Poll for news at the default pace, which is slower and costs less when idle."`
+	// Gossip gave 3,075 writes a second against 1,732 with 1,024 in flight, and 3,964 against 3,464 with 4,096. It is off only
+	// as the flag's zero: the comparison tries both. Turn it on for a run by hand. See journal/versus-method.md.
+	Gossip bool `help:"Share transactions before they are proposed."`
+	// Quiet, with one thread in place of two, cut a write's CPU time from 617 ms to 210 at 10 a second. It is off because the
+	// faster poll suits heavy load. Turn it on for a trickle. See journal/versus-method.md.
+	Quiet bool `help:"Poll for news at the default pace, which is slower and costs less when idle."`
 }
 
 func main() {

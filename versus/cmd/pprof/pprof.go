@@ -2,6 +2,8 @@
 
 // This file is laid over cmd/ringcohort for --profile, so that the peers which are profiled are
 // the product's own program, and the product needs no profiling port.
+// The tag is off because the port has no authentication, and only --profile should turn it on. See journal/throughput.md
+// for what the profiles showed.
 package main
 
 import (
