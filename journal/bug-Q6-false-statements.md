@@ -24,8 +24,8 @@ formats.md also lists the stored members that the second release lacks.
 **Left.**
 
 - No figure was measured again. `home-storm` and `home-refill` have not run at full size since the fixes.
-- The error in `internal/txn/room.go` says that requests are forgotten after 90 minutes. It is 91.
+- Under rules 3 and 4, which are frozen, the error in `internal/txn/room.go` says that requests are forgotten after 90 minutes. It is 91.
 - `planted` still lacks guards that no test was seen to reach (Q8), such as those of `replica/ending.go`.
-- `TestACutDoesNotOverloadARingWithLittleCPUToSpare` misses its limit on some seeds, and `home-ledger` is still in `failures.txt`.
+- `TestACutDoesNotOverloadARingWithLittleCPUToSpare` once took 10.7 s on another seed, against its limit of 10. At 952ea34 it took 6.7 to 8.2 s with `RINGCOHORT_TEST_SHIFT` from 1000 to 6000, so the manual no longer names that miss. Its cause was not traced.
 - What the second release does with each new member was read from the code, and not tried.
 - Only these statements were checked, and not every sentence of the manual.
