@@ -28,6 +28,4 @@ An arc past its room was made by lowering capacities, and not by upgrading peers
 
 Seeds 1 to 319 and 520 to 919 of `captured` found nothing, and nor did 1618. Seed 346 did not end in a minute, where a seed usually takes a third of a second. At a35bade, before these fixes, it did not end in 25 s either.
 Its simulated time does pass. About 100 canvasses a second get answers from the captured arc, and both stack samples had a peer hashing evidence in `attempt.entryFor`.
-The cause is not known. A captured arc may be able to keep its holders' finishers busy, which no judge would see, since work takes no simulated time.
-
-R150 to R152, and the rest of R153, were not attempted again.
+The cause was [R330](bug-R330-result-names-another-arc.md).

@@ -28,7 +28,11 @@ func (c *Courier) takeReceipt(from wire.Key, m *wire.Receipt) {
 		ticket := m.Results[i].Result.Ticket
 		return ticket.Body, kindSubmit, ticket.Step
 	})
-	matches = slices.DeleteFunc(matches, func(x match) bool { return c.waits.replayed(&m.Cert.Vote, &m.Results[x.item].Result) })
+	// Callers take a result to cover the arc that it names, and a captured cohort can sign any name.
+	matches = slices.DeleteFunc(matches, func(x match) bool {
+		result := &m.Results[x.item].Result
+		return result.Arc != cohort.Arc || c.waits.replayed(&m.Cert.Vote, result)
+	})
 	if len(matches) == 0 || cohort.CheckReceipt(c.trust, m) != nil {
 		return
 	}

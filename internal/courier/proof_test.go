@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/courier/couriertest"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -175,4 +177,28 @@ func TestAnotherArcsCohortProvesNothing(t *testing.T) {
 	o := w.read(low)
 	w.Run(time.Second)
 	require.Zero(t, o.calls)
+}
+
+// A caller would take it to cover other arcs' keys, or would find its own key still open and ask again at once.
+func TestAResultThatNamesAnotherArcIsNeverDelivered(t *testing.T) {
+	for name, arc := range map[string]ring.Arc{"the whole ring": {}, "the other half": ring.ArcAt(high, 1), "a sliver": ring.ArcAt(low, ring.MaxDepth)} {
+		t.Run(name, func(t *testing.T) {
+			w := warmWorld(t)
+			c := w.At(low)
+			liar, cohort := *c, *c.Cohort
+			cohort.Arc.Arc, liar.Proved = arc, &lineage.Proved{Cohort: &cohort}
+			for _, p := range c.Peers {
+				p.Script = func(m wire.Message) bool {
+					submit, ok := m.(*wire.Submit)
+					if ok {
+						p.Say(liar.Receipt(submit))
+					}
+					return ok
+				}
+			}
+			write := w.submit(low)
+			w.Run(3 * time.Second)
+			require.Zero(t, write.calls)
+		})
+	}
 }

@@ -137,7 +137,7 @@ func (c *Cohort) Receipt(m *wire.Submit) *wire.Receipt {
 		for j := range entry.Signed.Txns {
 			txn := &entry.Signed.Txns[j]
 			result := c.ring.Execute(c.Arc.Arc, entry, txn)
-			result.Ticket = wire.Ticket{Body: txn.Hash(), Step: entry.Step}
+			result.Ticket, result.Arc = wire.Ticket{Body: txn.Hash(), Step: entry.Step}, c.Arc
 			receipt.Results = append(receipt.Results, wire.Proven{Result: result, Index: uint32(len(leaves))})
 			leaves = append(leaves, result.Hash())
 		}
