@@ -33,11 +33,13 @@ func (l *Log) makeRoot(b *Block, cert *wire.Cert, staged bool) {
 	}
 	var survivors []*Block
 	for _, other := range l.pending {
+		// In a long run each block's parent is the last survivor, so that is tried before any search.
+		follows := len(survivors) > 0 && survivors[len(survivors)-1] == other.Prior
 		switch {
 		case other.Prior == b:
 			other.Layer.Rebase(l.disk)
 			survivors = append(survivors, other)
-		case slices.Contains(survivors, other.Prior):
+		case follows || slices.Contains(survivors, other.Prior):
 			survivors = append(survivors, other)
 		case other != b:
 			records = append(records, kv.Change{Key: j.blockKey(other)})

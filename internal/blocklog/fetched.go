@@ -17,9 +17,8 @@ const (
 )
 
 // Overgrown reports whether no honest voter would sign a block, since too much before it is uncommitted.
-// They do sign any number of empty ones.
 func (l *Log) Overgrown(b *wire.Block, parent *Block) bool {
-	return len(b.Entries)+len(b.Reports)+len(b.Next) > 0 && bytesOf(l.Uncommitted(parent)) > MaxRunBytes
+	return l.runThirds(b, parent) >= 3 || len(b.Entries)+len(b.Reports)+len(b.Next) > 0 && bytesOf(l.Uncommitted(parent)) > MaxRunBytes
 }
 
 // RunFetched runs a certified block, unless it asks for more work than voters allow. It adds the bytes that it reads to work.

@@ -3,6 +3,7 @@ package blocklog_test
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -87,4 +88,37 @@ func TestAHaltCoversLaterEpochsOfTheGeneration(t *testing.T) {
 	next := h.Keys.Next(0).Cohort
 	h.Disk.Write(blocklog.Begin(next, false))
 	require.True(t, blocklog.Open(h.Disk, next).Halted())
+}
+
+func TestSheddingKeepsOneBlockOfTheRoundLastSigned(t *testing.T) {
+	h := rostertest.New(t, 0)
+	var forks []*blocklog.Block
+	for n := 0; !h.Log.Crowded(); n++ {
+		forks = append(forks, h.Add(h.Log.Root(), step(1), h.Put(n, 1)))
+	}
+	h.Log.ShedForks(h.Log.Root(), wire.Safety{Voted: step(1), Last: forks[5].Hash})
+	require.Equal(t, forks[5:6], h.Log.Pending())
+}
+
+// One coordinator keeps renewing its term, and commits nothing.
+func TestACoordinatorThatHogsARunLeavesTheNextRoomToCommitIt(t *testing.T) {
+	h := rostertest.New(t, 0)
+	turn, tip := uint64(len(h.Cohort.Coordinators())), h.Log.Root()
+	hog := func(gap time.Duration) (blocks int) {
+		for ; ; blocks++ {
+			next := &wire.Block{Round: wire.Round{Term: tip.Round.Term + turn}, Time: tip.Time.Add(gap)}
+			require.False(t, h.Log.Overgrown(next, tip), "a voter would sign what cannot be fetched")
+			if h.Log.Hogs(next, tip) {
+				return blocks
+			}
+			tip = h.Add(tip, next.Round)
+		}
+	}
+	require.Greater(t, hog(time.Second), 100)
+	require.False(t, h.Log.Hogs(&wire.Block{Round: tip.Round.Next(), Time: tip.Time}, tip), "it may still commit the run itself")
+	require.Greater(t, hog(time.Hour), 100, "it may go on slowly")
+	for _, round := range []wire.Round{{Term: tip.Round.Term + 1}, {Term: tip.Round.Term + 1, Step: 1}} {
+		require.False(t, h.Log.Hogs(&wire.Block{Round: round, Time: tip.Time}, tip))
+		tip = h.Add(tip, round)
+	}
 }

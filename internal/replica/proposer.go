@@ -155,6 +155,9 @@ func (l *proposer) build(tip *blocklog.Block, fill, needed bool) *blocklog.Block
 	if tip.Round.Term < r.terms.Term() {
 		record.Round = wire.Round{Term: r.terms.Term()}
 	}
+	if r.log.Hogs(record, tip) {
+		return nil
+	}
 	b := r.log.Draft(record, tip)
 	if l.ending != nil && tip.Heirs == nil {
 		r.addEnding(l.ending, record, tip)

@@ -260,6 +260,8 @@ func (r *Replica) judge(b *wire.Block, parent *blocklog.Block) error {
 		return errors.New("it follows the end of the epoch and is not empty")
 	case len(b.Entries) > 0 && r.log.PiledUp(parent):
 		return errors.New("it has entries, and too much before it is uncommitted")
+	case r.log.Hogs(b, parent):
+		return errors.New("its coordinator has too many blocks before it that are uncommitted")
 	case b.Full && !r.Owner.AllowsFull(r):
 		return errors.New("it says that the arc is full, without evidence")
 	case b.Msgsize() > blocklog.MaxBlockBytes && len(wire.Bytes(b)) > blocklog.MaxBlockBytes:

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/courier/couriertest"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -57,21 +56,63 @@ func TestACapturedArcThatLeavesAGapHoldsBackNoOtherAnchor(t *testing.T) {
 
 // The ring has 16 peers, and no data.
 func TestACapturedArcCannotSwellACheckpoint(t *testing.T) {
-	if openbug.Fails(t, "R152") {
-		return
+	for name, split := range map[string]func(c *couriertest.Cohort, halves [2]ring.Arc) []*couriertest.Cohort{
+		"by splits": func(c *couriertest.Cohort, halves [2]ring.Arc) []*couriertest.Cohort {
+			return c.HandOver(c.Peers, halves[:]...)
+		},
+		"by rival handoffs, one to each half": func(c *couriertest.Cohort, halves [2]ring.Arc) []*couriertest.Cohort {
+			return append(c.HandOver(c.Peers, halves[0]), c.HandOver(c.Peers, halves[1])...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const splinters = 128
+			s, old, captured, honest := splitRing()
+			open := []*couriertest.Cohort{captured}
+			for range splinters - 1 {
+				open = append(open[1:], split(open[0], open[0].Arc.Halves())...)
+			}
+			parts := []part{serving(honest)}
+			for _, c := range open {
+				parts = append(parts, serving(c))
+			}
+			f := s.find(old, parts)
+			require.LessOrEqual(t, len(f.anchors), splinters/2)
+			require.LessOrEqual(t, len(f.proofs), len(f.anchors))
+			require.Contains(t, f.anchors, honest.Anchor())
+			expectSignable(t, s, old, f)
+		})
 	}
-	const splinters = 128
-	s, old, captured, honest := splitRing()
-	open := []*couriertest.Cohort{captured}
-	for range splinters - 1 {
-		halves := open[0].Arc.Halves()
-		open = append(open[1:], open[0].HandOver(captured.Peers, halves[:]...)...)
+}
+
+// Each anchor that the captured arc has got splits into as many as it may, checkpoint after checkpoint.
+func TestSplintersDoNotMultiplyOverCheckpoints(t *testing.T) {
+	var anchors []wire.Anchor
+	for _, arc := range ring.Divide(2) {
+		anchors = append(anchors, wire.Anchor{Arc: wire.Arc{Arc: arc}})
 	}
-	parts := []part{serving(honest)}
-	for _, c := range open {
-		parts = append(parts, serving(c))
+	for range 20 {
+		next := slices.Clone(anchors[:3])
+		for _, a := range anchors[3:] {
+			for left := mostAnchors(anchors, a.Arc.Arc); left > 1 && a.Arc.Depth < ring.MaxDepth; left-- {
+				halves := a.Arc.Halves()
+				next, a.Arc.Arc = append(next, wire.Anchor{Arc: wire.Arc{Arc: halves[0]}}), halves[1]
+			}
+			next = append(next, a)
+		}
+		anchors = next
 	}
-	require.Less(t, len(s.find(old, parts).anchors), splinters)
+	require.Less(t, len(anchors), 400)
+}
+
+func expectSignable(t *testing.T, s *surveyor, old wire.Anchor, f finding) {
+	proved, next := map[wire.Anchor]bool{old: true}, old.Arc.Start
+	require.NoError(t, addProved(proved, s.trust, f.proofs))
+	for _, anchor := range f.anchors {
+		require.Equal(t, next, anchor.Arc.Start)
+		require.True(t, proved[anchor], "a signer would refuse it")
+		next = anchor.Arc.Last() + 1
+	}
+	require.Equal(t, old.Arc.Last()+1, next)
 }
 
 func TestEveryPartOfAnHonestArcThatServesIsAnchored(t *testing.T) {
@@ -97,13 +138,6 @@ func TestEveryPartOfAnHonestArcThatServesIsAnchored(t *testing.T) {
 			return parts[slices.IndexFunc(parts, func(p part) bool { return p.arc.Contains(arc.Start) })]
 		}))
 		require.Subset(t, f.anchors, want)
-		proved, next := map[wire.Anchor]bool{old: true}, old.Arc.Start
-		require.NoError(t, addProved(proved, s.trust, f.proofs))
-		for _, anchor := range f.anchors {
-			require.Equal(t, next, anchor.Arc.Start)
-			require.True(t, proved[anchor], "a signer would refuse it")
-			next = anchor.Arc.Last() + 1
-		}
-		require.Equal(t, old.Arc.Last()+1, next)
+		expectSignable(t, s, old, f)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -101,8 +102,14 @@ func (v *visit) survey(ctx context.Context, plan surveyPlan) (*wire.Charter, []f
 		room.Store(plan.proofBytes)
 		var arcs errgroup.Group
 		arcs.SetLimit(arcsAtOnce)
-		for i, anchor := range charter.Anchors {
-			if i%anchorsAtOnce == anchorsAtOnce-1 {
+		for turn := range charter.Anchors {
+			// Every other survey goes backwards, so a captured arc's long proofs cannot always put off the same anchors.
+			i := turn
+			if charter.Serial%2 == 1 {
+				i = len(charter.Anchors) - 1 - turn
+			}
+			anchor := charter.Anchors[i]
+			if turn%anchorsAtOnce == anchorsAtOnce-1 {
 				_ = arcs.Wait() // none fails
 				v.loop.Call(v.forgetCohorts)
 			}
@@ -137,6 +144,8 @@ func (v *visit) survey(ctx context.Context, plan surveyPlan) (*wire.Charter, []f
 // find picks the anchors that replace one. A part that does not serve gets its arc's first cohort.
 func (s *surveyor) find(old wire.Anchor, parts []part) (f finding) {
 	var firsts []wire.Anchor
+	var proofs []*lineage.Proved
+	most := mostAnchors(s.trust.Charter().Anchors, old.Arc.Arc)
 	for _, p := range parts {
 		if p.cohort != nil {
 			f.cohorts = append(f.cohorts, &lineage.Proved{Cohort: p.cohort.Cohort})
@@ -145,7 +154,7 @@ func (s *surveyor) find(old wire.Anchor, parts []part) (f finding) {
 		proved := p.named
 		switch {
 		case s.isLost(p.cohort):
-			anchor, proved = s.revival.Revived.Anchor(), p.cohort
+			anchor, proved, most = s.revival.Revived.Anchor(), p.cohort, math.MaxInt
 		case p.named != nil:
 			anchor = p.named.Anchor()
 		default:
@@ -154,12 +163,19 @@ func (s *surveyor) find(old wire.Anchor, parts []part) (f finding) {
 		}
 		f.serves, f.anchors, firsts = true, append(f.anchors, anchor), append(firsts, halvesOnPath(proved)...)
 		if p.named != nil && anchor != old || p.arc != old.Arc.Arc {
-			f.proofs = append(f.proofs, *proved.Proof(s.trust, s.trust.Charter().Serial, wire.Hash{}))
+			proofs = append(proofs, proved)
 		}
 	}
 	// A captured arc's path may leave a gap. It then keeps its own first cohort, and holds back no other.
 	if f.anchors = cover(old.Arc.Arc, f.anchors, firsts); f.anchors == nil {
-		f.anchors, f.proofs = []wire.Anchor{old}, nil
+		f.anchors, proofs = []wire.Anchor{old}, nil
+	}
+	if len(f.anchors) > most {
+		f.anchors = thin(old.Arc.Arc, f.anchors, append(firsts, old), most)
+		proofs = proofsOf(slices.DeleteFunc(slices.Clone(f.anchors), func(a wire.Anchor) bool { return a == old }), proofs)
+	}
+	for _, proved := range proofs {
+		f.proofs = append(f.proofs, *proved.Proof(s.trust, s.trust.Charter().Serial, wire.Hash{}))
 	}
 	return f
 }

@@ -208,9 +208,6 @@ func TestACapturedArcsUncommittedBlocksDoNotPileUp(t *testing.T) {
 
 func TestACapturedArcsEmptyBlocksDoNotPileUp(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R150") {
-		return
-	}
 	none := func(*capturedRing) []wire.Entry { return nil }
 	require.Less(t, pileUp(t, 1200, none), pileUp(t, 600, none)*3/2)
 }
