@@ -69,7 +69,7 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	var out string
-	if passedRound {
+	if passedRound || !s.RecoversAlone(c.AcceptLoss) {
 		out = c.Out
 		defer lockShared(ctx, out)()
 		unfinished, err := s.Unfinished(out)
@@ -109,9 +109,14 @@ func (f lossFlag) weigh(s *steward.Steward, draft *steward.Draft) error {
 		fmt.Printf("  every saved write is kept if at most %d of the survivors lie\n", plan.Bears)
 	case f.AcceptLoss:
 		fmt.Println("  saved writes may be lost")
+		if plan.Rivalled {
+			fmt.Println("  nothing shows that no other recovery of this arc is serving")
+		}
 		if plan.Survivors <= plan.Lost.Faults() {
 			fmt.Printf("  so may later ones, if the missing voters are running behind a cut, or start there within %.0f hours of stopping\n", revival.LapseAfter.Hours())
 		}
+	case plan.Rivalled:
+		return steward.ErrRival
 	default:
 		return steward.TooFew(plan.Bears)
 	}

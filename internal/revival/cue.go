@@ -44,10 +44,12 @@ type Headcount struct {
 	Present, Halted int
 	// Survivors and Bears are as in a Plan.
 	Survivors, Bears int
+	// Rivalled is as in Plan.
+	Rivalled bool
 }
 
-// Headcount weighs the answers to cues so far.
-func (c *Canvass) Headcount() Headcount {
+// Headcount weighs the answers to cues so far. rivals are as for Plan.Beside.
+func (c *Canvass) Headcount(rivals ...wire.Cohort) Headcount {
 	count := Headcount{Present: len(c.present)}
 	var survivors []wire.Key
 	var next []wire.Cohort
@@ -67,5 +69,6 @@ func (c *Canvass) Headcount() Headcount {
 		}
 	}
 	count.Survivors, count.Bears = bound(c.lost, next, survivors)
+	count.Rivalled = bearsBeside(rivals, survivors) < 0
 	return count
 }

@@ -77,6 +77,8 @@ type Plan struct {
 	Survivors int
 	// Bears is how many survivors may lie with no saved write lost. Below 0, some may be lost anyway.
 	Bears int
+	// Rivalled is set if another recovery of the lost cohort may be serving. Bears is then below 0.
+	Rivalled bool
 	// proved is unset if the tip rests on its holders' word alone, since a crash or a copy left them no certificate.
 	proved bool
 }
@@ -118,33 +120,48 @@ func NewPlan(t *identity.Trust, lost *lineage.Cohort, statements []wire.Final) (
 
 func (p *Plan) count() {
 	p.proved = isStart(p.Lost, &p.Tip.Base) || slices.ContainsFunc(p.Statements, func(final wire.Final) bool { return final.High != nil })
-	var survivors []wire.Key
+	p.Survivors, p.Bears = bound(p.Lost, p.Tip.Next, p.survivors())
+}
+
+func (p *Plan) survivors() (survivors []wire.Key) {
 	for i := range p.Statements {
 		if final := &p.Statements[i]; !final.Blank {
 			survivors = append(survivors, final.Member)
 		}
 	}
-	p.Survivors, p.Bears = bound(p.Lost, p.Tip.Next, survivors)
+	return survivors
+}
+
+// Beside lowers Bears for the cohorts of other recoveries of the lost cohort, which may have been completed.
+func (p *Plan) Beside(rivals []wire.Cohort) {
+	bears := bearsBeside(rivals, p.survivors())
+	p.Bears, p.Rivalled = min(p.Bears, bears), bears < 0
 }
 
 // bound counts the voters among some survivors, and how many of them may lie. If the tip hands over
 // to next, those cohorts may have begun without these members.
 func bound(lost *lineage.Cohort, next []wire.Cohort, survivors []wire.Key) (voters, bears int) {
-	votersOf := func(cohort *lineage.Cohort) (n int) {
-		for _, id := range survivors {
-			if cohort.Seat(id) >= 0 {
-				n++
-			}
-		}
-		return n
-	}
-	voters = votersOf(lost)
-	bears = voters - lost.Faults() - 1
-	for _, record := range next {
+	voters = votersAmong(lost, survivors)
+	return voters, min(voters-lost.Faults()-1, bearsBeside(next, survivors))
+}
+
+// bearsBeside is how many survivors may lie, and still show that none of some later cohorts has begun.
+func bearsBeside(later []wire.Cohort, survivors []wire.Key) int {
+	bears := len(survivors)
+	for _, record := range later {
 		cohort := &lineage.Cohort{Cohort: record}
-		bears = min(bears, votersOf(cohort)-cohort.Faults()-1)
+		bears = min(bears, votersAmong(cohort, survivors)-cohort.Faults()-1)
 	}
-	return voters, bears
+	return bears
+}
+
+func votersAmong(cohort *lineage.Cohort, members []wire.Key) (voters int) {
+	for _, id := range members {
+		if cohort.Seat(id) >= 0 {
+			voters++
+		}
+	}
+	return voters
 }
 
 func (p *Plan) compare(other *Plan) int {

@@ -39,6 +39,10 @@ type Revival struct {
 	Peers []wire.Hint `json:"peers"`
 	// Order lets the last signer ask them again.
 	Order wire.SignedHalt `json:"order,omitzero"`
+	// Rivals are the cohorts of the other recoveries of this generation that its signers have signed.
+	Rivals []wire.Cohort `json:"rivals,omitempty"`
+	// Minority lets a threshold of half the council, or less, complete it. Others may then have completed a rival.
+	Minority bool `json:"minority,omitempty"`
 }
 
 type revived struct {
@@ -53,13 +57,19 @@ func (r *Revival) plan(t *identity.Trust) (*revival.Plan, error) {
 		return nil, fmt.Errorf("the proof of the lost cohort does not hold: %w", err)
 	}
 	plan, err := revival.NewPlan(t, lost.Cohort, r.Statements)
-	if err == nil && plan.Revived.ID != r.Revived.Hash() {
+	if err != nil {
+		return nil, err
+	}
+	if plan.Revived.ID != r.Revived.Hash() {
 		return nil, errors.New("the revived cohort does not follow from the survivors' statements")
 	}
-	return plan, err
+	if plan.Beside(r.Rivals); r.Minority {
+		plan.Bears, plan.Rivalled = min(plan.Bears, -1), true
+	}
+	return plan, nil
 }
 
-// Weigh checks the recovery in a draft, and says what it keeps.
+// Weigh checks the recovery in a draft, adds the rivals that this steward knows of, and says what it keeps.
 func (s *Steward) Weigh(draft *Draft) (*revival.Plan, error) {
 	if _, err := s.Trust(); err != nil {
 		return nil, err
@@ -67,6 +77,7 @@ func (s *Steward) Weigh(draft *Draft) (*revival.Plan, error) {
 	if err := s.trust.AdoptAll(draft.Earlier); err != nil {
 		return nil, err
 	}
+	s.addRivals(draft.Revival)
 	return draft.Revival.plan(s.trust)
 }
 
@@ -175,9 +186,10 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 		return nil, err
 	}
 	var count revival.Headcount
+	rivals := s.rivalsAt(lost.Arc.Arc, lost.Generation+1)
 	v.until(ctx, access.patience(), func() bool {
-		count = c.Headcount()
-		return count.Bears >= 0 || acceptLoss && count.Present > 0
+		count = c.Headcount(rivals...)
+		return count.Bears >= 0 && !count.Rivalled || acceptLoss && count.Present > 0
 	})
 	switch {
 	case ctx.Err() != nil:
@@ -186,6 +198,8 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 		return nil, fmt.Errorf("no holder of arc %s answered this steward, who may be off the council", lost.Arc.Arc)
 	case count.Bears < 0 && !acceptLoss:
 		return nil, fmt.Errorf("%d of %d voters survive, and this run has halted none: %w", count.Survivors, len(lost.Voters), TooFew(count.Bears))
+	case count.Rivalled && !acceptLoss:
+		return nil, fmt.Errorf("this run has halted nobody: %w", ErrRival)
 	}
 	plan, peers, err := v.canvass(ctx, access.patience(), c, &order.SignedHalt, lost.Cohort)
 	if err != nil {
@@ -200,7 +214,7 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 	}
 	draft.Revival = &Revival{
 		Lost: *lost.Proof(s.trust, s.trust.Charter().Serial, wire.Hash{}), Statements: plan.Statements, Revived: plan.Revived.Cohort, Peers: peers,
-		Order: order.SignedHalt,
+		Order: order.SignedHalt, Minority: acceptLoss && !isMajority(s.trust.Council()),
 	}
 	return draft, nil
 }
@@ -230,14 +244,17 @@ func (s *Steward) checkSurvivors(ctx context.Context, access Access, r *Revival)
 	if plan.Bears < 0 && v.overtaken(ctx, access.patience(), c, plan) {
 		return fmt.Errorf("voters of arc %s have come back, and this draft may leave out what they have saved: run `ringcohort recover` again", plan.Lost.Arc.Arc)
 	}
-	ready, needed := 0, plan.Revived.Quorum()
+	ready, needed, rivalled := 0, plan.Revived.Quorum(), false
 	v.until(ctx, access.patience(), func() bool {
-		ready = c.Ready(plan.Revived)
-		return ready >= needed
+		ready, rivalled = c.Ready(plan.Revived), !plan.Rivalled && c.Headcount(r.Rivals...).Rivalled
+		return ready >= needed && !rivalled
 	})
 	if ready < needed {
 		return cmp.Or(ctx.Err(), fmt.Errorf("%d of the new voters of arc %s still stand where this draft begins, and %d must: "+
 			"start the others, or run `ringcohort recover` again", ready, plan.Lost.Arc.Arc, needed))
+	}
+	if rivalled {
+		return cmp.Or(ctx.Err(), ErrRival)
 	}
 	return nil
 }

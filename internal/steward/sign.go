@@ -46,7 +46,7 @@ func (s *Steward) SignCheckpointInto(draft *Draft, path string) (missing int, er
 		return 0, err
 	}
 	signatures := slices.Clone(draft.Checkpoint.Endorsements)
-	missing, err = s.endorse(s.trust.Council(), &draft.Checkpoint)
+	missing, err = s.endorse(signersOf(s.trust.Council(), draft), &draft.Checkpoint)
 	if err != nil {
 		return 0, err
 	}
@@ -81,7 +81,7 @@ func (s *Steward) Completes(draft *Draft) bool {
 		return false
 	}
 	endorsements := slices.Clone(draft.Checkpoint.Endorsements)
-	missing, needed, _ := s.tally(earlier.Council(), identity.CharterDigest(&draft.Checkpoint.Charter), &endorsements)
+	missing, needed, _ := s.tally(signersOf(earlier.Council(), draft), identity.CharterDigest(&draft.Checkpoint.Charter), &endorsements)
 	return needed && missing == 1
 }
 
