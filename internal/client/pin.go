@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"sort"
 	"time"
 
@@ -71,6 +72,12 @@ func (c *Client) ArcToPin(at ring.Position, timeout time.Duration, done func(rin
 
 // App is the id of the client's app. It may be called from any goroutine.
 func (c *Client) App() wire.ID { return c.grant.Card.App }
+
+// NewRand seeds a generator for another goroutine from the host's, so that a simulated run can be played again.
+func (c *Client) NewRand(done func(*rand.Rand, error)) (cancel func()) {
+	random := rand.New(rand.NewPCG(c.host.Rand().Uint64(), c.host.Rand().Uint64()))
+	return c.host.After(0, func() { done(random, nil) }).Stop
+}
 
 // MovePin asks an arc to take a pin towards a phase, and gives the pin as it then is. It has ended
 // if the arc has split, or has fixed another state than before. amount is the wire.OpPin's.

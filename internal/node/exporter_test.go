@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"runtime"
 	"slices"
@@ -24,7 +25,7 @@ import (
 
 // inBubble lets a test have exporters.
 func inBubble(t *testing.T, test func(*testing.T)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that goroutines take their turns in one order
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that goroutines are numbered in the order of their making
 	synctest.Test(t, test)
 }
 
@@ -40,7 +41,20 @@ type exporter struct {
 	dozesUntil, lastSent time.Duration
 
 	mu     sync.Mutex
-	posted []func()
+	posted []posting
+}
+
+// posting is a request that waits for the next tick. The scheduler picks the order in which a crowd
+// of goroutines post theirs, so they are sent in the order in which those were made.
+type posting struct {
+	goroutine int
+	send      func()
+}
+
+func goroutineNumber() (number int) {
+	var stack [64]byte
+	_, _ = fmt.Sscanf(string(stack[:runtime.Stack(stack[:], false)]), "goroutine %d", &number) // every trace begins so
+	return number
 }
 
 func (w *world) exporters(t *testing.T, apps ...*simring.App) (all []*exporter) {
@@ -60,10 +74,11 @@ func (w *world) exporters(t *testing.T, apps ...*simring.App) (all []*exporter) 
 		}
 		synctest.Wait()
 		for _, e := range all {
+			slices.SortFunc(e.posted, func(a, b posting) int { return a.goroutine - b.goroutine })
 			for len(e.posted) > 0 && (!dozes(e) || w.Elapsed() > e.lastSent+time.Second) {
 				request := e.posted[0]
 				e.posted, e.lastSent = e.posted[1:], w.Elapsed()
-				request()
+				request.send()
 			}
 		}
 		w.After(bubbleTick, tick)
@@ -77,17 +92,18 @@ func (e *exporter) run(ctx context.Context, begin snapshot.Request) (value any, 
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = time.Until(deadline)
 	}
-	if ctx.Err() != nil {
-		return nil, client.Errorf(client.CodeUnavailable, "%v", ctx.Err())
+	if ctx.Err() != nil || timeout <= 0 { // timers of one instant fire in any order
+		return nil, client.Errorf(client.CodeUnavailable, "the context has ended")
 	}
 	done := make(chan struct{})
 	e.mu.Lock()
-	e.posted = append(e.posted, func() {
+	e.posted = append(e.posted, posting{goroutineNumber(), func() {
 		begin(timeout, func(v any, failed error) {
 			value, err = v, failed
 			close(done)
+			synctest.Wait() // so that answers are taken one at a time
 		})
-	})
+	}})
 	e.mu.Unlock()
 	<-done
 	return value, err
@@ -171,5 +187,6 @@ func (w *world) await(limit time.Duration, work func()) {
 		work()
 		done <- struct{}{}
 	}()
+	synctest.Wait()
 	require.True(w.t, w.Await(limit, func() bool { return len(done) > 0 }), "it hangs")
 }

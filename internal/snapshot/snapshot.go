@@ -87,6 +87,10 @@ type snapshot struct {
 }
 
 func (s *snapshot) findArcs(ctx context.Context) error {
+	random, err := call(ctx, s.Source, func(_ time.Duration, done func(*rand.Rand, error)) func() { return s.core.NewRand(done) })
+	if err != nil {
+		return err
+	}
 	for at := ring.Position(0); at != 0 || s.pins == nil; at = s.pins[len(s.pins)-1].Arc.Last() + 1 {
 		arc, err := call(ctx, s.Source, func(timeout time.Duration, done func(ring.Arc, error)) func() {
 			return s.core.ArcToPin(at, timeout, done)
@@ -97,13 +101,13 @@ func (s *snapshot) findArcs(ctx context.Context) error {
 		if arc.Start != at {
 			return client.Errorf(client.CodeUnavailable, "the ring names arc %v, and also a part of it; retry", arc)
 		}
-		s.pins = append(s.pins, client.Pin{Arc: arc, ID: rand.Uint64()})
+		s.pins = append(s.pins, client.Pin{Arc: arc, ID: random.Uint64()})
 	}
 	// Only a name leads to an arc. A ring of n even arcs takes about n ln n draws.
 	for nameless := len(s.pins); nameless > 0 && ctx.Err() == nil; {
 		var name wire.Name
 		for i := range name.Group {
-			name.Group[i] = byte(rand.Uint32())
+			name.Group[i] = byte(random.Uint32())
 		}
 		if pin := s.pins.At(name.Position(s.core.App())); pin.Name == (wire.Name{}) {
 			pin.Name, nameless = name, nameless-1
