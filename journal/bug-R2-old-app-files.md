@@ -10,6 +10,6 @@
 
 **Test.** `TestAMistypedFileWithNoChecksumIsNoticed`, `TestAcceptGivesAChecksumOnlyToAFileThatTheRingBearsOut`, and `internal/client/vetting_test.go`. `TestAMistypedFileWithNoChecksumLeavesTheBackupAlone` now writes its stray key with a file whose checksum matches the slip, since the old file is refused.
 
-**Cost.** One more read before a client's first request, if that names a key that exists. An app with few keys, or none, would need a scan of the whole ring, which is now [given up early](bug-R200-sound-old-files-held-up.md). An app whose only keys are junk is `denied`. `accept` has a `--timeout`, and now asks the ring about an old file.
+**Cost.** One more read before a client's first request, if that names a key that exists. An app with few keys, or none, needs [a scan of the whole ring](bug-R201-slip-out-of-reach.md). An app whose only keys are junk is `denied`. `accept` has a `--timeout`, and now asks the ring about an old file.
 
 **What failed.** A record on the ring that the first client writes: a mistyped first client would shut the true file out. No check can fault a file whose app has no keys, and a mistyped file that wrote under an earlier release can be borne out by its own strays.

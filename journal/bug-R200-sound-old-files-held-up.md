@@ -17,4 +17,4 @@ The request's own group is searched first, and the secret that seals follows wha
 
 **Tests.** `internal/client/sound_old_file_test.go`. The test of a silent arc in `vetting_test.go` now makes the check that `accept` does.
 
-**Cost.** In those cases a new client's first request waits that long. [R201](bug-R201-slip-out-of-reach.md) is the other side of this choice.
+**Cost.** In those cases a new client's first request waits that long. [R201](bug-R201-slip-out-of-reach.md) was the other side of this choice, and its fix has replaced this one.

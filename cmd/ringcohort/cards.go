@@ -92,6 +92,9 @@ type acceptCommand struct {
 	Home    peer.Home     `xor:"holder" required:"" placeholder:"HOME" help:"The peer that it is for."`
 	App     string        `xor:"holder" required:"" placeholder:"FILE" help:"The app that it is for."`
 	Timeout time.Duration `default:"30s" help:"How long the ring may take to check a rekeyed app file, or one with no checksum."`
+	// SecretsCompared is the way out for an app with few keys or none on a large ring, where no search ends.
+	// It is off since it would hide a slip for good. See journal/bug-R201-slip-out-of-reach.md.
+	SecretsCompared bool `help:"Give an app file a checksum without asking the ring. Use it only if the file is the original, or matches another copy."`
 	otherFileFlag
 }
 

@@ -120,6 +120,12 @@ func TestAcceptGivesAChecksumOnlyToAFileThatTheRingBearsOut(test *testing.T) {
 	app, err = client.LoadApp(filepath.Join(t.dir, "copy.json"))
 	require.NoError(t, err)
 	require.NotEmpty(t, app.Checksum)
+
+	mistypeOld(t, "secret") // only its owner's word can pass this one
+	t.run("accept again.card.json --app copy.json --secrets-compared")
+	app, err = client.LoadApp(filepath.Join(t.dir, "copy.json"))
+	require.NoError(t, err)
+	require.NotEmpty(t, app.Checksum)
 }
 
 // With a wrong key for its predecessor, a file would never hear that it must stop sealing with the old secret.

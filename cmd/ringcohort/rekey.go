@@ -72,7 +72,7 @@ func (c *acceptCommand) acceptApp(admission *peer.Admission) error {
 			return fmt.Errorf("%s was not changed: %w", c.App, err)
 		}
 	}
-	if unused {
+	if unused || c.SecretsCompared {
 		client.Vouch(app)
 	} else if app.Checksum == "" {
 		if err := c.vouch(context.Background(), app); err != nil {
@@ -93,7 +93,8 @@ func (c *acceptCommand) vouch(ctx context.Context, app *client.App) error {
 	// Any request by name waits for that.
 	_, err = whole.One(ctx, db, ringcohort.Op{Kind: ringcohort.OpGet, Key: rand.Text()})
 	if errors.Is(err, ringcohort.ErrUnavailable) {
-		fmt.Fprintln(os.Stderr, "warning: the ring did not answer in time, so the file still has no checksum: run this command again with a longer --timeout")
+		fmt.Fprintln(os.Stderr, "warning: the ring did not answer in time, so the file still has no checksum: run this command again with a longer --timeout, "+
+			"or with --secrets-compared if the file is the original or matches another copy")
 		return nil
 	}
 	if err == nil {

@@ -43,8 +43,8 @@ type App struct {
 	// Peers are where lookups begin.
 	Peers []wire.Hint `json:"peers"`
 
-	// thorough is set by VetThoroughly, and never saved.
-	thorough bool
+	// least is set by VetThoroughly, and never saved.
+	least reliance
 }
 
 // SealingSecret is one generation of an app's secret for values.

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -8,6 +10,8 @@ import (
 type evidence struct {
 	keys    *keyring
 	secrets []SealingSecret
+	// carded is whether each name that a request uses must match a group on the card.
+	carded bool
 	// A readable key bears out the blinding secret.
 	readable, unreadable int
 	// right and doubted are by generation of the sealing secret.
@@ -33,12 +37,19 @@ func (e *evidence) add(listed *wire.Listed) {
 	}
 }
 
-// enough is whether every secret that the file may write with has been borne out.
-func (e *evidence) enough() bool {
-	return e.readable > 0 && e.right[e.keys.sealing] && e.right[e.keys.newest]
+// proves goes by the sealing secrets, since whatever bears one out was stored under a name of the blinding secret's.
+func (e *evidence) proves(needs reliance) bool {
+	switch needs {
+	case onNames:
+		return e.carded || slices.Contains(e.right[:], true)
+	case onSealing:
+		return e.right[e.keys.sealing]
+	default:
+		return e.readable > 0 && e.right[e.keys.sealing] && e.right[e.keys.newest]
+	}
 }
 
-// refusal is the verdict once there is enough, or no more. Any secret suits an app with no keys.
+// refusal is the verdict once all is proved, or every key has been seen. Any secret suits an app with no keys.
 func (e *evidence) refusal() *Error {
 	wrong := func(generation uint8) bool { return e.doubted[generation] && !e.right[generation] }
 	if e.unreadable == 0 || e.readable > 0 && !wrong(e.keys.sealing) && !wrong(e.keys.newest) {

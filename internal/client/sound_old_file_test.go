@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -45,48 +44,108 @@ func rekeyedFile(file *client.App) *client.App {
 	return &rekeyed
 }
 
+var errUnavailable = &client.Error{Code: client.CodeUnavailable}
+
 func TestASoundOldFileIsServedWhileOtherArcsAreOut(t *testing.T) {
-	t.Run("no keys", func(t *testing.T) {
+	t.Run("one key is in reach", func(t *testing.T) {
 		r := ringOfSixteenArcs(t)
 		app := r.NewApp("club")
+		require.NoError(t, app.Put(keyInHalf(app, 0, "b"), "1"))
 		silenceUpperHalf(r)
 		requireServed(t, r, app.File, keyInHalf(app, 0, "a"))
 	})
-	t.Run("no key has the newest secret", func(t *testing.T) {
+	t.Run("no key has the newest secret, which does not seal yet", func(t *testing.T) {
 		r := ringOfSixteenArcs(t)
 		app := r.NewApp("club")
 		key := keyInHalf(app, 0, "a")
 		require.NoError(t, app.Put(key, "1"))
 		silenceUpperHalf(r)
-		requireServed(t, r, rekeyedFile(app.File), key)
+		rekeyed := rekeyedFile(app.File)
+		rekeyed.Predecessors = []client.Predecessor{{Key: wire.Key{9}, Generation: 1}}
+		requireServed(t, r, rekeyed, key)
+	})
+	t.Run("only the record of rekeys has the secret that seals", func(t *testing.T) {
+		r := ringOfSixteenArcs(t)
+		app := r.NewApp("club")
+		rekeyed := rekeyedFile(app.File)
+		_, err := app.Do(client.Op{Kind: client.OpAdd, Blinded: rekeyed.SealingRecord(), Amount: rekeyed.Sealing[1].Fingerprint()})
+		require.NoError(t, err)
+		r.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+			read, ok := m.(*wire.Read)
+			return !ok || !slices.ContainsFunc(read.Queries, func(q wire.Query) bool { return q.Ops[0].Kind == wire.OpScan })
+		})
+		requireServed(t, r, rekeyed, "ada")
+	})
+	t.Run("a read needs no proof of the secret that seals", func(t *testing.T) {
+		r := ringOfSixteenArcs(t)
+		app := r.NewApp("club")
+		require.NoError(t, app.Put(keyInHalf(app, 0, "b"), "1"))
+		silenceUpperHalf(r)
+		_, err := oldFile(r, rekeyedFile(app.File), nil).Get(keyInHalf(app, 0, "a"))
+		require.NoError(t, err)
 	})
 	t.Run("a device's other groups", func(t *testing.T) {
 		r := ringOfSixteenArcs(t)
 		app := r.NewApp("club")
-		key := keyInHalf(app, 0, "a")
-		device, err := app.File.Device(r.Genesis.Scheme, []string{keyInHalf(app, 1, "b"), key}, false, time.Time{})
+		key, other := keyInHalf(app, 0, "a"), keyInHalf(app, 0, "c")
+		device, err := app.File.Device(r.Genesis.Scheme, []string{keyInHalf(app, 1, "b"), key, other}, false, time.Time{})
 		require.NoError(t, err)
 		silenceUpperHalf(r)
+		_, err = oldFile(r, &device, nil).Get(key)
+		require.NoError(t, err, "its card bears its names out")
+		require.NoError(t, app.Put(other, "1"))
 		requireServed(t, r, &device, key)
 	})
-	t.Run("the only key is locked", func(t *testing.T) {
+	t.Run("another key is locked", func(t *testing.T) {
 		r := ringOfSixteenArcs(t)
 		app := r.NewApp("club")
-		low, high := keyInHalf(app, 0, "a"), keyInHalf(app, 1, "b")
+		low, high, free := keyInHalf(app, 0, "a"), keyInHalf(app, 1, "b"), keyInHalf(app, 0, "c")
 		_, err := app.Do(addOp(low, 1), addOp(high, 1))
 		require.NoError(t, err)
+		require.NoError(t, app.Put(free, "1"))
 		r.Run(time.Second)
 		silenceUpperHalf(r)
 		app.Go(client.Txn{Ops: []client.Op{addOp(low, 1), addOp(high, -1)}})
 		r.Run(time.Second)
 		_, err = app.Get(low)
 		require.Error(t, err)
-		requireServed(t, r, app.File, keyInHalf(app, 0, "c"))
+		requireServed(t, r, app.File, free)
 	})
 }
 
+// Its calls are too short for any search, which goes on between them.
+func TestAnOldFileOfAnEmptyAppIsServedOnceEveryArcHasAnswered(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	app := r.NewApp("club")
+	old, key := oldFile(r, app.File, nil), keyInHalf(app, 0, "a")
+	silenceUpperHalf(r)
+	require.ErrorIs(t, old.Put(key, "1"), errUnavailable)
+	r.Filter(func(_, _ *sim.Host, _ wire.Message) bool { return true })
+	r.Run(time.Minute)
+	silenceUpperHalf(r)
+	require.NoError(t, old.Put(key, "1"))
+}
+
+func TestASearchThatNobodyWaitsForEnds(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	old, reads := oldFile(r, r.Genesis.App("club"), nil), 0
+	r.Filter(func(from, _ *sim.Host, m wire.Message) bool {
+		_, read := m.(*wire.Read)
+		if read && from == old.Host {
+			reads++
+		}
+		return !read
+	})
+	require.ErrorIs(t, old.Put("ada", "Ada"), errUnavailable)
+	r.Run(12 * time.Minute)
+	require.Positive(t, reads)
+	reads = 0
+	r.Run(time.Minute)
+	require.Zero(t, reads)
+}
+
 // Nothing is out. The keys are too many to read in one timeout, and none of them has the second secret.
-func TestARekeyedDevicesOldFileNeedNotReadAllItsKeys(t *testing.T) {
+func TestARekeyedDevicesOldFileReadsAllItsKeysOnlyToWrite(t *testing.T) {
 	r := ringOfSixteenArcs(t)
 	app := r.NewApp("club")
 	for i := range 8 {
@@ -102,7 +161,13 @@ func TestARekeyedDevicesOldFileNeedNotReadAllItsKeys(t *testing.T) {
 	}
 	device, err := rekeyedFile(app.File).Device(r.Genesis.Scheme, []string{"members"}, false, time.Time{})
 	require.NoError(t, err)
-	require.NoError(t, oldFile(r, &device, nil).Put("{members}ada", "Ada"))
+	old := oldFile(r, &device, nil)
+	_, err = old.Get("{members}ada")
+	require.NoError(t, err)
+	require.ErrorIs(t, old.Put("{members}ada", "Ada"), errUnavailable)
+	r.Run(time.Minute)
+	require.NoError(t, old.Put("{members}ada", "Ada"))
+	require.NoError(t, oldFile(r, &device, nil).Put("{members}ada", "Ada"), "one key now has the secret")
 }
 
 // The file has not heard that the first key is revoked, and no value has the first secret any more.
@@ -123,6 +188,7 @@ func TestAnOldFileDoesNotSearchForASecretThatNoLongerSeals(t *testing.T) {
 	_, err := call.Wait()
 	require.NoError(t, err)
 	require.Less(t, call.Took, time.Second)
+	require.NoError(t, oldFile(r, file, nil).Put(key, "2"))
 }
 
 func TestASoundOldFileIsServedInABusyLedger(t *testing.T) {
@@ -164,11 +230,7 @@ func TestAnOldFileThatBeginsOutOfReachIsStillChecked(t *testing.T) {
 	require.ErrorIs(t, wrong.Put("ada", "spoilt"), errDenied)
 }
 
-// The client gets the very same answers as a sound file of an app with no keys, which must be served.
 func TestAMistypedOldFileIsNoticedThoughItsAppsKeysAreOutOfReach(t *testing.T) {
-	if openbug.Fails(t, "R201") {
-		return
-	}
 	r := ringOfSixteenArcs(t)
 	app := r.NewApp("club")
 	wrong := oldFile(r, app.File, slipInBlinding)
@@ -180,4 +242,20 @@ func TestAMistypedOldFileIsNoticedThoughItsAppsKeysAreOutOfReach(t *testing.T) {
 	silenceUpperHalf(r)
 	_, err := wrong.Get(key)
 	require.Error(t, err, "a saved key was reported absent")
+	require.ErrorIs(t, oldFile(r, app.File, slipInSealing).Put(keyInHalf(app, 0, "b"), "spoilt"), errUnavailable)
+}
+
+func TestAShortTimeoutDoesNotEndTheCheckOfAnOldFile(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	app := r.NewApp("club")
+	require.NoError(t, app.Put("ada", "Ada"))
+	for timeout := 10 * time.Millisecond; timeout < 2*time.Second; timeout *= 2 {
+		wrong := oldFile(r, app.File, slipInBlinding)
+		wrong.Timeout = timeout
+		_, err := wrong.Get("ada")
+		require.Error(t, err, timeout)
+		wrong.Timeout = time.Minute
+		_, err = wrong.Get("ada")
+		require.ErrorIs(t, err, errDenied, timeout)
+	}
 }

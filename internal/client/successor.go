@@ -36,7 +36,7 @@ type checkpointPoll struct {
 func (r *request) start() {
 	c := r.client
 	if !r.writes || c.keys.sealing == c.keys.newest {
-		r.admit()
+		r.vet()
 		return
 	}
 	at := r.ops[0].Name.Position(c.keys.app)
@@ -137,7 +137,7 @@ func (c *Client) polled(from wire.Key, whole func(*checkpointPoll) bool) {
 			if !r.ended() {
 				r.timer.Stop()
 				r.reseal()
-				r.admit()
+				r.vet()
 			}
 		}
 	}

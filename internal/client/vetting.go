@@ -13,9 +13,11 @@ import (
 )
 
 // A file with no checksum may be mistyped, so no request that names a key is sent until the app's
-// stored keys have borne its secrets out. One readable key usually does. Any device can leave junk,
-// so a file is refused only when every key has been seen. A sound file must not depend on every arc,
-// or on reading a large ring, so a search that finds nothing against the file is soon given up.
+// stored keys have borne out the secrets that it rests on, or all of them have been seen. One readable
+// key usually does. Any device can leave junk, so a file is refused only when every key has been seen.
+//
+// Time proves nothing: a mistyped file whose app's keys are out of reach gets the very answers
+// that a sound file of an empty app does.
 
 const (
 	maxStretches = 32
@@ -23,20 +25,34 @@ const (
 	// firstPageWait doubles for a stretch whose page does not come, since its link may be slow.
 	firstPageWait = 4 * time.Second
 	largestPage   = 256
-	// A search that finds nothing against the file takes one part in timeoutParts of a request's timeout, up to longestSearch.
-	timeoutParts  = 3
-	longestSearch = 5 * time.Second
+	// maxHints is how many of a request's keys are looked at first.
+	maxHints = 8
+	// searchLinger is how long the search goes on after a request has given up, for the sake of its retry.
+	searchLinger = 10 * time.Minute
 )
 
-// vetting searches the ring, while a request waits for that.
+// reliance is how much of a file a request rests on. Each includes those before it.
+type reliance uint8
+
+const (
+	onNames reliance = iota
+	onSealing
+	onAll
+)
+
+// vetting searches the ring, while a request waits for that and for a time afterwards.
 type vetting struct {
-	client    *Client
-	evidence  evidence
-	stretches []*stretch
-	waiting   []*vetted
-	again     *host.Alarm
-	// thorough is set if it may not be given up.
-	thorough bool
+	client   *Client
+	evidence evidence
+	// stretches cover all that is left to search. hints are groups that are likely to have a key.
+	stretches, hints []*stretch
+	waiting          []*vetted
+	again            *host.Alarm
+	// least is what every request waits for.
+	least reliance
+	// missed is the most that a request has waited for in vain. It is sought until lingersUntil.
+	missed       reliance
+	lingersUntil time.Duration
 }
 
 // stretch is a group, or a range of positions, that is left to search.
@@ -47,63 +63,71 @@ type stretch struct {
 	limit  uint32
 	wait   time.Duration
 	cancel func()
+	// owner is the request that named the group, if any did.
+	owner *vetted
 }
 
 // vetted is a request that waits.
 type vetted struct {
-	at    ring.Position
+	needs reliance
 	timer host.Timer
 	done  func(*Error)
-	// search counts from began, which moves on until the request's arc has been found.
-	began, search time.Duration
 }
 
-// VetThoroughly makes a file's clients wait until the ring has borne it out, however long that takes.
-func VetThoroughly(a *App) { a.thorough = true }
+// VetThoroughly makes each request of a file's clients wait until the ring has borne out all of it.
+func VetThoroughly(a *App) { a.least = onAll }
 
 func newVetting(c *Client, app *App) *vetting {
-	v := &vetting{client: c, evidence: evidence{keys: c.keys, secrets: slices.Clone(app.Sealing)}, thorough: app.thorough}
+	v := &vetting{client: c, evidence: evidence{keys: c.keys, secrets: slices.Clone(app.Sealing)}, least: app.least}
 	v.again = host.NewAlarm(c.host, v.widen)
-	var groups []wire.ID
-	if device := app.Grant.Device; device != nil {
-		groups = device.Groups
-	}
-	if len(groups) == 0 {
-		v.add(wire.OpScan, cursor{}, math.MaxUint64)
-		if len(app.Sealing) > 1 {
-			groups = []wire.ID{c.keys.sealingRecord.Group}
+	if device := app.Grant.Device; device != nil && len(device.Groups) > 0 { // it may read nothing else
+		v.evidence.carded = true
+		for _, group := range device.Groups {
+			v.stretches = append(v.stretches, v.listAfter(wire.Name{Group: group}, nil))
 		}
+		return v
 	}
-	for _, group := range groups {
-		name := wire.Name{Group: group}
-		at := name.Position(c.keys.app)
-		v.add(wire.OpList, cursor{at, name}, at)
+	v.add(cursor{}, math.MaxUint64)
+	if len(app.Sealing) > 1 {
+		v.hints = append(v.hints, v.listAfter(wire.Name{Group: c.keys.sealingRecord.Group}, nil))
 	}
 	return v
 }
 
-func (v *vetting) add(kind wire.OpKind, from cursor, last ring.Position) {
-	v.stretches = append(v.stretches, &stretch{kind: kind, from: from, last: last, limit: 1, wait: firstPageWait})
+func (v *vetting) add(from cursor, last ring.Position) {
+	v.stretches = append(v.stretches, &stretch{kind: wire.OpScan, from: from, last: last, limit: 1, wait: firstPageWait})
 }
 
-// await calls done later, with nil if the file may be used. The search also looks at the request's own position.
-func (v *vetting) await(at ring.Position, timeout time.Duration, done func(*Error)) (cancel func()) {
-	w := &vetted{at: at, done: done, began: v.client.host.Elapsed(), search: min(timeout/timeoutParts, longestSearch)}
+func (v *vetting) listAfter(name wire.Name, owner *vetted) *stretch {
+	at := name.Position(v.client.keys.app)
+	return &stretch{kind: wire.OpList, from: cursor{at, name}, last: at, limit: 1, wait: firstPageWait, owner: owner}
+}
+
+// lacks reports whether a request must wait. It is false if there is no vetting.
+func (v *vetting) lacks(needs reliance) bool {
+	return v != nil && !v.evidence.proves(max(needs, v.least))
+}
+
+// await calls done later, with nil if the file may be used. The search first looks at the request's own keys.
+func (v *vetting) await(needs reliance, names []wire.Name, timeout time.Duration, done func(*Error)) (cancel func()) {
+	w := &vetted{needs: needs, done: done}
 	cancel = func() {
 		w.timer.Stop()
 		w.done = nil
+		v.missed, v.lingersUntil = max(v.missed, needs), v.client.host.Elapsed()+searchLinger
 	}
 	w.timer = v.client.host.After(timeout, func() {
 		cancel()
 		done(Errorf(CodeUnavailable, "nothing was sent: this app file has no checksum, and the ring has not yet borne out its secrets "+
-			"(%d stored keys could not be read). Try a longer timeout. `ringcohort accept` gives an app's file a checksum", v.evidence.unreadable))
+			"(%d stored keys could not be read). Retry, or try a longer timeout. `ringcohort accept` gives an app's file a checksum", v.evidence.unreadable))
 	})
 	v.waiting = append(v.waiting, w)
-	for _, s := range v.stretches {
-		v.split(s, at)
-	}
-	if i := slices.IndexFunc(v.stretches, func(s *stretch) bool { return s.from.at == at }); i >= maxStretches {
-		v.stretches[0], v.stretches[i] = v.stretches[i], v.stretches[0]
+	for _, name := range names[:min(len(names), maxHints)] {
+		v.hints = append(v.hints, v.listAfter(wire.Name{Group: name.Group}, w))
+		if name.Key != name.Group && name.Key != (wire.ID{}) { // a group may be large, so also from just before the key
+			clear(name.Key[len(name.Key)/2:])
+			v.hints = append(v.hints, v.listAfter(name, w))
+		}
 	}
 	v.again.Within(0)
 	return cancel
@@ -111,7 +135,7 @@ func (v *vetting) await(at ring.Position, timeout time.Duration, done func(*Erro
 
 func (v *vetting) split(s *stretch, at ring.Position) {
 	if s.from.at < at && at <= s.last && len(v.stretches) < maxStretches {
-		v.add(s.kind, cursor{at: at}, s.last)
+		v.add(cursor{at: at}, s.last)
 		s.last = at - 1
 	}
 }
@@ -127,34 +151,22 @@ func (v *vetting) widen() {
 }
 
 func (v *vetting) advance() {
-	v.waiting = slices.DeleteFunc(v.waiting, func(w *vetted) bool { return w.done == nil })
 	v.client.keys.advance(v.client.trust.Revoked)
-	if len(v.stretches) == 0 || v.evidence.enough() || v.overdue() && !v.thorough && v.evidence.refusal() == nil {
+	if len(v.stretches) == 0 || !v.lacks(onAll) {
 		v.conclude()
 		return
 	}
-	if len(v.waiting) == 0 {
+	v.release(nil, func(w *vetted) bool { return !v.lacks(w.needs) })
+	v.hints = slices.DeleteFunc(v.hints, func(s *stretch) bool { return s.cancel == nil && s.owner != nil && s.owner.done == nil })
+	if len(v.waiting) == 0 && (!v.lacks(v.missed) || v.client.host.Elapsed() >= v.lingersUntil) {
 		return
 	}
 	v.again.Within(stretchGap)
-	for _, s := range v.stretches[:min(len(v.stretches), maxStretches)] {
+	for _, s := range slices.Concat(v.hints[:min(len(v.hints), maxStretches)], v.stretches[:min(len(v.stretches), maxStretches)]) {
 		if s.cancel == nil {
 			v.read(s)
 		}
 	}
-}
-
-// overdue reports whether a request has waited its part. Time in which the ring was out of reach does not count.
-func (v *vetting) overdue() bool {
-	now := v.client.host.Elapsed()
-	for _, w := range v.waiting {
-		if v.client.courier.Directory().At(w.at) == nil {
-			w.began = now
-		} else if now-w.began >= w.search {
-			return true
-		}
-	}
-	return false
 }
 
 func (v *vetting) read(s *stretch) {
@@ -172,7 +184,8 @@ func (v *vetting) read(s *stretch) {
 			refusal, _ := errors.AsType[*Error](err)
 			switch {
 			case refusal != nil && !refusal.Retryable():
-				v.release(refusal)
+				v.lingersUntil = 0
+				v.release(refusal, everyRequest)
 			case refusal != nil:
 				s.limit, s.wait = 1, min(2*s.wait, time.Minute)
 			case len(d.Answer.Ops) == 1 && c.inOrder(s.kind, s.from, d.Cohort.Arc.Arc, &d.Answer.Ops[0]):
@@ -190,7 +203,8 @@ func (v *vetting) take(s *stretch, arc ring.Arc, page *wire.OpResult) {
 		s.from = cursor{at: arc.Last() + 1}
 	}
 	if !page.More && arc.Last() >= s.last || s.from.at > s.last {
-		v.stretches = slices.DeleteFunc(v.stretches, func(other *stretch) bool { return other == s })
+		ended := func(other *stretch) bool { return other == s }
+		v.stretches, v.hints = slices.DeleteFunc(v.stretches, ended), slices.DeleteFunc(v.hints, ended)
 	}
 	v.advance()
 }
@@ -198,7 +212,7 @@ func (v *vetting) take(s *stretch, arc ring.Arc, page *wire.OpResult) {
 // conclude begins afresh after a refusal, since the junk that caused it may be deleted.
 func (v *vetting) conclude() {
 	v.again.Close()
-	for _, s := range v.stretches {
+	for _, s := range slices.Concat(v.hints, v.stretches) {
 		if s.cancel != nil {
 			s.cancel()
 		}
@@ -206,58 +220,75 @@ func (v *vetting) conclude() {
 	refusal := v.evidence.refusal()
 	v.client.vetting = nil
 	if refusal != nil {
-		v.client.vetting = newVetting(v.client, &App{Grant: v.client.grant, Sealing: v.evidence.secrets, thorough: v.thorough})
+		v.client.vetting = newVetting(v.client, &App{Grant: v.client.grant, Sealing: v.evidence.secrets, least: v.least})
 	}
-	v.release(refusal)
+	v.release(nil, func(w *vetted) bool { return !v.lacks(w.needs) })
+	v.release(refusal, everyRequest)
 }
 
-func (v *vetting) release(refusal *Error) {
-	waiting := v.waiting
-	v.waiting = nil
-	for _, w := range waiting {
-		if w.done == nil {
+func everyRequest(*vetted) bool { return true }
+
+// release ends the waits of some requests, and forgets those that have gone.
+func (v *vetting) release(refusal *Error, which func(*vetted) bool) {
+	for _, w := range slices.Clone(v.waiting) {
+		done := w.done
+		if done == nil || !which(w) {
 			continue
 		}
 		w.timer.Stop()
+		w.done = nil
 		if refusal == nil {
-			w.done(nil)
+			done(nil)
 		} else {
-			w.done(new(*refusal))
+			done(new(*refusal))
 		}
 	}
+	v.waiting = slices.DeleteFunc(v.waiting, func(w *vetted) bool { return w.done == nil })
 }
 
-// vet starts a request once its file may be used. Blinded names owe nothing to the file, and clear junk away.
-func (r *request) vet(txn *Txn) {
-	c := r.client
-	if c.vetting == nil || len(txn.Checks) == 0 && !slices.ContainsFunc(txn.Ops, func(op Op) bool { return op.Blinded == "" || op.hasValue() }) {
-		r.start()
+// usesSecrets is false for blinded names, which owe nothing to the file, and clear junk away.
+func usesSecrets(txn *Txn) bool {
+	return len(txn.Checks) > 0 || slices.ContainsFunc(txn.Ops, func(op Op) bool { return op.Blinded == "" || op.hasValue() })
+}
+
+// vet admits a request once its file may be used for it.
+func (r *request) vet() {
+	c, needs := r.client, onNames
+	if r.writes {
+		needs = onSealing
+	}
+	if !r.usesSecrets || !c.vetting.lacks(needs) {
+		r.admit()
 		return
 	}
-	var at ring.Position
-	if len(r.ops) > 0 {
-		at = r.position()
-	} else {
-		at = r.checks[0].Name.Position(c.keys.app)
+	var names []wire.Name
+	for i := range r.ops {
+		names = append(names, r.ops[i].Name)
 	}
-	r.abandon = c.vetting.await(at, r.left(), func(refusal *Error) {
+	for i := range r.checks {
+		names = append(names, r.checks[i].Name)
+	}
+	r.abandon = c.vetting.await(needs, slices.Compact(names), r.left(), func(refusal *Error) {
 		r.abandon = nil
 		if refusal != nil {
 			r.fail(refusal)
 			return
 		}
-		r.start()
+		if r.writes {
+			r.reseal() // the search may have heard of a revocation
+		}
+		r.admit()
 	})
 }
 
 // vetList reads a page of a group once the file may be used.
 func (c *Client) vetList(from cursor, limit int, timeout time.Duration, done func(Page, error)) (cancel func()) {
 	op, deadline := wire.Op{Kind: wire.OpList}, c.host.Elapsed()+timeout
-	if c.vetting == nil {
+	if !c.vetting.lacks(onNames) {
 		return c.page(from, op, limit, timeout, done)
 	}
 	var stop func()
-	stop = c.vetting.await(from.at, timeout, func(refusal *Error) {
+	stop = c.vetting.await(onNames, []wire.Name{from.after}, timeout, func(refusal *Error) {
 		if refusal != nil {
 			done(Page{}, refusal)
 			return
