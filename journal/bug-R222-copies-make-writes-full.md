@@ -6,6 +6,8 @@
 
 **Fix.** An attempt that has no room ends the app's pins that have kept anything, and is tried again. An arc offers their room as free, so a loan ends them in the same way.
 
+A later reading found that a write which could not fit even without the copies ended the pins too, so an app could deny its own export a snapshot. Room is now checked again as if the copies were gone, and only a write that then fits ends them (`TestAWriteThatCannotFitAnywayEndsNoPin`).
+
 **Test.** `TestWhatAPinKeepsMakesNoWriteFull` and `TestADeadReadersCopiesDoNotKeepTheQuotaFromOtherArcs`.
 
 **Cost.** Such a write waits a block for each 4 MiB that is swept. A loan can end a live reader's pin though another arc could have lent; the reader then tries again.

@@ -75,13 +75,25 @@ func (all *pins) keptBytes() (bytes int64) {
 	return bytes
 }
 
-// giveWay ends the pins whose copies may be why an attempt has no room. It is then tried again, after a sweep.
-func (p *part) giveWay(failed failure) failure {
-	cramped := failed == overdraftUsed || failed == cannotLend && p.usageOf(p.txn.App).overhead.Bytes > writeOverdraft
-	if !cramped || !p.SinceRules5() || p.pinsOf(p.txn.App).keptBytes() <= 0 {
+// giveWay ends the pins whose copies are why an attempt has no room. It is then tried again, after a sweep.
+func (p *part) giveWay(checkRoom func() failure) failure {
+	failed := checkRoom()
+	if failed != overdraftUsed && failed != cannotLend || !p.SinceRules5() {
 		return failed
 	}
 	all := p.pinsOf(p.txn.App)
+	kept := all.keptBytes()
+	if kept <= 0 {
+		return failed
+	}
+	overhead := &p.usageOf(p.txn.App).overhead
+	before := *overhead
+	overhead.Bytes, overhead.Overdraft = before.Bytes-kept, before.Overdraft-kept
+	without := checkRoom()
+	*overhead = before
+	if without.verdict != 0 {
+		return failed
+	}
 	for i := range all.List {
 		if pin := &all.List[i]; pin.Bytes > 0 {
 			p.endPin(pin)

@@ -305,3 +305,21 @@ func TestWhatAPinKeepsMakesNoWriteFull(t *testing.T) {
 	a.Commit()
 	a.expect(wire.VerdictYes, a.request(ops...))
 }
+
+// What it reads would have to be remembered, and the app has no room for that even without the copies.
+func TestAWriteThatCannotFitAnywayEndsNoPin(t *testing.T) {
+	const mib = 1 << 20
+	a, _, _, _ := twoArcs(t)
+	a.Become(txntest.ID(5), 4*mib+mib/2)
+	var gets []wire.Op
+	for i := range 4 {
+		a.do(put(a.NameIn(a.Context.Arc, i), strings.Repeat("v", mib)))
+		gets = append(gets, get(a.NameIn(a.Context.Arc, i)))
+	}
+	counter := add(a.NameIn(a.Context.Arc, 9), 1)
+	a.do(gets[0], gets[1], counter)
+	label := a.pin(1)
+	a.do(counter)
+	a.expect(wire.VerdictFull, a.request(append(gets, counter)...))
+	require.True(t, a.pinLasts(label))
+}

@@ -225,7 +225,7 @@ func (p *part) decide(atOnce bool) {
 		ops, failed = p.run(stamp, atOnce)
 	}
 	if failed.verdict == 0 {
-		failed = p.giveWay(p.checkRoom(ops, atOnce))
+		failed = p.giveWay(func() failure { return p.checkRoom(ops, atOnce) })
 	}
 	if failed.verdict != 0 || !atOnce {
 		p.undo()
