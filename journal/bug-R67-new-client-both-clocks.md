@@ -24,3 +24,9 @@ No fix exists while ids are forgotten and carry no date. Take a machine that is 
 Both read the same clocks and get the same messages, and the arc holds the same state, since it has forgotten the first id. The second must be served, or no command could name an id.
 Learning the ring's time first does not help: the machine can stop before that answer too. Refusing every client's first call only moves the resend to the app's retry, which comes after the sleep.
 `TestAResendByANewClientAppliesOnceIfItsClockIsFastAndBothStop` is marked as open.
+
+Asking for proof that the id is still remembered does not help either. In that history the resend is its client's first attempt, and a new id is not remembered any more than a forgotten one.
+
+**An arc that was ahead when last heard.** Its leap looked like a slow clock, and once its true time had passed the leap, that hid any sleep up to the leap's length. A result now counts for nothing if the voters' clocks
+have not kept up with it. `TestAResendAppliesOnceIfALeapWasUndoneLongAgoAndBothClocksStop` failed before. What is left is a sleep that is within about 20 minutes of the leap's length, which puts the voters just where a slow clock would have them:
+`TestAResendAppliesOnceIfASleepIsAsLongAsALeapThatWasUndone`, marked. Probes that always showed the arc's era would catch some of those, but not a leap that settled, which begins no era. That was not built.

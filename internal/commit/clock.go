@@ -39,6 +39,8 @@ type Call struct {
 	NewID bool
 	// Restores is whether it puts back keys that the app has held, and so may borrow the arcs' margins.
 	Restores bool
+	// Late, if set, is told now and then of each arc that has not answered.
+	Late func(courier.Progress)
 }
 
 // CallNow is a call that is being made.
@@ -149,13 +151,15 @@ func (c *arcClocks) hear(d *courier.Delivery, now Call) *reading {
 //
 // That they are ahead of the host's wall clock is put down to a slow clock only as far as the last result
 // showed one, and not if it has since been put forward, or may have been while the machine slept.
-// A result from a time that the arc has gone back on showed nothing.
+// A result from a time that the arc has gone back on showed nothing, nor did one that its voters have not kept up with.
 func (p *pace) noteJump(to, voters wire.Time, now Call) {
 	jump := span(now.wall, voters)
 	if p.time != 0 && to >= p.time.Add(-txn.MaxSkew) {
 		least := p.clock.Add(now.elapsed - p.at.elapsed)
 		if voters == p.time { // an arc that stands still shows its clocks only to a probe
 			voters = least
+		} else if voters < least.Add(-txn.MaxSkew) {
+			least = 0
 		}
 		jump = max(span(p.time.Add(p.at.ageAt(now)), to), span(max(now.wall, least), voters))
 	}

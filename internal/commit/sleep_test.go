@@ -211,3 +211,26 @@ func TestAnEarlierClientsSightingHidesNoSleep(t *testing.T) {
 		}), name)
 	}
 }
+
+// The arc's time has long since passed the leap, but is behind where a slow clock would have it.
+func TestAResendAppliesOnceIfALeapWasUndoneLongAgoAndBothClocksStop(t *testing.T) {
+	require.EqualValues(t, 1, resendAndSleep(t, leapUndone(5*time.Hour, 6*time.Hour)))
+}
+
+// After the sleep the arc's time is just where a slow clock would have it.
+func TestAResendAppliesOnceIfASleepIsAsLongAsALeapThatWasUndone(t *testing.T) {
+	if openbug.Fails(t, "R67") {
+		return
+	}
+	require.EqualValues(t, 1, resendAndSleep(t, leapUndone(3*time.Hour, 6*time.Hour)))
+}
+
+// leapUndone has the client last hear from an arc while its clocks are ahead.
+func leapUndone(by, ago time.Duration) func(*world, *Driver, wire.Op) {
+	return func(w *world, d *Driver, op wire.Op) {
+		w.arcs[0].wrong = by
+		w.await(d, wire.ID{8}, timeout, op)
+		w.arcs[0].wrong = 0
+		(&history{world: w}).busy(ago, time.Minute)
+	}
+}
