@@ -1,12 +1,14 @@
-# R175: a key that is locked across a cut is blamed on its sound arc
+# R175: a key that was locked across a cut was blamed on its sound arc
 
-**Open.** No fix has been tried.
+**How it showed.** The promise check's `ringlab sim scenarios/audit-healing.json --seed 430024` broke `serves`. A third of the peers were cut off for 39 s, and one app got no answer to 8 requests to a sound arc:
+"3 of 7 voters answered". All were for `member/12`, which a swap had locked 0.4 s before the cut took its other arc. Such a lock is documented. Nothing was lost.
 
-**How it showed.** `ringlab sim scenarios/audit-healing.json --seed 430024` breaks `serves`, at b38b735 and at 5925071. A third of the peers are cut off for 39 s, with one of an arc's seven voters.
-Of the other six, three only dial out, and one restarts. Every app is on the larger side. App 2 got no answer to any of its 8 requests to that arc: "3 of 7 voters answered" for reads, and 1 of 7 for a write.
-The other two apps were served in under a second, but for one read across arcs. The coordinator and its term never changed. Nothing was lost.
+**Cause.** Voters say nothing while a key is locked, so the client could not tell that from an arc that is out. `serves` did not know of such locks.
 
-**Cause.** Those requests were for `member/12`. A swap with `member/8`, in arc `0110*`, had locked it 0.4 s before the cut took that arc. Such a lock is documented, and lasts until the other arc serves.
-Two things are wrong: the error blames the sound arc, and `serves` does not know of such locks.
+**Fix.** A request that has used half of its time also reads a key of the arc that cannot exist (`client/witness.go`). If that is proved, the error says that the arc answers, and that a key may be locked.
+A write whose vote was put off says so too, where it used to claim that its attempt could not be sent.
+`serves` passes over a request if an unanswered transaction on one of its keys has another key whose arc was out both then and now. Such a request does not end a stall either.
 
-**Test.** `TestEveryAppIsServedByASoundArcThroughAWideCut` replays the seed.
+**Tests.** `TestALockAcrossACutIsNotBlamedOnItsSoundArc`, and five cases in `TestServes`, of which four must still break the promise. `TestEveryAppIsServedByASoundArcThroughAWideCut` replays the seed.
+
+**Cost.** One more read for a late request, and at most one at a time for each arc. None is sent if voters have said that they are overloaded or have no super-majority.

@@ -215,9 +215,12 @@ func (x *exporter) catchUp(ctx context.Context, from snapshot.Reader, cut []stri
 			r, err := from.Get(ctx, key)
 			x.mu.Lock()
 			defer x.mu.Unlock()
+			if err := x.keep(key, r, err); err != nil {
+				return err
+			}
 			done++
 			x.Progress(done, len(changed))
-			return x.keep(key, r, err)
+			return nil
 		})
 	}
 	stopped := ctx.Err()

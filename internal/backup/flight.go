@@ -2,17 +2,24 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 )
 
 // Requests that share a slow link all take as long as their sum, and would time out together.
 const (
 	flightBytes = 1 << 20
 	workers     = 32
+	// A size is only a guess, so work that times out is tried alone, up to triesAlone times.
+	triesAlone = 2
+	// drainTime lets what was still on its way to the others pass, before the last of those tries.
+	drainTime = ringcohort.DefaultTimeout
 )
 
 // flight works on up to workers keys at once, if they are small. The first error ends its context.
@@ -26,7 +33,7 @@ func newFlight(ctx context.Context) (flight, context.Context) {
 	return flight{group, semaphore.NewWeighted(flightBytes)}, ctx
 }
 
-// start waits for room for work that moves so many bytes.
+// start waits for room for work that moves about so many bytes. It may be run again if it ends unavailable.
 func (f flight) start(ctx context.Context, bytes int64, work func() error) {
 	share := min(max(bytes, flightBytes/workers), flightBytes)
 	if err := f.room.Acquire(ctx, share); err != nil {
@@ -34,9 +41,28 @@ func (f flight) start(ctx context.Context, bytes int64, work func() error) {
 		return
 	}
 	f.Go(func() error {
-		defer f.room.Release(share)
-		return work()
+		err := work()
+		f.room.Release(share)
+		if !mayBeCrowded(err) || f.room.Acquire(ctx, flightBytes) != nil {
+			return err
+		}
+		defer f.room.Release(flightBytes)
+		for try := 1; ctx.Err() == nil; try++ {
+			if err = work(); !mayBeCrowded(err) || try == triesAlone {
+				break
+			}
+			select {
+			case <-time.After(drainTime):
+			case <-ctx.Done():
+			}
+		}
+		return err
 	})
+}
+
+// mayBeCrowded leaves out a write of unknown outcome, which could land after its repeat.
+func mayBeCrowded(err error) bool {
+	return errors.Is(err, ringcohort.ErrUnavailable) && !errors.Is(err, client.ErrPinLost) && !stillBorrowing(err)
 }
 
 func bytesOf(r ringcohort.Result) int64 {

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
 
@@ -61,9 +60,6 @@ func TestLargeValuesAndListsCrossASlowLink(t *testing.T) {
 
 // A request's size is guessed from the file's value, or from the lists that were read before.
 func TestUnexpectedlyLargeValuesCrossASlowLink(t *testing.T) {
-	if openbug.Fails(t, "R223") {
-		return
-	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	lists := func(prefix string, itemBytes int) (file string) {
 		for i := range 32 {

@@ -48,8 +48,12 @@ func (p patient) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, er
 func (p patient) borrowing(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, error) {
 	for tries := 1; ; tries++ {
 		reply, err := p.Client.Do(ctx, t)
-		if !errors.Is(err, ringcohort.ErrUnavailable) || !strings.Contains(err.Error(), txn.StillBorrowing) || tries == loanTries {
+		if !stillBorrowing(err) || tries == loanTries {
 			return reply, err
 		}
 	}
+}
+
+func stillBorrowing(err error) bool {
+	return errors.Is(err, ringcohort.ErrUnavailable) && strings.Contains(err.Error(), txn.StillBorrowing)
 }

@@ -68,8 +68,7 @@ func (r *request) timedOut(p courier.Progress) {
 }
 
 func (c *Client) probe(o *outage) {
-	query := wire.Query{App: c.keys.app, Ops: []wire.Op{{Kind: wire.OpGet, Name: o.name}}}
-	o.probe = c.courier.Read(o.name.Position(c.keys.app), query, func(courier.Delivery) { c.endOutage(o) })
+	o.probe = c.courier.Read(o.name.Position(c.keys.app), absentQuery(c.keys.app, o.name), func(courier.Delivery) { c.endOutage(o) })
 	patience := o.patience
 	o.timer = c.host.After(patience, func() {
 		o.probe.Cancel()

@@ -91,6 +91,7 @@ func (r *request) watch(tries time.Duration) {
 
 func (r *request) look() {
 	p := r.errand.Progress()
+	r.late(p)
 	need := detourAfter
 	if p.Overloaded {
 		need *= 2
@@ -98,7 +99,7 @@ func (r *request) look() {
 	switch {
 	case r.left() <= 0:
 		r.timedOut(p)
-		r.fail(stuck(CodeUnavailable, p))
+		r.fail(r.stuck(CodeUnavailable, p))
 	case p.Located && !r.within(p.Arc):
 		r.spread()
 	case p.Located && p.Tries >= need && r.abandon == nil && r.client.detours[p.Arc] < maxDetours && r.client.courier.MayDetour():

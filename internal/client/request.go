@@ -170,7 +170,7 @@ func (r *request) commit() {
 	} else {
 		id = host.NewID(c.host)
 	}
-	r.call.Restores = r.restores
+	r.call.Restores, r.call.Late = r.restores, r.late
 	r.abandon = c.driver.RunSince(r.call, id, r.checks, r.ops, r.left(), r.committed)
 }
 
@@ -194,7 +194,7 @@ func (r *request) committed(outcome commit.Outcome) {
 	}
 	if p := outcome.Progress; p != nil {
 		r.timedOut(*p)
-		err = stuck(err.Code, *p)
+		err = r.stuck(err.Code, *p)
 		err.Message += " (" + harmless(outcome.Detail) + ")"
 	}
 	r.fail(err)

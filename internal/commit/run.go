@@ -45,6 +45,8 @@ type run struct {
 	attempts uint32
 	// doubt is whether an attempt may be in others' hands, and has no certified no.
 	doubt bool
+	// putOff is whether an arc has answered the last attempt with no vote yet.
+	putOff bool
 	// askedSettled is whether its arcs have been asked how far their times have settled.
 	askedSettled bool
 	// busyUntil is how long an arc's last "try again" explains a wait better than silence does.
@@ -78,6 +80,9 @@ func (r *run) watch() {
 	r.timer = r.host.After(min(r.left(), slowAfter), func() {
 		silent := r.silent()
 		r.health.suspect(silent)
+		for i := 0; i < len(silent) && r.call.Late != nil; i++ {
+			r.call.Late(silent[i])
+		}
 		if r.left() > 0 {
 			r.watch()
 		} else {
@@ -205,8 +210,12 @@ func (r *run) nextAttempt(d date) bool {
 }
 
 func (r *run) ask(signed wire.Signed) {
-	r.asked = r.host.Elapsed()
-	r.attempt = &attempt{signed: signed, positions: r.positions, busy: r.busy, observe: r.observe, ended: r.attemptEnded}
+	r.asked, r.putOff = r.host.Elapsed(), false
+	observe := func(d *courier.Delivery) {
+		r.putOff = r.putOff || resultOf(d).Verdict == wire.VerdictWait
+		r.observe(d)
+	}
+	r.attempt = &attempt{signed: signed, positions: r.positions, busy: r.busy, observe: observe, ended: r.attemptEnded}
 	r.attempt.start(r.host, r.post, r.attempt, r.positions)
 }
 
@@ -350,6 +359,8 @@ func (r *run) timeOut(silent []courier.Progress) {
 	} else if len(silent) > 0 {
 		outcome.Detail = "an arc did not answer before the timeout"
 		outcome.Progress = new(slices.MinFunc(silent, func(a, b courier.Progress) int { return (a.Answered - a.Need) - (b.Answered - b.Need) }))
+	} else if r.attempt != nil && r.putOff {
+		outcome.Detail = "a key may be locked by a transaction that waits for another arc; try again, or with a longer timeout"
 	}
 	if a := r.attempt; a != nil {
 		a.stop()

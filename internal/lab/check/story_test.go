@@ -33,6 +33,8 @@ var (
 type story struct {
 	*record.Record
 	calls []*call
+	// positions has those of the keys that do not lie at 0.
+	positions map[record.Key]ring.Position
 }
 
 func newStory(t testing.TB) *story {
@@ -196,7 +198,7 @@ func (s *story) finish() *record.Record {
 		for _, key := range keys {
 			if data := s.Scenario.Data[key.Data]; !seen[key] {
 				seen[key] = true
-				s.Keys = append(s.Keys, record.KeyInfo{Key: key, Name: fmt.Sprint(data.Name, key.N), Kind: data.Kind, Sampled: true})
+				s.Keys = append(s.Keys, record.KeyInfo{Key: key, Name: fmt.Sprint(data.Name, key.N), Kind: data.Kind, Position: s.positions[key], Sampled: true})
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 func TestNoMinorityAnswers(t *testing.T) {
@@ -99,7 +100,32 @@ func TestServes(t *testing.T) {
 		}
 	}
 	stall := refuse(5, 5)
+	// locker has y in an arc of peers 4 to 7, which is out from 10 s on.
+	locker := func(start float64, outcome record.Outcome, actions ...action) func(*story) {
+		return func(s *story) {
+			stall(s)
+			halves, upper := ring.Arc{}.Halves(), wire.Hash{9}
+			s.positions = map[record.Key]ring.Position{y: halves[1].Start}
+			for i := range s.Samples {
+				if sample := &s.Samples[i]; sample.Peer < 4 {
+					sample.Arcs[0].Arc = halves[0]
+				} else {
+					sample.Arcs = []record.Holding{{Arc: halves[1], Cohort: upper}}
+				}
+			}
+			for _, peer := range s.Peers[4:] {
+				s.Voters[upper] = append(s.Voters[upper], peer.ID)
+			}
+			s.strike(10, plan.Kill, 4, 5)
+			s.do(start, start+2, actions...).ends(outcome)
+		}
+	}
 	judge(t, "serves",
+		tale{"a lock that waits for an arc which is out", Held, locker(9, record.Unknown, put(x, 1, 1), put(y, 2, 1))},
+		tale{"its transaction was over before that", Broken, locker(5, record.Unknown, put(x, 1, 1), put(y, 2, 1))},
+		tale{"its transaction was answered", Broken, locker(9, record.CheckFailed, put(x, 1, 1), put(y, 2, 1))},
+		tale{"its transaction came later", Broken, locker(50, record.Unknown, put(x, 1, 1), put(y, 2, 1))},
+		tale{"its transaction only reads the key", Broken, locker(9, record.Unknown, got(x, 0, 0), put(y, 2, 1))},
 		tale{"five refusals over 20 s", Broken, stall},
 		tale{"four", Held, refuse(4, 10)},
 		tale{"under 20 s", Held, refuse(10, 2)},

@@ -13,9 +13,6 @@ import (
 
 func TestEveryAppIsServedByASoundArcThroughAWideCut(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "R175") {
-		return
-	}
 	replay(t, "audit-healing", 430024)
 }
 
