@@ -18,11 +18,36 @@ Terms are enough, since two histories part only where more than f voters restart
 **Tests.** `TestAVoterKeepsItsHistory…`, and `node/descent_test.go`, where each case has a control with no restore.
 
 **Cost.** A holder that cannot catch up by blocks takes one more round trip, and keeps the arc for as long as f or fewer of the later voters answer. In an arc of older rules it waits 3 s and goes on.
-Each holder stores up to 4,096 milestones for an arc, about 80 kB, and gets them from each voter after a copy. There are two new kinds of message.
+Each holder's ancestry has up to 4,096 milestones, about 80 kB, and it gets them from each voter after a copy. There are two new kinds of message.
 
-**Left open.** Milestones reach back about 2,000 terms that had blocks, which is some weeks in a busy arc. A holder that is older than that, or than its voters' upgrade, logs that it cannot tell and gives up its data.
-`TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm` shows it, and is marked. Keeping them all would cost each newcomer megabytes from every voter. A peer that left at a handoff keeps only a spare, and does not ask.
+## After 2,000 terms
 
-**What failed.** Keeping the data whenever the voters cannot tell was tried, and the marked test's run with no restore then leaves the holder out for good: past the milestones, the two look alike.
-Every phone that was off for some weeks would stay out of its arcs and keep deleted values. Reading the holder's epoch from the last eight links: they are skipped when sent, and would move the limit only to eight epochs. Comparing blocks' times is no proof, since time goes back after wrong clocks.
-Comparing keys' versions misses a key that the rival never had, which looks deleted. Setting the data aside whenever descent is unproved would copy an arc at every long sleep, warn of nothing, and keep deleted values past their time.
+**Showed.** Milestones reached back about 2,000 terms, which is some weeks in a busy arc. An older holder logged that nobody could tell, and gave up its data.
+
+**Fix.** Two parts, and neither works alone.
+
+- Milestones that leave the ancestry go to the arc's *past* (`blocklog.Past`), which holds 131,072. It is stored by arc, so handoffs move nothing, halves share it and spares keep it. Members fetch it in pages.
+- A holder whose last block is of rules 5 gives its copy up only when more than f voters show that block. "Cannot tell" no longer frees it.
+
+So where the record fails, the price is a holder that stays out ([R301](bug-R301-older-than-the-past.md)), and no longer a write.
+
+**Tests.** `TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm`, which was marked, and `node/past_test.go`. In 24 seeds of 40 quick wipes and crashes among 5 to 7 peers, no voter lost the oldest milestone and no sleeper stayed out.
+
+**Cost.** By arithmetic, at 100 terms a day: 1.5 MB for each year of an arc's age, which a first copy gets from every voter, so 28 MB with 19. It stops growing after about two years. It is outside the budget.
+
+## Left open
+
+Earlier releases kept no milestones. A holder whose last block is of rules 4 still gives up its data if nobody can tell, as it did in those releases. `TestAHolderKeepsAHistoryFromBeforeTheUpgrade` is marked.
+The record that would tell was never written, and refusing would strand every peer that slept through the upgrade. Restores after an arc's rules have risen are not affected. A peer that left at a handoff keeps only a spare, and does not ask.
+
+## What failed, or was not taken
+
+| Idea | Why not |
+|---|---|
+| Keeping the data whenever voters cannot tell, with no longer record | Tried. Every phone that was off for some weeks stayed out of its arcs |
+| Rejoining, with the old copy set aside | It needs room for the arc twice on every such phone. Erased within 16 hours it saves nothing, and kept longer it keeps deleted values on a connected peer. It would warn after every long sleep, so nobody would act on the one true warning |
+| A hash chain or an accumulator | The voters need the old links to prove anything from it, so it saves no storage |
+| Keeping only milestones at which more than f voters restarted, or the longest pauses | No block records such a restart, so the marks could be lost unseen, and the holder would still give up without proof |
+| Milestones in the arc's data, where a copy brings them once | It would add a write to every block, and a split would have to copy them all |
+| The holder's epoch in the last eight links | They are skipped when sent, and would move the limit only to eight epochs |
+| Comparing blocks' times, or keys' versions | Time goes back after wrong clocks. A key that the rival never had looks deleted |

@@ -14,7 +14,7 @@ import (
 // an earlier one. A holder therefore keeps the first and last block of each term. That tells any two histories
 // apart, since they part only where more than f voters restart, and those always open a term.
 
-// MaxMilestones is how many a holder keeps, which is some weeks' in a busy arc.
+// MaxMilestones is the most in an ancestry, which is some weeks' in a busy arc. Older ones go to the arc's Past.
 const MaxMilestones = 4096
 
 func milestoneOf(base wire.Base) wire.Milestone {
@@ -37,27 +37,36 @@ func (j *journal) milestones(disk kv.Reader) (ancestry wire.Ancestry) {
 	return ancestry
 }
 
-// merged keeps one milestone for each height, the earlier of those given.
-func merged(known []wire.Milestone, more ...wire.Milestone) []wire.Milestone {
+// Joined has one milestone for each height, the earlier of those given, lowest first.
+func Joined(known []wire.Milestone, more ...wire.Milestone) []wire.Milestone {
 	all := slices.Concat(known, more)
 	slices.SortStableFunc(all, func(a, b wire.Milestone) int { return cmp.Compare(a.Height, b.Height) })
-	all = slices.CompactFunc(all, func(a, b wire.Milestone) bool { return a.Height == b.Height })
+	return slices.CompactFunc(all, func(a, b wire.Milestone) bool { return a.Height == b.Height })
+}
+
+// merged is the newest of those that fit an ancestry.
+func merged(known []wire.Milestone, more ...wire.Milestone) []wire.Milestone {
+	all := Joined(known, more...)
 	return all[max(len(all)-MaxMilestones, 0):]
 }
 
 // noteMilestones gives what to store as a child of the root is committed.
-func (l *Log) noteMilestones(b *Block) []kv.Change {
+func (l *Log) noteMilestones(b *Block) (changes []kv.Change) {
 	first := l.root.Hash == l.cohort.ID
 	opens := first || b.Round.Term != l.root.Round.Term
 	if l.root.Heirs != nil || !opens && b.Heirs == nil { // the next epoch uses the heights after an ending again
 		return nil
 	}
 	ancestry := l.journal.milestones(l.disk)
+	if all := ancestry.Milestones; len(all)+3 > MaxMilestones { // two are added here, and Ancestry adds the base
+		changes, _ = PastOf(l.cohort).Add(l.disk, all[:len(all)/2])
+		ancestry.Milestones = all[len(all)/2:]
+	}
 	if opens && !first {
 		ancestry.Milestones = append(ancestry.Milestones, milestoneOf(l.root.Base(l.cohort.ID)))
 	}
 	ancestry.Milestones = merged(ancestry.Milestones, milestoneOf(b.Base(l.cohort.ID)))
-	return []kv.Change{l.journal.put(ancestryRecord, &ancestry)}
+	return append(changes, l.journal.put(ancestryRecord, &ancestry))
 }
 
 // Ancestry is that of a cohort's holder, up to its last committed block.

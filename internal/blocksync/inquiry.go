@@ -24,14 +24,16 @@ const (
 // Descent is what a cohort's voters say of a holder's last committed block.
 type Descent uint8
 
-// The verdicts. Each but Pending rests on more than f voters, or on the cohort's own record.
+// The verdicts. Extends and Diverges rest on more than f voters, or on the cohort's own record.
 const (
 	Pending Descent = iota
 	// Extends and Diverges say whether the block is in the cohort's past.
 	Extends
 	Diverges
-	// Forgotten means that too few can tell: the block is too old, or their release is.
-	Forgotten
+	// Unproved means that too few can tell, though the block's voters kept milestones.
+	Unproved
+	// Unrecorded means that too few can tell of a block whose voters may have kept none, being of an earlier release.
+	Unrecorded
 )
 
 // Inquirer is the peer that asks.
@@ -69,6 +71,13 @@ func (by Inquirer) Inquire(cohort *lineage.Cohort, from, to uint64, changed func
 
 // Close stops the asking.
 func (q *Inquiry) Close() { q.alarm.Close() }
+
+// Repeat forgets the answers, and asks again.
+func (q *Inquiry) Repeat() {
+	clear(q.answers)
+	q.deadline = 0
+	q.alarm.Within(0)
+}
 
 func (q *Inquiry) question(voter wire.Key) wire.AncestryAsk {
 	return wire.AncestryAsk{Cohort: q.Cohort.ID, Asker: q.Self, Voter: voter, From: q.from, To: q.to}
@@ -113,6 +122,9 @@ func (q *Inquiry) Hear(answer *wire.AncestryAnswer) {
 		slices.ContainsFunc(q.silent(), func(m wire.Member) bool { return m.ID == voter }) &&
 		q.Trust.Holds(identity.Claim{Key: voter, Digest: ancestryDigest(q.Trust, *answer), Signature: answer.Signature}) {
 		q.answers[voter] = answer.Milestones
+		if len(q.answers) == 2*q.Cohort.Faults()+1 { // a cut may just have ended, so the rest get their chance again
+			q.deadline = 0
+		}
 		q.note()
 	}
 }
@@ -159,8 +171,13 @@ func (q *Inquiry) Descent(held *lineage.Cohort, own []wire.Milestone) Descent {
 		return Diverges
 	case extends > q.Cohort.Faults():
 		return Extends
-	case q.waited(0) && (diverges == 0 || !q.Cohort.Pulls() || q.HeardMost()): // a denial does not lapse
-		return Forgotten
+	case held.Pulls():
+		if q.Over() {
+			return Unproved
+		}
+	case diverges == 0 && q.waited(0) && (q.HeardMost() || !q.Cohort.Pulls()), // those who would deny it may be cut off
+		q.HeardMost() && q.waited(lastWait):
+		return Unrecorded
 	}
 	return Pending
 }

@@ -21,7 +21,12 @@ func (n *Node) inquirer() blocksync.Inquirer {
 // completeAncestry has a holding that began from a copy learn what came before, so that the arc
 // remembers its past however its voters change.
 func (n *Node) completeAncestry(h *holding) {
-	if h.replica == nil || h.backfill != nil || !blocklog.Ancestry(n.Disk, h.cohort.ID).Partial {
+	if h.replica == nil {
+		return
+	}
+	n.askAgain(h)
+	n.fetchPast(h)
+	if h.backfill != nil || !blocklog.Ancestry(n.Disk, h.cohort.ID).Partial {
 		return
 	}
 	var stored uint64 // the voters whose answers are on the disk
@@ -31,6 +36,7 @@ func (n *Node) completeAncestry(h *holding) {
 		case q.HeardMost() || !q.Cohort.Pulls():
 			n.Disk.Write([]kv.Change{blocklog.Complete(n.Disk, h.cohort.ID, q.Agreed())})
 			h.stopBackfill()
+			n.fetchPast(h)
 		case q.Heard() != stored: // liars may have left much out, so the silent are still asked
 			stored = q.Heard()
 			n.Disk.Write([]kv.Change{blocklog.Supplement(n.Disk, h.cohort.ID, q.Agreed())})
@@ -60,6 +66,9 @@ func (n *Node) onAncestryAsk(from host.Sender, ask *wire.AncestryAsk) {
 			limit = blocklog.MaxMilestones
 		}
 		own := blocklog.Ancestry(n.Disk, h.cohort.ID).Milestones
+		if ask.From > 0 { // from 0 is a newcomer's first question, which gets the newest
+			own = blocklog.Joined(own, blocklog.PastOf(h.cohort.Cohort).Bearing(n.Disk, ask.From, ask.To, limit)...)
+		}
 		answer := blocksync.AnswerAncestry(n.Trust, n.Signer, ask, own, limit)
 		send := func() { roster.SendLong(n.Host, from.Addr, answer) }
 		if h.cohort.Seat(ask.Asker) >= 0 {
@@ -79,7 +88,7 @@ func (n *Node) onAncestryAnswer(from host.Sender, answer *wire.AncestryAnswer) {
 		}
 	default:
 		for _, h := range slices.Clone(n.holdings) {
-			for _, q := range append([]*blocksync.Inquiry{h.backfill, h.rollCall}, h.descent.inquiries...) {
+			for _, q := range append([]*blocksync.Inquiry{h.backfill, h.page, h.rollCall}, h.descent.inquiries...) {
 				if q != nil {
 					q.Hear(answer)
 				}

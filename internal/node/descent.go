@@ -13,7 +13,7 @@ import (
 // A holder that cannot reach a later state by blocks asks that state's voters whether its own last block
 // is in their past, before it gives anything up. If not, it keeps its data, leaves its seat empty and warns.
 // That is no halt, and nothing of it is stored: retired keys can make up such voters, so a checkpoint, a
-// restart or a later cohort has it ask again.
+// restart or a later cohort has it ask again. If too few can tell, it keeps its data too, and goes on asking.
 
 // descent is a holding's questions about its last committed block.
 type descent struct {
@@ -25,13 +25,15 @@ type descent struct {
 	// retry is set while the holding waits, and runs once it may give its data up.
 	retry    func()
 	disputed bool
+	// unproved is set once the voters have had their chance, and too few could tell.
+	unproved bool
 }
 
 func (d *descent) close() {
 	for _, q := range d.inquiries {
 		q.Close()
 	}
-	d.inquiries, d.retry = nil, nil
+	d.inquiries, d.retry, d.unproved = nil, nil, false
 }
 
 func (n *Node) lastTerm(h *holding) []wire.Milestone {
@@ -112,7 +114,12 @@ func (n *Node) judgeDescent(h *holding) (cleared bool) {
 		case blocksync.Diverges:
 			q.Close()
 			undecided = slices.DeleteFunc(undecided, func(id wire.Hash) bool { return id == q.Cohort.ID })
-		case blocksync.Forgotten:
+		case blocksync.Unproved:
+			if !d.unproved {
+				n.Log.Warn("too few voters can say whether the arc descends from this peer's copy, which it keeps", "arc", h.arc())
+			}
+			d.unproved = true
+		case blocksync.Unrecorded:
 			if h.forked() { // it has proof of two histories, and yields only to proof, which the silent may still give
 				continue
 			}
@@ -132,6 +139,22 @@ func (n *Node) judgeDescent(h *holding) (cleared bool) {
 		}
 	}
 	return false
+}
+
+// askAgain is for voters that were still getting the arc's past when they answered.
+func (n *Node) askAgain(h *holding) {
+	d := &h.descent
+	if !d.unproved {
+		return
+	}
+	if !d.disputed && !slices.Equal(d.own, n.lastTerm(h)) { // blocks have come after all
+		d.close()
+	}
+	for _, q := range d.inquiries {
+		if q.Descent(h.cohort.Cohort, d.own) == blocksync.Unproved {
+			q.Repeat()
+		}
+	}
 }
 
 // doubtRivals follows a new checkpoint, from which the cohorts that a holding has not followed must be proved again.

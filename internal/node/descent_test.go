@@ -27,8 +27,16 @@ type absence struct {
 
 // newAbsence stops the holder that pick chooses. With restore, every other home then goes back to before that write.
 func newAbsence(t *testing.T, seed uint64, peers int, restore bool, pick func(*world) *simring.Peer) *absence {
-	w := newWorld(t, simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(peers), Arcs: 1, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 64}})
+	w := newWorld(t, oneSmallArc(seed, peers))
 	w.Filter(nil)
+	return absenceFrom(w, restore, pick)
+}
+
+func oneSmallArc(seed uint64, peers int) simring.Config {
+	return simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(peers), Arcs: 1, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 64}}
+}
+
+func absenceFrom(w *world, restore bool, pick func(*world) *simring.Peer) *absence {
 	w.put("k", "old")
 	w.Run(3 * time.Second)
 	backups := map[*simring.Peer]*kv.Memory{}
@@ -276,12 +284,9 @@ func TestRetiredKeysCannotFeedASleeperBlocksThatItKeeps(t *testing.T) {
 	a.expectMovedOn()
 }
 
-// The others have changed term so often that they no longer know the holder's height.
+// The others have changed term so often that the holder's height has left their ancestry.
 func TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R32") {
-		return
-	}
 	a := newAbsence(t, 1, 4, true, lastVoter)
 	for range blocklog.MaxMilestones/2 + 10 {
 		a.Coordinator(0).Restart()

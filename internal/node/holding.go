@@ -29,6 +29,8 @@ type holding struct {
 	descent     descent
 	// backfill asks for the ancestry that a copy lacks.
 	backfill *blocksync.Inquiry
+	// page asks for some of the arc's older past.
+	page *blocksync.Inquiry
 	// rollCall asks the fellow voters that have not been seen to sign.
 	rollCall *blocksync.Inquiry
 	// invited is when enough voters last asked the peer to copy the arc, or when this was first looked at.
@@ -106,6 +108,7 @@ func (h *holding) stop() {
 func (h *holding) stopAsking() {
 	h.descent.close()
 	h.stopBackfill()
+	h.stopPaging()
 	h.stopRollCall()
 }
 

@@ -52,11 +52,10 @@ func TestAContradictedHolderOutwaitsALongCut(t *testing.T) {
 	require.True(t, warns(a.absent, "has two histories"))
 }
 
-// One voter denies every block, and the honest ones cannot tell.
+// One voter denies every block, and the honest ones cannot tell, having kept no milestones before their upgrade.
 func TestALiarsDenialHoldsNobodyBackOnceTheOthersHaveAnswered(t *testing.T) {
 	t.Parallel()
-	a := newAbsence(t, 1, 4, false, lastVoter)
-	a.Run(40 * time.Minute)
+	a := sleepThroughUpgrade(t, false)
 	liar := a.voters("k")[0]
 	liar.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
 		if answer, ok := m.(*wire.AncestryAnswer); ok {
@@ -66,7 +65,55 @@ func TestALiarsDenialHoldsNobodyBackOnceTheOthersHaveAnswered(t *testing.T) {
 	})
 	pleadIgnorance(a.voters("k")[1])
 	pleadIgnorance(a.voters("k")[2])
+	pleadIgnorance(a.voters("k")[3])
 	a.expectMovedOn()
+}
+
+// Two of the restored voters cannot tell, and all who would contradict the holder are out of its reach for an hour.
+func TestAHolderOutwaitsACutThatHidesEveryDenial(t *testing.T) {
+	t.Parallel()
+	for name, sleep := range map[string]func(*testing.T) *absence{
+		"under today's rules": func(t *testing.T) *absence {
+			a := newAbsence(t, 1, 4, true, lastVoter)
+			a.Run(40 * time.Minute)
+			return a
+		},
+		"from before an upgrade": func(t *testing.T) *absence { return sleepThroughUpgrade(t, true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := sleep(t)
+			unknowing, heardAt := a.voters("k")[:2], a.Elapsed()+time.Hour
+			pleadIgnorance(unknowing[0])
+			pleadIgnorance(unknowing[1])
+			a.Filter(func(from, _ *sim.Host, m wire.Message) bool {
+				_, answers := m.(*wire.AncestryAnswer)
+				return !answers || slices.Contains(simring.Hosts(unknowing...), from) || a.Elapsed() > heardAt
+			})
+			height := a.comeBack()
+			a.Run(time.Hour)
+			require.NotNil(t, a.absent.Holding(0))
+			require.Equal(t, height, a.absent.Holding(0).Height)
+			require.True(t, warns(a.absent, "has two histories") || warns(a.absent, "stays out of arc"))
+		})
+	}
+}
+
+// The arc is still on rules 4. One restored voter denies the holder's block, and the others are not heard for an hour.
+func TestADenialDoesNotLapseUnderOlderRules(t *testing.T) {
+	t.Parallel()
+	a := absenceFrom(onRules4(t, 4), true, lastVoter)
+	a.Run(40 * time.Minute)
+	prompt, heardAt := a.voters("k")[0], a.Elapsed()+time.Hour
+	a.Filter(func(from, _ *sim.Host, m wire.Message) bool {
+		_, answers := m.(*wire.AncestryAnswer)
+		_, report := m.(*wire.SeatReport)
+		return !report && (!answers || from == prompt.Host || a.Elapsed() > heardAt)
+	})
+	height := a.comeBack()
+	a.Run(time.Hour)
+	require.Equal(t, height, a.absent.Holding(0).Height)
+	require.True(t, warns(a.absent, "has two histories"))
 }
 
 // Two liars say at once that the arc has no past, and the newcomer hears only two others for a quarter of an hour.

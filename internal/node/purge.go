@@ -31,6 +31,7 @@ func (n *Node) turn(at ring.Position, gap time.Duration) []byte {
 }
 
 func (n *Node) purge() {
+	n.tidyPasts()
 	// Neighbours share arcs, so the position is hashed again to spread their turns.
 	at := ring.PositionOf([]byte(identity.Position(&n.Card).String()))
 	turn := kv.Change{Key: purgeKey, Value: n.turn(at, purgeGap)}

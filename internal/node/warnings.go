@@ -37,6 +37,10 @@ func (n *Node) warnings() []string {
 		} else if h.halted() {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s refuses its keys: the stewards have halted it, and must finish `ringcohort recover`", h.arc()))
+		} else if h.descent.unproved {
+			warnings = append(warnings, fmt.Sprintf(
+				"this peer stays out of arc %s: too few of its voters can say whether it still has the writes in this peer's copy. "+
+					"Check the network. If this lasts, and the stewards know of no homes that were restored from backups, stop the peer and delete its data/", h.arc()))
 		} else if h.lapsed() && n.Host.Elapsed() > startGrace {
 			warnings = append(warnings, n.lapseWarning(h))
 		} else if h.lacksRoom() {

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A holder gives its copy up only to voters that show its last block, however long it has been away.
+// So each member also gets the milestones that are older than its ancestry, a page at a time, oldest first.
+
+// pageRest is how many times as long as a page took the peer waits before the next, so that a slow line is mostly free.
+const pageRest = 4
+
+// fetchPast asks for the next page. An arc that has had few terms has none.
+func (n *Node) fetchPast(h *holding) {
+	if h.page != nil || !h.cohort.Has(n.self) || !h.cohort.Pulls() {
+		return
+	}
+	past, recent := blocklog.PastOf(h.cohort.Cohort), blocklog.Ancestry(n.Disk, h.cohort.ID).Milestones
+	if len(recent) < blocklog.MaxMilestones/4 {
+		return
+	}
+	fetched, to, began := past.Fetched(n.Disk), recent[0].Height, n.Host.Elapsed()
+	if to <= fetched || to == fetched+1 {
+		return
+	}
+	stored := false
+	h.page = n.inquirer().Inquire(h.cohort.Cohort, fetched+1, to, func() {
+		q := h.page
+		if stored || !q.Over() {
+			return
+		}
+		page, reached := unbroken(q.Agreed(), fetched), to
+		if len(page) > 0 {
+			reached = page[len(page)-1].Height
+		}
+		if !q.HeardMost() && (len(page) == 0 || !follows(fetched, page[0])) {
+			return // liars may have left some out, so the silent are still asked
+		}
+		changes, full := past.Add(n.Disk, page)
+		n.Disk.Write(append(changes, past.NoteFetched(reached)))
+		q.Close()
+		stored = true
+		n.Host.After(pageRest*(n.Host.Elapsed()-began), func() {
+			if h.page != q {
+				return
+			}
+			h.page = nil
+			if !full && len(page) >= blocklog.MaxMilestones/2 { // or a captured arc could keep the peer busy; the rest waits for upkeep
+				n.fetchPast(h)
+			}
+		})
+	})
+}
+
+// follows reports whether no milestone is missing between a height that has one, and m.
+func follows(height uint64, m wire.Milestone) bool { return m.Since <= height || m.Height == height+1 }
+
+// unbroken is the milestones above a height, up to the first that some are missing before.
+func unbroken(milestones []wire.Milestone, above uint64) []wire.Milestone {
+	run := slices.DeleteFunc(blocklog.Joined(milestones), func(m wire.Milestone) bool { return m.Height <= above })
+	for i := 1; i < len(run); i++ {
+		if !follows(run[i-1].Height, run[i]) {
+			return run[:i]
+		}
+	}
+	return run
+}
+
+func (h *holding) stopPaging() {
+	if h.page != nil {
+		h.page.Close()
+		h.page = nil
+	}
+}
+
+// tidyPasts deletes those of arcs of which the peer keeps no part.
+func (n *Node) tidyPasts() {
+	for _, past := range blocklog.Pasts(n.Disk) {
+		held := n.holdingWhere(func(h *holding) bool { return past.Includes(blocklog.PastOf(h.cohort.Cohort)) }) != nil
+		if !held && !slices.ContainsFunc(n.leftovers, func(record *wire.Holding) bool {
+			return past.Includes(blocklog.Past{Arc: record.Arc.Arc, Generation: record.Lineage.Cohort.Generation})
+		}) {
+			n.Disk.Write(nil, past.Records())
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# R301: a holder that is older than its arc's past stays out (open)
+
+**Found** by the author of [R32's fix](bug-R32-backups-of-an-earlier-epoch.md#after-2000-terms), whose price it is.
+
+**Shows.** Nothing was restored, but f or fewer voters remember the holder's last block. It keeps its copy, deleted values included, and warns until its `data/` is deleted. It loses nothing and answers nothing wrongly.
+
+That takes about 65,000 terms, or a past that was lost: most voters were replaced before they had fetched it, or liars withheld it while other voters lacked it too.
+
+**Why it stays.** The holder gets the same answers as one that has the only copy of saved writes. Any bounded record ends somewhere, and an unbounded one would let a captured arc fill disks.
+
+**Test.** `TestASleeperThatIsOlderThanTheArcsPastRejoins`, which is marked.
