@@ -4,7 +4,7 @@
 
 **Cause.** Nothing in such a file, and nothing at a known place on the ring, depends on the secret.
 
-**Fix.** A client with such a file sends no request that names a key until stored keys have borne the file out (`client/vetting.go`, `evidence.go`). It scans from the request's own position, and halves what is left into at most 32 stretches, so that a silent arc holds up only itself. A limited device lists its groups instead. One readable key proves the blinding secret, and a sealing secret is proved by a key that it opens or by the record of rekeys. Since any device can leave junk, a file is refused only after the whole app has been seen. Scans and deletes by blinded name do not wait, so junk can be cleared.
+**Fix.** A client with such a file sends no request that names a key until stored keys have borne the file out (`client/vetting.go`, `evidence.go`). It scans from the request's own position, and halves what is left into at most 32 stretches, so that a silent arc holds up only itself. A limited device lists its groups instead. One readable key proves the blinding secret, and a sealing secret is proved by a key that it opens or by the record of rekeys. Since any device can leave junk, a file is refused only after the whole app has been seen. Scans and deletes by blinded name did not wait, which [lost data](bug-R311-replace-with-a-mistyped-file.md).
 
 `device` and `rekey` used to add a checksum to whatever secrets they were given, which would have hidden a slip for good. Now only new secrets get one, and `accept` adds it after the same check.
 

@@ -9,9 +9,9 @@ A later reading added that one request with a short timeout ended the search for
 
 | Request | Waits for |
 |---|---|
-| a read or a listing | any key that the file can read, or the record of rekeys. A limited device's card already bears out its names |
-| a write | a key that is sealed with the secret that will seal this write, or the record of that secret |
-| `accept` | both, and the newest secret |
+| a read, a listing or a scan | any key that the file can read. A limited device's card already bears out its names |
+| a write | that, and a key that has the secret which will seal this write, or the record of that secret |
+| `accept` | all that, and the newest secret |
 
 Each is also served once every key has been seen and none tells against the file. The search begins at the request's own keys, so one that exists usually ends it in one read.
 It goes on for ten minutes after a request has given up, for the sake of a retry. A write is vetted after it has asked whether the old key is revoked, and sealed again if the search hears so.
@@ -26,5 +26,7 @@ Four cases of R200's tests demanded service with no proof, which is this bug. Th
 - for a write, if nothing has yet been sealed with a rekeyed file's secret and it cannot read a record of it, until all of its keys have been read.
 
 `accept --secrets-compared` is the way out: it gives the file a checksum on its owner's word.
+
+**What failed.** The first version took the record of rekeys alone as proof. But an earlier release's `accept` leaves one for a mistyped file too: `TestAMistypedFilesOwnRecordOfRekeysProvesNothing`.
 
 **What no check can do.** Any secrets suit an app with no keys, or a limited device whose groups have none.

@@ -139,3 +139,15 @@ func TestAWrongPredecessorIsNoticed(t *testing.T) {
 	_, err = client.ParseApp(bytes.Replace(text, []byte("abcdef123456"), []byte("abcdef123457"), 1))
 	require.ErrorContains(t, err, "checksum")
 }
+
+// To such a file every key looks like junk, which --replace deletes.
+func TestAMistypedFileWithNoChecksumReplacesNothing(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put member/ada Ada --app app.json --timeout 30s")
+	t.run("export --out backup.jsonl --app app.json --timeout 30s")
+	for _, member := range []string{"secret", "blinding_secret"} {
+		mistypeOld(t, member)
+		t.refused("import backup.jsonl --replace --app copy.json --timeout 30s", "secrets may be wrong")
+	}
+	assert.Contains(t, t.run("get member/ada --app app.json --timeout 30s"), "Ada")
+}

@@ -67,14 +67,15 @@ func (c *acceptCommand) acceptApp(admission *peer.Admission) error {
 	if err := steward.AcceptApp(app, admission); err != nil {
 		return err
 	}
+	if unused || c.SecretsCompared {
+		client.Vouch(app)
+	}
 	if len(app.Sealing) > 1 {
 		if err := c.claimSealing(context.Background(), app); err != nil {
 			return fmt.Errorf("%s was not changed: %w", c.App, err)
 		}
 	}
-	if unused || c.SecretsCompared {
-		client.Vouch(app)
-	} else if app.Checksum == "" {
+	if app.Checksum == "" {
 		if err := c.vouch(context.Background(), app); err != nil {
 			return fmt.Errorf("%s was not changed: %w", c.App, err)
 		}

@@ -142,7 +142,7 @@ func (c *Client) do(txn Txn, newID bool, timeout time.Duration, done func(Reply,
 	if err := req.hopeless(); err != nil {
 		return later(c, done, err)
 	}
-	req.done, req.call, req.usesSecrets = done, call, usesSecrets(&txn)
+	req.done, req.call = done, call
 	c.pending, c.pendingBytes = c.pending+1, c.pendingBytes+req.bytes
 	req.deadline = c.host.Elapsed() + timeout
 	req.start()

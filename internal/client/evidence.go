@@ -1,8 +1,6 @@
 package client
 
 import (
-	"slices"
-
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -37,15 +35,15 @@ func (e *evidence) add(listed *wire.Listed) {
 	}
 }
 
-// proves goes by the sealing secrets, since whatever bears one out was stored under a name of the blinding secret's.
+// proves does not take the record of rekeys alone, which a mistyped file may have left under a name of its own.
 func (e *evidence) proves(needs reliance) bool {
 	switch needs {
 	case onNames:
-		return e.carded || slices.Contains(e.right[:], true)
+		return e.carded || e.readable > 0
 	case onSealing:
-		return e.right[e.keys.sealing]
+		return e.readable > 0 && e.right[e.keys.sealing]
 	default:
-		return e.readable > 0 && e.right[e.keys.sealing] && e.right[e.keys.newest]
+		return e.proves(onSealing) && e.right[e.keys.newest]
 	}
 }
 
@@ -56,5 +54,5 @@ func (e *evidence) refusal() *Error {
 		return nil
 	}
 	return Errorf(CodeDenied, "nothing was sent: this app file has no checksum and cannot read the app's stored keys, so one of its secrets may be wrong. "+
-		"Compare it with another copy")
+		"Compare it with another copy. If they match, `ringcohort accept --secrets-compared` gives it a checksum")
 }

@@ -51,7 +51,7 @@ func (c *Client) List(group, after string, limit int, timeout time.Duration, don
 		return later(c, done, err)
 	}
 	from.after.Group = id
-	return c.vetList(cursor{from.after.Position(c.keys.app), from.after}, limit, timeout, done)
+	return c.vetPage(cursor{from.after.Position(c.keys.app), from.after}, wire.Op{Kind: wire.OpList}, limit, timeout, done)
 }
 
 // Scan reads a page of all the app's keys.
@@ -65,7 +65,7 @@ func (c *Client) ScanPinned(pins Pins, after string, limit int, timeout time.Dur
 	if err = cmp.Or(err, c.permit("a scan of the whole app", wire.ID{}, false)); err != nil {
 		return later(c, done, err)
 	}
-	return c.page(from, wire.Op{Kind: wire.OpScan, Item: uint64(from.at), Label: pins.label(from.at)}, limit, timeout, done)
+	return c.vetPage(from, wire.Op{Kind: wire.OpScan, Item: uint64(from.at), Label: pins.label(from.at)}, limit, timeout, done)
 }
 
 func (c *Client) page(from cursor, op wire.Op, limit int, timeout time.Duration, done func(Page, error)) (cancel func()) {

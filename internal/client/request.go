@@ -18,7 +18,6 @@ type request struct {
 	// id is empty unless the request writes.
 	id               string
 	writes, restores bool
-	usesSecrets      bool
 	bytes            int
 	checks           []wire.Check
 	ops              []wire.Op

@@ -67,6 +67,7 @@ func TestASoundOldFileIsServedWhileOtherArcsAreOut(t *testing.T) {
 	t.Run("only the record of rekeys has the secret that seals", func(t *testing.T) {
 		r := ringOfSixteenArcs(t)
 		app := r.NewApp("club")
+		require.NoError(t, app.Put("ada", "Ada"))
 		rekeyed := rekeyedFile(app.File)
 		_, err := app.Do(client.Op{Kind: client.OpAdd, Blinded: rekeyed.SealingRecord(), Amount: rekeyed.Sealing[1].Fingerprint()})
 		require.NoError(t, err)

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// A file with no checksum may be mistyped, so no request that names a key is sent until the app's
+// A file with no checksum may be mistyped, so no request is sent until the app's
 // stored keys have borne out the secrets that it rests on, or all of them have been seen. One readable
 // key usually does. Any device can leave junk, so a file is refused only when every key has been seen.
 //
@@ -246,18 +246,15 @@ func (v *vetting) release(refusal *Error, which func(*vetted) bool) {
 	v.waiting = slices.DeleteFunc(v.waiting, func(w *vetted) bool { return w.done == nil })
 }
 
-// usesSecrets is false for blinded names, which owe nothing to the file, and clear junk away.
-func usesSecrets(txn *Txn) bool {
-	return len(txn.Checks) > 0 || slices.ContainsFunc(txn.Ops, func(op Op) bool { return op.Blinded == "" || op.hasValue() })
-}
-
 // vet admits a request once its file may be used for it.
 func (r *request) vet() {
 	c, needs := r.client, onNames
-	if r.writes {
+	// A delete by blinded name rests on the secrets too, since they are what made the key look like junk.
+	// The record of rekeys is what bears a new secret out, so it cannot wait for that.
+	if r.writes && slices.ContainsFunc(r.ops, func(op wire.Op) bool { return op.Name != c.keys.sealingRecord }) {
 		needs = onSealing
 	}
-	if !r.usesSecrets || !c.vetting.lacks(needs) {
+	if !c.vetting.lacks(needs) {
 		r.admit()
 		return
 	}
@@ -281,14 +278,18 @@ func (r *request) vet() {
 	})
 }
 
-// vetList reads a page of a group once the file may be used.
-func (c *Client) vetList(from cursor, limit int, timeout time.Duration, done func(Page, error)) (cancel func()) {
-	op, deadline := wire.Op{Kind: wire.OpList}, c.host.Elapsed()+timeout
+// vetPage reads a page once the file may be used.
+func (c *Client) vetPage(from cursor, op wire.Op, limit int, timeout time.Duration, done func(Page, error)) (cancel func()) {
+	deadline := c.host.Elapsed() + timeout
 	if !c.vetting.lacks(onNames) {
 		return c.page(from, op, limit, timeout, done)
 	}
+	var names []wire.Name
+	if op.Kind == wire.OpList {
+		names = append(names, from.after)
+	}
 	var stop func()
-	stop = c.vetting.await(onNames, []wire.Name{from.after}, timeout, func(refusal *Error) {
+	stop = c.vetting.await(onNames, names, timeout, func(refusal *Error) {
 		if refusal != nil {
 			done(Page{}, refusal)
 			return

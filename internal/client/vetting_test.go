@@ -130,3 +130,30 @@ func TestASilentArcHoldsAThoroughCheckUpOnlyIfNoOtherHasAKey(t *testing.T) {
 	_, err = wrong.Do(getOp(high))
 	require.ErrorIs(t, err, errDenied)
 }
+
+// The first secret bears the file's names out, so its scan is served, and shows a sound key as junk.
+func TestASlipInTheNewestSecretDeletesNothingAsJunk(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	app := r.NewApp("club")
+	require.NoError(t, app.Put("{members}ada", "Ada"))
+	rekeyed := rekeyedFile(app.File)
+	require.NoError(t, r.Connect(rekeyed, sim.HostConfig{}).Put("{members}bo", "Bo"))
+	wrong := oldFile(r, rekeyed, slipInSealing)
+	page, err := listOf(r, wrong, "members")
+	require.NoError(t, err)
+	_, err = wrong.Do(client.Op{Kind: client.OpDelete, Blinded: page.Unreadable[0].Blinded})
+	require.ErrorIs(t, err, errDenied)
+}
+
+// An earlier release's `accept` left such a record without asking whether the file could read anything.
+func TestAMistypedFilesOwnRecordOfRekeysProvesNothing(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	app := r.NewApp("club")
+	require.NoError(t, app.Put("ada", "Ada"))
+	slipped := rekeyedFile(app.File)
+	slipInBlinding(slipped)
+	_, err := r.Connect(slipped, sim.HostConfig{}).Do(client.Op{Kind: client.OpAdd, Blinded: slipped.SealingRecord(), Amount: slipped.Sealing[1].Fingerprint()})
+	require.NoError(t, err)
+	_, err = oldFile(r, slipped, nil).Do(getOp("ada"))
+	require.ErrorIs(t, err, errDenied)
+}
