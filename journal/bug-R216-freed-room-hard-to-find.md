@@ -12,4 +12,4 @@ That alone left too many of the last writes timing out, so a search now has 64 e
 
 **Test.** `TestOneListCanUseMostOfAQuotaAndThenAnother`. Over four seeds the first list took 78 to 80%, and the second 79 to 81%.
 
-**Cost.** The last of the room is slow to gather. Of the second list's 130 or so writes, 4 to 10 were `unavailable` first. The test allows ten, and its own seed needs all of them.
+**Cost.** The last of the room is slow to gather. Of the second list's 130 or so writes, 4 to 10 were `unavailable` first. The test allows ten, and its own seed needed all of them until [R333](bug-R333-last-room-slow-to-find.md).

@@ -21,6 +21,10 @@ const (
 	maxMisses = 128
 	// tellingMisses make a write `full` at its timeout. Fewer leave that open.
 	tellingMisses = maxMisses / 4
+	// A driver remembers up to maxDrawn arcs that it has drawn on, and asks the others first. Otherwise nine asks
+	// in ten miss by the time the last tenth is left. After staleMisses in a row it trusts that memory no more.
+	maxDrawn    = 1 << 14
+	staleMisses = tellingMisses / 2
 	// Lenders lie at random, so these leave about one arc in 55 without any.
 	lendersPerArc = 4
 	leastLenders  = 64
@@ -53,6 +57,8 @@ type search struct {
 	errands, misses              int
 	// spare are the lenders that answered while others' loans, which may yet fail, covered all that is wanted.
 	spare []wire.ID
+	// later are the lenders whose arcs the driver has drawn on already. They are asked last.
+	later []wire.ID
 	// spent are the borrowers that have been found to have nothing to repay with.
 	spent []wire.ID
 	// had is the bytes that the arc had left at first, and gained the parts that have come.
@@ -60,6 +66,11 @@ type search struct {
 	ended       bool
 	// passing is whether another arc has room that remembered requests take up for now.
 	passing bool
+	// unsure is whether an arc that may have room has not said, as when it is out. The quota may then not be full.
+	unsure bool
+	// begun counts its requests, and awaited are the numbers of those that have no outcome yet.
+	begun   int
+	awaited []int
 }
 
 // borrow looks for room for a run, and then calls its borrowed.
@@ -70,8 +81,12 @@ func (d *Driver) borrow(r *run, arc ring.Arc, bytes int64) {
 	}
 	s := &search{Driver: d, arc: arc, first: r, waiting: []*run{r}, lenders: max(leastLenders, uint64(lendersPerArc)<<min(arc.Depth, 32))}
 	most := callShares*(s.share()+txn.PartsOf(&d.grant.Card, bytes)+1) - r.moved[arc]
-	if most <= 0 {
+	switch {
+	case most <= 0 && r.triedRoom:
 		r.turnAway(Unavailable, txn.StillBorrowing)
+		return
+	case most <= 0: // it may have overtaken the resolution of its last loan
+		r.borrowed(s, true)
 		return
 	}
 	s.next, s.stride = d.host.Rand().Uint64(), d.host.Rand().Uint64()|1
@@ -88,18 +103,20 @@ func (s *search) begin(bytes, most int64) {
 		if o.Code == Committed {
 			room = o.Results[0]
 		}
-		switch later := o.Code == Unavailable || !room.More && room.Item != 0; {
+		switch later := undecided(o); {
 		case later && len(s.waiting) > 0:
 			s.host.After(askAgain, func() { s.begin(bytes, most) })
 		case !room.More || room.Number >= bytes && !slices.ContainsFunc(s.waiting, func(r *run) bool { return r.triedRoom }):
 			s.end(room.More)
 		default:
-			// A quarter of a share more spares the next writes a search.
+			// The loans' own records need room too. A quarter of a share more spares the next writes a search.
 			lacks := bytes
 			if room.Number < bytes {
 				lacks -= max(room.Number, -1<<62)
 			}
-			s.wanted, s.errands = min(txn.PartsOf(&s.grant.Card, lacks)+1+s.share()/4, most), 1
+			parts := txn.PartsOf(&s.grant.Card, lacks) + 1
+			records := txn.PartsOf(&s.grant.Card, parts/max(s.share(), 1)*leastLoan)
+			s.wanted, s.errands = min(parts+records+s.share()/4, most), 1
 			s.had = room.Number
 			s.goOn(int(min(s.wanted/max(s.share(), 1), maxErrands)) + 1)
 			s.consider(s.group, room)
@@ -120,16 +137,31 @@ func (s *search) do(ops []wire.Op, timeout time.Duration, done func(Outcome)) {
 	if s.margin {
 		ops = txn.WithMargin(ops)
 	}
+	number := s.begun
+	s.begun, s.awaited = number+1, append(s.awaited, number)
 	s.RunSince(call, host.NewID(s.host), nil, ops, timeout, func(o Outcome) {
+		s.awaited = slices.DeleteFunc(s.awaited, func(n int) bool { return n == number })
 		if !s.ended {
 			done(o)
 		}
 	})
 }
 
+// undecided reports whether an arc has yet to say what room it has, or whether it lends.
+func undecided(o Outcome) bool {
+	return o.Code == Unavailable || o.Code == Unknown || o.Code == Committed && len(o.Results) == 1 && !o.Results[0].More && o.Results[0].Item != 0
+}
+
+// foundNone reports whether a search that is cut short has shown that the quota is used. The first lenders
+// must all have answered, or the quick refusals of some would speak for those that are out.
+func (s *search) foundNone() bool {
+	return s.gained == 0 && s.misses >= tellingMisses && !s.unsure && (len(s.awaited) == 0 || s.awaited[0] > tellingMisses)
+}
+
 // ask gives a zero result if there is no answer.
 func (s *search) ask(group wire.ID, done func(wire.OpResult)) {
 	s.do(txn.AskRoom(group), askTime, func(o Outcome) {
+		s.unsure = s.unsure || undecided(o)
 		if o.Code == Committed {
 			s.passing = s.passing || o.Results[0].Version > leastLoan && !s.holds(group)
 			done(o.Results[0])
@@ -152,7 +184,7 @@ func (s *search) goOn(more int) {
 	}
 	switch {
 	case s.errands == 0 && s.gained == 0 && !s.margin && slices.ContainsFunc(s.waiting, func(r *run) bool { return r.call.Restores }):
-		s.margin, s.tried, s.misses, s.spent = true, 0, 0, nil
+		s.margin, s.tried, s.misses, s.spent, s.later = true, 0, 0, nil, nil
 		s.goOn(2)
 	case s.errands == 0 && s.gained == 0 && len(s.waiting) > 0:
 		// The lenders may have had nothing because other clients were borrowing it for this arc.
@@ -168,10 +200,28 @@ func (s *search) nextLender() (lender wire.ID, ok bool) {
 		lender, s.spare = s.spare[0], s.spare[1:]
 		return lender, true
 	}
-	copy(lender[:], "lender")
-	binary.BigEndian.PutUint64(lender[8:], s.next%s.lenders)
-	s.next, s.tried = s.next+s.stride, s.tried+1
-	return lender, s.tried <= s.lenders
+	if s.misses >= staleMisses {
+		clear(s.drawn)
+	}
+	for copy(lender[:], "lender"); s.tried < s.lenders; {
+		binary.BigEndian.PutUint64(lender[8:], s.next%s.lenders)
+		s.next, s.tried = s.next+s.stride, s.tried+1
+		if !s.drawn[s.stretchOf(lender)] {
+			return lender, true
+		}
+		s.later = append(s.later, lender)
+	}
+	clear(s.drawn)
+	if len(s.later) == 0 {
+		return lender, false
+	}
+	lender, s.later = s.later[0], s.later[1:]
+	return lender, true
+}
+
+// stretchOf is a lender's arc, if that is as wide as the borrower's.
+func (s *search) stretchOf(lender wire.ID) ring.Arc {
+	return ring.ArcAt(wire.Name{Group: lender}.Position(s.grant.Card.App), s.arc.Depth)
 }
 
 // spares ends the errand to a lender that is not needed yet, and reports whether it did.
@@ -179,6 +229,7 @@ func (s *search) spares(lender wire.ID) bool {
 	if s.wanted > 0 {
 		return false
 	}
+	delete(s.drawn, s.stretchOf(lender))
 	s.errands, s.spare = s.errands-1, append(s.spare, lender)
 	s.goOn(0)
 	return true
@@ -201,6 +252,10 @@ func (s *search) consider(lender wire.ID, room wire.OpResult) {
 	if s.spares(lender) {
 		return
 	}
+	if len(s.drawn) >= maxDrawn {
+		clear(s.drawn)
+	}
+	s.drawn[s.stretchOf(lender)] = true
 	if parts := s.offered(room, txn.WholeQuota); parts > 0 && !s.holds(lender) {
 		s.move(parts, lender, s.group)
 		return
@@ -233,7 +288,7 @@ func (s *search) consider(lender wire.ID, room wire.OpResult) {
 func (s *search) move(parts int64, path ...wire.ID) {
 	s.wanted, s.moving = s.wanted-parts, s.moving+parts
 	s.do(txn.Lend(path[0], path[1], parts), lendTime, func(o Outcome) {
-		s.moving -= parts
+		s.moving, s.unsure = s.moving-parts, s.unsure || undecided(o)
 		if o.Code != Committed || len(path) > 2 {
 			s.wanted += parts
 		}

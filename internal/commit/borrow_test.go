@@ -3,6 +3,7 @@ package commit
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,7 +36,11 @@ func (w *world) fill(d *Driver, item int, name func(i int) wire.Name) (saved int
 			continue
 		}
 		if outcome.Code != Committed {
-			require.Equal(w.T, Full, outcome.Code, outcome.Detail)
+			want := Full
+			if slices.ContainsFunc(w.arcs, func(a *worldArc) bool { return a.out }) {
+				want = Unavailable // that arc may have room
+			}
+			require.Equal(w.T, want, outcome.Code, outcome.Detail)
 			return saved
 		}
 		saved += item

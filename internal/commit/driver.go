@@ -30,6 +30,8 @@ type Driver struct {
 	health    arcHealth
 	busy      busyKeys
 	searches  map[ring.Arc]*search
+	// drawn has the arcs whose room its searches have taken, or that had none.
+	drawn map[ring.Arc]bool
 }
 
 // NewDriver makes a driver that signs as the holder of grant.
@@ -38,7 +40,7 @@ func NewDriver(h host.Host, c *courier.Courier, t *identity.Trust, signer identi
 }
 
 func newDriver(h host.Host, p post, t *identity.Trust, signer identity.Signer, grant *wire.Grant) *Driver {
-	d := &Driver{host: h, post: p, trust: t, signer: signer, grant: grant, clock: arcClocks{readings: map[ring.Arc]*reading{}, recalled: map[ring.Arc]pace{}}, health: newArcHealth(h), busy: busyKeys{}, searches: map[ring.Arc]*search{}}
+	d := &Driver{host: h, post: p, trust: t, signer: signer, grant: grant, clock: arcClocks{readings: map[ring.Arc]*reading{}, recalled: map[ring.Arc]pace{}}, health: newArcHealth(h), busy: busyKeys{}, searches: map[ring.Arc]*search{}, drawn: map[ring.Arc]bool{}}
 	d.flush = host.NewAlarm(h, d.sign)
 	return d
 }

@@ -225,3 +225,46 @@ func TestOnlyArcsOnRules5TakePartInLoans(t *testing.T) {
 	w.pass(time.Minute)
 	require.Zero(t, w.intents())
 }
+
+// The arcs that answer have lent all that they can, and the rest of the quota lies in those that are out.
+func TestSilentLendersAreNotTakenForAFullQuota(t *testing.T) {
+	for _, out := range []int{1, 3} {
+		w := quotaWorld(t, 2, 8_000_000)
+		name := w.NameIn(w.arcs[0].Context.Arc, 0)
+		for _, a := range w.arcs[4-out:] {
+			a.out = true
+		}
+		d, op := w.newDriver(), appendTo(name, 200_000)
+		outcome := Outcome{Code: Committed}
+		for outcome.Code == Committed {
+			outcome = w.await(d, host.NewID(w), 6*timeout, op)
+		}
+		require.Equal(t, Unavailable, outcome.Code, outcome.Detail)
+		for wait := time.Second; wait < 2*timeout; wait += wait / 4 {
+			require.Equal(t, Unavailable, w.await(w.newDriver(), host.NewID(w), wait, op).Code, "%d out, %v", out, wait)
+		}
+		for _, a := range w.arcs {
+			a.out = false
+		}
+		require.Equal(t, Committed, w.await(d, host.NewID(w), timeout, op).Code)
+	}
+}
+
+// It has seen one half of the arcs run out, and another client has used the rest. Then its own list is deleted.
+func TestAClientFindsRoomWhereItOnceFoundNone(t *testing.T) {
+	const quota, item = 16_000_000, 400_000
+	w := quotaWorld(t, 9, quota)
+	d, name := w.newDriver(), func(arc int) wire.Name { return w.NameIn(w.arcs[arc].Context.Arc, 0) }
+	first, second, third := name(0), name(1), name(2)
+	for range quota / item * 2 / 5 {
+		require.Equal(t, Committed, w.await(d, host.NewID(w), timeout, appendTo(first, item)).Code)
+	}
+	w.fill(w.newDriver(), item/4, func(int) wire.Name { return second })
+	require.Equal(t, Committed, w.await(d, host.NewID(w), timeout, wire.Op{Kind: wire.OpDelete, Name: first}).Code)
+	for range 100 { // its items are swept
+		w.arcs[0].Commit()
+	}
+	w.pass(time.Minute)
+	outcome := w.await(d, host.NewID(w), 2*timeout, appendTo(third, item))
+	require.Equal(t, Committed, outcome.Code, outcome.Detail)
+}

@@ -285,9 +285,12 @@ func (r *run) borrowed(s *search, roomy bool) {
 
 // failFull says whether waiting may help, which the arc that refused cannot know.
 func (r *run) failFull(s *search) {
-	if s.passing {
+	switch {
+	case s.unsure:
+		r.turnAway(Unavailable, "the key's arc needs more of the app's quota, and an arc that may have some did not answer; try again")
+	case s.passing:
 		r.fail(r.full, txn.FullOfRequestsDetail())
-	} else {
+	default:
 		r.fail(r.full, resultOf(r.full).Detail)
 	}
 }
@@ -349,7 +352,7 @@ func merge(votes []courier.Delivery, t *wire.Txn) []wire.OpResult {
 func (r *run) timeOut(silent []courier.Progress) {
 	outcome := Outcome{Code: Unavailable, Detail: "the timeout came before the next attempt could be sent; try a longer one"}
 	if r.full != nil {
-		if s := r.searches[resultOf(r.full).Arc.Arc]; s.gained+r.moved[s.arc] == 0 && s.misses >= tellingMisses && !r.call.Restores {
+		if s := r.searches[resultOf(r.full).Arc.Arc]; s.foundNone() && r.moved[s.arc] == 0 && !r.call.Restores {
 			r.failFull(s)
 			return
 		}
