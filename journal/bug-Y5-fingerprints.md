@@ -8,4 +8,4 @@
 
 **Tests.** `TestAnOldFileCannotTestGuessesAtANewValue`, `TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce`.
 
-**Cost and limits.** A request that reuses another's id is refused only after it has been sent with the old fingerprints too, so its value can be guessed at. A client of an earlier release, with a rekeyed file, is refused if it resends what this one sent.
+**Cost and limits.** A request that reuses another's id is refused only after it has been sent with the old fingerprints too, so its value can be guessed at. A client of an earlier release, with a rekeyed file, cannot be told the outcome if it resends what this one sent: [R312](bug-R312-old-client-resends-after-a-rekey.md).

@@ -48,7 +48,7 @@ func (r *request) mark(marker hash.Hash) (changed bool) {
 // The request may first have been sent before the secret changed. It sends none that the refusal rules
 // out, since an old file could test guesses against them.
 func (r *request) resendAsBefore(outcome commit.Outcome) bool {
-	if outcome.Code != commit.Invalid || len(outcome.Proofs) == 0 || outcome.Proofs[0].Receipt.Results[0].Result.Verdict != wire.VerdictMismatch {
+	if outcome.Code != commit.Invalid || len(outcome.Proofs) == 0 || txn.VerdictOf(&outcome.Proofs[0].Receipt.Results[0].Result) != wire.VerdictMismatch {
 		return false
 	}
 	keys := r.client.keys

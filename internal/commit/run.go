@@ -261,12 +261,12 @@ var finalCodes = map[wire.Verdict]Code{
 
 // fail ends the run with a final no.
 func (r *run) fail(d *courier.Delivery, detail string) {
-	result := resultOf(d)
-	if r.doubt && result.Verdict != wire.VerdictCheckFailed && result.Verdict != wire.VerdictWrongKind {
-		r.turnAway(finalCodes[result.Verdict], detail) // no arc remembers this no, so it stops no earlier attempt
+	verdict := txn.VerdictOf(resultOf(d))
+	if r.doubt && verdict != wire.VerdictCheckFailed && verdict != wire.VerdictWrongKind {
+		r.turnAway(finalCodes[verdict], detail) // no arc remembers this no, so it stops no earlier attempt
 		return
 	}
-	r.finish(Outcome{Code: finalCodes[result.Verdict], Detail: detail, Proofs: []courier.Delivery{*d}})
+	r.finish(Outcome{Code: finalCodes[verdict], Detail: detail, Proofs: []courier.Delivery{*d}})
 }
 
 // borrowed sends the request again if its arc has gained room, or may have enough after all.
@@ -303,7 +303,7 @@ func (r *run) refused(d *courier.Delivery) {
 		r.borrow(r, arc, bytes)
 		return
 	}
-	if _, final := finalCodes[result.Verdict]; final {
+	if _, final := finalCodes[txn.VerdictOf(result)]; final {
 		r.fail(d, result.Detail)
 		return
 	}

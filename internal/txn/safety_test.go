@@ -93,7 +93,7 @@ func TestOtherValuesUnderOneIDAreAnotherRequest(t *testing.T) {
 	underEitherRules(t, func(t *testing.T, a testArc) {
 		x := a.NameIn(ring.Arc{}, 0)
 		send := func(want wire.Verdict, id byte, sealed string, fingerprint int64) {
-			request := a.request(wire.Op{Kind: wire.OpAppend, Name: x, Value: wire.Blob(sealed), Amount: fingerprint})
+			request := a.request(wire.Op{Kind: wire.OpAppend, Name: x, Value: wire.Blob("\x01" + sealed), Amount: fingerprint})
 			request.ID, request.Deadline = wire.ID{id}, request.Deadline+wire.Time(*a.requests)
 			a.expect(want, request)
 		}
@@ -103,6 +103,22 @@ func TestOtherValuesUnderOneIDAreAnotherRequest(t *testing.T) {
 		send(wire.VerdictCommitted, 2, "from the first release", 0)
 		send(wire.VerdictDuplicate, 2, "its resend", 9)
 	})
+}
+
+// The second release's clients take a mismatch to mean that the write was not applied, and too old that it may have been.
+func TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen(t *testing.T) {
+	a, _, x, _ := twoArcs(t)
+	send := func(kind wire.OpKind, fingerprint int64) *wire.Result {
+		request := a.request(wire.Op{Kind: kind, Name: x, Value: wire.Blob("\x02milk"), Amount: fingerprint})
+		request.ID, request.Deadline = wire.ID{1}, request.Deadline+wire.Time(*a.requests)
+		return resultOf(a.vote(request))
+	}
+	require.Equal(t, wire.VerdictCommitted, send(wire.OpAppend, 7).Verdict)
+	resent := send(wire.OpAppend, 8)
+	require.Equal(t, wire.VerdictTooOld, resent.Verdict)
+	require.Equal(t, wire.VerdictMismatch, txn.VerdictOf(resent))
+	require.Equal(t, wire.VerdictMismatch, send(wire.OpPut, 7).Verdict)
+	require.Equal(t, wire.VerdictDuplicate, send(wire.OpAppend, 7).Verdict)
 }
 
 func TestLocksExcludeEachOther(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -48,17 +49,37 @@ func (p *part) outline() uint64 {
 	return binary.BigEndian.Uint64(shape[:]) | 1
 }
 
+const differentRequest = "the request id was used for a different request: give this one a new id"
+
 // refuseAsDifferent gives the remembered shape to a request that differs from it only in fingerprints.
 // Any other gets an empty one, or a device could test guesses at requests on keys that it may not read.
+//
+// After a rekey, the second release's clients make other fingerprints than later ones do. They take a
+// mismatch to mean that nothing was applied, so they get a verdict which leaves that open.
 func (p *part) refuseAsDifferent(m *memo) {
-	p.refuse(failure{wire.VerdictMismatch, "the request id was used for a different request: give this one a new id"})
-	if p.result.Verdict != wire.VerdictMismatch || m.Outline == 0 {
+	why, alike := failure{wire.VerdictMismatch, differentRequest}, m.Outline != 0 && m.Outline == p.outline()
+	if alike && m.Verdict == wire.VerdictCommitted && slices.ContainsFunc(p.txn.Ops, sealedAfterRekey) {
+		why.verdict = wire.VerdictTooOld
+	}
+	p.refuse(why)
+	if p.result.Verdict != why.verdict || m.Outline == 0 {
 		return
 	}
 	p.result.Ops = []wire.OpResult{{}}
-	if m.Outline == p.outline() {
+	if alike {
 		p.result.Ops[0].Value = bytes.Clone(m.Shape[:])
 	}
+}
+
+// sealedAfterRekey goes by a value's first byte, which is the generation of its secret.
+func sealedAfterRekey(op wire.Op) bool { return len(op.Value) > 0 && op.Value[0] > 1 }
+
+// VerdictOf is a result's verdict for a sender that can tell its own resends by their fingerprints.
+func VerdictOf(result *wire.Result) wire.Verdict {
+	if result.Verdict == wire.VerdictTooOld && result.Detail == differentRequest {
+		return wire.VerdictMismatch
+	}
+	return result.Verdict
 }
 
 // MayBeRemembered reports whether the arc that gave a mismatch could know these checks and ops as the
