@@ -83,6 +83,7 @@ type Node struct {
 	// leftovers are the archives and released data.
 	leftovers   []*wire.Holding
 	spareCopies []*spareCopy
+	regained    regained
 	strangers   strangers
 	appCards    appCards
 	stewardship stewardship
@@ -144,6 +145,7 @@ func New(config Config) *Node {
 			Stopping: func() bool { return n.stopping || n.planner.Leaving() },
 		},
 	}
+	n.loadRegained()
 	n.loadHoldings()
 	n.planner = placement.New(placement.Config{
 		Host: n.Host, Disk: n.Disk, Trust: n.Trust, Signer: n.Signer, Card: n.Card,

@@ -104,7 +104,11 @@ func (n *Node) copyAfresh(cohort *lineage.Proved) {
 		}
 		return
 	}
+	lost := len(older) == 0 && cohort.Has(n.self) && !holdings{n}.Keeps(cohort.Arc.Arc)
 	changes, cleared := n.supersede(cohort, older)
+	if lost {
+		changes = append(changes, n.regain(cohort.Arc.Arc)...)
+	}
 	for _, h := range older {
 		n.unhold(h)
 	}

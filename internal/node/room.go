@@ -38,7 +38,7 @@ func (n *Node) stored(duties ...wire.Duty) []room.Stored {
 	all := make([]room.Stored, 0, len(n.holdings))
 	for _, h := range n.holdings {
 		if h.whole() || h.copy != nil { // or it is only now being opened
-			all = append(all, room.Stored{Arc: h.arc(), Bytes: h.bytes()})
+			all = append(all, room.Stored{Arc: h.arc(), Bytes: h.bytes(), Unkept: n.isRegained(h.arc())})
 		}
 	}
 	for _, record := range n.leftovers {
@@ -86,6 +86,7 @@ func (n *Node) trimArchives(arc ring.Arc) {
 
 // reviewRoom has spares count for what they really take, so that they are shed in time.
 func (n *Node) reviewRoom() {
+	n.reviewRegained()
 	n.env.Room.Review()
 	for _, record := range n.spares() {
 		record.Bytes = max(record.Bytes, n.env.Room.Bytes(record.Arc.Arc))

@@ -19,7 +19,10 @@ func (b burden) fits(moreBytes, budget uint64) bool {
 }
 
 // fits reports whether this peer has room for an arc.
-func (o *offer) fits(b burden, arc ring.Arc, bytes uint64) bool {
+func (o *offer) fits(b burden, arc ring.Arc, bytes uint64, pleads bool) bool {
+	if pleads {
+		return o.fitsAtNeed(b, room.Stored{Arc: arc, Bytes: bytes})
+	}
 	budget := o.roomBytes(1) // the next dip would shed a farther arc, and not this one
 	if reachNeeded(o.position, arc) > b.farthest {
 		budget = o.steadyBudget()
@@ -29,7 +32,7 @@ func (o *offer) fits(b burden, arc ring.Arc, bytes uint64) bool {
 
 // accept reports whether this peer will take on an arc whose size is known to lie between two bounds.
 // It also corrects an offer that the size shows to be wrong, so that no cohort is left owing it a seat.
-func (o *offer) accept(b burden, arc ring.Arc, atLeast, atMost uint64) bool {
+func (o *offer) accept(b burden, arc ring.Arc, atLeast, atMost uint64, pleads bool) bool {
 	steady := o.steadyBudget()
 	if o.UniqueBytes == 0 && atLeast > 0 {
 		// The offer was made blind. One arc may be unlike the rest, so it is not cut to nothing.
@@ -38,7 +41,7 @@ func (o *offer) accept(b burden, arc ring.Arc, atLeast, atMost uint64) bool {
 			affordable(o.damping, float64(steady), o.UniqueBytes))))
 		o.publish()
 	}
-	if o.covers(arc) && o.fits(b, arc, atMost) {
+	if o.covers(arc) && o.fits(b, arc, atMost, pleads) {
 		return true
 	}
 	if b.largestBytes > 0 {

@@ -124,7 +124,7 @@ func (a *arcState) keepUp(m *wire.Invite) {
 	if a.cohort.Has(a.self) {
 		height += freshBlocks / 2
 	}
-	if !a.votes && m.Height > height && now-a.fetched >= reportGap {
+	if !a.votes && m.Height&^wire.Pleads > height && now-a.fetched >= reportGap {
 		a.fetched = now
 		a.seat.CatchUp()
 	}

@@ -45,6 +45,8 @@ type visit struct {
 	budget uint64
 	// lingering marks an arc that this peer has lost its place in, and has not been asked back to.
 	lingering bool
+	// pleaded marks one that was accepted with no slack.
+	pleaded bool
 	// boundUntil is when its last word that it is ready can no longer get it a place.
 	boundUntil time.Duration
 }
@@ -57,6 +59,7 @@ type invitation struct {
 	at     time.Duration
 	nonce  uint64
 	meant  bool
+	pleads bool
 }
 
 func (i invitation) counts(cohort *lineage.Proved, now time.Duration) bool {
@@ -159,7 +162,7 @@ func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.St
 			g.overlay.Hint(m.Voter, wire.Hint{ID: m.Voter, Addr: m.Addr})
 		}
 	}
-	if !held && !copying && !g.offer.fits(g.burdenBeside(arc, seats), arc, m.Bytes) {
+	if !held && !copying && !g.offer.fits(g.burdenBeside(arc, seats), arc, m.Bytes, m.Height&wire.Pleads != 0) {
 		return wire.StanceDeclined
 	}
 	if held || copying || g.holdings.Keeps(arc) || slices.ContainsFunc(g.had, arc.Overlaps) && !slices.ContainsFunc(g.shed, arc.Overlaps) {
@@ -172,11 +175,15 @@ func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.St
 func (g *guest) admit(cohort *lineage.Proved, m *wire.Invite, held bool, seats []Seat) bool {
 	now, arc, meant := g.host.Elapsed(), cohort.Arc.Arc, held || g.holdings.Keeps(cohort.Arc.Arc) || g.meant(m)
 	g.invitations = slices.DeleteFunc(g.invitations, func(i invitation) bool { return i.arc == arc && (i.voter == m.Voter || !i.counts(cohort, now)) })
-	g.invitations = append(g.invitations, invitation{arc, cohort.ID, m.Voter, m.Bytes, now, m.Nonce, meant})
+	g.invitations = append(g.invitations, invitation{arc, cohort.ID, m.Voter, m.Bytes, now, m.Nonce, meant, m.Height&wire.Pleads != 0})
 	var sizes []uint64
+	pleas := 0
 	for _, i := range g.invitations {
 		if i.arc == arc && i.meant {
 			sizes = append(sizes, i.bytes)
+		}
+		if i.arc == arc && i.pleads {
+			pleas++
 		}
 	}
 	f, v := cohort.Faults(), g.visit(arc)
@@ -187,14 +194,14 @@ func (g *guest) admit(cohort *lineage.Proved, m *wire.Invite, held bool, seats [
 		// Some honest voter gave at least the one size, and some honest voter at most the other.
 		slices.Sort(sizes)
 		atLeast, atMost := sizes[len(sizes)-1-f], sizes[f]
-		if !g.offer.accept(g.burdenBeside(v.arc, seats), v.arc, atLeast, atMost) {
+		if !g.offer.accept(g.burdenBeside(v.arc, seats), v.arc, atLeast, atMost, pleas > f) {
 			return g.offer.covers(v.arc) // atMost may be a liar's, so each voter is answered by the size that it gave
 		}
 		if g.holdings.Learn(cohort) != nil {
 			return false
 		}
 		g.noteHad(arc)
-		v.bytes, v.budget = atMost, g.offer.roomBytes(1)
+		v.bytes, v.budget, v.pleaded = atMost, g.offer.roomBytes(1), pleas > f
 		if most := g.offer.roomBytes(acceptShare); g.holdings.StoredBytes()+atMost > most {
 			g.end(func(v *visit) bool { return v.lingering })
 			g.holdings.Shed(most - min(atMost, most))
@@ -241,6 +248,11 @@ func (g *guest) endVisits(seats []Seat) {
 		noRoom := !g.offer.covers(v.arc) && !g.bound(v) || crowded && !g.outlastsDip(v, bytes, seats)
 		return noRoom || g.host.Elapsed()-v.invited > visitLasts && !g.bound(v)
 	})
+}
+
+// pleaded reports whether this peer is on its way to a seat that nobody else would take.
+func (g *guest) pleaded(arc ring.Arc) bool {
+	return slices.ContainsFunc(g.visits, func(v *visit) bool { return v.pleaded && v.arc.Covers(arc) })
 }
 
 func (g *guest) noteHad(arc ring.Arc) {

@@ -149,7 +149,7 @@ func (o *offer) steadyBudget() uint64 {
 }
 
 // review keeps the offer in line with the budget, and says how soon to look again.
-func (o *offer) review(seats []Seat) time.Duration {
+func (o *offer) review(seats []Seat, pleaded func(ring.Arc) bool) time.Duration {
 	now := o.host.Elapsed()
 	c := circumstances{now: now, budget: float64(o.roomBytes(1)), limit: o.control.Reach, unsure: o.restraint.loss.on}
 	o.steadyBudget() // to note a dip
@@ -184,7 +184,7 @@ func (o *offer) review(seats []Seat) time.Duration {
 	}
 	o.full = o.outOfRoom(bytes, c.budget) || o.diskNearlyFull()
 	o.reviewRooms()
-	o.shedOutsize(c.budget)
+	o.shedOutsize(c.budget, pleaded)
 
 	size := o.overlay.Size()
 	if size.Known {

@@ -163,7 +163,7 @@ func (p *Planner) tick() {
 	p.restraint.note(p.damping, p.overlay.Loss())
 	p.followSeats(seats)
 	p.guest.endVisits(seats)
-	next, now := min(p.offer.review(seats), p.guest.excuseSelf()), p.host.Elapsed()
+	next, now := min(p.offer.review(seats, p.guest.pleaded), p.guest.excuseSelf()), p.host.Elapsed()
 	for _, a := range slices.Clone(p.arcs) {
 		if now-p.due > confirmAfter+p.damping.Calm {
 			a.resume()

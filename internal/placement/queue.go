@@ -49,6 +49,7 @@ func (a *arcState) queue(members []member, sound bool) (q queue) {
 		a.widenSearch(q, h, around)
 	}
 	a.noteChurn(q.voters)
+	a.plead(q, h, around)
 	q.candidates = a.withoutShedders(q, h)
 	if q.settled = sound && a.staysAsItIs(q.candidates); q.settled {
 		q.candidates, q.standbys = nil, a.latecomers(q, h)

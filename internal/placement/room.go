@@ -45,14 +45,14 @@ func (o *offer) weight(arc ring.Arc, bytes, budget float64) float64 {
 	return bytes + free + (bytes - own)
 }
 
-// shedOutsize reviews which arcs are shed alone.
-func (o *offer) shedOutsize(budget float64) {
+// shedOutsize reviews which arcs are shed alone. One that has pleaded is not, before the peer has its seat.
+func (o *offer) shedOutsize(budget float64, pleaded func(ring.Arc) bool) {
 	over := func(s room.Stored, budget float64) bool { return s.Bytes > room.For(s.Arc, uint64(budget), o.held) }
 	o.outsize = slices.DeleteFunc(o.outsize, func(arc ring.Arc) bool {
 		return !slices.ContainsFunc(o.held, func(s room.Stored) bool { return s.Arc == arc && over(s, acceptShare*budget) })
 	})
 	pressed := slices.DeleteFunc(slices.Clone(o.held), func(s room.Stored) bool {
-		return !over(s, pressureShare*budget) || !o.covers(s.Arc) || o.heldBytes() > acceptShare*budget
+		return !over(s, pressureShare*budget) || !o.covers(s.Arc) || pleaded(s.Arc) || o.heldBytes() > acceptShare*budget
 	})
 	lasted := o.pressed.note(len(pressed) > 0, o.host.Elapsed(), o.damping.Pressure)
 	if !o.pressed.on && o.heldBytes() <= acceptShare*budget {

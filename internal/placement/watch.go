@@ -34,6 +34,7 @@ type watch struct {
 	heard, since time.Duration
 	// shed means that it is willing, and says that it once gave the arc up.
 	shed bool
+	plea plea
 
 	// unanswered runs from the first question with the present nonce, which was last sent at asked.
 	unanswered spell
@@ -169,6 +170,9 @@ func (a *arcState) ask(w *watch) {
 		Cohort: a.cohort.ID, Arc: a.cohort.Arc, Voter: a.self, Peer: w.ID, Addr: a.overlay.Addr(a.self).Dial, Nonce: w.nonce,
 		Height: base.Height, Bytes: base.Tally.Bytes, Copy: w.invited.on,
 	}
+	if w.plea != pleaNone && w.stance != wire.StanceReady {
+		invite.Height, w.plea = invite.Height|wire.Pleads, max(w.plea, pleaSent)
+	}
 	invite.Signature = a.signer.Sign(inviteClaim(a.trust, *invite).Digest)
 	a.send(w.ID, invite)
 	for _, relay := range a.relays(w.Member, thorough) {
@@ -190,6 +194,10 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 		stance = wire.StanceBehind
 	}
 	if stance != w.stance || a.silent(w) {
+		a.lookSoon()
+	}
+	if w.plea == pleaSent {
+		w.plea = pleaAnswered
 		a.lookSoon()
 	}
 	if w.invited.on && stance == wire.StanceReady && w.stance != stance {

@@ -11,12 +11,14 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 type Stored struct {
 	Arc   ring.Arc
 	Bytes uint64
+	// Unkept means that no more room is kept for it than it has taken.
+	Unkept bool
 }
 
 // For is the most of a budget that an arc may take, beside what is stored of the others.
 func For(arc ring.Arc, budget uint64, stored []Stored) uint64 {
-	// These sum, for each depth, the arcs that part from this one there.
-	var widths, sizes [ring.MaxDepth + 1]float64
+	// These sum, for each depth, the arcs that part from this one there: all of them, and those that room is kept for.
+	var all, kept [ring.MaxDepth + 1]struct{ width, size float64 }
 	width := arc.Share()
 	for _, s := range stored {
 		if !s.Arc.Overlaps(arc) {
@@ -24,13 +26,16 @@ func For(arc ring.Arc, budget uint64, stored []Stored) uint64 {
 			for ring.ArcAt(arc.Start, depth).Covers(s.Arc) {
 				depth++
 			}
-			widths[depth], sizes[depth], width = widths[depth]+s.Arc.Share(), sizes[depth]+float64(s.Bytes), width+s.Arc.Share()
+			all[depth].width, all[depth].size, width = all[depth].width+s.Arc.Share(), all[depth].size+float64(s.Bytes), width+s.Arc.Share()
+			if !s.Unkept {
+				kept[depth].width, kept[depth].size = kept[depth].width+s.Arc.Share(), kept[depth].size+float64(s.Bytes)
+			}
 		}
 	}
 	room := float64(budget)
-	for depth, size := range sizes {
-		share := room * widths[depth] / width
-		room, width = room-max(size, (size+share)/2), width-widths[depth]
+	for depth, others := range all {
+		lack := max(room*kept[depth].width/width-kept[depth].size, 0)
+		room, width = room-others.size-lack/2, width-others.width
 	}
 	return uint64(max(room, 0))
 }

@@ -13,12 +13,15 @@ type Invite struct {
 	// Addr is the voter's, if it accepts connections.
 	Addr  string
 	Nonce uint64
-	// Height and Bytes are of the voter's committed state.
+	// Height and Bytes are of the voter's committed state. Height may have Pleads added.
 	Height, Bytes uint64
 	// Copy asks the peer to get a copy, and to keep it current while invitations keep coming.
 	Copy      bool
 	Signature Signature
 }
+
+// Pleads is set in an Invite's Height when a seat is empty and every known peer has declined it.
+const Pleads = 1 << 63
 
 // Stance is what a peer says of itself and one arc.
 type Stance uint8

@@ -30,7 +30,11 @@ type lopsidedRing struct {
 }
 
 func newLopsidedRing(t *testing.T, seed uint64, peers int, arcs uint) *lopsidedRing {
-	r, err := simring.New(simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(peers), Arcs: arcs, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	return foundLopsided(t, seed, peers, arcs, wire.Settings{Voters: 4, ArcPeers: 1000})
+}
+
+func foundLopsided(t *testing.T, seed uint64, peers int, arcs uint, settings wire.Settings) *lopsidedRing {
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: seed}, Peers: simring.Servers(peers), Arcs: arcs, Settings: settings})
 	require.NoError(t, err)
 	r.Run(10 * time.Second)
 	return &lopsidedRing{Ring: r, t: t, app: r.NewApp("shop")}
@@ -173,13 +177,15 @@ func TestADipInTheBudgetsMakesNoArcFullAtOnce(t *testing.T) {
 	require.Len(t, r.keys, 56, "a fall that lasts counts")
 }
 
-// wipedPastItsRoom has an arc that fits the budgets and not its room, as an older release could leave it. One voter has lost its disk.
-func wipedPastItsRoom(t *testing.T) (r *lopsidedRing, copied func() bool) {
+// wipedPastItsRoom has an arc that fits the budgets and not its room, as an older release could leave it. One voter has
+// lost its disk, and comes back with some capacity.
+func wipedPastItsRoom(t *testing.T, capacity uint64) (r *lopsidedRing, copied func() bool) {
 	r = newLopsidedRing(t, 1, 4, 2)
 	r.grow(88, 0)
 	r.limit(r.Peers...)
 	r.Run(time.Minute)
 	r.Peers[0].Wipe()
+	r.Peers[0].SetCapacity(capacity)
 	r.Filter(func(_, _ *sim.Host, m wire.Message) bool { // or it might copy the large arc before it had found the other
 		_, piece := m.(*wire.CopyPiece)
 		return !piece || r.Peers[0].Holding(1<<63) != nil
@@ -191,11 +197,82 @@ func wipedPastItsRoom(t *testing.T) (r *lopsidedRing, copied func() bool) {
 
 func TestAWipedVoterCopiesAnArcThatFitsItsBudget(t *testing.T) {
 	t.Parallel()
+	r, copied := wipedPastItsRoom(t, smallBudget)
+	require.True(t, copied())
+	r.Peers[1].Kill()
+	r.deleteAll()
+}
+
+func TestAWipedVoterGoesOnWithALargeCopyAfterARestart(t *testing.T) {
+	t.Parallel()
+	r, copied := wipedPastItsRoom(t, smallBudget/2)
+	r.Run(15 * time.Minute)
+	require.False(t, copied(), "set-up: the arc does not fit")
+	r.Peers[0].Kill()
+	r.Peers[0].SetCapacity(smallBudget)
+	r.Peers[0].Restart()
+	require.True(t, r.Await(time.Minute, copied))
+}
+
+// crowdedOut has an arc of so many hundredths of every budget, and three strangers to it that hold its neighbours and decline it.
+func crowdedOut(t *testing.T, arcs uint, hundredths int) *lopsidedRing {
+	r := foundLopsided(t, 1, 4, arcs, wire.Settings{Voters: 4, Standbys: 3, ArcPeers: 1000})
+	for _, cohort := range r.Genesis.Founding.Cohorts {
+		require.NoError(t, r.app.Put(r.newKey(cohort), "so that no offer is made blind"))
+	}
+	r.grow(hundredths, 0)
+	r.limit(r.Peers...)
+	large := r.Genesis.Founding.Cohorts[0].Arc
+	r.Filter(func(_, _ *sim.Host, m wire.Message) bool { // or they might take the large arc before the others
+		invite, is := m.(*wire.Invite)
+		return !is || invite.Arc != large
+	})
+	for range 3 {
+		r.Join(simring.PeerConfig{})
+	}
+	r.Run(2 * time.Minute)
+	r.limit(r.Peers[4:]...)
+	r.Filter(nil)
+	r.Run(2 * time.Minute)
+	for _, p := range r.Peers[4:] {
+		require.Nil(t, p.Holding(0), "set-up: it declines")
+	}
+	return r
+}
+
+func (r *lopsidedRing) requireReplaced(lose func(*simring.Peer)) {
+	lost := r.Voters(0)[1]
+	lose(lost)
+	r.Run(time.Minute)
+	require.Len(r.t, r.Voters(0), 4)
+	require.False(r.t, slices.Contains(r.Voters(0), lost))
+}
+
+// Such an arc is not yet full, so it can have grown to that size on these very budgets.
+func TestALostVoterOfALargeArcIsReplacedThoughEveryPeerDeclinedIt(t *testing.T) {
+	t.Parallel()
+	for arcs, hundredths := range map[uint]int{2: 70, 4: 52} {
+		t.Run(fmt.Sprint(arcs, " arcs"), func(t *testing.T) {
+			t.Parallel()
+			r := crowdedOut(t, arcs, hundredths)
+			r.requireReplaced((*simring.Peer).Kill)
+			r.requireReplaced((*simring.Peer).Leave)
+			epoch := r.Arc(0).Epoch
+			r.Run(15 * time.Minute)
+			require.Equal(t, epoch, r.Arc(0).Epoch)
+			holders := slices.DeleteFunc(slices.Clone(r.Peers), func(p *simring.Peer) bool { return p.Holding(0) == nil })
+			require.Equal(t, 4, len(holders), "one copy for each loss")
+			r.deleteAll()
+		})
+	}
+}
+
+func TestALostVoterOfAnArcPastEveryPeersRoomIsReplaced(t *testing.T) {
+	t.Parallel()
 	if openbug.Fails(t, "R252") {
 		return
 	}
-	_, copied := wipedPastItsRoom(t)
-	require.True(t, copied())
+	crowdedOut(t, 2, 78).requireReplaced((*simring.Peer).Kill)
 }
 
 func TestACopyThatWaitsForRoomSaysSoAndEndsOnceItHasSome(t *testing.T) {
@@ -205,7 +282,7 @@ func TestACopyThatWaitsForRoomSaysSoAndEndsOnceItHasSome(t *testing.T) {
 		"by capacity": func(r *lopsidedRing) { r.Peers[0].SetCapacity(2 * smallBudget) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, copied := wipedPastItsRoom(t)
+			r, copied := wipedPastItsRoom(t, 0.7*smallBudget)
 			require.Contains(t, fmt.Sprint(r.Peers[0].Node.Status().Warnings), "cannot catch up with arc 0*")
 			remedy(r)
 			require.True(t, r.Await(3*time.Minute, copied))
