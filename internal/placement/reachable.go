@@ -13,6 +13,9 @@ import (
 // keptSeats is how many seats go to peers that accept connections, so that one of them is honest.
 func keptSeats(seats int) int { return max(seats-lineage.QuorumOf(seats), 0) + 1 }
 
+// lastPublic is how many voters that accept connections a cohort needs, if the rest are to be sure of reaching each other.
+func lastPublic(cohort *lineage.Cohort) int { return cohort.Faults()/2 + 1 }
+
 // seatVoters fills up to the given number of seats from peers in order of preference, and returns
 // the others in the same order.
 func seatVoters(seats int, ranked []wire.Member) (voters, rest []wire.Member) {
@@ -44,7 +47,7 @@ func countPublic(members []wire.Member) (public int) {
 // strandsVoters reports whether a change would leave so few voters that accept connections that
 // the rest might never reach each other again.
 func strandsVoters(cohort *lineage.Cohort, next []wire.Member) bool {
-	return countPublic(next) <= cohort.Faults()/2 && countPublic(next) < countPublic(cohort.Voters)
+	return countPublic(next) < lastPublic(cohort) && countPublic(next) < countPublic(cohort.Voters)
 }
 
 // keepPublicSeats gives voters that are going their seats back from the farthest newcomers that only dial out,
@@ -75,7 +78,7 @@ func relieve(cohort *lineage.Cohort, next, unwilling, able []wire.Member) {
 	}
 }
 
-// keepIrreplaceable takes voters that no longer offer the arc for sound ones, if their seats are kept for peers
+// keepIrreplaceable takes voters that no longer offer the arc for sound ones, if they are among the last
 // that accept connections and no other offers. Copies for phones would fill no such seat.
 func (a *arcState) keepIrreplaceable(members []member) {
 	withdrawn := func(m member) bool {
@@ -85,8 +88,11 @@ func (a *arcState) keepIrreplaceable(members []member) {
 	if !slices.ContainsFunc(members, withdrawn) {
 		return
 	}
-	h := a.holders(members)
-	lacking := keptSeats(int(a.settings().Voters)) - countPublic(h.live) - countPublic(a.strangers(a.overlay.Around(a.cohort.Arc.Centre()), h))
+	h, needed := a.holders(members), lastPublic(a.cohort.Cohort)
+	if a.cohort.Rules < carefulRules {
+		needed = keptSeats(int(a.settings().Voters)) // these rules give a phone none of them
+	}
+	lacking := needed - countPublic(h.live) - countPublic(a.strangers(a.overlay.Around(a.cohort.Arc.Centre()), h))
 	for i := range members {
 		if lacking > 0 && withdrawn(members[i]) && !members[i].absentAfter(0) {
 			members[i].marks, a.scarce = 0, true

@@ -23,8 +23,20 @@ func withNoPublicStrangers(t *testing.T) (r *testRing, public []*testPeer) {
 	return r, public
 }
 
+// withTheLastPublicVoters is withNoPublicStrangers, once the first three have withdrawn and given way to phones.
+func withTheLastPublicVoters(t *testing.T) (r *testRing, public []*testPeer) {
+	r, public = withNoPublicStrangers(t)
+	for _, p := range public[:3] {
+		p.SetMetered(true)
+		r.Run(time.Minute)
+		require.False(t, r.arcs[0].Has(p.ID))
+	}
+	r.Run(5 * time.Minute)
+	return r, public
+}
+
 func TestAPublicVoterThatNobodyCanReplaceCausesNoCopies(t *testing.T) {
-	r, public := withNoPublicStrangers(t)
+	r, public := withTheLastPublicVoters(t)
 	copies, epochs := r.copies, r.epochs
 	public[3].SetMetered(true)
 	r.Run(20 * time.Minute)
@@ -60,11 +72,25 @@ func TestAnUnwillingPublicVoterDoesNotWaitForASlowSuccessor(t *testing.T) {
 	require.Zero(t, r.mostChanges(settled))
 }
 
-func TestAPublicVoterThatWithdrawsIsRelievedWhilePhonesHaveRoom(t *testing.T) {
+// More than f voters with no room would make the arc full.
+func TestPublicVotersThatWithdrawTogetherGiveWayToPhonesButForTheLastFew(t *testing.T) {
+	r, public := withNoPublicStrangers(t)
+	for _, p := range public {
+		p.SetMetered(true)
+	}
+	r.Run(time.Minute)
+	require.Len(t, r.arcs[0].Voters, 19)
+	require.Equal(t, 4, countPublic(r.arcs[0].Voters))
+	settled := r.Elapsed()
+	r.Run(20 * time.Minute)
+	require.Zero(t, r.mostChanges(settled))
+}
+
+func TestOneOfTheLastPublicVotersIsRelievedWhilePhonesHaveRoom(t *testing.T) {
 	if openbug.Fails(t, "R264") {
 		return
 	}
-	r, public := withNoPublicStrangers(t)
+	r, public := withTheLastPublicVoters(t)
 	public[3].SetMetered(true)
 	r.Run(time.Minute)
 	require.False(t, has(r.arcs[0].Voters, public[3].ID))
@@ -72,7 +98,7 @@ func TestAPublicVoterThatWithdrawsIsRelievedWhilePhonesHaveRoom(t *testing.T) {
 
 // A stranger that accepts connections offers the arc, and then answers only every second voter.
 func TestATwoFacedSuccessorCausesNoEndlessCopiesAndHoldsUpNoHandoff(t *testing.T) {
-	r, public := withNoPublicStrangers(t)
+	r, public := withTheLastPublicVoters(t)
 	a, liar := r.arcs[0], r.join()
 	r.Filter(func(from, to *sim.Host, _ wire.Message) bool { return from.ID() != liar.ID || a.Seat(to.ID())%2 == 0 })
 	public[3].SetMetered(true)
@@ -84,8 +110,8 @@ func TestATwoFacedSuccessorCausesNoEndlessCopiesAndHoldsUpNoHandoff(t *testing.T
 	require.Zero(t, r.mostChanges(settled))
 	require.Equal(t, copies, r.copies)
 
-	r.join()
+	successor := r.join()
 	r.Run(time.Minute)
 	require.False(t, r.arcs[0].Has(public[3].ID))
-	require.Equal(t, a.Faults()+1, countPublic(r.arcs[0].Voters))
+	require.Subset(t, r.arcs[0].Voters, []wire.Member{successor.Member, public[4].Member, public[5].Member, public[6].Member})
 }

@@ -120,5 +120,5 @@ func (a *arcState) staysAsItIs(candidates []wire.Member) bool {
 }
 
 func (a *arcState) stranded(candidates []wire.Member) bool {
-	return countPublic(a.cohort.Voters) <= a.cohort.Faults()/2 && countPublic(candidates) > 0
+	return countPublic(a.cohort.Voters) < lastPublic(a.cohort.Cohort) && countPublic(candidates) > 0
 }

@@ -11,13 +11,13 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
-// Two of the four seats are kept for peers that accept connections. Voters 1 to 3 do not offer the arc.
+// The last of the four seats is kept for peers that accept connections. Voters 1 to 3 do not offer the arc.
 func TestAVoterKeptForAcceptingConnectionsIsToldApart(t *testing.T) {
 	for name, test := range map[string]struct{ public, dead, kept []int }{
-		"no other accepts connections":  {public: []int{1, 2}, kept: []int{1, 2}},
-		"no more than the seats":        {public: []int{1, 2, 3}, kept: []int{1, 2}},
-		"a far peer could take one":     {public: []int{1, 2, 7}, kept: []int{1}},
-		"enough others could":           {public: []int{0, 1, 2, 7}},
+		"no other accepts connections":  {public: []int{1}, kept: []int{1}},
+		"no more than the seat":         {public: []int{1, 2, 3}, kept: []int{1}},
+		"a far peer could take it":      {public: []int{1, 2, 7}},
+		"another voter does":            {public: []int{0, 1, 2}},
 		"the only others are dead":      {public: []int{1, 6, 7}, dead: []int{6, 7}, kept: []int{1}},
 		"a dead voter is never excused": {public: []int{1, 2}, dead: []int{1}, kept: []int{2}},
 		"nor is one that dials out":     {},
@@ -47,7 +47,7 @@ func TestAVoterKeptForAcceptingConnectionsStillBreaksThePromise(t *testing.T) {
 	w, err := newWorld(s.finish())
 	require.NoError(t, err)
 	for peer := range w.plan.Members {
-		w.plan.Members[peer].Class = &scenario.Class{NAT: peer > 1}
+		w.plan.Members[peer].Class = &scenario.Class{NAT: peer != 1}
 	}
 	var p Promise
 	w.checkSettling(&p, &Verdict{Lulls: w.findLulls()})

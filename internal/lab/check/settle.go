@@ -229,8 +229,8 @@ func (r *replay) eligible(peer record.Peer, c *cohort) bool {
 	return slices.Contains(c.voters, peer.Index) || !r.suspect(peer.Index) && r.hasRoom(sample, c)
 }
 
-// irreplaceable lists the running voters that do not offer their arc, and have seats that are kept for peers that accept
-// connections, of which too few in the whole ring are eligible.
+// irreplaceable lists the running voters that do not offer their arc, and are among the last that accept
+// connections, since too few such peers in the whole ring are eligible.
 func (r *replay) irreplaceable(c *cohort) (kept []int) {
 	public := func(peer int) bool { return !r.plan.Members[peer].Class.NAT }
 	withdrawn := func(peer int) bool {
@@ -239,7 +239,7 @@ func (r *replay) irreplaceable(c *cohort) (kept []int) {
 	if !slices.ContainsFunc(c.voters, withdrawn) {
 		return nil
 	}
-	lacking := r.publicSeats()
+	lacking := (r.publicSeats()-1)/2 + 1
 	for peer := range outward(r.byPosition, c.arc.Centre()) {
 		switch {
 		case public(peer.Index) && r.eligible(peer, c):
