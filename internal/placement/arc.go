@@ -38,6 +38,7 @@ type arcState struct {
 	window               window
 	// vacant means that a voter is due to lose its seat.
 	vacant bool
+	losses []loss
 	// replacing lists the voters that this one has reported a successor for in this epoch, and spared those
 	// that the last ending left seated in spite of that.
 	replacing, spared []wire.Key
@@ -66,7 +67,7 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	a.wait.begin(now, newVoters)
 	a.spared = slices.DeleteFunc(slices.Clone(old.replacing), func(id wire.Key) bool { return cohort.Seat(id) < 0 })
 	a.docket.evaded = old.docket.evaded || slices.ContainsFunc(a.spared, func(id wire.Key) bool { return slices.Contains(old.spared, id) })
-	a.starved = old.starved
+	a.starved, a.losses = old.starved, slices.Clone(old.losses)
 	a.window = old.windowAfter(cohort, newVoters)
 	for _, w := range old.watches {
 		// A peer that has lost its place has let its copy go, and an answer about a whole arc says nothing of a half.

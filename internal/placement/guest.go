@@ -268,8 +268,10 @@ func (g *guest) end(over func(*visit) bool) {
 	ended := slices.DeleteFunc(slices.Clone(g.visits), func(v *visit) bool { return !over(v) })
 	g.visits = slices.DeleteFunc(g.visits, func(v *visit) bool { return slices.Contains(ended, v) })
 	for _, v := range ended {
-		if _, _, copying := g.holdings.Copying(v.arc); copying {
+		if done, _, copying := g.holdings.Copying(v.arc); done > 0 {
 			g.noteShed(v.arc)
+		} else if copying { // a return would move nothing twice
+			g.had = slices.DeleteFunc(g.had, v.arc.Covers)
 		}
 		g.holdings.Unlearn(v.arc)
 	}

@@ -75,6 +75,6 @@ func (a *arcState) withoutShedders(q queue, h holders) []wire.Member {
 		return w == nil || !w.shed || a.cohort.Has(m.ID)
 	})
 	spare := len(h.live) + len(a.wantedStrangers(q)) - max(Floor(a.settings())-h.awaited, int(a.settings().Voters))
-	needed := min(max(h.lost, len(shedders)-spare), len(shedders))
+	needed := min(max(a.recallsOwed(h), len(shedders)-spare, 0), len(shedders))
 	return slices.DeleteFunc(q.candidates, func(m wire.Member) bool { return has(shedders[needed:], m.ID) })
 }

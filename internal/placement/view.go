@@ -71,6 +71,7 @@ func (a *arcState) survey() (v view) {
 		members[i] = a.describe(a.members[i], i < len(a.cohort.Voters))
 	}
 	a.keepIrreplaceable(members)
+	a.noteLosses(members)
 	for _, m := range members {
 		moved = moved || m.votes && m.marks&wire.MarkMoved != 0
 		if !m.votes || !m.absentAfter(0) && m.marks&going == 0 {

@@ -218,6 +218,9 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if w.unanswered.length(a.host.Elapsed()) >= a.damping.Calm && (!w.evasive || !a.cohort.Has(w.ID)) {
 		w.arrived = a.host.Elapsed()
 	}
+	if w.shed && (stance == wire.StanceBehind || stance == wire.StanceReady) {
+		a.noteRecall()
+	}
 	w.shed = stance == wire.StanceWilling && m.Height == wire.HasShed
 	w.stance, w.public, w.heard, w.unanswered, w.tries = stance, m.Public, a.host.Elapsed(), spell{}, 0
 }

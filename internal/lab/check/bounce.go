@@ -78,7 +78,7 @@ func (b *bounces) noteDrops(before, now *record.Sample) {
 	if before == nil {
 		return
 	}
-	// A peer that has just been away may have lost its place by that.
+	// A peer that has just been away may have lost its place by that, unless it had withdrawn its offer.
 	_, away := b.timeline.unreliableSince(now.Peer, span{before.At - settleLimit, now.At})
 	for _, held := range before.Arcs {
 		for _, s := range b.atlas.holding(held.Arc) {
@@ -86,7 +86,8 @@ func (b *bounces) noteDrops(before, now *record.Sample) {
 			if held.Whole() && (kept == nil || !kept.Whole()) {
 				b.holders[s][now.Peer] = now.At
 			}
-			if kept == nil && !away && (!held.Copying || held.CopiedBytes > 0) {
+			withdrawn := !offers(b.Peers[now.Peer], before.Reach, held.Arc.Centre())
+			if kept == nil && (!away || withdrawn) && (!held.Copying || held.CopiedBytes > 0) {
 				b.dropped[part{now.Peer, s}] = now.At
 			}
 		}

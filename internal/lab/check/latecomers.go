@@ -30,15 +30,18 @@ type readiness struct {
 	since map[part]time.Duration
 	// standing is from when each has been that as a standby.
 	standing map[part]time.Duration
-	// shed is when each part was last held with its offer withdrawn. A return would be a bounce.
+	// shed is when some of each part was last held with its offer withdrawn. A return would be a bounce, but for a loss.
 	shed map[part]time.Duration
+	// recalled is when each that was shed last began to come back.
+	recalled map[part]time.Duration
 	// own has each peer's events, and the cuts and healings of its side.
 	own map[int][]plan.Event
 }
 
 func (w *world) readiness() *readiness {
 	r := &readiness{
-		replay: w.replay(), since: map[part]time.Duration{}, standing: map[part]time.Duration{}, shed: map[part]time.Duration{}, own: map[int][]plan.Event{},
+		replay: w.replay(), since: map[part]time.Duration{}, standing: map[part]time.Duration{}, own: map[int][]plan.Event{},
+		shed: map[part]time.Duration{}, recalled: map[part]time.Duration{},
 	}
 	sides := map[int][]int{}
 	for _, e := range w.Events {
@@ -67,10 +70,15 @@ func (r *readiness) note(before, now *record.Sample) {
 		for _, s := range r.atlas.holding(held.Arc) {
 			p, has := part{now.Peer, s}, holdingOf(now, s.arc)
 			_, was := r.since[p]
+			if _, shed := r.shed[p]; shed && has != nil && holdingOf(before, s.arc) == nil {
+				r.recalled[p] = now.At
+			}
 			switch {
 			case !offers(r.Peers[now.Peer], now.Reach, s.at(now.At).arc.Centre()):
 				delete(r.since, p)
-				r.shed[p] = before.At
+				if !held.Copying || held.CopiedBytes > 0 || now.HandoffBytesIn > before.HandoffBytesIn {
+					r.shed[p] = before.At
+				}
 			case has == nil || !has.Whole():
 				delete(r.since, p)
 			case !was:
@@ -140,8 +148,25 @@ func (s *succession) lastChange(now time.Duration) (was, is *cohort) {
 	return nil, nil
 }
 
+// owesRecall reports whether an arc has lost more of the voters that it began a lull with than it has
+// recalled peers that shed it.
+func (r *readiness) owesRecall(s *succession, lull *Lull) bool {
+	owed := 0
+	for _, voter := range s.at(lull.span.from).voters {
+		if r.absent(voter) {
+			owed++
+		}
+	}
+	for p, at := range r.recalled {
+		if p.succession == s && at >= lull.span.from-settleLimit {
+			owed--
+		}
+	}
+	return owed > 0
+}
+
 // mayWait reports whether a nearer peer is right to have no vote in a sound cohort: its copy came
-// too late or is still coming, it has only lately become due one, or it has shed the arc.
+// too late or is still coming, it has only lately become due one, or it has shed the arc and no loss calls it back.
 func (r *readiness) mayWait(n *newcomer, s *succession, lull *Lull) bool {
 	shedAt, shed := r.shed[part{n.peer, s}]
 	switch held := holdingOf(r.latest[n.peer], s.arc); {
@@ -149,7 +174,7 @@ func (r *readiness) mayWait(n *newcomer, s *succession, lull *Lull) bool {
 		return !r.wasInTime(n.peer, s)
 	case held != nil && held.Copying:
 		return r.now-n.advanced < settleLimit
-	case shed && !r.wipedSince(n.peer, shedAt):
+	case shed && !r.wipedSince(n.peer, shedAt) && (n.due-lull.span.from > noticeLimit || !r.owesRecall(s, lull)):
 		return true
 	}
 	return n.due-lull.span.from > copyLimit && r.now-n.due < settleLimit
