@@ -33,3 +33,5 @@ With a shift of 3000 its set-up failed. Its keys are named by the time, so any c
 so it rightly shed only its four standby places. On 2228a16 they were 245,478, and did not fit. The test now lowers the budget further if half would leave room for the votes.
 
 Of the shifts 0 to 6000, in thousands, 5000 still fails, in the harness. It samples in the 40 ms after the coordinator has ended the epoch and let its copy go, and before any other holder knows.
+Traced at 5925071: that peer still had all 87,938 bytes on its disk, and the other six were in the next epoch 40 ms later. Some peer must be first to know, so the product is right.
+The harness now wants just that of such a voter: the data on its disk, and no seat within half a second. `TestAVoterThatEndsItsOwnLastEpochKeepsItsDataUntilTheOthersKnow` samples that instant on any seed.

@@ -6,8 +6,9 @@ Junk can also make a holder whose other arcs are large shed those beyond it. For
 **Cause.** [An arc's room](bug-R12-junk-fills-holders.md) protects the arcs that a peer holds, and not those that it may be asked to. The junk also inflates the peer's estimate of the ring's data, and so shrinks its offer.
 
 **Fix.** In part. A peer no longer copies an arc that lies beyond twice the most reach that it may offer, unless it still has an old copy. So the junk reaches about 830 peers, and not all 40,000.
+For a lost seat, voters now [plead](bug-R252-no-copy-past-the-room.md), and a peer then fills 90% of its budget. That mends the case above, but not junk that comes first to a peer and takes more.
 
-**Tests.** `TestACapturedArcCannotEnlistPeersFarFromIt`, and `TestACapturedArcCannotKeepAnotherFromFindingHolders`, which is marked.
+**Tests.** `TestACapturedArcCannotEnlistPeersFarFromIt`, `TestAnArcFindsHoldersInTheRoomThatACapturedOneHasLeft`, and `TestACapturedArcCannotKeepAnotherFromFindingHolders`, which is marked.
 
 **Cost.** A voter that loses its disk while it is that far from its arc is replaced, and does not copy it again.
 

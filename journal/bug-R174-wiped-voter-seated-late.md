@@ -1,16 +1,13 @@
-# R174: a wiped voter loses its seat, and gets it back after the minute
+# R174: a wiped voter lost its seat, and got it back after the minute
 
-**Open.** No fix has been tried.
+**How it showed.** A sweep of seeds found it: `audit-budgets` with seed 430028 broke `settles` in three arcs at 5925071. A wiped voter lost its seat 15 s after churn, and took a sound voter's at 62 s.
+Later commits played that seed differently, and hid it.
 
-**How it showed.** `ringlab sim scenarios/audit-budgets.json --seed 430028` breaks `settles`: in one arc at b38b735, and in three at 5925071.
+**Cause.** A voter with no copy [leaves questions unanswered](bug-S9-copying-voter-barred.md), so that it is replaced. Its first answer afterwards ended a long silence, which the voters took for a return.
+That opened their window again. They also asked it ever more seldom, so that answer could come a minute late.
 
-| After churn | Peer 21, whose disk was wiped, in arc `1110*` |
-|---|---|
-| 15 s | is still copying six arcs, and loses its seat |
-| 43 s | is invited back, and has its copy 3 s later |
-| 62 s | takes the seat of a sound voter |
+**Fix.** A peer that has said that it is copying has not gone, and its next answer is no arrival. It says so to the standbys too. It is asked again as soon as it has lost its seat.
 
-**Cause.** Not found. Sound voters should stop giving way at 53 s, so something opened the window again or held it open. The change came 15.5 s after the copy, which is the wait for a still arc.
+**Tests.** `TestAWipedVoterIsNotSeatedAgainLate`, in which the voters changed at 69 and 70 s. The seed is still replayed. Of 18 mixes of standbys, absence and size, 7 failed before and none does now.
 
-**Test.** `TestAWipedVoterIsNotSeatedAgainLate` replays the seed. From 500c3ca it passes, as did 64 other seeds, since the copy now ends before the seat is lost.
-The window's rules did not change, so the bug is taken to remain, and its test needs a case that does not rest on a seed.
+**Cost.** Such a voter stands by until the next churn if its copy takes over 45 s, like any newcomer.

@@ -1,11 +1,15 @@
-# R264: a voter that accepts connections is not relieved, though phones have room
+# R264: a voter that accepts connections is not relieved, though phones have room (open for the last four)
 
-**Open.** A voter that no longer offers an arc keeps its seat if that is one of the f + 1 kept for peers that accept connections, and no other such peer offers the arc.
-It goes on storing beyond its offer, and its `status` warns. If it runs out of room it counts against f. `phones` at 100 peers has many such arcs.
+**How it showed.** A tester of [R171's fix](bug-R171-public-seat-nobody-can-take.md) found that `settles` had begun to excuse it. `phones` at 100 peers then failed in 31 of 40 arcs and lulls.
+A voter that no longer offered an arc kept its seat if that was one of the f + 1 kept for peers that accept connections, and no other such peer offered. If all of them ran out of room, the arc was `full`.
 
-**Why it stays.** Seating a phone would leave as few as 4 voters that accept connections for good, and four liars could then stop the arc. See [R171](bug-R171-public-seat-nobody-can-take.md).
+**Cause.** R171 chose to keep them, so that one is honest. But that lasted only until such a voter was next away for 30 s, when a phone took its seat for good.
 
-**The check.** With R171, `settles` began to accept this. But a peer is to hand data over when its offer changes, and the product does seat a phone when the voter is dead or its successor slow.
-So the check was right, and fails again. It names the case, and only for an arc with no other failure.
+**Fix.** Under rules 5 it gives way as a dead or barred voter does: to a phone, unless 3 or fewer voters would then accept connections. Those that stay are at most f, so they cannot make the arc `full`.
 
-**Tests.** `TestAPublicVoterThatWithdrawsIsRelievedWhilePhonesHaveRoom` shows it. `TestAVoterKeptForAcceptingConnectionsStillBreaksThePromise` is the checker's.
+**Tests.** `TestPublicVotersThatWithdrawTogetherGiveWayToPhonesButForTheLastFew`. Two tests of a voter that nobody can replace now begin with four such voters, and not seven.
+
+**Cost.** Where fewer than f + 1 peers that accept connections offer an arc, it has as few as 4 such voters, and stops if they all lie or fail.
+
+**Left.** One of the last four still keeps its seat, stores beyond its offer, and warns. Some such floor is needed, since phones alone cannot reach each other. `settles` fails that case and names it.
+`TestOneOfTheLastPublicVotersIsRelievedWhilePhonesHaveRoom` is marked.

@@ -77,6 +77,7 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 		if old.cohort.Arc != cohort.Arc || old.cohort.Has(w.ID) && !cohort.Has(w.ID) {
 			w.stance, w.invited, w.enlisted = wire.StanceSilent, spell{}, false
 		}
+		w.doubted = w.doubted || w.copyless && cohort.Seat(w.ID) < 0 // it answers once it has no seat
 		a.watches = append(a.watches, w)
 	}
 	return a

@@ -113,8 +113,8 @@ func (g *guest) excuseSelf() time.Duration {
 	if now >= g.nextExcuse {
 		g.nextExcuse = now + leadingTick
 		for _, cohort := range unable {
-			for _, voter := range cohort.Voters {
-				g.send(voter.ID, &wire.Copying{Cohort: cohort.ID})
+			for _, member := range cohort.Members() {
+				g.send(member.ID, &wire.Copying{Cohort: cohort.ID})
 			}
 		}
 	}

@@ -59,6 +59,8 @@ type watch struct {
 	arrived, copied time.Duration
 	// evasive means that it has answered the overlay since the unanswered question.
 	evasive bool
+	// copyless means that it has said since then that it has no copy. It is silent, but has not gone.
+	copyless bool
 	// used is when the voter last had a use for the watch.
 	used time.Duration
 }
@@ -159,7 +161,7 @@ func (a *arcState) ask(w *watch) {
 	now, base := a.host.Elapsed(), a.seat.Base()
 	if !w.unanswered.on {
 		w.unanswered, w.nonce, w.tries = spell{on: true, since: now}, a.host.Rand().Uint64(), 0
-		w.escalate, w.evasive = false, false
+		w.escalate, w.evasive, w.copyless = false, false, false
 	}
 	// No silence counts before a thorough question has failed, and no grace ends without another.
 	hopeful := !w.escalate && (w.tries == 0 || w.doubted || a.cameUpSinceAsked(w))
@@ -215,7 +217,7 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if a.away(w) {
 		w.invited, w.restsUntil = spell{}, 0 // it gets its time again
 	}
-	if w.unanswered.length(a.host.Elapsed()) >= a.damping.Calm && (!w.evasive || !a.cohort.Has(w.ID)) {
+	if w.unanswered.length(a.host.Elapsed()) >= a.damping.Calm && !w.copyless && (!w.evasive || !a.cohort.Has(w.ID)) {
 		w.arrived = a.host.Elapsed()
 	}
 	if w.shed && (stance == wire.StanceBehind || stance == wire.StanceReady) {
@@ -232,7 +234,9 @@ func (a *arcState) onCopying(from wire.Key) {
 		return
 	}
 	a.seat.Excuse(from)
-	if w := a.watch(a.cohort.Voters[seat]); !w.unanswered.on {
+	w := a.watch(a.cohort.Voters[seat])
+	w.copyless = true
+	if !w.unanswered.on {
 		w.doubted = true
 		a.lookSoon()
 	}

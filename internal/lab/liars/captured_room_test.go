@@ -239,41 +239,47 @@ func TestACapturedArcsBlocksCannotHoldAPeersLoop(t *testing.T) {
 	}
 }
 
-// The junk goes to every honest peer that has no place in the other arc. Two of that arc's holders then retire.
+// replaceBesideJunk sends values of 35 kB to every honest peer that has no place in the other arc. Two of that arc's holders then retire.
+func replaceBesideJunk(t *testing.T, values byte) {
+	r := smallCapturedRing(t)
+	require.NoError(t, r.app.Put("{"+r.far+"}value", string(make([]byte, smallBudget/10))))
+	own := r.holders
+	r.holders = slices.DeleteFunc(slices.Clone(r.Peers), func(p *simring.Peer) bool { return slices.Contains(own, p) || slices.Contains(r.liars, p) })
+	for _, p := range r.holders {
+		if p.SetCapacity(smallBudget); p.Holding(r.captured.Arc.Start) != nil {
+			p.Kill() // or the true cohort would go on beside the colluders'
+		}
+	}
+	r.holders = slices.DeleteFunc(r.holders, func(p *simring.Peer) bool { return !p.Up() })
+	for _, liar := range r.liars {
+		liar.Node.SetMetered(true)
+	}
+	for i := range values {
+		r.data.Write([]kv.Change{{Key: append(txn.Ranges(r.captured.Arc.Arc)[0].Start, i), Value: make([]byte, 35e3)}})
+	}
+	r.claimed = r.data.Bytes()
+	r.enlist()
+	r.Run(time.Minute)
+	own[0].Leave()
+	own[1].Leave()
+	r.Run(5 * time.Minute)
+	require.Len(t, r.Voters(r.other.Arc.Start), 4)
+	require.NotContains(t, r.Voters(r.other.Arc.Start), own[0])
+	require.NotContains(t, r.Voters(r.other.Arc.Start), own[1])
+}
+
+func TestAnArcFindsHoldersInTheRoomThatACapturedOneHasLeft(t *testing.T) {
+	t.Parallel()
+	replaceBesideJunk(t, 10)
+	replaceBesideJunk(t, 90)
+}
+
 func TestACapturedArcCannotKeepAnotherFromFindingHolders(t *testing.T) {
 	t.Parallel()
 	if openbug.Fails(t, "R153") {
 		return
 	}
-	for name, values := range map[string]byte{"control, a little junk": 10, "much junk": 90} {
-		t.Run(name, func(t *testing.T) {
-			r := smallCapturedRing(t)
-			require.NoError(t, r.app.Put("{"+r.far+"}value", string(make([]byte, smallBudget/10))))
-			own := r.holders
-			r.holders = slices.DeleteFunc(slices.Clone(r.Peers), func(p *simring.Peer) bool { return slices.Contains(own, p) || slices.Contains(r.liars, p) })
-			for _, p := range r.holders {
-				if p.SetCapacity(smallBudget); p.Holding(r.captured.Arc.Start) != nil {
-					p.Kill() // or the true cohort would go on beside the colluders'
-				}
-			}
-			r.holders = slices.DeleteFunc(r.holders, func(p *simring.Peer) bool { return !p.Up() })
-			for _, liar := range r.liars {
-				liar.Node.SetMetered(true)
-			}
-			for i := range values {
-				r.data.Write([]kv.Change{{Key: append(txn.Ranges(r.captured.Arc.Arc)[0].Start, i), Value: make([]byte, 35e3)}})
-			}
-			r.claimed = r.data.Bytes()
-			r.enlist()
-			r.Run(time.Minute)
-			own[0].Leave()
-			own[1].Leave()
-			r.Run(5 * time.Minute)
-			require.Len(t, r.Voters(r.other.Arc.Start), 4)
-			require.NotContains(t, r.Voters(r.other.Arc.Start), own[0])
-			require.NotContains(t, r.Voters(r.other.Arc.Start), own[1])
-		})
-	}
+	replaceBesideJunk(t, 105)
 }
 
 // In a ring of this size no peer may offer more than a third, and the other arc's holders are at the far side.

@@ -216,6 +216,18 @@ func TestLastingChangesOfBudgetAreFollowed(t *testing.T) {
 	s.requireNothingLost()
 }
 
+func TestAVoterThatEndsItsOwnLastEpochKeepsItsDataUntilTheOthersKnow(t *testing.T) {
+	s := newShop(t, 1, simring.Servers(12))
+	s.fill(20)
+	p := s.Coordinator(0)
+	p.SetCapacity(10_000)
+	for end := s.Elapsed() + 2*time.Minute; p.Holding(0) != nil && s.Elapsed() < end; {
+		s.Run(10 * time.Millisecond)
+	}
+	require.Contains(t, s.Voters(0), p, "set-up: nobody else knows")
+	s.requireWholeCohort(ring.Arc{})
+}
+
 func TestLoadFollowsCapacity(t *testing.T) {
 	const phone = 250_000
 	s := newShop(t, 16, slices.Concat(budgeted(16, phone), simring.Servers(12)))

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -71,13 +72,32 @@ func (s *shop) requireNothingLost() {
 func (s *shop) watch(length time.Duration, depth uint8) {
 	for end := s.Elapsed() + length; s.Elapsed() < end; s.Run(time.Second) {
 		for _, arc := range ring.Divide(depth) {
-			cohort := s.Voters(arc.Start)
-			require.Len(s.t, cohort, voters)
-			for _, p := range cohort {
-				held := p.Holding(arc.Start)
-				require.True(s.t, held != nil && !held.Copying, "%v votes in %v and has no copy", p, arc)
-			}
+			s.requireWholeCohort(arc)
 		}
+	}
+}
+
+// requireWholeCohort allows for one thing. A voter that is first to see its epoch end, and has no seat in the next,
+// lists the arc no more while the others still name it. It must have the data, and they must soon agree.
+func (s *shop) requireWholeCohort(arc ring.Arc) {
+	cohort := s.Voters(arc.Start)
+	require.Len(s.t, cohort, voters)
+	for _, p := range cohort {
+		if held := p.Holding(arc.Start); held != nil {
+			require.False(s.t, held.Copying, "%v votes in %v and has no copy", p, arc)
+			continue
+		}
+		status, onDisk := s.Arc(arc.Start), 0
+		whole, err := ring.ParseArc(status.Arc)
+		require.NoError(s.t, err)
+		for _, within := range txn.Ranges(whole) {
+			p.Disk().Scan(within, func(key, value []byte) bool { onDisk += len(key) + len(value); return true })
+		}
+		require.GreaterOrEqual(s.t, uint64(onDisk), status.Bytes, "%v votes in %v and has no copy", p, arc)
+		unseated := func() bool { return !slices.Contains(s.Voters(arc.Start), p) }
+		require.True(s.t, s.Await(time.Second/2, unseated), "%v votes in %v and does not hold it", p, arc)
+		s.requireWholeCohort(arc)
+		return
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // A voter's disk is replaced, and it copies its arc again at its link's full speed, which takes three minutes.
@@ -31,4 +32,26 @@ func TestAVoterThatIsCopyingIsNotBarred(t *testing.T) {
 			at, p.Node.Status().HandoffBytesIn/1e6, w.changes(0, 17*time.Minute))
 	}
 	require.False(t, barred, "no honest peer is barred, whatever became of its disk")
+}
+
+// Its copy ends after it has lost its seat, and too late to get it back. Nothing else happens.
+func TestAWipedVoterIsNotSeatedAgainLate(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		standbys uint8
+		down     time.Duration
+	}{"it loses its place too": {0, 0}, "it was down, and stands by": {3, 25 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			settings := wire.Settings{Voters: 7, Standbys: test.standbys, ArcPeers: 1000}
+			w := newHonestRing(t, simring.Config{Peers: simring.Servers(12), Settings: settings, DeclaredBytes: 70e6})
+			require.NoError(t, w.app.Put("k", "saved"))
+			p := w.Voters(0)[5]
+			p.Wipe()
+			w.Run(test.down)
+			p.SetLink(homeLink(10))
+			p.Restart()
+			w.requireSettled(0, 5*time.Minute)
+			require.True(t, test.standbys == 0 || p.Holding(0) != nil && !p.Holding(0).Copying, "it stands by")
+		})
+	}
 }

@@ -24,11 +24,8 @@ func TestANewClientWhoseClockIsFarBehindCanWriteAcrossArcs(t *testing.T) {
 	replay(t, "audit-clocks", 430039)
 }
 
-func TestAWipedVoterIsNotSeatedAgainLate(t *testing.T) {
+func TestAWipedVoterIsNotSeatedAgainLateAmongSwingingBudgets(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "R174") {
-		return
-	}
 	replay(t, "audit-budgets", 430028)
 }
 
