@@ -1,7 +1,8 @@
 package blocklog
 
 import (
-	"bytes"
+	"cmp"
+	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -9,19 +10,32 @@ import (
 
 // Excludes reports whether another block is known to be committed at a block's height. Nothing is
 // known of earlier epochs, or of blocks that have been pruned.
-func (l *Log) Excludes(name wire.BlockName) (excluded bool) {
+func (l *Log) Excludes(name wire.BlockName) bool {
 	if name.Height > l.root.Height || name.Height <= l.cohort.Start.Height {
 		return false
 	}
 	if below := l.root.Height - name.Height; below < uint64(len(l.applied)) {
 		return l.applied[len(l.applied)-1-int(below)] != name.Hash
 	}
-	wanted := l.journal.keyOf(name)
-	l.disk.Scan(l.journal.between(blockRecord, name.Height, name.Height+1), func(key, _ []byte) bool {
-		excluded = !bytes.Equal(key, wanted)
-		return excluded
+	if name.Height > l.listed {
+		l.listKept()
+	}
+	rivals := l.kept[l.keptBelow(name.Height):l.keptBelow(name.Height+1)]
+	return len(rivals) > 0 && !slices.Contains(rivals, name)
+}
+
+// listKept reads no block twice. Every request names one, and finding that on the disk can cost more than all the rest of its work.
+func (l *Log) listKept() {
+	l.disk.Scan(l.journal.between(blockRecord, l.listed+1, l.root.Height+1), func(key, _ []byte) bool {
+		l.kept = append(l.kept, l.journal.nameOf(key))
+		return true
 	})
-	return excluded
+	l.listed = l.root.Height
+}
+
+func (l *Log) keptBelow(height uint64) (count int) {
+	count, _ = slices.BinarySearchFunc(l.kept, height, func(b wire.BlockName, height uint64) int { return cmp.Compare(b.Height, height) })
+	return count
 }
 
 // NoteFork keeps a true certificate that does not fit this log's history.

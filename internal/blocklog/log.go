@@ -26,6 +26,9 @@ type Log struct {
 	pending []*Block
 	// applied is the hashes of the last few committed blocks, ending with the root's.
 	applied []wire.Hash
+	// kept names the committed blocks that are on the disk, in order, up to the height listed.
+	kept   []wire.BlockName
+	listed uint64
 	// commit is the newest certificate that committed a block here.
 	commit  *wire.Cert
 	segment segment

@@ -45,6 +45,7 @@ func (l *Log) Prune(pinned uint64, now time.Duration) {
 	s, keep := &l.segment, min(l.segment.height, pinned)
 	if keep != s.pruned { // an idle arc leaves the store alone
 		l.disk.Write(nil, l.journal.between(blockRecord, 0, keep+1), l.journal.between(certRecord, 0, keep))
+		l.kept = slices.Delete(l.kept, 0, l.keptBelow(keep+1))
 	}
 	*s = segment{height: l.root.Height, began: now, earlierBytes: s.bytes, pruned: keep}
 }

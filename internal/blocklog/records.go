@@ -39,6 +39,11 @@ func (j *journal) keyOf(name wire.BlockName) []byte {
 	return append(j.keyAt(blockRecord, name.Height), name.Hash[:]...)
 }
 
+func (j *journal) nameOf(blockKey []byte) wire.BlockName {
+	name := blockKey[len(j.key(blockRecord)):]
+	return wire.BlockName{Height: binary.BigEndian.Uint64(name), Hash: wire.Hash(name[8:])}
+}
+
 func (j *journal) between(record byte, first, end uint64) kv.Range {
 	return kv.Range{Start: j.keyAt(record, first), End: j.keyAt(record, end)}
 }
