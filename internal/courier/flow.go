@@ -4,10 +4,15 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// lapseMemory outlasts the proofs of other errands, which say nothing of the one that lapsed.
-const lapseMemory = 15 * time.Second
+const (
+	// lapseMemory outlasts the proofs of other errands, which say nothing of the one that lapsed.
+	lapseMemory = 15 * time.Second
+	// An errand is first sent again within one of so many parts of the time that it is likely to be given.
+	lifeParts = 4
+)
 
 // flow is how one kind of errand is getting on.
 type flow struct {
@@ -25,14 +30,24 @@ func (r *route) patience(k kind) time.Duration {
 	f := &r.flows[k]
 	wait := r.courier.patience(k, f.Pace)
 	if f.lapsed > 0 && (f.provedAt < f.lapsedAt || r.courier.host.Elapsed()-f.lapsedAt < lapseMemory) {
-		return min(wait, max(f.lapsed/4, leastWait[k]))
+		return min(wait, max(f.lapsed/lifeParts, leastWait[k]))
 	}
 	return wait
 }
 
+// mostPatience leaves a write time to be sent twice more. A few slow answers make patience as long as
+// a timeout, and a peer that is that far behind drops some requests without a word.
+func (e *Errand) mostPatience() time.Duration {
+	if e.kind != kindSubmit || e.entry.Step != wire.StepVote {
+		return longestWait
+	}
+	t := &e.entry.Signed.Txns[0]
+	return max(time.Duration(t.Deadline-t.Born)*time.Millisecond/lifeParts, eagerWait)
+}
+
 func (r *route) wait(e *Errand, now time.Duration) {
 	size := time.Duration(e.size())
-	wait := r.courier.backOff(r.patience(e.kind), e.round) + max(min(size*waitPerByte, longestSending), size*spreadPerByte)
+	wait := r.courier.backOff(min(r.patience(e.kind), e.mostPatience()), e.round) + max(min(size*waitPerByte, longestSending), size*spreadPerByte)
 	e.due = now + wait
 	r.alarm.Within(wait)
 }

@@ -186,3 +186,26 @@ func TestPatienceThatOutlastsTheCallerStillLeavesADeadCoordinator(t *testing.T) 
 	w.Run(5 * time.Second)
 	require.Equal(t, 1, second.calls)
 }
+
+func TestAWriteThatIsDroppedAfterASlowSpellIsSentAgainInTime(t *testing.T) {
+	const timeout = 5 * time.Second
+	w := warmWorld(t)
+	dropFor := func(d time.Duration) *outcome {
+		entry := w.entry()
+		write := &entry.Signed.Txns[0]
+		write.Born, write.Deadline = wire.TimeOf(w.Now()), wire.TimeOf(w.Now()).Add(timeout)
+		entry.Signed.Bodies[0] = write.Hash()
+		for _, p := range w.At(low).Peers {
+			p.Silent = true
+			w.After(d, func() { p.Silent = false })
+		}
+		o := w.send(low, entry)
+		w.Run(20 * time.Second)
+		require.Equal(t, 1, o.calls)
+		return o
+	}
+	for range 12 {
+		dropFor(4 * time.Second)
+	}
+	require.Less(t, dropFor(100*time.Millisecond).took, timeout/2)
+}
