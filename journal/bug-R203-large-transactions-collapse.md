@@ -1,13 +1,28 @@
-# R203: too many large transactions at once save almost none (open)
+# R203: too many large transactions at once saved almost none
 
-**How it shows.** Four real peers that all vote in eight arcs were sent 72 transactions of 1 MB at a time, each on four keys. They saved 4 of 288, and 270 of 288 single puts of that size.
-In the simulator 2 clients saved 51 to 79 transactions of 100 kB in 15 s, and 24 clients saved 1 or 2. Sharing keys is not the cause: 72 clients on keys of their own did no better.
+**How it showed.** Four real peers that all vote in eight arcs were sent 72 transactions of 1 MB at a time, each on four keys. They saved 4 of 288, and 270 of 288 single puts of that size.
+In the simulator 2 clients saved 51 to 79 transactions of 100 kB in 15 s, and 24 clients saved 1 or 2.
 
-**The ring comes back.** Every key could be written again 48 s after the real burst, on starved cores, and within 35 s in the simulator. `TestKeysAreFreeAgainAfterABurstOfLargeTransactions` and `ringstress ceiling` check that.
+**Cause.** There were four, with [R204](bug-R204-clients-fill-a-downlink.md).
 
-**Cause.** A transaction goes whole to each of its arcs, for its vote and again for its resolution, and needs all of them before its deadline. Each arc picks by itself what to serve and what to drop, so in an overload few get every arc.
-In the simulator [R204](bug-R204-clients-fill-a-downlink.md) does most of the harm: with ten times the downlink, 24 clients saved 35 to 62. The real run was on loopback, and was not traced further.
+| Cause | Fix |
+|---|---|
+| A transaction needs all of its arcs, and each picked by itself what to serve. Most got some arcs, locked keys there, and had to be carried to the others only to be refused | The client asks one arc first, and the others with its yes, which they put first. An arc with no other large vote says so at once, and the others are then asked without waiting |
+| Every app could spread one parcel whatever the window, oldest first, so 16 apps made all of them late | Apps take turns for the window, each with the write that has longest to live. The least window is 128 KiB, down from 512 |
+| Voters' relays of large writes took up to two thirds of their uplinks, ahead of the parcels. An arc that was only spreading did not count as busy, so they insisted on each, and deposed coordinators | An offer makes an arc busy. Once a timed large write has run out in a busy arc, a voter times no new one for 10 s |
 
-**What a fix needs.** Arcs that favour the same transactions, or resolutions that name one by its hash. Neither was tried.
+| | Before | After |
+|---|---|---|
+| Simulated, 24 clients: saved in 15 s | 6 | 61 to 68 |
+| Real, `ceiling -copy 0 -arc-peers 1 -clients 24 -rounds 4` on four cores: saved, of 288 | 4 | 17 |
+| The same: another app's small writes that failed | 57 of 125 | 3 of 130 |
 
-**Test.** `TestMoreLargeTransactionsThanArcsCanCarryStillSaveSome`, marked.
+**Tests.** `TestMoreLargeTransactionsThanArcsCanCarryStillSaveSome`, `TestALargeTransactionWaitsForOneArcOnlyIfThatHasOthers` and `TestKeysAreFreeAgainAfterABurstOfLargeTransactions`.
+
+**Cost.** A large transaction across arcs takes one more round trip, or about twice as long if its first arc has another large one under way. A censor that shares its arc with many flooding apps is found later, since voters time their large writes in turn and now rest between.
+`Coming` has a new meaning with no bytes, which earlier clients ignore.
+
+**Left.** [R322](bug-R322-large-writes-crowd-out-their-own.md). A transaction still goes whole to each arc for its vote, and again for its resolution.
+
+**What failed.** Arcs that all favour the lowest hashes saved 24. Asking one arc first only after a client's own timeouts saved 23 to 32, since the first wave's leftovers filled the next.
+Doing so only when the timeout leaves time for two rounds on home links left the real run as it was.

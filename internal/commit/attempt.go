@@ -6,13 +6,18 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/parcel"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// resolveTime is how long a resolution is pursued before it is left to the arcs' finishers.
-const resolveTime = 5 * time.Second
+const (
+	// welcomingRules are the first under which every coordinator says when it is idle.
+	welcomingRules = 5
+	// resolveTime is how long a resolution is pursued before it is left to the arcs' finishers.
+	resolveTime = 5 * time.Second
+)
 
 // sendingTime is what a large transaction adds to that, since it goes whole to each arc, and there to
 // each voter, over home uplinks.
@@ -48,6 +53,34 @@ type attempt struct {
 	observe func(*courier.Delivery)
 	// ended gets nil if votes cover every key, and otherwise the result or refusal that stopped it.
 	ended func(*courier.Delivery)
+}
+
+// start has one arc decide whether a large transaction is served. Arcs that each pick from more than they can carry
+// seldom pick the same, and then their work is wasted and their keys are locked. They all put one with a yes first.
+// An arc that is idle says so, and the others are then asked at once.
+func (a *attempt) start(h host.Host, p post, owner canvasser, positions []ring.Position) {
+	isBusy := func(at ring.Position) bool { return a.busy.loadAt(at, h.Elapsed()) > 0 }
+	if a.first != nil || len(positions) < 2 || !parcel.Large(&a.signed.Txns[0]) || slices.ContainsFunc(positions, isBusy) {
+		a.canvass.start(h, p, owner, positions)
+		return
+	}
+	if cohort := p.cohortAt(positions[0]); cohort != nil && cohort.Rules >= welcomingRules {
+		a.first = &positions[0]
+	}
+	a.canvass.start(h, p, owner, positions)
+	if a.first != nil && len(a.asks) == 1 {
+		a.asks[0].errand.OnWelcome(func() {
+			a.askAll()
+			a.advance()
+		})
+	}
+}
+
+// askAll follows word that the arc which a client asked first should not be. A finisher's own arc stays first.
+func (a *attempt) askAll() {
+	if !a.probes {
+		a.first = nil
+	}
 }
 
 func (a *attempt) entryFor(to target, alone bool) (wire.Entry, bool) {
@@ -126,6 +159,7 @@ func evidenceOf(results []courier.Delivery) (evidence []wire.Receipt) {
 func (a *attempt) hear(d *courier.Delivery) bool {
 	if p := d.Postponed; p != nil {
 		a.postponed = append(a.postponed, d.Cohort.Arc.Arc)
+		a.askAll()
 		if slices.Contains(a.open, p.At) {
 			a.busy.note(p, a.host.Elapsed())
 		}
@@ -162,6 +196,7 @@ func (a *attempt) mayBeShown(arc ring.Arc) bool {
 		return false
 	}
 	a.behind = append(a.behind, arc)
+	a.askAll()
 	mayAccept := func(p ring.Position) bool {
 		return !slices.ContainsFunc(a.behind, func(arc ring.Arc) bool { return arc.Contains(p) })
 	}

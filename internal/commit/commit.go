@@ -48,6 +48,7 @@ type Outcome struct {
 type errand interface {
 	Cancel()
 	Progress() courier.Progress
+	OnWelcome(func())
 }
 
 // post is what this package needs of a courier.

@@ -46,6 +46,8 @@ func (e *machineErrand) Cancel() {
 	}
 }
 
+func (*machineErrand) OnWelcome(func()) {}
+
 func (e *machineErrand) Progress() courier.Progress { return courier.Progress{Sent: e.sent} }
 
 func (m *machine) submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand {

@@ -251,6 +251,8 @@ func (t *trip) Cancel() {
 	t.timer.Stop()
 }
 
+func (*trip) OnWelcome(func()) {}
+
 func (t *trip) Progress() courier.Progress {
 	return courier.Progress{Sent: true, Located: true, Arc: t.post.arcAt(t.at).Context.Arc}
 }

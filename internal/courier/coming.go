@@ -44,6 +44,19 @@ func (c *Courier) takeComing(from wire.Key, m *wire.Coming) {
 	}
 }
 
+// OnWelcome has a function called, once at most, if a voter says that no other large entry is ahead of this one.
+func (e *Errand) OnWelcome(call func()) { e.welcomed = call }
+
+func (c *Courier) takeWelcome(from wire.Key, body wire.Hash) {
+	for e := c.waiting[body]; e != nil; e = e.twin {
+		if call := e.welcomed; call != nil && e.route != nil && e.route.seatOf(from)&e.asked != 0 {
+			e.welcomed = nil
+			call()
+			return
+		}
+	}
+}
+
 // keepPromise takes in a proved answer that a voter has sent.
 func (r *route) keepPromise(e *Errand, voter seats, answer *wire.Answer) {
 	size := answer.Msgsize()

@@ -183,6 +183,10 @@ func (c *Courier) Receive(from host.Sender, m wire.Message) {
 		c.takeAskLast(from.ID, m)
 	case *wire.Coming:
 		c.hear(from.ID)
+		if m.Bytes == 0 {
+			c.takeWelcome(from.ID, m.Query)
+			break
+		}
 		c.takeComing(from.ID, m)
 		c.watchComing(coming{from.Addr, m.Query})
 	case *wire.Located:

@@ -75,6 +75,7 @@ type Errand struct {
 	query          *wire.Query
 	confirm        bool
 	done           func(Delivery)
+	welcomed       func()
 	twin           *Errand
 	born           time.Duration
 	sent, answered bool

@@ -68,6 +68,7 @@ type session struct {
 	pacer *pacer
 	// strainedUntil is how long a backlog waits for it, after the path has overflowed.
 	strainedUntil time.Duration
+	congestion    congestion
 	pingOwed      bool
 }
 

@@ -97,6 +97,8 @@ func (e *Endpoint) readyAt(s *session, class Class) time.Duration {
 	switch {
 	case s.flights.bytes >= window || !s.path.affords(min(e.bareBytes(s)+controlFramesBytes+shardHeaderBytes+p.sizeOf(p.index), MaxBytes)):
 		return never
+	case class != Urgent && s.congested():
+		return never
 	case s.paces(p) && s.pacer != nil:
 		return s.pacer.readyAt()
 	}

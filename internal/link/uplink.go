@@ -82,6 +82,7 @@ func (u *uplink) secondOpinion(s *session, now time.Duration) *opinion {
 func (e *Endpoint) observe(s *session, f *flight, queue, now time.Duration) {
 	u := &e.uplink
 	common, own := queue, queue // with one peer, there is no telling which
+	s.congestion.time(queue)
 	other := u.secondOpinion(s, now)
 	if other != nil {
 		common = min(queue, other.queue)
@@ -124,6 +125,9 @@ func (e *Endpoint) countFate(s *session, f *flight, arrived bool, now time.Durat
 	}
 	if f.paced {
 		s.pacer.count(arrived)
+	}
+	if !e.isPeer {
+		s.fitWindow(f, arrived, now < s.strainedUntil)
 	}
 	// A timeout says little, since the peer may have gone.
 	overtaken := arrived || f.number < s.flights.highest

@@ -61,8 +61,10 @@ type Mempool struct {
 	// resolutions counts those that have been filed, each of which may free a read.
 	resolutions uint64
 	heavy       heavyApps
-	// busyUntil follows each block that is large enough to fill a home uplink for a while.
+	// busyUntil follows each block or parcel that is large enough to fill a home uplink for a while.
 	busyUntil time.Duration
+	// restUntil follows each timed large write that has run out meanwhile.
+	restUntil time.Duration
 	// nudged is when late entries were last sent to the coordinator again, and shared to all voters.
 	nudged, shared time.Duration
 
@@ -177,6 +179,9 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 			var timed []*request
 			timed, err = m.file(source, entry, tickets, messageBytes)
 			fresh = append(fresh, timed...)
+		}
+		if err == nil {
+			m.welcome(source, entry, tickets[0])
 		}
 		bodies := make([]wire.Hash, len(tickets))
 		for i, ticket := range tickets {

@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -29,7 +31,7 @@ const (
 	maxSpreadTime = 25 * time.Second
 	offerGap      = 2 * time.Second
 	// The window grows while parcels take less than briskSpread, and shrinks when they take more.
-	leastSpreading = 512 << 10
+	leastSpreading = 128 << 10
 	briskSpread    = 1500 * time.Millisecond
 	// maxTurnWait is how long an app's large transaction may have waited for its turn before more is refused.
 	maxTurnWait = time.Second
@@ -53,6 +55,8 @@ type Queue struct {
 	tookBytes int
 	// silent has a bit for each voter that did not answer the last offer, and so would not help.
 	silent uint64
+	// turns is when each sender last began to spread one.
+	turns map[wire.ID]time.Duration
 }
 
 // spreading is a large transaction on its way to the voters.
@@ -73,7 +77,7 @@ type spreading struct {
 
 // Lead makes the queue of a voter that has become the coordinator.
 func (m *Mempool) Lead(wake func()) *Queue {
-	q := &Queue{Pool: txn.NewPool(), m: m, wake: wake, window: leastSpreading}
+	q := &Queue{Pool: txn.NewPool(), m: m, wake: wake, window: leastSpreading, turns: map[wire.ID]time.Duration{}}
 	q.BlockBytes, q.alarm, m.queue = firstBlockBytes, host.NewAlarm(m.Host, q.review), q
 	return q
 }
@@ -122,6 +126,20 @@ func (q *Queue) admit(from origin, entry *wire.Entry, tickets []wire.Ticket) err
 	return nil
 }
 
+// welcome tells a client that it need not wait for this arc's yes before it asks its transaction's other arcs.
+func (m *Mempool) welcome(from origin, entry *wire.Entry, ticket wire.Ticket) {
+	t := &entry.Signed.Txns[0]
+	if m.queue == nil || !from.app || entry.Step != wire.StepVote || len(entry.Evidence) > 0 || !parcel.Large(t) || len(txn.Positions(t)) < 2 {
+		return
+	}
+	ahead := func(s *request) bool {
+		return !s.done && s.large() && s.ticket.Step == wire.StepVote && s.ticket != ticket
+	}
+	if !slices.ContainsFunc(m.oldest, ahead) {
+		m.Host.Send(from.Addr, &wire.Coming{Query: ticket.Body})
+	}
+}
+
 // shed drops what is no longer pending, unless voters have been made to fetch it.
 func (q *Queue) shed() {
 	q.Keep(func(ticket wire.Ticket) bool { return q.m.byTicket[ticket] != nil || q.spreads(ticket) })
@@ -158,10 +176,42 @@ func (q *Queue) fits(c *spreading, limit int, counts func(*spreading) bool) bool
 	return own+total+c.size <= limit
 }
 
-// mayBegin lets each app spread one transaction whatever the window.
-func (q *Queue) mayBegin(c *spreading) bool {
-	own, total := q.load(c.sender, func(other *spreading) bool { return other.parcel != nil && !other.pooled })
-	return (own == 0 || total+c.size <= q.window) && q.fits(c, maxSpreading, func(other *spreading) bool { return other.parcel != nil })
+func (c *spreading) underWay() bool { return c.parcel != nil && !c.pooled && !c.gone }
+
+// freesKeys reports whether an intent waits for it, here or in another arc.
+func (c *spreading) freesKeys() bool {
+	return c.entry.Step != wire.StepVote || len(c.entry.Evidence) > 0
+}
+
+// mayBegin lets a sender with nothing under way pass the window, if it cannot be refused or it is its turn.
+func (q *Queue) mayBegin(c *spreading, insisted bool) bool {
+	own, total := q.load(c.sender, (*spreading).underWay)
+	return (total+c.size <= q.window || own == 0 && (insisted || c.freesKeys() || q.turnIsFree(c))) &&
+		q.fits(c, maxSpreading, func(other *spreading) bool { return other.parcel != nil })
+}
+
+// turnIsFree reports whether the window has any room, or holds no new work. A larger transaction counts as no larger than c.
+func (q *Queue) turnIsFree(c *spreading) bool {
+	bytes, newWork := 0, false
+	for _, other := range q.spreading {
+		if other.underWay() {
+			bytes, newWork = bytes+min(other.size, c.size), newWork || !other.freesKeys()
+		}
+	}
+	return bytes < q.window || !newWork
+}
+
+// inTurn has senders take turns. Each begins with what frees keys, and then with what has longest to live.
+func (q *Queue) inTurn() []*spreading {
+	life := func(c *spreading) wire.Time {
+		if c.freesKeys() {
+			return math.MaxInt64
+		}
+		return c.entry.Signed.Txns[0].Deadline
+	}
+	return slices.SortedStableFunc(slices.Values(q.spreading), func(a, b *spreading) int {
+		return cmp.Or(cmp.Compare(q.turns[a.sender], q.turns[b.sender]), cmp.Compare(life(b), life(a)))
+	})
 }
 
 // add is the pool's, but for large transactions. While any is being spread all are, since blocks
@@ -202,19 +252,20 @@ func (q *Queue) Proposed(b *blocklog.Block) {
 
 func (q *Queue) review() {
 	m, now := q.m, q.m.Host.Elapsed()
-	for _, c := range q.spreading {
+	for _, c := range q.inTurn() {
 		switch s := m.byTicket[c.ticket]; {
 		case c.pooled:
 		case now-c.came > maxSpreadTime || c.parcel == nil && (s == nil || m.unwanted(s)):
 			q.drop(c)
 		case c.parcel != nil:
 			q.follow(c, now)
-		case q.mayBegin(c):
+		case q.mayBegin(c, s.insistedElsewhere()):
 			c.parcel, c.fresh = m.Parcels.Pack(&c.entry.Signed.Txns[0])
 			c.began, c.offered = now, now
+			remember(q.turns, c.sender, now)
 			m.Broadcast(q.offer(c), 0)
 			q.follow(c, now)
-		case s.askedLate && s.timedElsewhere: // a voter insists on it
+		case s.insistedElsewhere():
 		case m.pastDeadline(&c.entry, min(q.took, q.took*time.Duration(c.size)/time.Duration(max(q.tookBytes, 1)))):
 			q.drop(c) // it would be too late, and make those behind it late too
 		}
@@ -301,6 +352,7 @@ func (m *Mempool) OnParcelOffer(from wire.Key, offer *wire.ParcelOffer) {
 	if from != m.Terms.Coordinator() {
 		return
 	}
+	m.busyUntil = m.Host.Elapsed() + m.Terms.Due(0)
 	var helpers []wire.Key
 	for seat, voter := range m.Cohort.Voters {
 		if offer.Helpers&(1<<seat) != 0 {

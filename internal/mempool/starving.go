@@ -16,6 +16,8 @@ const (
 	tardy = 3 * time.Second
 	// tardyLags is how many times the voter's own lag is added to that.
 	tardyLags = 4
+	// largeRest is how long a voter relays no more large writes, once load has made one too late.
+	largeRest = starvedAfter / 2
 )
 
 // writes is an app's large writes, or its small ones.
@@ -58,8 +60,16 @@ func (m *Mempool) insistIfStarved(s *request) {
 	if m.ranOut(s) || m.Host.Elapsed() >= m.busyUntil {
 		t.insisted = true
 		m.relay(m.Terms.Coordinator(), []*request{s}) // it keeps what it is sent after the deadline
+	} else {
+		m.restUntil = m.Host.Elapsed() + largeRest
 	}
 }
+
+// insistedElsewhere reports, at a coordinator, whether a voter does so.
+func (s *request) insistedElsewhere() bool { return s.askedLate && s.timedElsewhere }
+
+// resting keeps a voter's uplink for the pieces of parcels. Relays go before those, and in an overload would take all of it.
+func (m *Mempool) resting() bool { return m.Host.Elapsed() < min(m.restUntil, m.busyUntil) }
 
 // blameIfStarved follows a request's receipt, and has the voter complain for long enough that others can join in.
 func (m *Mempool) blameIfStarved(s *request) {

@@ -71,6 +71,9 @@ func (m *Mempool) startTiming(s *request, via wire.Key) bool {
 	if next := m.next[all]; m.isHeavy(s) || next != nil && next != s && !next.done {
 		return false
 	}
+	if s.large() && via == (wire.Key{}) && m.resting() {
+		return false
+	}
 	if m.windows[all]+m.windows[own]+s.weight() > windowBytes {
 		return false
 	}

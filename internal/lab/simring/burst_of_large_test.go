@@ -2,7 +2,9 @@ package simring_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,8 +20,10 @@ import (
 const largeBurst = 15 * time.Second
 
 // largeRig has four peers that all vote in eight arcs, with 8 Mbit/s up and 40 down, and clients of 16 apps on fast links.
-func largeRig(t *testing.T, clients int) *loadRig {
-	link := sim.Link{RTT: 20 * time.Millisecond, UpBytesPerSecond: 1e6}
+func largeRig(t *testing.T, clients int) *loadRig { return largeRigOn(t, clients, 1e6) }
+
+func largeRigOn(t *testing.T, clients int, upBytesPerSecond float64) *loadRig {
+	link := sim.Link{RTT: 20 * time.Millisecond, UpBytesPerSecond: upBytesPerSecond}
 	peers := slices.Repeat([]simring.PeerConfig{{Link: link}}, 4)
 	return newLoadRig(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: 8, Settings: wire.Settings{Voters: 4, ArcPeers: 1}}, 16, clients)
 }
@@ -66,9 +70,6 @@ func TestKeysAreFreeAgainAfterABurstOfLargeTransactions(t *testing.T) {
 
 func TestMoreLargeTransactionsThanArcsCanCarryStillSaveSome(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R203") {
-		return
-	}
 	few, _ := largeRig(t, 2).burstOfLarge(4)
 	many, _ := largeRig(t, 24).burstOfLarge(4)
 	require.Greater(t, many.answered(), few.answered()/2, "2 clients saved %v, and 24 saved %v", few, many)
@@ -76,9 +77,58 @@ func TestMoreLargeTransactionsThanArcsCanCarryStillSaveSome(t *testing.T) {
 
 func TestLargeWritesFromManyClientsLeaveADownlinkToAnotherApp(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R204") {
-		return
-	}
 	_, small := largeRig(t, 100).burstOfLarge(1)
 	require.Greater(t, small.share(), 0.8, "%v small writes were saved", small)
+}
+
+func TestALargeTransactionWaitsForOneArcOnlyIfThatHasOthers(t *testing.T) {
+	t.Parallel()
+	l := largeRig(t, 1)
+	app := l.apps[0]
+	app.Go(putsOfClient(0, 4, 40)) // finds the arcs
+	l.Run(5 * time.Second)
+	// withYes has, for each attempt, whether any arc was sent it with another's yes.
+	withYes := map[wire.ID]bool{}
+	var mu sync.Mutex
+	l.Filter(func(from, _ *sim.Host, m wire.Message) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if submit, ok := m.(*wire.Submit); ok && from == app.Host && submit.Entries[0].Step == wire.StepVote {
+			entry := &submit.Entries[0]
+			withYes[entry.Signed.Txns[0].ID] = withYes[entry.Signed.Txns[0].ID] || len(entry.Evidence) > 0
+		}
+		return true
+	})
+	for _, behind := range []bool{false, true} {
+		clear(withYes)
+		if behind {
+			for k := range 4 {
+				app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: nearKey(app, fmt.Sprint("part0-", k)), Value: make([]byte, 100_000)}}})
+			}
+			l.Run(100 * time.Millisecond)
+		}
+		_, err := app.Go(putsOfClient(0, 4, 100_000)).Wait()
+		require.NoError(t, err)
+		require.Equal(t, behind, slices.Contains(slices.Collect(maps.Values(withYes)), true))
+		l.Run(5 * time.Second)
+	}
+}
+
+// nearKey is another key in the same eighth of the ring.
+func nearKey(app *simring.App, key string) string {
+	for i := 0; ; i++ {
+		if other := fmt.Sprint("near", i); app.Position(other)>>61 == app.Position(key)>>61 {
+			return other
+		}
+	}
+}
+
+func TestLargeWritesAtManyTimesWhatDownlinksCarryStillSaveSome(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R322") {
+		return
+	}
+	few, _ := largeRigOn(t, 2, 250e3).burstOfLarge(1)
+	many, _ := largeRigOn(t, 30, 250e3).burstOfLarge(1)
+	require.Greater(t, many.answered(), few.answered()/2, "2 clients saved %v, and 30 saved %v", few, many)
 }

@@ -1,0 +1,53 @@
+package link
+
+import "time"
+
+// A pacer keeps a share of its rate whatever the queue, so that another program's upload cannot starve it. A hundred
+// clients that each do so overflow a peer's downlink, and the cohort's own messages are lost with theirs. So while a path
+// is strained, a client also keeps to a window there, which halves and grows as TCP's does.
+
+const leastCongested = 2 * MaxBytes
+
+// congestion bounds the bytes that a client has in flight on one path. Urgent messages pass it.
+type congestion struct {
+	// window is 0 for no bound.
+	window int
+	// A round ends with the fate of a packet after roundEnd.
+	roundEnd uint64
+	round
+}
+
+type round struct {
+	arrivedBytes int
+	lost         bool
+	// timed is whether any packet was, and drained whether one met no queue. A client's own bursts leave gaps.
+	timed, drained bool
+}
+
+func (r *round) time(queue time.Duration) { r.timed, r.drained = true, r.drained || queue < mostTarget }
+
+func (s *session) congested() bool {
+	return s.congestion.window != 0 && s.flights.bytes >= s.congestion.window
+}
+
+// fitWindow takes in a packet's fate.
+func (s *session) fitWindow(f *flight, arrived, strained bool) {
+	c := &s.congestion
+	if arrived {
+		c.arrivedBytes += f.bytes
+	} else {
+		c.lost = true
+	}
+	if f.number <= c.roundEnd || !c.timed {
+		return
+	}
+	switch {
+	case !strained:
+		c.window = 0
+	case c.lost && !c.drained:
+		c.window = max(c.arrivedBytes/2, leastCongested)
+	case c.window != 0 && c.drained:
+		c.window += max(c.arrivedBytes/4, MaxBytes)
+	}
+	c.roundEnd, c.round = s.flights.last, round{}
+}
