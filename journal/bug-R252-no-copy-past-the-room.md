@@ -14,6 +14,10 @@ grows to 71% and 53% before it is `full`. So a lost voter was not replaced. A wi
 **Tests.** `TestALostVoterOfALargeArcIsReplacedThoughEveryPeerDeclinedIt`, `TestAWipedVoterCopiesAnArcThatFitsItsBudget` and `TestAWipedVoterGoesOnWithALargeCopyAfterARestart`.
 `TestACopyThatWaitsForRoomSaysSoAndEndsOnceItHasSome` now gives its voter a smaller budget, since its copy no longer waits otherwise.
 
+The first form of the fix also pleaded for seats that a small ring had never filled, and three such voters made an arc `full`: `TestASmallCohortPleadsWithNobodyToGrow`.
+A peer that yielded could also shrink its reach, and drop the copy, before it was seated: `TestAnArcFindsHoldersInTheRoomThatACapturedOneHasLeft` with a shift of 5000.
+Voters remember a cohort's former size only until they restart. After that, one that has shrunk takes only peers with the usual slack.
+
 **Cost.** A captured arc can fill a peer that has just lost its disk. A peer that yields to a plea may be left with no room for another arc. Such an arc gets no standbys, so each loss waits for a copy.
 Pleas are a bit in an invitation's height, which the second release never sends and has no use for.
 

@@ -39,6 +39,8 @@ type arcState struct {
 	// vacant means that a voter is due to lose its seat.
 	vacant bool
 	losses []loss
+	// mostVoters is the most that this peer has known the arc to have.
+	mostVoters int
 	// replacing lists the voters that this one has reported a successor for in this epoch, and spared those
 	// that the last ending left seated in spite of that.
 	replacing, spared []wire.Key
@@ -56,6 +58,7 @@ type arcState struct {
 // succeed begins the state of a new cohort from its predecessor's, if this peer held that.
 func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	now, a := e.host.Elapsed(), &arcState{env: e, cohort: cohort, members: cohort.Members(), votes: cohort.Seat(e.self) >= 0}
+	a.mostVoters = len(cohort.Voters)
 	if old == nil {
 		a.wait.stirred, a.window = now, window{churned: never, lastTwo: [2]time.Duration{never, never}}
 		a.wait.begin(now, cohort.Epoch > 0)
@@ -68,6 +71,7 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	a.spared = slices.DeleteFunc(slices.Clone(old.replacing), func(id wire.Key) bool { return cohort.Seat(id) < 0 })
 	a.docket.evaded = old.docket.evaded || slices.ContainsFunc(a.spared, func(id wire.Key) bool { return slices.Contains(old.spared, id) })
 	a.starved, a.losses = old.starved, slices.Clone(old.losses)
+	a.mostVoters = max(a.mostVoters, old.mostVoters)
 	a.window = old.windowAfter(cohort, newVoters)
 	for _, w := range old.watches {
 		// A peer that has lost its place has let its copy go, and an answer about a whole arc says nothing of a half.

@@ -158,11 +158,16 @@ func (o *offer) review(seats []Seat, pleaded func(ring.Arc) bool) time.Duration 
 	for _, seat := range seats {
 		o.held = append(o.held, room.Stored{Arc: seat.Cohort().Arc.Arc, Bytes: seat.Base().Tally.Bytes})
 	}
+	// A reach that shrank for the rooms now might leave out the arc that has pleaded, before it has seated this peer.
+	yielding := slices.ContainsFunc(o.held, func(s room.Stored) bool { return pleaded(s.Arc) })
 	for _, seat := range seats {
 		cohort, size := seat.Cohort(), float64(seat.Base().Tally.Bytes)
 		bytes, share, widest = bytes+size, share+cohort.Arc.Share(), max(widest, cohort.Arc.Share())
+		if !yielding {
+			size = o.weight(cohort.Arc.Arc, size, c.budget)
+		}
 		if cohort.Has(o.self) {
-			c.loads = append(c.loads, load{need: reachNeeded(o.position, cohort.Arc.Arc), bytes: o.weight(cohort.Arc.Arc, size, c.budget)})
+			c.loads = append(c.loads, load{need: reachNeeded(o.position, cohort.Arc.Arc), bytes: size})
 		}
 		if cohort.Seat(o.self) >= 0 && !o.covers(cohort.Arc.Arc) {
 			o.stuck = append(o.stuck, cohort.Arc.Arc)

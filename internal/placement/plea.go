@@ -11,6 +11,7 @@ import (
 // A peer declines an arc that would leave it little slack, since it would soon shed it. That must not leave a lost
 // voter's seat empty, so when all have declined, the voters plead with as many as there are such seats. They never
 // plead for a standby, or for a voter that is only short of room: the arc would go round its peers for ever.
+// Nor do they to make a cohort larger than it has been, since such voters would soon make it full.
 
 // plea is how far a voter has got in pleading with one peer.
 type plea uint8
@@ -24,7 +25,7 @@ const (
 
 // plead turns to the nearest peers that have declined, for each seat that has neither a voter nor a candidate.
 func (a *arcState) plead(q queue, h holders, around []overlay.Peer) {
-	empty := int(a.settings().Voters) - len(a.cohort.Voters) + h.lost
+	empty := min(a.mostVoters, int(a.settings().Voters)) - len(a.cohort.Voters) + h.lost
 	if empty <= 0 {
 		for _, w := range a.watches {
 			w.plea = pleaNone

@@ -251,6 +251,11 @@ func replaceBesideJunk(t *testing.T, values byte) {
 		}
 	}
 	r.holders = slices.DeleteFunc(r.holders, func(p *simring.Peer) bool { return !p.Up() })
+	for _, p := range r.holders { // a peer that has seen its budget fall withdraws its offer, and is then asked nothing
+		p.Kill()
+		p.Restart()
+	}
+	r.Run(10 * time.Second)
 	for _, liar := range r.liars {
 		liar.Node.SetMetered(true)
 	}
@@ -276,7 +281,7 @@ func TestAnArcFindsHoldersInTheRoomThatACapturedOneHasLeft(t *testing.T) {
 
 func TestACapturedArcCannotKeepAnotherFromFindingHolders(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R153") {
+	if openbug.MayFail(t, "R153") {
 		return
 	}
 	replaceBesideJunk(t, 105)

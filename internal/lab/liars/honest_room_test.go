@@ -267,6 +267,19 @@ func TestALostVoterOfALargeArcIsReplacedThoughEveryPeerDeclinedIt(t *testing.T) 
 	}
 }
 
+// The cohort has fewer voters than it may, and has lost none. Three more with no slack would soon make it full.
+func TestASmallCohortPleadsWithNobodyToGrow(t *testing.T) {
+	t.Parallel()
+	r := foundLopsided(t, 1, 4, 1, wire.Settings{Voters: 7, ArcPeers: 1000})
+	r.grow(85, 0)
+	for range 3 {
+		r.Join(simring.PeerConfig{Capacity: smallBudget})
+	}
+	r.Run(2 * time.Minute)
+	r.grow(20, 5*time.Second)
+	require.Len(t, r.keys, 105)
+}
+
 func TestALostVoterOfAnArcPastEveryPeersRoomIsReplaced(t *testing.T) {
 	t.Parallel()
 	if openbug.Fails(t, "R252") {
