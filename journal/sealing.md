@@ -40,5 +40,5 @@ junk that failed every scan. A label now counts only if it blinds to the name th
 Storing names that voters could check would need a proof about an HMAC, so junk cannot be kept out, only shown and deleted.
 
 Junk that names a later generation looks just like data that a newer file sealed. Refusing the export would let any device stop backups,
-and exit 0 would pass off a partial copy as whole. So the export is written, and exits 1. A label is stored only when its key is made, so a
-key that a device made with a junk label stays out of listings, and reported, until it is deleted.
+and exit 0 would pass off a partial copy as whole. So the export is written, and exits 1. A key that a device gave a junk label
+stays out of listings, and reported, until it is deleted or, [under rules 5](bug-R352-names-under-a-lost-secret.md), written again with a label of that length.

@@ -82,7 +82,7 @@ const (
 type Op struct {
 	Kind OpKind
 	Name Name
-	// Label is the key's sealed name, stored when a write creates the key. In a query it may name a pin.
+	// Label is the key's sealed name, stored by each write (before rules 5, only by the first). In a query it may name a pin.
 	Label Blob
 	// Value is the sealed value of a put, append or replace.
 	Value Blob

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
+)
+
+func TestKeysThatAreWrittenAgainAfterASecretWasLostAreListedAndExported(test *testing.T) {
+	test.Parallel()
+	t := terminal{test, peertest.Start(test, peertest.Config{}).Dir}
+	for _, name := range []string{"lost", "new"} {
+		t.run("rekey --app app.json --out %s.json", name)
+		t.run("admit %s.request.json --steward steward --replace-key", name)
+		t.run("accept %s.card.json --app %[1]s.json --other-file-lost --timeout 30s", name)
+		t.editApp(name+".json", name+".json", func(app *client.App) { app.Predecessors = nil }) // as once they are revoked
+		t.run("put {m}ada %s --app %[1]s.json --timeout 30s", name)
+		t.run("add {m}balance 5 --app %s.json --timeout 30s", name)
+	}
+	for _, command := range []string{"list m", "export"} {
+		out := t.run("%s --app new.json --timeout 30s", command)
+		require.Contains(t, out, "{m}ada")
+		require.Contains(t, out, "{m}balance")
+		require.NotContains(t, out, "cannot be read")
+	}
+}

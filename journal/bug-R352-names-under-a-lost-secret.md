@@ -1,0 +1,15 @@
+# R352: keys that were written again kept a name that nobody could read
+
+**Found by** a tester of the clients, on real peers.
+
+**Showed.** After `accept --other-file-lost`, the owner wrote the lost file's keys again. `get` gave the new values, but `list` and `export` left the keys out, and advised deleting them.
+
+**Cause.** Every write carries the key's sealed name, and holders stored it only when the key was made. So a name also stayed under a leaked secret for good.
+
+**Fix.** Under rules 5 each write replaces a label of the same length. Sealing adds a fixed size, so a true label always has that, and no charge changes.
+
+**Test.** `TestKeysThatAreWrittenAgainAfterASecretWasLostAreListedAndExported`.
+
+**Cost.** A faulty device can now spoil the name of a key that it may write, and could delete anyway. The next sound write mends it. Arcs under older rules behave as before: delete the key first.
+
+**What failed.** Nothing else was tried.
