@@ -13,8 +13,8 @@ import (
 const (
 	maxProbeGap = 2 * time.Second
 	spreaders   = 2
-	// stragglerWait is how long a voter that a super-majority has answered waits for the other members that
-	// may be up. Any one of them may be the last with the newest blocks, if many disks are old at once.
+	// stragglerWait is how long a voter that a super-majority has answered waits for the other members, and the
+	// outsiders, that may be up. Any one of them may be the last with the newest blocks, if many disks are old at once.
 	stragglerWait = 5 * time.Second
 )
 
@@ -25,6 +25,11 @@ type Restart struct {
 	// onTermEnd takes news of a later term, and done follows the end of the restart.
 	onTermEnd func(from wire.Key, end *wire.TermEnd)
 	done      func()
+
+	// Outsiders, if set, names peers outside the cohort that would know of a later one. Every member's disk may be from before it.
+	Outsiders func() []wire.Key
+	// unheard are those of them that have yet to answer.
+	unheard []wire.Key
 
 	alarm *host.Alarm
 	tries int
@@ -52,8 +57,17 @@ func (r *Restart) silent(member wire.Member) bool {
 	return member.ID != r.Self && !r.Voter.HeardFrom(member.ID)
 }
 
-func (r *Restart) awaitsMember() bool {
-	return slices.ContainsFunc(r.Cohort.Members(), func(m wire.Member) bool { return r.silent(m) && !r.Down(m.ID) })
+func (r *Restart) awaitsPeer() bool {
+	return slices.ContainsFunc(r.Cohort.Members(), func(m wire.Member) bool { return r.silent(m) && !r.Down(m.ID) }) ||
+		slices.ContainsFunc(r.unheard, func(id wire.Key) bool { return !r.Down(id) })
+}
+
+// OnLocated notes that a peer has said who holds the arc, and that the directory has its word.
+func (r *Restart) OnLocated(from wire.Key) {
+	if i := slices.Index(r.unheard, from); i >= 0 {
+		r.unheard = slices.Delete(r.unheard, i, i+1)
+		r.PeerChanged()
+	}
 }
 
 // needsSpread reports whether an answer is still wanted from a member that only dials out. All of those answer each spread probe.
@@ -84,14 +98,17 @@ func (r *Restart) noteQuorum() {
 
 // PeerChanged ends the wait for a member that has been found to be down.
 func (r *Restart) PeerChanged() {
-	if r.deadline != 0 && !r.enough && !r.awaitsMember() {
+	if r.deadline != 0 && !r.enough && !r.awaitsPeer() {
 		r.Resume()
 	}
 }
 
 func (r *Restart) probe() {
+	if r.tries == 0 && r.Seat >= 0 && r.Outsiders != nil && !r.Voter.Recovered() {
+		r.unheard = r.Outsiders()
+	}
 	r.noteQuorum()
-	if r.deadline != 0 && (r.Host.Elapsed() >= r.deadline || !r.awaitsMember()) {
+	if r.deadline != 0 && (r.Host.Elapsed() >= r.deadline || !r.awaitsPeer()) {
 		r.enough = true
 		r.Finish()
 	}
@@ -104,6 +121,11 @@ func (r *Restart) probe() {
 	for _, standby := range r.Cohort.Standbys {
 		if r.Seat >= 0 && r.silent(standby) {
 			r.Send(standby.ID, probe)
+		}
+	}
+	for _, id := range r.unheard {
+		if !r.enough {
+			r.Send(id, &wire.Locate{Position: r.Cohort.Arc.Start, Serial: r.Trust.Charter().Serial, Known: r.Cohort.ID})
 		}
 	}
 	if r.needsSpread() {

@@ -20,6 +20,7 @@ func (n *Node) stopAtFork(h *holding) {
 	h.replacement = nil
 	n.halt(h)
 	n.Disk.AfterSync(func() {})
+	n.showSuccessor(h)
 }
 
 // reviewFork ends a halt that retired keys may have caused. The stewards must have retired the holding's

@@ -93,6 +93,7 @@ func (n *Node) onLocated(from host.Sender, located *wire.Located) {
 }
 
 func (n *Node) takeLocated(from host.Sender, located *wire.Located) {
+	understood := true
 	if located.Lineage != nil {
 		if cohort, err := n.directory.Learn(located.Lineage); err == nil {
 			if cohort.Has(n.self) || len(n.overlapping(cohort.Arc.Arc)) > 0 || n.keepsSpareIn(cohort.Arc.Arc) {
@@ -106,7 +107,11 @@ func (n *Node) takeLocated(from host.Sender, located *wire.Located) {
 		} else if len(n.overlapping(located.Lineage.Cohort.Arc.Arc)) > 0 {
 			n.lookUp(located.Lineage.Cohort.Arc.Start) // the proof may have begun from a cohort unknown here
 			n.questionUntraced(located.Lineage.Cohort.Hash())
+			understood = false
 		}
+	}
+	if h := n.holdingAt(located.Position); h != nil && h.replica != nil && understood {
+		h.replica.Located(from.ID)
 	}
 	if from.IsPeer() {
 		n.courier.TakeLocated(from, located)

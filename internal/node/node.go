@@ -101,6 +101,8 @@ type Node struct {
 	pruned   time.Duration
 	stopping bool
 	lapses   lapses
+	// greeted are the outsiders that have been asked who holds this peer's arcs, since it started.
+	greeted []wire.Key
 
 	nextExtraScrub time.Duration
 	purging        bool
@@ -169,6 +171,7 @@ func (n *Node) Receive(from host.Sender, m wire.Message) {
 	isPeer := from.IsPeer()
 	if isPeer {
 		n.overlay.Heard(from)
+		n.greet(from.ID)
 	} else {
 		n.noteApp(&from.Grant.Card)
 	}

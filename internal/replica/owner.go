@@ -135,6 +135,9 @@ func (r *Replica) Compare() {
 	}
 }
 
+// Located says that a peer has told who holds the arc.
+func (r *Replica) Located(by wire.Key) { r.restart.OnLocated(by) }
+
 // PeerChanged says that a peer has gone down or come back.
 func (r *Replica) PeerChanged(id wire.Key) {
 	r.restart.PeerChanged()
