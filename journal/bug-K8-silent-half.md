@@ -8,4 +8,4 @@
 
 **Tests.** `TestOneSilentArcHoldsUpNoRevocation`.
 
-**Cost and limits.** An arc with no holder left still cannot be recovered. If both ends of an anchor are silent, it stays whole.
+**Cost and limits.** An arc with no holder left still cannot be recovered. If both ends of an anchor are silent, it stays whole. Since [R84](bug-R84-captured-way-in.md), `revoke` takes effect in the half that serves, and exits with an error about the other.

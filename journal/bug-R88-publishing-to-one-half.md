@@ -8,4 +8,4 @@
 
 **Test.** `TestAStewardPublishesToAHalfThatHasAFormerCouncilsCheckpoint`, which failed before. It also checks that she does not take the doubted checkpoint.
 
-**Cost and limits.** Such a command waits out its whole timeout, and does not say that the peers have a checkpoint which she lacks.
+**Cost and limits.** If her checkpoint revokes a key, she is still told that the silent half may lack it ([R84](bug-R84-captured-way-in.md)). Such a command waits out its whole timeout, and does not say that the peers have a checkpoint which she lacks.

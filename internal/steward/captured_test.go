@@ -166,11 +166,8 @@ func TestACapturedArcCannotSwallowARevocation(t *testing.T) {
 	revokeThroughCaptors(t, startArcs(t, 2))
 }
 
-// To the steward this is just the same as a ring with one arc down, in which a revocation must succeed.
+// To the steward this is just the same as a ring with one arc down, so she is told that it may not have spread.
 func TestACapturedHalfCannotSwallowARevocation(t *testing.T) {
-	if openbug.MayFail(t, "R84") {
-		return
-	}
 	revokeThroughCaptors(t, startHalves(t))
 }
 
@@ -238,7 +235,7 @@ func TestAStewardPublishesToAHalfThatHasAFormerCouncilsCheckpoint(t *testing.T) 
 		}
 	}
 	_, err := heir.Publish(t.Context(), steward.Access{Via: addrsOf(r.first), Patience: 20 * time.Second})
-	require.NoError(t, err)
+	require.ErrorContains(t, err, "4 peers have the checkpoint, but no arc confirmed it in one half", "it revokes the former steward's keys")
 	trust, err := heir.Trust()
 	require.NoError(t, err)
 	require.False(t, trust.Revoked(wire.Key{7}))

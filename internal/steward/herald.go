@@ -32,6 +32,8 @@ const (
 	toSpread
 	// toBeSure also wants word from beyond any one arc, which may be captured.
 	toBeSure
+	// toRevoke wants that word even from a half of the ring that is one arc, which may be down or may be hidden from her.
+	toRevoke
 )
 
 // herald swaps checkpoints with peers, and if it is to spread them asks for more peers to tell.
@@ -239,10 +241,11 @@ func (h *herald) reachable(cohort *lineage.Cohort) []wire.Key {
 
 // confirmed reports whether a cohort has given its word. To be sure, one must in each half of the ring
 // that has several anchors: a captured arc lies in one half, and a silent arc leaves another there to ask.
+// To revoke, one must in each half.
 func (h *herald) confirmed() bool {
 	halves := h.halvesWith(h.confirms)
 	for i, half := range (ring.Arc{}).Halves() {
-		if h.aim == toBeSure && !halves[i] && lineage.AnchorAt(h.trust, half.Start).Arc.Depth > half.Depth {
+		if several := lineage.AnchorAt(h.trust, half.Start).Arc.Depth > half.Depth; !halves[i] && (h.aim == toRevoke || h.aim == toBeSure && several) {
 			return false
 		}
 	}

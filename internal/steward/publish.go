@@ -23,7 +23,8 @@ var ErrNoRing = errors.New("the ring does not answer; give a running peer's addr
 
 // Publish hands the steward's newest checkpoint to the ring, and says how many peers showed that
 // they have adopted it. Those must include an honest one: more than f voters of some cohort, in both
-// halves of a ring that has several arcs in each. A recovery needs only one, since every other arc may be lost too.
+// halves of a ring that has several arcs in each, or of any ring if it revokes a key. A recovery needs only one,
+// since every other arc may be lost too.
 func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err error) {
 	if s.trust != nil && s.trust.Charter().Serial == 0 {
 		return 0, errors.New("this steward has no checkpoint to publish: make one with `ringcohort checkpoint`")
@@ -32,6 +33,8 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 	aim := toBeSure
 	if u := s.known.Unpublished; u != nil && u.Revives {
 		aim = toSpread
+	} else if s.revokesNewly() {
+		aim = toRevoke
 	}
 	h, err := s.exchange(ctx, access, aim)
 	switch {
@@ -45,6 +48,21 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 		return 0, fmt.Errorf("too few voters of any one arc confirmed the checkpoint to be sure that it will spread: %s", again)
 	}
 	return len(h.agreeing()), nil
+}
+
+// revokesNewly reports whether the steward's unpublished checkpoints, or else her newest, add to the keys that are revoked.
+func (s *Steward) revokesNewly() bool {
+	if s.trust == nil {
+		return false
+	}
+	before := s.trust.Chain()
+	before = before[:len(before)-1]
+	if u := s.known.Unpublished; u != nil {
+		before = u.Before
+	}
+	return slices.ContainsFunc(s.trust.Charter().Revoked, func(key wire.Key) bool {
+		return !slices.ContainsFunc(before, func(c wire.SignedCharter) bool { return slices.Contains(c.Charter.Revoked, key) })
+	})
 }
 
 // Refresh swaps checkpoints with the peers that the steward knows, since she never sees one that
