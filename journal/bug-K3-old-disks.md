@@ -40,3 +40,5 @@ are the same in both, and so is what it does. The argument holds, with three thi
 
 The argument was checked again for its weakest step, that the arc *must* serve in run B. It could refuse until every member has answered, as it does after 12 hours. That would turn a power cut with one dead member
 into an outage that only the stewards end, and would still leave the run in which every home is restored, which is the marked test. Nor does it help that the others are silent in A and dead in B, since a peer cannot tell those apart.
+
+Keeping copies instead of giving them up ([R32](bug-R32-backups-of-an-earlier-epoch.md)) does not reach this case, since no disk that can be heard has the write.

@@ -9,6 +9,9 @@ The true cohort then denies its last block, so it [keeps its data](bug-R32-backu
 By reading, the keys can also seat it in a made-up cohort whose epoch is above the checkpoint's, which nothing retires.
 A whole fix would treat all that a long sleeper takes in as provisional, until it knows that it has the newest checkpoint. Nothing tells it that, since the ring must run with the stewards away.
 
+Two more ways were weighed. The sleeper could give up blocks that are dated after the checkpoint that retired their cohort, but restored homes that never heard of it date their confirmed writes so too.
+It could rejoin and keep the copy aside, but that copy must then be erased in the end, which turns this bug into a late loss, or be kept for ever beside the new one, which leaves the owner the same chore and takes twice the room.
+
 **Fixed: the halt.** One forged certificate used to be enough, since a fork's halt was stored for the whole generation. It now ends once a checkpoint has retired the holder's cohort, and more than f voters of the
 newest show its last block in their past. It stands if they cannot tell, or if the holder has given the stewards its last statement, on which a recovery may rest.
 

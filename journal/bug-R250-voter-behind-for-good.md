@@ -12,5 +12,10 @@ it can have the peer vote for such a block. A holder that does wait for room say
 
 **Cost.** Such a holder checks the signatures in the blocks that it fetches.
 
-**Left.** A block fails that check if its app has been revoked since, or if nobody can prove a cohort that it cites any more. The holder then waits for room, as in [R252](bug-R252-no-copy-past-the-room.md).
+**An app that was revoked since.** [A reading](reading-of-the-last-repairs.md) pointed out that its blocks failed the check, so the voter stayed behind and the arc stopped at the next death. For an hour after it adopts a checkpoint,
+a holder now also checks by the checkpoints that it had before. It keeps those on its disk, so a restart changes nothing. Voters keep blocks for about half an hour, and after that the holder needs a copy anyway.
+Ignoring revocations outright would let a captured arc fill disks with any key that was ever stolen. The cost is that it can for that hour, with a key that has just been revoked.
+The tests are `TestAVoterPastItsRoomRunsTheBlocksOfAnAppThatWasRevokedSince` and `TestACapturedArcCannotPassItsRoomWithARevokedKey`.
+
+**Left.** A block fails that check if nobody can prove a cohort that it cites any more. The holder then waits for room, as in [R252](bug-R252-no-copy-past-the-room.md).
 By reading, a captured arc that also has an app's key can forge that app's quota in a copy, and then pass its room with signed writes. It could before, by votes.

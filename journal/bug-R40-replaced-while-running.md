@@ -31,3 +31,4 @@ The two runs above differ only in what the stewards and the two survivors do, so
 | The five stop after 12 hours unless they have replaced the missing voters | They can replace them with peers on their own side of the cut |
 | The client needs a recent checkpoint | That is the stewards' lease, held by the client |
 | Their writes are merged when the cut heals | Both sides may have spent one balance, so no order of the two histories is linearizable |
+| The five keep their copies aside when they meet the recovery | The new generation has confirmed other writes by then, so a second recovery from those copies would lose these instead. Clients would still have read a state without the writes |

@@ -5,7 +5,7 @@
 //
 // The first byte of a key says who owns it: 'd' is arcs' data (txn), 'c' is agreement (blocklog),
 // 'h' its halts, 'a' its past, 'e' is evidence, 'n' is what the peer holds (node), 'o' is the overlay, 'p' is
-// placement, 's' is replacements being copied (handoff), and 'v' and 0 are the store's own.
+// placement, 'r' is the checkpoints before the last (replica), 's' is replacements being copied (handoff), and 'v' and 0 are the store's own.
 package kv
 
 import (

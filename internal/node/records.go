@@ -111,17 +111,33 @@ func (n *Node) noteLostWrites(records []*wire.Holding) {
 }
 
 func (n *Node) loadCheckpoints() {
-	if stored := n.Disk.Get(checkpointsKey); stored != nil {
-		var record wire.Lineage
-		kv.MustParse(stored, &record)
-		must(n.Trust.Restore(record.Checkpoints...))
-	}
+	stored := n.storedCheckpoints()
+	must(n.Trust.Restore(stored...))
 	n.serial = n.Trust.Charter().Serial
+	if len(stored) == 0 && n.serial > 0 { // they came with its card
+		n.Disk.Write([]kv.Change{n.checkpointsRecord()})
+	}
+}
+
+func (n *Node) storedCheckpoints() []wire.SignedCharter {
+	var record wire.Lineage
+	if stored := n.Disk.Get(checkpointsKey); stored != nil {
+		kv.MustParse(stored, &record)
+	}
+	return record.Checkpoints
+}
+
+func (n *Node) checkpointsRecord() kv.Change {
+	return kv.Change{Key: checkpointsKey, Value: wire.Append(nil, &wire.Lineage{Checkpoints: n.Trust.Since(0)})}
 }
 
 func (n *Node) saveCheckpoints() {
 	n.serial = n.Trust.Charter().Serial
-	n.Disk.Write([]kv.Change{{Key: checkpointsKey, Value: wire.Append(nil, &wire.Lineage{Checkpoints: n.Trust.Since(0)})}})
+	changes := []kv.Change{n.checkpointsRecord()}
+	if len(n.holdings) > 0 { // or no block can be waiting for it
+		changes = append(changes, replica.NoteEarlierCheckpoints(n.Disk, n.Host.Now(), n.storedCheckpoints()))
+	}
+	n.Disk.Write(changes)
 	n.haltReplaced()
 	n.doubtRivals()
 	n.Disk.AfterSync(func() {})

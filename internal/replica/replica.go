@@ -72,6 +72,8 @@ type Env struct {
 	Parcels   *parcel.Store
 	Room      *room.Meter
 	Machine   pacemaker.Machine
+
+	earlier earlier
 }
 
 // Replica is one holder's part in a cohort: a voter's, a standby's or a learner's.

@@ -241,7 +241,13 @@ func (r *Replica) admit(b *wire.Block, parent *blocklog.Block) ([]wire.Hash, err
 
 // admissible checks a certified block's entries, by the earliest clock that one of its voters may have had.
 func (r *Replica) admissible(from wire.Key, b *wire.Block) bool {
-	_, err := txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, b.Entries, b.Time.Add(-maxClockLead-mempool.EntryLife))
+	admitted := b.Time.Add(-maxClockLead - mempool.EntryLife)
+	_, err := txn.AdmitBlock(r.Trust, r.Directory, r.cohort.Arc.Arc, b.Entries, admitted)
+	if err != nil && !errors.Is(err, txn.ErrUnknownCohort) {
+		if trust := r.earlierTrust(); trust != nil {
+			_, err = txn.AdmitBlock(trust, r.Directory, r.cohort.Arc.Arc, b.Entries, admitted)
+		}
+	}
 	if errors.Is(err, txn.ErrUnknownCohort) {
 		r.askForLineages(from, b.Entries)
 		r.unproved = b.Entries
