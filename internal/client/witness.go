@@ -11,10 +11,11 @@ import (
 // A request for a locked key meets the same silence as one for an arc that is out. So one that is
 // late also reads a key that cannot exist, and its error blames the arc only if that got no answer either.
 
-// witness is the last such read of an arc.
+// witness follows those reads of an arc.
 type witness struct {
-	asked          time.Duration
-	open, answered bool
+	open bool
+	// served is when the last one that got an answer was sent, or 0.
+	served time.Duration
 }
 
 // late is told of each arc that a request still waits for. An arc has one witness at a time, and none if it has given a reason.
@@ -24,14 +25,19 @@ func (r *request) late(p courier.Progress) {
 	if !ok || !p.Located || p.Out || p.Overloaded || r.left() > r.timeout/2 || r.left() <= 0 || c.witnesses[p.Arc].open || r.witnessed(p) {
 		return
 	}
-	asked := c.host.Elapsed()
-	c.witnesses[p.Arc], name.Key = witness{asked: asked, open: true}, host.NewID(c.host)
+	asked, served := c.host.Elapsed(), c.witnesses[p.Arc].served
+	c.witnesses[p.Arc], name.Key = witness{open: true, served: served}, host.NewID(c.host)
 	within(c, r.left(),
 		func(answered func(courier.Delivery)) *courier.Errand {
 			return c.courier.Read(name.Position(c.keys.app), absentQuery(c.keys.app, name), answered)
 		},
 		func(d courier.Delivery) (bool, error) { return d.Cohort.Arc.Arc == p.Arc, nil },
-		func(answered bool, _ error) { c.witnesses[p.Arc] = witness{asked: asked, answered: answered} })
+		func(answered bool, _ error) {
+			if answered {
+				served = asked
+			}
+			c.witnesses[p.Arc] = witness{served: served}
+		})
 }
 
 func absentQuery(app wire.ID, name wire.Name) wire.Query {
@@ -40,8 +46,7 @@ func absentQuery(app wire.ID, name wire.Name) wire.Query {
 
 // witnessed reports whether an arc has proved an answer in the second half of the request's time.
 func (r *request) witnessed(p courier.Progress) bool {
-	w := r.client.witnesses[p.Arc]
-	return w.answered && w.asked >= r.deadline-r.timeout/2
+	return r.client.witnesses[p.Arc].served >= r.deadline-r.timeout/2
 }
 
 // stuck says why a request's time ran out.
