@@ -27,9 +27,11 @@ func (c checksum) mark() string {
 	return strings.NewReplacer("0", " ", "1", "\t").Replace(fmt.Sprintf("1%032b", uint32(c)))
 }
 
+func tailOf(line []byte) []byte { return line[len(bytes.TrimRight(line, " \t")):] }
+
 // markOf gives the mark that a line ends with, or "".
 func markOf(line []byte) string {
-	tail := line[len(bytes.TrimRight(line, " \t")):]
+	tail := tailOf(line)
 	if len(tail) != markBytes || tail[0] != '\t' {
 		return ""
 	}

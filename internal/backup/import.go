@@ -191,6 +191,8 @@ func (m Import) validate(ctx context.Context, file io.ReadSeeker) (map[string]in
 	case err != nil || m.Edited:
 	case state == damaged:
 		err = txnjson.Invalid("the file fails its checksum, so it was cut short or changed after the export. If you changed it on purpose, pass --edited")
+	case m.Replace && state == unended:
+		err = txnjson.Invalid("the file has no checksum and ends without a newline, so it may have been cut short. If it is whole, pass --edited")
 	case m.Replace && len(lines) == 0:
 		err = txnjson.Invalid("the file is empty, which is also what a failed export leaves. To delete all of the app's keys, pass --edited")
 	}

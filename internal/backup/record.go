@@ -76,6 +76,8 @@ type integrity int
 
 const (
 	unmarked integrity = iota
+	// unended has no checksum and no last newline, as an export has that is cut just before its first checksum.
+	unended
 	intact
 	damaged
 )
@@ -86,8 +88,10 @@ func eachRecord(ctx context.Context, file io.ReadSeeker, visit func(line int, ke
 		return damaged, err
 	}
 	var sum checksum
+	var last []byte // what follows the last newline
 	marks := map[string]bool{}
 	err := splitLines(jsonfile.Text(file), func(number int, raw []byte) error {
+		last = raw
 		line := bytes.TrimSpace(bytes.TrimPrefix(raw, []byte(txnjson.ByteOrderMark)))
 		if ctx.Err() != nil || len(line) == 0 {
 			return ctx.Err()
@@ -105,8 +109,10 @@ func eachRecord(ctx context.Context, file io.ReadSeeker, visit func(line int, ke
 	switch {
 	case err != nil:
 		return damaged, err
-	case len(marks) == 0:
+	case len(marks) == 0 && len(bytes.TrimSpace(last)) == 0:
 		return unmarked, nil
+	case len(marks) == 0 && !bytes.HasPrefix(tailOf(last), []byte("\t")):
+		return unended, nil
 	case len(marks) == 1 && marks[sum.mark()]:
 		return intact, nil
 	}
