@@ -15,6 +15,15 @@ The lab's forgers now add their own signatures to the link that they skip from, 
 Of 719 seats in a week of churn, 34 cannot be traced from the path alone, where none could not before. That was measured before [R243](bug-R243-sleepers-that-cannot-trace.md), which makes it rare. Such a peer needs its fellows' word, or stays out of the arc until the next checkpoint.
 So a sleeper also asks a cohort that it cannot trace whether it is a [rival](bug-R32-backups-of-an-earlier-epoch.md), or it would not warn of one.
 
+The promise check saw new clients' answered writes fall from 92% to 76%, in the last window of `lanternfield` at 100 peers with a checkpoint of 90 days. That run was repeated at 0e599bb, and again with `knowing` made to count everyone:
+
+| New clients' writes that were answered | calm | refill | healed | after |
+|---|---|---|---|---|
+| With this fix | 77.8% | 91.9% | 65.0% | 76.3% |
+| Without | 95.6% | 98.3% | 79.7% | 82.8% |
+
+So the longer paths cost 6 to 18 points in those windows. Other clients' writes in the calm window also fell, from 100% to 91%. It is one seed, and the other 9 points of the last window were not traced.
+
 **What stays.** Stored paths of rules 4 would fail the new rule, so a skip from such a cohort still counts every voter. That ends with the first checkpoint that names cohorts of rules 5.
 
 **What failed.** No rule for the peer alone can do it. If the leaked cohort is the last that it knew, the true heir and the made-up one look alike.
