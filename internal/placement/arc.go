@@ -36,6 +36,8 @@ type arcState struct {
 	oversized, splitting spell
 	wait                 wait
 	window               window
+	// thinning times there being a change in view that needs every doubtful voter to be asked.
+	thinning spell
 	// vacant means that a voter is due to lose its seat.
 	vacant bool
 	losses []loss

@@ -103,6 +103,9 @@ func (a *arcState) survey() (v view) {
 		v.report = a.report(members, q, a.damping.Grace)
 		v.next = a.follow(v.report)
 	}
+	if !a.viable(members, v.next.Voters) {
+		v.report, v.next, v.expecting = wire.SeatReport{}, a.cohort.Cohort.Cohort, true
+	}
 	v.urgent = standbysHeard && (v.danger || retiring || a.damping.UrgentShare > 0 && unwilling > 0 && lost+unwilling >= tooMany)
 	v.inGrace = v.inGrace && !v.danger || slices.ContainsFunc(q.candidates, a.stillCopying)
 	a.vacant = losesSeat(v.report, a.cohort.Voters) && !a.cutOff

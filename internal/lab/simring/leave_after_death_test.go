@@ -1,0 +1,51 @@
+package simring_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// The three that would be left need all three to sign.
+func TestAVoterDoesNotLeaveACohortThatAFreshDeathWouldStop(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{0, 3 * time.Second, 25 * time.Second} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			w := newHonestRing(t, simring.Config{Peers: simring.Servers(4), Settings: unsplit})
+			dead, leaver := w.Voters(0)[1], w.Voters(0)[2]
+			dead.Kill()
+			w.Run(after)
+			leaver.Leave()
+			w.Run(2 * time.Minute)
+			require.NoError(t, w.app.Put("k", "saved"))
+
+			dead.Restart()
+			require.True(t, w.Await(time.Minute, func() bool { return !leaver.Up() }), "it leaves once the other is back")
+			require.NoError(t, w.app.Put("k", "saved"))
+		})
+	}
+}
+
+// A phone could take the leaver's seat, but the only other voter that accepts connections has just died.
+func TestTheLastLiveVoterThatAcceptsConnectionsDoesNotLeave(t *testing.T) {
+	t.Parallel()
+	peers := simring.Servers(5)
+	for i := range 3 {
+		peers[i].NAT = true
+	}
+	w := newHonestRing(t, simring.Config{Peers: peers, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}})
+	w.Run(time.Minute)
+	leaver, dead := w.Peers[3], w.Peers[4]
+	if w.Coordinator(0) == dead {
+		leaver, dead = dead, leaver
+	}
+	dead.Kill()
+	leaver.Leave()
+	w.Run(2 * time.Minute)
+	require.NoError(t, w.serves("k", time.Minute))
+}
