@@ -13,6 +13,7 @@ This came with the fix of [T12](bug-T12-quota-by-width.md). Nothing is lost, and
 **Why no more.** Three things cannot all hold: one arc can store most of the quota, the total stays within it, and a captured arc takes nothing from others.
 The lenders see the same whether the borrower holds a large list or only says so. So does a new client, unless it downloads all that the app has in that arc.
 Letting each arc always use its own share would give the first and third, but any app could then store nearly twice its quota. Without loans, every app with a large list gets `full` in a sound ring, which is worse than this.
+Borrowing only for a write's own size would slow it, but an app in use sends the captured arc any amount in the end. An arc that a split has left short would also have to be forgiven that, which adds to the quota.
 A card with a larger quota gives the other arcs room again.
 
 **Tests.** `TestOneWriteMovesOnlyAFewSharesToACapturedArc` failed before. `TestACapturedArcTakesNoRoomFromOthers` is marked as open.

@@ -18,4 +18,4 @@ Ignoring revocations outright would let a captured arc fill disks with any key t
 The tests are `TestAVoterPastItsRoomRunsTheBlocksOfAnAppThatWasRevokedSince` and `TestACapturedArcCannotPassItsRoomWithARevokedKey`.
 
 **Left.** A block fails that check if nobody can prove a cohort that it cites any more. The holder then waits for room, as in [R252](bug-R252-no-copy-past-the-room.md).
-By reading, a captured arc that also has an app's key can forge that app's quota in a copy, and then pass its room with signed writes. It could before, by votes.
+Signed blocks have since been given [an end too](bug-R331-signed-writes-pass-the-room.md), except in the smallest rings.

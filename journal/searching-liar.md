@@ -107,3 +107,7 @@ Each finding was matched to its fault by its story, and not by taking one fix ou
 - Seats were first seized in only 1 of 2,000 seeds, because slander was seldom followed by an attempt. Half of all runs now end with one.
 - Stepping every clock by a day, to make scrubs due, applied a pending add twice. Its id had rightly been forgotten, so the move now lets requests end first.
 - The bounds of 30 s and 3 minutes are guesses. Neither follows from the design, whose worst case is longer.
+
+## A finding that is the game's fault
+
+Seeds 1086 and 1828 of `copies` report a dead voter that keeps its seat, at 0e599bb too. In both, the two liars had lost their seats to the only two spare peers, so no honest peer was left to take it. The judge does not allow for that, and is unchanged.

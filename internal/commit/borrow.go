@@ -61,6 +61,9 @@ type search struct {
 	later []wire.ID
 	// spent are the borrowers that have been found to have nothing to repay with.
 	spent []wire.ID
+	// unaudited are some loans that it has seen, whose borrowers may have lost them.
+	unaudited []wire.Listed
+	audited   bool
 	// had is the bytes that the arc had left at first, and gained the parts that have come.
 	had, gained int64
 	ended       bool
@@ -183,6 +186,8 @@ func (s *search) goOn(more int) {
 		s.ask(lender, func(room wire.OpResult) { s.consider(lender, room) })
 	}
 	switch {
+	case s.errands == 0 && s.gained == 0 && len(s.waiting) > 0 && len(s.unaudited) > 0:
+		s.audit()
 	case s.errands == 0 && s.gained == 0 && !s.margin && slices.ContainsFunc(s.waiting, func(r *run) bool { return r.call.Restores }):
 		s.margin, s.tried, s.misses, s.spent, s.later = true, 0, 0, nil, nil
 		s.goOn(2)
@@ -260,6 +265,7 @@ func (s *search) consider(lender wire.ID, room wire.OpResult) {
 		s.move(parts, lender, s.group)
 		return
 	}
+	s.noteLoans(room.Keys)
 	loans := slices.DeleteFunc(slices.Clone(room.Keys), func(loan wire.Listed) bool {
 		return s.holds(loan.Name.Key) || slices.Contains(s.spent, loan.Name.Key)
 	})

@@ -190,9 +190,6 @@ func TestACapturedArcTakesNoRoomFromOthers(t *testing.T) {
 
 // The borrower goes on from a copy that was made before its loans, as a recovery that accepts a loss may have it.
 func TestAnArcThatLosesItsLoansLosesNoQuota(t *testing.T) {
-	if openbug.Fails(t, "R217") {
-		return
-	}
 	const quota = 4_000_000
 	w := quotaWorld(t, 2, quota)
 	a := w.arcs[0]

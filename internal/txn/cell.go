@@ -119,6 +119,12 @@ func (c *cell) write(d *draft, op *wire.Op, stamp uint64) failure {
 		}
 		head.Number = sum
 	case wire.OpLend:
+		if op.Min != nil && head.Number < *op.Min {
+			return outOfBounds
+		}
+		if op.Max != nil {
+			head.Number = min(head.Number, *op.Max)
+		}
 		if head.Number += op.Amount; head.Number == 0 {
 			head.Kind, head.Version = wire.KindAbsent, 0
 		}
@@ -244,7 +250,7 @@ func (c *cell) needFor(op *wire.Op) {
 		c.need(wire.ModeAppend)
 	case asksRoom(op):
 		c.need(wire.ModeExists)
-	case op.Kind == wire.OpLend, op.Kind == wire.OpAdd && modest(&op.Amount) && modest(op.Min) && modest(op.Max):
+	case op.Kind == wire.OpLend && !writesOff(op), op.Kind == wire.OpAdd && modest(&op.Amount) && modest(op.Min) && modest(op.Max):
 		c.reserve(op)
 		c.need(wire.ModeAdd)
 	default:

@@ -54,20 +54,42 @@ func WithMargin(ops []wire.Op) []wire.Op {
 	return ops
 }
 
-func asksRoom(op *wire.Op) bool { return op.Kind == wire.OpLend && op.Amount == 0 }
+// AskDebt is the op that asks a borrower's arc how many parts it owes a lender, at most. They are its result's Number.
+func AskDebt(lender, borrower wire.ID) []wire.Op {
+	return []wire.Op{{Kind: wire.OpLend, Name: wire.Name{Group: borrower, Key: lender}}}
+}
 
-// isLoan reports whether a transaction is just what AskRoom or Lend gives.
+// WriteOff is the ops that cut a loan down to some parts, if its borrower owes no more. The two ends differ only
+// if an arc has lost writes. Both are locked, so no loan is half done, and a borrower that lies could as well repay.
+func WriteOff(lender, borrower wire.ID, parts int64) []wire.Op {
+	return []wire.Op{
+		{Kind: wire.OpLend, Name: wire.Name{Group: lender, Key: borrower}, Max: new(parts)},
+		{Kind: wire.OpLend, Name: wire.Name{Group: borrower, Key: lender}, Min: new(-parts)},
+	}
+}
+
+func writesOff(op *wire.Op) bool { return op.Kind == wire.OpLend && (op.Min != nil || op.Max != nil) }
+
+func asksRoom(op *wire.Op) bool { return op.Kind == wire.OpLend && op.Amount == 0 && !writesOff(op) }
+
+func sameBound(a, b *int64) bool { return a == b || a != nil && b != nil && *a == *b }
+
+// isLoan reports whether a transaction is just what AskRoom, AskDebt, Lend or WriteOff gives.
 func isLoan(t *wire.Txn) bool {
 	if len(t.Checks) > 0 || len(t.Ops) == 0 || t.Ops[0].Kind != wire.OpLend {
 		return false
 	}
 	first := &t.Ops[0]
-	want := AskRoom(first.Name.Group)
-	if first.Amount > 0 && first.Amount <= WholeQuota && first.Name.Group != first.Name.Key {
+	want := AskDebt(first.Name.Key, first.Name.Group) // AskRoom names no lender
+	switch {
+	case first.Name.Group == first.Name.Key:
+	case first.Amount > 0 && first.Amount <= WholeQuota:
 		want = Lend(first.Name.Group, first.Name.Key, first.Amount)
+	case first.Max != nil && *first.Max >= 0 && *first.Max <= WholeQuota:
+		want = WriteOff(first.Name.Group, first.Name.Key, *first.Max)
 	}
 	return slices.EqualFunc(t.Ops, want, func(a, b wire.Op) bool {
-		return a.Kind == b.Kind && a.Name == b.Name && a.Amount == b.Amount && len(a.Label)+len(a.Value) == 0 && a.Min == nil && a.Max == nil
+		return a.Kind == b.Kind && a.Name == b.Name && a.Amount == b.Amount && len(a.Label)+len(a.Value) == 0 && sameBound(a.Min, b.Min) && sameBound(a.Max, b.Max)
 	})
 }
 
@@ -204,9 +226,12 @@ func (p *part) bytesLeft() int64 {
 	return p.shareAfterLoans() - u.keyBytes() - u.overhead.Reserved
 }
 
-// tellRoom answers AskRoom. What it calls free leaves some of the overdraft for the writes to come,
+// tellRoom answers AskRoom and AskDebt. What it calls free leaves some of the overdraft for the writes to come,
 // and includes what pins keep, since they give way.
 func (p *part) tellRoom() wire.OpResult {
+	if c := &p.cells[0]; c.name.Key != (wire.ID{}) {
+		return wire.OpResult{Number: owedBy(&c.head)}
+	}
 	u := p.usageOf(p.txn.App)
 	kept := p.pinsOf(p.txn.App).keptBytes()
 	left, passing := p.bytesLeft(), max(u.overhead.Bytes-kept-writeOverdraft*3/4-u.overhead.Reserved, 0)

@@ -100,3 +100,42 @@ func TestEarlierRulesAdmitNoLoan(t *testing.T) {
 	a.Cohort.Rules = 4
 	require.ErrorContains(t, a.Admit(a.Vote(a.request(txn.Lend(txntest.ID(1), txntest.ID(2), 1)...))), "no loans")
 }
+
+func TestOnlyWhatABorrowerDoesNotOweIsWrittenOff(t *testing.T) {
+	a, b := lenders(t)
+	from, to := a.group(0), b.group(0)
+	loan := a.request(txn.Lend(from, to, quarter/2)...)
+	yes := a.expect(wire.VerdictYes, loan)
+	b.expect(wire.VerdictYes, loan)
+	require.EqualValues(t, quarter/2, resultOf(b.expect(wire.VerdictRead, b.request(txn.AskDebt(from, to)...))).Ops[0].Number)
+	for _, arc := range []testArc{a, b} {
+		require.False(t, resultOf(arc.Commit(arc.Vote(arc.request(txn.WriteOff(from, to, 0)...)))[0]).Verdict.Yes(), "a loan is half done")
+	}
+	a.resolve(loan, b.expect(wire.VerdictYes, loan))
+	b.resolve(loan, yes)
+	b.expect(wire.VerdictCheckFailed, b.request(txn.WriteOff(from, to, quarter/2-1)...))
+
+	// The borrower's end of this one is lost.
+	lost := a.request(txn.Lend(from, to, quarter/4)...)
+	a.expect(wire.VerdictCommitted, lost, b.Forge(wire.Result{Ticket: wire.Ticket{Body: lost.Hash(), Step: wire.StepVote}, Verdict: wire.VerdictYes}))
+	writeOff := a.request(txn.WriteOff(from, to, quarter/2)...)
+	agreed := b.expect(wire.VerdictYes, writeOff)
+	require.False(t, resultOf(b.Commit(b.Vote(b.request(txn.Lend(from, to, 1)...)))[0]).Verdict.Yes(), "the debt grows meanwhile")
+	b.resolve(writeOff, a.expect(wire.VerdictCommitted, writeOff, agreed))
+	require.InDelta(t, loanQuota/8, a.room(), 100)
+	require.InDelta(t, loanQuota*3/8, b.room(), 100)
+}
+
+func TestAWriteOffWhoseEndsDifferIsNotAdmitted(t *testing.T) {
+	a, b := lenders(t)
+	for name, spoil := range map[string]func(ops []wire.Op) []wire.Op{
+		"one end":         func(ops []wire.Op) []wire.Op { return ops[:1] },
+		"a looser check":  func(ops []wire.Op) []wire.Op { ops[1].Min = new(int64(-6)); return ops },
+		"no check":        func(ops []wire.Op) []wire.Op { ops[1].Min = nil; return ops },
+		"another counter": func(ops []wire.Op) []wire.Op { ops[1].Name.Key = a.group(1); return ops },
+		"with an amount":  func(ops []wire.Op) []wire.Op { ops[0].Amount = -1; return ops },
+		"below nothing":   func([]wire.Op) []wire.Op { return txn.WriteOff(a.group(0), b.group(0), -1) },
+	} {
+		require.Error(t, txn.Validate(new(a.request(spoil(txn.WriteOff(a.group(0), b.group(0), 5))...))), name)
+	}
+}
