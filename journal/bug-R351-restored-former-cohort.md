@@ -17,3 +17,4 @@ One that halts at a fork shows its fellows the later cohort.
 **What failed.** Asking an outsider every 30 s was built and taken out, since no test needed it: after a cut, the two cohorts' invitations already bring them together.
 
 **Left.** If the backups name no outsider that is still in reach, the restored peers serve until one calls, which takes up to two minutes. They cannot tell that from a power cut of a ring that never grew, so it is [K3](bug-K3-old-disks.md).
+The tester's case is of that kind. Run again with the fix, it gave no stale read and lost 1 put of 138, before the first call, where it had given 55 and lost 59.

@@ -31,8 +31,10 @@ type cell struct {
 	// Items are those of the stored items that have been read and not removed.
 	now      ringcohort.Result
 	replaced bool // what is stored no longer counts
-	removed  []uint64
-	pushed   []ringcohort.Item
+	// touched is set once something has been taken away, even if the draft itself had made it. A WATCH must see that too.
+	touched bool
+	removed []uint64
+	pushed  []ringcohort.Item
 	// unedited, if set, is a list's Mark, and stands in for its version: appends do not matter.
 	unedited uint64
 }
@@ -116,10 +118,18 @@ func (d *draft) commit(checks []ringcohort.Check) error {
 }
 
 func (c *cell) replace(with ringcohort.Result) {
+	c.touched = c.touched || c.now.Found
 	c.now, c.replaced, c.removed, c.pushed = with, true, nil, nil
 }
 
 func (c *cell) writes() (ops []ringcohort.Op) {
+	switch {
+	case !c.touched:
+	case !c.stored.Found && !c.now.Found:
+		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpDelete, Key: c.key}, ringcohort.Op{Kind: ringcohort.OpPut, Key: c.key})
+	case !c.replaced && len(c.removed)+len(c.pushed) == 0:
+		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpTrim, Key: c.key, Item: 1}) // below every item's id
+	}
 	if c.replaced {
 		// Redis lets a write change a key's type; the ring asks for a delete first.
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpDelete, Key: c.key})

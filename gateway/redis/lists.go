@@ -103,6 +103,7 @@ func lrem(d *draft, args []string) any {
 
 // remove drops the item at an index of a list that has been read whole.
 func (c *cell) remove(index int) {
+	c.touched = true
 	if fresh := index - len(c.now.Items); fresh >= 0 {
 		c.pushed = slices.Delete(c.pushed, fresh, fresh+1)
 	} else {

@@ -46,3 +46,26 @@ func TestWatchNoticesAnAbsentKeyThatCameAndWent(t *testing.T) {
 	require.Equal(t, ":0\r\n", c.say("EXISTS done"))
 	require.Equal(t, "*1\r\n+OK\r\n", exec("SET done yes", "SET {lock}beside v", "DEL {lock}beside", "DEL lock"))
 }
+
+func TestWatchNoticesWritesThatCancelOutInOneTransaction(t *testing.T) {
+	ring := wholetest.Ring(t)
+	c, other := login(t, serve(t, ring)), login(t, serve(t, ring))
+	other.say("RPUSH list a")
+	exec := func(meanwhile ...string) string {
+		c.say("WATCH absent list")
+		other.say("MULTI")
+		for _, line := range meanwhile {
+			other.say(line)
+		}
+		require.NotContains(t, other.say("EXEC"), "-")
+		c.say("MULTI")
+		c.say("SET done yes")
+		return c.say("EXEC")
+	}
+	require.Equal(t, "*-1\r\n", exec("SET absent 1", "DEL absent"))
+	require.Equal(t, "*-1\r\n", exec("RPUSH absent b", "LREM absent 1 b"))
+	require.Equal(t, "*-1\r\n", exec("RPUSH list b", "LREM list 1 b"))
+	require.Equal(t, "*1\r\n+OK\r\n", exec("DEL absent", "LREM list 1 b"))
+	require.Equal(t, "*1\r\n$1\r\na\r\n", c.say("LRANGE list 0 -1"))
+	require.Equal(t, ":0\r\n", c.say("EXISTS absent"))
+}

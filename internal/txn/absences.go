@@ -17,6 +17,8 @@ import (
 const (
 	recentDeletions = 32
 	traceBytes      = 8
+	// afterOwnDelete is set in a mark whose own transaction deletes the key, which is traced only as that is applied.
+	afterOwnDelete = 1 << 7
 )
 
 type deletions struct {
@@ -47,12 +49,16 @@ func (d deletions) mark(arc ring.Arc) uint64 { return d.count<<8 | uint64(arc.De
 // spared reports whether a key is known not to have been deleted since a mark.
 func (d deletions) spared(arc ring.Arc, name wire.Name, mark uint64) bool {
 	since := d.count - mark>>8
-	if uint8(mark) != arc.Depth || since > uint64(len(d.traces)/traceBytes) {
+	excused := mark&afterOwnDelete != 0
+	if uint8(mark&^afterOwnDelete) != arc.Depth || since > uint64(len(d.traces)/traceBytes) {
 		return false
 	}
 	for trace := range slices.Chunk(d.traces[len(d.traces)-int(since)*traceBytes:], traceBytes) {
 		if bytes.Equal(trace, traceOf(name)) {
-			return false
+			if !excused {
+				return false
+			}
+			excused = false
 		}
 	}
 	return true
@@ -81,11 +87,38 @@ func VoidMarks(rules uint32, ops []wire.Op, results []wire.OpResult) []wire.OpRe
 
 func wantsMark(op *wire.Op) bool { return op.Kind == wire.OpGet && op.Amount == wire.WantMark }
 
+func makesKey(op *wire.Op) bool {
+	return op.Kind == wire.OpPut || op.Kind == wire.OpAdd || op.Kind == wire.OpAppend
+}
+
+// makes reports whether any of a run of ops gives a cell's key a value.
+func (p *part) makes(cell, from, to int) bool {
+	for j := from; j < to; j++ {
+		if p.opCells[j] == cell && makesKey(&p.txn.Ops[j]) {
+			return true
+		}
+	}
+	return false
+}
+
+// deleted reports whether a cell's key is absent after the ops before op j, and was not all along.
+func (p *part) deleted(cell, j int) bool {
+	c := &p.cells[cell]
+	return c.head.Kind == wire.KindAbsent && (c.before.Kind != wire.KindAbsent || p.SinceRules5() && p.makes(cell, 0, j))
+}
+
+// excuseOwnDelete keeps the mark that op j took from being spoiled by a delete that came before it.
+func (p *part) excuseOwnDelete(j int, result *wire.OpResult) {
+	if cell := p.opCells[j]; p.SinceRules5() && wantsMark(&p.txn.Ops[j]) && p.deleted(cell, j) && !p.makes(cell, j, len(p.opCells)) {
+		result.Item |= afterOwnDelete
+	}
+}
+
 func (p *part) traceDeletions() {
 	d := deletionsOf(&p.layer, p.Arc, p.txn.App)
 	for i := range p.cells {
-		if c := &p.cells[i]; c.before.Kind != wire.KindAbsent && c.head.Kind == wire.KindAbsent {
-			d.count, d.traces = d.count+1, append(slices.Clip(d.traces), traceOf(c.name)...)
+		if p.deleted(i, len(p.opCells)) {
+			d.count, d.traces = d.count+1, append(slices.Clip(d.traces), traceOf(p.cells[i].name)...)
 		}
 	}
 	at, kept := deletionsKey(p.Arc, p.txn.App), d.traces[max(0, len(d.traces)-recentDeletions*traceBytes):]

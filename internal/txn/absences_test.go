@@ -52,3 +52,38 @@ func TestAMarkUnderRules3NoticesADeletion(t *testing.T) {
 	a.Rules, guarded.ID = 5, wire.ID{1}
 	a.expect(wire.VerdictCheckFailed, guarded)
 }
+
+func (a testArc) absentSince(name wire.Name, mark uint64) bool {
+	guarded := a.request(get(name))
+	guarded.Checks = []wire.Check{{Kind: wire.CheckAbsentSince, Name: name, Version: mark}}
+	return resultOf(a.vote(guarded)).Verdict != wire.VerdictCheckFailed
+}
+
+func TestAMarkNoticesAKeyThatOneTransactionMakesAndDeletes(t *testing.T) {
+	a, _, k, _ := twoArcs(t)
+	remove := wire.Op{Kind: wire.OpDelete, Name: k}
+	mark := a.read(wire.Op{Kind: wire.OpGet, Name: k, Amount: wire.WantMark}).Item
+	a.do(remove)
+	require.True(t, a.absentSince(k, mark))
+	a.do(put(k, "made"), remove)
+	require.False(t, a.absentSince(k, mark))
+}
+
+func TestAMarkThatFollowsADeleteInItsTransactionHoldsUntilTheKeyIsMadeAgain(t *testing.T) {
+	a, _, k, _ := twoArcs(t)
+	remove, take := wire.Op{Kind: wire.OpDelete, Name: k}, wire.Op{Kind: wire.OpGet, Name: k, Amount: wire.WantMark}
+	markFrom := func(ops ...wire.Op) uint64 {
+		a.do(put(k, "v"))
+		return resultOf(a.expect(wire.VerdictCommitted, a.request(ops...))).Ops[1].Item
+	}
+	mark := markFrom(remove, take)
+	require.True(t, a.absentSince(k, mark))
+	a.do(put(k, "again"))
+	a.do(remove)
+	require.False(t, a.absentSince(k, mark))
+
+	require.False(t, a.absentSince(k, markFrom(remove, take, put(k, "again"), remove)))
+	mark = markFrom(remove, take, put(k, "again"))
+	a.do(remove)
+	require.False(t, a.absentSince(k, mark))
+}

@@ -8,7 +8,11 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-const purposeBatch = "transactions"
+const (
+	purposeBatch = "transactions"
+	// maxQuotedBytes is how much is kept of the words of another arc, which may lie.
+	maxQuotedBytes = 100
+)
 
 // Sign puts up to MaxBatch transactions under one signature.
 func Sign(t *identity.Trust, signer identity.Signer, grant *wire.Grant, txns ...wire.Txn) wire.Signed {
@@ -187,6 +191,8 @@ type testimony struct {
 	accepted, signed bool
 	// repeated is whether any arc has found that the request has committed already.
 	repeated bool
+	// failed is set if an arc has made a failed check or op the request's outcome.
+	failed failure
 }
 
 func hear(evidence []wire.Receipt, t *wire.Txn, body *wire.Hash, here ring.Arc, others []ring.Position, recalls bool) testimony {
@@ -199,6 +205,9 @@ func hear(evidence []wire.Receipt, t *wire.Txn, body *wire.Hash, here ring.Arc, 
 				continue
 			}
 			heard.no = heard.no || result.Verdict.No()
+			if isOutcome(result.Verdict) {
+				heard.failed = failure{result.Verdict, result.Detail[:min(len(result.Detail), maxQuotedBytes)]}
+			}
 			heard.accepted = heard.accepted || result.Verdict.Yes()
 			heard.repeated = heard.repeated || result.Verdict == wire.VerdictDuplicate
 			heard.signed = heard.signed || heard.accepted || result.Ticket.Step == wire.StepVote

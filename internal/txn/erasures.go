@@ -20,18 +20,22 @@ func erasuresOf(state kv.Reader, arc ring.Arc, app wire.ID) (erasures wire.Erasu
 
 // countErasures notes what a transaction that is being applied takes away.
 func (p *part) countErasures() {
-	var key, items bool
+	var key, items, traced bool
 	for j, i := range p.opCells {
 		if i < 0 {
 			continue
 		}
 		switch before := p.cells[i].before.Kind; p.txn.Ops[j].Kind {
 		case wire.OpDelete:
+			traced = traced || p.deleted(i, len(p.opCells))
 			key = key || before != wire.KindAbsent && p.cells[i].head.Kind == wire.KindAbsent
 			items = items || before == wire.KindList
 		case wire.OpRemove, wire.OpReplace, wire.OpTrim:
 			items = items || before == wire.KindList
 		}
+	}
+	if traced && !p.oldRules() {
+		p.traceDeletions()
 	}
 	if !key && !items || p.oldRules() {
 		return
@@ -39,7 +43,6 @@ func (p *part) countErasures() {
 	erasures := erasuresOf(&p.layer, p.Arc, p.txn.App)
 	if key {
 		erasures.Keys++
-		p.traceDeletions()
 	}
 	if items {
 		erasures.Items++

@@ -78,6 +78,16 @@ func (a testArc) stored() (bytes int) {
 	return bytes
 }
 
+// traces is the part of stored that marks of absence need. It is never swept, and has at most 32 names of an app.
+func (a testArc) traces() (bytes int) {
+	a.State.Scan(kv.Prefixed([]byte("dd")), func(key, value []byte) bool {
+		bytes += len(key) + len(value)
+		return true
+	})
+	require.LessOrEqual(a.T, bytes, 306)
+	return bytes
+}
+
 // sweepAfter lets time pass, and then enough blocks to look at every memo.
 func (a testArc) sweepAfter(wait time.Duration) {
 	a.Pass(wait)

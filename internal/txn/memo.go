@@ -192,21 +192,54 @@ func (p *part) refuse(why failure) {
 	p.result.Verdict, p.result.Detail, p.result.Floor = why.verdict, why.detail, p.floor()
 }
 
+// isOutcome reports whether a no ends a write's whole request, and not only one attempt.
+func isOutcome(verdict wire.Verdict) bool {
+	return verdict == wire.VerdictCheckFailed || verdict == wire.VerdictWrongKind
+}
+
 // fail refuses the attempt, and makes a write's failed check or op the outcome of its whole request.
 func (p *part) fail(why failure) {
-	if p.reads || why.verdict != wire.VerdictCheckFailed && why.verdict != wire.VerdictWrongKind {
+	if p.reads || !isOutcome(why.verdict) {
 		p.refuse(why)
 		return
 	}
-	if full := p.roomFor(0, memoBytes+len(why.detail), writeOverdraft); full.verdict != 0 {
+	memos := p.memos[:1]
+	if p.SinceRules5() {
+		memos = p.memos
+	}
+	if full := p.roomFor(0, len(memos)*(memoBytes+len(why.detail)), writeOverdraft); full.verdict != 0 {
 		p.refuse(full)
 		return
 	}
-	m := &p.memos[0]
-	m.Memo = wire.Memo{
-		Expires: p.expiry(), Floor: p.txn.Deadline, Verdict: why.verdict, Detail: why.detail,
-		Shape: p.shape(true), Outline: p.outline(), Era: max(m.Era, p.era()),
+	for i := range memos {
+		m := &memos[i]
+		m.Memo = wire.Memo{
+			Expires: p.expiry(), Floor: p.txn.Deadline, Verdict: why.verdict, Detail: why.detail,
+			Shape: p.shape(true), Outline: p.outline(), Era: max(m.Era, p.era()),
+		}
+		p.saveMemo(m)
 	}
-	p.saveMemo(m)
 	p.refuse(why)
+}
+
+// takesFailure reports whether another arc's outcome is to become this one's too. That arc's word must not bar
+// an id that the app never sent here, so this one must have voted on the request itself.
+func (p *part) takesFailure() bool {
+	m := &p.memos[0]
+	voted := m.Verdict == wire.VerdictYes && m.Body == p.body || isOutcome(m.Verdict) && m.Verdict != p.heard.failed.verdict && p.sameRequest(m)
+	return p.SinceRules5() && !p.reads && p.heard.failed.verdict != 0 && voted
+}
+
+// takeFailure puts another arc's outcome in place of this one's vote, for as long as that would have lasted.
+func (p *part) takeFailure() {
+	verdict := p.memos[0].Verdict
+	for i := range p.memos {
+		if m := &p.memos[i]; m.Verdict == verdict {
+			m.Memo = wire.Memo{
+				Expires: m.Expires, Floor: max(m.Floor, min(p.txn.Deadline, m.Expires)), Verdict: p.heard.failed.verdict,
+				Detail: p.heard.failed.detail, Shape: m.Shape, Outline: m.Outline, Era: m.Era,
+			}
+			p.saveMemo(m)
+		}
+	}
 }

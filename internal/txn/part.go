@@ -178,6 +178,7 @@ func (p *part) run(first uint64, atOnce bool) ([]wire.OpResult, failure) {
 		case op.Kind == wire.OpGet:
 			result = c.get(p.draft.reader(), op, &room)
 			markAbsence(&p.layer, p.Arc, p.txn.App, op, &result)
+			p.excuseOwnDelete(j, &result)
 			if result.TooLarge {
 				failed = failure{wire.VerdictTooLarge, "the results pass 4 MiB: read fewer keys at once"}
 			}

@@ -27,6 +27,12 @@ func TestAnAbortedAttemptNeverGetsAYesAgain(t *testing.T) {
 	a.expect(wire.VerdictYes, request)
 	a.resolve(request, b.expect(wire.VerdictCheckFailed, request))
 	require.Zero(t, a.read(get(x)).Number)
+	a.expect(wire.VerdictCheckFailed, request)
+
+	request, b.Full = a.request(add(x, 1), add(y, 1)), true
+	a.expect(wire.VerdictYes, request)
+	a.resolve(request, b.expect(wire.VerdictFull, request))
+	require.Zero(t, a.read(get(x)).Number)
 	a.expect(wire.VerdictRetry, request)
 }
 

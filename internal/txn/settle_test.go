@@ -108,5 +108,5 @@ func TestALeapThatLastsIsBelieved(t *testing.T) {
 	a.Time = a.Time.Add(10 * year)
 	a.sweepAfter(3 * time.Hour)
 	require.Equal(t, a.Time, txn.Settled(a.State, a.Context))
-	require.Zero(t, a.stored())
+	require.Zero(t, a.stored()-a.traces())
 }

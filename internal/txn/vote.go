@@ -286,6 +286,9 @@ func (p *part) resolve() {
 		// Anyone can get a no to an attempt that no app signed, and must not bar an id with it.
 		// Nor may a lying arc bar one for long.
 		far := p.tooFarAhead() || p.SinceRules5() && p.txn.Deadline > p.Time.Add(MaxLife)
+		if p.takesFailure() {
+			p.takeFailure()
+		}
 		if heard.no && (heard.signed || p.oldRules()) && p.countYeses() == 0 && !far {
 			p.bar() // the request for a vote may still be on its way
 		}
@@ -298,7 +301,11 @@ func (p *part) resolve() {
 		return
 	}
 	p.saveCells()
-	p.closeMemos()
+	if p.takesFailure() {
+		p.takeFailure()
+	} else {
+		p.closeMemos()
+	}
 }
 
 // commitIntent does what the vote reported, with the stamps that it reserved.
