@@ -14,3 +14,5 @@ The made-up values of `TestOtherValuesUnderOneIDAreAnotherRequest` now begin wit
 **Cost.** The old client gets `outcome_unknown`, and not the first outcome, also if it really has reused an id. Rules 4 are frozen, so the changelog has a rekeyed app upgrade its clients all together, or after the peers.
 
 **Rejected.** Answering with the first outcome would confirm another value that reused the id, and so would sending no fingerprints. Sending the old ones is Y5.
+
+**Left.** Under rules 4 the answer is still `invalid`, which `TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpenUnderRules4` shows, marked. Neither those rules nor the old client can be changed.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -112,8 +113,18 @@ func TestOtherValuesUnderOneIDAreAnotherRequest(t *testing.T) {
 }
 
 // The second release's clients take a mismatch to mean that the write was not applied, and too old that it may have been.
-func TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen(t *testing.T) {
+func TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen(t *testing.T) { resendAfterARekey(t, 5) }
+
+func TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpenUnderRules4(t *testing.T) {
+	if openbug.Fails(t, "R312") {
+		return
+	}
+	resendAfterARekey(t, 4)
+}
+
+func resendAfterARekey(t *testing.T, rules uint32) {
 	a, _, x, _ := twoArcs(t)
+	a.Rules = rules
 	send := func(kind wire.OpKind, fingerprint int64) *wire.Result {
 		request := a.request(wire.Op{Kind: kind, Name: x, Value: wire.Blob("\x02milk"), Amount: fingerprint})
 		request.ID, request.Deadline = wire.ID{1}, request.Deadline+wire.Time(*a.requests)
