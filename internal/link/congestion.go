@@ -6,7 +6,14 @@ import "time"
 // clients that each do so overflow a peer's downlink, and the cohort's own messages are lost with theirs. So while a path
 // is strained, a client also keeps to a window there, which halves and grows as TCP's does.
 
-const leastCongested = 2 * MaxBytes
+const (
+	leastCongested = 2 * MaxBytes
+	// A session that began behind a full queue cannot see it until it has drained. So for blindTime, floodLoss is
+	// congestion even with none. It may be the line's own, and so leaves leastFlooded.
+	blindTime    = 4 * time.Second
+	floodLoss    = 3 * lineLoss
+	leastFlooded = 6 * MaxBytes
+)
 
 // congestion bounds the bytes that a client has in flight on one path. Urgent messages pass it.
 type congestion struct {
@@ -31,7 +38,7 @@ func (s *session) congested() bool {
 }
 
 // fitWindow takes in a packet's fate.
-func (s *session) fitWindow(f *flight, arrived, strained bool) {
+func (s *session) fitWindow(f *flight, arrived bool, now time.Duration) {
 	c := &s.congestion
 	if arrived {
 		c.arrivedBytes += f.bytes
@@ -42,10 +49,12 @@ func (s *session) fitWindow(f *flight, arrived, strained bool) {
 		return
 	}
 	switch {
-	case !strained:
+	case now >= s.strainedUntil:
 		c.window = 0
 	case c.lost && !c.drained:
 		c.window = max(c.arrivedBytes/2, leastCongested)
+	case c.lost && s.delay.loss > floodLoss && now-s.born < blindTime:
+		c.window = max(c.arrivedBytes/2, leastFlooded)
 	case c.window != 0 && c.drained:
 		c.window += max(c.arrivedBytes/4, MaxBytes)
 	}

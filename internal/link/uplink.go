@@ -127,7 +127,7 @@ func (e *Endpoint) countFate(s *session, f *flight, arrived bool, now time.Durat
 		s.pacer.count(arrived)
 	}
 	if !e.isPeer {
-		s.fitWindow(f, arrived, now < s.strainedUntil)
+		s.fitWindow(f, arrived, now)
 	}
 	// A timeout says little, since the peer may have gone.
 	overtaken := arrived || f.number < s.flights.highest
