@@ -18,5 +18,6 @@ But it must only take effect there. The command need not claim that it will reac
 **Fix.** A checkpoint that revokes a key wants a cohort's word from both halves in any ring. Without it the reached half still obeys, and the command exits with an error that says how far it got.
 
 **Tests.** `TestACapturedHalfCannotSwallowARevocation`, no longer marked. `TestOneSilentArcHoldsUpNoRevocation` now expects that error, and checks that the device is refused. `TestAStewardPublishesToAHalfThatHasAFormerCouncilsCheckpoint` expects it too, since its change of council revokes keys.
+Ringstress's `silent` accepts that one error in place of success, and still wants the revocation to spread and the key to be refused.
 
 **Cost.** With one of two arcs out, `revoke` waits out its timeout and exits with an error, as it does in larger rings with a whole half out. A checkpoint that revokes nothing is as before.

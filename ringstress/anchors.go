@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
@@ -88,7 +89,8 @@ func silentArcs(t *trial) {
 	t.phase(fmt.Sprint("revoke an app while ", silent, " are off"), 0)
 	out, status := t.steward(t.stewards[0], 2*time.Minute, "revoke", lostFile, "--timeout", "4s")
 	each(silent, t.restart)
-	if t.expect("stewards_commands_work", status == 0, "revoke, with an arc silent: %s", out) {
+	reachedHalf := strings.Contains(out, "peers have the checkpoint, but no arc confirmed it in one half") // if the ring has only two
+	if t.expect("stewards_commands_work", status == 0 || reachedHalf, "revoke, with an arc silent: %s", out) {
 		t.spread()
 		parallel(16, 16, func(i int) {
 			_, err := lost.Put(context.Background(), fmt.Sprint("late", i), nil)
