@@ -6,6 +6,8 @@
 
 That takes about 65,000 terms, or a past that was lost: most voters were replaced before they had fetched it, or liars withheld it while other voters lacked it too.
 
+To make that rarer, a newcomer now stores what is agreed after 3 s, where it waited three minutes for silent voters (`TestANewcomerStoresTheAgreedPastWithoutWaitingForTheSilent`).
+
 **Why it stays.** The holder gets the same answers as one that has the only copy of saved writes. Any bounded record ends somewhere, and an unbounded one would let a captured arc fill disks.
 
 **Test.** `TestASleeperThatIsOlderThanTheArcsPastRejoins`, which is marked.

@@ -32,14 +32,15 @@ func (n *Node) completeAncestry(h *holding) {
 	var stored uint64 // the voters whose answers are on the disk
 	h.backfill = n.inquirer().Inquire(h.cohort.Cohort, 0, h.replica.Base().Height, func() {
 		switch q := h.backfill; {
-		case !q.Over():
-		case q.HeardMost() || !q.Cohort.Pulls():
+		case !q.HeardEnough():
+		case q.Over() && (q.HeardMost() || !q.Cohort.Pulls()):
 			n.Disk.Write([]kv.Change{blocklog.Complete(n.Disk, h.cohort.ID, q.Agreed())})
 			h.stopBackfill()
 			n.fetchPast(h)
 		case q.Heard() != stored: // liars may have left much out, so the silent are still asked
 			stored = q.Heard()
 			n.Disk.Write([]kv.Change{blocklog.Supplement(n.Disk, h.cohort.ID, q.Agreed())})
+			n.Disk.AfterSync(func() {}) // those who agreed may be gone after a crash
 		}
 	})
 }

@@ -145,3 +145,20 @@ func TestANewcomerKeepsThePastThatFewVotersAgreeOn(t *testing.T) {
 	w.Run(20 * time.Minute)
 	require.Greater(t, len(blocklog.Ancestry(newcomer.Disk(), newcomer.Holding(0).Cohort).Milestones), len(past))
 }
+
+// Only 2f voters answer, and then the newcomer crashes and hears no more. Sleepers may need its word.
+func TestANewcomerStoresTheAgreedPastWithoutWaitingForTheSilent(t *testing.T) {
+	t.Parallel()
+	w, past := newOldArc(t)
+	mute := simring.Hosts(w.Peers[4:]...)
+	w.pass = func(from, _ *sim.Host, m wire.Message) bool {
+		_, answers := m.(*wire.AncestryAnswer)
+		return !answers || !slices.Contains(mute, from)
+	}
+	newcomer := w.Join(simring.PeerConfig{})
+	require.True(t, w.Await(time.Hour, func() bool { return newcomer.Holding(0) != nil && !newcomer.Holding(0).Copying }))
+	w.Run(40 * time.Second)
+	mute = simring.Hosts(w.Peers...)
+	newcomer.Restart()
+	require.Greater(t, len(blocklog.Ancestry(newcomer.Disk(), newcomer.Holding(0).Cohort).Milestones), len(past))
+}
