@@ -27,3 +27,22 @@ func TestKeysThatAreWrittenAgainAfterASecretWasLostAreListedAndExported(test *te
 		require.NotContains(t, out, "cannot be read")
 	}
 }
+
+// The lost file turns up again, and is merged with the one that is in use.
+func TestAMergedFileSealsWithTheSecretOfTheFileThatIsStillInUse(test *testing.T) {
+	test.Parallel()
+	t := terminal{test, peertest.Start(test, peertest.Config{}).Dir}
+	for _, name := range []string{"lost", "used"} {
+		t.run("rekey --app app.json --out %s.json", name)
+		t.run("admit %s.request.json --steward steward --replace-key", name)
+		t.run("accept %s.card.json --app %[1]s.json --other-file-lost --timeout 30s", name)
+	}
+	t.run("revoke app.json lost.json --steward steward")
+	t.run("rekey --app lost.json --also used.json --out both.json")
+	t.run("admit both.request.json --steward steward --replace-key")
+	t.run("accept both.card.json --app both.json --timeout 30s")
+	t.run("append l item --request-id once --app both.json --timeout 30s")
+	t.run("append l item --request-id once --app used.json --timeout 30s")
+	t.run("put k after --app both.json --timeout 30s")
+	require.Equal(t, "after\n", t.run("get k --app used.json --timeout 30s"))
+}

@@ -79,7 +79,11 @@ func (e Export) Run(ctx context.Context, out io.Writer) (Exported, error) {
 		e.view = func(ctx context.Context, read func(snapshot.Reader) error) error { return snapshot.View(ctx, c, read) }
 	}
 	x := &exporter{Export: e, spool: s, skipped: map[string]error{}}
-	if _, err := x.catchUp(ctx, present{e.Client}, nil); err != nil {
+	var first snapshot.Reader = present{e.Client}
+	if e.Live {
+		first = keyByKey{present{e.Client}}
+	}
+	if _, err := x.catchUp(ctx, first, nil); err != nil {
 		return Exported{}, err
 	}
 	if !e.Live {

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/snapshot"
 	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
@@ -23,11 +24,30 @@ var _ snapshot.Client = (*ringcohort.Client)(nil)
 type present struct{ Client }
 
 func (p present) Get(ctx context.Context, key string) (ringcohort.Result, error) {
-	r, err := whole.One(ctx, p, whole.Page(key, 0))
-	if err == nil {
-		_, err = whole.Extend(ctx, p, key, &r, math.MaxInt64)
-	}
+	r, _, err := p.get(ctx, key)
 	return r, err
+}
+
+func (p present) get(ctx context.Context, key string) (r ringcohort.Result, steady bool, err error) {
+	if r, err = whole.One(ctx, p, whole.Page(key, 0)); err == nil {
+		steady, err = whole.Extend(ctx, p, key, &r, math.MaxInt64)
+	}
+	return r, steady, err
+}
+
+// listTries bounds how often a live export starts over on a list that is edited between its pages.
+const listTries = 5
+
+// keyByKey is a present that reads each key at one instant, for an export that has no later round to notice otherwise.
+type keyByKey struct{ present }
+
+func (k keyByKey) Get(ctx context.Context, key string) (ringcohort.Result, error) {
+	for range listTries {
+		if r, steady, err := k.get(ctx, key); steady || err != nil {
+			return r, err
+		}
+	}
+	return ringcohort.Result{}, txnjson.Errorf("unavailable", "the list %q kept being edited between its pages: pause its writers, or export without --live", key)
 }
 
 // survey is what one scan of a whole app found.

@@ -74,6 +74,31 @@ func TestALongListThatChangesWhileItIsReadIsOfTheInstantOrRefused(t *testing.T) 
 	}
 }
 
+func TestALiveExportHoldsEachListAsItOnceWas(t *testing.T) {
+	list := `{"key":"list","items":[{"value":"first"},` + strings.Repeat(`{"value":"x"},`, 200) + `{"value":"last"}]}` + "\n"
+	for _, rewrites := range []int{2, 1000} {
+		m := filled(t, list)
+		left := rewrites
+		m.Before = func(ringcohort.Txn) error {
+			if left--; left >= 0 {
+				ops := []ringcohort.Op{{Kind: ringcohort.OpDelete, Key: "list"}}
+				for _, item := range m.Keys()["list"].Items {
+					ops = append(ops, ringcohort.Op{Kind: ringcohort.OpAppend, Key: "list", Value: item.Value})
+				}
+				apply(t, m, ops...)
+			}
+			return nil
+		}
+		out, err := dump(t, m, "", true)
+		if left > 0 {
+			require.ErrorIs(t, err, ringcohort.ErrUnavailable)
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, list, plain(out))
+	}
+}
+
 func TestADamagedExportIsRefused(t *testing.T) {
 	export, err := dump(t, filled(t, accounts(5)), "", false)
 	require.NoError(t, err)

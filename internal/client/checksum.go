@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -39,6 +40,9 @@ func (a *App) sumOfSecrets() string {
 	}
 	for _, old := range a.Predecessors { // with a wrong key here, the file would go on sealing with a leaked secret
 		sum.Write(append(old.Key[:], old.Generation))
+		if old.Secret != 0 {
+			sum.Write(binary.BigEndian.AppendUint64(nil, uint64(old.Secret)))
+		}
 	}
 	return hex.EncodeToString(sum.Sum(nil)[:8])
 }

@@ -13,6 +13,8 @@ import (
 type Predecessor struct {
 	Key        wire.Key `json:"key"`
 	Generation uint8    `json:"generation"`
+	// Secret is the fingerprint of its secret. It is set where files were merged, which may leave several of a generation.
+	Secret int64 `json:"secret_fingerprint,omitempty,string"`
 }
 
 // advance seals from now on with the newest generation that every file still in use can open.
@@ -23,6 +25,19 @@ func (k *keyring) advance(revoked func(wire.Key) bool) {
 			k.sealing = min(k.sealing, p.Generation)
 		}
 	}
+	for _, p := range slices.Backward(k.predecessors) {
+		if secret, ok := k.byFingerprint[p.Secret]; ok && p.Generation == k.sealing && slices.Contains(k.sealers[k.sealing], secret.sealer) && !revoked(p.Key) {
+			k.prefer(p.Generation, secret)
+		}
+	}
+}
+
+// prefer makes a secret the one that seals and marks, of those of its generation.
+func (k *keyring) prefer(generation uint8, s secret) {
+	sealers := k.sealers[generation]
+	i := slices.Index(sealers, s.sealer)
+	sealers[0], sealers[i] = sealers[i], sealers[0]
+	k.markersByAge[slices.Index(k.markersByAge, k.markers[generation])], k.markers[generation] = s.marker, s.marker
 }
 
 // SealingRecord is the blinded name of a counter that no listing shows. It holds the fingerprint

@@ -54,25 +54,38 @@ type keyring struct {
 	// markers make each generation's fingerprints. The oldest of markersByAge is the blinder.
 	markers       map[uint8]hash.Hash
 	markersByAge  []hash.Hash
+	byFingerprint map[int64]secret
 	predecessors  []Predecessor
 	sealingRecord wire.Name
 	scratch       []byte
+}
+
+// secret is what a keyring makes of one sealing secret.
+type secret struct {
+	sealer cipher.AEAD
+	marker hash.Hash
 }
 
 func newKeyring(app *App) *keyring {
 	k := &keyring{app: app.Grant.Card.App, sealers: map[uint8][]cipher.AEAD{}, predecessors: app.Predecessors}
 	k.blinder = hmac.New(sha256.New, k.derive(app.Blinding, "ringcohort blinding 1"))
 	k.markers, k.markersByAge = map[uint8]hash.Hash{}, []hash.Hash{k.blinder}
+	k.byFingerprint = map[int64]secret{}
 	for _, sealing := range app.Sealing {
-		if sealing.Generation <= 1 {
-			k.markers[sealing.Generation] = k.blinder
-		} else if k.markers[sealing.Generation] == nil {
-			marker := hmac.New(sha256.New, k.derive(sealing.Secret, "ringcohort fingerprints 1"))
-			k.markers[sealing.Generation], k.markersByAge = marker, append(k.markersByAge, marker)
+		marker := k.blinder
+		if sealing.Generation > 1 {
+			marker = hmac.New(sha256.New, k.derive(sealing.Secret, "ringcohort fingerprints 1"))
+		}
+		if k.markers[sealing.Generation] == nil {
+			k.markers[sealing.Generation] = marker
+			if marker != k.blinder {
+				k.markersByAge = append(k.markersByAge, marker)
+			}
 		}
 		k.newest = sealing.Generation
 		sealer, _ := chacha20poly1305.NewX(k.derive(sealing.Secret, "ringcohort sealing 1")) // fails only for a wrong size of key
 		k.sealers[k.newest] = append(k.sealers[k.newest], sealer)
+		k.byFingerprint[sealing.Fingerprint()] = secret{sealer, marker}
 	}
 	k.advance(func(wire.Key) bool { return false })
 	record := k.blind(useRecord, "sealing")

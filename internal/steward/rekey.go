@@ -35,8 +35,13 @@ func Rekey(old *client.App, others ...*client.App) (*client.App, *Request, error
 		newest := file.Sealing[len(file.Sealing)-1].Generation
 		generation = max(generation, newest)
 		app.Sealing = appendNew(app.Sealing, file.Sealing...)
-		app.Predecessors = appendNew(app.Predecessors, file.Predecessors...)
-		app.Predecessors = appendNew(app.Predecessors, client.Predecessor{Key: file.Grant.Card.Key, Generation: newest})
+		for _, p := range append(slices.Clip(file.Predecessors), client.Predecessor{Key: file.Grant.Card.Key, Generation: newest}) {
+			i := slices.IndexFunc(file.Sealing, func(s client.SealingSecret) bool { return s.Generation == p.Generation })
+			if len(others) > 0 && p.Secret == 0 && i >= 0 {
+				p.Secret = file.Sealing[i].Fingerprint()
+			}
+			app.Predecessors = appendNew(app.Predecessors, p)
+		}
 	}
 	if generation == math.MaxUint8 {
 		return nil, nil, errors.New("the app has used all its sealing generations: export it, and import it into a new app")
