@@ -76,6 +76,8 @@ func (p *Parcel) passOver(failed wire.Key) {
 type taker struct {
 	id  wire.Key
 	has wire.Possession
+	// retell is set by each offer. The peer may be in another arc, and have been told before that one knew the parcel.
+	retell bool
 	// wants has a bit for each piece that it is waiting for.
 	wants uint64
 	// sent has a bit for each piece that it has been sent since sentFrom, and so is not sent again.

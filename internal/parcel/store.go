@@ -121,6 +121,9 @@ func (s *Store) Take(origin wire.Key, packing *wire.Packing, helpers []wire.Key)
 	}
 	p.note(offer{origin, helpers})
 	p.offered = s.host.Elapsed()
+	for i := range p.takers {
+		p.takers[i].retell = p.takers[i].has == wire.HasNone
+	}
 	p.taker(origin).has = wire.HasAll
 	s.Tell(origin, id)
 	s.early = slices.DeleteFunc(s.early, func(e earlyWant) bool {
@@ -146,8 +149,8 @@ func (s *Store) Tell(to wire.Key, id wire.Hash) {
 // TellNews tells a peer of the parcels that it has not dealt with this one about, so that it leaves them out of blocks.
 func (s *Store) TellNews(to wire.Key) {
 	for _, p := range s.parcels {
-		if p.takerIndex(to) < 0 {
-			p.taker(to)
+		if i := p.takerIndex(to); i < 0 || p.takers[i].retell {
+			p.taker(to).retell = false
 			s.Tell(to, p.ID)
 		}
 	}
