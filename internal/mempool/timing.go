@@ -174,6 +174,7 @@ func (m *Mempool) Review(timeout time.Duration) (overdue bool) {
 		case m.lapsed(&s.entry):
 			m.remove(s)
 			continue
+		case waited < allowed/2+m.shareCost(s) && owed < due/2 && !m.urgent(s):
 		case waited >= allowed/2 || !s.large() || t.insisted: // to share a large one would make it later still
 			late = append(late, s)
 		}
@@ -184,6 +185,15 @@ func (m *Mempool) Review(timeout time.Duration) (overdue bool) {
 		m.share(late, timeout)
 	}
 	return overdue
+}
+
+// shareCost is how long a slow uplink takes to send a small entry to every voter, if that is much. Its client may have sent it
+// to them all, and if each shared it as soon as it was late, they would fill the uplinks that were about to commit it.
+func (m *Mempool) shareCost(s *request) time.Duration {
+	if bytes := s.size * len(m.Cohort.Voters); !s.large() && bytes > 2*windowBytes {
+		return roster.MaxSlowness * roster.SendTime(bytes)
+	}
+	return 0
 }
 
 // nudge sends shared entries to the coordinator again. A relay may have been lost with a link.
