@@ -38,6 +38,8 @@ const (
 	leastLoan = 256
 	// An arc that lies can ask for any amount, so one call gets it at most so many shares, and times its own size.
 	callShares = 4
+	// Once a call has borrowed for an arc so often, it no longer takes that room back for its other arcs.
+	firmAfter = 2
 )
 
 // search gets room for one arc, for all the runs that it has refused meanwhile.
@@ -71,6 +73,8 @@ type search struct {
 	passing bool
 	// unsure is whether an arc that may have room has not said, as when it is out. The quota may then not be full.
 	unsure bool
+	// withheld is whether it has left room in an arc that the first run needs too.
+	withheld bool
 	// begun counts its requests, and awaited are the numbers of those that have no outcome yet.
 	begun   int
 	awaited []int
@@ -158,7 +162,7 @@ func undecided(o Outcome) bool {
 // foundNone reports whether a search that is cut short has shown that the quota is used. The first lenders
 // must all have answered, or the quick refusals of some would speak for those that are out.
 func (s *search) foundNone() bool {
-	return s.gained == 0 && s.misses >= tellingMisses && !s.unsure && (len(s.awaited) == 0 || s.awaited[0] > tellingMisses)
+	return s.gained == 0 && s.misses >= tellingMisses && !s.unsure && !s.withheld && (len(s.awaited) == 0 || s.awaited[0] > tellingMisses)
 }
 
 // ask gives a zero result if there is no answer.
@@ -241,10 +245,16 @@ func (s *search) spares(lender wire.ID) bool {
 }
 
 // offered is the parts to take from an arc that has told its room, or 0 if they are too few.
-func (s *search) offered(room wire.OpResult, most int64) int64 {
+func (s *search) offered(from wire.ID, room wire.OpResult, most int64) int64 {
 	parts := min(int64(min(room.Item, txn.WholeQuota)), most, s.share())
 	if bytes := txn.BytesOf(&s.grant.Card, parts); bytes < leastLoan/2 || bytes < leastLoan && !s.margin {
 		return 0
+	}
+	for arc, searches := range s.first.searched {
+		if searches >= firmAfter && arc != s.arc && arc.Contains(wire.Name{Group: from}.Position(s.grant.Card.App)) {
+			s.withheld = true
+			return 0
+		}
 	}
 	return min(parts, s.wanted)
 }
@@ -261,7 +271,7 @@ func (s *search) consider(lender wire.ID, room wire.OpResult) {
 		clear(s.drawn)
 	}
 	s.drawn[s.stretchOf(lender)] = true
-	if parts := s.offered(room, txn.WholeQuota); parts > 0 && !s.holds(lender) {
+	if parts := s.offered(lender, room, txn.WholeQuota); parts > 0 && !s.holds(lender) {
 		s.move(parts, lender, s.group)
 		return
 	}
@@ -275,7 +285,7 @@ func (s *search) consider(lender wire.ID, room wire.OpResult) {
 	}
 	loan := loans[s.host.Rand().IntN(len(loans))]
 	s.ask(loan.Name.Key, func(room wire.OpResult) {
-		switch parts := s.offered(room, loan.Number); {
+		switch parts := s.offered(loan.Name.Key, room, loan.Number); {
 		case s.spares(lender):
 		case parts > 0 && s.holds(loan.Name.Group):
 			s.move(parts, loan.Name.Key, loan.Name.Group)
@@ -323,12 +333,15 @@ func (s *search) end(roomy bool) {
 	s.ended = true
 	delete(s.searches, s.arc)
 	if s.first.moved == nil {
-		s.first.moved = map[ring.Arc]int64{}
+		s.first.moved, s.first.searched = map[ring.Arc]int64{}, map[ring.Arc]int{}
 	}
 	s.first.moved[s.arc] += s.gained
+	if s.gained > 0 {
+		s.first.searched[s.arc]++
+	}
 	for _, r := range s.waiting {
 		if r.done != nil {
-			r.borrowed(s, roomy)
+			r.borrowed(s, roomy || s.withheld && r != s.first)
 		}
 	}
 }

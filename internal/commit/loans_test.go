@@ -265,3 +265,29 @@ func TestAClientFindsRoomWhereItOnceFoundNone(t *testing.T) {
 	outcome := w.await(d, host.NewID(w), 2*timeout, appendTo(third, item))
 	require.Equal(t, Committed, outcome.Code, outcome.Detail)
 }
+
+func spread(keys, bytes int) (ops []wire.Op) {
+	for i := range keys {
+		ops = append(ops, wire.Op{Kind: wire.OpPut, Name: list(i + 1), Value: make(wire.Blob, bytes)})
+	}
+	return ops
+}
+
+// Each of its eight arcs would store the whole request twice until it is resolved.
+func TestATransactionWhoseArcsCannotAllHaveRoomIsToldFull(t *testing.T) {
+	w := quotaWorld(t, 3, 8_000_000)
+	d := w.newDriver()
+	outcome := w.await(d, wire.ID{1}, 4*timeout, spread(100, 30_000)...)
+	require.Equal(t, Full, outcome.Code, outcome.Detail)
+	require.Contains(t, outcome.Detail, "split")
+	w.pass(time.Minute)
+	outcome = w.await(d, wire.ID{2}, 4*timeout, spread(30, 30_000)...)
+	require.Equal(t, Committed, outcome.Code, outcome.Detail)
+}
+
+// It is a third of the quota, and each of its arcs needs room for a tenth of it.
+func TestAnArcBorrowsOnlyForItsOwnPartOfATransaction(t *testing.T) {
+	w := quotaWorld(t, 6, 3_000_000)
+	outcome := w.await(w.newDriver(), wire.ID{1}, 6*timeout, spread(10, 100_000)...)
+	require.Equal(t, Committed, outcome.Code, outcome.Detail)
+}

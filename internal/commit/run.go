@@ -58,6 +58,8 @@ type run struct {
 	asked, took time.Duration
 	// moved is the parts of the quota that its searches have got for each arc.
 	moved map[ring.Arc]int64
+	// searched is how many of them got any.
+	searched map[ring.Arc]int
 }
 
 func (r *run) begin() {
@@ -288,6 +290,8 @@ func (r *run) failFull(s *search) {
 	switch {
 	case s.unsure:
 		r.turnAway(Unavailable, "the key's arc needs more of the app's quota, and an arc that may have some did not answer; try again")
+	case s.withheld:
+		r.fail(r.full, "the transaction's arcs together need more room than the app's quota has left: split it, or ask the stewards for more")
 	case s.passing:
 		r.fail(r.full, txn.FullOfRequestsDetail())
 	default:

@@ -295,6 +295,11 @@ func RoomWanted(t *wire.Txn, refusal *wire.Result) int64 {
 	case why == quotaUsed && isPin(t):
 		return bytes + roomToPin(&t.Ops[0])
 	case why == quotaUsed:
+		for i := range t.Ops {
+			if op := &t.Ops[i]; !refusal.Arc.Contains(op.Name.Position(t.App)) {
+				bytes -= int64(len(op.Value) + len(op.Label)) // the other arcs keep those
+			}
+		}
 		return bytes
 	case why == overdraftUsed && Writes(t) && slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return op.Kind == wire.OpGet }):
 		return 3*bytes + replyBytes
