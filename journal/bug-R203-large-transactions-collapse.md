@@ -26,3 +26,7 @@ In the simulator 2 clients saved 51 to 79 transactions of 100 kB in 15 s, and 24
 
 **What failed.** Arcs that all favour the lowest hashes saved 24. Asking one arc first only after a client's own timeouts saved 23 to 32, since the first wave's leftovers filled the next.
 Doing so only when the timeout leaves time for two rounds on home links left the real run as it was.
+
+**On those four cores** six transactions at a time saved 27 in about half a minute, so 17 in 21 s is about what the disks carry. Keys were free 21 to 27 s after the burst, against 30, since each abandoned intent still costs every arc a large block.
+
+**Calls that ended seconds past their timeout,** with 900 puts of 1 MB at once, wait for nothing but their context. In a run where they ended up to 7.8 s late, bare timers in the same starved process rang up to 3.8 s late. Nothing was changed.

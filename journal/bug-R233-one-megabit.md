@@ -10,8 +10,18 @@ Both failed before this release's fixes for slow uplinks too, when that other ap
 | 7 | 30 kB | 4 | about one a write |
 | 19 | 10 kB | 0 | about one a write |
 
-**Cause.** A voter takes 8 Mbit/s for granted until it has measured its own uplink, which it does only after a slow commit. With 19 voters there is a second cause, not traced: probably the voters' sharing of a late write, which fills their own uplinks.
+**Cause.** A voter takes 8 Mbit/s for granted until it has measured its own uplink, which it does only after a slow commit. With 19 voters there is a second cause. The coordinator's pacer begins at 1 MB/s and keeps half of that, so a broadcast overflows its own line, which drops acknowledgements and heartbeats with the rest.
+Voters take that for silence. The client takes it for a crash, and sends its write to all of them. Each then shares it with every other.
+
+**Eased.** A voter waits longer before it shares a write of up to 16 KiB that would cost it over 64 KiB to share: as long as 1 Mbit/s takes to send that, which is 1.5 s for 10 kB and 19 voters. A censor of such writes lasts that much longer.
+On 2.4 Mbit/s, 19 voters and writes of 10 kB lost a write or a coordinator on 3 of 8 seeds before, and do on 2 of 16. `TestACoordinatorAsSlowAsTheOthersStays` has that case, so a change of timing elsewhere can fail it.
 
 **Test.** `TestACoordinatorOnOneMegabitStays` is marked.
 
 **Failed.** Measuring after each failover saved a few more with 4 and 7 voters, and prevented almost no failover. Telling the voters their true rate mended those sizes, and not 19.
+
+| Later attempt | Result |
+|---|---|
+| Voters that know their true rate, and a pacer that begins below it | 19 voters on 1 Mbit/s saved 9 of 12 writes of 10 kB, with three changes of term, and none of 30 kB |
+| A pacer that lowers its floor at the first queue that it meets | on 2.4 Mbit/s 1 of 16 seeds failed, but more of them were slow |
+| No silence check, and more time, for a write that costs much to broadcast | 1 of 16 seeds failed. It was left out, since on any line a dead coordinator would then keep such a write waiting for up to 3 s more |
