@@ -92,8 +92,8 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 			g.noteReady(seats[i].Cohort(), m)
 		}
 	}
-	if answer.Stance == wire.StanceBehind && slices.ContainsFunc(g.holdings.Unable(), func(c *lineage.Proved) bool { return c.ID == m.Cohort }) {
-		return // a voter with no copy is as good as absent
+	if g.asGoodAsAbsent(m.Cohort, answer.Stance, seats) {
+		return
 	}
 	answer.Signature = g.signer.Sign(readinessClaim(g.trust, *answer).Digest)
 	if answer.Stance != wire.StanceReady {
@@ -102,6 +102,16 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 	}
 	// The block that it names must outlast a power cut, for the old holders may then let go.
 	g.disk.AfterSync(func() { g.host.Send(from.Addr, answer) })
+}
+
+// asGoodAsAbsent reports whether this peer is a voter that has no copy, or one that cannot vote yet and whose answer would not say so.
+func (g *guest) asGoodAsAbsent(cohort wire.Hash, stance wire.Stance, seats []Seat) bool {
+	if slices.ContainsFunc(g.holdings.Unable(), func(c *lineage.Proved) bool { return c.ID == cohort }) {
+		return stance == wire.StanceBehind || stance == wire.StanceDeclined
+	}
+	return stance == wire.StanceDeclined && slices.ContainsFunc(seats, func(s Seat) bool {
+		return s.Cohort().ID == cohort && s.Cohort().Seat(g.self) >= 0 && !s.Recovered()
+	})
 }
 
 // excuseSelf keeps telling the cohorts in which this peer cannot vote yet why, and says how soon to go on.

@@ -49,3 +49,24 @@ func TestTheLastLiveVoterThatAcceptsConnectionsDoesNotLeave(t *testing.T) {
 	w.Run(2 * time.Minute)
 	require.NoError(t, w.serves("k", time.Minute))
 }
+
+// In a cohort of three, the wiped voter could never learn what it had signed.
+func TestAVoterDoesNotLeaveWhileAWipedOneIsCopying(t *testing.T) {
+	t.Parallel()
+	for name, metered := range map[string]bool{"and offers the arc": false, "and does not": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newHonestRing(t, simring.Config{Peers: simring.Servers(4), Settings: unsplit, DeclaredBytes: 80e6})
+			require.NoError(t, w.app.Put("k", "saved"))
+			wiped, leaver := w.Voters(0)[1], w.Voters(0)[2]
+			wiped.Wipe()
+			wiped.SetLink(homeLink(10))
+			wiped.Restart()
+			w.Run(time.Second)
+			wiped.Node.SetMetered(metered)
+			w.Run(7 * time.Second)
+			leaver.Leave()
+			require.True(t, w.Await(3*time.Minute, func() bool { return !leaver.Up() }), "it leaves once the copy has ended")
+			require.NoError(t, w.serves("k", time.Minute))
+		})
+	}
+}
