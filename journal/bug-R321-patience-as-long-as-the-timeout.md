@@ -20,5 +20,6 @@
 | R320 | 100 | 0.5 | 100% | 5 to 10 s |
 | both | 1 | 0.6 | 75% | 15 to 20 s |
 | both | 100 | 0.6 | 114% | 5 to 10 s |
+| both, two runs each | 1 and 100 | 0.5 | 83 to 93% | 5 to 10 s: all four passed |
 
-**Left.** Capacity is measured on an empty store, and compactions later take a seventh of the cores. In the run that needed 20 s, 0.6 of it was nearly all that the coordinator could then check.
+**Left.** The trial as it stands passed its one run before the fixes too. The runs that first failed had quiet cores and about twice this capacity, which was not tried again. Capacity is measured on an empty store, and compactions later take a seventh of the cores. In the run that needed 20 s, 0.6 of it was nearly all that the coordinator could then check.
