@@ -89,7 +89,10 @@ func silentArcs(t *trial) {
 	t.phase(fmt.Sprint("revoke an app while ", silent, " are off"), 0)
 	out, status := t.steward(t.stewards[0], 2*time.Minute, "revoke", lostFile, "--timeout", "4s")
 	each(silent, t.restart)
-	reachedHalf := strings.Contains(out, "peers have the checkpoint, but no arc confirmed it in one half") // if the ring has only two
+	// If the silent arc is a whole half of the ring, the command cannot know that its voters will hear, and says so.
+	halves := t.arcs()
+	reachedHalf := (halves["0*"].Voters != nil || halves["1*"].Voters != nil) &&
+		strings.Contains(out, "peers have the checkpoint, but no arc confirmed it in one half")
 	if t.expect("stewards_commands_work", status == 0 || reachedHalf, "revoke, with an arc silent: %s", out) {
 		t.spread()
 		parallel(16, 16, func(i int) {
