@@ -12,8 +12,21 @@ These changes lie between d6ef6ac and 2228a16. The verdicts are model-labelled, 
 | The test of 291,000 cards is out of the race run (9d27fda) | **Sound** | It still runs without the detector. It tests sizes, and its commands (`checkpoint --council`, `sign`, `revoke`) run under the detector in other tests. It passed once under the detector, in 15 minutes |
 | Simulated tests run side by side (180d957) | **Sound** | All 256 changed lines add `t.Parallel()`. No test in those four packages reads real time, counts allocations or sets the environment. Under the detector, 98 tests of `client` and `node` ran side by side with no report, before a limit of 14 minutes ended the run. `liars` and `simring` were not run so |
 
+## From 0e599bb to 7067851
+
+These verdicts are model-labelled too, by a reader that wrote none of the changes. The new tests of the lab's checks were also run against the checks of 0e599bb.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `no_bouncing` does not excuse a peer that withdrew its offer (R341) | **Stricter** | It only adds drops. The earlier check misses the new case |
+| `settles` excuses a peer that shed an arc only until a loss calls it back (R341) | **Stricter** | Both conditions narrow an excuse. The earlier check misses two of the new cases. `wiped_test.go` moved unchanged to `shed_test.go` |
+| `settles` tells apart 4 of 19 kept public voters, where it was 7 (R264) | **As strict** | A voter that is kept while a phone could take its seat fails either way. The unit test's cases follow the new number |
+| `serves` passes over a request behind a lock (R175) | **Weaker, and rightly so** | V21 frees a key only once its transaction's arcs serve. The excuse needs an unanswered transaction on that key, with another arc out. It is a little too wide: see below |
+| ringstress's `silent` accepts `revoke`'s error about one half (R84) | **Weaker; since narrowed** | It accepted the error in any ring, and now only if a half is a single arc. There the command no longer has to exit 0. The checkpoint must still reach every peer, and the key be refused |
+
 ## What they still miss
 
+- `serves` takes a key for locked even if the transaction was answered on a resend, or its other arc served between two outages. A key that is wrongly left locked is then excused while that arc is out.
 - `serves` passes an arc that answers one request in five, or that wrongly says `full`. A voter that is away for a moment counts as away for the whole stall.
 - `no_false_blame` does not judge a peer that lies at any time in the run, even if it was barred before its first lie.
 - `exact_balances` cannot see a double transfer that is smaller than the adds of unknown outcome, in a trial with Redis or with leaps of time.
