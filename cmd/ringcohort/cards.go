@@ -84,6 +84,8 @@ func (c *keygenStewardCommand) Run() error {
 }
 
 type quotaFlag struct {
+	// Quota keeps one app from filling the ring: with 1MB, under 1 MB of values was admitted. It is off because only the
+	// stewards know what an app needs. Turn it on for any app that shares a ring. See journal/metering.md.
 	Quota *size `placeholder:"SIZE" help:"The most that the app may store, shared evenly among the arcs. By default, no limit."`
 }
 
@@ -92,8 +94,9 @@ type acceptCommand struct {
 	Home    peer.Home     `xor:"holder" required:"" placeholder:"HOME" help:"The peer that it is for."`
 	App     string        `xor:"holder" required:"" placeholder:"FILE" help:"The app that it is for."`
 	Timeout time.Duration `default:"30s" help:"How long the ring may take to check a rekeyed app file, or one with no checksum."`
-	// SecretsCompared is the way out for an app with few keys or none on a large ring, where no search ends.
-	// It is off since it would hide a slip for good. See journal/bug-R201-slip-out-of-reach.md.
+	// SecretsCompared lets an old file serve where no search of the ring ends, as with few keys on a large ring; the gain was
+	// not measured. It is off because it would hide a mistyped secret for good. Turn it on if the file is the original, or
+	// matches another copy. See journal/bug-R201-slip-out-of-reach.md.
 	SecretsCompared bool `help:"Give an app file a checksum without asking the ring. Use it only if the file is the original, or matches another copy."`
 	otherFileFlag
 }
@@ -164,13 +167,17 @@ func (c *inviteAppCommand) Run(ctx context.Context) error {
 }
 
 type deviceCommand struct {
-	App   string   `env:"RINGCOHORT_APP" default:".ring/app.json" placeholder:"FILE" help:"The app's own file."`
-	Out   string   `required:"" placeholder:"FILE" help:"The device's file to make."`
+	App string `env:"RINGCOHORT_APP" default:".ring/app.json" placeholder:"FILE" help:"The app's own file."`
+	Out string `required:"" placeholder:"FILE" help:"The device's file to make."`
+	// Group keeps a lost or faulty device away from other groups' keys; the gain was not measured. It is off because only the
+	// app knows its groups. Turn it on for a device that serves one member. See journal/sealing.md.
 	Group []string `sep:"none" placeholder:"G" help:"Limit it to keys with this {group} tag, and the key of that name. May be repeated."`
 	// ReadOnly keeps a lost or faulty device from changing data; the gain was not measured. It is off because most devices
 	// write, and a read-only one may fail to export an app in use. Turn it on for a device that only shows data. See
 	// journal/bug-R220-read-only-exports.md.
-	ReadOnly bool     `help:"Let it read but not write."`
+	ReadOnly bool `help:"Let it read but not write."`
+	// Expires ends a lost device's access with no revocation; the gain was not measured. It is off because the device then
+	// needs a new file in time. Turn it on for a device that is lent or easily lost. No journal entry covers it.
 	Expires  lifetime `placeholder:"90d" help:"How long its card lasts. By default, until it is revoked."`
 	Remember string   `env:"RINGCOHORT_REMEMBER" placeholder:"FILE" help:"The remembered peers to give it too, or off. By default, those beside the app's file."`
 }

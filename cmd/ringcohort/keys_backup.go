@@ -118,8 +118,9 @@ type importCommand struct {
 	// Replace restores the app exactly, so that its totals are the file's; the gain was not measured. It is off because it
 	// deletes every key that the file lacks. Turn it on to go back to a backup. See journal/whole-backups.md.
 	Replace bool `help:"Make the app exactly the file: overwrite, and delete the keys that the file lacks."`
-	// Edited lets a changed file in; the gain was not measured. It is off because a file that was cut short fails its checksum
-	// in the same way. Turn it on if you made the change yourself. See journal/whole-backups.md.
+	// Edited lets a changed file in, and lets Replace use one that is empty or may be cut short; the gain was not measured.
+	// It is off because a damaged file looks the same. Turn it on if you made the change yourself. See
+	// journal/whole-backups.md and journal/bug-R313-cut-inside-the-first-checksum.md.
 	Edited bool `help:"Accept a file that was changed after its export."`
 }
 

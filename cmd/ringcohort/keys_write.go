@@ -14,7 +14,10 @@ import (
 type writeFlags struct {
 	appFlags
 	RequestID string `placeholder:"ID" help:"Names the write, so that a retry within an hour applies it only once."`
-	Receipt   string `placeholder:"FILE" help:"Save the cohorts' signed proof of the write."`
+	// Receipt keeps a proof that can be verified offline; the gain was not measured. It is off because it writes a file, and
+	// the client checks the proof anyway. Turn it on if someone else must be shown the write. See
+	// journal/receipts-and-reads.md.
+	Receipt string `placeholder:"FILE" help:"Save the cohorts' signed proof of the write."`
 }
 
 // commit runs the transaction that build makes.
@@ -104,7 +107,7 @@ func (c *putCommand) Run(ctx context.Context) error {
 type deleteCommand struct {
 	Key verbatim `arg:"" help:"The key."`
 	// Blinded can delete a key whose name cannot be read; the gain was not measured. It is off because an ordinary name may
-	// look like a blinded one. Turn it on when a listing or an export warns of such a key. No journal entry covers it.
+	// look like a blinded one. Turn it on when a listing or an export warns of such a key. See journal/sealing.md.
 	Blinded bool `help:"KEY is the blinded name that a listing or an export gave for an unreadable key."`
 	versionFlag
 	writeFlags

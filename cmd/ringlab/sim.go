@@ -22,8 +22,8 @@ type simCommand struct {
 	experiment  `embed:""`
 	historyFlag `embed:""`
 	Workers     int `help:"Hosts to run at once, which never changes the result. By default it suits the machine and the ring." placeholder:"N"`
-	// Chaos finds faults in the handling and encoding of messages; the gain was not measured. It is off because the waits are
-	// then not the scenario's. Turn it on to look for bugs. No journal entry covers it.
+	// Chaos looks for faults in the handling and encoding of messages: 280 runs at 0.03 found none. It is off because the
+	// waits are then not the scenario's. Turn it on to look for bugs. See journal/audit.md.
 	Chaos float64 `help:"Drop, repeat and reorder this share of messages each, and encode and decode them all." placeholder:"SHARE"`
 	// Cores shows collapses that come from a lack of CPU, such as 7% of writes answered after a cut healed. It is off because
 	// real peers each have their own machine. Turn it on to model a run on shared hosts. See journal/cut-overload.md.

@@ -26,8 +26,8 @@ type sweepCommand struct {
 	First     uint64        `default:"1" help:"First seed." placeholder:"S"`
 	Seeds     uint64        `default:"100" help:"Seeds to run of each scenario." placeholder:"N"`
 	For       time.Duration `help:"Begin no new seed after this long." placeholder:"TIME"`
-	// Chaos gains what simCommand's does, and is off for the same reason. Turn it on in some of every search's seeds. No
-	// journal entry covers it.
+	// Chaos gains what simCommand's does, and is off for the same reason. Turn it on in some of every search's seeds. See
+	// journal/audit.md.
 	Chaos float64 `help:"As for sim." placeholder:"SHARE"`
 }
 

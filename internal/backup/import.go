@@ -25,6 +25,7 @@ const (
 )
 
 // Import writes a file's keys to the ring.
+// The flags of importCommand, in cmd/ringcohort, say why each switch is off by default and when to turn it on.
 type Import struct {
 	Client Client
 	// Overwrite replaces keys that exist with other contents. Replace also deletes all that the file lacks.

@@ -20,7 +20,8 @@ type Changes struct {
 	Dismiss []wire.Key
 	// Council replaces the present one, if set. Whoever it leaves out loses both keys.
 	Council *wire.Council
-	// AcceptOutage allows changes that would stop an arc.
+	// AcceptOutage allows changes that would stop an arc. The flags of the same names, in cmd/ringcohort, say why it and
+	// Reanchor are off by default and when to turn them on.
 	AcceptOutage bool
 	// Clients are those of Revoke that are known to be apps' or devices' keys, and so hold no seat.
 	Clients []wire.Key

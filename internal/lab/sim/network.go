@@ -20,6 +20,7 @@ type Chaos struct {
 	// MaxDelay bounds a delay, and how late a repeat comes.
 	MaxDelay time.Duration
 	// Recode delivers a decoded copy of each message instead of the sender's own.
+	// It is off because that takes time, which was not measured. ringlab's --chaos turns it on, to test the encoding.
 	Recode bool
 }
 
