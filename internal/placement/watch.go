@@ -135,6 +135,8 @@ func (a *arcState) askGapFor(w *watch) (gap time.Duration, again bool) {
 		return refusalLasts, true
 	case w.stance == wire.StanceReady:
 		return maxAskGap, w.invited.on
+	case a.window.nearsLastCall(now):
+		return askGap, w.invited.on // or a copy that ends just in time would be passed over
 	}
 	return min(max(w.invited.length(now)/8, askGap), maxAskGap), w.invited.on
 }
@@ -217,7 +219,8 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if a.away(w) {
 		w.invited, w.restsUntil = spell{}, 0 // it gets its time again
 	}
-	if w.unanswered.length(a.host.Elapsed()) >= a.damping.Calm && !w.copyless && (!w.evasive || !a.cohort.Has(w.ID)) {
+	// One question that was lost at an epoch's end, and not repeated until now, is no absence.
+	if w.tries > 2 && w.unanswered.length(a.host.Elapsed()) >= a.damping.Calm && !w.copyless && (!w.evasive || !a.cohort.Has(w.ID)) {
 		w.arrived = a.host.Elapsed()
 	}
 	if w.shed && (stance == wire.StanceBehind || stance == wire.StanceReady) {

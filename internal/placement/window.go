@@ -40,6 +40,10 @@ func (w *window) open(now time.Duration) bool {
 
 func (w *window) closing(now time.Duration) bool { return w.open(now) && now-w.churned >= lastCall }
 
+func (w *window) nearsLastCall(now time.Duration) bool {
+	return w.open(now) && now-w.churned >= lastCall-2*maxAskGap
+}
+
 // cameUp is when the overlay last found a peer alive after not knowing it to be, or never if it does not now.
 // A peer that only a search finds is taken to have been there all along.
 func (a *arcState) cameUp(peer wire.Member) time.Duration {

@@ -1,0 +1,25 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A voter dies as a nearer peer joins, whose copy ends shortly before the voters stop waiting for it.
+func TestACopyThatEndsJustInTimeIsNoticed(t *testing.T) {
+	for seconds := range uint64(4) {
+		r := newRing(t, 1, 24, 0)
+		a := r.arcs[0]
+		a.bytes = (36 + seconds) * copyRate
+		dead := r.voter(a, 5)
+		r.kill(dead)
+		p, joined := r.start(r.joinNear(a, true)), r.Elapsed()
+		require.True(t, r.RunUntil(10*time.Second, func() bool { return len(p.copies) > 0 }))
+		whole := p.copies[a.Arc.Arc] - joined
+		require.Less(t, whole, 44*time.Second, "set-up: the copy is in time")
+		require.True(t, r.RunUntil(time.Minute, func() bool { return r.arcs[0].Seat(dead.ID) < 0 }))
+		require.True(t, has(r.arcs[0].Voters, p.ID), "its copy was whole after %v", whole)
+	}
+}
