@@ -6,10 +6,11 @@
 
 **Cause.** Every write carries the key's sealed name, and holders stored it only when the key was made. So a name also stayed under a leaked secret for good.
 
-**Fix.** Under rules 5 each write replaces a label of the same length. Sealing adds a fixed size, so a true label always has that, and no charge changes.
+**Fix.** Under rules 5 a put replaces a label of the same length, and so does any other write whose secret is of no later generation. Sealing adds a fixed size, so a true label always has that, and no charge changes.
 
 **Test.** `TestKeysThatAreWrittenAgainAfterASecretWasLostAreListedAndExported`.
 
 **Cost.** A faulty device can now spoil the name of a key that it may write, and could delete anyway. The next sound write mends it. Arcs under older rules behave as before: delete the key first.
 
-**What failed.** Nothing else was tried.
+**What failed.** At first every write replaced the label. A tester of that fix lost a rekeyed file that had only moved money: the accounts, which need no secret but their names', left the export.
+`TestCountersAndListsThatALostFileOnlyChangedAreStillExported` shows that. So the name of a counter or a list stays under a leaked secret until it is deleted.

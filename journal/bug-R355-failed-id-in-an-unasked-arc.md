@@ -3,7 +3,7 @@
 **Found by** the author of [R354](bug-R354-failed-ids.md)'s fix.
 
 **Shows.** A write across arcs fails a check in one. If another of its arcs has not voted yet, or has not yet had the resolution, a *different* request under that id can apply there.
-It takes an app that reuses an id, and usually a busy key, whose arc is asked last. Nothing is lost, and no request applies twice.
+It takes an app that reuses an id, and usually a busy key, whose arc is asked last. And if two arcs fail it for different reasons, a resend that overtakes the resolution can get the other's code: 17 of 2,399 did, for a tester of that fix. Nothing is lost, and no request applies twice.
 
 **Cause.** The client reports a failed check at once, and asks no further arc.
 

@@ -122,6 +122,9 @@ type importCommand struct {
 	// It is off because a damaged file looks the same. Turn it on if you made the change yourself. See
 	// journal/whole-backups.md and journal/bug-R313-cut-inside-the-first-checksum.md.
 	Edited bool `help:"Accept a file that was changed after its export."`
+	// Unreadable lets a restore clear junk, or what a lost secret sealed; the gain was not measured. It is off because sound keys
+	// look the same to a mistyped app file. Turn it on once the file is known to be right. See journal/bug-R359-mistyped-file-in-use.md.
+	Unreadable bool `help:"With --replace, also delete keys that the app file cannot read."`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
@@ -136,7 +139,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 			return err
 		}
 		report, err := backup.Import{
-			Client: client, Overwrite: c.Overwrite, Replace: c.Replace, Edited: c.Edited, Progress: keyProgress("imported"),
+			Client: client, Overwrite: c.Overwrite, Replace: c.Replace, Edited: c.Edited, Unreadable: c.Unreadable, Progress: keyProgress("imported"),
 			Waiting: sync.OnceFunc(func() {
 				fmt.Fprintln(os.Stderr, "waiting for room: the ring remembers each write for about 90 minutes, and that counts against the quota. "+
 					"The import carries on by itself, and is quicker with a larger quota")

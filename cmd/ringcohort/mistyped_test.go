@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -63,6 +64,10 @@ func TestAWrongSealingSecretIsNoticed(test *testing.T) {
 // mistypeOld is mistype for a file of an earlier release, which has no checksum.
 func mistypeOld(t governed, member string) {
 	mistype(t, member)
+	dropChecksum(t)
+}
+
+func dropChecksum(t governed) {
 	path := filepath.Join(t.dir, "copy.json")
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -150,4 +155,30 @@ func TestAMistypedFileWithNoChecksumReplacesNothing(test *testing.T) {
 		t.refused("import backup.jsonl --replace --app copy.json --timeout 30s", "secrets may be wrong")
 	}
 	assert.Contains(t, t.run("get member/ada --app app.json --timeout 30s"), "Ada")
+}
+
+// usedWhenMistyped leaves a key under a wrong blinding secret, as the second release would, and a backup of the sound keys.
+func usedWhenMistyped(test *testing.T) governed {
+	t := govern(test, 4)
+	t.run("put member/ada Ada --app app.json --timeout 30s")
+	t.run("export --out backup.jsonl --app app.json --timeout 30s")
+	t.editApp("app.json", "copy.json", func(app *client.App) { app.Blinding[0]++ })
+	t.run("put stray 1 --app copy.json --timeout 30s")
+	dropChecksum(t)
+	return t
+}
+
+func TestARestoreDeletesNoUnreadableKeyUnasked(test *testing.T) {
+	t := usedWhenMistyped(test)
+	t.refused("import backup.jsonl --replace --app copy.json --timeout 30s", "secrets may be wrong")
+	assert.Contains(t, t.run("get member/ada --app app.json --timeout 30s"), "Ada")
+	assert.Contains(t, t.run("import backup.jsonl --replace --unreadable --app app.json --timeout 30s"), "deleted 1")
+}
+
+func TestAMistypedFileThatHasBeenInUseIsNoticed(test *testing.T) {
+	if openbug.Fails(test, "R359") {
+		return
+	}
+	t := usedWhenMistyped(test)
+	assert.NotEqual(t, 3, exitOf(t, "get member/ada --app copy.json"), "a saved key was reported absent")
 }

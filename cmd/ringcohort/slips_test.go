@@ -131,7 +131,8 @@ func unreadableKeys(o owner) {
 	advice, _, _ = strings.Cut(advice, "\n")
 	o.do(advice)
 	require.Equal(o, 3, strings.Count(o.do("export --out after"), "warning: left out"))
-	o.do("import before --replace")
+	o.cannot("import before --replace", "nothing was imported")
+	o.do("import before --replace --unreadable")
 	require.NotContains(o, o.do("export --out after"), "warning")
 	require.Equal(o, o.read("before"), o.read("after"))
 }

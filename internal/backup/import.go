@@ -31,8 +31,10 @@ type Import struct {
 	// Overwrite replaces keys that exist with other contents. Replace also deletes all that the file lacks.
 	Overwrite, Replace bool
 	// Edited accepts a file that fails its checksum, or an empty one for Replace.
-	Edited   bool
-	Progress Progress
+	Edited bool
+	// Unreadable lets Replace delete keys that the app file cannot read. importCommand, in cmd/ringcohort, says when.
+	Unreadable bool
+	Progress   Progress
 	// Waiting, if set, is called by each write that must wait for room, about once a minute.
 	Waiting func()
 }
@@ -70,7 +72,10 @@ func (m Import) Run(ctx context.Context, file io.ReadSeeker) (report Imported, e
 	report.Checked, m.Client = state == intact, patient{m.Client, m.Waiting}
 	if m.Replace {
 		// Deleting comes first, since it may be what makes room.
-		if report.Deleted, err = m.deleteOthers(ctx, lines); err != nil {
+		report.Deleted, err = m.deleteOthers(ctx, lines)
+		if errors.Is(err, ringcohort.ErrCheckFailed) {
+			return report, fmt.Errorf("nothing was imported: %w", err)
+		} else if err != nil {
 			return report, fmt.Errorf("stopped after deleting %d keys; run the same import again to carry on: %w", report.Deleted, err)
 		}
 	}
@@ -102,6 +107,10 @@ func (m Import) deleteOthers(ctx context.Context, lines map[string]int) (int, er
 	keys, unreadable, err := m.others(ctx, lines)
 	if err != nil {
 		return 0, err
+	}
+	if len(unreadable) > 0 && !m.Unreadable {
+		return 0, txnjson.Errorf("check_failed", "the app has %d keys that this app file cannot read, so its secrets may be wrong or incomplete. "+
+			"Compare it with another copy. If those keys are junk, or their secret is lost, add --unreadable", len(unreadable))
 	}
 	var ops []ringcohort.Op
 	for _, key := range keys {
