@@ -24,3 +24,21 @@ The runs span several commits of one morning. `large/*` was not run.
 Their processes then ended with no result and no error of their own. Each had 22 GB of memory. What ended them is not known.
 
 At 64 peers, seed 9101, as otherwise shipped and with the fixes of 5925071, it broke no promise: 8 arcs settled, and none of 238 copies bounced.
+
+## With the stricter `settles`
+
+These had a `drain` of 21 minutes, and seed 9201 unless another is given. `settles` no longer [excuses every peer that shed an arc](bug-R341-nobody-recalled.md). None took more than 3.5 GB.
+A ring of 40 peers has only four arcs, and a scenario with no churn gives `settles` nothing to judge.
+
+| Scenarios | Peers | Commit | Result |
+|---|---|---|---|
+| `phones`, seed 1 | 100 | 0e599bb | `settles` failed in 31 of 40 arcs and lulls, through [R264](bug-R264-public-voter-not-relieved.md) |
+| the same | 100 | about 793c21d, before the stricter check | it failed in 1 of 40: a seat was filled for safety after 166 s, with copies of up to 160 s where the link needed 67, as in [R25](bug-R25-no-standby-left.md) |
+| every `audit`, on its own seed, with 20 minutes | as shipped | 33ed6bb | held |
+| `audit-budgets`, seeds 7014, 7015 and 9201 to 9203; `restarts` | as shipped | 8adaa64 | held |
+| `thrash`, `storm-at-once`, `-return`, `-refill` | 64 | 8adaa64 | held |
+| the four `cut`s, `partition`, `liars`, `storm`, `storm-10s`, `timeline`, `peak`, `lanternfield`, `ingest`, `hottest-account`, `warm-account`, `home-storm`, `-ledger`, `-hot`, `-bigapp`, `-import`, `-day` | 40 | 155a8a5 | held |
+| `storm-join` | 40 | 155a8a5 | failed through [R343](bug-R343-copy-just-in-time.md), and holds at 33ed6bb |
+| `growth` | as shipped | 8adaa64 | no verdict: it was stopped after 25 minutes on a busy machine, 40 s from the end of its traffic |
+
+`home-refill` and `large/*` were not among them, and none had 90 quiet minutes.
