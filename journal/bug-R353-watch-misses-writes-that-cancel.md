@@ -9,7 +9,7 @@
 **Fix.** The gateway sends a put and a delete for a key that came and went, and a trim that drops nothing for a list that ends as it began. Under rules 5 an arc traces a key that one transaction makes and deletes.
 
 **Tests.** `TestWatchNoticesWritesThatCancelOutInOneTransaction`, `TestAMarkNoticesAKeyThatOneTransactionMakesAndDeletes`. Two older tests made and deleted a key so as to leave no byte behind.
-They now allow for the app's record of traces, which is at most 306 bytes.
+They now allow for the app's record of traces, which is at most 306 bytes. `TestOneArcMatchesTheNaiveModel`, which failed now and then on that record, expects it after such a transaction.
 
 **Cost.** Such a transaction uses one of the 32 deletions that a mark outlasts.
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,4 +46,21 @@ func TestAMergedFileSealsWithTheSecretOfTheFileThatIsStillInUse(test *testing.T)
 	t.run("append l item --request-id once --app used.json --timeout 30s")
 	t.run("put k after --app both.json --timeout 30s")
 	require.Equal(t, "after\n", t.run("get k --app used.json --timeout 30s"))
+}
+
+func TestCountersAndListsThatALostFileOnlyChangedAreStillExported(test *testing.T) {
+	test.Parallel()
+	t := terminal{test, peertest.Start(test, peertest.Config{}).Dir}
+	t.run("add balance 5 --app app.json --timeout 30s")
+	t.run("append shopping milk --app app.json --timeout 30s")
+	t.run("rekey --app app.json --out lost.json")
+	t.run("admit lost.request.json --steward steward --replace-key")
+	t.run("accept lost.card.json --app lost.json --timeout 30s")
+	t.editApp("lost.json", "lost.json", func(app *client.App) { app.Predecessors = nil })
+	t.run("add balance 5 --app lost.json --timeout 30s")
+	trim := t.command("txn --app lost.json --timeout 30s")
+	trim.Stdin = strings.NewReader(`{"ops":[{"op":"trim","key":"shopping","item":1}]}`)
+	out, err := trim.CombinedOutput()
+	require.NoError(t, err, string(out))
+	require.Contains(t, t.run("export --app app.json --timeout 30s"), "exported 2 keys")
 }

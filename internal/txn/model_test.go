@@ -168,10 +168,22 @@ func (n naive) draw(t *rapid.T) (checks []wire.Check, ops []wire.Op) {
 	return checks, ops
 }
 
+func makesAndDeletes(ops []wire.Op) bool {
+	made := map[wire.Name]bool{}
+	for _, op := range ops {
+		if op.Kind == wire.OpDelete && made[op.Name] {
+			return true
+		}
+		made[op.Name] = made[op.Name] || op.Kind == wire.OpPut || op.Kind == wire.OpAdd || op.Kind == wire.OpAppend
+	}
+	return false
+}
+
 func TestOneArcMatchesTheNaiveModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		arc, model, pool := newArc(t, ring.Arc{}), naive{}, txn.NewPool()
 		var newest uint64
+		passing := false // whether one transaction has made a key and deleted it, which leaves a trace too
 		for range rapid.IntRange(1, 40).Draw(t, "blocks") {
 			batch := make([]wire.Txn, rapid.IntRange(1, 4).Draw(t, "batch"))
 			for i := range batch {
@@ -187,6 +199,7 @@ func TestOneArcMatchesTheNaiveModel(t *testing.T) {
 			for i, request := range batch {
 				result := resultOf(first[i])
 				require.Equal(t, model.run(t, request, result.Ops, &newest), result.Verdict)
+				passing = passing || result.Verdict == wire.VerdictCommitted && makesAndDeletes(request.Ops)
 				if txn.Writes(&request) {
 					require.Equal(t, result.Hash(), resultOf(again[i]).Hash(), "a repeat gives the same result")
 				}
@@ -205,12 +218,12 @@ func TestOneArcMatchesTheNaiveModel(t *testing.T) {
 		counts := 0
 		if erasures := arc.erasures(); erasures != (wire.Erasures{}) {
 			counts = 10 + len(wire.ID{}) + len(wire.Append(nil, &erasures))
-			if erasures.Keys > 0 {
-				key := slices.Concat([]byte("dd"), make([]byte, 8), arc.query().App[:], make([]byte, len(wire.ID{})))
-				traces := arc.State.Get(key)
-				require.LessOrEqual(t, len(traces), 8+32*8)
-				counts += len(key) + len(traces)
-			}
+		}
+		if arc.erasures().Keys > 0 || passing {
+			key := slices.Concat([]byte("dd"), make([]byte, 8), arc.query().App[:], make([]byte, len(wire.ID{})))
+			traces := arc.State.Get(key)
+			require.LessOrEqual(t, len(traces), 8+32*8)
+			counts += len(key) + len(traces)
 		}
 		require.Equal(t, counts, arc.stored())
 		arc.State.Scan(kv.Prefixed([]byte("du")), func(key, value []byte) bool {

@@ -206,16 +206,22 @@ func (p *part) run(first uint64, atOnce bool) ([]wire.OpResult, failure) {
 }
 
 // write also notes a list's last edit, by which a reader of several pages tells that it has only grown.
-// And it renews the key's label, whose secret may have been lost or leaked. A true one keeps its length, and so its charge.
 func (p *part) write(c *cell, op *wire.Op, stamp uint64) failure {
 	failed := c.write(&p.draft, op, stamp)
-	if p.SinceRules5() && len(op.Label) == len(c.head.Label) {
+	if p.SinceRules5() && renewsLabel(op, c.head.Label) {
 		c.head.Label = op.Label
 	}
 	if p.SinceRules5() && c.head.Kind == wire.KindList && (op.Kind != wire.OpAppend || c.head.Edited == 0) {
 		c.head.Edited = stamp
 	}
 	return failed
+}
+
+// renewsLabel reports whether a write replaces a key's label, whose secret may have been lost or leaked. A true one keeps
+// its length, and so its charge. Only a put moves the name to a later secret: the loss of that would hide a counter, or
+// older items, that do not need it. A sealed blob's first byte is its secret's generation.
+func renewsLabel(op *wire.Op, stored wire.Blob) bool {
+	return len(stored) > 0 && len(op.Label) == len(stored) && (op.Kind == wire.OpPut || op.Label[0] <= stored[0])
 }
 
 // rerun does the writes of a run again.
