@@ -120,7 +120,29 @@ func TestServes(t *testing.T) {
 			s.do(start, start+2, actions...).ends(outcome)
 		}
 	}
+	// earlier has the stall begin 40 s later, and its locker's arc well for a time before that.
+	earlier := func(well float64) func(*story) {
+		return func(s *story) {
+			locker(9, record.Unknown, put(x, 1, 1), put(y, 2, 1))(s)
+			for _, c := range s.calls[:5] {
+				c.Due, c.Start, c.End = c.Due+seconds(40), c.Start+seconds(40), c.End+seconds(40)
+			}
+			s.strike(15, plan.Start, 4, 5)
+			s.strike(15+well, plan.Kill, 4, 5)
+		}
+	}
+	resent := func(at float64) func(*story) {
+		return func(s *story) {
+			locker(9, record.Unknown, put(x, 1, 1), put(y, 2, 1))(s)
+			first := s.calls[len(s.calls)-1]
+			s.do(at, at+1, put(x, 1, 1), put(y, 2, 1)).resends(first).ends(record.CheckFailed)
+		}
+	}
 	judge(t, "serves",
+		tale{"its resend had been answered", Broken, resent(15)},
+		tale{"its resend was answered only afterwards", Held, resent(50)},
+		tale{"a lock from an earlier outage", Broken, earlier(25)},
+		tale{"the arc was back too briefly to free it", Held, earlier(2)},
 		tale{"a lock that waits for an arc which is out", Held, locker(9, record.Unknown, put(x, 1, 1), put(y, 2, 1))},
 		tale{"its transaction was over before that", Broken, locker(5, record.Unknown, put(x, 1, 1), put(y, 2, 1))},
 		tale{"its transaction was answered", Broken, locker(9, record.CheckFailed, put(x, 1, 1), put(y, 2, 1))},
