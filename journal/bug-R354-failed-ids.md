@@ -13,4 +13,4 @@ different reasons gave `check_failed` to some resends and `invalid` to others.
 
 **Cost.** A failed write takes as much room for remembered ids as one that succeeds.
 
-**Left.** [R355](bug-R355-failed-id-in-an-unasked-arc.md).
+Arcs that had not voted are [R355](bug-R355-failed-id-in-an-unasked-arc.md).

@@ -1,14 +1,19 @@
-# R355: an arc that never voted on a failed request does not know its id (open)
+# R355: an arc that never voted on a failed request did not know its id
 
 **Found by** the author of [R354](bug-R354-failed-ids.md)'s fix.
 
-**Shows.** A write across arcs fails a check in one. If another of its arcs has not voted yet, or has not yet had the resolution, a *different* request under that id can apply there.
-It takes an app that reuses an id, and usually a busy key, whose arc is asked last. And if two arcs fail it for different reasons, a resend that overtakes the resolution can get the other's code: 17 of 2,399 did, for a tester of that fix. Nothing is lost, and no request applies twice.
+**Showed.** A write across arcs failed a check in one. If another of its arcs had not voted yet, or had not yet had the resolution, a *different* request under that id could apply there.
+It took an app that reuses an id, and usually a busy key, whose arc is asked last. Nothing was lost, and no request applied twice.
 
-**Cause.** The client reports a failed check at once, and asks no further arc.
+**Cause.** The client reported a failed check at once, and asked no further arc.
 
-**Test.** `TestAnArcThatWasNeverAskedRemembersAFailedRequestsID`, which is marked.
+**Fix.** The client takes the failure to each other arc before it reports it (`commit/failure.go`). One that may have voted gets the resolution, and says if that was not enough.
+Any other gets the signed request with the failure as evidence, and under rules 5 stores that as its outcome (`txn/failure.go`).
+A captured arc still cannot use up an id: it needs the app's signature on a request with a key in that arc, before its deadline. A failure displaces no other attempt's yes, and no commit.
 
-**What was weighed.** An arc could take the failure on the other's word, but then a captured arc could use up any id that it can guess (`TestAnotherArcsWordAloneUsesUpNoID`).
-The client could send each arc the signed request and wait for it before it reports. That adds a block to every failed check across arcs, on the busiest keys, and turns it into
-`outcome_unknown` while any of those arcs is out. Neither was built.
+**Tests.** `internal/txn/failed_id_test.go`, `internal/commit/failure_test.go` and `TestTheIDOfAFailedTransferIsUsedUpAtABusyPayee`.
+
+**Cost.** A write that fails across arcs is reported one block later, or two if an arc had the resolution but no vote. An arc that was never asked now gets the whole request.
+A silent arc delays the answer by 1.5 s, or half of the time that is left if that is less.
+
+**Limits.** The answer is `check_failed` all the same if an arc is silent, has no room for the id, or runs older rules. A silent one is tried for 5 s. Clients of earlier releases do not wait.

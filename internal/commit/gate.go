@@ -99,7 +99,7 @@ func (g *Gate) take(from host.Sender, arc ring.Arc, entry *wire.Entry, i, messag
 		return true
 	}
 	key := openKey{arc, t.Hash()}
-	if receipt := g.answered.get(key); receipt != nil {
+	if receipt := g.answered.get(key); receipt != nil && !citesNo(entry) {
 		g.host.Send(from.Addr, receipt)
 		return false
 	}
@@ -125,6 +125,13 @@ func (g *Gate) take(from host.Sender, arc ring.Arc, entry *wire.Entry, i, messag
 		back.Requests = append(back.Requests, wire.Postponed{Body: key.body, At: busy.at, Load: busy.load})
 	}
 	return !postponed
+}
+
+// citesNo reports whether a vote comes with another arc's no, which its own earlier yes does not answer.
+func citesNo(entry *wire.Entry) bool {
+	return slices.ContainsFunc(entry.Evidence, func(receipt wire.Receipt) bool {
+		return slices.ContainsFunc(receipt.Results, func(p wire.Proven) bool { return p.Result.Verdict.No() })
+	})
 }
 
 // Take gives what another arc's news lets an arc do now. The arc must still admit those entries.

@@ -45,6 +45,8 @@ type run struct {
 	attempts uint32
 	// doubt is whether an attempt may be in others' hands, and has no certified no.
 	doubt bool
+	// overtaken is whether an attempt has got both yeses and word that the request has committed already.
+	overtaken bool
 	// putOff is whether an arc has answered the last attempt with no vote yet.
 	putOff bool
 	// askedSettled is whether its arcs have been asked how far their times have settled.
@@ -224,12 +226,19 @@ func (r *run) ask(signed wire.Signed) {
 func (r *run) attemptEnded(stopper *courier.Delivery) {
 	a := r.attempt
 	r.attempt = nil
+	if r.failEverywhere(a, stopper) {
+		return
+	}
 	if a.resolve(stopper, r.resolutionEnded) != nil {
 		r.resolving++
 	}
 	switch duplicates := a.count(wire.VerdictDuplicate); {
 	case stopper == nil && (duplicates == 0 || duplicates == len(a.votes)):
 		r.finish(Outcome{Code: Committed, Results: merge(a.votes, &r.txn), Proofs: a.votes})
+	case stopper == nil && !r.overtaken:
+		// The yeses may be from before another sending aborted this attempt, and committed. Any yes to a later one is from an arc that has forgotten that.
+		r.overtaken, r.doubt, r.floor = true, true, r.txn.Deadline
+		r.prepare()
 	case stopper == nil:
 		r.finish(tooOld)
 	case stopper.Refusal == nil:

@@ -18,6 +18,7 @@ type block struct {
 	layer       meter
 	upkeep      upkeep
 	timeline    timeline
+	closed      closedReads
 	recount     recount
 	results     []wire.Result
 	resultBytes int
@@ -60,6 +61,7 @@ func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
 	b.openUpkeep()
 	if b.SinceRules5() {
 		b.openTimeline()
+		b.openClosedReads()
 		b.advanceRecount()
 	}
 	b.sweep() // first, because scanning a layer costs less while it is empty
@@ -84,6 +86,7 @@ func (b *block) end() Effect {
 	b.saveUpkeep()
 	if b.SinceRules5() {
 		b.saveTimeline()
+		b.saveClosedReads()
 	}
 	return Effect{Results: b.results, Tally: b.Tally}
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -57,13 +57,39 @@ func TestAnotherArcsWordAloneUsesUpNoID(t *testing.T) {
 	b.expect(wire.VerdictCommitted, reuse(invented, add(y, 1)))
 }
 
-// The client asks the arc of a busy key last, and so not at all once another has refused.
+// The client asks the arc of a busy key last, and so only with the failure once another has refused.
 func TestAnArcThatWasNeverAskedRemembersAFailedRequestsID(t *testing.T) {
-	if openbug.Fails(t, "R355") {
-		return
+	for _, resolvedFirst := range []bool{false, true} {
+		a, b, x, y := twoArcs(t)
+		unfunded := a.request(take(x, 5), add(y, 5))
+		failed := a.expect(wire.VerdictCheckFailed, unfunded)
+		if resolvedFirst {
+			require.True(t, txn.WantsRequest(resultOf(b.Commit(txn.Unsigned(wire.StepResolve, unfunded, txn.Evidence(&failed)))[0])))
+		}
+		b.expect(wire.VerdictCheckFailed, unfunded, failed)
+		b.expect(wire.VerdictMismatch, reuse(unfunded, add(y, 1)))
+		b.expect(wire.VerdictCheckFailed, resend(resend(unfunded)))
 	}
+}
+
+// A captured arc can keep a signed request, and certify its failure whenever it likes.
+func TestAFailureUsesUpNoIDOnceItsAttemptIsLate(t *testing.T) {
 	a, b, x, y := twoArcs(t)
-	unfunded := a.request(take(x, 5), add(y, 5))
-	a.expect(wire.VerdictCheckFailed, unfunded)
-	b.expect(wire.VerdictMismatch, reuse(unfunded, add(y, 1)))
+	kept := a.request(take(x, 5), add(y, 5))
+	b.Pass(txn.MaxLife)
+	b.expect(wire.VerdictLate, kept, a.Forge(voteOn(kept, wire.VerdictCheckFailed)))
+	kept.Deadline = b.Time
+	b.expect(wire.VerdictCommitted, reuse(kept, add(y, 1)))
+}
+
+func TestAFailureDisplacesNoOtherAttemptsYes(t *testing.T) {
+	a, b, x, y := twoArcs(t)
+	first := a.request(add(x, 5), add(y, 5))
+	second := resend(first)
+	lie := a.Forge(voteOn(second, wire.VerdictCheckFailed))
+	b.expect(wire.VerdictYes, first)
+	b.expect(wire.VerdictRetry, second, lie)
+	b.resolve(first, a.expect(wire.VerdictYes, first))
+	b.expect(wire.VerdictDuplicate, second, lie)
+	require.EqualValues(t, 5, b.read(get(y)).Number)
 }

@@ -22,7 +22,7 @@ const (
 	spaceUsage    space = 'q' // app: wire.Usage; see also lentKey, owedKey and debtorKey
 	spaceMemo     space = 'r' // app, request id: wire.Memo
 	spaceIntent   space = 't' // deadline, body: wire.Signed, or a marker
-	spaceUpkeep   space = 'u' // nothing: wire.Upkeep; zero: wire.Timeline; one: wire.Recount; see also pinsKey and keptPrefix
+	spaceUpkeep   space = 'u' // nothing: wire.Upkeep; zero: wire.Timeline; one: wire.Recount; two: closedReads; see also pinsKey and keptPrefix
 	spaceGarbage  space = 'x' // app, name: the id up to which a list's items await deletion
 )
 

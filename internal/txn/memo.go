@@ -19,13 +19,15 @@ type memo struct {
 	stored int
 	// rent is what it counts for against its app's quota.
 	rent int64
+	// probed is its probedBytes.
+	probed int
 }
 
 func (b *block) loadMemo(m *memo) {
 	value := b.layer.Get(m.key)
 	decode(value, &m.Memo)
 	m.stored = storedBytes(m.key, value)
-	m.rent = rentOf(&m.Memo, m.stored)
+	m.rent, m.probed = rentOf(&m.Memo, m.stored), probedBytes(&m.Memo, m.stored)
 	if b.lapsed(&m.Memo) {
 		m.Memo = wire.Memo{}
 	}
@@ -59,13 +61,16 @@ func (p *part) saveMemo(m *memo) {
 	if m.stored == 0 && (p.reads || !p.Tally.Resting) {
 		p.Tally.Debt += sweepsPerMemo
 	}
+	if m.Verdict == 0 && p.isClosable() {
+		m.Stamp = closable
+	}
 	value := p.encode(&m.Memo)
 	p.set(m.key, m.stored, value)
 	stored := storedBytes(m.key, value)
-	rent := rentOf(&m.Memo, stored)
-	p.chargeOverhead(p.txn.App, int64(stored-m.stored))
+	rent, probed := rentOf(&m.Memo, stored), probedBytes(&m.Memo, stored)
+	p.chargeMemo(p.txn.App, stored-m.stored, probed-m.probed)
 	p.chargeRent(m.key, rent-m.rent)
-	m.stored, m.rent = stored, rent
+	m.stored, m.rent, m.probed = stored, rent, probed
 }
 
 // staleMemo is what it takes to drop a memo, whose value may be too large to keep until then.
@@ -73,17 +78,18 @@ type staleMemo struct {
 	key    []byte
 	stored int
 	rent   int64
+	probed int
 }
 
 func staleOf(key, value []byte, m *wire.Memo) staleMemo {
 	stored := storedBytes(key, value)
-	return staleMemo{key, stored, rentOf(m, stored)}
+	return staleMemo{key, stored, rentOf(m, stored), probedBytes(m, stored)}
 }
 
 func (b *block) dropMemos(memos []staleMemo) {
 	for _, m := range memos {
 		b.set(m.key, m.stored, nil)
-		b.chargeOverhead(idOf(m.key, 0), -int64(m.stored))
+		b.chargeMemo(idOf(m.key, 0), -m.stored, -m.probed)
 		b.chargeRent(m.key, -m.rent)
 	}
 }
@@ -173,10 +179,12 @@ func (p *part) bar() bool {
 	deadline, m := p.txn.Deadline, &p.memos[0]
 	bars := func(m memo) bool { return deadline <= m.Floor && p.era() <= m.Era }
 	switch {
-	case deadline < p.upkeep.Settled || slices.ContainsFunc(p.memos, bars) || p.outdated() || p.traceless():
+	case deadline < p.upkeep.Settled || slices.ContainsFunc(p.memos, bars) || p.outdated() || p.traceless() || p.isClosed():
 		return true
 	case m.stored == 0 && !p.roomToBar():
 		return false
+	case m.probed > 0 || m.stored == 0 && p.marksAsProbe():
+		m.Detail = probedDetail
 	}
 	m.Floor, m.Expires, m.Era = max(m.Floor, deadline), max(m.Expires, deadline), max(m.Era, p.era())
 	p.saveMemo(m)
@@ -214,32 +222,10 @@ func (p *part) fail(why failure) {
 	for i := range memos {
 		m := &memos[i]
 		m.Memo = wire.Memo{
-			Expires: p.expiry(), Floor: p.txn.Deadline, Verdict: why.verdict, Detail: why.detail,
+			Expires: max(p.expiry(), m.Floor), Floor: max(p.txn.Deadline, m.Floor), Verdict: why.verdict, Detail: why.detail,
 			Shape: p.shape(true), Outline: p.outline(), Era: max(m.Era, p.era()),
 		}
 		p.saveMemo(m)
 	}
 	p.refuse(why)
-}
-
-// takesFailure reports whether another arc's outcome is to become this one's too. That arc's word must not bar
-// an id that the app never sent here, so this one must have voted on the request itself.
-func (p *part) takesFailure() bool {
-	m := &p.memos[0]
-	voted := m.Verdict == wire.VerdictYes && m.Body == p.body || isOutcome(m.Verdict) && m.Verdict != p.heard.failed.verdict && p.sameRequest(m)
-	return p.SinceRules5() && !p.reads && p.heard.failed.verdict != 0 && voted
-}
-
-// takeFailure puts another arc's outcome in place of this one's vote, for as long as that would have lasted.
-func (p *part) takeFailure() {
-	verdict := p.memos[0].Verdict
-	for i := range p.memos {
-		if m := &p.memos[i]; m.Verdict == verdict {
-			m.Memo = wire.Memo{
-				Expires: m.Expires, Floor: max(m.Floor, min(p.txn.Deadline, m.Expires)), Verdict: p.heard.failed.verdict,
-				Detail: p.heard.failed.detail, Shape: m.Shape, Outline: m.Outline, Era: m.Era,
-			}
-			p.saveMemo(m)
-		}
-	}
 }

@@ -99,8 +99,11 @@ func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
 	return failure{}
 }
 
-// roomToBar reports whether the app may be charged for the mark of a refusal.
+// roomToBar reports whether the mark of a refusal may be stored.
 func (p *part) roomToBar() bool {
+	if p.marksAsProbe() {
+		return p.roomForProbe()
+	}
 	if p.SinceRules5() && p.entry.Step != wire.StepVote && p.usageOf(p.txn.App).overhead.Bytes > hearsayBytes {
 		return false
 	}

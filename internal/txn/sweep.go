@@ -63,9 +63,12 @@ func (b *block) sweepReads(steps int) {
 func (b *block) dropLapsed(within kv.Range, steps int) (next []byte, dropped bool) {
 	var gone []staleMemo
 	now, end := b.upkeep.Settled, b.layer.work+sweepWork
+	if b.SinceRules5() {
+		now = b.Time
+	}
 	next = scanSome(&b.layer, within, steps, func(key, value []byte) bool {
 		if now > expiryOf(value) {
-			if m := decodeMemo(value); b.lapsed(m) {
+			if m := decodeMemo(value); b.lapsed(m) || b.closeRead(key, m) {
 				gone = append(gone, staleOf(key, value, m))
 			}
 		}

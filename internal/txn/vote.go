@@ -13,7 +13,14 @@ func (p *part) vote(patient *queue) bool {
 		p.recallOps()
 		return true
 	}
-	if p.predatesEra() || p.early() || p.cannotPayRent() || p.repeatOutcome() || p.barred() {
+	if p.predatesEra() || p.early() || p.cannotPayRent() || p.repeatOutcome() {
+		return true
+	}
+	if p.isShownFailure() { // its resolution may have come first, and barred it
+		p.fail(p.heard.failed)
+		return true
+	}
+	if p.barred() {
 		return true
 	}
 	if p.heard.no {
@@ -147,7 +154,7 @@ func (p *part) barred() bool {
 		p.result.Verdict = wire.VerdictLate
 	case p.Time > deadline && (p.entry.Step == wire.StepVote || p.heard.signed):
 		p.refuse(failure{verdict: wire.VerdictLate}) // time may yet go back
-	case deadline <= p.floor():
+	case deadline <= p.floor() || p.isClosed():
 		p.refuse(failure{verdict: wire.VerdictRetry})
 	default:
 		return false
@@ -288,6 +295,8 @@ func (p *part) resolve() {
 		far := p.tooFarAhead() || p.SinceRules5() && p.txn.Deadline > p.Time.Add(MaxLife)
 		if p.takesFailure() {
 			p.takeFailure()
+		} else if m.Verdict == 0 && p.SinceRules5() && FailsEverywhere(p.txn, heard.failed.verdict) {
+			p.result.Detail = failureUntaken
 		}
 		if heard.no && (heard.signed || p.oldRules()) && p.countYeses() == 0 && !far {
 			p.bar() // the request for a vote may still be on its way

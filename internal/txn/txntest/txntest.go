@@ -196,10 +196,17 @@ func (a *Arc) certify(layer *kv.Layer, effect txn.Effect) []wire.Receipt {
 	return a.sign(effect.Results)
 }
 
-// Forge is evidence of a result that no block gave, as an arc whose voters lie could sign.
-func (a *Arc) Forge(result wire.Result) wire.Receipt {
-	result.Arc = wire.Arc{Arc: a.Arc}
-	return txn.Evidence(&a.sign([]wire.Result{result})[0])
+// Forge is evidence of results that no block gave, as an arc whose voters lie could sign.
+func (a *Arc) Forge(results ...wire.Result) wire.Receipt {
+	results = slices.Clone(results)
+	for i := range results {
+		results[i].Arc = wire.Arc{Arc: a.Arc}
+	}
+	var all wire.Receipt
+	for _, receipt := range a.sign(results) {
+		all.Cert, all.Results = receipt.Cert, append(all.Results, receipt.Results...)
+	}
+	return txn.Evidence(&all)
 }
 
 func (a *Arc) sign(results []wire.Result) []wire.Receipt {

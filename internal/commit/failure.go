@@ -1,0 +1,93 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A write that fails a check in one arc has used its id in all of them. An arc that has voted on it learns
+// that from the resolution. Any other takes no arc's word for what the app sent, and so gets the signed request too.
+
+// maxShowings is how often an arc gets that. An answer may be to the request for its vote, which has the same ticket.
+const maxShowings = 3
+
+// failure takes a write's failed check or op to its other arcs, in place of a plain resolution.
+type failure struct {
+	resolution
+	signed  wire.Signed
+	verdict wire.Verdict
+	// voted are the arcs that may have, and so get the resolution next.
+	voted []ring.Arc
+	// showings counts, by an arc's first position, the answers to the signed request.
+	showings map[ring.Position]int
+}
+
+// shareFailure calls done once the other arcs have taken stopper's failure, or have had their time. It
+// reports false, and does nothing, if there are none.
+func (a *attempt) shareFailure(stopper *courier.Delivery, done func()) bool {
+	others := slices.DeleteFunc(slices.Clone(a.positions), resultOf(stopper).Arc.Contains)
+	if len(others) == 0 {
+		return false
+	}
+	f := &failure{signed: a.signed, verdict: resultOf(stopper).Verdict, voted: slices.Clone(a.asked), showings: map[ring.Position]int{}}
+	for _, arc := range a.postponed { // that sent the request back, unless it has been asked again
+		if i := slices.IndexFunc(f.voted, arc.Overlaps); i >= 0 {
+			f.voted = slices.Delete(f.voted, i, i+1)
+		}
+	}
+	f.resolution = resolution{txn: a.signed.Txns[0], evidence: evidenceOf([]courier.Delivery{*stopper}), done: done}
+	f.timer = a.host.After(resolveTime+sendingTime(&f.txn, len(others)), f.complete)
+	f.start(a.host, a.post, f, others)
+	return true
+}
+
+func (f *failure) entryFor(to target, alone bool) (wire.Entry, bool) {
+	if slices.ContainsFunc(f.voted, to.arc.Overlaps) {
+		return f.resolution.entryFor(to, alone)
+	}
+	return wire.Entry{Step: wire.StepVote, Signed: f.signed, Evidence: f.evidence}, true
+}
+
+// hear leaves each arc with the failure, or else with a resolution, so that no intent stays.
+func (f *failure) hear(d *courier.Delivery) bool {
+	arc := d.Cohort.Arc.Arc
+	switch {
+	case d.Refusal != nil:
+		f.showings[arc.Start] = maxShowings
+	case resultOf(d).Verdict == f.verdict:
+		return true
+	case resultOf(d).Verdict != wire.VerdictDone:
+		f.showings[arc.Start]++
+	case txn.WantsRequest(resultOf(d)) && f.showings[arc.Start] < maxShowings:
+		f.voted = slices.DeleteFunc(f.voted, arc.Overlaps)
+		return false
+	default:
+		return true
+	}
+	f.voted = append(f.voted, arc)
+	return false
+}
+
+// failEverywhere reports a failure once the run's other arcs have it too. One that is silent delays that only briefly.
+func (r *run) failEverywhere(a *attempt, stopper *courier.Delivery) bool {
+	if stopper == nil || stopper.Refusal != nil || !txn.FailsEverywhere(&r.txn, resultOf(stopper).Verdict) {
+		return false
+	}
+	failed := *stopper
+	report := func() {
+		if r.done != nil {
+			r.fail(&failed, resultOf(&failed).Detail)
+		}
+	}
+	if !a.shareFailure(&failed, func() { report(); r.resolutionEnded() }) {
+		return false
+	}
+	r.resolving++
+	r.timer.Stop()
+	r.timer = r.host.After(min(r.left()/2, slowAfter), report)
+	return true
+}

@@ -1,0 +1,83 @@
+package commit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/merkle"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/txn/txntest"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// verdictNow is what a key's arc would say to an add under some id, before any further message reaches it.
+func (w *world) verdictNow(id wire.ID, name wire.Name) wire.Verdict {
+	a := w.arcAt(name.Position(w.Grant.Card.App))
+	now := wire.TimeOf(w.Now())
+	reuse := wire.Txn{App: w.Grant.Card.App, ID: id, Born: now, Deadline: now.Add(txn.MaxLife / 2), Ops: []wire.Op{add(name, 1)}}
+	w.tick(a)
+	return a.Commit(w.Vote(reuse))[0].Results[0].Result.Verdict
+}
+
+func TestAFailedWritesIDHoldsAtEveryArcWhenItsCallerHears(t *testing.T) {
+	for _, schedule := range []string{"at once", "one arc last", "one key locked"} {
+		w := worldOf(t, 1, 2)
+		d := w.newDriver()
+		var keys []wire.Name
+		for _, a := range w.arcs {
+			keys = append(keys, w.NameIn(a.Context.Arc, 0))
+		}
+		for i := range 20 {
+			switch schedule {
+			case "one arc last":
+				for range 500 {
+					w.arcs[1].gate.Read(w.Grant.Card.App, &wire.Read{Queries: []wire.Query{{Ops: []wire.Op{get(keys[1])}}}})
+				}
+			case "one key locked":
+				w.newDriver().Run(txntest.ID(100+i), nil, []wire.Op{get(keys[1]), get(keys[3])}, timeout, func(Outcome) {})
+				w.pass(w.upTo(200 * time.Millisecond))
+			}
+			heard := false
+			d.Run(txntest.ID(i), nil, append(transfer(keys[0], keys[1], 5), add(keys[2], 1)), timeout, func(o Outcome) {
+				heard = true
+				require.Equal(t, CheckFailed, o.Code)
+				for _, key := range keys[:3] {
+					require.Equal(t, wire.VerdictMismatch, w.verdictNow(txntest.ID(i), key), "%s, request %d", schedule, i)
+				}
+			})
+			w.pass(timeout)
+			require.True(t, heard)
+			require.Zero(t, w.intents())
+		}
+	}
+}
+
+func TestAFailureIsReportedInTimeThoughAnotherArcIsOut(t *testing.T) {
+	for _, limit := range []time.Duration{400 * time.Millisecond, time.Minute} {
+		w, d, x, y := bank(t)
+		w.arcs[1].out = true
+		began := w.now
+		require.Equal(t, CheckFailed, w.await(d, wire.ID{2}, limit, transfer(x, y, 5000)...).Code)
+		require.Less(t, w.now-began, 2*time.Second)
+		w.arcs[1].out = false
+		w.pass(timeout)
+		require.Equal(t, wire.VerdictMismatch, w.verdictNow(wire.ID{2}, y), "it is still told")
+	}
+}
+
+// A third arc's shortcut can abort the attempt where it had a yes, which the gate still has a receipt for.
+func TestAGateAnswersNoFailureWithAnEarlierYes(t *testing.T) {
+	w, _, x, y := bank(t)
+	a, b := w.arcs[0], w.arcs[1]
+	unfunded := wire.Txn{App: w.Grant.Card.App, ID: wire.ID{2}, Deadline: b.Time.Add(timeout), Ops: transfer(x, y, 5000)}
+	entry := w.Vote(unfunded)
+	yes := b.Commit(entry)[0]
+	result := yes.Results[0].Result
+	require.Equal(t, wire.VerdictYes, result.Verdict)
+	b.gate.Committed(Block{Arc: b.Context.Arc, Results: []wire.Result{result}, Tree: new(merkle.New([]wire.Hash{result.Hash()}))}, &yes.Cert)
+	entry.Evidence = []wire.Receipt{txn.Evidence(&a.Commit(entry)[0])}
+	require.Len(t, b.gate.Sort(host.Sender{Grant: &w.Grant}, b.Context.Arc, &wire.Submit{Entries: []wire.Entry{entry}}).Entries, 1)
+}
