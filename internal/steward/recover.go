@@ -118,8 +118,8 @@ func (s *Steward) muster(ctx context.Context, v *visit, patience time.Duration, 
 	lost, serves, err := v.newest(ctx, patience, arc)
 	switch {
 	case err != nil:
-		return nil, nil, fmt.Errorf("no holder of arc %s answered; start one that accepts connections, and give its address with --via. "+
-			"If its holders are up, try `ringcohort checkpoint --reanchor`: %w", arc, err)
+		return nil, nil, fmt.Errorf("no voter or standby of arc %s answered, and a learner's copy cannot be used. "+
+			"Start one that accepts connections, and give its address with --via. If its holders are up, try `ringcohort checkpoint --reanchor`: %w", arc, err)
 	case lost.Arc.Arc != arc:
 		return nil, nil, fmt.Errorf("the ring has no arc %s: its first keys lie in arc %s", arc, lost.Arc.Arc)
 	}
@@ -178,6 +178,11 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 		return nil, err
 	}
 	defer v.loop.Close()
+	look, err := s.lookOut(s.trust, access, order.Halt.Arc.Arc)
+	if err != nil {
+		return nil, err
+	}
+	defer look.loop.Close()
 	lost, c, err := s.muster(ctx, v, access.patience(), order.Halt.Arc.Arc)
 	if err != nil {
 		return nil, err
@@ -191,9 +196,10 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 		count = c.Headcount(rivals...)
 		return count.Bears >= 0 && !count.Rivalled || acceptLoss && count.Present > 0
 	})
+	if err := cmp.Or(ctx.Err(), look.checkNewest(lost.Cohort)); err != nil {
+		return nil, err
+	}
 	switch {
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
 	case count.Present == 0:
 		return nil, fmt.Errorf("no holder of arc %s answered this steward, who may be off the council", lost.Arc.Arc)
 	case count.Bears < 0 && !acceptLoss:
@@ -207,6 +213,9 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 	}
 	draft, _, err := s.DraftCheckpoint(ctx, access, Changes{revival: plan})
 	if err != nil {
+		return nil, err
+	}
+	if err := look.checkNewest(lost.Cohort); err != nil {
 		return nil, err
 	}
 	if !slices.Contains(draft.Checkpoint.Charter.Anchors, plan.Revived.Anchor()) {
@@ -235,6 +244,11 @@ func (s *Steward) checkSurvivors(ctx context.Context, access Access, r *Revival)
 		return err
 	}
 	defer v.loop.Close()
+	look, err := s.lookOut(s.trust, access, plan.Lost.Arc.Arc)
+	if err != nil {
+		return err
+	}
+	defer look.loop.Close()
 	var c *revival.Canvass
 	v.loop.Call(func() {
 		c = revival.NewCanvass(v.loop, v.trust, v.self, root, plan.Lost, slices.Concat(r.Peers, v.seeds))
@@ -256,7 +270,7 @@ func (s *Steward) checkSurvivors(ctx context.Context, access Access, r *Revival)
 	if rivalled {
 		return cmp.Or(ctx.Err(), ErrRival)
 	}
-	return nil
+	return look.checkNewest(plan.Lost)
 }
 
 // overtaken reports whether a recovery made now would start from another block than plan does.
@@ -271,17 +285,25 @@ func (v *visit) overtaken(ctx context.Context, patience time.Duration, c *reviva
 	return overtaken
 }
 
-// stillServes reports whether the generation that a recovery's anchor replaces answers a read.
+// stillServes reports whether the generation that a recovery's anchor replaces answers a read, or has gone on to a later cohort.
 func (s *Steward) stillServes(ctx context.Context, access Access, trust *identity.Trust, revived wire.Anchor) (bool, error) {
-	v, err := s.visitWith(trust, access)
+	v, err := s.visitWith(trust.Fork(), access)
 	if err != nil {
 		return false, err
 	}
 	defer v.loop.Close()
+	look, err := s.lookOut(trust, access, revived.Arc.Arc)
+	if err != nil {
+		return false, err
+	}
+	defer look.loop.Close()
 	waiting, cancel := context.WithTimeout(ctx, access.patience())
 	defer cancel()
-	cohort, err := v.read(waiting, revived.Arc.Arc)
-	return err == nil && cohort.Generation < revived.Generation, ctx.Err()
+	if cohort, err := v.read(waiting, revived.Arc.Arc); err == nil {
+		return cohort.Generation < revived.Generation, ctx.Err()
+	}
+	later := look.find(func(c *lineage.Cohort) bool { return c.Generation < revived.Generation && c.Epoch >= revived.Epoch })
+	return later != nil, ctx.Err()
 }
 
 // TooFew explains a recovery that bears fewer than no liars.
