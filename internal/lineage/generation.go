@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
@@ -14,4 +15,27 @@ func Replaced(t *identity.Trust, arc ring.Arc, generation uint32) bool {
 	return !slices.ContainsFunc(t.Charter().Anchors, func(a wire.Anchor) bool {
 		return a.Generation <= generation && a.Arc.Overlaps(arc)
 	})
+}
+
+// Bypassed reports whether the newest checkpoint's anchor is of another recovery than the one that a cohort comes
+// from. The path then has another cohort in the anchor's epoch, or skips that epoch, as no path may skip its anchor.
+// Earlier releases' checkpoints did not keep that rule, and very old links do not.
+func Bypassed(t *identity.Trust, p *Proved) bool {
+	if p.Generation == 0 {
+		return false
+	}
+	anchor := AnchorAt(t, p.Arc.Start)
+	if anchor.Generation != p.Generation || anchor.Epoch > p.Epoch {
+		return false
+	}
+	if anchor.Epoch == p.Epoch {
+		return anchor.Cohort != p.ID
+	}
+	i, found := slices.BinarySearchFunc(p.Links, anchor, func(l wire.Link, a wire.Anchor) int {
+		return cmp.Or(cmp.Compare(l.Cohort.Generation, a.Generation), cmp.Compare(l.Cohort.Epoch, a.Epoch))
+	})
+	if found {
+		return p.Links[i].End.Vote.Cohort != anchor.Cohort
+	}
+	return i > 0 && p.Links[i-1].Cohort.Rules >= knowingRules && !aged(&p.Links[i-1], p.Epoch+stretchEpochs)
 }

@@ -272,3 +272,20 @@ func TestAPinnedCohortOutlastsACrowd(t *testing.T) {
 	}
 	require.Nil(t, d.Get(first.ID))
 }
+
+// A rival recovery may have begun from any epoch, also one that the path has since skipped.
+func TestACohortIsBypassedOnlyByAnAnchorThatIsNotOnItsPath(t *testing.T) {
+	h := newHistoryUnder(t, knowingRules)
+	record := h.past[0].Cohort.Cohort
+	record.Generation, record.Epoch = 1, 1
+	h.past = []*Proved{{Cohort: h.cohort(record)}}
+	h.trust = h.newTrust(h.checkpoint(1, h.past[0]))
+	h.handOff(60)
+	require.Less(t, len(h.now().Links), 50, "set-up: some epochs are skipped")
+	for _, own := range h.past {
+		require.False(t, Bypassed(h.newTrust(h.checkpoint(2, own.Lasting(0))), h.now()), "epoch %d", own.Epoch)
+		rival := own.Cohort.Cohort
+		rival.Previous = wire.Hash{1}
+		require.True(t, Bypassed(h.newTrust(h.checkpoint(2, &Proved{Cohort: h.cohort(rival)})), h.now()), "epoch %d", own.Epoch)
+	}
+}

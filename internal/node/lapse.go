@@ -79,7 +79,7 @@ func (n *Node) seatLapsed(cohort *lineage.Cohort) bool {
 func (o owner) Lapsed(cohort *lineage.Cohort) bool {
 	o.lapses.alarm.Within(0)
 	h := o.holdingOf(cohort.ID)
-	return h != nil && h.descent.disputed || o.seatLapsed(cohort)
+	return h != nil && (h.descent.disputed || o.bypassed(h)) || o.seatLapsed(cohort)
 }
 
 // noticeSleep comes before each message, since no timer runs while a machine sleeps.
@@ -110,8 +110,9 @@ func (n *Node) reviewSeats() {
 	earlier := n.lapses.rolls
 	n.lapses.rolls = map[wire.Hash]*roll{}
 	for _, h := range n.holdings {
+		n.seekRival(h)
 		switch r, stamp := h.replica, n.lastStamp(h.arc()); {
-		case r == nil || h.halted() || h.descent.disputed:
+		case r == nil || h.halted() || h.descent.disputed || n.bypassed(h):
 		case h.lapsed():
 			n.seekWord(h, earlier[h.cohort.ID])
 		case (!awake || r.Out()) && n.seatLapsed(h.cohort.Cohort):

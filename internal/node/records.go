@@ -140,6 +140,7 @@ func (n *Node) saveCheckpoints() {
 	n.Disk.Write(changes)
 	n.haltReplaced()
 	n.doubtRivals()
+	n.yieldToRivals()
 	n.Disk.AfterSync(func() {})
 	n.settle.Within(0)
 }

@@ -30,7 +30,11 @@ func (n *Node) warnings() []string {
 	warnings = append(warnings, n.rulesWarnings()...)
 	warnings = append(warnings, n.orphanWarnings()...)
 	for _, h := range n.holdings {
-		if h.forked() || h.descent.disputed && h.replica != nil {
+		if h.replica != nil && !h.halted() && n.bypassed(h) {
+			warnings = append(warnings, fmt.Sprintf(
+				"arc %s has two histories: it was recovered twice, and the newest checkpoint names the other recovery. "+
+					"This peer keeps its own, at height %d, and has stopped. Tell the stewards", h.arc(), h.replica.Base().Height))
+		} else if h.forked() || h.descent.disputed && h.replica != nil {
 			warnings = append(warnings, fmt.Sprintf(
 				"arc %s has two histories, as when many homes are restored from backups. This peer keeps its own, at height %d, and has stopped. "+
 					"Stop the peers whose history is to be given up, and have the stewards run `ringcohort recover '%[1]s'`", h.arc(), h.replica.Base().Height))
