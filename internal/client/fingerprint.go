@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash"
 	"slices"
@@ -30,34 +31,47 @@ func (k *keyring) fingerprintOf(marker hash.Hash, requestID string, value []byte
 	return int64(binary.BigEndian.Uint64(sum[:]))
 }
 
-// mark gives a request's values the fingerprints of one marker, and reports whether that changed any.
-func (r *request) mark(marker hash.Hash) (changed bool) {
+// mark gives a request's values the fingerprints of one marker.
+func (r *request) mark(marker hash.Hash) {
 	keys := r.client.keys
 	r.marker, r.ops = marker, slices.Clone(r.ops) // an earlier attempt may still be on its way
 	for i := range r.ops {
 		if op := &r.ops[i]; len(op.Value) > 0 {
 			plain, _ := keys.open(useOf(op.Kind), op.Name.Key, op.Value) // this keyring sealed it
-			fingerprint := keys.fingerprintOf(marker, r.id, plain)
-			op.Amount, changed = fingerprint, changed || op.Amount != fingerprint
+			op.Amount = keys.fingerprintOf(marker, r.id, plain)
 		}
 	}
-	return changed
 }
 
-// resendAsBefore tries older fingerprints, if an arc has proved that it knows the request's id by others.
-// The request may first have been sent before the secret changed. It sends none that the refusal rules
+// mismatchOf is an arc's proof that it knows a request's id as another request's, or nil.
+func mismatchOf(outcome commit.Outcome) *wire.Result {
+	if outcome.Code != commit.Invalid || len(outcome.Proofs) == 0 {
+		return nil
+	}
+	if result := &outcome.Proofs[0].Receipt.Results[0].Result; txn.VerdictOf(result) == wire.VerdictMismatch {
+		return result
+	}
+	return nil
+}
+
+// resendAsBefore tries the other secrets' fingerprints, newest first. The request may first have been sent before
+// the secret changed, or by a client that heard of the change sooner. It sends none that the refusal rules
 // out, since an old file could test guesses against them.
-func (r *request) resendAsBefore(outcome commit.Outcome) bool {
-	if outcome.Code != commit.Invalid || len(outcome.Proofs) == 0 || txn.VerdictOf(&outcome.Proofs[0].Receipt.Results[0].Result) != wire.VerdictMismatch {
+func (r *request) resendAsBefore(mismatch *wire.Result) bool {
+	keys := r.client.keys
+	i := slices.IndexFunc(r.ops, func(op wire.Op) bool { return len(op.Value) > 0 })
+	if i < 0 {
 		return false
 	}
-	keys := r.client.keys
-	used := r.marker
-	if i := slices.IndexFunc(r.ops, func(op wire.Op) bool { return len(op.Value) > 0 }); i >= 0 && used == nil {
-		used = keys.markers[r.ops[i].Value[0]]
+	if r.tried == nil {
+		r.tried = []hash.Hash{cmp.Or(r.marker, keys.markers[r.ops[i].Value[0]])}
 	}
-	for i := slices.Index(keys.markersByAge, used); i >= 1 && r.mark(keys.markersByAge[i-1]); i-- {
-		if txn.MayBeRemembered(&outcome.Proofs[0].Receipt.Results[0].Result, r.checks, r.ops) {
+	for _, marker := range slices.Backward(keys.markersByAge) {
+		if slices.Contains(r.tried, marker) {
+			continue
+		}
+		r.tried = append(r.tried, marker)
+		if r.mark(marker); txn.MayBeRemembered(mismatch, r.checks, r.ops) {
 			r.commit()
 			return true
 		}

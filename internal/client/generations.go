@@ -37,7 +37,7 @@ func (k *keyring) prefer(generation uint8, s secret) {
 	sealers := k.sealers[generation]
 	i := slices.Index(sealers, s.sealer)
 	sealers[0], sealers[i] = sealers[i], sealers[0]
-	k.markersByAge[slices.Index(k.markersByAge, k.markers[generation])], k.markers[generation] = s.marker, s.marker
+	k.markers[generation] = s.marker
 }
 
 // SealingRecord is the blinded name of a counter that no listing shows. It holds the fingerprint

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/commit"
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -24,6 +25,8 @@ type request struct {
 	done             func(Reply, error)
 	// marker made the ops' fingerprints, if they have been made again.
 	marker hash.Hash
+	// tried are the markers that an arc has refused.
+	tried []hash.Hash
 
 	call     commit.Call
 	timeout  time.Duration
@@ -180,8 +183,14 @@ var outcomeCodes = map[commit.Code]Code{
 
 func (r *request) committed(outcome commit.Outcome) {
 	r.abandon = nil
-	if r.resendAsBefore(outcome) {
-		return
+	if mismatch := mismatchOf(outcome); mismatch != nil {
+		if r.resendAsBefore(mismatch) {
+			return
+		}
+		if txn.AppliedUnder(mismatch) > r.client.keys.newest {
+			r.fail(Errorf(CodeOutcomeUnknown, "a newer file of this app has applied a request with this id, which may be this one: send it again with that file"))
+			return
+		}
 	}
 	if outcome.Code == commit.Committed {
 		r.succeed(outcome.Results, &Receipt{trust: r.client.frozenTrust(), txn: outcome.Txn, proofs: outcome.Proofs})

@@ -51,7 +51,7 @@ type keyring struct {
 	// sealers has several for one generation in a file that was merged from two rekeys.
 	sealers         map[uint8][]cipher.AEAD
 	newest, sealing uint8
-	// markers make each generation's fingerprints. The oldest of markersByAge is the blinder.
+	// markers make each generation's fingerprints. markersByAge has every secret's, and begins with the blinder.
 	markers       map[uint8]hash.Hash
 	markersByAge  []hash.Hash
 	byFingerprint map[int64]secret
@@ -78,9 +78,9 @@ func newKeyring(app *App) *keyring {
 		}
 		if k.markers[sealing.Generation] == nil {
 			k.markers[sealing.Generation] = marker
-			if marker != k.blinder {
-				k.markersByAge = append(k.markersByAge, marker)
-			}
+		}
+		if marker != k.blinder {
+			k.markersByAge = append(k.markersByAge, marker)
 		}
 		k.newest = sealing.Generation
 		sealer, _ := chacha20poly1305.NewX(k.derive(sealing.Secret, "ringcohort sealing 1")) // fails only for a wrong size of key

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -40,13 +41,22 @@ func appendShape(buf []byte, checks []wire.Check, ops []wire.Op, fingerprints bo
 	return buf
 }
 
-// outline is never 0, except under the rules that remember none.
+// outline is never 0, except under the rules that remember none. Two that differ only by their secrets
+// give the difference of those secrets' generations.
 func (p *part) outline() uint64 {
 	if !p.SinceRules5() {
 		return 0
 	}
 	shape := p.shape(false)
-	return binary.BigEndian.Uint64(shape[:]) | 1
+	return binary.BigEndian.Uint64(shape[:]) ^ uint64(generationOf(p.txn.Ops)^1)<<1 | 1
+}
+
+// generationOf is that of the secret which sealed some ops, which is a value's first byte. It is 1 if they have no value.
+func generationOf(ops []wire.Op) uint8 {
+	if i := slices.IndexFunc(ops, func(op wire.Op) bool { return len(op.Value) > 0 }); i >= 0 {
+		return ops[i].Value[0]
+	}
+	return 1
 }
 
 const differentRequest = "the request id was used for a different request: give this one a new id"
@@ -54,11 +64,13 @@ const differentRequest = "the request id was used for a different request: give 
 // refuseAsDifferent gives the remembered shape to a request that differs from it only in fingerprints.
 // Any other gets an empty one, or a device could test guesses at requests on keys that it may not read.
 //
-// After a rekey, the second release's clients make other fingerprints than later ones do. They take a
-// mismatch to mean that nothing was applied, so they get a verdict which leaves that open.
+// After a rekey, the second release's clients make other fingerprints than later ones do, and an old file cannot make
+// the new ones. They take a mismatch to mean that nothing was applied, so they get a verdict which leaves that open.
 func (p *part) refuseAsDifferent(m *memo) {
-	why, alike := failure{wire.VerdictMismatch, differentRequest}, m.Outline != 0 && m.Outline == p.outline()
-	if alike && m.Verdict == wire.VerdictCommitted && slices.ContainsFunc(p.txn.Ops, sealedAfterRekey) {
+	difference, generation := (m.Outline^p.outline())>>1, generationOf(p.txn.Ops)
+	why, alike := failure{wire.VerdictMismatch, differentRequest}, m.Outline != 0 && difference <= math.MaxUint8
+	remembered := generation ^ uint8(difference)
+	if alike && m.Verdict == wire.VerdictCommitted && max(generation, remembered) > 1 {
 		why.verdict = wire.VerdictTooOld
 	}
 	p.refuse(why)
@@ -69,10 +81,18 @@ func (p *part) refuseAsDifferent(m *memo) {
 	if alike {
 		p.result.Ops[0].Value = bytes.Clone(m.Shape[:])
 	}
+	if why.verdict == wire.VerdictTooOld {
+		p.result.Ops[0].Item = uint64(remembered)
+	}
 }
 
-// sealedAfterRekey goes by a value's first byte, which is the generation of its secret.
-func sealedAfterRekey(op wire.Op) bool { return len(op.Value) > 0 && op.Value[0] > 1 }
+// AppliedUnder is the generation of the secret that sealed a committed request, if a mismatch may be a resend of it, or 0.
+func AppliedUnder(mismatch *wire.Result) uint8 {
+	if len(mismatch.Ops) == 0 {
+		return 0
+	}
+	return uint8(mismatch.Ops[0].Item)
+}
 
 // VerdictOf is a result's verdict for a sender that can tell its own resends by their fingerprints.
 func VerdictOf(result *wire.Result) wire.Verdict {

@@ -107,7 +107,7 @@ type memoFields struct {
 	Ops    []OpResult
 	// Era is the latest that an attempt which Floor refuses has named.
 	Era uint32
-	// Outline is a hash of what Shape covers, but for the values' fingerprints.
+	// Outline is a hash of what Shape covers, but for the values' fingerprints, mixed with the generation of their secret.
 	Outline uint64
 	// Noticed is what the voters' clocks read when they found that Ops would be kept for too long.
 	Noticed Time

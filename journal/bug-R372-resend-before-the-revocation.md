@@ -1,0 +1,14 @@
+# R372: a resend got `invalid` while a rekey's revocation was spreading
+
+**Found by** a tester of the fronts, as a suspicion.
+
+**Showed.** A client that had heard of the revocation applied a write under the new secret. Another, which had not, resent it and was told to give it a new id. So was a client with the old file.
+
+**Cause.** A refused client tried only older secrets' fingerprints. The old file cannot make the newer ones at all.
+
+**Fix.** A client tries the fingerprints of each of its secrets that the refusal does not rule out. Under rules 5 an arc mixes the secret's generation into a request's outline, and gives it with the refusal.
+A client that lacks that generation ends with `outcome_unknown`, as does one of the second release.
+
+**Test.** `TestAResendWhileARevocationSpreadsIsNotInvalid`.
+
+**Cost.** The old file gets `outcome_unknown` also if it really has reused an id for another value. Under rules 4 it still gets `invalid`, as in [R312](bug-R312-old-client-resends-after-a-rekey.md), until the arc hears of its revocation.
