@@ -24,6 +24,10 @@ const (
 	batchBytes = 1 << 20
 )
 
+// unfinishedMark is how many trims of nothing end each batch but a list's last. They leave its version that far
+// above its last item's id until its next write, which tells an interrupted import from an app's own shorter list.
+const unfinishedMark = 2
+
 // Import writes a file's keys to the ring.
 // The flags of importCommand, in cmd/ringcohort, say why each switch is off by default and when to turn it on.
 type Import struct {
@@ -263,6 +267,9 @@ func stepsOf(key string, want ringcohort.Result) (steps [][]ringcohort.Op) {
 		}
 		steps[len(steps)-1] = append(steps[len(steps)-1], ringcohort.Op{Kind: ringcohort.OpAppend, Key: key, Value: item.Value})
 	}
+	for i := range steps[1:] {
+		steps[i] = append(steps[i], slices.Repeat([]ringcohort.Op{{Kind: ringcohort.OpTrim, Key: key, Item: 1}}, unfinishedMark)...)
+	}
 	return steps
 }
 
@@ -277,10 +284,16 @@ func stepsDone(steps [][]ringcohort.Op, have, want ringcohort.Result) int {
 		}
 		return 0
 	}
+	hasFirst := func(count int) bool {
+		return slices.EqualFunc(have.Items, want.Items[:count], func(a, b ringcohort.Item) bool { return bytes.Equal(a.Value, b.Value) })
+	}
+	if hasFirst(len(want.Items)) {
+		return len(steps)
+	}
 	count := 0
-	for i, step := range steps {
-		count = min(count+len(step), len(want.Items))
-		if slices.EqualFunc(have.Items, want.Items[:count], func(a, b ringcohort.Item) bool { return bytes.Equal(a.Value, b.Value) }) {
+	for i, step := range steps[:len(steps)-1] {
+		count += len(step) - unfinishedMark
+		if hasFirst(count) && have.Version == have.Items[count-1].ID+unfinishedMark {
 			return i + 1
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/snapshot"
+	"github.com/lanternfield/ringcohort/internal/whole"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
 
@@ -67,4 +69,25 @@ func TestMoneyMovesToAFreshRingUnderLoad(t *testing.T) {
 	stop()
 	assert.NotEqual(t, accounts(140), export, "no transfer went through")
 	assert.EqualValues(t, 14000, money(t, exportRing(t, importedRing(t, export))))
+}
+
+// Only a list that an import left unfinished is continued. Any other that is shorter than the file's differs from it.
+func TestImportExtendsNoListButItsOwn(t *testing.T) {
+	list := func(key string, items int) string {
+		return fmt.Sprintf(`{"key":%q,"items":[%s{"value":"x"}]}`+"\n", key, strings.Repeat(`{"value":"x"},`, items-1))
+	}
+	client := importedRing(t, list("older", batchItems)+list("shortened", batchItems+1))
+	page, err := whole.One(t.Context(), client, whole.Page("shortened", 0))
+	require.NoError(t, err)
+	_, err = whole.One(t.Context(), client, ringcohort.Op{Kind: ringcohort.OpRemove, Key: "shortened", Item: page.Items[batchItems].ID})
+	require.NoError(t, err)
+	items := slices.Repeat([]ringcohort.Item{{Value: []byte("x")}}, batchItems+1)
+	_, err = client.Do(t.Context(), ringcohort.Txn{Ops: stepsOf("unfinished", ringcohort.Result{Kind: ringcohort.KindList, Items: items})[0]})
+	require.NoError(t, err)
+
+	file := list("older", batchItems+1) + list("shortened", batchItems+1) + list("unfinished", batchItems+1)
+	report, err := Import{Client: client, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+	require.NoError(t, err)
+	assert.Equal(t, Imported{Written: 1, Kept: []string{"older", "shortened"}, OthersKnown: true}, report)
+	assert.Equal(t, list("older", batchItems)+list("shortened", batchItems)+list("unfinished", batchItems+1), exportRing(t, client))
 }

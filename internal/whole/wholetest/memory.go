@@ -80,7 +80,7 @@ func (m *Memory) Apply(txn ringcohort.Txn) (reply ringcohort.Reply, err error) {
 }
 
 func (m *Memory) write(r *ringcohort.Result, op ringcohort.Op) bool {
-	m.serial++
+	m.serial = max(m.serial, 1) + 1 // as on a ring, no item has the id 1
 	before := *r
 	r.Found, r.Version = true, m.serial
 	switch op.Kind {
