@@ -1,6 +1,6 @@
 # R370: a recovery from a sleeper rolled back an arc that was serving
 
-**Found by** a tester of the operator's tools, as a suspicion. In her tries the sleeper learned of the split first. The author of the fix kept it from learning, by giving every peer a new address.
+**Found by** a tester of the operator's tools, as a suspicion. In two tries the sleeper learned of the split first. The author of the fix kept it from learning, by giving every peer a new address.
 
 **Showed.** A voter slept through its arc's split, woke to find nobody, and said that the arc was out. `recover '*' --accept-loss --via SLEEPER` succeeded, though the steward knew running peers.
 When the sleeper rejoined, the healthy half's keys went back to their old values. A plain handoff does as well as a split.
