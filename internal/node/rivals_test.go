@@ -19,7 +19,9 @@ type side struct {
 	app     *simring.App
 }
 
-func (s *side) hosts() []*sim.Host { return append(simring.Hosts(s.peers...), s.steward.host, s.app.Host) }
+func (s *side) hosts() []*sim.Host {
+	return append(simring.Hosts(s.peers...), s.steward.host, s.app.Host)
+}
 
 func (s *side) epoch() (epoch uint64) {
 	for _, p := range s.peers {
