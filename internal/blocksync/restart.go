@@ -13,6 +13,8 @@ import (
 const (
 	maxProbeGap = 2 * time.Second
 	spreaders   = 2
+	// maxOutsiders bounds the peers outside the cohort that a restart waits for.
+	maxOutsiders = 16
 	// stragglerWait is how long a voter that a super-majority has answered waits for the other members, and the
 	// outsiders, that may be up. Any one of them may be the last with the newest blocks, if many disks are old at once.
 	stragglerWait = 5 * time.Second
@@ -27,9 +29,9 @@ type Restart struct {
 	done      func()
 
 	// Outsiders, if set, names peers outside the cohort that would know of a later one. Every member's disk may be from before it.
-	Outsiders func() []wire.Key
-	// unheard are those of them that have yet to answer.
-	unheard []wire.Key
+	Outsiders func() []wire.Hint
+	// asked has those, and the peers that they have named. unheard are the ones that have yet to answer.
+	asked, unheard []wire.Hint
 
 	alarm *host.Alarm
 	tries int
@@ -59,14 +61,33 @@ func (r *Restart) silent(member wire.Member) bool {
 
 func (r *Restart) awaitsPeer() bool {
 	return slices.ContainsFunc(r.Cohort.Members(), func(m wire.Member) bool { return r.silent(m) && !r.Down(m.ID) }) ||
-		slices.ContainsFunc(r.unheard, func(id wire.Key) bool { return !r.Down(id) })
+		slices.ContainsFunc(r.unheard, func(h wire.Hint) bool { return !r.Down(h.ID) })
 }
 
-// OnLocated notes that a peer has said who holds the arc, and that the directory has its word.
-func (r *Restart) OnLocated(from wire.Key) {
-	if i := slices.Index(r.unheard, from); i >= 0 {
+// OnLocated notes that a peer has said who holds the arc, and that the directory has its word. That word may be
+// minutes old, so the nearer peers that it names are asked too.
+func (r *Restart) OnLocated(from wire.Key, nearer []wire.Hint) {
+	if i := slices.IndexFunc(r.unheard, func(h wire.Hint) bool { return h.ID == from }); i >= 0 && !r.enough {
 		r.unheard = slices.Delete(r.unheard, i, i+1)
+		r.locate(r.await(nearer))
 		r.PeerChanged()
+	}
+}
+
+// await adds some outsiders to those that the restart waits for, and returns the ones that are new.
+func (r *Restart) await(peers []wire.Hint) (added []wire.Hint) {
+	for _, peer := range peers {
+		known := slices.ContainsFunc(r.asked, func(h wire.Hint) bool { return h.ID == peer.ID })
+		if !known && len(r.asked) < maxOutsiders && peer.Addr != "" && !r.Cohort.Has(peer.ID) {
+			r.asked, r.unheard, added = append(r.asked, peer), append(r.unheard, peer), append(added, peer)
+		}
+	}
+	return added
+}
+
+func (r *Restart) locate(peers []wire.Hint) {
+	for _, peer := range peers {
+		r.Host.Send(host.Addr{ID: peer.ID, Dial: peer.Addr}, &wire.Locate{Position: r.Cohort.Arc.Start, Serial: r.Trust.Charter().Serial, Known: r.Cohort.ID})
 	}
 }
 
@@ -105,7 +126,7 @@ func (r *Restart) PeerChanged() {
 
 func (r *Restart) probe() {
 	if r.tries == 0 && r.Seat >= 0 && r.Outsiders != nil && !r.Voter.Recovered() {
-		r.unheard = r.Outsiders()
+		r.await(r.Outsiders())
 	}
 	r.noteQuorum()
 	if r.deadline != 0 && (r.Host.Elapsed() >= r.deadline || !r.awaitsPeer()) {
@@ -123,10 +144,8 @@ func (r *Restart) probe() {
 			r.Send(standby.ID, probe)
 		}
 	}
-	for _, id := range r.unheard {
-		if !r.enough {
-			r.Send(id, &wire.Locate{Position: r.Cohort.Arc.Start, Serial: r.Trust.Charter().Serial, Known: r.Cohort.ID})
-		}
+	if !r.enough {
+		r.locate(r.unheard)
 	}
 	if r.needsSpread() {
 		spread := *probe

@@ -111,7 +111,7 @@ func (n *Node) takeLocated(from host.Sender, located *wire.Located) {
 		}
 	}
 	if h := n.holdingAt(located.Position); h != nil && h.replica != nil && understood {
-		h.replica.Located(from.ID)
+		h.replica.Located(from.ID, located.Hints)
 	}
 	if from.IsPeer() {
 		n.courier.TakeLocated(from, located)

@@ -17,13 +17,14 @@ const (
 	outsidersGreeted = 32
 )
 
-func (o owner) Outsiders(cohort *lineage.Cohort) (ids []wire.Key) {
+func (o owner) Outsiders(cohort *lineage.Cohort) (hints []wire.Hint) {
 	for _, p := range o.overlay.Around(cohort.Arc.Centre()) {
-		if len(ids) < outsidersAwaited && p.ID != o.self && !cohort.Has(p.ID) && !o.overlay.Down(p.ID) && o.overlay.Addr(p.ID).Dial != "" {
-			ids = append(ids, p.ID)
+		addr := o.overlay.Addr(p.ID).Dial
+		if len(hints) < outsidersAwaited && p.ID != o.self && !cohort.Has(p.ID) && !o.overlay.Down(p.ID) && addr != "" {
+			hints = append(hints, wire.Hint{ID: p.ID, Addr: addr})
 		}
 	}
-	return ids
+	return hints
 }
 
 // greet comes before each message from a peer.

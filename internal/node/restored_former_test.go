@@ -22,6 +22,11 @@ func formerCohort(t *testing.T, founders, newcomers int) (*world, []*simring.Pee
 	w.put("k", "old")
 	w.Run(3 * time.Second)
 	former := w.voters("k")
+	replaceAndRestore(w, former, newcomers)
+	return w, former
+}
+
+func replaceAndRestore(w *world, former []*simring.Peer, newcomers int) {
 	var backups []*kv.Memory
 	for _, p := range former {
 		backups = append(backups, p.Disk().Backup())
@@ -32,7 +37,7 @@ func formerCohort(t *testing.T, founders, newcomers int) (*world, []*simring.Pee
 	w.Run(time.Minute)
 	for _, p := range former {
 		p.Kill()
-		require.True(t, w.Await(10*time.Minute, func() bool { return !slices.Contains(w.voters("k"), p) }), "set-up: it loses its seat")
+		require.True(w.t, w.Await(10*time.Minute, func() bool { return !slices.Contains(w.voters("k"), p) }), "set-up: it loses its seat")
 		w.Run(10 * time.Second)
 		w.expect("k", "old") // so that the client follows
 	}
@@ -41,7 +46,6 @@ func formerCohort(t *testing.T, founders, newcomers int) (*world, []*simring.Pee
 	for i, p := range former {
 		p.Disk().Restore(backups[i])
 	}
-	return w, former
 }
 
 func hostsOf(peers []*simring.Peer) (hosts []*sim.Host) {
@@ -92,4 +96,35 @@ func TestARestoredFormerCohortStopsOnceItHearsFromAnyoneElse(t *testing.T) {
 	w.Run(2 * time.Second)
 	require.False(t, w.staleRead(former))
 	w.expect("k", "saved")
+}
+
+// The outsiders that their disks name hold nothing, and have not heard of the handoffs. Those that do hold the arc call nobody.
+func TestARestoredFormerCohortAsksThePeersThatItsNeighboursName(t *testing.T) {
+	t.Parallel()
+	founders := simring.Servers(7)
+	for i := range founders[4:] {
+		founders[4+i].Metered = true
+	}
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: founders, Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 64}})
+	w.Filter(nil)
+	idle := w.Peers[4:7]
+	require.True(t, w.Await(10*time.Minute, func() bool {
+		return !slices.ContainsFunc(idle, func(p *simring.Peer) bool { return len(p.Node.Status().Arcs) > 0 })
+	}), "set-up")
+	w.put("k", "old")
+	w.Run(time.Minute)
+	former := w.voters("k")
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		_, news := m.(*wire.Located)
+		return !news || !slices.Contains(hostsOf(idle), to)
+	})
+	replaceAndRestore(w, former, 4)
+	asked := map[*sim.Host]bool{}
+	w.Filter(func(from, to *sim.Host, m wire.Message) bool {
+		_, asks := m.(*wire.Locate)
+		asked[to] = asked[to] || asks && slices.Contains(hostsOf(former), from)
+		return !slices.Contains(hostsOf(former), to) || !slices.Contains(hostsOf(w.Peers[7:]), from) || asked[from]
+	})
+	restartAll(former)
+	require.False(t, w.staleRead(former))
 }

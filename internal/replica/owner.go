@@ -136,7 +136,7 @@ func (r *Replica) Compare() {
 }
 
 // Located says that a peer has told who holds the arc.
-func (r *Replica) Located(by wire.Key) { r.restart.OnLocated(by) }
+func (r *Replica) Located(by wire.Key, nearer []wire.Hint) { r.restart.OnLocated(by, nearer) }
 
 // PeerChanged says that a peer has gone down or come back.
 func (r *Replica) PeerChanged(id wire.Key) {

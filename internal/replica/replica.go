@@ -43,7 +43,7 @@ type Owner interface {
 	// Lapsed reports whether this peer's seat must stay empty, since the arc has long been out.
 	Lapsed(cohort *lineage.Cohort) bool
 	// Outsiders names a few peers that are no members of a cohort, and would know if its epoch were over.
-	Outsiders(cohort *lineage.Cohort) []wire.Key
+	Outsiders(cohort *lineage.Cohort) []wire.Hint
 	// Pinned is the height above which blocks must be kept for a copy under way.
 	Pinned(cohort wire.Hash) (uint64, bool)
 	// Certified tells a coordinator that its block has been certified.
@@ -158,7 +158,7 @@ func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safet
 	})
 	r.terms.Blocks = r.fetcher
 	r.restart = blocksync.NewRestart(r.fetcher, r.learnTerm, r.recovered)
-	r.restart.Outsiders = func() []wire.Key { return env.Owner.Outsiders(cohort.Cohort) }
+	r.restart.Outsiders = func() []wire.Hint { return env.Owner.Outsiders(cohort.Cohort) }
 	r.mempool = mempool.New(r.roster, r.terms)
 	r.reads = reads.New(reads.Config{Roster: r.roster, Log: r.log, Terms: r.terms, Blocks: r.fetcher, HasRoom: r.hasRoom})
 	r.challenger = evidence.NewChallenger(r.roster, env.Evidence, env.Signer, r.terms.Coordinator)
