@@ -24,6 +24,27 @@ func (l *Log) Excludes(name wire.BlockName) bool {
 	return len(rivals) > 0 && !slices.Contains(rivals, name)
 }
 
+// ExcludesTerm reports whether the committed block at a height is known to be of a term that did not begin at since.
+func (l *Log) ExcludesTerm(since, height uint64) bool {
+	if since == 0 || height > l.root.Height || l.root.Heirs != nil {
+		return false
+	}
+	root := l.root.Base(l.cohort.ID)
+	if l.termsAt.Block == (wire.Hash{}) || root.Round.Term != l.termsAt.Round.Term || l.terms.Partial && root.Height != l.termsAt.Height {
+		l.terms, l.termsAt = l.journal.milestones(l.disk), root
+	}
+	known := l.terms.Milestones
+	i, _ := slices.BinarySearchFunc(known, height, func(m wire.Milestone, height uint64) int { return cmp.Compare(m.Height, height) })
+	if i == len(known) && root.Block == l.cohort.ID {
+		return false
+	}
+	covering := milestoneOf(root)
+	if i < len(known) {
+		covering = known[i]
+	}
+	return covering.Since <= height && covering.Since != since
+}
+
 // listKept reads no block twice. Every request names one, and finding that on the disk can cost more than all the rest of its work.
 func (l *Log) listKept() {
 	l.disk.Scan(l.journal.between(blockRecord, l.listed+1, l.root.Height+1), func(key, _ []byte) bool {

@@ -29,6 +29,9 @@ type Log struct {
 	// kept names the committed blocks that are on the disk, in order, up to the height listed.
 	kept   []wire.BlockName
 	listed uint64
+	// terms is the ancestry, as it was when the root was at termsAt.
+	terms   wire.Ancestry
+	termsAt wire.Base
 	// commit is the newest certificate that committed a block here.
 	commit  *wire.Cert
 	segment segment

@@ -14,7 +14,10 @@ const seenRules = 5
 func (r *route) sawCommit(vote *wire.Vote) {
 	if height := vote.Committed(); height > r.seen.Committed.Height && len(vote.Commit.Next) == 0 {
 		r.seen.Committed = wire.BlockName{Height: height, Hash: vote.Commit.Block}
-		r.seen.Height = max(r.seen.Height, height)
+		r.seen.Height, r.seen.Since = max(r.seen.Height, height), 0
+		if r.cohort.Rules >= seenRules {
+			r.seen.Since = vote.Round.TermStart(vote.Height)
+		}
 	}
 }
 
@@ -30,7 +33,7 @@ func (r *route) sawAnswer(answer *wire.Answer) {
 
 // demand is what a request carries, or nil.
 func (r *route) demand() *wire.Seen {
-	if !r.courier.client || r.cohort.Rules < seenRules || r.seen.Height <= r.cohort.Start.Height {
+	if !r.courier.client || r.cohort.Rules < seenRules || r.seen.Height <= r.cohort.Start.Height && r.seen.Since == 0 {
 		return nil
 	}
 	return new(r.seen)

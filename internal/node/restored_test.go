@@ -113,6 +113,27 @@ func TestReadersAndWritersRefuseAnArcThatHasGoneBack(t *testing.T) {
 	w.expectRefused(w.app, "k")
 }
 
+// The other history passes the height of the writer's last receipt, prunes the block there, and then changes cohort.
+func TestAWriterRefusesAnArcThatHasGoneBackHoweverFarItGoesOn(t *testing.T) {
+	t.Parallel()
+	w, _, restore := backedUp(t, 26)
+	restore()
+	newcomer := w.NewApp("shop")
+	for i := range 90 {
+		require.NoError(t, newcomer.Put("other", "v"))
+		if i%30 == 29 {
+			w.Run(15 * time.Minute)
+		}
+	}
+	w.expectRefused(w.app, "k")
+
+	gone := w.voters("k")[5]
+	gone.Kill()
+	require.True(t, w.Await(10*time.Minute, func() bool { return !slices.Contains(w.voters("k"), gone) }), "set-up")
+	w.expectRefused(w.app, "k")
+	require.NoError(t, newcomer.Put("other", "v"))
+}
+
 // The others were paused, so nobody could tell at first. They return with certificates that conflict.
 func TestHoldersThatMeetAnotherHistoryKeepTheirDataAndStop(t *testing.T) {
 	t.Parallel()

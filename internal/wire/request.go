@@ -49,6 +49,16 @@ type Seen struct {
 	Height uint64
 	// Committed is the block of the newest receipt, or zero.
 	Committed BlockName
+	// Since is the first height of that block's term, as in a Milestone, or zero. Holders know that long after the block is gone.
+	Since uint64
+}
+
+// TermStart is the height of the first block that a round's term made, given the height of the round's own.
+func (r Round) TermStart(height uint64) uint64 {
+	if r.Term == 0 { // its step 0 is the epoch's start
+		return height - r.Step + 1
+	}
+	return height - r.Step
 }
 
 // Query is reads, all in one arc, to be answered from one state.

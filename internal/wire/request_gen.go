@@ -609,14 +609,15 @@ func (z *Refusal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seen) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Height)
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Committed")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Since)
 	return
 }
 
@@ -628,8 +629,8 @@ func (z *Seen) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
@@ -642,13 +643,18 @@ func (z *Seen) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Committed")
 		return
 	}
+	z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seen) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Committed.Msgsize()
+	s = 1 + msgp.Uint64Size + z.Committed.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -674,14 +680,15 @@ func (z *readFields) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Seen == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Seen.Height)
 		o, err = z.Seen.Committed.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Seen", "Committed")
 			return
 		}
+		o = msgp.AppendUint64(o, z.Seen.Since)
 	}
 	return
 }
@@ -756,8 +763,8 @@ func (z *readFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seen")
 				return
 			}
-			if zb0004 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			if zb0004 != 3 {
+				err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 				return
 			}
 			z.Seen.Height, bts, err = msgp.ReadUint64Bytes(bts)
@@ -768,6 +775,11 @@ func (z *readFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Seen.Committed.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Seen", "Committed")
+				return
+			}
+			z.Seen.Since, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen", "Since")
 				return
 			}
 		}
@@ -795,7 +807,7 @@ func (z *readFields) Msgsize() (s int) {
 	if z.Seen == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + z.Seen.Committed.Msgsize()
+		s += 1 + msgp.Uint64Size + z.Seen.Committed.Msgsize() + msgp.Uint64Size
 	}
 	return
 }
@@ -832,14 +844,15 @@ func (z *submitFields) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Seen == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Seen.Height)
 		o, err = z.Seen.Committed.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Seen", "Committed")
 			return
 		}
+		o = msgp.AppendUint64(o, z.Seen.Since)
 	}
 	return
 }
@@ -955,8 +968,8 @@ func (z *submitFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seen")
 				return
 			}
-			if zb0005 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+			if zb0005 != 3 {
+				err = msgp.ArrayError{Wanted: 3, Got: zb0005}
 				return
 			}
 			z.Seen.Height, bts, err = msgp.ReadUint64Bytes(bts)
@@ -967,6 +980,11 @@ func (z *submitFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Seen.Committed.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Seen", "Committed")
+				return
+			}
+			z.Seen.Since, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seen", "Since")
 				return
 			}
 		}
@@ -999,7 +1017,7 @@ func (z *submitFields) Msgsize() (s int) {
 	if z.Seen == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + z.Seen.Committed.Msgsize()
+		s += 1 + msgp.Uint64Size + z.Seen.Committed.Msgsize() + msgp.Uint64Size
 	}
 	return
 }
