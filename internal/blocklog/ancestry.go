@@ -83,6 +83,11 @@ func Ancestry(disk kv.Reader, cohort wire.Hash) wire.Ancestry {
 	return ancestry
 }
 
+// Bequest is the milestones that an ended epoch leaves to the next. Its last committed block may be past its ending, and is not one.
+func Bequest(disk kv.Reader, cohort wire.Hash) []wire.Milestone {
+	return (&journal{cohort}).milestones(disk).Milestones
+}
+
 // Inherit carries an ended epoch's ancestry into the next.
 func Inherit(disk kv.Reader, next *lineage.Cohort) kv.Change {
 	return (&journal{next.ID}).put(ancestryRecord, new((&journal{next.Previous}).milestones(disk)))

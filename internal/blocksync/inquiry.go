@@ -141,9 +141,6 @@ func (q *Inquiry) waited(more time.Duration) bool {
 	return q.deadline != 0 && (q.Host.Elapsed() >= q.deadline+more || len(q.silent()) == 0)
 }
 
-// HeardEnough reports whether more than f voters have answered, and the rest have had a moment.
-func (q *Inquiry) HeardEnough() bool { return q.waited(0) }
-
 // HeardMost reports whether more than f honest voters have answered.
 func (q *Inquiry) HeardMost() bool { return len(q.answers) > 2*q.Cohort.Faults() }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type holding struct {
 	backfill *blocksync.Inquiry
 	// page asks for some of the arc's older past.
 	page *blocksync.Inquiry
+	// predecessor is who both of those ask, for a while after a handoff.
+	predecessor *predecessor
 	// rollCall asks the fellow voters that have not been seen to sign.
 	rollCall *blocksync.Inquiry
 	// invited is when enough voters last asked the peer to copy the arc, or when this was first looked at.
@@ -180,7 +183,7 @@ func (n *Node) settleHoldings() {
 // ended moves a holding whose epoch is over into the next, or releases it. One write does it
 // all, so that a crash leaves the peer in one epoch or the other.
 func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
-	r, old := h.replica, h.cohort
+	r, old, before := h.replica, h.cohort, n.predecessorAfter(h, next[0].Start.Height)
 	n.unhold(h)
 	archive := recordOf(wire.DutyArchive, &lineage.Proved{Cohort: old.Cohort})
 	changes := []kv.Change{erase(recordOf(wire.DutyFollow, old)), n.noteLeftover(archive)}
@@ -203,10 +206,11 @@ func (n *Node) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 	n.Disk.Write(changes)
 	n.Disk.AfterSync(func() {}) // others give up the old epoch on hearing that this peer holds the new
 	n.trimArchives(old.Arc.Arc)
+	n.stayFor(len(blocklog.PastOf(old.Cohort).Bearing(n.Disk, 1, math.MaxUint64, blocklog.MaxMilestones/8))) // newcomers page only once they are members
 	n.Log.Info("epoch ended", "arc", old.Arc.Arc, "epoch", old.Epoch, "arcs_after", len(next), "arcs_kept", len(kept))
 	for _, proved := range kept {
 		next := n.hold(proved)
-		next.replica = r.Succeed(proved)
+		next.replica, next.predecessor = r.Succeed(proved), before
 		n.completeAncestry(next)
 	}
 	displaced := r.Displaced()

@@ -95,6 +95,8 @@ type Node struct {
 	settle *host.Alarm
 	// leaving rings while the peer waits to see the cohorts that replaced it work.
 	leaving *host.Alarm
+	// stayUntil is when newcomers will have had time to ask it for more of an arc's past.
+	stayUntil time.Duration
 	// charter is the newest checkpoint on the disk, and serial is its number.
 	charter  *wire.Charter
 	serial   uint64

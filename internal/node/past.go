@@ -27,20 +27,24 @@ func (n *Node) fetchPast(h *holding) {
 		return
 	}
 	stored := false
-	h.page = n.inquirer().Inquire(h.cohort.Cohort, fetched+1, to, func() {
+	h.page = n.inquireOfPast(h, fetched+1, to, func() {
 		q := h.page
-		if stored || !q.Over() {
+		if stored {
 			return
 		}
 		page, reached := unbroken(q.Agreed(), fetched), to
 		if len(page) > 0 {
 			reached = page[len(page)-1].Height
 		}
-		if !q.HeardMost() && (len(page) == 0 || !follows(fetched, page[0])) {
+		joins := len(page) > 0 && follows(fetched, page[0])
+		ample := joins && (reached == to || len(page) >= blocklog.MaxMilestones/2)
+		if !ample && (!q.Over() || !joins && !q.HeardMost()) {
 			return // liars may have left some out, so the silent are still asked
 		}
 		changes, full := past.Add(n.Disk, page)
 		n.Disk.Write(append(changes, past.NoteFetched(reached)))
+		n.Disk.AfterSync(func() {})
+		n.noteProgress(h)
 		q.Close()
 		stored = true
 		n.Host.After(pageRest*(n.Host.Elapsed()-began), func() {

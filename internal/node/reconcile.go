@@ -143,7 +143,7 @@ func (n *Node) copied(h *holding, base wire.Base) {
 	n.Disk.Write(append(installed, save(recordOf(wire.DutyFollow, h.cohort)), n.scrubTurn(h.arc())), cleared...)
 	n.Disk.AfterSync(func() {})
 	n.Log.Info("copied", "arc", h.arc(), "height", base.Height)
-	h.copy = nil
+	h.copy, h.predecessor = nil, nil
 	h.stopBackfill()
 	n.open(h)
 	n.completeAncestry(h)

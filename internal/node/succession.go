@@ -57,12 +57,12 @@ func (n *Node) awaitsSuccessor(h *holding, next *lineage.Proved) bool {
 }
 
 // releasing lists the epochs that a leaving peer held to their end, and whose data no later cohort
-// has yet been seen to do without.
+// has yet been seen to do without, or whose past newcomers may still be getting.
 func (n *Node) releasing() (archives []*wire.Holding) {
 	for _, record := range n.leftovers {
-		if n.planner.Leaving() && record.Duty == wire.DutyArchive && slices.ContainsFunc(n.leftovers, func(other *wire.Holding) bool {
+		if n.planner.Leaving() && record.Duty == wire.DutyArchive && (n.staysFor(record) || slices.ContainsFunc(n.leftovers, func(other *wire.Holding) bool {
 			return other.Duty == wire.DutyRelease && other.Lineage.Cohort.Previous == cohortOf(record)
-		}) {
+		})) {
 			archives = append(archives, record)
 		}
 	}

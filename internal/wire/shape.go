@@ -12,13 +12,23 @@ import (
 const (
 	smallArray        = 1024
 	leastElementBytes = 16
-	maxDepth          = 32
+	// leastMilestoneBytes is the shortest milestone. It takes only 24 in memory, and an arc's early ones are under 16.
+	leastMilestoneBytes = 4
+	maxDepth            = 32
 )
 
 var errShape = errors.New("message nests too deeply, or has a long array of next to nothing")
 
+// leastElementOf is how many bytes each element of a record's large arrays must bring.
+func leastElementOf(r Record) int {
+	if _, ok := r.(*AncestryAnswer); ok {
+		return leastMilestoneBytes
+	}
+	return leastElementBytes
+}
+
 // checkShape walks one value without allocating, and returns what follows it.
-func checkShape(data []byte, depth int) (rest []byte, err error) {
+func checkShape(data []byte, depth, least int) (rest []byte, err error) {
 	var count uint32
 	switch msgp.NextType(data) {
 	case msgp.ArrayType:
@@ -35,10 +45,10 @@ func checkShape(data []byte, depth int) (rest []byte, err error) {
 		if size := plainSize(rest); size > 0 {
 			rest = rest[size:]
 		} else {
-			rest, err = checkShape(rest, depth-1)
+			rest, err = checkShape(rest, depth-1, least)
 		}
 	}
-	if err == nil && count > smallArray && (len(data)-len(rest))/leastElementBytes < int(count) {
+	if err == nil && count > smallArray && (len(data)-len(rest))/least < int(count) {
 		return nil, errShape
 	}
 	return rest, err

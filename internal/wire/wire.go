@@ -85,7 +85,7 @@ func Decode(data []byte) (Message, error) {
 
 // ParseUntrusted is Parse for bytes that may be shaped to take far more memory than their length.
 func ParseUntrusted(data []byte, into Record) error {
-	if _, err := checkShape(data, maxDepth); err != nil {
+	if _, err := checkShape(data, maxDepth, leastElementOf(into)); err != nil {
 		return err
 	}
 	return Parse(data, into)
