@@ -18,4 +18,4 @@ Ignoring revocations outright would let a captured arc fill disks with any key t
 The tests are `TestAVoterPastItsRoomRunsTheBlocksOfAnAppThatWasRevokedSince` and `TestACapturedArcCannotPassItsRoomWithARevokedKey`.
 
 **Left.** A block fails that check if nobody can prove a cohort that it cites any more. The holder then waits for room, as in [R252](bug-R252-no-copy-past-the-room.md).
-Signed blocks have since been given [an end too](bug-R331-signed-writes-pass-the-room.md), except in the smallest rings.
+Signed blocks have [no end](bug-R331-signed-writes-pass-the-room.md). One was tried, and [left a voter behind again](bug-R400-small-voter-stops.md).

@@ -109,9 +109,6 @@ func (f *Fetcher) run(from wire.Key, proved stretch) {
 			if b, err = f.Log.RunFetched(named, parent, &work); err != nil {
 				return
 			}
-			if f.lacksRoom = !f.Room.Bears(f.Cohort.Arc.Arc, b.Full, b.Layer); f.lacksRoom {
-				return
-			}
 			f.Room.Took(f.Cohort.Arc.Arc, max(int64(b.Layer.Growth()), int64(b.Tally.Bytes-parent.Tally.Bytes)))
 			f.Log.ShedForks(parent, f.Voter.Promises())
 			f.Log.Keep(b)

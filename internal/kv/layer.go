@@ -43,14 +43,6 @@ func (l *Layer) Changed(key []byte) bool {
 // Len is how many keys this layer itself sets or deletes.
 func (l *Layer) Len() int { return len(l.changes) }
 
-// Bytes is the size of the keys and values that this layer itself has.
-func (l *Layer) Bytes() (bytes int) {
-	for key, value := range l.changes {
-		bytes += len(key) + len(value)
-	}
-	return bytes
-}
-
 // Growth is how many more bytes of keys and values there are with this layer than without it.
 func (l *Layer) Growth() (bytes int) {
 	for key, value := range l.changes {

@@ -23,22 +23,14 @@ const (
 	maxSlivers  = 32
 	// maxArchives is how many of one arc's ended epochs keep their blocks.
 	maxArchives = 16
-	// spareCohorts is how many a ring must be able to seat before a peer that has no room leaves an arc to others.
-	spareCohorts = 3
 )
 
 func (n *Node) newMeter() *room.Meter {
 	return room.NewMeter(room.Config{
-		Clock: n.Host, Disk: n.Disk, Footprint: handoff.Footprint, Dispensable: n.dispensable,
+		Clock: n.Host, Disk: n.Disk, Footprint: handoff.Footprint,
 		Budget:  func() uint64 { return n.planner.UsableBytes() },
 		Claimed: func() []room.Stored { return n.stored(wire.DutyRelease) },
 	})
-}
-
-// dispensable is false in a ring so small that an arc may need this peer's vote, whatever that takes of its disk.
-func (n *Node) dispensable() bool {
-	size := n.overlay.Size()
-	return size.Known && size.Peers >= spareCohorts*float64(n.Trust.Charter().Settings.Voters)
 }
 
 // stored lists the holdings, and the leftovers that have one of some duties.

@@ -92,7 +92,6 @@ func (r *Replica) apply(b *blocklog.Block, cert *wire.Cert) {
 	if cert != nil {
 		r.mempool.Weigh(b)
 	}
-	r.Room.Commits(r.cohort.Arc.Arc, b.Layer)
 	r.log.Commit(b, cert)
 	if len(b.Entries) > 0 {
 		r.votedAtCommit = r.voter.Promises().Voted

@@ -167,8 +167,8 @@ func (l *proposer) build(tip *blocklog.Block, fill, needed bool) *blocklog.Block
 	if fill && tip.Heirs == nil && record.Next == nil && tip.Hash != r.cohort.ID && l.queue.Len() > 0 && !r.log.PiledUp(tip) {
 		record.Full, l.queue.Clock = r.Owner.Full(r), wire.TimeOf(r.Host.Now())
 		record.Entries, b.Effect = l.queue.Fill(b.Layer, r.log.Context(b), r.Host.Elapsed(), l.reads.BehindIntents())
-		if txn.Thin(record.Entries); len(record.Entries) == 0 || !r.Room.Bears(r.cohort.Arc.Arc, record.Full, b.Layer) {
-			record.Entries, record.Full = nil, false
+		if txn.Thin(record.Entries); len(record.Entries) == 0 {
+			record.Full = false
 			b = r.log.Draft(record, tip)
 		}
 	}

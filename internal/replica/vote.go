@@ -201,9 +201,6 @@ func (r *Replica) run(hashed safety.Block, parent *blocklog.Block) (*blocklog.Bl
 	if err != nil {
 		return nil, err
 	}
-	if !r.Room.Bears(r.cohort.Arc.Arc, b.Full, b.Layer) {
-		return nil, errors.New("the arc is too far past its room on this peer")
-	}
 	r.log.ShedForks(parent, r.voter.Promises())
 	r.log.Keep(b)
 	return b, nil

@@ -23,8 +23,6 @@ type Config struct {
 	Budget func() uint64
 	// Claimed lists the arcs that the peer cannot delete, with the sizes that their cohorts give.
 	Claimed func() []Stored
-	// Dispensable reports whether the ring has peers enough to do without this one.
-	Dispensable func() bool
 	// Footprint gives the places where an arc's records may be. The fuller one counts.
 	Footprint func(ring.Arc) [2][]kv.Range
 }
@@ -36,9 +34,7 @@ type Meter struct {
 	accounts []*account
 	// overrun is how much of the grace has been used.
 	overrun uint64
-	// passed is how far committed blocks have taken arcs past their rooms.
-	passed uint64
-	// wary is set from a start with some of either used, until every arc has been weighed.
+	// wary is set from a start with some of it used, until every arc has been weighed.
 	wary  bool
 	scale *scale
 }
@@ -53,15 +49,12 @@ type account struct {
 	due     bool
 	// surplus is by how much the last weighing exceeded the cohort's word.
 	surplus uint64
-	// written is the bytes of all changes that have been committed since then.
-	written uint64
 }
 
 // NewMeter has counted nothing yet.
 func NewMeter(config Config) *Meter {
 	overrun, _ := binary.Uvarint(config.Disk.Get(overrunKey)) // an absent count is 0
-	passed, _ := binary.Uvarint(config.Disk.Get(passedKey))
-	return &Meter{Config: config, overrun: overrun, passed: passed, wary: overrun+passed > 0}
+	return &Meter{Config: config, overrun: overrun, wary: overrun > 0}
 }
 
 func (m *Meter) setOverrun(bytes uint64) {

@@ -61,7 +61,7 @@ func (m *Meter) Review() {
 
 // regainGrace gives back what the arcs no longer use.
 func (m *Meter) regainGrace() {
-	if m.overrun+m.passed == 0 {
+	if m.overrun == 0 {
 		return
 	}
 	sizes, all := m.sizes(), uint64(0)
@@ -69,7 +69,6 @@ func (m *Meter) regainGrace() {
 		all += s.Bytes - min(s.Bytes, For(s.Arc, m.Budget(), sizes))
 	}
 	m.setOverrun(min(m.overrun, all))
-	m.setPassed(min(m.passed, all))
 }
 
 func (m *Meter) weighSlice() {
