@@ -1,6 +1,9 @@
 package link
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 const (
 	// ackDelay lets a vote or a reply take the acknowledgement along.
@@ -64,6 +67,11 @@ func (a *arrivals) note(number uint64, at time.Duration) bool {
 		a.lowest[0] = number
 	}
 	return true
+}
+
+// loss is the share of the last 64 packets that have not come.
+func (a *arrivals) loss() float64 {
+	return float64(int(min(a.highest, 64))-bits.OnesCount64(a.seen[0])) / 64
 }
 
 func (a *arrivals) owe(now time.Duration, atOnce bool) {

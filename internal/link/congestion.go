@@ -4,7 +4,7 @@ import "time"
 
 // A pacer keeps a share of its rate whatever the queue, so that another program's upload cannot starve it. A hundred
 // clients that each do so overflow a peer's downlink, and the cohort's own messages are lost with theirs. So while a path
-// is strained, a client also keeps to a window there, which halves and grows as TCP's does.
+// is strained and its peer says that it is crowded, a client also keeps to a window there, which yields to any queue.
 
 const (
 	leastCongested = 2 * MaxBytes
@@ -19,6 +19,8 @@ const (
 type congestion struct {
 	// window is 0 for no bound.
 	window int
+	// crowdedUntil is how long the peer's word that its downlink overflows is remembered.
+	crowdedUntil time.Duration
 	// A round ends with the fate of a packet after roundEnd.
 	roundEnd uint64
 	round
@@ -49,7 +51,7 @@ func (s *session) fitWindow(f *flight, arrived bool, now time.Duration) {
 		return
 	}
 	switch {
-	case now >= s.strainedUntil:
+	case now >= min(s.strainedUntil, c.crowdedUntil):
 		c.window = 0
 	case c.lost && !c.drained:
 		c.window = max(c.arrivedBytes/2, leastCongested)

@@ -1,11 +1,14 @@
 package link_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -42,4 +45,39 @@ func TestAClientAloneOnALossyLineKeepsItsPace(t *testing.T) {
 	w.Run(time.Second)
 	client.Process().Send(server.Addr(), note(1e6))
 	require.True(t, w.RunUntil(12*time.Second, func() bool { return server.notes == 2 }))
+}
+
+// Each client's own uplink queues and loses its packets, and the peer's downlink has room.
+func TestLargeRequestsKeepTheirPaceBesideAnotherProgramsUpload(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		clients  int
+		peerLoss float64
+	}{"alone": {1, 0}, "alone, with a lossy peer": {1, 0.4}, "six on six lines": {6, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := sim.New(sim.Config{Seed: 1})
+			server, other := peer(w, "server", sim.Link{RTT: 30 * ms}), peer(w, "other", sim.Link{RTT: 30 * ms, Loss: c.peerLoss})
+			var clients []*station
+			for i := range c.clients {
+				client := clientOn(w, sim.Link{RTT: 30 * ms, UpBytesPerSecond: 3 * mbit, Queue: 100 * ms, Loss: 0.04})
+				for flow := range 4 {
+					cloud := add(w, wire.RolePeer, sim.HostConfig{Addr: fmt.Sprint("cloud", i, "-", flow), TCPOnly: true, Link: sim.Link{RTT: 30 * ms}})
+					client.copyTo(cloud, client.Spawn(func(host.Host) host.Machine { return idle{} }))
+				}
+				clients = append(clients, client)
+			}
+			w.Run(4 * time.Second)
+			for range 6 {
+				for _, client := range clients {
+					client.propose([]*station{server}, 300_000)
+				}
+				repeat(w, 50, 100*ms, func() { other.propose([]*station{server}, 4000) })
+			}
+			for _, client := range clients {
+				waits := client.nth(1, 0)
+				require.Less(t, slices.Max(waits), 4*time.Second, waits)
+			}
+		})
+	}
 }

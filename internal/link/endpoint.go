@@ -81,6 +81,7 @@ type Endpoint struct {
 	accounts accounts
 	turns    turns
 	uplink   uplink
+	crowd    crowd
 	fallback fallback
 	resets   host.Bucket
 	closed   bool
@@ -163,6 +164,10 @@ func (e *Endpoint) Receive(a Arrival, p *Packet) {
 	s.heard, s.disowned = now, false
 	s.path.hear(a, p, s.arrivals.highest == p.Number, e.carrier.Rand())
 	e.advance(s, a, p, now)
+	e.crowd.hear(s, p, now)
+	if p.Crowded {
+		s.congestion.crowdedUntil = now + strainTime
+	}
 	if p.Ack.Highest != 0 {
 		e.takeAck(s, &p.Ack, a.At, now)
 	}

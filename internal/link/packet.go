@@ -48,6 +48,7 @@ const (
 	flagPing
 	flagBye
 	flagNarrow
+	flagCrowded
 )
 
 // Packet is one datagram, without its handshake message.
@@ -64,7 +65,9 @@ type Packet struct {
 	// Ping asks only for an acknowledgement, and Bye says that the sender has stopped. Narrow says that
 	// its large packets do not arrive.
 	Ping, Bye, Narrow bool
-	Shards            []Shard
+	// Crowded says that a peer's downlink loses the packets of many clients. Earlier releases ignore it.
+	Crowded bool
+	Shards  []Shard
 }
 
 // Ack says which packets have come.
@@ -144,7 +147,7 @@ func (p *Packet) AppendHeader(b []byte) []byte {
 // AppendFrames appends the part that is.
 func (p *Packet) AppendFrames(b []byte) []byte {
 	var flags byte
-	for i, set := range [...]bool{p.Ack.Highest != 0, p.Challenge != 0, p.Echo != 0, p.Padding > 0, p.Ping, p.Bye, p.Narrow} {
+	for i, set := range [...]bool{p.Ack.Highest != 0, p.Challenge != 0, p.Echo != 0, p.Padding > 0, p.Ping, p.Bye, p.Narrow, p.Crowded} {
 		if set {
 			flags |= 1 << i
 		}
@@ -224,6 +227,7 @@ func (p *Packet) ParseFrames(data []byte) error {
 	c := cursor{rest: data}
 	flags := c.take(1)[0]
 	p.Ping, p.Bye, p.Narrow = flags&flagPing != 0, flags&flagBye != 0, flags&flagNarrow != 0
+	p.Crowded = flags&flagCrowded != 0
 	if a := &p.Ack; flags&flagAck != 0 {
 		a.Highest, a.At, a.Held = c.varint(), binary.BigEndian.Uint32(c.take(4)), uint32(c.varint())
 		seen := c.take(uint64(c.take(1)[0]))

@@ -53,6 +53,14 @@ func TestEachPacketIsNewOnce(t *testing.T) {
 	})
 }
 
+func TestCrowdedIsSentInNoMoreBytes(t *testing.T) {
+	frames := (&Packet{Crowded: true}).AppendFrames(nil)
+	require.Len(t, frames, len((&Packet{}).AppendFrames(nil)))
+	var p Packet
+	require.NoError(t, p.ParseFrames(frames))
+	require.Equal(t, Packet{Crowded: true}, p)
+}
+
 func FuzzPacket(f *testing.F) {
 	p := Packet{
 		Stage: Open, Session: 1, Number: 300, Ack: Ack{Highest: 70, At: 1, Held: 2, Seen: window{5, 1}, SeenBytes: 9},

@@ -193,6 +193,7 @@ func (e *Endpoint) emit(s *session, p *Packet, pieces []piece, now time.Duration
 	s.flights.last++
 	p.Stage, p.Session, p.Number = s.stage, s.id, s.flights.last
 	p.Echo, s.path.echo = s.path.echo, 0
+	p.Crowded = e.crowd.overflows(now)
 	if !s.path.proved {
 		p.Challenge = s.path.challenge
 	}
