@@ -14,7 +14,7 @@ One that halts at a fork shows its fellows the later cohort.
 
 **Cost.** A restarted voter can wait its 5 s for a silent outsider too. Up to 48 more lookups for each arc after a start.
 
-**What failed.** At first any outsider's answer ended the wait. A tester of the fix found that peers which hold nothing answer from a directory up to ten minutes old, and lost 1 to 5 puts that way.
+**What failed.** At first any outsider's answer ended the wait. A tester of the fix found that peers which hold nothing answer from a directory up to ten minutes old, and lost 1 to 5 puts that way. With the hints followed, that script lost none of 42.
 Asking an outsider every 30 s was built and taken out, since no test needed it: after a cut, the two cohorts' invitations already bring them together.
 
 **Left.** If the backups name no outsider that is still in reach, the restored peers serve until one calls, which takes up to two minutes. They cannot tell that from a power cut of a ring that never grew, so it is [K3](bug-K3-old-disks.md).

@@ -18,11 +18,7 @@ import (
 const MaxMilestones = 4096
 
 func milestoneOf(base wire.Base) wire.Milestone {
-	since := base.Height - base.Round.Step
-	if base.Round.Term == 0 { // its step 0 is the epoch's start
-		since++
-	}
-	return wire.Milestone{Since: since, Height: base.Height, Block: binary.BigEndian.Uint64(base.Block[:])}
+	return wire.Milestone{Since: base.Round.TermStart(base.Height), Height: base.Height, Block: binary.BigEndian.Uint64(base.Block[:])}
 }
 
 // Contradicts reports whether two milestones cannot be of one history.
