@@ -75,7 +75,7 @@ func TestLargeRequestsKeepTheirPaceBesideAnotherProgramsUpload(t *testing.T) {
 				repeat(w, 50, 100*ms, func() { other.propose([]*station{server}, 4000) })
 			}
 			for _, client := range clients {
-				waits := client.nth(1, 0)
+				waits := client.nth(1, 1) // the first also opened the session
 				require.Less(t, slices.Max(waits), 4*time.Second, waits)
 			}
 		})
