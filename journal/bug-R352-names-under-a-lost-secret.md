@@ -14,3 +14,6 @@
 
 **What failed.** At first every write replaced the label. A tester of that fix lost a rekeyed file that had only moved money: the accounts, which need no secret but their names', left the export.
 `TestCountersAndListsThatALostFileOnlyChangedAreStillExported` shows that. So the name of a counter or a list stays under a leaked secret until it is deleted.
+
+**Left.** A second tester found that a counter or list which the lost file *made* stays hidden if the owner rekeys once more before writing it. `TestACounterThatALostFileMadeIsExportedAfterAFurtherRekey` is marked.
+An arc cannot tell a lost secret from an old one, so either this or the case above remains, unless the client says which it is. Deleting the key and making it again in one transaction mends it.

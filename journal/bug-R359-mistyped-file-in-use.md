@@ -6,11 +6,12 @@
 
 **Cause.** One readable key proves a file, and a restore deleted any number of unreadable ones.
 
-**Fix.** `import --replace` changes nothing while the app has an unreadable key, unless `--unreadable` is given.
+**Fix.** `import --replace` changes nothing while the app has an unreadable key, unless `--unreadable` is given. It reads every list for that: a second tester lost one whose name was readable and whose last item was not
+(`TestARestoreDeletesNoListWithAnUnreadableItemUnasked`).
 
 **Tests.** `TestARestoreDeletesNoUnreadableKeyUnasked`. `TestAMistypedFileThatHasBeenInUseIsNoticed` is marked. `TestAnOwnersSlipsLoseNothing` now expects the refusal, and then passes the flag.
 
-**Cost.** A script that restores over junk needs the flag.
+**Cost.** A script that restores over junk needs the flag. A restore without it reads the app's lists once more.
 
 **Left, and why.** Such a file still calls the sound keys absent. It and the true file each read their own keys and not the other's, and both have the app's signing key, so nothing on the ring tells which is which.
 Going by the larger number of keys was weighed. It takes a scan of the whole app by each new client, and any device could then shut out a sound file with junk.

@@ -9,6 +9,9 @@
 **Fix.** A client tries the fingerprints of each of its secrets that the refusal does not rule out. Under rules 5 an arc mixes the secret's generation into a request's outline, and gives it with the refusal.
 A client that lacks that generation ends with `outcome_unknown`, as does one of the second release.
 
-**Test.** `TestAResendWhileARevocationSpreadsIsNotInvalid`.
+A tester of that fix resent a lost file's write with its replacement, whose secret has the same generation, and still got `invalid`. So `accept --other-file-lost` now notes in the file up to which generation it may lack one.
+Such a file gets `outcome_unknown` for a real reuse too, until its next rekey.
+
+**Tests.** `TestAResendWhileARevocationSpreadsIsNotInvalid`, `TestAResendOfALostFilesWriteIsNotCalledInvalid`.
 
 **Cost.** The old file gets `outcome_unknown` also if it really has reused an id for another value. Under rules 4 it still gets `invalid`, as in [R312](bug-R312-old-client-resends-after-a-rekey.md), until the arc hears of its revocation.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
@@ -63,4 +64,45 @@ func TestCountersAndListsThatALostFileOnlyChangedAreStillExported(test *testing.
 	out, err := trim.CombinedOutput()
 	require.NoError(t, err, string(out))
 	require.Contains(t, t.run("export --app app.json --timeout 30s"), "exported 2 keys")
+}
+
+// rekey makes a file that seals with its new secret, as it does once the old keys are revoked.
+func (t terminal) rekey(from, name, flags string) {
+	t.run("rekey --app %s.json --out %s.json", from, name)
+	t.run("admit %s.request.json --steward steward --replace-key", name)
+	t.run("accept %s.card.json --app %[1]s.json --timeout 30s %s", name, flags)
+	t.editApp(name+".json", name+".json", func(app *client.App) { app.Predecessors = nil })
+}
+
+func TestARestoreDeletesNoListWithAnUnreadableItemUnasked(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put k v --app app.json --timeout 30s")
+	t.run("export --out backup.jsonl --app app.json --timeout 30s")
+	t.run("append log first --app app.json --timeout 30s")
+	t.rekey("app", "mislaid", "")
+	t.run("append log second --app mislaid.json --timeout 30s")
+	t.refused("import backup.jsonl --replace --app app.json --timeout 30s", "nothing was imported")
+	require.Contains(t, t.run("get log --app mislaid.json --timeout 30s"), "second")
+}
+
+func TestAResendOfALostFilesWriteIsNotCalledInvalid(test *testing.T) {
+	t := govern(test, 4)
+	t.rekey("app", "lost", "")
+	t.run("append log paid --request-id once --app lost.json --timeout 30s")
+	t.rekey("app", "new", "--other-file-lost")
+	t.refused("append log paid --request-id once --app new.json --timeout 30s", "outcome_unknown")
+}
+
+func TestACounterThatALostFileMadeIsExportedAfterAFurtherRekey(test *testing.T) {
+	if openbug.Fails(test, "R352") {
+		return
+	}
+	t := govern(test, 4)
+	t.run("put k v --app app.json --timeout 30s")
+	t.rekey("app", "lost", "")
+	t.run("add balance 5 --app lost.json --timeout 30s")
+	t.rekey("app", "new", "--other-file-lost")
+	t.rekey("new", "newer", "")
+	t.run("add balance 1 --app newer.json --timeout 30s")
+	require.Contains(t, t.run("export --app newer.json --timeout 30s"), "exported 2 keys")
 }

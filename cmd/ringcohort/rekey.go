@@ -75,6 +75,9 @@ func (c *acceptCommand) acceptApp(admission *peer.Admission) error {
 			return fmt.Errorf("%s was not changed: %w", c.App, err)
 		}
 	}
+	if c.OtherFileLost {
+		app.LostUpTo = app.Sealing[len(app.Sealing)-1].Generation
+	}
 	if app.Checksum == "" {
 		if err := c.vouch(context.Background(), app); err != nil {
 			return fmt.Errorf("%s was not changed: %w", c.App, err)

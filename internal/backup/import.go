@@ -103,24 +103,51 @@ func (m Import) Run(ctx context.Context, file io.ReadSeeker) (report Imported, e
 
 func (m Import) others(ctx context.Context, lines map[string]int) ([]string, []ringcohort.Unreadable, error) {
 	found, err := scan(ctx, present{m.Client})
-	maps.DeleteFunc(found.versions, func(key string, _ uint64) bool { return lines[key] != 0 })
-	return slices.Sorted(maps.Keys(found.versions)), found.unreadable, err
+	return found.besides(lines), found.unreadable, err
+}
+
+func (s survey) besides(lines map[string]int) []string {
+	others := maps.Clone(s.versions)
+	maps.DeleteFunc(others, func(key string, _ uint64) bool { return lines[key] != 0 })
+	return slices.Sorted(maps.Keys(others))
+}
+
+// checkReadable reads the lists too, since a scan opens none of their items.
+func (m Import) checkReadable(ctx context.Context, found survey) error {
+	const likelyItemBytes = 1 << 10
+	var lists atomic.Int64
+	group, ctx := newFlight(ctx)
+	for key, items := range found.lengths {
+		group.start(ctx, items*likelyItemBytes, func() error {
+			_, err := present{m.Client}.Get(ctx, key)
+			if errors.Is(err, ringcohort.ErrUnreadable) {
+				lists.Add(1)
+				return nil
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	if count := len(found.unreadable) + int(lists.Load()); count > 0 {
+		return txnjson.Errorf("check_failed", "the app has %d keys that this app file cannot read, so its secrets may be wrong or incomplete. "+
+			"Compare it with another copy. If those keys are junk, or their secret is lost, add --unreadable", count)
+	}
+	return err
 }
 
 func (m Import) deleteOthers(ctx context.Context, lines map[string]int) (int, error) {
-	keys, unreadable, err := m.others(ctx, lines)
+	found, err := scan(ctx, present{m.Client})
+	if err == nil && !m.Unreadable {
+		err = m.checkReadable(ctx, found)
+	}
 	if err != nil {
 		return 0, err
 	}
-	if len(unreadable) > 0 && !m.Unreadable {
-		return 0, txnjson.Errorf("check_failed", "the app has %d keys that this app file cannot read, so its secrets may be wrong or incomplete. "+
-			"Compare it with another copy. If those keys are junk, or their secret is lost, add --unreadable", len(unreadable))
-	}
 	var ops []ringcohort.Op
-	for _, key := range keys {
+	for _, key := range found.besides(lines) {
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpDelete, Key: key})
 	}
-	for _, u := range unreadable {
+	for _, u := range found.unreadable {
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpDelete, Blinded: u.Blinded})
 	}
 	var deleted atomic.Int64

@@ -187,8 +187,8 @@ func (r *request) committed(outcome commit.Outcome) {
 		if r.resendAsBefore(mismatch) {
 			return
 		}
-		if txn.AppliedUnder(mismatch) > r.client.keys.newest {
-			r.fail(Errorf(CodeOutcomeUnknown, "a newer file of this app has applied a request with this id, which may be this one: send it again with that file"))
+		if r.client.keys.mayLack(txn.AppliedUnder(mismatch)) {
+			r.fail(Errorf(CodeOutcomeUnknown, "a newer file of this app, or a lost one, may have applied this request under its id: send it again with that file, or read the keys"))
 			return
 		}
 	}

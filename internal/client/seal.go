@@ -49,8 +49,8 @@ type keyring struct {
 	app     wire.ID
 	blinder hash.Hash
 	// sealers has several for one generation in a file that was merged from two rekeys.
-	sealers         map[uint8][]cipher.AEAD
-	newest, sealing uint8
+	sealers                   map[uint8][]cipher.AEAD
+	newest, sealing, lostUpTo uint8
 	// markers make each generation's fingerprints. markersByAge has every secret's, and begins with the blinder.
 	markers       map[uint8]hash.Hash
 	markersByAge  []hash.Hash
@@ -67,7 +67,7 @@ type secret struct {
 }
 
 func newKeyring(app *App) *keyring {
-	k := &keyring{app: app.Grant.Card.App, sealers: map[uint8][]cipher.AEAD{}, predecessors: app.Predecessors}
+	k := &keyring{app: app.Grant.Card.App, sealers: map[uint8][]cipher.AEAD{}, predecessors: app.Predecessors, lostUpTo: app.LostUpTo}
 	k.blinder = hmac.New(sha256.New, k.derive(app.Blinding, "ringcohort blinding 1"))
 	k.markers, k.markersByAge = map[uint8]hash.Hash{}, []hash.Hash{k.blinder}
 	k.byFingerprint = map[int64]secret{}
@@ -91,6 +91,11 @@ func newKeyring(app *App) *keyring {
 	record := k.blind(useRecord, "sealing")
 	k.sealingRecord = wire.Name{Group: record, Key: record}
 	return k
+}
+
+// mayLack reports whether some secret of a generation may be missing. Every file has the first.
+func (k *keyring) mayLack(generation uint8) bool {
+	return generation > k.newest || generation > 1 && generation <= k.lostUpTo
 }
 
 func (k *keyring) derive(secret identity.Seed, purpose string) []byte {
