@@ -1,5 +1,7 @@
 # R310: the search of exports played a seed differently each time
 
+**Found by** the developers, who had listed the test as a risk to CI.
+
 **How it showed.** Three runs of `TestAnExportIsOfOneInstantWhateverBefallsIt` logged different counts of writes and exports for all ten faults. So CI tried new cases on every run, and a failure could not have been played again.
 
 **Cause.** There were two. A snapshot drew its pins' ids and names from the process's generator, and the names decide what is sent. With that mended the runs still differed:
