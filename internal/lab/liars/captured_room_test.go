@@ -240,7 +240,7 @@ func TestACapturedArcsBlocksCannotHoldAPeersLoop(t *testing.T) {
 }
 
 // replaceBesideJunk sends values of 35 kB to every honest peer that has no place in the other arc. Two of that arc's holders then retire.
-func replaceBesideJunk(t *testing.T, values byte) {
+func replaceBesideJunk(t *testing.T, values byte, restarted bool) {
 	r := smallCapturedRing(t)
 	require.NoError(t, r.app.Put("{"+r.far+"}value", string(make([]byte, smallBudget/10))))
 	own := r.holders
@@ -251,9 +251,11 @@ func replaceBesideJunk(t *testing.T, values byte) {
 		}
 	}
 	r.holders = slices.DeleteFunc(r.holders, func(p *simring.Peer) bool { return !p.Up() })
-	for _, p := range r.holders { // a peer that has seen its budget fall withdraws its offer, and is then asked nothing
-		p.Kill()
-		p.Restart()
+	for _, p := range r.holders {
+		if restarted { // a peer that has seen its budget fall may withdraw its offer, and is then asked nothing
+			p.Kill()
+			p.Restart()
+		}
 	}
 	r.Run(10 * time.Second)
 	for _, liar := range r.liars {
@@ -275,16 +277,17 @@ func replaceBesideJunk(t *testing.T, values byte) {
 
 func TestAnArcFindsHoldersInTheRoomThatACapturedOneHasLeft(t *testing.T) {
 	t.Parallel()
-	replaceBesideJunk(t, 10)
-	replaceBesideJunk(t, 90)
+	replaceBesideJunk(t, 10, false)
+	replaceBesideJunk(t, 90, false)
+	replaceBesideJunk(t, 90, true)
 }
 
 func TestACapturedArcCannotKeepAnotherFromFindingHolders(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "R153") {
+	if openbug.Fails(t, "R153") {
 		return
 	}
-	replaceBesideJunk(t, 105)
+	replaceBesideJunk(t, 105, true)
 }
 
 // In a ring of this size no peer may offer more than a third, and the other arc's holders are at the far side.
