@@ -105,6 +105,9 @@ func describe(draft *steward.Draft, changes steward.Changes) {
 			fmt.Printf("  re-anchors arc %s, from checkpoint %d\n", r.Proofs[i].Cohort.Arc.Arc, r.From.Charter.Serial)
 		}
 	}
+	for _, arc := range draft.ReanchoredRecoveries() {
+		fmt.Printf("  if arc %s was recovered twice, all that the other recovery has saved is lost\n", arc)
+	}
 	if draft.Deferred > 0 {
 		fmt.Printf("  has no room for the proofs of %d more arcs: run `ringcohort checkpoint` again for those\n", draft.Deferred)
 	}
@@ -153,6 +156,7 @@ type checkpointCommand struct {
 	AcceptLostCards bool `help:"Leave a steward out without her register. Her cards that nobody else knows of stop working."`
 	outageFlag
 	reanchorFlag
+	lossFlag
 	From []string `placeholder:"FILE" help:"With --reanchor, also try the checkpoints in these cards, app files or drafts."`
 }
 
@@ -161,9 +165,12 @@ func (*checkpointCommand) Help() string {
 }
 
 func (c *checkpointCommand) Run(ctx context.Context) (err error) {
-	changes := steward.Changes{AcceptOutage: c.AcceptOutage, Reanchor: c.Reanchor}
+	changes := steward.Changes{AcceptOutage: c.AcceptOutage, Reanchor: c.Reanchor, AcceptLoss: c.AcceptLoss}
 	if len(c.From) > 0 && !c.Reanchor {
 		return errors.New("--from needs --reanchor")
+	}
+	if c.AcceptLoss && !c.Reanchor {
+		return errors.New("--accept-loss needs --reanchor")
 	}
 	for _, path := range c.From {
 		earlier, err := steward.CheckpointsIn(steward.Within(path, steward.CardFile))
@@ -232,6 +239,9 @@ func (c *signCommand) Run(ctx context.Context) error {
 	}
 	if len(draft.Reanchored) > 0 && !c.Reanchor && !s.Has(draft) {
 		return errors.New("the draft proves arcs from an earlier checkpoint: check that new clients cannot reach those that --show lists, and add --reanchor")
+	}
+	if err := draft.CheckReanchoring(c.AcceptLoss); err != nil && !s.Has(draft) {
+		return err
 	}
 	if s.Completes(draft) {
 		if err := s.Recheck(ctx, c.access(), draft, c.AcceptOutage); err != nil {

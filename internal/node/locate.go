@@ -38,6 +38,7 @@ func (n *Node) locate(p ring.Position, serial uint64, known wire.Hash) *wire.Loc
 		}
 		if h := n.holdingOf(cohort.ID); h != nil && h.replica != nil {
 			located.Holds, located.Term = true, h.replica.Term()
+			located.Hints = append(n.towardRival(h), located.Hints...)
 			return located
 		}
 		located.Hints = located.Hints[:min(len(located.Hints), hopWidth)]

@@ -1,6 +1,11 @@
 package node
 
-import "github.com/lanternfield/ringcohort/internal/lineage"
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
 
 // Stewards who accept loss can recover one arc twice, on the two sides of a cut. When the checkpoints meet, the merged
 // one names only one of the cohorts. The other's holders keep their data and leave their seats empty. That is no halt,
@@ -14,6 +19,17 @@ func (n *Node) seekRival(h *holding) {
 	if h.cohort.Generation > 0 && !h.halted() && !h.descent.disputed && lineage.Retired(n.Trust, h.cohort.Cohort) {
 		n.lookUp(h.arc().Start)
 	}
+}
+
+// towardRival leads a lookup out of a cohort that has stopped for a rival, whose members would only name each other.
+// The rival's holders are the other peers near the arc's centre. The holder still shows its own cohort, or no steward could choose it.
+func (n *Node) towardRival(h *holding) []wire.Hint {
+	if !n.bypassed(h) && !h.descent.disputed {
+		return nil
+	}
+	near := n.overlay.Nearer(h.arc().Centre(), len(h.cohort.Members())+hopWidth)
+	near = slices.DeleteFunc(near, func(hint wire.Hint) bool { return h.cohort.Has(hint.ID) })
+	return near[:min(len(near), hopWidth)]
 }
 
 // yieldToRivals follows a new checkpoint.

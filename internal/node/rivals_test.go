@@ -101,6 +101,15 @@ func TestOfTwoRecoveriesOnlyOneServesOnceTheyMeet(t *testing.T) {
 			got, err := loser.app.Get("late")
 			require.NoError(t, err, "the loser's client moves to the winner")
 			require.Equal(t, "last", string(got.Value))
+
+			file := w.Genesis.App("shop")
+			file.Peers = nil
+			for _, p := range loser.peers {
+				file.Peers = append(file.Peers, wire.Hint{ID: p.ID(), Addr: p.Addr().Dial})
+			}
+			got, err = w.Connect(file, sim.HostConfig{}).Get("late")
+			require.NoError(t, err, "the loser's peers lead a new client to the winner")
+			require.Equal(t, "last", string(got.Value))
 		})
 	}
 }

@@ -142,7 +142,7 @@ func (s *Steward) checkMayAdmit(key wire.Key) error {
 	if !slices.Contains(s.trust.Charter().Council.Stewards, s.public) {
 		return errors.New("this steward is no longer on the council, and admits nobody")
 	}
-	if u := s.known.Unpublished; u != nil && u.Revives || u.expired() { // the card would carry it to the ring unchecked
+	if s.known.Unpublished.mayHarm() { // the card would carry it to the ring unchecked
 		return fmt.Errorf("checkpoint %d may not have reached the ring: run `ringcohort publish` first", s.trust.Charter().Serial)
 	}
 	last, err := jsonfile.ReadOptional[lastSigned](s.path(signedFile))

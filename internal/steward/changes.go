@@ -30,6 +30,8 @@ type Changes struct {
 	// Reanchor proves the arcs that do not answer from earlier checkpoints: the steward's own, and those in From.
 	Reanchor bool
 	From     []wire.SignedCharter
+	// AcceptLoss lets that replace the anchor of a recovered arc.
+	AcceptLoss bool
 	// revival replaces a lost cohort, if set.
 	revival *revival.Plan
 }

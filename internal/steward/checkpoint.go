@@ -64,6 +64,9 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 		if draft.Reanchored, err = s.reanchor(ctx, access, found, changes.From); err != nil {
 			return nil, nil, err
 		}
+		if err := draft.CheckReanchoring(changes.AcceptLoss); err != nil {
+			return nil, nil, err
+		}
 	}
 	next := &draft.Checkpoint.Charter
 	*next = *old

@@ -102,6 +102,8 @@ type unpublished struct {
 	Expires wire.Time `json:"expires,omitzero"`
 	// Revives is set if one recovers an arc, which another steward may do too.
 	Revives bool `json:"revives,omitempty"`
+	// Reanchors has the recovered arcs that they anchor again, where another recovery may serve by now.
+	Reanchors []wire.Arc `json:"reanchors,omitempty"`
 	// fresh is set if this very command completed the recovery, and so has just seen its arc out.
 	fresh bool
 }
@@ -111,6 +113,7 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 		s.known.Unpublished = &unpublished{Before: before}
 	}
 	u := s.known.Unpublished
+	u.Reanchors = append(u.Reanchors, draft.ReanchoredRecoveries()...)
 	u.fresh = draft.Revival != nil && !u.Revives
 	if u.Revives = u.Revives || draft.Revival != nil; u.Expires == 0 && draft.movesAnchors() {
 		u.Expires = draft.Checkpoint.Charter.Issued.Add(draftLife)
@@ -121,11 +124,15 @@ func (u *unpublished) expired() bool {
 	return u != nil && u.Expires != 0 && u.Expires < wire.TimeOf(time.Now())
 }
 
+func (u *unpublished) mayHarm() bool {
+	return u != nil && (u.Revives || len(u.Reanchors) > 0 || u.expired())
+}
+
 // dropIfHarmful reads the ring before anything is handed to it. It forgets the checkpoints that the ring
 // lacks if they would harm an arc: with anchors that are too old, or by unseating another's recovery or a cohort that has come back.
 func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 	u := s.known.Unpublished
-	if u == nil || !u.Revives && !u.expired() {
+	if !u.mayHarm() {
 		return nil
 	}
 	before, err := identity.NewTrust(identity.Ed25519, u.Before...)
@@ -155,6 +162,14 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 			}
 			if back {
 				why = fmt.Sprintf("would throw away writes in arc %s, which serves again", mine.Arc.Arc)
+			}
+		case slices.ContainsFunc(u.Reanchors, func(arc wire.Arc) bool { return arc.Overlaps(mine.Arc.Arc) }):
+			back, err := s.servesUnder(ctx, access, theirs.Fork(), mine.Arc.Arc)
+			if err != nil {
+				return err
+			}
+			if back {
+				why = fmt.Sprintf("would unseat another recovery of arc %s, which serves again", mine.Arc.Arc)
 			}
 		}
 	}

@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -27,6 +29,29 @@ const maxSuperseded = 16
 type Reanchoring struct {
 	From   wire.SignedCharter `json:"from"`
 	Proofs []wire.Lineage     `json:"proofs"`
+}
+
+// ReanchoredRecoveries lists the recovered arcs that a draft anchors again. Each may have been recovered twice,
+// and a path need not show whether the anchor that it passes by is of the other recovery.
+func (d *Draft) ReanchoredRecoveries() (arcs []wire.Arc) {
+	for _, r := range d.Reanchored {
+		for i := range r.Proofs {
+			if cohort := &r.Proofs[i].Cohort; cohort.Generation > 0 {
+				arcs = append(arcs, cohort.Arc)
+			}
+		}
+	}
+	return arcs
+}
+
+// CheckReanchoring refuses a draft that may replace another recovery, unless the steward accepts that. Silence
+// does not show that the other has saved nothing, or that it has stopped.
+func (d *Draft) CheckReanchoring(acceptLoss bool) error {
+	if arcs := d.ReanchoredRecoveries(); len(arcs) > 0 && !acceptLoss {
+		return fmt.Errorf("the anchor of arc %s may be of another recovery, and all that it has saved would be lost. "+
+			"Start its holders, or reach them with --via. To give up its writes, stop them and add --accept-loss", arcs[0])
+	}
+	return nil
 }
 
 // superseded has the checkpoints that later ones have pushed out of a steward's chain, oldest first.
@@ -168,11 +193,25 @@ func (v *visit) checkOutOfReach(ctx context.Context, patience time.Duration, dra
 			continue
 		}
 		arcs.Go(func() error {
-			if slices.ContainsFunc(s.partsOf(ctx, old.Arc.Arc), func(p part) bool { return p.named != nil }) {
+			if s.anyServes(ctx, old.Arc.Arc) {
 				return fmt.Errorf("arc %s serves from the anchor that it has, and must not be given another: draft a new checkpoint", old.Arc.Arc)
 			}
 			return nil
 		})
 	}
 	return errors.Join(arcs.Wait(), ctx.Err())
+}
+
+// servesUnder reports whether any part of an arc serves from the anchor that it has in trust.
+func (s *Steward) servesUnder(ctx context.Context, access Access, trust *identity.Trust, arc ring.Arc) (bool, error) {
+	v, err := s.visitWith(trust, access)
+	if err != nil {
+		return false, err
+	}
+	defer v.loop.Close()
+	return v.surveyor(surveyPlan{patience: access.patience()}).anyServes(ctx, arc), ctx.Err()
+}
+
+func (s *surveyor) anyServes(ctx context.Context, arc ring.Arc) bool {
+	return slices.ContainsFunc(s.partsOf(ctx, arc), func(p part) bool { return p.named != nil })
 }

@@ -108,7 +108,8 @@ type Located struct {
 	// Term says who coordinates, if the sender holds the arc.
 	Term  uint64
 	Holds bool
-	// Hints has the cohort's public members if Holds, and otherwise peers nearer the position.
+	// Hints has the cohort's public members if Holds, and otherwise peers nearer the position. A holder
+	// that has stopped for a rival names a few other peers first.
 	Hints []Hint
 }
 

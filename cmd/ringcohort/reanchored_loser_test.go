@@ -1,0 +1,53 @@
+package main
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/steward"
+)
+
+// Each steward recovers two voters of four. Bo's checkpoint has the higher number, so his side wins.
+func TestReanchoringDoesNotUnseatARecoveryThatServes(test *testing.T) {
+	t := govern(test, 4)
+	t.run("keygen steward --out bo")
+	t.run("checkpoint --council steward,bo --threshold 1 --steward steward --out council.json")
+	t.run("sign council.json --steward bo --via %s", t.Peers[0].Addr)
+	t.run("put k before --app app.json --timeout 30s")
+	const app = " --app app.json --remember off --timeout 30s --via "
+	loser, winner := t.Peers[0].Addr, t.Peers[2].Addr
+	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3)))
+	t.run("recover * --steward steward --accept-loss --timeout 2s --via %s", loser)
+	t.run("put k lost%s%s", app, loser)
+	require.NoError(t, errors.Join(t.Stop(0), t.Stop(1), t.Restart(2), t.Restart(3)))
+	t.run("recover * --steward bo --accept-loss --timeout 2s --via %s", winner)
+	t.run("put k saved%s%s", app, winner)
+	t.run("checkpoint --steward bo")
+	require.NoError(t, errors.Join(t.Restart(0), t.Restart(1)))
+	t.awaitCheckpoint(3)
+
+	t.refused("checkpoint --reanchor --accept-loss --steward steward --via "+loser, "no earlier checkpoint leads")
+
+	// While the winner is silent, every signer must accept the loss.
+	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3)))
+	s, err := steward.Open(filepath.Join(t.dir, "steward"))
+	require.NoError(t, err)
+	draft, _, err := s.DraftCheckpoint(t.Context(), steward.Access{Via: []string{loser}, Patience: time.Second}, steward.Changes{Reanchor: true, AcceptLoss: true})
+	require.NoError(t, err)
+	require.NoError(t, jsonfile.Write(filepath.Join(t.dir, "again.json"), draft, jsonfile.Public))
+	t.refused("sign again.json --reanchor --steward bo", "all that it has saved would be lost")
+
+	// It is back before the checkpoint is published.
+	_, err = s.SignCheckpoint(draft)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(t.Restart(2), t.Restart(3)))
+	t.run("put k later%s%s", app, winner)
+	t.refused("publish --steward steward --via "+loser, "would unseat another recovery")
+	require.Equal(t, "later", strings.TrimSpace(t.run("get k%s%s", app, loser)))
+}
