@@ -22,10 +22,13 @@ In the simulator 2 clients saved 51 to 79 transactions of 100 kB in 15 s, and 24
 **Cost.** A large transaction across arcs takes one more round trip, or about twice as long if its first arc has another large one under way. A censor that shares its arc with many flooding apps is found later, since voters time their large writes in turn and now rest between.
 `Coming` has a new meaning with no bytes, which earlier clients ignore.
 
+Near an arc's capacity, that doubling makes transactions time out. A tester of the fix ran eight writers of 150 kB and eight of 10 kB, on four keys each, against four real voters with 10 Mbit/s up and nearly full cores. Of the large ones, 83 of 152 were saved, against 185 of 212 by the earlier client. Without the small writers, 183 of 184 were. The simulator saves 315 of 429 over nine seeds, and 529 of 613 if no client waits for its first arc.
+
 **Left.** [R322](bug-R322-large-writes-crowd-out-their-own.md). A transaction still goes whole to each arc for its vote, and again for its resolution.
 
 **What failed.** Arcs that all favour the lowest hashes saved 24. Asking one arc first only after a client's own timeouts saved 23 to 32, since the first wave's leftovers filled the next.
 Doing so only when the timeout leaves time for two rounds on home links left the real run as it was.
+Letting a client ask all arcs behind up to two other large votes saved 515 of 592 in that simulated mix, but a sixth fewer in the burst. On real, starved processes it saved 42 of 86 against 37 of 84, so it was left out.
 
 **On those four cores** six transactions at a time saved 27 in about half a minute, so 17 in 21 s is about what the disks carry. Keys were free 21 to 27 s after the burst, against 30, since each abandoned intent still costs every arc a large block.
 
