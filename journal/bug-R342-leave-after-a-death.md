@@ -6,9 +6,16 @@ The author of the fix found another form: a phone took the leaver's seat, and th
 
 **Cause.** The next cohort counts a voter as present until its grace is over. A leaver is not kept waiting for that, and nobody had asked the others.
 
-**Fix.** `placement/viable.go`. Before a voter reports a change that makes the cohort smaller, a super-majority of the next voters must have answered it afresh. One that accepts connections must have too,
-also if a running voter's going would leave few of those. A voter that cannot vote yet does not count, and so one that also declines the arc now stays silent. No rule of a block changes, so this holds under any rules once more than f voters are upgraded.
+**What failed.** The first fix asked the others only if the cohort shrank or grew short of voters that accept connections, and took a refusal as proof that a peer could vote. A tester of that fix stopped arcs in two more ways.
+A wiped voter declined the arc before it had found that it had a seat, which released a waiting `leave`. And with one voter dead, a leaver's seat went to a standby that had died since its last answer.
 
-**Tests.** `TestAVoterDoesNotLeaveACohortThatAFreshDeathWouldStop`, `TestTheLastLiveVoterThatAcceptsConnectionsDoesNotLeave`, `TestAVoterDoesNotLeaveWhileAWipedOneIsCopying`, and the tester's two scripts.
+**Fix.** `placement/viable.go`. A voter reports a change only once a super-majority of the next voters have shown, since the change fell due and within 5 s, that they can vote.
+Unless the cohort shrinks, enough entrants to make up for the running voters that go, and for a larger quorum, show as much. So an ordinary swap asks one peer, and the replacement of a lost voter none.
+A refusal counts only if it carries `StillVotes`, in a field that earlier releases leave 0 and ignore. No rule of a block changes, so this holds under any rules once more than f voters are upgraded.
 
-**Cost.** A round of questions before such a change. `leave` waits for as long as the others could not serve without it. A death in the seconds after those answers is one that the smaller cohort must bear.
+**Tests.** The five in `simring/leave_after_death_test.go`, and the testers' scripts.
+
+**Cost.** A round trip before such a change, and a question every 2 to 4 s while it is due. `leave` waits for as long as the others could not serve without it. A declining or leaving voter of an earlier release does not count.
+
+**Limit.** A death after the answer is one that the next cohort must bear. Of 240 simulated runs with 4 to 7 voters, f of them dead, and standbys killed around a `leave` or a withdrawn offer, 2 stopped.
+In both, the standby died under 0.4 s before it was seated.

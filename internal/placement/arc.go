@@ -36,8 +36,7 @@ type arcState struct {
 	oversized, splitting spell
 	wait                 wait
 	window               window
-	// thinning times there being a change in view that needs every doubtful voter to be asked.
-	thinning spell
+	poll                 poll
 	// vacant means that a voter is due to lose its seat.
 	vacant bool
 	losses []loss
@@ -99,7 +98,7 @@ func (a *arcState) look() time.Duration {
 	split := a.oversized.note(a.shouldSplit(), now, splitAfter)
 	v := a.survey()
 	differs := !sameChoice(v.next, a.cohort.Cohort.Cohort) && countPublic(v.next.Voters) > 0
-	due := a.wait.over(a.damping, v, differs, now)
+	due := a.viable(v, a.wait.over(a.damping, v, differs, now))
 	split = split && !v.danger
 	if !due {
 		v.report = wire.SeatReport{Rules: a.commonRules(a.cohort.Voters)} // a split or newer rules move no seat, and need no wait

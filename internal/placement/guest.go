@@ -92,6 +92,11 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 			g.noteReady(seats[i].Cohort(), m)
 		}
 	}
+	if answer.Stance >= wire.StanceDeclined && slices.ContainsFunc(seats, func(s Seat) bool {
+		return s.Cohort().ID == m.Cohort && s.Cohort().Seat(g.self) >= 0 && s.Recovered()
+	}) {
+		answer.Height = wire.StillVotes
+	}
 	if g.asGoodAsAbsent(m.Cohort, answer.Stance, seats) {
 		return
 	}

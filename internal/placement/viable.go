@@ -1,32 +1,65 @@
 package placement
 
 import (
-	"slices"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// A voter counts as present until its grace is over, and may have died before anyone has noticed. A cohort that
-// needs it could never change again. So no running voter is let go on the strength of those that have not been asked.
+// A peer counts as present, or as ready, for seconds after it has died, and a cohort that needs it could never change
+// again. So a voter reports a change only once a super-majority of the next voters have just shown that they can vote.
+//
+// The cohort that signs the change has a super-majority. It is therefore enough to hear from as many entrants as make
+// up for the running voters that go and for a larger quorum. To replace a lost voter, that is none.
 
-// viable reports whether the next voters are known to be able to serve, and asks them if that is in doubt:
-// if a running voter would go, and leave them fewer, or short of voters that accept connections.
-func (a *arcState) viable(members []member, next []wire.Member) bool {
-	now, shrinks := a.host.Elapsed(), len(next) < len(a.cohort.Voters)
-	letsGo := slices.ContainsFunc(members, func(m member) bool { return m.votes && !m.absentAfter(0) && !has(next, m.ID) })
-	fewPublic := countPublic(next) < min(countPublic(a.cohort.Voters), keptSeats(len(next)))
-	if !a.thinning.note(letsGo && fewPublic || shrinks, now, 0) {
-		return true
-	}
-	present := slices.DeleteFunc(slices.Clone(next), func(m wire.Member) bool { return !shrinks && !m.Public || m.ID != a.self && !a.answersNow(m) })
-	return countPublic(present) > 0 && (!shrinks || len(present) >= lineage.QuorumOf(len(next)))
+// justNow is how long an answer shows that a peer can vote. It is asked again after confirmAfter.
+const justNow = 5 * time.Second
+
+// poll times a change's being due. Only answers that come within it count.
+type poll struct {
+	spell
+	// everyone means that the entrants were not enough, so all of the next voters are asked.
+	everyone bool
 }
 
-// answersNow reports whether a peer has shown that it can vote since the change came in view, and keeps asking it.
-func (a *arcState) answersNow(peer wire.Member) bool {
-	w, now := a.watch(peer), a.host.Elapsed()
-	asked := w.heard >= a.thinning.since
-	w.doubted = w.doubted || !w.unanswered.on && (!asked || now-w.heard >= maxAskGap)
-	return asked && now-w.heard < answerLasts && !a.silent(w) && w.stance != wire.StanceBehind && w.stance != wire.StanceWilling
+// viable reports whether a change is due and its voters are known to be able to serve, and asks those in doubt.
+func (a *arcState) viable(v view, due bool) bool {
+	now, next := a.host.Elapsed(), v.next.Voters
+	shrinks := len(next) < len(a.cohort.Voters)
+	needed := len(v.letGo) + lineage.QuorumOf(len(next)) - a.cohort.Quorum()
+	if !a.poll.note(due && (shrinks || needed > 0), now, 0) {
+		a.poll.everyone = false
+		return due
+	}
+	entrants, shown := 0, []wire.Member{}
+	needsPublic := shrinks || countPublic(v.letGo) > 0
+	seeksPublic := needsPublic && (!a.coordinates(a.self) || !has(next, a.self))
+	for _, peer := range next {
+		enters := a.cohort.Seat(peer.ID) < 0
+		asked := enters || shrinks || a.poll.everyone || seeksPublic && peer.Public
+		if peer.ID == a.self && a.seat.Recovered() || peer.ID != a.self && asked && a.showsItCanVote(peer) {
+			shown = append(shown, peer)
+			if enters {
+				entrants++
+			}
+		}
+	}
+	enough := len(shown) >= lineage.QuorumOf(len(next)) || !shrinks && entrants >= needed
+	a.poll.everyone = a.poll.everyone || !enough && a.poll.length(now) >= askGap
+	return enough && (!needsPublic || countPublic(shown) > 0)
+}
+
+// showsItCanVote reports whether a peer has just said so, and keeps asking it.
+func (a *arcState) showsItCanVote(peer wire.Member) bool {
+	w := a.watch(peer)
+	if !w.unanswered.on && !a.polled(w, confirmAfter) {
+		a.ask(w)
+	}
+	return w.canVote && a.polled(w, justNow) && !a.silent(w)
+}
+
+// polled reports whether a peer has answered since the change fell due, and within a time.
+func (a *arcState) polled(w *watch, within time.Duration) bool {
+	return w.heard >= a.poll.since && a.host.Elapsed()-w.heard < within
 }

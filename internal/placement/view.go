@@ -33,6 +33,8 @@ type view struct {
 	// report is unsigned, and next is what would follow if every voter agreed with it.
 	report wire.SeatReport
 	next   wire.Cohort
+	// letGo lists the running voters that would have no seat in it.
+	letGo []wire.Member
 	// goal is who should vote, ready or not, and expecting means that some peer is invited to a place that it lacks.
 	goal      []wire.Member
 	expecting bool
@@ -103,8 +105,10 @@ func (a *arcState) survey() (v view) {
 		v.report = a.report(members, q, a.damping.Grace)
 		v.next = a.follow(v.report)
 	}
-	if !a.viable(members, v.next.Voters) {
-		v.report, v.next, v.expecting = wire.SeatReport{}, a.cohort.Cohort.Cohort, true
+	for _, m := range members {
+		if m.votes && !has(v.next.Voters, m.ID) && !m.absentAfter(0) && !a.lost(m) {
+			v.letGo = append(v.letGo, m.Member)
+		}
 	}
 	v.urgent = standbysHeard && (v.danger || retiring || a.damping.UrgentShare > 0 && unwilling > 0 && lost+unwilling >= tooMany)
 	v.inGrace = v.inGrace && !v.danger || slices.ContainsFunc(q.candidates, a.stillCopying)

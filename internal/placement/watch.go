@@ -32,6 +32,8 @@ type watch struct {
 	stance       wire.Stance
 	public       bool
 	heard, since time.Duration
+	// canVote means that it is ready, or says that it still votes though it declines or is leaving.
+	canVote bool
 	// shed means that it is willing, and says that it once gave the arc up.
 	shed bool
 	plea plea
@@ -197,7 +199,7 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if stance == wire.StanceReady && m.Height+freshBlocks < base.Height && m.Time.Add(freshTime) < base.Time {
 		stance = wire.StanceBehind
 	}
-	if stance != w.stance || a.silent(w) {
+	if stance != w.stance || a.silent(w) || a.poll.on && !a.polled(w, justNow) {
 		a.lookSoon()
 	}
 	if w.plea == pleaSent {
@@ -227,6 +229,7 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 		a.noteRecall()
 	}
 	w.shed = stance == wire.StanceWilling && m.Height == wire.HasShed
+	w.canVote = stance == wire.StanceReady || stance >= wire.StanceDeclined && m.Height == wire.StillVotes
 	w.stance, w.public, w.heard, w.unanswered, w.tries = stance, m.Public, a.host.Elapsed(), spell{}, 0
 }
 

@@ -48,6 +48,7 @@ type Readiness struct {
 	Stance      Stance
 	Public      bool
 	// Height and Time are of a ready peer's newest committed block. A willing peer's Height is 0, or HasShed.
+	// That of one which declines or is leaving is 0, or StillVotes.
 	Height    uint64
 	Time      Time
 	Signature Signature
@@ -55,6 +56,9 @@ type Readiness struct {
 
 // HasShed is the Height of a willing peer that once gave the arc up by withdrawing its offer.
 const HasShed = 1
+
+// StillVotes is the Height of a voter that declines or is leaving, and can vote until it is relieved.
+const StillVotes = 1
 
 // Doubt is what one voter last heard from a peer.
 type Doubt struct {

@@ -2,6 +2,7 @@ package simring_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,6 +67,46 @@ func TestAVoterDoesNotLeaveWhileAWipedOneIsCopying(t *testing.T) {
 			w.Run(7 * time.Second)
 			leaver.Leave()
 			require.True(t, w.Await(3*time.Minute, func() bool { return !leaver.Up() }), "it leaves once the copy has ended")
+			require.NoError(t, w.serves("k", time.Minute))
+		})
+	}
+}
+
+// It is asked before it has found that it has a seat, and a leaver is already waiting.
+func TestAWipedVotersFirstRefusalLetsNobodyLeave(t *testing.T) {
+	t.Parallel()
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(4), Settings: unsplit, DeclaredBytes: 80e6})
+	require.NoError(t, w.app.Put("k", "saved"))
+	wiped, leaver := w.Voters(0)[1], w.Voters(0)[2]
+	wiped.Wipe()
+	w.Run(2 * time.Second)
+	leaver.Leave()
+	w.Run(10 * time.Second)
+	wiped.SetLink(homeLink(10))
+	wiped.Restart()
+	wiped.Node.SetMetered(true)
+	require.True(t, w.Await(5*time.Minute, func() bool { return !leaver.Up() }), "it leaves once the copy has ended")
+	require.NoError(t, w.serves("k", time.Minute))
+}
+
+// With one voter dead, the next cohort would need the standby, whose last answer was that it is ready.
+func TestALeaversSeatDoesNotGoToAStandbyThatHasJustDied(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{10 * time.Second, 14 * time.Second} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			w := newHonestRing(t, simring.Config{Peers: simring.Servers(5), Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}})
+			w.Run(time.Minute)
+			voters := w.Voters(0)
+			standby := w.Peers[slices.IndexFunc(w.Peers, func(p *simring.Peer) bool { return !slices.Contains(voters, p) })]
+			voters[3].Kill()
+			w.Run(after)
+			standby.Kill()
+			voters[2].Leave()
+			w.Run(2 * time.Minute)
+			require.NoError(t, w.app.Put("k", "saved"))
+
+			standby.Restart()
+			require.True(t, w.Await(time.Minute, func() bool { return !voters[2].Up() }), "it leaves once the standby is back")
 			require.NoError(t, w.serves("k", time.Minute))
 		})
 	}
