@@ -14,4 +14,8 @@
 
 **Left.** A client that has only read has no receipt, and knows only a height. One that misses a whole epoch starts afresh. Both are then new clients, as in [K3](bug-K3-old-disks.md).
 
-**What failed.** Nothing else was tried.
+**Open.** A tester of the fix made the backup with every peer stopped. Both histories then open a term at the same height, and look alike.
+`TestAWriterRefusesAnArcThatHasGoneBackToABackupOfStoppedPeers` shows it, and is marked. Two ways were weighed, and neither was built:
+
+- Milestones could hold their blocks' times, since the other history's term begins after the client's block. But an honest arc's time can go back too, so the rule must know of eras, or it shuts sound clients out.
+- A term that follows a restart could be made unlike any other, by a random number that votes and milestones both carry.

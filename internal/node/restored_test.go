@@ -134,6 +134,42 @@ func TestAWriterRefusesAnArcThatHasGoneBackHoweverFarItGoesOn(t *testing.T) {
 	require.NoError(t, newcomer.Put("other", "v"))
 }
 
+// Both histories open a term at the very height of the backup.
+func TestAWriterRefusesAnArcThatHasGoneBackToABackupOfStoppedPeers(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R398") {
+		return
+	}
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 64}})
+	w.Filter(nil)
+	w.put("k", "old")
+	w.Run(3 * time.Second)
+	killAll(w.Peers)
+	var backups []*kv.Memory
+	for _, p := range w.Peers {
+		backups = append(backups, p.Disk().Backup())
+	}
+	restartAll(w.Peers)
+	w.Run(10 * time.Second)
+	for range 10 {
+		w.put("k", "saved")
+	}
+	killAll(w.Peers)
+	for i, p := range w.Peers {
+		p.Disk().Restore(backups[i])
+	}
+	restartAll(w.Peers)
+	w.Run(10 * time.Second)
+	newcomer := w.NewApp("shop")
+	for i := range 90 {
+		require.NoError(t, newcomer.Put("other", "v"))
+		if i%30 == 29 {
+			w.Run(15 * time.Minute)
+		}
+	}
+	neverOld(t, w.app)
+}
+
 // The others were paused, so nobody could tell at first. They return with certificates that conflict.
 func TestHoldersThatMeetAnotherHistoryKeepTheirDataAndStop(t *testing.T) {
 	t.Parallel()
