@@ -21,12 +21,11 @@ These verdicts are model-labelled too, by a reader that wrote none of the change
 | `no_bouncing` does not excuse a peer that withdrew its offer (R341) | **Stricter** | It only adds drops. The earlier check misses the new case |
 | `settles` excuses a peer that shed an arc only until a loss calls it back (R341) | **Stricter** | Both conditions narrow an excuse. The earlier check misses two of the new cases. `wiped_test.go` moved unchanged to `shed_test.go` |
 | `settles` tells apart 4 of 19 kept public voters, where it was 7 (R264) | **As strict** | A voter that is kept while a phone could take its seat fails either way. The unit test's cases follow the new number |
-| `serves` passes over a request behind a lock (R175) | **Weaker, and rightly so** | V21 frees a key only once its transaction's arcs serve. The excuse needs an unanswered transaction on that key, with another arc out. It is a little too wide: see below |
+| `serves` passes over a request behind a lock (R175) | **Weaker, and rightly so** | V21 frees a key only once its transaction's arcs serve. The excuse needs an unanswered transaction on that key, with another arc out. It also covered a transaction that had since been answered, or had had time to finish. ffdf08e ends both, and only narrows it |
 | ringstress's `silent` accepts `revoke`'s error about one half (R84) | **Weaker; since narrowed** | It accepted the error in any ring, and now only if a half is a single arc. There the command no longer has to exit 0. The checkpoint must still reach every peer, and the key be refused |
 
 ## What they still miss
 
-- `serves` takes a key for locked even if the transaction was answered on a resend, or its other arc served between two outages. A key that is wrongly left locked is then excused while that arc is out.
 - `serves` passes an arc that answers one request in five, or that wrongly says `full`. A voter that is away for a moment counts as away for the whole stall.
 - `no_false_blame` does not judge a peer that lies at any time in the run, even if it was barred before its first lie.
 - `exact_balances` cannot see a double transfer that is smaller than the adds of unknown outcome, in a trial with Redis or with leaps of time.
