@@ -1,0 +1,48 @@
+# Testers on real peers
+
+The testers were models that wrote none of the code, and these verdicts are model-labelled. A find had to repeat on unchanged programs, with a control that passed. Each bug's own entry says who found it.
+
+## At 0e599bb
+
+| Part | Run without a find | Finds |
+|---|---|---|
+| The core | 135,111 calls through 1,084 faults; 70,000 transactions against a model of its own | R354, R356, R380 |
+| Clients and connectors | 2,937 Go histories and 850 Redis ones, through 244 rounds of kills and pauses. No cuts, and `mobile` was only read | R312, R313, R332, R334, R352 to R354, R357, R358 |
+| The operator's tools | 52,000 writes and 339 exports through upgrades, rekeys, recoveries and departures | R311, R312, R342, R350, R351 |
+
+Their suspicions gave R370 to R374, R381 and R382.
+
+## Of the fixes
+
+| Fixes | On real peers | Finds |
+|---|---|---|
+| R201, R311 to R313, R175, R222, R223, R352 to R354, R356 | all. R67 and R310 by tests only | R352's fix hid counters; R359 |
+| R350, R351, R32, R300 | all, R300 in part. R84 and R250 were only read | R390 and R391, both from R32's fix; R351 with stale outsiders |
+| R217, R331 to R334 | all. R150 to R152 and R330 were only read | R400, so R331's fix was undone |
+| R203, R204, R233, R320, R321 | all, but not their gains. R323 was only read | R395, from R204's fix; R398; a larger cost for R203 |
+| R174, R252, R264, R340 to R342 | all. R343 was only read | two more cases of R342 |
+| R357 to R359, R370 to R373, and the repairs of R351 and R352 | all | R420, from R371's fix; more cases of R352, R359 and R372 |
+| R355, R380 to R382, R398 | all | R398 with a backup of stopped peers |
+| R390, R391, R400 | all | none |
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| R153's tests; ringstress's `silent` | Looser than needed, and tightened again |
+| `serves` | It now excuses a key that is locked across a cut, which the old one took for a stall. Its first form excused too much, and was tightened |
+| The tests of rent, of a leap and of the naive model | They allow R353's trace, of at most 306 bytes. Justified |
+| R200's tests | They demand less service, since the old demand was R201 |
+| Two tests of R264 | They assert a floor of four public voters, where it was f + 1, as the fix intends |
+| `shop.watch` | It allows 0.5 s at a handoff, and checks the disk. The old form was wrong |
+| K8's two tests; `rivalRecoveries`; `fill`; `TestALiarsDenialHoldsNobodyBackOnceTheOthersHaveAnswered` | They expect the new refusals, and the old ones expected the bugs |
+| `settles`, `no_bouncing`, `TestAnOwnersSlipsLoseNothing` | Stricter |
+
+## Suspicions that nobody has followed
+
+- One `leave` recalled three peers that had shed the arc, where R340 allows one. It was seen once.
+- A learner that is carried through two handoffs within a minute may go on asking the first epoch's voters for the past.
+- R381 may return after clocks go back, since attempts that name an era are never closed.
+- With six writers on a nearly full app, refusals were `unavailable` and never `full`. A silent `AskDebt` does not make a search unsure.
+- A command with `--via` that over f restored homes answer may replace the remembered peers that R370 relies on.
+- Rival recoveries on a ring of several arcs; backups over 12 hours old; `mobile`.
