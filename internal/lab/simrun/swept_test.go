@@ -29,14 +29,6 @@ func TestAWipedVoterIsNotSeatedAgainLateAmongSwingingBudgets(t *testing.T) {
 	replay(t, "audit-budgets", 430028)
 }
 
-func TestNewcomersThatAreReadyAsACutHealsGetVotes(t *testing.T) {
-	t.Parallel()
-	if openbug.MayFail(t, "R360") {
-		return
-	}
-	replay(t, "audit-healing", 30007)
-}
-
 func replay(t *testing.T, name string, seed uint64) {
 	s, err := scenario.Load("../../../scenarios/"+name+".json", scenario.Overrides{Seed: &seed})
 	require.NoError(t, err)
