@@ -49,6 +49,8 @@ type arcState struct {
 	reporting  spell
 	reported   time.Duration
 	lastReport wire.SeatReport
+	// told lists the peers that were sent a report which is not yet withdrawn.
+	told []wire.Key
 
 	coordinator      wire.Key
 	coordinatorSince time.Duration
@@ -157,17 +159,24 @@ func (a *arcState) tell(report wire.SeatReport, worthTelling bool) (overdue bool
 		a.sendReport(report, overdue)
 	case wasOn && !worthTelling:
 		a.sendReport(wire.SeatReport{}, wasOverdue)
+		a.told = nil
 	}
 	return overdue
 }
 
+// sendReport also withdraws a report from former coordinators, which would use it if the role came back.
 func (a *arcState) sendReport(report wire.SeatReport, toAll bool) {
 	a.reported, a.lastReport = a.host.Elapsed(), report
 	report.Cohort, report.Voter, report.Time = a.cohort.ID, a.self, a.ringTime()
 	report.Signature = a.signer.Sign(reportClaim(a.trust, report).Digest)
 	for _, id := range a.cohort.Coordinators() {
-		if toAll || id == a.seat.Coordinator() {
-			a.send(id, &report)
+		told := slices.Contains(a.told, id)
+		if !toAll && id != a.seat.Coordinator() && (!told || a.reporting.on) {
+			continue
+		}
+		a.send(id, &report)
+		if !told {
+			a.told = append(a.told, id)
 		}
 	}
 }
