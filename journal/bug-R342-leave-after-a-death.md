@@ -19,3 +19,5 @@ A refusal counts only if it carries `StillVotes`, in a field that earlier releas
 
 **Limit.** A death after the answer is one that the next cohort must bear. Of 240 simulated runs with 4 to 7 voters, f of them dead, and standbys killed around a `leave` or a withdrawn offer, 2 stopped.
 In both, the standby died under 0.4 s before it was seated.
+
+A tester of that rule found that a voter which declined the arc said that it still voted, though its disk hung. That answer now waits for a sync, as a ready one does (`TestAVoterThatDeclinesWhileItsDiskHangsLetsNobodyLeave`).

@@ -15,3 +15,7 @@ Such a file gets `outcome_unknown` for a real reuse too, until its next rekey.
 **Tests.** `TestAResendWhileARevocationSpreadsIsNotInvalid`, `TestAResendOfALostFilesWriteIsNotCalledInvalid`.
 
 **Cost.** The old file gets `outcome_unknown` also if it really has reused an id for another value. Under rules 4 it still gets `invalid`, as in [R312](bug-R312-old-client-resends-after-a-rekey.md), until the arc hears of its revocation.
+
+**Open.** A third tester found that a merge dropped that note, which is mended, and two cases that it does not cover: the mislaid file resends its replacement's write, or the lost file was two rekeys ahead.
+`TestAMislaidFilesResendOfItsReplacementsWriteIsNotCalledInvalid` is marked. A client cannot tell those from a reused id unless the refusal names the secret, and not only its generation. That is not built.
+Calling every such refusal `outcome_unknown` would take `invalid` from all rekeyed apps.

@@ -67,10 +67,10 @@ func TestCountersAndListsThatALostFileOnlyChangedAreStillExported(test *testing.
 }
 
 // rekey makes a file that seals with its new secret, as it does once the old keys are revoked.
-func (t terminal) rekey(from, name, flags string) {
-	t.run("rekey --app %s.json --out %s.json", from, name)
+func (t terminal) rekey(from, name, acceptFlags string, rekeyFlags ...string) {
+	t.run("rekey --app %s.json --out %s.json %s", from, name, strings.Join(rekeyFlags, " "))
 	t.run("admit %s.request.json --steward steward --replace-key", name)
-	t.run("accept %s.card.json --app %[1]s.json --timeout 30s %s", name, flags)
+	t.run("accept %s.card.json --app %[1]s.json --timeout 30s %s", name, acceptFlags)
 	t.editApp(name+".json", name+".json", func(app *client.App) { app.Predecessors = nil })
 }
 
@@ -91,6 +91,19 @@ func TestAResendOfALostFilesWriteIsNotCalledInvalid(test *testing.T) {
 	t.run("append log paid --request-id once --app lost.json --timeout 30s")
 	t.rekey("app", "new", "--other-file-lost")
 	t.refused("append log paid --request-id once --app new.json --timeout 30s", "outcome_unknown")
+	t.rekey("app", "merged", "", "--also new.json")
+	t.refused("append log paid --request-id once --app merged.json --timeout 30s", "outcome_unknown")
+}
+
+func TestAMislaidFilesResendOfItsReplacementsWriteIsNotCalledInvalid(test *testing.T) {
+	if openbug.Fails(test, "R372") {
+		return
+	}
+	t := govern(test, 4)
+	t.rekey("app", "mislaid", "")
+	t.rekey("app", "new", "--other-file-lost")
+	t.run("append log paid --request-id once --app new.json --timeout 30s")
+	t.refused("append log paid --request-id once --app mislaid.json --timeout 30s", "outcome_unknown")
 }
 
 func TestACounterThatALostFileMadeIsExportedAfterAFurtherRekey(test *testing.T) {

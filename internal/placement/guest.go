@@ -92,20 +92,21 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 			g.noteReady(seats[i].Cohort(), m)
 		}
 	}
-	if answer.Stance >= wire.StanceDeclined && slices.ContainsFunc(seats, func(s Seat) bool {
+	stillVotes := answer.Stance >= wire.StanceDeclined && slices.ContainsFunc(seats, func(s Seat) bool {
 		return s.Cohort().ID == m.Cohort && s.Cohort().Seat(g.self) >= 0 && s.Recovered()
-	}) {
+	})
+	if stillVotes {
 		answer.Height = wire.StillVotes
 	}
 	if g.asGoodAsAbsent(m.Cohort, answer.Stance, seats) {
 		return
 	}
 	answer.Signature = g.signer.Sign(readinessClaim(g.trust, *answer).Digest)
-	if answer.Stance != wire.StanceReady {
+	if answer.Stance != wire.StanceReady && !stillVotes {
 		g.host.Send(from.Addr, answer)
 		return
 	}
-	// The block that it names must outlast a power cut, for the old holders may then let go.
+	// The block that it names must outlast a power cut, for the old holders may then let go. And a peer whose disk hangs cannot vote.
 	g.disk.AfterSync(func() { g.host.Send(from.Addr, answer) })
 }
 

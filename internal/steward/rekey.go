@@ -33,7 +33,7 @@ func Rekey(old *client.App, others ...*client.App) (*client.App, *Request, error
 			return nil, nil, errors.New("the files are not of the same app")
 		}
 		newest := file.Sealing[len(file.Sealing)-1].Generation
-		generation = max(generation, newest)
+		generation, app.LostUpTo = max(generation, newest), max(app.LostUpTo, file.LostUpTo)
 		app.Sealing = appendNew(app.Sealing, file.Sealing...)
 		for _, p := range append(slices.Clip(file.Predecessors), client.Predecessor{Key: file.Grant.Card.Key, Generation: newest}) {
 			i := slices.IndexFunc(file.Sealing, func(s client.SealingSecret) bool { return s.Generation == p.Generation })

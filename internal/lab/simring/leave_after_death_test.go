@@ -111,3 +111,17 @@ func TestALeaversSeatDoesNotGoToAStandbyThatHasJustDied(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoterThatDeclinesWhileItsDiskHangsLetsNobodyLeave(t *testing.T) {
+	t.Parallel()
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(4), Settings: unsplit})
+	hung, leaver := w.Voters(0)[3], w.Voters(0)[2]
+	hung.Node.SetMetered(true)
+	w.Run(time.Minute)
+	hung.Disk().SetSync(time.Hour)
+	require.NoError(t, w.app.Put("k", "before"))
+	w.Run(3 * time.Second)
+	leaver.Leave()
+	w.Run(2 * time.Minute)
+	require.NoError(t, w.app.Put("k", "saved"))
+}
