@@ -22,7 +22,7 @@ In "Check", a plain name is a trial, a round or a check of [ringstress](../rings
 | V3 | A saved write survives any handoff or split, whatever crashes meanwhile | brief | `saved_writes` in `handoffs`, `growth`; `powercuts` | held |
 | V4 | Reads and transactions on one key are linearizable, through pauses and cuts | brief | `linearizable`, `tallies_in_order` in every trial, above all `pauses`; `restores`, `witness` | **broken:** K3, K4, G5, Y1, U1, U7; held in ringstress |
 | V5 | A multi-key transaction commits in full or not at all | brief | `whole_transactions`, `bank_audits` | **broken:** Y2; held in ringstress |
-| V6 | Without a super-majority in reach, nothing is read or written: not by a lone peer, a cut-off side or a former cohort. **Weaker in recovery.md,** which lets old voters serve after `--accept-loss` | brief | `no_minority_answers` in `promises`, `oneway`, `rollbacks`, `recovery` | **broken:** K14; held in ringstress |
+| V6 | Without a super-majority in reach, nothing is read or written: not by a lone peer, a cut-off side or a former cohort. **Weaker in recovery.md,** which lets old voters serve after `--accept-loss` | brief | `no_minority_answers` in `promises`, `oneway`, `rollbacks`, `recovery`; `former`, `formeralone` | **broken:** K14; held in ringstress |
 | V7 | That refusal is a clear, retryable error, given within the timeout | brief | `refusals_on_time` | held |
 | V8 | After churn stops, every key settles on one cohort, its nearest live peers, within 60 s. **Weaker in the README, promises.md and placement.md,** which excuse slow copies, shrinking offers and lying standbys | brief | `settles_in_60s`; `latecopy`; `ringlab sim scenarios/home-refill.json` | **broken:** S7, S9, S10, S11, S13, Q2; held in ringstress |
 | V9 | After churn stops, no item changes owners more than twice. **Weaker in placement.md** while offers shrink | brief | `two_changes`; `ringlab sim scenarios/home-refill.json` | **broken:** S7; held in ringstress |
@@ -69,7 +69,7 @@ In "Check", a plain name is a trial, a round or a check of [ringstress](../rings
 | V35 | Messages may be lost, repeated or reordered; with TCP alone everything works | links.md, threat-model.md | round `packets` | **broken:** P2 (N7), N10, N14 |
 | V36 | A peer that only dials out votes, and an arc needs just one live voter that accepts connections | README, phones.md | trials with `-phones` | **broken:** S5, K13; held in ringstress |
 | V37 | An absent voter is replaced, and one that is back within 30 s keeps its seat | placement.md | `absent_voters_are_replaced`; `TestAPeerThatIsBackWithinHalfAMinuteChangesNoCohort` | **broken:** S4, S12, S13; held in ringstress |
-| V38 | `leave` hands every arc over and then stops the peer, whose disk may then go | running-a-ring.md | `leave_finishes` in `handoffs`, `growth`; `leaveall` | **broken:** Z1, S8, K12, K17 |
+| V38 | `leave` hands every arc over and then stops the peer, whose disk may then go | running-a-ring.md | `leave_finishes` in `handoffs`, `growth`; `leaveall`, `leavedead`, `leavewiped` | **broken:** Z1, S8, K12, K17 |
 | V39 | An arc splits as the ring grows | placement.md | `arcs_split` | held |
 | V40 | No epoch has two cohorts | architecture.md | `one_cohort_an_epoch` | held |
 | V41 | No honest peer crashes, is barred, or computes other results than its cohort | promises.md | `no_crashes`, `no_false_blame`, `no_alarms_logged` | **broken:** L6, L7, H1, S9, S16, T5; held in ringstress |
@@ -119,7 +119,7 @@ In "Check", a plain name is a trial, a round or a check of [ringstress](../rings
 
 | # | Promise | Source | Check | At d6ef6ac |
 |---|---|---|---|---|
-| V68 | `recover` keeps every saved write if over f voters survive, and the arc serves again | recovery.md | `recovery` | **broken:** K6, K13, K18, H2, W3; held in ringstress |
+| V68 | `recover` keeps every saved write if over f voters survive, and the arc serves again | recovery.md | `recovery`, `tworecoveries` | **broken:** K6, K13, K18, H2, W3; held in ringstress |
 | V69 | A refused `recover` halts nobody, and an interrupted one can be finished | recovery.md | `halted`, `recovery` | **broken:** K6; held in ringstress |
 | V70 | Old voters that return after a recovery halt, and copy the new state | recovery.md | `recovery` | **broken:** K14, H3; held in ringstress |
 | V71 | A checkpoint reaches every peer, retires older cohorts, and strands no old app file | running-a-ring.md | `checkpoints_spread` in `stewards`; `oldcheckpoint` | **broken:** K1, K2, K15; held in ringstress |
@@ -174,69 +174,80 @@ The brief, the README and the changelog at d6ef6ac were read again in full, and 
 | V101 | A peer's copies keep to `--upload-limit`, and its store's buffers and cache to `--memory` | running-a-ring.md | `TestUploadsKeepToTheirLimitAndYield`; `slowcopies` | **broken:** H1 |
 | V102 | Every later release opens what an earlier one stored | formats.md | `TestFormatVersion1StillOpens`, `TestFormatVersion2StillOpens`; `upgrade`, `rolling`, `atonce` | held for the first release |
 
-## Results at b38b735
+## Results at 7534f7d
 
-`ringstress/all` ran whole on that one commit, seven trials at a time on 22 cores: 44 passed and 4 failed, with 563,298 recorded calls and 2,954 faults.
-**No run showed a lost write or a wrong answer,** but for K3's own script. The checker caught every fault that was planted in its records. Later commits have had only the runs that name them.
+Of the 53 trials of `ringstress/all`, 50 ran to their end on that commit: 41 passed and 9 failed, with 563,766 recorded calls and 2,856 faults.
+**Only `formeralone` lost a write or gave a wrong answer, which is K3.** The checker caught every fault that was planted in its records. Later commits have not had this check.
+
+Each trial had three cores of its own, and `default` and `rolling` seven. The light trials, the scripts, `slowcopies`, `backup` and `bursts` shared three cores with three busy simulations.
+
+**Not run:** `moves` and `unattended`; `doubles`, which was stopped before its verdict; `biglist`, `ceiling`, `bulk` and `soak`; the burst of large puts and the 1,300 clients;
+`home-storm` and the other large scenarios; the searching liar; trials under the race detector.
 
 ### What failed
 
 | Run | What broke | Trace |
 |---|---|---|
+| `formeralone` | 7 confirmed puts were lost, and 4 reads missed a saved key | [K3](bug-K3-old-disks.md). The restored voters knew only each other, and served for 1.5 s |
 | `latecopy` | `settles_in_60s` | [R170](bug-R170-slow-newcomer-has-no-vote.md) |
-| `overwrite` | no read was answered for 10 s | [P3](bug-P3-nearly-full-stalls.md), on busy cores. Not run again. It passed near 2228a16, as did `fulldisk` and `outgrow` |
-| `oneway` | with no TCP, 9 of 41 contended transactions were answered, and a quarter are wanted | Probably starved cores: waits had doubled before that fault. It passed on four cores of its own |
-| `pauses` | one voter lagged for over 6 s, 79 s into the quiet | Probably the same: the cohorts were right. It passed on four cores of its own |
-| `hotkeys`, with lists and a bank | most reads and many writes timed out | It ran beside `all`, and its peers got 1.3 of the 2 cores that they use. It passed on cores of its own |
-| `overload` | with one app, 505 writes failed 25 to 35 s after the overload. With 100, goodput was 44%, writes failed for all 35 s, and 175 of 527,890 keys were not read back | **Not settled, and no test is marked for it.** See below |
-| `phones`, at 100 peers | one seat of 40 arcs and lulls was filled after 136 s | [R25](bug-R25-no-standby-left.md): the arc had no standby. At 2228a16, 31 failed, which was [R171](bug-R171-public-seat-nobody-can-take.md) |
-| the sweep: 798 runs of the `audit` scenarios, on seeds from 430,001 | `serves` twice, and `settles` once | [R174](bug-R174-wiped-voter-seated-late.md), [R175](bug-R175-one-app-unserved-in-a-cut.md), [R176](bug-R176-new-client-far-behind.md) |
-| K3's script | it could not read `status --json` | [R173](bug-R173-null-warnings.md), since fixed. A copy that bears that passed. With 5 of 7 homes restored and the rest paused, a read gave the old value, as K3 says |
-| N9's script with dead addresses | a new app's file finds nobody once every peer that its steward knows has moved | As before: the script lacks the `invite --via` that the fix added |
-
-`overload` passed at 5925071 with one app and with 100, with goodput of 54% and 79%. That does not show a fix. The machine was busier, so the capacity that it measured, and the load that it offered, were about half.
-In the runs that failed, the peers still used all of their two cores at half of that capacity, and their stores had grown fivefold. Capacity may have fallen meanwhile. A control with no overload passed, but at the lower rate.
+| `oneway` | 5 of 127 cases of `serves_within_the_bound` | Lack of CPU. On the same seed, 0e599bb fails 7 on three cores, and 7534f7d passes on six, of which it uses 3.4 |
+| `fronts`, `growth`, `powercuts` | 11 to 18% of the contended transactions were answered in a quiet, and a quarter are wanted | Probably the same: their cores were over 90% busy. **No control was run,** and all three passed at b38b735 |
+| `backup`, `bursts` | too few such transactions, and in `bursts` too few of one arc's writes. In `backup`, 3 refusals of 1 MiB requests were late | Probably their shared cores. **No control was run** |
+| `pauses` | one voter was not current for 6 s, 70 s into the quiet, as at b38b735 | **Not explained, and no test is marked for it.** A run of its last round that logged every sample did not repeat it. There the cores were 91% busy, and no voter was over 2 blocks behind |
+| the sweep: 304 runs of the `audit` scenarios, on seeds from 30,001 and 30,101 | `settles` once, in `audit-healing` with seed 30007 | R430 |
+| N9's script with dead addresses | a new app's file finds nobody once every peer that its steward knows has moved | N9's stated cost. A copy that adds `invite --via` passed |
 
 ### What else passed
 
-- On real processes: `biglist`, `ceiling`, `bulk`, the burst of large puts, 1,300 clients, and the cases that first showed G6, H1, N7, N9 (a gateway follows moves), and X2 to X6. `rolling` also passed at 5925071.
-  In the burst, some calls ended 3 s after their timeout, with 900 puts of 1 MB at once on two cores. That was not traced.
-- `home-storm` at 320 simulated peers, on a new seed. Every request in the storm was answered, and the slowest 1% of writes took 404 ms.
-- `lanternfield` at 100 peers, over its whole timeline, with a checkpoint 90 days old; at 2228a16 also with one of 30 days. It kept every promise, but in its last window only 76% of new clients' writes were answered in time, against 92% at 2228a16.
-
-Not run: `soak`; the searching liar on new seeds; trials under the race detector. `large/storm-peak` at 40,000 peers was stopped in its warm-up, after 8 minutes on 3 cores and 36 GB.
+- `overload`, with one app and with 100. Goodput was 64% of 2,644 writes a second, and 79% of 2,048. Every key was read back.
+- `hotkeys`, with lists and a bank, and the cases that first showed K3, G6, H1, N7, N9 (a gateway follows moves), and X2 to X6.
+- `tworecoveries`, `former`, `leavedead` and `leavewiped`, each of which fails at 0e599bb.
 
 ### Each promise
 
-"Held" means that no run above broke it, but for the three that passed on cores of their own. V11 held in the simulator. An open bug breaks a promise even if no run reaches it; the ids are the README's at 500c3ca, and those above.
-"Held (tests)" is weak evidence. Those tests passed at 20ae3ff, in a run of CI that had two unrelated failures and did not reach the race detector. They were not run at b38b735.
+"Held" means that no run above broke it. "Tests only" rests on the project's other tests, which this check did not run. A bug that was in 7534f7d breaks a promise even if no run reached it,
+and even if it was found or fixed later. The README lists those that are still open.
 
 | Promises | Result |
 |---|---|
-| V1, V3, V5, V9, V10, V11, V12, V15, V16, V17, V18, V21, V22, V24, V25, V26, V28, V31, V33, V34, V35, V36, V38, V39, V40, V41, V44, V47, V48, V52, V54, V55, V56, V60, V61, V62, V68, V69, V74, V75, V76, V84, V88, V89, V90, V92, V99, V101, V102 | held |
-| V20, V29, V30, V43, V45, V46, V57, V58, V59, V65, V66, V67, V73, V77, V79, V81, V82, V83, V85, V87, V93, V94, V95, V96, V97, V98, V100 | held (tests) |
-| V2, V4, V53 | **broken:** K3 and R32, if a super-majority of homes go back in time |
-| V7 | **broken:** R175 in the sweep: the error names the wrong arc |
-| V6, V70 | **broken:** R40, after `recover --accept-loss` |
-| V8 | **broken:** R170 in `latecopy`; R25 in `phones`; R174 in the sweep; R264 |
-| V13 | **broken:** R264, R252 |
-| V19 | **broken:** R67 |
+| V1, V3, V5, V9, V10, V12, V15, V16, V17, V18, V22, V24, V25, V26, V31, V33, V36, V39, V41, V48, V52, V54, V55, V56, V60, V62, V69, V72, V74, V75, V84, V88, V89, V90, V92, V99, V101, V102 | held |
+| V34, V35 | held on six cores; `oneway` failed on three |
+| V29, V30, V43, V45, V46, V57, V58, V59, V67, V73, V77, V79, V81, V82, V83, V85, V86, V87, V93, V94, V95, V96, V97, V98, V100 | tests only |
+| V2, V53 | **broken:** K3, in `formeralone`; R32, R390, R391. V2 also by R370, R371 and R420 |
+| V4 | **broken:** K3, in `formeralone`; R32, R398 |
+| V6 | **broken:** K3, in `formeralone`; R40 |
+| V7 | **broken:** late refusals in `backup`, on shared cores |
+| V8 | **broken:** R170 in `latecopy`; R430 in the sweep; `pauses`; R25, R264 |
+| V13 | **broken:** R252, R264 |
+| V19 | **broken:** R67, R312, R372, R382 |
+| V20 | **broken:** R355 |
+| V21 | **broken:** R380 |
 | V23 | **broken:** R120 |
-| V27 | **broken:** K3, R32, R201 |
-| V32 | **broken:** R176 in the sweep; R233 |
-| V37 | **broken:** R25 in `phones`; R252 |
-| V42 | **broken:** `overload`; R203, R204 |
-| V49 | **broken:** R212 and R217 make an app's quota wrong |
-| V50, V71, V72, V80, V86 | **broken:** past the bound on liars: R84, R100, R150 to R153 |
-| V51 | **broken:** P3, in `overwrite` |
-| V63 | **broken:** R220, R223 |
-| V64 | **broken:** R121, since fixed; R223 |
+| V27 | **broken:** K3, in `formeralone`; R32, R359 |
+| V28, V76 | **broken:** R312, R372 |
+| V32 | **broken:** `fronts`, `growth`, `powercuts` and `backup`, on saturated cores; R176, R233, R342, R400 |
+| V37 | **broken:** R25, R252 |
+| V38 | **broken:** what was left of R342 |
+| V40 | **broken:** R371 |
+| V42 | **broken:** `bursts`, on shared cores; R233, R322 |
+| V47 | **broken:** R395 |
+| V49 | **broken:** R212, R381 |
+| V50, V80 | **broken:** R153, R212 |
+| V51 | **broken:** P3, though `overwrite` passed |
+| V61, V66 | **broken:** R352 |
+| V63 | **broken:** R220, R352 |
+| V64, V65 | **broken:** R359, R373 |
+| V68 | **broken:** R85, R370, R371, R374, R420 |
+| V70 | **broken:** R40 |
+| V71 | **broken:** R100, R420 |
 | V78 | **broken:** R147 |
-| V14, V91 | not checked |
+| V11, V14, V44, V91 | not checked |
 
-Of the 102: 49 held, 27 held (tests), 24 broken, 2 not checked.
+Of the 102: 40 held, 25 tests only, 33 broken, 4 not checked.
 
 ### Earlier checks
+
+At b38b735, `ringstress/all` passed 44 trials and failed 4, with 563,298 calls and no lost write or wrong answer. That check found R170 and R173 to R176. It also ran `biglist`, `ceiling`, `bulk`, `home-storm` and `lanternfield`. This file at 7534f7d has its results.
 
 Between 37dfcf2 and 0dd8e71, 52 recorded trials had 956,293 calls, with no lost write or wrong answer. They found R91, R92 and R93. This file at 2228a16 lists each run.
 Three faults of the harness were mended then or since: its network was starved of CPU, two planted faults could be legal outcomes, and a sample in a handoff of standbys passed for a voter that lagged.
