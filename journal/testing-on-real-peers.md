@@ -24,6 +24,8 @@ Their suspicions gave R370 to R374, R381 and R382.
 | R357 to R359, R370 to R373, and the repairs of R351 and R352 | all | R420, from R371's fix; more cases of R352, R359 and R372 |
 | R355, R380 to R382, R398 | all | R398 with a backup of stopped peers |
 | R390, R391, R400 | all | none |
+| R420, and the repairs of R359 and R372 | all | three more cases of R372 |
+| R395, and the repair of R342 | both, also through rolling upgrades | R342 with a hung disk |
 
 ## Changed tests
 
@@ -36,7 +38,7 @@ Their suspicions gave R370 to R374, R381 and R382.
 | Two tests of R264 | They assert a floor of four public voters, where it was f + 1, as the fix intends |
 | `shop.watch` | It allows 0.5 s at a handoff, and checks the disk. The old form was wrong |
 | K8's two tests; `rivalRecoveries`; `fill`; `TestALiarsDenialHoldsNobodyBackOnceTheOthersHaveAnswered` | They expect the new refusals, and the old ones expected the bugs |
-| `settles`, `no_bouncing`, `TestAnOwnersSlipsLoseNothing` | Stricter |
+| `settles`, `no_bouncing`, `TestAnOwnersSlipsLoseNothing`, `TestTheRecoveryThatServesIsAnchoredAgainAfterItsRivalWon` | Stricter |
 
 ## Suspicions that nobody has followed
 
@@ -45,4 +47,5 @@ Their suspicions gave R370 to R374, R381 and R382.
 - R381 may return after clocks go back, since attempts that name an era are never closed.
 - With six writers on a nearly full app, refusals were `unavailable` and never `full`. A silent `AskDebt` does not make a search unsure.
 - A command with `--via` that over f restored homes answer may replace the remembered peers that R370 relies on.
-- Rival recoveries on a ring of several arcs; backups over 12 hours old; `mobile`.
+- At 20 Mbit/s down, under 12 Mbit/s of writes, a standby falls hundreds of blocks behind, in the second release too. Once a `leave` then shrank the cohort.
+- A losing recovery that splits during its cut; backups over 12 hours old; `mobile`.
