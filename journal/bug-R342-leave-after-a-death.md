@@ -21,3 +21,6 @@ A refusal counts only if it carries `StillVotes`, in a field that earlier releas
 In both, the standby died under 0.4 s before it was seated.
 
 A tester of that rule found that a voter which declined the arc said that it still voted, though its disk hung. That answer now waits for a sync, as a ready one does (`TestAVoterThatDeclinesWhileItsDiskHangsLetsNobodyLeave`).
+
+**Open.** A tester of that found that in an idle arc the wait touches no disk, since nothing is unsynced. So a voter whose disk has hung unnoticed still answers, and `leave` can stop the arc until the disk is back.
+`TestNobodyLeavesAnIdleArcToAVoterWhoseDiskHangs` is marked, and failed in 2 runs of 3. A small write before the wait should close it; that is not tried.

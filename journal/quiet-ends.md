@@ -20,7 +20,10 @@ and the first took over six minutes where its link needed 67 s. The seat was fil
 
 The runs span several commits of one morning. `large/*` was not run.
 
-**`home-refill` as shipped has no verdict.** Seeds 9101 to 9103 ran on 2228a16 with an early, uncommitted form of 3ec2798, and so without R171. After 72 minutes they had reached 400, 410 and 390 s of 600.
+**`home-refill` as shipped,** with 320 peers and seed 7102 on 0e599bb, took about 140 minutes on one shared core. It broke `settles` in 1 arc of 32, which changed a voter for safety 61.8 s after churn, as in [R25](bug-R25-no-standby-left.md).
+Every other promise that it tested held, with no bounce and at most two changes. The write p99 was 400 ms when calm, 544 in the storm and 527 while copies ran.
+
+An earlier try gave no verdict. Seeds 9101 to 9103 ran on 2228a16 with an early, uncommitted form of 3ec2798, and so without R171. After 72 minutes they had reached 400, 410 and 390 s of 600.
 Their processes then ended with no result and no error of their own. Each had 22 GB of memory. What ended them is not known.
 
 At 64 peers, seed 9101, as otherwise shipped and with the fixes of 5925071, it broke no promise: 8 arcs settled, and none of 238 copies bounced.

@@ -26,6 +26,7 @@ Their suspicions gave R370 to R374, R381 and R382.
 | R390, R391, R400 | all | none |
 | R420, and the repairs of R359 and R372 | all | three more cases of R372 |
 | R395, and the repair of R342 | both, also through rolling upgrades | R342 with a hung disk |
+| The repair of that | yes | R342 with a disk that hangs in an idle arc |
 
 ## Changed tests
 
