@@ -20,8 +20,16 @@ and the first took over six minutes where its link needed 67 s. The seat was fil
 
 The runs span several commits of one morning. `large/*` was not run.
 
-**`home-refill` as shipped,** with 320 peers and seed 7102 on 0e599bb, took about 140 minutes on one shared core. It broke `settles` in 1 arc of 32, which changed a voter for safety 61.8 s after churn, as in [R25](bug-R25-no-standby-left.md).
-Every other promise that it tested held, with no bounce and at most two changes. The write p99 was 400 ms when calm, 544 in the storm and 527 while copies ran.
+**`home-refill` as shipped,** with 320 peers on 0e599bb, broke `settles` on all three new seeds, and `cohort_changes` on one. Each run took 144 to 165 minutes on one shared core. Churn stopped at 216 s.
+
+| Seed | Late arcs | The last dead voter was replaced, s after churn | Changes after churn |
+|---|---|---|---|
+| 7101 | `01010*`, `01100*`, `01011*` | 193.8, 202.8, 204.8 | 3 in `01010*` and `01011*` |
+| 7102 | `00100*` | 61.8 | at most 2 |
+| 7103 | `10001*` | 136.8 | at most 2 |
+
+The records show that each of those seats went to a peer within 12 s of the end of its copy, as in [R25](bug-R25-no-standby-left.md). Every other promise that the runs tested held, and nothing bounced.
+[Waits](../docs/waits.md#simulated) has their write p99s. This page and that one at first gave only 7102, the best of the three. None has been run again on later code.
 
 An earlier try gave no verdict. Seeds 9101 to 9103 ran on 2228a16 with an early, uncommitted form of 3ec2798, and so without R171. After 72 minutes they had reached 400, 410 and 390 s of 600.
 Their processes then ended with no result and no error of their own. Each had 22 GB of memory. What ended them is not known.
