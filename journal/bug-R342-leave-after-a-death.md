@@ -22,5 +22,9 @@ In both, the standby died under 0.4 s before it was seated.
 
 A tester of that rule found that a voter which declined the arc said that it still voted, though its disk hung. That answer now waits for a sync, as a ready one does (`TestAVoterThatDeclinesWhileItsDiskHangsLetsNobodyLeave`).
 
-**Open.** A tester of that found that in an idle arc the wait touches no disk, since nothing is unsynced. So a voter whose disk has hung unnoticed still answers, and `leave` can stop the arc until the disk is back.
-`TestNobodyLeavesAnIdleArcToAVoterWhoseDiskHangs` is marked, and failed in 2 runs of 3. A small write before the wait should close it; that is not tried.
+A tester of that found that in an idle arc the wait touched no disk, since nothing was unsynced. The simulated disk always takes its time, so no simulation showed it.
+The store now syncs before it answers unless it has within a second, which costs an idle holder a sync for each round of questions.
+`TestAnIdleStoreDoesNotVouchForADiskThatHangs` and `TestNobodyLeavesAnIdleArcToAVoterWhoseDiskHangs` show it. With the tester's script, the arc served throughout, and `leave` ended once the disk was back.
+The wait also caused [R490](bug-R490-hung-peer-cannot-leave.md).
+
+The limit above is not listed as a known issue: with f voters dead, the standby's death is one more than a cohort can bear, whether it comes just before its seat or just after.

@@ -72,7 +72,7 @@ type Disk interface {
 	// Write clears the ranges and then makes the changes, all or nothing. It may keep the values.
 	Write(changes []Change, cleared ...Range)
 	// AfterSync calls done, as a later event, once every earlier write is durable. Calls are
-	// answered in order, and one sync serves all that wait.
+	// answered in order, and one sync serves all that wait. A disk that hangs answers none, even with nothing to sync.
 	AfterSync(done func())
 	Snapshot() Snapshot
 	// Purge takes what has been deleted or overwritten out of the store's files, unless an open

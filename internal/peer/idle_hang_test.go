@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
@@ -19,9 +18,6 @@ import (
 // The three that would be left need all three to sign. The one with the hung disk has had nothing to sync since.
 func TestNobodyLeavesAnIdleArcToAVoterWhoseDiskHangs(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "R342") {
-		return
-	}
 	var hanging atomic.Bool
 	released := make(chan struct{})
 	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0)), Tune: func(i int, options *peer.Options) {

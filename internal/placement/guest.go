@@ -33,6 +33,8 @@ type guest struct {
 	// resumed means that the visits from before a restart are known.
 	resumed    bool
 	nextExcuse time.Duration
+	// unsynced times the answers' wait for the disk.
+	unsynced spell
 }
 
 // visit is an arc that this peer has been invited to, and holds no place in yet.
@@ -92,7 +94,9 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 			g.noteReady(seats[i].Cohort(), m)
 		}
 	}
-	stillVotes := answer.Stance >= wire.StanceDeclined && slices.ContainsFunc(seats, func(s Seat) bool {
+	// Its leave must be heard even if its disk hangs.
+	leavesUnsynced := answer.Stance == wire.StanceLeaving && g.unsynced.length(g.host.Elapsed()) >= justNow
+	stillVotes := answer.Stance >= wire.StanceDeclined && !leavesUnsynced && slices.ContainsFunc(seats, func(s Seat) bool {
 		return s.Cohort().ID == m.Cohort && s.Cohort().Seat(g.self) >= 0 && s.Recovered()
 	})
 	if stillVotes {
@@ -107,7 +111,11 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 		return
 	}
 	// The block that it names must outlast a power cut, for the old holders may then let go. And a peer whose disk hangs cannot vote.
-	g.disk.AfterSync(func() { g.host.Send(from.Addr, answer) })
+	g.unsynced.note(true, g.host.Elapsed(), 0)
+	g.disk.AfterSync(func() {
+		g.unsynced = spell{}
+		g.host.Send(from.Addr, answer)
+	})
 }
 
 // asGoodAsAbsent reports whether this peer is a voter that has no copy, or one that cannot vote yet and whose answer would not say so.

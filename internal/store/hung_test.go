@@ -33,3 +33,27 @@ func TestASyncThatHangsIsReportedUntilItEnds(t *testing.T) {
 	<-synced
 	require.NoError(t, s.Hung())
 }
+
+func TestAnIdleStoreDoesNotVouchForADiskThatHangs(t *testing.T) {
+	var hanging atomic.Bool
+	released, synced := make(chan struct{}), make(chan struct{}, 2)
+	s, err := openOn(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if hanging.Load() && op.Kind == errorfs.OpFileSyncData {
+			<-released
+		}
+		return nil
+	})))
+	require.NoError(t, err)
+	defer s.Close()
+	s.Write([]kv.Change{{Key: []byte("dk"), Value: []byte("v")}})
+	s.AfterSync(func() { synced <- struct{}{} })
+	<-synced
+	hanging.Store(true)
+	time.Sleep(time.Second)
+	s.AfterSync(func() { synced <- struct{}{} })
+	time.Sleep(300 * time.Millisecond)
+	early := len(synced)
+	close(released)
+	<-synced
+	require.Zero(t, early, "it answered without touching the disk")
+}

@@ -7,8 +7,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// hungAfter is far longer than any cohort waits for a vote.
-const hungAfter = 10 * time.Second
+const (
+	// hungAfter is far longer than any cohort waits for a vote.
+	hungAfter = 10 * time.Second
+	// syncVouches is how long a finished sync shows that the disk works. Later, even an idle store syncs before it answers.
+	syncVouches = time.Second
+)
 
 // Hung gives an error while a sync is overdue. Any goroutine may call it.
 func (s *Store) Hung() error {
@@ -33,15 +37,16 @@ func (s *Store) AfterSync(done func()) {
 
 func (s *Store) syncAll() {
 	var synced uint64
+	var syncedAt time.Time
 	for range s.wake {
 		s.mu.Lock()
 		waiting, written := s.waiting, s.written
 		s.waiting, s.syncBegan = nil, time.Now()
 		s.mu.Unlock()
-		if waiting != nil && written > synced {
+		if waiting != nil && (written > synced || time.Since(syncedAt) >= syncVouches) {
 			s.commit(func() error { return s.db.LogData(nil, pebble.Sync) })
 			s.check(s.mark.set(written))
-			synced = written
+			synced, syncedAt = written, time.Now()
 		}
 		s.mu.Lock()
 		s.syncBegan = time.Time{}

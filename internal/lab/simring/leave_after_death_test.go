@@ -125,3 +125,15 @@ func TestAVoterThatDeclinesWhileItsDiskHangsLetsNobodyLeave(t *testing.T) {
 	w.Run(2 * time.Minute)
 	require.NoError(t, w.app.Put("k", "saved"))
 }
+
+func TestAPeerWhoseOwnDiskHangsCanLeave(t *testing.T) {
+	t.Parallel()
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(4), Settings: unsplit})
+	leaver, stays := w.Voters(0)[3], w.Voters(0)[0]
+	leaver.Disk().SetSync(time.Hour)
+	require.NoError(t, w.app.Put("k", "before"))
+	w.Run(3 * time.Second)
+	leaver.Leave()
+	require.True(t, w.Await(20*time.Second, func() bool { return len(stays.Node.Status().Arcs[0].Voters) == 3 }), "it is still seated")
+	require.NoError(t, w.app.Put("k", "saved"))
+}
