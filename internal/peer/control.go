@@ -39,16 +39,11 @@ func (p *Peer) serveControl() error {
 			http.Error(w, "the token in the peer's "+controlFile+" is needed", http.StatusUnauthorized)
 			return
 		}
-		var o order
-		err := json.NewDecoder(io.LimitReader(r.Body, 1<<10)).Decode(&o)
-		if err == nil {
-			err = p.obey(o)
+		var handler http.Handler = http.HandlerFunc(p.takeOrder)
+		if err := p.disk.Hung(); err != nil { // the loop may be waiting for it
+			handler = http.TimeoutHandler(handler, controlTimeout/2, err.Error())
 		}
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
-		}
-		_ = json.NewEncoder(w).Encode(p.Status()) // fails only if the asker has gone
+		handler.ServeHTTP(w, r)
 	}))
 	if err != nil {
 		return err
@@ -60,6 +55,19 @@ func (p *Peer) serveControl() error {
 	return p.disk.WithRoom(func() error {
 		return jsonfile.Write(p.home.path(controlFile), control{Addr: addr, Token: token}, jsonfile.Secret)
 	})
+}
+
+func (p *Peer) takeOrder(w http.ResponseWriter, r *http.Request) {
+	var o order
+	err := json.NewDecoder(io.LimitReader(r.Body, 1<<10)).Decode(&o)
+	if err == nil {
+		err = p.obey(o)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	_ = json.NewEncoder(w).Encode(p.Status()) // fails only if the asker has gone
 }
 
 func (p *Peer) obey(o order) error {

@@ -1,0 +1,13 @@
+# R491: `status` did not name a hung disk once the peer had stopped on it
+
+**Found by** a tester of R342's repair, who saw a peer stop answering `status`. The author of this fix traced it.
+
+**Showed.** A voter's syncs hung under a trickle of puts. After 40 s `status` waited for 10 s, and said only that the peer did not answer.
+
+**Cause.** The store needs a new log now and then, and closing the old one waits for its sync. The peer's loop then waits too, and `status` asks the loop.
+
+**Fix.** While a sync is overdue, an order that the loop has not answered in 5 s fails with the store's warning. It gives no empty status, which `leave` would take for the end of its handover.
+
+**Test.** `TestStatusNamesAHungDiskThoughTheLoopWaitsForIt`.
+
+**Cost.** None. A peer that has stopped on its disk cannot leave either; its cohorts replace it as an absent voter.
