@@ -8,4 +8,4 @@
 
 **Test.** `TestEachLostVoterRecallsOnePeerThatShedTheArc`.
 
-**Cost.** None.
+**Cost.** None. A `leave` could still recall all of them, until [R471](bug-R471-a-leave-recalls-all.md).

@@ -43,7 +43,6 @@ Their suspicions gave R370 to R374, R381 and R382.
 
 ## Suspicions that nobody has followed
 
-- One `leave` recalled three peers that had shed the arc, where R340 allows one. It was seen once.
 - A learner that is carried through two handoffs within a minute may go on asking the first epoch's voters for the past.
 - R381 may return after clocks go back, since attempts that name an era are never closed.
 - With six writers on a nearly full app, refusals were `unavailable` and never `full`. A silent `AskDebt` does not make a search unsure.

@@ -237,6 +237,9 @@ func (a *arcState) stuck(peer wire.Member) bool {
 	return w != nil && (w.lapses > 1 || a.cohort.Rules >= carefulRules && w.named.length(a.host.Elapsed()) >= stuckAfter)
 }
 
+// hedges reports whether a seat has had no ready taker for longer than the standbys need to answer.
+func (a *arcState) hedges() bool { return a.unfilled.length(a.host.Elapsed()) > hedgeAfter }
+
 // want picks the peers that are due a vote, and the other strangers that are worth a copy: enough to fill the
 // seats and keep the floor without those that are stuck, and those that have come back with a copy while there
 // is a place for it. Anyone can say that it has a copy, so that gets no peer past a nearer one.
@@ -253,7 +256,7 @@ func (a *arcState) want(q *queue, h holders, strangers []wire.Member) {
 	}
 	held := len(slices.DeleteFunc(reliable, func(m wire.Member) bool { return !a.cohort.Has(m.ID) && !has(seated, m.ID) }))
 	floor := Floor(settings) - h.awaited
-	if a.unfilled.length(a.host.Elapsed()) > hedgeAfter {
+	if a.hedges() {
 		floor = int(settings.Voters) + a.cohort.Faults() // those that are on their way may be liars
 	}
 	leftOut := false

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // Three near peers have shed the arc, and have room for it again. It has more holders than its floor.
@@ -58,6 +61,51 @@ func TestEachLostVoterRecallsOnePeerThatShedTheArc(t *testing.T) {
 			for _, p := range copied {
 				require.True(t, r.arcs[0].Has(p.ID))
 			}
+		})
+	}
+}
+
+// A voter of four retires, and its standby's answers are lost for a while. Three nearer peers have shed the arc.
+func TestARetirementRecallsMorePeersOnlyIfItsSeatStaysWithoutATaker(t *testing.T) {
+	for name, test := range map[string]struct {
+		unheardFor, copyTakes time.Duration
+		recalled              int
+	}{
+		"the standby answers late":      {3 * time.Second, time.Minute, 1},
+		"no standby, and a quick copy":  {time.Hour, 0, 1},
+		"no standby, and a longer copy": {time.Hour, time.Minute, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRingWith(t, wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 16}, 1, 11, 0)
+			r.estimate = 16
+			shedders := []*testPeer{r.voter(r.arcs[0], 0), r.voter(r.arcs[0], 1), r.voter(r.arcs[0], 2)}
+			for _, capacity := range []uint64{1 << 20, 1 << 30} {
+				for _, p := range shedders {
+					p.SetCapacity(capacity)
+				}
+				r.Run(7 * time.Minute)
+			}
+			a, until := r.arcs[0], r.Elapsed()+test.unheardFor
+			require.False(t, slices.ContainsFunc(shedders, func(p *testPeer) bool { return a.Has(p.ID) || p.Reach() < 1 }), "set-up")
+			a.bytes = copyRate * uint64(test.copyTakes.Seconds())
+			r.Filter(func(from, _ *sim.Host, m wire.Message) bool {
+				_, answers := m.(*wire.Readiness)
+				return !answers || !has(a.Standbys, from.ID()) || r.Elapsed() >= until
+			})
+
+			r.voter(a, 2).Leave()
+			r.notify(a.Voters)
+			back := map[*testPeer]bool{}
+			r.RunUntil(15*time.Second, func() bool {
+				for _, p := range shedders {
+					if len(p.copies) > 0 {
+						back[p] = true
+					}
+				}
+				return false
+			})
+			require.Equal(t, test.recalled, len(back))
 		})
 	}
 }

@@ -40,6 +40,11 @@ type testRing struct {
 }
 
 func newRing(t testing.TB, seed uint64, founders int, depth uint8, tune ...func(*Damping)) *testRing {
+	return newRingWith(t, standard, seed, founders, depth, tune...)
+}
+
+// newRingWith takes other settings, though unsettled and picks still go by the standard ones.
+func newRingWith(t testing.TB, settings wire.Settings, seed uint64, founders int, depth uint8, tune ...func(*Damping)) *testRing {
 	r := &testRing{World: sim.New(sim.Config{Seed: seed}), t: t, byID: map[wire.Key]*testPeer{}, damping: DefaultDamping()}
 	for _, change := range tune {
 		change(&r.damping)
@@ -48,7 +53,7 @@ func newRing(t testing.TB, seed uint64, founders int, depth uint8, tune ...func(
 	council := wire.Council{Threshold: 1, Stewards: []wire.Steward{{Root: r.steward.Key(), Admission: r.steward.Key()}}}
 	var err error
 	r.trust, err = identity.NewTrust(sim.Scheme, r.signed(wire.Charter{
-		Ring: identity.RingID(&council), Council: council, Settings: standard, Anchors: []wire.Anchor{{}},
+		Ring: identity.RingID(&council), Council: council, Settings: settings, Anchors: []wire.Anchor{{}},
 	}))
 	require.NoError(t, err)
 	var list []wire.Founder
@@ -57,7 +62,7 @@ func newRing(t testing.TB, seed uint64, founders int, depth uint8, tune ...func(
 		list = append(list, wire.Founder{Card: c.Card, Addr: c.Addr})
 	}
 	slices.SortFunc(list, byPosition)
-	cohorts, err := Found(standard, list, depth, 0)
+	cohorts, err := Found(settings, list, depth, 0)
 	require.NoError(t, err)
 	for _, cohort := range cohorts {
 		r.arcs = append(r.arcs, &testArc{Proved: r.prove(cohort), bytes: 1 << 20})

@@ -67,7 +67,7 @@ func (g *guest) meant(m *wire.Invite) bool {
 // withoutShedders leaves out the candidates that have shed the arc, but for one for each voter that is lost and
 // as many as keep the floor. They keep their turns, so no farther stranger is wanted instead.
 func (a *arcState) withoutShedders(q queue, h holders) []wire.Member {
-	if a.unfilled.on || a.stranded(q.candidates) {
+	if a.hedges() || a.stranded(q.candidates) {
 		return q.candidates
 	}
 	shedders := slices.DeleteFunc(slices.Clone(q.candidates), func(m wire.Member) bool {
