@@ -15,4 +15,4 @@
 
 **Cost.** One more message for each former coordinator, when a report is withdrawn.
 
-**Not shown.** A withdrawal is sent once. If a broken link loses it, the report stands for its 24 s, and might do the same harm. No run has shown that.
+**Not shown.** A withdrawal is sent once. If a broken link loses it, the report stands for its 24 s, and might do the same harm. No run has shown that. A restart does leave the report standing: see [R472](bug-R472-report-outlasts-a-restart.md).

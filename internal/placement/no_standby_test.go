@@ -88,3 +88,22 @@ func TestOneLiarCannotSwapTheStandbysForPeersWithNoCopy(t *testing.T) {
 	kept := slices.DeleteFunc(slices.Clone(r.arcs[0].Standbys), func(m wire.Member) bool { return !a.Has(m.ID) })
 	require.GreaterOrEqual(t, len(kept), len(a.Standbys)-1, "standbys that have a copy")
 }
+
+// Every standby and three voters die. The copies that are to replace them end 30 s apart.
+func TestVotersChangeAtMostTwiceThoughCopiesEndOneByOne(t *testing.T) {
+	if openbug.Fails(t, "R470") {
+		return
+	}
+	r := newRing(t, 1, 40, 0)
+	a, stopped := r.arcs[0], r.Elapsed()
+	for i, stranger := range r.nearest(a.Arc.Centre())[len(a.Members()):] {
+		stranger.stalled = true
+		r.After(time.Minute+time.Duration(i)*30*time.Second, func() { stranger.stalled = false })
+	}
+	for _, member := range slices.Concat(a.Standbys, a.Voters[5:8]) {
+		r.kill(r.byID[member.ID])
+	}
+	r.Run(3 * time.Minute)
+	require.Zero(t, r.unsettled(false), "set-up: the seats are filled")
+	require.LessOrEqual(t, r.mostChanges(stopped), 2)
+}

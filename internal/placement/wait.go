@@ -13,7 +13,7 @@ import (
 // past the window's last call, or for longer than that after a voter fell silent and the voters last changed.
 //
 // So after churn stops, one change may come early. The next comes at least Calm later, when all of
-// the churn is known, and settles it.
+// the churn is known, and settles it, unless a seat still waits for a copy.
 type wait struct {
 	goal []wire.Member
 	// stirred is when the goal or the voters last changed, and differs times there being a change to make.

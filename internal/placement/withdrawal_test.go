@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -33,4 +34,54 @@ func TestAReportIsWithdrawnFromAFormerCoordinator(t *testing.T) {
 	voter.Changed()
 	r.Run(time.Second)
 	require.Equal(t, map[wire.Key]bool{first: false, second: false}, holds)
+}
+
+// seatsBothNewcomers has two nearer peers join, and a voter retire. For the second change, one voter cannot hear the farther
+// newcomer and reports only the other. It then hears both, perhaps after a restart that nobody notices. Six reports come 5 s late.
+func seatsBothNewcomers(t *testing.T, restart bool) bool {
+	r := newRing(t, 1, 40, 0)
+	a := r.arcs[0]
+	joiners := nearestFirst(a.Arc.Arc, []wire.Member{r.start(r.joinNear(a, true)).Member, r.start(r.joinNear(a, true)).Member})
+	quick, slow, voter := r.byID[joiners[0].ID], r.byID[joiners[1].ID], r.voter(a, 5)
+	quick.stalled, slow.stalled, voter.blindTo = true, true, []wire.Key{slow.ID}
+	var reported bool
+	var lateUntil time.Duration
+	r.Filter(func(from, to *sim.Host, m wire.Message) bool {
+		switch m := m.(type) {
+		case *wire.SeatReport:
+			reported = reported || from == voter.machine && m.Cohort != a.ID && len(m.Sightings) > 0
+			return !has(a.Voters[6:12], from.ID()) || r.Elapsed() >= lateUntil
+		case *wire.Readiness:
+			return m.Peer != slow.ID || m.Voter != voter.ID || voter.blindTo == nil
+		}
+		return true
+	})
+	r.voter(a, 15).Leave()
+	require.True(t, r.RunUntil(time.Minute, func() bool { return r.mostChanges(0) == 1 }), "set-up: the first change")
+	quick.stalled = false
+	require.True(t, r.RunUntil(time.Minute, func() bool { return reported }), "set-up: it reports")
+	r.Run(time.Second)
+
+	slow.stalled, voter.blindTo = false, nil
+	if switched := voter.switched; restart {
+		voter.machine.Kill()
+		r.start(voter).switched = switched
+	}
+	voter.Changed()
+	lateUntil = r.Elapsed() + time.Minute
+	require.True(t, r.RunUntil(time.Minute, func() bool { return r.byID[a.Voters[0].ID].arcs[0].reporting.on }), "set-up: the others report")
+	lateUntil = r.Elapsed() + 5*time.Second
+	r.Run(2 * time.Minute)
+	return has(r.arcs[0].Voters, quick.ID) && has(r.arcs[0].Voters, slow.ID)
+}
+
+func TestAnOutdatedReportCostsNoNewcomerItsVote(t *testing.T) {
+	require.True(t, seatsBothNewcomers(t, false))
+}
+
+func TestAReportFromBeforeARestartCostsNoNewcomerItsVote(t *testing.T) {
+	if openbug.Fails(t, "R472") {
+		return
+	}
+	require.True(t, seatsBothNewcomers(t, true))
 }
