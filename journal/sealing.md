@@ -12,6 +12,7 @@ blinded too, since apps put order numbers in them.
 **Values: XChaCha20-Poly1305 with random nonces.** Many devices seal under one key without talking to each other, so nonces
 must be random. AES-GCM's 96 bits allow 2^32 messages a key, which 25,000 writes a second would use up in two days;
 192 bits have no such limit, and ChaCha needs no AES instructions on a phone. Each blob grows by 41 bytes.
+Since [R372](bug-R372-resend-before-the-revocation.md) a rekeyed app's nonces have 128 random bits and a note, which is still ample.
 Nonces come from the host's generator: the operating system for every draw in the product, and the seed in the simulator. It was
 first a ChaCha8 seeded once, which every clone of a virtual machine would repeat.
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
@@ -96,25 +95,87 @@ func TestAResendOfALostFilesWriteIsNotCalledInvalid(test *testing.T) {
 }
 
 func TestAMislaidFilesResendOfItsReplacementsWriteIsNotCalledInvalid(test *testing.T) {
-	if openbug.Fails(test, "R372") {
-		return
-	}
 	t := govern(test, 4)
 	t.rekey("app", "mislaid", "")
 	t.rekey("app", "new", "--other-file-lost")
 	t.run("append log paid --request-id once --app new.json --timeout 30s")
 	t.refused("append log paid --request-id once --app mislaid.json --timeout 30s", "outcome_unknown")
+	t.refused("append log refunded --request-id once --app new.json --timeout 30s", "give this one a new id")
+}
+
+func TestAResendOfAWriteOfALostFileThatWasTwoRekeysAheadIsNotCalledInvalid(test *testing.T) {
+	t := govern(test, 4)
+	t.rekey("app", "second", "")
+	t.rekey("second", "lost", "")
+	t.run("append log paid --request-id once --app lost.json --timeout 30s")
+	t.rekey("app", "new", "--other-file-lost")
+	t.rekey("new", "newer", "")
+	t.refused("append log paid --request-id once --app newer.json --timeout 30s", "outcome_unknown")
+	t.rekey("newer", "merged", "", "--also lost.json")
+	t.run("append log paid --request-id once --app merged.json --timeout 30s")
+	require.Equal(t, 1, strings.Count(t.run("get log --app merged.json --timeout 30s"), "paid"))
 }
 
 func TestACounterThatALostFileMadeIsExportedAfterAFurtherRekey(test *testing.T) {
-	if openbug.Fails(test, "R352") {
-		return
-	}
 	t := govern(test, 4)
 	t.run("put k v --app app.json --timeout 30s")
 	t.rekey("app", "lost", "")
 	t.run("add balance 5 --app lost.json --timeout 30s")
 	t.rekey("app", "new", "--other-file-lost")
+	t.rekey("new", "newer", "")
+	t.run("add balance 1 --app newer.json --timeout 30s")
+	require.Contains(t, t.run("export --app newer.json --timeout 30s"), "exported 2 keys")
+}
+
+// Each file that is lost has only changed the counters, which the file before it made.
+func TestASecondLossHidesNoCounterThatTheLostFilesOnlyChanged(test *testing.T) {
+	t := govern(test, 4)
+	t.rekey("app", "kept", "")
+	t.run("add early 5 --app kept.json --timeout 30s")
+	t.rekey("kept", "lost", "")
+	t.rekey("kept", "new", "--other-file-lost")
+	t.run("add late 5 --app new.json --timeout 30s")
+	t.rekey("new", "newer", "")
+	t.run("add early 1 --app newer.json --timeout 30s")
+	t.run("add late 1 --app newer.json --timeout 30s")
+	require.Contains(t, t.run("export --app new.json --timeout 30s"), "exported 2 keys")
+}
+
+// The file that is given up descends from the first of the two that are merged, and so has its mark.
+func TestAMergedFileMendsANameThatADescendantOfOneOfItsFilesSealed(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put k v --app app.json --timeout 30s")
+	t.rekey("app", "first", "--other-file-lost")
+	t.rekey("first", "lost", "")
+	t.run("add balance 5 --app lost.json --timeout 30s")
+	t.rekey("first", "second", "--other-file-lost")
+	t.rekey("first", "merged", "", "--also second.json")
+	t.run("add balance 1 --app merged.json --timeout 30s")
+	require.Contains(t, t.run("export --app merged.json --timeout 30s"), "exported 2 keys")
+}
+
+// The second release's `accept --other-file-lost` left no record in the file.
+func TestALossThatAnEarlierReleaseAcceptedCanBeDeclaredAgain(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put k v --app app.json --timeout 30s")
+	t.rekey("app", "lost", "")
+	t.run("add balance 5 --app lost.json --timeout 30s")
+	t.rekey("app", "new", "--other-file-lost")
+	t.editApp("new.json", "new.json", func(app *client.App) { app.Loss = client.Loss{} })
+	t.rekey("new", "newer", "")
+	t.run("accept newer.card.json --app newer.json --other-file-lost --timeout 30s")
+	t.run("add balance 1 --app newer.json --timeout 30s")
+	require.Contains(t, t.run("export --app newer.json --timeout 30s"), "exported 2 keys")
+}
+
+func TestAFileThatIsAcceptedAgainAfterItsSuccessorWasLostMendsNames(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put k v --app app.json --timeout 30s")
+	t.rekey("app", "kept", "--other-file-lost")
+	t.rekey("kept", "lost", "")
+	t.run("add balance 5 --app lost.json --timeout 30s")
+	t.run("accept kept.card.json --app kept.json --other-file-lost --timeout 30s")
+	t.rekey("kept", "new", "")
 	t.rekey("new", "newer", "")
 	t.run("add balance 1 --app newer.json --timeout 30s")
 	require.Contains(t, t.run("export --app newer.json --timeout 30s"), "exported 2 keys")

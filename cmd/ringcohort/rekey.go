@@ -75,9 +75,6 @@ func (c *acceptCommand) acceptApp(admission *peer.Admission) error {
 			return fmt.Errorf("%s was not changed: %w", c.App, err)
 		}
 	}
-	if c.OtherFileLost {
-		app.LostUpTo = app.Sealing[len(app.Sealing)-1].Generation
-	}
 	if app.Checksum == "" {
 		if err := c.vouch(context.Background(), app); err != nil {
 			return fmt.Errorf("%s was not changed: %w", c.App, err)
@@ -128,6 +125,7 @@ func (c *acceptCommand) claimSealing(ctx context.Context, app *client.App) error
 		// The bounds hold only if nobody has changed the record since.
 		claim := []ringcohort.Op{{Kind: ringcohort.OpAdd, Blinded: record, Amount: ours - last.Number, Min: &ours, Max: &ours}}
 		if c.OtherFileLost {
+			app.NoteLoss(firstLacked(app, last.Found && !app.HasSecret(last.Number)))
 			claim = []ringcohort.Op{{Kind: ringcohort.OpDelete, Blinded: record}, {Kind: ringcohort.OpAdd, Blinded: record, Amount: ours}}
 		}
 		_, err = db.Do(ctx, ringcohort.Txn{Ops: claim})
@@ -140,6 +138,15 @@ func (c *acceptCommand) claimSealing(ctx context.Context, app *client.App) error
 			return err
 		}
 	}
+}
+
+// firstLacked is the earliest generation of a lost file's own secrets. Unless the ring shows that this file
+// is the one that replaces it, that may be any after the first.
+func firstLacked(app *client.App, replaces bool) uint8 {
+	if replaces {
+		return app.Sealing[len(app.Sealing)-1].Generation
+	}
+	return 2
 }
 
 // newestSecret reports whether the ring has a record of the app's newest secret, and whether this file lacks that.

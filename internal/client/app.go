@@ -36,8 +36,7 @@ type App struct {
 	// predecessor is revoked.
 	Sealing      []SealingSecret `json:"sealing_secrets"`
 	Predecessors []Predecessor   `json:"predecessors,omitempty"`
-	// LostUpTo, if set, says that the file lacks some secret of that generation or an earlier one.
-	LostUpTo uint8 `json:"lost_up_to,omitzero"`
+	Loss         Loss            `json:"loss,omitzero"`
 	// Checksum is what the file said of its secrets. It is empty in the files of earlier releases.
 	Checksum string `json:"secrets_checksum,omitempty"`
 	// RecordsRekeys is false in apps of the first release, whose rekeys may be missing from SealingRecord.

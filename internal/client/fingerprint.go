@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"encoding/binary"
-	"hash"
 	"slices"
 	"strconv"
 
@@ -26,19 +25,22 @@ func (k *keyring) fingerprint(requestID string, plain []Op, sealed []wire.Op) {
 	}
 }
 
-func (k *keyring) fingerprintOf(marker hash.Hash, requestID string, value []byte) int64 {
+func (k *keyring) fingerprintOf(marker *marker, requestID string, value []byte) int64 {
 	sum := k.sum(marker, useFingerprint, strconv.Quote(requestID)+string(value))
 	return int64(binary.BigEndian.Uint64(sum[:]))
 }
 
-// mark gives a request's values the fingerprints of one marker.
-func (r *request) mark(marker hash.Hash) {
+// mark gives a request's values the fingerprints of one marker, and its note.
+func (r *request) mark(marker *marker) {
 	keys := r.client.keys
 	r.marker, r.ops = marker, slices.Clone(r.ops) // an earlier attempt may still be on its way
 	for i := range r.ops {
 		if op := &r.ops[i]; len(op.Value) > 0 {
 			plain, _ := keys.open(useOf(op.Kind), op.Name.Key, op.Value) // this keyring sealed it
 			op.Amount = keys.fingerprintOf(marker, r.id, plain)
+			if txn.NoteOf(op.Value) != marker.note {
+				op.Value = keys.sealWith(op.Value[0], marker.note, r.client.host.Rand(), useOf(op.Kind), op.Name.Key, plain)
+			}
 		}
 	}
 }
@@ -64,7 +66,7 @@ func (r *request) resendAsBefore(mismatch *wire.Result) bool {
 		return false
 	}
 	if r.tried == nil {
-		r.tried = []hash.Hash{cmp.Or(r.marker, keys.markers[r.ops[i].Value[0]])}
+		r.tried = []*marker{cmp.Or(r.marker, keys.markers[r.ops[i].Value[0]])}
 	}
 	for _, marker := range slices.Backward(keys.markersByAge) {
 		if slices.Contains(r.tried, marker) {

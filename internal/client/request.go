@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"hash"
 	"math"
 	"time"
 
@@ -24,9 +23,9 @@ type request struct {
 	ops              []wire.Op
 	done             func(Reply, error)
 	// marker made the ops' fingerprints, if they have been made again.
-	marker hash.Hash
+	marker *marker
 	// tried are the markers that an arc has refused.
-	tried []hash.Hash
+	tried []*marker
 
 	call     commit.Call
 	timeout  time.Duration
@@ -187,8 +186,8 @@ func (r *request) committed(outcome commit.Outcome) {
 		if r.resendAsBefore(mismatch) {
 			return
 		}
-		if r.client.keys.mayLack(txn.AppliedUnder(mismatch)) {
-			r.fail(Errorf(CodeOutcomeUnknown, "a newer file of this app, or a lost one, may have applied this request under its id: send it again with that file, or read the keys"))
+		if r.client.keys.lacks(txn.AppliedUnder(mismatch)) {
+			r.fail(Errorf(CodeOutcomeUnknown, "a file of this app with a secret that this one lacks may have applied this request under its id: send it again with that file, or read the keys"))
 			return
 		}
 	}

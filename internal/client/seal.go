@@ -9,15 +9,17 @@ import (
 	"fmt"
 	"hash"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// A sealed blob is a generation byte, a nonce, the ciphertext and a tag.
+// A sealed blob is a generation byte, a nonce that may end in a txn.Note, the ciphertext and a tag.
 const (
 	sealHeader   = 1 + chacha20poly1305.NonceSizeX
 	sealOverhead = sealHeader + chacha20poly1305.Overhead
@@ -49,11 +51,12 @@ type keyring struct {
 	app     wire.ID
 	blinder hash.Hash
 	// sealers has several for one generation in a file that was merged from two rekeys.
-	sealers                   map[uint8][]cipher.AEAD
-	newest, sealing, lostUpTo uint8
+	sealers         map[uint8][]cipher.AEAD
+	newest, sealing uint8
+	loss            txn.Note
 	// markers make each generation's fingerprints. markersByAge has every secret's, and begins with the blinder.
-	markers       map[uint8]hash.Hash
-	markersByAge  []hash.Hash
+	markers       map[uint8]*marker
+	markersByAge  []*marker
 	byFingerprint map[int64]secret
 	predecessors  []Predecessor
 	sealingRecord wire.Name
@@ -63,29 +66,35 @@ type keyring struct {
 // secret is what a keyring makes of one sealing secret.
 type secret struct {
 	sealer cipher.AEAD
-	marker hash.Hash
+	marker *marker
+}
+
+// marker keys values' fingerprints. Its note names it to the arcs, and is 0 for the blinder.
+type marker struct {
+	hash.Hash
+	note txn.Note
 }
 
 func newKeyring(app *App) *keyring {
-	k := &keyring{app: app.Grant.Card.App, sealers: map[uint8][]cipher.AEAD{}, predecessors: app.Predecessors, lostUpTo: app.LostUpTo}
+	k := &keyring{app: app.Grant.Card.App, sealers: map[uint8][]cipher.AEAD{}, predecessors: app.Predecessors}
+	k.loss = txn.LossNote(app.Loss.From, app.Loss.Mark)
 	k.blinder = hmac.New(sha256.New, k.derive(app.Blinding, "ringcohort blinding 1"))
-	k.markers, k.markersByAge = map[uint8]hash.Hash{}, []hash.Hash{k.blinder}
+	first := &marker{Hash: k.blinder}
+	k.markers, k.markersByAge = map[uint8]*marker{}, []*marker{first}
 	k.byFingerprint = map[int64]secret{}
 	for _, sealing := range app.Sealing {
-		marker := k.blinder
+		m := first
 		if sealing.Generation > 1 {
-			marker = hmac.New(sha256.New, k.derive(sealing.Secret, "ringcohort fingerprints 1"))
+			m = &marker{hmac.New(sha256.New, k.derive(sealing.Secret, "ringcohort fingerprints 1")), txn.SecretNote(sealing.Fingerprint())}
+			k.markersByAge = append(k.markersByAge, m)
 		}
 		if k.markers[sealing.Generation] == nil {
-			k.markers[sealing.Generation] = marker
-		}
-		if marker != k.blinder {
-			k.markersByAge = append(k.markersByAge, marker)
+			k.markers[sealing.Generation] = m
 		}
 		k.newest = sealing.Generation
 		sealer, _ := chacha20poly1305.NewX(k.derive(sealing.Secret, "ringcohort sealing 1")) // fails only for a wrong size of key
 		k.sealers[k.newest] = append(k.sealers[k.newest], sealer)
-		k.byFingerprint[sealing.Fingerprint()] = secret{sealer, marker}
+		k.byFingerprint[sealing.Fingerprint()] = secret{sealer, m}
 	}
 	k.advance(func(wire.Key) bool { return false })
 	record := k.blind(useRecord, "sealing")
@@ -93,9 +102,9 @@ func newKeyring(app *App) *keyring {
 	return k
 }
 
-// mayLack reports whether some secret of a generation may be missing. Every file has the first.
-func (k *keyring) mayLack(generation uint8) bool {
-	return generation > k.newest || generation > 1 && generation <= k.lostUpTo
+// lacks reports whether a value's note names a secret that the file does not have.
+func (k *keyring) lacks(secret txn.Note) bool {
+	return !slices.ContainsFunc(k.markersByAge, func(m *marker) bool { return m.note == secret })
 }
 
 func (k *keyring) derive(secret identity.Seed, purpose string) []byte {
@@ -142,11 +151,20 @@ func (k *keyring) binding(u use, generation uint8, key wire.ID) []byte {
 }
 
 func (k *keyring) seal(random *rand.Rand, u use, key wire.ID, plain []byte) wire.Blob {
-	sealed := append(make([]byte, 0, len(plain)+sealOverhead), k.sealing)
+	note := k.markers[k.sealing].note
+	if u == useLabel {
+		note = k.loss
+	}
+	return k.sealWith(k.sealing, note, random, u, key, plain)
+}
+
+func (k *keyring) sealWith(generation uint8, note txn.Note, random *rand.Rand, u use, key wire.ID, plain []byte) wire.Blob {
+	sealed := append(make([]byte, 0, len(plain)+sealOverhead), generation)
 	for len(sealed) < sealHeader {
 		sealed = binary.LittleEndian.AppendUint64(sealed, random.Uint64())
 	}
-	return k.sealers[k.sealing][0].Seal(sealed, sealed[1:], plain, k.binding(u, k.sealing, key))
+	note.Put(sealed)
+	return k.sealers[generation][0].Seal(sealed, sealed[1:], plain, k.binding(u, generation, key))
 }
 
 func (k *keyring) open(u use, key wire.ID, sealed wire.Blob) ([]byte, error) {

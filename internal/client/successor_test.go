@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -106,4 +107,30 @@ func TestARefusalTellsNothingOfARequestOnOtherKeys(t *testing.T) {
 	require.ErrorContains(t, err, "different request")
 	require.Len(t, refusal.Ops, 1)
 	require.Empty(t, refusal.Ops[0].Value)
+}
+
+// The resend may be the sending that is applied, and the arc then remembers its note.
+func TestAResendsNoteNamesTheSecretOfItsFingerprints(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.rules = 5
+	var notes []txn.Note
+	execute := w.Execute
+	w.Execute = func(arc ring.Arc, entry *wire.Entry, body *wire.Txn) wire.Result {
+		if body.Ops[0].Kind == wire.OpAppend {
+			notes = append(notes, txn.NoteOf(body.Ops[0].Value))
+		}
+		return execute(arc, entry, body)
+	}
+	secrets := []SealingSecret{{Generation: 2, Secret: identity.Seed{7}}, {Generation: 3, Secret: identity.Seed{8}}}
+	for _, secret := range secrets {
+		renewed := w.app
+		renewed.Sealing = append(slices.Clone(w.app.Sealing), secret)
+		w.use(&renewed)
+		w.app = renewed
+		_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte("paid")}}})
+		require.NoError(t, err)
+	}
+	second, third := txn.SecretNote(secrets[0].Fingerprint()), txn.SecretNote(secrets[1].Fingerprint())
+	require.Equal(t, []txn.Note{second, third, second}, slices.Compact(notes))
 }

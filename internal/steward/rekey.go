@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"math"
@@ -24,7 +25,7 @@ func appIDOf(first wire.Key) wire.ID {
 func Rekey(old *client.App, others ...*client.App) (*client.App, *Request, error) {
 	app := *old
 	app.Signing, app.Charters, app.Peers, app.Sealing, app.Predecessors = identity.NewSeed(), nil, nil, nil, nil
-	generation := uint8(0)
+	var generation, lostFrom uint8
 	for _, file := range append([]*client.App{old}, others...) {
 		switch {
 		case file.Grant.Device != nil:
@@ -33,7 +34,10 @@ func Rekey(old *client.App, others ...*client.App) (*client.App, *Request, error
 			return nil, nil, errors.New("the files are not of the same app")
 		}
 		newest := file.Sealing[len(file.Sealing)-1].Generation
-		generation, app.LostUpTo = max(generation, newest), max(app.LostUpTo, file.LostUpTo)
+		generation = max(generation, newest)
+		if from := file.Loss.From; from != 0 {
+			lostFrom = min(from, cmp.Or(lostFrom, from))
+		}
 		app.Sealing = appendNew(app.Sealing, file.Sealing...)
 		for _, p := range append(slices.Clip(file.Predecessors), client.Predecessor{Key: file.Grant.Card.Key, Generation: newest}) {
 			i := slices.IndexFunc(file.Sealing, func(s client.SealingSecret) bool { return s.Generation == p.Generation })
@@ -47,6 +51,9 @@ func Rekey(old *client.App, others ...*client.App) (*client.App, *Request, error
 		return nil, nil, errors.New("the app has used all its sealing generations: export it, and import it into a new app")
 	}
 	app.Sealing = append(app.Sealing, client.SealingSecret{Generation: generation + 1, Secret: identity.NewSeed()})
+	if len(others) > 0 {
+		app.NoteLoss(lostFrom) // a file that was given up may have had the first one's mark
+	}
 	key, id := identity.Ed25519.Signer(app.Signing).Key(), old.Grant.Card.App
 	app.Grant.Card = wire.Card{Role: wire.RoleApp, Key: key, App: id}
 	return &app, &Request{App: &key, AppID: id, Replaces: &old.Grant.Card}, nil

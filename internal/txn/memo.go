@@ -118,12 +118,12 @@ func (p *part) prolong(m *memo) {
 
 // rememberYes stores a yes at each position, with the results of the ops that lie there.
 func (p *part) rememberYes(stamp uint64) {
-	shape, outline := p.shape(true), p.outline()
+	shape, outline, secret := p.shape(true), p.outline(), p.secret()
 	for i := range p.memos {
 		m := &p.memos[i]
 		m.Memo = wire.Memo{
 			Expires: p.expiry(), Floor: m.Floor, Era: m.Era, Verdict: p.result.Verdict, Body: p.body, Shape: shape, Outline: outline,
-			Born: p.txn.Born, Deadline: p.txn.Deadline, Stamp: stamp, Others: p.others, Ops: p.result.Ops,
+			Born: p.txn.Born, Deadline: p.txn.Deadline, Stamp: stamp, Others: p.others, Ops: p.result.Ops, Secret: secret,
 		}
 		if p.reads {
 			m.Others, m.Ops = nil, nil

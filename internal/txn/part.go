@@ -217,13 +217,6 @@ func (p *part) write(c *cell, op *wire.Op, stamp uint64) failure {
 	return failed
 }
 
-// renewsLabel reports whether a write replaces a key's label, whose secret may have been lost or leaked. A true one keeps
-// its length, and so its charge. Only a put moves the name to a later secret: the loss of that would hide a counter, or
-// older items, that do not need it. A sealed blob's first byte is its secret's generation.
-func renewsLabel(op *wire.Op, stored wire.Blob) bool {
-	return len(stored) > 0 && len(op.Label) == len(stored) && (op.Kind == wire.OpPut || op.Label[0] <= stored[0])
-}
-
 // rerun does the writes of a run again.
 func (p *part) rerun(first uint64) {
 	for j, i := range p.opCells {

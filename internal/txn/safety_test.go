@@ -126,7 +126,11 @@ func resendAfterARekey(t *testing.T, rules uint32) {
 	a, _, x, _ := twoArcs(t)
 	a.Rules = rules
 	send := func(kind wire.OpKind, fingerprint int64) *wire.Result {
-		request := a.request(wire.Op{Kind: kind, Name: x, Value: wire.Blob("\x02milk"), Amount: fingerprint})
+		value := append(wire.Blob{2}, make([]byte, txn.SealBytes)...)
+		if fingerprint == 7 { // the others are the second release's, which has no notes
+			txn.SecretNote(77).Put(value)
+		}
+		request := a.request(wire.Op{Kind: kind, Name: x, Value: value, Amount: fingerprint})
 		request.ID, request.Deadline = wire.ID{1}, request.Deadline+wire.Time(*a.requests)
 		return resultOf(a.vote(request))
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -41,22 +40,22 @@ func appendShape(buf []byte, checks []wire.Check, ops []wire.Op, fingerprints bo
 	return buf
 }
 
-// outline is never 0, except under the rules that remember none. Two that differ only by their secrets
-// give the difference of those secrets' generations.
+// outline is never 0, except under the rules that remember none.
 func (p *part) outline() uint64 {
 	if !p.SinceRules5() {
 		return 0
 	}
 	shape := p.shape(false)
-	return binary.BigEndian.Uint64(shape[:]) ^ uint64(generationOf(p.txn.Ops)^1)<<1 | 1
+	return binary.BigEndian.Uint64(shape[:]) | 1
 }
 
-// generationOf is that of the secret which sealed some ops, which is a value's first byte. It is 1 if they have no value.
-func generationOf(ops []wire.Op) uint8 {
-	if i := slices.IndexFunc(ops, func(op wire.Op) bool { return len(op.Value) > 0 }); i >= 0 {
-		return ops[i].Value[0]
+// secret is the Note of the request's values.
+func (p *part) secret() uint64 {
+	i := slices.IndexFunc(p.txn.Ops, func(op wire.Op) bool { return len(op.Value) > 0 })
+	if i < 0 || !p.SinceRules5() {
+		return 0
 	}
-	return 1
+	return uint64(NoteOf(p.txn.Ops[i].Value))
 }
 
 const differentRequest = "the request id was used for a different request: give this one a new id"
@@ -67,10 +66,8 @@ const differentRequest = "the request id was used for a different request: give 
 // After a rekey, the second release's clients make other fingerprints than later ones do, and an old file cannot make
 // the new ones. They take a mismatch to mean that nothing was applied, so they get a verdict which leaves that open.
 func (p *part) refuseAsDifferent(m *memo) {
-	difference, generation := (m.Outline^p.outline())>>1, generationOf(p.txn.Ops)
-	why, alike := failure{wire.VerdictMismatch, differentRequest}, m.Outline != 0 && difference <= math.MaxUint8
-	remembered := generation ^ uint8(difference)
-	if alike && m.Verdict == wire.VerdictCommitted && max(generation, remembered) > 1 {
+	why, alike := failure{wire.VerdictMismatch, differentRequest}, m.Outline != 0 && m.Outline == p.outline()
+	if alike && m.Verdict == wire.VerdictCommitted && m.Secret != p.secret() {
 		why.verdict = wire.VerdictTooOld
 	}
 	p.refuse(why)
@@ -82,16 +79,16 @@ func (p *part) refuseAsDifferent(m *memo) {
 		p.result.Ops[0].Value = bytes.Clone(m.Shape[:])
 	}
 	if why.verdict == wire.VerdictTooOld {
-		p.result.Ops[0].Item = uint64(remembered)
+		p.result.Ops[0].Item = m.Secret
 	}
 }
 
-// AppliedUnder is the generation of the secret that sealed a committed request, if a mismatch may be a resend of it, or 0.
-func AppliedUnder(mismatch *wire.Result) uint8 {
+// AppliedUnder names the secret of a committed request's fingerprints, if a mismatch may be a resend of it, or is 0.
+func AppliedUnder(mismatch *wire.Result) Note {
 	if len(mismatch.Ops) == 0 {
 		return 0
 	}
-	return uint8(mismatch.Ops[0].Item)
+	return Note(mismatch.Ops[0].Item)
 }
 
 // VerdictOf is a result's verdict for a sender that can tell its own resends by their fingerprints.

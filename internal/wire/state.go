@@ -107,23 +107,25 @@ type memoFields struct {
 	Ops    []OpResult
 	// Era is the latest that an attempt which Floor refuses has named.
 	Era uint32
-	// Outline is a hash of what Shape covers, but for the values' fingerprints, mixed with the generation of their secret.
+	// Outline is a hash of what Shape covers, but for the values' fingerprints.
 	Outline uint64
 	// Noticed is what the voters' clocks read when they found that Ops would be kept for too long.
 	Noticed Time
+	// Secret names the secret that keyed the fingerprints of a yes, unless that is the blinding secret.
+	Secret uint64
 }
 
-const memoFieldCount = 14
+const memoFieldCount = 15
 
-// MarshalMsg leaves out an empty Era, Outline and Noticed, which rules before 5 never set.
+// MarshalMsg leaves out an empty Era, Outline, Noticed and Secret, which rules before 5 never set.
 func (m *Memo) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0, m.Noticed == 0)
+	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0, m.Noticed == 0, m.Secret == 0)
 }
 
-// UnmarshalMsg reads a memo with or without those three.
+// UnmarshalMsg reads a memo with or without those four.
 func (m *Memo) UnmarshalMsg(data []byte) ([]byte, error) {
-	m.Era, m.Outline, m.Noticed = 0, 0, 0
-	return parseFields(data, (*memoFields)(m), memoFieldCount-3, memoFieldCount)
+	m.Era, m.Outline, m.Noticed, m.Secret = 0, 0, 0, 0
+	return parseFields(data, (*memoFields)(m), memoFieldCount-4, memoFieldCount)
 }
 
 // Msgsize bounds the encoded size.

@@ -758,8 +758,8 @@ func (z *headFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *memoFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Expires.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Expires")
@@ -816,6 +816,7 @@ func (z *memoFields) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Noticed")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Secret)
 	return
 }
 
@@ -978,6 +979,14 @@ func (z *memoFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Secret, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Secret")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -996,6 +1005,6 @@ func (z *memoFields) Msgsize() (s int) {
 	for za0002 := range z.Ops {
 		s += z.Ops[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size + z.Noticed.Msgsize()
+	s += msgp.Uint32Size + msgp.Uint64Size + z.Noticed.Msgsize() + msgp.Uint64Size
 	return
 }
