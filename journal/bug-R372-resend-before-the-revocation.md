@@ -15,7 +15,7 @@ The nonce is the one place that every release accepts, and leaves out of a reque
 
 **Tests.** `TestAResendWhileARevocationSpreadsIsNotInvalid`, `TestAResendOfALostFilesWriteIsNotCalledInvalid`, `TestAMislaidFilesResendOfItsReplacementsWriteIsNotCalledInvalid`,
 `TestAResendOfAWriteOfALostFileThatWasTwoRekeysAheadIsNotCalledInvalid`, `TestAResendsNoteNamesTheSecretOfItsFingerprints`.
-On real peers the third tester's 21 resends all got `outcome_unknown`. In 480 pairs of sendings by three files and both releases, most of them racing, each write applied once and none was `invalid`.
+On real peers the third tester's 21 resends all got `outcome_unknown`. In 300 pairs of sendings by three files and both releases, most of them racing, each write applied once and none was `invalid`.
 
 **Cost.** A file that lacks the secret gets `outcome_unknown` also if it really has reused an id for another value. A rekeyed app's nonces have 128 random bits, and its remembered writes take up to 10 bytes more.
 Under rules 4, which are frozen, such a file still gets `invalid`, as in [R312](bug-R312-old-client-resends-after-a-rekey.md).
