@@ -18,7 +18,27 @@ import (
 const MaxMilestones = 4096
 
 func milestoneOf(base wire.Base) wire.Milestone {
-	return wire.Milestone{Since: base.Round.TermStart(base.Height), Height: base.Height, Block: binary.BigEndian.Uint64(base.Block[:])}
+	m := wire.Milestone{Since: base.Round.TermStart(base.Height), Height: base.Height, Block: shortHash(base.Block)}
+	if m.Since < m.Height { // the hash says more of a term's first block
+		m.Earliest, m.Latest = base.Earliest, base.Latest
+	}
+	return m
+}
+
+func shortHash(block wire.Hash) uint64 { return binary.BigEndian.Uint64(block[:]) }
+
+// termTimesWith bounds the times of a term's blocks, up to a child of the root. Time can go back
+// within a term, so its first and last block do not.
+func (l *Log) termTimesWith(b *Block) (earliest, latest wire.Time) {
+	switch {
+	case !l.cohort.Pulls():
+		return 0, 0
+	case b.Round.TermStart(b.Height) == b.Height:
+		return b.Time, b.Time
+	case l.root.latest == 0:
+		return 0, 0
+	}
+	return min(l.root.earliest, b.Time), max(l.root.latest, b.Time)
 }
 
 // Contradicts reports whether two milestones cannot be of one history.

@@ -29,18 +29,24 @@ type Block struct {
 	Heirs []*lineage.Cohort
 	// Size is that of the stored record.
 	Size int
+	// earliest and latest are as in a wire.Base, once the block is committed.
+	earliest, latest wire.Time
 }
 
 func rootAt(base wire.Base) *Block {
 	return &Block{
 		Block: &wire.Block{Round: base.Round, Height: base.Height, Time: base.Time},
 		Hash:  base.Block, Effect: txn.Effect{Tally: base.Tally}, Tree: merkle.New(nil),
+		earliest: base.Earliest, latest: base.Latest,
 	}
 }
 
 // Base is the block without its contents.
 func (b *Block) Base(cohort wire.Hash) wire.Base {
-	return wire.Base{Cohort: cohort, Round: b.Round, Height: b.Height, Block: b.Hash, Time: b.Time, Tally: b.Tally}
+	return wire.Base{
+		Cohort: cohort, Round: b.Round, Height: b.Height, Block: b.Hash, Time: b.Time, Tally: b.Tally,
+		Earliest: b.earliest, Latest: b.latest,
+	}
 }
 
 // Seal ends the running of a block.

@@ -22,6 +22,7 @@ func (l *Log) Commit(b *Block, cert *wire.Cert) {
 // applied exactly once.
 func (l *Log) makeRoot(b *Block, cert *wire.Cert, staged bool) {
 	j := &l.journal
+	b.earliest, b.latest = l.termTimesWith(b)
 	// The stored base stays before an epoch's last block: the owner records the ending itself.
 	if b.Heirs == nil {
 		base := b.Base(l.cohort.ID)

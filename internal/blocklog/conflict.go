@@ -24,9 +24,11 @@ func (l *Log) Excludes(name wire.BlockName) bool {
 	return len(rivals) > 0 && !slices.Contains(rivals, name)
 }
 
-// ExcludesTerm reports whether the committed block at a height is known to be of a term that did not begin at since.
-func (l *Log) ExcludesTerm(since, height uint64) bool {
-	if since == 0 || height > l.root.Height || l.root.Heirs != nil {
+// ExcludesTerm reports whether the term that committed a block at the height of a client's cannot have made that one.
+// Starts from the same disks open terms at the same height, but not at the same time.
+func (l *Log) ExcludesTerm(seen *wire.Seen) bool {
+	height := seen.Committed.Height
+	if seen.Since == 0 || height > l.root.Height || l.root.Heirs != nil {
 		return false
 	}
 	root := l.root.Base(l.cohort.ID)
@@ -42,7 +44,15 @@ func (l *Log) ExcludesTerm(since, height uint64) bool {
 	if i < len(known) {
 		covering = known[i]
 	}
-	return covering.Since <= height && covering.Since != since
+	switch {
+	case covering.Since > height:
+		return false
+	case covering.Since != seen.Since:
+		return true
+	case covering.Height == height:
+		return covering.Block != shortHash(seen.Committed.Hash)
+	}
+	return covering.Latest != 0 && (seen.Time < covering.Earliest || seen.Time > covering.Latest)
 }
 
 // listKept reads no block twice. Every request names one, and finding that on the disk can cost more than all the rest of its work.

@@ -194,6 +194,7 @@ func (l *Log) Keep(b *Block) {
 // Tip describes a block as the place where the arc could begin again.
 func (l *Log) Tip(b *Block) wire.Tip {
 	tip := wire.Tip{Base: b.Base(l.cohort.ID)}
+	tip.Base.Earliest, tip.Base.Latest = 0, 0 // its hash must not depend on whether this holder has committed it
 	for _, next := range b.Heirs {
 		tip.Next = append(tip.Next, next.Cohort)
 	}

@@ -15,6 +15,8 @@ import (
 const (
 	firstInquiryGap = 500 * time.Millisecond
 	maxInquiryGap   = 8 * time.Second
+	// wholeAncestryGap is the least before a newcomer's first question is repeated, since each repeat brings a long answer.
+	wholeAncestryGap = 2 * time.Second
 	// inquiryWait is how long the voters that know get to answer, once enough have that do not.
 	inquiryWait = 3 * time.Second
 	// lastWait follows that while f liars may be all but one of those heard. A slow line carries every answer in it.
@@ -99,7 +101,11 @@ func (q *Inquiry) ask() {
 			q.Host.Send(q.Peers.Addr(relays[(q.tries+i)%len(relays)]), ask)
 		}
 	}
-	q.alarm.Within(min(firstInquiryGap<<min(q.tries, 8), maxInquiryGap))
+	gap := min(firstInquiryGap<<min(q.tries, 8), maxInquiryGap)
+	if q.from == 0 {
+		gap = max(gap, wholeAncestryGap)
+	}
+	q.alarm.Within(gap)
 	q.tries++
 	q.note()
 }
@@ -203,6 +209,9 @@ func AnswerAncestry(t *identity.Trust, signer identity.Signer, ask *wire.Ancestr
 	answer := &wire.AncestryAnswer{Ask: *ask}
 	for _, m := range own {
 		if m.Height >= ask.From && m.Since <= ask.To && len(answer.Milestones) < limit {
+			if ask.From > 0 { // only a newcomer's first question needs the times
+				m.Earliest, m.Latest = 0, 0
+			}
 			answer.Milestones = append(answer.Milestones, m)
 		}
 	}

@@ -134,16 +134,8 @@ func TestAWriterRefusesAnArcThatHasGoneBackHoweverFarItGoesOn(t *testing.T) {
 	require.NoError(t, newcomer.Put("other", "v"))
 }
 
-// Both histories open a term at the very height of the backup.
-func TestAWriterRefusesAnArcThatHasGoneBackToABackupOfStoppedPeers(t *testing.T) {
-	t.Parallel()
-	if openbug.Fails(t, "R398") {
-		return
-	}
-	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 64}})
-	w.Filter(nil)
-	w.put("k", "old")
-	w.Run(3 * time.Second)
+// coldBackup stops every peer, copies its home, and starts it again. restore puts all the copies back.
+func (w *world) coldBackup() (restore func()) {
 	killAll(w.Peers)
 	var backups []*kv.Memory
 	for _, p := range w.Peers {
@@ -151,22 +143,94 @@ func TestAWriterRefusesAnArcThatHasGoneBackToABackupOfStoppedPeers(t *testing.T)
 	}
 	restartAll(w.Peers)
 	w.Run(10 * time.Second)
+	return func() {
+		killAll(w.Peers)
+		for i, p := range w.Peers {
+			p.Disk().Restore(backups[i])
+		}
+		restartAll(w.Peers)
+		w.Run(10 * time.Second)
+	}
+}
+
+// savedAfterAColdBackup has four peers save "old", and then "saved" in the term that follows their backup.
+func savedAfterAColdBackup(t *testing.T) (w *world, restore func()) {
+	w = newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 64}})
+	w.Filter(nil)
+	w.put("k", "old")
+	w.Run(3 * time.Second)
+	restore = w.coldBackup()
 	for range 10 {
 		w.put("k", "saved")
 	}
-	killAll(w.Peers)
-	for i, p := range w.Peers {
-		p.Disk().Restore(backups[i])
-	}
-	restartAll(w.Peers)
-	w.Run(10 * time.Second)
-	newcomer := w.NewApp("shop")
+	return w, restore
+}
+
+// writeOnAndPrune has a new client write until the holders have dropped the blocks that they have now.
+func (w *world) writeOnAndPrune() (newcomer *simring.App) {
+	newcomer = w.NewApp("shop")
 	for i := range 90 {
-		require.NoError(t, newcomer.Put("other", "v"))
+		require.NoError(w.t, newcomer.Put("other", "v"))
 		if i%30 == 29 {
 			w.Run(15 * time.Minute)
 		}
 	}
+	return newcomer
+}
+
+// Both histories open a term at the very height of the backup. In the end every holder has begun from a copy.
+func TestAWriterRefusesAnArcThatHasGoneBackToABackupOfStoppedPeers(t *testing.T) {
+	t.Parallel()
+	w, restore := savedAfterAColdBackup(t)
+	restore()
+	sound := w.writeOnAndPrune()
+	w.expectRefused(w.app, "k")
+
+	for _, gone := range slices.Clone(w.Peers) {
+		w.Join(simring.PeerConfig{})
+		for range 4 { // a client that misses a whole epoch starts afresh
+			w.Run(20 * time.Second)
+			neverOld(t, w.app)
+			_, err := sound.Get("other")
+			require.NoError(t, err)
+			gone.Kill()
+		}
+		require.NotContains(t, w.voters("k"), gone, "set-up")
+	}
+	require.Error(t, w.app.Put("k", "lost"))
+	got, err := sound.Get("k")
+	require.NoError(t, err)
+	require.Equal(t, "old", string(got.Value))
+	require.NoError(t, sound.Put("other", "v"))
+}
+
+// The owners restore by mistake, and then put back the homes that they had. The client wrote in between.
+func TestAWriterRefusesAnArcThatHasGoneBackToTheHistoryBeforeARestore(t *testing.T) {
+	t.Parallel()
+	w, restore := savedAfterAColdBackup(t)
+	w.put("k", "first")
+	w.writeOnAndPrune()
+	undo := w.coldBackup()
+	restore()
+	writer := w.NewApp("shop")
+	require.NoError(t, writer.Put("k", "saved"))
+	undo()
+	w.expectRefused(writer, "k")
+	w.expect("k", "first")
+}
+
+// The peers' clocks go back with their homes, so the other history's term also spans the time of the client's block.
+func TestAWriterRefusesAnArcWhoseClocksHaveGoneBackWithIt(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R440") {
+		return
+	}
+	w, restore := savedAfterAColdBackup(t)
+	for _, p := range w.Peers {
+		p.StepClock(-15 * time.Second)
+	}
+	restore()
+	w.writeOnAndPrune()
 	neverOld(t, w.app)
 }
 

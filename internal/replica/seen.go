@@ -18,7 +18,7 @@ func (r *Replica) lacksSeen(seen *wire.Seen) bool {
 		return false
 	}
 	root, block := r.log.Root().Height, seen.Committed
-	if block.Height > root && r.log.Find(block.Hash) == nil || r.log.Excludes(block) || r.log.ExcludesTerm(seen.Since, block.Height) {
+	if block.Height > root && r.log.Find(block.Hash) == nil || r.log.Excludes(block) || r.log.ExcludesTerm(seen) {
 		return true
 	}
 	high := r.voter.High()

@@ -18,11 +18,11 @@ func (z *Ancestry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Milestones)))
 	for za0001 := range z.Milestones {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Milestones[za0001].Since)
-		o = msgp.AppendUint64(o, z.Milestones[za0001].Height)
-		o = msgp.AppendUint64(o, z.Milestones[za0001].Block)
+		o, err = z.Milestones[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Milestones", za0001)
+			return
+		}
 	}
 	o = msgp.AppendBool(o, z.Partial)
 	return
@@ -56,29 +56,9 @@ func (z *Ancestry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Milestones = make([]Milestone, zb0002)
 	}
 	for za0001 := range z.Milestones {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Milestones[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Milestones", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		z.Milestones[za0001].Since, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Milestones", za0001, "Since")
-			return
-		}
-		z.Milestones[za0001].Height, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Milestones", za0001, "Height")
-			return
-		}
-		z.Milestones[za0001].Block, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Milestones", za0001, "Block")
 			return
 		}
 	}
@@ -93,7 +73,11 @@ func (z *Ancestry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ancestry) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Milestones) * (20 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Milestones {
+		s += z.Milestones[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -109,11 +93,11 @@ func (z *AncestryAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Milestones)))
 	for za0001 := range z.Milestones {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Milestones[za0001].Since)
-		o = msgp.AppendUint64(o, z.Milestones[za0001].Height)
-		o = msgp.AppendUint64(o, z.Milestones[za0001].Block)
+		o, err = z.Milestones[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Milestones", za0001)
+			return
+		}
 	}
 	o, err = z.Signature.MarshalMsg(o)
 	if err != nil {
@@ -156,29 +140,9 @@ func (z *AncestryAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Milestones = make([]Milestone, zb0002)
 	}
 	for za0001 := range z.Milestones {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Milestones[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Milestones", za0001)
-			return
-		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		z.Milestones[za0001].Since, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Milestones", za0001, "Since")
-			return
-		}
-		z.Milestones[za0001].Height, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Milestones", za0001, "Height")
-			return
-		}
-		z.Milestones[za0001].Block, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Milestones", za0001, "Block")
 			return
 		}
 	}
@@ -193,7 +157,11 @@ func (z *AncestryAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AncestryAnswer) Msgsize() (s int) {
-	s = 1 + z.Ask.Msgsize() + msgp.ArrayHeaderSize + (len(z.Milestones) * (20 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + z.Signature.Msgsize()
+	s = 1 + z.Ask.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Milestones {
+		s += z.Milestones[za0001].Msgsize()
+	}
+	s += z.Signature.Msgsize()
 	return
 }
 
@@ -270,49 +238,89 @@ func (z *AncestryAsk) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Milestone) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *milestoneFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Since)
 	o = msgp.AppendUint64(o, z.Height)
 	o = msgp.AppendUint64(o, z.Block)
+	o, err = z.Earliest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Earliest")
+		return
+	}
+	o, err = z.Latest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Latest")
+		return
+	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Milestone) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *milestoneFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Since, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Since")
-		return
-	}
-	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Height")
-		return
-	}
-	z.Block, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Block")
-		return
+	for zb0001 > 0 {
+		z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Height, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Height")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Earliest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Earliest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Latest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Milestone) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *milestoneFields) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Earliest.Msgsize() + z.Latest.Msgsize()
 	return
 }

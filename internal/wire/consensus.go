@@ -2,19 +2,40 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
-//msgp:tuple Base Proposal Reminder Ballot ReadRound ReadBallot TermVote Complaint TermEnd Timeout TermProof Pass BlockName Chain Probe Standing Abstain Which Holding
-//msgp:ignore Fetch
-//msgp:vartuple Safety fetchFields
+//msgp:tuple Proposal Reminder Ballot ReadRound ReadBallot TermVote Complaint TermEnd Timeout TermProof Pass BlockName Chain Probe Standing Abstain Which Holding
+//msgp:ignore Base Fetch
+//msgp:vartuple Safety baseFields fetchFields
 
 // Base is a committed block without its contents: all that is needed to carry on from its state.
-type Base struct {
+type Base baseFields
+
+type baseFields struct {
 	Cohort Hash
 	Round  Round
 	Height uint64
 	Block  Hash
 	Time   Time
 	Tally  Tally
+	// Earliest and Latest bound the times of its term's blocks, up to this one. They are zero if
+	// those are not known, and before rules 5, whose holders alone can decode them.
+	Earliest, Latest Time
 }
+
+const baseFieldCount = 8
+
+// MarshalMsg leaves out times that are not known.
+func (b *Base) MarshalMsg(buf []byte) ([]byte, error) {
+	return appendOptional(buf, (*baseFields)(b), b.Earliest == 0, b.Latest == 0)
+}
+
+// UnmarshalMsg reads a Base with or without them.
+func (b *Base) UnmarshalMsg(data []byte) ([]byte, error) {
+	b.Earliest, b.Latest = 0, 0
+	return parseFields(data, (*baseFields)(b), baseFieldCount-2, baseFieldCount)
+}
+
+// Msgsize bounds the encoded size.
+func (b *Base) Msgsize() int { return (*baseFields)(b).Msgsize() }
 
 // Proposal asks voters to sign a block.
 type Proposal struct {

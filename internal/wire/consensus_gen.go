@@ -122,92 +122,6 @@ func (z *Ballot) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Base) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o, err = z.Cohort.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	o, err = z.Round.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Round")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Height)
-	o, err = z.Block.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Block")
-		return
-	}
-	o, err = z.Time.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
-	o, err = z.Tally.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Tally")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Base) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	bts, err = z.Cohort.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cohort")
-		return
-	}
-	bts, err = z.Round.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Round")
-		return
-	}
-	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Height")
-		return
-	}
-	bts, err = z.Block.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Block")
-		return
-	}
-	bts, err = z.Time.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
-	bts, err = z.Tally.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tally")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Base) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + z.Round.Msgsize() + msgp.Uint64Size + z.Block.Msgsize() + z.Time.Msgsize() + z.Tally.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *BlockName) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1755,6 +1669,141 @@ func (z *Which) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Which) Msgsize() (s int) {
 	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + z.Known.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *baseFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Cohort.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	o, err = z.Round.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Round")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Height)
+	o, err = z.Block.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Block")
+		return
+	}
+	o, err = z.Time.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
+	o, err = z.Tally.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tally")
+		return
+	}
+	o, err = z.Earliest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Earliest")
+		return
+	}
+	o, err = z.Latest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Latest")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *baseFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Cohort.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cohort")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Round.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Round")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Height, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Height")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Block.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Time.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Tally.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tally")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Earliest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Earliest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Latest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *baseFields) Msgsize() (s int) {
+	s = 1 + z.Cohort.Msgsize() + z.Round.Msgsize() + msgp.Uint64Size + z.Block.Msgsize() + z.Time.Msgsize() + z.Tally.Msgsize() + z.Earliest.Msgsize() + z.Latest.Msgsize()
 	return
 }
 

@@ -19,3 +19,18 @@ func TestACommitOfTheParentHasTheFirstReleasesBytes(t *testing.T) {
 		require.EqualValues(t, 8-between, parsed.Committed())
 	}
 }
+
+func TestAMilestoneIsReadWithOrWithoutItsTimes(t *testing.T) {
+	bare := Milestone{Since: 1 << 60, Height: 1 << 61, Block: 1 << 62}
+	dated := bare
+	dated.Earliest, dated.Latest = 1<<60, 1<<61
+	for fields, m := range map[uint32]Milestone{3: bare, 5: dated} {
+		count, _, err := msgp.ReadArrayHeaderBytes(Bytes(&m))
+		require.NoError(t, err)
+		require.Equal(t, fields, count)
+		parsed := dated
+		require.NoError(t, Parse(Bytes(&m), &parsed))
+		require.Equal(t, m, parsed)
+	}
+	require.Len(t, Bytes(&dated), dated.Msgsize(), "a holder passes on no answer whose bound is too large")
+}

@@ -51,6 +51,8 @@ type Seen struct {
 	Committed BlockName
 	// Since is the first height of that block's term, as in a Milestone, or zero. Holders know that long after the block is gone.
 	Since uint64
+	// Time is that block's, if Since is set. It tells apart two terms that began at one height.
+	Time Time
 }
 
 // TermStart is the height of the first block that a round's term made, given the height of the round's own.

@@ -609,8 +609,8 @@ func (z *Refusal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seen) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Height)
 	o, err = z.Committed.MarshalMsg(o)
 	if err != nil {
@@ -618,6 +618,11 @@ func (z *Seen) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Since)
+	o, err = z.Time.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
 	return
 }
 
@@ -629,8 +634,8 @@ func (z *Seen) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Height, bts, err = msgp.ReadUint64Bytes(bts)
@@ -648,13 +653,18 @@ func (z *Seen) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Since")
 		return
 	}
+	bts, err = z.Time.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Time")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seen) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Committed.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.Committed.Msgsize() + msgp.Uint64Size + z.Time.Msgsize()
 	return
 }
 
@@ -680,15 +690,11 @@ func (z *readFields) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Seen == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Seen.Height)
-		o, err = z.Seen.Committed.MarshalMsg(o)
+		o, err = z.Seen.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Seen", "Committed")
+			err = msgp.WrapError(err, "Seen")
 			return
 		}
-		o = msgp.AppendUint64(o, z.Seen.Since)
 	}
 	return
 }
@@ -757,29 +763,9 @@ func (z *readFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Seen == nil {
 				z.Seen = new(Seen)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Seen.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Seen")
-				return
-			}
-			if zb0004 != 3 {
-				err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-				return
-			}
-			z.Seen.Height, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seen", "Height")
-				return
-			}
-			bts, err = z.Seen.Committed.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seen", "Committed")
-				return
-			}
-			z.Seen.Since, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seen", "Since")
 				return
 			}
 		}
@@ -807,7 +793,7 @@ func (z *readFields) Msgsize() (s int) {
 	if z.Seen == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + z.Seen.Committed.Msgsize() + msgp.Uint64Size
+		s += z.Seen.Msgsize()
 	}
 	return
 }
@@ -844,15 +830,11 @@ func (z *submitFields) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Seen == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Seen.Height)
-		o, err = z.Seen.Committed.MarshalMsg(o)
+		o, err = z.Seen.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Seen", "Committed")
+			err = msgp.WrapError(err, "Seen")
 			return
 		}
-		o = msgp.AppendUint64(o, z.Seen.Since)
 	}
 	return
 }
@@ -962,29 +944,9 @@ func (z *submitFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Seen == nil {
 				z.Seen = new(Seen)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Seen.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Seen")
-				return
-			}
-			if zb0005 != 3 {
-				err = msgp.ArrayError{Wanted: 3, Got: zb0005}
-				return
-			}
-			z.Seen.Height, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seen", "Height")
-				return
-			}
-			bts, err = z.Seen.Committed.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seen", "Committed")
-				return
-			}
-			z.Seen.Since, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Seen", "Since")
 				return
 			}
 		}
@@ -1017,7 +979,7 @@ func (z *submitFields) Msgsize() (s int) {
 	if z.Seen == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + z.Seen.Committed.Msgsize() + msgp.Uint64Size
+		s += z.Seen.Msgsize()
 	}
 	return
 }

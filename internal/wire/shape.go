@@ -12,7 +12,7 @@ import (
 const (
 	smallArray        = 1024
 	leastElementBytes = 16
-	// leastMilestoneBytes is the shortest milestone. It takes only 24 in memory, and an arc's early ones are under 16.
+	// leastMilestoneBytes is the shortest milestone. It takes only 40 in memory, and an arc's early ones are under 16.
 	leastMilestoneBytes = 4
 	maxDepth            = 32
 )
