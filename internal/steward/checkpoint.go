@@ -164,10 +164,10 @@ func (s *Steward) allow(c *census, next *wire.Charter, acceptOutage bool) error 
 		return err
 	}
 	unseated, staying := c.hints(next)
-	if len(unseated) > 0 && len(staying) > 0 {
-		s.known.Peers = staying
-	}
 	s.unseated = unseated
+	if len(unseated) > 0 && len(staying) > 0 {
+		return s.replacePeers(staying)
+	}
 	return nil
 }
 

@@ -17,7 +17,7 @@ import (
 
 const (
 	lookEvery = time.Second
-	// maxPlaces bounds the positions that a lookout asks about, and maxAsked the peers that it asks about each at a time.
+	// maxPlaces bounds the positions that a lookout asks about, and maxAsked the peers beside its seeds that it asks about each at a time.
 	maxPlaces = 16
 	maxAsked  = 64
 )
@@ -39,15 +39,19 @@ type heldCohort struct {
 	addr string
 }
 
-// lookOut asks the peers that the steward remembers as well as those that she was given. It runs until its loop is closed.
+// lookOut asks the peers that the steward remembers, present and former, as well as those that she was given. It runs until its loop is closed.
 func (s *Steward) lookOut(trust *identity.Trust, access Access, arc ring.Arc) (*lookout, error) {
+	former, err := s.formerPeers()
+	if err != nil {
+		return nil, err
+	}
 	v, err := s.visitWith(trust.Fork(), access)
 	if err != nil {
 		return nil, err
 	}
 	l := &lookout{visit: v, arc: arc, began: time.Now(), places: []ring.Position{arc.Start, arc.Last()}}
 	v.loop.Call(func() {
-		v.seeds, v.also = slices.Concat(v.seeds, s.known.Peers), l
+		v.seeds, v.also = slices.Concat(v.seeds, s.known.Peers, former), l
 		l.alarm = host.NewAlarm(v.loop, l.askAll)
 		l.askAll()
 	})
@@ -65,7 +69,7 @@ func (l *lookout) askAll() {
 func (l *lookout) ask(at ring.Position, peers []wire.Hint) {
 	question := &wire.Locate{Position: at, Serial: l.trust.Charter().Serial, Known: lineage.Brief}
 	for _, peer := range peers {
-		if asked := l.asked[at]; len(asked) < maxAsked && !slices.Contains(asked, peer) {
+		if asked := l.asked[at]; len(asked) < len(l.seeds)+maxAsked && !slices.Contains(asked, peer) {
 			l.asked[at] = append(asked, peer)
 			l.loop.Send(host.Addr{ID: peer.ID, Dial: peer.Addr}, question)
 		}

@@ -156,7 +156,9 @@ func (s *Steward) save(peers []wire.Hint) error {
 	}
 	s.known.Charters = s.trust.Chain()
 	if len(peers) > 0 {
-		s.known.Peers = peers
+		if err := s.replacePeers(peers); err != nil {
+			return err
+		}
 	}
 	return jsonfile.Write(s.path(knownFile), s.known, jsonfile.Public)
 }
