@@ -32,6 +32,39 @@ func TestReadsAcrossArcsDoNotFillAnAppsRoomAfterAnOutage(t *testing.T) {
 	b.do(put(y, "v"), remove(y))
 }
 
+// The clocks are a year ahead for a while, and the marks of that time are dropped. The outage comes once they are right again.
+func TestReadsDoNotFillAnAppsRoomInAnOutageAfterTimeWentBack(t *testing.T) {
+	t.Parallel()
+	a, b, x, y := twoArcs(t)
+	b.Become(b.Grant.Card.App, 1000)
+	ops := []wire.Op{get(x)}
+	for i := range 100 {
+		ops = append(ops, get(b.NameIn(b.Context.Arc, i)))
+	}
+	readFrom := func(start wire.Time, seconds int) (dropped wire.Txn) {
+		for i := range seconds {
+			b.Time = start.Add(time.Duration(i) * time.Second)
+			read := b.request(ops...)
+			require.Equal(t, wire.VerdictCommitted, readAcross(b, a, read), "after %d s", i)
+			if i == seconds-60 {
+				dropped = read
+			}
+		}
+		return dropped
+	}
+	right := b.Time
+	ahead := readFrom(right.Add(365*24*time.Hour), 200)
+	b.Time = right
+	b.Commit()
+	after := readFrom(right.Add(8*time.Hour), 600)
+	for _, read := range []wire.Txn{ahead, after} {
+		b.Time = read.Deadline
+		require.Equal(t, wire.VerdictRetry, readAcross(b, a, read), "no second yes")
+	}
+	b.Time = right.Add(9 * time.Hour)
+	require.Equal(t, wire.VerdictCommitted, readAcross(b, a, b.request(get(x), get(y))), "the time between is open")
+}
+
 func TestAReadWhoseMarkWasDroppedGetsNoSecondYesWhenTimeGoesBack(t *testing.T) {
 	for _, gap := range []time.Duration{5 * time.Minute, time.Hour} { // only the second begins an era
 		t.Run(gap.String(), func(t *testing.T) { replayDroppedReads(t, gap) })

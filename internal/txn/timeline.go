@@ -62,7 +62,7 @@ func (b *block) openTimeline() {
 }
 
 func (b *block) saveTimeline() {
-	b.timeline.Unsettled = b.timeline.Highest > b.upkeep.Settled.Add(MaxSkew) || b.timeline.Void >= b.upkeep.Settled || b.closed.to != 0
+	b.timeline.Unsettled = b.timeline.Highest > b.upkeep.Settled.Add(MaxSkew) || b.timeline.Void >= b.upkeep.Settled || b.closed.any()
 	value := b.encode(&b.timeline.Timeline)
 	for i, half := range b.Arc.Halves() {
 		b.set(timelineKey(half), b.timeline.stored[i], value)
