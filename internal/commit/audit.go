@@ -29,6 +29,7 @@ func (s *search) audit() {
 	for _, loan := range loans {
 		lender, borrower := loan.Name.Group, loan.Name.Key
 		s.do(txn.AskDebt(lender, borrower), askTime, func(o Outcome) {
+			s.unsure = s.unsure || undecided(o)
 			if o.Code != Committed || o.Results[0].Number >= loan.Number {
 				s.endAudit()
 				return

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -188,10 +189,8 @@ func TestACapturedArcTakesNoRoomFromOthers(t *testing.T) {
 	require.Less(t, takenByALiar(t, 3), 1.0)
 }
 
-// The borrower goes on from a copy that was made before its loans, as a recovery that accepts a loss may have it.
-func TestAnArcThatLosesItsLoansLosesNoQuota(t *testing.T) {
-	const quota = 4_000_000
-	w := quotaWorld(t, 2, quota)
+// loseLoans has a borrower go on from a copy that was made before its loans, as a recovery that accepts a loss may have it.
+func (w *world) loseLoans() wire.Name {
 	a := w.arcs[0]
 	name := w.NameIn(a.Context.Arc, 0)
 	w.fill(w.newDriver(), 100_000, func(int) wire.Name { return name })
@@ -205,7 +204,43 @@ func TestAnArcThatLosesItsLoansLosesNoQuota(t *testing.T) {
 	}
 	w.State.Write(lost)
 	a.Tally = wire.Tally{}
+	return name
+}
+
+func TestAnArcThatLosesItsLoansLosesNoQuota(t *testing.T) {
+	const quota = 4_000_000
+	w := quotaWorld(t, 2, quota)
+	name := w.loseLoans()
 	require.Greater(t, w.fill(w.newDriver(), 100_000, func(int) wire.Name { return name }), quota*3/4)
+}
+
+// debtlessPost loses each question about a debt.
+type debtlessPost struct{ worldPost }
+
+func (p debtlessPost) submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand {
+	if slices.ContainsFunc(entry.Signed.Txns, func(t wire.Txn) bool {
+		return reflect.DeepEqual(t.Ops, txn.AskDebt(t.Ops[0].Name.Key, t.Ops[0].Name.Group)) && t.Ops[0].Name.Key != wire.ID{}
+	}) {
+		return p.begin(at, done, func(*trip, *worldArc) {})
+	}
+	return p.worldPost.submit(at, entry, insists, done)
+}
+
+func TestAnUnansweredAuditIsNotTakenForAFullQuota(t *testing.T) {
+	w := quotaWorld(t, 2, 4_000_000)
+	op := appendTo(w.loseLoans(), 1_000_000)
+	outcome := w.await(newDriver(w, debtlessPost{w.newPost(true)}, w.Trust, w.Signer, &w.Grant), host.NewID(w), 4*timeout, op, op)
+	require.Equal(t, Unavailable, outcome.Code, outcome.Detail)
+	outcome = w.await(w.newDriver(), host.NewID(w), 4*timeout, op, op)
+	require.Equal(t, Committed, outcome.Code, outcome.Detail)
+}
+
+// They take the last of the room from each other, which can outlast a timeout.
+func TestWritersThatShareTheLastRoomAreToldFullInTheEnd(t *testing.T) {
+	w, lists := quotaWorld(t, 2, 400_000), 0
+	op := func(int) wire.Op { lists++; return appendTo(list(lists), 20_000) }
+	require.Positive(t, w.crowd(6, 6, op, func() {})[Full])
+	require.Equal(t, map[Code]int{Full: 6}, w.crowd(6, 1, op, func() {}))
 }
 
 func TestOnlyArcsOnRules5TakePartInLoans(t *testing.T) {
