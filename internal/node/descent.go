@@ -69,6 +69,9 @@ func (n *Node) mayGiveUp(h *holding, later *lineage.Proved, retry func()) bool {
 	for _, end := range []ring.Position{h.arc().Start, h.arc().Last()} {
 		witness := later
 		if !later.Arc.Contains(end) {
+			if n.anchorDenies(h, end) {
+				continue
+			}
 			witness = n.newestAt(end)
 		}
 		d.witnesses = append(d.witnesses, witness.ID)

@@ -25,6 +25,7 @@ func (n *Node) reconcile(at ring.Position, from wire.Key) {
 	}
 	older := n.overlapping(newest.Arc.Arc)
 	if slices.ContainsFunc(older, func(h *holding) bool { return !newest.Outranks(h.cohort.Cohort) }) {
+		n.questionRival(newest, older)
 		return
 	}
 	if len(older) == 0 && newest.Has(n.self) && (!n.planner.TooFar(newest.Arc.Arc) || holdings{n}.Keeps(newest.Arc.Arc)) {

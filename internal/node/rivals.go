@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -16,9 +17,28 @@ func (n *Node) bypassed(h *holding) bool { return lineage.Bypassed(n.Trust, h.co
 // seekRival looks for the anchor's cohort if that is ahead of a recovered holding, since only its voters can say whether
 // it is of another recovery. The holding votes until they do: if they are gone, it must reach their epoch to be anchored again.
 func (n *Node) seekRival(h *holding) {
-	if h.cohort.Generation > 0 && !h.halted() && !h.descent.disputed && lineage.Retired(n.Trust, h.cohort.Cohort) {
+	if n.mayHaveRival(h) {
 		n.lookUp(h.arc().Start)
 	}
+}
+
+func (n *Node) mayHaveRival(h *holding) bool {
+	return h.cohort.Generation > 0 && !h.halted() && !h.descent.disputed && lineage.Retired(n.Trust, h.cohort.Cohort)
+}
+
+// questionRival asks a cohort about holdings that must not yield to it, since another part of its arc is held in no earlier an epoch.
+func (n *Node) questionRival(rival *lineage.Proved, holdings []*holding) {
+	for _, h := range holdings {
+		if n.mayHaveRival(h) && rival.Outranks(h.cohort.Cohort) {
+			n.mayGiveUp(h, rival, func() {})
+		}
+	}
+}
+
+// anchorDenies reports whether the anchor at a position was split off too early to descend from a holding.
+func (n *Node) anchorDenies(h *holding, at ring.Position) bool {
+	anchor := lineage.AnchorAt(n.Trust, at)
+	return anchor.Generation == h.cohort.Generation && anchor.Arc.Depth > h.arc().Depth && anchor.Epoch <= h.cohort.Epoch
 }
 
 // towardRival leads a lookup out of a cohort that has stopped for a rival, whose members would only name each other.
