@@ -10,3 +10,6 @@
 That was not tried: it changes what stewards check offline, and a mistake would let strangers take an arc. It is a case of [R85](bug-R85-no-holder-left.md) in which the data still exists.
 
 **Test.** `TestAnArcCanBeRecoveredFromALearnersCopy`, marked as open.
+
+**Looked at again.** No small fix is sound. A learner's blocks can be verified, but the new cohort is made of the survivors, so whoever has once copied the arc would get its seats.
+Seating other peers instead needs a recovery whose voters hold no copy, which is a new protocol.

@@ -41,11 +41,18 @@ Their suspicions gave R370 to R374, R381 and R382.
 | K8's two tests; `rivalRecoveries`; `fill`; `TestALiarsDenialHoldsNobodyBackOnceTheOthersHaveAnswered` | They expect the new refusals, and the old ones expected the bugs |
 | `settles`, `no_bouncing`, `TestAnOwnersSlipsLoseNothing`, `TestTheRecoveryThatServesIsAnchoredAgainAfterItsRivalWon` | Stricter |
 
+## Suspicions about recovery and room
+
+| Suspicion | Result |
+|---|---|
+| Restored homes may replace the remembered peers that R370 relies on | They did: [R460](bug-R460-restored-homes-replace-remembered-peers.md) |
+| R381 may return after clocks go back, since attempts that name an era are never closed | A read names no era. It did return, by another way: [R461](bug-R461-outage-after-time-went-back.md) |
+| A silent `AskDebt` does not make a search unsure | True: [R462](bug-R462-silent-audit.md) |
+| Six writers on a nearly full app got `unavailable` and never `full` | No bug was found. A search can outlast its timeout while they share the last room, and in simulation they end with `full`. R462's entry has the runs |
+| A losing recovery that splits during its cut | It could go on serving: [R463](bug-R463-rival-that-has-split.md) |
+
 ## Suspicions that nobody has followed
 
 - A learner that is carried through two handoffs within a minute may go on asking the first epoch's voters for the past.
-- R381 may return after clocks go back, since attempts that name an era are never closed.
-- With six writers on a nearly full app, refusals were `unavailable` and never `full`. A silent `AskDebt` does not make a search unsure.
-- A command with `--via` that over f restored homes answer may replace the remembered peers that R370 relies on.
 - At 20 Mbit/s down, under 12 Mbit/s of writes, a standby falls hundreds of blocks behind, in the second release too. Once a `leave` then shrank the cohort.
-- A losing recovery that splits during its cut; backups over 12 hours old; `mobile`.
+- Backups over 12 hours old; `mobile`.
