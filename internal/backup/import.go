@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
@@ -154,7 +155,7 @@ func (m Import) deleteOthers(ctx context.Context, lines map[string]int) (int, er
 	group, ctx := newFlight(ctx)
 	for _, op := range ops {
 		group.start(ctx, 0, func() error {
-			_, err := whole.One(ctx, m.Client, op)
+			err := m.remove(ctx, op, found.versions[op.Key])
 			if err == nil {
 				deleted.Add(1)
 			}
@@ -191,7 +192,11 @@ func (m Import) writeAll(ctx context.Context, file io.ReadSeeker, total int, fat
 			return nil
 		}
 		group.start(ctx, bytesOf(want), func() error {
-			fate, err := m.restore(ctx, key, want, makeRoom)
+			var fate fate
+			err := untilStill(key, func(try int) (err error) {
+				fate, err = m.restore(ctx, key, want, makeRoom, try)
+				return err
+			})
 			if err != nil {
 				err = fmt.Errorf("stopped at line %d; run the same import again to carry on: %w", line, err)
 			}
@@ -240,22 +245,25 @@ func (m Import) validate(ctx context.Context, file io.ReadSeeker) (map[string]in
 	return lines, state, err
 }
 
-func (m Import) restore(ctx context.Context, key string, want ringcohort.Result, onlyExisting bool) (fate, error) {
-	client, overwrite := m.Client, m.Overwrite || m.Replace
-	have, err := whole.One(ctx, client, whole.Page(key, 0))
+func (m Import) restore(ctx context.Context, key string, want ringcohort.Result, onlyExisting bool, try int) (fate, error) {
+	overwrite, first := m.Overwrite || m.Replace, whole.Page(key, 0)
+	first.Mark = true
+	have, err := whole.One(ctx, m.Client, first)
 	if err == nil {
-		_, err = whole.Extend(ctx, client, key, &have, have.Number)
+		_, err = whole.Extend(ctx, m.Client, key, &have, have.Number)
 	}
-	unreadable := errors.Is(err, ringcohort.ErrUnreadable)
-	if err != nil && !unreadable {
+	version, unreadable := client.UnreadableVersion(err)
+	if unreadable {
+		have = ringcohort.Result{Found: true, Version: version}
+	} else if err != nil {
 		return kept, err
 	}
 	steps, done := stepsOf(key, want), 0
 	if !unreadable {
 		done = stepsDone(steps, have, want)
 	}
-	checks := []ringcohort.Check{{Key: key, Version: &have.Version}}
-	switch differs := done == 0 && (have.Found || unreadable); {
+	checks := []ringcohort.Check{asRead(key, have, try)}
+	switch differs := done == 0 && have.Found; {
 	case done == len(steps):
 		return unchanged, nil
 	case onlyExisting && !differs:
@@ -263,11 +271,11 @@ func (m Import) restore(ctx context.Context, key string, want ringcohort.Result,
 	case differs && !overwrite:
 		return kept, nil
 	case differs:
-		steps[0], checks = slices.Insert(steps[0], 0, ringcohort.Op{Kind: ringcohort.OpDelete, Key: key}), nil
+		steps[0] = slices.Insert(steps[0], 0, ringcohort.Op{Kind: ringcohort.OpDelete, Key: key})
 	}
 	for _, ops := range steps[done:] {
 		// A get would do for the version, but holders would remember what it read, at the quota's expense.
-		reply, err := client.Do(ctx, ringcohort.Txn{Checks: checks, Ops: ops})
+		reply, err := m.Client.Do(ctx, ringcohort.Txn{Checks: checks, Ops: ops})
 		if err != nil {
 			return kept, err
 		}

@@ -20,6 +20,20 @@ type unreadableError string
 func (e unreadableError) Error() string { return string(e) }
 func (unreadableError) Unwrap() error   { return ErrUnreadable }
 
+// unreadableAt is why one version of a key cannot be unsealed.
+type unreadableAt struct {
+	error
+	version uint64
+}
+
+func (e unreadableAt) Unwrap() error { return e.error }
+
+// UnreadableVersion is the version of the key that a get found and could not unseal, if that is why it failed.
+func UnreadableVersion(err error) (version uint64, unreadable bool) {
+	at, unreadable := errors.AsType[unreadableAt](err)
+	return at.version, unreadable
+}
+
 // Unreadable is a stored key whose name or contents the app file cannot unseal. Any device that
 // may write to a group can leave one there.
 type Unreadable struct {

@@ -43,7 +43,7 @@ func (c *Client) prepare(txn *Txn) (*request, *Error) {
 	c.keys.advance(c.trust.Revoked)
 	req := &request{client: c, writes: txn.Writes(), restores: txn.restores, bytes: bytes, ops: make([]wire.Op, len(txn.Ops))}
 	for _, check := range txn.Checks {
-		sealed := wire.Check{Kind: wire.CheckVersion, Name: c.keys.name(check.Key)}
+		sealed := wire.Check{Kind: wire.CheckVersion, Name: c.keys.nameOf(check.name())}
 		switch {
 		case check.Version != nil:
 			sealed.Version = *check.Version
@@ -154,7 +154,7 @@ func (r *request) open(i int, found *wire.OpResult) (Result, *Error) {
 	result, err := r.client.keys.result(r.ops[i].Name.Key, found)
 	if err != nil {
 		failure := Errorf(CodeDenied, "what op %d found cannot be unsealed: %v", i, err)
-		failure.Cause = err
+		failure.Cause = unreadableAt{err, found.Version}
 		return Result{}, failure
 	}
 	if r.ops[i].Kind == wire.OpGet && result.Kind == KindList {

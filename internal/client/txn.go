@@ -11,7 +11,16 @@ type Check struct {
 	// AbsentSince is a Result's Mark. It holds if the key has not existed since that get. It also fails if
 	// the arc cannot tell, because it has split or the app has deleted over 32 keys there meanwhile.
 	AbsentSince *uint64
+
+	blinded string
 }
+
+// AtVersion checks the version of an op's key, which may have only a blinded name.
+func AtVersion(op Op, version uint64) Check {
+	return Check{Key: op.Key, Version: &version, blinded: op.Blinded}
+}
+
+func (c *Check) name() *Op { return &Op{Key: c.Key, Blinded: c.blinded} }
 
 // OpKind says what an Op does.
 type OpKind string

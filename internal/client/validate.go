@@ -45,7 +45,7 @@ func (t *Txn) validate() (bytes int, err *Error) {
 		return 0, Errorf(CodeTooLarge, "a transaction has at most %d ops and as many checks", MaxTxnSteps)
 	}
 	for _, check := range t.Checks {
-		if err := checkKey(check.Key); err != nil {
+		if err := check.name().checkName(); err != nil {
 			return 0, err
 		}
 		given := []bool{check.Version != nil, check.Exists != nil, check.AbsentSince != nil}
@@ -73,7 +73,7 @@ func (t *Txn) validate() (bytes int, err *Error) {
 // keys lists the distinct keys in order.
 func (t *Txn) keys() (keys []string) {
 	for _, check := range t.Checks {
-		keys = append(keys, check.Key)
+		keys = append(keys, check.Key+check.blinded)
 	}
 	for i := range t.Ops {
 		keys = append(keys, t.Ops[i].Key+t.Ops[i].Blinded)

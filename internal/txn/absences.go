@@ -71,6 +71,9 @@ func markAbsence(state kv.Reader, arc ring.Arc, app wire.ID, op *wire.Op, result
 	}
 }
 
+// VoidMark has the depth of no arc.
+const VoidMark = math.MaxUint8
+
 // VoidMarks spoils the marks among some results, if their arc's rules count no deletions. No check then holds.
 func VoidMarks(rules uint32, ops []wire.Op, results []wire.OpResult) []wire.OpResult {
 	if rules >= CountsErasures {
@@ -79,7 +82,7 @@ func VoidMarks(rules uint32, ops []wire.Op, results []wire.OpResult) []wire.OpRe
 	results = slices.Clone(results) // a receipt may hold them
 	for i := range results {
 		if r := &results[i]; int(r.Op) < len(ops) && wantsMark(&ops[r.Op]) && r.Kind == wire.KindAbsent {
-			r.Item = math.MaxUint8 // the depth of no arc
+			r.Item = VoidMark
 		}
 	}
 	return results

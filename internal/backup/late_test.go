@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/whole"
+	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
+)
+
+// heldUp is a client whose writes stay on their way until they are let go.
+type heldUp struct {
+	Client
+	mu     sync.Mutex
+	writes []ringcohort.Txn
+}
+
+func (h *heldUp) Do(ctx context.Context, sent ringcohort.Txn) (ringcohort.Reply, error) {
+	if !sent.Writes() {
+		return h.Client.Do(ctx, sent)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.writes = append(h.writes, sent)
+	return ringcohort.Reply{}, errors.New("interrupted")
+}
+
+func (h *heldUp) letGo(ctx context.Context) {
+	for _, sent := range h.writes {
+		_, _ = h.Client.Do(ctx, sent)
+	}
+}
+
+func interruptedImport(t *testing.T, client Client, file string) *heldUp {
+	held := &heldUp{Client: client}
+	_, err := Import{Client: held, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+	require.ErrorContains(t, err, "interrupted")
+	return held
+}
+
+var longList = `{"key":"k","items":[` + strings.Repeat(`{"value":"x"},`, 149) + `{"value":"x"}]}` + "\n"
+
+func TestAnInterruptedImportsLateWritesUndoNothingAfterItsRerun(t *testing.T) {
+	const old, value, other = `{"key":"k","value":"old"}` + "\n", `{"key":"k","value":"backup"}` + "\n", `{"key":"other","value":"old"}` + "\n"
+	for name, c := range map[string]struct {
+		before, file string
+		then         ringcohort.Op
+	}{
+		"a list":        {old, longList, ringcohort.Op{Kind: ringcohort.OpAppend, Key: "k", Value: []byte("new")}},
+		"a value":       {old, value, ringcohort.Op{Kind: ringcohort.OpPut, Key: "k", Value: []byte("new")}},
+		"a new key":     {"", value, ringcohort.Op{Kind: ringcohort.OpDelete, Key: "k"}},
+		"a deleted key": {value + other, value, ringcohort.Op{Kind: ringcohort.OpPut, Key: "other", Value: []byte("new")}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := importedRing(t, c.before)
+			held := interruptedImport(t, client, c.file)
+			_, err := Import{Client: client, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(c.file))
+			require.NoError(t, err)
+			_, err = whole.One(t.Context(), client, c.then)
+			require.NoError(t, err)
+			want := exportRing(t, client)
+			held.letGo(t.Context())
+			assert.Equal(t, want, exportRing(t, client))
+		})
+	}
+}
+
+func TestARerunCarriesOnWhenALateWriteLandsInIt(t *testing.T) {
+	for name, before := range map[string]string{"new": "", "overwritten": `{"key":"k","value":"old"}`, "deleted": `{"key":"other","value":"old"}`} {
+		t.Run(name, func(t *testing.T) {
+			m := filled(t, before)
+			held := interruptedImport(t, m, longList)
+			m.Before = func(sent ringcohort.Txn) error {
+				if sent.Writes() {
+					m.Before = nil
+					held.letGo(t.Context())
+				}
+				return nil
+			}
+			_, err := Import{Client: m, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(longList))
+			require.NoError(t, err)
+			assertHolds(t, m, longList)
+		})
+	}
+}
+
+func TestAnImportNamesAKeyThatNeverHoldsStill(t *testing.T) {
+	m := &wholetest.Memory{}
+	m.Before = func(ringcohort.Txn) error {
+		_, err := m.Apply(ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpAdd, Key: "k", Amount: 1}}})
+		return err
+	}
+	_, err := load(t, m, longList, true)
+	require.ErrorIs(t, err, ringcohort.ErrUnavailable)
+	require.ErrorContains(t, err, `"k" kept changing`)
+}
+
+// markless is a ring on which no mark holds, as under the first release's rules, or beside an app that deletes fast.
+type markless struct {
+	*wholetest.Memory
+	mark     uint64
+	refusals int
+}
+
+func (m *markless) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, error) {
+	if len(t.Checks) > 0 && t.Checks[0].AbsentSince != nil {
+		m.refusals++
+		return ringcohort.Reply{}, ringcohort.ErrCheckFailed
+	}
+	reply, err := m.Memory.Do(ctx, t)
+	if err == nil && t.Ops[0].Mark {
+		reply.Results[0].Mark = m.mark
+	}
+	return reply, err
+}
+
+func TestAnImportMakesKeysWhereNoMarkHolds(t *testing.T) {
+	for mark, refusals := range map[uint64]int{0: markTries, txn.VoidMark: 0} {
+		m := &markless{Memory: &wholetest.Memory{}, mark: mark}
+		_, err := Import{Client: m, Progress: quiet}.Run(t.Context(), strings.NewReader(longList))
+		require.NoError(t, err)
+		assertHolds(t, m.Memory, longList)
+		assert.Equal(t, refusals, m.refusals)
+	}
+}
