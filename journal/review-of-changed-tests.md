@@ -24,8 +24,40 @@ These verdicts are model-labelled too, by a reader that wrote none of the change
 | `serves` passes over a request behind a lock (R175) | **Weaker, and rightly so** | V21 frees a key only once its transaction's arcs serve. The excuse needs an unanswered transaction on that key, with another arc out. It also covered a transaction that had since been answered, or had had time to finish. ffdf08e ends both, and only narrows it |
 | ringstress's `silent` accepts `revoke`'s error about one half (R84) | **Weaker; since narrowed** | It accepted the error in any ring, and now only if a half is a single arc. There the command no longer has to exit 0. The checkpoint must still reach every peer, and the key be refused |
 
+## The rest, from d6ef6ac to 29eb43e
+
+These verdicts are model-labelled too, by a reader that wrote none of the changes that they judge. They rest on reading each file's whole difference, and the cases that test it.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| New data that overfills a holder or forces a split starts an arc's time and count again (R130, R265) | **Weaker, with reason** | Writes are a cause, as a change of budget is. It is judged from sizes and budgets, for those arcs alone, and taking on an arc is no cause. An arc that is already late gets no new time |
+| `no_bouncing` takes a wiped peer for a newcomer (R21) | **Weaker, with reason** | It needs a copy whatever it dropped. The wipe must be that peer's, and lie between the drop and the return: three cases fail otherwise. `settles` owes such a peer a seat again |
+| An arc that is being copied takes its whole room | **Weaker, with reason** | Fewer peers are owed a seat, but one that took it would pass its budget when its copies end. `TestAnArcThatIsBeingCopiedTakesItsWholeRoom` holds the boundary |
+| `failures.txt` is gone (7b68bb9) | **Stricter** | The greedy app's limit is the same, and is now required. The list also made `TestScenarios` name `home-ledger`, but that was skipped without `-large`, which CI never gave |
+| Two tests went with R331's fix (8f8fd43) | **Sound** | They required the stop that [R400](bug-R400-small-voter-stops.md) shows to be wrong, of code that is gone. Two new ones require the opposite. Neither was in d6ef6ac |
+| R331's test needs 1 MiB of blocks run, where it was 30 | **As strict** | The 30 MiB was the undone fix's leeway. A fix may stop anywhere above the floor, which still rejects a peer that runs nothing. The limit is still 40 MiB, and `Fails` breaks the suite if the test passes |
+| `silent` accepts the error about one half | **Weaker without reason; narrowed again** | It accepted it if either half was a single arc, though that half's voters were running. Now at most f of that half's voters may be running. The trial passed once with that |
+| `t.Skip("chromium is not installed")` | **Not silent in CI** | `.ci/run` installs Chromium, and fails on any skipped test. A plain `go test` without it does skip |
+
+| File | Verdict |
+|---|---|
+| `check/blame.go` | Stricter: no excuse for a barred peer |
+| `check/bounce.go` | Stricter for a withdrawn offer. Weaker, with reason, for a wiped peer |
+| `check/changes.go` | Weaker, with reason: new data |
+| `check/check.go` | Stricter: it adds `serves`. Its other lines wire and describe the changes here |
+| `check/ideal.go` | As strict: `public >= publicSeats()` is the old inequality |
+| `check/lulls.go` | As strict: only a comment changed |
+| `check/replay.go` | Weaker, with reason: a copy's whole room |
+| `check/settle.go` | Stricter on time, and on standbys that are passed over. Weaker, with reason, for new data, and for a late copy, which is R170 |
+| `check/story_test.go` | As strict: it can place keys |
+| `check/world_test.go` | Stricter: three cases now must fail, and none that failed now passes. Those of a late start and a stalled copy moved to `TestANearerPeerWaitsOnlyIfItsCopyWasLate` |
+| `expected/failures.txt` | Stricter: removed |
+| `audit-blackouts.json`, `audit-cuts.json` | Stricter: one more promise must be exercised |
+
 ## What they still miss
 
 - `serves` passes an arc that answers one request in five, or that wrongly says `full`. A voter that is away for a moment counts as away for the whole stall.
 - `no_false_blame` does not judge a peer that lies at any time in the run, even if it was barred before its first lie.
 - `exact_balances` cannot see a double transfer that is smaller than the adds of unknown outcome, in a trial with Redis or with leaps of time.
+- `cohort_changes` starts its count again each time that a holder passes 90%, so it misses voters that change while the data swings across that line.
+- No test runs `home-ledger`, or any other scenario on home links, as it is shipped.

@@ -88,11 +88,14 @@ func silentArcs(t *trial) {
 	each(silent, (*peer).kill)
 	t.phase(fmt.Sprint("revoke an app while ", silent, " are off"), 0)
 	out, status := t.steward(t.stewards[0], 2*time.Minute, "revoke", lostFile, "--timeout", "4s")
+	// If a silent arc is a whole half of the ring, the command cannot know that its voters will hear, and says so.
+	arcs := t.arcs()
+	silentHalf := slices.ContainsFunc([]string{"0*", "1*"}, func(half string) bool {
+		running := slices.DeleteFunc(t.named(arcs[half].Voters), func(p *peer) bool { return slices.Contains(silent, p) })
+		return arcs[half].Voters != nil && len(running) <= t.f()
+	})
 	each(silent, t.restart)
-	// If the silent arc is a whole half of the ring, the command cannot know that its voters will hear, and says so.
-	halves := t.arcs()
-	reachedHalf := (halves["0*"].Voters != nil || halves["1*"].Voters != nil) &&
-		strings.Contains(out, "peers have the checkpoint, but no arc confirmed it in one half")
+	reachedHalf := silentHalf && strings.Contains(out, "peers have the checkpoint, but no arc confirmed it in one half")
 	if t.expect("stewards_commands_work", status == 0 || reachedHalf, "revoke, with an arc silent: %s", out) {
 		t.spread()
 		parallel(16, 16, func(i int) {
