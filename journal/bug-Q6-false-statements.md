@@ -21,6 +21,18 @@ formats.md also lists the stored members that the second release lacks.
 
 **Test.** None. A script, which is not kept, found that every test, relative link, anchor, path and flag that the manual names exists.
 
+**A second reading** ran the commands of the README, quick-start.md, cli.md, redis.md, http-api.md, app-keys.md, running-a-ring.md and recovery.md on real peers, on loopback, and compared the pages' limits with the code's constants.
+It did not run the systemd unit, a re-anchoring, a recovery that accepts loss, or the faults of disks. The product did what the pages say, and these were the pages' faults:
+
+| Page | Fault |
+|---|---|
+| redis.md, http-api.md | `$TOKEN` was never set, so each example was refused |
+| cli.md | The import went to an app that nothing had made |
+| app-keys.md | `rekey` prints the new key first. Whoever took the first for the old one revoked the new key. A second `admit` needs `--replace-key` too |
+| quick-start.md, running-a-ring.md | The unit is in the clone, and not in the empty directory. The example of `--council` was refused without `--keep` |
+| lab.md | Its loop named the wrong package, so it ran no test and passed |
+| README.md | [R147](bug-R147-large-writes-too-late.md)'s row left out the censors of small writes that the threat model admits |
+
 **Left.**
 
 - No figure was measured again. `home-storm` and `home-refill` have not run at full size since the fixes.
@@ -28,4 +40,4 @@ formats.md also lists the stored members that the second release lacks.
 - `planted` still lacks guards that no test was seen to reach (Q8), such as those of `replica/ending.go`.
 - `TestACutDoesNotOverloadARingWithLittleCPUToSpare` once took 10.7 s on another seed, against its limit of 10. At 952ea34 it took 6.7 to 8.2 s with `RINGCOHORT_TEST_SHIFT` from 1000 to 6000, so the manual no longer names that miss. Its cause was not traced.
 - What the second release does with each new member was read from the code, and not tried.
-- Only these statements were checked, and not every sentence of the manual.
+- The pages on how each part works were compared with the constants in the code, and not rule by rule.

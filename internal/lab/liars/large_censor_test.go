@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -56,16 +57,41 @@ func TestACoordinatorThatAnswersLargeWritesOnlyTooLateLosesItsRole(t *testing.T)
 	answerOnlyTooLate(t, 100_000)
 }
 
-// answerOnlyTooLate has a coordinator get each of an app's writes only once its client has given up, and answer that it came too late.
-// Another app keeps the arc busy, so that no write is overdue by then.
+func TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateLosesItsRole(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R147") {
+		return
+	}
+	spared := false
+	w, censor, victim := lateAnswerer(t, func() bool { return spared })
+	for i, end := 0, w.Elapsed()+lateSpan-10*time.Second; w.Elapsed() < end && w.Coordinator(0) == censor; i++ {
+		spared = i%4 == 0
+		if err := victim.Put("k", "small"); spared {
+			require.NoError(t, err, "set-up: a write that is spared is saved")
+		}
+	}
+	require.True(t, w.Coordinator(0) != censor, "it saved one write in four, and kept its role")
+}
+
 func answerOnlyTooLate(t *testing.T, valueBytes int) {
-	const span = 2 * time.Minute
+	w, censor, victim := lateAnswerer(t, func() bool { return false })
+	for end := w.Elapsed() + lateSpan - 10*time.Second; victim.Put("k", strings.Repeat("x", valueBytes)) != nil; {
+		require.Less(t, w.Elapsed(), end, "no write was saved")
+	}
+	require.NotEqual(t, censor, w.Coordinator(0))
+}
+
+const lateSpan = 2 * time.Minute
+
+// lateAnswerer has a coordinator get each of an app's writes only once its client has given up, and answer that it came too late,
+// unless it spares them. Another app keeps the arc busy, so that no write is overdue by then.
+func lateAnswerer(t *testing.T, spares func() bool) (*world, *simring.Peer, *simring.App) {
 	w := quietWorld(t, 1)
 	censor, victim := w.Coordinator(0), w.NewApp("victim")
 	require.NoError(t, victim.Put("k", "v"))
 	w.Filter(func(from, to *sim.Host, m wire.Message) bool {
 		submit, ok := m.(*wire.Submit)
-		if !ok || to != censor.Host {
+		if !ok || to != censor.Host || spares() {
 			return true
 		}
 		left := time.Duration(-1)
@@ -81,11 +107,7 @@ func answerOnlyTooLate(t *testing.T, valueBytes int) {
 		}
 		return left < 0
 	})
-	repeatFor(w, 500*time.Millisecond, span, func() { w.writer.Go(putAll("", strings.Repeat("x", 10_000), "other")) })
+	repeatFor(w, 500*time.Millisecond, lateSpan, func() { w.writer.Go(putAll("", strings.Repeat("x", 10_000), "other")) })
 	w.Run(2 * time.Second)
-
-	for end := w.Elapsed() + span - 10*time.Second; victim.Put("k", strings.Repeat("x", valueBytes)) != nil; {
-		require.Less(t, w.Elapsed(), end, "no write was saved")
-	}
-	require.NotEqual(t, censor, w.Coordinator(0))
+	return w, censor, victim
 }
