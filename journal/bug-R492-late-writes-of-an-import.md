@@ -13,7 +13,7 @@ So a rerun also carries on when a late write lands in it, where it exited 4.
 
 **Tests.** `TestAnInterruptedImportsLateWritesUndoNothingAfterItsRerun`, `TestARerunCarriesOnWhenALateWriteLandsInIt`, `TestAnImportNamesAKeyThatNeverHoldsStill`, `TestAnImportMakesKeysWhereNoMarkHolds`, and both testers' scripts.
 
-**Cost.** `--overwrite` and `--replace` exit 75 at a key that a running app writes faster than they can read and write it. Deleting an unreadable key takes one more read.
+**Cost.** `--overwrite` and `--replace` stop at a key that a running app writes faster than they can read and write it. Deleting an unreadable key takes one more read.
 
 **Limits.** The interrupted run's writes are of unknown outcome, so they may still change a key that nothing has written since. That matters only if another file is imported within the minute, or none.
 The third case remains in arcs of the first release's rules, which give no marks, and beside an app that deletes so fast that three marks in a row are spoilt.

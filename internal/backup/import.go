@@ -74,7 +74,9 @@ func (m Import) Run(ctx context.Context, file io.ReadSeeker) (report Imported, e
 	if err != nil {
 		return report, fmt.Errorf("nothing was imported: %w", err)
 	}
-	report.Checked, m.Client = state == intact, patient{m.Client, m.Waiting}
+	ring := &tracked{Client: patient{m.Client, m.Waiting}}
+	defer func() { err = ring.outcome(err) }()
+	report.Checked, m.Client = state == intact, ring
 	if m.Replace {
 		// Deleting comes first, since it may be what makes room.
 		report.Deleted, err = m.deleteOthers(ctx, lines)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
@@ -129,5 +130,28 @@ func TestAnImportMakesKeysWhereNoMarkHolds(t *testing.T) {
 		require.NoError(t, err)
 		assertHolds(t, m.Memory, longList)
 		assert.Equal(t, refusals, m.refusals)
+	}
+}
+
+// Unavailable says that nothing changed.
+func TestAnImportThatStopsHalfwayIsNotCalledUnavailable(t *testing.T) {
+	for writes, want := range []error{ringcohort.ErrUnavailable, ringcohort.ErrOutcomeUnknown} {
+		m := &wholetest.Memory{}
+		ctx, stop := context.WithCancel(t.Context())
+		m.Before = func(sent ringcohort.Txn) error {
+			if !sent.Writes() {
+				return nil
+			}
+			if writes--; writes >= 0 {
+				return nil
+			}
+			stop()
+			return &ringcohort.Error{Code: "unavailable", RequestID: "drawn"}
+		}
+		_, err := Import{Client: m, Progress: quiet}.Run(ctx, strings.NewReader(longList))
+		stop()
+		problem := txnjson.ProblemOf(err)
+		assert.Equal(t, txnjson.ProblemOf(want).Exit, problem.Exit)
+		assert.NotContains(t, problem.Detail, "request id")
 	}
 }
