@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -16,9 +15,6 @@ import (
 // Its sources have dealt with it about an earlier parcel, and so take it to have this one too.
 func TestAVoterThatMissedAParcelGetsItsBlockSoon(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R480") {
-		return
-	}
 	link := sim.Link{RTT: 30 * time.Millisecond, UpBytesPerSecond: 50e6 / 8}
 	w := newWorld(t, simring.Config{
 		World: sim.Config{Seed: 1, Link: link}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 64},

@@ -69,6 +69,11 @@ func (s *Store) Abridge(cohort wire.Hash, to wire.Key, m wire.Message) wire.Mess
 	return a
 }
 
+// Lacks reports whether a message leaves out a parcel that is unknown here.
+func (s *Store) Lacks(a *wire.Abridged) bool {
+	return slices.ContainsFunc(a.Gaps, func(gap wire.Gap) bool { return s.Get(gap.Parcel) == nil })
+}
+
 // Incomplete is an abridged message that waits for its parcels.
 type Incomplete struct {
 	From    wire.Key

@@ -157,6 +157,9 @@ func (r *Replica) onAbridged(from wire.Key, a *wire.Abridged) {
 		return
 	}
 	whole := r.abridged.Restore(from, a)
+	if a.Chain != nil && r.fetcher.Behind() && r.Parcels.Lacks(a) {
+		r.fetcher.Ask(from) // it has just been told, and sends the blocks whole
+	}
 	if submit, ok := whole.(*wire.Submit); ok && submit.Relayed {
 		r.Submit(host.Sender{Addr: r.Peers.Addr(from)}, submit)
 	} else if cohort, ok := Subject(whole); ok && cohort == r.cohort.ID {
