@@ -13,6 +13,7 @@ import (
 	"fmt"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
+	"time"
 )
 
 // ErrCorrupt marks a store that returned what was never written. Code that finds a stored record
@@ -64,6 +65,9 @@ type Snapshot interface {
 	Reader
 	Close()
 }
+
+// HungAfter is when a sync is overdue. It is far longer than any cohort waits for a vote.
+const HungAfter = 10 * time.Second
 
 // Disk is a peer's one store. Writes are visible at once and reach the disk in order, so a crash
 // keeps some prefix of them.

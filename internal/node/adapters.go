@@ -100,7 +100,7 @@ func (n holdings) Seats() []placement.Seat {
 
 func (n holdings) Unable() (cohorts []*lineage.Proved) {
 	for _, h := range n.holdings {
-		if h.replica == nil && h.copy != nil && h.cohort.Seat(n.self) >= 0 {
+		if (h.replica == nil && h.copy != nil || h.replica != nil && n.syncs.hung()) && h.cohort.Seat(n.self) >= 0 {
 			cohorts = append(cohorts, h.cohort)
 		}
 	}

@@ -81,4 +81,6 @@ func (c containedHost) After(wait time.Duration, fire func()) host.Timer {
 	return c.Host.After(wait, c.node.contained(fire))
 }
 
-func (c containedDisk) AfterSync(done func()) { c.Disk.AfterSync(c.node.contained(done)) }
+func (c containedDisk) AfterSync(done func()) {
+	c.Disk.AfterSync(c.node.syncs.await(c.node.contained(done)))
+}

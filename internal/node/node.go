@@ -78,6 +78,7 @@ type Node struct {
 	courier   *courier.Courier
 	copier    *handoff.Copier
 	planner   *placement.Planner
+	syncs     syncWatch
 
 	holdings []*holding
 	// leftovers are the archives and released data.
@@ -115,7 +116,7 @@ func New(config Config) *Node {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	n := &Node{self: config.Signer.Key(), lookups: map[ring.Position]*courier.Errand{}, appCards: appCards{}}
+	n := &Node{self: config.Signer.Key(), lookups: map[ring.Position]*courier.Errand{}, appCards: appCards{}, syncs: syncWatch{host: config.Host}}
 	hashes := handoff.NewHashes(containedDisk{config.Disk, n})
 	uplink := &pacemaker.Uplink{Host: containedHost{config.Host, n}}
 	config.Host = uplink

@@ -40,7 +40,7 @@ type Seat interface {
 // Holdings is the data that this peer keeps.
 type Holdings interface {
 	Seats() []Seat
-	// Unable lists the cohorts in which this peer has a vote, and cannot use it until it has copied the arc.
+	// Unable lists the cohorts in which this peer has a vote, and cannot use it until it has copied the arc, or its disk answers.
 	Unable() []*lineage.Proved
 	// Cohort finds a proved cohort that is not known to have ended, or nil. Enquire asks a peer for its proof.
 	Cohort(id wire.Hash) *lineage.Proved

@@ -5,20 +5,18 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
 )
 
-const (
-	// hungAfter is far longer than any cohort waits for a vote.
-	hungAfter = 10 * time.Second
-	// syncVouches is how long a finished sync shows that the disk works. Later, even an idle store syncs before it answers.
-	syncVouches = time.Second
-)
+// syncVouches is how long a finished sync shows that the disk works. Later, even an idle store syncs before it answers.
+const syncVouches = time.Second
 
 // Hung gives an error while a sync is overdue. Any goroutine may call it.
 func (s *Store) Hung() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if waited := time.Since(s.syncBegan); !s.syncBegan.IsZero() && waited > hungAfter {
+	if waited := time.Since(s.syncBegan); !s.syncBegan.IsZero() && waited > kv.HungAfter {
 		return fmt.Errorf("the disk that holds %s has not finished a sync in %v, so this peer casts no votes: check that disk", s.config.Dir, waited.Round(time.Second))
 	}
 	return nil

@@ -55,3 +55,19 @@ func TestAWipedVoterIsNotSeatedAgainLate(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoterWhoseDiskHangsIsReplacedAndNotBarred(t *testing.T) {
+	t.Parallel()
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(5), Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}})
+	var write func()
+	write = func() {
+		w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: "k", Value: []byte("v")}}})
+		w.After(4*time.Second, write)
+	}
+	write()
+	hung, other := w.Voters(0)[3], w.Voters(0)[2]
+	hung.Disk().SetSync(time.Hour)
+	barred := w.Await(4*time.Minute, func() bool { return len(other.Node.Status().Barred) > 0 })
+	require.False(t, barred, "no honest peer is barred, whatever became of its disk")
+	require.NotContains(t, w.Voters(0), hung)
+}
