@@ -22,7 +22,7 @@ formats.md also lists the stored members that the second release lacks.
 **Test.** None. A script, which is not kept, found that every test, relative link, anchor, path and flag that the manual names exists.
 
 **A second reading** ran the commands of the README, quick-start.md, cli.md, redis.md, http-api.md, app-keys.md, running-a-ring.md and recovery.md on real peers, on loopback, and compared the pages' limits with the code's constants.
-It did not run the systemd unit, a re-anchoring, a recovery that accepts loss, or the faults of disks. The product did what the pages say, and these were the pages' faults:
+It did not run the systemd unit, a re-anchoring that was needed, a long outage, or most faults of disks. The product did what the pages say, and these were the pages' faults:
 
 | Page | Fault |
 |---|---|
