@@ -2,6 +2,7 @@ package redis
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -20,6 +21,8 @@ type draft struct {
 	marks bool
 	// alone is whether the draft is of one command, with nothing watched.
 	alone bool
+	// contended is whether an earlier draft of it lost to another write.
+	contended bool
 }
 
 // cell is one key of a draft.
@@ -37,6 +40,8 @@ type cell struct {
 	pushed  []ringcohort.Item
 	// unedited, if set, is a list's Mark, and stands in for its version: appends do not matter.
 	unedited uint64
+	// probe, if set, stands in for the version of a key that is deleted: it fails unless the key is still of its kind.
+	probe *ringcohort.Op
 }
 
 func newDraft(ctx context.Context, client whole.Doer) *draft {
@@ -102,7 +107,9 @@ func (d *draft) items(c *cell, want int64) ([]ringcohort.Item, error) {
 func (d *draft) commit(checks []ringcohort.Check) error {
 	txn := ringcohort.Txn{Checks: slices.Clone(checks)}
 	for _, c := range d.order {
-		if c.read && c.unedited == 0 {
+		if c.probe != nil {
+			txn.Checks, txn.Ops = append(txn.Checks, ringcohort.Check{Key: c.key, Exists: new(true)}), append(txn.Ops, *c.probe)
+		} else if c.read && c.unedited == 0 {
 			txn.Checks = append(txn.Checks, ringcohort.Check{Key: c.key, Version: &c.stored.Version})
 		}
 		txn.Ops = append(txn.Ops, c.writes()...)
@@ -114,7 +121,23 @@ func (d *draft) commit(checks []ringcohort.Check) error {
 		txn.Checks = checks
 	}
 	_, err := d.client.Do(d.ctx, txn)
+	if errors.Is(err, ringcohort.ErrInvalid) && slices.ContainsFunc(d.order, func(c *cell) bool { return c.probe != nil }) {
+		return txnjson.Errorf("check_failed", "a key has changed its type")
+	}
 	return err
+}
+
+// probeOf is an op that holds for as long as Redis would count a stored key, or nil if there is none.
+func probeOf(key string, stored ringcohort.Result) *ringcohort.Op {
+	switch {
+	case stored.Kind == ringcohort.KindValue:
+		return &ringcohort.Op{Kind: ringcohort.OpPut, Key: key}
+	case stored.Kind == ringcohort.KindCounter:
+		return &ringcohort.Op{Kind: ringcohort.OpAdd, Key: key}
+	case stored.Mark != 0 && len(stored.Items) > 0:
+		return &ringcohort.Op{Kind: ringcohort.OpRemove, Key: key, Item: stored.Items[0].ID, Unedited: stored.Mark}
+	}
+	return nil
 }
 
 func (c *cell) replace(with ringcohort.Result) {

@@ -67,7 +67,7 @@ func (s *session) runBatch(ctx context.Context, calls []call) ([]any, error) {
 	if replies, err := s.runBlind(ctx, calls); err != errMustRead {
 		return replies, err
 	}
-	replies, err := s.attempt(ctx, calls, nil)
+	replies, err := s.attempt(ctx, calls, nil, false)
 	all, _ := replies.([]any)
 	return all, err
 }

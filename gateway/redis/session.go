@@ -133,7 +133,7 @@ func (q *queue) add(c call) failure {
 func (s *session) transact(ctx context.Context, calls []call, watched map[string]ringcohort.Check) any {
 	var conflict error
 	for backoff := time.Millisecond; ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
-		replies, err := s.attempt(ctx, calls, watched)
+		replies, err := s.attempt(ctx, calls, watched, conflict != nil)
 		switch {
 		case err == nil:
 			return replies
@@ -151,9 +151,9 @@ func (s *session) transact(ctx context.Context, calls []call, watched map[string
 	return txnjson.Errorf("unavailable", "nothing was changed: %v", cmp.Or(conflict, ctx.Err()))
 }
 
-func (s *session) attempt(ctx context.Context, calls []call, watched map[string]ringcohort.Check) (any, error) {
+func (s *session) attempt(ctx context.Context, calls []call, watched map[string]ringcohort.Check, contended bool) (any, error) {
 	d := newDraft(ctx, s.client)
-	d.alone = len(calls) == 1 && len(watched) == 0
+	d.alone, d.contended = len(calls) == 1 && len(watched) == 0, contended
 	var needed []string
 	for key := range watched {
 		needed = append(needed, key)

@@ -97,6 +97,9 @@ func del(d *draft, keys []string) any {
 		if c.now.Found {
 			count++
 		}
+		if d.alone && d.contended {
+			c.probe = probeOf(key, c.stored)
+		}
 		if c.now.Found || c.stored.Found {
 			c.replace(ringcohort.Result{})
 		}
