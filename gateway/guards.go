@@ -50,7 +50,7 @@ func (r request) tags(header string) (tags entityTags, err error) {
 		match := listedTag.FindStringSubmatch(rest)
 		switch {
 		case rest == "" && count > 0:
-			slices.Sort(tags.strong)
+			tags.strong = slices.Compact(slices.Sorted(slices.Values(tags.strong)))
 			return tags, nil
 		case match == nil || count == maxTags:
 			return tags, txnjson.Invalid(`%s must be * or up to %d tags as ETag gave them, such as "7"`, header, maxTags)

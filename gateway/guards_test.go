@@ -52,6 +52,8 @@ func tagLists(t *testing.T, c caller) {
 	_, first := c.expect(204, "PUT", key, "yes", append(listed, "Idempotency-Key", "listed")...)
 	_, again := c.expect(204, "PUT", key, "yes", append(listed, "Idempotency-Key", "listed")...)
 	assert.Equal(t, first.Get("ETag"), again.Get("ETag"))
+	c.expect(400, "PUT", key, "yes", "If-Match", `"1", `+first.Get("ETag"), "Idempotency-Key", "listed")
+	c.expect(412, "PUT", key, "no", "If-Match", `"1", "1"`, "Idempotency-Key", "one tag twice")
 	c.expect(412, "PUT", key, "no", listed...)
 	body, _ := c.expect(200, "GET", key, "")
 	assert.Equal(t, "yes", body)

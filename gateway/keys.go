@@ -95,19 +95,30 @@ func (g *gateway) write(w http.ResponseWriter, r request, op ringcohort.Op) erro
 // write's, so a resend meets the one that was applied.
 func (g *gateway) doAtAnyOf(ctx context.Context, write ringcohort.Txn, versions []uint64) (reply ringcohort.Reply, err error) {
 	id := cmp.Or(write.RequestID, rand.Text())
-	err = txnjson.Errorf("check_failed", "If-Match names no version: give a tag exactly as ETag gave it, with no W/")
-	for i, version := range versions {
+	fails := func(suffix string, versions ...uint64) bool {
 		try := write
-		try.Checks = append(slices.Clip(write.Checks), ringcohort.Check{Key: write.Ops[0].Key, Version: &version})
-		try.RequestID = id
-		if i > 0 {
-			try.RequestID = fmt.Sprintf("%s\x00%d", id, version)
+		try.RequestID, try.Checks = id+suffix, slices.Clone(write.Checks)
+		for _, version := range versions {
+			try.Checks = append(try.Checks, ringcohort.Check{Key: write.Ops[0].Key, Version: &version})
 		}
 		reply, err = g.client.Do(ctx, try)
 		if failure, ok := errors.AsType[*ringcohort.Error](err); ok {
 			failure.RequestID = id
 		}
-		if !errors.Is(err, ringcohort.ErrCheckFailed) {
+		return errors.Is(err, ringcohort.ErrCheckFailed)
+	}
+	if len(versions) == 0 {
+		return reply, txnjson.Errorf("check_failed", "If-Match names no version: give a tag exactly as ETag gave it, with no W/")
+	}
+	if !fails("", versions[0]) || len(versions) == 1 {
+		return reply, err
+	}
+	// No key is at all of them, but the arc remembers the try, and so refuses the id with any other list.
+	if write.RequestID != "" && !fails("\x00all", versions...) {
+		return reply, err
+	}
+	for _, version := range versions[1:] {
+		if !fails(fmt.Sprintf("\x00%d", version), version) {
 			break
 		}
 	}
