@@ -25,6 +25,10 @@ second release accepted it, every generation after the first is in doubt.
 Tests: `TestACounterThatALostFileMadeIsExportedAfterAFurtherRekey`, `TestAMergedFileMendsANameThatADescendantOfOneOfItsFilesSealed`, `TestAFileThatIsAcceptedAgainAfterItsSuccessorWasLostMendsNames`,
 `TestALossThatAnEarlierReleaseAcceptedCanBeDeclaredAgain`, and for the other side `TestASecondLossHidesNoCounterThatTheLostFilesOnlyChanged`. Both testers' cases pass on real peers, as do five random trees of seven rekeys, losses and merges.
 
+A tester of that fix found two more. If the replacement came from a file that `accept` had refused, the files parted a generation earlier than it said; a rekey of an unaccepted file now records that
+(`TestAReplacementThatIsRekeyedFromARefusedFileMendsNames`). And an import wrote nothing to a key that matched its file, so the name stayed hidden; it now gives such a key a write that changes nothing
+(`TestARestoreMendsTheNameOfACounterThatHasNotChanged`). The second release's `rekey` drops the record of a loss, so run `accept --other-file-lost` again on the file that it makes.
+
 **Its cost.** Doubt is settled for replacing. After a second loss, a merge or a repeated `--other-file-lost`, and for names that the second release sealed since a loss, the first write may move a sound name to the newest secret.
 If that is lost as well, the key is hidden until it is written again. The second release's writes carry no mark, and mend no more than before.
 

@@ -86,7 +86,7 @@ func (c *keygenStewardCommand) Run() error {
 type quotaFlag struct {
 	// Quota keeps one app from filling the ring: with 1MB, under 1 MB of values was admitted. It is off because only the
 	// stewards know what an app needs. Turn it on for any app that shares a ring. See journal/metering.md.
-	Quota *size `placeholder:"SIZE" help:"The most that the app may store, shared evenly among the arcs. By default, no limit."`
+	Quota *size `placeholder:"SIZE" help:"The most that the app may store. By default, no limit."`
 }
 
 type acceptCommand struct {

@@ -180,3 +180,27 @@ func TestAFileThatIsAcceptedAgainAfterItsSuccessorWasLostMendsNames(test *testin
 	t.run("add balance 1 --app newer.json --timeout 30s")
 	require.Contains(t, t.run("export --app newer.json --timeout 30s"), "exported 2 keys")
 }
+
+func TestAReplacementThatIsRekeyedFromARefusedFileMendsNames(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put k v --app app.json --timeout 30s")
+	t.rekey("app", "lost", "")
+	t.run("add balance 5 --app lost.json --timeout 30s")
+	t.run("rekey --app app.json --out refused.json")
+	t.run("admit refused.request.json --steward steward --replace-key")
+	t.rekey("refused", "new", "--other-file-lost")
+	t.run("add balance 1 --app new.json --timeout 30s")
+	require.Contains(t, t.run("export --app new.json --timeout 30s"), "exported 2 keys")
+}
+
+func TestARestoreMendsTheNameOfACounterThatHasNotChanged(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put k v --app app.json --timeout 30s")
+	t.rekey("app", "lost", "")
+	t.run("add balance 5 --app lost.json --timeout 30s")
+	t.run("export --out backup.jsonl --app lost.json --timeout 30s")
+	t.rekey("app", "new", "--other-file-lost")
+	require.NotContains(t, t.run("import backup.jsonl --app new.json --timeout 30s"), "warning")
+	require.Contains(t, t.run("export --app new.json --timeout 30s"), "exported 2 keys")
+	require.Equal(t, "5", strings.TrimSpace(t.run("get balance --app new.json --timeout 30s")))
+}

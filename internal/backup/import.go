@@ -96,17 +96,12 @@ func (m Import) Run(ctx context.Context, file io.ReadSeeker) (report Imported, e
 	if report.count(fates); err != nil {
 		return report, err
 	}
-	report.Others, report.Unreadable, err = m.others(ctx, lines)
-	report.OthersKnown = err == nil
+	found, err := m.scanNaming(ctx, fates)
+	report.Others, report.Unreadable, report.OthersKnown = found.besides(lines), found.unreadable, err == nil
 	if err != nil && (m.Replace || !errors.Is(err, ringcohort.ErrDenied)) {
 		return report, fmt.Errorf("imported the file, but could not look for other keys; run the same import again: %w", err)
 	}
 	return report, nil
-}
-
-func (m Import) others(ctx context.Context, lines map[string]int) ([]string, []ringcohort.Unreadable, error) {
-	found, err := scan(ctx, present{m.Client})
-	return found.besides(lines), found.unreadable, err
 }
 
 func (s survey) besides(lines map[string]int) []string {

@@ -51,6 +51,9 @@ func Rekey(old *client.App, others ...*client.App) (*client.App, *Request, error
 		return nil, nil, errors.New("the app has used all its sealing generations: export it, and import it into a new app")
 	}
 	app.Sealing = append(app.Sealing, client.SealingSecret{Generation: generation + 1, Secret: identity.NewSeed()})
+	if len(old.Charters) == 0 && len(old.Sealing) > 1 { // it was never accepted, so a rival of its generation may have been
+		app.NoteLoss(old.Sealing[len(old.Sealing)-1].Generation)
+	}
 	if len(others) > 0 {
 		app.NoteLoss(lostFrom) // a file that was given up may have had the first one's mark
 	}
