@@ -34,7 +34,11 @@ func TestAPhoneJoinsSleepsAndCatchesUp(t *testing.T) {
 	catchUp := func() (status node.Status) {
 		phone, err := mobile.Start(home, 0)
 		require.NoError(t, err)
-		defer func() { require.NoError(t, phone.Stop()) }()
+		defer func() {
+			require.NoError(t, phone.Stop())
+			_, err := phone.Status()
+			require.ErrorContains(t, err, "stopped", "a status with no arcs would say that a Leave is done")
+		}()
 		height := ring.Running[0].Status().Arcs[0].Height
 		require.Eventually(t, func() bool {
 			text, _ := phone.Status()

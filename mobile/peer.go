@@ -7,9 +7,11 @@ package mobile
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
@@ -39,7 +41,10 @@ func Accept(home, card string) error {
 }
 
 // Peer is a running peer that only dials out.
-type Peer struct{ running *peer.Peer }
+type Peer struct {
+	running *peer.Peer
+	stopped atomic.Bool
+}
 
 // Start runs the peer in home. A capacity of 0 keeps the last one, which begins as 2 GB.
 func Start(home string, capacityBytes int64) (*Peer, error) {
@@ -54,15 +59,18 @@ func Start(home string, capacityBytes int64) (*Peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Peer{running}, nil
+	return &Peer{running: running}, nil
 }
 
 // Status is what `ringcohort status --json` prints. If the peer's store has failed, the peer has
-// stopped, and this gives that error. It can then be started again.
+// stopped, and this gives that error. It can then be started again. After Stop it gives an error too.
 func (p *Peer) Status() (string, error) {
 	status, err := json.Marshal(p.running.Status())
 	if failure := p.running.Failure(); failure != nil {
 		return "", failure
+	}
+	if p.stopped.Load() {
+		return "", errors.New("the peer has been stopped: start it again")
 	}
 	return string(status), err
 }
@@ -81,4 +89,7 @@ func (p *Peer) Leave() { p.running.Leave() }
 
 // Stop closes the peer's links, so that its cohorts know at once that it has gone. Call it before
 // the app is suspended.
-func (p *Peer) Stop() error { return p.running.Close() }
+func (p *Peer) Stop() error {
+	p.stopped.Store(true)
+	return p.running.Close()
+}
