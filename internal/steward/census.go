@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/revival"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -25,12 +26,20 @@ type census struct {
 	cards   map[wire.ID]wire.Card
 	gave    map[wire.Key]bool
 	health  map[wire.Hash]map[wire.Key]*wire.Health
+	// counts are under way, and able has the voters that they have shown to be able to vote.
+	counts []*revival.Canvass
+	able   map[seat]bool
 	// silent are the arcs whose voters are unknown, if any of those may be revoked.
 	silent []ring.Arc
 }
 
+type seat struct {
+	cohort wire.Hash
+	voter  wire.Key
+}
+
 func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Duration, found []finding, changes Changes) (*census, error) {
-	c := &census{visit: v, cards: map[wire.ID]wire.Card{}, gave: map[wire.Key]bool{}, health: map[wire.Hash]map[wire.Key]*wire.Health{}}
+	c := &census{visit: v, cards: map[wire.ID]wire.Card{}, gave: map[wire.Key]bool{}, health: map[wire.Hash]map[wire.Key]*wire.Health{}, able: map[seat]bool{}}
 	issuers := slices.DeleteFunc(slices.Concat(changes.Revoke, changes.End), func(key wire.Key) bool { return !v.trust.IsIssuer(key) })
 	known, err := s.register()
 	if err != nil {
@@ -41,11 +50,11 @@ func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Durati
 			c.silent = append(c.silent, f.silent...)
 		}
 	}
+	root, err := s.signer(rootFile)
+	if err != nil {
+		return nil, err
+	}
 	if len(issuers) > 0 {
-		root, err := s.signer(rootFile)
-		if err != nil {
-			return nil, err
-		}
 		c.ask = v.trust.AskForCards(root, v.self, issuers)
 		c.note(known)
 	}
@@ -59,7 +68,7 @@ func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Durati
 	var arcs errgroup.Group
 	arcs.SetLimit(arcsAtOnce)
 	for _, cohort := range c.cohorts {
-		arcs.Go(func() error { return c.poll(ctx, patience, cohort) })
+		arcs.Go(func() error { return c.poll(ctx, patience, root, cohort) })
 	}
 	return c, arcs.Wait()
 }
@@ -81,8 +90,17 @@ func (c *census) checkSilent() error {
 }
 
 // poll asks every member that accepts connections, since each has met different apps. One that
-// is silent counts as down only once the time is up.
-func (c *census) poll(ctx context.Context, patience time.Duration, cohort *lineage.Proved) error {
+// is silent counts as down only once the time is up, and so does a running voter that has not shown that it can vote.
+func (c *census) poll(ctx context.Context, patience time.Duration, root identity.Signer, cohort *lineage.Proved) error {
+	var count *revival.Canvass // it only counts, and reaches the members that cannot be dialled
+	c.loop.Call(func() {
+		count = revival.NewCanvass(c.loop, c.trust, c.self, root, cohort.Cohort, nil)
+		c.counts = append(c.counts, count)
+	})
+	defer c.loop.Call(func() {
+		count.Stop()
+		c.counts = slices.DeleteFunc(c.counts, func(other *revival.Canvass) bool { return other == count })
+	})
 	var answered int
 	var heard, askAt time.Duration
 	c.until(ctx, patience, func() bool {
@@ -92,18 +110,34 @@ func (c *census) poll(ctx context.Context, patience time.Duration, cohort *linea
 		if done := len(public) - len(awaited); done > answered {
 			answered, heard = done, now
 		}
+		doubted := c.noteAble(cohort, count)
 		if now >= askAt {
 			askAt = now + askAgainAfter
-			for _, member := range awaited {
-				c.question(member.ID, cohort)
+			for _, member := range public {
+				if slices.Contains(awaited, member) || len(doubted) > 0 {
+					c.question(member.ID, cohort)
+				}
 			}
 		}
-		return len(awaited) == 0 || answered > 0 && now > heard+lastAnswerWait && !slices.ContainsFunc(awaited, c.mayListen)
+		return len(doubted) == 0 && (len(awaited) == 0 || answered > 0 && now > heard+lastAnswerWait && !slices.ContainsFunc(awaited, c.mayListen))
 	})
 	if answered == 0 {
 		return fmt.Errorf("the holders of arc %s did not say how it stands: try again", cohort.Arc.Arc)
 	}
 	return ctx.Err()
+}
+
+// noteAble goes by each voter's own word, and gives those that are up and have yet to give it. A voter of a
+// busy arc is often a block behind, so it is enough to have been current once.
+func (c *census) noteAble(cohort *lineage.Proved, count *revival.Canvass) (doubted []wire.Member) {
+	for _, voter := range cohort.Voters {
+		at, health := seat{cohort.ID, voter.ID}, c.health[cohort.ID][voter.ID]
+		c.able[at] = count.Able(voter.ID) && (c.able[at] || !voter.Public || health != nil && health.Current)
+		if !c.able[at] && c.isUp(cohort, voter) && !c.trust.Revoked(voter.ID) {
+			doubted = append(doubted, voter)
+		}
+	}
+	return doubted
 }
 
 // mayListen is false for a member that has refused a connection at every address given for it.
@@ -123,6 +157,9 @@ func (c *census) question(member wire.Key, cohort *lineage.Proved) {
 }
 
 func (c *census) Receive(from host.Sender, m wire.Message) {
+	for _, count := range c.counts {
+		count.Receive(from, m)
+	}
 	switch m := m.(type) {
 	case *wire.Health:
 		if health := c.health[m.Cohort]; health != nil {
@@ -198,7 +235,7 @@ func withdraws(next *wire.Charter, member wire.Member, issuer wire.Key) bool {
 func (c *census) checkQuorums(next *wire.Charter) error {
 	for _, cohort := range c.cohorts {
 		var up, taken int
-		var left, leftUp []wire.Member
+		var left, leftAble []wire.Member
 		for _, voter := range cohort.Voters {
 			isUp := c.isUp(cohort, voter)
 			if isUp {
@@ -208,14 +245,14 @@ func (c *census) checkQuorums(next *wire.Charter) error {
 			case c.trust.Revoked(voter.ID):
 			case c.mayLose(next, voter):
 				taken++
-			case isUp:
-				left, leftUp = append(left, voter), append(leftUp, voter)
+			case isUp && c.able[seat{cohort.ID, voter.ID}]:
+				left, leftAble = append(left, voter), append(leftAble, voter)
 			default:
 				left = append(left, voter)
 			}
 		}
 		if up >= cohort.Quorum() {
-			left = leftUp
+			left = leftAble
 		}
 		canServe := len(left) >= cohort.Quorum() && slices.ContainsFunc(left, func(m wire.Member) bool { return m.Public })
 		if taken > 0 && !canServe {
@@ -223,7 +260,7 @@ func (c *census) checkQuorums(next *wire.Charter) error {
 			if c.ask != nil {
 				keep = "To end a steward's key and not her peers' cards, use `ringcohort revoke --keep-existing`. "
 			}
-			return fmt.Errorf("that would stop arc %s: it takes %d of its %d voters and leaves %d, and %d are needed, one of which accepts connections. %s"+
+			return fmt.Errorf("that would stop arc %s: it takes %d of its %d voters and leaves %d that can vote, and %d are needed, one of which accepts connections. %s"+
 				"Revoked peers must hand over first: run `ringcohort dismiss` on the same keys, and try again once they have left. "+
 				"If they cannot or will not, add --accept-outage and then run `ringcohort recover`",
 				cohort.Arc.Arc, taken, len(cohort.Voters), len(left), cohort.Quorum(), keep)
@@ -241,7 +278,7 @@ func (c *census) mayLose(next *wire.Charter, voter wire.Member) bool {
 	return slices.ContainsFunc(c.ask.Issuers, func(issuer wire.Key) bool { return withdraws(next, voter, issuer) })
 }
 
-// isUp goes by most members' word for a voter that cannot be dialled.
+// isUp goes by most members' word for a voter that cannot be dialled. One that is up may still be unable to vote.
 func (c *census) isUp(cohort *lineage.Proved, voter wire.Member) bool {
 	health := c.health[cohort.ID]
 	if voter.Public {
