@@ -52,7 +52,7 @@ func TestNoStewardAdmitsAKeyThatOthersRevoked(test *testing.T) {
 	t.run("keygen peer --out home")
 	t.run("admit home --steward steward")
 	t.run("revoke home --steward bo")
-	t.refused("admit home --steward bo", "has signed checkpoint 2")
+	t.refused("admit home --steward bo", "has signed checkpoint 101")
 	t.run("sign checkpoint.json --steward cy")
 	for _, name := range []string{"steward", "bo", "cy"} {
 		t.refused("admit home --steward "+name, "has been revoked")

@@ -30,7 +30,7 @@ func TestReanchoringDoesNotUnseatARecoveryThatServes(test *testing.T) {
 	t.run("put k saved%s%s", app, winner)
 	t.run("checkpoint --steward bo")
 	require.NoError(t, errors.Join(t.Restart(0), t.Restart(1)))
-	t.awaitCheckpoint(3)
+	t.awaitCheckpoint(102)
 
 	t.refused("checkpoint --reanchor --accept-loss --steward steward --via "+loser, "no earlier checkpoint leads")
 

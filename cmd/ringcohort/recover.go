@@ -42,14 +42,22 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	defer lock.Close()
 	var order *steward.Order
 	arc, err := ring.ParseArc(c.Target)
-	if err == nil {
-		order, err = s.DraftOrder(ctx, c.access(), arc)
-	} else if jsonfile.Exists(c.Target) {
+	if err != nil && jsonfile.Exists(c.Target) {
 		c.Order = c.Target
-		order, err = jsonfile.Read[steward.Order](c.Target)
+		if order, err = jsonfile.Read[steward.Order](c.Target); err == nil {
+			arc = order.Halt.Arc.Arc
+		}
 	}
 	if err != nil {
 		return err
+	}
+	if signed, lossless := s.UnpublishedRecovery(arc); signed {
+		return c.resume(ctx, s, arc, lossless)
+	}
+	if order == nil {
+		if order, err = s.DraftOrder(ctx, c.access(), arc); err != nil {
+			return err
+		}
 	}
 	missing, err := s.SignOrder(order)
 	if err != nil {
@@ -94,6 +102,16 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.signCheckpoint(ctx, s, draft, out)
+}
+
+// resume publishes the checkpoint that an earlier run completed. Peers may have it already, so no other can take its place.
+func (c *recoverCommand) resume(ctx context.Context, s *steward.Steward, arc ring.Arc, lossless bool) error {
+	if !lossless && !c.AcceptLoss {
+		return fmt.Errorf("this steward has completed a recovery of arc %s, and not published it. Saved writes may be lost: "+
+			"to go on, add --accept-loss or run `ringcohort publish`. Either drops it if the arc serves again", arc)
+	}
+	fmt.Printf("publishing the recovery of arc %s that this steward has already signed\n", arc)
+	return c.publish(ctx, s)
 }
 
 // weigh says what a recovery keeps, and refuses one that may lose writes unless told otherwise.

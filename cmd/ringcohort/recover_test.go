@@ -61,7 +61,7 @@ func TestStewardsRecoverAnArcAfterSevenOfNineteenAreDestroyed(test *testing.T) {
 	for i := range 5 {
 		require.Equal(t, fmt.Sprint("value", i), strings.TrimSpace(t.run("get key%d --app app.json --timeout 30s", i)))
 	}
-	t.refused("sign second.json --steward cy", "does not follow checkpoint 2")
+	t.refused("sign second.json --steward cy", "does not follow checkpoint 101")
 	t.run("put key0 new --app app.json --timeout 30s")
 	t.refused("recover order.json --steward steward", "recovered already")
 }
@@ -158,7 +158,7 @@ func TestANewStewardsCardWorksAtAPeerThatMissedTheCheckpoint(test *testing.T) {
 	t.run("invite peer --steward bo --out newcomer")
 	t.start("peer --home newcomer --join "+ring.Peers[0].Addr, "peer started")
 	require.NoError(t, ring.Restart(0))
-	require.Eventually(t, func() bool { return ring.Running[0].Status().Checkpoint == 1 }, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return ring.Running[0].Status().Checkpoint == 100 }, time.Minute, 50*time.Millisecond)
 	require.Eventually(t, func() bool { return len(t.status("newcomer").Arcs) > 0 }, time.Minute, 200*time.Millisecond)
 }
 

@@ -97,16 +97,16 @@ func TestAStaleDraftDoesNotUndoARevocation(test *testing.T) {
 	t.run("revoke phone.json --steward bo --out revocation.json")
 	t.run("sign revocation.json --steward cy")
 	t.copyDir("bo", "bo-offline")
-	t.refused("sign routine.json --steward bo", "does not follow checkpoint 2")
+	t.refused("sign routine.json --steward bo", "does not follow checkpoint 101")
 
 	// Signed without a network, it is completed and published all the same.
 	t.refused(fmt.Sprint("sign routine.json --steward bo-offline --timeout 200ms --via 127.0.0.1:", freePorts(1)), "no peer confirmed")
 	t.run("publish --steward bo-offline")
-	t.awaitCheckpoint(3)
+	t.awaitCheckpoint(102)
 	t.shutOut("phone.json")
 	t.run("checkpoint --steward steward")
 	t.run("sign checkpoint.json --steward cy")
-	t.awaitCheckpoint(4)
+	t.awaitCheckpoint(103)
 	t.shutOut("phone.json")
 	t.writes("app.json")
 }
@@ -171,7 +171,7 @@ func TestALostStewardsKeyEndsAndHerCardsLiveOn(test *testing.T) {
 	t.run("sign checkpoint.json --steward cy")
 
 	require.NoError(t, t.Restart(3))
-	t.awaitCheckpoint(2)
+	t.awaitCheckpoint(101)
 	require.NoError(t, t.Stop(0))
 	for _, app := range []string{"app.json", "shared.json", "used.json", "shown.json"} {
 		t.writes(app)
@@ -212,7 +212,7 @@ func TestCardsThatOnlyADepartingStewardKnowsAreNotLostInSilence(test *testing.T)
 
 	require.Contains(t, t.run("checkpoint --council bo,cy --steward bo --keep sent/register.json"), "Any other card of hers stops working")
 	require.Contains(t, t.run("sign checkpoint.json --steward cy"), "Any other card of hers stops working")
-	t.awaitCheckpoint(2)
+	t.awaitCheckpoint(200)
 	t.writes("registered.json")
 	t.toldWhy("missed.json", "the key of the steward who signed the card has been revoked")
 	t.run("admit missed.request.json --steward bo")

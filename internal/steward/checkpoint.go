@@ -71,6 +71,9 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 	next := &draft.Checkpoint.Charter
 	*next = *old
 	next.Serial, next.Issued, next.Anchors = max(old.Serial, last.Serial)+1, wire.TimeOf(time.Now()), nil
+	if changes.Council != nil {
+		next.Serial = max(next.Serial, old.Serial+councilSerialStep)
+	}
 	for _, f := range found {
 		next.Anchors, draft.Proofs, silent = append(next.Anchors, f.anchors...), append(draft.Proofs, f.proofs...), append(silent, f.silent...)
 		if f.deferred {

@@ -30,8 +30,8 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 		return 0, errors.New("this steward has no checkpoint to publish: make one with `ringcohort checkpoint`")
 	}
 	const again = "try `ringcohort publish --via ADDR` with a running voter's address"
-	aim := toBeSure
-	if u := s.known.Unpublished; u != nil && u.Revives {
+	aim, u := toBeSure, s.known.Unpublished
+	if u != nil && u.Revives {
 		aim = toSpread
 	} else if s.revokesNewly() {
 		aim = toRevoke
@@ -47,7 +47,7 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 	case !h.confirmed():
 		return 0, fmt.Errorf("too few voters of any one arc confirmed the checkpoint to be sure that it will spread: %s", again)
 	}
-	return len(h.agreeing()), nil
+	return len(h.agreeing()), s.checkCouncil(u)
 }
 
 // revokesNewly reports whether the steward's unpublished checkpoints, or else her newest, add to the keys that are revoked.
@@ -104,6 +104,10 @@ type unpublished struct {
 	Revives bool `json:"revives,omitempty"`
 	// Reanchors has the recovered arcs that they anchor again, where another recovery may serve by now.
 	Reanchors []wire.Arc `json:"reanchors,omitempty"`
+	// Lossless is set if every recovery among them keeps all saved writes.
+	Lossless bool `json:"lossless,omitempty"`
+	// Council is the last that they change to, if any.
+	Council *wire.Council `json:"council,omitempty"`
 	// fresh is set if this very command completed the recovery, and so has just seen its arc out.
 	fresh bool
 }
@@ -114,6 +118,12 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 	}
 	u := s.known.Unpublished
 	u.Reanchors = append(u.Reanchors, draft.ReanchoredRecoveries()...)
+	if changes, err := draft.Changes(); err == nil && changes.Council != nil {
+		u.Council = changes.Council
+	}
+	if draft.Revival != nil {
+		u.Lossless = (u.Lossless || !u.Revives) && draft.isLossless()
+	}
 	u.fresh = draft.Revival != nil && !u.Revives
 	if u.Revives = u.Revives || draft.Revival != nil; u.Expires == 0 && draft.movesAnchors() {
 		u.Expires = draft.Checkpoint.Charter.Issued.Add(draftLife)

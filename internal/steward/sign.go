@@ -15,6 +15,9 @@ import (
 const (
 	// maxSerialStep allows for abandoned drafts, but not for using up every serial at once.
 	maxSerialStep = 1000
+	// councilSerialStep is how far a change of council skips ahead. Every release merges to the council of the checkpoint
+	// that sorts last, so this must sort after those that repeat the old council because they were drafted without knowing of it.
+	councilSerialStep = 100
 	// maxClockLead is how far a drafter's clock may be ahead of a signer's.
 	maxClockLead = 15 * time.Minute
 	// draftLife is how long new anchors may wait to reach the ring. Holders keep a path from one for

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/steward"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// twoStewards has a council in which steward and bo each sign alone, and keys for cy.
+func twoStewards(test *testing.T) governed {
+	t := govern(test, 4)
+	t.run("keygen steward --out bo")
+	t.run("keygen steward --out cy")
+	t.run("checkpoint --council steward,bo --threshold 1 --steward steward")
+	t.run("sign checkpoint.json --steward bo --via %s", t.Peers[0].Addr)
+	return t
+}
+
+// drafts begins a steward's command. Its end signs the draft, dated so that it sorts after a rival with the same number, and publishes it.
+func (t governed) drafts(dir string, changes steward.Changes) (draft *steward.Draft, end func(rival *steward.Draft) error) {
+	s, err := steward.Open(filepath.Join(t.dir, dir))
+	require.NoError(t, err)
+	draft, _, err = s.DraftCheckpoint(t.Context(), steward.Access{}, changes)
+	require.NoError(t, err)
+	return draft, func(rival *steward.Draft) error {
+		for mine := &draft.Checkpoint.Charter; rival != nil; mine.Issued-- {
+			if a, b := identity.CharterDigest(mine), identity.CharterDigest(&rival.Checkpoint.Charter); bytes.Compare(a[:], b[:]) > 0 {
+				break
+			}
+		}
+		_, err := s.SignCheckpointInto(draft, filepath.Join(t.dir, dir+".json"))
+		require.NoError(t, err)
+		_, err = s.Publish(t.Context(), steward.Access{})
+		return err
+	}
+}
+
+func (t governed) councilOf(threshold int, dirs ...string) steward.Changes {
+	for i := range dirs {
+		dirs[i] = filepath.Join(t.dir, dirs[i])
+	}
+	council, err := readCouncil("", threshold, dirs)
+	require.NoError(t, err)
+	return steward.Changes{Council: council}
+}
+
+func TestAChangeOfCouncilOutlastsARevocationThatMissedIt(test *testing.T) {
+	t := twoStewards(test)
+	t.devices("phone")
+	keys, err := readKeys([]string{filepath.Join(t.dir, "phone.json")})
+	require.NoError(t, err)
+	_, revoke := t.drafts("bo", steward.Changes{Revoke: keys, Clients: []wire.Key{keys[0]}, KeepAnchors: true})
+	t.run("checkpoint --council steward,bo,cy --threshold 1 --steward steward")
+	change, err := jsonfile.Read[steward.Draft](filepath.Join(t.dir, "checkpoint.json"))
+	require.NoError(t, err)
+	require.NoError(t, revoke(change))
+
+	t.run("sign checkpoint.json --steward cy --via %s", t.Peers[0].Addr)
+	t.run("invite app choir --steward cy --out choir.json")
+	t.writes("choir.json")
+	t.shutOut("phone.json")
+}
+
+func TestAChangeOfCouncilThatAnotherOverrulesFails(test *testing.T) {
+	t := twoStewards(test)
+	t.run("keygen steward --out di")
+	loser, addCy := t.drafts("steward", t.councilOf(1, "steward", "bo", "cy"))
+	_, addDi := t.drafts("bo", t.councilOf(1, "steward", "bo", "di"))
+	require.NoError(t, addDi(loser))
+	require.ErrorContains(t, addCy(nil), "overruled this change of council")
+
+	t.run("checkpoint --council steward,bo,cy,di --threshold 1 --steward steward")
+	t.run("sign bo.json --steward di --via %s", t.Peers[0].Addr)
+	t.run("sign checkpoint.json --steward cy --via %s", t.Peers[0].Addr)
+	t.run("invite app choir --steward cy --out choir.json")
+	t.writes("choir.json")
+}
+
+// Bo has signed a change of council that came to nothing, so his next draft has as high a number as any change.
+func TestAChangeOfCouncilOutlastsADraftThatFollowsAnAbandonedOne(test *testing.T) {
+	if openbug.Fails(test, "R513") {
+		return
+	}
+	t := govern(test, 4)
+	t.council(t.Ring)
+	t.run("keygen steward --out di")
+	t.run("checkpoint --council steward,bo,cy --threshold 3 --steward bo --out abandoned.json")
+	t.run("checkpoint --steward bo --out routine.json")
+	t.run("checkpoint --council steward,bo,cy,di --threshold 2 --steward steward")
+	t.run("sign checkpoint.json --steward cy")
+	t.refused(fmt.Sprint("sign routine.json --steward steward --timeout 200ms --via 127.0.0.1:", freePorts(1)), "no peer confirmed")
+	t.run("publish --steward steward")
+
+	s, err := steward.Open(filepath.Join(t.dir, "steward"))
+	require.NoError(t, err)
+	trust, err := s.Trust()
+	require.NoError(t, err)
+	require.Len(t, trust.Council().Stewards, 4)
+}
