@@ -21,3 +21,5 @@ beside as many plain requests, while one peer after another restarted. One seed,
 | Without T7's, and the same with R122 fixed | 290,636 | 42,574 | 242 and 187 ms | 0 |
 
 With 40 counters and no faults, packets rose by 1 to 2%, and in an idle ring not at all.
+
+On other contended loads it adds 12% to the bytes that peers send, and [two milder rules failed](promises-check.md#follow-up-at-54c3343).

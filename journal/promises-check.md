@@ -174,10 +174,40 @@ The brief, the README and the changelog at d6ef6ac were read again in full, and 
 | V101 | A peer's copies keep to `--upload-limit`, and its store's buffers and cache to `--memory` | running-a-ring.md | `TestUploadsKeepToTheirLimitAndYield`; `slowcopies` | **broken:** H1 |
 | V102 | Every later release opens what an earlier one stored | formats.md | `TestFormatVersion1StillOpens`, `TestFormatVersion2StillOpens`; `upgrade`, `rolling`, `atonce` | held for the first release |
 
+## Follow-up at 54c3343
+
+This traced what the check at 7534f7d, below, left open. **No run lost a write or gave a wrong answer.** `moves` and `unattended` passed. The other trials were not repeated.
+
+**`pauses` had found a bug,** [R480](bug-R480-missed-parcel.md). It failed again on the same seed, and passed with the fix, on three cores each time.
+
+**The contended transactions time out for lack of CPU, which [L5's fix](bug-L5-deadlock-waits.md) makes worse.** Each cell is one run on the seed that had failed.
+Fractions are the transactions on lists that were answered in the quiet; a quarter are wanted.
+
+| Trial | d6ef6ac, 3 cores | 0e599bb, 3 cores | 54c3343, 3 cores | 54c3343, sharing 12 cores that were about 70% busy |
+|---|---|---|---|---|
+| `powercuts` | 66 of 66 | 34 of 65 | **failed:** 9 of 56 | 49 of 49 |
+| `growth` | | 18 of 54 | **failed:** 13 of 54 | 50 of 51, using 4.9 cores |
+| `bursts` | **failed:** almost no writes for two minutes | passed | **failed:** 11 of 45 after the burst, and one client then saved 7 of 10 writes | passed |
+| `fronts` | | passed | passed | |
+| `backup` | | | passed | |
+
+Near saturation one run says little, so the builds were also compared in the simulator: 19 peers, 8 arcs of 7 voters, a 30 ms round trip, and 7 requests a second that span 12 accounts or 12 values, beside 19 on single keys.
+
+| kB a second that each peer sent | d6ef6ac | 0acb554's parent | 0acb554 | 0e599bb | 54c3343 | 54c3343 without L5's fix |
+|---|--:|--:|--:|--:|--:|--:|
+| Seed 1 | 55.6 | 55.4 | 62.9 | 62.5 | 61.2 | 54.6 |
+| Seed 2 | 68.2 | | | | 76.6 | 67.1 |
+
+So that fix, in 0acb554, is the whole rise in bytes, and nothing was added after 0e599bb. Without it `powercuts` answered 51 of 51 on three cores.
+It stays: letting only a first attempt wait, or any for a third as long, won most of the bytes back, but each failed `TestTransfersAndAuditsOfFifteenAccountsDoNotStall`.
+
+**[The slower transfers](cost-of-the-fixes.md) are not explained.** On 12 cores of a busy machine, one run each, a transfer took 2.31 ms of the peers' CPU against d6ef6ac's 2.01 with 4,096 in flight, and 1.85 against 1.90 with 2,048.
+The p99 was 5.4 s against 5.2, and 2.5 s against 1.4. Without L5's fix it was 4.7 and 2.4 s. A voter's profile showed no new hot spot.
+
 ## Results at 7534f7d
 
 Of the 53 trials of `ringstress/all`, 51 ran on that commit: 42 passed and 9 failed, with 580,350 recorded calls and 2,946 faults.
-**Only `formeralone` lost a write or gave a wrong answer, which is K3.** The checker caught every fault that was planted in its records. Later commits have not had this check.
+**Only `formeralone` lost a write or gave a wrong answer, which is K3.** The checker caught every fault that was planted in its records. Later commits have not had the whole check.
 
 Each trial had three cores of its own, and `default` and `rolling` seven. The light trials, the scripts, `slowcopies`, `backup` and `bursts` shared three cores with three busy simulations.
 
@@ -191,9 +221,9 @@ Each trial had three cores of its own, and `default` and `rolling` seven. The li
 | `formeralone` | 7 confirmed puts were lost, and 4 reads missed a saved key | [K3](bug-K3-old-disks.md). The restored voters knew only each other, and served for 1.5 s |
 | `latecopy` | `settles_in_60s` | [R170](bug-R170-slow-newcomer-has-no-vote.md) |
 | `oneway` | 5 of 127 cases of `serves_within_the_bound` | Lack of CPU. On the same seed, 0e599bb fails 7 on three cores, and 7534f7d passes on six, of which it uses 3.4 |
-| `fronts`, `growth`, `powercuts` | 11 to 18% of the contended transactions were answered in a quiet, and a quarter are wanted | Probably the same: their cores were over 90% busy. **No control was run,** and all three passed at b38b735 |
-| `backup`, `bursts` | too few such transactions, and in `bursts` too few of one arc's writes. In `backup`, 3 refusals of 1 MiB requests were late | Probably their shared cores. **No control was run** |
-| `pauses` | one voter was not current for 6 s, 70 s into the quiet, as at b38b735 | **Not explained, and no test is marked for it.** A run of its last round that logged every sample did not repeat it. There the cores were 91% busy, and no voter was over 2 blocks behind |
+| `fronts`, `growth`, `powercuts` | 11 to 18% of the contended transactions were answered in a quiet, and a quarter are wanted | The same: their cores were over 90% busy. The controls are above |
+| `backup`, `bursts` | too few such transactions, and in `bursts` too few of one arc's writes. In `backup`, 3 refusals of 1 MiB requests were late | Their shared cores. The controls are above |
+| `pauses` | one voter was not current for 6 s, 70 s into the quiet, as at b38b735 | [R480](bug-R480-missed-parcel.md), traced later |
 | the sweep: 304 runs of the `audit` scenarios, on seeds from 30,001 and 30,101 | `settles` once, in `audit-healing` with seed 30007 | [R430](bug-R430-withdrawn-report-is-used.md), since fixed |
 | N9's script with dead addresses | a new app's file finds nobody once every peer that its steward knows has moved | N9's stated cost. A copy that adds `invite --via` passed |
 
