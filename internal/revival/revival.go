@@ -4,9 +4,9 @@
 // of it. If those s have halted and at most s - f - 1 of them lie, then the highest certified block
 // among them holds every saved write, and the rest are too few ever to certify another.
 //
-// Only statements that name the very same tip are counted, so a member that boasts of a certificate
-// and withholds its block stops nothing. A revived cohort follows from the statements alone, which
-// lets every steward check it offline.
+// Statements count for the very tip that they name, so a member that boasts of a certificate and
+// withholds its block stops nothing. If no tip then has enough, voters that are far behind one count
+// for it too. A revived cohort follows from the statements alone, which lets every steward check it offline.
 package revival
 
 import (
@@ -71,7 +71,7 @@ func proves(vote *wire.Vote, base *wire.Base) bool {
 type Plan struct {
 	Lost, Revived *lineage.Cohort
 	Tip           wire.Tip
-	// Statements all name the tip.
+	// Statements name the tip, but for those of any laggards that were needed.
 	Statements []wire.Final
 	// Survivors counts the voters among them that have kept their disks.
 	Survivors int
@@ -81,6 +81,8 @@ type Plan struct {
 	Rivalled bool
 	// proved is unset if the tip rests on its holders' word alone, since a crash or a copy left them no certificate.
 	proved bool
+	// laggards are the voters among Survivors that lack the tip. They get no seats.
+	laggards []wire.Key
 }
 
 // NewPlan checks statements, and picks the highest tip that enough survivors name, or failing that
@@ -115,7 +117,51 @@ func NewPlan(t *identity.Trust, lost *lineage.Cohort, statements []wire.Final) (
 		p.count()
 	}
 	best := slices.MaxFunc(plans, (*Plan).compare)
+	if best.Bears < 0 {
+		best = cmp.Or(bestWithLaggards(plans, statements), best)
+	}
 	return best, best.seat(t)
+}
+
+// bestWithLaggards is nil if they make no plan sure. It prefers the tip that most survivors name, since only those get seats.
+func bestWithLaggards(plans []*Plan, statements []wire.Final) *Plan {
+	var sure []*Plan
+	for _, p := range plans {
+		passed := slices.ContainsFunc(plans, func(other *Plan) bool { return other.proved && lags(&p.Tip, &other.Tip) })
+		if p := p.withLaggards(statements); p.Bears >= 0 && !passed {
+			sure = append(sure, p)
+		}
+	}
+	if len(sure) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(sure, func(a, b *Plan) int { return cmp.Or(cmp.Compare(a.Bears, b.Bears), a.compare(b)) })
+}
+
+// withLaggards also counts the voters that may never reach the tip, since the blocks between have been pruned.
+// A certified block of a later round than theirs holds every saved write that they know of.
+//
+// The q voters that certified the tip knew its parent. So a hidden certificate makes no laggard of them, and more
+// than f laggards show that some lie. With at most f, Bears stays below the number that name the tip, and one of
+// those is honest about its size and its heirs. See journal/bug-R520-laggard-behind-pruned-blocks.md.
+func (p *Plan) withLaggards(statements []wire.Final) *Plan {
+	with := *p
+	with.Statements = slices.Clone(p.Statements)
+	for _, final := range statements {
+		if !final.Blank && p.Lost.Seat(final.Member) >= 0 && lags(&final.Tip, &p.Tip) {
+			with.Statements, with.laggards = append(with.Statements, final), append(with.laggards, final.Member)
+		}
+	}
+	if !p.proved || len(with.laggards) > p.Lost.Faults() {
+		return p
+	}
+	with.Survivors, with.Bears = bound(p.Lost, p.Tip.Next, slices.Concat(p.survivors(), with.laggards))
+	return &with
+}
+
+// lags reports whether a tip is older and lower than the parent of another.
+func lags(tip, other *wire.Tip) bool {
+	return tip.Base.Height+1 < other.Base.Height && other.Base.Round.After(tip.Base.Round)
 }
 
 func (p *Plan) count() {
@@ -123,9 +169,10 @@ func (p *Plan) count() {
 	p.Survivors, p.Bears = bound(p.Lost, p.Tip.Next, p.survivors())
 }
 
+// survivors name the tip, and have kept their disks.
 func (p *Plan) survivors() (survivors []wire.Key) {
 	for i := range p.Statements {
-		if final := &p.Statements[i]; !final.Blank {
+		if final := &p.Statements[i]; !final.Blank && !slices.Contains(p.laggards, final.Member) {
 			survivors = append(survivors, final.Member)
 		}
 	}
@@ -182,7 +229,7 @@ func (p *Plan) compare(other *Plan) int {
 func (p *Plan) seat(t *identity.Trust) (err error) {
 	var members []wire.Member
 	for _, m := range p.Lost.Members() {
-		if i := slices.IndexFunc(p.Statements, func(f wire.Final) bool { return f.Member == m.ID }); i >= 0 && !t.Revoked(m.ID) {
+		if i := slices.IndexFunc(p.Statements, func(f wire.Final) bool { return f.Member == m.ID }); i >= 0 && !t.Revoked(m.ID) && !slices.Contains(p.laggards, m.ID) {
 			m.Public = m.Public || p.Statements[i].NowPublic
 			members = append(members, m)
 		}

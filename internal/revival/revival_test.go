@@ -75,6 +75,17 @@ func TestPlans(t *testing.T) {
 		"a proved tip comes first":   {slices.Concat(a.say(v[:1], 4), a.say(v[1:3], 9, unproved)), 4, -6, 1},
 		"one proof serves for all":   {slices.Concat(a.say(v[:1], 4), a.say(v[1:2], 5), a.say(v[2:4], 5, unproved)), 5, -6, 3},
 		"the next cohort may be far": {a.say(v[:12], 5, handsOver), 5, -2, 12},
+
+		"a laggard counts, unseated":      {slices.Concat(a.say(v[:1], 2), a.say(v[1:7], 90)), 90, 0, 6},
+		"f laggards":                      {slices.Concat(a.say(v[:3], 2), a.say(v[3:6], 40), a.say(v[6:10], 90)), 90, 3, 4},
+		"more than f laggards":            {slices.Concat(a.say(v[:3], 2), a.say(v[3:7], 40), a.say(v[7:10], 90)), 90, -4, 3},
+		"a laggard that is not needed":    {slices.Concat(a.say(v[:1], 2), a.say(v[1:8], 90)), 90, 0, 7},
+		"a blank laggard":                 {slices.Concat(a.say(v[:1], 2, unproved), a.say(v[1:7], 90)), 90, -1, 6},
+		"a standby that lags":             {slices.Concat(a.say(a.Standbys, 2), a.say(v[1:7], 90)), 90, -1, 6},
+		"laggards and standbys alone":     {slices.Concat(a.say(v[:6], 2), a.say(a.Standbys, 90)), 90, -7, 7},
+		"a hidden block makes no laggard": {slices.Concat(a.say(v[:6], 89), a.say(v[6:7], 90)), 90, -6, 1},
+		"laggards and a withheld block":   {slices.Concat(a.say(v[:6], 2), a.say(v[6:9], 89), a.say(v[9:10], 90)), 89, 2, 3},
+		"laggards and a handoff":          {slices.Concat(a.say(v[:3], 2), a.say(v[7:12], 90, handsOver)), 90, -2, 5},
 	} {
 		plan, err := revival.NewPlan(a.trust, a.Cohort, c.statements)
 		require.NoError(t, err, name)
@@ -84,6 +95,7 @@ func TestPlans(t *testing.T) {
 		again, err := revival.NewPlan(a.trust, a.Cohort, plan.Statements)
 		require.NoError(t, err)
 		require.Equal(t, plan.Revived.ID, again.Revived.ID, "another steward arrives at the same cohort")
+		require.Equal(t, plan.Bears, again.Bears, name)
 	}
 }
 
