@@ -47,6 +47,10 @@ type attempt struct {
 
 	// votes are yeses, and the results of a duplicate.
 	votes []courier.Delivery
+	// unsuited is an arc's word that an op does not suit its key, while the others' checks are awaited.
+	unsuited *courier.Delivery
+	// checksDue, which may be nil, hears of that, and says how long to wait for them.
+	checksDue func(*courier.Delivery) time.Duration
 	// asked are the arcs that may hold an intent.
 	asked []ring.Arc
 	// observe, which may be nil, sees every result.
@@ -183,10 +187,13 @@ func (a *attempt) hear(d *courier.Delivery) bool {
 			return true
 		case verdict == wire.VerdictWait, verdict == wire.VerdictEarly && a.mayBeShown(result.Arc.Arc):
 			return false
+		case verdict == wire.VerdictWrongKind:
+			a.awaitChecks(d)
+			return true
 		}
 	}
 	a.stop()
-	a.ended(d)
+	a.ended(a.weightier(d))
 	return false
 }
 
@@ -203,7 +210,7 @@ func (a *attempt) mayBeShown(arc ring.Arc) bool {
 	return slices.ContainsFunc(a.positions, mayAccept)
 }
 
-func (a *attempt) complete() { a.ended(nil) }
+func (a *attempt) complete() { a.ended(a.unsuited) }
 
 func (a *attempt) count(verdict wire.Verdict) (n int) {
 	for i := range a.votes {

@@ -153,7 +153,8 @@ func (g *Gate) Take(arc ring.Arc, m *wire.Shortcut) (releases []Release) {
 		result := &m.Votes.Results[i].Result
 		key := openKey{arc, result.Ticket.Body}
 		vote := g.open.get(key)
-		if vote == nil || !slices.ContainsFunc(vote.undecided, result.Arc.Contains) {
+		// A check that fails here outweighs an unsuited op there, and only the client hears of both.
+		if vote == nil || result.Verdict == wire.VerdictWrongKind || !slices.ContainsFunc(vote.undecided, result.Arc.Contains) {
 			continue
 		}
 		word := wire.Own(&wire.Receipt{Cert: m.Votes.Cert, Results: m.Votes.Results[i : i+1 : i+1]}, size)
