@@ -82,7 +82,8 @@ func (c *Client) Transfer(ctx context.Context, from, to string, amount int64, op
 
 // Update reads a value, and writes what change makes of it unless someone else wrote first, in
 // which case it starts again. So change may run many times; an error from it ends the update.
-// After ErrOutcomeUnknown the change can still land for a minute, so only a read after that shows whether it was made.
+// After ErrOutcomeUnknown the change can still land until the key's arc has been serving for a minute,
+// so only a read after that shows whether it was made.
 func (c *Client) Update(ctx context.Context, key string, change func(old Result) ([]byte, error)) (Written, error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()

@@ -8,6 +8,7 @@
 **Cause.** An attempt is dated at least 5 s ahead, to allow for clocks, so it can outlive its call. The advice took it for dead.
 
 **Open.** The advice now says to wait a minute, and gives a guard that needs no wait. That is no fix, so `TestAReadShowsWhatBecameOfAWriteOfUnknownOutcome` is marked. Its control, with the wait, passes.
+A tester of that advice showed that the minute must be one in which the arc serves: a block that was proposed in time commits whenever a super-majority is back. The guard held through the same outage.
 
 **Why no fix was built.** These were weighed by reading only.
 

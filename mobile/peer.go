@@ -84,7 +84,7 @@ func (p *Peer) SetCapacity(bytes int64) error { return p.running.SetCapacity(uin
 // saved were not measured. See journal/bug-S17-metered.md.
 func (p *Peer) SetMetered(metered bool) error { return p.running.SetMetered(metered) }
 
-// Leave starts to hand everything over, which is done when Status lists no arcs.
+// Leave starts to hand everything over, which is done when Status lists no arcs and is not "seeking".
 func (p *Peer) Leave() { p.running.Leave() }
 
 // Stop closes the peer's links, so that its cohorts know at once that it has gone. Call it before

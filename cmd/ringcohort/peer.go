@@ -142,6 +142,9 @@ func (c *leaveCommand) Run(ctx context.Context) error {
 	var last string
 	err := c.Home.Leave(ctx, func(status *node.Status) {
 		line := fmt.Sprintf("handing over: %d arcs left, %s sent", len(status.Arcs), humanize.Bytes(status.HandoffBytesOut))
+		if status.Seeking && len(status.Arcs) == 0 {
+			line = "this peer holds nothing: waiting for the ring to say whether it has places"
+		}
 		if line != last {
 			fmt.Println(line)
 		}

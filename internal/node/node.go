@@ -109,6 +109,8 @@ type Node struct {
 
 	nextExtraScrub time.Duration
 	purging        bool
+	// leftEmpty means that the peer held nothing when it was last told to leave.
+	leftEmpty bool
 }
 
 // New starts a peer from whatever its disk holds.
@@ -266,8 +268,9 @@ func (n *Node) SetMetered(metered bool) {
 	n.planner.SetMetered(metered)
 }
 
-// Leave asks the peer's cohorts to do without it. It has left when Status lists no arcs.
+// Leave asks the peer's cohorts to do without it. Status.Left says when they do.
 func (n *Node) Leave() {
+	n.leftEmpty = len(n.holdings) == 0
 	n.planner.Leave()
 }
 

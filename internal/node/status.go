@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -36,11 +38,24 @@ type Status struct {
 	Checkpoint    uint64      `json:"checkpoint"`
 	Leaving       bool        `json:"leaving"`
 	Arcs          []ArcStatus `json:"arcs"`
+	// Seeking is set while a leaving peer that holds nothing may yet be told of places that it has forgotten.
+	Seeking bool `json:"seeking,omitempty"`
 	// Spares are the arcs whose data the peer keeps, without a place, in case it is recalled.
 	Spares   []string `json:"spares,omitempty"`
 	Warnings []string `json:"warnings"`
 	// Barred are the peers that this one keeps out of an arc for a while, because they did not vote.
 	Barred []wire.Key `json:"barred,omitempty"`
+}
+
+// Left reports whether a peer has handed everything over.
+func (s *Status) Left() bool { return s.Leaving && !s.Seeking && len(s.Arcs) == 0 }
+
+// remindedWithin is how long a peer that has lost its data is in touch with the ring before its cohorts have told it of its places.
+const remindedWithin = 10 * time.Second
+
+func (n *Node) seeking() bool {
+	return n.leftEmpty && !n.Trust.Revoked(n.self) &&
+		!slices.ContainsFunc(n.overlay.Table(), func(p overlay.Peer) bool { return n.overlay.UpFor(p.ID) >= remindedWithin })
 }
 
 // ArcStatus is a peer's part in one arc.
@@ -77,6 +92,7 @@ func (n *Node) Status() Status {
 	if size := n.overlay.Size(); size.Known {
 		status.SizeEstimate = size.Peers
 	}
+	status.Seeking = n.seeking()
 	status.Barred = n.env.Evidence.Barred()
 	status.Spares = n.keptArcs()
 	status.HandoffBytesIn, status.HandoffBytesOut = n.copier.Moved()

@@ -78,7 +78,7 @@ func (p *Peer) obey(o order) error {
 	case "leave":
 		p.Leave()
 	case "retire":
-		if status := p.Status(); !status.Leaving || len(status.Arcs) > 0 {
+		if status := p.Status(); !status.Left() {
 			return errors.New("the peer has not handed everything over yet")
 		}
 		p.retiring.Do(func() { close(p.retired) })
@@ -121,7 +121,7 @@ func (h Home) SetCapacity(ctx context.Context, bytes uint64) (*node.Status, erro
 // a second. If ctx ends first, the peer goes on handing over, and stays up.
 func (h Home) Leave(ctx context.Context, progress func(*node.Status)) error {
 	status, err := h.order(ctx, order{Verb: "leave"})
-	for ; err == nil && len(status.Arcs) > 0; status, err = h.Status(ctx) {
+	for ; err == nil && (status.Seeking || len(status.Arcs) > 0); status, err = h.Status(ctx) {
 		progress(status)
 		select {
 		case <-ctx.Done():

@@ -275,7 +275,7 @@ func (p *Peer) change(given Settings, apply func()) error {
 	return p.call(apply)
 }
 
-// Leave starts to hand everything over, which is done when Status has no arcs.
+// Leave starts to hand everything over, and Status.Left says when that is done.
 func (p *Peer) Leave() { _ = p.call(p.node.Leave) }
 
 // Resign passes on the peer's turns as coordinator, so that stopping it delays nobody.
