@@ -19,7 +19,7 @@ type outageFlag struct {
 	// AcceptOutage lets a revocation go ahead although it stops an arc, or might; the gain was not measured. It is off because
 	// that arc must then be recovered. Turn it on if the revocation matters more than the arc's service. See
 	// journal/bug-K5-silent-voters.md.
-	AcceptOutage bool `help:"Go ahead even if that stops an arc, which must then be recovered."`
+	AcceptOutage bool `help:"Go ahead even if that stops an arc, which must then be recovered. Also ends an arc's wait for lost holders after a long outage."`
 }
 
 type reanchorFlag struct {
