@@ -176,9 +176,10 @@ The brief, the README and the changelog at d6ef6ac were read again in full, and 
 
 ## Follow-up at 54c3343
 
-This traced what the check at 7534f7d, below, left open. **No run lost a write or gave a wrong answer.** `moves` and `unattended` passed. The other trials were not repeated.
+This traced what the check at 7534f7d, below, left open. **No run lost a write or gave a wrong answer.** `moves`, `unattended`, `witness` and `revokemany` passed. Trials that are not named here were not repeated.
+The cases that first showed G6, H1, L6, L7, N7, P1 and X2 passed too, and at ffdbc6c those of K3, N9's gateway, P2, P4 and X3 to X6. N9's script with dead addresses still fails.
 
-**`pauses` had found a bug,** [R480](bug-R480-missed-parcel.md). It failed again on the same seed, and passed with the fix, on three cores each time.
+**`pauses` had found a bug,** [R480](bug-R480-missed-parcel.md). It failed again on the same seed, and passed with the fix, on three cores each time. At ffdbc6c it passed on shared cores, of which it used up to six.
 
 **The contended transactions time out for lack of CPU, which [L5's fix](bug-L5-deadlock-waits.md) makes worse.** Each cell is one run on the seed that had failed.
 Fractions are the transactions on lists that were answered in the quiet; a quarter are wanted.
