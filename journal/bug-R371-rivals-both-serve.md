@@ -14,4 +14,4 @@ move to the winner. If the anchor's epoch is ahead, holders look its cohort up, 
 **Cost.** A cohort whose rival never began, as in [K6](bug-K6-unpublished-recovery.md), is now out for its old clients too until it is anchored again. A client that knew only the loser's peers got `unavailable`, until [R420](bug-R420-reanchored-loser.md).
 
 **What failed.** Stopping a recovered cohort as soon as the anchor is ahead of it. If the winner's holders were gone, the loser could never reach that epoch, and an anchor cannot move back.
-So such a loser confirms writes until it reaches the winner's voters. Those, like all that it confirmed behind the cut, are lost as in [R40](bug-R40-replaced-while-running.md).
+So such a loser confirms writes until it reaches the winner's voters. Those, like all that it confirmed behind the cut, are lost as in [R40](bug-R40-replaced-while-running.md). That is [R531](bug-R531-loser-serves-until-denied.md).

@@ -10,6 +10,6 @@
 
 **Test.** `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTimeWentBack`.
 
-**Cost.** One more record in each half of the arc while it is in use. If both spans lie ahead, as after two false leaps of which the second is the shorter, marks wait for an outage to settle as before.
+**Cost.** One more record in each half of the arc while it is in use. If both spans lie ahead, as after two false leaps of which the second is the shorter, marks wait for an outage to settle as before. That is [R536](bug-R536-two-false-leaps.md).
 
 **Rejected.** Stretching the one span back would close every date of that year, so that each read took four attempts and kept its mark.

@@ -15,5 +15,5 @@ And in a directory a retired cohort hid a standing one of no higher epoch.
 
 **Cost.** None is known.
 
-**Left.** As in R371, a loser that is behind the anchor confirms writes until the winner's voters have denied it. In the simulator that took up to 10 s after it had the checkpoint.
+**Left.** As in R371, a loser that is behind the anchor confirms writes until the winner's voters have denied it. In the simulator that took up to 10 s after it had the checkpoint. That is [R531](bug-R531-loser-serves-until-denied.md).
 If both sides have split and are anchored, each half is judged alone, so the ring may keep one half from each side.

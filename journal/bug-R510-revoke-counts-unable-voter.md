@@ -14,4 +14,5 @@ Whether the arc is serving is still judged by who is up, or a stricter count wou
 
 **Cost.** The census waits its whole timeout for a voter that is up and does not give that word, and asks each cohort three times a second meanwhile. A voter too slow to answer is not counted, so the command may refuse until it is run again.
 
-**Limits.** The word is of that moment, and a liar can give it. By reading, it does not show a disk that has just begun to hang, a seat that has lapsed, or a phone that is behind. No test has shown those.
+**Limits.** The word is of that moment, and a liar can give it. It does not show a disk that has just begun to hang, which is [R532](bug-R532-revoke-counts-a-hung-disk.md).
+Nor does it show a seat that has lapsed, or a phone that is behind, but in the simulator the arc served within a minute beside those: the revocation's checkpoint ends a lapse, and enough voters are left to vouch for a copy (`TestAVoterThatLagsOrHasLapsedMakesUpTheSuperMajorityAfterARevocation`).

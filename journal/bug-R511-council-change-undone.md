@@ -15,4 +15,4 @@ If another change has overruled it by the time that it is published, `checkpoint
 
 **Cost.** A steward signs no number below her last. So while a change that she has signed is unfinished, or after it was abandoned, she must draft the next checkpoint herself if she is to sign it.
 
-**Limits.** Each change names a whole council, so of two that overlap only one holds, and the other's command may have ended by then. See also [R513](bug-R513-draft-after-an-abandoned-change.md).
+**Limits.** Each change names a whole council, so of two that overlap only one holds, and the other's command may have ended by then, which is [R533](bug-R533-council-change-overruled-later.md). See also [R513](bug-R513-draft-after-an-abandoned-change.md).

@@ -27,3 +27,4 @@ If there are more than f laggards, none counts. A plan that was sure before is u
 **Cost.** The new generation may begin with fewer than f + 1 voters, which `recover` prints. Until it has grown, it rests on them alone.
 
 **Limits.** The count before the halt is still unproved: liars, or more than f restored homes, can make it too high. So can a laggard that is a voter of a rival recovery.
+A test shows it with one liar, as [R535](bug-R535-recover-halts-and-refuses.md). More than f restored homes are outside the bound, and the rival's laggard has no test.

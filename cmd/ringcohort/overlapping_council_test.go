@@ -106,3 +106,25 @@ func TestAChangeOfCouncilOutlastsADraftThatFollowsAnAbandonedOne(test *testing.T
 	require.NoError(t, err)
 	require.Len(t, trust.Council().Stewards, 4)
 }
+
+// Both changes are drafted before either is published, and the one that will be overruled ends first.
+func TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt(test *testing.T) {
+	if openbug.Fails(test, "R533") {
+		return
+	}
+	t := twoStewards(test)
+	t.run("keygen steward --out di")
+	withCy := t.councilOf(1, "steward", "bo", "cy")
+	first, addCy := t.drafts("steward", withCy)
+	_, addDi := t.drafts("bo", t.councilOf(1, "steward", "bo", "di"))
+	require.NoError(t, addCy(nil))
+	if addDi(first) != nil {
+		return
+	}
+
+	s, err := steward.Open(filepath.Join(t.dir, "bo"))
+	require.NoError(t, err)
+	trust, err := s.Trust()
+	require.NoError(t, err)
+	require.Subset(t, trust.Council().Stewards, withCy.Council.Stewards, "both changes succeeded, and the first is undone")
+}
