@@ -7,12 +7,14 @@
 **Cause.** An attempt ended at the first no, and the client then had the other arcs [store that one](bug-R354-failed-ids.md) in place of their own. Two sendings did so in opposite directions.
 A coordinator's shortcut, or a finisher, could do the same.
 
-**Fix.** A failed check outweighs an op that does not suit its key (`commit/precedence.go`). A client or finisher that hears of such an op waits for the other arcs' votes, and a client makes a new attempt if one says to try again.
-A gate takes no shortcut from it. Nothing can apply meanwhile, since one arc has said no. No block's results change.
+**Fix.** A failed check outweighs an op that does not suit its key. A client or finisher that hears of such an op waits for the other arcs' votes, as it would after a yes (`commit/attempt.go`).
+The client reports `invalid` only once each of them has stored it (`commit/failure.go`). A gate takes no shortcut from it. Nothing can apply meanwhile, since one arc has said no. No block's results change.
 
-**Tests.** `internal/commit/precedence_test.go`. Both testers' scripts were run again.
+**What failed.** The first fix waited only 1.5 s, and then reported `invalid` though the check's arc had not stored it. A tester of that fix locked the checked key, and 12 of 20 ids got `check_failed` on a resend 15 s later.
+Sharing the failure at that point would not help with a silent arc, and a client cannot tell a failure that was reported from one that was only remembered. So the limit went.
 
-**Cost.** Such an `invalid` waits for the slowest arc, and the other arcs' keys stay locked until the client or a finisher resolves them. A silent arc delays it by 3 s, or three quarters of the time that is left if that is less.
-If an arc falls silent between two attempts, it may come only at the timeout.
+**Tests.** `internal/commit/precedence_test.go` and `precedence_resend_test.go`. All three testers' scripts were run again.
 
-**Limits.** If the check's arc is silent or its key busy for 1.5 s, or half of the time that is left, the answer is `invalid`, and an overlapping sending may get `check_failed`. Clients and coordinators of earlier releases do not wait.
+**Cost.** Such a transaction needs all its arcs, as one that commits does. If one is silent, keeps a key locked or is too far behind in time, the answer is `unavailable` or `outcome_unknown`, usually at the timeout, and keys in its other arcs stay locked meanwhile.
+
+**Limits.** Clients and coordinators of earlier releases do not wait. An arc under older rules stores no other arc's failure, so it judges a resend's checks afresh.

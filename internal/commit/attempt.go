@@ -47,10 +47,9 @@ type attempt struct {
 
 	// votes are yeses, and the results of a duplicate.
 	votes []courier.Delivery
-	// unsuited is an arc's word that an op does not suit its key, while the others' checks are awaited.
+	// unsuited is an arc's word that an op does not suit its key. Checks are judged first, so it ends the attempt
+	// only once every other arc has voted, and every sending finds the same failure. Nothing can apply meanwhile.
 	unsuited *courier.Delivery
-	// checksDue, which may be nil, hears of that, and says how long to wait for them.
-	checksDue func(*courier.Delivery) time.Duration
 	// asked are the arcs that may hold an intent.
 	asked []ring.Arc
 	// observe, which may be nil, sees every result.
@@ -92,7 +91,7 @@ func (a *attempt) entryFor(to target, alone bool) (wire.Entry, bool) {
 		return wire.Entry{}, false
 	}
 	behind := slices.ContainsFunc(a.behind, to.arc.Overlaps)
-	if behind && len(a.votes) == 0 {
+	if behind && len(a.votes) == 0 && a.unsuited == nil {
 		return wire.Entry{}, false
 	}
 	a.asked = append(a.asked, to.arc)
@@ -188,12 +187,12 @@ func (a *attempt) hear(d *courier.Delivery) bool {
 		case verdict == wire.VerdictWait, verdict == wire.VerdictEarly && a.mayBeShown(result.Arc.Arc):
 			return false
 		case verdict == wire.VerdictWrongKind:
-			a.awaitChecks(d)
+			a.unsuited = new(*d)
 			return true
 		}
 	}
 	a.stop()
-	a.ended(a.weightier(d))
+	a.ended(d)
 	return false
 }
 

@@ -24,11 +24,13 @@ type failure struct {
 	voted []ring.Arc
 	// showings counts, by an arc's first position, the answers to the signed request.
 	showings map[ring.Position]int
+	// untaken is whether an arc has been given up on that still lacks the failure.
+	untaken bool
 }
 
-// shareFailure calls done once the other arcs have taken stopper's failure, or have had their time. It
+// shareFailure calls done once the other arcs have taken stopper's failure, or have had their time, and says which. It
 // reports false, and does nothing, if there are none.
-func (a *attempt) shareFailure(stopper *courier.Delivery, done func()) bool {
+func (a *attempt) shareFailure(stopper *courier.Delivery, done func(taken bool)) bool {
 	others := slices.DeleteFunc(slices.Clone(a.positions), resultOf(stopper).Arc.Contains)
 	if len(others) == 0 {
 		return false
@@ -39,7 +41,8 @@ func (a *attempt) shareFailure(stopper *courier.Delivery, done func()) bool {
 			f.voted = slices.Delete(f.voted, i, i+1)
 		}
 	}
-	f.resolution = resolution{txn: a.signed.Txns[0], evidence: evidenceOf([]courier.Delivery{*stopper}), done: done}
+	f.resolution = resolution{txn: a.signed.Txns[0], evidence: evidenceOf([]courier.Delivery{*stopper})}
+	f.done = func() { done(len(f.open) == 0 && !f.untaken) }
 	f.timer = a.host.After(resolveTime+sendingTime(&f.txn, len(others)), f.complete)
 	f.start(a.host, a.post, f, others)
 	return true
@@ -66,28 +69,39 @@ func (f *failure) hear(d *courier.Delivery) bool {
 		f.voted = slices.DeleteFunc(f.voted, arc.Overlaps)
 		return false
 	default:
+		f.untaken = f.untaken || txn.WantsRequest(resultOf(d))
 		return true
 	}
 	f.voted = append(f.voted, arc)
 	return false
 }
 
-// failEverywhere reports a failure once the run's other arcs have it too. One that is silent delays that only briefly.
+// failEverywhere reports a failure once the run's other arcs have it too. One that is silent delays a failed check only briefly.
+// An unsuited op is no outcome until they all have it, since one that lacks it may yet fail a resend's check.
 func (r *run) failEverywhere(a *attempt, stopper *courier.Delivery) bool {
 	if stopper == nil || stopper.Refusal != nil || !txn.FailsEverywhere(&r.txn, resultOf(stopper).Verdict) {
 		return false
 	}
 	failed := *stopper
-	report := func() {
-		if r.done != nil {
+	unsuited := resultOf(&failed).Verdict == wire.VerdictWrongKind
+	report := func(taken bool) {
+		switch {
+		case r.done == nil:
+		case unsuited && !taken:
+			r.turnAway(Unavailable, "an op does not suit its key, and another arc has not recorded that; try again")
+		default:
 			r.fail(&failed, resultOf(&failed).Detail)
 		}
 	}
-	if !a.shareFailure(&failed, func() { report(); r.resolutionEnded() }) {
+	if !a.shareFailure(&failed, func(taken bool) { report(taken); r.resolutionEnded() }) {
 		return false
 	}
 	r.resolving++
 	r.timer.Stop()
-	r.timer = r.host.After(min(r.left()/2, slowAfter), report)
+	wait := min(r.left()/2, slowAfter)
+	if unsuited {
+		wait = r.left()
+	}
+	r.timer = r.host.After(wait, func() { report(false) })
 	return true
 }

@@ -1,9 +1,11 @@
 package commit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -56,16 +58,15 @@ func TestACheckOnABusyKeyIsStillJudgedFirst(t *testing.T) {
 	}
 }
 
-func TestAnUnsuitedOpIsReportedInTimeThoughAnotherArcIsOut(t *testing.T) {
+func TestAnUnsuitedOpIsNoOutcomeWhileAnotherArcIsOut(t *testing.T) {
 	for _, limit := range []time.Duration{time.Second, time.Minute} {
 		w, keys := unsuitedRing(t, 1)
 		d := w.newDriver()
 		require.Equal(t, Committed, w.await(d, wire.ID{1}, timeout, add(keys[0], 0), get(keys[1]), add(keys[2], 0), add(keys[3], 0)).Code)
 		w.pass(time.Second)
 		w.arcs[3].out = true
-		began, ops := w.now, []wire.Op{add(keys[1], 1), add(keys[2], 1), add(keys[3], 1)}
-		require.Equal(t, Invalid, w.await(d, wire.ID{2}, limit, ops...).Code)
-		require.Less(t, w.now-began, min(limit, 3*slowAfter))
+		ops := []wire.Op{add(keys[1], 1), add(keys[2], 1), add(keys[3], 1)}
+		require.Equal(t, Unknown, w.await(d, wire.ID{2}, limit, ops...).Code)
 		w.arcs[3].out = false
 		w.pass(timeout)
 		require.Equal(t, Invalid, w.await(w.newDriver(), wire.ID{2}, timeout, ops...).Code)
@@ -83,4 +84,29 @@ func TestAGateTakesNoShortcutFromAnUnsuitedOp(t *testing.T) {
 	unsuited := b.Commit(entry)[0]
 	require.Equal(t, wire.VerdictWrongKind, unsuited.Results[0].Result.Verdict)
 	require.Empty(t, a.gate.Take(a.Context.Arc, &wire.Shortcut{From: wire.Arc{Arc: b.Context.Arc}, Votes: new(txn.Evidence(&unsuited))}))
+}
+
+// The check's arc is silent until the request is sent again: while the first sending waits, or once that has ended.
+func TestSendingsAgreeThoughTheChecksArcIsSilentForAWhile(t *testing.T) {
+	for _, silence := range []time.Duration{2 * time.Second, 4 * time.Second} {
+		w, keys := unsuitedRing(t, 1)
+		first, second := w.newDriver(), w.newDriver()
+		for i, d := range []*Driver{first, second} { // so that each knows the arcs
+			require.Equal(t, Committed, w.await(d, txntest.ID(i), timeout, get(keys[0]), get(keys[1]), add(keys[2], 0)).Code)
+		}
+		w.pass(time.Second)
+		var heard []Code
+		send := func(d *Driver) {
+			checks := []wire.Check{{Kind: wire.CheckExists, Name: keys[0]}}
+			d.Run(txntest.ID(2), checks, []wire.Op{add(keys[1], 1)}, timeout, func(o Outcome) { heard = append(heard, o.Code) })
+		}
+		w.arcs[0].out = true
+		send(first)
+		w.pass(silence)
+		w.arcs[0].out = false
+		send(second)
+		w.pass(2 * timeout)
+		require.Len(t, heard, 2)
+		assert.False(t, slices.Contains(heard, Invalid) && slices.Contains(heard, CheckFailed), "silent for %v: one id has two outcomes", silence)
+	}
 }

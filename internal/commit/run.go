@@ -49,9 +49,6 @@ type run struct {
 	overtaken bool
 	// putOff is whether an arc has answered the last attempt with no vote yet.
 	putOff bool
-	// unsuited is the first word that an op does not suit its key, and checksEnd how long the other arcs have to outweigh it.
-	unsuited  *courier.Delivery
-	checksEnd time.Duration
 	// askedSettled is whether its arcs have been asked how far their times have settled.
 	askedSettled bool
 	// busyUntil is how long an arc's last "try again" explains a wait better than silence does.
@@ -222,7 +219,7 @@ func (r *run) ask(signed wire.Signed) {
 		r.putOff = r.putOff || resultOf(d).Verdict == wire.VerdictWait
 		r.observe(d)
 	}
-	r.attempt = &attempt{signed: signed, positions: r.positions, busy: r.busy, observe: observe, checksDue: r.checksDue, ended: r.attemptEnded}
+	r.attempt = &attempt{signed: signed, positions: r.positions, busy: r.busy, observe: observe, ended: r.attemptEnded}
 	r.attempt.start(r.host, r.post, r.attempt, r.positions)
 }
 
@@ -324,9 +321,6 @@ func (r *run) refused(d *courier.Delivery) {
 		return
 	}
 	switch {
-	case r.unsuited != nil && r.host.Elapsed() >= r.checksEnd:
-		r.fail(r.unsuited, resultOf(r.unsuited).Detail)
-		return
 	case result.Verdict == wire.VerdictRetry && txn.EraOf(result) != 0:
 		r.floor = 0
 	case result.Verdict == wire.VerdictRetry:
@@ -397,9 +391,6 @@ func (r *run) timeOut(silent []courier.Progress) {
 }
 
 func (r *run) finish(outcome Outcome) {
-	if d := r.unsuited; d != nil && (outcome.Code == Unavailable || outcome.Code == Unknown) { // a later attempt has got nowhere
-		outcome = Outcome{Code: Invalid, Detail: resultOf(d).Detail, Proofs: []courier.Delivery{*d}}
-	}
 	done := r.done
 	r.cancel()
 	outcome.Txn = r.txn
