@@ -1,6 +1,4 @@
-# R530: a sleeper that retired keys have halted does not find the anchor's cohort
-
-Open.
+# R530: a sleeper that retired keys have halted did not find the anchor's cohort
 
 **Found by** tracing why `TestRetiredKeysCannotHaltASleeperForGood` and `TestAHaltedSleeperAsksAgainWhenAnswersAreLost` fail with `RINGCOHORT_TEST_SHIFT=1`.
 
@@ -10,6 +8,8 @@ It loses nothing. A restart ends it, and by reading so does the arc's next chang
 **Cause.** The anchor's cohort is learnt while the made-up one, of a higher epoch, is the directory's newest. `Directory.Forget` then drops that one, and keeps the anchor without making it the newest.
 Learning a known cohort changes nothing, so `At` finds none.
 
-**Test.** `TestAnAnchorIsFoundOnceWhatOutrankedItIsForgotten`, which is marked.
+**Test.** `TestAnAnchorIsFoundOnceWhatOutrankedItIsForgotten`.
 
-**Tried.** If `Forget` adds the anchors that it keeps again, all three tests pass.
+**Fix.** `Forget` adds the anchors that it keeps again. All three tests then pass, with shifts 0 to 2.
+
+**Cost.** None.

@@ -5,15 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // Retired keys have made up a cohort that outranks the anchor's, which is learnt before that one is forgotten.
 func TestAnAnchorIsFoundOnceWhatOutrankedItIsForgotten(t *testing.T) {
-	if openbug.Fails(t, "R530") {
-		return
-	}
 	h := newHistory(t)
 	h.handOff(3)
 	trust, anchor, record := h.newTrust(), h.now(), h.past[0].Cohort.Cohort
