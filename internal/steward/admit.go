@@ -149,10 +149,14 @@ func (s *Steward) checkMayAdmit(key wire.Key) error {
 	if err != nil {
 		return err
 	}
-	if last.Serial > s.trust.Charter().Serial && (slices.Contains(last.Revokes, key) || slices.Contains(last.Revokes, s.public.Admission)) {
-		return fmt.Errorf("this steward has signed checkpoint %d, in which that key or her own is revoked", last.Serial)
+	if !slices.Contains(last.Revokes, key) && !slices.Contains(last.Revokes, s.public.Admission) {
+		return nil
 	}
-	return nil
+	if pending, err := s.mayComplete(last); err != nil || !pending {
+		return err
+	}
+	return fmt.Errorf("this steward has signed checkpoint %d, in which that key or her own is revoked: "+
+		"if it was abandoned, complete another checkpoint, and run this again within reach of the ring", last.Serial)
 }
 
 // InvitePeer makes a home and admits it. Before there is a charter, that makes a founder.

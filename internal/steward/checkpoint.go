@@ -145,7 +145,10 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	if err := v.checkOutOfReach(ctx, access.patience(), draft); err != nil {
 		return err
 	}
-	changes := changesTo(s.trust, next)
+	changes, err := draft.Changes()
+	if err != nil {
+		return err
+	}
 	if changes.Clients = draft.Clients; !changes.mayUnseat() {
 		return nil
 	}

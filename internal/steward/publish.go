@@ -38,6 +38,9 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 	}
 	h, err := s.exchange(ctx, access, aim)
 	switch {
+	case err == nil && !h.confirmed() && s.overtaken(u):
+		return 0, errors.New("the ring has not confirmed the checkpoint, and may refuse it since the council has changed: " +
+			"have another steward run the same command, and sign her draft. If the ring was out of reach, " + again)
 	case errors.Is(err, ErrNoRing) || err == nil && len(h.agreeing()) == 0:
 		return 0, errors.New("no peer confirmed the checkpoint: " + again)
 	case err != nil:
@@ -87,6 +90,7 @@ func (s *Steward) exchange(ctx context.Context, access Access, aim aim) (*herald
 	if err != nil {
 		return nil, err
 	}
+	s.heardRing = true
 	var peers []wire.Hint
 	if h.confirmed() {
 		peers, s.known.Unpublished = h.agreeing(), nil

@@ -108,12 +108,25 @@ func (s *Steward) joinLate(draft *Draft) error {
 
 // judge makes sure that whoever drafted a checkpoint has slipped nothing into it.
 func (s *Steward) judge(draft *Draft) error {
+	earlier, err := s.followed(draft)
+	if err != nil {
+		return err
+	}
+	if sameCharter(earlier, s.trust) {
+		return s.judgeContents(draft, nil)
+	}
+	// Her own anchors may be later than the drafter's, and outlast them in the merge.
+	chain := s.trust.Chain()
+	if err := s.judgeContents(draft, chain[len(chain)-1].Charter.Anchors); err != nil {
+		return fmt.Errorf("%w. This steward has a checkpoint that a change of council overtook: if no draft passes, %s", err, startAfresh)
+	}
+	return nil
+}
+
+// judgeContents lets a draft repeat the steward's anchors, and those in alsoProved.
+func (s *Steward) judgeContents(draft *Draft, alsoProved []wire.Anchor) error {
 	old, next := s.trust.Charter(), &draft.Checkpoint.Charter
-	// What a steward is shown is the difference from Earlier.
-	earlier, err := identity.NewTrust(identity.Ed25519, draft.Earlier...)
 	switch {
-	case err != nil || identity.CharterDigest(earlier.Charter()) != identity.CharterDigest(old):
-		return fmt.Errorf("the draft does not follow checkpoint %d, this steward's newest: draft a new one", old.Serial)
 	case next.Ring != old.Ring:
 		return errors.New("the checkpoint belongs to another ring")
 	case next.Serial <= old.Serial:
@@ -133,7 +146,7 @@ func (s *Steward) judge(draft *Draft) error {
 		return err
 	}
 	proved := map[wire.Anchor]bool{}
-	for _, anchor := range old.Anchors {
+	for _, anchor := range slices.Concat(old.Anchors, alsoProved) {
 		proved[anchor] = true
 	}
 	if err := addProved(proved, s.trust, draft.Proofs); err != nil {
@@ -212,6 +225,9 @@ func (s *Steward) endorse(by *wire.Council, signed *wire.SignedCharter) (missing
 		return 0, err
 	}
 	last = &lastSigned{Ring: charter.Ring, Serial: charter.Serial, Digest: digest, Revokes: charter.Revoked}
+	if err := s.noteFollows(last); err != nil {
+		return 0, err
+	}
 	if err := jsonfile.Write(s.path(signedFile), last, jsonfile.Public); err != nil {
 		return 0, err
 	}

@@ -31,6 +31,7 @@ const (
 	CharterFile    = "charter.json"
 	knownFile      = "known.json"
 	signedFile     = "signed.json"
+	followsFile    = "follows.json"
 	registerFile   = "register.json"
 	supersededFile = "superseded.json"
 )
@@ -42,6 +43,8 @@ type Steward struct {
 	known  known
 	// trust is nil until the ring has a charter.
 	trust *identity.Trust
+	// heardRing is set once this command has swapped checkpoints with the ring.
+	heardRing bool
 	// unseated are the holders that the checkpoint in hand revokes.
 	unseated []wire.Hint
 	// surveyed are some cohorts that this command has proved, and voters is where their voters listen.

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/steward"
+)
+
+func TestARevocationThatARaisedThresholdOvertookCanBeMadeAgain(test *testing.T) {
+	t := twoStewards(test)
+	t.devices("phone", "tablet")
+	keys, err := readKeys([]string{filepath.Join(t.dir, "phone.json")})
+	require.NoError(t, err)
+	bo, err := steward.Open(filepath.Join(t.dir, "bo"))
+	require.NoError(t, err)
+	draft, _, err := bo.DraftCheckpoint(t.Context(), steward.Access{}, steward.Changes{Revoke: keys, Clients: keys, KeepAnchors: true})
+	require.NoError(t, err)
+	t.run("checkpoint --council steward,bo --threshold 2 --steward steward")
+	_, err = bo.SignCheckpoint(draft)
+	require.NoError(t, err)
+	_, err = bo.Publish(t.Context(), steward.Access{Patience: 2 * time.Second})
+	require.ErrorContains(t, err, "the council has changed")
+
+	again := fmt.Sprintf("with `ringcohort revoke %s`", keys[0])
+	t.run("revoke tablet.json --steward bo --out his.json --timeout 2s")
+	t.refused("sign his.json --steward steward", "draft it here instead, "+again)
+	t.run("revoke tablet.json --steward steward --out hers.json")
+	t.refused("sign hers.json --steward bo --timeout 1s", "draft it again, "+again)
+	t.run("revoke %s --steward steward --out hers.json", keys[0])
+	t.run("sign hers.json --steward bo --timeout 2s")
+	t.shutOut("phone.json")
+	t.shutOut("tablet.json")
+
+	t.run("checkpoint --steward bo --out next.json")
+	t.run("sign next.json --steward steward")
+}
+
+func TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement(test *testing.T) {
+	const refusal = "in which that key or her own is revoked"
+	t := govern(test, 4)
+	t.council(t.Ring)
+	t.run("keygen steward --out di")
+	t.run("checkpoint --council bo,cy,di --threshold 2 --steward steward --out abandoned.json")
+	t.refused("invite app choir --steward steward --out choir.json", refusal)
+
+	t.run("checkpoint --steward bo --out routine.json")
+	t.run("sign routine.json --steward cy")
+	t.run("invite app choir --steward steward --out choir.json")
+	t.writes("choir.json")
+
+	t.refused("sign abandoned.json --steward bo", "does not follow checkpoint 101")
+	t.refused(fmt.Sprint("invite app band --steward steward --out band.json --via 127.0.0.1:", freePorts(1)), refusal)
+}

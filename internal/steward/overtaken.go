@@ -1,0 +1,110 @@
+package steward
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A checkpoint that a change of council overtakes may be refused by the ring, or by part of it, and stay with some stewards
+// only. They cannot tell which, so they keep it, and sign the draft of a steward who lacks it if that repeats its revocations.
+
+const startAfresh = "delete " + knownFile + ", run `ringcohort sign` on the change of council, and repeat the overtaken command"
+
+// followed gives what a draft follows. That must be what this steward has, but for overtaken checkpoints of her own,
+// since she is shown only the difference from it.
+func (s *Steward) followed(draft *Draft) (*identity.Trust, error) {
+	old := s.trust.Charter()
+	stale := fmt.Errorf("the draft does not follow checkpoint %d, this steward's newest: draft a new one", old.Serial)
+	earlier, err := identity.NewTrust(identity.Ed25519, draft.Earlier...)
+	switch {
+	case err != nil:
+		return nil, stale
+	case sameCharter(earlier, s.trust):
+		return earlier, nil
+	case earlier.Charter().Serial != old.Serial || identity.RingID(earlier.Council()) != identity.RingID(s.trust.Council()):
+		return nil, stale
+	}
+	theirs, both := earlier.Fork(), s.trust.Fork()
+	if theirs.AdoptAll(s.trust.Chain()) != nil || !sameCharter(theirs, earlier) || both.Restore(draft.Earlier...) != nil {
+		return nil, stale
+	}
+	if !sameCharter(both, s.trust) {
+		return nil, fmt.Errorf("the draft follows a checkpoint that a change of council overtook, and that this steward lacks: draft it here instead%s. "+
+			"If that is refused too, its author must %s", revokingAgain(earlier.Charter(), s.trust.Revoked), startAfresh)
+	}
+	revoked := func(key wire.Key) bool {
+		return earlier.Revoked(key) || slices.Contains(draft.Checkpoint.Charter.Revoked, key)
+	}
+	if again := revokingAgain(old, revoked); again != "" {
+		return nil, fmt.Errorf("the draft's author lacks a checkpoint that a change of council overtook: have her draft it again%s", again)
+	}
+	return earlier, nil
+}
+
+func sameCharter(a, b *identity.Trust) bool {
+	return identity.CharterDigest(a.Charter()) == identity.CharterDigest(b.Charter())
+}
+
+// revokingAgain names the command for those of a charter's revocations that are missing elsewhere, if there are any.
+func revokingAgain(charter *wire.Charter, revoked func(wire.Key) bool) string {
+	var ended, rest []string
+	for _, key := range charter.Revoked {
+		switch {
+		case revoked(key):
+		case hasClause(charter, wire.ClauseKeep, key):
+			ended = append(ended, key.String())
+		default:
+			rest = append(rest, key.String())
+		}
+	}
+	var advice string
+	if len(rest) > 0 {
+		advice = fmt.Sprintf(", with `ringcohort revoke %s`", strings.Join(rest, " "))
+	}
+	if len(ended) > 0 {
+		advice += fmt.Sprintf(", with `ringcohort revoke %s --keep-existing`", strings.Join(ended, " "))
+	}
+	return advice
+}
+
+// overtaken reports whether the council has changed under a steward's unpublished checkpoints.
+func (s *Steward) overtaken(u *unpublished) bool {
+	if u == nil || u.Council != nil {
+		return false
+	}
+	before, err := identity.NewTrust(identity.Ed25519, u.Before...)
+	return err == nil && identity.RingID(before.Council()) != identity.RingID(s.trust.Council())
+}
+
+// follows has the number of the checkpoint on which a steward's last signature builds, if that skipped numbers.
+// It is not in signed.json, where the second release would refuse it.
+type follows struct {
+	Digest wire.Hash `json:"digest"`
+	Serial uint64    `json:"serial"`
+}
+
+func (s *Steward) noteFollows(last *lastSigned) error {
+	if s.trust == nil || last.Serial <= s.trust.Charter().Serial+1 {
+		return nil
+	}
+	return jsonfile.Write(s.path(followsFile), follows{Digest: last.Digest, Serial: s.trust.Charter().Serial}, jsonfile.Public)
+}
+
+// mayComplete reports whether the draft that a steward signed last may be completed, or has been, without her knowing.
+// Once the ring has gone on without it, its last signer is refused. Only the ring can say that it did go on without it.
+func (s *Steward) mayComplete(last *lastSigned) (bool, error) {
+	serial := s.trust.Charter().Serial
+	if last.Serial <= serial {
+		return false, nil
+	}
+	base, err := jsonfile.ReadOptional[follows](s.path(followsFile))
+	if err != nil {
+		return false, err
+	}
+	return !s.heardRing || base.Digest != last.Digest || serial <= base.Serial, nil
+}

@@ -1,0 +1,71 @@
+package steward
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// overtake gives a steward a checkpoint that a raised threshold has overtaken, and the empty draft of one who lacks it.
+// rival is the chain of a steward who has another such checkpoint.
+func overtake(t *testing.T, change func(*Steward, *wire.Charter)) (s *Steward, draft *Draft, rival []wire.SignedCharter) {
+	r, err := MakeRing(Plan{Dir: filepath.Join(t.TempDir(), "ring"), Addrs: []string{"127.0.0.1:1", "", "", ""}, Random: rand.NewChaCha8([32]byte{})})
+	require.NoError(t, err)
+	s = r.Steward
+	root, err := s.signer(rootFile)
+	require.NoError(t, err)
+	signed := func(c wire.Charter) wire.SignedCharter {
+		return wire.SignedCharter{Charter: c, Endorsements: []wire.Endorsement{identity.Endorse(root, &c)}}
+	}
+	charter := s.trust.Chain()[0]
+	overtaken, other, raise := charter.Charter, charter.Charter, charter.Charter
+	overtaken.Serial = 1
+	change(s, &overtaken)
+	other.Serial, other.Revoked = 2, []wire.Key{{2}}
+	raise.Serial, raise.Council.Threshold = councilSerialStep, 2
+	raise.Council.Stewards = []wire.Steward{s.public, publicOf(identity.Seed{1}, identity.Seed{2})}
+	require.NoError(t, s.trust.Restore(signed(overtaken), signed(raise)))
+
+	draft = &Draft{Earlier: []wire.SignedCharter{charter, signed(raise)}, Checkpoint: wire.SignedCharter{Charter: raise}}
+	draft.Checkpoint.Charter.Serial++
+	return s, draft, []wire.SignedCharter{charter, signed(other), signed(raise)}
+}
+
+func TestAStewardWithAnOvertakenCheckpointSignsOnlyWhatKeepsIt(t *testing.T) {
+	key := wire.Key{1}
+	s, draft, rival := overtake(t, func(_ *Steward, c *wire.Charter) {
+		c.Revoked, c.Anchors = []wire.Key{key}, slices.Clone(c.Anchors)
+		c.Anchors[0].Epoch++
+	})
+	next := &draft.Checkpoint.Charter
+	require.ErrorContains(t, s.judge(draft), "revoke "+key.String())
+	next.Revoked = []wire.Key{key}
+	require.NoError(t, s.judge(draft), "the drafter's anchors are older than hers")
+
+	slipped := *draft
+	slipped.Earlier = rival
+	require.ErrorContains(t, s.judge(&slipped), "that this steward lacks")
+
+	next.Anchors = slices.Clone(next.Anchors)
+	next.Anchors[0].Epoch += 2
+	require.ErrorContains(t, s.judge(draft), "without proof")
+}
+
+func TestAnOvertakenEndOfAKeyCanBeRepeatedWithAnotherList(t *testing.T) {
+	if openbug.Fails(t, "R516") {
+		return
+	}
+	end := func(s *Steward, c *wire.Charter, kept ...wire.ID) {
+		c.Revoked, c.Clauses = []wire.Key{s.public.Admission}, []wire.Clause{{Kind: wire.ClauseKeep, Key: s.public.Admission, IDs: kept}}
+	}
+	s, draft, _ := overtake(t, func(s *Steward, c *wire.Charter) { end(s, c, wire.ID{1}) })
+	end(s, &draft.Checkpoint.Charter, wire.ID{1}, wire.ID{2})
+	require.NoError(t, s.judge(draft))
+}
