@@ -18,9 +18,9 @@ Arc `0010*` answered none of five gets of `member/14` over 38 s, while it answer
 
 The coordinator of `1101*` held the yes of `0010*`, but `0010*` did not resolve from a shortcut the other way. Whether that one was lost or never sent was not traced: shortcuts are not promised.
 
-**Fix.** For `serves`, an abandoned call runs for 3 s more. Another abandoned transaction of this run held its locks for 2.2 s, with both arcs serving. The excuse's other conditions are as they were, and so is the product.
+**Fix.** `serves` also takes the excuse if the other arc is out 3 s after a call was abandoned. Another abandoned transaction of this run held its locks for 2.2 s, with both arcs serving. The excuse's other conditions are as they were, and so is the product.
 
-**Tests.** Five cases in `TestServes`. One failed before the fix, and four must still break the promise. The seed now holds every promise, with the same fingerprint.
+**Tests.** Seven cases in `TestServes`. One failed before the fix, and six must still break the promise. Two of those passed the first fix, which counted any absence in the 3 s, so [a review](review-of-changed-tests.md) narrowed it. The seed now holds every promise, with the same fingerprint.
 
-**Cost.** `serves` passes over one more kind of request: for a key of an abandoned transaction whose other arc went out within those 3 s, while it is out.
-A slow arc may leave an intent alone for 5 s, so a false alarm is still possible there. That was preferred to a wider excuse.
+**Cost.** `serves` passes over one more kind of request: for a key of an abandoned transaction whose other arc is out when those 3 s end, while it is out.
+A slow arc may leave an intent alone for 5 s, so a false alarm is still possible there, or after an outage that ends just within the 3 s. That was preferred to a wider excuse.

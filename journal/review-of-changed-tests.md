@@ -54,9 +54,39 @@ These verdicts are model-labelled too, by a reader that wrote none of the change
 | `expected/failures.txt` | Stricter: removed |
 | `audit-blackouts.json`, `audit-cuts.json` | Stricter: one more promise must be exercised |
 
+## `serves` and a client that died just before a cut (884a3ae)
+
+This verdict is model-labelled, by a reader that did not write the change. **The old check was wrong. The new one was looser than it had to be, and is narrowed.**
+
+- **The old check.** V21 frees a dead client's keys only once its arcs serve. In [R545](bug-R545-dead-client-just-before-a-cut.md) one went out 0.7 s after the client died, before anyone was due to finish for it. V32 held, since the sound arc answered for other keys. V31 is about the fronts, which that run does not use.
+- **What the new one excused.** It counted all the voters that were away at any time in the call or the next 3 s. Two stalls planted in `TestServes` passed it, and failed the old check. In one, the other arc lost only one voter at a time. In the other, it was out for 0.1 s and then served for 5.8 s.
+- **Narrowed.** The other arc must be out during the call, as before, or at the moment when the 3 s end. Both stalls are caught again, and seed 50007 holds every promise.
+- **A fault planted in the product.** With dead clients' intents left for ten minutes, the old and the narrowed check both broke `serves` in `audit-healing` with seeds 1, 2, 3 and 50007. They named the same arcs, for the same apps.
+
+## The other changes since 54c3343
+
+These verdicts are model-labelled, and rest on reading. None is by a change's author. No test file was removed.
+
+| Test | Judged by | Verdict |
+|---|---|---|
+| `restored_test.go`, `stale_recovery_test.go` | a tester of histories | Stricter: one is unmarked and demands a refusal, and the other's assertions run twice |
+| `loans_test.go` | the same | As strict: only its set-up moved |
+| ringstress's `silent` (`anchors.go`) | a tester of mixed rings | Stricter: the old excuse was too broad |
+| `guards_test.go`, `idle_hang_test.go` | the same | Stricter: two more assertions, and no `MayFail` |
+| `large_censor_test.go` | the same | As strict, with a new marked test |
+| `revival_test.go` | a tester of recovery | Stricter: more rows, and an assertion |
+| `lost_secret_test.go`, `successor_test.go` | a tester of secrets | Stricter, and only added to |
+| `safety_test.go` | the same | It keeps its assertions. Its value needed a note, so it no longer covers a write of the unreleased 54c3343 |
+| `admit`, `leaver`, `long_chain`, `missed_revocation`, `reanchored_loser`, `recover` and `revoke` in `cmd/ringcohort` | a tester of stewards | As strict: checkpoints have new numbers, and no wait has become vacuous |
+| `mobile_test.go` | the reader of `serves` | Stricter: a stopped phone's status must be an error |
+| `placement/ring_test.go` | the same | As strict: its helper takes settings, and old callers get the old ones |
+| `conflict`, `leave_after_death`, `wiped_voter`, `no_standby`, `recall`, `withdrawal`, `hung`, `closed`, `optional`, and c0f1969's part of `lost_secret` | the same | As strict: they only gain tests, two of them marked as open bugs |
+| `ringstress/README.md` | the same | No check changed. It asks for more cores for five trials |
+
 ## What they still miss
 
 - `serves` passes an arc that answers one request in five, or that wrongly says `full`. A voter that is away for a moment counts as away for the whole stall.
+- `serves` passes over a lock that could have been lifted in the 3 s after its client died, if its other arc is out by then. It also passes over one whose other arc was back for under 20 s.
 - `no_false_blame` does not judge a peer that lies at any time in the run, even if it was barred before its first lie.
 - `exact_balances` cannot see a double transfer that is smaller than the adds of unknown outcome, in a trial with Redis or with leaps of time.
 - `cohort_changes` starts its count again each time that a holder passes 90%, so it misses voters that change while the data swings across that line.

@@ -131,6 +131,14 @@ func TestServes(t *testing.T) {
 			s.strike(15+well, plan.Kill, 4, 5)
 		}
 	}
+	// unfreed has a client die at 4 s, and the other arc serve until it is out at 10 s, but for some faults.
+	unfreed := func(faults func(*story)) func(*story) {
+		return func(s *story) { faults(s); locker(2, record.Abandoned, put(x, 1, 1), put(y, 2, 1))(s) }
+	}
+	away := func(s *story, from, to float64, peers ...int) {
+		s.strike(from, plan.Kill, peers...)
+		s.strike(to, plan.Start, peers...)
+	}
 	resent := func(at float64) func(*story) {
 		return func(s *story) {
 			locker(9, record.Unknown, put(x, 1, 1), put(y, 2, 1))(s)
@@ -147,6 +155,8 @@ func TestServes(t *testing.T) {
 		tale{"its transaction was over before that", Broken, locker(5, record.Unknown, put(x, 1, 1), put(y, 2, 1))},
 		tale{"its client died too late for anyone to finish it", Held, locker(5.5, record.Abandoned, put(x, 1, 1), put(y, 2, 1))},
 		tale{"its client died in time for that", Broken, locker(4.5, record.Abandoned, put(x, 1, 1), put(y, 2, 1))},
+		tale{"the other arc only lost one voter at a time", Broken, unfreed(func(s *story) { away(s, 1, 2.5, 4); away(s, 6.5, 8, 5) })},
+		tale{"the other arc was back before the lock was due", Broken, unfreed(func(s *story) { away(s, 4.1, 4.2, 4, 5) })},
 		tale{"its client lived, and the call was over as late", Broken, locker(5.5, record.Unknown, put(x, 1, 1), put(y, 2, 1))},
 		tale{"its dead client only read the key", Broken, locker(5.5, record.Abandoned, got(x, 0, 0), put(y, 2, 1))},
 		tale{"its dead client had no key in the arc that is out", Broken, locker(5.5, record.Abandoned, put(x, 1, 1))},
