@@ -115,3 +115,22 @@ func TestATwoFacedSuccessorCausesNoEndlessCopiesAndHoldsUpNoHandoff(t *testing.T
 	require.False(t, r.arcs[0].Has(public[3].ID))
 	require.Subset(t, r.arcs[0].Voters, []wire.Member{successor.Member, public[4].Member, public[5].Member, public[6].Member})
 }
+
+// Three of the last four die as their successors join. Too few are lost to cut the grace short, and the fourth dies within it.
+func TestAnArcOutlivesItsLastPublicVotersIfSuccessorsAreReady(t *testing.T) {
+	if openbug.Fails(t, "R540") {
+		return
+	}
+	r, public := withTheLastPublicVoters(t)
+	var successors []*testPeer
+	for _, p := range public[3:6] {
+		r.kill(p)
+		successors = append(successors, r.start(r.joinNear(r.arcs[0], true)))
+	}
+	r.Run(25 * time.Second)
+	r.kill(public[6])
+	r.Run(5 * time.Minute)
+	for _, p := range successors {
+		require.True(t, has(r.arcs[0].Voters, p.ID), "a successor has no vote")
+	}
+}
