@@ -28,6 +28,22 @@ Their suspicions gave R370 to R374, R381 and R382.
 | R395, and the repair of R342 | both, also through rolling upgrades | R342 with a hung disk |
 | The repair of that | yes | R342 with a disk that hangs in an idle arc |
 
+## At 54c3343
+
+| Part | Run without a loss | Finds |
+|---|---|---|
+| The core | 90,197 calls through 951 faults, and 234 histories against a model. It used earlier checkers, wrote none, and ran no liars, overload or 19 voters | R491, R497, R499, R521 |
+| Clients and connectors | 16,330 writes, 27,854 reads and 5,453 transfers through 189 faults, with a checker of its own | R492 to R496, R498, R521 |
+| The operator's tools | 53,000 writes, 340 exports and 55 recoveries, with upgrades from both releases. No cuts | R492, R510 to R512, R520 |
+
+| Fixes | On real peers | Finds |
+|---|---|---|
+| R352, R372 | both | two more cases of R352; R312 outlasts an upgrade |
+| R398, R460 to R463 | R398, R460 and R461. R463's set-up did not show the old bug, and R462 was only read | none |
+| R342, R352, R471, R480, R490 to R495, R497, R498 | all | R493's first advice was false; R473 |
+| R510 to R512 | all | R514, R533, and R515, from R511's fix |
+| R499, R520, R521 | all | R522; R521's first fix changed a resend's outcome |
+
 ## Changed tests
 
 | Test | Verdict |
@@ -56,3 +72,11 @@ Their suspicions gave R370 to R374, R381 and R382.
 - A learner that is carried through two handoffs within a minute may go on asking the first epoch's voters for the past.
 - At 20 Mbit/s down, under 12 Mbit/s of writes, a standby falls hundreds of blocks behind, in the second release too. Once a `leave` then shrank the cohort.
 - Backups over 12 hours old; `mobile`.
+- A restarted learner that had missed a handoff warned for 50 s that it reached no voter, while the arc served. An upgraded one once advised `recover`.
+- A steward who remembers only restored peers is advised by `checkpoint` to re-anchor, though her former peers serve.
+- A newcomer whose change of council was overruled could still `invite`. A steward who has drafted her own replacement can admit while it is complete but unpublished (R515).
+- `recover` may halt the survivors and then seat nobody, if only a phone has the tip. A lagging standby that is an incoming voter counts before the halt, and not after. A draft that seats one voter widens what R350 left.
+- SIGTERM probably waits while a hung disk blocks the loop. A barred voter that still runs may be left out of R342's poll.
+- A resend with a shorter timeout may get `full` while its first attempt can still apply.
+- `import --overwrite` may fail on a group near its limit of size. Past the quota, an import took 4 to 40 s to say `full`, where the second release took 1. A device of a few groups mends no hidden name by importing.
+- On the second release's peers, Redis `DEL` of a busy list still times out.
