@@ -10,3 +10,5 @@ That script was not found, and not run again. A simulated cohort of four does th
 **Test.** `TestARetirementRecallsMorePeersOnlyIfItsSeatStaysWithoutATaker`.
 
 **Cost.** If no standby is ready and the first that is called back is slow, the others begin their copies 5 s later. They all still come back then, on purpose, since the first may be a liar.
+
+**Limits.** Peers that still keep spares come back too, which is [R473](bug-R473-a-leave-recalls-spares.md).

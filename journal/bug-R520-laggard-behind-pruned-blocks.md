@@ -28,3 +28,4 @@ If there are more than f laggards, none counts. A plan that was sure before is u
 
 **Limits.** The count before the halt is still unproved: liars, or more than f restored homes, can make it too high. So can a laggard that is a voter of a rival recovery.
 A test shows it with one liar, as [R535](bug-R535-recover-halts-and-refuses.md). More than f restored homes are outside the bound, and the rival's laggard has no test.
+A laggard that also missed a change of cohort is [R522](bug-R522-counted-in-an-earlier-epoch.md).

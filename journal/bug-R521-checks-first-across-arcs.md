@@ -18,3 +18,4 @@ Sharing the failure at that point would not help with a silent arc, and a client
 **Cost.** Such a transaction needs all its arcs, as one that commits does. If one is silent, keeps a key locked or is too far behind in time, the answer is `unavailable` or `outcome_unknown`, usually at the timeout, and keys in its other arcs stay locked meanwhile.
 
 **Limits.** Clients and coordinators of earlier releases do not wait. An arc under older rules stores no other arc's failure, so it judges a resend's checks afresh.
+That is open: `TestAResendAgreesThoughTheChecksArcRunsOlderRules`, which is marked, gets `invalid` and then `check_failed`. Rules 3 and 4 are frozen, so it ends when the arc's rules rise.

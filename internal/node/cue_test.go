@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/revival"
@@ -136,4 +138,36 @@ func TestSurvivorsAreCountedWithoutBeingHalted(t *testing.T) {
 	killAll(public[5:])
 	w.Run(5 * time.Second)
 	w.put("k", "all thirteen still vote")
+}
+
+// Two voters of four are left, which is just enough. One slept while blocks were pruned and the cohort changed.
+func TestAVoterThatIsCountedForARecoveryGivesAStatement(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R522") {
+		return
+	}
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(5), Arcs: 1, Settings: wire.Settings{Voters: 5, ArcPeers: 1000}})
+	w.put("k", "old")
+	w.Run(time.Second)
+	voters := w.voters("k")
+	sleeper, leaver := voters[3], voters[4]
+	sleeper.Kill()
+	for range 40 {
+		w.put("large", strings.Repeat("x", 1e6))
+	}
+	leaver.Leave()
+	require.True(t, w.RunUntil(time.Minute, func() bool { return !leaver.Up() }), "set-up: the cohort changes")
+	w.put("k", "new")
+	killAll(voters[1:3])
+	sleeper.Restart()
+	w.Run(10 * time.Second)
+
+	s := w.newSteward("k")
+	hints := s.tellAll(&wire.Locate{Position: s.at})
+	require.Greater(t, s.lost.Epoch, sleeper.Holding(s.at).Epoch, "set-up: the sleeper is in an earlier epoch")
+	s.canvass = revival.NewCanvass(s.host.Process(), s.trust, s.host.Addr().ID, s.Genesis.Root, s.lost.Cohort, hints)
+	w.Run(3 * time.Second)
+	s.canvass.Stop()
+	counted := s.canvass.Headcount().Survivors
+	require.Equal(t, counted, s.plan().Survivors, "survivors before the halt, and after it")
 }
