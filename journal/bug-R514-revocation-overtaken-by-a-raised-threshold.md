@@ -17,3 +17,6 @@ Ada still refuses his drafts, which would hide a revocation from her. Both refus
 **Limits.** The overtaken command still fails, and must be repeated by a steward who lacks its checkpoint. Until all that it did has been repeated, dismissals and anchors too,
 Bo's commands wait out their timeout, and a checkpoint that he completes is reported as unconfirmed although the ring takes it.
 See also [R516](bug-R516-overtaken-recovery-or-ended-key.md).
+
+**A circle of advice.** A tester of this fix found that if the overtaken steward first retried his command, each steward's refusal told the other to draft, for ever. The refusal of a second signature for one number now
+also says that the draft's author can draft again, which gives a higher number (`TestARefusalOfASecondSignatureNamesBothWaysOn`).

@@ -40,6 +40,19 @@ func TestARevocationThatARaisedThresholdOvertookCanBeMadeAgain(test *testing.T) 
 	t.run("sign next.json --steward steward")
 }
 
+// An overtaken steward's drafts are refused, so telling him only to make another would go round in a circle.
+func TestARefusalOfASecondSignatureNamesBothWaysOn(test *testing.T) {
+	t := twoStewards(test)
+	t.run("checkpoint --council steward,bo --threshold 2 --steward steward")
+	t.run("checkpoint --steward bo --out his.json")
+	t.devices("phone")
+	t.run("revoke phone.json --steward steward --out hers.json")
+	t.refused("sign hers.json --steward bo", "have its author draft it again")
+	t.run("revoke phone.json --steward steward --out hers.json")
+	t.run("sign hers.json --steward bo")
+	t.shutOut("phone.json")
+}
+
 func TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement(test *testing.T) {
 	const refusal = "in which that key or her own is revoked"
 	t := govern(test, 4)

@@ -218,7 +218,8 @@ func (s *Steward) endorse(by *wire.Council, signed *wire.SignedCharter) (missing
 		if charter.Serial == 0 {
 			return 0, errors.New("this steward has signed another charter for this ring: to start afresh, run `ringcohort council` with a new --name")
 		}
-		return 0, fmt.Errorf("this steward has already signed another checkpoint, number %d: draft a new one here", last.Serial)
+		return 0, fmt.Errorf("this steward has already signed another checkpoint, number %d: draft a new one here, "+
+			"or if hers are refused, have its author draft it again until its number is higher", last.Serial)
 	}
 	root, err := s.signer(rootFile)
 	if err != nil {
