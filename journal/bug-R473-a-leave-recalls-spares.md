@@ -8,6 +8,7 @@ Open. This is a case that the fix of [R471](bug-R471-a-leave-recalls-all.md) lef
 
 **Cause.** A peer that keeps a spare tells the voters that it is behind, not that it has shed the arc (`placement/guest.go`). So any churn seats it, beside the one that the loss calls back.
 In eight simulated runs with the tester's timing, one came back in the three runs with no spare, and one more for each spare in the other five. With capacities low for seven minutes, one came back every time.
+The tester's script was run twice more on real peers. Each time two had spares, and all three came back.
 
 **Test.** `TestALeaveRecallsOnePeerThatShedTheArcThoughOthersHaveSpares`, which is marked. Its peers shed for a metered link, which leaves each a spare.
 
