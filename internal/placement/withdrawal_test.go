@@ -36,20 +36,35 @@ func TestAReportIsWithdrawnFromAFormerCoordinator(t *testing.T) {
 	require.Equal(t, map[wire.Key]bool{first: false, second: false}, holds)
 }
 
+// mishap is what befalls a report's withdrawal.
+type mishap int
+
+const (
+	noMishap mishap = iota
+	unnoticedRestart
+	reportComesAfter
+)
+
 // seatsBothNewcomers has two nearer peers join, and a voter retire. For the second change, one voter cannot hear the farther
-// newcomer and reports only the other. It then hears both, perhaps after a restart that nobody notices. Six reports come 5 s late.
-func seatsBothNewcomers(t *testing.T, restart bool) bool {
+// newcomer and reports only the other. It then hears both, perhaps with a mishap. Six reports come 5 s late.
+func seatsBothNewcomers(t *testing.T, befalls mishap) bool {
 	r := newRing(t, 1, 40, 0)
 	a := r.arcs[0]
 	joiners := nearestFirst(a.Arc.Arc, []wire.Member{r.start(r.joinNear(a, true)).Member, r.start(r.joinNear(a, true)).Member})
 	quick, slow, voter := r.byID[joiners[0].ID], r.byID[joiners[1].ID], r.voter(a, 5)
 	quick.stalled, slow.stalled, voter.blindTo = true, true, []wire.Key{slow.ID}
-	var reported bool
+	var outdated *wire.SeatReport
 	var lateUntil time.Duration
 	r.Filter(func(from, to *sim.Host, m wire.Message) bool {
 		switch m := m.(type) {
 		case *wire.SeatReport:
-			reported = reported || from == voter.machine && m.Cohort != a.ID && len(m.Sightings) > 0
+			switch {
+			case from != voter.machine || m.Cohort == a.ID:
+			case len(m.Sightings) > 0:
+				outdated = m
+			case befalls == reportComesAfter:
+				r.After(time.Millisecond, func() { voter.send(to.ID(), outdated) })
+			}
 			return !has(a.Voters[6:12], from.ID()) || r.Elapsed() >= lateUntil
 		case *wire.Readiness:
 			return m.Peer != slow.ID || m.Voter != voter.ID || voter.blindTo == nil
@@ -59,11 +74,11 @@ func seatsBothNewcomers(t *testing.T, restart bool) bool {
 	r.voter(a, 15).Leave()
 	require.True(t, r.RunUntil(time.Minute, func() bool { return r.mostChanges(0) == 1 }), "set-up: the first change")
 	quick.stalled = false
-	require.True(t, r.RunUntil(time.Minute, func() bool { return reported }), "set-up: it reports")
+	require.True(t, r.RunUntil(time.Minute, func() bool { return outdated != nil }), "set-up: it reports")
 	r.Run(time.Second)
 
 	slow.stalled, voter.blindTo = false, nil
-	if switched := voter.switched; restart {
+	if switched := voter.switched; befalls == unnoticedRestart {
 		voter.machine.Kill()
 		r.start(voter).switched = switched
 	}
@@ -76,12 +91,19 @@ func seatsBothNewcomers(t *testing.T, restart bool) bool {
 }
 
 func TestAnOutdatedReportCostsNoNewcomerItsVote(t *testing.T) {
-	require.True(t, seatsBothNewcomers(t, false))
+	require.True(t, seatsBothNewcomers(t, noMishap))
 }
 
 func TestAReportFromBeforeARestartCostsNoNewcomerItsVote(t *testing.T) {
 	if openbug.Fails(t, "R472") {
 		return
 	}
-	require.True(t, seatsBothNewcomers(t, true))
+	require.True(t, seatsBothNewcomers(t, unnoticedRestart))
+}
+
+func TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote(t *testing.T) {
+	if openbug.Fails(t, "R550") {
+		return
+	}
+	require.True(t, seatsBothNewcomers(t, reportComesAfter))
 }
