@@ -1,20 +1,20 @@
 # What the fixes cost in throughput
 
-d6ef6ac against 7700b3b. Three alternated runs of each, on an otherwise idle 32-core AMD EPYC VM, over loopback:
+d6ef6ac against 818e573. Three alternated runs of each, on an otherwise idle 32-core AMD EPYC VM, over loopback:
 
     go run ./cmd/ringlab versus --out out/tune --systems ringcohort --works put,transfer,get \
         --rounds 1 --duration 5s --in-flight 4096 --procs 2
 
-| Median (range) | d6ef6ac | 7700b3b |
+| Median (range) | d6ef6ac | 818e573 |
 |---|---|---|
-| Puts a second | 31,973 (17,464 to 33,893) | 30,764 (28,614 to 31,442) |
-| Transfers a second | 8,455 (5,645 to 8,787) | 6,477 (6,279 to 6,540) |
-| Transfers' p99, ms | 1,016 (973 to 2,013) | 3,906 (2,953 to 4,174) |
-| Seconds for the transfers and the check of every balance | 9 (8 to 9) | 18 (13 to 19) |
-| Gets a second | 200,139 (191,559 to 200,697) | 169,300 (166,992 to 175,764) |
+| Puts a second | 30,742 (20,745 to 32,353) | 30,704 (29,108 to 31,413) |
+| Transfers a second | 8,100 (6,833 to 9,026) | 6,942 (6,931 to 7,041) |
+| Transfers' p99, ms | 1,157 (1,016 to 1,531) | 3,471 (2,568 to 3,566) |
+| Seconds for the transfers and the check of every balance | 9 (9 to 9) | 17 (13 to 17) |
+| Gets a second | 198,571 (198,223 to 207,542) | 173,512 (171,452 to 179,828) |
 
-Puts are within the old range. Transfers' median is 23% lower, though the old release's first run was lower still, and the slowest at saturation take nearly four times as long. Gets are 15% slower. No request failed.
-At 7b68bb9 the p99 had doubled and gets were 11% slower, so later fixes added to both.
-The check of balances after saturation also takes up to 10 s longer, as if some keys stay locked for that long. None of these was traced to one fix, or tuned.
+Puts are within the old range. Transfers' median is 14% lower, though the old release's first run was lower still, and the slowest at saturation take three times as long. Gets are 13% slower. No request failed.
+The same comparison at 7700b3b gave transfers 23% lower, nearly four times their p99, and gets 15% slower; the difference may be noise.
+The check of balances after saturation also takes up to 8 s longer, as if some keys stay locked for that long. A profile showed no new hot spot. None of these was traced to one fix, or tuned.
 
-Not measured yet: waits in `home-storm`, and the time to serve again after a blackout.
+Not measured: waits in `home-storm`, and the time to serve again after a blackout. [Waits](../docs/waits.md) has those of `home-refill`.
