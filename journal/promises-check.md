@@ -174,112 +174,82 @@ The brief, the README and the changelog at d6ef6ac were read again in full, and 
 | V101 | A peer's copies keep to `--upload-limit`, and its store's buffers and cache to `--memory` | running-a-ring.md | `TestUploadsKeepToTheirLimitAndYield`; `slowcopies` | **broken:** H1 |
 | V102 | Every later release opens what an earlier one stored | formats.md | `TestFormatVersion1StillOpens`, `TestFormatVersion2StillOpens`; `upgrade`, `rolling`, `atonce` | held for the first release |
 
-## Follow-up at 54c3343
+## Results at 818e573
 
-This traced what the check at 7534f7d, below, left open. **No run lost a write or gave a wrong answer.** `moves`, `unattended`, `witness` and `revokemany` passed. Trials that are not named here were not repeated.
-The cases that first showed G6, H1, L6, L7, N7, P1 and X2 passed too, and at ffdbc6c those of K3, N9's gateway, P2, P4 and X3 to X6. N9's script with dead addresses still fails.
+All 53 trials of `ringstress/all` ran on that commit, once each: 51 passed and 2 failed. The 39 that keep a record had 557,638 calls and 2,898 faults, and the checker caught every fault that was planted in those records.
+Of the 18 scripts that first showed bugs, 17 passed. **The only lost writes and wrong answers were K3's.** No run showed a new bug, and no failure was run again unchanged.
 
-**`pauses` had found a bug,** [R480](bug-R480-missed-parcel.md). It failed again on the same seed, and passed with the fix, on three cores each time. At ffdbc6c it passed on shared cores, of which it used up to six.
+These 71 runs shared 24 cores for 40 minutes, which were mostly 70 to 85% busy. No trial had just three cores of its own, on which some have [failed for lack of CPU](bug-L5-deadlock-waits.md#on-busy-cores).
 
-**The contended transactions time out for lack of CPU, which [L5's fix](bug-L5-deadlock-waits.md) makes worse.** Each cell is one run on the seed that had failed.
-Fractions are the transactions on lists that were answered in the quiet; a quarter are wanted.
-
-| Trial | d6ef6ac, 3 cores | 0e599bb, 3 cores | 54c3343, 3 cores | 54c3343, sharing 12 cores that were about 70% busy |
-|---|---|---|---|---|
-| `powercuts` | 66 of 66 | 34 of 65 | **failed:** 9 of 56 | 49 of 49 |
-| `growth` | | 18 of 54 | **failed:** 13 of 54 | 50 of 51, using 4.9 cores |
-| `bursts` | **failed:** almost no writes for two minutes | passed | **failed:** 11 of 45 after the burst, and one client then saved 7 of 10 writes | passed |
-| `fronts` | | passed | passed | |
-| `backup` | | | passed | |
-
-Near saturation one run says little, so the builds were also compared in the simulator: 19 peers, 8 arcs of 7 voters, a 30 ms round trip, and 7 requests a second that span 12 accounts or 12 values, beside 19 on single keys.
-
-| kB a second that each peer sent | d6ef6ac | 0acb554's parent | 0acb554 | 0e599bb | 54c3343 | 54c3343 without L5's fix |
-|---|--:|--:|--:|--:|--:|--:|
-| Seed 1 | 55.6 | 55.4 | 62.9 | 62.5 | 61.2 | 54.6 |
-| Seed 2 | 68.2 | | | | 76.6 | 67.1 |
-
-So that fix, in 0acb554, is the whole rise in bytes, and nothing was added after 0e599bb. Without it `powercuts` answered 51 of 51 on three cores.
-It stays: letting only a first attempt wait, or any for a third as long, won most of the bytes back, but each failed `TestTransfersAndAuditsOfFifteenAccountsDoNotStall`.
-
-**[The slower transfers](cost-of-the-fixes.md) are not explained.** On 12 cores of a busy machine, one run each, a transfer took 2.31 ms of the peers' CPU against d6ef6ac's 2.01 with 4,096 in flight, and 1.85 against 1.90 with 2,048.
-The p99 was 5.4 s against 5.2, and 2.5 s against 1.4. Without L5's fix it was 4.7 and 2.4 s. A voter's profile showed no new hot spot.
-
-## Results at 7534f7d
-
-Of the 53 trials of `ringstress/all`, 51 ran on that commit: 42 passed and 9 failed, with 580,350 recorded calls and 2,946 faults.
-**Only `formeralone` lost a write or gave a wrong answer, which is K3.** The checker caught every fault that was planted in its records. Later commits have not had the whole check.
-
-Each trial had three cores of its own, and `default` and `rolling` seven. The light trials, the scripts, `slowcopies`, `backup` and `bursts` shared three cores with three busy simulations.
-
-**Not run:** `moves` and `unattended`; `biglist`, `ceiling`, `bulk` and `soak`; the burst of large puts and the 1,300 clients;
-`home-storm` and the other large scenarios; the searching liar; trials under the race detector.
+The simulator's sweep: not yet recorded.
 
 ### What failed
 
 | Run | What broke | Trace |
 |---|---|---|
-| `formeralone` | 7 confirmed puts were lost, and 4 reads missed a saved key | [K3](bug-K3-old-disks.md). The restored voters knew only each other, and served for 1.5 s |
-| `latecopy` | `settles_in_60s` | [R170](bug-R170-slow-newcomer-has-no-vote.md) |
-| `oneway` | 5 of 127 cases of `serves_within_the_bound` | Lack of CPU. On the same seed, 0e599bb fails 7 on three cores, and 7534f7d passes on six, of which it uses 3.4 |
-| `fronts`, `growth`, `powercuts` | 11 to 18% of the contended transactions were answered in a quiet, and a quarter are wanted | The same: their cores were over 90% busy. The controls are above |
-| `backup`, `bursts` | too few such transactions, and in `bursts` too few of one arc's writes. In `backup`, 3 refusals of 1 MiB requests were late | Their shared cores. The controls are above |
-| `pauses` | one voter was not current for 6 s, 70 s into the quiet, as at b38b735 | [R480](bug-R480-missed-parcel.md), traced later |
-| the sweep: 304 runs of the `audit` scenarios, on seeds from 30,001 and 30,101 | `settles` once, in `audit-healing` with seed 30007 | [R430](bug-R430-withdrawn-report-is-used.md), since fixed |
-| N9's script with dead addresses | a new app's file finds nobody once every peer that its steward knows has moved | N9's stated cost. A copy that adds `invite --via` passed |
+| `formeralone` | 8 confirmed puts were lost, and 4 reads missed a saved key | [K3](bug-K3-old-disks.md). The restored voters knew only each other. They served for 1.5 s, and then halted and warned. At 7534f7d it was 7 puts and 4 reads |
+| `latecopy` | `settles_in_60s` | [R170](bug-R170-slow-newcomer-has-no-vote.md). The nearer peer's copy took 103 s, and it had no vote after three minutes. The voters never changed |
+| N9's script with dead addresses | a new app's file finds nobody once every peer that its steward knows has moved | [N9](bug-N9-dead-addresses.md)'s stated cost. A control that adds `invite --via` passed |
 
-### What else passed
+K3's script passes, but also shows that bug: with 5 of 7 voters' homes restored and the other holders paused, a read gave the old value.
 
-- `overload`, with one app and with 100. Goodput was 64% of 2,644 writes a second, and 79% of 2,048. Every key was read back.
-- `hotkeys`, with lists and a bank, and the cases that first showed K3, G6, H1, N7, N9 (a gateway follows moves), and X2 to X6.
-- `tworecoveries`, `former`, `leavedead` and `leavewiped`, each of which fails at 0e599bb.
+### Run afterwards
+
+- `hotkeys` passed with lists and a bank, on three cores.
+- `overload` passed, with its peers on two cores. At three times capacity, goodput was 104% of 1,697 writes a second with one app, and 85% of 1,205 with 100. Every saved or refused put was read back rightly.
+- Those capacities are lower than 7534f7d's 2,644 and 2,048, so a control measured one app's again, with two builds side by side and then on each other's cores. 818e573 had 2,157 and 1,921, and 54c3343 had 1,492 and 1,460. The figure is noisy, and shows no loss since 54c3343.
+
+**Not run:** `biglist`, `ceiling`, `bulk` and `soak`; `home-storm` and the other large scenarios; the searching liar; trials under the race detector.
 
 ### Each promise
 
-"Held" means that no run above broke it. "Tests only" rests on the project's other tests, which this check did not run. A bug that was in 7534f7d breaks a promise even if no run reached it,
-and even if it was found or fixed later. The README lists those that are still open.
+"Held" means that no run above broke it, and no known issue does. V48 held only for a list of some 20,000 items, and V44 only with a changed package `time`. V12 counts as held despite N9's script, whose file names no live peer.
+"Tests only" rests on the project's other tests, which this check did not run. Each of the README's 42 [known issues](../README.md#known-issues) breaks its promises, though these runs reached only K3 and R170.
+Which promises a bug breaks is model-labelled, from its entry and the testers' reports.
 
 | Promises | Result |
 |---|---|
-| V1, V3, V5, V9, V10, V12, V15, V16, V17, V18, V22, V24, V25, V26, V31, V33, V36, V39, V41, V48, V52, V54, V55, V56, V60, V62, V69, V72, V74, V75, V84, V88, V89, V90, V92, V99, V101, V102 | held |
-| V34, V35 | held on six cores; `oneway` failed on three |
-| V29, V30, V43, V45, V46, V57, V58, V59, V67, V73, V77, V79, V81, V82, V83, V85, V86, V87, V93, V94, V95, V96, V97, V98, V100 | tests only |
-| V2, V53 | **broken:** K3, in `formeralone`; R32, R390, R391. V2 also by R370, R371 and R420 |
-| V4 | **broken:** K3, in `formeralone`; R32, R398 |
-| V6 | **broken:** K3, in `formeralone`; R40 |
-| V7 | **broken:** late refusals in `backup`, on shared cores |
-| V8 | **broken:** R170 in `latecopy`; R430 in the sweep; `pauses`; R25, R264 |
+| V1, V3, V5, V7, V12, V16, V21, V24, V25, V26, V33, V34, V35, V36, V38, V39, V41, V44, V47, V48, V52, V54, V55, V56, V60, V62, V64, V72, V75, V84, V88, V89, V90, V92, V99, V101, V102 | held |
+| V20, V29, V30, V43, V45, V46, V57, V58, V59, V65, V66, V67, V77, V79, V81, V82, V83, V85, V86, V87, V94, V95, V96, V97, V98, V100 | tests only |
+| V2 | **broken:** K3, R32, R40, R531 |
+| V4 | **broken:** K3, R440, R32, R40, R531 |
+| V6 | **broken:** K3, R40, R531 |
+| V8 | **broken:** R301, R540, R25, R470, R264, R170, R472, R550, R551 |
+| V9 | **broken:** R470 |
+| V10 | **broken:** R473, R474 |
 | V13 | **broken:** R252, R264 |
-| V19 | **broken:** R67, R312, R372, R382 |
-| V20 | **broken:** R355 |
-| V21 | **broken:** R380 |
-| V23 | **broken:** R120 |
-| V27 | **broken:** K3, in `formeralone`; R32, R359 |
-| V28, V76 | **broken:** R312, R372 |
-| V32 | **broken:** `fronts`, `growth`, `powercuts` and `backup`, on saturated cores; R176, R233, R342, R400 |
-| V37 | **broken:** R25, R252 |
-| V38 | **broken:** what was left of R342 |
-| V40 | **broken:** R371 |
-| V42 | **broken:** `bursts`, on shared cores; R233, R322 |
-| V47 | **broken:** R395 |
-| V49 | **broken:** R212, R381 |
-| V50, V80 | **broken:** R153, R212 |
-| V51 | **broken:** P3, though `overwrite` passed |
-| V61, V66 | **broken:** R352 |
-| V63 | **broken:** R220, R352 |
-| V64, V65 | **broken:** R359, R373 |
-| V68 | **broken:** R85, R370, R371, R374, R420 |
-| V70 | **broken:** R40 |
-| V71 | **broken:** R100, R420 |
+| V15, V18 | **broken:** K3, R40 |
+| V17, V61 | **broken:** R40 |
+| V19 | **broken:** R40, R67, R312, R521 |
+| V22 | **broken:** R440, R67 |
+| V23 | **broken:** R120, R536 |
+| V27 | **broken:** K3, R32, R359 |
+| V28 | **broken:** R312, R536 |
+| V31 | **broken:** R493 |
+| V32 | **broken:** R540, R176, R233 |
+| V37 | **broken:** R540, R153, R252, R25 |
+| V40 | **broken:** R531 |
+| V42 | **broken:** R322, R233 |
+| V49 | **broken:** R331, R536, R212 |
+| V50, V80 | **broken:** R331, R153, R212 |
+| V51 | **broken:** P3 |
+| V53 | **broken:** K3, R440, R32 |
+| V63 | **broken:** R220 |
+| V68 | **broken:** R85, R374, R522 |
+| V69 | **broken:** R535, R522 |
+| V70 | **broken:** R40, R531 |
+| V71 | **broken:** R531, R100 |
+| V73 | **broken:** R513, R533, R516 |
+| V74 | **broken:** R532 |
+| V76 | **broken:** R312 |
 | V78 | **broken:** R147 |
-| V11, V14, V44, V91 | not checked |
+| V93 | **broken:** R535 |
+| V11, V14, V91 | not checked |
 
-Of the 102: 40 held, 25 tests only, 33 broken, 4 not checked.
+Of the 102: 37 held, 26 tests only, 36 broken, 3 not checked.
 
-### Earlier checks
+## Earlier checks
 
-At b38b735, `ringstress/all` passed 44 trials and failed 4, with 563,298 calls and no lost write or wrong answer. That check found R170 and R173 to R176. It also ran `biglist`, `ceiling`, `bulk`, `home-storm` and `lanternfield`. This file at 7534f7d has its results.
-
-Between 37dfcf2 and 0dd8e71, 52 recorded trials had 956,293 calls, with no lost write or wrong answer. They found R91, R92 and R93. This file at 2228a16 lists each run.
-Three faults of the harness were mended then or since: its network was starved of CPU, two planted faults could be legal outcomes, and a sample in a handoff of standbys passed for a voter that lagged.
-[A second reader](review-of-changed-tests.md) checked the tests that had been changed by 2228a16.
+At 7534f7d, 42 of 51 trials passed. The failures were K3, R170, [R480](bug-R480-missed-parcel.md) and six for lack of CPU, and a sweep found R430. At b38b735, 44 of 48 passed, and the check found R170 and R173 to R176;
+it was the last to run `biglist`, `ceiling`, `bulk`, `home-storm` and `lanternfield`. Before that, 52 trials found R91 to R93. Only K3 lost a write or gave a wrong answer in any of them.
+This file at 818e573, 7534f7d and 2228a16 has those runs, with their controls and the faults of the harness that were mended. [A second reader](review-of-changed-tests.md) checked the tests that were changed.
