@@ -181,7 +181,10 @@ Of the 18 scripts that first showed bugs, 17 passed. **The only lost writes and 
 
 These 71 runs shared 24 cores for 40 minutes, which were mostly 70 to 85% busy. No trial had just three cores of its own, on which some have [failed for lack of CPU](bug-L5-deadlock-waits.md#on-busy-cores).
 
-The simulator's sweep: not yet recorded.
+The simulator's sweep had 6,912 runs at 818e573, short of the 10,000 that were wanted: 1,102 of all 19 `audit` scenarios from seed 60,001, then 2,502 of six quick ones from 61,001, and 3,308 of four from 63,001.
+None lost a write or gave a wrong answer, and six failed. In three, the checker found no order for a sound history ([R560](bug-R560-checker-finds-no-order.md)).
+`audit-clocks` broke `serves` with seeds 61228, 61260 and 61360, each for an app whose clock is far behind and with [R176](bug-R176-new-client-far-behind.md)'s error; they were not traced further.
+Three sweeps of the last batch's earlier commits had 2,223 runs, and showed R540, R545, R550, R551 and R176.
 
 ### What failed
 

@@ -29,6 +29,14 @@ func TestAWipedVoterIsNotSeatedAgainLateAmongSwingingBudgets(t *testing.T) {
 	replay(t, "audit-budgets", 430028)
 }
 
+func TestAnOrderIsFoundForTheTransfersOfATinyRing(t *testing.T) {
+	t.Parallel()
+	if openbug.MayFail(t, "R560") {
+		return
+	}
+	replay(t, "audit-tiny", 63565)
+}
+
 func replay(t *testing.T, name string, seed uint64) {
 	s, err := scenario.Load("../../../scenarios/"+name+".json", scenario.Overrides{Seed: &seed})
 	require.NoError(t, err)
