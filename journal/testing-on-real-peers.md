@@ -80,3 +80,5 @@ Their suspicions gave R370 to R374, R381 and R382.
 - A resend with a shorter timeout may get `full` while its first attempt can still apply.
 - `import --overwrite` may fail on a group near its limit of size. Past the quota, an import took 4 to 40 s to say `full`, where the second release took 1. A device of a few groups mends no hidden name by importing.
 - On the second release's peers, Redis `DEL` of a busy list still times out.
+- R514's last advice works, but a tester saw it take 101 drafts if the overtaken steward had also drafted a change of council. It does not warn that his own pending revocation is left out.
+- With two whole test suites on one machine at once, `TestSpreadRunSurvivesTheKillingOfAHost` and, under the race detector, `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` each failed once. Both have limits in real time, and lack of CPU is the likely cause. Neither was traced.
