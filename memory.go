@@ -30,7 +30,7 @@ const (
 // fails a request: Close reports it.
 //
 // It is off by default because it writes files, whose place only the program can choose. Turn it on in any program that is
-// run again after peers may have moved. The gain was not measured. See journal/bug-N9-dead-addresses.md.
+// run again after peers may have moved. The gain was not measured. See journal/bugs/N9-dead-addresses.md.
 func Remember(path string) Option { return func(s *settings) { s.memory = path } }
 
 // memo is the content of that file.

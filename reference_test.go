@@ -22,7 +22,7 @@ func TestAnotherModuleCanMakeADeviceFile(t *testing.T) {
 	require.NotPanics(t, func() { assert.Nil(t, device.Call(arguments)[1].Interface()) })
 }
 
-// docs/go-client.md says that this command has the reference.
+// docs/apps/go-client.md says that this command has the reference.
 func TestGoDocShowsTheFieldsOfATransaction(t *testing.T) {
 	out, err := exec.CommandContext(t.Context(), "go", "doc", "-all", ".").Output()
 	require.NoError(t, err)

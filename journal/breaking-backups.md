@@ -13,9 +13,9 @@ Not tried: `--accept-loss`, 19 voters, and a lie that is aimed at pins.
 | Tried | Result |
 |---|---|
 | T13's original tests | All four still fail, since their map has no pins. On simulated peers the three ledgers pass. The search covers the app that deletes keys |
-| Another app's 40 MiB of intents | [R221](bug-R221-pin-beside-large-intents.md), fixed |
-| Copies near the quota | [R222](bug-R222-copies-make-writes-full.md), fixed |
-| A read-only device | [R220](bug-R220-read-only-exports.md), open |
+| Another app's 40 MiB of intents | [R221](bugs/R221-pin-beside-large-intents.md), fixed |
+| Copies near the quota | [R222](bugs/R222-copies-make-writes-full.md), fixed |
+| A read-only device | [R220](bugs/R220-read-only-exports.md), open |
 | Repeated holds of 30 s | A limited device is denied. One that may write to the whole app stops its app's writes, which it could as well delete. Reads, other apps and the coordinator's term are untouched, and writes resume when its last hold ends |
 | A dead reader on an idle ring, with a restart | The copy left the state within 105 minutes, and the files within 16 hours |
 | 8, 256 and 1,024 simulated arcs | The slowest transfer took 0.7, 1.0 and 1.3 s. The snapshot took 2, 25 and 95 s, nearly all to find the arcs |
@@ -29,7 +29,7 @@ By reading only: the reader draws names until each arc has one, which would not 
 | Fix | Tried |
 |---|---|
 | F3, F8, F17 | The original tests pass. F3's new test fails if the import does not wait |
-| R110 | Its test fails without the bound. [R223](bug-R223-unexpectedly-large-values.md) is left |
+| R110 | Its test fails without the bound. [R223](bugs/R223-unexpectedly-large-values.md) is left |
 | R111 | Read, and its tests run |
 | R112 | Read. Its test fails without the warning |
 

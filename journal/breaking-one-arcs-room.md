@@ -7,10 +7,10 @@ The question was whether the bounds on a captured arc harm an honest one. Each t
 | Writes at full speed until `full`, with a voter down | it catches up |
 | Budgets that fall below the data, with a voter down | it catches up |
 | An arc that is already past its room, and a voter restarts | it catches up |
-| One small voter is down while the arc passes its room | it stays behind, even after deletes: [R250](bug-R250-voter-behind-for-good.md) |
-| One large arc among eight, with equal budgets | it bounces: [R251](bug-R251-outsize-arc-bounces.md). Its neighbours move too: [R254](bug-R254-outsize-arc-sheds-others.md) |
-| An arc that is already past its room, and a voter is wiped | its copy stalls: [R252](bug-R252-no-copy-past-the-room.md) |
-| Budgets dip by 30% | `full` at once: [R253](bug-R253-dip-makes-an-arc-full.md) |
+| One small voter is down while the arc passes its room | it stays behind, even after deletes: [R250](bugs/R250-voter-behind-for-good.md) |
+| One large arc among eight, with equal budgets | it bounces: [R251](bugs/R251-outsize-arc-bounces.md). Its neighbours move too: [R254](bugs/R254-outsize-arc-sheds-others.md) |
+| An arc that is already past its room, and a voter is wiped | its copy stalls: [R252](bugs/R252-no-copy-past-the-room.md) |
+| Budgets dip by 30% | `full` at once: [R253](bugs/R253-dip-makes-an-arc-full.md) |
 | R154: twenty random trees of honest splits, a third of them silent | every part that serves is anchored, and signers accept the proofs. Without the first cohorts, this test and R154's own fail |
 
 An arc past its room was made by lowering capacities, and not by upgrading peers of the second release. No snapshot and no real peer was tried. The refusal of far arcs was only read.
@@ -28,4 +28,4 @@ An arc past its room was made by lowering capacities, and not by upgrading peers
 
 Seeds 1 to 319 and 520 to 919 of `captured` found nothing, and nor did 1618. Seed 346 did not end in a minute, where a seed usually takes a third of a second. At a35bade, before these fixes, it did not end in 25 s either.
 Its simulated time does pass. About 100 canvasses a second get answers from the captured arc, and both stack samples had a peer hashing evidence in `attempt.entryFor`.
-The cause was [R330](bug-R330-result-names-another-arc.md).
+The cause was [R330](bugs/R330-result-names-another-arc.md).

@@ -4,12 +4,12 @@ Each fix's test failed with the fix taken out, but for the rule that a peer whic
 
 | Fix | Tried | Found |
 |---|---|---|
-| R21 | Resent, stale and too few invitations; a split after the shedding | [R262](bug-R262-half-of-a-shed-arc.md), fixed |
-| R23 | One liar that calls awaited strangers ready. 20,000 random sets of reports: under rules 3 and 4 each gave d6ef6ac's result, and under rules 5 a valid cohort | [R261](bug-R261-standbys-with-no-copy.md), fixed |
-| R26 | Read only | Its extra copies share the voters' uplinks, which may lengthen [R25](bug-R25-no-standby-left.md). Not measured |
-| R27 | A peer that joins between two searches; a voter in many starved arcs | [R260](bug-R260-a-search-taken-for-churn.md) and [R263](bug-R263-searches-used-up.md), fixed |
-| R171 | A successor that answers half of the voters | It cost 18 copies, once, and no late change. [R264](bug-R264-public-voter-not-relieved.md) is open |
-| R130 | A split that new data forces | [R265](bug-R265-a-forced-split-is-a-cause.md), fixed |
+| R21 | Resent, stale and too few invitations; a split after the shedding | [R262](bugs/R262-half-of-a-shed-arc.md), fixed |
+| R23 | One liar that calls awaited strangers ready. 20,000 random sets of reports: under rules 3 and 4 each gave d6ef6ac's result, and under rules 5 a valid cohort | [R261](bugs/R261-standbys-with-no-copy.md), fixed |
+| R26 | Read only | Its extra copies share the voters' uplinks, which may lengthen [R25](bugs/R25-no-standby-left.md). Not measured |
+| R27 | A peer that joins between two searches; a voter in many starved arcs | [R260](bugs/R260-a-search-taken-for-churn.md) and [R263](bugs/R263-searches-used-up.md), fixed |
+| R171 | A successor that answers half of the voters | It cost 18 copies, once, and no late change. [R264](bugs/R264-public-voter-not-relieved.md) is open |
+| R130 | A split that new data forces | [R265](bugs/R265-a-forced-split-is-a-cause.md), fixed |
 
 No ring of mixed releases was run. From reading, d6ef6ac ignores the height in a willing peer's answer.
 

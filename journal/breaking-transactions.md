@@ -2,11 +2,11 @@
 
 | Fix | What was run | Found |
 |---|---|---|
-| R67 | New clients in a row with a slow clock, and in a standing arc of rules 4. Many short wakings. A leap that is undone before a sleep | [R210](bug-R210-commands-with-a-slow-clock.md), [R214](bug-R214-sleeps-add-up.md), [R215](bug-R215-undone-leap-hides-a-sleep.md) |
-| T12 | Loans while every arc splits twice and messages are lost or repeated, over 30 seeds. 30 clients at once, over 48 runs. A recount, short timeouts, a hostile device, a lying arc, arcs still on rules 4, and an arc that goes back | [R211](bug-R211-device-hides-room.md), [R212](bug-R212-captured-arc-borrows.md), [R213](bug-R213-full-with-room-to-spare.md), [R216](bug-R216-freed-room-hard-to-find.md), [R217](bug-R217-recovery-loses-loans.md). In those 30 seeds each write applied once, and the arcs' room summed to the quota less the loans' records |
+| R67 | New clients in a row with a slow clock, and in a standing arc of rules 4. Many short wakings. A leap that is undone before a sleep | [R210](bugs/R210-commands-with-a-slow-clock.md), [R214](bugs/R214-sleeps-add-up.md), [R215](bugs/R215-undone-leap-hides-a-sleep.md) |
+| T12 | Loans while every arc splits twice and messages are lost or repeated, over 30 seeds. 30 clients at once, over 48 runs. A recount, short timeouts, a hostile device, a lying arc, arcs still on rules 4, and an arc that goes back | [R211](bugs/R211-device-hides-room.md), [R212](bugs/R212-captured-arc-borrows.md), [R213](bugs/R213-full-with-room-to-spare.md), [R216](bugs/R216-freed-room-hard-to-find.md), [R217](bugs/R217-recovery-loses-loans.md). In those 30 seeds each write applied once, and the arcs' room summed to the quota less the loans' records |
 | R62 | A standing arc of seven voters, with each two in turn 20 minutes off either way | Nothing. New clients were served in about a second. Its check is looser than the one on a block's time, so it stops no arc that could run otherwise |
 | R29 | Only read | Nothing. An earlier `Born` cannot shorten a memo, whose expiry also counts from the block |
-| R122 | A write that names an era | [R218](bug-R218-era-counts-as-attempts.md) |
+| R122 | A write that names an era | [R218](bugs/R218-era-counts-as-attempts.md) |
 
 The tests of R67, R62, R29 and R122 each failed with their fix taken out. T12's was not tried so.
 

@@ -4,8 +4,8 @@ It covers a35bade, 21f1284, 7b68bb9, 697c38e and e81dca7. All runs are simulated
 
 | Repair | Tried | Result |
 |---|---|---|
-| R241 | Cuts that outlast its three minutes | Lost writes: [R270](bug-R270-a-denial-that-lapsed.md). Lost milestones: [R272](bug-R272-a-cut-erases-the-past.md) |
-| R100's halt | A liar, and lost answers | A stop: [R271](bug-R271-a-halted-sleeper-stops-asking.md) |
+| R241 | Cuts that outlast its three minutes | Lost writes: [R270](bugs/R270-a-denial-that-lapsed.md). Lost milestones: [R272](bugs/R272-a-cut-erases-the-past.md) |
+| R100's halt | A liar, and lost answers | A stop: [R271](bugs/R271-a-halted-sleeper-stops-asking.md) |
 | R240, R242, R244, R230, R231 | Read, and their own tests run with three more values of `RINGCOHORT_TEST_SHIFT`. No new case | They pass |
 | R243 | Read, and its own test run. A roll call ends before its holding changes cohort, so it credits no wrong seat | Nothing found |
 | R232 | Only read: the loop counts turns, so it ends | Nothing found |

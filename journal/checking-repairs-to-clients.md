@@ -9,8 +9,8 @@ The command was built with its loop's clock three hours slow, and run against fo
 | Absent, or a day stale | Status 75 once, and the retry is served |
 | Shared by twelve commands at once, six with one id | All served, and seven applied |
 | An older copy put back | Served |
-| Cut short | Refused every time: [R276](bug-R276-damaged-times.md), fixed |
-| From another machine | A double apply in simulation: [R275](bug-R275-times-from-another-machine.md), fixed. The command now ignores it |
+| Cut short | Refused every time: [R276](bugs/R276-damaged-times.md), fixed |
+| From another machine | A double apply in simulation: [R275](bugs/R275-times-from-another-machine.md), fixed. The command now ignores it |
 
 No real machine slept or restarted.
 

@@ -17,4 +17,4 @@ Puts are within the old range. Transfers' median is 14% lower, though the old re
 The same comparison at 7700b3b gave transfers 23% lower, nearly four times their p99, and gets 15% slower; the difference may be noise.
 The check of balances after saturation also takes up to 8 s longer, as if some keys stay locked for that long. A profile showed no new hot spot. None of these was traced to one fix, or tuned.
 
-Not measured: waits in `home-storm`, and the time to serve again after a blackout. [Waits](../docs/waits.md) has those of `home-refill`.
+Not measured: waits in `home-storm`, and the time to serve again after a blackout. [Waits](../docs/lab/waits.md) has those of `home-refill`.

@@ -37,7 +37,7 @@ The fixed ration is the gentler, but a ring of 200 then took over 15 s to find a
 
 Retries are now earned by answers, not by new requests, so they fall just when the ring is failing.
 
-On hosts, 10,000 peers then answered 96% in a 40 s cut, and 99.98% of writes from 10 s after the healing. `docs/scale.md` has that run.
+On hosts, 10,000 peers then answered 96% in a 40 s cut, and 99.98% of writes from 10 s after the healing. `docs/lab/scale.md` has that run.
 
 ## A fault that the overload uncovered
 

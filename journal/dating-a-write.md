@@ -64,4 +64,4 @@ request was made, and ids last 91 minutes. That is half as many memos again.
 
 Rules 4 also [count every memo](metering.md), short ones too.
 
-The lead is now 18 minutes, from a time that one of the attempt's own arcs has certified: see [T1](bug-T1-sleeping-sender.md) and [Y7](bug-Y7-another-arcs-time.md).
+The lead is now 18 minutes, from a time that one of the attempt's own arcs has certified: see [T1](bugs/T1-sleeping-sender.md) and [Y7](bugs/Y7-another-arcs-time.md).

@@ -1,14 +1,14 @@
 # A last reading, of the fixes that nobody else had read
 
 This reading is model-made, by a reader that wrote none of the fixes. It was short, and on a busy machine. Only R92 was tried with new tests; the rest were read.
-It found no new loss, wrong answer or stop, and no fix to undo. It found one older bug, [R29](bug-R29-ages-by-unequal-clocks.md), which is open.
+It found no new loss, wrong answer or stop, and no fix to undo. It found one older bug, [R29](bugs/R29-ages-by-unequal-clocks.md), which is open.
 
 | Fix | Asked | Answer |
 |---|---|---|
 | R92 | Is it deterministic? | Yes. It uses only the block's time and the stored timeline, and only under rules 5 |
 | R92 | Does it starve older transactions? | With true clocks, 16 runs gave the same counts and times with it and without. In a standstill they starve either way, which is R29. It does cost a lone write among eight readers there: 91 of 160 commit, against 110. The readers' failures fall from 340 to 25 |
 | R33 | Can a true successor halt a voter? | No. Its handoffs are above the voter's height, and a holding that commits its own ending is replaced at once |
-| R33 | Does it miss a fork that was caught before? | Yes, a shorter rival that split before the voter's epoch, and whose path skips that epoch. It is two or more epochs ahead, so this is within [R32](bug-R32-backups-of-an-earlier-epoch.md). The manual now says so. No test has this case |
+| R33 | Does it miss a fork that was caught before? | Yes, a shorter rival that split before the voter's epoch, and whose path skips that epoch. It is two or more epochs ahead, so this is within [R32](bugs/R32-backups-of-an-earlier-epoch.md). The manual now says so. No test has this case |
 | G4 | Can empty blocks cost an honest coordinator its role? | They are dated by the same clock as the others, and it still takes four swings of 15 s, each within 30 s of the last |
 | G2 | Can a window leak when an app sends what a peer sent first? | No. An entry leaves the windows that it was counted in. Under a flood a voter may now relay twice as much |
 | R68 | Can an empty query panic it? | No. Those are refused first. A small batch with the first get and the length of a large one may wait as if it were large, until it has been run |

@@ -40,7 +40,7 @@ ec1a25e had answered 100, 19 and 4% (on 10 hosts). With the link layer and no ot
 - **Timing only packets in flight.** When a queue jumped by 300 ms, every probe timed out before its answer came, so the pacer learned nothing and the witness looked dead. Late answers now count.
 - **Judging a dip by the rate that drained.** An upload that paused during two dips in a row cut our share from 48% to 27%. It takes three, with the queue back at the same level before each.
 - **Taking the highest drain rate for the capacity.** Loss is heard of a round trip late, so the first overshoot gave 62 Mbit/s for a line of 30, and the floor then held a 50 ms queue. A capacity must last 400 ms.
-- **A copy that began beside an upload** took the standing queue for the path's own delay, and left the upload 2%. The witnesses' word now lowers its base. It now errs the other way: see the figures in `docs/links.md`.
+- **A copy that began beside an upload** took the standing queue for the path's own delay, and left the upload 2%. The witnesses' word now lowers its base. It now errs the other way: see the figures in `docs/design/links.md`.
   A burst's spread at the receiver would give the line's rate whoever else is sending, but jitter of 5 ms hides it above about 30 Mbit/s. Not tried.
 - **Renewing a dead session on TCP.** After a cut healed, every pair dialled, and a ring short of CPU took 20 s to serve again. Only a connection that has opened now diverts anything for more than a second.
 - **Timing a packet when the process read it.** With the ring's CPUs full after a cut, lateness passed for a queue, every pacer fell to its floor, and a tenth of requests

@@ -10,7 +10,7 @@ In "Check", a plain name is a trial, a round or a check of [ringstress](../rings
 |---|---|
 | held | no case broke it in the runs of ringstress |
 | held (tests) | only the other tests were run, and they passed. That is weak evidence |
-| broken | a bug breaks it; `bug-ID-….md` in this folder tells of each. ringstress as it then was saw only the P ones, Z1, L9 and F8. "Held in ringstress" adds that its trials did not reach the bug, so use the bug's own test too |
+| broken | a bug breaks it; `bugs/ID-….md` tells of each. ringstress as it then was saw only the P ones, Z1, L9 and F8. "Held in ringstress" adds that its trials did not reach the bug, so use the bug's own test too |
 | not checked | it needs a ring of thousands of peers, or nothing checks it |
 
 ## The brief's promises
@@ -179,20 +179,20 @@ The brief, the README and the changelog at d6ef6ac were read again in full, and 
 All 53 trials of `ringstress/all` ran on that commit, once each: 51 passed and 2 failed. The 39 that keep a record had 557,638 calls and 2,898 faults, and the checker caught every fault that was planted in those records.
 Of the 18 scripts that first showed bugs, 17 passed. **The only lost writes and wrong answers were K3's.** No run showed a new bug, and no failure was run again unchanged.
 
-These 71 runs shared 24 cores for 40 minutes, which were mostly 70 to 85% busy. No trial had just three cores of its own, on which some have [failed for lack of CPU](bug-L5-deadlock-waits.md#on-busy-cores).
+These 71 runs shared 24 cores for 40 minutes, which were mostly 70 to 85% busy. No trial had just three cores of its own, on which some have [failed for lack of CPU](bugs/L5-deadlock-waits.md#on-busy-cores).
 
 The simulator's sweep had 6,912 runs at 818e573, short of the 10,000 that were wanted: 1,102 of all 19 `audit` scenarios from seed 60,001, then 2,502 of six quick ones from 61,001, and 3,308 of four from 63,001.
-None lost a write or gave a wrong answer, and six failed. In three, the checker found no order for a sound history ([R560](bug-R560-checker-finds-no-order.md)).
-`audit-clocks` broke `serves` with seeds 61228, 61260 and 61360, each for an app whose clock is far behind and with [R176](bug-R176-new-client-far-behind.md)'s error; they were not traced further.
+None lost a write or gave a wrong answer, and six failed. In three, the checker found no order for a sound history ([R560](bugs/R560-checker-finds-no-order.md)).
+`audit-clocks` broke `serves` with seeds 61228, 61260 and 61360, each for an app whose clock is far behind and with [R176](bugs/R176-new-client-far-behind.md)'s error; they were not traced further.
 Three sweeps of the last batch's earlier commits had 2,223 runs, and showed R540, R545, R550, R551 and R176.
 
 ### What failed
 
 | Run | What broke | Trace |
 |---|---|---|
-| `formeralone` | 8 confirmed puts were lost, and 4 reads missed a saved key | [K3](bug-K3-old-disks.md). The restored voters knew only each other. They served for 1.5 s, and then halted and warned. At 7534f7d it was 7 puts and 4 reads |
-| `latecopy` | `settles_in_60s` | [R170](bug-R170-slow-newcomer-has-no-vote.md). The nearer peer's copy took 103 s, and it had no vote after three minutes. The voters never changed |
-| N9's script with dead addresses | a new app's file finds nobody once every peer that its steward knows has moved | [N9](bug-N9-dead-addresses.md)'s stated cost. A control that adds `invite --via` passed |
+| `formeralone` | 8 confirmed puts were lost, and 4 reads missed a saved key | [K3](bugs/K3-old-disks.md). The restored voters knew only each other. They served for 1.5 s, and then halted and warned. At 7534f7d it was 7 puts and 4 reads |
+| `latecopy` | `settles_in_60s` | [R170](bugs/R170-slow-newcomer-has-no-vote.md). The nearer peer's copy took 103 s, and it had no vote after three minutes. The voters never changed |
+| N9's script with dead addresses | a new app's file finds nobody once every peer that its steward knows has moved | [N9](bugs/N9-dead-addresses.md)'s stated cost. A control that adds `invite --via` passed |
 
 K3's script passes, but also shows that bug: with 5 of 7 voters' homes restored and the other holders paused, a read gave the old value.
 
@@ -253,6 +253,6 @@ Of the 102: 37 held, 26 tests only, 36 broken, 3 not checked.
 
 ## Earlier checks
 
-At 7534f7d, 42 of 51 trials passed. The failures were K3, R170, [R480](bug-R480-missed-parcel.md) and six for lack of CPU, and a sweep found R430. At b38b735, 44 of 48 passed, and the check found R170 and R173 to R176;
+At 7534f7d, 42 of 51 trials passed. The failures were K3, R170, [R480](bugs/R480-missed-parcel.md) and six for lack of CPU, and a sweep found R430. At b38b735, 44 of 48 passed, and the check found R170 and R173 to R176;
 it was the last to run `biglist`, `ceiling`, `bulk`, `home-storm` and `lanternfield`. Before that, 52 trials found R91 to R93. Only K3 lost a write or gave a wrong answer in any of them.
 This file at 818e573, 7534f7d and 2228a16 has those runs, with their controls and the faults of the harness that were mended. [A second reader](review-of-changed-tests.md) checked the tests that were changed.

@@ -17,7 +17,7 @@ The reading found no new lost write or wrong answer in R221, R222, R250 to R254,
 
 These limits remain. None was reproduced.
 
-- **A copy can still be given up in a cut** (`internal/blocksync/inquiry.go:162`). R270 waits only once a denial has arrived. If f+1 voters cannot tell, and all who would deny are cut off, the holder gives up after the short wait. So it does, even with up to f denials, if the cohort's rules have no pulls. Both are older than the repair. Since shown and fixed, as [R300](bug-R300-every-denier-cut-off.md).
+- **A copy can still be given up in a cut** (`internal/blocksync/inquiry.go:162`). R270 waits only once a denial has arrived. If f+1 voters cannot tell, and all who would deny are cut off, the holder gives up after the short wait. So it does, even with up to f denials, if the cohort's rules have no pulls. Both are older than the repair. Since shown and fixed, as [R300](bugs/R300-every-denier-cut-off.md).
 - **A new wait** (the same line). One denial holds a holder back until more than 2f answer, or more than f show its block. R270 states this cost.
 - **A write that can never fit may end a live pin** (`internal/txn/kept.go:79`). `giveWay` does not ask whether the copies' room would be enough. An app that keeps sending such writes could deny its own export a snapshot. R222 does not state this cost.
-- **A voter past its room can still stay behind** (`internal/blocksync/chain.go:127`), at a block whose app has since been revoked. R250 says so, but the README's row for R252 names only new copies. Since shown and fixed, under [R250](bug-R250-voter-behind-for-good.md).
+- **A voter past its room can still stay behind** (`internal/blocksync/chain.go:127`), at a block whose app has since been revoked. R250 says so, but the README's row for R252 names only new copies. Since shown and fixed, under [R250](bugs/R250-voter-behind-for-good.md).

@@ -6,7 +6,7 @@ These changes lie between d6ef6ac and 2228a16. The verdicts are model-labelled, 
 |---|---|---|
 | The promise `serves` (0ba2891) | **Sound; its test had two gaps** | It only adds failures. Of five faults planted in `serves.go`, `TestServes` caught three. It passed with reads and writes counted together, and with `full` taken for a stall. It now catches both |
 | No excuse for barred peers (e89fea5) | **Sound, and stricter** | With the excuse put back, `TestOnlyLiarsAreBarredAndTheyAreOwedNoSeat` fails |
-| `settles`, in the same commit | **Stricter on time, weaker on who votes** | It fails every late change of voters, and now passes a nearer peer whose copy was late. So it does not check all of V8. ringstress does, and that is [R170](bug-R170-slow-newcomer-has-no-vote.md) |
+| `settles`, in the same commit | **Stricter on time, weaker on who votes** | It fails every late change of voters, and now passes a nearer peer whose copy was late. So it does not check all of V8. ringstress does, and that is [R170](bugs/R170-slow-newcomer-has-no-vote.md) |
 | `audit-blackouts` and `audit-cuts` must exercise `no_minority_answers` (0c5dd65) | **Sound, and stricter** | Only `exercises` changed: no fault, load or seed. With their faults removed, both fail for leaving it unchecked |
 | ringstress's larger planted double transfer (c5f1b29) | **Sound** | `exact_balances` is unchanged. The amount is one more than the range that this check allows, which is the least that is always illegal. It is still 1 if every add's outcome is known |
 | The test of 291,000 cards is out of the race run (9d27fda) | **Sound** | It still runs without the detector. It tests sizes, and its commands (`checkpoint --council`, `sign`, `revoke`) run under the detector in other tests. It passed once under the detector, in 15 minutes |
@@ -34,7 +34,7 @@ These verdicts are model-labelled too, by a reader that wrote none of the change
 | `no_bouncing` takes a wiped peer for a newcomer (R21) | **Weaker, with reason** | It needs a copy whatever it dropped. The wipe must be that peer's, and lie between the drop and the return: three cases fail otherwise. `settles` owes such a peer a seat again |
 | An arc that is being copied takes its whole room | **Weaker, with reason** | Fewer peers are owed a seat, but one that took it would pass its budget when its copies end. `TestAnArcThatIsBeingCopiedTakesItsWholeRoom` holds the boundary |
 | `failures.txt` is gone (7b68bb9) | **Stricter** | The greedy app's limit is the same, and is now required. The list also made `TestScenarios` name `home-ledger`, but that was skipped without `-large`, which CI never gave |
-| Two tests went with R331's fix (8f8fd43) | **Sound** | They required the stop that [R400](bug-R400-small-voter-stops.md) shows to be wrong, of code that is gone. Two new ones require the opposite. Neither was in d6ef6ac |
+| Two tests went with R331's fix (8f8fd43) | **Sound** | They required the stop that [R400](bugs/R400-small-voter-stops.md) shows to be wrong, of code that is gone. Two new ones require the opposite. Neither was in d6ef6ac |
 | R331's test needs 1 MiB of blocks run, where it was 30 | **As strict** | The 30 MiB was the undone fix's leeway. A fix may stop anywhere above the floor, which still rejects a peer that runs nothing. The limit is still 40 MiB, and `Fails` breaks the suite if the test passes |
 | `silent` accepts the error about one half | **Weaker without reason; narrowed again** | It accepted it if either half was a single arc, though that half's voters were running. Now at most f of that half's voters may be running. The trial passed once with that |
 | `t.Skip("chromium is not installed")` | **Not silent in CI** | `.ci/run` installs Chromium, and fails on any skipped test. A plain `go test` without it does skip |
@@ -58,7 +58,7 @@ These verdicts are model-labelled too, by a reader that wrote none of the change
 
 This verdict is model-labelled, by a reader that did not write the change. **The old check was wrong. The new one was looser than it had to be, and is narrowed.**
 
-- **The old check.** V21 frees a dead client's keys only once its arcs serve. In [R545](bug-R545-dead-client-just-before-a-cut.md) one went out 0.7 s after the client died, before anyone was due to finish for it. V32 held, since the sound arc answered for other keys. V31 is about the fronts, which that run does not use.
+- **The old check.** V21 frees a dead client's keys only once its arcs serve. In [R545](bugs/R545-dead-client-just-before-a-cut.md) one went out 0.7 s after the client died, before anyone was due to finish for it. V32 held, since the sound arc answered for other keys. V31 is about the fronts, which that run does not use.
 - **What the new one excused.** It counted all the voters that were away at any time in the call or the next 3 s. Two stalls planted in `TestServes` passed it, and failed the old check. In one, the other arc lost only one voter at a time. In the other, it was out for 0.1 s and then served for 5.8 s.
 - **Narrowed.** The other arc must be out during the call, as before, or at the moment when the 3 s end. Both stalls are caught again, and seed 50007 holds every promise.
 - **A fault planted in the product.** With dead clients' intents left for ten minutes, the old and the narrowed check both broke `serves` in `audit-healing` with seeds 1, 2, 3 and 50007. They named the same arcs, for the same apps.

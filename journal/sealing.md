@@ -12,7 +12,7 @@ blinded too, since apps put order numbers in them.
 **Values: XChaCha20-Poly1305 with random nonces.** Many devices seal under one key without talking to each other, so nonces
 must be random. AES-GCM's 96 bits allow 2^32 messages a key, which 25,000 writes a second would use up in two days;
 192 bits have no such limit, and ChaCha needs no AES instructions on a phone. Each blob grows by 41 bytes.
-Since [R372](bug-R372-resend-before-the-revocation.md) a rekeyed app's nonces have 128 random bits and a note, which is still ample.
+Since [R372](bugs/R372-resend-before-the-revocation.md) a rekeyed app's nonces have 128 random bits and a note, which is still ample.
 Nonces come from the host's generator: the operating system for every draw in the product, and the seed in the simulator. It was
 first a ChaCha8 seeded once, which every clone of a virtual machine would repeat.
 
@@ -42,4 +42,4 @@ Storing names that voters could check would need a proof about an HMAC, so junk 
 
 Junk that names a later generation looks just like data that a newer file sealed. Refusing the export would let any device stop backups,
 and exit 0 would pass off a partial copy as whole. So the export is written, and exits 1. A key that a device gave a junk label
-stays out of listings, and reported, until it is deleted or, [under rules 5](bug-R352-names-under-a-lost-secret.md), written again with a label of that length.
+stays out of listings, and reported, until it is deleted or, [under rules 5](bugs/R352-names-under-a-lost-secret.md), written again with a label of that length.

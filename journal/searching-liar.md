@@ -94,7 +94,7 @@ Each finding was matched to its fault by its story, and not by taking one fix ou
 |---|---|---|---|
 | `reign` | 10,000 | 2,210 | none |
 | `two-arcs` | 3,107 | 460 | none |
-| `captured` | 1,898 | 435 | a holder shed an honest arc for junk: [R254](bug-R254-outsize-arc-sheds-others.md) |
+| `captured` | 1,898 | 435 | a holder shed an honest arc for junk: [R254](bugs/R254-outsize-arc-sheds-others.md) |
 | `vacancies` | 507 | 36 | one, the judge's: it forgot a liar's first pose at its second |
 | `busy-seats` | 322 | 59 | none |
 | `seats` | | 343 | none |

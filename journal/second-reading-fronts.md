@@ -4,7 +4,7 @@ A model made this reading, and wrote none of the fixes. "Read" means that only t
 
 | Fix | Tried | Came of it |
 |---|---|---|
-| F2 | A mistyped predecessor. Files passed between d6ef6ac and this release, for `get`, `device` and `revoke` | [R86](bug-R86-mistyped-predecessor.md), fixed. The files worked both ways |
+| F2 | A mistyped predecessor. Files passed between d6ef6ac and this release, for `get`, `device` and `revoke` | [R86](bugs/R86-mistyped-predecessor.md), fixed. The files worked both ways |
 | F15, F6 | 43 variants of an app file, 50 of a transaction and 24 of an export, on four real peers: encodings, line ends, stray text, wrong types | None was misread, and every refusal named its cause. One variant of the transaction did not run, for a fault in the trial's own quoting |
 | F3, F17 | Restoring a list of 3,000 items, an empty list and a zero counter, twice. `--replace` with an empty file and a cut one | All came back, and both bad files were refused |
 | L9, T14, F7 | Read: a list deleted and made again, one stored before rules 5, an intent that is run again, `LREM` of the last item. A client of d6ef6ac read a marked list | Nothing found |

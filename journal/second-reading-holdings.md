@@ -7,7 +7,7 @@ This reading is model-made, by a reader that wrote none of the fixes. "Other see
 | Fix | Tried | Result |
 |---|---|---|
 | K3, a false fork | Read each of the conflict's tests against pruning, staged writes, copies, named certificates and forgeries. Logged every fork in the searching liar's 710 games | None with at most f liars. All 20 were in the game with a captured arc |
-| K3, a missed fork | Backups from before a handoff | **Broken:** [R32](bug-R32-backups-of-an-earlier-epoch.md), fixed in part |
+| K3, a missed fork | Backups from before a handoff | **Broken:** [R32](bugs/R32-backups-of-an-earlier-epoch.md), fixed in part |
 | | Its tests on other seeds | One failed on 5 of 6. The sound voter was killed with its last commit unsynced, and then had only a certified block, which any later term may drop. That is a limit, now in the manual |
 | K3, NAT | 40 runs with the one sound voter behind NAT, and 30 with one sound standby (9 behind NAT), after outages of up to 7 minutes | No old value. Lossy links were not tried: a lost dial could outlast the 5 s, and the arc would then stop at a fork |
 | K3, `Seen` | Read for false claims, splits, recoveries, and versions that other arcs give | A claim refuses only its sender, with a reason that ends no request. A recovery starts the client afresh |

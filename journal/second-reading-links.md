@@ -43,7 +43,7 @@ A comparison of all lines found no other change but names.
 
 None was shown to break a promise, so none has a marked test.
 
-- A reply that has begun is sent whole, and a Reset is not sealed. Both are in `docs/links.md`.
+- A reply that has begun is sent whole, and a Reset is not sealed. Both are in `docs/design/links.md`.
 - Pending writes are bounded for each arc, not by the machine's budget.
 - A relay that waits 3 s to leave its voter is dropped. The client's retry, or the voter's reminder, carries the entry then.
 - The simulator has no queue of requests, so only `transport`'s tests and real peers exercise it.

@@ -11,8 +11,8 @@ This reading is model-made, by a model that wrote none of the fixes. [one-arcs-r
 | U1 | read every caller of `Node.hold`; two more shifts | held. Each caller gives up what overlaps first, or tiles the arc that it ends, so `hold` got no check |
 | U2 | listed all that reads an arc's records; followed a fault out of the planner, a finisher and `Open`; a new test restarts every voter on a bad record, mends it and adds a peer | held. `ringstress` did not count the log line, so a bug in running blocks could have passed a trial. It now does |
 | U3 | read each way that an honest page ends against `inOrder`; two more shifts | held |
-| Y4 | seats in both halves of a split; true paths among voters that come back; a voter that missed its seat; a restart | broke three ways: [R11](bug-R11-seats-in-two-halves.md) and [R13](bug-R13-untraced-results.md) are fixed, and [R14](bug-R14-voter-that-missed-its-seat.md) is open. The stored seat reloads, and now has a test with a control |
-| L1, T9, T16 | crowds of silent clients; long chains of checkpoints; a sender without the asker's checkpoint; one more shift | three failures, fixed as [R15](bug-R15-pulls-that-fail.md) |
+| Y4 | seats in both halves of a split; true paths among voters that come back; a voter that missed its seat; a restart | broke three ways: [R11](bugs/R11-seats-in-two-halves.md) and [R13](bugs/R13-untraced-results.md) are fixed, and [R14](bugs/R14-voter-that-missed-its-seat.md) is open. The stored seat reloads, and now has a test with a control |
+| L1, T9, T16 | crowds of silent clients; long chains of checkpoints; a sender without the asker's checkpoint; one more shift | three failures, fixed as [R15](bugs/R15-pulls-that-fail.md) |
 | U6 | read that an honest tally never exceeds its buckets, through splits and recoveries; one more shift | held. R12 is still open, and was not tried again |
 | H1, R10 | read, and ran their tests | held |
 

@@ -6,15 +6,15 @@ A model made this reading, and wrote none of the fixes that it judges. It read e
 
 | Fix | What was tried | What came of it |
 |---|---|---|
-| T1, P1, W2 | Both clocks stopping at each step of a resend. The search, on 3,000 seeds | Broken before the first attempt is dated: [R66](bug-R66-both-clocks-stop.md). The argument that this has no fix holds only for a client that has never heard from the arc (R67, open) |
-| T11, R60 | Arcs that leave a leap apart or in two steps. Floors across an upgrade. Two splits at an era's end | Broken in all three ways: [R63](bug-R63-another-arcs-era.md). By reading, no pattern of leaps shortens a memory |
+| T1, P1, W2 | Both clocks stopping at each step of a resend. The search, on 3,000 seeds | Broken before the first attempt is dated: [R66](bugs/R66-both-clocks-stop.md). The argument that this has no fix holds only for a client that has never heard from the arc (R67, open) |
+| T11, R60 | Arcs that leave a leap apart or in two steps. Floors across an upgrade. Two splits at an era's end | Broken in all three ways: [R63](bugs/R63-another-arcs-era.md). By reading, no pattern of leaps shortens a memory |
 | Y7 | Read: a lying arc's time or era, in and out of the transaction | Holds. Each reading is kept by arc, and a memo outlasts the first attempt's date |
 | W1 | Read: guessing a first attempt, a delete's too | Holds. Every writing op has a freshly sealed label |
 | G7, P4 | One arc in a new era beside one whose leap has wholly settled | Holds, and is now a test. R62 stays open |
-| T2 | Recalls between rules 4 and 5, and pooled with others' evidence | Broken: [R64](bug-R64-recalls-in-a-block.md) |
+| T2 | Recalls between rules 4 and 5, and pooled with others' evidence | Broken: [R64](bugs/R64-recalls-in-a-block.md) |
 | Y2, R61, T5 | Read: what else `Only` and `Pack` can change. Whether an honest arc can be a stranger | Only R64. The stricter admission is not tied to rules 5, but refuses nothing that honest peers and clients send |
-| T4, T19 | A long cut on a busy arc | Backups never paused: [R65](bug-R65-restless-backups.md) |
-| T6, G6 | Small gets beside large ones, on the old code and the new. Long pages on rules 4 | Two new stops: [R68](bug-R68-small-gets-behind-large.md), [R69](bug-R69-exports-on-rules-4.md) |
+| T4, T19 | A long cut on a busy arc | Backups never paused: [R65](bugs/R65-restless-backups.md) |
+| T6, G6 | Small gets beside large ones, on the old code and the new. Long pages on rules 4 | Two new stops: [R68](bugs/R68-small-gets-behind-large.md), [R69](bugs/R69-exports-on-rules-4.md) |
 | T10 | Read: marks in mixed cohorts | Holds. New voters refuse an old coordinator's round with a mark past an intent, until the block resolves it |
 | T8 | Read: the recount through splits, an upgrade, and intents from rules 4 | Holds |
 | T7, T17, T18, U4, L5 | Read for anything that rules 4 would compute differently | Nothing found. L5 changes only what a coordinator picks |

@@ -61,11 +61,11 @@ Their suspicions gave R370 to R374, R381 and R382.
 
 | Suspicion | Result |
 |---|---|
-| Restored homes may replace the remembered peers that R370 relies on | They did: [R460](bug-R460-restored-homes-replace-remembered-peers.md) |
-| R381 may return after clocks go back, since attempts that name an era are never closed | A read names no era. It did return, by another way: [R461](bug-R461-outage-after-time-went-back.md) |
-| A silent `AskDebt` does not make a search unsure | True: [R462](bug-R462-silent-audit.md) |
+| Restored homes may replace the remembered peers that R370 relies on | They did: [R460](bugs/R460-restored-homes-replace-remembered-peers.md) |
+| R381 may return after clocks go back, since attempts that name an era are never closed | A read names no era. It did return, by another way: [R461](bugs/R461-outage-after-time-went-back.md) |
+| A silent `AskDebt` does not make a search unsure | True: [R462](bugs/R462-silent-audit.md) |
 | Six writers on a nearly full app got `unavailable` and never `full` | No bug was found. A search can outlast its timeout while they share the last room, and in simulation they end with `full`. R462's entry has the runs |
-| A losing recovery that splits during its cut | It could go on serving: [R463](bug-R463-rival-that-has-split.md) |
+| A losing recovery that splits during its cut | It could go on serving: [R463](bugs/R463-rival-that-has-split.md) |
 
 ## Suspicions that nobody has followed
 

@@ -6,7 +6,7 @@ This reading is model-made, by a reader that wrote none of them. What names no t
 
 | Fix | Tried | Outcome |
 |---|---|---|
-| R32, a false halt | A captured half, and a voter that slept through the split | **Broken,** and fixed: [R33](bug-R33-captured-half-halts-a-voter.md) |
+| R32, a false halt | A captured half, and a voter that slept through the split | **Broken,** and fixed: [R33](bugs/R33-captured-half-halts-a-voter.md) |
 | | Honest handoffs and splits, and a crash as an epoch ends | Holds. The stored base stays below an ending block, and the event that applies one also ends the epoch |
 | | Recoveries, and up to f liars | Holds. Other generations are not compared, and epochs rise along any path that verifies |
 | | Retired keys | They can halt a voter that has missed the checkpoint and whose seat has not lapsed, if they include more than f of its own cohort's. A super-majority of those could already, by K3's fix |

@@ -6,7 +6,7 @@ A model made this reading, and wrote none of those fixes. "Read" means that no n
 
 | Fix | Tried | Came of it |
 |---|---|---|
-| R80 | Publishing while half of the ring is down and the other has a missed revocation. Read: a peer that was off through a change of council, the limit of eight, and chains from d6ef6ac | Broke once: [R88](bug-R88-publishing-to-one-half.md), fixed. A chain that arrives in order needs no witness, and d6ef6ac shortens its chains too |
+| R80 | Publishing while half of the ring is down and the other has a missed revocation. Read: a peer that was off through a change of council, the limit of eight, and chains from d6ef6ac | Broke once: [R88](bugs/R88-publishing-to-one-half.md), fixed. A chain that arrives in order needs no witness, and d6ef6ac shortens its chains too |
 | R87 | Read: cohorts of rules 4 and 5, chains that were shortened differently, the peers' limit on swaps | Held. Only rules 5 get the new question, and d6ef6ac runs rules 4 |
 | R82 | Read: an anchor of which one half serves; a draft with both kinds of proof | Held. The signer refuses only what the drafter would have left alone |
 | R81 | Read: accepted connections, revoked and expired cards | Held. The last check is the handshake's own, and lets a revoked card through to be told why |

@@ -81,7 +81,7 @@ func (p *Peer) SetCapacity(bytes int64) error { return p.running.SetCapacity(uin
 // SetMetered says whether the phone is on a link that is paid for by the byte, and is remembered.
 // While it is, the peer hands its arcs over and takes no others.
 // It is off at first because the ring then loses the phone's storage and votes. Turn it on for mobile data. The bytes
-// saved were not measured. See journal/bug-S17-metered.md.
+// saved were not measured. See journal/bugs/S17-metered.md.
 func (p *Peer) SetMetered(metered bool) error { return p.running.SetMetered(metered) }
 
 // Leave starts to hand everything over, which is done when Status lists no arcs and is not "seeking".

@@ -1,5 +1,5 @@
 // Versus measures Ringcohort beside etcd and CometBFT on one Linux machine. `ringlab versus` builds
-// and runs it, and docs/versus.md gives the method.
+// and runs it, and docs/lab/versus.md gives the method.
 //
 // Every system gets the same cores, disk, keys, values, clock and search for its best setup. Only
 // work that the system acknowledged is counted, and a wrong answer ends the comparison.

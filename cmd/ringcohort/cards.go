@@ -96,7 +96,7 @@ type acceptCommand struct {
 	Timeout time.Duration `default:"30s" help:"How long the ring may take to check a rekeyed app file, or one with no checksum."`
 	// SecretsCompared lets an old file serve where no search of the ring ends, as with few keys on a large ring; the gain was
 	// not measured. It is off because it would hide a mistyped secret for good. Turn it on if the file is the original, or
-	// matches another copy. See journal/bug-R201-slip-out-of-reach.md.
+	// matches another copy. See journal/bugs/R201-slip-out-of-reach.md.
 	SecretsCompared bool `help:"Give an app file a checksum without asking the ring. Use it only if the file is the original, or matches another copy."`
 	otherFileFlag
 }
@@ -174,7 +174,7 @@ type deviceCommand struct {
 	Group []string `sep:"none" placeholder:"G" help:"Limit it to keys with this {group} tag, and the key of that name. May be repeated."`
 	// ReadOnly keeps a lost or faulty device from changing data; the gain was not measured. It is off because most devices
 	// write, and a read-only one may fail to export an app in use. Turn it on for a device that only shows data. See
-	// journal/bug-R220-read-only-exports.md.
+	// journal/bugs/R220-read-only-exports.md.
 	ReadOnly bool `help:"Let it read but not write."`
 	// Expires ends a lost device's access with no revocation; the gain was not measured. It is off because the device then
 	// needs a new file in time. Turn it on for a device that is lent or easily lost. No journal entry covers it.

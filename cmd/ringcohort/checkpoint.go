@@ -18,14 +18,14 @@ type outFlag struct {
 type outageFlag struct {
 	// AcceptOutage lets a revocation go ahead although it stops an arc, or might; the gain was not measured. It is off because
 	// that arc must then be recovered. Turn it on if the revocation matters more than the arc's service. See
-	// journal/bug-K5-silent-voters.md.
+	// journal/bugs/K5-silent-voters.md.
 	AcceptOutage bool `help:"Go ahead even if that stops an arc, which must then be recovered. Also ends an arc's wait for lost holders after a long outage."`
 }
 
 type reanchorFlag struct {
 	// Reanchor brings back an arc that a checkpoint put out of reach; the gain was not measured. It is off because it trusts
 	// retired keys. Turn it on if an arc's holders run and new clients still cannot prove its cohort. See
-	// journal/bug-K1-stale-anchor.md.
+	// journal/bugs/K1-stale-anchor.md.
 	Reanchor bool `help:"Prove the arcs that are out of reach from earlier checkpoints. This trusts keys that later ones retired."`
 }
 
@@ -152,7 +152,7 @@ type checkpointCommand struct {
 	keepFlag
 	// AcceptLostCards lets the council drop a steward whose register is not to be had; the gain was not measured. It is off
 	// because cards that only she knew of are revoked for good. Turn it on if she and her register are gone. See
-	// journal/bug-K21-leavers-cards.md.
+	// journal/bugs/K21-leavers-cards.md.
 	AcceptLostCards bool `help:"Leave a steward out without her register. Her cards that nobody else knows of stop working."`
 	outageFlag
 	reanchorFlag

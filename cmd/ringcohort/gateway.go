@@ -22,7 +22,7 @@ type gatewayCommand struct {
 	appFlags
 	Listen string `default:"127.0.0.1:7380" help:"Where to serve HTTP. With no host, as in :8080, it stays on loopback."`
 	// Redis lets programs use the ring through a Redis client; the gain was not measured. It is off because it opens a second
-	// port to the app's data. Turn it on for a program that speaks Redis. See journal/bug-F11-redis-differences.md.
+	// port to the app's data. Turn it on for a program that speaks Redis. See journal/bugs/F11-redis-differences.md.
 	Redis string `placeholder:"ADDR" help:"Where to serve Redis clients too. The token is their password."`
 	Token string `env:"RINGCOHORT_TOKEN" help:"The bearer token. By default, one is made and shown."`
 }

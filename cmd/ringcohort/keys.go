@@ -49,7 +49,7 @@ type appFlags struct {
 	Remember string        `env:"RINGCOHORT_REMEMBER" placeholder:"FILE" help:"Where to keep live peers and the newest checkpoint between runs, or off. By default, beside the app's file."`
 	Timeout  time.Duration `default:"5s" help:"How long each request may take."`
 	// JSON gives results, errors and exact key names in a form that a program can read; the gain was not measured. It is off
-	// because people read the plain form more easily. Turn it on in scripts. See journal/bug-F10-text-on-the-terminal.md.
+	// because people read the plain form more easily. Turn it on in scripts. See journal/bugs/F10-text-on-the-terminal.md.
 	JSON bool `help:"Print JSON, for errors too."`
 }
 

@@ -120,10 +120,10 @@ type importCommand struct {
 	Replace bool `help:"Make the app exactly the file: overwrite, and delete the keys that the file lacks."`
 	// Edited lets a changed file in, and lets Replace use one that is empty or may be cut short; the gain was not measured.
 	// It is off because a damaged file looks the same. Turn it on if you made the change yourself. See
-	// journal/whole-backups.md and journal/bug-R313-cut-inside-the-first-checksum.md.
+	// journal/whole-backups.md and journal/bugs/R313-cut-inside-the-first-checksum.md.
 	Edited bool `help:"Accept a file that was changed after its export."`
 	// Unreadable lets a restore clear junk, or what a lost secret sealed; the gain was not measured. It is off because sound keys
-	// look the same to a mistyped app file. Turn it on once the file is known to be right. See journal/bug-R359-mistyped-file-in-use.md.
+	// look the same to a mistyped app file. Turn it on once the file is known to be right. See journal/bugs/R359-mistyped-file-in-use.md.
 	Unreadable bool `help:"With --replace, also delete keys that the app file cannot read."`
 }
 

@@ -15,7 +15,7 @@ import (
 type statusCommand struct {
 	homeFlag
 	// JSON gives output that a program can read; the gain was not measured. It is off because people read the plain form more
-	// easily. Turn it on in scripts. See journal/bug-R173-null-warnings.md.
+	// easily. Turn it on in scripts. See journal/bugs/R173-null-warnings.md.
 	JSON bool `help:"Print JSON."`
 }
 

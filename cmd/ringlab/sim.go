@@ -28,7 +28,7 @@ type simCommand struct {
 	// Cores shows collapses that come from a lack of CPU, such as 7% of writes answered after a cut healed. It is off because
 	// real peers each have their own machine. Turn it on to model a run on shared hosts. See journal/cut-overload.md.
 	Cores int `help:"Make the peers share this many simulated cores. By default their work takes no time." placeholder:"N"`
-	// Undamped shows what damping saves: 10,456 MB moved in 13.5 hours, against 101 MB in a damped day (docs/churn.md). It is
+	// Undamped shows what damping saves: 10,456 MB moved in 13.5 hours, against 101 MB in a damped day (docs/lab/churn.md). It is
 	// off because peers always damp. Turn it on only for that comparison. See journal/large-runs.md.
 	Undamped bool `help:"Switch every damping rule off, to measure what they save."`
 	// Trace names the causes of the slowest waits. It is off because it keeps a chain for every event; neither its gain nor

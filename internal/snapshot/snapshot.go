@@ -1,4 +1,4 @@
-// Package snapshot reads a whole app at one instant, for exports. See docs/snapshots.md.
+// Package snapshot reads a whole app at one instant, for exports. See docs/design/snapshots.md.
 package snapshot
 
 import (

@@ -11,7 +11,7 @@
 // Every marked bug has a line under "Known issues" in the README.
 // With RINGCOHORT_OPEN_BUGS=fail the marks do nothing, and each such test fails like any other.
 // That shows each open bug's failure in full; the gain was not measured. It is off so that the suite can pass. Turn it on
-// to work on such a bug. Each has its entry, journal/bug-ID-*.md.
+// to work on such a bug. Each has its entry, journal/bugs/ID-*.md.
 package openbug
 
 import (

@@ -13,7 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// These are the lines of a history. docs/reports.md describes them.
+// These are the lines of a history. docs/lab/reports.md describes them.
 type (
 	peerLine struct {
 		Type     string   `json:"type"`

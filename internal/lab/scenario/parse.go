@@ -59,7 +59,7 @@ func explain(err error) error {
 	case !ok:
 		return fmt.Errorf("not valid JSON: %w", err)
 	case errors.Is(err, json.ErrUnknownName):
-		return fmt.Errorf("%s is not a known field; docs/lab.md lists them", semantic.JSONPointer)
+		return fmt.Errorf("%s is not a known field; docs/lab/lab.md lists them", semantic.JSONPointer)
 	case semantic.Err != nil:
 		return fmt.Errorf("%s: %w", semantic.JSONPointer, semantic.Err)
 	}

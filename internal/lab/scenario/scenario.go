@@ -1,6 +1,6 @@
 // Package scenario is the file that describes an experiment: a ring, its traffic and its faults.
 // Sizes and rates are given for each peer, so one file serves any number of them. Times count
-// from the start of the traffic. docs/lab.md describes every field.
+// from the start of the traffic. docs/lab/lab.md describes every field.
 package scenario
 
 import (

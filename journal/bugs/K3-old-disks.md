@@ -1,0 +1,44 @@
+# K3 (G5): restored homes outvoted the holders that had the saved writes
+
+**Showed.** With 13 of 19 homes restored at once, a read proved the old value while the other holders were up at a 400 ms round trip. So it did with
+only the standbys sound, and for a client that held a later receipt. When sound holders came back, nobody warned, and the arc stopped or lost the write.
+
+**Cause.** A restart ended 20 ms after the q-th answer, and restored voters counted each other. Standbys were not asked. Votes, reads and timeouts were signed
+beside a true commit certificate from above the root. Nothing compared a certificate with what was committed, and a client remembered no height.
+
+**Fix.**
+
+| Case | Now |
+|---|---|
+| A sound holder is slow, or is a standby | A voter waits up to 5 s for every member that is not down. Standbys and blank or halted voters answer with a *sighting*: the same record under another signing purpose, so that it never counts towards q |
+| A later commit or epoch is known | `safety` signs no vote or read below a commit that it has checked, and no timeout during a restart. A restart does not end in an epoch that is known to be over |
+| Sound holders return late | A conflicting certificate halts the holder, as a steward's order would. It is stored, shown to the members, and `status` warns. `recover` is the way out |
+| Only a client knows | `Read` and `Submit` carry `Seen`: a height, taken from receipts and from versions, and the last receipt's block. A holder that lacks it refuses |
+
+**Tests.** `restored*_test.go` in `internal/node`; three in `safety/restart_test.go`, each with a planted removal. On real processes, with 7 voters restored and the standbys up, the read
+gave the saved value. With 5 restored and the rest paused it gave the old one, and once all were back the arc refused and warned.
+
+**Cost.** A restarted voter signs up to 5 s later if a member is silent and not yet known to be down. Standbys of the last release never answer, so during an upgrade each restart
+takes that long. Requests are about 45 bytes longer under rules 5. One holder with true proof of a fork stops the whole arc.
+
+**Not taken.** Ending the wait once f + 1 voters answer that did not restart: they may be the ones that missed the write. A floor that voters check when they sign reads: one app's false
+floor would fail the round for all. Comparing heights alone: a restart's empty blocks soon pass them.
+
+If the sound holders are at most f and have pruned the blocks, the arc refuses and the restored voters warn: too few can vouch for a copy.
+
+## What is left, and why it has no fix
+
+Take q voters that lack a saved write, with no sound holder or informed client to be heard. Call that run A. In run B the write was never made, those voters lost power at the
+instant of the backup, and the other members are dead. B is within the bound, so the arc must serve the old value there. Each voter's disk and every message that it gets
+are the same in both, and so is what it does. The argument holds, with three things that it leaves out:
+
+- *The clock.* A backup is older than now, but so is the disk of a peer that was switched off. Refusing after some time would stop B, and would miss a young backup.
+- *Other arcs and former members.* They may hold a later cohort or a certificate. Once a peer hears of one it stops, as above. In a ring of one arc, or with no handoff since the backup, they have nothing.
+- *State outside the home,* such as a counter in a TPM. That would tell, but not for a machine that is restored whole, and volunteers' machines offer none in common.
+
+`TestASavedWriteOutlivesTheRestoreOfEveryHome` shows the case, and is marked. A smaller gap is of the same kind: a client forgets what it has seen when its process ends.
+
+The argument was checked again for its weakest step, that the arc *must* serve in run B. It could refuse until every member has answered, as it does after 12 hours. That would turn a power cut with one dead member
+into an outage that only the stewards end, and would still leave the run in which every home is restored, which is the marked test. Nor does it help that the others are silent in A and dead in B, since a peer cannot tell those apart.
+
+Keeping copies instead of giving them up ([R32](R32-backups-of-an-earlier-epoch.md)) does not reach this case, since no disk that can be heard has the write.

@@ -1,0 +1,17 @@
+# A censor that answers large writes only after the deadline keeps its role (open)
+
+**Shows.** [R140](R140-answers-too-late.md)'s liar, with writes of 100 kB. The app saves none.
+
+**Cause.** A large write is due after its client has given up, and any receipt pays the debt. Only the two or three voters that its client turned to see it in time, which is too few to end a term.
+
+**Test.** `TestACoordinatorThatAnswersLargeWritesOnlyTooLateLosesItsRole` is marked.
+
+**Small writes too.** A reading of the manual found that the threat model admitted more than the known issues did. R140's rule needs 20 s in which none of an app's writes is saved.
+A censor that saved one small write in four kept its role for the whole of a test's 110 s, on four seeds of four, and 22 of 30 writes failed. `TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateLosesItsRole` is marked. No fix was tried.
+With a timeout of 500 ms, R140's censor kept its role on two seeds of three. From 700 ms to 4 s it lost it, on two of two.
+
+**Not built.** R140's rule, as it stands, would let one app depose every coordinator with writes of 4 MiB that no home uplink spreads in 5 s. It needs a least time that grows with the size, and then covers only writes up to about 200 kB.
+A client that waits until its write is due is not affected. One that gives a write of 2 MiB only 5 s never turns to another voter, so a censor can simply drop it.
+
+**Failed.** R140's rule for writes of up to 128 KiB, shared at once while their app is starved. The test still failed, even at 20 kB. And an honest arc on 3 Mbit/s, offered too many writes of 100 kB,
+went from 39 saved and no failover to none saved and 12, and lost a seventh of another app's small writes.

@@ -1,0 +1,14 @@
+# R331: a captured arc with an app's key can fill its holders' disks (open)
+
+**How it showed.** The author of [R250's fix](R250-voter-behind-for-good.md) found it by reading. In a test, a peer with a budget of 4 MB then took all of the 48 MiB that it was sent.
+
+**Cause.** Blocks whose entries apps have signed are held only to their quotas, whether voted for or fetched. A captured arc can forge the counts behind those. The test's card has no quota, which comes to the same.
+
+**Test.** `TestACapturedArcWithAnAppsKeyCannotGrowWithoutEnd`, marked as expected to fail.
+
+**Tried, and undone.** In 44d5c13 a peer counted what committed blocks added past an arc's room. After a leeway of a sixteenth of its budget, and at least 32 MiB, it neither voted for, proposed nor fetched a block that added more.
+Rings with fewer peers than three cohorts have voters were exempt. That passed the test, but stopped honest arcs: [R400](R400-small-voter-stops.md), which also says why no bound at the holder alone can be sound.
+
+**Rejected.** Stopping at the room itself brings R250 back. Counting each app against its card bounds little, since a quota can be as large as a phone's budget.
+
+**What ends it.** Revoking the app's key. A holder still runs fetched blocks of that key for an hour after it learns of that.

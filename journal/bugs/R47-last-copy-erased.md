@@ -1,0 +1,13 @@
+# R47: a set-aside store was erased when it was the last copy
+
+**Showed.** By reading [K20](K20-set-aside-stores.md)'s fix. If every holder of an arc loses its store, none of them lists the arc any more. Each was in touch and had
+no arc that was behind, so after an hour each erased what it had set aside.
+
+**Cause.** The peer went by its own status, which has only arcs that somebody still holds.
+
+**Fix.** It first looks up its own arc and 32 on each side, and a holder of each must answer.
+
+**Tests.** `TestASetAsideStoreIsKeptWhileItsArcHasNoHolder` and `TestAPeerFindsOutThatANearbyArcHasNoHolder`. The first fails if the lookups are taken out.
+The earlier code would fail it only after an hour, which was not run.
+
+**Cost.** Deleted values stay in such a store, with a warning, while a nearby arc has no holder. Arcs farther away are not looked at.

@@ -1,0 +1,13 @@
+# R536: after two false leaps of time, reads across arcs fill an app's room in an outage
+
+Open. This is what is left of [R461](R461-outage-after-time-went-back.md).
+
+**Found by** the author of that fix, by reading.
+
+**Shows.** The clocks are a year ahead for 200 s, and later a month, while an app at its quota reads across arcs. They are put right, and the arc is then out for 8 hours. From the 385th second after that, its reads get `full`.
+
+**Cause.** Both spans of closed deadlines lie ahead, so no mark can be dropped until the outage has settled, which takes up to two hours.
+
+**Test.** `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTwoFalseLeaps`, which is marked.
+
+**Why it is open.** No fix was tried. Any fixed number of spans is used up by as many leaps, and joining two closes all the dates between.
