@@ -76,7 +76,7 @@ writes are abandoned, and each holds its keys until a finisher comes. No promise
 | 1c38170 | 92001 | 5,010 | `tiny` 92296, `one_lineage` |
 | a7efdbd | 93001 | 10,020 | `tiny` 93416, `one_lineage`; `members` 93668, `cohort_changes` |
 
-The first two were stopped halfway because the code had changed. [The manual](../docs/promises.md#the-sweep) has the totals of the latest sweep.
+The first two were stopped halfway because the code had changed. [The manual](../docs/lab/checks.md#the-sweep) has the totals of the latest sweep.
 
 Traces of the ballots show both `one_lineage` failures to be false alarms. A ballot that left just before a cut made a super-majority with two on one
 side of it, and the check looks back only two samples from an epoch's first report. We left the check as it is, rather than widen it a third time.
