@@ -207,7 +207,7 @@ K3's script passes, but also shows that bug: with 5 of 7 voters' homes restored 
 ### Each promise
 
 "Held" means that no run above broke it, and no known issue does. V48 held only for a list of some 20,000 items, and V44 only with a changed package `time`. V12 counts as held despite N9's script, whose file names no live peer.
-"Tests only" rests on the project's other tests, which this check did not run. Each of the README's 42 [known issues](../README.md#known-issues) breaks its promises, though these runs reached only K3 and R170.
+"Tests only" rests on the project's other tests, which this check did not run. Each of the README's 42 [known issues](../docs/known-issues.md) breaks its promises, though these runs reached only K3 and R170.
 Which promises a bug breaks is model-labelled, from its entry and the testers' reports.
 
 | Promises | Result |

@@ -1,4 +1,4 @@
-# A liar kept complaints, and took the role back from every successor
+# G1: a liar kept complaints, and took the role back from every successor
 
 **Showed.** 0 of 20 writes in 10 minutes, with the role taken back 97 times.
 

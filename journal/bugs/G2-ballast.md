@@ -1,4 +1,4 @@
-# One large pending entry excused a censor
+# G2: one large pending entry excused a censor
 
 **Showed.** A censor that relayed a probe of 2 MiB every 10 s saved 0 of 10 writes in 5 minutes, and stayed.
 

@@ -1,4 +1,4 @@
-# A coordinator committed every write and let none have a receipt
+# G3: a coordinator committed every write and let none have a receipt
 
 **Showed.** It named only the certificate of each block's empty child. Every write ended as `outcome_unknown`.
 

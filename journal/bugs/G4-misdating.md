@@ -1,4 +1,4 @@
-# A coordinator dated every write as late or early
+# G4: a coordinator dated every write as late or early
 
 **Showed.** It swung its blocks' times between 29 s ahead and 4 minutes behind. 0 of 20 writes were saved in 10 minutes.
 

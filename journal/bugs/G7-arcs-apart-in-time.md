@@ -1,4 +1,4 @@
-# Reads across arcs failed after clocks had been ahead (G7, P4)
+# G7: reads across arcs failed after clocks had been ahead (also P4)
 
 **How it showed.** After a leap had settled, a read of a key in each of two arcs was `unavailable` until that time came.
 

@@ -1,4 +1,4 @@
-# H2 (K18): a recovery of one half halted sleepers in the other
+# H2: a recovery of one half halted sleepers in the other (also K18)
 
 **Showed.** Voters slept while `*` split and `0*` was recovered. They woke halted in `1*` for good, and kept their seats there, so
 that arc stopped with only two more voters away.

@@ -1,4 +1,4 @@
-# A large value could not be read for minutes after a burst of gets
+# L11: a large value could not be read for minutes after a burst of gets
 
 **Showed.** After 30 s of too many gets of 1 MB, none was answered for 70 s.
 

@@ -1,4 +1,4 @@
-# Writes that had timed out kept an arc down
+# L2: writes that had timed out kept an arc down
 
 **Showed.** 800 writes of 12 kB in 20 s, on 10 Mbit/s. From 30 to 60 s later, 17 of 152 small writes were saved. `home-import` never recovered from its flood.
 

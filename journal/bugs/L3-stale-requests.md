@@ -1,4 +1,4 @@
-# After an overload a ring answered nothing at half of its capacity
+# L3: after an overload a ring answered nothing at half of its capacity
 
 **Showed.** Seven real peers on two cores, after three times capacity, answered nothing for the next 55 s.
 

@@ -1,4 +1,4 @@
-# One power loss made a busy arc depose every successor
+# L4: one power loss made a busy arc depose every successor
 
 **Showed.** An arc with 75 writes a second lost its coordinator, and went through 15 terms in 40 s.
 

@@ -1,4 +1,4 @@
-# A few busy keys stalled for good (L5)
+# L5: a few busy keys stalled for good
 
 **How it showed.** 26 transactions a second on 12 keys fell to under half after a pause, and stayed there.
 

@@ -1,4 +1,4 @@
-# A burst of large writes killed peers with 1 GB
+# L6: a burst of large writes killed peers with 1 GB
 
 **Showed.** 300 clients put three values of 1 MB each, and peers peaked at 978 to 1,394 MB.
 

@@ -1,4 +1,4 @@
-# A client sent writes for 100 s after their timeouts
+# L8: a client sent writes for 100 s after their timeouts
 
 **Showed.** 30 values of 1 MB on 10 Mbit/s cost 135 MB, and later writes timed out behind them.
 

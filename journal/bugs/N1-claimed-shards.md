@@ -1,4 +1,4 @@
-# One packet made a peer allocate 258 MB
+# N1: one packet made a peer allocate 258 MB
 
 **Showed.** A packet of 91 shards, each the last byte of a new 12 MiB message, took 258 MB and 60 ms, so a read-only device stopped any peer with 24 kB a second.
 

@@ -1,4 +1,4 @@
-# A client closed links on which answers were due
+# N10: a client closed links on which answers were due
 
 **Showed.** With room for 32 links, a client that asked 100 peers got 32 answers.
 

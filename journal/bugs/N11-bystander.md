@@ -1,4 +1,4 @@
-# A liar could aim a peer's traffic at any address
+# N11: a liar could aim a peer's traffic at any address
 
 **Showed.** For 10.6 kB it had 26 MB sent to a bystander.
 

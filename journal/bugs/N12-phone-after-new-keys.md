@@ -1,4 +1,4 @@
-# A phone stopped keeping its session open
+# N12: a phone stopped keeping its session open
 
 **Showed.** After a busy change of keys and a quiet minute, nothing reached it.
 

@@ -1,4 +1,4 @@
-# Sending a datagram could stop the loop for 3 s
+# N13: sending a datagram could stop the loop for 3 s
 
 **Showed.** Packets for hosts on the same subnet that were off filled the socket's buffer.
 

@@ -1,4 +1,4 @@
-# Peers that need TCP stalled, and were dialled again late
+# N14: peers that need TCP stalled, and were dialled again late
 
 **Showed.** With UDP one way only, messages stalled 2 s in every 7. A restarted peer without UDP was not reached for 6.6 s.
 

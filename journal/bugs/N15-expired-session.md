@@ -1,4 +1,4 @@
-# An expired card kept its UDP session
+# N15: an expired card kept its UDP session
 
 **Showed.** A peer still sent to a device 29 minutes after its card expired.
 

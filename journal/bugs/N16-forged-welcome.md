@@ -1,4 +1,4 @@
-# One forged Welcome spoilt a handshake
+# N16: one forged Welcome spoilt a handshake
 
 **Showed.** After a Welcome whose key was zeros, the true one no longer opened.
 

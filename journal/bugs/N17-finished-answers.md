@@ -1,4 +1,4 @@
-# Finished answers were kept behind an unfinished one
+# N17: finished answers were kept behind an unfinished one
 
 **Showed.** An app that acknowledged one answer slowly made a peer keep 591 MB, and be charged 1 MB.
 

@@ -1,4 +1,4 @@
-# Connections took the store's descriptors (also L7)
+# N18: connections took the store's descriptors (also L7)
 
 **Showed.** With 4,096 open files, a device's idle connections ended a peer with "too many open files". So did a thousand honest clients at 1,024.
 

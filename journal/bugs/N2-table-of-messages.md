@@ -1,4 +1,4 @@
-# A session's table of messages escaped the bound
+# N2: a session's table of messages escaped the bound
 
 **Showed.** After a million tiny messages a session kept 36 MB uncharged, and each further packet took up to a second.
 

@@ -1,4 +1,4 @@
-# Two lying cards held a peer's uplink at 0.5 Mbit/s
+# N20: two lying cards held a peer's uplink at 0.5 Mbit/s
 
 **Showed.** They reported a queue and loss, and honest voters got 0.1 Mbit/s.
 

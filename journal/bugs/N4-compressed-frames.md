@@ -1,4 +1,4 @@
-# Compressed answers took eight times what was counted
+# N4: compressed answers took eight times what was counted
 
 **Showed.** A peer counted 67 MB and kept 481 MB.
 

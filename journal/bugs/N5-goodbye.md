@@ -1,4 +1,4 @@
-# An app that said goodbye escaped eviction
+# N5: an app that said goodbye escaped eviction
 
 **Showed.** It made a peer hold 512 MB, and a piece of a copy to an honest peer was dropped.
 

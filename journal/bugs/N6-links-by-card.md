@@ -1,4 +1,4 @@
-# Connections were not charged to a card
+# N6: connections were not charged to a card
 
 **Showed.** One app's connections closed another's, and each could keep 765 kB of card.
 

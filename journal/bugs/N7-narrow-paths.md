@@ -1,4 +1,4 @@
-# A path that drops full packets was never given up (also P2)
+# N7: a path that drops full packets was never given up (also P2)
 
 **Showed.** Small packets kept a session well, so blocks and large answers never came, or came after 7 s.
 

@@ -1,4 +1,4 @@
-# Slow receivers held up everyone
+# N8: slow receivers held up everyone
 
 **Showed.** Two apps on 0.5 Mbit/s made a peer's median block take 2.2 s.
 

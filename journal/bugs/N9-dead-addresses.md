@@ -1,4 +1,4 @@
-# Clients and new files were left with dead addresses
+# N9: clients and new files were left with dead addresses
 
 **Showed.** A busy client was stranded after seven peers moved one by one. `device` and `invite` wrote files that never found the ring.
 

@@ -1,5 +1,9 @@
 # P3: a nearly full ring stopped for half a minute at a time
 
+**Open.** On a nearly full disk a peer serves nothing, reads included, for the seconds in which its store takes room back.
+
+**Concerns** volunteers.
+
 **How it showed.** On ext4, reads got no answer for up to 24 s while one client overwrote large values.
 
 **Cause.** The store compacts on the event loop, and the compaction met a slow ENOSPC for each 64 KiB that the ballast gave up.

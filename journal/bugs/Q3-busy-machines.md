@@ -1,4 +1,4 @@
-# The role moved between equals, on some seeds
+# Q3: the role moved between equals, on some seeds
 
 **Showed.** With every machine stalling, 8 seeds of 20 changed coordinator. So did 4 of 20 while a large write spread past lying helpers.
 

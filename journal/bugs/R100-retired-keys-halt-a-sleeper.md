@@ -1,4 +1,8 @@
-# R100: retired keys can keep a sleeper out for good (open)
+# R100: retired keys can keep a sleeper out for good
+
+**Open.** Leaked keys of a retired cohort can feed blocks to a holder that slept through the checkpoint. It then stays out of that arc until its `data/` is deleted.
+
+**Concerns** volunteers.
 
 **Shows.** A holder sleeps while its cohort is retired, and a super-majority of that cohort's keys leak. Before the sleeper has the checkpoint, they run that cohort again and feed it blocks.
 The true cohort then denies its last block, so it [keeps its data](R32-backups-of-an-earlier-epoch.md), and stays out of that arc until a recovery, or until its `data/` is deleted. It loses nothing and answers nothing wrongly.

@@ -1,4 +1,8 @@
-# R120: an arc that stands at a future time forgets no request id (open)
+# R120: an arc that stands at a future time forgets no request id
+
+**Open.** An arc whose voters' clocks stayed far ahead for hours forgets no request id until that time comes, and they use up quotas and room.
+
+**Concerns** apps.
 
 This is what is left of [R62](R62-arc-ahead-forgets-nothing.md). Nothing is lost, and no answer is wrong.
 

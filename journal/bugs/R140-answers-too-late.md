@@ -1,4 +1,4 @@
-# A censor that answered only after the deadline kept its role
+# R140: a censor that answered only after the deadline kept its role
 
 **Showed.** In a busy arc an app saved none of its writes in two minutes. The coordinator took each just after its client had given up, and committed it as too late.
 

@@ -1,4 +1,4 @@
-# A coordinator that left out only large writes kept its role
+# R141: a coordinator that left out only large writes kept its role
 
 **Showed.** With small writes flowing, an app saved none of its writes of 20 kB, 100 kB or 1 MiB in 90 s.
 

@@ -1,4 +1,4 @@
-# The role went round and round among voters with equally slow uplinks
+# R142: the role went round and round among voters with equally slow uplinks
 
 **Showed.** Four voters on 2.4 Mbit/s changed coordinator about once a second under writes of 10 kB, one after another.
 

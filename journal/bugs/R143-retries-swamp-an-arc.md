@@ -1,4 +1,4 @@
-# Retries left an overloaded arc no time for writes
+# R143: retries left an overloaded arc no time for writes
 
 **Showed.** ringstress's `overload -apps 100`, with seven peers on two cores: at three times capacity goodput was 39% of it, or sank to an eighth by the end. Single writes also timed out well after an overload.
 

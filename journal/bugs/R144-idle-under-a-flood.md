@@ -1,4 +1,4 @@
-# An overloaded arc stood idle
+# R144: an overloaded arc stood idle
 
 **Showed.** `TestGreedyAppNeitherStarvesOthersNorDeposesTheCoordinator` saved 748 writes where its disks allow about 1,200, and was a listed failure. One block in four was empty.
 

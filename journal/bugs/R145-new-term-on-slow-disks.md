@@ -1,4 +1,4 @@
-# On slow disks one change of term set off several
+# R145: on slow disks one change of term set off several
 
 **Showed.** With syncs of 400 ms on half of the voters, a pass back to the nearest was followed by three failovers in 4 s. `TestSlowCohortStopsBlamingItsCoordinators` allowed 19 terms, and saw it only once a failover counted for 20 ([G1](G1-kept-complaints.md)).
 

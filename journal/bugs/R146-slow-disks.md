@@ -1,4 +1,4 @@
-# Voters with slow disks deposed a coordinator for their own syncs
+# R146: voters with slow disks deposed a coordinator for their own syncs
 
 **Showed.** With syncs of 400 ms, `TestAFloodIsRefusedUnsentOnceTheArcFallsBehind` lost its coordinator, and some writes, on 3 seeds of 8. It began once commits were synced too.
 

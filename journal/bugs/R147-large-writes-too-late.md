@@ -1,4 +1,8 @@
-# A censor that answers large writes only after the deadline keeps its role (open)
+# R147: a censor that answers large writes only after the deadline keeps its role
+
+**Open.** A lying coordinator can answer an app's writes of over 16 KiB only after their deadlines, or drop those of 2 MiB that have only 5 s, and keep its role. So it can with small writes, if it saves some of the app's in every 20 s, or their timeout is short.
+
+**Concerns** apps.
 
 **Shows.** [R140](R140-answers-too-late.md)'s liar, with writes of 100 kB. The app saves none.
 

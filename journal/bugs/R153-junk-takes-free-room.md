@@ -1,4 +1,8 @@
-# R153: a captured arc's junk keeps other arcs from finding holders (open)
+# R153: a captured arc's junk keeps other arcs from finding holders
+
+**Open.** A captured arc can take the free room of the peers near it, which then decline other arcs that need new holders.
+
+**Concerns** stewards.
 
 **How it showed.** A captured arc filled every peer that had no place in an honest one to 79% of its budget. Two voters of the honest arc retired, nobody took their seats, and it shrank to three.
 Junk can also make a holder whose other arcs are large shed those beyond it. For any other holder, see [R254](R254-outsize-arc-sheds-others.md).

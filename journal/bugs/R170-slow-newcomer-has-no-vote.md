@@ -1,6 +1,10 @@
 # R170: a nearer peer whose copy is slow has no vote until the next churn
 
-**Open, and no rule can mend it.** [V8](../promises-check.md) wants each key on its nearest live peers within 60 s of churn. A peer cannot vote before it has a copy.
+**Open.** A nearer peer whose copy takes over 45 s has no vote until the next churn, so the voters are not the nearest peers.
+
+**Concerns** volunteers.
+
+**No rule can mend it.** [V8](../promises-check.md) wants each key on its nearest live peers within 60 s of churn. A peer cannot vote before it has a copy.
 
 **How it showed.** In `ringstress/all latecopy` a nearer peer joins seven voters whose uploads are limited. Three minutes later it had no vote. The voters never changed, and nothing was lost.
 

@@ -1,6 +1,10 @@
 # R176: a new client whose clock is far behind is refused its first write across arcs
 
-**Open.** The only fix would apply writes twice.
+**Open.** A new client whose clock is over 18 minutes behind gets `unavailable` once in each arc for a write that names its own request id. It cannot tell that from a sleep. Retry, or leave the id to the client.
+
+**Concerns** apps.
+
+The only fix would apply writes twice.
 
 **How it showed.** `ringlab sim scenarios/audit-clocks.json --seed 430039` breaks `serves`, at b38b735 and at 500c3ca. One app's clock is 30 days behind. Its new clients' writes of several keys
 ended `unavailable` within half a second, on a sound ring: "the call has lasted too long by the ring's time". A resend by a client that already knew the ring was saved. Nothing was lost.

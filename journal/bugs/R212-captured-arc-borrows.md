@@ -1,4 +1,8 @@
-# R212: a captured arc can take room from an app's other arcs (open)
+# R212: a captured arc can take room from an app's other arcs
+
+**Open.** A captured arc can take four shares of an app's quota for each write that the app sends it, until the other arcs have an eighth of theirs.
+
+**Concerns** apps.
 
 This came with the fix of [T12](T12-quota-by-width.md). Nothing is lost, and no answer is wrong.
 

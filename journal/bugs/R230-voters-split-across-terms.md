@@ -1,4 +1,4 @@
-# Voters that were split across terms never came together
+# R230: voters that were split across terms never came together
 
 **Showed.** Of 19 voters, eight only dial out. One lying successor showed its term end to those eight, the next showed its own to four of them, and six liars then fell silent. The arc stopped.
 With two releases in the cohort, one such term end was enough. With no liar, 13 live voters of two releases took 3.9 s to replace six dead ones.

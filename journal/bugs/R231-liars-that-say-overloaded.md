@@ -1,4 +1,4 @@
-# Three liars that said "overloaded" shut a busy client out
+# R231: three liars that said "overloaded" shut a busy client out
 
 **Showed.** The coordinator and the next two in turn refused every write. A client with five writes a second and a timeout of 1 s saved none in 150 s. Before the fix of [R143](R143-retries-swamp-an-arc.md) it took 6 s.
 

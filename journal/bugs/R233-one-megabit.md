@@ -1,4 +1,8 @@
-# On slow uplinks, large writes depose one coordinator after another (open)
+# R233: on slow uplinks, large writes depose one coordinator after another
+
+**Open.** Where all voters have uplinks of about 1 Mbit/s, writes of 10 to 30 kB depose one coordinator after another, and 19 voters save none. On 2.4 Mbit/s that happens now and then. On 3 Mbit/s a flood of large writes does so, and fails other apps' writes too.
+
+**Concerns** volunteers.
 
 **Shows.** Every voter has 1 Mbit/s, and a client makes 12 writes, one after another, each with 5 s. An app that floods 19 voters on 3 Mbit/s with writes of 120 kB does the same, and another app saves a fifth of its small writes.
 Both failed before this release's fixes for slow uplinks too, when that other app saved half.

@@ -1,5 +1,9 @@
 # R252: an arc that is far larger than its neighbours got no new copy (open for an arc past every room)
 
+**Open.** An arc that is far larger than its neighbours gets no new copy at a peer where it is past its [room](../../docs/design/placement.md#one-arcs-room), as an upgrade or lowered capacities can leave it. If that is so at every peer, a lost holder is not replaced until one is larger or keys are deleted.
+
+**Concerns** stewards.
+
 **How it showed.** A tester of [R12's fix](R12-junk-fills-holders.md) found it, with no liar. A peer declined an arc from 60% of its budget beside one empty arc, and 45% beside three, though an arc
 grows to 71% and 53% before it is `full`. So a lost voter was not replaced. A wiped voter never finished its copy of an arc that had 88% of each budget.
 

@@ -1,5 +1,9 @@
 # R264: a voter that accepts connections is not relieved, though phones have room (open for the last four)
 
+**Open.** If it is one of an arc's last four voters that accept connections, a peer keeps its seat beyond its offer, though phones have room.
+
+**Concerns** volunteers.
+
 **How it showed.** A tester of [R171's fix](R171-public-seat-nobody-can-take.md) found that `settles` had begun to excuse it. `phones` at 100 peers then failed in 31 of 40 arcs and lulls.
 A voter that no longer offered an arc kept its seat if that was one of the f + 1 kept for peers that accept connections, and no other such peer offered. If all of them ran out of room, the arc was `full`.
 

@@ -1,4 +1,8 @@
-# R301: a holder that is older than its arc's past stays out (open)
+# R301: a holder that is older than its arc's past stays out
+
+**Open.** A holder that is away for about 65,000 changes of cohort or coordinator, or whose last block too few voters remember, stays out of that arc until its `data/` is deleted. Voters forget if nearly all of them die, are wiped or restart while newcomers are still fetching the past.
+
+**Concerns** volunteers.
 
 **Found** by the author of [R32's fix](R32-backups-of-an-earlier-epoch.md#after-2000-terms), whose price it is.
 

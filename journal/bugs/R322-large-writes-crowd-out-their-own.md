@@ -1,4 +1,8 @@
-# R322: large writes at many times what downlinks carry save almost none (open)
+# R322: large writes at many times what downlinks carry save almost none
+
+**Open.** If so many large writes are sent at once that a voter's downlink needs about half their timeout to take them in, almost none of them is saved until the burst ends.
+
+**Concerns** apps.
 
 **Found by** the author of [R204](R204-clients-fill-a-downlink.md)'s fix. It is what is left of that bug and of [R203](R203-large-transactions-collapse.md).
 

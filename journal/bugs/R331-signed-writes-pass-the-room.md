@@ -1,4 +1,8 @@
-# R331: a captured arc with an app's key can fill its holders' disks (open)
+# R331: a captured arc with an app's key can fill its holders' disks
+
+**Open.** A captured arc that also has an app's key can fill its holders' disks, past their capacities, until an hour after they learn that the key is revoked. Their other arcs can then be `full`.
+
+**Concerns** volunteers.
 
 **How it showed.** The author of [R250's fix](R250-voter-behind-for-good.md) found it by reading. In a test, a peer with a budget of 4 MB then took all of the 48 MiB that it was sent.
 

@@ -1,4 +1,8 @@
-# R374: an arc whose only copies are learners' cannot be recovered (open)
+# R374: an arc whose only copies are learners' cannot be recovered
+
+**Open.** If all of an arc's voters and standbys are gone, `recover` cannot use a learner's copy.
+
+**Concerns** stewards.
 
 **Found by** a tester of the operator's tools.
 

@@ -1,6 +1,10 @@
 # R470: with no standby left, each copy that ends makes a change of its own
 
-**Open.** It breaks "no item changes owners more than twice". Nothing is lost, and no data bounces.
+**Open.** If several dead voters wait for copies because no standby is left, each is replaced as a copy ends, so the arc's keys can change owners more than twice.
+
+**Concerns** stewards.
+
+It breaks "no item changes owners more than twice". Nothing is lost, and no data bounces.
 
 **How it showed.** [`home-refill`](../quiet-ends.md) with seed 7101, on 0e599bb, broke `cohort_changes` in two arcs of 32. Churn stopped at 216 s, with three dead voters seated in each.
 The run's record gives these changes of voters.

@@ -1,6 +1,10 @@
 # R472: a voter that restarts cannot withdraw its report
 
-**Open.** A nearer peer stands by when it could have voted, until the next churn. The arc still settles in time, and nothing is lost.
+**Open.** If a voter restarts within seconds, just as a change is being agreed, its outdated report can leave a nearer, ready peer with no vote until the next churn.
+
+**Concerns** volunteers.
+
+A nearer peer stands by when it could have voted, until the next churn. The arc still settles in time, and nothing is lost.
 
 **How it showed.** A reading of [R430's fix](R430-withdrawn-report-is-used.md) suspected it, and a test then showed it. No scenario has.
 

@@ -1,6 +1,10 @@
 # R473: one `leave` brings back every shedder that keeps a spare
 
-Open. This is a case that the fix of [R471](R471-a-leave-recalls-all.md) left.
+**Open.** One `leave` can bring back several peers that shed the arc, not just one, if they still keep spare copies of it.
+
+**Concerns** volunteers.
+
+This is a case that the fix of [R471](R471-a-leave-recalls-all.md) left.
 
 **Found by** a tester of that fix, on real peers, in 2 of 2 runs.
 

@@ -1,6 +1,8 @@
 # R474: a peer that shed an arc comes back at its restart, with no voter lost
 
-Open.
+**Open.** A peer that shed an arc, and keeps a spare copy, comes back when it restarts with room to offer, though no voter was lost.
+
+**Concerns** volunteers.
 
 **Found by** a tester of the fix of [R471](R471-a-leave-recalls-all.md), on real peers, in 5 of 5 runs, two of them from before that fix.
 

@@ -1,4 +1,4 @@
-# Apps that sided with a censor kept a write from being timed
+# R50: apps that sided with a censor kept a write from being timed
 
 **Showed.** Devices of two apps filled a voter's window with probes, and those of two more sent theirs just before the first were answered. Another app's write was then never relayed or timed, so a coordinator could leave it out and stay.
 Seen in one voter's mempool, and not tried on a whole arc.

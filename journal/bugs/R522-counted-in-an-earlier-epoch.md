@@ -1,6 +1,10 @@
 # R522: `recover` counts a voter of an earlier epoch, halts the others and then refuses
 
-Open. This is a case that the fix of [R520](R520-laggard-behind-pruned-blocks.md) left.
+**Open.** `recover` halts the survivors and then refuses if it needs a survivor that slept through a change of cohort and is too far behind to catch up. Finish it with more survivors, or `--accept-loss`.
+
+**Concerns** stewards.
+
+This is a case that the fix of [R520](R520-laggard-behind-pruned-blocks.md) left.
 
 **Found by** a tester of that fix, on real peers, in 3 of 3 runs.
 

@@ -1,6 +1,10 @@
 # R532: `revoke` counts a voter whose disk has just begun to hang
 
-Open. This is what is left of [R510](R510-revoke-counts-unable-voter.md).
+**Open.** `revoke` counts on a voter whose disk has just begun to hang, and so can leave an arc without a super-majority.
+
+**Concerns** stewards.
+
+This is what is left of [R510](R510-revoke-counts-unable-voter.md).
 
 **Found by** the author of that fix, by reading.
 

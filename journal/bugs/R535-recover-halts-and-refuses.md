@@ -1,6 +1,10 @@
 # R535: a liar can make `recover` halt the survivors and then refuse
 
-Open. This is what is left of [R520](R520-laggard-behind-pruned-blocks.md).
+**Open.** A lying survivor can make `recover` halt the others and then refuse. Finish it with more survivors, or `--accept-loss`.
+
+**Concerns** stewards.
+
+This is what is left of [R520](R520-laggard-behind-pruned-blocks.md).
 
 **Found by** the author of that fix, by reading.
 

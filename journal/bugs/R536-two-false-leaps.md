@@ -1,6 +1,10 @@
 # R536: after two false leaps of time, reads across arcs fill an app's room in an outage
 
-Open. This is what is left of [R461](R461-outage-after-time-went-back.md).
+**Open.** After two false leaps of the clocks, the second shorter, and then an outage, an app at its quota can get `full` for reads across arcs for up to two hours.
+
+**Concerns** apps.
+
+This is what is left of [R461](R461-outage-after-time-went-back.md).
 
 **Found by** the author of that fix, by reading.
 

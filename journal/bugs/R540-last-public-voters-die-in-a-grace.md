@@ -1,4 +1,8 @@
-# R540: an arc stops if its last voters that accept connections die within one grace (open)
+# R540: an arc stops if its last voters that accept connections die within one grace
+
+**Open.** If an arc has few voters that accept connections, and they all die within about 30 s, it stops until one returns or it is recovered, though other such peers were ready to take their seats.
+
+**Concerns** stewards.
 
 **How it showed.** A sweep found it: `audit-members`, seed 50011, breaks `settles`, `serves` and `no_stuck_keys`. It does so at 54c3343 too.
 [The damping record](../damping.md#the-last-voters-that-accept-connections) had noted the case, but it had no test. Arc `01*` has seven voters:

@@ -1,6 +1,10 @@
 # R550: a report that comes after its own withdrawal stands
 
-**Open.** A nearer peer stands by when it could have voted, until the next churn. The voters stop changing in time, and nothing is lost.
+**Open.** If a voter's report reaches the coordinator after its own withdrawal, as when a cut heals, a nearer, ready peer can have no vote until the next churn.
+
+**Concerns** volunteers.
+
+A nearer peer stands by when it could have voted, until the next churn. The voters stop changing in time, and nothing is lost.
 
 **How it showed.** In a sweep at 9bcc3d2, `ringlab sim scenarios/audit-healing.json --seed 52030` broke `settles`. A newcomer had a whole copy 4 s after it joined, and never got a vote.
 

@@ -1,6 +1,10 @@
 # R551: a voter that catches up counts old changes as new
 
-**Open.** A nearer peer stands by when it could have voted, until the next churn. The voters stop changing in time, and nothing is lost.
+**Open.** If a voter catches up after a cut, and takes the changes of voters that it missed for new ones, a nearer, ready peer can have no vote until the next churn.
+
+**Concerns** volunteers.
+
+A nearer peer stands by when it could have voted, until the next churn. The voters stop changing in time, and nothing is lost.
 
 **How it showed.** In a sweep at 9bcc3d2, `ringlab sim scenarios/audit-healing.json --seed 52033` broke `settles`. A newcomer had a whole copy 4 s after a long cut healed, and never got a vote.
 

@@ -1,6 +1,10 @@
 # R560: the lab's checker finds no order for some sound histories
 
-**Open.** It is a fault of the checker, and not of the database.
+**Open.** Now and then `ringlab` calls a sound run `undecided`, if dozens of transfers went unanswered.
+
+**Concerns** the lab.
+
+It is a fault of the checker, and not of the database.
 
 **Found by** the last sweep, at 818e573.
 

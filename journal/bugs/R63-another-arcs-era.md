@@ -1,4 +1,4 @@
-# Another arc's era kept an attempt from a leap alive (R63)
+# R63: another arc's era kept an attempt from a leap alive
 
 **How it showed.** Two arcs came out of a leap one after the other. A transfer that was sent in between, and kept by a liar, applied a second time a year later.
 

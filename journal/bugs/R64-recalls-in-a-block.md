@@ -1,4 +1,4 @@
-# A recalled yes made an honest coordinator's block invalid (R64)
+# R64: a recalled yes made an honest coordinator's block invalid
 
 **How it showed.** Voters refused what `Fill` had picked from entries that were each admitted, as in T5.
 

@@ -1,4 +1,4 @@
-# Backup finishers never paused on a busy arc (R65)
+# R65: backup finishers never paused on a busy arc
 
 **How it showed.** With one intent waiting for an arc that was out, the last voter's finisher asked for 219 votes in 20 minutes. Its pauses should have allowed 20.
 So a long cut cost each voter what it cost the coordinator.

@@ -1,4 +1,4 @@
-# A resend applied twice when both clocks stopped before it was dated (R66, R67)
+# R66: a resend applied twice when both clocks stopped before it was dated (also R67)
 
 **How it showed.** A resend was made after half an hour. Its machine stopped both clocks for three hours while it was asking the arc for the time, and the write applied again.
 

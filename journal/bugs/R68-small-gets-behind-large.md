@@ -1,4 +1,4 @@
-# An app's large gets stopped its small ones (R68)
+# R68: an app's large gets stopped its small ones
 
 **How it showed.** While devices asked for a photo 100 times a second, 32 of the same app's 50 small gets timed out. Before reads had debts, none did.
 

@@ -1,4 +1,4 @@
-# Limits on reads stopped exports on rules 4 (R69)
+# R69: limits on reads stopped exports on rules 4
 
 **How it showed.** After a page that passed 170 MiB of another app's values, the next could not run for over 5 s. That is a page's timeout, and an export ends at its first error.
 Voters also refused a round in which any read followed such a page, which a coordinator of the last release can send.

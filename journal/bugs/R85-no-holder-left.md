@@ -1,4 +1,8 @@
-# R85: an arc with no holder left cannot be started again (open)
+# R85: an arc with no holder left cannot be started again
+
+**Open.** An arc with no holder left cannot be recovered, or started again empty.
+
+**Concerns** stewards.
 
 **Showed.** With all four voters of one arc gone, `recover` finds nobody to ask. Its keys can never be written again, not even from a backup.
 

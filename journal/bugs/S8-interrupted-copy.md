@@ -1,4 +1,4 @@
-# S8 (K17): a copy that a restart interrupted never ended
+# S8: a copy that a restart interrupted never ended (also K17)
 
 **Showed.** A newcomer was switched off during its first copy, and was no longer wanted when it came back. It asked the voters for ever, `leave` never ended, and deleted values stayed on its disk past the promised 16 hours.
 

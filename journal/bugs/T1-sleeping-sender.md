@@ -1,4 +1,4 @@
-# A write applied twice after its machine slept (T1, P1)
+# T1: a write applied twice after its machine slept (also P1)
 
 **How it showed.** One call took 30 twice when its machine slept for three hours between the write and its receipt.
 

@@ -1,4 +1,4 @@
-# `AbsentSince` missed a key that was made and deleted (T10)
+# T10: `AbsentSince` missed a key that was made and deleted
 
 **How it showed.** A write that was guarded by a mark committed, though the key had existed since.
 

@@ -1,4 +1,4 @@
-# Clocks that were ahead left a write that applied twice (T11, R60)
+# T11: clocks that were ahead left a write that applied twice (also R60)
 
 **How it showed.** Every clock was a year ahead for some seconds. An unanswered attempt of that time applied again a year later, and a request that was refused then could not be sent again.
 Reads across arcs failed too, which is G7. Beside those (R60), a leap of two hours, two leaps in a row, or a split in a leap made an arc forget ids within the hour.

@@ -1,4 +1,4 @@
-# An app got `full` far below its quota (T12)
+# T12: an app got `full` far below its quota
 
 **How it showed.** On 16 arcs, an app with 4 MB and one list was refused at 240 kB. With 1 GB on 4,096 arcs, one value of 250 kB did not fit.
 

@@ -1,4 +1,4 @@
-# One busy app stopped another on home uplinks (also G8)
+# T15: one busy app stopped another on home uplinks (also G8)
 
 **Showed.** 60 to 180 kB a second from one app, as puts or as unsigned probes, cost another app most of its writes, with about 15 changes of term a minute.
 

@@ -1,4 +1,4 @@
-# A ledger in use could not be scanned (T17)
+# T17: a ledger in use could not be scanned
 
 **How it showed.** At 60 transfers a second, 11 of 14 pages timed out.
 

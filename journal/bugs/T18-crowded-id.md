@@ -1,4 +1,4 @@
-# An app left an intent that never ended (T18)
+# T18: an app left an intent that never ended
 
 **How it showed.** A read's id was used for eleven large writes. Its intent stayed for good, and with it other apps' votes in other arcs.
 

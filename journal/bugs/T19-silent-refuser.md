@@ -1,4 +1,4 @@
-# One silent voter kept an expired card's keys locked (T19)
+# T19: one silent voter kept an expired card's keys locked
 
 **How it showed.** The account could not be read after 20 minutes.
 

@@ -1,4 +1,4 @@
-# A large transaction kept its keys locked for minutes (T2)
+# T2: a large transaction kept its keys locked for minutes
 
 **How it showed.** 2 MB across 8 arcs was saved, and two keys stayed locked for over two minutes while the peers sent 1.1 GB.
 

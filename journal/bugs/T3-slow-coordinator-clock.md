@@ -1,4 +1,4 @@
-# A coordinator's slow clock stopped reads across arcs
+# T3: a coordinator's slow clock stopped reads across arcs
 
 **Showed.** With one coordinator 70 s or 4 minutes slow, 20 of 20 reads of two arcs failed.
 

@@ -1,4 +1,4 @@
-# A lying coordinator kept a dead client's keys locked (T4)
+# T4: a lying coordinator kept a dead client's keys locked
 
 **How it showed.** The account could not be read after 30 minutes.
 

@@ -1,4 +1,4 @@
-# An app made coordinators disagree with their voters (T5)
+# T5: an app made coordinators disagree with their voters
 
 **How it showed.** 100 small messages deposed 11 coordinators, and stopped the arc for minutes.
 

@@ -1,4 +1,4 @@
-# Scans by an empty app stopped every holder of an arc (T6, G6)
+# T6: scans by an empty app stopped every holder of an arc (also G6)
 
 **How it showed.** A scan of 86 bytes read 200 MiB, and 100 a second failed all of another app's writes.
 

@@ -1,4 +1,4 @@
-# A read-only device stopped all writes to a key (T7)
+# T7: a read-only device stopped all writes to a key
 
 **How it showed.** Two reads a second that claimed to be from 1970 let 0 of 28 writes through.
 

@@ -1,4 +1,4 @@
-# An app with no keys was told that its quota was used (T8)
+# T8: an app with no keys was told that its quota was used
 
 **How it showed.** After three splits, two of eight arcs refused an app that had deleted everything.
 

@@ -1,4 +1,4 @@
-# A captured arc used up an app's room elsewhere (U4)
+# U4: a captured arc used up an app's room elsewhere
 
 **How it showed.** Resolutions of attempts that the app never signed left marks for a century, at its charge.
 

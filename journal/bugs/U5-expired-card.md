@@ -1,4 +1,4 @@
-# An expired card wrote through a lying coordinator
+# U5: an expired card wrote through a lying coordinator
 
 **Showed.** A put was committed 4 minutes after its card had expired by 18 voters' clocks.
 

@@ -1,4 +1,4 @@
-# A liar applied a write that had ended `unavailable` (W1)
+# W1: a liar applied a write that had ended `unavailable`
 
 **How it showed.** 27 of 33 writes that timed out before their retry was sent were applied all the same.
 

@@ -1,4 +1,4 @@
-# A resend within the hour outlived its id (W2)
+# W2: a resend within the hour outlived its id
 
 **How it showed.** A resend at minute 59, with a long timeout and a long cut, applied a second time.
 

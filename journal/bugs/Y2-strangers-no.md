@@ -1,4 +1,4 @@
-# A captured arc undid half of a transaction that did not touch it (Y2, R61)
+# Y2: a captured arc undid half of a transaction that did not touch it (also R61)
 
 **How it showed.** A no from a third arc aborted one half of a committed transfer. One arc's `duplicate` also made a receipt verify for another arc's keys.
 

@@ -1,4 +1,4 @@
-# A captured arc's time got a write to other arcs applied twice (Y7)
+# Y7: a captured arc's time got a write to other arcs applied twice
 
 **How it showed.** A transfer between two honest arcs was dated three hours ahead, on the word of a third. A liar played it then.
 

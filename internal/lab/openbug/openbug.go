@@ -8,7 +8,7 @@
 //	}
 //
 // The test still runs, in a process of its own so that a panic counts too, and its failure is logged.
-// Every marked bug has a line under "Known issues" in the README.
+// Every marked bug has a line in docs/known-issues.md, unless its test shows a limit that no fix can reach.
 // With RINGCOHORT_OPEN_BUGS=fail the marks do nothing, and each such test fails like any other.
 // That shows each open bug's failure in full; the gain was not measured. It is off so that the suite can pass. Turn it on
 // to work on such a bug. Each has its entry, journal/bugs/ID-*.md.

@@ -1,0 +1,163 @@
+package manual
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var update = flag.Bool("update", false, "write the known issues and the index of bugs anew")
+
+// losses is what a bug concerns if it loses data or gives a wrong answer.
+const losses = "saved data"
+
+// sections orders the known issues by whom they concern.
+var sections = []struct{ concerns, heading string }{
+	{losses, "Losses and wrong answers"}, {"apps", "For apps"}, {"volunteers", "For volunteers"}, {"stewards", "For stewards"}, {"the lab", "In the lab"},
+}
+
+// A bug is a file of journal/bugs. Its index says which paragraphs give these fields.
+type bug struct {
+	id, file, title        string
+	issue, concerns, limit string
+	test                   string
+}
+
+func (b bug) state() string {
+	switch {
+	case b.issue != "":
+		return "**open**"
+	case b.limit != "":
+		return "fixed, with a limit"
+	}
+	return "fixed"
+}
+
+// paragraph gives the rest of the paragraph that opens with these words in bold.
+func paragraph(markdown, opening string) string {
+	_, rest, _ := strings.Cut(markdown, "\n\n**"+opening+"** ")
+	rest, _, _ = strings.Cut(rest, "\n\n")
+	return strings.TrimSuffix(strings.Join(strings.Fields(rest), " "), ".")
+}
+
+// inTests gives what a pattern's group matches in any test file.
+func inTests(t *testing.T, pattern string) map[string]bool {
+	found, search := map[string]bool{}, regexp.MustCompile(pattern)
+	for _, name := range files(t, project) {
+		if strings.HasSuffix(name, "_test.go") {
+			for _, match := range search.FindAllStringSubmatch(read(t, project, name), -1) {
+				found[match[1]] = true
+			}
+		}
+	}
+	return found
+}
+
+func readBugs(t *testing.T) (bugs []bug) {
+	names, err := fs.Glob(project, "journal/bugs/*-*.md")
+	require.NoError(t, err)
+	exists, testName := inTests(t, `\nfunc (Test\w+)\(`), regexp.MustCompile(`\bTest\w+`)
+	for _, name := range names {
+		content := read(t, project, name)
+		b := bug{file: path.Base(name), issue: paragraph(content, "Open."), concerns: paragraph(content, "Concerns"), limit: paragraph(content, "Limit.")}
+		b.id, _, _ = strings.Cut(b.file, "-")
+		heading, _, _ := strings.Cut(content, "\n")
+		b.title = strings.TrimPrefix(heading, "# "+b.id+": ")
+		assert.NotEqual(t, heading, b.title, "the title of %s must begin with its id", name)
+		for _, test := range testName.FindAllString(content, -1) {
+			if exists[test] {
+				b.test = "`" + test + "`"
+				break
+			}
+		}
+		bugs = append(bugs, b)
+	}
+	slices.SortFunc(bugs, func(a, b bug) int {
+		return cmp.Or(cmp.Compare(a.id[0], b.id[0]), cmp.Compare(len(a.id), len(b.id)), cmp.Compare(a.id, b.id))
+	})
+	return bugs
+}
+
+func expectPage(t *testing.T, name, want string) {
+	if *update {
+		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(want), 0o644))
+	}
+	assert.True(t, want == read(t, project, name), "%s is out of date: run go test ./internal/lab/manual -update", name)
+}
+
+func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
+	marked := inTests(t, `openbug\.\w+\(\w+, "(\w+)"\)`)
+	for _, b := range readBugs(t) {
+		switch {
+		case b.issue != "" && !marked[b.id]:
+			t.Errorf("%s is open, and has no marked test", b.id)
+		case b.issue == "" && b.limit == "" && marked[b.id]:
+			t.Errorf("%s has a marked test, and its file tells of nothing open and of no limit", b.id)
+		}
+		delete(marked, b.id)
+	}
+	assert.Empty(t, marked, "these marks have no file in journal/bugs")
+}
+
+func TestTheKnownIssuesAreCurrent(t *testing.T) {
+	open := slices.DeleteFunc(readBugs(t), func(b bug) bool { return b.issue == "" })
+	var out strings.Builder
+	out.WriteString("# Known issues\n\nEach open bug has a test that is marked as expected to fail. `RINGCOHORT_OPEN_BUGS=fail go test ./...` shows the failures.\n" +
+		"This page is made from [the bugs' files](../journal/bugs/README.md). Suspected faults that no test has shown are in the journal's [reviews](../journal/README.md#reviews).\n")
+	for _, section := range sections {
+		head := "\n## " + section.heading + "\n\n| Bug | What happens |\n|---|---|\n"
+		for _, b := range open {
+			if b.concerns == section.concerns {
+				out.WriteString(head + fromDocs(fmt.Sprintf("| [%s](%s) | %s |\n", b.id, b.file, b.issue)))
+				head = ""
+			}
+		}
+		open = slices.DeleteFunc(open, func(b bug) bool { return b.concerns == section.concerns })
+	}
+	for _, b := range open {
+		t.Errorf("%s must say whom it concerns", b.file)
+	}
+	expectPage(t, "docs/known-issues.md", out.String())
+}
+
+// fromDocs rewrites the links of a bug's file for a page in the manual's top folder.
+func fromDocs(markdown string) string {
+	for _, link := range parse(markdown).links {
+		markdown = strings.ReplaceAll(markdown, "]("+link+")", "]("+strings.TrimPrefix(path.Join("../journal/bugs", link), "../docs/")+")")
+	}
+	return markdown
+}
+
+func TestTheReadmeNamesEveryOpenLoss(t *testing.T) {
+	links := parse(read(t, project, "README.md")).links
+	for _, b := range readBugs(t) {
+		if b.issue != "" && b.concerns == losses {
+			assert.Contains(t, links, "journal/bugs/"+b.file)
+		}
+	}
+}
+
+func TestTheIndexOfBugsIsCurrent(t *testing.T) {
+	var out strings.Builder
+	out.WriteString("# Bugs\n\nEach file tells how a bug showed, its cause, and what was tried. `go test ./internal/lab/manual -update` makes this index\n" +
+		"and the [known issues](../../docs/known-issues.md) from their titles, and from paragraphs that open with these words in bold:\n\n" +
+		"| Opening | What follows |\n|---|---|\n| Open. | what a user sees, while the bug is open |\n" +
+		"| Concerns | for an open bug: `saved data` if it is a loss or a wrong answer, or else `apps`, `volunteers`, `stewards` or `the lab` |\n" +
+		"| Limit. | a case that no fix can reach, and why |\n\n" +
+		"| Bug | Title | State | First test that its file names |\n|---|---|---|---|\n")
+	for _, b := range readBugs(t) {
+		fmt.Fprintf(&out, "| [%s](%s) | %s | %s | %s |\n", b.id, b.file, b.title, b.state(), b.test)
+	}
+	expectPage(t, "journal/bugs/README.md", out.String())
+}

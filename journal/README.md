@@ -1,0 +1,138 @@
+# The journal
+
+Each record gives one design decision: the problem, the options with their numbers, the choice, and what failed. A record is true of the day
+on which it was written, and [the manual](../docs/README.md) is true of today. The bugs have [an index of their own](bugs/README.md).
+
+## Agreement
+
+- [One place that signs](safety-rules.md)
+- [Terms, rounds and how a coordinator is replaced](terms-and-rounds.md)
+- [Choosing and replacing a coordinator](pacemaker.md)
+- [Making the coordinator's role settle](grudges.md)
+- [A coordinator on a busy machine](relief.md)
+- [Several blocks in flight](blocks-in-flight.md)
+- [Certified blocks that nobody can fetch](lost-blocks.md)
+- [What a receipt and a read sign](receipts-and-reads.md)
+- [What a liar can be made to pay for](liars.md)
+- [When every clock was wrong](settled-time.md)
+- [Models, and what reading against them found](models.md)
+
+## Transactions and reads
+
+- [Committing across arcs](cross-arc-commit.md)
+- [Which arc to ask last](transaction-schedules.md)
+- [Busy keys, and shortcuts between coordinators](busy-keys.md)
+- [Reads past intents](reads-past-intents.md)
+- [Dating a write](dating-a-write.md)
+- [Bounding what a block does and what an app stores](metering.md)
+- [A light app beside a greedy one](rations.md)
+- [What one arc's word can make others do](one-arcs-reach.md)
+- [When a client asks again](client-retries.md)
+- [The client's leg](clients-leg.md)
+- [The retry storm after a cut](retry-storm.md)
+- [Accounts frozen by a wide cut](wide-cuts.md)
+
+## Secrets and backups
+
+- [Sealing values and blinding names](sealing.md)
+- [Changing an app's keys without splitting its data](rekeying.md)
+- [Erasing a deleted value from an idle peer](erasure.md)
+- [Exporting at one instant without old versions](export-at-one-instant.md)
+- [Knowing that a backup is whole](whole-backups.md)
+
+## Seats and copies
+
+- [Seats from signed reports](seats.md)
+- [A model of a year of seats](seats-model.md)
+- [Damping cohort changes](damping.md)
+- [Reach without thrash](reach.md)
+- [Data that went back to a peer in `audit-budgets`](bounces.md)
+- [Keeping copies that have lost their place](spares.md)
+- [Settling and bouncing, strictly](strict-settling.md)
+- [The scenarios with quiet ends](quiet-ends.md)
+- [Copying an arc without a marker block](copies.md)
+- [Splitting a large arc without stopping it](splitting-a-large-arc.md)
+- [Arcs that the ring outgrew](outgrown-arcs.md)
+- [Signing the question, and replacing before destroying](replace-then-destroy.md)
+
+## Stewards, proofs and recovery
+
+- [A lineage while the stewards are away](stewards-away.md)
+- [Revocations that hold](revocation.md)
+- [Reviving an arc](recovery.md)
+
+## Disks, files and upgrades
+
+- [Noticing lost writes](lost-writes.md)
+- [Scrubbing, and full disks](scrubbing.md)
+- [One budget for a peer's disk](full-disks.md)
+- [One way to write a file](safe-files.md)
+
+## The network
+
+- [Liveness is first-hand](overlay.md)
+- [One question for finding peers](one-question.md)
+- [Three hops, counting the first](landmarks.md)
+- [Estimating the ring's size](size-estimate.md)
+- [Links and the store under one event loop](transport.md)
+- [One link layer, on UDP](link-layer.md)
+
+## Speed
+
+- [The first working version](first-working.md)
+- [Where ec1a25e stands on the nine scenarios](baseline.md)
+- [The steps together, and where they stop](the-number.md)
+- [Where the slowest waits go](critical-paths.md)
+- [Throughput and overload](throughput.md)
+- [CPU for each peer](cpu-per-peer.md)
+- [Fewer bytes](fewer-bytes.md)
+- [Blocks on home uplinks](blocks-on-home-uplinks.md)
+- [Large entries on a narrow link](large-blocks.md)
+- [Spreading a large write before it is proposed](parcels.md)
+- [Why a cut overloaded 10,000 peers](cut-overload.md)
+- [What the fixes cost in throughput](cost-of-the-fixes.md)
+- [Climbing towards 40,000 real peers](many-hosts.md)
+- [Measuring fairly beside etcd and CometBFT](versus-method.md)
+
+## The lab and the code
+
+- [A simulator that is parallel and still replays](simulator.md)
+- [A lab network that collapses where real ones do](lab-network.md)
+- [Faults on real processes, without root](real-lab.md)
+- [Checking hot keys](checker.md)
+- [An order for adds that return no balance](ordering-blind-adds.md)
+- [A liar that searches](searching-liar.md)
+- [Every large scenario in two hours](large-runs.md)
+- [A manual for each reader](manual-by-reader.md)
+
+## Reviews
+
+- [What Ringcohort promises, and how each promise is checked](promises-check.md)
+- [Checking the promises from outside](audit.md)
+- [A second look at tests that were changed](review-of-changed-tests.md)
+- [Testers on real peers](testing-on-real-peers.md)
+- [Five suspicions of the testers](five-suspicions.md)
+- [Reading the code against its libraries](library-review.md)
+- [A last reading, of the fixes that nobody else had read](last-reading.md)
+- [A reading of the last repairs](reading-of-the-last-repairs.md)
+- [Trying to break the fixes of exports and imports](breaking-backups.md)
+- [Trying to break the fixes to budgets, old app files and revocations](breaking-budgets.md)
+- [A second look at the fixes for coordinators](breaking-coordinators.md)
+- [A second look at the fixes for old disks and retired keys](breaking-disks.md)
+- [Trying to break one arc's room (R12) and the survey (R154)](breaking-one-arcs-room.md)
+- [Trying to break the fixes to placement](breaking-placement.md)
+- [A second look at the fixes of R67, T12, R62, R29 and R122](breaking-transactions.md)
+- [A check of the repairs to agreement](checking-repairs-to-agreement.md)
+- [Checking the repairs to clients](checking-repairs-to-clients.md)
+- [A second reading of the coordinators' fixes](second-reading-coordinators.md)
+- [A second reading of the fronts' fixes](second-reading-fronts.md)
+- [A second reading of the fixes to holdings, restarts and catching up](second-reading-holdings.md)
+- [Second reading of the fixes to links](second-reading-links.md)
+- [A second reading of the fixes to one arc's reach](second-reading-one-arcs-reach.md)
+- [A second reading of placement's fixes](second-reading-placement.md)
+- [A second reading of the fixes to recovery, and to disks](second-reading-recovery.md)
+- [A second reading of the stewards' fixes](second-reading-stewards.md)
+- [Second reading: transactions and reads](second-reading-transactions.md)
+- [A third reading, of the second readers' fixes](third-reading.md)
+- [A third reading: the second readers' fixes to holdings and recovery](third-reading-recovery.md)
+- [Third reading: transactions and reads](third-reading-transactions.md)

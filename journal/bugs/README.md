@@ -1,0 +1,378 @@
+# Bugs
+
+Each file tells how a bug showed, its cause, and what was tried. `go test ./internal/lab/manual -update` makes this index
+and the [known issues](../../docs/known-issues.md) from their titles, and from paragraphs that open with these words in bold:
+
+| Opening | What follows |
+|---|---|
+| Open. | what a user sees, while the bug is open |
+| Concerns | for an open bug: `saved data` if it is a loss or a wrong answer, or else `apps`, `volunteers`, `stewards` or `the lab` |
+| Limit. | a case that no fix can reach, and why |
+
+| Bug | Title | State | First test that its file names |
+|---|---|---|---|
+| [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
+| [F2](F2-mistyped-app-file.md) | one wrong digit in an app file | fixed |  |
+| [F3](F3-restore-under-quota.md) | a backup did not fit its own quota | fixed | `TestABackupFitsTheQuotaThatItWasMadeUnder` |
+| [F4](F4-push-quota.md) | small pushes used up an app's quota | fixed | `TestSmallPushesDoNotUseUpAnAppsQuota` |
+| [F5](F5-failed-store-on-a-phone.md) | a failed store ended the phone's app | fixed |  |
+| [F6](F6-long-arrays.md) | one request took 3.5 GB | fixed | `TestTooManyOpsAreRefusedBeforeTheyAreAllKept` |
+| [F7](F7-redis-busy-lists.md) | `LRANGE` and `LREM` never succeeded beside appends | fixed |  |
+| [F8](F8-large-busy-values.md) | five large values stopped every export | fixed | `TestFiveLargeValuesThatChangedOnceDoNotStopAnExport` |
+| [F9](F9-question-mark.md) | `DELETE /v1/keys/why?` deleted `why` | fixed | `TestAKeyThatEndsInAQuestionMarkIsNotTakenForAnother` |
+| [F10](F10-text-on-the-terminal.md) | a liar's and a device's text reached the terminal | fixed | `TestALiarsWordsAreQuotedInAWritesError` |
+| [F11](F11-redis-differences.md) | an emptied list existed, and one bad key stopped an `EXEC` | fixed |  |
+| [F12](F12-go-reference.md) | `App.Device` could not be called, and `go doc` had no fields | fixed |  |
+| [F13](F13-wider-guards.md) | two guards meant something wider | fixed | `TestADeviceGivenOneKeyDoesNotGetItsWholeGroup` |
+| [F14](F14-http-framing.md) | an HTTP/1.0 `PUT` saved an empty value, and a half-close cancelled a request | fixed | `TestAStalledCallerIsLetGo` |
+| [F15](F15-ordinary-files.md) | the founding steps, and files as people save them | fixed | `TestAcceptTakesACardWithAByteOrderMark` |
+| [F16](F16-example-invoice.md) | the example app refused a member who had enough | fixed | `TestAnInvoiceCanBePaidOnceTheMoneyIsThere` |
+| [F17](F17-long-line.md) | importing one long list took minutes | fixed | `TestNoByteOfALongLineIsSearchedTwice` |
+| [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
+| [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
+| [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |
+| [G4](G4-misdating.md) | a coordinator dated every write as late or early | fixed | `TestACoordinatorThatLeapsInEmptyBlocksIsReplaced` |
+| [G7](G7-arcs-apart-in-time.md) | reads across arcs failed after clocks had been ahead (also P4) | fixed | `TestClocksThatWereAheadForHoursLeaveNothingBroken` |
+| [H1](H1-copy-in-memory.md) | a first copy stayed in memory | fixed | `TestACopyDoesNotStayInMemory` |
+| [H2](H2-halts-in-the-other-half.md) | a recovery of one half halted sleepers in the other (also K18) | fixed | `TestARecoveryOfOneHalfHaltsNobodyInTheOther` |
+| [H3](H3-retired-generation.md) | voters with a recovery's checkpoint entered the old generation | fixed | `TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration` |
+| [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
+| [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
+| [K3](K3-old-disks.md) | # K3 (G5): restored homes outvoted the holders that had the saved writes | fixed | `TestASavedWriteOutlivesTheRestoreOfEveryHome` |
+| [K4](K4-recovery-forgets-lost-writes.md) | a recovery made peers forget that they had lost writes | fixed | `TestRestoredDataIsNotTrustedAgainAfterARecovery` |
+| [K5](K5-silent-voters.md) | `revoke` destroyed an arc that was silent at that moment | fixed | `TestRevokingTheVotersOfASilentArcIsRefused` |
+| [K6](K6-unpublished-recovery.md) | a recovery that was never published unseated the one that served | fixed | `TestAnUnpublishedRecoveryDoesNotUnseatTheOneThatServes` |
+| [K7](K7-swallowed-revocation.md) | one liar could swallow a revocation | fixed | `TestOneLiarCannotSwallowARevocation` |
+| [K8](K8-silent-half.md) | one silent arc blocked every revocation | fixed | `TestOneSilentArcHoldsUpNoRevocation` |
+| [K9](K9-long-chain.md) | the chain of checkpoints outgrew a message | fixed | `TestARevocationCanBePublishedAfterThreeStewardsHaveLeft` |
+| [K10](K10-huge-drafts.md) | a draft for 4,096 arcs took gigabytes | fixed | `TestARevocationsDraftIsSmallHoweverOldTheAnchors` |
+| [K11](K11-councils-merge.md) | checkpoints that missed each other did not merge across a change of council | fixed | `TestARevocationOutlastsAChangeOfCouncilThatMissedIt` |
+| [K12](K12-ready-then-gone.md) | a peer left after it had signed that it was ready | fixed |  |
+| [K13](K13-no-public-survivor.md) | an arc whose public members were all gone could not be brought back | fixed | `TestAnArcWhoseOnlyPublicVoterDiedCanBeBroughtBack` |
+| [K14](K14-old-cohort-returns.md) | after `--accept-loss`, the old cohort confirmed writes that were thrown away | fixed | `TestAReplacedCohortConfirmsNothingAfterALongOutage` |
+| [K15](K15-idle-apps.md) | old app files were locked out once the peers had newer stewards' cards | fixed | `TestAnIdleAppConnectsOnceEveryPeerHasANewStewardsCard` |
+| [K16](K16-lost-admission-key.md) | a lone steward who lost `admission.json` could never govern again | fixed | `TestALoneStewardWhoLosesHerAdmissionKeyCanReplaceIt` |
+| [K19](K19-staged-values.md) | the purge missed values that a copy staged | fixed | `TestAPurgeErasesWhatACopyOnceStaged` |
+| [K20](K20-set-aside-stores.md) | a set-aside store was never erased, and an empty one replaced it | fixed |  |
+| [K21](K21-leavers-cards.md) | `checkpoint --council` voided good cards unasked | fixed | `TestAStewardsLeavingVoidsNoCardUnasked` |
+| [K22](K22-passing-faults.md) | two passing faults were taken for damage | fixed |  |
+| [L1](L1-whole-lineages.md) | with an old checkpoint, transfers stopped the ring (also T9) | fixed | `TestTransfersWorkAMonthAfterTheLastCheckpoint` |
+| [L2](L2-dead-writes.md) | writes that had timed out kept an arc down | fixed | `TestAClientWithASlowClockCanBeginWithALargeWrite` |
+| [L3](L3-stale-requests.md) | after an overload a ring answered nothing at half of its capacity | fixed | `TestAFloodOfRequestsHoldsUpNoVoterAndNoOtherApp` |
+| [L4](L4-busy-failover.md) | one power loss made a busy arc depose every successor | fixed | `TestABusyArcOutlivesItsCoordinator` |
+| [L5](L5-deadlock-waits.md) | a few busy keys stalled for good | fixed | `TestTransfersAndAuditsOfFifteenAccountsDoNotStall` |
+| [L6](L6-burst-of-large-writes.md) | a burst of large writes killed peers with 1 GB | fixed | `TestMessagesThatWaitForTheLoopStayWithinTheBudget` |
+| [L8](L8-dead-writes.md) | a client sent writes for 100 s after their timeouts | fixed | `TestAClientStopsSendingWritesThatHaveTimedOut` |
+| [L9](L9-growing-lists.md) | a long list that kept growing could not be read or watched (also T14) | fixed | `TestAListsMarkChangesWithAllButAppends` |
+| [L10](L10-slow-voter.md) | a voter on a slow line was sent the same blocks many times over | fixed | `TestASlowVoterFetchesWhatItMissedOnce` |
+| [L11](L11-dead-replies.md) | a large value could not be read for minutes after a burst of gets | fixed | `TestALargeValueCanBeReadAgainAfterABurstOfGets` |
+| [N1](N1-claimed-shards.md) | one packet made a peer allocate 258 MB | fixed | `TestOnePacketTakesMemoryInProportionToItsSize` |
+| [N2](N2-table-of-messages.md) | a session's table of messages escaped the bound | fixed | `TestASessionKeepsNoMemoryThatItIsNotChargedFor` |
+| [N3](N3-junk-checkpoints.md) | unsigned checkpoints stopped a peer for half a minute | fixed | `TestUnsignedCheckpointsCostLittleToRefuse` |
+| [N4](N4-compressed-frames.md) | compressed answers took eight times what was counted | fixed | `TestAnswersThatCompressWellStayWithinTheBoundOnMemory` |
+| [N5](N5-goodbye.md) | an app that said goodbye escaped eviction | fixed | `TestAnAppThatSaysGoodbyeAndReadsNothingDoesNotStopCopiesToOthers` |
+| [N6](N6-links-by-card.md) | connections were not charged to a card | fixed | `TestOneAppsConnectionsDoNotCloseAnothers` |
+| [N7](N7-narrow-paths.md) | a path that drops full packets was never given up (also P2) | fixed | `TestTCPCarriesWhatAPathOfSmallPacketsCannot` |
+| [N8](N8-slow-receivers.md) | slow receivers held up everyone | fixed | `TestASlowReceiverIsNotSentManyTimesWhatItsLineTakes` |
+| [N9](N9-dead-addresses.md) | clients and new files were left with dead addresses | fixed | `TestABusyClientFollowsPeersThatMoveOneByOne` |
+| [N10](N10-answers-due.md) | a client closed links on which answers were due | fixed | `TestAClientKeepsTheLinksOnWhichAnswersAreDue` |
+| [N11](N11-bystander.md) | a liar could aim a peer's traffic at any address | fixed | `TestAnAdvertisedAddressThatNeverAnswersGetsLittle` |
+| [N12](N12-phone-after-new-keys.md) | a phone stopped keeping its session open | fixed | `TestAPeerBehindNATStaysWithinReachAfterABusyChangeOfKeys` |
+| [N13](N13-full-buffer.md) | sending a datagram could stop the loop for 3 s | fixed | `TestHostsThatAreOffDoNotStopTheLoop` |
+| [N14](N14-stalls-without-udp.md) | peers that need TCP stalled, and were dialled again late | fixed | `TestAPeerWhoseDatagramsOnlyLeaveIsReachedWithoutStalls` |
+| [N15](N15-expired-session.md) | an expired card kept its UDP session | fixed | `TestAnExpiredCardLosesItsSession` |
+| [N16](N16-forged-welcome.md) | one forged Welcome spoilt a handshake | fixed | `TestAForgedWelcomeDoesNotSpoilTheTrueOne` |
+| [N17](N17-finished-answers.md) | finished answers were kept behind an unfinished one | fixed | `TestAnswersThatHaveArrivedAreNotKept` |
+| [N18](N18-open-files.md) | connections took the store's descriptors (also L7) | fixed | `TestConnectionsLeaveTheStoreItsFiles` |
+| [N20](N20-lying-reports.md) | two lying cards held a peer's uplink at 0.5 Mbit/s | fixed | `TestTwoCardsCannotSlowAPeersUplink` |
+| [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | **open** | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
+| [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
+| [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
+| [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
+| [Q4](Q4-eased-checks.md) | checks that had been eased, and a `settles` that asked for the wrong thing | fixed | `TestANearerPeerWaitsOnlyIfItsCopyWasLate` |
+| [Q5](Q5-what-ci-did-not-run.md) | what `.ci/run` did not run | fixed | `TestImportsPointDown` |
+| [Q6](Q6-false-statements.md) | statements in the manual that were false | fixed | `TestACutDoesNotOverloadARingWithLittleCPUToSpare` |
+| [Q7](Q7-claimed-copy.md) | a claimed copy bought a standby's place | fixed |  |
+| [Q8](Q8-untested-guards.md) | no test reached the rules for a block that ends an epoch, or several other guards | fixed |  |
+| [R1](R1-write-overtakes-doubt.md) | a pipelined write could overtake one of unknown outcome | fixed | `TestNoPipelinedWriteOvertakesOneInDoubt` |
+| [R2](R2-old-app-files.md) | a mistyped app file of an earlier release | fixed | `TestAMistypedFileWithNoChecksumIsNoticed` |
+| [R10](R10-endless-path.md) | a captured arc's lineage could condemn a store | fixed | `TestACapturedArcsEndlessPathStillDecodes` |
+| [R11](R11-seats-in-two-halves.md) | a later seat in one half let retired keys go round another | fixed | `TestALaterSeatInOneHalfDoesNotLetAPathGoRoundAnother` |
+| [R12](R12-junk-fills-holders.md) | a captured arc's real junk made other arcs full | fixed | `TestACapturedArcsJunkCannotFillAnother` |
+| [R13](R13-untraced-results.md) | a former voter could refuse a true cohort's results | fixed | `TestAFormerVoterStillChecksTheResultsOfACohortThatItCannotTrace` |
+| [R14](R14-voter-that-missed-its-seat.md) | retired keys could borrow the signature of a voter that missed its seat | fixed | `TestRetiredKeysCannotBorrowTheSignatureOfAVoterThatMissedItsSeat` |
+| [R15](R15-pulls-that-fail.md) | three ways for the pull of a true lineage to fail | fixed | `TestSilentClientsCannotTakeEveryTurnOfAPull` |
+| [R20](R20-trifling-coordinator.md) | a coordinator kept a dead voter seated by making only trifling changes | fixed | `TestACoordinatorCannotKeepADeadVoterByMakingOnlyTrifles` |
+| [R21](R21-shed-and-forgotten.md) | an arc could still go back to a peer that shed it | fixed | `TestAnArcDoesNotGoBackToAPeerThatShedItAndRestarted` |
+| [R22](R22-room-of-a-copy.md) | `settles` wanted a vote for a peer with no room | fixed | `TestAnArcThatIsBeingCopiedTakesItsWholeRoom` |
+| [R23](R23-kept-reports.md) | a kept report got a stranger a place past nearer ones | fixed | `TestAKeptReportGetsNoStrangerAPlacePastNearerOnes` |
+| [R24](R24-slow-newcomer-forgotten.md) | a slow newcomer lost its turn, and dropped its copy | fixed | `TestASlowNewcomerStaysInvitedWhileNoStrangerIsWanted` |
+| [R25](R25-no-standby-left.md) | with no standby left, a seat waits for a copy | **open** | `TestASeatIsFilledInTimeThoughAStormTookTheStandbys` |
+| [R26](R26-endless-copiers.md) | strangers that never finished a copy held up a seat | fixed | `TestStrangersThatNeverFinishACopyDoNotHoldUpASeat` |
+| [R27](R27-far-willing-peer.md) | a willing peer far from every voter was not found | fixed | `TestAWillingPeerIsFoundThoughItIsNoVotersNeighbour` |
+| [R28](R28-standby-passed-over.md) | `settles` missed a standby that was passed over | fixed | `TestANearerPeerWaitsOnlyIfItsCopyWasLate` |
+| [R29](R29-ages-by-unequal-clocks.md) | a client whose clock is ahead starves on busy keys | fixed | `TestEachReadOfBusyKeysGetsItsTurnThoughItsClockIsFast` |
+| [R30](R30-shed-block.md) | a restart brought back a certificate whose block had been shed | fixed | `TestARestartDoesNotGoBackToAShedBlock` |
+| [R31](R31-future-archive.md) | an archive that a fast clock had dated was never erased | fixed | `TestAnArchiveDatedByAFastClockIsStillErased` |
+| [R32](R32-backups-of-an-earlier-epoch.md) | a holder gave up saved writes for a history that did not have them | fixed | `TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm` |
+| [R33](R33-captured-half-halts-a-voter.md) | a captured half of an arc could halt voters of the other half | fixed | `TestACapturedHalfHaltsNobodyInTheOther` |
+| [R40](R40-replaced-while-running.md) | `--accept-loss` beside a super-majority that is only cut off | fixed | `TestACohortThatWasReplacedWhileItRanLosesNoWrite` |
+| [R41](R41-restored-majority-wins-a-recovery.md) | a recovery chose many old disks over a few sound ones | fixed | `TestNoPlanLeavesOutABlockThatIsKnownToBeCommitted` |
+| [R42](R42-client-forgets-standbys.md) | a running client never found an arc that was recovered from its standbys | fixed | `TestARunningClientFindsAnArcThatWasRecoveredFromItsStandbys` |
+| [R43](R43-overtaken-recovery.md) | the last signature of a recovery threw away writes that were saved while the draft went round | fixed | `TestTheLastSignerRefusesARecoveryThatTheArcHasOvertaken` |
+| [R44](R44-minority-vouches-for-itself.md) | a minority behind a cut kept its own seats from lapsing | fixed | `TestAMinorityCannotKeepItsOwnSeatsFromLapsing` |
+| [R45](R45-stamp-on-waking.md) | a voter that woke for a moment noted that its arc was working | fixed | `TestABriefWakingDoesNotPutOffALapse` |
+| [R46](R46-survey-by-the-wall-clock.md) | `checkpoint` waited for a silent arc by the wall clock | fixed | `TestAClockThatIsSetBackLengthensNoSurvey` |
+| [R47](R47-last-copy-erased.md) | a set-aside store was erased when it was the last copy | fixed | `TestASetAsideStoreIsKeptWhileItsArcHasNoHolder` |
+| [R50](R50-apps-that-shield-a-censor.md) | apps that sided with a censor kept a write from being timed | fixed | `TestAppsThatTakeTurnsCannotKeepAnothersWriteFromBeingTimed` |
+| [R62](R62-arc-ahead-forgets-nothing.md) | an arc that stood at a future time erased no remembered value | fixed | `TestAnArcWhoseLeapHasSettledStillForgets` |
+| [R63](R63-another-arcs-era.md) | another arc's era kept an attempt from a leap alive | fixed | `TestAnotherArcsEraDoesNotSaveAnAttemptFromALeap` |
+| [R64](R64-recalls-in-a-block.md) | a recalled yes made an honest coordinator's block invalid | fixed | `TestARecallDoesNotDisplaceTheYesThatOlderRulesNeed` |
+| [R65](R65-restless-backups.md) | backup finishers never paused on a busy arc | fixed | `TestABackupFinisherRestsBetweenTriesOnABusyArc` |
+| [R66](R66-both-clocks-stop.md) | a resend applied twice when both clocks stopped before it was dated (also R67) | fixed | `TestAResendAppliesOnceIfBothClocksStopBeforeItIsDated` |
+| [R67](R67-new-client-both-clocks.md) | a resend could apply twice if both of its machine's clocks stopped (open for a fast clock) | fixed | `TestAResendByANewClientAppliesOnceIfBothClocksStop` |
+| [R68](R68-small-gets-behind-large.md) | an app's large gets stopped its small ones | fixed | `TestAnAppsLargeGetsDoNotStopItsSmallOnes` |
+| [R69](R69-exports-on-rules-4.md) | limits on reads stopped exports on rules 4 | fixed |  |
+| [R70](R70-dropped-relays.md) | The queue of requests dropped what voters relayed | fixed | `TestABurstOfRelaysIsServedWholeAndInOrder` |
+| [R71](R71-dials-behind-black-holes.md) | Addresses that never answer kept a small peer from dialling others | fixed | `TestAddressesThatNeverAnswerHoldUpOtherDialsOnlyAtFirst` |
+| [R72](R72-no-room-for-a-stranger.md) | With few open files, a peer of a newer steward could never be checked | fixed | `TestTheSmallestMachineHasRoomToHearAStranger` |
+| [R80](R80-former-council-and-one-arc.md) | a former council's keys and one captured arc could take the ring | fixed | `TestACapturedArcCannotSpreadAFormerCouncilsCheckpoint` |
+| [R81](R81-strangers-card.md) | a stranger's card could go unchecked, and its frames were outside the budget | fixed | `TestAStrangersWholeCardIsCheckedOnceItsIssuerIsKnown` |
+| [R82](R82-reanchoring-a-serving-arc.md) | `sign --reanchor` moved the anchor of an arc that was serving | fixed | `TestTheLastSignerDoesNotAnchorAgainAnArcThatServes` |
+| [R83](R83-refused-value.md) | an old file can test guesses at a value whose request id was used before | fixed | `TestAnOldFileCannotTestGuessesAtAValueThatIsRefused` |
+| [R84](R84-captured-way-in.md) | a captured arc that is a steward's only way in can swallow a revocation | fixed | `TestACapturedArcCannotSwallowARevocation` |
+| [R85](R85-no-holder-left.md) | an arc with no holder left cannot be started again | **open** | `TestAnArcWithNoHolderLeftCanBeStartedAgain` |
+| [R86](R86-mistyped-predecessor.md) | the app file's checksum left out its predecessors | fixed | `TestAWrongPredecessorIsNoticed` |
+| [R87](R87-missed-revocation-and-sealing.md) | a rekeyed client did not hear of a revocation that its checkpoint had missed | fixed | `TestAClientHearsOfARevocationThatItsCheckpointMissed` |
+| [R88](R88-publishing-to-one-half.md) | a steward could not publish to a half of the ring that had a former council's checkpoint | fixed | `TestAStewardPublishesToAHalfThatHasAFormerCouncilsCheckpoint` |
+| [R90](R90-leave-after-pauses.md) | after the whole ring has paused, a handoff can wait for minutes | fixed | `TestLeavesEndAfterTheWholeRingHasPaused` |
+| [R91](R91-busy-large-values.md) | five large values that kept changing stopped every export | fixed | `TestFiveLargeValuesThatKeepChangingDoNotStopAnExport` |
+| [R92](R92-waiter-in-a-standstill.md) | a request that gave up keeps a key busy while its arc's time stands still | fixed | `TestRequestsThatGaveUpHoldNoKeyOnceALeapHasSettled` |
+| [R93](R93-pause-uses-up-the-window.md) | a pause of the whole ring cost newcomers their votes | fixed | `TestAPauseOfTheWholeRingDoesNotCostANewcomerItsVote` |
+| [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | **open** | `TestRetiredKeysCannotFeedASleeperBlocksThatItKeeps` |
+| [R101](R101-forgotten-commit.md) | a holder that crashed forgot that its last block was committed | fixed | `TestAHolderThatCrashesKnowsWhatItHadCommitted` |
+| [R102](R102-newcomers-give-up-their-seats.md) | an outage during a handoff could stop an arc for good, with every voter up | fixed | `TestAnArcOutlivesOutagesAtEachStepOfAHandoff` |
+| [R110](R110-backups-on-a-slow-link.md) | large values could not be exported or imported over a home link | fixed | `TestLargeValuesAndListsCrossASlowLink` |
+| [R111](R111-status-page-in-a-browser.md) | the status page showed old data as fresh, and a mistyped token locked it | fixed | `TestThePageSaysThatItsGatewayHasFallenSilent` |
+| [R112](R112-peer-that-never-joined.md) | a peer that reached nobody gave no warning | fixed | `TestANewPeerThatReachesNobodySaysSo` |
+| [R120](R120-ids-in-a-standstill.md) | an arc that stands at a future time forgets no request id | **open** | `TestAnArcWhoseLeapHasSettledForgetsRequestIDs` |
+| [R121](R121-last-of-a-quota.md) | keys that filled a quota to the brim did not always fit it again | fixed | `TestAnAppThatWasFullIsImportedWhole` |
+| [R122](R122-reads-and-transfers-refuse-each-other.md) | reads and transfers on a few busy keys kept refusing each other | fixed | `TestAWriteKeepsReadersOffOnlyOnceItHasBeenRefusedOften` |
+| [R130](R130-new-data-is-a-cause.md) | `settles` failed an arc whose voters new data had overfilled | fixed | `TestOnlyNewDataThatOverfillsAHolderStartsItsArcsClockAgain` |
+| [R140](R140-answers-too-late.md) | a censor that answered only after the deadline kept its role | fixed | `TestACoordinatorThatAnswersAnAppOnlyTooLateLosesItsRole` |
+| [R141](R141-censor-of-large-writes.md) | a coordinator that left out only large writes kept its role | fixed | `TestACensorOfLargeWritesLosesItsRole` |
+| [R142](R142-slow-uplinks.md) | the role went round and round among voters with equally slow uplinks | fixed | `TestACoordinatorAsSlowAsTheOthersStays` |
+| [R143](R143-retries-swamp-an-arc.md) | retries left an overloaded arc no time for writes | fixed | `TestAVoterThatRunsLateChecksNoMoreOfAFloodThanItCanRelay` |
+| [R144](R144-idle-under-a-flood.md) | an overloaded arc stood idle | fixed | `TestGreedyAppNeitherStarvesOthersNorDeposesTheCoordinator` |
+| [R145](R145-new-term-on-slow-disks.md) | on slow disks one change of term set off several | fixed, with a limit | `TestSlowCohortStopsBlamingItsCoordinators` |
+| [R146](R146-slow-disks.md) | voters with slow disks deposed a coordinator for their own syncs | fixed | `TestAFloodIsRefusedUnsentOnceTheArcFallsBehind` |
+| [R147](R147-large-writes-too-late.md) | a censor that answers large writes only after the deadline keeps its role | **open** | `TestACoordinatorThatAnswersLargeWritesOnlyTooLateLosesItsRole` |
+| [R150](R150-empty-blocks-pile-up.md) | a captured arc's empty blocks piled up | fixed | `TestACapturedArcsEmptyBlocksDoNotPileUp` |
+| [R151](R151-long-lineages-in-memory.md) | a captured arc's lineage was kept once for each cohort | fixed | `TestACapturedArcsLineageCostsNoMoreMemoryThanItSends` |
+| [R152](R152-splinters-swell-checkpoints.md) | a captured arc's splits swelled checkpoints | fixed | `TestACapturedArcCannotSwellACheckpoint` |
+| [R153](R153-junk-takes-free-room.md) | a captured arc's junk keeps other arcs from finding holders | **open** | `TestACapturedArcCannotEnlistPeersFarFromIt` |
+| [R154](R154-splinters-hold-back-anchors.md) | a captured arc held back the anchors of its siblings | fixed | `TestACapturedArcThatSplitsWithoutEndHoldsBackNoOtherAnchor` |
+| [R160](R160-status-of-a-failing-store.md) | `Status` hung if the store failed during it | fixed | `TestStatusReturnsIfTheStoreFailsDuringIt` |
+| [R161](R161-copy-at-80-kbit.md) | at 80 kbit/s a newcomer's copy never ended | fixed | `TestACopyAt80KbitIsNeverGivenUpAndEnds` |
+| [R162](R162-forged-reset.md) | anyone who had seen a packet could end its session | fixed | `TestAForgedResetDoesNotEndASessionThatWorks` |
+| [R163](R163-begun-replies.md) | replies that had begun to leave kept uplinks full for over a minute | fixed | `TestAnswersThatNobodyWaitsForAreTakenBack` |
+| [R164](R164-waiting-requests.md) | requests that a peer had taken in were outside its budget | fixed | `TestAllOfAPeersArcsShareOneBudgetForWaitingWrites` |
+| [R165](R165-peers-time.md) | any peer could take all of another's loop | fixed | `TestAPeersCostlyMessagesHoldUpNoVoterAndNoApp` |
+| [R166](R166-malloc-arenas.md) | peers under `ulimit -d` of 1 GB died in a burst of large writes | fixed |  |
+| [R170](R170-slow-newcomer-has-no-vote.md) | a nearer peer whose copy is slow has no vote until the next churn | **open** | `TestVotersAreTheNearestWithinAMinuteThoughACopyIsSlow` |
+| [R171](R171-public-seat-nobody-can-take.md) | a seat that nobody could take was treated as vacant for ever | fixed | `TestAVoterKeptForAcceptingConnectionsIsToldApart` |
+| [R173](R173-null-warnings.md) | `status --json` gave `null` for no warnings | fixed | `TestAStatusWithNoWarningsHasAnEmptyListOfThem` |
+| [R174](R174-wiped-voter-seated-late.md) | a wiped voter lost its seat, and got it back after the minute | fixed | `TestAWipedVoterIsNotSeatedAgainLate` |
+| [R175](R175-one-app-unserved-in-a-cut.md) | a key that was locked across a cut was blamed on its sound arc | fixed | `TestALockAcrossACutIsNotBlamedOnItsSoundArc` |
+| [R176](R176-new-client-far-behind.md) | a new client whose clock is far behind is refused its first write across arcs | **open** | `TestANewClientWhoseClockIsFarBehindCanWriteAcrossArcs` |
+| [R190](R190-sweep-forgets-silence.md) | a sweep forgot which addresses were silent | fixed | `TestAddressesThatNeverAnswerHoldUpOtherDialsOnlyAtFirst` |
+| [R191](R191-ports-of-stopped-peers.md) | a test could lose a stopped peer's port | fixed | `TestRestoredDataIsNotTrustedAgainAfterARecovery` |
+| [R192](R192-race-run-starves-rings.md) | the race run starved its own rings | fixed | `TestTooFewSurvivorsNeedLossToBeAccepted` |
+| [R200](R200-sound-old-files-held-up.md) | the check of an old app file shut sound files out | fixed |  |
+| [R201](R201-slip-out-of-reach.md) | a mistyped old app file passed if no key of its app was found in time | fixed | `TestAMistypedOldFileIsNoticedThoughItsAppsKeysAreOutOfReach` |
+| [R202](R202-one-arc-fills-the-room.md) | writes that waited in one arc stopped a peer's other arcs, and kept keys locked | fixed | `TestWritesThatWaitInOneArcLeaveRoomInThePeersOthers` |
+| [R203](R203-large-transactions-collapse.md) | too many large transactions at once saved almost none | fixed | `TestMoreLargeTransactionsThanArcsCanCarryStillSaveSome` |
+| [R204](R204-clients-fill-a-downlink.md) | many clients' large writes filled a voter's downlink, and other apps' writes timed out | fixed | `TestLargeWritesFromManyClientsLeaveADownlinkToAnotherApp` |
+| [R210](R210-commands-with-a-slow-clock.md) | a command that named its id always failed if its clock was slow | fixed | `TestCommandsThatNameTheirIDsAreServedThoughTheClockIsSlow` |
+| [R211](R211-device-hides-room.md) | a device could put most of an app's quota out of reach for good | fixed | `TestRoomThatADeviceTookAndDoesNotUseComesBack` |
+| [R212](R212-captured-arc-borrows.md) | a captured arc can take room from an app's other arcs | **open** | `TestOneWriteMovesOnlyAFewSharesToACapturedArc` |
+| [R213](R213-full-with-room-to-spare.md) | a write that had to borrow could get `full` with room to spare | fixed | `TestAShortTimeoutIsNotTakenForAFullQuota` |
+| [R214](R214-sleeps-add-up.md) | a clock that was only a little slow was refused after a few sleeps | fixed | `TestAClockThatIsALittleSlowPaysForNoSleep` |
+| [R215](R215-undone-leap-hides-a-sleep.md) | a resend could apply twice if its client had last heard from the arc in a leap | fixed | `TestAResendAppliesOnceIfALeapIsUndoneAndBothClocksStop` |
+| [R216](R216-freed-room-hard-to-find.md) | a second list could not find all the room that a first had freed | fixed | `TestOneListCanUseMostOfAQuotaAndThenAnother` |
+| [R217](R217-recovery-loses-loans.md) | an arc that lost its latest writes lost its part of their loans | fixed | `TestAnArcThatLosesItsLoansLosesNoQuota` |
+| [R218](R218-era-counts-as-attempts.md) | a client that had learnt an era kept readers off from its first attempt | fixed | `TestAWriteThatNamesAnEraKeepsReadersOffOnlyOnceItIsOld` |
+| [R220](R220-read-only-exports.md) | a read-only device cannot export an app in use | **open** | `TestADeviceThatMayOnlyReadExportsALedgerInUse` |
+| [R221](R221-pin-beside-large-intents.md) | another app's large intents kept a snapshot from being taken | fixed | `TestAnotherAppsIntentsDoNotKeepAPinFromBeingFixed` |
+| [R222](R222-copies-make-writes-full.md) | a snapshot's copies made writes `full` | fixed | `TestAWriteThatCannotFitAnywayEndsNoPin` |
+| [R223](R223-unexpectedly-large-values.md) | unexpectedly large values timed out together on a slow link | fixed | `TestUnexpectedlyLargeValuesCrossASlowLink` |
+| [R230](R230-voters-split-across-terms.md) | voters that were split across terms never came together | fixed | `TestVotersThatAreSplitAcrossTermsComeTogether` |
+| [R231](R231-liars-that-say-overloaded.md) | three liars that said "overloaded" shut a busy client out | fixed | `TestLiarsThatSayOverloadedCannotKeepABusyClientFromTheOthers` |
+| [R232](R232-the-last-term.md) | a voter could go round its successors for ever | fixed | `TestAVoterThatShunsEverySuccessorGetsPastTheLastTerm` |
+| [R233](R233-one-megabit.md) | on slow uplinks, large writes depose one coordinator after another | **open** | `TestACoordinatorAsSlowAsTheOthersStays` |
+| [R240](R240-a-shorter-rival.md) | a holder gave up saved writes for a history that was shorter than its own | fixed | `TestAHolderKeepsItsHistoryWhenACheckpointNamesAShorterOne` |
+| [R241](R241-quick-liars-erase-the-past.md) | voters that answered first could erase an arc's past | fixed | `TestLiarsCannotMakeANewcomerForgetTheArcsPast` |
+| [R242](R242-fork-forgotten-in-a-crash.md) | a crash undid a halt at a fork | fixed | `TestACheckpointEndsNoHaltAtATrueFork` |
+| [R243](R243-sleepers-that-cannot-trace.md) | a former voter stayed in its old epoch, and said that the arc was out | fixed | `TestASleeperOfASmallCohortFollowsPathsThatSkipItsSeat` |
+| [R244](R244-recovery-forgotten.md) | a holder that disputed its arc forgot the recovery that chose its history | fixed | `TestTheStewardsCanRecoverTheHistoryThatAHolderKept` |
+| [R250](R250-voter-behind-for-good.md) | a voter past its room stayed behind for good | fixed | `TestAVoterCatchesUpWithAnArcThatHasPassedItsRoom` |
+| [R251](R251-outsize-arc-bounces.md) | an arc that had outgrown its room bounced between peers | fixed | `TestAnArcThatIsShedForItsRoomDoesNotBounce` |
+| [R252](R252-no-copy-past-the-room.md) | an arc that is far larger than its neighbours got no new copy (open for an arc past every room) | **open** | `TestALostVoterOfALargeArcIsReplacedThoughEveryPeerDeclinedIt` |
+| [R253](R253-dip-makes-an-arc-full.md) | a dip in the budgets made an arc full at once | fixed | `TestADipInTheBudgetsMakesNoArcFullAtOnce` |
+| [R254](R254-outsize-arc-sheds-others.md) | an outsize arc made its holders shed their other arcs | fixed | `TestACapturedArcCannotMakeAHolderShedAnother` |
+| [R260](R260-a-search-taken-for-churn.md) | a search that found a peer late changed sound voters | fixed | `TestASearchThatFindsAPeerLateIsNoChurn` |
+| [R261](R261-standbys-with-no-copy.md) | one liar could swap every standby for a peer with no copy | fixed | `TestOneLiarCannotSwapTheStandbysForPeersWithNoCopy` |
+| [R262](R262-half-of-a-shed-arc.md) | getting half of a shed arc back made a peer forget the other half | fixed | `TestGettingBackHalfOfAShedArcBringsNoOtherHalf` |
+| [R263](R263-searches-used-up.md) | starved arcs could use up the overlay's searches | fixed | `TestStarvedArcsShareTheirSearches` |
+| [R264](R264-public-voter-not-relieved.md) | a voter that accepts connections is not relieved, though phones have room (open for the last four) | **open** | `TestPublicVotersThatWithdrawTogetherGiveWayToPhonesButForTheLastFew` |
+| [R265](R265-a-forced-split-is-a-cause.md) | `settles` failed an arc that new data had split | fixed | `TestOnlyNewDataThatForcesASplitStartsItsArcsClockAgain` |
+| [R270](R270-a-denial-that-lapsed.md) | a holder gave saved writes up after a cut of three minutes | fixed | `TestAContradictedHolderOutwaitsALongCut` |
+| [R271](R271-a-halted-sleeper-stops-asking.md) | a halted sleeper stopped asking, and stayed halted | fixed | `TestAHaltedSleeperAsksAgainWhenAnswersAreLost` |
+| [R272](R272-a-cut-erases-the-past.md) | liars and a cut could still erase a newcomer's milestones | fixed | `TestANewcomerGetsTheArcsPastAfterALongCut` |
+| [R275](R275-times-from-another-machine.md) | a `.clocks` file from another machine could let a resend apply twice | fixed | `TestTimesFromAnotherMachineAreNotUsed` |
+| [R276](R276-damaged-times.md) | a damaged `.clocks` file was never replaced, and kept peers from being remembered | fixed | `TestDamagedTimesDoNotKeepPeersFromBeingRemembered` |
+| [R300](R300-every-denier-cut-off.md) | a holder gave up saved writes when every voter that would deny its block was cut off | fixed | `TestAHolderOutwaitsACutThatHidesEveryDenial` |
+| [R301](R301-older-than-the-past.md) | a holder that is older than its arc's past stays out | **open** | `TestANewcomerStoresTheAgreedPastWithoutWaitingForTheSilent` |
+| [R310](R310-exports-played-differently.md) | the search of exports played a seed differently each time | fixed | `TestAnExportIsOfOneInstantWhateverBefallsIt` |
+| [R311](R311-replace-with-a-mistyped-file.md) | `import --replace` with a mistyped old app file deleted every key | fixed | `TestAMistypedFileWithNoChecksumReplacesNothing` |
+| [R312](R312-old-client-resends-after-a-rekey.md) | after a rekey, the second release's client was told that an applied write was `invalid` | fixed | `TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen` |
+| [R313](R313-cut-inside-the-first-checksum.md) | an export that was cut inside its first checksum was imported | fixed | `TestAnExportThatIsCutAnywhereReplacesNothing` |
+| [R320](R320-old-blocks-read-for-each-request.md) | a busy arc read its disk for every request, and then stayed overloaded | fixed | `TestRequestsThatNameOldBlocksDoNotEachReadTheDisk` |
+| [R321](R321-patience-as-long-as-the-timeout.md) | after a slow spell, a write that was dropped once timed out | fixed | `TestAWriteThatIsDroppedAfterASlowSpellIsSentAgainInTime` |
+| [R322](R322-large-writes-crowd-out-their-own.md) | large writes at many times what downlinks carry save almost none | **open** | `TestLargeWritesAtManyTimesWhatDownlinksCarryStillSaveSome` |
+| [R323](R323-news-of-a-parcel-too-early.md) | a standby was sent whole blocks for a parcel that it had | fixed | `TestTransactionAcrossArcsIsSpreadOnce` |
+| [R330](R330-result-names-another-arc.md) | a captured arc's result could name any arc | fixed | `TestAResultThatNamesAnotherArcIsNeverDelivered` |
+| [R331](R331-signed-writes-pass-the-room.md) | a captured arc with an app's key can fill its holders' disks | **open** | `TestACapturedArcWithAnAppsKeyCannotGrowWithoutEnd` |
+| [R332](R332-silent-lenders.md) | a write got `full` while its lenders were out | fixed | `TestSilentLendersAreNotTakenForAFullQuota` |
+| [R333](R333-last-room-slow-to-find.md) | the last of a quota was so slow to find that writes timed out | fixed | `TestOneListCanUseMostOfAQuotaAndThenAnother` |
+| [R334](R334-arcs-borrow-from-each-other.md) | a transaction's arcs borrowed from each other for ever | fixed | `TestATransactionWhoseArcsCannotAllHaveRoomIsToldFull` |
+| [R340](R340-one-loss-recalls-all.md) | one lost voter brought back every peer that had shed the arc | fixed | `TestEachLostVoterRecallsOnePeerThatShedTheArc` |
+| [R341](R341-nobody-recalled.md) | `settles` excused a peer that had shed an arc, even when a loss called it back | fixed | `TestEachLostVoterRecallsOnePeerThatShedTheArc` |
+| [R342](R342-leave-after-a-death.md) | `leave` within 30 s of another voter's death stopped an arc for good | fixed, with a limit | `TestAVoterThatDeclinesWhileItsDiskHangsLetsNobodyLeave` |
+| [R343](R343-copy-just-in-time.md) | a copy that ended just in time was passed over | fixed | `TestAfterMixedChurnEveryNearerPeerHasAPlaceAndTheArcIsQuiet` |
+| [R350](R350-two-recoveries.md) | an arc was recovered on both sides of a cut | fixed |  |
+| [R351](R351-restored-former-cohort.md) | a former cohort's restored homes served beside the present one | fixed |  |
+| [R352](R352-names-under-a-lost-secret.md) | keys that were written again kept a name that nobody could read | fixed | `TestKeysThatAreWrittenAgainAfterASecretWasLostAreListedAndExported` |
+| [R353](R353-watch-misses-writes-that-cancel.md) | Redis `WATCH` missed writes that cancelled out | fixed | `TestWatchNoticesWritesThatCancelOutInOneTransaction` |
+| [R354](R354-failed-ids.md) | a failed request's id was remembered at one position only | fixed | `TestAnAbortedAttemptNeverGetsAYesAgain` |
+| [R355](R355-failed-id-in-an-unasked-arc.md) | an arc that never voted on a failed request did not know its id | fixed | `TestTheIDOfAFailedTransferIsUsedUpAtABusyPayee` |
+| [R356](R356-mark-after-own-delete.md) | a mark that followed a delete in its own transaction never held | fixed | `TestAMarkThatFollowsADeleteInItsTransactionHoldsUntilTheKeyIsMadeAgain` |
+| [R357](R357-live-export-tears-a-list.md) | `export --live` saved a list that never existed | fixed | `TestALiveExportHoldsEachListAsItOnceWas` |
+| [R358](R358-merged-file-seals-with-a-revoked-secret.md) | a merged app file sealed with a revoked file's secret | fixed | `TestAMergedFileSealsWithTheSecretOfTheFileThatIsStillInUse` |
+| [R359](R359-mistyped-file-in-use.md) | a mistyped file that had made one key was trusted (partly open) | fixed | `TestARestoreDeletesNoListWithAnUnreadableItemUnasked` |
+| [R370](R370-recovery-from-a-sleeper.md) | a recovery from a sleeper rolled back an arc that was serving | fixed | `TestNoRecoveryBeginsFromAVoterThatSleptThroughAHandoff` |
+| [R371](R371-rivals-both-serve.md) | two recoveries of one arc both served after they met | fixed | `TestOfTwoRecoveriesOnlyOneServesOnceTheyMeet` |
+| [R372](R372-resend-before-the-revocation.md) | a resend got `invalid` while a rekey's revocation was spreading | fixed | `TestAResendWhileARevocationSpreadsIsNotInvalid` |
+| [R373](R373-import-extends-a-list.md) | a plain import extended an app's own list | fixed | `TestImportExtendsNoListButItsOwn` |
+| [R374](R374-only-learners-left.md) | an arc whose only copies are learners' cannot be recovered | **open** | `TestAnArcCanBeRecoveredFromALearnersCopy` |
+| [R380](R380-locked-after-an-outage.md) | after an outage, a dead client's keys stayed locked for a quarter of it | fixed | `TestAProbeGetsAFinalNoAfterAnOutageWhateverTheAppStores` |
+| [R381](R381-read-marks-after-an-outage.md) | after an outage, reads across arcs filled an app's room | fixed | `TestReadsAcrossArcsDoNotFillAnAppsRoomAfterAnOutage` |
+| [R382](R382-resend-told-too-old.md) | one of several concurrent resends was told that its id was too old | fixed | `TestConcurrentResendsAllGetTheOutcome` |
+| [R390](R390-early-milestones-refused.md) | real peers refused long answers that had an arc's first milestones | fixed | `TestANewcomerGetsThePastThroughTheDecoder` |
+| [R391](R391-handoff-erases-the-past.md) | a quick handoff erased an arc's past | fixed | `TestAnArcsPastOutlivesAHandoffThatReplacesEveryVoter` |
+| [R395](R395-a-window-yields-to-an-upload.md) | beside another program's upload, a lone client's large puts timed out | fixed | `TestLargeRequestsKeepTheirPaceBesideAnotherProgramsUpload` |
+| [R398](R398-seen-block-pruned.md) | a client stopped refusing an arc that had gone back, once the arc had pruned that height | fixed | `TestAWriterRefusesAnArcThatHasGoneBackHoweverFarItGoesOn` |
+| [R400](R400-small-voter-stops.md) | an honest arc with one small voter stopped with only f voters absent | fixed | `TestAnArcWithASmallVoterThatNobodyRelievesBearsAnAbsence` |
+| [R420](R420-reanchored-loser.md) | `checkpoint --reanchor` unseated the recovery that served | fixed | `TestReanchoringDoesNotUnseatARecoveryThatServes` |
+| [R430](R430-withdrawn-report-is-used.md) | a withdrawn report is used when the coordinator's role comes back | fixed | `TestAReportIsWithdrawnFromAFormerCoordinator` |
+| [R440](R440-clocks-restored-too.md) | two histories look alike to a client if the clocks go back with the homes | **open** | `TestAWriterRefusesAnArcWhoseClocksHaveGoneBackWithIt` |
+| [R460](R460-restored-homes-replace-remembered-peers.md) | restored homes made a steward forget the peers that stop a stale recovery | fixed | `TestNoRecoveryBeginsFromAVoterThatSleptThroughAHandoff` |
+| [R461](R461-outage-after-time-went-back.md) | reads across arcs filled an app's room in an outage after time went back | fixed | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTimeWentBack` |
+| [R462](R462-silent-audit.md) | an audit that got no answer was taken for a full quota | fixed | `TestAnUnansweredAuditIsNotTakenForAFullQuota` |
+| [R463](R463-rival-that-has-split.md) | a losing recovery went on serving if either side had split | fixed | `TestOfTwoRecoveriesOnlyOneServesThoughOneHasSplit` |
+| [R470](R470-a-change-for-each-copy.md) | with no standby left, each copy that ends makes a change of its own | **open** | `TestVotersChangeAtMostTwiceThoughCopiesEndOneByOne` |
+| [R471](R471-a-leave-recalls-all.md) | a `leave` recalled every peer that had shed the arc | fixed | `TestARetirementRecallsMorePeersOnlyIfItsSeatStaysWithoutATaker` |
+| [R472](R472-report-outlasts-a-restart.md) | a voter that restarts cannot withdraw its report | **open** | `TestAReportFromBeforeARestartCostsNoNewcomerItsVote` |
+| [R473](R473-a-leave-recalls-spares.md) | one `leave` brings back every shedder that keeps a spare | **open** | `TestALeaveRecallsOnePeerThatShedTheArcThoughOthersHaveSpares` |
+| [R474](R474-a-restart-recalls-a-spare.md) | a peer that shed an arc comes back at its restart, with no voter lost | **open** | `TestARestartBringsBackNoPeerThatShedTheArcThoughItHasASpare` |
+| [R480](R480-missed-parcel.md) | a voter that lacks a parcel stayed behind until it had asked every other voter | fixed | `TestAVoterThatMissedAParcelGetsItsBlockSoon` |
+| [R490](R490-hung-peer-cannot-leave.md) | a peer whose own disk hung could not leave | fixed | `TestAPeerWhoseOwnDiskHangsCanLeave` |
+| [R491](R491-status-of-a-hung-peer.md) | `status` did not name a hung disk once the peer had stopped on it | fixed | `TestStatusNamesAHungDiskThoughTheLoopWaitsForIt` |
+| [R492](R492-late-writes-of-an-import.md) | an interrupted import's late writes cut lists short after its rerun had ended | fixed | `TestAnInterruptedImportsLateWritesUndoNothingAfterItsRerun` |
+| [R493](R493-read-before-repeating.md) | the manual's remedy for an unknown outcome applied a write twice | **open** | `TestAReadShowsWhatBecameOfAWriteOfUnknownOutcome` |
+| [R494](R494-del-of-a-busy-key.md) | Redis `DEL` of a busy key got `UNAVAILABLE` | fixed | `TestAKeyThatOthersKeepWritingCanBeDeleted` |
+| [R495](R495-one-id-two-lists-of-tags.md) | a used `Idempotency-Key` applied a second write, if `If-Match` had a list | fixed | `TestOnARing` |
+| [R496](R496-status-after-stop.md) | a stopped phone's status looked like a finished `Leave` | fixed |  |
+| [R497](R497-hung-disk-barred.md) | an honest voter whose disk hung was barred | fixed | `TestAVoterWhoseDiskHangsIsReplacedAndNotBarred` |
+| [R498](R498-half-an-import-called-unavailable.md) | an import that had changed keys exited 75, which says that nothing changed | fixed | `TestAnImportThatStopsHalfwayIsNotCalledUnavailable` |
+| [R499](R499-wiped-peer-leaves-unheard.md) | `leave` on a wiped peer said that it had handed everything over, and it kept its vote | fixed, with a limit | `TestAWipedPeerDoesNotLeaveBeforeItHasFoundItsSeats` |
+| [R510](R510-revoke-counts-unable-voter.md) | `revoke` counted a voter that cannot vote, and stopped the arc for good | fixed | `TestRevokeDoesNotCountOnAPhoneThatCannotVote` |
+| [R511](R511-council-change-undone.md) | an overlapping checkpoint undid a change of council | fixed | `TestAChangeOfCouncilOutlastsARevocationThatMissedIt` |
+| [R512](R512-interrupted-recover.md) | `recover` could not be run again if it was interrupted as it published | fixed | `TestARecoveryThatWasInterruptedAsItPublishedCanBeRunAgain` |
+| [R513](R513-draft-after-an-abandoned-change.md) | a draft that follows an abandoned change of council can undo another change (open) | fixed | `TestAChangeOfCouncilOutlastsADraftThatFollowsAnAbandonedOne` |
+| [R514](R514-revocation-overtaken-by-a-raised-threshold.md) | a revocation that overlapped a raised threshold stopped every checkpoint | fixed | `TestARevocationThatARaisedThresholdOvertookCanBeMadeAgain` |
+| [R515](R515-no-admission-after-an-abandoned-change.md) | after an abandoned change of council, a sitting steward admitted nobody | fixed | `TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement` |
+| [R516](R516-overtaken-recovery-or-ended-key.md) | some overtaken checkpoints still keep a steward from signing (open) | fixed | `TestAnOvertakenEndOfAKeyCanBeRepeatedWithAnotherList` |
+| [R520](R520-laggard-behind-pruned-blocks.md) | `recover` halted f + 1 sound survivors and then refused, because one lagged | fixed | `TestPlans` |
+| [R521](R521-checks-first-across-arcs.md) | across arcs, a failed check could be reported as `invalid` | fixed | `TestAResendAgreesThoughTheChecksArcRunsOlderRules` |
+| [R522](R522-counted-in-an-earlier-epoch.md) | `recover` counts a voter of an earlier epoch, halts the others and then refuses | **open** | `TestAVoterThatIsCountedForARecoveryGivesAStatement` |
+| [R530](R530-anchor-hidden-from-a-sleeper.md) | a sleeper that retired keys have halted did not find the anchor's cohort | fixed | `TestRetiredKeysCannotHaltASleeperForGood` |
+| [R531](R531-loser-serves-until-denied.md) | a losing recovery confirms writes until the winner's voters deny it | fixed | `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite` |
+| [R532](R532-revoke-counts-a-hung-disk.md) | `revoke` counts a voter whose disk has just begun to hang | **open** | `TestRevokeDoesNotCountOnAVoterWhoseDiskHangs` |
+| [R533](R533-council-change-overruled-later.md) | a change of council that succeeded is overruled by one that overlapped it | fixed | `TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt` |
+| [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | **open** | `TestARecoveryThatALiarMakesFailHaltsNobody` |
+| [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | **open** | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTwoFalseLeaps` |
+| [R540](R540-last-public-voters-die-in-a-grace.md) | an arc stops if its last voters that accept connections die within one grace | **open** | `TestAnArcOutlivesItsLastPublicVotersIfSuccessorsAreReady` |
+| [R545](R545-dead-client-just-before-a-cut.md) | `serves` blamed a sound arc for the lock of a client that died just before a cut | fixed | `TestServes` |
+| [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | **open** | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
+| [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | **open** | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
+| [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | **open** | `TestAnOrderIsFoundForTheTransfersOfATinyRing` |
+| [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
+| [S2](S2-dropped-holdings.md) | newcomers that missed their own handoff came back blank | fixed | `TestNewVotersThatMissTheirHandoffStillCount` |
+| [S3](S3-missed-split.md) | a voter that slept through a split was blank in one half | fixed | `TestVotersThatMissedASplitCountInBothHalves` |
+| [S4](S4-dead-strangers.md) | dead strangers hid live ones | fixed |  |
+| [S5](S5-public-seats.md) | phones took the last public seats | fixed |  |
+| [S6](S6-two-faced-candidates.md) | liars with no vote kept dead voters seated | fixed | `TestAStrangerIsNotLeftOutForAFartherOne` |
+| [S7](S7-late-changes.md) | cohorts went on changing for minutes after churn | fixed | `TestASlowNewcomerStandsByUntilTheNextChurn` |
+| [S8](S8-interrupted-copy.md) | a copy that a restart interrupted never ended (also K17) | fixed | `TestAPeerThatRestartedDuringACopyCanLeave` |
+| [S9](S9-copying-voter-barred.md) | an honest voter was barred while it copied its arc | fixed |  |
+| [S10](S10-timers-change-cohorts.md) | the product's own timers changed cohorts | fixed |  |
+| [S11](S11-fitful-stranger.md) | one stranger made every replacement take 93 s | fixed |  |
+| [S12](S12-feigned-danger.md) | three liars unseated a voter that was away for 15 s | fixed |  |
+| [S13](S13-few-offers.md) | willing peers were not found where few had room | fixed |  |
+| [S14](S14-teased-standbys.md) | one stranger kept every honest peer from being ready | fixed |  |
+| [S15](S15-last-arc-shed.md) | a peer that had shed its last arc never offered again | fixed |  |
+| [S16](S16-slow-source.md) | a lying coordinator had honest voters barred by feeding them slowly | fixed | `TestACoordinatorCannotHaveHonestVotersBarred` |
+| [S17](S17-metered.md) | no real peer could be metered | fixed | `TestAMeteredPeerOffersNothingUntilItIsToldOtherwise` |
+| [T1](T1-sleeping-sender.md) | a write applied twice after its machine slept (also P1) | fixed | `TestAWriteFromAPhoneThatSleepsAppliesOnce` |
+| [T2](T2-large-intents.md) | a large transaction kept its keys locked for minutes | fixed | `TestALargeTransactionFreesItsKeys` |
+| [T3](T3-slow-coordinator-clock.md) | a coordinator's slow clock stopped reads across arcs | fixed | `TestOneSlowClockDoesNotStopReadsAcrossArcs` |
+| [T4](T4-lying-finisher.md) | a lying coordinator kept a dead client's keys locked | fixed | `TestOneCoordinatorCannotKeepADeadClientsKeysLocked` |
+| [T5](T5-card-on-unsigned-step.md) | an app made coordinators disagree with their voters | fixed | `TestAnAppCannotMakeCoordinatorsDisagreeWithTheirVoters` |
+| [T6](T6-unmetered-reads.md) | scans by an empty app stopped every holder of an arc (also G6) | fixed | `TestOneQueryReadsLessThanAWholeBlockMay` |
+| [T7](T7-backdated-reads.md) | a read-only device stopped all writes to a key | fixed | `TestAReadOnlyDeviceCannotStopWrites` |
+| [T8](T8-counts-after-splits.md) | an app with no keys was told that its quota was used | fixed |  |
+| [T10](T10-marks.md) | `AbsentSince` missed a key that was made and deleted | fixed | `TestAMarkFromRules3NeverHolds` |
+| [T11](T11-clocks-that-were-ahead.md) | clocks that were ahead left a write that applied twice (also R60) | fixed | `TestAnAttemptSignedDuringALeapAppliesOnce` |
+| [T12](T12-quota-by-width.md) | an app got `full` far below its quota | fixed | `TestOneListCanUseMostOfAQuotaAndThenAnother` |
+| [T13](T13-live-exports.md) | an ordinary live app could not be exported at one instant | fixed | `TestALiveLedgerCanBeExported` |
+| [T14](T14-busy-list-watch.md) | a watch of a busy long list gave nothing | fixed | `TestAWatchOfABusyLongListGivesItsState` |
+| [T15](T15-greedy-app.md) | one busy app stopped another on home uplinks (also G8) | fixed | `TestAGreedyAppDoesNotStarveAnotherOnHomeUplinks` |
+| [T16](T16-proof-of-years.md) | a proof of years blocked a peer and fitted no message | fixed | `TestAColdProofArrivesHoweverLongTheStewardsAreAway` |
+| [T17](T17-busy-scan.md) | a ledger in use could not be scanned | fixed | `TestALedgerInUseCanBeScanned` |
+| [T18](T18-crowded-id.md) | an app left an intent that never ended | fixed |  |
+| [T19](T19-silent-refuser.md) | one silent voter kept an expired card's keys locked | fixed | `TestAnExpiredCardsIntentEndsWithOneSilentVoter` |
+| [U1](U1-ending-block-of-another-arc.md) | an ending block could hand over another arc | fixed | `TestACapturedArcCannotWriteInAnother` |
+| [U2](U2-one-arc-stops-a-peer.md) | a captured arc could stop a peer and condemn its store | fixed | `TestACapturedArcsCopyCannotCondemnAStore` |
+| [U3](U3-page-outside-its-arc.md) | a captured arc could hide other arcs from a scan | fixed | `TestACapturedArcCannotHideAnothersKeysFromAScan` |
+| [U4](U4-hearsay.md) | a captured arc used up an app's room elsewhere | fixed | `TestACapturedArcCannotUseUpAnAppsRoomInAnother` |
+| [U5](U5-expired-card.md) | an expired card wrote through a lying coordinator | fixed | `TestAnExpiredCardCannotWriteThroughALyingCoordinator` |
+| [U6](U6-false-size.md) | a captured arc's false size made other arcs full | fixed | `TestACapturedArcsFalseSizeCannotFillAnother` |
+| [U7](U7-copy-outside-its-arc.md) | a copy could write any key of the store | fixed | `TestACopyOfACapturedArcCannotWriteOutsideIt` |
+| [W1](W1-guessed-attempt.md) | a liar applied a write that had ended `unavailable` | fixed | `TestAWriteThatEndsUnavailableIsNeverApplied` |
+| [W2](W2-late-resend.md) | a resend within the hour outlived its id | fixed | `TestAResendWithinTheHourAppliesOnce` |
+| [W3](W3-holders-without-a-statement.md) | `recover --accept-loss` could not use holders that had all the data | fixed | `TestASurvivorThatMissedTheLastProposalCanBeRecovered` |
+| [X1](X1-brief-silence.md) | a steward's command gave up after a moment's silence | fixed | `TestAStewardWaitsOutABriefSilence` |
+| [X2](X2-long-pipeline.md) | a long Redis pipeline hung | fixed | `TestAPipelineThatIsSentWholeBeforeAnyReplyIsReadIsAnswered` |
+| [X3](X3-stalled-callers.md) | a stalled HTTP client was held without end | fixed | `TestAStalledCallerIsLetGo` |
+| [X4](X4-watch-proxy-outage.md) | watches behind nginx, and in an outage | fixed | `TestAResumedWatchWaitsOutAnOutageAndPassesAProxy` |
+| [X5](X5-hung-sync.md) | a voter whose syncs hung called itself healthy | fixed | `TestASyncThatHangsIsReportedUntilItEnds` |
+| [X6](X6-gateway-stop.md) | stopping a gateway cut off applied Redis writes | fixed | `TestAGatewayThatStopsAnswersWhatItHasBegun` |
+| [Y1](Y1-handing-over-another-arc.md) | a captured arc could hand over any other | fixed | `TestACohortHandsOverOnlyItsOwnArcAndGeneration` |
+| [Y2](Y2-strangers-no.md) | a captured arc undid half of a transaction that did not touch it (also R61) | fixed | `TestAnArcThatATransactionDoesNotTouchCannotBreakIt` |
+| [Y3](Y3-leaked-secret.md) | after a leaked file was revoked, each start still sealed a write with its secret | fixed | `TestNoWriteIsSealedWithALeakedSecretAfterItsRevocation` |
+| [Y4](Y4-borrowed-signature.md) | retired keys could borrow an honest voter's signature | fixed | `TestRetiredKeysCannotBorrowAnHonestVotersSignature` |
+| [Y5](Y5-fingerprints.md) | an old file could test guesses at values that the new secret sealed | fixed | `TestAnOldFileCannotTestGuessesAtANewValue` |
+| [Y6](Y6-wiped-voters.md) | a wiped voter that had caught up still let f liars fork the arc | fixed | `TestABlankVoterGivesNoWordUntilItHasRecovered` |
+| [Y7](Y7-another-arcs-time.md) | a captured arc's time got a write to other arcs applied twice | fixed | `TestACapturedArcsTimeCannotGetAnotherArcsWriteAppliedTwice` |
+| [Z1](Z1-old-visit.md) | an old visit to an arc that had split dropped both halves | fixed | `TestPeersRecalledToHalfOfTheirOldArcCanVote` |
