@@ -93,6 +93,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [What the fixes cost in throughput](cost-of-the-fixes.md)
 - [Climbing towards 40,000 real peers](many-hosts.md)
 - [Measuring fairly beside etcd and CometBFT](versus-method.md)
+- [The commits behind the manual's figures](commits-behind-the-figures.md)
 
 ## The lab and the code
 
