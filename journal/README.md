@@ -60,6 +60,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [A lineage while the stewards are away](stewards-away.md)
 - [Revocations that hold](revocation.md)
 - [Reviving an arc](recovery.md)
+- [A model of bridges, before any code](bridges-model.md)
 
 ## Disks, files and upgrades
 
