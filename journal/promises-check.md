@@ -149,7 +149,7 @@ In "Check", a plain name is a trial, a round or a check of [ringstress](../rings
 
 | # | Promise | Source | Check | At d6ef6ac |
 |---|---|---|---|---|
-| V88 | The first release's stores, receipts, app files, devices and exports work unchanged | CHANGELOG, formats.md | `TestFormatVersion1StillOpens`; `upgrade` | held |
+| V88 | The first release's stores, receipts, app files, devices and exports work unchanged | CHANGELOG, formats.md | `TestEveryReleasesRingStillOpens`; `upgrade` | held |
 | V89 | An upgrade from the first release loses nothing, in whatever order peers take it | CHANGELOG | `upgrade` | held |
 | V90 | Later upgrades go a peer at a time under load, and a release that is too old holds nothing and says so | formats.md | `TestUpgrade`; `rolling`, `atonce` | held (tests) |
 
@@ -172,7 +172,7 @@ The brief, the README and the changelog at d6ef6ac were read again in full, and 
 | V99 | The Redis front gives Redis's own replies, but for the listed differences, and runs a pipeline's commands in order | redis.md | `TestRepliesMatchRedis`; `pipelines` | **broken:** F1, X2 |
 | V100 | A card that expires while its request is under way hides no write, and leaves no key locked | transactions.md | `TestACardThatExpiresBeforeALostReceiptHidesNoWrite`, `TestAnIntentIsFreedAfterItsSignersCardExpires` | held (tests) |
 | V101 | A peer's copies keep to `--upload-limit`, and its store's buffers and cache to `--memory` | running-a-ring.md | `TestUploadsKeepToTheirLimitAndYield`; `slowcopies` | **broken:** H1 |
-| V102 | Every later release opens what an earlier one stored | formats.md | `TestFormatVersion1StillOpens`, `TestFormatVersion2StillOpens`; `upgrade`, `rolling`, `atonce` | held for the first release |
+| V102 | Every later release opens what an earlier one stored | formats.md | `TestEveryReleasesRingStillOpens`; `upgrade`, `rolling`, `atonce` | held for the first release |
 
 ## Results at 818e573
 

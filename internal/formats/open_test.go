@@ -43,6 +43,8 @@ type manifest struct {
 	Uncommitted transfer `json:"uncommitted"`
 	// Exported is the keys as the export has them.
 	Exported map[string]contents `json:"exported"`
+	// Uneven is set in a fixture that TestSaveUneven made.
+	Uneven *uneven `json:"uneven,omitempty"`
 }
 
 type contents struct {
@@ -83,14 +85,31 @@ func (w *world) read(key string) contents {
 	return c
 }
 
-func TestFormatVersion1StillOpens(t *testing.T) {
-	t.Parallel()
-	checkFixture(t, filepath.Join("testdata", "v1.zip"))
+// release is the fixtures that one release saved: what TestSave kept, and what TestSaveUneven did.
+type release struct {
+	name         string
+	rules        uint32
+	ring, uneven string
 }
 
-func TestFormatVersion2StillOpens(t *testing.T) {
+var releases = []release{
+	{"0.1", 3, "testdata/v1.zip", "testdata/v1-uneven.zip"},
+	{"0.2", 4, "testdata/v2.zip", "testdata/v2-uneven.zip"},
+	{"0.3", 5, "testdata/v3.zip", "testdata/v3-uneven.zip"},
+}
+
+func forEachRelease(t *testing.T, test func(*testing.T, release)) {
 	t.Parallel()
-	checkFixture(t, filepath.Join("testdata", "v2.zip"))
+	for _, r := range releases {
+		t.Run(r.name, func(t *testing.T) {
+			t.Parallel()
+			test(t, r)
+		})
+	}
+}
+
+func TestEveryReleasesRingStillOpens(t *testing.T) {
+	forEachRelease(t, func(t *testing.T, r release) { checkFixture(t, r.ring) })
 }
 
 func checkFixture(t *testing.T, path string) {

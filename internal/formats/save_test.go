@@ -21,6 +21,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -30,7 +31,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-var keep = flag.String("keep", "", "a new file in which to keep the fixture that TestSave makes")
+var keep = flag.String("keep", "", "a new file in which to keep the fixture that TestSave or TestSaveUneven makes")
 
 // TestSave makes a fixture in today's formats, and checks it like the kept ones.
 func TestSave(t *testing.T) {
@@ -173,14 +174,20 @@ func (w *world) handOff() {
 	require.Eventually(w.t, func() bool { return len(leaver.Status().Arcs) == 0 }, patience, poll, "waiting for a handoff")
 }
 
-// requireIntents opens the stores, and so changes them.
+// withStore opens a stopped peer's store, and so changes it.
+func (w *world) withStore(peer int, use func(kv.Disk)) {
+	disk, err := store.Open(store.Config{Dir: filepath.Join(steward.HomeIn(w.dir, peer), "data")})
+	require.NoError(w.t, err)
+	use(disk)
+	require.NoError(w.t, disk.Close())
+}
+
 func (w *world) requireIntents() {
 	locked := 0
 	for i := range ringPeers {
-		disk, err := store.Open(store.Config{Dir: filepath.Join(steward.HomeIn(w.dir, i), "data")})
-		require.NoError(w.t, err)
-		txn.Intents(disk, ring.Arc{}, nil, func(wire.Hash, func() wire.Signed) bool { locked++; return true })
-		require.NoError(w.t, disk.Close())
+		w.withStore(i, func(disk kv.Disk) {
+			txn.Intents(disk, ring.Arc{}, nil, func(wire.Hash, func() wire.Signed) bool { locked++; return true })
+		})
 	}
 	require.Positive(w.t, locked, "no store holds the unresolved transfer")
 }

@@ -21,6 +21,8 @@ type stall struct {
 	last map[wire.Hash]*wire.Block
 	// stalled are the last blocks whose certificates have reached a voter.
 	stalled []*wire.Block
+	// deaf, if set, picks further messages that a peer does not hear.
+	deaf func(peer int, m wire.Message) bool
 }
 
 func (s *stall) change(change func()) {
@@ -41,9 +43,12 @@ func (s *stall) has(match func(*wire.Block) bool) (found bool) {
 	return found
 }
 
-func (s *stall) loses(m wire.Message) bool {
+func (s *stall) loses(peer int, m wire.Message) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.deaf != nil && s.deaf(peer, m) {
+		return true
+	}
 	switch m := m.(type) {
 	case *wire.Submit:
 		return s.resolutions && slices.ContainsFunc(m.Entries, func(e wire.Entry) bool { return e.Step == wire.StepResolve })
@@ -65,10 +70,11 @@ func (s *stall) loses(m wire.Message) bool {
 type filter struct {
 	host.Machine
 	stall *stall
+	peer  int
 }
 
 func (f filter) Receive(from host.Sender, m wire.Message) {
-	if !f.stall.loses(m) {
+	if !f.stall.loses(f.peer, m) {
 		f.Machine.Receive(from, m)
 	}
 }
