@@ -74,6 +74,8 @@ func stuck(code Code, p courier.Progress) *Error {
 	switch {
 	case p.Overloaded:
 		cause = "is overloaded"
+	case p.Out && p.Answered >= p.Need && p.Why != "":
+		cause = fmt.Sprintf("has no super-majority that will sign (a voter says %.120q)", p.Why)
 	case p.Out:
 		cause = "has no super-majority"
 	}

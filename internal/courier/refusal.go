@@ -7,6 +7,8 @@ type objection struct {
 	by [wire.ReasonFull + 1]seats
 	// reachable is how many voters the latest to lack a super-majority could reach.
 	reachable int
+	// why is that voter's own words.
+	why string
 }
 
 func (c *Courier) takeRefusal(from wire.Key, m *wire.Refusal) {
@@ -46,7 +48,7 @@ func (r *route) refused(e *Errand, voter seats, m *wire.Refusal) {
 		}
 	case m.Reason == wire.ReasonNoQuorum:
 		*by |= voter
-		e.objection.reachable = int(m.Reachable)
+		e.objection.reachable, e.objection.why = int(m.Reachable), m.Detail
 		if r.out = true; e.asked == voter && !r.stalled && !r.courier.thrifty() {
 			r.ask(e, r.after(0, helpers, r.down()))
 		}

@@ -6,9 +6,26 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-var errBehindClient = &txn.Rejection{
-	Reason: wire.ReasonNoQuorum,
-	Detail: "this peer lacks writes that the client has seen: it lags, or the arc has gone back to a backup",
+var (
+	errBehindClient = &txn.Rejection{
+		Reason: wire.ReasonNoQuorum,
+		Detail: "this peer lacks writes that the client has seen: it lags, or the arc has gone back to a backup",
+	}
+	errBehindCheckpoint = &txn.Rejection{
+		Reason: wire.ReasonNoQuorum,
+		Detail: "the newest checkpoint names later voters, whom this peer has not reached",
+	}
+)
+
+// whyRefuse is nil if this holder may serve a client that has seen so much.
+func (r *Replica) whyRefuse(seen *wire.Seen) error {
+	switch {
+	case !r.voter.Serves():
+		return errBehindCheckpoint
+	case r.lacksSeen(seen):
+		return errBehindClient
+	}
+	return nil
 }
 
 // lacksSeen reports whether a client has had proof of more than this holder knows, or of another
@@ -25,9 +42,10 @@ func (r *Replica) lacksSeen(seen *wire.Seen) bool {
 	return seen.Height > root && (high == nil || seen.Height > high.Vote.Height)
 }
 
-// RefusesSubmit turns a client's entries away if it has seen what this holder lacks.
+// RefusesSubmit turns a client's entries away if this holder is behind that client or the newest checkpoint.
 func (r *Replica) RefusesSubmit(from host.Sender, submit *wire.Submit) bool {
-	if !r.lacksSeen(submit.Seen) {
+	why := r.whyRefuse(submit.Seen)
+	if why == nil {
 		return false
 	}
 	var bodies []wire.Hash
@@ -36,19 +54,20 @@ func (r *Replica) RefusesSubmit(from host.Sender, submit *wire.Submit) bool {
 			bodies = append(bodies, submit.Entries[i].Signed.Txns[j].Hash())
 		}
 	}
-	r.roster.Refuse(from.Addr, bodies, errBehindClient)
+	r.roster.Refuse(from.Addr, bodies, why)
 	return true
 }
 
 // RefusesRead does the same for queries.
 func (r *Replica) RefusesRead(from host.Sender, read *wire.Read) bool {
-	if !r.lacksSeen(read.Seen) {
+	why := r.whyRefuse(read.Seen)
+	if why == nil {
 		return false
 	}
 	queries := make([]wire.Hash, len(read.Queries))
 	for i := range read.Queries {
 		queries[i] = read.Queries[i].Hash()
 	}
-	r.roster.Refuse(from.Addr, queries, errBehindClient)
+	r.roster.Refuse(from.Addr, queries, why)
 	return true
 }

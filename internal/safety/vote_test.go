@@ -193,3 +193,22 @@ func TestACountersignatureNeedsTheBlock(t *testing.T) {
 	w.disk.Sync()
 	require.True(t, w.signed(w.Trust.Digest(lineage.PurposeVote, &cert.Vote), ballot.Signature))
 }
+
+func TestARetiredCohortSignsNoReadAndNoEntriesButStillVotes(t *testing.T) {
+	for _, retired := range []bool{false, true} {
+		w := fresh(t)
+		if retired {
+			require.NoError(t, w.Trust.Adopt(w.Next(100).Checkpoint(1)))
+		}
+		require.Equal(t, !retired, w.signs(w.state(nil), 0))
+
+		certs := w.Certs(9)
+		require.True(t, w.follows(certs[8]))
+		write := edited(w.Child(certs[9], wire.Round{Step: 10}), func(b *wire.Block) { b.Entries = make([]wire.Entry, 1) })
+		require.Equal(t, !retired, w.votes(certs[9], write, nil))
+
+		above, err := w.Justify(certs[9], []safety.Block{write, w.Child(w.Certify(write, nil), wire.Round{Step: 11})}, nil)
+		require.NoError(t, err)
+		require.Equal(t, !retired, w.Vote(above, wire.Commit{}, func(*wire.Ballot) {}) == nil, "an empty block would certify the one below")
+	}
+}

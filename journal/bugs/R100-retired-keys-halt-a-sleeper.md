@@ -5,7 +5,7 @@
 **Concerns** volunteers.
 
 **Shows.** A holder sleeps while its cohort is retired, and a super-majority of that cohort's keys leak. Before the sleeper has the checkpoint, they run that cohort again and feed it blocks.
-The true cohort then denies its last block, so it [keeps its data](R32-backups-of-an-earlier-epoch.md), and stays out of that arc until a recovery, or until its `data/` is deleted. It loses nothing and answers nothing wrongly.
+The true cohort then denies its last block, so it [keeps its data](R32-backups-of-an-earlier-epoch.md), and stays out of that arc until a recovery, or until its owner runs `ringcohort rejoin ARC --accept-loss`. It loses nothing and answers nothing wrongly.
 
 **Test.** `TestRetiredKeysCannotFeedASleeperBlocksThatItKeeps`, which is marked.
 

@@ -6,7 +6,7 @@
 
 **Found** by the author of [R32's fix](R32-backups-of-an-earlier-epoch.md#after-2000-terms), whose price it is.
 
-**Shows.** Nothing was restored, but f or fewer voters remember the holder's last block. It keeps its copy, deleted values included, and warns until its `data/` is deleted. It loses nothing and answers nothing wrongly.
+**Shows.** Nothing was restored, but f or fewer voters remember the holder's last block. It keeps its copy, deleted values included, and warns until its owner runs `ringcohort rejoin ARC`. It loses nothing and answers nothing wrongly.
 
 That takes about 65,000 terms, or a past that was lost: all but f of the voters that had it died or were wiped before their successors had fetched it, those successors restarted after a handoff and before they had it, or liars withheld it while other voters lacked it too.
 

@@ -1,5 +1,7 @@
 # R32: a holder gave up saved writes for a history that did not have them
 
+**Fixed.** A holder gives its copy up only on proof that the arc descends from it, or on its owner's word.
+
 **Showed.** Three of four homes were restored from before the last handoff, and went on to change cohort twice. The fourth voter, which alone had the saved writes, came back and
 dropped its data with no warning. It is a gap in the fix of [K3](K3-old-disks.md). So it was for a standby, a voter that had been away for 12 hours, a rival that had
 [split](R33-captured-half-halts-a-voter.md), one that a checkpoint had named, and one in the same epoch that had pruned its blocks.
@@ -17,7 +19,7 @@ Terms are enough, since two histories part only where more than f voters restart
 
 **Tests.** `TestAVoterKeepsItsHistory…`, and `node/descent_test.go`, where each case has a control with no restore.
 
-**Cost.** A holder that cannot catch up by blocks takes one more round trip, and keeps the arc for as long as f or fewer of the later voters answer. In an arc of older rules it waits 3 s and goes on.
+**Cost.** A holder that cannot catch up by blocks takes one more round trip, and keeps the arc for as long as f or fewer of the later voters answer.
 Each holder's ancestry has up to 4,096 milestones, about 80 kB, and it gets them from each voter after a copy. There are two new kinds of message.
 
 ## After 2,000 terms
@@ -35,10 +37,21 @@ So where the record fails, the price is a holder that stays out ([R301](R301-old
 
 **Cost.** By arithmetic, at 100 terms a day: 1.5 MB for each year of an arc's age, which a first copy gets from every voter, so 28 MB with 19. It stops growing after about two years. It is outside the budget.
 
-## Left open
+## Copies from before rules 5
 
-Earlier releases kept no milestones. A holder whose last block is of rules 4 still gives up its data if nobody can tell, as it did in those releases. `TestAHolderKeepsAHistoryFromBeforeTheUpgrade` is marked.
-The record that would tell was never written, and refusing would strand every peer that slept through the upgrade. Restores after an arc's rules have risen are not affected. A peer that left at a handoff keeps only a spare, and does not ask.
+**Showed.** Releases 0.1 and 0.2 kept no milestones, so for a block of their rules "nobody can tell" counted as leave to go on. The holder gave up its newer writes with a line in its log.
+
+**Fix.** That verdict (`Unrecorded`) is deleted, with its two waits. Under any rules the holder keeps its copy, and `status` warns. So does a holder with no milestone at all, whose copy is as its
+epoch began, unless the later cohort's path names its own. `ringcohort rejoin ARC` gives up that one copy, where deleting `data/` gave up all. If more than f voters contradict the copy it needs
+`--accept-loss` too, and it refuses a halted arc, whose recovery may rest on the copy. The owner's word is not stored: it ends with the peer's run, or when the copy changes.
+
+A first trial kept the old verdict while the *later* cohort had old rules too. That left the same loss during an upgrade.
+
+**Tests.** `TestAHolderKeepsAHistoryFromBeforeTheUpgrade`, which was marked, `TestAHolderKeepsAHistoryThatNobodyRecordedUnderOlderRules` and `TestASleeperThatStaysOutRejoinsOnItsOwnersWord`.
+
+**Limit.** A sound holder that slept through the upgrade to rules 5 can stay out of its arcs until its owner runs `rejoin`. It cannot rejoin unasked without risk, since the record that would tell it from the last holder of saved writes was never written.
+
+A peer that left at a handoff keeps only a spare, and does not ask.
 
 ## What failed, or was not taken
 

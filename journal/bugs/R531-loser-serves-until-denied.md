@@ -1,14 +1,19 @@
-# R531: a losing recovery confirms writes until the winner's voters deny it
+# R531: a losing recovery confirmed writes until the winner's voters denied it
 
-Open. This is what is left of [R371](R371-rivals-both-serve.md) and [R463](R463-rival-that-has-split.md).
+**Fixed.** A cohort that is behind the newest checkpoint serves no client. This was what was left of [R371](R371-rivals-both-serve.md) and [R463](R463-rival-that-has-split.md).
 
-**Found by** the author of those fixes.
+**Showed.** Both sides of a cut were recovered, and the winner was anchored in a later epoch than the loser's. The loser's holders got that checkpoint, but could not reach the winner's voters.
+A minute later they confirmed a write of a client that already knew them. It was gone once the cut healed.
 
-**Shows.** Both sides of a cut are recovered, and the winner is anchored in a later epoch than the loser's. The loser's holders get that checkpoint, but cannot reach the winner's voters.
-A minute later they confirm a write of a client that already knew them. It is gone once the cut heals. [R40](R40-replaced-while-running.md) differs: its voters have not heard of the checkpoint.
+**Cause.** A cohort that is behind the anchor may be its ancestor or its rival, and it served until the anchor's voters said which. But the answer does not matter: an ancestor has ended, and a rival's writes are lost.
 
-**Cause.** A cohort that is behind the anchor may be its ancestor or its rival, and only the anchor's voters can say which.
+**Fix.** `safety` signs no read, and no vote that would certify entries, for a cohort that the newest checkpoint has retired. That holds in any generation, so it also stops former voters whose
+disks went back. The coordinator proposes no entries, or its terms would fail. Clients are refused as for a lost super-majority, so they look for other voters until their timeout, and the error then
+quotes the reason. One peer's word cannot end a call sooner, since it may lie or merely lag. `status` warns.
 
-**Test.** `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite`, which is marked.
+Empty blocks and handoffs go on. Stopping outright was tried for R371, and leaves the arc out for good if the winner's holders are gone: the loser must reach the anchor's epoch to be chosen.
 
-**Why it is open.** Stopping at once was tried for R371. If the winner's holders are gone, it leaves the arc out for good.
+**Tests.** `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite`, which was marked, `TestALoserThatServesNoClientCanStillBeChosenIfTheWinnerIsGone` and `TestARetiredCohortSignsNoReadAndNoEntriesButStillVotes`.
+The models leave recoveries out, and the rule only withholds signatures, which any voter in them may do.
+
+**Limit.** What the losing recovery had agreed before the checkpoint reached it is lost. Until then it heard nothing that it would not have heard as the only recovery. Only `--accept-loss` lets the stewards recover an arc twice.

@@ -17,13 +17,28 @@ type Cohort struct {
 
 // NewCohort makes a first epoch, whose voters all accept connections.
 func NewCohort(voters int) *Cohort {
-	c := &Cohort{Trust: &identity.Trust{Scheme: identity.Ed25519, Ring: wire.Hash{1}}}
+	c := &Cohort{}
 	record := wire.Cohort{Rules: lineage.Rules}
 	for seat := range voters {
 		c.Signers = append(c.Signers, identity.Ed25519.Signer(identity.Seed{byte(seat)}))
 		record.Voters = append(record.Voters, wire.Member{ID: c.Signers[seat].Key(), Public: true})
 	}
-	return c.with(record)
+	c = c.with(record)
+	var err error
+	if c.Trust, err = identity.NewTrust(identity.Ed25519, *c.Checkpoint(0)); err != nil {
+		panic(err)
+	}
+	return c
+}
+
+// Checkpoint anchors the cohort. The first voter is the only steward.
+func (c *Cohort) Checkpoint(serial uint64) *wire.SignedCharter {
+	council := wire.Council{Threshold: 1, Stewards: []wire.Steward{{Root: c.Signers[0].Key()}}}
+	charter := wire.Charter{
+		Ring: identity.RingID(&council), Serial: serial, Council: council,
+		Settings: wire.DefaultSettings, Anchors: []wire.Anchor{c.Anchor()},
+	}
+	return &wire.SignedCharter{Charter: charter, Endorsements: []wire.Endorsement{identity.Endorse(c.Signers[0], &charter)}}
 }
 
 // Next is the same voters in the epoch that begins at a height.
