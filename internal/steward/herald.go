@@ -112,7 +112,7 @@ func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
 	case len(h.answers) == 0:
-		return nil, ErrNoRing
+		return nil, v.unanswered()
 	}
 	return h, nil
 }

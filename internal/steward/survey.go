@@ -134,7 +134,7 @@ func (v *visit) survey(ctx context.Context, plan surveyPlan) (*wire.Charter, []f
 		case ctx.Err() != nil:
 			return nil, nil, ctx.Err()
 		case asked.Load() && !v.heard.Load():
-			return nil, nil, ErrNoRing
+			return nil, nil, v.unanswered()
 		case v.trust.Charter() == charter: // or the ring had a newer checkpoint, perhaps with other anchors
 			return charter, found, nil
 		}

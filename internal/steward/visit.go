@@ -81,6 +81,8 @@ func newVisit(trust *identity.Trust, app *client.App, access Access) (*visit, er
 	return v, nil
 }
 
+func (v *visit) unanswered() error { return fmt.Errorf("%w%s", ErrNoRing, v.loop.Excuse()) }
+
 // forgetCohorts frees the lineages that the visit has verified. No errand may be under way.
 func (v *visit) forgetCohorts() {
 	v.Courier = courier.New(courier.Config{

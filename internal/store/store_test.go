@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -194,6 +195,27 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	require.NoError(t, s.Close())
 	_, err := Open(Config{Dir: "home/data", FS: files})
 	require.ErrorContains(t, err, fmt.Sprint("has format ", format+1))
+}
+
+func TestOpeningRaisesTheFormat(t *testing.T) {
+	for _, marked := range []byte{2, format} { // a crash may come between the mark and the store
+		files := vfs.NewMem()
+		s := open(t, files)
+		s.Write([]kv.Change{{Key: formatKey, Value: []byte{2}}, {Key: []byte("k"), Value: []byte("kept")}})
+		require.NoError(t, s.Close())
+		mark, err := openSyncMark(files, s.config.Dir)
+		require.NoError(t, err)
+		_, err = mark.file.WriteAt(encodeSyncMark(marked, mark.number), 0)
+		require.NoError(t, errors.Join(err, mark.close()))
+
+		s = open(t, files)
+		mark, err = openSyncMark(files, s.config.Dir)
+		require.NoError(t, errors.Join(err, mark.close()))
+		require.Equal(t, []byte{format, format}, append(s.Get(formatKey), mark.format))
+		require.Equal(t, "kept", string(s.Get([]byte("k"))))
+		require.Nil(t, s.Get(kv.LostWritesKey))
+		require.NoError(t, s.Close())
+	}
 }
 
 // BenchmarkPut reads and writes 300-byte values over 100,000 keys, some far hotter than others,

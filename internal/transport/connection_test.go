@@ -75,7 +75,7 @@ func TestOnlyHoldersOfGoodCardsGetIn(t *testing.T) {
 	expired.Seed = phone
 	borrower, err := New(w.peerConfig())
 	require.NoError(t, err)
-	borrower.certificate, err = newCertificate(borrower.config.Seed, w.peerConfig().Grant)
+	borrower.certificate, err = newCertificate(borrower.config.Seed, w.peerConfig().Grant, mainProtocol)
 	require.NoError(t, err)
 	borrowed := &end{Loop: borrower, down: make(chan wire.Key, 1)}
 	borrower.Start(func() host.Machine { return borrowed })
