@@ -9,12 +9,8 @@ import (
 
 // A captured cohort can certify what no honest voter would sign, so fetched blocks have bounds too.
 
-const (
-	// boundedRules are the first under which voters bound a block's work.
-	boundedRules = 4
-	// seekBytes is what each access to the state counts for, beside the bytes that it reads.
-	seekBytes = 1 << 10
-)
+// seekBytes is what each access to the state counts for, beside the bytes that it reads.
+const seekBytes = 1 << 10
 
 // Overgrown reports whether no honest voter would sign a block, since too much before it is uncommitted.
 func (l *Log) Overgrown(b *wire.Block, parent *Block) bool {
@@ -25,13 +21,7 @@ func (l *Log) Overgrown(b *wire.Block, parent *Block) bool {
 func (l *Log) RunFetched(hashed safety.Block, parent *Block, work *int) (b *Block, err error) {
 	b = l.Draft(hashed.Record(), parent)
 	b.Layer.Rebase(counted{l.StateAfter(parent), work})
-	switch {
-	case len(b.Entries) == 0:
-	case l.cohort.Rules < boundedRules:
-		b.Effect = txn.Execute(b.Layer, l.Context(b), b.Entries)
-	default:
-		b.Effect, err = txn.Check(b.Layer, l.Context(b), b.Entries, txn.Bodies(b.Entries))
-	}
+	err = l.run(b, txn.Bodies(b.Entries))
 	b.Layer.Rebase(l.StateAfter(parent))
 	b.Seal(hashed)
 	return b, err

@@ -19,12 +19,18 @@ func (f *Fault) Error() string { return fmt.Sprintf("arc %v cannot be run: %v", 
 // badRecord is the panic for one of an arc's records that does not decode.
 type badRecord struct{ error }
 
+// BadRecord is how Blame knows it, and the like panic of the frozen rules.
+func (badRecord) BadRecord() {}
+
 // Blame is deferred by whatever reads an arc's records or runs its blocks. It turns a panic that
 // they could have caused into a *Fault.
 func Blame(arc ring.Arc) {
 	switch cause := recover().(type) {
 	case nil:
-	case badRecord:
+	case interface {
+		error
+		BadRecord()
+	}:
 		panic(&Fault{arc, cause})
 	case runtime.Error:
 		panic(&Fault{arc, cause})
