@@ -25,6 +25,7 @@ const (
 //
 // While the machine's clock is behind the ring's, a second file, with ".clocks" added to the name, keeps
 // the ring's time. That one is trusted, and lets a new client's write with its own request id be served.
+// So is one with ".check-" added, which keeps how far the check of an app file with no checksum has got.
 //
 // It is written within a minute of news, and by Close. A file that cannot be read or written never
 // fails a request: Close reports it.
@@ -40,6 +41,8 @@ type memory struct {
 	path   string
 	trust  *identity.Trust
 	saving sync.Mutex
+	// checkPath is empty unless the app file is being checked.
+	checkPath string
 }
 
 // recall adopts the file's checkpoints that the stewards signed, and returns what it holds of this ring.
@@ -72,7 +75,7 @@ func (c *Client) save() error {
 	}
 	old, err := m.recall()
 	if err == nil {
-		err = c.saveSightings()
+		err = errors.Join(c.saveSightings(), c.saveCheck())
 	}
 	if err != nil {
 		return unremembered(err)

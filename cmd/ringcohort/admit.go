@@ -131,7 +131,7 @@ func isStewards(path string) bool {
 func (c *admitCommand) sign(s *steward.Steward, path string) (*peer.Admission, error) {
 	request, err := jsonfile.Read[steward.Request](path)
 	if err != nil {
-		return nil, err
+		return nil, unlessAppFile(path, "a request", err)
 	}
 	request.OwnerChecked = c.ReplaceKey
 	quota := c.quota()

@@ -89,34 +89,6 @@ type quotaFlag struct {
 	Quota *size `placeholder:"SIZE" help:"The most that the app may store. By default, no limit."`
 }
 
-type acceptCommand struct {
-	Card    string        `arg:"" help:"The card file."`
-	Home    peer.Home     `xor:"holder" required:"" placeholder:"HOME" help:"The peer that it is for."`
-	App     string        `xor:"holder" required:"" placeholder:"FILE" help:"The app that it is for."`
-	Timeout time.Duration `default:"30s" help:"How long the ring may take to check a rekeyed app file, or one with no checksum."`
-	// SecretsCompared lets an old file serve where no search of the ring ends, as with few keys on a large ring; the gain was
-	// not measured. It is off because it would hide a mistyped secret for good. Turn it on if the file is the original, or
-	// matches another copy. See journal/bugs/R201-slip-out-of-reach.md.
-	SecretsCompared bool `help:"Give an app file a checksum without asking the ring. Use it only if the file is the original, or matches another copy."`
-	otherFileFlag
-}
-
-func (c *acceptCommand) Run() error {
-	admission, err := jsonfile.Read[peer.Admission](c.Card)
-	if err != nil {
-		return err
-	}
-	if c.Home != "" {
-		err = c.Home.Accept(admission)
-	} else {
-		err = c.acceptApp(admission)
-	}
-	if err == nil {
-		fmt.Printf("admitted to ring %s\n", admission.Charters[0].Charter.Ring)
-	}
-	return err
-}
-
 type invitePeerCommand struct {
 	stewardFlag
 	viaFlag
@@ -186,7 +158,7 @@ func (*deviceCommand) Help() string {
 	return examples("device --app club.json --out phone.json --group shopping --expires 90d")
 }
 
-func (c *deviceCommand) Run() error {
+func (c *deviceCommand) Run(ctx context.Context) error {
 	app, err := client.LoadApp(c.App)
 	if err != nil {
 		return err
@@ -208,5 +180,11 @@ func (c *deviceCommand) Run() error {
 		return err
 	}
 	fmt.Printf("admitted device %s: %s\n", device.Grant.Holder(), c.Out)
+	if app.Checksum == "" && len(c.Group) > 0 { // such a device needs the attestation that this check leaves
+		client.VetThoroughly(app)
+		if (appFlags{App: c.App, Remember: c.Remember, Timeout: admitPatience}).vet(ctx, app) != nil {
+			fmt.Fprintf(os.Stderr, "note: the app's file has no checksum, so the device may be refused until you have run: ringcohort accept --app %s\n", c.App)
+		}
+	}
 	return nil
 }

@@ -2,14 +2,12 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
@@ -58,60 +56,9 @@ type otherFileFlag struct {
 	OtherFileLost bool `help:"Accept a rekeyed file although it lacks another's secret. What that one sealed stays unreadable."`
 }
 
-func (c *acceptCommand) acceptApp(admission *peer.Admission) error {
-	app, err := client.LoadApp(c.App)
-	if err != nil {
-		return err
-	}
-	unused := len(app.Charters) == 0 && len(app.Sealing) == 1
-	if err := steward.AcceptApp(app, admission); err != nil {
-		return err
-	}
-	if unused || c.SecretsCompared {
-		client.Vouch(app)
-	}
-	if len(app.Sealing) > 1 {
-		if err := c.claimSealing(context.Background(), app); err != nil {
-			return fmt.Errorf("%s was not changed: %w", c.App, err)
-		}
-	}
-	if app.Checksum == "" {
-		if err := c.vouch(context.Background(), app); err != nil {
-			return fmt.Errorf("%s was not changed: %w", c.App, err)
-		}
-	}
-	return app.Save(c.App)
-}
-
-// vouch gives a file of an earlier release a checksum, if the ring bears its secrets out.
-func (c *acceptCommand) vouch(ctx context.Context, app *client.App) error {
-	client.VetThoroughly(app)
-	db, err := ringcohort.Connect(app, ringcohort.Timeout(c.Timeout))
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	// Any request by name waits for that.
-	_, err = whole.One(ctx, db, ringcohort.Op{Kind: ringcohort.OpGet, Key: rand.Text()})
-	if errors.Is(err, ringcohort.ErrUnavailable) {
-		fmt.Fprintln(os.Stderr, "warning: the ring did not answer in time, so the file still has no checksum: run this command again with a longer --timeout, "+
-			"or with --secrets-compared if the file is the original or matches another copy")
-		return nil
-	}
-	if err == nil {
-		client.Vouch(app)
-	}
-	return err
-}
-
 // claimSealing lets the ring put an app's rekeys in one order: each file must have the secret of
 // the one that was accepted before it, so the newest always opens everything.
-func (c *acceptCommand) claimSealing(ctx context.Context, app *client.App) error {
-	db, err := ringcohort.Connect(app, ringcohort.Timeout(c.Timeout))
-	if err != nil {
-		return err
-	}
-	defer db.Close()
+func (c *acceptCommand) claimSealing(ctx context.Context, db *ringcohort.Client, app *client.App) error {
 	record, ours := app.SealingRecord(), app.Sealing[len(app.Sealing)-1].Fingerprint()
 	for {
 		last, err := whole.One(ctx, db, ringcohort.Op{Kind: ringcohort.OpGet, Blinded: record})

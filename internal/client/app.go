@@ -44,8 +44,8 @@ type App struct {
 	// Peers are where lookups begin.
 	Peers []wire.Hint `json:"peers"`
 
-	// least is set by VetThoroughly, and never saved.
-	least reliance
+	// thorough is set by VetThoroughly, and never saved.
+	thorough bool
 }
 
 // SealingSecret is one generation of an app's secret for values.
@@ -93,6 +93,11 @@ func (a *App) Device(scheme identity.Scheme, groups []string, readOnly bool, exp
 			return App{}, err
 		}
 		card.Groups = append(card.Groups, keys.group(groupOf(group)))
+	}
+	if len(groups) > 0 && a.Checksum == "" { // its groups may be mistyped ones, and it cannot search for others
+		if card.Groups = append(card.Groups, keys.attestations[:]...); len(card.Groups) > txn.MaxDeviceGroups {
+			return App{}, Errorf(CodeTooLarge, "a device has at most %d groups until `ringcohort accept --app FILE` has given the app's file a checksum", txn.MaxDeviceGroups-len(keys.attestations))
+		}
 	}
 	card = identity.AdmitDevice(a.Charters[0].Charter.Ring, scheme.Signer(a.Signing), card)
 	device.Grant.Device = &card

@@ -60,6 +60,7 @@ type keyring struct {
 	byFingerprint map[int64]secret
 	predecessors  []Predecessor
 	sealingRecord wire.Name
+	attestations  attestationGroups
 	scratch       []byte
 }
 
@@ -99,6 +100,7 @@ func newKeyring(app *App) *keyring {
 	k.advance(func(wire.Key) bool { return false })
 	record := k.blind(useRecord, "sealing")
 	k.sealingRecord = wire.Name{Group: record, Key: record}
+	k.attestations = attestationGroupsOf(k.app)
 	return k
 }
 

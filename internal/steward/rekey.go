@@ -38,6 +38,9 @@ func Rekey(old *client.App, others ...*client.App) (*client.App, *Request, error
 		if from := file.Loss.From; from != 0 {
 			lostFrom = min(from, cmp.Or(lostFrom, from))
 		}
+		if file.Checksum == "" && len(appendNew(slices.Clip(old.Sealing), file.Sealing...)) > len(old.Sealing) {
+			app.Checksum = "" // it brings a secret that may be mistyped
+		}
 		app.Sealing = appendNew(app.Sealing, file.Sealing...)
 		for _, p := range append(slices.Clip(file.Predecessors), client.Predecessor{Key: file.Grant.Card.Key, Generation: newest}) {
 			i := slices.IndexFunc(file.Sealing, func(s client.SealingSecret) bool { return s.Generation == p.Generation })

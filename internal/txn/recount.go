@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -19,9 +20,11 @@ func (r *recount) over() bool { return r.passed([]byte{'d', byte(spaceMemo + 1)}
 
 func (r *recount) passed(key []byte) bool { return bytes.Compare(key, r.Cursor) < 0 }
 
+func recountKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{1}) }
+
 // advanceRecount counts one more slice, unless the recount is over.
 func (b *block) advanceRecount() {
-	r, key := &b.recount, spaceUpkeep.key(b.Arc.Start, wire.ID{1})
+	r, key := &b.recount, recountKey(b.Arc)
 	value := b.layer.Get(key)
 	if decode(value, &r.Recount); r.Depth != b.Arc.Depth {
 		r.Recount = wire.Recount{Depth: b.Arc.Depth}

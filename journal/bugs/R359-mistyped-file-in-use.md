@@ -1,17 +1,14 @@
-# R359: a mistyped file that had made one key was trusted (partly open)
+# R359: a mistyped file that had made one key was trusted
 
-**Found by** a tester of R311's fix, on real peers.
+**Fixed.** 0.2 saved one put with a mistyped app file. After the upgrade that key bore the file out. `get` said that the app's 20 sound keys were absent, and `import --replace` deleted them.
 
-**Showed.** The second release saved one put with a mistyped app file. After the upgrade that key bore the file out. `get` said that the app's 20 sound keys were absent, and `import --replace` deleted them.
+**Cause.** One readable key proved a file, and a restore deleted any number of unreadable ones.
 
-**Cause.** One readable key proves a file, and a restore deleted any number of unreadable ones.
+**Fix.** A file with no checksum may call a key absent, or make one, only after [one search of the whole app](../checking-old-app-files.md) has found no key that other secrets wrote.
+`import --replace` changes nothing while the app has an unreadable key or list item, unless `--unreadable` is given.
 
-**Fix.** `import --replace` changes nothing while the app has an unreadable key, unless `--unreadable` is given. It reads every list for that: a second tester lost one whose name was readable and whose last item was not
-(`TestARestoreDeletesNoListWithAnUnreadableItemUnasked`).
+**Tests.** `TestAMistypedFileThatHasBeenInUseIsNoticed`, `internal/client/mistyped_in_use_test.go`, `TestARestoreDeletesNoUnreadableKeyUnasked` and `TestARestoreDeletesNoListWithAnUnreadableItemUnasked`.
 
-**Tests.** `TestARestoreDeletesNoUnreadableKeyUnasked`. `TestAMistypedFileThatHasBeenInUseIsNoticed` is marked. `TestAnOwnersSlipsLoseNothing` now expects the refusal, and then passes the flag.
+**Cost.** One search for each app, which needs every arc. If a mistyped copy wrote first, the original needs its owner's word too. A script that restores over junk needs the flag.
 
-**Cost.** A script that restores over junk needs the flag. A restore without it reads the app's lists once more.
-
-**Left, and why.** Such a file still calls the sound keys absent. It and the true file each read their own keys and not the other's, and both have the app's signing key, so nothing on the ring tells which is which.
-Going by the larger number of keys was weighed. It takes a scan of the whole app by each new client, and any device could then shut out a sound file with junk.
+**Limits.** That entry lists what no check can tell, and why.

@@ -114,7 +114,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R29](R29-ages-by-unequal-clocks.md) | a client whose clock is ahead starves on busy keys | fixed | `TestEachReadOfBusyKeysGetsItsTurnThoughItsClockIsFast` |
 | [R30](R30-shed-block.md) | a restart brought back a certificate whose block had been shed | fixed | `TestARestartDoesNotGoBackToAShedBlock` |
 | [R31](R31-future-archive.md) | an archive that a fast clock had dated was never erased | fixed | `TestAnArchiveDatedByAFastClockIsStillErased` |
-| [R32](R32-backups-of-an-earlier-epoch.md) | a holder gave up saved writes for a history that did not have them | fixed | `TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm` |
+| [R32](R32-backups-of-an-earlier-epoch.md) | a holder gave up saved writes for a history that did not have them | fixed, with a limit | `TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm` |
 | [R33](R33-captured-half-halts-a-voter.md) | a captured half of an arc could halt voters of the other half | fixed | `TestACapturedHalfHaltsNobodyInTheOther` |
 | [R40](R40-replaced-while-running.md) | `--accept-loss` beside a super-majority that is only cut off | fixed | `TestACohortThatWasReplacedWhileItRanLosesNoWrite` |
 | [R41](R41-restored-majority-wins-a-recovery.md) | a recovery chose many old disks over a few sound ones | fixed | `TestNoPlanLeavesOutABlockThatIsKnownToBeCommitted` |
@@ -259,7 +259,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R356](R356-mark-after-own-delete.md) | a mark that followed a delete in its own transaction never held | fixed | `TestAMarkThatFollowsADeleteInItsTransactionHoldsUntilTheKeyIsMadeAgain` |
 | [R357](R357-live-export-tears-a-list.md) | `export --live` saved a list that never existed | fixed | `TestALiveExportHoldsEachListAsItOnceWas` |
 | [R358](R358-merged-file-seals-with-a-revoked-secret.md) | a merged app file sealed with a revoked file's secret | fixed | `TestAMergedFileSealsWithTheSecretOfTheFileThatIsStillInUse` |
-| [R359](R359-mistyped-file-in-use.md) | a mistyped file that had made one key was trusted (partly open) | fixed | `TestARestoreDeletesNoListWithAnUnreadableItemUnasked` |
+| [R359](R359-mistyped-file-in-use.md) | a mistyped file that had made one key was trusted | fixed | `TestAMistypedFileThatHasBeenInUseIsNoticed` |
 | [R370](R370-recovery-from-a-sleeper.md) | a recovery from a sleeper rolled back an arc that was serving | fixed | `TestNoRecoveryBeginsFromAVoterThatSleptThroughAHandoff` |
 | [R371](R371-rivals-both-serve.md) | two recoveries of one arc both served after they met | fixed | `TestOfTwoRecoveriesOnlyOneServesOnceTheyMeet` |
 | [R372](R372-resend-before-the-revocation.md) | a resend got `invalid` while a rekey's revocation was spreading | fixed | `TestAResendWhileARevocationSpreadsIsNotInvalid` |
@@ -307,7 +307,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R521](R521-checks-first-across-arcs.md) | across arcs, a failed check could be reported as `invalid` | fixed | `TestAResendAgreesThoughTheChecksArcRunsOlderRules` |
 | [R522](R522-counted-in-an-earlier-epoch.md) | `recover` counts a voter of an earlier epoch, halts the others and then refuses | **open** | `TestAVoterThatIsCountedForARecoveryGivesAStatement` |
 | [R530](R530-anchor-hidden-from-a-sleeper.md) | a sleeper that retired keys have halted did not find the anchor's cohort | fixed | `TestRetiredKeysCannotHaltASleeperForGood` |
-| [R531](R531-loser-serves-until-denied.md) | a losing recovery confirms writes until the winner's voters deny it | fixed | `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite` |
+| [R531](R531-loser-serves-until-denied.md) | a losing recovery confirmed writes until the winner's voters denied it | fixed, with a limit | `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite` |
 | [R532](R532-revoke-counts-a-hung-disk.md) | `revoke` counts a voter whose disk has just begun to hang | **open** | `TestRevokeDoesNotCountOnAVoterWhoseDiskHangs` |
 | [R533](R533-council-change-overruled-later.md) | a change of council that succeeded is overruled by one that overlapped it | fixed | `TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt` |
 | [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | **open** | `TestARecoveryThatALiarMakesFailHaltsNobody` |
@@ -317,6 +317,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | **open** | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
 | [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | **open** | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
 | [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | **open** | `TestAnOrderIsFoundForTheTransfersOfATinyRing` |
+| [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
+| [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
 | [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
 | [S2](S2-dropped-holdings.md) | newcomers that missed their own handoff came back blank | fixed | `TestNewVotersThatMissTheirHandoffStillCount` |
 | [S3](S3-missed-split.md) | a voter that slept through a split was blank in one half | fixed | `TestVotersThatMissedASplitCountInBothHalves` |
