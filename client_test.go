@@ -107,6 +107,32 @@ func TestCancellingAndClosing(t *testing.T) {
 	require.ErrorContains(t, err, "closed")
 }
 
+func TestEveryIDThatIsDrawnCarriesItsDate(t *testing.T) {
+	ring := peertest.Start(t, peertest.Config{})
+	db := open(t, ring.AppFile)
+	drawn, err := db.NewRequestID(t.Context())
+	require.NoError(t, err)
+	written, err := db.Put(t.Context(), "k", nil)
+	require.NoError(t, err)
+	ids := []string{drawn, written.RequestID}
+	require.NoError(t, errors.Join(ring.Stop(0), ring.Stop(1)))
+
+	ctx, cancel := context.WithCancel(t.Context())
+	time.AfterFunc(500*time.Millisecond, cancel)
+	for range 2 { // one is cancelled on its way, and one before it begins
+		_, err = db.Put(ctx, "k", nil)
+		require.ErrorIs(t, err, context.Canceled)
+		failure, _ := errors.AsType[*ringcohort.Error](err)
+		ids = append(ids, failure.RequestID)
+	}
+	for _, id := range ids {
+		var ms int64
+		_, err := fmt.Sscanf(id, "rc%d~", &ms)
+		require.NoError(t, err, id)
+		require.WithinDuration(t, time.Now(), time.UnixMilli(ms), 10*time.Minute)
+	}
+}
+
 func TestAWatchOutlivesItsCoordinator(t *testing.T) {
 	ring := peertest.Start(t, peertest.Config{})
 	db := open(t, ring.AppFile)

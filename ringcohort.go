@@ -151,6 +151,8 @@ var (
 	ErrUnavailable error = &Error{Code: client.CodeUnavailable}
 	// ErrOutcomeUnknown means that the write may have been applied. Retry with the Error's RequestID.
 	ErrOutcomeUnknown error = &Error{Code: client.CodeOutcomeUnknown}
+	// ErrIDExpired marks an ErrOutcomeUnknown that no retry can settle, since its request id is over an hour old.
+	ErrIDExpired = client.ErrIDExpired
 	// ErrInvalid marks a malformed request, or an op on the wrong kind of key.
 	ErrInvalid error = &Error{Code: client.CodeInvalid}
 	// ErrTooLarge marks a request past a limit.

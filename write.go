@@ -17,7 +17,8 @@ func IfVersion(version uint64) WriteOption {
 	return func(t *Txn) { t.Checks = append(t.Checks, Check{Key: t.Ops[0].Key, Version: &version}) }
 }
 
-// RequestID names a write, so that repeating it within an hour gives the first outcome.
+// RequestID names a write, so that repeating it within an hour gives the first outcome. The safest ids
+// are those of NewRequestID and of an Error, which carry their dates.
 func RequestID(id string) WriteOption { return func(t *Txn) { t.RequestID = id } }
 
 // Min makes an Add or a Transfer fail its check if the balance would end below least.
@@ -82,8 +83,7 @@ func (c *Client) Transfer(ctx context.Context, from, to string, amount int64, op
 
 // Update reads a value, and writes what change makes of it unless someone else wrote first, in
 // which case it starts again. So change may run many times; an error from it ends the update.
-// After ErrOutcomeUnknown the change can still land until the key's arc has been serving for a minute,
-// so only a read after that shows whether it was made.
+// After ErrOutcomeUnknown, this client's next read of the key shows for good whether the change was made.
 func (c *Client) Update(ctx context.Context, key string, change func(old Result) ([]byte, error)) (Written, error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()

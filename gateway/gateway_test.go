@@ -88,6 +88,18 @@ func TestOutcomesHaveTheirStatus(t *testing.T) {
 	}
 }
 
+func (*failing) NewRequestID(context.Context) (string, error) { return "dated", nil }
+
+func TestTheGatewayDrawsNoIDOfItsOwn(t *testing.T) {
+	ring := &failing{err: &ringcohort.Error{Code: "check_failed", RequestID: "dated"}}
+	c := serve(t, ring)
+	body, _ := c.expect(412, "PUT", "/v1/keys/k", "v", "If-Match", `"1", "2"`)
+	assert.Contains(t, body, `"request_id":"dated"`)
+	assert.Equal(t, "dated\x002", ring.txn.RequestID)
+	body, _ = c.expect(200, "POST", "/v1/request-ids", "")
+	assert.JSONEq(t, `{"request_id": "dated"}`, body)
+}
+
 func TestBadRequestsNeverReachTheRing(t *testing.T) {
 	c := serve(t, nil)
 	for _, token := range []string{"", "Bearer ", "Bearer secre", "Basic secret", "secret"} {

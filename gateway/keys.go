@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -94,7 +92,7 @@ func (g *gateway) write(w http.ResponseWriter, r request, op ringcohort.Op) erro
 // key takes them, so none is missed by a change in between. Each try has a request id made from the
 // write's, so a resend meets the one that was applied.
 func (g *gateway) doAtAnyOf(ctx context.Context, write ringcohort.Txn, versions []uint64) (reply ringcohort.Reply, err error) {
-	id := cmp.Or(write.RequestID, rand.Text())
+	id := write.RequestID
 	fails := func(suffix string, versions ...uint64) bool {
 		try := write
 		try.RequestID, try.Checks = id+suffix, slices.Clone(write.Checks)
@@ -103,6 +101,9 @@ func (g *gateway) doAtAnyOf(ctx context.Context, write ringcohort.Txn, versions 
 		}
 		reply, err = g.client.Do(ctx, try)
 		if failure, ok := errors.AsType[*ringcohort.Error](err); ok {
+			if suffix == "" && id == "" {
+				id = failure.RequestID // the client drew it
+			}
 			failure.RequestID = id
 		}
 		return errors.Is(err, ringcohort.ErrCheckFailed)
@@ -123,6 +124,14 @@ func (g *gateway) doAtAnyOf(ctx context.Context, write ringcohort.Txn, versions 
 		}
 	}
 	return reply, err
+}
+
+func (g *gateway) newRequestID(w http.ResponseWriter, r request) error {
+	id, err := g.client.NewRequestID(r.Context())
+	if err == nil {
+		answer(w, txnjson.RequestID{RequestID: id})
+	}
+	return err
 }
 
 func (g *gateway) txn(w http.ResponseWriter, r request) error {

@@ -44,6 +44,12 @@ func (c *Client) Put(key string, value []byte) error {
 	return coded(err)
 }
 
+// NewRequestID draws an id for Transact that carries its date, so that no retry, however late, applies twice.
+func (c *Client) NewRequestID() (string, error) {
+	id, err := c.db.NewRequestID(context.Background())
+	return id, coded(err)
+}
+
 // Transact runs a transaction in the HTTP API's JSON. Give a write a request id, and retry it with the same.
 func (c *Client) Transact(transaction, requestID string) (string, error) {
 	txn, err := txnjson.ReadTxn(strings.NewReader(transaction))

@@ -1,5 +1,5 @@
 /*
- * One request across two arcs (internal/txn: vote.go, memo.go, sweep.go).
+ * One request across two arcs (internal/txn: vote.go, memo.go, sweep.go, withdraw.go).
  *
  * Each arc is one state machine, since agreement orders its steps, and has a clock of its own.
  * Two clients send the request as two attempts, whose deadlines are 1 and 2. Anyone may send any
@@ -8,13 +8,16 @@
  *
  * Must hold: no attempt is applied in one arc and dropped in the other, no arc applies the
  * request twice, and no attempt that got a no within its hour is ever applied. A read that sees
- * past an intent (view.go) shows what both arcs go on to do.
+ * past an intent (view.go) shows what both arcs go on to do. Once one arc has withdrawn an attempt,
+ * it is applied only if that arc had said yes to it.
  *
  * NO_IS_NOT_FINAL     a no does not raise the floor
  * FORGET_EARLY        an applied yes is forgotten after its hour, with no horizon
  * NO_MEMO             an applied request is not remembered against other attempts
  * HORIZON_PAST_INTENT a horizon ignores intents
  * READ_ON_OWN_YES     a read takes an intent as applied without the other arc's yes
+ * WITHDRAW_ONE        a withdrawal names only the attempt with the earlier deadline
+ * WITHDRAW_INTENT     a withdrawal takes back a yes
  */
 
 #define DEADLINE(t) (t + 1)
@@ -34,6 +37,7 @@ byte yes[2], no[2], tooOld[2], horizon[2];
 byte applied[2], dropped[2];
 /* Attempts that a read has shown as applied, and as dropped, before their resolution. */
 byte shown, unshown;
+byte withdrawn;
 
 #define HEARD_NO(t) ((no[OTHER] | tooOld[OTHER]) & BIT(t))
 #define HEARD_YES(t) (yes[OTHER] & BIT(t))
@@ -90,6 +94,18 @@ inline resolve(t) {
 	fi
 }
 
+inline withdraw() {
+	withdrawn = withdrawn | (BIT(0) | BIT(1)) & ~yes[_pid];
+#ifdef WITHDRAW_INTENT
+	verdict[_pid] = (verdict[_pid] == intent -> none : verdict[_pid]);
+#endif
+#ifdef WITHDRAW_ONE
+	floor[_pid] = (floor[_pid] > DEADLINE(0) -> floor[_pid] : DEADLINE(0))
+#else
+	floor[_pid] = (verdict[_pid] == committed -> floor[_pid] : DEADLINE(1))
+#endif
+}
+
 inline read() {
 	if
 #ifdef READ_ON_OWN_YES
@@ -108,6 +124,7 @@ end:	do
 	:: atomic { skip; vote(1) }
 	:: atomic { skip; resolve(0) }
 	:: atomic { skip; resolve(1) }
+	:: atomic { skip; withdraw() }
 	:: atomic { verdict[_pid] == intent -> read() }
 	:: d_step { clock[_pid] < HOUR_OVER; clock[_pid]++ }
 #ifdef HORIZON_PAST_INTENT
@@ -127,5 +144,5 @@ end:	do
 }
 
 active proctype check() {
-end:	atomic { (applied[0] | applied[1] | shown) & (dropped[0] | dropped[1] | unshown | no[0] | no[1]) -> assert(false) }
+end:	atomic { (applied[0] | applied[1] | shown) & (dropped[0] | dropped[1] | unshown | no[0] | no[1] | withdrawn) -> assert(false) }
 }

@@ -19,20 +19,21 @@ import (
 
 // keyCommands are the commands that an app's developer uses.
 type keyCommands struct {
-	Get      getCommand      `cmd:"" group:"Keys" help:"Print a key's value."`
-	Put      putCommand      `cmd:"" group:"Keys" help:"Set a key's value."`
-	Delete   deleteCommand   `cmd:"" group:"Keys" help:"Delete a key."`
-	Add      addCommand      `cmd:"" group:"Keys" help:"Add to a counter, or subtract from it."`
-	Transfer transferCommand `cmd:"" group:"Keys" help:"Move an amount between two counters, in full or not at all."`
-	Append   appendCommand   `cmd:"" group:"Keys" help:"Add an item to the end of a list."`
-	Txn      txnCommand      `cmd:"" group:"Keys" help:"Run the JSON transaction on standard input."`
-	List     listCommand     `cmd:"" group:"Keys" help:"List the keys that share a {group} tag."`
-	Watch    watchCommand    `cmd:"" group:"Keys" help:"Print a key's value now and whenever it changes."`
-	Export   exportCommand   `cmd:"" group:"Keys" help:"Write all of an app's keys as JSON Lines."`
-	Import   importCommand   `cmd:"" group:"Keys" help:"Load keys from JSON Lines."`
-	Verify   verifyCommand   `cmd:"" group:"Keys" help:"Check a write's receipt, offline."`
-	Locate   locateCommand   `cmd:"" group:"Keys" help:"Show a key's arc, cohort and coordinator."`
-	Gateway  gatewayCommand  `cmd:"" group:"Keys" help:"Serve an app's keys over HTTP, and to Redis clients."`
+	Get       getCommand       `cmd:"" group:"Keys" help:"Print a key's value."`
+	Put       putCommand       `cmd:"" group:"Keys" help:"Set a key's value."`
+	Delete    deleteCommand    `cmd:"" group:"Keys" help:"Delete a key."`
+	Add       addCommand       `cmd:"" group:"Keys" help:"Add to a counter, or subtract from it."`
+	Transfer  transferCommand  `cmd:"" group:"Keys" help:"Move an amount between two counters, in full or not at all."`
+	Append    appendCommand    `cmd:"" group:"Keys" help:"Add an item to the end of a list."`
+	Txn       txnCommand       `cmd:"" group:"Keys" help:"Run the JSON transaction on standard input."`
+	List      listCommand      `cmd:"" group:"Keys" help:"List the keys that share a {group} tag."`
+	Watch     watchCommand     `cmd:"" group:"Keys" help:"Print a key's value now and whenever it changes."`
+	Export    exportCommand    `cmd:"" group:"Keys" help:"Write all of an app's keys as JSON Lines."`
+	Import    importCommand    `cmd:"" group:"Keys" help:"Load keys from JSON Lines."`
+	Verify    verifyCommand    `cmd:"" group:"Keys" help:"Check a write's receipt, offline."`
+	RequestID requestIDCommand `cmd:"" name:"request-id" group:"Keys" help:"Draw a --request-id that carries its date, and so never applies twice."`
+	Locate    locateCommand    `cmd:"" group:"Keys" help:"Show a key's arc, cohort and coordinator."`
+	Gateway   gatewayCommand   `cmd:"" group:"Keys" help:"Serve an app's keys over HTTP, and to Redis clients."`
 }
 
 // exitCode is the process's status after a command has returned err.

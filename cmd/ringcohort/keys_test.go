@@ -101,3 +101,18 @@ func TestKeyCommandsOnARing(t *testing.T) {
 		require.Contains(t, output, step.output, step.line)
 	}
 }
+
+func TestADrawnRequestIDAppliesOnceAndExpires(t *testing.T) {
+	flags := " --timeout 30s --app " + peertest.Start(t, peertest.Config{}).AppFile
+	id, status := runKeyCommand(t, "request-id"+flags)
+	require.Zero(t, status, id)
+	for range 2 {
+		out, status := runKeyCommand(t, "add n 1 --request-id "+id+flags)
+		require.Zero(t, status, out)
+	}
+	out, status := runKeyCommand(t, "add n 1 --request-id rc1000~"+strings.Repeat("a", 32)+flags)
+	require.Equal(t, 76, status)
+	require.Contains(t, out, "over an hour old")
+	out, _ = runKeyCommand(t, "get n"+flags)
+	require.Equal(t, "1", strings.TrimSpace(out))
+}

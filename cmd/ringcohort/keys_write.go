@@ -182,3 +182,15 @@ func (c *txnCommand) Run(ctx context.Context) error {
 	c.JSON = true
 	return c.commit(ctx, func() (ringcohort.Txn, error) { return txnjson.ReadTxn(os.Stdin) })
 }
+
+type requestIDCommand struct{ appFlags }
+
+func (c *requestIDCommand) Run(ctx context.Context) error {
+	return c.withClient(func(client *ringcohort.Client) error {
+		id, err := client.NewRequestID(ctx)
+		if err != nil {
+			return err
+		}
+		return c.show(txnjson.RequestID{RequestID: id}, "%s\n", id)
+	})
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -25,6 +26,9 @@ const (
 	CodeFull           Code = "full"
 )
 
+// ErrIDExpired, as an Error's Cause, means that the request id's date is too far from the ring's time for it to be sent.
+var ErrIDExpired = errors.New("the request id has expired")
+
 // Error is a request's failure. Only CodeOutcomeUnknown leaves open whether anything changed.
 type Error struct {
 	Code    Code
@@ -34,7 +38,7 @@ type Error struct {
 	// Arc is where the request got stuck, and Answered how many of its Voters showed life.
 	Arc              string
 	Answered, Voters int
-	// Cause is the context's error, if that ended the request, or why a result cannot be unsealed.
+	// Cause is the context's error, if that ended the request, or one of this package's Err values.
 	Cause error
 }
 
@@ -58,7 +62,9 @@ func (e *Error) Is(target error) bool {
 func (e *Error) Unwrap() error { return e.Cause }
 
 // Retryable reports whether the same request, with the same request id, may yet succeed.
-func (e *Error) Retryable() bool { return e.Code == CodeUnavailable || e.Code == CodeOutcomeUnknown }
+func (e *Error) Retryable() bool {
+	return e.Code == CodeUnavailable || e.Code == CodeOutcomeUnknown && !errors.Is(e.Cause, ErrIDExpired)
+}
 
 // Errorf makes an Error.
 func Errorf(code Code, format string, args ...any) *Error {

@@ -37,7 +37,7 @@ func (r *request) mark(marker *marker) {
 	for i := range r.ops {
 		if op := &r.ops[i]; len(op.Value) > 0 {
 			plain, _ := keys.open(useOf(op.Kind), op.Name.Key, op.Value) // this keyring sealed it
-			op.Amount = keys.fingerprintOf(marker, r.id, plain)
+			op.Amount = keys.fingerprintOf(marker, r.id.name, plain)
 			if txn.NoteOf(op.Value) != marker.note {
 				op.Value = keys.sealWith(op.Value[0], marker.note, r.client.host.Rand(), useOf(op.Kind), op.Name.Key, plain)
 			}

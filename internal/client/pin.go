@@ -83,18 +83,16 @@ func (c *Client) NewRand(done func(*rand.Rand, error)) (cancel func()) {
 // if the arc has split, or has fixed another state than before. amount is the wire.OpPin's.
 func (c *Client) MovePin(pin Pin, want wire.PinPhase, amount int64, timeout time.Duration, done func(Pin, error)) (cancel func()) {
 	op := wire.Op{Kind: wire.OpPin, Name: pin.Name, Item: pin.ID, Limit: uint32(want), Amount: amount}
+	failed := func(_ Pin, err error) { done(pin, err) }
+	return afterEarlierWrites(c, op, timeout, failed, func(left time.Duration) func() { return c.movePin(pin, op, left, done) })
+}
+
+func (c *Client) movePin(pin Pin, op wire.Op, timeout time.Duration, done func(Pin, error)) (cancel func()) {
 	call := commit.CallNow(c.host)
 	call.NewID = true
 	return c.driver.RunSince(call, host.NewID(c.host), nil, []wire.Op{op}, timeout, func(outcome commit.Outcome) {
 		if outcome.Code != commit.Committed {
-			err := Errorf(outcomeCodes[outcome.Code], "%s", harmless(outcome.Detail))
-			if err.Code == CodeOutcomeUnknown {
-				err.Code = CodeUnavailable // no key has changed
-			}
-			if outcome.Progress != nil {
-				err = stuck(err.Code, *outcome.Progress)
-			}
-			done(pin, c.explain(err))
+			done(pin, c.keylessFailure(outcome))
 			return
 		}
 		got := &outcome.Results[0]

@@ -144,10 +144,19 @@ func (h missetHost) Now() time.Time { return h.Host.Now().Add(h.by) }
 // misset steps the wall clock of a driver's host.
 func misset(d *Driver, by time.Duration) { d.host = missetHost{d.host, by} }
 
+// fallBehind has the arcs' clocks lose some time, which no client can tell from its own.
+func (w *world) fallBehind(by time.Duration) {
+	w.pass(by)
+	for _, a := range w.arcs {
+		a.wrong -= by
+	}
+}
+
 func TestAWrongClockCostsOneAttempt(t *testing.T) {
 	for _, wrong := range []time.Duration{-time.Minute, 10 * time.Minute} {
 		w, d, x, y := bank(t)
-		misset(d, wrong)
+		misset(d, min(wrong, 0))
+		w.fallBehind(max(wrong, 0))
 		outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
 		require.Equal(t, Committed, outcome.Code, wrong)
 		require.EqualValues(t, 2, outcome.Txn.Attempt)
@@ -155,7 +164,7 @@ func TestAWrongClockCostsOneAttempt(t *testing.T) {
 }
 
 func TestAClockThatIsFarOutCostsNoAttempt(t *testing.T) {
-	for _, wrong := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+	for _, wrong := range []time.Duration{-48 * time.Hour, 10 * time.Minute, 48 * time.Hour} {
 		w, d, x, y := bank(t)
 		misset(d, wrong)
 		outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
@@ -226,11 +235,13 @@ func TestFullIsNotFinalWhileAnEarlyAttemptIsAbroad(t *testing.T) {
 	w, d, _, _ := bank(t)
 	a := w.arcs[0]
 	key, seen := w.NameIn(a.Context.Arc, 1), len(a.seen)
-	misset(d, 2*time.Minute)
+	w.fallBehind(2 * time.Minute)
 	a.Full = true
-	outcome := w.await(d, wire.ID{2}, timeout, add(key, 1))
-	w.pass(2 * time.Minute)
-	a.Time, a.Full = wire.TimeOf(w.Now()), false
+	call := CallNow(w)
+	call.NewID = true // or it would withdraw its own attempts with other sendings'
+	outcome := w.awaitCall(d, call, add(key, 1))
+	w.pass(2*time.Minute - timeout)
+	a.Time, a.Full = wire.TimeOf(w.Now().Add(a.wrong)), false
 	a.Commit(a.seen[seen])
 	require.EqualValues(t, 1, w.balance(key))
 	require.Equal(t, Unknown, outcome.Code)

@@ -154,6 +154,9 @@ func (p greedyPost) submit(at ring.Position, entry wire.Entry, insists bool, don
 		case op.Kind == wire.OpAppend:
 			result.Verdict, result.Detail = p.full.Verdict, p.full.Detail
 			d.Receipt.Results = []wire.Proven{{Result: result}}
+		case op.Kind == wire.OpWithdraw:
+			result.Verdict = wire.VerdictRetry
+			d.Receipt.Results = []wire.Proven{{Result: result}}
 		case op.Amount == 0:
 			result.Ops = []wire.OpResult{{Number: math.MinInt64 / 2, More: true}}
 			d.Receipt.Results = []wire.Proven{{Result: result}}

@@ -28,7 +28,7 @@ func Validate(t *wire.Txn) error {
 	for i := range t.Ops {
 		op := &t.Ops[i]
 		switch {
-		case (op.Kind < wire.OpGet || op.Kind > wire.OpTrim) && !isPin(t) && !isLoan(t):
+		case (op.Kind < wire.OpGet || op.Kind > wire.OpTrim) && !isPin(t) && !isLoan(t) && !isWithdrawal(t):
 			return reject(wire.ReasonInvalid, "op %d is of kind %d, which a transaction cannot have", i, op.Kind)
 		case len(op.Label) > MaxLabelBytes:
 			return reject(wire.ReasonTooLarge, "op %d: a key is at most 1 KiB", i)

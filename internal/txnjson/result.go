@@ -124,3 +124,8 @@ func Raw(r ringcohort.Result) (body []byte, mediaType string) {
 	}
 	return r.Value, "application/octet-stream"
 }
+
+// RequestID is an id that was drawn in advance.
+type RequestID struct {
+	RequestID string `json:"request_id"`
+}

@@ -76,6 +76,8 @@ const (
 	// Its transaction has only it and its mirror. With no Amount it stands alone, and asks how much room is left.
 	// With an Item in the first op, it may draw on the lender's margin.
 	OpLend
+	// OpWithdraw makes the position of Name refuse every attempt at its transaction's ID, up to its Deadline. It stands alone.
+	OpWithdraw
 )
 
 // Op is one step of a transaction, or one read of a query.

@@ -1,6 +1,11 @@
-# R67: a resend could apply twice if both of its machine's clocks stopped (open for a fast clock)
+# R67: a resend could apply twice if both of its machine's clocks stopped
 
-This is what was left of [R66](R66-both-clocks-stop.md).
+**Fixed.** Every id that a client, a command or a gateway draws now [carries its date](../dated-ids.md), and applies once whatever the clocks do.
+`TestAResendWithADatedIDAppliesOnceIfBothClocksStop`, `TestADatedIDAppliesOnceWheneverItIsSent`, `TestTheIDThatAnErrorGivesNeverAppliesTwice` and `TestEveryIDThatIsDrawnCarriesItsDate` test that.
+
+**Limit.** An id that the app invents, such as `invoice 17`, has no date, so an arc that has forgotten it cannot tell it from a new one. Its resend can apply twice if a machine with a fast clock sleeps for hours in mid-call. Draw ids with `NewRequestID`.
+
+The rest of this file is about such ids. It is what was left of [R66](R66-both-clocks-stop.md).
 
 **How it showed.** A resend was made after half an hour, its machine at once stopped both clocks for three hours, and the write applied again. That took a client that had never
 had a result from the arc, or whose slow clock had been put right since.
@@ -23,7 +28,7 @@ A command is a new client each time, and so always failed: [R210](R210-commands-
 No fix exists while ids are forgotten and carry no date. Take a machine that is three hours fast, resends within the hour, and stops for three hours. Take another with a true clock, which makes the same call three hours later, with an id that was never used.
 Both read the same clocks and get the same messages, and the arc holds the same state, since it has forgotten the first id. The second must be served, or no command could name an id.
 Learning the ring's time first does not help: the machine can stop before that answer too. Refusing every client's first call only moves the resend to the app's retry, which comes after the sleep.
-`TestAResendByANewClientAppliesOnceIfItsClockIsFastAndBothStop` is marked as open.
+`TestAResendByANewClientAppliesOnceIfItsClockIsFastAndBothStop` stays marked.
 
 Asking for proof that the id is still remembered does not help either. In that history the resend is its client's first attempt, and a new id is not remembered any more than a forgotten one.
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // ErrHung means that a client did not call back, long after its timeout.
@@ -116,4 +117,18 @@ func (a *App) Get(key string) (client.Result, error) {
 		return client.Result{}, err
 	}
 	return reply.Results[0], nil
+}
+
+// HoldUp keeps what the client sends until Intercept(nil). release then sends all of that, late.
+func (a *App) HoldUp() (release func()) {
+	var held []func()
+	a.Intercept(func(to host.Addr, m wire.Message) wire.Message {
+		held = append(held, func() { a.Process().Send(to, m) })
+		return nil
+	})
+	return func() {
+		for _, send := range held {
+			send()
+		}
+	}
 }

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/commit"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// RequestID names a write. One that a client draws carries its date, so that no resend can outlast the arcs' memory of it.
+// Arcs see only the name, since the date is not known until an attempt is signed.
+type RequestID struct {
+	name string
+	// date is nil if the app invented the id.
+	date *commit.IDDate
+}
+
+// datedID also matches what an app has added to the end of one.
+var datedID = regexp.MustCompile(`(?s)^rc(-?\d{1,19})~([0-9a-f]{32}.*)$`)
+
+// DrawID makes an id for DoFirst. The client corrects its date by the ring's time.
+func DrawID(random wire.ID, now time.Time) RequestID {
+	return RequestID{random.String(), commit.NewIDDate(wire.TimeOf(now))}
+}
+
+func parseID(text string) RequestID {
+	if parts := datedID.FindStringSubmatch(text); parts != nil {
+		if ms, err := strconv.ParseInt(parts[1], 10, 64); err == nil {
+			return RequestID{parts[2], commit.NewIDDate(wire.Time(ms))}
+		}
+	}
+	return RequestID{name: text}
+}
+
+// String is what to resend with. It fixes the date, and may be called from any goroutine.
+func (id RequestID) String() string {
+	if id.date == nil {
+		return id.name
+	}
+	return fmt.Sprintf("rc%d~%s", int64(id.date.Fix()), id.name)
+}
+
+// NewRequestID draws an id for a write that is yet to be made. It asks an arc for the time, unless the client is sure of that.
+func (c *Client) NewRequestID(timeout time.Duration, done func(string, error)) (cancel func()) {
+	draw := func() {
+		now, _ := c.driver.RingTime()
+		done(RequestID{host.NewID(c.host).String(), commit.NewIDDate(now)}.String(), nil)
+	}
+	if _, sure := c.driver.RingTime(); sure {
+		return c.host.After(0, draw).Stop
+	}
+	name := wire.Name{Group: host.NewID(c.host), Key: host.NewID(c.host)}
+	if device := c.grant.Device; device != nil && len(device.Groups) > 0 {
+		name.Group = device.Groups[c.host.Rand().IntN(len(device.Groups))]
+	}
+	return c.driver.Run(host.NewID(c.host), nil, []wire.Op{{Kind: wire.OpGet, Name: name}}, timeout, func(outcome commit.Outcome) {
+		if outcome.Code == commit.Committed {
+			draw()
+		} else {
+			done("", c.keylessFailure(outcome))
+		}
+	})
+}

@@ -1,0 +1,94 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// withdrawal asks arcs to refuse a request's attempts up to a deadline. It keeps none of their values.
+type withdrawal struct {
+	canvass
+	driver   *Driver
+	id       wire.ID
+	attempt  uint32
+	deadline wire.Time
+	// names has a key at each of positions.
+	positions []ring.Position
+	names     []wire.Name
+	// found hears each arc's word, and any but txn.FatePending is the last. refused ends the withdrawal too.
+	found   func(txn.Fate, ring.Arc)
+	refused func(*wire.Refusal)
+}
+
+func (r *run) newWithdrawal(positions []ring.Position, deadline wire.Time) *withdrawal {
+	w := &withdrawal{driver: r.Driver, id: r.txn.ID, attempt: r.highestAttempt, deadline: max(deadline, r.latestDeadline), positions: positions}
+	for _, at := range positions {
+		w.names = append(w.names, nameAt(&r.txn, at))
+	}
+	return w
+}
+
+func (w *withdrawal) send() { w.start(w.driver.host, w.driver.post, w, w.positions) }
+
+func (w *withdrawal) entryFor(to target, _ bool) (wire.Entry, bool) {
+	d := w.driver
+	t := txn.Withdrawal(d.grant.Card.App, w.id, w.names[slices.Index(w.positions, to.at)], w.attempt, w.deadline)
+	if r := d.clock.readings[to.arc]; r != nil { // a busy coordinator drops what is past its deadline
+		t.Deadline = max(t.Deadline, r.counted(CallNow(d.host)).Add(minLife))
+	}
+	t.Born = max(t.Deadline.Add(-minLife), 0)
+	return wire.Entry{Step: wire.StepVote, Signed: txn.Sign(d.trust, d.signer, d.grant, t)}, true
+}
+
+func (w *withdrawal) insists(target) bool { return false }
+
+func (w *withdrawal) hear(d *courier.Delivery) bool {
+	if d.Refusal != nil {
+		w.stop()
+		w.refused(d.Refusal)
+		return false
+	}
+	if d.Postponed != nil {
+		return false
+	}
+	w.driver.observe(d)
+	fate := txn.FateOf(resultOf(d))
+	if fate == txn.FateOpen {
+		return false
+	}
+	if fate != txn.FatePending {
+		w.stop()
+	}
+	w.found(fate, resultOf(d).Arc.Arc)
+	return true
+}
+
+func (w *withdrawal) complete() {}
+
+// withdrawsOtherSendings holds a refusal back until no earlier sending of the id can apply either. No arc remembers
+// `full` or `too_large`, so each bars only the attempts that end no later than its own, and another call may have signed a longer one.
+func (r *run) withdrawsOtherSendings(d *courier.Delivery) bool {
+	refusal, verdict := *d, resultOf(d).Verdict
+	if r.call.NewID || r.alone || !txn.Writes(&r.txn) || verdict != wire.VerdictFull && verdict != wire.VerdictTooLarge {
+		return false
+	}
+	i := max(slices.IndexFunc(r.positions, resultOf(d).Arc.Contains), 0)
+	w := r.newWithdrawal(r.positions[i:i+1], r.date(CallNow(r.host)).counted.Add(longestLife))
+	w.refused = r.turnedAway
+	w.found = func(fate txn.Fate, _ ring.Arc) {
+		w.stop()
+		r.withdrawal, r.floor = nil, w.deadline
+		if r.alone = fate == txn.FateWithdrawn; r.alone {
+			r.refused(&refusal)
+		} else {
+			r.prepare() // that sending has come meanwhile, and its outcome is this one's too
+		}
+	}
+	r.withdrawal = w
+	w.send()
+	return true
+}

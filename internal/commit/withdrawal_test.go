@@ -1,0 +1,169 @@
+package commit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// heldUp is a client that knows both arcs, and whose votes only a liar then gets.
+type heldUp struct {
+	*history
+	machine *machine
+	driver  *Driver
+	x, y    wire.Name
+}
+
+func newHeldUp(t *testing.T) *heldUp {
+	w, _, x, y := bank(t)
+	m := &machine{laptop: laptop{worldPost: w.newPost(true)}, leaked: func(wire.Entry) {}}
+	h := &heldUp{&history{world: w}, m, newDriver(m, m, w.Trust, w.Signer, &w.Grant), x, y}
+	require.Equal(t, Committed, w.await(h.driver, wire.ID{8}, timeout, add(x, 0), add(y, 0)).Code)
+	w.pass(time.Second)
+	m.mute, m.leaked = true, func(entry wire.Entry) {
+		if m.mute {
+			h.kept = append(h.kept, entry)
+		}
+	}
+	return h
+}
+
+// settle reports whether a call's ops can go ahead within the timeout.
+func (h *heldUp) settle(ops ...wire.Op) bool {
+	h.machine.mute = false
+	settled := false
+	wait := h.driver.Settle(host.NewID(h), nil, ops, func(why *wire.Refusal) { settled = why == nil })
+	if wait == nil {
+		return true
+	}
+	for end := h.now + timeout; !settled && h.now < end; {
+		h.pass(10 * time.Millisecond)
+	}
+	wait.Cancel()
+	return settled
+}
+
+// playAll gives the first arc each attempt that was held up, every second, until all their dates have passed.
+func (h *heldUp) playAll() {
+	for range int((lead + 2*time.Minute) / time.Second) {
+		h.tick(h.arcs[0])
+		h.arcs[0].Commit(h.kept...)
+		h.pass(time.Second)
+	}
+}
+
+func TestSettlingCoversAnEarlierAttemptWithALaterDeadline(t *testing.T) {
+	h := newHeldUp(t)
+	h.fallBehind(3 * time.Minute)
+	h.machine.mute, h.machine.leaked = false, func(entry wire.Entry) {
+		if changesKey(entry.Signed.Txns[0].Ops[0]) {
+			h.kept, h.machine.mute = append(h.kept, entry), len(h.kept) > 0
+		}
+	}
+	outcome := h.await(h.driver, wire.ID{9}, timeout, add(h.x, 1))
+	require.Equal(t, Unknown, outcome.Code)
+	require.Greater(t, h.kept[0].Signed.Txns[0].Deadline, outcome.Txn.Deadline)
+	require.True(t, h.settle(get(h.x)))
+	h.playAll()
+	require.EqualValues(t, 1000, h.balance(h.x))
+}
+
+func TestACancelledWriteIsSettledToo(t *testing.T) {
+	h := newHeldUp(t)
+	cancel := h.driver.Run(wire.ID{9}, nil, []wire.Op{add(h.x, 1)}, timeout, func(Outcome) {})
+	h.pass(time.Second)
+	cancel()
+	require.True(t, h.settle(add(h.x, 0)))
+	h.playAll()
+	require.EqualValues(t, 1000, h.balance(h.x))
+}
+
+func TestSettlingNeedsOnlyTheKeysOwnArc(t *testing.T) {
+	for _, locked := range []bool{false, true} {
+		h := newHeldUp(t)
+		h.arcs[1].out, h.machine.mute = true, !locked
+		require.Equal(t, Unknown, h.await(h.driver, wire.ID{9}, time.Second, transfer(h.x, h.y, 1)...).Code)
+		intents := h.intents()
+		require.True(t, h.settle(add(h.x, 1)))
+		require.Equal(t, intents, h.intents())
+		require.Equal(t, !locked, h.settle(get(h.y)), "a write that one arc has accepted may yet change the other's keys")
+	}
+}
+
+func TestNoUnsettledWriteIsForgottenAndFewAreKept(t *testing.T) {
+	h := newHeldUp(t)
+	h.driver.maxExposedKeys = 4
+	var gets []wire.Op
+	for i := range 20 {
+		name := h.NameIn(h.arcs[0].Context.Arc, 1+i)
+		require.True(t, h.settle(add(name, 1)))
+		h.machine.mute = true
+		require.Equal(t, Unknown, h.await(h.driver, host.NewID(h), 20*time.Millisecond, add(name, 1)).Code)
+		require.LessOrEqual(t, len(h.driver.exposed), 4)
+		gets = append(gets, get(name))
+	}
+	require.True(t, h.settle(gets...))
+	require.Empty(t, h.driver.exposed)
+	h.playAll()
+	for _, op := range gets {
+		require.Zero(t, h.balance(op.Name))
+	}
+}
+
+func TestOneCallSettlesMoreWritesThanItWithdrawsAtOnce(t *testing.T) {
+	h := newHeldUp(t)
+	for range 2*settledAtOnce + 1 {
+		h.driver.Run(host.NewID(h), nil, []wire.Op{add(h.x, 1)}, 100*time.Millisecond, func(Outcome) {})
+	}
+	h.pass(200 * time.Millisecond)
+	require.Len(t, h.driver.exposed, 2*settledAtOnce+1)
+	require.True(t, h.settle(get(h.x)))
+	require.Empty(t, h.driver.exposed)
+}
+
+func TestAResendThatCommitsSettlesItsFirstSending(t *testing.T) {
+	h := newHeldUp(t)
+	require.Equal(t, Unknown, h.await(h.driver, wire.ID{9}, time.Second, add(h.x, 1)).Code)
+	h.machine.mute = false
+	require.Nil(t, h.driver.Settle(wire.ID{9}, nil, []wire.Op{add(h.x, 1)}, nil))
+	require.Equal(t, Committed, h.await(h.driver, wire.ID{9}, timeout, add(h.x, 1)).Code)
+	require.Empty(t, h.driver.exposed)
+}
+
+func TestFullStopsAnEarlierSendingHoweverFastItsClock(t *testing.T) {
+	for _, fast := range []time.Duration{0, maxDrift, 40 * time.Second, 17 * time.Minute} {
+		h := newHeldUp(t)
+		key := h.NameIn(h.arcs[0].Context.Arc, 1)
+		h.machine.wrong = fast
+		cancel := h.driver.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, time.Minute, func(Outcome) {})
+		h.pass(500 * time.Millisecond)
+		cancel()
+		require.NotEmpty(t, h.kept)
+
+		h.arcs[0].Full = true
+		require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
+		h.arcs[0].Full = false
+		h.playAll()
+		require.Zero(t, h.balance(key), "with a clock %v fast", fast)
+	}
+}
+
+func TestAResendIsNotFullIfItsFirstSendingAppliesMeanwhile(t *testing.T) {
+	h := newHeldUp(t)
+	a, key := h.arcs[0], h.NameIn(h.arcs[0].Context.Arc, 1)
+	cancel := h.driver.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, time.Minute, func(Outcome) {})
+	h.pass(500 * time.Millisecond)
+	cancel()
+	a.Full, h.machine.mute, h.machine.leaked = true, false, func(entry wire.Entry) {
+		if entry.Signed.Txns[0].Ops[0].Kind == wire.OpWithdraw {
+			a.Full = false
+			a.Commit(h.kept...)
+		}
+	}
+	require.Equal(t, Committed, h.await(h.driver, wire.ID{9}, timeout, add(key, 1)).Code)
+	require.EqualValues(t, 1, h.balance(key))
+}
