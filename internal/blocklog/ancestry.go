@@ -17,6 +17,9 @@ import (
 // MaxMilestones is the most in an ancestry, which is some weeks' in a busy arc. Older ones go to the arc's Past.
 const MaxMilestones = 4096
 
+// datedRules are the first whose milestones have times. A holder that applies an older block late must note what the others did.
+const datedRules = 5
+
 func milestoneOf(base wire.Base) wire.Milestone {
 	m := wire.Milestone{Since: base.Round.TermStart(base.Height), Height: base.Height, Block: shortHash(base.Block)}
 	if m.Since < m.Height { // the hash says more of a term's first block
@@ -31,7 +34,7 @@ func shortHash(block wire.Hash) uint64 { return binary.BigEndian.Uint64(block[:]
 // within a term, so its first and last block do not.
 func (l *Log) termTimesWith(b *Block) (earliest, latest wire.Time) {
 	switch {
-	case !l.cohort.Pulls():
+	case l.cohort.Rules < datedRules:
 		return 0, 0
 	case b.Round.TermStart(b.Height) == b.Height:
 		return b.Time, b.Time

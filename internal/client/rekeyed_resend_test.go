@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -17,36 +16,32 @@ import (
 // Every peer restarts between the sendings, so what the arcs remember comes from their disks.
 func TestATransactionAcrossArcsThatIsResentAfterARekeyAppliesOnce(t *testing.T) {
 	t.Parallel()
-	for _, rules := range []uint32{4, 5} {
-		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
-			r, err := simring.New(simring.Config{Peers: simring.Servers(4), Arcs: 2, Rules: rules, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
-			require.NoError(t, err)
-			old := r.NewApp("club")
-			renewed := r.Connect(rekeyedFile(old.File), sim.HostConfig{})
-			log, total := keyInHalf(old, 0, "log"), keyInHalf(old, 1, "total")
-			send := func(app *simring.App, id, item string, checks ...client.Check) error {
-				ops := []client.Op{{Kind: client.OpAppend, Key: log, Value: []byte(item)}, addOp(total, 1)}
-				_, err := app.Go(client.Txn{RequestID: id, Checks: checks, Ops: ops}).Wait()
-				return err
-			}
-			exists, failed := client.Check{Key: total, Exists: new(true)}, &client.Error{Code: client.CodeCheckFailed}
-			require.ErrorIs(t, send(old, "early", "paid", exists), failed)
-			require.NoError(t, send(old, "invoice", "paid"))
-			for _, p := range r.Peers {
-				p.Kill()
-				p.Restart()
-			}
-			r.Run(15 * time.Second)
-
-			require.ErrorIs(t, send(renewed, "early", "paid", exists), failed)
-			require.NoError(t, send(renewed, "invoice", "paid"))
-			require.ErrorContains(t, send(renewed, "invoice", "refunded"), "different request")
-			reply, err := renewed.Do(getOp(log), getOp(total))
-			require.NoError(t, err)
-			require.Len(t, reply.Results[0].Items, 1)
-			require.EqualValues(t, 1, reply.Results[1].Number)
-		})
+	r, err := simring.New(simring.Config{Peers: simring.Servers(4), Arcs: 2, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	require.NoError(t, err)
+	old := r.NewApp("club")
+	renewed := r.Connect(rekeyedFile(old.File), sim.HostConfig{})
+	log, total := keyInHalf(old, 0, "log"), keyInHalf(old, 1, "total")
+	send := func(app *simring.App, id, item string, checks ...client.Check) error {
+		ops := []client.Op{{Kind: client.OpAppend, Key: log, Value: []byte(item)}, addOp(total, 1)}
+		_, err := app.Go(client.Txn{RequestID: id, Checks: checks, Ops: ops}).Wait()
+		return err
 	}
+	exists, failed := client.Check{Key: total, Exists: new(true)}, &client.Error{Code: client.CodeCheckFailed}
+	require.ErrorIs(t, send(old, "early", "paid", exists), failed)
+	require.NoError(t, send(old, "invoice", "paid"))
+	for _, p := range r.Peers {
+		p.Kill()
+		p.Restart()
+	}
+	r.Run(15 * time.Second)
+
+	require.ErrorIs(t, send(renewed, "early", "paid", exists), failed)
+	require.NoError(t, send(renewed, "invoice", "paid"))
+	require.ErrorContains(t, send(renewed, "invoice", "refunded"), "different request")
+	reply, err := renewed.Do(getOp(log), getOp(total))
+	require.NoError(t, err)
+	require.Len(t, reply.Results[0].Items, 1)
+	require.EqualValues(t, 1, reply.Results[1].Number)
 }
 
 // One client has heard that the old key is revoked, and seals with the new secret. The arc's voters have not heard yet.

@@ -61,14 +61,10 @@ func TestCommandsThatNameTheirIDsAreServedThoughTheClockIsSlow(t *testing.T) {
 	require.EqualValues(t, 4, reply.Results[0].Number)
 }
 
-func TestCommandsThatNameTheirIDsAreServedByAStandingArcOfRules4(t *testing.T) {
+func TestCommandsThatNameTheirIDsAreServedByAnArcWhoseTimeIsFarAhead(t *testing.T) {
 	t.Parallel()
-	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Rules: 4, Settings: wire.Settings{Voters: 4, ArcPeers: 64}})
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 64}})
 	require.NoError(t, err)
-	r.Filter(func(_, _ *sim.Host, m wire.Message) bool { // without these the arc stays on its rules
-		_, report := m.(*wire.SeatReport)
-		return !report
-	})
 	r.Run(5 * time.Second)
 	app := r.NewApp("shop")
 	step(r, year)

@@ -7,7 +7,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -15,10 +14,7 @@ import (
 // A rekeyed file seals with the old secret until the old key is revoked, and must not do so afterwards.
 // So until it has heard of that, each write first asks its arc's voters for their newest checkpoint.
 
-const (
-	checkpointPollGap = 500 * time.Millisecond
-	swappingRules     = 5
-)
+const checkpointPollGap = 500 * time.Millisecond
 
 // checkpointPoll asks one arc, for the writes that began before it did.
 type checkpointPoll struct {
@@ -75,10 +71,7 @@ func (p *checkpointPoll) ask() {
 	c := p.client
 	p.again.Within(checkpointPollGap)
 	if cohort := c.courier.Directory().At(p.at); cohort != nil {
-		var question wire.Message = &wire.CheckpointSwap{Have: c.trust.Digests()}
-		if !swaps(cohort) {
-			question = &wire.Locate{Position: p.at, Serial: c.trust.Charter().Serial, Known: cohort.ID}
-		}
+		question := &wire.CheckpointSwap{Have: c.trust.Digests()}
 		for _, voter := range cohort.Coordinators() {
 			if !p.heard[voter] {
 				c.host.Send(c.courier.Addr(voter), question)
@@ -86,10 +79,6 @@ func (p *checkpointPoll) ask() {
 		}
 	}
 }
-
-// swaps is false for a cohort whose voters may run a release that can be asked only by serial. That
-// misses a revocation which a later checkpoint was made in ignorance of.
-func swaps(cohort *lineage.Proved) bool { return cohort.Rules >= swappingRules }
 
 // retry also looks the arc up, since its voters may have changed or moved.
 func (p *checkpointPoll) retry() {
@@ -103,14 +92,6 @@ func (p *checkpointPoll) retry() {
 	p.ask()
 }
 
-// onLocated comes after the courier has adopted the message's checkpoints.
-func (c *Client) onLocated(from wire.Key, m *wire.Located) {
-	c.polled(from, func(p *checkpointPoll) bool {
-		cohort := c.courier.Directory().At(p.at)
-		return cohort != nil && !swaps(cohort) && m.Position == p.at && m.Lineage != nil && len(m.Lineage.Checkpoints) == 0
-	})
-}
-
 // onSwap does not count a voter that has the revocation from a former council, which a client cannot adopt.
 func (c *Client) onSwap(from wire.Key, m *wire.CheckpointSwap) {
 	before := c.trust.Fingerprint()
@@ -118,14 +99,14 @@ func (c *Client) onSwap(from wire.Key, m *wire.CheckpointSwap) {
 	inDoubt := slices.ContainsFunc(c.keys.predecessors, func(old Predecessor) bool {
 		return !c.trust.Revoked(old.Key) && slices.ContainsFunc(doubted, func(d wire.SignedCharter) bool { return slices.Contains(d.Charter.Revoked, old.Key) })
 	})
-	c.polled(from, func(*checkpointPoll) bool { return m.Answer && !inDoubt && c.trust.Fingerprint() == before })
+	c.polled(from, m.Answer && !inDoubt && c.trust.Fingerprint() == before)
 }
 
 // polled takes a peer's answer. It counts only if it is whole: one that brought checkpoints may have more.
-func (c *Client) polled(from wire.Key, whole func(*checkpointPoll) bool) {
+func (c *Client) polled(from wire.Key, whole bool) {
 	c.keys.advance(c.trust.Revoked)
 	for _, p := range slices.Clone(c.polls) {
-		if whole(p) {
+		if whole {
 			p.heard[from] = true
 		}
 		if c.keys.sealing != c.keys.newest && !p.heardEnough() {

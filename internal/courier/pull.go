@@ -191,8 +191,7 @@ func (c *Courier) PullRest(from host.Addr, m *wire.Located, take func(*wire.Loca
 		kept, proof := *m, m.Lineage
 		kept.Lineage = &wire.Lineage{Links: proof.Links, Cohort: proof.Cohort} // its checkpoints are adopted
 		kept = *wire.Own(new(kept), m.Msgsize())
-		pulling := kept.Msgsize() <= maxKeptBytes && c.Pull(from, proof.Cohort.Hash(), proof.Cohort.Arc.Arc, func() { take(&kept) })
-		if pulling && (&lineage.Cohort{Cohort: proof.Cohort}).Pulls() { // under older rules, no page may come
+		if kept.Msgsize() <= maxKeptBytes && c.Pull(from, proof.Cohort.Hash(), proof.Cohort.Arc.Arc, func() { take(&kept) }) {
 			return
 		}
 	}

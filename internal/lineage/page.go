@@ -21,16 +21,11 @@ const (
 	pageBytes  = 1 << 20
 	// recentLinks is how much of a known path an asker offers as places to begin from.
 	recentLinks = 32
-	// pullingRules are the first whose voters all ask for pages.
-	pullingRules = 5
 )
 
 // Brief is the known cohort of a lookup that knows none. It asks several peers at once, and needs a
 // long proof from only one.
 var Brief = wire.Hash{1}
-
-// Pulls reports whether a cohort's voters ask for, and give, lineages in pages.
-func (c *Cohort) Pulls() bool { return c.Rules >= pullingRules }
 
 // ShortProof is Proof, cut to its last link if it is long.
 func (p *Proved) ShortProof(t *identity.Trust, serial uint64, known wire.Hash) *wire.Lineage {
@@ -51,10 +46,7 @@ func (p *Proved) proofOrLastLink(t *identity.Trust, serial uint64, known wire.Ha
 // ProofsFor gives a cohort's voters short proofs, once each, of the other cohorts that signed the
 // entries' evidence. It leaves out those that skip, which may be nil, accepts.
 func (d *Directory) ProofsFor(to *Cohort, entries []wire.Entry, skip func(cohort wire.Hash) bool) (proofs []wire.Lineage) {
-	seen, links := map[wire.Hash]bool{to.ID: true}, ridingLinks
-	if !to.Pulls() {
-		links = maxLinks
-	}
+	seen := map[wire.Hash]bool{to.ID: true}
 	for i := range entries {
 		for j := range entries[i].Evidence {
 			id := entries[i].Evidence[j].Cert.Vote.Cohort
@@ -63,7 +55,7 @@ func (d *Directory) ProofsFor(to *Cohort, entries []wire.Entry, skip func(cohort
 			}
 			seen[id] = true
 			if cohort := d.Get(id); cohort != nil {
-				proofs = append(proofs, *cohort.proofOrLastLink(d.trust, d.trust.Charter().Serial, wire.Hash{}, links))
+				proofs = append(proofs, *cohort.proofOrLastLink(d.trust, d.trust.Charter().Serial, wire.Hash{}, ridingLinks))
 			}
 		}
 	}

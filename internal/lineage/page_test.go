@@ -119,19 +119,13 @@ func TestASenderThatLacksTheAskersCheckpointBeginsFromItsAnchor(t *testing.T) {
 	require.Equal(t, present.ID, learnt.ID)
 }
 
-// Peers and clients of earlier releases cannot pull.
-func TestOlderVotersAndClientsAreSentWholeLineages(t *testing.T) {
+func TestVotersAreSentALastLinkAndALookupTheWholeLineage(t *testing.T) {
 	h := newHistory(t)
 	h.handOff(60)
 	sender, present := NewDirectory(h.trust, 16), h.now()
 	sender.Add(present)
 	entries := []wire.Entry{{Evidence: []wire.Receipt{{Cert: wire.Cert{Vote: wire.Vote{Cohort: present.ID}}}}}}
-	proofFor := func(voters wire.Cohort) *wire.Lineage {
-		return &sender.ProofsFor(&Cohort{Cohort: voters}, entries, nil)[0]
-	}
-	require.Len(t, proofFor(wire.Cohort{Rules: pullingRules}).Links, 1)
-	for _, proof := range []*wire.Lineage{proofFor(wire.Cohort{Rules: pullingRules - 1}), present.ShortProof(h.trust, 0, wire.Hash{})} {
-		_, err := h.learn(proof)
-		require.NoError(t, err)
-	}
+	require.Len(t, sender.ProofsFor(&Cohort{}, entries, nil)[0].Links, 1)
+	_, err := h.learn(present.ShortProof(h.trust, 0, wire.Hash{}))
+	require.NoError(t, err)
 }

@@ -35,7 +35,7 @@ func (n *Node) completeAncestry(h *holding) {
 	storedCount := 0
 	h.backfill = n.inquireOfPast(h, 0, h.replica.Base().Height, func() {
 		switch q := h.backfill; {
-		case q.Over() && (q.HeardMost() || !q.Cohort.Pulls()):
+		case q.Over() && q.HeardMost():
 			n.Disk.Write([]kv.Change{blocklog.Complete(n.Disk, h.cohort.ID, q.Agreed())})
 			n.Disk.AfterSync(func() {})
 			h.stopBackfill()

@@ -32,7 +32,7 @@ func (n *Node) noteSigners(cohort *lineage.Cohort, signers uint64) {
 func (n *Node) askUnseenFellows(h *holding) {
 	h.stopRollCall()
 	seat := h.cohort.Seat(n.self)
-	if seat < 0 || !h.cohort.Pulls() || !h.replica.Current() {
+	if seat < 0 || !h.replica.Current() {
 		return
 	}
 	spared, _ := n.directory.Signed(h.cohort.ID, 0)
@@ -54,7 +54,7 @@ func (h *holding) stopRollCall() {
 	}
 }
 
-// refuseLoose asks an arc's own holders for a path that was shortened by the rule of the second release.
+// refuseLoose asks an arc's own holders for a path that was shortened by the rule of version 0.2.
 func (n *Node) refuseLoose(arc ring.Arc) bool {
 	if len(n.lookups) < maxCitedArcs {
 		n.lookUp(arc.Start)

@@ -15,7 +15,7 @@ const pageRest = 4
 
 // fetchPast asks for the next page. An arc that has had few terms has none.
 func (n *Node) fetchPast(h *holding) {
-	if h.page != nil || !h.cohort.Has(n.self) || !h.cohort.Pulls() {
+	if h.page != nil || !h.cohort.Has(n.self) {
 		return
 	}
 	past, recent := blocklog.PastOf(h.cohort.Cohort), blocklog.Ancestry(n.Disk, h.cohort.ID).Milestones

@@ -34,7 +34,7 @@ type predecessor struct {
 // predecessorAfter is for the holdings that follow one whose epoch has ended. It is nil if that had nothing left to ask for.
 func (n *Node) predecessorAfter(h *holding, end uint64) *predecessor {
 	switch {
-	case !h.cohort.Pulls() || h.cohort.Has(n.self) && h.backfill == nil && h.page == nil:
+	case h.cohort.Has(n.self) && h.backfill == nil && h.page == nil:
 		return nil
 	case h.predecessor != nil && !n.fallenSilent(h.predecessor): // the voters since then may be newcomers too
 		return h.predecessor

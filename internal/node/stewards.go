@@ -39,11 +39,7 @@ func (n *Node) onStewards(from host.Sender, m wire.Message) {
 		n.takeCheckpoints(from, m.Chain)
 		n.answerSwap(from, m)
 	case *wire.Checkpoints:
-		if from.Grant.Card.IsVisit() {
-			n.overlay.Receive(from, m)
-		} else {
-			n.takeCheckpoints(from, m.Chain)
-		}
+		n.takeCheckpoints(from, m.Chain)
 	}
 }
 

@@ -12,21 +12,20 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// The voters' reports are lost, so the arcs stay on rules 4. Their proposals come with no lineages.
-func TestUnderRules4AVoterAsksWhichCohortAProposalNames(t *testing.T) {
+// The proposals come with no lineages.
+func TestAVoterAsksWhichCohortAProposalNames(t *testing.T) {
 	t.Parallel()
 	r, err := simring.New(simring.Config{
-		World: sim.Config{Seed: 1}, Peers: simring.Servers(10), Arcs: 2, Rules: 4,
+		World: sim.Config{Seed: 1}, Peers: simring.Servers(10), Arcs: 2,
 		Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 64},
 	})
 	require.NoError(t, err)
 	w, asked := &world{Ring: r, t: t, app: r.NewApp("shop")}, 0
 	r.Filter(func(_, _ *sim.Host, m wire.Message) bool {
-		if _, ok := m.(*wire.Which); ok {
+		if _, ok := m.(*wire.LineageAsk); ok {
 			asked++
 		}
-		_, report := m.(*wire.SeatReport)
-		return !report
+		return true
 	})
 	r.Run(3 * time.Second)
 	a, b := "a", "b"
@@ -53,6 +52,5 @@ func TestUnderRules4AVoterAsksWhichCohortAProposalNames(t *testing.T) {
 		w.Run(time.Second)
 	}
 	require.NotZero(t, asked)
-	require.Equal(t, []uint32{4, 4}, []uint32{w.arc(a).Rules, w.arc(b).Rules})
 	require.Equal(t, terms, w.arc(a).Term+w.arc(b).Term)
 }

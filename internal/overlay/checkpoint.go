@@ -72,10 +72,3 @@ func (g *checkpointGossip) onWantCheckpoints(from host.Sender, m *wire.WantCheck
 		g.host.Send(from.Addr, &wire.Checkpoints{Chain: chain})
 	}
 }
-
-func (g *checkpointGossip) onCheckpoints(from host.Sender, m *wire.Checkpoints) {
-	_ = g.cfg.Trust.AdoptAll(m.Chain) // the answer shows a steward what was not adopted
-	if !from.IsPeer() {
-		g.host.Send(from.Addr, &wire.Checkpoints{Chain: g.cfg.Trust.Since(0)})
-	}
-}

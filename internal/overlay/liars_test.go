@@ -157,7 +157,7 @@ func TestACheckpointFromAnyCardHolderReachesEveryPeer(t *testing.T) {
 		}
 		return nil
 	}))
-	require.Equal(t, []wire.Message{&wire.Checkpoints{Chain: []wire.SignedCharter{}}, &wire.Checkpoints{Chain: door.trust.Since(0)}}, steward.told)
+	require.Empty(t, steward.told)
 	w.Run(5 * time.Second)
 	for _, p := range w.peers {
 		known, _ := p.Peer(revoked.ID())

@@ -131,7 +131,7 @@ func (o *Overlay) Receive(from host.Sender, m wire.Message) bool {
 	case *wire.WantCheckpoints:
 		return handle(o, from, m, o.gossip.onWantCheckpoints)
 	case *wire.Checkpoints:
-		o.gossip.onCheckpoints(from, m)
+		_ = o.cfg.Trust.AdoptAll(m.Chain) // one that the stewards did not sign changes nothing
 		return true
 	}
 	return false

@@ -153,12 +153,11 @@ func TestAStrangerIsNotLeftOutForAFartherOne(t *testing.T) {
 	a := r.arcs[0]
 	near, far := r.nearest(a.Arc.Centre())[30].Member, r.nearest(a.Arc.Centre())[59].Member
 	for _, test := range []struct {
-		rules  uint32
 		naming int
 		seated bool
-	}{{carefulRules, 7, true}, {carefulRules, 6, false}, {carefulRules - 1, 7, false}} {
+	}{{7, true}, {6, false}} {
 		cohort := a.Cohort.Cohort
-		cohort.Rules, cohort.Standbys = test.rules, nil
+		cohort.Standbys = nil
 		e := &ending{testRing: r, arc: &testArc{Proved: r.prove(cohort)}, reports: make([]wire.SeatReport, 13)}
 		e.say(13, a.Voters[9], wire.MarkAbsent)
 		e.say(13, far, wire.MarkEntrant|wire.MarkNearest)

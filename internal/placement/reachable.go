@@ -88,11 +88,8 @@ func (a *arcState) keepIrreplaceable(members []member) {
 	if !slices.ContainsFunc(members, withdrawn) {
 		return
 	}
-	h, needed := a.holders(members), lastPublic(a.cohort.Cohort)
-	if a.cohort.Rules < carefulRules {
-		needed = keptSeats(int(a.settings().Voters)) // these rules give a phone none of them
-	}
-	lacking := needed - countPublic(h.live) - countPublic(a.strangers(a.overlay.Around(a.cohort.Arc.Centre()), h))
+	h := a.holders(members)
+	lacking := lastPublic(a.cohort.Cohort) - countPublic(h.live) - countPublic(a.strangers(a.overlay.Around(a.cohort.Arc.Centre()), h))
 	for i := range members {
 		if lacking > 0 && withdrawn(members[i]) && !members[i].absentAfter(0) {
 			members[i].marks, a.scarce = 0, true

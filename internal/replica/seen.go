@@ -11,9 +11,9 @@ var (
 		Reason: wire.ReasonNoQuorum,
 		Detail: "this peer lacks writes that the client has seen: it lags, or the arc has gone back to a backup",
 	}
-	errBehindCheckpoint = &txn.Rejection{
+	errNotServing = &txn.Rejection{
 		Reason: wire.ReasonNoQuorum,
-		Detail: "the newest checkpoint names later voters, whom this peer has not reached",
+		Detail: "the arc is being upgraded, or the newest checkpoint names later voters, whom this peer has not reached",
 	}
 )
 
@@ -21,7 +21,7 @@ var (
 func (r *Replica) whyRefuse(seen *wire.Seen) error {
 	switch {
 	case !r.voter.Serves():
-		return errBehindCheckpoint
+		return errNotServing
 	case r.lacksSeen(seen):
 		return errBehindClient
 	}

@@ -68,9 +68,7 @@ type answer struct {
 	position    ring.Position
 	have        []wire.Hash
 	fingerprint uint32
-	// swaps is set once it has answered a CheckpointSwap, which an older release skips.
-	swaps bool
-	named int
+	named       int
 }
 
 // swap brings a trust and the ring up to date with each other.
@@ -169,12 +167,7 @@ func (h *herald) tell(peer wire.Hint) {
 		swap.Chain = h.trust.Lacking(a.have)
 		t.again += time.Duration(swap.Msgsize()) * time.Second / slowLine
 	}
-	if a == nil || a.swaps {
-		h.loop.Send(to, swap)
-	}
-	if a == nil && t.times > 1 || a != nil && !a.swaps {
-		h.loop.Send(to, &wire.Checkpoints{Chain: swap.Chain})
-	}
+	h.loop.Send(to, swap)
 	h.announce(to)
 }
 
@@ -294,8 +287,8 @@ func (h *herald) Receive(from host.Sender, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.CheckpointSwap:
-		h.take(from, m, true)
-	case *wire.Checkpoints: // from an older release, or with the end of a link whose card they revoke
+		h.take(from, m)
+	case *wire.Checkpoints: // with the end of a link whose card they revoke
 		mine := h.trust.Chain()
 		theirs, err := identity.NewTrust(identity.Ed25519, slices.Concat(mine[:1], m.Chain)...)
 		if err != nil { // the oldest may not have fitted
@@ -303,7 +296,7 @@ func (h *herald) Receive(from host.Sender, m wire.Message) {
 			theirs, err = identity.NewTrust(identity.Ed25519, slices.Concat(older, m.Chain)...)
 		}
 		if err == nil {
-			h.take(from, &wire.CheckpointSwap{Have: theirs.Digests(), Fingerprint: theirs.Fingerprint(), Chain: m.Chain}, false)
+			h.take(from, &wire.CheckpointSwap{Have: theirs.Digests(), Fingerprint: theirs.Fingerprint(), Chain: m.Chain})
 		}
 	case *wire.Located:
 		if m.Lineage != nil {
@@ -321,7 +314,7 @@ func (h *herald) Receive(from host.Sender, m wire.Message) {
 	}
 }
 
-func (h *herald) take(from host.Sender, m *wire.CheckpointSwap, swaps bool) {
+func (h *herald) take(from host.Sender, m *wire.CheckpointSwap) {
 	before := h.trust.Fingerprint()
 	h.witnesses.Hear(h.trust, from.ID, m.Chain, h.vouchedFor)
 	a := h.answers[from.ID]
@@ -330,7 +323,7 @@ func (h *herald) take(from host.Sender, m *wire.CheckpointSwap, swaps bool) {
 		h.answers[from.ID], h.heard = a, h.loop.Elapsed()
 	}
 	news := !slices.Equal(a.have, m.Have) || before != h.trust.Fingerprint()
-	a.have, a.fingerprint, a.swaps = m.Have, m.Fingerprint, a.swaps || swaps
+	a.have, a.fingerprint = m.Have, m.Fingerprint
 	if news && h.agrees(a) {
 		h.announce(from.Addr)
 	}

@@ -1,7 +1,6 @@
 package liars_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,18 +10,17 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
-	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // homes is one cohort, of which eight voters only dial out.
-func homes(t *testing.T, rules uint32) (w *world, public, hidden []*simring.Peer) {
+func homes(t *testing.T) (w *world, public, hidden []*simring.Peer) {
 	peers := simring.Servers(voters)
 	for i := range peers {
 		peers[i].NAT = i >= 11
 	}
-	w = newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Rules: rules})
+	w = newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers})
 	w.round()
 	for _, p := range w.Voters(0) {
 		if p.Addr().Dial == "" {
@@ -39,57 +37,15 @@ func complaintOf(p *simring.Peer, cohort wire.Hash, term uint64) *wire.Complaint
 	return &wire.Complaint{Cohort: cohort, Term: term, Signature: p.Signer.Sign(p.Trust.Digest("complaint", &wire.TermVote{Cohort: cohort, Term: term}))}
 }
 
-// complainAsTheSecondRelease has a voter ask for its successors' very next turns.
-func complainAsTheSecondRelease(p *simring.Peer, turns uint64) {
-	p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
-		if c, ok := m.(*wire.Complaint); ok && c.Term > p.Holding(0).Term+turns {
-			return complaintOf(p, c.Cohort, c.Term-turns)
-		}
-		return m
-	})
-}
-
-// However the releases are mixed, the 13 voters that are left agree on a successor.
-func TestACohortOfTwoReleasesReplacesItsCoordinator(t *testing.T) {
-	t.Parallel()
-	for _, earlier := range []int{1, 6, 7, 12} {
-		t.Run(fmt.Sprint(earlier, " of the second release"), func(t *testing.T) {
-			t.Parallel()
-			w, public, hidden := homes(t, 4)
-			for _, p := range slices.Concat(hidden, public[faults:])[:earlier] {
-				complainAsTheSecondRelease(p, uint64(len(public)))
-			}
-			for _, p := range public[:faults] {
-				p.Kill()
-			}
-			require.Less(t, w.round(), 3*time.Second)
-		})
-	}
-}
-
 // The first f coordinators lie. One shows its term end only to voters that dial out, the next shows its own to
 // fewer of those, and all then fall silent. From three terms on, none has more than f honest voters.
 func TestVotersThatAreSplitAcrossTermsComeTogether(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		audiences []int
-		rules     uint32
-	}{
-		"two terms":                    {[]int{6}, lineage.Rules},
-		"three terms":                  {[]int{8, 4}, lineage.Rules},
-		"five terms":                   {[]int{8, 6, 4, 2}, lineage.Rules},
-		"two terms and two releases":   {[]int{8}, 4},
-		"three terms and two releases": {[]int{8, 4}, 4},
-	} {
+	for name, audiences := range map[string][]int{"two terms": {6}, "three terms": {8, 4}, "five terms": {8, 6, 4, 2}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w, public, hidden := homes(t, c.rules)
+			w, public, hidden := homes(t)
 			gang, arc := public[:faults], w.Arc(0)
-			if c.rules == 4 {
-				for _, p := range slices.Concat(public[faults+1:], hidden[:4]) {
-					complainAsTheSecondRelease(p, uint64(len(public)))
-				}
-			}
 			ends := map[wire.Message]bool{}
 			for _, liar := range gang {
 				liar.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
@@ -102,10 +58,10 @@ func TestVotersThatAreSplitAcrossTermsComeTogether(t *testing.T) {
 			shown, last := 0, arc.Term
 			w.Filter(func(from, to *sim.Host, m wire.Message) bool {
 				complaint, ok := m.(*wire.Complaint)
-				if !ok || shown == len(c.audiences) {
+				if !ok || shown == len(audiences) {
 					return true
 				}
-				heir, audience := gang[shown+1], hidden[:c.audiences[shown]]
+				heir, audience := gang[shown+1], hidden[:audiences[shown]]
 				if asker := audience[len(audience)-1]; to == heir.Host && from == asker.Host && asker.Holding(0).Term == last {
 					end := &wire.TermEnd{Cohort: arc.Cohort, Term: complaint.Term}
 					for seat, p := range w.Voters(0) {
@@ -122,7 +78,7 @@ func TestVotersThatAreSplitAcrossTermsComeTogether(t *testing.T) {
 				return false
 			})
 			w.writer.Go(putAll("", "v", "k"))
-			require.True(t, w.Await(time.Minute, func() bool { return shown == len(c.audiences) }))
+			require.True(t, w.Await(time.Minute, func() bool { return shown == len(audiences) }))
 			require.Less(t, w.round(), 15*time.Second)
 		})
 	}
