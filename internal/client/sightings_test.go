@@ -76,7 +76,7 @@ func TestCommandsThatNameTheirIDsAreServedByAnArcWhoseTimeIsFarAhead(t *testing.
 	step(r, -year)
 	r.Run(time.Minute)
 	c := &commands{ring: r, app: app, noUptime: true}
-	require.ErrorContains(t, c.add("a"), "try again")
+	require.NoError(t, c.add("a"))
 	require.NoError(t, c.add("a"))
 	r.Run(25 * time.Minute)
 	require.NoError(t, c.add("b"))
