@@ -26,7 +26,7 @@ It holds in 163,521 states. Each rule below is needed: without it, spin forges a
 | Signer | sign only if its own proof of the far end passes through the start | a voter that missed the checkpoint signs for the made-up cohort |
 | Peer | trace a cohort to its own last seat before it votes there, however it was proved | its vote lets a lineage skip to the made-up cohort |
 
-The trial had the first two and the fourth. Its author had seen the need for the last two. The third is new.
+The trial had the first two and the fourth. Its author had seen the need for the last two. The third is new, and the directory lacked it for lineages too: [R700](bugs/R700-made-up-cohort-outlives-a-checkpoint.md).
 
 ## What follows for the code
 
