@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
@@ -23,7 +22,7 @@ const (
 
 // asRead checks that a key is as a get with Mark found it.
 func asRead(key string, have ringcohort.Result, try int) ringcohort.Check {
-	if !have.Found && have.Mark != txn.VoidMark && try < markTries {
+	if !have.Found && try < markTries {
 		return ringcohort.Check{Key: key, AbsentSince: &have.Mark}
 	}
 	return ringcohort.Check{Key: key, Version: &have.Version}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
@@ -104,10 +103,9 @@ func TestAnImportNamesAKeyThatNeverHoldsStill(t *testing.T) {
 	require.ErrorContains(t, err, `"k" kept changing`)
 }
 
-// markless is a ring on which no mark holds, as under the first release's rules, or beside an app that deletes fast.
+// markless is a ring on which no mark holds, as beside an app that deletes fast.
 type markless struct {
 	*wholetest.Memory
-	mark     uint64
 	refusals int
 }
 
@@ -116,21 +114,15 @@ func (m *markless) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, 
 		m.refusals++
 		return ringcohort.Reply{}, ringcohort.ErrCheckFailed
 	}
-	reply, err := m.Memory.Do(ctx, t)
-	if err == nil && t.Ops[0].Mark {
-		reply.Results[0].Mark = m.mark
-	}
-	return reply, err
+	return m.Memory.Do(ctx, t)
 }
 
 func TestAnImportMakesKeysWhereNoMarkHolds(t *testing.T) {
-	for mark, refusals := range map[uint64]int{0: markTries, txn.VoidMark: 0} {
-		m := &markless{Memory: &wholetest.Memory{}, mark: mark}
-		_, err := Import{Client: m, Progress: quiet}.Run(t.Context(), strings.NewReader(longList))
-		require.NoError(t, err)
-		assertHolds(t, m.Memory, longList)
-		assert.Equal(t, refusals, m.refusals)
-	}
+	m := &markless{Memory: &wholetest.Memory{}}
+	_, err := Import{Client: m, Progress: quiet}.Run(t.Context(), strings.NewReader(longList))
+	require.NoError(t, err)
+	assertHolds(t, m.Memory, longList)
+	assert.Equal(t, markTries, m.refusals)
 }
 
 // Unavailable says that nothing changed.

@@ -86,10 +86,6 @@ func scan(ctx context.Context, from snapshot.Reader) (survey, error) {
 	}
 }
 
-func (s survey) counted() bool {
-	return !slices.ContainsFunc(s.erasures, func(e ringcohort.Erasures) bool { return !e.Counted })
-}
-
 // erasedNothing reports whether no key was deleted from the start of one scan to the end of a
 // later one, and with items, that lists were only appended to.
 func erasedNothing(before, after survey, items bool) bool {
@@ -102,5 +98,5 @@ func erasedNothing(before, after survey, items bool) bool {
 		}
 		return slices.Compact(pages)
 	}
-	return after.counted() && slices.Equal(counts(before), counts(after))
+	return slices.Equal(counts(before), counts(after))
 }

@@ -46,5 +46,5 @@ func (l *Log) EarliestAfter(b *Block) wire.Time {
 		defer txn.Blame(l.cohort.Arc.Arc)
 		return legacy.Settled(l.StateAfter(b), l.legacyContext(b))
 	}
-	return txn.Settled(l.StateAfter(b), txn.Context{Arc: l.cohort.Arc.Arc, Rules: l.cohort.Rules, Time: b.Time, Began: l.cohort.Start.Time})
+	return txn.Settled(l.StateAfter(b), txn.Context{Arc: l.cohort.Arc.Arc, Time: b.Time, Began: l.cohort.Start.Time})
 }

@@ -13,8 +13,10 @@ import (
 	"github.com/lanternfield/ringcohort/internal/courier/couriertest"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -33,7 +35,7 @@ type world struct {
 func testApp(seed byte) App { return NewAppKeys(rand.NewChaCha8([32]byte{seed}), "test") }
 
 func newWorld(t *testing.T) *world {
-	w := &world{Ring: couriertest.New(), t: t, app: testApp(1)}
+	w := &world{Ring: couriertest.New(), rules: lineage.Rules, t: t, app: testApp(1)}
 	w.app.Grant.Card.Key = identity.Ed25519.Signer(w.app.Signing).Key()
 	w.app.Grant.Card, w.app.Charters = w.Admit(w.app.Grant.Card), w.Trust.Chain()
 	w.app.Peers = couriertest.Hints(w.Outsiders()[:3]...)
@@ -42,7 +44,7 @@ func newWorld(t *testing.T) *world {
 		one := *entry
 		one.Signed.Txns = []wire.Txn{*body}
 		height++
-		return txn.Execute(state, txn.Context{Arc: arc, Rules: w.rules, Height: height, Time: wire.TimeOf(w.Now())}, []wire.Entry{one}).Results[0]
+		return txntest.Execute(w.rules, state, txn.Context{Arc: arc, Height: height, Time: wire.TimeOf(w.Now())}, []wire.Entry{one}).Results[0]
 	}
 	w.Answer = func(arc ring.Arc, q *wire.Query) wire.Answer {
 		answer, _ := txn.Answer(state, arc, q)

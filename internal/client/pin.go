@@ -43,9 +43,8 @@ func (pins Pins) label(p ring.Position) []byte {
 	return txn.PinLabel(pin.ID, pin.Stamp)
 }
 
-// pinLost also distrusts rules that would have passed over the label.
 func pinLost(op *wire.Op, d courier.Delivery) bool {
-	return op.Label != nil && (len(d.Answer.Ops) != 1 || !txn.TakesPins(d.Cohort.Rules))
+	return op.Label != nil && len(d.Answer.Ops) != 1
 }
 
 func errPinLost(arc ring.Arc) *Error {
@@ -55,7 +54,7 @@ func errPinLost(arc ring.Arc) *Error {
 	return err
 }
 
-// ArcToPin finds the arc that holds a position now. It fails if that arc, or this client's card, allows no pins.
+// ArcToPin finds the arc that holds a position now. It fails if this client's card allows no pins.
 func (c *Client) ArcToPin(at ring.Position, timeout time.Duration, done func(ring.Arc, error)) (cancel func()) {
 	if err := c.permit("a snapshot of the whole app", wire.ID{}, true); err != nil {
 		return later(c, done, err)
@@ -63,9 +62,6 @@ func (c *Client) ArcToPin(at ring.Position, timeout time.Duration, done func(rin
 	return within(c, timeout,
 		func(found func(courier.Delivery)) *courier.Errand { return c.courier.Locate(at, true, found) },
 		func(d courier.Delivery) (ring.Arc, error) {
-			if !txn.TakesPins(d.Cohort.Rules) {
-				return ring.Arc{}, Errorf(CodeUnavailable, "arc %v still runs the last release's rules", d.Cohort.Arc.Arc)
-			}
 			return d.Cohort.Arc.Arc, nil
 		}, done)
 }

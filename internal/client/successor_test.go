@@ -71,7 +71,6 @@ func TestAnOldFileCannotTestGuessesAtAValueThatIsRefused(t *testing.T) {
 	put := func(value string) []Op { return []Op{{Kind: OpPut, Key: "door", Value: []byte(value)}} }
 	for _, bait := range [][]Op{put("bait"), {{Kind: OpDelete, Key: "door"}}, append(put("bait"), Op{Kind: OpDelete, Key: "gate"})} {
 		w := newWorld(t)
-		w.rules = 5
 		_, err := w.try(Txn{RequestID: "invoice 317", Ops: bait})
 		require.NoError(t, err)
 		guess := make([]wire.Op, 1)
@@ -93,7 +92,6 @@ func TestAnOldFileCannotTestGuessesAtAValueThatIsRefused(t *testing.T) {
 func TestARefusalTellsNothingOfARequestOnOtherKeys(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	w.rules = 5
 	put := Op{Kind: OpPut, Key: "door", Value: []byte("open")}
 	_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{put, {Kind: OpAdd, Key: "{door}/salary", Amount: 5200}}})
 	require.NoError(t, err)
@@ -113,7 +111,6 @@ func TestARefusalTellsNothingOfARequestOnOtherKeys(t *testing.T) {
 func TestAResendsNoteNamesTheSecretOfItsFingerprints(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	w.rules = 5
 	var notes []txn.Note
 	execute := w.Execute
 	w.Execute = func(arc ring.Arc, entry *wire.Entry, body *wire.Txn) wire.Result {

@@ -161,7 +161,7 @@ type Page struct {
 type Erasures struct {
 	// Arc names the arc, and its generation, within which the counts only rise.
 	Arc string
-	// Counted is false while the arc runs rules that keep no counts.
+	// Counted is always true: every arc that answers keeps counts.
 	Counted bool
 	// Keys counts the app's transactions that deleted a key, and Items those that did more to a
 	// list than append.

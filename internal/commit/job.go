@@ -31,7 +31,7 @@ func (f *Finisher) finish(body wire.Hash, signed wire.Signed) {
 		return
 	}
 	j.attempt = attempt{signed: signed, positions: positions, probes: true, busy: busyKeys{}, first: &positions[own], ended: j.decided}
-	if cohort := f.post.cohortAt(positions[own]); j.large() && cohort != nil && txn.TakesRecalls(cohort.Rules) {
+	if j.large() {
 		j.attempt.recalls = &j.body
 	}
 	f.jobs = append(f.jobs, j)

@@ -246,21 +246,6 @@ func TestWritersThatShareTheLastRoomAreToldFullInTheEnd(t *testing.T) {
 	require.Equal(t, map[Code]int{Full: 6}, w.crowd(6, 1, op, func() {}))
 }
 
-func TestOnlyArcsOnRules5TakePartInLoans(t *testing.T) {
-	const quota, item = 4_000_000, 50_000
-	w := quotaWorld(t, 2, quota)
-	for _, a := range w.arcs[2:] {
-		a.Rules, a.Cohort.Rules = 4, 4
-	}
-	fill := func(a *worldArc) int {
-		return w.fill(w.newDriver(), item, func(int) wire.Name { return w.NameIn(a.Context.Arc, 0) })
-	}
-	require.InDelta(t, quota/4*15/8, fill(w.arcs[0]), item)
-	require.InDelta(t, quota/4, fill(w.arcs[2]), item)
-	w.pass(time.Minute)
-	require.Zero(t, w.intents())
-}
-
 // The arcs that answer have lent all that they can, and the rest of the quota lies in those that are out.
 func TestSilentLendersAreNotTakenForAFullQuota(t *testing.T) {
 	for _, out := range []int{1, 3} {

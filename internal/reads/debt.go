@@ -16,8 +16,6 @@ const (
 	roundReadBytes = 16 << 20
 	// freeBytes is the waste of each query that is not charged.
 	freeBytes = 16 << 10
-	// maxDebtBytes lets an export's next page come in time under rules before 5, where one page can read gigabytes.
-	maxDebtBytes = 64 << 20
 	// wasteRate is the bytes a second that a coordinator pays off, and followerRate any other voter.
 	wasteRate    = 32 << 20
 	followerRate = 2 << 20
@@ -52,7 +50,7 @@ func (d *debts[K]) charge(debtor K, bytes, rate int, now time.Duration) {
 	for _, paid := range *d {
 		now = max(now, paid)
 	}
-	(*d)[debtor] = now + time.Duration(min(bytes, maxDebtBytes))*time.Second/time.Duration(rate)
+	(*d)[debtor] = now + time.Duration(bytes)*time.Second/time.Duration(rate)
 }
 
 // wasted is what a query has read beyond what it gives.

@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -71,23 +70,6 @@ func markAbsence(state kv.Reader, arc ring.Arc, app wire.ID, op *wire.Op, result
 	}
 }
 
-// VoidMark has the depth of no arc.
-const VoidMark = math.MaxUint8
-
-// VoidMarks spoils the marks among some results, if their arc's rules count no deletions. No check then holds.
-func VoidMarks(rules uint32, ops []wire.Op, results []wire.OpResult) []wire.OpResult {
-	if rules >= CountsErasures {
-		return results
-	}
-	results = slices.Clone(results) // a receipt may hold them
-	for i := range results {
-		if r := &results[i]; int(r.Op) < len(ops) && wantsMark(&ops[r.Op]) && r.Kind == wire.KindAbsent {
-			r.Item = VoidMark
-		}
-	}
-	return results
-}
-
 func wantsMark(op *wire.Op) bool { return op.Kind == wire.OpGet && op.Amount == wire.WantMark }
 
 func makesKey(op *wire.Op) bool {
@@ -107,12 +89,12 @@ func (p *part) makes(cell, from, to int) bool {
 // deleted reports whether a cell's key is absent after the ops before op j, and was not all along.
 func (p *part) deleted(cell, j int) bool {
 	c := &p.cells[cell]
-	return c.head.Kind == wire.KindAbsent && (c.before.Kind != wire.KindAbsent || p.SinceRules5() && p.makes(cell, 0, j))
+	return c.head.Kind == wire.KindAbsent && (c.before.Kind != wire.KindAbsent || p.makes(cell, 0, j))
 }
 
 // excuseOwnDelete keeps the mark that op j took from being spoiled by a delete that came before it.
 func (p *part) excuseOwnDelete(j int, result *wire.OpResult) {
-	if cell := p.opCells[j]; p.SinceRules5() && wantsMark(&p.txn.Ops[j]) && p.deleted(cell, j) && !p.makes(cell, j, len(p.opCells)) {
+	if cell := p.opCells[j]; wantsMark(&p.txn.Ops[j]) && p.deleted(cell, j) && !p.makes(cell, j, len(p.opCells)) {
 		result.Item |= afterOwnDelete
 	}
 }

@@ -37,20 +37,15 @@ func TestAMarkFromAReadPastAnIntentNoticesADeletion(t *testing.T) {
 	require.Equal(t, wire.VerdictCheckFailed, resultOf(a.vote(guarded)).Verdict, "the key has existed since the mark")
 }
 
-// Arcs of an upgraded ring run rules 3 until their first handoff, and serve new clients meanwhile.
-func TestAMarkUnderRules3NoticesADeletion(t *testing.T) {
+// Rules 3 counted no deletions, so a client gave its app this in place of their marks.
+func TestAMarkFromRules3NeverHolds(t *testing.T) {
+	const voidMark = 255
 	a, _, k, _ := twoArcs(t)
 	a.Rules = 3
-	ops := []wire.Op{{Kind: wire.OpGet, Name: k, Amount: wire.WantMark}}
-	mark := txn.VoidMarks(a.Rules, ops, []wire.OpResult{a.read(ops[0])})[0].Item // as the client takes it
 	a.do(put(k, "made"))
 	a.do(wire.Op{Kind: wire.OpDelete, Name: k})
-
-	guarded := a.request(put(k, "only if it never existed"))
-	guarded.Checks = []wire.Check{{Kind: wire.CheckAbsentSince, Name: k, Version: mark}}
-	a.expect(wire.VerdictCheckFailed, guarded)
-	a.Rules, guarded.ID = 5, wire.ID{1}
-	a.expect(wire.VerdictCheckFailed, guarded)
+	a.Upgrade()
+	require.False(t, a.absentSince(k, voidMark))
 }
 
 func (a testArc) absentSince(name wire.Name, mark uint64) bool {

@@ -31,9 +31,8 @@ type block struct {
 	reading wire.Time
 	// counted is whether the block has had its slice of the census, and swept a chore's of dead items.
 	counted, swept bool
-	// proposed is whether the block has no certificate yet, and leftOut whether the present step
-	// may not be in it. See cutShort.
-	proposed, leftOut bool
+	// proposed is whether the block has no certificate yet.
+	proposed bool
 	// These are reused from one transaction to the next.
 	result  wire.Result
 	part    part
@@ -59,11 +58,9 @@ func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
 	b := &block{Context: at, layer: meter{Layer: layer}, results: make([]wire.Result, 0, count), proposed: proposed}
 	layer.Expect(2 * count) // a key and a request id for each
 	b.openUpkeep()
-	if b.SinceRules5() {
-		b.openTimeline()
-		b.openClosedReads()
-		b.advanceRecount()
-	}
+	b.openTimeline()
+	b.openClosedReads()
+	b.advanceRecount()
 	b.sweep() // first, because scanning a layer costs less while it is empty
 	b.layer.work = 0
 	return b
@@ -84,10 +81,8 @@ func (b *block) run(entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
 func (b *block) end() Effect {
 	b.saveUsages()
 	b.saveUpkeep()
-	if b.SinceRules5() {
-		b.saveTimeline()
-		b.saveClosedReads()
-	}
+	b.saveTimeline()
+	b.saveClosedReads()
 	return Effect{Results: b.results, Tally: b.Tally}
 }
 
@@ -95,25 +90,24 @@ func (b *block) overworked() bool { return b.layer.work >= blockWork }
 
 // overfull reports whether a proposed block may have no more. A coordinator could otherwise answer
 // any entry with a wait, by putting it last.
-func (b *block) overfull() bool { return b.overworked() || b.SinceRules5() && b.exhausted() }
+func (b *block) overfull() bool { return b.overworked() || b.exhausted() }
 
 func (b *block) exhausted() bool {
 	return b.resultBytes >= blockResultBytes || b.stamps+MaxOps >= 1<<stampBits
 }
 
 // step runs one transaction of an entry. Given a queue, it instead leaves a vote that meets a
-// conflict undone, changes nothing, and reports false, as it does for a step that is left out.
+// conflict undone, changes nothing, and reports false.
 func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *queue) bool {
 	b.result = wire.Result{
 		Ticket: wire.Ticket{Body: body, Step: entry.Step},
 		App:    t.App, ID: t.ID, Attempt: t.Attempt, Arc: wire.Arc{Arc: b.Arc}, Verdict: wire.VerdictDone,
 	}
 	result := &b.result
-	b.leftOut = false
 	switch {
 	case b.exhausted():
 		result.Verdict = wire.VerdictWait
-	case b.SinceRules5() && isRecall(entry, t):
+	case isRecall(entry, t):
 		b.recall(t)
 	case entry.Step <= wire.StepProbe:
 		if !b.partOf(entry, t, result).step(patient) {
@@ -127,9 +121,6 @@ func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *qu
 		b.reading = t.Born
 	case entry.Step == wire.StepForget:
 		b.forget(t, entry.Evidence)
-	}
-	if b.leftOut {
-		return false
 	}
 	b.results = append(b.results, *result)
 	b.resultBytes += result.Msgsize()

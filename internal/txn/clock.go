@@ -18,31 +18,28 @@ func needsClock(entry wire.Entry) bool {
 	})
 }
 
-// takesClocks reports whether an arc with some rules knows StepClock.
-func takesClocks(rules uint32) bool { return (&Context{Rules: rules}).SinceRules5() }
-
 // clockEntry is the reading that the next block must begin with, if any. It is given sooner than any
 // voter that would take the block's time insists on it.
 func (p *Pool) clockEntry(at *Context) (wire.Entry, bool) {
 	needs := func(l *lane) bool {
 		return !l.owner.signed && slices.ContainsFunc(l.waiters, func(w *waiter) bool { return needsClock(w.entry) })
 	}
-	if !at.SinceRules5() || p.Clock == 0 || at.Time <= p.Clock.Add(2*MaxSkew) || !slices.ContainsFunc(p.lanes, needs) {
+	if p.Clock == 0 || at.Time <= p.Clock.Add(2*MaxSkew) || !slices.ContainsFunc(p.lanes, needs) {
 		return wire.Entry{}, false
 	}
 	return Unsigned(wire.StepClock, wire.Txn{Born: p.Clock}), true
 }
 
 // CheckClock judges the reading in an admitted block, or its lack of one, by a voter's own.
-func CheckClock(rules uint32, block *wire.Block, now wire.Time) error {
+func CheckClock(block *wire.Block, now wire.Time) error {
 	for i := range block.Entries {
 		if entry := &block.Entries[i]; entry.Step == wire.StepClock {
-			if clock := entry.Signed.Txns[0].Born; i > 0 || !takesClocks(rules) || clock < now.Add(-MaxSkew) || clock > now.Add(MaxSkew) {
+			if clock := entry.Signed.Txns[0].Born; i > 0 || clock < now.Add(-MaxSkew) || clock > now.Add(MaxSkew) {
 				return errors.New("its reading of the clock is out of place, or far from this peer's")
 			}
 		}
 	}
-	if takesClocks(rules) && block.Time > now.Add(3*MaxSkew) && slices.ContainsFunc(block.Entries, needsClock) && block.Entries[0].Step != wire.StepClock {
+	if block.Time > now.Add(3*MaxSkew) && slices.ContainsFunc(block.Entries, needsClock) && block.Entries[0].Step != wire.StepClock {
 		return errors.New("its time stands far ahead, and it has no reading of the clock")
 	}
 	return nil
@@ -50,7 +47,7 @@ func CheckClock(rules uint32, block *wire.Block, now wire.Time) error {
 
 // clock is about what the voters' clocks read, or 0 if the block does not show that.
 func (b *block) clock() wire.Time {
-	if b.reading == 0 && b.SinceRules5() && !b.timeline.stands {
+	if b.reading == 0 && !b.timeline.stands {
 		return b.Time
 	}
 	return b.reading
@@ -91,7 +88,7 @@ func (b *block) ageValues(key []byte) {
 	if m.Noticed = clock; due != 0 {
 		for i := range m.Ops {
 			if op := &m.Ops[i]; HoldValues(m.Ops[i : i+1]) {
-				*op = wire.OpResult{Op: op.Op, TooLarge: true} // which every release's client takes for no result
+				*op = wire.OpResult{Op: op.Op, TooLarge: true} // which a client takes for no result
 			}
 		}
 	}

@@ -17,20 +17,17 @@ func TestVotersCheckACoordinatorsClock(t *testing.T) {
 	reading := func(off time.Duration) wire.Entry { return txn.Unsigned(wire.StepClock, wire.Txn{Born: now.Add(off)}) }
 	probe, chore := txn.Unsigned(wire.StepProbe, wire.Txn{}), txn.Unsigned(wire.StepForget, wire.Txn{Ops: make([]wire.Op, 1)})
 	for name, c := range map[string]struct {
-		rules   uint32
 		entries []wire.Entry
 		taken   bool
 	}{
-		"near":                {5, []wire.Entry{reading(time.Minute), probe}, true},
-		"ahead":               {5, []wire.Entry{reading(7 * time.Minute), probe}, false},
-		"behind":              {5, []wire.Entry{reading(-7 * time.Minute), probe}, false},
-		"not first":           {5, []wire.Entry{reading(0), reading(0)}, false},
-		"none for a probe":    {5, []wire.Entry{probe}, false},
-		"none for a chore":    {5, []wire.Entry{chore}, false},
-		"earlier rules":       {4, []wire.Entry{reading(0), probe}, false},
-		"earlier rules, none": {4, []wire.Entry{probe}, true},
+		"near":             {[]wire.Entry{reading(time.Minute), probe}, true},
+		"ahead":            {[]wire.Entry{reading(7 * time.Minute), probe}, false},
+		"behind":           {[]wire.Entry{reading(-7 * time.Minute), probe}, false},
+		"not first":        {[]wire.Entry{reading(0), reading(0)}, false},
+		"none for a probe": {[]wire.Entry{probe}, false},
+		"none for a chore": {[]wire.Entry{chore}, false},
 	} {
-		err := txn.CheckClock(c.rules, &wire.Block{Time: now.Add(time.Hour), Entries: c.entries}, now)
+		err := txn.CheckClock(&wire.Block{Time: now.Add(time.Hour), Entries: c.entries}, now)
 		require.Equal(t, c.taken, err == nil, name)
 	}
 	require.Error(t, newArc(t, ring.Arc{}).Admit(reading(0)), "nobody can submit one")

@@ -101,7 +101,7 @@ func (c *closedReads) spanFor(deadline, leapt wire.Time) (best *closedSpan, from
 }
 
 func (p *part) isClosable() bool {
-	return p.SinceRules5() && p.reads && !p.traceless() && p.txn.Attempt <= closableAttempts
+	return p.reads && !p.traceless() && p.txn.Attempt <= closableAttempts
 }
 
 // isClosed reports whether the attempt is a read whose mark may have been dropped.

@@ -23,8 +23,6 @@ func TestVotersRefuseABlockWithAnEntryBehindAllTheResultsThatItMayHold(t *testin
 	require.NoError(t, a.check(entries...))
 	entries = append(entries, a.Vote(a.request(put(a.NameIn(ring.Arc{}, 1), "crowded out"))))
 	require.ErrorIs(t, a.check(entries...), txn.ErrTooMuchWork)
-	a.Rules = 4
-	require.NoError(t, a.check(entries...))
 }
 
 func TestOneSendersUnsignedStepsDoNotBacklogAnothers(t *testing.T) {

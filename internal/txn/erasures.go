@@ -6,9 +6,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// CountsErasures is the first version of the rules that keeps wire.Erasures.
-const CountsErasures = 4
-
 // erasuresKey is at the arc's start, so the upper half of a split counts from 0. Counts are only
 // ever compared within one arc.
 func erasuresKey(arc ring.Arc, app wire.ID) []byte { return spaceErasures.key(arc.Start, app) }
@@ -34,10 +31,10 @@ func (p *part) countErasures() {
 			items = items || before == wire.KindList
 		}
 	}
-	if traced && !p.oldRules() {
+	if traced {
 		p.traceDeletions()
 	}
-	if !key && !items || p.oldRules() {
+	if !key && !items {
 		return
 	}
 	erasures := erasuresOf(&p.layer, p.Arc, p.txn.App)

@@ -18,7 +18,7 @@ func FailsEverywhere(t *wire.Txn, verdict wire.Verdict) bool {
 // take. One that is late may have been kept by a lying arc, and another attempt's yes must stand until it is resolved.
 func (p *part) isShownFailure() bool {
 	pending := func(m memo) bool { return m.Verdict == wire.VerdictYes }
-	return p.SinceRules5() && FailsEverywhere(p.txn, p.heard.failed.verdict) &&
+	return FailsEverywhere(p.txn, p.heard.failed.verdict) &&
 		p.Time <= p.txn.Deadline && !slices.ContainsFunc(p.memos, pending)
 }
 
@@ -33,7 +33,7 @@ func WantsRequest(resolved *wire.Result) bool { return resolved.Detail == failur
 func (p *part) takesFailure() bool {
 	m := &p.memos[0]
 	voted := m.Verdict == wire.VerdictYes && m.Body == p.body || isOutcome(m.Verdict) && m.Verdict != p.heard.failed.verdict && p.sameRequest(m)
-	return p.SinceRules5() && !p.reads && p.heard.failed.verdict != 0 && voted
+	return !p.reads && p.heard.failed.verdict != 0 && voted
 }
 
 // takeFailure puts another arc's outcome in place of this one's vote, for as long as that would have lasted.

@@ -4,7 +4,7 @@ import "strings"
 
 // FullOfRequests reports whether the text of a `full` error says that room will come by waiting.
 func FullOfRequests(message string) bool {
-	return strings.Contains(message, overdraftUsed.detail) || strings.Contains(message, beforeRules5[overdraftUsed])
+	return strings.Contains(message, overdraftUsed.detail)
 }
 
 // FullOfRequestsDetail is such a text.

@@ -52,9 +52,6 @@ func (p *part) intentBytes() int {
 
 // chargeIntent counts an intent against its app, and keeps room for the most that it can write.
 func (p *part) chargeIntent(stored int, sign int64) {
-	if p.oldRules() {
-		return
-	}
 	p.chargeOverhead(p.txn.App, sign*int64(stored+len(p.cells)*lockBytes))
 	for j, i := range p.opCells {
 		if op := &p.txn.Ops[j]; i >= 0 && op.Kind != wire.OpGet {
@@ -134,8 +131,6 @@ func (b *block) findHorizon() wire.Time {
 		}
 		return true
 	})
-	if !b.leftOut {
-		b.horizon = &horizon
-	}
+	b.horizon = &horizon
 	return horizon
 }

@@ -31,7 +31,7 @@ func newerItem(key []byte, pin *wire.Pin) bool {
 
 // keepForPins is called before any stored key changes.
 func (b *block) keepForPins(key []byte) {
-	if s := space(key[1]); !b.SinceRules5() || s != spaceHead && s != spaceItem {
+	if s := space(key[1]); s != spaceHead && s != spaceItem {
 		return
 	}
 	all := b.pinsOf(idOf(key, 0))
@@ -78,7 +78,7 @@ func (all *pins) keptBytes() (bytes int64) {
 // giveWay ends the pins whose copies are why an attempt has no room. It is then tried again, after a sweep.
 func (p *part) giveWay(checkRoom func() failure) failure {
 	failed := checkRoom()
-	if failed != overdraftUsed && failed != cannotLend || !p.SinceRules5() {
+	if failed != overdraftUsed && failed != cannotLend {
 		return failed
 	}
 	all := p.pinsOf(p.txn.App)

@@ -93,9 +93,6 @@ func isLoan(t *wire.Txn) bool {
 	})
 }
 
-// takesLoans reports whether an arc with some rules knows of loans.
-func takesLoans(rules uint32) bool { return (&Context{Rules: rules}).SinceRules5() }
-
 func isLoanKey(key []byte) bool {
 	return len(key) == prefixBytes+3*idBytes && space(key[1]) == spaceLoan
 }
@@ -184,7 +181,7 @@ func (b *block) countLoan(key []byte, before, after *wire.Head) {
 // allowance is how much the app may store in the arc, or 0 for no bound.
 func (p *part) allowance() int64 {
 	card := &p.entry.Signed.Grant.Card
-	if !p.SinceRules5() || !card.WholeRing || card.QuotaBytes == 0 {
+	if !card.WholeRing || card.QuotaBytes == 0 {
 		return p.ownShare()
 	}
 	return max(p.shareAfterLoans(), 1)

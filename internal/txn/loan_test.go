@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
-	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -93,12 +92,6 @@ func TestALoanThatDoesNotBalanceIsNotAdmitted(t *testing.T) {
 	} {
 		require.Error(t, a.Admit(a.Vote(a.request(ops...))), name)
 	}
-}
-
-func TestEarlierRulesAdmitNoLoan(t *testing.T) {
-	a := newArc(t, ring.Arc{})
-	a.Cohort.Rules = 4
-	require.ErrorContains(t, a.Admit(a.Vote(a.request(txn.Lend(txntest.ID(1), txntest.ID(2), 1)...))), "no loans")
 }
 
 func TestOnlyWhatABorrowerDoesNotOweIsWrittenOff(t *testing.T) {

@@ -42,16 +42,7 @@ func (m *meter) Scan(within kv.Range, visit func(key, value []byte) bool) {
 
 // cutShort reports whether a step should stop, having done too much since the meter read start. The
 // step must have changed nothing yet.
-//
-// Rules 3 give no result for that. So there a certified block runs to its end, and a new block
-// leaves the step out until the arc has moved on.
-func (b *block) cutShort(start int) bool {
-	if b.layer.work-start <= blockWork || b.oldRules() && !b.proposed {
-		return false
-	}
-	b.leftOut = b.oldRules()
-	return true
-}
+func (b *block) cutShort(start int) bool { return b.layer.work-start > blockWork }
 
 // readCounter adds up the bytes that queries read.
 type readCounter struct {

@@ -20,30 +20,19 @@ func (a testArc) check(entries ...wire.Entry) error {
 	return err
 }
 
-func underEitherRules(t *testing.T, test func(t *testing.T, a testArc)) {
-	for name, rules := range map[string]uint32{"rules 3": 3, "rules 4": 4} {
-		t.Run(name, func(t *testing.T) {
-			a := newArc(t, ring.Arc{})
-			a.Rules = rules
-			test(t, a)
-		})
-	}
-}
-
 func TestVotersRefuseABlockThatGoesOnTooLong(t *testing.T) {
-	underEitherRules(t, func(t *testing.T, a testArc) {
-		x := a.NameIn(ring.Arc{}, 0)
-		a.do(put(x, megabyte))
-		batch := make([]wire.Txn, txn.MaxBatch)
-		for i := range batch {
-			batch[i] = a.request(add(x, 1)) // reads the value, to find it of the wrong kind
-		}
-		entry, pool := a.Vote(batch...), txn.NewPool()
-		require.ErrorIs(t, a.check(entry), txn.ErrTooMuchWork)
-		require.NoError(t, pool.Add(entry, 0))
-		require.Len(t, a.Fill(pool, 0), 32)
-		require.Len(t, a.Fill(pool, 0), 32)
-	})
+	a := newArc(t, ring.Arc{})
+	x := a.NameIn(ring.Arc{}, 0)
+	a.do(put(x, megabyte))
+	batch := make([]wire.Txn, txn.MaxBatch)
+	for i := range batch {
+		batch[i] = a.request(add(x, 1)) // reads the value, to find it of the wrong kind
+	}
+	entry, pool := a.Vote(batch...), txn.NewPool()
+	require.ErrorIs(t, a.check(entry), txn.ErrTooMuchWork)
+	require.NoError(t, pool.Add(entry, 0))
+	require.Len(t, a.Fill(pool, 0), 32)
+	require.Len(t, a.Fill(pool, 0), 32)
 }
 
 func TestVotersRefuseABlockWithTooManySignatures(t *testing.T) {
@@ -57,7 +46,7 @@ func TestVotersRefuseABlockWithTooManySignatures(t *testing.T) {
 }
 
 func TestOneStepDoesBoundedWork(t *testing.T) {
-	// Each gives a step that would go through 40 MiB, and what rules 4 say to it.
+	// Each gives a step that would go through 40 MiB, and its verdict.
 	for name, prepare := range map[string]func(a testArc) (wire.Entry, wire.Verdict){
 		"trims": func(a testArc) (wire.Entry, wire.Verdict) {
 			x, y := a.NameIn(ring.Arc{}, 0), a.NameIn(ring.Arc{}, 1)
@@ -80,17 +69,11 @@ func TestOneStepDoesBoundedWork(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			underEitherRules(t, func(t *testing.T, a testArc) {
-				entry, verdict := prepare(a)
-				pool := txn.NewPool()
-				require.NoError(t, pool.Add(entry, 0))
-				if a.Rules == 3 {
-					require.ErrorIs(t, a.check(entry), txn.ErrTooMuchWork)
-					require.Empty(t, a.Fill(pool, 0), "it waits for rules 4")
-					a.Rules = 4
-				}
-				require.Equal(t, verdict, resultOf(a.Fill(pool, 0)[0]).Verdict)
-			})
+			a := newArc(t, ring.Arc{})
+			entry, verdict := prepare(a)
+			pool := txn.NewPool()
+			require.NoError(t, pool.Add(entry, 0))
+			require.Equal(t, verdict, resultOf(a.Fill(pool, 0)[0]).Verdict)
 		})
 	}
 }

@@ -28,9 +28,6 @@ const (
 	maxPins = 4
 )
 
-// TakesPins reports whether an arc with some rules knows OpPin, and queries of a pinned state.
-func TakesPins(rules uint32) bool { return (&Context{Rules: rules}).SinceRules5() }
-
 func isPin(t *wire.Txn) bool {
 	return len(t.Checks) == 0 && len(t.Ops) == 1 && t.Ops[0].Kind == wire.OpPin
 }
@@ -104,12 +101,12 @@ func (b *block) holds(pin wire.Pin) bool {
 
 // heldBack reports whether a pin keeps the attempt from a yes for now.
 func (p *part) heldBack() bool {
-	return p.SinceRules5() && Writes(p.txn) && slices.ContainsFunc(p.pinsOf(p.txn.App).List, p.holds)
+	return Writes(p.txn) && slices.ContainsFunc(p.pinsOf(p.txn.App).List, p.holds)
 }
 
 // passPins ends the pins that were not released in time, since a write now gets a yes.
 func (p *part) passPins() {
-	if !p.SinceRules5() || !Writes(p.txn) {
+	if !Writes(p.txn) {
 		return
 	}
 	all := p.pinsOf(p.txn.App)
@@ -124,10 +121,6 @@ func (p *part) passPins() {
 // movePin takes a pin as far as it can go towards the phase that is asked for. It is remembered as any
 // write is, so nobody can play a hold again.
 func (p *part) movePin() {
-	if !p.SinceRules5() {
-		p.refuse(failure{wire.VerdictWrongKind, "the arc's rules have no pins"})
-		return
-	}
 	op, all := &p.txn.Ops[0], p.pinsOf(p.txn.App)
 	pin, want := all.find(op.Item), wire.PinPhase(op.Limit)
 	ends := want == wire.PinEnded && pin != nil && !ended(*pin)
@@ -207,9 +200,6 @@ func eachPins(state kv.Reader, arc ring.Arc, visit func(app wire.ID)) {
 
 // sweepPins ends the pins that are too old and deletes what ended ones kept. It reports whether none of that is left.
 func (b *block) sweepPins() (done bool) {
-	if !b.SinceRules5() {
-		return true
-	}
 	done, end := true, b.layer.work+sweepWork
 	swept := func(app wire.ID, pin *wire.Pin) bool {
 		if b.Time < pin.Began.Add(-MaxSkew) || b.Time > pin.Began.Add(maxPinLife) {

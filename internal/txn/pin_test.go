@@ -246,8 +246,6 @@ func TestWhoMayPin(t *testing.T) {
 	}
 	require.Error(t, a.Admit(a.Vote(a.request(hold.Ops[0], put(hold.Ops[0].Name, "v")))))
 	require.NoError(t, a.Admit(a.Vote(hold)))
-	a.Cohort.Rules = 4
-	require.ErrorContains(t, a.Admit(a.Vote(hold)), "no pins", "a voter of the last release would refuse the block")
 }
 
 func TestAPinEndsRatherThanMakeOneBlockCopyWithoutBound(t *testing.T) {

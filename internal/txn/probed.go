@@ -29,7 +29,7 @@ func (b *block) chargeMemo(app wire.ID, growth, probed int) {
 	}
 }
 
-func (p *part) marksAsProbe() bool { return p.SinceRules5() && p.entry.Step == wire.StepProbe }
+func (p *part) marksAsProbe() bool { return p.entry.Step == wire.StepProbe }
 
 func (p *part) roomForProbe() bool {
 	if p.usageOf(probeAccount(p.txn.App)).overhead.Bytes <= hearsayBytes {

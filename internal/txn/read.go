@@ -12,10 +12,10 @@ import (
 // position must still vote only once, or a reader could be handed two arcs' values from different
 // instants. So there it has a memo of its own attempt, without the values, until its deadline.
 
-// asRead gives a part that writes nothing the memos of a read. One that rules 3 have voted on keeps
+// asRead gives a part that writes nothing the memos of a read. One that rules 3 voted on keeps
 // those of its id.
 func (p *part) asRead() {
-	if p.oldRules() || Writes(p.txn) {
+	if Writes(p.txn) {
 		return
 	}
 	// The deadline comes first, so that a sweep meets the lapsed memos first.

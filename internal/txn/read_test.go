@@ -57,14 +57,14 @@ func TestAReadWithinAnArcIsNoVoteOnceThatSplits(t *testing.T) {
 	require.Error(t, a.Admit(txn.Unsigned(wire.StepResolve, read, txn.Evidence(&no))))
 }
 
-func TestAReadThatRules3VotedOnEndsUnderRules4(t *testing.T) {
+func TestAReadThatRules3VotedOnEndsAfterTheUpgrade(t *testing.T) {
 	a, b, x, y := twoArcs(t)
 	a.Rules = 3
 	pending, refused := a.request(get(x), get(y)), a.request(get(x), get(y))
 	refused.Checks = exists(x)
 	a.expect(wire.VerdictYes, pending)
 	a.expect(wire.VerdictCheckFailed, refused)
-	a.Rules = 4
+	a.Upgrade()
 	a.resolve(pending, b.expect(wire.VerdictYes, pending))
 	a.do(put(x, "unlocked"))
 	a.expect(wire.VerdictCheckFailed, refused)

@@ -14,9 +14,6 @@ func Recall(t *wire.Txn, body wire.Hash, name wire.Name) wire.Entry {
 	return Unsigned(wire.StepProbe, wire.Txn{App: t.App, ID: t.ID, Ops: []wire.Op{{Kind: wire.OpGet, Name: name, Label: body[:]}}})
 }
 
-// TakesRecalls reports whether an arc with some rules answers recalls, and counts them as evidence.
-func TakesRecalls(rules uint32) bool { return (&Context{Rules: rules}).SinceRules5() }
-
 func isRecall(entry *wire.Entry, t *wire.Txn) bool {
 	return entry.Step == wire.StepProbe && t.Deadline == 0 && len(t.Checks) == 0 && len(t.Ops) == 1 &&
 		t.Ops[0].Kind == wire.OpGet && len(t.Ops[0].Label) == len(wire.Hash{})
@@ -32,9 +29,9 @@ func (b *block) recall(t *wire.Txn) {
 	}
 }
 
-// isAbout reports whether a result is of an attempt, or of its recall if those count.
-func isAbout(result *wire.Result, body *wire.Hash, recalls bool) bool {
-	return result.Ticket.Body == *body || recalls && isRecalled(result) && result.Detail == string(body[:])
+// isAbout reports whether a result is of an attempt, or of its recall.
+func isAbout(result *wire.Result, body *wire.Hash) bool {
+	return result.Ticket.Body == *body || isRecalled(result) && result.Detail == string(body[:])
 }
 
 func isRecalled(result *wire.Result) bool { return result.Verdict.Yes() && result.Detail != "" }

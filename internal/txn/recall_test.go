@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -25,29 +24,7 @@ func TestARecallGivesOnlyAYesThatTheArcHolds(t *testing.T) {
 	yes := recall(request)
 	require.Error(t, a.Admit(txn.Unsigned(wire.StepResolve, other, txn.Evidence(&yes))))
 	resolution := txn.Unsigned(wire.StepResolve, request, txn.Evidence(&yes))
-	a.Rules = 4
-	require.Equal(t, wire.VerdictWait, resultOf(a.Replay(resolution)[0]).Verdict)
-	a.Rules = 5
 	pool := txn.NewPool()
-	require.NoError(t, pool.Add(resolution, 0))
-	a.Fill(pool, 0)
-	require.EqualValues(t, 1, a.read(get(x)).Number)
-}
-
-// Anyone can get both a yes and its recall from an arc on rules 5. An arc on rules 4 counts only the yes.
-func TestARecallDoesNotDisplaceTheYesThatOlderRulesNeed(t *testing.T) {
-	a, b, x, y := twoArcs(t)
-	a.Rules = 4
-	older := *a.Cohort.Cohort
-	older.Rules, older.Epoch, older.ID = 4, older.Epoch+1, wire.Hash{4}
-	a.Directory.Add(&lineage.Proved{Cohort: &older})
-	request := a.request(add(x, 1), add(y, 1))
-	a.expect(wire.VerdictYes, request)
-	yes, recalled := b.expect(wire.VerdictYes, request), b.Commit(txn.Recall(&request, request.Hash(), y))[0]
-	require.Error(t, a.Admit(txn.Unsigned(wire.StepResolve, request, txn.Evidence(&recalled))))
-
-	resolution, pool := txn.Unsigned(wire.StepResolve, request, txn.Evidence(&recalled), txn.Evidence(&yes)), txn.NewPool()
-	require.NoError(t, a.Admit(resolution))
 	require.NoError(t, pool.Add(resolution, 0))
 	a.Fill(pool, 0)
 	require.EqualValues(t, 1, a.read(get(x)).Number)

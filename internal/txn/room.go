@@ -26,19 +26,7 @@ var (
 	arcFull       = failure{wire.VerdictFull, "the arc's holders have no room: delete something, or add capacity"}
 	quotaUsed     = failure{wire.VerdictFull, "the app has used its quota: delete something, or ask the stewards for more"}
 	overdraftUsed = failure{wire.VerdictFull, "the app has no room to remember more requests: they are kept for at least 91 minutes"}
-	// beforeRules5 has the earlier words for those, which are part of a block's results.
-	beforeRules5 = map[failure]string{
-		quotaUsed:     "the app has used its quota in this arc: delete something, or ask the stewards for more",
-		overdraftUsed: "the app has no room in this arc to remember more requests: they are forgotten after 90 minutes",
-	}
 )
-
-func (p *part) worded(why failure) failure {
-	if !p.SinceRules5() {
-		why.detail = beforeRules5[why]
-	}
-	return why
-}
 
 // QuotaIn is how much an app may store in one arc before any loans, or 0 for no bound.
 func QuotaIn(card *wire.Card, arc ring.Arc) uint64 {
@@ -90,11 +78,11 @@ func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
 	case growth > 0 && p.Full && !p.mayUseReserve(u, more):
 		return arcFull
 	case growth > 0 && quota > 0 && left < u.overhead.Reserved:
-		return p.worded(quotaUsed)
-	case more <= 0 || p.oldRules():
+		return quotaUsed
+	case more <= 0:
 	case quota > 0 && u.overhead.Bytes+int64(overhead) > max(left, 0)+overdraft, p.Full && growth <= 0 && u.overhead.Overdraft+more > overdraft:
 		p.Tally.Debt = max(p.Tally.Debt, maxSweepSteps) // some of what it stores may have lapsed
-		return p.worded(overdraftUsed)
+		return overdraftUsed
 	}
 	return failure{}
 }
@@ -104,7 +92,7 @@ func (p *part) roomToBar() bool {
 	if p.marksAsProbe() {
 		return p.roomForProbe()
 	}
-	if p.SinceRules5() && p.entry.Step != wire.StepVote && p.usageOf(p.txn.App).overhead.Bytes > hearsayBytes {
+	if p.entry.Step != wire.StepVote && p.usageOf(p.txn.App).overhead.Bytes > hearsayBytes {
 		return false
 	}
 	return p.roomFor(0, memoBytes, refusalOverdraft).verdict == 0
@@ -114,7 +102,7 @@ func (p *part) roomToBar() bool {
 // grow, and any other may take no more of the reserve than it leaves.
 func (p *part) mayUseReserve(u *usage, more int64) bool {
 	arcBytes := int64(p.Tally.Bytes)
-	return !p.oldRules() && 2*(u.keyBytes()+u.overhead.Bytes) < arcBytes &&
+	return 2*(u.keyBytes()+u.overhead.Bytes) < arcBytes &&
 		u.overhead.Overdraft+more <= arcBytes/reserveShare-p.upkeep.Spent
 }
 

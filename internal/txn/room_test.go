@@ -140,16 +140,12 @@ func TestNoAppFillsAnArcForTheOthers(t *testing.T) {
 	require.Less(t, a.Tally.Bytes, before+before/25, "holders say that they are full with 5% left")
 }
 
-// The words are part of a block's results, so earlier rules keep theirs.
 func TestAnOverdraftSaysHowLongRequestsAreKept(t *testing.T) {
-	for rules, words := range map[uint32]string{4: "after 90 minutes", 5: "at least 91 minutes"} {
-		a, _, x, _ := twoArcs(t)
-		a.Rules = rules
-		a.Become(a.Grant.Card.App, 2<<20)
-		a.do(put(x, megabyte))
-		a.until(9, func(int) wire.Txn { return a.request(get(x), put(x, megabyte)) })
-		detail := resultOf(a.expect(wire.VerdictFull, a.request(get(x), put(x, megabyte)))).Detail
-		require.Contains(t, detail, words)
-		require.True(t, txn.FullOfRequests(detail))
-	}
+	a, _, x, _ := twoArcs(t)
+	a.Become(a.Grant.Card.App, 2<<20)
+	a.do(put(x, megabyte))
+	a.until(9, func(int) wire.Txn { return a.request(get(x), put(x, megabyte)) })
+	detail := resultOf(a.expect(wire.VerdictFull, a.request(get(x), put(x, megabyte)))).Detail
+	require.Contains(t, detail, "at least 91 minutes")
+	require.True(t, txn.FullOfRequests(detail))
 }

@@ -97,19 +97,18 @@ func TestAnAttemptIsRememberedWhileItOrAResendCanApply(t *testing.T) {
 }
 
 func TestOtherValuesUnderOneIDAreAnotherRequest(t *testing.T) {
-	underEitherRules(t, func(t *testing.T, a testArc) {
-		x := a.NameIn(ring.Arc{}, 0)
-		send := func(want wire.Verdict, id byte, sealed string, fingerprint int64) {
-			request := a.request(wire.Op{Kind: wire.OpAppend, Name: x, Value: wire.Blob("\x01" + sealed), Amount: fingerprint})
-			request.ID, request.Deadline = wire.ID{id}, request.Deadline+wire.Time(*a.requests)
-			a.expect(want, request)
-		}
-		send(wire.VerdictCommitted, 1, "milk", 7)
-		send(wire.VerdictMismatch, 1, "eggs", 8)
-		send(wire.VerdictDuplicate, 1, "milk, sealed again", 7)
-		send(wire.VerdictCommitted, 2, "from the first release", 0)
-		send(wire.VerdictDuplicate, 2, "its resend", 9)
-	})
+	a := newArc(t, ring.Arc{})
+	x := a.NameIn(ring.Arc{}, 0)
+	send := func(want wire.Verdict, id byte, sealed string, fingerprint int64) {
+		request := a.request(wire.Op{Kind: wire.OpAppend, Name: x, Value: wire.Blob("\x01" + sealed), Amount: fingerprint})
+		request.ID, request.Deadline = wire.ID{id}, request.Deadline+wire.Time(*a.requests)
+		a.expect(want, request)
+	}
+	send(wire.VerdictCommitted, 1, "milk", 7)
+	send(wire.VerdictMismatch, 1, "eggs", 8)
+	send(wire.VerdictDuplicate, 1, "milk, sealed again", 7)
+	send(wire.VerdictCommitted, 2, "from the first release", 0)
+	send(wire.VerdictDuplicate, 2, "its resend", 9)
 }
 
 // The second release's clients take a mismatch to mean that the write was not applied, and too old that it may have been.

@@ -36,9 +36,6 @@ func loadUpkeep(state kv.Reader, at *Context) upkeep {
 // Settled is the earliest time that a block may have. state and at are its parent's.
 func Settled(state kv.Reader, at Context) wire.Time {
 	defer Blame(at.Arc)
-	if at.oldRules() {
-		return at.Time
-	}
 	return loadUpkeep(state, &at).Settled
 }
 
@@ -60,19 +57,12 @@ func (u *upkeep) pass(now wire.Time) {
 }
 
 func (b *block) openUpkeep() {
-	if b.oldRules() {
-		b.upkeep.Settled = b.Time
-		return
-	}
 	b.upkeep = loadUpkeep(b.layer.Layer, &b.Context)
 	b.upkeep.pass(b.Time)
 	b.Time = max(b.Time, b.upkeep.Settled)
 }
 
 func (b *block) saveUpkeep() {
-	if b.oldRules() {
-		return
-	}
 	u := &b.upkeep
 	u.Spent = b.whileFull(u.Spent)
 	b.set(u.key, u.stored, b.encode(&u.Upkeep))

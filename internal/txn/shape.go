@@ -40,11 +40,8 @@ func appendShape(buf []byte, checks []wire.Check, ops []wire.Op, fingerprints bo
 	return buf
 }
 
-// outline is never 0, except under the rules that remember none.
+// outline is never 0, which marks a memo of rules 3 or 4.
 func (p *part) outline() uint64 {
-	if !p.SinceRules5() {
-		return 0
-	}
 	shape := p.shape(false)
 	return binary.BigEndian.Uint64(shape[:]) | 1
 }
@@ -52,7 +49,7 @@ func (p *part) outline() uint64 {
 // secret is the Note of the request's values.
 func (p *part) secret() uint64 {
 	i := slices.IndexFunc(p.txn.Ops, func(op wire.Op) bool { return len(op.Value) > 0 })
-	if i < 0 || !p.SinceRules5() {
+	if i < 0 {
 		return 0
 	}
 	return uint64(NoteOf(p.txn.Ops[i].Value))

@@ -54,25 +54,20 @@ func (b *block) sweepMemos(steps int) {
 }
 
 func (b *block) sweepReads(steps int) {
-	if !b.oldRules() {
-		b.upkeep.Sweep, _ = b.dropLapsed(spaceRead.from(b.Arc, b.upkeep.Sweep), steps)
-	}
+	b.upkeep.Sweep, _ = b.dropLapsed(spaceRead.from(b.Arc, b.upkeep.Sweep), steps)
 }
 
 // dropLapsed looks at some memos, and returns where to go on.
 func (b *block) dropLapsed(within kv.Range, steps int) (next []byte, dropped bool) {
 	var gone []staleMemo
-	now, end := b.upkeep.Settled, b.layer.work+sweepWork
-	if b.SinceRules5() {
-		now = b.Time
-	}
+	end := b.layer.work + sweepWork
 	next = scanSome(&b.layer, within, steps, func(key, value []byte) bool {
-		if now > expiryOf(value) {
+		if b.Time > expiryOf(value) {
 			if m := decodeMemo(value); b.lapsed(m) || b.closeRead(key, m) {
 				gone = append(gone, staleOf(key, value, m))
 			}
 		}
-		return b.layer.work < end || b.oldRules()
+		return b.layer.work < end
 	})
 	b.dropMemos(gone)
 	return next, len(gone) > 0
@@ -80,17 +75,14 @@ func (b *block) dropLapsed(within kv.Range, steps int) (next []byte, dropped boo
 
 // sweepItems deletes items that a trim or delete hid, and reports whether none are left.
 func (b *block) sweepItems() (done bool) {
-	const listsAtOnce, roomKiB = 64, sweepWork >> 10
+	const listsAtOnce = 64
 	var lists, gone []kv.Change
 	done = scanSome(&b.layer, spaceGarbage.in(b.Arc), listsAtOnce, func(key, value []byte) bool {
 		lists = append(lists, kv.Change{Key: key, Value: value})
 		return true
 	}) == nil
-	room := roomKiB
+	room := sweepWork >> 10 // in KiB
 	for _, list := range lists {
-		if b.oldRules() {
-			room = roomKiB
-		}
 		b.layer.Scan(itemsBetween(list.Key, 0, binary.BigEndian.Uint64(list.Value)), func(key, value []byte) bool {
 			gone = append(gone, kv.Change{Key: key, Value: value})
 			room -= 1 + len(value)>>10
@@ -166,9 +158,6 @@ func (b *block) forget(chore *wire.Txn, evidence []wire.Receipt) {
 		} else if m.Verdict == wire.VerdictCommitted && HoldValues(m.Ops) {
 			kept = append(kept, key)
 		}
-	}
-	if b.leftOut {
-		return
 	}
 	b.dropMemos(gone)
 	for _, key := range kept {

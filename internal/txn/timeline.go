@@ -117,18 +117,12 @@ func (t *timeline) voids(era uint32, deadline wire.Time) bool {
 
 // forgetsBy is the time by which the arc forgets outcomes.
 func (b *block) forgetsBy() wire.Time {
-	if !b.SinceRules5() {
-		return b.upkeep.Settled
-	}
 	return min(b.upkeep.Settled, b.timeline.counted())
 }
 
-// era is the one that the attempt names. It is 0 under rules that note none.
+// era is the one that the attempt names.
 func (p *part) era() uint32 {
-	switch {
-	case !p.SinceRules5():
-		return 0
-	case p.txn.Attempt < firstEra:
+	if p.txn.Attempt < firstEra {
 		return noEra
 	}
 	return p.txn.Attempt
@@ -137,7 +131,7 @@ func (p *part) era() uint32 {
 // dropVoidFloor frees an id from a floor that was set in a leap, if the era refuses all that the floor did.
 func (b *block) dropVoidFloor(m *wire.Memo) {
 	switch {
-	case m.Floor != 0 && m.Era == 0 && b.SinceRules5():
+	case m.Floor != 0 && m.Era == 0:
 		m.Era = math.MaxUint32 // it is from earlier rules, so its attempt may have named any
 	case b.timeline.voids(m.Era, m.Floor):
 		m.Floor, m.Era = 0, 0

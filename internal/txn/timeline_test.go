@@ -87,7 +87,7 @@ func TestANoFromRules4OutlastsANewEra(t *testing.T) {
 		older.Deadline, refused.Deadline, refused.Attempt = a.Time.Add(time.Second), a.Time.Add(time.Second), math.MaxUint32
 		a.expect(wire.VerdictYes, older)
 		a.expect(wire.VerdictRetry, refused)
-		a.Rules = 5
+		a.Upgrade()
 		a.Commit(txn.Unsigned(wire.StepResolve, older, a.Forge(wire.Result{Ticket: wire.Ticket{Body: older.Hash()}, Verdict: wire.VerdictRetry})))
 	}, a)
 	a.Commit()

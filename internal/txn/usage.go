@@ -6,9 +6,8 @@ import (
 
 // usage is a working copy of what an app stores in the arc.
 //
-// Its keys have two counts: behind the recount's cursor, and what has been added ahead of it. Before
-// rules 5 they are for the halves of the arc instead, and a split shares each evenly between its own
-// halves. Its overhead is short-lived, so a split just begins that count afresh.
+// Its keys have two counts: behind the recount's cursor, and what has been added ahead of it.
+// Its overhead is short-lived, so a split just begins that count afresh.
 type usage struct {
 	halves   [2]usageRecord
 	bytes    [2]int64
@@ -24,23 +23,15 @@ type usageRecord struct {
 
 func (u *usage) keyBytes() int64 { return u.bytes[0] + u.bytes[1] }
 
-// usageDepth marks the counts that this arc has saved. Under rules 5 no others are of use.
-func (b *block) usageDepth() uint8 {
-	if b.SinceRules5() {
-		return 128 + b.Arc.Depth
-	}
-	return b.Arc.Depth + 1
-}
+// usageDepth marks the counts that this arc has saved. Those of its parent, and of rules 3 and 4, are of no use.
+func (b *block) usageDepth() uint8 { return 128 + b.Arc.Depth }
 
 // chargeKeys counts the growth of a head, or of a memo's rent, against its app.
 func (b *block) chargeKeys(key []byte, growth int64) {
 	u := b.usageOf(idOf(key, 0))
-	switch {
-	case !b.SinceRules5():
-		u.bytes[halfOf(b.Arc, positionOf(key))] += growth
-	case b.recount.passed(key):
+	if b.recount.passed(key) {
 		u.bytes[0] += growth
-	default:
+	} else {
 		u.bytes[1] = max(u.bytes[1]+growth, 0)
 	}
 	u.halves[0].dirty, u.halves[1].dirty = true, true
@@ -49,7 +40,7 @@ func (b *block) chargeKeys(key []byte, growth int64) {
 }
 
 func (b *block) chargeOverhead(app wire.ID, growth int64) {
-	if growth != 0 && !b.oldRules() {
+	if growth != 0 {
 		u := b.usageOf(app)
 		u.overhead.Bytes += growth
 		b.overdraw(u, growth)
@@ -58,7 +49,7 @@ func (b *block) chargeOverhead(app wire.ID, growth int64) {
 
 func (b *block) overdraw(u *usage, growth int64) {
 	u.overhead.Overdraft += growth
-	u.record.dirty = !b.oldRules()
+	u.record.dirty = true
 }
 
 // whileFull is what to keep of a count that begins when the arc becomes full.
@@ -83,16 +74,9 @@ func (b *block) usageOf(app wire.ID) *usage {
 	for i, half := range b.Arc.Halves() {
 		var stored wire.Usage
 		u.halves[i] = load(spaceUsage.key(half.Start, app), &stored)
-		switch {
-		case b.SinceRules5():
-			if stored.Depth != b.usageDepth() || i == 1 && b.recount.over() {
-				stored.Bytes = 0
-			}
-		case i == 0 && stored.Depth < half.Depth:
-			u.bytes[1] = stored.Bytes / 2
-			stored.Bytes -= u.bytes[1]
+		if stored.Depth == b.usageDepth() && (i == 0 || !b.recount.over()) {
+			u.bytes[i] = stored.Bytes
 		}
-		u.bytes[i] += stored.Bytes
 	}
 	u.record = load(spaceOverhead.key(b.Arc.Start, app), &u.overhead)
 	if u.overhead.Depth != b.Arc.Depth {

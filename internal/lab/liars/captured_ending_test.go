@@ -38,7 +38,7 @@ func writeInOtherArc(r *capturedRing, op wire.Op) {
 	b.Entries = []wire.Entry{txn.Unsigned(wire.StepVote, wire.Txn{
 		App: wire.ID(head[10:]), ID: wire.ID{1}, Born: b.Time, Deadline: b.Time.Add(time.Second), Ops: []wire.Op{op},
 	})}
-	effect := txn.Execute(kv.NewLayer(state), txn.Context{Arc: next.Arc.Arc, Rules: next.Rules, Height: b.Height, Time: b.Time, Began: next.Start.Time}, b.Entries)
+	effect := txn.Execute(kv.NewLayer(state), txn.Context{Arc: next.Arc.Arc, Height: b.Height, Time: b.Time, Began: next.Start.Time}, b.Entries)
 	r.commit(&next, b, effect.Tally.Bytes, effect.Results...)
 }
 

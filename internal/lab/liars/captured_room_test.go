@@ -50,7 +50,7 @@ func (r *capturedRing) extend(entries ...wire.Entry) (wire.Block, *wire.Cert) {
 	b, layer, effect := r.block(r.base), kv.NewLayer(r.data), txn.Effect{Tally: r.base.Tally}
 	if b.Entries = entries; len(entries) > 0 {
 		effect = txn.Execute(layer, txn.Context{
-			Arc: r.own.Arc.Arc, Rules: r.own.Rules, Height: b.Height, Time: b.Time, Began: r.own.Start.Time, Tally: r.base.Tally,
+			Arc: r.own.Arc.Arc, Height: b.Height, Time: b.Time, Began: r.own.Start.Time, Tally: r.base.Tally,
 		}, entries)
 	}
 	r.hashes.Write(layer.Changes())

@@ -22,10 +22,10 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a memo outlasts an early attempt", "txn/memo.go", "expires = max(expires, p.txn.Born.Add(Memory+MaxLife))", skipped, "TestAResendFromAFastClockCannotApplyLater"},
 		{"no far deadline", "txn/vote.go", "p.txn.Deadline > p.Time.Add(MaxLife) && !accepted", alwaysFalse, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
 		{"a reader has no id", "txn/part.go", "p.asRead()", skipped, "TestAReadOnlyDeviceCannotTakeTheRequestIDOfAWrite"},
-		{"only a signed attempt bars an id", "txn/vote.go", "heard.signed || p.oldRules()", alwaysTrue, "TestAnUnsignedStepCannotBarARequestID"},
+		{"only a signed attempt bars an id", "txn/vote.go", "heard.signed", alwaysTrue, "TestAnUnsignedStepCannotBarARequestID"},
 
 		// All of a transaction applies, or none.
-		{"evidence is about its attempt", "txn/entry.go", "!isAbout(result, body, recalls)", alwaysFalse, "TestEvidenceCountsOnlyForItsOwnAttempt"},
+		{"evidence is about its attempt", "txn/entry.go", "!isAbout(result, body)", alwaysFalse, "TestEvidenceCountsOnlyForItsOwnAttempt"},
 		{"a yes covers its own arc", "txn/entry.go", "!slices.Contains(covered[:len(others)], false)", alwaysTrue, "TestAYesCoversOnlyItsOwnArc"},
 		{"a resolution is for its own intent", "txn/vote.go", "m.Body != p.body", alwaysFalse, "TestAResolutionAppliesOnceAndOnlyItsOwnIntent"},
 		{"a resolution applies once", "txn/vote.go", "m.Verdict != wire.VerdictYes", alwaysFalse, "TestAResolutionAppliesOnceAndOnlyItsOwnIntent"},

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/legacy"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/merkle"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -88,6 +89,8 @@ type Arc struct {
 	*Ring
 	txn.Context
 	Cohort *lineage.Proved
+	// Rules can be set to 3, 4 or 5 for a while, so that Commit stores what those did.
+	Rules uint32
 	// Clock is what its voter's clock reads, if that is not the arc's time.
 	Clock wire.Time
 }
@@ -98,7 +101,7 @@ func (r *Ring) NewArc(arc ring.Arc) *Arc {
 		Arc: wire.Arc{Arc: arc}, Epoch: uint64(arc.Depth), Rules: lineage.Rules, Voters: []wire.Member{{ID: r.steward.Key(), Public: true}},
 	})
 	require.NoError(r.T, err)
-	a := &Arc{Ring: r, Context: txn.Context{Arc: arc, Rules: lineage.Rules, Time: Epoch, Began: Epoch}, Cohort: &lineage.Proved{Cohort: cohort}}
+	a := &Arc{Ring: r, Context: txn.Context{Arc: arc, Time: Epoch, Began: Epoch}, Rules: lineage.Rules, Cohort: &lineage.Proved{Cohort: cohort}}
 	r.Directory.Add(a.Cohort)
 	return a
 }
@@ -149,20 +152,13 @@ func (a *Arc) Commit(entries ...wire.Entry) []wire.Receipt {
 	return a.certify(layer, effect)
 }
 
-// Replay runs a block that has a certificate already, and so is not admitted again.
-func (a *Arc) Replay(entries ...wire.Entry) []wire.Receipt {
-	a.Height++
-	layer := kv.NewLayer(a.State)
-	return a.certify(layer, txn.Execute(layer, a.Context, entries))
-}
-
 // Fill commits the block that a pool picks, and checks that executing it gives the same.
 func (a *Arc) Fill(pool *txn.Pool, now time.Duration, waitingReads ...*wire.Query) []wire.Receipt {
 	a.Height++
 	filled := kv.NewLayer(a.State)
 	pool.Clock = a.Clock
 	entries, picked := pool.Fill(filled, a.Context, now, waitingReads)
-	require.NoError(a.T, txn.CheckClock(a.Rules, &wire.Block{Time: a.Time, Entries: entries}, cmp.Or(a.Clock, a.Time)))
+	require.NoError(a.T, txn.CheckClock(&wire.Block{Time: a.Time, Entries: entries}, cmp.Or(a.Clock, a.Time)))
 	layer, effect := a.execute(entries)
 	require.Equal(a.T, effect, picked)
 	_, err := txn.Check(kv.NewLayer(a.State), a.Context, entries, txn.Bodies(entries))
@@ -187,7 +183,22 @@ func (a *Arc) execute(entries []wire.Entry) (*kv.Layer, txn.Effect) {
 		}
 	}
 	layer := kv.NewLayer(a.State)
-	return layer, txn.Execute(layer, a.Context, entries)
+	return layer, Execute(a.Rules, layer, a.Context, entries)
+}
+
+// Execute runs a block under the live rules, or under frozen ones.
+func Execute(rules uint32, layer *kv.Layer, at txn.Context, entries []wire.Entry) txn.Effect {
+	if !legacy.Runs(rules) {
+		return txn.Execute(layer, at, entries)
+	}
+	then := legacy.Context{Arc: at.Arc, Rules: rules, Height: at.Height, Time: at.Time, Began: at.Began, Tally: at.Tally, Full: at.Full}
+	effect := legacy.Execute(layer, then, entries)
+	return txn.Effect{Results: effect.Results, Tally: effect.Tally}
+}
+
+// Upgrade begins an epoch under the live rules.
+func (a *Arc) Upgrade() {
+	a.Rules, a.Began, a.Tally = lineage.Rules, a.Time, wire.Tally{Bytes: a.Tally.Bytes}
 }
 
 func (a *Arc) certify(layer *kv.Layer, effect txn.Effect) []wire.Receipt {

@@ -243,7 +243,7 @@ func (c *capture) execute(b *wire.Block) (effect txn.Effect) {
 	}()
 	layer := kv.NewLayer(c.data)
 	effect = txn.Execute(layer, txn.Context{
-		Arc: c.own.Arc.Arc, Rules: c.own.Rules, Height: b.Height, Time: b.Time, Began: c.own.Start.Time, Tally: c.base.Tally,
+		Arc: c.own.Arc.Arc, Height: b.Height, Time: b.Time, Began: c.own.Start.Time, Tally: c.base.Tally,
 	}, b.Entries)
 	c.write(layer.Changes()...)
 	return effect
