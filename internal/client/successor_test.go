@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -47,7 +48,7 @@ func TestAnOldFileCannotTestGuessesAtANewValue(t *testing.T) {
 // The arc may take newer rules between the two sendings.
 func TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce(t *testing.T) {
 	t.Parallel()
-	for _, rules := range [][2]uint32{{0, 0}, {4, 4}, {4, 5}, {5, 5}} {
+	for _, rules := range [][2]uint32{{3, lineage.Rules}, {4, lineage.Rules}, {5, lineage.Rules}, {lineage.Rules, lineage.Rules}} {
 		w := newWorld(t)
 		add := func(item string) error {
 			_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte(item)}}})
@@ -60,8 +61,37 @@ func TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce(t *testing.T) {
 		w.use(&renewed)
 		w.rules = rules[1]
 		require.NoError(t, add("paid"), rules)
-		require.ErrorContains(t, add("refunded"), "different request", rules)
+		if err := add("refunded"); rules[0] >= 5 {
+			require.ErrorContains(t, err, "different request", rules)
+		} else { // those rules noted no secret, so this may be a resend from a file that lacks it
+			require.ErrorIs(t, err, &Error{Code: CodeOutcomeUnknown}, rules)
+		}
 		require.Len(t, w.do(Op{Kind: OpGet, Key: "log"}).Results[0].Items, 1, rules)
+	}
+}
+
+func TestAFileThatLacksTheSecretIsNotToldThatItsResendIsAnotherRequest(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []uint32{3, 4, 5, lineage.Rules} {
+		for _, applies := range []bool{true, false} {
+			w := newWorld(t)
+			send := func(file *App) error {
+				w.use(file)
+				_, err := w.try(Txn{
+					RequestID: "invoice 317", Checks: []Check{{Key: "log", Exists: new(!applies)}},
+					Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte("paid")}},
+				})
+				return err
+			}
+			renewed := w.app
+			renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}})
+			w.rules = rules
+			first := send(&renewed)
+			require.Equal(t, applies, first == nil)
+			w.rules = lineage.Rules
+			require.ErrorIs(t, send(&w.app), &Error{Code: CodeOutcomeUnknown}, "rules %d, first told %v", rules, first)
+			require.Equal(t, first, send(&renewed))
+		}
 	}
 }
 

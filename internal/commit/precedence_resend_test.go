@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -91,17 +90,4 @@ func TestOverlappingSendingsAgreeThoughAnArcIsSilentForAWhile(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The check passes at first, and fails by the time of the resend.
-func TestAResendAgreesThoughTheChecksArcRunsOlderRules(t *testing.T) {
-	if openbug.Fails(t, "R521") {
-		return
-	}
-	g := newGuardedAdd(t, 1, wire.CheckVersion)
-	g.arcs[0].Rules, g.arcs[0].Cohort.Rules = 4, 4
-	g.send(0)
-	g.pass(3 * timeout)
-	require.Equal(t, Committed, g.await(g.drivers[1], txntest.ID(50), timeout, add(g.keys[0], 1)).Code, "set-up")
-	g.requireOneOutcome(t)
 }

@@ -53,6 +53,7 @@ func checkUneven(t *testing.T, path string, rules uint32) {
 		again := w.do(write.RequestID, write.Ops...).Results
 		require.Equal(t, first[0].Version, again[0].Version)
 		require.Equal(t, first[2].Item, again[2].Mark)
+		require.ErrorIs(t, w.refusal(m.Uneven.invalid()), &client.Error{Code: client.CodeInvalid}, "its first result")
 		w.checkKeys(m)
 
 		var states []string

@@ -113,6 +113,7 @@ func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *qu
 		if !b.partOf(entry, t, result).step(patient) {
 			return false
 		}
+		b.part.tellInherited()
 	case entry.Step == wire.StepHorizon:
 		result.Floor = b.findHorizon()
 	case entry.Step == wire.StepCensus:

@@ -33,7 +33,7 @@ func WantsRequest(resolved *wire.Result) bool { return resolved.Detail == failur
 func (p *part) takesFailure() bool {
 	m := &p.memos[0]
 	voted := m.Verdict == wire.VerdictYes && m.Body == p.body || isOutcome(m.Verdict) && m.Verdict != p.heard.failed.verdict && p.sameRequest(m)
-	return !p.reads && p.heard.failed.verdict != 0 && voted
+	return !p.reads && p.heard.failed.verdict != 0 && voted && !isInherited(*m)
 }
 
 // takeFailure puts another arc's outcome in place of this one's vote, for as long as that would have lasted.
@@ -43,7 +43,7 @@ func (p *part) takeFailure() {
 		if m := &p.memos[i]; m.Verdict == verdict {
 			m.Memo = wire.Memo{
 				Expires: m.Expires, Floor: max(m.Floor, min(p.txn.Deadline, m.Expires)), Verdict: p.heard.failed.verdict,
-				Detail: p.heard.failed.detail, Shape: m.Shape, Outline: m.Outline, Era: m.Era,
+				Detail: p.heard.failed.detail, Shape: m.Shape, Outline: m.Outline, Secret: m.Secret, Era: m.Era, Stamp: ownFailure,
 			}
 			p.saveMemo(m)
 		}

@@ -1,11 +1,12 @@
 package txn_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -111,14 +112,11 @@ func TestOtherValuesUnderOneIDAreAnotherRequest(t *testing.T) {
 	send(wire.VerdictDuplicate, 2, "its resend", 9)
 }
 
-// The second release's clients take a mismatch to mean that the write was not applied, and too old that it may have been.
-func TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen(t *testing.T) { resendAfterARekey(t, 5) }
-
-func TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpenUnderRules4(t *testing.T) {
-	if openbug.Fails(t, "R312") {
-		return
+// A file that lacks the first sending's secret takes a mismatch to mean that the write was not applied.
+func TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen(t *testing.T) {
+	for _, rules := range []uint32{3, 4, 5, lineage.Rules} {
+		t.Run(fmt.Sprint("first sent under rules ", rules), func(t *testing.T) { resendAfterARekey(t, rules) })
 	}
-	resendAfterARekey(t, 4)
 }
 
 func resendAfterARekey(t *testing.T, rules uint32) {
@@ -126,7 +124,7 @@ func resendAfterARekey(t *testing.T, rules uint32) {
 	a.Rules = rules
 	send := func(kind wire.OpKind, fingerprint int64) *wire.Result {
 		value := append(wire.Blob{2}, make([]byte, txn.SealBytes)...)
-		if fingerprint == 7 { // the others are the second release's, which has no notes
+		if fingerprint == 7 { // the others are from a file with only the first secret
 			txn.SecretNote(77).Put(value)
 		}
 		request := a.request(wire.Op{Kind: kind, Name: x, Value: value, Amount: fingerprint})
@@ -134,6 +132,7 @@ func resendAfterARekey(t *testing.T, rules uint32) {
 		return resultOf(a.vote(request))
 	}
 	require.Equal(t, wire.VerdictCommitted, send(wire.OpAppend, 7).Verdict)
+	a.Upgrade()
 	resent := send(wire.OpAppend, 8)
 	require.Equal(t, wire.VerdictTooOld, resent.Verdict)
 	require.Equal(t, wire.VerdictMismatch, txn.VerdictOf(resent))

@@ -57,30 +57,48 @@ func (p *part) secret() uint64 {
 
 const differentRequest = "the request id was used for a different request: give this one a new id"
 
-// refuseAsDifferent gives the remembered shape to a request that differs from it only in fingerprints.
+// refuseAsDifferent gives the remembered shape to a request that is known to differ from it only in fingerprints.
 // Any other gets an empty one, or a device could test guesses at requests on keys that it may not read.
 //
-// After a rekey, the second release's clients make other fingerprints than later ones do, and an old file cannot make
-// the new ones. They take a mismatch to mean that nothing was applied, so they get a verdict which leaves that open.
+// A file that lacks the secret of those fingerprints cannot make them, so its resend looks like another request.
+// If another secret may have keyed them, the verdict therefore leaves the outcome open, and names that secret.
 func (p *part) refuseAsDifferent(m *memo) {
-	why, alike := failure{wire.VerdictMismatch, differentRequest}, m.Outline != 0 && m.Outline == p.outline()
-	if alike && m.Verdict == wire.VerdictCommitted && m.Secret != p.secret() {
-		why.verdict = wire.VerdictTooOld
-	}
-	p.refuse(why)
-	if p.result.Verdict != why.verdict || m.Outline == 0 {
-		return
-	}
-	p.result.Ops = []wire.OpResult{{}}
+	why, told := failure{wire.VerdictMismatch, differentRequest}, wire.OpResult{}
+	alike := m.Outline == p.outline()
 	if alike {
-		p.result.Ops[0].Value = bytes.Clone(m.Shape[:])
+		told.Value = bytes.Clone(m.Shape[:])
 	}
-	if why.verdict == wire.VerdictTooOld {
-		p.result.Ops[0].Item = m.Secret
+	switch {
+	case alike && isInherited(*m), m.Outline == 0 && p.mayBeResendOf(m):
+		why.verdict, told.Item = wire.VerdictTooOld, uint64(unknownSecret)
+	case alike && m.Secret != p.secret():
+		why.verdict, told.Item = wire.VerdictTooOld, m.Secret
+	}
+	if p.refuse(why); p.result.Verdict == why.verdict {
+		p.result.Ops = []wire.OpResult{told}
 	}
 }
 
-// AppliedUnder names the secret of a committed request's fingerprints, if a mismatch may be a resend of it, or is 0.
+// unknownSecret stands for one that earlier rules did not note. No file has it, since a SecretNote is odd.
+const unknownSecret Note = 2
+
+// mayBeResendOf judges by the little that rules 3 and 4 kept: which ops a yes had at the position, and what kind of key each left.
+func (p *part) mayBeResendOf(m *memo) bool {
+	var here []int
+	for j, i := range p.opCells {
+		if i >= 0 && p.cells[i].at == m.at {
+			here = append(here, j)
+		}
+	}
+	gave := func(j int, result wire.OpResult) bool {
+		op := &p.txn.Ops[j]
+		return int(result.Op) == j && (!makesKey(op) || result.Kind == kindFor(op.Kind))
+	}
+	fingerprinted := p.shape(true) != p.shape(false)
+	return fingerprinted && (m.Verdict != wire.VerdictCommitted || slices.EqualFunc(here, m.Ops, gave))
+}
+
+// AppliedUnder names the secret of a remembered request's fingerprints, if a mismatch may be a resend of it, or is 0.
 func AppliedUnder(mismatch *wire.Result) Note {
 	if len(mismatch.Ops) == 0 {
 		return 0
@@ -97,8 +115,11 @@ func VerdictOf(result *wire.Result) wire.Verdict {
 }
 
 // MayBeRemembered reports whether the arc that gave a mismatch could know these checks and ops as the
-// request with that id. A memo made before rules 5 rules nothing out.
+// request with that id. A memo of rules 3 or 4 gives no shape, and so rules no fingerprints out.
 func MayBeRemembered(mismatch *wire.Result, checks []wire.Check, ops []wire.Op) bool {
+	if len(mismatch.Ops) == 0 || len(mismatch.Ops[0].Value) == 0 {
+		return AppliedUnder(mismatch) == unknownSecret
+	}
 	shape := shapeOf(appendShape(nil, checks, ops, true))
-	return len(mismatch.Ops) == 0 || bytes.Equal(mismatch.Ops[0].Value, shape[:])
+	return bytes.Equal(mismatch.Ops[0].Value, shape[:])
 }

@@ -53,6 +53,7 @@ func loadTimeline(state kv.Reader, arc ring.Arc) (t timeline) {
 func (b *block) openTimeline() {
 	t := &b.timeline
 	*t = loadTimeline(b.layer.Layer, b.Arc)
+	b.noteUpgrade()
 	if t.Began != b.Began { // an ending runs nothing, but senders may go by its time
 		t.Began = b.Began
 		t.pass(b.Began)

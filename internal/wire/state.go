@@ -5,9 +5,9 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Tally Lock Usage Overhead Upkeep Timeline Leap Recount
-//msgp:ignore Head Memo
-//msgp:vartuple headFields memoFields
+//msgp:tuple Tally Lock Usage Overhead Upkeep Leap Recount
+//msgp:ignore Head Memo Timeline
+//msgp:vartuple headFields memoFields timelineFields
 
 // These records are an arc's data as it is stored and copied.
 
@@ -100,7 +100,7 @@ type memoFields struct {
 	// Shape is a hash of all that two sealings of one request have in common.
 	Shape          ID
 	Born, Deadline Time
-	// Stamp is the first of the versions and item ids that the yes reserved.
+	// Stamp is the first of the versions and item ids that the yes reserved. A failure has 1, from rules 6 on.
 	Stamp uint64
 	// Others are the positions that may not have resolved Body yet.
 	Others []ring.Position
@@ -111,7 +111,7 @@ type memoFields struct {
 	Outline uint64
 	// Noticed is what the voters' clocks read when they found that Ops would be kept for too long.
 	Noticed Time
-	// Secret names the secret that keyed the fingerprints of a yes, unless that is the blinding secret.
+	// Secret names the secret that keyed the request's fingerprints, unless that is the blinding secret.
 	Secret uint64
 }
 
@@ -160,7 +160,9 @@ type Upkeep struct {
 }
 
 // Timeline is what an arc knows of the steps that its time has taken.
-type Timeline struct {
+type Timeline timelineFields
+
+type timelineFields struct {
 	// Highest is the latest time of a block since time last went back, and Began that of its epoch's start.
 	Highest, Began Time
 	// Leaps are the steps ahead that do not count yet: the oldest, and all since.
@@ -170,7 +172,25 @@ type Timeline struct {
 	Void Time
 	// Unsettled is whether time may yet go back far enough for a new era, or to Void.
 	Unsettled bool
+	// Upgraded is when the arc first ran a block under rules 6 or later.
+	Upgraded Time
 }
+
+const timelineFieldCount = 7
+
+// MarshalMsg leaves out an empty Upgraded, which rules 5 never set.
+func (t *Timeline) MarshalMsg(buf []byte) ([]byte, error) {
+	return appendOptional(buf, (*timelineFields)(t), t.Upgraded == 0)
+}
+
+// UnmarshalMsg reads a timeline with or without that.
+func (t *Timeline) UnmarshalMsg(data []byte) ([]byte, error) {
+	t.Upgraded = 0
+	return parseOptional(data, (*timelineFields)(t), timelineFieldCount)
+}
+
+// Msgsize bounds the size of its encoding.
+func (t *Timeline) Msgsize() int { return (*timelineFields)(t).Msgsize() }
 
 // Leap is how far time has stepped ahead, and how much more must go by before that counts.
 type Leap struct{ By, Owed Time }

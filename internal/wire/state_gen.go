@@ -343,129 +343,6 @@ func (z *Tally) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Timeline) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o, err = z.Highest.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Highest")
-		return
-	}
-	o, err = z.Began.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Began")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(2))
-	for za0001 := range z.Leaps {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Leaps[za0001].By.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaps", za0001, "By")
-			return
-		}
-		o, err = z.Leaps[za0001].Owed.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaps", za0001, "Owed")
-			return
-		}
-	}
-	o = msgp.AppendUint32(o, z.Era)
-	o, err = z.Void.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Void")
-		return
-	}
-	o = msgp.AppendBool(o, z.Unsettled)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Timeline) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	bts, err = z.Highest.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Highest")
-		return
-	}
-	bts, err = z.Began.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Began")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Leaps")
-		return
-	}
-	if zb0002 != uint32(2) {
-		err = msgp.ArrayError{Wanted: uint32(2), Got: zb0002}
-		return
-	}
-	for za0001 := range z.Leaps {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaps", za0001)
-			return
-		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		bts, err = z.Leaps[za0001].By.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaps", za0001, "By")
-			return
-		}
-		bts, err = z.Leaps[za0001].Owed.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaps", za0001, "Owed")
-			return
-		}
-	}
-	z.Era, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Era")
-		return
-	}
-	bts, err = z.Void.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Void")
-		return
-	}
-	z.Unsettled, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Unsettled")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Timeline) Msgsize() (s int) {
-	s = 1 + z.Highest.Msgsize() + z.Began.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Leaps {
-		s += 1 + z.Leaps[za0001].By.Msgsize() + z.Leaps[za0001].Owed.Msgsize()
-	}
-	s += msgp.Uint32Size + z.Void.Msgsize() + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Upkeep) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -1006,5 +883,164 @@ func (z *memoFields) Msgsize() (s int) {
 		s += z.Ops[za0002].Msgsize()
 	}
 	s += msgp.Uint32Size + msgp.Uint64Size + z.Noticed.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *timelineFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Highest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Highest")
+		return
+	}
+	o, err = z.Began.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Began")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0001 := range z.Leaps {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Leaps[za0001].By.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaps", za0001, "By")
+			return
+		}
+		o, err = z.Leaps[za0001].Owed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaps", za0001, "Owed")
+			return
+		}
+	}
+	o = msgp.AppendUint32(o, z.Era)
+	o, err = z.Void.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Void")
+		return
+	}
+	o = msgp.AppendBool(o, z.Unsettled)
+	o, err = z.Upgraded.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Upgraded")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *timelineFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Highest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Highest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Began.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Began")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaps")
+			return
+		}
+		if zb0002 != uint32(2) {
+			err = msgp.ArrayError{Wanted: uint32(2), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Leaps {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaps", za0001)
+				return
+			}
+			if zb0003 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+				return
+			}
+			bts, err = z.Leaps[za0001].By.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaps", za0001, "By")
+				return
+			}
+			bts, err = z.Leaps[za0001].Owed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaps", za0001, "Owed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Era, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Era")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Void.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Void")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unsettled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsettled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Upgraded.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Upgraded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *timelineFields) Msgsize() (s int) {
+	s = 1 + z.Highest.Msgsize() + z.Began.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Leaps {
+		s += 1 + z.Leaps[za0001].By.Msgsize() + z.Leaps[za0001].Owed.Msgsize()
+	}
+	s += msgp.Uint32Size + z.Void.Msgsize() + msgp.BoolSize + z.Upgraded.Msgsize()
 	return
 }

@@ -89,7 +89,7 @@ type Arc struct {
 	*Ring
 	txn.Context
 	Cohort *lineage.Proved
-	// Rules can be set to 3, 4 or 5 for a while, so that Commit stores what those did.
+	// Rules can be set to 3, 4 or 5 for a while, so that the arc stores what those did.
 	Rules uint32
 	// Clock is what its voter's clock reads, if that is not the arc's time.
 	Clock wire.Time
@@ -160,6 +160,9 @@ func (a *Arc) Fill(pool *txn.Pool, now time.Duration, waitingReads ...*wire.Quer
 	entries, picked := pool.Fill(filled, a.Context, now, waitingReads)
 	require.NoError(a.T, txn.CheckClock(&wire.Block{Time: a.Time, Entries: entries}, cmp.Or(a.Clock, a.Time)))
 	layer, effect := a.execute(entries)
+	if legacy.Runs(a.Rules) {
+		return a.certify(layer, effect)
+	}
 	require.Equal(a.T, effect, picked)
 	_, err := txn.Check(kv.NewLayer(a.State), a.Context, entries, txn.Bodies(entries))
 	require.NoError(a.T, err, "voters take what Fill picks")

@@ -1,0 +1,67 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Earlier rules could leave a request's failure in only one of its arcs, or different ones in two. A resend that
+// is refused afresh in one arc may thus have been told otherwise before. So, for as long as such a resend may come,
+// an upgraded arc says that its refusals are in doubt. The sender then resolves the attempt in every arc, and
+// each says which failure it has inherited. None of those is ever replaced.
+
+const (
+	// ownFailure is the Stamp of a failure that the live rules stored.
+	ownFailure = 1
+	// neverUpgraded is the wire.Timeline's Upgraded of an arc that inherited nothing.
+	neverUpgraded = 1
+)
+
+func isInherited(m memo) bool { return isOutcome(m.Verdict) && m.Stamp != ownFailure }
+
+// noteUpgrade must come before the block has stored anything.
+func (b *block) noteUpgrade() {
+	if b.timeline.Upgraded != 0 {
+		return
+	}
+	if b.timeline.Upgraded = b.Time; b.Tally.Bytes == 0 {
+		b.timeline.Upgraded = neverUpgraded
+	}
+}
+
+// tellInherited adds those words to the result of a step.
+func (p *part) tellInherited() {
+	if len(p.others) == 0 || p.upkeep.Settled > p.timeline.Upgraded.Add(probation) || !Writes(p.txn) || isLoan(p.txn) {
+		return
+	}
+	if endsRequest(p.result.Verdict) {
+		p.result.Ops = []wire.OpResult{{}}
+	}
+	i := slices.IndexFunc(p.memos, isInherited)
+	if i < 0 || p.entry.Step != wire.StepResolve {
+		return
+	}
+	told := failure{verdict: wire.VerdictTooOld}
+	if m := &p.memos[i]; p.sameRequest(m) {
+		told = failure{m.Verdict, m.Detail}
+	}
+	p.result.Ops = []wire.OpResult{{Item: uint64(told.verdict), Value: wire.Blob(told.detail)}}
+}
+
+func endsRequest(verdict wire.Verdict) bool {
+	return isOutcome(verdict) || verdict == wire.VerdictFull || verdict == wire.VerdictTooLarge
+}
+
+// InDoubt reports whether a refused request may have got another refusal under earlier rules.
+func InDoubt(refusal *wire.Result) bool { return endsRequest(refusal.Verdict) && len(refusal.Ops) > 0 }
+
+// Inherited is the failure that earlier rules stored for a request in the arc that has resolved it, or 0.
+// It is VerdictTooOld if the arc cannot tell whether the failure is of this request.
+func Inherited(resolved *wire.Result) (verdict wire.Verdict, detail string) {
+	if len(resolved.Ops) == 0 {
+		return 0, ""
+	}
+	told := &resolved.Ops[0]
+	return wire.Verdict(told.Item), string(told.Value[:min(len(told.Value), maxQuotedBytes)])
+}
