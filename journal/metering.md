@@ -23,7 +23,7 @@ I had guessed that the last was pending intents. It was four arcs, each admittin
 | **Voters refuse a proposal that goes on past the limit, and run a certified block to its end** | chosen. It holds under any rules |
 
 A single step can still be large. Where the limits on a transaction leave it unbounded (several trims, one id's memos at 128 positions, a chore),
-rules 4 cut it short, and under rules 3 it is left out of new blocks. `TestRules3GiveWhatTheFirstReleaseGave` runs 3,000 random requests and
+rules 4 cut it short, and under rules 3 it is left out of new blocks. `TestBlocksComeOutAsTheyDidInEachRelease` runs 3,000 random requests and
 compares one hash of every result and stored byte with the one that the first release's tree gives.
 
 One trim still reads its whole list, since its result has the new length. And a lock lives in its key's record, so locking 128 values of 1 MiB

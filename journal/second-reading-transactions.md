@@ -28,7 +28,7 @@ No real peer or client of the last release was run for this reading, beyond `int
 | `TestANoDuringALeapInTimeStaysANo` | Had become weaker: the era refused the attempt, whether or not the floor was kept. It now also has an attempt that only the floor can refuse |
 | The other two in `txn/settle_test.go` | As strict: one more refusal, then the same verdicts |
 | `txn/model_test.go`, `txn/safety_test.go`, `txn/release_test.go` | As strict |
-| `TestAMarkUnderRules3NoticesADeletion` | Shows the fix only with the new client, which `client/mark_test.go` covers. Clients of the last release are still misled on rules 3 |
+| `TestAMarkFromRules3NeverHolds` | Shows the fix only with the new client, which `client/mark_test.go` covers. Clients of the last release are still misled on rules 3 |
 | `commit/driver_test.go` | As strict, and stricter for a clock that is two days slow |
 | `TestScansOfAnEmptyAppDoNotStopAnotherApp` | The same load. It bounds the bytes read where the first bounded real time, and adds gets. Sound |
 | `client/large_intent_test.go`, `client/receipt_test.go`, the renamed ones | As strict |

@@ -18,7 +18,7 @@ The nonce is the one place that every release accepts, and leaves out of a reque
 On real peers the third tester's 21 resends all got `outcome_unknown`. In 300 pairs of sendings by three files and both releases, most of them racing, each write applied once and none was `invalid`.
 
 **Cost.** A file that lacks the secret gets `outcome_unknown` also if it really has reused an id for another value. A rekeyed app's nonces have 128 random bits, and its remembered writes take up to 10 bytes more.
-Under rules 4, which are frozen, such a file still gets `invalid`, as in [R312](R312-old-client-resends-after-a-rekey.md).
+What rules 3 and 4 remembered is [R312](R312-old-client-resends-after-a-rekey.md).
 
 **What failed.** The refusal first gave only the secret's generation, which two rekeys of one file share. A note in the replacement file, of the generations that it may lack, missed the mislaid file's resends and a
 lost file that was two rekeys ahead, and is gone. Mixing the secret's name into the request's outline would have left so few bits of that hash that a device could test guesses at requests on other keys.

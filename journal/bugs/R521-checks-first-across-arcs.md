@@ -1,8 +1,6 @@
 # R521: across arcs, a failed check could be reported as `invalid`
 
-**Found by** a tester of the core and a tester of the fronts, each on real peers.
-
-**Showed.** A transaction had a check that fails in one arc, and an `add` to a value in another. 22 of 40 got `invalid`. Of 40 ids that were sent four times at once, 12 got both outcomes. Nothing was applied.
+**Fixed.** A transaction had a check that fails in one arc, and an `add` to a value in another. 22 of 40 got `invalid`. Of 40 ids that were sent four times at once, 12 got both outcomes. Nothing was applied.
 
 **Cause.** An attempt ended at the first no, and the client then had the other arcs [store that one](R354-failed-ids.md) in place of their own. Two sendings did so in opposite directions.
 A coordinator's shortcut, or a finisher, could do the same.
@@ -17,5 +15,11 @@ Sharing the failure at that point would not help with a silent arc, and a client
 
 **Cost.** Such a transaction needs all its arcs, as one that commits does. If one is silent, keeps a key locked or is too far behind in time, the answer is `unavailable` or `outcome_unknown`, usually at the timeout, and keys in its other arcs stay locked meanwhile.
 
-**Limits.** Clients and coordinators of earlier releases do not wait. An arc under older rules stores no other arc's failure, so it judges a resend's checks afresh.
-That is open: `TestAResendAgreesThoughTheChecksArcRunsOlderRules`, which is marked, gets `invalid` and then `check_failed`. Rules 3 and 4 are frozen, so it ends when the arc's rules rise.
+**Across an upgrade.** Rules 3 and 4 store no other arc's failure, and clients before version 0.3 did not wait. So a request could be `invalid` in one arc alone, and its resend fail a check in another, under any later rules.
+For 91 minutes after its first block under rules 6, an arc that had data therefore says that its refusals are in doubt (`txn/inherited.go`). The client then asks all the request's arcs what earlier rules stored, which is never replaced (`commit/inherited.go`).
+It reports that failure, or the new refusal if there is none. If two were stored, or an arc is silent, it reports `outcome_unknown`. `full` and `too_large` are held back in the same way. [The design record](../frozen-rules.md) has the options.
+
+**Its tests.** `TestAResendAgreesThoughEarlierRulesJudgedItFirst`, `TestAResendIsLeftOpenWhileTheArcThatRefusedItBeforeTheUpgradeIsOut`, `TestAResendIsLeftOpenIfEarlierRulesStoredTwoFailures`,
+`TestAResendOfWhatFailedBeforeTheUpgradeIsNotToldFull`. `TestABlockThatOnlySomeVotersHadAppliedComesOutTheSameOnAll` resends what each release's own peers refused.
+
+**Limit.** An arc that has never stored anything cannot tell an upgrade from a founding. If it never saw the first sending either, it can answer `check_failed` to a resend of what was `invalid`. Both are true, and nothing is applied.

@@ -7,6 +7,6 @@ Anyone could send that. And a recalled yes names two transactions, so a lying ar
 
 **Fix.** `Only` keeps one yes of each sort. An entry that cites a recall is packed alone.
 
-**Tests.** `TestARecallDoesNotDisplaceTheYesThatOlderRulesNeed`, `TestAResultAboutTwoAttemptsSpoilsNoBlock`.
+**Tests.** `TestAResultAboutTwoAttemptsSpoilsNoBlock`. The case under rules 4 ended when those [stopped taking requests](../frozen-rules.md).
 
 **Cost.** None that matters: only large transactions are recalled.
