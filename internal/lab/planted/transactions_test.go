@@ -22,7 +22,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a memo outlasts an early attempt", "txn/memo.go", "expires = max(expires, p.txn.Born.Add(Memory+MaxLife))", skipped, "TestAResendFromAFastClockCannotApplyLater"},
 		{"no far deadline", "txn/vote.go", "p.txn.Deadline > p.Time.Add(MaxLife) && !accepted", alwaysFalse, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
 		{"a reader has no id", "txn/part.go", "p.asRead()", skipped, "TestAReadOnlyDeviceCannotTakeTheRequestIDOfAWrite"},
-		{"only a signed attempt bars an id", "txn/vote.go", "heard.signed", alwaysTrue, "TestAnUnsignedStepCannotBarARequestID"},
+		{"only a signed attempt bars an id", "txn/vote.go", "heard.no && heard.signed", "(%s && heard.no || %s)", "TestAnUnsignedStepCannotBarARequestID"},
 
 		// All of a transaction applies, or none.
 		{"evidence is about its attempt", "txn/entry.go", "!isAbout(result, body)", alwaysFalse, "TestEvidenceCountsOnlyForItsOwnAttempt"},
