@@ -95,6 +95,34 @@ func TestAFileThatLacksTheSecretIsNotToldThatItsResendIsAnotherRequest(t *testin
 	}
 }
 
+// An arc that had stored nothing may remember the resend's first try, and call its next one another request.
+func TestOneArcsDoubtAboutTheSecretOutlastsALaterMismatch(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	send := func(secret byte) error {
+		file := w.app
+		file.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{secret}})
+		w.use(&file)
+		_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte("paid")}}})
+		return err
+	}
+	w.rules = 4
+	require.NoError(t, send(7))
+	w.rules = lineage.Rules
+	execute, mismatches := w.Execute, 0
+	w.Execute = func(arc ring.Arc, entry *wire.Entry, body *wire.Txn) wire.Result {
+		result := execute(arc, entry, body)
+		if txn.VerdictOf(&result) == wire.VerdictMismatch {
+			if mismatches++; mismatches > 1 {
+				result.Verdict, result.Ops = wire.VerdictMismatch, []wire.OpResult{{}}
+			}
+		}
+		return result
+	}
+	require.ErrorIs(t, send(8), &Error{Code: CodeOutcomeUnknown})
+	require.Equal(t, 2, mismatches)
+}
+
 // The id was used before the rekey, as a thief could arrange. The new value is refused, and still goes out.
 func TestAnOldFileCannotTestGuessesAtAValueThatIsRefused(t *testing.T) {
 	t.Parallel()

@@ -68,7 +68,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a reader does not write", "txn/validate.go", "device.ReadOnly", alwaysFalse, "TestAdmitKeepsADeviceToItsCard"},
 		{"a device keeps to its groups", "txn/validate.go", "!slices.Contains(device.Groups, name.Group)", alwaysFalse, "TestAdmitKeepsADeviceToItsCard"},
 		{"a block's work is bounded", "txn/block.go", "b.proposed && b.overfull()", alwaysFalse, "TestVotersRefuseABlockThatGoesOnTooLong"},
-		{"a step's work is bounded", "txn/meter.go", "b.layer.work-start <= blockWork", alwaysTrue, "TestOneStepDoesBoundedWork"},
+		{"a step's work is bounded", "txn/meter.go", "b.layer.work-start > blockWork", alwaysFalse, "TestOneStepDoesBoundedWork"},
 		{"a block's signatures are bounded", "txn/admit.go", "countTxns(entries) > blockTxns", alwaysFalse, "TestVotersRefuseABlockWithTooManySignatures"},
 		{"intents reserve room", "txn/intent.go", "p.chargeIntent(stored, +1)", skipped, "TestPendingIntentsCannotPassTheQuota"},
 	})
