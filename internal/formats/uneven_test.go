@@ -55,12 +55,7 @@ func checkUneven(t *testing.T, path string, rules uint32) {
 		require.Equal(t, first[2].Item, again[2].Mark)
 		require.ErrorIs(t, w.refusal(m.Uneven.invalid()), &client.Error{Code: client.CodeInvalid}, "its first result")
 		w.checkKeys(m)
-
-		var states []string
-		for _, peer := range w.stopLevel() {
-			w.withStore(peer, func(disk kv.Disk) { states = append(states, unevenState(disk)) })
-		}
-		require.Len(t, slices.Compact(states), 1)
+		require.Len(t, slices.Compact(w.levelStates()), 1)
 	})
 }
 
@@ -122,26 +117,32 @@ func unevenState(state kv.Reader) string {
 	return fmt.Sprintf("%x", sum.Sum(nil))
 }
 
-// stopLevel stops the ring at a moment when all the arc's voters have applied the same blocks, and lists them.
-func (w *world) stopLevel() (voters []int) {
-	deafen := func(deaf bool) {
-		w.stall.change(func() { w.stall.deaf = func(int, wire.Message) bool { return deaf } })
-	}
-	level := func() bool {
+// levelStates stops the ring when all the arc's voters have applied the same blocks, and gives their states.
+func (w *world) levelStates() (states []string) {
+	var voters []int
+	cohort := w.unevenCohort()
+	require.Eventually(w.t, func() bool {
 		var heights []uint64
 		voters = nil
 		for i := range w.peers {
 			if arc := w.unevenStatus(i); arc.Role == node.RoleVoter || arc.Role == node.RoleCoordinator {
 				voters, heights = append(voters, i), append(heights, arc.Height)
+				cohort.ID, cohort.Rules = arc.Cohort, arc.Rules
 			}
 		}
 		return len(voters) == 4 && len(slices.Compact(heights)) == 1
-	}
-	require.Eventually(w.t, func() bool {
-		was := level()
-		deafen(was)
-		return was && level()
 	}, patience, poll, "waiting for the voters to be level")
 	w.stop()
-	return voters
+	var heights []uint64
+	for _, peer := range voters {
+		w.withStore(peer, func(disk kv.Disk) {
+			heights = append(heights, blocklog.Open(kv.NewLazy(nil, disk, 0), cohort).Root().Height)
+			states = append(states, unevenState(disk))
+		})
+	}
+	if len(slices.Compact(heights)) > 1 { // a block was committed while the ring stopped
+		w.start()
+		return w.levelStates()
+	}
+	return states
 }
