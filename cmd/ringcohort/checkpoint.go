@@ -57,6 +57,9 @@ func (f *draftFlags) draft(ctx context.Context, decide func(*steward.Steward) (s
 		if err != nil {
 			return err
 		}
+		if unfinished.Any() && unfinished.WriteOff != changes.WriteOff {
+			return fmt.Errorf("%s is unfinished, and a write-off shares its draft with nothing else: finish it, delete it, or choose another place with --out", out)
+		}
 		if unfinished.Any() {
 			fmt.Printf("This draft includes the unfinished one in %s. To abandon a draft, delete its file.\n", out)
 		}
@@ -114,6 +117,9 @@ func describe(draft *steward.Draft, changes steward.Changes) {
 	for _, key := range changes.Revoke {
 		fmt.Println("  revokes", key)
 	}
+	if changes.WriteOff {
+		fmt.Println("  says that those voters will never run again. If they do, behind a cut, what they confirm there is lost")
+	}
 	for _, key := range changes.End {
 		fmt.Printf("  revokes %s, and every card that it signed but these:\n", key)
 		cards, unnamed := draft.Kept(key)
@@ -138,8 +144,13 @@ func describe(draft *steward.Draft, changes steward.Changes) {
 }
 
 func (f accessFlags) publish(ctx context.Context, s *steward.Steward) error {
+	writesOff := s.WritesOff()
 	adopted, err := s.Publish(ctx, f.access())
-	if err == nil {
+	switch {
+	case err != nil:
+	case writesOff:
+		fmt.Printf("%d peers have stored it, and the recovery will carry it to any others. Now run `ringcohort recover` again.\n", adopted)
+	default:
 		fmt.Printf("%d peers confirmed it, and will pass it on.\n", adopted)
 	}
 	return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -68,4 +69,27 @@ func TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement(test *testing.T
 
 	t.refused("sign abandoned.json --steward bo", "does not follow checkpoint 101")
 	t.refused(fmt.Sprint("invite app band --steward steward --out band.json --via 127.0.0.1:", freePorts(1)), refusal)
+}
+
+// Bo completes a recovery alone, and the ring hears first that it now takes two.
+func TestARecoveryThatARaisedThresholdOvertookCanBeMadeAgain(test *testing.T) {
+	t := twoStewards(test)
+	t.run("put k old --app app.json --timeout 30s")
+	_, raise := t.drafts("steward", t.councilOf(2, "steward", "bo"))
+	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3)))
+	bo, err := steward.Open(filepath.Join(t.dir, "bo"))
+	require.NoError(t, err)
+	_, err = bo.SignCheckpoint(t.draftRecovery(bo, true))
+	require.NoError(t, errors.Join(err, raise(nil)))
+	t.refused("recover * --accept-loss --steward bo --timeout 2s", "have another steward run the same command")
+
+	t.devices("phone")
+	t.run("revoke phone.json --steward steward --timeout 2s")
+	t.try("sign checkpoint.json --steward bo --timeout 2s")
+	t.awaitCheckpoint(201)
+	t.run("recover * --steward steward --timeout 2s")
+	require.Contains(t, t.run("recover order.json --steward bo --timeout 2s"), "every saved write is kept")
+	t.run("sign checkpoint.json --steward steward --timeout 3s")
+	require.Contains(t, t.run("get k --app app.json --timeout 30s"), "old")
+	t.shutOut("phone.json")
 }

@@ -25,6 +25,7 @@ type stewardCommands struct {
 	Revoke     revokeCommand     `cmd:"" group:"Stewards" help:"Withdraw cards, in a checkpoint."`
 	Dismiss    dismissCommand    `cmd:"" group:"Stewards" help:"Tell peers to hand their arcs over, so that they can be revoked."`
 	Recover    recoverCommand    `cmd:"" group:"Stewards" help:"Revive an arc that has lost its super-majority for good."`
+	WriteOff   writeOffCommand   `cmd:"" group:"Stewards" help:"Revoke voters that are gone for good, so that their arc can be recovered."`
 	Sign       signCommand       `cmd:"" group:"Stewards" help:"Check and sign another steward's charter or checkpoint."`
 	Publish    publishCommand    `cmd:"" group:"Stewards" help:"Hand the newest checkpoint to the ring again."`
 }
@@ -46,6 +47,7 @@ func (f stewardFlag) open(ctx context.Context) (*steward.Steward, *safefile.Lock
 	if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
+	s.Warn = func(warning string) { fmt.Fprintln(os.Stderr, "warning:", warning) }
 	return s, lock, nil
 }
 

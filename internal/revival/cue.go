@@ -46,6 +46,8 @@ type Headcount struct {
 	Survivors, Bears int
 	// Rivalled is as in Plan.
 	Rivalled bool
+	// Unfenced is what Plan.CheckFenced would say if all who answered were to halt.
+	Unfenced error
 }
 
 // Headcount weighs the answers to cues so far. rivals are as for Plan.Beside.
@@ -70,5 +72,6 @@ func (c *Canvass) Headcount(rivals ...wire.Cohort) Headcount {
 	}
 	count.Survivors, count.Bears = bound(c.lost, next, survivors)
 	count.Rivalled = bearsBeside(rivals, survivors) < 0
+	count.Unfenced = checkFenced(c.trust, c.lost, slices.Concat(next, rivals), c.Answered)
 	return count
 }

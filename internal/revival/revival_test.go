@@ -152,3 +152,35 @@ func TestFalseStatementsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
+
+func TestNoPlanLeavesASuperMajorityFree(t *testing.T) {
+	a := newArc(t)
+	v := a.Voters
+	later := []wire.Cohort{{Voters: slices.Concat(v[1:], a.Standbys[:1])}}
+	handsOver := func(f *wire.Final) { f.Tip.Next = later }
+	wiped := func(f *wire.Final) { f.High, f.Blank = nil, true }
+	for name, c := range map[string]struct {
+		statements []wire.Final
+		rivals     []wire.Cohort
+		fenced     bool
+	}{
+		"f have halted":               {a.say(v[:6], 5), nil, false},
+		"one more has":                {a.say(v[:7], 5), nil, true},
+		"standbys fence nothing":      {slices.Concat(a.say(v[:6], 5), a.say(a.Standbys, 5)), nil, false},
+		"wiped voters do":             {slices.Concat(a.say(v[:1], 5), a.say(v[1:7], 0, wiped)), nil, true},
+		"so do those at other blocks": {slices.Concat(a.say(v[:4], 5), a.say(v[4:7], 4)), nil, true},
+		"the next cohort is free":     {a.say(v[:7], 5, handsOver), nil, false},
+		"the next cohort is not":      {a.say(v[:8], 5, handsOver), nil, true},
+		"a rival is free":             {a.say(v[:7], 5), later, false},
+	} {
+		plan, err := revival.NewPlan(a.trust, a.Cohort, c.statements)
+		require.NoError(t, err, name)
+		require.Equal(t, c.fenced, plan.CheckFenced(a.trust, plan.Others(c.statements), c.rivals) == nil, name)
+	}
+
+	plan, err := revival.NewPlan(a.trust, a.Cohort, a.say(v[:6], 5))
+	require.NoError(t, err)
+	require.ErrorContains(t, plan.CheckFenced(a.trust, a.say(v[:6], 4), nil), "write-off KEY --steward", "nobody counts twice")
+	forged := a.say(v[:1], 4, func(f *wire.Final) { f.Member = v[6].ID })
+	require.ErrorContains(t, plan.CheckFenced(a.trust, forged, nil), "signature is false")
+}

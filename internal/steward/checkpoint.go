@@ -30,6 +30,8 @@ type Draft struct {
 	Unseats bool `json:"unseats,omitempty"`
 	// Clients are the revoked keys that the drafter has seen to be apps' or devices'.
 	Clients []wire.Key `json:"clients,omitempty"`
+	// WriteOff is as in Changes. The last signer checks it.
+	WriteOff bool `json:"write_off,omitempty"`
 }
 
 // movesAnchors is true of a draft that grows too old to sign or publish.
@@ -59,7 +61,7 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 	if err != nil {
 		return nil, nil, err
 	}
-	draft = &Draft{Earlier: s.trust.Chain(), Clients: changes.Clients}
+	draft = &Draft{Earlier: s.trust.Chain(), Clients: changes.Clients, WriteOff: changes.WriteOff}
 	if changes.Reanchor {
 		if draft.Reanchored, err = s.reanchor(ctx, access, found, changes.From); err != nil {
 			return nil, nil, err
@@ -91,8 +93,10 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 	if err := checkChanges(s.trust, next); err != nil {
 		return nil, nil, err
 	}
-	applied := changesTo(s.trust, next)
-	applied.Clients = changes.Clients
+	applied := draft.changesTo(s.trust)
+	if err := applied.checkWriteOff(); err != nil {
+		return nil, nil, err
+	}
 	if draft.Unseats = applied.mayUnseat(); draft.Unseats {
 		c, err := s.takeCensus(ctx, v, access.patience(), found, applied)
 		if err != nil {
@@ -120,7 +124,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	}
 	next := &draft.Checkpoint.Charter
 	err := s.Refresh(ctx, access)
-	if errors.Is(err, ErrNoRing) && draft.Revival == nil && len(draft.Reanchored) == 0 && (acceptOutage || !draft.Unseats) {
+	if errors.Is(err, ErrNoRing) && draft.Revival == nil && !draft.WriteOff && len(draft.Reanchored) == 0 && (acceptOutage || !draft.Unseats) {
 		return nil
 	}
 	if err != nil || s.Has(draft) {
@@ -149,7 +153,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	if err != nil {
 		return err
 	}
-	if changes.Clients = draft.Clients; !changes.mayUnseat() {
+	if !changes.mayUnseat() {
 		return nil
 	}
 	_, found, err := v.survey(ctx, surveyPlan{patience: access.patience(), everyArc: true})
@@ -166,7 +170,13 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 
 // allow checks a checkpoint against a census, and notes whom Publish should tell first.
 func (s *Steward) allow(c *census, next *wire.Charter, acceptOutage bool) error {
-	if err := cmp.Or(c.checkQuorums(next), c.checkSilent()); err != nil && !acceptOutage {
+	var err error
+	if len(c.writeOff) > 0 {
+		err = c.checkMissing()
+	} else if !acceptOutage {
+		err = cmp.Or(c.checkQuorums(next), c.checkSilent())
+	}
+	if err != nil {
 		return err
 	}
 	unseated, staying := c.hints(next)

@@ -47,8 +47,7 @@ func (s *Steward) Unfinished(path string) (Changes, error) {
 	if err != nil || earlier.Ring != s.trust.Ring {
 		return Changes{}, fmt.Errorf("%s is not a draft for this ring, and will not be overwritten: choose another place", path)
 	}
-	changes := changesTo(earlier, &draft.Checkpoint.Charter)
-	changes.Clients = draft.Clients
+	changes := draft.changesTo(earlier)
 	now := s.trust.Charter()
 	void := func(key wire.Key) bool { return s.trust.Revoked(key) && !hasClause(now, wire.ClauseKeep, key) }
 	changes.Revoke = slices.DeleteFunc(changes.Revoke, void)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -26,11 +28,9 @@ func (s *Steward) followed(draft *Draft) (*identity.Trust, error) {
 		return nil, stale
 	case sameCharter(earlier, s.trust):
 		return earlier, nil
-	case earlier.Charter().Serial != old.Serial || identity.RingID(earlier.Council()) != identity.RingID(s.trust.Council()):
-		return nil, stale
 	}
-	theirs, both := earlier.Fork(), s.trust.Fork()
-	if theirs.AdoptAll(s.trust.Chain()) != nil || !sameCharter(theirs, earlier) || both.Restore(draft.Earlier...) != nil {
+	both := s.trust.Fork()
+	if !s.refusedBy(earlier) || both.Restore(draft.Earlier...) != nil {
 		return nil, stale
 	}
 	if !sameCharter(both, s.trust) {
@@ -44,6 +44,51 @@ func (s *Steward) followed(draft *Draft) (*identity.Trust, error) {
 		return nil, fmt.Errorf("the draft's author lacks a checkpoint that a change of council overtook: have her draft it again%s", again)
 	}
 	return earlier, nil
+}
+
+// refusedBy reports whether another party has the steward's newest checkpoint and her council, and would take nothing more from her.
+func (s *Steward) refusedBy(other *identity.Trust) bool {
+	offered := other.Fork()
+	return other.Charter().Serial == s.trust.Charter().Serial && identity.RingID(other.Council()) == identity.RingID(s.trust.Council()) &&
+		offered.AdoptAll(s.trust.Chain()) == nil && sameCharter(offered, other)
+}
+
+// followRecovery takes in the chain on which another steward is recovering an arc. If that lacks a recovery of the arc which
+// was overtaken, this steward sets it aside. Part of the ring may have it, so it stays among the rivals if she signed it.
+func (s *Steward) followRecovery(chain []wire.SignedCharter, arc ring.Arc) error {
+	if _, err := s.Trust(); err != nil {
+		return err
+	}
+	if err := s.trust.AdoptAll(chain); err != nil {
+		return err
+	}
+	if theirs, err := identity.NewTrust(identity.Ed25519, chain...); err == nil && s.refusedBy(theirs) {
+		return s.setAsideRecovery(theirs, arc)
+	}
+	return nil
+}
+
+func (s *Steward) setAsideRecovery(theirs *identity.Trust, arc ring.Arc) error {
+	generation := lineage.AnchorAt(theirs, arc.Start).Generation
+	if lineage.AnchorAt(s.trust, arc.Start).Generation <= generation {
+		return nil
+	}
+	rest := slices.DeleteFunc(slices.Clone(s.trust.Chain()), func(c wire.SignedCharter) bool {
+		return slices.ContainsFunc(c.Charter.Anchors, func(a wire.Anchor) bool { return a.Arc.Contains(arc.Start) && a.Generation > generation })
+	})
+	if err := theirs.Restore(rest...); err != nil {
+		return err
+	}
+	if again := revokingAgain(s.trust.Charter(), theirs.Revoked); again != "" {
+		return fmt.Errorf("the recovery's author lacks a checkpoint that a change of council overtook: have her repeat that first%s", again)
+	}
+	for i, r := range s.known.Revived {
+		if lineage.AnchorAt(s.trust, r.Arc.Start) != lineage.AnchorAt(theirs, r.Arc.Start) {
+			s.known.Revived[i].Signed = 0 // it cannot be finished, so nothing waits for it
+		}
+	}
+	s.trust, s.known.Unpublished = theirs, nil
+	return nil
 }
 
 func sameCharter(a, b *identity.Trust) bool {

@@ -24,20 +24,22 @@ var ErrNoRing = errors.New("the ring does not answer; give a running peer's addr
 // Publish hands the steward's newest checkpoint to the ring, and says how many peers showed that
 // they have adopted it. Those must include an honest one: more than f voters of some cohort, in both
 // halves of a ring that has several arcs in each, or of any ring if it revokes a key. A recovery needs only one,
-// since every other arc may be lost too.
+// since every other arc may be lost too. A write-off needs only one peer: its arc may have no more, and the recovery will repeat it.
 func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err error) {
 	if s.trust != nil && s.trust.Charter().Serial == 0 {
 		return 0, errors.New("this steward has no checkpoint to publish: make one with `ringcohort checkpoint`")
 	}
 	const again = "try `ringcohort publish --via ADDR` with a running voter's address"
 	aim, u := toBeSure, s.known.Unpublished
-	if u != nil && u.Revives {
+	writesOff := s.WritesOff()
+	if u != nil && u.Revives || writesOff {
 		aim = toSpread
 	} else if s.revokesNewly() {
 		aim = toRevoke
 	}
 	h, err := s.exchange(ctx, access, aim)
 	switch {
+	case err == nil && writesOff && len(h.agreeing()) > 0:
 	case err == nil && !h.confirmed() && s.overtaken(u):
 		return 0, errors.New("the ring has not confirmed the checkpoint, and may refuse it since the council has changed: " +
 			"have another steward run the same command, and sign her draft. If the ring was out of reach, " + again)
@@ -110,6 +112,8 @@ type unpublished struct {
 	Reanchors []wire.Arc `json:"reanchors,omitempty"`
 	// Lossless is set if every recovery among them keeps all saved writes.
 	Lossless bool `json:"lossless,omitempty"`
+	// WriteOff is set if the last of them is one.
+	WriteOff bool `json:"write_off,omitempty"`
 	// Council is the last that they change to, if any.
 	Council *wire.Council `json:"council,omitempty"`
 	// fresh is set if this very command completed the recovery, and so has just seen its arc out.
@@ -121,7 +125,7 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 		s.known.Unpublished = &unpublished{Before: before}
 	}
 	u := s.known.Unpublished
-	u.Reanchors = append(u.Reanchors, draft.ReanchoredRecoveries()...)
+	u.Reanchors, u.WriteOff = append(u.Reanchors, draft.ReanchoredRecoveries()...), draft.WriteOff
 	if changes, err := draft.Changes(); err == nil && changes.Council != nil {
 		u.Council = changes.Council
 	}
@@ -171,11 +175,14 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 			why = fmt.Sprintf("would undo another recovery of arc %s", mine.Arc.Arc)
 		case mine.Generation > inRing.Generation && !u.fresh:
 			back, err := s.stillServes(ctx, access, theirs.Fork(), mine)
+			if err == nil && !back && !u.Lossless {
+				back, err = s.votersReturned(ctx, access, theirs, mine)
+			}
 			if err != nil {
 				return err
 			}
 			if back {
-				why = fmt.Sprintf("would throw away writes in arc %s, which serves again", mine.Arc.Arc)
+				why = fmt.Sprintf("would throw away writes in arc %s, which serves again or has more voters back", mine.Arc.Arc)
 			}
 		case slices.ContainsFunc(u.Reanchors, func(arc wire.Arc) bool { return arc.Overlaps(mine.Arc.Arc) }):
 			back, err := s.servesUnder(ctx, access, theirs.Fork(), mine.Arc.Arc)

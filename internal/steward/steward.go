@@ -38,6 +38,10 @@ const (
 
 // Steward is one steward's directory.
 type Steward struct {
+	// Warn, if set, is told what the steward should know though her command goes on.
+	Warn   func(warning string)
+	warned []string
+
 	dir    string
 	public wire.Steward
 	known  known
@@ -157,6 +161,7 @@ func (s *Steward) save(peers []wire.Hint) error {
 	if err := s.keepSuperseded(); err != nil {
 		return err
 	}
+	s.warnOfCouncil()
 	s.known.Charters = s.trust.Chain()
 	if len(peers) > 0 {
 		if err := s.replacePeers(peers); err != nil {
