@@ -1,28 +1,31 @@
 # R40: `--accept-loss` beside a super-majority that is only cut off
 
-Open. This is what is left of [K14](K14-old-cohort-returns.md).
+**Fixed.** Five voters of 7 went on serving behind a cut. The stewards took them for dead, and recovered the arc from the other two with one flag.
+What the five confirmed from then on was lost when the cut healed. It was the rest of [K14](K14-old-cohort-returns.md).
 
-**Shows.** Five voters of 7 go on serving behind a cut. The stewards take them for dead, and recover the arc from the other two. What the
-five confirm from then on is lost when the cut heals. So it is if they stopped, and start again behind the cut within 12 hours.
+**Fix.** Every recovery needs more than f voters halted or revoked, and each signer checks that offline (`revival/fence.go`). The same holds for a cohort to which the arc was being handed,
+and for any rival recovery that a signer knows of. Otherwise `recover` halts nobody and lists the missing. The council names those that are gone for good with `write-off`, which revokes them.
 
-**Why no rule prevents it.** The five get exactly the messages that they would if the two were dead and the stewards away, and then they must serve.
-The two and the stewards get exactly those that they would if the five were dead, and then `--accept-loss` must work. Clocks are the same in both.
-It would take a lease that stewards renew, and the ring must run without them.
+**Limit.** If the council writes off a voter that is running behind a cut, or a halted voter lies and votes on there, what that side confirms is still lost.
+The five get exactly the messages that they would if the two were dead and the stewards away, and then they must serve. Stopping them would take a lease that stewards renew, and the ring must run without stewards.
+
+**Found on the way.**
+
+- `revoke --accept-outage` was tried for that step. It reported failure, since too few voters were left to confirm it, and it would take a voter that answers.
+- A steward who had signed a recovery whose survivors then died could not sign the write-off. An unfinished recovery now holds up only checkpoints that change nothing else.
+- Voters that came back and saved a write stop serving when they hear of the write-off. An unpublished recovery then passed [R43](R43-overtaken-recovery.md)'s check, and was published over that write. It is now dropped if a voter that it left out answers.
+
+**Tests.** `TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun`, `TestEverySignerChecksOfflineThatNoSuperMajorityIsLeftFree`, `TestNoPlanLeavesASuperMajorityFree`,
+`TestOnlyMissingVotersOfAnArcThatIsOutAreWrittenOff`, `TestAnUnpublishedRecoveryDoesNotUndoWhatReturningVotersSaved`.
+`TestACohortThatWasReplacedWhileItRanLosesNoWrite` signs without the commands' checks, and stays marked for the limit. `TestHoldersSayThatARecoveryLeftTheirBlocksOut` shows the warning that follows it.
 
 **Tried.** Making `--accept-loss` wait 12 hours covers only voters that stopped when the survivors lost sight of them. In the simulator, five ran on behind
 the cut for 3 hours and stopped. The steward waited out the 12, and an hour later the five started and confirmed a write. No wait is long enough, since she
 cannot know when they stopped. It would also keep every such arc out for half a day, so it is left to her.
 
-Voters that come back with no cut, before the recovery is published, are [R43](R43-overtaken-recovery.md).
-
-**Done instead.** `recover` names the risk. A holder whose last block a later generation leaves out logs its height and time, and warns for 14 days.
-The orphaned values are not kept: nothing could read them, and deleted values must leave a peer's disk within hours.
-
-**Tests.** `TestACohortThatWasReplacedWhileItRanLosesNoWrite` is marked. `TestHoldersSayThatARecoveryLeftTheirBlocksOut` shows the warning.
-
 ## Other remedies, and why each fails
 
-The two runs above differ only in what the stewards and the two survivors do, so a fix must make the five hear from one of those before they confirm.
+To end the limit, the five would have to hear from the stewards or the two survivors before they confirm.
 
 | Remedy | Why not |
 |---|---|

@@ -1,14 +1,10 @@
-# R513: a draft that follows an abandoned change of council can undo another change (open)
+# R513: a draft that followed an abandoned change of council undid another change
 
-**Found by** the author of the fix of [R511](R511-council-change-undone.md), of which it is the rest.
+**Fixed.** Bo signed a change of council that was never completed, and then drafted a plain checkpoint. Others completed a change. When Bo's draft got its last signature
+from a steward who had not heard of that, the old council was back, and no command said so. It was the rest of [R511](R511-council-change-undone.md).
 
-**Shows.** Bo signs a change of council that is never completed, and then drafts a plain checkpoint. Others complete a change. Bo's draft then gets its last signature from a steward who has not heard of that,
-being offline or signing in the same seconds. The old council is back, and no command says so. A revoked steward never comes back in this way.
+**Cause.** The merge took the council of the checkpoint that sorted last, and Bo's numbers went on from the abandoned change.
 
-The change need not be abandoned. A tester saw a steward's `revoke` overrule her own unfinished change, 3 times of 3, when both got their last signatures together. There `sign` reported it.
+**Fix.** A checkpoint lists the changes that it follows, and [undoes none that it missed](../merging-councils.md).
 
-**Cause.** Bo's numbers go on from the abandoned change, so his plain draft sorts after the real one. 100 checkpoints that all miss a change would do the same.
-
-**Test.** `TestAChangeOfCouncilOutlastsADraftThatFollowsAnAbandonedOne`.
-
-**Why it is open.** The merge must stay as the second release has it. Letting a steward sign below her last number might do, but that rule is what keeps her from signing one number twice. It was not tried.
+**Tests.** `TestAChangeOfCouncilOutlastsADraftThatFollowsAnAbandonedOne`, `TestAChangeOfCouncilOutlastsAnyNumberThatMissedIt`, `TestEarlierVersionsCheckpointsMergeAsTheyDid`.

@@ -1,14 +1,13 @@
-# R516: some overtaken checkpoints still keep a steward from signing (open)
+# R516: some overtaken checkpoints kept a steward from signing
 
-**Found by** the author of the fix of [R514](R514-revocation-overtaken-by-a-raised-threshold.md), of which it is the rest.
+**Fixed.** Bo's checkpoint ended an admission key or recovered an arc, and the ring refused it because a raised threshold came first. He then refused Ada's draft that repeated it,
+so a council that needed him completed nothing. It was the rest of [R514](R514-revocation-overtaken-by-a-raised-threshold.md).
 
-**Shows.** Bo's checkpoint ends an admission key, and the ring refuses it because a raised threshold came first. Ada repeats it, with another list of kept cards, and Bo refuses her draft.
-By the code, the same holds if his was a recovery, for the 14 days in which he signs nothing that leaves it out. If the council needs him, it completes nothing.
+**Cause.** He judged a draft against all that he had, and not against what it follows.
 
-**Cause.** He judges a draft's contents against all that he has, so that he undoes nothing which part of the ring may have taken.
+**Fix.** He judges it against what it follows. It must still repeat his revocations, and keep the cards in his register.
+Given an order or a draft for an arc whose recovery was overtaken, he sets his own aside. Part of the ring may have it, so it stays a rival: the new survivors must show that it never began.
 
-**Way out.** The refusal names it: he deletes `known.json`, runs `sign` on the change of council, and repeats the command.
+**Cost.** Lists merge to the cards that both keep. So a card that only Ada's list has stays void wherever his checkpoint was taken, until its holder is admitted again.
 
-**Test.** `TestAnOvertakenEndOfAKeyCanBeRepeatedWithAnotherList`.
-
-**Why it is open.** Lists merge to the cards that both keep, so he would sign for cards that stay void wherever his own checkpoint was taken. No fix was tried.
+**Tests.** `TestAnOvertakenEndOfAKeyCanBeRepeatedWithAnotherList`, `TestARecoveryThatARaisedThresholdOvertookCanBeMadeAgain`.
