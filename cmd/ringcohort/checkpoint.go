@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/steward"
@@ -57,7 +58,7 @@ func (f *draftFlags) draft(ctx context.Context, decide func(*steward.Steward) (s
 		if err != nil {
 			return err
 		}
-		if unfinished.Any() && unfinished.WriteOff != changes.WriteOff {
+		if unfinished.Any() && !reflect.DeepEqual(unfinished.WriteOff, changes.WriteOff) {
 			return fmt.Errorf("%s is unfinished, and a write-off shares its draft with nothing else: finish it, delete it, or choose another place with --out", out)
 		}
 		if unfinished.Any() {
@@ -117,8 +118,8 @@ func describe(draft *steward.Draft, changes steward.Changes) {
 	for _, key := range changes.Revoke {
 		fmt.Println("  revokes", key)
 	}
-	if changes.WriteOff {
-		fmt.Println("  says that those voters will never run again. If they do, behind a cut, what they confirm there is lost")
+	if changes.WriteOff != nil {
+		fmt.Printf("  says that those voters of arc %s will never run again. If they do, behind a cut, what they confirm there is lost\n", changes.WriteOff.Arc)
 	}
 	for _, key := range changes.End {
 		fmt.Printf("  revokes %s, and every card that it signed but these:\n", key)

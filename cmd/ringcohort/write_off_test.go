@@ -14,7 +14,7 @@ import (
 
 func (t governed) writeOff(steward string, peers ...int) string {
 	t.Helper()
-	return t.run("write-off --timeout 2s --steward %s%s", steward, t.homes(peers...))
+	return t.run("write-off * --timeout 2s --steward %s%s", steward, t.homes(peers...))
 }
 
 // oneLeft has an arc in which k is "old", and only the first of four voters runs.
@@ -35,7 +35,7 @@ func TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun(test *testing.T) 
 	t := oneLeft(govern(test, 4))
 	said, ok := t.try("recover * --steward steward --timeout 2s --accept-loss")
 	require.False(t, ok, said)
-	require.Contains(t, said, "ringcohort write-off KEY --steward DIR")
+	require.Contains(t, said, "ringcohort write-off '*' KEY --steward DIR")
 	require.NotContains(t, said, t.Peers[0].ID.String())
 	for _, missing := range t.Peers[1:] {
 		require.Contains(t, said, missing.ID.String())
@@ -51,10 +51,10 @@ func TestOnlyMissingVotersOfAnArcThatIsOutAreWrittenOff(test *testing.T) {
 	t.writes("app.json")
 	require.NoError(t, t.Stop(3))
 	t.writes("app.json")
-	t.refused("write-off --steward bo"+t.homes(3), "no seat in an arc that is out")
+	t.refused("write-off * --steward bo"+t.homes(3), "needs no recovery")
 	require.NoError(t, errors.Join(t.Stop(1), t.Stop(2)))
-	t.refused("write-off app.json --timeout 2s --steward bo", "no seat in an arc that is out")
-	t.refused("write-off --timeout 2s --steward bo"+t.homes(3, 0), "answers, so it is not missing")
+	t.refused("write-off * app.json --timeout 2s --steward bo", "no seat in arc *")
+	t.refused("write-off * --timeout 2s --steward bo"+t.homes(3, 0), "answers, so it is not missing")
 
 	t.writeOff("bo", 3)
 	t.refused("revoke app.json --timeout 2s --steward bo", "shares its draft with nothing else")

@@ -180,7 +180,7 @@ func TestNoPlanLeavesASuperMajorityFree(t *testing.T) {
 
 	plan, err := revival.NewPlan(a.trust, a.Cohort, a.say(v[:6], 5))
 	require.NoError(t, err)
-	require.ErrorContains(t, plan.CheckFenced(a.trust, a.say(v[:6], 4), nil), "write-off KEY --steward", "nobody counts twice")
+	require.ErrorContains(t, plan.CheckFenced(a.trust, a.say(v[:6], 4), nil), "write-off '*' KEY --steward", "nobody counts twice")
 	forged := a.say(v[:1], 4, func(f *wire.Final) { f.Member = v[6].ID })
 	require.ErrorContains(t, plan.CheckFenced(a.trust, forged, nil), "signature is false")
 }

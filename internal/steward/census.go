@@ -31,9 +31,6 @@ type census struct {
 	able   map[seat]bool
 	// silent are the arcs whose voters are unknown, if any of those may be revoked.
 	silent []ring.Arc
-	// writeOff has the peers that are said to be gone. Of those, answers has any that are not, and missed those that a silent arc waits for.
-	writeOff        []wire.Key
-	answers, missed map[wire.Key]bool
 }
 
 type seat struct {
@@ -61,11 +58,8 @@ func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Durati
 		c.ask = v.trust.AskForCards(root, v.self, issuers)
 		c.note(known)
 	}
-	if changes.WriteOff {
-		c.writeOff, c.answers, c.missed = changes.Revoke, map[wire.Key]bool{}, map[wire.Key]bool{}
-	}
 	for _, cohort := range inOffice(found) {
-		if c.ask != nil || slices.ContainsFunc(changes.Revoke, cohort.Has) || changes.WriteOff && slices.Contains(c.silent, cohort.Arc.Arc) {
+		if c.ask != nil || slices.ContainsFunc(changes.Revoke, cohort.Has) {
 			c.cohorts, c.health[cohort.ID] = append(c.cohorts, cohort), map[wire.Key]*wire.Health{}
 		}
 	}
@@ -105,7 +99,6 @@ func (c *census) poll(ctx context.Context, patience time.Duration, root identity
 	})
 	defer c.loop.Call(func() {
 		count.Stop()
-		c.noteMissing(cohort, count)
 		c.counts = slices.DeleteFunc(c.counts, func(other *revival.Canvass) bool { return other == count })
 	})
 	var answered int
@@ -128,7 +121,7 @@ func (c *census) poll(ctx context.Context, patience time.Duration, root identity
 		}
 		return len(doubted) == 0 && (len(awaited) == 0 || answered > 0 && now > heard+lastAnswerWait && !slices.ContainsFunc(awaited, c.mayListen))
 	})
-	if answered == 0 && len(c.writeOff) == 0 {
+	if answered == 0 {
 		return fmt.Errorf("the holders of arc %s did not say how it stands: try again", cohort.Arc.Arc)
 	}
 	return ctx.Err()

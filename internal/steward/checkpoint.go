@@ -31,7 +31,7 @@ type Draft struct {
 	// Clients are the revoked keys that the drafter has seen to be apps' or devices'.
 	Clients []wire.Key `json:"clients,omitempty"`
 	// WriteOff is as in Changes. The last signer checks it.
-	WriteOff bool `json:"write_off,omitempty"`
+	WriteOff *wire.Arc `json:"write_off,omitempty"`
 }
 
 // movesAnchors is true of a draft that grows too old to sign or publish.
@@ -97,6 +97,11 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 	if err := applied.checkWriteOff(); err != nil {
 		return nil, nil, err
 	}
+	if applied.WriteOff != nil {
+		if err := s.checkMissing(ctx, v, access.patience(), applied); err != nil {
+			return nil, nil, err
+		}
+	}
 	if draft.Unseats = applied.mayUnseat(); draft.Unseats {
 		c, err := s.takeCensus(ctx, v, access.patience(), found, applied)
 		if err != nil {
@@ -124,7 +129,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	}
 	next := &draft.Checkpoint.Charter
 	err := s.Refresh(ctx, access)
-	if errors.Is(err, ErrNoRing) && draft.Revival == nil && !draft.WriteOff && len(draft.Reanchored) == 0 && (acceptOutage || !draft.Unseats) {
+	if errors.Is(err, ErrNoRing) && draft.Revival == nil && draft.WriteOff == nil && len(draft.Reanchored) == 0 && (acceptOutage || !draft.Unseats) {
 		return nil
 	}
 	if err != nil || s.Has(draft) {
@@ -153,6 +158,9 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	if err != nil {
 		return err
 	}
+	if changes.WriteOff != nil {
+		return s.checkMissing(ctx, v, access.patience(), changes)
+	}
 	if !changes.mayUnseat() {
 		return nil
 	}
@@ -170,13 +178,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 
 // allow checks a checkpoint against a census, and notes whom Publish should tell first.
 func (s *Steward) allow(c *census, next *wire.Charter, acceptOutage bool) error {
-	var err error
-	if len(c.writeOff) > 0 {
-		err = c.checkMissing()
-	} else if !acceptOutage {
-		err = cmp.Or(c.checkQuorums(next), c.checkSilent())
-	}
-	if err != nil {
+	if err := cmp.Or(c.checkQuorums(next), c.checkSilent()); err != nil && !acceptOutage {
 		return err
 	}
 	unseated, staying := c.hints(next)

@@ -125,7 +125,7 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 		s.known.Unpublished = &unpublished{Before: before}
 	}
 	u := s.known.Unpublished
-	u.Reanchors, u.WriteOff = append(u.Reanchors, draft.ReanchoredRecoveries()...), draft.WriteOff
+	u.Reanchors, u.WriteOff = append(u.Reanchors, draft.ReanchoredRecoveries()...), draft.WriteOff != nil
 	if changes, err := draft.Changes(); err == nil && changes.Council != nil {
 		u.Council = changes.Council
 	}

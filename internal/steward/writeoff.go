@@ -1,43 +1,46 @@
 package steward
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/lanternfield/ringcohort/internal/lineage"
-	"github.com/lanternfield/ringcohort/internal/revival"
+	"time"
 )
 
 // A write-off revokes voters that are gone for good, so that their arc can be recovered without them. It cannot
 // stop an arc, as another revocation can, since it names only peers that do not answer. It is checked for that instead.
 
-// noteMissing records what a cohort's count has shown of the peers to be written off.
-func (c *census) noteMissing(cohort *lineage.Proved, count *revival.Canvass) {
-	for _, key := range c.writeOff {
-		c.answers[key] = c.answers[key] || count.Answered(key)
-		c.missed[key] = c.missed[key] || count.Concerns(key) && slices.Contains(c.silent, cohort.Arc.Arc)
+// checkMissing waits out its patience, since a voter that runs may be slow to answer.
+func (s *Steward) checkMissing(ctx context.Context, v *visit, patience time.Duration, changes Changes) error {
+	arc := changes.WriteOff.Arc
+	_, count, err := s.muster(ctx, v, patience, arc)
+	if err != nil {
+		return err
 	}
-}
-
-func (c *census) checkMissing() error {
-	for _, key := range c.writeOff {
+	v.until(ctx, patience, func() bool { return slices.ContainsFunc(changes.Revoke, count.Answered) })
+	v.loop.Close()
+	if count.Headcount().Present == 0 {
+		return cmp.Or(ctx.Err(), noneAnswered(arc))
+	}
+	for _, key := range changes.Revoke {
 		switch {
-		case c.answers[key]:
+		case count.Answered(key):
 			return fmt.Errorf("peer %.8s answers, so it is not missing: run `ringcohort recover` again. "+
 				"If it will not halt, use `ringcohort revoke --accept-outage`", key)
-		case !c.missed[key]:
-			return fmt.Errorf("%.8s has no seat in an arc that is out and has a holder running: "+
-				"name the voters that `ringcohort recover --accept-loss` lists, or use `ringcohort revoke`", key)
+		case !count.Concerns(key) || s.trust.IsIssuer(key):
+			return fmt.Errorf("%.8s has no seat in arc %s: name voters that `ringcohort recover --accept-loss` lists, or use `ringcohort revoke`", key, arc)
 		}
 	}
-	return nil
+	s.voters = append(s.voters, v.holders...)
+	return ctx.Err()
 }
 
 // checkWriteOff keeps other changes from passing under a write-off's checks.
 func (c Changes) checkWriteOff() error {
 	switch {
-	case !c.WriteOff:
+	case c.WriteOff == nil:
 	case len(c.End)+len(c.Dismiss)+len(c.Clients) > 0 || c.Council != nil:
 		return errors.New("a write-off may only revoke voters: draft a new one")
 	case len(c.Revoke) == 0:

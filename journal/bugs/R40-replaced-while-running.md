@@ -12,6 +12,7 @@ The five get exactly the messages that they would if the two were dead and the s
 **Found on the way.**
 
 - `revoke --accept-outage` was tried for that step. It reported failure, since too few voters were left to confirm it, and it would take a voter that answers.
+- `write-off` at first took only keys, and surveyed the ring for their arcs. The survey missed an arc beside one with no holder left, so the command now names the arc.
 - A steward who had signed a recovery whose survivors then died could not sign the write-off. An unfinished recovery now holds up only checkpoints that change nothing else.
 - Voters that came back and saved a write stop serving when they hear of the write-off. An unpublished recovery then passed [R43](R43-overtaken-recovery.md)'s check, and was published over that write. It is now dropped if a voter that it left out answers.
 
