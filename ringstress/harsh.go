@@ -171,8 +171,15 @@ func packets(t *trial) {
 	}
 }
 
-// copyHome saves all of a peer's home, as a snapshot of its machine would.
+// copyHome saves all of a peer's home so that it cannot tell the copy from the original, as with a snapshot of its disk.
+// That keeps the files' birth times. This cuts off the peer's note of one, which follows the number of its last write.
 func copyHome(p *peer) {
+	backUpHome(p)
+	must(os.Truncate(p.home+".old/data.synced", 13))
+}
+
+// backUpHome saves all of a peer's home, file by file.
+func backUpHome(p *peer) {
 	freeze(p)
 	time.Sleep(50 * time.Millisecond)
 	must(os.RemoveAll(p.home + ".old"))

@@ -126,7 +126,11 @@ func formerCohort(known int) bool {
 	time.Sleep(10 * time.Second) // for peers to store whom they know
 	former := r.seated()
 	l.serves(r, v, former[0], "the founding")
-	each(former, copyHome)
+	if known == 0 { // nobody can tell them, so they must notice by themselves
+		each(former, backUpHome)
+	} else {
+		each(former, copyHome)
+	}
 	for range 4 - known {
 		r.join()
 	}

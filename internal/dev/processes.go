@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/lanternfield/ringcohort/internal/peer"
 )
 
 const (
@@ -31,6 +33,10 @@ func newProcesses(out io.Writer) *processes {
 }
 
 func (p *processes) start(program, home string) (pid int, err error) {
+	// The folder has the whole ring, so a copy of it is a ring too.
+	if err := peer.Home(home).AcceptCopy(); err != nil {
+		return 0, err
+	}
 	log, err := os.OpenFile(filepath.Join(home, logFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return 0, err
