@@ -84,7 +84,7 @@ func commitAt(log *blocklog.Log, term uint64, times ...wire.Time) (seen []wire.S
 		b := log.Execute(safety.HashBlock(record), root)
 		log.Keep(b)
 		log.Commit(b, nil)
-		seen = append(seen, wire.Seen{Committed: wire.BlockName{Height: b.Height, Hash: b.Hash}, Since: b.Round.TermStart(b.Height), Time: at})
+		seen = append(seen, wire.Seen{Committed: wire.BlockName{Height: b.Height, Hash: b.Hash}, Since: b.Round.TermStart(b.Height), Time: at, Opening: b.Outcome().Opening})
 	}
 	return seen
 }
@@ -151,4 +151,24 @@ func TestATipIsTheSameOnceCommitted(t *testing.T) {
 	pending := h.Log.Tip(b)
 	h.Log.Commit(b, nil)
 	require.Equal(t, pending, h.Log.Tip(b))
+}
+
+// The rival's term begins at the same height, and spans the same times.
+func TestATermIsToldFromItsTwinByItsFirstBlock(t *testing.T) {
+	for term := range uint64(2) {
+		h, rival := holderUnder(t, 6), holderUnder(t, 6)
+		require.False(t, h.Log.ExcludesTerm(&wire.Seen{Since: 1}), "it is asked before its first block")
+		seen, other := commitAt(h.Log, term, 100, 500, 900), commitAt(rival.Log, term, 101, 500, 900)
+		require.True(t, h.Log.ExcludesTerm(&other[1]))
+
+		log := blocklog.Open(h.Disk, h.Keys.Cohort)
+		seen = append(seen, commitAt(log, term, 950)...)
+		require.Equal(t, seen[0].Opening, seen[3].Opening, "a restart keeps it")
+		commitAt(log, term+1, 1000)
+		require.True(t, log.ExcludesTerm(&other[1]))
+		for _, s := range seen {
+			require.False(t, log.ExcludesTerm(&s), "%+v", s)
+		}
+	}
+	require.Zero(t, commitAt(holderUnder(t, 5).Log, 0, 100)[0].Opening, "stored certificates name none")
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
 )
@@ -187,6 +188,9 @@ func unpack(t *testing.T, path string) (*world, *manifest) {
 	defer archive.Close()
 	w := &world{t: t, dir: t.TempDir()}
 	require.NoError(t, os.CopyFS(w.dir, archive))
+	for i := range ringPeers {
+		require.NoError(t, peer.Home(steward.HomeIn(w.dir, i)).AcceptCopy())
+	}
 	m, err := jsonfile.Read[manifest](filepath.Join(w.dir, manifestFile))
 	require.NoError(t, err)
 	return w, m

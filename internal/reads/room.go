@@ -36,7 +36,19 @@ func (h *held) recount(waiting []waitingRead) {
 	}
 }
 
-func (h *held) hasRoom(app wire.ID) bool { return h.byApp[app]+h.all < maxWaitingBytes }
+// mayWait reports whether there is room for a query. Large gets and listings wait longest, and so would come to fill
+// all of their app's. They must leave as much again as it holds, which its small gets then find free.
+func (g *Gatherer) mayWait(q *wire.Query, messageBytes int) bool {
+	own, kept := g.held.byApp[q.App], 0
+	if kind := g.accountOf(q); kind.large || kind.listing {
+		kept = own
+	}
+	return own+kept+g.held.all < maxWaitingBytes && (kept == 0 || g.peerHasRoom(q.App, messageBytes+kept))
+}
+
+func (s *Server) peerHasRoom(app wire.ID, bytes int) bool {
+	return s.HasRoom == nil || s.HasRoom(app, bytes, false)
+}
 
 func newWaitingRead(client host.Addr, query *wire.Query, messageBytes int, now time.Duration) waitingRead {
 	return waitingRead{query: wire.Own(query, messageBytes), client: client, since: now, bytes: query.Msgsize() + readBytes}

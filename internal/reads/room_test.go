@@ -51,6 +51,26 @@ func TestOneAppsWaitingReadsAreBoundedAndLeaveRoomForAnothers(t *testing.T) {
 	}
 }
 
+func TestAnAppsSlowReadsLeaveRoomForItsSmallGets(t *testing.T) {
+	for name, peerBytes := range map[string]int{"in the arc": 1 << 30, "in the whole peer": 1 << 20} {
+		lead := cohort(t)[0]
+		lead.server.HasRoom = func(app wire.ID, bytes int, _ bool) bool {
+			own, all := lead.server.Held(app)
+			return own+all+bytes <= peerBytes
+		}
+		gatherer := lead.server.Lead(lead, lead)
+		for range 40_000 {
+			lead.ask(wire.ID{1}, wire.Query{Ops: []wire.Op{{Kind: wire.OpScan}}})
+		}
+		waiting := gatherer.Waiting()
+		require.True(t, 0 < waiting && waiting < 40_000, "%s: %d wait", name, waiting)
+		for range 100 {
+			lead.ask(wire.ID{1}, gets(1, nil))
+		}
+		require.Equal(t, waiting+100, gatherer.Waiting(), name)
+	}
+}
+
 func TestAWaitingReadDoesNotKeepTheLargeMessageThatItCameIn(t *testing.T) {
 	voters := cohort(t)
 	gatherer := voters[0].server.Lead(voters[0], voters[0])

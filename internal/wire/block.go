@@ -21,20 +21,22 @@ type blockFields struct {
 	Next []Cohort
 	// Reports are what Next follows from.
 	Reports []SeatReport
+	// Salt makes a term's first block unlike any that a start from the same disks and clocks could make. Nothing reads it.
+	Salt uint64
 }
 
-// MarshalMsg leaves out empty Reports, so that a block stored before there were any keeps its hash.
+// MarshalMsg leaves out empty Reports and Salt, so that a block stored before there were any keeps its hash.
 func (b *Block) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*blockFields)(b), len(b.Reports) == 0)
+	return appendOptional(buf, (*blockFields)(b), len(b.Reports) == 0, b.Salt == 0)
 }
 
-// UnmarshalMsg reads a block with or without Reports.
+// UnmarshalMsg reads a block with or without them.
 func (b *Block) UnmarshalMsg(data []byte) ([]byte, error) {
-	b.Reports = nil
-	return parseOptional(data, (*blockFields)(b), blockFieldCount)
+	b.Reports, b.Salt = nil, 0
+	return parseFields(data, (*blockFields)(b), blockFieldCount-2, blockFieldCount)
 }
 
 // Msgsize bounds the encoded size.
 func (b *Block) Msgsize() int { return (*blockFields)(b).Msgsize() }
 
-const blockFieldCount = 8
+const blockFieldCount = 9

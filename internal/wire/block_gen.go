@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *blockFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Round.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Round")
@@ -57,6 +57,7 @@ func (z *blockFields) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Salt)
 	return
 }
 
@@ -184,6 +185,14 @@ func (z *blockFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Salt, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Salt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -210,5 +219,6 @@ func (z *blockFields) Msgsize() (s int) {
 	for za0003 := range z.Reports {
 		s += z.Reports[za0003].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }

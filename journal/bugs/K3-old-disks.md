@@ -1,12 +1,14 @@
 # K3 (G5): restored homes outvoted the holders that had the saved writes
 
+**Fixed.** A home that was copied or restored [notices that](../noticing-copied-homes.md), and starts as a peer that has lost its vote history. An arc with too many such voters refuses until the stewards recover it.
+
 **Showed.** With 13 of 19 homes restored at once, a read proved the old value while the other holders were up at a 400 ms round trip. So it did with
 only the standbys sound, and for a client that held a later receipt. When sound holders came back, nobody warned, and the arc stopped or lost the write.
 
 **Cause.** A restart ended 20 ms after the q-th answer, and restored voters counted each other. Standbys were not asked. Votes, reads and timeouts were signed
 beside a true commit certificate from above the root. Nothing compared a certificate with what was committed, and a client remembered no height.
 
-**Fix.**
+**First fix,** which still guards against restores that go unnoticed.
 
 | Case | Now |
 |---|---|
@@ -26,7 +28,19 @@ floor would fail the round for all. Comparing heights alone: a restart's empty b
 
 If the sound holders are at most f and have pruned the blocks, the arc refuses and the restored voters warn: too few can vouch for a copy.
 
+## When nobody knows better
+
+With every home restored, or a former cohort's alone, new clients still got the older state. The argument below seemed to rule out a fix, but it takes the two runs' disks to be the same, and a file system tells a copy from its original.
+
+**Tests.** `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered`, `TestMovedCountsOnceThoughItIsLeftOnTheCommandLine`, `TestACopyIsNoticedOnce`, `TestNoCrashWhileTheMarkIsRemadeHidesACopyOrFeignsOne`, and ringstress's `formeralone`.
+
 ## What is left, and why it has no fix
+
+**Limit.** If a super-majority of an arc's voters go back at once by snapshots of their whole disks, and nobody with the newer state is heard, the arc serves the older one. A snapshot leaves no difference from a power cut for a peer to see.
+The same goes for a file system with no birth times, a backup from before this release or from before a founder's first start, and a backup that is started with `--moved`.
+
+Two narrower cases are of that kind. A backup of a running peer that is written into the very files that its crash left can undo up to a minute of writes, since those files are no copies.
+And a `--moved` that is left in a unit counts again if both of its notes are lost, as when a backup from before the move is restored on a new machine. That is the first move over again, byte for byte.
 
 Take q voters that lack a saved write, with no sound holder or informed client to be heard. Call that run A. In run B the write was never made, those voters lost power at the
 instant of the backup, and the other members are dead. B is within the bound, so the arc must serve the old value there. Each voter's disk and every message that it gets
@@ -36,7 +50,7 @@ are the same in both, and so is what it does. The argument holds, with three thi
 - *Other arcs and former members.* They may hold a later cohort or a certificate. Once a peer hears of one it stops, as above. In a ring of one arc, or with no handoff since the backup, they have nothing.
 - *State outside the home,* such as a counter in a TPM. That would tell, but not for a machine that is restored whole, and volunteers' machines offer none in common.
 
-`TestASavedWriteOutlivesTheRestoreOfEveryHome` shows the case, and is marked. A smaller gap is of the same kind: a client forgets what it has seen when its process ends.
+`TestASavedWriteOutlivesTheRestoreOfEveryHome` shows the snapshots' case, and is marked as a limit. A smaller gap is of the same kind: a client forgets what it has seen when its process ends.
 
 The argument was checked again for its weakest step, that the arc *must* serve in run B. It could refuse until every member has answered, as it does after 12 hours. That would turn a power cut with one dead member
 into an outage that only the stewards end, and would still leave the run in which every home is restored, which is the marked test. Nor does it help that the others are silent in A and dead in B, since a peer cannot tell those apart.

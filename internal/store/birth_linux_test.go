@@ -1,0 +1,128 @@
+package store
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+)
+
+// tiedHome has a store that notices copies, and a place for its backup.
+type tiedHome struct {
+	*testing.T
+	dir string
+}
+
+func newTiedHome(t *testing.T) tiedHome { return tiedHome{t, t.TempDir()} }
+
+func (h tiedHome) data() string { return filepath.Join(h.dir, "home", "data") }
+
+func (h tiedHome) open(files vfs.FS) (*Store, error) {
+	return Open(Config{Dir: h.data(), NoticeCopies: true, FS: files, MemoryBytes: 4 << 20, Post: func(call func()) { call() }})
+}
+
+// run is one run of a peer, and reports whether that found writes lost.
+func (h tiedHome) run(meanwhile ...func(*Store)) (lost bool) {
+	s, err := h.open(nil)
+	require.NoError(h, err)
+	lost = s.Get(kv.LostWritesKey) != nil
+	s.Write([]kv.Change{{Key: kv.LostWritesKey}})
+	awaitSync(s)
+	for _, act := range meanwhile {
+		act(s)
+	}
+	require.NoError(h, s.Close())
+	return lost
+}
+
+// sh lets the kernel's clock for files tick before and after, as it would for any person.
+func (h tiedHome) sh(script string) {
+	cmd := exec.Command("sh", "-ec", "sleep 0.02; "+script+"; sleep 0.02")
+	cmd.Dir = h.dir
+	out, err := cmd.CombinedOutput()
+	require.NoError(h, err, "%s", out)
+}
+
+const (
+	backUp    = "mkdir backup; tar -C home --exclude " + BallastFile + " -c . | tar -C backup -x"
+	overwrite = "rm -r home/data; cp -a backup/. home"
+)
+
+func TestACopyIsNoticedOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		script string
+		isCopy bool
+	}{
+		"restored by cp":                {"rm -r home; cp -a backup home", true},
+		"restored by mv":                {"rm -r home; mv backup home", true},
+		"written over the old files":    {overwrite, true},
+		"left alone":                    {"true", false},
+		"renamed, linked and re-moded":  {"mv home was; cp -al was home; rm -r was; chmod -R go-r home; touch home/*", false},
+		"with the draft of a mark left": {"cp backup/data.synced home/data.synced.new", false},
+		"with an older release's mark":  {"truncate -s 13 home/data.synced", false},
+		"with half of a birth":          {"truncate -s 18 home/data.synced", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newTiedHome(t)
+			require.False(t, h.run(func(*Store) { h.sh(backUp) }))
+			h.sh(c.script)
+			require.Equal(t, c.isCopy, h.run())
+			require.False(t, h.run())
+		})
+	}
+}
+
+func TestABackupThatIsWrittenOverACrashedRunOfItsOwnIsNoticed(t *testing.T) {
+	h := newTiedHome(t)
+	h.run(func(s *Store) {
+		h.sh(backUp)
+		s.mark.renewed = time.Now().Add(-markLife)
+		writeNumbered(s, 0, 1)
+		h.sh("ln home/data.synced crashed") // the file that a crash would leave
+	})
+	h.sh("mv crashed home/data.synced; " + overwrite)
+	require.True(t, h.run())
+}
+
+func TestAnAcceptedCopyVouchesForNoLaterOne(t *testing.T) {
+	h := newTiedHome(t)
+	h.run()
+	h.sh(backUp + "; rm -r home; cp -a backup home")
+	require.NoError(t, AcceptCopy(vfs.Default, h.data()))
+	require.False(t, h.run())
+	h.sh(overwrite)
+	require.True(t, h.run())
+}
+
+// Every change to the mark fails from some point on, as if the peer had died there.
+func TestNoCrashWhileTheMarkIsRemadeHidesACopyOrFeignsOne(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		h := newTiedHome(t)
+		h.run()
+		for steps, left := 0, -1; left < 0; steps++ {
+			if left = steps; isCopy {
+				h.sh("cp home/data.synced copy; mv copy home/data.synced")
+			}
+			if s, err := h.open(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if strings.Contains(op.Path, MarkSuffix) {
+					if left--; left < 0 {
+						return syscall.EIO
+					}
+				}
+				return nil
+			}))); err == nil {
+				_ = s.Close()
+			}
+			require.Equal(t, isCopy, h.run(), "after %d steps", steps)
+		}
+	}
+}
