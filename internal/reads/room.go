@@ -16,13 +16,17 @@ const (
 
 // held is the memory that waiting reads take.
 type held struct {
-	byApp map[wire.ID]int
-	all   int
+	// slow is the part of byApp that is large gets and listings.
+	byApp, slow map[wire.ID]int
+	all         int
 }
 
 func (h *held) add(read *waitingRead) {
 	if h.byApp == nil {
-		h.byApp = map[wire.ID]int{}
+		h.byApp, h.slow = map[wire.ID]int{}, map[wire.ID]int{}
+	}
+	if read.slow || read.large {
+		h.slow[read.query.App] += read.bytes
 	}
 	h.byApp[read.query.App] += read.bytes
 	h.all += read.bytes
@@ -30,24 +34,23 @@ func (h *held) add(read *waitingRead) {
 
 func (h *held) recount(waiting []waitingRead) {
 	clear(h.byApp)
+	clear(h.slow)
 	h.all = 0
 	for i := range waiting {
 		h.add(&waiting[i])
 	}
 }
 
-// mayWait reports whether there is room for a query. Large gets and listings wait longest, and so would come to fill
-// all of their app's. They must leave as much again as it holds, which its small gets then find free.
-func (g *Gatherer) mayWait(q *wire.Query, messageBytes int) bool {
-	own, kept := g.held.byApp[q.App], 0
-	if kind := g.accountOf(q); kind.large || kind.listing {
-		kept = own
-	}
-	return own+kept+g.held.all < maxWaitingBytes && (kept == 0 || g.peerHasRoom(q.App, messageBytes+kept))
-}
+func (s *Server) isSlow(q *wire.Query) bool { return s.accountOf(q) != account{app: q.App} }
 
-func (s *Server) peerHasRoom(app wire.ID, bytes int) bool {
-	return s.HasRoom == nil || s.HasRoom(app, bytes, false)
+// mayWait reports whether there is room for a query. Large gets and listings wait longest, and so come to fill all
+// that their app may have. They therefore count against its small gets only as another app's reads would.
+func (g *Gatherer) mayWait(q *wire.Query, slow bool) bool {
+	app, excused := q.App, 0
+	if !slow {
+		excused = g.held.slow[app]
+	}
+	return g.held.byApp[app]-excused+g.held.all < maxWaitingBytes && (g.HasRoom == nil || g.HasRoom(app, q.Msgsize()-excused, false))
 }
 
 func newWaitingRead(client host.Addr, query *wire.Query, messageBytes int, now time.Duration) waitingRead {

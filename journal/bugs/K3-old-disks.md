@@ -1,8 +1,8 @@
-# K3 (G5): restored homes outvoted the holders that had the saved writes
+# K3: restored homes outvoted the holders that had the saved writes
 
 **Fixed.** A home that was copied or restored [notices that](../noticing-copied-homes.md), and starts as a peer that has lost its vote history. An arc with too many such voters refuses until the stewards recover it.
 
-**Showed.** With 13 of 19 homes restored at once, a read proved the old value while the other holders were up at a 400 ms round trip. So it did with
+**Showed,** also as G5. With 13 of 19 homes restored at once, a read proved the old value while the other holders were up at a 400 ms round trip. So it did with
 only the standbys sound, and for a client that held a later receipt. When sound holders came back, nobody warned, and the arc stopped or lost the write.
 
 **Cause.** A restart ended 20 ms after the q-th answer, and restored voters counted each other. Standbys were not asked. Votes, reads and timeouts were signed

@@ -8,7 +8,8 @@
 At first it missed a query whose small results add up, and 31 of 50 small gets still timed out beside an album of 64 values. It now remembers those too, by their first get and their length.
 
 It came back when votes grew by 9 bytes for [R440](R440-clocks-restored-too.md): 2 of 50 small gets failed, and the first guess was timing alone. A trace showed the coordinator refusing 77 one-key reads in 3 s, all
-for lack of room: the albums that waited for the window had filled the app's 8 MiB. Large gets and listings may now fill only two thirds of an app's room (`reads/room.go`).
+for lack of room: the albums that waited for the window had filled the app's 8 MiB. An app's large gets and listings now count against its small gets only as another app's would (`reads/room.go`).
+Holding them to two thirds of the app's room was tried first, but then a round no longer made room for the next.
 
 **Tests.** `TestAnAppsSlowReadsLeaveRoomForItsSmallGets`, `TestAnAppsLargeGetsDoNotStopItsSmallOnes`, `TestAnAppsLargeBatchesDoNotStopItsSmallGets`.
 
