@@ -20,6 +20,10 @@ Voters take that for silence. The client takes it for a crash, and sends its wri
 **Eased.** A voter waits longer before it shares a write of up to 16 KiB that would cost it over 64 KiB to share: as long as 1 Mbit/s takes to send that, which is 1.5 s for 10 kB and 19 voters. A censor of such writes lasts that much longer.
 On 2.4 Mbit/s, 19 voters and writes of 10 kB lost a write or a coordinator on 3 of 8 seeds before, and do on 2 of 16. `TestACoordinatorAsSlowAsTheOthersStays` has that case, so a change of timing elsewhere can fail it.
 
+Longer votes ([R440](R440-clocks-restored-too.md)) did fail it, and a trace showed a third cause. Small messages pass large ones, so a reminder came before its proposal, which was then sent twice.
+A coordinator now sends no reminder of a large proposal for as long as 1 Mbit/s takes to broadcast it, up to 2 s. With 4 voters on 2.4 Mbit/s and 12 writes of 60 kB, 9 of 48 seeds failed before, and 2 do.
+Delaying the sharing of large writes instead gave 5. Neither changes the case of 19 voters and 10 kB, which fails on 8 of 48.
+
 **Test.** `TestACoordinatorOnOneMegabitStays` is marked.
 
 **Failed.** Measuring after each failover saved a few more with 4 and 7 voters, and prevented almost no failover. Telling the voters their true rate mended those sizes, and not 19.
