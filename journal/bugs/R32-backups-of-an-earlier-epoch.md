@@ -47,7 +47,7 @@ epoch began, unless the later cohort's path names its own. `ringcohort rejoin AR
 
 A first trial kept the old verdict while the *later* cohort had old rules too. That left the same loss during an upgrade.
 
-**Tests.** `TestAHolderKeepsAHistoryFromBeforeTheUpgrade`, which was marked, `TestAHolderKeepsAHistoryThatNobodyRecordedUnderOlderRules` and `TestASleeperThatStaysOutRejoinsOnItsOwnersWord`.
+**Tests.** `TestAHolderKeepsAHistoryFromBeforeTheUpgrade`, which was marked, `TestAHolderKeepsAHistoryThatNobodyRecordedUnderOlderRules`, `TestAHolderWithNoBlockToAskAboutKeepsItsCopy` and `TestASleeperThatStaysOutRejoinsOnItsOwnersWord`.
 `TestAPeerThatKeepsAnotherHistoryRejoinsOnItsOwnersWord` runs the command on real peers.
 
 **Limit.** A sound holder that slept through the upgrade to rules 5 can stay out of its arcs until its owner runs `rejoin`. It cannot rejoin unasked without risk, since the record that would tell it from the last holder of saved writes was never written.
