@@ -73,7 +73,7 @@ func (c *acceptCommand) checkApp(ctx context.Context) error {
 	if len(app.Charters) == 0 {
 		return txnjson.Invalid("%s has not been admitted, so name the card that the steward sent: ringcohort accept CARD --app %[1]s", c.App)
 	}
-	if err := c.vouch(ctx, app); err != nil {
+	if err := c.vouch(ctx, app, c.SecretsCompared); err != nil {
 		return fmt.Errorf("%s was not changed: %w", c.App, err)
 	}
 	if err := app.Save(c.App); err != nil {
@@ -88,16 +88,20 @@ func (c *acceptCommand) acceptApp(ctx context.Context, admission *peer.Admission
 	if err != nil {
 		return err
 	}
+	fresh := len(app.Charters) == 0
 	if err := steward.AcceptApp(app, admission); err != nil {
 		return err
 	}
 	// This comes before the claim, whose record would bear out a mistyped newest secret.
 	if app.Checksum == "" {
-		if err = c.vouch(ctx, app); err != nil && !c.SecretsCompared {
+		if err = c.vouch(ctx, app, c.SecretsCompared); fresh && errors.Is(err, client.ErrUnusedSecret) {
+			err = c.vouch(ctx, app, true) // a rekey has just drawn it, and the claim makes it the app's
+		}
+		if err != nil && !c.SecretsCompared {
 			err = fmt.Errorf("%w. Here that is: ringcohort accept %s --app %s --secrets-compared", err, c.Card, c.App)
 		}
 	}
-	if errors.Is(err, client.ErrNoKeys) || errors.Is(err, ringcohort.ErrUnavailable) && len(app.Sealing) == 1 {
+	if first := len(app.Sealing) == 1; errors.Is(err, client.ErrNoKeys) && (first || fresh) || errors.Is(err, ringcohort.ErrUnavailable) && first {
 		fmt.Fprintln(os.Stderr, "warning: the file still has no checksum:", err)
 		err = nil
 	}
@@ -113,11 +117,11 @@ func (c *acceptCommand) acceptApp(ctx context.Context, admission *peer.Admission
 func (c *acceptCommand) flags() appFlags { return appFlags{App: c.App, Via: c.Via, Timeout: c.Timeout} }
 
 // vouch gives a file a checksum on its owner's word, or if it can read every key of its app.
-func (c *acceptCommand) vouch(ctx context.Context, app *client.App) (err error) {
+func (c *acceptCommand) vouch(ctx context.Context, app *client.App, onWord bool) (err error) {
 	device := app.Grant.Device
 	limited := device != nil && len(device.Groups) > 0
 	switch trial := *app; {
-	case c.SecretsCompared:
+	case onWord:
 		client.Vouch(&trial)
 		// Connecting also holds the signing key against the card.
 		err = c.flags().connect(&trial, func(db *ringcohort.Client) error {

@@ -88,3 +88,20 @@ func TestEachRemedyForAnOldFileNeedsOnlyThatFile(test *testing.T) {
 	t.run("accept --app other.json")
 	require.Equal(t, t.appFile("app.json"), t.appFile("other.json"))
 }
+
+func TestAnOldFileWorksUntilItsSuccessorHasItRevoked(test *testing.T) {
+	t := govern(test, 4)
+	t.writeCardAgain()
+	t.run("put ada Ada --app app.json --timeout 30s")
+	t.editApp("app.json", "second.json", func(app *client.App) {
+		app.Checksum, app.Sealing = "", append(app.Sealing, client.SealingSecret{Generation: 2, Secret: identity.Seed{7}})
+	})
+	t.refused("accept --app second.json", "has sealed nothing")
+	t.refused("accept again.card.json --app second.json", "has sealed nothing")
+	t.editApp("second.json", "third.json", func(app *client.App) { // as a rekey leaves it
+		app.Charters, app.Sealing = nil, append(app.Sealing, client.SealingSecret{Generation: 3, Secret: identity.Seed{8}})
+	})
+	t.run("accept again.card.json --app third.json")
+	require.NotEmpty(t, t.appFile("third.json").Checksum)
+	t.run("put bo Bo --app second.json --timeout 30s")
+}

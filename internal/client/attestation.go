@@ -53,10 +53,15 @@ func (k *keyring) isRecord(name wire.Name) bool {
 // Attestations are the transactions that attest a file's secrets. Any one of them is enough.
 func Attestations(a *App) []Txn { return newKeyring(a).attest(a.Sealing) }
 
+// attest covers the app's first file and this one's predecessor too, which may be in use until it is revoked.
 func (k *keyring) attest(secrets []SealingSecret) (txns []Txn) {
 	for _, group := range k.attestations {
-		name := blindedText(wire.Name{Group: group, Key: attestationKey(len(secrets))})
-		txns = append(txns, Txn{Ops: []Op{{Kind: OpDelete, Blinded: name}, {Kind: OpAdd, Blinded: name, Amount: k.attestation(secrets)}}})
+		var txn Txn
+		for _, count := range slices.Compact([]int{1, max(len(secrets)-1, 1), len(secrets)}) {
+			name := blindedText(wire.Name{Group: group, Key: attestationKey(count)})
+			txn.Ops = append(txn.Ops, Op{Kind: OpDelete, Blinded: name}, Op{Kind: OpAdd, Blinded: name, Amount: k.attestation(secrets[:count])})
+		}
+		txns = append(txns, txn)
 	}
 	return txns
 }

@@ -175,7 +175,9 @@ func (v *vetting) take(s *stretch, arc ring.Arc, page *wire.OpResult) {
 		}
 	}
 	if w := s.owner; w != nil {
-		w.unseen--
+		if w.unseen--; found == readable {
+			w.generations = append(w.generations, generationOf(&page.Keys[0]))
+		}
 		w.needsAll = w.needsAll || found == foreign || found == silent && v.scope != ownGroups
 	}
 	s.from, s.limit = cursor{ring.Position(page.Item), page.After}, min(s.limit+uint32(len(page.Keys)), txn.MaxPage)
@@ -188,4 +190,12 @@ func (v *vetting) take(s *stretch, arc ring.Arc, page *wire.OpResult) {
 	}
 	v.hints = slices.DeleteFunc(v.hints, ended)
 	v.advance()
+}
+
+// generationOf takes a readable key. Before rules 5 its name kept the seal of its first write.
+func generationOf(listed *wire.Listed) uint8 {
+	if len(listed.Value) > 0 {
+		return listed.Value[0]
+	}
+	return listed.Label[0]
 }

@@ -38,7 +38,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [H3](H3-retired-generation.md) | voters with a recovery's checkpoint entered the old generation | fixed | `TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
-| [K3](K3-old-disks.md) | # K3 (G5): restored homes outvoted the holders that had the saved writes | fixed | `TestASavedWriteOutlivesTheRestoreOfEveryHome` |
+| [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | fixed, with a limit | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |
 | [K4](K4-recovery-forgets-lost-writes.md) | a recovery made peers forget that they had lost writes | fixed | `TestRestoredDataIsNotTrustedAgainAfterARecovery` |
 | [K5](K5-silent-voters.md) | `revoke` destroyed an arc that was silent at that moment | fixed | `TestRevokingTheVotersOfASilentArcIsRefused` |
 | [K6](K6-unpublished-recovery.md) | a recovery that was never published unseated the one that served | fixed | `TestAnUnpublishedRecoveryDoesNotUnseatTheOneThatServes` |
@@ -116,7 +116,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R31](R31-future-archive.md) | an archive that a fast clock had dated was never erased | fixed | `TestAnArchiveDatedByAFastClockIsStillErased` |
 | [R32](R32-backups-of-an-earlier-epoch.md) | a holder gave up saved writes for a history that did not have them | fixed, with a limit | `TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm` |
 | [R33](R33-captured-half-halts-a-voter.md) | a captured half of an arc could halt voters of the other half | fixed | `TestACapturedHalfHaltsNobodyInTheOther` |
-| [R40](R40-replaced-while-running.md) | `--accept-loss` beside a super-majority that is only cut off | fixed | `TestACohortThatWasReplacedWhileItRanLosesNoWrite` |
+| [R40](R40-replaced-while-running.md) | `--accept-loss` beside a super-majority that is only cut off | fixed, with a limit | `TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun` |
 | [R41](R41-restored-majority-wins-a-recovery.md) | a recovery chose many old disks over a few sound ones | fixed | `TestNoPlanLeavesOutABlockThatIsKnownToBeCommitted` |
 | [R42](R42-client-forgets-standbys.md) | a running client never found an arc that was recovered from its standbys | fixed | `TestARunningClientFindsAnArcThatWasRecoveredFromItsStandbys` |
 | [R43](R43-overtaken-recovery.md) | the last signature of a recovery threw away writes that were saved while the draft went round | fixed | `TestTheLastSignerRefusesARecoveryThatTheArcHasOvertaken` |
@@ -127,11 +127,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R50](R50-apps-that-shield-a-censor.md) | apps that sided with a censor kept a write from being timed | fixed | `TestAppsThatTakeTurnsCannotKeepAnothersWriteFromBeingTimed` |
 | [R62](R62-arc-ahead-forgets-nothing.md) | an arc that stood at a future time erased no remembered value | fixed | `TestAnArcWhoseLeapHasSettledStillForgets` |
 | [R63](R63-another-arcs-era.md) | another arc's era kept an attempt from a leap alive | fixed | `TestAnotherArcsEraDoesNotSaveAnAttemptFromALeap` |
-| [R64](R64-recalls-in-a-block.md) | a recalled yes made an honest coordinator's block invalid | fixed | `TestARecallDoesNotDisplaceTheYesThatOlderRulesNeed` |
+| [R64](R64-recalls-in-a-block.md) | a recalled yes made an honest coordinator's block invalid | fixed | `TestAResultAboutTwoAttemptsSpoilsNoBlock` |
 | [R65](R65-restless-backups.md) | backup finishers never paused on a busy arc | fixed | `TestABackupFinisherRestsBetweenTriesOnABusyArc` |
 | [R66](R66-both-clocks-stop.md) | a resend applied twice when both clocks stopped before it was dated (also R67) | fixed | `TestAResendAppliesOnceIfBothClocksStopBeforeItIsDated` |
-| [R67](R67-new-client-both-clocks.md) | a resend could apply twice if both of its machine's clocks stopped (open for a fast clock) | fixed | `TestAResendByANewClientAppliesOnceIfBothClocksStop` |
-| [R68](R68-small-gets-behind-large.md) | an app's large gets stopped its small ones | fixed | `TestAnAppsLargeGetsDoNotStopItsSmallOnes` |
+| [R67](R67-new-client-both-clocks.md) | a resend could apply twice if both of its machine's clocks stopped | fixed, with a limit | `TestAResendWithADatedIDAppliesOnceIfBothClocksStop` |
+| [R68](R68-small-gets-behind-large.md) | an app's large gets stopped its small ones | fixed | `TestAnAppsSlowReadsLeaveRoomForItsSmallGets` |
 | [R69](R69-exports-on-rules-4.md) | limits on reads stopped exports on rules 4 | fixed |  |
 | [R70](R70-dropped-relays.md) | The queue of requests dropped what voters relayed | fixed | `TestABurstOfRelaysIsServedWholeAndInOrder` |
 | [R71](R71-dials-behind-black-holes.md) | Addresses that never answer kept a small peer from dialling others | fixed | `TestAddressesThatNeverAnswerHoldUpOtherDialsOnlyAtFirst` |
@@ -235,7 +235,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R301](R301-older-than-the-past.md) | a holder that is older than its arc's past stays out | **open** | `TestANewcomerStoresTheAgreedPastWithoutWaitingForTheSilent` |
 | [R310](R310-exports-played-differently.md) | the search of exports played a seed differently each time | fixed | `TestAnExportIsOfOneInstantWhateverBefallsIt` |
 | [R311](R311-replace-with-a-mistyped-file.md) | `import --replace` with a mistyped old app file deleted every key | fixed | `TestAMistypedFileWithNoChecksumReplacesNothing` |
-| [R312](R312-old-client-resends-after-a-rekey.md) | after a rekey, the second release's client was told that an applied write was `invalid` | fixed | `TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen` |
+| [R312](R312-old-client-resends-after-a-rekey.md) | after a rekey, a resend of an applied write was told that it was `invalid` | fixed | `TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen` |
 | [R313](R313-cut-inside-the-first-checksum.md) | an export that was cut inside its first checksum was imported | fixed | `TestAnExportThatIsCutAnywhereReplacesNothing` |
 | [R320](R320-old-blocks-read-for-each-request.md) | a busy arc read its disk for every request, and then stayed overloaded | fixed | `TestRequestsThatNameOldBlocksDoNotEachReadTheDisk` |
 | [R321](R321-patience-as-long-as-the-timeout.md) | after a slow spell, a write that was dropped once timed out | fixed | `TestAWriteThatIsDroppedAfterASlowSpellIsSentAgainInTime` |
@@ -275,7 +275,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R400](R400-small-voter-stops.md) | an honest arc with one small voter stopped with only f voters absent | fixed | `TestAnArcWithASmallVoterThatNobodyRelievesBearsAnAbsence` |
 | [R420](R420-reanchored-loser.md) | `checkpoint --reanchor` unseated the recovery that served | fixed | `TestReanchoringDoesNotUnseatARecoveryThatServes` |
 | [R430](R430-withdrawn-report-is-used.md) | a withdrawn report is used when the coordinator's role comes back | fixed | `TestAReportIsWithdrawnFromAFormerCoordinator` |
-| [R440](R440-clocks-restored-too.md) | two histories look alike to a client if the clocks go back with the homes | **open** | `TestAWriterRefusesAnArcWhoseClocksHaveGoneBackWithIt` |
+| [R440](R440-clocks-restored-too.md) | two histories looked alike to a client if the clocks went back with the homes | fixed, with a limit | `TestAWriterRefusesAnArcWhoseClocksHaveGoneBackWithIt` |
 | [R460](R460-restored-homes-replace-remembered-peers.md) | restored homes made a steward forget the peers that stop a stale recovery | fixed | `TestNoRecoveryBeginsFromAVoterThatSleptThroughAHandoff` |
 | [R461](R461-outage-after-time-went-back.md) | reads across arcs filled an app's room in an outage after time went back | fixed | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTimeWentBack` |
 | [R462](R462-silent-audit.md) | an audit that got no answer was taken for a full quota | fixed | `TestAnUnansweredAuditIsNotTakenForAFullQuota` |
@@ -289,7 +289,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R490](R490-hung-peer-cannot-leave.md) | a peer whose own disk hung could not leave | fixed | `TestAPeerWhoseOwnDiskHangsCanLeave` |
 | [R491](R491-status-of-a-hung-peer.md) | `status` did not name a hung disk once the peer had stopped on it | fixed | `TestStatusNamesAHungDiskThoughTheLoopWaitsForIt` |
 | [R492](R492-late-writes-of-an-import.md) | an interrupted import's late writes cut lists short after its rerun had ended | fixed | `TestAnInterruptedImportsLateWritesUndoNothingAfterItsRerun` |
-| [R493](R493-read-before-repeating.md) | the manual's remedy for an unknown outcome applied a write twice | **open** | `TestAReadShowsWhatBecameOfAWriteOfUnknownOutcome` |
+| [R493](R493-read-before-repeating.md) | a read missed a write of unknown outcome, which then applied | fixed, with a limit | `TestAReadShowsWhatBecameOfAWriteOfUnknownOutcome` |
 | [R494](R494-del-of-a-busy-key.md) | Redis `DEL` of a busy key got `UNAVAILABLE` | fixed | `TestAKeyThatOthersKeepWritingCanBeDeleted` |
 | [R495](R495-one-id-two-lists-of-tags.md) | a used `Idempotency-Key` applied a second write, if `If-Match` had a list | fixed | `TestOnARing` |
 | [R496](R496-status-after-stop.md) | a stopped phone's status looked like a finished `Leave` | fixed |  |
@@ -299,17 +299,17 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R510](R510-revoke-counts-unable-voter.md) | `revoke` counted a voter that cannot vote, and stopped the arc for good | fixed | `TestRevokeDoesNotCountOnAPhoneThatCannotVote` |
 | [R511](R511-council-change-undone.md) | an overlapping checkpoint undid a change of council | fixed | `TestAChangeOfCouncilOutlastsARevocationThatMissedIt` |
 | [R512](R512-interrupted-recover.md) | `recover` could not be run again if it was interrupted as it published | fixed | `TestARecoveryThatWasInterruptedAsItPublishedCanBeRunAgain` |
-| [R513](R513-draft-after-an-abandoned-change.md) | a draft that follows an abandoned change of council can undo another change (open) | fixed | `TestAChangeOfCouncilOutlastsADraftThatFollowsAnAbandonedOne` |
+| [R513](R513-draft-after-an-abandoned-change.md) | a draft that followed an abandoned change of council undid another change | fixed | `TestAChangeOfCouncilOutlastsADraftThatFollowsAnAbandonedOne` |
 | [R514](R514-revocation-overtaken-by-a-raised-threshold.md) | a revocation that overlapped a raised threshold stopped every checkpoint | fixed | `TestARevocationThatARaisedThresholdOvertookCanBeMadeAgain` |
 | [R515](R515-no-admission-after-an-abandoned-change.md) | after an abandoned change of council, a sitting steward admitted nobody | fixed | `TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement` |
-| [R516](R516-overtaken-recovery-or-ended-key.md) | some overtaken checkpoints still keep a steward from signing (open) | fixed | `TestAnOvertakenEndOfAKeyCanBeRepeatedWithAnotherList` |
+| [R516](R516-overtaken-recovery-or-ended-key.md) | some overtaken checkpoints kept a steward from signing | fixed | `TestAnOvertakenEndOfAKeyCanBeRepeatedWithAnotherList` |
 | [R520](R520-laggard-behind-pruned-blocks.md) | `recover` halted f + 1 sound survivors and then refused, because one lagged | fixed | `TestPlans` |
-| [R521](R521-checks-first-across-arcs.md) | across arcs, a failed check could be reported as `invalid` | fixed | `TestAResendAgreesThoughTheChecksArcRunsOlderRules` |
+| [R521](R521-checks-first-across-arcs.md) | across arcs, a failed check could be reported as `invalid` | fixed, with a limit | `TestAResendAgreesThoughEarlierRulesJudgedItFirst` |
 | [R522](R522-counted-in-an-earlier-epoch.md) | `recover` counts a voter of an earlier epoch, halts the others and then refuses | **open** | `TestAVoterThatIsCountedForARecoveryGivesAStatement` |
 | [R530](R530-anchor-hidden-from-a-sleeper.md) | a sleeper that retired keys have halted did not find the anchor's cohort | fixed | `TestRetiredKeysCannotHaltASleeperForGood` |
 | [R531](R531-loser-serves-until-denied.md) | a losing recovery confirmed writes until the winner's voters denied it | fixed, with a limit | `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite` |
 | [R532](R532-revoke-counts-a-hung-disk.md) | `revoke` counts a voter whose disk has just begun to hang | **open** | `TestRevokeDoesNotCountOnAVoterWhoseDiskHangs` |
-| [R533](R533-council-change-overruled-later.md) | a change of council that succeeded is overruled by one that overlapped it | fixed | `TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt` |
+| [R533](R533-council-change-overruled-later.md) | a change of council that succeeded was overruled by one that overlapped it | fixed | `TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt` |
 | [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | **open** | `TestARecoveryThatALiarMakesFailHaltsNobody` |
 | [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | **open** | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTwoFalseLeaps` |
 | [R540](R540-last-public-voters-die-in-a-grace.md) | an arc stops if its last voters that accept connections die within one grace | **open** | `TestAnArcOutlivesItsLastPublicVotersIfSuccessorsAreReady` |
@@ -317,8 +317,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | **open** | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
 | [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | **open** | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
 | [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | **open** | `TestAnOrderIsFoundForTheTransfersOfATinyRing` |
+| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | fixed, with a limit | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
+| [R700](R700-made-up-cohort-outlives-a-checkpoint.md) | a cohort that retired keys made up outlived the checkpoint that retired them | fixed | `TestACheckpointEndsTrustInWhatRetiredKeysMadeUp` |
+| [R711](R711-resealed-with-a-slip.md) | a file with a slip in its newest secret resealed a sound key | fixed |  |
+| [R712](R712-unused-newest-secret.md) | `accept` passed a mistyped newest secret that had sealed nothing | fixed | `TestAnOldFileWorksUntilItsSuccessorHasItRevoked` |
 | [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
 | [S2](S2-dropped-holdings.md) | newcomers that missed their own handoff came back blank | fixed | `TestNewVotersThatMissTheirHandoffStillCount` |
 | [S3](S3-missed-split.md) | a voter that slept through a split was blank in one half | fixed | `TestVotersThatMissedASplitCountInBothHalves` |
