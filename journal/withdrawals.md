@@ -27,7 +27,8 @@ My first withdrawals had deadlines that had passed, which a busy coordinator tak
 
 **Memory.** The trial forgot its oldest write past a bound, and could then answer wrongly. Refusing writes past the bound would let one dead arc stop the others. So with 65,536 keys kept, a write first settles all that are kept in its own arcs.
 
-`models/commit.pml` has the step, and refutes a withdrawal that misses an attempt or takes back a yes. The searching liar gets no new move: a withdrawal is an app's signed vote that is always refused.
+`models/commit.pml` has the step, and refutes a withdrawal that misses an attempt or takes back a yes. To agreement it is an app's vote that is always refused, so the searching liar has no new move.
+I missed that a lying coordinator could hold one up ([R710](bugs/R710-withdrawal-sent-back.md)).
 
 ## A resend that is told `full`
 

@@ -44,15 +44,13 @@ func (w *withdrawal) entryFor(to target, _ bool) (wire.Entry, bool) {
 	return wire.Entry{Step: wire.StepVote, Signed: txn.Sign(d.trust, d.signer, d.grant, t)}, true
 }
 
-func (w *withdrawal) insists(target) bool { return false }
+// insists is true since it has no other arc to wait for, and a lying coordinator could send it back for ever.
+func (w *withdrawal) insists(target) bool { return true }
 
 func (w *withdrawal) hear(d *courier.Delivery) bool {
 	if d.Refusal != nil {
 		w.stop()
 		w.refused(d.Refusal)
-		return false
-	}
-	if d.Postponed != nil {
 		return false
 	}
 	w.driver.observe(d)

@@ -29,7 +29,8 @@ func TestACoordinatorThatWasBehindForAMomentStillFinishesIntents(t *testing.T) {
 		}
 	}
 	add := func(key string) client.Op { return client.Op{Kind: client.OpAdd, Key: key, Amount: 1} }
-	_, err := w.app.Do(add(locked), add(far))
+	dying := w.Connect(w.app.File, sim.HostConfig{}) // a client that went on would withdraw what it had abandoned
+	_, err := dying.Do(add(locked), add(far))
 	require.NoError(t, err)
 	w.Run(5 * time.Second)
 	voters := w.voters(locked)
@@ -39,7 +40,7 @@ func TestACoordinatorThatWasBehindForAMomentStillFinishesIntents(t *testing.T) {
 		submit, ok := m.(*wire.Submit)
 		return !ok || submit.Position>>63 == 0
 	}
-	abandoned := w.app.Go(client.Txn{Ops: []client.Op{add(locked), add(far)}})
+	abandoned := dying.Go(client.Txn{Ops: []client.Op{add(locked), add(far)}})
 	w.Run(400 * time.Millisecond)
 	abandoned.Cancel()
 
