@@ -60,3 +60,23 @@ the open links from 171 to 160. Pacing every greeting slowed joins among liars f
 
 - A few joins in a hundred take 13 to 25 s to reach all of the 64 nearest. I guessed that a liar's answer ended the newcomer's fast
   search early. Mending that changed nothing (slowest of 150 at 6,000 peers: 18 s, then 17), and the cause is not known.
+
+## What version 0.1's overlay cost
+
+The method is [the manual's](../docs/design/overlay.md#figures). These are means for one peer, each second. Bytes are those sent, with TLS framing and without TCP/IP headers. A dial is a
+handshake at each end.
+
+| Peers | 32 | 100 | 1,000 | 2,000 | 5,000 | 10,000 | 40,000 | 40,000 ÷ 2,000 |
+|---|---|---|---|---|---|---|---|---|
+| Idle: messages sent | 4.5 | 4.7 | 5.9 | 5.9 | 5.9 | 6.0 | 6.0 | 1.02 |
+| Idle: bytes | 330 | 441 | 489 | 488 | 584 | 524 | 501 | 1.03 |
+| Idle: timer wake-ups | 2.0 | 2.0 | 2.0 | 2.0 | 2.0 | 2.0 | 2.0 | 1.00 |
+| Idle: dials | 0 | 0 | 0 | 0 | 0 | 0 | 0 | |
+| Open links, in all | 30 | 89 | 127 | 130 | 148 | 155 | 160 | 1.23 |
+| First minute: messages sent | 5.4 | 6.8 | 8.8 | 9.0 | 9.4 | 9.8 | 10.0 | 1.11 |
+| First minute: dials | 0.25 | 0.74 | 1.05 | 1.08 | 1.24 | 1.29 | 1.33 | 1.23 |
+| Its busiest second: messages sent | 31 | 43 | 46 | 46 | 55 | 61 | 59 | 1.28 |
+| Its busiest second: dials | 14 | 16 | 16 | 16 | 17 | 16 | 16 | 1.00 |
+| Storm: messages sent | 3.6 | 7.2 | 7.7 | 9.0 | 8.2 | 8.7 | 9.1 | 1.00 |
+
+In the first 170 s there were 9 false alarms at 40,000 peers, 2 each at 5,000 and 10,000, and none at the other sizes.

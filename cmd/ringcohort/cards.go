@@ -36,7 +36,7 @@ type cardCommands struct {
 
 type newHomeFlags struct {
 	Out       string `required:"" placeholder:"HOME" help:"The directory to make."`
-	Advertise string `placeholder:"ADDR" aliases:"addr" help:"Where other peers will reach it. With none, it only dials out."`
+	Advertise string `placeholder:"ADDR" aliases:"addr" help:"Where other peers will reach it. With none, it asks its router to open a port."`
 }
 
 type keygenPeerCommand struct{ newHomeFlags }

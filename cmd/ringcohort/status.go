@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
@@ -36,6 +37,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		status.ID, status.Position, estimate, 100*status.Reach, humanize.Bytes(status.StoredBytes), humanize.Bytes(status.Capacity),
 		humanize.Bytes(status.HandoffBytesIn), humanize.Bytes(status.HandoffBytesOut),
 		humanize.Bytes(status.ReceivedBytes), humanize.Bytes(status.SentBytes), status.Checkpoint)
+	fmt.Fprintf(out, "reachable\t%s\n", howReached(status.Reachable))
 	fmt.Fprint(out, "\nARC\tEPOCH\tROLE\tHEIGHT\tSIZE\tVOTERS UP\tCOORDINATOR\tSTATE\n")
 	for _, arc := range status.Arcs {
 		fmt.Fprintf(out, "%s\t%d\t%s\t%d\t%s\t%d of %d\t%.8s\t%s\n",
@@ -48,6 +50,25 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(out, "warning:", warning)
 	}
 	return out.Flush()
+}
+
+func howReached(r node.Reachable) string {
+	text := "no, so it only dials out"
+	switch {
+	case r.Public && r.Confirmed:
+		text = "yes, at " + r.Address
+	case r.Public:
+		text = "unconfirmed, at " + r.Address
+	case r.Advice == "":
+		text = "not yet: it is finding out"
+	}
+	if r.Public && r.Mapping != "" {
+		text += ", which the router opened by " + r.Mapping
+	}
+	if r.Advice != "" {
+		text += "\n\t" + strings.ReplaceAll(r.Advice, ". ", ".\n\t")
+	}
+	return text
 }
 
 func stateOf(arc node.ArcStatus) string {

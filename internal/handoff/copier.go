@@ -50,8 +50,8 @@ type Config struct {
 	Trust  *identity.Trust
 	Signer identity.Signer
 	Peers  Peers
-	// Public is whether this peer accepts connections.
-	Public bool
+	// Public reports whether this peer accepts connections.
+	Public func() bool
 	// Source returns nil for a cohort whose arc this peer does not hold.
 	Source func(cohort wire.Hash) Source
 	// Busy reports whether writes are slowing, so that copies should yield.
@@ -132,7 +132,7 @@ func (c *Copier) onReport(from wire.Key, m *wire.CopyReport) {
 // relays reports whether this peer passes a question, and its answers, between the two ends.
 func (c *Copier) relays(q *wire.CopyQuestion) bool {
 	source := c.config.Source(q.Cohort)
-	return c.config.Public && source != nil && source.Cohort().Seat(q.Voter) >= 0 && admits(source, q.Receiver)
+	return c.config.Public() && source != nil && source.Cohort().Seat(q.Voter) >= 0 && admits(source, q.Receiver)
 }
 
 func admits(source Source, peer wire.Key) bool {

@@ -94,7 +94,7 @@ func (p *peer) restart() {
 	p.Memory, p.openSnapshots = p.synced.Clone(), 0
 	hashes := NewHashes(p)
 	p.copier = New(Config{
-		Host: p, Disk: hashes, Hashes: hashes, Trust: p.w.trust, Signer: p.signer, Peers: p, Public: p.public,
+		Host: p, Disk: hashes, Hashes: hashes, Trust: p.w.trust, Signer: p.signer, Peers: p, Public: func() bool { return p.public },
 		Busy: func() bool { return p.busy },
 		Source: func(cohort wire.Hash) Source {
 			if p.holds && cohort == p.w.cohort.ID {

@@ -38,6 +38,8 @@ type Status struct {
 	Checkpoint    uint64      `json:"checkpoint"`
 	Leaving       bool        `json:"leaving"`
 	Arcs          []ArcStatus `json:"arcs"`
+	// Reachable is filled in by the shell too.
+	Reachable Reachable `json:"reachable"`
 	// Seeking is set while a leaving peer that holds nothing may yet be told of places that it has forgotten.
 	Seeking bool `json:"seeking,omitempty"`
 	// Spares are the arcs whose data the peer keeps, without a place, in case it is recalled.
@@ -45,6 +47,18 @@ type Status struct {
 	Warnings []string `json:"warnings"`
 	// Barred are the peers that this one keeps out of an arc for a while, because they did not vote.
 	Barred []wire.Key `json:"barred,omitempty"`
+}
+
+// Reachable says how other peers reach this one.
+type Reachable struct {
+	// Public is whether they dial it, and Confirmed whether one did so when it last asked.
+	Public    bool `json:"public"`
+	Confirmed bool `json:"confirmed"`
+	// Address is the one that it claims, and Mapping the protocol by which its router opened a port.
+	Address string `json:"address"`
+	Mapping string `json:"mapping"`
+	// Advice says what is wrong, if anything, and what to do.
+	Advice string `json:"advice"`
 }
 
 // Left reports whether a peer has handed everything over.

@@ -33,8 +33,10 @@ type Config struct {
 	Trust  *identity.Trust
 	Signer identity.Signer
 	Card   wire.Card
-	// Addr is where others can dial this peer, or empty if it only dials out.
+	// Addr is where this peer claims that others can dial it, or empty if it only dials out.
 	Addr string
+	// DialBacks checks that claim. With nil it is believed.
+	DialBacks host.DialBacks
 	// Join lists addresses of any peers of the ring.
 	Join []string
 	// Changed, if set, is told when a watched peer goes down or comes back.
@@ -50,6 +52,7 @@ type Overlay struct {
 	detector  *detector
 	upkeep    *upkeep
 	contacts  *contacts
+	prover    *prover
 	news      *news
 	gossip    *checkpointGossip
 	finder    *finder
@@ -88,6 +91,7 @@ func New(cfg Config) *Overlay {
 	o.upkeep = &upkeep{loop: l, table: t, detector: o.detector, ration: o.ration}
 	o.detector.changed = o.upkeep.changed
 	o.contacts = &contacts{loop: l, table: t, detector: o.detector, upkeep: o.upkeep}
+	o.prover = &prover{loop: l, table: t, contacts: o.contacts}
 	o.news = &news{loop: l, table: t, contacts: o.contacts, upkeep: o.upkeep}
 	o.gossip = &checkpointGossip{
 		loop: l, table: t, detector: o.detector, upkeep: o.upkeep,
@@ -103,9 +107,11 @@ func New(cfg Config) *Overlay {
 	o.size = &sizer{loop: l, table: t, searcher: o.searcher, upkeep: o.upkeep}
 	o.store = &store{loop: l, table: t, searcher: o.searcher, upkeep: o.upkeep, size: o.size}
 
+	o.prover.load()
 	o.contacts.publish(read[wire.SavedOffer](cfg.Disk, offerKey))
 	o.store.load()
 	o.arrange()
+	o.prover.check(o.now())
 	// Peers that start together should not stay in step.
 	first := time.Duration(o.host.Rand().Int64N(int64(roundEvery)))
 	o.nextRound = o.now() + first
@@ -220,6 +226,7 @@ func (o *Overlay) round(now time.Duration) {
 		o.searcher.hasten(now)
 	}
 	o.upkeep.keepInTouch(now)
+	o.prover.check(now)
 	o.news.announce(now)
 	o.fingers.find(now)
 	o.searcher.step(now)

@@ -94,6 +94,7 @@ func Seed(disk kv.Disk, self wire.Key, founding *wire.Founding) {
 		})
 	}
 	write(disk, tableKey, &saved)
+	markPrivate(disk, founders[me].Addr == "")
 	write(disk, offerKey, &wire.SavedOffer{Reach: cmp.Or(founders[me].Reach, 1)})
 	write(disk, sizeKey, &wire.SavedSize{Peers: float64(n), Baseline: float64(n)})
 }

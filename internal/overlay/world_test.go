@@ -103,7 +103,7 @@ func (p *peer) start() {
 	p.Start(func(h host.Host, disk kv.Disk) host.Machine {
 		p.Overlay = overlay.New(overlay.Config{
 			Host: countingHost{h, &p.wakeUps}, Disk: disk,
-			Trust: p.trust, Signer: p.signer, Card: p.card, Addr: p.addr(), Join: p.join,
+			Trust: p.trust, Signer: p.signer, Card: p.card, Addr: p.addr(), DialBacks: p.Process(), Join: p.join,
 			Changed: func(id wire.Key) {
 				if p.Down(id) {
 					p.condemned++

@@ -23,12 +23,14 @@ const Off = "off"
 // The flags of peerCommand, in cmd/ringcohort, say why each switch is off by default and when to turn it on.
 type Settings struct {
 	// Listen and Advertise each follow from the other if only one is given. With neither, the
-	// peer only dials out.
+	// peer has the address that its router grants, if any.
 	Listen    string   `json:"listen,omitempty"`
 	Advertise string   `json:"advertise,omitempty"`
 	Join      []string `json:"join,omitempty"`
-	// DialOutOnly forgets Listen and Advertise.
+	// DialOutOnly forgets Listen and Advertise, and turns PortMapping off.
 	DialOutOnly bool `json:"-"`
+	// PortMapping points to false if the router must not be asked to open a port.
+	PortMapping *bool `json:"port_mapping,omitempty"`
 	// Capacity is the budget for stored bytes.
 	Capacity uint64 `json:"capacity_bytes,omitempty"`
 	// Metered points to true if the link is paid for by the byte. The peer then offers to store nothing.
@@ -56,7 +58,13 @@ func (s *Settings) update(given Settings) error {
 		if given.Listen != "" || given.Advertise != "" {
 			return errors.New("--dial-out-only cannot go with --listen or --advertise")
 		}
-		s.Listen, s.Advertise = "", ""
+		if given.PortMapping != nil && *given.PortMapping {
+			return errors.New("--port-mapping cannot go with --dial-out-only or --phone")
+		}
+		s.Listen, s.Advertise, s.PortMapping = "", "", new(false)
+	}
+	if s.PortMapping = cmp.Or(given.PortMapping, s.PortMapping); s.PortMapping != nil && *s.PortMapping {
+		s.PortMapping = nil
 	}
 	if given.Listen != "" && !unspecified(given.Listen) && s.Listen == "" && s.listen() == s.Advertise {
 		s.Advertise = "" // it was only ever the address listened on

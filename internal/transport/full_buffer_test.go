@@ -16,16 +16,22 @@ import (
 	"github.com/lanternfield/ringcohort/internal/link"
 )
 
-// The test runs itself again in a network namespace of its own, on a subnet where no other host answers.
+// inOwnNetwork runs a test again in namespaces of its own, after a script, and reports whether this is that run.
 // It needs unshare and ip.
+func inOwnNetwork(t *testing.T, script string) bool {
+	if os.Getenv("RINGCOHORT_TEST_INSIDE") != "" {
+		return true
+	}
+	again := exec.Command("unshare", "--map-root-user", "--net", "--mount", "sh", "-c", "ip link set lo up && "+script+` && exec "$0" -test.run `+t.Name(), os.Args[0])
+	again.Env = append(os.Environ(), "RINGCOHORT_TEST_INSIDE=1")
+	out, err := again.CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	return false
+}
+
+// No other host answers on its subnet.
 func TestHostsThatAreOffDoNotStopTheLoop(t *testing.T) {
-	if os.Getenv("RINGCOHORT_TEST_INSIDE") == "" {
-		const subnet = `ip link set lo up && ip link add name near type veth peer name far && ip addr add 10.0.0.250/24 dev near &&
-			ip link set near up && ip link set far up && exec "$0" -test.run TestHostsThatAreOff`
-		again := exec.Command("unshare", "--map-root-user", "--net", "sh", "-c", subnet, os.Args[0])
-		again.Env = append(os.Environ(), "RINGCOHORT_TEST_INSIDE=1")
-		out, err := again.CombinedOutput()
-		require.NoError(t, err, "%s", out)
+	if !inOwnNetwork(t, "ip link add name near type veth peer name far && ip addr add 10.0.0.250/24 dev near && ip link set near up && ip link set far up") {
 		return
 	}
 	conn, err := Internet.ListenPacket(":7400")

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/netip"
 	"slices"
@@ -13,9 +14,8 @@ import (
 
 const (
 	maxNames = 4096
-	nameLife = time.Minute
-	// failureLife is how soon a name is looked up again after a failure, which leaves its old address.
-	failureLife = time.Second
+	// nameLife is short, since a name is resolved only to dial it, or because its address is silent. A failure leaves the old address.
+	nameLife = time.Second
 	// maxResolving bounds the lookups under way, and the messages that wait for them.
 	maxResolving = 256
 )
@@ -53,17 +53,15 @@ func (all *names) resolve(addr string) netip.AddrPort {
 		if n.expires == 0 {
 			n.waiting = []func(){}
 		}
-		n.expires = l.Elapsed() + nameLife
+		n.expires = math.MaxInt64
 		all.resolving++
 		l.workers.Go(func() {
 			found := lookUp(l.ctx, addr)
 			l.Post(func() {
 				waiting := n.waiting
 				n.waiting, all.resolving = nil, all.resolving-1-len(waiting)
-				if found.IsValid() {
+				if n.expires = l.Elapsed() + nameLife; found.IsValid() {
 					n.addr = found
-				} else {
-					n.expires = l.Elapsed() + failureLife
 				}
 				for _, resume := range waiting {
 					resume()
@@ -85,19 +83,32 @@ func (all *names) await(addr string, resume func()) bool {
 	return true
 }
 
-// lookUp prefers IPv4, as listening on a name does. It gives the zero address on failure.
+// lookUp prefers IPv4, as listening on a name does, if this machine has a route there. It gives the zero address on failure.
 func lookUp(ctx context.Context, addr string) netip.AddrPort {
+	all, err := lookUpAll(ctx, addr)
+	if err != nil {
+		return netip.AddrPort{}
+	}
+	return all[max(slices.IndexFunc(all, func(a netip.AddrPort) bool { return a.Addr().Is4() && routed(a) }), 0)]
+}
+
+// routed sends nothing.
+func routed(addr netip.AddrPort) bool {
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr))
+	return err == nil && conn.Close() == nil
+}
+
+func lookUpAll(ctx context.Context, addr string) (all []netip.AddrPort, err error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	hostName, digits, _ := net.SplitHostPort(addr)
 	port, err := strconv.ParseUint(digits, 10, 16)
 	if err != nil {
-		return netip.AddrPort{}
+		return nil, err
 	}
-	all, err := net.DefaultResolver.LookupNetIP(ctx, "ip", hostName)
-	if err != nil {
-		return netip.AddrPort{}
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", hostName)
+	for _, ip := range ips {
+		all = append(all, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
 	}
-	first := max(slices.IndexFunc(all, func(ip netip.Addr) bool { return ip.Unmap().Is4() }), 0)
-	return netip.AddrPortFrom(all[first].Unmap(), uint16(port))
+	return all, err
 }

@@ -47,7 +47,7 @@ func (internet) ListenPacket(addr string) (PacketConn, error) {
 	udp := conn.(*net.UDPConn)
 	_ = udp.SetReadBuffer(socketBytes) // a smaller one only loses more of a burst
 	_ = udp.SetWriteBuffer(socketBytes)
-	return quietPackets(udp)
+	return quietPackets(udp, addr != "")
 }
 
 // writePatience is how long a packet waits for a full buffer, where a write cannot be told not to wait at all.

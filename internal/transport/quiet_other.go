@@ -10,7 +10,7 @@ import (
 
 func quiet(conn net.Conn, err error) (net.Conn, error) { return conn, err }
 
-func quietPackets(conn *net.UDPConn) (PacketConn, error) { return unstamped{conn}, nil }
+func quietPackets(conn *net.UDPConn, _ bool) (PacketConn, error) { return unstamped{conn}, nil }
 
 type unstamped struct{ *net.UDPConn }
 

@@ -47,7 +47,7 @@ func (w *world) idealVoters(centre ring.Position, eligible func(record.Peer) boo
 	seats := int(w.Scenario.Ring.Voters)
 	var voters []int
 	public := 0
-	private := func(peer int) bool { return w.plan.Members[peer].Class.NAT }
+	private := func(peer int) bool { return !w.plan.Members[peer].Class.Public() }
 	for peer := range outward(w.byPosition, centre) {
 		if len(voters) == seats && public >= w.publicSeats() {
 			break

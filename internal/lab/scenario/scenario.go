@@ -315,3 +315,6 @@ func (b *Bytes) UnmarshalText(text []byte) error {
 	}
 	return nil
 }
+
+// Public reports whether the class's peers can be dialled.
+func (c *Class) Public() bool { return !c.NAT || c.Mapping }

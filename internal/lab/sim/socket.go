@@ -115,6 +115,19 @@ func (s *Socket) RequestMapping(lease time.Duration, granted func(public netip.A
 	}
 }
 
+// RequestMapping is that of the socket on which a peer listens.
+func (p *Process) RequestMapping(lease time.Duration, granted func(public netip.AddrPort)) {
+	(&Socket{process: p, port: ListenPort}).RequestMapping(lease, granted)
+}
+
+// MappedAddr is the address that the host's router grants a peer, or empty.
+func (h *Host) MappedAddr() string {
+	if h.router.Kind != netmodel.Mapping {
+		return ""
+	}
+	return netip.AddrPortFrom(ipOf(h.ip), ListenPort).String()
+}
+
 // Send sends a packet, which the caller must not change afterwards. One over MaxPacketBytes is lost.
 func (s *Socket) Send(to netip.AddrPort, packet []byte) { s.send(to, len(packet), packet) }
 

@@ -69,6 +69,8 @@ type Map struct {
 
 	// IPs are the hosts' addresses, in order.
 	IPs []netip.Addr
+	// Names has the host of each.
+	Names map[netip.Addr]string
 }
 
 // Span is a stretch of the scenario's time.
@@ -128,13 +130,14 @@ func NewMap(p *plan.Plan, layout Layout, realPaths bool) *Map {
 
 // Resolve fills in IPs, once for all of a host's processes.
 func (m *Map) Resolve() error {
+	m.Names = map[netip.Addr]string{}
 	for _, name := range m.Hosts {
 		found, err := net.DefaultResolver.LookupNetIP(context.Background(), "ip", name)
 		if err != nil {
 			return err
 		}
 		for _, ip := range found {
-			m.IPs = append(m.IPs, ip.Unmap())
+			m.IPs, m.Names[ip.Unmap()] = append(m.IPs, ip.Unmap()), name
 			if ip.IsLoopback() {
 				m.IPs = append(m.IPs, netip.AddrFrom4([4]byte{127, 0, 0, 1})) // where packets to any of them come from
 			}
@@ -143,6 +146,14 @@ func (m *Map) Resolve() error {
 	slices.SortFunc(m.IPs, netip.Addr.Compare)
 	m.IPs = slices.Compact(m.IPs)
 	return nil
+}
+
+// named writes an address as the layout does, though a dial-back gives it in digits.
+func (m *Map) named(addr string) string {
+	if digits, _ := netip.ParseAddrPort(addr); m.Names[digits.Addr()] != "" && !slices.Contains(m.Hosts, digits.Addr().String()) {
+		return net.JoinHostPort(m.Names[digits.Addr()], strconv.Itoa(int(digits.Port())))
+	}
+	return addr
 }
 
 // ClientNode is a client's number among the nodes.

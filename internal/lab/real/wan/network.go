@@ -73,7 +73,7 @@ func (l listener) Accept() (net.Conn, error) {
 
 // Dial implements transport.Network. It reaches only the hosts of the layout.
 func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	far, ok := n.world.peerAt(addr)
+	far, ok := n.world.peerAt(n.world.named(addr))
 	if !ok {
 		return nil, fmt.Errorf("%s is not an address of this run", addr)
 	}
