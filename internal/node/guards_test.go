@@ -50,7 +50,7 @@ func TestOnlyAPeerCanSendAShortcut(t *testing.T) {
 	n := idleNode(r)
 	for role, answers := range map[wire.Role]int{wire.RoleApp: 0, wire.RolePeer: 1} {
 		r.Sent = nil
-		n.onShortcut(host.Sender{Addr: host.Addr{ID: r.Peers[1].ID}, Grant: &wire.Grant{Card: wire.Card{Role: role}}}, &wire.Shortcut{})
+		n.router.onShortcut(host.Sender{Addr: host.Addr{ID: r.Peers[1].ID}, Grant: &wire.Grant{Card: wire.Card{Role: role}}}, &wire.Shortcut{})
 		require.Len(t, couriertest.Only[*wire.Located](r.Host), answers, "role %v", role)
 	}
 }
@@ -59,11 +59,11 @@ func TestReleasedDataIsKeptUntilACohortWithoutThePeerCommits(t *testing.T) {
 	r := couriertest.New()
 	n, old := idleNode(r), r.Cohorts[0]
 	arc := old.Arc.Arc
-	n.Disk.Write([]kv.Change{n.release(arc, old.Cohort, 100)})
+	n.Disk.Write([]kv.Change{n.storage.release(arc, old.Cohort, 100)})
 	dutyAfter := func(cohort *couriertest.Cohort, cert wire.Cert) wire.Duty {
-		n.confirmRelease(cohort.Cohort, &cert)
-		require.Len(t, n.leftovers, 1)
-		return n.leftovers[0].Duty
+		n.storage.confirmRelease(cohort.Cohort, &cert)
+		require.Len(t, n.storage.leftovers, 1)
+		return n.storage.leftovers[0].Duty
 	}
 	commitOf := func(c *couriertest.Cohort) wire.Cert {
 		return c.Receipt(&wire.Submit{Entries: []wire.Entry{{Signed: wire.Signed{Txns: make([]wire.Txn, 1)}}}}).Cert

@@ -1,0 +1,208 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/blocksync"
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/replica"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// locator finds out which cohort holds a position, and proves that to others.
+type locator struct {
+	*services
+	locatorNeeds
+
+	lookups map[ring.Position]*courier.Errand
+	// waitingBytes is the size of the entries that wait for the lineages of cohorts that they cite.
+	waitingBytes int
+}
+
+type locatorNeeds struct {
+	arcs interface {
+		holdingFinder
+		eachReplica(visit func(*replica.Replica))
+		reconcile(at ring.Position, from wire.Key)
+	}
+	storage interface {
+		keepsSpareIn(arc ring.Arc) bool
+		noteSuccessor(next *lineage.Cohort, holder wire.Key, cert *wire.Cert)
+	}
+	ancestry interface{ questionUntraced(id wire.Hash) }
+	recovery interface{ towardRival(h *holding) []wire.Hint }
+	router   interface {
+		mayExplain(peer wire.Key, cohort wire.Hash) bool
+	}
+	checkpoints interface{ storedSerial() uint64 }
+}
+
+// locatorState is what locator keeps for each holding.
+type locatorState struct {
+	// rollCall asks the fellow voters that have not been seen to sign.
+	rollCall *blocksync.Inquiry
+}
+
+func (lc *locator) receive(from host.Sender, m wire.Message) (taken bool) {
+	switch m := m.(type) {
+	case *wire.Locate:
+		lc.Host.Send(from.Addr, lc.locate(m.Position, m.Serial, m.Known))
+	case *wire.Which:
+		lc.onWhich(from, m)
+	case *wire.LineageAsk:
+		lc.Host.SendBulk(from.Addr, lc.provedCohort(m.Cohort).Page(lc.Trust, m))
+	case *wire.LineagePage:
+		lc.courier.TakePage(from.Addr, m)
+	case *wire.Cited:
+		if h := lc.arcs.holdingOf(m.Cohort); h != nil && h.cohort.Seat(from.ID) >= 0 {
+			for _, arc := range m.Arcs {
+				lc.lookUpCited(arc.Arc)
+			}
+		}
+	case *wire.Located:
+		lc.onLocated(from, m)
+	default:
+		return false
+	}
+	return true
+}
+
+const lookupLife = 20 * time.Second
+
+// newestAt does not rely on the directory alone, which may have dropped a held cohort for room.
+func (lc *locator) newestAt(p ring.Position) *lineage.Proved {
+	known := lc.directory.At(p)
+	if h := lc.arcs.holdingAt(p); h != nil && (known == nil || !known.Outranks(h.cohort.Cohort)) {
+		return h.cohort
+	}
+	return known
+}
+
+// locate says who holds a position, or who may know better.
+func (lc *locator) locate(p ring.Position, serial uint64, known wire.Hash) *wire.Located {
+	located := &wire.Located{Position: p}
+	cohort := lc.newestAt(p)
+	if cohort != nil {
+		located.Lineage = cohort.ShortProof(lc.Trust, serial, known)
+		located.Lineage.Checkpoints = identity.Page(located.Lineage.Checkpoints)
+		for _, member := range cohort.Members() {
+			if addr := lc.overlay.Addr(member.ID).Dial; member.Public && addr != "" {
+				located.Hints = append(located.Hints, wire.Hint{ID: member.ID, Addr: addr})
+			}
+		}
+		if h := lc.arcs.holdingOf(cohort.ID); h != nil && h.replica != nil {
+			located.Holds, located.Term = true, h.replica.Term()
+			located.Hints = append(lc.recovery.towardRival(h), located.Hints...)
+			return located
+		}
+		located.Hints = located.Hints[:min(len(located.Hints), hopWidth)]
+	}
+	located.Hints = append(lc.nextHops(p), located.Hints...)
+	return located
+}
+
+// nextHops aims at the position, and also at its arc's centre, where the cohort is when the
+// arc is wider than the peers that hold it.
+func (lc *locator) nextHops(p ring.Position) []wire.Hint {
+	centre := lineage.AnchorAt(lc.Trust, p).Arc.Centre()
+	if cohort := lc.newestAt(p); cohort != nil {
+		centre = cohort.Arc.Centre()
+	}
+	hints := lc.overlay.Nearer(p, hopWidth)
+	for _, hint := range lc.overlay.Nearer(centre, hopWidth/2) {
+		if !slices.Contains(hints, hint) {
+			hints = append(hints, hint)
+		}
+	}
+	return hints
+}
+
+func (lc *locator) redirect(clients []host.Addr, cohort *lineage.Proved) {
+	if len(clients) == 0 {
+		return
+	}
+	located := lc.locate(cohort.Arc.Start, lc.checkpoints.storedSerial(), cohort.Previous)
+	for _, client := range clients {
+		lc.Host.Send(client, located)
+	}
+}
+
+func (lc *locator) provedCohort(id wire.Hash) *lineage.Proved {
+	if h := lc.arcs.holdingOf(id); h != nil {
+		return h.cohort
+	}
+	return lc.directory.Get(id)
+}
+
+func (lc *locator) onWhich(from host.Sender, which *wire.Which) {
+	if cohort := lc.provedCohort(which.Cohort); cohort != nil {
+		lc.Host.Send(from.Addr, lc.locate(cohort.Arc.Start, which.Serial, which.Known))
+	}
+}
+
+func (lc *locator) onLocated(from host.Sender, located *wire.Located) {
+	if located.Lineage != nil {
+		lc.directory.Witness(from.ID, &located.Lineage.Cohort)
+	}
+	lc.courier.PullRest(from.Addr, located, func(located *wire.Located) { lc.takeLocated(from, located) })
+}
+
+func (lc *locator) takeLocated(from host.Sender, located *wire.Located) {
+	understood := true
+	if located.Lineage != nil {
+		if cohort, err := lc.directory.Learn(located.Lineage); err == nil {
+			if cohort.Has(lc.self) || len(lc.arcs.overlapping(cohort.Arc.Arc)) > 0 || lc.storage.keepsSpareIn(cohort.Arc.Arc) {
+				lc.takeHints(from, cohort, located.Hints)
+			}
+			if located.Holds {
+				lc.storage.noteSuccessor(cohort.Cohort, from.ID, nil)
+			}
+			lc.arcs.reconcile(cohort.Arc.Start, from.ID)
+			lc.arcs.eachReplica((*replica.Replica).Reconsider)
+		} else if len(lc.arcs.overlapping(located.Lineage.Cohort.Arc.Arc)) > 0 {
+			lc.lookUp(located.Lineage.Cohort.Arc.Start) // the proof may have begun from a cohort unknown here
+			lc.ancestry.questionUntraced(located.Lineage.Cohort.Hash())
+			understood = false
+		}
+	}
+	if h := lc.arcs.holdingAt(located.Position); h != nil && h.replica != nil && understood {
+		h.replica.Located(from.ID, located.Hints)
+	}
+	if from.IsPeer() {
+		lc.courier.TakeLocated(from, located)
+	}
+}
+
+// takeHints notes where another peer says that a proved cohort's members are.
+func (lc *locator) takeHints(from host.Sender, cohort *lineage.Proved, hints []wire.Hint) {
+	for _, hint := range hints {
+		if from.IsPeer() && cohort.Has(hint.ID) {
+			lc.overlay.Hint(from.ID, hint)
+		}
+	}
+}
+
+// lookUp asks the ring who holds a position. Whatever is learnt arrives through onLocated.
+func (lc *locator) lookUp(p ring.Position) {
+	if lc.lookups[p] != nil {
+		return
+	}
+	errand := lc.courier.Locate(p, true, func(courier.Delivery) {})
+	lc.lookups[p] = errand
+	lc.Host.After(lookupLife, func() {
+		errand.Cancel()
+		delete(lc.lookups, p)
+	})
+}
+
+func (lc *locator) upkeep(refresh bool) {
+	// Knowing who holds its own position lets a peer end the lookups that reach it.
+	if position := identity.Position(&lc.Card); lc.arcs.holdingAt(position) == nil && (refresh || lc.directory.At(position) == nil) {
+		lc.lookUp(position)
+	}
+}

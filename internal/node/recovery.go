@@ -1,0 +1,90 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// recovery obeys the stewards' recoveries, and keeps the peer from voting where one, or a later cohort, may have passed it by.
+type recovery struct {
+	*services
+	recoveryNeeds
+
+	lapses   lapses
+	regained regained
+	// greeted are the outsiders that have been asked who holds this peer's arcs, since it started.
+	greeted []wire.Key
+}
+
+type recoveryNeeds struct {
+	arcs interface {
+		holdingFinder
+		hold(cohort *lineage.Proved) *holding
+		reopen(h *holding)
+		settleSoon()
+		unhold(h *holding)
+	}
+	ancestry interface {
+		mayGiveUp(h *holding, later *lineage.Proved, retry func()) bool
+	}
+	locator interface {
+		locate(p ring.Position, serial uint64, known wire.Hash) *wire.Located
+		lookUp(p ring.Position)
+		newestAt(p ring.Position) *lineage.Proved
+	}
+	checkpoints interface{ storedSerial() uint64 }
+}
+
+// recoveryState is what recovery keeps for each holding.
+type recoveryState struct {
+	// finals are the statements that a halted holding passes on for members that only dial out.
+	finals map[wire.Key]*wire.Final
+	// canvasser is the steward who last sent a cue.
+	canvasser host.Addr
+}
+
+func (rc *recovery) receive(from host.Sender, m wire.Message) (taken bool) {
+	switch m := m.(type) {
+	case *wire.FinalAsk:
+		rc.onFinalAsk(from, m)
+	case *wire.Cue:
+		rc.onCue(from, m)
+	case *wire.Presence:
+		rc.onPresence(from, m)
+	case *wire.Finals:
+		rc.onFinals(from, m)
+	case *wire.HaltQuery:
+		rc.onHaltQuery(from, m)
+	case *wire.NotHalted:
+		rc.onNotHalted(from, m)
+	default:
+		return false
+	}
+	return true
+}
+
+func (rc *recovery) warnings() (warnings []warning) {
+	warnings = rc.orphanWarnings()
+	for _, h := range rc.arcs.all() {
+		switch {
+		case h.replica != nil && !h.halted() && rc.bypassed(h):
+			warnings = append(warnings, warning{h, twoHistories, fmt.Sprintf(
+				"arc %s has two histories: it was recovered twice, and the newest checkpoint names the other recovery. "+
+					"This peer keeps its own, at height %d, and has stopped. Tell the stewards", h.arc(), h.replica.Base().Height)})
+		case h.halted():
+			warnings = append(warnings, warning{h, stopped, fmt.Sprintf(
+				"arc %s refuses its keys: the stewards have halted it, and must finish `ringcohort recover`", h.arc())})
+		case h.lapsed() && rc.Host.Elapsed() > startGrace:
+			warnings = append(warnings, warning{h, behind, rc.lapseWarning(h)})
+		case h.replica != nil && rc.retired(h) && rc.Host.Elapsed() > startGrace:
+			warnings = append(warnings, warning{h, outOfTouch, fmt.Sprintf(
+				"this peer serves no client in arc %s: the newest checkpoint names a later cohort, which it has not reached. "+
+					"Check the network. If this lasts, the arc may have been recovered twice, or restored from backups: tell the stewards", h.arc())})
+		}
+	}
+	return warnings
+}

@@ -1,0 +1,191 @@
+package node
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/revival"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Voters that return together after a long outage cannot tell a power cut from a recovery that was
+// made without them, which would throw away whatever they then confirmed. So a seat lapses once its
+// arc has long been out. The voter follows like a standby until it has word that its generation
+// stands: from voters whose seats have not lapsed, from every member, or in a new checkpoint.
+
+const (
+	// stampGap is how often a holder notes that its arc still has a super-majority.
+	stampGap = time.Hour
+	// wakeTime is how long a peer must run without a break before it has found out who is down.
+	wakeTime    = 2 * upkeepGap
+	firstAskGap = 125 * time.Millisecond
+	maxAskGap   = 2 * time.Second
+	// asksBeforeWarning take about ten seconds.
+	asksBeforeWarning = 8
+)
+
+var stampsPrefix = []byte("nl")
+
+type lapses struct {
+	alarm *host.Alarm
+	// looked and uptime are when the seats were last looked at.
+	looked time.Time
+	uptime time.Duration
+	// drowsyUntil is the uptime before which the peer may still see the ring as it was before a sleep.
+	drowsyUntil time.Duration
+	rolls       map[wire.Hash]*roll
+}
+
+type roll struct {
+	*revival.Roll
+	asks int
+}
+
+func (h *holding) lapsed() bool { return h.replica != nil && h.replica.Lapsed() }
+
+func (rc *recovery) stamp(arc ring.Arc) kv.Change {
+	return kv.Change{Key: wire.Arc{Arc: arc}.Key(stampsPrefix), Value: binary.BigEndian.AppendUint64(nil, uint64(wire.TimeOf(rc.Host.Now())))}
+}
+
+// lastStamp is that of the arc or else of the one that it split from, or zero.
+func (rc *recovery) lastStamp(arc ring.Arc) wire.Time {
+	for up := range arc.Depth + 1 {
+		if stored := rc.Disk.Get(wire.Arc{Arc: ring.ArcAt(arc.Start, arc.Depth-up)}.Key(stampsPrefix)); len(stored) == 8 {
+			return wire.Time(binary.BigEndian.Uint64(stored))
+		}
+	}
+	return 0
+}
+
+func (rc *recovery) seatLapsed(cohort *lineage.Cohort) bool {
+	stamp := rc.lastStamp(cohort.Arc.Arc)
+	signs := []wire.Time{stamp, cohort.Start.Time, rc.Trust.Charter().Issued}
+	return cohort.Seat(rc.self) >= 0 && stamp != 0 &&
+		!slices.ContainsFunc(signs, func(sign wire.Time) bool { return rc.within(revival.LapseAfter, sign) })
+}
+
+// noticeSleep comes before each message, since no timer runs while a machine sleeps.
+func (rc *recovery) noticeSleep() {
+	if !rc.within(stampGap, wire.TimeOf(rc.lapses.looked)) {
+		rc.reviewSeats()
+	}
+}
+
+// drowsy reports whether the peer has just slept. One that has been running all along can believe what it
+// sees, whatever its clock has done.
+func (rc *recovery) drowsy() bool {
+	uptime := rc.Host.Elapsed()
+	if rc.Uptime != nil {
+		uptime = rc.Uptime()
+	}
+	if !rc.lapses.looked.IsZero() && (uptime-rc.lapses.uptime).Abs() > wakeTime {
+		rc.lapses.drowsyUntil = uptime + wakeTime
+	}
+	rc.lapses.uptime = uptime
+	return uptime < rc.lapses.drowsyUntil
+}
+
+// reviewSeats lets seats lapse, takes them up again, and stamps the arcs that are in working order.
+func (rc *recovery) reviewSeats() {
+	awake := !rc.drowsy()
+	rc.lapses.looked = rc.Host.Now()
+	earlier := rc.lapses.rolls
+	rc.lapses.rolls = map[wire.Hash]*roll{}
+	for _, h := range rc.arcs.all() {
+		rc.seekRival(h)
+		switch r, stamp := h.replica, rc.lastStamp(h.arc()); {
+		case r == nil || h.halted() || h.descent.disputed || rc.bypassed(h):
+		case h.lapsed():
+			rc.seekWord(h, earlier[h.cohort.ID])
+		case (!awake || r.Out()) && rc.seatLapsed(h.cohort.Cohort):
+			rc.arcs.reopen(h)
+		case stamp == 0 || awake && !r.Out() && !rc.within(stampGap, stamp):
+			rc.Disk.Write([]kv.Change{rc.stamp(h.arc())})
+			rc.Disk.AfterSync(func() {})
+		}
+	}
+}
+
+// seekWord takes up a lapsed seat if it may, and otherwise asks those who have not answered.
+func (rc *recovery) seekWord(h *holding, r *roll) {
+	fresh := r != nil && !r.Stale()
+	if !rc.seatLapsed(h.cohort.Cohort) || fresh && r.Settled(h.replica.Seated()) {
+		rc.Disk.Write([]kv.Change{rc.stamp(h.arc())})
+		rc.arcs.reopen(h)
+		return
+	}
+	if !fresh {
+		r = &roll{Roll: revival.NewRoll(rc.Host, rc.Trust, rc.self, h.cohort.Cohort)}
+		rc.arcs.reopen(h) // so that the answers to its probe are as new as the roll's
+	}
+	relay := h.cohort.Coordinator(uint64(r.asks))
+	for _, query := range r.Open() {
+		rc.send(query.Member, query)
+		if relay != rc.self && relay != query.Member && rc.overlay.Addr(query.Member).Dial == "" {
+			rc.send(relay, query)
+		}
+	}
+	rc.lapses.rolls[h.cohort.ID] = r
+	rc.lapses.alarm.Within(min(firstAskGap<<min(r.asks, 8), maxAskGap))
+	r.asks++
+	if r.asks == asksBeforeWarning {
+		rc.Log.Warn(rc.lapseWarning(h))
+	}
+}
+
+func (rc *recovery) lapseWarning(h *holding) string {
+	var silent string
+	if r := rc.lapses.rolls[h.cohort.ID]; r != nil {
+		for _, query := range r.Open() {
+			silent += fmt.Sprintf(" %.8s", query.Member)
+		}
+	}
+	return fmt.Sprintf("this peer does not vote in arc %s: the arc has been out for so long that the stewards may have recovered it without this peer. "+
+		"Check the clock and the network, and start or upgrade these members:%s. If some are gone for good, "+
+		"the stewards run `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", h.arc(), silent, revival.LapseAfter.Hours())
+}
+
+func (rc *recovery) onHaltQuery(from host.Sender, query *wire.HaltQuery) {
+	switch {
+	case !from.IsPeer() || !query.Arc.Valid():
+	case query.Member != rc.self:
+		if from.ID == query.Asker && rc.relays(query) {
+			rc.send(query.Member, query)
+		}
+	case lineage.Replaced(rc.Trust, query.Arc.Arc, query.Generation):
+	case !slices.ContainsFunc(rc.arcs.overlapping(query.Arc.Arc), (*holding).halted):
+		rc.Host.Send(from.Addr, revival.SignNotHalted(rc.Trust, rc.Signer, query))
+	}
+}
+
+func (rc *recovery) onNotHalted(from host.Sender, answer *wire.NotHalted) {
+	query := &answer.Query
+	if query.Asker != rc.self {
+		if from.ID == query.Member && rc.relays(query) {
+			rc.send(query.Asker, answer)
+		}
+		return
+	}
+	if h := rc.arcs.holdingAt(query.Arc.Start); h != nil && from.IsPeer() {
+		if r := rc.lapses.rolls[h.cohort.ID]; r != nil && r.Hear(answer) && h.lapsed() && r.Settled(h.replica.Seated()) {
+			rc.lapses.alarm.Within(0)
+		}
+	}
+}
+
+func (rc *recovery) relays(query *wire.HaltQuery) bool {
+	h := rc.arcs.holdingAt(query.Arc.Start)
+	return h != nil && h.cohort.Has(query.Asker) && h.cohort.Has(query.Member)
+}
+
+func (rc *recovery) lapsed(cohort *lineage.Cohort) bool {
+	rc.lapses.alarm.Within(0)
+	h := rc.arcs.holdingOf(cohort.ID)
+	return h != nil && (h.descent.disputed || rc.bypassed(h)) || rc.seatLapsed(cohort)
+}

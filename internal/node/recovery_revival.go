@@ -1,0 +1,184 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/replica"
+	"github.com/lanternfield/ringcohort/internal/revival"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// What a peer knows of the stewards' cues is deleted when its disk has lost writes.
+var (
+	turnsPrefix = []byte("nkt")
+	// settledPrefix names the cohort in which the peer last obeyed a cue to settle. Any recovery
+	// that began from that cue is newer than whatever the disk has lost.
+	settledPrefix = []byte("nks")
+)
+
+func (h *holding) halted() bool { return h.replica != nil && h.replica.Halted() }
+
+func (rc *recovery) halt(h *holding) {
+	rc.Log.Warn("halted by the stewards", "arc", h.arc(), "generation", h.cohort.Generation)
+	h.stopFinisher()
+	h.replica.Halt()
+	h.replica = replica.Open(rc.env, h.cohort)
+	rc.arcs.settleSoon()
+}
+
+// cueTurn is kept on the disk, or a restart would let a liar move a survivor off its last statement.
+// It begins at random, so that a disk which has gone back in time makes no old cue good again.
+func (rc *recovery) cueTurn(arc wire.Arc) wire.Turn {
+	turn := wire.Turn{Member: rc.self}
+	if stored := rc.Disk.Get(arc.Key(turnsPrefix)); stored != nil {
+		kv.MustParse(stored, &turn)
+		return turn
+	}
+	turn.Number = 1 + rc.Host.Rand().Uint64N(1<<52)
+	rc.Disk.Write([]kv.Change{{Key: arc.Key(turnsPrefix), Value: wire.Bytes(&turn)}})
+	return turn
+}
+
+// onCue lets a halted holding catch up, or stops it, and says that the holding is there.
+func (rc *recovery) onCue(from host.Sender, cue *wire.Cue) {
+	h := rc.arcs.holdingWhere(func(h *holding) bool { return h.arc().Covers(cue.Arc.Arc) && h.cohort.Generation == cue.Generation })
+	if h == nil || h.replica == nil || !revival.CheckCue(rc.Trust, cue) {
+		return
+	}
+	if from.ID == cue.Asker {
+		h.canvasser = from.Addr
+		rc.passOn(h, cue)
+	}
+	turn := rc.cueTurn(cue.Arc)
+	if cue.Kind != wire.CueCount && revival.TurnIn(cue, rc.self) == turn.Number {
+		if h.halted() {
+			h.replica.Thaw(cue.Kind == wire.CueCatchUp)
+		}
+		if cue.Kind == wire.CueSettle {
+			turn.Number++
+			rc.Disk.Write([]kv.Change{
+				{Key: cue.Arc.Key(turnsPrefix), Value: wire.Bytes(&turn)},
+				{Key: h.cohort.Arc.Key(settledPrefix), Value: slices.Clone(h.cohort.ID[:])},
+			})
+		}
+	}
+	presence := &wire.Presence{
+		Arc: cue.Arc, Generation: cue.Generation, Asker: cue.Asker, Turn: turn, Blank: h.replica.Blank(), Halted: h.halted(),
+		Next: h.replica.Final().Tip.Next,
+	}
+	revival.SignPresence(rc.Trust, rc.Signer, presence)
+	rc.Host.Send(from.Addr, presence)
+}
+
+// onPresence hands the steward the answer of a member that only dials out.
+func (rc *recovery) onPresence(from host.Sender, m *wire.Presence) {
+	h := rc.arcs.holdingAt(m.Arc.Start)
+	if h != nil && h.canvasser.ID == m.Asker && from.ID == m.Turn.Member && h.cohort.Has(from.ID) && m.Msgsize() <= maxParkedBytes {
+		rc.Host.Send(h.canvasser, m)
+	}
+}
+
+// passOn hands what a steward sent to the members that it cannot dial.
+func (rc *recovery) passOn(h *holding, m wire.Message) {
+	for _, member := range h.cohort.Members() {
+		if !member.Public && member.ID != rc.self {
+			rc.send(member.ID, m)
+		}
+	}
+}
+
+// onFinalAsk halts a holding on the stewards' order, and says where it ended.
+func (rc *recovery) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
+	order, h := &ask.Order.Halt, rc.arcs.holdingOf(ask.Cohort)
+	if rc.Trust.CheckHalt(&ask.Order) != nil {
+		return
+	}
+	if h == nil || h.replica == nil || !h.cohort.Has(rc.self) || order.Arc != h.cohort.Arc || order.Generation != h.cohort.Generation {
+		for _, earlier := range rc.arcs.overlapping(order.Arc.Arc) {
+			if earlier.halted() {
+				rc.locator.lookUp(order.Arc.Start) // it may have to reach the epoch that the stewards ask about
+			}
+		}
+		return
+	}
+	if !h.halted() {
+		if wire.TimeOf(rc.Host.Now()) > order.Expires {
+			return
+		}
+		rc.halt(h)
+	}
+	if !from.IsPeer() {
+		rc.passOn(h, ask)
+	}
+	r := h.replica
+	r.Approach(ask.Holder, ask.High)
+	if h.replica != r {
+		return
+	}
+	final := r.Final()
+	final.NowPublic = rc.overlay.Public() && slices.ContainsFunc(h.cohort.Members(), func(m wire.Member) bool { return m.ID == rc.self && !m.Public })
+	r.SaveFinal()
+	rc.Disk.AfterSync(func() {
+		revival.Sign(rc.Trust, rc.Signer, final)
+		reply := &wire.Finals{Cohort: ask.Cohort, Statements: []wire.Final{*final}}
+		for _, member := range h.cohort.Members() {
+			if passed := h.finals[member.ID]; passed != nil && !from.IsPeer() {
+				reply.Statements = append(reply.Statements, *passed)
+			}
+		}
+		rc.Host.Send(from.Addr, reply)
+	})
+}
+
+// onFinals keeps the statement of a member that only dials out, for the stewards' next ask.
+func (rc *recovery) onFinals(from host.Sender, m *wire.Finals) {
+	h := rc.arcs.holdingOf(m.Cohort)
+	if h == nil || len(m.Statements) != 1 || !h.halted() {
+		return
+	}
+	final := &m.Statements[0]
+	if final.Member == from.ID && final.Msgsize() <= maxParkedBytes && revival.Supersedes(final, h.finals[from.ID]) &&
+		revival.Check(rc.Trust, h.cohort.Cohort, final) == nil {
+		if h.finals == nil {
+			h.finals = map[wire.Key]*wire.Final{}
+		}
+		h.finals[from.ID] = final
+	}
+}
+
+// revive moves a holding into the cohort that the stewards have made from it, in one write. It
+// reports false if the holding lacks the block that the cohort starts from.
+func (rc *recovery) revive(h *holding, revived *lineage.Proved) bool {
+	if h.replica == nil || revived.Generation == h.cohort.Generation {
+		return false
+	}
+	rc.noteOrphans(h, revived)
+	if !revived.Has(rc.self) {
+		return false
+	}
+	settled := bytes.Equal(rc.Disk.Get(h.cohort.Arc.Key(settledPrefix)), h.cohort.ID[:])
+	changes, ok := h.replica.Revive(revived.Cohort, settled)
+	if !ok {
+		return false
+	}
+	rc.arcs.unhold(h)
+	rc.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived)), rc.stamp(h.arc())), blocklog.Records(h.cohort.ID))
+	rc.arcs.hold(revived).replica = replica.Open(rc.env, revived)
+	rc.Log.Info("revived", "arc", h.arc(), "generation", revived.Generation)
+	return true
+}
+
+// haltReplaced stops voting wherever a checkpoint has begun a later generation.
+func (rc *recovery) haltReplaced() {
+	for _, h := range rc.arcs.all() {
+		if h.replica != nil && !h.halted() && lineage.Replaced(rc.Trust, h.arc(), h.cohort.Generation) {
+			rc.halt(h)
+			rc.locator.lookUp(h.arc().Start)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A deleted value lingers in four places, one after another at worst: the memo of a transaction
+// that read it (about an hour), old blocks and archives (half an hour), a spare (freshFor),
+// and the store's files (purgeGap, and catchUpFor while the purge waits for spares).
+const (
+	purgeGap = 12 * time.Hour
+	// ErasedWithin is when a deleted value has left the files of every peer that stayed connected.
+	ErasedWithin = 16 * time.Hour
+)
+
+var purgeKey = []byte("np")
+
+// turn numbers the present stretch of a chore that recurs by the wall clock, so that restarts do
+// not put it off. Different positions fall due at different times.
+func (st *storage) turn(at ring.Position, gap time.Duration) []byte {
+	offset := time.Duration(float64(at) / (1 << 64) * float64(gap))
+	return binary.AppendVarint(nil, int64(wire.TimeOf(st.Host.Now()).Add(offset))/gap.Milliseconds())
+}
+
+func (st *storage) purge() {
+	st.ancestry.tidyPasts()
+	// Neighbours share arcs, so the position is hashed again to spread their turns.
+	at := ring.PositionOf([]byte(identity.Position(&st.Card).String()))
+	turn := kv.Change{Key: purgeKey, Value: st.turn(at, purgeGap)}
+	last := st.Disk.Get(purgeKey)
+	if last == nil {
+		st.Disk.Write([]kv.Change{turn})
+	}
+	if last == nil || st.purging {
+		return
+	}
+	due := !bytes.Equal(last, turn.Value)
+	if due {
+		due = st.freshenSpares()
+	}
+	if due || st.wastesScarceRoom() {
+		st.purging = true
+		st.Disk.Purge(func() {
+			st.purging = false
+			if due {
+				st.Disk.Write([]kv.Change{turn})
+			}
+		})
+	}
+}
+
+// wastesScarceRoom reports whether a purge would give a nearly full disk enough back to be worth rewriting the store.
+func (st *storage) wastesScarceRoom() bool {
+	used, free := st.Disk.Usage()
+	return free < used/4 && st.storedBytes() < used-used/5
+}
+
+func (st *storage) makeRoom(leftBytes uint64) {
+	st.copier.DropSnapshots()
+	st.shedSpares(0)
+	// Recent blocks spare a lagging holder a copy, so they stay while there is room to compact them.
+	// Each pruning drops one of their two segments.
+	for room := uint64(2 * blocklog.MaxKeptBytes); room > leftBytes && room > 0; room -= blocklog.MaxKeptBytes {
+		for _, h := range st.arcs.all() {
+			if h.replica != nil {
+				h.replica.Prune()
+			}
+		}
+	}
+}
