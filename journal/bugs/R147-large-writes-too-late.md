@@ -8,7 +8,7 @@
 
 **Cause.** A large write is due after its client has given up, and any receipt pays the debt. Only the two or three voters that its client turned to see it in time, which is too few to end a term.
 
-**Test.** `TestACoordinatorThatAnswersLargeWritesOnlyTooLateLosesItsRole` is marked.
+**Test.** `TestACensorOfLargeWritesThatSparesWithdrawalsLosesItsRole` is marked. A censor that also holds back the [withdrawals](../withdrawals.md) of those writes is caught, since they are small.
 
 **Small writes too.** A reading of the manual found that the threat model admitted more than the known issues did. R140's rule needs 20 s in which none of an app's writes is saved.
 A censor that saved one small write in four kept its role for the whole of a test's 110 s, on four seeds of four, and 22 of 30 writes failed. `TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateLosesItsRole` is marked. No fix was tried.

@@ -46,16 +46,24 @@ func TestACensorOfLargeWritesLosesItsRole(t *testing.T) {
 
 func TestACoordinatorThatAnswersAnAppOnlyTooLateLosesItsRole(t *testing.T) {
 	t.Parallel()
-	answerOnlyTooLate(t, 10)
+	answerOnlyTooLate(t, 10, sparesNone)
 }
 
 func TestACoordinatorThatAnswersLargeWritesOnlyTooLateLosesItsRole(t *testing.T) {
 	t.Parallel()
+	answerOnlyTooLate(t, 100_000, sparesNone)
+}
+
+// The last test's censor is caught by the small withdrawals that follow each write which timed out.
+func TestACensorOfLargeWritesThatSparesWithdrawalsLosesItsRole(t *testing.T) {
+	t.Parallel()
 	if openbug.Fails(t, "R147") {
 		return
 	}
-	answerOnlyTooLate(t, 100_000)
+	answerOnlyTooLate(t, 100_000, func(submit *wire.Submit) bool { return submit.Msgsize() < 100_000 })
 }
+
+func sparesNone(*wire.Submit) bool { return false }
 
 func TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateLosesItsRole(t *testing.T) {
 	t.Parallel()
@@ -63,7 +71,7 @@ func TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateLosesItsRole(t *testing
 		return
 	}
 	spared := false
-	w, censor, victim := lateAnswerer(t, func() bool { return spared })
+	w, censor, victim := lateAnswerer(t, func(*wire.Submit) bool { return spared })
 	for i, end := 0, w.Elapsed()+lateSpan-10*time.Second; w.Elapsed() < end && w.Coordinator(0) == censor; i++ {
 		spared = i%4 == 0
 		if err := victim.Put("k", "small"); spared {
@@ -73,8 +81,8 @@ func TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateLosesItsRole(t *testing
 	require.True(t, w.Coordinator(0) != censor, "it saved one write in four, and kept its role")
 }
 
-func answerOnlyTooLate(t *testing.T, valueBytes int) {
-	w, censor, victim := lateAnswerer(t, func() bool { return false })
+func answerOnlyTooLate(t *testing.T, valueBytes int, spares func(*wire.Submit) bool) {
+	w, censor, victim := lateAnswerer(t, spares)
 	for end := w.Elapsed() + lateSpan - 10*time.Second; victim.Put("k", strings.Repeat("x", valueBytes)) != nil; {
 		require.Less(t, w.Elapsed(), end, "no write was saved")
 	}
@@ -85,13 +93,13 @@ const lateSpan = 2 * time.Minute
 
 // lateAnswerer has a coordinator get each of an app's writes only once its client has given up, and answer that it came too late,
 // unless it spares them. Another app keeps the arc busy, so that no write is overdue by then.
-func lateAnswerer(t *testing.T, spares func() bool) (*world, *simring.Peer, *simring.App) {
+func lateAnswerer(t *testing.T, spares func(*wire.Submit) bool) (*world, *simring.Peer, *simring.App) {
 	w := quietWorld(t, 1)
 	censor, victim := w.Coordinator(0), w.NewApp("victim")
 	require.NoError(t, victim.Put("k", "v"))
 	w.Filter(func(from, to *sim.Host, m wire.Message) bool {
 		submit, ok := m.(*wire.Submit)
-		if !ok || to != censor.Host || spares() {
+		if !ok || to != censor.Host || spares(submit) {
 			return true
 		}
 		left := time.Duration(-1)
