@@ -31,6 +31,8 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [The client's leg](clients-leg.md)
 - [The retry storm after a cut](retry-storm.md)
 - [Accounts frozen by a wide cut](wide-cuts.md)
+- [Request ids carry their dates](dated-ids.md)
+- [Withdrawing a write](withdrawals.md)
 
 ## Secrets and backups
 
@@ -39,6 +41,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Erasing a deleted value from an idle peer](erasure.md)
 - [Exporting at one instant without old versions](export-at-one-instant.md)
 - [Knowing that a backup is whole](whole-backups.md)
+- [Checking an app file that has no checksum](checking-old-app-files.md)
 
 ## Seats and copies
 
@@ -61,6 +64,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Revocations that hold](revocation.md)
 - [Reviving an arc](recovery.md)
 - [A model of bridges, before any code](bridges-model.md)
+- [Merging councils](merging-councils.md)
 
 ## Disks, files and upgrades
 
@@ -68,6 +72,8 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Scrubbing, and full disks](scrubbing.md)
 - [One budget for a peer's disk](full-disks.md)
 - [One way to write a file](safe-files.md)
+- [One live set of rules, and a frozen copy for stored blocks](frozen-rules.md)
+- [Noticing copied homes](noticing-copied-homes.md)
 
 ## The network
 
@@ -77,6 +83,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Estimating the ring's size](size-estimate.md)
 - [Links and the store under one event loop](transport.md)
 - [One link layer, on UDP](link-layer.md)
+- [Dial-back and port mapping](reachability.md)
 
 ## Speed
 
@@ -106,6 +113,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [A liar that searches](searching-liar.md)
 - [Every large scenario in two hours](large-runs.md)
 - [A manual for each reader](manual-by-reader.md)
+- [Splitting `Node` into parts](parts-of-a-node.md)
 
 ## Reviews
 

@@ -166,7 +166,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R144](R144-idle-under-a-flood.md) | an overloaded arc stood idle | fixed | `TestGreedyAppNeitherStarvesOthersNorDeposesTheCoordinator` |
 | [R145](R145-new-term-on-slow-disks.md) | on slow disks one change of term set off several | fixed, with a limit | `TestSlowCohortStopsBlamingItsCoordinators` |
 | [R146](R146-slow-disks.md) | voters with slow disks deposed a coordinator for their own syncs | fixed | `TestAFloodIsRefusedUnsentOnceTheArcFallsBehind` |
-| [R147](R147-large-writes-too-late.md) | a censor that answers large writes only after the deadline keeps its role | **open** | `TestACoordinatorThatAnswersLargeWritesOnlyTooLateLosesItsRole` |
+| [R147](R147-large-writes-too-late.md) | a censor that answers large writes only after the deadline keeps its role | **open** | `TestACensorOfLargeWritesThatSparesWithdrawalsLosesItsRole` |
 | [R150](R150-empty-blocks-pile-up.md) | a captured arc's empty blocks piled up | fixed | `TestACapturedArcsEmptyBlocksDoNotPileUp` |
 | [R151](R151-long-lineages-in-memory.md) | a captured arc's lineage was kept once for each cohort | fixed | `TestACapturedArcsLineageCostsNoMoreMemoryThanItSends` |
 | [R152](R152-splinters-swell-checkpoints.md) | a captured arc's splits swelled checkpoints | fixed | `TestACapturedArcCannotSwellACheckpoint` |
@@ -320,7 +320,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | fixed, with a limit | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
+| [R670](R670-slow-on-some-networks.md) | some networks fell back to TCP | fixed, with a limit | `TestANameThatIsDialledAgainIsLookedUpAgain` |
 | [R700](R700-made-up-cohort-outlives-a-checkpoint.md) | a cohort that retired keys made up outlived the checkpoint that retired them | fixed | `TestACheckpointEndsTrustInWhatRetiredKeysMadeUp` |
+| [R710](R710-withdrawal-sent-back.md) | one lying coordinator could keep a client from its keys | fixed | `TestACoordinatorThatAlwaysAsksToGoLastHoldsUpNoWithdrawal` |
 | [R711](R711-resealed-with-a-slip.md) | a file with a slip in its newest secret resealed a sound key | fixed |  |
 | [R712](R712-unused-newest-secret.md) | `accept` passed a mistyped newest secret that had sealed nothing | fixed | `TestAnOldFileWorksUntilItsSuccessorHasItRevoked` |
 | [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
