@@ -297,9 +297,18 @@ func TestRefusals(t *testing.T) {
 	refusal := func(end float64, outcome record.Outcome) func(*story) {
 		return func(s *story) { s.do(0, end, got(x, 0, 0)).ends(outcome) }
 	}
+	stalled := func(span time.Duration) func(*story) {
+		return func(s *story) {
+			call := s.do(0, 7, got(x, 0, 0))
+			call.Stalled = span
+			call.ends(record.Unavailable)
+		}
+	}
 	judge(t, "refusals_on_time",
 		tale{"at the timeout", Held, refusal(5, record.Unavailable)},
 		tale{"late", Broken, refusal(5.1, record.Unavailable)},
+		tale{"late while its process could not run", Unchecked, stalled(2 * time.Second)},
+		tale{"later than its process", Broken, stalled(time.Second)},
 		tale{"never", Broken, refusal(60, record.Hung)},
 		tale{"not retryable", Broken, refusal(1, "denied")},
 		tale{"none", Unchecked, refusal(1, record.CheckFailed)},

@@ -22,13 +22,15 @@ func checkRefusals(h *history, grace time.Duration, p *Promise) {
 			took, outcome := call.End-call.Start, call.Outcome
 			switch {
 			case outcome.Answered() || outcome == record.Abandoned:
-			case took > call.Timeout+grace:
+			case took-call.Stalled > call.Timeout+grace:
 				p.fail("%v was still waiting after %v, with a timeout of %v", r, took, call.Timeout)
 			case outcome == record.Hung:
 			case outcome != record.Unavailable && outcome != record.Unknown && outcome != "full":
 				p.fail("%v got %s, which is not retryable: %s", r, outcome, call.Message)
 			case call.Message == "":
 				p.fail("%v got %s with no explanation", r, outcome)
+			case took > call.Timeout+grace:
+				p.skip() // the machine did not run the client's process, so nothing shows that the client is late
 			default:
 				p.pass()
 			}

@@ -29,7 +29,7 @@ func (l *Loop) Elapsed() time.Duration { return time.Since(l.Zero) }
 // After implements Clock.
 func (l *Loop) After(wait time.Duration, fire func()) host.Timer {
 	t := &realTimer{}
-	time.AfterFunc(wait, func() {
+	t.timer = time.AfterFunc(wait, func() {
 		l.Run(func() {
 			if !t.stopped {
 				fire()
@@ -39,9 +39,35 @@ func (l *Loop) After(wait time.Duration, fire func()) host.Timer {
 	return t
 }
 
-type realTimer struct{ stopped bool }
+// stallProbe is how often an overdue request's process is asked whether it can run at all.
+const stallProbe = sweepPause / 10
 
-func (t *realTimer) Stop() { t.stopped = true }
+// watchStalls adds up how late the loop's own timers fire, from a time on. Call both it and stop in Run.
+func (l *Loop) watchStalls(due time.Duration) (stop func() (stalled time.Duration)) {
+	var stalled time.Duration
+	var timer host.Timer
+	var probe func()
+	probe = func() {
+		now := l.Elapsed()
+		stalled, due = stalled+now-due, now+stallProbe
+		timer = l.After(stallProbe, probe)
+	}
+	timer = l.After(due-l.Elapsed(), probe)
+	return func() time.Duration {
+		timer.Stop()
+		return stalled + max(0, l.Elapsed()-due)
+	}
+}
+
+type realTimer struct {
+	timer   *time.Timer
+	stopped bool
+}
+
+func (t *realTimer) Stop() {
+	t.stopped = true
+	t.timer.Stop()
+}
 
 // Client adapts a blocking client's Do, giving each request a goroutine.
 func (l *Loop) Client(do func(context.Context, client.Txn) (client.Reply, error)) Client {

@@ -157,6 +157,8 @@ type Op struct {
 
 	Due, Start, End time.Duration
 	Timeout         time.Duration
+	// Stalled is how much of the time past the timeout the lab's own timers could not run either.
+	Stalled time.Duration
 
 	Checks []Check
 	Steps  []Step

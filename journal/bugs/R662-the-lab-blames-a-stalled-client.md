@@ -1,0 +1,12 @@
+# R662: the lab blamed a client for time in which its process did not run
+
+**Fixed.** Six copies of `TestSpreadRunSurvivesTheKillingOfAHost` on one core all broke `refusals_on_time`, with refusals up to 2.7 s late.
+
+**Cause.** The client returns when its context ends, whatever its loop is doing. But with no CPU, neither that nor the lab's own note of the time can run.
+
+**Fix.** Once a real request is overdue, the lab runs a timer of its own every 100 ms, and adds up how late that is. A refusal that is late only by so much is not judged,
+and lowers the promise's coverage. One that outlasts 500 ms of a running process still breaks it. The test is unchanged, and passed 18 of 18 runs on that core.
+
+A longer grace would hide a late client on an idle machine. The cost is that a client which starves its own process shows only in the coverage and the waits.
+
+**Tests.** `TestRefusals` and `TestOnlyTimeInWhichTheLoopCouldNotRunCountsAsStalled`.
