@@ -4,9 +4,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // maxLinks ends a loop of symbolic links.
@@ -20,6 +23,9 @@ type Draft struct {
 	// temp is the name that file has, or gets just before it is renamed to path.
 	temp    string
 	unnamed bool
+	mode    fs.FileMode
+	// old is the file to be replaced, or nil.
+	old fs.FileInfo
 	// contents is what will be written, if known: the only secrets that path may hold.
 	contents []byte
 }
@@ -29,6 +35,7 @@ type Draft struct {
 func Begin(path string, mode fs.FileMode) (*Draft, error) { return begin(path, mode, nil) }
 
 func begin(path string, mode fs.FileMode, contents []byte) (*Draft, error) {
+	secret := mode != Public
 	old, err := os.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -48,12 +55,21 @@ func begin(path string, mode fs.FileMode, contents []byte) (*Draft, error) {
 	if stream := standardStream(old); stream != nil {
 		return &Draft{file: stream}, nil
 	}
-	d := &Draft{contents: contents}
+	d := &Draft{contents: contents, mode: mode, old: old}
 	if d.path, err = Resolve(path); err != nil {
 		return nil, err
 	}
-	if err := d.open(mode, old); err != nil {
-		return nil, fmt.Errorf("cannot write %s: %w", path, err)
+	if isMounted(d.path) {
+		return nil, cannot("write", path, ErrMounted)
+	}
+	dir := filepath.Dir(d.path)
+	d.temp = filepath.Join(dir, ".ringcohort-"+rand.Text())
+	if err = d.open(openUnnamed(dir)); err == nil && secret {
+		err = checkPrivate(d.file, dir)
+	}
+	if err != nil {
+		d.Discard()
+		return nil, cannot("write", path, err)
 	}
 	return d, nil
 }
@@ -69,21 +85,16 @@ func standardStream(info fs.FileInfo) *os.File {
 	return nil
 }
 
-func (d *Draft) open(mode fs.FileMode, old fs.FileInfo) (err error) {
-	dir := filepath.Dir(d.path)
-	d.temp = filepath.Join(dir, ".ringcohort-"+rand.Text())
-	d.file = openUnnamed(dir)
-	d.unnamed = d.file != nil
-	if !d.unnamed {
+// open makes the draft under its temporary name, unless it is given a file that has none.
+func (d *Draft) open(unnamed *os.File) (err error) {
+	if d.file, d.unnamed = unnamed, unnamed != nil; !d.unnamed {
 		if d.file, err = os.OpenFile(d.temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, Secret); err != nil {
-			return errors.Unwrap(err)
+			return err
 		}
 	}
-	if err := errors.Join(inheritOwner(d.file, dir, old, mode), d.file.Chmod(mode)); err != nil {
-		d.Discard()
-		return err
-	}
-	return nil
+	err = inheritOwner(d.file, filepath.Dir(d.path), d.old, d.mode)
+	_ = d.file.Chmod(d.mode) // it stays as private as it was made
+	return err
 }
 
 // Resolve gives the file that a path leads to through symbolic links. The file need not exist.
@@ -116,7 +127,7 @@ func (d *Draft) Path() string { return d.path }
 func (d *Draft) Write(data []byte) (int, error) {
 	n, err := d.file.Write(data)
 	if err != nil && d.path != "" {
-		err = fmt.Errorf("cannot write %s: %w", d.path, errors.Unwrap(err))
+		err = cannot("write", d.path, err)
 	}
 	return n, err
 }
@@ -128,20 +139,21 @@ func (d *Draft) Commit() error {
 		if err := keepsSecrets(d.path, d.contents); err != nil {
 			return err
 		}
-		return os.Rename(d.temp, d.path)
+		return d.rename()
 	})
 }
 
 func (d *Draft) commitNew() error {
 	return d.commit(func() error {
 		if os.Link(d.temp, d.path) == nil {
-			return os.Remove(d.temp)
+			os.Remove(d.temp)
+			return nil
 		}
 		if _, err := os.Lstat(d.path); err == nil {
 			return existsError(d.path)
 		}
 		// FAT and Android have no hard links.
-		return os.Rename(d.temp, d.path)
+		return d.rename()
 	})
 }
 
@@ -149,17 +161,47 @@ func (d *Draft) commit(place func() error) error {
 	if d.path == "" {
 		return nil
 	}
-	err := d.file.Sync()
-	if err == nil && d.unnamed {
-		err = nameUnnamed(d.file, d.temp)
-	}
-	if err := errors.Join(err, d.file.Close()); err != nil {
-		return fmt.Errorf("cannot write %s: %w", d.path, err)
+	if err := d.finish(); err != nil {
+		return cannot("write", d.path, err)
 	}
 	if err := place(); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(d.path))
+	if err := syncDir(filepath.Dir(d.path)); err != nil {
+		return fmt.Errorf("%s is written, but may not outlast a power cut: %w; check its disk", d.path, err)
+	}
+	return nil
+}
+
+// finish leaves the draft synced and closed, under its temporary name.
+func (d *Draft) finish() error {
+	if err := IfSupported(d.file.Sync()); err != nil {
+		return err
+	}
+	if !d.unnamed || nameUnnamed(d.file, d.temp) == nil {
+		return d.file.Close()
+	}
+	// A file system may have files without names, and no links.
+	unnamed := d.file
+	defer unnamed.Close()
+	if err := d.open(nil); err != nil {
+		return err
+	}
+	if _, err := io.Copy(d.file, io.NewSectionReader(unnamed, 0, math.MaxInt64)); err != nil {
+		return err
+	}
+	return d.finish()
+}
+
+func (d *Draft) rename() error {
+	err := os.Rename(d.temp, d.path)
+	if isAny(err, syscall.EBUSY, syscall.EXDEV) {
+		err = ErrMounted
+	}
+	if err != nil {
+		return cannot("write", d.path, err)
+	}
+	return nil
 }
 
 // Discard removes whatever has not been committed.

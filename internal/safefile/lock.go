@@ -10,7 +10,11 @@ import (
 	"github.com/gofrs/flock"
 )
 
-const lockRetry = 20 * time.Millisecond
+const (
+	lockRetry = 20 * time.Millisecond
+	// mostStaleLocks in a row show a file system that does not number its files steadily.
+	mostStaleLocks = 100
+)
 
 // ErrLocked is in the error of a lock that someone else held for the whole wait.
 var ErrLocked = errors.New("in use by another process")
@@ -35,16 +39,27 @@ func LockFile(path string, wait time.Duration) (*Lock, error) {
 
 func acquire(what, path string, wait time.Duration) (*Lock, error) {
 	deadline := time.Now().Add(wait)
-	for {
+	for stale := 0; ; {
+		_, absent := os.Lstat(path)
 		file := flock.New(path, flock.SetPermissions(Public))
 		locked, err := file.TryLock()
+		if IsUnsupported(err) {
+			if err = ErrNoLocks; absent != nil { // one that was there may be held from another machine
+				os.Remove(path)
+			}
+		}
 		if err != nil {
-			return nil, fmt.Errorf("cannot lock %s: %w", what, err)
+			return nil, cannot("lock", what, err)
 		}
 		if locked && isCurrent(file) {
 			return &Lock{file}, Adopt(path)
 		}
 		file.Close()
+		if stale++; !locked {
+			stale = 0
+		} else if stale == mostStaleLocks {
+			return nil, cannot("lock", what, ErrNoLocks)
+		}
 		if !locked && !time.Now().Before(deadline) {
 			return nil, fmt.Errorf("%s is %w", what, ErrLocked)
 		}

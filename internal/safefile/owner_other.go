@@ -13,3 +13,5 @@ func Adopt(string) error { return nil }
 func inheritOwner(*os.File, string, fs.FileInfo, fs.FileMode) error { return nil }
 
 func mayFollow(_, _ string) bool { return true }
+
+func checkPrivate(*os.File, string) error { return nil }

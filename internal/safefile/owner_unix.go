@@ -43,6 +43,11 @@ func inheritOwner(file *os.File, dir string, old fs.FileInfo, mode fs.FileMode) 
 	if file.Chown(uid, gid) == nil || old == nil {
 		return nil
 	}
+	if info, err := file.Stat(); err == nil { // a share may give all its files to one user
+		if owner, _ := ownerOf(info); owner == uid {
+			return nil
+		}
+	}
 	groupReads := file.Chown(-1, gid) == nil && mode&0o040 != 0
 	if uid != os.Geteuid() && uid != 0 && !groupReads && mode&0o004 == 0 {
 		return errors.New("it belongs to another user, who could not read it afterwards: run this as its owner")
@@ -69,4 +74,22 @@ func mayFollow(link, target string) bool {
 	}
 	owner, _ := ownerOf(to)
 	return owner == maker
+}
+
+// checkPrivate looks at the mode that a file really has, since FAT and shares may ignore the one that was asked for.
+// A directory above may still keep others out, as a desktop's does for the drives that it mounts.
+func checkPrivate(file *os.File, dir string) error {
+	info, err := file.Stat()
+	if err != nil || info.Mode()&0o004 == 0 {
+		return err
+	}
+	if dir, err = filepath.Abs(dir); err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	for below := ""; err == nil && dir != below; below, dir = dir, filepath.Dir(dir) {
+		if info, err = os.Stat(dir); err == nil && info.Mode()&0o001 == 0 {
+			return nil
+		}
+	}
+	return ErrExposed
 }
