@@ -18,6 +18,8 @@ const (
 	// they refuse their writes. compactionTables is about the largest compaction.
 	minWorkingBytes  = 64 << 20
 	compactionTables = 48
+	// busyLogBytes is what the logs take when each holds one of the largest blocks.
+	busyLogBytes = 20 << 20
 	// lookBytes is how much is written between looks at the disk.
 	lookBytes = 2 << 20
 )
@@ -27,17 +29,23 @@ type room struct {
 	// used is the store's own files, and left what it can have beside them, its ballast included.
 	used, left uint64
 	working    uint64
+	// forLogs is what the logs will yet take, if writes go on.
+	forLogs uint64
 }
 
+func (r room) lasting() uint64 { return r.left - min(r.left, r.forLogs) }
+
 func (s *Store) room() room {
-	r := room{used: s.db.Metrics().DiskSpaceUsage()}
+	metrics := s.db.Metrics()
+	logs := metrics.WAL.PhysicalSize + metrics.WAL.ObsoletePhysicalSize
+	r := room{used: metrics.DiskSpaceUsage(), forLogs: busyLogBytes - min(busyLogBytes, logs)}
 	disk, err := s.files.GetDiskUsage(s.config.Dir)
 	if errors.Is(err, vfs.ErrUnsupported) {
-		r.left = math.MaxInt64 // a file system in memory
+		r.left = math.MaxInt64 // a file system in memory, or a share that tells no size
 		return r
 	}
 	s.check(err)
-	r.left = disk.AvailBytes + s.ballast.bytes()
+	r.left = s.ballast.room(disk.AvailBytes)
 	r.working = min(s.workingBytes(math.MaxInt64), (r.used+r.left)/2+lookBytes)
 	return r
 }
@@ -54,7 +62,7 @@ func (s *Store) Usage() (used, free uint64) {
 }
 
 // WithRoom runs a write to another file on the store's disk, and gives up ballast until it fits.
-func (s *Store) WithRoom(write func() error) error { return s.files.withRoom(write) }
+func (s *Store) WithRoom(write func() error) error { return s.files.withBallast(write) }
 
 // makeRoom is called before a write of so many bytes.
 func (s *Store) makeRoom(bytes int) {
@@ -67,13 +75,17 @@ func (s *Store) makeRoom(bytes int) {
 	s.unlooked = 0
 	s.ballast.want(s.workingBytes(r.used))
 	// A store with nothing to take back would otherwise be compacted for every few writes.
-	if r.left >= r.working || s.unreclaimed < r.left/8 {
+	if r.lasting() >= r.working || s.unreclaimed < r.left/8 {
 		return
 	}
 	s.unreclaimed = 0
 	s.check(s.db.Flush())
-	s.check(s.compact(context.Background(), func() bool { return s.room().left >= r.working }))
-	if left := s.room().left; left < r.working*3/4 && s.config.Cramped != nil {
+	if s.db.Metrics().WAL.ObsoletePhysicalSize > r.left/8 { // logs that wait for reuse lend the compactions their room
+		s.check(s.replaceLogs())
+	}
+	s.check(s.compact(context.Background(), func() bool { return s.room().lasting() >= r.working }))
+	// On a small disk the working room is all that lets the store compact what it holds, so none of it can be spared.
+	if left := s.room().lasting(); left < max(r.working*3/4, min(r.working, minWorkingBytes)) && s.config.Cramped != nil {
 		s.config.Post(func() { s.config.Cramped(left) })
 	}
 }

@@ -1,6 +1,7 @@
 package faultfs
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -18,30 +19,44 @@ type ballast struct {
 	vfs.File
 	disk *FS
 	name string
+	size int64
+	// grown is set while size is ahead of the note.
+	grown bool
 }
 
 // OpenReadWrite implements vfs.FS. Only a store's ballast and its sync mark are opened so.
 func (d *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	f, err := d.FS.OpenReadWrite(name, category, options...)
-	return ballast{f, d, name}, err
+	return &ballast{File: f, disk: d, name: name, size: roomOf(name)}, err
 }
 
-func (b ballast) Preallocate(offset, length int64) error {
-	return b.Truncate(max(offset+length, roomOf(b.name)))
-}
-
-func (b ballast) Truncate(size int64) error {
-	growth := size - roomOf(b.name)
-	if !b.disk.take(growth) {
+func (b *ballast) Preallocate(offset, length int64) error {
+	if !b.disk.take(offset + length - b.size) {
 		return noSpace(b.name)
 	}
-	b.disk.freed.Add(max(-growth, 0))
+	b.size, b.grown = max(b.size, offset+length), true
+	return nil
+}
+
+func (b *ballast) Truncate(size int64) error {
+	if err := b.Preallocate(0, size); err != nil {
+		return err
+	}
+	b.disk.freed.Add(b.size - size)
+	b.size, b.grown = size, false
 	return os.WriteFile(b.name, fmt.Appendf(nil, ballastNote, size), 0o600)
 }
 
-func (b ballast) Stat() (vfs.FileInfo, error) {
+func (b *ballast) Close() (err error) {
+	if b.grown {
+		err = b.Truncate(b.size)
+	}
+	return errors.Join(err, b.File.Close())
+}
+
+func (b *ballast) Stat() (vfs.FileInfo, error) {
 	info, err := b.File.Stat()
-	return resized{info, roomOf(b.name)}, err
+	return resized{info, b.size}, err
 }
 
 type resized struct {

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+)
+
+const (
+	modelDiskBytes  = 160 << 20
+	modelValueBytes = 1 << 20
+)
+
+// onModel runs a store's life, and fails the test if the store does.
+func onModel(t *testing.T, disk *modelDisk, cramped func(uint64), use func(*Store)) {
+	t.Helper()
+	ended := make(chan error, 8)
+	s, err := Open(Config{Dir: "home/data", FS: disk, Post: func(call func()) { call() }, Cramped: cramped, Fatal: func(err error) {
+		ended <- err
+		select {} // the process would have ended
+	}})
+	require.NoError(t, err)
+	go func() {
+		use(s)
+		ended <- s.Close()
+	}()
+	require.NoError(t, <-ended)
+}
+
+func modelKey(n int) []byte { return fmt.Appendf(nil, "d%04d", n) }
+
+func save(s *Store, n int, value []byte) {
+	s.Write([]kv.Change{{Key: modelKey(n), Value: value}})
+	awaitSync(s)
+}
+
+func hasRoom(s *Store) bool {
+	_, free := s.Usage()
+	return free > 0
+}
+
+func TestAStoreSaysThatItIsFullInTimeAndCanThenDelete(t *testing.T) {
+	for name, h := range map[string]habits{
+		"ext4":               {},
+		"XFS":                {asksTwice: true},
+		"btrfs":              {copiesOnWrite: true, freesWholeExtents: true},
+		"btrfs with a quota": {copiesOnWrite: true, freesWholeExtents: true, hidesQuota: true},
+		"ZFS":                {copiesOnWrite: true, pretends: true, freesAfter: 200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disk, saved := newModelDisk(modelDiskBytes, h), 0
+			onModel(t, disk, nil, func(s *Store) {
+				for ; saved*modelValueBytes < modelDiskBytes/5; saved++ { // a compaction may take the room for a moment
+					if !assert.Eventually(t, func() bool { return hasRoom(s) }, time.Minute, time.Millisecond, "it is full too soon") {
+						return
+					}
+					save(s, saved, make([]byte, modelValueBytes))
+				}
+				for ; hasRoom(s); saved++ {
+					save(s, saved, make([]byte, modelValueBytes))
+				}
+				for n := range saved {
+					save(s, n, make([]byte, modelValueBytes))
+				}
+			})
+			onModel(t, disk, nil, func(s *Store) {
+				for n := range saved {
+					assert.Len(t, s.Get(modelKey(n)), modelValueBytes)
+					save(s, n, nil)
+				}
+				purged := make(chan struct{})
+				s.Purge(func() { close(purged) })
+				<-purged
+				assert.Eventually(t, func() bool { return hasRoom(s) }, time.Minute, time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestASyncOnAFullDiskThatCopiesOnWriteCostsLittleOfTheBallast(t *testing.T) {
+	disk := newModelDisk(modelDiskBytes, habits{copiesOnWrite: true, freesWholeExtents: true})
+	onModel(t, disk, nil, func(s *Store) {
+		for n := range 10 {
+			disk.fill()
+			save(s, n, []byte("v"))
+			disk.fill()
+			assert.NoError(t, s.mark.set(s.written))
+		}
+		assert.Greater(t, s.ballast.bytes(), uint64(minWorkingBytes/2))
+	})
+}
+
+func TestAWriteWaitsForRoomThatIsOnItsWayBack(t *testing.T) {
+	disk := newModelDisk(modelDiskBytes, habits{freesAfter: 200 * time.Millisecond})
+	onModel(t, disk, nil, func(s *Store) {
+		disk.fill()
+		for range 10 {
+			save(s, 0, make([]byte, modelValueBytes))
+		}
+		assert.Len(t, s.Get(modelKey(0)), modelValueBytes)
+	})
+}
+
+func TestAStartOnAFullDiskKeepsTheBallast(t *testing.T) {
+	disk := newModelDisk(modelDiskBytes, habits{asksTwice: true, freesAfter: time.Hour})
+	onModel(t, disk, nil, func(*Store) {})
+	disk.fill()
+	b := ballast{files: disk, dir: "home/data"}
+	b.open()
+	defer b.close()
+	require.GreaterOrEqual(t, b.bytes(), uint64(minWorkingBytes))
+}
+
+// A compaction may rewrite all the tables of a young store at once.
+func TestTheOwnerIsAskedForRoomWhileAllTablesCanStillBeRewritten(t *testing.T) {
+	disk := newModelDisk(modelDiskBytes, habits{})
+	asked := false
+	onModel(t, disk, func(uint64) { asked = true }, func(s *Store) {
+		disk.fill()
+		for n := 0; !asked; n++ {
+			save(s, n, make([]byte, 4*modelValueBytes))
+		}
+		assert.Eventually(t, func() bool { return s.room().left >= s.db.Metrics().Table.Local.LiveSize }, time.Minute, time.Millisecond)
+	})
+}
