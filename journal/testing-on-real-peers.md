@@ -81,4 +81,4 @@ Their suspicions gave R370 to R374, R381 and R382.
 - `import --overwrite` may fail on a group near its limit of size. Past the quota, an import took 4 to 40 s to say `full`, where the second release took 1. A device of a few groups mends no hidden name by importing.
 - On the second release's peers, Redis `DEL` of a busy list still times out.
 - R514's last advice works, but a tester saw it take 101 drafts if the overtaken steward had also drafted a change of council. It does not warn that his own pending revocation is left out.
-- With two whole test suites on one machine at once, `TestSpreadRunSurvivesTheKillingOfAHost` and, under the race detector, `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` each failed once. Both have limits in real time, and lack of CPU is the likely cause. Neither was traced.
+- With two whole test suites on one machine at once, `TestSpreadRunSurvivesTheKillingOfAHost` and, under the race detector, `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` each failed once. They were later traced, as [R662](bugs/R662-the-lab-blames-a-stalled-client.md) and [R661](bugs/R661-refused-writes-on-a-busy-machine.md).

@@ -78,7 +78,12 @@ func (c *exportCommand) write(ctx context.Context, export backup.Export) (export
 		return exportToStream(ctx, export, draft)
 	}
 	lock, err := safefile.LockFile(c.Out, 0)
-	if err != nil {
+	if errors.Is(err, safefile.ErrNoLocks) { // two exports must not share a spool, so this one cannot be resumed
+		if exported, err = exportToStream(ctx, export, draft); err == nil {
+			err = draft.Commit()
+		}
+		return exported, err
+	} else if err != nil {
 		return exported, err
 	}
 	defer lock.Close()

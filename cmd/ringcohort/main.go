@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/lanternfield/ringcohort/internal/safefile"
 )
 
 const description = `A key-value database on a ring of untrusted peers.
@@ -47,7 +49,7 @@ func main() {
 	context.AfterFunc(ctx, restore) // a second signal ends the program at once
 	parsed.BindTo(ctx, (*context.Context)(nil))
 	if err := parsed.Run(); err != nil {
-		fmt.Fprintln(os.Stderr, "ringcohort:", err)
+		fmt.Fprintln(os.Stderr, "ringcohort:", safefile.Explain(err))
 		os.Exit(exitCode(err))
 	}
 }

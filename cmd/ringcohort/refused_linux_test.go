@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -24,6 +25,20 @@ func fillDisk(t *testing.T, dir string) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 }
 
+// doLarge gives each try twice as long as the last, since on a busy machine no number of short ones carries 4 MiB.
+func (s *shelf) doLarge(txn ringcohort.Txn) error {
+	all, cancel := context.WithTimeout(s.Context(), comeback)
+	defer cancel()
+	timeout := frontTimeout
+	return insist(func() error {
+		try, cancel := context.WithTimeout(all, timeout)
+		defer cancel()
+		timeout = min(2*timeout, comeback)
+		_, err := s.db.Do(try, txn)
+		return err
+	})
+}
+
 // A write that is refused still takes room, in the block that refuses it. A young store has the least to spare.
 func TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk(test *testing.T) {
 	test.Parallel()
@@ -38,7 +53,7 @@ func TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk(test *testing.T) {
 		for i := range 1 + n%2*3 {
 			txn.Ops = append(txn.Ops, ringcohort.Op{Kind: ringcohort.OpPut, Key: fmt.Sprint("{new}", i), Value: make([]byte, 1<<20)})
 		}
-		err := insist(func() error { _, err := s.db.Do(t.Context(), txn); return err })
+		err := s.doLarge(txn)
 		require.True(t, err == nil || errors.Is(err, ringcohort.ErrFull), "write %d: %v", n, err)
 	}
 	t.restartAll()

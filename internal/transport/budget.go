@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"net"
 	"os"
@@ -65,14 +67,15 @@ func (m Machine) budget(isPeer bool) budget {
 }
 
 // installedBytes, like cgroupBytes, knows of no limit but on Linux.
-func installedBytes() int64 {
-	info, _ := os.ReadFile("/proc/meminfo")
-	if words := strings.Fields(string(info)); len(words) > 1 && words[0] == "MemTotal:" {
-		if kilobytes, err := strconv.ParseInt(words[1], 10, 64); err == nil {
-			return kilobytes << 10
-		}
-	}
-	return math.MaxInt64
+func installedBytes() int64 { return cmp.Or(procBytes("/proc/meminfo", "MemTotal"), math.MaxInt64) }
+
+// procBytes reads one figure from a file of Linux's /proc, or gives 0.
+func procBytes(file, name string) int64 {
+	text, _ := os.ReadFile(file)
+	_, rest, _ := strings.Cut(string(text), name+":")
+	var kilobytes int64
+	_, _ = fmt.Sscan(rest, &kilobytes)
+	return kilobytes << 10
 }
 
 // cgroupBytes is the least limit of the process's control group and those above it.

@@ -15,5 +15,7 @@ func processLimits() Machine {
 		}
 		return int64(min(l.Cur, math.MaxInt64))
 	}
-	return Machine{Files: limit(syscall.RLIMIT_NOFILE), MemoryBytes: min(limit(syscall.RLIMIT_DATA), limit(syscall.RLIMIT_AS))}
+	// The runtime reserves about a gigabyte of addresses for its own tables, which the heap can never have.
+	reserved := procBytes("/proc/self/status", "VmSize") - procBytes("/proc/self/status", "VmData")
+	return Machine{Files: limit(syscall.RLIMIT_NOFILE), MemoryBytes: min(limit(syscall.RLIMIT_DATA), limit(syscall.RLIMIT_AS)-reserved)}
 }

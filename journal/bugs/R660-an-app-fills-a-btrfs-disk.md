@@ -1,0 +1,10 @@
+# R660: an app could stop peers by filling btrfs, ZFS or a quota
+
+**Fixed.** Peers exited with "no space left on device" or "disk quota exceeded", where the app should have been told `full`.
+
+**Cause and fix.** Seven [assumptions about room](../room-on-other-file-systems.md) held only on ext4.
+
+**Tests.** `internal/store/room_linux_test.go`, on a model of each file system, and the start on a full disk in `TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo`.
+
+**Limit.** A peer can still run out of room, and exit, where snapshots keep what it deletes, where a ZFS `userquota` is lower than its capacity, or where a share reports a full disk
+only at a sync. It cannot free the first, see the second or repeat the third.

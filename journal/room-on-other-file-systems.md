@@ -1,0 +1,31 @@
+# Room on XFS, btrfs and ZFS
+
+**Problem.** [The disk's budget](full-disks.md) was designed on ext4 and tmpfs. On small btrfs disks, an app that wrote until it was refused ended a peer in 4 of 12 runs,
+with `data.synced: no space left on device`. Giving that one write some ballast made 8 runs pass. It was not the whole fault.
+
+Each assumption was tried on a full 400 MB loop device under Linux 7.3. That kernel has no ZFS, so its column comes from OpenZFS's commit f734301 (fallocate),
+its pull requests 2896, 7718 and 17130 (late frees, and quotas), and Oracle's guide to its quotas. **No real ZFS was tried.**
+
+| The store assumed | ext4 | XFS | btrfs | ZFS | Now |
+|---|---|---|---|---|---|
+| An overwrite needs no room | true | true | false | false | every write goes through `files`, which finds room |
+| Cutting the ballast frees as much | true | true | false: 8 MiB cut from 32 freed nothing | | it is taken in pieces of 64 KiB, 43 ms for 64 MiB |
+| `fallocate` sets room aside | true | true | true | false, though it succeeds: the working room was counted twice | the file's blocks are counted, and a hollow one is deleted |
+| Freed room is back at once | usable, but shown late | true | after a commit | after some groups of 5 s | a write waits up to 30 s |
+| An empty file can always be made | true | false | true | | a start gives up ballast for its lock |
+| A file can always be shortened | true | true | false at a quota | | it is deleted instead |
+| No room means `ENOSPC`, and `statfs` shows it coming | | | false at a quota | `EDQUOT` | `EDQUOT` counts too. What shows as free when the ballast is refused does not count |
+
+A start also no longer asks again for room that the ballast has, since a refusal made it give up all of it.
+
+| Option | Why not, or what it gives |
+|---|---|
+| Ignore a failed write of the mark | One line, but a full peer would stop noticing lost writes, and the ballast would still give nothing |
+| Mark the files no-copy-on-write | btrfs alone, and it turns off its checksums |
+| Fill the ballast with random bytes on ZFS | 180 MB written by every peer, and again after each dent. A `refreservation` does it for nothing |
+| Read quotas | A different call for each file system. A refusal is the same on all |
+| Wait for room for ever | A peer that cannot stop or say why is worse than one that exits with the remedy |
+
+**Wrong guesses.** The model disk passed with a hidden quota while three real peers of four died under `btrfs qgroup limit`: the model let a file be shortened there.
+Deleting the ballast mended that, but refilling it up to the quota then lost it at every look, so it now stops 8 MiB short.
+Loop files on the machine's busy disk made btrfs seem many times slower than ext4. With both in memory, a full store took 8.1 s for 159 overwrites of 1 MiB on btrfs, and 9.2 s for 191 on ext4.
