@@ -62,7 +62,7 @@ func (s *Store) Usage() (used, free uint64) {
 }
 
 // WithRoom runs a write to another file on the store's disk, and gives up ballast until it fits.
-func (s *Store) WithRoom(write func() error) error { return s.files.withBallast(write) }
+func (s *Store) WithRoom(write func() error) error { return s.files.withRoom(write) }
 
 // makeRoom is called before a write of so many bytes.
 func (s *Store) makeRoom(bytes int) {

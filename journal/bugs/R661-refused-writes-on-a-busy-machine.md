@@ -9,7 +9,7 @@ whose 30 MiB of old tables Pebble deletes on a goroutine that may run late. Now:
 - a small store asks its peer to drop blocks as soon as its working room is dented, and not once a quarter is gone;
 - logs that wait for reuse lend the compaction their room.
 
-The last at first made things worse: the lent room hid the dent, and the least room seen fell from 10 MiB to 8. Room that the logs will take again no longer counts, and the least seen was about 20 MiB.
+The last at first made things worse: the lent room hid the dent, and the least room seen fell from 10 MiB to 8. Room that the logs will take again no longer counts, and the least seen in six runs was 19 MiB.
 
 **In the test.** It sent 4 MiB with a timeout of 1.5 s, made for another test's small writes. On those cores one such write took up to 3.5 s, so no number of tries could succeed.
 Each try now gets twice as long as the last, within the same minute for each write.
