@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
+// exportGCPercent costs little, since most of the heap is an index with no pointers.
+const exportGCPercent = 40
+
 type exportCommand struct {
 	appFlags
 	Out string `placeholder:"FILE" help:"Write to FILE, not standard output. If interrupted, the same command carries on from FILE.partial."`
@@ -23,19 +27,35 @@ type exportCommand struct {
 	// the copy can hold half of a transaction. Turn it on if the app's keys do not depend on each other. See
 	// journal/export-at-one-instant.md.
 	Live bool `help:"Read each key once, without looking for one instant. Under load the copy may hold half of a transaction."`
+	// Group needs only that group's arc, and a card for it. It is off because the file is then no backup of the app. Turn it on
+	// to save or move one group. See journal/partial-exports.md.
+	Group *string `xor:"part" placeholder:"G" help:"Export only the keys of this {group}."`
+	// AllowMissing saves what can be read during an outage. It is off because the file then lacks keys. Turn it on while an arc
+	// is out. See journal/partial-exports.md.
+	AllowMissing bool `xor:"part" help:"Leave out arcs that cannot be read, list them in the file, and exit 75."`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(exportGCPercent))
 	return c.withApp(func(app *ringcohort.App) error {
 		return c.connect(app, func(client *ringcohort.Client) error {
+			var group string
+			if c.Group != nil {
+				if group = *c.Group; group == "" {
+					return txnjson.Invalid("a group's name cannot be empty")
+				}
+			}
 			exported, err := c.write(ctx, backup.Export{
-				Client: client, App: app, Live: c.Live, Progress: keyProgress("read"),
+				Client: client, App: app, Live: c.Live, Group: group, AllowMissing: c.AllowMissing, Progress: keyProgress("read"),
 				Approve: func(exported backup.Exported) error { return checkComplete(ctx, client, app, exported) },
 			})
 			if err != nil {
 				return err
 			}
 			warnOfUnreadable(exported.Unreadable)
+			if p := exported.Partial; p != nil && len(p.MissingArcs) > 0 {
+				return txnjson.Errorf("unavailable", "exported %d keys, but the file %s", exported.Keys, p)
+			}
 			fmt.Fprintf(os.Stderr, "exported %d keys\n", exported.Keys)
 			return nil
 		})
@@ -95,12 +115,33 @@ func (c *exportCommand) write(ctx context.Context, export backup.Export) (export
 	if exported, err = export.Run(ctx, draft); err != nil {
 		return exported, err
 	}
+	if exported.Partial != nil {
+		if err := keepWhole(draft.Path()); err != nil {
+			return exported, err
+		}
+	}
 	if err := draft.Commit(); err != nil {
 		return exported, err
 	}
 	export.Spool.Close() // Windows removes no open file
 	os.Remove(partial)
 	return exported, nil
+}
+
+// keepWhole moves a whole export out of a partial one's way. It may be the last copy of the missing keys.
+func keepWhole(path string) error {
+	old, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	whole := backup.IsWhole(old)
+	if old.Close(); !whole {
+		return nil
+	}
+	fmt.Fprintf(os.Stderr, "note: the last whole export is kept as %s.whole\n", path)
+	return os.Rename(path, path+".whole")
 }
 
 func exportToStream(ctx context.Context, export backup.Export, out io.Writer) (backup.Exported, error) {
@@ -173,6 +214,8 @@ func (c *importCommand) conclude(report backup.Imported) error {
 		text += fmt.Sprintf(", but left %d alone that exist with other contents, such as %q: pass --overwrite to replace them", len(report.Kept), someOf(report.Kept))
 	}
 	switch others := fmt.Sprintf("; %d other keys remain that the file lacks, such as %q", len(report.Others), someOf(report.Others)); {
+	case report.Partial != nil:
+		text += fmt.Sprint("; the file ", report.Partial)
 	case !report.OthersKnown:
 		text += "; this device cannot see whether other keys remain"
 	case len(report.Others) > 0 && c.Replace:
@@ -226,8 +269,12 @@ func (c *importCommand) copyInput(to io.Writer) (int64, error) {
 func keyProgress(verb string) backup.Progress {
 	last := time.Now()
 	return func(done, total int) {
-		if time.Since(last) >= time.Second {
-			last = time.Now()
+		if time.Since(last) < time.Second {
+			return
+		}
+		if last = time.Now(); total == 0 {
+			fmt.Fprintf(os.Stderr, "%s %d keys\n", verb, done)
+		} else {
 			fmt.Fprintf(os.Stderr, "%s %d of %d keys\n", verb, done, total)
 		}
 	}

@@ -26,11 +26,14 @@ type liveApp struct {
 	// work is done once in each gap.
 	work      func()
 	gap, owed time.Duration
+	mu        sync.Mutex
 }
 
 const pageTime = 160 * time.Millisecond // two round trips of 80 ms
 
 func (a *liveApp) pass() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for a.owed += pageTime; a.owed >= a.gap; a.owed -= a.gap {
 		a.work()
 	}

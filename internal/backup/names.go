@@ -10,15 +10,15 @@ import (
 
 // scanNaming scans the app. A key that matched the file and is not listed has its name under a lost secret,
 // which only a write replaces. So it gets one that changes nothing else.
-func (m Import) scanNaming(ctx context.Context, fates map[string]fate) (survey, error) {
-	found, err := scan(ctx, present{m.Client})
+func (m Import) scanNaming(ctx context.Context, lines map[string]int, fates map[string]fate) (survey, error) {
+	found, err := takeSurvey(ctx, m.Client, lines)
 	if err != nil || len(found.unreadable) == 0 {
 		return found, err
 	}
 	touched := false
 	group, touching := newFlight(ctx)
 	for key, fate := range fates {
-		if _, listed := found.versions[key]; fate == unchanged && !listed {
+		if fate == unchanged && !found.listed[lines[key]] {
 			touched = true
 			group.start(touching, 0, func() error { return untilStill(key, func(int) error { return m.touch(touching, key) }) })
 		}
@@ -26,7 +26,7 @@ func (m Import) scanNaming(ctx context.Context, fates map[string]fate) (survey, 
 	if err := group.Wait(); err != nil || !touched {
 		return found, err
 	}
-	return scan(ctx, present{m.Client})
+	return takeSurvey(ctx, m.Client, lines)
 }
 
 func (m Import) touch(ctx context.Context, key string) error {

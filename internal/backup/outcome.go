@@ -12,10 +12,10 @@ import (
 // tracked is a Client that knows whether an import may have changed anything.
 type tracked struct {
 	Client
-	changed atomic.Bool
+	changed *atomic.Bool
 }
 
-func (c *tracked) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, error) {
+func (c tracked) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, error) {
 	reply, err := c.Client.Do(ctx, t)
 	if t.Writes() && (err == nil || errors.Is(err, ringcohort.ErrOutcomeUnknown)) {
 		c.changed.Store(true)
@@ -29,7 +29,7 @@ func (c *tracked) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, e
 }
 
 // outcome makes one request's error the whole import's, for which unavailable would say that nothing changed.
-func (c *tracked) outcome(err error) error {
+func (c tracked) outcome(err error) error {
 	if c.changed.Load() && errors.Is(err, ringcohort.ErrUnavailable) {
 		return txnjson.Errorf("outcome_unknown", "the import is partly done: %v", err)
 	}

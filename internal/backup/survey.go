@@ -4,10 +4,10 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/snapshot"
-	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
@@ -50,46 +50,44 @@ func (k keyByKey) Get(ctx context.Context, key string) (ringcohort.Result, error
 	return ringcohort.Result{}, txnjson.Errorf("unavailable", "the list %q kept being edited between its pages: pause its writers, or export without --live", key)
 }
 
-// survey is what one scan of a whole app found.
+// survey is a scan that is compared with a file.
 type survey struct {
-	versions map[string]uint64
-	// sizes has each value's bytes, and lengths each list's items.
-	sizes, lengths map[string]int64
-	unreadable     []ringcohort.Unreadable
-	// erasures has an element for each page.
-	erasures []ringcohort.Erasures
+	scanned
+	// others has the versions of the keys that the file lacks, and listed the line of each that it has.
+	others map[string]uint64
+	listed map[int]bool
+	// lengths has each list's items.
+	lengths map[string]int64
 }
 
-// scan asks for as many keys at once as would fit a flight, if they were like the last page's.
-func scan(ctx context.Context, from snapshot.Reader) (survey, error) {
-	found := survey{versions: map[string]uint64{}, sizes: map[string]int64{}, lengths: map[string]int64{}}
-	for cursor, limit := "", 1; ; {
-		page, err := from.Scan(ctx, cursor, limit)
-		if err != nil {
-			return survey{}, err
-		}
-		largest := 1
-		for _, entry := range page.Entries {
-			found.versions[entry.Key], largest = entry.Version, max(largest, len(entry.Value))
-			switch entry.Kind {
-			case ringcohort.KindValue:
-				found.sizes[entry.Key] = int64(len(entry.Value))
-			case ringcohort.KindList:
+func takeSurvey(ctx context.Context, client Client, lines map[string]int) (found survey, err error) {
+	var mu sync.Mutex
+	found = survey{others: map[string]uint64{}, listed: map[int]bool{}, lengths: map[string]int64{}}
+	found.scanned, err = scan(ctx, present{client}, noGaps, func(entries []ringcohort.Entry) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, entry := range entries {
+			if line := lines[entry.Key]; line != 0 {
+				found.listed[line] = true
+			} else {
+				found.others[entry.Key] = entry.Version
+			}
+			if entry.Kind == ringcohort.KindList {
 				found.lengths[entry.Key] = entry.Number
 			}
 		}
-		limit = max(min(4*limit, flightBytes/largest, txn.DefaultPage), 1)
-		found.unreadable, found.erasures = append(found.unreadable, page.Unreadable...), append(found.erasures, page.Erasures)
-		if cursor = page.Next; cursor == "" {
-			return found, nil
-		}
+		return nil
+	})
+	if err != nil {
+		return survey{}, err
 	}
+	return found, nil
 }
 
 // erasedNothing reports whether no key was deleted from the start of one scan to the end of a
 // later one, and with items, that lists were only appended to.
-func erasedNothing(before, after survey, items bool) bool {
-	counts := func(s survey) []ringcohort.Erasures {
+func erasedNothing(before, after scanned, items bool) bool {
+	counts := func(s scanned) []ringcohort.Erasures {
 		pages := slices.Clone(s.erasures)
 		for i := range pages {
 			if !items {

@@ -27,12 +27,12 @@ type Pin struct {
 	Name wire.Name
 }
 
-// Pins has one for each arc, in the ring's order.
+// Pins has one for each arc that is read, in the ring's order.
 type Pins []Pin
 
-// At is the pin of the arc that holds a position.
+// At is the pin of the arc that holds a position. If none does, it is another, which that arc will call lost.
 func (pins Pins) At(p ring.Position) *Pin {
-	return &pins[sort.Search(len(pins), func(i int) bool { return pins[i].Arc.Last() >= p })]
+	return &pins[sort.Search(len(pins)-1, func(i int) bool { return pins[i].Arc.Last() >= p })]
 }
 
 func (pins Pins) label(p ring.Position) []byte {
@@ -54,16 +54,15 @@ func errPinLost(arc ring.Arc) *Error {
 	return err
 }
 
-// ArcToPin finds the arc that holds a position now. It fails if this client's card allows no pins.
-func (c *Client) ArcToPin(at ring.Position, timeout time.Duration, done func(ring.Arc, error)) (cancel func()) {
+// ArcToPin finds the arc that holds a group now, or with none, a position. It fails if this client's card allows no pins.
+func (c *Client) ArcToPin(group string, at ring.Position, timeout time.Duration, done func(ring.Arc, error)) (cancel func()) {
 	if err := c.permit("a snapshot of the whole app", wire.ID{}, true); err != nil {
 		return later(c, done, err)
 	}
-	return within(c, timeout,
-		func(found func(courier.Delivery)) *courier.Errand { return c.courier.Locate(at, true, found) },
-		func(d courier.Delivery) (ring.Arc, error) {
-			return d.Cohort.Arc.Arc, nil
-		}, done)
+	if group != "" {
+		at = c.Position(group)
+	}
+	return c.ArcAt(at, timeout, done)
 }
 
 // App is the id of the client's app. It may be called from any goroutine.

@@ -1,6 +1,9 @@
 package client
 
-import "github.com/lanternfield/ringcohort/internal/wire"
+import (
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
 
 // Check is a condition on a key, judged before any op runs. It sets one of Version, Exists and AbsentSince.
 type Check struct {
@@ -155,6 +158,8 @@ type Page struct {
 	Done float64
 	// Erasures comes with the pages of a scan.
 	Erasures Erasures
+
+	arc ring.Arc
 }
 
 // Erasures shows what versions cannot: that something was there between two scans, and has gone.

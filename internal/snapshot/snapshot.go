@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -43,10 +42,15 @@ type Reader interface {
 // View calls read with the app's state at one instant, and returns its error. It first holds the
 // app's writes back for a few round trips, so it needs a card that may write to the whole app.
 // read is called again, with a later instant, if an arc gave the state up.
-func View(ctx context.Context, c Client, read func(Reader) error) (err error) {
+func View(ctx context.Context, c Client, read func(Reader) error) error {
+	return Part{}.View(ctx, c, read)
+}
+
+// View holds only the part's arcs. Its Reader's Scan lists the Group, if there is one.
+func (p Part) View(ctx context.Context, c Client, read func(Reader) error) (err error) {
 	room := int64(firstRoom)
 	for try := range pinTries {
-		s := &snapshot{Source: c.source()}
+		s := &snapshot{Source: c.source(), part: p}
 		if err := s.findArcs(ctx); err != nil {
 			return err
 		}
@@ -83,6 +87,7 @@ func View(ctx context.Context, c Client, read func(Reader) error) (err error) {
 
 type snapshot struct {
 	Source
+	part Part
 	pins client.Pins
 }
 
@@ -91,16 +96,11 @@ func (s *snapshot) findArcs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for at := ring.Position(0); at != 0 || s.pins == nil; at = s.pins[len(s.pins)-1].Arc.Last() + 1 {
-		arc, err := call(ctx, s.Source, func(timeout time.Duration, done func(ring.Arc, error)) func() {
-			return s.core.ArcToPin(at, timeout, done)
-		})
-		if err != nil {
-			return err
-		}
-		if arc.Start != at {
-			return client.Errorf(client.CodeUnavailable, "the ring names arc %v, and also a part of it; retry", arc)
-		}
+	arcs, err := s.arcs(ctx)
+	if err != nil {
+		return err
+	}
+	for _, arc := range arcs {
 		s.pins = append(s.pins, client.Pin{Arc: arc, ID: random.Uint64()})
 	}
 	// Only a name leads to an arc. A ring of n even arcs takes about n ln n draws.
@@ -109,7 +109,8 @@ func (s *snapshot) findArcs(ctx context.Context) error {
 		for i := range name.Group {
 			name.Group[i] = byte(random.Uint32())
 		}
-		if pin := s.pins.At(name.Position(s.core.App())); pin.Name == (wire.Name{}) {
+		at := name.Position(s.core.App())
+		if pin := s.pins.At(at); pin.Arc.Contains(at) && pin.Name == (wire.Name{}) {
 			pin.Name, nameless = name, nameless-1
 		}
 	}
@@ -172,6 +173,9 @@ func (s *snapshot) moveOne(ctx context.Context, pin *client.Pin, want wire.PinPh
 
 func (s *snapshot) Scan(ctx context.Context, cursor string, limit int) (client.Page, error) {
 	return call(ctx, s.Source, func(timeout time.Duration, done func(client.Page, error)) func() {
+		if s.part.Group != "" {
+			return s.core.ListPinned(s.pins, s.part.Group, cursor, limit, timeout, done)
+		}
 		return s.core.ScanPinned(s.pins, cursor, limit, timeout, done)
 	})
 }

@@ -64,9 +64,9 @@ func (d deletions) spared(arc ring.Arc, name wire.Name, mark uint64) bool {
 }
 
 // markAbsence gives a mark to a get that asked for one, and found no key.
-func markAbsence(state kv.Reader, arc ring.Arc, app wire.ID, op *wire.Op, result *wire.OpResult) {
+func markAbsence(op *wire.Op, result *wire.OpResult, mark func() uint64) {
 	if wantsMark(op) && result.Kind == wire.KindAbsent {
-		result.Item = deletionsOf(state, arc, app).mark(arc)
+		result.Item = mark()
 	}
 }
 

@@ -40,6 +40,9 @@ const WantMark = 1
 // A remove's Amount, if set, is the Edited that its list must have had before the transaction.
 const WantEdited = 2
 
+// WantErasures, as a listing's Amount, asks for the Erasures that every scan gets.
+const WantErasures = 3
+
 // Check is a condition on a key, judged before any op runs.
 type Check struct {
 	Kind    CheckKind

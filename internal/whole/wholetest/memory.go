@@ -130,13 +130,14 @@ func page(r ringcohort.Result, op ringcohort.Op) ringcohort.Result {
 	return r
 }
 
-// Scan runs BeforeScan, and gives all the keys in one page.
+// Scan runs BeforeScan, and names all the keys in one page. Each needs a get, as a list does on a ring, so Before runs between any two.
 func (m *Memory) Scan(context.Context, string, int) (ringcohort.Page, error) {
 	if m.BeforeScan != nil {
 		m.BeforeScan()
 	}
 	var page ringcohort.Page
 	for key, r := range m.Keys() {
+		r.More = true
 		page.Entries = append(page.Entries, ringcohort.Entry{Key: key, Result: r})
 	}
 	m.mu.Lock()

@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/snapshot"
+	"github.com/lanternfield/ringcohort/internal/txnjson"
+)
+
+// Partial says what an export lacks. It is the file's first line, which no earlier release takes for a key.
+type Partial struct {
+	Group       string   `json:"group,omitempty"`
+	MissingArcs []string `json:"missing_arcs,omitempty"`
+}
+
+type heading struct {
+	Partial *Partial `json:"partial"`
+}
+
+func (p *Partial) String() string {
+	if p.Group != "" {
+		return fmt.Sprintf("holds only the group %q", p.Group)
+	}
+	return fmt.Sprintf("lacks the keys of the arcs %q", p.MissingArcs)
+}
+
+func partialOf(part snapshot.Part) *Partial {
+	if part.Group == "" && len(part.Without) == 0 {
+		return nil
+	}
+	p := &Partial{Group: strings.ToValidUTF8(part.Group, "\ufffd")}
+	for _, arc := range slices.SortedFunc(slices.Values(part.Without), func(a, b ring.Arc) int { return cmp.Compare(a.Start, b.Start) }) {
+		p.MissingArcs = append(p.MissingArcs, arc.String())
+	}
+	return p
+}
+
+// parseHeading gives nil for any other line.
+func parseHeading(line []byte) *Partial {
+	var h heading
+	if txnjson.Unmarshal(line, &h) != nil {
+		return nil
+	}
+	return h.Partial
+}
+
+// IsWhole reports whether a file may be a whole export that has keys.
+func IsWhole(export io.Reader) bool {
+	const start = `{"partial":`
+	first, err := io.ReadAll(io.LimitReader(export, int64(len(start))))
+	return err != nil || len(first) > 0 && string(first) != start
+}
+
+// before puts the heading, if there is one, ahead of some lines.
+func (p *Partial) before(eachLine func(visit func([]byte)) error) func(visit func([]byte)) error {
+	return func(visit func([]byte)) error {
+		if p != nil {
+			var line bytes.Buffer
+			if err := txnjson.Write(&line, heading{p}); err != nil {
+				return err
+			}
+			visit(bytes.TrimSpace(line.Bytes()))
+		}
+		return eachLine(visit)
+	}
+}
+
+// oneGroup is a Client whose scans ask only a group's arc.
+type oneGroup struct {
+	Client
+	source snapshot.Client
+	part   snapshot.Part
+}
+
+func (g oneGroup) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
+	return g.part.List(ctx, g.source, cursor, limit)
+}
+
+// passOver leaves an arc out of all the rest of an export, once it has failed to give a page.
+func (x *exporter) passOver(ctx context.Context, span ring.Arc, failed bool) (ring.Arc, bool) {
+	var known ring.Arc
+	if c, ok := x.Client.(snapshot.Client); failed && ok && x.AllowMissing {
+		var err error
+		if known, err = snapshot.KnownArc(ctx, c, span.Start); err == nil && known.Covers(span) {
+			known = span
+		}
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if known.Depth > 0 {
+		x.part.Without = append(x.part.Without, known)
+	}
+	return x.part.Omits(span.Start)
+}

@@ -1,0 +1,124 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+// An export is sorted by key, and the ring's order is of no use for that. So the spool is sorted in runs
+// that fit in memory. They go to its end, and are merged from there.
+const (
+	runBytes = 4 << 20
+	// A merge holds one frame of each run. A line that is longer than one stays where it was first written.
+	runFrameBytes = 16 << 10
+)
+
+// sorted is a spool that takes no more reads.
+type sorted struct {
+	*spool
+	// bounds has where each run begins, and where the last ends.
+	bounds []int64
+}
+
+func (s *spool) sort(runBytes int) (*sorted, error) {
+	all := &sorted{s, []int64{s.size}}
+	var rows []byte
+	var starts []int
+	_, err := s.eachRead(func(r row, frame int64) (err error) {
+		if !s.held.has(string(r.key)) {
+			return nil
+		}
+		if r.number = 0; len(r.line) > runFrameBytes {
+			r.line, r.number = nil, uint64(frame)
+		}
+		if starts, rows = append(starts, len(rows)), r.appendTo(rows); len(rows) >= runBytes {
+			err = all.addRun(rows, starts)
+			rows, starts = rows[:0], starts[:0]
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return all, all.addRun(rows, starts)
+}
+
+// addRun puts a key's later rows first.
+func (s *sorted) addRun(rows []byte, starts []int) error {
+	slices.SortFunc(starts, func(a, b int) int {
+		keyA, _ := cutField(rows[a:])
+		keyB, _ := cutField(rows[b:])
+		return cmp.Or(bytes.Compare(keyA, keyB), b-a)
+	})
+	var frame []byte
+	for i, start := range starts {
+		r, _ := cutRow(rows[start:])
+		if frame = r.appendTo(frame); len(frame) >= runFrameBytes || i == len(starts)-1 {
+			if err := s.appendFrame(frame, ofRun); err != nil {
+				return err
+			}
+			frame = frame[:0]
+		}
+	}
+	s.bounds = append(s.bounds, s.size)
+	return nil
+}
+
+// run is what is left of one during a merge.
+type run struct {
+	first     row
+	rest      []byte
+	next, end int64
+}
+
+// eachLine visits each key's last line, without its end, in the order of the keys.
+func (s *sorted) eachLine(visit func(line []byte)) (err error) {
+	var queue []*run
+	for i, end := range s.bounds[1:] {
+		if queue, err = s.enqueue(queue, &run{next: s.bounds[i], end: end}); err != nil {
+			return err
+		}
+	}
+	var previous []byte
+	for len(queue) > 0 && err == nil {
+		least := queue[len(queue)-1]
+		if !bytes.Equal(least.first.key, previous) {
+			line, err := s.lineOf(least.first)
+			if err != nil {
+				return err
+			}
+			visit(line)
+		}
+		previous = least.first.key
+		queue, err = s.enqueue(queue[:len(queue)-1], least)
+	}
+	return err
+}
+
+// enqueue moves a run to its next row, if it has one. The queue ends with the least key's latest run.
+func (s *sorted) enqueue(queue []*run, r *run) (_ []*run, err error) {
+	if len(r.rest) == 0 && r.next < r.end {
+		r.rest, r.next, err = s.frameAt(r.next, ofRun)
+	}
+	if len(r.rest) == 0 {
+		return queue, err
+	}
+	r.first, r.rest = cutRow(r.rest)
+	at, _ := slices.BinarySearchFunc(queue, r, func(a, b *run) int {
+		return cmp.Or(bytes.Compare(b.first.key, a.first.key), cmp.Compare(a.end, b.end))
+	})
+	return slices.Insert(queue, at, r), nil
+}
+
+func (s *sorted) lineOf(r row) ([]byte, error) {
+	if len(r.line) > 0 {
+		return r.line, nil
+	}
+	rows, _, err := s.frameAt(int64(r.number), ofReads)
+	var read row
+	for err == nil && !bytes.Equal(read.key, r.key) {
+		read, rows = cutRow(rows)
+	}
+	return read.line, err
+}
