@@ -1,8 +1,11 @@
 package handoff
 
 import (
+	"slices"
+
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/room"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -19,9 +22,41 @@ func (k *Copy) hasRoomFor(f *fetch) bool {
 	if f.bucket == nil || f.bucket.bytes <= f.local.bytes {
 		return true
 	}
-	k.lacksRoom = !k.copier.config.Room.Allows(k.cohort.Arc.Arc, min(f.bucket.bytes-f.local.bytes, wire.MaxMessageBytes))
-	return !k.lacksRoom
+	verdict := k.copier.config.Room.Check(k.cohort.Arc.Arc, min(f.bucket.bytes-f.local.bytes, wire.MaxMessageBytes))
+	if k.lacksRoom = verdict == room.Full; verdict == room.Weighing {
+		k.progressed = k.host.Elapsed() // the wait is this peer's own, and no stall
+		k.alarm.Within(busyScanPause)
+	}
+	return verdict == room.Fits
 }
 
-// LacksRoom reports whether the copy waits because its arc is past its room.
+// LacksRoom reports whether the copy waits because its arc is known to be past its room.
 func (k *Copy) LacksRoom() bool { return k.lacksRoom }
+
+// heldWrite keeps a verified piece until there is room for it.
+type heldWrite struct {
+	changes []kv.Change
+	cleared []kv.Range
+}
+
+func (w *heldWrite) Write(changes []kv.Change, cleared ...kv.Range) {
+	w.changes, w.cleared = changes, cleared
+}
+
+// writeVerified ends the fetches whose pieces have come and fit.
+func (k *Copy) writeVerified() {
+	config, arc := &k.copier.config, k.cohort.Arc.Arc
+	k.fetches = slices.DeleteFunc(k.fetches, func(f *fetch) bool {
+		if f.verified == nil || !k.hasRoomFor(f) {
+			return false
+		}
+		if f.bucket.filler {
+			config.Declared.Arrived(arc, f.bucket.bytes)
+		} else {
+			k.draft.Write(f.verified.changes, f.verified.cleared...)
+		}
+		config.Room.Took(arc, int64(f.bucket.bytes)-int64(f.local.bytes))
+		k.doneBytes, k.progressed = k.doneBytes+f.bucket.bytes, k.host.Elapsed()
+		return true
+	})
+}

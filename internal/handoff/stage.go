@@ -18,6 +18,10 @@ const stagedMark = 1
 // draft is an arc's data on its way to a manifest's state.
 type draft interface {
 	Scan(within kv.Range, visit func(key, value []byte) bool)
+	writer
+}
+
+type writer interface {
 	Write(changes []kv.Change, cleared ...kv.Range)
 }
 

@@ -64,19 +64,44 @@ func (m *Meter) setOverrun(bytes uint64) {
 	}
 }
 
-// Allows reports whether an arc may grow by so many bytes. With 0 it may take one write of any size.
-func (m *Meter) Allows(arc ring.Arc, growth uint64) bool {
+// Verdict says whether an arc may grow.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Fits Verdict = iota
+	// Weighing means that it is not known yet. The write must wait, but nobody is at fault and nothing need be deleted.
+	Weighing
+	// Full rests on accounts of which none is in doubt.
+	Full
+)
+
+// Check says whether an arc may grow by so many bytes. With 0 it may take one write of any size.
+func (m *Meter) Check(arc ring.Arc, growth uint64) Verdict {
 	if m == nil || arc.Depth == 0 { // the whole ring has no other arc to harm
-		return true
+		return Fits
 	}
 	grace := m.Budget() / graceShare
 	if a := m.accountOf(arc); !a.weighed && (m.wary || a.grown+growth > grace) {
 		a.due = true
 		m.Review()
-		return false
+		return Weighing
 	}
-	excess := m.excess(arc, growth)
-	return excess == 0 || m.overrun+min(growth, excess) <= grace
+	fits := func() bool {
+		excess := m.excess(arc, growth)
+		return excess == 0 || m.overrun+min(growth, excess) <= grace
+	}
+	if fits() {
+		return Fits
+	}
+	m.Review() // any arc's account may still count what has been deleted, and grace may be owed
+	switch {
+	case m.scale != nil:
+		return Weighing
+	case fits():
+		return Fits
+	}
+	return Full
 }
 
 // Took counts a write that makes an arc larger, or smaller, by at most so many bytes.
