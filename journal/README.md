@@ -42,6 +42,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Exporting at one instant without old versions](export-at-one-instant.md)
 - [Knowing that a backup is whole](whole-backups.md)
 - [Checking an app file that has no checksum](checking-old-app-files.md)
+- [Making exports and imports fast](backup-speed.md)
 
 ## Seats and copies
 
@@ -74,6 +75,8 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [One way to write a file](safe-files.md)
 - [One live set of rules, and a frozen copy for stored blocks](frozen-rules.md)
 - [Noticing copied homes](noticing-copied-homes.md)
+- [Room on XFS, btrfs and ZFS](room-on-other-file-systems.md)
+- [Which steps of writing a file safety needs](shares-and-containers.md)
 
 ## The network
 
@@ -102,6 +105,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Climbing towards 40,000 real peers](many-hosts.md)
 - [Measuring fairly beside etcd and CometBFT](versus-method.md)
 - [The commits behind the manual's figures](commits-behind-the-figures.md)
+- [Version 0.1 under storms, thrash and cuts](runs-of-version-0.1.md)
 
 ## The lab and the code
 

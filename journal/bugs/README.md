@@ -320,7 +320,13 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | fixed, with a limit | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
+| [R660](R660-an-app-fills-a-btrfs-disk.md) | an app could stop peers by filling btrfs, ZFS or a quota | fixed, with a limit | `TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo` |
+| [R661](R661-refused-writes-on-a-busy-machine.md) | refused writes could use up a full disk on a busy machine | fixed | `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` |
+| [R662](R662-the-lab-blames-a-stalled-client.md) | the lab blamed a client for time in which its process did not run | fixed | `TestSpreadRunSurvivesTheKillingOfAHost` |
+| [R663](R663-shares-and-containers.md) | commands failed on shares and in containers, and FAT showed their secrets | fixed | `TestCommandsWorkOnSharesAndInContainersOrSayWhatToDo` |
+| [R664](R664-ulimit-v.md) | a peer crashed under `ulimit -v` | fixed, with a limit | `TestAPeerCopiesItsArcsUnderEachLimitThatTheManualNames` |
 | [R670](R670-slow-on-some-networks.md) | some networks fell back to TCP | fixed, with a limit | `TestANameThatIsDialledAgainIsLookedUpAgain` |
+| [R680](R680-copy-stalls-while-weighed.md) | a fast copy stalled, and advised deleting keys | fixed | `TestAFastCopyThatFitsNeitherStallsNorAdvisesDeleting` |
 | [R700](R700-made-up-cohort-outlives-a-checkpoint.md) | a cohort that retired keys made up outlived the checkpoint that retired them | fixed | `TestACheckpointEndsTrustInWhatRetiredKeysMadeUp` |
 | [R710](R710-withdrawal-sent-back.md) | one lying coordinator could keep a client from its keys | fixed | `TestACoordinatorThatAlwaysAsksToGoLastHoldsUpNoWithdrawal` |
 | [R711](R711-resealed-with-a-slip.md) | a file with a slip in its newest secret resealed a sound key | fixed |  |
