@@ -23,7 +23,7 @@ var rounds = map[string]func(t *trial){
 	"deadapps": deadApps, "clocks": clocks, "chaos": chaos, "doubles": doubles, "moves": moves, "ages": ages, "eons": eons, "lateclocks": lateClocks, "naps": naps, "upgrade": upgrade,
 	"rolling": rolling, "atonce": atOnce, "restores": restores, "longcut": longCut, "oversleep": oversleep,
 	"oldcheckpoint": oldCheckpoint, "silent": silentArcs, "bursts": bursts, "unattended": unattended,
-	"midway": midway, "firstmidway": firstMidway, "slowcopies": slowCopies, "latecopy": lateCopy,
+	"midway": midway, "stopmidway": stopMidway, "stop": stopToUpgrade, "slowcopies": slowCopies, "latecopy": lateCopy,
 }
 
 func (t *trial) f() int { return (t.cohort - 1) / 3 }

@@ -46,6 +46,8 @@ type trial struct {
 	phases  []phase
 	// forgetful are the only peers whose whole homes go back in time, so that no cohort has more than f such voters.
 	forgetful []*peer
+	// firstRules are those that the ring ran before an upgrade.
+	firstRules uint64
 
 	watch  sync.Mutex
 	e      evidence
@@ -99,7 +101,9 @@ func init() {
 		{name: "atonce", shape: old(far(small(12, 6), 3)), rounds: "atonce", rate: 30, tangle: 40},
 		{name: "midway", shape: old(far(small(12, 6), 3)), rounds: "midway", rate: 30, tangle: 40},
 		{name: "firstatonce", shape: old(far(small(12, 6), 3)), rounds: "atonce", rate: 30, tangle: 40},
-		{name: "firstmidway", shape: old(far(small(12, 6), 3)), rounds: "firstmidway", rate: 30, tangle: 40},
+		{name: "firstmidway", shape: old(far(small(12, 6), 3)), rounds: "stopmidway", rate: 30, tangle: 40},
+		{name: "lastmidway", shape: old(far(small(12, 6), 3)), rounds: "stopmidway", rate: 30, tangle: 40},
+		{name: "stop", shape: old(far(small(12, 6), 3)), rounds: "stop,crashes", rate: 40, tangle: 40},
 		{name: "slowcopies", shape: far(noStandbys(7, 7, 64), 0), rounds: "slowcopies", rate: 15},
 		{name: "latecopy", shape: far(noStandbys(7, 7, 64), 0), rounds: "latecopy", rate: 15},
 		{name: "unattended", shape: far(small(10, 4), 2), rounds: "unattended", rate: 15, tangle: 30},
@@ -230,7 +234,7 @@ func (p plan) run() bool {
 	if t.wire != nil {
 		say("the harness delivered %d of %d packets over 10 ms late", t.wire.late.Load(), t.wire.carried.Load())
 	}
-	if t.wire != nil && !p.old {
+	if t.wire != nil && (!p.old || t.firstRules >= liveRules) {
 		t.expect("udp_was_used", udp > tcp, "%d over UDP, and %d over TCP", udp, tcp)
 	}
 	t.e.Faults = maps.Clone(faults.by)

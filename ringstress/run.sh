@@ -23,10 +23,20 @@ if [[ "$*" =~ clocks|ages|naps|eons|oversleep|oldcheckpoint|unattended ]]; then
 fi
 go build -C "$src" "${overlay[@]}" -buildvcs=false -o "$out/ringcohort" ./cmd/ringcohort
 go build -C "$out/build" "${overlay[@]}" -mod=mod -buildvcs=false -o "$out/ringstress" .
+release=
 case ${1:-} in
-upgrade | first*) release=ec1a25e ;;          # format 1
-rolling | atonce | midway) release=d6ef6ac ;; # format 2
-*) release= ;;
+upgrade | first*) release=ec1a25e ;;  # version 0.1
+atonce) release=d6ef6ac ;;            # version 0.2
+stop | lastmidway) release=c23e584 ;; # version 0.3
+rolling | midway)                     # today's release, which is upgraded to a build with higher rules
+	mv "$out/ringcohort" "$out/ringcohort.old"
+	mv "$out/ringstress" "$out/ringstress.old"
+	sed 's/^const Rules = .*/& + 1/' "$src/internal/lineage/cohort.go" >"$out/build/cohort.go.txt"
+	grep -q '^const Rules = ' "$out/build/cohort.go.txt"
+	echo "{\"Replace\": {\"$src/internal/lineage/cohort.go\": \"$out/build/cohort.go.txt\"}}" >"$out/build/next.json"
+	go build -C "$src" -overlay "$out/build/next.json" -buildvcs=false -o "$out/ringcohort" ./cmd/ringcohort
+	go build -C "$out/build" -overlay "$out/build/next.json" -mod=mod -buildvcs=false -o "$out/ringstress" .
+	;;
 esac
 if [[ -n $release ]]; then
 	mkdir -p "$out/earlier"

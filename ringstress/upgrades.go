@@ -2,22 +2,27 @@ package main
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 )
 
 // These rounds need shape.old. The ring, its commands and its apps begin on the earlier release that run.sh builds.
 
+// liveRules are the oldest that serve. A ring with older ones stops to be upgraded, since its programs cannot talk to today's.
+const liveRules = 6
+
 // install has every process that starts from now on run the new release.
 func (t *trial) install() { t.bin, t.old = strings.TrimSuffix(t.bin, ".old"), false }
 
-// upgrade moves a loaded ring from the first release, against the changelog's advice: a peer at a time, by kills, with apps of both releases running.
+// upgrade moves a loaded ring from version 0.1, against the changelog's advice: a peer at a time, by kills, with apps of both releases running.
 func upgrade(t *trial) {
 	readBack := t.stockOld()
 	t.join()
 	t.some(1)[0].kill()
-	t.phase("the first release hands over", 20)
+	t.phase("the earlier release hands over", 20)
 	t.install()
 	t.killApp(0)
 	t.killApp(1)
@@ -29,6 +34,51 @@ func upgrade(t *trial) {
 	t.killApp(2)
 	t.killApp(3)
 	t.restartDead()
+	t.newestRules()
+	readBack()
+}
+
+// stopToUpgrade takes the changelog's steps under load. Half of the apps are not rebuilt at first, and f voters come back on the earlier release.
+func stopToUpgrade(t *trial) {
+	readBack, earlier := t.stockOld(), t.bin
+	out, status := t.command(hub, 2*time.Minute, "checkpoint", "--steward", t.stewards[0])
+	t.expect("serves_again", status == 0, "the earlier release signs a checkpoint: %s", out)
+	all, late := t.live(), t.voters(t.f())
+	each(all, func(p *peer) {
+		was := p.disown()
+		was.signal(syscall.SIGTERM)
+		<-was.done
+	})
+	t.phase("the ring is stopped", 5)
+	each(late, t.restart)
+	t.install()
+	prompt := slices.DeleteFunc(all, func(p *peer) bool { return slices.Contains(late, p) })
+	each(prompt, t.restart)
+	t.killApp(0)
+	t.killApp(1)
+	t.bear(fmt.Sprint("all are upgraded but ", late), 30)
+
+	for _, who := range []string{"peer ", "a client of app "} {
+		_, named := until(time.Minute, func() bool {
+			return slices.ContainsFunc(prompt, func(p *peer) bool {
+				s := t.status(p)
+				return s != nil && slices.ContainsFunc(s.Warnings, func(w string) bool { return strings.Contains(w, who) && strings.Contains(w, "too old") })
+			})
+		})
+		t.expect("old_programs_are_named", named, "no status says that %sis too old", who)
+	}
+	back := prompt[0]
+	back.kill()
+	argv := back.wrap("timeout", "30", earlier, "peer", "--home", back.home)
+	refusal, _ := exec.Command(argv[0], argv[1:]...).CombinedOutput()
+	t.expect("no_way_back", strings.Contains(string(refusal), "install a newer one"), "%s", refusal)
+	t.restart(back)
+
+	each(late, func(p *peer) { p.kill(); t.restart(p) })
+	t.killApp(2)
+	t.killApp(3)
+	t.newestRules()
+	t.bear("all are upgraded", 24)
 	readBack()
 }
 
@@ -41,6 +91,7 @@ func (t *trial) stockOld() (readBack func()) {
 		t.expect("serves_again", status == 0, "the earlier release saves %s: %s", key, out)
 	})
 	useFiles := t.oldFiles()
+	t.firstRules = t.oldestRules()
 	return func() {
 		defer useFiles()
 		parallel(4, records, func(i int) {
@@ -77,10 +128,9 @@ func (t *trial) oldFiles() (use func()) {
 	}
 }
 
-// newestRules wants every arc to have left the rules of the earlier releases, and every running peer to be current.
+// newestRules wants every arc to have left the rules that it began with, and every running peer to be current.
 func (t *trial) newestRules() {
-	const secondRelease = 4
-	took, ok := until(3*time.Minute, func() bool { return t.oldestRules() > secondRelease })
+	took, ok := until(3*time.Minute, func() bool { return t.oldestRules() >= max(t.firstRules+1, liveRules) })
 	t.expect("rules_rise", ok, "an arc still runs rules %d after %v", t.oldestRules(), took)
 	t.current(t.live())
 }
@@ -158,8 +208,8 @@ func atOnce(t *trial) {
 // midway upgrades a peer at a time, by kills, with a handoff under way as each third of the ring begins.
 func midway(t *trial) { t.upgradeInHandoffs(3) }
 
-// firstMidway has one such handoff, which the upgrade leaves half done: the first release cannot talk to later ones.
-func firstMidway(t *trial) { t.upgradeInHandoffs(1) }
+// stopMidway has one such handoff, which the upgrade leaves half done, since the two releases cannot talk.
+func stopMidway(t *trial) { t.upgradeInHandoffs(1) }
 
 func (t *trial) upgradeInHandoffs(handoffs int) {
 	readBack, old := t.stockOld(), t.some(len(t.live()))
