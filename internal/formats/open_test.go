@@ -75,7 +75,10 @@ func (w *world) send(t transfer) client.Reply {
 }
 
 func (w *world) read(key string) contents {
-	got := w.do("", client.Op{Kind: client.OpGet, Key: key}).Results[0]
+	return contentsOf(w.do("", client.Op{Kind: client.OpGet, Key: key}).Results[0])
+}
+
+func contentsOf(got client.Result) contents {
 	c := contents{Kind: got.Kind, Version: got.Version, Value: string(got.Value), Number: got.Number}
 	if len(got.Items) > 0 {
 		c.Items = map[uint64]string{}
