@@ -56,8 +56,7 @@ func stopToUpgrade(t *trial) {
 	each(prompt, t.restart)
 	t.killApp(0)
 	t.killApp(1)
-	t.bear(fmt.Sprint("all are upgraded but ", late), 30)
-
+	t.phase(fmt.Sprint("all are upgraded but two apps and ", late), 10)
 	for _, who := range []string{"peer ", "a client of app "} {
 		_, named := until(time.Minute, func() bool {
 			return slices.ContainsFunc(prompt, func(p *peer) bool {
@@ -67,17 +66,18 @@ func stopToUpgrade(t *trial) {
 		})
 		t.expect("old_programs_are_named", named, "no status says that %sis too old", who)
 	}
+	t.killApp(2)
+	t.killApp(3)
+	t.bear("the apps are rebuilt", 30)
+
+	each(late, func(p *peer) { p.kill(); t.restart(p) })
+	t.newestRules()
 	back := prompt[0]
 	back.kill()
 	argv := back.wrap("timeout", "30", earlier, "peer", "--home", back.home)
 	refusal, _ := exec.Command(argv[0], argv[1:]...).CombinedOutput()
 	t.expect("no_way_back", strings.Contains(string(refusal), "install a newer one"), "%s", refusal)
 	t.restart(back)
-
-	each(late, func(p *peer) { p.kill(); t.restart(p) })
-	t.killApp(2)
-	t.killApp(3)
-	t.newestRules()
 	t.bear("all are upgraded", 24)
 	readBack()
 }
