@@ -11,7 +11,7 @@ import (
 )
 
 type searchCommand struct {
-	Game  string        `arg:"" enum:"agreement,reign,two-arcs,seats,full-seats,busy-seats,vacancies,copies,captured" help:"What the liar plays at: ${enum}."`
+	Game  string        `arg:"" enum:"agreement,closing,reign,two-arcs,seats,full-seats,busy-seats,vacancies,copies,captured" help:"What the liar plays at: ${enum}."`
 	First uint64        `default:"1" help:"First seed." placeholder:"S"`
 	Seeds uint64        `default:"10000" help:"Seeds to play." placeholder:"N"`
 	For   time.Duration `help:"Begin no new seed after this long." placeholder:"TIME"`

@@ -9,9 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/probe"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/revival"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -106,13 +108,77 @@ func TestARingClosesAfterALongStop(t *testing.T) {
 
 		voter := r.holdingOf(s.Unresolved.To).Voters[0]
 		r = s.open(t, revival.LapseAfter+time.Hour)
-		r.startAllBut(slices.IndexFunc(s.homes, func(home storedHome) bool { return home.card.Key == voter }))
+		r.startAllBut(s.indexOf(voter))
 		if of.name == "0.3" { // earlier releases did not note when an arc last served
 			r.expectRefusals(s.Unresolved.To)
-			r.acceptOutage()
+			r.publish()
 		}
 		r.expectWhole(closeTime)
 	})
+}
+
+// Two of an arc's four voters are never upgraded.
+func TestAClosingArcCanBeRecovered(t *testing.T) {
+	forEachClosingRing(t, func(t *testing.T, of release, s *stored) {
+		for _, key := range []string{s.Unresolved.From, s.Unresolved.To} {
+			r := s.open(t, time.Minute)
+			r.startAllBut()
+			for _, voter := range r.holdingOf(key).Voters[2:] {
+				r.peers[s.indexOf(voter)].Kill()
+			}
+			r.expectRefusals(key)
+			revived := r.recover(key)
+			require.Equal(t, of.rules, revived.Rules)
+			r.publish(revived)
+			r.Run(closeTime)
+			require.EqualValues(t, lineage.LiveRules, r.holdingOf(key).Rules)
+			require.EqualValues(t, 1, r.holdingOf(key).Generation)
+			r.startAllBut() // the other arc may need them
+			r.expectWhole(5 * time.Minute)
+		}
+	})
+}
+
+// recoverer is the part of a steward's command that talks to the survivors.
+type recoverer struct {
+	trust   *identity.Trust
+	lost    *lineage.Proved
+	canvass *revival.Canvass
+}
+
+func (s *recoverer) Receive(from host.Sender, m wire.Message) {
+	if s.canvass != nil {
+		s.canvass.Receive(from, m)
+	} else if located, ok := m.(*wire.Located); ok && located.Holds {
+		s.lost, _ = lineage.NewDirectory(s.trust, 1).Learn(located.Lineage)
+	}
+}
+
+func (*recoverer) LinkDown(wire.Key) {}
+
+func (r *simulated) recover(key string) *lineage.Cohort {
+	s := &recoverer{trust: r.newestTrust()}
+	process := r.user.Spawn(func(host.Host) host.Machine { return s })
+	var hints []wire.Hint
+	for _, p := range r.peers {
+		process.Send(p.Addr(), &wire.Locate{Position: r.client.Position(key)})
+		hints = append(hints, wire.Hint{ID: p.ID(), Addr: p.Addr().Dial})
+	}
+	r.Run(time.Second)
+	halt := wire.Halt{Arc: s.lost.Arc, Generation: s.lost.Generation, Expires: wire.TimeOf(process.Now().Add(time.Hour))}
+	s.canvass = revival.NewCanvass(process, s.trust, r.user.ID(), r.root, s.lost.Cohort, hints)
+	s.canvass.Halt(&wire.SignedHalt{Halt: halt, Endorsements: []wire.Endorsement{{Root: r.root.Key(), Signature: r.root.Sign(s.trust.HaltDigest(&halt))}}})
+	r.Run(10 * time.Second)
+	s.canvass.Settle()
+	r.Run(revival.SettleTime)
+	s.canvass.Stop()
+	plan, err := revival.NewPlan(s.trust, s.lost.Cohort, s.canvass.Statements())
+	require.NoError(r.t, err)
+	return plan.Revived
+}
+
+func (s *stored) indexOf(peer wire.Key) int {
+	return slices.IndexFunc(s.homes, func(home storedHome) bool { return home.card.Key == peer })
 }
 
 func (r *simulated) holdingOf(key string) node.ArcStatus {
@@ -120,12 +186,25 @@ func (r *simulated) holdingOf(key string) node.ArcStatus {
 	return arcs[slices.IndexFunc(arcs, func(arc node.ArcStatus) bool { return probe.Arc(&arc).Contains(r.client.Position(key)) })]
 }
 
-// acceptOutage publishes a checkpoint that changes nothing but the date.
-func (r *simulated) acceptOutage() {
-	next := *r.nodes[slices.IndexFunc(r.peers, (*sim.Host).Up)].Trust.Charter()
+// newestTrust is a copy of a running peer's.
+func (r *simulated) newestTrust() *identity.Trust {
+	return r.nodes[slices.IndexFunc(r.peers, (*sim.Host).Up)].Trust.Fork()
+}
+
+// publish signs a checkpoint with today's date and the anchors of any revived cohorts.
+func (r *simulated) publish(revived ...*lineage.Cohort) {
+	trust := r.newestTrust()
+	next := *trust.Charter()
+	next.Anchors = slices.Clone(next.Anchors)
+	for _, cohort := range revived {
+		next.Anchors[slices.Index(next.Anchors, lineage.AnchorAt(trust, cohort.Arc.Start))] = cohort.Anchor()
+	}
 	next.Serial, next.Issued = next.Serial+1, wire.TimeOf(r.Now().Add(r.offset))
 	signed := wire.SignedCharter{Charter: next, Endorsements: []wire.Endorsement{identity.Endorse(r.root, &next)}}
 	for _, p := range r.peers {
 		r.user.Process().Send(p.Addr(), &wire.Checkpoints{Chain: []wire.SignedCharter{signed}})
+		for _, cohort := range revived {
+			r.user.Process().Send(p.Addr(), &wire.Located{Position: cohort.Arc.Start, Lineage: &wire.Lineage{Cohort: cohort.Cohort}})
+		}
 	}
 }

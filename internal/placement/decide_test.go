@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -144,6 +145,29 @@ func TestReportsWithoutSightingsMoveNoSeat(t *testing.T) {
 		}
 		e.say(sighted, a.Standbys[0], wire.MarkReady)
 		require.Len(t, e.block().Next, sighted-12)
+	}
+}
+
+func TestAClosingCohortHasOneEndingWhateverIsReported(t *testing.T) {
+	r := newRing(t, 1, 60, 0)
+	live := r.arcs[0].Cohort
+	old := live.Cohort
+	old.Rules = lineage.LiveRules - 1
+	e := &ending{testRing: r, arc: &testArc{Proved: r.prove(old)}, reports: make([]wire.SeatReport, 19)}
+	e.say(19, old.Voters[9], wire.MarkAbsent)
+	e.say(19, old.Standbys[0], wire.MarkReady)
+	same := wire.Cohort{Arc: old.Arc, Rules: lineage.LiveRules, Voters: old.Voters, Standbys: old.Standbys}
+	require.Equal(t, []wire.Cohort{same}, Decide(standard, e.arc.Cohort, e.reports))
+
+	allows := func(cohort *lineage.Cohort, next ...wire.Cohort) bool {
+		return CheckEnding(r.trust, cohort, &wire.Block{Next: next}) == nil
+	}
+	require.True(t, allows(e.arc.Cohort, same))
+	require.False(t, allows(live, same), "a live cohort needs reports")
+	newer := same
+	newer.Rules++
+	for _, other := range [][]wire.Cohort{{old}, {newer}, {same, same}, Decide(standard, live, e.reports)[:1]} {
+		require.False(t, allows(e.arc.Cohort, other...))
 	}
 }
 

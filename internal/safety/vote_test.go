@@ -194,6 +194,22 @@ func TestACountersignatureNeedsTheBlock(t *testing.T) {
 	require.True(t, w.signed(w.Trust.Digest(lineage.PurposeVote, &cert.Vote), ballot.Signature))
 }
 
+func TestAClosingCohortSignsNoReadAndNoEntriesButStillVotes(t *testing.T) {
+	for rules := uint32(3); rules <= lineage.LiveRules; rules++ {
+		w, live := restarted(t, wire.Safety{}), rules == lineage.LiveRules
+		w.Cohort = w.UnderRules(rules)
+		require.NoError(t, w.Trust.Adopt(w.Checkpoint(1)))
+		w.restart()
+		w.recover(nil)
+		require.Equal(t, live, w.signs(w.state(nil), 0))
+
+		certs := w.Certs(9)
+		require.True(t, w.follows(certs[8]))
+		write := edited(w.Child(certs[9], wire.Round{Step: 10}), func(b *wire.Block) { b.Entries = make([]wire.Entry, 1) })
+		require.Equal(t, live, w.votes(certs[9], write, nil))
+	}
+}
+
 func TestARetiredCohortSignsNoReadAndNoEntriesButStillVotes(t *testing.T) {
 	for _, retired := range []bool{false, true} {
 		w := fresh(t)

@@ -35,6 +35,8 @@ func expectNothingFound(t *testing.T, game *Game, short uint64) {
 
 func TestNoLiarHarmsAgreement(t *testing.T) { expectNothingFound(t, Agreement, 400) }
 
+func TestNoLiarHarmsAClosingCohort(t *testing.T) { expectNothingFound(t, Closing, 100) }
+
 func TestNoLyingCoordinatorKeepsAnArcFromServing(t *testing.T) { expectNothingFound(t, Reign, 100) }
 
 func TestNoLiarKeepsATransferFromEnding(t *testing.T) { expectNothingFound(t, TwoArcs, 50) }

@@ -31,6 +31,8 @@ type world struct {
 	liars, honest []*simring.Peer
 	// arcs is how many the ring is founded with, if more than one. The epochs are those of the first.
 	arcs uint
+	// rules are those that it is founded with, if not the newest.
+	rules uint32
 	// busy is set if the app never stops writing. Too many blocks then pass for the search to run them.
 	busy bool
 	// muted keeps the liars' own peers out of agreement, and behaviour is their scripted lie.
@@ -86,7 +88,7 @@ func (w *world) foundRing(voters, standbys int, peers []simring.PeerConfig) {
 		peers[i].Panicked = func(cause any) { w.fail(Crashed, "peer%d: %v\n%s", i, cause, debug.Stack()) }
 	}
 	ring, err := simring.New(simring.Config{
-		World: sim.Config{Seed: w.seed, Link: sim.Link{RTT: rtt}}, Peers: peers, Arcs: w.arcs,
+		World: sim.Config{Seed: w.seed, Link: sim.Link{RTT: rtt}}, Peers: peers, Arcs: w.arcs, Rules: w.rules,
 		Settings: wire.Settings{Voters: uint8(voters), Standbys: uint8(standbys), ArcPeers: 1000},
 	})
 	if err != nil {
