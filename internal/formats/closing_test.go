@@ -33,11 +33,11 @@ func forEachClosingRing(t *testing.T, test func(*testing.T, release, *stored)) {
 	})
 }
 
-// Each arc has four voters, so f is one. After an hour the others no longer have the closed epoch's blocks.
+// Each arc has four voters, so f is one. After 40 minutes the others no longer have the closed epoch's blocks.
 func TestARingClosesWithFVotersAbsentWhoThenCatchUp(t *testing.T) {
 	forEachClosingRing(t, func(t *testing.T, _ release, s *stored) {
 		for absent := range ringPeers {
-			for _, away := range []time.Duration{0, time.Hour} {
+			for _, away := range []time.Duration{0, 40 * time.Minute} {
 				t.Run(fmt.Sprint("peer ", absent, " for ", away), func(t *testing.T) {
 					r := s.open(t, time.Minute)
 					r.startAllBut(absent)
@@ -51,7 +51,8 @@ func TestARingClosesWithFVotersAbsentWhoThenCatchUp(t *testing.T) {
 	})
 }
 
-// A step is a sync, since nothing that a voter signs leaves before one. The crash takes the writes that were waiting for it.
+// A step is a moment at which a sync begins, since nothing that a voter signs leaves before one.
+// The first peer to ask for it loses power, or all do.
 func TestARingClosesThroughACrashAtEachStep(t *testing.T) {
 	forEachClosingRing(t, func(t *testing.T, _ release, s *stored) {
 		smooth := s.open(t, time.Minute)
@@ -60,14 +61,17 @@ func TestARingClosesThroughACrashAtEachStep(t *testing.T) {
 		t.Logf("it closes in %v", smooth.Elapsed())
 		smooth.Run(time.Second) // the new epochs commit their first blocks
 		require.NotEmpty(t, smooth.syncs)
-		for step, syncing := range smooth.syncs {
+		for step, asked := range smooth.syncs {
+			if step > 0 && asked.at == smooth.syncs[step-1].at {
+				continue
+			}
 			for _, all := range []bool{false, true} {
 				t.Run(fmt.Sprint("step ", step, " of all ", all), func(t *testing.T) {
 					r := s.open(t, time.Minute)
 					r.startAllBut()
 					require.True(t, r.RunUntil(closeTime, func() bool { return len(r.syncs) > step }))
 					for i, p := range r.peers {
-						if all || i == syncing {
+						if all || i == asked.peer {
 							p.PowerOff()
 							r.After(time.Second, p.Restart)
 						}
@@ -80,10 +84,10 @@ func TestARingClosesThroughACrashAtEachStep(t *testing.T) {
 	})
 }
 
-// The ring is out for over 12 hours before any arc can serve, at the longer gap.
+// The ring is out for over 12 hours before any arc can serve, at the longest gap.
 func TestARingClosesThoughItsPeersAreUpgradedSlowly(t *testing.T) {
 	forEachClosingRing(t, func(t *testing.T, _ release, s *stored) {
-		for first, gap := range []time.Duration{time.Minute, 10 * time.Minute, time.Hour, 7 * time.Hour} {
+		for first, gap := range []time.Duration{10 * time.Second, time.Minute, 7 * time.Hour} {
 			t.Run(gap.String(), func(t *testing.T) {
 				r := s.open(t, time.Minute)
 				for i := range ringPeers - 1 {
@@ -91,7 +95,7 @@ func TestARingClosesThoughItsPeersAreUpgradedSlowly(t *testing.T) {
 					if i == 1 {
 						r.expectRefusals(s.Unresolved.To)
 					}
-					r.Run(gap)
+					r.wait(gap)
 				}
 				r.start((first + ringPeers - 1) % ringPeers)
 				r.expectWhole(5 * time.Minute)

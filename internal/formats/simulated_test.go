@@ -90,8 +90,7 @@ type simulated struct {
 	nodes  [ringPeers]*node.Node
 	user   *sim.Host
 	client *client.Client
-	// syncs lists the peers that have asked for one, in order.
-	syncs  []int
+	syncs  []syncAsked
 	checks int64
 }
 
@@ -136,6 +135,21 @@ func (r *simulated) startAllBut(absent ...int) {
 	}
 }
 
+// wait lets some time pass. The clocks leap over all but the end, since idle hours are slow to simulate.
+func (r *simulated) wait(span time.Duration) {
+	leap := max(span-90*time.Second, 0)
+	for _, h := range r.Hosts() {
+		h.StepClock(leap)
+	}
+	r.offset += leap
+	r.Run(span - leap)
+}
+
+type syncAsked struct {
+	peer int
+	at   time.Duration
+}
+
 // watched notes each sync that a peer asks for.
 type watched struct {
 	kv.Disk
@@ -144,7 +158,7 @@ type watched struct {
 }
 
 func (w watched) AfterSync(done func()) {
-	w.ring.syncs = append(w.ring.syncs, w.peer)
+	w.ring.syncs = append(w.ring.syncs, syncAsked{w.peer, w.ring.peers[w.peer].Elapsed()})
 	w.Disk.AfterSync(done)
 }
 

@@ -161,7 +161,7 @@ func (e *epoch) addBlock(w *world, record *wire.Block) {
 func (e *epoch) certOf(block wire.Hash) *wire.Cert { return e.byBlock[block] }
 
 func (e *epoch) addCert(w *world, cert *wire.Cert) {
-	if cert == nil || e.certOf(cert.Vote.Block) != nil || !e.certifies(w, cert) {
+	if cert == nil || cert.Vote.Cohort != e.ID || e.certOf(cert.Vote.Block) != nil || !e.certifies(w, cert) {
 		return
 	}
 	e.certs, e.term = append(e.certs, cert), max(e.term, cert.Vote.Round.Term)
