@@ -41,7 +41,9 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 		{"the parent is certified", agreement, search.Forked, []cut{{vote, "v.Check(certified)", unchecked}}},
 		{"a term needs timeouts", agreement, search.Forked, []cut{{vote, "v.opens(timeouts, b.Round.Term, last.Round)", alwaysTrue}, lock, committed}},
 		{"a read is fresh", agreement, search.WrongAnswer, []cut{{"safety/read.go", "b.Touches(query)", alwaysFalse}}},
-		{"a closing cohort signs no entries", "TestNoLiarHarmsAClosingCohort", search.WrongAnswer, []cut{{"safety/safety.go", "v.cohort.Closing()", alwaysFalse}}},
+		{"a closing cohort signs no entries", "TestNoLiarHarmsAClosingCohort", search.WrongAnswer, []cut{
+			{"safety/safety.go", "v.cohort.Closing()", alwaysFalse}, {"blocklog/log.go", "l.cohort.Closing() && len(bodies) > 0", alwaysFalse},
+		}},
 		{"a voter reports once", seats, search.Captured, []cut{{"placement/statements.go", "c.Key == report.Voter", alwaysFalse}}},
 	}
 	var removals []removal

@@ -1,0 +1,68 @@
+# One live set of rules
+
+At c23e584 (version 0.3), 109 lines in 52 files branched on the rules' version, so that rules 3, 4 and 5 could all take requests and older programs could join.
+Two wrong answers (R312, R521) came from that mix, and every new feature needed a second path. Now only rules 6 take requests.
+[frozen-rules.md](frozen-rules.md) covers how stored blocks are run. This page covers how a ring gets there.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Keep rolling upgrades from rules 5 | no stop | all of 0.3's messages, proofs and placement stay live beside whatever replaces them |
+| Convert each store when it opens | no protocol | a cohort's rules are in its hash, so no lineage would lead to the converted one. Voters stop at different blocks, and one may have a receipt |
+| The stewards sign new anchors | little code | they would have to find each arc's last block, as in a recovery of every arc at once |
+| **Each cohort closes itself** | an ordinary link in the lineage; no new message, timer or trust | the ring stops once |
+
+The first three were argued, not built.
+
+## How it is built
+
+Closing is two conditions. `safety.Voter.Serves` is false, which already refused reads and entries for a cohort behind the checkpoint. And `placement.Decide` gives the same members
+under rules 6, whatever is reported. I first planned a step of its own for the coordinator, with a timer to replace one that stalls. Placement's docket does both already for any ending
+that reports decide, and with no reports needed every voter can always show that this one is owed.
+
+The target is `LiveRules`, not the build's newest rules, so voters of different later builds agree on the ending.
+
+| Simulated: 19 voters, 7 standbys, 80 ms round trips, one seed | |
+|---|---|
+| Time to close with all voters; with the nearest 6 absent | 2.6 s; 2.9 s |
+| The same after the 13th voter starts, 20 minutes late | 3.2 s |
+| What a voter sends while only 12 run: closing; under rules 6 | 4.0; 2.9 kB/s |
+
+The last row is a cost of using the docket: voters keep telling each other that the ending is owed. Most of it is paid by any arc that is out, and is worth cutting for phones.
+
+## What still branches
+
+Twelve lines outside `legacy`, all for stored data. `canRun` and the checks that rules never go back compare versions too, but name no old one.
+
+| Lines | Why |
+|---|---|
+| `knowingRules`, 3 | old lineages and receipts were shortened by another rule |
+| `windowRules` | rules 3 stored no last block among their promises |
+| `datedRules`; `Closing` for a term's opening | a holder that applies an old block late must store and sign what the others did |
+| `firstRules` | old charters |
+| `legacy.Runs`, 2 | stored blocks |
+| `Closing` in `Serves`, `Decide` and the log's `Check` | closing itself. The last keeps a liar's block from being run under rules 3, which bound no work |
+
+## Telling old programs
+
+I tried real builds of all three releases, in both directions.
+
+| Who | Says |
+|---|---|
+| A new client, or steward's command, on an old ring | its usual error, and that the peer at that address is too old |
+| A new peer that an old peer or client calls | who that is, in `status` and once in its log. It finishes the handshake to learn this, so a stranger cannot raise the warning |
+| An old release on an upgraded home | `has format 3, and this release reads 2: install a newer one` |
+| An old peer or client on a new ring | **only its usual words for peers that are out of reach** |
+
+That last is a miss. Those releases log a failed handshake only at a level that no flag turns on, and the only remote text that they print is a refusal from a cohort whose lineage they have checked.
+To send one, peers would have to go on speaking protocol 2's lookups, requests and proofs. The manual names the symptom instead. From this release on, each certificate names its protocol, so the older end says so too.
+
+## Checks
+
+- `models/closing.pml` holds in 2.2 million states. With three blocks to a term it did not finish in 8 GB.
+- The fixtures run in the simulator, which makes about 700 power cuts affordable. A step is an instant at which some peer begins a sync. Cutting at each single sync, 2,114 runs, also passed, and took three times as long.
+- The searching liar's game `closing` found nothing in the product. It did hang the search, which took one epoch's certificate for the next one's when their voters were the same.
+- Tests of a holder that sleeps through the upgrade used to write under rules 4. They now keep a closing cohort from ending, and so give it a history of empty blocks. My first version waited for only one block,
+  which both histories then shared.
+- Versions 0.1 and 0.2 did not note when an arc last served, so their seats do not lapse after a long stop. Only 0.3's wait for every holder.
