@@ -29,3 +29,8 @@ A start also no longer asks again for room that the ballast has, since a refusal
 **Wrong guesses.** The model disk passed with a hidden quota while three real peers of four died under `btrfs qgroup limit`: the model let a file be shortened there.
 Deleting the ballast mended that, but refilling it up to the quota then lost it at every look, so it now stops 8 MiB short.
 Loop files on the machine's busy disk made btrfs seem many times slower than ext4. With both in memory, a full store took 8.1 s for 159 overwrites of 1 MiB on btrfs, and 9.2 s for 191 on ext4.
+
+**Result.** An app filled four btrfs disks in four runs: each ended in `full`, and no peer exited. `TestARingThatAnAppHasFilledServesOverwritesReadsAndDeletes` was also moved
+to loop devices of 500 MB, on a machine with about four times as much work as cores. It passed on ext4. With its timeout of 1.5 s, its overwrites on btrfs timed out with every peer alive,
+and one run on XFS did not end, which was not traced. Under a quota, all peers exited at a restart, which did not yet wait for room. With that wait and timeouts of 15 s it passed on btrfs and XFS.
+Under a btrfs quota it passed as far as the program that takes all free room, which then ended two peers.
