@@ -33,4 +33,4 @@ Loop files on the machine's busy disk made btrfs seem many times slower than ext
 **Result.** An app filled four btrfs disks in four runs: each ended in `full`, and no peer exited. `TestARingThatAnAppHasFilledServesOverwritesReadsAndDeletes` was also moved
 to loop devices of 500 MB, on a machine with about four times as much work as cores. It passed on ext4. With its timeout of 1.5 s, its overwrites on btrfs timed out with every peer alive,
 and one run on XFS did not end, which was not traced. Under a quota, all peers exited at a restart, which did not yet wait for room. With that wait and timeouts of 15 s it passed on btrfs and XFS.
-Under a btrfs quota it passed as far as the program that takes all free room, which then ended two peers.
+Under a btrfs quota it passed as far as the program that takes all free room, which then ended all four peers.
