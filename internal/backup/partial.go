@@ -86,17 +86,14 @@ func (g oneGroup) Scan(ctx context.Context, cursor string, limit int) (ringcohor
 
 // passOver leaves an arc out of all the rest of an export, once it has failed to give a page.
 func (x *exporter) passOver(ctx context.Context, span ring.Arc, failed bool) (ring.Arc, bool) {
-	var known ring.Arc
+	var silent ring.Arc
 	if c, ok := x.Client.(snapshot.Client); failed && ok && x.AllowMissing {
-		var err error
-		if known, err = snapshot.KnownArc(ctx, c, span.Start); err == nil && known.Covers(span) {
-			known = span
-		}
+		silent = snapshot.Silent(ctx, c, span)
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if known.Depth > 0 {
-		x.part.Without = append(x.part.Without, known)
+	if silent.Depth > 0 && ctx.Err() == nil {
+		x.part.Without = append(x.part.Without, silent)
 	}
 	return x.part.Omits(span.Start)
 }

@@ -41,12 +41,3 @@ func (c *Client) ArcAt(at ring.Position, timeout time.Duration, done func(ring.A
 		func(found func(courier.Delivery)) *courier.Errand { return c.courier.Locate(at, true, found) },
 		func(d courier.Delivery) (ring.Arc, error) { return d.Cohort.Arc.Arc, nil }, done)
 }
-
-// KnownArc is the arc that the client has last heard to hold a position, or the whole ring.
-func (c *Client) KnownArc(at ring.Position, done func(ring.Arc, error)) (cancel func()) {
-	var arc ring.Arc
-	if cohort := c.courier.Directory().At(at); cohort != nil {
-		arc = cohort.Arc.Arc
-	}
-	return c.host.After(0, func() { done(arc, nil) }).Stop
-}

@@ -20,17 +20,19 @@ import (
 
 // More accounts keep changing than one transaction can read, so each export needs a snapshot.
 func TestAPartialExportIsOfOneInstantWhileAnArcIsOut(t *testing.T) {
-	for _, out := range []ring.Arc{ring.ArcAt(0, 2), ring.ArcAt(2<<62, 2), ring.ArcAt(3<<62, 2)} {
-		inBubble(t, func(t *testing.T) { exportAround(t, out) })
+	for _, at := range []ring.Position{0, 1 << 63, 1<<64 - 1} {
+		inBubble(t, func(t *testing.T) { exportAround(t, at) })
 	}
 }
 
-func exportAround(t *testing.T, out ring.Arc) {
+func exportAround(t *testing.T, at ring.Position) {
 	w := newWorld(t, simring.Config{
 		World: sim.Config{Link: sim.Link{RTT: 80 * time.Millisecond}},
-		Peers: simring.Servers(4), Arcs: 4, Settings: wire.Settings{Voters: 4, ArcPeers: 100},
+		Peers: simring.Servers(24), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 6},
 	})
-	app := w.app
+	w.Run(3 * time.Minute) // so the app's file names only the arcs' ancestor
+	app, out := w.app, ring.ArcAt(at, uint8(len(w.Arc(at).Arc)-1))
+	require.Greater(t, out.Depth, uint8(1))
 	e, group := w.exporters(t, w.Connect(app.File, sim.HostConfig{}))[0], "g"
 	for out.Contains(app.Position(group)) {
 		group += "g"
@@ -48,6 +50,8 @@ func exportAround(t *testing.T, out ring.Arc) {
 	w.Filter(func(_, _ *sim.Host, m wire.Message) bool {
 		switch m := m.(type) {
 		case *wire.Read:
+			return !out.Contains(m.Position)
+		case *wire.Locate:
 			return !out.Contains(m.Position)
 		case *wire.Submit:
 			return !out.Contains(m.Position)

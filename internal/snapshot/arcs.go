@@ -52,9 +52,7 @@ func (s *sorter) split(ctx context.Context, order []int) [][]int {
 		return apart(order)
 	}
 	s.lookups <- struct{}{}
-	arc, err := call(ctx, s.Source, func(timeout time.Duration, done func(ring.Arc, error)) func() {
-		return s.core.ArcAt(s.positions[order[len(order)/2]], timeout, done)
-	})
+	arc, err := s.arcAt(ctx, s.positions[order[len(order)/2]])
 	<-s.lookups
 	if err != nil {
 		s.giveUp()
@@ -68,4 +66,8 @@ func (s *sorter) split(ctx context.Context, order []int) [][]int {
 	after := s.split(ctx, order[end:])
 	both.Wait()
 	return slices.Concat(before, [][]int{slices.Sorted(slices.Values(order[first:end]))}, after)
+}
+
+func (s Source) arcAt(ctx context.Context, at ring.Position) (ring.Arc, error) {
+	return call(ctx, s, func(timeout time.Duration, done func(ring.Arc, error)) func() { return s.core.ArcAt(at, timeout, done) })
 }

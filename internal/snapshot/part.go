@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -30,10 +31,27 @@ func (p Part) List(ctx context.Context, c Client, cursor string, limit int) (cli
 	return (&snapshot{Source: c.source(), part: p}).Scan(ctx, cursor, limit)
 }
 
-// KnownArc is the arc that a client has last heard to hold a position. It asks nobody.
-func KnownArc(ctx context.Context, c Client, at ring.Position) (ring.Arc, error) {
-	s := c.source()
-	return call(ctx, s, func(_ time.Duration, done func(ring.Arc, error)) func() { return s.core.KnownArc(at, done) })
+// Silent narrows a span, whose first position does not answer, to the part in which no other arc is found.
+// The last arc that the client has heard of there may be an ancestor, and only the silent one could say so.
+func Silent(ctx context.Context, c Client, span ring.Arc) ring.Arc {
+	const places = lookupsAtOnce
+	all := make([]ring.Position, places-1)
+	for i := range all {
+		all[i] = span.Last() - ring.Position(i)*((span.Last()-span.Start)/places+1)
+	}
+	// Lookups in what the client takes for one arc wait for the first of them, so a few go alone.
+	for _, round := range [][]ring.Position{{all[0]}, {all[places/4]}, {all[places/2]}, all} {
+		found := make([]ring.Arc, len(round))
+		var lookups sync.WaitGroup
+		for i, at := range round {
+			lookups.Go(func() { found[i], _ = c.source().arcAt(ctx, at) }) // a failure gives the whole ring, which narrows nothing
+		}
+		lookups.Wait()
+		if slices.ContainsFunc(found, func(arc ring.Arc) bool { return arc.Depth > span.Depth }) {
+			return Silent(ctx, c, span.Halves()[0])
+		}
+	}
+	return span
 }
 
 // arcs finds those that hold the part, in the ring's order.
