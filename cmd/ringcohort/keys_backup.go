@@ -100,7 +100,7 @@ func (c *exportCommand) write(ctx context.Context, export backup.Export) (export
 	lock, err := safefile.LockFile(c.Out, 0)
 	if errors.Is(err, safefile.ErrNoLocks) { // two exports must not share a spool, so this one cannot be resumed
 		if exported, err = exportToStream(ctx, export, draft); err == nil {
-			err = draft.Commit()
+			err = commitExport(draft, exported)
 		}
 		return exported, err
 	} else if err != nil {
@@ -115,17 +115,21 @@ func (c *exportCommand) write(ctx context.Context, export backup.Export) (export
 	if exported, err = export.Run(ctx, draft); err != nil {
 		return exported, err
 	}
-	if exported.Partial != nil {
-		if err := keepWhole(draft.Path()); err != nil {
-			return exported, err
-		}
-	}
-	if err := draft.Commit(); err != nil {
+	if err := commitExport(draft, exported); err != nil {
 		return exported, err
 	}
 	export.Spool.Close() // Windows removes no open file
 	os.Remove(partial)
 	return exported, nil
+}
+
+func commitExport(draft *safefile.Draft, exported backup.Exported) error {
+	if exported.Partial != nil {
+		if err := keepWhole(draft.Path()); err != nil {
+			return err
+		}
+	}
+	return draft.Commit()
 }
 
 // keepWhole moves a whole export out of a partial one's way. It may be the last copy of the missing keys.

@@ -331,6 +331,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R710](R710-withdrawal-sent-back.md) | one lying coordinator could keep a client from its keys | fixed | `TestACoordinatorThatAlwaysAsksToGoLastHoldsUpNoWithdrawal` |
 | [R711](R711-resealed-with-a-slip.md) | a file with a slip in its newest secret resealed a sound key | fixed |  |
 | [R712](R712-unused-newest-secret.md) | `accept` passed a mistyped newest secret that had sealed nothing | fixed | `TestAnOldFileWorksUntilItsSuccessorHasItRevoked` |
+| [R770](R770-partial-export-on-a-share.md) | on a share with no locks, a partial export replaced the last whole one | fixed | `TestAPartialExportKeepsTheWholeOneOnAShareWithNoLocks` |
 | [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
 | [S2](S2-dropped-holdings.md) | newcomers that missed their own handoff came back blank | fixed | `TestNewVotersThatMissTheirHandoffStillCount` |
 | [S3](S3-missed-split.md) | a voter that slept through a split was blank in one half | fixed | `TestVotersThatMissedASplitCountInBothHalves` |
