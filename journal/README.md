@@ -43,6 +43,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Knowing that a backup is whole](whole-backups.md)
 - [Checking an app file that has no checksum](checking-old-app-files.md)
 - [Making exports and imports fast](backup-speed.md)
+- [Exporting part of an app](partial-exports.md)
 
 ## Seats and copies
 
@@ -74,6 +75,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [One budget for a peer's disk](full-disks.md)
 - [One way to write a file](safe-files.md)
 - [One live set of rules, and a frozen copy for stored blocks](frozen-rules.md)
+- [One live set of rules](one-set-of-rules.md)
 - [Noticing copied homes](noticing-copied-homes.md)
 - [Room on XFS, btrfs and ZFS](room-on-other-file-systems.md)
 - [Which steps of writing a file safety needs](shares-and-containers.md)
