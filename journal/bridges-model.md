@@ -15,7 +15,7 @@ The sizes are from one simulated trial of each, with a made-up past.
 ## What the model shows
 
 [`bridges.pml`](../models/bridges.pml) has a retired cohort whose keys have leaked, a split with one captured half, peers that have missed the checkpoint, and today's two rules for lineages.
-It holds in 163,521 states. Each rule below is needed: without it, spin forges a cohort in under 200 states.
+It holds in 163,521 states. Each rule below is needed: without it, spin forges a cohort in a few hundred states.
 
 | Who | Must | Or else |
 |---|---|---|
@@ -25,8 +25,9 @@ It holds in 163,521 states. Each rule below is needed: without it, spin forges a
 | Signer | sign both ends | an honest part for a bridge from the retired cohort is used again from the anchor |
 | Signer | sign only if its own proof of the far end passes through the start | a voter that missed the checkpoint signs for the made-up cohort |
 | Peer | trace a cohort to its own last seat before it votes there, however it was proved | its vote lets a lineage skip to the made-up cohort |
+| Peer | take no seat that is earlier than its last, even once a checkpoint shows that one to be made up | the same, with the two votes in the other order |
 
-The trial had the first two and the fourth. Its author had seen the need for the last two. The third is new, and the directory lacked it for lineages too: [R700](bugs/R700-made-up-cohort-outlives-a-checkpoint.md).
+The trial had the first two and the fourth. Its author had seen the need for the fifth and sixth. The last is in `Directory.At` already, and the model assumed it until a review made it a variant. The third is new, and the directory lacked it for lineages too: [R700](bugs/R700-made-up-cohort-outlives-a-checkpoint.md).
 
 ## What follows for the code
 

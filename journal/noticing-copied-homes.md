@@ -8,7 +8,7 @@ A voter whose home comes from a backup has forgotten what it signed, and looked 
 
 | Sign of a copy | Verdict |
 |---|---|
-| Birth time | Taken on Linux, where no tool can set it |
+| Birth time | Taken on Linux, where no tool can set it, but [not on btrfs](bugs/R730-power-cut-on-btrfs.md) |
 | Inode number | ext4 gives a deleted file's to the next, so alone it missed restores in a trial. Added to the time on macOS, iOS, FreeBSD and NetBSD, where tools can set that |
 | NTFS's file id | Taken on Windows. There a renamed file takes on the creation time of the one that it replaces, which would raise a false alarm at each start |
 | Change time | `chown` and `chmod` move it, and service managers run those |
@@ -24,7 +24,7 @@ More than f of them at once stop an arc, so each source is shut out.
 |---|---|
 | FAT, FUSE and network shares, whose times and ids can change | Only listed file systems count. On the others the mark holds no birth |
 | Earlier releases' marks, and a torn write | A birth has its own checksum, and a mark without one accuses nobody |
-| Founders' homes, which may be copied after `found` | Only a running peer writes a birth |
+| Founders' homes | The founding steps move them before `found`. Sparing any copy until the first start [let backups through](bugs/R732-founders-backup.md) |
 | A crash while the mark is remade | The old mark and its draft are each synced with their own birth before the rename |
 | An overlay's copy-up | The birth is read from a file that is open for writing, and so is copied up already. A home in an image that had run does count as a copy, as it should: each new container takes it back |
 | A passing error | The start fails, and records nothing |

@@ -19,6 +19,7 @@
  * UNNAMED_START     the signature names only the far end
  * SIGN_OFF_PATH     a voter signs for any later cohort that it trusts, whether or not its proof passes through the start
  * JOIN_UNTRACED     a peer votes in a cohort that a bridge proved, without tracing it to its own last seat
+ * JOIN_EARLIER      or in one that is earlier than its last seat, as after a checkpoint has shown that seat to be made up
  * ANY_ARC           a bridge may lead out of its start's arc
  * ANY_GENERATION    or into another generation
  * KEEP_BY_EPOCH     a checkpoint retires only the cohorts of earlier epochs than its anchor
@@ -88,6 +89,12 @@
 #define MAY_JOIN(c) TRACED(c)
 #endif
 
+#ifdef JOIN_EARLIER
+#define MAY_SIT(c) (EPOCH(c) < EPOCH(last) || MAY_JOIN(c))
+#else
+#define MAY_SIT(c) ((seats == 0 || EPOCH(last) < EPOCH(c)) && MAY_JOIN(c))
+#endif
+
 #ifdef KEEP_BY_EPOCH
 #define SURVIVES(who, c) (c != OLD)
 #else
@@ -125,8 +132,9 @@ active proctype world() {
 #else
 			parts[b] = parts[b] | BIT(a)
 #endif
-		:: PROOF(PEER, b) && (seats == 0 || EPOCH(last) < EPOCH(b)) && MAY_JOIN(b) ->
+		:: PROOF(PEER, b) && MAY_SIT(b) ->
 			skips[b] = skips[b] | seats & (BIT(MID) | BIT(LEFT));
+			skips[FAKE] = skips[FAKE] | (seats & BIT(FAKE) -> BIT(b) : 0);
 			seats = seats | BIT(b);
 			last = b
 		:: !informed[who] -> d_step {

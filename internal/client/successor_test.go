@@ -70,6 +70,36 @@ func TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce(t *testing.T) {
 	}
 }
 
+func TestATransactionAcrossArcsThatIsResentAfterARekeyAndTheUpgradeAppliesOnce(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []uint32{3, 4, 5} {
+		w := newWorld(t)
+		total := "total"
+		for w.At(w.client.Position(total)) == w.At(w.client.Position("log")) {
+			total += "s"
+		}
+		send := func(id, item string, checks ...Check) error {
+			_, err := w.try(Txn{RequestID: id, Checks: checks, Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte(item)}, {Kind: OpAdd, Key: total, Amount: 1}}})
+			return err
+		}
+		exists, failed := Check{Key: total, Exists: new(true)}, &Error{Code: CodeCheckFailed}
+		w.rules = rules
+		require.ErrorIs(t, send("early", "paid", exists), failed)
+		require.NoError(t, send("invoice", "paid"))
+
+		renewed := w.app
+		renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}})
+		w.use(&renewed)
+		w.rules = lineage.Rules
+		require.ErrorIs(t, send("early", "paid", exists), failed, rules)
+		require.NoError(t, send("invoice", "paid"), rules)
+		require.Error(t, send("invoice", "refunded"), rules)
+		got := w.do(Op{Kind: OpGet, Key: "log"}, Op{Kind: OpGet, Key: total}).Results
+		require.Len(t, got[0].Items, 1, rules)
+		require.EqualValues(t, 1, got[1].Number, rules)
+	}
+}
+
 func TestAFileThatLacksTheSecretIsNotToldThatItsResendIsAnotherRequest(t *testing.T) {
 	t.Parallel()
 	for _, rules := range []uint32{3, 4, 5, lineage.Rules} {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -111,5 +112,23 @@ func TestRefusalsAreInDoubtOnlyWhileAResendFromBeforeTheUpgradeMayCome(t *testin
 		a.Pass(txn.Memory + txn.MaxLead)
 		unfunded := wire.Txn{App: g.Grant.Card.App, ID: txntest.ID(200 + i), Deadline: a.Time.Add(timeout), Ops: transfer(g.keys[0], g.keys[2], 5)}
 		require.Equal(t, doubted, txn.InDoubt(&a.Commit(g.Vote(unfunded))[0].Results[0].Result))
+	}
+}
+
+// The check's arc was upgraded two hours before the other, which meanwhile refused a client of version 0.2.
+func TestAResendAgreesThoughOneArcWasUpgradedLongBefore(t *testing.T) {
+	if openbug.Fails(t, "R733") {
+		return
+	}
+	for seed := range uint64(5) {
+		g := addUnderEarlierRules(t, seed, 4, wire.CheckExists)
+		g.arcs[0].Upgrade()
+		for minute := range 120 {
+			require.Equal(t, Committed, g.await(g.drivers[0], txntest.ID(100+minute), timeout, add(g.NameIn(g.arcs[0].Context.Arc, 1), 1)).Code, "set-up")
+			g.pass(time.Minute)
+		}
+		g.voteAlone([]wire.Check{{Kind: g.check, Name: g.keys[0]}}, []wire.Op{add(g.keys[1], 1)}, 1)
+		g.arcs[1].Upgrade()
+		require.Contains(t, []Code{Invalid, Unknown}, g.resend())
 	}
 }

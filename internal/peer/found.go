@@ -64,7 +64,7 @@ func (h Home) Found(founding *wire.Founding, files vfs.FS) error {
 	if err := h.markStarted(&founder.Card, true); err != nil {
 		return err
 	}
-	disk, err := store.Open(store.Config{Dir: h.path(dataDir), Owner: self[:], FS: cmp.Or(files, realFS)})
+	disk, err := store.Open(store.Config{Dir: h.path(dataDir), Owner: self[:], NoticeCopies: true, FS: cmp.Or(files, realFS)})
 	if err == nil {
 		err = errors.Join(node.Found(disk, self, founding), disk.Close())
 	}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,11 +16,13 @@ import (
 
 // A --moved that is left in a service's unit must not vouch for a later restore. So it counts only if the start before
 // did not have it. A note in the home says so in every backup that is made while the flag is there. An earlier backup
-// may be the very files that were moved, so there is a second note outside the home.
+// may be the very files that were moved, so there is a second note outside the home. A start by another user cannot
+// remove that one, so the home keeps the note that such a start has ended, and each use of the flag has its own words.
 
 const (
 	movedFile = "moved"
-	movedNote = "This Ringcohort peer's --moved has been used. A start without that flag removes this note.\n"
+	endedFile = "moved.ended"
+	movedNote = "This Ringcohort peer's --moved has been used. A start without that flag ends this note, %s.\n"
 )
 
 // AcceptCopy makes a stopped peer's home pass for the original at its next start, however often it is called.
@@ -52,22 +55,33 @@ func realPath(path string) string {
 
 // takeMoved acts on Options.Moved, or on its absence. The home must be locked.
 func (h Home) takeMoved(o Options, self wire.Key) error {
-	outside := h.outsideNotes(self)
-	notes := slices.DeleteFunc(append([]string{h.path(movedFile)}, outside...), func(note string) bool { return !isNoted(note) })
+	outside, ended, inForce := h.outsideNotes(self), noteAt(h.path(endedFile)), noteAt(h.path(movedFile))
+	for _, path := range outside {
+		if !o.Moved || noteAt(path) == ended {
+			_ = os.Remove(path)
+		} else {
+			inForce = cmp.Or(noteAt(path), inForce)
+		}
+	}
 	switch {
 	case !o.Moved:
-		for _, note := range notes {
-			if err := os.Remove(note); err != nil {
-				o.Log.Warn("the next --moved will not count until this note is removed", "why", err)
-			}
+		if err := os.Rename(h.path(movedFile), h.path(endedFile)); err != nil && inForce != "" {
+			o.Log.Warn("the next --moved will not count until this note is removed", "why", err)
 		}
 		return nil
-	case len(notes) > 0:
+	case inForce != "":
 		o.Log.Warn("--moved is ignored, since the last start had it too: take it off the command line")
 	default:
+		inForce = fmt.Sprintf(movedNote, rand.Text())
 		if err := store.AcceptCopy(cmp.Or(o.FS, realFS), h.path(dataDir)); err != nil {
 			return err
 		}
+	}
+	note := func(path string) bool {
+		if found := noteAt(path); found != "" {
+			return found != ended
+		}
+		return safefile.MkdirAll(filepath.Dir(path)) == nil && safefile.Create(path, []byte(inForce), jsonfile.Public) == nil
 	}
 	if !note(h.path(movedFile)) || !slices.ContainsFunc(outside, note) {
 		return fmt.Errorf("--moved has been used, but there is nowhere to note that, such as %s: start the peer again without it", filepath.Dir(outside[0]))
@@ -75,11 +89,8 @@ func (h Home) takeMoved(o Options, self wire.Key) error {
 	return nil
 }
 
-func isNoted(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
-}
-
-func note(path string) (noted bool) {
-	return isNoted(path) || safefile.MkdirAll(filepath.Dir(path)) == nil && safefile.Create(path, []byte(movedNote), jsonfile.Public) == nil
+// noteAt is empty if this user can read none there.
+func noteAt(path string) string {
+	text, _ := os.ReadFile(path)
+	return string(text)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 )
@@ -125,4 +126,13 @@ func TestNoCrashWhileTheMarkIsRemadeHidesACopyOrFeignsOne(t *testing.T) {
 			require.Equal(t, isCopy, h.run(), "after %d steps", steps)
 		}
 	}
+}
+
+// Replaying its log after a power cut, btrfs gives a young file its number back, but not its birth time.
+func TestAPowerCutOnBtrfsFeignsNoCopy(t *testing.T) {
+	birth := func(inode uint64, born int64) uint64 {
+		return birthOn(unix.BTRFS_SUPER_MAGIC, &unix.Statx_t{Mask: unix.STATX_BTIME | unix.STATX_INO, Ino: inode, Btime: unix.StatxTimestamp{Sec: born}})
+	}
+	require.Equal(t, birth(300, 1e9), birth(300, 0))
+	require.NotEqual(t, birth(300, 1e9), birth(301, 2e9), "a copy")
 }

@@ -37,9 +37,9 @@ With every home restored, or a former cohort's alone, new clients still got the 
 ## What is left, and why it has no fix
 
 **Limit.** If a super-majority of an arc's voters go back at once by snapshots of their whole disks, and nobody with the newer state is heard, the arc serves the older one. A snapshot leaves no difference from a power cut for a peer to see.
-The same goes for a file system with no birth times, a backup from before this release or from before a founder's first start, and a backup that is started with `--moved`.
+The same goes for a file system with no birth times, a backup that is started with `--moved`, and the original of a home that was moved, which copying does not change. A backup from before this release passes too: no birth was noted in it, and an earlier release's files must open.
 
-Two narrower cases are of that kind. A backup of a running peer that is written into the very files that its crash left can undo up to a minute of writes, since those files are no copies.
+Two narrower cases are of that kind. A backup of a running peer that is written into the very files that its crash left can undo up to a minute of writes, since those files are no copies. A new mark at every sync would close that, for a second sync in each vote.
 And a `--moved` that is left in a unit counts again if both of its notes are lost, as when a backup from before the move is restored on a new machine. That is the first move over again, byte for byte.
 
 Take q voters that lack a saved write, with no sound holder or informed client to be heard. Call that run A. In run B the write was never made, those voters lost power at the

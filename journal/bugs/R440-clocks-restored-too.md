@@ -19,7 +19,7 @@ No model changes: the field follows from the block that the vote names already.
 
 **Cost.** Up to 10 bytes in a vote, in a request, and in a term's first block.
 
-**Limit.** Only a client that holds a receipt from the lost history can tell. One that has only read, or has been restarted, has nothing to compare. A snapshot that includes a running machine's memory resumes
+**Limit.** Only a client that holds a receipt from the lost history can tell. One that has only read, or has been restarted, keeps nothing to compare, and a new one could have nothing. A snapshot that includes a running machine's memory resumes
 the same term, which only its times then tell apart. Each also needs disks that go back unnoticed ([K3](K3-old-disks.md)).
 
 | Not taken | Why not |

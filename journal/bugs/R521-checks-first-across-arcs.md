@@ -22,4 +22,4 @@ It reports that failure, or the new refusal if there is none. If two were stored
 **Its tests.** `TestAResendAgreesThoughEarlierRulesJudgedItFirst`, `TestAResendIsLeftOpenWhileTheArcThatRefusedItBeforeTheUpgradeIsOut`, `TestAResendIsLeftOpenIfEarlierRulesStoredTwoFailures`,
 `TestAResendOfWhatFailedBeforeTheUpgradeIsNotToldFull`. `TestABlockThatOnlySomeVotersHadAppliedComesOutTheSameOnAll` resends what each release's own peers refused.
 
-**Limit.** An arc that has never stored anything cannot tell an upgrade from a founding. If it never saw the first sending either, it can answer `check_failed` to a resend of what was `invalid`. Both are true, and nothing is applied.
+Two cases are left, as [R733](R733-another-refusal-across-the-upgrade.md).
