@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -54,7 +55,8 @@ func (s *Steward) refusedBy(other *identity.Trust) bool {
 }
 
 // followRecovery takes in the chain on which another steward is recovering an arc. If that lacks a recovery of the arc which
-// was overtaken, this steward sets it aside. Part of the ring may have it, so it stays among the rivals if she signed it.
+// was overtaken, this steward sets it aside. Part of the ring may have it, so it stays among the rivals. Only its signers
+// have its cohort for that, so any other steward refuses.
 func (s *Steward) followRecovery(chain []wire.SignedCharter, arc ring.Arc) error {
 	if _, err := s.Trust(); err != nil {
 		return err
@@ -76,8 +78,18 @@ func (s *Steward) setAsideRecovery(theirs *identity.Trust, arc ring.Arc) error {
 	rest := slices.DeleteFunc(slices.Clone(s.trust.Chain()), func(c wire.SignedCharter) bool {
 		return slices.ContainsFunc(c.Charter.Anchors, func(a wire.Anchor) bool { return a.Arc.Contains(arc.Start) && a.Generation > generation })
 	})
-	if err := theirs.Restore(rest...); err != nil {
+	own, err := identity.NewTrust(identity.Ed25519, rest...)
+	if err = cmp.Or(err, theirs.Restore(rest...)); err != nil {
 		return err
+	}
+	if !sameCharter(theirs, own) { // she has all that the sitting council signed, so former keys may have forged the rest
+		return fmt.Errorf("the recovery follows a checkpoint that a change of council overtook, and that this steward lacks: its author must %s", startAfresh)
+	}
+	for _, anchor := range s.trust.Charter().Anchors {
+		if anchor.Generation > lineage.AnchorAt(own, anchor.Arc.Start).Generation && s.signedRecovery(anchor) == nil {
+			return fmt.Errorf("the author lacks a recovery of arc %s that this steward did not sign, and that may serve: "+
+				"if its signers say that it never began, %s", anchor.Arc.Arc, startAfresh)
+		}
 	}
 	if again := revokingAgain(s.trust.Charter(), theirs.Revoked); again != "" {
 		return fmt.Errorf("the recovery's author lacks a checkpoint that a change of council overtook: have her repeat that first%s", again)
@@ -87,7 +99,15 @@ func (s *Steward) setAsideRecovery(theirs *identity.Trust, arc ring.Arc) error {
 			s.known.Revived[i].Signed = 0 // it cannot be finished, so nothing waits for it
 		}
 	}
-	s.trust, s.known.Unpublished = theirs, nil
+	s.trust, s.known.Unpublished = own, nil
+	return nil
+}
+
+// signedRecovery is the cohort that an anchor names, if this steward signed the recovery which began it, or else nil.
+func (s *Steward) signedRecovery(anchor wire.Anchor) *lineage.Cohort {
+	if i := slices.IndexFunc(s.known.Revived, func(r revived) bool { return r.Hash() == anchor.Cohort }); i >= 0 {
+		return &lineage.Cohort{Cohort: s.known.Revived[i].Cohort}
+	}
 	return nil
 }
 

@@ -202,7 +202,7 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 	}
 	dropped := fmt.Errorf("checkpoint %d never reached the ring and %s, so this steward has dropped it: run this again", s.trust.Charter().Serial, why)
 	if undone := slices.DeleteFunc(slices.Clone(s.trust.Charter().Revoked), theirs.Revoked); len(undone) > 0 {
-		dropped = fmt.Errorf("%w. These keys are not revoked after all: %s", dropped, undone)
+		dropped = fmt.Errorf("%w. These keys are not revoked after all, unless a peer that did not answer has their checkpoint: %s", dropped, undone)
 	}
 	s.trust, s.known.Unpublished = theirs, nil
 	return errors.Join(dropped, s.save(nil))
