@@ -140,6 +140,8 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [A second look at the fixes of R67, T12, R62, R29 and R122](breaking-transactions.md)
 - [A check of the repairs to agreement](checking-repairs-to-agreement.md)
 - [Checking the repairs to clients](checking-repairs-to-clients.md)
+- [Review of the clients' and stewards' fixes for losses](review-of-clients-and-stewards-losses.md)
+- [Review of one live set of rules, and of the peers' losses](review-of-rules-and-peers-losses.md)
 - [A second reading of the coordinators' fixes](second-reading-coordinators.md)
 - [A second reading of the fronts' fixes](second-reading-fronts.md)
 - [A second reading of the fixes to holdings, restarts and catching up](second-reading-holdings.md)

@@ -10,6 +10,17 @@ and kept several maps of all names. An import made a read and a write for each k
 | Export | Two scans, since the second shows that the first was of one instant. The client opens every name and value on its one loop | 4.6 µs a key for each scan on the busy machine below, so 9 s for a million |
 | Import | Each voter looks a key up twice, and stores it and a memo, on its one loop | about 30 µs a key there, so 3 s for 100,000 |
 
+## Old beside new
+
+c23e584 and 89e6179 took turns on an idle 32-core EPYC, with 100,000 small keys on `ringcohort dev --peers 4 --cohort 4 --standbys 0 --arc-peers 2`. Every exported line was checked.
+
+| | Import, s | Export, s | Export's memory, MB |
+|---|---|---|---|
+| Before | 65.6, 61.7, 66.6 | 13.1, 13.7, 12.6 | 86 |
+| After | 6.4, 6.9, 6.3 | 1.15, 1.23, 1.11 | 48 |
+
+The import misses its goal of 6 s.
+
 ## What each change gains
 
 Four real peers and four arcs, on a 32-core EPYC whose load was 85 to 145 from other work. So CPU times mean more than the others. The keys have 14 bytes and the values 20.

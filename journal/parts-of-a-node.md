@@ -28,3 +28,8 @@ The adapters by which replicas and placement see the node have 23 more, and stil
 
 | Scenario | Fingerprint |
 |---|---|
+| `restarts` | d1bc6bac2149cc75 |
+| `liars` | ed582947fdae2351 |
+| `growth` | 067cb2b5c0e4e489 |
+
+Those are of the script's work on 6e62aa1. The commit is its work on a1c08a7, which had gained dial-back, K3's fix and R440's meanwhile.

@@ -73,6 +73,9 @@ func TestACheckpointRetiresEarlierCohorts(t *testing.T) {
 	require.NoError(t, trust.Adopt(new(h.checkpoint(1, h.now().Lasting(0)))))
 	require.Nil(t, client.Get(old.ID))
 	require.Nil(t, client.At(0))
+	holder := NewDirectory(trust, 16)
+	holder.Add(old)
+	require.Nil(t, holder.Get(old.ID), "nor does a peer that holds it go on believing it")
 	_, err = client.Learn(old.Proof(h.trust, 0, wire.Hash{}))
 	require.ErrorContains(t, err, "older than the newest checkpoint")
 

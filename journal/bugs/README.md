@@ -304,7 +304,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R515](R515-no-admission-after-an-abandoned-change.md) | after an abandoned change of council, a sitting steward admitted nobody | fixed | `TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement` |
 | [R516](R516-overtaken-recovery-or-ended-key.md) | some overtaken checkpoints kept a steward from signing | fixed | `TestAnOvertakenEndOfAKeyCanBeRepeatedWithAnotherList` |
 | [R520](R520-laggard-behind-pruned-blocks.md) | `recover` halted f + 1 sound survivors and then refused, because one lagged | fixed | `TestPlans` |
-| [R521](R521-checks-first-across-arcs.md) | across arcs, a failed check could be reported as `invalid` | fixed, with a limit | `TestAResendAgreesThoughEarlierRulesJudgedItFirst` |
+| [R521](R521-checks-first-across-arcs.md) | across arcs, a failed check could be reported as `invalid` | fixed | `TestAResendAgreesThoughEarlierRulesJudgedItFirst` |
 | [R522](R522-counted-in-an-earlier-epoch.md) | `recover` counts a voter of an earlier epoch, halts the others and then refuses | **open** | `TestAVoterThatIsCountedForARecoveryGivesAStatement` |
 | [R530](R530-anchor-hidden-from-a-sleeper.md) | a sleeper that retired keys have halted did not find the anchor's cohort | fixed | `TestRetiredKeysCannotHaltASleeperForGood` |
 | [R531](R531-loser-serves-until-denied.md) | a losing recovery confirmed writes until the winner's voters denied it | fixed, with a limit | `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite` |
@@ -331,6 +331,14 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R710](R710-withdrawal-sent-back.md) | one lying coordinator could keep a client from its keys | fixed | `TestACoordinatorThatAlwaysAsksToGoLastHoldsUpNoWithdrawal` |
 | [R711](R711-resealed-with-a-slip.md) | a file with a slip in its newest secret resealed a sound key | fixed |  |
 | [R712](R712-unused-newest-secret.md) | `accept` passed a mistyped newest secret that had sealed nothing | fixed | `TestAnOldFileWorksUntilItsSuccessorHasItRevoked` |
+| [R713](R713-true-cohort-not-found-again.md) | after a checkpoint, a lured client never found the true cohort, and a lured holder still believed the false one | fixed | `TestALuredClientFindsTheTrueCohortAfterACheckpoint` |
+| [R714](R714-lured-peer-keeps-its-seat.md) | a peer that has joined a made-up cohort stays in it after the checkpoint | **open** | `TestALuredPeerLeavesTheMadeUpCohortAfterACheckpoint` |
+| [R715](R715-order-brings-in-a-forged-checkpoint.md) | a recovery's order could plant a forged checkpoint, or make a steward forget a recovery | fixed | `TestAnOrderBringsInNoCheckpointOfAFormerCouncil` |
+| [R716](R716-written-off-keys-called-not-revoked.md) | a steward was told that a voter was not revoked, while a stopped peer held the write-off | fixed | `TestAnUnpublishedRecoveryDoesNotUndoWhatReturningVotersSaved` |
+| [R730](R730-power-cut-on-btrfs.md) | on btrfs, a power cut could make a home look copied | fixed | `TestAPowerCutOnBtrfsFeignsNoCopy` |
+| [R731](R731-moved-under-sudo.md) | after `sudo ringcohort peer --moved`, no later move on that machine counted | fixed | `TestMovedCountsAgainAfterAnotherUserHasStartedWithoutIt` |
+| [R732](R732-founders-backup.md) | a backup from before a founder's first start was not noticed | fixed | `TestABackupFromBeforeAFoundersFirstStartIsNoticed` |
+| [R733](R733-another-refusal-across-the-upgrade.md) | across the upgrade, a resend can get another true refusal | **open** | `TestAResendAgreesThoughOneArcWasUpgradedLongBefore` |
 | [R770](R770-partial-export-on-a-share.md) | on a share with no locks, a partial export replaced the last whole one | fixed | `TestAPartialExportKeepsTheWholeOneOnAShareWithNoLocks` |
 | [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
 | [S2](S2-dropped-holdings.md) | newcomers that missed their own handoff came back blank | fixed | `TestNewVotersThatMissTheirHandoffStillCount` |

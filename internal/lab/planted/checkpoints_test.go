@@ -13,6 +13,6 @@ func TestTrustNeedsEveryRule(t *testing.T) {
 		{"a late checkpoint needs the present council", adopt, "o.signedBy(t.Council())", noError, "TestStewardsWhoHaveLeftOfficeAddNoLateCheckpoint"},
 		{"so does each of a chain", adopt, "o.signedBy(c) == nil", alwaysTrue, "TestARevocationAndAChangeOfCouncilMergeInAnyOrder"},
 		{"a late checkpoint leaves the chain sound", adopt, "err != nil && i < at", alwaysFalse, "TestStewardsWhoHaveLeftOfficeAddNoLateCheckpoint"},
-		{"a revoked root key is off the council", merge, "slices.Contains(charter.Revoked, s.Root)", alwaysFalse, "TestARevokedRootKeySignsNothing"},
+		{"a revoked root key is off the council", merge, "slices.Contains(revoked, s.Root)", alwaysFalse, "TestARevokedRootKeySignsNothing"},
 	})
 }

@@ -54,8 +54,8 @@ func TestAShortageNeedsItsGuard(t *testing.T) {
 func TestNodesNeedEveryGuard(t *testing.T) {
 	const release = "TestReleasedDataIsKeptUntilACohortWithoutThePeerCommits"
 	expectCaught(t, "node", []removal{
-		{"the later cohort has committed", "node/leftovers.go", "cert.Vote.Commit == nil", alwaysFalse, release},
-		{"its certificate is true", "node/leftovers.go", "cohort.CheckCert(n.Trust, cert) != nil", alwaysFalse, release},
-		{"only a peer sends a shortcut", "node/requests.go", "if !from.IsPeer() {\n\t\treturn\n\t}", skipped, "TestOnlyAPeerCanSendAShortcut"},
+		{"the later cohort has committed", "node/storage_leftovers.go", "cert.Vote.Commit == nil", alwaysFalse, release},
+		{"its certificate is true", "node/storage_leftovers.go", "cohort.CheckCert(st.Trust, cert) != nil", alwaysFalse, release},
+		{"only a peer sends a shortcut", "node/router_requests.go", "if !from.IsPeer() {\n\t\treturn\n\t}", skipped, "TestOnlyAPeerCanSendAShortcut"},
 	})
 }
