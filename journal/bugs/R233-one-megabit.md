@@ -24,7 +24,7 @@ Longer votes ([R440](R440-clocks-restored-too.md)) did fail it, and a trace show
 A coordinator now sends no reminder of a large proposal for as long as 1 Mbit/s takes to broadcast it, up to 2 s. With 4 voters on 2.4 Mbit/s and 12 writes of 60 kB, 9 of 48 seeds failed before, and 2 do.
 Delaying the sharing of large writes instead gave 5. Neither changes the case of 19 voters and 10 kB, which fails on 8 of 48.
 
-**Test.** `TestACoordinatorOnOneMegabitStays` is marked.
+**Test.** `TestACoordinatorOnOneMegabitStays` is marked for 19 voters. With the later reminder its case of 4 passes, on the one seed that it has.
 
 **Failed.** Measuring after each failover saved a few more with 4 and 7 voters, and prevented almost no failover. Telling the voters their true rate mended those sizes, and not 19.
 
