@@ -32,6 +32,7 @@ type evidence struct {
 	Exports   []export
 	LongReads []longRead
 	Facts     []fact
+	Sequels   []sequel
 	Holdings  []holding
 	Borne     []span // times in which every arc must serve
 	Leaps     []span // at From, every clock skipped To
@@ -162,6 +163,7 @@ func check(e *evidence) verdicts {
 	checkEffects(e, requests, final, v)
 	checkLists(requests, final, v)
 	checkTallies(requests, v)
+	checkSequels(e, requests, final, v)
 	checkServing(e, v)
 	checkCalls(e, v)
 	checkSettling(e, v)

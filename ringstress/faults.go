@@ -24,6 +24,7 @@ var rounds = map[string]func(t *trial){
 	"rolling": rolling, "atonce": atOnce, "restores": restores, "longcut": longCut, "oversleep": oversleep,
 	"oldcheckpoint": oldCheckpoint, "silent": silentArcs, "bursts": bursts, "unattended": unattended,
 	"midway": midway, "stopmidway": stopMidway, "stop": stopToUpgrade, "slowcopies": slowCopies, "latecopy": lateCopy,
+	"withdrawals": withdrawals, "fullresends": fullResends, "datedids": datedIDs, "copiedhomes": copiedHomes, "cutsupermajority": cutSuperMajority,
 }
 
 func (t *trial) f() int { return (t.cohort - 1) / 3 }

@@ -94,6 +94,7 @@ type wire struct {
 	doubles [256]atomic.Pointer[port] // second hosts at those addresses. A packet goes to the first that no rule keeps it from
 	rules   atomic.Pointer[[]rule]
 	weather atomic.Pointer[weather]
+	held    atomic.Pointer[detention]
 	// udp and tcp count the packets between peers.
 	udp, tcp atomic.Int64
 	// carried counts all packets, and late those that the harness delivered over 10 ms after they were due.
@@ -169,8 +170,27 @@ func (x *wire) plug(name string, h *host) {
 	}()
 }
 
+// detention keeps what one host sends until it is opened.
+type detention struct {
+	from   *host
+	opened chan struct{}
+}
+
+// detain keeps back all that a host sends until lift. Its later packets overtake those, which go on at deliver.
+func (x *wire) detain(from *host) (lift, deliver func()) {
+	fault("network")
+	d := &detention{from, make(chan struct{})}
+	x.held.Store(d)
+	return func() { x.held.Store(nil) }, func() { close(d.opened) }
+}
+
 func (x *wire) accept(from *host, bytes []byte) {
-	if to := x.ports[bytes[19]].Load(); to != nil && to.lag.Load() > 0 {
+	if d := x.held.Load(); d != nil && d.from == from {
+		go func() {
+			<-d.opened
+			x.carry(from, bytes)
+		}()
+	} else if to := x.ports[bytes[19]].Load(); to != nil && to.lag.Load() > 0 {
 		time.AfterFunc(time.Duration(to.lag.Load()), func() { x.carry(from, bytes) })
 	} else {
 		x.carry(from, bytes)
