@@ -39,7 +39,6 @@ as is meant where two arcs stored different failures. The late peer never needed
 Each change to an old test, helper or trial by this work was read against its diff. All are as strict, or their case can no longer arise, but for one:
 no test was left of a transaction across arcs that old rules remembered and that is resent after a rekey. `TestATransactionAcrossArcsThatIsResentAfterARekeyAndTheUpgradeAppliesOnce` restores it.
 Two ask for less on purpose: a reused id from rules 3 or 4 gets `outcome_unknown` (R312), and a sleeper that one liar denies waits for `rejoin` (R32).
-No trial now upgrades 0.2 in the middle of a handoff. Two do so from 0.1 and 0.3.
 
 ## Bridges
 

@@ -102,6 +102,7 @@ func init() {
 		{name: "midway", shape: old(far(small(12, 6), 3)), rounds: "midway", rate: 30, tangle: 40},
 		{name: "firstatonce", shape: old(far(small(12, 6), 3)), rounds: "atonce", rate: 30, tangle: 40},
 		{name: "firstmidway", shape: old(far(small(12, 6), 3)), rounds: "stopmidway", rate: 30, tangle: 40},
+		{name: "oldmidway", shape: old(far(small(12, 6), 3)), rounds: "stopmidway", rate: 30, tangle: 40},
 		{name: "lastmidway", shape: old(far(small(12, 6), 3)), rounds: "stopmidway", rate: 30, tangle: 40},
 		{name: "stop", shape: old(far(small(12, 6), 3)), rounds: "stop,crashes", rate: 40, tangle: 40},
 		{name: "slowcopies", shape: far(noStandbys(7, 7, 64), 0), rounds: "slowcopies", rate: 15},

@@ -26,7 +26,7 @@ go build -C "$out/build" "${overlay[@]}" -mod=mod -buildvcs=false -o "$out/rings
 release=
 case ${1:-} in
 upgrade | first*) release=ec1a25e ;;  # version 0.1
-atonce) release=d6ef6ac ;;            # version 0.2
+atonce | oldmid*) release=d6ef6ac ;;  # version 0.2
 stop | lastmidway) release=c23e584 ;; # version 0.3
 rolling | midway)                     # today's release, which is upgraded to a build with higher rules
 	mv "$out/ringcohort" "$out/ringcohort.old"

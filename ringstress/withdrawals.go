@@ -46,13 +46,13 @@ func (t *trial) obscure(kind int) (lift, deliver func()) {
 	}
 	v := t.voters(1)
 	t.phase("writes are held up on the way", 0)
-	lift, deliver = t.wire.detain(hub)
+	lift, release := t.wire.detain(hub)
 	if kind%6 < 5 {
-		return lift, deliver
+		return lift, release
 	}
 	return lift, func() { // the next coordinator must know of the withdrawals too
 		each(v, (*peer).kill)
-		deliver()
+		release()
 		each(v, t.restart)
 	}
 }
