@@ -112,7 +112,7 @@ func init() {
 		{name: "copiedhomes", shape: far(small(9, 64), 0), rounds: "copiedhomes", rate: 30},
 		{name: "withdrawals", shape: far(small(9, 4), 0), rounds: "withdrawals", rate: 20, tangle: 30},
 		{name: "fullresends", shape: far(noStandbys(7, 7, 64), 0), rounds: "fullresends", rate: 15},
-		{name: "datedids", shape: far(small(9, 4), 0), rounds: "datedids", rate: 15},
+		{name: "datedids", shape: far(noStandbys(7, 7, 64), 0), rounds: "datedids", rate: 15},
 		{name: "writeoff", shape: noStandbys(7, 7, 64), rounds: "cutsupermajority,loss", rate: 20},
 		{name: "longcut", shape: far(noStandbys(9, 7, 64), 0), rounds: "longcut", rate: 15},
 		{name: "oversleep", shape: far(noStandbys(7, 7, 10), 0), rounds: "oversleep", rate: 15, tangle: 30},

@@ -189,7 +189,7 @@ func fullResends(t *trial) {
 	}
 }
 
-// datedIDs resends adds under ids that the command drew: within the hour, and when arcs have forgotten them. Time must be able to pass.
+// datedIDs resends adds under ids that the command drew: within the hour, and when arcs have forgotten them. It needs one arc, and clocks that can be set.
 // Adds under invented ids go beside them. Those then apply again, as the manual warns, which shows that the wait was long enough.
 func datedIDs(t *trial) {
 	run := func(args ...string) (out string, status int) {
@@ -219,14 +219,17 @@ func datedIDs(t *trial) {
 		}
 	}
 	send("at first", 0, "1")
-	for i := range 8 {
-		t.skip(25 * time.Minute)
-		v := t.voters(1)
-		each(v, func(p *peer) { p.kill(); t.start(p) })
-		t.phase(fmt.Sprint("25 minutes pass, and ", v, " restarts"), 3)
-		if t.serving("25 minutes", time.Minute); i == 1 {
+	for minute := 1; minute <= 120; minute++ {
+		t.skip(time.Minute) // a block ages an id by a minute at most
+		run("put", "tick", fmt.Sprint(minute))
+		if minute%20 == 0 {
+			v := t.voters(1)
+			each(v, func(p *peer) { p.kill(); t.start(p) })
+			t.phase(fmt.Sprint(minute, " minutes have passed, and ", v, " restarts"), 3)
+		}
+		if minute == 50 {
 			send("after 50 minutes", 0, "1")
 		}
 	}
-	send("after 200 minutes", 76, "2")
+	send("after two hours", 76, "2")
 }
