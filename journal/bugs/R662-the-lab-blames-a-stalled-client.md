@@ -4,9 +4,9 @@
 
 **Cause.** The client returns when its context ends, whatever its loop is doing. But with no CPU, neither that nor the lab's own note of the time can run.
 
-**Fix.** Once a real request is overdue, the lab runs a timer of its own every 100 ms, and adds up how late that is. A refusal that is late only by so much is not judged,
+**Fix.** While real requests are open, the lab runs a timer of its own every 100 ms, and adds up how late that is. A refusal that is late only by so much is not judged,
 and lowers the promise's coverage. One that outlasts 500 ms of a running process still breaks it. The test is unchanged, and passed 18 of 18 runs on that core.
 
-A longer grace would hide a late client on an idle machine. The cost is that a client which starves its own process shows only in the coverage and the waits.
+A longer grace would hide a late client on an idle machine. Time that the process spent on its own work is [not excused](R777-a-client-that-starves-itself.md).
 
 **Tests.** `TestRefusals` and `TestOnlyTimeInWhichTheLoopCouldNotRunCountsAsStalled`.

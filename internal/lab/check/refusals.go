@@ -24,6 +24,8 @@ func checkRefusals(h *history, grace time.Duration, p *Promise) {
 			case outcome.Answered() || outcome == record.Abandoned:
 			case took-call.Stalled > call.Timeout+grace:
 				p.fail("%v was still waiting after %v, with a timeout of %v", r, took, call.Timeout)
+			case outcome == record.Hung && took > call.Timeout+grace:
+				p.skip()
 			case outcome == record.Hung:
 			case outcome != record.Unavailable && outcome != record.Unknown && outcome != "full":
 				p.fail("%v got %s, which is not retryable: %s", r, outcome, call.Message)

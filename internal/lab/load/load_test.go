@@ -22,7 +22,7 @@ const puts = `{"peers": 10, "duration": "20s", "record": {"max_ops": 400},
 	             "rate": [{"at": "10s", "times": 0}, {"at": "15s", "times": 4}]}]}`
 
 // drive runs puts on the real-time Loop against a store that answers after a wait.
-func drive(t *testing.T, wait time.Duration) (r *record.Record) {
+func drive(t *testing.T, wait time.Duration, changes ...func(*Loop, *Config)) (r *record.Record) {
 	s, err := scenario.Parse([]byte(puts), scenario.Overrides{})
 	require.NoError(t, err)
 	p, err := plan.New(s)
@@ -37,14 +37,16 @@ func drive(t *testing.T, wait time.Duration) (r *record.Record) {
 				return client.Reply{}, client.Errorf(client.CodeOutcomeUnknown, "silence")
 			}
 		})
+		config := Config{
+			Plan: p, Recorder: recorder, Clock: loop, Client: store,
+			Cold:     func() (Client, func(), error) { return store, func() {}, nil },
+			Position: func(string) ring.Position { return 0 },
+		}
+		for _, change := range changes {
+			change(loop, &config)
+		}
 		var l *Load
-		loop.Run(func() {
-			l = Start(Config{
-				Plan: p, Recorder: recorder, Clock: loop, Client: store,
-				Cold:     func() (Client, func(), error) { return store, func() {}, nil },
-				Position: func(string) ring.Position { return 0 },
-			})
-		})
+		loop.Run(func() { l = Start(config) })
 		time.Sleep(Overtime)
 		loop.Run(func() { require.True(t, l.Done()) })
 		r = recorder.Finish()

@@ -13,7 +13,11 @@ import (
 type Loop struct {
 	// Zero is when the traffic starts.
 	Zero time.Time
-	mu   sync.Mutex
+	// CPU, if set, is all that the process has used. Without it, no lateness is put down to the machine.
+	CPU func() time.Duration
+
+	mu     sync.Mutex
+	stalls *stallWatch
 }
 
 // Run calls act when nothing else of the loop's is running. Start, Done and Close belong in it.
@@ -37,26 +41,6 @@ func (l *Loop) After(wait time.Duration, fire func()) host.Timer {
 		})
 	})
 	return t
-}
-
-// stallProbe is how often an overdue request's process is asked whether it can run at all.
-const stallProbe = sweepPause / 10
-
-// watchStalls adds up how late the loop's own timers fire, from a time on. Call both it and stop in Run.
-func (l *Loop) watchStalls(due time.Duration) (stop func() (stalled time.Duration)) {
-	var stalled time.Duration
-	var timer host.Timer
-	var probe func()
-	probe = func() {
-		now := l.Elapsed()
-		stalled, due = stalled+now-due, now+stallProbe
-		timer = l.After(stallProbe, probe)
-	}
-	timer = l.After(due-l.Elapsed(), probe)
-	return func() time.Duration {
-		timer.Stop()
-		return stalled + max(0, l.Elapsed()-due)
-	}
 }
 
 type realTimer struct {

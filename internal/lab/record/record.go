@@ -157,7 +157,7 @@ type Op struct {
 
 	Due, Start, End time.Duration
 	Timeout         time.Duration
-	// Stalled is how much of the time past the timeout the lab's own timers could not run either.
+	// Stalled is how long the machine did not run the client's process, before the timeout began and after it ended.
 	Stalled time.Duration
 
 	Checks []Check

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/load"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
+	"github.com/lanternfield/ringcohort/internal/lab/real/proc"
 	"github.com/lanternfield/ringcohort/internal/transport"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -68,7 +69,7 @@ func Start(config load.Config, zero time.Time, networkOf func(client int) transp
 	if err != nil {
 		return nil, nil, err
 	}
-	loop := &load.Loop{Zero: zero}
+	loop := &load.Loop{Zero: zero, CPU: proc.CPU}
 	adapt := func(via *ringcohort.Client) load.Client {
 		return loop.Client(func(ctx context.Context, txn client.Txn) (client.Reply, error) { return send(ctx, via, txn) })
 	}

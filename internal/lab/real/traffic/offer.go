@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/load"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
+	"github.com/lanternfield/ringcohort/internal/lab/real/proc"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
@@ -48,7 +49,7 @@ func Offer(ctx context.Context, file *client.App, mix *Mix, options ...ringcohor
 		if err != nil {
 			return nil, err
 		}
-		loop, prefix := &load.Loop{Zero: zero}, fmt.Sprintf("%s/%d/", run, share)
+		loop, prefix := &load.Loop{Zero: zero, CPU: proc.CPU}, fmt.Sprintf("%s/%d/", run, share)
 		apps = append(apps, start(loop, load.Config{
 			Plan: p, App: share, Recorder: recorder, File: file,
 			Position: func(key string) ring.Position { return position(prefix + key) },
