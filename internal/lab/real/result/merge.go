@@ -85,7 +85,7 @@ func (m *Merger) Merge(paths ...string) (*Merged, error) {
 			restore(pieces[i])
 			m.widen(pieces[i].Ops, divided)
 			// Once a host has ended, the others' peers see it as a fault.
-			pieces[i].Samples = slices.DeleteFunc(pieces[i].Samples, func(s record.Sample) bool { return s.At > ended+time.Second })
+			pieces[i].Samples = cutSamples(pieces[i].Samples, ended, f.Thinning > 0)
 			return nil
 		})
 	}

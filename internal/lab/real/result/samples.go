@@ -94,3 +94,19 @@ func lastWith(now, next *record.Sample) bool {
 		return !slices.ContainsFunc(next.Arcs, func(still record.Holding) bool { return still.Arc.Overlaps(held.Arc) })
 	})
 }
+
+// cutSamples drops those from over a second after the end. Where thinning has left out a process's last sample
+// before then, the one before stands in, since it has no news. Otherwise the peer would seem to have stopped early.
+func cutSamples(samples []record.Sample, end time.Duration, thinned bool) (kept []record.Sample) {
+	for _, s := range samples {
+		if s.At <= end+time.Second {
+			kept = append(kept, s)
+		} else if thinned && len(kept) > 0 {
+			if last := kept[len(kept)-1]; last.Peer == s.Peer && last.Run == s.Run && last.At < end {
+				last.At = end
+				kept = append(kept, last)
+			}
+		}
+	}
+	return kept
+}

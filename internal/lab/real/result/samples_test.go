@@ -35,3 +35,20 @@ func TestThinningKeepsEveryChangeAndAllTheCosts(t *testing.T) {
 	}
 	require.Equal(t, record.Usage{Samples: 10, MemoryBytes: 10, Watched: 9 * time.Second, CPU: 9 * time.Millisecond}, sum)
 }
+
+func TestAHostThatEndsLateStillShowsItsPeersRunningToTheEnd(t *testing.T) {
+	var all []record.Sample
+	for peer, seconds := range []time.Duration{26, 8} {
+		for second := range seconds {
+			all = append(all, record.Sample{Peer: peer, Run: 1, At: second * time.Second})
+		}
+	}
+	for thinned, samples := range map[bool][]record.Sample{false: all, true: thinSamples(all)} {
+		last := map[int]time.Duration{}
+		for _, s := range cutSamples(samples, 22*time.Second, thinned) {
+			last[s.Peer] = s.At
+		}
+		require.InDelta(t, 22, last[0].Seconds(), 1)
+		require.Equal(t, 7*time.Second, last[1])
+	}
+}
