@@ -53,10 +53,13 @@ func parseHeading(line []byte) *Partial {
 }
 
 // IsWhole reports whether a file may be a whole export that has keys.
-func IsWhole(export io.Reader) bool {
-	const start = `{"partial":`
-	first, err := io.ReadAll(io.LimitReader(export, int64(len(start))))
-	return err != nil || len(first) > 0 && string(first) != start
+func IsWhole(export io.ReadSeeker) bool {
+	hasKeys := false
+	state, err := eachRecord(context.Background(), export, func(int, string, ringcohort.Result) error {
+		hasKeys = true
+		return nil
+	})
+	return state.partial == nil && (hasKeys || err != nil)
 }
 
 // before puts the heading, if there is one, ahead of some lines.
