@@ -6,5 +6,5 @@
 
 **Tests.** `internal/store/room_linux_test.go`, on a model of each file system, and the start on a full disk in `TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo`.
 
-**Limit.** A peer can still run out of room, and exit, where snapshots keep what it deletes, where a ZFS `userquota` is lower than its capacity, or where a share reports a full disk
+**Limit.** An app's writes can still make a peer run out of room, and exit, where snapshots keep what it deletes, where a quota that `df` does not show is lower than its capacity and no room can be set aside (ZFS's `userquota`, or NFS 3), or where a share reports a full disk
 only at a sync. It cannot free the first, see the second or repeat the third. Another program can also take all of its room on ZFS, or inside the same btrfs quota, where the ballast can only be given up whole.
