@@ -31,7 +31,7 @@ func TestASleeperOfASmallCohortFollowsPathsThatSkipItsSeat(t *testing.T) {
 				}
 				return last
 			}
-			a := &absence{w, replace(2 + int(seed%3))}
+			a := &absence{world: w, absent: replace(2 + int(seed%3))}
 			replace(2 + w.Rand().IntN(12))
 			w.Run(25 * time.Minute)
 			a.expectMovedOn()

@@ -23,7 +23,7 @@ func TestAHolderWithNoBlockToAskAboutKeepsItsCopy(t *testing.T) {
 	s := w.newSteward("k")
 	s.tellAll(&wire.Locate{Position: s.at})
 
-	a, cohort := &absence{w, lastVoter(w)}, s.lost.Cohort
+	a, cohort := &absence{world: w, absent: lastVoter(w)}, s.lost.Cohort
 	a.absent.Disk().Write(blocklog.Begin(cohort, false), blocklog.Records(cohort.ID))
 	a.absent.Disk().AfterSync(func() {})
 	a.Run(100 * time.Millisecond)
