@@ -58,6 +58,14 @@ I tried real builds of all three releases, in both directions.
 That last is a miss. Those releases log a failed handshake only at a level that no flag turns on, and the only remote text that they print is a refusal from a cohort whose lineage they have checked.
 To send one, peers would have to go on speaking protocol 2's lookups, requests and proofs. The manual names the symptom instead. From this release on, each certificate names its protocol, so the older end says so too.
 
+## Sleepers from 0.1 and 0.2
+
+ringstress's `atonce` and `firstatonce` failed at first. In each, a voter was killed a minute before the stop, and afterwards stayed out of one of its three arcs. No write was lost, and the arc served.
+The old release had pruned the blocks that it lacked. Voters note their last term as they close, which vouches for any copy from that term, but those releases recorded no earlier one.
+This is [R32](bugs/R32-backups-of-an-earlier-epoch.md)'s limit, and the fixtures cannot show it, since all their peers stopped together. The trials now run `rejoin` for such a peer when `status` asks, as its owner would. From 0.3 they allow none.
+
+I did not take an epoch's ending certificate as proof for copies from its term. It would free more sleepers, but a restored ring can open the same term at the same height, and then a holder of saved writes would give them up.
+
 ## Checks
 
 - `models/closing.pml` holds in 2.2 million states. With three blocks to a term it did not finish in 8 GB.

@@ -34,6 +34,7 @@ func upgrade(t *trial) {
 	t.killApp(2)
 	t.killApp(3)
 	t.restartDead()
+	t.rejoinSleepers(t.live()...)
 	t.newestRules()
 	readBack()
 }
@@ -128,6 +129,33 @@ func (t *trial) oldFiles() (use func()) {
 	}
 }
 
+// rejoinSleepers does what status tells the owners of peers that version 0.1 or 0.2 went on without. Those releases kept
+// no record that could vouch for such a copy (R32's limit). It never accepts loss.
+func (t *trial) rejoinSleepers(sleepers ...*peer) {
+	const recordedRules = 5
+	if t.firstRules >= recordedRules {
+		return
+	}
+	until(2*time.Minute, func() bool {
+		waiting := false
+		for _, p := range sleepers {
+			s := t.status(p)
+			if s == nil {
+				waiting = true
+				continue
+			}
+			for _, a := range s.Arcs {
+				waiting = waiting || a.Rules < liveRules && a.Role != "releasing"
+				if strings.Contains(strings.Join(s.Warnings, " "), "ringcohort rejoin '"+a.Arc+"'") {
+					_, err := t.cli(p, time.Minute, "rejoin", a.Arc)
+					say("%v's owner runs rejoin %s: %v", p, a.Arc, err)
+				}
+			}
+		}
+		return !waiting
+	})
+}
+
 // newestRules wants every arc to have left the rules that it began with, and every running peer to be current.
 func (t *trial) newestRules() {
 	took, ok := until(3*time.Minute, func() bool { return t.oldestRules() >= max(t.firstRules+1, liveRules) })
@@ -201,6 +229,7 @@ func atOnce(t *trial) {
 	for side := range sides {
 		t.killApp(side)
 	}
+	t.rejoinSleepers(victim)
 	t.newestRules()
 	readBack()
 }
@@ -232,6 +261,7 @@ func (t *trial) upgradeInHandoffs(handoffs int) {
 			renew(old[0])
 		}
 		t.killApp(left)
+		t.rejoinSleepers(t.live()...)
 		t.current(t.live())
 	}
 	for side := range sides {

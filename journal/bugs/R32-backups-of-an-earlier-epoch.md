@@ -50,7 +50,7 @@ A first trial kept the old verdict while the *later* cohort had old rules too. T
 **Tests.** `TestAHolderKeepsAHistoryFromBeforeTheUpgrade`, which was marked, `TestAHolderKeepsAHistoryThatNobodyRecordedUnderOlderRules`, `TestAHolderWithNoBlockToAskAboutKeepsItsCopy` and `TestASleeperThatStaysOutRejoinsOnItsOwnersWord`.
 `TestAPeerThatKeepsAnotherHistoryRejoinsOnItsOwnersWord` runs the command on real peers.
 
-**Limit.** A sound holder that slept through the upgrade to rules 5 can stay out of its arcs until its owner runs `rejoin`. It cannot rejoin unasked without risk, since the record that would tell it from the last holder of saved writes was never written.
+**Limit.** A sound holder that a ring of 0.1 or 0.2 went on without, because it was off or was upgraded first, can stay out of its arcs until its owner runs `rejoin`. It cannot rejoin unasked without risk, since the record that would tell it from the last holder of saved writes was never written.
 
 A peer that left at a handoff keeps only a spare, and does not ask.
 
