@@ -94,6 +94,34 @@ func TestABackupThatIsWrittenOverACrashedRunOfItsOwnIsNoticed(t *testing.T) {
 	require.True(t, h.run())
 }
 
+func TestABackupOfTheLastMinuteThatIsWrittenIntoACrashedRunsMarkIsNoticed(t *testing.T) {
+	for script, lost := range map[string]bool{
+		overwrite:                              true,
+		"rm -r home/data; cp -r backup/. home": true,
+		"chown -R $(id -u) home; chmod -R go-r home; touch -d 2001-01-01 home/*": false,
+	} {
+		h := newTiedHome(t)
+		h.run(func(s *Store) {
+			h.sh(backUp)
+			s.mark.renewed = time.Now()
+			writeNumbered(s, 0, 1)
+			h.sh("ln home/data.synced crashed")
+		})
+		h.sh("mv crashed home/data.synced; " + script)
+		require.Equal(t, lost, h.run(), script)
+		require.False(t, h.run(), script)
+	}
+}
+
+func BenchmarkMoveTrail(b *testing.B) {
+	mark, err := vfs.Default.Create(filepath.Join(b.TempDir(), "mark"), vfs.WriteCategoryUnspecified)
+	require.NoError(b, err)
+	defer mark.Close()
+	for number := uint64(0); b.Loop(); number++ {
+		moveTrail(mark.Fd(), number, number+1)
+	}
+}
+
 func TestAnAcceptedCopyVouchesForNoLaterOne(t *testing.T) {
 	h := newTiedHome(t)
 	h.run()
