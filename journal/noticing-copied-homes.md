@@ -37,6 +37,16 @@ One is left on purpose: a mark with a birth, on a system that now gives none, co
 `cp -a` keeps the file that it writes to, and so its birth. The mark is therefore made anew at each start and stop. A first trial did only that, and missed a nightly backup that is put back after a crash.
 Now a sync also renews a mark that is over a minute old, for one more small sync in each minute that has writes.
 
+That left a backup from the last minute before the crash. On Linux, each sync now also renames an extended attribute of the mark after its number, and the higher of the two numbers counts.
+`cp` leaves an attribute that the backup lacks. It is set after the sync that it tells of, so no power cut, `chown` or clock can make it too high. It takes 7 µs on ext4 (`BenchmarkMoveTrail`, on a busy machine), and no sync. No other file system was measured.
+
+| Not taken | Why not |
+|---|---|
+| A change time later than the modification time | `cp -a` leaves that, and so does `chown`, even to the same owner |
+| A modification time that the mark also holds | `cp -a` restores both, and a power cut can keep one alone |
+| The number as an attribute's value | `cp -a` restores it |
+| The number as a file's name | It would work on every system. But the file would vanish under most backups of a busy machine, and make them report failure |
+
 ## `--moved`
 
 Nothing in a copy says whether it is the newest, so only its owner can. The flag counts only if the start before lacked it. A note in the home was the first idea, but the archive that was moved

@@ -12,7 +12,7 @@ Each had a test that failed first.
 | [R711](bugs/R711-resealed-with-a-slip.md) | A file with a slip in its newest secret overwrote a sound key | fixed |
 | [R712](bugs/R712-unused-newest-secret.md) | `accept` passed a newest secret that the ring's record contradicted | fixed |
 | [R713](bugs/R713-true-cohort-not-found-again.md) | A lured client never found the true cohort, and a lured holder still believed the false one | fixed |
-| [R714](bugs/R714-lured-peer-keeps-its-seat.md) | A lured peer keeps its place in the made-up cohort | open |
+| [R714](bugs/R714-lured-peer-keeps-its-seat.md) | A lured peer keeps its place in the made-up cohort | fixed |
 | [R715](bugs/R715-order-brings-in-a-forged-checkpoint.md) | An order's chain became a steward's trust | fixed |
 | [R716](bugs/R716-written-off-keys-called-not-revoked.md) | "Not revoked after all" was false | fixed |
 

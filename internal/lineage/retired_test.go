@@ -67,3 +67,14 @@ func TestACheckpointEndsAHoldersTrustInItsOwnMadeUpCohort(t *testing.T) {
 		require.ErrorIs(t, err, ErrUnrooted)
 	}
 }
+
+func TestNeitherOldRulesNorAnEndlessPathExcuseAHoldersMadeUpCohort(t *testing.T) {
+	h := newHistoryUnder(t, knowingRules-1)
+	h.handOff(200)
+	lure := h.madeUp(1<<40, h.past[0].Voters)
+	for name, links := range map[string][]wire.Link{"old rules": lure.Links, "no beginning": lure.Links[1:]} {
+		d := NewDirectory(h.newTrust(h.checkpoint(1, h.now())), 16)
+		d.Add(&Proved{Cohort: lure.Cohort, Links: links})
+		require.True(t, d.Get(lure.ID) == nil, name)
+	}
+}

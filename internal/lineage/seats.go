@@ -35,6 +35,13 @@ func (d *Directory) Seated(c *Cohort) bool {
 	return true
 }
 
+// Unseat forgets the seats that have proved to be made up, and reports whether there were any.
+func (d *Directory) Unseat(madeUp func(*Cohort) bool) bool {
+	before := len(d.seats)
+	d.seats = slices.DeleteFunc(d.seats, func(s *seat) bool { return madeUp(s.Cohort) })
+	return len(d.seats) < before
+}
+
 // Signed notes voters that have signed in one of the owner's seats. It gives all that have, and whether that is news.
 func (d *Directory) Signed(cohort wire.Hash, signers uint64) (all uint64, news bool) {
 	for _, s := range d.seats {

@@ -11,6 +11,10 @@ import (
 
 func (h *holding) forked() bool { return h.replica != nil && h.replica.Forked() }
 
+func (sv *services) haltedByForkAlone(h *holding) bool {
+	return h.forked() && !h.replica.Stated() && !sv.Trust.Withdrawn(&sv.Card)
+}
+
 func (an *ancestry) stopAtFork(h *holding) {
 	if h.halted() {
 		return
@@ -27,8 +31,7 @@ func (an *ancestry) stopAtFork(h *holding) {
 // cohort, for one whose voters show its last block in their past, so that nothing of it is lost.
 func (an *ancestry) reviewFork(h *holding, at ring.Position) {
 	newest := an.directory.At(at)
-	if newest == nil || newest.Generation != h.cohort.Generation || !h.forked() ||
-		h.replica.Stated() || an.Trust.Withdrawn(&an.Card) || !lineage.Retired(an.Trust, h.cohort.Cohort) {
+	if newest == nil || newest.Generation != h.cohort.Generation || !an.haltedByForkAlone(h) || !lineage.Retired(an.Trust, h.cohort.Cohort) {
 		return
 	}
 	if an.mayGiveUp(h, newest, func() { an.reviewFork(h, at) }) {

@@ -63,6 +63,7 @@ type arcsNeeds struct {
 		loadSeats()
 		lookUp(p ring.Position)
 		newestAt(p ring.Position) *lineage.Proved
+		notePath(cohort *lineage.Proved)
 		noteSeat(cohort *lineage.Cohort)
 		redirect(clients []host.Addr, cohort *lineage.Proved)
 	}
@@ -124,6 +125,7 @@ func (as *arcs) hold(cohort *lineage.Proved) *holding {
 	h := &holding{cohort: cohort}
 	as.holdings = append(as.holdings, h)
 	as.directory.Add(cohort)
+	as.locator.notePath(cohort)
 	as.locator.noteSeat(cohort.Cohort)
 	as.settleSoon()
 	return h

@@ -93,6 +93,19 @@ func (as *arcs) drop(h *holding, newest *lineage.Cohort, with ...kv.Change) {
 	}
 }
 
+// renounce ends the holding of a made-up cohort. One that was only on its way there keeps its data.
+func (as *arcs) renounce(madeUp wire.Hash, inOffice *lineage.Cohort) {
+	switch h := as.holdingWhere(func(h *holding) bool { return h.goal().ID == madeUp }); {
+	case h == nil:
+	case h.cohort.ID == inOffice.ID || inOffice.Outranks(h.cohort.Cohort):
+		as.replace(h, h.cohort)
+	case !h.halted():
+		as.drop(h, inOffice)
+	case as.haltedByForkAlone(h):
+		as.drop(h, inOffice, blocklog.Unhalt(h.cohort.Cohort))
+	}
+}
+
 // copyAfresh starts to hold a cohort's arc from a verified copy, in place of older holdings.
 func (as *arcs) copyAfresh(cohort *lineage.Proved) {
 	if !canRun(&cohort.Cohort.Cohort) || as.storage.sawEnd(cohort.Cohort) || as.storage.oneSliverTooMany(cohort.Arc.Arc, 0) {

@@ -56,6 +56,7 @@ func (as *arcs) replace(h *holding, cohort *lineage.Proved) {
 		h.replacement = &replacement{arcs: as, holding: h}
 	}
 	h.replacement.cohort = cohort
+	as.locator.notePath(cohort)
 	h.replacement.Resume()
 	h.copy = as.copier.Replace(cohort.Cohort, h.replacement, func(base wire.Base) { as.copied(h, base) })
 	h.watched = wire.Key{}

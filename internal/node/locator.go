@@ -22,6 +22,7 @@ type locator struct {
 	lookups map[ring.Position]*courier.Errand
 	// waitingBytes is the size of the entries that wait for the lineages of cohorts that they cite.
 	waitingBytes int
+	scout        scout
 }
 
 type locatorNeeds struct {
@@ -29,10 +30,13 @@ type locatorNeeds struct {
 		holdingFinder
 		eachReplica(visit func(*replica.Replica))
 		reconcile(at ring.Position, from wire.Key)
+		renounce(madeUp wire.Hash, inOffice *lineage.Cohort)
 	}
 	storage interface {
+		allLeftovers() []*wire.Holding
 		keepsSpareIn(arc ring.Arc) bool
 		noteSuccessor(next *lineage.Cohort, holder wire.Key, cert *wire.Cert)
+		redate(leftovers []*wire.Holding, inOffice *lineage.Cohort) (found bool)
 	}
 	ancestry interface{ questionUntraced(id wire.Hash) }
 	recovery interface{ towardRival(h *holding) []wire.Hint }
@@ -49,6 +53,7 @@ type locatorState struct {
 }
 
 func (lc *locator) receive(from host.Sender, m wire.Message) (taken bool) {
+	lc.scout.overhear(from, m)
 	switch m := m.(type) {
 	case *wire.Locate:
 		lc.Host.Send(from.Addr, lc.locate(m.Position, m.Serial, m.Known))
@@ -201,6 +206,7 @@ func (lc *locator) lookUp(p ring.Position) {
 }
 
 func (lc *locator) upkeep(refresh bool) {
+	lc.reviewPaths()
 	// Knowing who holds its own position lets a peer end the lookups that reach it.
 	if position := identity.Position(&lc.Card); lc.arcs.holdingAt(position) == nil && (refresh || lc.directory.At(position) == nil) {
 		lc.lookUp(position)

@@ -68,15 +68,19 @@ func (lc *locator) noteSeat(cohort *lineage.Cohort) {
 	}
 }
 
+func eraseSeat(arc wire.Arc) []kv.Change {
+	return []kv.Change{{Key: arc.Key(lastSeatsPrefix)}, {Key: arc.Key(signersPrefix)}}
+}
+
 func (lc *locator) loadSeats() {
 	var retired []kv.Change
-	lc.Disk.Scan(kv.Prefixed(lastSeatsPrefix), func(key, value []byte) bool {
+	lc.Disk.Scan(kv.Prefixed(lastSeatsPrefix), func(_, value []byte) bool {
 		var record wire.Cohort
 		kv.MustParse(value, &record)
 		cohort, err := lineage.NewCohort(record)
 		must(err)
 		if lineage.Retired(lc.Trust, cohort) {
-			retired = append(retired, kv.Change{Key: key}, kv.Change{Key: cohort.Arc.Key(signersPrefix)})
+			retired = append(retired, eraseSeat(cohort.Arc)...)
 			return true
 		}
 		lc.directory.Seated(cohort)

@@ -84,6 +84,10 @@ func (rc *recovery) warnings() (warnings []warning) {
 			warnings = append(warnings, warning{h, outOfTouch, fmt.Sprintf(
 				"this peer serves no client in arc %s: the newest checkpoint names a later cohort, which it has not reached. "+
 					"Check the network. If this lasts, the arc may have been recovered twice, or restored from backups: tell the stewards", h.arc())})
+		case !rc.retired(h) && !h.cohort.Follows(rc.Trust) && rc.directory.Get(h.cohort.ID) == nil:
+			warnings = append(warnings, warning{h, twoHistories, fmt.Sprintf(
+				"this peer cannot prove its cohort of arc %s from the newest checkpoint, so leaked keys may have made it up. If this lasts, tell the stewards. "+
+					"If no client can reach the arc, they run `ringcohort checkpoint --reanchor`. If it serves without this peer, stop the peer and delete its data/", h.arc())})
 		}
 	}
 	return warnings

@@ -84,6 +84,21 @@ func isAfter(record *wire.Holding, cohort *lineage.Cohort) bool {
 	return asOf.Arc.Overlaps(cohort.Arc.Arc) && asOf.Outranks(cohort)
 }
 
+// redate mends those of some leftovers that claim to be from after a cohort which had not ended. They would keep the peer out of the arc.
+func (st *storage) redate(leftovers []*wire.Holding, inOffice *lineage.Cohort) (found bool) {
+	for _, record := range leftovers {
+		if !isAfter(record, inOffice) || !slices.Contains(st.leftovers, record) {
+			continue
+		}
+		if found = true; record.Duty == wire.DutyArchive {
+			st.delete(record)
+		} else {
+			st.Disk.Write([]kv.Change{st.forget(record), st.release(record.Arc.Arc, inOffice, record.Bytes)})
+		}
+	}
+	return found
+}
+
 func (st *storage) tidyLeftovers() {
 	st.copier.Tidy()
 	st.arcs.dropUnwantedCopies()

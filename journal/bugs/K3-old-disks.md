@@ -32,14 +32,15 @@ If the sound holders are at most f and have pruned the blocks, the arc refuses a
 
 With every home restored, or a former cohort's alone, new clients still got the older state. The argument below seemed to rule out a fix, but it takes the two runs' disks to be the same, and a file system tells a copy from its original.
 
-**Tests.** `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered`, `TestMovedCountsOnceThoughItIsLeftOnTheCommandLine`, `TestACopyIsNoticedOnce`, `TestNoCrashWhileTheMarkIsRemadeHidesACopyOrFeignsOne`, and ringstress's `formeralone`.
+**Tests.** `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered`, `TestMovedCountsOnceThoughItIsLeftOnTheCommandLine`, `TestACopyIsNoticedOnce`, `TestABackupOfTheLastMinuteThatIsWrittenIntoACrashedRunsMarkIsNoticed`, `TestNoCrashWhileTheMarkIsRemadeHidesACopyOrFeignsOne`, and ringstress's `formeralone`.
 
 ## What is left, and why it has no fix
 
 **Limit.** If a super-majority of an arc's voters go back at once by snapshots of their whole disks, and nobody with the newer state is heard, the arc serves the older one. A snapshot leaves no difference from a power cut for a peer to see.
 The same goes for a file system with no birth times, a backup that is started with `--moved`, and the original of a home that was moved, which copying does not change. A backup from before this release passes too: no birth was noted in it, and an earlier release's files must open.
 
-Two narrower cases are of that kind. A backup of a running peer that is written into the very files that its crash left can undo up to a minute of writes, since those files are no copies. A new mark at every sync would close that, for a second sync in each vote.
+Two narrower cases are of that kind. A backup of a running peer's last minute that is written into the very files that its crash left is noticed by [an attribute that it leaves behind](../noticing-copied-homes.md#backups-that-are-written-over-the-old-files).
+It passes off Linux, where the peer sets none, on a file system with none, or if the tool deletes those too, as `rsync --inplace -X` does. The files then differ from the crash's only in change times, which `chown` moves too. A new mark at every sync would close that, for a second sync in each vote.
 And a `--moved` that is left in a unit counts again if both of its notes are lost, as when a backup from before the move is restored on a new machine. That is the first move over again, byte for byte.
 
 Take q voters that lack a saved write, with no sound holder or informed client to be heard. Call that run A. In run B the write was never made, those voters lost power at the

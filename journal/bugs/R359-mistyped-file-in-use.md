@@ -11,4 +11,4 @@
 
 **Cost.** One search for each app, which needs every arc. If a mistyped copy wrote first, the original needs its owner's word too. A script that restores over junk needs the flag.
 
-**Limits.** That entry lists what no check can tell, and why.
+**Limit.** Only stored keys bind an old file's secrets. So the ring cannot fault a mistyped file whose app is empty or has only its keys, a secret that has sealed nothing, or a limited device that was made from such a file. If both files have written, only their owner can say which is true.

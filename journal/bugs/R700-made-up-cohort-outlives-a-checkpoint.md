@@ -7,7 +7,7 @@ The [bound](../../docs/threat-model.md) counts only the cohorts since the newest
 
 **Cause.** A checkpoint retired only cohorts of earlier epochs than its anchor. A forger picks the epoch.
 
-**Fix.** The directory notes which anchor stood when it checked a path. Once the anchor has moved, the cohort stands only if its path passes through the new one.
+**Fix.** A cohort stands only if its path passes through the newest anchor.
 A true cohort whose path skips it is proved again, as for a new client. Paths keep the cohorts that checkpoints name, so that is rare.
 
 **What would not do.** `Bypassed` makes a like test for recoveries, but excuses a path that skips over 1,500 epochs, and a forger can claim any number.

@@ -112,7 +112,7 @@ func TestLineagesNeedEveryRule(t *testing.T) {
 		{"no skip over a split or a recovery", "lineage/path.go", "a.Arc == b.Arc && a.Generation == b.Generation", alwaysTrue, "TestInventedCohortsAreRefused"},
 		{"no skip over a young stretch", "lineage/path.go", "link.Cohort.Epoch+draftEpochs < epoch", alwaysTrue, "TestInventedCohortsAreRefused"},
 		{"a retired cohort is not learnt", "lineage/learn.go", "if Retired(d.trust, goal) {\n\t\treturn nil, nil, errors.New(\"the cohort is older than the newest checkpoint\")\n\t}", skipped, "TestACheckpointRetiresEarlierCohorts"},
-		{"a retired cohort is not kept", "lineage/directory.go", "Retired(d.trust, proved.Cohort)", alwaysFalse, "TestACheckpointRetiresEarlierCohorts"},
+		{"a retired cohort is not kept", "lineage/directory.go", "!proved.Follows(d.trust)", alwaysFalse, "TestACheckpointRetiresEarlierCohorts"},
 		{"a directory never moves back", "lineage/directory.go", "old.Outranks(proved.Cohort)", alwaysFalse, "TestAClientSleepsThroughAThousandHandoffs"},
 		{"an heir is of the same arc", "lineage/heirs.go", "!c.Arc.Covers(next.Arc.Arc)", alwaysFalse, "TestACohortHandsOverOnlyItsOwnArcAndGeneration"},
 		{"a path follows the last seat", "lineage/seats.go", "d.binds(s, goal)", alwaysFalse, "TestAFormerVoterBelievesNoPathThatGoesRoundItsSeat"},

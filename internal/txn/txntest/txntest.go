@@ -102,6 +102,7 @@ func (r *Ring) NewArc(arc ring.Arc) *Arc {
 	})
 	require.NoError(r.T, err)
 	a := &Arc{Ring: r, Context: txn.Context{Arc: arc, Time: Epoch, Began: Epoch}, Rules: lineage.Rules, Cohort: &lineage.Proved{Cohort: cohort}}
+	a.Cohort.Links = []wire.Link{{End: wire.Cert{Vote: wire.Vote{Commit: &wire.Commit{Next: []wire.Hash{cohort.ID}}}}}} // from the charter's empty anchor
 	r.Directory.Add(a.Cohort)
 	return a
 }
