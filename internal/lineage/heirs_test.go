@@ -48,6 +48,9 @@ func TestACohortHandsOverOnlyItsOwnArcAndGeneration(t *testing.T) {
 				}
 				_, err := client.Learn(proof)
 				require.Equal(t, c.good, err == nil, "%v", err)
+				if !c.good {
+					require.ErrorContains(t, err, "not its own")
+				}
 			})
 		}
 	}
