@@ -169,14 +169,16 @@ func TestBadRequestsAreRefusedBeforeAnythingIsSent(t *testing.T) {
 	require.Len(t, w.do(get(key)).Results[0].Value, 1<<20)
 }
 
-func TestGetsInTwoArcsGoAsATransaction(t *testing.T) {
+func TestGetsInTwoArcsGoAsProvedReads(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	keys := w.keysApart()
 	w.do(put(keys[0], "low"), put(keys[1], "high"))
+	w.Run(time.Second)
+	w.Sent = nil
 	got := w.do(get(keys[1]), get(keys[0]))
 	require.Equal(t, "high low", fmt.Sprintf("%s %s", got.Results[0].Value, got.Results[1].Value))
-	require.Empty(t, couriertest.Only[*wire.Read](w.Host))
+	require.Empty(t, couriertest.Only[*wire.Submit](w.Host))
 }
 
 func TestIgnoredReadsAlsoGoAsAFewTransactions(t *testing.T) {

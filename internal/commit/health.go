@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/courier"
@@ -72,22 +73,37 @@ func (s *arcHealth) doubting() bool {
 
 // suspects are a transaction's positions in arcs that are troubled or in doubt, or none if it lies
 // in one arc.
-func (s *arcHealth) suspects(p post, positions []ring.Position) (suspects []ring.Position) {
+func (s *arcHealth) suspects(p post, positions []ring.Position) []ring.Position {
 	doubting := s.doubting()
 	if len(positions) < 2 || len(s.troubled) == 0 && !doubting {
 		return nil
 	}
+	return positionsIn(p, positions, doubting, func(arc ring.Arc) bool { return s.troubled[arc] || doubting && s.heard[arc] < s.lostAt })
+}
+
+// unheardSince are those in arcs that have not answered after some time.
+func (s *arcHealth) unheardSince(p post, positions []ring.Position, since time.Duration) []ring.Position {
+	return positionsIn(p, positions, len(positions) > 1, func(arc ring.Arc) bool { return s.heard[arc] <= since })
+}
+
+// positionsIn are a transaction's positions in some arcs, and perhaps in unknown ones, or none if it lies in one arc.
+func positionsIn(p post, positions []ring.Position, unknown bool, picks func(ring.Arc) bool) (picked []ring.Position) {
 	for _, at := range positions {
 		switch cohort := p.cohortAt(at); {
 		case cohort == nil:
-			if doubting {
-				suspects = append(suspects, at)
+			if unknown {
+				picked = append(picked, at)
 			}
 		case cohort.Arc.Contains(positions[0]) && cohort.Arc.Contains(positions[len(positions)-1]):
 			return nil
-		case s.troubled[cohort.Arc.Arc] || doubting && s.heard[cohort.Arc.Arc] < s.lostAt:
-			suspects = append(suspects, at)
+		case picks(cohort.Arc.Arc):
+			picked = append(picked, at)
 		}
 	}
-	return suspects
+	return picked
+}
+
+// LeastAlive is the one of some silent arcs that is furthest from a super-majority.
+func LeastAlive(silent []courier.Progress) courier.Progress {
+	return slices.MinFunc(silent, func(a, b courier.Progress) int { return (a.Answered - a.Need) - (b.Answered - b.Need) })
 }

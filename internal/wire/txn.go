@@ -43,6 +43,9 @@ const WantEdited = 2
 // WantErasures, as a listing's Amount, asks for the Erasures that every scan gets.
 const WantErasures = 3
 
+// WantVersion, as a get's Amount, leaves out the key's value and items.
+const WantVersion = 4
+
 // Check is a condition on a key, judged before any op runs.
 type Check struct {
 	Kind    CheckKind
