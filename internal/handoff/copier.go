@@ -57,6 +57,8 @@ type Config struct {
 	// Busy reports whether writes are slowing, so that copies should yield.
 	Busy func() bool
 	Room *room.Meter
+	// WindowBytes bounds the memory of all copies' fetches, but for one bucket each.
+	WindowBytes uint64
 	// Declared is nil except in the lab.
 	Declared Declared
 }

@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	maxHolderFetches = 4
-	minPatience      = 2 * time.Second
-	maxPatience      = time.Minute
+	minPatience = 2 * time.Second
+	maxPatience = time.Minute
 	// slowLinkRate is the bytes a second below which an untried holder is taken to be stalling.
 	slowLinkRate = 256 << 10
 	// lieStrikes is what a false piece costs when no digest can have collided.
@@ -18,24 +17,24 @@ const (
 
 // reputation is how a voter has served this copy.
 type reputation struct {
-	// fetches are those under way, and delivered those answered since its last strike.
-	fetches, delivered int
-	strikes            int
-	shunnedUntil       time.Duration
-	// latency is how long its last good piece took.
-	latency time.Duration
-	gone    bool
+	// fetches are those under way.
+	fetches      int
+	growth       growth
+	strikes      int
+	shunnedUntil time.Duration
+	// latency is how long its last good piece took, and lastPiece when that came.
+	latency, lastPiece time.Duration
+	gone               bool
 }
 
 // strike shuns a holder for a time that doubles. None is shunned for good, since bit rot, a slow
 // link or a collision of digests can make an honest one look bad.
 func (r *reputation) strike(now time.Duration, strikes int) {
 	r.strikes = min(r.strikes+strikes, lieStrikes)
-	r.shunnedUntil, r.delivered = now+time.Second<<r.strikes, 0
+	r.shunnedUntil, r.growth = now+time.Second<<r.strikes, 0
 }
 
 func (r *reputation) credit(latency time.Duration) {
-	r.delivered++
 	r.strikes, r.shunnedUntil, r.latency = max(r.strikes-1, 0), 0, latency
 }
 
@@ -51,7 +50,7 @@ func (k *Copy) pickHolder(f *fetch) int {
 	for i := range k.voters {
 		seat := (first + i) % len(k.voters)
 		v := &k.voters[seat]
-		if !v.serves() || now < v.shunnedUntil || v.fetches > min(v.delivered+1, maxHolderFetches-1) {
+		if !v.serves() || now < v.shunnedUntil || v.fetches >= minHolderFetches+int(v.growth) {
 			continue
 		}
 		if f.bucket == nil && (v.standing.Vouch == nil || v.standing.Vouch.Manifest != k.vouch.Manifest) {
