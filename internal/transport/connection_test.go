@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func TestAPeerThatOnlyDialsOutOpensItsOwnBulkLink(t *testing.T) {
 	public.Post(func() { public.SendBulk(host.Addr{ID: hidden.self.ID}, &wire.Locate{Serial: 2}) })
 	hidden.expect(2)
 	public.awaitLinks(2)
-	public.Call(func() { public.linkTo(hidden.at(), true).close() })
+	public.Call(func() { public.linkTo(hidden.at(), link.BulkLane).close() })
 	hidden.awaitLinks(1)
 	require.Empty(t, hidden.down, "a bulk link's end says nothing of its peer")
 }
@@ -233,7 +234,7 @@ func TestAnIdleLinkClosesWithoutAlarm(t *testing.T) {
 	a.tell(b.at(), 1)
 	b.expect(1)
 	a.Call(func() {
-		a.linkTo(b.at(), false).used -= 2 * idleAfter
+		a.linkTo(b.at(), link.MainLane).used -= 2 * idleAfter
 		a.sweep()
 	})
 	b.awaitLinks(0)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -104,7 +105,7 @@ func (e *end) awaitLinks(n int64) {
 
 // writeRaw puts bytes on the link to a peer, past the encoder.
 func (e *end) writeRaw(to host.Addr, bytes ...byte) {
-	e.Call(func() { e.linkTo(to, false).write(bytes) })
+	e.Call(func() { e.linkTo(to, link.MainLane).write(bytes) })
 }
 
 func next[T any](tb testing.TB, from chan T) (value T) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -70,7 +71,7 @@ func (l *Loop) checkRelease(k *connection, certificate *x509.Certificate) error 
 func (l *Loop) noteRefusedName(dialled *host.Addr, err error) {
 	const noApplicationProtocol = tls.AlertError(120) // RFC 7301. One that was received has no exported type
 	if remote, ok := errors.AsType[*net.OpError](err); ok && dialled != nil && remote.Err.Error() == noApplicationProtocol.Error() {
-		l.noteMismatch(keyOf(*dialled, false).Addr, "the peer at "+dialled.Dial, false)
+		l.noteMismatch(keyOf(*dialled, link.MainLane).Addr, "the peer at "+dialled.Dial, false)
 	}
 }
 

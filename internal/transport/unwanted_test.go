@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func TestAConnectionIsClosedOnlyForTheUnwantedAnswerThatItIsCarrying(t *testing.
 	first, second := wire.Hash{1}, wire.Hash{2}
 	var k *connection
 	peer.Call(func() {
-		k = peer.linkTo(asker.Addr, false)
+		k = peer.linkTo(asker.Addr, link.MainLane)
 		for _, query := range []wire.Hash{first, second} {
 			answer := &wire.Answers{Answers: []wire.ProvenAnswer{{Answer: wire.Answer{Query: query}}}}
 			answer.Answers[0].Answer.Ops = []wire.OpResult{{Value: make([]byte, 11<<20)}}
