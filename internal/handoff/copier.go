@@ -20,6 +20,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/room"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -56,7 +57,9 @@ type Config struct {
 	Source func(cohort wire.Hash) Source
 	// Busy reports whether writes are slowing, so that copies should yield.
 	Busy func() bool
-	Room *room.Meter
+	// Awaits reports whether a lost voter's seat in an arc waits for a peer's copy. It may be nil.
+	Awaits func(arc ring.Arc, peer wire.Key) bool
+	Room   *room.Meter
 	// WindowBytes bounds the memory of all copies' fetches, but for one bucket each.
 	WindowBytes uint64
 	// Declared is nil except in the lab.

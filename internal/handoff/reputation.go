@@ -18,8 +18,9 @@ const (
 // reputation is how a voter has served this copy.
 type reputation struct {
 	// fetches are those under way.
-	fetches      int
-	growth       growth
+	fetches int
+	// growth is how far its window is above the least.
+	growth       score
 	strikes      int
 	shunnedUntil time.Duration
 	// latency is how long its last good piece took, and lastPiece when that came.

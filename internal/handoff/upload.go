@@ -17,7 +17,7 @@ const (
 	// sends at most busyUploadRate or a quarter of its limit.
 	busyUploadRate = 1 << 20
 	busyReadRate   = 16 << 20
-	// urgentTurns of every urgentTurns+1 go to voters, whose copies an arc is waiting for.
+	// urgentTurns of every urgentTurns+1 go to copies that a seat waits for.
 	urgentTurns = 7
 )
 
@@ -49,7 +49,8 @@ func (c *Copier) onFetch(from host.Addr, fetch *wire.CopyFetch) {
 		}
 	}
 	if queued < maxSenderUploads {
-		c.uploads = append(c.uploads, upload{to: from, fetch: fetch, urgent: s.cohort.Seat(from.ID) >= 0})
+		urgent := s.cohort.Seat(from.ID) >= 0 || c.config.Awaits != nil && c.config.Awaits(s.cohort.Arc.Arc, from.ID)
+		c.uploads = append(c.uploads, upload{to: from, fetch: fetch, urgent: urgent})
 		c.uploader.Within(c.uploading.wait(c.config.Host.Elapsed()))
 	}
 }
@@ -69,6 +70,7 @@ func (c *Copier) uploadNext() {
 	}
 	c.uploads = append(others, own...)
 	piece, read := c.pieceFor(u.fetch)
+	piece.CanWait = !u.urgent
 	c.sendBulk(u.to, piece)
 
 	now := c.config.Host.Elapsed()

@@ -100,6 +100,8 @@ type CopyPiece struct {
 	Data Blob
 	// Filler is the bytes that the lab's network charges for the piece, besides its own.
 	Filler uint64
+	// CanWait means that the holder knows of no seat that waits for the copy. It only steers timing.
+	CanWait bool
 }
 
 func init() {

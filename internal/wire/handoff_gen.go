@@ -236,8 +236,8 @@ func (z CopyHolding) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyPiece) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Salt)
 	o = msgp.AppendBool(o, z.Gone)
 	o, err = z.Keep.MarshalMsg(o)
@@ -251,6 +251,7 @@ func (z *CopyPiece) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Filler)
+	o = msgp.AppendBool(o, z.CanWait)
 	return
 }
 
@@ -262,8 +263,8 @@ func (z *CopyPiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Salt, bts, err = msgp.ReadUint64Bytes(bts)
@@ -291,13 +292,18 @@ func (z *CopyPiece) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Filler")
 		return
 	}
+	z.CanWait, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "CanWait")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyPiece) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Keep.Msgsize() + z.Data.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Keep.Msgsize() + z.Data.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

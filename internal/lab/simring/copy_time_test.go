@@ -90,3 +90,17 @@ func BenchmarkCopyTime(b *testing.B) {
 		})
 	}
 }
+
+func TestACopyTakesLittleMoreThanItsLinkNeeds(t *testing.T) {
+	t.Parallel()
+	for _, c := range []copyCase{
+		{name: "no UDP", public: 7, upMbit: 30, newcomers: 1, downMbit: 50, arcBytes: 300e6, noUDP: true},
+		{name: "a seat waits, beside two standbys", public: 7, upMbit: 2, newcomers: 3, downMbit: 10, arcBytes: 40e6, vacancy: true},
+		{name: "many holders and a slow line", public: 19, upMbit: 30, newcomers: 1, downMbit: 5, arcBytes: 30e6},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			first, _ := c.run(t, 1)
+			require.Less(t, first, c.linkTime()*3/2)
+		})
+	}
+}
