@@ -73,6 +73,8 @@ type Copier struct {
 	copies []*Copy
 	// lastSeq numbers this peer's latest question.
 	lastSeq uint64
+	// urgentPieces counts those that have come for copies that a seat waits for.
+	urgentPieces uint64
 
 	snapshots       []*snapshot
 	scanTurn        int

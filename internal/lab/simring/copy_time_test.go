@@ -21,6 +21,8 @@ type copyCase struct {
 	arcBytes          uint64
 	noUDP             bool
 	pendingBytes      int
+	// fast founders have uplinks of 50 Mbit/s instead.
+	fast int
 	// vacancy stops a voter, and there is no standby to take its seat.
 	vacancy bool
 }
@@ -33,6 +35,9 @@ func (c copyCase) run(t testing.TB, seed uint64) (first, last time.Duration) {
 	peers := slices.Repeat([]simring.PeerConfig{{Link: line(c.upMbit)}}, 19)
 	for i := range peers[c.public:] {
 		peers[i].NAT = true
+	}
+	for i := range c.fast {
+		peers[i].Link = line(50)
 	}
 	r, err := simring.New(simring.Config{World: sim.Config{Seed: seed}, Peers: peers, Settings: unsplit, DeclaredBytes: c.arcBytes})
 	require.NoError(t, err)
@@ -62,7 +67,7 @@ func (c copyCase) run(t testing.TB, seed uint64) (first, last time.Duration) {
 
 // linkTime is what one copy needs if it has the lines to itself.
 func (c copyCase) linkTime() time.Duration {
-	return time.Duration(float64(c.arcBytes) * 8 / 1e6 / min(c.downMbit, float64(c.public)*c.upMbit) * float64(time.Second))
+	return time.Duration(float64(c.arcBytes) * 8 / 1e6 / min(c.downMbit, float64(c.public-c.fast)*c.upMbit+float64(c.fast)*50) * float64(time.Second))
 }
 
 // BenchmarkCopyTime reports simulated seconds from the newcomers' start, as means over one seed for each iteration.
@@ -71,6 +76,7 @@ func BenchmarkCopyTime(b *testing.B) {
 		{name: "cable", public: 7, upMbit: 30, newcomers: 1, downMbit: 50, arcBytes: 300e6},
 		{name: "slow-line", public: 19, upMbit: 30, newcomers: 1, downMbit: 5, arcBytes: 30e6},
 		{name: "slow-holders", public: 19, upMbit: 0.6, newcomers: 1, downMbit: 50, arcBytes: 60e6},
+		{name: "mixed-holders", public: 19, upMbit: 0.8, fast: 3, newcomers: 1, downMbit: 50, arcBytes: 200e6},
 		{name: "fast-line", public: 19, upMbit: 100, newcomers: 1, downMbit: 500, arcBytes: 1e9},
 		{name: "fast-line-least-memory", public: 19, upMbit: 100, newcomers: 1, downMbit: 500, arcBytes: 1e9, pendingBytes: 24 << 20},
 		{name: "no-udp", public: 7, upMbit: 30, newcomers: 1, downMbit: 50, arcBytes: 300e6, noUDP: true},
