@@ -21,12 +21,16 @@ func TestACopyFromHoldersOfMixedSpeedsKeepsItsWindow(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		public, fast int
+		fastMbit     float64
 		fades        bool
-	}{"all are slow": {19, 0, false}, "six of seven are slow": {7, 1, false}, "three of nineteen are fast": {19, 3, false}, "the fast ones turn slow": {19, 6, true}} {
+	}{
+		"all are slow": {19, 0, 50, false}, "six of seven are slow": {7, 1, 50, false}, "three of nineteen are fast": {19, 3, 50, false},
+		"the fast ones turn slow": {19, 6, 50, true}, "three are only a little faster": {19, 3, 2, false},
+	} {
 		peers := slices.Repeat([]simring.PeerConfig{{Link: line(0.8)}}, 19)
 		for i := range peers {
 			if peers[i].NAT = i >= c.public; i < c.fast {
-				peers[i].Link = line(50)
+				peers[i].Link = line(c.fastMbit)
 			}
 		}
 		r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Settings: unsplit, DeclaredBytes: 100e6})
@@ -44,6 +48,6 @@ func TestACopyFromHoldersOfMixedSpeedsKeepsItsWindow(t *testing.T) {
 		}
 		require.True(t, w.Await(time.Hour, func() bool { return p.Holding(0) != nil && !p.Holding(0).Copying }))
 		t.Log(name, w.Elapsed()-began)
-		assert.Less(t, w.Elapsed()-began, 2*time.Minute, name)
+		assert.Less(t, w.Elapsed()-began, 100*time.Second, name)
 	}
 }
