@@ -1,7 +1,11 @@
 package commit
 
 import (
+	"slices"
+
 	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -32,9 +36,25 @@ func (q *inquiry) hear(d *courier.Delivery) bool {
 	return true
 }
 
+// othersMayHaveInherited covers what the arc that refused cannot know: that the request's other arcs were upgraded after it.
+func (r *run) othersMayHaveInherited(refusal *courier.Delivery) bool {
+	result := resultOf(refusal)
+	return txn.MayContradict(&r.txn, result) && slices.ContainsFunc(r.positions, func(at ring.Position) bool {
+		return !result.Arc.Contains(at) && !inheritsNothing(r.post.cohortAt(at), timeOf(refusal))
+	})
+}
+
+// inheritsNothing reports whether a lineage shows the live rules from the ring's founding, or for longer than a resend may take.
+func inheritsNothing(p *lineage.Proved, now wire.Time) bool {
+	shows := func(c wire.Cohort) bool {
+		return !(&lineage.Cohort{Cohort: c}).Closing() && (c.Epoch == 0 && c.Generation == 0 || now > txn.DoubtEnds(c.Start.Time))
+	}
+	return p != nil && (shows(p.Cohort.Cohort) || slices.ContainsFunc(p.Links, func(l wire.Link) bool { return shows(l.Cohort) }))
+}
+
 // report ends a run with a certified refusal, or with the one that its id got before an upgrade.
 func (r *run) report(refusal *courier.Delivery, outcome Outcome) {
-	if r.call.NewID || !txn.InDoubt(resultOf(refusal)) {
+	if r.call.NewID || !txn.InDoubt(resultOf(refusal)) && !r.othersMayHaveInherited(refusal) {
 		r.finish(outcome)
 		return
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -117,9 +117,6 @@ func TestRefusalsAreInDoubtOnlyWhileAResendFromBeforeTheUpgradeMayCome(t *testin
 
 // The check's arc was upgraded two hours before the other, which meanwhile refused a client of version 0.2.
 func TestAResendAgreesThoughOneArcWasUpgradedLongBefore(t *testing.T) {
-	if openbug.Fails(t, "R733") {
-		return
-	}
 	for seed := range uint64(5) {
 		g := addUnderEarlierRules(t, seed, 4, wire.CheckExists)
 		g.arcs[0].Upgrade()
@@ -131,4 +128,51 @@ func TestAResendAgreesThoughOneArcWasUpgradedLongBefore(t *testing.T) {
 		g.arcs[1].Upgrade()
 		require.Contains(t, []Code{Invalid, Unknown}, g.resend())
 	}
+}
+
+// That arc cannot tell that it was upgraded.
+func TestAResendAgreesThoughOneArcHadStoredNothing(t *testing.T) {
+	for seed := range uint64(5) {
+		g := &guardedAdd{world: worldOf(t, seed, 2), check: wire.CheckExists}
+		for _, a := range g.arcs {
+			a.Rules = 4
+			g.keys, g.drivers = append(g.keys, g.NameIn(a.Context.Arc, 0)), append(g.drivers, g.newDriver())
+		}
+		require.Equal(t, Committed, g.await(g.drivers[1], txntest.ID(1), timeout, wire.Op{Kind: wire.OpPut, Name: g.keys[1], Value: []byte("no counter")}).Code)
+		g.voteAlone([]wire.Check{{Kind: g.check, Name: g.keys[0]}}, []wire.Op{add(g.keys[1], 1)}, 1)
+		g.upgrade()
+		require.Equal(t, Invalid, g.resend())
+	}
+}
+
+func TestASilentArcThatWasUpgradedLongAgoLeavesAFailedCheckCertain(t *testing.T) {
+	g := addUnderEarlierRules(t, 1, 4, wire.CheckExists)
+	g.upgrade()
+	for minute := range 120 {
+		require.Equal(t, Committed, g.await(g.drivers[0], txntest.ID(100+minute), timeout, add(g.NameIn(g.arcs[0].Context.Arc, 1), 1)).Code)
+		g.pass(time.Minute)
+	}
+	require.Equal(t, Committed, g.await(g.drivers[2], txntest.ID(50), timeout, get(g.keys[0]), get(g.keys[1]), add(g.keys[2], 1)).Code)
+	g.pass(time.Second)
+	g.arcs[1].out = true
+	require.Equal(t, CheckFailed, g.resend())
+}
+
+func TestWhichLineagesInheritNothing(t *testing.T) {
+	now := txntest.Epoch
+	cohort := func(epoch uint64, rules uint32, age time.Duration) wire.Cohort {
+		return wire.Cohort{Epoch: epoch, Rules: rules, Start: wire.Start{Time: now.Add(-age)}}
+	}
+	from := func(past ...wire.Cohort) *lineage.Proved {
+		p := &lineage.Proved{Cohort: &lineage.Cohort{Cohort: cohort(9, lineage.Rules, time.Second)}}
+		for _, c := range past {
+			p.Links = append(p.Links, wire.Link{Cohort: c})
+		}
+		return p
+	}
+	require.True(t, inheritsNothing(from(cohort(0, lineage.Rules, time.Minute)), now), "a young ring")
+	require.True(t, inheritsNothing(from(cohort(0, 4, 9*time.Hour), cohort(1, lineage.Rules, 2*time.Hour)), now), "an old upgrade")
+	require.False(t, inheritsNothing(from(cohort(0, 4, 9*time.Hour), cohort(1, lineage.Rules, time.Hour)), now), "a recent one")
+	require.False(t, inheritsNothing(from(cohort(1, lineage.Rules, time.Hour)), now), "one that a checkpoint has cut off")
+	require.False(t, inheritsNothing(nil, now))
 }

@@ -32,7 +32,7 @@ func (b *block) noteUpgrade() {
 
 // tellInherited adds those words to the result of a step.
 func (p *part) tellInherited() {
-	if len(p.others) == 0 || p.upkeep.Settled > p.timeline.Upgraded.Add(probation) || !Writes(p.txn) || isLoan(p.txn) {
+	if len(p.others) == 0 || p.upkeep.Settled > DoubtEnds(p.timeline.Upgraded) || !remembersFailure(p.txn) {
 		return
 	}
 	if endsRequest(p.result.Verdict) {
@@ -53,7 +53,17 @@ func endsRequest(verdict wire.Verdict) bool {
 	return isOutcome(verdict) || verdict == wire.VerdictFull || verdict == wire.VerdictTooLarge
 }
 
-// InDoubt reports whether a refused request may have got another refusal under earlier rules.
+func remembersFailure(t *wire.Txn) bool { return Writes(t) && !isLoan(t) }
+
+// DoubtEnds is the last time at which a resend from before an upgrade may come.
+func DoubtEnds(upgraded wire.Time) wire.Time { return upgraded.Add(probation) }
+
+// MayContradict reports whether a refusal must give way to a failure that another arc has inherited.
+func MayContradict(t *wire.Txn, refusal *wire.Result) bool {
+	return remembersFailure(t) && endsRequest(refusal.Verdict)
+}
+
+// InDoubt reports whether the arc that refused a request says that earlier rules may have given it another refusal.
 func InDoubt(refusal *wire.Result) bool { return endsRequest(refusal.Verdict) && len(refusal.Ops) > 0 }
 
 // Inherited is the failure that earlier rules stored for a request in the arc that has resolved it, or 0.

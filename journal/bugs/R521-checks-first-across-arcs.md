@@ -22,4 +22,4 @@ It reports that failure, or the new refusal if there is none. If two were stored
 **Its tests.** `TestAResendAgreesThoughEarlierRulesJudgedItFirst`, `TestAResendIsLeftOpenWhileTheArcThatRefusedItBeforeTheUpgradeIsOut`, `TestAResendIsLeftOpenIfEarlierRulesStoredTwoFailures`,
 `TestAResendOfWhatFailedBeforeTheUpgradeIsNotToldFull`. `TestABlockThatOnlySomeVotersHadAppliedComesOutTheSameOnAll` resends what each release's own peers refused.
 
-Two cases are left, as [R733](R733-another-refusal-across-the-upgrade.md).
+Two more cases were [R733](R733-another-refusal-across-the-upgrade.md).

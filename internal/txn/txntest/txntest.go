@@ -203,6 +203,7 @@ func Execute(rules uint32, layer *kv.Layer, at txn.Context, entries []wire.Entry
 // Upgrade begins an epoch under the live rules.
 func (a *Arc) Upgrade() {
 	a.Rules, a.Began, a.Tally = lineage.Rules, a.Time, wire.Tally{Bytes: a.Tally.Bytes}
+	a.Cohort.Start.Time = a.Time
 }
 
 func (a *Arc) certify(layer *kv.Layer, effect txn.Effect) []wire.Receipt {
