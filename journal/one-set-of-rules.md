@@ -53,10 +53,16 @@ I tried real builds of all three releases, in both directions.
 | A new client, or steward's command, on an old ring | its usual error, and that the peer at that address is too old |
 | A new peer that an old peer or client calls | who that is, in `status` and once in its log. It finishes the handshake to learn this, so a stranger cannot raise the warning |
 | An old release on an upgraded home | `has format 3, and this release reads 2: install a newer one` |
-| An old peer or client on a new ring | **only its usual words for peers that are out of reach** |
+| An old client or gateway on a new ring | `this client's release of Ringcohort is too old for the ring: install a newer one`, as `denied`, or `outcome_unknown` for a write that it sent |
+| An old peer, or steward's command, on a new ring | **only its usual words for peers that are out of reach** |
 
-That last is a miss. Those releases log a failed handshake only at a level that no flag turns on, and the only remote text that they print is a refusal from a cohort whose lineage they have checked.
-To send one, peers would have to go on speaking protocol 2's lookups, requests and proofs. The manual names the symptom instead. From this release on, each certificate names its protocol, so the older end says so too.
+Those releases log a failed handshake only at a level that no flag turns on. The only remote text that they print is a refusal by more than f voters of a proved cohort, and only their clients print it.
+I first thought that this took all of protocol 2. But an anchor proves itself, so `transport/old_clients.go` answers a lookup with the checkpoint's own cohort, and refuses every request.
+The connection never becomes a link. Commands of all three releases said those words, and so did gateways that ran through the upgrade.
+A client still gets its usual words if under f + 1 of that cohort can be dialled, or if its release cannot decode the checkpoint or the cohort. So do calls that need a holder's word, such as `Locate`.
+
+An old peer has a warning of its own, for a proved cohort under newer rules. But the same proof makes it give up its copy and its votes in that arc, with no voter that it could ask about their descent ([R32](bugs/R32-backups-of-an-earlier-epoch.md)).
+Words are not worth that, so it is sent nothing, and the manual names the symptom. From this release on, each certificate names its protocol, so the older end says so too.
 
 ## Sleepers from 0.1 and 0.2
 

@@ -95,11 +95,7 @@ func (lc *locator) locate(p ring.Position, serial uint64, known wire.Hash) *wire
 	if cohort != nil {
 		located.Lineage = cohort.ShortProof(lc.Trust, serial, known)
 		located.Lineage.Checkpoints = identity.Page(located.Lineage.Checkpoints)
-		for _, member := range cohort.Members() {
-			if addr := lc.overlay.Addr(member.ID).Dial; member.Public && addr != "" {
-				located.Hints = append(located.Hints, wire.Hint{ID: member.ID, Addr: addr})
-			}
-		}
+		located.Hints = lc.hintsFor(cohort.Members())
 		if h := lc.arcs.holdingOf(cohort.ID); h != nil && h.replica != nil {
 			located.Holds, located.Term = true, h.replica.Term()
 			located.Hints = append(lc.recovery.towardRival(h), located.Hints...)
@@ -108,6 +104,26 @@ func (lc *locator) locate(p ring.Position, serial uint64, known wire.Hash) *wire
 		located.Hints = located.Hints[:min(len(located.Hints), hopWidth)]
 	}
 	located.Hints = append(lc.nextHops(p), located.Hints...)
+	return located
+}
+
+func (lc *locator) hintsFor(members []wire.Member) (hints []wire.Hint) {
+	for _, member := range members {
+		if addr := lc.overlay.Addr(member.ID).Dial; member.Public && addr != "" {
+			hints = append(hints, wire.Hint{ID: member.ID, Addr: addr})
+		}
+	}
+	return hints
+}
+
+// LocateAnchor gives a client that is too old the cohort which the stewards named, so that its voters can refuse it in words.
+func (n *Node) LocateAnchor(m *wire.Locate) *wire.Located {
+	located := n.locator.locate(m.Position, m.Serial, wire.Hash{})
+	if proof := located.Lineage; proof != nil && len(proof.Links) > 0 {
+		proof.Cohort, proof.Links = proof.Links[0].Cohort, nil
+		located.Hints = append(n.locator.hintsFor(proof.Cohort.Voters), located.Hints...)
+	}
+	located.Holds, located.Term = false, 0
 	return located
 }
 

@@ -62,6 +62,15 @@ func Encode(buf []byte, m Message) []byte {
 
 // Decode reads a message. The result points into data, which must not be reused.
 func Decode(data []byte) (Message, error) {
+	m, err := DecodeStart(data)
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// DecodeStart is Decode, but with an error it may still give the fields that came before the fault.
+func DecodeStart(data []byte) (Message, error) {
 	if len(data) < 2 || data[0]&^compressedBit != Version {
 		return nil, fmt.Errorf("message is not in version %d of the protocol", Version)
 	}
@@ -77,10 +86,7 @@ func Decode(data []byte) (Message, error) {
 			return nil, err
 		}
 	}
-	if err := ParseUntrusted(record, m); err != nil {
-		return nil, err
-	}
-	return m, nil
+	return m, ParseUntrusted(record, m)
 }
 
 // ParseUntrusted is Parse for bytes that may be shaped to take far more memory than their length.
