@@ -36,7 +36,7 @@ And the sound file of an empty app searched the ring at each start, and never fi
 |---|---|
 | Calling a key absent, or making one, while an arc is out and the app has never been searched | The file gets the very answers that a mistyped one would, whose app's sound keys are in that arc. This takes back that much of [R200](bugs/R200-sound-old-files-held-up.md) |
 | Telling which of two files is true, if both wrote before any search | Each reads just its own keys, and both have the signing key. Both keep the use of those, and are refused the rest until the owner speaks |
-| Faulting a file whose app is empty, or that made all of its keys | Any secrets suit it. An empty app's verdict is therefore not kept, and `accept` wants the owner's word for it. A client that is running keeps it |
+| Faulting a file whose app is empty, or that made all of its keys | Any secrets suit it. An empty app's verdict is therefore not kept, and `accept` wants the owner's word for it. A running client searches again for each request, for up to half of its timeout. Waiting for the end would bring R651 back on a large ring |
 | Faulting a secret from a rekey of 0.1 that has sealed nothing | 0.1 kept no record. The file is served and attested, or a sound one would search at each start. `accept` wants the owner's word |
 | Telling a slip in the newest secret from a rekeyed file whose successor 0.2 or 0.3 accepted | The record of rekeys names a secret that each lacks. Both need the owner's word |
 | Faulting a limited device that 0.3 or earlier made from a mistyped file | It may read only its mistyped groups |

@@ -173,3 +173,20 @@ func TestARivalRekeysKeysDoNotShutOutTheRecordedFile(t *testing.T) {
 	requireServed(t, r, rekeyed, "bo")
 	requireServed(t, r, app.File, "cy") // nor do a later generation's shut out an earlier file
 }
+
+func TestARunningClientDoesNotKeepAnEmptyAppsVerdict(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	for name, slip := range slips {
+		app := r.NewApp(name)
+		wrong := oldFile(r, app.File, slip)
+		for range 2 {
+			_, err := wrong.Get("ada")
+			require.NoError(t, err, name)
+			r.Run(time.Minute)
+		}
+		require.NoError(t, app.Put("ada", "Ada"))
+		_, err := wrong.Get("ada")
+		require.ErrorIs(t, err, errDenied, name)
+		require.ErrorIs(t, wrong.Put("ada", "spoilt"), errDenied, name)
+	}
+}

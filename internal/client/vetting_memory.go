@@ -32,7 +32,7 @@ func (c *Client) CheckName() string {
 // Checked needs a CheckName. It is empty if the next client must begin afresh.
 func (c *Client) Checked() Checked {
 	v := c.vetting
-	if v.sound || len(v.evidence.foreign) > 0 {
+	if v.sound || v.wasEmpty || len(v.evidence.foreign) > 0 {
 		return Checked{Sound: v.sound && v.lasts()}
 	}
 	checked := Checked{Readable: v.evidence.readable, Began: v.began}

@@ -9,6 +9,8 @@
 
 **Tests.** `TestAMistypedFileThatHasBeenInUseIsNoticed`, `internal/client/mistyped_in_use_test.go`, `TestARestoreDeletesNoUnreadableKeyUnasked` and `TestARestoreDeletesNoListWithAnUnreadableItemUnasked`.
 
-**Cost.** One search for each app, which needs every arc. If a mistyped copy wrote first, the original needs its owner's word too. A script that restores over junk needs the flag.
+**Cost.** One search for each app, and for each request while it is empty. The first needs every arc. If a mistyped copy wrote first, the original needs its owner's word too. A script that restores over junk needs the flag.
 
-**Limit.** Only stored keys bind an old file's secrets. So the ring cannot fault a mistyped file whose app is empty or has only its keys, a secret that has sealed nothing, or a limited device that was made from such a file. If both files have written, only their owner can say which is true.
+**Limit.** A mistyped file with no checksum is served if its app is empty or it made all of the app's keys, and so is a slip in a secret that has sealed nothing, or a limited device that 0.3 or earlier made from such a file.
+Nothing that it may read tells it from the original. If two files both wrote before any search, each keeps its own keys until the owner says which is true. A running client that found its app empty searches again for each request,
+but goes by its last search while the next is slow or an arc is out, since otherwise a sound file would be shut out of a large ring. `ringcohort accept --app FILE` gives a file a checksum.
