@@ -26,6 +26,7 @@ const (
 // While the machine's clock is behind the ring's, a second file, with ".clocks" added to the name, keeps
 // the ring's time. That one is trusted, and lets a new client's write with its own request id be served.
 // So is one with ".check-" added, which keeps how far the check of an app file with no checksum has got.
+// So is a folder with ".unsettled" added, where Close leaves the writes of unknown outcome for the next client to withdraw.
 //
 // It is written within a minute of news, and by Close. A file that cannot be read or written never
 // fails a request: Close reports it.
@@ -43,6 +44,9 @@ type memory struct {
 	saving sync.Mutex
 	// checkPath is empty unless the app file is being checked.
 	checkPath string
+	// ownUnsettled is the file for this client's writes of unknown outcome. recalledWrites counts those in each earlier one's.
+	ownUnsettled   string
+	recalledWrites map[string]int
 }
 
 // recall adopts the file's checkpoints that the stewards signed, and returns what it holds of this ring.

@@ -24,10 +24,10 @@ type withdrawal struct {
 	refused func(*wire.Refusal)
 }
 
-func (r *run) newWithdrawal(positions []ring.Position, deadline wire.Time) *withdrawal {
-	w := &withdrawal{driver: r.Driver, id: r.txn.ID, attempt: r.highestAttempt, deadline: max(deadline, r.latestDeadline), positions: positions}
-	for _, at := range positions {
-		w.names = append(w.names, nameAt(&r.txn, at))
+func (d *Driver) newWithdrawal(of UnsettledWrite) *withdrawal {
+	w := &withdrawal{driver: d, id: of.ID, attempt: of.Attempt, deadline: of.Deadline, names: of.Places}
+	for _, name := range w.names {
+		w.positions = append(w.positions, name.Position(d.grant.Card.App))
 	}
 	return w
 }
@@ -75,7 +75,9 @@ func (r *run) withdrawsOtherSendings(d *courier.Delivery) bool {
 		return false
 	}
 	i := max(slices.IndexFunc(r.positions, resultOf(d).Arc.Contains), 0)
-	w := r.newWithdrawal(r.positions[i:i+1], r.date(CallNow(r.host)).counted.Add(longestLife))
+	sendings := r.asUnsettled()
+	sendings.Places, sendings.Deadline = sendings.Places[i:i+1], max(sendings.Deadline, r.date(CallNow(r.host)).counted.Add(longestLife))
+	w := r.newWithdrawal(sendings)
 	w.refused = r.turnedAway
 	w.found = func(fate txn.Fate, _ ring.Arc) {
 		w.stop()

@@ -14,8 +14,8 @@ import (
 
 const (
 	smallStep = time.Minute
-	// A leap must last a quarter of its length, up to maxProbation, which delays erasure too.
-	maxProbation = 2 * time.Hour
+	// MaxProbation delays erasure too. A leap must last a quarter of its length, up to that.
+	MaxProbation = 2 * time.Hour
 )
 
 // upkeep is a working copy of the arc's wire.Upkeep.
@@ -44,7 +44,7 @@ func (u *upkeep) pass(now wire.Time) {
 	if now < u.Leapt {
 		u.Leapt = 0
 	}
-	if u.Leapt != 0 && now >= min(u.Leapt+(u.Leapt-u.Settled)/4, u.Leapt.Add(maxProbation)) {
+	if u.Leapt != 0 && now >= min(u.Leapt+(u.Leapt-u.Settled)/4, u.Leapt.Add(MaxProbation)) {
 		u.Settled, u.Leapt = u.Leapt, 0
 	}
 	switch {
