@@ -61,6 +61,8 @@ The diffs show none beyond these.
 | R359, the four cases | Yes, but for one clause: a running client need not keep an empty app's verdict |
 | R40, and a peer that has not heard of a removal | Yes |
 
+The three cases that could be fixed have been since. A second reader of R715's fix found nothing.
+
 ## Leads that were not followed
 
 - Two stewards who each sign alone, and put each other out, leave an empty council for good. Revocations merged so before too.

@@ -27,6 +27,9 @@ My first withdrawals had deadlines that had passed, which a busy coordinator tak
 
 **Memory.** The trial forgot its oldest write past a bound, and could then answer wrongly. Refusing writes past the bound would let one dead arc stop the others. So with 65,536 keys kept, a write first settles all that are kept in its own arcs.
 
+**Between runs.** A client that closes leaves its unsettled writes, and those under way, beside its remembered peers. One shared file would need a lock, which some shares lack, so each client has its own.
+Later ones only shorten or remove it. A write goes when it is withdrawn, or when its own arc and the machine's clock are both two hours past it. Withdrawing at the close instead would fail just when it is needed, since the arc is then usually out of reach.
+
 `models/commit.pml` has the step, and refutes a withdrawal that misses an attempt or takes back a yes. To agreement it is an app's vote that is always refused, so the searching liar has no new move.
 I missed that a lying coordinator could hold one up ([R710](bugs/R710-withdrawal-sent-back.md)).
 
@@ -42,5 +45,5 @@ The trial sent the whole write again with a deadline 55 s ahead. A withdrawal do
 | The first call is still running | Remember `full` as the id's outcome | Breaks programs that free room and retry, and needs 91 minutes of room |
 | | Anything else | None exists. A call whose messages were all delayed, and a new call after the refusal, send and hear the same |
 
-The chosen rule cannot see voters' clocks that go back between results. It also does not cover a ring's first 18 minutes, in which a client dates writes by the charter and asks nobody.
-Dropping that shortcut would close the second case, at one block for each first contact in a young ring. Nearly every simulated ring is that young, so it would move all the lab's figures, and it was not tried.
+The chosen rule cannot see voters' clocks that go back between results. At first it also missed a ring's first 18 minutes, in which a client dated writes by the charter and asked nobody.
+The charter's date now counts as a result that has not been counted on, so it serves for 20 s. Later first contacts cost one block, as they always did in older rings. Most simulated rings are young, so the lab's figures had left that out.

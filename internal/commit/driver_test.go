@@ -247,6 +247,29 @@ func TestFullIsNotFinalWhileAnEarlyAttemptIsAbroad(t *testing.T) {
 	require.Equal(t, Unknown, outcome.Code)
 }
 
+// With a named id, that attempt is withdrawn with other sendings'.
+func TestFullIsNeverToldOfANamedWriteWhoseEarlyAttemptApplies(t *testing.T) {
+	for _, withdrawn := range []bool{true, false} {
+		h := newHeldUp(t)
+		key := h.NameIn(h.arcs[0].Context.Arc, 1)
+		h.fallBehind(2 * time.Minute)
+		h.machine.mute, h.machine.leaked = false, func(entry wire.Entry) {
+			if changesKey(entry.Signed.Txns[0].Ops[0]) {
+				h.kept = append(h.kept, entry)
+			} else {
+				h.machine.mute = !withdrawn
+			}
+		}
+		h.arcs[0].Full = true
+		require.Equal(t, Unknown, h.await(h.driver, wire.ID{2}, timeout, add(key, 1)).Code)
+		require.Len(t, h.kept, 2)
+		require.Positive(t, h.verdicts[wire.VerdictFull])
+		h.arcs[0].Full = false
+		h.playAll()
+		require.Equal(t, withdrawn, h.balance(key) == 0)
+	}
+}
+
 func TestAClientCanWaitForItsKeysToBeUnlocked(t *testing.T) {
 	w, d, x, y := bank(t)
 	left := -1

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -152,6 +154,30 @@ func TestFullStopsAnEarlierSendingHoweverFastItsClock(t *testing.T) {
 	}
 }
 
+// The ring is a second old, so its founding is the only time that the sender knows.
+func TestFullStopsAnEarlierSendingThatWasAFirstContactInAYoungRing(t *testing.T) {
+	for _, fast := range []time.Duration{0, maxDrift - 2*time.Second, 40 * time.Second, 17 * time.Minute} {
+		h := newHeldUp(t)
+		m, key := h.machine, h.NameIn(h.arcs[0].Context.Arc, 1)
+		h.arcs[0].Cohort.Epoch, h.arcs[0].Cohort.Start.Time = 0, txntest.Epoch
+		m.wrong, m.mute, m.leaked = fast, false, func(entry wire.Entry) {
+			if m.mute = entry.Step == wire.StepVote; m.mute {
+				h.kept = append(h.kept, entry)
+			}
+		}
+		cancel := newDriver(m, m, h.Trust, h.Signer, &h.Grant).Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, time.Minute, func(Outcome) {})
+		h.pass(500 * time.Millisecond)
+		cancel()
+		require.NotEmpty(t, h.kept)
+
+		h.arcs[0].Full = true
+		require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
+		h.arcs[0].Full = false
+		h.playAll()
+		require.Zero(t, h.balance(key), "with a clock %v fast", fast)
+	}
+}
+
 func TestAResendIsNotFullIfItsFirstSendingAppliesMeanwhile(t *testing.T) {
 	h := newHeldUp(t)
 	a, key := h.arcs[0], h.NameIn(h.arcs[0].Context.Arc, 1)
@@ -166,4 +192,50 @@ func TestAResendIsNotFullIfItsFirstSendingAppliesMeanwhile(t *testing.T) {
 	}
 	require.Equal(t, Committed, h.await(h.driver, wire.ID{9}, timeout, add(key, 1)).Code)
 	require.EqualValues(t, 1, h.balance(key))
+}
+
+// restart gives the machine a new driver, which knows only what the last one left.
+func (h *heldUp) restart() {
+	left := h.driver.Unsettled()
+	h.driver = newDriver(h.machine, h.machine, h.Trust, h.Signer, &h.Grant)
+	require.True(h.T, h.driver.RecallUnsettled("file", h.Grant.Card.App, append(left[""], left["file"]...)))
+}
+
+func TestARestartedClientSettlesWhatTheLastLeft(t *testing.T) {
+	for _, away := range []time.Duration{0, time.Minute, 48 * time.Hour} {
+		h := newHeldUp(t)
+		require.Equal(t, Unknown, h.await(h.driver, wire.ID{9}, time.Second, add(h.x, 1)).Code)
+		h.pass(away)
+		h.restart()
+		h.restart()
+		require.Len(t, h.driver.Unsettled()["file"], 1, "time alone settles nothing")
+		require.True(t, h.settle(get(h.x)), away)
+		require.Empty(t, h.driver.Unsettled())
+		h.playAll()
+		require.EqualValues(t, 1000, h.balance(h.x))
+	}
+}
+
+func TestAWriteIsNotLeftOnceItsArcIsHoursPastIt(t *testing.T) {
+	h := newHeldUp(t)
+	require.Equal(t, Unknown, h.await(h.driver, wire.ID{9}, time.Second, add(h.x, 1)).Code)
+	require.Equal(t, Unknown, h.await(h.driver, wire.ID{10}, time.Second, add(h.y, 1)).Code)
+	h.machine.mute = false
+	for _, left := range []int{2, 1} {
+		h.pass(txn.MaxProbation * 2 / 3)
+		require.Equal(t, Committed, h.await(h.driver, host.NewID(h), timeout, add(h.NameIn(h.arcs[0].Context.Arc, 1), 1)).Code)
+		require.Len(t, h.driver.Unsettled()[""], left)
+	}
+}
+
+func TestAClientRecallsNoWriteThatItCannotWithdraw(t *testing.T) {
+	h := newHeldUp(t)
+	require.Equal(t, Unknown, h.await(h.driver, wire.ID{9}, time.Second, add(h.x, 1)).Code)
+	left := h.driver.Unsettled()[""]
+	require.False(t, h.newDriver().RecallUnsettled("file", wire.ID{99}, left), "another app's")
+	for _, device := range []wire.Device{{ReadOnly: true}, {Groups: []wire.ID{h.y.Group}}} {
+		d := newDriver(h, h.newPost(true), h.Trust, h.Signer, &wire.Grant{Card: h.Grant.Card, Device: &device})
+		require.False(t, d.RecallUnsettled("file", h.Grant.Card.App, left))
+		require.Empty(t, d.exposed)
+	}
 }

@@ -3,12 +3,13 @@
 **Fixed.** Before a client reports `full` or `too_large` for an id that it did not draw itself, it [withdraws](../withdrawals.md) the id's other sendings. The id stays usable.
 
 **Limit.** A first call that is still running can apply after its resend was told `full`: to the arc it is the same as a new call, which must be served once there is room. So can a held-up attempt whose sender was over 25 s
-ahead of the ring with no way to know, because the voters' clocks were put back or the ring was under 18 minutes old. Stopping those takes a long memory of refusals, in an arc that has no room.
+ahead of the ring with no way to know, because the voters' clocks were put back. Stopping those takes a long memory of refusals, in an arc that has no room.
 
 **Showed.** In the simulator, a write with a timeout of 30 s was held up and cancelled. Another client resent it with 5 s and got `full`. Room was freed, and the first arrived.
 
 **Cause.** No arc remembers `full`. It bars only attempts that end no later than its own.
 
-**Tests.** `TestAWriteWhoseResendWasToldFullDoesNotApply`, `TestFullStopsAnEarlierSendingHoweverFastItsClock` and `TestAResendIsNotFullIfItsFirstSendingAppliesMeanwhile`.
+**Tests.** `TestAWriteWhoseResendWasToldFullDoesNotApply`, `TestFullStopsAnEarlierSendingHoweverFastItsClock`, `TestFullStopsAnEarlierSendingThatWasAFirstContactInAYoungRing`,
+`TestFullIsNeverToldOfANamedWriteWhoseEarlyAttemptApplies` and `TestAResendIsNotFullIfItsFirstSendingAppliesMeanwhile`.
 
-**Cost.** One more block for such refusals, and before such a write's first loan. A write after a sleep of over 20 s first asks its arc for the time, which only a sleep of 18 minutes used to cause.
+**Cost.** One more block for such refusals, and before such a write's first loan. A write after a sleep of over 20 s first asks its arc for the time, which only a sleep of 18 minutes used to cause. So does a first contact once a ring is 20 s old, and not 18 minutes.
