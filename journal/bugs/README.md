@@ -259,7 +259,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R356](R356-mark-after-own-delete.md) | a mark that followed a delete in its own transaction never held | fixed | `TestAMarkThatFollowsADeleteInItsTransactionHoldsUntilTheKeyIsMadeAgain` |
 | [R357](R357-live-export-tears-a-list.md) | `export --live` saved a list that never existed | fixed | `TestALiveExportHoldsEachListAsItOnceWas` |
 | [R358](R358-merged-file-seals-with-a-revoked-secret.md) | a merged app file sealed with a revoked file's secret | fixed | `TestAMergedFileSealsWithTheSecretOfTheFileThatIsStillInUse` |
-| [R359](R359-mistyped-file-in-use.md) | a mistyped file that had made one key was trusted | fixed | `TestAMistypedFileThatHasBeenInUseIsNoticed` |
+| [R359](R359-mistyped-file-in-use.md) | a mistyped file that had made one key was trusted | fixed, with a limit | `TestAMistypedFileThatHasBeenInUseIsNoticed` |
 | [R370](R370-recovery-from-a-sleeper.md) | a recovery from a sleeper rolled back an arc that was serving | fixed | `TestNoRecoveryBeginsFromAVoterThatSleptThroughAHandoff` |
 | [R371](R371-rivals-both-serve.md) | two recoveries of one arc both served after they met | fixed | `TestOfTwoRecoveriesOnlyOneServesOnceTheyMeet` |
 | [R372](R372-resend-before-the-revocation.md) | a resend got `invalid` while a rekey's revocation was spreading | fixed | `TestAResendWhileARevocationSpreadsIsNotInvalid` |
@@ -338,8 +338,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R730](R730-power-cut-on-btrfs.md) | on btrfs, a power cut could make a home look copied | fixed | `TestAPowerCutOnBtrfsFeignsNoCopy` |
 | [R731](R731-moved-under-sudo.md) | after `sudo ringcohort peer --moved`, no later move on that machine counted | fixed | `TestMovedCountsAgainAfterAnotherUserHasStartedWithoutIt` |
 | [R732](R732-founders-backup.md) | a backup from before a founder's first start was not noticed | fixed | `TestABackupFromBeforeAFoundersFirstStartIsNoticed` |
-| [R733](R733-another-refusal-across-the-upgrade.md) | across the upgrade, a resend can get another true refusal | **open** | `TestAResendAgreesThoughOneArcWasUpgradedLongBefore` |
+| [R733](R733-another-refusal-across-the-upgrade.md) | across the upgrade, a resend could get another true refusal | fixed | `TestAResendAgreesThoughOneArcWasUpgradedLongBefore` |
 | [R770](R770-partial-export-on-a-share.md) | on a share with no locks, a partial export replaced the last whole one | fixed | `TestAPartialExportKeepsTheWholeOneOnAShareWithNoLocks` |
+| [R776](R776-an-edited-partial-export.md) | a partial export that an editor had saved replaced the last whole one | fixed | `TestAPartialExportThatAnEditorHasSavedIsStillNotWhole` |
+| [R777](R777-a-client-that-starves-itself.md) | the lab excused the wrong stalls | fixed | `TestMoneySurvivesTheDeathOfEveryPeer` |
+| [R778](R778-doubled-timeouts.md) | the test of refused writes no longer noticed a slow full disk | fixed | `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` |
+| [R779](R779-a-host-that-ends-late.md) | a merge lost the last samples of a host that ended late | fixed | `TestSpreadRunSurvivesTheKillingOfAHost` |
 | [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
 | [S2](S2-dropped-holdings.md) | newcomers that missed their own handoff came back blank | fixed | `TestNewVotersThatMissTheirHandoffStillCount` |
 | [S3](S3-missed-split.md) | a voter that slept through a split was blank in one half | fixed | `TestVotersThatMissedASplitCountInBothHalves` |
