@@ -318,6 +318,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | **open** | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
 | [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | **open** | `TestAnOrderIsFoundForTheTransfersOfATinyRing` |
 | [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | fixed, with a limit | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
+| [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | **open** | `TestEveryAuditOfManyHotKeysFinishes` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
 | [R660](R660-an-app-fills-a-btrfs-disk.md) | an app could stop peers by filling btrfs, ZFS or a quota | fixed, with a limit | `TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo` |
@@ -332,7 +333,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R711](R711-resealed-with-a-slip.md) | a file with a slip in its newest secret resealed a sound key | fixed |  |
 | [R712](R712-unused-newest-secret.md) | `accept` passed a mistyped newest secret that had sealed nothing | fixed | `TestAnOldFileWorksUntilItsSuccessorHasItRevoked` |
 | [R713](R713-true-cohort-not-found-again.md) | after a checkpoint, a lured client never found the true cohort, and a lured holder still believed the false one | fixed | `TestALuredClientFindsTheTrueCohortAfterACheckpoint` |
-| [R714](R714-lured-peer-keeps-its-seat.md) | a peer that has joined a made-up cohort stays in it after the checkpoint | **open** | `TestALuredPeerLeavesTheMadeUpCohortAfterACheckpoint` |
+| [R714](R714-lured-peer-keeps-its-seat.md) | a peer that had joined a made-up cohort stayed in it after the checkpoint | fixed, with a limit | `TestALuredPeerLeavesTheMadeUpCohortAfterACheckpoint` |
 | [R715](R715-order-brings-in-a-forged-checkpoint.md) | a recovery's order could plant a forged checkpoint, or make a steward forget a recovery | fixed | `TestAnOrderBringsInNoCheckpointOfAFormerCouncil` |
 | [R716](R716-written-off-keys-called-not-revoked.md) | a steward was told that a voter was not revoked, while a stopped peer held the write-off | fixed | `TestAnUnpublishedRecoveryDoesNotUndoWhatReturningVotersSaved` |
 | [R730](R730-power-cut-on-btrfs.md) | on btrfs, a power cut could make a home look copied | fixed | `TestAPowerCutOnBtrfsFeignsNoCopy` |
@@ -340,6 +341,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R732](R732-founders-backup.md) | a backup from before a founder's first start was not noticed | fixed | `TestABackupFromBeforeAFoundersFirstStartIsNoticed` |
 | [R733](R733-another-refusal-across-the-upgrade.md) | across the upgrade, a resend could get another true refusal | fixed | `TestAResendAgreesThoughOneArcWasUpgradedLongBefore` |
 | [R770](R770-partial-export-on-a-share.md) | on a share with no locks, a partial export replaced the last whole one | fixed | `TestAPartialExportKeepsTheWholeOneOnAShareWithNoLocks` |
+| [R771](R771-reads-taken-for-life.md) | an arc that only signed reads passed for one that commits | fixed | `TestAnArcThatAnswersOnlyReadsStaysTroubled` |
+| [R772](R772-absent-keys-taken-for-hot.md) | a slow client locked absent keys that nobody wrote | fixed | `TestASlowReadOfAbsentKeysTakesNoLock` |
+| [R773](R773-rounds-left-no-time-for-locks.md) | audits of hot keys spent their time on rounds, and failed | fixed | `TestAuditsOfManyHotKeysLeaveTimeForLocks` |
+| [R774](R774-window-with-mixed-holders.md) | a copy's window collapsed when only some holders were slow | fixed | `TestACopyFromHoldersOfMixedSpeedsKeepsItsWindow` |
 | [R776](R776-an-edited-partial-export.md) | a partial export that an editor had saved replaced the last whole one | fixed | `TestAPartialExportThatAnEditorHasSavedIsStillNotWhole` |
 | [R777](R777-a-client-that-starves-itself.md) | the lab excused the wrong stalls | fixed | `TestMoneySurvivesTheDeathOfEveryPeer` |
 | [R778](R778-doubled-timeouts.md) | the test of refused writes no longer noticed a slow full disk | fixed | `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` |
