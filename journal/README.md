@@ -33,6 +33,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Accounts frozen by a wide cut](wide-cuts.md)
 - [Request ids carry their dates](dated-ids.md)
 - [Withdrawing a write](withdrawals.md)
+- [Reads of several arcs take no locks](reads-without-locks.md)
 
 ## Secrets and backups
 
@@ -59,6 +60,8 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Splitting a large arc without stopping it](splitting-a-large-arc.md)
 - [Arcs that the ring outgrew](outgrown-arcs.md)
 - [Signing the question, and replacing before destroying](replace-then-destroy.md)
+- [Copies at their links' speed](copy-speed.md)
+- [Probing before seating](probe-before-seating.md)
 
 ## Stewards, proofs and recovery
 
@@ -141,6 +144,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [A check of the repairs to agreement](checking-repairs-to-agreement.md)
 - [Checking the repairs to clients](checking-repairs-to-clients.md)
 - [Review of the clients' and stewards' fixes for losses](review-of-clients-and-stewards-losses.md)
+- [A review of disks, backups, reads and copies](review-of-disks-backups-and-reads.md)
 - [Review of one live set of rules, and of the peers' losses](review-of-rules-and-peers-losses.md)
 - [A second reading of the coordinators' fixes](second-reading-coordinators.md)
 - [A second reading of the fronts' fixes](second-reading-fronts.md)
