@@ -18,3 +18,13 @@ The same comparison at 7700b3b gave transfers 23% lower, nearly four times their
 The check of balances after saturation also takes up to 8 s longer, as if some keys stay locked for that long. A profile showed no new hot spot. None of these was traced to one fix, or tuned.
 
 Not measured: waits in `home-storm`, and the time to serve again after a blackout. [Waits](../docs/lab/waits.md) has those of `home-refill`.
+
+## The fixes of the losses, and rules 6
+
+c23e584 and b9632ca took turns three times on `home-storm`, with 320 real peers and seed 9107. [Waits](../docs/lab/waits.md#on-320-real-peers) has the figures, which show no cost and no gain.
+The p99 followed how long the machine waited for its host's CPUs: 536 ms at 6 s of waiting, and 700 at 193 s. Over all writes, first contacts included, it was 543 to 711 ms before and 626 to 690 after.
+
+b9632ca lacks the faster copies, the reads without locks, and the probe that a first write now makes in a young ring (R640). Throughput at saturation was not measured again.
+
+Under the race detector, at four times the machine's cores, `TestAQuotaBoundsTheWholeRingAndReadsStoreNoValues` once got `unavailable` in place of `full`.
+By reading, a lender missed the fixed `askTime` though the call had a minute. That code is unchanged, and the failure was not reproduced.

@@ -113,7 +113,7 @@ func TestARingClosesAfterALongStop(t *testing.T) {
 		voter := r.holdingOf(s.Unresolved.To).Voters[0]
 		r = s.open(t, revival.LapseAfter+time.Hour)
 		r.startAllBut(s.indexOf(voter))
-		if of.name == "0.3" { // earlier releases did not note when an arc last served
+		if of.rules >= 5 { // earlier releases did not note when an arc last served
 			r.expectRefusals(s.Unresolved.To)
 			r.publish()
 		}
