@@ -97,12 +97,10 @@ func (as *arcs) drop(h *holding, newest *lineage.Cohort, with ...kv.Change) {
 func (as *arcs) renounce(madeUp wire.Hash, inOffice *lineage.Cohort) {
 	switch h := as.holdingWhere(func(h *holding) bool { return h.goal().ID == madeUp }); {
 	case h == nil:
-	case h.cohort.ID == inOffice.ID || inOffice.Outranks(h.cohort.Cohort):
+	case h.leadsTo(inOffice):
 		as.replace(h, h.cohort)
 	case !h.halted():
 		as.drop(h, inOffice)
-	case as.haltedByForkAlone(h):
-		as.drop(h, inOffice, blocklog.Unhalt(h.cohort.Cohort))
 	}
 }
 

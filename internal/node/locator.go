@@ -50,6 +50,8 @@ type locatorNeeds struct {
 type locatorState struct {
 	// rollCall asks the fellow voters that have not been seen to sign.
 	rollCall *blocksync.Inquiry
+	// leave gives up a whole copy whose cohort a scout has disproved. It awaits the owner's word.
+	leave func()
 }
 
 func (lc *locator) receive(from host.Sender, m wire.Message) (taken bool) {

@@ -16,7 +16,7 @@ import (
 // A cohort whose path skips the anchor was made up by retired keys, or is true and was anchored too late. Its holder
 // cannot tell which. So it does what a new client would, and has the arc commit an entry that it has just drawn.
 // The cohort that does so had not ended, so no cohort of a later epoch that the peer held before can descend from it.
-// A true cohort's ancestors commit nothing, so this never costs an honest holder its seat or its data.
+// A true cohort's ancestors commit nothing, unless their homes were restored. So only its owner gives a whole copy up.
 
 // pathsPrefix has, for each arc, the last cohort that the peer set out to hold, and then the hashes on its path.
 var pathsPrefix = []byte("ny")
@@ -108,20 +108,40 @@ func (lc *locator) sendScout(doubted *lineage.Cohort) {
 	})
 }
 
+// leadsTo reports whether a cohort is the holding's own, or late enough to descend from it.
+func (h *holding) leadsTo(cohort *lineage.Cohort) bool {
+	return h.cohort.ID == cohort.ID || cohort.Outranks(h.cohort.Cohort)
+}
+
+// offTheLine reports whether a scout has found that the arc serves without a whole copy's history.
+func (sv *services) offTheLine(h *holding) bool {
+	return h.leave != nil && !h.cohort.Follows(sv.Trust) && !lineage.Retired(sv.Trust, h.cohort.Cohort)
+}
+
 // heedScout acts on proof that a cohort was in office after the peer held another, and had some leftovers.
 func (lc *locator) heedScout(doubted, inOffice *lineage.Cohort, leftovers []*wire.Holding) {
 	disproved := func(c *lineage.Cohort) bool {
 		return c.Arc == doubted.Arc && c.ID != inOffice.ID && !inOffice.Outranks(c)
 	}
 	again := false
-	if disproved(doubted) {
-		lc.Log.Error("retired keys had lured this peer into a made-up cohort, which it leaves", "arc", doubted.Arc.Arc, "epoch", doubted.Epoch)
+	leave := func() {
+		lc.Log.Error("this peer leaves a cohort that retired keys made up, or that restored homes have forgotten", "arc", doubted.Arc.Arc, "epoch", doubted.Epoch)
 		if lc.directory.Unseat(disproved) {
 			lc.Disk.Write(eraseSeat(doubted.Arc))
 		}
 		again = lc.storage.redate(leftovers, inOffice)
 		lc.arcs.renounce(doubted.ID, inOffice)
 		lc.lookUp(doubted.Arc.Start)
+	}
+	switch h := lc.arcs.holdingAt(doubted.Arc.Start); {
+	case !disproved(doubted):
+	case h != nil && h.whole() && !h.leadsTo(inOffice):
+		lc.Log.Error("the arc has two histories; this peer keeps its own", "arc", h.arc(), "epoch", h.cohort.Epoch)
+		if h.goal().ID == doubted.ID {
+			h.leave = leave
+		}
+	default:
+		leave()
 	}
 	if !again { // last, so that a crash leaves nothing undone
 		lc.Disk.Write([]kv.Change{{Key: doubted.Arc.Key(pathsPrefix)}})

@@ -135,6 +135,13 @@ func TestNothingOfAMadeUpCohortKeepsAPeerOutOfTheTrueOne(t *testing.T) {
 			}
 			shop.Process().Send(newcomer.Addr(), f.anchorAt(voter))
 			f.Run(2 * time.Minute)
+			if stage == "a whole copy" { // it may be the last of a history that restored homes have lost
+				require.Equal(t, lure.Cohort.Epoch, newcomer.Holding(0).Epoch)
+				require.Contains(t, fmt.Sprint(newcomer.Node.Status().Warnings), "rejoin '*' --accept-loss")
+				require.ErrorContains(t, newcomer.Node.Rejoin(lure.Cohort.Arc.Arc, false), "--accept-loss")
+				require.NoError(t, newcomer.Node.Rejoin(lure.Cohort.Arc.Arc, true))
+				f.Run(2 * time.Minute)
+			}
 			f.requireTrueVoter(shop, newcomer, leaked)
 		})
 	}
