@@ -146,6 +146,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Review of the clients' and stewards' fixes for losses](review-of-clients-and-stewards-losses.md)
 - [A review of disks, backups, reads and copies](review-of-disks-backups-and-reads.md)
 - [Review of one live set of rules, and of the peers' losses](review-of-rules-and-peers-losses.md)
+- [Review of the last fixes of losses](review-of-the-last-fixes-of-losses.md)
 - [A second reading of the coordinators' fixes](second-reading-coordinators.md)
 - [A second reading of the fronts' fixes](second-reading-fronts.md)
 - [A second reading of the fixes to holdings, restarts and catching up](second-reading-holdings.md)
