@@ -349,6 +349,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R777](R777-a-client-that-starves-itself.md) | the lab excused the wrong stalls | fixed | `TestMoneySurvivesTheDeathOfEveryPeer` |
 | [R778](R778-doubled-timeouts.md) | the test of refused writes no longer noticed a slow full disk | fixed | `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` |
 | [R779](R779-a-host-that-ends-late.md) | a merge lost the last samples of a host that ended late | fixed | `TestSpreadRunSurvivesTheKillingOfAHost` |
+| [R820](R820-scout-drops-the-last-copy.md) | the last holder of saved writes took its cohort for a made-up one | fixed | `TestAHolderKeepsItsHistoryWhenACheckpointNamesOneOfFewerEpochs` |
 | [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
 | [S2](S2-dropped-holdings.md) | newcomers that missed their own handoff came back blank | fixed | `TestNewVotersThatMissTheirHandoffStillCount` |
 | [S3](S3-missed-split.md) | a voter that slept through a split was blank in one half | fixed | `TestVotersThatMissedASplitCountInBothHalves` |
