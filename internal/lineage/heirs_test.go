@@ -48,7 +48,9 @@ func TestACohortHandsOverOnlyItsOwnArcAndGeneration(t *testing.T) {
 				}
 				_, err := client.Learn(proof)
 				require.Equal(t, c.good, err == nil, "%v", err)
-				if !c.good {
+				if next.Arc.Depth < first.Arc.Depth { // an arc wider than its anchor is over, whoever names it
+					require.ErrorContains(t, err, "older than the newest checkpoint")
+				} else if !c.good {
 					require.ErrorContains(t, err, "not its own")
 				}
 			})
