@@ -83,6 +83,22 @@ These verdicts are model-labelled, and rest on reading. None is by a change's au
 | `conflict`, `leave_after_death`, `wiped_voter`, `no_standby`, `recall`, `withdrawal`, `hung`, `closed`, `optional`, and c0f1969's part of `lost_secret` | the same | As strict: they only gain tests, two of them marked as open bugs |
 | `ringstress/README.md` | the same | No check changed. It asks for more cores for five trials |
 
+## From c23e584 to cf47e04: reachability, disks, copies and the manual
+
+These verdicts are model-labelled, by a reader that wrote none of the changes. They rest on reading each difference. No old scenario changed, and every change that was found had been declared by its author.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `refusals_on_time` does not judge a refusal whose process the machine did not run (R662, R777) | **Weaker, with reason** | It is skipped, not passed, and only in real runs. The first version also excused a client that starved its own process, which R777 ended. ringstress has no such excuse |
+| `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` gives a retry longer (R778) | **Weaker on a busy machine, with reason** | Doubling each try let a write take half a minute. Now a try has over 1.5 s only if a ring with room has just needed half of that |
+| `settles` takes a class with `mapping` for public | **As strict** | Such peers now are public. Only `lanternfield` has any, so its figures from before are of a ring with half as many public peers. Real runs assume the mapping, and ask no router |
+| A marked test may show a limit, in place of an open bug | **Weaker** | The old test wanted every mark among the known issues. A paragraph that opens with "Limit." now takes it off that page, and no test checks that the manual states the limit |
+| R147's test of large writes, and R233's case of four voters, are unmarked | **Stricter** | Both must now pass. A new marked test has the censor that spares withdrawals |
+| `absenceOnRules4` syncs its standbys | **Stricter** | Its sleepers had no history to keep. `comeBack` now asserts that they have |
+| The planted bugs' patterns, `guards_test.go`, `Config.Public`, `link.Lane` in six of the transport's files, `inOwnNetwork`, dial-backs in the overlay's world | **As strict** | They follow the code. No assertion, limit or seed differs |
+| `faultfs` notes a ballast's growth when the file is closed | **As strict** | The room is still taken at once |
+| ringstress's upgrades from 0.1 and 0.2 run `rejoin` when `status` asks | **Weaker, since the promise is** | `atonce` and `firstatonce` failed `catches_up` without it. A sleeper used to come back unaided, and now needs its owner: R32's limit, which the manual states. They never accept loss |
+
 ## What they still miss
 
 - `serves` passes an arc that answers one request in five, or that wrongly says `full`. A voter that is away for a moment counts as away for the whole stall.
