@@ -2,7 +2,7 @@
 
 The list has what the brief, the README, the changelog, `docs/` and the Go package docs promised at d6ef6ac. It is frozen: a later page that promises less changes nothing in it.
 Where a page was weaker than the brief, or than another page, the row says so, and the stronger wording is the promise. All rows assume at most f lying voters in a cohort: 6 of 19.
-Goals for waits and bytes are not here.
+Goals for waits and bytes are not here. Pages keep the names that they had then: `running-a-ring.md` is now [the stewards' and volunteers' pages](../docs/README.md), and the others are in folders by reader.
 
 In "Check", a plain name is a trial, a round or a check of [ringstress](../ringstress/README.md), which uses real processes; `ringstress/all` runs them. `Test…` is one of the project's other tests.
 
@@ -173,6 +173,74 @@ The brief, the README and the changelog at d6ef6ac were read again in full, and 
 | V100 | A card that expires while its request is under way hides no write, and leaves no key locked | transactions.md | `TestACardThatExpiresBeforeALostReceiptHidesNoWrite`, `TestAnIntentIsFreedAfterItsSignersCardExpires` | held (tests) |
 | V101 | A peer's copies keep to `--upload-limit`, and its store's buffers and cache to `--memory` | running-a-ring.md | `TestUploadsKeepToTheirLimitAndYield`; `slowcopies` | **broken:** H1 |
 | V102 | Every later release opens what an earlier one stored | formats.md | `TestEveryReleasesRingStillOpens`; `upgrade`, `rolling`, `atonce` | held for the first release |
+
+## Added with rules 6
+
+These are from the changelog and the manual at cf47e04. "Planted" is a fault that was put in the product to see the trial fail.
+
+| # | Promise | Source | Check | Planted, and what it broke |
+|---|---|---|---|---|
+| V103 | After a write of unknown outcome, what the same client next reads or writes of its keys is final, on every front | apps/go-client.md | `own_writes_are_settled` in `withdrawals`; `TestListingsScansAndPinsShowWhatBecameOfAWrite` | no withdrawals: 57 of 202 cases |
+| V104 | So it is for the next command, or a client that was restarted cleanly | CHANGELOG | `TestTheNextRunsReadShowsWhatBecameOfAWriteOfUnknownOutcome` | |
+| V105 | A call that has ended does not apply after its resend is told `full`, and the id stays usable | apps/go-client.md | `fullresends` | no withdrawal: 4 of 4 |
+| V106 | A drawn id applies at most once, however late it is resent | apps/go-client.md | `datedids` | dates ignored: all 6 late resends |
+| V107 | A home that is restored file by file is noticed. With too many, the arc refuses until it is recovered | volunteers/running-a-peer.md | `copiedhomes`, `formeralone` | no birth times: lost writes and stale reads |
+| V108 | A home that is started with `--moved` votes at once, and the flag counts once | the same | `copiedhomes` | |
+| V109 | A holder keeps a copy that nobody vouches for until its owner runs `rejoin`, with `--accept-loss` if voters contradict it | the same | `rejoin` | the dispute ignored: no warning, and no consent |
+| V110 | No recovery leaves a super-majority free. `write-off` refuses a voter that answers | stewards/recovery.md | `writeoff`, `recovery` | |
+| V111 | A cohort that is behind the newest checkpoint serves nobody, and nobody then trusts what its keys made up | CHANGELOG | `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite`, `TestACheckpointEndsTrustInWhatRetiredKeysMadeUp` | |
+| V112 | A client with a receipt refuses another history, though the clocks went back | CHANGELOG | `TestAWriterRefusesAnArcWhoseClocksHaveGoneBackWithIt` | |
+| V113 | The stop to upgrade from 0.1, 0.2 or 0.3 loses nothing, in any order. An arc serves once a super-majority is upgraded, old programs are named, and an old release refuses an upgraded home. **Weaker than V90** | stewards/upgrading.md | `stop`, `upgrade`, and those that end in `atonce` or `midway` | |
+| V114 | A resend across that upgrade gets its first result or `outcome_unknown` | CHANGELOG | `exactly_once` in those trials | |
+| V115 | No checkpoint undoes a change of council that it missed | CHANGELOG | `TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt` | |
+| V116 | A mistyped app file calls no sound key absent, and gets no checksum | apps/app-keys.md | `TestAMistypedFileThatHasBeenInUseIsNoticed` | |
+| V117 | A read of several arcs that takes no locks is still of one instant | design/transactions.md | `bank_audits`, `whole_transactions` and `strictly_serializable`, in every recorded trial of several arcs | |
+| V118 | A partial export has all that can be read, and keeps the last whole one. `import --replace` refuses it | apps/backups.md | `partial` | |
+| V119 | A peer publishes an address only while others can dial it, and can open its router's port | design/links.md | `TestHomesBehindRealRouters`; `moves` | |
+| V120 | Commands and peers work on shares and in containers, or say what to do | design/disks.md | `TestCommandsWorkOnSharesAndInContainersOrSayWhatToDo` | |
+
+The faster backups and copies promise nothing new: V63, V64, V3 and V101 cover them.
+
+## Results with rules 6
+
+Of the 63 trials of `ringstress/all`, 54 ran to their end, with new seeds, on commits up to 7a49969. Their 47 records had 625,970 calls and 3,158 faults. **No write was lost, and no answer was wrong.**
+The README's ring and its example worked on a clean clone of b9632ca. The product was still changing: reads without locks are in 1e03450 and later, faster copies in cf47e04 and later, and R820's fix only in 7a49969.
+
+| Commit | Passed |
+|---|---|
+| f49d493 | `witness`, `formeralone`, `restores`, `former` |
+| 0ebcfd5 | `rejoin`, `fullresends`, `copiedhomes`, `writeoff` |
+| 4acf7d0 | `partial`, `withdrawals` |
+| 79344a6 | `datedids` |
+| c4a259c | `tworecoveries`, `halted`, `pipelines`, `busykeys`, `rotate`, `revokemany`, `overwrite`, `recovery` |
+| f72fc86 | `silent` |
+| b9632ca | `leavewiped`, `leavedead`, `leaveall`, `readfill`, `oversleep`, `longcut` |
+| 7d974e4 | `thrash` |
+| 1e03450 | `oldcheckpoint`, `stop`, `fronts` |
+| cf47e04 | `backup`, `pauses` |
+| 24d4991 | `handoffs`, `chaos`, `rollbacks`, `eons`, `doubles`, `fronts`, `powercuts`, `udp`, `promises`, `withdrawals`, `copiedhomes`, `slowcopies`, `stewards`, `fulldisk`, `clocks`, `default` |
+| 7a49969 | `rejoin`, `partial`, `fullresends`, `ages`, `restores`, `datedids`, `midway`, `writeoff` |
+
+| Failed | What broke | Cause |
+|---|---|---|
+| `latecopy`, at 1e03450 | `settles_in_60s` | [R170](bugs/R170-slow-newcomer-has-no-vote.md) |
+| `oneway`, at 24d4991, seed 258397 | `serves_within_the_bound`, in 3 of 131 cases, all while apps could not hear a coordinator | Probably starved cores. Twelve trials shared 28, the load was at its peak of 320, and 1.2% of the run's packets were late. One rerun with that seed passed, with a load of 195 in that phase, though 2.2% of its packets were late. It had no run on free cores, and no control on c23e584 |
+| `stop` and `upgrade` at 24d4991; `atonce`, `firstatonce`, `oldmidway` and `lastmidway` at 7a49969 | `refusals_on_time` | Since 67e76b5 an old client is told that it is too old, with `denied`, which is not retryable. **The check was changed:** it accepts those words, and such a write must then never apply. The six records pass it. The trials were not run again |
+| the first `withdrawals` and `datedids`, at 0ebcfd5 | the harness | One called itself for ever. The other aged ids by 25 minutes a leap, where a block counts as one, so its control found that none had been forgotten |
+
+**Not run:** `unattended`, `lateclocks`, `outgrow`, `moves`, `narrow`, `bursts` and `firstmidway`; the trials that are not in `all`; the simulator's sweep, the searching liar and the README's `go test`.
+`rolling` and `growth` were stopped after three minutes, to free cores. `writeoff` and `partial` have had no fault planted in the product, and no trial opens a router's port.
+
+| Promises | Result |
+|---|---|
+| V103, V105 to V110, V113, V114, V117, V118 | held. V114 did for clients of this release: an old one's resend can be told that it is too old |
+| V104, V111, V112, V115, V116, V119, V120 | tests only, which this check did not run |
+| V8 | **broken:** R170 |
+| V34 | in doubt: `oneway` |
+| V90 | given up for this one upgrade, which stops the ring. For a later one it held in `midway` |
+| V23, V35, V42, V44, V51 | checked in part or not at all, since their trials did not run |
+| V11, V14, V91 | not checked |
+| the others | no run broke them. Those that name only tests rest on those, and the [known issues](../docs/known-issues.md) still break some |
 
 ## Results at 818e573
 
