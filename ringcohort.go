@@ -28,9 +28,10 @@ type (
 	App = client.App
 	// Txn is checks and ops that take effect together or not at all.
 	//
-	//	RequestID string   for an hour, a write that repeats it gets the first outcome; drawn if empty
-	//	Checks    []Check  judged before any op runs
-	//	Ops       []Op     run in order
+	//	RequestID    string   for an hour, a write that repeats it gets the first outcome; drawn if empty
+	//	FirstSending bool     nothing has been sent under RequestID yet; never set it in a retry
+	//	Checks       []Check  judged before any op runs
+	//	Ops          []Op     run in order
 	Txn = client.Txn
 	// Check is a condition on a key. It sets Key, and one other field.
 	//

@@ -21,6 +21,10 @@ func IfVersion(version uint64) WriteOption {
 // are those of NewRequestID and of an Error, which carry their dates.
 func RequestID(id string) WriteOption { return func(t *Txn) { t.RequestID = id } }
 
+// FirstSending says that no other call has used the write's RequestID, or will before this one ends. The write is then
+// served as one with no id is. Leave it out of every retry, which could otherwise apply twice.
+func FirstSending() WriteOption { return func(t *Txn) { t.FirstSending = true } }
+
 // Min makes an Add or a Transfer fail its check if the balance would end below least.
 func Min(least int64) WriteOption { return func(t *Txn) { t.Ops[0].Min = &least } }
 

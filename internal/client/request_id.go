@@ -30,7 +30,9 @@ func DrawID(random wire.ID, now time.Time) RequestID {
 func parseID(text string) RequestID {
 	if parts := datedID.FindStringSubmatch(text); parts != nil {
 		if ms, err := strconv.ParseInt(parts[1], 10, 64); err == nil {
-			return RequestID{parts[2], commit.NewIDDate(wire.Time(ms))}
+			date := commit.NewIDDate(wire.Time(ms))
+			date.Fix() // the caller has it
+			return RequestID{parts[2], date}
 		}
 	}
 	return RequestID{name: text}

@@ -72,8 +72,10 @@ type Txn struct {
 	// RequestID is any string. For an hour, a write that repeats it gets the first outcome. If
 	// it is empty, one is drawn. Transactions that write nothing ignore it.
 	RequestID string
-	Checks    []Check
-	Ops       []Op
+	// FirstSending says that no other call has used RequestID, or will before this one ends. A resend that says so can apply twice.
+	FirstSending bool
+	Checks       []Check
+	Ops          []Op
 
 	restores bool
 }

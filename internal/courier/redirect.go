@@ -26,7 +26,8 @@ func (c *Courier) takeLocated(from host.Sender, m *wire.Located, before *lineage
 		asked.hearOf(cohort)
 	}
 	if cohort != nil {
-		if r := c.routeTo(cohort); hearsay && !news && asked == nil {
+		r := c.routeTo(cohort)
+		if r.takeTime(m); hearsay && !news && asked == nil {
 			r.disowned(from.ID)
 		} else {
 			r.redirect(from.ID, m, asked != nil || news)

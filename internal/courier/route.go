@@ -35,7 +35,8 @@ type route struct {
 	standIns seats
 	promises promises
 	// seen is how far this cohort, or those before it, have proved the arc to be.
-	seen wire.Seen
+	seen  wire.Seen
+	shown ShownTime
 
 	errands errands
 	outbox  []*Errand

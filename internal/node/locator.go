@@ -52,13 +52,15 @@ type locatorState struct {
 	rollCall *blocksync.Inquiry
 	// leave gives up a whole copy whose cohort a scout has disproved. It awaits the owner's word.
 	leave func()
+	// lastRun committed the last block that ran anything, or is nil.
+	lastRun *wire.Cert
 }
 
 func (lc *locator) receive(from host.Sender, m wire.Message) (taken bool) {
 	lc.scout.overhear(from, m)
 	switch m := m.(type) {
 	case *wire.Locate:
-		lc.Host.Send(from.Addr, lc.locate(m.Position, m.Serial, m.Known))
+		lc.Host.Send(from.Addr, lc.introduce(from, m))
 	case *wire.Which:
 		lc.onWhich(from, m)
 	case *wire.LineageAsk:

@@ -111,6 +111,8 @@ type Located struct {
 	// Hints has the cohort's public members if Holds, and otherwise peers nearer the position. A holder
 	// that has stopped for a rival names a few other peers first.
 	Hints []Hint
+	// Time, for a client's lookup, committed the last block in which the cohort ran anything.
+	Time *Cert
 }
 
 func init() {

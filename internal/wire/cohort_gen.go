@@ -388,8 +388,8 @@ func (z *Locate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Located) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	if z.Lineage == nil {
 		o = msgp.AppendNil(o)
@@ -413,6 +413,15 @@ func (z *Located) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendString(o, z.Hints[za0001].Addr)
 	}
+	if z.Time == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Time.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+	}
 	return
 }
 
@@ -424,8 +433,8 @@ func (z *Located) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	{
@@ -500,6 +509,22 @@ func (z *Located) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Time = nil
+	} else {
+		if z.Time == nil {
+			z.Time = new(Cert)
+		}
+		bts, err = z.Time.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -515,6 +540,11 @@ func (z *Located) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Hints {
 		s += 1 + z.Hints[za0001].ID.Msgsize() + msgp.StringPrefixSize + len(z.Hints[za0001].Addr)
+	}
+	if z.Time == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Time.Msgsize()
 	}
 	return
 }

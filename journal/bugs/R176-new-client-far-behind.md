@@ -1,18 +1,17 @@
-# R176: a new client whose clock is far behind is refused its first write across arcs
+# R176: a new client whose clock was far behind was refused its first write across arcs
 
-**Open.** A new client whose clock is over 18 minutes behind gets `unavailable` once in each arc for a write that names its own request id. It cannot tell that from a sleep. Retry, or leave the id to the client.
+**Fixed.** An id that [carries its date](../dated-ids.md) is exempt from the guard against a sleep in mid-call, since its date bounds every sending anyway. A caller that invents its own id may say that this is its first sending (`FirstSending`).
 
 **Concerns** apps.
 
-The only fix would apply writes twice.
+**Limit.** A new client whose clock is over 18 minutes behind still gets `unavailable` once in each arc for an id that the app invented, and does not say is new. It cannot tell that from a resend whose machine slept. Draw ids with `NewRequestID`.
 
-**How it showed.** `ringlab sim scenarios/audit-clocks.json --seed 430039` breaks `serves`, at b38b735 and at 500c3ca. One app's clock is 30 days behind. Its new clients' writes of several keys
-ended `unavailable` within half a second, on a sound ring: "the call has lasted too long by the ring's time". A resend by a client that already knew the ring was saved. Nothing was lost.
+**How it showed.** `ringlab sim scenarios/audit-clocks.json --seed 430039` broke `serves`, at b38b735 and at 500c3ca. One app's clock is 30 days behind. Its new clients' writes of several keys
+ended `unavailable` within half a second, on a sound ring: "the call has lasted too long by the ring's time". Nothing was lost.
 
-**Cause.** It is the stated cost of [the guard against a sleep in mid-call](R67-new-client-both-clocks.md): a client cannot tell its own slow clock from a sleep, and refuses once for each arc.
-A client that remembers nothing pays that on every run. [One that keeps a file](R210-commands-with-a-slow-clock.md) does not.
+**Cause.** It was the stated cost of [that guard](R67-new-client-both-clocks.md), which covered every id that the client had not drawn during the call. The lab names every request's id, and had no way to say which were resends. It now says so.
 
-**Why it stays.** The lab names every request's id; a call that leaves its id to the client is exempt. A resend whose machine stops both clocks for 30 days, just after the call, reads the same clocks and gets the same messages
-as this client, and must be refused. The app file's own dates bound the call's time only for their first 18 minutes. Another arc's time is no help, since a lying arc could then hide a sleep from an honest one.
+**Why the limit stays.** A resend whose machine stops both clocks for 30 days, just after the call, reads the same clocks and gets the same messages
+as this client, and must be refused. Another arc's time is no help, since a lying arc could then hide a sleep from an honest one. A client that [remembers](R210-commands-with-a-slow-clock.md) pays once, and not on every run.
 
-**Test.** `TestANewClientWhoseClockIsFarBehindCanWriteAcrossArcs` replays the seed.
+**Tests.** `TestANewClientWhoseClockIsFarBehindWritesUnderADatedOrANewID`, and `TestANewClientWhoseClockIsFarBehindCanWriteAcrossArcs`, which replays the seed.

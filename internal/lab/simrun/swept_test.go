@@ -18,9 +18,6 @@ func TestEveryAppIsServedByASoundArcThroughAWideCut(t *testing.T) {
 
 func TestANewClientWhoseClockIsFarBehindCanWriteAcrossArcs(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "R176") {
-		return
-	}
 	replay(t, "audit-clocks", 430039)
 }
 
