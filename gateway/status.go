@@ -30,7 +30,7 @@ func servePage(w http.ResponseWriter, r *http.Request) bool {
 }
 
 func (g *gateway) ring(w http.ResponseWriter, _ request) error {
-	answer(w, g.atlas.view())
+	answer(w, g.atlas.View())
 	return nil
 }
 
@@ -47,7 +47,7 @@ func (g *gateway) arc(w http.ResponseWriter, r request) error {
 	if err != nil || len(r.name) != 16 {
 		return txnjson.Invalid("name an arc by any position in it, in 16 hexadecimal digits")
 	}
-	found, seen, err := g.atlas.inspect(r.Context(), ring.Position(position), ring.Arc{})
+	found, seen, err := g.atlas.Inspect(r.Context(), ring.Position(position), ring.Arc{})
 	if err == nil {
 		answer(w, struct {
 			ringcohort.Inspection

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/atlas"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
@@ -66,7 +67,7 @@ func (l *largeRing) Inspect(_ context.Context, position uint64) (ringcohort.Insp
 	return found, nil
 }
 
-func (c caller) overview() (view overview) {
+func (c caller) overview() (view atlas.Overview) {
 	body, _ := c.expect(200, "GET", "/v1/ring", "")
 	require.NoError(c.t, json.Unmarshal([]byte(body), &view))
 	return view
@@ -74,7 +75,7 @@ func (c caller) overview() (view overview) {
 
 func serveLarge(t *testing.T) caller {
 	g := newGateway(newLargeRing(), "secret")
-	g.atlas.gap = time.Microsecond
+	g.atlas.Gap = time.Microsecond
 	server := httptest.NewServer(g)
 	t.Cleanup(server.Close)
 	return caller{t, server}
@@ -82,10 +83,11 @@ func serveLarge(t *testing.T) caller {
 
 func TestACrawlAsksEachArcOnce(t *testing.T) {
 	large := newLargeRing()
-	a := &atlas{client: large, gap: time.Microsecond, crawling: true}
-	a.round()
+	a := atlas.New(large)
+	a.Gap = time.Microsecond
+	a.Round(t.Context())
 	for range 3 {
-		view := a.view()
+		view := a.Last()
 		require.Len(t, view.Arcs, 4096)
 		require.InDelta(t, 39950, view.Peers, 50, "only the silent stretch's peers are unseen")
 		encoded, err := json.Marshal(view)

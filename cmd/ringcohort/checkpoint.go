@@ -136,6 +136,9 @@ func describe(draft *steward.Draft, changes steward.Changes) {
 	for _, key := range changes.Dismiss {
 		fmt.Println("  dismisses", key)
 	}
+	for app, quota := range changes.Quotas {
+		fmt.Printf("  sets the quota of app %s to %s\n", app, quotaText(quota))
+	}
 	if council := changes.Council; council != nil {
 		fmt.Printf("  changes the council to %d of:\n", council.Threshold)
 		for _, member := range council.Stewards {

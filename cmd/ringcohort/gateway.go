@@ -56,7 +56,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 			text += ", Redis on " + ready.Redis
 			servers.Go(func() error { return redis.New(client, token, c.Timeout).Serve(ctx, listener) })
 		}
-		servers.Go(func() error { return c.serveHTTP(ctx, web, gateway.New(client, token)) })
+		servers.Go(func() error { return serveHTTP(ctx, web, gateway.New(client, token), c.Timeout) })
 		if ready.Token != "" {
 			text += "\ntoken: " + ready.Token + "\nstatus page: " + ready.Gateway + "/status#token=" + ready.Token
 		}
@@ -64,7 +64,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *gatewayCommand) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, timeout time.Duration) error {
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
@@ -74,14 +74,14 @@ func (c *gatewayCommand) serveHTTP(ctx context.Context, listener net.Listener, h
 	case <-ctx.Done():
 	}
 	// Writes under way get their answers. Watches never end, so they are cut.
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), c.Timeout)
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	_ = server.Shutdown(grace)
 	return server.Close()
 }
 
-// listenForApp leaves loopback only for an address that names another host.
-func listenForApp(addr string) (net.Listener, error) {
+// listenOn leaves loopback only for an address that names another host.
+func listenOn(addr string) (net.Listener, error) {
 	host, port, err := net.SplitHostPort(addr)
 	if err != nil {
 		return nil, fmt.Errorf("%q is not an address such as 127.0.0.1:7380", addr)
@@ -89,6 +89,14 @@ func listenForApp(addr string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another address", err)
+	}
+	return listener, nil
+}
+
+func listenForApp(addr string) (net.Listener, error) {
+	listener, err := listenOn(addr)
+	if err != nil {
+		return nil, err
 	}
 	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		fmt.Fprintf(os.Stderr, "warning: %s is not encrypted, so the token and the app's data cross the network in the clear; put a TLS proxy in front\n", listener.Addr())

@@ -24,6 +24,9 @@ type stewardCommands struct {
 	Checkpoint checkpointCommand `cmd:"" group:"Stewards" help:"Vouch for today's cohorts, and perhaps change the stewards."`
 	Revoke     revokeCommand     `cmd:"" group:"Stewards" help:"Withdraw cards, in a checkpoint."`
 	Dismiss    dismissCommand    `cmd:"" group:"Stewards" help:"Tell peers to hand their arcs over, so that they can be revoked."`
+	Quota      quotaCommand      `cmd:"" group:"Stewards" help:"Set how much an app may store, in a checkpoint."`
+	Health     healthCommand     `cmd:"" group:"Stewards" help:"Say how every arc is doing."`
+	Apps       appsCommand       `cmd:"" group:"Stewards" help:"List what each app stores, and its quota."`
 	Recover    recoverCommand    `cmd:"" group:"Stewards" help:"Revive an arc that has lost its super-majority for good."`
 	WriteOff   writeOffCommand   `cmd:"" group:"Stewards" help:"Revoke voters that are gone for good, so that their arc can be recovered."`
 	Sign       signCommand       `cmd:"" group:"Stewards" help:"Check and sign another steward's charter or checkpoint."`
@@ -78,6 +81,14 @@ func awaitLock(ctx context.Context, take func(string, time.Duration) (*safefile.
 type accessFlags struct {
 	Via     []string      `placeholder:"ADDR" help:"Enter the ring through these peers, not those that the steward remembers."`
 	Timeout time.Duration `default:"10s" help:"How long each arc may take to answer."`
+}
+
+// Validate is called by the parser.
+func (f accessFlags) Validate() error {
+	if f.Timeout <= 0 {
+		return errors.New("--timeout must be positive, such as 10s")
+	}
+	return nil
 }
 
 func (f accessFlags) access() steward.Access { return steward.Access{Via: f.Via, Patience: f.Timeout} }

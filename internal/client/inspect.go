@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -31,7 +32,12 @@ type Inspection struct {
 	Height      uint64   `json:"height,string"`
 	Bytes       uint64   `json:"bytes"`
 	Copying     []string `json:"copying"`
+
+	apps []wire.AppUsage
 }
+
+// AppsIn is what each app stores in an inspected arc, if the Inspector asked.
+func AppsIn(found *Inspection) []wire.AppUsage { return found.apps }
 
 // Holder is a member of an inspected cohort.
 type Holder struct {
@@ -41,10 +47,28 @@ type Holder struct {
 	Public bool   `json:"public"`
 	Addr   string `json:"addr,omitempty"`
 	Down   bool   `json:"down"`
+	// Rules is the newest version of the rules that a voter says it can run.
+	Rules uint32 `json:"rules,omitempty"`
+}
+
+// Inspector asks holders how their arcs are doing.
+type Inspector struct {
+	// Apps also asks what each app stores, which only a steward is told.
+	Apps bool
+
+	host     host.Host
+	trust    *identity.Trust
+	courier  *courier.Courier
+	checkups []*checkup
+}
+
+// NewInspector makes a host.Machine that must be given its courier's messages too.
+func NewInspector(h host.Host, t *identity.Trust, c *courier.Courier) *Inspector {
+	return &Inspector{host: h, trust: t, courier: c}
 }
 
 type checkup struct {
-	client *Client
+	by     *Inspector
 	at     ring.Position
 	cohort *lineage.Proved
 	errand *courier.Errand
@@ -57,7 +81,12 @@ type checkup struct {
 
 // Inspect asks the holders of a position how their arc is doing. Silence is a finding, not an error.
 func (c *Client) Inspect(at ring.Position, timeout time.Duration, done func(Inspection, error)) (cancel func()) {
-	k := &checkup{client: c, at: at, done: done}
+	return c.inspector.Inspect(at, timeout, done)
+}
+
+// Inspect is as in Client.
+func (c *Inspector) Inspect(at ring.Position, timeout time.Duration, done func(Inspection, error)) (cancel func()) {
+	k := &checkup{by: c, at: at, done: done}
 	c.checkups = append(c.checkups, k)
 	k.again = host.NewAlarm(c.host, k.askNext)
 	k.limit = c.host.After(timeout, func() {
@@ -75,7 +104,7 @@ func (c *Client) Inspect(at ring.Position, timeout time.Duration, done func(Insp
 // askNext doubles those asked each time, so that a mostly dead cohort is got through.
 func (k *checkup) askNext() {
 	for range min(k.asked+1, len(k.ask)) {
-		k.client.host.Send(k.client.courier.Addr(k.ask[k.asked%len(k.ask)]), &wire.Checkup{Cohort: k.cohort.ID})
+		k.by.host.Send(k.by.courier.Addr(k.ask[k.asked%len(k.ask)]), &wire.Checkup{Cohort: k.cohort.ID, Apps: k.by.Apps})
 		k.asked++
 	}
 	k.again.Within(checkupGap)
@@ -85,20 +114,28 @@ func (k *checkup) stop() {
 	k.errand.Cancel()
 	k.limit.Stop()
 	k.again.Close()
-	k.client.checkups = slices.DeleteFunc(k.client.checkups, func(other *checkup) bool { return other == k })
+	k.by.checkups = slices.DeleteFunc(k.by.checkups, func(other *checkup) bool { return other == k })
 }
 
-func (c *Client) onHealth(from wire.Key, health *wire.Health) {
+// LinkDown implements host.Machine.
+func (*Inspector) LinkDown(wire.Key) {}
+
+// Receive implements host.Machine.
+func (c *Inspector) Receive(from host.Sender, m wire.Message) {
+	health, ok := m.(*wire.Health)
+	if !ok {
+		return
+	}
 	for _, k := range slices.Clone(c.checkups) {
-		if k.cohort != nil && k.cohort.ID == health.Cohort && k.cohort.Has(from) {
-			k.finish(from, health)
+		if k.cohort != nil && k.cohort.ID == health.Cohort && k.cohort.Has(from.ID) {
+			k.finish(from.ID, health)
 		}
 	}
 }
 
 func (k *checkup) finish(from wire.Key, health *wire.Health) {
 	k.stop()
-	c, cohort := k.client, k.cohort
+	c, cohort := k.by, k.cohort
 	if cohort == nil {
 		anchor := lineage.AnchorAt(c.trust, k.at)
 		k.done(Inspection{Arc: anchor.Arc.String(), Epoch: anchor.Epoch}, nil)
@@ -107,7 +144,7 @@ func (k *checkup) finish(from wire.Key, health *wire.Health) {
 	found := Inspection{Arc: cohort.Arc.String(), Epoch: cohort.Epoch, Need: cohort.Quorum()}
 	if health != nil {
 		found.Reporter, found.Coordinator = from.String(), cohort.Coordinator(health.Term).String()
-		found.Current, found.Height, found.Bytes = health.Current, health.Height, health.Bytes
+		found.Current, found.Height, found.Bytes, found.apps = health.Current, health.Height, health.Bytes, health.Apps
 		for _, id := range health.Copying {
 			found.Copying = append(found.Copying, id.String())
 		}
@@ -122,6 +159,9 @@ func (k *checkup) finish(from wire.Key, health *wire.Health) {
 		return holders
 	}
 	found.Voters, found.Standbys = describe(cohort.Voters), describe(cohort.Standbys)
+	for i := 0; health != nil && i < min(len(health.Rules), len(found.Voters)); i++ {
+		found.Voters[i].Rules = health.Rules[i]
+	}
 	k.done(found, nil)
 }
 

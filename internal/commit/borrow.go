@@ -87,7 +87,7 @@ func (d *Driver) borrow(r *run, arc ring.Arc, bytes int64) {
 		return
 	}
 	s := &search{Driver: d, arc: arc, first: r, waiting: []*run{r}, lenders: max(leastLenders, uint64(lendersPerArc)<<min(arc.Depth, 32))}
-	most := callShares*(s.share()+txn.PartsOf(&d.grant.Card, bytes)+1) - r.moved[arc]
+	most := callShares*(s.share()+txn.PartsOf(d.grant.Terms(), bytes)+1) - r.moved[arc]
 	switch {
 	case most <= 0 && r.triedRoom:
 		r.turnAway(Unavailable, txn.StillBorrowing)
@@ -121,8 +121,8 @@ func (s *search) begin(bytes, most int64) {
 			if room.Number < bytes {
 				lacks -= max(room.Number, -1<<62)
 			}
-			parts := txn.PartsOf(&s.grant.Card, lacks) + 1
-			records := txn.PartsOf(&s.grant.Card, parts/max(s.share(), 1)*leastLoan)
+			parts := txn.PartsOf(s.grant.Terms(), lacks) + 1
+			records := txn.PartsOf(s.grant.Terms(), parts/max(s.share(), 1)*leastLoan)
 			s.wanted, s.errands = min(parts+records+s.share()/4, most), 1
 			s.had = room.Number
 			s.goOn(int(min(s.wanted/max(s.share(), 1), maxErrands)) + 1)
@@ -247,7 +247,7 @@ func (s *search) spares(lender wire.ID) bool {
 // offered is the parts to take from an arc that has told its room, or 0 if they are too few.
 func (s *search) offered(from wire.ID, room wire.OpResult, most int64) int64 {
 	parts := min(int64(min(room.Item, txn.WholeQuota)), most, s.share())
-	if bytes := txn.BytesOf(&s.grant.Card, parts); bytes < leastLoan/2 || bytes < leastLoan && !s.margin {
+	if bytes := txn.BytesOf(s.grant.Terms(), parts); bytes < leastLoan/2 || bytes < leastLoan && !s.margin {
 		return 0
 	}
 	for arc, searches := range s.first.searched {

@@ -136,6 +136,7 @@ func (cp *checkpoints) noticeCheckpoint() {
 // obeyCheckpoint stops a revoked peer from voting, and has a dismissed one hand its arcs over.
 func (cp *checkpoints) obeyCheckpoint() {
 	cp.charter = cp.Trust.Charter()
+	cp.env.Quotas.Notice()
 	if cp.Trust.Withdrawn(&cp.Card) {
 		for _, h := range cp.arcs.all() {
 			if h.replica != nil && !h.halted() {

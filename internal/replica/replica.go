@@ -70,6 +70,7 @@ type Env struct {
 	Log       *slog.Logger
 	Evidence  *evidence.Book
 	Parcels   *parcel.Store
+	Quotas    *roster.Quotas
 	Room      *room.Meter
 	Machine   pacemaker.Machine
 
@@ -139,7 +140,7 @@ func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safet
 		Store: env.Machine.TimeSyncs(env.Host, r.log), Promises: r.log.Promises(), Nonce: host.NewID(env.Host), Halted: r.halt.on || r.halt.lapsed,
 	})
 	r.roster = &roster.Roster{
-		Host: env.Host, Peers: env.Peers, Trust: env.Trust, Directory: env.Directory, Parcels: env.Parcels,
+		Host: env.Host, Peers: env.Peers, Trust: env.Trust, Directory: env.Directory, Parcels: env.Parcels, Quotas: env.Quotas,
 		Cohort: cohort, Voter: r.voter, Self: r.self, Seat: r.voter.Seat(),
 	}
 	r.terms = pacemaker.New(pacemaker.Config{

@@ -22,6 +22,7 @@ type Roster struct {
 	Trust     *identity.Trust
 	Directory *lineage.Directory
 	Parcels   *parcel.Store
+	Quotas    *Quotas
 	Cohort    *lineage.Proved
 	Voter     *safety.Voter
 	Self      wire.Key

@@ -104,7 +104,10 @@ func (s *Steward) Admit(request *Request, quotaBytes uint64) (*peer.Admission, e
 		if err != nil {
 			return nil, err
 		}
-		// A quota that is carried over from a card of the first release still applies to each arc.
+		if err := s.checkQuotaBinds(request, earlier, quotaBytes); err != nil {
+			return nil, err
+		}
+		// A quota that is carried over from a card of version 0.1 still applies to each arc.
 		perArc := slices.ContainsFunc(earlier, func(old wire.Card) bool { return old.QuotaBytes == quotaBytes && !old.WholeRing })
 		card = wire.Card{Role: wire.RoleApp, Key: *request.App, App: request.AppID, QuotaBytes: quotaBytes, WholeRing: quotaBytes > 0 && !perArc}
 	default:

@@ -2,6 +2,7 @@ package steward
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,6 +54,8 @@ func (s *Steward) Unfinished(path string) (Changes, error) {
 	changes.Revoke = slices.DeleteFunc(changes.Revoke, void)
 	changes.End = slices.DeleteFunc(changes.End, s.trust.Revoked)
 	changes.Dismiss = slices.DeleteFunc(changes.Dismiss, func(key wire.Key) bool { return void(key) || hasClause(now, wire.ClauseDismiss, key) })
+	set := identity.Quotas(now.Clauses)
+	maps.DeleteFunc(changes.Quotas, func(app wire.ID, _ uint64) bool { return set[app].Serial >= draft.Checkpoint.Charter.Serial })
 	if identity.RingID(&earlier.Charter().Council) != identity.RingID(&now.Council) {
 		changes.Council = nil
 	}
@@ -83,6 +86,10 @@ func (s *Steward) hasSigned(draft *Draft) bool {
 func (c *Changes) Include(other Changes) {
 	c.Clients = appendNew(c.Clients, other.Clients...)
 	c.Revoke, c.End, c.Dismiss = append(c.Revoke, other.Revoke...), append(c.End, other.End...), append(c.Dismiss, other.Dismiss...)
+	if quotas := maps.Clone(other.Quotas); quotas != nil {
+		maps.Copy(quotas, c.Quotas)
+		c.Quotas = quotas
+	}
 	if c.Council == nil {
 		c.Council = other.Council
 	}

@@ -1,6 +1,11 @@
 package txn
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
 
 // FullOfRequests reports whether the text of a `full` error says that room will come by waiting.
 func FullOfRequests(message string) bool {
@@ -12,3 +17,19 @@ func FullOfRequestsDetail() string { return overdraftUsed.detail }
 
 // StillBorrowing is the text of an `unavailable` error for a write whose arc was being lent room.
 const StillBorrowing = "the app's quota was still being moved to the key's arc; try again"
+
+const quotaNoteBegins = " (the council "
+
+// quotaNote ends the text of a refusal for a quota that the council has set.
+func quotaNote(quota uint64) string {
+	if quota == 0 || quota == wire.NoQuota {
+		return ""
+	}
+	return fmt.Sprintf("%sallows it %d bytes)", quotaNoteBegins, quota)
+}
+
+// RefusedByQuota reports whether a refusal for which RoomWanted is positive went by a grant's Quota.
+func RefusedByQuota(refusal *wire.Result, quota uint64) bool {
+	detail, _, _ := strings.Cut(refusal.Detail, quotaNoteBegins)
+	return refusal.Detail == detail+quotaNote(quota)
+}

@@ -3,6 +3,7 @@ package txn
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -180,7 +181,7 @@ func (b *block) countLoan(key []byte, before, after *wire.Head) {
 
 // allowance is how much the app may store in the arc, or 0 for no bound.
 func (p *part) allowance() int64 {
-	card := &p.entry.Signed.Grant.Card
+	card := p.entry.Signed.Grant.Terms()
 	if !card.WholeRing || card.QuotaBytes == 0 {
 		return p.ownShare()
 	}
@@ -188,17 +189,17 @@ func (p *part) allowance() int64 {
 }
 
 func (p *part) ownShare() int64 {
-	return int64(min(QuotaIn(&p.entry.Signed.Grant.Card, p.Arc), 1<<62))
+	return int64(min(QuotaIn(p.entry.Signed.Grant.Terms(), p.Arc), 1<<62))
 }
 
 // shareAfterLoans is negative if a split has left the arc with more of its parent's loans than it can cover.
 func (p *part) shareAfterLoans() int64 {
-	return p.ownShare() - BytesOf(&p.entry.Signed.Grant.Card, p.loanCount(p.lentKey(p.txn.App)))
+	return p.ownShare() - BytesOf(p.entry.Signed.Grant.Terms(), p.loanCount(p.lentKey(p.txn.App)))
 }
 
 // dealsInLoans is false until the arc's counts are exact.
 func (p *part) dealsInLoans() bool {
-	card := &p.entry.Signed.Grant.Card
+	card := p.entry.Signed.Grant.Terms()
 	return card.WholeRing && card.QuotaBytes > 0 && p.recount.over() && !p.Full
 }
 
@@ -240,7 +241,7 @@ func (p *part) tellRoom() wire.OpResult {
 		return result
 	}
 	_, margin := p.margin()
-	result.Item = uint64(max(min(p.lendable(), PartsOf(&p.entry.Signed.Grant.Card, result.Number+margin-2*keyOverhead)), 0))
+	result.Item = uint64(max(min(p.lendable(), PartsOf(p.entry.Signed.Grant.Terms(), result.Number+margin-2*keyOverhead)), 0))
 	result.Keys = p.someLoans()
 	return result
 }
@@ -281,13 +282,14 @@ func (p *part) mayLend(c *cell) bool {
 	}
 	_, margin := p.margin()
 	passing := max(p.usageOf(p.txn.App).overhead.Bytes-writeOverdraft, 0)
-	return c.want.Delta <= p.lendable() && BytesOf(&grant.Card, c.want.Delta)+keyOverhead <= p.bytesLeft()+margin-passing
+	return c.want.Delta <= p.lendable() && BytesOf(grant.Terms(), c.want.Delta)+keyOverhead <= p.bytesLeft()+margin-passing
 }
 
 // RoomWanted is enough bytes for a transaction that an arc has refused, or 0 if no loan can help it.
 func RoomWanted(t *wire.Txn, refusal *wire.Result) int64 {
 	bytes := int64(t.Msgsize() + len(t.Ops)*(keyOverhead+itemOverhead+memoBytes))
-	switch why := (failure{refusal.Verdict, refusal.Detail}); {
+	detail, _, _ := strings.Cut(refusal.Detail, quotaNoteBegins)
+	switch why := (failure{refusal.Verdict, detail}); {
 	case isLoan(t):
 	case why == quotaUsed && isPin(t):
 		return bytes + roomToPin(&t.Ops[0])

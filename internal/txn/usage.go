@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -24,7 +25,9 @@ type usageRecord struct {
 func (u *usage) keyBytes() int64 { return u.bytes[0] + u.bytes[1] }
 
 // usageDepth marks the counts that this arc has saved. Those of its parent, and of rules 3 and 4, are of no use.
-func (b *block) usageDepth() uint8 { return 128 + b.Arc.Depth }
+func (b *block) usageDepth() uint8 { return usageDepthOf(b.Arc) }
+
+func usageDepthOf(arc ring.Arc) uint8 { return 128 + arc.Depth }
 
 // chargeKeys counts the growth of a head, or of a memo's rent, against its app.
 func (b *block) chargeKeys(key []byte, growth int64) {

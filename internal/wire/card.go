@@ -1,6 +1,15 @@
 package wire
 
+import (
+	"math"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
 const wholeRingBit = 1 << 63
+
+// NoQuota is the Quota of a grant whose app the council has freed from its card's.
+const NoQuota = math.MaxUint64
 
 // MarshalMsg implements msgp.Marshaler.
 func (c *Card) MarshalMsg(buf []byte) ([]byte, error) {
@@ -21,3 +30,35 @@ func (c *Card) UnmarshalMsg(data []byte) ([]byte, error) {
 
 // Msgsize implements msgp.Sizer.
 func (c *Card) Msgsize() int { return new(CardRecord).Msgsize() }
+
+// MarshalMsg leaves out a zero Quota.
+func (g *Grant) MarshalMsg(buf []byte) ([]byte, error) {
+	return appendOptional(buf, (*GrantFields)(g), g.Quota == 0)
+}
+
+// UnmarshalMsg reads a Grant with or without Quota.
+func (g *Grant) UnmarshalMsg(data []byte) ([]byte, error) {
+	g.Quota = 0
+	return parseOptional(data, (*GrantFields)(g), 3)
+}
+
+// Msgsize implements msgp.Sizer.
+func (g *Grant) Msgsize() int {
+	if g.Quota == 0 {
+		return (*GrantFields)(g).Msgsize() - msgp.Uint64Size
+	}
+	return (*GrantFields)(g).Msgsize()
+}
+
+// Terms is the card with the quota that binds it. Its signature may not hold.
+func (g *Grant) Terms() *Card {
+	if g.Quota == 0 {
+		return &g.Card
+	}
+	terms := g.Card
+	terms.QuotaBytes, terms.WholeRing = g.Quota, true
+	if g.Quota == NoQuota {
+		terms.QuotaBytes, terms.WholeRing = 0, false
+	}
+	return &terms
+}

@@ -2,8 +2,9 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1048576
-//msgp:tuple Steward Council Settings Anchor Endorsement SignedCharter CardRecord Device Grant Founder Founding
-//msgp:ignore Card
+//msgp:tuple Steward Council Settings Anchor Endorsement SignedCharter CardRecord Device Founder Founding
+//msgp:vartuple GrantFields
+//msgp:ignore Card Grant
 
 // Steward is one steward's public keys. The root key signs charters and orders; the admission
 // key can only sign cards.
@@ -102,9 +103,15 @@ type Device struct {
 }
 
 // Grant is the cards that lead from the stewards to one key.
-type Grant struct {
+type Grant GrantFields
+
+// GrantFields are a Grant's, which is encoded without a zero Quota.
+type GrantFields struct {
 	Card   Card    `json:"card"`
 	Device *Device `json:"device,omitempty"`
+	// Quota is what the council has set in place of the card's, or 0 if it has not. Only a transaction
+	// carries it, so that a block runs alike whichever checkpoints its holders have.
+	Quota uint64 `json:"-"`
 }
 
 // Holder is the key that the grant admits.

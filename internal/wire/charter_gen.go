@@ -668,10 +668,10 @@ func (z *Founding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *GrantFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Card.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Card")
@@ -686,40 +686,60 @@ func (z *Grant) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Quota)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *GrantFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Card.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Card")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.Card.UnmarshalMsg(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Card")
 			return
 		}
-		z.Device = nil
-	} else {
-		if z.Device == nil {
-			z.Device = new(Device)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Device.UnmarshalMsg(bts)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Device = nil
+		} else {
+			if z.Device == nil {
+				z.Device = new(Device)
+			}
+			bts, err = z.Device.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Device")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Quota, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Device")
+			err = msgp.WrapError(err, "Quota")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -727,13 +747,14 @@ func (z *Grant) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Grant) Msgsize() (s int) {
+func (z *GrantFields) Msgsize() (s int) {
 	s = 1 + z.Card.Msgsize()
 	if z.Device == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Device.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

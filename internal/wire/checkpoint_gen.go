@@ -365,10 +365,10 @@ func (z *CharterFields) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Clause) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ClauseFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Kind)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
@@ -385,73 +385,102 @@ func (z *Clause) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendString(o, z.Text)
+	o = msgp.AppendUint64(o, z.Serial)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Clause) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *ClauseFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Kind, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Kind")
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "IDs")
-		return
-	}
-	if zb0002 > z32f7e686limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.IDs) >= int(zb0002) {
-		z.IDs = (z.IDs)[:zb0002]
-	} else {
-		z.IDs = make([]ID, zb0002)
-	}
-	for za0001 := range z.IDs {
-		bts, err = z.IDs[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.Kind, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IDs", za0001)
+			err = msgp.WrapError(err, "Kind")
 			return
 		}
-	}
-	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	z.Text, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Text")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs")
+			return
+		}
+		if zb0002 > z32f7e686limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.IDs) >= int(zb0002) {
+			z.IDs = (z.IDs)[:zb0002]
+		} else {
+			z.IDs = make([]ID, zb0002)
+		}
+		for za0001 := range z.IDs {
+			bts, err = z.IDs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IDs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Text, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Text")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Clause) Msgsize() (s int) {
+func (z *ClauseFields) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Kind) + z.Key.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.IDs {
 		s += z.IDs[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.Text)
+	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.Text) + msgp.Uint64Size
 	return
 }

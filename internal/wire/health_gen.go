@@ -8,19 +8,66 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z9090e48alimitArrays = 256
+	z9090e48alimitArrays = 65536
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *AppUsage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.App.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "App")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AppUsage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.App.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "App")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AppUsage) Msgsize() (s int) {
+	s = 1 + z.App.Msgsize() + msgp.Uint64Size
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Checkup) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
 		return
 	}
+	o = msgp.AppendBool(o, z.Apps)
 	return
 }
 
@@ -32,13 +79,18 @@ func (z *Checkup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	z.Apps, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Apps")
 		return
 	}
 	o = bts
@@ -47,15 +99,15 @@ func (z *Checkup) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Checkup) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize()
+	s = 1 + z.Cohort.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Health) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -81,6 +133,21 @@ func (z *Health) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
+	for za0003 := range z.Rules {
+		o = msgp.AppendUint32(o, z.Rules[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Apps)))
+	for za0004 := range z.Apps {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Apps[za0004].App.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Apps", za0004, "App")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Apps[za0004].Bytes)
+	}
 	return
 }
 
@@ -92,8 +159,8 @@ func (z *Health) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -165,6 +232,65 @@ func (z *Health) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rules")
+		return
+	}
+	if zb0004 > z9090e48alimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Rules) >= int(zb0004) {
+		z.Rules = (z.Rules)[:zb0004]
+	} else {
+		z.Rules = make([]uint32, zb0004)
+	}
+	for za0003 := range z.Rules {
+		z.Rules[za0003], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules", za0003)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Apps")
+		return
+	}
+	if zb0005 > z9090e48alimitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Apps) >= int(zb0005) {
+		z.Apps = (z.Apps)[:zb0005]
+	} else {
+		z.Apps = make([]AppUsage, zb0005)
+	}
+	for za0004 := range z.Apps {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Apps", za0004)
+			return
+		}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+			return
+		}
+		bts, err = z.Apps[za0004].App.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Apps", za0004, "App")
+			return
+		}
+		z.Apps[za0004].Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Apps", za0004, "Bytes")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -178,6 +304,10 @@ func (z *Health) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Copying {
 		s += z.Copying[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Rules) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0004 := range z.Apps {
+		s += 1 + z.Apps[za0004].App.Msgsize() + msgp.Uint64Size
 	}
 	return
 }

@@ -61,6 +61,7 @@ func Started(t require.TestingT, seat int) *Holder {
 	h.Roster = &roster.Roster{
 		Host: surroundings, Peers: surroundings, Trust: h.Ring.Trust, Directory: h.Ring.Directory,
 		Parcels: parcel.NewStore(surroundings, signer.Key(), surroundings, func() {}),
+		Quotas:  roster.NewQuotas(surroundings, h.Ring.Trust, time.Minute),
 		Cohort:  &lineage.Proved{Cohort: h.Keys.Cohort}, Self: signer.Key(), Seat: seat,
 		Voter: safety.Open(safety.Config{Trust: h.Ring.Trust, Signer: signer, Cohort: h.Keys.Cohort, Store: h.Log}),
 	}

@@ -1,4 +1,5 @@
-package gateway
+// Package atlas crawls a ring, and keeps the last that was heard of every arc. All of it is single holders' word.
+package atlas
 
 import (
 	"cmp"
@@ -9,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
@@ -26,21 +27,41 @@ const (
 	peerBinBits = 10
 )
 
-// atlas is the last that was heard of every arc. One crawl serves all viewers, and none runs without one.
-type atlas struct {
-	client store
-	gap    time.Duration
+// Source inspects the arc that holds a position, until its context's deadline.
+type Source interface {
+	Inspect(ctx context.Context, position uint64) (client.Inspection, error)
+}
+
+// The states of an arc, from best to worst.
+const (
+	Healthy = "healthy"
+	AtRisk  = "at_risk"
+	Out     = "out"
+	Silent  = "silent"
+)
+
+// Atlas is the last that was heard of every arc. One crawl serves all viewers, and none runs without one.
+type Atlas struct {
+	// Gap spaces a crawl's questions, and Timeout is how long each arc has.
+	Gap, Timeout time.Duration
+	// Seen, if set, is told of each arc that a crawl visits, one at a time.
+	Seen func(ring.Arc, *client.Inspection)
+
+	source Source
 
 	mu       sync.Mutex
-	arcs     map[ring.Arc]*sighting
+	arcs     map[ring.Arc]*Sighting
 	viewed   time.Time
 	crawling bool
 	// whole is whether some crawl has been all the way round.
 	whole bool
 }
 
-// sighting is an Inspection cut down to what the drawing needs.
-type sighting struct {
+// New makes an Atlas that has heard nothing yet.
+func New(source Source) *Atlas { return &Atlas{source: source, Gap: crawlGap, Timeout: arcTimeout} }
+
+// Sighting is an Inspection cut down to what the drawing needs.
+type Sighting struct {
 	Arc     string `json:"arc"`
 	State   string `json:"state"`
 	Up      int    `json:"up"`
@@ -54,37 +75,42 @@ type sighting struct {
 	start ring.Position
 	// down is by position, for every member.
 	down map[ring.Position]bool
+	// rules has each voter's.
+	rules []uint32
 }
 
-func sight(found *ringcohort.Inspection, arc ring.Arc) *sighting {
-	s := &sighting{
+func sight(found *client.Inspection, arc ring.Arc) *Sighting {
+	s := &Sighting{
 		Arc: found.Arc, Voters: len(found.Voters), Need: found.Need, Bytes: found.Bytes, Copying: len(found.Copying),
 		at: time.Now(), start: arc.Start, down: map[ring.Position]bool{},
 	}
 	for i, holder := range slices.Concat(found.Voters, found.Standbys) {
 		position, _ := strconv.ParseUint(holder.Position, 16, 64) // the client wrote it
 		s.down[ring.Position(position)] = holder.Down
+		if i < s.Voters {
+			s.rules = append(s.rules, holder.Rules)
+		}
 		if i < s.Voters && !holder.Down && found.Reporter != "" {
 			s.Up++
 		}
 	}
 	switch spare := s.Voters - s.Need; {
 	case found.Reporter == "":
-		s.State, s.down = "silent", nil
+		s.State, s.down = Silent, nil
 	case s.Up < s.Need:
-		s.State = "out"
+		s.State = Out
 	case !found.Current || s.Up < s.Voters && 2*(s.Up-s.Need) <= spare:
-		s.State = "at_risk"
+		s.State = AtRisk
 	default:
-		s.State = "healthy"
+		s.State = Healthy
 	}
 	return s
 }
 
-// inspect asks about one position, and notes the answer in place of any that it overlaps. The
+// Inspect asks about one position, and notes the answer in place of any that it overlaps. The
 // position's arc is known to be no wider than within.
-func (a *atlas) inspect(ctx context.Context, at ring.Position, within ring.Arc) (found ringcohort.Inspection, s *sighting, err error) {
-	if found, err = a.client.Inspect(ctx, uint64(at)); err != nil {
+func (a *Atlas) Inspect(ctx context.Context, at ring.Position, within ring.Arc) (found client.Inspection, s *Sighting, err error) {
+	if found, err = a.source.Inspect(ctx, uint64(at)); err != nil {
 		return found, nil, err
 	}
 	arc, err := ring.ParseArc(found.Arc)
@@ -92,13 +118,13 @@ func (a *atlas) inspect(ctx context.Context, at ring.Position, within ring.Arc) 
 		return found, nil, err
 	}
 	if arc.Depth < within.Depth { // all that could be found dates from before a split
-		arc, found = within, ringcohort.Inspection{Arc: within.String()}
+		arc, found = within, client.Inspection{Arc: within.String()}
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s = sight(&found, arc)
 	if a.arcs == nil {
-		a.arcs = map[ring.Arc]*sighting{}
+		a.arcs = map[ring.Arc]*Sighting{}
 	}
 	if a.arcs[arc] == nil {
 		// Arcs only ever split, so of two that overlap the wider is old news.
@@ -114,12 +140,9 @@ func (a *atlas) inspect(ctx context.Context, at ring.Position, within ring.Arc) 
 	return found, s, nil
 }
 
-func (a *atlas) crawl() {
+func (a *Atlas) crawl() {
 	for {
-		a.round()
-		a.mu.Lock()
-		a.whole = true
-		a.mu.Unlock()
+		a.Round(context.Background())
 		time.Sleep(restGap)
 		a.mu.Lock()
 		a.crawling = time.Since(a.viewed) < viewerGone
@@ -131,9 +154,9 @@ func (a *atlas) crawl() {
 	}
 }
 
-// round visits each arc once. The answer for a stretch's first arc shows how finely to divide the rest.
-func (a *atlas) round() {
-	pace := time.NewTicker(a.gap)
+// Round visits each arc once. The answer for a stretch's first arc shows how finely to divide the rest.
+func (a *Atlas) Round(ctx context.Context) {
+	pace := time.NewTicker(a.Gap)
 	defer pace.Stop()
 	var visits sync.WaitGroup
 	slots := make(chan struct{}, crawlers)
@@ -141,11 +164,16 @@ func (a *atlas) round() {
 	visit = func(stretch ring.Arc) {
 		slots <- struct{}{}
 		<-pace.C
-		ctx, cancel := context.WithTimeout(context.Background(), arcTimeout)
-		found, _, err := a.inspect(ctx, stretch.Start, stretch)
+		ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+		found, _, err := a.Inspect(ctx, stretch.Start, stretch)
 		cancel()
 		<-slots
-		arc, _ := ring.ParseArc(found.Arc) // inspect has checked it
+		arc, _ := ring.ParseArc(found.Arc) // Inspect has checked it
+		if err == nil && a.Seen != nil {
+			a.mu.Lock()
+			a.Seen(arc, &found)
+			a.mu.Unlock()
+		}
 		for err == nil && stretch.Depth < arc.Depth {
 			halves := stretch.Halves()
 			visits.Go(func() { visit(halves[1]) })
@@ -154,25 +182,38 @@ func (a *atlas) round() {
 	}
 	visit(ring.Arc{})
 	visits.Wait()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.whole = a.whole || ctx.Err() == nil
 }
 
-// overview is the whole ring, in a size that does not grow with its peers.
-type overview struct {
+// Overview is the whole ring, in a size that does not grow with its peers.
+type Overview struct {
 	Complete  bool       `json:"complete"`
 	Peers     int        `json:"peers"`
 	PeersDown int        `json:"peers_down"`
-	Arcs      []sighting `json:"arcs"`
+	Arcs      []Sighting `json:"arcs"`
+	// SeatsByRules counts voters' seats by the newest rules that their release runs. 0 is not known.
+	SeatsByRules map[uint32]int `json:"seats_by_rules"`
 	// Bins count the peers that are up and down in equal slices of the ring.
 	Bins [1 << peerBinBits][2]int `json:"bins"`
 }
 
-func (a *atlas) view() *overview {
+// View is Last, and keeps a crawl going for a while.
+func (a *Atlas) View() *Overview {
 	a.mu.Lock()
 	if a.viewed = time.Now(); !a.crawling {
 		a.crawling = true
 		go a.crawl()
 	}
-	view, seen := &overview{Complete: a.whole, Arcs: []sighting{}}, slices.Collect(maps.Values(a.arcs))
+	a.mu.Unlock()
+	return a.Last()
+}
+
+// Last is what has been heard so far.
+func (a *Atlas) Last() *Overview {
+	a.mu.Lock()
+	view, seen := &Overview{Complete: a.whole, Arcs: []Sighting{}, SeatsByRules: map[uint32]int{}}, slices.Collect(maps.Values(a.arcs))
 	a.mu.Unlock()
 
 	// A peer is down if most of its arcs say so.
@@ -183,11 +224,14 @@ func (a *atlas) view() *overview {
 				votes[position] += 2
 			}
 		}
+		for _, rules := range s.rules {
+			view.SeatsByRules[rules]++
+		}
 		aged := *s
 		aged.AgeS = int(time.Since(s.at).Seconds())
 		view.Arcs = append(view.Arcs, aged)
 	}
-	slices.SortFunc(view.Arcs, func(x, y sighting) int { return cmp.Compare(x.start, y.start) })
+	slices.SortFunc(view.Arcs, func(x, y Sighting) int { return cmp.Compare(x.start, y.start) })
 	view.Peers = len(votes)
 	for position, against := range votes {
 		if bin := &view.Bins[position>>(64-peerBinBits)]; against > 0 {

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/lanternfield/ringcohort/internal/atlas"
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/steward"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// watchFlags are those of the commands that only look at the ring. They take no lock.
+type watchFlags struct {
+	stewardFlag
+	accessFlags
+	// JSON is for programs; the gain was not measured. It is off because people read the plain form more easily. Turn it on
+	// in scripts. See journal/stewards-overview.md.
+	JSON bool `help:"Print JSON."`
+}
+
+// showProgress says once a second how much of the ring a survey has covered, and tells also of each arc.
+func showProgress(w *steward.Watch, also func(*client.Inspection)) {
+	share, arcs, shown := 0.0, 0, time.Now()
+	w.Seen = func(arc ring.Arc, found *client.Inspection) {
+		if also != nil {
+			also(found)
+		}
+		if share, arcs = share+math.Ldexp(1, -int(arc.Depth)), arcs+1; time.Since(shown).Seconds() >= 1 {
+			fmt.Fprintf(os.Stderr, "asked %d arcs, %.0f%% of the ring\n", arcs, math.Floor(100*share))
+			shown = time.Now()
+		}
+	}
+}
+
+type healthCommand struct {
+	watchFlags
+	// Metrics lets Prometheus alert on an arc that is out; the gain was not measured. It is off because the command then
+	// never ends. Turn it on in a service. See journal/stewards-overview.md.
+	Metrics string `placeholder:"ADDR" help:"Keep watching, and serve Prometheus metrics here."`
+}
+
+func (*healthCommand) Help() string {
+	return "It exits 75 if an arc is out or silent.\n\n" + examples("health --steward steward", "health --steward steward --metrics :9480")
+}
+
+type healthReport struct {
+	Healthy        int    `json:"healthy"`
+	AtRisk         int    `json:"at_risk"`
+	Out            int    `json:"out"`
+	Silent         int    `json:"silent"`
+	Peers          int    `json:"peers"`
+	PeersDown      int    `json:"peers_down"`
+	Bytes          uint64 `json:"bytes"`
+	Checkpoint     uint64 `json:"checkpoint"`
+	CheckpointAgeS int64  `json:"checkpoint_age_s"`
+	// Releases is the share of the voters' seats by the newest rules that their peers run. 0 is not known.
+	Releases map[uint32]float64 `json:"releases"`
+	Arcs     []atlas.Sighting   `json:"arcs"`
+}
+
+func newHealthReport(view *atlas.Overview, charter *wire.Charter) *healthReport {
+	r := &healthReport{
+		Peers: view.Peers, PeersDown: view.PeersDown, Arcs: view.Arcs, Releases: map[uint32]float64{},
+		Checkpoint: charter.Serial, CheckpointAgeS: int64(time.Since(time.UnixMilli(int64(charter.Issued))).Seconds()),
+	}
+	seats, counts := 0, r.counts()
+	for _, arc := range view.Arcs {
+		*counts[arc.State]++
+		r.Bytes, seats = r.Bytes+arc.Bytes, seats+arc.Voters
+	}
+	for rules, n := range view.SeatsByRules {
+		r.Releases[rules] = float64(n) / float64(seats)
+	}
+	return r
+}
+
+func (r *healthReport) counts() map[string]*int {
+	return map[string]*int{atlas.Healthy: &r.Healthy, atlas.AtRisk: &r.AtRisk, atlas.Out: &r.Out, atlas.Silent: &r.Silent}
+}
+
+func (c *healthCommand) Run(ctx context.Context) error {
+	s, err := steward.Open(c.Steward)
+	if err != nil {
+		return err
+	}
+	w, err := s.Watch(c.access(), false)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	if c.Metrics != "" {
+		return serveHealth(ctx, w, c.Metrics)
+	}
+	showProgress(w, nil)
+	view, err := w.Survey(ctx)
+	if view == nil {
+		return err
+	}
+	report := newHealthReport(view, w.Charter())
+	if err != nil {
+		err = client.Errorf(client.CodeUnavailable, "%v", err)
+	} else if report.Out+report.Silent > 0 {
+		err = client.Errorf(client.CodeUnavailable, "%d of %d arcs are out or silent: start their peers, or see `ringcohort recover --all --dry-run`",
+			report.Out+report.Silent, len(report.Arcs))
+	}
+	if c.JSON {
+		return errors.Join(json.NewEncoder(os.Stdout).Encode(report), err)
+	}
+	report.print()
+	return err
+}
+
+func (r *healthReport) print() {
+	for _, arc := range r.Arcs {
+		switch arc.State {
+		case atlas.Healthy:
+		case atlas.Silent:
+			fmt.Printf("arc %s: silent: no holder answered\n", arc.Arc)
+		default:
+			fmt.Printf("arc %s: %s: %d of %d voters are up, and %d must be\n", arc.Arc, arc.State, arc.Up, arc.Voters, arc.Need)
+		}
+	}
+	fmt.Printf("%d arcs hold %s: %d healthy, %d at risk, %d out, %d silent\n", len(r.Arcs), humanize.Bytes(r.Bytes), r.Healthy, r.AtRisk, r.Out, r.Silent)
+	fmt.Printf("%d peers hold them, of which %d are down\n", r.Peers, r.PeersDown)
+	fmt.Printf("checkpoint %d is %.1f days old\n", r.Checkpoint, float64(r.CheckpointAgeS)/(24*60*60))
+	for _, rules := range slices.Sorted(maps.Keys(r.Releases)) {
+		if rules != 0 {
+			fmt.Printf("%.1f%% of the voters have a release with rules %d\n", 100*r.Releases[rules], rules)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternfield/ringcohort/internal/steward"
+)
+
+// serveHealth surveys the ring again and again, resting for an arc's timeout in between. A scrape gets the last whole survey.
+func serveHealth(ctx context.Context, w *steward.Watch, addr string) error {
+	listener, err := listenOn(addr)
+	if err != nil {
+		return err
+	}
+	var last healthCollector
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(&last)
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	server, ctx := errgroup.WithContext(ctx)
+	server.Go(func() error { return serveHTTP(ctx, listener, mux, w.Timeout) })
+	fmt.Printf("ready: metrics on http://%s/metrics\n", listener.Addr())
+	for ctx.Err() == nil {
+		if view, _ := w.Survey(ctx); view != nil { // a ring that does not answer shows as silent arcs
+			last.Store(newHealthReport(view, w.Charter()))
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(w.Timeout):
+		}
+	}
+	return server.Wait()
+}
+
+type healthCollector struct{ atomic.Pointer[healthReport] }
+
+// Describe sends nothing, which tells the registry that the set of metrics varies.
+func (*healthCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c *healthCollector) Collect(out chan<- prometheus.Metric) {
+	send := func(name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ringcohort_ring_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	r := c.Load()
+	if r == nil {
+		return
+	}
+	for state, count := range r.counts() {
+		send("arcs", "Arcs in each state.", float64(*count), prometheus.Labels{"state": state})
+	}
+	for rules, share := range r.Releases {
+		send("voters_ratio", "Share of the voters' seats, by the newest rules that their peers run.", share, prometheus.Labels{"rules": fmt.Sprint(rules)})
+	}
+	send("peers", "Peers that hold an arc.", float64(r.Peers), nil)
+	send("peers_down", "Those of them that are down.", float64(r.PeersDown), nil)
+	send("stored_bytes", "One copy of every arc that answered.", float64(r.Bytes), nil)
+	send("checkpoint_age_seconds", "Age of the newest checkpoint.", float64(r.CheckpointAgeS), nil)
+}

@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/mempool"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// setQuota tells one peer, and leaves the rest to gossip.
+func (s *steward) setQuota(quota uint64) {
+	next := *s.trust.Charter()
+	next.Serial++
+	next.Clauses = identity.MergeQuotas(next.Clauses, []wire.Clause{
+		{Kind: wire.ClauseQuota, IDs: []wire.ID{s.app.File.Grant.Card.App}, Number: quota, Serial: next.Serial},
+	})
+	require.NoError(s.t, s.trust.Adopt(new(s.Genesis.Sign(next))))
+	s.host.Process().Send(s.Peers[0].Addr(), &wire.Checkpoints{Chain: s.trust.Since(0)})
+	for _, p := range s.Peers {
+		require.True(s.t, s.Await(5*time.Minute, func() bool { return !p.Up() || p.Node.Status().Checkpoint == next.Serial }))
+	}
+	s.Run(mempool.EntryLife)
+}
+
+func TestARunningAppIsHeldToEachQuotaThatTheCouncilSets(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 3}, Peers: simring.Servers(8), Arcs: 4, Settings: wire.Settings{Voters: 4, Standbys: 2, ArcPeers: 2}})
+	s, stored := w.newSteward("k"), 0
+	put := func() error {
+		_, err := w.app.Do(client.Op{Kind: client.OpPut, Key: fmt.Sprint("{one}", stored), Value: make([]byte, 100_000)})
+		if err == nil {
+			stored++
+		}
+		return err
+	}
+	fillUp := func() {
+		var err error
+		for err == nil && stored < 100 {
+			err = put()
+		}
+		require.Equal(t, client.CodeFull, codeOf(err), "%v", err)
+	}
+	require.NoError(t, put())
+	s.setQuota(2_000_000)
+	fillUp()
+	require.InDelta(t, 17, stored, 2, "one arc borrows most of the quota")
+	s.setQuota(4_000_000)
+	fillUp()
+	require.InDelta(t, 35, stored, 4)
+
+	s.setQuota(1_000_000)
+	require.Equal(t, client.CodeFull, codeOf(put()))
+	got, err := w.app.Get("{one}3")
+	require.NoError(t, err)
+	require.Len(t, got.Value, 100_000)
+	_, err = w.app.Do(client.Op{Kind: client.OpDelete, Key: "{one}3"})
+	require.NoError(t, err)
+
+	s.setQuota(wire.NoQuota)
+	for range 20 {
+		require.NoError(t, put())
+	}
+}
+
+func TestTransfersStayWholeWhileTheQuotaChanges(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 4}, Peers: simring.Servers(20), Arcs: 4, Settings: wire.Settings{Voters: 7, Standbys: 2, ArcPeers: 5}})
+	s, b, sleeper := w.newSteward("k"), w.openBank(250*time.Millisecond), w.Peers[5]
+	sleeper.Kill()
+	for _, quota := range []uint64{50 << 20, 20 << 20, wire.NoQuota, 30 << 20} {
+		s.setQuota(quota)
+		w.Run(time.Second)
+	}
+	sleeper.Restart()
+	require.EqualValues(t, 1, b.audit())
+	require.NotEmpty(t, sleeper.Node.Status().Arcs)
+	for _, arc := range sleeper.Node.Status().Arcs {
+		require.True(t, arc.Current, "a holder that slept through the changes catches up in arc %s", arc.Arc)
+	}
+}
