@@ -125,3 +125,14 @@ func TestANewClientWhoseClockIsFarBehindWritesUnderADatedOrANewID(t *testing.T) 
 		require.Equal(t, txn.RequestID, reply.RequestID)
 	}
 }
+
+func TestAFirstContactWithoutUDPWaitsForNoSilence(t *testing.T) {
+	t.Parallel()
+	r := grownRing(t, 19, 1)
+	// A seed's connection and its answer, the coordinator's connection, and the read.
+	require.Less(t, medianTrips(t, r, sim.HostConfig{BlocksUDP: true}, getOp), 2+1+2+2+0.75)
+
+	phone := r.NewApp("shop")
+	require.NoError(t, phone.Put("k", "v"))
+	require.Zero(t, phone.Traffic().Handshakes, "with UDP, no connection opens")
+}

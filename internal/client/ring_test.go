@@ -101,7 +101,7 @@ func TestAClientNeedsNoConnection(t *testing.T) {
 	t.Parallel()
 	_, app := simulated(t, sim.HostConfig{})
 	timedGet(t, app)
-	require.Zero(t, app.Traffic().Dials)
+	require.Zero(t, app.Traffic().Handshakes)
 }
 
 func TestANetworkWithoutUDPCostsTimeOnlyAtFirst(t *testing.T) {
@@ -118,7 +118,7 @@ func TestALargeValueNeedsNoConnection(t *testing.T) {
 	require.NoError(t, writer.Put(storedKey, string(make([]byte, 100_000))))
 	reader := r.NewApp("shop")
 	timedGet(t, reader)
-	require.Zero(t, reader.Traffic().Dials)
+	require.Zero(t, reader.Traffic().Handshakes)
 	require.Less(t, timedGet(t, reader), 170*time.Millisecond)
 }
 

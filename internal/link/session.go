@@ -42,6 +42,8 @@ type session struct {
 	reached, ended bool
 	// disowned is set if a Reset has come since its last sealed packet.
 	disowned bool
+	// raced is set if a connection was dialled beside it.
+	raced bool
 
 	// used is when it last had a message either way, and heard and spoke a packet.
 	born, used, heard, spoke time.Duration

@@ -52,7 +52,7 @@ func piped(t *testing.T) (peer *end, start func(wire.Role) *end) {
 
 // bareLink is a connection that nothing reads.
 func (e *end) bareLink(to host.Addr) *connection {
-	k, err := e.connect(to, link.MainLane)
+	k, err := e.connect(e.ctx, to, link.MainLane)
 	require.NoError(e.tb, err)
 	e.tb.Cleanup(k.close)
 	return k

@@ -14,6 +14,8 @@ type Traffic struct {
 	// BulkBytesOut is the messages that were given to SendBulk.
 	BulkBytesOut      uint64
 	Dials, PacketsOut uint64
+	// Handshakes counts the connections that have opened.
+	Handshakes uint64
 }
 
 // Traffic is the totals over all the host's processes.
