@@ -71,18 +71,22 @@ type Sighting struct {
 	Copying int    `json:"copying"`
 	AgeS    int    `json:"age_s"`
 
-	at    time.Time
-	start ring.Position
+	at      time.Time
+	start   ring.Position
+	current bool
 	// down is by position, for every member.
 	down map[ring.Position]bool
 	// rules has each voter's.
 	rules []uint32
 }
 
+// Serves reports whether the holder that answered is up to date, and sees a super-majority.
+func (s Sighting) Serves() bool { return s.current && s.Up >= s.Need }
+
 func sight(found *client.Inspection, arc ring.Arc) *Sighting {
 	s := &Sighting{
 		Arc: found.Arc, Voters: len(found.Voters), Need: found.Need, Bytes: found.Bytes, Copying: len(found.Copying),
-		at: time.Now(), start: arc.Start, down: map[ring.Position]bool{},
+		at: time.Now(), start: arc.Start, current: found.Current, down: map[ring.Position]bool{},
 	}
 	for i, holder := range slices.Concat(found.Voters, found.Standbys) {
 		position, _ := strconv.ParseUint(holder.Position, 16, 64) // the client wrote it

@@ -24,6 +24,10 @@ type Draft struct {
 	Deferred int `json:"deferred,omitempty"`
 	// Revival stands in for the proof of an arc that is being recovered.
 	Revival *Revival `json:"revival,omitempty"`
+	// MoreRevivals has the arcs after the first. With any, no arc may lose a write.
+	MoreRevivals []Revival `json:"more_revivals,omitempty"`
+	// LeftOut tells the drafter which arcs of her order could not be recovered.
+	LeftOut []Prospect `json:"-"`
 	// Cards are those that the checkpoint keeps, and those that its signers have issued.
 	Cards []wire.Card `json:"cards,omitempty"`
 	// Unseats is set if it may revoke holders, so that its last signer must look at their arcs again.
@@ -32,6 +36,18 @@ type Draft struct {
 	Clients []wire.Key `json:"clients,omitempty"`
 	// WriteOff is as in Changes. The last signer checks it.
 	WriteOff *wire.Arc `json:"write_off,omitempty"`
+}
+
+// Revivals has one for each arc that the draft recovers.
+func (d *Draft) Revivals() []*Revival {
+	if d.Revival == nil {
+		return nil
+	}
+	all := []*Revival{d.Revival}
+	for i := range d.MoreRevivals {
+		all = append(all, &d.MoreRevivals[i])
+	}
+	return all
 }
 
 // movesAnchors is true of a draft that grows too old to sign or publish.
@@ -46,8 +62,8 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 	}
 	defer v.loop.Close()
 	needsCensus := changes.mayUnseat() || changes.Council != nil
-	plan := surveyPlan{patience: access.patience(), everyArc: needsCensus, revival: changes.revival}
-	if !changes.KeepAnchors && changes.revival == nil {
+	plan := surveyPlan{patience: access.patience(), everyArc: needsCensus, revivals: changes.revivals}
+	if !changes.KeepAnchors && changes.revivals == nil {
 		plan.proofBytes = maxProofBytes
 	}
 	old, found, err := v.survey(ctx, plan)
@@ -82,7 +98,7 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 			draft.Deferred++
 		}
 	}
-	if !changes.Any() && changes.revival == nil && len(draft.Reanchored) == 0 && !changes.AcceptOutage && allSilent(found) {
+	if !changes.Any() && changes.revivals == nil && len(draft.Reanchored) == 0 && !changes.AcceptOutage && allSilent(found) {
 		return nil, nil, cmp.Or(s.checkNoRecoveryUndone(next.Anchors),
 			errors.New("no arc answers with proof. If their holders are up and new clients cannot verify them, add --reanchor. "+
 				"If their status asks for a checkpoint, add --accept-outage"))
@@ -138,10 +154,11 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	if err := s.judge(draft); err != nil {
 		return err
 	}
-	if draft.Revival != nil {
-		if err := s.checkSurvivors(ctx, access, draft.Revival); err != nil {
-			return err
-		}
+	revivals := draft.Revivals()
+	unfit := make([]error, len(revivals))
+	eachArc(len(revivals), func(i int) { unfit[i] = s.checkSurvivors(ctx, access, revivals[i]) })
+	if err := errors.Join(unfit...); err != nil {
+		return err
 	}
 	v, err := s.visit(access)
 	if err != nil {

@@ -59,7 +59,9 @@ func (s *Steward) Unfinished(path string) (Changes, error) {
 	if identity.RingID(&earlier.Charter().Council) != identity.RingID(&now.Council) {
 		changes.Council = nil
 	}
-	revives := draft.Revival != nil && lineage.AnchorAt(s.trust, draft.Revival.Revived.Arc.Start).Generation < draft.Revival.Revived.Generation
+	revives := slices.ContainsFunc(draft.Revivals(), func(r *Revival) bool {
+		return lineage.AnchorAt(s.trust, r.Revived.Arc.Start).Generation < r.Revived.Generation
+	})
 	if (changes.Any() || revives) && !s.hasSigned(draft) {
 		return Changes{}, fmt.Errorf("%s is another steward's unfinished checkpoint: sign it, delete it, or choose another place with --out", path)
 	}
@@ -69,8 +71,14 @@ func (s *Steward) Unfinished(path string) (Changes, error) {
 // MayWriteOrder refuses to put an order in the place of another arc's that still lacks signatures.
 func (s *Steward) MayWriteOrder(path string, order *Order) error {
 	old, err := Replaceable[Order](path)
-	if old != nil && old.Halt.Arc != order.Halt.Arc && s.trust.CheckHalt(&old.SignedHalt) != nil {
-		return fmt.Errorf("%s is an unfinished order for arc %s: delete it, or choose another place with --order", path, old.Halt.Arc.Arc)
+	if old == nil {
+		return err
+	}
+	for _, signed := range old.Halts() {
+		kept := slices.ContainsFunc(order.Halts(), func(h *wire.SignedHalt) bool { return h.Halt.Arc == signed.Halt.Arc })
+		if !kept && s.trust.CheckHalt(signed) != nil {
+			return fmt.Errorf("%s is an unfinished order for arc %s: delete it, or choose another place with --order", path, signed.Halt.Arc.Arc)
+		}
 	}
 	return err
 }

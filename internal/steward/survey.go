@@ -44,8 +44,18 @@ type surveyPlan struct {
 	everyArc bool
 	// proofBytes is the room for new anchors' proofs.
 	proofBytes int64
-	// revival replaces a cohort, and moves its anchor whatever the room.
-	revival *revival.Plan
+	// revivals replace cohorts, and move their anchors whatever the room.
+	revivals []*revival.Plan
+}
+
+// revivalIn gives the first revival within an arc, or nil.
+func (p *surveyPlan) revivalIn(arc ring.Arc) *revival.Plan {
+	for _, plan := range p.revivals {
+		if arc.Covers(plan.Lost.Arc.Arc) {
+			return plan
+		}
+	}
+	return nil
 }
 
 // finding is what lies under one anchor.
@@ -114,7 +124,7 @@ func (v *visit) survey(ctx context.Context, plan surveyPlan) (*wire.Charter, []f
 				v.loop.Call(v.forgetCohorts)
 			}
 			arcs.Go(func() error {
-				revives := plan.revival != nil && anchor.Arc.Covers(plan.revival.Lost.Arc.Arc)
+				revives := plan.revivalIn(anchor.Arc.Arc) != nil
 				if revives || plan.everyArc || room.Load() > 0 {
 					asked.Store(true)
 					found[i] = s.find(anchor, s.partsOf(ctx, anchor.Arc.Arc))
@@ -154,7 +164,7 @@ func (s *surveyor) find(old wire.Anchor, parts []part) (f finding) {
 		proved := p.named
 		switch {
 		case s.isLost(p.cohort):
-			anchor, proved, most = s.revival.Revived.Anchor(), p.cohort, math.MaxInt
+			anchor, proved, most = s.revivalIn(p.cohort.Arc.Arc).Revived.Anchor(), p.cohort, math.MaxInt
 		case p.named != nil:
 			anchor = p.named.Anchor()
 		default:
@@ -181,7 +191,9 @@ func (s *surveyor) find(old wire.Anchor, parts []part) (f finding) {
 }
 
 func (s *surveyor) isLost(cohort *lineage.Proved) bool {
-	return s.revival != nil && cohort != nil && cohort.Arc == s.revival.Lost.Arc && cohort.Generation == s.revival.Lost.Generation
+	return cohort != nil && slices.ContainsFunc(s.revivals, func(plan *revival.Plan) bool {
+		return cohort.Arc == plan.Lost.Arc && cohort.Generation == plan.Lost.Generation
+	})
 }
 
 // cover gives anchors, in order, that cover an arc exactly once, or nil. It takes the first cohort of a part
@@ -273,8 +285,8 @@ func (s *surveyor) explore(whole ring.Arc, ask func(ring.Arc) part) (parts []par
 // ask finds one part of an arc. It tries both ends, since the arc may have split and one half be silent.
 func (s *surveyor) ask(ctx context.Context, arc ring.Arc) part {
 	places := []ring.Position{arc.Start, arc.Last()}
-	if s.revival != nil && arc.Covers(s.revival.Lost.Arc.Arc) {
-		places = []ring.Position{s.revival.Lost.Arc.Start}
+	if plan := s.revivalIn(arc); plan != nil {
+		places = []ring.Position{plan.Lost.Arc.Start}
 	}
 	for _, at := range places {
 		d, err := s.patiently(ctx, func(done func(courier.Delivery)) *courier.Errand { return s.Locate(at, true, done) })
