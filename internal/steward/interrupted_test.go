@@ -41,7 +41,7 @@ func TestAnInterruptedRecoveryCanBeFinishedOnceTheArcServesAgain(t *testing.T) {
 	require.NoError(t, err)
 	draft, err := s.DraftRevival(ctx, access, order(), false)
 	require.NoError(t, err)
-	plan, err := s.Weigh(draft)
+	plan, err := s.Weigh(draft, draft.Revival)
 	require.NoError(t, err)
 	require.Equal(t, 4, plan.Survivors)
 	_, err = s.SignCheckpoint(draft)
