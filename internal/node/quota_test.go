@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/mempool"
+	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -84,5 +85,25 @@ func TestTransfersStayWholeWhileTheQuotaChanges(t *testing.T) {
 	require.NotEmpty(t, sleeper.Node.Status().Arcs)
 	for _, arc := range sleeper.Node.Status().Arcs {
 		require.True(t, arc.Current, "a holder that slept through the changes catches up in arc %s", arc.Arc)
+	}
+}
+
+func TestNoCoordinatorCanChooseAnAppsQuota(t *testing.T) {
+	t.Parallel()
+	w := servers(t, 4)
+	s := w.newSteward("k")
+	quotas := roster.NewQuotas(s.host.Process(), s.trust, mempool.EntryLife)
+	accepts := func(quota uint64) bool {
+		entry := wire.Entry{Step: wire.StepVote, Signed: wire.Signed{Grant: wire.Grant{Card: w.app.File.Grant.Card, Quota: quota}}}
+		require.NoError(t, quotas.Check([]wire.Entry{*quotas.Stamp(&entry)}))
+		return quotas.Check([]wire.Entry{entry}) == nil
+	}
+	require.False(t, accepts(1))
+	require.False(t, accepts(wire.NoQuota))
+	s.setQuota(1 << 20)
+	require.True(t, accepts(0), "a coordinator may not have heard yet")
+	w.Run(81 * time.Second)
+	for _, quota := range []uint64{0, 1, 1 << 20, 2 << 20, wire.NoQuota} {
+		require.Equal(t, quota == 1<<20, accepts(quota), quota)
 	}
 }
