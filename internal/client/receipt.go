@@ -107,7 +107,7 @@ func verifyReceipt(scheme identity.Scheme, app *App, data []byte) (*Verified, er
 		}
 		verified.Repeat = repeat
 		// Retired keys can sign for a cohort of any epoch, so only the path to it shows their age.
-		_, stale := proof.check(today, lineage.NewDirectory(today, 1))
+		_, stale := proof.check(today, newDirectory(today, 1))
 		verified.Arcs = append(verified.Arcs, VerifiedArc{
 			Arc: cohort.Arc.String(), Epoch: cohort.Epoch, Height: receipt.Cert.Vote.Committed(),
 			Time:   time.UnixMilli(int64(receipt.Cert.Vote.Commit.Time)).UTC(),
@@ -147,9 +147,15 @@ func (p *proof) checkFromFounding(scheme identity.Scheme, charter wire.SignedCha
 	if err != nil {
 		return nil, err
 	}
-	directory := lineage.NewDirectory(trust, 1)
+	directory := newDirectory(trust, 1)
 	directory.AcceptLoose = func(ring.Arc) bool { return true } // the second release saves such paths
 	return p.check(trust, directory)
+}
+
+func newDirectory(t *identity.Trust, size int) *lineage.Directory {
+	directory := lineage.NewDirectory(t, size)
+	directory.NeedsLineage = lineage.NeverHolds
+	return directory
 }
 
 func (p *proof) check(trust *identity.Trust, directory *lineage.Directory) (*lineage.Proved, error) {

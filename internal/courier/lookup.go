@@ -78,13 +78,7 @@ func (l *lookup) hearOf(cohort *lineage.Proved) {
 	}
 }
 
-func (c *Courier) locate(at ring.Position) *wire.Locate {
-	m := &wire.Locate{Position: at, Serial: c.trust.Charter().Serial, Known: lineage.Brief}
-	if known := c.directory.At(at); known != nil {
-		m.Known = known.ID
-	}
-	return m
-}
+func (c *Courier) locate(at ring.Position) *wire.Locate { return c.directory.Locate(at) }
 
 func (l *lookup) join(e *Errand) {
 	e.lookup = l

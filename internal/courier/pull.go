@@ -18,7 +18,7 @@ const (
 	// These bound what waits for lineages: from one key, and from all peers or all clients.
 	maxWaitersOfOne = 128
 	maxWaiters      = 1024
-	// maxKeptBytes is more than any true Located has beside its checkpoints, if it has one link.
+	// maxKeptBytes is more than any true Located has beside its checkpoints, if it has one link or is short.
 	maxKeptBytes = 64 << 10
 )
 
@@ -36,14 +36,20 @@ type source struct {
 	host.Addr
 	lineage.Transfer
 	// asks counts the requests for its present page.
-	asks    int
-	waiters []func()
+	asks int
+	// askedShort says that the last of them allowed bridges.
+	askedShort bool
+	waiters    []func()
 }
 
-// Pull asks one who has named a cohort of an arc for its lineage, and calls then once the cohort is
+// Pull asks one who has named a cohort of an arc for its proof, and calls then once the cohort is
 // known or that sender has failed. It reports false, and does nothing, if too much is waiting.
 func (c *Courier) Pull(from host.Addr, cohort wire.Hash, arc ring.Arc, then func()) bool {
-	p := c.await(from, cohort, arc, then)
+	return c.pull(from, lineage.Transfer{Cohort: cohort, Arc: arc, Wants: wire.WantsShort}, then)
+}
+
+func (c *Courier) pull(from host.Addr, x lineage.Transfer, then func()) bool {
+	p := c.await(from, x, then)
 	if p != nil && !p.begun() {
 		p.ask(p.sourceAt(from))
 	}
@@ -52,10 +58,10 @@ func (c *Courier) Pull(from host.Addr, cohort wire.Hash, arc ring.Arc, then func
 
 // PullLater is Pull that first gives a lookup of the arc time to bring the cohort, or one near it.
 func (c *Courier) PullLater(from host.Addr, cohort wire.Hash, arc ring.Arc, then func()) bool {
-	return c.await(from, cohort, arc, then) != nil
+	return c.await(from, lineage.Transfer{Cohort: cohort, Arc: arc, Wants: wire.WantsShort}, then) != nil
 }
 
-func (c *Courier) await(from host.Addr, cohort wire.Hash, arc ring.Arc, then func()) *pull {
+func (c *Courier) await(from host.Addr, x lineage.Transfer, then func()) *pull {
 	own, all := 0, 0
 	for _, p := range c.pulls {
 		for _, s := range p.sources {
@@ -70,17 +76,19 @@ func (c *Courier) await(from host.Addr, cohort wire.Hash, arc ring.Arc, then fun
 	if own >= maxWaitersOfOne || all >= maxWaiters {
 		return nil
 	}
-	p := c.pullOf(cohort)
+	p := c.pullOf(x.Cohort)
 	if p == nil {
-		p = &pull{courier: c, cohort: cohort}
+		p = &pull{courier: c, cohort: x.Cohort}
 		p.alarm = host.NewAlarm(c.host, p.missed)
 		p.alarm.Within(2 * pageWait)
 		c.pulls = append(c.pulls, p)
 	}
 	s := p.sourceAt(from)
 	if s == nil {
-		s = &source{Addr: from, Transfer: lineage.Transfer{Cohort: cohort, Arc: arc}}
+		s = &source{Addr: from, Transfer: x}
 		p.sources = append(p.sources, s)
+	} else if x.Wants == wire.WantsLineage {
+		s.FallBack()
 	}
 	s.waiters = append(s.waiters, then)
 	return p
@@ -105,7 +113,7 @@ func (p *pull) begun() bool {
 }
 
 func (p *pull) ask(s *source) {
-	s.asks++
+	s.asks, s.askedShort = s.asks+1, s.Wants == wire.WantsShort
 	p.courier.send(s.Addr, p.courier.directory.Ask(&s.Transfer), p.slow > 0)
 	p.alarm.Clear()
 	p.alarm.Within(pageWait * time.Duration(1+min(p.slow, maxMisses)))
@@ -126,7 +134,7 @@ func (p *pull) missed() {
 	if p.begun() {
 		p.misses, p.slow = p.misses+1, p.slow+1
 	}
-	if p.misses > maxMisses || p.courier.directory.Get(p.cohort) != nil {
+	if p.misses > maxMisses || !slices.ContainsFunc(p.sources, func(s *source) bool { return !p.courier.directory.Has(&s.Transfer) }) {
 		p.release(p.sources...)
 	} else {
 		p.ask(p.next())
@@ -163,6 +171,9 @@ func (c *Courier) TakePage(from host.Addr, page *wire.LineagePage) {
 	s := p.sources[i]
 	switch cohort, err := c.directory.LearnPage(&s.Transfer, page.Lineage); {
 	case errors.Is(err, lineage.ErrRepeated):
+	case err != nil && s.askedShort && lineage.Bridged(page.Lineage) && !c.directory.Has(&s.Transfer):
+		s.FallBack()
+		p.ask(s)
 	case err != nil:
 		p.release(s)
 	case cohort == nil:
@@ -185,13 +196,15 @@ func (c *Courier) learnt(cohort *lineage.Proved) {
 	}
 }
 
-// PullRest calls take with a message, after pulling the rest of its lineage if that was cut to its last link.
+// PullRest calls take with a message, after pulling the rest of its lineage if that was cut to its end,
+// or all of it if its bridges will not do.
 func (c *Courier) PullRest(from host.Addr, m *wire.Located, take func(*wire.Located)) {
 	if m.Lineage != nil && c.directory.LacksRest(m.Lineage) {
 		kept, proof := *m, m.Lineage
 		kept.Lineage = &wire.Lineage{Links: proof.Links, Cohort: proof.Cohort} // its checkpoints are adopted
 		kept = *wire.Own(new(kept), m.Msgsize())
-		if kept.Msgsize() <= maxKeptBytes && c.Pull(from, proof.Cohort.Hash(), proof.Cohort.Arc.Arc, func() { take(&kept) }) {
+		x := lineage.Transfer{Cohort: proof.Cohort.Hash(), Arc: proof.Cohort.Arc.Arc, Wants: c.directory.Wants(&proof.Cohort)}
+		if kept.Msgsize() <= maxKeptBytes && c.pull(from, x, func() { take(&kept) }) {
 			return
 		}
 	}

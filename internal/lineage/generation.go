@@ -31,16 +31,16 @@ func Bypassed(t *identity.Trust, p *Proved) bool {
 	if anchor.Epoch == p.Epoch {
 		return anchor.Cohort != p.ID
 	}
-	i, found := p.linkAt(anchor)
+	i, found := linkAt(p.Links, anchor)
 	if found {
 		return p.Links[i].End.Vote.Cohort != anchor.Cohort
 	}
 	return i > 0 && p.Links[i-1].Cohort.Rules >= knowingRules && !aged(&p.Links[i-1], p.Epoch+stretchEpochs)
 }
 
-// linkAt finds the place in p's path of an anchor's generation and epoch.
-func (p *Proved) linkAt(anchor wire.Anchor) (i int, found bool) {
-	return slices.BinarySearchFunc(p.Links, anchor, func(l wire.Link, a wire.Anchor) int {
+// linkAt finds the place in a path of an anchor's generation and epoch.
+func linkAt(path []wire.Link, anchor wire.Anchor) (i int, found bool) {
+	return slices.BinarySearchFunc(path, anchor, func(l wire.Link, a wire.Anchor) int {
 		return cmp.Or(cmp.Compare(l.Cohort.Generation, a.Generation), cmp.Compare(l.Cohort.Epoch, a.Epoch))
 	})
 }

@@ -16,6 +16,8 @@ const (
 	// ridingLinks is the longest proof that travels whole with entries, and briefLinks with a Brief answer.
 	ridingLinks = 2
 	briefLinks  = 16
+	// ridingBridged is ridingLinks for a path with bridges: some months' worth.
+	ridingBridged = 4
 	// wholeBytes is the longest proof that is sent in one piece, and pageBytes ends a page.
 	wholeBytes = 2 << 20
 	pageBytes  = 1 << 20
@@ -27,12 +29,46 @@ const (
 // long proof from only one.
 var Brief = wire.Hash{1}
 
-// ShortProof is Proof, cut to its last link if it is long.
-func (p *Proved) ShortProof(t *identity.Trust, serial uint64, known wire.Hash) *wire.Lineage {
-	if known == Brief {
+// ShortProof is the whole of the shortest proof, for someone who has the checkpoint with the given serial.
+func (p *Proved) ShortProof(t *identity.Trust, serial uint64) *wire.Lineage {
+	return p.byShortPath(t).Proof(t, serial, wire.Hash{})
+}
+
+func (p *Proved) byShortPath(t *identity.Trust) *Proved {
+	if path := p.ShortPath(t); path != nil {
+		return &Proved{Cohort: p.Cohort, Links: path}
+	}
+	return p
+}
+
+// Answer is the proof that a message carries to someone who trusts the cohort known. A long one is cut to its end.
+// It is nil if p has none of the kind that is wanted.
+func (p *Proved) Answer(t *identity.Trust, serial uint64, known wire.Hash, wants wire.Wants) *wire.Lineage {
+	switch {
+	case wants == wire.WantsShort:
+		return p.shortOrEnd(t, serial, known, briefLinks, briefLinks)
+	case wants != wire.WantsLineage || p.bridged:
+		return nil
+	case known == Brief:
 		return p.proofOrLastLink(t, serial, known, briefLinks)
 	}
 	return p.proofOrLastLink(t, serial, known, maxLinks)
+}
+
+// shortOrEnd bounds a lineage by links, and a path with bridges by bridged. It sends all of that even to one who knows
+// a part, and otherwise begins at the last bridge, whose start stays the same for weeks.
+func (p *Proved) shortOrEnd(t *identity.Trust, serial uint64, known wire.Hash, links, bridged int) *wire.Lineage {
+	path := p.ShortPath(t)
+	last := lastBridge(path)
+	switch {
+	case last < 0 || known == p.ID:
+		return p.proofOrLastLink(t, serial, known, links)
+	case len(path)-last > bridged:
+		path = path[len(path)-1:]
+	case len(path) > bridged:
+		path = path[last:]
+	}
+	return &wire.Lineage{Checkpoints: t.Since(serial), Links: path, Cohort: p.Cohort.Cohort}
 }
 
 func (p *Proved) proofOrLastLink(t *identity.Trust, serial uint64, known wire.Hash, links int) *wire.Lineage {
@@ -55,7 +91,7 @@ func (d *Directory) ProofsFor(to *Cohort, entries []wire.Entry, skip func(cohort
 			}
 			seen[id] = true
 			if cohort := d.Get(id); cohort != nil {
-				proofs = append(proofs, *cohort.proofOrLastLink(d.trust, d.trust.Charter().Serial, wire.Hash{}, ridingLinks))
+				proofs = append(proofs, *cohort.shortOrEnd(d.trust, d.trust.Charter().Serial, wire.Hash{}, ridingLinks, ridingBridged))
 			}
 		}
 	}
@@ -65,7 +101,10 @@ func (d *Directory) ProofsFor(to *Cohort, entries []wire.Entry, skip func(cohort
 // Page answers a request for p's lineage. p is nil if the cohort is unknown.
 func (p *Proved) Page(t *identity.Trust, ask *wire.LineageAsk) *wire.LineagePage {
 	page := &wire.LineagePage{Cohort: ask.Cohort}
-	if p != nil {
+	if p != nil && (ask.Wants == wire.WantsShort || !p.bridged) {
+		if ask.Wants == wire.WantsShort && ask.Serial <= t.Charter().Serial { // the bridges may pass over a newer anchor
+			p = p.byShortPath(t)
+		}
 		// An asker that has p only as a link in a later path still needs the link that names it.
 		known := slices.DeleteFunc(slices.Clone(ask.Known), func(id wire.Hash) bool { return id == p.ID })
 		page.Lineage = p.proofWithin(t, ask.Serial, known, maxLinks, pageBytes)
@@ -79,19 +118,57 @@ type Transfer struct {
 	Cohort wire.Hash
 	// Arc is where the sender says that the cohort is.
 	Arc ring.Arc
+	// Wants falls back to the lineage once a short proof has failed.
+	Wants wire.Wants
 	// links have been checked, from an anchor of the checkpoint with this serial.
 	links  []wire.Link
 	serial uint64
 }
 
+// FallBack starts a transfer again without bridges, and reports whether it had allowed them.
+func (x *Transfer) FallBack() bool {
+	if x.Wants == wire.WantsLineage {
+		return false
+	}
+	x.Wants, x.links = wire.WantsLineage, nil
+	return true
+}
+
+// Wants is the shortest kind of proof that lets the owner act on a cohort.
+func (d *Directory) Wants(cohort *wire.Cohort) wire.Wants {
+	if known := d.Get(cohort.Hash()); known != nil && known.sought || d.needsLineage(&Cohort{Cohort: *cohort}) {
+		return wire.WantsLineage
+	}
+	return wire.WantsShort
+}
+
+// Has reports whether a transfer has become needless.
+func (d *Directory) Has(x *Transfer) bool {
+	known := d.Get(x.Cohort)
+	return known != nil && (x.Wants == wire.WantsShort || !known.bridged || d.accepts(known))
+}
+
+// Locate asks who holds a position, for as little proof as will do.
+func (d *Directory) Locate(at ring.Position) *wire.Locate {
+	m := &wire.Locate{Position: at, Serial: d.trust.Charter().Serial, Known: Brief, Wants: wire.WantsShort}
+	likely := &Cohort{Cohort: wire.Cohort{Arc: wire.Arc{Arc: ring.ArcAt(at, ring.MaxDepth)}}}
+	if known := d.At(at); known != nil {
+		m.Known, likely = known.ID, known.Cohort
+	}
+	if d.needsLineage(likely) {
+		m.Wants = wire.WantsLineage
+	}
+	return m
+}
+
 // Ask is the request for a transfer's next page.
 func (d *Directory) Ask(x *Transfer) *wire.LineageAsk {
-	ask, links := &wire.LineageAsk{Cohort: x.Cohort, Serial: d.trust.Charter().Serial}, x.links
+	ask, links := &wire.LineageAsk{Cohort: x.Cohort, Serial: d.trust.Charter().Serial, Wants: x.Wants}, x.links
 	if x.serial != ask.Serial {
 		x.links, links = nil, nil
 	}
 	ask.Known = []wire.Hash{AnchorAt(d.trust, x.Arc.Start).Cohort} // the sender may lack the checkpoint
-	if newest := d.At(x.Arc.Start); links == nil && newest != nil {
+	if newest := d.At(x.Arc.Start); links == nil && newest != nil && (x.Wants == wire.WantsShort || !newest.bridged) {
 		ask.Known, links = append(ask.Known, newest.ID), newest.Links
 	}
 	for _, link := range recent(links) {

@@ -46,7 +46,7 @@ func TestAColdProofArrivesHoweverLongTheStewardsAreAway(t *testing.T) {
 	h := newHistory(t)
 	present := h.after(4)
 	for _, known := range []wire.Hash{{}, Brief} {
-		short := present.ShortProof(h.trust, 0, known)
+		short := present.Answer(h.trust, 0, known, wire.WantsLineage)
 		require.Len(t, short.Links, 1)
 		require.True(t, NewDirectory(h.newTrust(), 16).LacksRest(short))
 	}
@@ -126,6 +126,6 @@ func TestVotersAreSentALastLinkAndALookupTheWholeLineage(t *testing.T) {
 	sender.Add(present)
 	entries := []wire.Entry{{Evidence: []wire.Receipt{{Cert: wire.Cert{Vote: wire.Vote{Cohort: present.ID}}}}}}
 	require.Len(t, sender.ProofsFor(&Cohort{}, entries, nil)[0].Links, 1)
-	_, err := h.learn(present.ShortProof(h.trust, 0, wire.Hash{}))
+	_, err := h.learn(present.Answer(h.trust, 0, wire.Hash{}, wire.WantsLineage))
 	require.NoError(t, err)
 }

@@ -84,8 +84,11 @@ func surelyVouches(trusted, later *wire.Link, epoch uint64) bool {
 }
 
 func vouchesBy(voters uint64, trusted, later *wire.Link, epoch uint64) bool {
-	if slices.Contains(trusted.End.Vote.Commit.Next, later.End.Vote.Cohort) {
+	if leadsTo(trusted, later.End.Vote.Cohort) {
 		return true
+	}
+	if trusted.IsBridge() || later.IsBridge() {
+		return false
 	}
 	from, to := &trusted.Cohort, &later.Cohort
 	if !sameLine(from, to) || from.Epoch >= to.Epoch || !sameStretch(from, to) && !aged(later, epoch) {

@@ -118,5 +118,5 @@ func (d *Directory) traces(goal *Cohort, root *Proved, path []wire.Link) bool {
 	})
 }
 
-// Traced reports whether p is known, by a path that goes round no seat.
-func (p *Proved) Traced() bool { return p != nil && !p.untraced }
+// Traced reports whether p is known, by a lineage that goes round no seat.
+func (p *Proved) Traced() bool { return p != nil && !p.untraced && !p.bridged }

@@ -67,7 +67,8 @@ type arcsNeeds struct {
 		noteSeat(cohort *lineage.Cohort)
 		redirect(clients []host.Addr, cohort *lineage.Proved)
 	}
-	router interface{ replayParked() }
+	router  interface{ replayParked() }
+	bridges interface{ reviewSoon() }
 }
 
 // holdingFinder is how the other parts look holdings up.
@@ -182,6 +183,7 @@ func (as *arcs) settleHoldings() {
 	}
 	as.storage.watchRelease()
 	as.router.replayParked()
+	as.bridges.reviewSoon()
 	as.planner.Changed()
 }
 
@@ -193,12 +195,11 @@ func (as *arcs) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 	archive := recordOf(wire.DutyArchive, &lineage.Proved{Cohort: old.Cohort})
 	changes := []kv.Change{erase(recordOf(wire.DutyFollow, old)), as.storage.noteLeftover(archive)}
 	changes = append(changes, noteLastHeld(old.Cohort, r.Blank())...)
-	links := lineage.Extend(as.Trust, old.Links, wire.Link{Cohort: old.Cohort.Cohort, End: *end})
-	var kept, all []*lineage.Proved
-	for _, cohort := range next {
-		proved := &lineage.Proved{Cohort: cohort, Links: links}
+	var kept []*lineage.Proved
+	all := old.Heirs(as.Trust, end, next...)
+	for _, proved := range all {
+		cohort := proved.Cohort
 		as.directory.Add(proved)
-		all = append(all, proved)
 		surplus := len(next) > 1 && as.storage.oneSliverTooMany(cohort.Arc.Arc, cohort.Start.Bytes)
 		// A learner follows on until placement stops it.
 		if canRun(&cohort.Cohort) && !surplus && (cohort.Has(as.self) || !old.Has(as.self) || as.planner.Lingers(r, cohort)) {

@@ -36,6 +36,7 @@ type holding struct {
 	ancestryState
 	recoveryState
 	locatorState
+	bridgesState
 }
 
 func (h *holding) arc() ring.Arc { return h.cohort.Arc.Arc }

@@ -92,18 +92,40 @@ func (lc *locator) newestAt(p ring.Position) *lineage.Proved {
 	return known
 }
 
-// locate says who holds a position, or who may know better.
+// needsLineage covers every arc of which the peer has or is due any data, and the one that it lies in: stewards find a lost cohort there.
+func (lc *locator) needsLineage(c *lineage.Cohort) bool {
+	return c.Has(lc.self) || c.Arc.Contains(identity.Position(&lc.Card)) ||
+		lc.arcs.holdingWhere(func(h *holding) bool { return h.arc().Overlaps(c.Arc.Arc) }) != nil ||
+		slices.ContainsFunc(lc.storage.allLeftovers(), func(record *wire.Holding) bool { return record.Arc.Overlaps(c.Arc.Arc) })
+}
+
+// locate is the answer for a fellow holder.
 func (lc *locator) locate(p ring.Position, serial uint64, known wire.Hash) *wire.Located {
+	return lc.answer(&wire.Locate{Position: p, Serial: serial, Known: known})
+}
+
+// redirection is the answer to a request that named the cohort known, and went astray.
+func (lc *locator) redirection(p ring.Position, known wire.Hash) *wire.Located {
+	return lc.answer(&wire.Locate{Position: p, Serial: lc.checkpoints.storedSerial(), Known: known, Wants: wire.WantsShort})
+}
+
+// answer says who holds a position, or who may know better. Only a holder proves that to a first lookup, which ends at one anyway.
+func (lc *locator) answer(m *wire.Locate) *wire.Located {
+	p := m.Position
 	located := &wire.Located{Position: p}
 	cohort := lc.newestAt(p)
 	if cohort != nil {
-		located.Lineage = cohort.ShortProof(lc.Trust, serial, known)
-		located.Lineage.Checkpoints = identity.Page(located.Lineage.Checkpoints)
+		if located.Lineage = cohort.Answer(lc.Trust, m.Serial, m.Known, m.Wants); located.Lineage != nil {
+			located.Lineage.Checkpoints = identity.Page(located.Lineage.Checkpoints)
+		}
 		located.Hints = lc.hintsFor(cohort.Members())
 		if h := lc.arcs.holdingOf(cohort.ID); h != nil && h.replica != nil {
 			located.Holds, located.Term = true, h.replica.Term()
 			located.Hints = append(lc.recovery.towardRival(h), located.Hints...)
 			return located
+		}
+		if m.Wants == wire.WantsShort && m.Known == lineage.Brief {
+			located.Lineage = nil
 		}
 		located.Hints = located.Hints[:min(len(located.Hints), hopWidth)]
 	}
@@ -151,7 +173,7 @@ func (lc *locator) redirect(clients []host.Addr, cohort *lineage.Proved) {
 	if len(clients) == 0 {
 		return
 	}
-	located := lc.locate(cohort.Arc.Start, lc.checkpoints.storedSerial(), cohort.Previous)
+	located := lc.redirection(cohort.Arc.Start, cohort.Previous)
 	for _, client := range clients {
 		lc.Host.Send(client, located)
 	}

@@ -15,11 +15,13 @@ func assemble(sv *services) *Node {
 		ancestry:    &ancestry{services: sv},
 		recovery:    &recovery{services: sv},
 		locator:     &locator{services: sv, lookups: map[ring.Position]*courier.Errand{}},
+		bridges:     &bridges{services: sv},
 		router:      &router{services: sv},
 		checkpoints: &checkpoints{services: sv, appCards: appCards{}},
 		reporter:    &reporter{services: sv},
 	}
-	n.arcs.arcsNeeds = arcsNeeds{n.storage, n.ancestry, n.recovery, n.locator, n.router}
+	n.arcs.arcsNeeds = arcsNeeds{n.storage, n.ancestry, n.recovery, n.locator, n.router, n.bridges}
+	n.bridges.arcs = n.arcs
 	n.storage.storageNeeds = storageNeeds{n.arcs, n.ancestry, n.recovery, n.locator}
 	n.ancestry.ancestryNeeds = ancestryNeeds{n.arcs, n.storage, n.recovery, n.locator, n.router}
 	n.recovery.recoveryNeeds = recoveryNeeds{n.arcs, n.ancestry, n.locator, n.checkpoints}

@@ -38,6 +38,7 @@ type routerNeeds struct {
 	locator interface {
 		locate(p ring.Position, serial uint64, known wire.Hash) *wire.Located
 		newestAt(p ring.Position) *lineage.Proved
+		redirection(p ring.Position, known wire.Hash) *wire.Located
 		pullProposed(h *holding, from wire.Key, m wire.Message)
 		submit(h *holding, from host.Sender, submit *wire.Submit)
 	}

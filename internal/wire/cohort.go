@@ -5,7 +5,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Member Start Round Vote Quorum Cert Link Lineage Hint Locate Located
+//msgp:tuple Member Start Round Vote Quorum Cert Link Lineage Hint Located
 
 // Member is a peer's seat in a cohort.
 type Member struct {
@@ -71,7 +71,7 @@ func (c *Cert) Name() *Cert {
 	return &Cert{Vote: Vote{Round: c.Vote.Round, Height: c.Vote.Height, Block: c.Vote.Block}}
 }
 
-// Link is a past cohort and the certificate that ended its epoch.
+// Link is a past cohort and the certificate that ended its epoch, or a bridge from it to a later one.
 type Link struct {
 	Cohort Cohort
 	End    Cert
@@ -89,15 +89,6 @@ type Lineage struct {
 type Hint struct {
 	ID   Key
 	Addr string
-}
-
-// Locate asks any peer who holds a position.
-type Locate struct {
-	Position ring.Position
-	// Serial is the asker's newest checkpoint.
-	Serial uint64
-	// Known is a cohort that the asker trusts there, or zero. A proof may begin from it.
-	Known Hash
 }
 
 // Located answers a Locate, and redirects a request that named an old cohort or went to a

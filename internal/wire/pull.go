@@ -11,6 +11,7 @@ type LineageAsk struct {
 	Serial uint64
 	// Known are cohorts that the asker trusts there. A page may begin from any of them.
 	Known []Hash
+	Wants Wants
 }
 
 // LineagePage answers a LineageAsk. Its links may stop short of the cohort. It has no lineage if the

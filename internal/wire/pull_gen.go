@@ -87,8 +87,8 @@ func (z *Cited) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LineageAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -103,6 +103,11 @@ func (z *LineageAsk) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o, err = z.Wants.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wants")
+		return
+	}
 	return
 }
 
@@ -114,8 +119,8 @@ func (z *LineageAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -150,6 +155,11 @@ func (z *LineageAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.Wants.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wants")
+		return
+	}
 	o = bts
 	return
 }
@@ -160,6 +170,7 @@ func (z *LineageAsk) Msgsize() (s int) {
 	for za0001 := range z.Known {
 		s += z.Known[za0001].Msgsize()
 	}
+	s += z.Wants.Msgsize()
 	return
 }
 

@@ -42,8 +42,8 @@ type Ring struct {
 	seed    uint64
 	council wire.Council
 	public  []wire.Hint
-	// links lead from the charter to each present cohort.
-	links [][]wire.Link
+	// aged lead from the charter to each present cohort.
+	aged []paths
 }
 
 // New makes the steward.
@@ -116,9 +116,11 @@ func (r *Ring) Furnish(disk kv.Disk) {
 		var holding wire.Holding
 		kv.MustParse(disk.Get(key), &holding)
 		declared.Account{Disk: disk, RingBytes: r.DeclaredBytes}.Arrived(holding.Arc.Arc, r.DeclaredBytes)
-		if r.links != nil {
-			holding.Lineage.Links = r.links[holding.Arc.Start>>(64-holding.Arc.Depth)]
-			disk.Write([]kv.Change{{Key: key, Value: wire.Append(nil, &holding)}})
+		if r.aged != nil {
+			past := r.aged[holding.Arc.Start>>(64-holding.Arc.Depth)]
+			holding.Lineage.Links = past.links
+			short := &wire.Lineage{Links: past.short, Cohort: holding.Lineage.Cohort}
+			disk.Write([]kv.Change{{Key: key, Value: wire.Append(nil, &holding)}, {Key: holding.Arc.Key([]byte("nb")), Value: wire.Bytes(short)}})
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -27,6 +28,9 @@ type Age struct {
 	// Checkpoint is the time since the charter, and Cohorts since each arc's last handoff.
 	Checkpoint, Cohorts time.Duration
 }
+
+// paths lead from the charter to an arc's present cohort: by handoffs alone, and with bridges.
+type paths struct{ links, short []wire.Link }
 
 // past makes up one arc's earlier cohorts, of peers who have all gone since.
 type past struct {
@@ -56,17 +60,32 @@ func (p *past) stranger() wire.Member {
 	return wire.Member{ID: signer.Key(), Position: p.cohort.Arc.Centre(), Public: true}
 }
 
-// leadTo hands over until the present cohort's start, and then to it. It gives the links that a
-// holder who saw every handoff would have kept.
-func (p *past) leadTo(present *wire.Cohort, trust *identity.Trust) (links []wire.Link) {
-	for {
+// leadTo hands over until the present cohort's start, and then to it. It gives the links and the bridges that a
+// holder who saw every handoff would have kept. No voter of the past is a member now, so the last handoff has no bridge.
+func (p *past) leadTo(present *wire.Cohort, trust *identity.Trust) *lineage.Proved {
+	proved := &lineage.Proved{Cohort: &lineage.Cohort{Cohort: p.cohort, ID: p.cohort.Hash()}}
+	for over := false; !over; {
 		next := p.successor()
-		if next.Start.Time >= present.Start.Time {
+		if over = next.Start.Time >= present.Start.Time; over {
 			present.Epoch, present.Previous, present.Start.Height = next.Epoch, next.Previous, next.Start.Height
-			return lineage.Extend(trust, links, p.end(present, trust))
+			next = *present
 		}
-		links = lineage.Extend(trust, links, p.end(&next, trust))
-		p.cohort = next
+		end := p.end(&next, trust)
+		proved, p.cohort = proved.Heirs(trust, &end, &lineage.Cohort{Cohort: next, ID: end.Vote.Commit.Next[0]})[0], next
+		p.bridge(proved, trust)
+	}
+	return proved
+}
+
+// bridge has a cohort's members sign the best bridge to it, as its coordinator would.
+func (p *past) bridge(to *lineage.Proved, trust *identity.Trust) {
+	for _, draft := range to.Drafts(trust, func(wire.Key) bool { return false }) {
+		for _, member := range to.Members() {
+			signature, ok := safety.SignBridge(trust, p.signers[member.ID], draft.Start.ID, to)
+			if ok && draft.Add(trust, member.ID, signature) && to.AddBridge(trust, draft.Start.ID, draft.Quorum) {
+				return
+			}
+		}
 	}
 }
 
@@ -84,7 +103,7 @@ func (p *past) successor() wire.Cohort {
 }
 
 // end has a random super-majority certify a handoff.
-func (p *past) end(next *wire.Cohort, trust *identity.Trust) wire.Link {
+func (p *past) end(next *wire.Cohort, trust *identity.Trust) wire.Cert {
 	commit := &wire.Commit{Time: next.Start.Time, Bytes: next.Start.Bytes, Next: []wire.Hash{next.Hash()}}
 	cert := wire.Cert{Vote: wire.Vote{Cohort: next.Previous, Height: next.Start.Height + 1, Commit: commit}}
 	digest, voters := trust.Digest(lineage.PurposeVote, &cert.Vote), p.cohort.Voters
@@ -92,7 +111,7 @@ func (p *past) end(next *wire.Cohort, trust *identity.Trust) wire.Link {
 		cert.Quorum.Signers |= 1 << seat
 		cert.Quorum.Signatures = append(cert.Quorum.Signatures, p.signers[voters[seat].ID].Sign(digest))
 	}
-	return wire.Link{Cohort: p.cohort, End: cert}
+	return cert
 }
 
 // age signs a charter of long ago, and makes the present cohorts its descendants.
@@ -111,12 +130,13 @@ func (r *Ring) age(charter wire.Charter, present []wire.Cohort) (wire.SignedChar
 	if err != nil {
 		return signed, err
 	}
-	r.links = make([][]wire.Link, len(present))
+	r.aged = make([]paths, len(present))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range present {
 		group.Go(func() error {
-			r.links[i] = pasts[i].leadTo(&present[i], trust)
+			proved := pasts[i].leadTo(&present[i], trust)
+			r.aged[i] = paths{proved.Links, proved.ShortPath(trust)}
 			return nil
 		})
 	}

@@ -1,0 +1,97 @@
+package wire
+
+import "github.com/lanternfield/ringcohort/internal/ring"
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:limit arrays:65536
+//msgp:replace ring.Position with:uint64
+//msgp:ignore Locate
+//msgp:vartuple locateFields
+//msgp:tuple BridgeAsk BridgePart BridgeMade ShortPathAsk ShortPath
+
+// Locate asks any peer who holds a position.
+type Locate locateFields
+
+type locateFields struct {
+	Position ring.Position
+	// Serial is the asker's newest checkpoint.
+	Serial uint64
+	// Known is a cohort that the asker trusts there, or zero. A proof may begin from it.
+	Known Hash
+	Wants Wants
+}
+
+const locateFieldCount = 4
+
+// MarshalMsg leaves out WantsLineage.
+func (l *Locate) MarshalMsg(buf []byte) ([]byte, error) {
+	return appendOptional(buf, (*locateFields)(l), l.Wants == WantsLineage)
+}
+
+// UnmarshalMsg also reads the Locate of a client that is too old, so that it can be refused in words.
+func (l *Locate) UnmarshalMsg(data []byte) ([]byte, error) {
+	l.Wants = WantsLineage
+	return parseOptional(data, (*locateFields)(l), locateFieldCount)
+}
+
+// Msgsize bounds the encoded size.
+func (l *Locate) Msgsize() int { return (*locateFields)(l).Msgsize() }
+
+// Wants is the kind of proof that an asker has a use for.
+type Wants uint8
+
+// The kinds of proof.
+const (
+	// WantsLineage asks for handoffs alone, as holders and stewards need them.
+	WantsLineage Wants = iota
+	// WantsShort asks for the shortest proof, which may have bridges.
+	WantsShort
+	// WantsNoProof asks only for addresses, since another peer has been asked for the proof.
+	WantsNoProof
+)
+
+// BridgeVote is the statement that one cohort descends from another.
+func BridgeVote(start, end Hash) Vote { return Vote{Cohort: start, Block: end} }
+
+// IsBridge reports whether End signs a BridgeVote, and is not the certificate of a handoff.
+func (l *Link) IsBridge() bool { return l.End.Vote.Commit == nil }
+
+// BridgeAsk asks a member of Cohort to sign that it descends from each of Starts in which the member voted.
+type BridgeAsk struct {
+	Cohort Hash
+	Starts []Hash
+}
+
+// BridgePart is one voter's signature for a bridge.
+type BridgePart struct {
+	Cohort, Start Hash
+	Signature     Signature
+}
+
+// BridgeMade gives a cohort's members a bridge to it.
+type BridgeMade struct {
+	Cohort, Start Hash
+	Quorum        Quorum
+	// Weight is that of the sender's short path, which ends with this bridge.
+	Weight uint32
+}
+
+// ShortPathAsk asks a fellow holder for its short path to a cohort, if that weighs less than the asker's.
+type ShortPathAsk struct {
+	Cohort Hash
+	Weight uint32
+}
+
+// ShortPath answers a ShortPathAsk.
+type ShortPath struct {
+	Cohort Hash
+	Links  []Link
+}
+
+func init() {
+	register(68, &BridgeAsk{})
+	register(69, &BridgePart{})
+	register(70, &BridgeMade{})
+	register(71, &ShortPathAsk{})
+	register(72, &ShortPath{})
+}
