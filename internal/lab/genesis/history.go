@@ -27,6 +27,8 @@ const (
 type Age struct {
 	// Checkpoint is the time since the charter, and Cohorts since each arc's last handoff.
 	Checkpoint, Cohorts time.Duration
+	// NoBridges makes it a past under a release that had none.
+	NoBridges bool
 }
 
 // paths lead from the charter to an arc's present cohort: by handoffs alone, and with bridges.
@@ -72,7 +74,9 @@ func (p *past) leadTo(present *wire.Cohort, trust *identity.Trust) *lineage.Prov
 		}
 		end := p.end(&next, trust)
 		proved, p.cohort = proved.Heirs(trust, &end, &lineage.Cohort{Cohort: next, ID: end.Vote.Commit.Next[0]})[0], next
-		p.bridge(proved, trust)
+		if !p.ring.Age.NoBridges {
+			p.bridge(proved, trust)
+		}
 	}
 	return proved
 }

@@ -14,12 +14,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// The checkpoint is a month old, the cohort is large, and one holder names its cohort but never sends a page.
+// The checkpoint is a month old, there are no bridges, the cohort is large, and one holder names its cohort but never sends a page.
 func TestClientsAndNewcomersGetALongLineageInPages(t *testing.T) {
 	t.Parallel()
 	r, err := simring.New(simring.Config{
 		World: sim.Config{Seed: 1}, Peers: simring.Servers(65), Settings: wire.Settings{Voters: 64, Standbys: 1, ArcPeers: 1000},
-		Age: genesis.Age{Checkpoint: 30 * 24 * time.Hour, Cohorts: time.Hour},
+		Age: genesis.Age{Checkpoint: 30 * 24 * time.Hour, Cohorts: time.Hour, NoBridges: true},
 	})
 	require.NoError(t, err)
 	pages, largest := 0, 0
