@@ -15,7 +15,8 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-const receiptFormat = 1
+// Format 1 has no bridges, and has the checkpoints in every lineage.
+const receiptFormat = 2
 
 // Receipt proves that a transaction committed. It costs nothing until it is encoded, which any
 // goroutine may do.
@@ -32,24 +33,44 @@ type receiptFile struct {
 	Ring        wire.Hash   `json:"ring"`
 	Transaction []byte      `json:"transaction"`
 	Proofs      []proofFile `json:"proofs"`
+	// Checkpoints follow the charter, oldest first.
+	Checkpoints [][]byte `json:"checkpoints,omitempty"`
 }
 
 type proofFile struct {
 	Lineage []byte `json:"lineage"`
 	Receipt []byte `json:"receipt"`
+	// Checkpoints is how many of the file's lead to the lineage's anchor.
+	Checkpoints uint `json:"checkpoints,omitempty"`
 }
 
 // MarshalJSON gives the file that VerifyReceipt reads.
 func (r *Receipt) MarshalJSON() ([]byte, error) {
 	file := receiptFile{Format: receiptFormat, Ring: r.trust.Ring, Transaction: wire.Append(nil, &r.txn)}
+	for _, checkpoint := range r.trust.Since(0) {
+		file.Checkpoints = append(file.Checkpoints, wire.Append(nil, &checkpoint))
+	}
 	for i := range r.proofs {
 		proof := &r.proofs[i]
+		path := proof.Cohort.ShortProof(r.trustFor(proof.Cohort), 0)
 		file.Proofs = append(file.Proofs, proofFile{
-			Lineage: wire.Append(nil, proof.Cohort.Proof(r.trust, 0, wire.Hash{})),
-			Receipt: wire.Append(nil, &proof.Receipt),
+			Lineage: wire.Append(nil, &wire.Lineage{Links: path.Links, Cohort: path.Cohort}),
+			Receipt: wire.Append(nil, &proof.Receipt), Checkpoints: uint(len(path.Checkpoints)),
 		})
 	}
 	return json.Marshal(&file)
+}
+
+// trustFor leaves out any checkpoints that came after a cohort's yes and voided its proof.
+func (r *Receipt) trustFor(cohort *lineage.Proved) *identity.Trust {
+	trust := r.trust
+	for chain := trust.Chain(); !cohort.Follows(trust) && len(chain) > 1; {
+		chain = chain[:len(chain)-1]
+		if earlier, err := identity.NewTrust(trust.Scheme, chain...); err == nil {
+			trust = earlier
+		}
+	}
+	return trust
 }
 
 // VerifyReceipt checks a receipt file against an app's charter, and describes what it proves.
@@ -72,8 +93,8 @@ func verifyReceipt(scheme identity.Scheme, app *App, data []byte) (*Verified, er
 	}
 	var body wire.Txn
 	switch {
-	case file.Format != receiptFormat:
-		return nil, fmt.Errorf("it has format %d, and this release reads format %d", file.Format, receiptFormat)
+	case file.Format < 1 || file.Format > receiptFormat:
+		return nil, fmt.Errorf("it has format %d, and this release reads formats 1 to %d", file.Format, receiptFormat)
 	case file.Ring != today.Ring:
 		return nil, errors.New("it is from another ring")
 	case wire.Parse(file.Transaction, &body) != nil || txn.Validate(&body) != nil:
@@ -81,7 +102,7 @@ func verifyReceipt(scheme identity.Scheme, app *App, data []byte) (*Verified, er
 	case body.App != app.Grant.Card.App:
 		return nil, fmt.Errorf("it is for another app, %s", body.App)
 	}
-	proofs, err := parseProofs(file.Proofs, today)
+	proofs, err := parseProofs(&file, today)
 	if err != nil {
 		return nil, err
 	}
@@ -127,12 +148,22 @@ type proof struct {
 }
 
 // parseProofs also brings today up to the newest checkpoint that any of them carries.
-func parseProofs(files []proofFile, today *identity.Trust) ([]proof, error) {
-	proofs := make([]proof, len(files))
-	for i, file := range files {
+func parseProofs(whole *receiptFile, today *identity.Trust) ([]proof, error) {
+	checkpoints := make([]wire.SignedCharter, len(whole.Checkpoints))
+	for i, record := range whole.Checkpoints {
+		if wire.Parse(record, &checkpoints[i]) != nil {
+			return nil, errors.New("a checkpoint is damaged")
+		}
+	}
+	proofs := make([]proof, len(whole.Proofs))
+	for i, file := range whole.Proofs {
 		p := &proofs[i]
-		if wire.Parse(file.Lineage, &p.path) != nil || wire.Parse(file.Receipt, &p.receipt) != nil || len(p.receipt.Results) != 1 {
+		if wire.Parse(file.Lineage, &p.path) != nil || wire.Parse(file.Receipt, &p.receipt) != nil || len(p.receipt.Results) != 1 ||
+			file.Checkpoints > uint(len(checkpoints)) {
 			return nil, errors.New("a proof is damaged")
+		}
+		if file.Checkpoints > 0 {
+			p.path.Checkpoints = checkpoints[:file.Checkpoints]
 		}
 		if err := today.AdoptAll(p.path.Checkpoints); err != nil {
 			return nil, err

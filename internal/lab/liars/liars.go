@@ -51,6 +51,7 @@ var behaviours = map[string]behaviour{
 	"invent":      {say: invent},
 	"corrupt":     {say: corruptCopies},
 	"misroute":    {say: misroute},
+	"overbridge":  {say: overbridge},
 	"boast":       {say: boast},
 	"slander":     {say: slander},
 	"never_ready": {say: neverReady},

@@ -58,6 +58,36 @@ func misroute(l *Liar, _ host.Addr, m wire.Message) wire.Message {
 	return m
 }
 
+// overbridge gives false signatures for true bridges, hands none on, and proves a cohort of its own by a bridge that it alone has signed.
+func overbridge(l *Liar, _ host.Addr, m wire.Message) wire.Message {
+	switch m := m.(type) {
+	case *wire.BridgePart:
+		return changed(m, func(part *wire.BridgePart) {
+			part.Signature = l.sign(lineage.PurposeBridge, new(wire.BridgeVote(m.Cohort, m.Start)))
+		})
+	case *wire.BridgeMade:
+		return changed(m, func(made *wire.BridgeMade) { made.Quorum.Signers, made.Weight = made.Quorum.Signers<<1, 0 })
+	case *wire.ShortPath:
+		return &wire.ShortPath{Cohort: m.Cohort, Links: []wire.Link{l.bridgeAlone(&m.Links[0].Cohort, m.Cohort)}}
+	case *wire.Located:
+		if m.Lineage != nil {
+			proof := changed(m.Lineage, func(proof *wire.Lineage) {
+				proof.Cohort.Epoch, proof.Cohort.Voters, proof.Cohort.Standbys = proof.Cohort.Epoch+2, []wire.Member{{ID: l.self.ID, Public: true}}, nil
+				proof.Links = append(slices.Clip(proof.Links), l.bridgeAlone(&m.Lineage.Cohort, proof.Cohort.Hash()))
+			})
+			return changed(m, func(located *wire.Located) { located.Lineage = proof })
+		}
+	}
+	return m
+}
+
+// bridgeAlone has the liar's signature in every seat.
+func (l *Liar) bridgeAlone(start *wire.Cohort, end wire.Hash) wire.Link {
+	vote := wire.BridgeVote(start.Hash(), end)
+	signatures := slices.Repeat([]wire.Signature{l.sign(lineage.PurposeBridge, &vote)}, len(start.Voters))
+	return wire.Link{Cohort: *start, End: wire.Cert{Vote: vote, Quorum: wire.Quorum{Signers: 1<<len(signatures) - 1, Signatures: signatures}}}
+}
+
 // boast lies about sizes and offers: the ring is vast, it will store all of it, an arc that it
 // invites others to is enormous, and it is out of room.
 func boast(l *Liar, to host.Addr, m wire.Message) wire.Message {

@@ -44,6 +44,7 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 		{"a closing cohort signs no entries", "TestNoLiarHarmsAClosingCohort", search.WrongAnswer, []cut{
 			{"safety/safety.go", "v.cohort.Closing()", alwaysFalse}, {"blocklog/log.go", "l.cohort.Closing() && len(bodies) > 0", alwaysFalse},
 		}},
+		{"a bridge needs an honest voter", "TestNoLiarForgesOrPreventsABridge", search.WrongAnswer, []cut{{"lineage/bridge.go", "c.Faults()+1", oneFewer}}},
 		{"a voter reports once", seats, search.Captured, []cut{{"placement/statements.go", "c.Key == report.Voter", alwaysFalse}}},
 	}
 	var removals []removal

@@ -24,6 +24,7 @@ var WholeCohort = &Game{
 	moves: []move{
 		{"enlist", enlist, 3}, {"spoil", spoil, 3}, {"certify", certifyBlock, 6}, {"hand over", handOver, 2},
 		{"answer", answerFalsely, 3}, {"restart", restartHolder, 1}, {"stuff", stuff, 3}, {"split", split, 1},
+		{"bridge", bridgeOver, 1},
 	},
 }
 

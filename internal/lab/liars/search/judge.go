@@ -28,6 +28,7 @@ const (
 	Unseated    Harm = "a sound voter lost its seat"
 	Frozen      Harm = "a voter that had gone was never replaced"
 	SlowChange  Harm = "a voter that had gone was replaced late"
+	LongProof   Harm = "a cohort was left without a bridge"
 	Diverged    Harm = "honest voters ended with different data"
 )
 

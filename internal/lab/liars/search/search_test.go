@@ -51,6 +51,8 @@ func TestNoSixLiarsSteerOrFreezeAFullCohort(t *testing.T) { expectNothingFound(t
 
 func TestNoLiarHarmsCopies(t *testing.T) { expectNothingFound(t, Copies, 100) }
 
+func TestNoLiarForgesOrPreventsABridge(t *testing.T) { expectNothingFound(t, Bridges, 30) }
+
 func TestNoCapturedArcHarmsAnother(t *testing.T) { expectNothingFound(t, WholeCohort, 100) }
 
 func TestASeedAlwaysPlaysTheSameRun(t *testing.T) {
