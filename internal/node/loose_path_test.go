@@ -42,7 +42,7 @@ func TestAPeerLooksAnArcUpWhenItIsSentAPathOfTheSecondRelease(t *testing.T) {
 			known = known || ok && from == stranger.Host && to == w.app.Host && located.Lineage != nil
 			return true
 		}
-		w.app.Process().Send(stranger.Addr(), &wire.Locate{Position: arc.Start})
+		w.app.Process().Send(stranger.Addr(), &wire.Locate{Position: arc.Start, Wants: wire.WantsShort})
 		w.Run(time.Second)
 		return known
 	}
