@@ -38,7 +38,7 @@ type arcState struct {
 	oversized, splitting spell
 	wait                 wait
 	window               window
-	poll                 poll
+	rollCall             rollCall
 	// vacant means that a voter is due to lose its seat.
 	vacant bool
 	losses []loss
@@ -48,11 +48,11 @@ type arcState struct {
 	// that the last ending left seated in spite of that.
 	replacing, spared []wire.Key
 	// reporting times this voter's having a change to report, which it last did at reported.
-	reporting  spell
-	reported   time.Duration
-	lastReport wire.SeatReport
-	// told lists the peers that were sent a report which is not yet withdrawn.
-	told []wire.Key
+	reporting spell
+	reported  time.Duration
+	// polls are those that the next look answers. answered is when it last answered one.
+	polls    []poll
+	answered time.Duration
 
 	coordinator      wire.Key
 	coordinatorSince time.Duration
@@ -62,7 +62,7 @@ type arcState struct {
 
 // succeed begins the state of a new cohort from its predecessor's, if this peer held that.
 func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
-	now, a := e.host.Elapsed(), &arcState{env: e, cohort: cohort, members: cohort.Members(), votes: cohort.Seat(e.self) >= 0}
+	now, a := e.host.Elapsed(), &arcState{env: e, cohort: cohort, members: cohort.Members(), votes: cohort.Seat(e.self) >= 0, answered: never}
 	a.mostVoters = len(cohort.Voters)
 	if old == nil {
 		a.wait.stirred, a.window = now, window{churned: never, lastTwo: [2]time.Duration{never, never}}
@@ -146,41 +146,36 @@ func (a *arcState) lookSoon() {
 	a.alarm.Within(promptTick)
 }
 
-// tell sends a report to the coordinator, or withdraws the last if there is nothing to report. Once the
-// coordinator has had its time, it goes to all that could coordinate, any of which can then prove
-// that a change is owed. It says whether that is so.
+// tell answers the polls, and sends the coordinator the report as a hint. Once that has had its time, the hint
+// goes to all that could coordinate, any of which can then prove that a change is owed. It says whether that is so.
 func (a *arcState) tell(report wire.SeatReport, worthTelling bool) (overdue bool) {
-	now, wasOn, wasOverdue := a.host.Elapsed(), a.reporting.on, a.reporting.on && a.reported-a.reporting.since >= reportsOverdue
+	now := a.host.Elapsed()
 	overdue = a.reporting.note(worthTelling, now, reportsOverdue)
-	gap := min(max(a.reporting.length(now)/4, reportGap), maxReportGap)
-	if !slices.Equal(report.Sightings, a.lastReport.Sightings) || report.Split != a.lastReport.Split || overdue && !wasOverdue {
-		gap = busyTick
+	if !worthTelling {
+		report = wire.SeatReport{}
 	}
-	switch {
-	case worthTelling && (!wasOn || now-a.reported >= gap):
-		a.sendReport(report, overdue)
-	case wasOn && !worthTelling:
-		a.sendReport(wire.SeatReport{}, wasOverdue)
-		a.told = nil
+	for _, p := range a.polls {
+		a.send(p.asker, a.signed(report, p.time))
+		a.answered = now
+	}
+	a.polls = nil
+	if !worthTelling || now-a.reported < busyTick {
+		return overdue
+	}
+	a.reported = now
+	hint := a.signed(report, a.ringTime())
+	for _, id := range a.cohort.Coordinators() {
+		if overdue || id == a.seat.Coordinator() {
+			a.send(id, hint)
+		}
 	}
 	return overdue
 }
 
-// sendReport also withdraws a report from former coordinators, which would use it if the role came back.
-func (a *arcState) sendReport(report wire.SeatReport, toAll bool) {
-	a.reported, a.lastReport = a.host.Elapsed(), report
-	report.Cohort, report.Voter, report.Time = a.cohort.ID, a.self, a.ringTime()
+func (a *arcState) signed(report wire.SeatReport, at wire.Time) *wire.SeatReport {
+	report.Cohort, report.Voter, report.Time = a.cohort.ID, a.self, at
 	report.Signature = a.signer.Sign(reportClaim(a.trust, report).Digest)
-	for _, id := range a.cohort.Coordinators() {
-		told := slices.Contains(a.told, id)
-		if !toAll && id != a.seat.Coordinator() && (!told || a.reporting.on) {
-			continue
-		}
-		a.send(id, &report)
-		if !told {
-			a.told = append(a.told, id)
-		}
-	}
+	return &report
 }
 
 // ringTime is the time that the next block would have.

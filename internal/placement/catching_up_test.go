@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -60,8 +59,5 @@ func TestOldChangesCostANewcomerNoVotersReport(t *testing.T) {
 }
 
 func TestAVoterThatCatchesUpCountsNoOldChangeAsNew(t *testing.T) {
-	if openbug.Fails(t, "R551") {
-		return
-	}
 	require.True(t, callsANewcomerDueAVote(t, true))
 }

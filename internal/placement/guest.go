@@ -15,10 +15,10 @@ const (
 	// visitLasts is how long a peer follows an arc after more than f voters last wanted it to.
 	visitLasts = 2 * time.Minute
 	// readyBinds is how long voters may go on acting on a peer's word that it is ready.
-	readyBinds = answerLasts + reportLasts
+	readyBinds = answerLasts + 2*reportLasts
 	// invitationLasts is how long one voter's invitation counts in its own epoch. It outlasts any report
 	// that passes this peer over, or liars could have the voters invite it a few at a time.
-	invitationLasts = wordLasts + answerLasts
+	invitationLasts = wordLasts + wordLasts/3 + answerLasts
 )
 
 // guest is a peer's side of invitations: it answers them, and copies the arcs that enough voters ask it to.
@@ -189,7 +189,7 @@ func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.St
 	if !held && !copying && !g.offer.fits(g.burdenBeside(arc, seats), arc, m.Bytes, m.Height&wire.Pleads != 0) {
 		return wire.StanceDeclined
 	}
-	if held || copying || g.holdings.Keeps(arc) || slices.ContainsFunc(g.had, arc.Overlaps) && !slices.ContainsFunc(g.shed, arc.Overlaps) {
+	if held || copying || (g.holdings.Keeps(arc) || slices.ContainsFunc(g.had, arc.Overlaps)) && !slices.ContainsFunc(g.shed, arc.Overlaps) {
 		return wire.StanceBehind
 	}
 	return wire.StanceWilling
@@ -197,7 +197,7 @@ func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.St
 
 // admit records one voter's invitation, and reports false if this peer turns the arc down.
 func (g *guest) admit(cohort *lineage.Proved, m *wire.Invite, held bool, seats []Seat) bool {
-	now, arc, meant := g.host.Elapsed(), cohort.Arc.Arc, held || g.holdings.Keeps(cohort.Arc.Arc) || g.meant(m)
+	now, arc, meant := g.host.Elapsed(), cohort.Arc.Arc, held || g.meant(m)
 	g.invitations = slices.DeleteFunc(g.invitations, func(i invitation) bool { return i.arc == arc && (i.voter == m.Voter || !i.counts(cohort, now)) })
 	g.invitations = append(g.invitations, invitation{arc, cohort.ID, m.Voter, m.Bytes, now, m.Nonce, meant, m.Height&wire.Pleads != 0})
 	var sizes []uint64

@@ -191,7 +191,7 @@ func (r *testRing) decide(a *testArc, block *wire.Block) {
 	r.epochs++
 	r.arcs = slices.Delete(r.arcs, i, i+1)
 	for _, cohort := range next {
-		cohort.Epoch = a.Epoch + 1
+		cohort.Epoch, cohort.Start.Time = a.Epoch+1, block.Time
 		heir := &testArc{Proved: r.prove(cohort), bytes: a.bytes / uint64(len(next)), changes: slices.Clone(a.changes)}
 		if !slices.Equal(nearestFirst(a.Arc.Arc, heir.Voters), a.Voters) {
 			heir.changes = append(heir.changes, r.Elapsed())

@@ -16,8 +16,8 @@ import (
 // justNow is how long an answer shows that a peer can vote. It is asked again after confirmAfter.
 const justNow = 5 * time.Second
 
-// poll times a change's being due. Only answers that come within it count.
-type poll struct {
+// rollCall times a change's being due. Only answers that come within it count.
+type rollCall struct {
 	spell
 	// everyone means that the entrants were not enough, so all of the next voters are asked.
 	everyone bool
@@ -28,8 +28,8 @@ func (a *arcState) viable(v view, due bool) bool {
 	now, next := a.host.Elapsed(), v.next.Voters
 	shrinks := len(next) < len(a.cohort.Voters)
 	needed := len(v.letGo) + lineage.QuorumOf(len(next)) - a.cohort.Quorum()
-	if !a.poll.note(due && (shrinks || needed > 0), now, 0) {
-		a.poll.everyone = false
+	if !a.rollCall.note(due && (shrinks || needed > 0), now, 0) {
+		a.rollCall.everyone = false
 		return due
 	}
 	entrants, shown := 0, []wire.Member{}
@@ -37,7 +37,7 @@ func (a *arcState) viable(v view, due bool) bool {
 	seeksPublic := needsPublic && (!a.coordinates(a.self) || !has(next, a.self))
 	for _, peer := range next {
 		enters := a.cohort.Seat(peer.ID) < 0
-		asked := enters || shrinks || a.poll.everyone || seeksPublic && peer.Public
+		asked := enters || shrinks || a.rollCall.everyone || seeksPublic && peer.Public
 		if peer.ID == a.self && a.seat.Recovered() || peer.ID != a.self && asked && a.showsItCanVote(peer) {
 			shown = append(shown, peer)
 			if enters {
@@ -46,20 +46,20 @@ func (a *arcState) viable(v view, due bool) bool {
 		}
 	}
 	enough := len(shown) >= lineage.QuorumOf(len(next)) || !shrinks && entrants >= needed
-	a.poll.everyone = a.poll.everyone || !enough && a.poll.length(now) >= askGap
+	a.rollCall.everyone = a.rollCall.everyone || !enough && a.rollCall.length(now) >= askGap
 	return enough && (!needsPublic || countPublic(shown) > 0)
 }
 
 // showsItCanVote reports whether a peer has just said so, and keeps asking it.
 func (a *arcState) showsItCanVote(peer wire.Member) bool {
 	w := a.watch(peer)
-	if !w.unanswered.on && !a.polled(w, confirmAfter) {
+	if !w.unanswered.on && !a.answeredRollCall(w, confirmAfter) {
 		a.ask(w)
 	}
-	return w.canVote && a.polled(w, justNow) && !a.silent(w)
+	return w.canVote && a.answeredRollCall(w, justNow) && !a.silent(w)
 }
 
-// polled reports whether a peer has answered since the change fell due, and within a time.
-func (a *arcState) polled(w *watch, within time.Duration) bool {
-	return w.heard >= a.poll.since && a.host.Elapsed()-w.heard < within
+// answeredRollCall reports whether a peer has answered since the change fell due, and within a time.
+func (a *arcState) answeredRollCall(w *watch, within time.Duration) bool {
+	return w.heard >= a.rollCall.since && a.host.Elapsed()-w.heard < within
 }

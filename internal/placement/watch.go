@@ -199,7 +199,7 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if stance == wire.StanceReady && m.Height+freshBlocks < base.Height && m.Time.Add(freshTime) < base.Time {
 		stance = wire.StanceBehind
 	}
-	if stance != w.stance || a.silent(w) || a.poll.on && !a.polled(w, justNow) {
+	if stance != w.stance || a.silent(w) || a.rollCall.on && !a.answeredRollCall(w, justNow) {
 		a.lookSoon()
 	}
 	if w.plea == pleaSent {

@@ -25,7 +25,7 @@ const (
 // ready later stands by. Churn is a peer's coming or going, or a split, and never a timer's running out.
 type window struct {
 	churned time.Duration
-	// lastTwo is when this peer saw the voters change, the earlier first.
+	// lastTwo is when the voters changed, the earlier first.
 	lastTwo [2]time.Duration
 }
 
@@ -99,7 +99,7 @@ func (a *arcState) windowAfter(next *lineage.Proved, newVoters bool) window {
 		after.noteChurn(now)
 	}
 	if newVoters {
-		after.lastTwo = [2]time.Duration{after.lastTwo[1], now}
+		after.lastTwo = [2]time.Duration{after.lastTwo[1], a.dateOf(next)}
 	}
 	for _, voter := range a.cohort.Voters {
 		switch w := a.findWatch(voter.ID); {
@@ -115,6 +115,16 @@ func (a *arcState) windowAfter(next *lineage.Proved, newVoters bool) window {
 		}
 	}
 	return after
+}
+
+// dateOf is when the next cohort began. A peer that was not polled for it may be catching up, and goes by the block's
+// time. More than f honest voters were polled, so no false time lifts the limit of two changes.
+func (a *arcState) dateOf(next *lineage.Proved) time.Duration {
+	now := a.host.Elapsed()
+	if now-a.answered <= reportLasts {
+		return now
+	}
+	return max(now-max(a.host.Now().Sub(time.UnixMilli(int64(next.Start.Time))), 0), a.answered)
 }
 
 // staysAsItIs reports whether it is too late for a cohort of sound voters to change. It never is for one that

@@ -6,37 +6,38 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// One voter briefly wants another unseated, and the coordinator changes meanwhile. The role may come back.
-func TestAReportIsWithdrawnFromAFormerCoordinator(t *testing.T) {
+// Every voter briefly wants another unseated, and no poll reaches it until it has changed its mind.
+func TestReportsThatNoLongerHoldMakeNoChange(t *testing.T) {
 	r := newRing(t, 1, 40, 0)
 	a := r.arcs[0]
-	first, second := a.Coordinator(a.term), a.Coordinator(a.term+1)
-	voter, suspect := r.byID[a.Coordinator(a.term+2)], a.Coordinator(a.term+3)
-	holds := map[wire.Key]bool{}
-	r.Filter(func(from, to *sim.Host, m wire.Message) bool {
-		if report, ok := m.(*wire.SeatReport); ok && from == voter.machine {
-			holds[to.ID()] = len(report.Sightings) > 0
+	suspect, hinted, over := a.Voters[9].ID, map[wire.Key]bool{}, false
+	r.Filter(func(from, _ *sim.Host, m wire.Message) bool {
+		if _, ok := m.(*wire.SeatReport); ok {
+			hinted[from.ID()] = true
 		}
-		return true
+		_, isPoll := m.(*wire.Poll)
+		return !isPoll || over
 	})
-
-	voter.barred = []wire.Key{suspect}
-	voter.Changed()
-	require.True(t, r.RunUntil(time.Minute, func() bool { return holds[first] }), "set-up: it reports")
-	r.nextTerm(a)
-	require.True(t, r.RunUntil(reportsOverdue/2, func() bool { return holds[second] }), "set-up: it follows the role")
-	voter.barred = nil
-	voter.Changed()
-	r.Run(time.Second)
-	require.Equal(t, map[wire.Key]bool{first: false, second: false}, holds)
+	bar := func(ids ...wire.Key) {
+		for _, p := range r.peers {
+			p.barred = ids
+			p.Changed()
+		}
+	}
+	bar(suspect)
+	require.True(t, r.RunUntil(time.Minute, func() bool { return len(hinted) >= len(a.Voters)-1 }), "set-up: they report")
+	r.Run(2 * time.Second)
+	bar()
+	over = true
+	r.Run(time.Minute)
+	require.Equal(t, a.ID, r.arcs[0].ID)
 }
 
-// mishap is what befalls a report's withdrawal.
+// mishap is what befalls a voter that changes its mind.
 type mishap int
 
 const (
@@ -95,15 +96,9 @@ func TestAnOutdatedReportCostsNoNewcomerItsVote(t *testing.T) {
 }
 
 func TestAReportFromBeforeARestartCostsNoNewcomerItsVote(t *testing.T) {
-	if openbug.Fails(t, "R472") {
-		return
-	}
 	require.True(t, seatsBothNewcomers(t, unnoticedRestart))
 }
 
 func TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote(t *testing.T) {
-	if openbug.Fails(t, "R550") {
-		return
-	}
 	require.True(t, seatsBothNewcomers(t, reportComesAfter))
 }

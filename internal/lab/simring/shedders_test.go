@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -45,9 +44,6 @@ func (w *shedRing) back() int {
 
 func TestALeaveRecallsOnePeerThatShedTheArcThoughOthersHaveSpares(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R473") {
-		return
-	}
 	w := newShedRing(t)
 	w.meter(false)
 	w.Run(3 * time.Minute)
@@ -59,9 +55,6 @@ func TestALeaveRecallsOnePeerThatShedTheArcThoughOthersHaveSpares(t *testing.T) 
 
 func TestARestartBringsBackNoPeerThatShedTheArcThoughItHasASpare(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R474") {
-		return
-	}
 	w := newShedRing(t)
 	for _, p := range w.shedders {
 		p.Kill()
