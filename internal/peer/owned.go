@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternfield/ringcohort/internal/logfs"
 	"github.com/lanternfield/ringcohort/internal/safefile"
 )
 
@@ -36,4 +37,4 @@ func (f ownedFS) Lock(path string) (io.Closer, error) {
 
 func (ownedFS) MkdirAll(dir string, _ os.FileMode) error { return safefile.MkdirAll(dir) }
 
-var realFS vfs.FS = ownedFS{vfs.Default}
+var realFS vfs.FS = ownedFS{logfs.Default}

@@ -19,6 +19,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
+	"github.com/lanternfield/ringcohort/internal/logfs"
+	"github.com/lanternfield/ringcohort/internal/nap"
 )
 
 // ErrFull is ENOSPC, in words that tell it from a disk that really is full.
@@ -42,7 +44,7 @@ type FS struct {
 
 // New gives a file system on which a sync takes at least so long.
 func New(syncTakes time.Duration) *FS {
-	return &FS{FS: vfs.Default, syncTakes: syncTakes, files: map[string]*file{}}
+	return &FS{FS: logfs.Default, syncTakes: syncTakes, files: map[string]*file{}}
 }
 
 // SetFull says whether the only room left is what files have already, or give up from now on.
@@ -212,7 +214,7 @@ func (f *file) sync(real func() error) error {
 	if err := real(); err != nil {
 		return err
 	}
-	time.Sleep(f.disk.syncTakes + f.disk.Slow.Extra(int(covered-f.synced.Load()), netmodel.Unseeded) - time.Since(began))
+	nap.Sleep(f.disk.syncTakes + f.disk.Slow.Extra(int(covered-f.synced.Load()), netmodel.Unseeded) - time.Since(began))
 	f.disk.power.RLock()
 	defer f.disk.power.RUnlock()
 	f.synced.Store(covered)
