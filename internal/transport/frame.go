@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -25,9 +26,6 @@ const (
 // smallFrameBytes is the most that a length prefix alone can make a reader allocate.
 const smallFrameBytes = 128 << 10
 
-// frameSlackBytes of unused capacity are not worth a copy.
-const frameSlackBytes = 64
-
 func signalFrame(signal byte) []byte { return []byte{0, 0, 0, 1, signal} }
 
 // encoded remembers the last message sent, so that a broadcast is encoded once.
@@ -36,16 +34,22 @@ type encoded struct {
 	frame   []byte
 }
 
+// drafts are buffers to encode in. A frame is then copied to its own size, since queues count only its length.
+var drafts = sync.Pool{New: func() any { return new(make([]byte, headerBytes)) }}
+
 func (e *encoded) frameOf(m wire.Message) []byte {
-	if m != e.message {
-		frame := wire.Encode(make([]byte, headerBytes, headerBytes+2+m.Msgsize()), m)
-		binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerBytes))
-		if cap(frame) > len(frame)+len(frame)/4+frameSlackBytes {
-			frame = bytes.Clone(frame) // queues count only its length
-		}
+	if m == e.message {
+		return e.frame
+	}
+	draft := drafts.Get().(*[]byte)
+	defer drafts.Put(draft)
+	*draft = wire.Encode((*draft)[:headerBytes], m)
+	frame := bytes.Clone(*draft)
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerBytes))
+	if _, warns := m.(*wire.Heartbeat); !warns { // one goes before each copy of a long message
 		*e = encoded{message: m, frame: frame}
 	}
-	return e.frame
+	return frame
 }
 
 func readSize(r io.Reader, header *[headerBytes]byte) (int, error) {

@@ -23,3 +23,11 @@ func TestDeepNestingGrowsNoStack(t *testing.T) {
 	require.Error(t, inCard)
 	require.Less(t, after.StackInuse, before.StackInuse+2<<20)
 }
+
+func TestABroadcastIsEncodedOnceThoughHeartbeatsComeBetween(t *testing.T) {
+	var last encoded
+	long := &wire.Proposal{}
+	first := last.frameOf(long)
+	last.frameOf(&wire.Heartbeat{Long: true})
+	require.Same(t, &first[0], &last.frameOf(long)[0])
+}

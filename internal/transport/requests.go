@@ -39,12 +39,14 @@ type request struct {
 // source is a card, which an app's devices share. A peer's relays are a source of their own, and so is
 // what it sends under each allowance.
 type source struct {
-	card      wire.Key
-	relays    bool
+	card   wire.Key
+	relays bool
+	// frees is for transactions' later steps. Keys stay locked until those are served, so none may be left behind newer requests.
+	frees     bool
 	allowance allowance
 }
 
-func (s source) inOrder() bool { return s.relays || s.allowance != allowance{} }
+func (s source) inOrder() bool { return s.relays || s.frees || s.allowance != allowance{} }
 
 // asker is one source's requests, oldest first.
 type asker struct {
@@ -70,6 +72,7 @@ func (l *Loop) receive(from host.Sender, m wire.Message, bytes int) {
 	}
 	submit, _ := m.(*wire.Submit)
 	all, by := &l.requests, source{card: from.Grant.Card.Key, relays: from.IsPeer() && submit != nil && submit.Relayed, allowance: l.allowanceFor(from, m)}
+	by.frees = submit != nil && !by.relays && slices.ContainsFunc(submit.Entries, isLaterStep)
 	a := all.bySource[by]
 	if a == nil && l.allows(by) {
 		l.spend(by, from, m)
@@ -85,6 +88,16 @@ func (l *Loop) receive(from host.Sender, m wire.Message, bytes int) {
 	for all.bytes > l.budget.heldBytes/requestParts+wire.MaxMessageBytes {
 		l.shedRequests()
 	}
+}
+
+func isLaterStep(e wire.Entry) bool { return e.Step != wire.StepVote || len(e.Evidence) > 0 }
+
+// shareOf halves a card's turn while it has two.
+func (all *requests) shareOf(by source) time.Duration {
+	if by.frees = !by.frees; all.bySource[by] != nil {
+		return cardShare / 2
+	}
+	return cardShare
 }
 
 // shedRequests drops the older half of what the fullest card has waiting.
@@ -124,7 +137,7 @@ func (l *Loop) serveRequests() {
 
 // serve gives a card its turn.
 func (l *Loop) serve(a *asker) {
-	a.owes -= cardShare
+	a.owes -= l.requests.shareOf(a.source)
 	life := requestLife
 	if a.inOrder() {
 		life = relayLife

@@ -153,3 +153,28 @@ func TestABacklogThatALoopCanClearLosesNoRequest(t *testing.T) {
 		require.Len(t, served.got, 100)
 	})
 }
+
+// One app has a second's work of each kind waiting, and another has new writes.
+func TestLaterStepsKeepTheirOrderAndEarnNoMoreTime(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := newLan(t)
+		peer, app, other := n.add(wire.RolePeer, true), n.add(wire.RoleApp, false), n.add(wire.RoleApp, false)
+		const count, own, others = 1000, 1000, 1001
+		served := &positions{each: time.Millisecond}
+		peer.Call(func() {
+			peer.machine = served
+			for at := range ring.Position(count) {
+				peer.receive(app.self, &wire.Submit{Position: at, Entries: []wire.Entry{{Step: wire.StepResolve}}}, 1)
+				peer.receive(app.self, &wire.Submit{Position: own}, 1)
+				peer.receive(other.self, &wire.Submit{Position: others}, 1)
+			}
+		})
+		time.Sleep(time.Second)
+		peer.Close()
+		apps := slices.DeleteFunc(slices.Clone(served.got), func(at ring.Position) bool { return at == others })
+		require.InDelta(t, len(served.got)/2, len(apps), 5)
+		steps := slices.DeleteFunc(apps, func(at ring.Position) bool { return at == own })
+		require.InDelta(t, count/4, len(steps), 5)
+		require.True(t, slices.IsSorted(steps))
+	})
+}
