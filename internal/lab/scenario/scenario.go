@@ -115,6 +115,9 @@ type Class struct {
 	// DiskRate, in bytes a second, and DiskStall make a netmodel.SlowDisk.
 	DiskRate  Bytes    `json:"disk_rate"`
 	DiskStall Duration `json:"disk_stall"`
+	// Paused is the share of the time that a simulated peer gets no CPU, in pauses whose mean is Pause.
+	Paused float64  `json:"paused"`
+	Pause  Duration `json:"pause"`
 	// ClockOffset is the most that a peer's clock is wrong by, either way.
 	ClockOffset Duration `json:"clock_offset"`
 	// Session and Absence are the mean times present and away. With no Session, peers stay.

@@ -143,6 +143,7 @@ func (p *problems) class(c *Class) {
 	p.durations(map[string]Duration{
 		"sync": c.Sync, "disk_stall": c.DiskStall, "clock_offset": c.ClockOffset, "session": c.Session, "absence": c.Absence,
 	})
+	p.need(c.Paused == 0 || c.Paused > 0 && c.Paused < 1 && c.Pause.Milliseconds() > 0, "paused", "must be from 0 to under 1, with a pause of 1ms or more")
 	p.need(c.Spread >= 0 && c.Spread <= maxSpread, "spread", "must be from 0 to %d", maxSpread)
 }
 

@@ -105,6 +105,8 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 	}
 	positions := make([]ring.Position, len(r.Ring.Peers))
 	for i, peer := range r.Ring.Peers {
+		class := p.Members[i].Class
+		peer.SetPauses(sim.Pauses{Share: class.Paused, Mean: class.Pause.Duration})
 		positions[i] = identity.Position(&peer.Card)
 		r.recorder.Peer(record.Peer{Index: i, ID: peer.ID(), Position: positions[i]})
 	}
