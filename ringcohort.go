@@ -52,6 +52,10 @@ type (
 	//	Limit    int     bounds a get's page of a list; 0 is the default
 	//	Mark     bool    asks a get for a Mark, if the key is absent
 	//	Unedited uint64  for a remove: a list's Mark, which must still stand
+	//
+	//	TTL       time.Duration  for a put, an expire, and an add or append that creates the key
+	//	ExpiresAt time.Time      in place of TTL
+	//	KeepTTL   bool           for a put, which otherwise clears the key's expiry
 	Op = client.Op
 	// OpKind says what an Op does.
 	OpKind = client.OpKind
@@ -73,6 +77,8 @@ type (
 	//	Item    uint64  the id that an append gave
 	//	Mark    uint64  for Check.AbsentSince; a list's stays the same while it is only appended to,
 	//	                and is 0 if the get sets Mark or its transaction writes
+	//
+	//	ExpiresAt time.Time  zero for a key that never expires
 	Result = client.Result
 	// Kind is what a key holds.
 	Kind = client.Kind
@@ -124,6 +130,8 @@ const (
 	OpRemove  = client.OpRemove
 	OpReplace = client.OpReplace
 	OpTrim    = client.OpTrim
+	OpExpire  = client.OpExpire
+	OpPersist = client.OpPersist
 )
 
 // The kinds of key.

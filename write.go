@@ -86,7 +86,7 @@ func (c *Client) Transfer(ctx context.Context, from, to string, amount int64, op
 }
 
 // Update reads a value, and writes what change makes of it unless someone else wrote first, in
-// which case it starts again. So change may run many times; an error from it ends the update.
+// which case it starts again. So change may run many times; an error from it ends the update. The key keeps its expiry.
 // After ErrOutcomeUnknown, this client's next read of the key shows for good whether the change was made.
 func (c *Client) Update(ctx context.Context, key string, change func(old Result) ([]byte, error)) (Written, error) {
 	ctx, cancel := c.bound(ctx)
@@ -104,7 +104,7 @@ func (c *Client) Update(ctx context.Context, key string, change func(old Result)
 			return Written{}, err
 		}
 		began := time.Now()
-		written, err := c.Put(ctx, key, value, IfVersion(old.Version))
+		written, err := c.Put(ctx, key, value, IfVersion(old.Version), KeepTTL())
 		if !errors.Is(err, ErrCheckFailed) {
 			return written, err
 		}

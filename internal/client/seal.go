@@ -188,7 +188,7 @@ func (k *keyring) open(u use, key wire.ID, sealed wire.Blob) ([]byte, error) {
 func (k *keyring) result(key wire.ID, found *wire.OpResult) (r Result, err error) {
 	r = Result{
 		Found: found.Kind != wire.KindAbsent, Kind: kindNames[found.Kind], Version: found.Version,
-		Number: found.Number, Item: found.Item, More: found.More,
+		Number: found.Number, Item: found.Item, More: found.More, ExpiresAt: dateOf(found.Expires),
 	}
 	if !r.Found {
 		r.Item, r.Mark = 0, found.Item

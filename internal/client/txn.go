@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -38,11 +40,14 @@ const (
 	OpRemove  OpKind = "remove"
 	OpReplace OpKind = "replace"
 	OpTrim    OpKind = "trim"
+	OpExpire  OpKind = "expire"
+	OpPersist OpKind = "persist"
 )
 
 var wireOps = map[OpKind]wire.OpKind{
 	OpGet: wire.OpGet, OpPut: wire.OpPut, OpDelete: wire.OpDelete, OpAdd: wire.OpAdd,
 	OpAppend: wire.OpAppend, OpRemove: wire.OpRemove, OpReplace: wire.OpReplace, OpTrim: wire.OpTrim,
+	OpExpire: wire.OpExpire, OpPersist: wire.OpPersist,
 }
 
 // Op is one step of a transaction.
@@ -65,6 +70,11 @@ type Op struct {
 	Mark bool
 	// Unedited, in a remove, is a list's Mark. The transaction fails its check if more than appends has changed the list since.
 	Unedited uint64
+	// TTL is how long the key is to live, or else ExpiresAt is when it is to expire. They are for a put, an expire, and
+	// an add or append that creates the key. A put with neither clears the key's expiry, unless it has KeepTTL.
+	TTL       time.Duration
+	ExpiresAt time.Time
+	KeepTTL   bool
 }
 
 // Txn is checks and ops that take effect together or not at all.
@@ -131,6 +141,8 @@ type Result struct {
 	Mark uint64
 	// More is whether the list goes on after Items.
 	More bool
+	// ExpiresAt is by the voters' clocks. It is zero for a key that never expires.
+	ExpiresAt time.Time
 }
 
 // Reply is a transaction's verified outcome.

@@ -99,16 +99,17 @@ func (op *Op) checkName() *Error {
 
 func (op *Op) validate() *Error {
 	if wireOps[op.Kind] == 0 {
-		return Errorf(CodeInvalid, "unknown op %q: use get, put, delete, add, append, remove, replace or trim", op.Kind)
+		return Errorf(CodeInvalid, "unknown op %q: use get, put, delete, add, append, remove, replace, trim, expire or persist", op.Kind)
 	}
 	if err := op.checkName(); err != nil {
 		return err
 	}
 	byItem := op.Kind == OpRemove || op.Kind == OpReplace || op.Kind == OpTrim
-	problem := ""
+	problem := op.expiryProblem()
 	switch {
 	case len(op.Value) > MaxValueBytes:
 		return Errorf(CodeTooLarge, "the value for %q has %d bytes, and the limit is 1 MiB", op.Key, len(op.Value))
+	case problem != "":
 	case len(op.Value) > 0 && !op.hasValue():
 		problem = "takes no value"
 	case op.Kind != OpAdd && (op.Amount != 0 || op.Min != nil || op.Max != nil):

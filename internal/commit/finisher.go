@@ -53,10 +53,13 @@ type Finisher struct {
 	alarm     *host.Alarm
 
 	forgetter forgetter
+	reaper    reaper
 	tidying   errand
 	tidyAlarm *host.Alarm
 	// tidyUntil is when keepTicking ends.
 	tidyUntil time.Duration
+	// swept is whether the last chore found many lapsed ids, and so may have left more.
+	swept bool
 }
 
 type sighting struct {
@@ -88,17 +91,23 @@ func newFinisher(h host.Host, p post, state kv.Reader, arc ring.Arc, rank int) *
 		f.lookAgain(max(grace/2, f.delay)) // these were placed under another coordinator, some time ago
 	}
 	f.forgetter.start(h, p, state, arc, leeway, f.keepTicking)
+	f.reaper.start(f)
 	return f
 }
 
 // Committed takes each committed block's results.
 func (f *Finisher) Committed(results []wire.Result) {
+	if f.Leads() && len(results) > 0 {
+		f.tidyAlarm.Within(readsLapse)
+	}
 	for i := range results {
 		result := &results[i]
 		body := result.Ticket.Body
-		if f.Leads() && (result.Shared || result.Verdict.No()) {
-			f.tidyAlarm.Within(readsLapse)
+		if f.Leads() && txn.SweptMany(result) {
+			f.swept = true
+			f.tidyAlarm.Within(lookEvery)
 		}
+		f.reaper.expect(txn.SoonestExpiry(result))
 		if result.Verdict == wire.VerdictFull || result.Verdict.Yes() && txn.HoldValues(result.Ops) {
 			f.keepTicking()
 		}
@@ -156,6 +165,7 @@ func (f *Finisher) Stop() {
 	}
 	f.jobs = nil
 	f.forgetter.stop()
+	f.reaper.stop()
 	if f.tidying != nil {
 		f.tidying.Cancel()
 	}

@@ -27,10 +27,11 @@ func (f *Finisher) keepTicking() {
 	}
 }
 
-// Tidy gets the items of deleted and trimmed lists removed, old pins and the memos of past reads. A busy
+// Tidy gets the items of deleted and trimmed lists removed, old pins and lapsed memos. A busy
 // arc does that as it goes, but an idle one would keep them.
 func (f *Finisher) Tidy() {
-	waiting := f.Leads() && (f.host.Elapsed() < f.tidyUntil || txn.HasReadMemos(f.state, f.arc))
+	waiting := f.Leads() && (f.swept || f.host.Elapsed() < f.tidyUntil || txn.HasReadMemos(f.state, f.arc) || txn.HasManyMemos(f.state, f.arc))
+	f.swept = false
 	if waiting {
 		f.tidyAlarm.Within(tickEvery)
 	}

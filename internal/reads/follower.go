@@ -47,11 +47,12 @@ func (s *Server) sendFollowerReads() {
 	if s.Closed || !s.Voter.Recovered() || s.Blocks.Behind() || tip == nil || len(g.open) >= followerRounds || s.QuorumLost() {
 		return
 	}
-	state := s.state()
+	state, clock := s.state(), wire.TimeOf(s.Host.Now())
 	base := s.basis(state, waiting)
 	round, view := &readRound{sent: now}, s.view(base, nil)
 	for _, read := range waiting {
 		if round.size < followerBytes && g.fits(round, view, read.query) && state.Fresh(read.query, base.Height) {
+			read.clocks = wire.Clocks{Slow: clock, Fast: clock}
 			g.answer(round, view, &read)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/roster/rostertest"
 	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -152,3 +153,6 @@ func TestAVoterThatHasLeftTheNamedBlocksTermSaysSo(t *testing.T) {
 	require.Empty(t, v.Sent)
 	require.True(t, v.told)
 }
+
+func (*voter) Clocks() wire.Clocks { return wire.Clocks{} }
+func (*voter) Lapse(txn.Overdue)   {}

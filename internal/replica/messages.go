@@ -34,6 +34,8 @@ func Subject(m wire.Message) (cohort wire.Hash, ok bool) {
 		return m.Cohort, true
 	case *wire.Standing:
 		return m.Probe.Cohort, true
+	case *wire.ClockHint:
+		return m.Cohort, true
 	case *wire.Abstain:
 		return m.Cohort, true
 	case *wire.Reminder:
@@ -100,6 +102,10 @@ func (r *Replica) receiveFromVoter(from wire.Key, seat int, m wire.Message) {
 		r.challenger.OnBallot(seat, m)
 		if r.lead != nil {
 			r.lead.onBallot(seat, m)
+		}
+	case *wire.ClockHint:
+		if r.lead != nil {
+			r.lead.onClockHint(seat, m)
 		}
 	case *wire.Abstain:
 		if r.lead != nil {

@@ -97,9 +97,10 @@ type Replica struct {
 	// unproved is the entries of a fetched block that cite an unknown cohort.
 	unproved []wire.Entry
 
-	voting voting
-	halt   halt
-	flush  *host.Alarm
+	voting     voting
+	clockwatch clockwatch
+	halt       halt
+	flush      *host.Alarm
 	// votedAtCommit is the last round signed before the last block with entries was committed.
 	votedAtCommit wire.Round
 	// lead is nil unless this process took the present term as its coordinator.
@@ -120,6 +121,7 @@ func (r *Replica) Succeed(cohort *lineage.Proved) *Replica {
 	next.challenger.Inherit(r.challenger)
 	next.mempool.InheritHeavy(r.mempool)
 	next.terms.Inherit(r.terms)
+	next.clockwatch = clockwatch{failures: r.clockwatch.failures, failedAt: r.clockwatch.failedAt}
 	if !next.voter.Recovered() {
 		next.restart.Resume()
 		return next
@@ -178,6 +180,7 @@ func (r *Replica) Close() {
 }
 
 func (r *Replica) enteredTerm(newCoordinator, complained bool) {
+	r.clockwatch.endTerm(r.voter.HighRound(), r.Host.Elapsed())
 	r.stepDown()
 	if r.terms.Leads() {
 		r.lead = newProposer(r)

@@ -33,6 +33,8 @@ type block struct {
 	counted, swept bool
 	// proposed is whether the block has no certificate yet.
 	proposed bool
+	// dated is whether anything has needed the Clocks.
+	dated bool
 	// These are reused from one transaction to the next.
 	result  wire.Result
 	part    part
@@ -75,6 +77,9 @@ func (b *block) run(entries []wire.Entry, bodies []wire.Hash) (Effect, error) {
 			}
 		}
 	}
+	if b.proposed && b.dated && b.Clocks == (wire.Clocks{}) {
+		return Effect{}, ErrClocks
+	}
 	return b.end(), nil
 }
 
@@ -83,7 +88,7 @@ func (b *block) end() Effect {
 	b.saveUpkeep()
 	b.saveTimeline()
 	b.saveClosedReads()
-	return Effect{Results: b.results, Tally: b.Tally}
+	return Effect{Results: b.results, Tally: b.Tally, Dated: b.dated}
 }
 
 func (b *block) overworked() bool { return b.layer.work >= blockWork }
@@ -122,6 +127,7 @@ func (b *block) step(entry *wire.Entry, t *wire.Txn, body wire.Hash, patient *qu
 		b.reading = t.Born
 	case entry.Step == wire.StepForget:
 		b.forget(t, entry.Evidence)
+		b.lapseRuns(t)
 	}
 	b.results = append(b.results, *result)
 	b.resultBytes += result.Msgsize()

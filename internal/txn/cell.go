@@ -28,6 +28,8 @@ type cell struct {
 	want         wire.Lock
 	checksExists bool
 	dirty        bool
+	// due is whether the key must lapse before the transaction uses it, and so be rid of all its locks.
+	due bool
 }
 
 func (c *cell) load(state kv.Reader) {
@@ -55,7 +57,7 @@ func sizeOf(head *wire.Head) int64 {
 }
 
 func (c *cell) summary() wire.OpResult {
-	return wire.OpResult{Kind: c.head.Kind, Version: c.head.Version, Number: c.head.Number}
+	return wire.OpResult{Kind: c.head.Kind, Version: c.head.Version, Number: c.head.Number, Expires: c.head.Expires}
 }
 
 // failure is why an op or check cannot be done. Its zero value is success.
@@ -94,6 +96,11 @@ func (c *cell) write(d *draft, op *wire.Op, stamp uint64) failure {
 		}
 		c.dirty = c.dirty || head.Kind != wire.KindAbsent
 		*head = wire.Head{Locks: head.Locks, Waiter: head.Waiter, WaitEnds: head.WaitEnds}
+		return failure{}
+	case onlyExpiry(op):
+		if head.Kind != wire.KindAbsent {
+			head.Version, c.dirty = stamp, true
+		}
 		return failure{}
 	case head.Kind == kind:
 	case head.Kind != wire.KindAbsent:

@@ -42,7 +42,7 @@ func CheckClock(block *wire.Block, now wire.Time) error {
 	if block.Time > now.Add(3*MaxSkew) && slices.ContainsFunc(block.Entries, needsClock) && block.Entries[0].Step != wire.StepClock {
 		return errors.New("its time stands far ahead, and it has no reading of the clock")
 	}
-	return nil
+	return checkClocks(block.Clocks(), now)
 }
 
 // clock is about what the voters' clocks read, or 0 if the block does not show that.

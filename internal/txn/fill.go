@@ -39,6 +39,7 @@ func (p *Pool) Fill(layer *kv.Layer, at Context, now time.Duration, waitingReads
 			tried = p.takeTurn(l, &f) || tried
 		}
 	}
+	p.addLapses(&f)
 	p.tidy()
 	return f.entries, f.end()
 }
@@ -75,11 +76,11 @@ func (f *filling) fits(w *waiter, bytes int) bool {
 
 // try runs a waiter, unless it should stay queued. Voters never do the work for one that does.
 func (f *filling) try(w *waiter) bool {
-	before := f.layer.work
+	before, dated := f.layer.work, f.dated
 	if f.step(&w.entry, &w.entry.Signed.Txns[0], w.body, &f.queue) {
 		return true
 	}
-	f.wasted, f.layer.work = f.wasted+f.layer.work-before, before
+	f.wasted, f.layer.work, f.dated = f.wasted+f.layer.work-before, before, dated
 	return false
 }
 

@@ -18,6 +18,7 @@ const (
 	spaceGroup    space = 'g' // app, group: the group's bytes
 	spaceItem     space = 'i' // app, name, item id: the item
 	spaceHead     space = 'k' // app, name: wire.Head
+	spaceExpiry   space = 'l' // app, name: the expiry of a key that has one
 	spaceOverhead space = 'o' // app: wire.Overhead
 	spaceUsage    space = 'q' // app: wire.Usage; see also lentKey, owedKey and debtorKey
 	spaceMemo     space = 'r' // app, request id: wire.Memo
@@ -31,7 +32,7 @@ const (
 const spaceLoan = spaceErasures
 
 // spaces is in key order.
-var spaces = []space{spaceErasures, spaceRead, spaceGroup, spaceItem, spaceHead, spaceOverhead, spaceUsage, spaceMemo, spaceIntent, spaceUpkeep, spaceGarbage}
+var spaces = []space{spaceErasures, spaceRead, spaceGroup, spaceItem, spaceHead, spaceExpiry, spaceOverhead, spaceUsage, spaceMemo, spaceIntent, spaceUpkeep, spaceGarbage}
 
 // MemoPrefix begins the keys of request ids, which every write looks up and seldom finds.
 var MemoPrefix = []byte{'d', byte(spaceMemo)}

@@ -101,8 +101,10 @@ func (b *block) holds(pin wire.Pin) bool {
 
 // heldBack reports whether a pin keeps the attempt from a yes for now.
 func (p *part) heldBack() bool {
-	return Writes(p.txn) && slices.ContainsFunc(p.pinsOf(p.txn.App).List, p.holds)
+	return Writes(p.txn) && p.pinHolds(p.txn.App)
 }
+
+func (b *block) pinHolds(app wire.ID) bool { return slices.ContainsFunc(b.pinsOf(app).List, b.holds) }
 
 // passPins ends the pins that were not released in time, since a write now gets a yes.
 func (p *part) passPins() {

@@ -30,6 +30,8 @@ type Pool struct {
 	ration  ration
 	// census is whether each block should count a slice of the arc.
 	census bool
+	// overdue is what reads want the next block to delete.
+	overdue Overdue
 	// BlockBytes, if set, ends a block before it passes this size. The first entry always goes in.
 	BlockBytes int
 	// Clock is what the coordinator's clock reads. It is set before each Fill.
@@ -69,7 +71,7 @@ func NewPool() *Pool { return &Pool{byOwner: map[owner]*lane{}, tickets: map[wir
 
 // Len is the number of queued transactions.
 func (p *Pool) Len() int {
-	if p.census {
+	if p.census || len(p.overdue) > 0 {
 		return len(p.tickets) + 1
 	}
 	return len(p.tickets)

@@ -38,7 +38,7 @@ func (b *block) sweep() {
 	}
 }
 
-func (b *block) sweepMemos(steps int) {
+func (b *block) sweepMemos(steps int) (dropped int) {
 	cursor := []byte(b.Tally.Sweep)
 	if len(cursor) == 0 {
 		// An epoch may start with no cursor. Starting somewhere new reaches every memo even if
@@ -50,7 +50,8 @@ func (b *block) sweepMemos(steps int) {
 	if next == nil {
 		next = spaceMemo.key(b.Arc.Start)
 	}
-	b.Tally.Sweep, b.Tally.Resting = next, !dropped
+	b.Tally.Sweep, b.Tally.Resting = next, dropped == 0
+	return dropped
 }
 
 func (b *block) sweepReads(steps int) {
@@ -58,7 +59,7 @@ func (b *block) sweepReads(steps int) {
 }
 
 // dropLapsed looks at some memos, and returns where to go on.
-func (b *block) dropLapsed(within kv.Range, steps int) (next []byte, dropped bool) {
+func (b *block) dropLapsed(within kv.Range, steps int) (next []byte, dropped int) {
 	var gone []staleMemo
 	end := b.layer.work + sweepWork
 	next = scanSome(&b.layer, within, steps, func(key, value []byte) bool {
@@ -70,7 +71,7 @@ func (b *block) dropLapsed(within kv.Range, steps int) (next []byte, dropped boo
 		return b.layer.work < end
 	})
 	b.dropMemos(gone)
-	return next, len(gone) > 0
+	return next, len(gone)
 }
 
 // sweepItems deletes items that a trim or delete hid, and reports whether none are left.
@@ -134,10 +135,11 @@ func decodeMemo(value []byte) *wire.Memo {
 }
 
 // forget deletes the named memos that have expired, and that no other arc can still ask about.
-// A chore that names none deletes dead list items, ended pins and the memos of past reads.
+// A chore that names none deletes dead list items, ended pins and lapsed memos.
 func (b *block) forget(chore *wire.Txn, evidence []wire.Receipt) {
 	if len(chore.Ops) == 0 && !b.swept {
 		b.swept = true
+		b.result.Floor = wire.Time(b.sweepMemos(maxSweepSteps))
 		b.sweepReads(maxSweepSteps)
 		b.sweepItems()
 		b.sweepPins()
@@ -214,4 +216,18 @@ func HasDeadItems(state kv.Reader, arc ring.Arc) bool {
 // HasReadMemos reports whether reads across arcs have left memos, lapsed or not.
 func HasReadMemos(state kv.Reader, arc ring.Arc) bool {
 	return scanSome(state, spaceRead.in(arc), 0, nil) != nil
+}
+
+// HasManyMemos reports whether request ids take enough room, about 200 kB, to be worth blocks that only make them lapse.
+func HasManyMemos(state kv.Reader, arc ring.Arc) bool {
+	room := 2 * sweepSteps * memoBytes
+	return scanSome(state, spaceMemo.in(arc), maxSweepSteps, func(_, value []byte) bool {
+		room -= max(len(value), memoBytes)
+		return room > 0
+	}) != nil
+}
+
+// SweptMany reports whether a chore found so many lapsed ids that another should follow at once.
+func SweptMany(result *wire.Result) bool {
+	return result.Ticket.Step == wire.StepForget && result.Floor >= sweepSteps
 }

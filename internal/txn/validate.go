@@ -28,12 +28,14 @@ func Validate(t *wire.Txn) error {
 	for i := range t.Ops {
 		op := &t.Ops[i]
 		switch {
-		case (op.Kind < wire.OpGet || op.Kind > wire.OpTrim) && !isPin(t) && !isLoan(t) && !isWithdrawal(t):
+		case (op.Kind < wire.OpGet || op.Kind > wire.OpTrim) && !onlyExpiry(op) && !isPin(t) && !isLoan(t) && !isWithdrawal(t):
 			return reject(wire.ReasonInvalid, "op %d is of kind %d, which a transaction cannot have", i, op.Kind)
 		case len(op.Label) > MaxLabelBytes:
 			return reject(wire.ReasonTooLarge, "op %d: a key is at most 1 KiB", i)
 		case len(op.Value) > MaxValueBytes:
 			return reject(wire.ReasonTooLarge, "op %d: a value is at most 1 MiB", i)
+		case !validExpiry(op):
+			return reject(wire.ReasonInvalid, "op %d: a ttl is from 1 ms to 10 years, and goes with a put, add, append or expire", i)
 		case op.Min != nil && op.Max != nil && *op.Min > *op.Max:
 			return reject(wire.ReasonInvalid, "op %d: min is above max", i)
 		}

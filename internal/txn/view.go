@@ -27,6 +27,8 @@ type View struct {
 	Read int
 	// InWay is the key whose intent stopped the last query, if that was a scan.
 	InWay *wire.Name
+	// Overdue has the keys that stopped queries because they must lapse first, by At.Clocks.
+	Overdue Overdue
 	// ahead is the state with those applied. It is never stored.
 	ahead *block
 }

@@ -72,24 +72,28 @@ type op struct {
 	Name
 	Blinded string `json:"blinded"`
 	Bytes
-	Amount *Int    `json:"amount"`
-	Min    *Int    `json:"min"`
-	Max    *Int    `json:"max"`
-	Item   *Serial `json:"item"`
-	After  *Serial `json:"after"`
-	Limit  *Int    `json:"limit"`
+	Amount  *Int    `json:"amount"`
+	Min     *Int    `json:"min"`
+	Max     *Int    `json:"max"`
+	Item    *Serial `json:"item"`
+	After   *Serial `json:"after"`
+	Limit   *Int    `json:"limit"`
+	TTL     *Int    `json:"ttl_ms"`
+	KeepTTL *bool   `json:"keep_ttl"`
 }
 
 // opFields lists the fields that each op needs and those that it may have, besides its key.
 var opFields = map[ringcohort.OpKind]struct{ needs, may []string }{
 	"get":     {may: []string{"after", "limit"}},
-	"put":     {needs: []string{"value"}},
+	"put":     {needs: []string{"value"}, may: []string{"ttl_ms", "keep_ttl"}},
 	"delete":  {},
-	"add":     {needs: []string{"amount"}, may: []string{"min", "max"}},
-	"append":  {needs: []string{"value"}},
+	"add":     {needs: []string{"amount"}, may: []string{"min", "max", "ttl_ms"}},
+	"append":  {needs: []string{"value"}, may: []string{"ttl_ms"}},
 	"remove":  {needs: []string{"item"}},
 	"replace": {needs: []string{"item", "value"}},
 	"trim":    {needs: []string{"item"}},
+	"expire":  {needs: []string{"ttl_ms"}},
+	"persist": {},
 }
 
 // ReadTxn reads one transaction.
@@ -140,7 +144,12 @@ func (o *op) decode() (decoded ringcohort.Op, err error) {
 	}
 	decoded = ringcohort.Op{
 		Kind: o.Op, Blinded: o.Blinded, Amount: int64(orZero(o.Amount)), Min: (*int64)(o.Min), Max: (*int64)(o.Max),
-		Item: uint64(max(orZero(o.Item), orZero(o.After))), Limit: int(min(orZero(o.Limit), math.MaxInt32)),
+		Item: uint64(max(orZero(o.Item), orZero(o.After))), Limit: int(min(orZero(o.Limit), math.MaxInt32)), KeepTTL: orZero(o.KeepTTL),
+	}
+	if o.TTL != nil {
+		if decoded.TTL, err = TTLOf(int64(*o.TTL)); err != nil {
+			return decoded, errors.New(`needs a "ttl_ms" from 1 ms to 10 years`)
+		}
 	}
 	if o.Blinded == "" {
 		decoded.Key, err = o.DecodeKey()
@@ -155,14 +164,14 @@ func (o *op) checkFields() error {
 	fields, known := opFields[o.Op]
 	switch {
 	case !known:
-		return fmt.Errorf(`has "op": %q; use get, put, delete, add, append, remove, replace or trim`, o.Op)
+		return fmt.Errorf(`has "op": %q; use get, put, delete, add, append, remove, replace, trim, expire or persist`, o.Op)
 	case o.Blinded != "" && (o.Op != ringcohort.OpDelete || o.Key != "" || o.KeyBase64 != nil):
 		return errors.New(`has "blinded", which only a delete takes, in place of its key`)
 	case o.Limit != nil && *o.Limit < 1:
 		return errors.New(`needs a "limit" of at least 1`)
 	}
-	given := []bool{o.Given(), o.Amount != nil, o.Min != nil, o.Max != nil, o.Item != nil, o.After != nil, o.Limit != nil}
-	for i, name := range strings.Fields("value amount min max item after limit") {
+	given := []bool{o.Given(), o.Amount != nil, o.Min != nil, o.Max != nil, o.Item != nil, o.After != nil, o.Limit != nil, o.TTL != nil, o.KeepTTL != nil}
+	for i, name := range strings.Fields("value amount min max item after limit ttl_ms keep_ttl") {
 		needed := slices.Contains(fields.needs, name)
 		if needed && !given[i] {
 			return fmt.Errorf("(%s) needs %q", o.Op, name)

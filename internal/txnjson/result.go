@@ -3,6 +3,7 @@ package txnjson
 import (
 	"bytes"
 	"strconv"
+	"time"
 
 	"github.com/lanternfield/ringcohort"
 )
@@ -43,14 +44,15 @@ type Result struct {
 	Kind    ringcohort.Kind `json:"kind,omitzero"`
 	Version *Serial         `json:"version,omitzero"`
 	Contents
-	Length *Int   `json:"length,omitzero"`
-	More   bool   `json:"more,omitzero"`
-	Item   Serial `json:"item,omitzero"`
+	Length    *Int      `json:"length,omitzero"`
+	More      bool      `json:"more,omitzero"`
+	Item      Serial    `json:"item,omitzero"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
 // Got is the result of a get. The key may be empty.
 func Got(key string, r ringcohort.Result) Result {
-	got := Result{Name: NameOf(key), Found: &r.Found, Version: new(Serial(r.Version)), More: r.More}
+	got := Result{Name: NameOf(key), Found: &r.Found, Version: new(Serial(r.Version)), More: r.More, ExpiresAt: r.ExpiresAt}
 	if r.Found {
 		got.Kind, got.Contents = r.Kind, ContentsOf(r)
 	}
@@ -93,7 +95,10 @@ func ReplyTo(txn ringcohort.Txn, reply ringcohort.Reply) Reply {
 			out.Results[i] = Got("", r)
 			continue
 		}
-		out.Results[i].Item = Serial(r.Item)
+		out.Results[i].Item, out.Results[i].ExpiresAt = Serial(r.Item), r.ExpiresAt
+		if kind := txn.Ops[i].Kind; kind == ringcohort.OpExpire || kind == ringcohort.OpPersist {
+			out.Results[i].Found = &r.Found
+		}
 		if r.Version != 0 {
 			out.Results[i].Version = new(Serial(r.Version))
 			if r.Kind == ringcohort.KindCounter {

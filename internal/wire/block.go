@@ -2,7 +2,7 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
-//msgp:ignore Block
+//msgp:ignore Block Clocks
 //msgp:vartuple blockFields
 
 // Block is one step of an arc's history.
@@ -23,20 +23,28 @@ type blockFields struct {
 	Reports []SeatReport
 	// Salt makes a term's first block unlike any that a start from the same disks and clocks could make. Nothing reads it.
 	Salt uint64
+	// Slow and Fast are its Clocks, if it needs any.
+	Slow, Fast Time
 }
 
-// MarshalMsg leaves out empty Reports and Salt, so that a block stored before there were any keeps its hash.
+// Clocks is about what the slowest and the fastest clock of a super-majority read. Keys expire by them.
+type Clocks struct{ Slow, Fast Time }
+
+// Clocks is zero unless the block counts a ttl or meets a key that expires.
+func (b *Block) Clocks() Clocks { return Clocks{b.Slow, b.Fast} }
+
+// MarshalMsg leaves out empty Reports, Salt and Clocks, so that a block stored before there were any keeps its hash.
 func (b *Block) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*blockFields)(b), len(b.Reports) == 0, b.Salt == 0)
+	return appendOptional(buf, (*blockFields)(b), len(b.Reports) == 0, b.Salt == 0, b.Slow == 0, b.Fast == 0)
 }
 
 // UnmarshalMsg reads a block with or without them.
 func (b *Block) UnmarshalMsg(data []byte) ([]byte, error) {
-	b.Reports, b.Salt = nil, 0
-	return parseFields(data, (*blockFields)(b), blockFieldCount-2, blockFieldCount)
+	b.Reports, b.Salt, b.Slow, b.Fast = nil, 0, 0, 0
+	return parseFields(data, (*blockFields)(b), blockFieldCount-4, blockFieldCount)
 }
 
 // Msgsize bounds the encoded size.
 func (b *Block) Msgsize() int { return (*blockFields)(b).Msgsize() }
 
-const blockFieldCount = 9
+const blockFieldCount = 11

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *blockFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Round.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Round")
@@ -58,6 +58,16 @@ func (z *blockFields) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Salt)
+	o, err = z.Slow.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Slow")
+		return
+	}
+	o, err = z.Fast.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fast")
+		return
+	}
 	return
 }
 
@@ -193,6 +203,22 @@ func (z *blockFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Slow.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Fast.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fast")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -219,6 +245,6 @@ func (z *blockFields) Msgsize() (s int) {
 	for za0003 := range z.Reports {
 		s += z.Reports[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + z.Slow.Msgsize() + z.Fast.Msgsize()
 	return
 }

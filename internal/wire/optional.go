@@ -9,11 +9,29 @@ import "github.com/tinylib/msgp/msgp"
 func appendOptional(buf []byte, fields Record, empty ...bool) ([]byte, error) {
 	header := len(buf)
 	buf, err := fields.MarshalMsg(buf)
-	for i := len(empty) - 1; err == nil && i >= 0 && empty[i]; i-- {
-		buf[header]-- // a short array's length is in its first byte
-		buf = buf[:len(buf)-1]
+	return trimOptional(buf, header, empty...), err
+}
+
+// trimOptional and checkFields are for records that are too common to go through an interface, which allocates.
+func trimOptional(buf []byte, header int, empty ...bool) []byte {
+	omitted := countOmitted(empty...)
+	buf[header] -= byte(omitted) // a short array's length is in its first byte
+	return buf[:len(buf)-omitted]
+}
+
+func countOmitted(empty ...bool) (count int) {
+	for count < len(empty) && empty[len(empty)-1-count] {
+		count++
 	}
-	return buf, err
+	return count
+}
+
+func checkFields(data []byte, least, most uint32) error {
+	got, _, err := msgp.ReadArrayHeaderBytes(data)
+	if err == nil && (got < least || got > most) {
+		return msgp.ArrayError{Wanted: most, Got: got}
+	}
+	return err
 }
 
 func parseOptional(data []byte, fields Record, count uint32) ([]byte, error) {
@@ -21,12 +39,8 @@ func parseOptional(data []byte, fields Record, count uint32) ([]byte, error) {
 }
 
 func parseFields(data []byte, fields Record, least, most uint32) ([]byte, error) {
-	got, _, err := msgp.ReadArrayHeaderBytes(data)
-	if err != nil {
+	if err := checkFields(data, least, most); err != nil {
 		return data, err
-	}
-	if got < least || got > most {
-		return data, msgp.ArrayError{Wanted: most, Got: got}
 	}
 	return fields.UnmarshalMsg(data)
 }

@@ -2,10 +2,12 @@ package wire
 
 import "github.com/lanternfield/ringcohort/internal/ring"
 
-//go:generate go tool msgp -io=false -tests=false
+//go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
 //msgp:replace ring.Position with:uint64
-//msgp:tuple Item Listed OpResult OpResults Ticket Result Proven Receipt
+//msgp:tuple Item OpResults Ticket Result Proven Receipt
+//msgp:ignore Listed OpResult
+//msgp:vartuple listedFields opResultFields
 
 // These records are what an arc answers, and the proof of it.
 
@@ -27,17 +29,44 @@ type Item struct {
 }
 
 // Listed is one key in a page of OpList or OpScan. A list's items need a get of their own.
-type Listed struct {
+type Listed listedFields
+
+type listedFields struct {
 	Name    Name
 	Label   Blob
 	Kind    Kind
 	Version uint64
 	Value   Blob
 	Number  int64
+	Expires Time
+}
+
+const listedFieldCount = 7
+
+// MarshalMsg leaves out an empty Expires, which rules before 6 never set.
+func (l *Listed) MarshalMsg(buf []byte) ([]byte, error) {
+	all, err := (*listedFields)(l).MarshalMsg(buf)
+	return trimOptional(all, len(buf), l.Expires == 0), err
+}
+
+// UnmarshalMsg reads either form.
+func (l *Listed) UnmarshalMsg(data []byte) ([]byte, error) {
+	if err := checkFields(data, listedFieldCount-1, listedFieldCount); err != nil {
+		return data, err
+	}
+	l.Expires = 0
+	return (*listedFields)(l).UnmarshalMsg(data)
+}
+
+// Msgsize counts nothing for what is left out, since the results of stored blocks depend on it.
+func (l *Listed) Msgsize() int {
+	return (*listedFields)(l).Msgsize() - countOmitted(l.Expires == 0)*Time(0).Msgsize()
 }
 
 // OpResult is a key's state after an op. Only a get fills in its contents.
-type OpResult struct {
+type OpResult opResultFields
+
+type opResultFields struct {
 	// Op is the op's index in its transaction or query.
 	Op   uint16
 	Kind Kind
@@ -56,6 +85,30 @@ type OpResult struct {
 	After Name
 	// TooLarge marks a get whose value did not fit in a query's answer.
 	TooLarge bool
+	// Expires is 0 for a key that never does.
+	Expires Time
+}
+
+const opResultFieldCount = 12
+
+// MarshalMsg leaves out an empty Expires, which rules before 6 never set.
+func (r *OpResult) MarshalMsg(buf []byte) ([]byte, error) {
+	all, err := (*opResultFields)(r).MarshalMsg(buf)
+	return trimOptional(all, len(buf), r.Expires == 0), err
+}
+
+// UnmarshalMsg reads either form.
+func (r *OpResult) UnmarshalMsg(data []byte) ([]byte, error) {
+	if err := checkFields(data, opResultFieldCount-1, opResultFieldCount); err != nil {
+		return data, err
+	}
+	r.Expires = 0
+	return (*opResultFields)(r).UnmarshalMsg(data)
+}
+
+// Msgsize counts nothing for what is left out, since the results of stored blocks depend on it.
+func (r *OpResult) Msgsize() int {
+	return (*opResultFields)(r).Msgsize() - countOmitted(r.Expires == 0)*Time(0).Msgsize()
 }
 
 // OpResults is a list of results that can be hashed.
@@ -123,7 +176,8 @@ type Result struct {
 	Verdict Verdict
 	// Detail says why a request failed.
 	Detail string
-	// Floor is the deadline that a retry must exceed, or the horizon of a StepHorizon.
+	// Floor is the deadline that a retry must exceed, the horizon of a StepHorizon, the soonest expiry
+	// among the keys that a StepResolve wrote, or how many request ids a StepForget swept away.
 	Floor Time
 	// Shared marks a yes, or its resolution, that other arcs' votes go with.
 	Shared bool

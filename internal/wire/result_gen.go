@@ -87,270 +87,6 @@ func (z Kind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Listed) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o, err = z.Name.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	o, err = z.Label.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Label")
-		return
-	}
-	o = msgp.AppendUint8(o, uint8(z.Kind))
-	o = msgp.AppendUint64(o, z.Version)
-	o, err = z.Value.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Number)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Listed) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	bts, err = z.Name.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	bts, err = z.Label.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Label")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Kind")
-			return
-		}
-		z.Kind = Kind(zb0002)
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	bts, err = z.Value.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	z.Number, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Listed) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + z.Label.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + z.Value.Msgsize() + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *OpResult) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o = msgp.AppendUint16(o, z.Op)
-	o = msgp.AppendUint8(o, uint8(z.Kind))
-	o = msgp.AppendUint64(o, z.Version)
-	o, err = z.Value.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Number)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
-	for za0001 := range z.Items {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Items[za0001].ID)
-		o, err = z.Items[za0001].Value.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Items", za0001, "Value")
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, z.Item)
-	o = msgp.AppendBool(o, z.More)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0002 := range z.Keys {
-		o, err = z.Keys[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0002)
-			return
-		}
-	}
-	o, err = z.After.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	o = msgp.AppendBool(o, z.TooLarge)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *OpResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
-		return
-	}
-	z.Op, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Op")
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Kind")
-			return
-		}
-		z.Kind = Kind(zb0002)
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	bts, err = z.Value.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	z.Number, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Items")
-		return
-	}
-	if zb0003 > z0fe53753limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Items) >= int(zb0003) {
-		z.Items = (z.Items)[:zb0003]
-	} else {
-		z.Items = make([]Item, zb0003)
-	}
-	for za0001 := range z.Items {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Items", za0001)
-			return
-		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-			return
-		}
-		z.Items[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Items", za0001, "ID")
-			return
-		}
-		bts, err = z.Items[za0001].Value.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Items", za0001, "Value")
-			return
-		}
-	}
-	z.Item, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Item")
-		return
-	}
-	z.More, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "More")
-		return
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Keys")
-		return
-	}
-	if zb0005 > z0fe53753limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Keys) >= int(zb0005) {
-		z.Keys = (z.Keys)[:zb0005]
-	} else {
-		z.Keys = make([]Listed, zb0005)
-	}
-	for za0002 := range z.Keys {
-		bts, err = z.Keys[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys", za0002)
-			return
-		}
-	}
-	bts, err = z.After.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	z.TooLarge, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "TooLarge")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *OpResult) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint8Size + msgp.Uint64Size + z.Value.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Items {
-		s += 1 + msgp.Uint64Size + z.Items[za0001].Value.Msgsize()
-	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0002 := range z.Keys {
-		s += z.Keys[za0002].Msgsize()
-	}
-	s += z.After.Msgsize() + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z OpResults) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
@@ -833,5 +569,356 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Verdict) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *listedFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Name.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	o, err = z.Label.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Label")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o = msgp.AppendUint64(o, z.Version)
+	o, err = z.Value.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Number)
+	o, err = z.Expires.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Expires")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *listedFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Name.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Label.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Label")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = Kind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Value.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Expires.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *listedFields) Msgsize() (s int) {
+	s = 1 + z.Name.Msgsize() + z.Label.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + z.Value.Msgsize() + msgp.Int64Size + z.Expires.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *opResultFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 12
+	o = append(o, 0x9c)
+	o = msgp.AppendUint16(o, z.Op)
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o = msgp.AppendUint64(o, z.Version)
+	o, err = z.Value.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Number)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
+	for za0001 := range z.Items {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Items[za0001].ID)
+		o, err = z.Items[za0001].Value.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Items", za0001, "Value")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Item)
+	o = msgp.AppendBool(o, z.More)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0002 := range z.Keys {
+		o, err = z.Keys[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0002)
+			return
+		}
+	}
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o = msgp.AppendBool(o, z.TooLarge)
+	o, err = z.Expires.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Expires")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *opResultFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Op, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Op")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = Kind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Value.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Items")
+			return
+		}
+		if zb0003 > z0fe53753limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Items) >= int(zb0003) {
+			z.Items = (z.Items)[:zb0003]
+		} else {
+			z.Items = make([]Item, zb0003)
+		}
+		for za0001 := range z.Items {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Items", za0001)
+				return
+			}
+			if zb0004 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+				return
+			}
+			z.Items[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Items", za0001, "ID")
+				return
+			}
+			bts, err = z.Items[za0001].Value.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Items", za0001, "Value")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Item, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Item")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.More, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "More")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if zb0005 > z0fe53753limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Keys) >= int(zb0005) {
+			z.Keys = (z.Keys)[:zb0005]
+		} else {
+			z.Keys = make([]Listed, zb0005)
+		}
+		for za0002 := range z.Keys {
+			bts, err = z.Keys[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.After.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TooLarge, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TooLarge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Expires.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *opResultFields) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint8Size + msgp.Uint64Size + z.Value.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Items {
+		s += 1 + msgp.Uint64Size + z.Items[za0001].Value.Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Keys {
+		s += z.Keys[za0002].Msgsize()
+	}
+	s += z.After.Msgsize() + msgp.BoolSize + z.Expires.Msgsize()
 	return
 }

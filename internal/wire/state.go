@@ -67,19 +67,24 @@ type headFields struct {
 	Waiter, WaitEnds Time
 	// Edited is a version of a list since which it has only been appended to.
 	Edited uint64
+	// Expires is 0 for a key that never does. TTL is the ttl that it was counted with, if any.
+	Expires, TTL Time
 }
 
-const headFieldCount = 11
+const headFieldCount = 13
 
-// MarshalMsg leaves out an empty Edited, which rules before 5 never set.
+// MarshalMsg leaves out an empty Edited, Expires and TTL, which rules before 5 never set.
 func (h *Head) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*headFields)(h), h.Edited == 0)
+	return appendOptional(buf, (*headFields)(h), h.Edited == 0, h.Expires == 0, h.TTL == 0)
 }
 
-// UnmarshalMsg reads a head with or without Edited.
+// UnmarshalMsg reads a head with or without those three.
 func (h *Head) UnmarshalMsg(data []byte) ([]byte, error) {
-	h.Edited = 0
-	return parseOptional(data, (*headFields)(h), headFieldCount)
+	h.Edited, h.Expires, h.TTL = 0, 0, 0
+	if err := checkFields(data, headFieldCount-3, headFieldCount); err != nil {
+		return data, err
+	}
+	return (*headFields)(h).UnmarshalMsg(data)
 }
 
 // Msgsize bounds the encoded size.
@@ -174,19 +179,21 @@ type timelineFields struct {
 	Unsettled bool
 	// Upgraded is when the arc first ran a block under rules 6 or later.
 	Upgraded Time
+	// Lapsed is the latest expiry for which it has deleted a key.
+	Lapsed Time
 }
 
-const timelineFieldCount = 7
+const timelineFieldCount = 8
 
-// MarshalMsg leaves out an empty Upgraded, which rules 5 never set.
+// MarshalMsg leaves out an empty Upgraded and Lapsed, which rules 5 never set.
 func (t *Timeline) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*timelineFields)(t), t.Upgraded == 0)
+	return appendOptional(buf, (*timelineFields)(t), t.Upgraded == 0, t.Lapsed == 0)
 }
 
-// UnmarshalMsg reads a timeline with or without that.
+// UnmarshalMsg reads a timeline with or without those.
 func (t *Timeline) UnmarshalMsg(data []byte) ([]byte, error) {
-	t.Upgraded = 0
-	return parseOptional(data, (*timelineFields)(t), timelineFieldCount)
+	t.Upgraded, t.Lapsed = 0, 0
+	return parseFields(data, (*timelineFields)(t), timelineFieldCount-2, timelineFieldCount)
 }
 
 // Msgsize bounds the size of its encoding.

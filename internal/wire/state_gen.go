@@ -453,8 +453,8 @@ func (z Usage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *headFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Kind.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Kind")
@@ -493,6 +493,16 @@ func (z *headFields) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Edited)
+	o, err = z.Expires.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Expires")
+		return
+	}
+	o, err = z.TTL.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TTL")
+		return
+	}
 	return
 }
 
@@ -610,6 +620,22 @@ func (z *headFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Expires.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.TTL.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TTL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -628,7 +654,7 @@ func (z *headFields) Msgsize() (s int) {
 	for za0001 := range z.Locks {
 		s += z.Locks[za0001].Msgsize()
 	}
-	s += z.Waiter.Msgsize() + z.WaitEnds.Msgsize() + msgp.Uint64Size
+	s += z.Waiter.Msgsize() + z.WaitEnds.Msgsize() + msgp.Uint64Size + z.Expires.Msgsize() + z.TTL.Msgsize()
 	return
 }
 
@@ -889,8 +915,8 @@ func (z *memoFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *timelineFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Highest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Highest")
@@ -926,6 +952,11 @@ func (z *timelineFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Upgraded.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Upgraded")
+		return
+	}
+	o, err = z.Lapsed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lapsed")
 		return
 	}
 	return
@@ -1023,6 +1054,14 @@ func (z *timelineFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Lapsed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lapsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1041,6 +1080,6 @@ func (z *timelineFields) Msgsize() (s int) {
 	for za0001 := range z.Leaps {
 		s += 1 + z.Leaps[za0001].By.Msgsize() + z.Leaps[za0001].Owed.Msgsize()
 	}
-	s += msgp.Uint32Size + z.Void.Msgsize() + msgp.BoolSize + z.Upgraded.Msgsize()
+	s += msgp.Uint32Size + z.Void.Msgsize() + msgp.BoolSize + z.Upgraded.Msgsize() + z.Lapsed.Msgsize()
 	return
 }

@@ -2,9 +2,11 @@ package wire
 
 import "github.com/lanternfield/ringcohort/internal/ring"
 
-//go:generate go tool msgp -io=false -tests=false
+//go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
-//msgp:tuple Name Check Op Txn Signed Entry
+//msgp:tuple Name Check Txn Signed Entry
+//msgp:ignore Op
+//msgp:vartuple opFields
 
 // These records are what an app asks of an arc.
 
@@ -84,10 +86,18 @@ const (
 	OpLend
 	// OpWithdraw makes the position of Name refuse every attempt at its transaction's ID, up to its Deadline. It stands alone.
 	OpWithdraw
+	// OpExpire gives a key that exists an expiry, and OpPersist takes that away.
+	OpExpire
+	OpPersist
 )
 
+// KeepTTL, as a put's TTL, leaves the key's expiry as it is.
+const KeepTTL Time = -1
+
 // Op is one step of a transaction, or one read of a query.
-type Op struct {
+type Op opFields
+
+type opFields struct {
 	Kind OpKind
 	Name Name
 	// Label is the key's sealed name, stored by each write (before rules 5, only by the first). In a query it may name a pin.
@@ -102,6 +112,30 @@ type Op struct {
 	Item uint64
 	// Limit bounds a page; 0 is the default.
 	Limit uint32
+	// TTL is how long the key is to live, or else Until is when it is to expire. An add or append heeds them only if it creates the key.
+	TTL, Until Time
+}
+
+const opFieldCount = 11
+
+// MarshalMsg leaves out an empty TTL and Until, which rules before 6 never set.
+func (o *Op) MarshalMsg(buf []byte) ([]byte, error) {
+	all, err := (*opFields)(o).MarshalMsg(buf)
+	return trimOptional(all, len(buf), o.TTL == 0, o.Until == 0), err
+}
+
+// UnmarshalMsg reads either form.
+func (o *Op) UnmarshalMsg(data []byte) ([]byte, error) {
+	if err := checkFields(data, opFieldCount-2, opFieldCount); err != nil {
+		return data, err
+	}
+	o.TTL, o.Until = 0, 0
+	return (*opFields)(o).UnmarshalMsg(data)
+}
+
+// Msgsize counts nothing for what is left out, since the results of stored blocks depend on it.
+func (o *Op) Msgsize() int {
+	return (*opFields)(o).Msgsize() - countOmitted(o.TTL == 0, o.Until == 0)*Time(0).Msgsize()
 }
 
 // Txn is one attempt at a transaction.

@@ -302,169 +302,6 @@ func (z *Name) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
-	o = msgp.AppendUint8(o, uint8(z.Kind))
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Name.Group.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Name", "Group")
-		return
-	}
-	o, err = z.Name.Key.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Name", "Key")
-		return
-	}
-	o, err = z.Label.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Label")
-		return
-	}
-	o, err = z.Value.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	o = msgp.AppendInt64(o, z.Amount)
-	if z.Min == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendInt64(o, *z.Min)
-	}
-	if z.Max == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendInt64(o, *z.Max)
-	}
-	o = msgp.AppendUint64(o, z.Item)
-	o = msgp.AppendUint32(o, z.Limit)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Kind")
-			return
-		}
-		z.Kind = OpKind(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	if zb0003 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-		return
-	}
-	bts, err = z.Name.Group.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name", "Group")
-		return
-	}
-	bts, err = z.Name.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name", "Key")
-		return
-	}
-	bts, err = z.Label.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Label")
-		return
-	}
-	bts, err = z.Value.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	z.Amount, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Amount")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Min = nil
-	} else {
-		if z.Min == nil {
-			z.Min = new(int64)
-		}
-		*z.Min, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Min")
-			return
-		}
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Max = nil
-	} else {
-		if z.Max == nil {
-			z.Max = new(int64)
-		}
-		*z.Max, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Max")
-			return
-		}
-	}
-	z.Item, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Item")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Op) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + z.Name.Group.Msgsize() + z.Name.Key.Msgsize() + z.Label.Msgsize() + z.Value.Msgsize() + msgp.Int64Size
-	if z.Min == nil {
-		s += msgp.NilSize
-	} else {
-		s += msgp.Int64Size
-	}
-	if z.Max == nil {
-		s += msgp.NilSize
-	} else {
-		s += msgp.Int64Size
-	}
-	s += msgp.Uint64Size + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z OpKind) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -777,5 +614,226 @@ func (z *Txn) Msgsize() (s int) {
 	for za0002 := range z.Ops {
 		s += z.Ops[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *opFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Name.Group.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Name", "Group")
+		return
+	}
+	o, err = z.Name.Key.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Name", "Key")
+		return
+	}
+	o, err = z.Label.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Label")
+		return
+	}
+	o, err = z.Value.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = msgp.AppendInt64(o, z.Amount)
+	if z.Min == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt64(o, *z.Min)
+	}
+	if z.Max == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt64(o, *z.Max)
+	}
+	o = msgp.AppendUint64(o, z.Item)
+	o = msgp.AppendUint32(o, z.Limit)
+	o, err = z.TTL.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TTL")
+		return
+	}
+	o, err = z.Until.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *opFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = OpKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		bts, err = z.Name.Group.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name", "Group")
+			return
+		}
+		bts, err = z.Name.Key.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name", "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Label.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Label")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Value.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Amount, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Amount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Min = nil
+		} else {
+			if z.Min == nil {
+				z.Min = new(int64)
+			}
+			*z.Min, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Min")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Max = nil
+		} else {
+			if z.Max == nil {
+				z.Max = new(int64)
+			}
+			*z.Max, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Max")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Item, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Item")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.TTL.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TTL")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Until.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *opFields) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + 1 + z.Name.Group.Msgsize() + z.Name.Key.Msgsize() + z.Label.Msgsize() + z.Value.Msgsize() + msgp.Int64Size
+	if z.Min == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	if z.Max == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	s += msgp.Uint64Size + msgp.Uint32Size + z.TTL.Msgsize() + z.Until.Msgsize()
 	return
 }

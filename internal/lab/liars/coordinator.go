@@ -136,3 +136,14 @@ func pack(l *Liar, to host.Addr, m wire.Message) wire.Message {
 	}
 	return m
 }
+
+// hasten runs the clock at three times its speed, from behind to ahead, so that ttls count from too soon and run out too soon.
+func hasten(l *Liar) time.Duration {
+	const span = 14 * txn.ClockGrain
+	return time.Duration(l.Host.Now().UnixNano())%span*2 - span
+}
+
+func ignoreClocks(_ *Liar, _ host.Sender, m wire.Message) bool {
+	_, hint := m.(*wire.ClockHint)
+	return !hint
+}

@@ -42,6 +42,7 @@ var behaviours = map[string]behaviour{
 	"crawl":       {say: crawl},
 	"refuse":      {say: withholdReceipts, hear: refuse},
 	"pack":        {say: pack},
+	"hasten":      {hear: ignoreClocks}, // and see Now,
 	"silent":      {say: neverVote},
 	"hollow":      {say: claimToHaveNothing, hear: voteBlindly},
 	"junk":        {say: signJunk},
@@ -95,6 +96,14 @@ func Wrap(config Config, h host.Host, build func(host.Host) host.Machine) *Liar 
 	l.self = host.Sender{Addr: host.Addr{ID: config.Signer.Key()}, Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer}}}
 	l.peer = build(l)
 	return l
+}
+
+// Now implements host.Host.
+func (l *Liar) Now() time.Time {
+	if l.Behaviour() == "hasten" {
+		return l.Host.Now().Add(hasten(l))
+	}
+	return l.Host.Now()
 }
 
 // Send implements host.Host.

@@ -129,6 +129,13 @@ func (a *Arc) Pass(span time.Duration) {
 	}
 }
 
+// At is the arc's Context, with its voter's clock for the Clocks.
+func (a *Arc) At() txn.Context {
+	at, clock := a.Context, cmp.Or(a.Clock, a.Time)
+	at.Clocks = wire.Clocks{Slow: clock, Fast: clock}
+	return at
+}
+
 // Admit judges an entry as the arc's voter would.
 func (a *Arc) Admit(entry wire.Entry) error {
 	return txn.Admit(a.Trust, a.Directory, a.Arc, &entry, a.Time)
@@ -136,7 +143,7 @@ func (a *Arc) Admit(entry wire.Entry) error {
 
 // View is the arc's state, and whatever some admitted entries decide.
 func (a *Arc) View(entries ...wire.Entry) *txn.View {
-	return &txn.View{State: a.State, At: a.Context, Find: func(body wire.Hash) (txn.Resolution, bool) {
+	return &txn.View{State: a.State, At: a.At(), Find: func(body wire.Hash) (txn.Resolution, bool) {
 		for i := range entries {
 			if t := &entries[i].Signed.Txns[0]; entries[i].Step == wire.StepResolve && t.Hash() == body {
 				return txn.Resolution{Entry: &entries[i], Txn: t}, true
@@ -158,14 +165,14 @@ func (a *Arc) Fill(pool *txn.Pool, now time.Duration, waitingReads ...*wire.Quer
 	a.Height++
 	filled := kv.NewLayer(a.State)
 	pool.Clock = a.Clock
-	entries, picked := pool.Fill(filled, a.Context, now, waitingReads)
+	entries, picked := pool.Fill(filled, a.At(), now, waitingReads)
 	require.NoError(a.T, txn.CheckClock(&wire.Block{Time: a.Time, Entries: entries}, cmp.Or(a.Clock, a.Time)))
 	layer, effect := a.execute(entries)
 	if legacy.Runs(a.Rules) {
 		return a.certify(layer, effect)
 	}
 	require.Equal(a.T, effect, picked)
-	_, err := txn.Check(kv.NewLayer(a.State), a.Context, entries, txn.Bodies(entries))
+	_, err := txn.Check(kv.NewLayer(a.State), a.At(), entries, txn.Bodies(entries))
 	require.NoError(a.T, err, "voters take what Fill picks")
 	require.Equal(a.T, sortedChanges(layer), sortedChanges(filled))
 	return a.certify(layer, effect)
@@ -187,7 +194,7 @@ func (a *Arc) execute(entries []wire.Entry) (*kv.Layer, txn.Effect) {
 		}
 	}
 	layer := kv.NewLayer(a.State)
-	return layer, Execute(a.Rules, layer, a.Context, entries)
+	return layer, Execute(a.Rules, layer, a.At(), entries)
 }
 
 // Execute runs a block under the live rules, or under frozen ones.

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Voters hold a block's Clocks to within seconds of their own, though their clocks may be minutes apart. So one whose
+// clock is off tells the coordinator, which spreads the Clocks just enough for a super-majority. A hint proves nothing:
+// a false one can only make keys late, or a block fail. If blocks keep failing, the coordinator suits every voter.
+
+// wideAfter is how many terms must have ended on a block with Clocks before that. One may be any coordinator's death.
+const wideAfter = 2
+
+// clockwatch is what a voter knows of how Clocks have fared.
+type clockwatch struct {
+	// told is how far this voter's clock was ahead of the blocks' times when it last hinted, and met whether it has had a proposal in this term.
+	told wire.Time
+	met  bool
+	// dated is the round of this term's last proposal with Clocks.
+	dated wire.Round
+	// failures counts the recent terms that ended before that was certified.
+	failures int
+	failedAt time.Duration
+}
+
+// hintClock follows each proposal that this voter has judged.
+func (r *Replica) hintClock(b *wire.Block, parentTime wire.Time, refused bool) {
+	w, now := &r.clockwatch, wire.TimeOf(r.Host.Now())
+	w.saw(b)
+	unsure := !w.met && (b.Time == parentTime || w.failures > 0) // a time that stands says nothing of the coordinator's clock
+	if w.met = true; refused || unsure || max(now-b.Time-w.told, w.told+b.Time-now) > wire.Time(0).Add(txn.ClockGrain) {
+		w.told = now - b.Time
+		r.roster.Send(r.Coordinator(), &wire.ClockHint{Cohort: r.cohort.ID, Now: now})
+	}
+}
+
+func (w *clockwatch) saw(b *wire.Block) {
+	if b.Clocks() != (wire.Clocks{}) {
+		w.dated = b.Round
+	}
+}
+
+func (w *clockwatch) endTerm(certified wire.Round, now time.Duration) {
+	if w.dated.After(certified) {
+		w.failures, w.failedAt = w.recentFailures(now)+1, now
+	}
+	*w = clockwatch{failures: w.recentFailures(now), failedAt: w.failedAt}
+}
+
+func (w *clockwatch) recentFailures(now time.Duration) int {
+	if now-w.failedAt > maxClockLag {
+		return 0
+	}
+	return w.failures
+}
+
+func (l *proposer) onClockHint(seat int, hint *wire.ClockHint) {
+	if l.leads == nil {
+		l.leads = make([]time.Duration, len(l.replica.cohort.Voters))
+	}
+	now := wire.TimeOf(l.replica.Host.Now())
+	bounds := txn.Loosest(now)
+	l.leads[seat] = time.Duration(min(max(hint.Now, bounds.Slow), bounds.Fast)-now) * time.Millisecond
+}
+
+// Clocks and Lapse implement reads.Proposer.
+func (l *proposer) Clocks() wire.Clocks {
+	r := l.replica
+	leads := make([]time.Duration, 0, 64)
+	for seat, lead := range l.leads {
+		if lead.Abs() < txn.MaxSkew && !r.roster.Down(r.cohort.Voters[seat].ID) {
+			leads = append(leads, lead)
+		}
+	}
+	return spread(wire.TimeOf(r.Host.Now()), leads, r.cohort.Quorum(), r.clockwatch.recentFailures(r.Host.Elapsed()))
+}
+
+func (l *proposer) Lapse(runs txn.Overdue) {
+	l.queue.Lapse(runs)
+	l.Wake(0)
+}
+
+// spread gives Clocks that suit the coordinator, and enough of the voters whose clocks are so far ahead of its own.
+func spread(now wire.Time, leads []time.Duration, quorum, failures int) wire.Clocks {
+	var behind, ahead, delay time.Duration
+	if failures < wideAfter {
+		slices.SortStableFunc(leads, func(a, b time.Duration) int { return cmp.Compare(a.Abs(), b.Abs()) })
+		leads = leads[:min(len(leads), quorum)]
+	} else {
+		delay = txn.ClockGrain << min(failures-wideAfter, 8) // proposals may be slow to arrive
+	}
+	for _, lead := range leads {
+		behind, ahead = min(behind, lead+txn.ClockGrain), max(ahead, lead-txn.ClockGrain)
+	}
+	return wire.Clocks{Slow: now.Add(max(behind, -maxClockLag)), Fast: now.Add(min(ahead+delay, maxClockLag))}
+}
