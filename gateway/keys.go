@@ -7,12 +7,21 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
 func etag(version uint64) string { return fmt.Sprintf(`"%d"`, version) }
+
+// tag puts a key's version and expiry in the headers.
+func tag(w http.ResponseWriter, key ringcohort.Result) {
+	w.Header().Set("ETag", etag(key.Version))
+	if !key.ExpiresAt.IsZero() {
+		w.Header().Set("Ringcohort-Expires-At", key.ExpiresAt.Format(time.RFC3339Nano))
+	}
+}
 
 func (g *gateway) get(w http.ResponseWriter, r request) error {
 	match, noneMatch, err := r.preconditions()
@@ -23,7 +32,7 @@ func (g *gateway) get(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	w.Header().Set("ETag", etag(result.Version))
+	tag(w, result)
 	if match.given && !match.any && !slices.Contains(match.strong, result.Version) {
 		return txnjson.Errorf("check_failed", "the key is at version %d", result.Version)
 	}
@@ -38,12 +47,17 @@ func (g *gateway) get(w http.ResponseWriter, r request) error {
 	return nil
 }
 
-func (g *gateway) put(w http.ResponseWriter, r request) error {
-	value, err := r.writeBody(ringcohort.MaxValueBytes, "value")
-	if err != nil {
+func (g *gateway) put(w http.ResponseWriter, r request) (err error) {
+	op := ringcohort.Op{Kind: ringcohort.OpPut, Key: r.name}
+	if r.query.Has("ttl") {
+		if op.TTL, err = txnjson.ParseTTL(r.query.Get("ttl")); err != nil {
+			return err
+		}
+	}
+	if op.Value, err = r.writeBody(ringcohort.MaxValueBytes, "value"); err != nil {
 		return err
 	}
-	return g.write(w, r, ringcohort.Op{Kind: ringcohort.OpPut, Key: r.name, Value: value})
+	return g.write(w, r, op)
 }
 
 func (g *gateway) delete(w http.ResponseWriter, r request) error {
@@ -82,7 +96,7 @@ func (g *gateway) write(w http.ResponseWriter, r request, op ringcohort.Op) erro
 		return err
 	}
 	if op.Kind == ringcohort.OpPut {
-		w.Header().Set("ETag", etag(reply.Results[0].Version))
+		tag(w, reply.Results[0])
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil

@@ -44,6 +44,15 @@ func (c *Client) Put(key string, value []byte) error {
 	return coded(err)
 }
 
+// PutFor sets a value that expires after so many milliseconds. Transact has the rest of expiry.
+func (c *Client) PutFor(key string, value []byte, ttlMillis int64) error {
+	ttl, err := txnjson.TTLOf(ttlMillis)
+	if err == nil {
+		_, err = c.db.Put(context.Background(), key, value, ringcohort.TTL(ttl))
+	}
+	return coded(err)
+}
+
 // NewRequestID draws an id for Transact that carries its date, so that no retry, however late, applies twice.
 func (c *Client) NewRequestID() (string, error) {
 	id, err := c.db.NewRequestID(context.Background())

@@ -204,13 +204,16 @@ func (c *importCommand) Run(ctx context.Context) error {
 
 func (c *importCommand) conclude(report backup.Imported) error {
 	switch {
-	case report.Written+report.Unchanged+len(report.Kept) == 0:
+	case report.Written+report.Unchanged+report.Expired+len(report.Kept) == 0:
 		fmt.Fprintln(os.Stderr, "warning: the input is empty, which is also what a failed export leaves")
 	case !report.Checked && !c.Edited:
 		fmt.Fprintln(os.Stderr, "warning: the file has no checksum, so nothing shows that it is whole")
 	}
 	warnOfUnreadable(report.Unreadable)
 	text := fmt.Sprintf("wrote %d keys and found %d already there", report.Written, report.Unchanged)
+	if report.Expired > 0 {
+		text += fmt.Sprintf(", skipped %d that have expired", report.Expired)
+	}
 	if c.Replace {
 		text += fmt.Sprintf(", and deleted %d", report.Deleted)
 	}
@@ -237,10 +240,11 @@ func (c *importCommand) conclude(report backup.Imported) error {
 	c.showDone(struct {
 		Written   int            `json:"written"`
 		Unchanged int            `json:"unchanged"`
+		Expired   int            `json:"expired,omitzero"`
 		Kept      []string       `json:"kept"`
 		Deleted   int            `json:"deleted"`
 		Others    []txnjson.Name `json:"others"`
-	}{report.Written, report.Unchanged, report.Kept, report.Deleted, others}, text)
+	}{report.Written, report.Unchanged, report.Expired, report.Kept, report.Deleted, others}, text)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/safefile"
@@ -93,6 +94,7 @@ func (v verbatim) orStdin() ([]byte, error) {
 type putCommand struct {
 	Key   verbatim `arg:"" help:"The key."`
 	Value verbatim `arg:"" help:"The value, or - to read it from standard input."`
+	TTL   ttl      `placeholder:"90s" help:"Have the key deleted after so long. Without this, it never expires."`
 	versionFlag
 	writeFlags
 }
@@ -100,7 +102,7 @@ type putCommand struct {
 func (c *putCommand) Run(ctx context.Context) error {
 	return c.commit(ctx, func() (ringcohort.Txn, error) {
 		value, err := c.Value.orStdin()
-		return c.guard(ringcohort.Op{Kind: ringcohort.OpPut, Key: string(c.Key), Value: value}), err
+		return c.guard(ringcohort.Op{Kind: ringcohort.OpPut, Key: string(c.Key), Value: value, TTL: time.Duration(c.TTL)}), err
 	})
 }
 
@@ -130,13 +132,14 @@ type addCommand struct {
 	Amount decimal  `arg:"" help:"What to add. It may be negative."`
 	Min    *decimal `placeholder:"N" help:"Fail if the result would be below this."`
 	Max    *decimal `placeholder:"N" help:"Fail if the result would be above this."`
+	TTL    ttl      `placeholder:"90s" help:"If this creates the key, have it deleted after so long."`
 	writeFlags
 }
 
 func (c *addCommand) Run(ctx context.Context) error {
 	return c.commit(ctx, func() (ringcohort.Txn, error) {
 		return ringcohort.Txn{Ops: []ringcohort.Op{
-			{Kind: ringcohort.OpAdd, Key: string(c.Key), Amount: int64(c.Amount), Min: (*int64)(c.Min), Max: (*int64)(c.Max)},
+			{Kind: ringcohort.OpAdd, Key: string(c.Key), Amount: int64(c.Amount), Min: (*int64)(c.Min), Max: (*int64)(c.Max), TTL: time.Duration(c.TTL)},
 		}}, nil
 	})
 }
@@ -160,13 +163,14 @@ func (c *transferCommand) Run(ctx context.Context) error {
 type appendCommand struct {
 	Key  verbatim `arg:"" help:"The list. An absent one is empty."`
 	Item verbatim `arg:"" help:"The item, or - to read it from standard input."`
+	TTL  ttl      `placeholder:"90s" help:"If this creates the key, have it deleted after so long."`
 	writeFlags
 }
 
 func (c *appendCommand) Run(ctx context.Context) error {
 	return c.commit(ctx, func() (ringcohort.Txn, error) {
 		item, err := c.Item.orStdin()
-		return ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpAppend, Key: string(c.Key), Value: item}}}, err
+		return ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpAppend, Key: string(c.Key), Value: item, TTL: time.Duration(c.TTL)}}}, err
 	})
 }
 

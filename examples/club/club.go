@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lanternfield/ringcohort"
 )
@@ -17,6 +18,7 @@ const (
 	memberPrefix  = "{members}"
 	accountPrefix = "account/"
 	invoicePrefix = "invoice/"
+	bookingPrefix = "booking/"
 	historyKey    = "history"
 	shoppingKey   = "{shopping}"
 )
@@ -91,6 +93,16 @@ func (c club) pay(ctx context.Context, from, to string, amount int64, invoice st
 		return fmt.Errorf("that invoice is settled already: %s", earlier.Value)
 	}
 	return err
+}
+
+// book needs nobody to give the thing back: the ring deletes the booking when its time is up.
+func (c club) book(ctx context.Context, thing, name, span string) error {
+	ttl, err := time.ParseDuration(span)
+	if err != nil {
+		return fmt.Errorf("%q is not a time such as 90m", span)
+	}
+	_, err = c.db.Put(ctx, bookingPrefix+thing, []byte(name), ringcohort.IfVersion(0), ringcohort.TTL(ttl))
+	return explain(err, "someone else has booked it")
 }
 
 func (c club) need(ctx context.Context, item string) error {

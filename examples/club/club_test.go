@@ -37,6 +37,14 @@ func TestPhonesShareTheListAndCannotTouchTheLedger(t *testing.T) {
 		require.ErrorContains(t, err, why)
 	}
 
+	do(ring.AppFile, "book boat ada 1h", "book oars ada 1ms")
+	_, err := try(ring.AppFile, "book boat bo 1h")
+	require.ErrorContains(t, err, "someone else")
+	require.Eventually(t, func() bool {
+		_, err := try(ring.AppFile, "book oars bo 1h")
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+
 	var phones sync.WaitGroup
 	for i := range 3 {
 		file := filepath.Join(t.TempDir(), "phone.json")

@@ -34,11 +34,21 @@ func (s *session) runBlind(ctx context.Context, calls []call) ([]any, error) {
 	}
 	replies := make([]any, len(calls))
 	for i, last := range lasts {
-		if replies[i] = ok; calls[i].counts {
-			replies[i] = reply.Results[last].Number
+		if replies[i] = ok; calls[i].counts != nil {
+			replies[i] = calls[i].counts(reply.Results[last])
 		}
 	}
 	return replies, nil
+}
+
+func numberOf(r ringcohort.Result) int64 { return r.Number }
+
+// countsAsKey is 1 for a key that Redis would have. It has no empty lists.
+func countsAsKey(r ringcohort.Result) int64 {
+	if !r.Found || r.Kind == ringcohort.KindList && r.Number == 0 {
+		return 0
+	}
+	return 1
 }
 
 // thenNumber makes a command's reply the key's balance or length. Holders remember a write's

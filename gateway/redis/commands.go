@@ -23,9 +23,9 @@ type command struct {
 	keys   func(args []string) []string
 	writes bool
 	// blind, if it gives any, has ops that do the same without reading first. Their reply is OK, or
-	// with counts, the number that the last of them gets.
+	// what counts makes of the last one's result.
 	blind  func(args []string) []ringcohort.Op
-	counts bool
+	counts func(ringcohort.Result) int64
 }
 
 var commands = map[string]command{
@@ -52,6 +52,7 @@ var commands = map[string]command{
 	"setnx":  {least: 2, most: 2, keys: first, writes: true, run: setnx},
 	"mset":   {least: 2, most: many, keys: ofPairs, writes: true, run: mset, blind: msetBlind},
 	"del":    {least: 1, most: many, keys: all, writes: true, run: del},
+	"unlink": {least: 1, most: many, keys: all, writes: true, run: del},
 	"exists": {least: 1, most: many, keys: all, run: exists},
 	"type":   {least: 1, most: 1, keys: first, run: typeOf},
 	"incr":   increment(1, +1),
@@ -59,7 +60,20 @@ var commands = map[string]command{
 	"incrby": increment(2, +1),
 	"decrby": increment(2, -1),
 
-	"rpush":  {least: 2, most: many, keys: first, writes: true, run: rpush, blind: rpushBlind, counts: true},
+	"setex":       setWithTTL("setex", "ex"),
+	"psetex":      setWithTTL("psetex", "px"),
+	"getex":       {least: 1, most: many, keys: first, writes: true, run: getex},
+	"expire":      expire("expire", "ex"),
+	"pexpire":     expire("pexpire", "px"),
+	"expireat":    expire("expireat", "exat"),
+	"pexpireat":   expire("pexpireat", "pxat"),
+	"persist":     {least: 1, most: 1, keys: first, writes: true, run: persist},
+	"ttl":         timeLeft("ex"),
+	"pttl":        timeLeft("px"),
+	"expiretime":  timeLeft("exat"),
+	"pexpiretime": timeLeft("pxat"),
+
+	"rpush":  {least: 2, most: many, keys: first, writes: true, run: rpush, blind: rpushBlind, counts: numberOf},
 	"llen":   {least: 1, most: 1, keys: first, run: llen},
 	"lrange": {least: 3, most: 3, keys: first, run: lrange},
 	"lrem":   {least: 3, most: 3, keys: first, writes: true, run: lrem},

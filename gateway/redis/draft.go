@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
@@ -17,6 +18,8 @@ type draft struct {
 	client whole.Doer
 	cells  map[string]*cell
 	order  []*cell
+	// now is the one time at which all its commands run.
+	now time.Time
 	// marks is whether load asks for a mark with each absent key.
 	marks bool
 	// alone is whether the draft is of one command, with nothing watched.
@@ -32,7 +35,10 @@ type cell struct {
 	stored ringcohort.Result
 	// now is the key as the commands so far have left it. A list's Number is its length, and its
 	// Items are those of the stored items that have been read and not removed.
-	now      ringcohort.Result
+	now ringcohort.Result
+	// expiry is that of now, and retimed whether a command has changed it.
+	expiry   expiry
+	retimed  bool
 	replaced bool // what is stored no longer counts
 	// touched is set once something has been taken away, even if the draft itself had made it. A WATCH must see that too.
 	touched bool
@@ -45,7 +51,7 @@ type cell struct {
 }
 
 func newDraft(ctx context.Context, client whole.Doer) *draft {
-	return &draft{ctx: ctx, client: client, cells: map[string]*cell{}}
+	return &draft{ctx: ctx, client: client, cells: map[string]*cell{}, now: time.Now()}
 }
 
 // cell returns a key's cell. One that load has not read may only be replaced.
@@ -72,11 +78,12 @@ func (d *draft) load(keys []string) error {
 		return nil
 	}
 	reply, err := d.client.Do(d.ctx, txn)
+	d.now = time.Now()
 	for i, result := range reply.Results {
 		c := d.cell(txn.Ops[i].Key)
 		c.stored = result
-		if result.Kind != ringcohort.KindList || result.Number > 0 { // Redis has no empty lists
-			c.now = result
+		if countsAsKey(result) == 1 {
+			c.now, c.expiry = result, expiry{at: result.ExpiresAt}
 		}
 	}
 	return err
@@ -142,7 +149,7 @@ func probeOf(key string, stored ringcohort.Result) *ringcohort.Op {
 
 func (c *cell) replace(with ringcohort.Result) {
 	c.touched = c.touched || c.now.Found
-	c.now, c.replaced, c.removed, c.pushed = with, true, nil, nil
+	c.now, c.replaced, c.removed, c.pushed, c.expiry = with, true, nil, nil, expiry{}
 }
 
 func (c *cell) writes() (ops []ringcohort.Op) {
@@ -168,6 +175,18 @@ func (c *cell) writes() (ops []ringcohort.Op) {
 	}
 	for _, item := range c.pushed {
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpAppend, Key: c.key, Value: item.Value})
+	}
+	return c.withExpiry(ops)
+}
+
+// withExpiry gives a new key its expiry in the op that creates it, which saves a step.
+func (c *cell) withExpiry(ops []ringcohort.Op) []ringcohort.Op {
+	switch {
+	case !c.now.Found:
+	case c.replaced:
+		ops[1].TTL, ops[1].ExpiresAt = c.expiry.ttl, c.expiry.at // after the delete
+	case c.retimed:
+		ops = append(ops, c.expiry.op(c.key))
 	}
 	return ops
 }

@@ -78,7 +78,7 @@ func TestPipelinedRepliesMatchRedis(t *testing.T) {
 				require.NoError(t, err)
 			}
 			for i := range commands {
-				require.Equal(t, theirs.hear(), ours.hear(), "%s, round %d, command %d of %q", name, round, i, commands)
+				require.Equal(t, roughly(theirs.hear()), roughly(ours.hear()), "%s, round %d, command %d of %q", name, round, i, commands)
 			}
 		}
 	}

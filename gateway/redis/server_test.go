@@ -9,6 +9,8 @@ import (
 	"net"
 	osexec "os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -98,7 +100,7 @@ func realRedis(t *testing.T) (socket string) {
 	return socket
 }
 
-// randomCommand fills in a pattern: K is a key, V a value and N a small number.
+// randomCommand fills in a pattern: K is a key, V a value, N a small number, T a ttl, D a date and C a condition.
 func randomCommand(random *rand.Rand) string {
 	pick := func(choices, separator string) string {
 		all := strings.Split(choices, separator)
@@ -106,18 +108,44 @@ func randomCommand(random *rand.Rand) string {
 	}
 	words := strings.Fields(pick("GET K|MGET K K K|SET K V|SET K V NX|SET K V XX|SET K V GET|SET K V NX GET|SET K V NX XX|SETNX K V|"+
 		"MSET K V K V|MSET K V K|DEL K K|DEL K|EXISTS K K|TYPE K|INCR K|DECR K|INCRBY K V|DECRBY K V|RPUSH K V|RPUSH K V V V|RPUSH K x x|"+
-		"LLEN K|LRANGE K N N|LRANGE K 0 -1|LRANGE K V V|LREM K N V|LREM K N x|MULTI|EXEC|EXEC|DISCARD|WATCH K|UNWATCH|PING|ECHO V|GET", "|"))
+		"LLEN K|LRANGE K N N|LRANGE K 0 -1|LRANGE K V V|LREM K N V|LREM K N x|MULTI|EXEC|EXEC|DISCARD|WATCH K|UNWATCH|PING|ECHO V|GET|"+
+		"SET K V EX T|SET K V PX T NX|SET K V EXAT D|SET K V PXAT D GET|SET K V KEEPTTL|SET K V EX T KEEPTTL|SET K V EX|SETEX K T V|PSETEX K T V|UNLINK K K|"+
+		"GETEX K|GETEX K EX T|GETEX K PXAT D|GETEX K PERSIST|GETEX K KEEPTTL|EXPIRE K T|PEXPIRE K T|EXPIRE K T NX|PEXPIRE K T XX|EXPIREAT K D|"+
+		"PEXPIREAT K D C|EXPIREAT K D C C|PERSIST K|TTL K|TTL K|PTTL K|EXPIRETIME K|PEXPIRETIME K", "|"))
 	for i, word := range words {
 		switch word {
 		case "K":
 			words[i] = pick("a b c {g}d", " ")
 		case "V":
 			words[i] = pick("x x \xff\x00 1 -7 01 +1 9223372036854775807 -9223372036854775808", " ")
+		case "T":
+			words[i] = pick("200000000 200000000 300000000 0 -5 x 9223372036854775807", " ")
+		case "D":
+			if words[i] = pick("7000000000 8000000000 9000000000 1 0 x", " "); slices.Contains(words, "PXAT") || words[0] == "PEXPIREAT" {
+				words[i] += "000"
+			}
+		case "C":
+			words[i] = pick("NX XX GT LT lt no", " ")
 		case "N":
 			words[i] = strconv.Itoa(random.IntN(9) - 4)
 		}
 	}
 	return strings.Join(words, " ")
+}
+
+var longInteger = regexp.MustCompile(`:\d{6,13}\r`)
+
+// roughly rounds times to a few digits, since the two servers count a ttl from different instants.
+func roughly(reply string) string {
+	return longInteger.ReplaceAllStringFunc(reply, func(text string) string {
+		n, _ := strconv.ParseFloat(text[1:len(text)-1], 64)
+		for _, now := range []float64{float64(time.Now().Unix()), float64(time.Now().UnixMilli())} {
+			if now < n && n < 2*now {
+				return fmt.Sprintf(":now+%.1e\r", n-now)
+			}
+		}
+		return fmt.Sprintf(":%.1e\r", n)
+	})
 }
 
 func compareWithRedis(t *testing.T, client whole.Doer, steps int) {
@@ -131,7 +159,7 @@ func compareWithRedis(t *testing.T, client whole.Doer, steps int) {
 			}
 		}
 		command := randomCommand(random)
-		require.Equal(t, theirs.say(command), ours.say(command), "step %d: %q", step, command)
+		require.Equal(t, roughly(theirs.say(command)), roughly(ours.say(command)), "step %d: %q", step, command)
 	}
 }
 
@@ -150,7 +178,7 @@ func TestNothingWorksWithoutThePassword(t *testing.T) {
 	assert.Contains(t, c.say("HELLO 3 AUTH default secret"), "%7")
 	assert.Equal(t, "_\r\n", c.say("GET a"))
 	assert.Contains(t, c.say("FLUSHALL"), "-ERR unknown command 'FLUSHALL'")
-	assert.Contains(t, c.say("SET a 1 EX 5"), "do not expire")
+	assert.Contains(t, c.say("SET a 1 EX 0"), "invalid expire time")
 }
 
 func TestBadInputEndsOnlyItsConnection(t *testing.T) {

@@ -3,7 +3,6 @@ package redis
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/lanternfield/ringcohort"
 )
@@ -26,29 +25,35 @@ func mget(d *draft, keys []string) any {
 	return values
 }
 
-func set(d *draft, args []string) any {
-	options := map[string]bool{}
-	for _, option := range args[2:] {
-		option = strings.ToLower(option)
-		if slices.Contains([]string{"ex", "px", "exat", "pxat"}, option) {
-			return failure("ERR keys in Ringcohort do not expire: leave out " + strings.ToUpper(option))
-		}
-		options[option] = true
-		if !slices.Contains([]string{"nx", "xx", "get", "keepttl"}, option) || options["nx"] && options["xx"] {
-			return syntaxFailure
-		}
+func set(d *draft, args []string) any { return setAs("set", d, args) }
+
+func parseSet(command string, args []string) (o options, e expiry, refusal failure) {
+	if o, refusal = parseOptions(args[2:], "keepttl", "nx", "xx", "get"); refusal == "" {
+		e, refusal = o.expiry(command)
+	}
+	return o, e, refusal
+}
+
+func setAs(command string, d *draft, args []string) any {
+	o, e, refusal := parseSet(command, args)
+	if refusal != "" {
+		return refusal
 	}
 	c := d.cell(args[0])
-	if options["get"] && c.isList() {
+	if o.flags["get"] && c.isList() {
 		return wrongType
 	}
 	var reply any
 	before := c.text()
-	if c.now.Found && !options["nx"] || !c.now.Found && !options["xx"] {
+	if c.now.Found && !o.flags["nx"] || !c.now.Found && !o.flags["xx"] {
+		kept := c.expiry
 		c.replace(ringcohort.Result{Found: true, Kind: ringcohort.KindValue, Value: []byte(args[1])})
+		if c.expiry = kept; o.timing != "keepttl" {
+			d.retime(c, e)
+		}
 		reply = ok
 	}
-	if options["get"] {
+	if o.flags["get"] {
 		return before
 	}
 	return reply
@@ -72,10 +77,13 @@ func mset(d *draft, args []string) any {
 }
 
 func setBlind(args []string) []ringcohort.Op {
-	if len(args) > 2 {
+	o, e, refusal := parseSet("set", args)
+	if refusal != "" || len(o.flags) > 0 || o.timing != "" && e.ttl == 0 {
 		return nil
 	}
-	return msetBlind(args)
+	ops := msetBlind(args[:2])
+	ops[len(ops)-1].TTL = e.ttl
+	return ops
 }
 
 func msetBlind(args []string) (ops []ringcohort.Op) {
@@ -130,7 +138,7 @@ func typeOf(d *draft, args []string) any {
 // increment makes INCR and its kin. They turn a value that spells a number into a counter.
 func increment(arity int, sign int64) command {
 	return command{
-		least: arity, most: arity, keys: first, writes: true, counts: true,
+		least: arity, most: arity, keys: first, writes: true, counts: numberOf,
 		run: func(d *draft, args []string) any {
 			amount, refusal := amountOf(args, sign)
 			if refusal != "" {
@@ -177,6 +185,8 @@ func add(c *cell, amount int64) any {
 	if (after < before) != (amount < 0) {
 		return failure("ERR increment or decrement would overflow")
 	}
+	kept := c.expiry
 	c.replace(ringcohort.Result{Found: true, Kind: ringcohort.KindCounter, Number: after})
+	c.expiry = kept
 	return after
 }

@@ -37,7 +37,7 @@ func (m Import) touch(ctx context.Context, key string) error {
 	op := ringcohort.Op{Kind: ringcohort.OpAdd, Key: key}
 	switch have.Kind {
 	case ringcohort.KindValue:
-		op.Kind, op.Value = ringcohort.OpPut, have.Value
+		op.Kind, op.Value, op.KeepTTL = ringcohort.OpPut, have.Value, true
 	case ringcohort.KindList:
 		op.Kind, op.Item = ringcohort.OpTrim, 1 // below every item's id
 	}

@@ -38,6 +38,14 @@ func parseID(text string) RequestID {
 	return RequestID{name: text}
 }
 
+// DateOfID is the ring's time when an id was drawn, or zero if it does not say.
+func DateOfID(id string) time.Time {
+	if date := parseID(id).date; date != nil {
+		return dateOf(date.Fix())
+	}
+	return time.Time{}
+}
+
 // String is what to resend with. It fixes the date, and may be called from any goroutine.
 func (id RequestID) String() string {
 	if id.date == nil {

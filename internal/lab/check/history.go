@@ -115,6 +115,7 @@ func newHistory(s *scenario.Scenario, keys []*record.KeyInfo, calls []*record.Op
 	}
 	for _, k := range h.keys {
 		h.postponeUnseen(k)
+		h.addExpiries(k)
 	}
 	return h
 }
@@ -175,6 +176,6 @@ func (h *history) mayDo(k *keyHistory, ops ...scenario.Op) bool {
 // streams reports whether the scenario does any of these operations to a family of keys.
 func (h *history) streams(data uint8, ops ...scenario.Op) bool {
 	return slices.ContainsFunc(h.scenario.Streams, func(s scenario.Stream) bool {
-		return s.Data == h.scenario.Data[data].Name && slices.Contains(ops, s.Op)
+		return s.Data == h.scenario.Data[data].Name && (slices.Contains(ops, s.Op) || s.TTL.Duration > 0 && slices.Contains(ops, scenario.Delete))
 	})
 }

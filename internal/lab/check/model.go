@@ -79,6 +79,9 @@ func (s state) run(f *facet) (next state, passed, agrees bool) {
 }
 
 func (s *state) write(step *record.Step, stamp uint64) (passed bool) {
+	if step.Kind == "delete" && step.Item != 0 && record.Token(step.Item) != s.value { // another value's expiry
+		return false
+	}
 	if step.Kind == "delete" || step.Kind == "trim" && !s.found {
 		*s = state{contents: contents{version: s.version}}
 		return true

@@ -162,7 +162,9 @@ func (s *stream) compose(op *record.Op, keys []record.Key) {
 		return otherwise
 	}
 	add := func(kind client.OpKind, step record.Step) {
-		step.Kind = string(kind)
+		if step.Kind = string(kind); kind == client.OpPut {
+			step.TTL = s.TTL.Duration
+		}
 		op.Steps = append(op.Steps, step)
 	}
 	switch s.Op {

@@ -23,6 +23,7 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 	t.Parallel()
 	const vote, replica = "safety/vote.go", "replica/vote.go"
 	const agreement, seats = "TestNoLiarHarmsAgreement", "TestNoLiarSteersOrFreezesSeats"
+	const expiry = "TestNoLiarHastensOrUndoesAnExpiry"
 	// A voter's lock, and the commits that it knows of, guard against a wiped voter's timeout and so against any false one.
 	lock, committed := cut{vote, "v.locked.After(base)", alwaysFalse}, cut{vote, "j.block().record.Height <= v.committed", alwaysFalse}
 	rules := []struct {
@@ -45,6 +46,8 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 			{"safety/safety.go", "v.cohort.Closing()", alwaysFalse}, {"blocklog/log.go", "l.cohort.Closing() && len(bodies) > 0", alwaysFalse},
 		}},
 		{"a bridge needs an honest voter", "TestNoLiarForgesOrPreventsABridge", search.WrongAnswer, []cut{{"lineage/bridge.go", "c.Faults()+1", oneFewer}}},
+		{"no ttl counts from the past", expiry, search.WrongAnswer, []cut{{"txn/expiry.go", "clocks.Fast < now.Add(-fastSlack)", alwaysFalse}}},
+		{"no key expires by the future", expiry, search.WrongAnswer, []cut{{"txn/expiry.go", "clocks.Slow > now.Add(MaxEarly-fastSlack)", alwaysFalse}}},
 		{"a voter reports once", seats, search.Captured, []cut{{"placement/statements.go", "c.Key == report.Voter", alwaysFalse}}},
 	}
 	var removals []removal

@@ -194,6 +194,8 @@ type Step struct {
 	// Item is the id to remove or replace, the last to trim, or the one that a page follows.
 	Item  uint64
 	Limit int32
+	// TTL is a put's.
+	TTL time.Duration
 }
 
 // Result is the client's result, with tokens for values.

@@ -211,6 +211,8 @@ type Stream struct {
 	Keys int `json:"keys"`
 	// History names the lists beside a transfer's accounts, to each of which it appends.
 	History string `json:"history"`
+	// TTL makes the values expire that a put, a cas or a swap writes.
+	TTL Duration `json:"ttl"`
 	// Burst requests arrive together, from one client.
 	Burst int `json:"burst"`
 	// Cold, Resend and Abandon are shares of requests: sent by a new client, sent a second time

@@ -175,6 +175,7 @@ func (p *problems) stream(s *Scenario, t *Stream) {
 	history := s.DataIndex(t.History)
 	p.need(t.History == "" || t.Op == Transfer && history >= 0 && s.Data[history].Kind == List && s.Data[history].Beside == t.Data,
 		"history", "is for a transfer, and must name lists that are beside its accounts")
+	p.need(t.TTL.Duration == 0 || t.TTL.Milliseconds() >= 1 && slices.Contains([]Op{Put, CAS, Swap}, t.Op), "ttl", "is for put, cas and swap, and at least 1ms")
 	p.need(t.Burst >= 1 && t.Burst <= maxBurst, "burst", "must be from 1 to %d", maxBurst)
 	p.need(t.PerPeer > 0, "per_peer", "must be positive")
 	p.need(t.Zipf >= 0, "zipf", "must not be negative")

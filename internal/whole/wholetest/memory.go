@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
@@ -15,7 +16,7 @@ import (
 // PageItems is small, so that short lists take several pages.
 const PageItems = 150
 
-// Memory runs transactions on a map. Its zero value is empty.
+// Memory runs transactions on a map. Its zero value is empty. It stores expiries, but nothing lapses.
 type Memory struct {
 	// Before runs ahead of each Do, and may fail it.
 	Before     func(ringcohort.Txn) error
@@ -82,6 +83,15 @@ func (m *Memory) Apply(txn ringcohort.Txn) (reply ringcohort.Reply, err error) {
 func (m *Memory) write(r *ringcohort.Result, op ringcohort.Op) bool {
 	m.serial = max(m.serial, 1) + 1 // as on a ring, no item has the id 1
 	before := *r
+	retimes := op.Kind == ringcohort.OpExpire || op.Kind == ringcohort.OpPersist
+	if retimes && !r.Found {
+		return true
+	}
+	if !op.KeepTTL && (retimes || !r.Found || op.Kind == ringcohort.OpPut) {
+		if r.ExpiresAt = op.ExpiresAt; op.TTL != 0 {
+			r.ExpiresAt = time.Now().Add(op.TTL)
+		}
+	}
 	r.Found, r.Version = true, m.serial
 	switch op.Kind {
 	case ringcohort.OpDelete:

@@ -29,6 +29,7 @@ type apps struct {
 	begun, saved, least int64
 	// query reads the counter.
 	query wire.Query
+	lease lease
 
 	greedy     *simring.App
 	largeBytes int

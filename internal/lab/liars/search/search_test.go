@@ -49,6 +49,8 @@ func TestNoLiarSteersOrFreezesSeats(t *testing.T) { expectNothingFound(t, Seats,
 
 func TestNoSixLiarsSteerOrFreezeAFullCohort(t *testing.T) { expectNothingFound(t, FullSeats, 10) }
 
+func TestNoLiarHastensOrUndoesAnExpiry(t *testing.T) { expectNothingFound(t, Expiry, 60) }
+
 func TestNoLiarHarmsCopies(t *testing.T) { expectNothingFound(t, Copies, 100) }
 
 func TestNoLiarForgesOrPreventsABridge(t *testing.T) { expectNothingFound(t, Bridges, 30) }
