@@ -54,6 +54,11 @@ func TestAPhoneJoinsSleepsAndCatchesUp(t *testing.T) {
 	db, err := mobile.Open(string(file), filepath.Join(home, "seen"))
 	require.NoError(t, err)
 	require.NoError(t, db.Put("greeting", []byte("hello")))
+	require.ErrorContains(t, db.PutFor("greeting", nil, 0), "invalid: a ttl is")
+	require.NoError(t, db.PutFor("session", nil, 3_600_000))
+	session, err := db.Transact(`{"ops": [{"op": "get", "key": "session"}]}`, "")
+	require.NoError(t, err)
+	require.Contains(t, session, "expires_at")
 	for range 2 {
 		reply, err := db.Transact(`{"ops": [{"op": "add", "key": "visits", "amount": 2}]}`, "once")
 		require.NoError(t, err)

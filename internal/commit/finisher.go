@@ -92,6 +92,9 @@ func newFinisher(h host.Host, p post, state kv.Reader, arc ring.Arc, rank int) *
 	}
 	f.forgetter.start(h, p, state, arc, leeway, f.keepTicking)
 	f.reaper.start(f)
+	if f.Leads() {
+		f.tidyAlarm.Within(readsLapse) // the last coordinator may have left ids to lapse
+	}
 	return f
 }
 

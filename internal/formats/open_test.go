@@ -51,10 +51,11 @@ type manifest struct {
 type contents struct {
 	Kind client.Kind `json:"kind"`
 	// Version is 0 if it was not yet known.
-	Version uint64            `json:"version"`
-	Value   string            `json:"value,omitempty"`
-	Number  int64             `json:"number,omitempty"`
-	Items   map[uint64]string `json:"items,omitempty"`
+	Version   uint64            `json:"version"`
+	Value     string            `json:"value,omitempty"`
+	Number    int64             `json:"number,omitempty"`
+	Items     map[uint64]string `json:"items,omitempty"`
+	ExpiresAt time.Time         `json:"expires_at,omitzero"`
 }
 
 type transfer struct {
@@ -79,7 +80,7 @@ func (w *world) read(key string) contents {
 }
 
 func contentsOf(got client.Result) contents {
-	c := contents{Kind: got.Kind, Version: got.Version, Value: string(got.Value), Number: got.Number}
+	c := contents{Kind: got.Kind, Version: got.Version, Value: string(got.Value), Number: got.Number, ExpiresAt: got.ExpiresAt}
 	if len(got.Items) > 0 {
 		c.Items = map[uint64]string{}
 	}
@@ -179,6 +180,7 @@ func checkExport(t *testing.T, path string, want map[string]contents) {
 		require.NoError(t, err)
 		require.Equal(t, want.Value, string(got.Value), key)
 		require.Equal(t, want.Number, got.Number, key)
+		require.Equal(t, want.ExpiresAt, got.ExpiresAt, key)
 		require.Len(t, got.Items, len(want.Items), key)
 		for i, id := range slices.Sorted(maps.Keys(want.Items)) {
 			require.Equal(t, want.Items[id], string(got.Items[i].Value), key)

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/declared"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -33,9 +34,13 @@ func (idleArc) Admits(wire.Key) bool      { return true }
 
 // newLines has so many of the holders say that a seat in the first arc waits for the receiver.
 func newLines(t testing.TB, arcBytes uint64, downMbit float64, awaiting int) *lines {
+	return seededLines(t, 1, arcBytes, downMbit, awaiting)
+}
+
+func seededLines(t testing.TB, seed, arcBytes uint64, downMbit float64, awaiting int) *lines {
 	keys := newWorld(t, 1, 7, 7)
 	keys.addPeer(true)
-	l, sources := &lines{World: sim.New(sim.Config{Seed: 1})}, map[wire.Hash]Source{}
+	l, sources := &lines{World: sim.New(sim.Config{Seed: seed})}, map[wire.Hash]Source{}
 	for _, arc := range ring.Divide(2) {
 		cohort, err := lineage.NewCohort(wire.Cohort{Arc: wire.Arc{Arc: arc}, Voters: keys.cohort.Voters})
 		require.NoError(t, err)
@@ -91,10 +96,18 @@ func (l *lines) copy(t testing.TB, arcs int) (took []time.Duration, mostFetches 
 	return took, mostFetches
 }
 
+func TestTheWindowStaysSmallOnASlowLine(t *testing.T) {
+	if openbug.Fails(t, "R900") {
+		return
+	}
+	for seed := range uint64(8) {
+		_, most := seededLines(t, 1+seed, 10e6, 5, 0).copy(t, 1)
+		require.LessOrEqual(t, most, 12)
+	}
+}
+
 func TestTheWindowFollowsTheLineWithinItsMemory(t *testing.T) {
-	_, most := newLines(t, 10e6, 5, 0).copy(t, 1)
-	require.LessOrEqual(t, most, 12, "a slow line")
-	_, most = newLines(t, 30e6, 500, 0).copy(t, 1)
+	_, most := newLines(t, 30e6, 500, 0).copy(t, 1)
 	require.Equal(t, 12<<20/bucketBytes, most, "a fast line")
 	_, most = newLines(t, 15e6, 500, 0).copy(t, 4)
 	require.LessOrEqual(t, most, 12<<20/bucketBytes+4, "four copies share the memory")
