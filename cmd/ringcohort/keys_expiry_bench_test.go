@@ -140,7 +140,9 @@ func BenchmarkMassExpiry(b *testing.B) {
 		writers.Go(func() error {
 			page, err := db.List(b.Context(), "s", "", 0)
 			b.ReportMetric(time.Since(date).Seconds(), "list-s")
-			b.ReportMetric(float64(len(page.Entries)+len(page.Next)), "left")
+			if len(page.Entries) > len(fronts) {
+				b.Error("expired keys were listed")
+			}
 			return err
 		})
 		waits := map[string]float64{}

@@ -73,6 +73,23 @@ func (v *View) waitsToLapse(state kv.Reader, key []byte, head *wire.Head, run ui
 	return true
 }
 
+// stillLapsing looks only at the first key left where the last try stopped. To begin each try afresh would
+// have the store step over all that has been deleted so far.
+func (v *View) stillLapsing(state kv.Reader, app wire.ID, op *wire.Op) bool {
+	if v.Lapsing == nil {
+		return false
+	}
+	rest := kv.Range{Start: v.Lapsing, End: keysAfter(v.At.Arc, app, op).End}
+	v.Lapsing = nil
+	state.Scan(rest, func(key, value []byte) bool {
+		if idOf(key, 0) == app && v.waitsToLapse(state, key, decodeHead(value), RunSteps) {
+			v.Lapsing = key
+		}
+		return false
+	})
+	return v.Lapsing != nil
+}
+
 func (o *Overdue) add(first string, run uint32) {
 	if *o == nil {
 		*o = Overdue{}

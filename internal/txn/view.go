@@ -29,6 +29,8 @@ type View struct {
 	InWay *wire.Name
 	// Overdue has the keys that stopped queries because they must lapse first, by At.Clocks.
 	Overdue Overdue
+	// Lapsing is the one that stopped a listing. It may be set again for that listing's next try.
+	Lapsing []byte
 	// ahead is the state with those applied. It is never stored.
 	ahead *block
 }
