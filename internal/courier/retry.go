@@ -146,7 +146,7 @@ func (r *route) appealTo(e *Errand, level int, now time.Duration, down seats) se
 		crowd.helped = (crowd.helped + helpers) % len(r.turns)
 		return r.after(crowd.helped, helpers, down)
 	}
-	if level == 2 && max(e.size(), e.promise.bytes) <= broadcastBytes {
+	if level == 2 && max(e.size(), e.promise.bytes) <= broadcastBytes && !r.flows[e.kind].crawls(e) {
 		return r.public
 	}
 	return r.after((level-1)*helpers, helpers, down)
@@ -166,7 +166,7 @@ func (r *route) resume() {
 // alert gives every voter one entry to time a dead coordinator by. Asking a few first, who then
 // share it, would put two of the voters' waits in series.
 func (r *route) alert(e *Errand, now time.Duration) {
-	if e.kind == kindSubmit && e.size() <= broadcastBytes && now >= r.nextAlert && !r.courier.thrifty() &&
+	if e.kind == kindSubmit && e.size() <= broadcastBytes && !r.flows[e.kind].crawls(e) && now >= r.nextAlert && !r.courier.thrifty() &&
 		(!r.stalled || r.courier.afford(len(r.turns))) {
 		r.nextAlert = now + alertGap
 		r.ask(e, r.public)
