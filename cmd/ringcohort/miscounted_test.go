@@ -31,9 +31,6 @@ func (t governed) draftRevocation(i int) error {
 // The three that would be left need all three to sign, and one of them can sync nothing.
 func TestRevokeDoesNotCountOnAVoterWhoseDiskHangs(test *testing.T) {
 	test.Parallel()
-	if openbug.MayFail(test, "R532") {
-		return
-	}
 	var hanging atomic.Bool
 	released := make(chan struct{})
 	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0)), Tune: func(i int, options *peer.Options) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/revival"
@@ -143,9 +142,6 @@ func TestSurvivorsAreCountedWithoutBeingHalted(t *testing.T) {
 // Two voters of four are left, which is just enough. One slept while blocks were pruned and the cohort changed.
 func TestAVoterThatIsCountedForARecoveryGivesAStatement(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R522") {
-		return
-	}
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(5), Arcs: 1, Settings: wire.Settings{Voters: 5, ArcPeers: 1000}})
 	w.put("k", "old")
 	w.Run(time.Second)
@@ -169,5 +165,8 @@ func TestAVoterThatIsCountedForARecoveryGivesAStatement(t *testing.T) {
 	w.Run(3 * time.Second)
 	s.canvass.Stop()
 	counted := s.canvass.Headcount().Survivors
+	require.ErrorContains(t, s.canvass.Headcount().Uncounted(), "1 missed a change of cohort")
+	require.Error(t, s.canvass.Headcount().Unfenced, "the sleeper would not halt")
+	require.False(t, s.canvass.Able(sleeper.ID()))
 	require.Equal(t, counted, s.plan().Survivors, "survivors before the halt, and after it")
 }

@@ -67,12 +67,21 @@ func (rc *recovery) onCue(from host.Sender, cue *wire.Cue) {
 			})
 		}
 	}
-	presence := &wire.Presence{
+	presence := wire.Presence{
 		Arc: cue.Arc, Generation: cue.Generation, Asker: cue.Asker, Turn: turn, Blank: h.replica.Blank(), Halted: h.halted(),
-		Next: h.replica.Final().Tip.Next,
+		Next: h.replica.Final().Tip.Next, Cohort: h.cohort.ID, Epoch: h.cohort.Epoch,
 	}
-	revival.SignPresence(rc.Trust, rc.Signer, presence)
-	rc.Host.Send(from.Addr, presence)
+	answer := func(synced bool) {
+		signed := presence
+		signed.Synced = synced
+		revival.SignPresence(rc.Trust, rc.Signer, &signed)
+		rc.Host.Send(from.Addr, &signed)
+	}
+	answer(false)
+	if cue.Kind == wire.CueCount { // in an idle arc, only a write shows that the disk has begun to hang
+		rc.Disk.Write([]kv.Change{{Key: cue.Arc.Key(turnsPrefix), Value: wire.Bytes(&turn)}})
+		rc.Disk.AfterSync(func() { answer(true) })
+	}
 }
 
 // onPresence hands the steward the answer of a member that only dials out.

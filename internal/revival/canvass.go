@@ -32,6 +32,7 @@ type Canvass struct {
 
 	addrs   map[wire.Key][]hearsay
 	present map[wire.Key]*wire.Presence
+	synced  map[wire.Key]bool
 	finals  map[wire.Key]*wire.Final
 	round   int
 }
@@ -48,7 +49,7 @@ func NewCanvass(h host.Host, t *identity.Trust, self wire.Key, root identity.Sig
 	c := &Canvass{
 		host: h, trust: t, root: root, lost: lost,
 		cue:   wire.Cue{Arc: lost.Arc, Generation: lost.Generation, Kind: wire.CueCount, Asker: self, Root: root.Key()},
-		addrs: map[wire.Key][]hearsay{}, present: map[wire.Key]*wire.Presence{}, finals: map[wire.Key]*wire.Final{},
+		addrs: map[wire.Key][]hearsay{}, present: map[wire.Key]*wire.Presence{}, synced: map[wire.Key]bool{}, finals: map[wire.Key]*wire.Final{},
 	}
 	c.alarm = host.NewAlarm(h, c.askAll)
 	for _, seed := range seeds {
@@ -192,7 +193,10 @@ func (c *Canvass) notePresence(m *wire.Presence) {
 	switch {
 	case c.cue.Kind == wire.CueSettle, old != nil && m.Turn.Number < old.Turn.Number:
 	case m.Asker != c.cue.Asker || m.Arc != c.cue.Arc || m.Generation != c.cue.Generation:
-	case c.lost.Has(member) && c.trust.Holds(presenceClaim(c.trust, *m)):
+	case !c.lost.Has(member) || !c.trust.Holds(presenceClaim(c.trust, *m)):
+	case m.Synced: // the rest of it is as old as the sync was slow
+		c.synced[member] = true
+	default:
 		c.present[member] = m
 	}
 }

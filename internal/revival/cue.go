@@ -1,6 +1,7 @@
 package revival
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
@@ -40,23 +41,46 @@ func presenceClaim(t *identity.Trust, presence wire.Presence) identity.Claim {
 
 // Headcount is what a recovery could expect, judged before anyone is halted.
 type Headcount struct {
-	// Present counts the members that answered, and Halted those that an earlier order stopped.
+	// Present counts the members that can give a statement, and Halted those that an earlier order stopped.
 	Present, Halted int
+	// Of the others that answered, Astray are in another cohort, and Syncing wait for their disks.
+	Astray, Syncing int
 	// Survivors and Bears are as in a Plan.
 	Survivors, Bears int
 	// Rivalled is as in Plan.
 	Rivalled bool
-	// Unfenced is what Plan.CheckFenced would say if all who answered were to halt.
+	// Unfenced is what Plan.CheckFenced would say if all who are present were to halt.
 	Unfenced error
+}
+
+// Uncounted says which members answered in vain, or is nil.
+func (h Headcount) Uncounted() error {
+	if h.Astray+h.Syncing == 0 {
+		return nil
+	}
+	return fmt.Errorf("some members run but cannot help: %d missed a change of cohort and did not catch up, and %d cannot write to disk", h.Astray, h.Syncing)
 }
 
 // Headcount weighs the answers to cues so far. rivals are as for Plan.Beside.
 func (c *Canvass) Headcount(rivals ...wire.Cohort) Headcount {
-	count := Headcount{Present: len(c.present)}
+	var count Headcount
+	for member, presence := range c.present {
+		switch {
+		case c.canState(member):
+			count.Present++
+		case presence.Cohort != c.lost.ID:
+			count.Astray++
+		default:
+			count.Syncing++
+		}
+	}
 	var survivors []wire.Key
 	var next []wire.Cohort
 	named := map[wire.Hash]int{}
 	for member, presence := range c.present {
+		if !c.canState(member) {
+			continue
+		}
 		if presence.Halted {
 			count.Halted++
 		}
@@ -66,12 +90,12 @@ func (c *Canvass) Headcount(rivals ...wire.Cohort) Headcount {
 		// A handoff is not proved here, so a few liars must not be able to invent one.
 		id := (&wire.Tip{Next: presence.Next}).Hash()
 		named[id]++
-		if 2*named[id] > len(c.present) {
+		if 2*named[id] > count.Present {
 			next = presence.Next
 		}
 	}
 	count.Survivors, count.Bears = bound(c.lost, next, survivors)
 	count.Rivalled = bearsBeside(rivals, survivors) < 0
-	count.Unfenced = checkFenced(c.trust, c.lost, slices.Concat(next, rivals), c.Answered)
+	count.Unfenced = checkFenced(c.trust, c.lost, slices.Concat(next, rivals), c.canState)
 	return count
 }

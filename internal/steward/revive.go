@@ -66,10 +66,12 @@ func (r *recovery) close() {
 // checkCount gives every reason not to halt the survivors.
 func (r *recovery) checkCount(ctx context.Context, acceptLoss bool) (survivors int, err error) {
 	var count revival.Headcount
-	r.visit.until(ctx, r.patience, func() bool {
+	enough := func() bool {
 		count = r.canvass.Headcount(r.rivals...)
 		return count.Bears >= 0 && !count.Rivalled || acceptLoss && count.Present > 0 && count.Unfenced == nil
-	})
+	}
+	r.visit.until(ctx, r.patience, enough)
+	r.visit.until(ctx, haltWait, func() bool { return enough() || count.Syncing == 0 })
 	switch err = cmp.Or(ctx.Err(), r.look.checkNewest(r.lost.Cohort)); {
 	case err != nil:
 	case count.Present == 0:
@@ -80,6 +82,9 @@ func (r *recovery) checkCount(ctx context.Context, acceptLoss bool) (survivors i
 		err = fmt.Errorf("this run has halted nobody: %w", ErrRival)
 	case count.Unfenced != nil:
 		err = fmt.Errorf("this run has halted nobody: %w", count.Unfenced)
+	}
+	if err != nil {
+		err = errors.Join(err, count.Uncounted())
 	}
 	return count.Survivors, err
 }

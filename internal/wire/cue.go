@@ -43,6 +43,11 @@ type Presence struct {
 	Generation uint32
 	Asker      Key
 	Turn       Turn
+	// Cohort is the one that the holder has reached, and Epoch is that cohort's.
+	Cohort Hash
+	Epoch  uint64
+	// Synced marks the second answer to a CueCount, which waits until the holder's disk has synced a write.
+	Synced bool
 	// Blank and Next are as in a Final.
 	Blank, Halted bool
 	Next          []Cohort

@@ -180,8 +180,8 @@ func (z CueKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Presence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Arc.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Arc")
@@ -201,6 +201,13 @@ func (z *Presence) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Turn.Number)
+	o, err = z.Cohort.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendBool(o, z.Synced)
 	o = msgp.AppendBool(o, z.Blank)
 	o = msgp.AppendBool(o, z.Halted)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Next)))
@@ -227,8 +234,8 @@ func (z *Presence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
 	bts, err = z.Arc.UnmarshalMsg(bts)
@@ -264,6 +271,21 @@ func (z *Presence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Turn.Number, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Turn", "Number")
+		return
+	}
+	bts, err = z.Cohort.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	z.Synced, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Synced")
 		return
 	}
 	z.Blank, bts, err = msgp.ReadBoolBytes(bts)
@@ -309,7 +331,7 @@ func (z *Presence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Presence) Msgsize() (s int) {
-	s = 1 + z.Arc.Msgsize() + msgp.Uint32Size + z.Asker.Msgsize() + 1 + z.Turn.Member.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + z.Arc.Msgsize() + msgp.Uint32Size + z.Asker.Msgsize() + 1 + z.Turn.Member.Msgsize() + msgp.Uint64Size + z.Cohort.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Next {
 		s += z.Next[za0001].Msgsize()
 	}

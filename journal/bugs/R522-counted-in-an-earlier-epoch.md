@@ -1,6 +1,6 @@
 # R522: `recover` counts a voter of an earlier epoch, halts the others and then refuses
 
-**Open.** `recover` halts the survivors and then refuses if it needs a survivor that slept through a change of cohort and is too far behind to catch up. Finish it with more survivors, or `--accept-loss`.
+**Fixed.** `recover` halted the survivors and then refused, if it needed one that had slept through a change of cohort and could not catch up.
 
 **Concerns** stewards.
 
@@ -13,7 +13,9 @@ Nothing is lost. When the lost voters came back, a second `recover` succeeded. W
 
 **Cause.** The blocks up to the handoff are pruned, so the sleeper stays in its epoch. It answers a cue, which names only the generation, and so is counted. An ask for a statement names the cohort, so it neither halts nor gives one.
 
-**Test.** `TestAVoterThatIsCountedForARecoveryGivesAStatement`, which is marked. It counts two survivors before the halt, and one after.
+**Test.** `TestAVoterThatIsCountedForARecoveryGivesAStatement`. It counted two survivors before the halt, and one after.
 
-**Why it is open.** Neither a cue nor its answer names an epoch, so the count cannot tell this voter from one that can give a statement.
-The voter could call itself blank once it has heard of a later epoch. But it may not have heard, and one that can still catch up might then be left out of a recovery that works today. No fix was tried.
+**Fix.** The answer to a cue names the holder's cohort. The count takes only members that can give a statement: those in the lost cohort [whose disks sync](R532-revoke-counts-a-hung-disk.md). One that can catch up has `--timeout` to do so.
+The refusal says how many answered in vain. `revoke` no longer counts on such a sleeper either.
+
+A member that an earlier order has halted still counts wherever it is. It catches up only when it is shown an order, so leaving it out would refuse recoveries that work, and a recovery that has halted anyone must be finished anyway.
