@@ -67,7 +67,7 @@ func (a *absences) lacks(key []byte) bool {
 // scanning stays a small share of the work even if the keys are too many for any filter.
 func (s *Store) missed() {
 	a := &s.absences
-	if a.filter != nil && !a.filter.whole.Load() {
+	if a.filter != nil && !a.filter.whole.Load() || s.backlogged() {
 		return
 	}
 	if a.misses++; a.misses < leastMisses || a.filter != nil && a.misses < max(a.filter.scanned, a.words/4) {

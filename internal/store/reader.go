@@ -52,6 +52,7 @@ type snapshot struct {
 
 // Snapshot implements kv.Disk.
 func (s *Store) Snapshot() kv.Snapshot {
+	s.awaitBacklog()
 	open := &snapshot{reader: reader{from: s.db.NewSnapshot(), check: s.check}, store: s}
 	s.snapshots[open] = struct{}{}
 	return open

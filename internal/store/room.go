@@ -11,7 +11,7 @@ import (
 // Even opening a store and deleting from it take room, and an overwritten value takes its room
 // until a compaction meets it. So a store has working room, which only flushes and compactions may
 // use: Usage never offers it, the ballast keeps it from other programs, and a write that finds it
-// dented waits while the store takes back what old values occupy.
+// dented waits in the backlog while the store takes back what old values occupy.
 
 const (
 	// minWorkingBytes lets an empty store log, flush and compact a few of the largest blocks, even if
@@ -64,20 +64,22 @@ func (s *Store) Usage() (used, free uint64) {
 // WithRoom runs a write to another file on the store's disk, and gives up ballast until it fits.
 func (s *Store) WithRoom(write func() error) error { return s.files.withRoom(write) }
 
-// makeRoom is called before a write of so many bytes.
-func (s *Store) makeRoom(bytes int) {
+// lacksRoom reports whether a write of so many bytes must wait for makeRoom.
+func (s *Store) lacksRoom(bytes int) bool {
 	s.unlooked += bytes
 	if s.unlooked < lookBytes {
-		return
+		return false
 	}
 	r := s.room()
 	s.unreclaimed += uint64(s.unlooked)
 	s.unlooked = 0
 	s.ballast.want(s.workingBytes(r.used))
 	// A store with nothing to take back would otherwise be compacted for every few writes.
-	if r.lasting() >= r.working || s.unreclaimed < r.left/8 {
-		return
-	}
+	return r.lasting() < r.working && s.unreclaimed >= r.left/8
+}
+
+func (s *Store) makeRoom() {
+	r := s.room()
 	s.unreclaimed = 0
 	s.check(s.db.Flush())
 	if s.db.Metrics().WAL.ObsoletePhysicalSize > r.left/8 { // logs that wait for reuse lend the compactions their room
