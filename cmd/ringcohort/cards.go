@@ -143,11 +143,14 @@ type deviceCommand struct {
 	Out string `required:"" placeholder:"FILE" help:"The device's file to make."`
 	// Group keeps a lost or faulty device away from other groups' keys; the gain was not measured. It is off because only the
 	// app knows its groups. Turn it on for a device that serves one member. See journal/sealing.md.
-	Group []string `sep:"none" placeholder:"G" help:"Limit it to keys with this {group} tag, and the key of that name. May be repeated."`
+	Group []string `xor:"scope" sep:"none" placeholder:"G" help:"Limit it to keys with this {group} tag, and the key of that name. May be repeated."`
 	// ReadOnly keeps a lost or faulty device from changing data; the gain was not measured. It is off because most devices
 	// write, and a read-only one may fail to export an app in use. Turn it on for a device that only shows data. See
 	// journal/bugs/R220-read-only-exports.md.
 	ReadOnly bool `help:"Let it read but not write."`
+	// Backup lets a read-only device export an app in use. It is off because a snapshot holds the app's writes back, so a stolen
+	// device could stop them until it is revoked. Turn it on for the machine that makes backups. See the same entry.
+	Backup bool `xor:"scope" help:"Let it read, and export the whole app while that is in use, but not write."`
 	// Expires ends a lost device's access with no revocation; the gain was not measured. It is off because the device then
 	// needs a new file in time. Turn it on for a device that is lent or easily lost. No journal entry covers it.
 	Expires  lifetime `placeholder:"90d" help:"How long its card lasts. By default, until it is revoked."`
@@ -172,7 +175,12 @@ func (c *deviceCommand) Run(ctx context.Context) error {
 	if c.Expires > 0 {
 		expires = time.Now().Add(time.Duration(c.Expires))
 	}
-	device, err := app.Device(identity.Ed25519, c.Group, c.ReadOnly, expires)
+	var device client.App
+	if c.Backup {
+		device, err = app.BackupDevice(identity.Ed25519, expires)
+	} else {
+		device, err = app.Device(identity.Ed25519, c.Group, c.ReadOnly, expires)
+	}
 	if err != nil {
 		return err
 	}

@@ -71,6 +71,15 @@ func NewAppKeys(random io.Reader, name string) App {
 // Device makes an app file with a signing key of its own, which may be limited to some groups,
 // to reading, or in time. No groups means all, a zero time never, and a nil scheme the ring's own.
 func (a *App) Device(scheme identity.Scheme, groups []string, readOnly bool, expires time.Time) (App, error) {
+	return a.device(scheme, groups, wire.Device{ReadOnly: readOnly}, expires)
+}
+
+// BackupDevice makes the file of a device that can read the whole app and take snapshots of it, but change no key.
+func (a *App) BackupDevice(scheme identity.Scheme, expires time.Time) (App, error) {
+	return a.device(scheme, nil, wire.Device{ReadOnly: true, Snapshots: true}, expires)
+}
+
+func (a *App) device(scheme identity.Scheme, groups []string, card wire.Device, expires time.Time) (App, error) {
 	if err := a.check(); err != nil {
 		return App{}, err
 	}
@@ -83,7 +92,7 @@ func (a *App) Device(scheme identity.Scheme, groups []string, readOnly bool, exp
 	scheme = cmp.Or(scheme, identity.Ed25519)
 	device := *a
 	device.Sealing, device.Peers, device.Signing = slices.Clone(a.Sealing), slices.Clone(a.Peers), identity.NewSeed()
-	card := wire.Device{Key: scheme.Signer(device.Signing).Key(), ReadOnly: readOnly}
+	card.Key = scheme.Signer(device.Signing).Key()
 	if !expires.IsZero() {
 		card.Expires = wire.TimeOf(expires)
 	}

@@ -56,8 +56,11 @@ func errPinLost(arc ring.Arc) *Error {
 
 // ArcToPin finds the arc that holds a group now, or with none, a position. It fails if this client's card allows no pins.
 func (c *Client) ArcToPin(group string, at ring.Position, timeout time.Duration, done func(ring.Arc, error)) (cancel func()) {
-	if err := c.permit("a snapshot of the whole app", wire.ID{}, true); err != nil {
+	if err := c.permit("a snapshot of the whole app", wire.ID{}, false); err != nil {
 		return later(c, done, err)
+	}
+	if device := c.grant.Device; device != nil && device.ReadOnly && !device.Snapshots {
+		return later(c, done, Errorf(CodeDenied, "this device may only read: make one for exports with `ringcohort device --backup`"))
 	}
 	if group != "" {
 		at = c.Position(group)

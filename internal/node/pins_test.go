@@ -12,7 +12,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/node"
@@ -161,7 +160,15 @@ func exportLedger(t *testing.T, accounts int, gap time.Duration, readOnly bool) 
 			w.After(gap, pay)
 		}
 		pay()
-		reader := w.exporters(t, w.device(nil, readOnly))[0]
+		var device *simring.App
+		if readOnly {
+			file, err := w.app.File.BackupDevice(w.Genesis.Scheme, time.Time{})
+			require.NoError(t, err)
+			device = w.Connect(&file, sim.HostConfig{})
+		} else {
+			device = w.device(nil, false)
+		}
+		reader := w.exporters(t, device)[0]
 		var export exported
 		w.await(time.Hour, func() { export = reader.export(t.Context()) })
 		require.NoError(t, export.err)
@@ -179,8 +186,5 @@ func TestADeviceExportsALedgerInUseOverSlowLinks(t *testing.T) {
 
 // About 20 keys change in each round, far fewer than one transaction can read.
 func TestADeviceThatMayOnlyReadExportsALedgerInUse(t *testing.T) {
-	if openbug.Fails(t, "R220") {
-		return
-	}
 	exportLedger(t, 5000, time.Second, true)
 }

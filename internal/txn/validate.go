@@ -70,7 +70,8 @@ func Permits(grant *wire.Grant, t *wire.Txn) error {
 	if len(device.Groups) > MaxDeviceGroups {
 		return reject(wire.ReasonDenied, "a device's card names at most %d groups: make one for the whole app", MaxDeviceGroups)
 	}
-	if device.ReadOnly && slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return !isRead(op.Kind) }) {
+	forSnapshot := device.Snapshots && (isPin(t) || isLoan(t))
+	if device.ReadOnly && !forSnapshot && slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return !isRead(op.Kind) }) {
 		return reject(wire.ReasonDenied, "the device may only read")
 	}
 	barred := func(name wire.Name) bool { return !slices.Contains(device.Groups, name.Group) }

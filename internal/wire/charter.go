@@ -2,9 +2,9 @@ package wire
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1048576
-//msgp:tuple Steward Council Settings Anchor Endorsement SignedCharter CardRecord Device Founder Founding
-//msgp:vartuple GrantFields
-//msgp:ignore Card Grant
+//msgp:tuple Steward Council Settings Anchor Endorsement SignedCharter CardRecord Founder Founding
+//msgp:vartuple GrantFields DeviceFields
+//msgp:ignore Card Grant Device
 
 // Steward is one steward's public keys. The root key signs charters and orders; the admission
 // key can only sign cards.
@@ -92,7 +92,10 @@ type CardRecord struct {
 }
 
 // Device is an app's own card for one of its devices.
-type Device struct {
+type Device DeviceFields
+
+// DeviceFields are a Device's, which is encoded without a false Snapshots.
+type DeviceFields struct {
 	Key Key `json:"key"`
 	// Groups are the blinded groups that it may use; none means all.
 	Groups   []ID `json:"groups"`
@@ -100,7 +103,23 @@ type Device struct {
 	// Expires is 0 for never.
 	Expires   Time      `json:"expires"`
 	Signature Signature `json:"signature"`
+	// Snapshots lets a read-only device pin the app, and borrow room for that.
+	Snapshots bool `json:"snapshots,omitempty"`
 }
+
+// MarshalMsg leaves out a false Snapshots.
+func (d *Device) MarshalMsg(buf []byte) ([]byte, error) {
+	return appendOptional(buf, (*DeviceFields)(d), !d.Snapshots)
+}
+
+// UnmarshalMsg reads a Device with or without Snapshots.
+func (d *Device) UnmarshalMsg(data []byte) ([]byte, error) {
+	d.Snapshots = false
+	return parseOptional(data, (*DeviceFields)(d), 6)
+}
+
+// Msgsize implements msgp.Sizer.
+func (d *Device) Msgsize() int { return (*DeviceFields)(d).Msgsize() }
 
 // Grant is the cards that lead from the stewards to one key.
 type Grant GrantFields

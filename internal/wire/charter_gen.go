@@ -267,10 +267,10 @@ func (z *Council) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *DeviceFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Key.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Key")
@@ -295,74 +295,103 @@ func (z *Device) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Signature")
 		return
 	}
+	o = msgp.AppendBool(o, z.Snapshots)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Device) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *DeviceFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	bts, err = z.Key.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Groups")
-		return
-	}
-	if zb0002 > ze8485245limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Groups) >= int(zb0002) {
-		z.Groups = (z.Groups)[:zb0002]
-	} else {
-		z.Groups = make([]ID, zb0002)
-	}
-	for za0001 := range z.Groups {
-		bts, err = z.Groups[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.Key.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0001)
+			err = msgp.WrapError(err, "Key")
 			return
 		}
-	}
-	z.ReadOnly, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ReadOnly")
-		return
-	}
-	bts, err = z.Expires.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Expires")
-		return
-	}
-	bts, err = z.Signature.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Signature")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups")
+			return
+		}
+		if zb0002 > ze8485245limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Groups) >= int(zb0002) {
+			z.Groups = (z.Groups)[:zb0002]
+		} else {
+			z.Groups = make([]ID, zb0002)
+		}
+		for za0001 := range z.Groups {
+			bts, err = z.Groups[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReadOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Expires.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expires")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Signature.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signature")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Snapshots, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Snapshots")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Device) Msgsize() (s int) {
+func (z *DeviceFields) Msgsize() (s int) {
 	s = 1 + z.Key.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Groups {
 		s += z.Groups[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + z.Expires.Msgsize() + z.Signature.Msgsize()
+	s += msgp.BoolSize + z.Expires.Msgsize() + z.Signature.Msgsize() + msgp.BoolSize
 	return
 }
 

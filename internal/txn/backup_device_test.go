@@ -1,0 +1,30 @@
+package txn_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func TestOnlyItsAppsWordLetsAReadOnlyDevicePinAndItStillWritesNothing(t *testing.T) {
+	for _, granted := range []bool{false, true} {
+		a := newArc(t, ring.Arc{})
+		name := a.NameIn(ring.Arc{}, 0)
+		a.asDevice(wire.Device{ReadOnly: true, Snapshots: granted})
+		permits := func(ops ...wire.Op) bool { return txn.Permits(&a.Grant, new(a.request(ops...))) == nil }
+		pin := wire.Op{Kind: wire.OpPin, Name: name, Item: 1, Limit: uint32(wire.PinHeld)}
+		loan := txn.Lend(wire.ID{1}, wire.ID{2}, 1)
+		require.Equal(t, granted, permits(pin))
+		require.Equal(t, granted, permits(loan...))
+		require.False(t, permits(put(name, "v")) || permits(pin, put(name, "v")) || permits(append(loan, put(name, "v"))...))
+
+		require.NoError(t, a.Admit(a.Vote(a.request(get(name)))))
+		a.Grant.Device = new(*a.Grant.Device)
+		a.Grant.Device.Snapshots = !granted
+		require.Error(t, a.Admit(a.Vote(a.request(get(name)))), "the app's signature covers it")
+	}
+}
