@@ -30,7 +30,7 @@ const (
 	leastLenders  = 64
 	// With half as many errands, a write of some tens of shares often outlasts the default timeout.
 	maxErrands = 64
-	// askTime passes over an arc that is out.
+	// askTime passes over an arc that is out, until the others have nothing.
 	askTime  = 2 * time.Second
 	lendTime = 5 * time.Second
 	askAgain = 20 * time.Millisecond
@@ -73,6 +73,8 @@ type search struct {
 	passing bool
 	// unsure is whether an arc that may have room has not said, as when it is out. The quota may then not be full.
 	unsure bool
+	// patient is whether it has begun again for that reason. Each request then has as long as the runs do.
+	patient bool
 	// withheld is whether it has left room in an arc that the first run needs too.
 	withheld bool
 	// begun counts its requests, and awaited are the numbers of those that have no outcome yet.
@@ -144,6 +146,11 @@ func (s *search) do(ops []wire.Op, timeout time.Duration, done func(Outcome)) {
 	if s.margin {
 		ops = txn.WithMargin(ops)
 	}
+	if s.patient {
+		for _, r := range s.waiting {
+			timeout = max(timeout, r.left())
+		}
+	}
 	number := s.begun
 	s.begun, s.awaited = number+1, append(s.awaited, number)
 	s.RunSince(call, host.NewID(s.host), nil, ops, timeout, func(o Outcome) {
@@ -162,7 +169,7 @@ func undecided(o Outcome) bool {
 // foundNone reports whether a search that is cut short has shown that the quota is used. The first lenders
 // must all have answered, or the quick refusals of some would speak for those that are out.
 func (s *search) foundNone() bool {
-	return s.gained == 0 && s.misses >= tellingMisses && !s.unsure && !s.withheld && (len(s.awaited) == 0 || s.awaited[0] > tellingMisses)
+	return s.gained == 0 && s.misses >= tellingMisses && !s.unsure && !s.patient && !s.withheld && (len(s.awaited) == 0 || s.awaited[0] > tellingMisses)
 }
 
 // ask gives a zero result if there is no answer.
@@ -195,6 +202,9 @@ func (s *search) goOn(more int) {
 	case s.errands == 0 && s.gained == 0 && !s.margin && slices.ContainsFunc(s.waiting, func(r *run) bool { return r.call.Restores }):
 		s.margin, s.tried, s.misses, s.spent, s.later = true, 0, 0, nil, nil
 		s.goOn(2)
+	case s.errands == 0 && s.gained == 0 && len(s.waiting) > 0 && s.unsure && !s.patient:
+		s.patient, s.unsure, s.audited, s.tried, s.misses, s.spent, s.later = true, false, false, 0, 0, nil, nil
+		s.goOn(maxErrands)
 	case s.errands == 0 && s.gained == 0 && len(s.waiting) > 0:
 		// The lenders may have had nothing because other clients were borrowing it for this arc.
 		s.errands++

@@ -314,3 +314,17 @@ func TestAnArcBorrowsOnlyForItsOwnPartOfATransaction(t *testing.T) {
 	outcome := w.await(w.newDriver(), wire.ID{1}, 6*timeout, spread(10, 100_000)...)
 	require.Equal(t, Committed, outcome.Code, outcome.Detail)
 }
+
+// A lender is silent for longer than one ask waits, as on a busy machine, and the write has time to spare.
+func TestASlowLenderIsAskedAgainWhileTheWriteHasTime(t *testing.T) {
+	for _, want := range []Code{Full, Committed} {
+		w := quotaWorld(t, 1, 1_000_000)
+		name := w.NameIn(w.arcs[0].Context.Arc, 0)
+		w.arcs[1].out = want == Committed
+		w.fill(w.newDriver(), 100_000, func(int) wire.Name { return name })
+		w.arcs[1].out = true
+		w.After(map[Code]time.Duration{Full: 3 * time.Second, Committed: 20 * time.Second}[want], func() { w.arcs[1].out = false })
+		outcome := w.await(w.newDriver(), host.NewID(w), 6*timeout, appendTo(name, 100_000))
+		require.Equal(t, want, outcome.Code, outcome.Detail)
+	}
+}
