@@ -139,6 +139,9 @@ func describe(draft *steward.Draft, changes steward.Changes) {
 	for app, quota := range changes.Quotas {
 		fmt.Printf("  sets the quota of app %s to %s\n", app, quotaText(quota))
 	}
+	for arc, bytes := range changes.Rooms {
+		fmt.Println(" ", roomText(arc, bytes))
+	}
 	if council := changes.Council; council != nil {
 		fmt.Printf("  changes the council to %d of:\n", council.Threshold)
 		for _, member := range council.Stewards {

@@ -19,8 +19,9 @@ func TestABlockThatWaitsForAWeighingIsNeitherLostNorOutOfRoom(t *testing.T) {
 	h.Cohort.Arc.Depth = 1 // the whole ring is never weighed
 	h.fetcher.Admissible = func(*wire.Block) bool { return false }
 	h.fetcher.Room = room.NewMeter(room.Config{
-		Clock: source.Host, // which stands still, so the weighing lasts
-		Disk:  h.Disk, Budget: func() uint64 { return 1e6 }, Claimed: func() []room.Stored { return nil },
+		RoomFor: room.For,
+		Clock:   source.Host, // which stands still, so the weighing lasts
+		Disk:    h.Disk, Budget: func() uint64 { return 1e6 }, Claimed: func() []room.Stored { return nil },
 		Footprint: func(ring.Arc) (none [2][]kv.Range) { return none },
 	})
 	h.fetcher.Room.Took(h.Cohort.Arc.Arc, 1e5)

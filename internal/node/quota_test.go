@@ -20,7 +20,7 @@ import (
 func (s *steward) setQuota(quota uint64) {
 	next := *s.trust.Charter()
 	next.Serial++
-	next.Clauses = identity.MergeQuotas(next.Clauses, []wire.Clause{
+	next.Clauses = identity.MergeAmounts(next.Clauses, []wire.Clause{
 		{Kind: wire.ClauseQuota, IDs: []wire.ID{s.app.File.Grant.Card.App}, Number: quota, Serial: next.Serial},
 	})
 	require.NoError(s.t, s.trust.Adopt(new(s.Genesis.Sign(next))))

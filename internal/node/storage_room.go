@@ -28,7 +28,10 @@ const (
 func (st *storage) newMeter() *room.Meter {
 	return room.NewMeter(room.Config{
 		Clock: st.Host, Disk: st.Disk, Footprint: handoff.Footprint,
-		Budget:  func() uint64 { return st.planner.UsableBytes() },
+		Budget: func() uint64 { return st.planner.UsableBytes() },
+		RoomFor: func(arc ring.Arc, budget uint64, all []room.Stored) uint64 {
+			return st.planner.RoomFor(arc, budget, all)
+		},
 		Claimed: func() []room.Stored { return st.stored(wire.DutyRelease) },
 	})
 }

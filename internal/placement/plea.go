@@ -49,5 +49,5 @@ func (a *arcState) plead(q queue, h holders, around []overlay.Peer) {
 // this peer take as much, so a captured one gains nothing by pleading.
 func (o *offer) fitsAtNeed(b burden, more room.Stored) bool {
 	most := o.roomBytes(pressureShare)
-	return more.Bytes <= most && b.bytes+more.Bytes <= most && more.Bytes <= room.For(more.Arc, o.roomBytes(1), b.arcs)
+	return more.Bytes <= most && b.bytes+more.Bytes <= most && more.Bytes <= o.roomFor(more.Arc, o.roomBytes(1), b.arcs)
 }

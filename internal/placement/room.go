@@ -10,10 +10,22 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+// roomFor is an arc's room in some share of the budget. What the council vouches for counts by the same share,
+// so that the peer declines, sheds and is full in that order.
+func (o *offer) roomFor(arc ring.Arc, budget uint64, stored []room.Stored) uint64 {
+	share := min(float64(budget)/float64(max(o.roomBytes(1), 1)), 1)
+	return max(room.For(arc, budget, stored), room.Vouched(o.trust.Rooms()).For(arc, budget, share, stored))
+}
+
+// RoomFor is the most of a budget that an arc may take, beside what is stored of the others.
+func (p *Planner) RoomFor(arc ring.Arc, budget uint64, stored []room.Stored) uint64 {
+	return p.offer.roomFor(arc, budget, stored)
+}
+
 // outgrown reports whether an arc had more than its room at the last review.
 func (o *offer) outgrown(arc ring.Arc) bool {
 	i := slices.IndexFunc(o.held, func(s room.Stored) bool { return s.Arc == arc })
-	return i >= 0 && o.held[i].Bytes > room.For(arc, o.usableBytes(), o.held)
+	return i >= 0 && o.held[i].Bytes > o.roomFor(arc, o.usableBytes(), o.held)
 }
 
 // fitsRooms reports whether a further arc would fit its room, and leave theirs to those that the peer
@@ -21,7 +33,7 @@ func (o *offer) outgrown(arc ring.Arc) bool {
 func (o *offer) fitsRooms(held []room.Stored, more room.Stored, budget uint64) bool {
 	all := append(slices.Clone(held), more)
 	over := func(s room.Stored, share float64) bool {
-		return s.Bytes > room.For(s.Arc, uint64(share*float64(budget)), all)
+		return s.Bytes > o.roomFor(s.Arc, uint64(share*float64(budget)), all)
 	}
 	return !over(more, acceptShare) && !slices.ContainsFunc(held, func(s room.Stored) bool { return o.covers(s.Arc) && over(s, pressureShare) })
 }
@@ -38,7 +50,7 @@ func (o *offer) heldBytes() (bytes float64) {
 
 // weight is what an arc counts for towards pressure: past its room in a nearly full peer, also what is kept from it.
 func (o *offer) weight(arc ring.Arc, bytes, budget float64) float64 {
-	own, free := float64(room.For(arc, uint64(pressureShare*budget), o.held)), pressureShare*budget-o.heldBytes()
+	own, free := float64(o.roomFor(arc, uint64(pressureShare*budget), o.held)), pressureShare*budget-o.heldBytes()
 	if bytes <= own || free < 0 || o.heldBytes() <= acceptShare*budget || slices.Contains(o.outsize, arc) {
 		return bytes
 	}
@@ -47,7 +59,7 @@ func (o *offer) weight(arc ring.Arc, bytes, budget float64) float64 {
 
 // shedOutsize reviews which arcs are shed alone. One that has pleaded is not, before the peer has its seat.
 func (o *offer) shedOutsize(budget float64, pleaded func(ring.Arc) bool) {
-	over := func(s room.Stored, budget float64) bool { return s.Bytes > room.For(s.Arc, uint64(budget), o.held) }
+	over := func(s room.Stored, budget float64) bool { return s.Bytes > o.roomFor(s.Arc, uint64(budget), o.held) }
 	o.outsize = slices.DeleteFunc(o.outsize, func(arc ring.Arc) bool {
 		return !slices.ContainsFunc(o.held, func(s room.Stored) bool { return s.Arc == arc && over(s, acceptShare*budget) })
 	})
@@ -94,7 +106,7 @@ func (o *offer) usableBytes() uint64 {
 // reviewRooms has a budget that has fallen count against an arc's room only once the peer has had time to shed.
 func (o *offer) reviewRooms() {
 	d, usable := o.damping, uint64(fullShare*o.roomyBudget)
-	over := usable < o.usable && slices.ContainsFunc(o.held, func(s room.Stored) bool { return s.Bytes > room.For(s.Arc, usable, o.held) })
+	over := usable < o.usable && slices.ContainsFunc(o.held, func(s room.Stored) bool { return s.Bytes > o.roomFor(s.Arc, usable, o.held) })
 	if o.cramped.note(over, o.host.Elapsed(), d.Pressure+d.MaxWait+d.Calm) || !over {
 		o.usable = usable
 	}

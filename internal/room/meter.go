@@ -21,6 +21,8 @@ type Config struct {
 	Clock  host.Clock
 	Disk   kv.Disk
 	Budget func() uint64
+	// RoomFor is For, or more for an arc that is Vouched.
+	RoomFor func(arc ring.Arc, budget uint64, stored []Stored) uint64
 	// Claimed lists the arcs that the peer cannot delete, with the sizes that their cohorts give.
 	Claimed func() []Stored
 	// Footprint gives the places where an arc's records may be. The fuller one counts.
@@ -173,5 +175,5 @@ func (m *Meter) sizes() []Stored {
 func (m *Meter) excess(arc ring.Arc, more uint64) uint64 {
 	sizes := m.sizes()
 	size := max(sumWithin(sizes, arc), m.Bytes(arc)) + more
-	return size - min(size, For(arc, m.Budget(), sizes))
+	return size - min(size, m.RoomFor(arc, m.Budget(), sizes))
 }

@@ -40,7 +40,8 @@ func TestAnArcIsFullOnlyOnceNoAccountIsInDoubt(t *testing.T) {
 	peer, arcs := &machine{memory: kv.NewMemory()}, ring.Divide(1)
 	claimed := []Stored{{Arc: arcs[0]}, {Arc: arcs[1]}}
 	meter := NewMeter(Config{
-		Clock: peer, Disk: peer, Budget: func() uint64 { return 100_000 },
+		RoomFor: For,
+		Clock:   peer, Disk: peer, Budget: func() uint64 { return 100_000 },
 		Claimed:   func() []Stored { return []Stored{claimed[0], claimed[1]} },
 		Footprint: func(arc ring.Arc) [2][]kv.Range { return [2][]kv.Range{{kv.Prefixed(arc.Key([]byte("d")))}} },
 	})

@@ -39,3 +39,24 @@ func For(arc ring.Arc, budget uint64, stored []Stored) uint64 {
 	}
 	return uint64(max(room, 0))
 }
+
+// Vouched is the bytes that the council has said some arcs honestly need.
+type Vouched map[ring.Arc]uint64
+
+// For is a share of what is vouched for in an arc, as far as the other arcs leave that free.
+// The parts of an arc that has split share its bytes.
+func (v Vouched) For(arc ring.Arc, budget uint64, share float64, stored []Stored) (room uint64) {
+	for whole, vouched := range v {
+		if !whole.Covers(arc) {
+			continue
+		}
+		free, bytes := budget, uint64(share*float64(min(vouched, 1<<62)))
+		for _, s := range stored {
+			if !s.Arc.Overlaps(arc) {
+				free, bytes = free-min(free, s.Bytes), bytes-min(bytes, s.within(whole))
+			}
+		}
+		room = max(room, min(free, bytes))
+	}
+	return room
+}

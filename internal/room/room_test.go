@@ -33,3 +33,12 @@ func TestSplittingGainsAnArcNoRoom(t *testing.T) {
 		require.GreaterOrEqual(t, room.For(stored[0].Arc, 1e6, stored), uint64(250e3))
 	}
 }
+
+func TestAVouchedArcTakesOnlyFreeRoomAndItsPartsShareIt(t *testing.T) {
+	quarters, vouched := ring.Divide(2), room.Vouched{ring.Divide(1)[0]: 800}
+	beside := func(quarter int, bytes uint64) uint64 {
+		return vouched.For(quarters[0], 1000, 1, []room.Stored{{Arc: quarters[0], Bytes: 50}, {Arc: quarters[quarter], Bytes: bytes}})
+	}
+	require.Equal(t, []uint64{800, 600, 700}, []uint64{beside(2, 100), beside(2, 400), beside(1, 100)})
+	require.Zero(t, vouched.For(quarters[2], 1000, 1, nil))
+}

@@ -54,8 +54,10 @@ func (s *Steward) Unfinished(path string) (Changes, error) {
 	changes.Revoke = slices.DeleteFunc(changes.Revoke, void)
 	changes.End = slices.DeleteFunc(changes.End, s.trust.Revoked)
 	changes.Dismiss = slices.DeleteFunc(changes.Dismiss, func(key wire.Key) bool { return void(key) || hasClause(now, wire.ClauseDismiss, key) })
-	set := identity.Quotas(now.Clauses)
-	maps.DeleteFunc(changes.Quotas, func(app wire.ID, _ uint64) bool { return set[app].Serial >= draft.Checkpoint.Charter.Serial })
+	for kind, amounts := range changes.amounts() {
+		set := identity.Amounts(kind, now.Clauses)
+		maps.DeleteFunc(*amounts, func(id wire.ID, _ uint64) bool { return set[id].Serial >= draft.Checkpoint.Charter.Serial })
+	}
 	if identity.RingID(&earlier.Charter().Council) != identity.RingID(&now.Council) {
 		changes.Council = nil
 	}
@@ -94,9 +96,11 @@ func (s *Steward) hasSigned(draft *Draft) bool {
 func (c *Changes) Include(other Changes) {
 	c.Clients = appendNew(c.Clients, other.Clients...)
 	c.Revoke, c.End, c.Dismiss = append(c.Revoke, other.Revoke...), append(c.End, other.End...), append(c.Dismiss, other.Dismiss...)
-	if quotas := maps.Clone(other.Quotas); quotas != nil {
-		maps.Copy(quotas, c.Quotas)
-		c.Quotas = quotas
+	for kind, own := range c.amounts() {
+		if both := maps.Clone(*other.amounts()[kind]); both != nil {
+			maps.Copy(both, *own)
+			*own = both
+		}
 	}
 	if c.Council == nil {
 		c.Council = other.Council

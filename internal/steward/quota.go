@@ -11,34 +11,41 @@ import (
 
 // A card stays good when its app gets another, so only a checkpoint can lower a quota.
 
-func quotaClauses(quotas map[wire.ID]uint64, serial uint64) (clauses []wire.Clause) {
-	for app, quota := range quotas {
-		clauses = append(clauses, wire.Clause{Kind: wire.ClauseQuota, IDs: []wire.ID{app}, Number: quota, Serial: serial})
+// amountClauses are those that set the quotas and rooms, in no order.
+func (c Changes) amountClauses(serial uint64) (clauses []wire.Clause) {
+	for kind, amounts := range c.amounts() {
+		for id, amount := range *amounts {
+			clauses = append(clauses, wire.Clause{Kind: kind, IDs: []wire.ID{id}, Number: amount, Serial: serial})
+		}
 	}
 	return clauses
 }
 
-// newQuotas are those that next sets, or nil.
-func newQuotas(old, next *wire.Charter) (quotas map[wire.ID]uint64) {
-	before := identity.Quotas(old.Clauses)
-	for app, clause := range identity.Quotas(next.Clauses) {
-		if sameClause(clause, before[app]) {
-			continue
-		}
-		if quotas == nil {
-			quotas = map[wire.ID]uint64{}
-		}
-		quotas[app] = clause.Number
-	}
-	return quotas
+func (c *Changes) amounts() map[string]*map[wire.ID]uint64 {
+	return map[string]*map[wire.ID]uint64{wire.ClauseQuota: &c.Quotas, wire.ClauseRoom: &c.Rooms}
 }
 
-// checkQuotas refuses a quota that signers would not be shown, or that is numbered so as to outlast later ones.
-func checkQuotas(old, next *wire.Charter) error {
-	want := identity.MergeQuotas(quotaClauses(newQuotas(old, next), next.Serial), old.Clauses)
-	got := slices.DeleteFunc(slices.Clone(next.Clauses), func(c wire.Clause) bool { return c.Kind != wire.ClauseQuota })
-	if !slices.EqualFunc(got, want, sameClause) || slices.ContainsFunc(got, func(c wire.Clause) bool { return c.Number == 0 }) {
-		return errors.New("the checkpoint has a quota that this release would not draft, or leaves one out")
+// newAmounts are those of a kind that next sets, or nil.
+func newAmounts(kind string, old, next *wire.Charter) (amounts map[wire.ID]uint64) {
+	before := identity.Amounts(kind, old.Clauses)
+	for id, clause := range identity.Amounts(kind, next.Clauses) {
+		if sameClause(clause, before[id]) {
+			continue
+		}
+		if amounts == nil {
+			amounts = map[wire.ID]uint64{}
+		}
+		amounts[id] = clause.Number
+	}
+	return amounts
+}
+
+// checkAmounts refuses a quota or a room that signers would not be shown, or that is numbered so as to outlast later ones.
+func checkAmounts(old, next *wire.Charter, shown Changes) error {
+	want := identity.MergeAmounts(shown.amountClauses(next.Serial), old.Clauses)
+	got := slices.DeleteFunc(slices.Clone(next.Clauses), func(c wire.Clause) bool { return !identity.IsAmount(c) })
+	if !slices.EqualFunc(got, want, sameClause) || slices.ContainsFunc(got, func(c wire.Clause) bool { return c.Kind == wire.ClauseQuota && c.Number == 0 }) {
+		return errors.New("the checkpoint has a room or a quota that this release would not draft, or leaves one out")
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
-# R252: an arc that is far larger than its neighbours got no new copy (open for an arc past every room)
+# R252: an arc that is far larger than its neighbours got no new copy
 
-**Open.** An arc that is far larger than its neighbours gets no new copy at a peer where it is past its [room](../../docs/design/placement.md#one-arcs-room), as an upgrade or lowered capacities can leave it. If that is so at every peer, a lost holder is not replaced until one is larger or keys are deleted.
+**Fixed.** An arc that was far larger than its neighbours got no new copy where it was near or past its [room](../../docs/design/placement.md#one-arcs-room), so a lost holder was not replaced.
 
 **Concerns** stewards.
 
@@ -25,8 +25,11 @@ Voters remember a cohort's former size only until they restart. After that, one 
 **Cost.** A captured arc can fill a peer that has just lost its disk. A peer that yields to a plea may be left with no room for another arc. Such an arc gets no standbys, so each loss waits for a copy.
 Pleas are a bit in an invitation's height, which the second release never sends and has no use for.
 
-**Left.** An arc can be past its room at every other peer: after an upgrade, after capacities were lowered, or if they all hold more arcs than its holders do.
-`TestALostVoterOfAnArcPastEveryPeersRoomIsReplaced` is marked. To a peer with no copy, that arc looks exactly like a captured one that is full of junk, so whatever takes the one takes the other.
+**Past every room.** An arc can be past its room at every other peer: after an upgrade, after capacities were lowered, or if they all hold more arcs than its holders do.
+To a peer with no copy, that arc looks exactly like a captured one that is full of junk, so whatever takes the one takes the other.
+Only the council can tell them apart. `ringcohort room ARC SIZE` puts a clause in a checkpoint, by which that arc's room is at least SIZE, as far as other arcs have left that free.
+It names a size, so that a later capture of the arc gains a bounded amount, and the arc's halves share it. It merges as a quota does, so it can be lowered.
+Tests: `TestALostVoterOfAnArcPastEveryPeersRoomIsReplaced`, `TestAVouchedArcTakesOnlyFreeRoomAndItsPartsShareIt`, `TestEverySignerIsShownARoomOnce`.
 
 **What failed.** These were worked through, and not built.
 

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -282,10 +282,27 @@ func TestASmallCohortPleadsWithNobodyToGrow(t *testing.T) {
 
 func TestALostVoterOfAnArcPastEveryPeersRoomIsReplaced(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R252") {
-		return
+	r := crowdedOut(t, 2, 78)
+	r.Voters(0)[1].Kill()
+	r.Run(2 * time.Minute)
+	for _, p := range r.Peers[4:] {
+		require.Nil(t, p.Holding(0), "it looks like junk")
 	}
-	crowdedOut(t, 2, 78).requireReplaced((*simring.Peer).Kill)
+	next := *r.Peers[4].Trust.Charter()
+	next.Serial++
+	next.Clauses = []wire.Clause{{Kind: wire.ClauseRoom, IDs: []wire.ID{identity.ArcID(r.Genesis.Founding.Cohorts[0].Arc.Arc)}, Number: smallBudget, Serial: next.Serial}}
+	news := &wire.Located{Lineage: &wire.Lineage{Checkpoints: []wire.SignedCharter{r.Genesis.Sign(next)}, Cohort: r.Genesis.Founding.Cohorts[0]}}
+	for _, p := range r.Peers {
+		r.Peers[4].Process().Send(p.Addr(), news)
+		r.Peers[5].Process().Send(p.Addr(), news)
+	}
+	require.True(t, r.Await(time.Minute, func() bool {
+		return len(slices.DeleteFunc(r.Voters(0), func(p *simring.Peer) bool { return !p.Up() })) == 4
+	}), "the stewards have vouched for it")
+	r.requireReplaced((*simring.Peer).Kill)
+	epoch := r.Arc(0).Epoch
+	r.Run(15 * time.Minute)
+	require.Equal(t, epoch, r.Arc(0).Epoch)
 }
 
 func TestACopyThatWaitsForRoomSaysSoAndEndsOnceItHasSome(t *testing.T) {
