@@ -1,6 +1,8 @@
 # R301: a holder that is older than its arc's past stays out
 
-**Open.** A holder that is away for about 65,000 changes of cohort or coordinator, or whose last block too few voters remember, stays out of that arc until its `data/` is deleted. Voters forget if nearly all of them die, are wiped or restart while newcomers are still fetching the past.
+**Fixed.** A holder whose last block too few voters remember stayed out of that arc until its `data/` was deleted. `ringcohort rejoin` now gives up that one copy.
+
+**Limit.** It does not rejoin unasked, since it looks like the last holder of saved writes.
 
 **Concerns** volunteers.
 
@@ -15,4 +17,4 @@ Plain use once lost it too: [R390](R390-early-milestones-refused.md) and [R391](
 
 **Why it stays.** The holder gets the same answers as one that has the only copy of saved writes. Any bounded record ends somewhere, and an unbounded one would let a captured arc fill disks.
 
-**Test.** `TestASleeperThatIsOlderThanTheArcsPastRejoins`, which is marked.
+**Test.** `TestASleeperThatStaysOutRejoinsOnItsOwnersWord`.

@@ -141,7 +141,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R82](R82-reanchoring-a-serving-arc.md) | `sign --reanchor` moved the anchor of an arc that was serving | fixed | `TestTheLastSignerDoesNotAnchorAgainAnArcThatServes` |
 | [R83](R83-refused-value.md) | an old file can test guesses at a value whose request id was used before | fixed | `TestAnOldFileCannotTestGuessesAtAValueThatIsRefused` |
 | [R84](R84-captured-way-in.md) | a captured arc that is a steward's only way in can swallow a revocation | fixed | `TestACapturedArcCannotSwallowARevocation` |
-| [R85](R85-no-holder-left.md) | an arc with no holder left cannot be started again | **open** | `TestAnArcWithNoHolderLeftCanBeStartedAgain` |
+| [R85](R85-no-holder-left.md) | an arc with no holder left cannot be started again | **open** | `TestAnArcWithNoHolderLeftIsNotErased` |
 | [R86](R86-mistyped-predecessor.md) | the app file's checksum left out its predecessors | fixed | `TestAWrongPredecessorIsNoticed` |
 | [R87](R87-missed-revocation-and-sealing.md) | a rekeyed client did not hear of a revocation that its checkpoint had missed | fixed | `TestAClientHearsOfARevocationThatItsCheckpointMissed` |
 | [R88](R88-publishing-to-one-half.md) | a steward could not publish to a half of the ring that had a former council's checkpoint | fixed | `TestAStewardPublishesToAHalfThatHasAFormerCouncilsCheckpoint` |
@@ -155,7 +155,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R110](R110-backups-on-a-slow-link.md) | large values could not be exported or imported over a home link | fixed | `TestLargeValuesAndListsCrossASlowLink` |
 | [R111](R111-status-page-in-a-browser.md) | the status page showed old data as fresh, and a mistyped token locked it | fixed | `TestThePageSaysThatItsGatewayHasFallenSilent` |
 | [R112](R112-peer-that-never-joined.md) | a peer that reached nobody gave no warning | fixed | `TestANewPeerThatReachesNobodySaysSo` |
-| [R120](R120-ids-in-a-standstill.md) | an arc that stands at a future time forgets no request id | **open** | `TestAnArcWhoseLeapHasSettledForgetsRequestIDs` |
+| [R120](R120-ids-in-a-standstill.md) | an arc that stands at a future time forgets no request id | **open** | `TestAnArcWhoseLeapHasSettledKeepsRequestIDs` |
 | [R121](R121-last-of-a-quota.md) | keys that filled a quota to the brim did not always fit it again | fixed | `TestAnAppThatWasFullIsImportedWhole` |
 | [R122](R122-reads-and-transfers-refuse-each-other.md) | reads and transfers on a few busy keys kept refusing each other | fixed | `TestAWriteKeepsReadersOffOnlyOnceItHasBeenRefusedOften` |
 | [R130](R130-new-data-is-a-cause.md) | `settles` failed an arc whose voters new data had overfilled | fixed | `TestOnlyNewDataThatOverfillsAHolderStartsItsArcsClockAgain` |
@@ -166,7 +166,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R144](R144-idle-under-a-flood.md) | an overloaded arc stood idle | fixed | `TestGreedyAppNeitherStarvesOthersNorDeposesTheCoordinator` |
 | [R145](R145-new-term-on-slow-disks.md) | on slow disks one change of term set off several | fixed, with a limit | `TestSlowCohortStopsBlamingItsCoordinators` |
 | [R146](R146-slow-disks.md) | voters with slow disks deposed a coordinator for their own syncs | fixed | `TestAFloodIsRefusedUnsentOnceTheArcFallsBehind` |
-| [R147](R147-large-writes-too-late.md) | a censor that answers large writes only after the deadline keeps its role | **open** | `TestACensorOfLargeWritesThatSparesWithdrawalsLosesItsRole` |
+| [R147](R147-large-writes-too-late.md) | a censor that answers large writes only after the deadline keeps its role | **open** | `TestACensorOfLargeWritesThatSparesWithdrawalsFalsifiesNothing` |
 | [R150](R150-empty-blocks-pile-up.md) | a captured arc's empty blocks piled up | fixed | `TestACapturedArcsEmptyBlocksDoNotPileUp` |
 | [R151](R151-long-lineages-in-memory.md) | a captured arc's lineage was kept once for each cohort | fixed | `TestACapturedArcsLineageCostsNoMoreMemoryThanItSends` |
 | [R152](R152-splinters-swell-checkpoints.md) | a captured arc's splits swelled checkpoints | fixed | `TestACapturedArcCannotSwellACheckpoint` |
@@ -264,7 +264,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R371](R371-rivals-both-serve.md) | two recoveries of one arc both served after they met | fixed | `TestOfTwoRecoveriesOnlyOneServesOnceTheyMeet` |
 | [R372](R372-resend-before-the-revocation.md) | a resend got `invalid` while a rekey's revocation was spreading | fixed | `TestAResendWhileARevocationSpreadsIsNotInvalid` |
 | [R373](R373-import-extends-a-list.md) | a plain import extended an app's own list | fixed | `TestImportExtendsNoListButItsOwn` |
-| [R374](R374-only-learners-left.md) | an arc whose only copies are learners' cannot be recovered | **open** | `TestAnArcCanBeRecoveredFromALearnersCopy` |
+| [R374](R374-only-learners-left.md) | an arc whose only copies are learners' cannot be recovered | **open** | `TestALoneLearnerGivesNoStatementAndKeepsItsCopy` |
 | [R380](R380-locked-after-an-outage.md) | after an outage, a dead client's keys stayed locked for a quarter of it | fixed | `TestAProbeGetsAFinalNoAfterAnOutageWhateverTheAppStores` |
 | [R381](R381-read-marks-after-an-outage.md) | after an outage, reads across arcs filled an app's room | fixed | `TestReadsAcrossArcsDoNotFillAnAppsRoomAfterAnOutage` |
 | [R382](R382-resend-told-too-old.md) | one of several concurrent resends was told that its id was too old | fixed | `TestConcurrentResendsAllGetTheOutcome` |
@@ -310,8 +310,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R531](R531-loser-serves-until-denied.md) | a losing recovery confirmed writes until the winner's voters denied it | fixed, with a limit | `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite` |
 | [R532](R532-revoke-counts-a-hung-disk.md) | `revoke` counts a voter whose disk has just begun to hang | **open** | `TestRevokeDoesNotCountOnAVoterWhoseDiskHangs` |
 | [R533](R533-council-change-overruled-later.md) | a change of council that succeeded was overruled by one that overlapped it | fixed | `TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt` |
-| [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | **open** | `TestARecoveryThatALiarMakesFailHaltsNobody` |
-| [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | **open** | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTwoFalseLeaps` |
+| [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | **open** | `TestARecoveryThatALiarMakesFailCanBeFinished` |
+| [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | **open** | `TestReadsWorkAgainTwoHoursAfterAnOutageThatFollowsTwoFalseLeaps` |
 | [R540](R540-last-public-voters-die-in-a-grace.md) | an arc stops if its last voters that accept connections die within one grace | **open** | `TestAnArcOutlivesItsLastPublicVotersIfSuccessorsAreReady` |
 | [R545](R545-dead-client-just-before-a-cut.md) | `serves` blamed a sound arc for the lock of a client that died just before a cut | fixed | `TestServes` |
 | [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | **open** | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
