@@ -1,6 +1,6 @@
 # R560: the lab's checker finds no order for some sound histories
 
-**Open.** Now and then `ringlab` calls a sound run `undecided`, if dozens of transfers went unanswered.
+**Fixed.** Now and then `ringlab` called a sound run `undecided`, if dozens of transfers went unanswered.
 
 **Concerns** the lab.
 
@@ -15,4 +15,15 @@ Each order was then replayed on the checker's own model: it gives every answer, 
 
 **Likely cause.** Each has 32 to 40 unanswered writes, and the annealer must guess which of them applied. In one, four together explain a single answer.
 
-**Test.** `TestAnOrderIsFoundForTheTransfersOfATinyRing`, which is marked. No fix was tried.
+**Fix.** More attempts at the key that was wrong kept the guesses made for the keys before it. The whole search now starts afresh, up to 24 times. An order is still replayed on the model before it counts.
+
+| Tried on the three histories | Starts that found an order |
+|---|---|
+| A fresh start, with 0.1, 0.4 and 1 million moves for a key | 6, 10 and 18 of 48. The last was chosen, at under a second a start |
+| Weighing a stretch more the longer it stays wrong, in five settings | 5 of 60 |
+
+A fallback on a solver was not built. It would state the model a second time, and need z3 wherever the lab runs.
+
+**Limit.** The search is bounded, and the problem has no quick method, so `undecided` stays possible.
+
+**Tests.** `TestAnOrderIsFoundForTheHardestKnownHistories` keeps the three histories, since their seeds now play differently. `TestAnOrderIsFoundForTheTransfersOfATinyRing`.

@@ -49,8 +49,8 @@ type moved struct {
 
 // anneal takes the lanes in from the least busy, whose answers leave the fewest orders open. One that
 // it cannot put right is left out, so that the others stay right.
-func anneal(lanes []*lane, attempts int) {
-	a := &annealer{random: rand.New(rand.NewPCG(1, 1)), origins: map[*point]instant{}}
+func anneal(lanes []*lane, attempts int, seed uint64) {
+	a := &annealer{random: rand.New(rand.NewPCG(seed, 1)), origins: map[*point]instant{}}
 	slices.SortStableFunc(lanes, func(a, b *lane) int { return len(a.slots) - len(b.slots) })
 	for _, l := range lanes {
 		tries := attempts

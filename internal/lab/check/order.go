@@ -41,7 +41,7 @@ type point struct {
 }
 
 // newOrder is nil if versions and real time contradict each other.
-func newOrder(h *history, attempts int, keys ...*keyHistory) *order {
+func newOrder(h *history, attempts int, seed uint64, keys ...*keyHistory) *order {
 	o := &order{points: map[*request]*point{}, lanes: map[*keyHistory]*lane{}, versioned: map[*facet]bool{}}
 	var points []*point
 	pointOf := func(f *facet) *point {
@@ -82,7 +82,7 @@ func newOrder(h *history, attempts int, keys ...*keyHistory) *order {
 	for _, l := range lanes {
 		l.arrange()
 	}
-	anneal(lanes, attempts)
+	anneal(lanes, attempts, seed)
 	return o
 }
 
@@ -186,6 +186,6 @@ func (h *history) ordersAlone(k *keyHistory, attempts int) bool {
 	if !k.needsLane() {
 		return false
 	}
-	o := newOrder(h, attempts, k)
+	o := newOrder(h, attempts, 1, k)
 	return o != nil && o.lanes[k].wrong() == nil
 }

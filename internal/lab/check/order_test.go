@@ -104,3 +104,26 @@ func TestTransfersLeftInDoubtByAnOutageAreDecided(t *testing.T) {
 		require.Equal(t, Held, p.Status, "seed %d", seed)
 	}
 }
+
+// Each is one app's part of a simulated run, with 32 to 40 writes unanswered. A solver has shown them sound.
+func TestAnOrderIsFoundForTheHardestKnownHistories(t *testing.T) {
+	for _, seed := range []string{"61399", "63400", "63565"} {
+		t.Run(seed, func(t *testing.T) {
+			t.Parallel()
+			r, err := record.Load("testdata/undecided-" + seed + ".gob.gz")
+			require.NoError(t, err)
+			var p Promise
+			checkSerializable(newHistory(r.Scenario, pointersTo(r.Keys), pointersTo(r.Ops)), &p)
+			p.conclude()
+			require.Equal(t, Held, p.Status, "%q", p.Examples)
+			require.Zero(t, p.Skipped)
+		})
+	}
+}
+
+func pointersTo[T any](all []T) (pointers []*T) {
+	for i := range all {
+		pointers = append(pointers, &all[i])
+	}
+	return pointers
+}

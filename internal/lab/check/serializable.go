@@ -13,20 +13,24 @@ import (
 // maxJointSearches bounds the work on a history with many keys that no order explains.
 const maxJointSearches = 5
 
+// The lanes that are put right first can settle on a wrong guess of what was applied, which no attempts at a
+// later lane undo. So the whole search starts afresh. About one start in three decides the hardest known histories.
+const freshStarts, attemptsPerStart = 24, 300
+
 // checkSerializable requires one order of all the requests that keeps to real time and gives every answer.
 func checkSerializable(h *history, p *Promise) {
 	if !slices.ContainsFunc(h.keys, (*keyHistory).shared) {
 		return
 	}
-	found := h.serialize(fewAttempts)
-	if found.Violations == 0 && found.Undecided > 0 {
-		found = h.serialize(manyAttempts)
+	found := h.serialize(fewAttempts, 1)
+	for seed := uint64(1); seed <= freshStarts && found.Violations == 0 && found.Undecided > 0; seed++ {
+		found = h.serialize(attemptsPerStart, seed)
 	}
 	p.add(found)
 }
 
-func (h *history) serialize(attempts int) *Promise {
-	p, o := &Promise{}, newOrder(h, attempts, h.keys...)
+func (h *history) serialize(attempts int, seed uint64) *Promise {
+	p, o := &Promise{}, newOrder(h, attempts, seed, h.keys...)
 	if o == nil {
 		p.fail("each of these must follow the next, in a circle: %s", h.circle())
 		return p

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
@@ -28,9 +27,6 @@ func TestAWipedVoterIsNotSeatedAgainLateAmongSwingingBudgets(t *testing.T) {
 
 func TestAnOrderIsFoundForTheTransfersOfATinyRing(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "R560") {
-		return
-	}
 	replay(t, "audit-tiny", 63565)
 }
 
