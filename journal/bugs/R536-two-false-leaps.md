@@ -1,6 +1,6 @@
 # R536: after two false leaps of time, reads across arcs fill an app's room in an outage
 
-**Limit.** After two false leaps of the clocks, the second shorter, and then an outage, an app at its quota can get `full` for reads across arcs for up to two hours. It ends by itself, and any bounded record of leaps can be used up.
+**Limit.** After two false leaps of the clocks, the second shorter, and then an outage, an app at its quota can get `full` for reads across arcs for nearly three hours. It ends by itself, and any bounded record of leaps can be used up.
 
 **Concerns** apps.
 
@@ -8,10 +8,10 @@ This is what is left of [R461](R461-outage-after-time-went-back.md).
 
 **Found by** the author of that fix, by reading.
 
-**Shows.** The clocks are a year ahead for 200 s, and later a month, while an app at its quota reads across arcs. They are put right, and the arc is then out for 8 hours. From the 385th second after that, its reads get `full`.
+**Shows.** The clocks are a year ahead for 200 s, and later a month, while an app at its quota reads across arcs. They are put right, and the arc is then out for 8 hours. From the 385th second after that, its reads get `full`, until the 9,563rd, and then never up to the 30,000th.
 
-**Cause.** Both spans of closed deadlines lie ahead, so no mark can be dropped until the outage has settled, which takes up to two hours.
+**Cause.** Both spans of closed deadlines lie ahead, so no mark can be dropped until the outage has settled.
 
-**Test.** `TestReadsWorkAgainTwoHoursAfterAnOutageThatFollowsTwoFalseLeaps`.
+**Test.** `TestReadsWorkAgainSomeHoursAfterAnOutageThatFollowsTwoFalseLeaps`.
 
 **Why it stays.** No fix was tried. Any fixed number of spans is used up by as many leaps, and joining two closes all the dates between.

@@ -58,17 +58,17 @@ func TestACoordinatorThatAnswersLargeWritesOnlyTooLateLosesItsRole(t *testing.T)
 // The last test's censor is caught by the small withdrawals that follow each write which timed out.
 func TestACensorOfLargeWritesThatSparesWithdrawalsFalsifiesNothing(t *testing.T) {
 	t.Parallel()
-	_, _, victim := lateAnswerer(t, func(submit *wire.Submit) bool { return submit.Msgsize() < 100_000 })
+	w, _, victim := lateAnswerer(t, func(submit *wire.Submit) bool { return submit.Msgsize() < 100_000 })
 	for i := range 6 {
-		putTruthfully(t, victim, strings.Repeat("x", 100_000+i))
-		require.True(t, putTruthfully(t, victim, "small"))
+		putTruthfully(t, w, victim, strings.Repeat("x", 100_000+i))
+		require.True(t, putTruthfully(t, w, victim, "small"))
 	}
 }
 
 // putTruthfully reports whether a write was saved, and checks that the key agrees with what its client was told.
-func putTruthfully(t *testing.T, app *simring.App, value string) bool {
+func putTruthfully(t *testing.T, w *world, app *simring.App, value string) bool {
 	failure := app.Put("k", value)
-	got, err := app.Get("k")
+	got, err := w.Connect(app.File, sim.HostConfig{}).Get("k")
 	require.NoError(t, err)
 	if e := (*client.Error)(nil); !errors.As(failure, &e) || e.Code != client.CodeOutcomeUnknown {
 		require.Equal(t, failure == nil, string(got.Value) == value, "told: %v", failure)
@@ -84,7 +84,7 @@ func TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateFalsifiesNothing(t *tes
 	w, censor, victim := lateAnswerer(t, func(*wire.Submit) bool { return spared })
 	for i, end := 0, w.Elapsed()+lateSpan-10*time.Second; w.Elapsed() < end && w.Coordinator(0) == censor; i++ {
 		spared = i%4 == 0
-		if saved := putTruthfully(t, victim, strings.Repeat("x", 1+i)); spared {
+		if saved := putTruthfully(t, w, victim, strings.Repeat("x", 1+i)); spared {
 			require.True(t, saved, "a write that is spared is saved")
 		}
 	}
