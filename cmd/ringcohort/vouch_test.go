@@ -21,3 +21,13 @@ func TestEverySignerIsShownARoomOnce(test *testing.T) {
 		require.NotContains(t, t.run("sign checkpoint.json --steward bo"), "vouches")
 	}
 }
+
+func TestABackupDeviceExportsAndCannotWrite(test *testing.T) {
+	test.Parallel()
+	t := terminal{test, peertest.Start(test, peertest.Config{}).Dir}
+	t.run("put k saved --app app.json --timeout 30s")
+	t.refused("device --app app.json --out backup.json --backup --group g", "can't be used together")
+	t.run("device --app app.json --out backup.json --backup")
+	require.Contains(t, t.run("export --app backup.json --timeout 30s"), "saved")
+	t.refused("put k other --app backup.json", "may only read")
+}
