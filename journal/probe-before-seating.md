@@ -1,6 +1,6 @@
 # Probing before seating
 
-This is a design, which no code follows yet. Its model is `models/probe.pml`.
+Its model is `models/probe.pml`. [Seat first](seat-first.md) says how it was built, and how the gaps below were closed.
 
 ## The problem
 

@@ -204,7 +204,8 @@ func (as *arcs) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 		// A learner follows on until placement stops it.
 		if canRun(&cohort.Cohort) && !surplus && (cohort.Has(as.self) || !old.Has(as.self) || as.planner.Lingers(r, cohort)) {
 			kept = append(kept, proved)
-			changes = append(append(changes, blocklog.Begin(cohort, r.Blank())...), blocklog.Inherit(as.Disk, cohort), save(recordOf(wire.DutyFollow, proved)))
+			blank := r.Blank() && !loadProbed(as.Disk, old.Cohort).Covers(cohort)
+			changes = append(append(changes, blocklog.Begin(cohort, blank)...), blocklog.Inherit(as.Disk, cohort), save(recordOf(wire.DutyFollow, proved)))
 		} else {
 			changes = append(changes, as.storage.release(cohort.Arc.Arc, cohort, cohort.Start.Bytes))
 		}

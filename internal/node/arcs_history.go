@@ -21,9 +21,9 @@ var (
 // noteLastHeld must be in the write that gives up a holding's promises.
 func noteLastHeld(cohort *lineage.Cohort, blank bool) []kv.Change {
 	if blank {
-		return nil
+		return []kv.Change{forgetProbed(cohort)}
 	}
-	return []kv.Change{{Key: cohort.Arc.Key(lastHeldPrefix), Value: wire.Bytes(new(cohort.Anchor()))}}
+	return []kv.Change{forgetProbed(cohort), {Key: cohort.Arc.Key(lastHeldPrefix), Value: wire.Bytes(new(cohort.Anchor()))}}
 }
 
 func (as *arcs) wasBlank(h *holding) bool { return blocklog.WasBlank(as.Disk, h.cohort.ID) }

@@ -132,7 +132,7 @@ func (as *arcs) copyAfresh(cohort *lineage.Proved) {
 func (as *arcs) supersede(cohort *lineage.Proved, older []*holding) (changes []kv.Change, cleared []kv.Range) {
 	blank := !as.signedNothingIn(cohort.Cohort)
 	for _, h := range older {
-		blank = blank && as.wasBlank(h)
+		blank = blank && as.wasBlank(h) && !loadProbed(as.Disk, h.cohort.Cohort).Covers(cohort.Cohort)
 		changes = append(changes, noteLastHeld(h.cohort.Cohort, as.wasBlank(h))...)
 		changes = append(changes, as.storage.release(h.arc(), cohort.Cohort, h.bytes()))
 		cleared = append(cleared, blocklog.Records(h.cohort.ID))

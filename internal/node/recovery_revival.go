@@ -176,7 +176,7 @@ func (rc *recovery) revive(h *holding, revived *lineage.Proved) bool {
 		return false
 	}
 	rc.arcs.unhold(h)
-	rc.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived)), rc.stamp(h.arc())), blocklog.Records(h.cohort.ID))
+	rc.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived)), rc.stamp(h.arc()), forgetProbed(h.cohort.Cohort)), blocklog.Records(h.cohort.ID))
 	rc.arcs.hold(revived).replica = replica.Open(rc.env, revived)
 	rc.Log.Info("revived", "arc", h.arc(), "generation", revived.Generation)
 	return true

@@ -98,6 +98,7 @@ type explanation struct {
 // route hands a message between holders to its replica. If there is none, one side is behind.
 func (rt *router) route(from wire.Key, id wire.Hash, m wire.Message) {
 	if h := rt.arcs.holdingOf(id); h != nil {
+		h.hearAnswer(rt.Disk, m)
 		if h.replica != nil {
 			h.replica.Receive(from, m)
 			rt.locator.pullProposed(h, from, m)

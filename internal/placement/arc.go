@@ -40,8 +40,9 @@ type arcState struct {
 	window               window
 	rollCall             rollCall
 	// vacant means that a voter is due to lose its seat.
-	vacant bool
-	losses []loss
+	vacant       bool
+	losses       []loss
+	seatedCopies []seatedCopy
 	// mostVoters is the most that this peer has known the arc to have.
 	mostVoters int
 	// replacing lists the voters that this one has reported a successor for in this epoch, and spared those
@@ -76,12 +77,13 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 	a.spared = slices.DeleteFunc(slices.Clone(old.replacing), func(id wire.Key) bool { return cohort.Seat(id) < 0 })
 	a.docket.evaded = old.docket.evaded || slices.ContainsFunc(a.spared, func(id wire.Key) bool { return slices.Contains(old.spared, id) })
 	a.starved, a.losses = old.starved, slices.Clone(old.losses)
+	a.seatedCopies = slices.DeleteFunc(slices.Clone(old.seatedCopies), func(c seatedCopy) bool { return cohort.Seat(c.voter) < 0 })
 	a.mostVoters = max(a.mostVoters, old.mostVoters)
 	a.window = old.windowAfter(cohort, newVoters)
 	for _, w := range old.watches {
 		// A peer that has lost its place has let its copy go, and an answer about a whole arc says nothing of a half.
 		w := new(*w) // each half of a split has its own
-		w.invited.on = w.invited.on && a.votes
+		w.invited.on, w.seatFrom = w.invited.on && a.votes, 0
 		w.named.on = w.named.on && !newVoters
 		if old.cohort.Arc != cohort.Arc || old.cohort.Has(w.ID) && !cohort.Has(w.ID) {
 			w.stance, w.invited, w.enlisted = wire.StanceSilent, spell{}, false

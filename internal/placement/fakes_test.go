@@ -39,6 +39,9 @@ type testPeer struct {
 	blindTo []wire.Key
 	// stalled peers never finish a copy, and idle ones plan nothing when they coordinate.
 	stalled, idle bool
+	// A starved peer's copies gain nothing, and an unanswered one's probes fail. Others' show probedHeight.
+	starved, unanswered bool
+	probedHeight        uint64
 	// picks chooses the reports that it proposes.
 	picks func(*testArc, []wire.SeatReport) []wire.SeatReport
 	// keeps is whether it has a released copy.
@@ -142,7 +145,7 @@ type testHoldings struct{ *testPeer }
 
 func (h testHoldings) Seats() (seats []Seat) {
 	for _, a := range h.ring.arcs {
-		if done, learns := h.copies[a.Arc.Arc]; a.Has(h.ID) || learns && done <= h.ring.Elapsed() && !h.stalled {
+		if done, learns := h.copies[a.Arc.Arc]; a.Has(h.ID) && !learns || learns && done <= h.ring.Elapsed() && !h.stalled {
 			seats = append(seats, testSeat{h.testPeer, a})
 		}
 	}
@@ -156,7 +159,17 @@ func (h testHoldings) Cohort(id wire.Hash) *lineage.Proved {
 	return nil
 }
 
-func (testHoldings) Unable() []*lineage.Proved { return nil }
+func (h testHoldings) Unable() (cohorts []*lineage.Proved) {
+	for _, a := range h.ring.arcs {
+		if _, _, copying := h.Copying(a.Arc.Arc); copying && a.Seat(h.ID) >= 0 {
+			cohorts = append(cohorts, a.Proved)
+		}
+	}
+	return cohorts
+}
+
+func (testHoldings) Probe(wire.Hash, wire.Key, host.Addr) {}
+func (h testHoldings) Probed(wire.Hash) (uint64, bool)    { return h.probedHeight, !h.unanswered }
 
 func (testHoldings) Enquire(wire.Hash, host.Addr) {}
 func (h testHoldings) Keeps(ring.Arc) bool        { return h.keeps }
@@ -172,7 +185,13 @@ func (h testHoldings) Learn(cohort *lineage.Proved) error {
 
 func (h testHoldings) Copying(arc ring.Arc) (done, total uint64, ok bool) {
 	at, learns := h.copies[arc]
-	return 0, 0, learns && (h.stalled || at > h.ring.Elapsed())
+	if !learns || !h.stalled && at <= h.ring.Elapsed() {
+		return 0, 0, false
+	}
+	if !h.starved {
+		done = uint64(h.ring.Elapsed())
+	}
+	return done, 0, true
 }
 
 func (h testHoldings) StoredBytes() (bytes uint64) {
@@ -213,6 +232,7 @@ func (s testSeat) Halves() ([2]uint64, bool) {
 	return [2]uint64{s.arc.lowerBytes, s.arc.bytes - s.arc.lowerBytes}, true
 }
 
+func (testSeat) DriveTo(uint64)  {}
 func (testSeat) TakeCensus()     {}
 func (testSeat) ExpectEnd(bool)  {}
 func (testSeat) Excuse(wire.Key) {}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -24,9 +23,6 @@ func (r *testRing) requireRefilled(a *testArc) {
 }
 
 func TestASeatIsFilledInTimeThoughAStormTookTheStandbys(t *testing.T) {
-	if openbug.Fails(t, "R25") {
-		return
-	}
 	r := newRing(t, 1, 40, 0)
 	r.arcs[0].bytes = 100 * copyRate
 	r.requireRefilled(r.arcs[0])
@@ -91,9 +87,6 @@ func TestOneLiarCannotSwapTheStandbysForPeersWithNoCopy(t *testing.T) {
 
 // Every standby and three voters die. The copies that are to replace them end 30 s apart.
 func TestVotersChangeAtMostTwiceThoughCopiesEndOneByOne(t *testing.T) {
-	if openbug.Fails(t, "R470") {
-		return
-	}
 	r := newRing(t, 1, 40, 0)
 	a, stopped := r.arcs[0], r.Elapsed()
 	for i, stranger := range r.nearest(a.Arc.Centre())[len(a.Members()):] {

@@ -198,8 +198,11 @@ func (r *testRing) decide(a *testArc, block *wire.Block) {
 		}
 		for _, m := range heir.Members() {
 			_, copied := r.byID[m.ID].copies[a.Arc.Arc]
-			require.True(r.t, a.Has(m.ID) || copied, "a peer was seated without a copy")
-			delete(r.byID[m.ID].copies, a.Arc.Arc)
+			require.True(r.t, a.Has(m.ID) || copied, "a peer was seated that had not begun a copy")
+			_, _, copying := testHoldings{r.byID[m.ID]}.Copying(a.Arc.Arc)
+			if !copying || heir.Seat(m.ID) < 0 && !a.Has(m.ID) {
+				delete(r.byID[m.ID].copies, a.Arc.Arc)
+			}
 		}
 		r.arcs = append(r.arcs, heir)
 		r.notify(slices.Concat(a.Members(), heir.Members()))

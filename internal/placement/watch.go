@@ -37,6 +37,8 @@ type watch struct {
 	// shed means that it is willing, and says that it once gave the arc up.
 	shed bool
 	plea plea
+	// seatFrom is as in its last answer of this epoch.
+	seatFrom uint64
 
 	// unanswered runs from the first question with the present nonce, which was last sent at asked.
 	unanswered spell
@@ -97,7 +99,12 @@ func (a *arcState) silence(w *watch) time.Duration {
 func (a *arcState) silent(w *watch) bool { return a.silence(w) >= confirmAfter }
 
 func (a *arcState) ready(w *watch) bool {
-	return w != nil && w.stance == wire.StanceReady && a.host.Elapsed()-w.heard < answerLasts && !a.silent(w)
+	return w != nil && w.stance == wire.StanceReady && a.answers(w)
+}
+
+// answers reports whether a peer's last answer is still good.
+func (a *arcState) answers(w *watch) bool {
+	return a.host.Elapsed()-w.heard < answerLasts && !a.silent(w)
 }
 
 // refuses reports whether a peer's last answer was no.
@@ -228,24 +235,15 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if w.shed && (stance == wire.StanceBehind || stance == wire.StanceReady) {
 		a.noteRecall()
 	}
+	if c := a.seatedCopyOf(w.ID); c != nil && stance == wire.StanceReady {
+		c.whole = true
+	}
+	if w.seatFrom = m.SeatFrom; a.vacancy.on && w.seatFrom > base.Height+1 {
+		a.seat.DriveTo(w.seatFrom - 1) // an idle arc's last certified block is not committed
+	}
 	w.shed = stance == wire.StanceWilling && m.Height == wire.HasShed
 	w.canVote = stance == wire.StanceReady || stance >= wire.StanceDeclined && m.Height == wire.StillVotes
 	w.stance, w.public, w.heard, w.unanswered, w.tries = stance, m.Public, a.host.Elapsed(), spell{}, 0
-}
-
-// onCopying spares a voter that has no copy the bar for not voting. It is questioned, and loses its seat as an absent one.
-func (a *arcState) onCopying(from wire.Key) {
-	seat := a.cohort.Seat(from)
-	if seat < 0 || from == a.self {
-		return
-	}
-	a.seat.Excuse(from)
-	w := a.watch(a.cohort.Voters[seat])
-	w.copyless = true
-	if !w.unanswered.on {
-		w.doubted = true
-		a.lookSoon()
-	}
 }
 
 // doubt is what this voter would tell others of a peer.

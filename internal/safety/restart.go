@@ -81,11 +81,11 @@ func (v *Voter) standing(purpose string, probe wire.Probe) *wire.Standing {
 	return standing
 }
 
-func (v *Voter) signed(purpose string, standing *wire.Standing) bool {
+func signedAs(trust *identity.Trust, purpose string, standing *wire.Standing) bool {
 	unsigned := *standing
 	unsigned.Signature = wire.Signature{}
-	claim := identity.Claim{Key: standing.Voter, Digest: v.trust.Digest(purpose, &unsigned), Signature: standing.Signature}
-	return v.trust.Verify(claim)
+	claim := identity.Claim{Key: standing.Voter, Digest: trust.Digest(purpose, &unsigned), Signature: standing.Signature}
+	return trust.Verify(claim)
 }
 
 // Hear takes in a member's answer to the probe, and counts a voter's first sound Answer. It returns
@@ -98,8 +98,8 @@ func (v *Voter) Hear(standing *wire.Standing) (highest Cert, err error) {
 	case r.done || !v.cohort.Has(standing.Voter) || v.gaveWord(seat) || standing.Voter == r.probe.Asker:
 		return Cert{}, errors.New("it adds no member's word")
 	}
-	counts := seat >= 0 && v.signed(purposeStanding, standing)
-	if !counts && !v.signed(purposeSighting, standing) {
+	counts := seat >= 0 && signedAs(v.trust, purposeStanding, standing)
+	if !counts && !signedAs(v.trust, purposeSighting, standing) {
 		return Cert{}, errors.New("its signature is false")
 	}
 	if RoundOf(standing.High).After(r.high) {

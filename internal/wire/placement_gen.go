@@ -474,8 +474,8 @@ func (z *Owed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Readiness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -500,6 +500,7 @@ func (z *Readiness) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Time")
 		return
 	}
+	o = msgp.AppendUint64(o, z.SeatFrom)
 	o, err = z.Signature.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signature")
@@ -516,8 +517,8 @@ func (z *Readiness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -564,6 +565,11 @@ func (z *Readiness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Time")
 		return
 	}
+	z.SeatFrom, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SeatFrom")
+		return
+	}
 	bts, err = z.Signature.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Signature")
@@ -575,7 +581,7 @@ func (z *Readiness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Readiness) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + z.Voter.Msgsize() + z.Peer.Msgsize() + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size + z.Time.Msgsize() + z.Signature.Msgsize()
+	s = 1 + z.Cohort.Msgsize() + z.Voter.Msgsize() + z.Peer.Msgsize() + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.Uint64Size + z.Time.Msgsize() + msgp.Uint64Size + z.Signature.Msgsize()
 	return
 }
 

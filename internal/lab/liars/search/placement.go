@@ -58,6 +58,32 @@ func boast(w *world, d dice) {
 	w.takeStances(d, unseated, []wire.Stance{pick(d, "stance to the rest", wire.StanceBehind, wire.StanceDeclined), wire.StanceReady}, time.Hour, true, includes)
 }
 
+// squat has the liars offer to be seated without a copy, and say for ever that they are still copying.
+func squat(w *world, d dice) {
+	stance := usually(d, "stance of a squatter", wire.StanceBehind, wire.StanceReady)
+	before := w.latest().Cohort
+	squats := func(p *simring.Peer) bool { return before.Seat(p.ID()) < 0 }
+	w.takeStances(d, squats, []wire.Stance{wire.StanceBehind, stance}, 14*time.Second, true, w.lies)
+	w.regularly(d, "the liars that have got seats say that they are copying", func() {
+		c := w.latest().Cohort
+		for _, liar := range w.seated(c, w.liars) {
+			if squats(liar) {
+				w.send(liar, &wire.Copying{Cohort: c.ID}, w.seated(c, w.present())...)
+			}
+		}
+	}, time.Second, 10*time.Second)
+}
+
+// snub has the lying voters answer no honest stranger's probe, so that only accomplices can be seated without a copy.
+func snub(w *world, d dice) {
+	w.forAWhile(d, reflex{say: func(_, _ *simring.Peer, m wire.Message) wire.Message {
+		if standing, ok := m.(*wire.Standing); ok && !w.latest().Has(standing.Probe.Asker) && !w.lies(w.Peer(standing.Probe.Asker)) {
+			return nil
+		}
+		return m
+	}}, "the liars answer no honest stranger's probe")
+}
+
 // takeStances has some liars give the first answer in every other period, and the second voters the opposite.
 func (w *world) takeStances(d dice, who func(*simring.Peer) bool, answers []wire.Stance, period time.Duration, public bool, second func(*simring.Peer) bool) {
 	w.forAWhile(d, answering(w, d, w.honest, func(_ dice, liar *simring.Peer, m wire.Message) wire.Message {
@@ -71,7 +97,7 @@ func (w *world) takeStances(d dice, who func(*simring.Peer) bool, answers []wire
 		}
 		answer := &wire.Readiness{
 			Cohort: invite.Cohort, Voter: invite.Voter, Peer: invite.Peer, Nonce: invite.Nonce,
-			Stance: answers[turn%2], Public: public || turn%2 == 0, Height: invite.Height,
+			Stance: answers[turn%2], Public: public || turn%2 == 0, Height: invite.Height, SeatFrom: 1,
 		}
 		answer.Signature = w.sign(liar, "readiness", answer)
 		return answer

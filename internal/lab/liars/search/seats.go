@@ -27,7 +27,10 @@ var Vacancies = &Game{
 			{voters: 13, standbys: 4, phones: []int{0}, waiting: []int{allLiars}}, {voters: 10, standbys: 3, phones: []int{75}, waiting: []int{0}},
 		}))
 	},
-	moves: []move{{"pose", pose, 3}, {"boast", boast, 4}, {"feign", feign, 1}, {"swear", swear, 3}, {"invite", invite, 2}, {"idle", idle, 1}, {"churn", churn, 1}},
+	moves: []move{
+		{"pose", pose, 3}, {"boast", boast, 4}, {"feign", feign, 1}, {"swear", swear, 3}, {"invite", invite, 2}, {"idle", idle, 1}, {"churn", churn, 1},
+		{"squat", squat, 2}, {"snub", snub, 1},
+	},
 }
 
 func seatsGame(name string, standbys int, voters ...int) *Game {
