@@ -110,7 +110,8 @@ func TestAnArcGoesBackToAPeerThatShedItOnlyForChurn(t *testing.T) {
 	p.SetCapacity(1 << 30)
 	r.Run(90 * time.Minute)
 	require.EqualValues(t, 1, p.Reach())
-	require.Zero(t, r.copies)
+	require.Equal(t, 1, r.copies, "only the stranger that took its place")
+	require.False(t, r.arcs[0].Has(p.ID) || len(p.copies) > 0)
 
 	r.kill(r.voter(r.arcs[0], 9))
 	r.requireSettles()
@@ -125,7 +126,8 @@ func TestAnArcDoesNotGoBackToAPeerThatShedItAndRestarted(t *testing.T) {
 	r.kill(p)
 	r.start(p)
 	r.Run(90 * time.Minute)
-	require.Zero(t, r.copies)
+	require.Equal(t, 1, r.copies, "only the stranger that took its place")
+	require.False(t, r.arcs[0].Has(p.ID) || len(p.copies) > 0)
 }
 
 func TestAnArcDoesNotGoBackToAPeerThatShedItForChurnThatLosesNoHolder(t *testing.T) {

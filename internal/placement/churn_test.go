@@ -229,25 +229,26 @@ func TestCopiesAreMadeOnlyBelowTheFloor(t *testing.T) {
 	for lost := range 6 {
 		r.kill(r.voter(r.arcs[0], 5))
 		r.Run(2 * time.Minute)
-		require.Equal(t, max(lost-4, 0), r.copies, "an absent holder is awaited")
+		require.Equal(t, lost, r.copies, "an absent holder is awaited")
 		r.Run(3 * time.Minute)
-		require.Equal(t, max(lost-3, 0), r.copies)
+		require.Equal(t, lost+1, r.copies)
 	}
 	require.Len(t, r.arcs[0].Members(), Floor(standard))
 }
 
-func TestAHolderThatComesBackWithItsCopyIsTakenBack(t *testing.T) {
-	for _, keeps := range []bool{true, false} {
-		r := newRing(t, 1, 60, 0)
-		p := r.byID[r.arcs[0].Standbys[3].ID]
-		r.kill(p)
-		r.Run(10 * time.Minute)
-		require.False(t, r.arcs[0].Has(p.ID))
-		p.keeps = keeps
-		r.start(p)
-		r.Run(time.Minute)
-		require.Equal(t, keeps, r.arcs[0].Has(p.ID))
-	}
+func TestAStandbyThatComesBackLateWaitsForAPlace(t *testing.T) {
+	r := newRing(t, 1, 60, 0)
+	p := r.byID[r.arcs[0].Standbys[3].ID]
+	r.kill(p)
+	r.Run(10 * time.Minute)
+	p.keeps = true
+	r.start(p)
+	r.Run(time.Minute)
+	require.False(t, r.arcs[0].Has(p.ID))
+	require.Equal(t, 1, r.copies)
+	r.kill(r.byID[r.arcs[0].Standbys[0].ID])
+	r.Run(5 * time.Minute)
+	require.True(t, r.arcs[0].Has(p.ID))
 }
 
 func TestCoordinatorAloneCannotCondemnAndStillMakesOtherChanges(t *testing.T) {

@@ -58,7 +58,7 @@ func Found(settings wire.Settings, founders []wire.Founder, depth uint8, now wir
 			} else {
 				unwilling = append(unwilling, members[i])
 			}
-			if len(willing) >= int(settings.Voters)+int(settings.Standbys) && countPublic(willing) >= wantPublic {
+			if len(willing) >= Floor(settings) && countPublic(willing) >= wantPublic {
 				break
 			}
 		}

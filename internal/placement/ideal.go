@@ -26,9 +26,8 @@ func Ideal(settings wire.Settings, arc ring.Arc, eligible []wire.Member) (voters
 	return voters, rest[:min(len(rest), int(settings.Standbys))]
 }
 
-// Floor is how many live holders an arc keeps by making new copies: 22 by default. The other
-// places for standbys are for holders that are displaced or come back.
-func Floor(settings wire.Settings) int { return int(settings.Voters) + min(int(settings.Standbys), 3) }
+// Floor is how many live holders an arc keeps by making new copies: one for each place, or 26 by default.
+func Floor(settings wire.Settings) int { return int(settings.Voters) + int(settings.Standbys) }
 
 func nearestFirst(arc ring.Arc, members []wire.Member) []wire.Member {
 	centre, sorted := arc.Centre(), slices.Clone(members)

@@ -36,7 +36,7 @@ func (a *arcState) recallsOwed(h holders) (owed int) {
 			owed++
 		}
 	}
-	return min(owed, int(a.settings().Voters)+int(a.settings().Standbys)-len(h.live))
+	return min(owed, Floor(a.settings())-len(h.live))
 }
 
 func (a *arcState) noteRecall() {

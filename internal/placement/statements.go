@@ -39,7 +39,7 @@ func noRoomClaim(t *identity.Trust, m wire.NoRoom) identity.Claim {
 
 // maxSightings bounds a report, and how many peers a voter watches for one arc.
 func maxSightings(settings wire.Settings) int {
-	return min(4*(int(settings.Voters)+int(settings.Standbys))+16, 256)
+	return min(4*Floor(settings)+16, 256)
 }
 
 // checkReports checks that reports are of this cohort, by different voters, and recent at a time.
