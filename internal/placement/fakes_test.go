@@ -42,6 +42,8 @@ type testPeer struct {
 	// A starved peer's copies gain nothing, and an unanswered one's probes fail. Others' show probedHeight.
 	starved, unanswered bool
 	probedHeight        uint64
+	// restarting means that it has yet to learn where its arcs stand.
+	restarting bool
 	// picks chooses the reports that it proposes.
 	picks func(*testArc, []wire.SeatReport) []wire.SeatReport
 	// keeps is whether it has a released copy.
@@ -220,7 +222,7 @@ type testSeat struct {
 
 func (s testSeat) Cohort() *lineage.Proved { return s.arc.Proved }
 func (s testSeat) Coordinator() wire.Key   { return s.arc.Coordinator(s.arc.term) }
-func (s testSeat) Recovered() bool         { return true }
+func (s testSeat) Recovered() bool         { return !s.peer.restarting }
 func (s testSeat) Leading() bool           { return s.Coordinator() == s.peer.ID && !s.peer.idle }
 func (s testSeat) CatchUp()                {}
 

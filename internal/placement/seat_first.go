@@ -7,6 +7,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -110,6 +111,17 @@ func (a *arcState) onCopying(from wire.Key) {
 	if !w.unanswered.on {
 		w.doubted = true
 		a.lookSoon()
+	}
+}
+
+// noteCopy takes in what an answer says of the peer's copy.
+func (a *arcState) noteCopy(w *watch, m *wire.Readiness) {
+	if c := a.seatedCopyOf(w.ID); c != nil && w.canVote {
+		c.whole = true
+	}
+	w.seatFrom = m.SeatFrom
+	if next := a.seat.Base().Height + 1; has(a.successors, w.ID) && next < w.seatFrom && w.seatFrom <= next+safety.Window {
+		a.seat.DriveTo(w.seatFrom - 1) // an idle arc's last certified blocks are not committed
 	}
 }
 

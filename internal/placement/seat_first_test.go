@@ -84,3 +84,16 @@ func TestNoMoreThanFVotersAreLeftWithoutACopy(t *testing.T) {
 	r.Run(2 * time.Minute)
 	require.Len(t, slices.DeleteFunc(slices.Clone(strangers), func(p *testPeer) bool { return !r.votes(p) }), 4)
 }
+
+func TestASeatedNewcomerKeepsItsSeatOnceItHasItsCopy(t *testing.T) {
+	r, _, strangers := stormed(t, 3)
+	strangers[0].restarting = true
+	r.After(4*time.Minute, func() { strangers[0].restarting = false })
+	r.requireSettles()
+	settled := r.Elapsed()
+	r.Run(20 * time.Minute)
+	require.Zero(t, r.mostChanges(settled))
+	sent := r.messages()
+	r.Run(5 * time.Minute)
+	require.Equal(t, sent, r.messages())
+}

@@ -235,14 +235,9 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if w.shed && (stance == wire.StanceBehind || stance == wire.StanceReady) {
 		a.noteRecall()
 	}
-	if c := a.seatedCopyOf(w.ID); c != nil && stance == wire.StanceReady {
-		c.whole = true
-	}
-	if w.seatFrom = m.SeatFrom; a.vacancy.on && w.seatFrom > base.Height+1 {
-		a.seat.DriveTo(w.seatFrom - 1) // an idle arc's last certified block is not committed
-	}
 	w.shed = stance == wire.StanceWilling && m.Height == wire.HasShed
 	w.canVote = stance == wire.StanceReady || stance >= wire.StanceDeclined && m.Height == wire.StillVotes
+	a.noteCopy(w, m)
 	w.stance, w.public, w.heard, w.unanswered, w.tries = stance, m.Public, a.host.Elapsed(), spell{}, 0
 }
 
