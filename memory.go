@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -17,11 +19,15 @@ import (
 const (
 	rememberedPeers = 32
 	rememberEvery   = time.Minute
+	memorySuffix    = ".seen"
+	cohortsSuffix   = ".cohorts"
 )
 
-// Remember keeps live peers' addresses and the newest checkpoint in a file between runs, so that a
-// client still finds the ring when the peers in its app file have all left. The file holds no
-// secrets, and nothing in it is trusted. Any number of clients of one ring may share it.
+// Remember names the file that keeps live peers' addresses and the newest checkpoint between runs, so that a
+// client still finds the ring when the peers in its app file have all left. A folder with ".cohorts" added keeps each
+// arc's cohort, which saves a lookup. They hold no secrets, and nothing in them is trusted. Any number of clients of one ring may share them.
+//
+// By default Open uses the app file's name with ".seen" added, and Connect a file in the user's cache directory. An empty path keeps nothing.
 //
 // While the machine's clock is behind the ring's, a second file, with ".clocks" added to the name, keeps
 // the ring's time. That one is trusted, and lets a new client's write with its own request id be served.
@@ -29,11 +35,17 @@ const (
 // So is a folder with ".unsettled" added, where Close leaves the writes of unknown outcome for the next client to withdraw.
 //
 // It is written within a minute of news, and by Close. A file that cannot be read or written never
-// fails a request: Close reports it.
-//
-// It is off by default because it writes files, whose place only the program can choose. Turn it on in any program that is
-// run again after peers may have moved. The gain was not measured. See journal/bugs/N9-dead-addresses.md.
-func Remember(path string) Option { return func(s *settings) { s.memory = path } }
+// fails a request: Close reports it, if it was named here.
+func Remember(path string) Option { return func(s *settings) { s.memory, s.chosen = path, true } }
+
+// cachedMemory is empty if the user has no cache directory.
+func cachedMemory(app *App) string {
+	dir, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(dir, "ringcohort", fmt.Sprintf("%.16s-%.16s%s", app.Ring, app.Grant.Card.App, memorySuffix))
+}
 
 // memo is the content of that file.
 type memo client.Remembered
@@ -42,6 +54,8 @@ type memory struct {
 	path   string
 	trust  *identity.Trust
 	saving sync.Mutex
+	// chosen is whether the program named the path.
+	chosen bool
 	// checkPath is empty unless the app file is being checked.
 	checkPath string
 	// ownUnsettled is the file for this client's writes of unknown outcome. recalledWrites counts those in each earlier one's.

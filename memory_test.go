@@ -46,7 +46,7 @@ func TestAClientOutlivesThePeersInItsFile(t *testing.T) {
 	}
 	runs.Wait()
 	require.NoError(t, ring.Stop(0))
-	err, _ := runOnce(t, &app, time.Second)
+	err, _ := runOnce(t, &app, time.Second, ringcohort.Remember(""))
 	require.ErrorIs(t, err, ringcohort.ErrUnavailable)
 	err, _ = runOnce(t, &app, 30*time.Second, remember)
 	require.NoError(t, err)
@@ -87,4 +87,24 @@ func TestAnUnusableMemoryFailsNoRequestAndHarmsNoFile(t *testing.T) {
 	after, err := os.ReadFile(appFile)
 	require.NoError(t, err)
 	require.Equal(t, before, after)
+}
+
+func TestCohortsAreRememberedByDefaultAndDamageFailsNoRequest(t *testing.T) {
+	app, err := ringcohort.LoadApp(appFile)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "app.json")
+	require.NoError(t, app.Save(path))
+	for run := range int64(3) {
+		db, err := ringcohort.Open(path, ringcohort.Timeout(30*time.Second))
+		require.NoError(t, err)
+		written, err := db.Add(t.Context(), path, 1)
+		require.NoError(t, err)
+		require.Equal(t, run+1, written.Number)
+		require.NoError(t, db.Close())
+		files, _ := filepath.Glob(path + ".seen.cohorts/*")
+		require.Len(t, files, 1)
+		if run == 1 {
+			require.NoError(t, os.WriteFile(files[0], []byte("damaged"), 0o600))
+		}
+	}
 }

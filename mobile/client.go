@@ -14,8 +14,8 @@ import (
 // Client reads and writes an app's keys. An error's message begins with its code, as in "not_found: …".
 type Client struct{ db *ringcohort.Client }
 
-// Open takes the text of a device's file, so that it can live in the phone's key store. Live peers
-// are remembered in the file at memoryPath, unless that is empty.
+// Open takes the text of a device's file, so that it can live in the phone's key store. Live peers and cohorts
+// are remembered at memoryPath, unless that is empty.
 func Open(deviceFile, memoryPath string) (*Client, error) {
 	app, err := client.ParseApp([]byte(deviceFile))
 	if err != nil {

@@ -224,7 +224,7 @@ func (r *ring) newApp(name string) string {
 }
 
 func (r *ring) open(options ...ringcohort.Option) *ringcohort.Client {
-	return get(ringcohort.Open(r.app, options...))
+	return get(ringcohort.Open(r.app, append([]ringcohort.Option{ringcohort.Remember("")}, options...)...))
 }
 
 func (r *ring) newHost(forApp bool) *host {

@@ -212,7 +212,7 @@ func init() {
 		tangle := flags.Int("tangle", 0, "")
 		return func() bool {
 			w := &worker{recorder: newRecorder(*app, *history, *side), zero: *zero, tangle: *tangle}
-			w.db, w.other = get(ringcohort.Connect(w.app)), get(ringcohort.Connect(w.app))
+			w.db, w.other = get(ringcohort.Connect(w.app, ringcohort.Remember(""))), get(ringcohort.Connect(w.app, ringcohort.Remember("")))
 			if *fronts {
 				w.sights = get(os.Create(*history + ".sights"))
 				for n := range 2 {

@@ -69,7 +69,7 @@ func connectDevices(app *ringcohort.App) (store, error) {
 		device, err := app.Device(identity.Ed25519, nil, false, time.Time{})
 		var client *ringcohort.Client
 		if err == nil {
-			client, err = ringcohort.Connect(&device)
+			client, err = ringcohort.Connect(&device, ringcohort.Remember(""))
 		}
 		if err != nil {
 			d.close()

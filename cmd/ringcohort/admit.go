@@ -42,6 +42,8 @@ func (f stewardFlag) openToAdmit(ctx context.Context, via []string) (*steward.St
 			"and names peers that may have moved: to give live ones, use --via ADDR\n", trust.Charter().Serial)
 	} else if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
+	} else {
+		s.DrawPeers(ctx, steward.Access{Via: via, Patience: admitPatience})
 	}
 	return s, lock, nil
 }

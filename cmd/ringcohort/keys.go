@@ -49,7 +49,7 @@ func exitCode(err error) int {
 type appFlags struct {
 	App      string        `env:"RINGCOHORT_APP" default:".ring/app.json" placeholder:"FILE" help:"The app's file. By default, .ring/app.json."`
 	Via      []string      `placeholder:"ADDR" help:"Enter the ring through these peers, not those in the app's file."`
-	Remember string        `env:"RINGCOHORT_REMEMBER" placeholder:"FILE" help:"Where to keep live peers, the newest checkpoint and writes of unknown outcome between runs, or off. By default, beside the app's file."`
+	Remember string        `env:"RINGCOHORT_REMEMBER" placeholder:"FILE" help:"Where to keep live peers, cohorts, the newest checkpoint and writes of unknown outcome between runs, or off. By default, beside the app's file."`
 	Timeout  time.Duration `default:"5s" help:"How long each request may take."`
 	// JSON gives results, errors and exact key names in a form that a program can read; the gain was not measured. It is off
 	// because people read the plain form more easily. Turn it on in scripts. See journal/bugs/F10-text-on-the-terminal.md.
@@ -82,10 +82,10 @@ func (f appFlags) options() []ringcohort.Option {
 	if len(f.Via) > 0 {
 		options = append(options, ringcohort.Via(f.Via...))
 	}
-	if f.Remember != "off" {
-		options = append(options, ringcohort.Remember(cmp.Or(f.Remember, f.App+".seen")))
+	if f.Remember == "off" {
+		return append(options, ringcohort.Remember(""))
 	}
-	return options
+	return append(options, ringcohort.Remember(cmp.Or(f.Remember, f.App+".seen")))
 }
 
 func (f appFlags) connect(app *ringcohort.App, body func(*ringcohort.Client) error) error {

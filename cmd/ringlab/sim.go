@@ -28,6 +28,8 @@ type simCommand struct {
 	// Cores shows collapses that come from a lack of CPU, such as 7% of writes answered after a cut healed. It is off because
 	// real peers each have their own machine. Turn it on to model a run on shared hosts. See journal/cut-overload.md.
 	Cores int `help:"Make the peers share this many simulated cores. By default their work takes no time." placeholder:"N"`
+	// CohortsInMemory lets a small ring stand for a large one, whose peers read most cohorts from disk. See journal/directory-on-disk.md.
+	CohortsInMemory uint16 `placeholder:"N" help:"Let each peer keep only this many other arcs' cohorts in memory."`
 	// Undamped shows what damping saves: 10,456 MB moved in 13.5 hours, against 101 MB in a damped day (docs/lab/churn.md). It is
 	// off because peers always damp. Turn it on only for that comparison. See journal/large-runs.md.
 	Undamped bool `help:"Switch every damping rule off, to measure what they save."`
@@ -54,6 +56,7 @@ func (c *simCommand) Run() error {
 	if options.Cores = c.Cores; c.Cores < 0 {
 		return errors.New("--cores cannot be negative")
 	}
+	options.CohortsInMemory = int(c.CohortsInMemory)
 	if c.Undamped {
 		options.Damping = simrun.Undamped()
 	}

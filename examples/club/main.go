@@ -35,7 +35,7 @@ func main() {
 }
 
 func run(ctx context.Context, appFile string, args []string, out io.Writer) error {
-	db, err := ringcohort.Open(appFile, ringcohort.Remember(appFile+".seen"))
+	db, err := ringcohort.Open(appFile)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,14 +89,15 @@ func TestATimeThatNoCohortCertifiedDatesNoWrite(t *testing.T) {
 	t.Parallel()
 	const fast = 3 * time.Hour
 	r := grownRing(t, 19, 1)
-	office, forged := r.NewApp("shop"), 0
+	office, forged := r.NewApp("shop"), new(atomic.Int32)
 	require.NoError(t, office.Put("other", "the arc is in use"))
 	for _, p := range r.Peers {
 		p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
 			if located, ok := m.(*wire.Located); ok && located.Time != nil {
 				lie, cert, commit := *located, *located.Time, *located.Time.Vote.Commit
 				commit.Time = commit.Time.Add(fast)
-				lie.Time, cert.Vote.Commit, forged = &cert, &commit, forged+1
+				lie.Time, cert.Vote.Commit = &cert, &commit
+				forged.Add(1)
 				return &lie
 			}
 			return m
@@ -109,7 +111,7 @@ func TestATimeThatNoCohortCertifiedDatesNoWrite(t *testing.T) {
 		return m
 	})
 	require.NoError(t, phone.Put("k", "v"))
-	require.NotZero(t, forged)
+	require.NotZero(t, forged.Load())
 }
 
 func TestANewClientWhoseClockIsFarBehindWritesUnderADatedOrANewID(t *testing.T) {
@@ -135,4 +137,27 @@ func TestAFirstContactWithoutUDPWaitsForNoSilence(t *testing.T) {
 	phone := r.NewApp("shop")
 	require.NoError(t, phone.Put("k", "v"))
 	require.Zero(t, phone.Traffic().Handshakes, "with UDP, no connection opens")
+}
+
+func TestFalseDirectionsCostOnlyTime(t *testing.T) {
+	t.Parallel()
+	r := grownRing(t, 80, 8)
+	office, lies := r.NewApp("shop"), new(atomic.Int32)
+	require.NoError(t, office.Put("k", "v"))
+	far := r.Coordinator(office.Position("k") + 1<<63)
+	for _, named := range [][]wire.Hint{nil, {{ID: wire.Key{1}, Addr: "gone:1"}}, {{ID: far.ID(), Addr: far.Addr().Dial}}} {
+		for _, p := range r.Peers {
+			p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+				if located, ok := m.(*wire.Located); ok && located.Named > 0 && p.ID() != office.File.Peers[0].ID {
+					lies.Add(1)
+					return &wire.Located{Position: located.Position, Named: 200, Hints: named}
+				}
+				return m
+			})
+		}
+		found, err := r.NewApp("shop").Get("k")
+		require.NoError(t, err)
+		require.Equal(t, "v", string(found.Value))
+	}
+	require.NotZero(t, lies.Load())
 }

@@ -157,9 +157,9 @@ func (c *Courier) place(e *Errand) {
 	case cohort == nil || e.confirm:
 		c.lookUp(e.at).join(e)
 	case e.kind == kindLocate:
-		e.finish(c.routeTo(cohort).delivery())
+		e.finish(c.routeTo(cohort).delivery(cohort))
 	default:
-		c.routeTo(cohort).join(e)
+		c.routeTo(cohort).join(e, cohort)
 	}
 }
 

@@ -30,7 +30,7 @@ type lookup struct {
 	waiters errands
 	// doubted is a cohort that has stopped answering. The lookup then runs one whole round even
 	// with no waiters, since a peer that still vouches for that cohort may be stale or lying.
-	doubted *lineage.Proved
+	doubted *lineage.Cohort
 	// rumoured says that the doubt is only that no member has confirmed the cohort yet.
 	rumoured bool
 
@@ -38,15 +38,32 @@ type lookup struct {
 	// unused counts the paths that this round had no seeds for.
 	unused int
 	hops   []hop
-	spare  []wire.Hint
+	spare  []step
 	alarm  *host.Alarm
 	over   bool
+	// greeted is whether a supposed coordinator has been.
+	greeted bool
+}
+
+// step is a peer to ask. If terse, only addresses are wanted of it.
+type step struct {
+	wire.Hint
+	terse bool
+}
+
+func stepsTo(hints []wire.Hint) (steps []step) {
+	for _, hint := range hints {
+		steps = append(steps, step{Hint: hint})
+	}
+	return steps
 }
 
 type hop struct {
-	wire.Hint
+	step
 	sentAt time.Duration
 	open   bool
+	// holder is whether the peer was said to be one.
+	holder bool
 }
 
 func (c *Courier) liveLookups() []*lookup { return slices.Clone(c.lookups) }
@@ -67,14 +84,14 @@ func (c *Courier) lookUp(at ring.Position) *lookup {
 }
 
 // refresh looks for a successor to a cohort, or for its members' addresses.
-func (c *Courier) refresh(at ring.Position, doubted *lineage.Proved) {
+func (c *Courier) refresh(at ring.Position, doubted *lineage.Cohort) {
 	l := c.lookUp(at)
 	l.doubted, l.rumoured = doubted, false
 }
 
 func (l *lookup) hearOf(cohort *lineage.Proved) {
-	if l.doubted == nil || cohort.Outranks(l.doubted.Cohort) {
-		l.doubted, l.rumoured = cohort, true
+	if l.doubted == nil || cohort.Outranks(l.doubted) {
+		l.doubted, l.rumoured = cohort.Cohort, true
 	}
 }
 
@@ -107,13 +124,14 @@ func (l *lookup) begin() {
 		c.host.Rand().Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
 	}
 	met = append(met, c.book.sample(c.host, maxHints)...)
-	l.hops, l.spare, l.stalls = nil, nil, 0
+	terse := l.asksTheWay()
+	l.hops, l.spare, l.stalls = nil, stepsTo(l.recalledHolders()), 0
 	for i := range max(len(seeds), len(met)) {
 		if i < len(met) {
-			l.spare = append(l.spare, met[i])
+			l.spare = append(l.spare, step{met[i], terse})
 		}
 		if i < len(seeds) {
-			l.spare = append(l.spare, seeds[i])
+			l.spare = append(l.spare, step{seeds[i], terse})
 		}
 	}
 	l.unused = l.advance(paths)
@@ -128,21 +146,26 @@ func (l *lookup) wait() {
 // advance asks the next n spare peers, and returns how many it lacked.
 func (l *lookup) advance(n int) int {
 	for ; n > 0 && len(l.spare) > 0; l.spare = l.spare[1:] {
-		if l.try(l.spare[0]) {
+		if l.ask(l.spare[0]) {
 			n--
 		}
 	}
 	return n
 }
 
-func (l *lookup) try(hint wire.Hint) bool {
-	if len(l.hops) == maxHops || len(hint.Addr) > maxAddrBytes ||
-		slices.ContainsFunc(l.hops, func(h hop) bool { return h.Hint == hint }) {
+func (l *lookup) try(hint wire.Hint) bool { return l.ask(step{Hint: hint}) }
+
+func (l *lookup) ask(to step) bool {
+	if len(l.hops) == maxHops || len(to.Addr) > maxAddrBytes ||
+		slices.ContainsFunc(l.hops, func(h hop) bool { return h.Hint == to.Hint && (to.terse || !h.terse || h.open) }) {
 		return false
 	}
-	c := l.courier
-	l.hops = append(l.hops, hop{hint, c.host.Elapsed(), true})
-	c.send(host.Addr{ID: hint.ID, Dial: hint.Addr}, c.locate(l.at), l.round%2 == 1)
+	c, m := l.courier, l.courier.locate(l.at)
+	if to.terse {
+		m.Wants = wire.WantsNoProof
+	}
+	l.hops = append(l.hops, hop{step: to, sentAt: c.host.Elapsed(), open: true})
+	c.send(host.Addr{ID: to.ID, Dial: to.Addr}, m, l.round%2 == 1)
 	return true
 }
 
@@ -223,8 +246,11 @@ func (l *lookup) follow(m *wire.Located, cohort *lineage.Proved, from wire.Key) 
 		return
 	}
 	hints := m.Hints[:min(len(m.Hints), maxHints)]
-	if next := slices.IndexFunc(hints, l.try); next >= 0 {
-		l.spare = slices.Concat(hints[next+1:min(next+3, len(hints))], l.spare, hints[min(next+3, len(hints)):])
+	if named := min(int(m.Named), len(hints)); named > 0 {
+		l.approach(hints[:named], hints[named:])
+		l.unused = l.advance(l.unused)
+	} else if next := slices.IndexFunc(hints, l.try); next >= 0 {
+		l.spare = slices.Concat(stepsTo(hints[next+1:min(next+3, len(hints))]), l.spare, stepsTo(hints[min(next+3, len(hints)):]))
 		l.unused = l.advance(l.unused)
 	} else {
 		l.advance(1)
@@ -238,7 +264,7 @@ func (l *lookup) learnt(cohort *lineage.Proved, moving []*Errand) []*Errand {
 			moving = append(moving, e)
 		}
 	}
-	if l.doubted != nil && cohort.Arc.Contains(l.at) && cohort.Outranks(l.doubted.Cohort) {
+	if l.doubted != nil && cohort.Arc.Contains(l.at) && cohort.Outranks(l.doubted) {
 		l.doubted = nil
 		l.endIfIdle()
 	}

@@ -43,7 +43,7 @@ func (c *Courier) takeReceipt(from wire.Key, m *wire.Receipt) {
 	r.sawCommit(&m.Cert.Vote)
 	r.certified(m.Cert.Vote.Round.Term)
 	r.flows[kindSubmit].bypass.note(r.seatOf(from), r.leader())
-	r.deliver(matches, func(d Delivery, i int) Delivery {
+	r.deliver(cohort, matches, func(d Delivery, i int) Delivery {
 		d.Receipt = wire.Receipt{Cert: m.Cert, Results: m.Results[i : i+1 : i+1]}
 		return d
 	})
@@ -63,7 +63,7 @@ func (c *Courier) takeAnswers(from wire.Key, m *wire.Answers) {
 		r.keepPromise(x.errand, r.seatOf(from), &m.Answers[x.item].Answer)
 	}
 	r.flows[kindRead].bypass.note(r.seatOf(from), r.leader())
-	r.deliver(matches, func(d Delivery, i int) Delivery {
+	r.deliver(cohort, matches, func(d Delivery, i int) Delivery {
 		d.Answer = &m.Answers[i].Answer
 		return d
 	})
@@ -100,8 +100,8 @@ func (c *Courier) speaksFor(cohort *lineage.Proved, at ring.Position) bool {
 	return newest == nil || !newest.Outranks(cohort.Cohort)
 }
 
-func (r *route) deliver(matches []match, fill func(Delivery, int) Delivery) {
-	now, blank := r.courier.host.Elapsed(), r.delivery()
+func (r *route) deliver(cohort *lineage.Proved, matches []match, fill func(Delivery, int) Delivery) {
+	now, blank := r.courier.host.Elapsed(), r.delivery(cohort)
 	measured := false
 	for _, m := range matches {
 		if e := m.errand; !e.ended() {

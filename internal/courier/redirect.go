@@ -18,7 +18,7 @@ func (c *Courier) TakeLocated(from host.Sender, m *wire.Located) {
 func (c *Courier) takeLocated(from host.Sender, m *wire.Located, before *lineage.Proved) {
 	c.hear(from.ID)
 	asked := c.answered(from, m)
-	cohort := c.learn(m)
+	cohort := c.learn(m, from.ID)
 	news := cohort != nil && (before == nil || cohort.Outranks(before.Cohort))
 	// A peer that does not hold the arc knows only what it last heard, so the search goes on.
 	hearsay := cohort != nil && !m.Holds
@@ -39,7 +39,7 @@ func (c *Courier) takeLocated(from host.Sender, m *wire.Located, before *lineage
 		if hearsay && news && asked == nil && len(c.routeTo(cohort).errands) > 0 {
 			c.lookUp(m.Position).hearOf(cohort)
 		}
-	} else if before != nil {
+	} else if before != nil && m.Named == 0 {
 		if r, ok := c.routes.Get(before.ID); ok {
 			r.disowned(from.ID)
 		}
@@ -53,7 +53,7 @@ func (c *Courier) takeLocated(from host.Sender, m *wire.Located, before *lineage
 }
 
 // learn gives the cohort that a message proves, if it is the newest known at the position.
-func (c *Courier) learn(m *wire.Located) *lineage.Proved {
+func (c *Courier) learn(m *wire.Located, from wire.Key) *lineage.Proved {
 	if m.Lineage == nil {
 		return nil
 	}
@@ -61,6 +61,7 @@ func (c *Courier) learn(m *wire.Located) *lineage.Proved {
 	if err != nil || !cohort.Arc.Contains(m.Position) {
 		return nil
 	}
+	c.forgetRecalled(m, cohort, from)
 	if newest := c.directory.At(m.Position); newest == nil || newest.ID != cohort.ID {
 		return nil
 	}
@@ -71,7 +72,7 @@ func (c *Courier) learn(m *wire.Located) *lineage.Proved {
 func (c *Courier) moveTo(cohort *lineage.Proved, news bool) {
 	var moving []*Errand
 	for _, r := range c.busy {
-		if r.cohort.Arc.Overlaps(cohort.Arc.Arc) && cohort.Outranks(r.cohort.Cohort) {
+		if r.cohort.Arc.Overlaps(cohort.Arc.Arc) && cohort.Outranks(r.cohort) {
 			// After a split, those in the other half go round again too, and so draw their own redirect.
 			for _, e := range r.errands {
 				if news || !r.holds(e) {
@@ -120,6 +121,9 @@ func (r *route) redirect(from wire.Key, m *wire.Located, solicited bool) {
 			r.suspect = r.suspect && turn == r.lead
 			r.lead, r.term = turn, m.Term
 		}
+	}
+	if m.Holds && r.cohort.Has(from) {
+		r.noteHolders()
 	}
 	for _, e := range r.errands {
 		e.asked &^= moved &^ e.queued
@@ -172,6 +176,7 @@ func (r *route) settle(turn int) {
 	if !changed {
 		return
 	}
+	r.noteHolders()
 	for _, e := range r.errands {
 		if e.kind == kindRead {
 			e.asked &^= r.leader() &^ e.queued

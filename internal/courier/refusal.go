@@ -62,7 +62,7 @@ func (r *route) refused(e *Errand, voter seats, m *wire.Refusal) {
 			r.ask(e, r.public)
 			return
 		}
-		delivery := r.delivery()
+		delivery := r.delivery(e.cohort)
 		delivery.Refusal = m
 		if by.count() <= r.cohort.Faults() {
 			delivery.Refusal = &wire.Refusal{Reason: wire.ReasonNoQuorum, Detail: "too few voters can be asked to confirm this: " + m.Detail}

@@ -12,7 +12,8 @@ import (
 // route is the way to one cohort, and the errands that wait for it. They share one timer.
 type route struct {
 	courier *Courier
-	cohort  *lineage.Proved
+	// cohort has no proof, so that an idle route keeps none in memory.
+	cohort *lineage.Cohort
 	// turns has the seats of the voters that accept connections, in the order that they coordinate.
 	turns  []uint8
 	public seats
@@ -48,7 +49,7 @@ func (c *Courier) routeTo(cohort *lineage.Proved) *route {
 	if r, ok := c.routes.Get(cohort.ID); ok {
 		return r
 	}
-	r := &route{courier: c, cohort: cohort}
+	r := &route{courier: c, cohort: cohort.Cohort}
 	r.alarm = host.NewAlarm(c.host, r.sweep)
 	if previous, ok := c.routes.Peek(cohort.Previous); ok && previous.cohort.Arc.Covers(cohort.Arc.Arc) {
 		r.seen = previous.seen
@@ -57,6 +58,7 @@ func (c *Courier) routeTo(cohort *lineage.Proved) *route {
 		i := cohort.Seat(id)
 		r.turns, r.public = append(r.turns, uint8(i)), r.public|seat(i)
 	}
+	r.recallHolders()
 	c.deepest = max(c.deepest, cohort.Arc.Depth)
 	c.routes.Add(cohort.ID, r)
 	return r
@@ -108,9 +110,11 @@ func (r *route) after(skip, n int, avoid seats) (picked seats) {
 	return picked
 }
 
-func (r *route) delivery() Delivery { return Delivery{Cohort: r.cohort, Coordinator: r.id(r.leader())} }
+func (r *route) delivery(cohort *lineage.Proved) Delivery {
+	return Delivery{Cohort: cohort, Coordinator: r.id(r.leader())}
+}
 
-func (r *route) join(e *Errand) {
+func (r *route) join(e *Errand, cohort *lineage.Proved) {
 	c := r.courier
 	if len(r.errands) == 0 {
 		c.busy = append(c.busy, r)
@@ -118,8 +122,9 @@ func (r *route) join(e *Errand) {
 	r.errands.add(e)
 	now := c.host.Elapsed()
 	r.flows[e.kind].crowd.waiting++
-	e.route, e.leg = r, leg{began: now}
+	e.route, e.leg = r, leg{cohort: cohort, began: now}
 	r.wait(e, now)
+	r.takeOver(e)
 	if r.suspect && now >= r.flows[e.kind].crowd.swampedUntil && r.mayAddHelper(now) {
 		r.ask(e, r.after(0, 1, r.down()))
 	}

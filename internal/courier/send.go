@@ -107,6 +107,6 @@ func (r *route) submit(b *batch) *wire.Submit {
 		previous = e
 	}
 	entries := append(packed, single...)
-	proofs := r.courier.directory.ProofsFor(r.cohort.Cohort, entries, nil)
+	proofs := r.courier.directory.ProofsFor(r.cohort, entries, nil)
 	return &wire.Submit{Position: b.errands[0].at, Cohort: r.cohort.ID, Entries: entries, Lineages: proofs, Insists: b.insists, Seen: r.demand()}
 }

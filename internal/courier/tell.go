@@ -15,7 +15,7 @@ func (c *Courier) Tell(cohort *lineage.Proved, m wire.Message) {
 	if peer.down(now) || to.Dial == "" && !peer.working {
 		if now >= r.nextLookup {
 			r.nextLookup = now + lookupGap
-			c.refresh(cohort.Arc.Start, cohort)
+			c.refresh(cohort.Arc.Start, cohort.Cohort)
 		}
 		return
 	}

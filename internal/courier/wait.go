@@ -87,7 +87,7 @@ func (c *Courier) takeAskLast(from wire.Key, m *wire.AskLast) {
 			continue
 		}
 		if e.route.seatOf(from)&e.asked != 0 {
-			delivery := e.route.delivery()
+			delivery := e.route.delivery(e.cohort)
 			delivery.Postponed = request
 			e.finish(delivery)
 		}

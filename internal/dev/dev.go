@@ -174,7 +174,7 @@ func (r *Ring) serve(app *ringcohort.App) (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := ringcohort.Connect(app)
+	client, err := ringcohort.Connect(app, ringcohort.Remember(""))
 	if err != nil {
 		listener.Close()
 		return nil, err

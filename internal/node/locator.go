@@ -23,6 +23,7 @@ type locator struct {
 	// waitingBytes is the size of the entries that wait for the lineages of cohorts that they cite.
 	waitingBytes int
 	scout        scout
+	filler       filler
 }
 
 type locatorNeeds struct {
@@ -249,6 +250,9 @@ func (lc *locator) lookUp(p ring.Position) {
 
 func (lc *locator) upkeep(refresh bool) {
 	lc.reviewPaths()
+	if lc.arcs.holdingWhere(func(*holding) bool { return true }) != nil || lc.filler.errand != nil {
+		lc.filler.resume(lc.services)
+	}
 	// Knowing who holds its own position lets a peer end the lookups that reach it.
 	if position := identity.Position(&lc.Card); lc.arcs.holdingAt(position) == nil && (refresh || lc.directory.At(position) == nil) {
 		lc.lookUp(position)

@@ -2,14 +2,39 @@ package node
 
 import (
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // introduce answers a lookup. A holder gives a client the arc's time too, so that its first write need not probe for it.
 func (lc *locator) introduce(from host.Sender, m *wire.Locate) *wire.Located {
+	if m.Wants == wire.WantsNoProof {
+		return lc.directions(m.Position)
+	}
+	if h := lc.arcs.holdingAt(m.Position); (h == nil || h.replica == nil) && m.Wants == wire.WantsShort && m.Known == lineage.Brief {
+		return lc.directions(m.Position)
+	}
 	located := lc.answer(m)
 	if located.Holds && !from.IsPeer() {
 		located.Time = lc.arcs.holdingAt(m.Position).lastRun
 	}
 	return located
+}
+
+// directions names an arc's coordinator, some of its other holders by lot, and then nearer peers in case those have gone.
+func (lc *locator) directions(p ring.Position) *wire.Located {
+	lc.filler.noteAsked(lc.services, p)
+	holders := lc.directory.Holders(p)
+	if h := lc.arcs.holdingAt(p); h != nil && h.replica != nil {
+		holders = lineage.First(lc.hintsFor(h.cohort.Members()), h.replica.Coordinator())
+	} else if len(holders) == 0 {
+		if cohort := lc.newestAt(p); cohort != nil {
+			holders = lineage.First(lc.hintsFor(cohort.Members()), cohort.Coordinator(0))
+		}
+	}
+	others := holders[min(len(holders), 1):]
+	lc.Host.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	holders = holders[:min(len(holders), hopWidth)]
+	return &wire.Located{Position: p, Hints: append(holders, lc.nextHops(p)...), Named: uint8(len(holders))}
 }

@@ -133,7 +133,7 @@ func (s *Steward) Admit(request *Request, quotaBytes uint64) (*peer.Admission, e
 		return nil, err
 	}
 	card.Serial = s.trust.Charter().Serial
-	admission.Card, admission.Charters, admission.Peers = identity.Admit(id, key, card), s.trust.Chain(), s.known.Peers
+	admission.Card, admission.Charters, admission.Peers = identity.Admit(id, key, card), s.trust.Chain(), s.peersForCard()
 	if err := s.trust.CheckCard(&admission.Card); err != nil {
 		return nil, fmt.Errorf("the ring would refuse this card: %w", err)
 	}

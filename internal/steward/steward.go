@@ -49,6 +49,8 @@ type Steward struct {
 	trust *identity.Trust
 	// heardRing is set once this command has swapped checkpoints with the ring.
 	heardRing bool
+	// drawn are peers from all over the ring, for new cards.
+	drawn []wire.Hint
 	// unseated are the holders that the checkpoint in hand revokes.
 	unseated []wire.Hint
 	// surveyed are some cohorts that this command has proved, and voters is where their voters listen.

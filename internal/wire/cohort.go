@@ -102,6 +102,8 @@ type Located struct {
 	// Hints has the cohort's public members if Holds, and otherwise peers nearer the position. A holder
 	// that has stopped for a rival names a few other peers first.
 	Hints []Hint
+	// Named, in an answer with no proof, is how many of the first Hints are thought to hold the arc. The first of those coordinates.
+	Named uint8
 	// Time, for a client's lookup, committed the last block in which the cohort ran anything.
 	Time *Cert
 }

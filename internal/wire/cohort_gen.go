@@ -332,8 +332,8 @@ func (z *Link) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Located) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Position))
 	if z.Lineage == nil {
 		o = msgp.AppendNil(o)
@@ -357,6 +357,7 @@ func (z *Located) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendString(o, z.Hints[za0001].Addr)
 	}
+	o = msgp.AppendUint8(o, z.Named)
 	if z.Time == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -377,8 +378,8 @@ func (z *Located) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -453,6 +454,11 @@ func (z *Located) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Named, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Named")
+		return
+	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
@@ -485,6 +491,7 @@ func (z *Located) Msgsize() (s int) {
 	for za0001 := range z.Hints {
 		s += 1 + z.Hints[za0001].ID.Msgsize() + msgp.StringPrefixSize + len(z.Hints[za0001].Addr)
 	}
+	s += msgp.Uint8Size
 	if z.Time == nil {
 		s += msgp.NilSize
 	} else {

@@ -31,7 +31,7 @@ const (
 	maxHeapPerPeer = 8 << 20
 )
 
-// Options are how a plan is run. Only Liar, Chaos, Cores and Damping change the result.
+// Options are how a plan is run. Only Liar, Chaos, Cores, Damping and CohortsInMemory change the result.
 type Options struct {
 	Workers int
 	Chaos   sim.Chaos
@@ -41,6 +41,8 @@ type Options struct {
 	Trace bool
 	// Damping replaces the rules that peers run.
 	Damping *placement.Damping
+	// CohortsInMemory is as in node.Config.
+	CohortsInMemory int
 	// Log takes the peers' logs, and Progress a line for every ten simulated seconds.
 	Log, Progress io.Writer
 	// Liar wraps each peer that the plan has lie, at every start. Behaviour gives the lie that is
@@ -95,7 +97,7 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 	r.Ring, err = simring.New(simring.Config{
 		World: sim.Config{Seed: p.Seed, Workers: options.Workers, Link: linkOf(&p.Link), Chaos: options.Chaos, Cores: options.Cores, Trace: options.Trace},
 		Peers: peers[:p.Peers], Settings: p.Settings(), Log: options.Log,
-		DeclaredBytes: p.DeclaredBytes(), Age: p.RingAge(), Damping: options.Damping,
+		DeclaredBytes: p.DeclaredBytes(), Age: p.RingAge(), Damping: options.Damping, CohortsInMemory: options.CohortsInMemory,
 	})
 	if err != nil {
 		return nil, err

@@ -224,7 +224,7 @@ func (r *Rack) Latest(peer int) *record.Sample { return r.members[peer].latest.L
 // Connect makes a client of any app, on no side of any cut. Its requests are not recorded.
 func (r *Rack) Connect(app string, options ...ringcohort.Option) (*ringcohort.Client, error) {
 	network := r.networkOf(r.Plan.ClientCount())
-	return ringcohort.Connect(r.genesis.App(app), append(options, ringcohort.Network(network))...)
+	return ringcohort.Connect(r.genesis.App(app), append(options, ringcohort.Network(network), ringcohort.Remember(""))...)
 }
 
 // Addr is where a public peer first listened.

@@ -56,7 +56,7 @@ func Start(config load.Config, zero time.Time, networkOf func(client int) transp
 	connect := func(network transport.Network) (*ringcohort.Client, error) {
 		file := *config.File
 		file.Peers = slices.Concat(doors(), file.Peers)
-		return ringcohort.Connect(&file, ringcohort.Network(network))
+		return ringcohort.Connect(&file, ringcohort.Network(network), ringcohort.Remember(""))
 	}
 	send := func(ctx context.Context, via *ringcohort.Client, txn client.Txn) (client.Reply, error) {
 		if txn.Writes() {

@@ -29,7 +29,7 @@ func Offer(ctx context.Context, file *client.App, mix *Mix, options ...ringcohor
 	}
 	clients := &rota{}
 	for range mix.Clients {
-		c, err := ringcohort.Connect(file, options...)
+		c, err := ringcohort.Connect(file, append(options, ringcohort.Remember(""))...)
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/cachedir"
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// runWith is a short-lived program that keeps its cohorts in a folder. It gives its one request's round trips.
+func runWith(t *testing.T, r *simring.Ring, folder string, op client.Op) (client.Reply, float64) {
+	app, store := r.NewApp("shop"), cachedir.Open(folder)
+	app.Client.UseStore(store)
+	call := app.Go(client.Txn{Ops: []client.Op{op}})
+	reply, err := call.Wait()
+	require.NoError(t, err)
+	app.Process().Exit()
+	store.Flush()
+	return reply, float64(call.Took) / float64(roundTrip)
+}
+
+func replaceCoordinator(t *testing.T, r *simring.Ring) {
+	epoch := r.Arc(0).Epoch
+	r.Coordinator(0).PowerOff()
+	require.True(t, r.RunUntil(3*time.Minute, func() bool { return r.Arc(0).Epoch > epoch }))
+	r.Run(5 * time.Second)
+}
+
+func TestARememberedCohortSavesTheLookup(t *testing.T) {
+	t.Parallel()
+	r, folder := grownRing(t, 26, 1), t.TempDir()
+	runWith(t, r, folder, addOne("account"))
+	_, trips := runWith(t, r, folder, getOp("account"))
+	require.Less(t, trips, 2.5)
+	_, trips = runWith(t, r, folder, addOne("account"))
+	require.Less(t, trips, 4.6)
+
+	replaceCoordinator(t, r)
+	for balance := range int64(2) {
+		reply, _ := runWith(t, r, folder, addOne("account"))
+		require.Equal(t, 3+balance, reply.Results[0].Number)
+		receipt, err := reply.Receipt.MarshalJSON()
+		require.NoError(t, err)
+		_, err = client.VerifyReceipt(sim.Scheme, r.Genesis.App("shop"), receipt)
+		require.NoError(t, err)
+	}
+}
+
+// The second ring is the first as it was before its handoff, as if every home had been restored.
+func TestACohortThatTheRingHasForgottenHoldsUpNoLaterRun(t *testing.T) {
+	t.Parallel()
+	for _, op := range []client.Op{getOp("account"), addOne("account")} {
+		r, folder := grownRing(t, 26, 1), t.TempDir()
+		replaceCoordinator(t, r)
+		runWith(t, r, folder, op)
+		runWith(t, grownRing(t, 26, 1), folder, op)
+	}
+}
+
+func TestAFirstContactTakesThreeRoundTripsToReadAndFiveToWrite(t *testing.T) {
+	t.Parallel()
+	r := grownRing(t, 80, 8)
+	require.Less(t, medianTrips(t, r, sim.HostConfig{}, getOp), 3.6)
+	require.Less(t, medianTrips(t, r, sim.HostConfig{}, addOne), 5.7)
+
+	// A voter has looked every arc up unasked, and still knows them after a restart.
+	voter := r.Coordinator(0)
+	voter.Restart()
+	r.Run(500 * time.Millisecond)
+	asker, named := r.NewApp("shop"), map[ring.Position]wire.Key{}
+	r.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		if located, ok := m.(*wire.Located); ok && to == asker.Host && located.Named > 0 {
+			named[located.Position] = located.Hints[0].ID
+		}
+		return true
+	})
+	far := slices.DeleteFunc(ring.Divide(3), func(arc ring.Arc) bool { return arc.Start < 3<<61 || arc.Start > 5<<61 })
+	for _, arc := range far {
+		asker.Process().Send(host.Addr{ID: voter.ID(), Dial: voter.Addr().Dial}, &wire.Locate{Position: arc.Start, Wants: wire.WantsNoProof})
+	}
+	r.Run(300 * time.Millisecond)
+	for _, arc := range far {
+		require.Equal(t, r.Coordinator(arc.Start).ID(), named[arc.Start], fmt.Sprint(arc))
+	}
+}
