@@ -26,7 +26,7 @@ const (
 	maxYoung = 1 << 16
 	// The other voters step in after backupGrace, and backupGap apart, since a coordinator may lie.
 	backupGrace = 20 * time.Second
-	backupGap   = 5 * time.Second
+	backupGap   = jobTime
 )
 
 // Finisher drives an arc's old intents to their end, and gets its old votes forgotten. It cannot

@@ -20,7 +20,7 @@ const (
 	passEvery = tickEvery
 	// choreArcs bounds the horizons that one chore carries, but for those of its first vote.
 	choreArcs = 64
-	choreTime = 5 * time.Second
+	choreTime = jobTime
 )
 
 // forgetter gets an arc's expired yeses to shared transactions dropped. It fetches the other arcs'

@@ -21,9 +21,9 @@ type clockwatch struct {
 	// told is how far this voter's clock was ahead of the blocks' times when it last hinted, and met whether it has had a proposal in this term.
 	told wire.Time
 	met  bool
-	// dated is the round of this term's last proposal with Clocks.
-	dated wire.Round
-	// failures counts the recent terms that ended before that was certified.
+	// first and last are the rounds of this term's proposals with Clocks.
+	first, last wire.Round
+	// failures counts the recent terms that ended before the last was certified.
 	failures int
 	failedAt time.Duration
 }
@@ -41,13 +41,16 @@ func (r *Replica) hintClock(b *wire.Block, parentTime wire.Time, refused bool) {
 
 func (w *clockwatch) saw(b *wire.Block) {
 	if b.Clocks() != (wire.Clocks{}) {
-		w.dated = b.Round
+		w.first, w.last = cmp.Or(w.first, b.Round), b.Round
 	}
 }
 
 func (w *clockwatch) endTerm(certified wire.Round, now time.Duration) {
-	if w.dated.After(certified) {
+	if w.last.After(certified) {
 		w.failures, w.failedAt = w.recentFailures(now)+1, now
+		if !w.first.After(certified) { // those Clocks had served, so a run of deaths must not make keys ever later
+			w.failures = min(w.failures, wideAfter)
+		}
 	}
 	*w = clockwatch{failures: w.recentFailures(now), failedAt: w.failedAt}
 }
