@@ -11,3 +11,5 @@
 **Cost.** One arc that is out fails the commands batched with its own. A key that is made and deleted within one batch trips no watch on its absence. On a real network one more batch may begin before the reset arrives. A client that resends a pipeline which really did time out still applies it twice, as with Redis itself: the protocol has no request id.
 
 **What failed.** Running commands side by side would let others see them out of order. Taking every end of input for a close would drop the commands of `nc -N`.
+
+The gateway has also been tried with `redis-cli`, `redis-benchmark -t set,get,incr,rpush,mset`, node-redis 6.4 and redis-py 7.4 (both protocols), redis-py 4.3 and ioredis 6.2.
