@@ -12,7 +12,6 @@ import (
 
 const (
 	maxProbeGap = 2 * time.Second
-	spreaders   = 2
 	// maxOutsiders bounds the peers outside the cohort that a restart waits for.
 	maxOutsiders = 16
 	// stragglerWait is how long a voter that a super-majority has answered waits for the other members, and the
@@ -91,19 +90,6 @@ func (r *Restart) locate(peers []wire.Hint) {
 	}
 }
 
-// needsSpread reports whether an answer is still wanted from a member that only dials out. All of those answer each spread probe.
-func (r *Restart) needsSpread() bool {
-	if r.Seat >= 0 && !r.enough && slices.ContainsFunc(r.Cohort.Standbys, func(m wire.Member) bool { return !m.Public && r.silent(m) }) {
-		return true
-	}
-	for seat, voter := range r.Cohort.Voters {
-		if !voter.Public && voter.ID != r.Self && r.Voter.Heard()&(1<<seat) == 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // noteQuorum starts the wait for the other members. A holder without a seat signs nothing, so its wait is short.
 func (r *Restart) noteQuorum() {
 	if r.deadline != 0 || r.answered() < r.Cohort.Quorum() {
@@ -147,13 +133,6 @@ func (r *Restart) probe() {
 	if !r.enough {
 		r.locate(r.unheard)
 	}
-	if r.needsSpread() {
-		spread := *probe
-		spread.Spread = true
-		for range spreaders {
-			r.Send(r.fetcher.nextSource(), &spread)
-		}
-	}
 	if r.tries > 0 {
 		r.fetcher.CatchUp() // the epoch may be long over
 	}
@@ -169,18 +148,9 @@ func (r *Restart) OnProbe(from wire.Key, probe *wire.Probe) {
 	if !r.Cohort.Has(r.Self) {
 		return
 	}
-	plain := *probe
-	plain.Spread = false
-	if probe.Spread && from == probe.Asker {
-		for _, member := range r.Cohort.Members() {
-			if !member.Public && member.ID != from && member.ID != r.Self {
-				r.Send(member.ID, &plain)
-			}
-		}
-	}
-	standing := r.Voter.Answer(plain)
+	standing := r.Voter.Answer(*probe)
 	if standing == nil {
-		standing = r.Voter.Sighting(plain)
+		standing = r.Voter.Sighting(*probe)
 	}
 	r.Send(from, standing)
 	// The asker has just started, so this peer's own probe may have found it down.
@@ -189,11 +159,10 @@ func (r *Restart) OnProbe(from wire.Key, probe *wire.Probe) {
 	}
 }
 
-// OnStanding counts an answer, or passes it on to its asker.
+// OnStanding counts an answer.
 func (r *Restart) OnStanding(from wire.Key, standing *wire.Standing) {
-	if r.Cohort.Has(from) && standing.Probe.Asker != r.Self && from == standing.Voter {
-		r.Send(standing.Probe.Asker, standing)
-		return
+	if host.Relayed(r.Peers.Addr(from).Dial) && r.Peers.Addr(r.Self).Dial == "" && r.Cohort.Seat(from) >= 0 {
+		from = r.fetcher.nextSource() // blocks come through a relay only if this one lacks them
 	}
 	if r.Voter.Recovered() {
 		r.fetcher.OnChain(from, &wire.Chain{Cohort: r.Cohort.ID, High: standing.High}) // late, but it may still be news

@@ -17,7 +17,7 @@ func (c *Courier) Known() (working, untried []wire.Hint, failed []wire.Key) {
 		switch {
 		case peer.failed:
 			failed = append(failed, peer.ID)
-		case peer.Addr == "":
+		case peer.Addr == "" || host.Relayed(peer.Addr):
 		case peer.working:
 			working = append(working, peer.Hint)
 		default:

@@ -47,7 +47,7 @@ func (k *Copy) beginVouch(height uint64) {
 	k.addScanners(k.cohort.Faults() + 1 + spareScanners)
 }
 
-// scanOrder prefers voters that can send the manifest, and then the farthest seats, which spares
+// scanOrder prefers voters that need no relay, and then the farthest seats, which spares
 // the coordinator and lets receivers share scans.
 func (k *Copy) scanOrder() (seats []int) {
 	for seat := range slices.Backward(k.voters) {
@@ -59,7 +59,7 @@ func (k *Copy) scanOrder() (seats []int) {
 		switch v := &k.voters[seat]; {
 		case v.standing == nil || v.strikes > 0:
 			return 2
-		case !v.direct:
+		case v.relayed:
 			return 1
 		}
 		return 0

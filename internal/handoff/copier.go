@@ -51,8 +51,6 @@ type Config struct {
 	Trust  *identity.Trust
 	Signer identity.Signer
 	Peers  Peers
-	// Public reports whether this peer accepts connections.
-	Public func() bool
 	// Source returns nil for a cohort whose arc this peer does not hold.
 	Source func(cohort wire.Hash) Source
 	// Busy reports whether writes are slowing, so that copies should yield.
@@ -114,7 +112,9 @@ func (c *Copier) Receive(from host.Sender, m wire.Message) bool {
 	case *wire.CopyAsk:
 		c.onAsk(from.Addr, m)
 	case *wire.CopyReport:
-		c.onReport(from.ID, m)
+		for _, k := range slices.Clone(c.copies) {
+			k.onReport(from.Addr, m)
+		}
 	case *wire.CopyFetch:
 		c.onFetch(from.Addr, m)
 	case *wire.CopyPiece:
@@ -123,23 +123,6 @@ func (c *Copier) Receive(from host.Sender, m wire.Message) bool {
 		}
 	}
 	return true
-}
-
-func (c *Copier) onReport(from wire.Key, m *wire.CopyReport) {
-	q := &m.Standing.Question
-	if q.Receiver == c.self {
-		for _, k := range slices.Clone(c.copies) {
-			k.onReport(from, m)
-		}
-	} else if from == q.Voter && len(m.Manifest) <= shortManifestBytes && c.relays(q) {
-		c.send(c.config.Peers.Addr(q.Receiver), m)
-	}
-}
-
-// relays reports whether this peer passes a question, and its answers, between the two ends.
-func (c *Copier) relays(q *wire.CopyQuestion) bool {
-	source := c.config.Source(q.Cohort)
-	return c.config.Public() && source != nil && source.Cohort().Seat(q.Voter) >= 0 && admits(source, q.Receiver)
 }
 
 func admits(source Source, peer wire.Key) bool {

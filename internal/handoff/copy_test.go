@@ -56,6 +56,24 @@ func TestVouchesAreRelayedWhenOnePublicVoterLives(t *testing.T) {
 	w.addPeer(false).mustCopy(10 * time.Second)
 }
 
+func TestHoldersBehindNATServeOnlyIfNoOtherDoes(t *testing.T) {
+	for _, publicLive := range []bool{true, false} {
+		w, pieces := newWorld(t, 1, 19, 3), 0
+		w.fill(3000, 300)
+		for _, p := range w.peers {
+			p.dead = p.public && !publicLive
+			p.lie = func(m wire.Message) wire.Message {
+				if _, ok := m.(*wire.CopyPiece); ok && !p.public {
+					pieces++
+				}
+				return m
+			}
+		}
+		w.addPeer(false).mustCopy(10 * time.Second)
+		require.Equal(t, publicLive, pieces == 0)
+	}
+}
+
 func TestDamagedReceiverIsRepairedInPlace(t *testing.T) {
 	w := newWorld(t, 1, 4, 4)
 	w.fill(2000, 300)

@@ -7,8 +7,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Questions and answers travel through relays, which may lie. So each is signed with the whole
-// question in it, and this file alone signs and checks them.
+// Each question and answer is signed with the whole question in it, and this file alone signs and checks them.
 
 const (
 	purposeQuestion = "copy question"

@@ -43,18 +43,21 @@ func (r *reputation) patience(bytes uint64) time.Duration {
 	return min(max(minPatience+timeFor(bytes, slowLinkRate), 3*r.latency), maxPatience)
 }
 
-func (v *voter) serves() bool { return v.direct && !v.gone && v.says(wire.HoldingNow) }
+func (v *voter) serves() bool { return !v.gone && v.says(wire.HoldingNow) }
+
+func (k *Copy) offers(v *voter, f *fetch) bool {
+	return v.serves() && (f.bucket != nil || v.standing.Vouch != nil && v.standing.Vouch.Manifest == k.vouch.Manifest)
+}
 
 // pickHolder returns the seat best placed to take a fetch, or -1.
 func (k *Copy) pickHolder(f *fetch) int {
 	best, now, first := -1, k.host.Elapsed(), k.host.Rand().IntN(len(k.voters))
+	// Relayed bytes cross two uplinks, so they are taken only while no holder with a link of its own serves well.
+	direct := k.count(func(v *voter) bool { return !v.relayed && v.strikes == 0 && k.offers(v, f) }) > 0
 	for i := range k.voters {
 		seat := (first + i) % len(k.voters)
 		v := &k.voters[seat]
-		if !v.serves() || now < v.shunnedUntil || v.fetches >= minHolderFetches+int(v.growth) {
-			continue
-		}
-		if f.bucket == nil && (v.standing.Vouch == nil || v.standing.Vouch.Manifest != k.vouch.Manifest) {
+		if !k.offers(v, f) || direct && v.relayed || now < v.shunnedUntil || v.fetches >= minHolderFetches+int(v.growth) {
 			continue
 		}
 		if best < 0 || k.drawback(v) < k.drawback(&k.voters[best]) {

@@ -73,6 +73,7 @@ func TestAReplayedQuestionDoesNotMoveALease(t *testing.T) {
 	old := holdAsk(receiver, holder, 5)
 	holder.copier.Receive(receiver.sender(), holdAsk(receiver, holder, 0))
 	holder.copier.Receive(relay.sender(), old)
+	holder.copier.Receive(receiver.sender(), old)
 	require.Equal(t, 1, holder.openSnapshots)
 }
 

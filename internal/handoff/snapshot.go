@@ -42,14 +42,8 @@ type snapshot struct {
 type lease struct {
 	question wire.CopyQuestion
 	renewed  time.Duration
-	// routes have each brought a question of this attempt: the receiver itself, or voters that relay.
-	routes []host.Addr
-}
-
-func (l *lease) addRoute(via host.Addr) {
-	if !slices.ContainsFunc(l.routes, func(route host.Addr) bool { return route.ID == via.ID }) {
-		l.routes = append(l.routes, via)
-	}
+	// asker is where the question came from, unless it was this peer's own.
+	asker host.Addr
 }
 
 // findLease returns nils if the receiver has none.

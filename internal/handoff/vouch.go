@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -22,24 +21,13 @@ const (
 
 func (c *Copier) onAsk(from host.Addr, ask *wire.CopyAsk) {
 	q := &ask.Question
-	if q.Voter != c.self {
-		if from.ID == q.Receiver && c.relays(q) {
-			c.send(c.config.Peers.Addr(q.Voter), ask)
-		}
+	if q.Voter != c.self || q.Receiver != from.ID {
 		return
 	}
 	source := c.config.Source(q.Cohort)
 	s, held := c.findLease(q.Cohort, q.Receiver)
-	var cohort *lineage.Cohort
-	switch {
-	case source != nil && admits(source, q.Receiver):
-		cohort = source.Cohort()
-	case s != nil && q.Hold && q.Height == s.height:
-		cohort = s.cohort // a lease outlasts its epoch, so that a long copy survives a handoff
-	default:
-		return
-	}
-	if from.ID != q.Receiver && cohort.Seat(from.ID) < 0 || !soundAsk(c.config.Trust, ask) {
+	leased := s != nil && q.Hold && q.Height == s.height // a lease outlasts its epoch, so that a long copy survives a handoff
+	if !leased && (source == nil || !admits(source, q.Receiver)) || !soundAsk(c.config.Trust, ask) {
 		return
 	}
 	switch {
@@ -47,15 +35,9 @@ func (c *Copier) onAsk(from host.Addr, ask *wire.CopyAsk) {
 		c.send(from, c.report(q, nil))
 	case held != nil && q.Seq <= held.question.Seq:
 		// A question that is late or replayed changes nothing, and gets the answer to the latest.
-		held.addRoute(from)
 		c.send(from, c.report(&held.question, s))
 	default:
-		asker := &lease{question: *q, renewed: c.config.Host.Elapsed()}
-		if held != nil && held.question.Nonce == q.Nonce {
-			asker.routes = held.routes
-		}
-		asker.addRoute(from)
-		s = c.hold(source, asker)
+		s = c.hold(source, &lease{question: *q, renewed: c.config.Host.Elapsed(), asker: from})
 		c.send(from, c.report(q, s))
 		if s != nil && s.state == nil {
 			c.drive(source, s.height)
@@ -108,12 +90,8 @@ func (c *Copier) drive(source Source, height uint64) {
 
 func (c *Copier) reportAll(s *snapshot) {
 	for _, l := range s.leases {
-		if len(l.routes) == 0 {
-			continue
-		}
-		m := c.report(&l.question, s)
-		for _, route := range l.routes {
-			c.send(route, m)
+		if l.asker != (host.Addr{}) {
+			c.send(l.asker, c.report(&l.question, s))
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (p *peer) restart() {
 	p.Memory, p.openSnapshots = p.synced.Clone(), 0
 	hashes := NewHashes(p)
 	p.copier = New(Config{
-		Host: p, Disk: hashes, Hashes: hashes, Trust: p.w.trust, Signer: p.signer, Peers: p, Public: func() bool { return p.public },
+		Host: p, Disk: hashes, Hashes: hashes, Trust: p.w.trust, Signer: p.signer, Peers: p,
 		Busy: func() bool { return p.busy },
 		Source: func(cohort wire.Hash) Source {
 			if p.holds && cohort == p.w.cohort.ID {
@@ -280,7 +280,7 @@ func (p *peer) sender() host.Sender {
 
 func (p *peer) SendBulk(to host.Addr, m wire.Message) { p.Send(to, m) }
 
-// Send reaches a peer that only dials out from public voters alone.
+// Send reaches a peer that only dials out directly from public voters alone, and otherwise by a relay.
 func (p *peer) Send(to host.Addr, m wire.Message) {
 	w := p.w
 	if p.lie != nil {
@@ -290,11 +290,11 @@ func (p *peer) Send(to host.Addr, m wire.Message) {
 	if m == nil || i < 0 || w.random.Float64() < w.loss {
 		return
 	}
-	q := w.peers[i]
+	q, from, flight := w.peers[i], p.sender(), roundTrip/2
 	if !q.public && (!p.public || w.cohort.Seat(p.signer.Key()) < 0) {
-		return
+		from.Dial, flight = host.ViaRelays, roundTrip
 	}
 	m, err := wire.Decode(wire.Encode(nil, m))
 	require.NoError(w.t, err)
-	q.After(roundTrip/2+time.Duration(w.random.IntN(2000))*time.Microsecond, func() { q.copier.Receive(p.sender(), m) })
+	q.After(flight+time.Duration(w.random.IntN(2000))*time.Microsecond, func() { q.copier.Receive(from, m) })
 }

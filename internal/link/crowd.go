@@ -29,7 +29,7 @@ type crowdClient struct {
 
 func (c *crowd) hear(s *session, p *Packet, now time.Duration) {
 	switch {
-	case s.arrivals.loss() <= lineLoss:
+	case s.arrivals.loss() <= lineLoss || s.relayed():
 	case s.peer.IsPeer():
 		c.peerUntil = now + crowdTime
 	case len(p.Shards) > 0 && p.Shards[0].Bytes > urgentReplyBytes:

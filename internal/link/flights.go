@@ -44,7 +44,10 @@ func (f *flights) empty() bool { return len(f.all) == 0 }
 // timeout has no floor like TCP's 200 ms.
 func (s *session) timeout() time.Duration {
 	rtt := s.flights.rtt
-	if rtt.Mean == 0 {
+	switch {
+	case rtt.Mean == 0 && s.relayed():
+		return 2 * firstTimeout
+	case rtt.Mean == 0:
 		return firstTimeout
 	}
 	return rtt.Mean + max(4*rtt.Deviation, rtt.Mean/8+ackDelay)
@@ -123,8 +126,10 @@ func (e *Endpoint) settle(s *session, f *flight, arrived bool, now time.Duration
 	if !s.health.silent {
 		e.countFate(s, f, arrived, now)
 	}
-	if s.stage != Hello {
+	if !s.relayed() && s.stage != Hello {
 		s.width.note(f, arrived, now)
+	} else if s.relayed() && !arrived {
+		s.judgeRelay(f, now)
 	}
 	for _, p := range f.pieces {
 		if arrived {

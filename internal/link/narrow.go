@@ -77,7 +77,7 @@ func (e *Endpoint) hearNarrow(s *session, now time.Duration) {
 func (s *session) newestAddr() host.Addr {
 	to := s.peer.Addr
 	to.Dial = cmp.Or(s.hint, s.path.dial)
-	return to
+	return to.Direct()
 }
 
 // takesConnection reports whether there is a connection that is better for a message than a working session.

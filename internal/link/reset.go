@@ -20,7 +20,11 @@ func (e *Endpoint) refuse(a Arrival, id uint64, now time.Duration) {
 	if e.isPeer && bytes+ResetProofBytes < a.Bytes {
 		reset.Signed, bytes = true, bytes+ResetProofBytes
 	}
-	if bytes < a.Bytes && e.resets.Take(now, resetGap, resetBurst) {
+	switch {
+	case bytes >= a.Bytes || !e.resets.Take(now, resetGap, resetBurst):
+	case a.hop.valid():
+		e.wrap(a.hop, reset, Urgent, bytes)
+	default:
 		e.carrier.Emit(a.From, wire.Key{}, reset, bytes)
 	}
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"container/heap"
 	"slices"
 	"time"
@@ -66,6 +67,8 @@ type session struct {
 	arrivals  arrivals
 	inbox     inbox
 	delay     delay
+	// detour is set, for all its life, if it goes through relays.
+	detour *detour
 	// pacer is for the path, and is made when that first carries much.
 	pacer *pacer
 	// strainedUntil is how long a backlog waits for it, after the path has overflowed.
@@ -74,7 +77,14 @@ type session struct {
 	pingOwed      bool
 }
 
-func nameOf(to host.Addr) host.Addr { return host.Addr{ID: to.ID, Link: to.Link} }
+// nameOf keeps a pair's relayed sessions apart from its direct ones.
+func nameOf(to host.Addr) host.Addr {
+	name := host.Addr{ID: to.ID, Link: to.Link}
+	if host.Relayed(to.Dial) {
+		name.Dial = host.ViaRelays
+	}
+	return name
+}
 
 func (s *session) works() bool { return s.stage == Open && !s.health.silent }
 
@@ -104,13 +114,13 @@ func (e *Endpoint) route(to host.Addr, now time.Duration) *session {
 	switch {
 	case !ok:
 	case s == nil:
-		s = e.dial(to.ID, now)
+		s = e.dial(nameOf(to), now)
 		s.path.try(to.Dial, addr)
 		if e.fallback.blocked(now) {
 			s.health.assumeBlocked(now)
 		}
 	case s.health.dead(now):
-		fresh := e.dial(to.ID, now)
+		fresh := e.dial(nameOf(to), now)
 		fresh.path.try(to.Dial, addr)
 		fresh.reached = s.reached
 		if e.carrier.Connected(to) || e.fallback.blocked(now) {
@@ -126,8 +136,8 @@ func (e *Endpoint) route(to host.Addr, now time.Duration) *session {
 	return s
 }
 
-func (e *Endpoint) dial(peer wire.Key, now time.Duration) *session {
-	s := e.add(e.carrier.Rand().Uint64(), host.Sender{Addr: host.Addr{ID: peer}}, peer, now)
+func (e *Endpoint) dial(name host.Addr, now time.Duration) *session {
+	s := e.add(e.carrier.Rand().Uint64(), host.Sender{Addr: name}, name.ID, now)
 	s.dialled, s.stage, s.path.proved = true, Hello, true
 	e.routes[nameOf(s.peer.Addr)] = s
 	return s
@@ -137,7 +147,7 @@ func (e *Endpoint) dial(peer wire.Key, now time.Duration) *session {
 // displaces nothing that works, not even a silent session whose messages take a connection.
 func (e *Endpoint) accept(a Arrival, id uint64, now time.Duration) *session {
 	peer := host.Sender{Addr: host.Addr{ID: a.Grant.Holder()}, Grant: a.Grant}
-	if !e.isPeer || peer.ID == e.self {
+	if !e.isPeer || peer.ID == e.self || a.hop.valid() && a.hop.far != peer.ID {
 		e.carrier.Forget(id)
 		return nil
 	}
@@ -146,7 +156,10 @@ func (e *Endpoint) accept(a Arrival, id uint64, now time.Duration) *session {
 	}
 	s := e.add(id, peer, a.Grant.Card.Key, now)
 	s.stage, s.run = Welcome, a.Run
-	if old := e.routes[peer.Addr]; old == nil || old.health.silent && !e.carrier.Connected(peer.Addr) {
+	if a.hop.valid() { // the relay has proved the way back
+		s.peer.Dial, s.detour, s.path.proved = host.ViaRelays, &detour{hop: a.hop}, true
+	}
+	if old := e.routes[s.peer.Addr]; old == nil || old.health.silent && !e.carrier.Connected(peer.Addr) {
 		e.adopt(s, now)
 	}
 	return s
@@ -168,7 +181,7 @@ func (e *Endpoint) add(id uint64, peer host.Sender, card wire.Key, now time.Dura
 func (e *Endpoint) advance(s *session, a Arrival, p *Packet, now time.Duration) {
 	switch {
 	case s.stage == Hello:
-		s.stage, s.run, s.peer.Grant, s.peer.Dial = Open, a.Run, a.Grant, s.path.dial
+		s.stage, s.run, s.peer.Grant, s.peer.Dial = Open, a.Run, a.Grant, cmp.Or(s.peer.Dial, s.path.dial)
 	case s.stage == Welcome && p.Stage == Open:
 		s.stage = Open
 		e.adopt(s, now)
@@ -204,7 +217,10 @@ func (e *Endpoint) replace(s *session, now time.Duration) {
 	e.end(s)
 	next := e.routes[nameOf(s.peer.Addr)]
 	if next == nil && (kept || len(pending) > 0 && s.peer.IsPeer()) {
-		next = e.dial(s.peer.ID, now)
+		next = e.dial(nameOf(s.peer.Addr), now)
+		if s.relayed() {
+			next.detour, next.hint = s.detour, s.hint
+		}
 		next.used, next.pingOwed, next.path.dial, next.path.addr, next.path.others = s.used, true, s.path.dial, s.path.addr, s.path.others
 	}
 	if next != nil {
@@ -237,7 +253,7 @@ func (e *Endpoint) end(s *session) {
 }
 
 func (e *Endpoint) keepsAlive(s *session) bool {
-	return e.config.Unreachable && s.peer.Link == 0 && s.stage == Open && e.routes[nameOf(s.peer.Addr)] == s
+	return e.config.Unreachable && s.peer.Link == 0 && !s.relayed() && s.stage == Open && e.routes[nameOf(s.peer.Addr)] == s
 }
 
 // idleAt is when an unused session ends. The end that accepted it waits for the other to go quiet.

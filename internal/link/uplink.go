@@ -80,6 +80,12 @@ func (u *uplink) secondOpinion(s *session, now time.Duration) *opinion {
 
 // observe gives a packet's queueing delay to the pacers that it concerns.
 func (e *Endpoint) observe(s *session, f *flight, queue, now time.Duration) {
+	if s.relayed() { // its first hop tells of the uplink
+		if f.paced {
+			s.pacer.observe(sample{f.path, f.sentAt, queue})
+		}
+		return
+	}
 	u := &e.uplink
 	common, own := queue, queue // with one peer, there is no telling which
 	s.congestion.time(queue)
@@ -126,6 +132,9 @@ func (e *Endpoint) countFate(s *session, f *flight, arrived bool, now time.Durat
 	if f.paced {
 		s.pacer.count(arrived)
 	}
+	if s.relayed() {
+		return
+	}
 	if !e.isPeer {
 		s.fitWindow(f, arrived, now)
 	}
@@ -148,7 +157,7 @@ func (e *Endpoint) callWitness(now time.Duration, suits func(*session) bool) {
 	u.witnessAt = now + witnessGap
 	for range e.agenda {
 		u.witness = (u.witness + 1) % len(e.agenda)
-		if s := e.agenda[u.witness]; s.delay.timed && s.peer.IsPeer() && !s.health.dead(now) && suits(s) {
+		if s := e.agenda[u.witness]; s.delay.timed && s.peer.IsPeer() && !s.relayed() && !s.health.dead(now) && suits(s) {
 			s.pingOwed = true
 			e.review(s, now)
 			return

@@ -1,6 +1,7 @@
 package link_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -32,6 +33,12 @@ type station struct {
 	// waits are how long each question took to be answered.
 	waits map[uint64][]time.Duration
 	asked map[uint64]time.Duration
+	// via names its relays, if it has any.
+	via string
+}
+
+func (s *station) Addr() host.Addr {
+	return host.Addr{ID: s.ID(), Dial: cmp.Or(s.via, s.Host.Addr().Dial)}
 }
 
 func add(w *sim.World, role wire.Role, config sim.HostConfig) *station {

@@ -130,11 +130,7 @@ func (an *ancestry) onAncestryAsk(from host.Sender, ask *wire.AncestryAsk) {
 		}
 	}
 	switch {
-	case cohort == nil:
-	case ask.Voter != an.self:
-		if from.ID == ask.Asker && cohort.Seat(ask.Voter) >= 0 {
-			an.send(ask.Voter, ask)
-		}
+	case cohort == nil || ask.Voter != an.self:
 	case an.awaitsFromPredecessor(cohort, ask):
 	case h == nil:
 		an.answerAncestry(from, cohort, ask, blocklog.Bequest(an.Disk, cohort.ID), true)
@@ -162,13 +158,7 @@ func (an *ancestry) answerAncestry(from host.Sender, cohort *lineage.Cohort, ask
 }
 
 func (an *ancestry) onAncestryAnswer(from host.Sender, answer *wire.AncestryAnswer) {
-	switch ask := &answer.Ask; {
-	case !from.IsPeer():
-	case ask.Asker != an.self:
-		if cohort := an.heldOrArchived(ask.Cohort); cohort != nil && from.ID == ask.Voter && cohort.Seat(from.ID) >= 0 && answer.Msgsize() <= maxParkedBytes {
-			roster.SendLong(an.Host, an.overlay.Addr(ask.Asker), answer)
-		}
-	default:
+	if from.IsPeer() && answer.Ask.Asker == an.self {
 		for _, h := range slices.Clone(an.arcs.all()) {
 			for _, q := range append([]*blocksync.Inquiry{h.backfill, h.page, h.rollCall}, h.descent.inquiries...) {
 				if q != nil {

@@ -37,7 +37,6 @@ type holding struct {
 
 	storageState
 	ancestryState
-	recoveryState
 	locatorState
 	bridgesState
 }

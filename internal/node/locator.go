@@ -119,7 +119,7 @@ func (lc *locator) answer(m *wire.Locate) *wire.Located {
 		if located.Lineage = cohort.Answer(lc.Trust, m.Serial, m.Known, m.Wants); located.Lineage != nil {
 			located.Lineage.Checkpoints = identity.Page(located.Lineage.Checkpoints)
 		}
-		located.Hints = lc.hintsFor(cohort.Members())
+		located.Hints = append(lc.hintsFor(cohort.Members()), lc.relayedHints(cohort.Cohort)...)
 		if h := lc.arcs.holdingOf(cohort.ID); h != nil && h.replica != nil {
 			located.Holds, located.Term = true, h.replica.Term()
 			located.Hints = append(lc.recovery.towardRival(h), located.Hints...)
@@ -130,7 +130,7 @@ func (lc *locator) answer(m *wire.Locate) *wire.Located {
 		}
 		located.Hints = located.Hints[:min(len(located.Hints), hopWidth)]
 	}
-	located.Hints = append(lc.nextHops(p), located.Hints...)
+	located.Hints = slices.Concat(lc.nextHops(p), located.Hints, lc.hopsBeyond(p))
 	return located
 }
 
@@ -157,12 +157,8 @@ func (n *Node) LocateAnchor(m *wire.Locate) *wire.Located {
 // nextHops aims at the position, and also at its arc's centre, where the cohort is when the
 // arc is wider than the peers that hold it.
 func (lc *locator) nextHops(p ring.Position) []wire.Hint {
-	centre := lineage.AnchorAt(lc.Trust, p).Arc.Centre()
-	if cohort := lc.newestAt(p); cohort != nil {
-		centre = cohort.Arc.Centre()
-	}
 	hints := lc.overlay.Nearer(p, hopWidth)
-	for _, hint := range lc.overlay.Nearer(centre, hopWidth/2) {
+	for _, hint := range lc.overlay.Nearer(lc.centreAt(p), hopWidth/2) {
 		if !slices.Contains(hints, hint) {
 			hints = append(hints, hint)
 		}

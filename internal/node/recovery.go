@@ -39,24 +39,12 @@ type recoveryNeeds struct {
 	checkpoints interface{ storedSerial() uint64 }
 }
 
-// recoveryState is what recovery keeps for each holding.
-type recoveryState struct {
-	// finals are the statements that a halted holding passes on for members that only dial out.
-	finals map[wire.Key]*wire.Final
-	// canvasser is the steward who last sent a cue.
-	canvasser host.Addr
-}
-
 func (rc *recovery) receive(from host.Sender, m wire.Message) (taken bool) {
 	switch m := m.(type) {
 	case *wire.FinalAsk:
 		rc.onFinalAsk(from, m)
 	case *wire.Cue:
 		rc.onCue(from, m)
-	case *wire.Presence:
-		rc.onPresence(from, m)
-	case *wire.Finals:
-		rc.onFinals(from, m)
 	case *wire.HaltQuery:
 		rc.onHaltQuery(from, m)
 	case *wire.NotHalted:

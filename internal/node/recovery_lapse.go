@@ -124,12 +124,8 @@ func (rc *recovery) seekWord(h *holding, r *roll) {
 		r = &roll{Roll: revival.NewRoll(rc.Host, rc.Trust, rc.self, h.cohort.Cohort)}
 		rc.arcs.reopen(h) // so that the answers to its probe are as new as the roll's
 	}
-	relay := h.cohort.Coordinator(uint64(r.asks))
 	for _, query := range r.Open() {
 		rc.send(query.Member, query)
-		if relay != rc.self && relay != query.Member && rc.overlay.Addr(query.Member).Dial == "" {
-			rc.send(relay, query)
-		}
 	}
 	rc.lapses.rolls[h.cohort.ID] = r
 	rc.lapses.alarm.Within(min(firstAskGap<<min(r.asks, 8), maxAskGap))
@@ -153,11 +149,7 @@ func (rc *recovery) lapseWarning(h *holding) string {
 
 func (rc *recovery) onHaltQuery(from host.Sender, query *wire.HaltQuery) {
 	switch {
-	case !from.IsPeer() || !query.Arc.Valid():
-	case query.Member != rc.self:
-		if from.ID == query.Asker && rc.relays(query) {
-			rc.send(query.Member, query)
-		}
+	case !from.IsPeer() || !query.Arc.Valid() || query.Member != rc.self:
 	case lineage.Replaced(rc.Trust, query.Arc.Arc, query.Generation):
 	case !slices.ContainsFunc(rc.arcs.overlapping(query.Arc.Arc), (*holding).halted):
 		rc.Host.Send(from.Addr, revival.SignNotHalted(rc.Trust, rc.Signer, query))
@@ -165,23 +157,11 @@ func (rc *recovery) onHaltQuery(from host.Sender, query *wire.HaltQuery) {
 }
 
 func (rc *recovery) onNotHalted(from host.Sender, answer *wire.NotHalted) {
-	query := &answer.Query
-	if query.Asker != rc.self {
-		if from.ID == query.Member && rc.relays(query) {
-			rc.send(query.Asker, answer)
-		}
-		return
-	}
-	if h := rc.arcs.holdingAt(query.Arc.Start); h != nil && from.IsPeer() {
+	if h := rc.arcs.holdingAt(answer.Query.Arc.Start); h != nil && from.IsPeer() && answer.Query.Asker == rc.self {
 		if r := rc.lapses.rolls[h.cohort.ID]; r != nil && r.Hear(answer) && h.lapsed() && r.Settled(h.replica.Seated()) {
 			rc.lapses.alarm.Within(0)
 		}
 	}
-}
-
-func (rc *recovery) relays(query *wire.HaltQuery) bool {
-	h := rc.arcs.holdingAt(query.Arc.Start)
-	return h != nil && h.cohort.Has(query.Asker) && h.cohort.Has(query.Member)
 }
 
 func (rc *recovery) lapsed(cohort *lineage.Cohort) bool {

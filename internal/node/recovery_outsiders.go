@@ -47,7 +47,7 @@ func (rc *recovery) showSuccessor(h *holding) {
 func (rc *recovery) outsiders(cohort *lineage.Cohort) (hints []wire.Hint) {
 	for _, p := range rc.overlay.Around(cohort.Arc.Centre()) {
 		addr := rc.overlay.Addr(p.ID).Dial
-		if len(hints) < outsidersAwaited && p.ID != rc.self && !cohort.Has(p.ID) && !rc.overlay.Down(p.ID) && addr != "" {
+		if len(hints) < outsidersAwaited && p.ID != rc.self && !cohort.Has(p.ID) && !rc.overlay.Down(p.ID) && p.Public && addr != "" {
 			hints = append(hints, wire.Hint{ID: p.ID, Addr: addr})
 		}
 	}

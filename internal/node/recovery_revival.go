@@ -51,8 +51,7 @@ func (rc *recovery) onCue(from host.Sender, cue *wire.Cue) {
 		return
 	}
 	if from.ID == cue.Asker {
-		h.canvasser = from.Addr
-		rc.passOn(h, cue)
+		rc.introduce(from.Addr, h)
 	}
 	turn := rc.cueTurn(cue.Arc)
 	if cue.Kind != wire.CueCount && revival.TurnIn(cue, rc.self) == turn.Number {
@@ -84,20 +83,16 @@ func (rc *recovery) onCue(from host.Sender, cue *wire.Cue) {
 	}
 }
 
-// onPresence hands the steward the answer of a member that only dials out.
-func (rc *recovery) onPresence(from host.Sender, m *wire.Presence) {
-	h := rc.arcs.holdingAt(m.Arc.Start)
-	if h != nil && h.canvasser.ID == m.Asker && from.ID == m.Turn.Member && h.cohort.Has(from.ID) && m.Msgsize() <= maxParkedBytes {
-		rc.Host.Send(h.canvasser, m)
-	}
-}
-
-// passOn hands what a steward sent to the members that it cannot dial.
-func (rc *recovery) passOn(h *holding, m wire.Message) {
+// introduce tells a steward the relays of the members that it cannot dial.
+func (rc *recovery) introduce(steward host.Addr, h *holding) {
+	located := &wire.Located{Position: h.arc().Start}
 	for _, member := range h.cohort.Members() {
 		if !member.Public && member.ID != rc.self {
-			rc.send(member.ID, m)
+			located.Hints = append(located.Hints, rc.overlay.HintFor(member.ID))
 		}
+	}
+	if located.Hints != nil {
+		rc.Host.Send(steward, located)
 	}
 }
 
@@ -121,9 +116,6 @@ func (rc *recovery) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 		}
 		rc.halt(h)
 	}
-	if !from.IsPeer() {
-		rc.passOn(h, ask)
-	}
 	r := h.replica
 	r.Approach(ask.Holder, ask.High)
 	if h.replica != r {
@@ -134,30 +126,8 @@ func (rc *recovery) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 	r.SaveFinal()
 	rc.Disk.AfterSync(func() {
 		revival.Sign(rc.Trust, rc.Signer, final)
-		reply := &wire.Finals{Cohort: ask.Cohort, Statements: []wire.Final{*final}}
-		for _, member := range h.cohort.Members() {
-			if passed := h.finals[member.ID]; passed != nil && !from.IsPeer() {
-				reply.Statements = append(reply.Statements, *passed)
-			}
-		}
-		rc.Host.Send(from.Addr, reply)
+		rc.Host.Send(from.Addr, &wire.Finals{Cohort: ask.Cohort, Statements: []wire.Final{*final}})
 	})
-}
-
-// onFinals keeps the statement of a member that only dials out, for the stewards' next ask.
-func (rc *recovery) onFinals(from host.Sender, m *wire.Finals) {
-	h := rc.arcs.holdingOf(m.Cohort)
-	if h == nil || len(m.Statements) != 1 || !h.halted() {
-		return
-	}
-	final := &m.Statements[0]
-	if final.Member == from.ID && final.Msgsize() <= maxParkedBytes && revival.Supersedes(final, h.finals[from.ID]) &&
-		revival.Check(rc.Trust, h.cohort.Cohort, final) == nil {
-		if h.finals == nil {
-			h.finals = map[wire.Key]*wire.Final{}
-		}
-		h.finals[from.ID] = final
-	}
 }
 
 // revive moves a holding into the cohort that the stewards have made from it, in one write. It

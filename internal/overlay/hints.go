@@ -3,6 +3,7 @@ package overlay
 import (
 	"slices"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -24,7 +25,7 @@ type guess struct {
 }
 
 func (k *contacts) hint(teller wire.Key, hint wire.Hint) {
-	if hint.Addr == "" || len(hint.Addr) > maxAddrBytes {
+	if hint.Addr == "" || len(hint.Addr) > maxAddrBytes || host.Relayed(hint.Addr) {
 		return
 	}
 	e := k.table.guest(hint.ID, teller, keepGuests)

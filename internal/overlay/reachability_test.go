@@ -53,7 +53,7 @@ func (w *world) steadily(d time.Duration) {
 func (w *world) requireKnownAt(p *peer, addr string) {
 	w.t.Helper()
 	for _, other := range w.running() {
-		require.Equal(w.t, addr, other.Overlay.Addr(p.ID()).Dial, "as %v knows it", other.Host)
+		require.Equal(w.t, addr, other.Overlay.Addr(p.ID()).Direct().Dial, "as %v knows it", other.Host)
 		require.False(w.t, other.Down(p.ID()), "as %v knows it", other.Host)
 	}
 }

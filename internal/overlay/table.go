@@ -51,6 +51,8 @@ type table struct {
 	all     []*entry // every entry but self, oldest first
 	ring    []*entry // placed entries, clockwise from self, which is first
 	hot     []*entry // entries that are looked at in every round
+	// relayed has the addresses that have been worked out since the table was arranged.
+	relayed map[*entry]string
 
 	span     span // where every live peer should be known
 	live     int  // live neighbours
@@ -62,7 +64,7 @@ type table struct {
 
 func newTable(l *loop) *table {
 	self := &entry{id: l.cfg.Card.Key, position: identity.Position(&l.cfg.Card), placed: true, state: up, wasUp: true, since: l.now()}
-	return &table{loop: l, self: self, byID: map[wire.Key]*entry{self.id: self}, ring: []*entry{self}}
+	return &table{loop: l, self: self, byID: map[wire.Key]*entry{self.id: self}, ring: []*entry{self}, relayed: map[*entry]string{}}
 }
 
 // entryFor finds or makes a peer's entry.
@@ -274,6 +276,7 @@ func (t *table) retie() {
 // settle forgets the entries that have been given no ties, and lists those to watch closely.
 func (t *table) settle() {
 	t.forget()
+	clear(t.relayed)
 	t.hot = t.hot[:0]
 	for _, e := range t.all {
 		e.news = e.news && e.has(guard)

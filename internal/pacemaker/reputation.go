@@ -97,7 +97,24 @@ func (p *Pacemaker) blamesTooMany() bool {
 
 // shuns reports whether this voter would rather that a peer did not coordinate.
 func (p *Pacemaker) shuns(id wire.Key) bool {
-	return id != p.Self && (p.Barred(id) || p.failing(id) && !p.blamesTooMany())
+	return id != p.Self && (p.Barred(id) || p.failing(id) && !p.blamesTooMany() || p.needlesslyRelayed(id))
+}
+
+// needlesslyRelayed reports whether a voter only dials out, while one that accepts connections could take over.
+func (p *Pacemaker) needlesslyRelayed(id wire.Key) bool {
+	seat := p.Cohort.Seat(id)
+	return seat >= 0 && !p.Cohort.Voters[seat].Public &&
+		slices.ContainsFunc(p.Cohort.Voters, func(voter wire.Member) bool { return voter.Public && p.mayInherit(voter.ID) })
+}
+
+// outranks reports whether a voter has a better claim to the role than this peer: it alone accepts connections, or it is
+// nearer. For relief, a farther one will do.
+func (p *Pacemaker) outranks(seat int, relief bool) bool {
+	voter := p.Cohort.Voters[seat]
+	if voter.Public != p.Cohort.Voters[p.Seat].Public {
+		return voter.Public
+	}
+	return p.Cohort.MayCoordinate(voter.ID) && (seat < p.Seat || relief && seat > p.Seat)
 }
 
 func (p *Pacemaker) crawling() bool {

@@ -89,7 +89,7 @@ func (p *Pacemaker) reviewRole() {
 	}
 	if load > 0 || t.asked != 0 {
 		t.alarm.Within(loadWindow)
-	} else if slices.ContainsFunc(p.Cohort.Voters[:p.Seat], func(voter wire.Member) bool { return voter.Public }) {
+	} else if slices.ContainsFunc(p.Cohort.Voters, func(voter wire.Member) bool { return p.outranks(p.Cohort.Seat(voter.ID), false) }) {
 		t.alarm.Within(askGap)
 	}
 }
@@ -119,7 +119,7 @@ func (p *Pacemaker) askForRoom(relief bool, bytesPerSecond float64, late time.Du
 	}
 	ask := &wire.RoomAsk{Cohort: p.Cohort.ID, BytesPerSecond: uint64(bytesPerSecond), LateMicros: uint32(late.Microseconds())}
 	for seat, voter := range p.Cohort.Voters {
-		if voter.Public && (seat < p.Seat || relief && seat > p.Seat) && p.mayInherit(voter.ID) {
+		if p.outranks(seat, relief) && p.mayInherit(voter.ID) {
 			t.asked |= 1 << seat
 			p.Send(voter.ID, ask)
 		}

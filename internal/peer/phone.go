@@ -9,7 +9,7 @@ const (
 	phoneUploadBytesPerSecond = 200_000
 )
 
-// FitPhone makes the peer dial out only, so that it never coordinates and keeps few links, and gives
+// FitPhone makes the peer dial out only, so that it seldom coordinates and keeps few links, and gives
 // it a phone's budgets where neither the options nor the home have any.
 func (o *Options) FitPhone() error {
 	saved, err := Home(o.Home).Settings()

@@ -14,7 +14,7 @@ func reachable(r overlay.Reachability, mapping *mappingState, given bool) node.R
 	const byHand = "forward a port to this machine for TCP and UDP, and give --advertise HOST:PORT"
 	switch outcome := r.Last.Outcome; {
 	case r.Claimed == "" && mapping.err != nil:
-		status.Advice = "It still stores and votes, but cannot coordinate. To be reached, let it use your router's UPnP or NAT-PMP, or " + byHand
+		status.Advice = "It still stores and votes, and others reach it through relays. To be reached directly, let it use your router's UPnP or NAT-PMP, or " + byHand
 	case outcome == host.Blocked && mapping.Protocol != "":
 		status.Advice = fmt.Sprintf("The router says that it forwards %s, but other peers cannot connect there. Let ringcohort through this machine's firewall, for TCP and UDP", r.Claimed)
 	case outcome == host.Blocked:

@@ -117,7 +117,7 @@ func (a *arcState) look() time.Duration {
 	overdue := a.tell(v.report, (due || split || v.report.Rules > a.cohort.Rules) && !a.cutOff)
 	unsettled := differs || v.inGrace || v.expecting
 	next := a.askWatched(now)
-	if a.seat.Leading() || overdue && a.coordinates(a.self) || slices.ContainsFunc(a.watches, a.overlooked) {
+	if a.seat.Leading() || overdue && a.cohort.MayCoordinate(a.self) || slices.ContainsFunc(a.watches, a.overlooked) {
 		a.shareDoubts(unsettled)
 	}
 	busy := a.tendDocket(len(a.cohort.Voters) - len(v.unfit))
@@ -183,7 +183,7 @@ func (a *arcState) signed(report wire.SeatReport, at wire.Time) *wire.SeatReport
 // ringTime is the time that the next block would have.
 func (a *arcState) ringTime() wire.Time { return max(wire.TimeOf(a.host.Now()), a.seat.Base().Time) }
 
-func (a *arcState) coordinates(id wire.Key) bool {
+func (a *arcState) votesInPublic(id wire.Key) bool {
 	seat := a.cohort.Seat(id)
 	return seat >= 0 && a.cohort.Voters[seat].Public
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -67,7 +68,17 @@ func (p *testPeer) Addr(id wire.Key) host.Addr {
 	if id == p.ID {
 		return host.Addr{ID: id, Dial: p.contact.Addr}
 	}
-	return p.ring.byID[id].machine.Addr()
+	to := p.ring.byID[id]
+	if to.machine.Addr().Dial != "" {
+		return to.machine.Addr()
+	}
+	var relays []host.Addr
+	for _, near := range p.ring.nearest(to.Position) {
+		if len(relays) < 8 && near != p && near.Public && !near.seemsDown() {
+			relays = append(relays, near.machine.Addr())
+		}
+	}
+	return host.Addr{ID: id, Dial: host.Via(relays, math.MaxInt)}
 }
 
 func (p *testPeer) Loss() float64            { return p.ring.loss }

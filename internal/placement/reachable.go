@@ -7,8 +7,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// All that placement does because two peers that only dial out cannot reach each other is here:
-// the seats kept for peers that accept connections, and the relaying of questions.
+// Seats are kept for peers that accept connections, since an arc is slower through relays.
 
 // keptSeats is how many seats go to peers that accept connections, so that one of them is honest.
 func keptSeats(seats int) int { return max(seats-lineage.QuorumOf(seats), 0) + 1 }
@@ -95,40 +94,5 @@ func (a *arcState) keepIrreplaceable(members []member) {
 			members[i].marks, a.scarce = 0, true
 			lacking--
 		}
-	}
-}
-
-// maxInviteBytes has room for the longest address.
-const maxInviteBytes = 1 << 10
-
-// nearRelays is how many of a stranger's own neighbours are asked to pass a question on.
-const nearRelays = 3
-
-// relays lists peers that may have a link to one that cannot be dialled. The coordinator usually
-// does. A thorough question goes through every voter that accepts connections, of which one is honest.
-func (a *arcState) relays(to wire.Member, thorough bool) []wire.Key {
-	linked := a.cohort.Has(to.ID) && a.coordinates(a.self)
-	if a.overlay.Addr(to.ID).Dial != "" || linked && !thorough {
-		return nil
-	}
-	relays := []wire.Key{a.seat.Coordinator()}
-	if thorough {
-		relays = slices.DeleteFunc(a.cohort.Coordinators(), a.overlay.Down)
-	}
-	if thorough && !a.cohort.Has(to.ID) {
-		enough := len(relays) + nearRelays
-		for _, near := range a.overlay.Around(to.Position) {
-			if len(relays) < enough && near.Public && near.Live && !slices.Contains(relays, near.ID) {
-				relays = append(relays, near.ID)
-			}
-		}
-	}
-	return slices.DeleteFunc(relays, func(id wire.Key) bool { return id == a.self || id == to.ID })
-}
-
-// relay passes on a message that comes straight from its author.
-func (e *env) relay(from, author, to wire.Key, m wire.Message) {
-	if from == author {
-		e.send(to, m)
 	}
 }

@@ -118,9 +118,6 @@ func TestATwoFacedSuccessorCausesNoEndlessCopiesAndHoldsUpNoHandoff(t *testing.T
 
 // Three of the last four die as their successors join. Too few are lost to cut the grace short, and the fourth dies within it.
 func TestAnArcOutlivesItsLastPublicVotersIfSuccessorsAreReady(t *testing.T) {
-	if openbug.Fails(t, "R540") {
-		return
-	}
 	r, public := withTheLastPublicVoters(t)
 	var successors []*testPeer
 	for _, p := range public[3:6] {

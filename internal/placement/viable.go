@@ -34,7 +34,7 @@ func (a *arcState) viable(v view, due bool) bool {
 	}
 	entrants, shown := 0, []wire.Member{}
 	needsPublic := shrinks || countPublic(v.letGo) > 0
-	seeksPublic := needsPublic && (!a.coordinates(a.self) || !has(next, a.self))
+	seeksPublic := needsPublic && (!a.votesInPublic(a.self) || !has(next, a.self))
 	for _, peer := range next {
 		enters := a.cohort.Seat(peer.ID) < 0
 		asked := enters || shrinks || a.rollCall.everyone || seeksPublic && peer.Public

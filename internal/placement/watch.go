@@ -45,7 +45,7 @@ type watch struct {
 	nonce      uint64
 	asked      time.Duration
 	tries      int
-	// escalate means that the last question took only the likeliest route, and the next takes all.
+	// escalate means that the last question was a first try, which is soon repeated.
 	escalate bool
 	// doubted is set by a hint that the last answer, or the silence, is out of date.
 	doubted bool
@@ -174,10 +174,8 @@ func (a *arcState) ask(w *watch) {
 		w.unanswered, w.nonce, w.tries = spell{on: true, since: now}, a.host.Rand().Uint64(), 0
 		w.escalate, w.evasive, w.copyless = false, false, false
 	}
-	// No silence counts before a thorough question has failed, and no grace ends without another.
-	hopeful := !w.escalate && (w.tries == 0 || w.doubted || a.cameUpSinceAsked(w))
-	thorough := w.escalate || !hopeful && w.unanswered.length(now) >= a.damping.Grace*3/4
-	w.escalate = hopeful
+	// No silence counts before a second question has failed.
+	w.escalate = !w.escalate && (w.tries == 0 || w.doubted || a.cameUpSinceAsked(w))
 	w.asked, w.tries, w.doubted = max(now, 1), w.tries+1, false
 	invite := &wire.Invite{
 		Cohort: a.cohort.ID, Arc: a.cohort.Arc, Voter: a.self, Peer: w.ID, Addr: a.overlay.Addr(a.self).Dial, Nonce: w.nonce,
@@ -188,9 +186,6 @@ func (a *arcState) ask(w *watch) {
 	}
 	invite.Signature = a.signer.Sign(inviteClaim(a.trust, *invite).Digest)
 	a.send(w.ID, invite)
-	for _, relay := range a.relays(w.Member, thorough) {
-		a.send(relay, invite)
-	}
 	if nonce := w.nonce; w.tries == 2 && !a.overlay.Down(w.ID) {
 		a.overlay.Probe(w.ID, func(alive bool) { w.evasive = alive && w.nonce == nonce })
 	}

@@ -13,7 +13,7 @@ import (
 
 const (
 	askEvery = 300 * time.Millisecond
-	// SettleTime is enough asks for last statements to come back through other members.
+	// SettleTime is enough asks for last statements to come back through relays.
 	SettleTime = 5 * askEvery
 )
 
@@ -156,7 +156,7 @@ func (c *Canvass) Ready(revived *lineage.Cohort) (voters int) {
 // Hints are where the members that have answered listen.
 func (c *Canvass) Hints() (hints []wire.Hint) {
 	for _, member := range c.lost.Members() {
-		if addr := c.addr(member.ID); addr != "" && c.finals[member.ID] != nil {
+		if addr := c.addr(member.ID); addr != "" && !host.Relayed(addr) && c.finals[member.ID] != nil {
 			hints = append(hints, wire.Hint{ID: member.ID, Addr: addr})
 		}
 	}
@@ -170,6 +170,9 @@ func (c *Canvass) Receive(from host.Sender, m wire.Message) {
 		// A member that was seated as one that only dials out may have an address by now.
 		for _, hint := range append(slices.Clip(m.Hints), wire.Hint{ID: from.ID, Addr: from.Dial}) {
 			if c.lost.Has(hint.ID) && hint.Addr != "" {
+				if c.addrs[hint.ID] == nil && host.Relayed(hint.Addr) {
+					c.alarm.Within(0)
+				}
 				others := slices.DeleteFunc(c.addrs[hint.ID], func(h hearsay) bool { return h.teller == from.ID })
 				c.addrs[hint.ID] = append(others, hearsay{from.ID, hint.Addr})
 				slices.SortFunc(c.addrs[hint.ID], func(a, b hearsay) int { return bytes.Compare(a.teller[:], b.teller[:]) })

@@ -131,7 +131,7 @@ func TestARevivedCohortGetsAVoterThatCanCoordinate(t *testing.T) {
 	require.ErrorContains(t, err, "--advertise")
 	plan, err := revival.NewPlan(a.trust, a.Cohort, slices.Concat(a.say(a.Voters, 5), a.say(a.Standbys[:1], 5, func(f *wire.Final) { f.NowPublic = true })))
 	require.NoError(t, err)
-	require.Equal(t, []wire.Key{a.Standbys[0].ID}, plan.Revived.Coordinators())
+	require.Equal(t, a.Standbys[0].ID, plan.Revived.Coordinator(0))
 }
 
 func TestFalseStatementsAreRefused(t *testing.T) {

@@ -105,7 +105,7 @@ func (c *census) poll(ctx context.Context, patience time.Duration, root identity
 	var heard, askAt time.Duration
 	c.until(ctx, patience, func() bool {
 		now, health := c.loop.Elapsed(), c.health[cohort.ID]
-		public := slices.DeleteFunc(cohort.Members(), func(m wire.Member) bool { return !m.Public })
+		public := slices.DeleteFunc(cohort.Members(), func(m wire.Member) bool { return !m.Public && !cohort.MayCoordinate(m.ID) })
 		awaited := slices.DeleteFunc(slices.Clone(public), func(m wire.Member) bool { return health[m.ID] != nil && (c.ask == nil || c.gave[m.ID]) })
 		if done := len(public) - len(awaited); done > answered {
 			answered, heard = done, now

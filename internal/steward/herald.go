@@ -228,8 +228,10 @@ func (h *herald) note(cohort *lineage.Cohort) {
 	}
 }
 
+// reachable are the voters that accept connections, or those that stand in if none does.
 func (h *herald) reachable(cohort *lineage.Cohort) []wire.Key {
-	return slices.DeleteFunc(cohort.Coordinators(), h.trust.Revoked)
+	public := func(id wire.Key) bool { return cohort.Voters[cohort.Seat(id)].Public }
+	return slices.DeleteFunc(cohort.Coordinators(), func(id wire.Key) bool { return h.trust.Revoked(id) || public(id) != public(cohort.Coordinator(0)) })
 }
 
 // confirmed reports whether a cohort has given its word. To be sure, one must in each half of the ring

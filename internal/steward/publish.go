@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -95,7 +96,7 @@ func (s *Steward) exchange(ctx context.Context, access Access, aim aim) (*herald
 	s.heardRing = true
 	var peers []wire.Hint
 	if h.confirmed() {
-		peers, s.known.Unpublished = h.agreeing(), nil
+		peers, s.known.Unpublished = slices.DeleteFunc(h.agreeing(), func(peer wire.Hint) bool { return host.Relayed(peer.Addr) }), nil
 	}
 	return h, errors.Join(trust.Restore(h.trust.Chain()...), s.save(peers[:min(len(peers), maxRemembered)]))
 }

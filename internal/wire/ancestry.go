@@ -40,8 +40,7 @@ type Ancestry struct {
 	Partial bool
 }
 
-// AncestryAsk asks a voter for the milestones that bear on some heights. Any other holder passes it on,
-// and passes the answer back.
+// AncestryAsk asks a voter for the milestones that bear on some heights.
 type AncestryAsk struct {
 	Cohort       Hash
 	Asker, Voter Key

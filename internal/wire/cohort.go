@@ -11,7 +11,7 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 type Member struct {
 	ID       Key
 	Position ring.Position
-	// Public is whether the peer accepts connections, and so can coordinate.
+	// Public is whether the peer accepts connections, and so is preferred as coordinator.
 	Public bool
 }
 

@@ -3,8 +3,7 @@ package wire
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple HaltQuery NotHalted
 
-// HaltQuery asks a member whether the stewards may have recovered an arc from it. Any other member
-// passes it on, and passes the answer back.
+// HaltQuery asks a member whether the stewards may have recovered an arc from it.
 type HaltQuery struct {
 	Arc           Arc
 	Generation    uint32

@@ -5,7 +5,6 @@ package wire
 //msgp:tuple Invite Readiness Doubt Doubts Sighting SeatReport Owed NoRoom Shortage
 
 // Invite is a voter's signed question to one peer: could it take a seat? A Readiness answers it.
-// Any peer passes either on, so that two peers that only dial out can reach each other.
 type Invite struct {
 	Cohort      Hash
 	Arc         Arc

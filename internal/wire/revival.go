@@ -28,8 +28,7 @@ type Tip struct {
 // Hash is what a revived cohort has as its Previous.
 func (t *Tip) Hash() Hash { return Sum("tip", t) }
 
-// FinalAsk hands a member of Cohort the order, and asks for its Final. A member that accepts
-// connections passes it on to those that do not.
+// FinalAsk hands a member of Cohort the order, and asks for its Final.
 type FinalAsk struct {
 	Order  SignedHalt
 	Cohort Hash

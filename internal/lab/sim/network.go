@@ -147,5 +147,9 @@ func (c *Chaos) copyOf(m wire.Message) wire.Message {
 	if !c.Recode {
 		return m
 	}
-	return mustDecode(wire.Encode(nil, m))
+	copied := mustDecode(wire.Encode(nil, m))
+	if envelope, ok := m.(*wire.Envelope); ok {
+		copied.(*wire.Envelope).Note = envelope.Note
+	}
+	return copied
 }

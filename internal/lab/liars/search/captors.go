@@ -320,7 +320,7 @@ func (s *captor) Receive(from host.Sender, m wire.Message) {
 		disk := handoff.NewHashes(spoiltDisk{Memory: c.data, capture: c})
 		c.hashes = append(c.hashes, disk)
 		s.copier = handoff.New(handoff.Config{
-			Host: s.host, Disk: disk, Hashes: disk, Trust: s.peer.Trust, Signer: s.peer.Signer, Peers: s, Public: func() bool { return true },
+			Host: s.host, Disk: disk, Hashes: disk, Trust: s.peer.Trust, Signer: s.peer.Signer, Peers: s,
 			Source: func(wire.Hash) handoff.Source { return s }, Busy: func() bool { return false },
 		})
 	}

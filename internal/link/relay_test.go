@@ -1,0 +1,161 @@
+package link_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/netmodel"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func publicPeers(w *sim.World, n int, line sim.Link) (all []*station) {
+	for i := range n {
+		all = append(all, peer(w, fmt.Sprintf("relay%d:7400", i), line))
+	}
+	return all
+}
+
+// behindNAT is a peer that has dialled its relays.
+func behindNAT(w *sim.World, config sim.HostConfig, relays ...*station) *station {
+	config.NAT = netmodel.Symmetric
+	s := add(w, wire.RolePeer, config)
+	var addrs []host.Addr
+	for _, relay := range relays {
+		s.Process().Send(relay.Addr(), note(1))
+		addrs = append(addrs, relay.Addr())
+	}
+	s.via = host.Via(addrs, math.MaxInt)
+	w.Run(3 * time.Second)
+	return s
+}
+
+func TestARelayJoinsThoseThatCannotDialEachOther(t *testing.T) {
+	for _, role := range []wire.Role{wire.RolePeer, wire.RoleApp} {
+		for _, blocked := range []bool{false, true} {
+			w := sim.New(sim.Config{Seed: 1})
+			relays := publicPeers(w, 3, home(30))
+			config := sim.HostConfig{Link: home(30), NAT: netmodel.Symmetric, BlocksUDP: blocked}
+			far, near := behindNAT(w, config, relays...), add(w, role, config)
+			repeat(w, 300, 50*ms, func() { near.read(far, 1300, 2500) })
+			w.Run(3 * time.Second)
+			waits := near.nth(1, 50)
+			t.Log(role, blocked, near.waits[0], quantile(waits, 0.5), quantile(waits, 0.999))
+			require.Less(t, quantile(waits, 0.5), 220*ms)
+			require.Less(t, quantile(waits, 0.999), time.Second)
+			require.Equal(t, near.ID(), far.from.ID)
+			require.Equal(t, host.ViaRelays, far.from.Dial, "it must not seem to have been dialled")
+			for _, relay := range relays {
+				require.Equal(t, far.ID(), relay.from.ID, "a relay's machine hears nothing of it")
+			}
+		}
+	}
+}
+
+func TestABadRelayCostsAShortDelay(t *testing.T) {
+	type fault func(relay, far *station)
+	dropping := func(picks func(m *wire.Envelope, far *station) bool) fault {
+		return func(relay, far *station) { relay.DropRelayed(func(m *wire.Envelope) bool { return picks(m, far) }) }
+	}
+	for name, spoil := range map[string]fault{
+		"loses power":       func(relay, _ *station) { relay.PowerOff() },
+		"drops all":         dropping(func(*wire.Envelope, *station) bool { return true }),
+		"drops requests":    dropping(func(m *wire.Envelope, far *station) bool { return m.Far == far.ID() }),
+		"drops replies":     dropping(func(m *wire.Envelope, far *station) bool { return m.Far != far.ID() }),
+		"drops large":       dropping(func(m *wire.Envelope, _ *station) bool { return len(m.Packet) > 500 }),
+		"drops large back":  dropping(func(m *wire.Envelope, far *station) bool { return len(m.Packet) > 500 && m.Far != far.ID() }),
+		"drops one in four": dropping(func(_ *wire.Envelope, far *station) bool { return far.Process().Rand().IntN(4) == 0 }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := sim.New(sim.Config{Seed: 1})
+			relays := publicPeers(w, 3, home(30))
+			far, near := behindNAT(w, sim.HostConfig{Link: home(30)}, relays...), add(w, wire.RoleApp, sim.HostConfig{Link: home(30)})
+			var used *station
+			for _, relay := range relays {
+				relay.DropRelayed(func(*wire.Envelope) bool { used = relay; return false })
+			}
+			ask := func() { near.read(far, 1300, 2500) }
+			repeat(w, 40, 50*ms, ask)
+			spoil(used, far)
+			repeat(w, 200, 50*ms, ask)
+			w.Run(3 * time.Second)
+			waits := near.nth(1, 0)
+			t.Log(quantile(waits, 0.5), quantile(waits, 0.9), quantile(waits, 0.999))
+			require.Less(t, quantile(waits, 0.5), 220*ms)
+			require.Less(t, quantile(waits, 0.999), 1200*ms)
+		})
+	}
+}
+
+func TestARelayedPeerThatRestartsIsReachedAgain(t *testing.T) {
+	w := sim.New(sim.Config{Seed: 1})
+	relay := peer(w, "relay:7400", home(30))
+	far, near := behindNAT(w, sim.HostConfig{Link: home(30)}, relay), behindNAT(w, sim.HostConfig{Link: home(30)}, relay)
+	repeat(w, 1, time.Second, func() { near.read(far, 300, 300) })
+	far.Start(func(host.Host, kv.Disk) host.Machine { return far })
+	repeat(w, 1, time.Second, func() { far.Process().Send(relay.Addr(), note(1)) })
+	repeat(w, 1, time.Second, func() { near.read(far, 300, 300) })
+	require.Less(t, near.nth(1, 1)[0], 600*ms)
+}
+
+func TestARelayIsNoOpenProxy(t *testing.T) {
+	w := sim.New(sim.Config{Seed: 1})
+	public := publicPeers(w, 2, home(30))
+	relay, stranger := public[0], public[1]
+	sender, other := add(w, wire.RoleApp, sim.HostConfig{}), add(w, wire.RoleApp, sim.HostConfig{})
+	repeat(w, 1, 5*time.Second, func() { other.read(relay, 10, 10) })
+	client, before := relay.from, other.Traffic().BytesIn
+	stranger.via = host.Via([]host.Addr{relay.Addr()}, math.MaxInt)
+	repeat(w, 5, time.Second, func() {
+		sender.read(stranger, 10, 10)
+		sender.Process().Send(relay.Addr(), &wire.Envelope{Far: client.ID, Link: client.Link, Packet: make([]byte, 100)})
+	})
+	require.Zero(t, stranger.Traffic().BytesIn, "a relay dials nobody")
+	require.Equal(t, before, other.Traffic().BytesIn, "nor does it join two clients")
+}
+
+func TestARelayKeepsToItsOwnersLimits(t *testing.T) {
+	w := sim.New(sim.Config{Seed: 1})
+	relay := peer(w, "relay:7400", home(100))
+	from, to := behindNAT(w, sim.HostConfig{Link: home(30)}, relay), behindNAT(w, sim.HostConfig{Link: home(30)}, relay)
+	relay.Process().LimitRelaying(false, 4*mbit)
+	from.copyTo(to, from.Process())
+	require.InDelta(t, 0.7, share(w, 20*time.Second, 4, to)[0], 0.3)
+	relay.Process().LimitRelaying(true, 0)
+	w.Run(time.Second)
+	require.Zero(t, share(w, 3*time.Second, 4, to)[0])
+}
+
+func TestARelayDoesNotSwampASlowDownlink(t *testing.T) {
+	w, slow := sim.New(sim.Config{Seed: 1}), home(1)
+	slow.DownBytesPerSecond = 3 * mbit
+	relays := publicPeers(w, 3, home(30))
+	from, to := behindNAT(w, sim.HostConfig{Link: home(30)}, relays...), behindNAT(w, sim.HostConfig{Link: slow}, relays...)
+	for range 8 {
+		from.Process().Send(to.Addr(), note(1e6))
+	}
+	w.Run(45 * time.Second)
+	require.EqualValues(t, 8e6, to.bytes)
+	require.Less(t, float64(to.Traffic().BytesIn), 13e6)
+}
+
+func TestACopyThroughARelay(t *testing.T) {
+	for _, c := range []struct{ mbits, relayMbits, least, most float64 }{{10, 100, 6, 10}, {30, 10, 6, 10}, {100, 100, 10, 16}} {
+		w := sim.New(sim.Config{Seed: 1})
+		relay, voter := peer(w, "relay:7400", home(c.relayMbits)), peer(w, "voter:7400", home(30))
+		from, to := behindNAT(w, sim.HostConfig{Link: home(c.mbits)}, relay, voter), behindNAT(w, sim.HostConfig{Link: home(30)}, relay)
+		from.copyTo(to, from.Process())
+		repeat(w, 100, 100*ms, func() { relay.propose([]*station{voter}, 4000) })
+		mbits := share(w, 10*time.Second, 1, to)[0]
+		t.Logf("%+v: %.1f Mbit/s; the relay's own blocks take %v", c, mbits, quantile(relay.nth(1, 0), 0.9))
+		require.Greater(t, mbits, c.least)
+		require.Less(t, mbits, c.most, "a card has a budget")
+		require.Less(t, quantile(relay.nth(1, 0), 0.9), 200*ms)
+	}
+}

@@ -1,0 +1,136 @@
+package link
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A relayed session is an ordinary one, with its own handshake and keys, whose packets travel as messages to a relay
+// and from it. So each hop mends its own losses and takes TCP if it must, and what is still lost is the relay's fault.
+
+const (
+	// relayedBytes bounds its packets, so that one fits a packet with its envelope.
+	relayedBytes = MaxBytes - 128
+	// A session begins at one of an address's firstRelays, so that they share the load.
+	firstRelays = 3
+)
+
+// Wrapper is the part of a carrier that makes envelopes.
+type Wrapper interface {
+	// Wrap is Carrier.Emit, into an envelope.
+	Wrap(peer wire.Key, p *Packet, bytes int) *wire.Envelope
+	// Encode sets a message's Bytes and Note.
+	Encode(m *wire.Envelope) *Message
+}
+
+// hop is a relay, and its name for the far end.
+type hop struct {
+	relay host.Addr
+	far   wire.Key
+	link  uint64
+}
+
+func (h *hop) valid() bool { return h.relay.ID != wire.Key{} }
+
+// detour is a relayed session's choice of relay.
+type detour struct {
+	// hop is where its packets go, and heard where the newest came from.
+	hop, heard hop
+	// turn counts through the relays of the session's address.
+	turn    int
+	movedAt time.Duration
+}
+
+func (s *session) relayed() bool { return s.detour != nil }
+
+func (s *session) packetBytes() int {
+	if s.relayed() {
+		return relayedBytes
+	}
+	return MaxBytes
+}
+
+// room is the size of the largest packet that may go now.
+func (s *session) room() int { return min(s.path.room(), s.packetBytes()) }
+
+// sendRelayed is Send to a peer or client with which there is no link.
+func (e *Endpoint) sendRelayed(to host.Addr, m *Message, now time.Duration) {
+	s := e.routes[nameOf(to)]
+	if s != nil && to.Dial == host.ViaRelays {
+		to.Dial = cmp.Or(s.hint, to.Dial)
+	}
+	if s == nil || to.Dial != host.ViaRelays && s.health.dead(now) && s.stage != Hello && to.Link == 0 {
+		relays := host.Relays(to.Dial)
+		if len(relays) == 0 || to.Link != 0 || e.grantBytes > maxGrantBytes {
+			return
+		}
+		turn := e.carrier.Rand().IntN(min(len(relays), firstRelays))
+		s = e.dial(nameOf(to), now)
+		s.detour = &detour{hop: hop{relay: relays[turn], far: to.ID}, turn: turn, movedAt: now}
+	}
+	s.used, s.hint = now, to.Dial
+	e.enqueue(s, m, now)
+	e.review(s, now)
+}
+
+// wrap sends a packet through a relay. It has had its turn on this uplink, so its envelope waits for no other.
+func (e *Endpoint) wrap(via hop, p *Packet, class Class, bytes int) {
+	envelope := e.config.Wrapper.Wrap(via.far, p, bytes)
+	envelope.Far, envelope.Link, envelope.Class = via.far, via.link, uint8(class)
+	e.post(via.relay, envelope, Urgent)
+}
+
+// class is what a packet asks of a relay. What this end paces goes with the copies, so that the relay paces it too.
+func (f *flight) class() Class {
+	switch {
+	case len(f.pieces) == 0:
+		return Urgent
+	case f.paced:
+		return max(f.pieces[0].Class, Bulk)
+	}
+	return f.pieces[0].Class
+}
+
+// follow takes the relay that the other end has moved to. If both move at once, the one that dialled keeps its choice.
+func (s *session) follow(from hop, now time.Duration) {
+	d := s.detour
+	moved := from.relay.ID != d.heard.relay.ID || from.link != d.heard.link
+	settled := now-d.movedAt > s.timeout()
+	if d.heard = from; moved && !s.dialled || settled && (moved || s.health.silent) {
+		s.moveTo(from, now)
+	}
+}
+
+func (s *session) moveTo(next hop, now time.Duration) {
+	if d := s.detour; next.relay.ID != d.hop.relay.ID {
+		d.movedAt, s.delay = now, delay{}
+	}
+	s.detour.hop = next
+}
+
+// judgeRelay takes in a lost packet. The next relay is tried if this one has stopped, loses much, or holds one message up.
+func (s *session) judgeRelay(lost *flight, now time.Duration) {
+	d := s.detour
+	stuck := len(lost.pieces) > 0 && lost.pieces[0].wanted() && now-lost.pieces[0].progress > 2*s.timeout()
+	if lost.sentAt < d.movedAt || lost.number < s.flights.highest && !stuck && s.delay.loss <= lineLoss {
+		return
+	}
+	var choices []hop
+	listed := !d.heard.valid()
+	for _, relay := range host.Relays(s.hint) {
+		choices, listed = append(choices, hop{relay: relay, far: s.peer.ID}), listed || relay.ID == d.heard.relay.ID
+	}
+	if !listed {
+		choices = append(choices, d.heard)
+	}
+	for range choices {
+		d.turn++
+		if next := choices[d.turn%len(choices)]; next.relay.ID != d.hop.relay.ID {
+			s.moveTo(next, now)
+			return
+		}
+	}
+}
