@@ -93,6 +93,18 @@ func TestABadRelayCostsAShortDelay(t *testing.T) {
 	}
 }
 
+func TestOneLiveRelayOfEightIsSoonFound(t *testing.T) {
+	w := sim.New(sim.Config{Seed: 1})
+	relays := publicPeers(w, 8, home(30))
+	far, near := behindNAT(w, sim.HostConfig{Link: home(30)}, relays...), add(w, wire.RoleApp, sim.HostConfig{Link: home(30)})
+	for _, relay := range relays[:7] {
+		relay.PowerOff()
+	}
+	repeat(w, 2, 3*time.Second, func() { near.read(far, 300, 300) })
+	require.Less(t, near.nth(1, 0)[0], time.Second)
+	require.Less(t, near.nth(1, 0)[1], 220*ms)
+}
+
 func TestARelayedPeerThatRestartsIsReachedAgain(t *testing.T) {
 	w := sim.New(sim.Config{Seed: 1})
 	relay := peer(w, "relay:7400", home(30))

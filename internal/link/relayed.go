@@ -76,6 +76,20 @@ func (e *Endpoint) sendRelayed(to host.Addr, m *Message, now time.Duration) {
 	e.review(s, now)
 }
 
+// emitRelayed gives every second try of a handshake to all the relays, since most may be dead. The tries between go to
+// one alone, or the fastest could take every answer and drop it.
+func (e *Endpoint) emitRelayed(s *session, p *Packet, class Class, bytes int) {
+	e.wrap(s.detour.hop, p, class, bytes)
+	if s.stage != Hello || s.flights.timeouts%2 == 0 {
+		return
+	}
+	for _, relay := range host.Relays(s.hint) {
+		if relay.ID != s.detour.hop.relay.ID {
+			e.wrap(hop{relay: relay, far: s.peer.ID}, p, class, bytes)
+		}
+	}
+}
+
 // wrap sends a packet through a relay. It has had its turn on this uplink, so its envelope waits for no other.
 func (e *Endpoint) wrap(via hop, p *Packet, class Class, bytes int) {
 	envelope := e.config.Wrapper.Wrap(via.far, p, bytes)
@@ -98,7 +112,7 @@ func (f *flight) class() Class {
 func (s *session) follow(from hop, now time.Duration) {
 	d := s.detour
 	moved := from.relay.ID != d.heard.relay.ID || from.link != d.heard.link
-	settled := now-d.movedAt > s.timeout()
+	settled := s.stage == Hello || now-d.movedAt > s.timeout()
 	if d.heard = from; moved && !s.dialled || settled && (moved || s.health.silent) {
 		s.moveTo(from, now)
 	}

@@ -308,7 +308,7 @@ func (h *herald) Receive(from host.Sender, m wire.Message) {
 		}
 		a := h.answers[from.ID]
 		for _, hint := range m.Hints {
-			if room := len(h.told) < enoughTold || len(h.told) < maxTold && !h.confirmed(); room && h.told[hint] == nil && a != nil && a.named < maxNamed {
+			if room := len(h.told) < enoughTold || len(h.told) < maxTold && !h.confirmed(); room && h.told[hint] == nil && a != nil && a.named < maxNamed && !host.Relayed(hint.Addr) {
 				a.named++
 				h.tell(hint)
 			}
