@@ -66,7 +66,6 @@ func (n holdings) Probe(cohort wire.Hash, voter wire.Key, via host.Addr) {
 		h.probe = safety.NewNewcomer(n.Trust, h.cohort.Cohort, n.self, host.NewID(n.Host))
 	}
 	if probe := h.probe.Probe(); h.probe.Awaits(voter) {
-		probe.Spread = via.ID != voter
 		n.Host.Send(via, &probe)
 	}
 }

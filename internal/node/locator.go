@@ -119,7 +119,7 @@ func (lc *locator) answer(m *wire.Locate) *wire.Located {
 		if located.Lineage = cohort.Answer(lc.Trust, m.Serial, m.Known, m.Wants); located.Lineage != nil {
 			located.Lineage.Checkpoints = identity.Page(located.Lineage.Checkpoints)
 		}
-		located.Hints = append(lc.hintsFor(cohort.Members()), lc.relayedHints(cohort.Cohort)...)
+		located.Hints = lc.holderHints(cohort.Cohort)
 		if h := lc.arcs.holdingOf(cohort.ID); h != nil && h.replica != nil {
 			located.Holds, located.Term = true, h.replica.Term()
 			located.Hints = append(lc.recovery.towardRival(h), located.Hints...)

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -27,14 +29,14 @@ func (lc *locator) directions(p ring.Position) *wire.Located {
 	lc.filler.noteAsked(lc.services, p)
 	holders := lc.directory.Holders(p)
 	if h := lc.arcs.holdingAt(p); h != nil && h.replica != nil {
-		holders = lineage.First(lc.hintsFor(h.cohort.Members()), h.replica.Coordinator())
+		holders = lineage.First(lc.holderHints(h.cohort.Cohort), h.replica.Coordinator())
 	} else if len(holders) == 0 {
 		if cohort := lc.newestAt(p); cohort != nil {
-			holders = lineage.First(lc.hintsFor(cohort.Members()), cohort.Coordinator(0))
+			holders = lineage.First(lc.holderHints(cohort.Cohort), cohort.Coordinator(0))
 		}
 	}
 	others := holders[min(len(holders), 1):]
 	lc.Host.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	holders = holders[:min(len(holders), hopWidth)]
-	return &wire.Located{Position: p, Hints: append(holders, lc.nextHops(p)...), Named: uint8(len(holders))}
+	return &wire.Located{Position: p, Hints: slices.Concat(holders, lc.nextHops(p), lc.hopsBeyond(p)), Named: uint8(len(holders))}
 }

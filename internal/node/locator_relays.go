@@ -6,8 +6,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// relayedHints names the relays of those coordinators that only dial out.
-func (lc *locator) relayedHints(cohort *lineage.Cohort) (hints []wire.Hint) {
+// holderHints names the public members, and then the relays of any coordinators that only dial out.
+func (lc *locator) holderHints(cohort *lineage.Cohort) []wire.Hint {
+	hints := lc.hintsFor(cohort.Members())
 	for _, voter := range cohort.Voters {
 		if !voter.Public && cohort.MayCoordinate(voter.ID) {
 			if hint := lc.overlay.HintFor(voter.ID); hint.Addr != "" {
@@ -20,6 +21,9 @@ func (lc *locator) relayedHints(cohort *lineage.Cohort) (hints []wire.Hint) {
 
 // hopsBeyond takes a lookup past the last public peers, none of which may hold the arc.
 func (lc *locator) hopsBeyond(p ring.Position) []wire.Hint {
+	if lc.arcs.holdingAt(p) != nil {
+		return nil
+	}
 	return lc.overlay.Beyond(lc.centreAt(p), hopWidth)
 }
 
