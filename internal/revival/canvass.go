@@ -2,7 +2,9 @@ package revival
 
 import (
 	"bytes"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -94,11 +96,14 @@ func (c *Canvass) askAll() {
 		}
 	}
 	cue.Signature = c.root.Sign(cueDigest(c.trust, cue))
-	ask := c.ask()
+	ask, relays := c.ask(), c.liveRelays()
 	for _, member := range c.lost.Members() {
 		to := host.Addr{ID: member.ID, Dial: c.addr(member.ID)}
 		if !member.Public && to.Dial == "" {
 			continue
+		}
+		if told, relayed := strings.CutPrefix(to.Dial, host.ViaRelays); relayed {
+			to.Dial = relays + told
 		}
 		c.host.Send(to, &cue)
 		if ask != nil {
@@ -106,6 +111,17 @@ func (c *Canvass) askAll() {
 		}
 		c.locate(to)
 	}
+}
+
+// liveRelays names the public members that have answered. After a wide loss, the relays that others name may all be dead.
+func (c *Canvass) liveRelays() string {
+	var relays []host.Addr
+	for _, member := range c.lost.Members() {
+		if to := (host.Addr{ID: member.ID, Dial: c.addr(member.ID)}).Direct(); to.Dial != "" && c.present[member.ID] != nil {
+			relays = append(relays, to)
+		}
+	}
+	return host.Via(relays, math.MaxInt)
 }
 
 func (c *Canvass) ask() *wire.FinalAsk {
