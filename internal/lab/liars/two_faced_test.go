@@ -21,10 +21,10 @@ func TestFourLyingStandbysCannotKeepADeadVoterSeated(t *testing.T) {
 	for _, p := range w.Standbys(0)[4:] {
 		p.Kill()
 	}
-	w.Run(5 * time.Minute)
-	seats := w.Voters(0)
-	require.Len(t, w.Standbys(0), 4)
-	for _, liar := range w.Standbys(0) {
+	w.Run(time.Minute) // the dead standbys are awaited for two more, so no honest one takes their places
+	seats, liars := w.Voters(0), slices.DeleteFunc(w.Standbys(0), func(p *simring.Peer) bool { return !p.Up() })
+	require.Len(t, liars, 4)
+	for _, liar := range liars {
 		editAnswers(liar, func(m *wire.Readiness) {
 			if m.Stance = wire.StanceBehind; slices.Contains(seats[:faults], w.Peer(m.Voter)) {
 				m.Stance = wire.StanceReady
