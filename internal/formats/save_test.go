@@ -22,6 +22,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -52,7 +53,9 @@ func TestSave(t *testing.T) {
 	w.stop()
 	w.start() // which moves the stores' logs into tables
 	m.Checkpoint = w.checkpoint(made.Steward)
+	w.stall.bridged.Store(false)
 	w.handOff()
+	w.awaitBridge()
 	w.fill("after", m.Deleted)
 	m.Remembered, m.Unresolved = w.accounts("remembered"), w.accounts("unresolved")
 	require.NoError(t, jsonfile.Write(filepath.Join(w.dir, receiptFile), w.send(m.Remembered).Receipt, jsonfile.Public))
@@ -76,6 +79,7 @@ func TestSave(t *testing.T) {
 	path := cmp.Or(*keep, filepath.Join(t.TempDir(), "fixture.zip"))
 	w.pack(path)
 	w.requireIntents()
+	w.requireBridges()
 	checkFixture(t, path)
 }
 
@@ -173,6 +177,25 @@ func (w *world) handOff() {
 	leaver := w.voterOf(ring.Arc{}.Halves()[0])
 	leaver.Leave()
 	require.Eventually(w.t, func() bool { return len(leaver.Status().Arcs) == 0 }, patience, poll, "waiting for a handoff")
+}
+
+// awaitBridge waits until a holder has been given one, which it then stores.
+func (w *world) awaitBridge() {
+	require.Eventually(w.t, w.stall.bridged.Load, patience, poll, "waiting for a bridge")
+}
+
+func (w *world) requireBridges() {
+	stored := false
+	for i := range ringPeers {
+		w.withStore(i, func(disk kv.Disk) {
+			disk.Scan(kv.Prefixed([]byte("nb")), func(_, value []byte) bool {
+				var proof wire.Lineage
+				stored = stored || wire.Parse(value, &proof) == nil && lineage.Bridged(&proof)
+				return true
+			})
+		})
+	}
+	require.True(w.t, stored, "no store holds a bridge")
 }
 
 // withStore opens a stopped peer's store, and so changes it.

@@ -3,6 +3,7 @@ package formats
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,6 +24,8 @@ type stall struct {
 	stalled []*wire.Block
 	// deaf, if set, picks further messages that a peer does not hear.
 	deaf func(peer int, m wire.Message) bool
+	// bridged is set once a peer has taken a bridge.
+	bridged atomic.Bool
 }
 
 func (s *stall) change(change func()) {
@@ -76,5 +79,8 @@ type filter struct {
 func (f filter) Receive(from host.Sender, m wire.Message) {
 	if !f.stall.loses(f.peer, m) {
 		f.Machine.Receive(from, m)
+		if _, made := m.(*wire.BridgeMade); made {
+			f.stall.bridged.Store(true)
+		}
 	}
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Entries cite the results of other arcs, whose cohorts a voter may not know. It gets a long lineage
-// from that arc's own holders, since one sender's uplink could not serve all the voters in time, and
-// asks the sender only for what is still missing.
+// Entries cite the results of other arcs, whose cohorts a voter may not know. A short proof rides with
+// them. It gets a long one from that arc's own holders, since one sender's uplink could not serve all the voters in
+// time, and asks the sender only for what is still missing.
 
 const (
 	// maxCitedArcs bounds the arcs that one message, or all that wait, can have a peer look up.
@@ -54,11 +54,20 @@ func (lc *locator) pullCited(from host.Addr, unknown []citation, then func()) {
 		if lineage.AnchorAt(lc.Trust, c.arc.Start).Cohort != c.cohort && lc.lookUpCited(c.arc) {
 			pull = lc.courier.PullLater
 		}
-		if pull(from, c.cohort, c.arc, done) {
+		if pull(from, c.cohort, c.arc, func() { lc.pullFromHolder(c, done) }) {
 			waiting++
 		}
 	}
 	done()
+}
+
+// pullFromHolder is the last resort for a cohort that has ended, as when a checkpoint has voided the sender's bridges to it.
+func (lc *locator) pullFromHolder(c citation, then func()) {
+	heir := lc.directory.At(c.arc.Start)
+	if lc.directory.Get(c.cohort) != nil || heir == nil ||
+		!lc.courier.Pull(lc.courier.Addr(heir.Coordinator(lc.Host.Rand().Uint64())), c.cohort, c.arc, then) {
+		then()
+	}
 }
 
 // lookUpCited looks for an arc of which no cohort is known, and reports whether it does. Each peer

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/genesis"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -112,12 +113,8 @@ func TestNewClientsOfAnOldRingNeedNoLineage(t *testing.T) {
 	b := newBridgeRig(t, simring.Config{Peers: simring.Servers(80), Arcs: 4, Age: monthOld})
 	b.Run(time.Minute)
 	b.pages = 0
-	app, ops := b.NewApp("shop"), []client.Op{}
-	for key := 'a'; len(ops) < 4; key++ {
-		if int(app.Position(string(key))>>62) == len(ops) {
-			ops = append(ops, client.Op{Kind: client.OpAdd, Key: string(key), Amount: 1})
-		}
-	}
+	app := b.NewApp("shop")
+	ops := addInEachArc(app, 2)
 	reply, err := app.Do(ops...)
 	require.NoError(t, err)
 	for _, op := range ops {
@@ -272,4 +269,55 @@ func TestBridgesOfARingThatReallyLivedAreAsShortAsTheMadeUpOnes(t *testing.T) {
 	lived.pages = 0
 	require.NoError(t, lived.NewApp("shop").Put("k", "v"))
 	require.Zero(t, lived.pages)
+}
+
+func TestAReceiptVerifiesIfACheckpointCameBetweenItsArcsAnswers(t *testing.T) {
+	t.Parallel()
+	b := newBridgeRig(t, simring.Config{Peers: simring.Servers(16), Arcs: 2, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}, Age: monthOld})
+	app := b.NewApp("shop")
+	answered, holdBack := false, true
+	b.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		receipt, ok := m.(*wire.Receipt)
+		if !ok || to != app.Host || !receipt.Results[0].Result.Verdict.Yes() {
+			return true
+		}
+		first := receipt.Results[0].Result.Arc.Start == 0
+		answered = answered || first
+		return first || !holdBack
+	})
+	next := b.Genesis.Founding.Charter.Charter
+	next.Serial, next.Anchors = 1, nil
+	for _, at := range []ring.Position{0, 1 << 63} {
+		var held wire.Holding
+		kv.MustParse(b.Coordinator(at).Disk().Get(ring.ArcAt(at, 1).Key([]byte("nh"))), &held)
+		passedOver, err := lineage.NewCohort(held.Lineage.Links[len(held.Lineage.Links)-3].Cohort)
+		require.NoError(t, err)
+		next.Anchors = append(next.Anchors, passedOver.Anchor())
+	}
+	call := app.Go(client.Txn{Ops: addInEachArc(app, 1)})
+	require.True(t, b.RunUntil(5*time.Second, func() bool { return answered }))
+	b.Run(100 * time.Millisecond)
+	app.Process().After(0, func() {
+		app.Client.Receive(host.Sender{Addr: b.Peers[0].Addr(), Grant: &wire.Grant{Card: b.Peers[0].Card}},
+			&wire.Checkpoints{Chain: []wire.SignedCharter{b.Genesis.Sign(next)}})
+	})
+	b.Run(100 * time.Millisecond)
+	require.False(t, call.Done)
+	holdBack = false
+	reply, err := call.Wait()
+	require.NoError(t, err)
+	receipt, err := json.Marshal(reply.Receipt)
+	require.NoError(t, err)
+	verified, err := client.VerifyReceipt(b.Genesis.Scheme, app.File, receipt)
+	require.NoError(t, err)
+	require.NotEqual(t, verified.Arcs[0].Retired, verified.Arcs[1].Retired)
+}
+
+func addInEachArc(app *simring.App, depth int) (ops []client.Op) {
+	for key := 'a'; len(ops) < 1<<depth; key++ {
+		if int(app.Position(string(key))>>(64-depth)) == len(ops) {
+			ops = append(ops, client.Op{Kind: client.OpAdd, Key: string(key), Amount: 1})
+		}
+	}
+	return ops
 }
