@@ -1,6 +1,6 @@
 /*
- * Bridges: f + 1 voters of a trusted cohort sign for a later one. This is a design, which no code follows yet
- * (journal/bridges-model.md). The lineage's own rules are those of internal/lineage.
+ * Bridges: f + 1 voters of a trusted cohort sign for a later one. The rules, and the lineage's own, are those of
+ * internal/lineage (journal/bridges-model.md).
  *
  *     OLD --> MID --> LEFT            FAKE, made up, claims the left half
  *                 \-> RIGHT           ROGUE, made up, claims the right half and a later generation

@@ -147,7 +147,7 @@ type proof struct {
 	receipt wire.Receipt
 }
 
-// parseProofs also brings today up to the newest checkpoint that any of them carries.
+// parseProofs also brings today up to the newest checkpoint that the file carries.
 func parseProofs(whole *receiptFile, today *identity.Trust) ([]proof, error) {
 	checkpoints := make([]wire.SignedCharter, len(whole.Checkpoints))
 	for i, record := range whole.Checkpoints {
@@ -169,7 +169,7 @@ func parseProofs(whole *receiptFile, today *identity.Trust) ([]proof, error) {
 			return nil, err
 		}
 	}
-	return proofs, nil
+	return proofs, today.AdoptAll(checkpoints)
 }
 
 // checkFromFounding ignores later checkpoints than the proof's own, since a receipt outlives them.
