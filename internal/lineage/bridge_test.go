@@ -237,3 +237,24 @@ func TestFVotersCannotKeepABridgeFromBeingMade(t *testing.T) {
 	}
 	mustLearn(t, clientDirectory(h.newTrust()), holder.ShortProof(h.trust, 0))
 }
+
+func TestANewCoordinatorSendsNoProofThatItsArcHasHad(t *testing.T) {
+	h := newBridgeHistory(t, 6)
+	citing, trust := h.invented(func(*wire.Cohort) {}), h.newTrust()
+	coordinator, voter := clientDirectory(trust), clientDirectory(h.newTrust())
+	proofsOf := func(path ...*Cohort) []wire.Lineage {
+		cited := mustLearn(t, coordinator, h.bridged(path...))
+		entries := []wire.Entry{{Evidence: []wire.Receipt{{Cert: h.unsigned(cited.Cohort), Results: make([]wire.Proven, 1)}}}}
+		defer coordinator.NoteCited(citing.Arc.Arc, entries)
+		return coordinator.ProofsFor(citing, entries, nil)
+	}
+	mustLearn(t, voter, &proofsOf(h.epoch(0), h.epoch(2), h.epoch(5))[0])
+	require.Empty(t, proofsOf(h.epoch(0), h.epoch(2), h.epoch(5)))
+
+	next := proofsOf(h.epoch(0), h.epoch(2), h.epoch(6))[0]
+	require.Len(t, next.Links, 1, "the voters know its last bridge's start")
+	mustLearn(t, voter, &next)
+
+	require.NoError(t, trust.AdoptAll([]wire.SignedCharter{h.checkpoint(1, h.past[3])}))
+	require.Len(t, proofsOf(h.epoch(3), h.epoch(6)), 1, "the checkpoint has voided what they had")
+}

@@ -79,25 +79,6 @@ func (p *Proved) proofOrLastLink(t *identity.Trust, serial uint64, known wire.Ha
 	return proof
 }
 
-// ProofsFor gives a cohort's voters short proofs, once each, of the other cohorts that signed the
-// entries' evidence. It leaves out those that skip, which may be nil, accepts.
-func (d *Directory) ProofsFor(to *Cohort, entries []wire.Entry, skip func(cohort wire.Hash) bool) (proofs []wire.Lineage) {
-	seen := map[wire.Hash]bool{to.ID: true}
-	for i := range entries {
-		for j := range entries[i].Evidence {
-			id := entries[i].Evidence[j].Cert.Vote.Cohort
-			if seen[id] || skip != nil && skip(id) {
-				continue
-			}
-			seen[id] = true
-			if cohort := d.Get(id); cohort != nil {
-				proofs = append(proofs, *cohort.shortOrEnd(d.trust, d.trust.Charter().Serial, wire.Hash{}, ridingLinks, ridingBridged))
-			}
-		}
-	}
-	return proofs
-}
-
 // Page answers a request for p's lineage. p is nil if the cohort is unknown.
 func (p *Proved) Page(t *identity.Trust, ask *wire.LineageAsk) *wire.LineagePage {
 	page := &wire.LineagePage{Cohort: ask.Cohort}
