@@ -1,8 +1,10 @@
 package lineage
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,7 +54,7 @@ func newBridgeHistory(t *testing.T, handoffs int) *history {
 	return h
 }
 
-func mustLearn(t *testing.T, d *Directory, proof *wire.Lineage) *Proved {
+func mustLearn(t testing.TB, d *Directory, proof *wire.Lineage) *Proved {
 	t.Helper()
 	proved, err := d.Learn(proof)
 	require.NoError(t, err)
@@ -257,4 +259,23 @@ func TestANewCoordinatorSendsNoProofThatItsArcHasHad(t *testing.T) {
 
 	require.NoError(t, trust.AdoptAll([]wire.SignedCharter{h.checkpoint(1, h.past[3])}))
 	require.Len(t, proofsOf(h.epoch(3), h.epoch(6)), 1, "the checkpoint has voided what they had")
+}
+
+func BenchmarkBridgedProof(b *testing.B) {
+	h := newHistoryUnder(b, Rules)
+	holder := h.now()
+	for _, days := range []int{1, 7, 30, 90} {
+		for time.Duration(holder.Epoch)*epochGap < time.Duration(days)*24*time.Hour {
+			holder = h.heirOf(holder)
+			h.gather(holder, func(int) bool { return true })
+		}
+		proof := holder.ShortProof(h.trust, 0)
+		b.Run(fmt.Sprint(days, "_days"), func(b *testing.B) {
+			for b.Loop() {
+				mustLearn(b, clientDirectory(h.trust), proof)
+			}
+			b.ReportMetric(float64(len(proof.Links)), "links")
+			b.ReportMetric(float64(len(wire.Bytes(proof))), "bytes")
+		})
+	}
 }

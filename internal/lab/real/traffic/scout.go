@@ -43,8 +43,10 @@ func Scout(ctx context.Context, file *client.App, network transport.Network, at 
 		for i, j := range loop.Rand().Perm(len(seeds)) {
 			seeds[i] = file.Peers[j]
 		}
+		directory := lineage.NewDirectory(trust, 64)
+		directory.NeedsLineage = lineage.NeverHolds
 		s := &scout{hops: map[wire.Key]int{}, Courier: courier.New(courier.Config{
-			Host: loop, Trust: trust, Directory: lineage.NewDirectory(trust, 64), Seeds: func(ring.Position) []wire.Hint { return seeds },
+			Host: loop, Trust: trust, Directory: directory, Seeds: func(ring.Position) []wire.Hint { return seeds },
 		})}
 		s.hearOf(seeds, 1)
 		s.Locate(at, true, func(d courier.Delivery) {
