@@ -106,7 +106,7 @@ func (as *arcs) renounce(madeUp wire.Hash, inOffice *lineage.Cohort) {
 
 // copyAfresh starts to hold a cohort's arc from a verified copy, in place of older holdings.
 func (as *arcs) copyAfresh(cohort *lineage.Proved) {
-	if !canRun(&cohort.Cohort.Cohort) || as.storage.sawEnd(cohort.Cohort) || as.storage.oneSliverTooMany(cohort.Arc.Arc, 0) {
+	if !cohort.Traced() || !canRun(&cohort.Cohort.Cohort) || as.storage.sawEnd(cohort.Cohort) || as.storage.oneSliverTooMany(cohort.Arc.Arc, 0) {
 		return
 	}
 	older := as.overlapping(cohort.Arc.Arc)

@@ -93,9 +93,10 @@ func (lc *locator) newestAt(p ring.Position) *lineage.Proved {
 	return known
 }
 
-// needsLineage covers every arc of which the peer has or is due any data, and the one that it lies in: stewards find a lost cohort there.
+// needsLineage covers every arc of which the peer has or is due any data, and, unless its link is metered, the one that it
+// lies in: stewards find a lost cohort there.
 func (lc *locator) needsLineage(c *lineage.Cohort) bool {
-	return c.Has(lc.self) || c.Arc.Contains(identity.Position(&lc.Card)) ||
+	return c.Has(lc.self) || !lc.Metered && c.Arc.Contains(identity.Position(&lc.Card)) ||
 		lc.arcs.holdingWhere(func(h *holding) bool { return h.arc().Overlaps(c.Arc.Arc) }) != nil ||
 		slices.ContainsFunc(lc.storage.allLeftovers(), func(record *wire.Holding) bool { return record.Arc.Overlaps(c.Arc.Arc) })
 }

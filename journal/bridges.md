@@ -1,0 +1,46 @@
+# Bridges: making, storing and using short proofs
+
+**The problem.** With a month-old checkpoint, every new client and every voter that met a cited arc fetched 0.5 to 1.2 MB of lineage. At c23e584 `devices` answered 11% of its writes,
+`lanternfield` 31% and `first-citations` 81%. [The model](bridges-model.md) chose bridges and fixed their rules. The code keeps all of them, and is stricter in one place:
+the model lets a peer take a seat that a bridge traces, and the code wants the lineage, since a holder must be able to give that to stewards and as the fall-back.
+
+An earlier trial made its past bridges up and shared them in memory. It locked new clients out after a checkpoint, signed without checking the start, and could join a cohort that it knew only by a bridge.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The record | A bridge is a `Link` whose vote has no commit, signed for its own purpose. A path may mix both kinds | A list of bridges before the links, as in the trial. One handoff that replaces too many holders, or a past under an earlier release, would end all bridging until the next checkpoint. Pages, receipts and the checkpoint's rule would each be written twice |
+| Who gathers | The coordinator, 3 s after a handoff: about 100 B to and from each signer, and 550 B to each member. A holder that has none at its next upkeep gathers its own | Every signer to every holder: 26 times the messages, and phones have no links to each other. Signing inside the ending's vote: a change to agreement, and standbys, who keep bridges short, do not vote |
+| Where it starts | At the earliest cohort of the path with f + 1 voters among today's members, worked out afresh each time. So a bridge that an absence forced goes again when its voters return | A fixed start that only moves forward keeps every such bridge for good |
+| Liars that never sign | A second draft, from the earliest start with 2f + 1 | Trying one start after another needs a timer, and never ends if epochs are short |
+| A peer's directory | One, which ranks bridged cohorts apart. `Get` gives them; `At` hides them where the peer has data, a seat or an invitation | Two directories: each citation and route would ask both |
+| A redirect | Has the whole short path | Only the links since the cohort that the client knows. It hears of each handoff before the bridge is made, so its path, and its receipts, would grow by a link each time |
+| A refused proof | The same sender is asked for a whole short path, and then for the lineage | |
+
+A peer still fetches the lineage of the arc that it lies in, unless it is metered. It is likely to hold that arc, and stewards look for a lost cohort there.
+
+## A ring that really lived
+
+`TestBridgesOfARingThatReallyLivedAreAsShortAsTheMadeUpOnes` replaces 64 holders, as the lab's past does in four months, among 64 short absences. The lab's past now makes its bridges with the product's own code.
+
+| Voters | Handoffs | Lived | Made up |
+|---|---|---|---|
+| 19 (`-lived-voters 19`) | 229 | 2 bridges, 4.5 kB | 3 |
+| 10, the default, since 19 takes 50 s | 237 | 6 bridges, 6.8 kB | 5 |
+
+The test's first form drew its leavers from the voters alone, and got 4 bridges against 3. The lab's past loses all holders alike, so the test now does, and it allows one bridge more for the luck of the draw.
+The lab's proofs are a link longer than those figures, since its past ends by replacing every holder at once. That was left as it is, to keep the scenarios as hard as they were.
+
+## What went wrong
+
+- **A new coordinator sent every cited proof again.** It is 5 to 7 kB, to 25 holders, for each arc cited. In `devices`, seed 1, a failover then took 8 s, and the storm's writes had a p99 of 2,330 ms with 12 unanswered.
+  Now every holder notes what its arc's blocks have cited. The next run had no outage over 1 s, a p99 of 1,150 ms and none unanswered; it also had the first contact's race of TCP against UDP, which took 250 ms off the calm p99.
+- **A client's route kept its first proof.** After a checkpoint its receipts had the voided bridges, and so were marked `Retired`.
+- **A checkpoint between two arcs' answers** voids the first one's bridges. Each proof in a receipt now says how many of the file's checkpoints it rests on. The file has them once, and not once for each arc.
+- **A checkpoint can void the only proof of a cited cohort that has just ended.** A voter then asks that arc's holders, who keep their last eight.
+
+## Limits
+
+Size follows how long volunteers stay. If nobody returns, and half the seats turn over every two hours, a month is 134 kB.
+A past under an earlier release has no bridges, and gets them only as far back as f + 1 voters remain. The upgrade's checkpoint ends that.
