@@ -40,7 +40,6 @@ func (c *Courier) takeReceipt(from wire.Key, m *wire.Receipt) {
 		c.waits.note(&m.Cert.Vote, &m.Results[x.item].Result, c.host.Elapsed())
 	}
 	r := c.routeTo(cohort)
-	r.cohort = cohort // a checkpoint may have voided the proof that the route began with
 	r.sawCommit(&m.Cert.Vote)
 	r.certified(m.Cert.Vote.Round.Term)
 	r.flows[kindSubmit].bypass.note(r.seatOf(from), r.leader())
