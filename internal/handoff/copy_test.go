@@ -351,7 +351,7 @@ func TestAnswersToAnotherQuestionAreIgnored(t *testing.T) {
 			vouch := &wire.Vouch{Base: wire.Base{Cohort: q.Cohort, Height: q.Height}, Manifest: sha256.Sum256(manifest)}
 			report := SignReport(w.trust, voter.signer, wire.CopyStanding{Question: q, Holding: wire.HoldingNow, Vouch: vouch})
 			report.Manifest = manifest
-			p.copier.Receive(w.peers[0].sender(), report)
+			p.copier.Receive(voter.sender(), report)
 		}
 		require.True(t, w.run(time.Second, done), name)
 	}

@@ -60,6 +60,7 @@ func TestEachReceiverHasOneSnapshotWhateverOthersAsk(t *testing.T) {
 		forged := holdAsk(greedy, holder, 2000+i)
 		forged.Question.Receiver = member.signer.Key()
 		holder.copier.Receive(greedy.sender(), forged)
+		holder.copier.Receive(member.sender(), forged)
 	}
 	require.Len(t, holder.copier.snapshots, 1)
 	require.LessOrEqual(t, w.driveTo, uint64(driveStep))
