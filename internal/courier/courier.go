@@ -51,9 +51,11 @@ type Courier struct {
 	pulls   []*pull
 	// deepest is the depth of the smallest arc seen, which says what lookups can be shared.
 	deepest uint8
-	parked  []proofMessage
-	waits   waits
-	budget  budget
+	// glanceMark ends each position that a glance asks about, or is 0 before the first.
+	glanceMark uint16
+	parked     []proofMessage
+	waits      waits
+	budget     budget
 	// pace has, for each kind of errand, the time taken over all arcs.
 	pace [kinds]host.Pace
 	// nonces has those of the lone gets that were begun in this instant, and so are still unsent.
@@ -155,7 +157,7 @@ func (c *Courier) place(e *Errand) {
 	cohort := c.directory.At(e.at)
 	switch {
 	case cohort == nil || e.confirm:
-		c.lookUp(e.at).join(e)
+		c.lookUpBy(e.at, e.glance).join(e)
 	case e.kind == kindLocate:
 		e.finish(c.routeTo(cohort).delivery(cohort))
 	default:

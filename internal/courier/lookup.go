@@ -43,6 +43,8 @@ type lookup struct {
 	over   bool
 	// greeted is whether a supposed coordinator has been.
 	greeted bool
+	// glance is set while only glances have wanted it.
+	glance bool
 }
 
 // step is a peer to ask. If terse, only addresses are wanted of it.
@@ -69,14 +71,19 @@ type hop struct {
 func (c *Courier) liveLookups() []*lookup { return slices.Clone(c.lookups) }
 
 // lookUp finds or starts the lookup for the smallest arc that a position is likely to lie in.
-func (c *Courier) lookUp(at ring.Position) *lookup {
+func (c *Courier) lookUp(at ring.Position) *lookup { return c.lookUpBy(at, false) }
+
+func (c *Courier) lookUpBy(at ring.Position, glance bool) *lookup {
 	for _, l := range c.lookups {
 		if l.place.Contains(at) {
+			if !glance {
+				l.insist()
+			}
 			return l
 		}
 	}
 	anchor := lineage.AnchorAt(c.trust, at)
-	l := &lookup{courier: c, at: at, place: ring.ArcAt(at, max(c.deepest, anchor.Arc.Depth))}
+	l := &lookup{courier: c, at: at, glance: glance, place: ring.ArcAt(at, max(c.deepest, anchor.Arc.Depth))}
 	l.alarm = host.NewAlarm(c.host, l.stalled)
 	c.lookups = append(c.lookups, l)
 	l.begin()
@@ -134,7 +141,7 @@ func (l *lookup) begin() {
 			l.spare = append(l.spare, step{seeds[i], terse})
 		}
 	}
-	l.unused = l.advance(paths)
+	l.unused = l.advance(l.width())
 	l.wait()
 }
 
@@ -156,7 +163,7 @@ func (l *lookup) advance(n int) int {
 func (l *lookup) try(hint wire.Hint) bool { return l.ask(step{Hint: hint}) }
 
 func (l *lookup) ask(to step) bool {
-	if len(l.hops) == maxHops || len(to.Addr) > maxAddrBytes ||
+	if l.spent() || len(to.Addr) > maxAddrBytes ||
 		slices.ContainsFunc(l.hops, func(h hop) bool { return h.Hint == to.Hint && (to.terse || !h.terse || h.open) }) {
 		return false
 	}
@@ -171,12 +178,13 @@ func (l *lookup) ask(to step) bool {
 
 // stalled opens more paths, or starts over when there are none.
 func (l *lookup) stalled() {
-	if l.stalls++; l.stalls < maxStalls && len(l.spare) > 0 && len(l.hops) < maxHops {
-		l.advance(paths)
+	if l.stalls++; l.stalls < maxStalls && len(l.spare) > 0 && !l.spent() {
+		l.advance(l.width())
 		l.wait()
 		return
 	}
 	l.doubted = nil
+	l.endGlances()
 	if l.endIfIdle(); !l.over {
 		l.round++
 		l.begin()

@@ -168,3 +168,24 @@ func TestAForgottenCohortLeavesTheStore(t *testing.T) {
 	require.Nil(t, d.At(0))
 	require.Empty(t, store)
 }
+
+func BenchmarkAStoredCohort(b *testing.B) {
+	h := newHistoryUnder(b, Rules)
+	store, arcs := mapStore{}, ring.Divide(12)
+	d := store.open(h.trust)
+	for _, arc := range arcs {
+		_, err := d.Learn(h.bridged(h.epoch(0), h.part(arc)))
+		require.NoError(b, err)
+	}
+	for name, reopen := range map[string]bool{"read": false, "read and checked": true} {
+		b.Run(name, func(b *testing.B) {
+			for i := 0; b.Loop(); i = (i + 1) % len(arcs) {
+				if reopen && i == 0 {
+					d = store.open(h.newTrust())
+				}
+				require.NotNil(b, d.At(arcs[i].Start))
+			}
+			b.ReportMetric(float64(d.stored.bytes)/1e6, "MB-stored")
+		})
+	}
+}

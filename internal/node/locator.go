@@ -247,8 +247,8 @@ func (lc *locator) lookUp(p ring.Position) {
 
 func (lc *locator) upkeep(refresh bool) {
 	lc.reviewPaths()
-	if lc.arcs.holdingWhere(func(*holding) bool { return true }) != nil || lc.filler.errand != nil {
-		lc.filler.resume(lc.services)
+	if lc.arcs.holdingWhere(func(*holding) bool { return true }) != nil {
+		lc.filler.resume()
 	}
 	// Knowing who holds its own position lets a peer end the lookups that reach it.
 	if position := identity.Position(&lc.Card); lc.arcs.holdingAt(position) == nil && (refresh || lc.directory.At(position) == nil) {

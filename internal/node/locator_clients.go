@@ -26,17 +26,27 @@ func (lc *locator) introduce(from host.Sender, m *wire.Locate) *wire.Located {
 
 // directions names an arc's coordinator, some of its other holders by lot, and then nearer peers in case those have gone.
 func (lc *locator) directions(p ring.Position) *wire.Located {
-	lc.filler.noteAsked(lc.services, p)
-	holders := lc.directory.Holders(p)
-	if h := lc.arcs.holdingAt(p); h != nil && h.replica != nil {
-		holders = lineage.First(lc.holderHints(h.cohort.Cohort), h.replica.Coordinator())
-	} else if len(holders) == 0 {
-		if cohort := lc.newestAt(p); cohort != nil {
-			holders = lineage.First(lc.holderHints(cohort.Cohort), cohort.Coordinator(0))
-		}
-	}
+	holders := lc.holdersAt(p)
 	others := holders[min(len(holders), 1):]
 	lc.Host.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	direct := slices.DeleteFunc(slices.Clone(others), func(h wire.Hint) bool { return host.Relayed(h.Addr) })
+	if len(direct) > 1 { // a relay would add a round trip
+		holders = append(holders[:1], direct...)
+	}
 	holders = holders[:min(len(holders), hopWidth)]
 	return &wire.Located{Position: p, Hints: slices.Concat(holders, lc.nextHops(p), lc.hopsBeyond(p)), Named: uint8(len(holders))}
+}
+
+func (lc *locator) holdersAt(p ring.Position) []wire.Hint {
+	if h := lc.arcs.holdingAt(p); h != nil && h.replica != nil {
+		return lineage.First(lc.holderHints(h.cohort.Cohort), h.replica.Coordinator())
+	}
+	lc.filler.noteAsked(p)
+	if holders := lc.directory.Holders(p); len(holders) > 0 {
+		return holders
+	}
+	if cohort := lc.newestAt(p); cohort != nil {
+		return lineage.First(lc.holderHints(cohort.Cohort), cohort.Coordinator(0))
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // directoryPrefix has the other arcs' cohorts. They are checked as they are read, and can be fetched again.
@@ -39,63 +40,76 @@ func (s directoryStore) Put(name, value []byte) {
 	s.disk.Write([]kv.Change{{Key: slices.Concat(directoryPrefix, name), Value: value}})
 }
 
-// filler goes round the ring and looks up the arcs that the directory lacks, one at a time. A voter then knows most
-// cohorts before an entry cites them, and can name any arc's holders to a client.
+// filler goes round the ring once for each checkpoint, and looks up the arcs that the directory lacks, one at a time.
+// A voter then knows most cohorts before an entry cites them, and can name any arc's holders to a client.
 type filler struct {
-	// passed is how far beyond the peer's own position it has got.
-	passed ring.Position
-	errand *courier.Errand
+	*services
+	// charter is the round's, and passed how far beyond the peer's own position that has got.
+	charter *wire.Charter
+	passed  ring.Position
+	done    bool
+	// lookups is what is left of this upkeep's.
+	lookups int
+	busy    bool
 	// asked has a position in each of some arcs that clients have asked the way to.
 	asked []ring.Position
 }
 
 // noteAsked has an arc looked up again, since its coordinator and holders change.
-func (f *filler) noteAsked(sv *services, p ring.Position) {
-	if arc, stored := sv.directory.Stored(p); stored && len(f.asked) < fillBatch && !slices.ContainsFunc(f.asked, arc.Contains) {
-		f.asked = append(f.asked, p)
-	}
-}
-
-// resume gives up a lookup that has taken a whole upkeep, so that an arc which is out holds up no other.
-func (f *filler) resume(sv *services) {
-	if f.errand != nil {
-		f.errand.Cancel()
-		f.pass(sv, lineage.AnchorAt(sv.Trust, f.position(sv)).Arc.Arc)
-	}
-	f.fill(sv, fillBatch)
-}
-
-func (f *filler) position(sv *services) ring.Position { return identity.Position(&sv.Card) + f.passed }
-
-// pass moves beyond an arc, and reports false if that completes a round.
-func (f *filler) pass(sv *services, arc ring.Arc) bool {
-	before := f.passed
-	f.passed += arc.Last() + 1 - f.position(sv)
-	return f.passed > before
-}
-
-func (f *filler) fill(sv *services, lookups int) {
-	for f.errand = nil; lookups > 0; {
-		at := f.position(sv)
-		arc, known := sv.directory.Stored(at)
-		if !known {
-			cohort := sv.directory.At(at)
-			if cohort == nil {
-				f.errand = sv.courier.Locate(at, false, func(courier.Delivery) { f.fill(sv, lookups-1) })
-				return
-			}
-			arc = cohort.Arc.Arc
+func (f *filler) noteAsked(p ring.Position) {
+	if len(f.asked) < fillBatch {
+		if arc, _ := f.arcAt(p); !slices.ContainsFunc(f.asked, arc.Contains) {
+			f.asked = append(f.asked, p)
 		}
-		if !f.pass(sv, arc) {
-			f.refresh(sv, lookups)
+	}
+}
+
+func (f *filler) resume() {
+	if f.lookups = fillBatch; f.busy {
+		return
+	}
+	if f.charter != f.Trust.Charter() {
+		f.charter, f.passed, f.done = f.Trust.Charter(), 0, false
+	}
+	f.fill()
+}
+
+// arcAt guesses at an arc that is not known.
+func (f *filler) arcAt(p ring.Position) (arc ring.Arc, known bool) {
+	if arc, stored := f.directory.Stored(p); stored {
+		return arc, true
+	}
+	if cohort := f.directory.At(p); cohort != nil {
+		return cohort.Arc.Arc, true
+	}
+	return lineage.AnchorAt(f.Trust, p).Arc.Arc, false
+}
+
+func (f *filler) fill() {
+	for own := identity.Position(&f.Card); f.lookups > 0 && !f.done; {
+		at := own + f.passed
+		if _, known := f.arcAt(at); !known {
+			f.glance(at, func() { f.pass(at) })
 			return
 		}
+		f.pass(at)
+	}
+	if f.lookups > 0 && len(f.asked) > 0 {
+		f.glance(f.asked[0], func() { f.asked = f.asked[1:] })
 	}
 }
 
-func (f *filler) refresh(sv *services, lookups int) {
-	if f.errand = nil; lookups > 0 && len(f.asked) > 0 {
-		f.errand = sv.courier.Locate(f.asked[0], true, func(courier.Delivery) { f.refresh(sv, lookups-1) })
-		f.asked = f.asked[1:]
-	}
+func (f *filler) pass(at ring.Position) {
+	arc, _ := f.arcAt(at)
+	next := f.passed + arc.Last() + 1 - at
+	f.passed, f.done = next, next <= f.passed
+}
+
+func (f *filler) glance(at ring.Position, then func()) {
+	f.busy, f.lookups = true, f.lookups-1
+	f.courier.Glance(at, func(courier.Delivery) {
+		f.busy = false
+		then()
+		f.fill()
+	})
 }
