@@ -40,8 +40,7 @@ func (r *route) takeTime(m *wire.Located) {
 		return
 	}
 	c, commit := r.courier, m.Time.Vote.Commit
-	if commit != nil && commit.ResultCount > 0 && len(commit.Next) == 0 && commit.Time > r.shown.Time &&
-		!r.cohort.Closing() && r.cohort.CheckCert(c.trust, m.Time) == nil {
+	if commit != nil && commit.ResultCount > 0 && len(commit.Next) == 0 && commit.Time > r.shown.Time && r.cohort.CheckCert(c.trust, m.Time) == nil {
 		r.shown.Time, r.shown.At = commit.Time, c.host.Elapsed()
 	}
 }
