@@ -105,7 +105,7 @@ func TestLineagesNeedEveryRule(t *testing.T) {
 		{"the proof names its cohort", "lineage/quorum.go", "named != c.ID", alwaysFalse, "TestVotersSignForOneCohortAtATime"},
 		{"a peer has one seat", "lineage/cohort.go", "seen[member.ID] = true", skipped, "TestRepeatedOrMisattributedSignaturesAreRefused"},
 		{"a path begins at an anchor", "lineage/learn.go", "anchored(d.trust, id, cohort.Arc.Start)", alwaysTrue, "TestInventedCohortsAreRefused"},
-		{"each link is signed", "lineage/learn.go", "if err := cohort.CheckCert(t, &link.End); err != nil {\n\t\t\treturn err\n\t\t}", skipped, "TestALinkNeedsItsCertificate"},
+		{"each link is signed", "lineage/learn.go", "if err := cohort.checkEnd(t, link); err != nil {\n\t\t\treturn err\n\t\t}", skipped, "TestALinkNeedsItsCertificate"},
 		{"each link is vouched for", "lineage/learn.go", "!vouches(&links[i-1], link, goal.Epoch+stretchEpochs)", alwaysFalse, "TestInventedCohortsAreRefused"},
 		{"the last link names the cohort", "lineage/learn.go", "!names(links, goal.ID)", alwaysFalse, "TestInventedCohortsAreRefused"},
 		{"more than f vouch", "lineage/path.go", "shared > old.Faults()", alwaysTrue, "TestInventedCohortsAreRefused"},
