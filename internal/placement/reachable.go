@@ -34,6 +34,12 @@ func seatVoters(seats int, ranked []wire.Member) (voters, rest []wire.Member) {
 	return voters, rest
 }
 
+// publicReserves picks the holders that would fill the kept seats which some voters leave unfilled. They stand by however far they are.
+func publicReserves(voters, others []wire.Member, places int) []wire.Member {
+	public := slices.DeleteFunc(slices.Clone(others), func(m wire.Member) bool { return !m.Public })
+	return public[:min(len(public), places, max(keptSeats(len(voters))-countPublic(voters), 0))]
+}
+
 func countPublic(members []wire.Member) (public int) {
 	for _, member := range members {
 		if member.Public {
