@@ -161,7 +161,7 @@ func (r *Restart) OnProbe(from wire.Key, probe *wire.Probe) {
 
 // OnStanding counts an answer.
 func (r *Restart) OnStanding(from wire.Key, standing *wire.Standing) {
-	if host.Relayed(r.Peers.Addr(from).Dial) && r.Peers.Addr(r.Self).Dial == "" && r.Cohort.Seat(from) >= 0 {
+	if r.fetcher.needsRelay(from) && r.Cohort.Seat(from) >= 0 {
 		from = r.fetcher.nextSource() // blocks come through a relay only if this one lacks them
 	}
 	if r.Voter.Recovered() {

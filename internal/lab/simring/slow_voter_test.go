@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // A voter with a downlink of 3 Mbit/s is away for 20 s, and misses about 8 MB. That is 22 s of its link.
@@ -28,6 +29,11 @@ func TestASlowVoterFetchesWhatItMissedOnce(t *testing.T) {
 	slow.PowerOff()
 	missed := len(l.offer(20*time.Second, l.puts(40, 10_000))[0]) * 10_000
 	slow.Restart()
+	l.Filter(func(from, to *sim.Host, m wire.Message) bool {
+		_, fetch := m.(*wire.Fetch)
+		assert.False(t, fetch && from == slow.Host && to.Addr().Dial == "", "it fetches through a relay, though public voters serve")
+		return true
+	})
 	received, height := slow.Traffic().BytesIn, l.Arc(0).Height
 	l.offer(time.Minute, light)
 	arc := slow.Holding(0)
