@@ -74,7 +74,7 @@ func (d *Directory) accepts(p *Proved) bool {
 }
 
 func (d *Directory) needsLineage(c *Cohort) bool {
-	return d.NeedsLineage(c) || d.lastSeat(c.Arc.Arc) != nil
+	return d.NeedsLineage == nil || d.NeedsLineage(c) || d.lastSeat(c.Arc.Arc) != nil
 }
 
 // SeekLineage makes bridges too little for one cohort, which the directory's owner may be about to hold.

@@ -112,6 +112,12 @@ func (c *Cohort) HandOver(peers []*Peer, arcs ...ring.Arc) (next []*Cohort) {
 	return next
 }
 
+// BridgeTo has the cohort's voters sign for a later one.
+func (c *Cohort) BridgeTo(later *Cohort) wire.Link {
+	vote := wire.BridgeVote(c.ID, later.ID)
+	return wire.Link{Cohort: c.Cohort.Cohort, End: wire.Cert{Vote: vote, Quorum: c.sign(c.ring.Trust.Digest(lineage.PurposeBridge, &vote))}}
+}
+
 // Lead is the peer that coordinates now.
 func (c *Cohort) Lead() *Peer { return c.Peers[c.Term%uint64(len(c.Peers))] }
 
