@@ -30,6 +30,21 @@ type machine struct {
 	// mute has only the liar get its votes, and offline has nothing leave.
 	mute, offline bool
 	leaked        func(wire.Entry)
+	// shown is nil unless the liar shows it times with the arcs' proofs.
+	shown map[*worldArc]courier.ShownTime
+}
+
+// ShownTime is, of all that an arc has certified by then, the one that best suits the machine's clock.
+func (m *machine) ShownTime(at ring.Position) courier.ShownTime {
+	a, now := m.arcAt(at), wire.TimeOf(m.Now())
+	if m.shown == nil || len(a.times) == 0 || m.cohortAt(at) == nil {
+		return courier.ShownTime{Asked: true}
+	}
+	if !m.shown[a].Asked {
+		best := slices.MinFunc(a.times, func(x, y wire.Time) int { return cmp.Compare(max(x-now, now-x), max(y-now, now-y)) })
+		m.shown[a] = courier.ShownTime{Time: best, At: m.Elapsed(), Asked: true}
+	}
+	return m.shown[a]
 }
 
 func (m *machine) Now() time.Time { return m.world.Now().Add(m.wrong) }
@@ -114,7 +129,7 @@ func (h *history) send(m *machine, d *Driver, first bool) {
 		return
 	}
 	call, slept, i := CallNow(m), false, len(h.outcomes)
-	call.NewID = first && h.random.IntN(2) == 0
+	call.NewID = first && (m.shown != nil || h.random.IntN(2) == 0)
 	h.outcomes, h.secret = append(h.outcomes, Unknown), call.NewID
 	m.deaf, m.mute, m.offline = h.random.IntN(3) == 0, h.random.IntN(3) == 0, h.random.IntN(6) == 0
 	m.leaked = func(entry wire.Entry) {
@@ -137,6 +152,16 @@ func (h *history) send(m *machine, d *Driver, first bool) {
 		// The last arc lies about the time, and the same client uses it.
 		d.Run(host.NewID(h), nil, []wire.Op{add(h.NameIn(h.arcs[2].Context.Arc, 0), 1)}, time.Second, func(Outcome) {})
 	})
+}
+
+func (h *history) use(d *Driver, a *worldArc) {
+	d.Run(host.NewID(h), nil, []wire.Op{add(h.NameIn(a.Context.Arc, 1), 1)}, timeout, func(Outcome) {})
+}
+
+func (h *history) useArcs() {
+	for _, a := range h.arcs {
+		h.use(h.newDriver(), a)
+	}
 }
 
 // busy keeps the first two arcs in use.
@@ -165,7 +190,11 @@ func (h *history) play(entry wire.Entry) {
 // A write applies at most once, does apply if a call says so, and never applies if every call says
 // that it has not. That holds through sleeps, stalls, wrong clocks anywhere, and a liar that plays each
 // attempt when its date comes.
-func TestAWriteAppliesOnceWhateverTheClocksDo(t *testing.T) {
+func TestAWriteAppliesOnceWhateverTheClocksDo(t *testing.T) { searchClocks(t, false) }
+
+func TestAFirstContactsWriteAppliesOnceWhateverTimeItIsShown(t *testing.T) { searchClocks(t, true) }
+
+func searchClocks(t *testing.T, firstContacts bool) {
 	reached := map[string]int{}
 	for seed := range uint64(*onceSeeds) {
 		h := &history{world: newWorld(t, seed)}
@@ -180,9 +209,12 @@ func TestAWriteAppliesOnceWhateverTheClocksDo(t *testing.T) {
 			d := newDriver(m, m, h.Trust, h.Signer, &h.Grant)
 			h.machines = append(h.machines, m)
 			at := 30*time.Minute + time.Duration(min(i, 1))*pick(h.world, time.Minute, 35*time.Minute, 59*time.Minute)
-			h.After(at-h.upTo(20*time.Minute)-time.Minute, func() {
-				d.Run(host.NewID(h), nil, []wire.Op{add(h.NameIn(h.arcs[0].Context.Arc, 1), 1)}, timeout, func(Outcome) {})
-			})
+			if firstContacts {
+				m.shown = map[*worldArc]courier.ShownTime{}
+				h.After(at-pick(h.world, 0, 0, 15*time.Minute)+pick(h.world, -5*time.Second, -5*time.Second, time.Second), h.useArcs)
+			} else {
+				h.After(at-h.upTo(20*time.Minute)-time.Minute, func() { h.use(d, h.arcs[0]) })
+			}
 			h.After(at, func() { h.send(m, d, i == 0) })
 			if h.random.IntN(2) == 0 {
 				h.After(at+pick(h.world, -15*time.Minute, -30*time.Second, 30*time.Second), h.leap)

@@ -101,6 +101,8 @@ type worldArc struct {
 	out bool
 	// wrong is what its voters' clocks are ahead by.
 	wrong time.Duration
+	// times are those of the blocks in which it has run anything.
+	times []wire.Time
 }
 
 func (w *world) hold(arc *txntest.Arc) {
@@ -146,6 +148,7 @@ func (w *world) propose(a *worldArc) {
 	for _, receipt := range append(receipts, a.Fill(a.pool, w.now)...) {
 		result := receipt.Results[0].Result
 		w.verdicts[result.Verdict]++
+		a.times = append(a.times, a.Time)
 		a.finisher.Committed([]wire.Result{result})
 		if w.rough && result.Ticket.Step == wire.StepVote && (result.Verdict.Yes() || result.Verdict.No()) {
 			w.shortcut(&wire.Shortcut{From: result.Arc, Certified: []wire.Hash{result.Ticket.Body}})
