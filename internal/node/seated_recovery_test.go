@@ -1,0 +1,42 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func TestARecoveryCountsNoVoterThatIsStillCopying(t *testing.T) {
+	t.Parallel()
+	link := sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 3e6 / 8, DownBytesPerSecond: 3e6 / 8}
+	w := newWorld(t, simring.Config{
+		World: sim.Config{Seed: 1}, Peers: slices.Repeat([]simring.PeerConfig{{Link: link}}, 11), Arcs: 1,
+		Settings: wire.Settings{Voters: 7, Standbys: 1, ArcPeers: 1000}, DeclaredBytes: 40e6,
+	})
+	w.Run(time.Minute)
+	first := w.voters("k")
+	dead := slices.Concat(w.Standbys(0), first[5:])
+	killAll(dead)
+	w.Run(time.Minute)
+	copiers := slices.DeleteFunc(w.voters("k"), func(p *simring.Peer) bool { return !p.Up() || !p.Holding(0).Copying })
+	require.Len(t, copiers, 2, "set-up")
+	w.put("k", "saved")
+	first[0].Kill()
+
+	s := w.newSteward("k")
+	plan := s.plan()
+	require.Equal(t, 4, plan.Survivors)
+	restartAll(append(dead, first[0]))
+	require.True(t, w.Await(5*time.Minute, func() bool { return !copiers[0].Holding(0).Copying && !copiers[1].Holding(0).Copying }))
+	w.expectRefused(w.app, "k")
+
+	s.publish(plan.Revived)
+	require.True(t, w.Await(10*time.Minute, func() bool { return w.Arc(0).Generation == 1 && len(w.Arc(0).Voters) == 7 }))
+	w.expect("k", "saved")
+}
