@@ -35,13 +35,18 @@ func (f *Finisher) Tidy() {
 	if waiting {
 		f.tidyAlarm.Within(tickEvery)
 	}
-	if f.tidying != nil || !waiting && !txn.HasDeadItems(f.state, f.arc) && !txn.HasPins(f.state, f.arc) {
+	if f.tidying != nil || !waiting && !f.hasSlicesLeft() && !txn.HasPins(f.state, f.arc) {
 		return
 	}
 	f.tidying = f.post.submit(f.arc.Start, txn.Unsigned(wire.StepForget, wire.Txn{ID: host.NewID(f.host)}), false, func(d courier.Delivery) {
 		f.tidying = nil
-		if d.Refusal == nil && txn.HasDeadItems(f.state, f.arc) {
+		if d.Refusal == nil && f.hasSlicesLeft() {
 			f.Tidy()
 		}
 	})
+}
+
+// hasSlicesLeft reports whether the arc has work that each block does a little of.
+func (f *Finisher) hasSlicesLeft() bool {
+	return txn.HasDeadItems(f.state, f.arc) || txn.BuildsIndex(f.state, f.arc)
 }

@@ -20,6 +20,7 @@ type block struct {
 	timeline    timeline
 	closed      closedReads
 	recount     recount
+	indexBuild  recount
 	results     []wire.Result
 	resultBytes int
 	stamps      uint64
@@ -62,6 +63,7 @@ func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
 	b.openUpkeep()
 	b.openTimeline()
 	b.openClosedReads()
+	b.advanceIndex()
 	b.advanceRecount()
 	b.sweep() // first, because scanning a layer costs less while it is empty
 	b.layer.work = 0
@@ -142,6 +144,9 @@ func (b *block) set(key []byte, stored int, value []byte) {
 	b.keepForPins(key)
 	b.layer.Set(key, value)
 	b.count(key, storedBytes(key, value)-stored)
+	if space(key[1]) == spaceHead && (stored > 0) != (value != nil) {
+		b.index(key, value != nil)
+	}
 }
 
 // encode allocates no more than the record needs, since layers and stores keep it.

@@ -19,11 +19,12 @@ const (
 	spaceItem     space = 'i' // app, name, item id: the item
 	spaceHead     space = 'k' // app, name: wire.Head
 	spaceExpiry   space = 'l' // app, name: the expiry of a key that has one
+	spaceIndex    space = 'n' // the arc's depth, app, the key's position, name: nothing
 	spaceOverhead space = 'o' // app: wire.Overhead
 	spaceUsage    space = 'q' // app: wire.Usage; see also lentKey, owedKey and debtorKey
 	spaceMemo     space = 'r' // app, request id: wire.Memo
 	spaceIntent   space = 't' // deadline, body: wire.Signed, or a marker
-	spaceUpkeep   space = 'u' // nothing: wire.Upkeep; zero: wire.Timeline; one: wire.Recount; two: closedReads; see also pinsKey and keptPrefix
+	spaceUpkeep   space = 'u' // nothing: wire.Upkeep; zero: wire.Timeline; one: wire.Recount; two: closedReads; see also indexBuildKey, pinsKey and keptPrefix
 	spaceGarbage  space = 'x' // app, name: the id up to which a list's items await deletion
 )
 
@@ -32,7 +33,7 @@ const (
 const spaceLoan = spaceErasures
 
 // spaces is in key order.
-var spaces = []space{spaceErasures, spaceRead, spaceGroup, spaceItem, spaceHead, spaceExpiry, spaceOverhead, spaceUsage, spaceMemo, spaceIntent, spaceUpkeep, spaceGarbage}
+var spaces = []space{spaceErasures, spaceRead, spaceGroup, spaceItem, spaceHead, spaceExpiry, spaceIndex, spaceOverhead, spaceUsage, spaceMemo, spaceIntent, spaceUpkeep, spaceGarbage}
 
 // MemoPrefix begins the keys of request ids, which every write looks up and seldom finds.
 var MemoPrefix = []byte{'d', byte(spaceMemo)}
