@@ -118,7 +118,11 @@ func TestScansMatchAFullWalkThroughAnUpgradeAndSplits(t *testing.T) {
 		for _, blocks := range []int{12, 1, 12, 12} { // one split comes in mid-build
 			require.True(t, txn.BuildsIndex(a.State, a.Context.Arc))
 			churn(blocks)
-			require.EqualValues(t, a.stored(), a.Tally.Bytes)
+			stored := 0
+			for _, within := range txn.Ranges(a.Context.Arc) {
+				a.State.Scan(within, func(key, value []byte) bool { stored += len(key) + len(value); return true })
+			}
+			require.EqualValues(t, stored, a.Tally.Bytes)
 			for a.Split() == nil {
 				a.Commit(txn.Unsigned(wire.StepCensus, wire.Txn{}))
 			}
