@@ -56,8 +56,9 @@ func TestScrubbingRepairsRotThatNobodyReads(t *testing.T) {
 			for _, p := range victims[:3] {
 				rot(t, p, 100)
 			}
-			standby.Disk().Memory.Write([]kv.Change{{Key: sound[7].Key}})
 			w.Run(time.Minute)
+			// The halves of the arc are indexed by now. That would have found a missing key before any scrub.
+			standby.Disk().Memory.Write([]kv.Change{{Key: sound[7].Key}})
 			require.NotEqual(t, sound, headsOf(victims[1]), "nothing is due yet")
 
 			copiers := map[*sim.Host]bool{}
