@@ -64,13 +64,18 @@ func (h *Host) spendOn(m wire.Message) {
 	}
 }
 
-// waitsForTurn reports whether an event must wait for the processor, and if so queues it again.
+// waitsForTurn reports whether an event must wait for the processor or for the end of a pause, and if so queues it again.
 func (h *Host) waitsForTurn(e event) bool {
-	if h.processor == nil || e.at == h.turn {
+	if h.processor == nil && h.pausing == nil || e.at == h.turn {
 		return false
 	}
 	if e.at > h.turn {
-		h.turn = max(e.at, h.processor.free)
+		if h.turn = e.at; h.processor != nil {
+			h.turn = max(e.at, h.processor.free)
+		}
+		if h.pausing != nil {
+			h.turn = h.pausing.resumes(h.turn)
+		}
 		h.spend(wakeCost)
 	}
 	if e.at == h.turn {

@@ -26,19 +26,14 @@ func (h *Host) SetPauses(pauses Pauses) {
 	}
 }
 
-// paused reports whether an event falls in a pause, and if so queues it again.
-func (h *Host) paused(e *event) bool {
-	p := h.pausing
-	if p == nil {
-		return false
-	}
-	for e.at > p.to {
+// resumes is the first moment, from at on, that is in no pause. Each call must have a later one.
+func (p *pausing) resumes(at time.Duration) time.Duration {
+	for at > p.to {
 		p.from = p.to + time.Duration(p.random.ExpFloat64()*float64(p.Mean)*(1-p.Share)/p.Share)
 		p.to = p.from + time.Duration(p.random.ExpFloat64()*float64(p.Mean))
 	}
-	if e.at <= p.from || e.at == p.to {
-		return false
+	if at <= p.from {
+		return at
 	}
-	h.cause(p.to, *e)
-	return true
+	return p.to
 }

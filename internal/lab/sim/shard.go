@@ -92,7 +92,7 @@ func (s *shard) ready(e *event) bool {
 		return false
 	}
 	s.delay = CPU
-	waits := h.paused(e) || h.waitsForTurn(*e)
+	waits := h.waitsForTurn(*e)
 	s.delay = ""
 	return !waits
 }
