@@ -66,6 +66,9 @@ type Map struct {
 	Cuts             []Cut
 	// Outages are in order of node.
 	Outages []Outage
+	// FreeWarmUp lifts the links' limits until the load begins. Only a large preload gets it, since a peer
+	// that times its uplink meanwhile takes it for a fast one for minutes, and so stays coordinator.
+	FreeWarmUp bool
 
 	// IPs are the hosts' addresses, in order.
 	IPs []netip.Addr
@@ -89,9 +92,21 @@ type Outage struct {
 	Node int
 }
 
+// smallPreloadBytes for each peer fits the usual warm-up on home uplinks.
+const smallPreloadBytes = 100e3
+
+func preloadPerPeer(p *plan.Plan) (bytes float64) {
+	for _, d := range p.Data {
+		if d.Preload {
+			bytes += d.KeysPerPeer * float64(d.Bytes[1])
+		}
+	}
+	return bytes
+}
+
 // NewMap draws a plan's network. With realPaths, delay and loss are left to the real one.
 func NewMap(p *plan.Plan, layout Layout, realPaths bool) *Map {
-	m := &Map{Layout: layout}
+	m := &Map{Layout: layout, FreeWarmUp: preloadPerPeer(p) > smallPreloadBytes}
 	for _, class := range p.Classes {
 		m.Links = append(m.Links, *class.Link)
 	}

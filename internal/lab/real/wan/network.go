@@ -107,12 +107,11 @@ func (n *Network) download(now time.Duration, bytes int) (through time.Duration,
 	return n.cross(n.down.Receive, &n.received, now, bytes)
 }
 
-// cross has no limit in the warm-up, for the reason that nothing is lost then.
 func (n *Network) cross(line func(time.Duration, int) (time.Duration, bool), total *atomic.Uint64, now time.Duration, bytes int) (time.Duration, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	at, ok := now, true
-	if now >= 0 {
+	if now >= 0 || !n.world.FreeWarmUp {
 		at, ok = line(now, bytes)
 	}
 	if ok {

@@ -106,3 +106,16 @@ func TestARouterLetsInOnlyThoseThatItsSocketWroteTo(t *testing.T) {
 	send(stranger, seen, "asked")
 	expect(home, "asked")
 }
+
+func TestAnUplinkIsAsSlowInTheWarmUpUnlessThePreloadIsLarge(t *testing.T) {
+	for keys, limited := range map[string]bool{"10": true, "1000": false} {
+		s, err := scenario.Parse([]byte(`{"name": "x", "peers": 4, "duration": "1s", "link": {"up_mbit": 1},
+			"data": [{"name": "v", "kind": "value", "bytes": ["1KB", "1KB"], "preload": true, "keys_per_peer": `+keys+`}],
+			"streams": [{"op": "get", "data": "v", "per_peer": 1}]}`), scenario.Overrides{})
+		require.NoError(t, err)
+		p, err := plan.New(s)
+		require.NoError(t, err)
+		left, _ := NewMap(p, Layout{}, false).Join(0, plan.Network{}, time.Now()).upload(-time.Second, 1000)
+		require.Equal(t, limited, left > -time.Second)
+	}
+}
