@@ -45,6 +45,11 @@ func linkOf(path []wire.Link, cohort wire.Hash) int {
 	return i
 }
 
+// mayBridgeAt reports whether a bridge may take the place of a path's link. A skip to that link rests on its signers.
+func mayBridgeAt(path []wire.Link, i int) bool {
+	return i == 0 || leadsTo(&path[i-1], path[i].End.Vote.Cohort)
+}
+
 // checkEnd checks the signatures on a link of c's.
 func (c *Cohort) checkEnd(t *identity.Trust, link *wire.Link) error {
 	if !link.IsBridge() {
@@ -146,7 +151,7 @@ func (p *Proved) Shorten(t *identity.Trust, path []wire.Link) bool {
 func (p *Proved) AddBridge(t *identity.Trust, start wire.Hash, quorum wire.Quorum) bool {
 	path := p.ShortPath(t)
 	i := linkOf(path, start)
-	if i < 0 || i == len(path)-1 && path[i].IsBridge() {
+	if i < 0 || !mayBridgeAt(path, i) || i == len(path)-1 && path[i].IsBridge() {
 		return false
 	}
 	bridge := []wire.Link{{Cohort: path[i].Cohort, End: wire.Cert{Vote: wire.BridgeVote(start, p.ID), Quorum: quorum}}}

@@ -32,6 +32,9 @@ func (p *Proved) Drafts(t *identity.Trust, down func(wire.Key) bool) (drafts []*
 	var starts []int
 	path := p.ShortPath(t)
 	for i := range path {
+		if !mayBridgeAt(path, i) {
+			continue
+		}
 		start := Cohort{Cohort: path[i].Cohort}
 		present := identity.CountAmong(start.Voters, up)
 		if present > start.Faults() {
