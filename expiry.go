@@ -11,8 +11,8 @@ import (
 // MaxTTL is the longest ttl: ten years.
 const MaxTTL = client.MaxTTL
 
-// TTL makes the key expire so long after the ring takes the write: from 1 ms to MaxTTL. An Add or
-// an Append heeds it only if it creates the key. A Put with no TTL clears the key's expiry.
+// TTL makes the key expire so long after the ring takes the write: from 1 ms to MaxTTL. An Add,
+// Append or Insert heeds it only if it creates the key. A Put with no TTL clears the key's expiry.
 func TTL(ttl time.Duration) WriteOption {
 	return func(t *Txn) { t.Ops[0].TTL = cmp.Or(ttl, -1) } // 0 is refused, and not taken for "never"
 }

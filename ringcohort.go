@@ -45,15 +45,18 @@ type (
 	//	Kind     OpKind
 	//	Key      string
 	//	Blinded  string  in place of Key, for what a Page reports as Unreadable
-	//	Value    []byte  for a put, an append or a replace
+	//	Value    []byte  for a put, an append, an insert or a replace
 	//	Amount   int64   for an add
 	//	Min, Max *int64  an add fails the transaction if the balance would leave them
 	//	Item     uint64  the item to remove or replace, the last to trim, or the one that a get's page follows
 	//	Limit    int     bounds a get's page of a list; 0 is the default
+	//	Last     int     has a get return the newest 1 to 1,000 items
+	//	Before   uint64  with Last: the newest of those before this id
+	//	Keep     int     has an append or a trim drop all but so many of a list's newest items
 	//	Mark     bool    asks a get for a Mark, if the key is absent
 	//	Unedited uint64  for a remove: a list's Mark, which must still stand
 	//
-	//	TTL       time.Duration  for a put, an expire, and an add or append that creates the key
+	//	TTL       time.Duration  for a put, an expire, and an add, append or insert that creates the key
 	//	ExpiresAt time.Time      in place of TTL
 	//	KeepTTL   bool           for a put, which otherwise clears the key's expiry
 	Op = client.Op
@@ -73,8 +76,8 @@ type (
 	//	Value   []byte
 	//	Number  int64   a counter's balance or a list's length
 	//	Items   []Item
-	//	More    bool    whether the list goes on after Items
-	//	Item    uint64  the id that an append gave
+	//	More    bool    whether the list goes on after Items, or in a tail, before them
+	//	Item    uint64  the id that an append gave, or an insert, if it is known yet
 	//	Mark    uint64  for Check.AbsentSince; a list's stays the same while it is only appended to,
 	//	                and is 0 if the get sets Mark or its transaction writes
 	//
@@ -82,7 +85,7 @@ type (
 	Result = client.Result
 	// Kind is what a key holds.
 	Kind = client.Kind
-	// Item is one element of a list: its ID, which never changes or repeats, and its Value.
+	// Item is one element of a list or collection: its ID, which never changes or repeats, and its Value.
 	Item = client.Item
 	// Entry is one key of a listing: its Key, and an embedded Result with no Items.
 	Entry = client.Entry
@@ -132,13 +135,15 @@ const (
 	OpTrim    = client.OpTrim
 	OpExpire  = client.OpExpire
 	OpPersist = client.OpPersist
+	OpInsert  = client.OpInsert
 )
 
 // The kinds of key.
 const (
-	KindValue   = client.KindValue
-	KindCounter = client.KindCounter
-	KindList    = client.KindList
+	KindValue      = client.KindValue
+	KindCounter    = client.KindCounter
+	KindList       = client.KindList
+	KindCollection = client.KindCollection
 )
 
 // The limits on a request.
@@ -148,6 +153,7 @@ const (
 	MaxTxnKeys    = client.MaxTxnKeys
 	MaxTxnBytes   = client.MaxTxnBytes
 	MaxTxnSteps   = client.MaxTxnSteps
+	MaxPageItems  = client.MaxPageItems
 )
 
 // Targets for errors.Is.

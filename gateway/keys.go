@@ -28,7 +28,16 @@ func (g *gateway) get(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	result, err := g.client.Get(r.Context(), r.name)
+	page, err := txnjson.ParsePage(r.name, r.query)
+	if err != nil {
+		return err
+	}
+	var result ringcohort.Result
+	if page != nil {
+		result, err = g.client.Items(r.Context(), *page)
+	} else {
+		result, err = g.client.Get(r.Context(), r.name)
+	}
 	if err != nil {
 		return err
 	}
@@ -38,6 +47,10 @@ func (g *gateway) get(w http.ResponseWriter, r request) error {
 	}
 	if noneMatch.any || slices.Contains(slices.Concat(noneMatch.strong, noneMatch.weak), result.Version) {
 		w.WriteHeader(http.StatusNotModified)
+		return nil
+	}
+	if page != nil { // its reader needs the ids
+		answer(w, txnjson.Got("", result))
 		return nil
 	}
 	body, mediaType := txnjson.Raw(result)

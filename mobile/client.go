@@ -28,7 +28,7 @@ func Open(deviceFile, memoryPath string) (*Client, error) {
 	return &Client{db}, nil
 }
 
-// Get gives a value as it is, a counter in decimal, or a list as a JSON array.
+// Get gives a value as it is, a counter in decimal, or a list or collection as a JSON array.
 func (c *Client) Get(key string) ([]byte, error) {
 	got, err := c.db.Get(context.Background(), key)
 	if err != nil {
@@ -36,6 +36,22 @@ func (c *Client) Get(key string) ([]byte, error) {
 	}
 	body, _ := txnjson.Raw(got)
 	return body, nil
+}
+
+// Tail gives the newest 1 to 1,000 items of a list or collection, with their ids, as the JSON result of a get.
+func (c *Client) Tail(key string, last int) (string, error) {
+	got, err := c.db.Tail(context.Background(), key, last)
+	if err != nil {
+		return "", coded(err)
+	}
+	result, err := json.Marshal(txnjson.Got("", got))
+	return string(result), err
+}
+
+// Insert adds an entry to a collection. Transact has paging, trims and caps.
+func (c *Client) Insert(key string, entry []byte) error {
+	_, err := c.db.Insert(context.Background(), key, entry)
+	return coded(err)
 }
 
 // Put sets a value.

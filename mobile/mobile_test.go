@@ -59,6 +59,12 @@ func TestAPhoneJoinsSleepsAndCatchesUp(t *testing.T) {
 	session, err := db.Transact(`{"ops": [{"op": "get", "key": "session"}]}`, "")
 	require.NoError(t, err)
 	require.Contains(t, session, "expires_at")
+	require.NoError(t, db.Insert("history", []byte("paid")))
+	newest, err := db.Tail("history", 20)
+	require.NoError(t, err)
+	require.Contains(t, newest, `"value":"paid"}],"length":1`)
+	_, err = db.Tail("history", 0)
+	require.ErrorContains(t, err, "invalid: ")
 	for range 2 {
 		reply, err := db.Transact(`{"ops": [{"op": "add", "key": "visits", "amount": 2}]}`, "once")
 		require.NoError(t, err)

@@ -25,6 +25,8 @@ type keyCommands struct {
 	Add       addCommand       `cmd:"" group:"Keys" help:"Add to a counter, or subtract from it."`
 	Transfer  transferCommand  `cmd:"" group:"Keys" help:"Move an amount between two counters, in full or not at all."`
 	Append    appendCommand    `cmd:"" group:"Keys" help:"Add an item to the end of a list."`
+	Insert    insertCommand    `cmd:"" group:"Keys" help:"Add an entry to a collection."`
+	Trim      trimCommand      `cmd:"" group:"Keys" help:"Drop the oldest items of a list or collection."`
 	Expire    expireCommand    `cmd:"" group:"Keys" help:"Have a key deleted after a time."`
 	Persist   persistCommand   `cmd:"" group:"Keys" help:"Take a key's expiry away."`
 	Txn       txnCommand       `cmd:"" group:"Keys" help:"Run the JSON transaction on standard input."`

@@ -20,18 +20,22 @@ type getCommand struct {
 	// Raw gives a value's exact bytes; the gain was not measured. It is off because a terminal needs the newline. Turn it on
 	// to send a value to a file or a pipe. No journal entry covers it.
 	Raw bool `help:"Print the bytes with no newline after them."`
+	pageFlags
 	appFlags
 }
 
 func (c *getCommand) Run(ctx context.Context) error {
 	return c.withClient(func(client *ringcohort.Client) error {
-		result, err := client.Get(ctx, string(c.Key))
+		result, err := c.read(ctx, client, string(c.Key))
 		if err != nil {
 			return err
 		}
 		body, _ := txnjson.Raw(result)
 		if !c.Raw {
 			body = append(body, '\n')
+		}
+		if result.More && !c.JSON {
+			defer c.tellSequel(result.Items)
 		}
 		return c.show(txnjson.Got(string(c.Key), result), "%s", body)
 	})

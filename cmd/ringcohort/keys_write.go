@@ -163,6 +163,7 @@ func (c *transferCommand) Run(ctx context.Context) error {
 type appendCommand struct {
 	Key  verbatim `arg:"" help:"The list. An absent one is empty."`
 	Item verbatim `arg:"" help:"The item, or - to read it from standard input."`
+	Keep positive `placeholder:"N" help:"Drop all but the newest N items."`
 	TTL  ttl      `placeholder:"90s" help:"If this creates the key, have it deleted after so long."`
 	writeFlags
 }
@@ -170,7 +171,7 @@ type appendCommand struct {
 func (c *appendCommand) Run(ctx context.Context) error {
 	return c.commit(ctx, func() (ringcohort.Txn, error) {
 		item, err := c.Item.orStdin()
-		return ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpAppend, Key: string(c.Key), Value: item, TTL: time.Duration(c.TTL)}}}, err
+		return ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpAppend, Key: string(c.Key), Value: item, Keep: c.Keep.count(), TTL: time.Duration(c.TTL)}}}, err
 	})
 }
 

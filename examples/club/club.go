@@ -19,9 +19,11 @@ const (
 	accountPrefix = "account/"
 	invoicePrefix = "invoice/"
 	bookingPrefix = "booking/"
-	historyKey    = "history"
 	shoppingKey   = "{shopping}"
 )
+
+// historyOf is a collection in the account's own group, so a payment that writes to it needs no further arc.
+func historyOf(name string) string { return "{" + accountPrefix + name + "}history" }
 
 type club struct{ db *ringcohort.Client }
 
@@ -63,7 +65,7 @@ func (c club) deposit(ctx context.Context, name string, amount int64) error {
 		Checks: []ringcohort.Check{{Key: accountPrefix + name, Exists: new(true)}},
 		Ops: []ringcohort.Op{
 			{Kind: ringcohort.OpAdd, Key: accountPrefix + name, Amount: amount},
-			{Kind: ringcohort.OpAppend, Key: historyKey, Value: fmt.Appendf(nil, "%s deposited %d", name, amount)},
+			{Kind: ringcohort.OpInsert, Key: historyOf(name), Value: fmt.Appendf(nil, "%s deposited %d", name, amount)},
 		},
 	})
 	return explain(err, "no such member")
@@ -79,7 +81,8 @@ func (c club) pay(ctx context.Context, from, to string, amount int64, invoice st
 			{Kind: ringcohort.OpAdd, Key: accountPrefix + from, Amount: -amount, Min: new(int64(0))},
 			{Kind: ringcohort.OpAdd, Key: accountPrefix + to, Amount: amount},
 			{Kind: ringcohort.OpPut, Key: invoicePrefix + invoice, Value: payment},
-			{Kind: ringcohort.OpAppend, Key: historyKey, Value: payment},
+			{Kind: ringcohort.OpInsert, Key: historyOf(from), Value: payment},
+			{Kind: ringcohort.OpInsert, Key: historyOf(to), Value: payment},
 		},
 	})
 	if !errors.Is(err, ringcohort.ErrCheckFailed) {
@@ -91,6 +94,17 @@ func (c club) pay(ctx context.Context, from, to string, amount int64, invoice st
 		return errors.New("no such member, or too little money")
 	case err == nil && !bytes.Equal(earlier.Value, payment):
 		return fmt.Errorf("that invoice is settled already: %s", earlier.Value)
+	}
+	return err
+}
+
+func (c club) history(ctx context.Context, name string, out io.Writer) error {
+	newest, err := c.db.Tail(ctx, historyOf(name), 20)
+	if errors.Is(err, ringcohort.ErrNotFound) {
+		return nil
+	}
+	for _, entry := range newest.Items {
+		fmt.Fprintf(out, "%s\n", entry.Value)
 	}
 	return err
 }

@@ -36,6 +36,8 @@ func TestPhonesShareTheListAndCannotTouchTheLedger(t *testing.T) {
 		_, err := try(ring.AppFile, line)
 		require.ErrorContains(t, err, why)
 	}
+	require.Equal(t, "ada deposited 100\nada paid bo 30\n", do(ring.AppFile, "history ada"))
+	require.Equal(t, "ada paid bo 30\n", do(ring.AppFile, "history bo"))
 
 	do(ring.AppFile, "book boat ada 1h", "book oars ada 1ms")
 	_, err := try(ring.AppFile, "book boat bo 1h")

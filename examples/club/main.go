@@ -4,6 +4,7 @@
 //	club members
 //	club deposit ada 100
 //	club pay ada bo 30 INVOICE       once only, however often it is run within an hour
+//	club history ada                 her last 20 deposits and payments
 //	club book boat ada 90m           nobody else can until the booking expires
 //	club need milk                   these three work from a phone
 //	club got milk
@@ -51,6 +52,8 @@ func run(ctx context.Context, appFile string, args []string, out io.Writer) erro
 		return withAmount(args[2], func(amount int64) error { return c.deposit(ctx, args[1], amount) })
 	case is("pay", 4):
 		return withAmount(args[3], func(amount int64) error { return c.pay(ctx, args[1], args[2], amount, args[4]) })
+	case is("history", 1):
+		return c.history(ctx, args[1], out)
 	case is("book", 3):
 		return c.book(ctx, args[1], args[2], args[3])
 	case is("need", 1):
@@ -60,7 +63,7 @@ func run(ctx context.Context, appFile string, args []string, out io.Writer) erro
 	case is("shopping", 0):
 		return c.shopping(ctx, out)
 	}
-	return errors.New("say one of: join NAME EMAIL, members, deposit NAME AMOUNT, pay FROM TO AMOUNT INVOICE, book THING NAME TIME, need ITEM, got ITEM, shopping")
+	return errors.New("say one of: join NAME EMAIL, members, deposit NAME AMOUNT, pay FROM TO AMOUNT INVOICE, history NAME, book THING NAME TIME, need ITEM, got ITEM, shopping")
 }
 
 func withAmount(text string, use func(int64) error) error {

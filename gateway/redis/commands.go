@@ -26,6 +26,10 @@ type command struct {
 	// what counts makes of the last one's result.
 	blind  func(args []string) []ringcohort.Op
 	counts func(ringcohort.Result) int64
+	// edits is whether run needs its key to have been read, though blind ops would not.
+	edits bool
+	// tail is how many of its list's newest items run is likely to need.
+	tail func(args []string) int
 }
 
 var commands = map[string]command{
@@ -75,7 +79,9 @@ var commands = map[string]command{
 
 	"rpush":  {least: 2, most: many, keys: first, writes: true, run: rpush, blind: rpushBlind, counts: numberOf},
 	"llen":   {least: 1, most: 1, keys: first, run: llen},
-	"lrange": {least: 3, most: 3, keys: first, run: lrange},
+	"lrange": {least: 3, most: 3, keys: first, run: lrange, tail: tailOfRange},
+	"lindex": {least: 2, most: 2, keys: first, run: lindex, tail: tailOfRange},
+	"ltrim":  {least: 3, most: 3, keys: first, writes: true, edits: true, run: ltrim, blind: ltrimBlind},
 	"lrem":   {least: 3, most: 3, keys: first, writes: true, run: lrem},
 }
 

@@ -44,6 +44,11 @@ type cell struct {
 	touched bool
 	removed []uint64
 	pushed  []ringcohort.Item
+	// dropped is how many of now's oldest stored items have been trimmed, whether or not its Items have them.
+	dropped int64
+	// tail is the newest stored items, newest first. load reads wantsTail of them.
+	tail      []ringcohort.Item
+	wantsTail int
 	// unedited, if set, is a list's Mark, and stands in for its version: appends do not matter.
 	unedited uint64
 	// probe, if set, stands in for the version of a key that is deleted: it fails unless the key is still of its kind.
@@ -63,23 +68,34 @@ func (d *draft) cell(key string) *cell {
 	return d.cells[key]
 }
 
-// load reads keys at one instant, with only the first item of each list.
+// load reads keys at one instant, with only the first item of each list, and the tail that is wanted.
 func (d *draft) load(keys []string) error {
 	var txn ringcohort.Txn
+	var tails []ringcohort.Op
 	for _, key := range keys {
 		if c := d.cell(key); !c.read {
 			c.read = true
 			op := peek(key)
 			op.Mark = d.marks
 			txn.Ops = append(txn.Ops, op)
+			if c.wantsTail > 0 {
+				tails = append(tails, ringcohort.Op{Kind: ringcohort.OpGet, Key: key, Last: c.wantsTail})
+			}
 		}
 	}
 	if len(txn.Ops) == 0 {
 		return nil
 	}
-	reply, err := d.client.Do(d.ctx, txn)
+	reply, err := d.client.Do(d.ctx, ringcohort.Txn{Ops: slices.Concat(txn.Ops, tails)})
+	if len(tails) > 0 && errors.Is(err, ringcohort.ErrTooLarge) {
+		reply, err = d.client.Do(d.ctx, txn)
+	}
 	d.now = time.Now()
 	for i, result := range reply.Results {
+		if i >= len(txn.Ops) {
+			d.cell(tails[i-len(txn.Ops)].Key).extendTail(result.Items)
+			continue
+		}
 		c := d.cell(txn.Ops[i].Key)
 		c.stored = result
 		if countsAsKey(result) == 1 {
@@ -96,18 +112,20 @@ func (d *draft) items(c *cell, want int64) ([]ringcohort.Item, error) {
 	// Nothing is removed until all has been read, so while there is more, now differs only in its length.
 	list := c.now
 	list.Number = c.stored.Number
-	steady, err := whole.Extend(d.ctx, d.client, c.key, &list, want)
+	steady, err := whole.Extend(d.ctx, d.client, c.key, &list, min(want, c.now.Number)+c.dropped)
 	c.now.Items, c.now.More = list.Items, list.More
 	switch {
 	case err != nil:
 		return nil, err
-	case !steady:
-		return nil, txnjson.Errorf("check_failed", "the list kept changing while it was being read")
+	case !steady || int64(len(list.Items)) < c.dropped+min(want, c.storedLeft()):
+		return nil, errListChanged
 	case c.now.More:
-		return c.now.Items, nil
+		return slices.Clip(c.now.Items[c.dropped:]), nil
 	}
-	return slices.Concat(c.now.Items, c.pushed), nil
+	return slices.Concat(c.now.Items[c.dropped:], c.pushed), nil
 }
+
+var errListChanged = txnjson.Errorf("check_failed", "the list kept changing while it was being read")
 
 // commit writes the draft if all that it read still stands, and the other checks hold. With none,
 // a draft that only read is done already: all of its keys were at those versions when load ran.
@@ -141,6 +159,8 @@ func probeOf(key string, stored ringcohort.Result) *ringcohort.Op {
 		return &ringcohort.Op{Kind: ringcohort.OpPut, Key: key}
 	case stored.Kind == ringcohort.KindCounter:
 		return &ringcohort.Op{Kind: ringcohort.OpAdd, Key: key}
+	case stored.Kind == ringcohort.KindCollection:
+		return &ringcohort.Op{Kind: ringcohort.OpInsert, Key: key}
 	case stored.Mark != 0 && len(stored.Items) > 0:
 		return &ringcohort.Op{Kind: ringcohort.OpRemove, Key: key, Item: stored.Items[0].ID, Unedited: stored.Mark}
 	}
@@ -149,7 +169,7 @@ func probeOf(key string, stored ringcohort.Result) *ringcohort.Op {
 
 func (c *cell) replace(with ringcohort.Result) {
 	c.touched = c.touched || c.now.Found
-	c.now, c.replaced, c.removed, c.pushed, c.expiry = with, true, nil, nil, expiry{}
+	c.now, c.replaced, c.removed, c.pushed, c.dropped, c.expiry = with, true, nil, nil, 0, expiry{}
 }
 
 func (c *cell) writes() (ops []ringcohort.Op) {
@@ -157,7 +177,7 @@ func (c *cell) writes() (ops []ringcohort.Op) {
 	case !c.touched:
 	case !c.stored.Found && !c.now.Found:
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpDelete, Key: c.key}, ringcohort.Op{Kind: ringcohort.OpPut, Key: c.key})
-	case !c.replaced && len(c.removed)+len(c.pushed) == 0:
+	case !c.replaced && len(c.removed)+len(c.pushed) == 0 && c.dropped == 0:
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpTrim, Key: c.key, Item: 1}) // below every item's id
 	}
 	if c.replaced {
@@ -172,6 +192,13 @@ func (c *cell) writes() (ops []ringcohort.Op) {
 	}
 	for _, id := range c.removed {
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpRemove, Key: c.key, Item: id, Unedited: c.unedited})
+	}
+	switch {
+	case c.dropped == 0:
+	case c.storedLeft() == 0:
+		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpTrim, Key: c.key, Item: c.stored.Version})
+	default:
+		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpTrim, Key: c.key, Keep: int(c.storedLeft())})
 	}
 	for _, item := range c.pushed {
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpAppend, Key: c.key, Value: item.Value})
@@ -191,8 +218,9 @@ func (c *cell) withExpiry(ops []ringcohort.Op) []ringcohort.Op {
 	return ops
 }
 
-func (c *cell) isList() bool   { return c.now.Kind == ringcohort.KindList }
-func (c *cell) isString() bool { return c.now.Found && !c.isList() }
+// noList and noString report whether the key is of another type. A collection is neither.
+func (c *cell) noList() bool   { return c.now.Found && c.now.Kind != ringcohort.KindList }
+func (c *cell) noString() bool { return c.now.Kind.HasItems() }
 
 // text is the key as a Redis string, or nil if it is not one.
 func (c *cell) text() any {

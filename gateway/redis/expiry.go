@@ -131,7 +131,7 @@ func getex(d *draft, args []string) any {
 	}
 	value := get(d, args)
 	switch e, refusal := o.expiry("getex"); {
-	case !c.isString():
+	case c.text() == nil:
 	case refusal != "":
 		return refusal
 	case !e.never() || o.timing == "persist" && !c.expiry.never():

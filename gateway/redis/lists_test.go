@@ -2,6 +2,8 @@ package redis
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"testing"
@@ -55,4 +57,65 @@ func TestARemovalThatIgnoresAppendsStillNoticesAnEdit(t *testing.T) {
 	}
 	require.Equal(t, ":0\r\n", c.say("LREM shopping 1 eggs"), "someone else replaced it first")
 	require.Equal(t, ":3\r\n", c.say("LLEN shopping"))
+}
+
+func TestLongListsAreReadAndTrimmedAsInRedis(t *testing.T) {
+	theirs, ours := dial(t, "unix", realRedis(t)), login(t, serve(t, &wholetest.Memory{}))
+	both := func(command string) { require.Equal(t, theirs.say(command), ours.say(command), "%.80s", command) }
+	random := rand.New(rand.NewPCG(3, 4))
+	push := func(count int) string {
+		command := "RPUSH l"
+		for range count {
+			command += fmt.Sprint(" ", random.IntN(300))
+		}
+		return command
+	}
+	index := func() int { return random.IntN(800) - 400 }
+	for range 400 {
+		both("DEL l")
+		both(push(350))
+		both("MULTI")
+		for range 1 + random.IntN(6) {
+			both([]string{
+				push(9), fmt.Sprint("LRANGE l ", index(), index()), fmt.Sprint("LINDEX l ", index()), fmt.Sprint("LTRIM l ", index(), -1),
+				fmt.Sprint("LTRIM l ", index(), index()), fmt.Sprint("LREM l 0 ", random.IntN(300)), "LTRIM l -5 -1", "LRANGE l 0 -1",
+			}[random.IntN(8)])
+		}
+		both("EXEC")
+		both("LRANGE l 0 -1")
+	}
+	for range 3 {
+		both(push(400))
+	}
+	require.Contains(t, ours.say("LTRIM l 0 600"), "TOO_LARGE")
+	both("LTRIM l 5 24")
+	both("LRANGE l 0 -1")
+}
+
+func TestTheEndOfAListTakesOneRequest(t *testing.T) {
+	ring := &wholetest.Memory{}
+	_, err := ring.Apply(ringcohort.Txn{Ops: slices.Repeat([]ringcohort.Op{{Kind: ringcohort.OpAppend, Key: "l", Value: []byte("x")}}, 500)})
+	require.NoError(t, err)
+	requests := make(chan bool, 100)
+	ring.Before = func(ringcohort.Txn) error { requests <- true; return nil }
+	c := login(t, serve(t, ring))
+	require.Contains(t, c.say("LRANGE l -20 -1"), "*20\r\n")
+	require.Equal(t, "$1\r\nx\r\n", c.say("LINDEX l -1"))
+	require.Equal(t, "+OK\r\n", c.say("LTRIM l -100 -1"))
+	require.Contains(t, c.say("LRANGE l 0 -1"), "*100\r\n")
+	require.Len(t, requests, 4)
+}
+
+func TestACollectionIsOfTheWrongType(t *testing.T) {
+	ring := wholetest.Ring(t)
+	_, err := ring.Insert(t.Context(), "h", []byte("paid"))
+	require.NoError(t, err)
+	c := login(t, serve(t, ring))
+	for _, command := range []string{"GET h", "GETEX h EX 1", "SET h v GET", "INCR h", "RPUSH h x", "LLEN h", "LRANGE h -1 -1", "LINDEX h 0", "LREM h 0 paid", "LTRIM h -1 -1", "LTRIM h 1 0"} {
+		require.Contains(t, c.say(command), "-WRONGTYPE", command)
+	}
+	require.Equal(t, "+collection\r\n", c.say("TYPE h"))
+	require.Equal(t, ":-1\r\n", c.say("TTL h"))
+	require.Equal(t, ":1\r\n", c.say("EXPIRE h 1000"))
+	require.Equal(t, ":1\r\n", c.say("DEL h"))
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func get(d *draft, args []string) any {
-	if d.cell(args[0]).isList() {
+	if d.cell(args[0]).noString() {
 		return wrongType
 	}
 	return d.cell(args[0]).text()
@@ -40,7 +40,7 @@ func setAs(command string, d *draft, args []string) any {
 		return refusal
 	}
 	c := d.cell(args[0])
-	if o.flags["get"] && c.isList() {
+	if o.flags["get"] && c.noString() {
 		return wrongType
 	}
 	var reply any
@@ -127,9 +127,9 @@ func exists(d *draft, keys []string) any {
 
 func typeOf(d *draft, args []string) any {
 	switch c := d.cell(args[0]); {
-	case c.isList():
-		return status("list")
-	case c.isString():
+	case c.noString():
+		return status(c.now.Kind)
+	case c.now.Found:
 		return status("string")
 	}
 	return status("none")
@@ -171,7 +171,7 @@ func amountOf(args []string, sign int64) (int64, failure) {
 }
 
 func add(c *cell, amount int64) any {
-	if c.isList() {
+	if c.noString() {
 		return wrongType
 	}
 	var before int64

@@ -85,7 +85,7 @@ func (p *pass) note(entry *ringcohort.Entry) bool {
 		return changed
 	}
 	unread := unreadKey{key: entry.Key, bytes: int64(len(entry.Value))}
-	if entry.Kind == ringcohort.KindList {
+	if entry.Kind.HasItems() {
 		unread.items = entry.Number
 	}
 	p.unread = append(p.unread, unread)

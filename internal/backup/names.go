@@ -38,7 +38,7 @@ func (m Import) touch(ctx context.Context, key string) error {
 	switch have.Kind {
 	case ringcohort.KindValue:
 		op.Kind, op.Value, op.KeepTTL = ringcohort.OpPut, have.Value, true
-	case ringcohort.KindList:
+	case ringcohort.KindList, ringcohort.KindCollection:
 		op.Kind, op.Item = ringcohort.OpTrim, 1 // below every item's id
 	}
 	_, err = m.Client.Do(ctx, ringcohort.Txn{Checks: []ringcohort.Check{client.AtVersion(op, have.Version)}, Ops: []ringcohort.Op{op}})

@@ -72,7 +72,7 @@ func takeSurvey(ctx context.Context, client Client, lines map[string]int) (found
 			} else {
 				found.others[entry.Key] = entry.Version
 			}
-			if entry.Kind == ringcohort.KindList {
+			if entry.Kind.HasItems() {
 				found.lengths[entry.Key] = entry.Number
 			}
 		}

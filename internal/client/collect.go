@@ -65,6 +65,7 @@ type stamp struct {
 func (r *request) read() {
 	c := &collector{request: r, round: 1}
 	r.abandon = c.stop
+	r.passInserts()
 	c.look(c.all())
 }
 
@@ -163,6 +164,8 @@ func (c *collector) stop() {
 
 func (c *collector) take(l *look, cohort *lineage.Proved, found []wire.OpResult) {
 	switch {
+	case c.mustAwait(found):
+		c.await(l, found[0].Pending)
 	case c.isWhole(l):
 		c.succeed(found, nil)
 	case len(found) != len(l.ops):

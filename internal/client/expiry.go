@@ -27,7 +27,7 @@ func (op *Op) expiryProblem() string {
 	switch {
 	case op.KeepTTL && op.Kind != OpPut:
 		return "cannot be told to keep a ttl: only a put would clear it"
-	case gives && op.Kind != OpPut && op.Kind != OpAdd && op.Kind != OpAppend && op.Kind != OpExpire:
+	case gives && op.Kind != OpPut && op.Kind != OpAdd && op.Kind != OpAppend && op.Kind != OpInsert && op.Kind != OpExpire:
 		return "takes no ttl"
 	case gives && op.KeepTTL, op.TTL != 0 && dated:
 		return "may have a ttl, have a date, or keep its ttl, but only one of those"

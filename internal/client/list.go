@@ -9,10 +9,35 @@ func ReadOn(list *Result, want int64, next func(after uint64) (Result, error)) (
 		if err != nil {
 			return false, err
 		}
-		steady = steady && (page.Version == list.Version || page.Found && list.Mark != 0 && page.Mark == list.Mark)
+		steady = steady && OnlyGrew(*list, page)
 		lacking := list.Number - int64(len(list.Items))
 		list.Items = append(list.Items, page.Items[:max(0, min(lacking, int64(len(page.Items))))]...)
 		list.More = page.More && len(page.Items) > 0 && int64(len(list.Items)) < list.Number
 	}
 	return steady, nil
+}
+
+// OnlyGrew reports whether a list has only been appended to between two gets.
+func OnlyGrew(first, later Result) bool {
+	return later.Version == first.Version || later.Found && first.Mark != 0 && later.Mark == first.Mark
+}
+
+// tailProblem ends a sentence about the op, or is empty.
+func (op *Op) tailProblem() string {
+	tail := op.Last != 0 || op.Before != 0
+	switch {
+	case tail && op.Kind != OpGet:
+		return "takes no last or before"
+	case tail && (op.Last < 1 || op.Last > MaxPageItems):
+		return "needs a last from 1 to 1,000"
+	case tail && (op.Item != 0 || op.Limit != 0):
+		return "reads from the end, with last, or from the start, with after and limit, but not both"
+	case op.Keep != 0 && op.Kind != OpAppend && op.Kind != OpTrim:
+		return "takes no keep"
+	case op.Keep < 0:
+		return "must keep at least 1 item"
+	case op.Keep != 0 && op.Item != 0:
+		return "takes an item's id or keep, but not both"
+	}
+	return ""
 }

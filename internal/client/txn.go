@@ -42,12 +42,13 @@ const (
 	OpTrim    OpKind = "trim"
 	OpExpire  OpKind = "expire"
 	OpPersist OpKind = "persist"
+	OpInsert  OpKind = "insert"
 )
 
 var wireOps = map[OpKind]wire.OpKind{
 	OpGet: wire.OpGet, OpPut: wire.OpPut, OpDelete: wire.OpDelete, OpAdd: wire.OpAdd,
 	OpAppend: wire.OpAppend, OpRemove: wire.OpRemove, OpReplace: wire.OpReplace, OpTrim: wire.OpTrim,
-	OpExpire: wire.OpExpire, OpPersist: wire.OpPersist,
+	OpExpire: wire.OpExpire, OpPersist: wire.OpPersist, OpInsert: wire.OpInsert,
 }
 
 // Op is one step of a transaction.
@@ -56,7 +57,7 @@ type Op struct {
 	Key  string
 	// Blinded stands in for Key, to delete or inspect what a page reports as Unreadable.
 	Blinded string
-	// Value is for a put, an append or a replace.
+	// Value is for a put, an append, an insert or a replace.
 	Value []byte
 	// Amount is for an add, which fails the transaction if the balance would leave Min to Max.
 	Amount   int64
@@ -66,12 +67,17 @@ type Op struct {
 	Item uint64
 	// Limit bounds a get's page of a list; 0 is the default.
 	Limit int
+	// Last has a get return the newest 1 to 1,000 items, or with Before, the newest of those before that id.
+	Last   int
+	Before uint64
+	// Keep has an append or a trim drop all but so many of a list's newest items.
+	Keep int
 	// Mark asks a get for a Mark, if the key is absent.
 	Mark bool
 	// Unedited, in a remove, is a list's Mark. The transaction fails its check if more than appends has changed the list since.
 	Unedited uint64
 	// TTL is how long the key is to live, or else ExpiresAt is when it is to expire. They are for a put, an expire, and
-	// an add or append that creates the key. A put with neither clears the key's expiry, unless it has KeepTTL.
+	// an add, append or insert that creates the key. A put with neither clears the key's expiry, unless it has KeepTTL.
 	TTL       time.Duration
 	ExpiresAt time.Time
 	KeepTTL   bool
@@ -114,9 +120,14 @@ const (
 	KindValue   Kind = "value"
 	KindCounter Kind = "counter"
 	KindList    Kind = "list"
+	// KindCollection has items too, in the order in which they arrived.
+	KindCollection Kind = "collection"
 )
 
-var kindNames = map[wire.Kind]Kind{wire.KindValue: KindValue, wire.KindCounter: KindCounter, wire.KindList: KindList}
+// HasItems reports whether it is a list or a collection.
+func (k Kind) HasItems() bool { return k == KindList || k == KindCollection }
+
+var kindNames = map[wire.Kind]Kind{wire.KindValue: KindValue, wire.KindCounter: KindCounter, wire.KindList: KindList, wire.KindCollection: KindCollection}
 
 // Item is one element of a list, with an id that never changes or repeats.
 type Item struct {
@@ -134,12 +145,12 @@ type Result struct {
 	// Number is a counter's balance or a list's length.
 	Number int64
 	Items  []Item
-	// Item is the id that an append gave.
+	// Item is the id that an append gave. An insert in a transaction across arcs may give none, and no version.
 	Item uint64
 	// Mark is for Check.AbsentSince, if the key is absent. A list's stays the same for as long as it is
 	// only appended to. It may be 0, and always is if the get sets Mark or its transaction writes.
 	Mark uint64
-	// More is whether the list goes on after Items.
+	// More is whether the list goes on after Items, or in a tail, before them.
 	More bool
 	// ExpiresAt is by the voters' clocks. It is zero for a key that never expires.
 	ExpiresAt time.Time

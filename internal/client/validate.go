@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -13,6 +14,7 @@ const (
 	MaxValueBytes = 1 << 20
 	MaxTxnKeys    = txn.MaxKeys
 	MaxTxnBytes   = txn.MaxTxnBytes
+	MaxPageItems  = txn.MaxPage
 	// MaxTxnSteps bounds the ops, and also the checks.
 	MaxTxnSteps = txn.MaxOps
 )
@@ -82,7 +84,9 @@ func (t *Txn) keys() (keys []string) {
 	return slices.Compact(keys)
 }
 
-func (op *Op) hasValue() bool { return op.Kind == OpPut || op.Kind == OpAppend || op.Kind == OpReplace }
+func (op *Op) hasValue() bool {
+	return op.Kind == OpPut || op.Kind == OpAppend || op.Kind == OpInsert || op.Kind == OpReplace
+}
 
 func (op *Op) checkName() *Error {
 	if op.Blinded == "" {
@@ -99,13 +103,13 @@ func (op *Op) checkName() *Error {
 
 func (op *Op) validate() *Error {
 	if wireOps[op.Kind] == 0 {
-		return Errorf(CodeInvalid, "unknown op %q: use get, put, delete, add, append, remove, replace, trim, expire or persist", op.Kind)
+		return Errorf(CodeInvalid, "unknown op %q: use get, put, delete, add, append, insert, remove, replace, trim, expire or persist", op.Kind)
 	}
 	if err := op.checkName(); err != nil {
 		return err
 	}
 	byItem := op.Kind == OpRemove || op.Kind == OpReplace || op.Kind == OpTrim
-	problem := op.expiryProblem()
+	problem := cmp.Or(op.expiryProblem(), op.tailProblem())
 	switch {
 	case len(op.Value) > MaxValueBytes:
 		return Errorf(CodeTooLarge, "the value for %q has %d bytes, and the limit is 1 MiB", op.Key, len(op.Value))
@@ -116,7 +120,7 @@ func (op *Op) validate() *Error {
 		problem = "takes no amount, min or max"
 	case op.Min != nil && op.Max != nil && *op.Min > *op.Max:
 		problem = "has a min above its max"
-	case byItem && op.Item == 0:
+	case byItem && op.Item == 0 && op.Keep == 0:
 		problem = "needs an item's id"
 	case op.Item != 0 && !byItem && op.Kind != OpGet:
 		problem = "takes no item id"

@@ -39,6 +39,7 @@ const (
 	useQuery use = iota
 	useGet
 	useAdd
+	useInsert
 	useWrite
 	uses
 )
@@ -49,6 +50,8 @@ func useOf(op *wire.Op) use {
 		return useGet
 	case wire.OpAdd:
 		return useAdd
+	case wire.OpInsert:
+		return useInsert
 	}
 	return useWrite
 }
@@ -67,13 +70,15 @@ func (t *traffic) fade(now time.Duration) {
 	t.at = now
 }
 
-func (t *traffic) txnRate() float64 { return t.rates[useGet] + t.rates[useAdd] + t.rates[useWrite] }
+func (t *traffic) txnRate() float64 {
+	return t.rates[useGet] + t.rates[useAdd] + t.rates[useInsert] + t.rates[useWrite]
+}
 
 // loadOn is how much of the traffic an intent with the given use would hold up. Transactions that
 // can share the key count too, since any of their intents freezes it if another arc goes out.
 func (t *traffic) loadOn(u use) float64 {
 	queries, sharing := t.rates[useQuery], 0.0
-	if u == useGet {
+	if u == useGet || u == useInsert {
 		queries = 0
 	}
 	if u != useWrite {

@@ -178,6 +178,7 @@ func checkExport(t *testing.T, path string, want map[string]contents) {
 	for key, want := range want {
 		got, err := db.Get(t.Context(), key)
 		require.NoError(t, err)
+		require.Equal(t, want.Kind, got.Kind, key)
 		require.Equal(t, want.Value, string(got.Value), key)
 		require.Equal(t, want.Number, got.Number, key)
 		require.Equal(t, want.ExpiresAt, got.ExpiresAt, key)

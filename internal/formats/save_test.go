@@ -99,6 +99,11 @@ func (w *world) fill(stage, deleted string) {
 		w.do("", client.Op{Kind: client.OpRemove, Key: list, Item: items[2]})
 		w.do("", client.Op{Kind: client.OpReplace, Key: list, Item: items[3], Value: []byte("replaced")})
 	}
+	for range 2 {
+		w.do("",
+			client.Op{Kind: client.OpInsert, Key: "collection/" + stage, Value: []byte(stage)},
+			client.Op{Kind: client.OpAppend, Key: "capped/" + stage, Value: []byte(stage), Keep: 1})
+	}
 	w.do("", client.Op{Kind: client.OpPut, Key: "expiring/" + stage, Value: []byte(stage), ExpiresAt: time.Now().AddDate(100, 0, 0)})
 	w.do("", client.Op{Kind: client.OpPut, Key: deleted, Value: []byte(stage)})
 	w.do("", client.Op{Kind: client.OpDelete, Key: deleted})

@@ -34,6 +34,16 @@ func MustParse(value []byte, into wire.Record) {
 // Range is the keys from Start up to, but not including, End.
 type Range struct {
 	Start, End []byte
+	// Backward has a scan begin at the end. Stores and layers heed it, but not the views of pins and of copies under way.
+	Backward bool
+}
+
+// precedes reports whether a scan comes to one key before another.
+func (r Range) precedes(a string, b []byte) bool {
+	if r.Backward {
+		return a > string(b)
+	}
+	return a < string(b)
 }
 
 // Prefixed is the range of keys that begin with prefix, which must not be all 0xff.

@@ -88,6 +88,9 @@ func (l *Layer) KeysIn(within Range) []string {
 // Scan implements Reader.
 func (l *Layer) Scan(within Range, visit func(key, value []byte) bool) {
 	keys := l.KeysIn(within)
+	if within.Backward {
+		slices.Reverse(keys)
+	}
 	scanOver(l.below, within, func() (next entry, ok bool) {
 		if ok = len(keys) > 0; ok {
 			next, keys = entry{keys[0], l.changes[keys[0]]}, keys[1:]
@@ -107,7 +110,7 @@ func scanOver(below Reader, within Range, next func() (entry, bool), visit func(
 		own, left = next()
 	}
 	below.Scan(within, func(key, value []byte) bool {
-		for more && left && own.key < string(key) {
+		for more && left && within.precedes(own.key, key) {
 			visitOwn()
 		}
 		switch {

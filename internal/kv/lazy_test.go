@@ -3,6 +3,7 @@ package kv_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +69,10 @@ func TestLazyReadsAsIfItWroteAtOnce(t *testing.T) {
 			}
 		}
 		within, most := kv.Range{Start: key(), End: key()}, 1+random.IntN(50)
+		backward, all := within, listed(layer, within, 100)
+		backward.Backward = true
+		slices.Reverse(all)
+		require.Equal(t, all[:min(len(all), most)], listed(layer, backward, most))
 		switch random.IntN(40) {
 		case 0:
 			model.Write(layer.Changes(), within)

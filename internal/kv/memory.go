@@ -19,6 +19,12 @@ func (m *Memory) Get(key []byte) []byte {
 
 // Scan implements Reader.
 func (m *Memory) Scan(within Range, visit func(key, value []byte) bool) {
+	if within.Backward {
+		m.tree.Descend(string(within.End), func(key string, value []byte) bool {
+			return key == string(within.End) || key >= string(within.Start) && visit([]byte(key), value)
+		})
+		return
+	}
 	m.tree.Ascend(string(within.Start), func(key string, value []byte) bool {
 		return key < string(within.End) && visit([]byte(key), value)
 	})

@@ -71,16 +71,19 @@ func (s *staged) order() []rank {
 // from gives the entries of a range, one for each call.
 func (s *staged) from(within Range) func() (entry, bool) {
 	ranks := s.order()
-	at, _ := slices.BinarySearchFunc(ranks, string(within.Start), func(r rank, key string) int {
-		return cmp.Compare(s.entries[r.index].key, key)
-	})
+	byKey := func(r rank, key string) int { return cmp.Compare(s.entries[r.index].key, key) }
+	start, _ := slices.BinarySearchFunc(ranks, string(within.Start), byKey)
+	end, _ := slices.BinarySearchFunc(ranks, string(within.End), byKey)
 	return func() (entry, bool) {
-		if at == len(ranks) {
+		switch {
+		case start >= end:
 			return entry{}, false
+		case within.Backward:
+			end--
+			return s.entries[ranks[end].index], true
 		}
-		next := s.entries[ranks[at].index]
-		at++
-		return next, next.key < string(within.End)
+		start++
+		return s.entries[ranks[start-1].index], true
 	}
 }
 

@@ -33,7 +33,11 @@ func (r reader) Scan(within kv.Range, visit func(key, value []byte) bool) {
 	}
 	iter, err := r.from.NewIter(&pebble.IterOptions{LowerBound: within.Start, UpperBound: within.End})
 	r.check(err)
-	for more := iter.First(); more; more = iter.Next() {
+	first, next := iter.First, iter.Next
+	if within.Backward {
+		first, next = iter.Last, iter.Prev
+	}
+	for more := first(); more; more = next() {
 		value, err := iter.ValueAndErr()
 		r.check(err)
 		split := len(iter.Key())

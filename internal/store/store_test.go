@@ -240,3 +240,14 @@ func BenchmarkPut(b *testing.B) {
 		})
 	}
 }
+
+func TestABackwardScanKeepsToItsRange(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	defer s.Close()
+	var all []kv.Change
+	for _, key := range "abcd" {
+		all = append(all, kv.Change{Key: []byte{'d', byte(key)}, Value: []byte{1}})
+	}
+	s.Write(all)
+	require.Equal(t, []kv.Change{all[2], all[1]}, dump(s, kv.Range{Start: all[1].Key, End: all[3].Key, Backward: true}))
+}

@@ -73,7 +73,7 @@ func markAbsence(op *wire.Op, result *wire.OpResult, mark func() uint64) {
 func wantsMark(op *wire.Op) bool { return op.Kind == wire.OpGet && op.Amount == wire.WantMark }
 
 func makesKey(op *wire.Op) bool {
-	return op.Kind == wire.OpPut || op.Kind == wire.OpAdd || op.Kind == wire.OpAppend
+	return op.Kind == wire.OpPut || op.Kind == wire.OpAdd || addsItem(op)
 }
 
 // makes reports whether any of a run of ops gives a cell's key a value.

@@ -25,9 +25,13 @@ type cell struct {
 	before wire.Head
 	stored int
 	// want is the lock that the transaction needs.
-	want         wire.Lock
-	checksExists bool
-	dirty        bool
+	want                        wire.Lock
+	checksExists, checksVersion bool
+	// trims is whether it has a trim, and passesInserts whether it is a get that need not wait for them.
+	trims, passesInserts bool
+	// arrives is whether the lock that has just been lifted was an insert's.
+	arrives bool
+	dirty   bool
 	// due is whether the key must lapse before the transaction uses it, and so be rid of all its locks.
 	due bool
 }
@@ -70,9 +74,10 @@ var (
 	outOfBounds = failure{wire.VerdictCheckFailed, "the balance would pass its bound or overflow"}
 	noSuchItem  = failure{wire.VerdictCheckFailed, "the list has no such item"}
 	wrongKind   = map[wire.Kind]failure{
-		wire.KindValue:   {wire.VerdictWrongKind, "the key holds a value: put, get or delete it"},
-		wire.KindCounter: {wire.VerdictWrongKind, "the key holds a counter: add to, get or delete it"},
-		wire.KindList:    {wire.VerdictWrongKind, "the key holds a list: use a list op, or get or delete it"},
+		wire.KindValue:      {wire.VerdictWrongKind, "the key holds a value: put, get or delete it"},
+		wire.KindCounter:    {wire.VerdictWrongKind, "the key holds a counter: add to, get or delete it"},
+		wire.KindList:       {wire.VerdictWrongKind, "the key holds a list: use a list op, or get or delete it"},
+		wire.KindCollection: {wire.VerdictWrongKind, "the key holds a collection: insert into, trim, get or delete it"},
 	}
 )
 
@@ -82,6 +87,8 @@ func kindFor(op wire.OpKind) wire.Kind {
 		return wire.KindValue
 	case wire.OpAdd, wire.OpLend:
 		return wire.KindCounter
+	case wire.OpInsert:
+		return wire.KindCollection
 	}
 	return wire.KindList
 }
@@ -91,7 +98,7 @@ func (c *cell) write(d *draft, op *wire.Op, stamp uint64) failure {
 	head := &c.head
 	switch kind := kindFor(op.Kind); {
 	case op.Kind == wire.OpDelete:
-		if head.Kind == wire.KindList {
+		if head.Kind.HasItems() {
 			d.discard(c.key, stamp, head.ItemBytes)
 		}
 		c.dirty = c.dirty || head.Kind != wire.KindAbsent
@@ -103,6 +110,10 @@ func (c *cell) write(d *draft, op *wire.Op, stamp uint64) failure {
 		}
 		return failure{}
 	case head.Kind == kind:
+	case head.Kind == wire.KindCollection && op.Kind == wire.OpTrim:
+		if failed := c.refusesTrim(op); failed.verdict != 0 {
+			return failed
+		}
 	case head.Kind != wire.KindAbsent:
 		return wrongKind[head.Kind]
 	case op.Kind == wire.OpTrim:
@@ -111,7 +122,7 @@ func (c *cell) write(d *draft, op *wire.Op, stamp uint64) failure {
 		return noSuchItem
 	default:
 		head.Kind, head.Label = kind, op.Label
-		if kind == wire.KindList {
+		if kind.HasItems() {
 			head.Trimmed = stamp - 1 // hides the items of any list that was deleted here
 		}
 	}
@@ -135,9 +146,11 @@ func (c *cell) write(d *draft, op *wire.Op, stamp uint64) failure {
 		if head.Number += op.Amount; head.Number == 0 {
 			head.Kind, head.Version = wire.KindAbsent, 0
 		}
-	case wire.OpAppend:
+	case wire.OpAppend, wire.OpInsert:
 		c.setItem(d, itemKey(c.key, stamp), nil, encodeItem(op.Value))
+		c.keep(d, op.Newest)
 	case wire.OpTrim:
+		c.keep(d, op.Newest)
 		c.trim(d, min(op.Item, stamp-1))
 	default:
 		return c.editItem(d, op)
@@ -184,8 +197,31 @@ func (c *cell) trim(d *draft, last uint64) {
 		c.countItem(item, -1)
 		return true
 	})
+	c.hide(d, last, before)
+}
+
+// keep trims all but so many of the newest items, unless that is 0.
+func (c *cell) keep(d *draft, newest uint64) {
+	if newest == 0 || uint64(c.head.Number) <= newest {
+		return
+	}
+	last, before := c.head.Trimmed, c.head.ItemBytes
+	d.reader().Scan(itemsBetween(c.key, last, math.MaxUint64), func(key, item []byte) bool {
+		c.countItem(item, -1)
+		last = decodeItem(key, item).ID
+		return uint64(c.head.Number) > newest
+	})
+	c.hide(d, last, before)
+}
+
+func (c *cell) hide(d *draft, last uint64, bytesBefore int64) {
 	c.head.Trimmed = last
-	d.discard(c.key, last, before-c.head.ItemBytes)
+	d.discard(c.key, last, bytesBefore-c.head.ItemBytes)
+}
+
+// mayTrim reports whether a write can drop a run of items.
+func mayTrim(op *wire.Op) bool {
+	return op.Kind == wire.OpTrim || op.Kind == wire.OpAppend && op.Newest != 0
 }
 
 // encodeItem adds a byte, because the store has no empty values.
@@ -255,6 +291,9 @@ func (c *cell) needFor(op *wire.Op) {
 		c.need(wire.ModeRead)
 	case op.Kind == wire.OpAppend:
 		c.need(wire.ModeAppend)
+	case op.Kind == wire.OpInsert, op.Kind == wire.OpTrim: // see meetKinds
+		c.trims = c.trims || op.Kind == wire.OpTrim
+		c.need(wire.ModeInsert)
 	case asksRoom(op):
 		c.need(wire.ModeExists)
 	case op.Kind == wire.OpLend && !writesOff(op), op.Kind == wire.OpAdd && modest(&op.Amount) && modest(op.Min) && modest(op.Max):

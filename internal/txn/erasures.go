@@ -26,9 +26,11 @@ func (p *part) countErasures() {
 		case wire.OpDelete:
 			traced = traced || p.deleted(i, len(p.opCells))
 			key = key || before != wire.KindAbsent && p.cells[i].head.Kind == wire.KindAbsent
-			items = items || before == wire.KindList
+			items = items || before.HasItems()
 		case wire.OpRemove, wire.OpReplace, wire.OpTrim:
-			items = items || before == wire.KindList
+			items = items || before.HasItems()
+		case wire.OpAppend:
+			items = items || before.HasItems() && p.cells[i].head.Trimmed != p.cells[i].before.Trimmed
 		}
 	}
 	if traced {

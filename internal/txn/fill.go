@@ -187,7 +187,9 @@ func (q *queue) addRead(query *wire.Query) {
 		if query.Ops[i].Kind == wire.OpList {
 			name.Key = wire.ID{}
 		}
-		q.add(name, ageless)
+		if !awaitsInserts(&query.Ops[i]) {
+			q.add(name, ageless)
+		}
 	}
 }
 

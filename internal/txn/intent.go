@@ -21,7 +21,7 @@ const lockBytes = 160
 // half of the arc that has keys gets a copy, so that the arc can split meanwhile.
 func (p *part) placeIntent() {
 	for i := range p.cells {
-		p.cells[i].lock()
+		p.cells[i].lock(p.nextStamp())
 	}
 	p.saveCells()
 	signed := p.entry.Signed

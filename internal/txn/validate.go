@@ -28,14 +28,16 @@ func Validate(t *wire.Txn) error {
 	for i := range t.Ops {
 		op := &t.Ops[i]
 		switch {
-		case (op.Kind < wire.OpGet || op.Kind > wire.OpTrim) && !onlyExpiry(op) && !isPin(t) && !isLoan(t) && !isWithdrawal(t):
+		case (op.Kind < wire.OpGet || op.Kind > wire.OpTrim) && op.Kind != wire.OpInsert && !onlyExpiry(op) && !isPin(t) && !isLoan(t) && !isWithdrawal(t):
 			return reject(wire.ReasonInvalid, "op %d is of kind %d, which a transaction cannot have", i, op.Kind)
 		case len(op.Label) > MaxLabelBytes:
 			return reject(wire.ReasonTooLarge, "op %d: a key is at most 1 KiB", i)
 		case len(op.Value) > MaxValueBytes:
 			return reject(wire.ReasonTooLarge, "op %d: a value is at most 1 MiB", i)
 		case !validExpiry(op):
-			return reject(wire.ReasonInvalid, "op %d: a ttl is from 1 ms to 10 years, and goes with a put, add, append or expire", i)
+			return reject(wire.ReasonInvalid, "op %d: a ttl is from 1 ms to 10 years, and goes with a put, add, append, insert or expire", i)
+		case op.Newest != 0 && op.Kind != wire.OpGet && !mayTrim(op):
+			return reject(wire.ReasonInvalid, "op %d: only an append or a trim can cap a list", i)
 		case op.Min != nil && op.Max != nil && *op.Min > *op.Max:
 			return reject(wire.ReasonInvalid, "op %d: min is above max", i)
 		}
@@ -119,6 +121,8 @@ func validateForm(q *wire.Query) error {
 		switch {
 		case !isRead(op.Kind) || len(op.Value) > 0 || len(op.Label) > MaxLabelBytes:
 			return reject(wire.ReasonInvalid, "op %d is not a read", i)
+		case op.Newest != 0 && readsPin(q):
+			return reject(wire.ReasonInvalid, "op %d: a pinned list is read from its start", i)
 		case op.Kind != wire.OpGet && len(q.Ops) > 1:
 			return reject(wire.ReasonInvalid, "a page of keys needs a query of its own")
 		}

@@ -39,7 +39,7 @@ type View struct {
 func (v *View) Answer(q *wire.Query) (wire.Answer, bool) {
 	v.InWay = nil
 	answer, ok := v.answerFrom(v.State, q)
-	if ok || slices.ContainsFunc(q.Ops, waitsForBlock) || validateQuery(v.At.Arc, q) != nil {
+	if ok || slices.ContainsFunc(q.Ops, waitsForBlock) || validateQuery(v.At.Arc, q) != nil || v.meetsInserts(q) {
 		return answer, ok
 	}
 	if v.ahead == nil {

@@ -78,20 +78,24 @@ type op struct {
 	Item    *Serial `json:"item"`
 	After   *Serial `json:"after"`
 	Limit   *Int    `json:"limit"`
+	Last    *Int    `json:"last"`
+	Before  *Serial `json:"before"`
+	Keep    *Int    `json:"keep"`
 	TTL     *Int    `json:"ttl_ms"`
 	KeepTTL *bool   `json:"keep_ttl"`
 }
 
 // opFields lists the fields that each op needs and those that it may have, besides its key.
 var opFields = map[ringcohort.OpKind]struct{ needs, may []string }{
-	"get":     {may: []string{"after", "limit"}},
+	"get":     {may: []string{"after", "limit", "last", "before"}},
 	"put":     {needs: []string{"value"}, may: []string{"ttl_ms", "keep_ttl"}},
 	"delete":  {},
 	"add":     {needs: []string{"amount"}, may: []string{"min", "max", "ttl_ms"}},
-	"append":  {needs: []string{"value"}, may: []string{"ttl_ms"}},
+	"append":  {needs: []string{"value"}, may: []string{"ttl_ms", "keep"}},
+	"insert":  {needs: []string{"value"}, may: []string{"ttl_ms"}},
 	"remove":  {needs: []string{"item"}},
 	"replace": {needs: []string{"item", "value"}},
-	"trim":    {needs: []string{"item"}},
+	"trim":    {may: []string{"item", "keep"}},
 	"expire":  {needs: []string{"ttl_ms"}},
 	"persist": {},
 }
@@ -144,7 +148,8 @@ func (o *op) decode() (decoded ringcohort.Op, err error) {
 	}
 	decoded = ringcohort.Op{
 		Kind: o.Op, Blinded: o.Blinded, Amount: int64(orZero(o.Amount)), Min: (*int64)(o.Min), Max: (*int64)(o.Max),
-		Item: uint64(max(orZero(o.Item), orZero(o.After))), Limit: int(min(orZero(o.Limit), math.MaxInt32)), KeepTTL: orZero(o.KeepTTL),
+		Item: uint64(max(orZero(o.Item), orZero(o.After))), Limit: countOf(o.Limit), KeepTTL: orZero(o.KeepTTL),
+		Last: countOf(o.Last), Before: uint64(orZero(o.Before)), Keep: countOf(o.Keep),
 	}
 	if o.TTL != nil {
 		if decoded.TTL, err = TTLOf(int64(*o.TTL)); err != nil {
@@ -164,14 +169,27 @@ func (o *op) checkFields() error {
 	fields, known := opFields[o.Op]
 	switch {
 	case !known:
-		return fmt.Errorf(`has "op": %q; use get, put, delete, add, append, remove, replace, trim, expire or persist`, o.Op)
+		return fmt.Errorf(`has "op": %q; use get, put, delete, add, append, insert, remove, replace, trim, expire or persist`, o.Op)
 	case o.Blinded != "" && (o.Op != ringcohort.OpDelete || o.Key != "" || o.KeyBase64 != nil):
 		return errors.New(`has "blinded", which only a delete takes, in place of its key`)
 	case o.Limit != nil && *o.Limit < 1:
 		return errors.New(`needs a "limit" of at least 1`)
+	case o.Last != nil && *o.Last < 1:
+		return errors.New(`needs a "last" from 1 to 1000`)
+	case o.Before != nil && *o.Before == 0:
+		return errors.New(`needs an item's id as "before"`)
+	case o.Last != nil && o.After != nil:
+		return errors.New(`has "last", which goes with "before" and not "after"`)
+	case o.Keep != nil && *o.Keep < 1:
+		return errors.New(`needs a "keep" of at least 1`)
+	case o.Op == ringcohort.OpTrim && (o.Item == nil) == (o.Keep == nil):
+		return errors.New(`(trim) needs "item" or "keep", but not both`)
 	}
-	given := []bool{o.Given(), o.Amount != nil, o.Min != nil, o.Max != nil, o.Item != nil, o.After != nil, o.Limit != nil, o.TTL != nil, o.KeepTTL != nil}
-	for i, name := range strings.Fields("value amount min max item after limit ttl_ms keep_ttl") {
+	given := []bool{
+		o.Given(), o.Amount != nil, o.Min != nil, o.Max != nil, o.Item != nil, o.After != nil, o.Limit != nil, o.TTL != nil, o.KeepTTL != nil,
+		o.Last != nil, o.Before != nil, o.Keep != nil,
+	}
+	for i, name := range strings.Fields("value amount min max item after limit ttl_ms keep_ttl last before keep") {
 		needed := slices.Contains(fields.needs, name)
 		if needed && !given[i] {
 			return fmt.Errorf("(%s) needs %q", o.Op, name)
@@ -182,6 +200,8 @@ func (o *op) checkFields() error {
 	}
 	return nil
 }
+
+func countOf(n *Int) int { return int(min(orZero(n), math.MaxInt32)) }
 
 func orZero[T any](p *T) (value T) {
 	if p != nil {

@@ -28,7 +28,7 @@ func ContentsOf(r ringcohort.Result) (c Contents) {
 		c.Bytes = BytesOf(r.Value)
 	case ringcohort.KindCounter:
 		c.Number = new(Int(r.Number))
-	case ringcohort.KindList:
+	case ringcohort.KindList, ringcohort.KindCollection:
 		c.Items = make([]Item, len(r.Items))
 		for i, item := range r.Items {
 			c.Items[i] = Item{Serial(item.ID), BytesOf(item.Value)}
@@ -56,7 +56,7 @@ func Got(key string, r ringcohort.Result) Result {
 	if r.Found {
 		got.Kind, got.Contents = r.Kind, ContentsOf(r)
 	}
-	if r.Kind == ringcohort.KindList {
+	if r.Kind.HasItems() {
 		got.Length = new(Int(r.Number))
 	}
 	return got
@@ -115,7 +115,7 @@ func Raw(r ringcohort.Result) (body []byte, mediaType string) {
 	switch r.Kind {
 	case ringcohort.KindCounter:
 		return strconv.AppendInt(nil, r.Number, 10), "text/plain; charset=utf-8"
-	case ringcohort.KindList:
+	case ringcohort.KindList, ringcohort.KindCollection:
 		items := make([]any, len(r.Items))
 		for i, item := range r.Items {
 			b := BytesOf(item.Value)

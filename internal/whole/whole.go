@@ -33,3 +33,6 @@ func One(ctx context.Context, d Doer, op ringcohort.Op) (ringcohort.Result, erro
 func Extend(ctx context.Context, d Doer, key string, list *ringcohort.Result, want int64) (steady bool, err error) {
 	return client.ReadOn(list, want, func(after uint64) (ringcohort.Result, error) { return One(ctx, d, Page(key, after)) })
 }
+
+// OnlyGrew is client.OnlyGrew.
+func OnlyGrew(first, later ringcohort.Result) bool { return client.OnlyGrew(first, later) }

@@ -20,9 +20,13 @@ const (
 	KindValue
 	KindCounter
 	KindList
+	KindCollection
 )
 
-// Item is one element of a list, with an id that never changes or repeats.
+// HasItems reports whether such a key is read a page at a time.
+func (k Kind) HasItems() bool { return k == KindList || k == KindCollection }
+
+// Item is one element of a list or collection, with an id that never changes or repeats.
 type Item struct {
 	ID    uint64
 	Value Blob
@@ -87,28 +91,30 @@ type opResultFields struct {
 	TooLarge bool
 	// Expires is 0 for a key that never does.
 	Expires Time
+	// Pending names the newest insert that a get has passed, and that its reader must wait for.
+	Pending uint64
 }
 
-const opResultFieldCount = 12
+const opResultFieldCount = 13
 
-// MarshalMsg leaves out an empty Expires, which rules before 6 never set.
+// MarshalMsg leaves out an empty Expires and Pending, which rules before 6 never set.
 func (r *OpResult) MarshalMsg(buf []byte) ([]byte, error) {
 	all, err := (*opResultFields)(r).MarshalMsg(buf)
-	return trimOptional(all, len(buf), r.Expires == 0), err
+	return trimOptional(all, len(buf), r.Expires == 0, r.Pending == 0), err
 }
 
 // UnmarshalMsg reads either form.
 func (r *OpResult) UnmarshalMsg(data []byte) ([]byte, error) {
-	if err := checkFields(data, opResultFieldCount-1, opResultFieldCount); err != nil {
+	if err := checkFields(data, opResultFieldCount-2, opResultFieldCount); err != nil {
 		return data, err
 	}
-	r.Expires = 0
+	r.Expires, r.Pending = 0, 0
 	return (*opResultFields)(r).UnmarshalMsg(data)
 }
 
 // Msgsize counts nothing for what is left out, since the results of stored blocks depend on it.
 func (r *OpResult) Msgsize() int {
-	return (*opResultFields)(r).Msgsize() - countOmitted(r.Expires == 0)*Time(0).Msgsize()
+	return (*opResultFields)(r).Msgsize() - countOmitted(r.Expires == 0, r.Pending == 0)*Time(0).Msgsize()
 }
 
 // OpResults is a list of results that can be hashed.

@@ -693,8 +693,8 @@ func (z *listedFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *opResultFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint16(o, z.Op)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendUint64(o, z.Version)
@@ -736,6 +736,7 @@ func (z *opResultFields) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Expires")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Pending)
 	return
 }
 
@@ -897,6 +898,14 @@ func (z *opResultFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Pending, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -919,6 +928,6 @@ func (z *opResultFields) Msgsize() (s int) {
 	for za0002 := range z.Keys {
 		s += z.Keys[za0002].Msgsize()
 	}
-	s += z.After.Msgsize() + msgp.BoolSize + z.Expires.Msgsize()
+	s += z.After.Msgsize() + msgp.BoolSize + z.Expires.Msgsize() + msgp.Uint64Size
 	return
 }

@@ -38,6 +38,8 @@ const (
 	// ModeAppend only appends, and may check that the key exists.
 	ModeAppend
 	ModeWrite
+	// ModeInsert only inserts into a collection or trims it, and may check that the key exists.
+	ModeInsert
 )
 
 // Lock is an unresolved yes's hold on a key.
@@ -46,6 +48,7 @@ type Lock struct {
 	Born Time
 	Mode Mode
 	// Delta is the sum of the adds in escrow, whose bounds hold for any balance from Low to High.
+	// In ModeInsert, High is the stamp of the vote.
 	Delta, Low, High int64
 }
 

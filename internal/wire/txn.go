@@ -89,7 +89,12 @@ const (
 	// OpExpire gives a key that exists an expiry, and OpPersist takes that away.
 	OpExpire
 	OpPersist
+	// OpInsert adds an entry to a collection.
+	OpInsert
 )
+
+// AwaitsNone, as a get's Awaits, waits for no insert, and asks which is the newest that is pending.
+const AwaitsNone = 1
 
 // KeepTTL, as a put's TTL, leaves the key's expiry as it is.
 const KeepTTL Time = -1
@@ -102,40 +107,44 @@ type opFields struct {
 	Name Name
 	// Label is the key's sealed name, stored by each write (before rules 5, only by the first). In a query it may name a pin.
 	Label Blob
-	// Value is the sealed value of a put, append or replace.
+	// Value is the sealed value of a put, append, insert or replace.
 	Value Blob
 	// Amount is what an add adds. Beside a Value it is a keyed fingerprint of the plain text, which
 	// tells a resend that was sealed afresh from another request with the same id.
 	Amount   int64
 	Min, Max *int64
-	// Item is the list item to remove or replace, the last to trim, or the one that a page follows.
+	// Item is the list item to remove or replace, the last to trim, the one that a page follows, or the one that a tail precedes.
 	Item uint64
 	// Limit bounds a page; 0 is the default.
 	Limit uint32
-	// TTL is how long the key is to live, or else Until is when it is to expire. An add or append heeds them only if it creates the key.
+	// TTL is how long the key is to live, or else Until is when it is to expire. An add, append or insert heeds them only if it creates the key.
 	TTL, Until Time
+	// Newest is how many of the newest items a get returns, or an append or trim keeps.
+	Newest uint64
+	// Awaits, in a get that stands alone, is the Pending of an earlier one. It passes the inserts that were voted on since.
+	Awaits uint64
 }
 
-const opFieldCount = 11
+const opFieldCount = 13
 
-// MarshalMsg leaves out an empty TTL and Until, which rules before 6 never set.
+// MarshalMsg leaves out an empty TTL, Until, Newest and Awaits, which rules before 6 never set.
 func (o *Op) MarshalMsg(buf []byte) ([]byte, error) {
 	all, err := (*opFields)(o).MarshalMsg(buf)
-	return trimOptional(all, len(buf), o.TTL == 0, o.Until == 0), err
+	return trimOptional(all, len(buf), o.TTL == 0, o.Until == 0, o.Newest == 0, o.Awaits == 0), err
 }
 
 // UnmarshalMsg reads either form.
 func (o *Op) UnmarshalMsg(data []byte) ([]byte, error) {
-	if err := checkFields(data, opFieldCount-2, opFieldCount); err != nil {
+	if err := checkFields(data, opFieldCount-4, opFieldCount); err != nil {
 		return data, err
 	}
-	o.TTL, o.Until = 0, 0
+	o.TTL, o.Until, o.Newest, o.Awaits = 0, 0, 0, 0
 	return (*opFields)(o).UnmarshalMsg(data)
 }
 
 // Msgsize counts nothing for what is left out, since the results of stored blocks depend on it.
 func (o *Op) Msgsize() int {
-	return (*opFields)(o).Msgsize() - countOmitted(o.TTL == 0, o.Until == 0)*Time(0).Msgsize()
+	return (*opFields)(o).Msgsize() - countOmitted(o.TTL == 0, o.Until == 0, o.Newest == 0, o.Awaits == 0)*Time(0).Msgsize()
 }
 
 // Txn is one attempt at a transaction.

@@ -620,8 +620,8 @@ func (z *Txn) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *opFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	// array header, size 2
 	o = append(o, 0x92)
@@ -668,6 +668,8 @@ func (z *opFields) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Until")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Newest)
+	o = msgp.AppendUint64(o, z.Awaits)
 	return
 }
 
@@ -809,6 +811,22 @@ func (z *opFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Newest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Newest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Awaits, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Awaits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -834,6 +852,6 @@ func (z *opFields) Msgsize() (s int) {
 	} else {
 		s += msgp.Int64Size
 	}
-	s += msgp.Uint64Size + msgp.Uint32Size + z.TTL.Msgsize() + z.Until.Msgsize()
+	s += msgp.Uint64Size + msgp.Uint32Size + z.TTL.Msgsize() + z.Until.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

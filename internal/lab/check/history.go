@@ -114,6 +114,7 @@ func newHistory(s *scenario.Scenario, keys []*record.KeyInfo, calls []*record.Op
 		r.unveil()
 	}
 	for _, k := range h.keys {
+		k.learnIDs()
 		h.postponeUnseen(k)
 		h.addExpiries(k)
 	}
@@ -153,11 +154,12 @@ func (r *request) unveil() {
 // postponeUnseen notes that a doubtful append which the read-back missed, in a list that nothing is
 // taken from, had not been applied by then. Neither had the rest of its transaction.
 func (h *history) postponeUnseen(k *keyHistory) {
-	if k.Kind != scenario.List || !k.readBack() || h.mayDo(k, scenario.Delete, scenario.Remove, scenario.Replace, scenario.Trim) {
+	allSeen := k.unordered() && k.Sampled // the load trims only what it has read
+	if !k.readBack() || !allSeen && (k.Kind != scenario.List || h.mayDo(k, scenario.Delete, scenario.Remove, scenario.Replace, scenario.Trim)) {
 		return
 	}
 	for _, f := range k.facets {
-		if f.fate == doubtful && f.does("append") {
+		if f.fate == doubtful && f.does("append", "insert") {
 			f.start = max(f.start, k.pages[0].start)
 		}
 	}

@@ -22,7 +22,7 @@ func checkLinearizable(h *history, p *Promise) {
 	for _, k := range h.keys {
 		facets := k.constraints()
 		switch {
-		case !slices.ContainsFunc(facets, func(f *facet) bool { return f.fate != doubtful }):
+		case k.unordered(), !slices.ContainsFunc(facets, func(f *facet) bool { return f.fate != doubtful }):
 			continue
 		case !k.Sampled:
 			p.skip()

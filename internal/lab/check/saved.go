@@ -73,6 +73,9 @@ func (h *history) losses(k *keyHistory) func(*facet) bool {
 		case f.does("append"):
 			kept := slices.ContainsFunc(f.sightings(), func(s sighting) bool { return s.by.Phase == record.Final })
 			return !kept && f.stamp > trimmed && !edited[f.stamp]
+		case f.does("insert"):
+			kept := slices.ContainsFunc(f.sightings(), func(s sighting) bool { return s.by.Phase == record.Final || s.stamp <= trimmed })
+			return !kept
 		case f.does("put") && final.Value != f.token():
 			end, known := written[final.Value]
 			return final.Version <= f.stamp || known && end < f.start

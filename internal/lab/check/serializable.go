@@ -60,7 +60,7 @@ func (h *history) serialize(attempts int, seed uint64) *Promise {
 	for _, r := range h.requests {
 		switch {
 		case !r.applied() || len(r.facets) < 2:
-		case slices.ContainsFunc(r.facets, func(f *facet) bool { return !o.versioned[f] && !explained[f.key] }):
+		case slices.ContainsFunc(r.facets, func(f *facet) bool { return !o.versioned[f] && !explained[f.key] && !f.key.unordered() }):
 			p.skip()
 		default:
 			p.pass()
@@ -84,7 +84,7 @@ func (k *keyHistory) needsLane() bool {
 // levels groups the facets whose places follow from versions. Each group goes before the next.
 func (h *history) levels(k *keyHistory) [][]*facet {
 	levels := [][]*facet{nil}
-	if !h.mayDo(k, scenario.Delete) {
+	if !h.mayDo(k, scenario.Delete) && !k.unordered() {
 		for _, f := range k.facets {
 			if f.fate == acknowledged && !f.changes && f.stamp == 0 && (len(f.steps) > 0 || !f.checks[0].Exists) {
 				levels[0] = append(levels[0], f) // it found the key absent

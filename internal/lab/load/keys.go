@@ -25,6 +25,8 @@ type keyState struct {
 	spared   bool
 	version  uint64
 	items    []uint64
+	// cursor is the id up to which it has paged through a collection.
+	cursor uint64
 }
 
 func (l *Load) key(key record.Key) *keyState {
@@ -43,6 +45,9 @@ func (l *Load) key(key record.Key) *keyState {
 }
 
 func (k *keyState) saw(step *record.Step, result *client.Result) {
+	if result.Kind == client.KindCollection && step.Last == 0 && len(result.Items) > 0 {
+		k.cursor = max(k.cursor, result.Items[len(result.Items)-1].ID)
+	}
 	switch client.OpKind(step.Kind) {
 	case client.OpGet, client.OpPut, client.OpDelete:
 		if k.version = 0; result.Found {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,8 +13,8 @@ import (
 
 const (
 	maxAmount = 10
-	// pageItems is how much of a list the traffic reads at once.
-	pageItems = 10
+	// pageItems is how much of a list the traffic reads at once. Half of a collection's reads are of its newest tailItems.
+	pageItems, tailItems = 10, 20
 	// inFlightTrips is about how many round trips a write takes, and so when to meddle with one.
 	inFlightTrips = 5
 )
@@ -154,12 +155,12 @@ func (s *stream) pick(at time.Duration) (keys []record.Key) {
 
 func (s *stream) compose(op *record.Op, keys []record.Key) {
 	l, key, amount := s.load, keys[0], 1+s.random.Int64N(maxAmount)
-	// item is the oldest id that the app remembers. If it knows none, it names one that may not exist.
+	// item is the oldest id that the app remembers, or its cursor. If it knows none, it names one that may not exist.
 	item := func(key record.Key, otherwise uint64) uint64 {
 		if items := l.key(key).items; len(items) > 0 {
 			return items[0]
 		}
-		return otherwise
+		return cmp.Or(l.key(key).cursor, otherwise)
 	}
 	add := func(kind client.OpKind, step record.Step) {
 		if step.Kind = string(kind); kind == client.OpPut {
@@ -172,15 +173,22 @@ func (s *stream) compose(op *record.Op, keys []record.Key) {
 		op.Class = record.Read
 		for _, key := range keys {
 			step := record.Step{Key: key}
-			if l.Plan.Data[s.data].Kind == scenario.List {
+			switch kind := l.Plan.Data[s.data].Kind; {
+			case kind == scenario.Collection && s.chance(0.5):
+				step.Last = tailItems
+			case kind == scenario.Collection, kind == scenario.List:
 				step.Item, step.Limit = item(key, 0), pageItems
 			}
 			add(client.OpGet, step)
+			if s.History != "" {
+				key.Data = uint8(l.Plan.DataIndex(s.History))
+				add(client.OpGet, record.Step{Key: key, Last: tailItems})
+			}
 		}
 	case scenario.CAS:
 		op.Checks = []record.Check{{Key: key, Version: l.key(key).version}}
 		add(client.OpPut, record.Step{Key: key, Value: l.newToken()})
-	case scenario.Put, scenario.Append:
+	case scenario.Put, scenario.Append, scenario.Insert:
 		add(client.OpKind(s.Op), record.Step{Key: key, Value: l.newToken()})
 	case scenario.Delete:
 		add(client.OpDelete, record.Step{Key: key})
@@ -201,7 +209,11 @@ func (s *stream) compose(op *record.Op, keys []record.Key) {
 			op.Checks = append(op.Checks, record.Check{Key: account, Exists: true})
 			if s.History != "" {
 				account.Data = uint8(l.Plan.DataIndex(s.History))
-				add(client.OpAppend, record.Step{Key: account, Value: l.newToken()})
+				kind := client.OpAppend
+				if l.Plan.Data[account.Data].Kind == scenario.Collection {
+					kind = client.OpInsert
+				}
+				add(kind, record.Step{Key: account, Value: l.newToken()})
 			}
 		}
 	case scenario.Remove, scenario.Trim:

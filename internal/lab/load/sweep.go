@@ -48,6 +48,8 @@ func (l *Load) write(key record.Key, done func()) {
 		step.Kind, step.Amount = string(client.OpAdd), data.Balance
 	case scenario.List:
 		step.Kind, step.Value = string(client.OpAppend), l.newToken()
+	case scenario.Collection:
+		step.Kind, step.Value = string(client.OpInsert), l.newToken()
 	}
 	l.insist(record.Op{Phase: record.Preload, Class: record.Write, Steps: []record.Step{step}}, sweepTries, func(*record.Op) { done() })
 }

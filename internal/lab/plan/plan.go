@@ -143,7 +143,7 @@ func (p *Plan) fairShareBytes() float64 {
 		if !stream.Op.Reads() {
 			unique += p.Requests(stream) * float64(stream.Keys) * overheadBytes
 		}
-		if stream.Op == scenario.Append {
+		if stream.Op == scenario.Append || stream.Op == scenario.Insert {
 			unique += p.Requests(stream) * size(&p.Data[p.DataIndex(stream.Data)])
 		}
 		if stream.History != "" {

@@ -67,6 +67,21 @@ var bugs = []struct {
 		[]string{"applied_once"},
 	},
 	{
+		"an entry that keeps its vote's id", "histories",
+		[]edit{{"txn/part.go", "if p.cells[i].arrives {", "if false {"}},
+		[]string{"complete_collections"},
+	},
+	{
+		"a read that waits for no insert", "histories",
+		[]edit{{"client/collection.go", "found[0].Pending == 0", "true"}},
+		[]string{"complete_collections"},
+	},
+	{
+		"a trim of all that has arrived", "histories",
+		[]edit{{"txn/cell.go", "min(op.Item, stamp-1)", "stamp-1"}},
+		[]string{"complete_collections"},
+	},
+	{
 		"a quorum counted from visible peers", "split",
 		[]edit{
 			{"roster/ballots.go", "r.Cohort.Quorum()", visibleQuorum},

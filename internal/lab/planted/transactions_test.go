@@ -52,6 +52,13 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a read gets one yes", "txn/vote.go", "if p.result.Shared {\n\t\t\tp.closeMemos()\n\t\t}", skipped, "TestAReadAcrossArcsGetsOneYesFromEach"},
 		{"a read within an arc is no vote", "txn/entry.go", "!isVote(result, t, here, others)", alwaysFalse, "TestAReadWithinAnArcIsNoVoteOnceThatSplits"},
 
+		// No entry of a collection is passed unseen.
+		{"an entry gets its id on arrival", "txn/part.go", "stamp = p.nextStamp()", skipped, "TestNoCursorOrTrimPassesAnEntryThatCommitsLate"},
+		{"and no other gets it", "txn/vote.go", "p.stamps += uint64(len(p.txn.Ops)) - 1", skipped, "TestNoCursorOrTrimPassesAnEntryThatCommitsLate"},
+		{"a trim names an id that was given", "txn/collection.go", "op.Item > c.before.Version", alwaysFalse, "TestATrimDropsOnlyWhatItsSenderCouldHaveSeen"},
+		{"only a collection's trims share", "txn/vote.go", "p.meetKinds()", skipped, "TestATrimOfAListStillHasItAlone"},
+		{"no get foresees an id", "txn/view.go", "v.meetsInserts(q)", alwaysFalse, "TestNoGetIsShownAnIDThatABlockHasYetToGive"},
+
 		// Time may go back.
 		{"a leap is not settled at once", "txn/settle.go", "now > u.Settled.Add(smallStep)", alwaysFalse, "TestALeapInTimeForgetsNoRequest"},
 		{"a leap does not count at once", "txn/timeline.go", "by > step", alwaysFalse, "TestNoLeapsCutAMemoryShort"},

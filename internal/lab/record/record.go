@@ -184,7 +184,7 @@ type Check struct {
 
 // Step is one op of a transaction.
 type Step struct {
-	// Kind is get, put, delete, add, append, remove, replace or trim.
+	// Kind is get, put, delete, add, append, insert, remove, replace or trim.
 	Kind  string
 	Key   Key
 	Value Token
@@ -194,6 +194,8 @@ type Step struct {
 	// Item is the id to remove or replace, the last to trim, or the one that a page follows.
 	Item  uint64
 	Limit int32
+	// Last is how many of the newest items a get asks for.
+	Last int32
 	// TTL is a put's.
 	TTL time.Duration
 }

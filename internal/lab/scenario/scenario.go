@@ -147,9 +147,10 @@ type Kind string
 
 // The kinds of key.
 const (
-	Value   Kind = "value"
-	Counter Kind = "counter"
-	List    Kind = "list"
+	Value      Kind = "value"
+	Counter    Kind = "counter"
+	List       Kind = "list"
+	Collection Kind = "collection"
 )
 
 // Data is a family of keys that every app has, in proportion to its size.
@@ -186,6 +187,7 @@ const (
 	Add      Op = "add"
 	Transfer Op = "transfer"
 	Append   Op = "append"
+	Insert   Op = "insert"
 	Remove   Op = "remove"
 	Replace  Op = "replace"
 	Trim     Op = "trim"
@@ -209,7 +211,7 @@ type Stream struct {
 	Hot float64 `json:"hot"`
 	// Keys is how many an audit reads, or a swap or a transfer writes.
 	Keys int `json:"keys"`
-	// History names the lists beside a transfer's accounts, to each of which it appends.
+	// History names the lists or collections beside the accounts. A transfer adds an item to each, and an audit reads a collection's newest.
 	History string `json:"history"`
 	// TTL makes the values expire that a put, a cas or a swap writes.
 	TTL Duration `json:"ttl"`

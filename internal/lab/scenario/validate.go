@@ -25,7 +25,7 @@ const (
 // worksOn is the kind of key that each operation needs, or "" for any.
 var worksOn = map[Op]Kind{
 	Get: "", Audit: "", Put: Value, CAS: Value, Delete: Value, Swap: Value, Add: Counter, Transfer: Counter,
-	Append: List, Remove: List, Replace: List, Trim: List,
+	Append: List, Remove: List, Replace: List, Trim: List, Insert: Collection,
 }
 
 var faultKinds = []FaultKind{
@@ -149,7 +149,7 @@ func (p *problems) class(c *Class) {
 
 func (p *problems) data(s *Scenario, d *Data) {
 	p.named(d.Name)
-	p.need(slices.Contains([]Kind{Value, Counter, List}, d.Kind), "kind", "must be value, counter or list")
+	p.need(slices.Contains([]Kind{Value, Counter, List, Collection}, d.Kind), "kind", "must be value, counter, list or collection")
 	p.need(d.KeysPerPeer >= 0 && d.KeysPerPeer*float64(s.Peers) <= maxKeys, "keys_per_peer", "must come to at most %d keys", maxKeys)
 	p.need(d.MinKeys >= 1 && d.MinKeys <= maxKeys, "min_keys", "must be from 1 to %d", maxKeys)
 	p.need(d.Stretch == 0 || d.Stretch >= 0.001 && d.Stretch <= 1, "stretch", "must be from 0.001 to 1")
@@ -167,14 +167,17 @@ func (p *problems) stream(s *Scenario, t *Stream) {
 	p.need(data >= 0, "data", "must name an entry of /data")
 	if data >= 0 {
 		d := &s.Data[data]
-		p.need(kind == "" || kind == d.Kind, "op", "%s needs keys of kind %s", t.Op, kind)
+		p.need(kind == "" || kind == d.Kind || t.Op == Trim && d.Kind == Collection, "op", "%s needs keys of kind %s", t.Op, kind)
 		p.need(t.Op != Transfer || d.Preload, "op", "transfer needs accounts that exist: set preload")
 		p.need(t.Keys >= 1 && t.Keys <= 128 && (t.Keys-1)*d.GroupSize < d.MinKeys, "keys", "must be from 1 to 128, and no more than the groups in the data's min_keys")
 	}
 	p.need(t.Op == Audit || t.Op == Swap || t.Keys == 1 && t.Op != Transfer || t.Keys >= 2 && t.Op == Transfer, "keys", "is for audit, swap and a transfer of 2 or more")
 	history := s.DataIndex(t.History)
-	p.need(t.History == "" || t.Op == Transfer && history >= 0 && s.Data[history].Kind == List && s.Data[history].Beside == t.Data,
-		"history", "is for a transfer, and must name lists that are beside its accounts")
+	suits := func(kind Kind) bool {
+		return t.Op == Transfer && kind == List || (t.Op == Transfer || t.Op == Audit) && kind == Collection
+	}
+	p.need(t.History == "" || history >= 0 && suits(s.Data[history].Kind) && s.Data[history].Beside == t.Data,
+		"history", "is for a transfer, and must name lists or collections that are beside its accounts; an audit may name collections")
 	p.need(t.TTL.Duration == 0 || t.TTL.Milliseconds() >= 1 && slices.Contains([]Op{Put, CAS, Swap}, t.Op), "ttl", "is for put, cas and swap, and at least 1ms")
 	p.need(t.Burst >= 1 && t.Burst <= maxBurst, "burst", "must be from 1 to %d", maxBurst)
 	p.need(t.PerPeer > 0, "per_peer", "must be positive")

@@ -84,7 +84,7 @@ func (m *Memory) write(r *ringcohort.Result, op ringcohort.Op) bool {
 	m.serial = max(m.serial, 1) + 1 // as on a ring, no item has the id 1
 	before := *r
 	retimes := op.Kind == ringcohort.OpExpire || op.Kind == ringcohort.OpPersist
-	if retimes && !r.Found {
+	if (retimes || op.Kind == ringcohort.OpTrim) && !r.Found {
 		return true
 	}
 	if !op.KeepTTL && (retimes || !r.Found || op.Kind == ringcohort.OpPut) {
@@ -119,8 +119,14 @@ func (m *Memory) write(r *ringcohort.Result, op ringcohort.Op) bool {
 		r.Items = slices.Clone(r.Items)
 		r.Items[at].Value = op.Value
 	case ringcohort.OpTrim:
+		if r.Kind != ringcohort.KindList {
+			return false
+		}
 		m.erasures.Items++
 		r.Items = after(r.Items, op.Item)
+		if op.Keep > 0 {
+			r.Items = r.Items[max(0, len(r.Items)-op.Keep):]
+		}
 		r.Number = int64(len(r.Items))
 	}
 	if r.Kind == ringcohort.KindList && (op.Kind != ringcohort.OpAppend || !before.Found) {
@@ -136,6 +142,10 @@ func after(items []ringcohort.Item, id uint64) []ringcohort.Item {
 func page(r ringcohort.Result, op ringcohort.Op) ringcohort.Result {
 	rest := after(r.Items, op.Item)
 	r.Items = rest[:min(len(rest), op.Limit, PageItems)]
+	if op.Last > 0 {
+		rest = rest[:len(rest)-len(after(rest, op.Before-1))]
+		r.Items = rest[len(rest)-min(len(rest), op.Last, PageItems):]
+	}
 	r.More = len(r.Items) < len(rest)
 	return r
 }

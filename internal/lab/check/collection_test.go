@@ -1,0 +1,47 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
+)
+
+func TestCollections(t *testing.T) {
+	// Two payments to ada, of which the first is the last to arrive.
+	paid := func(then func(s *story)) func(*story) {
+		return func(s *story) {
+			s.Scenario.Data[list.Data].Kind, s.Scenario.Data[list.Data].Beside = scenario.Collection, "a"
+			s.accounts()
+			for i, at := range []float64{0, 4} {
+				s.do(at, at+2, add(ada, int64(i+1)), action{record.Step{Kind: "insert", Key: list, Value: record.Token(i + 1)}, record.Result{Found: true}})
+			}
+			then(s)
+		}
+	}
+	both := items(30, 20, 2, 30, 1)
+	reads := func(start, end float64, got ...action) func(*story) {
+		return paid(func(s *story) { s.do(start, end, got...); s.final(both) })
+	}
+	newest := func(id, token uint64) action {
+		a := items(30, id, token)
+		a.Last, a.result.Number, a.result.More = 1, 2, true
+		return a
+	}
+	judge(t, "complete_collections",
+		tale{"entries arrive out of order", Held, reads(1, 5, items(20, 20, 2))},
+		tale{"an acknowledged entry is missing", Broken, reads(3, 5, items(20, 20, 2))},
+		tale{"an entry arrives behind a cursor", Broken, reads(1, 5, items(30, 30, 1))},
+		tale{"an entry that nobody wrote", Broken, reads(7, 8, items(30, 20, 2, 30, 9))},
+		tale{"the newest", Held, reads(7, 8, newest(30, 1))},
+		tale{"not the newest", Broken, reads(7, 8, newest(20, 2))},
+		tale{"a statement that adds up", Held, reads(1, 8, balance(ada, 13, 15), both)},
+		tale{"one that does not", Broken, reads(1, 8, balance(ada, 13, 15), items(20, 20, 2))},
+		tale{"a trim", Held, paid(func(s *story) { s.do(7, 8, both); s.do(9, 10, edited("trim", 20, 0, 40, 1)); s.final(items(40, 30, 1)) })},
+		tale{"a trim takes a late entry along", Broken, paid(func(s *story) {
+			s.do(1, 5, items(20, 20, 2))
+			s.do(9, 10, edited("trim", 20, 0, 40, 0))
+			s.final(items(40))
+		})},
+	)
+}
