@@ -8,7 +8,7 @@ waited for a copy (R25), and each copy made a change of its own (R470).
 ## Seat first
 
 An absent voter's seat that nobody ready can take goes to a peer that is due a vote, has [probed the cohort](probe-before-seating.md), and whose copy is advancing.
-A report says so with `MarkNearest` alone, so records keep their form. `seatCopiers` runs after every other choice, so a ready peer always comes first, and no working voter gives way.
+A report says so with `MarkNearest` alone, so records keep their form. Such peers are seated after every other choice, so a ready peer always comes first, and no working voter gives way.
 
 | Danger | Answer |
 |---|---|

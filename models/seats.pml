@@ -19,7 +19,7 @@
  * that any report names stands by; nobody is admitted whom only liars want, or can vote unless an honest voter found it
  * ready; and a nearer one that is ready for only some voters holds no seat up. Ranks among several strangers are left out.
  *
- * The third part is of seatCopiers. One seat is an absent voter's, and neither stranger has a copy. Liars may leave the
+ * The third part is of seat_first.go. One seat is an absent voter's, and neither stranger has a copy. Liars may leave the
  * nearer one's probe unanswered. Must hold: the far one is not seated, nor the nearer without its probe, nor anyone
  * in place of a voter that can vote; and with every honest report in the block, a nearer one that has probed is.
  *

@@ -103,7 +103,7 @@ func (a *arcState) look() time.Duration {
 	}
 	split := a.oversized.note(a.shouldSplit(), now, splitAfter)
 	v := a.survey()
-	differs := !sameChoice(v.next, a.cohort.Cohort.Cohort) && countPublic(v.next.Voters) > 0
+	differs := !sameChoice(v.next, a.cohort.Cohort.Cohort)
 	due := a.viable(v, a.wait.over(a.damping, v, differs, now))
 	split = split && !v.danger
 	if !due {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -38,7 +37,9 @@ func withTheLastPublicVoters(t *testing.T) (r *testRing, public []*testPeer) {
 func TestAPublicVoterThatNobodyCanReplaceCausesNoCopies(t *testing.T) {
 	r, public := withTheLastPublicVoters(t)
 	copies, epochs := r.copies, r.epochs
-	public[3].SetMetered(true)
+	for _, p := range public[3:] {
+		p.SetMetered(true) // so nobody relays
+	}
 	r.Run(20 * time.Minute)
 	require.True(t, has(r.arcs[0].Voters, public[3].ID))
 	require.Equal(t, []int{copies, epochs}, []int{r.copies, r.epochs})
@@ -49,14 +50,14 @@ func TestAPublicVoterThatNobodyCanReplaceCausesNoCopies(t *testing.T) {
 	require.False(t, r.arcs[0].Has(public[3].ID))
 }
 
-func TestABarredPublicVoterGivesWayToAPhoneUnlessTooFewAreLeft(t *testing.T) {
+func TestABarredPublicVoterGivesWayToAPhone(t *testing.T) {
 	r, public := withNoPublicStrangers(t)
 	for i, culprit := range public[3:] {
 		for _, p := range r.peers {
 			p.barred = append(p.barred, culprit.ID)
 		}
 		r.Run(time.Minute)
-		require.Equal(t, i == 3, has(r.arcs[0].Voters, culprit.ID), "culprit %d", i)
+		require.False(t, has(r.arcs[0].Voters, culprit.ID), "culprit %d", i)
 		require.Len(t, r.arcs[0].Voters, 19)
 	}
 }
@@ -87,9 +88,6 @@ func TestPublicVotersThatWithdrawTogetherGiveWayToPhonesButForTheLastFew(t *test
 }
 
 func TestOneOfTheLastPublicVotersIsRelievedWhilePhonesHaveRoom(t *testing.T) {
-	if openbug.Fails(t, "R264") {
-		return
-	}
 	r, public := withTheLastPublicVoters(t)
 	public[3].SetMetered(true)
 	r.Run(time.Minute)

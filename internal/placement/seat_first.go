@@ -20,16 +20,6 @@ import (
 // slowestSeatedCopy is the bytes a second below which a voter's copy is overdue.
 const slowestSeatedCopy = 1 << 20
 
-// seatCopiers gives the seats that absent voters have kept to peers that are copying, the nearest first.
-func seatCopiers(next []wire.Member, c candidates) {
-	copying := slices.DeleteFunc(slices.Clone(c.copying), func(m wire.Member) bool { return has(next, m.ID) })
-	for i := len(next) - 1; i >= 0 && len(copying) > 0; i-- {
-		if has(c.absentVoters, next[i].ID) {
-			next[i], copying = copying[0], copying[1:]
-		}
-	}
-}
-
 // takers lists the candidates that this voter would seat without a copy. A hurried change unseats voters that
 // may be back in a moment, so it has none. Nor may more than f voters be left without a copy.
 func (a *arcState) takers(members []member, q queue, grace time.Duration) []wire.Member {
