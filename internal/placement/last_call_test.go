@@ -23,3 +23,16 @@ func TestACopyThatEndsJustInTimeIsNoticed(t *testing.T) {
 		require.True(t, has(r.arcs[0].Voters, p.ID), "its copy was whole after %v", whole)
 	}
 }
+
+// A nearer peer has been copying for minutes. One voter retires as another dies, and the copy ends 40 s later.
+func TestTheLastChangeWaitsForACopyThatBeganLongAgo(t *testing.T) {
+	r := newRing(t, 1, 30, 0)
+	a := r.arcs[0]
+	a.bytes = 160 * copyRate
+	newcomer := r.start(r.joinNear(a, true))
+	r.Run(2 * time.Minute)
+	newcomer.copies[a.Arc.Arc] = r.Elapsed() + 40*time.Second
+	r.kill(r.voter(a, 5))
+	r.voter(a, 6).Leave()
+	r.requireSettles()
+}

@@ -34,9 +34,15 @@ func (w *window) noteChurn(at time.Duration) {
 }
 
 func (w *window) open(now time.Duration) bool {
-	twice := w.lastTwo[0] > w.churned-2*confirmAfter // churn comes a little before it is noticed
+	twice := w.sinceChurn(w.lastTwo[0])
 	return now-w.churned < windowLasts && !twice
 }
+
+// sinceChurn allows for churn's coming a little before it is noticed.
+func (w *window) sinceChurn(at time.Duration) bool { return at > w.churned-2*confirmAfter }
+
+// oneLeft reports whether the next change of voters would close the window.
+func (w *window) oneLeft(now time.Duration) bool { return w.open(now) && w.sinceChurn(w.lastTwo[1]) }
 
 func (w *window) closing(now time.Duration) bool { return w.open(now) && now-w.churned >= lastCall }
 
