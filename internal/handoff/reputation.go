@@ -52,8 +52,9 @@ func (k *Copy) offers(v *voter, f *fetch) bool {
 // pickHolder returns the seat best placed to take a fetch, or -1.
 func (k *Copy) pickHolder(f *fetch) int {
 	best, now, first := -1, k.host.Elapsed(), k.host.Rand().IntN(len(k.voters))
-	// Relayed bytes cross two uplinks, so they are taken only while no holder with a link of its own serves well.
-	direct := k.count(func(v *voter) bool { return !v.relayed && v.strikes == 0 && k.offers(v, f) }) > 0
+	// Relayed bytes cross two uplinks, so they are taken only while no holder with a link of its own serves well,
+	// or when a seat waits for the copy and those are all busy.
+	direct := !k.urgent() && k.count(func(v *voter) bool { return !v.relayed && v.strikes == 0 && k.offers(v, f) }) > 0
 	for i := range k.voters {
 		seat := (first + i) % len(k.voters)
 		v := &k.voters[seat]
@@ -69,6 +70,9 @@ func (k *Copy) pickHolder(f *fetch) int {
 
 func (k *Copy) drawback(v *voter) int {
 	drawback := v.fetches + maxHolderFetches*v.strikes
+	if v.relayed {
+		drawback += maxHolderFetches
+	}
 	if k.copier.config.Peers.Down(v.ID) {
 		drawback += maxHolderFetches
 	}

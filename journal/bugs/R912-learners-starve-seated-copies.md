@@ -1,6 +1,6 @@
 # R912: an arc that is out waits behind copies that cannot help it
 
-**Open.** After two storms, an arc that needs its seated newcomers can stay out for ten minutes, though the first storm's voters are back. It served again in seconds when it seated nobody without a copy.
+**Fixed.** After two storms, an arc that needed its seated newcomers could stay out for ten minutes, where their copies needed three.
 
 **Concerns** apps.
 
@@ -8,5 +8,10 @@
 The arc served after 11 minutes, and at f3b3159 after 16 s. Two of 18 such histories took about that long.
 
 **Cause.** The two seated newcomers behind NAT had half of their copies after six minutes. Five learners, which cannot vote, had taken 430 MB by then.
+They fetched only from the few public voters that were left, and shared those uplinks with the learners.
+
+**Fix.** A copy that a seat waits for also fetches through relays, whenever its direct holders are busy. The two histories now serve after 136 and 206 s. Having the learners yield as well gained nothing.
+
+**Limit.** An arc that loses its super-majority while newcomers are copying waits for those copies, even if the voters that they replaced come back.
 
 **Test.** `TestAnArcThatIsOutGetsItsVotersCopiesBeforeItsLearners`.

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 var stormPairs = flag.Uint64("storm-pairs", 1, "how many pairs of storms the search for an arc that stays out tries")
@@ -25,9 +24,6 @@ func TestAnArcThatSeatsCopiersOutlastsASecondStormAndPowerCuts(t *testing.T) {
 
 func TestAnArcThatIsOutGetsItsVotersCopiesBeforeItsLearners(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "R912") {
-		return
-	}
 	t.Run("among phones", func(t *testing.T) { twoStorms(t, 5) })
 }
 
