@@ -8,26 +8,53 @@ import (
 
 // This is the only place that picks between the live rules and the frozen ones.
 
+// rules is what a log does differently under the frozen rules and the live ones.
+type rules interface {
+	run(b *Block, bodies []wire.Hash) error
+	earliestAfter(b *Block) wire.Time
+}
+
+func (l *Log) rules() rules {
+	if legacy.Runs(l.cohort.Rules) {
+		return frozenRules{l}
+	}
+	return liveRules{l}
+}
+
 // run runs a drafted block's entries. Given their bodies, it bounds their work as a voter does.
-func (l *Log) run(b *Block, bodies []wire.Hash) (err error) {
-	switch {
-	case len(b.Entries) == 0:
-	case legacy.Runs(l.cohort.Rules):
-		err = l.runLegacy(b, bodies != nil)
-	case bodies == nil:
+func (l *Log) run(b *Block, bodies []wire.Hash) error {
+	if len(b.Entries) == 0 {
+		return nil
+	}
+	return l.rules().run(b, bodies)
+}
+
+// EarliestAfter is the least time that a block's child may have.
+func (l *Log) EarliestAfter(b *Block) wire.Time { return l.rules().earliestAfter(b) }
+
+type liveRules struct{ *Log }
+
+func (l liveRules) run(b *Block, bodies []wire.Hash) (err error) {
+	if bodies == nil {
 		b.Effect = txn.Execute(b.Layer, l.Context(b), b.Entries)
-	default:
+	} else {
 		b.Effect, err = txn.Check(b.Layer, l.Context(b), b.Entries, bodies)
 	}
 	return err
 }
 
-func (l *Log) runLegacy(b *Block, bounded bool) (err error) {
-	at := l.legacyContext(b)
+func (l liveRules) earliestAfter(b *Block) wire.Time {
+	return txn.Settled(l.StateAfter(b), txn.Context{Arc: l.cohort.Arc.Arc, Time: b.Time, Began: l.cohort.Start.Time})
+}
+
+type frozenRules struct{ *Log }
+
+func (l frozenRules) run(b *Block, bodies []wire.Hash) (err error) {
+	at := l.context(b)
 	at.Tally = b.Prior.Tally
 	defer txn.Blame(at.Arc)
 	var effect legacy.Effect
-	if bounded {
+	if bodies != nil {
 		effect, err = legacy.Check(b.Layer, at, b.Entries)
 	} else {
 		effect = legacy.Execute(b.Layer, at, b.Entries)
@@ -36,15 +63,11 @@ func (l *Log) runLegacy(b *Block, bounded bool) (err error) {
 	return err
 }
 
-func (l *Log) legacyContext(b *Block) legacy.Context {
-	return legacy.Context{Arc: l.cohort.Arc.Arc, Rules: l.cohort.Rules, Height: b.Height, Time: b.Time, Began: l.cohort.Start.Time, Full: b.Full}
+func (l frozenRules) earliestAfter(b *Block) wire.Time {
+	defer txn.Blame(l.cohort.Arc.Arc)
+	return legacy.Settled(l.StateAfter(b), l.context(b))
 }
 
-// EarliestAfter is the least time that a block's child may have.
-func (l *Log) EarliestAfter(b *Block) wire.Time {
-	if legacy.Runs(l.cohort.Rules) {
-		defer txn.Blame(l.cohort.Arc.Arc)
-		return legacy.Settled(l.StateAfter(b), l.legacyContext(b))
-	}
-	return txn.Settled(l.StateAfter(b), txn.Context{Arc: l.cohort.Arc.Arc, Time: b.Time, Began: l.cohort.Start.Time})
+func (l frozenRules) context(b *Block) legacy.Context {
+	return legacy.Context{Arc: l.cohort.Arc.Arc, Rules: l.cohort.Rules, Height: b.Height, Time: b.Time, Began: l.cohort.Start.Time, Full: b.Full}
 }
