@@ -32,7 +32,7 @@ const (
 	maxErrands = 64
 	// askTime passes over an arc that is out, until the others have nothing.
 	askTime  = 2 * time.Second
-	lendTime = 5 * time.Second
+	lendTime = host.RequestTimeout
 	askAgain = 20 * time.Millisecond
 	// leastLoan is the bytes that are worth a loan's records.
 	leastLoan = 256

@@ -21,7 +21,7 @@ const (
 	// lookEvery spaces out the scans for intents.
 	lookEvery = 250 * time.Millisecond
 	// jobTime ends a job's turn, if its arcs do not answer.
-	jobTime  = 5 * time.Second
+	jobTime  = host.RequestTimeout
 	maxJobs  = 512
 	maxYoung = 1 << 16
 	// The other voters step in after backupGrace, and backupGap apart, since a coordinator may lie.

@@ -82,3 +82,6 @@ type Peers interface {
 	Down(id wire.Key) bool
 	RTT(id wire.Key) time.Duration
 }
+
+// RequestTimeout is how long a request is given unless its caller says otherwise. It is longer than any failover.
+const RequestTimeout = 5 * time.Second

@@ -15,9 +15,9 @@ const (
 	// keepAlive holds a router's mapping open, which may lapse after 30 s. All of a peer's go
 	// together, so that a phone's radio can sleep in between.
 	keepAlive = 24 * time.Second
-	// idleAfter ends a session that can be dialled again. An unreachable peer's last longer.
-	idleAfter     = 2 * time.Minute
-	longIdleAfter = 15 * time.Minute
+	// IdleAfter ends a session that can be dialled again. An unreachable peer's last longer.
+	IdleAfter     = 2 * time.Minute
+	LongIdleAfter = 15 * time.Minute
 	// rekeyAfter bounds what stolen keys open, and how long a path's least delay is believed.
 	rekeyAfter = time.Hour
 
@@ -260,11 +260,11 @@ func (e *Endpoint) keepsAlive(s *session) bool {
 func (e *Endpoint) idleAt(s *session) time.Duration {
 	switch {
 	case e.keepsAlive(s):
-		return s.used + longIdleAfter
+		return s.used + LongIdleAfter
 	case !s.dialled:
-		return max(s.heard, s.used) + idleAfter + keepAlive
+		return max(s.heard, s.used) + IdleAfter + keepAlive
 	}
-	return s.used + idleAfter
+	return s.used + IdleAfter
 }
 
 func (e *Endpoint) upkeepAt(s *session) time.Duration {

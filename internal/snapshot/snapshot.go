@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -28,7 +29,7 @@ const (
 	// An arc that waits for the app's intents is asked again after quickPoll at first, and slowPoll at most.
 	quickPoll    = 50 * time.Millisecond
 	slowPoll     = 500 * time.Millisecond
-	unpinTimeout = 5 * time.Second
+	unpinTimeout = host.RequestTimeout
 )
 
 // Reader is a whole app as it was at one instant.

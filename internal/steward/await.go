@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	probeTimeout = 5 * time.Second
+	probeTimeout = host.RequestTimeout
 	probePause   = 100 * time.Millisecond
 )
 

@@ -6,11 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/link"
 )
 
 // answerTime is how long after a client last used a link an answer may still be due on it.
-const answerTime = 5 * time.Second
+const answerTime = host.RequestTimeout
 
 func (k *connection) holding(amount int, rank int64) link.Holding {
 	return link.Holding{Card: k.sender.Grant.Card.Key, Peer: k.sender.IsPeer(), Amount: amount, Rank: rank}
