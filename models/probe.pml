@@ -1,6 +1,6 @@
 /*
- * Seat first: a newcomer is seated before it has a copy, and probes the old cohort before that. This is a design,
- * which no code follows yet (journal/probe-before-seating.md). Restarts and blankness are those of internal/safety.
+ * Seat first: a newcomer is seated before it has a copy, and probes the old cohort before that
+ * (journal/probe-before-seating.md). Restarts and blankness are those of internal/safety.
  *
  * Both cohorts have four voters, q = 3, and one liar, which signs everything, helps nobody, and answers with any true
  * certificate or none. The old one has one term and a window of 1. Its voter 0 may be wiped, or restored from a copy
