@@ -16,27 +16,11 @@ const (
 	// lagFall is how long it takes to fall by a factor of e. It cannot fall with each alarm, since a
 	// starved process rings many on time between its stalls, and few during them.
 	lagFall = 3 * time.Second
-	// fadeTime is how long one long wait takes to fade.
-	fadeTime = 2 * lagLife
 )
-
-// peak is the longest of some recent waits.
-type peak struct{ wait, at time.Duration }
-
-func (p *peak) note(wait, now time.Duration) {
-	if wait > p.lately(now) {
-		*p = peak{wait, now}
-	}
-}
-
-func (p *peak) lately(now time.Duration) time.Duration {
-	return time.Duration(float64(p.wait) * max(1-float64(now-p.at)/float64(fadeTime), 0))
-}
 
 // loopLag is how late this peer has been running.
 type loopLag struct {
 	mean, at time.Duration
-	longest  peak
 	// watchUntil keeps it measured after a slow turn, which the coordinator would otherwise be blamed for.
 	watchUntil time.Duration
 }
@@ -47,7 +31,6 @@ func (p *Pacemaker) noteLag(late time.Duration) {
 	if now-s.at > lagLife {
 		s.mean = 0
 	}
-	s.longest.note(min(late, maxLateness), now)
 	weight := 1.0 / 8
 	if late < s.mean {
 		weight = min(weight, float64(now-s.at)/float64(lagFall))
@@ -67,10 +50,4 @@ func (p *Pacemaker) LoopLag() time.Duration {
 		return lagFactor * s.mean
 	}
 	return 0
-}
-
-// hostLag also covers a host that runs on time between pauses, which a mean hardly shows. An alarm sees only
-// the end of a pause, and the coordinator's may be longer.
-func (p *Pacemaker) hostLag() time.Duration {
-	return max(p.LoopLag(), 2*p.loopLag.longest.lately(p.Host.Elapsed()))
 }

@@ -105,7 +105,7 @@ func New(config Config) *Pacemaker {
 
 // Inherit carries on what the last epoch's pacemaker knew.
 func (p *Pacemaker) Inherit(last *Pacemaker) {
-	p.silence.gap, p.silence.slowest, p.loopLag = last.silence.gap, last.silence.slowest, last.loopLag
+	p.silence.gap, p.silence.slowest, p.silence.slowestAt = last.silence.gap, last.silence.slowest, last.silence.slowestAt
 }
 
 // Close stops it.

@@ -18,6 +18,8 @@ const (
 	leastQuiet = 150 * time.Millisecond
 	// quietGaps is how many usual gaps make a silence. Fewer would have idle spells cost many questions.
 	quietGaps = 5
+	// slowLife is how long a slow answer lengthens the wait for others.
+	slowLife = 20 * time.Second
 )
 
 type silence struct {
@@ -26,8 +28,8 @@ type silence struct {
 	heard, gap time.Duration
 	// given is when it was first given work after that, and asked when the open question was put. Either may be 0.
 	given, asked time.Duration
-	// slowest is the longest that an answer has lately taken.
-	slowest peak
+	// slowest is the longest that an answer has lately taken, which was at slowestAt.
+	slowest, slowestAt time.Duration
 	// long is set while a long message is on its way, behind which an answer would wait.
 	long bool
 	// spreadUntil is how long the pieces of a parcel may be in its way.
@@ -42,8 +44,8 @@ func (p *Pacemaker) Heard(from wire.Key) {
 	if from != p.Coordinator() || from == p.Self || p.Seat < 0 {
 		return
 	}
-	if s.asked != 0 {
-		s.slowest.note(min(now-s.asked, p.Timeout()), now)
+	if took := now - s.asked; s.asked != 0 && took > s.slowestLately(now) {
+		s.slowest, s.slowestAt = min(took, p.Timeout()), now
 	}
 	s.gap += (min(now-s.heard, LeastTimeout) - s.gap) / 16
 	s.restart(now)
@@ -65,6 +67,10 @@ func (s *silence) askAt() time.Duration {
 }
 
 func (s *silence) quiet() time.Duration { return max(leastQuiet, quietGaps*s.gap) }
+
+func (s *silence) slowestLately(now time.Duration) time.Duration {
+	return time.Duration(float64(s.slowest) * max(1-float64(now-s.slowestAt)/float64(slowLife), 0))
+}
 
 // Expect says that the coordinator has been given work, and so should soon be heard from.
 func (p *Pacemaker) Expect() {
@@ -105,7 +111,7 @@ func (p *Pacemaker) checkSilence() {
 		s.asked = now
 		p.Send(coordinator, &wire.Heartbeat{Cohort: p.Cohort.ID, Ask: true})
 	}
-	if wait := s.asked + max(leastQuiet, 2*p.Peers.RTT(coordinator), 2*s.slowest.lately(now)) + p.hostLag() - now; wait > 0 {
+	if wait := s.asked + max(leastQuiet, 2*p.Peers.RTT(coordinator), 2*s.slowestLately(now)) + p.LoopLag() - now; wait > 0 {
 		s.alarm.Within(wait)
 		return
 	}

@@ -54,7 +54,7 @@ func (p *Pacemaker) Committed(height uint64) {
 	}
 	// A full uplink is no crawl. Blocks are sized to leave it within a timeout, and a turn has two.
 	sending := max(roster.SendTime(ended.bytes), min(p.BroadcastTime(ended.bytes), p.AtOwnPace(2*p.timeoutAt(p.QuorumRTT()))))
-	excess := now - ended.since - briskSlack - p.hostLag() - 3*p.QuorumRTT() - sending
+	excess := now - ended.since - briskSlack - p.LoopLag() - 3*p.QuorumRTT() - sending
 	slow := excess > 0
 	if slow && excess < roster.MaxSlowness*sending && ended.bytes*len(p.Cohort.Voters) >= telltaleBytes {
 		p.Machine.Uplink.measure(p.Roster) // a slow uplink could explain it, and this voter's may be no better

@@ -32,9 +32,8 @@ func (s *Server) followerRead(from host.Sender, read *wire.Read) {
 	}
 	if idle && len(g.waiting) > 0 {
 		gap := followerGap
-		// On a busy host, rounds of every voter's would take the time that the coordinator's lack.
-		if seconding := secondingGap + s.Terms.LoopLag(); now-s.Terms.LastProposal() < seconding {
-			gap = seconding
+		if now-s.Terms.LastProposal() < secondingGap {
+			gap = secondingGap
 		}
 		s.Host.After(g.sent+gap-now, s.sendFollowerReads)
 	}
