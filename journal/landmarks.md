@@ -31,3 +31,6 @@ every epoch for the shortest path that they accept, and it has 334 links, so cho
 those cohorts would halve it, but needs new verifiers, and a holder that was sent such a proof could not begin one from the next
 checkpoint. Checking only f+1 signatures of a link would save time, but proofs are passed on to verifiers that check them all. I changed nothing:
 a checkpoint each week gives at most about 190 kB.
+
+Of version 0.2's overlay, on [its own links](../docs/design/links.md), only 1,000 peers were measured:
+all lookups within 3 hops, calm or in the storm, and 99.9% when misled; a size error of 3.4% at p99; a slowest join of 7 s; and 5.9 messages and 1,070 bytes a second when idle, with all headers.
