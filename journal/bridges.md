@@ -20,6 +20,20 @@ An earlier trial made its past bridges up and shared them in memory. It locked n
 
 A peer still fetches the lineage of the arc that it lies in, unless it is metered. It is likely to hold that arc, and stewards look for a lost cohort there.
 
+## Results
+
+Simulated on seeds 21, 22 and 23, which nothing was tuned on, with the stored directory and the shorter first contact, and before [the review's](review-of-bridges-and-seats.md) fixes.
+Every request was answered, and no promise broke.
+
+| Scenario | All writes, p99 in ms | Busiest uplink |
+|---|---|---|
+| `lanternfield-100s`, calm | 660; 656; 649 | 23%; 46%; 24% |
+| in the storm | 673; 684; 666 | 21%; 42%; 24% |
+| `devices` with a year-old checkpoint, in the storm | 1,170; 1,280; 1,170 | 91%; 81%; 66% |
+| `first-citations` | 403; 411; 449 | 23%; 22%; 24% |
+
+So a year is near the most that `devices`' uplinks bear.
+
 ## A ring that really lived
 
 `TestBridgesOfARingThatReallyLivedAreAsShortAsTheMadeUpOnes` replaces 64 holders, as the lab's past does in four months, among 64 short absences. The lab's past now makes its bridges with the product's own code.
@@ -39,6 +53,7 @@ The lab's proofs are a link longer than those figures, since its past ends by re
 - **A client's route kept its first proof.** After a checkpoint its receipts had the voided bridges, and so were marked `Retired`.
 - **A checkpoint between two arcs' answers** voids the first one's bridges. Each proof in a receipt now says how many of the file's checkpoints it rests on. The file has them once, and not once for each arc.
 - **A checkpoint can void the only proof of a cited cohort that has just ended.** A voter then asks that arc's holders, who keep their last eight.
+- **A bridge could replace a link that a skip rested on,** and stewards could be handed a bridged cohort. The review found both (R913, R910).
 
 ## Limits
 
