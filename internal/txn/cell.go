@@ -197,26 +197,32 @@ func (c *cell) trim(d *draft, last uint64) {
 		c.countItem(item, -1)
 		return true
 	})
-	c.hide(d, last, before)
+	c.head.Trimmed = last
+	d.discard(c.key, last, before-c.head.ItemBytes)
 }
 
-// keep trims all but so many of the newest items, unless that is 0.
+// keep trims all but so many of the newest items, unless that is 0. It deletes a few at once,
+// since each append to a capped list would otherwise cause a sweep.
 func (c *cell) keep(d *draft, newest uint64) {
+	const few = 4
 	if newest == 0 || uint64(c.head.Number) <= newest {
 		return
 	}
-	last, before := c.head.Trimmed, c.head.ItemBytes
+	var gone []kv.Change
+	last, before, atOnce := c.head.Trimmed, c.head.ItemBytes, uint64(c.head.Number)-newest <= few
 	d.reader().Scan(itemsBetween(c.key, last, math.MaxUint64), func(key, item []byte) bool {
 		c.countItem(item, -1)
-		last = decodeItem(key, item).ID
+		if last = decodeItem(key, item).ID; atOnce {
+			gone = append(gone, kv.Change{Key: key, Value: item})
+		}
 		return uint64(c.head.Number) > newest
 	})
-	c.hide(d, last, before)
-}
-
-func (c *cell) hide(d *draft, last uint64, bytesBefore int64) {
-	c.head.Trimmed = last
-	d.discard(c.key, last, bytesBefore-c.head.ItemBytes)
+	for _, item := range gone {
+		d.set(item.Key, item.Value, nil)
+	}
+	if c.head.Trimmed = last; !atOnce {
+		d.discard(c.key, last, before-c.head.ItemBytes)
+	}
 }
 
 // mayTrim reports whether a write can drop a run of items.

@@ -171,4 +171,10 @@ func TestATailReadsNoMoreOfALongListThanOfACappedOne(t *testing.T) {
 	require.Empty(t, tail(1).Items)
 	scan, _ := l.View().Answer(l.query(wire.Op{Kind: wire.OpScan}))
 	require.EqualValues(t, 1, scan.Erasures.Items, "an export would take the list for one that has only grown")
+
+	l.sweepAfter(0)
+	push(101, 2)
+	require.False(t, txn.HasDeadItems(l.State, l.Context.Arc), "each capped append leaves work for a sweep")
+	require.Equal(t, []string{"100", "101"}, valuesOf(l.read(get(l.history))))
+	require.NotNil(t, l.Split()) // which checks the count of bytes
 }
