@@ -51,6 +51,8 @@ type Machine struct {
 
 	// busySince is when it ceased to be punctual, or 0. It counts as restLateness late until restUntil.
 	busySince, restLateness, restUntil time.Duration
+	// nextRelief has the arcs that share an uplink ask for another one by one, or all would leave it.
+	nextRelief time.Duration
 	// syncTime is how long its votes have lately waited for the disk.
 	syncTime time.Duration
 }
@@ -74,18 +76,19 @@ func (p *Pacemaker) reviewRole() {
 	if t.asked != 0 {
 		p.chooseHeir()
 	}
-	load, peak := p.Machine.Uplink.loads()
+	uplink := p.Machine.Uplink
+	load, peak := uplink.loads()
 	late := p.Machine.Lateness()
 	short := p.LoopLag() < burstGap && p.lacksUplink(headroom*load) // a machine that stalls cannot time its uplink
 	busy := p.Machine.isBusy(late, now) && load > 0
 	switch {
 	case t.asked != 0 || !p.IsOpen():
-	case short && now >= t.nextRelief:
-		p.askForRoom(true, max(betterRatio*p.Machine.Uplink.atLeast(), leastUplink+1), max(late, busyLateness))
+	case short && now >= max(t.nextRelief, p.Machine.nextRelief):
+		p.askForUplink(load, max(late, busyLateness))
 	case busy && now >= t.nextRelief:
-		p.askForRoom(true, headroom*load, late/punctualRatio)
+		p.askForRoom(true, load, headroom*load, late/punctualRatio)
 	case now-max(t.askedAt, p.began) >= askGap:
-		p.askForRoom(false, 2*headroom*peak, max(late, busyLateness/punctualRatio))
+		p.askForRoom(false, peak, 2*headroom*peak, max(late, busyLateness/punctualRatio))
 	}
 	if load > 0 || t.asked != 0 {
 		t.alarm.Within(loadWindow)
@@ -99,7 +102,7 @@ func (p *Pacemaker) Working() { p.transfer.alarm.Within(loadWindow) }
 
 func (p *Pacemaker) lacksUplink(need float64) bool {
 	u := p.Machine.Uplink
-	return need > leastUplink && u.measure(p.Roster) && u.rate < need
+	return need > leastUplink && u.measure(p.Roster) && u.useful(u.rate, p.Roster) < need
 }
 
 func (m *Machine) isBusy(late, now time.Duration) bool {
@@ -111,13 +114,31 @@ func (m *Machine) isBusy(late, now time.Duration) bool {
 	return late >= busyLateness && now-m.busySince >= busyFor
 }
 
-func (p *Pacemaker) askForRoom(relief bool, bytesPerSecond float64, late time.Duration) {
+// askForUplink asks who would give the arc a much larger share of an uplink than it has here. Voters hold it
+// against a coordinator to pass a new role on, so its other arcs are no reason until the term is older.
+func (p *Pacemaker) askForUplink(load float64, late time.Duration) {
+	u, now := p.Machine.Uplink, p.Host.Elapsed()
+	own, settled := u.loadOf(p.Cohort.ID), p.began+complaintLife
+	shared := own < load
+	if now < settled {
+		load = own
+	}
+	share := shareOf(u.useful(u.atLeast(), p.Roster), own, load-own)
+	p.askForRoom(true, own, max(betterRatio*share, leastUplink+1), late)
+	if shared && now < settled {
+		p.transfer.nextRelief = settled
+	} else if shared {
+		p.Machine.nextRelief = now + answerWait + loadWindow
+	}
+}
+
+func (p *Pacemaker) askForRoom(relief bool, load, bytesPerSecond float64, late time.Duration) {
 	t, now := &p.transfer, p.Host.Elapsed()
 	t.willingBefore, t.answered, t.willing, t.relief, t.askedAt = t.willing, 0, 0, relief, now
 	if relief {
 		t.nextRelief = now + askGap
 	}
-	ask := &wire.RoomAsk{Cohort: p.Cohort.ID, BytesPerSecond: uint64(bytesPerSecond), LateMicros: uint32(late.Microseconds())}
+	ask := &wire.RoomAsk{Cohort: p.Cohort.ID, Load: uint64(load), BytesPerSecond: uint64(bytesPerSecond), LateMicros: uint32(late.Microseconds())}
 	for seat, voter := range p.Cohort.Voters {
 		if p.outranks(seat, relief) && p.mayInherit(voter.ID) {
 			t.asked |= 1 << seat
@@ -138,7 +159,8 @@ func (p *Pacemaker) OnRoomAsk(from wire.Key, ask *wire.RoomAsk) {
 		if p.Host.Elapsed() < m.restUntil {
 			late = max(late, m.restLateness)
 		}
-		roomy := (need <= leastUplink || m.Uplink.rate-load >= need) && late.Microseconds() <= int64(ask.LateMicros)
+		share := shareOf(m.Uplink.useful(m.Uplink.rate, p.Roster), float64(ask.Load), load)
+		roomy := (need <= leastUplink || share >= need) && late.Microseconds() <= int64(ask.LateMicros)
 		p.Send(from, &wire.RoomAnswer{Cohort: p.Cohort.ID, Yes: roomy && p.Voter.Recovered() && !p.Blocks.Behind() && !m.Stopping()})
 	}
 	if need <= leastUplink || m.Uplink.measure(p.Roster) {

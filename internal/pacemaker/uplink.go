@@ -40,11 +40,15 @@ const (
 // Uplink is a peer's host, which knows how much it is sending and how much it could.
 type Uplink struct {
 	host.Host
+	// Line is nil if the host knows nothing of its network.
+	Line host.Line
 
 	// sent and sentBulk are the bytes since sentFrom. load, bulk and peak are in bytes a second, as of then.
 	sent, sentBulk   int
 	sentFrom         time.Duration
 	load, bulk, peak float64
+	// proposed is the part of sent that was each cohort's proposals, and proposing their part of load.
+	proposed, proposing map[wire.Hash]float64
 	// last and lastBytes spare a broadcast from being sized for each receiver.
 	last      wire.Message
 	lastBytes int
@@ -73,6 +77,12 @@ func (u *Uplink) Send(to host.Addr, m wire.Message) {
 		u.last, u.lastBytes = m, m.Msgsize()
 	}
 	u.sent += u.lastBytes
+	if p, ok := m.(*wire.Proposal); ok {
+		if u.proposed == nil {
+			u.proposed = map[wire.Hash]float64{}
+		}
+		u.proposed[p.Cohort] += float64(u.lastBytes)
+	}
 	u.Host.Send(to, m)
 }
 
@@ -87,14 +97,46 @@ func (u *Uplink) known() float64 { return u.rate }
 // atLeast is the rate, allowing that a full uplink measures slower than it is.
 func (u *Uplink) atLeast() float64 { return max(u.rate, sentShare*max(u.load+u.bulk, u.peak)) }
 
+// useful is how much of a rate would serve an arc. TCP takes every lost packet for congestion, so
+// however fast the line, a peer with no UDP counts as sending one burst of padding in a round trip.
+func (u *Uplink) useful(rate float64, members *roster.Roster) float64 {
+	if u.Line == nil || !u.Line.LacksUDP() {
+		return rate
+	}
+	return min(rate, maxEchoers*paddingBytes/members.QuorumRTT().Seconds())
+}
+
 // loads is the bytes a second that the peer has lately been sending, and the most for some minutes.
 func (u *Uplink) loads() (load, peak float64) {
 	if span := u.Elapsed() - u.sentFrom; span >= loadWindow {
 		u.load, u.bulk = float64(u.sent)/span.Seconds(), float64(u.sentBulk)/span.Seconds()
 		u.peak = max(u.load, u.peak*math.Exp(-span.Seconds()/peakLife.Seconds()))
+		for cohort := range u.proposed {
+			u.proposed[cohort] /= span.Seconds()
+		}
+		u.proposing, u.proposed = u.proposed, nil
 		u.sent, u.sentBulk, u.sentFrom, u.last = 0, 0, u.Elapsed(), nil
 	}
 	return u.load, u.peak
+}
+
+// loadOf is the part of the load that would go with one cohort's role: all but the other cohorts' proposals.
+func (u *Uplink) loadOf(cohort wire.Hash) float64 {
+	others := 0
+	for id, load := range u.proposing {
+		if id != cohort {
+			others += int(load) // a sum of floats would depend on the map's order
+		}
+	}
+	return u.load - float64(others)
+}
+
+// shareOf is how much of an uplink an arc gets beside another load.
+func shareOf(rate, arc, beside float64) float64 {
+	if beside <= 0 {
+		return rate
+	}
+	return rate * arc / (arc + beside)
 }
 
 // measure times the uplink within measureTime, unless that was done lately. It reports whether the rate is known now.

@@ -14,6 +14,8 @@ type Heartbeat struct {
 // RoomAsk is a coordinator's question whether a voter could carry the role.
 type RoomAsk struct {
 	Cohort Hash
+	// Load is the bytes a second that the arc sends, by which it would share an uplink with the rest of a load.
+	Load uint64
 	// BytesPerSecond is the uplink that it must have to spare, and LateMicros how late its timers may ring.
 	BytesPerSecond uint64
 	LateMicros     uint32

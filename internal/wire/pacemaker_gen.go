@@ -107,13 +107,14 @@ func (z *RoomAnswer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RoomAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Load)
 	o = msgp.AppendUint64(o, z.BytesPerSecond)
 	o = msgp.AppendUint32(o, z.LateMicros)
 	return
@@ -127,13 +128,18 @@ func (z *RoomAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	z.Load, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
 		return
 	}
 	z.BytesPerSecond, bts, err = msgp.ReadUint64Bytes(bts)
@@ -152,7 +158,7 @@ func (z *RoomAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RoomAsk) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
