@@ -137,7 +137,7 @@ func (c *collector) lookByArcs(indexes []int) {
 // divide replaces a look whose keys do not all lie in its arc.
 func (c *collector) divide(l *look, arc ring.Arc) {
 	c.drop(l)
-	if c.client.contended.haveMostOf(c.ops, c.client.host.Elapsed()) {
+	if c.client.contended.haveAllOf(c.ops, c.client.host.Elapsed()) {
 		c.lock()
 		return
 	}
@@ -218,8 +218,8 @@ func (c *collector) hopeless() bool {
 	if len(c.looks) == 0 && (c.round == maxRounds || c.round >= 3 && c.left() < c.timeout/2) { // one busy arc needs three
 		return true
 	}
-	changing := max(changedArcs(c.now), changedArcs(c.before))
-	return changing > 2 || changing == 2 && c.spare() <= 0
+	now, before := changedArcs(c.now), changedArcs(c.before)
+	return min(now, before) > 2 || max(now, before) >= 2 && c.spare() <= 0
 }
 
 // spare is what is left of the time that may go on waiting for a lull.
@@ -259,14 +259,8 @@ func (k contendedKeys) note(ops []wire.Op, until time.Duration) {
 	}
 }
 
-func (k contendedKeys) haveMostOf(ops []wire.Op, now time.Duration) bool {
-	count := 0
-	for i := range ops {
-		if k[ops[i].Name] > now {
-			count++
-		}
-	}
-	return count > len(ops)/2
+func (k contendedKeys) haveAllOf(ops []wire.Op, now time.Duration) bool {
+	return !slices.ContainsFunc(ops, func(op wire.Op) bool { return k[op.Name] <= now })
 }
 
 // instant is what all the keys held at one time, or nil if the looks so far do not show that.

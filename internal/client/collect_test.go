@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -282,9 +281,6 @@ func TestAuditsOfManyHotKeysLeaveTimeForLocks(t *testing.T) {
 
 func TestEveryAuditOfManyHotKeysFinishes(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R641") {
-		return
-	}
 	for seed := range uint64(12) {
 		_, reader, gets := hotAccounts(t, 1+seed)
 		for range 40 {

@@ -199,7 +199,8 @@ func (q *queue) holds(p *part, inWay obstacle, atOnce bool) bool {
 	held := false
 	for i := range p.cells {
 		c := &p.cells[i]
-		if c.hindrance() != unhindered {
+		// One that waits wants its free keys too, or they would be taken by the time that the others were free.
+		if inWay == youngerLock || c.hindrance() != unhindered {
 			q.add(c.name, c.want.Born)
 		} else if !atOnce && conflicts(c.want.Mode, wire.ModeRead) {
 			held = held || q.yields(c)
