@@ -69,7 +69,8 @@ func (r *route) refill(c *crowd) {
 	for len(c.turnedAway) > 0 {
 		e := c.turnedAway[0]
 		c.turnedAway[0], c.turnedAway = nil, c.turnedAway[1:]
-		if !e.ended() && r.errands.has(e) && e.round == 0 {
+		e.turnedAway = false
+		if !e.ended() && r.errands.has(e) {
 			e.asked = e.queued
 			r.ask(e, r.leader())
 			return
