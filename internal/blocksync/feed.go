@@ -98,7 +98,7 @@ func (f *Fetcher) askFeeder() {
 	feeders := f.feeders()
 	if feeder := feeders[(f.standbyPlace()+f.fed.turn)%len(feeders)]; !f.waiting {
 		f.Parcels.TellNews(feeder)
-		f.Ask(feeder)
+		f.fetch(feeder)
 	}
 	f.fed.waiting = true
 	f.fed.alarm.Within(f.Terms.Timeout() + roster.SendTime(feedBytes))
