@@ -1,7 +1,13 @@
 package host
 
-// Line is a Host that knows what its own network carries.
+import "time"
+
+// Line is what a host knows of its own network.
 type Line interface {
-	// LacksUDP reports whether all its messages have to take TCP.
+	// LacksUDP reports whether all that it has lately sent had to take TCP.
 	LacksUDP() bool
+	// Backlog is how long the votes and blocks that wait for its uplink will take to leave. It leaves out TCP.
+	Backlog() time.Duration
+	// Pace is about how many bytes a second leave meanwhile.
+	Pace() float64
 }

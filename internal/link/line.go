@@ -1,6 +1,33 @@
 package link
 
-// LacksUDP reports whether this endpoint's network seems to let no packets through.
-func (e *Endpoint) LacksUDP() bool {
-	return e.fallback.answered == -never || e.fallback.blocked(e.carrier.Elapsed())
+import "time"
+
+// LacksUDP reports whether no packet has been acknowledged lately.
+func (e *Endpoint) LacksUDP() bool { return e.fallback.answered < e.carrier.Elapsed()-blockedFor }
+
+// Backlog is how long the pacer will hold what is ready to leave, but for bulk.
+func (e *Endpoint) Backlog() time.Duration {
+	bytes := 0
+	for class := range Bulk {
+		for _, card := range e.turns.cards[class] {
+			for _, s := range card.waiting[class] {
+				bytes += bytesOf(s.outbox.again[class]) + bytesOf(s.outbox.fresh[class])
+			}
+		}
+	}
+	u := &e.uplink.pacer
+	burst := u.free - u.readyAt()
+	return max(max(u.free-e.carrier.Elapsed(), 0)+u.span(bytes)-burst, 0)
+}
+
+// Pace is the bytes a second at which a backlog leaves. A burst can make the pacer's rate far too high for a while.
+func (e *Endpoint) Pace() float64 { return min(e.uplink.rate, e.uplink.capacity) }
+
+func bytesOf(pieces []piece) (bytes int) {
+	for _, p := range pieces {
+		if !p.finished() {
+			bytes += (p.end - p.index) * p.size()
+		}
+	}
+	return bytes
 }

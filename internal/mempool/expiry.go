@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/parcel"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func (m *Mempool) unwanted(s *request) bool {
 		return true
 	case s.askedLate || !m.expired(s):
 		return false
-	case hasLarge(&s.entry):
+	case parcel.HasLarge(s.entry):
 		return m.queue == nil || !m.queue.spreads(s.ticket)
 	}
 	return s.timing == nil && !s.timedElsewhere && m.next[all] != s

@@ -95,15 +95,6 @@ func (q *Queue) ParcelsChanged() {
 	}
 }
 
-func hasLarge(entry *wire.Entry) bool {
-	for i := range entry.Signed.Txns {
-		if parcel.Large(&entry.Signed.Txns[i]) {
-			return true
-		}
-	}
-	return false
-}
-
 // Len counts large transactions too, so that voters who time it see blocks certified meanwhile.
 func (q *Queue) Len() int { return q.Pool.Len() + len(q.spreading) }
 
@@ -152,7 +143,7 @@ func (q *Queue) spreads(ticket wire.Ticket) bool {
 
 // backlogged never refuses an app's small entries on account of its large ones.
 func (q *Queue) backlogged(sender wire.ID, entry *wire.Entry, now time.Duration) bool {
-	return q.Backlogged(sender, entry, now) || hasLarge(entry) && len(entry.Evidence) == 0 &&
+	return q.Backlogged(sender, entry, now) || parcel.HasLarge(*entry) && len(entry.Evidence) == 0 &&
 		slices.ContainsFunc(q.spreading, func(c *spreading) bool {
 			return c.parcel == nil && c.sender == sender && now-c.came > maxTurnWait
 		})
@@ -217,14 +208,14 @@ func (q *Queue) inTurn() []*spreading {
 // add is the pool's, but for large transactions. While any is being spread all are, since blocks
 // would take the uplink from the parcels.
 func (q *Queue) add(sender wire.ID, entry wire.Entry, now time.Duration) error {
-	if !hasLarge(&entry) {
+	if !parcel.HasLarge(entry) {
 		return q.AddFrom(sender, entry, now)
 	}
 	for i, ticket := range txn.Tickets(&entry) {
 		c := &spreading{entry: txn.Only(&entry, i), ticket: ticket, sender: sender, came: now}
 		c.size = c.entry.Msgsize()
 		switch {
-		case !hasLarge(&c.entry) || len(q.spreading) == 0 && q.Bytes()+c.size <= max(q.BlockBytes, inlineBytes):
+		case !parcel.HasLarge(c.entry) || len(q.spreading) == 0 && q.Bytes()+c.size <= max(q.BlockBytes, inlineBytes):
 			if err := q.AddFrom(sender, c.entry, now); err != nil {
 				return err
 			}

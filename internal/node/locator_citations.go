@@ -129,8 +129,8 @@ func (lc *locator) tellCited(h *holding, unknown []citation) {
 func (lc *locator) pullProposed(h *holding, from wire.Key, m wire.Message) {
 	var entries []wire.Entry
 	switch m := m.(type) {
-	case *wire.Proposal:
-		entries = m.Block.Entries
+	case *wire.Proposal, *wire.Forward:
+		entries = wire.ProposalIn(m).Block.Entries
 	case *wire.DecidedRound:
 		entries = m.Entries
 	case *wire.Chain:

@@ -56,6 +56,8 @@ func (rt *router) awaits(from wire.Key, m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Ballot, *wire.ReadBallot:
 		return h.cohort.Seat(from) >= 0
+	case *wire.Forward:
+		return from == h.replica.Coordinator() || from == h.replica.Helper()
 	}
 	return from == h.replica.Coordinator()
 }

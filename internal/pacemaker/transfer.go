@@ -2,6 +2,7 @@ package pacemaker
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -35,6 +36,9 @@ const (
 	// the role itself may have made it late.
 	restFor = 10 * time.Minute
 
+	// onlyMeasure is more than any voter has. It tells one that a true question is coming.
+	onlyMeasure = math.MaxUint64
+
 	// askGap paces the questions, and a nearer voter must say yes twice running.
 	askGap     = 15 * time.Second
 	answerWait = measureTime + LeastTimeout
@@ -65,6 +69,12 @@ type transfer struct {
 	// relief is whether the question is asked for lack of room.
 	relief              bool
 	askedAt, nextRelief time.Duration
+	// choosy is set if the load is not known. An ample heir, whom none can be measured to beat, then saves a second change of term.
+	choosy bool
+	ample  uint64
+	// jammed is set from when work met a full uplink until relief is asked for.
+	jammed  bool
+	nextJam time.Duration
 }
 
 // reviewRole runs for as long as this peer coordinates.
@@ -78,6 +88,9 @@ func (p *Pacemaker) reviewRole() {
 	}
 	uplink := p.Machine.Uplink
 	load, peak := uplink.loads()
+	if t.jammed {
+		load = max(load, uplink.rate, leastUplink)
+	}
 	late := p.Machine.Lateness()
 	short := p.LoopLag() < burstGap && p.lacksUplink(headroom*load) // a machine that stalls cannot time its uplink
 	busy := p.Machine.isBusy(late, now) && load > 0
@@ -98,10 +111,31 @@ func (p *Pacemaker) reviewRole() {
 }
 
 // Working follows a coordinator's work, which wakes the review in an arc that was idle.
-func (p *Pacemaker) Working() { p.transfer.alarm.Within(loadWindow) }
+func (p *Pacemaker) Working() {
+	t, now := &p.transfer, p.Host.Elapsed()
+	t.alarm.Within(loadWindow)
+	if now < max(t.nextRelief, t.nextJam) || p.Machine.Uplink.Backlog() < burstGap {
+		return
+	}
+	// A burst has jammed the uplink, which the load would take seconds to show. All measure theirs at once.
+	t.jammed, t.nextJam = true, now+askGap
+	if p.Machine.Uplink.measure(p.Roster) {
+		t.alarm.Within(0)
+		return
+	}
+	p.Host.After(measureTime, func() { t.alarm.Within(0) })
+	for _, voter := range p.Cohort.Voters {
+		if voter.Public && p.mayInherit(voter.ID) {
+			p.Send(voter.ID, &wire.RoomAsk{Cohort: p.Cohort.ID, BytesPerSecond: onlyMeasure})
+		}
+	}
+}
 
 func (p *Pacemaker) lacksUplink(need float64) bool {
 	u := p.Machine.Uplink
+	if p.transfer.jammed && u.trial == nil { // it may be too full to be measured
+		return true
+	}
 	return need > leastUplink && u.measure(p.Roster) && u.useful(u.rate, p.Roster) < need
 }
 
@@ -118,12 +152,16 @@ func (m *Machine) isBusy(late, now time.Duration) bool {
 // against a coordinator to pass a new role on, so its other arcs are no reason until the term is older.
 func (p *Pacemaker) askForUplink(load float64, late time.Duration) {
 	u, now := p.Machine.Uplink, p.Host.Elapsed()
-	own, settled := u.loadOf(p.Cohort.ID), p.began+complaintLife
+	own, settled := load-u.loadBeside(p.Cohort.ID), p.began+complaintLife
 	shared := own < load
 	if now < settled {
 		load = own
 	}
-	share := shareOf(u.useful(u.atLeast(), p.Roster), own, load-own)
+	rate := u.atLeast()
+	if p.transfer.jammed {
+		rate = max(rate, u.Line.Pace())
+	}
+	share := shareOf(u.useful(rate, p.Roster), own, load-own)
 	p.askForRoom(true, own, max(betterRatio*share, leastUplink+1), late)
 	if shared && now < settled {
 		p.transfer.nextRelief = settled
@@ -135,8 +173,9 @@ func (p *Pacemaker) askForUplink(load float64, late time.Duration) {
 func (p *Pacemaker) askForRoom(relief bool, load, bytesPerSecond float64, late time.Duration) {
 	t, now := &p.transfer, p.Host.Elapsed()
 	t.willingBefore, t.answered, t.willing, t.relief, t.askedAt = t.willing, 0, 0, relief, now
+	t.ample, t.choosy = 0, relief && t.jammed
 	if relief {
-		t.nextRelief = now + askGap
+		t.nextRelief, t.jammed = now+askGap, false
 	}
 	ask := &wire.RoomAsk{Cohort: p.Cohort.ID, Load: uint64(load), BytesPerSecond: uint64(bytesPerSecond), LateMicros: uint32(late.Microseconds())}
 	for seat, voter := range p.Cohort.Voters {
@@ -159,13 +198,16 @@ func (p *Pacemaker) OnRoomAsk(from wire.Key, ask *wire.RoomAsk) {
 		if p.Host.Elapsed() < m.restUntil {
 			late = max(late, m.restLateness)
 		}
-		share := shareOf(m.Uplink.useful(m.Uplink.rate, p.Roster), float64(ask.Load), load)
-		roomy := (need <= leastUplink || share >= need) && late.Microseconds() <= int64(ask.LateMicros)
-		p.Send(from, &wire.RoomAnswer{Cohort: p.Cohort.ID, Yes: roomy && p.Voter.Recovered() && !p.Blocks.Behind() && !m.Stopping()})
+		rate := m.Uplink.useful(m.Uplink.rate, p.Roster)
+		roomy := (need <= leastUplink || shareOf(rate, float64(ask.Load), load) >= need) && late.Microseconds() <= int64(ask.LateMicros)
+		p.Send(from, &wire.RoomAnswer{
+			Cohort: p.Cohort.ID, Spare: uint64(max(rate-sentShare*load, 0)),
+			Yes: roomy && p.Voter.Recovered() && !p.Blocks.Behind() && !m.Stopping(),
+		})
 	}
 	if need <= leastUplink || m.Uplink.measure(p.Roster) {
 		answer()
-	} else {
+	} else if ask.BytesPerSecond != onlyMeasure {
 		p.Host.After(measureTime, answer)
 	}
 }
@@ -180,6 +222,9 @@ func (p *Pacemaker) OnRoomAnswer(seat int, answer *wire.RoomAnswer) {
 	if answer.Yes {
 		t.willing |= 1 << seat
 	}
+	if !t.choosy || betterRatio*float64(answer.Spare) > maxRate {
+		t.ample |= 1 << seat
+	}
 	p.chooseHeir()
 }
 
@@ -190,8 +235,7 @@ func (p *Pacemaker) chooseHeir() {
 	if !t.relief {
 		heirs &= t.willingBefore
 	}
-	nearest := bits.TrailingZeros64(heirs)
-	if bits.TrailingZeros64(t.asked&^t.answered) < nearest && now-t.askedAt < answerWait {
+	if bits.TrailingZeros64(t.asked&^t.answered) < bits.TrailingZeros64(heirs&t.ample) && now-t.askedAt < answerWait {
 		return
 	}
 	t.asked = 0
@@ -201,7 +245,7 @@ func (p *Pacemaker) chooseHeir() {
 	if t.relief {
 		p.Machine.restLateness, p.Machine.restUntil = p.Machine.Lateness(), now+restFor
 	}
-	p.PassTo(p.Cohort.Voters[nearest].ID)
+	p.PassTo(p.Cohort.Voters[bits.TrailingZeros64(cmp.Or(heirs&t.ample, heirs))].ID)
 }
 
 // Resign passes the role to the next in turn that may be well, with no question asked.

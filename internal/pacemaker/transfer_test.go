@@ -103,3 +103,18 @@ func TestTheRoleGoesBackOnlyToANearerVoterWithPlentyOfRoom(t *testing.T) {
 	require.Greater(t, l.asks[0].BytesPerSecond, uint64(cable), "the load that has just ended may come back")
 	require.Equal(t, 1, l.send(30*time.Second, 0))
 }
+
+func TestAVoterThatLeadsAnotherArcOffersAShareOfItsUplink(t *testing.T) {
+	const fibre = 8e6
+	l := &line{voter: newVoter(t, 3), bytesPerSecond: fibre}
+	answer := func(ownLoad int) bool {
+		l.send(2*time.Second, ownLoad)
+		l.OnRoomAsk(l.ID(0), &wire.RoomAsk{Load: 2 * cable, BytesPerSecond: 1.75 * cable})
+		l.send(2*time.Second, ownLoad)
+		answers, _ := rostertest.Take[*wire.RoomAnswer](l.Holder)
+		return answers[0].Yes
+	}
+	require.True(t, answer(0))
+	require.True(t, answer(1.55e6), "it has less than that to spare, but the arc would get more")
+	require.False(t, answer(4e6))
+}

@@ -76,14 +76,30 @@ func (u *Uplink) Send(to host.Addr, m wire.Message) {
 	if m != u.last {
 		u.last, u.lastBytes = m, m.Msgsize()
 	}
-	u.sent += u.lastBytes
-	if p, ok := m.(*wire.Proposal); ok {
+	u.count(m, u.lastBytes)
+	u.Host.Send(to, m)
+}
+
+func (u *Uplink) count(m wire.Message, bytes int) {
+	if f, ok := m.(*wire.Forward); ok && f.To == 0 {
+		u.sentBulk += bytes // what it passes on goes elsewhere when it has no room
+		return
+	}
+	u.sent += bytes
+	if p := wire.ProposalIn(m); p != nil {
 		if u.proposed == nil {
 			u.proposed = map[wire.Hash]float64{}
 		}
-		u.proposed[p.Cohort] += float64(u.lastBytes)
+		u.proposed[p.Cohort] += float64(bytes)
 	}
-	u.Host.Send(to, m)
+}
+
+// Backlog is the Line's.
+func (u *Uplink) Backlog() time.Duration {
+	if u.Line == nil {
+		return 0
+	}
+	return u.Line.Backlog()
 }
 
 // SendBulk implements host.Host.
@@ -120,15 +136,15 @@ func (u *Uplink) loads() (load, peak float64) {
 	return u.load, u.peak
 }
 
-// loadOf is the part of the load that would go with one cohort's role: all but the other cohorts' proposals.
-func (u *Uplink) loadOf(cohort wire.Hash) float64 {
+// loadBeside is the part of the load that is sure to stay if one cohort's role goes: the other cohorts' proposals.
+func (u *Uplink) loadBeside(cohort wire.Hash) float64 {
 	others := 0
 	for id, load := range u.proposing {
 		if id != cohort {
 			others += int(load) // a sum of floats would depend on the map's order
 		}
 	}
-	return u.load - float64(others)
+	return float64(others)
 }
 
 // shareOf is how much of an uplink an arc gets beside another load.

@@ -162,3 +162,13 @@ func Large(t *wire.Txn) bool {
 	}
 	return size >= MinBytes
 }
+
+// HasLarge reports whether any of an entry's transactions is Large.
+func HasLarge(entry wire.Entry) bool {
+	for i := range entry.Signed.Txns {
+		if Large(&entry.Signed.Txns[i]) {
+			return true
+		}
+	}
+	return false
+}

@@ -10,6 +10,8 @@ func Subject(m wire.Message) (cohort wire.Hash, ok bool) {
 	switch m := m.(type) {
 	case *wire.Proposal:
 		return m.Cohort, true
+	case *wire.Forward:
+		return m.Proposal.Cohort, true
 	case *wire.Ballot:
 		return m.Cohort, true
 	case *wire.ReadRound:
@@ -98,6 +100,8 @@ func (r *Replica) receiveFromVoter(from wire.Key, seat int, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Proposal:
 		r.onProposal(from, m)
+	case *wire.Forward:
+		r.onForward(from, m)
 	case *wire.Ballot:
 		r.challenger.OnBallot(seat, m)
 		if r.lead != nil {
@@ -135,6 +139,9 @@ func (r *Replica) receiveFromVoter(from wire.Key, seat int, m wire.Message) {
 	case *wire.RoomAsk:
 		r.terms.OnRoomAsk(from, m)
 	case *wire.RoomAnswer:
+		if r.lead != nil {
+			r.lead.tree.OnSpare(seat, m.Spare)
+		}
 		r.terms.OnRoomAnswer(seat, m)
 	case *wire.Summons:
 		r.onSummons(from, m)
@@ -157,6 +164,21 @@ func (r *Replica) deliver(to wire.Key, m wire.Message) {
 		r.roster.Send(to, m)
 	}
 }
+
+// onForward takes only news from a helper. A replay would pass for a sign of the coordinator's life, and have its reads run again.
+func (r *Replica) onForward(from wire.Key, m *wire.Forward) {
+	round := m.Proposal.Block.Round
+	coordinator := r.cohort.Coordinator(round.Term)
+	_, parked := r.voting.findParked(round)
+	news := round.After(r.voting.seen) && round.After(r.voter.HighRound()) && round.Term >= r.terms.Term() && !parked
+	if (news || from == coordinator) && r.helper.Take(from, m, r.voting.seen) {
+		r.terms.Heard(coordinator)
+		r.onProposal(coordinator, &m.Proposal)
+	}
+}
+
+// Helper is the voter that has been passing proposals to this one, if any.
+func (r *Replica) Helper() wire.Key { return r.helper.Source }
 
 func (r *Replica) onAbridged(from wire.Key, a *wire.Abridged) {
 	if r.cohort.Seat(from) < 0 {

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/blocksync"
 	"github.com/lanternfield/ringcohort/internal/evidence"
+	"github.com/lanternfield/ringcohort/internal/fanout"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -93,6 +94,7 @@ type Replica struct {
 	reads      *reads.Server
 	challenger *evidence.Challenger
 	abridged   parcel.Inbox
+	helper     fanout.Helper
 
 	// unproved is the entries of a fetched block that cite an unknown cohort.
 	unproved []wire.Entry
@@ -145,6 +147,7 @@ func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safet
 		Host: env.Host, Peers: env.Peers, Trust: env.Trust, Directory: env.Directory, Parcels: env.Parcels, Quotas: env.Quotas,
 		Cohort: cohort, Voter: r.voter, Self: r.self, Seat: r.voter.Seat(),
 	}
+	r.helper.Config = fanout.Config{Roster: r.roster, Signer: env.Signer, Backlog: env.Machine.Uplink.Backlog}
 	r.terms = pacemaker.New(pacemaker.Config{
 		Roster: r.roster, Machine: &env.Machine, Barred: r.Barred, Crowded: r.log.Crowded,
 		Overdue:   func(timeout time.Duration) bool { return r.mempool.Review(timeout) && !r.fetcher.ExpectsBlock() },

@@ -16,15 +16,17 @@ type RoomAsk struct {
 	Cohort Hash
 	// Load is the bytes a second that the arc sends, by which it would share an uplink with the rest of a load.
 	Load uint64
-	// BytesPerSecond is the uplink that it must have to spare, and LateMicros how late its timers may ring.
+	// BytesPerSecond is the share of an uplink that it must get, and LateMicros how late its timers may ring.
 	BytesPerSecond uint64
 	LateMicros     uint32
 }
 
-// RoomAnswer gives no figure, so that no voter can outbid a nearer one.
+// RoomAnswer says only yes or no to the role, so that no voter can outbid a nearer one.
 type RoomAnswer struct {
 	Cohort Hash
-	Yes    bool
+	// Spare is the bytes a second that its own roles leave of its uplink, in which it could pass proposals on.
+	Spare uint64
+	Yes   bool
 }
 
 // UplinkProbe is one of a burst that times its sender's uplink. It is sent back as an Echo, with no padding.

@@ -61,13 +61,14 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RoomAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Spare)
 	o = msgp.AppendBool(o, z.Yes)
 	return
 }
@@ -80,13 +81,18 @@ func (z *RoomAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
+		return
+	}
+	z.Spare, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spare")
 		return
 	}
 	z.Yes, bts, err = msgp.ReadBoolBytes(bts)
@@ -100,7 +106,7 @@ func (z *RoomAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RoomAnswer) Msgsize() (s int) {
-	s = 1 + z.Cohort.Msgsize() + msgp.BoolSize
+	s = 1 + z.Cohort.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

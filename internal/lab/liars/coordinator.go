@@ -74,7 +74,7 @@ func relay(l *Liar, from host.Sender, m wire.Message) bool {
 
 // crawl holds every proposal back for nearly as long as the voters will bear.
 func crawl(l *Liar, to host.Addr, m wire.Message) wire.Message {
-	if _, ok := m.(*wire.Proposal); !ok {
+	if wire.ProposalIn(m) == nil {
 		return m
 	}
 	l.After(crawlDelay, func() { l.Host.Send(to, m) })

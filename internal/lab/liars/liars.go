@@ -56,6 +56,9 @@ var behaviours = map[string]behaviour{
 	"boast":       {say: boast},
 	"slander":     {say: slander},
 	"never_ready": {say: neverReady},
+	"swallow":     asHelper(swallow),
+	"dawdle":      asHelper(dawdle),
+	"tamper":      asHelper(tamper),
 }
 
 // Behaviours lists the lies by name.
@@ -86,6 +89,8 @@ type Liar struct {
 	answers *wire.Answers
 	self    host.Sender
 	next    time.Duration
+	// helpsUntil is how long it counts as passing proposals on.
+	helpsUntil time.Duration
 	// term is that of the cohort that it last asked its peer about.
 	term uint64
 }

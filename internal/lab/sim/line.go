@@ -1,4 +1,22 @@
 package sim
 
+import "time"
+
 // LacksUDP implements host.Line.
 func (p *Process) LacksUDP() bool { return p.endpoint == nil || p.endpoint.LacksUDP() }
+
+// Backlog implements host.Line.
+func (p *Process) Backlog() time.Duration {
+	if p.endpoint == nil {
+		return 0
+	}
+	return p.endpoint.Backlog()
+}
+
+// Pace implements host.Line.
+func (p *Process) Pace() float64 {
+	if p.endpoint == nil {
+		return 0
+	}
+	return p.endpoint.Pace()
+}

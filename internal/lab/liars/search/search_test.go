@@ -35,6 +35,10 @@ func expectNothingFound(t *testing.T, game *Game, short uint64) {
 
 func TestNoLiarHarmsAgreement(t *testing.T) { expectNothingFound(t, Agreement, 400) }
 
+func TestNoLiarHarmsAgreementThroughHelpers(t *testing.T) { expectNothingFound(t, Forwards, 60) }
+
+func TestNoLyingHelperKeepsABusyArcFromServing(t *testing.T) { expectNothingFound(t, Helpers, 6) }
+
 func TestNoLiarHarmsAClosingCohort(t *testing.T) { expectNothingFound(t, Closing, 100) }
 
 func TestNoLyingCoordinatorKeepsAnArcFromServing(t *testing.T) { expectNothingFound(t, Reign, 100) }

@@ -1,0 +1,71 @@
+package liars_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// importFor saves 50 records of 1.5 kB a second, which is 13 Mbit/s for 18 voters, and gives the waits in order.
+func (w *world) importFor(d time.Duration) (waits []time.Duration) {
+	var calls []*simring.Call
+	for end := w.Elapsed() + d; w.Elapsed() < end; w.Run(20 * time.Millisecond) {
+		calls = append(calls, w.writer.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint(len(calls)), Value: make([]byte, 1500)}}}))
+	}
+	for _, call := range calls {
+		_, err := call.Wait()
+		require.NoError(w.t, err)
+		waits = append(waits, call.Took)
+	}
+	slices.Sort(waits)
+	return waits
+}
+
+// Every uplink carries 10 Mbit/s, so the arc cannot do without helpers. All times are simulated.
+func TestLyingOrDeadHelpersOnlyDelayAnArcBriefly(t *testing.T) {
+	t.Parallel()
+	for _, behaviour := range []string{"honest", "swallow", "dawdle", "tamper", "dead"} {
+		t.Run(behaviour, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, simring.Config{
+				World: sim.Config{Seed: 1, Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1.25e6}}, Peers: simring.Servers(voters),
+			})
+			var helpers []*simring.Peer
+			w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+				if f, ok := m.(*wire.Forward); ok && f.To != 0 && !slices.Contains(helpers, w.Peer(to.ID())) {
+					helpers = append(helpers, w.Peer(to.ID()))
+				}
+				return true
+			})
+			w.round()
+			term := w.Arc(0).Term
+			w.importFor(6 * time.Second)
+			require.NotEmpty(t, helpers)
+			switch bad := helpers[:min(len(helpers), faults)]; behaviour {
+			case "honest":
+			case "dead":
+				w.After(time.Second, func() {
+					for _, p := range bad {
+						p.PowerOff()
+					}
+				})
+			default:
+				w.corrupt(behaviour, bad)
+			}
+			first, later := w.importFor(8*time.Second), w.importFor(4*time.Second)
+			t.Logf("%d helpers; slowest %v; later median %v, slowest %v", len(helpers), first[len(first)-1], later[len(later)/2], later[len(later)-1])
+			require.Less(t, first[len(first)-1], 2*time.Second)
+			require.Less(t, later[len(later)/2], 2*briskWrite)
+			require.Equal(t, term, w.Arc(0).Term, "the coordinator took the blame")
+			w.expectNobodyFramed()
+		})
+	}
+}
