@@ -57,6 +57,6 @@ Review also found [R771](bugs/R771-reads-taken-for-life.md) and [R772](bugs/R772
 
 - A read of quiet keys takes 4 round trips where it took 3, and 6 if any is absent. One with checks first waits for a block.
 - In that trial with absent keys and a reader 600 ms away, 5 of 40 audits fail at 10 transfers a second, against 1. At 2 a second its median is 2.3 s, against 0.6.
-- Audits of many hot keys that follow each other with no pause fail as often as before ([R641](bugs/R641-audits-of-many-hot-keys.md)).
+- Audits of many hot keys that follow each other with no pause failed as often as before. [R641](bugs/R641-audits-of-many-hot-keys.md) has the fix, after which [the rule for locking](busy-arcs.md#the-ledger) changed.
 - An arc that goes out between its probe and its vote still leaves a read's locks in the others, and so can a client that skips the probe. Only the arcs can end that, by dropping a read's intent at its deadline.
   The reader would then need a further round to prove that its locks had held. That changes what voters sign, and was not built.
