@@ -219,7 +219,7 @@ func (c *collector) hopeless() bool {
 		return true
 	}
 	now, before := changedArcs(c.now), changedArcs(c.before)
-	return min(now, before) > 2 || max(now, before) >= 2 && c.spare() <= 0
+	return c.spare() <= 0 && (min(now, before) >= 2 || max(now, before) > 2)
 }
 
 // spare is what is left of the time that may go on waiting for a lull.

@@ -10,6 +10,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/safety"
 )
 
+// LadenBytes in flight are mostly entries. Less is largely certificates, and fewer blocks relieve an uplink more cheaply than helpers.
+const LadenBytes = 8 << 10
+
 const (
 	// ownWeight is how many times the coordinator's backlog counts, since every proposal and receipt waits in it.
 	ownWeight = 3
@@ -92,7 +95,8 @@ func (t *Tree) bestMove(absent uint64) (from, to int, worth bool) {
 			to, lowest = i, cost
 		}
 	}
-	return from, to, highest-lowest > t.trip/8
+	laden := t.load*(t.trip+t.seats[t.Seat].delay).Seconds() >= LadenBytes
+	return from, to, highest-lowest > t.trip/8 && (laden || from != t.Seat)
 }
 
 // keepsUp reports whether a voter's ballots are coming. Otherwise its silence would be held against its next helper.

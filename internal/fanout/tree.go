@@ -127,9 +127,6 @@ func (t *Tree) children(parent int) (seats uint64) {
 
 func (t *Tree) helped() uint64 { return (1<<len(t.seats) - 1) &^ t.children(t.Seat) }
 
-// HasHelpers reports whether any voter is sent its proposals by another.
-func (t *Tree) HasHelpers() bool { return t.helped() != 0 }
-
 func (t *Tree) rtt(seat int) time.Duration { return t.Peers.RTT(t.Cohort.Voters[seat].ID) }
 
 // OnSpare takes a voter's word for what its uplink has to spare. None helps before it has given that.

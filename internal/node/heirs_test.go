@@ -10,11 +10,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // bySeat is one arc of 19 voters, each of which is set up by its distance from the arc.
 func bySeat(t *testing.T, configure func(seat int, peer *simring.PeerConfig)) *world {
-	config := simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(19)}
+	config := simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(19), Settings: wire.Settings{Voters: 19, ArcPeers: 100}}
 	for seat, p := range newWorld(t, config).voters("k") {
 		configure(seat, &config.Peers[p.Index()])
 	}

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/fanout"
 	"github.com/lanternfield/ringcohort/internal/host"
 )
 
-// A block's time to a certificate includes its own sending and its lost packets, and both grow with
-// its size. A window that narrows on that time makes blocks larger, and so stays narrow. The first
-// other ballots show only the queue that the block met, so the window goes by those.
+// A second block in flight saves its entries the wait for the first, and costs the uplink a
+// proposal and a certificate for every voter. On an uplink with no room that would only lengthen a
+// queue, so the window narrows as blocks take longer than the fastest did.
 
 const (
 	// overlapGap is the least time between blocks that no commit calls for. On a local network a
@@ -19,24 +20,23 @@ const (
 	overlapBytes = 256 << 10
 	// queueingStep is how much queueing takes one block off the window.
 	queueingStep = 15 * time.Millisecond
-	// leastWindow keeps the uplink at work while a block waits for its ballots.
-	leastWindow = 2
-	// firstBallots counts the coordinator's own.
-	firstBallots = 3
 )
 
 // window is how many blocks a coordinator's uplink has room for.
 type window struct {
 	took host.Pace
-	// least is the shortest that a block has waited for its first ballots in the term.
+	// least is the shortest that a block has taken in the term.
 	least time.Duration
 }
 
-func (w *window) answered(took time.Duration) {
+func (w *window) certified(took time.Duration) {
 	w.took.Measure(took)
 	w.least = min(cmp.Or(w.least, took), took)
 }
 
-func (w *window) blocks(most int) int {
-	return max(most-int(max(w.took.Mean-w.least, 0)/queueingStep), min(most, leastWindow))
+func (w *window) blocks(most, bytesInFlight int) int {
+	if bytesInFlight >= fanout.LadenBytes { // fewer would save little, and be larger and slower, which would keep it narrow
+		return most
+	}
+	return max(most-int(max(w.took.Mean-w.least, 0)/queueingStep), 1)
 }
