@@ -10,10 +10,9 @@ import (
 	"github.com/lanternfield/ringcohort/internal/safety"
 )
 
-// LadenBytes in flight are mostly entries. Less is largely certificates, and fewer blocks relieve an uplink more cheaply than helpers.
-const LadenBytes = 8 << 10
-
 const (
+	// ladenBytes is for the two round trips that commit a block.
+	ladenBytes = 8 << 10
 	// ownWeight is how many times the coordinator's backlog counts, since every proposal and receipt waits in it.
 	ownWeight = 3
 	// An idle helper's delay fades over so many round trips, so that it is tried again.
@@ -23,9 +22,12 @@ const (
 	maxMoves  = 3
 	loadTrips = 8
 	// An arc is slow to take over one of so many parts of what a helper has to spare, since others may want it too.
-	spareParts = 2
+	spareParts = 2.5
 	maxStrikes = 6
 )
+
+// Laden reports whether the arc's entries outweigh its certificates. If not, fewer blocks relieve an uplink more cheaply than helpers.
+func (t *Tree) Laden() bool { return t.load*(2*t.trip).Seconds() >= ladenBytes }
 
 // balance moves a few voters from the slowest sender to the fastest, as often as a move can show in the ballots.
 func (t *Tree) balance(absent uint64) {
@@ -95,8 +97,7 @@ func (t *Tree) bestMove(absent uint64) (from, to int, worth bool) {
 			to, lowest = i, cost
 		}
 	}
-	laden := t.load*(t.trip+t.seats[t.Seat].delay).Seconds() >= LadenBytes
-	return from, to, highest-lowest > t.trip/8 && (laden || from != t.Seat)
+	return from, to, highest-lowest > t.trip/8 && (t.Laden() || from != t.Seat)
 }
 
 // keepsUp reports whether a voter's ballots are coming. Otherwise its silence would be held against its next helper.

@@ -38,7 +38,7 @@ func newArc(t *testing.T) *arc {
 func (a *arc) propose(count int) (children [7]int) {
 	for range count {
 		a.step++
-		a.tree.Send(&wire.Proposal{Block: wire.Block{Round: wire.Round{Step: a.step}, Entries: make([]wire.Entry, 30)}})
+		a.tree.Send(&wire.Proposal{Block: wire.Block{Round: wire.Round{Step: a.step}}}, 10_000)
 		a.deliver(&children)
 	}
 	return children

@@ -41,7 +41,7 @@ type Tree struct {
 	// passed is the proposals whose ballots are awaited from behind a helper, oldest first.
 	passed []*passed
 	alarm  *host.Alarm
-	// balanced is when the seats were last reviewed, and sent the size of the proposals since.
+	// balanced is when the seats were last reviewed, and sent the size of the blocks since.
 	balanced time.Duration
 	sent     int
 	// trip is the round trip to a super-majority, as of then.
@@ -88,10 +88,10 @@ func NewTree(config Config) *Tree {
 func (t *Tree) Close() { t.alarm.Close() }
 
 // Send gets a proposal to the voters that are not absent.
-func (t *Tree) Send(p *wire.Proposal) {
+func (t *Tree) Send(p *wire.Proposal, blockBytes int) {
 	absent := t.Absent()
 	t.balance(absent)
-	t.sent += p.Msgsize()
+	t.sent += blockBytes
 	t.Broadcast(p, absent|t.sendToHelpers(p, absent))
 	t.seats[t.Seat].measure(t.Backlog(), 1)
 }

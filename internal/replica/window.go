@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternfield/ringcohort/internal/fanout"
 	"github.com/lanternfield/ringcohort/internal/host"
 )
 
@@ -34,8 +33,8 @@ func (w *window) certified(took time.Duration) {
 	w.least = min(cmp.Or(w.least, took), took)
 }
 
-func (w *window) blocks(most, bytesInFlight int) int {
-	if bytesInFlight >= fanout.LadenBytes { // fewer would save little, and be larger and slower, which would keep it narrow
+func (w *window) blocks(most int, laden bool) int {
+	if laden { // fewer would save little, and be larger and slower, which would keep it narrow
 		return most
 	}
 	return max(most-int(max(w.took.Mean-w.least, 0)/queueingStep), 1)
