@@ -11,23 +11,23 @@ import (
 )
 
 const (
-	// ladenBytes is for the two round trips that commit a block.
-	ladenBytes = 8 << 10
+	// ladenRate, in bytes a second, is about what the certificates of a full window take.
+	ladenRate = 40e3
 	// ownWeight is how many times the coordinator's backlog counts, since every proposal and receipt waits in it.
 	ownWeight = 3
 	// An idle helper's delay fades over so many round trips, so that it is tried again.
 	forgetTrips = 64
 	// restTrips is how long its first rest is.
-	restTrips = 16
+	restTrips = 64
 	maxMoves  = 3
 	loadTrips = 8
 	// An arc is slow to take over one of so many parts of what a helper has to spare, since others may want it too.
 	spareParts = 2.5
-	maxStrikes = 6
+	maxStrikes = 5
 )
 
 // Laden reports whether the arc's entries outweigh its certificates. If not, fewer blocks relieve an uplink more cheaply than helpers.
-func (t *Tree) Laden() bool { return t.load*(2*t.trip).Seconds() >= ladenBytes }
+func (t *Tree) Laden() bool { return t.load >= ladenRate }
 
 // balance moves a few voters from the slowest sender to the fastest, as often as a move can show in the ballots.
 func (t *Tree) balance(absent uint64) {

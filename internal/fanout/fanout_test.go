@@ -101,8 +101,8 @@ func TestAHelperThatPassesNothingOnIsTriedEverMoreRarely(t *testing.T) {
 		}
 		last = children
 	}
-	require.Len(t, tries, 5)
-	require.Greater(t, tries[4]-tries[3], uint64(1000))
+	require.Len(t, tries, 4)
+	require.Greater(t, tries[3]-tries[2], uint64(1000))
 	a.expectAllReached()
 }
 

@@ -9,7 +9,8 @@ import (
 
 // A second block in flight saves its entries the wait for the first, and costs the uplink a
 // proposal and a certificate for every voter. On an uplink with no room that would only lengthen a
-// queue, so the window narrows as blocks take longer than the fastest did.
+// queue, so the window narrows as blocks take longer than the fastest did. It stays open in a laden arc, beyond
+// a local network: fewer blocks would save little there, and be larger and slower, which would keep it narrow.
 
 const (
 	// overlapGap is the least time between blocks that no commit calls for. On a local network a
@@ -34,7 +35,7 @@ func (w *window) certified(took time.Duration) {
 }
 
 func (w *window) blocks(most int, laden bool) int {
-	if laden { // fewer would save little, and be larger and slower, which would keep it narrow
+	if laden && w.least >= overlapGap {
 		return most
 	}
 	return max(most-int(max(w.took.Mean-w.least, 0)/queueingStep), 1)
