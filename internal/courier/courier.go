@@ -58,8 +58,9 @@ type Courier struct {
 	budget     budget
 	// pace has, for each kind of errand, the time taken over all arcs.
 	pace [kinds]host.Pace
-	// nonces has those of the lone gets that were begun in this instant, and so are still unsent.
-	nonces map[loneGet]wire.ID
+	// herds has each key's latest, and instant counts those that have ended.
+	herds   map[loneGet]*herd
+	instant uint64
 }
 
 // New makes a courier.
@@ -84,35 +85,13 @@ func (c *Courier) Submit(at ring.Position, entry wire.Entry, done func(Delivery)
 // Read gets a proved answer from the arc that holds a position. It draws the nonce if q has none.
 func (c *Courier) Read(at ring.Position, q wire.Query, done func(Delivery)) *Errand {
 	if q.Nonce == (wire.ID{}) {
-		q.Nonce = c.nonceFor(&q)
+		if h := c.herdOf(&q); h != nil {
+			q.Nonce = h.nonce
+			return c.beginWith(h, &Errand{kind: kindRead, at: at, hash: q.Hash(), query: &q, done: done})
+		}
+		q.Nonce = host.NewID(c.host)
 	}
 	return c.begin(&Errand{kind: kindRead, at: at, hash: q.Hash(), query: &q, done: done})
-}
-
-// loneGet is all that a query with one get asks.
-type loneGet struct {
-	app   wire.ID
-	name  wire.Name
-	item  uint64
-	limit uint32
-}
-
-// nonceFor lets equal gets share one query. Each began before the nonce left this process, so the
-// answer is fresh for all of them.
-func (c *Courier) nonceFor(q *wire.Query) wire.ID {
-	if len(q.Ops) != 1 || q.Ops[0].Kind != wire.OpGet {
-		return host.NewID(c.host)
-	}
-	get := loneGet{q.App, q.Ops[0].Name, q.Ops[0].Item, q.Ops[0].Limit}
-	nonce, shared := c.nonces[get]
-	if !shared {
-		if c.nonces == nil {
-			c.nonces = map[loneGet]wire.ID{}
-		}
-		nonce = host.NewID(c.host)
-		c.nonces[get] = nonce
-	}
-	return nonce
 }
 
 // Locate finds the cohort that holds a position. If fresh, a member must confirm it just now.
@@ -120,11 +99,15 @@ func (c *Courier) Locate(at ring.Position, fresh bool, done func(Delivery)) *Err
 	return c.begin(&Errand{kind: kindLocate, at: at, confirm: fresh, done: done})
 }
 
-func (c *Courier) begin(e *Errand) *Errand {
+func (c *Courier) enrol(e *Errand) {
 	e.courier, e.born = c, c.host.Elapsed()
 	if e.kind != kindLocate {
 		e.twin, c.waiting[e.hash] = c.waiting[e.hash], e
 	}
+}
+
+func (c *Courier) begin(e *Errand) *Errand {
+	c.enrol(e)
 	if len(c.fresh) == 0 {
 		c.flush.Within(0)
 	}
@@ -139,7 +122,8 @@ func (c *Courier) endInstant() {
 		c.place(e)
 	}
 	dirty := c.dirty
-	c.dirty, c.nonces = nil, nil
+	c.dirty = nil
+	c.instant++
 	for _, r := range dirty {
 		r.send()
 	}
