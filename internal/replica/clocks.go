@@ -100,5 +100,6 @@ func spread(now wire.Time, leads []time.Duration, quorum, failures int) wire.Clo
 	for _, lead := range leads {
 		behind, ahead = min(behind, lead+txn.ClockGrain), max(ahead, lead-txn.ClockGrain)
 	}
-	return wire.Clocks{Slow: now.Add(max(behind, -maxClockLag)), Fast: now.Add(min(ahead+delay, maxClockLag))}
+	// Any voter that takes the block's time must find these in bounds, whatever others have hinted.
+	return wire.Clocks{Slow: now.Add(max(behind, maxClockLag-txn.MaxSkew)), Fast: now.Add(min(ahead+delay, maxClockLag))}
 }

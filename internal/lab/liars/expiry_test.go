@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -91,4 +92,26 @@ func TestKeysWithNoExpiryNeedNoClocksOrHints(t *testing.T) {
 		return true
 	})
 	w.serve(3 * time.Second)
+}
+
+func TestFalseHintsCannotPutAnHonestClockOutOfBounds(t *testing.T) {
+	t.Parallel()
+	w := servers(t, voters)
+	w.Voters(0)[5].StepClock(90 * time.Second)
+	for _, liar := range w.Voters(0)[voters-faults:] {
+		liar.StepClock(-5 * time.Minute)
+		liar.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+			if _, votes := m.(*wire.Ballot); votes {
+				return nil
+			}
+			return m
+		})
+	}
+	terms := map[uint64]bool{}
+	for range 200 {
+		_, err := w.writer.Do(client.Op{Kind: client.OpPut, Key: "session", TTL: time.Hour})
+		require.NoError(t, err)
+		terms[w.Arc(0).Term] = true
+	}
+	require.LessOrEqual(t, len(terms), 3, "the nearest voter takes its role back once")
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -130,4 +132,42 @@ func TestAReadAcrossArcsSeesAnExpiryAtOneInstant(t *testing.T) {
 	}
 	require.Zero(t, seen[[2]bool{true, true}])
 	require.Len(t, seen, 3)
+}
+
+func TestKeysExpireOnTimeThroughSplits(t *testing.T) {
+	t.Parallel()
+	r, err := simring.New(simring.Config{Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 4}})
+	require.NoError(t, err)
+	app := r.NewApp("club")
+	app.Timeout = time.Minute
+	type life struct{ least, most time.Duration }
+	var lives []life
+	for i := range 60 {
+		ttl, began := time.Duration(i+1)*20*time.Second, r.Elapsed()
+		putFor(t, app, fmt.Sprint(i), ttl)
+		lives = append(lives, life{began + ttl, r.Elapsed() + ttl})
+	}
+	for range 16 {
+		r.Join(simring.PeerConfig{})
+	}
+	var splitAt time.Duration
+	for end := lives[len(lives)-1].most + time.Minute; r.Elapsed() < end; r.Run(5 * time.Second) {
+		for i := 0; i < len(lives); i += 2 { // the others are left to the reapers
+			if asked := r.Elapsed(); exists(t, app, fmt.Sprint(i)) {
+				require.Less(t, asked, lives[i].most)
+			} else {
+				require.Greater(t, r.Elapsed(), lives[i].least)
+			}
+		}
+		if r.Arc(0).Arc == "*" {
+			splitAt = r.Elapsed()
+		}
+	}
+	require.Less(t, splitAt, lives[40].least)
+	for i := range lives {
+		at := app.Position(fmt.Sprint(i))
+		arc, err := ring.ParseArc(r.Arc(at).Arc)
+		require.NoError(t, err)
+		require.False(t, txn.HasExpiries(r.Coordinator(at).Disk().Memory, arc))
+	}
 }
