@@ -90,3 +90,29 @@ func TestRecoveringAllHaltsNobodyInAnArcWithTooFewSurvivors(test *testing.T) {
 	require.NotContains(t, halted(), "1*")
 	t.awaitOut(1)
 }
+
+func TestAnArcThatLosesASurvivorInMidRecoveryHoldsUpNoOther(test *testing.T) {
+	test.Parallel()
+	ring := peertest.Start(test, peertest.Config{Peers: 6, Voters: 4, Depth: new(uint8(1))})
+	t := terminal{test, ring.Dir}
+	t.council(ring)
+	gone, last := uint(0), 0
+	for try := 0; !slices.Equal(votersLeft(ring, gone), []int{2, 2}) || !slices.Equal(votersLeft(ring, gone|1<<last), []int{2, 1}); try++ {
+		gone, last = uint(try/6), try%6
+		require.Less(t, bits.Len(gone), 7)
+	}
+	for i := range ring.Peers {
+		if gone>>i&1 == 1 {
+			require.NoError(t, ring.Stop(i))
+		}
+	}
+	t.awaitOut(2)
+	t.run("recover --all --steward steward --timeout 3s")
+	require.Contains(t, t.run("recover order.json --steward bo --timeout 3s"), "1 more must sign")
+	require.NoError(t, ring.Stop(last))
+	t.refused("sign checkpoint.json --steward steward --timeout 3s", "of arc 1* still stand")
+
+	t.refused("recover order.json --steward bo --timeout 3s --out second.json", "1 arcs are left out")
+	require.Contains(t, t.run("sign second.json --steward steward"), "every saved write is kept")
+	t.awaitOut(1)
+}

@@ -31,10 +31,6 @@ func (o *Order) Halts() []*wire.SignedHalt {
 	return halts
 }
 
-func (o *Order) overlaps(arc ring.Arc) bool {
-	return slices.ContainsFunc(o.Halts(), func(h *wire.SignedHalt) bool { return h.Halt.Arc.Overlaps(arc) })
-}
-
 func haltOf(lost *lineage.Cohort) wire.SignedHalt {
 	return wire.SignedHalt{Halt: wire.Halt{Arc: lost.Arc, Generation: lost.Generation, Expires: wire.TimeOf(time.Now().Add(orderLife))}}
 }

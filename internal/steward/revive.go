@@ -123,7 +123,7 @@ func (s *Steward) haltAll(ctx context.Context, access Access, order *Order, acce
 		if h.recovery, h.err = s.beginRecovery(ctx, access, halts[i].Halt.Arc.Arc); h.err != nil {
 			return
 		}
-		if h.err = s.mayHalt(h.recovery, order, halts[i]); h.err == nil {
+		if h.err = h.mayHalt(halts[i]); h.err == nil {
 			h.revival, h.plan, h.err = h.halt(ctx, halts[i], acceptLoss)
 		}
 		if h.err == nil && len(halts) > 1 { // or one arc would keep the others' checkpoint from being signed
@@ -197,13 +197,12 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 var ErrLossOneByOne = errors.New("loss is accepted for one arc at a time: run `ringcohort recover ARC --accept-loss` for each that needs it")
 
 // mayHalt checks that the checkpoint which ends a recovery could be drafted and signed.
-func (s *Steward) mayHalt(r *recovery, order *Order, signed *wire.SignedHalt) error {
+func (r *recovery) mayHalt(signed *wire.SignedHalt) error {
 	if r.lost.Generation != signed.Halt.Generation {
 		return fmt.Errorf("the order is for another generation of arc %s, which may have been recovered already", r.lost.Arc.Arc)
 	}
 	if err := r.visit.trust.CheckHalt(signed); err != nil {
 		return fmt.Errorf("the council has changed, so draft a new order: %w", err)
 	}
-	others := slices.DeleteFunc(slices.Clone(r.visit.trust.Charter().Anchors), func(a wire.Anchor) bool { return order.overlaps(a.Arc.Arc) })
-	return s.checkNoRecoveryUndone(others)
+	return nil
 }
