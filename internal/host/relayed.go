@@ -26,9 +26,13 @@ func Via(relays []Addr, maxBytes int) string {
 // Relayed reports whether an address is one that Via wrote, and so names no socket.
 func Relayed(dial string) bool { return strings.HasPrefix(dial, ViaRelays) }
 
-// Relays reads what Via wrote, and leaves out whatever is malformed.
+// maxRelays covers a cohort. Anyone can write an address, and its reader dials each relay.
+const maxRelays = 32
+
+// Relays reads what Via wrote, and leaves out whatever is malformed or too much.
 func Relays(dial string) (relays []Addr) {
-	for word := range strings.SplitSeq(dial, " ") {
+	words := strings.SplitN(strings.TrimPrefix(dial, ViaRelays), " ", maxRelays+1)
+	for _, word := range words[:min(len(words), maxRelays)] {
 		name, at, _ := strings.Cut(word, "@")
 		if id, err := base64.RawStdEncoding.DecodeString(name); err == nil && len(id) == len(wire.Key{}) && wire.Key(id) != (wire.Key{}) {
 			relays = append(relays, Addr{ID: wire.Key(id), Dial: at})

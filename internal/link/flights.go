@@ -128,8 +128,8 @@ func (e *Endpoint) settle(s *session, f *flight, arrived bool, now time.Duration
 	}
 	if !s.relayed() && s.stage != Hello {
 		s.width.note(f, arrived, now)
-	} else if s.relayed() && !arrived {
-		s.judgeRelay(f, now)
+	} else if s.relayed() && s.blamesRelay(f, arrived, now) {
+		s.tryNextRelay(now)
 	}
 	for _, p := range f.pieces {
 		if arrived {

@@ -171,3 +171,64 @@ func TestACopyThroughARelay(t *testing.T) {
 		require.Less(t, quantile(relay.nth(1, 0), 0.9), 200*ms)
 	}
 }
+
+func TestAFalseAddressCannotHaveItsReaderFloodAStranger(t *testing.T) {
+	sentFor := func(named int) uint64 {
+		w := sim.New(sim.Config{Seed: 1})
+		public := publicPeers(w, 2, home(100))
+		reader, stranger := public[0], public[1]
+		var relays []host.Addr
+		for i := range named {
+			relays = append(relays, host.Addr{ID: wire.Key{1, byte(i), byte(i >> 8)}, Dial: stranger.Addr().Dial})
+		}
+		reader.Process().Send(host.Addr{ID: wire.Key{2}, Dial: host.Via(relays, math.MaxInt)}, note(1))
+		w.Run(time.Minute)
+		return uint64(reader.Traffic().BytesOut)
+	}
+	require.LessOrEqual(t, sentFor(2000), 2*sentFor(32))
+}
+
+// readsPastALiar has the relay in use begin to lie. Its lines lose nothing, so nothing else moves the session on.
+func readsPastALiar(reads int, lie func(lying time.Duration, pass func(after time.Duration, named wire.Key), from wire.Key)) (waits []time.Duration, far *station) {
+	w, line := sim.New(sim.Config{Seed: 1}), home(30)
+	line.Loss = 0
+	relays := publicPeers(w, 3, line)
+	far, near := behindNAT(w, sim.HostConfig{Link: line}, relays...), behindNAT(w, sim.HostConfig{Link: line}, relays...)
+	var used *station
+	for _, relay := range relays {
+		relay.DropRelayed(func(*wire.Envelope) bool { used = relay; return false })
+	}
+	ask := func() { near.read(far, 300, 300) }
+	repeat(w, 40, 50*ms, ask)
+	liar, began := used, w.Elapsed()
+	liar.DropRelayed(func(m *wire.Envelope) bool {
+		from := far.ID()
+		if m.Far == from {
+			from = near.ID()
+		}
+		lie(w.Elapsed()-began, func(after time.Duration, named wire.Key) {
+			passed := &wire.Envelope{Passed: true, Far: named, Packet: m.Packet, Note: m.Note}
+			liar.Process().After(after, func() { liar.Process().Send(host.Addr{ID: m.Far}, passed) })
+		}, from)
+		return true
+	})
+	repeat(w, reads, 50*ms, ask)
+	w.Run(10 * time.Second)
+	return near.nth(1, 0), far
+}
+
+func TestARelayThatGrowsSlowerByDegreesIsLeft(t *testing.T) {
+	waits, _ := readsPastALiar(4000, func(lying time.Duration, pass func(time.Duration, wire.Key), from wire.Key) { pass(lying/100, from) })
+	require.Less(t, quantile(waits, 0.5), 220*ms)
+	require.Less(t, quantile(waits, 0.999), 1200*ms)
+}
+
+func TestARelayThatReplaysPacketsUnderOtherNamesChangesNothing(t *testing.T) {
+	waits, far := readsPastALiar(200, func(_ time.Duration, pass func(time.Duration, wire.Key), from wire.Key) {
+		pass(0, wire.Key{9})
+		pass(ms, from)
+		pass(time.Second, from)
+	})
+	require.Less(t, quantile(waits, 0.9), 220*ms)
+	require.NotEqual(t, wire.Key{9}, far.from.ID)
+}

@@ -125,13 +125,18 @@ func (s *session) moveTo(next hop, now time.Duration) {
 	s.detour.hop = next
 }
 
-// judgeRelay takes in a lost packet. The next relay is tried if this one has stopped, loses much, or holds one message up.
-func (s *session) judgeRelay(lost *flight, now time.Duration) {
-	d := s.detour
-	stuck := len(lost.pieces) > 0 && lost.pieces[0].wanted() && now-lost.pieces[0].progress > 2*s.timeout()
-	if lost.sentAt < d.movedAt || lost.number < s.flights.highest && !stuck && s.delay.loss <= lineLoss {
-		return
+// blamesRelay reports whether a packet's fate shows that the relay has stopped, loses much, holds one message up or is slow.
+// The timeout follows the round trip, so a relay that grows slower by degrees never loses a packet.
+func (s *session) blamesRelay(f *flight, arrived bool, now time.Duration) bool {
+	if arrived {
+		return now-f.sentAt > maxTimeout && f.sentAt > s.detour.movedAt+deadAfter // every relay may be as slow
 	}
+	stuck := len(f.pieces) > 0 && f.pieces[0].wanted() && now-f.pieces[0].progress > 2*s.timeout()
+	return f.sentAt >= s.detour.movedAt && (f.number >= s.flights.highest || stuck || s.delay.loss > lineLoss)
+}
+
+func (s *session) tryNextRelay(now time.Duration) {
+	d := s.detour
 	var choices []hop
 	listed := !d.heard.valid()
 	for _, relay := range host.Relays(s.hint) {
