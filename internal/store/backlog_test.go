@@ -1,0 +1,88 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+)
+
+// nearlyFull has the store take room back whenever it looks.
+type nearlyFull struct{ vfs.FS }
+
+func (nearlyFull) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 30}, nil
+}
+
+func TestABacklogChangesNoAnswerAndLosesNoSyncedWrite(t *testing.T) {
+	files, random, model := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2)), kv.NewMemory()
+	s, all := open(t, nearlyFull{files}), kv.Prefixed([]byte("d"))
+	defer s.Close()
+	key := func() []byte { return fmt.Append(nil, "d", random.IntN(30)) }
+	var synced atomic.Uint64
+	past, backlogs := [][]kv.Change{nil}, 0
+	for n := uint64(1); n <= 1500; n++ {
+		count, idle := binary.BigEndian.AppendUint64(nil, n), !s.backlogged()
+		changes := []kv.Change{{Key: []byte("count"), Value: count}, {Key: []byte("e"), Value: make([]byte, random.IntN(40_000))}, {Key: key(), Value: count}}
+		var cleared []kv.Range
+		if n%7 == 0 {
+			cleared = []kv.Range{{Start: key(), End: key()}}
+		} else if n%3 == 0 {
+			changes[2].Value = nil
+		}
+		s.Write(changes, cleared...)
+		model.Write(changes, cleared...)
+		past = append(past, dump(model, all))
+		require.Equal(t, past[n], dump(s, all))
+		probe := key()
+		require.Equal(t, model.Get(probe), s.seek(probe))
+		if idle && s.backlogged() {
+			backlogs++
+		}
+		s.AfterSync(func() { assert.Equal(t, n-1, synced.Swap(n)) })
+		if n%50 != 0 {
+			continue
+		}
+		promised, kept := synced.Load(), uint64(0)
+		after := open(t, files.CrashClone(vfs.CrashCloneCfg{}))
+		if stored := after.Get([]byte("count")); stored != nil {
+			kept = binary.BigEndian.Uint64(stored)
+		}
+		require.GreaterOrEqual(t, kept, promised)
+		require.Equal(t, past[kept], dump(after, all))
+		require.NoError(t, after.Close())
+	}
+	require.Positive(t, backlogs)
+}
+
+func TestADiskThatHangsWhileRoomIsTakenBackIsReported(t *testing.T) {
+	t.Parallel()
+	var hanging atomic.Bool
+	released, synced := make(chan struct{}), make(chan struct{})
+	s := open(t, nearlyFull{errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if hanging.Load() && op.Kind == errorfs.OpFileSyncData {
+			<-released
+		}
+		return nil
+	}))})
+	defer s.Close()
+	hanging.Store(true)
+	s.unlooked = lookBytes
+	s.Write([]kv.Change{{Key: []byte("dk"), Value: []byte("v")}})
+	s.AfterSync(func() { close(synced) })
+	assert.True(t, s.backlogged())
+	assert.Eventually(t, func() bool { return strings.Contains(fmt.Sprint(s.Warnings()), "has not finished a sync") }, 3*kv.HungAfter, 100*time.Millisecond)
+	close(released)
+	<-synced
+	require.NoError(t, s.Hung())
+}
