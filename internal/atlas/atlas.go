@@ -121,11 +121,16 @@ func (a *Atlas) Inspect(ctx context.Context, at ring.Position, within ring.Arc) 
 	if err != nil {
 		return found, nil, err
 	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for depth := within.Depth; depth <= ring.MaxDepth; depth++ {
+		if known := ring.ArcAt(at, depth); a.arcs[known] != nil {
+			within = known
+		}
+	}
 	if arc.Depth < within.Depth { // all that could be found dates from before a split
 		arc, found = within, client.Inspection{Arc: within.String()}
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	s = sight(&found, arc)
 	if a.arcs == nil {
 		a.arcs = map[ring.Arc]*Sighting{}
