@@ -164,9 +164,9 @@ func compareWithRedis(t *testing.T, client whole.Doer, steps int) {
 	}
 }
 
-func TestRepliesMatchRedis(t *testing.T) { compareWithRedis(t, &wholetest.Memory{}, 20000) }
+func TestRepliesMatchRedis(t *testing.T) { compareWithRedis(t, &wholetest.Memory{}, 40000) }
 
-func TestRepliesMatchRedisOnARing(t *testing.T) { compareWithRedis(t, wholetest.Ring(t), 600) }
+func TestRepliesMatchRedisOnARing(t *testing.T) { compareWithRedis(t, wholetest.Ring(t), 1200) }
 
 func TestNothingWorksWithoutThePassword(t *testing.T) {
 	c := dial(t, "tcp", serve(t, &wholetest.Memory{}))

@@ -164,7 +164,7 @@ func BenchmarkScanBucket(b *testing.B) {
 	}
 }
 
-func TestAWaitingReceiverDoesNotAskThroughEveryRelayEachTime(t *testing.T) {
+func TestAWaitingReceiverAsksSparingly(t *testing.T) {
 	w := newWorld(t, 1, 19, 10)
 	w.fill(100, 100)
 	w.after(2*roundTrip+roundTrip/4, func() { w.commit() }) // the first height is missed, and the next is slow to come
@@ -178,7 +178,7 @@ func TestAWaitingReceiverDoesNotAskThroughEveryRelayEachTime(t *testing.T) {
 		return m
 	}
 	p.mustCopy(5 * time.Second)
-	require.Less(t, asks, 300, "every relay each time makes 450")
+	require.Less(t, asks, 8*19, "eight for each voter")
 	_, out := p.copier.Moved()
 	require.EqualValues(t, encoded, out)
 }

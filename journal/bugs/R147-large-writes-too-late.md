@@ -1,6 +1,6 @@
 # R147: a censor that answers large writes only after the deadline keeps its role
 
-**Limit.** A lying coordinator can answer an app's writes of over 16 KiB only after their deadlines, or drop those of 2 MiB that have only 5 s, and keep its role. So it can with small writes, if it saves some of the app's in every 20 s, or their timeout is short. A slow liar looks like a slow uplink.
+**Limit.** A lying coordinator can answer an app's writes of over 16 KiB only after their deadlines, or drop those of 2 MiB that have only 5 s, and keep its role. So it can with small writes whose timeout is under 700 ms. A slow liar looks like a slow uplink.
 
 **Concerns** apps.
 
@@ -10,8 +10,7 @@
 
 **Test.** `TestACensorOfLargeWritesThatSparesWithdrawalsFalsifiesNothing` shows that no answer is wrong. A censor that also holds back the [withdrawals](../withdrawals.md) of those writes is caught, since they are small.
 
-**Small writes too.** A reading of the manual found that the threat model admitted more than the known issues did. R140's rule needs 20 s in which none of an app's writes is saved.
-A censor that saved one small write in four kept its role for the whole of a test's 110 s, on four seeds of four, and 22 of 30 writes failed. `TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateFalsifiesNothing` shows that no answer is wrong. No fix was tried.
+**Small writes.** A censor that saves only some of them is [R947](R947-one-write-in-four.md).
 With a timeout of 500 ms, R140's censor kept its role on two seeds of three. From 700 ms to 4 s it lost it, on two of two.
 
 **Not built.** R140's rule, as it stands, would let one app depose every coordinator with writes of 4 MiB that no home uplink spreads in 5 s. It needs a least time that grows with the size, and then covers only writes up to about 200 kB.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -80,6 +81,18 @@ func sparesNone(*wire.Submit) bool { return false }
 
 func TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateFalsifiesNothing(t *testing.T) {
 	t.Parallel()
+	saveOneWriteInFour(t)
+}
+
+func TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateLosesItsRole(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R947") {
+		return
+	}
+	require.False(t, saveOneWriteInFour(t), "it saved one write in four, and kept its role")
+}
+
+func saveOneWriteInFour(t *testing.T) (keptRole bool) {
 	spared := false
 	w, censor, victim := lateAnswerer(t, func(*wire.Submit) bool { return spared })
 	for i, end := 0, w.Elapsed()+lateSpan-10*time.Second; w.Elapsed() < end && w.Coordinator(0) == censor; i++ {
@@ -88,6 +101,7 @@ func TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateFalsifiesNothing(t *tes
 			require.True(t, saved, "a write that is spared is saved")
 		}
 	}
+	return w.Coordinator(0) == censor
 }
 
 func answerOnlyTooLate(t *testing.T, valueBytes int, spares func(*wire.Submit) bool) {
