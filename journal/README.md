@@ -16,6 +16,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [What a liar can be made to pay for](liars.md)
 - [When every clock was wrong](settled-time.md)
 - [Models, and what reading against them found](models.md)
+- [Busy hosts](busy-hosts.md)
 
 ## Transactions and reads
 
@@ -34,6 +35,8 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Request ids carry their dates](dated-ids.md)
 - [Withdrawing a write](withdrawals.md)
 - [Reads of several arcs take no locks](reads-without-locks.md)
+- [Expiry](expiry.md)
+- [The thresholds of loans, work and schedules](transaction-thresholds.md)
 
 ## Secrets and backups
 
@@ -45,6 +48,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Checking an app file that has no checksum](checking-old-app-files.md)
 - [Making exports and imports fast](backup-speed.md)
 - [Exporting part of an app](partial-exports.md)
+- [An index of keys by app](index-by-app.md)
 
 ## Seats and copies
 
@@ -62,6 +66,8 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Signing the question, and replacing before destroying](replace-then-destroy.md)
 - [Copies at their links' speed](copy-speed.md)
 - [Probing before seating](probe-before-seating.md)
+- [Polling the voters before a change](polls.md)
+- [Seat first, and a floor of 26](seat-first.md)
 
 ## Stewards, proofs and recovery
 
@@ -70,6 +76,11 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Reviving an arc](recovery.md)
 - [A model of bridges, before any code](bridges-model.md)
 - [Merging councils](merging-councils.md)
+- [Bridges: making, storing and using short proofs](bridges.md)
+- [The directory on disk](directory-on-disk.md)
+- [A first contact's round trips](first-contacts.md)
+- [A lowered quota binds](lowered-quotas.md)
+- [Seeing and mending every arc](stewards-overview.md)
 
 ## Disks, files and upgrades
 
@@ -92,6 +103,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Links and the store under one event loop](transport.md)
 - [One link layer, on UDP](link-layer.md)
 - [Dial-back and port mapping](reachability.md)
+- [One sealed relay](relay.md)
 
 ## Speed
 
@@ -143,6 +155,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [A second look at the fixes of R67, T12, R62, R29 and R122](breaking-transactions.md)
 - [A check of the repairs to agreement](checking-repairs-to-agreement.md)
 - [Checking the repairs to clients](checking-repairs-to-clients.md)
+- [A review of bridges, seat first and the shown time](review-of-bridges-and-seats.md)
 - [Review of the clients' and stewards' fixes for losses](review-of-clients-and-stewards-losses.md)
 - [A review of disks, backups, reads and copies](review-of-disks-backups-and-reads.md)
 - [Review of one live set of rules, and of the peers' losses](review-of-rules-and-peers-losses.md)

@@ -6,11 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/roster/rostertest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Each page reads just over 4 MiB of another app.
+// Each page reads just over 4 MiB of another app, in an arc whose index is not built.
 func TestAVoterRefusesARoundThatGoesOnPastTwiceItsReading(t *testing.T) {
 	v := cohort(t)[1]
 	for i := range 40 {
@@ -18,6 +19,7 @@ func TestAVoterRefusesARoundThatGoesOnPastTwiceItsReading(t *testing.T) {
 	}
 	v.Ring.Become(wire.ID{8}, 0)
 	v.Disk.Write(v.Add(v.Log.Root(), wire.Round{Step: 41}, v.Put(0, 1)).Layer.Changes())
+	v.Disk.Write([]kv.Change{{Key: slices.Concat([]byte("du"), make([]byte, 8), []byte("i"), make([]byte, 15))}})
 	signs := func(pages int) bool {
 		scans := slices.Repeat([]wire.Query{{App: wire.ID{8}, Ops: []wire.Op{{Kind: wire.OpScan}}}}, pages)
 		v.server.OnRound(v.ID(0), &wire.ReadRound{Cohort: v.Cohort.ID, Queries: scans})

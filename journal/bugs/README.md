@@ -85,7 +85,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [N17](N17-finished-answers.md) | finished answers were kept behind an unfinished one | fixed | `TestAnswersThatHaveArrivedAreNotKept` |
 | [N18](N18-open-files.md) | connections took the store's descriptors (also L7) | fixed | `TestConnectionsLeaveTheStoreItsFiles` |
 | [N20](N20-lying-reports.md) | two lying cards held a peer's uplink at 0.5 Mbit/s | fixed | `TestTwoCardsCannotSlowAPeersUplink` |
-| [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | **open** | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
+| [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
@@ -107,7 +107,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R22](R22-room-of-a-copy.md) | `settles` wanted a vote for a peer with no room | fixed | `TestAnArcThatIsBeingCopiedTakesItsWholeRoom` |
 | [R23](R23-kept-reports.md) | a kept report got a stranger a place past nearer ones | fixed | `TestAKeptReportGetsNoStrangerAPlacePastNearerOnes` |
 | [R24](R24-slow-newcomer-forgotten.md) | a slow newcomer lost its turn, and dropped its copy | fixed | `TestASlowNewcomerStaysInvitedWhileNoStrangerIsWanted` |
-| [R25](R25-no-standby-left.md) | with no standby left, a seat waits for a copy | **open** | `TestASeatIsFilledInTimeThoughAStormTookTheStandbys` |
+| [R25](R25-no-standby-left.md) | with no standby left, a seat waits for a copy | fixed, with a limit | `TestASeatIsFilledInTimeThoughAStormTookTheStandbys` |
 | [R26](R26-endless-copiers.md) | strangers that never finished a copy held up a seat | fixed | `TestStrangersThatNeverFinishACopyDoNotHoldUpASeat` |
 | [R27](R27-far-willing-peer.md) | a willing peer far from every voter was not found | fixed | `TestAWillingPeerIsFoundThoughItIsNoVotersNeighbour` |
 | [R28](R28-standby-passed-over.md) | `settles` missed a standby that was passed over | fixed | `TestANearerPeerWaitsOnlyIfItsCopyWasLate` |
@@ -141,7 +141,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R82](R82-reanchoring-a-serving-arc.md) | `sign --reanchor` moved the anchor of an arc that was serving | fixed | `TestTheLastSignerDoesNotAnchorAgainAnArcThatServes` |
 | [R83](R83-refused-value.md) | an old file can test guesses at a value whose request id was used before | fixed | `TestAnOldFileCannotTestGuessesAtAValueThatIsRefused` |
 | [R84](R84-captured-way-in.md) | a captured arc that is a steward's only way in can swallow a revocation | fixed | `TestACapturedArcCannotSwallowARevocation` |
-| [R85](R85-no-holder-left.md) | an arc with no holder left cannot be started again | **open** | `TestAnArcWithNoHolderLeftIsNotErased` |
+| [R85](R85-no-holder-left.md) | an arc with no holder left cannot be started again | fixed, with a limit | `TestAnArcWithNoHolderLeftIsNotErased` |
 | [R86](R86-mistyped-predecessor.md) | the app file's checksum left out its predecessors | fixed | `TestAWrongPredecessorIsNoticed` |
 | [R87](R87-missed-revocation-and-sealing.md) | a rekeyed client did not hear of a revocation that its checkpoint had missed | fixed | `TestAClientHearsOfARevocationThatItsCheckpointMissed` |
 | [R88](R88-publishing-to-one-half.md) | a steward could not publish to a half of the ring that had a former council's checkpoint | fixed | `TestAStewardPublishesToAHalfThatHasAFormerCouncilsCheckpoint` |
@@ -149,13 +149,13 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R91](R91-busy-large-values.md) | five large values that kept changing stopped every export | fixed | `TestFiveLargeValuesThatKeepChangingDoNotStopAnExport` |
 | [R92](R92-waiter-in-a-standstill.md) | a request that gave up keeps a key busy while its arc's time stands still | fixed | `TestRequestsThatGaveUpHoldNoKeyOnceALeapHasSettled` |
 | [R93](R93-pause-uses-up-the-window.md) | a pause of the whole ring cost newcomers their votes | fixed | `TestAPauseOfTheWholeRingDoesNotCostANewcomerItsVote` |
-| [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | **open** | `TestRetiredKeysCannotFeedASleeperBlocksThatItKeeps` |
+| [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | fixed, with a limit | `TestASleeperThatStaysOutRejoinsOnItsOwnersWord` |
 | [R101](R101-forgotten-commit.md) | a holder that crashed forgot that its last block was committed | fixed | `TestAHolderThatCrashesKnowsWhatItHadCommitted` |
 | [R102](R102-newcomers-give-up-their-seats.md) | an outage during a handoff could stop an arc for good, with every voter up | fixed | `TestAnArcOutlivesOutagesAtEachStepOfAHandoff` |
 | [R110](R110-backups-on-a-slow-link.md) | large values could not be exported or imported over a home link | fixed | `TestLargeValuesAndListsCrossASlowLink` |
 | [R111](R111-status-page-in-a-browser.md) | the status page showed old data as fresh, and a mistyped token locked it | fixed | `TestThePageSaysThatItsGatewayHasFallenSilent` |
 | [R112](R112-peer-that-never-joined.md) | a peer that reached nobody gave no warning | fixed | `TestANewPeerThatReachesNobodySaysSo` |
-| [R120](R120-ids-in-a-standstill.md) | an arc that stands at a future time forgets no request id | **open** | `TestAnArcWhoseLeapHasSettledKeepsRequestIDs` |
+| [R120](R120-ids-in-a-standstill.md) | an arc that stands at a future time forgets no request id | a limit | `TestAnArcWhoseLeapHasSettledKeepsRequestIDs` |
 | [R121](R121-last-of-a-quota.md) | keys that filled a quota to the brim did not always fit it again | fixed | `TestAnAppThatWasFullIsImportedWhole` |
 | [R122](R122-reads-and-transfers-refuse-each-other.md) | reads and transfers on a few busy keys kept refusing each other | fixed | `TestAWriteKeepsReadersOffOnlyOnceItHasBeenRefusedOften` |
 | [R130](R130-new-data-is-a-cause.md) | `settles` failed an arc whose voters new data had overfilled | fixed | `TestOnlyNewDataThatOverfillsAHolderStartsItsArcsClockAgain` |
@@ -166,11 +166,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R144](R144-idle-under-a-flood.md) | an overloaded arc stood idle | fixed | `TestGreedyAppNeitherStarvesOthersNorDeposesTheCoordinator` |
 | [R145](R145-new-term-on-slow-disks.md) | on slow disks one change of term set off several | fixed, with a limit | `TestSlowCohortStopsBlamingItsCoordinators` |
 | [R146](R146-slow-disks.md) | voters with slow disks deposed a coordinator for their own syncs | fixed | `TestAFloodIsRefusedUnsentOnceTheArcFallsBehind` |
-| [R147](R147-large-writes-too-late.md) | a censor that answers large writes only after the deadline keeps its role | **open** | `TestACensorOfLargeWritesThatSparesWithdrawalsFalsifiesNothing` |
+| [R147](R147-large-writes-too-late.md) | a censor that answers large writes only after the deadline keeps its role | a limit | `TestACensorOfLargeWritesThatSparesWithdrawalsFalsifiesNothing` |
 | [R150](R150-empty-blocks-pile-up.md) | a captured arc's empty blocks piled up | fixed | `TestACapturedArcsEmptyBlocksDoNotPileUp` |
 | [R151](R151-long-lineages-in-memory.md) | a captured arc's lineage was kept once for each cohort | fixed | `TestACapturedArcsLineageCostsNoMoreMemoryThanItSends` |
 | [R152](R152-splinters-swell-checkpoints.md) | a captured arc's splits swelled checkpoints | fixed | `TestACapturedArcCannotSwellACheckpoint` |
-| [R153](R153-junk-takes-free-room.md) | a captured arc's junk keeps other arcs from finding holders | **open** | `TestACapturedArcCannotEnlistPeersFarFromIt` |
+| [R153](R153-junk-takes-free-room.md) | a captured arc's junk keeps other arcs from finding holders | fixed, with a limit | `TestACapturedArcCannotEnlistPeersFarFromIt` |
 | [R154](R154-splinters-hold-back-anchors.md) | a captured arc held back the anchors of its siblings | fixed | `TestACapturedArcThatSplitsWithoutEndHoldsBackNoOtherAnchor` |
 | [R160](R160-status-of-a-failing-store.md) | `Status` hung if the store failed during it | fixed | `TestStatusReturnsIfTheStoreFailsDuringIt` |
 | [R161](R161-copy-at-80-kbit.md) | at 80 kbit/s a newcomer's copy never ended | fixed | `TestACopyAt80KbitIsNeverGivenUpAndEnds` |
@@ -184,7 +184,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R173](R173-null-warnings.md) | `status --json` gave `null` for no warnings | fixed | `TestAStatusWithNoWarningsHasAnEmptyListOfThem` |
 | [R174](R174-wiped-voter-seated-late.md) | a wiped voter lost its seat, and got it back after the minute | fixed | `TestAWipedVoterIsNotSeatedAgainLate` |
 | [R175](R175-one-app-unserved-in-a-cut.md) | a key that was locked across a cut was blamed on its sound arc | fixed | `TestALockAcrossACutIsNotBlamedOnItsSoundArc` |
-| [R176](R176-new-client-far-behind.md) | a new client whose clock is far behind is refused its first write across arcs | **open** | `TestANewClientWhoseClockIsFarBehindCanWriteAcrossArcs` |
+| [R176](R176-new-client-far-behind.md) | a new client whose clock was far behind was refused its first write across arcs | fixed, with a limit | `TestANewClientWhoseClockIsFarBehindWritesUnderADatedOrANewID` |
 | [R190](R190-sweep-forgets-silence.md) | a sweep forgot which addresses were silent | fixed | `TestAddressesThatNeverAnswerHoldUpOtherDialsOnlyAtFirst` |
 | [R191](R191-ports-of-stopped-peers.md) | a test could lose a stopped peer's port | fixed | `TestRestoredDataIsNotTrustedAgainAfterARecovery` |
 | [R192](R192-race-run-starves-rings.md) | the race run starved its own rings | fixed | `TestTooFewSurvivorsNeedLossToBeAccepted` |
@@ -195,14 +195,14 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R204](R204-clients-fill-a-downlink.md) | many clients' large writes filled a voter's downlink, and other apps' writes timed out | fixed | `TestLargeWritesFromManyClientsLeaveADownlinkToAnotherApp` |
 | [R210](R210-commands-with-a-slow-clock.md) | a command that named its id always failed if its clock was slow | fixed | `TestCommandsThatNameTheirIDsAreServedThoughTheClockIsSlow` |
 | [R211](R211-device-hides-room.md) | a device could put most of an app's quota out of reach for good | fixed | `TestRoomThatADeviceTookAndDoesNotUseComesBack` |
-| [R212](R212-captured-arc-borrows.md) | a captured arc can take room from an app's other arcs | **open** | `TestOneWriteMovesOnlyAFewSharesToACapturedArc` |
+| [R212](R212-captured-arc-borrows.md) | a captured arc can take room from an app's other arcs | a limit | `TestOneWriteMovesOnlyAFewSharesToACapturedArc` |
 | [R213](R213-full-with-room-to-spare.md) | a write that had to borrow could get `full` with room to spare | fixed | `TestAShortTimeoutIsNotTakenForAFullQuota` |
 | [R214](R214-sleeps-add-up.md) | a clock that was only a little slow was refused after a few sleeps | fixed | `TestAClockThatIsALittleSlowPaysForNoSleep` |
 | [R215](R215-undone-leap-hides-a-sleep.md) | a resend could apply twice if its client had last heard from the arc in a leap | fixed | `TestAResendAppliesOnceIfALeapIsUndoneAndBothClocksStop` |
 | [R216](R216-freed-room-hard-to-find.md) | a second list could not find all the room that a first had freed | fixed | `TestOneListCanUseMostOfAQuotaAndThenAnother` |
 | [R217](R217-recovery-loses-loans.md) | an arc that lost its latest writes lost its part of their loans | fixed | `TestAnArcThatLosesItsLoansLosesNoQuota` |
 | [R218](R218-era-counts-as-attempts.md) | a client that had learnt an era kept readers off from its first attempt | fixed | `TestAWriteThatNamesAnEraKeepsReadersOffOnlyOnceItIsOld` |
-| [R220](R220-read-only-exports.md) | a read-only device cannot export an app in use | **open** | `TestADeviceThatMayOnlyReadExportsALedgerInUse` |
+| [R220](R220-read-only-exports.md) | a read-only device cannot export an app in use | fixed, with a limit | `TestADeviceThatMayOnlyReadExportsALedgerInUse` |
 | [R221](R221-pin-beside-large-intents.md) | another app's large intents kept a snapshot from being taken | fixed | `TestAnotherAppsIntentsDoNotKeepAPinFromBeingFixed` |
 | [R222](R222-copies-make-writes-full.md) | a snapshot's copies made writes `full` | fixed | `TestAWriteThatCannotFitAnywayEndsNoPin` |
 | [R223](R223-unexpectedly-large-values.md) | unexpectedly large values timed out together on a slow link | fixed | `TestUnexpectedlyLargeValuesCrossASlowLink` |
@@ -217,14 +217,14 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R244](R244-recovery-forgotten.md) | a holder that disputed its arc forgot the recovery that chose its history | fixed | `TestTheStewardsCanRecoverTheHistoryThatAHolderKept` |
 | [R250](R250-voter-behind-for-good.md) | a voter past its room stayed behind for good | fixed | `TestAVoterCatchesUpWithAnArcThatHasPassedItsRoom` |
 | [R251](R251-outsize-arc-bounces.md) | an arc that had outgrown its room bounced between peers | fixed | `TestAnArcThatIsShedForItsRoomDoesNotBounce` |
-| [R252](R252-no-copy-past-the-room.md) | an arc that is far larger than its neighbours got no new copy (open for an arc past every room) | **open** | `TestALostVoterOfALargeArcIsReplacedThoughEveryPeerDeclinedIt` |
+| [R252](R252-no-copy-past-the-room.md) | an arc that is far larger than its neighbours got no new copy | fixed | `TestALostVoterOfALargeArcIsReplacedThoughEveryPeerDeclinedIt` |
 | [R253](R253-dip-makes-an-arc-full.md) | a dip in the budgets made an arc full at once | fixed | `TestADipInTheBudgetsMakesNoArcFullAtOnce` |
 | [R254](R254-outsize-arc-sheds-others.md) | an outsize arc made its holders shed their other arcs | fixed | `TestACapturedArcCannotMakeAHolderShedAnother` |
 | [R260](R260-a-search-taken-for-churn.md) | a search that found a peer late changed sound voters | fixed | `TestASearchThatFindsAPeerLateIsNoChurn` |
 | [R261](R261-standbys-with-no-copy.md) | one liar could swap every standby for a peer with no copy | fixed | `TestOneLiarCannotSwapTheStandbysForPeersWithNoCopy` |
 | [R262](R262-half-of-a-shed-arc.md) | getting half of a shed arc back made a peer forget the other half | fixed | `TestGettingBackHalfOfAShedArcBringsNoOtherHalf` |
 | [R263](R263-searches-used-up.md) | starved arcs could use up the overlay's searches | fixed | `TestStarvedArcsShareTheirSearches` |
-| [R264](R264-public-voter-not-relieved.md) | a voter that accepts connections is not relieved, though phones have room (open for the last four) | **open** | `TestPublicVotersThatWithdrawTogetherGiveWayToPhonesButForTheLastFew` |
+| [R264](R264-public-voter-not-relieved.md) | a voter that accepts connections is not relieved, though phones have room (open for the last four) | fixed, with a limit | `TestOneOfTheLastPublicVotersIsRelievedWhilePhonesHaveRoom` |
 | [R265](R265-a-forced-split-is-a-cause.md) | `settles` failed an arc that new data had split | fixed | `TestOnlyNewDataThatForcesASplitStartsItsArcsClockAgain` |
 | [R270](R270-a-denial-that-lapsed.md) | a holder gave saved writes up after a cut of three minutes | fixed | `TestAContradictedHolderOutwaitsALongCut` |
 | [R271](R271-a-halted-sleeper-stops-asking.md) | a halted sleeper stopped asking, and stayed halted | fixed | `TestAHaltedSleeperAsksAgainWhenAnswersAreLost` |
@@ -232,7 +232,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R275](R275-times-from-another-machine.md) | a `.clocks` file from another machine could let a resend apply twice | fixed | `TestTimesFromAnotherMachineAreNotUsed` |
 | [R276](R276-damaged-times.md) | a damaged `.clocks` file was never replaced, and kept peers from being remembered | fixed | `TestDamagedTimesDoNotKeepPeersFromBeingRemembered` |
 | [R300](R300-every-denier-cut-off.md) | a holder gave up saved writes when every voter that would deny its block was cut off | fixed | `TestAHolderOutwaitsACutThatHidesEveryDenial` |
-| [R301](R301-older-than-the-past.md) | a holder that is older than its arc's past stays out | **open** | `TestANewcomerStoresTheAgreedPastWithoutWaitingForTheSilent` |
+| [R301](R301-older-than-the-past.md) | a holder that is older than its arc's past stays out | fixed, with a limit | `TestANewcomerStoresTheAgreedPastWithoutWaitingForTheSilent` |
 | [R310](R310-exports-played-differently.md) | the search of exports played a seed differently each time | fixed | `TestAnExportIsOfOneInstantWhateverBefallsIt` |
 | [R311](R311-replace-with-a-mistyped-file.md) | `import --replace` with a mistyped old app file deleted every key | fixed | `TestAMistypedFileWithNoChecksumReplacesNothing` |
 | [R312](R312-old-client-resends-after-a-rekey.md) | after a rekey, a resend of an applied write was told that it was `invalid` | fixed | `TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen` |
@@ -242,7 +242,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R322](R322-large-writes-crowd-out-their-own.md) | large writes at many times what downlinks carry save almost none | **open** | `TestLargeWritesAtManyTimesWhatDownlinksCarryStillSaveSome` |
 | [R323](R323-news-of-a-parcel-too-early.md) | a standby was sent whole blocks for a parcel that it had | fixed | `TestTransactionAcrossArcsIsSpreadOnce` |
 | [R330](R330-result-names-another-arc.md) | a captured arc's result could name any arc | fixed | `TestAResultThatNamesAnotherArcIsNeverDelivered` |
-| [R331](R331-signed-writes-pass-the-room.md) | a captured arc with an app's key can fill its holders' disks | **open** | `TestACapturedArcWithAnAppsKeyCannotGrowWithoutEnd` |
+| [R331](R331-signed-writes-pass-the-room.md) | a captured arc with an app's key can fill its holders' disks | a limit | `TestAHolderThatACapturedArcOverfillsKeepsItsOtherArc` |
 | [R332](R332-silent-lenders.md) | a write got `full` while its lenders were out | fixed | `TestSilentLendersAreNotTakenForAFullQuota` |
 | [R333](R333-last-room-slow-to-find.md) | the last of a quota was so slow to find that writes timed out | fixed | `TestOneListCanUseMostOfAQuotaAndThenAnother` |
 | [R334](R334-arcs-borrow-from-each-other.md) | a transaction's arcs borrowed from each other for ever | fixed | `TestATransactionWhoseArcsCannotAllHaveRoomIsToldFull` |
@@ -264,7 +264,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R371](R371-rivals-both-serve.md) | two recoveries of one arc both served after they met | fixed | `TestOfTwoRecoveriesOnlyOneServesOnceTheyMeet` |
 | [R372](R372-resend-before-the-revocation.md) | a resend got `invalid` while a rekey's revocation was spreading | fixed | `TestAResendWhileARevocationSpreadsIsNotInvalid` |
 | [R373](R373-import-extends-a-list.md) | a plain import extended an app's own list | fixed | `TestImportExtendsNoListButItsOwn` |
-| [R374](R374-only-learners-left.md) | an arc whose only copies are learners' cannot be recovered | **open** | `TestALoneLearnerGivesNoStatementAndKeepsItsCopy` |
+| [R374](R374-only-learners-left.md) | an arc whose only copies are learners' cannot be recovered | fixed, with a limit | `TestALoneLearnerGivesNoStatementAndKeepsItsCopy` |
 | [R380](R380-locked-after-an-outage.md) | after an outage, a dead client's keys stayed locked for a quarter of it | fixed | `TestAProbeGetsAFinalNoAfterAnOutageWhateverTheAppStores` |
 | [R381](R381-read-marks-after-an-outage.md) | after an outage, reads across arcs filled an app's room | fixed | `TestReadsAcrossArcsDoNotFillAnAppsRoomAfterAnOutage` |
 | [R382](R382-resend-told-too-old.md) | one of several concurrent resends was told that its id was too old | fixed | `TestConcurrentResendsAllGetTheOutcome` |
@@ -274,17 +274,17 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R398](R398-seen-block-pruned.md) | a client stopped refusing an arc that had gone back, once the arc had pruned that height | fixed | `TestAWriterRefusesAnArcThatHasGoneBackHoweverFarItGoesOn` |
 | [R400](R400-small-voter-stops.md) | an honest arc with one small voter stopped with only f voters absent | fixed | `TestAnArcWithASmallVoterThatNobodyRelievesBearsAnAbsence` |
 | [R420](R420-reanchored-loser.md) | `checkpoint --reanchor` unseated the recovery that served | fixed | `TestReanchoringDoesNotUnseatARecoveryThatServes` |
-| [R430](R430-withdrawn-report-is-used.md) | a withdrawn report is used when the coordinator's role comes back | fixed | `TestAReportIsWithdrawnFromAFormerCoordinator` |
+| [R430](R430-withdrawn-report-is-used.md) | a withdrawn report is used when the coordinator's role comes back | fixed |  |
 | [R440](R440-clocks-restored-too.md) | two histories looked alike to a client if the clocks went back with the homes | fixed, with a limit | `TestAWriterRefusesAnArcWhoseClocksHaveGoneBackWithIt` |
 | [R460](R460-restored-homes-replace-remembered-peers.md) | restored homes made a steward forget the peers that stop a stale recovery | fixed | `TestNoRecoveryBeginsFromAVoterThatSleptThroughAHandoff` |
 | [R461](R461-outage-after-time-went-back.md) | reads across arcs filled an app's room in an outage after time went back | fixed | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTimeWentBack` |
 | [R462](R462-silent-audit.md) | an audit that got no answer was taken for a full quota | fixed | `TestAnUnansweredAuditIsNotTakenForAFullQuota` |
 | [R463](R463-rival-that-has-split.md) | a losing recovery went on serving if either side had split | fixed | `TestOfTwoRecoveriesOnlyOneServesThoughOneHasSplit` |
-| [R470](R470-a-change-for-each-copy.md) | with no standby left, each copy that ends makes a change of its own | **open** | `TestVotersChangeAtMostTwiceThoughCopiesEndOneByOne` |
+| [R470](R470-a-change-for-each-copy.md) | with no standby left, each copy that ends makes a change of its own | fixed | `TestVotersChangeAtMostTwiceThoughCopiesEndOneByOne` |
 | [R471](R471-a-leave-recalls-all.md) | a `leave` recalled every peer that had shed the arc | fixed | `TestARetirementRecallsMorePeersOnlyIfItsSeatStaysWithoutATaker` |
-| [R472](R472-report-outlasts-a-restart.md) | a voter that restarts cannot withdraw its report | **open** | `TestAReportFromBeforeARestartCostsNoNewcomerItsVote` |
-| [R473](R473-a-leave-recalls-spares.md) | one `leave` brings back every shedder that keeps a spare | **open** | `TestALeaveRecallsOnePeerThatShedTheArcThoughOthersHaveSpares` |
-| [R474](R474-a-restart-recalls-a-spare.md) | a peer that shed an arc comes back at its restart, with no voter lost | **open** | `TestARestartBringsBackNoPeerThatShedTheArcThoughItHasASpare` |
+| [R472](R472-report-outlasts-a-restart.md) | a voter that restarts cannot withdraw its report | fixed | `TestAReportFromBeforeARestartCostsNoNewcomerItsVote` |
+| [R473](R473-a-leave-recalls-spares.md) | one `leave` brings back every shedder that keeps a spare | fixed | `TestALeaveRecallsOnePeerThatShedTheArcThoughOthersHaveSpares` |
+| [R474](R474-a-restart-recalls-a-spare.md) | a peer that shed an arc comes back at its restart, with no voter lost | fixed | `TestARestartBringsBackNoPeerThatShedTheArcThoughItHasASpare` |
 | [R480](R480-missed-parcel.md) | a voter that lacks a parcel stayed behind until it had asked every other voter | fixed | `TestAVoterThatMissedAParcelGetsItsBlockSoon` |
 | [R490](R490-hung-peer-cannot-leave.md) | a peer whose own disk hung could not leave | fixed | `TestAPeerWhoseOwnDiskHangsCanLeave` |
 | [R491](R491-status-of-a-hung-peer.md) | `status` did not name a hung disk once the peer had stopped on it | fixed | `TestStatusNamesAHungDiskThoughTheLoopWaitsForIt` |
@@ -305,18 +305,18 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R516](R516-overtaken-recovery-or-ended-key.md) | some overtaken checkpoints kept a steward from signing | fixed | `TestAnOvertakenEndOfAKeyCanBeRepeatedWithAnotherList` |
 | [R520](R520-laggard-behind-pruned-blocks.md) | `recover` halted f + 1 sound survivors and then refused, because one lagged | fixed | `TestPlans` |
 | [R521](R521-checks-first-across-arcs.md) | across arcs, a failed check could be reported as `invalid` | fixed | `TestAResendAgreesThoughEarlierRulesJudgedItFirst` |
-| [R522](R522-counted-in-an-earlier-epoch.md) | `recover` counts a voter of an earlier epoch, halts the others and then refuses | **open** | `TestAVoterThatIsCountedForARecoveryGivesAStatement` |
+| [R522](R522-counted-in-an-earlier-epoch.md) | `recover` counts a voter of an earlier epoch, halts the others and then refuses | fixed | `TestAVoterThatIsCountedForARecoveryGivesAStatement` |
 | [R530](R530-anchor-hidden-from-a-sleeper.md) | a sleeper that retired keys have halted did not find the anchor's cohort | fixed | `TestRetiredKeysCannotHaltASleeperForGood` |
 | [R531](R531-loser-serves-until-denied.md) | a losing recovery confirmed writes until the winner's voters denied it | fixed, with a limit | `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite` |
-| [R532](R532-revoke-counts-a-hung-disk.md) | `revoke` counts a voter whose disk has just begun to hang | **open** | `TestRevokeDoesNotCountOnAVoterWhoseDiskHangs` |
+| [R532](R532-revoke-counts-a-hung-disk.md) | `revoke` counts a voter whose disk has just begun to hang | fixed | `TestRevokeDoesNotCountOnAVoterWhoseDiskHangs` |
 | [R533](R533-council-change-overruled-later.md) | a change of council that succeeded was overruled by one that overlapped it | fixed | `TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt` |
-| [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | **open** | `TestARecoveryThatALiarMakesFailCanBeFinished` |
-| [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | **open** | `TestReadsWorkAgainTwoHoursAfterAnOutageThatFollowsTwoFalseLeaps` |
-| [R540](R540-last-public-voters-die-in-a-grace.md) | an arc stops if its last voters that accept connections die within one grace | **open** | `TestAnArcOutlivesItsLastPublicVotersIfSuccessorsAreReady` |
+| [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | a limit | `TestARecoveryThatALiarMakesFailCanBeFinished` |
+| [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | a limit | `TestReadsWorkAgainSomeHoursAfterAnOutageThatFollowsTwoFalseLeaps` |
+| [R540](R540-last-public-voters-die-in-a-grace.md) | an arc stops if its last voters that accept connections die within one grace | fixed | `TestAnArcOutlivesItsLastPublicVotersIfSuccessorsAreReady` |
 | [R545](R545-dead-client-just-before-a-cut.md) | `serves` blamed a sound arc for the lock of a client that died just before a cut | fixed | `TestServes` |
-| [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | **open** | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
-| [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | **open** | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
-| [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | **open** | `TestAnOrderIsFoundForTheTransfersOfATinyRing` |
+| [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | fixed | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
+| [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | fixed | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
+| [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | fixed, with a limit | `TestAnOrderIsFoundForTheHardestKnownHistories` |
 | [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | fixed, with a limit | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
 | [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | **open** | `TestEveryAuditOfManyHotKeysFinishes` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
@@ -350,6 +350,14 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R778](R778-doubled-timeouts.md) | the test of refused writes no longer noticed a slow full disk | fixed | `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` |
 | [R779](R779-a-host-that-ends-late.md) | a merge lost the last samples of a host that ended late | fixed | `TestSpreadRunSurvivesTheKillingOfAHost` |
 | [R820](R820-scout-drops-the-last-copy.md) | the last holder of saved writes took its cohort for a made-up one | fixed | `TestAHolderKeepsItsHistoryWhenACheckpointNamesOneOfFewerEpochs` |
+| [R850](R850-last-change-passes-an-old-copy.md) | the last change does not wait for a copy that began long before | fixed | `TestTheLastChangeWaitsForACopyThatBeganLongAgo` |
+| [R890](R890-slow-lender.md) | one slow lender made a write `unavailable`, whatever its timeout | fixed | `TestAQuotaBoundsTheWholeRingAndReadsStoreNoValues` |
+| [R900](R900-copy-window-on-a-slow-line.md) | a copy opens too many fetches on a slow line | **open** | `TestTheWindowStaysSmallOnASlowLine` |
+| [R910](R910-steward-answered-by-a-bridge.md) | a steward could draft a checkpoint from bridges | fixed | `TestAnOwnerThatTakesNoBridgesIsAnsweredOnlyWithALineage` |
+| [R911](R911-an-old-time-suits-a-slow-clock.md) | a liar can cost a client whose clock is hours slow its first write | a limit | `TestAnOldTimeThatSuitsASlowClockCostsOnlyTime` |
+| [R912](R912-learners-starve-seated-copies.md) | an arc that is out waits behind copies that cannot help it | fixed, with a limit | `TestAnArcThatIsOutGetsItsVotersCopiesBeforeItsLearners` |
+| [R913](R913-a-bridge-breaks-a-skip.md) | a true bridge could spoil the proof that it shortened | fixed | `TestABridgeFromTheMiddleOfALineageLeavesAProof` |
+| [R914](R914-unseated-voters-end-no-outage.md) | voters that copiers replaced end no outage | a limit | `TestVotersThatCopiersReplacedAreNoHelpOnceThoseDie` |
 | [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
 | [S2](S2-dropped-holdings.md) | newcomers that missed their own handoff came back blank | fixed | `TestNewVotersThatMissTheirHandoffStillCount` |
 | [S3](S3-missed-split.md) | a voter that slept through a split was blank in one half | fixed | `TestVotersThatMissedASplitCountInBothHalves` |
@@ -392,6 +400,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [U5](U5-expired-card.md) | an expired card wrote through a lying coordinator | fixed | `TestAnExpiredCardCannotWriteThroughALyingCoordinator` |
 | [U6](U6-false-size.md) | a captured arc's false size made other arcs full | fixed | `TestACapturedArcsFalseSizeCannotFillAnother` |
 | [U7](U7-copy-outside-its-arc.md) | a copy could write any key of the store | fixed | `TestACopyOfACapturedArcCannotWriteOutsideIt` |
+| [V3](V3-lapsed-ids-keep-an-arc-full.md) | lapsed request ids kept an arc full | fixed, with a limit | `TestLapsedIDsDoNotKeepAnArcFull` |
 | [W1](W1-guessed-attempt.md) | a liar applied a write that had ended `unavailable` | fixed | `TestAWriteThatEndsUnavailableIsNeverApplied` |
 | [W2](W2-late-resend.md) | a resend within the hour outlived its id | fixed | `TestAResendWithinTheHourAppliesOnce` |
 | [W3](W3-holders-without-a-statement.md) | `recover --accept-loss` could not use holders that had all the data | fixed | `TestASurvivorThatMissedTheLastProposalCanBeRecovered` |

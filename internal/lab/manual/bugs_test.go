@@ -32,12 +32,15 @@ type bug struct {
 	id, file, title        string
 	issue, concerns, limit string
 	test                   string
+	hasFix                 bool
 }
 
 func (b bug) state() string {
 	switch {
 	case b.issue != "":
 		return "**open**"
+	case b.limit != "" && !b.hasFix:
+		return "a limit"
 	case b.limit != "":
 		return "fixed, with a limit"
 	}
@@ -71,6 +74,7 @@ func readBugs(t *testing.T) (bugs []bug) {
 	for _, name := range names {
 		content := read(t, project, name)
 		b := bug{file: path.Base(name), issue: paragraph(content, "Open."), concerns: paragraph(content, "Concerns"), limit: paragraph(content, "Limit.")}
+		b.hasFix = strings.Contains(content, "\n**Fix")
 		b.id, _, _ = strings.Cut(b.file, "-")
 		heading, _, _ := strings.Cut(content, "\n")
 		b.title = strings.TrimPrefix(heading, "# "+b.id+": ")

@@ -47,6 +47,10 @@ func finishClosing(w *world, d dice) {
 	finishAgreement(w, d)
 	e := w.epochs[0]
 	for _, cert := range e.certs {
+		if e.blocks[cert.Vote.Block] == nil {
+			w.fail(Captured, "a block was certified that was never sent whole, as one without entries is")
+			continue
+		}
 		switch b := e.blocks[cert.Vote.Block].Record(); {
 		case len(b.Entries) > 0:
 			w.fail(WrongAnswer, "entries were certified under rules %d", e.Rules)
