@@ -2,7 +2,7 @@
 //
 // A Go timer takes two sleeps to ring, since the runtime's poller counts whole milliseconds, and the runtime's monitor
 // thread wakes for it too, and then polls until the process is idle again. A peer does little between
-// sleeps, so those would cost it a tenth of its CPU. See journal/fewer-sleeps.md.
+// sleeps, so their number matters. See journal/fewer-sleeps.md.
 package nap
 
 import (
