@@ -36,3 +36,17 @@ func TestTheLastChangeWaitsForACopyThatBeganLongAgo(t *testing.T) {
 	r.voter(a, 6).Leave()
 	r.requireSettles()
 }
+
+// Peers on full links seem to come and go, so voters may date churn later than it was. Here a retirement does that.
+func TestNoDeadVoterWaitsPastItsOwnLastCallForSuchACopy(t *testing.T) {
+	r := newRing(t, 1, 30, 0)
+	a := r.arcs[0]
+	a.bytes = 600 * copyRate
+	r.start(r.joinNear(a, true))
+	r.Run(2 * time.Minute)
+	r.kill(r.voter(a, 5))
+	r.Run(20 * time.Second)
+	r.voter(a, 6).Leave()
+	r.Run(35 * time.Second)
+	require.False(t, r.votes(r.voter(a, 5)))
+}

@@ -10,4 +10,6 @@
 
 **Fix.** The last change that the window allows waits for every nearer peer that is copying, until the last call at 47 s. A dead voter can so keep its seat for 15 s longer, unless four are lost.
 
-**Test.** `TestTheLastChangeWaitsForACopyThatBeganLongAgo`.
+The first fix counted those 47 s only from the last churn. Peers on full links seem to come and go, so `refill-harsh` was then final after 70 s on two seeds. They now also count from the voter's death.
+
+**Tests.** `TestTheLastChangeWaitsForACopyThatBeganLongAgo` and `TestNoDeadVoterWaitsPastItsOwnLastCallForSuchACopy`.
