@@ -17,9 +17,6 @@ import (
 	"github.com/lanternfield/ringcohort"
 )
 
-// A workload prepares its data, and gives what is to run through a trial's rounds.
-var workloads = map[string]func(t *trial) func(context.Context){"exports": exports, "big": bigValues, "long": longList}
-
 // command runs the CLI on a host, and kills it at the limit. Its status is then -1.
 func (r *ring) command(on *host, limit time.Duration, args ...string) (out string, status int) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
@@ -35,17 +32,6 @@ func (r *ring) command(on *host, limit time.Duration, args ...string) (out strin
 }
 
 var hub = &host{ip: hubIP}
-
-// insist resends a write until it is answered.
-func insist(db *ringcohort.Client, id string, ops ...ringcohort.Op) (err error) {
-	if _, ok := until(5*time.Minute, func() bool {
-		_, err = db.Do(context.Background(), ringcohort.Txn{RequestID: id, Ops: ops})
-		return answered(codeOf(err))
-	}); !ok {
-		say("gave up %s: %v", id, err)
-	}
-	return err
-}
 
 func stockKey(i int) string { return fmt.Sprint("stock/", i) }
 

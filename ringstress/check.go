@@ -38,6 +38,18 @@ type evidence struct {
 	Leaps     []span // at From, every clock skipped To
 	Faults    map[string]int
 	Stored    int64 // over all peers, when their budgets began to swing
+
+	Leases      []lease
+	Skew        time.Duration // the most by which peers' clocks differed
+	Payments    []payment
+	Pages       []page
+	CappedReads []cappedRead
+	Lives       []life
+	Censuses    []census
+	LastScan    []string // of the workers' app, after the read-back
+	Figures     []figure
+	Checkups    []checkup
+	Rescues     []rescue
 }
 
 // fact is a case that was judged as it happened.
@@ -177,6 +189,12 @@ func check(e *evidence) verdicts {
 	checkListings(e, requests, v)
 	checkBackups(e, v)
 	checkBouncing(e, v)
+	checkLeases(e, v)
+	checkCollections(e, v)
+	checkCapped(e, v)
+	checkScans(e, final, v)
+	checkVisitors(e, v)
+	checkRounds(e, v)
 	for _, f := range e.Facts {
 		v.check(f.Promise, f.Holds, "%s", f.What)
 	}

@@ -25,6 +25,8 @@ var rounds = map[string]func(t *trial){
 	"oldcheckpoint": oldCheckpoint, "silent": silentArcs, "bursts": bursts, "unattended": unattended,
 	"midway": midway, "stopmidway": stopMidway, "stop": stopToUpgrade, "slowcopies": slowCopies, "latecopy": lateCopy,
 	"withdrawals": withdrawals, "fullresends": fullResends, "datedids": datedIDs, "copiedhomes": copiedHomes, "cutsupermajority": cutSuperMajority,
+	"skew": skew, "blackouts": blackouts, "trips": roundTrips, "turnover": turnover, "seatfirst": seatFirst, "polls": polls, "relays": relays, "helpers": helpers,
+	"quotas": quotas, "health": health, "recoverall": recoverAll,
 }
 
 func (t *trial) f() int { return (t.cohort - 1) / 3 }

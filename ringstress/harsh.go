@@ -268,6 +268,9 @@ func ghosts(t *trial) {
 	last := others[t.f() : 2*t.f()]
 	each(last, (*peer).kill)
 	each(last, t.restart)
+	if t.remember { // the next run finds the old cohort on its disk
+		t.killApp(sides - 1)
+	}
 	t.hold(fmt.Sprint("restart ", last), 12, island, sides-1)
 	t.filter()
 }

@@ -48,6 +48,7 @@ type trial struct {
 	forgetful []*peer
 	// firstRules are those that the ring ran before an upgrade.
 	firstRules uint64
+	remember   bool
 
 	watch  sync.Mutex
 	e      evidence
@@ -71,6 +72,7 @@ type plan struct {
 	rate         float64
 	fronts       bool // the workers also use gateways, watch and list
 	tangle       int  // percent of the requests that go to a few twins, tallies and guarded appends
+	remember     bool // each side's apps keep cohorts on disk for the next
 	seed         uint64
 	quiet        time.Duration // how long each round is watched after its last fault
 }
@@ -141,6 +143,20 @@ func init() {
 		{name: "fulldisk", shape: onDisks, rounds: "fill,readonly", rate: 30, fronts: true},
 		{name: "stewards", shape: small(14, 6), rounds: "checkpoints,revocations", rate: 40, fronts: true},
 		{name: "recovery", shape: small(14, 6), rounds: "recover,midhandoff,loss", rate: 30, fronts: true},
+		{name: "expiry", shape: far(small(7, 3), 2), rounds: "crashes,splits", rate: 15, beside: "ttls,scans"},
+		{name: "ttlclocks", shape: far(small(8, 4), 0), rounds: "skew", rate: 15, beside: "ttls"},
+		{name: "collections", shape: far(small(7, 3), 2), rounds: "crashes,splits", rate: 15, beside: "histories,capped"},
+		{name: "blackouts", shape: unplugged, rounds: "blackouts", rate: 30, tangle: 30, beside: "ttls,histories,scans"},
+		{name: "bridges", shape: far(small(10, 4), 0), rounds: "turnover", rate: 20, tangle: 40, beside: "visitors", remember: true},
+		{name: "remembered", shape: far(small(14, 8), 0), rounds: "ghosts", rate: 20, tangle: 30, beside: "visitors", remember: true},
+		{name: "trips", shape: far(noStandbys(16, 4, 4), 0), rounds: "trips", rate: 15},
+		{name: "seatfirst", shape: far(noStandbys(7, 7, 64), 0), rounds: "seatfirst", rate: 15},
+		{name: "polls", shape: far(small(9, 64), 0), rounds: "polls", rate: 15},
+		{name: "relays", shape: far(small(10, 64), 10), rounds: "relays", rate: 20, beside: "visitors"},
+		{name: "helpers", shape: far(noStandbys(13, 13, 64), 0), rounds: "helpers", rate: 20},
+		{name: "quotas", shape: small(8, 4), rounds: "quotas", rate: 15},
+		{name: "health", shape: small(16, 4), rounds: "health", rate: 15},
+		{name: "recoverall", shape: small(16, 4), rounds: "recoverall", rate: 15, beside: "histories,ttls,visitors"},
 	} {
 		scenarios[p.name] = func(flags *flag.FlagSet) func() bool {
 			flags.IntVar(&p.peers, "peers", p.peers, "")
@@ -192,7 +208,7 @@ func judge(e *evidence) bool {
 func (p plan) run() bool {
 	say("seed %d, rounds %v, %v requests a second", p.seed, p.rounds, p.rate)
 	t := &trial{ring: newRing(p.name, p.shape), rng: rand.New(rand.NewPCG(p.seed, 0)), rate: p.rate, quiet: max(p.quiet, leastQuiet), fronts: p.fronts, tangle: p.tangle, zero: now(),
-		small: map[*peer]bool{}, seen: map[string]bool{}, upToDate: map[string]time.Duration{}}
+		remember: p.remember, small: map[*peer]bool{}, seen: map[string]bool{}, upToDate: map[string]time.Duration{}}
 	t.e.Paused, t.e.Positions = map[int][][2]time.Duration{}, map[string]uint64{}
 	db := t.open()
 	for i := range bankAccounts {
@@ -295,7 +311,7 @@ func (t *trial) startApp(side int) {
 	t.logs = append(t.logs, t.appLog[side])
 	t.apps[side] = spawn(t.dir+"/"+name+".log", t.appHost[side].wrap(get(os.Executable())+map[bool]string{true: ".old"}[t.old], "worker", "-app", t.app, "-history", t.logs[len(t.logs)-1],
 		"-name", name, "-side", fmt.Sprint(side), "-rate", fmt.Sprint(t.rate/sides), "-zero", t.zero.String(), "-seed", fmt.Sprint(t.rng.Uint64()), fmt.Sprint("-fronts=", t.fronts),
-		"-tangle", fmt.Sprint(t.tangle))...)
+		"-tangle", fmt.Sprint(t.tangle), "-remember", map[bool]string{true: fmt.Sprint(t.dir, "/side", side, ".seen")}[t.remember])...)
 }
 
 // phase names what is now going on, and lets it go on for some seconds.
@@ -512,6 +528,9 @@ func (t *trial) readBack() {
 	}
 	deadline = now() + 150*time.Second
 	insist(reads)
+	var whole bool
+	t.e.LastScan, whole = scan(db, 0)
+	t.expect("no_stuck_keys", whole, "the last scan did not finish")
 	all := slices.Collect(maps.Keys(keys))
 	parallel(32, len(all), func(i int) {
 		if at, err := db.Locate(context.Background(), all[i]); err == nil {

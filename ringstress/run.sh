@@ -43,7 +43,7 @@ if [[ -n $release ]]; then
 	git -C "$here/.." archive $release | tar -x -C "$out/earlier"
 	go build -C "$out/earlier" -buildvcs=false -o "$out/ringcohort.old" ./cmd/ringcohort
 	go mod edit -C "$out/build" -replace "github.com/lanternfield/ringcohort=$out/earlier"
-	go build -C "$out/build" -mod=mod -buildvcs=false -o "$out/ringstress.old" .
+	go build -C "$out/build" -tags earlier -mod=mod -buildvcs=false -o "$out/ringstress.old" .
 fi
 echo "logs and histories: $out"
 # All traffic stays in a fresh network namespace with no way out. It, and any mounts, vanish with their processes.

@@ -64,6 +64,7 @@ type uplink struct {
 	mu   sync.Mutex
 	mbit float64
 	idle time.Duration // when its queue will be empty
+	sent atomic.Int64  // bytes
 }
 
 func (u *uplink) limit(mbit float64) {
@@ -74,6 +75,7 @@ func (u *uplink) limit(mbit float64) {
 
 // send gives how long a packet takes to leave. One that would queue for over 100 ms does not fit.
 func (u *uplink) send(bytes int) (took time.Duration, fits bool) {
+	u.sent.Add(int64(bytes))
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.mbit == 0 {

@@ -209,10 +209,10 @@ func init() {
 		app, history, name := flags.String("app", "", ""), flags.String("history", "", ""), flags.String("name", "", "")
 		side, rate, zero := flags.Int("side", 0, ""), flags.Float64("rate", 0, ""), flags.Duration("zero", 0, "")
 		seed, fronts := flags.Uint64("seed", 0, ""), flags.Bool("fronts", false, "")
-		tangle := flags.Int("tangle", 0, "")
+		tangle, memory := flags.Int("tangle", 0, ""), flags.String("remember", "", "")
 		return func() bool {
 			w := &worker{recorder: newRecorder(*app, *history, *side), zero: *zero, tangle: *tangle}
-			w.db, w.other = get(ringcohort.Connect(w.app, ringcohort.Remember(""))), get(ringcohort.Connect(w.app, ringcohort.Remember("")))
+			w.db, w.other = get(ringcohort.Connect(w.app, ringcohort.Remember(*memory))), get(ringcohort.Connect(w.app, ringcohort.Remember("")))
 			if *fronts {
 				w.sights = get(os.Create(*history + ".sights"))
 				for n := range 2 {
