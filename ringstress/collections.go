@@ -16,7 +16,7 @@ import (
 	"github.com/lanternfield/ringcohort"
 )
 
-func init() { workloads["histories"], workloads["capped"] = histories, cappedList }
+func init() { workloads["payments"], workloads["capped"] = payments, cappedList }
 
 const (
 	ledgerAccounts = 6
@@ -34,8 +34,8 @@ type payroll struct {
 	gateway       *gateway
 }
 
-// histories makes payments, while a cursor follows each collection and others read tails and statements.
-func histories(t *trial) func(context.Context) {
+// payments moves money, while a cursor follows each collection and others read tails and statements.
+func payments(t *trial) func(context.Context) {
 	app := t.newApp("ledger")
 	l := payroll{t, app, openBlank(app), openBlank(app), newGateway(t.bin, app, t.dir+"/ledger.gateway", 2)}
 	keys := []string{inbox}

@@ -145,8 +145,8 @@ func init() {
 		{name: "recovery", shape: small(14, 6), rounds: "recover,midhandoff,loss", rate: 30, fronts: true},
 		{name: "expiry", shape: far(small(7, 3), 2), rounds: "crashes,splits", rate: 15, beside: "ttls,scans"},
 		{name: "ttlclocks", shape: far(small(8, 4), 0), rounds: "skew", rate: 15, beside: "ttls"},
-		{name: "collections", shape: far(small(7, 3), 2), rounds: "crashes,splits", rate: 15, beside: "histories,capped"},
-		{name: "blackouts", shape: unplugged, rounds: "blackouts", rate: 30, tangle: 30, beside: "ttls,histories,scans"},
+		{name: "collections", shape: far(small(7, 3), 2), rounds: "crashes,splits", rate: 15, beside: "payments,capped"},
+		{name: "blackouts", shape: unplugged, rounds: "blackouts", rate: 30, tangle: 30, beside: "ttls,payments,scans"},
 		{name: "bridges", shape: far(small(10, 4), 0), rounds: "turnover", rate: 20, tangle: 40, beside: "visitors", remember: true},
 		{name: "remembered", shape: far(small(14, 8), 0), rounds: "ghosts", rate: 20, tangle: 30, beside: "visitors", remember: true},
 		{name: "trips", shape: far(noStandbys(16, 4, 4), 0), rounds: "trips", rate: 15},
@@ -156,7 +156,7 @@ func init() {
 		{name: "helpers", shape: far(noStandbys(13, 13, 64), 0), rounds: "helpers", rate: 20},
 		{name: "quotas", shape: small(8, 4), rounds: "quotas", rate: 15},
 		{name: "health", shape: small(16, 4), rounds: "health", rate: 15},
-		{name: "recoverall", shape: small(16, 4), rounds: "recoverall", rate: 15, beside: "histories,ttls,visitors"},
+		{name: "recoverall", shape: small(16, 4), rounds: "recoverall", rate: 15, beside: "payments,ttls,visitors"},
 	} {
 		scenarios[p.name] = func(flags *flag.FlagSet) func() bool {
 			flags.IntVar(&p.peers, "peers", p.peers, "")
