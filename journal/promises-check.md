@@ -201,6 +201,33 @@ These are from the changelog and the manual at cf47e04. "Planted" is a fault tha
 
 The faster backups and copies promise nothing new: V63, V64, V3 and V101 cover them.
 
+## Added after f3b3159
+
+These are from the changelog and the manual, and their checks were written without reading the product's code. "Doctored" is what is planted in each real record, and must be caught.
+A *figure* is one number with bounds: planting one outside them shows only that it is judged. So each round that needs a rare state also records that it got there, as `round_reached_its_case`.
+
+| # | Promise | Source | Check | Doctored |
+|---|---|---|---|---|
+| V121 | With true clocks a key of any kind expires on time, on every front. A resend, a later add and `KeepTTL` change nothing; a put or `persist` clears it | apps/expiry.md | `expiry_is_not_early` (by 2 ms), `expiry_is_on_time` (within 1 s) in `expiry`, `blackouts`, `recoverall` | an early end, a late one, one after `persist` |
+| V122 | No restart, resend, recovery or import brings an expired key back, and watches see it go | the same | `expired_stays_gone`, `watch_sees_expiry` | a key that returns, a silent watch |
+| V123 | With f wrong clocks it is at most 5 s early, and late by their error | the same | `ttlclocks` | as V121 |
+| V124 | A collection's entry arrives once, above all earlier ids. No cursor or trim passes it unseen | apps/collections.md | `cursor_misses_nothing`, `entries_arrive_once` in `collections`, `blackouts`, `recoverall` | a skipped entry, a repeated one |
+| V125 | A read has every acknowledged entry, and none that is uncommitted. A balance matches the history that is read with it | the same | `reads_have_saved_entries`, `entries_are_committed`, `balance_matches_history` | a stale tail, a failed payment's entry, a wrong balance |
+| V126 | A tail is the newest items, and a capped list keeps just those | the same, apps/redis.md | `tail_is_the_newest`, `cap_keeps_the_newest` | a hole, one item too many, a stale list |
+| V127 | A scan or export has each lasting key once, and no deleted or foreign one, after an upgrade too. A backup device can export an app in use | apps/go-client.md, apps/backups.md | `scan_each_key_once` at the end of every recorded trial; with `scan_invents_no_key` in `expiry`, `blackouts` | a missing key, a deleted one |
+| V128 | A proof takes 3 kB, and 2 kB more each time that two thirds of the holders have left. Receipts with bridges verify offline | design/overlay.md | `receipts_stay_short`, `valid_receipts` in `bridges` | a figure |
+| V129 | Clients keep cohorts on disk. A stale or damaged record costs only a lookup, and a former cohort gets no belief | design/overlay.md | `new_clients_are_served`, and all the checks of safety, in `remembered`, `bridges`, `recoverall` | stranded clients |
+| V130 | A read or write takes 3 or 5 round trips at first contact, 2 or 4 if remembered, and 2 or 3 in use | the same | `round_trips` in `trips` | a figure |
+| V131 | With no standby, newcomers are seated within the minute, vote only once they have a copy, and need no further change | design/placement.md | `seated_in_60s`, `no_minority_answers`, `seated_cohort_is_final` in `seatfirst` | figures, an answer from a minority |
+| V132 | Outdated reports cost no peer its vote | CHANGELOG | `live_voter_keeps_its_seat` in `polls` | a figure |
+| V133 | An arc whose voters are all behind NAT serves and makes copies, while a public peer near it lives | design/links.md, threat-model.md | `serves_within_the_bound`, `catches_up` in `relays` | a time with no answers |
+| V134 | A log that is written directly loses no synced write in a power cut | design/disks.md | `saved_writes` in `blackouts` | a lost put |
+| V135 | `quota` binds old cards and running programs within 80 s. An app that is over it reads and deletes. `apps` gives its use | stewards/admitting.md | `quota_binds`, `over_quota_can_delete`, `apps_shows_use` in `quotas` | figures |
+| V136 | `health` names each arc that is at risk, out or silent, and exits 75 for the last two | stewards/health.md | `health_is_true` in `health` | an outage called healthy, or with status 0 |
+| V137 | `recover --all` recovers every arc that is out and can lose no write, with one checkpoint. It halts nobody in the others, or in a dry run | stewards/recovery.md | `recovers_all_that_it_may` in `recoverall` | an arc too many, one too few, a dry run that acts |
+| V138 | A helper that passes proposals on can only delay them | design/agreement.md | `serves_within_the_bound`, and the checks of safety, in `helpers` | a time with no answers |
+| V139 | `room` lets peers take an outsize arc; `FirstSending` and dated ids are served on a slow clock; a `--metered` peer relays nothing; a relay keeps to its budget | CHANGELOG | only the project's other tests | |
+
 ## Results with rules 6
 
 Of the 63 trials of `ringstress/all`, 54 ran to their end, with new seeds, on commits up to 7a49969. Their 47 records had 625,970 calls and 3,158 faults. **No write was lost, and no answer was wrong.**
