@@ -41,7 +41,7 @@ func (g *gateway) watch(w http.ResponseWriter, r request) error {
 	defer cancel()
 	// A bad key or an absent ring gets a status, which is too late once the stream has begun.
 	// But a watcher that is resuming must wait, since any status but 200 stops it for good.
-	_, err := whole.One(ctx, g.client, ringcohort.Op{Kind: ringcohort.OpGet, Key: r.name, Limit: 1})
+	_, err := g.client.Do(ctx, whole.VersionOf(r.name))
 	if err != nil && (!r.has("Last-Event-ID") || !errors.Is(err, ringcohort.ErrUnavailable)) {
 		return err
 	}

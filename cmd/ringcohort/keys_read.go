@@ -88,7 +88,7 @@ type watchCommand struct {
 func (c *watchCommand) Run(ctx context.Context) error {
 	return c.withClient(func(client *ringcohort.Client) error {
 		// A watch waits out an absent ring in silence, so say at the start if there is none.
-		if _, err := whole.One(ctx, client, ringcohort.Op{Kind: ringcohort.OpGet, Key: string(c.Key), Limit: 1}); err != nil {
+		if _, err := client.Do(ctx, whole.VersionOf(string(c.Key))); err != nil {
 			return err
 		}
 		for result, err := range client.Watch(ctx, string(c.Key)) {

@@ -146,6 +146,21 @@ func (c club) shopping(ctx context.Context, out io.Writer) error {
 	return err
 }
 
+// shop costs a phone next to nothing while the list is still, since voters say when it changes.
+func (c club) shop(ctx context.Context, out io.Writer) error {
+	for list, err := range c.db.Watch(ctx, shoppingKey) {
+		if err != nil || len(list.Items) == 0 {
+			return err
+		}
+		var items [][]byte
+		for _, item := range list.Items {
+			items = append(items, item.Value)
+		}
+		fmt.Fprintf(out, "%s\n", bytes.Join(items, []byte(", ")))
+	}
+	return nil
+}
+
 func (c club) items(ctx context.Context) ([]ringcohort.Item, error) {
 	list, err := c.db.Get(ctx, shoppingKey)
 	if errors.Is(err, ringcohort.ErrNotFound) {

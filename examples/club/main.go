@@ -6,9 +6,10 @@
 //	club pay ada bo 30 INVOICE       once only, however often it is run within an hour
 //	club history ada                 her last 20 deposits and payments
 //	club book boat ada 90m           nobody else can until the booking expires
-//	club need milk                   these three work from a phone
+//	club need milk                   these four work from a phone
 //	club got milk
 //	club shopping
+//	club shop                        shows the list as others change it, until it is empty
 //
 // It uses the app file in RINGCOHORT_APP, or .ring/app.json. A phone gets a file that is good for the
 // list alone, and the voters refuse it the members and the ledger:
@@ -62,8 +63,10 @@ func run(ctx context.Context, appFile string, args []string, out io.Writer) erro
 		return c.got(ctx, args[1])
 	case is("shopping", 0):
 		return c.shopping(ctx, out)
+	case is("shop", 0):
+		return c.shop(ctx, out)
 	}
-	return errors.New("say one of: join NAME EMAIL, members, deposit NAME AMOUNT, pay FROM TO AMOUNT INVOICE, history NAME, book THING NAME TIME, need ITEM, got ITEM, shopping")
+	return errors.New("say one of: join NAME EMAIL, members, deposit NAME AMOUNT, pay FROM TO AMOUNT INVOICE, history NAME, book THING NAME TIME, need ITEM, got ITEM, shopping, shop")
 }
 
 func withAmount(text string, use func(int64) error) error {

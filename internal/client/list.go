@@ -5,16 +5,29 @@ package client
 func ReadOn(list *Result, want int64, next func(after uint64) (Result, error)) (steady bool, err error) {
 	steady = true
 	for list.More && len(list.Items) > 0 && int64(len(list.Items)) < want {
-		page, err := next(list.Items[len(list.Items)-1].ID)
+		page, err := next(list.lastID())
 		if err != nil {
 			return false, err
 		}
-		steady = steady && OnlyGrew(*list, page)
-		lacking := list.Number - int64(len(list.Items))
-		list.Items = append(list.Items, page.Items[:max(0, min(lacking, int64(len(page.Items))))]...)
-		list.More = page.More && len(page.Items) > 0 && int64(len(list.Items)) < list.Number
+		steady = list.extend(page) && steady
 	}
 	return steady, nil
+}
+
+// extend adds those of a later page's items that the list had, and reports whether it has only grown since.
+func (r *Result) extend(page Result) (steady bool) {
+	lacking := r.Number - int64(len(r.Items))
+	r.Items = append(r.Items, page.Items[:max(0, min(lacking, int64(len(page.Items))))]...)
+	r.More = page.More && len(page.Items) > 0 && int64(len(r.Items)) < r.Number
+	return OnlyGrew(*r, page)
+}
+
+// lastID is 0 if there is no result, or it has no items.
+func (r *Result) lastID() uint64 {
+	if r == nil || len(r.Items) == 0 {
+		return 0
+	}
+	return r.Items[len(r.Items)-1].ID
 }
 
 // OnlyGrew reports whether a list has only been appended to between two gets.

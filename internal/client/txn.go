@@ -93,7 +93,7 @@ type Txn struct {
 	Checks       []Check
 	Ops          []Op
 
-	restores bool
+	restores, brief bool
 }
 
 // Restoring marks a transaction that puts back keys which the app has held, and so may slightly pass its quota.

@@ -6,10 +6,10 @@ import "time"
 // it says nothing of the others, who may all have moved by the time that they are needed.
 const addressLife = time.Minute
 
-// keepAddresses follows a proof.
+// keepAddresses follows a proof. A client that only watches is not in use.
 func (r *route) keepAddresses(e *Errand, now time.Duration) {
 	c := r.courier
-	if !c.client || now < r.nextAddresses {
+	if !c.client || now < r.nextAddresses || e.kind == kindRead && e.query.IsCheck() {
 		return
 	}
 	if r.nextAddresses != 0 { // the first came with the cohort

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// keepAlive holds a router's mapping open, which may lapse after 30 s. All of a peer's go
+	// KeepAlive holds a router's mapping open, which may lapse after 30 s. All of a peer's go
 	// together, so that a phone's radio can sleep in between.
-	keepAlive = 24 * time.Second
+	KeepAlive = 24 * time.Second
 	// IdleAfter ends a session that can be dialled again. An unreachable peer's last longer.
 	IdleAfter     = 2 * time.Minute
 	LongIdleAfter = 15 * time.Minute
@@ -213,7 +213,8 @@ func (e *Endpoint) move(messages []*Message, to *session, now time.Duration) {
 
 // replace ends a session that the other end has lost or that is too old, and carries on with another if it can.
 func (e *Endpoint) replace(s *session, now time.Duration) {
-	pending, kept := e.withdraw(s), e.keepsAlive(s)
+	// A client may be waiting for hints, which no peer can dial it to send.
+	pending, kept := e.withdraw(s), e.keepsAlive(s) || !e.isPeer && e.dueForRenewal(s, now)
 	e.end(s)
 	next := e.routes[nameOf(s.peer.Addr)]
 	if next == nil && (kept || len(pending) > 0 && s.peer.IsPeer()) {
@@ -262,7 +263,7 @@ func (e *Endpoint) idleAt(s *session) time.Duration {
 	case e.keepsAlive(s):
 		return s.used + LongIdleAfter
 	case !s.dialled:
-		return max(s.heard, s.used) + IdleAfter + keepAlive
+		return max(s.heard, s.used) + IdleAfter + KeepAlive
 	}
 	return s.used + IdleAfter
 }
@@ -270,7 +271,7 @@ func (e *Endpoint) idleAt(s *session) time.Duration {
 func (e *Endpoint) upkeepAt(s *session) time.Duration {
 	due := e.idleAt(s)
 	if e.keepsAlive(s) && !s.pingOwed {
-		due = min(due, ((s.spoke+keepAlive/6)/keepAlive+1)*keepAlive)
+		due = min(due, ((s.spoke+KeepAlive/6)/KeepAlive+1)*KeepAlive)
 	}
 	return due
 }
@@ -280,7 +281,7 @@ func (e *Endpoint) dueForRenewal(s *session, now time.Duration) bool {
 	if s.dialled {
 		return now-s.born > rekeyAfter
 	}
-	return e.keepsAlive(s) && now-s.used > keepAlive
+	return e.keepsAlive(s) && now-s.used > KeepAlive
 }
 
 func (e *Endpoint) upkeep(s *session, now time.Duration) {

@@ -134,6 +134,7 @@ func (as *arcs) hold(cohort *lineage.Proved) *holding {
 
 // unhold stops a holding's work, and leaves the disk to the caller.
 func (as *arcs) unhold(h *holding) {
+	as.watches.ReviewSoon()
 	as.holdings = slices.DeleteFunc(slices.Clone(as.holdings), func(other *holding) bool { return other == h })
 	h.stop()
 	if h.outdated != nil {
@@ -183,6 +184,7 @@ func (as *arcs) settleHoldings() {
 	}
 	as.storage.watchRelease()
 	as.router.replayParked()
+	as.watches.ReviewSoon()
 	as.bridges.reviewSoon()
 	as.planner.Changed()
 }

@@ -53,6 +53,8 @@ func (rt *router) receive(from host.Sender, m wire.Message) (taken bool) {
 		rt.onShortcut(from, m)
 	case *wire.Read:
 		rt.onRead(from, m)
+	case *wire.Watch:
+		rt.watches.Receive(from, m)
 	case *wire.Checkup:
 		rt.onCheckup(from, m)
 	case *wire.Neglect:

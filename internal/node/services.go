@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/replica"
+	"github.com/lanternfield/ringcohort/internal/watch"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -21,6 +22,7 @@ type services struct {
 	directory *lineage.Directory
 	overlay   *overlay.Overlay
 	courier   *courier.Courier
+	watches   *watch.Table
 	copier    *handoff.Copier
 	planner   *placement.Planner
 }

@@ -22,6 +22,7 @@ type block struct {
 	recount     recount
 	indexBuild  recount
 	results     []wire.Result
+	changes     []Change
 	resultBytes int
 	stamps      uint64
 	usages      []*usage
@@ -90,7 +91,7 @@ func (b *block) end() Effect {
 	b.saveUpkeep()
 	b.saveTimeline()
 	b.saveClosedReads()
-	return Effect{Results: b.results, Tally: b.Tally, Dated: b.dated}
+	return Effect{Results: b.results, Tally: b.Tally, Dated: b.dated, Changes: b.changes}
 }
 
 func (b *block) overworked() bool { return b.layer.work >= blockWork }

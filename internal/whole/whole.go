@@ -34,5 +34,8 @@ func Extend(ctx context.Context, d Doer, key string, list *ringcohort.Result, wa
 	return client.ReadOn(list, want, func(after uint64) (ringcohort.Result, error) { return One(ctx, d, Page(key, after)) })
 }
 
+// VersionOf is client.VersionOf.
+func VersionOf(key string) ringcohort.Txn { return client.VersionOf(key) }
+
 // OnlyGrew is client.OnlyGrew.
 func OnlyGrew(first, later ringcohort.Result) bool { return client.OnlyGrew(first, later) }

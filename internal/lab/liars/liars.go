@@ -133,6 +133,9 @@ func (l *Liar) reword(to host.Addr, m wire.Message) wire.Message {
 		return m
 	}
 	say := behaviours[l.Behaviour()].say
+	if _, isHint := m.(*wire.WatchHint); isHint && l.Behaviour() != "" {
+		say = mishint
+	}
 	if say == nil {
 		return m
 	}

@@ -1,0 +1,264 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/watch"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A watch learns a key's state only from proved reads, one after another, so it never goes back and no hint can
+// mislead it. Hints decide only when it reads. Its lease also has it check the version at each renewal, which
+// bounds what withheld hints can delay.
+
+const (
+	// readGap is the least time between a watch's reads. It doubles with each that was hinted in vain, up to
+	// maxVain times, and with each that failed, up to maxFailures times.
+	readGap     = 50 * time.Millisecond
+	maxVain     = 3
+	maxFailures = 6
+)
+
+// keyWatch follows one key for all of a client's watchers of it.
+type keyWatch struct {
+	client   *Client
+	key      string
+	name     wire.Name
+	timeout  time.Duration
+	watchers []*watcher
+	lease    *lease
+
+	// state is nil until the first read. generation is its arc's, since a recovery may give a version out again.
+	state      *Result
+	generation uint32
+
+	due           prompt
+	alarm, expiry *host.Alarm
+	// stopRead is nil unless a read is under way, and began is when the last began.
+	stopRead       func()
+	began          time.Duration
+	vain, failures int
+	// unhinted is whether it has found a change that no voter has mentioned since.
+	unhinted bool
+}
+
+// prompt is why a watch should read.
+type prompt struct {
+	// check is set if the key may have changed unannounced.
+	check bool
+	// height is the block by which hinter says that it has.
+	height uint64
+	hinter wire.Key
+}
+
+type watcher struct {
+	tell func(Result, error)
+	// served is whether a read has begun since it came. An earlier one may be older than what it has seen.
+	served, told bool
+}
+
+// VersionOf is a get that leaves out the key's value and items.
+func VersionOf(key string) Txn { return Txn{Ops: []Op{{Kind: OpGet, Key: key}}, brief: true} }
+
+// Watch calls tell with a key's whole state, and then with each later one that it sees. It waits out an arc that is
+// unavailable, and any other error is its last call. Watchers share the results, and must not change them.
+func (c *Client) Watch(key string, timeout time.Duration, tell func(Result, error)) (cancel func()) {
+	if err := checkKey(key); err != nil {
+		return later(c, tell, err)
+	}
+	name := c.keys.nameOf(&Op{Key: key})
+	w := c.watching.keys[name]
+	if w == nil {
+		w = &keyWatch{client: c, key: key, name: name, began: c.host.Elapsed() - readGap}
+		w.alarm, w.expiry = host.NewAlarm(c.host, w.read), host.NewAlarm(c.host, w.check)
+		c.watching.keys[name] = w
+	}
+	one := &watcher{tell: tell}
+	w.watchers, w.timeout = append(w.watchers, one), max(w.timeout, timeout)
+	w.check()
+	return func() {
+		if one.tell == nil {
+			return
+		}
+		one.tell = nil
+		if w.watchers = slices.DeleteFunc(w.watchers, func(other *watcher) bool { return other == one }); len(w.watchers) == 0 {
+			w.end()
+		}
+	}
+}
+
+func (w *keyWatch) end() {
+	delete(w.client.watching.keys, w.name)
+	w.alarm.Close()
+	w.expiry.Close()
+	if w.stopRead != nil {
+		w.stopRead()
+	}
+	if w.lease != nil {
+		w.lease.remove(w)
+	}
+}
+
+func (w *keyWatch) cohort() *lineage.Proved {
+	return w.client.courier.Directory().At(w.name.Position(w.client.keys.app))
+}
+
+func (w *keyWatch) check() {
+	w.due.check = true
+	w.schedule(w.vain)
+}
+
+func (w *keyWatch) hint(from wire.Key, height uint64) {
+	if w.unhinted = false; w.isNews(height) {
+		w.due.height, w.due.hinter = max(w.due.height, height), from
+		w.schedule(w.vain)
+	}
+}
+
+// isNews goes by the proved version alone, so that a false hint cannot hide a true one.
+func (w *keyWatch) isNews(height uint64) bool {
+	return height > 0 && (w.state == nil || height > txn.HeightOf(w.state.Version))
+}
+
+func (w *keyWatch) schedule(doublings int) {
+	if w.stopRead == nil && (w.due.check || w.isNews(w.due.height)) {
+		w.alarm.Within(max(w.began+readGap<<doublings-w.client.host.Elapsed(), 0))
+	}
+}
+
+// read asks for the contents at once after a hint, which saves a round trip, unless they are large and the last hint was in vain.
+func (w *keyWatch) read() {
+	why := w.due
+	if !w.isNews(why.height) {
+		why.height = 0
+	}
+	w.due, w.began = prompt{}, w.client.host.Elapsed()
+	for _, one := range w.watchers {
+		one.served = true
+	}
+	if w.state == nil || why.height > 0 && (w.vain == 0 || len(w.state.Value) <= bulkyBytes) {
+		w.fetch(why, w.state)
+		return
+	}
+	w.ask(VersionOf(w.key), func(got Result) {
+		if w.isAt(got.Version) {
+			w.settle(why, got)
+		} else {
+			w.fetch(why, w.state)
+		}
+	})
+}
+
+func (w *keyWatch) isAt(version uint64) bool {
+	return w.state != nil && w.state.Version == version && w.generation == w.newestGeneration()
+}
+
+func (w *keyWatch) newestGeneration() uint32 {
+	if cohort := w.cohort(); cohort != nil {
+		return cohort.Generation
+	}
+	return w.generation
+}
+
+func (w *keyWatch) ask(get Txn, then func(Result)) {
+	w.stopRead = w.client.Do(get, w.timeout, func(reply Reply, err error) {
+		if w.stopRead = nil; err != nil {
+			w.fail(err)
+		} else {
+			then(reply.Results[0])
+		}
+	})
+}
+
+func (w *keyWatch) askAfter(list *Result, then func(Result)) {
+	w.ask(Txn{Ops: []Op{{Kind: OpGet, Key: w.key, Item: list.lastID(), Limit: MaxPageItems}}}, then)
+}
+
+// fetch reads the key's contents. Of a list that has only grown since had, which may be nil, it reads the new items alone.
+func (w *keyWatch) fetch(why prompt, had *Result) {
+	w.askAfter(had, func(got Result) {
+		if got.Kind.HasItems() && had.lastID() != 0 {
+			if !OnlyGrew(*had, got) || !w.isAt(had.Version) {
+				w.fetch(why, nil)
+				return
+			}
+			got.Items = append(had.Items, got.Items...) //nolint:gocritic // nobody has been shown what lies past had's end
+		}
+		w.readOn(why, got)
+	})
+}
+
+func (w *keyWatch) readOn(why prompt, list Result) {
+	if !list.More || len(list.Items) == 0 {
+		w.settle(why, list)
+		return
+	}
+	w.askAfter(&list, func(page Result) {
+		if list.extend(page) {
+			w.readOn(why, list)
+		} else {
+			w.retry()
+		}
+	})
+}
+
+// settle ends a read.
+func (w *keyWatch) settle(why prompt, got Result) {
+	changed := !w.isAt(got.Version)
+	switch {
+	case changed:
+		w.unhinted = w.state != nil && why.height == 0 && w.due.height == 0
+		w.state, w.generation, w.vain = &got, w.newestGeneration(), 0
+		if len(got.Value) > bulkyBytes && w.isNews(w.due.height) { // it may be the other voter's word of the same change
+			w.due = prompt{check: true}
+		}
+	case why.height == 0:
+	case w.vain < maxVain:
+		w.vain++
+	case w.lease != nil:
+		w.lease.suspect(why.hinter)
+	}
+	w.failures = 0
+	w.place()
+	w.awaitExpiry()
+	w.schedule(w.vain)
+	for _, one := range slices.Clone(w.watchers) {
+		if one.tell != nil && one.served && (changed || !one.told) {
+			one.told = true
+			one.tell(*w.state, nil)
+		}
+	}
+}
+
+// awaitExpiry reads when the key is due, which has it deleted. The arc's own search may come seconds later.
+func (w *keyWatch) awaitExpiry() {
+	now, _ := w.client.driver.RingTime()
+	if left := w.state.ExpiresAt.Sub(time.UnixMilli(int64(now))); left > 0 && left < 2*watch.RenewEvery {
+		w.expiry.Within(left + txn.ClockGrain/4)
+	}
+}
+
+func (w *keyWatch) retry() {
+	w.due.check, w.failures = true, min(w.failures+1, maxFailures)
+	w.schedule(w.failures)
+}
+
+func (w *keyWatch) fail(err error) {
+	if failure, ok := errors.AsType[*Error](err); ok && failure.Code == CodeUnavailable {
+		w.retry()
+		return
+	}
+	w.end()
+	var tells []func(Result, error)
+	for _, one := range w.watchers {
+		tells, one.tell = append(tells, one.tell), nil
+	}
+	for _, tell := range tells {
+		tell(Result{}, err)
+	}
+}

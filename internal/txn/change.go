@@ -1,0 +1,16 @@
+package txn
+
+import "github.com/lanternfield/ringcohort/internal/wire"
+
+// Change names a key that a block has written, deleted or expired. Nothing that is signed or stored depends on it.
+type Change struct {
+	App  wire.ID
+	Name wire.Name
+}
+
+// noteChange passes over a key that has only been locked or unlocked.
+func (b *block) noteChange(c *cell) {
+	if c.head.Version != c.before.Version && !isLoanKey(c.key) {
+		b.changes = append(b.changes, Change{idOf(c.key, 0), c.name})
+	}
+}
