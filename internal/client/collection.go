@@ -11,13 +11,8 @@ func (r *request) passInserts() {
 }
 
 // mustAwait reports whether an answer may lack an entry that was acknowledged before the get began.
-// That will arrive at the end, so a page in the middle need not wait.
 func (c *collector) mustAwait(found []wire.OpResult) bool {
-	if len(c.ops) != 1 || len(found) != 1 || found[0].Pending == 0 {
-		return false
-	}
-	op := &c.ops[0]
-	return op.Item == 0 || op.Newest != 0 && op.Item > found[0].Version || op.Newest == 0 && !found[0].More
+	return len(c.ops) == 1 && len(found) == 1 && found[0].Pending != 0
 }
 
 func (c *collector) await(l *look, pending uint64) {

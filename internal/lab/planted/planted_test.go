@@ -73,7 +73,7 @@ var bugs = []struct {
 	},
 	{
 		"a read that waits for no insert", "histories",
-		[]edit{{"client/collection.go", "found[0].Pending == 0", "true"}},
+		[]edit{{"client/collection.go", "found[0].Pending != 0", "false"}},
 		[]string{"complete_collections"},
 	},
 	{
