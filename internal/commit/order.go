@@ -11,6 +11,10 @@ import (
 // only where two of a transaction's keys are busy.
 const busyFor = 10 * time.Second
 
+// A key is another's rival if it has one part in rivalShare of its load. That bounds the intents on the busiest
+// key, and the arcs whose outage can freeze it.
+const rivalShare = 8
+
 // busyKeys is the positions that coordinators have asked to go last.
 type busyKeys map[ring.Position]busyKey
 
