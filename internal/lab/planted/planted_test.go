@@ -77,6 +77,11 @@ var bugs = []struct {
 		[]string{"complete_collections"},
 	},
 	{
+		"a page in the middle that waits for no insert", "histories",
+		[]edit{{"client/collection.go", "found[0].Pending != 0", "found[0].Pending != 0 && (c.ops[0].Item == 0 || !found[0].More)"}},
+		[]string{"complete_collections"},
+	},
+	{
 		"a trim of all that has arrived", "histories",
 		[]edit{{"txn/cell.go", "min(op.Item, stamp-1)", "stamp-1"}},
 		[]string{"complete_collections"},
