@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -92,4 +93,70 @@ func TestAFirstContactTakesThreeRoundTripsToReadAndFiveToWrite(t *testing.T) {
 	for _, arc := range far {
 		require.Equal(t, r.Coordinator(arc.Start).ID(), named[arc.Start], fmt.Sprint(arc))
 	}
+}
+
+func TestARememberedCohortServesThoughEverySeedHasGone(t *testing.T) {
+	t.Parallel()
+	r, folder := grownRing(t, 26, 1), t.TempDir()
+	runWith(t, r, folder, addOne("account"))
+	r.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+		_, isSwap := m.(*wire.CheckpointSwap)
+		return !isSwap
+	})
+	reply, trips := runWith(t, r, folder, getOp("account"))
+	require.EqualValues(t, 1, reply.Results[0].Number)
+	t.Logf("%.1f round trips", trips)
+}
+
+// Each run finds the folder as any earlier one left it, with files cut, changed, renamed or swapped, while the ring splits and changes its voters.
+func TestNoStaleOrDamagedFolderCostsARunItsAnswer(t *testing.T) {
+	t.Parallel()
+	r, err := simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(6), Arcs: 1, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 4}})
+	require.NoError(t, err)
+	r.Run(5 * time.Second)
+	type file struct{ name, contents []byte }
+	var past []file
+	random, balances := rand.New(rand.NewPCG(1, 1)), map[string]int64{}
+	for run := range 160 {
+		if run%10 == 9 {
+			r.Join(simring.PeerConfig{})
+			r.Run(10 * time.Minute)
+		}
+		folder := t.TempDir()
+		store := cachedir.Open(folder)
+		for range min(len(past), 4) {
+			f := past[random.IntN(len(past))]
+			name, contents := slices.Clone(f.name), slices.Clone(f.contents)
+			switch random.IntN(8) {
+			case 0:
+				name[random.IntN(len(name))] ^= 1 << random.IntN(8)
+			case 1:
+				contents[random.IntN(len(contents))] ^= 1 << random.IntN(8)
+			case 2:
+				contents = contents[:random.IntN(len(contents))]
+			case 3:
+				contents = past[random.IntN(len(past))].contents
+			}
+			store.Put(name, contents)
+		}
+		store.Flush()
+		key := fmt.Sprint("account", random.IntN(8))
+		balances[key]++
+		for _, op := range []client.Op{addOne(key), getOp(key)} {
+			reply, _ := runWith(t, r, folder, op)
+			require.Equal(t, balances[key], reply.Results[0].Number, "run %d", run)
+			if reply.Receipt != nil {
+				receipt, err := reply.Receipt.MarshalJSON()
+				require.NoError(t, err)
+				_, err = client.VerifyReceipt(sim.Scheme, r.Genesis.App("shop"), receipt)
+				require.NoError(t, err, "run %d", run)
+			}
+		}
+		for _, name := range store.Names() {
+			if contents := store.Get(name); len(contents) > 0 {
+				past = append(past, file{name, contents})
+			}
+		}
+	}
+	require.NotEqual(t, r.Arc(0).Cohort, r.Arc(1<<62).Cohort, "set-up: the ring has split twice")
 }

@@ -61,6 +61,8 @@ type Courier struct {
 	// herds has each key's latest, and instant counts those that have ended.
 	herds   map[loneGet]*herd
 	instant uint64
+	// briefing is nil unless the courier began with stored cohorts, and has yet to hear from a seed.
+	briefing *briefing
 }
 
 // New makes a courier.
@@ -119,6 +121,7 @@ func (c *Courier) endInstant() {
 	fresh := c.fresh
 	c.fresh = nil
 	for _, e := range fresh {
+		c.askForBriefing(e.at)
 		c.place(e)
 	}
 	dirty := c.dirty
@@ -178,6 +181,8 @@ func (c *Courier) Receive(from host.Sender, m wire.Message) {
 	case *wire.Located:
 		before := c.directory.At(m.Position)
 		c.PullRest(from.Addr, m, func(m *wire.Located) { c.takeLocated(from, m, before) })
+	case *wire.CheckpointSwap:
+		c.takeBriefing(from.ID)
 	case *wire.LineageAsk:
 		c.host.SendBulk(from.Addr, c.directory.Get(m.Cohort).Page(c.trust, m))
 	case *wire.LineagePage:

@@ -80,6 +80,9 @@ func (c *Courier) match(p proofMessage, items int, item func(int) (wire.Hash, ki
 			if e.kind != k || k == kindSubmit && e.entry.Step != step {
 				continue
 			}
+			if c.briefing.holds(p) {
+				return nil, nil
+			}
 			if cohort == nil {
 				c.park(p, e.at)
 				return nil, nil
@@ -142,11 +145,15 @@ func (c *Courier) unpark(replied wire.Key) {
 			}
 			continue
 		}
-		switch m := p.message.(type) {
-		case *wire.Receipt:
-			c.takeReceipt(p.from, m)
-		case *wire.Answers:
-			c.takeAnswers(p.from, m)
-		}
+		c.takeProof(p)
+	}
+}
+
+func (c *Courier) takeProof(p proofMessage) {
+	switch m := p.message.(type) {
+	case *wire.Receipt:
+		c.takeReceipt(p.from, m)
+	case *wire.Answers:
+		c.takeAnswers(p.from, m)
 	}
 }

@@ -75,8 +75,8 @@ type stored struct {
 }
 
 // UseStore has an empty directory keep its cohorts in a store, and only so many of those in memory as well.
-// Past cohorts, and those whose lineages its owner needs, are in memory alone.
-func (d *Directory) UseStore(store Store, inMemory int) {
+// Past cohorts, and those whose lineages its owner needs, are in memory alone. It counts the records that it finds.
+func (d *Directory) UseStore(store Store, inMemory int) int {
 	s := &d.stored
 	*s = stored{store: store, byArc: map[ring.Arc]*record{}, byID: map[wire.Hash]*record{}}
 	s.loaded, _ = simplelru.NewLRU(inMemory, func(id wire.Hash, _ struct{}) { // fails only for a size below 1
@@ -98,6 +98,7 @@ func (d *Directory) UseStore(store Store, inMemory int) {
 		d.deepest = max(d.deepest, r.Arc.Depth)
 	}
 	s.makeRoom()
+	return len(s.byArc)
 }
 
 func (s *stored) index(r *record) {
