@@ -4,6 +4,8 @@ import (
 	"context"
 	"iter"
 	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/client"
 )
 
 // Watch yields a key's proved state, found or not, and then each later state that it sees. Voters say when the key
@@ -15,24 +17,19 @@ func (c *Client) Watch(ctx context.Context, key string) iter.Seq2[Result, error]
 		err   error
 	}
 	return func(yield func(Result, error) bool) {
-		newest := make(chan news, 1)
-		var cancel func()
+		newest := make(chan news, 2) // a state, and an error
+		var watcher *client.Watcher
 		c.loop.Post(func() {
-			cancel = c.core.Watch(key, c.timeout, func(state Result, err error) {
-				select {
-				case <-newest: // a slow watcher skips it, and holds up no other
-				default:
-				}
-				newest <- news{state, err}
-			})
+			watcher = c.core.Watch(key, c.timeout, func(state Result, err error) { newest <- news{state, err} })
 		})
-		defer c.loop.Post(func() { cancel() })
+		defer c.loop.Post(func() { watcher.Cancel() })
 		for ctx.Err() == nil {
 			select {
 			case next := <-newest:
 				if !yield(unshared(next.state), next.err) || next.err != nil {
 					return
 				}
+				c.loop.Post(watcher.Next)
 			case <-c.loop.Done():
 				yield(Result{}, interrupted(errClosed, nil, false))
 				return

@@ -30,7 +30,7 @@ type keyWatch struct {
 	key      string
 	name     wire.Name
 	timeout  time.Duration
-	watchers []*watcher
+	watchers []*Watcher
 	lease    *lease
 
 	// state is nil until the first read. generation is its arc's, since a recovery may give a version out again.
@@ -56,21 +56,23 @@ type prompt struct {
 	hinter wire.Key
 }
 
-type watcher struct {
+// Watcher is one of those who share a key's watch.
+type Watcher struct {
+	of *keyWatch
+	// tell is nil once it has ended, and told is the last state that it was given.
 	tell func(Result, error)
-	// served is whether a read has begun since it came. An earlier one may be older than what it has seen.
-	served, told bool
+	told *Result
+	// waiting is whether it has asked for a state, and served whether a read has begun since. An earlier read may be
+	// older than what it has seen or written by other means.
+	waiting, served bool
 }
 
 // VersionOf is a get that leaves out the key's value and items.
 func VersionOf(key string) Txn { return Txn{Ops: []Op{{Kind: OpGet, Key: key}}, brief: true} }
 
-// Watch calls tell with a key's whole state, and then with each later one that it sees. It waits out an arc that is
+// Watch calls tell with a key's whole state, and after each Next, with a later one. It waits out an arc that is
 // unavailable, and any other error is its last call. Watchers share the results, and must not change them.
-func (c *Client) Watch(key string, timeout time.Duration, tell func(Result, error)) (cancel func()) {
-	if err := checkKey(key); err != nil {
-		return later(c, tell, err)
-	}
+func (c *Client) Watch(key string, timeout time.Duration, tell func(Result, error)) *Watcher {
 	name := c.keys.nameOf(&Op{Key: key})
 	w := c.watching.keys[name]
 	if w == nil {
@@ -78,17 +80,28 @@ func (c *Client) Watch(key string, timeout time.Duration, tell func(Result, erro
 		w.alarm, w.expiry = host.NewAlarm(c.host, w.read), host.NewAlarm(c.host, w.check)
 		c.watching.keys[name] = w
 	}
-	one := &watcher{tell: tell}
+	one := &Watcher{of: w, tell: tell, waiting: true}
 	w.watchers, w.timeout = append(w.watchers, one), max(w.timeout, timeout)
 	w.check()
-	return func() {
-		if one.tell == nil {
-			return
-		}
-		one.tell = nil
-		if w.watchers = slices.DeleteFunc(w.watchers, func(other *watcher) bool { return other == one }); len(w.watchers) == 0 {
-			w.end()
-		}
+	return one
+}
+
+// Next asks for a state that differs from the last, and that the key has at some time after this call.
+func (one *Watcher) Next() {
+	if one.waiting = true; one.told != one.of.state {
+		one.of.check()
+	}
+}
+
+// Cancel stops the calls.
+func (one *Watcher) Cancel() {
+	if one.tell == nil {
+		return
+	}
+	one.tell = nil
+	w := one.of
+	if w.watchers = slices.DeleteFunc(w.watchers, func(other *Watcher) bool { return other == one }); len(w.watchers) == 0 {
+		w.end()
 	}
 }
 
@@ -139,7 +152,7 @@ func (w *keyWatch) read() {
 	}
 	w.due, w.began = prompt{}, w.client.host.Elapsed()
 	for _, one := range w.watchers {
-		one.served = true
+		one.served = one.waiting
 	}
 	if w.state == nil || why.height > 0 && (w.vain == 0 || len(w.state.Value) <= bulkyBytes) {
 		w.fetch(why, w.state)
@@ -226,13 +239,17 @@ func (w *keyWatch) settle(why prompt, got Result) {
 	w.failures = 0
 	w.place()
 	w.awaitExpiry()
-	w.schedule(w.vain)
 	for _, one := range slices.Clone(w.watchers) {
-		if one.tell != nil && one.served && (changed || !one.told) {
-			one.told = true
+		switch {
+		case one.tell == nil || !one.waiting || one.told == w.state:
+		case one.served:
+			one.told, one.waiting, one.served = w.state, false, false
 			one.tell(*w.state, nil)
+		default:
+			w.due.check = true
 		}
 	}
+	w.schedule(w.vain)
 }
 
 // awaitExpiry reads when the key is due, which has it deleted. The arc's own search may come seconds later.

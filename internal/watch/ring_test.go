@@ -37,7 +37,7 @@ func TestAnIdleWatchCostsUnder10MBADayWhateverItsSize(t *testing.T) {
 		w.do(client.Op{Kind: client.OpDelete, Key: key})
 		w.Run(time.Second)
 		require.False(t, s.last().Found, "the hint did not pass the router")
-		s.cancel()
+		s.Cancel()
 		w.Run(5 * time.Minute)
 		require.Zero(t, bytesOf(s.app, func() { w.Run(time.Minute) }), "a client with no watch is silent")
 	}
@@ -137,7 +137,7 @@ func TestWatchersOfOneKeyShareItsReadsAndEachBeginsWithThePresent(t *testing.T) 
 		all = append(all, w.watch(app, "k"))
 	}
 	w.Run(3 * time.Second)
-	all[0].cancel()
+	all[0].Cancel()
 	require.Less(t, bytesOf(app, func() {
 		w.do(client.Op{Kind: client.OpPut, Key: "k", Value: noise(900_000)})
 		w.Run(5 * time.Second)

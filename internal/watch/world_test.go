@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/liars"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -24,6 +25,8 @@ type world struct {
 	t      testing.TB
 	writer *simring.App
 	lies   map[wire.Key]string
+	// diskRead is the bytes that all the peers have read.
+	diskRead int
 }
 
 func newWorld(t testing.TB, seed uint64, peers int) *world {
@@ -32,6 +35,7 @@ func newWorld(t testing.TB, seed uint64, peers int) *world {
 	configs := simring.Servers(peers)
 	for i := range configs {
 		configs[i].NAT = i%3 == 2
+		configs[i].WrapDisk = func(disk kv.Disk) kv.Disk { return countedDisk{disk, &w.diskRead} }
 		configs[i].Wrap = func(p *simring.Peer, h host.Host, build func(host.Host) host.Machine) host.Machine {
 			return liars.Wrap(liars.Config{Trust: p.Trust, Signer: p.Signer, Behaviour: func() string { return w.lies[p.ID()] }}, h, build)
 		}
@@ -53,18 +57,19 @@ func (w *world) do(ops ...client.Op) {
 
 // watcher keeps all that a watch has told it.
 type watcher struct {
+	*client.Watcher
 	app    *simring.App
 	key    string
 	states []client.Result
 	times  []time.Duration
-	cancel func()
 }
 
 func (w *world) watch(app *simring.App, key string) *watcher {
 	s := &watcher{app: app, key: key}
-	s.cancel = app.Client.Watch(key, app.Timeout, func(state client.Result, err error) {
+	s.Watcher = app.Client.Watch(key, app.Timeout, func(state client.Result, err error) {
 		require.NoError(w.t, err)
 		s.states, s.times = append(s.states, state), append(s.times, app.Elapsed())
+		s.Next()
 	})
 	return s
 }
