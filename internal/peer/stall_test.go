@@ -26,6 +26,14 @@ func (d slowTables) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	return d.FS.Create(path, category)
 }
 
+// release also gives room back. The values take over half of the full disk, which no owner that heeds Usage allows.
+func (d slowTables) release(disk *smallDisk) {
+	disk.mu.Lock()
+	defer disk.mu.Unlock()
+	disk.size += 16 << 20
+	close(d.letGo)
+}
+
 // writesWithoutTables writes less than the store's buffers hold. A peer does that on its loop, which serves no read meanwhile.
 func writesWithoutTables(t *testing.T, full bool, patience time.Duration) bool {
 	disk := &smallDisk{FS: vfs.Default, dir: filepath.Join(t.TempDir(), "data"), size: 1e9, allocated: map[string]int64{}}
@@ -43,7 +51,7 @@ func writesWithoutTables(t *testing.T, full bool, patience time.Duration) bool {
 		}
 	}()
 	defer func() {
-		close(slow.letGo)
+		slow.release(disk)
 		<-written
 		require.NoError(t, s.Close())
 	}()
@@ -98,7 +106,7 @@ func TestWritesThatWaitForRoomAreReadAtOnceAndSyncedInTheirTurn(t *testing.T) {
 	s.AfterSync(func() { synced <- 1 })
 	check(s)
 	require.Never(t, func() bool { return len(synced) > 0 }, 300*time.Millisecond, 10*time.Millisecond, "the writes are not on the disk")
-	close(slow.letGo)
+	slow.release(disk)
 	s.AfterSync(func() { synced <- 2 })
 	check(s.Snapshot())
 	require.Equal(t, []int{1, 2}, []int{<-synced, <-synced})

@@ -13,7 +13,7 @@ import (
 // for the same things in the same order as if the owner had waited. A voter signs no block before its
 // sync, so few more come; if too many do, the owner waits after all.
 
-// backlogShare is how many times larger the store's memory is than the writes that may wait.
+// backlogShare is how many times larger the store's memory and working room are than the writes that may wait.
 const backlogShare = 2
 
 type backlog struct {
@@ -83,7 +83,7 @@ func (s *Store) postpone(batch *pebble.Batch, step func()) {
 	}
 	s.check(b.view.Apply(batch, nil))
 	b.add(step)
-	if uint64(b.view.Len()) > s.config.MemoryBytes/backlogShare {
+	if uint64(b.view.Len()) > min(s.config.MemoryBytes, minWorkingBytes)/backlogShare {
 		s.awaitBacklog()
 	}
 }

@@ -86,3 +86,37 @@ func TestADiskThatHangsWhileRoomIsTakenBackIsReported(t *testing.T) {
 	<-synced
 	require.NoError(t, s.Hung())
 }
+
+// Usage does not count the backlog, so the working room must be able to take all of it.
+func TestNoMemoryLetsABacklogOutgrowTheWorkingRoom(t *testing.T) {
+	s, err := Open(Config{Dir: "data", FS: vfs.NewMem(), MemoryBytes: 1 << 30, Post: func(call func()) { call() }})
+	require.NoError(t, err)
+	defer s.Close()
+	released := make(chan struct{})
+	s.postpone(s.db.NewBatch(), func() { <-released })
+	time.AfterFunc(time.Second, func() { close(released) })
+	for range minWorkingBytes / 2 >> 20 {
+		s.Write([]kv.Change{{Key: []byte("d"), Value: make([]byte, 1<<20)}})
+	}
+	require.False(t, s.backlogged())
+}
+
+func TestTablesThatAwaitDeletionCauseNoCompaction(t *testing.T) {
+	released, compactions := make(chan struct{}), 0
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, ".sst") {
+			<-released
+		}
+		return nil
+	}))
+	s, err := Open(Config{Dir: "data", FS: nearlyFull{files}, Post: func(call func()) { call() }, Cramped: func(uint64) { compactions++ }})
+	require.NoError(t, err)
+	const looks = 20
+	for i := range looks * lookBytes >> 16 {
+		s.Write([]kv.Change{{Key: fmt.Append(nil, "d", i%100), Value: make([]byte, 1<<16)}})
+	}
+	s.awaitBacklog()
+	close(released)
+	require.NoError(t, s.Close())
+	require.Less(t, compactions, looks*3/4)
+}

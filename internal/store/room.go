@@ -31,6 +31,8 @@ type room struct {
 	working    uint64
 	// forLogs is what the logs will yet take, if writes go on.
 	forLogs uint64
+	// returning is the part of used that Pebble is about to delete.
+	returning uint64
 }
 
 func (r room) lasting() uint64 { return r.left - min(r.left, r.forLogs) }
@@ -38,7 +40,7 @@ func (r room) lasting() uint64 { return r.left - min(r.left, r.forLogs) }
 func (s *Store) room() room {
 	metrics := s.db.Metrics()
 	logs := metrics.WAL.PhysicalSize + metrics.WAL.ObsoletePhysicalSize
-	r := room{used: metrics.DiskSpaceUsage(), forLogs: busyLogBytes - min(busyLogBytes, logs)}
+	r := room{used: metrics.DiskSpaceUsage(), forLogs: busyLogBytes - min(busyLogBytes, logs), returning: metrics.Table.ObsoleteSize}
 	disk, err := s.files.GetDiskUsage(s.config.Dir)
 	if errors.Is(err, vfs.ErrUnsupported) {
 		r.left = math.MaxInt64 // a file system in memory, or a share that tells no size
@@ -75,7 +77,7 @@ func (s *Store) lacksRoom(bytes int) bool {
 	s.unlooked = 0
 	s.ballast.want(s.workingBytes(r.used))
 	// A store with nothing to take back would otherwise be compacted for every few writes.
-	return r.lasting() < r.working && s.unreclaimed >= r.left/8
+	return r.lasting() < r.working && s.unreclaimed >= (r.left+r.returning)/8
 }
 
 func (s *Store) makeRoom() {
