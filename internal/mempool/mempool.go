@@ -73,6 +73,8 @@ type Mempool struct {
 	blockBytes int
 	// led is whether it had a queue in the last term.
 	led bool
+	// HasExpiries, if set, reports whether any of the arc's keys expires.
+	HasExpiries func() bool
 }
 
 type request struct {

@@ -215,7 +215,7 @@ func (q *Queue) add(sender wire.ID, entry wire.Entry, now time.Duration) error {
 		c := &spreading{entry: txn.Only(&entry, i), ticket: ticket, sender: sender, came: now}
 		c.size = c.entry.Msgsize()
 		switch {
-		case !parcel.HasLarge(c.entry) || len(q.spreading) == 0 && q.Bytes()+c.size <= max(q.BlockBytes, inlineBytes):
+		case !parcel.HasLarge(c.entry) || len(q.spreading) == 0 && q.Bytes()+c.size <= q.inlineRoom(&c.entry):
 			if err := q.AddFrom(sender, c.entry, now); err != nil {
 				return err
 			}
@@ -351,4 +351,12 @@ func (m *Mempool) OnParcelOffer(from wire.Key, offer *wire.ParcelOffer) {
 		}
 	}
 	m.Parcels.Take(from, &offer.Packing, helpers)
+}
+
+// inlineRoom is less for a write that may meet an expiry, since voters refuse a block with Clocks that is seconds on its way.
+func (q *Queue) inlineRoom(entry *wire.Entry) int {
+	if txn.NamesExpiry(entry) || q.m.HasExpiries != nil && q.m.HasExpiries() {
+		return q.BlockBytes
+	}
+	return max(q.BlockBytes, inlineBytes)
 }

@@ -166,6 +166,7 @@ func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safet
 	r.restart = blocksync.NewRestart(r.fetcher, r.learnTerm, r.recovered)
 	r.restart.Outsiders = func() []wire.Hint { return env.Owner.Outsiders(cohort.Cohort) }
 	r.mempool = mempool.New(r.roster, r.terms)
+	r.mempool.HasExpiries = r.hasExpiries
 	r.reads = reads.New(reads.Config{Roster: r.roster, Log: r.log, Terms: r.terms, Blocks: r.fetcher, HasRoom: r.hasRoom})
 	r.challenger = evidence.NewChallenger(r.roster, env.Evidence, env.Signer, r.terms.Coordinator)
 	return r

@@ -2,6 +2,7 @@ package liars_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -114,4 +116,17 @@ func TestFalseHintsCannotPutAnHonestClockOutOfBounds(t *testing.T) {
 		terms[w.Arc(0).Term] = true
 	}
 	require.LessOrEqual(t, len(terms), 3, "the nearest voter takes its role back once")
+}
+
+func TestALargeWriteThatMeetsAnExpiryEndsNoTermOnSlowUplinks(t *testing.T) {
+	t.Parallel()
+	slow := simring.PeerConfig{Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 300e3}}
+	for _, firstBytes := range []int{60_000, 1} {
+		w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: slices.Repeat([]simring.PeerConfig{slow}, voters)})
+		term := w.Arc(0).Term
+		_, err := w.writer.Do(client.Op{Kind: client.OpPut, Key: "page", Value: make([]byte, firstBytes), TTL: time.Hour})
+		require.NoError(t, err)
+		require.NoError(t, w.writer.Put("page", string(make([]byte, 60_000))))
+		require.Equal(t, term, w.Arc(0).Term)
+	}
 }
