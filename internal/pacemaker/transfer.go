@@ -28,8 +28,8 @@ const (
 	leastUplink = 500e3
 	// busyLateness is the least that is worth a change of term, which stalls an arc for two round trips.
 	busyLateness = 10 * time.Millisecond
-	// busyFor lets the other voters' measures catch up, if all became busy together.
-	busyFor = 5 * time.Second
+	// busyFor lets the other voters' measures catch up, if all became busy together. Passing a role on any sooner would count as a failure.
+	busyFor = complaintLife
 	// punctualRatio is how many times more punctual a busy coordinator's heir must be.
 	punctualRatio = 3
 	// restFor is how long a peer that gave a role up counts as no more punctual than it was, since
