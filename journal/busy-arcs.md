@@ -53,6 +53,7 @@ In `hot-short` writes went from 416 / 888 to 358 / 724, for a fifth more bytes. 
 ## Helpers that fail
 
 `TestLyingOrDeadHelpersOnlyDelayAnArcBriefly` has 19 voters on 10 Mbit/s, and a load of 13. With honest helpers the slowest write takes 0.5 s. If all six die it takes 1.3 s, and if they swallow proposals and their own ballots, 1.7.
+That arc has almost no room, so the last figure is delicate: variants gave 3 and 10 s.
 
 | What failed | Why |
 |---|---|
@@ -76,12 +77,20 @@ Writes were 800 to 850 where a first trial of reads without locks had 569, becau
 
 ## Results
 
-RESULTS
+| Scenario, seed | Before | After | Goal, p99 |
+|---|---|---|---|
+| `home-bigapp`, 1: writes; reads | 96.7% and 97.6% answered | all: 540 / 1,180; 194 / 809 | 850; 600: **missed** |
+| `import-steady`, 21: writes | 92.5% answered, on seed 1 | 95.7%: 375 / ∞ | 650: **missed** |
+| `storm-small`, 21: writes; a peer's kB/s | 286 / 382; 96.1 | 285 / 391; 96.7 | no more bytes: within 1% |
+
+Nothing was tuned on seed 21. The big app's run on seed 1 came before shared gets and the window's last form. No run broke a promise. Further seeds, `home-storm` on 1,280 peers, and real processes were not run.
 
 ## What holds the rest
 
 - **A transfer to a crowded account takes 5.5 round trips,** about 540 ms, since that arc votes last. In `hot-short` flight alone is 555 of the slowest writes' 760 ms.
 - **The big app's slowest 1% are between two busy accounts.** The less busy one keeps an intent for about four round trips. Its reads wait for that, and the next transfer waits for them.
   That makes a floor of about 1,000 for writes and 680 for reads (argued). With one quiet account the p99 is 864, and with two, 695. Only a shorter life for intents can meet the goal.
-- **An import's slowest are in its first ten seconds,** while roles move and new coordinators' pacers find their rate. Arcs that stay on 30 Mbit/s then certify in about 200 ms, against 105 on fibre.
+- **An import still overloads a stretch of the ring that has no fibre.** On seed 21, six arcs of 32 stayed slow. One peer on 30 Mbit/s led two, and their helpers had 10 Mbit/s or no UDP.
+  Honest helpers were rested there too, and arcs that share a helper each count on all that it has to spare. Easing both gave only 96.2%. Peers behind routers, three quarters of all, still send almost nothing.
+- **Elsewhere an import's slowest are in its first ten seconds,** while roles move and new coordinators' pacers find their rate. Arcs that stay on 30 Mbit/s then certify in about 200 ms, against 105 on fibre.
 - **A peer that has sent little can measure itself too low,** since a probe of six voters times its pacer and not its line.
