@@ -9,6 +9,6 @@
 **How it showed.** In `ringstress/all latecopy` a nearer peer joins seven voters whose uploads are limited. Three minutes later it had no vote. The voters never changed, and nothing was lost.
 
 **Cause.** A copy of over a minute must break one half of V8. [The fix of S7](S7-late-changes.md) chose to keep the minute, so the newcomer stands by.
-Seating it when its copy ends would break the minute instead. Seating it with no copy would spend one of the arc's f faults.
+Seating it when its copy ends would break the minute instead. Seating it with no copy would spend one of the arc's f faults at every join, and break `settles`. So [that is done](../seat-first.md) only in a dead voter's seat.
 
 **Tests.** `TestVotersAreTheNearestWithinAMinuteThoughACopyIsSlow`, and `latecopy`. `slowcopies` shows that such a peer takes its seat at the next churn, with a whole copy.

@@ -4,7 +4,7 @@
 
 **Concerns** stewards.
 
-**Fix.** The seat [goes to a peer that is still copying](../seat-first.md), so the cohort is final within the minute.
+**Fix.** The seat [goes to a peer that is still copying](../seat-first.md), so the cohort no longer waits for a copy. One arc in six harsh storms still took 80 s, for another reason, which that record gives.
 
 **Limit.** A peer that is seated while it copies cannot vote until the copy ends. Meanwhile the arc bears one fault fewer.
 
