@@ -3,6 +3,9 @@ package check
 import (
 	"testing"
 
+	"github.com/anishathalye/porcupine"
+	"github.com/stretchr/testify/require"
+
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
@@ -44,4 +47,12 @@ func TestCollections(t *testing.T) {
 			s.final(items(40))
 		})},
 	)
+}
+
+func TestAJointSearchDoesNotTakeACollectionForAList(t *testing.T) {
+	s := newStory(t)
+	payment := s.do(0, 1, add(ada, 1), action{record.Step{Kind: "insert", Key: list, Value: 1}, record.Result{Found: true}})
+	keys := []*record.KeyInfo{{Key: ada, Kind: scenario.Counter, Sampled: true}, {Key: list, Kind: scenario.Collection, Sampled: true}}
+	h := newHistory(s.Scenario, keys, []*record.Op{&payment.Op})
+	require.Equal(t, porcupine.Ok, searchJointly(around(h.byKey[ada].facets[0])))
 }

@@ -22,7 +22,7 @@ func around(wrong *facet) []*keyHistory {
 	for i := 0; i < len(keys); i++ {
 		for _, f := range slices.SortedStableFunc(slices.Values(keys[i].constraints()), func(a, b *facet) int { return cmp.Compare(distance(a), distance(b)) }) {
 			for _, other := range f.facets {
-				if len(keys) < jointKeys && other.key.Sampled && !slices.Contains(keys, other.key) {
+				if len(keys) < jointKeys && other.key.Sampled && !other.key.unordered() && !slices.Contains(keys, other.key) {
 					keys = append(keys, other.key)
 				}
 			}
