@@ -29,16 +29,21 @@ func serveHealth(ctx context.Context, w *steward.Watch, addr string) error {
 	server.Go(func() error { return serveHTTP(ctx, listener, mux, w.Timeout) })
 	fmt.Printf("ready: metrics on http://%s/metrics\n", listener.Addr())
 	for ctx.Err() == nil {
+		rest := w.Timeout
 		if view, _ := w.Survey(ctx); view != nil { // a ring that does not answer shows as silent arcs
 			last.Store(newHealthReport(view, w.Charter()))
+			rest *= time.Duration(max(1, len(view.Arcs)/arcsPerRest))
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(w.Timeout):
+		case <-time.After(rest):
 		}
 	}
 	return server.Wait()
 }
+
+// arcsPerRest lengthens the pause between surveys of a large ring, so that their traffic does not grow with it.
+const arcsPerRest = 512
 
 type healthCollector struct{ atomic.Pointer[healthReport] }
 

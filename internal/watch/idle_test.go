@@ -28,6 +28,19 @@ func (d countedDisk) Scan(within kv.Range, visit func(key, value []byte) bool) {
 	})
 }
 
+// fill stores 20,000 keys that have ttls, and 9 MB.
+func (w *world) fill() {
+	for i := range 200 {
+		var ops []client.Op
+		for j := range 100 {
+			ops = append(ops, client.Op{Kind: client.OpPut, Key: fmt.Sprint(i, j), TTL: 24 * time.Hour})
+		}
+		if w.do(ops...); i < 10 {
+			w.do(client.Op{Kind: client.OpPut, Key: fmt.Sprint(i), Value: noise(900_000)})
+		}
+	}
+}
+
 // BenchmarkIdle gives what the loops in the background cost one peer, and one client, while nothing changes.
 func BenchmarkIdle(b *testing.B) {
 	for _, c := range []struct {
@@ -35,17 +48,7 @@ func BenchmarkIdle(b *testing.B) {
 		begin func(w *world)
 	}{
 		{"one key", func(*world) {}},
-		{"20,000 keys with ttls, and 9 MB", func(w *world) {
-			for i := range 200 {
-				var ops []client.Op
-				for j := range 100 {
-					ops = append(ops, client.Op{Kind: client.OpPut, Key: fmt.Sprint(i, j), TTL: 24 * time.Hour})
-				}
-				if w.do(ops...); i < 10 {
-					w.do(client.Op{Kind: client.OpPut, Key: fmt.Sprint(i), Value: noise(900_000)})
-				}
-			}
-		}},
+		{"just filled", (*world).fill},
 		{"a watch of 900 kB", func(w *world) {
 			w.do(client.Op{Kind: client.OpPut, Key: "k", Value: noise(900_000)})
 			w.watch(w.writer, "k")
