@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -55,4 +57,29 @@ func TestABurstTakesTheRoleStraightToAnAmpleUplink(t *testing.T) {
 	coordinators := w.putEvery(8*time.Millisecond, 3*time.Second)
 	require.Len(t, coordinators, 2)
 	require.Equal(t, w.voters("k")[3].ID(), coordinators[1].ID())
+}
+
+func TestAVoterThatBoastsOfItsUplinkCannotKeepABusyArc(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R983") {
+		return
+	}
+	w := bySeat(t, func(seat int, peer *simring.PeerConfig) {
+		if peer.Link = lineOf(60); seat == 0 || seat == 18 {
+			peer.Link = lineOf(6)
+		}
+	})
+	liar := w.voters("k")[18]
+	liar.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+		switch m := m.(type) {
+		case *wire.RoomAnswer:
+			return &wire.RoomAnswer{Cohort: m.Cohort, Yes: true, Spare: 1 << 40}
+		case *wire.RoomAsk:
+			return nil
+		}
+		return m
+	})
+	w.putEvery(8*time.Millisecond, 2*time.Second)
+	w.putEvery(25*time.Millisecond, 30*time.Second)
+	require.False(t, w.coordinator("k") == liar)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -68,4 +69,37 @@ func TestLyingOrDeadHelpersOnlyDelayAnArcBriefly(t *testing.T) {
 			w.expectNobodyFramed()
 		})
 	}
+}
+
+func TestReplayedProposalsKeepNoDeadCoordinatorInItsRole(t *testing.T) {
+	t.Parallel()
+	failover := func(replays bool) time.Duration {
+		w := newWorld(t, simring.Config{
+			World: sim.Config{Seed: 1, Link: sim.Link{RTT: 80 * time.Millisecond, UpBytesPerSecond: 1.25e6}}, Peers: simring.Servers(voters),
+		})
+		var signed []*wire.Forward
+		coordinator, liar := w.Coordinator(0), w.Voters(0)[voters-1]
+		coordinator.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+			if f, ok := m.(*wire.Forward); ok && (len(signed) == 0 || signed[0].Signature != f.Signature) {
+				signed = slices.Insert(signed, 0, f)
+			}
+			return m
+		})
+		w.round()
+		w.importFor(6 * time.Second)
+		require.Greater(t, len(signed), 4, "set-up")
+		coordinator.PowerOff()
+		liar.SetLink(sim.Link{RTT: 80 * time.Millisecond})
+		for i := 0; replays && i < 400; i++ {
+			liar.Process().After(time.Duration(i)*25*time.Millisecond, func() {
+				for _, p := range w.Peers {
+					if p != liar {
+						liar.Process().Send(p.Addr(), signed[i%4])
+					}
+				}
+			})
+		}
+		return w.round()
+	}
+	require.Less(t, failover(true), failover(false)+briskWrite)
 }
