@@ -78,7 +78,9 @@ func (d *draft) load(keys []string) error {
 			op := peek(key)
 			op.Mark = d.marks
 			txn.Ops = append(txn.Ops, op)
-			if c.wantsTail > 0 {
+			if c.wantsTail == wholeList {
+				tails = append(tails, whole.Page(key, 0))
+			} else if c.wantsTail > 0 {
 				tails = append(tails, ringcohort.Op{Kind: ringcohort.OpGet, Key: key, Last: c.wantsTail})
 			}
 		}
@@ -86,17 +88,18 @@ func (d *draft) load(keys []string) error {
 	if len(txn.Ops) == 0 {
 		return nil
 	}
-	reply, err := d.client.Do(d.ctx, ringcohort.Txn{Ops: slices.Concat(txn.Ops, tails)})
+	ops := slices.Concat(txn.Ops, tails)
+	reply, err := d.client.Do(d.ctx, ringcohort.Txn{Ops: ops})
 	if len(tails) > 0 && errors.Is(err, ringcohort.ErrTooLarge) {
 		reply, err = d.client.Do(d.ctx, txn)
 	}
 	d.now = time.Now()
 	for i, result := range reply.Results {
-		if i >= len(txn.Ops) {
-			d.cell(tails[i-len(txn.Ops)].Key).extendTail(result.Items)
+		c := d.cell(ops[i].Key)
+		if ops[i].Last > 0 {
+			c.extendTail(result.Items)
 			continue
 		}
-		c := d.cell(txn.Ops[i].Key)
 		c.stored = result
 		if countsAsKey(result) == 1 {
 			c.now, c.expiry = result, expiry{at: result.ExpiresAt}

@@ -75,10 +75,13 @@ func lrange(d *draft, args []string) any {
 	return values
 }
 
+// wholeList is a tail that is read from its start, which a cap would drop before a reader from the end got there.
+const wholeList = math.MaxInt
+
 func tailOfRange(args []string) int {
 	start, _ := integer(args[1])
 	if start == 0 && args[len(args)-1] == "-1" {
-		return ringcohort.MaxPageItems
+		return wholeList
 	}
 	return int(-max(min(start, 0), -ringcohort.MaxPageItems))
 }
@@ -152,7 +155,7 @@ func (d *draft) stretch(c *cell, start, end int64) ([]ringcohort.Item, error) {
 	switch {
 	case start == end:
 		return nil, nil
-	case !c.now.More || c.dropped+end <= stored-start-int64(len(c.tail)):
+	case !c.now.More || start == 0 && int64(len(c.tail)) < stored || c.dropped+end <= stored-start-int64(len(c.tail)):
 		items, err := d.items(c, end)
 		if err != nil {
 			return nil, err

@@ -119,3 +119,23 @@ func TestACollectionIsOfTheWrongType(t *testing.T) {
 	require.Equal(t, ":1\r\n", c.say("EXPIRE h 1000"))
 	require.Equal(t, ":1\r\n", c.say("DEL h"))
 }
+
+// cappedMeanwhile has someone push to a capped list twice before each trip to the ring.
+type cappedMeanwhile struct{ *ringcohort.Client }
+
+func (c cappedMeanwhile) Do(ctx context.Context, txn ringcohort.Txn) (ringcohort.Reply, error) {
+	push := []ringcohort.Op{{Kind: ringcohort.OpAppend, Key: "chat"}, {Kind: ringcohort.OpTrim, Key: "chat", Keep: 1500}}
+	if reply, err := c.Client.Do(ctx, ringcohort.Txn{Ops: slices.Repeat(push, 2)}); err != nil {
+		return reply, err
+	}
+	return c.Client.Do(ctx, txn)
+}
+
+func TestABusyCappedListOfTwoPagesIsReadWhole(t *testing.T) {
+	ring := wholetest.Ring(t)
+	for range 3 {
+		_, err := ring.Do(t.Context(), ringcohort.Txn{Ops: slices.Repeat([]ringcohort.Op{{Kind: ringcohort.OpAppend, Key: "chat"}}, 500)})
+		require.NoError(t, err)
+	}
+	require.Contains(t, login(t, serve(t, cappedMeanwhile{ring})).say("LRANGE chat 0 -1"), "*1500\r\n")
+}

@@ -30,7 +30,7 @@ func (r *Result) lastID() uint64 {
 	return r.Items[len(r.Items)-1].ID
 }
 
-// OnlyGrew reports whether a list has only been appended to between two gets.
+// OnlyGrew reports whether a list has only been appended to between two gets, and capped no further than the later one's cursor.
 func OnlyGrew(first, later Result) bool {
 	return later.Version == first.Version || later.Found && first.Mark != 0 && later.Mark == first.Mark
 }

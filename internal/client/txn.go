@@ -74,7 +74,7 @@ type Op struct {
 	Keep int
 	// Mark asks a get for a Mark, if the key is absent.
 	Mark bool
-	// Unedited, in a remove, is a list's Mark. The transaction fails its check if more than appends has changed the list since.
+	// Unedited, in a remove, is a list's Mark. The transaction fails its check if more than appends and caps has changed the list since.
 	Unedited uint64
 	// TTL is how long the key is to live, or else ExpiresAt is when it is to expire. They are for a put, an expire, and
 	// an add, append or insert that creates the key. A put with neither clears the key's expiry, unless it has KeepTTL.
@@ -148,7 +148,7 @@ type Result struct {
 	// Item is the id that an append gave. An insert in a transaction across arcs may give none, and no version.
 	Item uint64
 	// Mark is for Check.AbsentSince, if the key is absent. A list's stays the same for as long as it is
-	// only appended to. It may be 0, and always is if the get sets Mark or its transaction writes.
+	// only appended to, or capped short of the get's Item. It may be 0, and always is if the get sets Mark or its transaction writes.
 	Mark uint64
 	// More is whether the list goes on after Items, or in a tail, before them.
 	More bool

@@ -196,11 +196,16 @@ func (w *keyWatch) askAfter(list *Result, then func(Result)) {
 func (w *keyWatch) fetch(why prompt, had *Result) {
 	w.askAfter(had, func(got Result) {
 		if got.Kind.HasItems() && had.lastID() != 0 {
-			if !OnlyGrew(*had, got) || !w.isAt(had.Version) {
+			if !OnlyGrew(*had, got) || !w.isAt(w.state.Version) {
 				w.fetch(why, nil)
 				return
 			}
 			got.Items = append(had.Items, got.Items...) //nolint:gocritic // nobody has been shown what lies past had's end
+			if got.More {
+				w.fetch(why, &got)
+				return
+			}
+			got.Items = got.Items[max(len(got.Items)-int(max(got.Number, 0)), 0):] // a cap has dropped the rest
 		}
 		w.readOn(why, got)
 	})

@@ -159,7 +159,7 @@ func TestATailReadsNoMoreOfALongListThanOfACappedOne(t *testing.T) {
 		push(i, 0)
 	}
 	require.Equal(t, []string{"98", "99"}, valuesOf(tail(0)))
-	mark := wire.Op{Kind: wire.OpGet, Name: l.history, Amount: wire.WantEdited}
+	mark := wire.Op{Kind: wire.OpGet, Name: l.history, Amount: wire.WantEdited, Item: l.read(get(l.history)).Items[0].ID}
 	unedited := l.read(mark).Item
 
 	push(100, 3)

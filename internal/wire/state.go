@@ -68,7 +68,7 @@ type headFields struct {
 	// Waiter is when the oldest waiting request was born. Younger ones may place no intent
 	// before WaitEnds.
 	Waiter, WaitEnds Time
-	// Edited is a version of a list since which it has only been appended to.
+	// Edited is a version of a list since which it has only been appended to or capped.
 	Edited uint64
 	// Expires is 0 for a key that never does. TTL is the ttl that it was counted with, if any.
 	Expires, TTL Time

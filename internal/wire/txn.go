@@ -39,7 +39,7 @@ const (
 const WantMark = 1
 
 // WantEdited, as a get's Amount, asks for a list's Edited in the result's Item.
-// A remove's Amount, if set, is the Edited that its list must have had before the transaction.
+// A remove's Amount, if set, is such a mark, since which its list must have had no edit.
 const WantEdited = 2
 
 // WantErasures, as a listing's Amount, asks for the Erasures that every scan gets.
