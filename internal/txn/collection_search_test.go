@@ -70,7 +70,7 @@ func (s *itemSearch) step() {
 	case n == 39 && s.Context.Arc.Depth < 5:
 		for _, half := range s.Split() {
 			if half.Arc.Contains(s.history.Position(s.Grant.Card.App)) {
-				s.testArc.Arc, s.label = half, nil
+				s.Arc, s.label = half, nil
 				s.reached["split"] += len(s.pending)
 			}
 		}
