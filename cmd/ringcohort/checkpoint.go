@@ -7,7 +7,6 @@ import (
 	"os"
 	"reflect"
 
-	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -66,6 +65,7 @@ func (f *draftFlags) draft(ctx context.Context, decide func(*steward.Steward) (s
 		}
 		changes.Include(unfinished)
 	}
+	s.Progress = everySecond()
 	draft, silent, err := s.DraftCheckpoint(ctx, f.access(), changes)
 	if err != nil {
 		return err
@@ -83,7 +83,7 @@ func (f accessFlags) signCheckpoint(ctx context.Context, s *steward.Steward, dra
 	if err != nil {
 		return err
 	}
-	missing, err := s.SignCheckpointInto(draft, path)
+	missing, err := s.SignCheckpointInto(ctx, draft, path)
 	switch {
 	case err != nil:
 		return err
@@ -113,7 +113,7 @@ func describe(draft *steward.Draft, changes steward.Changes) {
 		fmt.Printf("  if arc %s was recovered twice, all that the other recovery has saved is lost\n", arc)
 	}
 	if draft.Deferred > 0 {
-		fmt.Printf("  has no room for the proofs of %d more arcs: run `ringcohort checkpoint` again for those\n", draft.Deferred)
+		fmt.Printf("  leaves %d anchors as they are: run `ringcohort checkpoint` again for those\n", draft.Deferred)
 	}
 	for _, key := range changes.Revoke {
 		fmt.Println("  revokes", key)
@@ -167,6 +167,9 @@ type checkpointCommand struct {
 	draftFlags
 	Council   []string `placeholder:"REQUEST" help:"Replace the stewards with those in these request files."`
 	Threshold int      `placeholder:"M" help:"How many of the new stewards must sign. By default, a majority."`
+	// Oldest bounds a draft, which takes about 0.7 MB for each month-old anchor. It is off because the other arcs' retired
+	// keys stay valid. Turn it on if the whole ring's draft is too large to pass on. See journal/large-checkpoints.md.
+	Oldest uint16 `placeholder:"N" help:"Renew only so many anchors, the oldest, for a smaller draft. By default, all."`
 	keepFlag
 	// AcceptLostCards lets the council drop a steward whose register is not to be had; the gain was not measured. It is off
 	// because cards that only she knew of are revoked for good. Turn it on if she and her register are gone. See
@@ -179,11 +182,12 @@ type checkpointCommand struct {
 }
 
 func (*checkpointCommand) Help() string {
-	return "A steward whom --council leaves out loses both keys, as by `revoke --keep-existing`."
+	return "If it is interrupted, run it again within two days, and it goes on where it stopped. " +
+		"A steward whom --council leaves out loses both keys, as by `revoke --keep-existing`."
 }
 
 func (c *checkpointCommand) Run(ctx context.Context) (err error) {
-	changes := steward.Changes{AcceptOutage: c.AcceptOutage, Reanchor: c.Reanchor, AcceptLoss: c.AcceptLoss}
+	changes := steward.Changes{AcceptOutage: c.AcceptOutage, Reanchor: c.Reanchor, AcceptLoss: c.AcceptLoss, Oldest: int(c.Oldest)}
 	if len(c.From) > 0 && !c.Reanchor {
 		return errors.New("--from needs --reanchor")
 	}
@@ -243,13 +247,14 @@ func (c *signCommand) Run(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if founding, err := jsonfile.Read[wire.Founding](c.File); err == nil {
-		return signCharter(s, founding, c.File)
-	}
-	draft, err := jsonfile.Read[steward.Draft](c.File)
+	founding, draft, err := steward.ReadSignable(c.File)
 	if err != nil {
 		return err
 	}
+	if founding != nil {
+		return signCharter(s, founding, c.File)
+	}
+	s.Progress = everySecond()
 	if draft.Revival != nil && !s.Has(draft) {
 		if err := c.weigh(s, draft); err != nil {
 			return err
@@ -274,13 +279,13 @@ func (c *signCommand) show() error {
 	if err != nil {
 		return err
 	}
-	if founding, err := jsonfile.Read[wire.Founding](c.File); err == nil {
-		describeCharter(founding)
-		return steward.CheckFounding(founding)
-	}
-	draft, err := jsonfile.Read[steward.Draft](c.File)
+	founding, draft, err := steward.ReadSignable(c.File)
 	if err != nil {
 		return err
+	}
+	if founding != nil {
+		describeCharter(founding)
+		return steward.CheckFounding(founding)
 	}
 	if draft.Revival != nil && !s.Has(draft) {
 		if err := (lossFlag{AcceptLoss: true}).weigh(s, draft); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/atlas"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -31,13 +32,22 @@ type watchFlags struct {
 
 // showProgress says once a second how much of the ring a survey has covered, and tells also of each arc.
 func showProgress(w *steward.Watch, also func(*client.Inspection)) {
-	share, arcs, shown := 0.0, 0, time.Now()
+	share, arcs, show := 0.0, 0, everySecond()
 	w.Seen = func(arc ring.Arc, found *client.Inspection) {
 		if also != nil {
 			also(found)
 		}
-		if share, arcs = share+math.Ldexp(1, -int(arc.Depth)), arcs+1; time.Since(shown).Seconds() >= 1 {
-			fmt.Fprintf(os.Stderr, "asked %d arcs, %.0f%% of the ring\n", arcs, math.Floor(100*share))
+		share, arcs = share+math.Ldexp(1, -int(arc.Depth)), arcs+1
+		show(fmt.Sprintf("asked %d arcs, %.0f%% of the ring", arcs, math.Floor(100*share)))
+	}
+}
+
+// everySecond prints a line of progress if a second has passed since the last.
+func everySecond() func(line string) {
+	shown := time.Now()
+	return func(line string) {
+		if time.Since(shown).Seconds() >= 1 {
+			fmt.Fprintln(os.Stderr, line)
 			shown = time.Now()
 		}
 	}
@@ -64,15 +74,18 @@ type healthReport struct {
 	Bytes          uint64 `json:"bytes"`
 	Checkpoint     uint64 `json:"checkpoint"`
 	CheckpointAgeS int64  `json:"checkpoint_age_s"`
+	// OldestAnchorAgeS is the longest that any arc has gone without a checkpoint renewing its anchor.
+	OldestAnchorAgeS int64 `json:"oldest_anchor_age_s"`
 	// Releases is the share of the voters' seats by the newest rules that their peers run. 0 is not known.
 	Releases map[uint32]float64 `json:"releases"`
 	Arcs     []atlas.Sighting   `json:"arcs"`
 }
 
 func newHealthReport(view *atlas.Overview, charter *wire.Charter) *healthReport {
+	age := func(of wire.Time) int64 { return int64(time.Since(time.UnixMilli(int64(of))).Seconds()) }
 	r := &healthReport{
 		Peers: view.Peers, PeersDown: view.PeersDown, Arcs: view.Arcs, Releases: map[uint32]float64{},
-		Checkpoint: charter.Serial, CheckpointAgeS: int64(time.Since(time.UnixMilli(int64(charter.Issued))).Seconds()),
+		Checkpoint: charter.Serial, CheckpointAgeS: age(charter.Issued), OldestAnchorAgeS: age(identity.OldestAnchor(charter)),
 	}
 	seats, counts := 0, r.counts()
 	for _, arc := range view.Arcs {
@@ -133,7 +146,8 @@ func (r *healthReport) print() {
 	}
 	fmt.Printf("%d arcs hold %s: %d healthy, %d at risk, %d out, %d silent\n", len(r.Arcs), humanize.Bytes(r.Bytes), r.Healthy, r.AtRisk, r.Out, r.Silent)
 	fmt.Printf("%d peers hold them, of which %d are down\n", r.Peers, r.PeersDown)
-	fmt.Printf("checkpoint %d is %.1f days old\n", r.Checkpoint, float64(r.CheckpointAgeS)/(24*60*60))
+	const dayS = 24 * 60 * 60
+	fmt.Printf("checkpoint %d is %.1f days old, and the oldest anchor %.1f\n", r.Checkpoint, float64(r.CheckpointAgeS)/dayS, float64(r.OldestAnchorAgeS)/dayS)
 	for _, rules := range slices.Sorted(maps.Keys(r.Releases)) {
 		if rules != 0 {
 			fmt.Printf("%.1f%% of the voters have a release with rules %d\n", 100*r.Releases[rules], rules)

@@ -68,4 +68,5 @@ func (c *healthCollector) Collect(out chan<- prometheus.Metric) {
 	send("peers_down", "Those of them that are down.", float64(r.PeersDown), nil)
 	send("stored_bytes", "One copy of every arc that answered.", float64(r.Bytes), nil)
 	send("checkpoint_age_seconds", "Age of the newest checkpoint.", float64(r.CheckpointAgeS), nil)
+	send("oldest_anchor_age_seconds", "Longest time since a checkpoint renewed an arc's anchor.", float64(r.OldestAnchorAgeS), nil)
 }

@@ -11,8 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/atlas"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 func TestHealthFollowsARingDown(test *testing.T) {
@@ -52,4 +55,11 @@ func TestHealthFollowsARingDown(test *testing.T) {
 	require.NoError(t, ring.Stop(3))
 	await("silent", 75)
 	t.refused("apps --steward steward --timeout 1s", "the ring does not answer")
+}
+
+func TestHealthGivesTheAgeOfTheOldestAnchor(t *testing.T) {
+	charter := &wire.Charter{Issued: wire.TimeOf(time.Now()), Anchors: []wire.Anchor{{}}}
+	identity.SetRenewed(charter, []wire.Time{charter.Issued.Add(-100 * time.Hour)})
+	report := newHealthReport(&atlas.Overview{}, charter)
+	require.InDelta(t, 100*3600, report.OldestAnchorAgeS-report.CheckpointAgeS, 60)
 }

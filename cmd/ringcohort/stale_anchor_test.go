@@ -214,7 +214,7 @@ func draftNaming(t terminal, s *steward.Steward, cohort *lineage.Proved) *stewar
 	require.NoError(t, err)
 	next := *trust.Charter()
 	next.Serial, next.Issued, next.Anchors = next.Serial+1, wire.TimeOf(time.Now()), []wire.Anchor{cohort.Anchor()}
-	return &steward.Draft{Checkpoint: wire.SignedCharter{Charter: next}, Earlier: trust.Chain(), Proofs: []wire.Lineage{*cohort.Proof(trust, 0, wire.Hash{})}}
+	return &steward.Draft{Checkpoint: wire.SignedCharter{Charter: next}, Earlier: trust.Chain(), Proofs: steward.Pack(*cohort.Proof(trust, 0, wire.Hash{}))}
 }
 
 func TestTheLastSignerRefusesAnAnchorThatHoldersHaveSkipped(test *testing.T) {
@@ -245,7 +245,7 @@ func TestARevocationsDraftIsSmallHoweverOldTheAnchors(test *testing.T) {
 	ring, _ := runAged(t)
 	draft, _, err := ring.Steward.DraftCheckpoint(t.Context(), steward.Access{}, steward.Changes{KeepAnchors: true, Revoke: []wire.Key{{1}}})
 	require.NoError(t, err)
-	_, err = ring.Steward.SignCheckpointInto(draft, filepath.Join(t.dir, "draft.json"))
+	_, err = ring.Steward.SignCheckpointInto(t.Context(), draft, filepath.Join(t.dir, "draft.json"))
 	require.NoError(t, err)
 	file, err := os.Stat(filepath.Join(t.dir, "draft.json"))
 	require.NoError(t, err)
@@ -261,12 +261,15 @@ func TestTheLastSignerDoesNotAnchorAgainAnArcThatServes(test *testing.T) {
 	t := terminal{test, test.TempDir()}
 	ring, past := runAged(t)
 	draft := draftNaming(t, ring.Steward, past[500].Lasting(0))
-	draft.Proofs, draft.Reanchored = nil, []steward.Reanchoring{{From: draft.Earlier[0], Proofs: draft.Proofs}}
+	trust, err := ring.Steward.Trust()
+	require.NoError(t, err)
+	proofs := []wire.Lineage{*past[500].Lasting(0).Proof(trust, 0, wire.Hash{})}
+	draft.Proofs, draft.Reanchored = nil, []steward.Reanchoring{{From: draft.Earlier[0], Proofs: proofs}}
 	require.NoError(t, jsonfile.Write(filepath.Join(t.dir, "again.json"), draft, jsonfile.Public))
 	t.refused("sign again.json --reanchor --steward steward", "serves from the anchor that it has")
 	t.refused(fmt.Sprint("sign again.json --reanchor --steward steward --via 127.0.0.1:", freePorts(1)), "does not answer")
 
 	draft.Checkpoint.Charter.Issued = wire.TimeOf(time.Now().Add(-11 * 24 * time.Hour))
-	_, err := ring.Steward.SignCheckpoint(draft)
+	_, err = ring.Steward.SignCheckpoint(draft)
 	require.ErrorContains(t, err, "over ten days old")
 }

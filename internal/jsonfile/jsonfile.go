@@ -37,9 +37,14 @@ func Read[T any](path string) (*T, error) {
 	}
 	value, err := Parse[T](data)
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged, or is not the kind of file wanted here: %w", path, err)
+		return nil, Damaged(path, err)
 	}
 	return value, nil
+}
+
+// Damaged is the error for a file that does not parse.
+func Damaged(path string, why error) error {
+	return fmt.Errorf("%s is damaged, or is not the kind of file wanted here: %w", path, why)
 }
 
 // Parse refuses fields that T lacks, so that a file of another kind is never taken for an empty T.

@@ -58,7 +58,7 @@ func (cp *checkpoints) receive(from host.Sender, m wire.Message) (taken bool) {
 }
 
 const (
-	// checkpointDue is how old the newest checkpoint may get before status asks for another.
+	// checkpointDue is how old any anchor may get before status asks for a checkpoint.
 	checkpointDue = 90 * 24 * time.Hour
 	// Checkpoints go to all but stewards at swapRate bytes a second, after a burst of swapBurst's worth.
 	swapRate  = 1 << 20
@@ -190,8 +190,8 @@ func (cp *checkpoints) warnings() (warnings []warning) {
 	if cp.Trust.Dismissed(&cp.Card) {
 		warnings = append(warnings, warning{text: "the stewards have dismissed this peer, so it is handing its arcs over: stop it once none is listed"})
 	}
-	if wire.TimeOf(cp.Host.Now()) > cp.Trust.Charter().Issued.Add(checkpointDue) {
-		warnings = append(warnings, warning{text: "the newest checkpoint is over 90 days old: the stewards should run `ringcohort checkpoint`"})
+	if wire.TimeOf(cp.Host.Now()) > identity.OldestAnchor(cp.Trust.Charter()).Add(checkpointDue) {
+		warnings = append(warnings, warning{text: "no checkpoint has renewed some arc's anchor for over 90 days: the stewards should run `ringcohort checkpoint`"})
 	}
 	return warnings
 }

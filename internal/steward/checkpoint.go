@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -17,10 +20,10 @@ type Draft struct {
 	// Earlier leads from the charter to the checkpoint that this one follows.
 	Earlier []wire.SignedCharter `json:"earlier"`
 	// Proofs has a lineage for each anchor that has changed.
-	Proofs []wire.Lineage `json:"proofs"`
+	Proofs []Proof `json:"proofs,omitempty"`
 	// Reanchored has the proofs that begin from an earlier checkpoint than the newest.
 	Reanchored []Reanchoring `json:"reanchored,omitempty"`
-	// Deferred counts the anchors that it leaves to the next checkpoint, for want of room for their proofs.
+	// Deferred counts the anchors that it leaves to the next checkpoint.
 	Deferred int `json:"deferred,omitempty"`
 	// Revival stands in for the proof of an arc that is being recovered.
 	Revival *Revival `json:"revival,omitempty"`
@@ -36,6 +39,8 @@ type Draft struct {
 	Clients []wire.Key `json:"clients,omitempty"`
 	// WriteOff is as in Changes. The last signer checks it.
 	WriteOff *wire.Arc `json:"write_off,omitempty"`
+	// findings is the directory of the survey that made it, if that was by this command.
+	findings string
 }
 
 // Revivals has one for each arc that the draft recovers.
@@ -64,9 +69,9 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 	needsCensus := changes.mayUnseat() || changes.Council != nil
 	plan := surveyPlan{patience: access.patience(), everyArc: needsCensus, revivals: changes.revivals}
 	if !changes.KeepAnchors && changes.revivals == nil {
-		plan.proofBytes = maxProofBytes
+		plan.renew = cmp.Or(changes.Oldest, math.MaxInt)
 	}
-	old, found, err := v.survey(ctx, plan)
+	old, found, err := s.survey(ctx, v, plan)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -78,6 +83,10 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 		return nil, nil, err
 	}
 	draft = &Draft{Earlier: s.trust.Chain(), Clients: changes.Clients, WriteOff: changes.WriteOff}
+	if plan.renew > 0 {
+		draft.findings = s.path(surveyDir)
+		s.warnOfResumed(found)
+	}
 	if changes.Reanchor {
 		if draft.Reanchored, err = s.reanchor(ctx, access, found, changes.From); err != nil {
 			return nil, nil, err
@@ -92,12 +101,7 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 	if changes.Council != nil {
 		next.Serial = max(next.Serial, old.Serial+councilSerialStep)
 	}
-	for _, f := range found {
-		next.Anchors, draft.Proofs, silent = append(next.Anchors, f.anchors...), append(draft.Proofs, f.proofs...), append(silent, f.silent...)
-		if f.deferred {
-			draft.Deferred++
-		}
-	}
+	silent = draft.takeFindings(old, found)
 	if !changes.Any() && changes.revivals == nil && len(draft.Reanchored) == 0 && !changes.AcceptOutage && allSilent(found) {
 		return nil, nil, cmp.Or(s.checkNoRecoveryUndone(next.Anchors),
 			errors.New("no arc answers with proof. If their holders are up and new clients cannot verify them, add --reanchor. "+
@@ -137,6 +141,21 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 	return draft, silent, s.save(nil)
 }
 
+// takeFindings fills in a draft's anchors, with their proofs and dates.
+func (d *Draft) takeFindings(old *wire.Charter, found []finding) (silent []ring.Arc) {
+	next, before := &d.Checkpoint.Charter, identity.Renewed(old)
+	var dates []wire.Time
+	for i, f := range found {
+		next.Anchors, d.Proofs, silent = append(next.Anchors, f.anchors...), append(d.Proofs, f.proofs...), append(silent, f.silent...)
+		dates = append(dates, slices.Repeat([]wire.Time{cmp.Or(f.renewed, before[i])}, len(f.anchors))...)
+		if f.deferred {
+			d.Deferred++
+		}
+	}
+	identity.SetRenewed(next, dates)
+	return silent
+}
+
 // Recheck looks at the ring before a draft's last signature, which may come days after its first.
 // Only a draft that could stop an arc, or replace its cohort, cannot do without that.
 func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acceptOutage bool) error {
@@ -151,7 +170,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	if err != nil || s.Has(draft) {
 		return err
 	}
-	if err := s.judge(draft); err != nil {
+	if err := s.judge(ctx, draft); err != nil {
 		return err
 	}
 	revivals := draft.Revivals()
@@ -165,10 +184,10 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 		return err
 	}
 	defer v.loop.Close()
-	if err := v.checkProvable(ctx, access.patience(), draft); err != nil {
+	if err := s.checkProvable(ctx, v, access.patience(), draft); err != nil {
 		return err
 	}
-	if err := v.checkOutOfReach(ctx, access.patience(), draft); err != nil {
+	if err := s.checkOutOfReach(ctx, v, access.patience(), draft); err != nil {
 		return err
 	}
 	changes, err := draft.Changes()
@@ -181,7 +200,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	if !changes.mayUnseat() {
 		return nil
 	}
-	_, found, err := v.survey(ctx, surveyPlan{patience: access.patience(), everyArc: true})
+	_, found, err := s.survey(ctx, v, surveyPlan{patience: access.patience(), everyArc: true})
 	if err != nil {
 		return err
 	}

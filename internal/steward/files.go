@@ -17,6 +17,10 @@ import (
 // Replaceable makes sure, before a command acts, that it can write a T at path and would replace
 // nothing but another T. It gives that one, or nil.
 func Replaceable[T any](path string) (old *T, err error) {
+	return replaceable(path, jsonfile.Read[T])
+}
+
+func replaceable[T any](path string, read func(string) (*T, error)) (old *T, err error) {
 	if err := safefile.MkdirAll(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
@@ -31,7 +35,7 @@ func Replaceable[T any](path string) (old *T, err error) {
 	if info, err := os.Stat(path); err != nil || info.Size() == 0 {
 		return nil, nil
 	}
-	if old, err = jsonfile.Read[T](path); err != nil {
+	if old, err = read(path); err != nil {
 		return nil, fmt.Errorf("%s is another kind of file, and will not be overwritten: choose another place", path)
 	}
 	return old, nil
@@ -40,7 +44,7 @@ func Replaceable[T any](path string) (old *T, err error) {
 // Unfinished is what the draft at path does that the ring has not done yet, and so what would be
 // lost if a new draft simply took its place. It refuses a draft that this steward has not signed.
 func (s *Steward) Unfinished(path string) (Changes, error) {
-	draft, err := Replaceable[Draft](path)
+	draft, err := replaceable(path, readDraft)
 	if draft == nil {
 		return Changes{}, err
 	}

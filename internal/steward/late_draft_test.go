@@ -54,7 +54,7 @@ func TestADraftThatIsSignedLateLeavesItsArcProvable(t *testing.T) {
 	handOff(before)
 	named, next := held.Lasting(0), *s.trust.Charter()
 	next.Serial, next.Issued, next.Anchors = 1, wire.TimeOf(clock), []wire.Anchor{named.Anchor()}
-	draft := &Draft{Checkpoint: wire.SignedCharter{Charter: next}, Earlier: s.trust.Chain(), Proofs: []wire.Lineage{*named.Proof(holder, 0, wire.Hash{})}}
+	draft := &Draft{Checkpoint: wire.SignedCharter{Charter: next}, Earlier: s.trust.Chain(), Proofs: Pack(*named.Proof(holder, 0, wire.Hash{}))}
 	handOff(after)
 	require.NoError(t, provable(), "set-up: the arc can be proved before the signature")
 

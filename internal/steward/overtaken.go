@@ -27,6 +27,8 @@ func (s *Steward) followed(draft *Draft) (*identity.Trust, error) {
 	switch {
 	case err != nil:
 		return nil, stale
+	case earlier.Ring != s.trust.Ring:
+		return nil, errOtherRing
 	case sameCharter(earlier, s.trust):
 		return earlier, nil
 	}

@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -78,8 +78,8 @@ func (s *Steward) keepSuperseded() error {
 
 // CheckpointsIn gives those in a card, an app file, a draft, or a steward's known.json or superseded.json.
 func CheckpointsIn(path string) ([]wire.SignedCharter, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
+	data, _, err := readApart(path)
+	if errors.As(err, new(*fs.PathError)) {
 		return nil, err
 	}
 	var file struct {
@@ -161,10 +161,10 @@ func (s *Steward) proveFrom(ctx context.Context, access Access, anchors []wire.A
 					p.named = p.cohort
 				}
 			}
-			if better := surveyor.find(old, parts); len(better.proofs) > 0 && !slices.ContainsFunc(better.anchors, isBehind) {
+			if better := surveyor.find(old, parts); len(better.lineages) > 0 && !slices.ContainsFunc(better.anchors, isBehind) {
 				mu.Lock()
 				defer mu.Unlock()
-				proofs, better.proofs = append(proofs, better.proofs...), nil
+				proofs, better.lineages = append(proofs, better.lineages...), nil
 				*f = better
 			}
 			return ctx.Err()
@@ -176,15 +176,15 @@ func (s *Steward) proveFrom(ctx context.Context, access Access, anchors []wire.A
 
 // checkOutOfReach refuses a draft that anchors again an arc which serves. The arc may only have been silent
 // when it was made, and retired keys could name a cohort with older data, or one of their own.
-func (v *visit) checkOutOfReach(ctx context.Context, patience time.Duration, draft *Draft) error {
+func (s *Steward) checkOutOfReach(ctx context.Context, v *visit, patience time.Duration, draft *Draft) error {
 	if len(draft.Reanchored) == 0 {
 		return nil
 	}
 	proved := map[wire.Anchor]bool{}
-	if err := addProved(proved, v.trust, draft.Proofs); err != nil {
+	if err := s.addProved(ctx, proved, v.trust, draft.Proofs); err != nil {
 		return err
 	}
-	s := v.surveyor(surveyPlan{patience: patience})
+	surveyor := v.surveyor(surveyPlan{patience: patience})
 	var arcs errgroup.Group
 	arcs.SetLimit(arcsAtOnce)
 	for _, old := range v.trust.Charter().Anchors {
@@ -193,7 +193,7 @@ func (v *visit) checkOutOfReach(ctx context.Context, patience time.Duration, dra
 			continue
 		}
 		arcs.Go(func() error {
-			if s.anyServes(ctx, old.Arc.Arc) {
+			if surveyor.anyServes(ctx, old.Arc.Arc) {
 				return fmt.Errorf("arc %s serves from the anchor that it has, and must not be given another: draft a new checkpoint", old.Arc.Arc)
 			}
 			return nil

@@ -48,7 +48,7 @@ func thin(arc ring.Arc, anchors, firsts []wire.Anchor, most int) []wire.Anchor {
 // proofsOf picks those of some cohorts whose paths are needed to show some anchors.
 func proofsOf(anchors []wire.Anchor, cohorts []*lineage.Proved) (needed []*lineage.Proved) {
 	for _, cohort := range cohorts {
-		shown, before := append(halvesOnPath(cohort), cohort.Anchor()), len(anchors)
+		shown, before := shownBy(cohort), len(anchors)
 		if anchors = slices.DeleteFunc(anchors, func(a wire.Anchor) bool { return slices.Contains(shown, a) }); len(anchors) < before {
 			needed = append(needed, cohort)
 		}

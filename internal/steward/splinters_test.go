@@ -50,7 +50,7 @@ func TestACapturedArcThatLeavesAGapHoldsBackNoOtherAnchor(t *testing.T) {
 	f := s.find(old, parts)
 	require.Equal(t, []wire.Anchor{captured.Anchor(), honest.Anchor()}, f.anchors)
 	proved := map[wire.Anchor]bool{}
-	require.NoError(t, addProved(proved, s.trust, f.proofs))
+	require.NoError(t, new(Steward).addProved(t.Context(), proved, s.trust, Pack(f.lineages...)))
 	require.False(t, slices.ContainsFunc(f.anchors, func(a wire.Anchor) bool { return !proved[a] }), "a signer would refuse it")
 }
 
@@ -77,7 +77,7 @@ func TestACapturedArcCannotSwellACheckpoint(t *testing.T) {
 			}
 			f := s.find(old, parts)
 			require.LessOrEqual(t, len(f.anchors), splinters/2)
-			require.LessOrEqual(t, len(f.proofs), len(f.anchors))
+			require.LessOrEqual(t, len(f.lineages), len(f.anchors))
 			require.Contains(t, f.anchors, honest.Anchor())
 			expectSignable(t, s, old, f)
 		})
@@ -106,7 +106,7 @@ func TestSplintersDoNotMultiplyOverCheckpoints(t *testing.T) {
 
 func expectSignable(t *testing.T, s *surveyor, old wire.Anchor, f finding) {
 	proved, next := map[wire.Anchor]bool{old: true}, old.Arc.Start
-	require.NoError(t, addProved(proved, s.trust, f.proofs))
+	require.NoError(t, new(Steward).addProved(t.Context(), proved, s.trust, Pack(f.lineages...)))
 	for _, anchor := range f.anchors {
 		require.Equal(t, next, anchor.Arc.Start)
 		require.True(t, proved[anchor], "a signer would refuse it")

@@ -34,6 +34,7 @@ const (
 	followsFile    = "follows.json"
 	registerFile   = "register.json"
 	supersededFile = "superseded.json"
+	surveyDir      = "unfinished-survey"
 )
 
 // Steward is one steward's directory.
@@ -41,6 +42,8 @@ type Steward struct {
 	// Warn, if set, is told what the steward should know though her command goes on.
 	Warn   func(warning string)
 	warned []string
+	// Progress, if set, is told of each step of a job that may be long, one at a time.
+	Progress func(line string)
 
 	dir    string
 	public wire.Steward

@@ -1,9 +1,9 @@
 package steward
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -28,8 +28,9 @@ import (
 // new, or the first cohort of an arc. No one holder's word, and no steward's clock, can move an anchor.
 
 const (
-	// maxProofBytes bounds a draft's proofs, and anchorsAtOnce the anchors whose lineages are in memory.
-	maxProofBytes = 64 << 20
+	// movesAtOnce is how many anchors are being moved at a time, each with its lineages in memory.
+	movesAtOnce = 24
+	// anchorsAtOnce is how many are asked about before the visit forgets all that it has been sent.
 	anchorsAtOnce = 256
 	// A captured arc can split without end. So a survey looks maxSplits below an anchor, and asks about
 	// maxSilent arcs there that do not answer.
@@ -42,9 +43,9 @@ type surveyPlan struct {
 	patience time.Duration
 	// everyArc asks for all cohorts in office.
 	everyArc bool
-	// proofBytes is the room for new anchors' proofs.
-	proofBytes int64
-	// revivals replace cohorts, and move their anchors whatever the room.
+	// renew is how many anchors to bring up to date, oldest first.
+	renew int
+	// revivals replace cohorts, and move their anchors in any case.
 	revivals []*revival.Plan
 }
 
@@ -60,13 +61,16 @@ func (p *surveyPlan) revivalIn(arc ring.Arc) *revival.Plan {
 
 // finding is what lies under one anchor.
 type finding struct {
-	// anchors replace it, and proofs lead to those that are new.
-	anchors []wire.Anchor
-	proofs  []wire.Lineage
+	// anchors replace it, and lineages lead to those that are new, until they are packed as proofs.
+	anchors  []wire.Anchor
+	lineages []wire.Lineage
+	proofs   []Proof
+	// renewed is when the survey began, if every part got a cohort that served then.
+	renewed wire.Time
 	// cohorts are the newest known, without their links, and silent the arcs that did not prove that they serve.
-	cohorts          []*lineage.Proved
-	silent           []ring.Arc
-	serves, deferred bool
+	cohorts                   []*lineage.Proved
+	silent                    []ring.Arc
+	serves, deferred, resumed bool
 }
 
 func inOffice(found []finding) (cohorts []*lineage.Proved) {
@@ -102,53 +106,125 @@ func (v *visit) surveyor(plan surveyPlan) *surveyor {
 	return &surveyor{visit: v, surveyPlan: plan, slots: make(chan struct{}, arcsAtOnce), began: time.Now()}
 }
 
-// survey gives the newest checkpoint, and a finding for each of its anchors.
-func (v *visit) survey(ctx context.Context, plan surveyPlan) (*wire.Charter, []finding, error) {
-	for {
-		s, charter := v.surveyor(plan), v.trust.Charter()
-		found := make([]finding, len(charter.Anchors))
-		var room atomic.Int64
-		var asked atomic.Bool
-		room.Store(plan.proofBytes)
-		var arcs errgroup.Group
-		arcs.SetLimit(arcsAtOnce)
-		for turn := range charter.Anchors {
-			// Every other survey goes backwards, so a captured arc's long proofs cannot always put off the same anchors.
-			i := turn
-			if charter.Serial%2 == 1 {
-				i = len(charter.Anchors) - 1 - turn
-			}
-			anchor := charter.Anchors[i]
-			if turn%anchorsAtOnce == anchorsAtOnce-1 {
-				_ = arcs.Wait() // none fails
-				v.loop.Call(v.forgetCohorts)
-			}
+// eachAnchor runs a job for each of some arcs, so many at once, until one fails. It frees the lineages that each has needed.
+func (v *visit) eachAnchor(ctx context.Context, jobs, atOnce int, job func(ctx context.Context, i int) (ring.Arc, error)) error {
+	// An arc is forgotten a little late, or a slower holder's answer would have its lineage fetched again.
+	var finished []ring.Arc
+	for first := 0; first < jobs; first += anchorsAtOnce {
+		if first > 0 {
+			v.loop.Call(v.forgetCohorts)
+		}
+		arcs, running := errgroup.WithContext(ctx)
+		arcs.SetLimit(atOnce)
+		for i := first; i < min(first+anchorsAtOnce, jobs) && running.Err() == nil; i++ {
 			arcs.Go(func() error {
-				revives := plan.revivalIn(anchor.Arc.Arc) != nil
-				if revives || plan.everyArc || room.Load() > 0 {
-					asked.Store(true)
-					found[i] = s.find(anchor, s.partsOf(ctx, anchor.Arc.Arc))
-				}
-				if f := &found[i]; revives || room.Load() > 0 {
-					for j := range f.proofs {
-						room.Add(-int64(len(wire.Bytes(&f.proofs[j]))))
+				arc, err := job(running, i)
+				v.loop.Call(func() {
+					if finished = append(finished, arc); len(finished) > proofsAtOnce {
+						v.Directory().Forget(finished[0])
+						finished = finished[1:]
 					}
-				} else {
-					f.anchors, f.proofs, f.deferred = []wire.Anchor{anchor}, nil, plan.proofBytes > 0
-				}
-				return nil
+				})
+				return err
 			})
 		}
-		_ = arcs.Wait() // none fails
+		if err := arcs.Wait(); err != nil || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+	}
+	return ctx.Err()
+}
+
+// oldestFirst orders the indexes of a checkpoint's anchors.
+func oldestFirst(charter *wire.Charter) []int {
+	dates, order := identity.Renewed(charter), make([]int, len(charter.Anchors))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(dates[a], dates[b]) })
+	return order
+}
+
+// survey gives the newest checkpoint, and a finding for each of its anchors.
+func (s *Steward) survey(ctx context.Context, v *visit, plan surveyPlan) (*wire.Charter, []finding, error) {
+	atOnce := arcsAtOnce
+	if plan.renew > 0 {
+		atOnce = movesAtOnce
+	}
+	for {
+		var trust *identity.Trust
+		var charter *wire.Charter
+		v.loop.Call(func() { trust, charter = v.trust.Fork(), v.trust.Charter() })
+		surveyor, digest, order := v.surveyor(plan), identity.CharterDigest(charter), oldestFirst(charter)
+		found, done, room := make([]finding, len(order)), s.counter("surveyed", "arcs", len(order)), newRoom(plan.renew)
+		var asked atomic.Bool
+		err := v.eachAnchor(ctx, len(order), atOnce, func(ctx context.Context, turn int) (ring.Arc, error) {
+			defer done()
+			f, anchor := &found[order[turn]], charter.Anchors[order[turn]]
+			arc, renews := anchor.Arc.Arc, room.take(turn)
+			if renews {
+				defer func() { room.settle(f.renewed != 0) }()
+			}
+			if renews && !plan.everyArc { // a census needs today's cohorts
+				if saved, ok := s.resumeFinding(trust, digest, anchor); ok {
+					*f = saved
+					return arc, nil
+				}
+			}
+			moves := renews || plan.revivalIn(arc) != nil
+			if moves || plan.everyArc {
+				asked.Store(true)
+				*f = surveyor.find(anchor, surveyor.partsOf(ctx, arc))
+			}
+			if !moves {
+				f.anchors, f.lineages, f.renewed, f.deferred = []wire.Anchor{anchor}, nil, 0, plan.renew > 0
+				return arc, nil
+			}
+			if f.proofs, f.lineages = Pack(f.lineages...), nil; !renews {
+				return arc, nil
+			}
+			return arc, s.saveFinding(ctx, anchor, f)
+		})
 		switch {
-		case ctx.Err() != nil:
-			return nil, nil, ctx.Err()
+		case err != nil:
+			return nil, nil, err
 		case asked.Load() && !v.heard.Load():
 			return nil, nil, v.unanswered()
 		case v.trust.Charter() == charter: // or the ring had a newer checkpoint, perhaps with other anchors
 			return charter, found, nil
 		}
 	}
+}
+
+// room lets so many anchors be renewed, strictly in turn. One that cannot be leaves its place to the next.
+type room struct {
+	changed            sync.Cond
+	turn, left, trying int
+}
+
+func newRoom(anchors int) *room { return &room{changed: sync.Cond{L: new(sync.Mutex)}, left: anchors} }
+
+// take reports whether there is a place for the anchor with this turn. If so, settle must follow.
+func (r *room) take(turn int) bool {
+	r.changed.L.Lock()
+	defer r.changed.L.Unlock()
+	for r.turn != turn || r.left > 0 && r.trying == r.left {
+		r.changed.Wait()
+	}
+	if r.turn++; r.left > 0 {
+		r.trying++
+	}
+	r.changed.Broadcast()
+	return r.left > 0
+}
+
+func (r *room) settle(renewed bool) {
+	r.changed.L.Lock()
+	defer r.changed.L.Unlock()
+	if r.trying--; renewed {
+		r.left--
+	}
+	r.changed.Broadcast()
 }
 
 // find picks the anchors that replace one. A part that does not serve gets its arc's first cohort.
@@ -176,6 +252,7 @@ func (s *surveyor) find(old wire.Anchor, parts []part) (f finding) {
 			proofs = append(proofs, proved)
 		}
 	}
+	served := f.anchors
 	// A captured arc's path may leave a gap. It then keeps its own first cohort, and holds back no other.
 	if f.anchors = cover(old.Arc.Arc, f.anchors, firsts); f.anchors == nil {
 		f.anchors, proofs = []wire.Anchor{old}, nil
@@ -185,7 +262,10 @@ func (s *surveyor) find(old wire.Anchor, parts []part) (f finding) {
 		proofs = proofsOf(slices.DeleteFunc(slices.Clone(f.anchors), func(a wire.Anchor) bool { return a == old }), proofs)
 	}
 	for _, proved := range proofs {
-		f.proofs = append(f.proofs, *proved.Proof(s.trust, s.trust.Charter().Serial, wire.Hash{}))
+		f.lineages = append(f.lineages, *proved.Proof(s.trust, s.trust.Charter().Serial, wire.Hash{}))
+	}
+	if !slices.ContainsFunc(f.anchors, func(a wire.Anchor) bool { return !slices.Contains(served, a) }) {
+		f.renewed = wire.TimeOf(s.began)
 	}
 	return f
 }
@@ -371,26 +451,29 @@ func (s *surveyor) patiently(ctx context.Context, start func(done func(courier.D
 }
 
 // checkProvable refuses a draft if an arc's holders prove their cohort by a path that passes its new anchor by.
-func (v *visit) checkProvable(ctx context.Context, patience time.Duration, draft *Draft) error {
-	s := v.surveyor(surveyPlan{patience: patience})
-	var arcs errgroup.Group
-	arcs.SetLimit(arcsAtOnce)
-	for i := range draft.Proofs {
-		proof := &draft.Proofs[i]
-		id, arc := proof.Cohort.Hash(), proof.Cohort.Arc.Arc
-		if !slices.ContainsFunc(draft.Checkpoint.Charter.Anchors, func(a wire.Anchor) bool { return a.Cohort == id }) {
-			continue
-		}
-		arcs.Go(func() error {
-			d, err := s.patiently(ctx, func(done func(courier.Delivery)) *courier.Errand {
-				_, _ = s.Directory().Learn(proof) // so that holders begin from it if they can
-				return s.Locate(arc.Start, true, done)
-			})
-			if err != nil || d.Cohort.ID == id || slices.ContainsFunc(d.Cohort.Links, func(l wire.Link) bool { return l.End.Vote.Cohort == id }) {
-				return nil
-			}
-			return fmt.Errorf("the holders of arc %s have no path from the cohort that the draft names: draft a new one", arc)
-		})
+func (s *Steward) checkProvable(ctx context.Context, v *visit, patience time.Duration, draft *Draft) error {
+	followed, err := s.followed(draft)
+	if err != nil {
+		return err
 	}
-	return errors.Join(arcs.Wait(), ctx.Err())
+	surveyor, done := v.surveyor(surveyPlan{patience: patience}), s.counter("asked for a path from", "anchors", len(draft.Proofs))
+	return v.eachAnchor(ctx, len(draft.Proofs), movesAtOnce, func(ctx context.Context, i int) (ring.Arc, error) {
+		defer done()
+		named, err := draft.Proofs[i].check(followed)
+		if err != nil {
+			return ring.Arc{}, err
+		}
+		id, arc := named.ID, named.Arc.Arc
+		if !slices.Contains(draft.Checkpoint.Charter.Anchors, named.Anchor()) {
+			return arc, nil
+		}
+		d, err := surveyor.patiently(ctx, func(done func(courier.Delivery)) *courier.Errand {
+			v.Directory().Add(named) // so that holders begin from it if they can
+			return v.Locate(arc.Start, true, done)
+		})
+		if err != nil || d.Cohort.ID == id || slices.ContainsFunc(d.Cohort.Links, func(l wire.Link) bool { return l.End.Vote.Cohort == id }) {
+			return arc, nil
+		}
+		return arc, fmt.Errorf("the holders of arc %s have no path from the cohort that the draft names: draft a new one", arc)
+	})
 }

@@ -4,8 +4,8 @@
 
 **Cause.** Every draft re-anchored every arc, and carried all the signer's cards.
 
-**Fix.** `revoke` and `dismiss` keep the old anchors and share no cards, and `recover` moves only the lost arc's. `checkpoint` stops at 64 MiB of proofs and says how many arcs are left for the next. The survey frees its lineages every 256 anchors, and an arc times out only once no arc has answered for the whole timeout.
+**Fix.** `revoke` and `dismiss` keep the old anchors and share no cards, and `recover` moves only the lost arc's. `checkpoint` [keeps its proofs on disk](../large-checkpoints.md). An arc times out only once no arc has answered for the whole timeout.
 
 **Tests.** `TestARevocationsDraftIsSmallHoweverOldTheAnchors`, `TestASurveyOfMoreArcsThanItHoldsAtOnceMissesNone`.
 
-**Cost and limits.** Run at 256 arcs, not at 4,096. There a 90-day-old ring needs about 80 checkpoints, and revoking a peer still fetches every lineage. A draft still carries the chain that it follows.
+**Cost and limits.** A draft that renews 4,096 month-old anchors still takes 3 GB. Every draft carries the chain that it follows.

@@ -1,0 +1,24 @@
+# One checkpoint for a ring that is large and old
+
+**The problem.** Under harsh churn a month-old lineage is 1.1 MB, and 4,096 of them are 4.6 GB. A draft was held in memory and capped at 64 MiB of proofs, so such a ring needed 69 drafts in a row, each signed by the council.
+The survey began from one end or the other, so a monthly checkpoint never reached the middle, whose retired keys stayed valid. Nothing warned of it, since the warning went by the checkpoint's own date. That was arithmetic from one arc's measured lineage.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What proves an anchor | Its lineage, as before | A bridge, at 4 kB. It shows that a cohort is real, but not that every holder's lineage passes through it, nor the other half of a split ([R910](bugs/R910-steward-answered-by-a-bridge.md)) |
+| What stewards pass on | One JSON file, read and written as a stream. A proof in memory is only its place in the file | A directory, or a second file of proofs. It would save a quarter of the bytes and each signer's copy, but whoever sends `checkpoint.json` alone, as the manual has always said, would send half a draft |
+| A proof's text | zstd, in base64: 0.74 MB. The checksum tells damage from forgery. The old form is still read | Plain JSON, about 4.5 MB; base64 alone, 1.5 MB. The signatures alone are about 0.58 MB in base64 |
+| Resuming | A file for each old anchor in the steward's directory, checked again when it is taken up. Any that is damaged, partial or over two days old is asked for again | One log tied to the checkpoint's number: an urgent revocation in between would waste it |
+| An anchor's age | A clause of the checkpoint dates the anchors. One that renews them all adds a single date | The cohort's start: a calm arc's is old and has no retired keys, and the stewards have only its hash. Dates in a steward's own files: other stewards and peers would lack them |
+
+Signers take the drafter's word for the dates. A false one can hide or raise a warning and change the next survey's order, and no more.
+A checkpoint of an earlier release has no dates, so its anchors count from its own.
+
+A resumed draft names the cohorts of up to two days ago, and says so, since it retires none that has ended since. With a draft's ten days, that is within the two weeks for which holders keep a path.
+A draft that also changes the council asks every arc again, because it must count today's voters.
+
+## Limits
+
+The 64 MiB cap also bounded what captured arcs could add to a draft, though never what one could. Now only `--oldest` does.
