@@ -19,6 +19,16 @@ A checkpoint of an earlier release has no dates, so its anchors count from its o
 A resumed draft names the cohorts of up to two days ago, and says so, since it retires none that has ended since. With a draft's ten days, that is within the two weeks for which holders keep a path.
 A draft that also changes the council asks every arc again, because it must count today's voters.
 
+## Revocations
+
+Revoking one peer fetched every lineage, had every arc commit a transaction, and was refused if any one of 4,096 was silent.
+It names no anchor, so it now takes bridges, as the model allows any client to. And only the arcs that seat the peer, or are near enough to invite it, must prove that they serve: about 105, whatever the ring's size.
+
+Asking those alone was rejected. No rule bounds how far off a peer may *keep* a seat, so every other arc still gets one lookup. If any of them seats the peer, distance is given up and all must answer, as they must for a key whose card is not in the register.
+The ring's size, which sets the distance, is the smaller of the peers met and what the arc's own width stands for.
+
+One case is left: the peer's only far seats are in arcs where no holder at all answers. The drafter is warned of those arcs by name, and is not refused.
+
 ## Limits
 
 The 64 MiB cap also bounded what captured arcs could add to a draft, though never what one could. Now only `--oldest` does.

@@ -120,5 +120,10 @@ func (p *Planner) UsableBytes() uint64 { return p.offer.usableBytes() }
 // or one that has yet to notice a far larger ring, would have it as a member.
 func (p *Planner) TooFar(arc ring.Arc) bool {
 	size := p.overlay.Size()
-	return size.Known && !Covers(p.position, 2*reachCap(p.settings(), size.Peers), arc)
+	return size.Known && !Covers(p.position, FarthestSeat(p.settings(), size.Peers), arc)
+}
+
+// FarthestSeat is the reach beyond which a peer, in a ring of so many, takes no new seat.
+func FarthestSeat(settings wire.Settings, peers float64) float64 {
+	return 2 * reachCap(settings, peers)
 }

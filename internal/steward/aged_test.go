@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,8 @@ type agedRing struct {
 	signed map[ring.Arc]func() *lineage.Proved
 	served []ring.Arc
 	silent []ring.Arc
+	// wantedLineage is set by a lookup that would take no bridge.
+	wantedLineage atomic.Bool
 }
 
 func newAgedRing(t testing.TB, depth uint8, age time.Duration) *agedRing {
@@ -56,8 +59,8 @@ func newAgedRing(t testing.TB, depth uint8, age time.Duration) *agedRing {
 	}
 	first.Voters, first.Standbys = first.Voters[:19], first.Voters[19:]
 	signed := wire.SignedCharter{Charter: wire.Charter{Ring: identity.RingID(council), Issued: issued, Council: *council, Settings: wire.DefaultSettings}}
-	for i := range 1 << depth {
-		first.Arc.Arc = ring.ArcAt(ring.Position(i)<<(64-depth), depth)
+	for _, arc := range ring.Divide(depth) {
+		moveTo(&first, arc)
 		signed.Charter.Anchors = append(signed.Charter.Anchors, wire.Anchor{Arc: first.Arc, Cohort: first.Hash()})
 	}
 	for _, s := range []*Steward{r.ada, r.bo} {
@@ -72,6 +75,15 @@ func newAgedRing(t testing.TB, depth uint8, age time.Duration) *agedRing {
 	r.live(first)
 	r.listen(t, seed)
 	return r
+}
+
+// moveTo gives a cohort an arc, and that arc's own standbys.
+func moveTo(cohort *wire.Cohort, arc ring.Arc) {
+	id := identity.ArcID(arc)
+	cohort.Arc.Arc, cohort.Standbys = arc, slices.Clone(cohort.Standbys)
+	for i := range cohort.Standbys {
+		copy(cohort.Standbys[i].ID[:], id[:])
+	}
 }
 
 func (r *agedRing) member(seed identity.Seed) wire.Member {
@@ -121,7 +133,7 @@ func (r *agedRing) unsigned(arc ring.Arc) *lineage.Proved {
 	links := append(slices.Clone(r.pattern.Links), wire.Link{Cohort: r.pattern.Cohort})
 	for i := range links {
 		link := &links[i]
-		link.Cohort.Arc.Arc = arc
+		moveTo(&link.Cohort, arc)
 		if i > 0 && links[i-1].Cohort.Epoch+1 == link.Cohort.Epoch {
 			link.Cohort.Previous = links[i-1].End.Vote.Cohort
 			links[i-1].End.Vote.Commit = &wire.Commit{Next: []wire.Hash{link.Cohort.Hash()}}
@@ -147,6 +159,7 @@ func (r *agedRing) Receive(from host.Sender, m wire.Message) {
 	defer r.mu.Unlock()
 	switch m := m.(type) {
 	case *wire.Locate:
+		r.wantedLineage.CompareAndSwap(false, m.Wants == wire.WantsLineage)
 		if arc := ring.ArcAt(m.Position, r.depth); !slices.Contains(r.silent, arc) {
 			proof := r.unsigned(arc).Answer(r.trust, m.Serial, m.Known, wire.WantsLineage)
 			r.sign(proof.Links)

@@ -47,7 +47,11 @@ func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Durati
 	}
 	if len(changes.End) > 0 || slices.ContainsFunc(changes.Revoke, func(key wire.Key) bool { return mayHoldSeats(v.trust, key, changes.Clients, known) }) {
 		for _, f := range found {
-			c.silent = append(c.silent, f.silent...)
+			for _, arc := range f.silent {
+				if !slices.Contains(f.unconcerned, arc) {
+					c.silent = append(c.silent, arc)
+				}
+			}
 		}
 	}
 	root, err := s.signer(rootFile)

@@ -66,12 +66,7 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 		return nil, nil, err
 	}
 	defer v.loop.Close()
-	needsCensus := changes.mayUnseat() || changes.Council != nil
-	plan := surveyPlan{patience: access.patience(), everyArc: needsCensus, revivals: changes.revivals}
-	if !changes.KeepAnchors && changes.revivals == nil {
-		plan.renew = cmp.Or(changes.Oldest, math.MaxInt)
-	}
-	old, found, err := s.survey(ctx, v, plan)
+	old, found, err := s.surveyFor(ctx, v, access.patience(), changes)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -83,7 +78,7 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 		return nil, nil, err
 	}
 	draft = &Draft{Earlier: s.trust.Chain(), Clients: changes.Clients, WriteOff: changes.WriteOff}
-	if plan.renew > 0 {
+	if changes.renews() {
 		draft.findings = s.path(surveyDir)
 		s.warnOfResumed(found)
 	}
@@ -139,6 +134,19 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 	leaveOutLists(s.trust, next)
 	s.remember(v, found)
 	return draft, silent, s.save(nil)
+}
+
+func (c Changes) renews() bool { return !c.KeepAnchors && c.revivals == nil }
+
+func (s *Steward) surveyFor(ctx context.Context, v *visit, patience time.Duration, changes Changes) (*wire.Charter, []finding, error) {
+	plan := surveyPlan{patience: patience, everyArc: changes.mayUnseat() || changes.Council != nil, revivals: changes.revivals}
+	switch {
+	case changes.renews():
+		plan.renew = cmp.Or(changes.Oldest, math.MaxInt)
+	case changes.KeepAnchors && plan.everyArc:
+		return s.surveySeats(ctx, v, patience, changes)
+	}
+	return s.survey(ctx, v, plan)
 }
 
 // takeFindings fills in a draft's anchors, with their proofs and dates.
@@ -200,7 +208,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	if !changes.mayUnseat() {
 		return nil
 	}
-	_, found, err := s.survey(ctx, v, surveyPlan{patience: access.patience(), everyArc: true})
+	_, found, err := s.surveySeats(ctx, v, access.patience(), changes)
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,9 @@ type surveyPlan struct {
 	patience time.Duration
 	// everyArc asks for all cohorts in office.
 	everyArc bool
+	// seatsOnly says that nothing else is wanted, and concern which arcs must then show that they serve.
+	seatsOnly bool
+	concern   *concern
 	// renew is how many anchors to bring up to date, oldest first.
 	renew int
 	// revivals replace cohorts, and move their anchors in any case.
@@ -68,8 +71,10 @@ type finding struct {
 	// renewed is when the survey began, if every part got a cohort that served then.
 	renewed wire.Time
 	// cohorts are the newest known, without their links, and silent the arcs that did not prove that they serve.
-	cohorts                   []*lineage.Proved
-	silent                    []ring.Arc
+	cohorts []*lineage.Proved
+	silent  []ring.Arc
+	// unconcerned are the arcs that did not have to.
+	unconcerned               []ring.Arc
 	serves, deferred, resumed bool
 }
 
@@ -172,7 +177,10 @@ func (s *Steward) survey(ctx context.Context, v *visit, plan surveyPlan) (*wire.
 				}
 			}
 			moves := renews || plan.revivalIn(arc) != nil
-			if moves || plan.everyArc {
+			if plan.seatsOnly {
+				asked.Store(true)
+				*f = surveyor.sight(surveyor.partsOf(ctx, arc))
+			} else if moves || plan.everyArc {
 				asked.Store(true)
 				*f = surveyor.find(anchor, surveyor.partsOf(ctx, arc))
 			}
@@ -377,7 +385,7 @@ func (s *surveyor) ask(ctx context.Context, arc ring.Arc) part {
 			continue
 		}
 		p := part{cohort: d.Cohort}
-		if !s.isLost(p.cohort) {
+		if !s.isLost(p.cohort) && s.concern.includes(p.cohort.Arc.Arc, p.cohort) {
 			if served, signedAt, err := s.attest(ctx, p.cohort.Arc.Arc); err == nil {
 				p.cohort, p.named = served, served.Lasting(min(signedAt, wire.TimeOf(time.Now())))
 			}

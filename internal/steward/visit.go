@@ -56,6 +56,8 @@ type visit struct {
 	addrs map[wire.Key][]string
 	// heard is set once any peer has answered.
 	heard atomic.Bool
+	// takesBridges is set once nothing that the visit proves can become an anchor.
+	takesBridges bool
 	// also, if set, shares the courier's links.
 	also host.Machine
 }
@@ -89,6 +91,9 @@ func (v *visit) forgetCohorts() {
 		Host: v.loop, Trust: v.trust, Directory: lineage.NewDirectory(v.trust, directorySize),
 		Seeds: func(ring.Position) []wire.Hint { return v.seeds },
 	})
+	if v.takesBridges {
+		v.Directory().NeedsLineage = lineage.NeverHolds
+	}
 }
 
 // visit admits an app with no id, no room to store anything, and a key that is never saved. Its card
