@@ -29,6 +29,13 @@ The ring's size, which sets the distance, is the smaller of the peers met and wh
 
 One case is left: the peer's only far seats are in arcs where no holder at all answers. The drafter is warned of those arcs by name, and is not refused.
 
+## Two other things that grow
+
+A peer records 4,096 app cards for each issuer, which 3,000 apps and their renewals can pass. At that bound it now drops the revoked and the replaced, and warns if that makes no room.
+Dropping a card as soon as it is replaced was rejected: its devices may still use it, and would be shut out if their steward's key were then ended without her register.
+
+A quota of 1 GB is 244 kB an arc, so a list of 256 MiB needs over 1,000 loans. Larger loans were not built. A lender has only its own share, and the rule that no arc takes more than that from it is what keeps a captured arc from making room out of nothing.
+
 ## Limits
 
 The 64 MiB cap also bounded what captured arcs could add to a draft, though never what one could. Now only `--oldest` does.

@@ -190,6 +190,10 @@ func (cp *checkpoints) warnings() (warnings []warning) {
 	if cp.Trust.Dismissed(&cp.Card) {
 		warnings = append(warnings, warning{text: "the stewards have dismissed this peer, so it is handing its arcs over: stop it once none is listed"})
 	}
+	if cp.appCards.anyFull() {
+		warnings = append(warnings, warning{text: "one steward has admitted more apps than this peer can record for her: " +
+			"they are served, but the stewards should keep copies of their register.json"})
+	}
 	if wire.TimeOf(cp.Host.Now()) > identity.OldestAnchor(cp.Trust.Charter()).Add(checkpointDue) {
 		warnings = append(warnings, warning{text: "no checkpoint has renewed some arc's anchor for over 90 days: the stewards should run `ringcohort checkpoint`"})
 	}

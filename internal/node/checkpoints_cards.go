@@ -16,25 +16,72 @@ var appCardsPrefix = []byte("na")
 
 // appCards are those that have used this peer, by issuer. Should a steward's records be lost with
 // her key, they are how the others know which apps she admitted.
-type appCards map[wire.Key]map[wire.Signature]bool
+type appCards map[wire.Key]*issuedCards
+
+type issuedCards struct {
+	// seen has those that are stored, and those that have been dropped since the peer started.
+	seen   map[wire.Signature]bool
+	stored int
+	// full is set if a card found no room under the checkpoint with this serial.
+	full   bool
+	serial uint64
+}
+
+func appCardKey(card *wire.Card) []byte {
+	id := identity.CardID(card)
+	return slices.Concat(appCardsPrefix, card.Issuer[:], id[:])
+}
 
 func (cp *checkpoints) noteApp(card *wire.Card) {
 	if card.IsVisit() {
 		return
 	}
-	seen := cp.appCards[card.Issuer]
-	if seen == nil {
-		seen = map[wire.Signature]bool{}
+	issued := cp.appCards[card.Issuer]
+	if issued == nil {
+		issued = &issuedCards{seen: map[wire.Signature]bool{}}
 		for _, stored := range cp.appCardsOf(card.Issuer) {
-			seen[stored.Signature] = true
+			issued.seen[stored.Signature] = true
 		}
-		cp.appCards[card.Issuer] = seen
+		issued.stored, cp.appCards[card.Issuer] = len(issued.seen), issued
 	}
-	if !seen[card.Signature] && len(seen) < maxAppCards {
-		seen[card.Signature] = true
-		id := identity.CardID(card)
-		cp.Disk.Write([]kv.Change{{Key: slices.Concat(appCardsPrefix, card.Issuer[:], id[:]), Value: wire.Bytes(card)}})
+	if issued.seen[card.Signature] || issued.full && issued.serial == cp.serial {
+		return
 	}
+	if issued.stored >= maxAppCards && len(issued.seen) < 2*maxAppCards {
+		issued.stored = cp.dropOldAppCards(card)
+	}
+	if issued.full, issued.serial = issued.stored >= maxAppCards, cp.serial; !issued.full {
+		issued.seen[card.Signature], issued.stored = true, issued.stored+1
+		cp.Disk.Write([]kv.Change{{Key: appCardKey(card), Value: wire.Bytes(card)}})
+	}
+}
+
+// dropOldAppCards drops the revoked and replaced cards of a new card's issuer, and counts the rest. Devices
+// may still use a replaced card, so it stays until its room is needed.
+func (cp *checkpoints) dropOldAppCards(fresh *wire.Card) (left int) {
+	cards, newest := cp.appCardsOf(fresh.Issuer), map[wire.ID]uint64{fresh.App: fresh.Serial}
+	for _, card := range cards {
+		if !cp.Trust.Revoked(card.Key) {
+			newest[card.App] = max(newest[card.App], card.Serial)
+		}
+	}
+	var dropped []kv.Change
+	for _, card := range cards {
+		if cp.Trust.Revoked(card.Key) || card.Serial < newest[card.App] {
+			dropped = append(dropped, kv.Change{Key: appCardKey(&card)})
+		}
+	}
+	cp.Disk.Write(dropped)
+	return len(cards) - len(dropped)
+}
+
+func (a appCards) anyFull() bool {
+	for _, issued := range a {
+		if issued.full {
+			return true
+		}
+	}
+	return false
 }
 
 func (cp *checkpoints) appCardsOf(issuer wire.Key) (cards []wire.Card) {
