@@ -33,7 +33,7 @@ Voters sign nothing new. A forwarded proposal carries its coordinator's signatur
 
 ## Each step
 
-Seed 1, on which all this was tuned. **Each row adds to the one above,** so these are not gains alone. `home-bigapp` itself takes over ten minutes, and was run only twice after the start.
+Seed 1, on which all this was tuned. **Each row adds to the one above,** so these are not gains alone. `home-bigapp` itself takes over ten minutes, and was run to its end only once after the start.
 
 | Step | `bigapp-small`: writes; read p99 | `import-small`: writes; answered |
 |---|---|---|
@@ -80,16 +80,18 @@ Writes were 800 to 850 where a first trial of reads without locks had 569, becau
 | Scenario, seed | Before | After | Goal, p99 |
 |---|---|---|---|
 | `home-bigapp`, 1: writes; reads | 96.7% and 97.6% answered | all: 540 / 1,180; 194 / 809 | 850; 600: **missed** |
+| `home-hot`, 21: writes; reads | 945; 340 (version 0.3, seed 1) | 326 / 688; 200 / 345 | 600; 330: **missed** |
+| `ledger-short`'s storm, 21: writes; transfers; audits | 811; 1,040 (seed 1) | 577; 847; 2,090 | 650: met; 750: **missed**; 2,500: met |
 | `import-steady`, 21: writes | 92.5% answered, on seed 1 | 95.7%: 375 / ∞ | 650: **missed** |
 | `storm-small`, 21: writes; a peer's kB/s | 286 / 382; 96.1 | 285 / 391; 96.7 | no more bytes: within 1% |
 
-Nothing was tuned on seed 21. The big app's run on seed 1 came before shared gets and the window's last form. No run broke a promise. Further seeds, `home-storm` on 1,280 peers, and real processes were not run.
+Nothing that was kept was tuned on seed 21. All ran before payments between two busy accounts asked both arcs at once. The big app's run on seed 1 came before shared gets and the window's last form. No run broke a promise. Further seeds, `home-storm` on 1,280 peers, and real processes were not run.
 
 ## What holds the rest
 
 - **A transfer to a crowded account takes 5.5 round trips,** about 540 ms, since that arc votes last. In `hot-short` flight alone is 555 of the slowest writes' 760 ms.
 - **The big app's slowest 1% are between two busy accounts.** The less busy one keeps an intent for about four round trips. Its reads wait for that, and the next transfer waits for them.
-  That makes a floor of about 1,000 for writes and 680 for reads (argued). With one quiet account the p99 is 864, and with two, 695. Only a shorter life for intents can meet the goal.
+  That makes a floor of about 1,000 for writes and 680 for reads (argued). With one quiet account the p99 is 864, and with two, 695. Asking both arcs at once has since cut it for writes, at some cost to reads.
 - **An import still overloads a stretch of the ring that has no fibre.** On seed 21, six arcs of 32 stayed slow. One peer on 30 Mbit/s led two, and their helpers had 10 Mbit/s or no UDP.
   Honest helpers were rested there too, and arcs that share a helper each count on all that it has to spare. Easing both gave only 96.2%. Peers behind routers, three quarters of all, still send almost nothing.
 - **Elsewhere an import's slowest are in its first ten seconds,** while roles move and new coordinators' pacers find their rate. Arcs that stay on 30 Mbit/s then certify in about 200 ms, against 105 on fibre.
