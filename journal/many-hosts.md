@@ -1,6 +1,6 @@
 # Climbing towards 40,000 real peers
 
-Each step ran on 8-core hosts with a real 80 ms round trip and 1% loss. `docs/lab/scale.md` has the figures that stand, which are mostly from the third climb.
+Each step ran on 8-core hosts with a real 80 ms round trip and 1% loss. [Another entry](figures-of-earlier-releases.md#from-640-to-40000-real-peers) has the figures that stand, which are mostly from the third climb.
 
 | Step | What broke | What we did |
 |---|---|---|

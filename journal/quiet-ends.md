@@ -29,7 +29,7 @@ The runs span several commits of one morning. `large/*` was not run.
 | 7103 | `10001*` | 136.8 | at most 2 |
 
 The records show that each of those seats went to a peer within 12 s of the end of its copy, as in [R25](bugs/R25-no-standby-left.md). The third changes are [R470](bugs/R470-a-change-for-each-copy.md). Every other promise that the runs tested held, and nothing bounced.
-[Waits](../docs/lab/waits.md#simulated) has their write p99s. This page and that one at first gave only 7102, the best of the three. None has been run again on later code.
+[The earlier figures](figures-of-earlier-releases.md#simulated-waits) have their write p99s. This page and the manual at first gave only 7102, the best of the three. None has been run again on later code.
 
 An earlier try gave no verdict. Seeds 9101 to 9103 ran on 2228a16 with an early, uncommitted form of 3ec2798, and so without R171. After 72 minutes they had reached 400, 410 and 390 s of 600.
 Their processes then ended with no result and no error of their own. Each had 22 GB of memory. What ended them is not known.

@@ -1,7 +1,7 @@
 # The steps together, and where they stop
 
 Each step has its own entry: [links](link-layer.md), [the pacemaker](pacemaker.md), [busy keys](busy-keys.md), [fewer bytes](fewer-bytes.md) and [blocks in flight](blocks-in-flight.md).
-They were built side by side, so this is the first measurement of all of them. `docs/lab/waits.md` has the figures: the simulated ones are of 33ee496, and the loopback ones of c89db36.
+They were built side by side, so this is the first measurement of all of them. [Another entry](figures-of-earlier-releases.md#simulated-waits) has the figures: the simulated ones are of 33ee496, and the loopback ones of c89db36.
 
 ## Parity between peers
 

@@ -1,0 +1,275 @@
+# Figures of earlier releases
+
+These were measured on versions 0.1 to 0.3, and stood in the manual until the code had moved too far from them. Each section is as the manual had it, and links to the page that has its method.
+[The builds](commits-behind-the-figures.md) and [version 0.1's large runs](runs-of-version-0.1.md) are recorded apart.
+
+## Simulated waits
+
+From [Waits on home links](../docs/lab/waits.md). These are version 0.2's, in ms, in the storm of `home-storm`. Each row is one run.
+
+The simulator charges no CPU time here. The runs with 1,280 peers, and version 0.1's, end with the storm.
+
+| Peers, seed | Writes: p50 / p99 / p99.9 | With new clients, p99 | Reads: p50 / p99 | A peer sends, kB/s |
+|---|---|---|---|---|
+| Goal | 310 / 450 / 1,200 | 500 | 190 / 300 | 0.85 of version 0.1's |
+| 320, 71 | 280 / 400 / 515 | 412 | 182 / 298 | 105 |
+| 320, 72 | 279 / 400 / 510 | 422 | 182 / 293 | 106 |
+| 320, 73 | 283 / 478 / 792 | 515 | 183 / 328 | 102 |
+| 1,280, 71 | 283 / 619 / 911 | 625 | 183 / 321 | 111 |
+| 1,280, 72 | 284 / 535 / 883 | 549 | 183 / 323 | 110 |
+| 1,280, 73 | 285 / 556 / 2,010 | 575 | 184 / 333 | 112 |
+| Version 0.1: 320, 1 | 398 / 1,400 / 2,730 | 1,380 | 201 / 650 | 110 |
+| Version 0.1: 1,280, 1 | 418 / 1,430 / 2,700 | 1,440 | 206 / 766 | 113 |
+
+In `home-refill`, with seed 71, the write p99 is 410 when calm, 513 in the storm and 544 while copies run, against a goal of 500. [Seat first](seat-first.md) has how it settles.
+
+That run broke `settles` in 23 arcs of 32, and `cohort_changes` in 3. These came after [voters changed only near churn](quiet-ends.md), and before seat first:
+
+| `home-refill`, 320 peers, seed | Settled after, s (limit 60) | Late arcs, of 32 | Most changes after churn (limit 2) | Write p99: calm / storm / while copies run |
+|---|---|---|---|---|
+| 7101 | 204.8 | 3 | 3, in 2 arcs | 400 / 496 / 539 |
+| 7102 | 61.8 | 1 | 2 | 400 / 544 / 527 |
+| 7103 | 136.8 | 1 | 2 | 397 / 541 / 559 |
+
+## Waits on separate hosts
+
+From [Waits on home links](../docs/lab/waits.md). These are version 0.2's, in ms.
+
+With 1,280 peers on 20 hosts and seed 71, of which the busiest used about 80% of its CPU:
+
+| Window | Writes answered | Writes: p50 / p99 | Reads: p50 / p99 |
+|---|---|---|---|
+| Calm, the first 40 s of load | 97.6% | 431 / ∞ | 220 / 3,123 |
+| Storm | 99.8% | 383 / 1,414 | 216 / 569 |
+| After | 99.99% | 354 / 1,010 | 211 / 495 |
+
+A peer took 63 ms of CPU a second, where version 0.1 took 25 and 40,000 peers need about 20. Some arcs changed coordinator 25 to 30 times, and one key was out for 32 s.
+One arc of 128 broke `settles`.
+
+## Waits on one machine
+
+From [Waits on home links](../docs/lab/waits.md).
+
+With no delay, version 0.2 costs more than 0.1. Thirteen peers on a 32-core AMD EPYC were offered 15,000 requests a second, and answered all. Each figure is the median of
+three alternated runs, with their range.
+
+    ringcohort dev --peers 13 --cohort 13
+    ringlab load --app .ring/app.json --rate 15000 --duration 8s --warmup 4s --keys 5000 --mix get=50,put=40,transfer=10
+
+| | Write p99 | CPU seconds, clients included |
+|---|---|---|
+| Version 0.1 | 370 (276 to 605) | 175 (168 to 177) |
+| Version 0.2 | 664 (522 to 989) | 203 (202 to 205) |
+
+## From 640 to 40,000 real peers
+
+From [On separate hosts](../docs/lab/scale.md). These are version 0.1's.
+
+One run each. In the storm 5% of the peers vanish within a minute. Waits are p50 / p99 in milliseconds, from when a request was due, and rounded up by at most 2%.
+Writes include transfers. New clients send 1% of the requests, and are left out of the rows that do not name them. Misses at the top step are in bold.
+
+| Peers | Goal | 640 | 2,500 | 10,000 | 40,000 | 40,000, simulated |
+|---|---|---|---|---|---|---|
+| Hosts | | 4 | 16 | 63 | 250 | |
+| Write, calm | 350 / 1,000 | 333 / 707 | 347 / 736 | 368 / 1,138 | **354** / 952 | 330 / 964 |
+| Write, in the storm | 1.25 times calm | 333 / 721 | 347 / 751 | 368 / 990 | 354 / 952 | 331 / 1,020 |
+| Its p99 with new clients' writes | 1,000 | | | | 971 | |
+| Its p99.9 | 2,000 | 1,072 | 1,281 | 1,724 | 1,657 | 2,060 |
+| Transfers alone, in the storm | | 368 / 751 | 383 / 897 | 414 / 1,281 | 398 / 1,307 | 404 / 1,420 |
+| Read, calm | 200 / 300 | 195 / 279 | 199 / 354 | 207 / 604 | **203 / 580** | 189 / 559 |
+| Read, in the storm | 1.25 times calm | 195 / 279 | 199 / 354 | 207 / 547 | 203 / 569 | 189 / 596 |
+| Its p99 with new clients' reads | 300 | | | | **592** | |
+| A new client's first read, calm | p99 1,000 | | 375 / 592 | 406 / 797 | 558 / 862 | 514 / 804 |
+| Unanswered, in both windows | 0.1% | none | none | none | 6 of 14.5 million | 43 of 4.3 million |
+| Settled after the storm, s | 60 | 47 | 46 | 50 | **60.02**: one arc of 1,024 was late | |
+| Most cohort changes after it | 2 | 1 | 1 | 2 | 2 | |
+| A calm peer's CPU, ms a second (clients add 3 to 5) | 20 | 14 | 15 | 17 | 15 | |
+| Its memory, MiB | 48 | 28 | 29 | 32 | 33 | |
+| Its connections | | 127 | 140 | 162 | 166 | |
+
+So a peer of the 40,000 costs at most 1.2 times what one of the 2,500 did. With no requests, a minute after the power loss, it sent 0.63 kB a second. That is 1.9 times
+the figure after the cut of 1,280 peers below, and no run near 2,000 peers has one for the same timeline.
+A cold lookup took 3 hops at p99 and 389 ms, in the storm too.
+
+The tails grow with the ring, whose hottest keys grow hotter with it. In the simulator at 10,000 peers, five in six of the reads over 300 ms were of accounts
+that [a transfer had locked](../docs/design/transactions.md#reads-and-intents), and nine in ten of the writes over 800 ms were transfers, mostly between two such accounts.
+The simulated column is within 9% of the real one at p50 and p99. It is a shorter run with no large values and with [shared cores](../docs/lab/lab.md), made afterwards
+with the costs that were set before:
+
+    ringlab sim scenarios/hosts/forecast.json --peers 40000 --arc-peers 64 --cores 1336 --out DIR
+
+## An ordinary day
+
+From [Churn, thrash and cuts](../docs/lab/churn.md).
+
+`scenarios/home-day.json` is six hours of 320 peers on volunteers' links, with arcs of 1 GB. These runs were over TCP.
+
+| | Version 0.2 | Version 0.1 |
+|---|---|---|
+| Bytes that copies moved | 27 MB, all catching up | 119 GB |
+| The same, for each peer a day | under 0.001 GB | 1.5 GB |
+| Handoffs | 988 | 1,549 |
+| Most changes of one key's voters | 34 | 66 |
+| Arcs late after a lull | none | 1 |
+
+No arc needed a new holder in those hours, in which no peer leaves for good. With 2% of the peers replaced each day, the model in `experiments/seats` gives 0.11 GB for each peer a day.
+
+## Settling at 300 peers
+
+From [Churn, thrash and cuts](../docs/lab/churn.md).
+
+These runs are of version 0.2, which seated a newcomer however late its copy ended. They are the shipped scenarios with a fiftieth of their traffic, at most two keys of a kind for each peer, and no photos. Declared data is kept, so a copy is about 94 MB.
+Every promise held in every run, inside the cuts too. No arc ended short of holders, and no peer over its budget.
+
+| Scenario | Seeds | Slowest to settle | Most changes in a lull | Most moved, of about 78 GB |
+|---|---|---|---|---|
+| `storm-refill`, `storm-10s`, `storm-at-once`, `storm-return` | 2 each | 36 s | 1 | 0.2 GB |
+| `storm-join` | 2 | 45 s, and 75 s for one copy that took 66 s | 2 | 3.0 GB |
+| `cut-random` | 1 | 20 s | 1 | 1.8 GB |
+| `cut-stretch`, `cut-deaf`, `cut-mute` | 2 each | 23 s | 1 | 1.9 GB |
+| `growth`, from 4 peers to 200 | 1 | 35 s | 2 | |
+| `restarts`, 50 peers | 2 | 4 s | 1 | |
+
+## Churn at 40,000 simulated peers
+
+From [Churn, thrash and cuts](../docs/lab/churn.md). These are of version 0.1's placement, with seed 1. Misses are in bold.
+
+| Scenarios | What happens | Result |
+|---|---|---|
+| `storm-…` | 2,000 peers vanish | Every request was answered, and the worst p99 was 1.13 times its calm one. Arcs settled within 49 s, but for six in `storm-join` that took up to **188 s** |
+| `thrash-…` | a third of the budgets swing by a fifth | No peer changed its reach twice, and nothing bounced. On 2,000 peers, `--undamped` moved over 100 times as much |
+| `cut-…` | 30% are cut off for 10 minutes | Over 98% of the requests that had a super-majority were answered. Arcs settled within 50 s, and 2.2% of the data moved at most |
+| `restarts` | kills, freezes, wipes, and a power cut of the whole ring | The longest outage was 15.3 s. Two arcs took **104 s** to settle |
+
+## Real processes
+
+From [The lab on real processes](../docs/lab/lab-real.md).
+
+These are version 0.1's, on a 32-core Xeon VM that other work shared, so waits are worse than on an idle one. Memory is the proportional set size.
+CPU time includes the wrappers' and the samples'.
+
+| What | Figure | Command |
+|---|---|---|
+| A write sent as its coordinator is killed, median and worst of 10 | 109 and 115 ms; at an 80 ms round trip, 466 and 479 ms | `go test ./internal/lab/real/rack -run - -bench Failover -benchtime 10x` |
+| The same if it goes silent | 631 and 750 ms; at 80 ms, 1,360 and 1,562 ms | the same |
+| An idle peer, one of 32 | 8.0 MiB, 1.5 ms of CPU a second | `… -bench Idle -benchtime 1x` |
+| `peak.json` on 300 peers, with a load average of 60 to 200 | 64,802 of 64,803 answered; read p50 261 and p99 1,060 ms; write 503 and 1,430 ms | `ringlab run scenarios/peak.json --peers 300` |
+| Its cost for each peer | 39.7 ms of CPU a second and 22.6 MiB; clients 3.9 ms more | the same |
+| `liars.json` on 60 peers | no promise broken; while peers lied, 11,353 of 11,353 reads and 5,081 of 5,095 writes answered; longest outage 6.4 s | `ringlab run scenarios/liars.json --peers 60` |
+| CPU for a lone 200-byte message, both ends, median of 5 | 151 µs bare, 158 µs wrapped, 237 µs delayed | `go test ./internal/lab/real/wan -run - -bench . -cpu 1 -count 5` |
+
+Over TCP, a delay costs the peer one more wake-up for each message. Compare CPU time between runs that are shaped alike.
+
+### One host's share of a large ring
+
+`timeline` with `--arc-peers 32 --client-rate 300`, on 5 cores of the same machine. Only one host ran, so its peers were idle.
+
+| | 2,000 peers, 13 hosts | 40,000 peers, 250 hosts |
+|---|---|---|
+| From the command to being ready | 1.2 s | 3.5 s, with 6 s of CPU and 190 MB |
+| A peer's `card.json`, which has the charter | 21 kB | 563 kB, parsed in 8 ms |
+| A peer's memory, 13 s after its start | 9.2 MiB | 7.9 MiB |
+| The lab's own CPU with no traffic | 0.03 cores | 0.05 cores |
+
+At 40,000 peers the charter is 94 kB encoded, and a new client takes 0.56 ms to check it and start, against 0.41 ms with 128 arcs. A host listens
+on 160 ports, and may need 11,200 descriptors. A loaded peer takes about 55 MB of disk.
+
+The 250 result files of a run of 40,000 came to 29 MB, and `merge` took 20 s.
+
+## Calibrating the lab
+
+From [The lab](../docs/lab/lab.md).
+
+Version 0.1 ran three scenarios on real hosts with 1,500-byte packets and CUBIC. With the same code, the lab passes and fails at the same
+steps, though it is kinder once an arc is overloaded. Figures are the writes answered, and their p99.
+
+| Scenario | Real hosts and links | Simulator | Real processes on the model |
+|---|---|---|---|
+| `warm-account`: 50, 100, 200 transfers a second | 100% in 1,387 ms; 19%; 4% | 100% in 1,280; 37%; 26% | 100% in 1,724; 41%; 27% |
+| `ingest`: 50, 100, 200 records a second in each arc | 100% in 952 ms; 70%; 25% | 100% in 868; 96%; 50% | 100% in 1,160; 97%; 47% |
+| `hottest-account` | 1.3% | 0.9% | 2.3% |
+
+## The overlay's hops and cost
+
+From [The overlay](../docs/design/overlay.md).
+
+The tables were measured over TCP, with version 0.1's messages for finding peers.
+
+### Hops and size
+
+Each share is of 5,000 new clients that know 8 peers and look up a random key. A question that follows a timeout is a further
+hop. In the storm, 5% of peers vanish silently within a minute, and the lookups come as it ends. "Misled" means that the liars also
+answer lookups falsely, and name only each other. A lone first peer is live and honest.
+
+| Peers | Within 3 hops, calm / storm | Misled | From a lone first peer | Size error p50 / p99 | Slowest of 20 joins |
+|---|---|---|---|---|---|
+| 32 | 100 / 100% | 100 / 99.96% | 100 / 100% | 0 / 0% | 4 s |
+| 1,000 | 100 / 100% | 99.9 / 99.4% | 99.98 / 99.98% | 0.8 / 3.4% | 20 s |
+| 10,000 | 100 / 99.7% | 99.1 / 98.5% | 99.8 / 98.4% | 2.7 / 7.8% | 7 s |
+| 40,000 | 99.98 / 99.7% | 99.2 / 98.4% | 98.0 / 95.6% | 1.5 / 7.1% | 25 s |
+
+So three hops hold at p99, except in a large ring when liars and a storm come together, or when a client knows only one peer.
+At 40,000 a lookup asks 8.8 peers on its three paths together. A join ends when the newcomer and its 64 nearest all see each other live.
+
+### Cost
+
+An idle peer sends 5.9 messages a second among 2,000 peers, and 6.0 among 40,000; in the storm, 9.0 and 9.1. It keeps 130 and 160 links.
+[The journal](overlay.md) has every size.
+
+## Links
+
+From [Links](../docs/design/links.md).
+
+Version 0.2's, simulated at 80 ms with 10 ms of jitter and 1% loss, a quarter of it in outages of up to 20 ms. `go test ./internal/link -v` prints today's.
+
+| What | Measured | Goal |
+|---|---|---|
+| One copy's share of a 10, 30 or 100 Mbit/s uplink | 94, 94, 93% | 85% |
+| The same on 30 Mbit/s, at 5% loss | 89% | 60% |
+| Queue beside that copy, median: steady, and 25 s after the uplink falls to 13 Mbit/s | 21, 23 ms | 50 ms |
+| The 12th of 18 answers to a 4 kB block beside it, p50 / p99 | 122 / 144 ms | p99 160 ms |
+| A client's 1.3 kB request and 2.5 kB answer, p50 / p99 / p99.9 | 89 / 110 / 213 ms | p99.9 120 ms: missed |
+| The same as a first request | 89 / 111 / 240 ms | the same: missed |
+| A copy's share : a TCP upload's, on a clean line with a queue of 50 or 300 ms, if the copy began first | 34 : 61, 42 : 54 | a third each |
+| The same if the upload began first | 20 : 75, 11 : 85 | the same: missed |
+
+## A returning peer's copy
+
+From [Copies](../docs/design/copies.md).
+
+These were measured on earlier releases, by `go test -v ./internal/handoff`, on a simulated network with an 80 ms round trip. Bytes
+count all of the copy's messages at the receiver, without TLS.
+
+A small idle arc takes 253 ms, which is three round trips. With a block every 1 to 80 ms it takes 513 to 589 ms.
+
+A returning peer, with a quarter of the missed changes being deletes:
+
+| Arc | Changed | Bytes missed | Received | Sent |
+|---|---|---|---|---|
+| 16,000 values of 1,000 B | 1% | 126,720 | 139,035 | 71,863 |
+| 16,000 values of 1,000 B | 10% | 1,267,200 | 1,269,969 | 74,848 |
+| 40,000 values of 200 B | 5% | 384,000 | 381,367 | 166,593 |
+| 40,000 values of 200 B | 1% | 76,800 | 86,119 | 165,930 |
+| 20 values of 1 MiB | 20% | 3,145,896 | 3,157,548 | 2,500 |
+
+What it sends is mostly digests: 4 bytes for each record in a bucket that differs. When few small records
+change, spread over the whole arc, the digests outweigh the changes, as in the fourth row.
+
+## Large writes
+
+From [Large writes](../docs/design/large-writes.md).
+
+One arc of 19 voters and 7 standbys, 9 of the 26 behind NAT, at an 80 ms round trip with 1% loss. The client has the same uplink as the
+peers, and another sends 20 small writes a second. Times are simulated seconds over 9 seeds, and include opening the connections.
+They are version 0.1's, measured with no CPU time and no TCP congestion windows, so they flatter. Over 3 seeds, version 0.2 took 11.6 s for 4 MiB at 10 Mbit/s, and 4.1 s at 50.
+
+    go test ./internal/node -run '^$' -bench LargeWrites -benchtime 9x
+
+| Uplink | Transaction | Saved in: median | Worst | Small writes' p99 |
+|---|---|---|---|---|
+| 10 Mbit/s | 64 KiB | 1.5 | 2.3 | 0.52 |
+| | 1 MiB | 3.9 | 4.2 | 0.67 |
+| | 4 MiB | 10.7 | 11.4 | 0.79 |
+| 50 Mbit/s | 64 KiB | 1.3 | 1.6 | 0.34 |
+| | 1 MiB | 1.9 | 2.6 | 0.34 |
+| | 4 MiB | 3.2 | 3.9 | 0.35 |
