@@ -11,30 +11,30 @@ import (
 
 // In these rounds a cohort's messages pass through third peers, which then fail. They need -delay and a ring of one arc.
 
-// relays leaves an arc only voters behind NAT. The two public peers have no room for it, and carry all that those send and get.
+// relays leaves an arc only voters behind NAT. The public peers have no room for it, and carry all that those send and get.
 func relays(t *trial) {
 	const records = 3000
 	db := openBlank(t.newApp("stock"))
 	defer db.Close()
 	stock(db, records)
-	public, private := t.live()[:2], hostsOf(t.live()[2:])
+	private := hostsOf(t.live()[2:])
 	outside := slices.Concat(private, t.appHost[:], []*host{hub})
 	t.filter(drop(private, outside), drop(outside, private)) // for good, as NAT is
+	// The last public voters give up their seats only if other peers can relay.
+	public := []*peer{t.all[0], t.join("--capacity", "1MB"), t.all[1], t.join("--capacity", "1MB")}
 	for _, p := range public {
 		t.small[p] = true
-		p.kill()
-		p.wipe()
-		t.start(p, "--capacity", "1MB")
-		t.phase(fmt.Sprint(p, " has lost its copy, and has no room for another"), 8)
+		get(t.cli(p, 10*time.Second, "capacity", "1MB"))
 	}
-	until(2*time.Minute, func() bool { return t.seatsOf(public) == 0 })
+	t.phase(fmt.Sprint(public, " accept connections, and have no room"), 0)
+	until(3*time.Minute, func() bool { return t.seatsOf(public) == 0 })
 	t.measure("round_reached_its_case", 0, float64(t.seatsOf(public)), 0, "voters that accept connections")
 	t.bear("every voter is behind NAT", 24)
-	for _, p := range public {
-		p.kill()
-		t.bear(fmt.Sprint("the relay ", p, " is down"), 26)
-		t.start(p)
-		t.phase("it is back", 30)
+	for half := range slices.Chunk(public, 2) {
+		each(half, (*peer).kill)
+		t.bear(fmt.Sprint("the relays ", half, " are down"), 26)
+		each(half, t.restart)
+		t.phase("they are back", 30)
 	}
 	v := t.voters(t.f())
 	each(v, func(p *peer) { p.kill(); p.wipe(); t.start(p) })
