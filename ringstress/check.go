@@ -186,6 +186,7 @@ func check(e *evidence) verdicts {
 	checkSettling(e, v)
 	checkVersions(e, requests, v)
 	checkWatches(e, requests, final, v)
+	checkNews(e, requests, v)
 	checkListings(e, requests, v)
 	checkBackups(e, v)
 	checkBouncing(e, v)

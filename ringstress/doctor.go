@@ -152,6 +152,13 @@ func spoilViews(real *evidence, pick func(*evidence, func(*call) bool) *call) (a
 	page := func(e *evidence) *listing {
 		return &e.Listings[slices.IndexFunc(e.Listings, func(l listing) bool { return l.Pages == 1 && l.Count > 3 })]
 	}
+	delay := func(by time.Duration) func(*evidence) {
+		return func(e *evidence) {
+			for i := range e.Events {
+				e.Events[i].At += by
+			}
+		}
+	}
 	if len(real.Events) > 0 {
 		all = append(all, []spoiling{
 			{"a stale GET over Redis", "linearizable", func(e *evidence) {
@@ -182,6 +189,8 @@ func spoilViews(real *evidence, pick func(*evidence, func(*call) bool) *call) (a
 			{"a watch that misses the last state", "watch_ends_current", func(e *evidence) {
 				lastEvent(e, func(ev event) bool { return ev.Watcher == e.Watchers[0] && ev.Key == account(0) }).Watcher = "x"
 			}},
+			{"watches that get no hints", "watches_are_pushed", delay(12 * time.Second)},
+			{"watches that miss their checks too", "watch_keeps_up", delay(48 * time.Second)},
 			{"a page with half a transaction", "page_of_one_instant", func(e *evidence) { page(e).Count++ }},
 			{"a listing with a key twice", "listing_each_key_once", func(e *evidence) { l := page(e); l.Keys = append(l.Keys, l.Keys[0]) }},
 			{"a stale listing", "listing_each_key_once", func(e *evidence) { l := page(e); l.Keys, l.Count = nil, 0 }},

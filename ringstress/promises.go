@@ -154,6 +154,7 @@ func init() {
 		{name: "polls", shape: far(small(9, 64), 0), rounds: "polls", rate: 15},
 		{name: "relays", shape: far(small(10, 64), 10), rounds: "relays", rate: 20, beside: "visitors"},
 		{name: "helpers", shape: far(noStandbys(13, 13, 64), 0), rounds: "helpers", rate: 20},
+		{name: "watches", shape: far(small(7, 3), 2), rounds: "splits,pauses", rate: 20, fronts: true},
 		{name: "quotas", shape: small(8, 4), rounds: "quotas", rate: 15},
 		{name: "health", shape: small(16, 4), rounds: "health", rate: 15},
 		{name: "recoverall", shape: small(16, 4), rounds: "recoverall", rate: 15, beside: "payments,ttls,visitors"},
