@@ -215,7 +215,7 @@ A *figure* is one number with bounds: planting one outside them shows only that 
 | V125 | A read has every acknowledged entry, and none that is uncommitted. A balance matches the history that is read with it | the same | `reads_have_saved_entries`, `entries_are_committed`, `balance_matches_history` | a stale tail, a failed payment's entry, a wrong balance |
 | V126 | A tail is the newest items, and a capped list keeps just those | the same, apps/redis.md | `tail_is_the_newest`, `cap_keeps_the_newest` | a hole, one item too many, a stale list |
 | V127 | A scan or export has each lasting key once, and no deleted or foreign one, after an upgrade too. A backup device can export an app in use | apps/go-client.md, apps/backups.md | `scan_each_key_once` at the end of every recorded trial; with `scan_invents_no_key` in `expiry`, `blackouts` | a missing key, a deleted one |
-| V128 | A proof takes 3 kB, and 2 kB more each time that two thirds of the holders have left. Receipts with bridges verify offline | design/overlay.md | `receipts_stay_short`, `valid_receipts` in `bridges` | a figure |
+| V128 | A proof takes 3 kB, and 2 kB more each time that two thirds of the holders have left. Receipts with bridges verify offline | design/overlay.md | `receipts_stay_short`, `valid_receipts` in `bridges`, `bridgeclocks` | a figure |
 | V129 | Clients keep cohorts on disk. A stale or damaged record costs only a lookup, and a former cohort gets no belief | design/overlay.md | `new_clients_are_served`, and all the checks of safety, in `remembered`, `bridges`, `recoverall` | stranded clients |
 | V130 | A read or write takes 3 or 5 round trips at first contact, 2 or 4 if remembered, and 2 or 3 in use | the same | `round_trips` in `trips` | a figure |
 | V131 | With no standby, newcomers are seated within the minute, vote only once they have a copy, and need no further change | design/placement.md | `seated_in_60s`, `no_minority_answers`, `seated_cohort_is_final` in `seatfirst` | figures, an answer from a minority |

@@ -148,6 +148,7 @@ func init() {
 		{name: "collections", shape: far(small(7, 3), 2), rounds: "crashes,splits", rate: 15, beside: "payments,capped"},
 		{name: "blackouts", shape: unplugged, rounds: "blackouts", rate: 30, tangle: 30, beside: "ttls,payments,scans"},
 		{name: "bridges", shape: far(small(10, 4), 0), rounds: "turnover", rate: 20, tangle: 40, beside: "visitors", remember: true},
+		{name: "bridgeclocks", shape: far(small(10, 4), 0), rounds: "turnover", rate: 20, tangle: 40, remember: true},
 		{name: "remembered", shape: far(small(14, 8), 0), rounds: "ghosts", rate: 20, tangle: 30, beside: "visitors", remember: true},
 		{name: "trips", shape: far(noStandbys(16, 4, 4), 0), rounds: "trips", rate: 15},
 		{name: "seatfirst", shape: far(noStandbys(7, 7, 64), 0), rounds: "seatfirst", rate: 15},

@@ -148,21 +148,26 @@ func turnover(t *trial) {
 		receipts = append(receipts, file)
 		return float64(len(get(os.ReadFile(t.dir + "/" + file))))
 	}
-	bare := receiptBytes()
+	bare, departures := receiptBytes(), 0
 	replace := func(pairs int) {
-		for pair := range pairs {
+		for range pairs {
 			leavers := slices.DeleteFunc(t.live(), func(p *peer) bool { return p.n < 2 })[:2]
 			t.join()
 			t.join()
 			t.phase(fmt.Sprint(leavers, " leave"), 0)
 			each(leavers, func(p *peer) { t.retire(p, p.beginLeaving()) })
 			time.Sleep(3 * time.Second)
+			departures += len(leavers)
 			// 3 kB, and 2 kB each time that two thirds of the holders have left, in base64.
-			turns := 2 * (pair + 1) * 3 / (2 * (t.cohort + t.standbys))
-			t.measure("receipts_stay_short", -bare, receiptBytes()-bare, float64(3000+2000*turns)*4/3, "bytes more than the first, %d departures after the anchor", 2*(pair+1))
+			turns := departures * 3 / (2 * (t.cohort + t.standbys))
+			t.measure("receipts_stay_short", -bare, receiptBytes()-bare, float64(3000+2000*turns)*4/3, "bytes more than the first, %d departures after the anchor", departures)
 		}
 	}
 	replace(8)
+	if t.appHost[0].clock != "" { // a checkpoint moves no anchor within a quarter of the day
+		t.skip(7 * time.Hour)
+		departures = 0
+	}
 	t.restartAll()
 	t.decree("checkpoint", "--timeout", "4s")
 	t.spread()
