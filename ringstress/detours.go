@@ -20,15 +20,18 @@ func relays(t *trial) {
 	private := hostsOf(t.live()[2:])
 	outside := slices.Concat(private, t.appHost[:], []*host{hub})
 	t.filter(drop(private, outside), drop(outside, private)) // for good, as NAT is
-	// The last public voters give up their seats only if other peers can relay.
-	public := []*peer{t.all[0], t.join("--capacity", "1MB"), t.all[1], t.join("--capacity", "1MB")}
+	t.phones = 0 // those that join now accept connections
+	founders := t.live()[:2]
+	public := []*peer{founders[0], t.join("--capacity", "1MB"), founders[1], t.join("--capacity", "1MB")}
+	t.phase("two more public peers join, with no room", 15)
+	each(founders, (*peer).kill)
+	t.phase(fmt.Sprint("the only public voters, ", founders, ", are down until they are replaced"), 0)
+	took, replaced := until(2*time.Minute, func() bool { return t.seatsOf(founders) == 0 })
+	t.expect("absent_voters_are_replaced", replaced, "%v after %v", founders, took)
+	each(founders, func(p *peer) { p.wipe(); t.start(p, "--capacity", "1MB") })
 	for _, p := range public {
 		t.small[p] = true
-		get(t.cli(p, 10*time.Second, "capacity", "1MB"))
 	}
-	t.phase(fmt.Sprint(public, " accept connections, and have no room"), 0)
-	until(3*time.Minute, func() bool { return t.seatsOf(public) == 0 })
-	t.measure("round_reached_its_case", 0, float64(t.seatsOf(public)), 0, "voters that accept connections")
 	t.bear("every voter is behind NAT", 24)
 	for half := range slices.Chunk(public, 2) {
 		each(half, (*peer).kill)
@@ -42,6 +45,7 @@ func relays(t *trial) {
 	t.current(v)
 	t.restartAll()
 	t.intact(db, records)
+	t.measure("round_reached_its_case", 0, float64(t.seatsOf(public)), 0, "voters that accept connections")
 }
 
 // helpers gives every peer an uplink that the coordinator's proposals nearly fill. The voters that pass them on then die, pause and go mute.
