@@ -143,5 +143,25 @@ func (t *Tree) strike(helper int) {
 	if s, now := &t.seats[helper], t.Host.Elapsed(); now >= s.restUntil {
 		s.restUntil = now + restTrips*t.trip<<(2*s.strikes)
 		s.strikes = min(s.strikes+1, maxStrikes)
+		t.forgive()
+	}
+}
+
+// forgive takes a strike from each voter once more have one than can be lying, and no other could help.
+// Lost packets strike honest helpers too, and would in time rest them all for minutes.
+func (t *Tree) forgive() {
+	struck := 0
+	for i, voter := range t.Cohort.Voters {
+		if t.seats[i].strikes > 0 {
+			struck++
+		} else if i != t.Seat && voter.Public && t.keepsUp(i) && t.cost(i, 1) < math.MaxInt64 {
+			return
+		}
+	}
+	if struck <= t.Cohort.Faults() {
+		return
+	}
+	for i := range t.seats {
+		t.seats[i].strikes = max(t.seats[i].strikes-1, 0)
 	}
 }

@@ -106,6 +106,19 @@ func TestAHelperThatPassesNothingOnIsTriedEverMoreRarely(t *testing.T) {
 	a.expectAllReached()
 }
 
+// Lost packets look like swallowed proposals, and befall every helper.
+func TestHelpersThatAllSeemToFailAreNeverAllRestedForLong(t *testing.T) {
+	a := newArc(t)
+	for voter := 1; voter < 7; voter++ {
+		a.tree.OnSpare(voter, 1e9)
+	}
+	a.backlog, a.swallows = rtt, 0b1111110
+	for range 20 {
+		require.NotZero(t, a.propose(100), "no helper was tried before step %d", a.step)
+	}
+	a.expectAllReached()
+}
+
 func TestAHelperThatIsKnownToBeDownLosesItsVotersAtOnce(t *testing.T) {
 	a := newArc(t)
 	a.tree.OnSpare(2, 1e9)
