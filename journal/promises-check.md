@@ -225,7 +225,7 @@ A *figure* is one number with bounds: planting one outside them shows only that 
 | V135 | `quota` binds old cards and running programs within 80 s. An app that is over it reads and deletes. `apps` gives its use | stewards/admitting.md | `quota_binds`, `over_quota_can_delete`, `apps_shows_use` in `quotas` | figures |
 | V136 | `health` names each arc that is at risk, out or silent, and exits 75 for the last two | stewards/health.md | `health_is_true` in `health` | an outage called healthy, or with status 0 |
 | V137 | `recover --all` recovers every arc that is out and can lose no write, with one checkpoint. It halts nobody in the others, or in a dry run | stewards/recovery.md | `recovers_all_that_it_may` in `recoverall` | an arc too many, one too few, a dry run that acts |
-| V138 | A helper that passes proposals on can only delay them | design/agreement.md | `serves_within_the_bound`, and the checks of safety, in `helpers` | a time with no answers |
+| V138 | A helper that passes proposals on can only delay them | design/agreement.md | `helpers_only_delay` (nine in ten heavy writes saved), and the checks of safety, in `helpers` | a figure |
 | V139 | A watch is prompted by hints, and is at most 24 s late without them. V60 still holds | apps/go-client.md | `watches_are_pushed` (three quarters within 1 s), `watch_keeps_up` in `watches` and every trial with `-fronts` | news that is 12 s late, and 48 s |
 | V140 | `room` lets peers take an outsize arc; `FirstSending` and dated ids are served on a slow clock; a `--metered` peer relays nothing; a relay keeps to its budget; an idle watch costs under 10 MB a day | CHANGELOG | only the project's other tests | |
 

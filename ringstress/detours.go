@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,7 +21,7 @@ func relays(t *trial) {
 	private := hostsOf(t.live()[2:])
 	outside := slices.Concat(private, t.appHost[:], []*host{hub})
 	t.filter(drop(private, outside), drop(outside, private)) // for good, as NAT is
-	t.phones = 0 // those that join now accept connections
+	t.phones = 0                                             // those that join now accept connections
 	founders := t.live()[:2]
 	public := []*peer{founders[0], t.join("--capacity", "1MB"), founders[1], t.join("--capacity", "1MB")}
 	t.phase("two more public peers join, with no room", 15)
@@ -60,13 +61,17 @@ func helpers(t *trial) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	var writers sync.WaitGroup
+	var ended, saved atomic.Int64
 	defer writers.Wait()
 	defer stop()
 	writers.Go(func() {
 		repeat(ctx, every, func(n int) {
 			id := fmt.Sprint("fat", n)
 			writers.Go(func() {
-				rec.do(db, call{ID: id, Kind: "reg", Steps: []step{{F: "put", Key: "once/" + id, Value: id}}}, timeout)
+				if rec.do(db, call{ID: id, Kind: "reg", Steps: []step{{F: "put", Key: "once/" + id, Value: id}}}, timeout).Code == "ok" {
+					saved.Add(1)
+				}
+				ended.Add(1)
 			})
 		})
 	})
@@ -104,5 +109,6 @@ func helpers(t *trial) {
 			t.phase("they are back", 15)
 		}
 	}
+	t.measure("helpers_only_delay", 90, 100*float64(saved.Load())/float64(ended.Load()), unbounded, "percent of the heavy writes saved")
 	t.measure("round_reached_its_case", 1, float64(struck), unbounded, "blows that found a helper")
 }
