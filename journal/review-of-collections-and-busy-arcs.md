@@ -39,7 +39,7 @@ The changes to the pacemaker for busy hosts were taken back before this review. 
 | The slowest write, at 2 a second | 995 ms | 995 ms |
 | Writes that failed, of 400 at 50 a second | 164 to 215 | 0 to 4 |
 
-Only read: the peers' table of watches, the change to waiting votes for R641, the fixes of R940, R941, R943, R945 and R948, and the streamed and resumed drafts of checkpoints. Parity and the fixes to relays were not reviewed.
+Only read: the peers' table of watches, the change to waiting votes for R641, the fixes of R940, R941, R943, R945, R948 and R970, and the streamed and resumed drafts of checkpoints. Parity and the fixes to relays were not reviewed.
 `TestSave` failed once in four runs on a busy machine, waiting for its last handoff. That was not traced.
 
 ## Old tests that were changed
