@@ -37,6 +37,8 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Reads of several arcs take no locks](reads-without-locks.md)
 - [Expiry](expiry.md)
 - [The thresholds of loans, work and schedules](transaction-thresholds.md)
+- [Collections, tails and caps](collections.md)
+- [Pushed watches](pushed-watches.md)
 
 ## Secrets and backups
 
@@ -81,6 +83,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [A first contact's round trips](first-contacts.md)
 - [A lowered quota binds](lowered-quotas.md)
 - [Seeing and mending every arc](stewards-overview.md)
+- [One checkpoint for a ring that is large and old](large-checkpoints.md)
 
 ## Disks, files and upgrades
 
@@ -123,6 +126,10 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Measuring fairly beside etcd and CometBFT](versus-method.md)
 - [The commits behind the manual's figures](commits-behind-the-figures.md)
 - [Version 0.1 under storms, thrash and cuts](runs-of-version-0.1.md)
+- [Figures of earlier releases](figures-of-earlier-releases.md)
+- [Busy arcs: who leads them, and who sends their blocks](busy-arcs.md)
+- [Fewer sleeps](fewer-sleeps.md)
+- [Timing bridges, seats and busy arcs together](timing-size-and-age.md)
 
 ## The lab and the code
 
@@ -157,7 +164,9 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Checking the repairs to clients](checking-repairs-to-clients.md)
 - [A review of bridges, seat first and the shown time](review-of-bridges-and-seats.md)
 - [Review of the clients' and stewards' fixes for losses](review-of-clients-and-stewards-losses.md)
+- [A review of collections, busy arcs and watches](review-of-collections-and-busy-arcs.md)
 - [A review of disks, backups, reads and copies](review-of-disks-backups-and-reads.md)
+- [A review of expiry, relays, the direct log and the stewards' new commands](review-of-expiry-relays-and-the-log.md)
 - [Review of one live set of rules, and of the peers' losses](review-of-rules-and-peers-losses.md)
 - [Review of the last fixes of losses](review-of-the-last-fixes-of-losses.md)
 - [A second reading of the coordinators' fixes](second-reading-coordinators.md)

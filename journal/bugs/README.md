@@ -318,7 +318,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | fixed | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
 | [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | fixed, with a limit | `TestAnOrderIsFoundForTheHardestKnownHistories` |
 | [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | fixed, with a limit | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
-| [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | **open** | `TestEveryAuditOfManyHotKeysFinishes` |
+| [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | fixed | `TestEveryAuditOfManyHotKeysFinishes` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
 | [R660](R660-an-app-fills-a-btrfs-disk.md) | an app could stop peers by filling btrfs, ZFS or a quota | fixed, with a limit | `TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo` |
@@ -358,6 +358,22 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R912](R912-learners-starve-seated-copies.md) | an arc that is out waits behind copies that cannot help it | fixed, with a limit | `TestAnArcThatIsOutGetsItsVotersCopiesBeforeItsLearners` |
 | [R913](R913-a-bridge-breaks-a-skip.md) | a true bridge could spoil the proof that it shortened | fixed | `TestABridgeFromTheMiddleOfALineageLeavesAProof` |
 | [R914](R914-unseated-voters-end-no-outage.md) | voters that copiers replaced end no outage | a limit | `TestVotersThatCopiersReplacedAreNoHelpOnceThoseDie` |
+| [R940](R940-hints-put-a-clock-out-of-bounds.md) | false hints put an honest voter's clock out of bounds | fixed | `TestFalseHintsCannotPutAnHonestClockOutOfBounds` |
+| [R941](R941-one-arc-holds-up-all-recoveries.md) | one arc's lost survivor held up the recovery of all | fixed | `TestAnArcThatLosesASurvivorInMidRecoveryHoldsUpNoOther` |
+| [R942](R942-an-address-of-many-relays.md) | one address could name any number of relays | fixed | `TestAFalseAddressCannotHaveItsReaderFloodAStranger` |
+| [R943](R943-hung-disk-behind-the-backlog.md) | a disk that hung while room was taken back was not reported | fixed | `TestADiskThatHangsWhileRoomIsTakenBackIsReported` |
+| [R944](R944-a-relay-that-slows-by-degrees.md) | a relay that grew slower by degrees kept its sessions | fixed, with a limit | `TestARelayThatGrowsSlowerByDegreesIsLeft` |
+| [R945](R945-large-writes-miss-their-clocks.md) | a large write that met an expiry came too late for its clocks | fixed, with a limit | `TestALargeWriteThatMeetsAnExpiryEndsNoTermOnSlowUplinks` |
+| [R946](R946-a-silent-arc-stays-healthy.md) | an arc that fell silent could stay healthy on the status page | fixed | `TestAnArcThatFallsSilentDoesNotStayHealthy` |
+| [R947](R947-one-write-in-four.md) | a censor that saves some of an app's small writes keeps its role | **open** | `TestACoordinatorThatAnswersMostOfAnAppsWritesTooLateLosesItsRole` |
+| [R948](R948-a-needless-compaction-fills-the-disk.md) | a needless compaction filled a nearly full disk | fixed | `TestTablesThatAwaitDeletionCauseNoCompaction` |
+| [R960](R960-slow-watchers-stale-state.md) | a slow watcher was given a state older than its last yield | fixed | `TestASlowWatcherIsNotGivenAStateThatItHasOverwritten` |
+| [R961](R961-a-check-reads-the-whole-value.md) | a watch's check reads the whole value from the voters' stores | a limit |  |
+| [R970](R970-all-helpers-rested.md) | lost packets put all of an arc's helpers to rest | fixed, with a limit | `TestHelpersThatAllSeemToFailAreNeverAllRestedForLong` |
+| [R980](R980-a-remembered-cohort-hid-checkpoints.md) | a remembered cohort could hide the checkpoint that retired it | fixed | `TestARememberedCohortHidesNoCheckpointFromANewRun` |
+| [R981](R981-a-busy-capped-list-could-not-be-read.md) | a busy capped list of several pages could not be read whole | fixed | `TestACappedListIsReadWholeUnlessItsCapOvertakesTheReader` |
+| [R982](R982-a-middle-page-showed-trimmed-entries.md) | a page in the middle of a collection could show trimmed entries | fixed | `TestNoPageHasAnEntryThatWasTrimmedBeforeItsReadBegan` |
+| [R983](R983-a-boasting-heir-keeps-a-busy-arc.md) | a voter that boasts of its uplink can keep a busy arc | **open** | `TestAVoterThatBoastsOfItsUplinkCannotKeepABusyArc` |
 | [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
 | [S2](S2-dropped-holdings.md) | newcomers that missed their own handoff came back blank | fixed | `TestNewVotersThatMissTheirHandoffStillCount` |
 | [S3](S3-missed-split.md) | a voter that slept through a split was blank in one half | fixed | `TestVotersThatMissedASplitCountInBothHalves` |

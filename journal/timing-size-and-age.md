@@ -1,0 +1,21 @@
+# Timing bridges, seats and busy arcs together
+
+## 320 real peers
+
+`home-storm` ran on seeds 811 to 813, old and new in turn, on an otherwise idle 32-core AMD EPYC VM. The new code is e742b3f.
+The old is f3b3159 with the lab's fix f35447e, which limits links in the warm-up too, so that the fix is not counted as a gain. Every request was answered, and every promise that a real run checks held.
+
+| In the storm | Old | New | Goal |
+|---|---|---|---|
+| Write p99, ms | 630; 1,420; 651 | 440; 452; 598 | 450 |
+| Write p50 | 325; 362; 318 | 298; 305; 299 | |
+| Read p99 | 391; 585; 372 | 317; 324; 338 | 300 |
+| A peer's CPU, ms a second | 76; 73; 76 | 71; 73; 73 | half |
+| It sends, kB/s | 105; 105; 115 | 108; 110; 114 | 0.7 of the old |
+| Seconds that the VM's cores waited for their host | 82; 295; 42 | 14; 130; 19 | |
+
+The host took more from the old runs, above all from the second, so the gain is smaller than the medians suggest. When calm, the write p99 was 627 to 1,070 before and 422 to 455 after.
+The third seed's 598 was not traced. These runs do not say what each change gains alone.
+
+Two guesses were wrong. On 40 peers the lab's fix alone closed the gap to the simulator, and on 320 it changed nothing: f3b3159's forerunner had 617 to 682 without it.
+And the 14% of CPU that [fewer sleeps](fewer-sleeps.md) saved on 40 peers is about 3% here.
