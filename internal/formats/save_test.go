@@ -162,8 +162,9 @@ func (w *world) saveExport() {
 
 // leaveUncommitted stops the ring's first half at a certified write, and its second at a certified handoff.
 func (w *world) leaveUncommitted(m *manifest) {
+	isVote := func(e wire.Entry) bool { return e.Step == wire.StepVote } // a finisher's probe would stop the wrong half
 	w.stall.change(func() { w.stall.last = map[wire.Hash]*wire.Block{} })
-	w.stall.await(w.t, func(b *wire.Block) bool { return len(b.Entries) > 0 }, func() {
+	w.stall.await(w.t, func(b *wire.Block) bool { return slices.ContainsFunc(b.Entries, isVote) }, func() {
 		w.loop.Post(func() { w.client.Do(m.Uncommitted.withdrawal(), patience, func(client.Reply, error) {}) })
 	})
 	key := m.Uncommitted.From
