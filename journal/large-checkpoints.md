@@ -19,6 +19,21 @@ A checkpoint of an earlier release has no dates, so its anchors count from its o
 A resumed draft names the cohorts of up to two days ago, and says so, since it retires none that has ended since. With a draft's ten days, that is within the two weeks for which holders keep a path.
 A draft that also changes the council asks every arc again, because it must count today's voters.
 
+## Results
+
+`BenchmarkADraftOfMonthOldAnchors` runs two stewards against one made-up peer, over TCP and with real signatures, all in one process. It was run once at 4,096 arcs, with 6 threads on a machine that was overloaded.
+
+| Step | Time | Peak resident memory so far |
+|---|---|---|
+| Survey half, and interrupt | 398 s | under 290 MB |
+| Resume, check, and write the file of 3.02 GB | 571 s, of which the run was paused for a minute or two | 310 MB |
+| The last signer asks for a path from each anchor | 166 s | not read |
+| She checks and signs | 108 s | **864 MB** |
+
+So the draft meets its goal of 500 MB, and the last signer missed it. Her steps alone took 193 MB at 256 arcs, and her questions alone 227 MB at 1,024.
+The likely cause is a late answer about an arc whose lineage had been freed: the whole lineage was fetched again, and the made-up peer then kept its copy for good. That happened twice in 1,024 arcs on a quieter machine.
+A survey now ignores such answers. At 128 arcs that took the whole benchmark from 313 to 257 MB. **It has not been measured again at 4,096,** so the cause is not proved.
+
 ## Revocations
 
 Revoking one peer fetched every lineage, had every arc commit a transaction, and was refused if any one of 4,096 was silent.

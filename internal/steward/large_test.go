@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -235,4 +236,30 @@ func BenchmarkADraftOfMonthOldAnchors(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestALateAnswerDoesNotBringBackALineageThatWasFreed(t *testing.T) {
+	t.Parallel()
+	r := newAgedRing(t, 0, day)
+	v, err := r.ada.visit(r.access)
+	require.NoError(t, err)
+	defer v.loop.Close()
+	cohort := r.unsigned(ring.Arc{})
+	r.sign(cohort.Links)
+	keeps := func() (kept bool) {
+		v.loop.Call(func() {
+			v.Receive(host.Sender{Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer}}}, &wire.Located{Lineage: cohort.Proof(r.trust, 0, wire.Hash{})})
+			kept = v.Directory().Get(cohort.ID) != nil
+		})
+		return kept
+	}
+	var before, after bool
+	require.NoError(t, v.eachAnchor(t.Context(), 1, 1, func(context.Context, int) error {
+		before = keeps()
+		v.leave(ring.Arc{})
+		after = keeps()
+		return nil
+	}))
+	require.True(t, before)
+	require.False(t, after)
 }

@@ -111,10 +111,10 @@ func (v *visit) surveyor(plan surveyPlan) *surveyor {
 	return &surveyor{visit: v, surveyPlan: plan, slots: make(chan struct{}, arcsAtOnce), began: time.Now()}
 }
 
-// eachAnchor runs a job for each of some arcs, so many at once, until one fails. It frees the lineages that each has needed.
-func (v *visit) eachAnchor(ctx context.Context, jobs, atOnce int, job func(ctx context.Context, i int) (ring.Arc, error)) error {
-	// An arc is forgotten a little late, or a slower holder's answer would have its lineage fetched again.
-	var finished []ring.Arc
+// eachAnchor runs a job for each of some arcs, so many at once, until one fails. A job leaves the arc that it has asked.
+func (v *visit) eachAnchor(ctx context.Context, jobs, atOnce int, job func(ctx context.Context, i int) error) error {
+	v.loop.Call(func() { v.left = map[ring.Arc]bool{} })
+	defer v.loop.Call(func() { v.left = nil })
 	for first := 0; first < jobs; first += anchorsAtOnce {
 		if first > 0 {
 			v.loop.Call(v.forgetCohorts)
@@ -122,16 +122,7 @@ func (v *visit) eachAnchor(ctx context.Context, jobs, atOnce int, job func(ctx c
 		arcs, running := errgroup.WithContext(ctx)
 		arcs.SetLimit(atOnce)
 		for i := first; i < min(first+anchorsAtOnce, jobs) && running.Err() == nil; i++ {
-			arcs.Go(func() error {
-				arc, err := job(running, i)
-				v.loop.Call(func() {
-					if finished = append(finished, arc); len(finished) > proofsAtOnce {
-						v.Directory().Forget(finished[0])
-						finished = finished[1:]
-					}
-				})
-				return err
-			})
+			arcs.Go(func() error { return job(running, i) })
 		}
 		if err := arcs.Wait(); err != nil || ctx.Err() != nil {
 			return cmp.Or(ctx.Err(), err)
@@ -163,7 +154,7 @@ func (s *Steward) survey(ctx context.Context, v *visit, plan surveyPlan) (*wire.
 		surveyor, digest, order := v.surveyor(plan), identity.CharterDigest(charter), oldestFirst(charter)
 		found, done, room := make([]finding, len(order)), s.counter("surveyed", "arcs", len(order)), newRoom(plan.renew)
 		var asked atomic.Bool
-		err := v.eachAnchor(ctx, len(order), atOnce, func(ctx context.Context, turn int) (ring.Arc, error) {
+		err := v.eachAnchor(ctx, len(order), atOnce, func(ctx context.Context, turn int) error {
 			defer done()
 			f, anchor := &found[order[turn]], charter.Anchors[order[turn]]
 			arc, renews := anchor.Arc.Arc, room.take(turn)
@@ -173,9 +164,10 @@ func (s *Steward) survey(ctx context.Context, v *visit, plan surveyPlan) (*wire.
 			if renews && !plan.everyArc { // a census needs today's cohorts
 				if saved, ok := s.resumeFinding(trust, digest, anchor); ok {
 					*f = saved
-					return arc, nil
+					return nil
 				}
 			}
+			defer v.leave(arc)
 			moves := renews || plan.revivalIn(arc) != nil
 			if plan.seatsOnly {
 				asked.Store(true)
@@ -186,12 +178,12 @@ func (s *Steward) survey(ctx context.Context, v *visit, plan surveyPlan) (*wire.
 			}
 			if !moves {
 				f.anchors, f.lineages, f.renewed, f.deferred = []wire.Anchor{anchor}, nil, 0, plan.renew > 0
-				return arc, nil
+				return nil
 			}
 			if f.proofs, f.lineages = Pack(f.lineages...), nil; !renews {
-				return arc, nil
+				return nil
 			}
-			return arc, s.saveFinding(ctx, anchor, f)
+			return s.saveFinding(ctx, anchor, f)
 		})
 		switch {
 		case err != nil:
@@ -465,23 +457,24 @@ func (s *Steward) checkProvable(ctx context.Context, v *visit, patience time.Dur
 		return err
 	}
 	surveyor, done := v.surveyor(surveyPlan{patience: patience}), s.counter("asked for a path from", "anchors", len(draft.Proofs))
-	return v.eachAnchor(ctx, len(draft.Proofs), movesAtOnce, func(ctx context.Context, i int) (ring.Arc, error) {
+	return v.eachAnchor(ctx, len(draft.Proofs), movesAtOnce, func(ctx context.Context, i int) error {
 		defer done()
 		named, err := draft.Proofs[i].check(followed)
 		if err != nil {
-			return ring.Arc{}, err
+			return err
 		}
 		id, arc := named.ID, named.Arc.Arc
 		if !slices.Contains(draft.Checkpoint.Charter.Anchors, named.Anchor()) {
-			return arc, nil
+			return nil
 		}
+		defer v.leave(arc)
 		d, err := surveyor.patiently(ctx, func(done func(courier.Delivery)) *courier.Errand {
 			v.Directory().Add(named) // so that holders begin from it if they can
 			return v.Locate(arc.Start, true, done)
 		})
 		if err != nil || d.Cohort.ID == id || slices.ContainsFunc(d.Cohort.Links, func(l wire.Link) bool { return l.End.Vote.Cohort == id }) {
-			return arc, nil
+			return nil
 		}
-		return arc, fmt.Errorf("the holders of arc %s have no path from the cohort that the draft names: draft a new one", arc)
+		return fmt.Errorf("the holders of arc %s have no path from the cohort that the draft names: draft a new one", arc)
 	})
 }

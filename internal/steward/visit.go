@@ -58,6 +58,8 @@ type visit struct {
 	heard atomic.Bool
 	// takesBridges is set once nothing that the visit proves can become an anchor.
 	takesBridges bool
+	// left has the arcs that a survey under way has done with.
+	left map[ring.Arc]bool
 	// also, if set, shares the courier's links.
 	also host.Machine
 }
@@ -96,6 +98,23 @@ func (v *visit) forgetCohorts() {
 	}
 }
 
+// leave frees an arc's lineages. Answers about it are then ignored, or a slower holder's would have one fetched again.
+func (v *visit) leave(arc ring.Arc) {
+	v.loop.Call(func() {
+		v.left[arc] = true
+		v.Directory().Forget(arc)
+	})
+}
+
+func (v *visit) hasLeft(at ring.Position) bool {
+	for depth := range uint8(ring.MaxDepth + 1) {
+		if v.left[ring.ArcAt(at, depth)] {
+			return true
+		}
+	}
+	return false
+}
+
 // visit admits an app with no id, no room to store anything, and a key that is never saved. Its card
 // is not checked here, since a steward may have to publish the checkpoint that ends her own key.
 func (s *Steward) visit(access Access) (*visit, error) {
@@ -132,7 +151,9 @@ func (v *visit) Receive(from host.Sender, m wire.Message) {
 			}
 		}
 	}
-	v.Courier.Receive(from, m)
+	if located, ok := m.(*wire.Located); !ok || !v.hasLeft(located.Position) {
+		v.Courier.Receive(from, m)
+	}
 	if v.also != nil {
 		v.also.Receive(from, m)
 	}
