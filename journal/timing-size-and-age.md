@@ -19,3 +19,15 @@ The third seed's 598 was not traced. These runs do not say what each change gain
 
 Two guesses were wrong. On 40 peers the lab's fix alone closed the gap to the simulator, and on 320 it changed nothing: f3b3159's forerunner had 617 to 682 without it.
 And the 14% of CPU that [fewer sleeps](fewer-sleeps.md) saved on 40 peers is about 3% here.
+
+## Throughput
+
+`ringlab versus`, with 4,096 in flight and two threads, three times each in turn on the same kind of VM:
+
+| A second | f3b3159 | 8fe01be |
+|---|---|---|
+| Puts | 19,698; 26,563; 26,960 | 26,712; 26,029; 24,899 |
+| Transfers | 5,821; 6,121; 7,113 | 6,659; 6,592; 6,643 |
+| Gets | 157,710; 167,257; 154,559 | 148,837; 134,113; 155,578 |
+
+Puts and transfers did not change beyond the noise. The median for gets is 6% lower, where runs on a busy machine had shown a gain. That was not traced.
