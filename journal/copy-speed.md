@@ -40,6 +40,32 @@ The hard part is telling a full downlink from slow holders, since both make piec
 Rule 4 gives up some of the slow line's gain, and was never much worse than the old window. Rules 2 and 3 are under [experiments](../experiments/copies/README.md).
 The slow line's test was written for rule 2 with a limit of 72 s, and has 90 s for rule 4.
 
+## Keeping the window small
+
+Rule 4 let the window run away on a slow line, for the three causes in [R900](bugs/R900-copy-window-on-a-slow-line.md). The tables above are from before that fix.
+
+| Causes mended | Runs of 48 whose window passes 12 | `slow-line`, mean of 14 seeds (worst) | Its fault |
+|---|---|---|---|
+| None | 27 | 84 (98) | |
+| 1 | 6 of 24 | 73, on four seeds | |
+| 1 and 2 | 0 | 72 (90) | with 19 holders, overtaken pieces took the window to 22 |
+| 1 and 2, and an overtaken piece never widens the window | 0 | 65 (71) | with 3 holders that are a little faster, 100 s against 57 |
+| **1, 2 and 3** | 0 | 70 (81) | see below |
+
+On 48 other seeds the widest window fell from 15 to 9. These are means of seeds 101 to 103, which were not tuned on:
+
+| Case | Before | After |
+|---|---|---|
+| `slow-line` | 79 | 71 |
+| `slow-holders` | 75 | 70 |
+| the fast holders turn slow | 78 | 74 |
+| `mixed-holders` | 48 | 51, worse |
+| 3 fast holders of 19 | 30 | 33, worse |
+| 3 that are a little faster | 58 | 63, worse |
+
+`cable`, both fast lines and both cases without UDP moved by under a second. The two benchmarks with three newcomers were not measured again.
+The cost with mixed holders was not traced. Leaving a holder's own queue out of the bound for cause 2 did not remove it.
+
 ## Lanes
 
 With 1, 2, 4 and 8 connections to each holder, `no-udp` takes 187, 107, 61 and 55 s. Eight could take 152 of a small machine's 192 connections for one arc, so it is four.

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/declared"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -97,9 +96,6 @@ func (l *lines) copy(t testing.TB, arcs int) (took []time.Duration, mostFetches 
 }
 
 func TestTheWindowStaysSmallOnASlowLine(t *testing.T) {
-	if openbug.Fails(t, "R900") {
-		return
-	}
 	for seed := range uint64(8) {
 		_, most := seededLines(t, 1+seed, 10e6, 5, 0).copy(t, 1)
 		require.LessOrEqual(t, most, 12)
