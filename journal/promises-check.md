@@ -229,6 +229,81 @@ A *figure* is one number with bounds: planting one outside them shows only that 
 | V139 | A watch is prompted by hints, and is at most 24 s late without them. V60 still holds | apps/go-client.md | `watches_are_pushed` (three quarters within 1 s), `watch_keeps_up` in `watches` and every trial with `-fronts` | news that is 12 s late, and 48 s |
 | V140 | `room` lets peers take an outsize arc; `FirstSending` and dated ids are served on a slow clock; a `--metered` peer relays nothing; a relay keeps to its budget; an idle watch costs under 10 MB a day | CHANGELOG | only the project's other tests | |
 
+## Results after f3b3159
+
+32 of the 80 trials ran, in 40 runs with new seeds, while the product was still changing. Their records had 310,978 calls and 1,539 faults. **No write was lost, and no answer was wrong.**
+The checker caught all 745 faults that were planted in those records. None was planted in the product. The machine's 32 cores were shared, at loads of 25 to 210.
+
+| Failed | Cause |
+|---|---|
+| `helpers` at e4af64e | That commit had no helpers yet, so it is a control: 45% of the heavy writes were saved. The round still found busy voters to strike, so its `round_reached_its_case` is weak evidence |
+| `helpers` at a31eb57 | [R970](bugs/R970-all-helpers-rested.md), now fixed. A run to trace it saved only 77% and passed, so **the check was tightened** to nine in ten |
+| `latecopy` | [R170](bugs/R170-slow-newcomer-has-no-vote.md). Only a dead voter's seat goes to a peer that is still copying |
+| `bridges` at e4af64e | The check's error. It wanted a proof to shrink after a checkpoint that had kept its anchor, as the manual says one does within a quarter of the day. **The check was changed** to count from the real anchor. `bridgeclocks` lets that time pass, and keeps the first bound |
+| `relays`, twice | The round's errors: it never reached an arc with no public voter. First no other peer could relay, so the last public voters kept their seats. Then the relays that it added only dialled out |
+
+The very first batch did not compile, and ran nothing. The first `relays` also showed a wiped voter with `--capacity 1MB` copying 6 MB: in a ring of one arc, the meter that holds copies to their room allows everything. It warned, and that was not pursued.
+
+| Measured | Result |
+|---|---|
+| Median round trips to read and write | 3.1 and 5.1 at first contact, 2.0 and 4.1 if remembered, 2.0 and 3.0 in use |
+| A receipt's growth, with 7 voters | 3.0 kB after 16 departures; 1.6 kB with a new anchor and its checkpoint |
+| Newcomers with no standby | seated after 52 s; their copies ended after 240 and 298 s |
+
+| Promises | Result |
+|---|---|
+| V121 to V137, V139 | held |
+| V138 | **was broken** by R970, and held after its fix |
+| V8 | **broken:** R170 |
+| V140 | tests only, which this check did not run |
+| the others | no run broke them, though many of their trials did not run |
+
+**Not run:** `thrash`, `default`, `recovery`, `udp`, `rolling`, `promises`, `growth`, `oneway`, `rollbacks`, `chaos`, `eons`, `pauses`, `handoffs`, `lateclocks`, `upgrade`, `ages`, `midway`, `unattended`, `slowcopies`, `clocks`, `stewards`, `doubles`, `bursts`, `narrow`, `moves`, `atonce`, `firstmidway`, `lastmidway`, `withdrawals`, `oldcheckpoint`, `longcut`, `writeoff`, `datedids`, `fullresends`, `partial`, `silent`, `oversleep`, `halted`, `former`, `leavewiped`, `leavedead`, `pipelines`, `rotate`, `leaveall`, `readfill`, `histories`, `witness`, `revokemany`; and the trials that are not in `all`.
+Of the new ones, these did not run again on 8fe01be or later: `expiry`, `ttlclocks`, `collections`, `bridgeclocks`, `remembered`, `trips`, `seatfirst`, `polls`, `relays`, `watches`, `quotas`, `health`, `recoverall`.
+
+| Commit | Trial | Calls | Faults | Result |
+|---|---|--:|--:|---|
+| e4af64e | `collections` | 6,310 | 52 | passed |
+| e4af64e | `expiry` | 6,461 | 85 | passed |
+| e4af64e | `recoverall` | 8,546 | 17 | passed |
+| e4af64e | `seatfirst` | 9,609 | 15 | passed |
+| e4af64e | `remembered` | 6,789 | 17 | passed |
+| e4af64e | `bridges` | 10,766 | 71 | **failed:** `receipts_stay_short` |
+| e4af64e | `quotas` | 5,226 | 10 | passed |
+| e4af64e | `relays` | 13,892 | 21 | **failed:** `round_reached_its_case` |
+| e4af64e | `blackouts` | 6,326 | 196 | passed |
+| e4af64e | `helpers` | 9,534 | 4 | **failed:** `serves_within_the_bound` |
+| e4af64e | `ttlclocks` | 4,195 | 6 | passed |
+| e4af64e | `polls` | 4,261 | 3 | passed |
+| e4af64e | `health` | 3,198 | 12 | passed |
+| e4af64e | `trips` | 2,522 | 0 | passed |
+| 877c264 | `relays` | 15,451 | 23 | **failed:** `round_reached_its_case` |
+| 877c264 | `stop` | 16,540 | 61 | passed |
+| 877c264 | `watches` | 10,262 | 90 | passed |
+| a31eb57 | `backup` | 14,464 | 66 | passed |
+| a31eb57 | `bridgeclocks` | 8,777 | 72 | passed |
+| a31eb57 | `busykeys` |  |  | passed |
+| a31eb57 | `firstatonce` | 6,259 | 27 | passed |
+| a31eb57 | `fronts` | 29,331 | 84 | passed |
+| a31eb57 | `fulldisk` | 13,229 | 20 | passed |
+| a31eb57 | `helpers` | 9,633 | 7 | **failed:** `serves_within_the_bound` |
+| a31eb57 | `latecopy` | 4,653 | 12 | **failed:** `settles_in_60s` |
+| a31eb57 | `overwrite` |  |  | passed |
+| a31eb57 | `powercuts` | 6,387 | 79 | passed |
+| a31eb57 | `relays` | 9,825 | 27 | passed |
+| a31eb57 | `restores` | 6,038 | 60 | passed |
+| 7315422, traced | `helpers` | 9,868 | 8 | passed |
+| 7315422, traced, with a draft of the fix of R970 | `helpers` | 8,759 | 9 | passed |
+| 7315422 | `copiedhomes` | 10,128 | 91 | passed |
+| 7315422 | `formeralone` |  |  | passed |
+| 7315422 | `outgrow` | 2,196 | 0 | passed |
+| edc99d0 | `oldmidway` | 5,981 | 18 | passed |
+| edc99d0 | `rejoin` |  |  | passed |
+| edc99d0 | `tworecoveries` |  |  | passed |
+| 8fe01be | `blackouts` | 6,850 | 196 | passed |
+| 8fe01be | `bridges` | 9,922 | 71 | passed |
+| 8fe01be | `helpers` | 8,790 | 9 | passed |
+
 ## Results with rules 6
 
 Of the 63 trials of `ringstress/all`, 54 ran to their end, with new seeds, on commits up to 7a49969. Their 47 records had 625,970 calls and 3,158 faults. **No write was lost, and no answer was wrong.**
