@@ -352,7 +352,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R820](R820-scout-drops-the-last-copy.md) | the last holder of saved writes took its cohort for a made-up one | fixed | `TestAHolderKeepsItsHistoryWhenACheckpointNamesOneOfFewerEpochs` |
 | [R850](R850-last-change-passes-an-old-copy.md) | the last change does not wait for a copy that began long before | fixed | `TestTheLastChangeWaitsForACopyThatBeganLongAgo` |
 | [R890](R890-slow-lender.md) | one slow lender made a write `unavailable`, whatever its timeout | fixed | `TestAQuotaBoundsTheWholeRingAndReadsStoreNoValues` |
-| [R900](R900-copy-window-on-a-slow-line.md) | a copy opens too many fetches on a slow line | **open** | `TestTheWindowStaysSmallOnASlowLine` |
+| [R900](R900-copy-window-on-a-slow-line.md) | a copy opens too many fetches on a slow line | fixed | `TestTheWindowStaysSmallOnASlowLine` |
 | [R910](R910-steward-answered-by-a-bridge.md) | a steward could draft a checkpoint from bridges | fixed | `TestAnOwnerThatTakesNoBridgesIsAnsweredOnlyWithALineage` |
 | [R911](R911-an-old-time-suits-a-slow-clock.md) | a liar can cost a client whose clock is hours slow its first write | a limit | `TestAnOldTimeThatSuitsASlowClockCostsOnlyTime` |
 | [R912](R912-learners-starve-seated-copies.md) | an arc that is out waits behind copies that cannot help it | fixed, with a limit | `TestAnArcThatIsOutGetsItsVotersCopiesBeforeItsLearners` |
@@ -374,6 +374,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R981](R981-a-busy-capped-list-could-not-be-read.md) | a busy capped list of several pages could not be read whole | fixed | `TestACappedListIsReadWholeUnlessItsCapOvertakesTheReader` |
 | [R982](R982-a-middle-page-showed-trimmed-entries.md) | a page in the middle of a collection could show trimmed entries | fixed | `TestNoPageHasAnEntryThatWasTrimmedBeforeItsReadBegan` |
 | [R983](R983-a-boasting-heir-keeps-a-busy-arc.md) | a voter that boasts of its uplink can keep a busy arc | **open** | `TestAVoterThatBoastsOfItsUplinkCannotKeepABusyArc` |
+| [R1010](R1010-small-answer-holds-a-large-one.md) | a small answer kept a large one from being taken back | fixed | `TestAnswersThatNobodyWaitsForAreTakenBack` |
 | [S1](S1-split-invitations.md) | four lying voters got eight seats | fixed |  |
 | [S2](S2-dropped-holdings.md) | newcomers that missed their own handoff came back blank | fixed | `TestNewVotersThatMissTheirHandoffStillCount` |
 | [S3](S3-missed-split.md) | a voter that slept through a split was blank in one half | fixed | `TestVotersThatMissedASplitCountInBothHalves` |
