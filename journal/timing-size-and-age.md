@@ -31,3 +31,7 @@ And the 14% of CPU that [fewer sleeps](fewer-sleeps.md) saved on 40 peers is abo
 | Gets | 157,710; 167,257; 154,559 | 148,837; 134,113; 155,578 |
 
 Puts and transfers did not change beyond the noise. The median for gets is 6% lower, where runs on a busy machine had shown a gain. That was not traced.
+
+## The biggest app
+
+One simulated run of `home-bigapp` at c832956, on the new seed 817, answered every request and broke no promise. Writes took 506 ms at p50 and 872 at p99, against a goal of 850. Reads took 194 and 769, against 600.
