@@ -231,13 +231,14 @@ A *figure* is one number with bounds: planting one outside them shows only that 
 
 ## Results after f3b3159
 
-32 of the 80 trials ran, in 40 runs with new seeds, while the product was still changing. Their records had 310,978 calls and 1,539 faults. **No write was lost, and no answer was wrong.**
-The checker caught all 745 faults that were planted in those records. None was planted in the product. The machine's 32 cores were shared, at loads of 25 to 210.
+34 of the 80 trials ran, in 46 runs with new seeds, while the product was still changing. Their records had 383,340 calls and 1,747 faults. **No write was lost, and no answer was wrong.**
+The checker caught all 890 faults that were planted in those records. None was planted in the product. The machine's 32 cores were shared, at loads of 25 to 210.
 
 | Failed | Cause |
 |---|---|
 | `helpers` at e4af64e | That commit had no helpers yet, so it is a control: 45% of the heavy writes were saved. The round still found busy voters to strike, so its `round_reached_its_case` is weak evidence |
 | `helpers` at a31eb57 | [R970](bugs/R970-all-helpers-rested.md), now fixed. A run to trace it saved only 77% and passed, so **the check was tightened** to nine in ten |
+| `recovery` | [R971](bugs/R971-watch-repeats-after-recovery.md): Go watches repeated a true state after recoveries |
 | `latecopy` | [R170](bugs/R170-slow-newcomer-has-no-vote.md). Only a dead voter's seat goes to a peer that is still copying |
 | `bridges` at e4af64e | The check's error. It wanted a proof to shrink after a checkpoint that had kept its anchor, as the manual says one does within a quarter of the day. **The check was changed** to count from the real anchor. `bridgeclocks` lets that time pass, and keeps the first bound |
 | `relays`, twice | The round's errors: it never reached an arc with no public voter. First no other peer could relay, so the last public voters kept their seats. Then the relays that it added only dialled out |
@@ -252,14 +253,15 @@ The very first batch did not compile, and ran nothing. The first `relays` also s
 
 | Promises | Result |
 |---|---|
-| V121 to V137, V139 | held |
+| V121 to V137, and V139's times | held |
 | V138 | **was broken** by R970, and held after its fix |
 | V8 | **broken:** R170 |
+| V60 | **broken:** R971 |
 | V140 | tests only, which this check did not run |
 | the others | no run broke them, though many of their trials did not run |
 
-**Not run:** `thrash`, `default`, `recovery`, `udp`, `rolling`, `promises`, `growth`, `oneway`, `rollbacks`, `chaos`, `eons`, `pauses`, `handoffs`, `lateclocks`, `upgrade`, `ages`, `midway`, `unattended`, `slowcopies`, `clocks`, `stewards`, `doubles`, `bursts`, `narrow`, `moves`, `atonce`, `firstmidway`, `lastmidway`, `withdrawals`, `oldcheckpoint`, `longcut`, `writeoff`, `datedids`, `fullresends`, `partial`, `silent`, `oversleep`, `halted`, `former`, `leavewiped`, `leavedead`, `pipelines`, `rotate`, `leaveall`, `readfill`, `histories`, `witness`, `revokemany`; and the trials that are not in `all`.
-Of the new ones, these did not run again on 8fe01be or later: `expiry`, `ttlclocks`, `collections`, `bridgeclocks`, `remembered`, `trips`, `seatfirst`, `polls`, `relays`, `watches`, `quotas`, `health`, `recoverall`.
+**Not run:** `thrash`, `default`, `udp`, `rolling`, `promises`, `growth`, `oneway`, `rollbacks`, `chaos`, `eons`, `pauses`, `handoffs`, `lateclocks`, `upgrade`, `ages`, `midway`, `unattended`, `slowcopies`, `clocks`, `stewards`, `doubles`, `bursts`, `narrow`, `moves`, `atonce`, `firstmidway`, `withdrawals`, `oldcheckpoint`, `longcut`, `writeoff`, `datedids`, `fullresends`, `partial`, `silent`, `oversleep`, `halted`, `former`, `leavewiped`, `leavedead`, `pipelines`, `rotate`, `leaveall`, `readfill`, `histories`, `witness`, `revokemany`; and the trials that are not in `all`.
+Of the new ones, these did not run again on 8fe01be or later: `ttlclocks`, `bridgeclocks`, `remembered`, `trips`, `seatfirst`, `polls`, `watches`, `quotas`, `health`.
 
 | Commit | Trial | Calls | Faults | Result |
 |---|---|--:|--:|---|
@@ -298,11 +300,17 @@ Of the new ones, these did not run again on 8fe01be or later: `expiry`, `ttlcloc
 | 7315422 | `formeralone` |  |  | passed |
 | 7315422 | `outgrow` | 2,196 | 0 | passed |
 | edc99d0 | `oldmidway` | 5,981 | 18 | passed |
+| edc99d0 | `recovery` | 35,301 | 27 | **failed:** `watch_never_goes_back` |
 | edc99d0 | `rejoin` |  |  | passed |
 | edc99d0 | `tworecoveries` |  |  | passed |
 | 8fe01be | `blackouts` | 6,850 | 196 | passed |
 | 8fe01be | `bridges` | 9,922 | 71 | passed |
+| 8fe01be | `collections` | 6,242 | 64 | passed |
+| 8fe01be | `expiry` | 6,364 | 52 | passed |
 | 8fe01be | `helpers` | 8,790 | 9 | passed |
+| 8fe01be | `lastmidway` | 6,024 | 18 | passed |
+| 8fe01be | `recoverall` | 8,644 | 20 | passed |
+| 8fe01be | `relays` | 9,787 | 27 | passed |
 
 ## Results with rules 6
 
