@@ -231,8 +231,8 @@ A *figure* is one number with bounds: planting one outside them shows only that 
 
 ## Results after f3b3159
 
-34 of the 80 trials ran, in 46 runs with new seeds, while the product was still changing. Their records had 383,340 calls and 1,747 faults. **No write was lost, and no answer was wrong.**
-The checker caught all 890 faults that were planted in those records. None was planted in the product. The machine's 32 cores were shared, at loads of 25 to 210.
+34 of the 80 trials ran, in 47 runs with new seeds, while the product was still changing. Their records had 395,041 calls and 1,762 faults. **No write was lost, and no answer was wrong.**
+The checker caught all 909 faults that were planted in those records. None was planted in the product. The machine's 32 cores were shared, at loads of 25 to 210.
 
 | Failed | Cause |
 |---|---|
@@ -253,15 +253,15 @@ The very first batch did not compile, and ran nothing. The first `relays` also s
 
 | Promises | Result |
 |---|---|
-| V121 to V137, and V139's times | held |
+| V121 to V137 | held |
 | V138 | **was broken** by R970, and held after its fix |
 | V8 | **broken:** R170 |
-| V60 | **broken:** R971 |
+| V60, and so V139 | **broken:** R971 |
 | V140 | tests only, which this check did not run |
 | the others | no run broke them, though many of their trials did not run |
 
 **Not run:** `thrash`, `default`, `udp`, `rolling`, `promises`, `growth`, `oneway`, `rollbacks`, `chaos`, `eons`, `pauses`, `handoffs`, `lateclocks`, `upgrade`, `ages`, `midway`, `unattended`, `slowcopies`, `clocks`, `stewards`, `doubles`, `bursts`, `narrow`, `moves`, `atonce`, `firstmidway`, `withdrawals`, `oldcheckpoint`, `longcut`, `writeoff`, `datedids`, `fullresends`, `partial`, `silent`, `oversleep`, `halted`, `former`, `leavewiped`, `leavedead`, `pipelines`, `rotate`, `leaveall`, `readfill`, `histories`, `witness`, `revokemany`; and the trials that are not in `all`.
-Of the new ones, these did not run again on 8fe01be or later: `ttlclocks`, `bridgeclocks`, `remembered`, `trips`, `seatfirst`, `polls`, `watches`, `quotas`, `health`.
+Of the new ones, these did not run again on 8fe01be or later: `ttlclocks`, `bridgeclocks`, `remembered`, `trips`, `polls`, `watches`, `quotas`, `health`.
 
 | Commit | Trial | Calls | Faults | Result |
 |---|---|--:|--:|---|
@@ -311,6 +311,7 @@ Of the new ones, these did not run again on 8fe01be or later: `ttlclocks`, `brid
 | 8fe01be | `lastmidway` | 6,024 | 18 | passed |
 | 8fe01be | `recoverall` | 8,644 | 20 | passed |
 | 8fe01be | `relays` | 9,787 | 27 | passed |
+| 8fe01be | `seatfirst` | 11,701 | 15 | passed |
 
 ## Results with rules 6
 

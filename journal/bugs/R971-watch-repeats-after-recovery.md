@@ -9,4 +9,4 @@
 **Cause.** `internal/client/watch.go` takes any state of a new generation for a change, in case a recovery gave a version out again. But `Watch` promises only later states.
 It could compare the contents too.
 
-**Tests.** Only `recovery`, which fails. It has no marked test yet.
+**Tests.** `TestAWatchRepeatsNoStateAfterARecovery`, and `recovery`.
