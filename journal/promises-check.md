@@ -256,7 +256,7 @@ The very first batch did not compile, and ran nothing. The first `relays` also s
 | V121 to V137 | held |
 | V138 | **was broken** by R970, and held after its fix |
 | V8 | **broken:** R170 |
-| V60, and so V139 | **broken:** R971 |
+| V60, and so V139 | **broken:** R971, since fixed |
 | V140 | tests only, which this check did not run |
 | the others | no run broke them, though many of their trials did not run |
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -229,6 +230,8 @@ func (w *keyWatch) readOn(why prompt, list Result) {
 func (w *keyWatch) settle(why prompt, got Result) {
 	changed := !w.isAt(got.Version)
 	switch {
+	case changed && w.state != nil && sameState(w.state, &got): // a recovery has kept it
+		*w.state, w.generation = got, w.newestGeneration()
 	case changed:
 		w.unhinted = w.state != nil && why.height == 0 && w.due.height == 0
 		w.state, w.generation, w.vain = &got, w.newestGeneration(), 0
@@ -255,6 +258,11 @@ func (w *keyWatch) settle(why prompt, got Result) {
 		}
 	}
 	w.schedule(w.vain)
+}
+
+func sameState(a, b *Result) bool {
+	return a.Version == b.Version && a.Kind == b.Kind && a.Number == b.Number && a.ExpiresAt.Equal(b.ExpiresAt) && bytes.Equal(a.Value, b.Value) &&
+		slices.EqualFunc(a.Items, b.Items, func(x, y Item) bool { return x.ID == y.ID && bytes.Equal(x.Value, y.Value) })
 }
 
 // awaitExpiry reads when the key is due, which has it deleted. The arc's own search may come seconds later.

@@ -7,15 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 func TestAWatchRepeatsNoStateAfterARecovery(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R971") {
-		return
-	}
 	w := newWorld(t, simring.Config{Peers: mixed(40), Arcs: 4})
 	w.put("rate", "1.5")
 	var versions []uint64

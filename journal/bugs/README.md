@@ -370,6 +370,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R960](R960-slow-watchers-stale-state.md) | a slow watcher was given a state older than its last yield | fixed | `TestASlowWatcherIsNotGivenAStateThatItHasOverwritten` |
 | [R961](R961-a-check-reads-the-whole-value.md) | a watch's check reads the whole value from the voters' stores | a limit |  |
 | [R970](R970-all-helpers-rested.md) | lost packets put all of an arc's helpers to rest | fixed, with a limit | `TestHelpersThatAllSeemToFailAreNeverAllRestedForLong` |
+| [R971](R971-watch-repeats-after-recovery.md) | a Go watch repeats its last state after a recovery | fixed | `TestAWatchRepeatsNoStateAfterARecovery` |
 | [R980](R980-a-remembered-cohort-hid-checkpoints.md) | a remembered cohort could hide the checkpoint that retired it | fixed | `TestARememberedCohortHidesNoCheckpointFromANewRun` |
 | [R981](R981-a-busy-capped-list-could-not-be-read.md) | a busy capped list of several pages could not be read whole | fixed | `TestACappedListIsReadWholeUnlessItsCapOvertakesTheReader` |
 | [R982](R982-a-middle-page-showed-trimmed-entries.md) | a page in the middle of a collection could show trimmed entries | fixed | `TestNoPageHasAnEntryThatWasTrimmedBeforeItsReadBegan` |
