@@ -18,7 +18,7 @@ const maxHeld = 256
 
 // briefing is that question, from when it is due until it is answered.
 type briefing struct {
-	asked []wire.Key
+	asked []wire.Hint
 	held  []proofMessage
 	// timer is nil until it has been put.
 	timer host.Timer
@@ -57,15 +57,18 @@ func (c *Courier) askSeeds(rounds [][]wire.Hint, round int) {
 	}
 	for i := 0; round < len(rounds) && i < len(rounds[round]); i++ {
 		seed := rounds[round][i]
-		b.asked = append(b.asked, seed.ID)
+		b.asked = append(b.asked, seed)
 		c.host.Send(host.Addr{ID: seed.ID, Dial: seed.Addr}, &wire.CheckpointSwap{Have: c.trust.Digests()})
 	}
 	b.timer = c.host.After(c.backOff(c.patience(kindLocate, host.Pace{}), round), func() { c.askSeeds(rounds, round+1) })
 }
 
 // takeBriefing follows the owner's adoption of an answer's checkpoints. A seed may be known by its address alone.
-func (c *Courier) takeBriefing(from wire.Key) {
-	if b := c.briefing; b != nil && (slices.Contains(b.asked, from) || slices.Contains(b.asked, wire.Key{})) {
+func (c *Courier) takeBriefing(from host.Addr) {
+	sent := func(seed wire.Hint) bool {
+		return seed.ID == from.ID || seed.ID == wire.Key{} && seed.Addr == from.Dial
+	}
+	if b := c.briefing; b != nil && slices.ContainsFunc(b.asked, sent) {
 		c.endBriefing()
 	}
 }

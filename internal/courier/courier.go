@@ -182,7 +182,7 @@ func (c *Courier) Receive(from host.Sender, m wire.Message) {
 		before := c.directory.At(m.Position)
 		c.PullRest(from.Addr, m, func(m *wire.Located) { c.takeLocated(from, m, before) })
 	case *wire.CheckpointSwap:
-		c.takeBriefing(from.ID)
+		c.takeBriefing(from.Addr)
 	case *wire.LineageAsk:
 		c.host.SendBulk(from.Addr, c.directory.Get(m.Cohort).Page(c.trust, m))
 	case *wire.LineagePage:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/cachedir"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -37,6 +38,28 @@ func (w *world) reads(value string) func(*simring.App) {
 // The keys of a former cohort have leaked. Their holders serve whoever comes, and hide the checkpoint that retired them.
 func TestARememberedCohortHidesNoCheckpointFromANewRun(t *testing.T) {
 	t.Parallel()
+	hideCheckpoint(t, false)
+}
+
+func TestARetiredVoterCannotAnswerForASeedThatIsKnownByItsAddress(t *testing.T) {
+	t.Parallel()
+	hideCheckpoint(t, true)
+}
+
+// answerForSeeds loses the seeds' first answers, and gives the liar's.
+func (w *world) answerForSeeds(app *simring.App, liar *simring.Peer) {
+	lost := true
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		_, swap := m.(*wire.CheckpointSwap)
+		return !swap || to != app.Host || !lost
+	})
+	app.Process().After(400*time.Millisecond, func() { lost = false })
+	app.Process().After(170*time.Millisecond, func() {
+		app.Client.Receive(host.Sender{Addr: liar.Addr(), Grant: &wire.Grant{Card: wire.Card{Role: wire.RolePeer}}}, &wire.CheckpointSwap{})
+	})
+}
+
+func hideCheckpoint(t *testing.T, byAddress bool) {
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(8), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
 	former := w.voters("k")
 	file := *w.app.File
@@ -74,7 +97,17 @@ func TestARememberedCohortHidesNoCheckpointFromANewRun(t *testing.T) {
 	}
 	w.Run(10 * time.Second)
 	run("", w.reads("new"))
-	run(reader, w.reads("new"))
+	if byAddress {
+		for i := range file.Peers {
+			file.Peers[i].ID = wire.Key{}
+		}
+	}
+	run(reader, func(app *simring.App) {
+		if byAddress {
+			w.answerForSeeds(app, former[0])
+		}
+		w.reads("new")(app)
+	})
 	run(writer, func(app *simring.App) { require.NoError(t, app.Put("k", "newest")) })
 	run("", w.reads("newest"))
 }

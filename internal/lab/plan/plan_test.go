@@ -117,7 +117,11 @@ func TestLargeScenariosHavePlans(t *testing.T) {
 	paths, _ := filepath.Glob("../../../scenarios/large/*.json")
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		replay(t, load(t, path, 100))
+		for _, peers := range []int{100, 3000} {
+			p := load(t, path, peers)
+			require.Equal(t, p, load(t, path, peers))
+			replay(t, p)
+		}
 	}
 }
 
