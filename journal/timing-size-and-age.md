@@ -35,3 +35,18 @@ Puts and transfers did not change beyond the noise. The median for gets is 6% lo
 ## The biggest app
 
 One simulated run of `home-bigapp` at c832956, on the new seed 817, answered every request and broke no promise. Writes took 506 ms at p50 and 872 at p99, against a goal of 850. Reads took 194 and 769, against 600.
+
+## All of lanternfield
+
+One simulated run at c832956, on seed 817:
+
+| Window | Writes answered | p50, p99 in ms |
+|---|---|---|
+| calm | all | 286, 660 |
+| storm | all | 288, 661 |
+| refill | 99.94% | 299, 788 |
+| healed, after the cut | 98.4% | 314, infinite |
+| power loss | all | 308, 873 |
+
+No write was lost and no answer was wrong. But it **broke `serves`**: after the cut, one arc that was well answered neither of two apps for 25 to 35 s. That was not traced, and has no smaller test yet.
+`seated_copies` was undecided, since the next fault came while five copies ran.

@@ -27,12 +27,17 @@ type naiveKey struct {
 	number  int64
 	items   []wire.Item
 	edited  uint64
+	// trimmed is the id up to which no item is left, or was ever this list's.
+	trimmed uint64
 }
 
 func (k naiveKey) get(op wire.Op) wire.OpResult {
 	result := wire.OpResult{Kind: k.kind, Version: k.version, Value: k.value, Number: k.number + int64(len(k.items))}
 	if op.Amount == wire.WantEdited {
 		result.Item = k.edited
+		if op.Item != 0 && op.Item < k.trimmed { // the reader may have missed items
+			result.Item = k.version
+		}
 	}
 	for _, item := range k.items {
 		if item.ID > op.Item && len(result.Items) == int(op.Limit) {
@@ -58,6 +63,9 @@ func (k naiveKey) write(op wire.Op, stamp uint64) (naiveKey, wire.Verdict) {
 	if kind == wire.KindList && (op.Kind != wire.OpAppend || k.kind == wire.KindAbsent) {
 		k.edited = stamp
 	}
+	if kind == wire.KindList && k.kind == wire.KindAbsent {
+		k.trimmed = stamp - 1
+	}
 	k.kind, k.version, k.items = kind, stamp, slices.Clone(k.items)
 	switch i := slices.IndexFunc(k.items, func(item wire.Item) bool { return item.ID == op.Item }); {
 	case op.Kind == wire.OpPut:
@@ -70,6 +78,7 @@ func (k naiveKey) write(op wire.Op, stamp uint64) (naiveKey, wire.Verdict) {
 	case op.Kind == wire.OpAppend:
 		k.items = append(k.items, wire.Item{ID: stamp, Value: op.Value})
 	case op.Kind == wire.OpTrim:
+		k.trimmed = max(k.trimmed, op.Item)
 		k.items = slices.DeleteFunc(k.items, func(item wire.Item) bool { return item.ID <= op.Item })
 	case i < 0:
 		return k, wire.VerdictCheckFailed
