@@ -49,7 +49,7 @@ var households = []struct {
 	{"a router that restarts at a new address", allButUPnP, func(h household) {
 		h.startPeer("")
 		h.await(confirmed)
-		h.onRouter(fmt.Sprintf("ip addr flush dev wan; ip addr add 11.0.%d.3/24 dev wan; ip route replace default via 11.0.%[1]d.1; %s", h.n, routerRules))
+		h.restartRouter(fmt.Sprintf("ip addr flush dev wan; ip addr add 11.0.%d.3/24 dev wan; ip route replace default via 11.0.%[1]d.1; %s", h.n, routerRules))
 		h.await(func(r node.Reachable) bool { return confirmed(r) && strings.Contains(r.Address, ".3:") })
 	}},
 	{"a router that claims an address which is not its own", allButUPnP + "\next_ip=11.0.0.1", func(h household) {

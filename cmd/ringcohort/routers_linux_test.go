@@ -52,7 +52,8 @@ func outputOf(t *testing.T, cmd *exec.Cmd) string {
 // household is a machine at 192.168.77.2, behind a router that is Linux's own NAT at 11.0.N.2.
 type household struct {
 	terminal
-	n int
+	n          int
+	stopRouter func(os.Signal)
 }
 
 const householdNetwork = `
@@ -99,14 +100,28 @@ const (
 )
 
 func newHousehold(t terminal, n int, settings string) household {
-	h := household{t, n}
+	h := household{terminal: t, n: n}
 	outputOf(t.T, shell(fmt.Sprint("n=", n, householdNetwork)))
 	h.onRouter(routerRules)
-	file := filepath.Join(t.dir, fmt.Sprint("router", n))
-	require.NoError(t, os.WriteFile(file+".conf", fmt.Appendf(nil, routerSettings, settings), 0o600))
-	h.spawn("router", exec.Command("miniupnpd", "-d", "-f", file+".conf", "-P", file+".pid"))
-	require.Eventually(t, func() bool { return strings.Count(h.onRouter("cat /proc/net/udp"), "\n") > 1 }, time.Minute, 50*time.Millisecond)
+	require.NoError(t, os.WriteFile(h.routerFile(".conf"), fmt.Appendf(nil, routerSettings, settings), 0o600))
+	h.startRouter()
 	return h
+}
+
+func (h household) routerFile(ext string) string {
+	return filepath.Join(h.dir, fmt.Sprint("router", h.n, ext))
+}
+
+func (h *household) startRouter() {
+	h.stopRouter = h.spawn("router", exec.Command("miniupnpd", "-d", "-f", h.routerFile(".conf"), "-P", h.routerFile(".pid")))
+	require.Eventually(h, func() bool { return strings.Count(h.onRouter("cat /proc/net/udp"), "\n") > 1 }, time.Minute, 50*time.Millisecond)
+}
+
+// restartRouter runs a script while miniupnpd is down. If its rules vanish in the middle of a renewal, it never mends them.
+func (h *household) restartRouter(script string) {
+	h.stopRouter(os.Interrupt)
+	h.onRouter(script)
+	h.startRouter()
 }
 
 // within moves a command to the "router" or the "home".
