@@ -6,7 +6,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | Opening | What follows |
 |---|---|
 | Open. | what a user sees, while the bug is open |
-| Concerns | for an open bug: `saved data` if it is a loss or a wrong answer, or else `apps`, `volunteers`, `stewards` or `the lab` |
+| Concerns | for an open bug: `saved data` if it is a loss or a wrong answer, `security` if it is a hole, or else `apps`, `volunteers`, `stewards` or `the lab` |
 | Limit. | a case that no fix can reach, and why |
 
 | Bug | Title | State | First test that its file names |

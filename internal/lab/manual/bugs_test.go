@@ -19,12 +19,13 @@ import (
 
 var update = flag.Bool("update", false, "write the known issues and the index of bugs anew")
 
-// losses is what a bug concerns if it loses data or gives a wrong answer.
-const losses = "saved data"
+// A bug concerns losses if it loses data or gives a wrong answer, and holes if someone can do what they may not.
+const losses, holes = "saved data", "security"
 
 // sections orders the known issues by whom they concern.
 var sections = []struct{ concerns, heading string }{
-	{losses, "Losses and wrong answers"}, {"apps", "For apps"}, {"volunteers", "For volunteers"}, {"stewards", "For stewards"}, {"the lab", "In the lab"},
+	{losses, "Losses and wrong answers"}, {holes, "Security"},
+	{"apps", "For apps"}, {"volunteers", "For volunteers"}, {"stewards", "For stewards"}, {"the lab", "In the lab"},
 }
 
 // A bug is a file of journal/bugs. Its index says which paragraphs give these fields.
@@ -144,12 +145,21 @@ func fromDocs(markdown string) string {
 }
 
 func TestTheReadmeNamesEveryOpenLoss(t *testing.T) {
-	links := parse(read(t, project, "README.md")).links
-	for _, b := range readBugs(t) {
-		if b.issue != "" && b.concerns == losses {
-			assert.Contains(t, links, "journal/bugs/"+b.file)
+	const heading = "\n## Known issues\n"
+	before, rest, _ := strings.Cut(read(t, project, "README.md"), heading)
+	_, after, found := strings.Cut(rest, "\n## ")
+	require.True(t, found, "the README needs its known issues, and a section after them")
+	var out strings.Builder
+	out.WriteString(heading + "\nThese are the open losses, wrong answers and security holes. [The full list](docs/known-issues.md) adds outages and missed promises.\n\n")
+	bugs := readBugs(t)
+	for _, concerns := range []string{losses, holes} {
+		for _, b := range bugs {
+			if b.issue != "" && b.concerns == concerns {
+				fmt.Fprintf(&out, "- [%s](journal/bugs/%s): %s.\n", b.id, b.file, b.title)
+			}
 		}
 	}
+	expectPage(t, "README.md", before+out.String()+"\n## "+after)
 }
 
 func TestTheIndexOfBugsIsCurrent(t *testing.T) {
@@ -157,7 +167,7 @@ func TestTheIndexOfBugsIsCurrent(t *testing.T) {
 	out.WriteString("# Bugs\n\nEach file tells how a bug showed, its cause, and what was tried. `go test ./internal/lab/manual -update` makes this index\n" +
 		"and the [known issues](../../docs/known-issues.md) from their titles, and from paragraphs that open with these words in bold:\n\n" +
 		"| Opening | What follows |\n|---|---|\n| Open. | what a user sees, while the bug is open |\n" +
-		"| Concerns | for an open bug: `saved data` if it is a loss or a wrong answer, or else `apps`, `volunteers`, `stewards` or `the lab` |\n" +
+		"| Concerns | for an open bug: `saved data` if it is a loss or a wrong answer, `security` if it is a hole, or else `apps`, `volunteers`, `stewards` or `the lab` |\n" +
 		"| Limit. | a case that no fix can reach, and why |\n\n" +
 		"| Bug | Title | State | First test that its file names |\n|---|---|---|---|\n")
 	for _, b := range readBugs(t) {
