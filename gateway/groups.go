@@ -47,6 +47,8 @@ func (g *gateway) deleteGroup(w http.ResponseWriter, r request) error {
 		return err
 	case len(body) > 0 || r.has("If-Match") || r.has("If-None-Match"):
 		return txnjson.Invalid("a group's DELETE takes no body and no condition: its prefix goes in the query")
+	case r.has("Idempotency-Key"):
+		return txnjson.Invalid("a group's DELETE is many transactions, so it takes no Idempotency-Key: a resend also deletes the keys made since")
 	case r.query.Has("prefix") && r.query.Get("prefix") == "":
 		return txnjson.ErrEmptyPrefix
 	}

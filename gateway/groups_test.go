@@ -64,3 +64,10 @@ func TestAGroupOverHTTP(t *testing.T) {
 	c.expect(204, "PUT", "/v1/keys/{g}c", "new")
 	require.Equal(t, []named{{"{g}c", "new"}}, next().Keys)
 }
+
+func TestAGroupsDeleteRefusesARequestID(t *testing.T) {
+	c := serve(t, wholetest.Ring(t))
+	c.expect(204, "PUT", "/v1/keys/{cart}a", "milk")
+	c.expect(400, "DELETE", "/v1/groups/cart", "", "Idempotency-Key", "empty-cart-17")
+	c.expect(200, "GET", "/v1/keys/{cart}a", "")
+}
