@@ -29,6 +29,8 @@ func (s *session) runBlind(ctx context.Context, calls []call) ([]any, error) {
 	reply, err := s.client.Do(ctx, txn)
 	if errors.Is(err, ringcohort.ErrCheckFailed) || errors.Is(err, ringcohort.ErrInvalid) { // an overflow, or a wrong kind of key
 		return nil, errMustRead
+	} else if len(calls) > 1 && errors.Is(err, ringcohort.ErrTooLarge) { // a draft merges the writes of each key
+		return nil, errMustRead
 	} else if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,18 @@ func TestDeletingABusyKeyDoesNotCountOneThatHasGone(t *testing.T) {
 	}
 }
 
+func TestAKeyThatOthersKeepWritingCanBeSet(t *testing.T) {
+	t.Parallel()
+	client := wholetest.Ring(t)
+	for _, kind := range []ringcohort.OpKind{ringcohort.OpAdd, ringcohort.OpAppend} {
+		ring := &rivalled{Client: client, before: func(ringcohort.Txn) []ringcohort.Op { return []ringcohort.Op{{Kind: kind, Key: string(kind)}} }}
+		require.Equal(t, "+OK\r\n", login(t, serve(t, ring)).send("SET", string(kind), "v"))
+		stored, err := client.Get(t.Context(), string(kind))
+		require.NoError(t, err)
+		require.Equal(t, "v", string(stored.Value))
+	}
+}
+
 // rivalled is a ring on which another client runs some ops before each transaction.
 type rivalled struct {
 	Client

@@ -54,13 +54,14 @@ type cell struct {
 	unedited uint64
 	// probe, if set, stands in for the version of a key that is deleted: it fails unless the key is still of its kind.
 	probe *ringcohort.Op
+	// mayGo is whether the probe also holds for a key that has gone.
+	mayGo bool
 }
 
 func (s *Server) newDraft(ctx context.Context) *draft {
 	return &draft{ctx: ctx, client: s.client, scripts: s.scripts, cells: map[string]*cell{}, now: time.Now()}
 }
 
-// cell returns a key's cell. One that load has not read may only be replaced.
 func (d *draft) cell(key string) *cell {
 	if d.cells[key] == nil {
 		d.cells[key] = &cell{key: key}
@@ -73,9 +74,10 @@ func (d *draft) cell(key string) *cell {
 func (d *draft) load(keys []string) error {
 	var txn ringcohort.Txn
 	var tails []ringcohort.Op
+	asked := map[string]bool{}
 	for _, key := range keys {
-		if c := d.cell(key); !c.read {
-			c.read = true
+		if c := d.cell(key); !c.read && !asked[key] {
+			asked[key] = true
 			op := peek(key)
 			op.Mark = d.marks
 			txn.Ops = append(txn.Ops, op)
@@ -101,12 +103,35 @@ func (d *draft) load(keys []string) error {
 			c.extendTail(result.Items)
 			continue
 		}
-		c.stored = result
+		c.read, c.stored = true, result
 		if countsAsKey(result) == 1 {
 			c.now, c.expiry = result, expiry{at: result.ExpiresAt}
 		}
 	}
 	return err
+}
+
+// loadWithKinds is load, with more keys that are only to be overwritten. Of those only the kinds matter.
+func (d *draft) loadWithKinds(keys, overwritten []string) error {
+	err := d.load(slices.Concat(keys, overwritten))
+	if len(overwritten) > 0 && len(d.cells) <= ringcohort.MaxTxnKeys && errors.Is(err, ringcohort.ErrTooLarge) {
+		err = d.load(keys)
+		for i := 0; i < len(overwritten) && err == nil; i++ {
+			err = d.load(overwritten[i : i+1])
+		}
+	}
+	for _, key := range overwritten {
+		c := d.cell(key)
+		if kind, has := kindProbes[c.stored.Kind]; has && d.contended && !slices.Contains(keys, key) {
+			c.probe, c.mayGo = &ringcohort.Op{Kind: kind, Key: key}, true
+		}
+	}
+	return err
+}
+
+// kindProbes has an op that a key of each kind takes, and a collection does not.
+var kindProbes = map[ringcohort.Kind]ringcohort.OpKind{
+	"": ringcohort.OpPut, ringcohort.KindValue: ringcohort.OpPut, ringcohort.KindCounter: ringcohort.OpAdd, ringcohort.KindList: ringcohort.OpAppend,
 }
 
 func peek(key string) ringcohort.Op { return ringcohort.Op{Kind: ringcohort.OpGet, Key: key, Limit: 1} }
@@ -136,8 +161,10 @@ var errListChanged = txnjson.Errorf("check_failed", "the list kept changing whil
 func (d *draft) commit(checks []ringcohort.Check) error {
 	txn := ringcohort.Txn{Checks: slices.Clone(checks)}
 	for _, c := range d.order {
-		if c.probe != nil {
-			txn.Checks, txn.Ops = append(txn.Checks, ringcohort.Check{Key: c.key, Exists: new(true)}), append(txn.Ops, *c.probe)
+		if c.probe != nil && c.replaced {
+			if txn.Ops = append(txn.Ops, *c.probe); !c.mayGo {
+				txn.Checks = append(txn.Checks, ringcohort.Check{Key: c.key, Exists: new(true)})
+			}
 		} else if c.read && c.unedited == 0 {
 			txn.Checks = append(txn.Checks, ringcohort.Check{Key: c.key, Version: &c.stored.Version})
 		}
@@ -225,6 +252,9 @@ func (c *cell) withExpiry(ops []ringcohort.Op) []ringcohort.Op {
 // noList and noString report whether the key is of another type. A collection is neither.
 func (c *cell) noList() bool   { return c.now.Found && c.now.Kind != ringcohort.KindList }
 func (c *cell) noString() bool { return c.now.Kind.HasItems() }
+
+// isCollection is for a SET, which replaces any type that Redis has, but must not erase a history.
+func (c *cell) isCollection() bool { return c.now.Kind == ringcohort.KindCollection }
 
 // text is the key as a Redis string, or nil if it is not one.
 func (c *cell) text() any {

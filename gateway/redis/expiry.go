@@ -165,7 +165,7 @@ func expire(name, timing string) command {
 		},
 		blind: func(args []string) []ringcohort.Op {
 			if e, _ := units[timing].parse(name, args[1]); len(args) == 2 && e.ttl > 0 {
-				return []ringcohort.Op{e.op(args[0])}
+				return []ringcohort.Op{core.EmptyIsAbsent(e.op(args[0]))}
 			}
 			return nil
 		},

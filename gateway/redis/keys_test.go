@@ -1,7 +1,10 @@
 package redis
 
 import (
+	"math"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -38,4 +41,43 @@ func TestOneBadKeyInsideExecFailsAsInRedis(t *testing.T) {
 	} else {
 		assert.Contains(t, result, "EXECABORT")
 	}
+}
+
+func TestASetDoesNotEraseACollection(t *testing.T) {
+	db := wholetest.Ring(t)
+	_, err := db.Insert(t.Context(), "history", []byte("paid"))
+	require.NoError(t, err)
+	c := login(t, serve(t, db))
+	for _, command := range []string{"SET history v", "SET history v XX", "SETNX history v", "SETEX history 60 v", "PSETEX history 60000 v", "MSET other v history v"} {
+		assert.Contains(t, c.say(command), "-WRONGTYPE", command)
+		c.say("MULTI")
+		c.say(command)
+		assert.Contains(t, c.say("EXEC"), "-WRONGTYPE", command)
+		require.Equal(t, "+collection\r\n:0\r\n", c.say("TYPE history")+c.say("EXISTS other"), command)
+	}
+}
+
+func TestASetReplacesMoreThanOneReadCanHold(t *testing.T) {
+	c := login(t, serve(t, wholetest.Ring(t)))
+	for _, key := range strings.Fields("{g}a {g}b {g}c {g}d {g}e {g}f") {
+		require.Equal(t, "+OK\r\n", c.send("SET", key, strings.Repeat("v", ringcohort.MaxValueBytes)))
+	}
+	c.say("INCR {g}n")
+	require.Equal(t, "+OK\r\n", c.say("MSET {g}a 1 {g}b 1 {g}c 1 {g}d 1 {g}e 1 {g}f 1 {g}n 1"))
+}
+
+// leaveEmptyList stores what an app's last remove over HTTP leaves.
+func leaveEmptyList(t *testing.T, db *ringcohort.Client, key string, ttl time.Duration) {
+	_, err := db.Do(t.Context(), ringcohort.Txn{Ops: []ringcohort.Op{
+		{Kind: ringcohort.OpAppend, Key: key, TTL: ttl}, {Kind: ringcohort.OpTrim, Key: key, Item: math.MaxUint64},
+	}})
+	require.NoError(t, err)
+}
+
+func TestAScriptsNewListDoesNotInheritAnEmptiedOnesExpiry(t *testing.T) {
+	db := wholetest.Ring(t)
+	leaveEmptyList(t, db, "jobs", time.Hour)
+	c := login(t, serve(t, db))
+	require.Equal(t, ":1\r\n", c.send("EVAL", "return redis.call('rpush', KEYS[1], 'job')", "1", "jobs"))
+	require.Equal(t, ":-1\r\n", c.say("TTL jobs"))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort"
+	core "github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
@@ -12,6 +13,9 @@ func rpush(d *draft, args []string) any {
 	c := d.cell(args[0])
 	if c.noList() {
 		return wrongType
+	}
+	if c.stored.Found && !c.now.Found { // an empty list may be stored, with an expiry
+		c.replace(ringcohort.Result{})
 	}
 	for _, value := range args[1:] {
 		c.pushed = append(c.pushed, ringcohort.Item{Value: []byte(value)})
@@ -25,6 +29,7 @@ func rpushBlind(args []string) (ops []ringcohort.Op) {
 	for _, value := range args[1:] {
 		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpAppend, Key: args[0], Value: []byte(value)})
 	}
+	ops[0] = core.EmptyIsAbsent(ops[0])
 	return thenNumber(ops...)
 }
 

@@ -48,7 +48,7 @@ func setAs(command string, d *draft, args []string) any {
 		return refusal
 	}
 	c := d.cell(args[0])
-	if o.flags["get"] && c.noString() {
+	if c.isCollection() || o.flags["get"] && c.noString() {
 		return wrongType
 	}
 	var reply any
@@ -68,15 +68,22 @@ func setAs(command string, d *draft, args []string) any {
 }
 
 func setnx(d *draft, args []string) any {
-	if set(d, []string{args[0], args[1], "nx"}) == nil {
+	switch reply := set(d, []string{args[0], args[1], "nx"}); reply {
+	case nil:
 		return int64(0)
+	case ok:
+		return int64(1)
+	default:
+		return reply
 	}
-	return int64(1)
 }
 
 func mset(d *draft, args []string) any {
 	if len(args)%2 != 0 {
 		return wrongArity("mset")
+	}
+	if slices.ContainsFunc(ofPairs(args), func(key string) bool { return d.cell(key).isCollection() }) {
+		return wrongType
 	}
 	for pair := range slices.Chunk(args, 2) {
 		set(d, pair)
@@ -94,14 +101,13 @@ func setBlind(args []string) []ringcohort.Op {
 	return ops
 }
 
+// msetBlind fails on any other kind of key than a value, since that may be a collection.
 func msetBlind(args []string) (ops []ringcohort.Op) {
 	if len(args)%2 != 0 {
 		return nil
 	}
 	for pair := range slices.Chunk(args, 2) {
-		c := cell{key: pair[0]}
-		c.replace(ringcohort.Result{Found: true, Kind: ringcohort.KindValue, Value: []byte(pair[1])})
-		ops = append(ops, c.writes()...)
+		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpPut, Key: pair[0], Value: []byte(pair[1])})
 	}
 	return ops
 }

@@ -89,6 +89,14 @@ type Op struct {
 	// author is set by WrittenBy, and paying marks the ops that a pay comes to.
 	author string
 	paying bool
+	// emptyIsAbsent is set by EmptyIsAbsent.
+	emptyIsAbsent bool
+}
+
+// EmptyIsAbsent has an append or an expire leave no expiry on a list that it finds empty.
+func EmptyIsAbsent(op Op) Op {
+	op.emptyIsAbsent = true
+	return op
 }
 
 // Txn is checks and ops that take effect together or not at all.

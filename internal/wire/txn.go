@@ -35,6 +35,9 @@ const (
 	CheckAbsentSince
 )
 
+// EmptyIsAbsent, as the Limit of an append or an expire, leaves no expiry on a list that the op finds empty. Rules before 7 ignore it.
+const EmptyIsAbsent = 1
+
 // WantMark, as a get's Amount, asks for a mark in the result's Item if the key is absent.
 const WantMark = 1
 

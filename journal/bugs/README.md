@@ -33,6 +33,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |
 | [G4](G4-misdating.md) | a coordinator dated every write as late or early | fixed | `TestACoordinatorThatLeapsInEmptyBlocksIsReplaced` |
 | [G7](G7-arcs-apart-in-time.md) | reads across arcs failed after clocks had been ahead (also P4) | fixed | `TestClocksThatWereAheadForHoursLeaveNothingBroken` |
+| [GW1](GW1-group-delete-ignored-its-id.md) | a group's `DELETE` ignored its `Idempotency-Key` | fixed | `TestAGroupsDeleteRefusesARequestID` |
+| [GW6](GW6-set-erased-a-collection.md) | Redis's `SET` erased a collection | fixed | `TestASetDoesNotEraseACollection` |
 | [H1](H1-copy-in-memory.md) | a first copy stayed in memory | fixed | `TestACopyDoesNotStayInMemory` |
 | [H2](H2-halts-in-the-other-half.md) | a recovery of one half halted sleepers in the other (also K18) | fixed | `TestARecoveryOfOneHalfHaltsNobodyInTheOther` |
 | [H3](H3-retired-generation.md) | voters with a recovery's checkpoint entered the old generation | fixed | `TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration` |
