@@ -103,7 +103,7 @@ var releases = []release{
 	{"0.1", 3, "testdata/v1.zip", "testdata/v1-uneven.zip"},
 	{"0.2", 4, "testdata/v2.zip", "testdata/v2-uneven.zip"},
 	{"0.3", 5, "testdata/v3.zip", "testdata/v3-uneven.zip"},
-	{"unreleased", 6, "testdata/v4.zip", "testdata/v4-uneven.zip"},
+	{"0.4", 6, "testdata/v4.zip", "testdata/v4-uneven.zip"},
 }
 
 func forEachRelease(t *testing.T, test func(*testing.T, release)) {
