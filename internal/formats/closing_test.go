@@ -135,7 +135,7 @@ func TestAClosingArcCanBeRecovered(t *testing.T) {
 			require.Equal(t, of.rules, revived.Rules)
 			r.publish(revived)
 			r.Run(closeTime)
-			require.EqualValues(t, lineage.LiveRules, r.holdingOf(key).Rules)
+			require.EqualValues(t, lineage.Rules, r.holdingOf(key).Rules)
 			require.EqualValues(t, 1, r.holdingOf(key).Generation)
 			r.startAllBut() // the other arc may need them
 			r.expectWhole(5 * time.Minute)

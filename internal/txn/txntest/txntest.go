@@ -84,13 +84,11 @@ func (r *Ring) Vote(txns ...wire.Txn) wire.Entry {
 	return wire.Entry{Step: wire.StepVote, Signed: txn.Sign(r.Trust, r.Signer, &r.Grant, txns...)}
 }
 
-// Arc is one arc of a Ring.
+// Arc is one arc of a Ring. Its Rules can be set to earlier ones for a while, so that it stores what those did.
 type Arc struct {
 	*Ring
 	txn.Context
 	Cohort *lineage.Proved
-	// Rules can be set to 3, 4 or 5 for a while, so that the arc stores what those did.
-	Rules uint32
 	// Clock is what its voter's clock reads, if that is not the arc's time.
 	Clock wire.Time
 }
@@ -101,7 +99,7 @@ func (r *Ring) NewArc(arc ring.Arc) *Arc {
 		Arc: wire.Arc{Arc: arc}, Epoch: uint64(arc.Depth), Rules: lineage.Rules, Voters: []wire.Member{{ID: r.steward.Key(), Public: true}},
 	})
 	require.NoError(r.T, err)
-	a := &Arc{Ring: r, Context: txn.Context{Arc: arc, Time: Epoch, Began: Epoch}, Rules: lineage.Rules, Cohort: &lineage.Proved{Cohort: cohort}}
+	a := &Arc{Ring: r, Context: txn.Context{Arc: arc, Rules: lineage.Rules, Time: Epoch, Began: Epoch}, Cohort: &lineage.Proved{Cohort: cohort}}
 	a.Cohort.Links = []wire.Link{{End: wire.Cert{Vote: wire.Vote{Commit: &wire.Commit{Next: []wire.Hash{cohort.ID}}}}}} // from the charter's empty anchor
 	r.Directory.Add(a.Cohort)
 	return a
@@ -199,7 +197,7 @@ func (a *Arc) execute(entries []wire.Entry) (*kv.Layer, txn.Effect) {
 
 // Execute runs a block under the live rules, or under frozen ones.
 func Execute(rules uint32, layer *kv.Layer, at txn.Context, entries []wire.Entry) txn.Effect {
-	if !legacy.Runs(rules) {
+	if at.Rules = rules; !legacy.Runs(rules) {
 		return txn.Execute(layer, at, entries)
 	}
 	then := legacy.Context{Arc: at.Arc, Rules: rules, Height: at.Height, Time: at.Time, Began: at.Began, Tally: at.Tally, Full: at.Full}
