@@ -13,7 +13,7 @@ import (
 const (
 	// watchFor is how long a gate remembers a vote, at least. A finisher has stepped in by then.
 	watchFor = grace
-	// maxKeptBytes bounds a result that it remembers.
+	// maxKeptBytes bounds a result or a certificate that it remembers.
 	maxKeptBytes = 8 << 10
 )
 
@@ -72,20 +72,20 @@ func (g *Gate) Read(app wire.ID, read *wire.Read) {
 }
 
 // Sort takes out of a client's entries the votes that would put an intent on a busy key, and tells
-// the client to ask for those last.
+// the client to ask for those last. It does no work for what is malformed, which the arc will refuse.
 func (g *Gate) Sort(from host.Sender, arc ring.Arc, submit *wire.Submit) *wire.Submit {
 	rest, back, size := *submit, &wire.AskLast{}, submit.Msgsize()
 	rest.Entries = make([]wire.Entry, 0, len(submit.Entries))
 	for e := range submit.Entries {
 		entry := &submit.Entries[e]
-		if entry.Step != wire.StepVote || len(entry.Signed.Txns) == 0 {
+		if entry.Step != wire.StepVote || txn.CheckSize(entry) != nil {
 			rest.Entries = append(rest.Entries, *entry)
 			continue
 		}
 		kept := *entry
 		kept.Signed.Txns = nil
 		for i := range entry.Signed.Txns {
-			if g.take(from, arc, entry, i, size, submit, back) {
+			if txn.Validate(&entry.Signed.Txns[i]) != nil || g.take(from, arc, entry, i, size, submit, back) {
 				kept.Signed.Txns = append(kept.Signed.Txns, entry.Signed.Txns[i])
 			}
 		}
@@ -205,7 +205,10 @@ func (g *Gate) Take(arc ring.Arc, m *wire.Shortcut) (releases []Release) {
 		}
 	}
 	size := m.Msgsize()
-	for i := 0; m.Votes != nil && i < len(m.Votes.Results); i++ {
+	if m.Votes == nil || m.Votes.Cert.Msgsize() > maxKeptBytes { // each vote gets a copy
+		return releases
+	}
+	for i := range m.Votes.Results {
 		result := &m.Votes.Results[i].Result
 		key := openKey{arc, result.Ticket.Body}
 		vote := g.open.get(key)

@@ -172,6 +172,9 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 		if !m.swamped(source, entry, tickets) {
 			err = txn.Admit(m.Trust, m.Directory, m.Cohort.Arc.Arc, entry, now)
 		}
+		if err == nil {
+			err = txn.Screen(&m.Cohort.Cohort.Cohort, from.Grant, entry)
+		}
 		if (entry.Step == wire.StepForget || entry.Step == wire.StepCensus) && m.Cohort.Seat(from.ID) < 0 {
 			err = errChore
 		}

@@ -42,3 +42,33 @@ func (m *Mempool) Fitting(from host.Sender, submit *wire.Submit, hasRoom func(se
 	rest.Entries = slices.DeleteFunc(slices.Clone(submit.Entries), refuses)
 	return &rest
 }
+
+const (
+	// maxSubmitTxns is as many as a client puts in one message.
+	maxSubmitTxns = 1024
+	// maxSubmitSignatures is more than fit the evidence in a client's megabyte, or that of any one transaction.
+	maxSubmitSignatures = 16 << 10
+	// relayFactor is how much more of each a voter's message may hold, which it fills by size alone.
+	relayFactor = 8
+)
+
+var errLongSubmit = &txn.Rejection{Reason: wire.ReasonTooLarge, Detail: "the message has too many transactions, or too much evidence: send them apart"}
+
+// CheckLength bounds the work that one message can ask for, since no other is handled meanwhile.
+func (m *Mempool) CheckLength(from wire.Key, submit *wire.Submit) error {
+	txns, signatures, factor := 0, 0, 1
+	for i := range submit.Entries {
+		entry := &submit.Entries[i]
+		txns += max(len(entry.Signed.Txns), 1)
+		for j := range entry.Evidence {
+			signatures += max(len(entry.Evidence[j].Cert.Quorum.Signatures), 1)
+		}
+	}
+	if submit.Relayed && m.Cohort.Seat(from) >= 0 {
+		factor = relayFactor
+	}
+	if txns > factor*maxSubmitTxns || signatures > factor*maxSubmitSignatures {
+		return errLongSubmit
+	}
+	return nil
+}

@@ -15,20 +15,22 @@ const faultPause = 30 * time.Second
 
 // contain is deferred by each event. It stops the holding that a *txn.Fault names.
 func (as *arcs) contain() {
-	switch cause := recover().(type) {
-	case nil:
-	case *txn.Fault:
-		if as.Faulted != nil {
-			as.Faulted(cause)
-		}
-		as.Log.Error("an arc's data cannot be run; copying it again. If this recurs, check the memory and tell the stewards", "why", cause)
-		for _, h := range as.overlapping(cause.Arc) {
-			if h.copy == nil || h.whole() {
-				as.suspend(h)
-			}
-		}
-	default:
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	fault, ok := txn.FaultOf(cause)
+	if !ok {
 		panic(cause)
+	}
+	if as.Faulted != nil {
+		as.Faulted(fault)
+	}
+	as.Log.Error("an arc's data cannot be run; copying it again. If this recurs, check the memory and tell the stewards", "why", fault)
+	for _, h := range as.overlapping(fault.Arc) {
+		if h.copy == nil || h.whole() {
+			as.suspend(h)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -112,5 +113,33 @@ func TestAVoterWithWrongResultsRepairsItself(t *testing.T) {
 			w.expectFilled(20)
 			w.put("k", "v")
 		})
+	}
+}
+
+// Under version 0.4, an app could leave two coordinators in turn with records of their own.
+func TestVotersRepairWhenNoOutcomeGetsASuperMajority(t *testing.T) {
+	t.Parallel()
+	for _, seats := range [][2]int{{0, 1}, {2, 3}} {
+		w := newWorld(t, simring.Config{World: sim.Config{Seed: 7}, Peers: simring.Servers(4), Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+		w.fill(20)
+		w.Run(5 * time.Second)
+		voters := w.voters("k")
+		for i, seat := range seats {
+			rot(t, voters[seat], 1+i)
+		}
+		ops := []client.Op{{Kind: client.OpDelete, Key: "k"}}
+		for i := range 20 {
+			ops = append(ops, client.Op{Kind: client.OpGet, Key: fmt.Sprint("key", i)})
+		}
+		_, err := w.app.Do(ops...)
+		require.Error(t, err, "the voters have three outcomes")
+		for end := w.Elapsed() + 2*time.Minute; w.app.Put("k", "v") != nil; {
+			require.Less(t, w.Elapsed(), end)
+		}
+		w.Run(time.Minute) // one repair makes a super-majority, and the other comes with its voter's own upkeep
+		for _, p := range voters {
+			require.Equal(t, headsOf(voters[0]), headsOf(p))
+		}
+		w.expectFilled(20)
 	}
 }

@@ -188,7 +188,7 @@ func (r *Replica) onAbridged(from wire.Key, a *wire.Abridged) {
 	if a.Chain != nil && r.fetcher.Behind() && r.Parcels.Lacks(a) {
 		r.fetcher.Ask(from) // it has just been told, and sends the blocks whole
 	}
-	if submit, ok := whole.(*wire.Submit); ok && submit.Relayed {
+	if submit, ok := whole.(*wire.Submit); ok && submit.Relayed && r.mempool.CheckLength(from, submit) == nil {
 		r.Submit(host.Sender{Addr: r.Peers.Addr(from)}, submit)
 	} else if cohort, ok := Subject(whole); ok && cohort == r.cohort.ID {
 		r.Receive(from, whole)

@@ -103,6 +103,9 @@ type Replica struct {
 	// unproved is the entries of a fetched block that cite an unknown cohort.
 	unproved []wire.Entry
 
+	// doubtful is set once more than f voters have signed another outcome of a block than this one's.
+	doubtful bool
+
 	voting     voting
 	clockwatch clockwatch
 	halt       halt

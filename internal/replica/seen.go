@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -42,9 +44,9 @@ func (r *Replica) lacksSeen(seen *wire.Seen) bool {
 	return seen.Height > root && (high == nil || seen.Height > high.Vote.Height)
 }
 
-// RefusesSubmit turns a client's entries away if this holder is behind that client or the newest checkpoint.
+// RefusesSubmit turns a client's entries away if they are too many, or if this holder is behind that client or the newest checkpoint.
 func (r *Replica) RefusesSubmit(from host.Sender, submit *wire.Submit) bool {
-	why := r.whyRefuse(submit.Seen)
+	why := cmp.Or(r.mempool.CheckLength(from.ID, submit), r.whyRefuse(submit.Seen))
 	if why == nil {
 		return false
 	}

@@ -23,6 +23,11 @@ func (b *Ballots) Heard() uint64 { return b.heard }
 // Good has a bit for each of those that has not been found false.
 func (b *Ballots) Good() uint64 { return b.good }
 
+// Disputed reports whether more than f voters are known to have signed something else.
+func (b *Ballots) Disputed(r *Roster) bool {
+	return bits.OnesCount64(b.heard&^b.good) > r.Cohort.Faults()
+}
+
 // Add takes a voter's first signature.
 func (b *Ballots) Add(r *Roster, seat int, digest wire.Hash, signature wire.Signature) {
 	if b.claims == nil {

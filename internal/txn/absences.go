@@ -26,10 +26,6 @@ type deletions struct {
 	traces []byte
 }
 
-func deletionsKey(arc ring.Arc, app wire.ID) []byte {
-	return spaceErasures.key(arc.Start, app, wire.ID{})
-}
-
 func deletionsOf(state kv.Reader, arc ring.Arc, app wire.ID) deletions {
 	value := state.Get(deletionsKey(arc, app))
 	if len(value) < 8 {

@@ -268,7 +268,7 @@ func (d *draft) set(key, old, value []byte) {
 
 // discard queues a list's items for deletion, up to and including the id last.
 func (d *draft) discard(head []byte, last uint64, bytes int64) {
-	key := spaceGarbage.twin(head)
+	key := garbageKey(head)
 	d.set(key, d.reader().Get(key), binary.BigEndian.AppendUint64(nil, last))
 	d.discarded, d.dead = true, d.dead+bytes
 }

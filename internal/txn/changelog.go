@@ -38,25 +38,6 @@ type changeLog struct {
 	lost int64
 }
 
-// inGroup is the start of this space's keys for the group of a stored key.
-func (s space) inGroup(key []byte) []byte { return s.twin(key[:prefixBytes+2*idBytes]) }
-
-// logged is where a key's entry or tombstone lies, if a block at that height made it.
-func (s space) logged(head []byte, height uint64) []byte {
-	return append(binary.BigEndian.AppendUint64(s.inGroup(head), height), head[prefixBytes+2*idBytes:]...)
-}
-
-// placeOf undoes logged.
-func placeOf(entry []byte) (head []byte, height uint64) {
-	rest := entry[prefixBytes+2*idBytes:]
-	return append(spaceHead.inGroup(entry), rest[8:]...), binary.BigEndian.Uint64(rest)
-}
-
-func changeLogKey(key []byte) []byte { return append(spaceGroup.inGroup(key), 0) }
-
-// buriedKey has the height of a key's tombstone.
-func buriedKey(head []byte) []byte { return spaceGroup.twin(head) }
-
 func (b *block) changeLogOf(key []byte) *changeLog {
 	key = changeLogKey(key)
 	log := b.logByKey[string(key)]
@@ -135,11 +116,6 @@ func (b *block) forgetDeletions(tombstones []kv.Change) {
 	}
 }
 
-// tombstoneCountKey has the arc's depth, and the bytes of an app's tombstones since the arc began.
-func tombstoneCountKey(arc ring.Arc, app wire.ID) []byte {
-	return spaceOverhead.key(arc.Start, app, wire.ID{})
-}
-
 func tombstoneBytes(arc ring.Arc, count []byte) int64 {
 	if len(count) == 0 || count[0] != arc.Depth {
 		return 0
@@ -154,7 +130,7 @@ func (b *block) saveChangeLogs() {
 			spare -= b.boundTombstones(log, spare)
 		}
 		var value []byte
-		if log.Entries > 0 || log.Tombstones > 0 || b.layer.Get(spaceGroup.inGroup(log.key)) != nil {
+		if log.Entries > 0 || log.Tombstones > 0 || b.layer.Get(b.groupSizeKey(log.key)) != nil {
 			value = b.encode(&log.ChangeLog)
 		}
 		if !slices.Equal(value, log.stored) {
@@ -191,8 +167,6 @@ func (b *block) boundTombstones(log *changeLog, spare int) int {
 	return len(oldest)
 }
 
-func tombstoneSweepKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{'b'}) }
-
 // oldTombstones looks at those from a cursor on. One from the far future is old too, since the clocks have been put back.
 func oldTombstones(state kv.Reader, arc ring.Arc, cursor []byte, steps int, now wire.Time, life time.Duration) (old []kv.Change, next []byte) {
 	next = scanSome(state, spaceTombstone.from(arc, cursor), steps, func(key, value []byte) bool {
@@ -218,6 +192,7 @@ func (b *block) sweepTombstones(steps int) {
 
 // HasOldTombstones reports whether the next sweep would surely drop some. In an arc that stays idle, it comes to drop them all.
 func HasOldTombstones(state kv.Reader, arc ring.Arc, now wire.Time) bool {
+	defer Blame(arc)
 	return slices.ContainsFunc([][]byte{state.Get(tombstoneSweepKey(arc)), nil}, func(cursor []byte) bool {
 		old, _ := oldTombstones(state, arc, cursor, 1, now, tombstoneLife+Memory)
 		return len(old) > 0

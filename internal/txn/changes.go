@@ -18,9 +18,9 @@ func touchesChanges(layer *kv.Layer, group []byte) bool {
 }
 
 // floorOf is the least height from which a group's log is whole. It is 0 if the group has no log, and no key that belongs in one.
-func floorOf(state kv.Reader, group []byte) uint64 {
+func (v *View) floorOf(state kv.Reader, group []byte) uint64 {
 	var log wire.ChangeLog
-	if decode(state.Get(changeLogKey(group)), &log); log.Floor != 0 || state.Get(spaceGroup.inGroup(group)) == nil {
+	if decode(state.Get(changeLogKey(group)), &log); log.Floor != 0 || state.Get(v.At.groupSizeKey(group)) == nil {
 		return log.Floor
 	}
 	state.Scan(kv.Prefixed(spaceHead.inGroup(group)), func(key, head []byte) bool {
@@ -34,8 +34,8 @@ func floorOf(state kv.Reader, group []byte) uint64 {
 }
 
 // endOfLog is the height from which a group's log has nothing yet.
-func endOfLog(state kv.Reader, group []byte) uint64 {
-	end := floorOf(state, group)
+func (v *View) endOfLog(state kv.Reader, group []byte) uint64 {
+	end := v.floorOf(state, group)
 	for _, s := range []space{spaceChange, spaceTombstone} {
 		within := kv.Prefixed(s.inGroup(group))
 		within.Backward = true
@@ -51,13 +51,13 @@ func endOfLog(state kv.Reader, group []byte) uint64 {
 // changes answers a listing that asks for them. See wire.WantChanges.
 func (v *View) changes(state kv.Reader, app wire.ID, op *wire.Op) (result wire.OpResult, ok bool) {
 	from := headKey(readPosition(app, op), app, op.Name)
-	if floor := floorOf(state, from); op.Item == 0 || floor == 0 || op.Item < floor {
+	if floor := v.floorOf(state, from); op.Item == 0 || floor == 0 || op.Item < floor {
 		listing := *op
 		if op.Item != 0 {
 			listing.Name.Key = wire.ID{}
 		}
 		result, ok = v.listKeys(state, app, &listing)
-		result.Item, result.Version = 0, endOfLog(state, from)
+		result.Item, result.Version = 0, v.endOfLog(state, from)
 		return result, ok
 	}
 	page := changePage{View: v, state: state, op: op, room: pageBytes, end: v.Read + scanBytes}

@@ -3,7 +3,6 @@ package txn
 import (
 	"slices"
 
-	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -32,10 +31,6 @@ type closedSpan struct {
 }
 
 func (c *closedReads) any() bool { return c[0].to != 0 || c[1].to != 0 }
-
-func closedSpanKey(half ring.Arc, n int) []byte {
-	return spaceUpkeep.key(half.Start, wire.ID{2, byte(n)})
-}
 
 func (b *block) openClosedReads() {
 	if !b.timeline.Unsettled {

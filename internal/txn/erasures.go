@@ -6,10 +6,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// erasuresKey is at the arc's start, so the upper half of a split counts from 0. Counts are only
-// ever compared within one arc.
-func erasuresKey(arc ring.Arc, app wire.ID) []byte { return spaceErasures.key(arc.Start, app) }
-
 func erasuresOf(state kv.Reader, arc ring.Arc, app wire.ID) (erasures wire.Erasures) {
 	decode(state.Get(erasuresKey(arc, app)), &erasures)
 	return erasures

@@ -84,7 +84,7 @@ func decodeExpiry(value []byte) expiry {
 // indexExpiry follows each change of a head.
 func (b *block) indexExpiry(c *cell) {
 	if was, is := expiryOfHead(&c.before), expiryOfHead(&c.head); was != is {
-		key := spaceExpiry.twin(c.key)
+		key := expiryKey(c.key)
 		b.set(key, storedBytes(key, was.encode()), is.encode())
 	}
 }

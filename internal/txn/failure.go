@@ -14,6 +14,14 @@ func FailsEverywhere(t *wire.Txn, verdict wire.Verdict) bool {
 	return isOutcome(verdict) && Writes(t) && !isLoan(t)
 }
 
+// outweighs orders outcomes, with no ties. Checks are judged before ops.
+func (f failure) outweighs(other failure) bool {
+	if f.verdict == other.verdict {
+		return f.detail < other.detail
+	}
+	return other.verdict != wire.VerdictCheckFailed
+}
+
 // isShownFailure reports whether a signed attempt comes with its failure elsewhere, which this arc can
 // take. One that is late may have been kept by a lying arc, and another attempt's yes must stand until it is resolved.
 func (p *part) isShownFailure() bool {

@@ -22,6 +22,15 @@ type badRecord struct{ error }
 // BadRecord is how Blame knows it, and the like panic of the frozen rules.
 func (badRecord) BadRecord() {}
 
+// FaultOf tells whether a panic is the fault of arcs' data. A bad record that nothing has blamed on one arc is laid to them all.
+func FaultOf(cause any) (*Fault, bool) {
+	if record, ok := cause.(badRecord); ok {
+		return &Fault{Cause: record}, true
+	}
+	fault, ok := cause.(*Fault)
+	return fault, ok
+}
+
 // Blame is deferred by whatever reads an arc's records or runs its blocks. It turns a panic that
 // they could have caused into a *Fault.
 func Blame(arc ring.Arc) {

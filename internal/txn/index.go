@@ -18,17 +18,6 @@ import (
 
 var indexed = []byte{1}
 
-func indexBuildKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{'i'}) }
-
-func indexPrefix(arc ring.Arc) []byte {
-	return append(spaceIndex.appendKey(make([]byte, 0, 2*prefixBytes+3*idBytes), arc.Start), arc.Depth)
-}
-
-// indexKey is where a head, or a bound among the heads, falls in an app's part of the index.
-func indexKey(arc ring.Arc, app wire.ID, head []byte) []byte {
-	return append(append(append(indexPrefix(arc), app[:]...), head[2:prefixBytes]...), head[prefixBytes+idBytes:]...)
-}
-
 func loadIndexBuild(state kv.Reader, arc ring.Arc) (build recount, stored []byte) {
 	stored = state.Get(indexBuildKey(arc))
 	if decode(stored, &build.Recount); build.Depth != arc.Depth {

@@ -20,10 +20,6 @@ const (
 	keptBytes = 64 << 10
 )
 
-func keptPrefix(arc ring.Arc, pin *wire.Pin) []byte {
-	return binary.BigEndian.AppendUint64(spaceUpkeep.key(arc.Start, wire.ID{'k'}), pin.Stamp)
-}
-
 // newerItem reports whether a key is that of a list item which came after a pin.
 func newerItem(key []byte, pin *wire.Pin) bool {
 	return space(key[1]) == spaceItem && binary.BigEndian.Uint64(key[len(key)-8:]) >= pin.Stamp

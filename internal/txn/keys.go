@@ -3,11 +3,14 @@ package txn
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
+
+// Every kind of key that shares a space with another is built here. They differ in length, or in a byte that no sender picks.
 
 // space is a stored key's second byte. A position follows it, and then what is noted here.
 type space byte
@@ -17,7 +20,7 @@ const (
 	spaceChange    space = 'c' // app, group, height, key: nothing
 	spaceErasures  space = 'd' // app: wire.Erasures; app, zero: deletions; see also spaceLoan
 	spaceRead      space = 'e' // app, deadline and body: wire.Memo of a read across arcs
-	spaceGroup     space = 'g' // app, group: the group's bytes; see also changeLogKey and buriedKey
+	spaceGroup     space = 'g' // app, group: the group's bytes; see also spendingKey, changeLogKey and buriedKey
 	spaceItem      space = 'i' // app, name, item id: the item
 	spaceHead      space = 'k' // app, name: wire.Head
 	spaceExpiry    space = 'l' // app, name: the expiry of a key that has one
@@ -91,6 +94,122 @@ func itemsBetween(head []byte, after, last uint64) kv.Range {
 func intentKey(p ring.Position, deadline wire.Time, body wire.Hash) []byte {
 	return append(binary.BigEndian.AppendUint64(spaceIntent.key(p), uint64(deadline)), body[:]...)
 }
+
+// The keys of spaceGroup, in which a sender picks every id.
+
+// groupSizeKey takes any stored key of the group. One whose id looks like the end of a spendingKey gets a byte more.
+func (c *Context) groupSizeKey(near []byte) []byte {
+	key := spaceGroup.inGroup(near)
+	if hasRecordMark(idOf(near, 1)) && !c.rules6() {
+		return append(key, 1)
+	}
+	return key
+}
+
+// spendingKey takes any stored key at the group's position.
+func spendingKey(near []byte, member wire.ShortID) []byte {
+	return spaceGroup.key(positionOf(near), idOf(near, 0), RecordName(wire.ID{}, RecordGrant, member).Key)
+}
+
+func changeLogKey(key []byte) []byte { return append(spaceGroup.inGroup(key), 0) }
+
+// buriedKey has the height of a key's tombstone.
+func buriedKey(head []byte) []byte { return spaceGroup.twin(head) }
+
+// The keys that follow a head.
+
+func expiryKey(head []byte) []byte { return spaceExpiry.twin(head) }
+
+func garbageKey(head []byte) []byte { return spaceGarbage.twin(head) }
+
+// inGroup is the start of this space's keys for the group of a stored key.
+func (s space) inGroup(key []byte) []byte { return s.twin(key[:prefixBytes+2*idBytes]) }
+
+// logged is where a key's entry or tombstone lies, if a block at that height made it.
+func (s space) logged(head []byte, height uint64) []byte {
+	return append(binary.BigEndian.AppendUint64(s.inGroup(head), height), head[prefixBytes+2*idBytes:]...)
+}
+
+// placeOf undoes logged.
+func placeOf(entry []byte) (head []byte, height uint64) {
+	rest := entry[prefixBytes+2*idBytes:]
+	return append(spaceHead.inGroup(entry), rest[8:]...), binary.BigEndian.Uint64(rest)
+}
+
+func indexPrefix(arc ring.Arc) []byte {
+	return append(spaceIndex.appendKey(make([]byte, 0, 2*prefixBytes+3*idBytes), arc.Start), arc.Depth)
+}
+
+// indexKey is where a head, or a bound among the heads, falls in an app's part of the index.
+func indexKey(arc ring.Arc, app wire.ID, head []byte) []byte {
+	return append(append(append(indexPrefix(arc), app[:]...), head[2:prefixBytes]...), head[prefixBytes+idBytes:]...)
+}
+
+// The keys of an app's counts in an arc.
+
+func usageKey(half ring.Arc, app wire.ID) []byte { return spaceUsage.key(half.Start, app) }
+
+func overheadKey(arc ring.Arc, app wire.ID) []byte { return spaceOverhead.key(arc.Start, app) }
+
+// tombstoneCountKey has the arc's depth, and the bytes of an app's tombstones since the arc began.
+func tombstoneCountKey(arc ring.Arc, app wire.ID) []byte {
+	return spaceOverhead.key(arc.Start, app, wire.ID{})
+}
+
+// erasuresKey is at the arc's start, so the upper half of a split counts from 0. Counts are only
+// ever compared within one arc.
+func erasuresKey(arc ring.Arc, app wire.ID) []byte { return spaceErasures.key(arc.Start, app) }
+
+func deletionsKey(arc ring.Arc, app wire.ID) []byte {
+	return spaceErasures.key(arc.Start, app, wire.ID{})
+}
+
+// lentKey names the count of the parts that an app has lent out of the arc, less those that it has borrowed.
+func (b *block) lentKey(app wire.ID) []byte { return spaceUsage.key(b.Arc.Start, app, wire.ID{}) }
+
+// owedKey names the count of what it owes to the stretch of the ring that has the other end of a loan.
+func (b *block) owedKey(loan []byte) []byte {
+	app, stretch := idOf(loan, 0), wire.ID{1}
+	other := wire.Name{Group: idOf(loan, 2)}.Position(app)
+	binary.BigEndian.PutUint64(stretch[1:], uint64(ring.ArcAt(other, b.Arc.Depth).Start))
+	return spaceUsage.key(b.Arc.Start, app, stretch)
+}
+
+// debtorsPrefix begins the names of the counts that list the loans which an app has made from the arc.
+func (b *block) debtorsPrefix(app wire.ID) []byte {
+	return spaceUsage.key(b.Arc.Start, app, wire.ID{2})
+}
+
+// debtorKey names the count of what a loan's other end owes. That end comes first, since it is spread at random.
+func (b *block) debtorKey(loan []byte) []byte {
+	group, other := idOf(loan, 1), idOf(loan, 2)
+	return slices.Concat(b.debtorsPrefix(idOf(loan, 0)), other[:], group[:])
+}
+
+// The keys of spaceUpkeep.
+
+func upkeepKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start) }
+
+func timelineKey(half ring.Arc) []byte { return spaceUpkeep.key(half.Start, wire.ID{}) }
+
+func recountKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{1}) }
+
+func closedSpanKey(half ring.Arc, n int) []byte {
+	return spaceUpkeep.key(half.Start, wire.ID{2, byte(n)})
+}
+
+func tombstoneSweepKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{'b'}) }
+
+func indexBuildKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{'i'}) }
+
+func keptPrefix(arc ring.Arc, pin *wire.Pin) []byte {
+	return binary.BigEndian.AppendUint64(spaceUpkeep.key(arc.Start, wire.ID{'k'}), pin.Stamp)
+}
+
+// Pins and what they keep lie at their arc's start, so a split leaves all of it to the lower half to sweep.
+func pinsPrefix(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{'p'}) }
+
+func pinsKey(arc ring.Arc, app wire.ID) []byte { return append(pinsPrefix(arc), app[:]...) }
 
 func positionOf(key []byte) ring.Position { return ring.Position(binary.BigEndian.Uint64(key[2:])) }
 

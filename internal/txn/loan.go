@@ -1,12 +1,10 @@
 package txn
 
 import (
-	"encoding/binary"
 	"slices"
 	"strings"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -110,28 +108,6 @@ func BytesOf(card *wire.Card, parts int64) int64 {
 // PartsOf is how many whole parts of a card's quota some bytes make.
 func PartsOf(card *wire.Card, bytes int64) int64 {
 	return int64(min(max(float64(bytes)/float64(card.QuotaBytes), 0), 1) * WholeQuota)
-}
-
-// lentKey names the count of the parts that an app has lent out of the arc, less those that it has borrowed.
-func (b *block) lentKey(app wire.ID) []byte { return spaceUsage.key(b.Arc.Start, app, wire.ID{}) }
-
-// owedKey names the count of what it owes to the stretch of the ring that has the other end of a loan.
-func (b *block) owedKey(loan []byte) []byte {
-	app, stretch := idOf(loan, 0), wire.ID{1}
-	other := wire.Name{Group: idOf(loan, 2)}.Position(app)
-	binary.BigEndian.PutUint64(stretch[1:], uint64(ring.ArcAt(other, b.Arc.Depth).Start))
-	return spaceUsage.key(b.Arc.Start, app, stretch)
-}
-
-// debtorsPrefix begins the names of the counts that list the loans which an app has made from the arc.
-func (b *block) debtorsPrefix(app wire.ID) []byte {
-	return spaceUsage.key(b.Arc.Start, app, wire.ID{2})
-}
-
-// debtorKey names the count of what a loan's other end owes. That end comes first, since it is spread at random.
-func (b *block) debtorKey(loan []byte) []byte {
-	group, other := idOf(loan, 1), idOf(loan, 2)
-	return slices.Concat(b.debtorsPrefix(idOf(loan, 0)), other[:], group[:])
 }
 
 // staleLoanCount reports whether a record is one of those counts, from before a split.

@@ -29,13 +29,15 @@ type spending struct {
 
 // spendingOf takes any stored key of the group. It reads past the meter, as usageOf does.
 func (b *block) spendingOf(near []byte, member wire.ShortID) *spending {
-	key := spaceGroup.key(positionOf(near), idOf(near, 0), RecordName(wire.ID{}, RecordGrant, member).Key)
+	key := spendingKey(near, member)
 	if s := b.spendingByKey[string(key)]; s != nil {
 		return s
 	}
 	value := b.layer.Layer.Get(key)
-	s := &spending{usageRecord: usageRecord{key: key, stored: storedBytes(key, value)}, granted: value != nil}
-	decode(value, &s.Spent)
+	s := &spending{usageRecord: usageRecord{key: key, stored: storedBytes(key, value)}}
+	if s.granted = value != nil && (b.rules6() || !isCount(value)); s.granted { // rules 6 could leave a group's size here
+		decode(value, &s.Spent)
+	}
 	switch window := int64(b.Time) / probation.Milliseconds(); window - s.Window {
 	case 0, -1:
 	case 1:

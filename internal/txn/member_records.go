@@ -38,7 +38,9 @@ func RecordName(group wire.ID, kind RecordKind, id wire.ShortID) wire.Name {
 }
 
 // IsRecord reports whether a name is a record's.
-func IsRecord(name wire.Name) bool { return string(name.Key[:len(recordMark)]) == recordMark }
+func IsRecord(name wire.Name) bool { return hasRecordMark(name.Key) }
+
+func hasRecordMark(id wire.ID) bool { return string(id[:len(recordMark)]) == recordMark }
 
 // RecordOf undoes RecordName. The kind is 0 for any other name.
 func RecordOf(name wire.Name) (RecordKind, wire.ShortID) {

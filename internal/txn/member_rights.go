@@ -270,7 +270,6 @@ func (v *View) refusal(q *wire.Query) (a wire.Answer, ok, refused bool) {
 	if !q.Acting.ByMember() {
 		return a, false, false
 	}
-	defer Blame(v.At.Arc)
 	if validateQuery(v.At.Arc, q) != nil {
 		return a, false, true
 	}

@@ -69,7 +69,7 @@ func (v *View) waitsToLapse(state kv.Reader, key []byte, head *wire.Head, run ui
 	if slices.ContainsFunc(loadPins(state, v.At.Arc, idOf(key, 0)).List, holds) {
 		return false
 	}
-	v.Overdue.add(string(spaceExpiry.twin(key)), run)
+	v.Overdue.add(string(expiryKey(key)), run)
 	return true
 }
 

@@ -32,11 +32,6 @@ func isPin(t *wire.Txn) bool {
 	return len(t.Checks) == 0 && len(t.Ops) == 1 && t.Ops[0].Kind == wire.OpPin
 }
 
-// Pins and what they keep lie at their arc's start, so a split leaves all of it to the lower half to sweep.
-func pinsPrefix(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{'p'}) }
-
-func pinsKey(arc ring.Arc, app wire.ID) []byte { return append(pinsPrefix(arc), app[:]...) }
-
 // pins is a working copy of an app's wire.Pins.
 type pins struct {
 	wire.Pins

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -19,8 +18,6 @@ type recount struct{ wire.Recount }
 func (r *recount) over() bool { return r.passed([]byte{'d', byte(spaceMemo + 1)}) }
 
 func (r *recount) passed(key []byte) bool { return bytes.Compare(key, r.Cursor) < 0 }
-
-func recountKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{1}) }
 
 // advanceRecount counts one more slice, unless the recount is over.
 func (b *block) advanceRecount() {

@@ -117,11 +117,14 @@ func (c *cell) alone() bool {
 	return c.name.Key == c.name.Group || c.name.Key == wire.ID{} || isLoanKey(c.key)
 }
 
-func (p *part) groupKey(c *cell) []byte { return spaceGroup.key(c.at, p.txn.App, c.name.Group) }
-
 func decodeCount(value []byte) int64 {
 	count, _ := binary.Varint(value) // an absent count is 0
 	return count
+}
+
+func isCount(value []byte) bool {
+	_, length := binary.Varint(value)
+	return length == len(value)
 }
 
 // groupAfter is the size that a key's group would have once the transaction is applied.
@@ -129,7 +132,7 @@ func (p *part) groupAfter(c *cell) int64 {
 	if c.alone() {
 		return sizeOf(&c.head)
 	}
-	bytes := decodeCount(p.layer.Get(p.groupKey(c)))
+	bytes := decodeCount(p.layer.Get(p.groupSizeKey(c.key)))
 	for i := range p.cells {
 		if p.cells[i].name.Group == c.name.Group {
 			bytes += p.cells[i].growth()
@@ -150,7 +153,7 @@ func (p *part) charge() {
 		if c.alone() {
 			continue
 		}
-		key := p.groupKey(c)
+		key := p.groupSizeKey(c.key)
 		old := p.layer.Get(key)
 		var value []byte
 		if bytes := decodeCount(old) + growth; bytes != 0 {

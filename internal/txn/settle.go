@@ -26,7 +26,7 @@ type upkeep struct {
 }
 
 func loadUpkeep(state kv.Reader, at *Context) upkeep {
-	u := upkeep{Upkeep: wire.Upkeep{Settled: at.Began}, key: spaceUpkeep.key(at.Arc.Start)}
+	u := upkeep{Upkeep: wire.Upkeep{Settled: at.Began}, key: upkeepKey(at.Arc)}
 	value := state.Get(u.key)
 	decode(value, &u.Upkeep)
 	u.stored = storedBytes(u.key, value)

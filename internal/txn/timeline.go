@@ -37,8 +37,6 @@ type timeline struct {
 	stands bool
 }
 
-func timelineKey(half ring.Arc) []byte { return spaceUpkeep.key(half.Start, wire.ID{}) }
-
 func loadTimeline(state kv.Reader, arc ring.Arc) (t timeline) {
 	for i, half := range arc.Halves() {
 		key := timelineKey(half)

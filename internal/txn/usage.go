@@ -76,12 +76,12 @@ func (b *block) usageOf(app wire.ID) *usage {
 	u := &usage{}
 	for i, half := range b.Arc.Halves() {
 		var stored wire.Usage
-		u.halves[i] = load(spaceUsage.key(half.Start, app), &stored)
+		u.halves[i] = load(usageKey(half, app), &stored)
 		if stored.Depth == b.usageDepth() && (i == 0 || !b.recount.over()) {
 			u.bytes[i] = stored.Bytes
 		}
 	}
-	u.record = load(spaceOverhead.key(b.Arc.Start, app), &u.overhead)
+	u.record = load(overheadKey(b.Arc, app), &u.overhead)
 	if u.overhead.Depth != b.Arc.Depth {
 		u.overhead = wire.Overhead{}
 	}

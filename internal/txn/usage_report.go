@@ -12,6 +12,7 @@ import (
 
 // Usages lists what each app's keys take in an arc. It is too low until the recount after a split has ended.
 func Usages(state kv.Reader, arc ring.Arc) (usages []wire.AppUsage) {
+	defer Blame(arc)
 	sums := map[wire.ID]uint64{}
 	for _, half := range arc.Halves() {
 		state.Scan(kv.Prefixed(spaceUsage.key(half.Start)), func(key, value []byte) bool {
@@ -34,21 +35,22 @@ func Usages(state kv.Reader, arc ring.Arc) (usages []wire.AppUsage) {
 func wantsUsage(op *wire.Op) bool { return op.Kind != wire.OpGet && op.Amount == wire.WantUsage }
 
 // usageKeys are the records that answer wire.WantUsage.
-func usageKeys(arc ring.Arc, app wire.ID, op *wire.Op) [][]byte {
+func (c *Context) usageKeys(app wire.ID, op *wire.Op) [][]byte {
 	if op.Kind == wire.OpList {
 		alone := headKey(readPosition(app, op), app, wire.Name{Group: op.Name.Group, Key: op.Name.Group})
-		return [][]byte{alone, spaceGroup.inGroup(alone)}
+		return [][]byte{alone, c.groupSizeKey(alone)}
 	}
-	return [][]byte{spaceUsage.key(arc.Start, app), spaceUsage.key(arc.Centre(), app), spaceOverhead.key(arc.Start, app), recountKey(arc)}
+	halves := c.Arc.Halves()
+	return [][]byte{usageKey(halves[0], app), usageKey(halves[1], app), overheadKey(c.Arc, app), recountKey(c.Arc)}
 }
 
 // tellUsage is not ok until the arc's counts are exact.
-func tellUsage(state kv.Reader, arc ring.Arc, app wire.ID, op *wire.Op) (result wire.OpResult, ok bool) {
-	keys := usageKeys(arc, app, op)
+func (v *View) tellUsage(state kv.Reader, app wire.ID, op *wire.Op) (result wire.OpResult, ok bool) {
+	keys := v.At.usageKeys(app, op)
 	if op.Kind == wire.OpList {
 		return wire.OpResult{Number: sizeOf(decodeHead(state.Get(keys[0]))) + decodeCount(state.Get(keys[1]))}, true
 	}
-	b := block{Context: Context{Arc: arc}, layer: meter{Layer: kv.NewLayer(state)}}
+	b := block{Context: Context{Arc: v.At.Arc, Rules: v.At.Rules}, layer: meter{Layer: kv.NewLayer(state)}}
 	b.advanceRecount() // on a copy, for an arc that has had no block yet
 	u := b.usageOf(app)
 	return wire.OpResult{Number: u.keyBytes(), Item: uint64(u.overhead.Bytes)}, b.recount.over()

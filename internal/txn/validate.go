@@ -72,6 +72,8 @@ func Permits(grant *wire.Grant, t *wire.Txn) error {
 	return permitsOwner(grant, t)
 }
 
+var errManyGroups = reject(wire.ReasonDenied, "a device's card names at most %d groups: make one for the whole app", MaxDeviceGroups)
+
 func cardPermits(grant *wire.Grant, t *wire.Txn) error {
 	if grant.Card.Role != wire.RoleApp || grant.Card.App != t.App {
 		return reject(wire.ReasonDenied, "the card is not this app's")
@@ -81,7 +83,7 @@ func cardPermits(grant *wire.Grant, t *wire.Txn) error {
 		return nil
 	}
 	if len(device.Groups) > MaxDeviceGroups {
-		return reject(wire.ReasonDenied, "a device's card names at most %d groups: make one for the whole app", MaxDeviceGroups)
+		return errManyGroups
 	}
 	forSnapshot := device.Snapshots && (isPin(t) || isLoan(t))
 	if device.ReadOnly && !forSnapshot && slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return !isRead(op.Kind) }) {

@@ -42,6 +42,7 @@ type View struct {
 
 // Answer runs a query. It is not ok while an intent is in the way, or if the query is malformed.
 func (v *View) Answer(q *wire.Query) (wire.Answer, bool) {
+	defer Blame(v.At.Arc)
 	v.InWay = nil
 	if answer, ok, refused := v.refusal(q); refused {
 		return answer, ok
@@ -82,7 +83,7 @@ func (v *View) resolutionsFor(q *wire.Query) (bodies []wire.Hash, resolutions []
 				continue
 			}
 			r, known := v.Find(lock.Body)
-			if !known {
+			if !known || v.At.cannotRun(r.Txn) {
 				return nil, nil
 			}
 			bodies, resolutions = append(bodies, lock.Body), append(resolutions, r)

@@ -1,0 +1,111 @@
+package txn_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+var trafficSeeds = flag.Uint64("traffic-seeds", 6, "how many seeds the tests of random traffic try")
+
+func underLiveRules(t *testing.T, test func(t *testing.T, rules uint32)) {
+	for rules := uint32(lineage.LiveRules); rules <= lineage.Rules; rules++ {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { test(t, rules) })
+	}
+}
+
+func forEachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
+	for seed := range *trafficSeeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
+}
+
+// fillAll has a coordinator pick blocks until it has taken every entry. Arc.Fill compares each with the voters' run of it.
+func fillAll(a testArc, entries []wire.Entry) (receipts []wire.Receipt) {
+	pool := txn.NewPool()
+	for _, entry := range entries {
+		require.NoError(a.T, pool.Add(entry, 0))
+	}
+	for now := time.Duration(0); pool.Len() > 0; now += time.Second {
+		receipts = append(receipts, a.Fill(pool, now)...)
+	}
+	return receipts
+}
+
+func (a testArc) requireTrueTally() {
+	stored := 0
+	for _, within := range txn.Ranges(a.Context.Arc) {
+		a.State.Scan(within, func(key, value []byte) bool { stored += len(key) + len(value); return true })
+	}
+	require.EqualValues(a.T, stored, a.Tally.Bytes)
+}
+
+func TestCoordinatorsAndVotersAgreeOnRandomTraffic(t *testing.T) {
+	underLiveRules(t, func(t *testing.T, rules uint32) {
+		forEachSeed(t, func(t *testing.T, seed uint64) {
+			odd := []wire.ID{{}, {1}, {2}}
+			if rules > 6 {
+				odd = append(odd, reservedGroup(0), reservedGroup(1))
+			}
+			w := newTraffic(t, seed, rules, fillAll, odd...)
+			w.run(600)
+			for _, a := range w.arcs {
+				a.requireTrueTally()
+			}
+		})
+	})
+}
+
+func TestNoOrderOrPackingOfEvidenceChangesABlock(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		newTraffic(t, seed, lineage.Rules, func(a testArc, entries []wire.Entry) []wire.Receipt {
+			var packed []wire.Entry
+			for _, entry := range entries {
+				entry.Evidence = slices.Clone(entry.Evidence)
+				slices.Reverse(entry.Evidence)
+				packed = txn.Pack(packed, &entry)
+			}
+			at, one, other := a.At(), kv.NewLayer(a.State), kv.NewLayer(a.State)
+			at.Height++
+			require.Equal(t, txn.Execute(one, at, entries), txn.Execute(other, at, packed))
+			for _, change := range append(one.Changes(), other.Changes()...) {
+				require.Equal(t, one.Get(change.Key), other.Get(change.Key))
+			}
+			return a.Commit(entries...)
+		}).run(600)
+	})
+}
+
+func TestTwoFailuresInEitherOrderLeaveCoordinatorAndVotersTheSame(t *testing.T) {
+	underLiveRules(t, func(t *testing.T, rules uint32) {
+		here := newArc(t, ring.ArcAt(0, 2))
+		a, b := testArc{here.NewArc(ring.ArcAt(1<<62, 2)), here.requests}, testArc{here.NewArc(ring.ArcAt(1<<63, 2)), here.requests}
+		here.Rules = rules
+		var resolutions []wire.Entry
+		for n := range 2 {
+			unsuited := b.NameIn(b.Context.Arc, n)
+			request := here.request(put(here.NameIn(here.Context.Arc, n), "v"), put(unsuited, "v"), add(unsuited, 1))
+			request.Checks = []wire.Check{{Kind: wire.CheckExists, Name: a.NameIn(a.Context.Arc, n)}}
+			here.expect(wire.VerdictYes, request)
+			failures := []wire.Receipt{a.expect(wire.VerdictCheckFailed, request), b.expect(wire.VerdictWrongKind, request)}
+			resolutions = append(resolutions, txn.Unsigned(wire.StepResolve, request, txn.Evidence(&failures[n]), txn.Evidence(&failures[1-n])))
+		}
+		require.Len(t, fillAll(here, resolutions), 2)
+		for i := 0; rules > 6 && i < len(resolutions); i++ {
+			here.expect(wire.VerdictCheckFailed, resend(resolutions[i].Signed.Txns[0]))
+		}
+	})
+}
