@@ -71,3 +71,18 @@ func TestARecountIsExactWhateverIsWrittenMeanwhile(t *testing.T) {
 	}
 	require.Equal(t, share/size-1, keys)
 }
+
+func TestUsagesAreExactOrSaySoRightAfterASplit(t *testing.T) {
+	for size, exact := range map[int]bool{1000: true, 200_000: false} {
+		whole, lower := newArc(t, ring.Arc{}), ring.Arc{}.Halves()[0]
+		for i := range 100 {
+			whole.do(put(whole.NameIn(lower, i), strings.Repeat("v", size)))
+		}
+		usages, ok := txn.Usages(whole.Split()[0].State, lower, whole.Cohort.Rules)
+		require.Equal(t, exact, ok)
+		if ok {
+			require.Len(t, usages, 1)
+			require.InEpsilon(t, 110*size, usages[0].Bytes, 0.1)
+		}
+	}
+}

@@ -67,7 +67,7 @@ func TestJunkInAnyRecordIsOnlyItsArcsFault(t *testing.T) {
 			view.State = state
 			view.Answer(a.query(get(x)))
 		},
-		"usages":     func(state kv.Reader) { txn.Usages(state, arc) },
+		"usages":     func(state kv.Reader) { txn.Usages(state, arc, a.Cohort.Rules) },
 		"tombstones": func(state kv.Reader) { txn.HasOldTombstones(state, arc, a.Time) },
 		"a block":    func(state kv.Reader) { txn.Execute(kv.NewLayer(state), a.At(), []wire.Entry{resolution}) },
 	} {

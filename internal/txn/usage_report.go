@@ -10,9 +10,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Usages lists what each app's keys take in an arc. It is too low until the recount after a split has ended.
-func Usages(state kv.Reader, arc ring.Arc) (usages []wire.AppUsage) {
+// Usages lists what each app's keys take in an arc. It is not exact until the recount after a split has ended.
+func Usages(state kv.Reader, arc ring.Arc, rules uint32) (usages []wire.AppUsage, exact bool) {
 	defer Blame(arc)
+	b := recounted(state, arc, rules)
+	b.saveUsages()
+	state = b.layer.Layer
 	sums := map[wire.ID]uint64{}
 	for _, half := range arc.Halves() {
 		state.Scan(kv.Prefixed(spaceUsage.key(half.Start)), func(key, value []byte) bool {
@@ -29,7 +32,14 @@ func Usages(state kv.Reader, arc ring.Arc) (usages []wire.AppUsage) {
 	for _, app := range slices.SortedFunc(maps.Keys(sums), func(a, b wire.ID) int { return bytes.Compare(a[:], b[:]) }) {
 		usages = append(usages, wire.AppUsage{App: app, Bytes: sums[app]})
 	}
-	return usages[:min(len(usages), wire.MaxAppUsages)]
+	return usages[:min(len(usages), wire.MaxAppUsages)], b.recount.over()
+}
+
+// recounted counts one more slice on a copy, for an arc that has had no block yet.
+func recounted(state kv.Reader, arc ring.Arc, rules uint32) *block {
+	b := &block{Context: Context{Arc: arc, Rules: rules}, layer: meter{Layer: kv.NewLayer(state)}}
+	b.advanceRecount()
+	return b
 }
 
 func wantsUsage(op *wire.Op) bool { return op.Kind != wire.OpGet && op.Amount == wire.WantUsage }
@@ -50,8 +60,7 @@ func (v *View) tellUsage(state kv.Reader, app wire.ID, op *wire.Op) (result wire
 	if op.Kind == wire.OpList {
 		return wire.OpResult{Number: sizeOf(decodeHead(state.Get(keys[0]))) + decodeCount(state.Get(keys[1]))}, true
 	}
-	b := block{Context: Context{Arc: v.At.Arc, Rules: v.At.Rules}, layer: meter{Layer: kv.NewLayer(state)}}
-	b.advanceRecount() // on a copy, for an arc that has had no block yet
+	b := recounted(state, v.At.Arc, v.At.Rules)
 	u := b.usageOf(app)
 	return wire.OpResult{Number: u.keyBytes(), Item: uint64(u.overhead.Bytes)}, b.recount.over()
 }
