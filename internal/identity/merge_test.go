@@ -138,3 +138,13 @@ func TestAClauseOfAnUnknownKindIsSignedAndPassedOn(t *testing.T) {
 	got.Charter.Clauses = nil
 	require.Error(t, newTrust(t).Adopt(&got))
 }
+
+func TestADismissalOutlastsACheckpointThatEndsItsKeyAndKeepsTheCards(t *testing.T) {
+	issuer := wire.Key{1}
+	dismissal := charter(1, func(c *wire.Charter) { c.Clauses = []wire.Clause{{Kind: wire.ClauseDismiss, Key: issuer}} }, 1, 2)
+	ending := charter(2, func(c *wire.Charter) {
+		c.Revoked, c.Clauses = []wire.Key{issuer}, []wire.Clause{{Kind: wire.ClauseKeep, Key: issuer}}
+	}, 1, 2)
+	require.True(t, adopting(t, dismissal, ending).Dismissed(&wire.Card{Issuer: issuer}))
+	require.True(t, adopting(t, ending, dismissal).Dismissed(&wire.Card{Issuer: issuer}))
+}
