@@ -75,7 +75,7 @@ func (c *appsCommand) Run(ctx context.Context) error {
 		return cmp.Or(cmp.Compare(b.UsedBytes, a.UsedBytes), bytes.Compare(a.App[:], b.App[:]))
 	})
 	if slices.Sort(missing); len(missing) > 0 {
-		err = client.Errorf(client.CodeUnavailable, "%d arcs did not answer, and are not counted: see `ringcohort health`", len(missing))
+		err = client.Errorf(client.CodeUnavailable, "%d arcs did not answer, or are still counting after a split, and are left out: see `ringcohort health`", len(missing))
 	}
 	if c.JSON {
 		return errors.Join(json.NewEncoder(os.Stdout).Encode(map[string]any{"apps": rows, "missing_arcs": missing}), err)

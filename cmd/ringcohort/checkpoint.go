@@ -98,7 +98,10 @@ func (f accessFlags) signCheckpoint(ctx context.Context, s *steward.Steward, dra
 	if changes.Council != nil {
 		fmt.Printf("Each new steward runs: ringcohort sign %s --steward DIR\n", path)
 	}
-	return f.publish(ctx, s)
+	if err := f.publish(ctx, s); err != nil || !draft.Revokes(changes) {
+		return err
+	}
+	return f.confirmEverywhere(ctx, s)
 }
 
 func describe(draft *steward.Draft, changes steward.Changes) {
@@ -310,5 +313,13 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	return c.publish(ctx, s)
+	recovered, _ := s.UnpublishedRecovery()
+	mends := len(recovered) > 0 || s.WritesOff() // other arcs may be waiting for their turn
+	if err := c.publish(ctx, s); err != nil || mends {
+		return err
+	}
+	if trust, err := s.Trust(); err != nil || len(trust.Charter().Revoked) == 0 {
+		return err
+	}
+	return c.confirmEverywhere(ctx, s)
 }

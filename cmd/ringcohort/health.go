@@ -149,9 +149,11 @@ func (r *healthReport) printVacancies() {
 
 func (r *healthReport) print() {
 	for _, arc := range r.Arcs {
-		switch arc.State {
-		case atlas.Healthy:
-		case atlas.Silent:
+		switch {
+		case arc.State == atlas.Healthy:
+		case arc.State == atlas.Out && arc.Up >= arc.Need:
+			fmt.Printf("arc %s: out: it committed nothing in time, though %d of %d voters seem to be up\n", arc.Arc, arc.Up, arc.Voters)
+		case arc.State == atlas.Silent:
 			fmt.Printf("arc %s: silent: no holder answered\n", arc.Arc)
 		default:
 			fmt.Printf("arc %s: %s: %d of %d voters are up, and %d must be\n", arc.Arc, arc.State, arc.Up, arc.Voters, arc.Need)

@@ -2,9 +2,13 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +18,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/atlas"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -63,4 +68,21 @@ func TestHealthGivesTheAgeOfTheOldestAnchor(t *testing.T) {
 	identity.SetRenewed(charter, []wire.Time{charter.Issued.Add(-100 * time.Hour)})
 	report := newHealthReport(&atlas.Overview{}, charter)
 	require.InDelta(t, 100*3600, report.OldestAnchorAgeS-report.CheckpointAgeS, 60)
+}
+
+// All four voters run and hear each other, but two have nothing to vote with.
+func TestAnArcWhoseRunningVotersCannotServeIsOut(test *testing.T) {
+	t := govern(test, 4)
+	t.writes("app.json")
+	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3)))
+	for _, i := range []int{2, 3} {
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(t.Peers[i].Home, "data")), t.Restart(i)))
+	}
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(t.Running, func(p *peer.Peer) bool { return len(p.Status().Arcs) == 0 })
+	}, time.Minute, 50*time.Millisecond)
+
+	t.refused("health --steward steward --timeout 3s", "arc *: out")
+	require.Contains(t, t.run("recover --all --steward steward --timeout 3s"), "every saved write is kept")
+	require.Contains(t, t.run("get k --app app.json --timeout 30s"), "v")
 }

@@ -126,6 +126,21 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	})
 }
 
+// confirmEverywhere fails unless every arc has the steward's revocations.
+func (f accessFlags) confirmEverywhere(ctx context.Context, s *steward.Steward) error {
+	if s.IsOut() {
+		fmt.Println("Peers no longer answer this steward. A sitting one makes sure that every arc has the change, with `ringcohort publish`.")
+		return nil
+	}
+	arcs, err := s.Unconfirmed(ctx, f.access())
+	if err != nil || len(arcs) == 0 {
+		return err
+	}
+	const shown = 20
+	return client.Errorf(client.CodeUnavailable, "the revocation is in force but for %d arcs, which did not confirm it and may still obey the key: %s. "+
+		"Run `ringcohort publish` once they are back, or revoke again if the council has changed", len(arcs), arcs[:min(len(arcs), shown)])
+}
+
 type dismissCommand struct {
 	Keys []string `arg:"" name:"key" help:"Peers, named as for revoke. A steward's admission key means every peer that it admitted."`
 	draftFlags

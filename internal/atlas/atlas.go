@@ -1,4 +1,4 @@
-// Package atlas crawls a ring, and keeps the last that was heard of every arc. All of it is single holders' word.
+// Package atlas crawls a ring, and keeps the last that was heard of every arc. But for Prove, it is single holders' word.
 package atlas
 
 import (
@@ -46,6 +46,8 @@ type Atlas struct {
 	Gap, Timeout time.Duration
 	// Seen, if set, is told of each arc that a crawl visits, one at a time.
 	Seen func(ring.Arc, *client.Inspection)
+	// Prove, if set, has an arc show that it serves. One that does not is out, whatever its holder says.
+	Prove func(context.Context, ring.Arc) bool
 
 	source Source
 
@@ -80,8 +82,8 @@ type Sighting struct {
 	rules []uint32
 }
 
-// Serves reports whether the holder that answered is up to date, and sees a super-majority.
-func (s Sighting) Serves() bool { return s.current && s.Up >= s.Need }
+// Serves reports whether the holder that answered is up to date, and the arc is not out.
+func (s Sighting) Serves() bool { return s.current && s.State != Out }
 
 func sight(found *client.Inspection, arc ring.Arc) *Sighting {
 	s := &Sighting{
@@ -121,6 +123,7 @@ func (a *Atlas) Inspect(ctx context.Context, at ring.Position, within ring.Arc) 
 	if err != nil {
 		return found, nil, err
 	}
+	refuted := a.Prove != nil && found.Reporter != "" && !a.Prove(ctx, arc)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for depth := within.Depth; depth <= ring.MaxDepth; depth++ {
@@ -131,7 +134,9 @@ func (a *Atlas) Inspect(ctx context.Context, at ring.Position, within ring.Arc) 
 	if arc.Depth < within.Depth { // all that could be found dates from before a split
 		arc, found = within, client.Inspection{Arc: within.String()}
 	}
-	s = sight(&found, arc)
+	if s = sight(&found, arc); refuted && s.State != Silent {
+		s.State = Out
+	}
 	if a.arcs == nil {
 		a.arcs = map[ring.Arc]*Sighting{}
 	}

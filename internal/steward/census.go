@@ -31,6 +31,8 @@ type census struct {
 	able   map[seat]bool
 	// silent are the arcs whose voters are unknown, if any of those may be revoked.
 	silent []ring.Arc
+	// unproved are all the arcs that did not show that they serve.
+	unproved []ring.Arc
 }
 
 type seat struct {
@@ -39,7 +41,7 @@ type seat struct {
 }
 
 func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Duration, found []finding, changes Changes) (*census, error) {
-	c := &census{visit: v, cards: map[wire.ID]wire.Card{}, gave: map[wire.Key]bool{}, health: map[wire.Hash]map[wire.Key]*wire.Health{}, able: map[seat]bool{}}
+	c := &census{visit: v, cards: map[wire.ID]wire.Card{}, gave: map[wire.Key]bool{}, health: map[wire.Hash]map[wire.Key]*wire.Health{}, able: map[seat]bool{}, unproved: silentArcs(found)}
 	issuers := slices.DeleteFunc(slices.Concat(changes.Revoke, changes.End), func(key wire.Key) bool { return !v.trust.IsIssuer(key) })
 	known, err := s.register()
 	if err != nil {
@@ -255,7 +257,7 @@ func (c *census) checkQuorums(next *wire.Charter) error {
 				left = append(left, voter)
 			}
 		}
-		if up >= cohort.Quorum() {
+		if up >= cohort.Quorum() || !slices.Contains(c.unproved, cohort.Arc.Arc) { // some that vote may be out of her reach
 			left = leftAble
 		}
 		canServe := len(left) >= cohort.Quorum() && slices.ContainsFunc(left, func(m wire.Member) bool { return m.Public })

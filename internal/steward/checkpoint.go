@@ -40,6 +40,10 @@ type Draft struct {
 	Clients []wire.Key `json:"clients,omitempty"`
 	// WriteOff is as in Changes. The last signer checks it.
 	WriteOff *wire.Arc `json:"write_off,omitempty"`
+	// RevokesAgain is set if it repeats a revocation, which some arc may lack.
+	RevokesAgain bool `json:"revokes_again,omitempty"`
+	// sawSurvivors is set if this command has found its arcs as its recoveries say.
+	sawSurvivors bool
 	// findings is the directory of the survey that made it, if that was by this command.
 	findings string
 }
@@ -110,11 +114,12 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 		return nil, nil, err
 	}
 	applied := draft.changesTo(s.trust)
+	draft.RevokesAgain = changes.revokes() && !applied.revokes()
 	if err := applied.checkWriteOff(); err != nil {
 		return nil, nil, err
 	}
 	if applied.WriteOff != nil {
-		if err := s.checkMissing(ctx, v, access.patience(), applied); err != nil {
+		if err := s.allowWriteOff(ctx, v, access, applied); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -189,6 +194,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	if err := errors.Join(unfit...); err != nil {
 		return err
 	}
+	draft.sawSurvivors = true
 	v, err := s.visit(access)
 	if err != nil {
 		return err
@@ -205,7 +211,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 		return err
 	}
 	if changes.WriteOff != nil {
-		return s.checkMissing(ctx, v, access.patience(), changes)
+		return s.allowWriteOff(ctx, v, access, changes)
 	}
 	if !changes.mayUnseat() {
 		return nil

@@ -82,10 +82,7 @@ func (s *Steward) surveySeats(ctx context.Context, v *visit, patience time.Durat
 	if err != nil {
 		return nil, nil, err
 	}
-	v.loop.Call(func() {
-		v.takesBridges = true
-		v.forgetCohorts()
-	})
+	v.takeBridges()
 	for {
 		charter, found, err := s.survey(ctx, v, surveyPlan{patience: patience, everyArc: true, seatsOnly: true, concern: c})
 		if err != nil || c == nil {

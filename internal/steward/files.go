@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/safefile"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -41,8 +42,9 @@ func replaceable[T any](path string, read func(string) (*T, error)) (old *T, err
 }
 
 // Unfinished is what the draft at path does that the ring has not done yet, and so what would be
-// lost if a new draft simply took its place. It refuses a draft that this steward has not signed.
-func (s *Steward) Unfinished(path string) (Changes, error) {
+// lost if a new draft simply took its place. It refuses a draft that this steward has not signed, and a recovery,
+// which no other draft can include, unless the new one recovers its arcs again.
+func (s *Steward) Unfinished(path string, recovers ...ring.Arc) (Changes, error) {
 	draft, err := replaceable(path, readDraft)
 	if draft == nil {
 		return Changes{}, err
@@ -61,14 +63,20 @@ func (s *Steward) Unfinished(path string) (Changes, error) {
 		set := identity.Amounts(kind, now.Clauses)
 		maps.DeleteFunc(*amounts, func(id wire.ID, _ uint64) bool { return set[id].Serial >= draft.Checkpoint.Charter.Serial })
 	}
-	if identity.RingID(&earlier.Charter().Council) != identity.RingID(&now.Council) {
+	// The council itself may have changed back since. Its list of changes only grows, and a draft with none cannot be placed.
+	if len(identity.ChangesOf(&draft.Checkpoint.Charter)) == 0 || !slices.Equal(identity.ChangesOf(earlier.Charter()), identity.ChangesOf(now)) {
 		changes.Council = nil
 	}
-	revives := slices.ContainsFunc(draft.Revivals(), func(r *Revival) bool {
-		return s.trust.AnchorAt(r.Revived.Arc.Start).Generation < r.Revived.Generation
+	revivals := slices.DeleteFunc(draft.Revivals(), func(r *Revival) bool {
+		return s.trust.AnchorAt(r.Revived.Arc.Start).Generation >= r.Revived.Generation
 	})
-	if (changes.Any() || revives) && !s.hasSigned(draft) {
+	if (changes.Any() || len(revivals) > 0) && !s.hasSigned(draft) {
 		return Changes{}, fmt.Errorf("%s is another steward's unfinished checkpoint: sign it, delete it, or choose another place with --out", path)
+	}
+	for _, r := range revivals {
+		if arc := r.Revived.Arc.Arc; !slices.Contains(recovers, arc) {
+			return Changes{}, fmt.Errorf("%s is an unfinished recovery of arc %s: have it signed, or choose another place with --out", path, arc)
+		}
 	}
 	return changes, nil
 }

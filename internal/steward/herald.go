@@ -52,8 +52,8 @@ type herald struct {
 	// heard is when a peer last answered for the first time.
 	heard     time.Duration
 	seekAgain time.Duration
-	// over is set once no more answers can come.
-	over bool
+	// lenient is set once it is enough that a peer has all of the steward's checkpoints.
+	lenient bool
 }
 
 // telling has when an address may be told again, and how often it has been.
@@ -71,13 +71,17 @@ type answer struct {
 	named       int
 }
 
+func newHerald(v *visit, aim aim) *herald {
+	return &herald{visit: v, aim: aim, told: map[wire.Hint]*telling{}, answers: map[wire.Key]*answer{}, cohorts: map[wire.Hash]*lineage.Cohort{}, inOffice: map[wire.Hash]bool{}}
+}
+
 // swap brings a trust and the ring up to date with each other.
 func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust, aim aim) (*herald, error) {
 	v, err := s.visitWith(trust, access)
 	if err != nil {
 		return nil, err
 	}
-	h := &herald{visit: v, aim: aim, told: map[wire.Hint]*telling{}, answers: map[wire.Key]*answer{}, cohorts: map[wire.Hash]*lineage.Cohort{}, inOffice: map[wire.Hash]bool{}}
+	h := newHerald(v, aim)
 	first := slices.Concat(v.seeds, s.voters)
 	for _, r := range s.known.Revived {
 		if trust.AnchorAt(r.Arc.Start).Cohort == r.Hash() {
@@ -105,7 +109,7 @@ func (s *Steward) swap(ctx context.Context, access Access, trust *identity.Trust
 		return h.finished() && (aim == toLearn || len(h.answers) == 0 || h.confirmed())
 	})
 	v.loop.Close()
-	h.over = true
+	h.lenient = true
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -137,10 +141,10 @@ func (h *herald) seek() {
 	}
 }
 
-// tell first asks what a peer has, and then sends what it lacks.
-func (h *herald) tell(peer wire.Hint) {
+// due is nil unless it is time to tell a peer again.
+func (h *herald) due(peer wire.Hint) *telling {
 	if h.trust.Revoked(peer.ID) {
-		return
+		return nil
 	}
 	t, now := h.told[peer], h.loop.Elapsed()
 	if t == nil {
@@ -148,17 +152,31 @@ func (h *herald) tell(peer wire.Hint) {
 		h.told[peer] = t
 	}
 	if now < t.again {
+		return nil
+	}
+	t.again, t.times = now+askAgainAfter, t.times+1
+	return t
+}
+
+// tell makes a peer an offer, and asks it for cohorts while any are wanted.
+func (h *herald) tell(peer wire.Hint) {
+	t := h.due(peer)
+	if t == nil {
 		return
 	}
-	to, a := host.Addr{ID: peer.ID, Dial: peer.Addr}, h.answerOf(peer)
-	t.again, t.times = now+askAgainAfter, t.times+1
 	if h.wantsCohorts() || h.aim > toLearn && t.times == 1 {
 		at := ring.Position(h.loop.Rand().Uint64())
-		if a != nil && t.times%2 == 0 {
+		if a := h.answerOf(peer); a != nil && t.times%2 == 0 {
 			at = a.position
 		}
-		h.loop.Send(to, &wire.Locate{Position: at, Serial: h.trust.Charter().Serial})
+		h.loop.Send(host.Addr{ID: peer.ID, Dial: peer.Addr}, &wire.Locate{Position: at, Serial: h.trust.Charter().Serial})
 	}
+	h.offer(peer, t)
+}
+
+// offer first asks what a peer has, and then sends what it lacks.
+func (h *herald) offer(peer wire.Hint, t *telling) {
+	to, a := host.Addr{ID: peer.ID, Dial: peer.Addr}, h.answerOf(peer)
 	if h.agrees(a) {
 		return
 	}
@@ -198,7 +216,7 @@ func (h *herald) answerOf(peer wire.Hint) *answer {
 // agrees reports whether a peer's checkpoints amount to the same as the steward's. In the end it is enough
 // that it has all of hers, since she may never get the word that she needs to take a former council's.
 func (h *herald) agrees(a *answer) bool {
-	return a != nil && (a.fingerprint == h.trust.Fingerprint() || h.over && len(h.trust.Lacking(a.have)) == 0)
+	return a != nil && (a.fingerprint == h.trust.Fingerprint() || h.lenient && len(h.trust.Lacking(a.have)) == 0)
 }
 
 // agreeing lists the peers that agree.

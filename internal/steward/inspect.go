@@ -33,6 +33,7 @@ func (s *Steward) Watch(access Access, apps bool) (*Watch, error) {
 		source.machine.Apps, v.also = apps, source.machine
 	})
 	w := &Watch{atlas.New(source), v}
+	w.Prove = func(ctx context.Context, arc ring.Arc) bool { return v.commits(ctx, access.patience(), arc) }
 	// Stewards are few and wait for the answer, where every gateway may have a viewer.
 	w.Gap, w.Timeout = w.Gap/10, access.patience()
 	return w, nil

@@ -33,6 +33,14 @@ func (o *Order) Halts() []*wire.SignedHalt {
 	return halts
 }
 
+// Arcs are those that it halts.
+func (o *Order) Arcs() (arcs []ring.Arc) {
+	for _, signed := range o.Halts() {
+		arcs = append(arcs, signed.Halt.Arc.Arc)
+	}
+	return arcs
+}
+
 func haltOf(lost *lineage.Cohort) wire.SignedHalt {
 	return wire.SignedHalt{Halt: wire.Halt{Arc: lost.Arc, Generation: lost.Generation, Expires: wire.TimeOf(time.Now().Add(orderLife))}}
 }

@@ -116,7 +116,7 @@ type unpublished struct {
 	WriteOff bool `json:"write_off,omitempty"`
 	// Council is the last that they change to, if any.
 	Council *wire.Council `json:"council,omitempty"`
-	// fresh is set if this very command completed the recovery, and so has just seen its arc out.
+	// fresh is set if this very command completed the recovery, and has just seen its arc out.
 	fresh bool
 }
 
@@ -132,7 +132,7 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 	if draft.Revival != nil {
 		u.Lossless = (u.Lossless || !u.Revives) && draft.isLossless()
 	}
-	u.fresh = draft.Revival != nil && !u.Revives
+	u.fresh = draft.sawSurvivors && !u.Revives
 	if u.Revives = u.Revives || draft.Revival != nil; u.Expires == 0 && draft.movesAnchors() {
 		u.Expires = draft.Checkpoint.Charter.Issued.Add(draftLife)
 	}
@@ -200,7 +200,8 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 		}
 		return nil
 	}
-	dropped := fmt.Errorf("checkpoint %d never reached the ring and %s, so this steward has dropped it: run this again", s.trust.Charter().Serial, why)
+	dropped := fmt.Errorf("checkpoint %d never reached the ring and %s, so this steward has dropped it. "+
+		"Delete its file, and run `ringcohort recover` for any arc that is out. Repeat any other command", s.trust.Charter().Serial, why)
 	if undone := slices.DeleteFunc(slices.Clone(s.trust.Charter().Revoked), theirs.Revoked); len(undone) > 0 {
 		dropped = fmt.Errorf("%w. These keys are not revoked after all, unless a peer that did not answer has their checkpoint: %s", dropped, undone)
 	}

@@ -185,7 +185,7 @@ func (s *Steward) DraftRevival(ctx context.Context, access Access, order *Order,
 		h.revival.Lost, h.revival.Minority = *h.lost.Proof(s.trust, s.trust.Charter().Serial, wire.Hash{}), acceptLoss && !isMajority(s.trust.Council())
 		revivals = append(revivals, h.revival)
 	}
-	draft.Revival = revivals[0]
+	draft.Revival, draft.sawSurvivors = revivals[0], true
 	for _, r := range revivals[1:] {
 		draft.MoreRevivals = append(draft.MoreRevivals, *r)
 	}

@@ -85,6 +85,13 @@ func inOffice(found []finding) (cohorts []*lineage.Proved) {
 	return cohorts
 }
 
+func silentArcs(found []finding) (arcs []ring.Arc) {
+	for _, f := range found {
+		arcs = append(arcs, f.silent...)
+	}
+	return arcs
+}
+
 func allSilent(found []finding) bool {
 	return !slices.ContainsFunc(found, func(f finding) bool { return f.serves })
 }
@@ -409,6 +416,12 @@ func (s *surveyor) attest(ctx context.Context, arc ring.Arc) (*lineage.Proved, w
 		return d.Cohort, commit.Time, nil
 	}
 	return s.attestByRead(ctx, arc)
+}
+
+// commits reports whether an arc attests that it serves.
+func (v *visit) commits(ctx context.Context, patience time.Duration, arc ring.Arc) bool {
+	_, _, err := v.surveyor(surveyPlan{patience: patience}).attest(ctx, arc)
+	return err == nil
 }
 
 func (s *surveyor) attestByRead(ctx context.Context, arc ring.Arc) (*lineage.Proved, wire.Time, error) {

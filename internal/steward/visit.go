@@ -98,6 +98,14 @@ func (v *visit) forgetCohorts() {
 	}
 }
 
+// takeBridges has the visit take short proofs from now on.
+func (v *visit) takeBridges() {
+	v.loop.Call(func() {
+		v.takesBridges = true
+		v.forgetCohorts()
+	})
+}
+
 // leave frees an arc's lineages. Answers about it are then ignored, or a slower holder's would have one fetched again.
 func (v *visit) leave(arc ring.Arc) {
 	v.loop.Call(func() {
@@ -127,7 +135,7 @@ func (s *Steward) visit(access Access) (*visit, error) {
 
 func (s *Steward) visitWith(trust *identity.Trust, access Access) (*visit, error) {
 	issuer, err := s.signer(admissionFile)
-	if err != nil || s.known.Unpublished == nil && s.trust.Revoked(s.public.Admission) {
+	if err != nil || s.trust.Revoked(s.public.Admission) {
 		if root, rootErr := s.signer(rootFile); rootErr == nil {
 			issuer, err = root, nil
 		}

@@ -7,10 +7,36 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// A write-off revokes voters that are gone for good, so that their arc can be recovered without them. It cannot
-// stop an arc, as another revocation can, since it names only peers that do not answer. It is checked for that instead.
+// A write-off revokes voters that are gone for good, so that their arc can be recovered without them. It names
+// only peers that do not answer, so no arc that is out holds it up. But one that serves may show that such a peer runs.
+
+// allowWriteOff ends the visit.
+func (s *Steward) allowWriteOff(ctx context.Context, v *visit, access Access, changes Changes) error {
+	if err := s.checkMissing(ctx, v, access.patience(), changes); err != nil || changes.WriteOff.Depth == 0 {
+		return err
+	}
+	v, err := s.visit(access)
+	if err != nil {
+		return err
+	}
+	defer v.loop.Close()
+	_, found, err := s.surveySeats(ctx, v, access.patience(), changes)
+	if err != nil {
+		return err
+	}
+	out := append(silentArcs(found), changes.WriteOff.Arc)
+	serving := slices.DeleteFunc(inOffice(found), func(c *lineage.Proved) bool { return slices.Contains(out, c.Arc.Arc) })
+	c, err := s.takeCensus(ctx, v, access.patience(), []finding{{cohorts: serving}}, changes)
+	if err != nil {
+		return err
+	}
+	return c.checkQuorums(&wire.Charter{Revoked: changes.Revoke})
+}
 
 // checkMissing waits out its patience, since a voter that runs may be slow to answer.
 func (s *Steward) checkMissing(ctx context.Context, v *visit, patience time.Duration, changes Changes) error {

@@ -58,6 +58,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [K20](K20-set-aside-stores.md) | a set-aside store was never erased, and an empty one replaced it | fixed |  |
 | [K21](K21-leavers-cards.md) | `checkpoint --council` voided good cards unasked | fixed | `TestAStewardsLeavingVoidsNoCardUnasked` |
 | [K22](K22-passing-faults.md) | two passing faults were taken for damage | fixed |  |
+| [KN8](KN8-write-off-stops-another-arc.md) | a write-off stopped another arc (also J29) | fixed | `TestAWriteOffStopsNoOtherArc` |
 | [L1](L1-whole-lineages.md) | with an old checkpoint, transfers stopped the ring (also T9) | fixed | `TestTransfersWorkAMonthAfterTheLastCheckpoint` |
 | [L2](L2-dead-writes.md) | writes that had timed out kept an arc down | fixed | `TestAClientWithASlowClockCanBeginWithALargeWrite` |
 | [L3](L3-stale-requests.md) | after an overload a ring answered nothing at half of its capacity | fixed | `TestAFloodOfRequestsHoldsUpNoVoterAndNoOtherApp` |
@@ -473,6 +474,15 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [S15](S15-last-arc-shed.md) | a peer that had shed its last arc never offered again | fixed |  |
 | [S16](S16-slow-source.md) | a lying coordinator had honest voters barred by feeding them slowly | fixed | `TestACoordinatorCannotHaveHonestVotersBarred` |
 | [S17](S17-metered.md) | no real peer could be metered | fixed | `TestAMeteredPeerOffersNothingUntilItIsToldOtherwise` |
+| [ST1](ST1-dropped-recovery-published.md) | a dropped recovery was published by signing its file again | fixed | `TestADroppedRecoveryIsNotPublishedFromItsFile` |
+| [ST2](ST2-dead-arc-is-healthy.md) | an arc that was out counted as healthy, and `recover --all` skipped it (also ST3, E48, J21) | fixed | `TestAnArcWhoseRunningVotersCannotServeIsOut` |
+| [ST4](ST4-revoke-stops-an-arc.md) | `revoke` stopped an arc when a running voter was out of the steward's reach | fixed | `TestARevocationDoesNotCountOnADeadVoterWhenAnotherIsOutOfReach` |
+| [ST6](ST6-dismissal-undone.md) | a dismissal was undone when its steward left | fixed | `TestADismissalOutlastsTheStewardWhosePeersItNames` |
+| [ST7](ST7-draft-overwrites-recovery.md) | a new draft silently replaced an unfinished recovery | fixed | `TestANewDraftDoesNotReplaceAnUnfinishedRecovery` |
+| [ST10](ST10-steward-cannot-publish.md) | a steward whose admission key was revoked could not publish | fixed | `TestAStewardWhoseAdmissionKeyIsRevokedStillPublishes` |
+| [ST11](ST11-revocation-not-everywhere.md) | `revoke` exited 0 while some arcs still obeyed the key (also KN11) | fixed | `TestARevocationSucceedsOnlyOnceEveryArcHasIt` |
+| [ST12](ST12-old-council-returns.md) | a leftover file repeated a finished change of council | fixed | `TestALeftoverFileRepeatsNoChangeOfCouncil` |
+| [ST13](ST13-apps-after-a-split.md) | after a split, `apps` counted nothing | fixed | `TestUsagesAreExactOrSaySoRightAfterASplit` |
 | [T1](T1-sleeping-sender.md) | a write applied twice after its machine slept (also P1) | fixed | `TestAWriteFromAPhoneThatSleepsAppliesOnce` |
 | [T2](T2-large-intents.md) | a large transaction kept its keys locked for minutes | fixed | `TestALargeTransactionFreesItsKeys` |
 | [T3](T3-slow-coordinator-clock.md) | a coordinator's slow clock stopped reads across arcs | fixed | `TestOneSlowClockDoesNotStopReadsAcrossArcs` |

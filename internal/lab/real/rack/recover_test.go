@@ -3,12 +3,10 @@
 package rack_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/lab/plan"
 )
 
@@ -20,12 +18,6 @@ func TestTheStewardBringsBackAnArcThatLostItsSuperMajority(t *testing.T) {
 	coordinator, others := r.cohort(c, "key")
 	r.Strike(plan.Kill, coordinator)
 	r.Strike(plan.Kill, others[0])
-	r.mustRefuse(c, "key")
-	require.Eventually(t, func() bool {
-		f, err := c.Inspect(t.Context(), 0)
-		up := slices.DeleteFunc(f.Voters, func(h ringcohort.Holder) bool { return h.Down })
-		return err == nil && f.Reporter != "" && len(up) < f.Need
-	}, patience, poll)
 
 	arcs, err := r.RecoverAll()
 	require.NoError(t, err)

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/node"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
+	"github.com/lanternfield/ringcohort/internal/steward"
+)
+
+// What the stewards withdraw takes hold, and stays withdrawn.
+
+func TestADismissalOutlastsTheStewardWhosePeersItNames(test *testing.T) {
+	t := govern(test, 4)
+	t.run("keygen steward --out bo")
+	t.run("checkpoint --council steward,bo --threshold 1 --steward steward")
+	t.run("sign checkpoint.json --steward bo --via %s", t.Peers[0].Addr)
+	t.run("invite peer --steward bo --out hers")
+	t.run("dismiss bo --steward steward")
+	t.run("checkpoint --council steward --keep bo/register.json --steward steward")
+	t.run("checkpoint --steward steward")
+
+	s, err := steward.Open(filepath.Join(t.dir, "steward"))
+	require.NoError(t, err)
+	trust, err := s.Trust()
+	require.NoError(t, err)
+	hers, _ := readGrant(filepath.Join(t.dir, "hers"))
+	require.NoError(t, trust.CheckCard(&hers.Card))
+	require.True(t, trust.Dismissed(&hers.Card))
+}
+
+func TestAStewardWhoseAdmissionKeyIsRevokedStillPublishes(test *testing.T) {
+	t := govern(test, 4)
+	t.council(t.Ring)
+	t.devices("phone")
+	t.run("revoke bo --keep-existing --steward bo")
+	t.run("sign checkpoint.json --steward steward")
+	t.awaitCheckpoint(101)
+	t.run("revoke phone.json --steward steward")
+	t.run("sign checkpoint.json --steward bo")
+	t.toldWhy("phone.json", "the device's card has been revoked")
+}
+
+func TestALeftoverFileRepeatsNoChangeOfCouncil(test *testing.T) {
+	t := govern(test, 4)
+	t.council(t.Ring)
+	t.run("checkpoint --council steward,bo,cy --threshold 1 --steward steward")
+	t.run("sign checkpoint.json --steward bo")
+	t.run("checkpoint --council steward,bo,cy --threshold 2 --steward bo --out elsewhere.json")
+	require.NotContains(t, t.run("checkpoint --steward steward"), "changes the council")
+}
+
+// Each half of the ring has other arcs, which confirm. The one whose voter is away may as well be serving behind a cut.
+func TestARevocationSucceedsOnlyOnceEveryArcHasIt(test *testing.T) {
+	test.Parallel()
+	ring := peertest.Start(test, peertest.Config{Peers: 24, Voters: 1, Depth: new(uint8(3))})
+	t := governed{terminal{test, ring.Dir}, ring}
+	t.council(ring)
+	t.devices("phone")
+	away, seats := 0, make([]node.ArcStatus, 9)
+	for i, p := range t.Running {
+		if arcs := p.Status().Arcs; len(arcs) > 0 && len(arcs) < len(seats) {
+			away, seats = i, arcs
+		}
+	}
+	require.NoError(t, t.Stop(away))
+	quick := " --timeout 4s --via " + t.Peers[(away+1)%len(t.Peers)].Addr
+
+	for _, by := range [][2]string{{"steward", "bo"}, {"bo", "cy"}} {
+		t.run("revoke phone.json --steward %s%s", by[0], quick)
+		t.refused("sign checkpoint.json --steward "+by[1]+quick, seats[0].Arc)
+	}
+	t.refused("publish --steward steward"+quick, seats[0].Arc)
+	t.run("quota app.json 1GB --steward steward%s", quick)
+	t.run("sign checkpoint.json --steward bo%s", quick)
+
+	require.NoError(t, t.Restart(away))
+	t.run("publish --steward steward --timeout 60s")
+	require.EqualValues(t, 103, t.Running[away].Status().Checkpoint)
+}

@@ -1,0 +1,17 @@
+# ST11: `revoke` exited 0 while some arcs still obeyed the key (also KN11)
+
+**Found by** testers of the stewards' commands and of old suspicions, on real processes.
+
+**Shows.** With half of a ring cut off, `revoke` failed, and succeeded when it was run again (ST11). With some arcs of each half cut off it succeeded at once. If those then heard of a raised threshold first, they never took the revocation (KN11).
+
+**Cause.** Success meant that the checkpoint would spread: one arc's word in each half. A repeated revocation added nothing, so it needed even less.
+
+**Fix.** After publishing, the last signer hands the checkpoint to the voters of every arc, and exits 75 with the arcs that did not confirm it. A draft says if it repeats a revocation, so that holds whoever signs last. `publish` does the same.
+
+**Test.** `TestARevocationSucceedsOnlyOnceEveryArcHasIt`.
+
+**Cost.** A revocation surveys the whole ring, and dials each arc's public voters. While any arc is silent it exits 75, although it binds everywhere else. Its time on 40,000 peers was not measured.
+
+**Failed.** Peers cannot simply take a revocation that an earlier, lower threshold signed: one steward could then date any revocation back, and undo the raise.
+
+**Left.** An arc that hears of a raised threshold first still needs the revocation repeated. The failed command says so.
