@@ -80,6 +80,7 @@ func (p *pass) note(entry *ringcohort.Entry) bool {
 	changed := p.spool.held.see(entry.Key) != entry.Version && !p.cut[entry.Key] && p.skipped[entry.Key] == nil
 	if changed {
 		p.changed.add(entry.Key)
+		delete(p.spoilt, entry.Key)
 	}
 	if !changed || !entry.More {
 		p.done++
@@ -99,6 +100,7 @@ func (p *pass) dropUnseen() (err error) {
 		_, err = p.spool.eachRead(func(r row, _ int64) error {
 			if key := string(r.key); dropped[idOf(key)] {
 				p.changed.add(key)
+				delete(p.spoilt, key)
 			}
 			return nil
 		})
@@ -144,9 +146,12 @@ func (x *exporter) keep(key string, r ringcohort.Result, err error) error {
 	} else if err != nil {
 		return err
 	}
+	version := r.Version
 	if delete(x.spoilt, key); client.UnreadableItem(r) != nil {
 		x.spoilt[key] = client.UnreadableItem(r)
-		r.Items = slices.DeleteFunc(r.Items, func(item ringcohort.Item) bool { return item.Unreadable != nil })
+		// A payment whose note is unreadable still has a value.
+		r.Items = slices.DeleteFunc(r.Items, func(item ringcohort.Item) bool { return item.Unreadable != nil && item.Value == nil })
+		r.Version = 0 // only this run knows what the row lacks, so a later one must read the key again
 	}
 	if !r.Found {
 		x.spool.held.drop(key)
@@ -159,5 +164,7 @@ func (x *exporter) keep(key string, r ringcohort.Result, err error) error {
 	if err != nil {
 		return err
 	}
-	return x.spool.put(rows)
+	err = x.spool.put(rows)
+	x.spool.held.set(key, version)
+	return err
 }

@@ -23,7 +23,7 @@ import (
 const (
 	spoolHeading = "unfinished ringcohort export %d of %x in %x\n"
 	// A spool of an earlier spoolFormat is emptied, and its keys are read again.
-	spoolFormat = 3
+	spoolFormat = 4
 	// A frame is its length, a nonce, and some sealed rows.
 	lengthBytes = 4
 	frameHeader = lengthBytes + chacha20poly1305.NonceSizeX
@@ -92,7 +92,7 @@ func rowsOf(entries []ringcohort.Entry) (rows []byte, err error) {
 func openSpool(file *os.File, app *ringcohort.App) (*spool, error) {
 	heading := func(format int) string { return fmt.Sprintf(spoolHeading, format, app.Grant.Card.App[:], app.Ring[:]) }
 	first, _ := bufio.NewReader(file).ReadSlice('\n')
-	if !slices.Contains([]string{"", heading(1), heading(2), heading(spoolFormat)}, string(first)) {
+	if !slices.Contains([]string{"", heading(1), heading(2), heading(3), heading(spoolFormat)}, string(first)) {
 		return nil, txnjson.Invalid("%s is not an unfinished export of this app: move it away, or choose another name", file.Name())
 	}
 	size, err := file.Seek(0, io.SeekEnd)
