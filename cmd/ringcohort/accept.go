@@ -111,7 +111,10 @@ func (c *acceptCommand) acceptApp(ctx context.Context, admission *peer.Admission
 	if err != nil {
 		return fmt.Errorf("%s was not changed: %w", c.App, err)
 	}
-	return app.Save(c.App)
+	if err := app.Save(c.App); err != nil {
+		return err
+	}
+	return c.renewGroups(ctx, *app)
 }
 
 func (c *acceptCommand) flags() appFlags { return appFlags{App: c.App, Via: c.Via, Timeout: c.Timeout} }

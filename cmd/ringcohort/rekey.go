@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/steward"
+	"github.com/lanternfield/ringcohort/internal/txnjson"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
@@ -85,6 +89,25 @@ func (c *acceptCommand) claimSealing(ctx context.Context, db *ringcohort.Client,
 			return err
 		}
 	}
+}
+
+// renewGroups takes every group of an app with members off the old files' secrets, once those files are revoked.
+func (c *acceptCommand) renewGroups(ctx context.Context, app client.App) error {
+	if !app.Members || len(app.Predecessors) == 0 {
+		return nil
+	}
+	trust, err := identity.NewTrust(identity.Ed25519, app.Charters...)
+	if err != nil || slices.ContainsFunc(app.Predecessors, func(old client.Predecessor) bool { return !trust.Revoked(old.Key) }) {
+		return err
+	}
+	client.WithSecrets(&app)
+	err = c.flags().connect(&app, func(db *ringcohort.Client) error {
+		return members.Of(db).RenewAll(ctx, func(cursor string) (client.Page, error) { return db.Names(ctx, "", cursor, client.MaxPageItems) })
+	})
+	if err != nil {
+		return txnjson.Errorf("outcome_unknown", "%s is ready, but not every group has a new secret yet, so run this again: %v", c.App, err)
+	}
+	return nil
 }
 
 // firstLacked is the earliest generation of a lost file's own secrets. Unless the ring shows that this file

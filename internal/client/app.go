@@ -47,8 +47,8 @@ type App struct {
 	// Peers are where lookups begin.
 	Peers []wire.Hint `json:"peers"`
 
-	// thorough is set by VetThoroughly, and records by WithRecords. Neither is saved.
-	thorough, records bool
+	// thorough is set by VetThoroughly, records by WithRecords, and secrets by WithSecrets. None is saved.
+	thorough, records, secrets bool
 }
 
 // SealingSecret is one generation of an app's secret for values.

@@ -31,6 +31,8 @@ type groupRing struct {
 	secrets []SealingSecret
 	namer   hash.Hash
 	groups  map[wire.ID]*groupKeys
+	// showsSecrets is set by WithSecrets.
+	showsSecrets bool
 }
 
 // groupKeys is what a client knows of one group.
@@ -62,7 +64,7 @@ func namingOf(k *keyring, app *App) identity.Seed {
 
 func newGroupRing(k *keyring, app *App) *groupRing {
 	naming := namingOf(k, app)
-	m := &groupRing{namer: hmac.New(sha256.New, naming[:]), groups: map[wire.ID]*groupKeys{}}
+	m := &groupRing{namer: hmac.New(sha256.New, naming[:]), groups: map[wire.ID]*groupKeys{}, showsSecrets: app.secrets}
 	if pass := app.Grant.Acting(); pass != nil {
 		m.self = *pass
 	} else {
@@ -145,8 +147,9 @@ func (k *keyring) groupSealer(group wire.ID, generation txn.Generation) (cipher.
 }
 
 // presentOf is a guess until the ring has said. A group that has never had members has no generation, and takes any.
+// For a stale group it is one that voters deny.
 func (k *keyring) presentOf(group wire.ID) txn.Generation {
-	return cmp.Or(k.keysOf(group).present, txn.Generation(k.sealing)<<32)
+	return max(k.keysOf(group).present, k.leastGeneration())
 }
 
 // sealAfter adds a nonce, the ciphertext and a tag to a header, which is bound to them.
@@ -212,6 +215,9 @@ func (k *keyring) sealForMembers(random *rand.Rand, op *Op, sealed *wire.Op) *Er
 	}
 	author, _ := ParseAddress(op.author) // an import has checked it
 	by := txn.Byline{Generation: k.presentOf(sealed.Name.Group), Author: cmp.Or(k.members.self.Member, author)}
+	if op.Blinded != "" && k.isStale(sealed.Name.Group) { // it has no name or value to give away, and cannot say which group to renew
+		by.Generation = k.keysOf(sealed.Name.Group).present
+	}
 	if !op.onlyExpiry() || k.isMember() { // so that it can never apply once the member has been removed
 		sealed.Label = k.sealInGroup(by, 0, random, useLabel, sealed.Name, []byte(op.Key))
 	}

@@ -20,8 +20,10 @@ import (
 const (
 	// passGeneration is above the first, so that a pass's own secret keys its fingerprints, and a lost phone cannot test guesses at later values.
 	passGeneration = 2
-	linkPrefix     = "ringcohort:join#"
-	maxLinkedBytes = 64 << 20
+	// guestGeneration tells a guest's secret from those of version 0.4, which any of the app's devices could derive.
+	guestGeneration = 3
+	linkPrefix      = "ringcohort:join#"
+	maxLinkedBytes  = 64 << 20
 	// epochsBegin is the start of 2026, in seconds.
 	epochsBegin = 1_767_225_600
 )
@@ -59,6 +61,14 @@ func NewPass(owner *App, scheme identity.Scheme, signing identity.Seed, member w
 	return file
 }
 
+// NewGuest makes the file that may take a pass. Its secret follows from its own signing key alone, so no other file can open the invitation.
+func NewGuest(owner *App, scheme identity.Scheme, signing identity.Seed, pass wire.ShortID, expires wire.Time) *App {
+	guest := NewPass(owner, scheme, signing, pass, expires)
+	guest.Sealing = []SealingSecret{{guestGeneration, identity.Seed(newKeyring(guest).derive(signing, "ringcohort guest 1"))}}
+	Vouch(guest)
+	return guest
+}
+
 // OnRingOf gives a file another's way into the ring.
 func OnRingOf(file, other *App) *App {
 	file.Ring, file.Charters, file.Peers = other.Ring, other.Charters, slices.Clone(other.Peers)
@@ -81,6 +91,9 @@ func ParseLink(link string) (*App, error) {
 	data, damage := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxLinkedBytes))
 	if err == nil && damage == nil {
 		if guest, err := ParseApp(data); err == nil && guest.Members && guest.Grant.Acting() != nil {
+			if guest.Sealing[0].Generation < guestGeneration {
+				return nil, Errorf(CodeNotFound, "the invitation was made by version 0.4, so the app's devices could read it: ask the app's owner to upgrade, and reset the member")
+			}
 			return guest, nil
 		}
 	}

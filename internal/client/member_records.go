@@ -11,6 +11,7 @@ import (
 	"golang.org/x/crypto/curve25519"
 	"golang.org/x/crypto/nacl/box"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -123,6 +124,9 @@ func OnRecords(t Txn) Txn {
 // WithRecords makes a file's clients scan and take records as other keys, which exports and imports need.
 func WithRecords(a *App) { a.records = true }
 
+// WithSecrets makes a file's scans show each group's record of its secrets.
+func WithSecrets(a *App) { a.secrets = true }
+
 // WrittenBy has the owner's op restore what a member wrote.
 func WrittenBy(author string, op Op) Op {
 	op.author = author
@@ -146,7 +150,10 @@ func (c *Client) hides(page wire.OpKind, name wire.Name) bool {
 	if kind == 0 || page == wire.OpList { // that reaches records only if it was asked to
 		return c.keys.isRecord(name)
 	}
-	return !c.records || kind == txn.RecordSecrets || kind == txn.RecordGrant && name.Group == rosterGroup
+	if kind == txn.RecordSecrets {
+		return c.keys.members == nil || !c.keys.members.showsSecrets
+	}
+	return !c.records || kind == txn.RecordGrant && name.Group == rosterGroup
 }
 
 // Right is what a member may do in a group.
@@ -169,8 +176,9 @@ type GrantRecord struct {
 	Right       Right        `json:"right"`
 	Pass        wire.ShortID `json:"pass"`
 	BudgetBytes int64        `json:"budget_bytes"`
-	// Invitation is the file that a guest takes.
-	Invitation []byte `json:"invitation,omitzero"`
+	// Invitation is the file that a guest takes, and Seal the guest's secret, which is never stored.
+	Invitation []byte        `json:"invitation,omitzero"`
+	Seal       identity.Seed `json:"seal,omitzero"`
 }
 
 // SecretsRecord is the value of a group's txn.Secrets.
@@ -229,7 +237,7 @@ func (k *keyring) openRecord(name wire.Name, value []byte) ([]byte, error) {
 		stored := txn.ParseSecrets(value)
 		return json.Marshal(SecretsRecord{stored.Present, stored.Next})
 	case txn.RecordHistory:
-		return json.Marshal(k.openPayment(name.Group, txn.ParsePayment(value)))
+		return k.openPayment(name.Group, txn.ParsePayment(value))
 	}
 	return k.open(useValue, name.Key, value)
 }
@@ -240,12 +248,12 @@ func (k *keyring) sealGrant(random *rand.Rand, group wire.ID, member wire.ShortI
 		return nil, err
 	}
 	stored := txn.Rights{Generation: k.keysOf(group).next, Right: txn.Right(max(slices.Index(rights, grant.Right), 0)), Pass: grant.Pass, Budget: max(grant.BudgetBytes, 0)}
-	plain := grant.Invitation
+	plain, secret := grant.Invitation, grant.Seal
 	if grant.Right != RightTake {
 		l := newLadder(func(sealing uint8) wire.ID { return k.rootOf(group, sealing) }, stored.Generation)
-		plain = l.encode(k.blindingOf(group))
+		plain, secret = l.encode(k.blindingOf(group)), k.passSecret(member, grant.Pass)
 	}
-	sealer := newSealer(k.derive(k.passSecret(member, grant.Pass), "ringcohort sealing 1"))
+	sealer := newSealer(k.derive(secret, "ringcohort sealing 1"))
 	stored.Sealed = sealAfter(nil, sealer, 0, random, k.binding(useRecord, 0, group), plain)
 	return stored.Encode(), nil
 }
@@ -297,6 +305,8 @@ func (k *keyring) sealPayment(random *rand.Rand, group wire.ID, value []byte) (e
 	}
 	switch {
 	case !noted:
+	case k.isStale(group):
+		k.withholdNote(&stored, len(p.Note)+box.AnonymousOverhead)
 	case p.Unreadable || len(g.noteKey) != curve25519.PointSize: // with no key there is no account, and voters say so
 		stored.Note = []byte{0}
 	default:
@@ -305,14 +315,17 @@ func (k *keyring) sealPayment(random *rand.Rand, group wire.ID, value []byte) (e
 	return stored.Encode(), err
 }
 
-func (k *keyring) openPayment(group wire.ID, stored txn.Payment) PaymentRecord {
+// openPayment gives the entry even with an error, which is that the file lacks the secret of its note. A payer's junk is no error.
+func (k *keyring) openPayment(group wire.ID, stored txn.Payment) (entry []byte, err error) {
 	p := PaymentRecord{From: stored.Author, To: stored.To, Amount: stored.Amount, Pass: stored.Pass, Time: stored.Time}
-	if len(stored.Note) > 0 {
-		opened := false
-		if public, private, err := k.noteKeys(group, stored.Generation); err == nil {
+	opened := len(stored.Note) == 0
+	if !opened && stored.Generation != 0 {
+		var public, private []byte
+		if public, private, err = k.noteKeys(group, stored.Generation); err == nil {
 			p.Note, opened = box.OpenAnonymous(nil, stored.Note, (*[curve25519.PointSize]byte)(public), (*[curve25519.ScalarSize]byte)(private))
 		}
-		p.Unreadable = !opened
 	}
-	return p
+	p.Unreadable = !opened
+	entry, _ = json.Marshal(p) // it has only numbers and bytes
+	return entry, err
 }

@@ -35,6 +35,7 @@ func (c *Client) doWithMembers(given Txn, id RequestID, newID bool, timeout time
 		if failure, ok := errors.AsType[*Error](err); ok && writes {
 			failure.RequestID = cmp.Or(failure.RequestID, c.dated(id, newID).String())
 			failure.Message = e.reword(failure)
+			c.keys.blameStale(e.Ops, failure)
 		}
 		for _, group := range e.rotates {
 			c.keys.keysOf(group).known = false

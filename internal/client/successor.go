@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -133,16 +135,33 @@ func (p *checkpointPoll) heardEnough() bool {
 // reseal brings an unsent request to the secret that seals now.
 func (r *request) reseal() {
 	keys, random := r.client.keys, r.client.host.Rand()
-	again := func(u use, key wire.ID, sealed wire.Blob) wire.Blob {
-		if len(sealed) == 0 || sealed[0] == keys.sealing || keys.members != nil { // voters check a group's secret
-			return sealed
-		}
-		plain, _ := keys.open(u, key, sealed) // this keyring sealed it
-		return keys.seal(random, u, key, plain)
-	}
 	for i := range r.ops {
 		op := &r.ops[i]
-		op.Label, op.Value = again(useLabel, op.Name.Key, op.Label), again(useOf(op.Kind), op.Name.Key, op.Value)
+		op.Label, op.Value = keys.resealed(random, useLabel, op.Name, op.Label), keys.resealed(random, useOf(op.Kind), op.Name, op.Value)
 	}
 	r.mark(keys.markers[keys.sealing])
+}
+
+// resealed takes a blob that this keyring has sealed.
+func (k *keyring) resealed(random *rand.Rand, u use, name wire.Name, sealed wire.Blob) wire.Blob {
+	kind, _ := txn.RecordOf(name)
+	switch by := txn.BylineOf(sealed); {
+	case len(sealed) == 0 || sealed[0] == k.sealing:
+	case sealed[0] != 0:
+		plain, _ := k.open(u, name.Key, sealed)
+		return k.seal(random, u, name.Key, plain)
+	case by.Generation >= k.leastGeneration():
+	case kind == 0:
+		plain, _ := k.openAt(u, name, sealed)
+		if u != useLabel || len(plain) > 0 {
+			by.Generation = k.presentOf(name.Group)
+		}
+		return k.sealInGroup(by, 0, random, u, name, plain)
+	case kind == txn.RecordHistory:
+		if p := txn.ParsePayment(sealed); len(p.Note) > 0 {
+			k.withholdNote(&p, len(p.Note))
+			return p.Encode()
+		}
+	}
+	return sealed
 }

@@ -77,9 +77,11 @@ func (a *App) issue(ctx context.Context, name string, life time.Duration, ready 
 		}
 		pass, old := client.NewPass(a.File, a.Scheme, a.draw(), e.Address, 0), e.Pass
 		e.Pass = pass.Grant.Acting().Pass
-		guest := client.NewPass(a.File, a.Scheme, a.draw(), e.Pass, wire.TimeOf(a.Now().Add(life)))
+		guest := client.NewGuest(a.File, a.Scheme, a.draw(), e.Pass, wire.TimeOf(a.Now().Add(life)))
 		file, _ := json.Marshal(pass) // it always encodes
-		offer := put(grantKey(client.Roster, e.Pass), client.GrantRecord{Right: client.RightTake, Pass: guest.Grant.Acting().Pass, BudgetBytes: guestBudget, Invitation: file})
+		offer := put(grantKey(client.Roster, e.Pass), client.GrantRecord{
+			Right: client.RightTake, Pass: guest.Grant.Acting().Pass, BudgetBytes: guestBudget, Invitation: file, Seal: guest.Sealing[0].Secret,
+		})
 		offer.TTL = life
 		if err := a.save(ctx, e, nil, revoke(client.Roster, old), offer); err != nil {
 			return err

@@ -3,6 +3,7 @@ package members
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -38,15 +39,53 @@ func (a *App) changeSecrets(ctx context.Context, group string, try func(*secrets
 	})
 }
 
-// Prepare gives a group its first generation, unless it has one. That must come before any grant.
+// Prepare gives a group a generation of the file's newest secret, unless it has one. That must come before any grant.
 func (a *App) Prepare(ctx context.Context, group string) error {
-	return a.changeSecrets(ctx, group, func(s *secrets) error {
+	stale := false
+	err := a.changeSecrets(ctx, group, func(s *secrets) error {
+		first := client.GenerationAfter(0, a.File, a.Now())
 		if s.version == 0 {
-			s.Next = client.GenerationAfter(0, a.File, a.Now())
-			s.Present = s.Next
+			s.Present, s.Next = first, first
 		}
+		stale = s.Present>>32 < first>>32
 		return nil
 	})
+	if err != nil || !stale {
+		return err
+	}
+	return a.Rotate(ctx, group)
+}
+
+// Renewing runs a transaction. If the owner's is denied for groups whose secrets are from before a rekey, it renews those and sends it again.
+func (a *App) Renewing(ctx context.Context, t client.Txn, do func(context.Context, client.Txn) (client.Reply, error)) (client.Reply, error) {
+	reply, err := do(ctx, t)
+	denial, ok := errors.AsType[*client.Error](err)
+	if !ok || client.StaleGroups(err) == nil || client.MayManage(a.File) != nil {
+		return reply, err
+	}
+	for _, group := range client.StaleGroups(err) {
+		if failed := a.Prepare(ctx, group); failed != nil {
+			denial.Message += "; renewing it failed: " + failed.Error()
+			return reply, err
+		}
+	}
+	t.RequestID, t.FirstSending = denial.RequestID, false
+	return do(ctx, t)
+}
+
+// RenewAll prepares each group whose record of secrets a scan shows.
+func (a *App) RenewAll(ctx context.Context, scan func(cursor string) (client.Page, error)) (err error) {
+	var all errgroup.Group
+	all.SetLimit(groupsAtOnce)
+	for page, more := (client.Page{}), true; more; more = page.Next != "" {
+		page, err = scan(page.Next)
+		for _, listed := range page.Entries {
+			if record, ok := client.ParseRecord(listed.Key); ok && record.Kind == txn.RecordSecrets {
+				all.Go(func() error { return a.Prepare(ctx, record.Of) })
+			}
+		}
+	}
+	return cmp.Or(all.Wait(), err)
 }
 
 // prepareFor also finishes the rotation of a removal that was cut short. Every write names its group's generation,
@@ -55,8 +94,10 @@ func (a *App) prepareFor(ctx context.Context, group string, member wire.ShortID,
 	if !listed {
 		return a.Prepare(ctx, group)
 	}
-	if version, err := a.read(ctx, grantKey(group, member), new(client.GrantRecord)); err != nil || version != 0 {
+	if version, err := a.read(ctx, grantKey(group, member), new(client.GrantRecord)); err != nil {
 		return err
+	} else if version != 0 {
+		return a.Prepare(ctx, group)
 	}
 	return a.Rotate(ctx, group)
 }

@@ -11,6 +11,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 
 | Bug | Title | State | First test that its file names |
 |---|---|---|---|
+| [BK1](BK1-rerun-export-dropped-items.md) | a refused export succeeded when it was run again, without some items (also D8) | fixed | `TestARefusedExportIsRefusedAgain` |
+| [BK2](BK2-export-dropped-notes.md) | an export dropped payments' notes, with no warning | fixed | `TestAnExportThatCannotOpenANoteIsRefused` |
+| [BK3](BK3-leaked-secret-still-sealed.md) | in an app with members, the leaked secret still sealed after its revocation (also ME5) | fixed | `TestALeakedSecretSealsNothingNewForMembers` |
 | [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
 | [F2](F2-mistyped-app-file.md) | one wrong digit in an app file | fixed |  |
 | [F3](F3-restore-under-quota.md) | a backup did not fit its own quota | fixed | `TestABackupFitsTheQuotaThatItWasMadeUnder` |
@@ -73,6 +76,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [LK2](LK2-one-message-held-a-peer.md) | one message held a peer's loop for minutes | fixed | `TestAGateCopiesNoOversizedHeaderForEachTransaction` |
 | [ME1](ME1-two-kinds-of-stored-key-met.md) | one put by any app stopped an arc (also D1) | fixed | `TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther` |
 | [ME2](ME2-a-get-ended-peers.md) | a get ended peer processes (also D2) | fixed | `TestJunkInAnyRecordIsOnlyItsArcsFault` |
+| [ME6](ME6-a-device-took-a-pass.md) | a backup device could take a member's pass | fixed | `TestOnlyItsLinkOpensAnInvitation` |
 | [N1](N1-claimed-shards.md) | one packet made a peer allocate 258 MB | fixed | `TestOnePacketTakesMemoryInProportionToItsSize` |
 | [N2](N2-table-of-messages.md) | a session's table of messages escaped the bound | fixed | `TestASessionKeepsNoMemoryThatItIsNotChargedFor` |
 | [N3](N3-junk-checkpoints.md) | unsigned checkpoints stopped a peer for half a minute | fixed | `TestUnsignedCheckpointsCostLittleToRefuse` |
