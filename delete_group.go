@@ -3,6 +3,7 @@ package ringcohort
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -39,6 +40,7 @@ type listerAndWriter interface {
 func deleteListed(ctx context.Context, db listerAndWriter, group, prefix string) (int, error) {
 	var deleted atomic.Int64
 	var unsent error
+	var unknown atomic.Pointer[error] // no other error may hide it
 	deleting, untilFailure := errgroup.WithContext(ctx)
 	room := semaphore.NewWeighted(deletingBytes)
 	for cursor, more := "", true; more; more = cursor != "" && unsent == nil {
@@ -50,7 +52,7 @@ func deleteListed(ctx context.Context, db listerAndWriter, group, prefix string)
 				bytes += deleteBytes + int64(len(ops[i].Key))
 			}
 			if stopped := room.Acquire(untilFailure, bytes); stopped != nil {
-				unsent = interrupted(stopped, nil, false)
+				unsent = interrupted(client.CodeUnavailable, stopped)
 				break
 			}
 			deleting.Go(func() error {
@@ -58,6 +60,8 @@ func deleteListed(ctx context.Context, db listerAndWriter, group, prefix string)
 				if err == nil {
 					deleted.Add(int64(len(ops)))
 					room.Release(bytes)
+				} else if errors.Is(err, ErrOutcomeUnknown) {
+					unknown.Store(&err)
 				}
 				return err
 			})
@@ -65,7 +69,7 @@ func deleteListed(ctx context.Context, db listerAndWriter, group, prefix string)
 		cursor = page.Next
 	}
 	err := cmp.Or(deleting.Wait(), unsent)
-	return int(deleted.Load()), err
+	return int(deleted.Load()), *cmp.Or(unknown.Load(), &err)
 }
 
 func deletesFor(page Page, prefix string) (ops []Op) {

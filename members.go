@@ -85,24 +85,6 @@ func (c *Client) Invite(ctx context.Context, name string, expires time.Duration)
 	return c.members.Invite(ctx, name, expires)
 }
 
-// Join uses an invitation up, and gives the member's file, which must be saved. A used or expired one gives ErrNotFound.
-func Join(ctx context.Context, invitation string, options ...Option) (*App, error) {
-	guest, err := client.ParseLink(invitation)
-	if err != nil {
-		return nil, err
-	}
-	c, err := connect(guest, "", options)
-	if err != nil {
-		return nil, members.Spent(err)
-	}
-	defer c.Close()
-	file, err := c.members.Join(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return client.OnRingOf(file, guest), nil
-}
-
 // Grant gives a member a right to a group, in place of any that it has.
 func (c *Client) Grant(ctx context.Context, name string, grant Grant) error {
 	return c.members.Grant(ctx, name, grant)

@@ -32,7 +32,7 @@ const (
 // While the machine's clock is behind the ring's, a second file, with ".clocks" added to the name, keeps
 // the ring's time. That one is trusted, and lets a new client's write with its own request id be served.
 // So is one with ".check-" added, which keeps how far the check of an app file with no checksum has got.
-// So is a folder with ".unsettled" added, where Close leaves the writes of unknown outcome for the next client to withdraw.
+// So is a folder with ".unsettled" added, where each write is noted before it is sent, so that the next client can withdraw it.
 //
 // It is written within a minute of news, and by Close. A file that cannot be read or written never
 // fails a request: Close reports it, if it was named here.
@@ -58,9 +58,7 @@ type memory struct {
 	chosen bool
 	// checkPath is empty unless the app file is being checked.
 	checkPath string
-	// ownUnsettled is the file for this client's writes of unknown outcome. recalledWrites counts those in each earlier one's.
-	ownUnsettled   string
-	recalledWrites map[string]int
+	notebook  *notebook
 }
 
 // recall adopts the file's checkpoints that the stewards signed, and returns what it holds of this ring.

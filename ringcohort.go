@@ -182,7 +182,7 @@ var (
 	ErrNotFound error = &Error{Code: client.CodeNotFound}
 	// ErrCheckFailed means that a check or a bound failed, and nothing changed.
 	ErrCheckFailed error = &Error{Code: client.CodeCheckFailed}
-	// ErrUnavailable means no super-majority, or overload. This call changed nothing; retry.
+	// ErrUnavailable means no super-majority, or overload. Nothing has changed under the request id; retry.
 	ErrUnavailable error = &Error{Code: client.CodeUnavailable}
 	// ErrOutcomeUnknown means that the write may have been applied. Retry with the Error's RequestID.
 	ErrOutcomeUnknown error = &Error{Code: client.CodeOutcomeUnknown}

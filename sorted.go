@@ -43,7 +43,7 @@ type sortedNames struct {
 }
 
 // Sorted reads a page of a group's keys in order. The first call for a group fetches all its names, and later ones
-// what has changed. The names are of one instant, and the values of a later one.
+// what has changed. A page is of one instant.
 func (c *Client) Sorted(ctx context.Context, group string, r Range) (Page, error) {
 	if err := client.CheckPrefix(group, r.Prefix); err != nil {
 		return Page{}, err
@@ -51,26 +51,89 @@ func (c *Client) Sorted(ctx context.Context, group string, r Range) (Page, error
 	if r.Limit < 0 {
 		return Page{}, client.Errorf(client.CodeInvalid, "a page's limit cannot be negative")
 	}
-	all, err := c.namesOf(ctx, group)
+	known, err := c.namesOf(ctx, group)
 	if err != nil {
 		return Page{}, err
 	}
-	names, more := r.pick(all)
+	names, more := r.pick(known.names)
 	page, err := c.entriesOf(ctx, names)
-	if slices.SortFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) }); r.Reverse {
-		slices.Reverse(page.Entries)
+	if err != nil {
+		return Page{}, err
 	}
-	if more && err == nil {
+	if more {
 		page.Next = names[len(names)-1]
 	}
-	return page, err
+	belongs := func(key string) bool {
+		return key != "" && strings.HasPrefix(key, r.Prefix) && (r.After == "" || r.compare(key, r.After) > 0) && (!more || r.compare(key, page.Next) <= 0)
+	}
+	if err := c.catchUp(ctx, group, known.cursor, &page, belongs); err != nil {
+		return Page{}, err
+	}
+	return r.cut(page), nil
+}
+
+func (r Range) limit() int { return min(cmp.Or(r.Limit, client.DefaultPageItems), MaxPageItems) }
+
+func (r Range) compare(a, b string) int {
+	if r.Reverse {
+		a, b = b, a
+	}
+	return strings.Compare(a, b)
+}
+
+// cut sorts a page, and ends it sooner if new keys have taken it past the limit.
+func (r Range) cut(page Page) Page {
+	if keys := keysIn(page.Entries, page.Unreadable); len(keys) > r.limit() {
+		slices.SortFunc(keys, r.compare)
+		page.Next = keys[r.limit()-1]
+		dropKeys(&page, func(key string) bool { return r.compare(key, page.Next) > 0 })
+	}
+	slices.SortFunc(page.Entries, func(a, b Entry) int { return r.compare(a.Key, b.Key) })
+	return page
+}
+
+func keysIn(entries []Entry, unreadable []Unreadable) (keys []string) {
+	for _, entry := range entries {
+		keys = append(keys, entry.Key)
+	}
+	for _, entry := range unreadable {
+		keys = append(keys, entry.Key)
+	}
+	return keys
+}
+
+func dropKeys(page *Page, drops func(key string) bool) {
+	page.Entries = slices.DeleteFunc(page.Entries, func(e Entry) bool { return drops(e.Key) })
+	page.Unreadable = slices.DeleteFunc(page.Unreadable, func(u Unreadable) bool { return drops(u.Key) })
+}
+
+// catchUp brings keys that were read at various times since a cursor to one instant. Reading them again until none has changed
+// would never end in a busy group. It asks for names first, since changes elsewhere in the group may have large values.
+func (c *Client) catchUp(ctx context.Context, group, since string, page *Page, belongs func(key string) bool) error {
+	for cursor, values := since, false; ; {
+		news, err := c.changes(ctx, group, cursor, MaxPageItems, values)
+		if err != nil {
+			return err
+		}
+		changed := append(keysIn(news.Entries, news.Unreadable), news.Deleted...)
+		if !values && (news.Reset || slices.ContainsFunc(changed, belongs)) {
+			values = true
+			continue
+		}
+		dropKeys(page, func(key string) bool { return news.Reset || slices.Contains(changed, key) })
+		page.Entries, page.Unreadable = append(page.Entries, news.Entries...), append(page.Unreadable, news.Unreadable...)
+		dropKeys(page, func(key string) bool { return !belongs(key) })
+		if cursor = news.Cursor; !news.More {
+			return nil
+		}
+	}
 }
 
 func (r Range) pick(names []string) (page []string, more bool) {
 	start, _ := slices.BinarySearch(names, r.Prefix)
 	names = names[start:]
 	names = names[:sort.Search(len(names), func(i int) bool { return !strings.HasPrefix(names[i], r.Prefix) })]
-	limit := min(cmp.Or(r.Limit, client.DefaultPageItems), MaxPageItems)
+	limit := r.limit()
 	if !r.Reverse {
 		start, _ = slices.BinarySearch(names, r.After+"\x00")
 		return names[start:min(start+limit, len(names))], start+limit < len(names)
@@ -84,7 +147,7 @@ func (r Range) pick(names []string) (page []string, more bool) {
 	return page, end > limit
 }
 
-func (c *Client) namesOf(ctx context.Context, group string) ([]string, error) {
+func (c *Client) namesOf(ctx context.Context, group string) (sortedNames, error) {
 	known, _ := c.sorted.Get(group)
 	exists, count := map[string]bool{}, len(known.names)
 	note := func(name string, now bool) {
@@ -102,7 +165,7 @@ func (c *Client) namesOf(ctx context.Context, group string) ([]string, error) {
 	for more := true; more; {
 		page, err := c.changes(ctx, group, known.cursor, MaxPageItems, false)
 		if err != nil {
-			return nil, err
+			return known, err
 		}
 		if known.cursor, more = page.Cursor, page.More; page.Reset {
 			known.names, count = nil, 0
@@ -118,12 +181,12 @@ func (c *Client) namesOf(ctx context.Context, group string) ([]string, error) {
 			note(key.Key, key.Key != "")
 		}
 		if count > MaxSortedKeys && (!more || count > 2*MaxSortedKeys || known.names == nil) {
-			return nil, client.Errorf(client.CodeTooLarge, "the group %q has over %d keys, too many to sort: list it, or follow its changes", group, MaxSortedKeys)
+			return known, client.Errorf(client.CodeTooLarge, "the group %q has over %d keys, too many to sort: list it, or follow its changes", group, MaxSortedKeys)
 		}
 	}
 	known.names = merged(known.names, exists)
 	c.sorted.Add(group, known)
-	return known.names, nil
+	return known, nil
 }
 
 // merged gives sorted names with some added and others taken out.

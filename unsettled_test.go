@@ -2,6 +2,7 @@ package ringcohort_test
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -42,16 +43,41 @@ func (s *slowPath) Receive(from host.Sender, m wire.Message) {
 	s.Machine.Receive(from, m)
 }
 
+func slowRing(t *testing.T) (ring *peertest.Ring, sent, released chan struct{}) {
+	sent, released = make(chan struct{}), make(chan struct{})
+	caught := sync.OnceFunc(func() { close(sent) })
+	return peertest.Start(t, peertest.Config{Depth: new(uint8(0)), Tune: func(_ int, o *peer.Options) {
+		o.Wrap = func(h host.Host, build func(host.Host) host.Machine) host.Machine {
+			return &slowPath{Machine: build(h), caught: caught, released: released}
+		}
+	}}), sent, released
+}
+
+func TestACrashForgetsNoWriteThatMayStillApply(t *testing.T) {
+	t.Parallel()
+	ring, sent, released := slowRing(t)
+	running, crashed := t.TempDir(), t.TempDir()
+	first := open(t, ring.AppFile, ringcohort.Remember(filepath.Join(running, "seen")))
+	go func() { _, _ = first.Add(t.Context(), "c", heldAmount) }()
+	<-sent
+	require.NoError(t, os.CopyFS(filepath.Join(crashed, "seen.unsettled"), os.DirFS(filepath.Join(running, "seen.unsettled"))))
+	require.NoError(t, first.Close())
+
+	next := open(t, ring.AppFile, ringcohort.Remember(filepath.Join(crashed, "seen")))
+	_, err := next.Get(t.Context(), "c")
+	require.ErrorIs(t, err, ringcohort.ErrNotFound)
+	close(released)
+	for want := range int64(3) {
+		sum, err := next.Add(t.Context(), "c", 1)
+		require.NoError(t, err)
+		require.Equal(t, want+1, sum.Number)
+	}
+}
+
 func TestTheNextRunsReadShowsWhatBecameOfAWriteOfUnknownOutcome(t *testing.T) {
 	t.Parallel()
 	for _, endedByClose := range []bool{false, true} {
-		sent, released := make(chan struct{}), make(chan struct{})
-		caught := sync.OnceFunc(func() { close(sent) })
-		ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0)), Tune: func(_ int, o *peer.Options) {
-			o.Wrap = func(h host.Host, build func(host.Host) host.Machine) host.Machine {
-				return &slowPath{Machine: build(h), caught: caught, released: released}
-			}
-		}})
+		ring, sent, released := slowRing(t)
 		path := filepath.Join(t.TempDir(), "seen")
 		first, failed := open(t, ring.AppFile, ringcohort.Remember(path)), make(chan error, 1)
 		ctx, cancel := context.WithCancel(t.Context())

@@ -42,7 +42,7 @@ func follow[T any](ctx context.Context, c *Client, own func(T) T, begin func(tel
 				c.loop.Post(watcher.Next)
 			case <-c.loop.Done():
 				var none T
-				yield(none, interrupted(errClosed, nil, false))
+				yield(none, interrupted(client.CodeUnavailable, errClosed))
 				return
 			case <-ctx.Done():
 			}

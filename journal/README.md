@@ -34,6 +34,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Accounts frozen by a wide cut](wide-cuts.md)
 - [Request ids carry their dates](dated-ids.md)
 - [Withdrawing a write](withdrawals.md)
+- [What a failed write is told, and how it is remembered](telling-outcomes.md)
 - [Reads of several arcs take no locks](reads-without-locks.md)
 - [Expiry](expiry.md)
 - [The thresholds of loans, work and schedules](transaction-thresholds.md)

@@ -9,8 +9,15 @@ import (
 )
 
 // Join uses an invitation up, and gives the text of the member's file, for Open. It cannot be had again, so save it at once.
+// After outcome_unknown, call it again within the hour.
 func Join(invitation string) (string, error) {
 	file, err := txnjson.Join(context.Background(), invitation)
+	return file, coded(err)
+}
+
+// JoinRemembering is Join with the memoryPath of Open, so that it can be called again even if the app was killed.
+func JoinRemembering(invitation, memoryPath string) (string, error) {
+	file, err := txnjson.Join(context.Background(), invitation, ringcohort.Remember(memoryPath))
 	return file, coded(err)
 }
 

@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/safefile"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
@@ -172,19 +175,30 @@ func (c *joinCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the invitation was not used: %w", err)
 	}
 	defer draft.Discard()
-	app, err := ringcohort.Join(ctx, string(link), ringcohort.Timeout(c.Timeout), ringcohort.Via(c.Via...))
+	guest, err := client.ParseLink(string(link))
 	if err != nil {
 		return err
 	}
-	if err = json.NewEncoder(draft).Encode(app); err == nil {
-		err = draft.Commit()
-	}
-	if err != nil {
-		return fmt.Errorf("the invitation is used up, so ask the app's owner to reset the member: %w", err)
-	}
-	fmt.Printf("joined %q with the address %s: %s\n", app.Name, app.Grant.Device.Member, c.Out)
-	return nil
+	return members.WithJoinID(guest, c.Out+".joining", func(id string, first bool) error {
+		named := func(t *ringcohort.Txn) { t.RequestID, t.FirstSending = id, first }
+		app, err := ringcohort.Join(ctx, string(link), ringcohort.JoinWith(named), ringcohort.Timeout(c.Timeout), ringcohort.Via(c.Via...))
+		if failure, ok := errors.AsType[*ringcohort.Error](err); ok && failure.Retryable() {
+			return txnjson.Errorf(failure.Code, "%s; %s", failure.Message, joinAgain) // the id is a secret, and has been kept
+		} else if err != nil {
+			return err
+		}
+		if err = json.NewEncoder(draft).Encode(app); err == nil {
+			err = draft.Commit()
+		}
+		if err != nil {
+			return txnjson.Errorf(client.CodeOutcomeUnknown, "the invitation is used up, but the file was not saved: %v; %s", err, joinAgain)
+		}
+		fmt.Printf("joined %q with the address %s: %s\n", app.Name, app.Grant.Device.Member, c.Out)
+		return nil
+	})
 }
+
+const joinAgain = "run this again within the hour, with the same --out"
 
 type currencyFlag struct {
 	Currency verbatim `required:"" placeholder:"C" help:"The currency's name."`

@@ -29,6 +29,9 @@ const (
 // ErrIDExpired, as an Error's Cause, means that the request id's date is too far from the ring's time for it to be sent.
 var ErrIDExpired = errors.New("the request id has expired")
 
+// ErrCardEnded, as an Error's Cause, means that voters no longer take the sender's card, and so tell it nothing of its request ids.
+var ErrCardEnded = errors.New("the card has expired or been revoked")
+
 // Error is a request's failure. Only CodeOutcomeUnknown leaves open whether anything changed.
 type Error struct {
 	Code    Code
@@ -63,7 +66,7 @@ func (e *Error) Unwrap() error { return e.Cause }
 
 // Retryable reports whether the same request, with the same request id, may yet succeed.
 func (e *Error) Retryable() bool {
-	return e.Code == CodeUnavailable || e.Code == CodeOutcomeUnknown && !errors.Is(e.Cause, ErrIDExpired)
+	return e.Code == CodeUnavailable || e.Code == CodeOutcomeUnknown && !errors.Is(e.Cause, ErrIDExpired) && !errors.Is(e.Cause, ErrCardEnded)
 }
 
 // Errorf makes an Error.

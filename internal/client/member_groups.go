@@ -75,7 +75,11 @@ func (r *groupsRun[T]) try() {
 			r.done(value, err)
 			return
 		}
-		mayHaveApplied := r.writes && !refused
+		mayHaveApplied := r.writes && (err == nil || errors.Is(err, &Error{Code: CodeOutcomeUnknown}))
+		if r.writes && !refused && !mayHaveApplied { // it has no results to open
+			r.done(value, err)
+			return
+		}
 		r.stop = r.load(r.groups, r.left(), func(unloaded error) {
 			switch after, _ := r.keys.statesOf(r.groups); {
 			case unloaded != nil && !mayHaveApplied:

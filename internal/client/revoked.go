@@ -12,7 +12,7 @@ func (c *Client) revoked() *Error {
 	if !errors.Is(err, identity.ErrRevoked) {
 		return nil
 	}
-	return Errorf(CodeDenied, "%v: the app needs a new card from a steward, or the device one from its app", err)
+	return &Error{Code: CodeDenied, Message: err.Error() + ": the app needs a new card from a steward, or the device one from its app", Cause: ErrCardEnded}
 }
 
 // explain gives the true cause of a silence that revocation has brought. A write that had been

@@ -17,11 +17,19 @@ func (c *Client) RecallUnsettled(name string, saved *Unsettled) bool {
 	return saved.Ring == c.trust.Ring && c.driver.RecallUnsettled(name, saved.App, saved.Writes)
 }
 
-// Unsettled is what a stopped client has left of each file, by name. Its own writes have the empty name.
+// Unsettled is what a stopped client has left of each file, by name. Writes that were never noted have the empty name.
 func (c *Client) Unsettled() map[string]Unsettled {
 	files := map[string]Unsettled{}
 	for name, writes := range c.driver.Unsettled() {
-		files[name] = Unsettled{Ring: c.trust.Ring, App: c.keys.app, Writes: writes}
+		files[name] = c.NoteOf(writes)
 	}
 	return files
 }
+
+// NoteOf is the file for some of this client's writes.
+func (c *Client) NoteOf(writes []commit.UnsettledWrite) Unsettled {
+	return Unsettled{Ring: c.trust.Ring, App: c.keys.app, Writes: writes}
+}
+
+// UseNotebook has a client that has had no request yet note each write before it is sent.
+func (c *Client) UseNotebook(book commit.Notebook) { c.driver.UseNotebook(book) }

@@ -19,7 +19,7 @@ type UnsettledWrite struct {
 }
 
 // Unsettled is what a driver that has stopped leaves for the next, by source. Its own writes, which include those that
-// were under way, have none.
+// were under way, have none unless they were noted.
 func (d *Driver) Unsettled() map[string][]UnsettledWrite {
 	left, met := map[string][]UnsettledWrite{}, map[*unsettled]bool{}
 	for _, key := range d.exposed {
@@ -33,7 +33,7 @@ func (d *Driver) Unsettled() map[string][]UnsettledWrite {
 	}
 	for r := range d.running {
 		if w := r.asUnsettled(); len(w.Changes) > 0 {
-			left[""] = append(left[""], w)
+			left[r.note] = append(left[r.note], w)
 		}
 	}
 	return left

@@ -14,6 +14,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK1](BK1-rerun-export-dropped-items.md) | a refused export succeeded when it was run again, without some items (also D8) | fixed | `TestARefusedExportIsRefusedAgain` |
 | [BK2](BK2-export-dropped-notes.md) | an export dropped payments' notes, with no warning | fixed | `TestAnExportThatCannotOpenANoteIsRefused` |
 | [BK3](BK3-leaked-secret-still-sealed.md) | in an app with members, the leaked secret still sealed after its revocation (also ME5) | fixed | `TestALeakedSecretSealsNothingNewForMembers` |
+| [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
+| [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
+| [CL6](CL6-options-with-getters.md) | TypeScript options with getters lost their floor and request id | fixed |  |
 | [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
 | [F2](F2-mistyped-app-file.md) | one wrong digit in an app file | fixed |  |
 | [F3](F3-restore-under-quota.md) | a backup did not fit its own quota | fixed | `TestABackupFitsTheQuotaThatItWasMadeUnder` |
@@ -61,6 +64,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [K20](K20-set-aside-stores.md) | a set-aside store was never erased, and an empty one replaced it | fixed |  |
 | [K21](K21-leavers-cards.md) | `checkpoint --council` voided good cards unasked | fixed | `TestAStewardsLeavingVoidsNoCardUnasked` |
 | [K22](K22-passing-faults.md) | two passing faults were taken for damage | fixed |  |
+| [KN3](KN3-a-crash-forgot-a-write.md) | a crashed client's next run missed its write (also GW7, CL3) | fixed | `TestACrashForgetsNoWriteThatMayStillApply` |
 | [KN8](KN8-write-off-stops-another-arc.md) | a write-off stopped another arc (also J29) | fixed | `TestAWriteOffStopsNoOtherArc` |
 | [L1](L1-whole-lineages.md) | with an old checkpoint, transfers stopped the ring (also T9) | fixed | `TestTransfersWorkAMonthAfterTheLastCheckpoint` |
 | [L2](L2-dead-writes.md) | writes that had timed out kept an arc down | fixed | `TestAClientWithASlowClockCanBeginWithALargeWrite` |
@@ -505,6 +509,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [T17](T17-busy-scan.md) | a ledger in use could not be scanned | fixed | `TestALedgerInUseCanBeScanned` |
 | [T18](T18-crowded-id.md) | an app left an intent that never ended | fixed |  |
 | [T19](T19-silent-refuser.md) | one silent voter kept an expired card's keys locked | fixed | `TestAnExpiredCardsIntentEndsWithOneSilentVoter` |
+| [TX2](TX2-half-a-transfer-in-a-sorted-page.md) | one page of `Sorted` showed half of a transfer | fixed | `TestASortedPageShowsNoHalfOfATransfer` |
 | [U1](U1-ending-block-of-another-arc.md) | an ending block could hand over another arc | fixed | `TestACapturedArcCannotWriteInAnother` |
 | [U2](U2-one-arc-stops-a-peer.md) | a captured arc could stop a peer and condemn its store | fixed | `TestACapturedArcsCopyCannotCondemnAStore` |
 | [U3](U3-page-outside-its-arc.md) | a captured arc could hide other arcs from a scan | fixed | `TestACapturedArcCannotHideAnothersKeysFromAScan` |
@@ -513,6 +518,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [U6](U6-false-size.md) | a captured arc's false size made other arcs full | fixed | `TestACapturedArcsFalseSizeCannotFillAnother` |
 | [U7](U7-copy-outside-its-arc.md) | a copy could write any key of the store | fixed | `TestACopyOfACapturedArcCannotWriteOutsideIt` |
 | [V3](V3-lapsed-ids-keep-an-arc-full.md) | lapsed request ids kept an arc full | fixed, with a limit | `TestLapsedIDsDoNotKeepAnArcFull` |
+| [V29](V29-open-waited-for-storage.md) | a page's `open()` waited for IndexedDB without limit | fixed |  |
 | [W1](W1-guessed-attempt.md) | a liar applied a write that had ended `unavailable` | fixed | `TestAWriteThatEndsUnavailableIsNeverApplied` |
 | [W2](W2-late-resend.md) | a resend within the hour outlived its id | fixed | `TestAResendWithinTheHourAppliesOnce` |
 | [W3](W3-holders-without-a-statement.md) | `recover --accept-loss` could not use holders that had all the data | fixed | `TestASurvivorThatMissedTheLastProposalCanBeRecovered` |

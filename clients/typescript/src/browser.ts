@@ -1,6 +1,7 @@
 import { Client, type OpenOptions } from "./client.js";
 import { failure } from "./errors.js";
 import { storedFiles } from "./files.js";
+import { fieldsOf } from "./json.js";
 import type { Platform } from "./runtime.js";
 import type { CallOptions } from "./types.js";
 
@@ -19,8 +20,9 @@ export async function open(deviceFile: string, options: BrowserOptions = {}): Pr
 }
 
 /** Uses an invitation up, and gives the text of the member's file, for `open`. It cannot be had again, so store it at once. */
-export async function join(invitation: string, { wasm, ...options }: CallOptions & Pick<BrowserOptions, "wasm"> = {}): Promise<string> {
-  return Client.join(await platform(wasm, false), invitation, options);
+export async function join(invitation: string, given: CallOptions & Pick<BrowserOptions, "wasm"> = {}): Promise<string> {
+  const { wasm, ...options } = fieldsOf(given);
+  return Client.join(await platform(wasm, true), invitation, options);
 }
 
 async function platform(wasm: string | URL | undefined, remembers: boolean): Promise<Platform> {

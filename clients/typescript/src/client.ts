@@ -1,5 +1,6 @@
 import type { Way } from "./doors.js";
-import { DeviceFileError, failure } from "./errors.js";
+import { DeviceFileError, failure, RingcohortError, unsent } from "./errors.js";
+import { fieldsOf } from "./json.js";
 import { Runtime, type Platform } from "./runtime.js";
 import type * as T from "./types.js";
 
@@ -15,18 +16,19 @@ export interface OpenOptions {
 
 /** The options that are a call's own, or the others. */
 function part(options: object, ofCall: boolean): object {
-  return Object.fromEntries(Object.entries(options).filter(([name]) => ["requestId", "timeoutMs", "signal"].includes(name) === ofCall));
+  return Object.fromEntries(Object.entries(fieldsOf(options)).filter(([name]) => ["requestId", "timeoutMs", "signal"].includes(name) === ofCall));
 }
 
 /** A connection to a ring. Every answer is checked here against its cohort's signatures. An app should keep one. */
 export class Client {
   readonly #runtime: Runtime;
-  readonly #usual: T.CallOptions;
+  readonly #timeoutMs: number | undefined;
+  readonly #underWay = new Set<Promise<unknown>>();
   #closing: Promise<void> | undefined;
 
   private constructor(runtime: Runtime, timeoutMs: number | undefined) {
     this.#runtime = runtime;
-    this.#usual = timeoutMs === undefined ? {} : { timeoutMs };
+    this.#timeoutMs = timeoutMs;
   }
 
   /** Use `open`, which knows the platform. */
@@ -39,7 +41,7 @@ export class Client {
   /** Use `join`, which knows the platform. */
   static async join(platform: Platform, invitation: string, options: T.CallOptions): Promise<string> {
     const guest = new Client(await Runtime.start(platform, undefined, ""), undefined);
-    return guest.#call<string>("join", { ...options, invitation }).finally(() => guest.#runtime.end(failure("unavailable", "the client is closed")));
+    return guest.#call<string>("join", { ...fieldsOf(options), invitation }).finally(() => guest.#runtime.end(failure("unavailable", "the client is closed")));
   }
 
   /** How a door was last reached. */
@@ -49,12 +51,12 @@ export class Client {
 
   /** Runs a transaction. */
   transact(txn: T.Txn, options: T.TxnOptions = {}): Promise<T.Reply> {
-    return this.#call("transact", { ...options, txn });
+    return this.#call("transact", { ...fieldsOf(options), txn });
   }
 
   /** Reads all that a key holds, or fails as `not_found`. */
   get(key: string, options: T.CallOptions = {}): Promise<T.State> {
-    return this.#call("get", { ...options, key });
+    return this.#call("get", { ...fieldsOf(options), key });
   }
 
   /** Reads a page of a list or collection. An absent one has `found: false`. */
@@ -64,7 +66,7 @@ export class Client {
 
   /** Reads the newest 1 to 1,000 items, oldest first. */
   tail(key: string, last: number, options: Pick<T.ItemRange, "before"> & T.CallOptions = {}): Promise<T.Result> {
-    return this.items(key, { ...options, last });
+    return this.items(key, { ...fieldsOf(options), last });
   }
 
   put(key: string, value: T.Value, options: T.WriteOptions & T.Expiry & { keepTtl?: boolean } = {}): Promise<T.Written> {
@@ -106,32 +108,32 @@ export class Client {
 
   /** Reads a page of the keys with a `{group}` tag, without their values. */
   list(group: string, options: { after?: string | undefined; limit?: number } & T.CallOptions = {}): Promise<T.Page> {
-    return this.#call("list", { ...options, group });
+    return this.#call("list", { ...fieldsOf(options), group });
   }
 
   /** Yields a key's state, and then later ones. It may skip a brief state, waits out failures of peers, and ends with the signal. */
   watch(key: string, options: Pick<T.CallOptions, "signal"> = {}): AsyncGenerator<T.State, void, undefined> {
-    return this.#follow("watch", { ...options, key });
+    return this.#follow("watch", { ...fieldsOf(options), key });
   }
 
   /** Yields a group's changes since a cursor: the first page at once, and then each as it comes. */
   watchGroup(group: string, options: T.Since & Pick<T.CallOptions, "signal"> = {}): AsyncGenerator<T.Changes, void, undefined> {
-    return this.#follow("watchGroup", { ...options, group });
+    return this.#follow("watchGroup", { ...fieldsOf(options), group });
   }
 
   /** Reads a page of the keys of a group that were written or deleted since a cursor, or with none, of all its keys. */
   changes(group: string, options: T.Since & { limit?: number } & T.CallOptions = {}): Promise<T.Changes> {
-    return this.#call("changes", { ...options, group });
+    return this.#call("changes", { ...fieldsOf(options), group });
   }
 
   /** Reads a page of a group's keys in order, with their values. */
   sorted(group: string, options: T.KeyRange & T.CallOptions = {}): Promise<T.Page> {
-    return this.#call("sorted", { ...options, group });
+    return this.#call("sorted", { ...fieldsOf(options), group });
   }
 
   /** Deletes a group's keys, or those with a prefix. It is not atomic: after an error, run it again. */
   deleteGroup(group: string, options: { prefix?: string } & T.CallOptions = {}): Promise<{ deletedCount: number }> {
-    return this.#call("deleteGroup", { ...options, group });
+    return this.#call("deleteGroup", { ...fieldsOf(options), group });
   }
 
   /** Reads the room that a group takes, or the whole app. */
@@ -151,31 +153,31 @@ export class Client {
 
   /** Reads the member's own account. The owner names a `member`. */
   balance(currency: string, options: T.CallOptions & { member?: string } = {}): Promise<T.Balance> {
-    return this.#members("balance", { ...options, currency });
+    return this.#members("balance", { ...fieldsOf(options), currency });
   }
 
   /** Reads an account's newest 100 payments, or its `last` 1 to 1,000. */
   history(currency: string, options: T.CallOptions & Pick<T.ItemRange, "last" | "before"> & { member?: string } = {}): Promise<T.History> {
-    return this.#members("history", { ...options, currency });
+    return this.#members("history", { ...fieldsOf(options), currency });
   }
 
   /** Adds a member. This and the next seven need the app's own file. */
   invite(name: string, options: T.CallOptions & { expiresMs?: number } = {}): Promise<T.Invitation> {
-    return this.#members("invite", { ...options, name });
+    return this.#members("invite", { ...fieldsOf(options), name });
   }
 
   async grant(name: string, group: string, right: T.Right, options: T.CallOptions & { budgetBytes?: number } = {}): Promise<void> {
-    await this.#members("grant", { ...options, name, group, right });
+    await this.#members("grant", { ...fieldsOf(options), name, group, right });
   }
 
   /** Takes away a member's right to one `group`, or else all its rights. */
   async removeMember(name: string, options: T.CallOptions & { group?: string } = {}): Promise<void> {
-    await this.#members("remove_member", { ...options, name });
+    await this.#members("remove_member", { ...fieldsOf(options), name });
   }
 
   /** Shuts a lost phone out, and invites the member again. */
   resetMember(name: string, options: T.CallOptions & { expiresMs?: number } = {}): Promise<T.Invitation> {
-    return this.#members("reset_member", { ...options, name });
+    return this.#members("reset_member", { ...fieldsOf(options), name });
   }
 
   async members(options: T.CallOptions = {}): Promise<T.Member[]> {
@@ -183,26 +185,26 @@ export class Client {
   }
 
   async openAccount(name: string, currency: string, options: T.CallOptions & { creditLimit?: T.Amount; budgetBytes?: number } = {}): Promise<void> {
-    await this.#members("open_account", { ...options, name, currency });
+    await this.#members("open_account", { ...fieldsOf(options), name, currency });
   }
 
   async closeAccount(name: string, currency: string, options: T.CallOptions = {}): Promise<void> {
-    await this.#members("close_account", { ...options, name, currency });
+    await this.#members("close_account", { ...fieldsOf(options), name, currency });
   }
 
   /** Drops an account's payments up to and including one. */
   async trimHistory(name: string, currency: string, item: T.Serial, options: T.CallOptions = {}): Promise<void> {
-    await this.#members("trim_history", { ...options, name, currency, item });
+    await this.#members("trim_history", { ...fieldsOf(options), name, currency, item });
   }
 
   /** Asks who holds a key. */
   locate(key: string, options: T.CallOptions = {}): Promise<T.Location> {
-    return this.#call("locate", { ...options, key });
+    return this.#call("locate", { ...fieldsOf(options), key });
   }
 
   /** Asks how the arc at a position is doing. */
   arc(position: string, options: T.CallOptions = {}): Promise<T.Arc> {
-    return this.#call("arc", { ...options, position });
+    return this.#call("arc", { ...fieldsOf(options), position });
   }
 
   /** Gives what has been heard of every arc, and keeps asking them for a while. */
@@ -212,12 +214,15 @@ export class Client {
 
   /** Ends the connections. Calls under way fail as if they were aborted. */
   close(): Promise<void> {
-    return (this.#closing ??= this.#call<undefined>("close", {}).finally(() => this.#runtime.end(failure("unavailable", "the client is closed"))));
+    return (this.#closing ??= this.#call<undefined>("close", {}).finally(async () => {
+      await Promise.allSettled(this.#underWay); // only the Go client knows which writes had set out
+      this.#runtime.end(failure("unavailable", "the client is closed"));
+    }));
   }
 
   /** Whatever options are not the call's go into the op, so that the Go client refuses a misspelt one. */
   async #one(op: T.Op & { key?: string }, options: T.WriteOptions): Promise<T.Written> {
-    const { ifVersion, ...rest } = options;
+    const { ifVersion, ...rest } = fieldsOf(options);
     const checks = "ifVersion" in options ? [{ key: op.key ?? "", version: ifVersion as T.Serial }] : [];
     const { results, ...reply } = await this.transact({ checks, ops: [{ ...part(rest, false), ...op }] }, part(rest, true));
     return { ...results[0], ...reply } as T.Written;
@@ -227,9 +232,21 @@ export class Client {
     return this.#call("members", { ...part(options, true), call, with: part(options, false) });
   }
 
-  async #call<Answer>(name: string, options: object): Promise<Answer> {
-    for await (const answer of this.#follow<Answer>(name, { ...this.#usual, ...options })) return answer;
-    throw failure("unavailable", "the call was aborted before anything was sent");
+  async #call<Answer>(name: string, given: object): Promise<Answer> {
+    const { timeoutMs = this.#timeoutMs, ...options } = fieldsOf<T.TxnOptions>(given);
+    const call = this.#follow<Answer>(name, { ...options, timeoutMs });
+    const first = call.next();
+    this.#underWay.add(first);
+    try {
+      const { done, value } = await first;
+      if (done) throw failure("unavailable", "the call was aborted before anything was sent");
+      return value;
+    } catch (error) {
+      throw error instanceof RingcohortError && error.requestId === undefined && typeof options.requestId === "string" ? unsent(error, options.requestId) : error;
+    } finally {
+      this.#underWay.delete(first);
+      await call.return();
+    }
   }
 
   #follow<Answer>(name: string, options: object): AsyncGenerator<Answer, void, undefined> {

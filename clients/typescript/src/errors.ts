@@ -40,3 +40,10 @@ export class UnreachableError extends RingcohortError {
 export function failure(code: Code, words: string): RingcohortError {
   return new RingcohortError({ code, detail: `${code}: ${words}` });
 }
+
+/** The error of a write that never reached the Go client, as that would have told it. An earlier call may have used the id. */
+export function unsent({ code, message }: RingcohortError, requestId: string): RingcohortError {
+  if (code !== "unavailable") return new RingcohortError({ code, detail: message, requestId });
+  const detail = message.replace(code, "outcome_unknown: this call changed nothing, but any other with its request id may have");
+  return new RingcohortError({ code: "outcome_unknown", detail, requestId });
+}

@@ -1,5 +1,5 @@
 // As much of Node's `fs` as the Go client needs for what it remembers, kept in IndexedDB.
-// All is read at the start. A change is written behind, and may be lost.
+// All is read at the start. A change is written behind, and may be lost until its folder is synced.
 
 /** A file's bytes, or null for a folder. */
 type Entry = Uint8Array | null;
@@ -8,6 +8,8 @@ type Callback = (error: { code: string } | null, value?: unknown) => void;
 const constants = { O_WRONLY: 1, O_RDWR: 2, O_CREAT: 64, O_EXCL: 128, O_TRUNC: 512, O_APPEND: 1024, O_DIRECTORY: 65536 };
 const [folderMode, fileMode] = [0o40700, 0o100600];
 const storeName = "files";
+/** A tab that is suspended can hold the database up for good. */
+const storageTimeoutMs = 10_000;
 
 class FileError extends Error {
   constructor(readonly code: string) {
@@ -19,42 +21,67 @@ function refuse(code: string): never {
   throw new FileError(code);
 }
 
-function outcome<T>(request: IDBRequest<T>): Promise<T> {
+function inTime<T>(begin: (resolve: (value: T) => void, fail: () => void) => void): Promise<T> {
   return new Promise((resolve, reject) => {
+    const fail = () => reject(new FileError("EIO"));
+    AbortSignal.timeout(storageTimeoutMs).onabort = fail;
+    begin(resolve, fail);
+  });
+}
+
+function outcome<T>(request: IDBRequest<T>): Promise<T> {
+  return inTime((resolve, fail) => {
     request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error ?? new FileError("EIO"));
+    request.onerror = fail;
   });
 }
 
 export async function storedFiles(): Promise<object> {
   const opening = indexedDB.open("ringcohort", 1);
   opening.onupgradeneeded = () => opening.result.createObjectStore(storeName);
+  opening.addEventListener("success", () => (opening.result.onversionchange = () => opening.result.close()));
   const db = await outcome(opening);
-  db.onversionchange = () => db.close();
   const stored = db.transaction(storeName).objectStore(storeName);
   const entries = new Map([["/", null], ...(await outcome(stored.getAll() as IDBRequest<[string, Entry][]>))]);
-  const save = (path: string) => {
-    const store = db.transaction(storeName, "readwrite").objectStore(storeName);
-    if (entries.has(path)) store.put([path, entries.get(path)], path);
-    else store.delete(path);
+  const changed = new Set<string>();
+  let saving = Promise.resolve();
+  const commit = (resolve: (_: undefined) => void, fail: () => void) => {
+    const paths = [...changed];
+    changed.clear();
+    const transaction = db.transaction(storeName, "readwrite", { durability: "strict" });
+    for (const path of paths) {
+      if (entries.has(path)) transaction.objectStore(storeName).put([path, entries.get(path)], path);
+      else transaction.objectStore(storeName).delete(path);
+    }
+    transaction.oncomplete = () => resolve(undefined);
+    transaction.onabort = fail;
+    transaction.commit();
   };
-  const calls = Object.entries(fileCalls(entries, save)).map(([name, call]) => [name, withCallback(call as (...given: unknown[]) => unknown)] as const);
+  const save = (path: string) => {
+    if (changed.size === 0) (saving = Promise.resolve().then(() => inTime<undefined>(commit))).catch(() => undefined); // a sync reports it
+    changed.add(path);
+  };
+  const calls = Object.entries(fileCalls(entries, save, () => saving)).map(([name, call]) => [name, withCallback(call as (...given: unknown[]) => unknown)] as const);
   return { ...Object.fromEntries(calls), constants, writeSync: (_: number, bytes: Uint8Array) => console.error(new TextDecoder().decode(bytes)) };
 }
 
 function withCallback(call: (...given: unknown[]) => unknown) {
   return (...given: unknown[]) => {
-    let result: Parameters<Callback>;
+    const callback = given.at(-1) as Callback;
+    const fail = (error: unknown) => callback(error instanceof FileError ? error : new FileError("EIO"));
+    let result: unknown;
     try {
-      result = [null, call(...given)];
+      result = call(...given);
     } catch (error) {
-      result = [error instanceof FileError ? error : new FileError("EIO")];
+      fail(error);
+      return;
     }
-    (given.at(-1) as Callback)(...result);
+    if (result instanceof Promise) result.then(() => callback(null), fail);
+    else callback(null, result);
   };
 }
 
-function fileCalls(entries: Map<string, Entry>, save: (path: string) => void) {
+function fileCalls(entries: Map<string, Entry>, save: (path: string) => void, saved: () => Promise<void>) {
   const opened = new Map<number, { path: string; at: number; changed: boolean }>();
   let lastFile = 2;
   const entry = (path: string) => (entries.has(path) ? (entries.get(path) as Entry) : refuse("ENOENT"));
@@ -79,7 +106,7 @@ function fileCalls(entries: Map<string, Entry>, save: (path: string) => void) {
     unlink,
     lstat: stat,
     fstat: (fd: number) => stat(file(fd).path),
-    fsync: file,
+    fsync: (fd: number) => (entry(file(fd).path) ? undefined : saved()),
     fchmod: file,
     readlink: () => refuse("EINVAL"),
     rmdir: () => refuse("ENOTDIR"),

@@ -6,6 +6,17 @@ import type { Bytes } from "./types.js";
 const guards = new Set(["min", "max", "version", "exists", "checks", "requestId", "ttlMs", "expiresMs", "budgetBytes", "group", "prefix"]);
 const counters = new Set(["balance", "amount", "credit_limit", "number"]);
 
+/** An object's fields, with its getters and those that it inherits. A spread would drop them, and with them a guard. */
+export function fieldsOf<T extends object>(given: T): T {
+  const fields: Record<string, unknown> = { ...(given as object) };
+  for (let from: unknown = Object(given); from !== null; from = Object.getPrototypeOf(from)) {
+    for (const [name, field] of Object.entries(Object.getOwnPropertyDescriptors(from))) {
+      if (name !== "__proto__" && !Object.hasOwn(fields, name) && typeof field.value !== "function") fields[name] = Reflect.get(Object(given) as object, name);
+    }
+  }
+  return fields as T;
+}
+
 export function encode(given: object): string {
   return JSON.stringify(outward(given, "the input"));
 }
@@ -22,7 +33,7 @@ function outward(value: unknown, name: string): unknown {
   if (typeof value !== "object") return value;
   if (Array.isArray(value)) return value.map((item, i) => outward(item, `${name}[${i}]`));
   return Object.fromEntries(
-    Object.entries(value).map(([field, inner]) =>
+    Object.entries(fieldsOf(value)).map(([field, inner]) =>
       inner instanceof Uint8Array ? [`${field}_base64`, toBase64(inner)] : [field.replace(/[A-Z]/g, (c) => `_${c.toLowerCase()}`), outward(inner, field)],
     ),
   );

@@ -66,6 +66,29 @@ test("tabs", async (t) => {
     assert.equal(balance, 31n);
   });
 
+  await t.test("a write is in IndexedDB before it leaves", async () => {
+    const noted = await (await browser.tab(forbid("WebTransport"))).evaluate(async (device) => {
+      const db = await ringcohort.open(device, { timeoutMs: 60_000, remember: "/noted" });
+      const opening = indexedDB.open("ringcohort");
+      await new Promise((resolve) => (opening.onsuccess = resolve));
+      return new Promise<IDBValidKey[]>((resolve) => {
+        const send = Reflect.get(WebSocket.prototype, "send");
+        WebSocket.prototype.send = function (bytes: Uint8Array) {
+          const paths = opening.result.transaction("files").objectStore("files").getAllKeys();
+          if (bytes.length < 10_000) send.call(this, bytes);
+          else paths.onsuccess = () => resolve(paths.result);
+        };
+        db.put("noted", "x".repeat(20_000)).catch(() => undefined);
+      });
+    }, ring.device);
+    assert.match(JSON.stringify(noted), /noted\.unsettled\/\w+\.json/);
+  });
+
+  await t.test("one opens though IndexedDB never answers", async () => {
+    const page = await browser.tab("indexedDB.open = () => new EventTarget(); AbortSignal.timeout = ((usual) => () => usual(1))(AbortSignal.timeout)");
+    assert.equal(await page.evaluate(async (device) => (await ringcohort.open(device)).address(), ring.device), "");
+  });
+
   await t.test("a new one finds the ring after the only peer in its file has gone", async () => {
     const only = ring.peers[0] ?? assert.fail();
     const visit = async () =>

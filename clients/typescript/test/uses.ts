@@ -88,6 +88,16 @@ export const mistakesChangeNothing: Use = async ({ open }, { device }) => {
   await fails(db.put("untouched", "half a pair \ud83c"), "invalid");
   await fails(db.put("untouched", new ArrayBuffer(1) as never), "invalid", "must be a string");
   await fails(db.put("untouched", "x", { signal: AbortSignal.abort() }), "unavailable", "aborted");
+  const resend = db.put("untouched", "x", { signal: AbortSignal.abort(), requestId: "rent" });
+  await fails(resend, "outcome_unknown", "aborted");
+  same(await resend.catch((error: unknown) => (error as Library.RingcohortError).requestId), "rent");
+  class Floor {
+    get min() {
+      return Number("0");
+    }
+  }
+  await fails(db.add("floored", -1, new Floor()), "check_failed");
+  await fails(db.transact({ ops: [Object.assign(new Floor(), { op: "add", key: "floored", amount: -1 } as const)] }), "check_failed");
   await fails(open(device, { remember: true as never }), "invalid", "remember is");
   await fails(db.get("untouched"), "not_found");
   await db.close();

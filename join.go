@@ -1,0 +1,62 @@
+package ringcohort
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/members"
+)
+
+// JoinWith gives Join a RequestID, and perhaps FirstSending. For an hour, whoever has that id and the invitation can get the member's file.
+func JoinWith(options ...WriteOption) Option {
+	return func(s *settings) { s.joining = append(s.joining, options...) }
+}
+
+// Join uses an invitation up, and gives the member's file, which must be saved. A used or expired one gives ErrNotFound.
+// After ErrOutcomeUnknown or a crash, call it again within the hour. It keeps its request id for that, where Remember says.
+func Join(ctx context.Context, invitation string, options ...Option) (file *App, err error) {
+	guest, err := client.ParseLink(invitation)
+	if err != nil {
+		return nil, err
+	}
+	s, named := settingsOf(options), Txn{Ops: make([]Op, 1)}
+	for _, option := range s.joining {
+		option(&named)
+	}
+	if len(s.joining) > 0 && (named.RequestID == "" || len(named.Checks) > 0 || !reflect.ValueOf(named.Ops[0]).IsZero()) {
+		return nil, client.Errorf(client.CodeInvalid, "JoinWith needs a RequestID, and takes only FirstSending besides")
+	}
+	c, err := connect(guest, "", options)
+	if err != nil {
+		return nil, members.Spent(err)
+	}
+	defer c.Close()
+	take := func(id string, first bool) (err error) {
+		c.members.Do = func(ctx context.Context, txn Txn) (Reply, error) {
+			txn.RequestID, txn.FirstSending = id, first && txn.RequestID == ""
+			return c.Do(ctx, txn)
+		}
+		file, err = c.members.Join(ctx)
+		return err
+	}
+	if named.RequestID != "" {
+		err = take(named.RequestID, named.FirstSending)
+	} else {
+		err = members.WithJoinID(guest, s.joinPath(guest), take)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return client.OnRingOf(file, guest), nil
+}
+
+// joinPath is empty if nothing is to be remembered.
+func (s *settings) joinPath(guest *App) string {
+	memory := s.memoryOr(cachedMemory(guest))
+	if memory == "" {
+		return ""
+	}
+	return fmt.Sprintf("%s.joining-%s", memory, guest.Grant.Acting().Pass)
+}
