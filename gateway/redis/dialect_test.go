@@ -30,7 +30,7 @@ func TestScriptsComputeWhatRedisDoes(t *testing.T) {
 	} {
 		same("return " + value)
 	}
-	assert.Contains(t, ours.send("EVAL", "return ('a b'):match('%f[%a]b')", "0"), "frontier")
+	same("return ('a b'):match('%f[%a]b')")
 	run := func(statement string) {
 		body := "local t, f = {4, 5, 6}, function(...) return ... end; " + statement + "; return {a or 'no', b or 'no', c or 'no', t}"
 		same("local a, b, c = 1, 2, 3; " + body)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
@@ -63,6 +64,9 @@ func (u unit) parse(command, text string) (expiry, failure) {
 	}
 	if ttl, err := txnjson.TTLOf(n * u.ms); err == nil {
 		return expiry{ttl: ttl}, ""
+	}
+	if u.absolute || n*u.ms <= math.MaxInt64-time.Now().UnixMilli() { // Redis would take it
+		return expiry{}, "INVALID invalid expire time: a ttl is at most 10 years, and a date before the year 10000"
 	}
 	return expiry{}, invalid
 }
@@ -216,6 +220,14 @@ func timeLeft(timing string) command {
 	}}
 }
 
-func timeNow(d *draft, _ []string) any {
-	return []any{strconv.FormatInt(d.now.Unix(), 10), strconv.Itoa(d.now.Nanosecond() / 1000)}
+// lastTime is the microsecond that TIME last gave.
+var lastTime atomic.Int64
+
+// timeNow gives no microsecond twice, since scripts make ids of it.
+func timeNow(*draft, []string) any {
+	for {
+		if last, now := lastTime.Load(), time.Now().UnixMicro(); now != last && lastTime.CompareAndSwap(last, now) {
+			return []any{strconv.FormatInt(now/1e6, 10), strconv.FormatInt(now%1e6, 10)}
+		}
+	}
 }

@@ -3,12 +3,14 @@ package redis
 import (
 	"crypto/sha1" //nolint:gosec // the protocol names scripts by it
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	lua "github.com/yuin/gopher-lua"
+
+	"github.com/lanternfield/ringcohort/internal/lua"
 )
 
 // The gateway runs a script on a draft, as it runs a MULTI. Voters see only the checks and writes that come of it.
@@ -27,12 +29,13 @@ func init() {
 
 // scripts has the compiled ones by their hashes. Libraries send the source of one that it has forgotten.
 type scripts struct {
-	*lru.Cache[string, *lua.FunctionProto]
+	*lru.Cache[string, *lua.Script]
+	pool *lua.Pool
 }
 
 func newScripts() *scripts {
-	cache, _ := lru.New[string, *lua.FunctionProto](keptScripts) // fails only for a size below 1
-	return &scripts{cache}
+	cache, _ := lru.New[string, *lua.Script](keptScripts) // fails only for a size below 1
+	return &scripts{cache, lua.NewPool()}
 }
 
 func hashOf(source string) string {
@@ -40,14 +43,14 @@ func hashOf(source string) string {
 	return hex.EncodeToString(sum[:])
 }
 
-func (s *scripts) find(hash string) (*lua.FunctionProto, failure) {
+func (s *scripts) find(hash string) (*lua.Script, failure) {
 	if script, known := s.Get(strings.ToLower(hash)); known {
 		return script, ""
 	}
 	return nil, noScript
 }
 
-func (s *scripts) load(source string) (*lua.FunctionProto, failure) {
+func (s *scripts) load(source string) (*lua.Script, failure) {
 	if len(source) > maxScriptBytes {
 		return nil, "TOO_LARGE a script is at most 64 KiB"
 	}
@@ -55,7 +58,7 @@ func (s *scripts) load(source string) (*lua.FunctionProto, failure) {
 	if script, known := s.Get(hash); known {
 		return script, ""
 	}
-	script, err := compile(source)
+	script, err := lua.Compile(source)
 	if err != nil {
 		return nil, failure(fmt.Sprintf("ERR Error compiling script: %.300s", strings.TrimSpace(err.Error())))
 	}
@@ -104,7 +107,7 @@ func evalKeys(args []string) []string {
 	return keys
 }
 
-func evalCommand(lookUp func(*scripts, string) (*lua.FunctionProto, failure), writes bool) command {
+func evalCommand(lookUp func(*scripts, string) (*lua.Script, failure), writes bool) command {
 	return command{least: 2, most: many, keys: evalKeys, writes: writes, script: true, run: func(d *draft, args []string) any {
 		keys, rest, refusal := splitEval(args)
 		if refusal != "" {
@@ -115,8 +118,9 @@ func evalCommand(lookUp func(*scripts, string) (*lua.FunctionProto, failure), wr
 			return refusal
 		}
 		d.alone = false // what it does with a key may rest on all that it has read
-		undo := d.savepoint(keys)
-		reply, finished := runLua(d.ctx, compiled, keys, rest, func(words []string) any { return d.callFromScript(words, keys, writes) })
+		distinct := slices.Compact(slices.Sorted(slices.Values(keys)))
+		undo := d.savepoint(distinct)
+		reply, finished := runLua(d.ctx, d.scripts.pool, compiled, keys, rest, func(words []string) (any, error) { return d.callFromScript(words, distinct, writes) })
 		if !finished {
 			undo()
 		}
@@ -139,20 +143,33 @@ func (d *draft) savepoint(keys []string) (undo func()) {
 	}
 }
 
-func (d *draft) callFromScript(words, keys []string, mayWrite bool) any {
+// callFromScript gives an error for whatever Redis might have run, since a script that caught it would go on without it.
+func (d *draft) callFromScript(words, keys []string, mayWrite bool) (any, error) {
 	c, refusal := callOf(words)
 	switch {
+	case d.ctx.Err() != nil:
+		return nil, d.ctx.Err()
 	case refusal != "":
-		return refusal
+		return nil, errors.New(strings.TrimPrefix(string(refusal), "ERR "))
 	case c.run == nil || c.script:
-		return failure("ERR This Redis command is not allowed from script")
+		return nil, errors.New("this command is not allowed from a script")
 	case c.writes && !mayWrite:
-		return failure("ERR Write commands are not allowed from read-only scripts.")
+		return nil, errors.New("write commands are not allowed from read-only scripts")
 	}
 	for _, key := range c.keys(c.args) {
 		if !slices.Contains(keys, key) {
-			return failure(fmt.Sprintf("ERR a script may use only the keys in its KEYS, and %.100q is not one", key))
+			return nil, fmt.Errorf("a script may use only the keys in its KEYS, and %.100q is not one", key)
 		}
 	}
-	return c.run(d, c.args)
+	switch reply := c.run(d, c.args).(type) {
+	case error:
+		return nil, ringError{reply}
+	case failure:
+		if reply != wrongType && !strings.HasPrefix(string(reply), "ERR ") {
+			return nil, errors.New(string(reply))
+		}
+		return reply, nil
+	default:
+		return reply, nil
+	}
 }

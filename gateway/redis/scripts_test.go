@@ -47,7 +47,7 @@ func TestScriptsMatchRedis(t *testing.T) {
 			"return redis.sha1hex('')", "return 1 .. 2.5 .. 'x' .. 1e15 .. 1/3", "return tostring(1700000000000) .. tostring(0.1 + 0.2) .. tostring(nil)", "return 'a' .. nil", "return 'a' .. {}",
 			"return tonumber('1e3') + tonumber('0x10') + tonumber(' 5 ')", "return {tonumber('x') == nil, tonumber(false) == nil, tonumber('12', 16)}",
 			"return nothing", "x = 1", "return os.time()", "return io", "return require('os')", "return dofile('x')", "error('mine')", "error({err = 'MINE z'})", "return +", "return redis.call()",
-			"return redis.call('nope')", "return redis.call('get')", "return redis.call('get', {})", "return redis.call('multi')", "return redis.call('eval', '', 0)", "return redis.pcall('nope').err ~= nil",
+			"return redis.call('nope')", "return redis.call('get')", "return redis.call('get', {})", "return redis.call('multi')", "return redis.call('eval', '', 0)", "return redis.pcall('incrby', KEYS[1], 'x').err",
 			"return {redis.call('set', KEYS[1], 0.1).ok, redis.call('get', KEYS[1])}", "redis.call('set', KEYS[1], 1e15); return redis.call('incr', KEYS[1]) .. ''",
 			"redis.call('del', KEYS[1]); return type(redis.call('get', KEYS[1]))", "return #redis.call('time')", "redis.log(redis.LOG_WARNING, 'x'); return redis.replicate_commands()",
 			"return {string.gsub('hello', 'l', '%0%0'), (('a b'):gsub('%w', {a = 'x'})), (('ab'):gsub('(a)(b)', function(a, b) return b .. a end))}",
@@ -158,4 +158,51 @@ func TestScriptsThatWaitForAKeyShareATransactionButNotTheirFaults(t *testing.T) 
 	hitting.Wait()
 	require.Equal(t, ":99\r\n", callers[0].say("LLEN hits"))
 	require.Less(t, trips.Load(), int32(100))
+}
+
+func TestNoPcallHidesALimitOrARefusal(t *testing.T) {
+	c := login(t, serve(t, &wholetest.Memory{}))
+	for bad, said := range map[string]string{
+		"for i = 1, 1e10 do end":                                                     "100 ms",
+		"string.find(('a'):rep(40), ('a*'):rep(40) .. 'b')":                          "100 ms",
+		"string.rep('x', 5e8)":                                                       "256 MiB",
+		"string.find('a', string.rep('(', 4e6))":                                     "too many captures",
+		"string.find('a', string.rep('b?', 4e6))":                                    "too complex",
+		"local function f() return (('a'):gsub('.', f)) end; f()":                    "overflow",
+		"local function f() return f()" + strings.Repeat("+1", 30_000) + " end; f()": "overflow",
+		"redis.pcall('hset', KEYS[1], 'field', 1)":                                   "unknown command",
+		"redis.pcall('incr', 'other')":                                               "only the keys in its KEYS",
+		"redis.pcall('expire', KEYS[1], 400000000)":                                  "10 years",
+		"cjson.encode({})":                                                           "do not support cjson",
+		"math.log10(1e15)":                                                           "do not support log10",
+		"tostring(0/0)":                                                              "do not support",
+		"local n = 10^23":                                                            "do not support",
+		"local t; t.x = 1":                                                           "attempt to index",
+	} {
+		reply := c.send("EVAL", "return pcall(function() redis.call('decrby', KEYS[1], 30); "+bad+" end)", "1", "ada")
+		assert.Contains(t, reply, said, "%.60s", bad)
+		require.Equal(t, ":0\r\n", c.say("EXISTS ada"), "%.60s", bad)
+	}
+}
+
+func TestPatternsTakeTheLargestValues(t *testing.T) {
+	c := login(t, serve(t, &wholetest.Memory{}))
+	value := strings.Repeat(`"abc`, ringcohort.MaxValueBytes/4)
+	for source, want := range map[string]int{
+		`return select(2, ARGV[1]:gsub('"', "'"))`: len(value) / 4,
+		"return #ARGV[1]:match('^(.*)$')":          len(value),
+		"return #ARGV[1]:rep(20):gmatch('.')()":    1,
+	} {
+		assert.Equal(t, fmt.Sprintf(":%d\r\n", want), c.send("EVAL", source, "0", value), source)
+	}
+}
+
+func TestScriptsThatShareADraftGetDifferentTimes(t *testing.T) {
+	c := login(t, serve(t, &wholetest.Memory{}))
+	c.say("MULTI")
+	for range 50 {
+		c.send("EVAL", "return table.concat(redis.call('time'), '.')", "0")
+	}
+	times := regexp.MustCompile(`\d+\.\d+`).FindAllString(c.say("EXEC"), -1)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(times))), 50)
 }
