@@ -81,3 +81,17 @@ func TestAScriptsNewListDoesNotInheritAnEmptiedOnesExpiry(t *testing.T) {
 	require.Equal(t, ":1\r\n", c.send("EVAL", "return redis.call('rpush', KEYS[1], 'job')", "1", "jobs"))
 	require.Equal(t, ":-1\r\n", c.say("TTL jobs"))
 }
+
+func TestWritesThatDoNotReadTakeAnEmptiedListForAbsent(t *testing.T) {
+	db := wholetest.Ring(t)
+	c := login(t, serve(t, db))
+	leaveEmptyList(t, db, "jobs", time.Hour)
+	assert.Equal(t, ":2\r\n:-1\r\n", c.say("RPUSH jobs a b")+c.say("TTL jobs"))
+	assert.Equal(t, ":1\r\n:3\r\n:1\r\n", c.say("EXPIRE jobs 3600")+c.say("RPUSH jobs c")+c.say("PERSIST jobs"), "a list with items keeps its expiry")
+
+	leaveEmptyList(t, db, "mail", 0)
+	require.Equal(t, ":0\r\n", c.say("EXPIRE mail 3600"))
+	appended, err := db.Append(t.Context(), "mail", []byte("letter"))
+	require.NoError(t, err)
+	assert.Zero(t, appended.ExpiresAt)
+}

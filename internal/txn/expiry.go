@@ -115,6 +115,12 @@ func (c *cell) setExpiry(op *wire.Op, created bool, expires wire.Time) {
 	}
 }
 
+// takesForAbsent reports whether an op with wire.EmptyIsAbsent has met an empty list.
+func (p *part) takesForAbsent(c *cell, op *wire.Op) bool {
+	return op.Limit == wire.EmptyIsAbsent && (op.Kind == wire.OpAppend || op.Kind == wire.OpExpire) &&
+		c.head.Kind == wire.KindList && c.head.Number == 0 && !p.rules6()
+}
+
 // longAgo is an expiry that is overdue by any voter's clock.
 const longAgo = 1
 

@@ -144,7 +144,7 @@ func (p *part) trespasses(c *cell, op *wire.Op) bool {
 	written := c.head.Value
 	switch {
 	case addsItem(op):
-		return !c.head.Kind.HasItems()
+		return !c.head.Kind.HasItems() || p.takesForAbsent(c, op) && c.head.Expires != 0
 	case c.head.Kind == wire.KindAbsent:
 		return false
 	case op.Kind == wire.OpRemove || op.Kind == wire.OpReplace:
