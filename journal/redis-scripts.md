@@ -9,18 +9,7 @@ Alone, that lets a hot rate limit pass one hit for each such pair. Scripts that 
 
 ## Bounds
 
-`gopher-lua` asks its context at each step, and bounds nothing else.
-
-| One step can | Bound |
-|---|---|
-| join 200 large strings | `..` is rewritten to a call, which counts bytes |
-| `rep`, `format`, `gsub` or `concat` | charged beforehand |
-| set the 67 millionth element of an array | arrays end at 4 million |
-| match a pattern for hours | none. The caller is answered at its timeout, and the goroutine runs on. Only a process of its own, or our own matcher, would end it. The caller holds the app's token |
-
-A plain limit of 100 ms on the clock would fail sound scripts on a busy gateway, and Go cannot time a goroutine's CPU. So it also takes a million steps, or 256 MiB allocated.
-
-The comparison with Redis found that this Lua reads `tonumber('1e3')` as nil.
+[The evaluator](exact-scripts.md) charges for steps, bytes and depth. A plain limit of 100 ms on the clock would fail sound scripts on a busy gateway, and Go cannot time a goroutine's CPU. So it also takes five million steps.
 
 ## Scans
 

@@ -4,6 +4,6 @@
 
 **Concerns** apps.
 
-All are the interpreter's. `gateway/redis/dialect.go` rewrites those statements and replaces those functions. `TestScriptsComputeWhatRedisDoes` compares them, and 2,000 random assignments, with a real Redis.
+All were the interpreter's, which [our own evaluator](../exact-scripts.md) has replaced. `TestScriptsComputeWhatRedisDoes` compares them, and 2,000 random assignments, with a real Redis.
 
 Arithmetic now takes a call for each operand, so a script does less of it in its 100 ms. One known difference is left: `string.find` with an empty pattern ignores its starting place.

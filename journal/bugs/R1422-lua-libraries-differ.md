@@ -5,4 +5,4 @@ a frontier (`%f`) never matched, and a fraction that was given as a string had 1
 
 **Concerns** apps.
 
-These are gopher-lua's. `mendStrings` and `mendTables` go round them, but for the frontier, which is now refused. `TestScriptsComputeWhatRedisDoes` compares each with a real Redis.
+These were gopher-lua's, which [our own evaluator](../exact-scripts.md) has replaced. `TestScriptsComputeWhatRedisDoes` compares each with a real Redis.

@@ -40,6 +40,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [G4](G4-misdating.md) | a coordinator dated every write as late or early | fixed | `TestACoordinatorThatLeapsInEmptyBlocksIsReplaced` |
 | [G7](G7-arcs-apart-in-time.md) | reads across arcs failed after clocks had been ahead (also P4) | fixed | `TestClocksThatWereAheadForHoursLeaveNothingBroken` |
 | [GW1](GW1-group-delete-ignored-its-id.md) | a group's `DELETE` ignored its `Idempotency-Key` | fixed | `TestAGroupsDeleteRefusesARequestID` |
+| [GW2](GW2-list-inherited-a-hidden-expiry.md) | a new Redis list inherited a hidden expiry (also V20) | fixed | `TestAScriptsNewListDoesNotInheritAnEmptiedOnesExpiry` |
+| [GW3](GW3-pcall-split-locals.md) | after a caught error, a script's functions wrote to copies of its locals (also V21, M1) | fixed | `TestEverydayScriptsGiveWhatRedisGives` |
+| [GW4](GW4-stopped-script-committed-half.md) | a script that was stopped at its limit committed half of its writes | fixed | `TestNoPcallHidesALimitOrARefusal` |
+| [GW5](GW5-plain-lua-stored-other-values.md) | plain Lua stored other values than in Redis (also V22, M3, M4, M5, M6, M7) | fixed | `TestEverydayScriptsGiveWhatRedisGives` |
 | [GW6](GW6-set-erased-a-collection.md) | Redis's `SET` erased a collection | fixed | `TestASetDoesNotEraseACollection` |
 | [H1](H1-copy-in-memory.md) | a first copy stayed in memory | fixed | `TestACopyDoesNotStayInMemory` |
 | [H2](H2-halts-in-the-other-half.md) | a recovery of one half halted sleepers in the other (also K18) | fixed | `TestARecoveryOfOneHalfHaltsNobodyInTheOther` |
@@ -78,6 +82,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [L11](L11-dead-replies.md) | a large value could not be read for minutes after a burst of gets | fixed | `TestALargeValueCanBeReadAgainAfterABurstOfGets` |
 | [LK1](LK1-evidence-in-another-order.md) | true evidence in another order stopped an arc's writes for good | fixed | `TestTwoFailuresInEitherOrderLeaveCoordinatorAndVotersTheSame` |
 | [LK2](LK2-one-message-held-a-peer.md) | one message held a peer's loop for minutes | fixed | `TestAGateCopiesNoOversizedHeaderForEachTransaction` |
+| [M2](M2-a-pattern-ended-the-gateway.md) | one pattern ended the gateway, and others escaped a script's limits (also M8, J36, D12, V27) | fixed | `TestNoPcallHidesALimitOrARefusal` |
 | [ME1](ME1-two-kinds-of-stored-key-met.md) | one put by any app stopped an arc (also D1) | fixed | `TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther` |
 | [ME2](ME2-a-get-ended-peers.md) | a get ended peer processes (also D2) | fixed | `TestJunkInAnyRecordIsOnlyItsArcsFault` |
 | [ME6](ME6-a-device-took-a-pass.md) | a backup device could take a member's pass | fixed | `TestOnlyItsLinkOpensAnInvitation` |
