@@ -227,7 +227,7 @@ func (c *importCommand) conclude(report backup.Imported) error {
 		text += fmt.Sprintf(", and deleted %d", report.Deleted)
 	}
 	if report.Withheld > 0 {
-		text += fmt.Sprintf("; %d passes and rights have been removed, reset or lowered since the export, and stay so: see `ringcohort member list`", report.Withheld)
+		text += fmt.Sprintf("; %d passes, rights and accounts have been removed, reset or lowered since the export, and stay so: see `ringcohort member list`", report.Withheld)
 	}
 	if len(report.Kept) > 0 {
 		text += fmt.Sprintf(", but left %d alone that exist with other contents, such as %q: pass --overwrite to replace them", len(report.Kept), someOf(report.Kept))

@@ -97,6 +97,8 @@ func TestMembersFromTheCommandLineSurviveExportAndImport(t *testing.T) {
 	refused("denied", "ada", "pay %s 1 --currency hours", bo)
 	require.Equal(t, ada, join("ada1", run("owner", "member invite ada")))
 	run("owner", "member grant ada --group board --right post")
+	refused("denied", "bo", "pay %s 1 --currency hours", ada)
+	run("owner", "account open bo --currency hours --credit-limit 10")
 	intact("ada1", "bo")
 
 	// Nor does a restore undo a reset or a lowered right, or a removal that an older backup knew nothing of.

@@ -120,3 +120,19 @@ func TestAcceptRenewsEveryGroupOnceTheOldKeyIsRevoked(t *testing.T) {
 	c.as("laptop", "put {safe}code 4711")
 	c.refused("get {safe}code --app thief.json --timeout 30s", "this app file lacks")
 }
+
+func TestARestoreThatItsFileCannotFinishDeletesNothing(t *testing.T) {
+	c := newRekeyedClub(t)
+	c.as("old", "pay bo 5 --member ada --currency hours")
+	c.reset("ada")
+	c.as("new", "export --out backup")
+	c.as("new", "put later v")
+	c.run("device --app new.json --out laptop.json")
+	require.NoError(t, os.WriteFile(filepath.Join(c.dir, "plain"), []byte(`{"key":"k","value":"v"}`+"\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(c.dir, "reserved"), []byte(`{"key":".ringcohort/k","value":"v"}`+"\n"), 0o600))
+	for command, why := range map[string]string{"backup --app old.json": "a newer file", "plain --app laptop.json": "its own file", "reserved --app new.json": "line 1"} {
+		c.refused("import --replace --timeout 30s "+command, why)
+		require.Equal(t, "5\n", c.as("new", "balance --member bo --currency hours"))
+		require.Equal(t, "v\n", c.as("new", "get later"))
+	}
+}

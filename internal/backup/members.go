@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"maps"
 	"math/big"
@@ -14,186 +15,187 @@ import (
 	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // An app's members, rights and accounts are lines like any other, but they make sense only together: half of a ledger
 // is new money, and a grant that the roster lacks cannot be taken back. So they are never merged with others.
-// Funds are written last, and only where there are none, so members who pay meanwhile move money only between restored accounts.
 
-// records is what a file has of them.
+// records is what a file has of them, or an app.
 type records struct {
-	// wanted leaves out the histories' entries.
-	wanted map[string]ringcohort.Result
-	sums   map[string]*big.Int
+	members.Backup
+	// all has a digest in place of each history's entries, if those were read.
+	all    map[string]ringcohort.Result
 	groups map[string]bool
-	funds  []string
-	// replaced are the groups that had grants before the import, and refunded counts the file's funds that the app had too.
-	replaced map[string]bool
-	refunded int
-	// live are those that the app has already. Only Replace may touch them, since they can change while the import runs.
-	live []string
-	// roster has the app's members. Replace writes the amended values in place of the file's, and those of the newcomers, whom it lacks.
-	roster, amended map[string][]byte
-	newcomers       []*entry
 }
 
 func newRecords() *records {
-	return &records{wanted: map[string]ringcohort.Result{}, sums: map[string]*big.Int{}, groups: map[string]bool{}, replaced: map[string]bool{}, roster: map[string][]byte{}}
+	return &records{
+		members.Backup{Entries: map[string][]byte{}, Groups: map[wire.ShortID][]string{}, Ledgers: map[string]members.Ledger{}},
+		map[string]ringcohort.Result{}, map[string]bool{},
+	}
 }
 
-var recordKinds = map[txn.RecordKind]ringcohort.Kind{
-	txn.RecordMember: ringcohort.KindValue, txn.RecordGrant: ringcohort.KindValue,
-	txn.RecordFunds: ringcohort.KindCounter, txn.RecordLimit: ringcohort.KindCounter, txn.RecordHistory: ringcohort.KindCollection,
+func recordKey(kind txn.RecordKind, account wire.ShortID, currency string) string {
+	return client.Record{Kind: kind, Of: client.AccountGroup(account, currency)}.Key()
 }
 
-func (r *records) add(line int, key string, want ringcohort.Result) error {
+func (r *records) add(key string, contents ringcohort.Result) {
 	record, ok := client.ParseRecord(key)
 	if !ok {
-		return nil
+		return
 	}
-	notJSON := func(item ringcohort.Item) bool { return !json.Valid(item.Value) }
-	if want.Kind != recordKinds[record.Kind] || !want.ExpiresAt.IsZero() || want.Kind == ringcohort.KindValue && !json.Valid(want.Value) || slices.ContainsFunc(want.Items, notJSON) {
-		return txnjson.Invalid("line %d: %q is not a record of members as an export writes it", line, key)
+	switch account, currency, _ := client.ParseAccount(record.Of); record.Kind {
+	case txn.RecordMember:
+		r.Entries[record.Of] = contents.Value
+	case txn.RecordGrant:
+		r.Groups[record.Member] = append(r.Groups[record.Member], record.Of)
+	case txn.RecordHistory:
+		contents.Value, contents.Items = digestOf(contents.Items), nil
+	case txn.RecordFunds, txn.RecordLimit:
+		if r.Ledgers[currency] == nil {
+			r.Ledgers[currency] = members.Ledger{}
+		}
+		counters := r.Ledgers[currency][account]
+		if record.Kind == txn.RecordFunds {
+			counters.Funds = contents.Number
+		} else {
+			counters.Limit = contents.Number
+		}
+		r.Ledgers[currency][account] = counters
 	}
-	want.Items = nil
-	if r.wanted[key] = want; record.Kind != txn.RecordMember {
+	if r.all[key] = contents; record.Kind != txn.RecordMember {
 		r.groups[record.Of] = true
 	}
-	_, currency, _ := client.ParseAccount(record.Of)
-	if r.sums[currency] == nil {
-		r.sums[currency] = new(big.Int)
-	}
-	switch sum := r.sums[currency]; record.Kind {
-	case txn.RecordFunds:
-		sum.Add(sum, big.NewInt(want.Number))
-		r.funds = append(r.funds, key)
-	case txn.RecordLimit:
-		sum.Sub(sum, big.NewInt(want.Number))
-	}
-	return nil
 }
 
-// checkRecords changes nothing.
-func (m Import) checkRecords(ctx context.Context) error {
-	r := m.records
-	switch {
-	case len(r.wanted) == 0 && (m.owner == nil || !m.Replace):
-		return nil
-	case m.owner == nil:
-		return txnjson.Invalid("the file has members: import it with the own file of an app that was made with --members")
+func digestOf(items []ringcohort.Item) []byte {
+	digest := sha256.New()
+	for _, item := range items {
+		digest.Write(item.Value) // each is one JSON object, so they need no separator
 	}
-	for _, currency := range slices.Sorted(maps.Keys(r.sums)) {
-		if sum := r.sums[currency]; sum.Sign() != 0 {
-			return txnjson.Invalid("the balances in %q sum to %d, and not to 0: the file was edited, or is not the whole app at one instant", currency, sum)
+	return digest.Sum(nil)
+}
+
+func (r *records) funded(account wire.ShortID, currency string) bool {
+	return r.all[recordKey(txn.RecordFunds, account, currency)].Found
+}
+
+func (r *records) sum(currency string) *big.Int {
+	sum := new(big.Int)
+	for account, counters := range r.Ledgers[currency] {
+		if r.funded(account, currency) {
+			sum.Add(sum, big.NewInt(counters.Funds)).Sub(sum, big.NewInt(counters.Limit))
 		}
 	}
+	return sum
+}
+
+// wellFormed reports whether a line is no record, or one as an export writes it.
+func wellFormed(key string, want ringcohort.Result) bool {
+	record, ok := client.ParseRecord(key)
+	_, _, ofAccount := client.ParseAccount(record.Of)
+	if !ok || !want.ExpiresAt.IsZero() {
+		return !ok
+	}
+	switch record.Kind {
+	case txn.RecordMember:
+		return members.CheckEntry(record.Of, want.Value) == nil
+	case txn.RecordGrant:
+		return json.Valid(want.Value)
+	case txn.RecordFunds, txn.RecordLimit:
+		return ofAccount && want.Kind == ringcohort.KindCounter
+	case txn.RecordHistory:
+		noPayment := func(item ringcohort.Item) bool { return json.Unmarshal(item.Value, new(client.PaymentRecord)) != nil }
+		return ofAccount && want.Kind == ringcohort.KindCollection && !slices.ContainsFunc(want.Items, noPayment)
+	}
+	return false
+}
+
+func scanRecords(ctx context.Context, c Client) (*records, error) {
 	var mu sync.Mutex
-	_, err := scan(ctx, present{m.Client}, noGaps, func(entries []ringcohort.Entry) error {
+	found := newRecords()
+	_, err := scan(ctx, present{c}, noGaps, func(entries []ringcohort.Entry) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for i := range entries {
-			if !r.meet(&entries[i]) && !m.Replace {
-				return txnjson.Errorf("check_failed", "the app has other members, rights or balances than the file, such as %q, and the two cannot be merged: pass --replace", entries[i].Key)
-			}
+			found.add(entries[i].Key, entries[i].Result)
 		}
 		return nil
 	})
-	return err
+	return found, err
 }
 
-// meet notes one of the app's keys, and reports whether it agrees with the file's records.
-func (r *records) meet(have *ringcohort.Entry) bool {
-	record, ok := client.ParseRecord(have.Key)
-	want, wanted := r.wanted[have.Key]
+// checkRecords changes nothing. It gives the app's own, if they matter.
+func (m Import) checkRecords(ctx context.Context) (*records, error) {
 	switch {
-	case !ok:
-		return true
-	case record.Kind == txn.RecordMember:
-		r.roster[have.Key] = have.Value
-	case record.Kind == txn.RecordGrant:
-		r.replaced[record.Of] = true
-	case record.Kind == txn.RecordFunds && wanted:
-		r.refunded++
-		r.live = append(r.live, client.Record{Kind: txn.RecordHistory, Of: record.Of}.Key())
+	case len(m.saved.all) == 0 && (!m.hasMembers || !m.Replace):
+		return newRecords(), nil
+	case len(m.saved.all) > 0 && m.owner == nil:
+		return nil, txnjson.Invalid("the file has members, as %q shows: import it with the own file of an app that was made with --members", slices.Min(slices.Collect(maps.Keys(m.saved.all))))
 	}
-	if record.Kind != txn.RecordHistory { // which may be half written, until its funds are there
-		r.live = append(r.live, have.Key)
-	}
-	return wanted && bytes.Equal(have.Value, want.Value) && (have.Kind != ringcohort.KindCounter || have.Number == want.Number)
-}
-
-// amend keeps Replace from giving back a pass or a right, and counts the file's records that it changes or leaves out.
-func (r *records) amend(lines map[string]int, fates map[string]fate) (changed int, err error) {
-	saved := map[string][]byte{}
-	for key, want := range r.wanted {
-		saved[key] = want.Value
-	}
-	r.amended, err = members.Amend(saved, r.roster)
-	for key, value := range r.amended {
-		if lines[key] == 0 {
-			lines[key] = len(lines) + 1
-			r.newcomers = append(r.newcomers, &entry{lines[key], key, ringcohort.Result{Kind: ringcohort.KindValue}})
-		} else if !bytes.Equal(value, saved[key]) {
-			changed++
-		}
-		if value == nil {
-			delete(lines, key)
-			fates[key] = withheld
+	for _, currency := range slices.Sorted(maps.Keys(m.saved.Ledgers)) {
+		if sum := m.saved.sum(currency); sum.Sign() != 0 {
+			return nil, txnjson.Invalid("the balances in %q sum to %d, and not to 0: the file was edited, or is not the whole app at one instant", currency, sum)
 		}
 	}
-	return changed, err
+	live, err := scanRecords(ctx, m.Client)
+	switch {
+	case err != nil || len(live.all)+len(m.saved.all) == 0:
+		return live, err
+	case m.owner == nil:
+		return nil, txnjson.Errorf("denied", "the app has members, which only its own file can replace")
+	case !m.Replace:
+		if err := m.checkAgreement(ctx, live); err != nil {
+			return nil, err
+		}
+	}
+	maps.Copy(live.groups, m.saved.groups)
+	return live, forEach(ctx, live.groups, m.owner.CheckSecrets)
 }
 
-// withoutFunds has Replace delete every account's funds before it writes anything.
-func (r *records) withoutFunds(lines map[string]int) map[string]int {
-	if len(r.funds) > 0 {
-		lines = maps.Clone(lines)
-	}
-	for _, key := range r.funds {
-		delete(lines, key)
-	}
-	return lines
+func errUnmergeable(key string) error {
+	return txnjson.Errorf("check_failed", "the app has other members, rights, balances or histories than the file, such as %q, and the two cannot be merged: pass --replace", key)
 }
 
-// withRecords runs an import's writing, with what the records need before and after it.
-func (m Import) withRecords(ctx context.Context, fates map[string]fate, write func() error) error {
-	r, prepare := m.records, m.owner.Prepare
-	if m.Replace { // so that a grant which comes back lets nothing apply that was denied
-		prepare = m.owner.Rotate
+// checkAgreement passes an app whose records are the file's, or as many of those as an interrupted import leaves.
+func (m Import) checkAgreement(ctx context.Context, live *records) error {
+	carrying, histories := map[string]bool{}, map[string]bool{}
+	for currency, ledger := range m.saved.Ledgers {
+		for account := range ledger {
+			if live.funded(account, currency) {
+				histories[recordKey(txn.RecordHistory, account, currency)] = true
+			} else {
+				carrying[currency] = true
+			}
+		}
+		if carrying[currency] && live.sum(currency).Sign() != 0 {
+			return errUnmergeable(currency)
+		}
 	}
-	if err := eachGroup(ctx, r.groups, prepare); err != nil {
+	for key, have := range live.all {
+		record, _ := client.ParseRecord(key)
+		_, currency, _ := client.ParseAccount(record.Of)
+		switch want := m.saved.all[key]; {
+		case want.Found && (record.Kind == txn.RecordHistory || record.Kind == txn.RecordLimit && carrying[currency]):
+		case !want.Found || !bytes.Equal(have.Value, want.Value) || have.Kind == ringcohort.KindCounter && have.Number != want.Number:
+			return errUnmergeable(key)
+		}
+	}
+	// A history may be half written until its funds are there.
+	return forEach(ctx, histories, func(ctx context.Context, key string) error {
+		have, err := present{m.Client}.Get(ctx, key)
+		if want := m.saved.all[key]; err == nil && want.Found && !bytes.Equal(digestOf(have.Items), want.Value) {
+			return errUnmergeable(key)
+		}
 		return err
-	}
-	for _, key := range r.live {
-		if _, wanted := r.wanted[key]; wanted && !m.Replace {
-			fates[key] = unchanged
-		}
-	}
-	r.funds = slices.DeleteFunc(r.funds, func(key string) bool {
-		_, settled := fates[key]
-		return settled
 	})
-	for _, key := range r.funds {
-		fates[key] = absent
-	}
-	err := write()
-	for _, key := range r.funds {
-		delete(fates, key)
-	}
-	if err == nil && len(r.funds) > 0 {
-		err = write()
-	}
-	if err != nil || !m.Replace {
-		return err
-	}
-	maps.Copy(r.replaced, r.groups) // an earlier run may have deleted their grants
-	return eachGroup(ctx, r.replaced, m.owner.Rotate)
 }
 
-func eachGroup(ctx context.Context, groups map[string]bool, work func(context.Context, string) error) error {
+func forEach[V any](ctx context.Context, names map[string]V, work func(context.Context, string) error) error {
 	all, ctx := newFlight(ctx)
-	for group := range groups {
-		all.start(ctx, 0, func() error { return work(ctx, group) })
+	for name := range names {
+		all.start(ctx, 0, func() error { return work(ctx, name) })
 	}
 	return all.Wait()
 }

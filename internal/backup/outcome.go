@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/lanternfield/ringcohort"
@@ -30,8 +31,13 @@ func (c tracked) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, er
 
 // outcome makes one request's error the whole import's, for which unavailable would say that nothing changed.
 func (c tracked) outcome(err error) error {
-	if c.changed.Load() && errors.Is(err, ringcohort.ErrUnavailable) {
+	switch changed := c.changed.Load(); {
+	case err != nil && !changed:
+		return fmt.Errorf("nothing was imported: %w", err)
+	case errors.Is(err, ringcohort.ErrUnavailable):
 		return txnjson.Errorf("outcome_unknown", "the import is partly done: %v", err)
+	case err != nil:
+		return fmt.Errorf("the import is partly done: %w", err)
 	}
-	return err
+	return nil
 }

@@ -35,3 +35,28 @@ func TestABackupFitsTheQuotaThatItWasMadeUnder(t *testing.T) {
 	require.NoError(t, err, "restored %d keys of %d", report.Written, keys)
 	require.Equal(t, keys, report.Written)
 }
+
+func TestAFileThatCannotFitReplacesNothing(t *testing.T) {
+	t.Parallel()
+	app, err := peertest.Start(t, peertest.Config{}).Steward.InviteApp(rand.Reader, "small", 500_000)
+	require.NoError(t, err)
+	db, err := ringcohort.Connect(app, ringcohort.Timeout(time.Minute))
+	require.NoError(t, err)
+	defer db.Close()
+	replace := Import{Client: db, Replace: true, Progress: quiet}
+	_, err = replace.Run(t.Context(), strings.NewReader(sample))
+	require.NoError(t, err)
+	var least int64
+	_, err = eachRecord(t.Context(), strings.NewReader(sample), func(_ int, key string, want ringcohort.Result) error {
+		least += leastStored(key, want)
+		return nil
+	})
+	require.NoError(t, err)
+	usage, err := db.Usage(t.Context())
+	require.NoError(t, err)
+	require.LessOrEqual(t, uint64(least), usage.UsedBytes, "a file that fits would be refused")
+
+	_, err = replace.Run(t.Context(), strings.NewReader(`{"key":"large","value":"`+strings.Repeat("x", 600_000)+`"}`+"\n"))
+	require.ErrorIs(t, err, ringcohort.ErrFull)
+	require.Equal(t, sample, exportRing(t, db))
+}

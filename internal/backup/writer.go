@@ -39,9 +39,6 @@ func (m Import) writeAll(ctx context.Context, file io.ReadSeeker, total int, fat
 		return w.stopped(ctx)
 	})
 	if err == nil {
-		for _, e := range m.records.newcomers {
-			w.take(ctx, e)
-		}
 		w.startWindow(ctx)
 		w.flight.drain(ctx)
 		w.startUnsettled(ctx)
@@ -61,9 +58,6 @@ func (w *writer) take(ctx context.Context, e *entry) {
 	w.mu.Lock()
 	_, done := w.fates[e.key]
 	w.mu.Unlock()
-	if value, amended := w.records.amended[e.key]; amended {
-		e.want.Value = value
-	}
 	switch {
 	case done:
 	case w.arcs == nil || w.makeRoom || !e.small():

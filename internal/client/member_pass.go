@@ -121,6 +121,7 @@ func checkUnreserved(name string) *Error {
 	return nil
 }
 
-func (k *keyring) isReserved(key string) bool {
-	return k.members != nil && checkUnreserved(key) != nil
-}
+// IsReserved reports whether an app with members can have no such key but a record.
+func IsReserved(key string) bool { return checkUnreserved(key) != nil }
+
+func (k *keyring) isReserved(key string) bool { return k.members != nil && IsReserved(key) }

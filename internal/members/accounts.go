@@ -93,7 +93,10 @@ func (a *App) CloseAccount(ctx context.Context, name, currency string) error {
 			return &client.Error{Code: client.CodeCheckFailed, Message: fmt.Sprintf("the account has %d, and must be at 0 to close", now.Balance), Cause: errFinal}
 		}
 		group := client.AccountGroup(e.Address, currency)
-		ops := []client.Op{revoke(group, e.Address), {Kind: client.OpAdd, Key: key(txn.RecordFunds, group), Min: &now.CreditLimit, Max: &now.CreditLimit}}
+		ops := []client.Op{revoke(group, e.Address)}
+		for _, kind := range []txn.RecordKind{txn.RecordFunds, txn.RecordLimit} {
+			ops = append(ops, client.Op{Kind: client.OpAdd, Key: key(kind, group), Min: &now.CreditLimit, Max: &now.CreditLimit})
+		}
 		for _, kind := range []txn.RecordKind{txn.RecordFunds, txn.RecordLimit, txn.RecordHistory, txn.RecordSecrets} {
 			ops = append(ops, client.Op{Kind: client.OpDelete, Key: key(kind, group)})
 		}

@@ -52,9 +52,9 @@ func (h Holder) held() *App { return h.app }
 // Of gives a Go client's App.
 func Of(db interface{ held() *App }) *App { return db.held() }
 
-// OwnerOf is nil unless a client has the own file of an app with members.
-func OwnerOf(db any) *App {
-	if h, ok := db.(interface{ held() *App }); ok && client.MayManage(h.held().File) == nil {
+// Behind is Of for any client. It is nil unless that is a Go client.
+func Behind(db any) *App {
+	if h, ok := db.(interface{ held() *App }); ok {
 		return h.held()
 	}
 	return nil
@@ -113,7 +113,18 @@ func grantKey(group string, member wire.ShortID) string {
 	return client.Record{Kind: txn.RecordGrant, Of: group, Member: member}.Key()
 }
 
+func (e *entry) account(currency string) (terms Account, open bool) {
+	if i := slices.IndexFunc(e.Accounts, func(held Account) bool { return held.Currency == currency }); i >= 0 {
+		return e.Accounts[i], true
+	}
+	return terms, false
+}
+
+// give deletes a grant that is listed with no budget: that is being removed, or its account has been closed.
 func (e *entry) give(g Grant) client.Op {
+	if e.Pass == 0 || g.BudgetBytes == 0 {
+		return revoke(g.Group, e.Address)
+	}
 	return put(grantKey(g.Group, e.Address), client.GrantRecord{Right: g.Right, Pass: e.Pass, BudgetBytes: g.BudgetBytes})
 }
 

@@ -109,7 +109,8 @@ func (a *App) Remove(ctx context.Context, name, group string) (err error) {
 		case e.Address == 0:
 			return errNoSuchMember(name)
 		case i >= 0:
-			if err := a.save(ctx, e, nil); err != nil { // so that no reset under way gives the grant again
+			e.Grants[i].BudgetBytes = 0 // so that no reset or restore gives the grant again
+			if err := a.save(ctx, e, nil); err != nil {
 				return err
 			}
 			return a.leave(ctx, e, e.Grants[i:i+1])

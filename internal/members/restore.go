@@ -1,63 +1,159 @@
 package members
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
+	"maps"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Amend says how a restore must differ from its backup so as to let nobody back in. Each member that the app knows keeps
-// its present pass, or stays removed, and has only the rights that it has both now and in the backup. One that the backup
-// lacks stays on the roster, or the restore of a later backup would not know of its removal.
-//
-// Each map has records' values by key. An amended value is nil if the record must be left out.
-func Amend(backup, roster map[string][]byte) (amended map[string][]byte, err error) {
-	amended = map[string][]byte{}
-	known := map[wire.ShortID]*entry{}
-	for key, value := range roster {
-		var now entry
-		if err := json.Unmarshal(value, &now); err != nil {
-			return nil, err
-		}
-		e := &entry{Address: now.Address}
-		if saved := backup[key]; saved != nil && json.Unmarshal(saved, e) != nil {
-			return nil, client.Errorf(client.CodeInvalid, "%q is not a member as an export writes it", key)
-		}
-		e.limitTo(&now)
-		known[e.Address], amended[key] = e, put(key, e).Value
+// A restore gives back nothing that has been taken away. The roster alone says what a member may have: no grant is written
+// unless its entry bears it out, and that entry is written with it. So a removal that is under way sees the change, and begins again.
+
+// recordsAtOnce bounds the groups, and so the arcs, of one of a restore's transactions.
+const recordsAtOnce = 32
+
+// ErrOverlapped means that another restore, or the owner, has changed accounts under a restore. It must begin again.
+var ErrOverlapped = errors.New("something else keeps restoring or opening the app's accounts")
+
+// Backup is what a file has of an app's members.
+type Backup struct {
+	// Entries are the roster's, by name.
+	Entries map[string][]byte
+	// Groups are those in which each address has a grant.
+	Groups map[wire.ShortID][]string
+	// Ledgers are by currency.
+	Ledgers map[string]Ledger
+}
+
+// CheckEntry refuses an entry that Restore could not write.
+func CheckEntry(name string, value []byte) error {
+	if err := checkName(name); err != nil {
+		return err
 	}
-	for key := range backup {
-		record, _ := client.ParseRecord(key)
-		e := known[record.Member]
-		if record.Kind != txn.RecordGrant || e == nil {
-			continue
+	return json.Unmarshal(value, new(entry))
+}
+
+// Restored is what became of one member.
+type Restored struct {
+	Address wire.ShortID
+	// Values has its entry and grants as they now are, by key, with nil for a grant that it lacks. Written are those that changed.
+	Values  map[string][]byte
+	Written map[string]bool
+	// Accounts are to be funded on these terms.
+	Accounts []Account
+}
+
+// Restore writes a member's entry and grants. Their groups must have been prepared. Without replace, it only adds what is missing.
+// With it, a member that the app knows keeps its present pass, or stays removed, and has only what it has both now and in the
+// backup. One that the backup lacks stays on the roster, or the restore of a later backup would not know of its removal.
+func (a *App) Restore(ctx context.Context, name string, b *Backup, replace bool) (done Restored, err error) {
+	done.Written = map[string]bool{}
+	err = a.change(ctx, name, func(now *entry) error {
+		e, err := b.entryFor(name, now, replace)
+		if err != nil {
+			return err
 		}
-		amended[key] = nil
-		for _, g := range e.allGrants() {
-			if g.Group == record.Of && e.Pass != 0 {
-				amended[key] = e.give(g).Value
+		wanted := b.grantsFor(e, now)
+		done.Address, done.Accounts, done.Values = e.Address, e.Accounts, map[string][]byte{e.key: put(e.key, e).Value}
+		var ops []client.Op
+		for batch := range slices.Chunk(wanted, recordsAtOnce) {
+			var gets []client.Op
+			for _, op := range batch {
+				gets = append(gets, client.Op{Kind: client.OpGet, Key: op.Key})
+			}
+			have, err := a.run(ctx, nil, gets...)
+			if err != nil {
+				return err
+			}
+			for i, op := range batch {
+				if done.Values[op.Key] = have[i].Value; !bytes.Equal(have[i].Value, op.Value) && (replace || !have[i].Found) {
+					ops, done.Values[op.Key], done.Written[op.Key] = append(ops, op), op.Value, true
+				}
 			}
 		}
+		if now.version == 0 || !bytes.Equal(done.Values[e.key], put(e.key, now).Value) {
+			if done.Written[e.key] = true; len(ops) == 0 {
+				return a.save(ctx, e, nil)
+			}
+		}
+		for batch := range slices.Chunk(ops, recordsAtOnce) {
+			if err := a.save(ctx, e, nil, batch...); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return done, err
+}
+
+func (b *Backup) entryFor(name string, now *entry, replace bool) (*entry, error) {
+	e, saved := &entry{Address: now.Address, key: now.key, version: now.version}, b.Entries[name]
+	if now.version != 0 && !replace {
+		saved = put(now.key, now).Value
 	}
-	return amended, nil
+	if saved != nil {
+		if err := json.Unmarshal(saved, e); err != nil {
+			return nil, err
+		}
+	}
+	if now.version != 0 && replace {
+		e.limitTo(now)
+	}
+	// A closed account's money must be somewhere. It comes back with no credit, and no right to use it.
+	for _, currency := range slices.Sorted(maps.Keys(b.Ledgers)) {
+		if _, open := e.account(currency); !open && b.Ledgers[currency][e.Address].Balance() != 0 {
+			e.Accounts = append(e.Accounts, Account{Currency: currency})
+		}
+	}
+	return e, nil
+}
+
+// grantsFor puts the deletions first, since the entry lists those no more.
+func (b *Backup) grantsFor(e, now *entry) (ops []client.Op) {
+	wanted := map[string]client.Op{}
+	want := func(op client.Op) { wanted[op.Key] = op }
+	for _, g := range now.allGrants() {
+		want(revoke(g.Group, now.Address))
+	}
+	for _, group := range b.Groups[e.Address] {
+		want(revoke(group, e.Address))
+	}
+	for _, g := range e.allGrants() {
+		if slices.Contains(b.Groups[e.Address], g.Group) {
+			want(e.give(g))
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(wanted)) {
+		ops = append(ops, wanted[key])
+	}
+	slices.SortStableFunc(ops, func(x, y client.Op) int { return len(x.Value) - len(y.Value) })
+	return ops
 }
 
 // groupRights each allow all that the one before does.
 var groupRights = []client.Right{client.RightRead, client.RightPost, client.RightWrite}
 
 func (e *entry) limitTo(now *entry) {
-	kept := e.Grants[:0]
+	grants, accounts := e.Grants[:0], e.Accounts[:0]
 	for _, g := range e.Grants {
 		if i := slices.IndexFunc(now.Grants, func(held Grant) bool { return held.Group == g.Group }); i >= 0 && now.Pass != 0 {
 			held := now.Grants[i]
 			if slices.Index(groupRights, held.Right) < slices.Index(groupRights, g.Right) {
 				g.Right = held.Right
 			}
-			kept = append(kept, Grant{g.Group, g.Right, min(g.BudgetBytes, held.BudgetBytes)})
+			grants = append(grants, Grant{g.Group, g.Right, min(g.BudgetBytes, held.BudgetBytes)})
 		}
 	}
-	e.Pass, e.Grants = now.Pass, kept
+	for _, saved := range e.Accounts {
+		if held, open := now.account(saved.Currency); open {
+			accounts = append(accounts, Account{saved.Currency, min(saved.CreditLimit, held.CreditLimit), min(saved.BudgetBytes, held.BudgetBytes)})
+		}
+	}
+	e.Pass, e.Grants, e.Accounts = now.Pass, grants, accounts
 }

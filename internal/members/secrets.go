@@ -30,6 +30,9 @@ func (a *App) changeSecrets(ctx context.Context, group string, try func(*secrets
 		if s.version, err = a.read(ctx, s.key, &s.SecretsRecord); err != nil {
 			return err
 		}
+		if s.Next>>32 > client.GenerationAfter(0, a.File, a.Now())>>32 {
+			return client.Errorf(client.CodeDenied, "the secrets of %q come from a newer file of this app: use that", group)
+		}
 		before := s
 		if err := try(&s); err != nil || s == before {
 			return err
@@ -37,6 +40,11 @@ func (a *App) changeSecrets(ctx context.Context, group string, try func(*secrets
 		_, err = a.run(ctx, []client.Check{{Key: s.key, Version: &s.version}}, put(s.key, s.SecretsRecord))
 		return err
 	})
+}
+
+// CheckSecrets refuses a file that is too old to write in a group.
+func (a *App) CheckSecrets(ctx context.Context, group string) error {
+	return a.changeSecrets(ctx, group, func(*secrets) error { return nil })
 }
 
 // Prepare gives a group a generation of the file's newest secret, unless it has one. That must come before any grant.

@@ -14,6 +14,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK1](BK1-rerun-export-dropped-items.md) | a refused export succeeded when it was run again, without some items (also D8) | fixed | `TestARefusedExportIsRefusedAgain` |
 | [BK2](BK2-export-dropped-notes.md) | an export dropped payments' notes, with no warning | fixed | `TestAnExportThatCannotOpenANoteIsRefused` |
 | [BK3](BK3-leaked-secret-still-sealed.md) | in an app with members, the leaked secret still sealed after its revocation (also ME5) | fixed | `TestALeakedSecretSealsNothingNewForMembers` |
+| [BK4](BK4-restore-gave-rights-back.md) | a restore gave back accounts, credit and removed members (also ME12, BK5, KN1) | fixed | `TestARestoreGivesBackNoAccountOrCredit` |
+| [BK6](BK6-trimmed-history-already-there.md) | an import called a trimmed history "already there" | fixed | `TestATrimmedHistoryIsNotCalledAlreadyThere` |
+| [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money (also E9) | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
+| [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
 | [CL6](CL6-options-with-getters.md) | TypeScript options with getters lost their floor and request id | fixed |  |
