@@ -56,3 +56,8 @@ func TestANewDraftDoesNotReplaceAnUnfinishedRecovery(test *testing.T) {
 	t.run("sign checkpoint.json --steward steward")
 	t.writes("app.json")
 }
+
+func TestNoOrderCarriesAnUnpublishedRecovery(test *testing.T) {
+	t := completeRecovery(govern(test, 4))
+	t.refused("recover 1* --steward steward --timeout 4s", "has dropped it")
+}

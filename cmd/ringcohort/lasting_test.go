@@ -81,3 +81,12 @@ func TestARevocationSucceedsOnlyOnceEveryArcHasIt(test *testing.T) {
 	t.run("publish --steward steward --timeout 60s")
 	require.EqualValues(t, 103, t.Running[away].Status().Checkpoint)
 }
+
+func TestAnotherStewardLiftsNoQuotaUnasked(test *testing.T) {
+	t := govern(test, 4)
+	t.council(t.Ring)
+	t.run("keygen app --out club.json")
+	t.run("admit club.request.json --steward bo --quota 3MB")
+	t.refused("admit club.request.json --steward cy", "give --quota")
+	require.Contains(t, t.run("admit club.request.json --steward bo"), "keeps its quota")
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
@@ -64,9 +65,8 @@ func (h disowningHost) Send(to host.Addr, m wire.Message) {
 	h.Host.Send(to, m)
 }
 
-// Two voters of four are left, which is just enough, and one of them lies.
-func TestARecoveryThatALiarMakesFailCanBeFinished(test *testing.T) {
-	test.Parallel()
+// failByALie leaves two voters of four, which is just enough. One of them lies, so their recovery is refused.
+func failByALie(test *testing.T) governed {
 	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0)), Tune: func(i int, options *peer.Options) {
 		if i == 1 {
 			config := new(node.Config)
@@ -80,8 +80,23 @@ func TestARecoveryThatALiarMakesFailCanBeFinished(test *testing.T) {
 	t.writes("app.json")
 	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3)))
 	t.refused("recover * --steward steward --timeout 2s", "more surviving voters")
+	return t
+}
+
+func TestARecoveryThatALiarMakesFailCanBeFinished(test *testing.T) {
+	test.Parallel()
+	t := failByALie(test)
 	t.run("recover * --steward steward --timeout 2s --accept-loss")
 	t.writes("app.json")
+}
+
+func TestARecoveryThatALiarMakesFailHaltsNobody(test *testing.T) {
+	test.Parallel()
+	if openbug.MayFail(test, "R535") {
+		return
+	}
+	t := failByALie(test)
+	require.NotContains(t, t.run("status --home %s", t.Peers[0].Home), "halted")
 }
 
 // unsyncedHost never tells a steward that it has synced, as if its disk were slow.

@@ -132,7 +132,7 @@ func TestOwnersFoundAndGovernARingWithPublicFilesAlone(test *testing.T) {
 	}
 
 	t.run("keygen app --out club.json")
-	t.run("admit club.request.json --steward cy")
+	t.run("admit club.request.json --steward cy --quota 0")
 	t.run("accept club.card.json --app club.json")
 	t.run("device --app club.json --out phone.json --expires 90d")
 	t.refused("device --app club.json --out club.json", "will not be overwritten")

@@ -19,8 +19,8 @@ func (c *Courier) takeLocated(from host.Sender, m *wire.Located, before *lineage
 	c.hear(from.ID)
 	asked := c.answered(from, m)
 	cohort := c.learn(m, from.ID)
-	if asked != nil && m.Lineage != nil && len(m.Lineage.Anchors) > 0 && c.trust.LacksAnchor(m.Position) {
-		c.host.Send(from.Addr, &wire.CheckpointSwap{Have: c.trust.Digests()}) // it may have dropped the outline's checkpoint for another of that serial
+	if asked != nil && m.Lineage != nil && c.lacksCheckpointFor(m) {
+		c.host.Send(from.Addr, &wire.CheckpointSwap{Have: c.trust.Digests()})
 	}
 	news := cohort != nil && (before == nil || cohort.Outranks(before.Cohort))
 	// A peer that does not hold the arc knows only what it last heard, so the search goes on.
@@ -56,6 +56,15 @@ func (c *Courier) takeLocated(from host.Sender, m *wire.Located, before *lineage
 	if cohort != nil {
 		c.learnt(cohort)
 	}
+}
+
+// lacksCheckpointFor reports whether a proof may rest on a checkpoint that did not come with it, since only higher serials do.
+// Its sender may have dropped an outline's checkpoint for another of that serial, or have a recovery that a higher one missed.
+func (c *Courier) lacksCheckpointFor(m *wire.Located) bool {
+	if c.trust.LacksAnchor(m.Position) {
+		return len(m.Lineage.Anchors) > 0
+	}
+	return m.Lineage.Cohort.Generation > c.trust.AnchorAt(m.Position).Generation
 }
 
 func (c *Courier) takeRedirect(from wire.Key, m *wire.Redirect) {

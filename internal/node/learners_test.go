@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/node"
@@ -34,5 +35,25 @@ func TestALoneLearnerGivesNoStatementAndKeepsItsCopy(t *testing.T) {
 	require.NotNil(t, learner.Holding(0))
 	restartAll(members)
 	w.Run(10 * time.Second)
+	w.expect("k", "v")
+}
+
+func TestAnArcCanBeRecoveredFromALearnersCopy(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R374") {
+		return
+	}
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})
+	w.put("k", "v")
+	members, learner := slices.Clone(w.Peers), w.Join(simring.PeerConfig{})
+	require.True(t, w.Await(10*time.Minute, func() bool {
+		arc := learner.Holding(0)
+		return arc != nil && arc.Role == node.RoleLearner && arc.Current
+	}), "set-up: the newcomer has a copy")
+	killAll(members)
+
+	s := w.newSteward("k")
+	s.publish(s.plan().Revived)
+	w.Run(5 * time.Second)
 	w.expect("k", "v")
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/genesis"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/revival"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -183,4 +184,17 @@ func TestNoPlanLeavesASuperMajorityFree(t *testing.T) {
 	require.ErrorContains(t, plan.CheckFenced(a.trust, a.say(v[:6], 4), nil), "write-off '*' KEY --steward", "nobody counts twice")
 	forged := a.say(v[:1], 4, func(f *wire.Final) { f.Member = v[6].ID })
 	require.ErrorContains(t, plan.CheckFenced(a.trust, forged, nil), "signature is false")
+}
+
+// Versions are made of heights.
+func TestRivalRecoveriesGiveOutOtherVersions(t *testing.T) {
+	if openbug.Fails(t, "OP5") {
+		return
+	}
+	a := newArc(t)
+	one, err := revival.NewPlan(a.trust, a.Cohort, a.say(a.Voters[:9], 5))
+	require.NoError(t, err)
+	other, err := revival.NewPlan(a.trust, a.Cohort, a.say(a.Voters[9:], 5))
+	require.NoError(t, err)
+	require.NotEqual(t, one.Revived.Start.Height, other.Revived.Start.Height)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
@@ -231,4 +232,23 @@ func TestAStewardPublishesToAHalfThatHasAFormerCouncilsCheckpoint(t *testing.T) 
 	trust, err := heir.Trust()
 	require.NoError(t, err)
 	require.False(t, trust.Revoked(wire.Key{7}))
+}
+
+func TestAnArcWithNoHolderLeftCanBeStartedAgain(t *testing.T) {
+	if openbug.MayFail(t, "R85") {
+		return
+	}
+	r := startHalves(t)
+	for i, p := range r.Peers {
+		if r.inFirst(p.ID) {
+			require.NoError(t, r.Stop(i))
+		}
+	}
+	access := steward.Access{Via: addrsOf(r.Peers), Patience: 3 * time.Second}
+	order, err := r.Steward.DraftOrder(t.Context(), access, r.Founding.Cohorts[0].Arc.Arc)
+	require.NoError(t, err)
+	_, err = r.Steward.SignOrder(order)
+	require.NoError(t, err)
+	_, err = r.Steward.DraftRevival(t.Context(), access, order, true)
+	require.NoError(t, err)
 }

@@ -79,6 +79,28 @@ func (s *Steward) takeCensus(ctx context.Context, v *visit, patience time.Durati
 	return c, arcs.Wait()
 }
 
+// wouldStopAnArc takes the census again for revocations that the ring still lacks, and says what is against them now.
+func (s *Steward) wouldStopAnArc(ctx context.Context, access Access, inRing *identity.Trust, next *wire.Charter) (why string, err error) {
+	changes := changesTo(inRing, next)
+	if !changes.mayUnseat() {
+		return "", nil
+	}
+	v, err := s.visitWith(inRing.Fork(), access)
+	if err != nil {
+		return "", err
+	}
+	defer v.loop.Close()
+	_, found, err := s.surveySeats(ctx, v, access.patience(), changes)
+	if err != nil {
+		return "", err
+	}
+	c, err := s.takeCensus(ctx, v, access.patience(), found, changes)
+	if err != nil || c.checkQuorums(next) == nil && c.checkSilent() == nil {
+		return "", err
+	}
+	return "revokes a voter that an arc may need by now", nil
+}
+
 // mayHoldSeats is false for a key that is known to be no peer's, nor to have admitted any.
 func mayHoldSeats(t *identity.Trust, key wire.Key, clients []wire.Key, register []wire.Card) bool {
 	registeredAs := func(role wire.Role) bool {

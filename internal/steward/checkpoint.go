@@ -44,6 +44,8 @@ type Draft struct {
 	RevokesAgain bool `json:"revokes_again,omitempty"`
 	// sawSurvivors is set if this command has found its arcs as its recoveries say.
 	sawSurvivors bool
+	// counted is set if this command has taken its census, and outageAccepted if it may stop an arc.
+	counted, outageAccepted bool
 	// findings is the directory of the survey that made it, if that was by this command.
 	findings string
 }
@@ -133,6 +135,7 @@ func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Ch
 		if err := s.allow(c, next, changes.AcceptOutage); err != nil {
 			return nil, nil, err
 		}
+		draft.counted, draft.outageAccepted = true, changes.AcceptOutage
 		for _, member := range c.unseated(next) {
 			revoke(next, member) // placement knows a member by its key, and not by its issuer's
 		}
@@ -178,8 +181,9 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 		return err
 	}
 	next := &draft.Checkpoint.Charter
+	draft.outageAccepted = acceptOutage
 	err := s.Refresh(ctx, access)
-	if errors.Is(err, ErrNoRing) && draft.Revival == nil && draft.WriteOff == nil && len(draft.Reanchored) == 0 && (acceptOutage || !draft.Unseats) {
+	if errors.Is(err, ErrNoRing) && draft.Revival == nil && draft.WriteOff == nil && len(draft.Reanchored) == 0 && (acceptOutage || !draft.Unseats) && !s.oustsWithoutMajority(next) {
 		return nil
 	}
 	if err != nil || s.Has(draft) {
@@ -225,6 +229,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 		return err
 	}
 	s.remember(v, found)
+	draft.counted = true
 	return s.allow(c, next, acceptOutage)
 }
 
@@ -232,6 +237,10 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 func (s *Steward) allow(c *census, next *wire.Charter, acceptOutage bool) error {
 	if err := cmp.Or(c.checkQuorums(next), c.checkSilent()); err != nil && !acceptOutage {
 		return err
+	}
+	if s.oustsWithoutMajority(next) && slices.ContainsFunc(c.unproved, func(arc ring.Arc) bool { return arc.Start == 0 }) {
+		return errors.New("half of the council or less puts a steward out only while the ring's first arc serves them, or the others could " +
+			"do the same behind a cut, and nobody would be left. Start that arc's holders, or recover it first")
 	}
 	unseated, staying := c.hints(next)
 	s.unseated = unseated

@@ -36,6 +36,12 @@ func (s *Steward) warnOfCouncil() {
 	}
 }
 
+// oustsWithoutMajority reports whether a checkpoint revokes a sitting steward, and needs so few signers that others could revoke them.
+func (s *Steward) oustsWithoutMajority(next *wire.Charter) bool {
+	council := s.trust.Council()
+	return !isMajority(council) && slices.ContainsFunc(council.Stewards, func(member wire.Steward) bool { return slices.Contains(next.Revoked, member.Root) })
+}
+
 // checkCouncil fails if a change of council that has just been published is not in force. A new steward, who
 // may take up the ring long after, needs only her seat.
 func (s *Steward) checkCouncil(u *unpublished) error {

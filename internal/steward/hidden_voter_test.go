@@ -1,6 +1,7 @@
 package steward_test
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -47,4 +48,19 @@ func TestAWriteOffStopsNoOtherArc(t *testing.T) {
 	needed := r.Peers[shared[1]]
 	_, _, err := r.Steward.DraftCheckpoint(t.Context(), hiding(t, needed), steward.Changes{Revoke: []wire.Key{needed.ID}, WriteOff: &wire.Arc{Arc: out}, KeepAnchors: true})
 	require.ErrorContains(t, err, "would stop arc 1*")
+}
+
+func TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn(t *testing.T) {
+	t.Parallel()
+	r := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
+	draft, _, err := r.Steward.DraftCheckpoint(t.Context(), steward.Access{}, steward.Changes{Revoke: []wire.Key{r.Peers[0].ID}, KeepAnchors: true})
+	require.NoError(t, err)
+	_, err = r.Steward.SignCheckpoint(draft)
+	require.NoError(t, err)
+	require.NoError(t, r.Stop(1))
+
+	later, err := steward.Open(filepath.Join(r.Dir, steward.StewardDir))
+	require.NoError(t, err)
+	require.ErrorContains(t, later.Refresh(t.Context(), steward.Access{}), "not revoked after all")
+	require.Zero(t, r.Running[0].Status().Checkpoint)
 }

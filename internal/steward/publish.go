@@ -116,6 +116,9 @@ type unpublished struct {
 	WriteOff bool `json:"write_off,omitempty"`
 	// Council is the last that they change to, if any.
 	Council *wire.Council `json:"council,omitempty"`
+	// Unseats is set if they revoke holders, and nobody has accepted an outage. counted is set if this very command took the census.
+	Unseats bool `json:"unseats,omitempty"`
+	counted bool
 	// fresh is set if this very command completed the recovery, and has just seen its arc out.
 	fresh bool
 }
@@ -132,6 +135,8 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 	if draft.Revival != nil {
 		u.Lossless = (u.Lossless || !u.Revives) && draft.isLossless()
 	}
+	// A new steward could not count the ring's voters before it has the checkpoint that names her.
+	u.Unseats, u.counted = (u.Unseats || draft.Unseats) && !draft.outageAccepted && u.Council == nil, draft.counted
 	u.fresh = draft.sawSurvivors && !u.Revives
 	if u.Revives = u.Revives || draft.Revival != nil; u.Expires == 0 && draft.movesAnchors() {
 		u.Expires = draft.Checkpoint.Charter.Issued.Add(draftLife)
@@ -143,11 +148,12 @@ func (u *unpublished) expired() bool {
 }
 
 func (u *unpublished) mayHarm() bool {
-	return u != nil && (u.Revives || len(u.Reanchors) > 0 || u.expired())
+	return u != nil && (u.Revives || len(u.Reanchors) > 0 || u.expired() || u.Unseats && !u.counted)
 }
 
 // dropIfHarmful reads the ring before anything is handed to it. It forgets the checkpoints that the ring
-// lacks if they would harm an arc: with anchors that are too old, or by unseating another's recovery or a cohort that has come back.
+// lacks if they would harm an arc: with anchors that are too old, or by unseating another's recovery, a cohort that has come back,
+// or a voter that is needed by now.
 func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 	u := s.known.Unpublished
 	if !u.mayHarm() {
@@ -192,6 +198,11 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 			if back {
 				why = fmt.Sprintf("would unseat another recovery of arc %s, which serves again", mine.Arc.Arc)
 			}
+		}
+	}
+	if why == "" && u.Unseats && !u.counted {
+		if why, err = s.wouldStopAnArc(ctx, access, theirs, merged.Charter()); err != nil {
+			return err
 		}
 	}
 	if why == "" {

@@ -165,6 +165,9 @@ func (v *visit) Receive(from host.Sender, m wire.Message) {
 	if v.also != nil {
 		v.also.Receive(from, m)
 	}
+	if swap, ok := m.(*wire.CheckpointSwap); ok { // the courier may have asked
+		_ = v.trust.AdoptAll(swap.Chain) // one that the stewards did not sign changes nothing
+	}
 }
 
 func (v *visit) LinkDown(id wire.Key) {

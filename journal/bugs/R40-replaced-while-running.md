@@ -1,4 +1,4 @@
-# R40: `--accept-loss` beside a super-majority that is only cut off
+# R40: voters that are written off while they run behind a cut confirm writes that are lost (also OP10)
 
 **Fixed.** Five voters of 7 went on serving behind a cut. The stewards took them for dead, and recovered the arc from the other two with one flag.
 What the five confirmed from then on was lost when the cut healed. It was the rest of [K14](K14-old-cohort-returns.md).
@@ -6,8 +6,13 @@ What the five confirmed from then on was lost when the cut healed. It was the re
 **Fix.** Every recovery needs more than f voters halted or revoked, and each signer checks that offline (`revival/fence.go`). The same holds for a cohort to which the arc was being handed,
 and for any rival recovery that a signer knows of. Otherwise `recover` halts nobody and lists the missing. The council names those that are gone for good with `write-off`, which revokes them.
 
-**Limit.** If the council writes off a voter that is running behind a cut, or a halted voter lies and votes on there, what that side confirms is still lost.
-The five get exactly the messages that they would if the two were dead and the stewards away, and then they must serve. Stopping them would take a lease that stewards renew, and the ring must run without stewards.
+**Open.** If the council writes off a voter that is running behind a cut, or a halted voter lies and votes on there, what that side confirms is still lost.
+
+**Concerns** saved data.
+
+A tester of the operators' tools found that voters which have been off for over 12 hours do the same, if they hear of a recent checkpoint that lacks the write-off (OP10).
+
+**Why it is hard.** The five get exactly the messages that they would if the two were dead and the stewards away, and then they must serve. Stopping them would take a lease that stewards renew, and the ring must run without stewards.
 
 **Found on the way.**
 
@@ -18,7 +23,7 @@ The five get exactly the messages that they would if the two were dead and the s
 
 **Tests.** `TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun`, `TestEverySignerChecksOfflineThatNoSuperMajorityIsLeftFree`, `TestNoPlanLeavesASuperMajorityFree`,
 `TestOnlyMissingVotersOfAnArcThatIsOutAreWrittenOff`, `TestAnUnpublishedRecoveryDoesNotUndoWhatReturningVotersSaved`.
-`TestACohortThatWasReplacedWhileItRanLosesNoWrite` signs without the commands' checks, and stays marked for the limit. `TestHoldersSayThatARecoveryLeftTheirBlocksOut` shows the warning that follows it.
+`TestACohortThatWasReplacedWhileItRanLosesNoWrite` signs without the commands' checks, and stays marked. `TestHoldersSayThatARecoveryLeftTheirBlocksOut` shows the warning that follows it.
 
 **Tried.** Making `--accept-loss` wait 12 hours covers only voters that stopped when the survivors lost sight of them. In the simulator, five ran on behind
 the cut for 3 hours and stopped. The steward waited out the 12, and an hour later the five started and confirmed a write. No wait is long enough, since she

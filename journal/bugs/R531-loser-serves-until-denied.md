@@ -1,4 +1,4 @@
-# R531: a losing recovery confirmed writes until the winner's voters denied it
+# R531: of two recoveries of one arc, the loser confirms writes that are lost
 
 **Fixed.** A cohort that is behind the newest checkpoint serves no client. This was what was left of [R371](R371-rivals-both-serve.md) and [R463](R463-rival-that-has-split.md).
 
@@ -16,4 +16,8 @@ Empty blocks and handoffs go on. Stopping outright was tried for R371, and leave
 **Tests.** `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite`, which was marked, `TestALoserThatServesNoClientCanStillBeChosenIfTheWinnerIsGone` and `TestARetiredCohortSignsNoReadAndNoEntriesButStillVotes`.
 The models leave recoveries out, and the rule only withholds signatures, which any voter in them may do.
 
-**Limit.** What the losing recovery had agreed before the checkpoint reached it is lost. Until then it heard nothing that it would not have heard as the only recovery. Only `--accept-loss` lets the stewards recover an arc twice.
+**Open.** With `--accept-loss`, stewards can recover an arc on both sides of a cut. What the loser confirms before the winner's checkpoint reaches it is lost.
+
+**Concerns** saved data.
+
+`TestAcceptingLossDoesNotLetTwoRecoveriesServe` is marked for that. Until then it heard nothing that it would not have heard as the only recovery. So the second recovery must be refused until the first is fenced, as for [KN13](KN13-restored-steward-recovers-twice.md).

@@ -1,6 +1,6 @@
 # R535: a liar can make `recover` halt the survivors and then refuse
 
-**Limit.** A lying survivor can make `recover` halt the others and then refuse. Finish it with more survivors, or `--accept-loss`. Nothing can make it give the statement that it has promised.
+**Open.** A lying survivor can make `recover` halt the others and then refuse. Finish it with more survivors, or `--accept-loss`.
 
 **Concerns** stewards.
 
@@ -13,6 +13,6 @@ Nothing is lost, but the honest one never votes in that generation again, so the
 
 **Cause.** The count is only each voter's word, and a statement is worth something only after the halt.
 
-**Test.** `TestARecoveryThatALiarMakesFailCanBeFinished`.
+**Test.** `TestARecoveryThatALiarMakesFailHaltsNobody`, marked, and `TestARecoveryThatALiarMakesFailCanBeFinished`.
 
 **Why it stays.** Whatever a liar shows before the halt, it can withhold its statement afterwards. Only asking for f more survivors would prevent that, and would refuse most recoveries.

@@ -1,6 +1,6 @@
 # R85: an arc with no holder left cannot be started again
 
-**Limit.** An arc with no holder left cannot be recovered, or started again empty. With no copy there is nothing to recover, and silent holders look like dead ones, so a wrong guess would erase a live arc.
+**Open.** An arc with no holder left cannot be started again empty, so its keys can never be written, even from a backup.
 
 **Concerns** stewards.
 
@@ -17,4 +17,4 @@
 It cannot be made small by folding it into `--accept-loss`. That flag keeps everything up to a block that some survivor proves, and here a wrong guess would erase the whole arc. To be no worse, returning holders would have to
 keep their data against the stewards' own checkpoint, and a second recovery be able to choose them. That is a new state for holders and a new kind of survivor, beside the three parts above.
 
-**Test.** `TestAnArcWithNoHolderLeftIsNotErased`.
+**Test.** `TestAnArcWithNoHolderLeftCanBeStartedAgain`, marked, and `TestAnArcWithNoHolderLeftIsNotErased`.

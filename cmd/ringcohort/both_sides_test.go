@@ -1,0 +1,103 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+)
+
+// Stewards act on both sides of a cut. Peers that run in turn look the same to them.
+
+// only stops every peer but some, and starts those.
+func (t governed) only(running ...int) {
+	for i := range t.Peers {
+		require.NoError(t, t.Stop(i))
+	}
+	for _, i := range running {
+		require.NoError(t, t.Restart(i))
+	}
+}
+
+func TestTwoStewardsCannotPutEachOtherOut(test *testing.T) {
+	t := govern(test, 4)
+	t.run("keygen steward --out bo")
+	t.run("checkpoint --council steward,bo --threshold 1 --steward steward --out council.json")
+	t.run("sign council.json --steward bo --via %s", t.Peers[0].Addr)
+	const oust = "checkpoint --council bo --accept-lost-cards --accept-outage --steward bo"
+	t.only(0, 1)
+	t.refused(oust+" --timeout 2s", "half of the council or less")
+	t.only(0, 1, 2)
+	t.writes("app.json")
+	t.run(oust)
+}
+
+func TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint(test *testing.T) {
+	t := govern(test, 4)
+	t.council(t.Ring)
+	t.devices("phone")
+	near, far := " --timeout 3s --via "+t.Peers[0].Addr, " --timeout 3s --via "+t.Peers[2].Addr
+	t.awaitCheckpoint(100)
+	t.only(0, 1)
+	t.run("recover * --steward steward%s", near)
+	t.run("recover order.json --steward bo --out recovery.json%s", near)
+	t.only(2, 3)
+	t.run("revoke phone.json --steward bo%s", far)
+	t.run("sign checkpoint.json --steward cy%s", far)
+	t.run("invite app newer --steward cy --out newer.json --via %s", t.Peers[2].Addr)
+	t.only(0, 1)
+	t.run("sign recovery.json --steward steward --via %s", t.Peers[0].Addr)
+
+	t.run("put k v --app newer.json --timeout 30s --via %s", t.Peers[0].Addr)
+	t.run("health --steward cy --via %s", t.Peers[0].Addr)
+}
+
+// recoverTwice has each side confirm a write if the steward recovers it. Her directory is restored in between.
+func recoverTwice(t governed, flags string) {
+	t.writes("app.json")
+	t.copyDir("steward", "backup")
+	confirmed := 0
+	for steward, side := range map[string][]int{"steward": {0, 1, 2}, "backup": {3, 4, 5, 6}} {
+		t.only(side...)
+		via := t.Peers[side[0]].Addr
+		if _, ok := t.try("recover * --steward %s --timeout 3s --via %s %s", steward, via, flags); ok {
+			t.run("put k %s --app app.json --remember off --timeout 30s --via %s", steward, via)
+			confirmed++
+		}
+	}
+	require.Less(t, confirmed, 2, "both sides confirmed a write, and only one history can be kept")
+}
+
+func TestARestoredStewardCannotRecoverAnArcTwice(test *testing.T) {
+	test.Parallel()
+	if !openbug.MayFail(test, "KN13") {
+		test.Run("seven voters", func(test *testing.T) { recoverTwice(govern(test, 7), "") })
+	}
+}
+
+func TestAcceptingLossDoesNotLetTwoRecoveriesServe(test *testing.T) {
+	test.Parallel()
+	if !openbug.MayFail(test, "R531") {
+		test.Run("seven voters", func(test *testing.T) { recoverTwice(govern(test, 7), "--accept-loss") })
+	}
+}
+
+func TestWipedVotersThatRunHaltForARecovery(test *testing.T) {
+	test.Parallel()
+	if openbug.Fails(test, "ST5") {
+		return
+	}
+	test.Run("three of four", func(test *testing.T) {
+		t := oneLeft(govern(test, 4))
+		for i := 1; i < 4; i++ {
+			require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(t.Peers[i].Home, "data")), t.Restart(i)))
+			require.Eventually(t, func() bool { return len(t.Running[i].Status().Arcs) > 0 }, time.Minute, 50*time.Millisecond)
+		}
+		t.run("recover * --accept-loss --steward steward --timeout 3s")
+	})
+}
