@@ -91,7 +91,7 @@ func TestAStewardsCommandReplacesOnlyItsOwnKindOfFile(test *testing.T) {
 		t.refused("revoke phone.json --steward bo --out "+out, "will not be overwritten")
 	}
 	for _, line := range []string{
-		"admit club.request.json --steward bo", "admit b --steward bo --out mail", "keygen peer --out bo", "invite peer --steward bo --out cy",
+		"admit club.request.json --steward bo --quota 0", "admit b --steward bo --out mail", "keygen peer --out bo", "invite peer --steward bo --out cy",
 		"keygen steward --out a", "keygen steward --out bo", "keygen app --out app.json",
 	} {
 		t.refused(line, "will not be overwritten")

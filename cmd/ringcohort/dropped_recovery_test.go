@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -60,4 +61,15 @@ func TestANewDraftDoesNotReplaceAnUnfinishedRecovery(test *testing.T) {
 func TestNoOrderCarriesAnUnpublishedRecovery(test *testing.T) {
 	t := completeRecovery(govern(test, 4))
 	t.refused("recover 1* --steward steward --timeout 4s", "has dropped it")
+}
+
+// The steward reaches only a peer that has no part in the arc, and would pass the recovery on.
+func TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent(test *testing.T) {
+	t := govern(test, 4)
+	bystander := fmt.Sprint("127.0.0.1:", freePorts(1))
+	t.run("invite peer --steward steward --out bystander --advertise %s", bystander)
+	completeRecovery(t).only()
+	t.start("peer --home bystander", "peer started")
+	t.refused("publish --steward steward --timeout 3s --via "+bystander, "has dropped it")
+	require.LessOrEqual(t, t.status("bystander").Checkpoint, uint64(1))
 }

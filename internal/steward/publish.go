@@ -181,14 +181,15 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 			why = fmt.Sprintf("would undo another recovery of arc %s", mine.Arc.Arc)
 		case mine.Generation > inRing.Generation && !u.fresh:
 			back, err := s.stillServes(ctx, access, theirs.Fork(), mine)
-			if err == nil && !back && !u.Lossless {
-				back, err = s.votersReturned(ctx, access, theirs, mine)
+			needed := !back
+			if err == nil && needed && !u.Lossless {
+				needed, err = s.lossStillNeeded(ctx, access, theirs, mine)
 			}
 			if err != nil {
 				return err
 			}
-			if back {
-				why = fmt.Sprintf("would throw away writes in arc %s, which serves again or has more voters back", mine.Arc.Arc)
+			if !needed {
+				why = fmt.Sprintf("could throw away writes in arc %s, which serves again, has more voters back or does not answer", mine.Arc.Arc)
 			}
 		case slices.ContainsFunc(u.Reanchors, func(arc wire.Arc) bool { return arc.Overlaps(mine.Arc.Arc) }):
 			back, err := s.servesUnder(ctx, access, theirs.Fork(), mine.Arc.Arc)

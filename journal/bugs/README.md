@@ -74,6 +74,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [K22](K22-passing-faults.md) | two passing faults were taken for damage | fixed |  |
 | [KN3](KN3-a-crash-forgot-a-write.md) | a crashed client's next run missed its write (also GW7, CL3) | fixed | `TestACrashForgetsNoWriteThatMayStillApply` |
 | [KN8](KN8-write-off-stops-another-arc.md) | a write-off stopped another arc (also J29) | fixed | `TestAWriteOffStopsNoOtherArc` |
+| [KN12](KN12-no-steward-left.md) | two stewards put each other out, and none was left (also J22) | fixed | `TestTwoStewardsCannotPutEachOtherOut` |
+| [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored can recover an arc twice, which loses one side's writes | **open** | `TestARestoredStewardCannotRecoverAnArcTwice` |
+| [KN18](KN18-clients-miss-a-recovery.md) | clients never learned of a recovery that had a lower number than their checkpoint (also J7) | fixed | `TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint` |
 | [L1](L1-whole-lineages.md) | with an old checkpoint, transfers stopped the ring (also T9) | fixed | `TestTransfersWorkAMonthAfterTheLastCheckpoint` |
 | [L2](L2-dead-writes.md) | writes that had timed out kept an arc down | fixed | `TestAClientWithASlowClockCanBeginWithALargeWrite` |
 | [L3](L3-stale-requests.md) | after an overload a ring answered nothing at half of its capacity | fixed | `TestAFloodOfRequestsHoldsUpNoVoterAndNoOtherApp` |
@@ -109,6 +112,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [N17](N17-finished-answers.md) | finished answers were kept behind an unfinished one | fixed | `TestAnswersThatHaveArrivedAreNotKept` |
 | [N18](N18-open-files.md) | connections took the store's descriptors (also L7) | fixed | `TestConnectionsLeaveTheStoreItsFiles` |
 | [N20](N20-lying-reports.md) | two lying cards held a peer's uplink at 0.5 Mbit/s | fixed | `TestTwoCardsCannotSlowAPeersUplink` |
+| [OP1](OP1-order-carries-a-recovery.md) | the recovery of one arc published another's abandoned one | fixed | `TestNoOrderCarriesAnUnpublishedRecovery` |
+| [OP5](OP5-rivals-repeat-versions.md) | two recoveries of one arc give out the same versions | **open** | `TestRivalRecoveriesGiveOutOtherVersions` |
+| [OP7](OP7-another-steward-lifts-a-quota.md) | another steward's plain `admit` lifted an app's quota | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
+| [OP8](OP8-old-revocation-stops-an-arc.md) | `invite` published an old revocation, and stopped an arc | fixed | `TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn` |
+| [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
@@ -140,7 +148,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R31](R31-future-archive.md) | an archive that a fast clock had dated was never erased | fixed | `TestAnArchiveDatedByAFastClockIsStillErased` |
 | [R32](R32-backups-of-an-earlier-epoch.md) | a holder gave up saved writes for a history that did not have them | fixed, with a limit | `TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm` |
 | [R33](R33-captured-half-halts-a-voter.md) | a captured half of an arc could halt voters of the other half | fixed | `TestACapturedHalfHaltsNobodyInTheOther` |
-| [R40](R40-replaced-while-running.md) | `--accept-loss` beside a super-majority that is only cut off | fixed, with a limit | `TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun` |
+| [R40](R40-replaced-while-running.md) | voters that are written off while they run behind a cut confirm writes that are lost (also OP10) | **open** | `TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun` |
 | [R41](R41-restored-majority-wins-a-recovery.md) | a recovery chose many old disks over a few sound ones | fixed | `TestNoPlanLeavesOutABlockThatIsKnownToBeCommitted` |
 | [R42](R42-client-forgets-standbys.md) | a running client never found an arc that was recovered from its standbys | fixed | `TestARunningClientFindsAnArcThatWasRecoveredFromItsStandbys` |
 | [R43](R43-overtaken-recovery.md) | the last signature of a recovery threw away writes that were saved while the draft went round | fixed | `TestTheLastSignerRefusesARecoveryThatTheArcHasOvertaken` |
@@ -165,7 +173,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R82](R82-reanchoring-a-serving-arc.md) | `sign --reanchor` moved the anchor of an arc that was serving | fixed | `TestTheLastSignerDoesNotAnchorAgainAnArcThatServes` |
 | [R83](R83-refused-value.md) | an old file can test guesses at a value whose request id was used before | fixed | `TestAnOldFileCannotTestGuessesAtAValueThatIsRefused` |
 | [R84](R84-captured-way-in.md) | a captured arc that is a steward's only way in can swallow a revocation | fixed | `TestACapturedArcCannotSwallowARevocation` |
-| [R85](R85-no-holder-left.md) | an arc with no holder left cannot be started again | fixed, with a limit | `TestAnArcWithNoHolderLeftIsNotErased` |
+| [R85](R85-no-holder-left.md) | an arc with no holder left cannot be started again | **open** | `TestAnArcWithNoHolderLeftCanBeStartedAgain` |
 | [R86](R86-mistyped-predecessor.md) | the app file's checksum left out its predecessors | fixed | `TestAWrongPredecessorIsNoticed` |
 | [R87](R87-missed-revocation-and-sealing.md) | a rekeyed client did not hear of a revocation that its checkpoint had missed | fixed | `TestAClientHearsOfARevocationThatItsCheckpointMissed` |
 | [R88](R88-publishing-to-one-half.md) | a steward could not publish to a half of the ring that had a former council's checkpoint | fixed | `TestAStewardPublishesToAHalfThatHasAFormerCouncilsCheckpoint` |
@@ -288,7 +296,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R371](R371-rivals-both-serve.md) | two recoveries of one arc both served after they met | fixed | `TestOfTwoRecoveriesOnlyOneServesOnceTheyMeet` |
 | [R372](R372-resend-before-the-revocation.md) | a resend got `invalid` while a rekey's revocation was spreading | fixed | `TestAResendWhileARevocationSpreadsIsNotInvalid` |
 | [R373](R373-import-extends-a-list.md) | a plain import extended an app's own list | fixed | `TestImportExtendsNoListButItsOwn` |
-| [R374](R374-only-learners-left.md) | an arc whose only copies are learners' cannot be recovered | fixed, with a limit | `TestALoneLearnerGivesNoStatementAndKeepsItsCopy` |
+| [R374](R374-only-learners-left.md) | an arc whose only copies are learners' cannot be recovered | **open** | `TestAnArcCanBeRecoveredFromALearnersCopy` |
 | [R380](R380-locked-after-an-outage.md) | after an outage, a dead client's keys stayed locked for a quarter of it | fixed | `TestAProbeGetsAFinalNoAfterAnOutageWhateverTheAppStores` |
 | [R381](R381-read-marks-after-an-outage.md) | after an outage, reads across arcs filled an app's room | fixed | `TestReadsAcrossArcsDoNotFillAnAppsRoomAfterAnOutage` |
 | [R382](R382-resend-told-too-old.md) | one of several concurrent resends was told that its id was too old | fixed | `TestConcurrentResendsAllGetTheOutcome` |
@@ -331,10 +339,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R521](R521-checks-first-across-arcs.md) | across arcs, a failed check could be reported as `invalid` | fixed | `TestAResendAgreesThoughEarlierRulesJudgedItFirst` |
 | [R522](R522-counted-in-an-earlier-epoch.md) | `recover` counts a voter of an earlier epoch, halts the others and then refuses | fixed | `TestAVoterThatIsCountedForARecoveryGivesAStatement` |
 | [R530](R530-anchor-hidden-from-a-sleeper.md) | a sleeper that retired keys have halted did not find the anchor's cohort | fixed | `TestRetiredKeysCannotHaltASleeperForGood` |
-| [R531](R531-loser-serves-until-denied.md) | a losing recovery confirmed writes until the winner's voters denied it | fixed, with a limit | `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite` |
+| [R531](R531-loser-serves-until-denied.md) | of two recoveries of one arc, the loser confirms writes that are lost | **open** | `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite` |
 | [R532](R532-revoke-counts-a-hung-disk.md) | `revoke` counts a voter whose disk has just begun to hang | fixed | `TestRevokeDoesNotCountOnAVoterWhoseDiskHangs` |
 | [R533](R533-council-change-overruled-later.md) | a change of council that succeeded was overruled by one that overlapped it | fixed | `TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt` |
-| [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | a limit | `TestARecoveryThatALiarMakesFailCanBeFinished` |
+| [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | **open** | `TestARecoveryThatALiarMakesFailHaltsNobody` |
 | [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | a limit | `TestReadsWorkAgainSomeHoursAfterAnOutageThatFollowsTwoFalseLeaps` |
 | [R540](R540-last-public-voters-die-in-a-grace.md) | an arc stops if its last voters that accept connections die within one grace | fixed | `TestAnArcOutlivesItsLastPublicVotersIfSuccessorsAreReady` |
 | [R545](R545-dead-client-just-before-a-cut.md) | `serves` blamed a sound arc for the lock of a client that died just before a cut | fixed | `TestServes` |
@@ -494,6 +502,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ST1](ST1-dropped-recovery-published.md) | a dropped recovery was published by signing its file again | fixed | `TestADroppedRecoveryIsNotPublishedFromItsFile` |
 | [ST2](ST2-dead-arc-is-healthy.md) | an arc that was out counted as healthy, and `recover --all` skipped it (also ST3, E48, J21) | fixed | `TestAnArcWhoseRunningVotersCannotServeIsOut` |
 | [ST4](ST4-revoke-stops-an-arc.md) | `revoke` stopped an arc when a running voter was out of the steward's reach | fixed | `TestARevocationDoesNotCountOnADeadVoterWhenAnotherIsOutOfReach` |
+| [ST5](ST5-wiped-voters-are-missing.md) | running voters that have no copy count as missing | **open** | `TestWipedVotersThatRunHaltForARecovery` |
 | [ST6](ST6-dismissal-undone.md) | a dismissal was undone when its steward left | fixed | `TestADismissalOutlastsTheStewardWhosePeersItNames` |
 | [ST7](ST7-draft-overwrites-recovery.md) | a new draft silently replaced an unfinished recovery | fixed | `TestANewDraftDoesNotReplaceAnUnfinishedRecovery` |
 | [ST10](ST10-steward-cannot-publish.md) | a steward whose admission key was revoked could not publish | fixed | `TestAStewardWhoseAdmissionKeyIsRevokedStillPublishes` |
