@@ -32,15 +32,7 @@ case ${1:-} in
 upgrade | first*) release=ec1a25e ;;  # version 0.1
 atonce | oldmid*) release=d6ef6ac ;;  # version 0.2
 stop | lastmidway) release=c23e584 ;; # version 0.3
-rolling | midway)                     # today's release, which is upgraded to a build with higher rules
-	mv "$out/ringcohort" "$out/ringcohort.old"
-	mv "$out/ringstress" "$out/ringstress.old"
-	sed 's/^const Rules = .*/& + 1/' "$src/internal/lineage/cohort.go" >"$out/build/cohort.go.txt"
-	grep -q '^const Rules = ' "$out/build/cohort.go.txt"
-	echo "{\"Replace\": {\"$src/internal/lineage/cohort.go\": \"$out/build/cohort.go.txt\"}}" >"$out/build/next.json"
-	go build -C "$src" -overlay "$out/build/next.json" -buildvcs=false -o "$out/ringcohort" ./cmd/ringcohort
-	go build -C "$out/build" -overlay "$out/build/next.json" -mod=mod -buildvcs=false -o "$out/ringstress" .
-	;;
+rolling | midway) release=3baa0ff9 ;; # version 0.4
 esac
 if [[ -n $release ]]; then
 	mkdir -p "$out/earlier"
