@@ -35,6 +35,9 @@ func (a *attempt) shareFailure(stopper *courier.Delivery, done func(taken bool))
 	if len(others) == 0 {
 		return false
 	}
+	if txn.HoldsIntent(resultOf(stopper)) {
+		others = slices.Clone(a.positions)
+	}
 	f := &failure{signed: a.signed, verdict: resultOf(stopper).Verdict, voted: slices.Clone(a.asked), showings: map[ring.Position]int{}}
 	for _, arc := range a.postponed { // that sent the request back, unless it has been asked again
 		if i := slices.IndexFunc(f.voted, arc.Overlaps); i >= 0 {

@@ -124,7 +124,7 @@ func (f *Finisher) Committed(results []wire.Result) {
 			} else if i := slices.IndexFunc(f.jobs, func(j *job) bool { return j.body == body }); i >= 0 && f.jobs[i].resolution == nil {
 				f.jobs[i].end()
 			}
-		} else if _, known := f.young[body]; result.Verdict == wire.VerdictYes && !known {
+		} else if _, known := f.young[body]; txn.HoldsIntent(result) && !known {
 			f.notice(body)
 		}
 	}

@@ -238,7 +238,7 @@ func (g *Gate) Committed(b Block, cert *wire.Cert) {
 	for i := range b.Results {
 		result := &b.Results[i]
 		key := openKey{b.Arc, result.Ticket.Body}
-		if result.Verdict != wire.VerdictYes && result.Ticket.Step != wire.StepProbe {
+		if !txn.HoldsIntent(result) && result.Ticket.Step != wire.StepProbe {
 			g.open.drop(key) // there is no intent to resolve
 		}
 		if result.Ticket.Step == wire.StepVote && result.Shared && result.Msgsize() <= maxKeptBytes {

@@ -71,6 +71,7 @@ func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
 	b.openClosedReads()
 	b.advanceIndex()
 	b.advanceRecount()
+	b.advanceDue()
 	b.sweep() // first, because scanning a layer costs less while it is empty
 	b.layer.work = 0
 	return b

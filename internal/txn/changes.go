@@ -24,7 +24,7 @@ func (v *View) floorOf(state kv.Reader, group []byte) uint64 {
 		return log.Floor
 	}
 	state.Scan(kv.Prefixed(spaceHead.inGroup(group)), func(key, head []byte) bool {
-		c := cell{name: wire.Name{Group: idOf(key, 1), Key: idOf(key, 2)}}
+		c := cell{name: nameOf(key)}
 		if c.isLogged() && decodeHead(head).Kind != wire.KindAbsent {
 			log.Floor = 1 // its keys have not changed since earlier rules
 		}
@@ -37,7 +37,7 @@ func (v *View) floorOf(state kv.Reader, group []byte) uint64 {
 func (v *View) endOfLog(state kv.Reader, group []byte) uint64 {
 	end := v.floorOf(state, group)
 	for _, s := range []space{spaceChange, spaceTombstone} {
-		within := kv.Prefixed(s.inGroup(group))
+		within := s.logBefore(group, firstDue)
 		within.Backward = true
 		state.Scan(within, func(key, _ []byte) bool {
 			_, height := placeOf(key)
@@ -87,7 +87,7 @@ func (v *View) changes(state kv.Reader, app wire.ID, op *wire.Op) (result wire.O
 // logFrom gives the first entries and tombstones that follow a key's place at a height.
 func logFrom(state kv.Reader, head []byte, height uint64, limit int) (entries []kv.Change) {
 	for _, s := range []space{spaceTombstone, spaceChange} {
-		within := kv.Range{Start: append(s.logged(head, height), 0), End: kv.Prefixed(s.inGroup(head)).End}
+		within := kv.Range{Start: append(s.logged(head, min(height, firstDue-1)), 0), End: s.logBefore(head, firstDue).End}
 		scanSome(state, within, limit, func(key, value []byte) bool {
 			entries = append(entries, kv.Change{Key: key, Value: value})
 			return true
@@ -112,7 +112,7 @@ type changePage struct {
 
 // settled loads a key, and reports whether it is free of writers' locks. A page ends before one that is not.
 func (p *changePage) settled(key []byte) (cell, bool) {
-	c := cell{key: key, name: wire.Name{Group: idOf(key, 1), Key: idOf(key, 2)}}
+	c := cell{key: key, name: nameOf(key)}
 	if c.load(p.state); changing(&c.head) {
 		p.InWay = &c.name
 		return c, false
@@ -142,17 +142,26 @@ func (p *changePage) takeUnlogged(group []byte) bool {
 	return ok
 }
 
-// meetExpiries has a last page wait for overdue keys that it does not name. Any past the first RunSteps are left to the arc's own search.
+// meetExpiries has a last page wait for overdue keys that it does not name. Past the first RunSteps it goes by the
+// group's order of expiries, which rules 6 lack. It leaves the rest to the arc's own search.
 func (p *changePage) meetExpiries(group []byte) {
 	if p.At.Clocks == (wire.Clocks{}) {
 		return
 	}
 	end := p.Read + scanBytes // the page may have used up its own
-	scanSome(p.state, kv.Prefixed(spaceExpiry.inGroup(group)), RunSteps, func(key, value []byte) bool {
+	rest := scanSome(p.state, kv.Prefixed(spaceExpiry.inGroup(group)), RunSteps, func(key, value []byte) bool {
 		if head := spaceHead.twin(key); decodeExpiry(value).due(p.At.Clocks) {
 			p.overdue = p.waitsToLapse(p.state, head, decodeHead(p.state.Get(head)), RunSteps) || p.overdue
 		}
 		return !p.overdue && p.Read <= end
+	})
+	if rest == nil || p.overdue {
+		return
+	}
+	scanSome(p.state, dueBy(group, p.At.Clocks.Slow), MaxOps, func(key, _ []byte) bool {
+		head, _ := placeOf(key)
+		p.overdue = p.waitsToLapse(p.state, head, decodeHead(p.state.Get(head)), 1) || p.overdue
+		return p.Read <= end
 	})
 }
 

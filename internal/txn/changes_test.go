@@ -264,3 +264,31 @@ func TestALastPageOfLargeValuesStillWaitsForAnOverdueKey(t *testing.T) {
 		a.Pass(2 * time.Second)
 	}
 }
+
+func TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs(t *testing.T) {
+	underLiveRules(t, func(t *testing.T, storedUnder uint32) {
+		a, group := newArc(t, ring.Arc{}), wire.ID{1}
+		a.Rules = storedUnder
+		a.fillGroup(group, 1, txn.RunSteps+100, func(name wire.Name) wire.Op { return lasting(time.Hour, put(name, "v")) })
+		brief := wire.Name{Group: group, Key: wire.ID{0xf0}}
+		a.do(lasting(time.Second, put(brief, "v")))
+		a.Upgrade()
+		a.do(put(wire.Name{}, "any block"))
+		poll := follow(group).op
+		poll.Item = a.Height
+		_, answered := a.View().Answer(a.query(poll))
+		require.True(t, answered)
+
+		a.Time = a.Time.Add(2 * time.Second)
+		view, pool := a.View(), txn.NewPool()
+		_, answered = view.Answer(a.query(poll))
+		require.False(t, answered)
+		pool.Lapse(view.Overdue)
+		a.Fill(pool, 0)
+		answer, answered := a.View().Answer(a.query(poll))
+		require.True(t, answered)
+		require.Len(t, answer.Ops[0].Keys, 1)
+		require.Equal(t, brief, answer.Ops[0].Keys[0].Name)
+		a.requireTrueTally()
+	})
+}

@@ -43,6 +43,11 @@ func (p *part) meetKinds() {
 
 func isInsert(lock wire.Lock) bool { return lock.Mode == wire.ModeInsert }
 
+// sharesWithInserts reports whether a write passes inserts that may have been acknowledged, and so cannot tell the length.
+func (c *cell) sharesWithInserts() bool {
+	return isInsert(c.want) && slices.ContainsFunc(c.head.Locks, isInsert)
+}
+
 // passesInserts reports whether a query's or transaction's ops are one get that need not wait for every insert.
 func passesInserts(checks []wire.Check, ops []wire.Op) bool {
 	return len(checks) == 0 && len(ops) == 1 && ops[0].Kind == wire.OpGet && ops[0].Awaits != 0

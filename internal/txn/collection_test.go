@@ -178,3 +178,16 @@ func TestATailReadsNoMoreOfALongListThanOfACappedOne(t *testing.T) {
 	require.Equal(t, []string{"100", "101"}, valuesOf(l.read(get(l.history))))
 	require.NotNil(t, l.Split()) // which checks the count of bytes
 }
+
+func TestAWriteGivesNoLengthWhileAnotherInsertIsPending(t *testing.T) {
+	a, _, x, y := twoArcs(t)
+	first := resultOf(a.expect(wire.VerdictCommitted, a.request(insert(x, "first")))).Ops[0]
+	require.EqualValues(t, 1, first.Number)
+	a.expect(wire.VerdictYes, a.request(insert(x, "perhaps acknowledged"), add(y, 1)))
+	for _, op := range []wire.Op{trimTo(x, first.Item), insert(x, "third")} {
+		result := resultOf(a.expect(wire.VerdictCommitted, a.request(op))).Ops[0]
+		require.Zero(t, result.Version)
+		require.Zero(t, result.Number)
+		require.Equal(t, op.Kind == wire.OpInsert, result.Item != 0)
+	}
+}

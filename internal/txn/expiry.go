@@ -86,6 +86,8 @@ func (b *block) indexExpiry(c *cell) {
 	if was, is := expiryOfHead(&c.before), expiryOfHead(&c.head); was != is {
 		key := expiryKey(c.key)
 		b.set(key, storedBytes(key, was.encode()), is.encode())
+		b.setDue(c.key, was.at, nil)
+		b.setDue(c.key, is.at, indexed)
 	}
 }
 

@@ -7,6 +7,22 @@ import (
 )
 
 // A failed check or op in one arc is the outcome of the request in its others too.
+//
+// An op that does not suit its key is the outcome only if the other arcs' checks held at the same instant. So its arc
+// says no, and yet places an intent, which no evidence can commit. Its memos are those of a yes, with the failure as their Detail.
+
+// vote is what a position that remembers a yes has said.
+func (m *memo) vote() (wire.Verdict, string) {
+	if m.Verdict == wire.VerdictYes && m.Detail != "" {
+		return wire.VerdictWrongKind, m.Detail
+	}
+	return m.Verdict, ""
+}
+
+// HoldsIntent reports whether a vote's arc has locked its keys, and so needs a resolution.
+func HoldsIntent(vote *wire.Result) bool {
+	return vote.Verdict == wire.VerdictYes || vote.Verdict == wire.VerdictWrongKind && vote.Shared
+}
 
 // FailsEverywhere reports whether one arc's verdict is to become the outcome in a transaction's others,
 // though they have not voted. Nobody ever sends a loan's id again.

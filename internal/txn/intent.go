@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -18,8 +19,8 @@ func isMarker(value []byte) bool { return len(value) == len(marker) }
 const lockBytes = 160
 
 // placeIntent locks the keys, and stores the signed request so that anyone can finish it. Each
-// half of the arc that has keys gets a copy, so that the arc can split meanwhile.
-func (p *part) placeIntent() {
+// half of the arc that has keys gets a copy, so that the arc can split meanwhile. It gives the memos' Charged.
+func (p *part) placeIntent() (charged int64) {
 	for i := range p.cells {
 		p.cells[i].lock(p.nextStamp())
 	}
@@ -38,7 +39,12 @@ func (p *part) placeIntent() {
 		p.set(key, 0, value)
 		stored += storedBytes(key, value)
 	}
-	p.chargeIntent(stored, +1)
+	charged = p.chargeIntent(stored, +1)
+	p.chargeSender(charged, 0)
+	if p.rules6() || !p.txn.Acting.ByMember() {
+		return 0
+	}
+	return charged
 }
 
 // intentBytes is about what placeIntent would store.
@@ -51,16 +57,16 @@ func (p *part) intentBytes() int {
 }
 
 // chargeIntent counts an intent against its app, and keeps room for the most that it can write.
-func (p *part) chargeIntent(stored int, sign int64) {
-	bytes := sign * int64(stored+len(p.cells)*lockBytes)
+func (p *part) chargeIntent(stored int, sign int64) (bytes int64) {
+	bytes = sign * int64(stored+len(p.cells)*lockBytes)
 	p.chargeOverhead(p.txn.App, bytes)
-	p.chargeSender(bytes, 0)
 	p.countBorrowing(sign)
 	for j, i := range p.opCells {
 		if op := &p.txn.Ops[j]; i >= 0 && op.Kind != wire.OpGet {
 			p.usageOf(p.txn.App).overhead.Reserved += sign * (int64(keyOverhead+len(op.Label)+1) + sizeOfItem(op.Value))
 		}
 	}
+	return bytes
 }
 
 func (p *part) liftIntent() {
@@ -74,7 +80,7 @@ func (p *part) liftIntent() {
 		p.set(key, bytes, nil)
 		stored += bytes
 	}
-	p.chargeIntent(stored, -1)
+	p.chargeSender(cmp.Or(-p.memos[0].Charged, p.chargeIntent(stored, -1)), 0) // a split may have left less of it here
 }
 
 func halfOf(arc ring.Arc, p ring.Position) int {

@@ -17,7 +17,7 @@ type space byte
 
 const (
 	spaceTombstone space = 'b' // app, group, height, key: the time of its deletion, and its label
-	spaceChange    space = 'c' // app, group, height, key: nothing
+	spaceChange    space = 'c' // app, group, height, key: nothing; see also dueKey
 	spaceErasures  space = 'd' // app: wire.Erasures; app, zero: deletions; see also spaceLoan
 	spaceRead      space = 'e' // app, deadline and body: wire.Memo of a read across arcs
 	spaceGroup     space = 'g' // app, group: the group's bytes; see also spendingKey, changeLogKey and buriedKey
@@ -27,7 +27,7 @@ const (
 	spaceIndex     space = 'n' // the arc's depth, app, the key's position, name: nothing
 	spaceOverhead  space = 'o' // app: wire.Overhead; see also tombstoneCountKey
 	spaceUsage     space = 'q' // app: wire.Usage; see also lentKey, owedKey and debtorKey
-	spaceMemo      space = 'r' // app, request id: wire.Memo
+	spaceMemo      space = 'r' // app, request id: wire.Memo; see also sharedMarkKey
 	spaceIntent    space = 't' // deadline, body: wire.Signed, or a marker
 	spaceUpkeep    space = 'u' // nothing: wire.Upkeep; zero: wire.Timeline; one: wire.Recount; two: closedReads; see also indexBuildKey, pinsKey and keptPrefix
 	spaceGarbage   space = 'x' // app, name: the id up to which a list's items await deletion
@@ -116,6 +116,11 @@ func changeLogKey(key []byte) []byte { return append(spaceGroup.inGroup(key), 0)
 // buriedKey has the height of a key's tombstone.
 func buriedKey(head []byte) []byte { return spaceGroup.twin(head) }
 
+// sharedMarkKey is shorter than the key of any request's memo.
+func sharedMarkKey(p ring.Position, app wire.ID, member wire.ShortID) []byte {
+	return member.Append(spaceMemo.key(p, app))
+}
+
 // The keys that follow a head.
 
 func expiryKey(head []byte) []byte { return spaceExpiry.twin(head) }
@@ -128,6 +133,18 @@ func (s space) inGroup(key []byte) []byte { return s.twin(key[:prefixBytes+2*idB
 // logged is where a key's entry or tombstone lies, if a block at that height made it.
 func (s space) logged(head []byte, height uint64) []byte {
 	return append(binary.BigEndian.AppendUint64(s.inGroup(head), height), head[prefixBytes+2*idBytes:]...)
+}
+
+// firstDue is above every height. What follows it in a group's part of spaceChange is the group's expiries, soonest first.
+const firstDue = 1 << 63
+
+func dueKey(head []byte, expires wire.Time) []byte {
+	return spaceChange.logged(head, firstDue|uint64(expires))
+}
+
+// logBefore is a group's entries or tombstones, up to a height.
+func (s space) logBefore(group []byte, height uint64) kv.Range {
+	return kv.Range{Start: s.inGroup(group), End: binary.BigEndian.AppendUint64(s.inGroup(group), height)}
 }
 
 // placeOf undoes logged.
@@ -202,6 +219,8 @@ func tombstoneSweepKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, 
 
 func indexBuildKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{'i'}) }
 
+func dueBuildKey(arc ring.Arc) []byte { return spaceUpkeep.key(arc.Start, wire.ID{'l'}) }
+
 func keptPrefix(arc ring.Arc, pin *wire.Pin) []byte {
 	return binary.BigEndian.AppendUint64(spaceUpkeep.key(arc.Start, wire.ID{'k'}), pin.Stamp)
 }
@@ -214,6 +233,8 @@ func pinsKey(arc ring.Arc, app wire.ID) []byte { return append(pinsPrefix(arc), 
 func positionOf(key []byte) ring.Position { return ring.Position(binary.BigEndian.Uint64(key[2:])) }
 
 func idOf(key []byte, i int) wire.ID { return wire.ID(key[prefixBytes+i*idBytes:]) }
+
+func nameOf(head []byte) wire.Name { return wire.Name{Group: idOf(head, 1), Key: idOf(head, 2)} }
 
 // storedBytes is what a key counts for in the Tally.
 func storedBytes(key, value []byte) int {

@@ -187,7 +187,11 @@ func (p *part) margin() (parts, bytes int64) {
 	if p.txn.Ops[0].Item == 0 {
 		return 0, 0
 	}
-	return WholeQuota >> p.Arc.Depth / marginShare, p.ownShare()/marginShare + marginBytes
+	parts = WholeQuota >> p.Arc.Depth / keptShare // all of a backup's groups may fall in one arc
+	if p.rules6() {
+		parts = WholeQuota >> p.Arc.Depth / marginShare
+	}
+	return parts, p.ownShare()/marginShare + marginBytes
 }
 
 // lendable is the parts that the arc has beyond those that it keeps.

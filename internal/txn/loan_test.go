@@ -132,3 +132,9 @@ func TestAWriteOffWhoseEndsDifferIsNotAdmitted(t *testing.T) {
 		require.Error(t, txn.Validate(new(a.request(spoil(txn.WriteOff(a.group(0), b.group(0), 5))...))), name)
 	}
 }
+
+func TestARestoreMayBorrowAllOfAnEmptyArcsShare(t *testing.T) {
+	a, b := lenders(t)
+	a.expect(wire.VerdictFull, a.request(txn.Lend(a.group(0), b.group(0), quarter)...))
+	a.expect(wire.VerdictYes, a.request(txn.WithMargin(txn.Lend(a.group(0), b.group(0), quarter))...))
+}

@@ -13,6 +13,8 @@ const (
 	budgetShare = 64
 	// Members together get one part in membersShare of their app's overdraft, which leaves the owner room to remove one.
 	membersShare = 4
+	// noGrantWindow is the stored Window of a member that has no grant.
+	noGrantWindow = -1
 	// passBytes is how much of its app's lane one pass may fill.
 	passBytes = 256 << 10
 )
@@ -23,7 +25,7 @@ var budgetUsed = failure{wire.VerdictFull, "the member has used its budget in th
 type spending struct {
 	wire.Spent
 	usageRecord
-	// granted is whether the member has a grant here. Without one nothing is counted.
+	// granted is whether the member has a grant here. Without one only Stored is counted, and under rules 6 nothing.
 	granted bool
 }
 
@@ -38,6 +40,7 @@ func (b *block) spendingOf(near []byte, member wire.ShortID) *spending {
 	if s.granted = value != nil && (b.rules6() || !isCount(value)); s.granted { // rules 6 could leave a group's size here
 		decode(value, &s.Spent)
 	}
+	s.granted = s.granted && s.Window != noGrantWindow
 	switch window := int64(b.Time) / probation.Milliseconds(); window - s.Window {
 	case 0, -1:
 	case 1:
@@ -65,40 +68,79 @@ func (b *block) saveSpendings() {
 	for _, s := range b.spendings {
 		if s.Stored, s.Borrowing = max(s.Stored, 0), max(s.Borrowing, 0); s.granted {
 			b.set(s.key, s.stored, b.encode(&s.Spent))
+		} else if s.Stored > 0 && !b.rules6() {
+			b.set(s.key, s.stored, b.encode(&wire.Spent{Stored: s.Stored, Window: noGrantWindow}))
 		} else if s.stored > 0 {
 			b.set(s.key, s.stored, nil)
 		}
 	}
 }
 
-func (b *block) chargeAuthor(key, blob []byte, bytes int64) {
-	if author := BylineOf(blob).Author; author != 0 {
-		b.spend(key, author).Stored += bytes
+// bill is what one stored thing counts for, and against whom. Nobody pays for the owner's.
+type bill struct {
+	author wire.ShortID
+	bytes  int64
+}
+
+func billOfItem(key, item []byte) bill {
+	if item == nil || space(key[1]) != spaceItem {
+		return bill{}
+	}
+	return bill{BylineOf(item[1:]).Author, sizeOfItem(item)}
+}
+
+func billOfHead(head *wire.Head) bill {
+	blob := head.Label
+	if head.Kind == wire.KindValue {
+		blob = head.Value
+	}
+	return bill{BylineOf(blob).Author, sizeOf(head) - head.ItemBytes}
+}
+
+func (b bill) to(member wire.ShortID) int64 {
+	if b.author != member {
+		return 0
+	}
+	return b.bytes
+}
+
+func (b *block) chargeAuthor(key []byte, owed bill, sign int64) {
+	if owed.author != 0 {
+		b.spend(key, owed.author).Stored += sign * owed.bytes
 	}
 }
 
 // chargeItem follows the storing of a list's item, or its deletion.
 func (b *block) chargeItem(key, item []byte, sign int64) {
-	if item != nil && space(key[1]) == spaceItem {
-		b.chargeAuthor(key, item[1:], sign*sizeOfItem(item))
-	}
+	b.chargeAuthor(key, billOfItem(key, item), sign)
 }
 
-func (b *block) chargeHead(key []byte, head *wire.Head, sign int64) {
-	blob := head.Label
-	if head.Kind == wire.KindValue {
-		blob = head.Value
+// ownGrowth is what run has added to the sender's count in a group. A key that it takes over from another need not grow.
+func (p *part) ownGrowth(group wire.ID) (growth int64) {
+	member := p.txn.Acting.Member
+	for i := range p.cells {
+		if c := &p.cells[i]; c.name.Group == group {
+			growth += billOfHead(&c.head).to(member) - billOfHead(&c.before).to(member)
+		}
 	}
-	b.chargeAuthor(key, blob, sign*(sizeOf(head)-head.ItemBytes))
+	for _, g := range p.draft.growths {
+		if idOf(g.key, 1) == group {
+			growth += billOfItem(g.key, g.value).to(member) - billOfItem(g.key, g.old).to(member)
+		}
+	}
+	return growth
 }
 
 // chargeMembers follows each change of a head.
 func (b *block) chargeMembers(c *cell) {
-	b.chargeHead(c.key, &c.before, -1)
-	b.chargeHead(c.key, &c.head, +1)
+	b.chargeAuthor(c.key, billOfHead(&c.before), -1)
+	b.chargeAuthor(c.key, billOfHead(&c.head), +1)
 	if kind, member := RecordOf(c.name); kind == RecordGrant && c.head.Kind != c.before.Kind && !isLoanKey(c.key) {
 		s := b.spend(c.key, member)
-		s.granted, s.Spent = c.head.Kind != wire.KindAbsent, wire.Spent{Window: s.Window}
+		s.granted, s.Spent = c.head.Kind != wire.KindAbsent, wire.Spent{Stored: s.Stored, Window: s.Window}
+		if b.rules6() {
+			s.Stored = 0
+		}
 	}
 }
 
@@ -121,6 +163,9 @@ func (p *part) withinBudget(overhead int, overdraft int64) bool {
 			if c := &p.cells[i]; c.name.Group == grant.group && !isLoanKey(c.key) {
 				growth += c.growth()
 			}
+		}
+		if own := p.ownGrowth(grant.group); own > 0 && !p.rules6() {
+			growth = max(growth, own)
 		}
 		s, more := p.spendingOf(grantKey(p.txn.App, grant.group, 0), p.txn.Acting.Member), growth+int64(overhead)
 		room := grant.Budget - s.Stored

@@ -64,7 +64,14 @@ func (p *part) standingAt(c *cell) *standing {
 // isStranger reports whether the arc must store nothing for the attempt, since no budget would bound that. Once
 // another arc has said yes, its locks need this one's no, and a budget there has paid.
 func (p *part) isStranger() bool {
-	return p.txn.Acting.ByMember() && !p.heard.accepted && !slices.ContainsFunc(p.standings(), func(s standing) bool { return s.Right != 0 })
+	return p.txn.Acting.ByMember() && !p.heard.accepted && !slices.ContainsFunc(p.standings(), standing.hasRight)
+}
+
+func (s standing) hasRight() bool { return s.Right != 0 }
+
+// signedByGrantee reports whether the step is one that a member may be made to pay for. Anyone can name it in an unsigned one.
+func (p *part) signedByGrantee() bool {
+	return p.txn.Acting.ByMember() && p.entry.Step == wire.StepVote && slices.ContainsFunc(p.standings(), standing.hasRight)
 }
 
 // deny refuses a breach. A stranger is told so too, but that is no vote.

@@ -27,7 +27,7 @@ func isExpiryKey(arc ring.Arc, key []byte) bool {
 
 // dueCell loads the key of a record in spaceExpiry, and reports whether this block can see to it.
 func (b *block) dueCell(state kv.Reader, key []byte) (cell, bool) {
-	c := cell{name: wire.Name{Group: idOf(key, 1), Key: idOf(key, 2)}, at: positionOf(key), key: spaceHead.twin(key)}
+	c := cell{name: nameOf(key), at: positionOf(key), key: spaceHead.twin(key)}
 	c.load(state)
 	return c, expiryOfHead(&c.head).due(b.Clocks) && len(c.head.Locks) == 0 && !b.pinHolds(idOf(key, 0))
 }

@@ -143,7 +143,7 @@ func (p *part) movePin() {
 	p.savePins(all)
 	p.result.Verdict = wire.VerdictCommitted
 	p.result.Ops = []wire.OpResult{{Version: pin.Stamp, Number: int64(pin.Phase), Item: uint64(p.Arc.Depth)}}
-	p.rememberYes(p.nextStamp())
+	p.rememberYes(p.nextStamp(), "", 0)
 	p.stamps++
 }
 

@@ -24,8 +24,9 @@ func (b *block) recall(t *wire.Txn) {
 	op := &t.Ops[0]
 	m := memo{key: spaceMemo.key(op.Name.Position(t.App), t.App, t.ID)}
 	b.loadMemo(&m)
-	if b.result.Verdict = wire.VerdictWait; m.Verdict.Yes() && m.Body == wire.Hash(op.Label) {
-		b.result.Verdict, b.result.Detail = m.Verdict, string(op.Label)
+	verdict, _ := m.vote()
+	if b.result.Verdict = wire.VerdictWait; verdict.Yes() && m.Body == wire.Hash(op.Label) {
+		b.result.Verdict, b.result.Detail = verdict, string(op.Label)
 	}
 }
 

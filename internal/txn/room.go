@@ -2,6 +2,7 @@ package txn
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -39,7 +40,7 @@ func QuotaIn(card *wire.Card, arc ring.Arc) uint64 {
 // checkRoom checks what run did, and what a yes to it would store, against the limits on growth.
 // Pending intents may carry a group somewhat past its limit.
 func (p *part) checkRoom(results wire.OpResults, atOnce bool) failure {
-	if p.traceless() {
+	if p.traceless() || p.onlyErases(results) && !p.rules6() {
 		return failure{}
 	}
 	var growth int64
@@ -64,6 +65,19 @@ func (p *part) checkRoom(results wire.OpResults, atOnce bool) failure {
 		return p.roomFor(growth, overhead, reliefOverdraft)
 	}
 	return p.roomFor(growth, overhead, writeOverdraft)
+}
+
+// onlyErases reports whether a transaction within the arc does no more than delete keys that exist, and get their versions.
+// It needs no room, since those keys bound how many there can be.
+func (p *part) onlyErases(results wire.OpResults) bool {
+	erased := 0
+	for i := range p.cells {
+		if c := &p.cells[i]; c.before.Kind != wire.KindAbsent && c.head.Kind == wire.KindAbsent {
+			erased++
+		}
+	}
+	other := func(op wire.Op) bool { return op.Kind != wire.OpDelete && op.Kind != wire.OpGet }
+	return len(p.others) == 0 && len(p.memos) <= erased && len(p.txn.Ops) <= 2*erased && !slices.ContainsFunc(p.txn.Ops, other) && !HoldValues(results)
 }
 
 // roomFor checks that the arc, and the app's quota in it, can take some growth of its keys and of its overhead.

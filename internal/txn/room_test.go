@@ -149,3 +149,17 @@ func TestAnOverdraftSaysHowLongRequestsAreKept(t *testing.T) {
 	require.Contains(t, detail, "at least 91 minutes")
 	require.True(t, txn.FullOfRequests(detail))
 }
+
+func TestAnAppWithNoRoomForRequestsCanStillDeleteSmallKeys(t *testing.T) {
+	a, _, x, _ := twoArcs(t)
+	large := a.NameIn(a.Context.Arc, 1)
+	a.do(add(x, 1), put(large, megabyte))
+	for range 7 {
+		a.do(add(x, 1), get(large))
+	}
+	a.Become(a.Grant.Card.App, 1000)
+	version := wire.Op{Kind: wire.OpGet, Name: x, Amount: wire.WantVersion}
+	a.expect(wire.VerdictFull, a.request(get(large), remove(x)))
+	a.do(version, remove(x))
+	a.expect(wire.VerdictFull, a.request(version, remove(x)))
+}

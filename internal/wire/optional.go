@@ -15,8 +15,14 @@ func appendOptional(buf []byte, fields Record, empty ...bool) ([]byte, error) {
 // trimOptional and checkFields are for records that are too common to go through an interface, which allocates.
 func trimOptional(buf []byte, header int, empty ...bool) []byte {
 	omitted := countOmitted(empty...)
-	buf[header] -= byte(omitted) // a short array's length is in its first byte
-	return buf[:len(buf)-omitted]
+	buf = buf[:len(buf)-omitted]
+	const longArray = 0xdc
+	if buf[header] != longArray {
+		buf[header] -= byte(omitted) // a short array's length is in its first byte
+		return buf
+	}
+	count, fields, _ := msgp.ReadArrayHeaderBytes(buf[header:]) // it has just been written
+	return append(msgp.AppendArrayHeader(buf[:header], count-uint32(omitted)), fields...)
 }
 
 func countOmitted(empty ...bool) (count int) {

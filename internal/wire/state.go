@@ -123,19 +123,21 @@ type memoFields struct {
 	Noticed Time
 	// Secret names the secret that keyed the request's fingerprints, unless that is the blinding secret.
 	Secret uint64
+	// Charged is what a pending intent counts for against its member's budget.
+	Charged int64
 }
 
-const memoFieldCount = 15
+const memoFieldCount = 16
 
-// MarshalMsg leaves out an empty Era, Outline, Noticed and Secret, which rules before 5 never set.
+// MarshalMsg leaves out an empty Era, Outline, Noticed, Secret and Charged, which rules before 5 never set.
 func (m *Memo) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0, m.Noticed == 0, m.Secret == 0)
+	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0, m.Noticed == 0, m.Secret == 0, m.Charged == 0)
 }
 
-// UnmarshalMsg reads a memo with or without those four.
+// UnmarshalMsg reads a memo with or without those.
 func (m *Memo) UnmarshalMsg(data []byte) ([]byte, error) {
-	m.Era, m.Outline, m.Noticed, m.Secret = 0, 0, 0, 0
-	return parseFields(data, (*memoFields)(m), memoFieldCount-4, memoFieldCount)
+	m.Era, m.Outline, m.Noticed, m.Secret, m.Charged = 0, 0, 0, 0, 0
+	return parseFields(data, (*memoFields)(m), memoFieldCount-5, memoFieldCount)
 }
 
 // Msgsize bounds the encoded size.

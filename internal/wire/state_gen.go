@@ -724,8 +724,8 @@ func (z *headFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *memoFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Expires.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Expires")
@@ -783,6 +783,7 @@ func (z *memoFields) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Secret)
+	o = msgp.AppendInt64(o, z.Charged)
 	return
 }
 
@@ -953,6 +954,14 @@ func (z *memoFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Charged, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Charged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -967,11 +976,11 @@ func (z *memoFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *memoFields) Msgsize() (s int) {
-	s = 1 + z.Expires.Msgsize() + z.Floor.Msgsize() + z.Verdict.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + z.Body.Msgsize() + z.Shape.Msgsize() + z.Born.Msgsize() + z.Deadline.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Others) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 3 + z.Expires.Msgsize() + z.Floor.Msgsize() + z.Verdict.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + z.Body.Msgsize() + z.Shape.Msgsize() + z.Born.Msgsize() + z.Deadline.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Others) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Ops {
 		s += z.Ops[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size + z.Noticed.Msgsize() + msgp.Uint64Size
+	s += msgp.Uint32Size + msgp.Uint64Size + z.Noticed.Msgsize() + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

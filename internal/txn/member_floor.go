@@ -1,0 +1,44 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A no is final only if it leaves a mark, and a member that is past its budget has no room for one. From rules 7 on,
+// its refusals then share one mark in the group, which bars all of its attempts there up to the latest of their deadlines.
+
+func (p *part) sharedMark(at ring.Position) *memo {
+	m := &memo{at: at, key: sharedMarkKey(at, p.txn.App, p.txn.Acting.Member)}
+	p.loadMemo(m)
+	return m
+}
+
+// barWithOthers reports whether the attempt has a shared mark to use.
+func (p *part) barWithOthers() bool {
+	if p.rules6() || !p.signedByGrantee() {
+		return false
+	}
+	granted := p.standings()[slices.IndexFunc(p.standings(), standing.hasRight)]
+	p.raiseFloor(p.sharedMark(wire.Name{Group: granted.group}.Position(p.txn.App)))
+	return true
+}
+
+// sharedFloor is the latest deadline that the member's shared marks bar at the attempt's positions.
+func (p *part) sharedFloor() (floor wire.Time) {
+	for i := 0; p.txn.Acting.ByMember() && !p.rules6() && !p.traceless() && i < len(p.memos); i++ {
+		floor = max(floor, p.sharedMark(p.memos[i].at).Floor)
+	}
+	return floor
+}
+
+// whyBarred does not ask for another attempt that could only be told full, since each would bar the next of its fellows.
+func (p *part) whyBarred() failure {
+	stores := slices.ContainsFunc(p.txn.Ops, func(op wire.Op) bool { return makesKey(&op) })
+	if stores && p.txn.Deadline <= p.sharedFloor() && p.signedByGrantee() && !p.withinBudget(memoBytes, writeOverdraft) {
+		return budgetUsed
+	}
+	return failure{verdict: wire.VerdictRetry}
+}
