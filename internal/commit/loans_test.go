@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -186,6 +187,13 @@ func TestOneWriteMovesOnlyAFewSharesToACapturedArc(t *testing.T) {
 
 func TestACapturedArcTakesAtMostFourSharesForEachWrite(t *testing.T) {
 	require.Less(t, takenByALiar(t, 3), 3*4.1)
+}
+
+func TestACapturedArcTakesNoRoomFromOthers(t *testing.T) {
+	if openbug.Fails(t, "R212") {
+		return
+	}
+	require.Less(t, takenByALiar(t, 3), 1.0)
 }
 
 // loseLoans has a borrower go on from a copy that was made before its loans, as a recovery that accepts a loss may have it.

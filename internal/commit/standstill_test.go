@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
@@ -47,7 +48,10 @@ func TestAnArcWhoseLeapHasSettledStillForgets(t *testing.T) {
 }
 
 // Ids count against their app's quota for as long as they are kept.
-func TestAnArcWhoseLeapHasSettledKeepsRequestIDs(t *testing.T) {
+func TestAnArcWhoseLeapHasSettledForgetsRequestIDs(t *testing.T) {
+	if openbug.Fails(t, "R120") {
+		return
+	}
 	w, x, _ := standstill(t)
 	require.Equal(t, Committed, w.await(w.newDriver(), wire.ID{2}, timeout, add(x, 1)).Code)
 	(&history{world: w}).busy(16*time.Hour, time.Minute)
@@ -58,5 +62,5 @@ func TestAnArcWhoseLeapHasSettledKeepsRequestIDs(t *testing.T) {
 		}
 		return true
 	})
-	require.Equal(t, 1, kept, "its attempt could still be played again")
+	require.Zero(t, kept)
 }

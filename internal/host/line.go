@@ -12,8 +12,8 @@ type Line interface {
 	LacksUDP() bool
 	// Backlog is how long the votes and blocks that wait for its uplink will take to leave. It leaves out TCP.
 	Backlog() time.Duration
-	// BacklogFor is how long what waits for one card will take, since cards take turns.
-	BacklogFor(card wire.Key) time.Duration
+	// BacklogFor is how long what waits for one card or pass will take, since they take turns.
+	BacklogFor(grant *wire.Grant) time.Duration
 	// Pace is about how many bytes a second leave meanwhile.
 	Pace() float64
 }

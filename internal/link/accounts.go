@@ -64,7 +64,7 @@ func (e *Endpoint) keepWithinMemory() {
 	for e.accounts.held-e.accounts.shared.Bytes > e.config.HeldBytes {
 		e.end(Spare(e.agenda, func(s *session) Holding {
 			bytes := s.outbox.bytes + s.inbox.bytes
-			return Holding{Card: s.account.card, Peer: s.peer.Link == 0, Amount: bytes, Rank: int64(bytes)}
+			return Holding{Card: s.account.card, Pass: s.peer.Grant.Pass(), Peer: s.peer.Link == 0, Amount: bytes, Rank: int64(bytes)}
 		}))
 	}
 }

@@ -14,26 +14,45 @@ func (e *Endpoint) LacksUDP() bool { return e.fallback.answered < e.carrier.Elap
 func (e *Endpoint) Backlog() time.Duration { return e.backlogUpTo(math.MaxInt) }
 
 // BacklogFor is how long it will hold what is ready for one card. No other card sends more than that meanwhile.
-func (e *Endpoint) BacklogFor(card wire.Key) time.Duration {
-	own := e.accounts.byCard[card]
+// A member waits in the same way for its card's other sessions.
+func (e *Endpoint) BacklogFor(grant *wire.Grant) time.Duration {
+	own, bytesEach := e.accounts.byCard[grant.Card.Key], math.MaxInt
 	if own == nil {
 		return 0
 	}
-	return e.backlogUpTo(own.ready(Urgent) + own.ready(Normal))
+	if pass := grant.Pass(); pass != (wire.Key{}) {
+		bytesEach = own.readyFor(pass)
+	}
+	return e.backlogUpTo(own.ready(Urgent, bytesEach) + own.ready(Normal, bytesEach))
 }
 
-func (a *account) ready(class Class) (bytes int) {
+func (a *account) ready(class Class, bytesEach int) (bytes int) {
 	for _, s := range a.waiting[class] {
-		bytes += bytesOf(s.outbox.again[class]) + bytesOf(s.outbox.fresh[class])
+		bytes += min(s.readyBytes(class), bytesEach)
 	}
 	return bytes
+}
+
+func (a *account) readyFor(pass wire.Key) (bytes int) {
+	for class := range Bulk {
+		for _, s := range a.waiting[class] {
+			if s.peer.ID == pass {
+				bytes += s.readyBytes(class)
+			}
+		}
+	}
+	return bytes
+}
+
+func (s *session) readyBytes(class Class) int {
+	return bytesOf(s.outbox.again[class]) + bytesOf(s.outbox.fresh[class])
 }
 
 func (e *Endpoint) backlogUpTo(bytesEach int) time.Duration {
 	bytes := 0
 	for class := range Bulk {
 		for _, card := range e.turns.cards[class] {
-			bytes += min(card.ready(class), bytesEach)
+			bytes += min(card.ready(class, math.MaxInt), bytesEach)
 		}
 	}
 	u := &e.uplink.pacer

@@ -20,6 +20,8 @@ import (
 const (
 	// cardRelayRate is the bytes a second that a relay carries for one card, which an app's devices share.
 	cardRelayRate = 2e6
+	// One member's pass may use one part in passParts of that.
+	passParts = 4
 	// A card's envelopes get the priority that they ask for while they take under promptShare of the uplink, and all
 	// cards' under twice that. The rest wait with the copies, so the relay's own votes always have room.
 	promptShare = 0.25
@@ -29,23 +31,34 @@ const (
 
 // relay is what a peer has lately carried for others.
 type relay struct {
-	budgets        *simplelru.LRU[wire.Key, relayBudget]
+	budgets        *simplelru.LRU[relayed, relayBudget]
 	prompt, copies host.Bucket
 	// These are its owner's limits.
 	metered            bool
 	copyBytesPerSecond uint64
 }
 
+// relayed is a card, or one of its passes.
+type relayed struct{ card, pass wire.Key }
+
 type relayBudget struct{ all, prompt host.Bucket }
 
 // charge gives the class in which a card's envelope goes on, or false if its budget is spent.
-func (r *relay) charge(card wire.Key, m *wire.Envelope, uplink *pacer, now time.Duration) (Class, bool) {
+func (r *relay) charge(grant *wire.Grant, m *wire.Envelope, uplink *pacer, now time.Duration) (Class, bool) {
 	if r.budgets == nil {
-		r.budgets, _ = simplelru.NewLRU[wire.Key, relayBudget](maxBudgets, nil) // fails only for a size below 1
+		r.budgets, _ = simplelru.NewLRU[relayed, relayBudget](maxBudgets, nil) // fails only for a size below 1
+	}
+	class, bytes := min(Class(m.Class), Background), len(m.Packet)+MaxBytes-relayedBytes
+	card, used := relayed{card: grant.Card.Key}, time.Duration(bytes)*time.Second/cardRelayRate
+	if member := (relayed{grant.Card.Key, grant.Pass()}); member != card {
+		own, _ := r.budgets.Get(member)
+		if !own.all.Take(now, passParts*used, maxTimeout) {
+			return 0, false
+		}
+		r.budgets.Add(member, own)
 	}
 	budget, _ := r.budgets.Get(card)
-	class, bytes := min(Class(m.Class), Background), len(m.Packet)+MaxBytes-relayedBytes
-	if !budget.all.Take(now, time.Duration(bytes)*time.Second/cardRelayRate, maxTimeout) {
+	if !budget.all.Take(now, used, maxTimeout) {
 		return 0, false
 	}
 	cost := uplink.span(int(float64(bytes) / promptShare))
@@ -84,7 +97,7 @@ func (e *Endpoint) passOn(from host.Sender, m *wire.Envelope) {
 	if s := e.routes[to]; e.accounts.held-e.accounts.shared.Bytes > e.config.HeldBytes/2 || s != nil && s.outbox.bytes > maxQueueBytes/2 {
 		return // others' packets must never cost this peer a message or a session of its own
 	}
-	if class, ok := e.relay.charge(from.Grant.Card.Key, m, &e.uplink.pacer, now); ok {
+	if class, ok := e.relay.charge(from.Grant, m, &e.uplink.pacer, now); ok {
 		e.post(to, &wire.Envelope{Passed: true, Far: from.ID, Link: from.Link, Packet: m.Packet, Note: m.Note}, class)
 	}
 }

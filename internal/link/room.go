@@ -1,37 +1,42 @@
 package link
 
-import "github.com/lanternfield/ringcohort/internal/wire"
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
 
 // Sessions and connections run short of room alike, so both are counted and given up by these rules.
 
 // Holding is how much of something scarce one session or connection has.
 type Holding struct {
 	// Card is its app's for a device.
-	Card   wire.Key
-	Peer   bool
-	Amount int
-	// Of one card's holdings, the one with the highest Rank is given up first.
+	Card, Pass wire.Key
+	Peer       bool
+	Amount     int
+	// Of the holdings of the card's passes that have most, the one with the highest Rank is given up first.
 	Rank int64
 }
 
 // Spare picks what to give up: a holding of the card that has most, so one card's excess costs only
 // that card. While apps together have over half, no peer gives anything up. all must not be empty.
 func Spare[T any](all []T, holding func(T) Holding) T {
-	holdings, byCard := make([]Holding, len(all)), map[wire.Key]int{}
+	holdings, byCard, byPass := make([]Holding, len(all)), map[wire.Key]int{}, map[[2]wire.Key]int{}
 	var total, ofApps int
 	for i := range all {
 		h := holding(all[i])
 		holdings[i], byCard[h.Card], total = h, byCard[h.Card]+h.Amount, total+h.Amount
+		byPass[[2]wire.Key{h.Card, h.Pass}] += h.Amount
 		if !h.Peer {
 			ofApps += h.Amount
 		}
 	}
-	spare, most := 0, -1
+	spare, most := 0, [3]int64{-1}
 	for i, h := range holdings {
 		if h.Peer && 2*ofApps > total {
 			continue
 		}
-		if has := byCard[h.Card]; has > most || has == most && h.Rank > holdings[spare].Rank {
+		if has := [3]int64{int64(byCard[h.Card]), int64(byPass[[2]wire.Key{h.Card, h.Pass}]), h.Rank}; slices.Compare(has[:], most[:]) > 0 {
 			spare, most = i, has
 		}
 	}

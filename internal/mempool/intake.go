@@ -31,8 +31,9 @@ type Intake struct {
 	took, tookAt time.Duration
 	// turns is when each app last had one cleared.
 	turns map[wire.ID]time.Duration
-	// bluffed is when each card last failed to send what it was cleared for.
-	bluffed map[wire.Key]time.Duration
+	// bluffed is when each card last failed to send what it was cleared for, and appBluffed when any of an app's did.
+	bluffed    map[wire.Key]time.Duration
+	appBluffed map[wire.ID]time.Duration
 }
 
 // upload is one large write for one arc.
@@ -44,13 +45,26 @@ type upload struct {
 	// since is when it was asked for, and then when it was cleared.
 	since   time.Duration
 	arrived bool
-	// doubtful is whether its card had lately bluffed. Until it arrives, it then holds up only others like it.
-	doubtful bool
+	// doubt lets it hold up only those that are doubted as much, until it arrives.
+	doubt doubt
+}
+
+// doubt says who has lately bluffed. An app can make any number of cards.
+type doubt uint8
+
+const (
+	doubtsApp doubt = iota + 1
+	doubtsCard
+)
+
+func (in *Intake) noteBluff(u *upload) {
+	remember(in.bluffed, u.client.ID, in.host.Elapsed())
+	remember(in.appBluffed, u.app, in.host.Elapsed())
 }
 
 // NewIntake makes one that has measured nothing.
 func NewIntake(h host.Host) *Intake {
-	in := &Intake{host: h, window: leastSpreading, turns: map[wire.ID]time.Duration{}, bluffed: map[wire.Key]time.Duration{}}
+	in := &Intake{host: h, window: leastSpreading, turns: map[wire.ID]time.Duration{}, bluffed: map[wire.Key]time.Duration{}, appBluffed: map[wire.ID]time.Duration{}}
 	in.alarm = host.NewAlarm(h, in.review)
 	return in
 }
@@ -60,8 +74,10 @@ func (m *Mempool) RequestToSend(from host.Sender, request *wire.RequestToSend) {
 	in := m.Intake
 	u := &upload{RequestToSend: *request, pool: m, client: from.Addr, app: from.Grant.Card.App, since: m.Host.Elapsed()}
 	u.Bytes = min(max(u.Bytes, maxSharedBytes), wire.MaxMessageBytes)
-	if at, ok := in.bluffed[from.ID]; ok {
-		u.doubtful = u.since-at < starvedAfter
+	if at, ok := in.bluffed[from.ID]; ok && u.since-at < starvedAfter {
+		u.doubt = doubtsCard
+	} else if at, ok := in.appBluffed[u.app]; ok && u.since-at < starvedAfter {
+		u.doubt = doubtsApp
 	}
 	same := func(other *upload) bool { return other.Request == u.Request && other.app == u.app }
 	switch own, _ := loadOf(in.waiting, u.app); {
@@ -101,7 +117,7 @@ func (in *Intake) mustWait(u *upload, ownWork bool) bool {
 
 func (u *upload) coordinates() bool { return u.pool.queue != nil }
 
-func (u *upload) holdsUp(other *upload) bool { return u.arrived || !u.doubtful || other.doubtful }
+func (u *upload) holdsUp(other *upload) bool { return u.arrived || u.doubt <= other.doubt }
 
 // loadOf is how many of some uploads are one app's, and the bytes of all.
 func loadOf(uploads []*upload, app wire.ID) (own, bytes int) {
@@ -119,7 +135,7 @@ func (in *Intake) review() {
 	in.cleared = slices.DeleteFunc(in.cleared, func(u *upload) bool {
 		lapsed := !u.arrived && now-u.since > maxTurnWait+roster.SendTime(int(u.Bytes))
 		if lapsed {
-			remember(in.bluffed, u.client.ID, now)
+			in.noteBluff(u)
 		}
 		return lapsed
 	})
@@ -170,10 +186,10 @@ func (in *Intake) arrived(m *Mempool, s *request) {
 	if i := in.find(m, s.ticket); i >= 0 {
 		u := in.cleared[i]
 		if 2*s.size < int(u.Bytes) {
-			remember(in.bluffed, u.client.ID, in.host.Elapsed())
+			in.noteBluff(u)
 		}
 		u.arrived, u.Bytes = true, uint32(s.size)
-		if u.doubtful { // or its sender's delay would pass for this peer's
+		if u.doubt != 0 { // or its sender's delay would pass for this peer's
 			u.since = in.host.Elapsed()
 		}
 	}

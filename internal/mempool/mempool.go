@@ -16,6 +16,8 @@ import (
 
 const (
 	maxPendingBytes = 32 << 20
+	// maxPassBytes keeps one member from filling its app's part of that, even with steps that it need not sign.
+	maxPassBytes = 512 << 10
 	// requestBytes is roughly what a request costs beyond its encoding.
 	requestBytes = 1 << 10
 	maxWaiters   = 8
@@ -51,6 +53,8 @@ type Mempool struct {
 	oldest  []*request
 	bytes   int
 	senders map[wire.ID]*sender
+	// passes has the bytes that each member has sent here itself.
+	passes map[wire.Key]int
 	// windows has the bytes that are being timed.
 	windows map[window]int
 	// next has, for a window that is full, the request that must be timed in it before any other.
@@ -82,6 +86,7 @@ type request struct {
 	entry   wire.Entry
 	size    int
 	sender  wire.ID
+	pass    wire.Key
 	clients []host.Addr
 	// unpin lets the directory forget the cohorts that signed its evidence.
 	unpin func()
@@ -113,10 +118,12 @@ type origin struct {
 	// sender is who is charged for it: the app that signed it, or else the app or peer that sent it.
 	// The unsigned steps that voters relay share the zero id.
 	sender wire.ID
+	// pass is that of the link, if a member's.
+	pass wire.Key
 }
 
 func originOf(from host.Sender, relayed bool, entry *wire.Entry) origin {
-	o := origin{Addr: from.Addr, relayed: relayed, app: from.Grant != nil && !from.IsPeer()}
+	o := origin{Addr: from.Addr, relayed: relayed, app: from.Grant != nil && !from.IsPeer(), pass: from.Grant.Pass()}
 	switch {
 	case entry.Step == wire.StepVote:
 		o.sender = entry.Signed.Grant.Card.App
@@ -134,7 +141,7 @@ func New(members *roster.Roster, terms Terms) *Mempool {
 	return &Mempool{
 		Roster: members, Terms: terms, Intake: NewIntake(members.Host),
 		byTicket: map[wire.Ticket]*request{}, senders: map[wire.ID]*sender{}, windows: map[window]int{}, heavy: heavyApps{},
-		next: map[window]*request{}, turns: map[wire.ID]time.Duration{}, starving: map[writes]hunger{},
+		next: map[window]*request{}, turns: map[wire.ID]time.Duration{}, starving: map[writes]hunger{}, passes: map[wire.Key]int{},
 	}
 }
 
@@ -214,6 +221,9 @@ func (m *Mempool) swamped(from origin, entry *wire.Entry, tickets []wire.Ticket)
 	if from.relayed || len(tickets) == 0 || m.byTicket[tickets[0]] != nil {
 		return false
 	}
+	if from.pass != (wire.Key{}) && m.passes[from.pass] > maxPassBytes {
+		return true
+	}
 	now := m.Host.Elapsed()
 	if m.queue != nil {
 		return m.queue.backlogged(from.sender, entry, now)
@@ -239,7 +249,7 @@ func (m *Mempool) file(from origin, entry *wire.Entry, tickets []wire.Ticket, me
 	for i, ticket := range tickets {
 		s := m.byTicket[ticket]
 		if s == nil {
-			s = m.add(&request{ticket: ticket, entry: *wire.Own(new(txn.Only(entry, i)), messageBytes), size: share + entry.Signed.Txns[i].Msgsize(), sender: from.sender})
+			s = m.add(&request{ticket: ticket, entry: *wire.Own(new(txn.Only(entry, i)), messageBytes), size: share + entry.Signed.Txns[i].Msgsize(), sender: from.sender, pass: from.pass})
 		}
 		s.askedLate = m.pastDeadline(&s.entry, 0)
 		var via wire.Key
@@ -281,6 +291,7 @@ func (m *Mempool) add(s *request) *request {
 	}
 	m.senders[s.sender].bytes += s.size + requestBytes
 	m.senders[s.sender].untimed++
+	m.passes[s.pass] += s.size + requestBytes
 	if s.ticket.Step == wire.StepResolve {
 		m.resolutions++
 	}
@@ -317,6 +328,9 @@ func (m *Mempool) remove(s *request) {
 	m.senders[s.sender].untimed--
 	if m.senders[s.sender].bytes == 0 {
 		delete(m.senders, s.sender)
+	}
+	if m.passes[s.pass] -= s.size + requestBytes; m.passes[s.pass] == 0 {
+		delete(m.passes, s.pass)
 	}
 	s.done, s.entry = true, wire.Entry{}
 	for len(m.oldest) > 0 && m.oldest[0].done {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -22,4 +23,18 @@ func TestASmallRequestDoesNotKeepTheLargeMessageThatItCameIn(t *testing.T) {
 	runtime.GC()
 	require.True(t, buffer.Value() == nil)
 	require.Len(t, v.pool.Clients(), 1)
+}
+
+func TestOneMembersProbesLeaveRoomForAnothers(t *testing.T) {
+	v := newVoter(t, 3)
+	probe := func(member byte, id int) {
+		pass := &wire.Grant{Card: v.Ring.Grant.Card, Device: &wire.Device{Key: wire.Key{member}, Member: wire.ShortID(member)}}
+		entry := txn.Unsigned(wire.StepProbe, wire.Txn{Attempt: uint32(id), Ops: []wire.Op{{Kind: wire.OpPut, Value: make([]byte, 60_000)}}})
+		v.pool.Submit(host.Sender{Addr: host.Addr{ID: pass.Holder()}, Grant: pass}, &wire.Submit{Cohort: v.Cohort.ID, Entries: []wire.Entry{entry}})
+	}
+	for id := range 400 {
+		probe(1, id)
+	}
+	probe(2, 400)
+	require.Contains(t, v.pool.Clients(), host.Addr{ID: wire.Key{2}})
 }

@@ -113,8 +113,8 @@ func (u *Uplink) Backlog() time.Duration {
 
 // Owes reports whether a card's answers are queueing, so that its new reads should be refused. Work that is not
 // this peer's own, as a voter that stands in, gives way to every other card's too.
-func (u *Uplink) Owes(card wire.Key, ownWork bool) bool {
-	return u.Line != nil && (u.Line.BacklogFor(card) > 2*burstGap || !ownWork && u.Line.Backlog() > burstGap)
+func (u *Uplink) Owes(grant *wire.Grant, ownWork bool) bool {
+	return u.Line != nil && (u.Line.BacklogFor(grant) > 2*burstGap || !ownWork && u.Line.Backlog() > burstGap)
 }
 
 // SendBulk implements host.Host.

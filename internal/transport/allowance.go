@@ -56,8 +56,8 @@ func (l *Loop) chargeSince(began time.Duration, by source) {
 
 // catchUp gives what waits its source's allowance too, however many cards it must take turns with.
 func (l *Loop) catchUp(a *asker) {
-	for len(a.waiting) > 0 && l.allows(a.source) {
-		if r := l.requests.take(a, false); !l.lapsed(r.from.Grant) {
+	for len(a.queues) > 0 && l.allows(a.source) {
+		if r := l.requests.take(a.next(), false); !l.lapsed(r.from.Grant) {
 			l.spend(a.source, r.from, r.message)
 		}
 	}

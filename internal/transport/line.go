@@ -18,11 +18,11 @@ func (l *Loop) Backlog() time.Duration {
 }
 
 // BacklogFor implements host.Line.
-func (l *Loop) BacklogFor(card wire.Key) time.Duration {
+func (l *Loop) BacklogFor(grant *wire.Grant) time.Duration {
 	if l.socket == nil {
 		return 0
 	}
-	return l.socket.endpoint.BacklogFor(card)
+	return l.socket.endpoint.BacklogFor(grant)
 }
 
 // Pace implements host.Line.

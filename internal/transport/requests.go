@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -48,12 +47,33 @@ type source struct {
 
 func (s source) inOrder() bool { return s.relays || s.frees || s.allowance != allowance{} }
 
-// asker is one source's requests, oldest first.
+// asker is one source's requests. Its members' passes share its turns, as cards do the loop's.
 type asker struct {
 	source
+	// queues has none that is empty, and the first has the turn.
+	queues []*passQueue
+	byPass map[wire.Key]*passQueue
+	owes   time.Duration
+}
+
+// passQueue is the requests of one pass, or of all a card's other holders, oldest first.
+type passQueue struct {
+	asker   *asker
+	pass    wire.Key
 	waiting []request
 	bytes   int
 	owes    time.Duration
+}
+
+// next gives the turn to a queue that owes nothing.
+func (a *asker) next() *passQueue {
+	for len(a.queues) > 1 && a.queues[0].owes > 0 {
+		q := a.queues[0]
+		q.owes -= cardShare
+		a.queues = append(a.queues[1:], q)
+	}
+	a.queues[0].owes = min(a.queues[0].owes, 0)
+	return a.queues[0]
 }
 
 // requests is the sources that have any waiting.
@@ -79,11 +99,16 @@ func (l *Loop) receive(from host.Sender, m wire.Message, bytes int) {
 		return
 	}
 	if a == nil {
-		a = &asker{source: by}
+		a = &asker{source: by, byPass: map[wire.Key]*passQueue{}}
 		all.bySource[by], all.turns = a, append(all.turns, a)
 	}
-	a.waiting = append(a.waiting, request{from: from, message: m, at: l.Elapsed(), bytes: bytes})
-	a.bytes, all.bytes = a.bytes+bytes, all.bytes+bytes
+	q := a.byPass[from.Grant.Pass()]
+	if q == nil {
+		q = &passQueue{asker: a, pass: from.Grant.Pass()}
+		a.byPass[q.pass], a.queues = q, append(a.queues, q)
+	}
+	q.waiting = append(q.waiting, request{from: from, message: m, at: l.Elapsed(), bytes: bytes})
+	q.bytes, all.bytes = q.bytes+bytes, all.bytes+bytes
 	l.catchUp(a)
 	for all.bytes > l.budget.heldBytes/requestParts+wire.MaxMessageBytes {
 		l.shedRequests()
@@ -100,24 +125,33 @@ func (all *requests) shareOf(by source) time.Duration {
 	return cardShare
 }
 
-// shedRequests drops the older half of what the fullest card has waiting.
+// shedRequests drops the older half of the fullest queue of the fullest card.
 func (l *Loop) shedRequests() {
-	a := link.Spare(slices.Collect(maps.Values(l.requests.bySource)), func(a *asker) link.Holding {
-		return link.Holding{Card: a.card, Amount: a.bytes, Rank: int64(a.bytes)}
+	var all []*passQueue
+	for _, a := range l.requests.bySource {
+		all = append(all, a.queues...)
+	}
+	q := link.Spare(all, func(q *passQueue) link.Holding {
+		return link.Holding{Card: q.asker.card, Pass: q.pass, Amount: q.bytes, Rank: int64(q.bytes)}
 	})
-	for kept := a.bytes / 2; a.bytes > kept; {
-		l.requests.take(a, false)
+	for kept := q.bytes / 2; q.bytes > kept; {
+		l.requests.take(q, false)
 		l.counters.dropped.Add(1)
 	}
 }
 
-func (all *requests) take(a *asker, newest bool) (r request) {
-	if last := len(a.waiting) - 1; newest {
-		r, a.waiting[last], a.waiting = a.waiting[last], request{}, a.waiting[:last]
+func (all *requests) take(q *passQueue, newest bool) (r request) {
+	if last := len(q.waiting) - 1; newest {
+		r, q.waiting[last], q.waiting = q.waiting[last], request{}, q.waiting[:last]
 	} else {
-		r, a.waiting[0], a.waiting = a.waiting[0], request{}, a.waiting[1:]
+		r, q.waiting[0], q.waiting = q.waiting[0], request{}, q.waiting[1:]
 	}
-	a.bytes, all.bytes = a.bytes-r.bytes, all.bytes-r.bytes
+	q.bytes, all.bytes = q.bytes-r.bytes, all.bytes-r.bytes
+	if a := q.asker; len(q.waiting) == 0 {
+		delete(a.byPass, q.pass)
+		i := slices.Index(a.queues, q)
+		a.queues = slices.Delete(a.queues, i, i+1)
+	}
 	return r
 }
 
@@ -127,7 +161,7 @@ func (l *Loop) serveRequests() {
 		a := all.turns[0]
 		all.turns[0], all.turns = nil, all.turns[1:]
 		l.serve(a)
-		if len(a.waiting) > 0 {
+		if len(a.queues) > 0 {
 			all.turns = append(all.turns, a)
 		} else {
 			delete(all.bySource, a.source)
@@ -142,21 +176,22 @@ func (l *Loop) serve(a *asker) {
 	if a.inOrder() {
 		life = relayLife
 	}
-	for now := l.Elapsed(); len(a.waiting) > 0; {
-		waited := now - a.waiting[0].at
-		if waited >= life && len(a.waiting) > 1 {
-			l.requests.take(a, false)
+	for now := l.Elapsed(); len(a.queues) > 0; {
+		q := a.next()
+		waited := now - q.waiting[0].at
+		if waited >= life && (len(q.waiting) > 1 || len(a.queues) > 1) {
+			l.requests.take(q, false)
 			l.counters.dropped.Add(1)
 			continue
 		}
 		if a.owes >= 0 {
 			return
 		}
-		if r := l.requests.take(a, waited >= backlogAfter && !a.inOrder()); !l.lapsed(r.from.Grant) {
+		if r := l.requests.take(q, waited >= backlogAfter && !a.inOrder()); !l.lapsed(r.from.Grant) {
 			l.machine.Receive(r.from, r.message)
 		}
 		began := now
 		now = l.Elapsed()
-		a.owes += now - began
+		a.owes, q.owes = a.owes+now-began, q.owes+now-began
 	}
 }

@@ -178,3 +178,25 @@ func TestLaterStepsKeepTheirOrderAndEarnNoMoreTime(t *testing.T) {
 		require.True(t, slices.IsSorted(steps))
 	})
 }
+
+func TestOneMembersFloodHoldsUpNoOtherMember(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		n := newLan(t)
+		peer, app, served := n.add(wire.RolePeer, true), n.add(wire.RoleApp, false), &positions{each: 10 * time.Millisecond}
+		send := func(member byte, count int) {
+			pass := &wire.Grant{Card: app.self.Grant.Card, Device: &wire.Device{Key: wire.Key{member}, Member: wire.ShortID(member)}}
+			for range count {
+				peer.receive(host.Sender{Addr: host.Addr{ID: pass.Holder()}, Grant: pass}, &wire.Submit{Position: ring.Position(member)}, 100_000)
+			}
+		}
+		peer.Call(func() {
+			peer.machine = served
+			send(1, 500)
+			send(2, 1)
+			send(1, 5000) // which is enough to have some shed
+		})
+		time.Sleep(5 * time.Second)
+		peer.Close()
+		require.Contains(t, served.got[:2], ring.Position(2))
+	})
+}

@@ -14,7 +14,7 @@ import (
 const answerTime = host.RequestTimeout
 
 func (k *connection) holding(amount int, rank int64) link.Holding {
-	return link.Holding{Card: k.sender.Grant.Card.Key, Peer: k.sender.IsPeer(), Amount: amount, Rank: rank}
+	return link.Holding{Card: k.sender.Grant.Card.Key, Pass: k.sender.Grant.Pass(), Peer: k.sender.IsPeer(), Amount: amount, Rank: rank}
 }
 
 // longestUnused counts connections, not bytes.

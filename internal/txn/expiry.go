@@ -187,6 +187,9 @@ func (b *block) lapse(c *cell) {
 		p.apply()
 	} else {
 		own.head.Expires, own.dirty = b.Clocks.Fast+own.head.TTL, true
+		if !b.rules6() {
+			own.head.Version = b.nextStamp() - 1 // nothing in this block has written the key, so that is new to it
+		}
 		p.saveCells()
 	}
 	p.passPins()

@@ -253,3 +253,26 @@ func TestAnImportCannotBringAKeyBackUnderSlowClocks(t *testing.T) {
 	a.do(restore)
 	require.Zero(t, resultOf(a.expect(wire.VerdictRead, a.request(get(x)))).Ops[0].Kind)
 }
+
+func TestATTLThatIsCountedAfreshGivesItsKeyANewVersion(t *testing.T) {
+	a, _, x, _ := twoArcs(t)
+	a.Clock = a.Time.Add(24 * time.Hour)
+	a.do(lasting(time.Minute, put(x, "v")))
+	misdated := a.read(get(x))
+	a.Clock = 0
+	a.reap()
+	require.Less(t, a.read(get(x)).Expires, misdated.Expires)
+	require.Greater(t, a.read(get(x)).Version, misdated.Version)
+}
+
+func TestAHoldFromAFalseLeapLetsNoGetSeeAnOverdueKey(t *testing.T) {
+	a, _, x, _ := twoArcs(t)
+	a.do(lasting(time.Second, put(x, "v")))
+	right := a.Time.Add(2 * time.Second)
+	a.Time = right.Add(24 * time.Hour)
+	a.movePin(1, wire.PinFixed, wire.PinFixed)
+	a.Time = right
+	a.Commit()
+	_, answered := a.View().Answer(a.query(get(x)))
+	require.False(t, answered)
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -137,4 +138,16 @@ func TestARestoreMayBorrowAllOfAnEmptyArcsShare(t *testing.T) {
 	a, b := lenders(t)
 	a.expect(wire.VerdictFull, a.request(txn.Lend(a.group(0), b.group(0), quarter)...))
 	a.expect(wire.VerdictYes, a.request(txn.WithMargin(txn.Lend(a.group(0), b.group(0), quarter))...))
+}
+
+func TestAnAppThatIsOverALoweredQuotaGrowsInNoArc(t *testing.T) {
+	if openbug.Fails(t, "ST8") {
+		return
+	}
+	a, b := lenders(t)
+	a.do(put(a.NameIn(a.Context.Arc, 0), string(make([]byte, loanQuota/5))))
+	lowered := a.Grant.Card
+	lowered.QuotaBytes = loanQuota / 6
+	a.Carry(lowered)
+	b.expect(wire.VerdictFull, b.request(put(b.NameIn(b.Context.Arc, 0), string(make([]byte, loanQuota/30)))))
 }

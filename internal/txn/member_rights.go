@@ -78,6 +78,7 @@ func (p *part) signedByGrantee() bool {
 func (p *part) deny(why failure) {
 	if p.refuse(why); p.result.Verdict == wire.VerdictWait && p.isStranger() {
 		p.result.Verdict, p.result.Detail = wire.VerdictUngranted, why.detail
+		p.noteUngranted()
 	}
 }
 

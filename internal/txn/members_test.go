@@ -218,3 +218,30 @@ func TestMembersLeaveTheOwnerRoomToRememberRequests(t *testing.T) {
 	}
 	a.do(eve.grant(1))
 }
+
+func TestAPaymentMayBeDatedByThePayeesArcThoughThePayersLags(t *testing.T) {
+	a, _, _, _ := twoArcs(t)
+	var accounts [2]*member
+	for id := wire.ShortID(1); slices.Contains(accounts[:], nil); id++ {
+		m := a.member(id)
+		accounts[m.revoke().Name.Position(m.Card.App)>>63] = m
+	}
+	payer := accounts[0]
+	a.do(payer.grant(1<<20), add(payer.record(txn.RecordFunds), 10))
+	for lag, want := range map[time.Duration]wire.Verdict{txn.MaxSkew: wire.VerdictYes, txn.MaxSkew + txn.MaxLife: wire.VerdictEarly} {
+		payment := a.payment(payer, accounts[1], 1)
+		payment.Deadline = payment.Deadline.Add(lag)
+		require.Equal(t, want, a.verdictFor(payer, payment))
+	}
+}
+
+func TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns(t *testing.T) {
+	a, group := newArc(t, ring.Arc{}), wire.ID{1}
+	ada := a.member(1)
+	denied := a.requestBy(ada, ada.page(group, 0, 10))
+	require.Equal(t, wire.VerdictUngranted, a.verdictFor(ada, denied))
+	a.do(ada.mayWrite(group, 1<<20))
+	require.Equal(t, wire.VerdictRetry, a.verdictFor(ada, denied))
+	a.Time++
+	a.expectBy(wire.VerdictCommitted, ada, denied.Ops...)
+}

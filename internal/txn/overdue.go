@@ -65,8 +65,7 @@ func (v *View) waitsToLapse(state kv.Reader, key []byte, head *wire.Head, run ui
 	if _, past := state.(pinned); past || !expiryOfHead(head).due(v.At.Clocks) || len(head.Locks) > 0 {
 		return false
 	}
-	holds := func(pin wire.Pin) bool { return pin.Phase < wire.PinReleased && v.At.Clocks.Slow < pin.HoldEnds }
-	if slices.ContainsFunc(loadPins(state, v.At.Arc, idOf(key, 0)).List, holds) {
+	if slices.ContainsFunc(loadPins(state, v.At.Arc, idOf(key, 0)).List, v.holds) {
 		return false
 	}
 	v.Overdue.add(string(expiryKey(key)), run)

@@ -89,9 +89,16 @@ func (b *block) endPin(pin *wire.Pin) {
 	}
 }
 
-func (b *block) holds(pin wire.Pin) bool {
-	still := b.timeline.stands && b.Height > pin.Height+stillBlocks
-	return pin.Phase < wire.PinReleased && pin.Began <= b.Time && b.Time < pin.HoldEnds && !still
+func (b *block) holds(pin wire.Pin) bool { return holdsAt(pin, b.Time, b.Height, b.timeline.stands) }
+
+// holds foresees what the next block would find.
+func (v *View) holds(pin wire.Pin) bool {
+	return holdsAt(pin, max(v.At.Time, v.At.Clocks.Slow), v.At.Height, v.At.Time > v.At.Clocks.Fast)
+}
+
+func holdsAt(pin wire.Pin, now wire.Time, height uint64, timeStands bool) bool {
+	still := timeStands && height > pin.Height+stillBlocks
+	return pin.Phase < wire.PinReleased && pin.Began <= now && now < pin.HoldEnds && !still
 }
 
 // heldBack reports whether a pin keeps the attempt from a yes for now.

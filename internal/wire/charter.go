@@ -145,6 +145,14 @@ func (g *Grant) Holder() Key {
 	return g.Card.Key
 }
 
+// Pass is the key of a member's pass, and otherwise zero. Members do not trust each other, as an app's other devices do.
+func (g *Grant) Pass() Key {
+	if g == nil || g.Device == nil || g.Device.Member == 0 {
+		return Key{}
+	}
+	return g.Device.Key
+}
+
 // Founder is a peer that the charter's cohorts are drawn from.
 type Founder struct {
 	Card Card `json:"card"`

@@ -188,19 +188,21 @@ type timelineFields struct {
 	Upgraded Time
 	// Lapsed is the latest expiry for which it has deleted a key.
 	Lapsed Time
+	// Ungranted is the latest deadline of an attempt that was told VerdictUngranted.
+	Ungranted Time
 }
 
-const timelineFieldCount = 8
+const timelineFieldCount = 9
 
-// MarshalMsg leaves out an empty Upgraded and Lapsed, which rules 5 never set.
+// MarshalMsg leaves out an empty Upgraded, Lapsed and Ungranted, which rules 5 never set.
 func (t *Timeline) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*timelineFields)(t), t.Upgraded == 0, t.Lapsed == 0)
+	return appendOptional(buf, (*timelineFields)(t), t.Upgraded == 0, t.Lapsed == 0, t.Ungranted == 0)
 }
 
 // UnmarshalMsg reads a timeline with or without those.
 func (t *Timeline) UnmarshalMsg(data []byte) ([]byte, error) {
-	t.Upgraded, t.Lapsed = 0, 0
-	return parseFields(data, (*timelineFields)(t), timelineFieldCount-2, timelineFieldCount)
+	t.Upgraded, t.Lapsed, t.Ungranted = 0, 0, 0
+	return parseFields(data, (*timelineFields)(t), timelineFieldCount-3, timelineFieldCount)
 }
 
 // Msgsize bounds the size of its encoding.

@@ -987,8 +987,8 @@ func (z *memoFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *timelineFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Highest.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Highest")
@@ -1029,6 +1029,11 @@ func (z *timelineFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Lapsed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lapsed")
+		return
+	}
+	o, err = z.Ungranted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ungranted")
 		return
 	}
 	return
@@ -1134,6 +1139,14 @@ func (z *timelineFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Ungranted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ungranted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1152,6 +1165,6 @@ func (z *timelineFields) Msgsize() (s int) {
 	for za0001 := range z.Leaps {
 		s += 1 + z.Leaps[za0001].By.Msgsize() + z.Leaps[za0001].Owed.Msgsize()
 	}
-	s += msgp.Uint32Size + z.Void.Msgsize() + msgp.BoolSize + z.Upgraded.Msgsize() + z.Lapsed.Msgsize()
+	s += msgp.Uint32Size + z.Void.Msgsize() + msgp.BoolSize + z.Upgraded.Msgsize() + z.Lapsed.Msgsize() + z.Ungranted.Msgsize()
 	return
 }

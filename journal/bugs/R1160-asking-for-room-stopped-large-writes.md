@@ -8,6 +8,8 @@
 
 **Fix.** A card that sends nothing, or under half of what it asked for, is doubted for 20 s. It is cleared as before, but until its write arrives it holds up only other such cards.
 
-**Test.** `TestClientsThatAskForRoomAndDoNotUseItStopNoLargeWrites`.
+An owner can make devices without limit, so two owners could still do it with new cards. A card's app is therefore doubted too, and its other cards then hold up only apps that are doubted as well.
 
-**What is left.** Each card's first bluff still holds a place for a few seconds, and an app's owner can make devices without limit. So two owners together can still do it.
+**Tests.** `TestClientsThatAskForRoomAndDoNotUseItStopNoLargeWrites`, `TestAppsThatAskForRoomWithEverNewDevicesStopNoLargeWrites`.
+
+**Cost.** After one device's lapse, its app's large writes keep no place against other apps for 20 s. That was not measured.

@@ -1,6 +1,6 @@
 # R120: an arc that stands at a future time forgets no request id
 
-**Limit.** An arc whose voters' clocks stayed far ahead for hours forgets no request id until that time comes, and they use up quotas and room. An id that was forgotten while time stands still could be played again.
+**Open.** An arc whose voters' clocks stayed far ahead for hours forgets no request id until that time comes, and they use up quotas and room.
 
 **Concerns** apps.
 
@@ -13,4 +13,4 @@ This is what is left of [R62](R62-arc-ahead-forgets-nothing.md). Nothing is lost
 **Argued, not built.** Time could run on from the leap, but then never meets the other arcs', and they keep every shared id for the length of the leap, for good. Time could go back past the settled time in a new era, but then
 a horizon from before would let another arc forget a yes that is still needed, so horizons would have to name eras.
 
-**Test.** `TestAnArcWhoseLeapHasSettledKeepsRequestIDs`.
+**Test.** `TestAnArcWhoseLeapHasSettledForgetsRequestIDs`.

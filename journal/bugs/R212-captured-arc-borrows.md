@@ -1,8 +1,8 @@
 # R212: a captured arc can take room from an app's other arcs
 
-**Limit.** A captured arc can take four shares of an app's quota for each write that the app sends it, until the other arcs have an eighth of theirs. Lenders must take a cohort's word.
+**Open.** A captured arc can take four shares of an app's quota for each write that the app sends it, until the other arcs have an eighth of theirs.
 
-**Concerns** apps.
+**Concerns** security.
 
 This came with the fix of [T12](T12-quota-by-width.md). Nothing is lost, and no answer is wrong.
 
@@ -20,4 +20,4 @@ Letting each arc always use its own share would give the first and third, but an
 Borrowing only for a write's own size would slow it, but an app in use sends the captured arc any amount in the end. An arc that a split has left short would also have to be forgiven that, which adds to the quota.
 A card with a larger quota gives the other arcs room again.
 
-**Tests.** `TestOneWriteMovesOnlyAFewSharesToACapturedArc` failed before. `TestACapturedArcTakesAtMostFourSharesForEachWrite` shows the bound.
+**Tests.** `TestOneWriteMovesOnlyAFewSharesToACapturedArc` failed before. `TestACapturedArcTakesAtMostFourSharesForEachWrite` shows the bound, and `TestACapturedArcTakesNoRoomFromOthers` the bug.

@@ -1,6 +1,6 @@
 # R536: after two false leaps of time, reads across arcs fill an app's room in an outage
 
-**Limit.** After two false leaps of the clocks, the second shorter, and then an outage, an app at its quota can get `full` for reads across arcs for nearly three hours. It ends by itself, and any bounded record of leaps can be used up.
+**Open.** After two false leaps of the clocks, the second shorter, and then an outage, an app at its quota can get `full` for reads across arcs for nearly three hours.
 
 **Concerns** apps.
 
@@ -12,6 +12,6 @@ This is what is left of [R461](R461-outage-after-time-went-back.md).
 
 **Cause.** Both spans of closed deadlines lie ahead, so no mark can be dropped until the outage has settled.
 
-**Test.** `TestReadsWorkAgainSomeHoursAfterAnOutageThatFollowsTwoFalseLeaps`.
+**Tests.** `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTwoFalseLeaps` shows it, and its end is in `TestReadsWorkAgainSomeHoursAfterAnOutageThatFollowsTwoFalseLeaps`.
 
 **Why it stays.** No fix was tried. Any fixed number of spans is used up by as many leaps, and joining two closes all the dates between.

@@ -176,6 +176,30 @@ func TestClientsThatAskForRoomAndDoNotUseItStopNoLargeWrites(t *testing.T) {
 	}
 }
 
+func TestAppsThatAskForRoomWithEverNewDevicesStopNoLargeWrites(t *testing.T) {
+	t.Parallel()
+	w := quietWorld(t, 1)
+	for i := range 2 {
+		hog, asks := w.NewApp(fmt.Sprint("hog", i)), 0
+		repeatFor(w, 500*time.Millisecond, 20*time.Second, func() {
+			file, err := hog.File.Device(sim.Scheme, nil, false, time.Time{})
+			require.NoError(t, err)
+			device := w.Connect(&file, sim.HostConfig{})
+			asks++
+			for _, voter := range w.Voters(0) {
+				device.Process().Send(voter.Addr(), &wire.RequestToSend{
+					Cohort: w.Arc(0).Cohort, Request: wire.Hash{byte(asks)}, Deadline: wire.TimeOf(w.Now().Add(time.Minute)), Bytes: 130_000,
+				})
+			}
+		})
+	}
+	w.Run(8 * time.Second)
+	w.writer.Timeout = 3 * time.Second
+	require.Zero(t, failuresOf(w, 30, 200*time.Millisecond, func(key string) *simring.Call {
+		return w.writer.Go(putAll("", strings.Repeat("x", 70_000), key))
+	}))
+}
+
 func keepAskingForRoom(w *world, hog *simring.App, sendsLittle bool) {
 	require.NoError(w.t, hog.Put("k", "v"))
 	ask := func(request wire.Hash, bytes uint32) {

@@ -18,11 +18,11 @@ func (p *Process) Backlog() time.Duration {
 }
 
 // BacklogFor implements host.Line.
-func (p *Process) BacklogFor(card wire.Key) time.Duration {
+func (p *Process) BacklogFor(grant *wire.Grant) time.Duration {
 	if p.endpoint == nil {
 		return 0
 	}
-	return p.endpoint.BacklogFor(card)
+	return p.endpoint.BacklogFor(grant)
 }
 
 // Pace implements host.Line.
