@@ -21,7 +21,7 @@ type clockwatch struct {
 	// told is how far this voter's clock was ahead of the blocks' times when it last hinted, and met whether it has had a proposal in this term.
 	told wire.Time
 	met  bool
-	// first and last are the rounds of this term's proposals with Clocks.
+	// first and last are the rounds of this term's proposals that rest on hints.
 	first, last wire.Round
 	// failures counts the recent terms that ended before the last was certified.
 	failures int
@@ -41,9 +41,11 @@ func (r *Replica) hintClock(b *wire.Block, parentTime wire.Time, refused bool) {
 
 func (w *clockwatch) saw(b *wire.Block) {
 	if b.Clocks() != (wire.Clocks{}) {
-		w.first, w.last = cmp.Or(w.first, b.Round), b.Round
+		w.watch(b.Round)
 	}
 }
+
+func (w *clockwatch) watch(round wire.Round) { w.first, w.last = cmp.Or(w.first, round), round }
 
 func (w *clockwatch) endTerm(certified wire.Round, now time.Duration) {
 	if w.last.After(certified) {
@@ -69,6 +71,24 @@ func (l *proposer) onClockHint(seat int, hint *wire.ClockHint) {
 	now := wire.TimeOf(l.replica.Host.Now())
 	bounds := txn.Loosest(now)
 	l.leads[seat] = time.Duration(min(max(hint.Now, bounds.Slow), bounds.Fast)-now) * time.Millisecond
+}
+
+// clockLag is how far the coordinator's clock is behind those of enough voters to certify its blocks, if that is much.
+// It dates them by theirs, or the arc's time would stand still, and no attempt pass its deadline. Hints that keep failing are given up.
+func (l *proposer) clockLag() time.Duration {
+	r := l.replica
+	var ahead []time.Duration
+	for seat, lead := range l.leads {
+		if lead > maxClockLead/2 && !r.roster.Down(r.cohort.Voters[seat].ID) {
+			ahead = append(ahead, lead)
+		}
+	}
+	needed := max(r.cohort.Quorum()-1, 1)
+	if len(ahead) < needed || r.clockwatch.recentFailures(r.Host.Elapsed()) >= wideAfter {
+		return 0
+	}
+	slices.Sort(ahead)
+	return ahead[len(ahead)-needed]
 }
 
 // Clocks and Lapse implement reads.Proposer.

@@ -138,9 +138,10 @@ func (b *block) expiryBy(op *wire.Op) wire.Time {
 	return op.Until
 }
 
-// lapsedUpTo forgets a date that only a leap of the clocks had reached.
+// lapsedUpTo forgets a date that only a leap of the clocks had reached. Unless a voter's clock has gone back,
+// no fast reading is more than MaxEarly behind an earlier slow one.
 func (b *block) lapsedUpTo() wire.Time {
-	if fromLeap(b.timeline.Lapsed, b.Clocks) {
+	if fromLeap(b.timeline.Lapsed, b.Clocks) || b.timeline.Lapsed > b.Clocks.Fast.Add(MaxEarly) && !b.rules6() {
 		return 0
 	}
 	return b.timeline.Lapsed

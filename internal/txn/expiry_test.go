@@ -249,8 +249,12 @@ func TestAnImportCannotBringAKeyBackUnderSlowClocks(t *testing.T) {
 	restore.Until = a.read(get(x)).Expires
 	a.Pass(time.Second)
 	a.reap()
-	a.Clock = a.Time.Add(-txn.MaxSkew)
-	a.do(restore)
+	late, layer := a.At(), kv.NewLayer(a.State)
+	late.Height, late.Clocks = late.Height+1, wire.Clocks{Slow: a.Time.Add(-txn.MaxSkew), Fast: a.Time.Add(-txn.MaxEarly)} // no voter takes less
+	txn.Execute(layer, late, []wire.Entry{a.Vote(a.request(restore))})
+	a.State.Write(layer.Changes())
+	require.Equal(t, wire.KindValue, a.read(get(x)).Kind, "it is stored")
+	a.Height, a.Clock = late.Height, late.Clocks.Slow
 	require.Zero(t, resultOf(a.expect(wire.VerdictRead, a.request(get(x)))).Ops[0].Kind)
 }
 
@@ -270,9 +274,22 @@ func TestAHoldFromAFalseLeapLetsNoGetSeeAnOverdueKey(t *testing.T) {
 	a.do(lasting(time.Second, put(x, "v")))
 	right := a.Time.Add(2 * time.Second)
 	a.Time = right.Add(24 * time.Hour)
-	a.movePin(1, wire.PinFixed, wire.PinFixed)
+	a.movePin(1, wire.PinHeld, wire.PinHeld)
 	a.Time = right
 	a.Commit()
 	_, answered := a.View().Answer(a.query(get(x)))
 	require.False(t, answered)
+}
+
+func TestAShortLeapThatIsUndoneMakesNoNewDateOverdue(t *testing.T) {
+	a, _, x, _ := twoArcs(t)
+	a.Clock = a.Time.Add(10 * time.Minute)
+	a.do(lasting(time.Second, put(x, "v")))
+	a.Clock = a.Clock.Add(time.Second)
+	a.reap()
+	a.Clock = 0
+	dated := put(x, "v")
+	dated.Until = a.Time.Add(5 * time.Minute)
+	a.do(dated)
+	require.Equal(t, dated.Until, a.read(get(x)).Expires)
 }
