@@ -94,14 +94,18 @@ func TestTwoFailuresInEitherOrderLeaveCoordinatorAndVotersTheSame(t *testing.T) 
 		here := newArc(t, ring.ArcAt(0, 2))
 		a, b := testArc{here.NewArc(ring.ArcAt(1<<62, 2)), here.requests}, testArc{here.NewArc(ring.ArcAt(1<<63, 2)), here.requests}
 		here.Rules = rules
-		var resolutions []wire.Entry
+		var requests []wire.Txn
 		for n := range 2 {
 			unsuited := b.NameIn(b.Context.Arc, n)
 			request := here.request(put(here.NameIn(here.Context.Arc, n), "v"), put(unsuited, "v"), add(unsuited, 1))
 			request.Checks = []wire.Check{{Kind: wire.CheckExists, Name: a.NameIn(a.Context.Arc, n)}}
 			here.expect(wire.VerdictYes, request)
-			failures := []wire.Receipt{a.expect(wire.VerdictCheckFailed, request), b.expect(wire.VerdictWrongKind, request)}
-			resolutions = append(resolutions, txn.Unsigned(wire.StepResolve, request, txn.Evidence(&failures[n]), txn.Evidence(&failures[1-n])))
+			requests = append(requests, request)
+		}
+		var resolutions []wire.Entry
+		failures := [][]wire.Receipt{a.Commit(a.Vote(requests...)), b.Commit(b.Vote(requests...))}
+		for n, request := range requests {
+			resolutions = append(resolutions, txn.Unsigned(wire.StepResolve, request, txn.Evidence(&failures[n][n]), txn.Evidence(&failures[1-n][n])))
 		}
 		require.Len(t, fillAll(here, resolutions), 2)
 		for i := 0; rules > 6 && i < len(resolutions); i++ {

@@ -16,11 +16,16 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK3](BK3-leaked-secret-still-sealed.md) | in an app with members, the leaked secret still sealed after its revocation (also ME5) | fixed | `TestALeakedSecretSealsNothingNewForMembers` |
 | [BK4](BK4-restore-gave-rights-back.md) | a restore gave back accounts, credit and removed members (also ME12, BK5, KN1) | fixed | `TestARestoreGivesBackNoAccountOrCredit` |
 | [BK6](BK6-trimmed-history-already-there.md) | an import called a trimmed history "already there" | fixed | `TestATrimmedHistoryIsNotCalledAlreadyThere` |
+| [BK7](BK7-a-backup-did-not-fit-an-equal-quota.md) | a backup did not fit the quota that it was made under | fixed | `TestARestoreMayBorrowAllOfAnEmptyArcsShare` |
 | [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money (also E9) | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
 | [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
 | [CL6](CL6-options-with-getters.md) | TypeScript options with getters lost their floor and request id | fixed |  |
+| [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
+| [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
+| [D9](D9-a-recounted-ttl-had-no-new-version.md) | a ttl that was counted afresh gave its key no new version | fixed | `TestATTLThatIsCountedAfreshGivesItsKeyANewVersion` |
+| [D10](D10-a-get-saw-an-overdue-key.md) | a hold from a false leap let a get see an overdue key | fixed | `TestAHoldFromAFalseLeapLetsNoGetSeeAnOverdueKey` |
 | [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
 | [F2](F2-mistyped-app-file.md) | one wrong digit in an app file | fixed |  |
 | [F3](F3-restore-under-quota.md) | a backup did not fit its own quota | fixed | `TestABackupFitsTheQuotaThatItWasMadeUnder` |
@@ -52,6 +57,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [H1](H1-copy-in-memory.md) | a first copy stayed in memory | fixed | `TestACopyDoesNotStayInMemory` |
 | [H2](H2-halts-in-the-other-half.md) | a recovery of one half halted sleepers in the other (also K18) | fixed | `TestARecoveryOfOneHalfHaltsNobodyInTheOther` |
 | [H3](H3-retired-generation.md) | voters with a recovery's checkpoint entered the old generation | fixed | `TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration` |
+| [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
 | [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | fixed, with a limit | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |
@@ -93,6 +99,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ME1](ME1-two-kinds-of-stored-key-met.md) | one put by any app stopped an arc (also D1) | fixed | `TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther` |
 | [ME2](ME2-a-get-ended-peers.md) | a get ended peer processes (also D2) | fixed | `TestJunkInAnyRecordIsOnlyItsArcsFault` |
 | [ME6](ME6-a-device-took-a-pass.md) | a backup device could take a member's pass | fixed | `TestOnlyItsLinkOpensAnInvitation` |
+| [ME7](ME7-past-its-budget-a-member-hung.md) | past its budget, a member's writes hung | fixed | `TestPastItsBudgetAMemberIsToldFullAndItsRefusalsTakeNoRoom` |
+| [ME8](ME8-two-members-passed-any-budget.md) | two members could pass any budget | fixed | `TestTakingOverAnothersKeyCountsAgainstTheBudget` |
+| [ME9](ME9-a-member-used-up-anothers-budgets.md) | a member could use up another's budgets (also D3) | fixed | `TestOnlyASignedStepBillsAMember` |
+| [ME10](ME10-a-new-grant-forgot-what-was-stored.md) | a new grant or a restore forgot what a member had stored (also D6) | fixed | `TestANewGrantRemembersWhatItsMemberHasStored` |
 | [N1](N1-claimed-shards.md) | one packet made a peer allocate 258 MB | fixed | `TestOnePacketTakesMemoryInProportionToItsSize` |
 | [N2](N2-table-of-messages.md) | a session's table of messages escaped the bound | fixed | `TestASessionKeepsNoMemoryThatItIsNotChargedFor` |
 | [N3](N3-junk-checkpoints.md) | unsigned checkpoints stopped a peer for half a minute | fixed | `TestUnsignedCheckpointsCostLittleToRefuse` |
@@ -118,6 +128,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP8](OP8-old-revocation-stops-an-arc.md) | `invite` published an old revocation, and stopped an arc | fixed | `TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn` |
 | [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
+| [PC4](PC4-a-fresh-copy-kept-expired-keys.md) | a fresh copy of a group with many ttls kept expired keys | fixed | `TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs` |
+| [PC7](PC7-a-slow-clock-stopped-payments.md) | one coordinator's slow clock stopped members' payments out of its arcs | fixed | `TestAPaymentMayBeDatedByThePayeesArcThoughThePayersLags` |
+| [PC9](PC9-a-write-lands-minutes-late.md) | while an arc's time lags, a write of unknown outcome can land minutes late | **open** | `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` |
+| [PC11](PC11-an-undone-leap-erased-new-keys.md) | after a short leap of the clocks was undone, a dated write erased its key | fixed | `TestAShortLeapThatIsUndoneMakesNoNewDateOverdue` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
@@ -187,7 +201,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R110](R110-backups-on-a-slow-link.md) | large values could not be exported or imported over a home link | fixed | `TestLargeValuesAndListsCrossASlowLink` |
 | [R111](R111-status-page-in-a-browser.md) | the status page showed old data as fresh, and a mistyped token locked it | fixed | `TestThePageSaysThatItsGatewayHasFallenSilent` |
 | [R112](R112-peer-that-never-joined.md) | a peer that reached nobody gave no warning | fixed | `TestANewPeerThatReachesNobodySaysSo` |
-| [R120](R120-ids-in-a-standstill.md) | an arc that stands at a future time forgets no request id | a limit | `TestAnArcWhoseLeapHasSettledKeepsRequestIDs` |
+| [R120](R120-ids-in-a-standstill.md) | an arc that stands at a future time forgets no request id | **open** | `TestAnArcWhoseLeapHasSettledForgetsRequestIDs` |
 | [R121](R121-last-of-a-quota.md) | keys that filled a quota to the brim did not always fit it again | fixed | `TestAnAppThatWasFullIsImportedWhole` |
 | [R122](R122-reads-and-transfers-refuse-each-other.md) | reads and transfers on a few busy keys kept refusing each other | fixed | `TestAWriteKeepsReadersOffOnlyOnceItHasBeenRefusedOften` |
 | [R130](R130-new-data-is-a-cause.md) | `settles` failed an arc whose voters new data had overfilled | fixed | `TestOnlyNewDataThatOverfillsAHolderStartsItsArcsClockAgain` |
@@ -227,7 +241,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R204](R204-clients-fill-a-downlink.md) | many clients' large writes filled a voter's downlink, and other apps' writes timed out | fixed | `TestLargeWritesFromManyClientsLeaveADownlinkToAnotherApp` |
 | [R210](R210-commands-with-a-slow-clock.md) | a command that named its id always failed if its clock was slow | fixed | `TestCommandsThatNameTheirIDsAreServedThoughTheClockIsSlow` |
 | [R211](R211-device-hides-room.md) | a device could put most of an app's quota out of reach for good | fixed | `TestRoomThatADeviceTookAndDoesNotUseComesBack` |
-| [R212](R212-captured-arc-borrows.md) | a captured arc can take room from an app's other arcs | a limit | `TestOneWriteMovesOnlyAFewSharesToACapturedArc` |
+| [R212](R212-captured-arc-borrows.md) | a captured arc can take room from an app's other arcs | **open** | `TestOneWriteMovesOnlyAFewSharesToACapturedArc` |
 | [R213](R213-full-with-room-to-spare.md) | a write that had to borrow could get `full` with room to spare | fixed | `TestAShortTimeoutIsNotTakenForAFullQuota` |
 | [R214](R214-sleeps-add-up.md) | a clock that was only a little slow was refused after a few sleeps | fixed | `TestAClockThatIsALittleSlowPaysForNoSleep` |
 | [R215](R215-undone-leap-hides-a-sleep.md) | a resend could apply twice if its client had last heard from the arc in a leap | fixed | `TestAResendAppliesOnceIfALeapIsUndoneAndBothClocksStop` |
@@ -343,7 +357,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R532](R532-revoke-counts-a-hung-disk.md) | `revoke` counts a voter whose disk has just begun to hang | fixed | `TestRevokeDoesNotCountOnAVoterWhoseDiskHangs` |
 | [R533](R533-council-change-overruled-later.md) | a change of council that succeeded was overruled by one that overlapped it | fixed | `TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt` |
 | [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | **open** | `TestARecoveryThatALiarMakesFailHaltsNobody` |
-| [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | a limit | `TestReadsWorkAgainSomeHoursAfterAnOutageThatFollowsTwoFalseLeaps` |
+| [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | **open** | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTwoFalseLeaps` |
 | [R540](R540-last-public-voters-die-in-a-grace.md) | an arc stops if its last voters that accept connections die within one grace | fixed | `TestAnArcOutlivesItsLastPublicVotersIfSuccessorsAreReady` |
 | [R545](R545-dead-client-just-before-a-cut.md) | `serves` blamed a sound arc for the lock of a client that died just before a cut | fixed | `TestServes` |
 | [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | fixed | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
@@ -505,6 +519,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ST5](ST5-wiped-voters-are-missing.md) | running voters that have no copy count as missing | **open** | `TestWipedVotersThatRunHaltForARecovery` |
 | [ST6](ST6-dismissal-undone.md) | a dismissal was undone when its steward left | fixed | `TestADismissalOutlastsTheStewardWhosePeersItNames` |
 | [ST7](ST7-draft-overwrites-recovery.md) | a new draft silently replaced an unfinished recovery | fixed | `TestANewDraftDoesNotReplaceAnUnfinishedRecovery` |
+| [ST8](ST8-growth-past-a-lowered-quota.md) | an app that is over a lowered quota goes on growing | **open** | `TestAnAppThatIsOverALoweredQuotaGrowsInNoArc` |
 | [ST10](ST10-steward-cannot-publish.md) | a steward whose admission key was revoked could not publish | fixed | `TestAStewardWhoseAdmissionKeyIsRevokedStillPublishes` |
 | [ST11](ST11-revocation-not-everywhere.md) | `revoke` exited 0 while some arcs still obeyed the key (also KN11) | fixed | `TestARevocationSucceedsOnlyOnceEveryArcHasIt` |
 | [ST12](ST12-old-council-returns.md) | a leftover file repeated a finished change of council | fixed | `TestALeftoverFileRepeatsNoChangeOfCouncil` |
@@ -528,6 +543,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [T18](T18-crowded-id.md) | an app left an intent that never ended | fixed |  |
 | [T19](T19-silent-refuser.md) | one silent voter kept an expired card's keys locked | fixed | `TestAnExpiredCardsIntentEndsWithOneSilentVoter` |
 | [TX2](TX2-half-a-transfer-in-a-sorted-page.md) | one page of `Sorted` showed half of a transfer | fixed | `TestASortedPageShowsNoHalfOfATransfer` |
+| [TX4](TX4-a-length-without-an-acknowledged-entry.md) | a write gave a collection's length without an acknowledged entry | fixed | `TestAWriteGivesNoLengthWhileAnotherInsertIsPending` |
+| [TX5](TX5-a-false-invalid-across-arcs.md) | a guarded op across arcs ended `invalid`, though its key suited it whenever its check held | fixed | `TestAnUnsuitedOpKeepsItsKeyAsItIsUntilTheOtherArcsHaveVoted` |
+| [TX7](TX7-a-full-app-could-not-delete-small-keys.md) | an app that was over its quota could not delete small keys | fixed | `TestAnAppWithNoRoomForRequestsCanStillDeleteSmallKeys` |
 | [U1](U1-ending-block-of-another-arc.md) | an ending block could hand over another arc | fixed | `TestACapturedArcCannotWriteInAnother` |
 | [U2](U2-one-arc-stops-a-peer.md) | a captured arc could stop a peer and condemn its store | fixed | `TestACapturedArcsCopyCannotCondemnAStore` |
 | [U3](U3-page-outside-its-arc.md) | a captured arc could hide other arcs from a scan | fixed | `TestACapturedArcCannotHideAnothersKeysFromAScan` |

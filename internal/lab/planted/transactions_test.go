@@ -5,7 +5,7 @@ import "testing"
 func TestTransactionsNeedEveryRule(t *testing.T) {
 	expectCaught(t, "txn", []removal{
 		// Votes are final.
-		{"a no raises the floor", "txn/memo.go", "m.Floor, m.Expires, m.Era = max(m.Floor, deadline), max(m.Expires, deadline), max(m.Era, p.era())", skipped, "TestARefusedAttemptNeverGetsAYes"},
+		{"a no raises the floor", "txn/memo.go", "m.Floor, m.Expires, m.Era = max(m.Floor, to), max(m.Expires, to), max(m.Era, p.era())", skipped, "TestARefusedAttemptNeverGetsAYes"},
 		{"the floor bars an attempt", "txn/vote.go", "deadline <= p.floor()", alwaysFalse, "TestARefusedAttemptNeverGetsAYes"},
 		{"an abort leaves a floor", "txn/memo.go", "m.Memo = wire.Memo{Floor: floor, Expires: floor, Era: max(m.Era, p.era())}", skipped, "TestAnAbortedAttemptNeverGetsAYesAgain"},
 		{"a yes is repeated", "txn/memo.go", "m.Verdict.Yes() && m.Body == p.body", alwaysFalse, "TestAYesStaysAYesPastItsDeadline"},
@@ -20,7 +20,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"an id is for one request", "txn/vote.go", "!p.sameRequest(m)", alwaysFalse, "TestOtherValuesUnderOneIDAreAnotherRequest"},
 		{"a memo outlasts a resend's lead", "txn/memo.go", "expires = max(expires.Add(MaxLead), p.txn.Deadline.Add(Memory))", skipped, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
 		{"a memo outlasts an early attempt", "txn/memo.go", "expires = max(expires, p.txn.Born.Add(Memory+MaxLife))", skipped, "TestAResendFromAFastClockCannotApplyLater"},
-		{"no far deadline", "txn/vote.go", "p.txn.Deadline > p.Time.Add(MaxLife) && !accepted", alwaysFalse, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
+		{"no far deadline", "txn/vote.go", "p.txn.Deadline > latest && !accepted", alwaysFalse, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
 		{"a reader has no id", "txn/part.go", "p.asRead()", skipped, "TestAReadOnlyDeviceCannotTakeTheRequestIDOfAWrite"},
 		{"only a signed attempt bars an id", "txn/vote.go", "heard.no && heard.signed", "(%s && heard.no || %s)", "TestAnUnsignedStepCannotBarARequestID"},
 
@@ -50,7 +50,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"an arc answers for its own keys", "txn/query.go", "!arc.Contains(at)", alwaysFalse, "TestAnArcAnswersOnlyForItsOwnKeys"},
 		{"a listing foresees nothing", "txn/view.go", "slices.ContainsFunc(q.Ops, waitsForBlock)", alwaysFalse, "TestAListingDoesNotRestOnAnEarlierGet"},
 		{"a read gets one yes", "txn/vote.go", "if p.result.Shared {\n\t\t\tp.closeMemos()\n\t\t}", skipped, "TestAReadAcrossArcsGetsOneYesFromEach"},
-		{"a read within an arc is no vote", "txn/entry.go", "!isVote(result, t, here, others)", alwaysFalse, "TestAReadWithinAnArcIsNoVoteOnceThatSplits"},
+		{"a read within an arc is no vote", "txn/entry.go", "!isVote(result, t, c.Arc, others)", alwaysFalse, "TestAReadWithinAnArcIsNoVoteOnceThatSplits"},
 
 		// No entry of a collection is passed unseen.
 		{"an entry gets its id on arrival", "txn/part.go", "stamp = p.nextStamp()", skipped, "TestNoCursorOrTrimPassesAnEntryThatCommitsLate"},
@@ -58,6 +58,30 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a trim names an id that was given", "txn/collection.go", "op.Item > c.before.Version", alwaysFalse, "TestATrimDropsOnlyWhatItsSenderCouldHaveSeen"},
 		{"only a collection's trims share", "txn/vote.go", "p.meetKinds()", skipped, "TestATrimOfAListStillHasItAlone"},
 		{"no get foresees an id", "txn/view.go", "v.meetsInserts(q)", alwaysFalse, "TestNoGetIsShownAnIDThatABlockHasYetToGive"},
+
+		// Every holder computes the same, and no request stops one.
+		{"a coordinator runs what it packs", "txn/entry.go", "pooled = slices.Clone(packed[len(packed)-1].Evidence)", skipped, "TestTwoFailuresInEitherOrderLeaveCoordinatorAndVotersTheSame"},
+		{"failures have one order", "txn/entry.go", "failed.outweighs(heard.failed)", alwaysTrue, "TestNoOrderOrPackingOfEvidenceChangesABlock"},
+		{"a size meets no spending", "txn/keys.go", "hasRecordMark(idOf(near, 1))", alwaysFalse, "TestNoTwoKindsOfStoredKeyMeetWhateverIDsASenderPicks"},
+		{"a read blames its arc", "txn/view.go", "defer Blame(v.At.Arc)", skipped, "TestJunkInAnyRecordIsOnlyItsArcsFault"},
+
+		// Results are of one instant.
+		{"an unsuited op locks its keys", "txn/vote.go", "failed.verdict == wire.VerdictWrongKind", alwaysFalse, "TestAnUnsuitedOpKeepsItsKeyAsItIsUntilTheOtherArcsHaveVoted"},
+		{"and never commits", "txn/vote.go", "heard.yes && verdict.No()", alwaysFalse, "TestNoEvidenceAppliesTheOpsBeforeAnUnsuitedOne"},
+		{"no length passes an insert", "txn/part.go", "c.sharesWithInserts()", alwaysFalse, "TestAWriteGivesNoLengthWhileAnotherInsertIsPending"},
+		{"earlier ttls are listed", "txn/block.go", "b.advanceDue()", skipped, "TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs"},
+		{"a recounted ttl is a change", "txn/expiry.go", "own.head.Version = b.nextStamp() - 1", skipped, "TestATTLThatIsCountedAfreshGivesItsKeyANewVersion"},
+		{"an undone leap is forgotten", "txn/expiry.go", "b.timeline.Lapsed > b.Clocks.Fast.Add(MaxEarly)", alwaysFalse, "TestAShortLeapThatIsUndoneMakesNoNewDateOverdue"},
+		{"no hold comes from the future", "txn/pin.go", "pin.Began <= now", alwaysTrue, "TestAHoldFromAFalseLeapLetsNoGetSeeAnOverdueKey"},
+
+		// Budgets bind, and bill only their own member.
+		{"only a signed step bills", "txn/memo.go", "p.signedByGrantee()", alwaysTrue, "TestOnlyASignedStepBillsAMember"},
+		{"refusals can share a mark", "txn/memo.go", "p.barWithOthers()", alwaysFalse, "TestPastItsBudgetAMemberIsToldFullAndItsRefusalsTakeNoRoom"},
+		{"an edit counts", "txn/member_budget.go", "growth = max(growth, own)", skipped, "TestTakingOverAnothersKeyCountsAgainstTheBudget"},
+		{"a count outlasts its grant", "txn/member_budget.go", "s.Stored > 0", alwaysFalse, "TestANewGrantRemembersWhatItsMemberHasStored"},
+		{"an intent's charge is stored", "txn/intent.go", "!p.txn.Acting.ByMember()", alwaysTrue, "TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget"},
+		{"a denial outlasts a new grant", "txn/part.go", "p.barUngranted(c)", skipped, "TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns"},
+		{"a delete needs no room", "txn/room.go", "p.onlyErases(results)", alwaysFalse, "TestAnAppWithNoRoomForRequestsCanStillDeleteSmallKeys"},
 
 		// Time may go back.
 		{"a leap is not settled at once", "txn/settle.go", "now > u.Settled.Add(smallStep)", alwaysFalse, "TestALeapInTimeForgetsNoRequest"},
@@ -77,7 +101,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a block's work is bounded", "txn/block.go", "b.proposed && b.overfull()", alwaysFalse, "TestVotersRefuseABlockThatGoesOnTooLong"},
 		{"a step's work is bounded", "txn/meter.go", "b.layer.work-start > blockWork", alwaysFalse, "TestOneStepDoesBoundedWork"},
 		{"a block's signatures are bounded", "txn/admit.go", "countTxns(entries) > blockTxns", alwaysFalse, "TestVotersRefuseABlockWithTooManySignatures"},
-		{"intents reserve room", "txn/intent.go", "p.chargeIntent(stored, +1)", skipped, "TestPendingIntentsCannotPassTheQuota"},
+		{"intents reserve room", "txn/intent.go", "charged = p.chargeIntent(stored, +1)", skipped, "TestPendingIntentsCannotPassTheQuota"},
 	})
 }
 
