@@ -62,14 +62,38 @@ func Encode(buf []byte, m Message) []byte {
 
 // Decode reads a message. The result points into data, which must not be reused.
 func Decode(data []byte) (Message, error) {
-	m, record, err := Unwrap(data)
+	w, err := Weigh(data)
 	if err != nil {
 		return nil, err
 	}
-	if err := ParseUntrusted(record, m); err != nil {
+	return w.Decode()
+}
+
+// Weighed is a message whose shape is sound, and for which a receiver can find room before decoding it.
+type Weighed struct {
+	// RecordBytes is what the message will point into, and ParsedBytes is what decoding will allocate.
+	RecordBytes, ParsedBytes int
+
+	empty  Message
+	record []byte
+}
+
+// Weigh is the first half of Decode.
+func Weigh(data []byte) (w Weighed, err error) {
+	if w.empty, w.record, err = Unwrap(data); err != nil {
+		return w, err
+	}
+	w.RecordBytes = len(w.record)
+	w.ParsedBytes, err = weigh(w.record, w.empty)
+	return w, err
+}
+
+// Decode is the second half.
+func (w Weighed) Decode() (Message, error) {
+	if err := Parse(w.record, w.empty); err != nil {
 		return nil, err
 	}
-	return m, nil
+	return w.empty, nil
 }
 
 // Unwrap gives an empty message of the kind that data holds, and the record that would fill it.
@@ -89,7 +113,7 @@ func Unwrap(data []byte) (empty Message, record []byte, err error) {
 
 // ParseUntrusted is Parse for bytes that may be shaped to take far more memory than their length.
 func ParseUntrusted(data []byte, into Record) error {
-	if _, err := checkShape(data, maxDepth, leastElementOf(into)); err != nil {
+	if _, err := weigh(data, into); err != nil {
 		return err
 	}
 	return Parse(data, into)
