@@ -16,6 +16,11 @@ import (
 // timeout, and is told `full`. Room is then freed, and the first sending arrives.
 func TestAWriteWhoseResendWasToldFullDoesNotApply(t *testing.T) {
 	t.Parallel()
+	t.Run("cancelled", func(t *testing.T) { resendToAFullApp(t, true) })
+	t.Run("still running", func(t *testing.T) { resendToAFullApp(t, false) })
+}
+
+func resendToAFullApp(t *testing.T, cancels bool) {
 	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
 	file := *r.Genesis.App("shop")
 	file.Grant.Card.QuotaBytes = 100_000
@@ -28,13 +33,16 @@ func TestAWriteWhoseResendWasToldFullDoesNotApply(t *testing.T) {
 	first.Timeout = 30 * time.Second
 	call := first.Go(save)
 	r.Run(time.Second)
-	call.Cancel()
-	first.Intercept(nil)
+	if cancels {
+		call.Cancel()
+		first.Intercept(nil)
+	}
 
 	_, err := second.Go(save).Wait()
 	require.ErrorIs(t, err, &client.Error{Code: client.CodeFull})
 	_, err = second.Do(client.Op{Kind: client.OpDelete, Key: "old"})
 	require.NoError(t, err)
+	first.Intercept(nil)
 	release()
 	r.Run(2 * time.Second)
 	got, err := second.Get("new")

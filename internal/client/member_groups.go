@@ -68,6 +68,7 @@ type groupsRun[T any] struct {
 func (r *groupsRun[T]) left() time.Duration { return max(r.deadline-r.host.Elapsed(), 0) }
 
 func (r *groupsRun[T]) try() {
+	r.keys.forgetOthers(r.groups)
 	before, _ := r.keys.statesOf(r.groups)
 	r.stop = r.begin(r.left(), func(value T, err error) {
 		refused := errors.Is(err, &Error{Code: CodeDenied}) || errors.Is(err, errRights)
@@ -115,6 +116,7 @@ func (c *Client) load(groups []wanted, timeout time.Duration, done func(error)) 
 			stop()
 		}
 	}
+	var denial error
 	waiting := len(groups)
 	for _, w := range groups {
 		q := wire.Query{App: c.keys.app, Ops: []wire.Op{{Kind: wire.OpGet, Name: txn.RecordName(w.group, txn.RecordSecrets, 0)}}}
@@ -125,13 +127,13 @@ func (c *Client) load(groups []wanted, timeout time.Duration, done func(error)) 
 			return c.courier.Read(q.Ops[0].Name.Position(q.App), q, answered)
 		}
 		stops = append(stops, within(c, timeout, ask, func(d courier.Delivery) (bool, error) { return true, c.keys.learn(w.group, d.Answer.Ops) }, func(_ bool, err error) {
-			if waiting--; err == nil && waiting > 0 {
-				return
+			if errors.Is(err, &Error{Code: CodeDenied}) { // an inquiry's results may need the other groups
+				denial, err = cmp.Or(denial, c.keys.unlearn(w, err)), nil
 			}
-			if cancel(); errors.Is(err, &Error{Code: CodeDenied}) {
-				err = c.keys.unlearn(w, err)
+			if waiting--; err != nil || waiting == 0 {
+				cancel()
+				done(cmp.Or(denial, err))
 			}
-			done(err)
 		}))
 	}
 	return cancel
@@ -141,10 +143,16 @@ func (k *keyring) unlearn(w wanted, denial error) error {
 	if g := k.members.groups[w.group]; g != nil {
 		g.known = false
 	}
-	if w.payee && k.isMember() {
-		return errNoPayee()
+	failure, _ := errors.AsType[*Error](denial)
+	switch {
+	case !k.isMember() || errors.Is(denial, ErrCardEnded):
+		failure.Cause = ErrCardEnded // nothing else keeps the owner from a group
+		return failure
+	case w.payee:
+		failure = errNoPayee()
 	}
-	return denial
+	failure.Cause = errRights
+	return failure
 }
 
 // learn takes a group's secrets record, and the member's grant if that was read too.

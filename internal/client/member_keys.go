@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -78,12 +79,21 @@ func (k *keyring) isMember() bool { return k.members != nil && k.members.self.By
 func (k *keyring) keysOf(group wire.ID) *groupKeys {
 	m := k.members
 	if m.groups[group] == nil {
-		if len(m.groups) >= maxGroupKeys && !k.isMember() {
+		if len(m.groups) >= 2*maxGroupKeys && !k.isMember() { // only pages get this far
 			clear(m.groups)
 		}
 		m.groups[group] = &groupKeys{id: group, sealers: map[txn.Generation]cipher.AEAD{}}
 	}
 	return m.groups[group]
+}
+
+// forgetOthers makes room before a request is sealed, so that none of its groups' states is lost meanwhile.
+func (k *keyring) forgetOthers(groups []wanted) {
+	if m := k.members; len(m.groups) >= maxGroupKeys && !k.isMember() {
+		maps.DeleteFunc(m.groups, func(group wire.ID, _ *groupKeys) bool {
+			return !slices.ContainsFunc(groups, func(w wanted) bool { return w.group == group })
+		})
+	}
 }
 
 func (k *keyring) blindingOf(group wire.ID) wire.ID {

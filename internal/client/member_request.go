@@ -32,6 +32,11 @@ func (c *Client) doWithMembers(given Txn, id RequestID, newID bool, timeout time
 		id = DrawID(host.NewID(c.host), c.host.Now())
 	}
 	finish := func(reply Reply, err error) {
+		if err == nil {
+			if err = e.checkNotes(reply); err != nil {
+				reply = Reply{}
+			}
+		}
 		if failure, ok := errors.AsType[*Error](err); ok && writes {
 			failure.RequestID = cmp.Or(failure.RequestID, c.dated(id, newID).String())
 			failure.Message = e.reword(failure)
@@ -42,10 +47,19 @@ func (c *Client) doWithMembers(given Txn, id RequestID, newID bool, timeout time
 		}
 		done(e.collapse(reply), err)
 	}
-	return withGroups(c, e.groups, writes, timeout, finish, func(left time.Duration, done func(Reply, error)) func() {
+	mayBeResend, deadline := writes && !newID, c.host.Elapsed()+timeout
+	var stop func()
+	stop = withGroups(c, e.groups, writes, timeout, func(reply Reply, err error) {
+		if mayBeResend && errors.Is(err, errRights) {
+			stop = c.inquire(e.Txn, id, err, deadline-c.host.Elapsed(), finish)
+		} else {
+			finish(reply, err)
+		}
+	}, func(left time.Duration, done func(Reply, error)) func() {
 		defer func() { newID = false }()
 		return c.send(e.Txn, id, newID, left, done)
 	})
+	return func() { stop() }
 }
 
 // expansion is a transaction whose payments are spelt out as ops on records.
@@ -234,8 +248,8 @@ func (r *request) order() *Error {
 		}
 	}
 	switch r.lockless = len(unlocked) > 1; {
-	case len(unlocked) == 1:
-		r.acting.Last = unlocked[0]
+	case len(unlocked) == 1 || r.lockless && r.inquires:
+		r.acting.Last = unlocked[len(unlocked)-1]
 	case r.lockless && (r.writes || len(r.checks) > 0):
 		return &Error{Code: CodeInvalid, Message: "a member's transaction has at most one payee, or group that it may not write", Cause: errRights}
 	}

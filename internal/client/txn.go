@@ -109,7 +109,7 @@ type Txn struct {
 	Checks       []Check
 	Ops          []Op
 
-	restores, brief, records bool
+	restores, brief, records, inquires bool
 }
 
 // Restoring marks a transaction that puts back keys which the app has held, and so may slightly pass its quota.

@@ -79,19 +79,21 @@ func (f *failure) hear(d *courier.Delivery) bool {
 	return false
 }
 
-// failEverywhere reports a failure once the run's other arcs have it too. One that is silent delays a failed check only briefly.
-// An unsuited op is no outcome until they all have it, since one that lacks it may yet fail a resend's check.
+// failEverywhere reports a failure only once the run's other arcs have it too. One that lacks it may fail a resend
+// in another way, or apply another request under the id.
 func (r *run) failEverywhere(a *attempt, stopper *courier.Delivery) bool {
 	if stopper == nil || stopper.Refusal != nil || !txn.FailsEverywhere(&r.txn, resultOf(stopper).Verdict) {
 		return false
 	}
 	failed := *stopper
-	unsuited := resultOf(&failed).Verdict == wire.VerdictWrongKind
+	unrecorded := "one arc has not recorded that the request failed in another (" + resultOf(&failed).Detail + "); try again"
 	report := func(taken bool) {
 		switch {
 		case r.done == nil:
-		case unsuited && !taken:
-			r.turnAway(Unavailable, "an op does not suit its key, and another arc has not recorded that; try again")
+		case !taken && r.call.NewID:
+			r.turnAway(Unavailable, unrecorded)
+		case !taken:
+			r.finish(Outcome{Code: Unknown, Detail: unrecorded})
 		default:
 			r.fail(&failed, resultOf(&failed).Detail)
 		}
@@ -101,10 +103,6 @@ func (r *run) failEverywhere(a *attempt, stopper *courier.Delivery) bool {
 	}
 	r.resolving++
 	r.timer.Stop()
-	wait := min(r.left()/2, slowAfter)
-	if unsuited {
-		wait = r.left()
-	}
-	r.timer = r.host.After(wait, func() { report(false) })
+	r.timer = r.host.After(r.left(), func() { report(false) })
 	return true
 }

@@ -55,16 +55,16 @@ func TestAFailedWritesIDHoldsAtEveryArcWhenItsCallerHears(t *testing.T) {
 	}
 }
 
-func TestAFailureIsReportedInTimeThoughAnotherArcIsOut(t *testing.T) {
+func TestAFailureIsNoOutcomeWhileAnotherArcIsOut(t *testing.T) {
 	for _, limit := range []time.Duration{400 * time.Millisecond, time.Minute} {
 		w, d, x, y := bank(t)
 		w.arcs[1].out = true
 		began := w.now
-		require.Equal(t, CheckFailed, w.await(d, wire.ID{2}, limit, transfer(x, y, 5000)...).Code)
-		require.Less(t, w.now-began, 2*time.Second)
+		require.Equal(t, Unknown, w.await(d, wire.ID{2}, limit, transfer(x, y, 5000)...).Code)
+		require.Less(t, w.now-began, min(limit, resolveTime)+time.Second)
 		w.arcs[1].out = false
-		w.pass(timeout)
-		require.Equal(t, wire.VerdictMismatch, w.verdictNow(wire.ID{2}, y), "it is still told")
+		require.Equal(t, CheckFailed, w.await(d, wire.ID{2}, timeout, transfer(x, y, 5000)...).Code)
+		require.Equal(t, wire.VerdictMismatch, w.verdictNow(wire.ID{2}, y))
 	}
 }
 

@@ -145,7 +145,7 @@ func TestAResendAgreesThoughOneArcHadStoredNothing(t *testing.T) {
 	}
 }
 
-func TestASilentArcThatWasUpgradedLongAgoLeavesAFailedCheckCertain(t *testing.T) {
+func TestAnArcThatWasUpgradedLongAgoLeavesAFailedCheckCertainOnceItAnswers(t *testing.T) {
 	g := addUnderEarlierRules(t, 1, 4, wire.CheckExists)
 	g.upgrade()
 	for minute := range 120 {
@@ -155,6 +155,8 @@ func TestASilentArcThatWasUpgradedLongAgoLeavesAFailedCheckCertain(t *testing.T)
 	require.Equal(t, Committed, g.await(g.drivers[2], txntest.ID(50), timeout, get(g.keys[0]), get(g.keys[1]), add(g.keys[2], 1)).Code)
 	g.pass(time.Second)
 	g.arcs[1].out = true
+	require.Equal(t, Unknown, g.resend())
+	g.arcs[1].out = false
 	require.Equal(t, CheckFailed, g.resend())
 }
 

@@ -92,3 +92,10 @@ func (r *run) withdrawsOtherSendings(d *courier.Delivery) bool {
 	w.send()
 	return true
 }
+
+// refusedMeanwhile reports whether an attempt has met such a withdrawal that may be younger than its own call. The
+// call must then end, or it could apply after the other was told `full`. Only a later call may use the id again.
+func (r *run) refusedMeanwhile(d *courier.Delivery) bool {
+	floor, began := resultOf(d).Floor, timeOf(d).Add(-r.call.ageAt(CallNow(r.host)))
+	return !r.call.NewID && txn.Writes(&r.txn) && floor > max(r.latestDeadline, r.floor) && floor.Add(-longestLife) > began
+}

@@ -67,7 +67,7 @@ func (p *part) takeFailure() {
 		if m := &p.memos[i]; m.Verdict == verdict {
 			m.Memo = wire.Memo{
 				Expires: m.Expires, Floor: max(m.Floor, min(p.txn.Deadline, m.Expires)), Verdict: p.heard.failed.verdict,
-				Detail: p.heard.failed.detail, Shape: m.Shape, Outline: m.Outline, Secret: m.Secret, Era: m.Era, Stamp: ownFailure,
+				Detail: p.heard.failed.detail, Shape: m.Shape, Outline: m.Outline, Secret: m.Secret, Tag: m.Tag, Era: m.Era, Stamp: ownFailure,
 			}
 			p.saveMemo(m)
 		}

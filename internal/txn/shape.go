@@ -12,7 +12,7 @@ import (
 // sameRequest reports whether a memo is of this request. The first release's clients sent no
 // fingerprints, so a resend of one of their requests is compared without.
 func (p *part) sameRequest(m *memo) bool {
-	return m.Shape == p.shape(true) || m.Shape == p.shape(false)
+	return m.Shape == p.shape(true) || m.Shape == p.shape(false) || m.Tag != 0 && m.Tag == p.tag()
 }
 
 // shape hashes the transaction without its times and sealed bytes, which differ by route.

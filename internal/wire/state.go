@@ -125,19 +125,21 @@ type memoFields struct {
 	Secret uint64
 	// Charged is what a pending intent counts for against its member's budget.
 	Charged int64
+	// Tag names a member's request with no secret of its groups.
+	Tag uint64
 }
 
-const memoFieldCount = 16
+const memoFieldCount = 17
 
-// MarshalMsg leaves out an empty Era, Outline, Noticed, Secret and Charged, which rules before 5 never set.
+// MarshalMsg leaves out an empty Era, Outline, Noticed, Secret, Charged and Tag, which rules before 5 never set.
 func (m *Memo) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0, m.Noticed == 0, m.Secret == 0, m.Charged == 0)
+	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0, m.Noticed == 0, m.Secret == 0, m.Charged == 0, m.Tag == 0)
 }
 
 // UnmarshalMsg reads a memo with or without those.
 func (m *Memo) UnmarshalMsg(data []byte) ([]byte, error) {
-	m.Era, m.Outline, m.Noticed, m.Secret, m.Charged = 0, 0, 0, 0, 0
-	return parseFields(data, (*memoFields)(m), memoFieldCount-5, memoFieldCount)
+	m.Era, m.Outline, m.Noticed, m.Secret, m.Charged, m.Tag = 0, 0, 0, 0, 0, 0
+	return parseFields(data, (*memoFields)(m), memoFieldCount-6, memoFieldCount)
 }
 
 // Msgsize bounds the encoded size.

@@ -14,6 +14,4 @@ A captured arc still cannot use up an id: it needs the app's signature on a requ
 **Tests.** `internal/txn/failed_id_test.go`, `internal/commit/failure_test.go` and `TestTheIDOfAFailedTransferIsUsedUpAtABusyPayee`.
 
 **Cost.** A write that fails across arcs is reported one block later, or two if an arc had the resolution but no vote. An arc that was never asked now gets the whole request.
-A silent arc delays the answer by 1.5 s, or half of the time that is left if that is less.
-
-**Limits.** The answer is `check_failed` all the same if an arc is silent, has no room for the id, or runs older rules. A silent one is tried for 5 s. Clients of earlier releases do not wait.
+If an arc does not take the failure, the write [has no outcome yet](PC5-a-failed-id-was-used-again.md).

@@ -19,4 +19,4 @@ The arc's own word stays, since it goes by settled time, and so holds if clocks 
 
 **Cost.** A checkpoint looks like an upgrade until the cohort that it names is 91 minutes old. Until then, a refused write across arcs with the app's own id takes one more round, and is `outcome_unknown` if that arc is silent.
 
-**Tests.** `TestAResendAgreesThoughOneArcWasUpgradedLongBefore`, `TestAResendAgreesThoughOneArcHadStoredNothing`, `TestASilentArcThatWasUpgradedLongAgoLeavesAFailedCheckCertain` and `TestWhichLineagesInheritNothing`.
+**Tests.** `TestAResendAgreesThoughOneArcWasUpgradedLongBefore`, `TestAResendAgreesThoughOneArcHadStoredNothing`, `TestAnArcThatWasUpgradedLongAgoLeavesAFailedCheckCertainOnceItAnswers` and `TestWhichLineagesInheritNothing`.

@@ -79,6 +79,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [K21](K21-leavers-cards.md) | `checkpoint --council` voided good cards unasked | fixed | `TestAStewardsLeavingVoidsNoCardUnasked` |
 | [K22](K22-passing-faults.md) | two passing faults were taken for damage | fixed |  |
 | [KN3](KN3-a-crash-forgot-a-write.md) | a crashed client's next run missed its write (also GW7, CL3) | fixed | `TestACrashForgetsNoWriteThatMayStillApply` |
+| [KN5](KN5-full-and-then-applied.md) | a write applied after its only answer was `full` | fixed | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
 | [KN8](KN8-write-off-stops-another-arc.md) | a write-off stopped another arc (also J29) | fixed | `TestAWriteOffStopsNoOtherArc` |
 | [KN12](KN12-no-steward-left.md) | two stewards put each other out, and none was left (also J22) | fixed | `TestTwoStewardsCannotPutEachOtherOut` |
 | [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored can recover an arc twice, which loses one side's writes | **open** | `TestARestoredStewardCannotRecoverAnArcTwice` |
@@ -99,11 +100,14 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [M2](M2-a-pattern-ended-the-gateway.md) | one pattern ended the gateway, and others escaped a script's limits (also M8, J36, D12, V27) | fixed | `TestNoPcallHidesALimitOrARefusal` |
 | [ME1](ME1-two-kinds-of-stored-key-met.md) | one put by any app stopped an arc (also D1) | fixed | `TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther` |
 | [ME2](ME2-a-get-ended-peers.md) | a get ended peer processes (also D2) | fixed | `TestJunkInAnyRecordIsOnlyItsArcsFault` |
+| [ME3](ME3-a-resend-was-told-that-it-failed.md) | the resend of a saved payment was told that it had failed | fixed | `TestAResendGetsItsFirstOutcomeThoughTheRightsHaveGone` |
+| [ME4](ME4-another-note-was-a-resend.md) | a payment with another note was confirmed, and never made | fixed | `TestAPaymentWithAnotherNoteIsNoResend` |
 | [ME6](ME6-a-device-took-a-pass.md) | a backup device could take a member's pass | fixed | `TestOnlyItsLinkOpensAnInvitation` |
 | [ME7](ME7-past-its-budget-a-member-hung.md) | past its budget, a member's writes hung | fixed | `TestPastItsBudgetAMemberIsToldFullAndItsRefusalsTakeNoRoom` |
 | [ME8](ME8-two-members-passed-any-budget.md) | two members could pass any budget | fixed | `TestTakingOverAnothersKeyCountsAgainstTheBudget` |
 | [ME9](ME9-a-member-used-up-anothers-budgets.md) | a member could use up another's budgets (also D3) | fixed | `TestOnlyASignedStepBillsAMember` |
 | [ME10](ME10-a-new-grant-forgot-what-was-stored.md) | a new grant or a restore forgot what a member had stored (also D6) | fixed | `TestANewGrantRemembersWhatItsMemberHasStored` |
+| [ME11](ME11-the-owner-was-denied.md) | the owner's own write was `denied` | fixed | `TestAnOwnerThatUsesManyGroupsIsNeverDenied` |
 | [N1](N1-claimed-shards.md) | one packet made a peer allocate 258 MB | fixed | `TestOnePacketTakesMemoryInProportionToItsSize` |
 | [N2](N2-table-of-messages.md) | a session's table of messages escaped the bound | fixed | `TestASessionKeepsNoMemoryThatItIsNotChargedFor` |
 | [N3](N3-junk-checkpoints.md) | unsigned checkpoints stopped a peer for half a minute | fixed | `TestUnsignedCheckpointsCostLittleToRefuse` |
@@ -130,6 +134,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC4](PC4-a-fresh-copy-kept-expired-keys.md) | a fresh copy of a group with many ttls kept expired keys | fixed | `TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs` |
+| [PC5](PC5-a-failed-id-was-used-again.md) | a failed transfer's id was used again | fixed | `TestAFailureIsNoOutcomeWhileAnotherArcIsOut` |
 | [PC7](PC7-a-slow-clock-stopped-payments.md) | one coordinator's slow clock stopped members' payments out of its arcs | fixed | `TestAPaymentMayBeDatedByThePayeesArcThoughThePayersLags` |
 | [PC9](PC9-a-write-lands-minutes-late.md) | while an arc's time lags, a write of unknown outcome can land minutes late | **open** | `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` |
 | [PC11](PC11-an-undone-leap-erased-new-keys.md) | after a short leap of the clocks was undone, a dated write erased its key | fixed | `TestAShortLeapThatIsUndoneMakesNoNewDateOverdue` |
