@@ -59,7 +59,7 @@ func stream(w http.ResponseWriter, r request, firstRead error, follow func(ctx c
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds the events back
 	comment := event{heading: ": watching\n"}
-	for next, open := comment, true; open && next.send(w); {
+	for next, open := comment, true; open && ctx.Err() == nil && next.send(w); {
 		select {
 		case next, open = <-events:
 		case <-time.After(heartbeat):

@@ -126,6 +126,7 @@ func (g *gateway) doAtAnyOf(ctx context.Context, write ringcohort.Txn, versions 
 	fails := func(suffix string, versions ...uint64) bool {
 		try := write
 		try.RequestID, try.Checks = id+suffix, slices.Clone(write.Checks)
+		try.FirstSending = write.RequestID == "" && id != ""
 		for _, version := range versions {
 			try.Checks = append(try.Checks, ringcohort.Check{Key: write.Ops[0].Key, Version: &version})
 		}

@@ -18,7 +18,7 @@ var negativeNumber = regexp.MustCompile(`^-[0-9]`)
 
 // guards are the flags whose loss would change what a command does to data or to a card. An unset
 // variable or a second use would drop one in silence.
-var guards = []string{"request-id", "if-version", "min", "max", "receipt", "out", "expires", "quota"}
+var guards = []string{"request-id", "if-version", "min", "max", "receipt", "out", "expires", "quota", "prefix", "keep", "ttl"}
 
 // asTyped replaces kong's own readers, which take 010 for eight and mangle text that is not UTF-8.
 var asTyped = []kong.Option{
@@ -57,13 +57,13 @@ func setDecimal(text string, into reflect.Value) error {
 func checkGuards(parsed *kong.Context) error {
 	seen := map[string]bool{}
 	for _, step := range parsed.Path {
-		if step.Flag == nil || !slices.Contains(guards, step.Flag.Name) {
+		if step.Flag == nil || step.Flag.IsCumulative() || !slices.Contains(guards, step.Flag.Name) {
 			continue
 		}
 		switch name, value := step.Flag.Name, step.Flag.Target; {
 		case seen[name]:
 			return fmt.Errorf("--%s is given twice", name)
-		case value.Kind() == reflect.String && value.Len() == 0:
+		case value.Kind() == reflect.String && value.Len() == 0 && name != "prefix": // which a listing takes
 			return fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
 		}
 		seen[step.Flag.Name] = true

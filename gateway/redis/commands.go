@@ -29,6 +29,8 @@ type command struct {
 	counts func(ringcohort.Result) int64
 	// edits is whether run needs its key to have been read, though blind ops would not.
 	edits bool
+	// bestAlone is whether run, in a draft of its own, checks less than its key's version.
+	bestAlone bool
 	// tail is how many of its list's newest items run is likely to need.
 	tail func(args []string) int
 }
@@ -64,8 +66,8 @@ var commands = map[string]command{
 	"set":    {least: 2, most: many, keys: first, writes: true, run: set, blind: setBlind},
 	"setnx":  {least: 2, most: 2, keys: first, writes: true, run: setnx},
 	"mset":   {least: 2, most: many, keys: ofPairs, writes: true, run: mset, blind: msetBlind},
-	"del":    {least: 1, most: many, keys: all, writes: true, run: del},
-	"unlink": {least: 1, most: many, keys: all, writes: true, run: del},
+	"del":    {least: 1, most: many, keys: all, writes: true, bestAlone: true, run: del},
+	"unlink": {least: 1, most: many, keys: all, writes: true, bestAlone: true, run: del},
 	"exists": {least: 1, most: many, keys: all, run: exists},
 	"type":   {least: 1, most: 1, keys: first, run: typeOf},
 	"incr":   increment(1, +1),
@@ -91,7 +93,7 @@ var commands = map[string]command{
 	"lrange": {least: 3, most: 3, keys: first, run: lrange, tail: tailOfRange},
 	"lindex": {least: 2, most: 2, keys: first, run: lindex, tail: tailOfRange},
 	"ltrim":  {least: 3, most: 3, keys: first, writes: true, edits: true, run: ltrim, blind: ltrimBlind},
-	"lrem":   {least: 3, most: 3, keys: first, writes: true, run: lrem},
+	"lrem":   {least: 3, most: 3, keys: first, writes: true, bestAlone: true, run: lrem},
 }
 
 func first(args []string) []string { return args[:1] }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -80,9 +81,15 @@ func info(*session, []string) any {
 		"\r\nredis_mode:standalone\r\n\r\n# Persistence\r\nloading:0\r\n\r\n# Replication\r\nrole:master\r\n"
 }
 
+// patientLibraries set no time for a whole pipeline after which they send it again.
+var patientLibraries = []string{"ioredis", "node-redis", "redis-py"}
+
 func client(s *session, args []string) any {
 	switch sub := strings.ToLower(args[0]); {
 	case sub == "setinfo" && len(args) == 3:
+		if library, _, _ := strings.Cut(args[2], "("); strings.EqualFold(args[1], "lib-name") {
+			s.patient = slices.Contains(patientLibraries, library)
+		}
 		return ok
 	case sub == "setname" && len(args) == 2:
 		s.name = args[1]

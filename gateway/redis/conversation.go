@@ -86,6 +86,7 @@ func (c *conversation) serve(ctx context.Context) {
 
 	// behindDoubt counts the commands that had arrived when a write's outcome was reported unknown.
 	behindDoubt := 0
+	var answered time.Time
 	for !c.quit {
 		waiting, end := arrived.look()
 		switch c.barred = nil; {
@@ -102,7 +103,11 @@ func (c *conversation) serve(ctx context.Context) {
 		case behindDoubt > 0:
 			c.barred, waiting = errBehindDoubt, waiting[:behindDoubt]
 		}
-		replies := c.handleSome(working, waiting)
+		since := arrived.firstArrival()
+		if c.patient && answered.After(since) {
+			since = answered
+		}
+		replies := c.handleSome(working, waiting, since.Add(c.timeout))
 		arrived.done(len(replies))
 		behindDoubt = max(0, behindDoubt-len(replies))
 		if slices.ContainsFunc(replies, inDoubt) {
@@ -114,6 +119,9 @@ func (c *conversation) serve(ctx context.Context) {
 		}
 		if c.out.Flush() != nil {
 			return
+		}
+		if len(replies) > 0 {
+			answered = time.Now()
 		}
 	}
 }

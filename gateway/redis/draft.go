@@ -45,6 +45,8 @@ type cell struct {
 	touched bool
 	removed []uint64
 	pushed  []ringcohort.Item
+	// emptiedBy has the ids of a list whose items were all removed, and which is deleted in place of that.
+	emptiedBy []uint64
 	// dropped is how many of now's oldest stored items have been trimmed, whether or not its Items have them.
 	dropped int64
 	// tail is the newest stored items, newest first. load reads wantsTail of them.
@@ -180,7 +182,20 @@ func (d *draft) commit(checks []ringcohort.Check) error {
 	if errors.Is(err, ringcohort.ErrInvalid) && slices.ContainsFunc(d.order, func(c *cell) bool { return c.probe != nil }) {
 		return txnjson.Errorf("check_failed", "a key has changed its type")
 	}
+	if errors.Is(err, ringcohort.ErrDenied) && d.keepEmptiedLists() {
+		return d.commit(checks)
+	}
 	return err
+}
+
+// keepEmptiedLists is for a member who may remove its own items, but not delete their list.
+func (d *draft) keepEmptiedLists() (changed bool) {
+	for _, c := range d.order {
+		if len(c.emptiedBy) > 0 && (!c.now.Found || c.stored.ExpiresAt.IsZero()) {
+			c.replaced, c.removed, c.emptiedBy, changed = false, c.emptiedBy, nil, true
+		}
+	}
+	return changed
 }
 
 // probeOf is an op that holds for as long as Redis would count a stored key, or nil if there is none.
@@ -199,7 +214,7 @@ func probeOf(key string, stored ringcohort.Result) *ringcohort.Op {
 }
 
 func (c *cell) replace(with ringcohort.Result) {
-	c.touched = c.touched || c.now.Found
+	c.touched, c.emptiedBy = c.touched || c.now.Found, nil
 	c.now, c.replaced, c.removed, c.pushed, c.dropped, c.expiry = with, true, nil, nil, 0, expiry{}
 }
 

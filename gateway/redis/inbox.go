@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -20,6 +21,8 @@ type inbox struct {
 
 	mu      sync.Mutex
 	waiting [][][]byte
+	// arrivals has when each was read.
+	arrivals []time.Time
 	// end is why nothing more will arrive.
 	end error
 }
@@ -44,7 +47,7 @@ func (b *inbox) fill(ctx context.Context, from *bufio.Reader) {
 		}
 		b.mu.Lock()
 		if b.end = err; err == nil && len(words) > 0 {
-			b.waiting = append(b.waiting, words)
+			b.waiting, b.arrivals = append(b.waiting, words), append(b.arrivals, time.Now())
 		}
 		b.mu.Unlock()
 		select {
@@ -61,6 +64,12 @@ func (b *inbox) look() (waiting [][][]byte, end error) {
 	return b.waiting, b.end
 }
 
+func (b *inbox) firstArrival() time.Time {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.arrivals[0]
+}
+
 // done drops the first commands.
 func (b *inbox) done(count int) {
 	b.mu.Lock()
@@ -69,5 +78,5 @@ func (b *inbox) done(count int) {
 		b.room.Release(bytesOf(words))
 	}
 	clear(b.waiting[:count])
-	b.waiting = b.waiting[count:]
+	b.waiting, b.arrivals = b.waiting[count:], b.arrivals[count:]
 }

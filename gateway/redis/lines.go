@@ -6,64 +6,89 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
-// Scripts that wait for the same keys share one draft, whatever their connections. Otherwise a hot rate limit
-// would pass one hit for each read and commit, and the others would run again.
+// Transactions that would read and then write the same keys share one draft, whatever their connections. Otherwise a hot
+// rate limit would pass one hit for each read and commit, and the others would run again.
 
-// lines has the scripts that wait, by their keys. There is an entry for as long as some with those keys are running.
+// lines has those that wait, by their keys. There is an entry for as long as some with those keys are running.
 type lines struct {
 	mu      sync.Mutex
 	waiting map[string][]*waiter
 }
 
 type waiter struct {
-	call
+	calls []call
+	due   time.Time
+	// reply gets those of the calls, or an error.
 	reply chan any
 }
 
-func (s *Server) runInLine(ctx context.Context, c call) any {
-	name, w := fmt.Sprintf("%q", c.keys(c.args)), &waiter{c, make(chan any, 1)}
+// lineOf names the line for a transaction, or is empty for one that is better run by itself.
+func lineOf(calls []call) string {
+	var keys []string
+	conflicts := false
+	for _, c := range calls {
+		if c.run == nil { // it needs its own session
+			return ""
+		}
+		keys, conflicts = append(keys, c.keys(c.args)...), conflicts || c.writes && !c.overwrites()
+	}
+	if !conflicts || len(keys) == 0 || len(calls) == 1 && calls[0].bestAlone {
+		return ""
+	}
+	return fmt.Sprintf("%q", slices.Compact(slices.Sorted(slices.Values(keys))))
+}
+
+func (s *session) runInLine(ctx context.Context, name string, calls []call) any {
+	due, _ := ctx.Deadline()
+	server, w := s.Server, &waiter{calls, due, make(chan any, 1)}
 	if s.lines.join(name, w) {
 		s.working.Go(func() {
-			for some := s.lines.take(name); len(some) > 0; some = s.lines.take(name) {
-				s.runTogether(context.WithoutCancel(ctx), some)
+			for some := server.lines.take(name); len(some) > 0; some = server.lines.take(name) {
+				server.runTogether(context.WithoutCancel(ctx), some)
 			}
 		})
 	}
 	select {
 	case reply := <-w.reply:
 		return reply
-	case <-ctx.Done():
+	case <-time.After(time.Until(s.lastStart(due))):
 	}
 	if s.lines.leave(name, w) {
-		return txnjson.Errorf("unavailable", "nothing was changed: earlier scripts kept these keys until the timeout")
+		return txnjson.Errorf("unavailable", "nothing was changed: earlier writes kept these keys until the timeout")
 	}
 	return <-w.reply
 }
 
+// runTogether answers each waiter by the time that it is due.
 func (s *Server) runTogether(ctx context.Context, waiters []*waiter) {
-	calls := make([]call, len(waiters))
-	for i, w := range waiters {
-		calls[i] = w.call
+	slices.SortStableFunc(waiters, func(a, b *waiter) int { return a.due.Compare(b.due) })
+	var calls []call
+	for _, w := range waiters {
+		calls = append(calls, w.calls...)
 	}
-	bounded, cancel := context.WithTimeout(ctx, s.timeout)
+	bounded, cancel := context.WithDeadline(ctx, waiters[0].due)
 	defer cancel()
-	reply := (&session{Server: s}).transact(bounded, calls, nil)
-	replies, _ := reply.([]any)
-	if err, failed := reply.(error); failed {
-		if len(calls) > 1 && !errors.Is(err, ringcohort.ErrUnavailable) && !inDoubt(err) { // nothing was changed, and some are to blame
+	switch reply := (&session{Server: s}).transact(bounded, calls, nil).(type) {
+	case []any:
+		for _, w := range waiters {
+			w.reply <- reply[:len(w.calls)]
+			reply = reply[len(w.calls):]
+		}
+	case error:
+		if len(waiters) > 1 && !errors.Is(reply, ringcohort.ErrUnavailable) && !inDoubt(reply) { // nothing was changed, and some are to blame
 			s.runTogether(ctx, waiters[:len(waiters)/2])
 			s.runTogether(ctx, waiters[len(waiters)/2:])
 			return
 		}
-		replies = failures(calls, err)
-	}
-	for i, w := range waiters {
-		w.reply <- replies[i]
+		for _, w := range waiters {
+			w.reply <- reply
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ func rpush(d *draft, args []string) any {
 	if c.noList() {
 		return wrongType
 	}
-	if c.stored.Found && !c.now.Found { // an empty list may be stored, with an expiry
+	if !c.now.Found && !c.stored.ExpiresAt.IsZero() { // that may be an empty list's
 		c.replace(ringcohort.Result{})
 	}
 	for _, value := range args[1:] {
@@ -240,6 +240,9 @@ func (c *cell) remove(index int) {
 		c.now.Items = slices.Delete(c.now.Items, index, index+1)
 	}
 	if c.now.Number--; c.now.Number == 0 { // Redis has no empty lists
-		c.replace(ringcohort.Result{})
+		removed := c.removed
+		if c.replace(ringcohort.Result{}); int64(len(removed)) == c.stored.Number {
+			c.emptiedBy = removed
+		}
 	}
 }

@@ -139,3 +139,15 @@ func TestABusyCappedListOfTwoPagesIsReadWhole(t *testing.T) {
 	}
 	require.Contains(t, login(t, serve(t, cappedMeanwhile{ring})).say("LRANGE chat 0 -1"), "*1500\r\n")
 }
+
+func TestAMemberWhoMayNotDeleteAListCanEmptyAndRefillIt(t *testing.T) {
+	c := login(t, serve(t, &wholetest.Memory{Before: func(txn ringcohort.Txn) error {
+		if slices.ContainsFunc(txn.Ops, func(op ringcohort.Op) bool { return op.Kind == ringcohort.OpDelete }) {
+			return ringcohort.ErrDenied
+		}
+		return nil
+	}}))
+	c.say("RPUSH board mine")
+	require.Equal(t, ":1\r\n:0\r\n", c.say("LREM board 1 mine")+c.say("EXISTS board"))
+	require.Equal(t, ":1\r\n", c.send("EVAL", "return redis.call('rpush', KEYS[1], 'again')", "1", "board"))
+}

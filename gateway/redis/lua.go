@@ -32,9 +32,9 @@ func runLua(ctx context.Context, pool *lua.Pool, script *lua.Script, keys, args 
 	case is:
 		return ofRing.error, false
 	case errors.Is(err, ctx.Err()):
-		return failure("UNAVAILABLE nothing was changed: the script did not end in time"), false
+		return stoppedScript("UNAVAILABLE nothing was changed: the script did not end in time"), false
 	}
-	return failure(fmt.Sprintf("ERR %.300s", err)), false
+	return stoppedScript(fmt.Sprintf("ERR %.300s", err)), false
 }
 
 func failureOf(m *lua.Machine, raised lua.Value) failure {

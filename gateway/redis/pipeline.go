@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
@@ -20,11 +21,17 @@ const (
 
 var (
 	errStopping    = txnjson.Errorf("unavailable", "nothing was changed: the gateway is stopping")
+	errTooLate     = txnjson.Errorf("unavailable", "nothing was changed: earlier commands used up this one's time; send fewer at once, or give the gateway a longer --timeout")
 	errBehindDoubt = txnjson.Errorf("unavailable", "nothing was changed: an earlier write in this pipeline may yet be applied, and this must not overtake it")
 )
 
 // handleSome answers as many of the first commands as can go together. If it answers none, it will try fewer next time.
-func (s *session) handleSome(ctx context.Context, waiting [][][]byte) (replies []any) {
+func (s *session) handleSome(ctx context.Context, waiting [][][]byte, due time.Time) (replies []any) {
+	ctx, cancel := context.WithDeadline(ctx, due)
+	defer cancel()
+	if time.Now().After(s.lastStart(due)) {
+		s.barred = errTooLate
+	}
 	calls := s.batchOf(waiting[:min(len(waiting), batchCommands>>s.halvings)])
 	if len(calls) <= 1 {
 		s.halvings = max(0, s.halvings-1)
@@ -45,6 +52,9 @@ func (s *session) handleSome(ctx context.Context, waiting [][][]byte) (replies [
 	return nil
 }
 
+// lastStart leaves a write a fair chance of a known outcome.
+func (s *Server) lastStart(due time.Time) time.Time { return due.Add(-s.timeout / 5) }
+
 func (s *session) batchOf(waiting [][][]byte) (calls []call) {
 	if s.multi != nil || s.barred != nil {
 		return nil
@@ -62,8 +72,6 @@ func (s *session) batchOf(waiting [][][]byte) (calls []call) {
 
 // runBatch tries once.
 func (s *session) runBatch(ctx context.Context, calls []call) ([]any, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
-	defer cancel()
 	if replies, err := s.runBlind(ctx, calls); err != errMustRead {
 		return replies, err
 	}

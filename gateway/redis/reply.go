@@ -11,10 +11,12 @@ import (
 
 // A reply is nil, a string (sent in bulk), an int64, a []any, an error or one of these.
 type (
-	status    string
-	failure   string // a command's own error, which does not stop the rest of an EXEC
-	pairs     []any  // a map in RESP3, and a flat array before it
-	abandoned struct{}
+	status  string
+	failure string // a command's own error, which does not stop the rest of an EXEC
+	// stoppedScript is the failure of one that Redis might have run to its end.
+	stoppedScript string
+	pairs         []any // a map in RESP3, and a flat array before it
+	abandoned     struct{}
 )
 
 const (
@@ -41,6 +43,17 @@ func sizeOf(reply any) (bytes int) {
 	return bytes
 }
 
+// refusalIn finds a failure that Redis might not have given. What was to be atomic with that command must not go on without it.
+func (c call) refusalIn(reply any) (why string, refused bool) {
+	switch r := reply.(type) {
+	case stoppedScript:
+		return string(r), true
+	case failure:
+		return string(r), !c.script && r != wrongType && !strings.HasPrefix(string(r), "ERR ")
+	}
+	return "", false
+}
+
 func wrongArity(name string) failure {
 	return failure(fmt.Sprintf("ERR wrong number of arguments for '%s' command", name))
 }
@@ -54,6 +67,8 @@ func (s *session) encode(out []byte, reply any) []byte {
 	case int64:
 		return redcon.AppendInt(out, r)
 	case failure:
+		return redcon.AppendError(out, string(r))
+	case stoppedScript:
 		return redcon.AppendError(out, string(r))
 	case error:
 		// Not TRYAGAIN, which cluster clients resend unasked: an unknown outcome must not be repeated blindly.

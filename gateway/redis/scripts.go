@@ -1,91 +1,20 @@
 package redis
 
 import (
-	"crypto/sha1" //nolint:gosec // the protocol names scripts by it
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/lanternfield/ringcohort/internal/lua"
 )
 
 // The gateway runs a script on a draft, as it runs a MULTI. Voters see only the checks and writes that come of it.
 
-const (
-	maxScriptBytes = 64 << 10
-	keptScripts    = 1024
-	noScript       = failure("NOSCRIPT No matching script. Please use EVAL.")
-)
-
 // Scripts call the other commands, so the table cannot name them at first.
 func init() {
-	commands["eval"], commands["eval_ro"] = evalCommand((*scripts).load, true), evalCommand((*scripts).load, false)
+	commands["eval"], commands["eval_ro"] = evalCommand((*scripts).compile, true), evalCommand((*scripts).compile, false)
 	commands["evalsha"], commands["evalsha_ro"] = evalCommand((*scripts).find, true), evalCommand((*scripts).find, false)
-}
-
-// scripts has the compiled ones by their hashes. Libraries send the source of one that it has forgotten.
-type scripts struct {
-	*lru.Cache[string, *lua.Script]
-	pool *lua.Pool
-}
-
-func newScripts() *scripts {
-	cache, _ := lru.New[string, *lua.Script](keptScripts) // fails only for a size below 1
-	return &scripts{cache, lua.NewPool()}
-}
-
-func hashOf(source string) string {
-	sum := sha1.Sum([]byte(source)) //nolint:gosec // as above
-	return hex.EncodeToString(sum[:])
-}
-
-func (s *scripts) find(hash string) (*lua.Script, failure) {
-	if script, known := s.Get(strings.ToLower(hash)); known {
-		return script, ""
-	}
-	return nil, noScript
-}
-
-func (s *scripts) load(source string) (*lua.Script, failure) {
-	if len(source) > maxScriptBytes {
-		return nil, "TOO_LARGE a script is at most 64 KiB"
-	}
-	hash := hashOf(source)
-	if script, known := s.Get(hash); known {
-		return script, ""
-	}
-	script, err := lua.Compile(source)
-	if err != nil {
-		return nil, failure(fmt.Sprintf("ERR Error compiling script: %.300s", strings.TrimSpace(err.Error())))
-	}
-	s.Add(hash, script)
-	return script, ""
-}
-
-func script(s *session, args []string) any {
-	switch sub := strings.ToLower(args[0]); {
-	case sub == "load" && len(args) == 2:
-		if _, refusal := s.scripts.load(args[1]); refusal != "" {
-			return refusal
-		}
-		return hashOf(args[1])
-	case sub == "exists" && len(args) > 1:
-		known := slices.Repeat([]any{int64(0)}, len(args)-1)
-		for i, hash := range args[1:] {
-			if _, refusal := s.scripts.find(hash); refusal == "" {
-				known[i] = int64(1)
-			}
-		}
-		return known
-	case sub == "flush" && len(args) <= 2:
-		s.scripts.Purge()
-		return ok
-	}
-	return unknownSubcommand(args[0])
 }
 
 // splitEval divides what follows a script's source or hash.
@@ -114,8 +43,10 @@ func evalCommand(lookUp func(*scripts, string) (*lua.Script, failure), writes bo
 			return refusal
 		}
 		compiled, refusal := lookUp(d.scripts, args[0])
-		if refusal != "" {
+		if refusal == noScript {
 			return refusal
+		} else if refusal != "" {
+			return stoppedScript(refusal)
 		}
 		d.alone = false // what it does with a key may rest on all that it has read
 		distinct := slices.Compact(slices.Sorted(slices.Values(keys)))
@@ -161,15 +92,12 @@ func (d *draft) callFromScript(words, keys []string, mayWrite bool) (any, error)
 			return nil, fmt.Errorf("a script may use only the keys in its KEYS, and %.100q is not one", key)
 		}
 	}
-	switch reply := c.run(d, c.args).(type) {
-	case error:
-		return nil, ringError{reply}
-	case failure:
-		if reply != wrongType && !strings.HasPrefix(string(reply), "ERR ") {
-			return nil, errors.New(string(reply))
-		}
-		return reply, nil
-	default:
-		return reply, nil
+	reply := c.run(d, c.args)
+	if err, failed := reply.(error); failed {
+		return nil, ringError{err}
 	}
+	if why, refused := c.refusalIn(reply); refused {
+		return nil, errors.New(why)
+	}
+	return reply, nil
 }

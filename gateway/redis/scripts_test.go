@@ -206,3 +206,23 @@ func TestScriptsThatShareADraftGetDifferentTimes(t *testing.T) {
 	times := regexp.MustCompile(`\d+\.\d+`).FindAllString(c.say("EXEC"), -1)
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(times))), 50)
 }
+
+func TestALoadedScriptOutlastsOthersEvals(t *testing.T) {
+	c := login(t, serve(t, &wholetest.Memory{}))
+	c.send("SCRIPT", "LOAD", "return -1")
+	for i := range recentScripts {
+		c.send("EVAL", fmt.Sprint("return ", i), "0")
+	}
+	require.Equal(t, ":-1\r\n", c.send("EVALSHA", hashOf("return -1"), "0"))
+}
+
+func TestAnExecDoesNotGoOnWithoutWhatOnlyTheGatewayRefuses(t *testing.T) {
+	c := login(t, serve(t, &wholetest.Memory{}))
+	for _, credit := range [][]string{{"EVAL", "return redis.call('set', KEYS[1], cjson.encode(30))", "1", "bo"}, {"SET", "bo", "30", "EX", "400000000"}} {
+		c.say("MULTI")
+		c.say("DECRBY ada 30")
+		c.send(credit...)
+		assert.Contains(t, c.say("EXEC"), "-EXECABORT")
+		require.Equal(t, ":0\r\n", c.say("EXISTS ada bo"))
+	}
+}

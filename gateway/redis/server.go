@@ -23,6 +23,9 @@ import (
 
 const maxConnections = 10000
 
+// DefaultTimeout is less than the 3 s after which go-redis sends a command again, to be applied again.
+const DefaultTimeout = 2500 * time.Millisecond
+
 // Client is the part of the Go client that a Server uses.
 type Client interface {
 	whole.Doer
@@ -44,7 +47,7 @@ type Server struct {
 	timeout time.Duration
 }
 
-// New returns a server whose password is token. Each command has timeout to finish.
+// New returns a server whose password is token. Each command is answered within timeout of its arrival.
 func New(client Client, token string, timeout time.Duration) *Server {
 	s := &Server{client: client, token: sha256.Sum256([]byte(token)), timeout: timeout, scripts: newScripts()}
 	s.walks, _ = lru.New[uint64, walk](keptCursors) // fails only for a size below 1

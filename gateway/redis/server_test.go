@@ -253,7 +253,10 @@ func TestAKeyThatIsWatchedAgainCountsOnce(t *testing.T) {
 	require.Equal(t, "+OK\r\n", c.say(watch))
 	require.Equal(t, "+OK\r\n", c.say("SET 0 changed"))
 	require.Equal(t, "+OK\r\n", c.say(watch))
-	require.Contains(t, c.say("WATCH another"), "TOO_LARGE")
 	require.Equal(t, "+OK\r\n", c.say("MULTI"))
 	require.Equal(t, "*-1\r\n", c.say("EXEC"), "the first watch still holds")
+	require.Equal(t, "+OK\r\n", c.say(watch))
+	require.Contains(t, c.say("WATCH another"), "TOO_LARGE")
+	require.Equal(t, "+OK\r\n", c.say("MULTI"))
+	require.Contains(t, c.say("EXEC"), "a WATCH on this connection had failed")
 }

@@ -24,7 +24,7 @@ func TestAnExecAfterAFailedWatchDoesNotRunUnguarded(t *testing.T) {
 		return c.say("EXEC")
 	}
 	require.Contains(t, c.say("WATCH away"), "UNAVAILABLE")
-	require.Equal(t, "*-1\r\n", transact())
+	require.Contains(t, transact(), "-UNAVAILABLE nothing was changed")
 	require.Equal(t, ":0\r\n", c.say("EXISTS k"))
 	require.Equal(t, "*1\r\n+OK\r\n", transact())
 }

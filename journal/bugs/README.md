@@ -54,6 +54,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [GW4](GW4-stopped-script-committed-half.md) | a script that was stopped at its limit committed half of its writes | fixed | `TestNoPcallHidesALimitOrARefusal` |
 | [GW5](GW5-plain-lua-stored-other-values.md) | plain Lua stored other values than in Redis (also V22, M3, M4, M5, M6, M7) | fixed | `TestEverydayScriptsGiveWhatRedisGives` |
 | [GW6](GW6-set-erased-a-collection.md) | Redis's `SET` erased a collection | fixed | `TestASetDoesNotEraseACollection` |
+| [GW8](GW8-stop-cut-off-a-script.md) | a stopping gateway cut off a script, and then applied it | fixed | `TestAScriptThatWaitsInLineHasOnlyOneTimeout` |
+| [GW9](GW9-failed-watch-dropped-a-later-exec.md) | a failed `WATCH` silently dropped a later `EXEC` | fixed | `TestAnExecAfterAFailedWatchDoesNotRunUnguarded` |
+| [GW10](GW10-last-of-two-flags-won.md) | of two `--prefix`, `--keep` or `--ttl`, the last won | fixed | `TestAnOwnersSlipsLoseNothing` |
 | [H1](H1-copy-in-memory.md) | a first copy stayed in memory | fixed | `TestACopyDoesNotStayInMemory` |
 | [H2](H2-halts-in-the-other-half.md) | a recovery of one half halted sleepers in the other (also K18) | fixed | `TestARecoveryOfOneHalfHaltsNobodyInTheOther` |
 | [H3](H3-retired-generation.md) | voters with a recovery's checkpoint entered the old generation | fixed | `TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration` |
@@ -78,6 +81,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [K20](K20-set-aside-stores.md) | a set-aside store was never erased, and an empty one replaced it | fixed |  |
 | [K21](K21-leavers-cards.md) | `checkpoint --council` voided good cards unasked | fixed | `TestAStewardsLeavingVoidsNoCardUnasked` |
 | [K22](K22-passing-faults.md) | two passing faults were taken for damage | fixed |  |
+| [KN2](KN2-stock-client-added-twice.md) | a stock Redis client added twice | fixed | `TestAPipelineIsAnsweredWithinTheTimeoutUnlessItsLibraryWaits` |
 | [KN3](KN3-a-crash-forgot-a-write.md) | a crashed client's next run missed its write (also GW7, CL3) | fixed | `TestACrashForgetsNoWriteThatMayStillApply` |
 | [KN5](KN5-full-and-then-applied.md) | a write applied after its only answer was `full` | fixed | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
 | [KN8](KN8-write-off-stops-another-arc.md) | a write-off stopped another arc (also J29) | fixed | `TestAWriteOffStopsNoOtherArc` |
@@ -137,6 +141,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC5](PC5-a-failed-id-was-used-again.md) | a failed transfer's id was used again | fixed | `TestAFailureIsNoOutcomeWhileAnotherArcIsOut` |
 | [PC7](PC7-a-slow-clock-stopped-payments.md) | one coordinator's slow clock stopped members' payments out of its arcs | fixed | `TestAPaymentMayBeDatedByThePayeesArcThoughThePayersLags` |
 | [PC9](PC9-a-write-lands-minutes-late.md) | while an arc's time lags, a write of unknown outcome can land minutes late | **open** | `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` |
+| [PC10](PC10-poster-could-not-remove-last-item.md) | over Redis, a poster could not remove its own item if that was the list's last | fixed | `TestAMemberWhoMayNotDeleteAListCanEmptyAndRefillIt` |
 | [PC11](PC11-an-undone-leap-erased-new-keys.md) | after a short leap of the clocks was undone, a dated write erased its key | fixed | `TestAShortLeapThatIsUndoneMakesNoNewDateOverdue` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
@@ -560,6 +565,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [U6](U6-false-size.md) | a captured arc's false size made other arcs full | fixed | `TestACapturedArcsFalseSizeCannotFillAnother` |
 | [U7](U7-copy-outside-its-arc.md) | a copy could write any key of the store | fixed | `TestACopyOfACapturedArcCannotWriteOutsideIt` |
 | [V3](V3-lapsed-ids-keep-an-arc-full.md) | lapsed request ids kept an arc full | fixed, with a limit | `TestLapsedIDsDoNotKeepAnArcFull` |
+| [V25](V25-loaded-script-forgotten.md) | other clients' `EVAL`s pushed out a loaded script | fixed | `TestALoadedScriptOutlastsOthersEvals` |
+| [V26](V26-hot-multi-was-refused.md) | a rate limit in `MULTI` was refused at 20 hits a second | fixed | `TestOneGatewaysWritesToAHotKeyDoNotDefeatEachOther` |
 | [V29](V29-open-waited-for-storage.md) | a page's `open()` waited for IndexedDB without limit | fixed |  |
 | [W1](W1-guessed-attempt.md) | a liar applied a write that had ended `unavailable` | fixed | `TestAWriteThatEndsUnavailableIsNeverApplied` |
 | [W2](W2-late-resend.md) | a resend within the hour outlived its id | fixed | `TestAResendWithinTheHourAppliesOnce` |
