@@ -78,6 +78,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Probing before seating](probe-before-seating.md)
 - [Polling the voters before a change](polls.md)
 - [Seat first, and a floor of 26](seat-first.md)
+- [A handoff never strands an arc](no-stranded-arcs.md)
 - [The refill at full size](refill-at-full-size.md)
 
 ## Stewards, proofs and recovery

@@ -10,7 +10,7 @@
  * disk that it cannot notice. An answer says the same however late it comes, so it is heard as it is given.
  *
  * Together the two halves are too many states. PART=1 has the old cohort, and shows that a proof never covers a cohort that
- * existed when its nonce was drawn. PART=2 takes that as given, and has the newcomer's home.
+ * existed when its nonce was drawn. Nor did that one's descendants. PART=2 takes only that as given, and has the newcomer's home.
  *
  * Must hold: the newcomer never signs both rivals. Unless its disk is old unnoticed, it is blank if it has forgotten a vote.
  * It signs nothing without a durable copy. If it has kept its disk since it offered itself it is not blank, and if it has

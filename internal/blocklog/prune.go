@@ -45,7 +45,18 @@ func (l *Log) Prune(pinned uint64, now time.Duration) {
 	s, keep := &l.segment, min(l.segment.height, pinned)
 	if keep != s.pruned { // an idle arc leaves the store alone
 		l.disk.Write(nil, l.journal.between(blockRecord, 0, keep+1), l.journal.between(certRecord, 0, keep))
-		l.kept = slices.Delete(l.kept, 0, l.keptBelow(keep+1))
+		l.kept, l.floor = slices.Delete(l.kept, 0, l.keptBelow(keep+1)), max(l.floor, keep)
 	}
 	*s = segment{height: l.root.Height, began: now, earlierBytes: s.bytes, pruned: keep}
+}
+
+// Supplies reports whether the log has every committed block above a height.
+func (l *Log) Supplies(height uint64) bool { return height >= l.floor }
+
+func (l *Log) findFloor() {
+	l.floor = l.root.Height
+	l.disk.Scan(l.journal.between(blockRecord, 0, l.root.Height+1), func(key, _ []byte) bool {
+		l.floor = l.journal.nameOf(key).Height - 1
+		return false
+	})
 }

@@ -2,6 +2,7 @@ package blocklog
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -66,14 +67,27 @@ func (j *journal) certAt(disk kv.Reader, height uint64) *wire.Cert {
 	return cert
 }
 
+// Start is the state that a cohort begins with.
+func Start(cohort *lineage.Cohort) wire.Base {
+	start := cohort.Start
+	return wire.Base{Cohort: cohort.ID, Height: start.Height, Block: cohort.ID, Time: start.Time, Tally: wire.Tally{Bytes: start.Bytes}}
+}
+
 // Begin is the records of a holder whose data is exactly where a cohort starts.
 func Begin(cohort *lineage.Cohort, blank bool) []kv.Change {
-	start := cohort.Start
-	j := journal{cohort: cohort.ID}
-	return []kv.Change{Remember(cohort.ID, blank), j.put(baseRecord, &wire.Base{
-		Cohort: cohort.ID, Height: start.Height, Block: cohort.ID, Time: start.Time,
-		Tally: wire.Tally{Bytes: start.Bytes},
-	})}
+	return []kv.Change{Remember(cohort.ID, blank), (&journal{cohort.ID}).put(baseRecord, new(Start(cohort)))}
+}
+
+// End is the certificate that ended an archived epoch, or nil.
+func End(disk kv.Reader, cohort wire.Hash) (end *wire.Cert) {
+	disk.Scan((&journal{cohort}).between(certRecord, 0, math.MaxUint64), func(_, value []byte) bool {
+		cert := new(wire.Cert)
+		if kv.MustParse(value, cert); cert.Vote.Commit != nil && len(cert.Vote.Commit.Next) > 0 {
+			end = cert
+		}
+		return end == nil
+	})
+	return end
 }
 
 // Install is the records of a holder whose data has been copied at base. Blocks up to there are

@@ -5,7 +5,7 @@
 // receiver then fetches the buckets that differ from its own, from any voter with the snapshot.
 //
 // Invariants:
-//   - Nothing is written unless it hashes to a bucket of a manifest that more than f voters signed.
+//   - Nothing is written unless it hashes to a bucket of a manifest that more than f voters of one panel signed.
 //   - A copy is done only when every bucket of one manifest matches and the disk has synced.
 //   - A signature counts only for the question that it names, whoever delivered it.
 //   - A whole copy is not changed until its verified replacement is on the disk.

@@ -26,10 +26,13 @@ type chooser struct {
 
 // stepSurvey waits for more than f answers, and then a little for the rest: the first may be liars'.
 func (k *Copy) stepSurvey() {
-	if k.count(func(v *voter) bool { return v.standing != nil }) <= k.cohort.Faults() {
+	now, c := k.host.Elapsed(), k.copier
+	if !k.answered() && k.reserve.answered() && now-k.began >= arrivalTime {
+		k.turnToReserve()
+	}
+	if k.reviewInheritance(); !k.answered() {
 		return
 	}
-	now, c := k.host.Elapsed(), k.copier
 	if k.surveyEnds == 0 {
 		k.surveyEnds = now + min(now-k.began, time.Second) + time.Duration(min(k.failures, 12))*100*time.Millisecond
 	}
@@ -62,6 +65,9 @@ func (k *Copy) credible(figure func(*wire.CopyStanding) uint64) uint64 {
 // pickHeight tries in turn each height that more than f voters offer, which needs no new block,
 // and then one ahead. Taking turns keeps liars from holding it to a height that never works.
 func (k *Copy) pickHeight() uint64 {
+	if k.inherits() {
+		return k.cohort.Start.Height
+	}
 	floor := k.floor()
 	offered := slices.DeleteFunc(k.offeredHeights(), func(height uint64) bool { return height < floor })
 	choice := len(offered)

@@ -3,6 +3,7 @@ package lineage
 import (
 	"errors"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -41,4 +42,19 @@ func (c *Cohort) CheckHeirs(next []wire.Cohort, bytes uint64) error {
 		bytes -= next[i].Start.Bytes
 	}
 	return nil
+}
+
+// Outgoing is p's cohort with the voters that handed over to it in the seats. It is only for asking those about the state
+// that p starts with. It is nil if there are none, or if a checkpoint has retired their keys.
+func (p *Proved) Outgoing(t *identity.Trust) *Cohort {
+	if len(p.Links) == 0 {
+		return nil
+	}
+	last := lastOf(p.Links)
+	if last.IsBridge() || last.End.Vote.Cohort != p.Previous || Retired(t, &Cohort{Cohort: last.Cohort}) {
+		return nil
+	}
+	outgoing := &Cohort{Cohort: p.Cohort.Cohort, ID: p.ID}
+	outgoing.Voters, outgoing.Standbys = last.Cohort.Voters, nil
+	return outgoing
 }

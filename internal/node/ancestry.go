@@ -46,6 +46,7 @@ type ancestryNeeds struct {
 	storage interface {
 		allLeftovers() []*wire.Holding
 		archived(cohort wire.Hash) *wire.Holding
+		heir(id wire.Hash) *lineage.Cohort
 	}
 	recovery interface {
 		anchorDenies(h *holding, at ring.Position) bool
@@ -137,6 +138,10 @@ func (an *ancestry) onAncestryAsk(from host.Sender, ask *wire.AncestryAsk) {
 	h, cohort := an.arcs.holdingOf(ask.Cohort), an.heldOrArchived(ask.Cohort)
 	if h == nil {
 		an.router.route(from.ID, ask.Cohort, ask)
+		if heir := an.storage.heir(ask.Cohort); heir != nil && heir.Seat(an.self) < 0 && ask.Voter == an.self {
+			an.answerAncestry(from, heir, ask, blocklog.Bequest(an.Disk, heir.Previous), heir.Has(from.ID))
+			return
+		}
 		if ask.From > ask.To || !an.router.opensArchive(ask.Cohort, from.ID) { // a roll call is about a seat that has ended
 			return
 		}
@@ -180,7 +185,7 @@ func (an *ancestry) answerAncestry(from host.Sender, cohort *lineage.Cohort, ask
 func (an *ancestry) onAncestryAnswer(from host.Sender, answer *wire.AncestryAnswer) {
 	if from.IsPeer() && answer.Ask.Asker == an.self {
 		for _, h := range slices.Clone(an.arcs.all()) {
-			for _, q := range append([]*blocksync.Inquiry{h.backfill, h.page, h.rollCall}, h.descent.inquiries...) {
+			for _, q := range append([]*blocksync.Inquiry{h.backfill, h.page, h.rollCall, h.descent.outgoing}, h.descent.inquiries...) {
 				if q != nil {
 					q.Hear(answer)
 				}

@@ -21,6 +21,8 @@ type descent struct {
 	// own is the milestones of the holding's last term.
 	own       []wire.Milestone
 	inquiries []*blocksync.Inquiry
+	// outgoing asks the voters that handed over to a cohort in which this peer votes. Too few of its own may hold it.
+	outgoing *blocksync.Inquiry
 	// witnesses are the cohorts that must all deny the block. They are the holders of the arc's two ends, since one half may be captured.
 	witnesses []wire.Hash
 	// retry is set while the holding waits, and runs once it may give its data up.
@@ -36,7 +38,15 @@ func (d *descent) close() {
 	for _, q := range d.inquiries {
 		q.Close()
 	}
+	d.stopAskingOutgoing()
 	d.inquiries, d.retry, d.unproved = nil, nil, false
+}
+
+func (d *descent) stopAskingOutgoing() {
+	if d.outgoing != nil {
+		d.outgoing.Close()
+		d.outgoing = nil
+	}
 }
 
 func (an *ancestry) lastTerm(h *holding) []wire.Milestone {
@@ -66,13 +76,22 @@ func (an *ancestry) mayGiveUp(h *holding, later *lineage.Proved, retry func()) b
 	}
 	earlier := d.inquiries
 	d.retry, d.inquiries, d.witnesses = retry, nil, nil
+	ask := func(cohort *lineage.Cohort) *blocksync.Inquiry {
+		last := own[len(own)-1]
+		return an.inquirer().Inquire(cohort, last.Since, last.Height, func() { an.heardOfDescent(h) })
+	}
+	if d.outgoing == nil || d.outgoing.Cohort.ID != later.ID {
+		d.stopAskingOutgoing()
+		if outgoing := later.Outgoing(an.Trust); outgoing != nil && later.Seat(an.self) >= 0 && later.ID != h.cohort.ID {
+			d.outgoing = ask(outgoing)
+		}
+	}
 	inquire := func(cohort *lineage.Cohort) {
 		of := func(q *blocksync.Inquiry) bool { return q.Cohort.ID == cohort.ID }
 		if i := slices.IndexFunc(earlier, of); i >= 0 {
 			d.inquiries, earlier = append(d.inquiries, earlier[i]), slices.Delete(earlier, i, i+1)
 		} else if !slices.ContainsFunc(d.inquiries, of) {
-			last := own[len(own)-1]
-			d.inquiries = append(d.inquiries, an.inquirer().Inquire(cohort, last.Since, last.Height, func() { an.heardOfDescent(h) }))
+			d.inquiries = append(d.inquiries, ask(cohort))
 		}
 	}
 	inquire(later.Cohort)
@@ -126,6 +145,11 @@ func (an *ancestry) heardOfDescent(h *holding) {
 // judgeDescent reports whether some cohort has cleared the holding.
 func (an *ancestry) judgeDescent(h *holding) (cleared bool) {
 	d := &h.descent
+	if q := d.outgoing; q != nil && q.Descent(h.cohort.Cohort, d.own) == blocksync.Extends {
+		d.close()
+		d.outgoing, d.disputed = q, false // its answers still hold
+		return true
+	}
 	undecided := slices.Clone(d.witnesses)
 	for _, q := range d.inquiries {
 		switch q.Descent(h.cohort.Cohort, d.own) {

@@ -42,6 +42,15 @@ func (an *ancestry) predecessorAfter(h *holding, end uint64) *predecessor {
 	return &predecessor{h.cohort.Cohort, end, an.Host.Elapsed()}
 }
 
+// predecessorOfCopy is for a holding that has copied a cohort's first state, as all of its fellows may have. It is nil for a later state.
+func (an *ancestry) predecessorOfCopy(cohort *lineage.Proved, base wire.Base) *predecessor {
+	if base.Block != cohort.ID || cohort.Outgoing(an.Trust) == nil {
+		return nil
+	}
+	ended := &lineage.Cohort{Cohort: cohort.Links[len(cohort.Links)-1].Cohort, ID: cohort.Previous}
+	return &predecessor{ended, base.Height, an.Host.Elapsed()}
+}
+
 func (an *ancestry) inquireOfPast(h *holding, from, to uint64, changed func()) *blocksync.Inquiry {
 	if p := h.predecessor; p != nil {
 		return an.inquirer().Inquire(p.cohort, from, min(to, p.end), changed)

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
-	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -26,13 +25,15 @@ type arcs struct {
 	// settle runs what follows from a change of holdings, outside the event that made it.
 	settle   *host.Alarm
 	stopping bool
-	// leftEmpty means that the peer held nothing when it was last told to leave.
-	leftEmpty bool
+	departure
 }
 
 type arcsNeeds struct {
 	storage interface {
+		archived(cohort wire.Hash) *wire.Holding
 		awaitsSuccessor(h *holding, next *lineage.Proved) bool
+		bequeath(heir *lineage.Proved) kv.Change
+		heir(id wire.Hash) *lineage.Cohort
 		keeps(arc ring.Arc) bool
 		loadLeftover(record *wire.Holding)
 		noteLeftover(record *wire.Holding) kv.Change
@@ -48,10 +49,12 @@ type arcsNeeds struct {
 		completeAncestry(h *holding)
 		mayGiveUp(h *holding, later *lineage.Proved, retry func()) bool
 		predecessorAfter(h *holding, end uint64) *predecessor
+		predecessorOfCopy(cohort *lineage.Proved, base wire.Base) *predecessor
 		reviewFork(h *holding, at ring.Position)
 		stayFor(milestones int)
 	}
 	recovery interface {
+		checkArcsAround(passes func(*lineage.Cohort) bool, done func(all bool))
 		drowsy() bool
 		haltReplaced()
 		questionRival(rival *lineage.Proved, holdings []*holding)
@@ -124,7 +127,7 @@ func (as *arcs) peerChanged(id wire.Key) {
 
 func (as *arcs) hold(cohort *lineage.Proved) *holding {
 	h := &holding{cohort: cohort}
-	as.holdings = append(as.holdings, h)
+	as.holdings, as.placeless = append(as.holdings, h), false
 	as.directory.Add(cohort)
 	as.locator.notePath(cohort)
 	as.locator.noteSeat(cohort.Cohort)
@@ -183,6 +186,7 @@ func (as *arcs) settleHoldings() {
 		}
 	}
 	as.storage.watchRelease()
+	as.seekPlaces()
 	as.router.replayParked()
 	as.watches.ReviewSoon()
 	as.bridges.reviewSoon()
@@ -206,10 +210,10 @@ func (as *arcs) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 		// A learner follows on until placement stops it.
 		if canRun(&cohort.Cohort) && !surplus && (cohort.Has(as.self) || !old.Has(as.self) || as.planner.Lingers(r, cohort)) {
 			kept = append(kept, proved)
-			blank := r.Blank() && !loadProbed(as.Disk, old.Cohort).Covers(cohort)
+			blank := r.Blank() && !probeCovers(as.Disk, old.Cohort, proved)
 			changes = append(append(changes, blocklog.Begin(cohort, blank)...), blocklog.Inherit(as.Disk, cohort), save(recordOf(wire.DutyFollow, proved)))
 		} else {
-			changes = append(changes, as.storage.release(cohort.Arc.Arc, cohort, cohort.Start.Bytes))
+			changes = append(changes, as.storage.bequeath(proved))
 		}
 	}
 	as.Disk.Write(changes)
@@ -229,22 +233,9 @@ func (as *arcs) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 	}
 }
 
-func (as *arcs) leave() {
-	as.leftEmpty = len(as.holdings) == 0
-	as.planner.Leave()
-}
-
 func (as *arcs) resign() {
 	as.stopping = true
 	as.settleSoon()
-}
-
-// remindedWithin is how long a peer that has lost its data is in touch with the ring before its cohorts have told it of its places.
-const remindedWithin = 10 * time.Second
-
-func (as *arcs) seeking() bool {
-	return as.leftEmpty && !as.Trust.Revoked(as.self) &&
-		!slices.ContainsFunc(as.overlay.Table(), func(p overlay.Peer) bool { return as.overlay.UpFor(p.ID) >= remindedWithin })
 }
 
 func (as *arcs) upkeep(prune bool) {

@@ -28,6 +28,12 @@ func loadProbed(disk kv.Reader, cohort *lineage.Cohort) safety.Probed {
 	return safety.Probed{}
 }
 
+// probeCovers reports whether a later cohort is younger than the probe of a held one. So is any that descends from one that is.
+func probeCovers(disk kv.Reader, held *lineage.Cohort, later *lineage.Proved) bool {
+	probed := loadProbed(disk, held)
+	return probed.Covers(later.Cohort) || slices.ContainsFunc(later.Links, func(l wire.Link) bool { return probed.Covers(&lineage.Cohort{Cohort: l.Cohort}) })
+}
+
 // hearAnswer takes in a message if it answers the holding's probe.
 func (h *holding) hearAnswer(disk kv.Disk, m wire.Message) {
 	standing, ok := m.(*wire.Standing)

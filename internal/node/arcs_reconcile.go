@@ -59,6 +59,10 @@ func (as *arcs) giveUpReplay(h *holding, at ring.Position) {
 	if newest == nil || !newest.Outranks(h.cohort.Cohort) {
 		return
 	}
+	if h.copy != nil && h.copy.Verified() { // it needs nobody's help to end, and the next may
+		h.outdated.Within(replayWait)
+		return
+	}
 	if h.replica != nil {
 		h.replica.CheckDescent(newest)
 	}
@@ -117,6 +121,7 @@ func (as *arcs) copyAfresh(cohort *lineage.Proved) {
 		return
 	}
 	lost := len(older) == 0 && cohort.Has(as.self) && !as.storage.keeps(cohort.Arc.Arc)
+	bequeathed := as.storage.heir(cohort.ID) != nil
 	changes, cleared := as.supersede(cohort, older)
 	if lost {
 		changes = append(changes, as.recovery.regain(cohort.Arc.Arc)...)
@@ -124,7 +129,16 @@ func (as *arcs) copyAfresh(cohort *lineage.Proved) {
 	for _, h := range older {
 		as.unhold(h)
 	}
+	if bequeathed { // a copy would bring nothing new, and the peer could not vouch meanwhile
+		installed, _ := blocklog.Install(new(blocklog.Start(cohort.Cohort)))
+		as.Disk.Write(append(slices.Concat(changes, installed), blocklog.Inherit(as.Disk, cohort.Cohort), save(recordOf(wire.DutyFollow, cohort))))
+		as.open(as.hold(cohort))
+		return
+	}
 	as.Disk.Write(changes, cleared...)
+	if cohort.Seat(as.self) >= 0 {
+		as.Disk.AfterSync(func() {}) // or a crash would undo what its probe has earned it
+	}
 	as.startCopy(as.hold(cohort))
 }
 
@@ -132,7 +146,7 @@ func (as *arcs) copyAfresh(cohort *lineage.Proved) {
 func (as *arcs) supersede(cohort *lineage.Proved, older []*holding) (changes []kv.Change, cleared []kv.Range) {
 	blank := !as.signedNothingIn(cohort.Cohort)
 	for _, h := range older {
-		blank = blank && as.wasBlank(h) && !loadProbed(as.Disk, h.cohort.Cohort).Covers(cohort.Cohort)
+		blank = blank && as.wasBlank(h) && !probeCovers(as.Disk, h.cohort.Cohort, cohort)
 		changes = append(changes, noteLastHeld(h.cohort.Cohort, as.wasBlank(h))...)
 		changes = append(changes, as.storage.release(h.arc(), cohort.Cohort, h.bytes()))
 		cleared = append(cleared, blocklog.Records(h.cohort.ID))
@@ -147,7 +161,7 @@ func (as *arcs) supersede(cohort *lineage.Proved, older []*holding) (changes []k
 // startCopy fills a holding that has no whole copy.
 func (as *arcs) startCopy(h *holding) {
 	as.Log.Info("copying", "arc", h.arc(), "epoch", h.cohort.Epoch)
-	h.copy = as.copier.Start(h.cohort.Cohort, func(base wire.Base) { as.copied(h, base) })
+	h.copy = as.copier.Start(h.cohort.Cohort, func(base wire.Base) { as.copied(h, base) }).OrInherit(h.cohort)
 }
 
 func (as *arcs) copied(h *holding, base wire.Base) {
@@ -155,7 +169,7 @@ func (as *arcs) copied(h *holding, base wire.Base) {
 	as.Disk.Write(append(installed, save(recordOf(wire.DutyFollow, h.cohort)), as.storage.scrubTurn(h.arc())), cleared...)
 	as.Disk.AfterSync(func() {})
 	as.Log.Info("copied", "arc", h.arc(), "height", base.Height)
-	h.copy, h.predecessor = nil, nil
+	h.copy, h.predecessor = nil, as.ancestry.predecessorOfCopy(h.cohort, base)
 	h.stopBackfill()
 	as.open(h)
 	as.ancestry.completeAncestry(h)

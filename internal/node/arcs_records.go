@@ -37,6 +37,12 @@ func recordOf(duty wire.Duty, cohort *lineage.Proved) *wire.Holding {
 	return &wire.Holding{Duty: duty, Arc: cohort.Arc, Lineage: wire.Lineage{Links: cohort.Links, Cohort: cohort.Cohort.Cohort}}
 }
 
+func provedBy(record *wire.Holding) *lineage.Proved {
+	cohort, err := lineage.NewCohort(record.Lineage.Cohort)
+	must(err)
+	return &lineage.Proved{Cohort: cohort, Links: record.Lineage.Links}
+}
+
 // Found records, on a founder's empty disk, that the charter's arcs begin empty. Nothing else
 // ever lets a peer conclude that.
 func Found(disk kv.Disk, self wire.Key, founding *wire.Founding) error {
@@ -85,9 +91,7 @@ func (as *arcs) loadHoldings() {
 			as.storage.loadLeftover(record)
 			continue
 		}
-		cohort, err := lineage.NewCohort(record.Lineage.Cohort)
-		must(err)
-		h := as.hold(&lineage.Proved{Cohort: cohort, Links: record.Lineage.Links})
+		h := as.hold(provedBy(record))
 		if record.Duty == wire.DutyFollow {
 			as.contained(func() { h.replica = replica.Open(as.env, h.cohort) })()
 		} else {

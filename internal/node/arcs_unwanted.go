@@ -34,6 +34,12 @@ func (as *arcs) mayBeSeated(h *holding) bool {
 	return as.Host.Elapsed() < h.unsureUntil || as.recovery.drowsy()
 }
 
+// owesFirstState reports whether a learner voted in the epoch before, and may yet have to vouch for what that handed over.
+func (as *arcs) owesFirstState(h *holding) bool {
+	archive := as.storage.archived(h.cohort.Previous)
+	return h.atStart() && archive != nil && membersOf(archive).Seat(as.self) >= 0 && !as.locator.newestAt(h.arc().Start).Outranks(h.cohort.Cohort)
+}
+
 // hasPlaceIn counts a place in a later epoch too, which the holding has yet to reach.
 func (as *arcs) hasPlaceIn(h *holding) bool {
 	return h.cohort.Has(as.self) || as.locator.newestAt(h.arc().Start).Has(as.self) || as.locator.newestAt(h.arc().Centre()).Has(as.self)

@@ -43,6 +43,9 @@ type holding struct {
 
 func (h *holding) arc() ring.Arc { return h.cohort.Arc.Arc }
 
+// atStart reports whether the holding has its cohort's first state, and knows of no block after it.
+func (h *holding) atStart() bool { return h.replica != nil && h.replica.Base().Block == h.cohort.ID }
+
 func (h *holding) stop() {
 	h.stopReplica()
 	h.stopCopying()

@@ -63,7 +63,7 @@ type Status struct {
 	MonthBytes      uint64    `json:"month_bytes,omitempty"`
 	MonthLimitBytes uint64    `json:"month_limit_bytes,omitempty"`
 	Reachable       Reachable `json:"reachable"`
-	// Seeking is set while a leaving peer that holds nothing may yet be told of places that it has forgotten.
+	// Seeking is set while a leaving peer that holds nothing has yet to learn that no arc around it has a place for it.
 	Seeking bool `json:"seeking,omitempty"`
 	// Spares are the arcs whose data the peer keeps, without a place, in case it is recalled.
 	Spares   []string `json:"spares,omitempty"`

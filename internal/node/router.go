@@ -33,6 +33,7 @@ type routerNeeds struct {
 		archived(cohort wire.Hash) *wire.Holding
 		confirmRelease(cohort *lineage.Cohort, cert *wire.Cert)
 		isFormer(peer wire.Key, arc ring.Arc) bool
+		isHeir(peer wire.Key, ended wire.Hash) bool
 		noteSuccessor(next *lineage.Cohort, holder wire.Key, cert *wire.Cert)
 	}
 	locator interface {

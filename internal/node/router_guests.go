@@ -37,6 +37,9 @@ func (rt *router) opensArchive(id wire.Hash, peer wire.Key) bool {
 	if record == nil {
 		return false
 	}
+	if rt.storage.isHeir(peer, id) { // the directory may not know that cohort
+		return true
+	}
 	halves := record.Arc.Halves()
 	return rt.admits(&lineage.Cohort{Cohort: record.Lineage.Cohort, ID: id}, peer) || slices.ContainsFunc(halves[:], func(half ring.Arc) bool {
 		newest := rt.locator.newestAt(half.Start)

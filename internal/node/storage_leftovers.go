@@ -103,6 +103,7 @@ func (st *storage) tidyLeftovers() {
 	st.copier.Tidy()
 	st.arcs.dropUnwantedCopies()
 	st.reviewRoom()
+	st.recallHeirs()
 	for _, record := range st.leftovers {
 		switch {
 		case record.Duty == wire.DutyRelease:
@@ -118,7 +119,7 @@ func (st *storage) succeeded(arc ring.Arc) bool {
 	return !slices.ContainsFunc(st.leftovers, func(record *wire.Holding) bool {
 		return record.Duty == wire.DutyRelease && record.Arc.Overlaps(arc)
 	}) && !slices.ContainsFunc(st.arcs.overlapping(arc), func(h *holding) bool {
-		return h.replica == nil || h.replica.Base().Block == h.cohort.ID
+		return h.replica == nil || h.atStart()
 	})
 }
 
@@ -159,7 +160,7 @@ func (st *storage) confirmRelease(cohort *lineage.Cohort, cert *wire.Cert) {
 			covered = cohort.Arc.Arc
 		}
 		spare := partOf(record, covered)
-		spare.Duty = wire.DutySpare
+		spare.Duty, spare.Lineage.Links = wire.DutySpare, nil
 		st.Disk.Write(append(st.reclaim(covered), st.noteLeftover(spare)))
 	}
 }

@@ -65,6 +65,7 @@ func (st *storage) wastesScarceRoom() bool {
 
 func (st *storage) makeRoom(leftBytes uint64) {
 	st.copier.DropSnapshots()
+	st.planner.DropPins()
 	st.shedSpares(0)
 	// Recent blocks spare a lagging holder a copy, so they stay while there is room to compact them.
 	// Each pruning drops one of their two segments.

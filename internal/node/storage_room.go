@@ -75,12 +75,18 @@ func (st *storage) oneSliverTooMany(arc ring.Arc, bytes uint64) bool {
 	return false
 }
 
-// trimArchives deletes an arc's oldest archives. Each later epoch that has ended shows that they are not needed to get into it.
-func (st *storage) trimArchives(arc ring.Arc) {
+// archivesOf lists an arc's, oldest first.
+func (st *storage) archivesOf(arc ring.Arc) []*wire.Holding {
 	archives := slices.DeleteFunc(slices.Clone(st.leftovers), func(record *wire.Holding) bool {
 		return record.Duty != wire.DutyArchive || !record.Arc.Covers(arc)
 	})
 	slices.SortStableFunc(archives, func(a, b *wire.Holding) int { return cmp.Compare(a.Lineage.Cohort.Epoch, b.Lineage.Cohort.Epoch) })
+	return archives
+}
+
+// trimArchives deletes an arc's oldest archives. Each later epoch that has ended shows that they are not needed to get into it.
+func (st *storage) trimArchives(arc ring.Arc) {
+	archives := st.archivesOf(arc)
 	for _, record := range archives[:max(len(archives)-maxArchives, 0)] {
 		st.Disk.Write([]kv.Change{st.forget(record)}, blocklog.Records(cohortOf(record)))
 	}

@@ -30,27 +30,27 @@ func (st *storage) noteSuccessor(next *lineage.Cohort, holder wire.Key, cert *wi
 	case cert == nil && seat >= 0:
 		h.successors[next.ID] |= 1 << seat
 	case cert != nil && next.CheckCert(st.Trust, cert) == nil:
-		h.successors[next.ID] = math.MaxUint64
+		h.successors[next.ID] = 1<<len(next.Voters) - 1
 	}
 }
 
 // awaitsSuccessor reports whether too few voters are known to hold next to vouch for a copy. If
-// so it asks them again, both for that and for the blocks that the holding lacks. A copy needs
-// more than f, and f of those who say that they hold it may be lying. They are believed only once
-// the blocks have long failed to come.
+// so it asks them again, and leaves the blocks to the replica's fetcher. A copy needs more than f, and f of those who say
+// that they hold it may be lying. Once the blocks are pruned, or have long failed to come, a copy is the only way in.
 func (st *storage) awaitsSuccessor(h *holding, next *lineage.Proved) bool {
 	if h.replica == nil || next.Previous != h.cohort.ID || next.Generation != h.cohort.Generation ||
 		next.Seat(st.self) < 0 {
 		return false
 	}
-	holders := bits.OnesCount64(h.successors[next.ID])
-	if holders > 2*next.Faults() || holders > next.Faults() && h.replica.Starved() {
+	holders := next.Signers(&wire.Quorum{Signers: h.successors[next.ID] &^ (1 << next.Seat(st.self))})
+	h.replica.FetchAlsoFrom(holders)
+	if bits.OnesCount64(h.successors[next.ID]) > 2*next.Faults() || h.copy != nil || h.replica.Starved() {
 		return false
 	}
 	for _, voter := range next.Voters {
 		if voter.ID != st.self {
-			st.send(voter.ID, &wire.Fetch{Cohort: h.cohort.ID, Arc: h.cohort.Arc, Height: h.replica.Base().Height})
 			st.send(voter.ID, &wire.Fetch{Cohort: next.ID, Arc: next.Arc, Height: math.MaxUint64})
+			st.send(voter.ID, &wire.Locate{Position: next.Arc.Start, Serial: st.Trust.Charter().Serial, Known: h.cohort.ID})
 		}
 	}
 	return true

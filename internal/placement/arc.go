@@ -20,6 +20,7 @@ type arcState struct {
 	nextLook, fetched time.Duration
 
 	watches []*watch
+	pins    pins
 	// cutOff means that no super-majority answers, and heardCohortSince is when one last did not.
 	cutOff           bool
 	heardCohortSince time.Duration
@@ -86,6 +87,7 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 		// A peer that has lost its place has let its copy go, and an answer about a whole arc says nothing of a half.
 		w := new(*w) // each half of a split has its own
 		w.invited.on, w.seatFrom = w.invited.on && a.votes, 0
+		w.height = max(w.height, cohort.Start.Height) // the archive has the rest
 		w.named.on = w.named.on && !newVoters
 		if old.cohort.Arc != cohort.Arc || old.cohort.Has(w.ID) && !cohort.Has(w.ID) {
 			w.stance, w.invited, w.enlisted = wire.StanceSilent, spell{}, false

@@ -247,10 +247,12 @@ func (s testSeat) Halves() ([2]uint64, bool) {
 	return [2]uint64{s.arc.lowerBytes, s.arc.bytes - s.arc.lowerBytes}, true
 }
 
-func (testSeat) DriveTo(uint64)  {}
-func (testSeat) TakeCensus()     {}
-func (testSeat) ExpectEnd(bool)  {}
-func (testSeat) Excuse(wire.Key) {}
+func (testSeat) DriveTo(uint64) {}
+
+func (testSeat) Supplies(uint64) bool { return true }
+func (testSeat) TakeCensus()          {}
+func (testSeat) ExpectEnd(bool)       {}
+func (testSeat) Excuse(wire.Key)      {}
 
 func (s testSeat) Propose(next []wire.Cohort, reports []wire.SeatReport) {
 	r := s.peer.ring

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/room"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -105,7 +106,8 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 	// Its leave must be heard even if its disk hangs.
 	leavesUnsynced := answer.Stance == wire.StanceLeaving && g.unsynced.length(g.host.Elapsed()) >= justNow
 	stillVotes := answer.Stance >= wire.StanceDeclined && !leavesUnsynced && slices.ContainsFunc(seats, func(s Seat) bool {
-		return s.Cohort().ID == m.Cohort && s.Cohort().Seat(g.self) >= 0 && s.Recovered()
+		level := s.Base().Height+safety.Window >= m.Height&^wire.Pleads // this answer has no height for the voter to judge
+		return s.Cohort().ID == m.Cohort && s.Cohort().Seat(g.self) >= 0 && s.Recovered() && level
 	})
 	if stillVotes {
 		answer.Height = wire.StillVotes

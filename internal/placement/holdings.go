@@ -28,6 +28,8 @@ type Seat interface {
 	Complain()
 	// ExpectEnd says whether a change is owed, during which a coordinator cannot choose its heir.
 	ExpectEnd(owed bool)
+	// Supplies is whether this peer keeps every committed block above a height.
+	Supplies(height uint64) bool
 	// CatchUp fetches new blocks.
 	CatchUp()
 	// DriveTo has a coordinator commit a few empty blocks, up to a height.

@@ -56,7 +56,7 @@ func (a *arcState) showsItCanVote(peer wire.Member) bool {
 	if !w.unanswered.on && !a.answeredRollCall(w, confirmAfter) {
 		a.ask(w)
 	}
-	return w.canVote && a.answeredRollCall(w, justNow) && !a.silent(w)
+	return w.canVote && !a.outrun(w) && a.answeredRollCall(w, justNow) && !a.silent(w)
 }
 
 // answeredRollCall reports whether a peer has answered since the change fell due, and within a time.

@@ -19,7 +19,7 @@ const (
 	refusalLasts = 5 * time.Minute
 	// maxSilentGap bounds the time between questions to a peer that has long been silent.
 	maxSilentGap = 30 * time.Minute
-	// A peer is ready if its newest block is within either of these of the voter's.
+	// A peer is ready if its newest block is within either of these of the voter's, which keeps all that follow it.
 	freshBlocks = 64
 	freshTime   = 30 * time.Second
 )
@@ -34,6 +34,8 @@ type watch struct {
 	heard, since time.Duration
 	// canVote means that it is ready, or says that it still votes though it declines or is leaving.
 	canVote bool
+	// height is that of its newest block, if it is ready.
+	height uint64
 	// shed means that it is willing, and says that it once gave the arc up.
 	shed bool
 	plea plea
@@ -99,7 +101,7 @@ func (a *arcState) silence(w *watch) time.Duration {
 func (a *arcState) silent(w *watch) bool { return a.silence(w) >= confirmAfter }
 
 func (a *arcState) ready(w *watch) bool {
-	return w != nil && w.stance == wire.StanceReady && a.answers(w)
+	return w != nil && w.stance == wire.StanceReady && a.answers(w) && !a.outrun(w)
 }
 
 // answers reports whether a peer's last answer is still good.
@@ -198,7 +200,8 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 		return
 	}
 	stance, base := m.Stance, a.seat.Base()
-	if stance == wire.StanceReady && m.Height+freshBlocks < base.Height && m.Time.Add(freshTime) < base.Time {
+	stale := m.Height+freshBlocks < base.Height && m.Time.Add(freshTime) < base.Time
+	if w.height = m.Height; stance == wire.StanceReady && (stale || !a.seat.Supplies(m.Height)) {
 		stance = wire.StanceBehind
 	}
 	if stance != w.stance || a.silent(w) || a.rollCall.on && !a.answeredRollCall(w, justNow) {

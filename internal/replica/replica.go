@@ -46,8 +46,8 @@ type Owner interface {
 	Lapsed(cohort *lineage.Cohort) bool
 	// Outsiders names a few peers that are no members of a cohort, and would know if its epoch were over.
 	Outsiders(cohort *lineage.Cohort) []wire.Hint
-	// Pinned is the height above which blocks must be kept for a copy under way.
-	Pinned(cohort wire.Hash) (uint64, bool)
+	// Pinned is the height above which blocks must be kept, for a copy under way or a peer that counts as ready.
+	Pinned(cohort wire.Hash) uint64
 	// Partners is how a coordinator and those of other arcs speak of the votes that they share.
 	Partners(r *Replica) txn.Partners
 	// Certified tells a coordinator that its block has been certified.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a `leave` takes up to 10 s longer, and waits for as long as the ring is out of reach.
 
-**Limit.** The peer cannot prove that it has no place. If it reaches the ring but none of some arc's voters, that arc must replace it as after a death.
+That left a peer which reaches the ring but not its own arc. [KN14](KN14-leaving-with-a-seat.md) replaced the wait with a proof.

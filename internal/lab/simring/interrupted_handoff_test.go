@@ -98,10 +98,14 @@ func newInterruption(t *testing.T, seed uint64) *interruption {
 	w := newHonestRing(t, simring.Config{World: sim.Config{Seed: seed}, Peers: peers, Arcs: 1, Settings: settings})
 	t.Logf("%d peers, %+v", len(peers), settings)
 	x := &interruption{honestRing: w, random: random, voters: voters, out: map[*simring.Peer]bool{}, toCome: 1 + random.IntN(3)}
-	for i, half := range (ring.Arc{}).Halves() {
-		x.writers[i], x.counters[i] = w.NewApp("shop"), w.keyIn(half)
-	}
+	x.openCounters()
 	return x
+}
+
+func (x *interruption) openCounters() {
+	for i, half := range (ring.Arc{}).Halves() {
+		x.writers[i], x.counters[i] = x.NewApp("shop"), x.keyIn(half)
+	}
 }
 
 func (x *interruption) logf(format string, args ...any) {
@@ -236,6 +240,11 @@ func (x *interruption) run() {
 	x.Run(time.Second)
 	require.True(x.t, x.Await(4*time.Hour, func() bool { return x.lasting == 0 }))
 	x.logf("all are back")
+	x.requireWhole()
+}
+
+// requireWhole checks that each half serves with every saved write, and that every holder catches up.
+func (x *interruption) requireWhole() {
 
 	x.app = x.NewApp("shop")
 	for half, counter := range x.counters {

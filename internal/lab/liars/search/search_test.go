@@ -57,6 +57,8 @@ func TestNoLiarHastensOrUndoesAnExpiry(t *testing.T) { expectNothingFound(t, Exp
 
 func TestNoLiarHarmsCopies(t *testing.T) { expectNothingFound(t, Copies, 100) }
 
+func TestNoLiarStrandsOrDeceivesNewVoters(t *testing.T) { expectNothingFound(t, Heirs, 20) }
+
 func TestNoLiarForgesOrPreventsABridge(t *testing.T) { expectNothingFound(t, Bridges, 30) }
 
 func TestNoCapturedArcHarmsAnother(t *testing.T) { expectNothingFound(t, WholeCohort, 100) }

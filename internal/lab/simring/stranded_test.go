@@ -1,0 +1,297 @@
+package simring_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// changeover is one arc whose newcomers have copied it, and are about to get seats.
+type changeover struct {
+	*honestRing
+	old, fresh []*simring.Peer
+}
+
+func newChangeover(t *testing.T, founders, newcomers int, seats uint8, line sim.Link) *changeover {
+	w := &changeover{honestRing: newHonestRing(t, simring.Config{Peers: simring.Servers(founders), Settings: wire.Settings{Voters: seats, ArcPeers: 1000}})}
+	require.NoError(t, w.app.Put("k", "saved"))
+	w.old = slices.Clone(w.Peers)
+	for range newcomers {
+		p := w.admitNear(ring.Arc{}, simring.PeerConfig{Link: line})
+		p.Restart()
+		w.fresh = append(w.fresh, p)
+	}
+	require.True(t, w.Await(time.Minute, func() bool {
+		return !slices.ContainsFunc(w.fresh, func(p *simring.Peer) bool { return p.Holding(0) == nil || !p.Holding(0).Current })
+	}), "set-up: the newcomers copy")
+	require.Zero(t, w.Arc(0).Epoch, "set-up: they have no seats yet")
+	return w
+}
+
+// starve keeps blocks and copies from the newcomers, until the next call of Filter.
+func (w *changeover) starve() {
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool { return w.spares(to, m) })
+}
+
+func (w *changeover) spares(to *sim.Host, m wire.Message) bool {
+	return !slices.Contains(simring.Hosts(w.fresh...), to) || !is[*wire.Chain](m) && !is[*wire.Abridged](m) && !is[*wire.CopyReport](m) && !is[*wire.Located](m)
+}
+
+// handOver ends the epoch while the newcomers lack its last write.
+func (w *changeover) handOver() {
+	w.starve()
+	require.NoError(w.t, w.app.Put("k", "last"))
+	ended := false
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		if chain, ok := m.(*wire.Chain); ok && ends(chain.Commit) {
+			ended = true
+		}
+		return w.spares(to, m)
+	})
+	require.True(w.t, w.RunUntil(time.Minute, func() bool { return ended }), "set-up: the epoch ends")
+	w.Run(time.Second)
+}
+
+func (w *changeover) requireLastWrite(within time.Duration) {
+	w.Filter(nil)
+	w.app = w.NewApp("shop")
+	require.NoError(w.t, w.serves("other", within))
+	got, err := w.app.Get("k")
+	require.NoError(w.t, err)
+	require.Equal(w.t, "last", string(got.Value))
+}
+
+func (w *changeover) allAreIn() bool {
+	return !slices.ContainsFunc(w.fresh, func(p *simring.Peer) bool {
+		held := p.Holding(0)
+		return held == nil || held.Epoch == 0 || !held.Current
+	})
+}
+
+func leaveAll(peers []*simring.Peer) {
+	for _, p := range peers {
+		p.Leave()
+	}
+}
+
+// prune has peers drop every block that they may, as when their disks fill.
+func prune(peers []*simring.Peer) {
+	for _, p := range peers {
+		if p.Up() {
+			p.Process().After(0, func() { p.Node.MakeRoom(0) })
+		}
+	}
+}
+
+// restartFrom restarts a peer after each of its records of a holding has been edited.
+func restartFrom(p *simring.Peer, edit func(record *wire.Holding) (cleared []kv.Range)) {
+	p.Kill()
+	var changes []kv.Change
+	var cleared []kv.Range
+	p.Disk().Scan(kv.Prefixed([]byte("nh")), func(key, value []byte) bool {
+		var record wire.Holding
+		kv.MustParse(value, &record)
+		cleared = append(cleared, edit(&record)...)
+		changes = append(changes, kv.Change{Key: key, Value: wire.Bytes(&record)})
+		return true
+	})
+	p.Disk().Write(changes, cleared...)
+	p.Restart()
+}
+
+// withoutBlocks leaves an archive as if its blocks had been pruned.
+func withoutBlocks(record *wire.Holding) []kv.Range {
+	if id := record.Lineage.Cohort.Hash(); record.Duty == wire.DutyArchive {
+		return []kv.Range{kv.Prefixed(slices.Concat([]byte("c"), id[:16], []byte("b")))}
+	}
+	return nil
+}
+
+// withoutLineage leaves a release as version 0.4 stored it.
+func withoutLineage(record *wire.Holding) []kv.Range {
+	if record.Duty == wire.DutyRelease {
+		record.Lineage.Links = nil
+	}
+	return nil
+}
+
+func TestNewVotersGetInFromTheOldVotersDisksAlone(t *testing.T) {
+	t.Parallel()
+	for name, edit := range map[string]func(*wire.Holding) []kv.Range{
+		"as they are":            func(*wire.Holding) []kv.Range { return nil },
+		"with no blocks":         withoutBlocks,
+		"of version 0.4":         withoutLineage,
+		"of 0.4, with no blocks": func(r *wire.Holding) []kv.Range { return append(withoutLineage(r), withoutBlocks(r)...) },
+	} {
+		for _, size := range []struct{ founders, leavers, newcomers int }{{1, 1, 1}, {4, 4, 4}, {4, 3, 3}, {4, 0, 15}, {19, 16, 16}} {
+			t.Run(fmt.Sprint(name, size), func(t *testing.T) {
+				t.Parallel()
+				w := newChangeover(t, size.founders, size.newcomers, uint8(size.founders-size.leavers+size.newcomers), sim.Link{})
+				leaveAll(w.old[:size.leavers])
+				w.handOver()
+				for _, p := range w.Peers {
+					restartFrom(p, edit)
+				}
+				w.requireLastWrite(time.Minute)
+				require.True(t, w.Await(time.Minute, func() bool {
+					return !slices.ContainsFunc(w.old[:size.leavers], func(p *simring.Peer) bool { return p.Holding(0) != nil })
+				}), "the leavers are let go")
+			})
+		}
+	}
+}
+
+func TestDisplacedVotersStillVouchAnHourLater(t *testing.T) {
+	t.Parallel()
+	w := newChangeover(t, 4, 4, 4, sim.Link{})
+	w.handOver()
+	for _, p := range w.old {
+		restartFrom(p, withoutBlocks)
+	}
+	w.Run(time.Hour)
+	w.requireLastWrite(time.Minute)
+}
+
+func TestNewVotersFetchTheLastBlocksOnce(t *testing.T) {
+	t.Parallel()
+	const burstBytes, lineTime = 8_000_000, 32 * time.Second
+	w := newChangeover(t, 4, 3, 7, homeLink(2))
+	w.starve()
+	for i := range burstBytes / 500_000 {
+		w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint(i % 3), Value: make([]byte, 500_000)}}})
+		w.Run(200 * time.Millisecond)
+	}
+	w.handOver()
+	began, received := w.Elapsed(), 0
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		if to == w.fresh[0].Host && is[*wire.Chain](m) {
+			received += len(wire.Bytes(m))
+		}
+		return true
+	})
+	require.True(t, w.Await(10*time.Minute, w.allAreIn))
+	t.Logf("%d bytes in %v", received, w.Elapsed()-began)
+	require.Less(t, received, burstBytes*3/2)
+	require.Less(t, w.Elapsed()-began, 2*lineTime)
+}
+
+// The old voters answer no question about a copy of the new epoch, so that only the blocks can get the newcomers in.
+func (w *changeover) requireEntryByBlocks() {
+	w.Filter(func(_, _ *sim.Host, m wire.Message) bool { return !is[*wire.CopyAsk](m) })
+	require.NoError(w.t, w.serves("k", time.Minute))
+}
+
+// churnLog commits enough bytes for the voters to prune every earlier block that is not pinned.
+func (w *changeover) churnLog() {
+	var calls []*simring.Call
+	for i := range 40 {
+		calls = append(calls, w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint("photo", i%4), Value: make([]byte, 1_000_000)}}}))
+		w.Run(100 * time.Millisecond)
+	}
+	for _, call := range calls {
+		_, err := call.Wait()
+		require.NoError(w.t, err, "set-up: the burst is saved")
+	}
+}
+
+// putOff keeps the handoff from being proposed until the copies' own pins on the log have lapsed.
+func (w *changeover) putOff() {
+	w.Filter(func(_, _ *sim.Host, m wire.Message) bool { return !is[*wire.SeatReport](m) })
+	w.Run(45 * time.Second)
+}
+
+func TestVotersKeepTheBlocksThatAReadyPeerLacks(t *testing.T) {
+	t.Parallel()
+	w := newChangeover(t, 4, 3, 7, sim.Link{})
+	w.putOff()
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool { return !is[*wire.SeatReport](m) && w.spares(to, m) })
+	w.churnLog()
+	w.handOver()
+	w.requireEntryByBlocks()
+}
+
+func TestAPeerThatNeedsPrunedBlocksIsNotReady(t *testing.T) {
+	t.Parallel()
+	w := newChangeover(t, 4, 3, 7, sim.Link{})
+	w.starve()
+	require.NoError(t, w.app.Put("k", "last"))
+	w.Run(time.Second)
+	prune(w.old)
+	w.Run(time.Minute)
+	require.Zero(t, w.seated(0, w.fresh...))
+	require.NoError(t, w.app.Put("k", "still served"))
+	w.Filter(nil)
+	require.True(t, w.Await(time.Minute, w.allAreIn))
+}
+
+// The newcomers' disks are slow to sync a copy that has all come and been verified, and they hear of their seats meanwhile.
+func TestAVerifiedCopyIsNotGivenUpForOneOfTheNextEpoch(t *testing.T) {
+	t.Parallel()
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(6), Settings: wire.Settings{Voters: 4, Standbys: 2, ArcPeers: 1000}})
+	require.NoError(t, w.app.Put("k", "saved"))
+	disk := &heldSyncs{}
+	late := w.admitNear(ring.Arc{}, simring.PeerConfig{WrapDisk: func(d kv.Disk) kv.Disk { disk.Disk = d; return disk }})
+	late.Restart()
+	first, copiesAgain := w.Arc(0).Cohort, false
+	w.Filter(func(from, to *sim.Host, m wire.Message) bool {
+		ask, asks := m.(*wire.CopyAsk)
+		copiesAgain = copiesAgain || asks && from == late.Host && ask.Question.Cohort != first
+		disk.holds = disk.holds || to == late.Host && is[*wire.CopyPiece](m) && w.Elapsed() < time.Minute
+		return true
+	})
+	require.True(t, w.Await(time.Minute, func() bool { return len(disk.held) > 0 }), "set-up: the copy has come")
+	w.Voters(0)[3].Leave()
+	require.True(t, w.Await(time.Minute, func() bool { return w.Arc(0).Epoch > 0 }), "set-up: the epoch ends")
+	w.Run(time.Minute)
+	disk.holds = false
+	for _, done := range disk.held {
+		late.Process().After(0, func() { disk.AfterSync(done) })
+	}
+	require.True(t, w.Await(time.Minute, func() bool { held := late.Holding(0); return held != nil && held.Epoch > 0 && held.Current }))
+	require.False(t, copiesAgain)
+}
+
+type heldSyncs struct {
+	kv.Disk
+	holds bool
+	held  []func()
+}
+
+func (d *heldSyncs) AfterSync(done func()) {
+	if d.holds {
+		d.held = append(d.held, done)
+	} else {
+		d.Disk.AfterSync(done)
+	}
+}
+
+func TestACohortDoesNotShrinkToAnUnwillingVoterThatLags(t *testing.T) {
+	t.Parallel()
+	w := &changeover{honestRing: newHonestRing(t, simring.Config{Peers: simring.Servers(4), Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})}
+	require.NoError(t, w.app.Put("k", "saved"))
+	w.old, w.fresh = w.Voters(0)[:3], w.Voters(0)[3:]
+	w.fresh[0].Node.SetMetered(true)
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		return w.spares(to, m) && (to != w.fresh[0].Host || !is[*wire.Proposal](m))
+	})
+	for range 10 {
+		require.NoError(t, w.app.Put("k", "last"))
+	}
+	leaveAll(w.old)
+	w.Run(time.Minute)
+	require.Len(t, w.Voters(0), 4)
+	require.NoError(t, w.app.Put("k", "last"))
+	w.Filter(nil)
+	require.True(t, w.Await(2*time.Minute, func() bool { return len(w.Voters(0)) == 1 }))
+	w.requireLastWrite(time.Minute)
+}
