@@ -1,5 +1,7 @@
 package host
 
+import "github.com/lanternfield/ringcohort/internal/wire"
+
 // DialBacks is the part of a peer's host that finds out whether others can dial it, and acts on that.
 type DialBacks interface {
 	// DialBack connects afresh to a helper, and asks it to connect to this peer at the claimed address. The helper's ID may
@@ -7,8 +9,9 @@ type DialBacks interface {
 	DialBack(helper Addr, claimed string, done func(DialBack))
 	// SetPublic says whether others have been told to dial this peer. If not, it keeps its links open for them.
 	SetPublic(public bool)
-	// LimitRelaying makes a metered peer carry nothing for others, and any peer no more of their copies than a rate, unless that is 0.
-	LimitRelaying(metered bool, copyBytesPerSecond uint64)
+	// LimitRelaying makes a metered peer carry only prompt messages between its fellows,
+	// and any peer no more of others' copies than a rate, unless that is 0.
+	LimitRelaying(metered bool, copyBytesPerSecond uint64, fellows ...wire.Key)
 }
 
 // DialBack is what came of asking one helper.

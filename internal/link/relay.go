@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -36,6 +37,8 @@ type relay struct {
 	// These are its owner's limits.
 	metered            bool
 	copyBytesPerSecond uint64
+	// fellows share a cohort with a metered peer that still votes. They may have no other way to each other.
+	fellows []wire.Key
 }
 
 // relayed is a card, or one of its passes.
@@ -72,9 +75,13 @@ func (r *relay) charge(grant *wire.Grant, m *wire.Envelope, uplink *pacer, now t
 	return class, true
 }
 
+func (r *relay) serves(from wire.Key, m *wire.Envelope) bool {
+	return !r.metered || Class(m.Class) < Bulk && slices.Contains(r.fellows, from) && slices.Contains(r.fellows, m.Far)
+}
+
 // LimitRelaying is that of host.DialBacks.
-func (e *Endpoint) LimitRelaying(metered bool, copyBytesPerSecond uint64) {
-	e.relay.metered, e.relay.copyBytesPerSecond = metered, copyBytesPerSecond
+func (e *Endpoint) LimitRelaying(metered bool, copyBytesPerSecond uint64, fellows ...wire.Key) {
+	e.relay.metered, e.relay.copyBytesPerSecond, e.relay.fellows = metered, copyBytesPerSecond, fellows
 }
 
 // Unwrap takes an Envelope, and passes it on if it is for another. Otherwise the carrier opens its packet, and gives that to Receive.
@@ -91,7 +98,7 @@ func (e *Endpoint) Unwrap(from host.Sender, m *wire.Envelope) (a Arrival, mine b
 
 func (e *Endpoint) passOn(from host.Sender, m *wire.Envelope) {
 	to, now := host.Addr{ID: m.Far, Link: m.Link}, e.carrier.Elapsed()
-	if !e.isPeer || e.config.Unreachable || e.relay.metered || !from.IsPeer() && to.Link != 0 || !e.linked(to, now) {
+	if !e.isPeer || e.config.Unreachable || !e.relay.serves(from.ID, m) || !from.IsPeer() && to.Link != 0 || !e.linked(to, now) {
 		return
 	}
 	if s := e.routes[to]; e.accounts.held-e.accounts.shared.Bytes > e.config.HeldBytes/2 || s != nil && s.outbox.bytes > maxQueueBytes/2 {

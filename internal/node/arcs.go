@@ -187,6 +187,9 @@ func (as *arcs) settleHoldings() {
 	}
 	as.storage.watchRelease()
 	as.seekPlaces()
+	if as.ceiling() == 0 {
+		as.limitRelaying()
+	}
 	as.router.replayParked()
 	as.watches.ReviewSoon()
 	as.bridges.reviewSoon()
@@ -231,6 +234,17 @@ func (as *arcs) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 		as.locator.redirect(displaced, proved)
 		as.Host.After(0, func() { as.reconcile(proved.Arc.Start, as.self) })
 	}
+}
+
+// limitRelaying has a peer that offers nothing still join up the voters of its arcs. One that restarts must hear from the rest.
+func (as *arcs) limitRelaying() {
+	var fellows []wire.Key
+	for _, h := range as.holdings {
+		if h.cohort.Seat(as.self) >= 0 {
+			fellows = append(fellows, idsOf(h.cohort.Members())...)
+		}
+	}
+	as.overlay.LimitRelaying(as.ceiling() == 0, as.UploadBytesPerSecond, fellows...)
 }
 
 func (as *arcs) resign() {

@@ -16,9 +16,9 @@ import (
 const maxRelays = 8
 
 // LimitRelaying is that of host.DialBacks.
-func (o *Overlay) LimitRelaying(metered bool, copyBytesPerSecond uint64) {
+func (o *Overlay) LimitRelaying(metered bool, copyBytesPerSecond uint64, fellows ...wire.Key) {
 	if o.cfg.DialBacks != nil {
-		o.cfg.DialBacks.LimitRelaying(metered, copyBytesPerSecond)
+		o.cfg.DialBacks.LimitRelaying(metered, copyBytesPerSecond, fellows...)
 	}
 }
 

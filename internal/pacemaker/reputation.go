@@ -38,6 +38,8 @@ type score struct {
 	shunnedUntil time.Duration
 	slowness     int
 	slowAt       time.Duration
+	// doubtedUntil is a while after others' complaints last ended its term.
+	doubtedUntil time.Duration
 	dating
 }
 
@@ -150,4 +152,14 @@ func (p *Pacemaker) scoreTerm(nextTerm uint64) {
 	case p.passed > p.began && now-p.began < complaintLife && p.Cohort.Seat(next) > p.Cohort.Seat(old):
 		reputation.fail(old, 1, now) // it took the role only to give it away, perhaps to an accomplice
 	}
+	if deposed := nextTerm > p.term+uint64(len(p.Cohort.Coordinators())); deposed && old != p.Self && next != old && !p.Down(old) {
+		s := reputation.of(old)
+		s.doubtedUntil = now + shunFor
+		reputation.put(s)
+	}
+}
+
+// latelyDeposed reports whether a voter's word that it has room is worthless. This one may not have been among those that complained.
+func (p *Pacemaker) latelyDeposed(id wire.Key) bool {
+	return p.Host.Elapsed() < p.Machine.Reputation.of(id).doubtedUntil
 }

@@ -175,7 +175,7 @@ func (p *Pacemaker) askForRoom(relief bool, load, bytesPerSecond float64, late t
 	}
 	ask := &wire.RoomAsk{Cohort: p.Cohort.ID, Load: uint64(load), BytesPerSecond: uint64(bytesPerSecond), LateMicros: uint32(late.Microseconds())}
 	for seat, voter := range p.Cohort.Voters {
-		if p.outranks(seat, relief) && p.mayInherit(voter.ID) {
+		if p.outranks(seat, relief) && p.mayInherit(voter.ID) && (!relief || !p.latelyDeposed(voter.ID)) {
 			t.asked |= 1 << seat
 			p.Send(voter.ID, ask)
 		}

@@ -27,7 +27,7 @@ func (o *offer) fits(b burden, arc ring.Arc, bytes uint64, pleads bool) bool {
 	if reachNeeded(o.position, arc) > b.farthest {
 		budget = o.steadyBudget()
 	}
-	return b.fits(bytes, budget) && o.fitsRooms(b.arcs, room.Stored{Arc: arc, Bytes: bytes}, budget)
+	return !o.resting(arc, bytes) && b.fits(bytes, budget) && o.fitsRooms(b.arcs, room.Stored{Arc: arc, Bytes: bytes}, budget)
 }
 
 // accept reports whether this peer will take on an arc whose size is known to lie between two bounds.

@@ -57,6 +57,7 @@ type offer struct {
 	outsize     []ring.Arc
 	pressed     spell
 	ampleBudget float64
+	rests       []*rest
 	// dipBudget is the least budget of the last slowDwells dwells, and dipAt when it was last seen.
 	dipBudget uint64
 	dipAt     time.Duration
@@ -69,7 +70,7 @@ type offer struct {
 }
 
 func newOffer(e *env, capacity uint64, ceiling float64) *offer {
-	o := &offer{env: e, capacity: cmp.Or(capacity, DefaultCapacity), ceiling: ceiling}
+	o := &offer{env: e, capacity: cmp.Or(capacity, DefaultCapacity), ceiling: ceiling, rests: loadRests(e.disk)}
 	published := o.contactOf(o.self)
 	switch _, err := binary.Decode(o.disk.Get(offerKey), binary.BigEndian, &o.storedOffer); {
 	case err == nil:

@@ -73,8 +73,10 @@ func (o *offer) shedOutsize(budget float64, pleaded func(ring.Arc) bool) {
 	for _, s := range pressed {
 		if lasted || over(s, pressureShare*o.ampleBudget) { // a budget that has dipped may come back
 			o.outsize = append(o.outsize, s.Arc)
+			o.beginRest(s)
 		}
 	}
+	o.reviewRests(budget)
 }
 
 // refusal is a member's hint that it sheds one arc, which its contact cannot show.

@@ -75,6 +75,11 @@ func (a *arcState) copying(voter wire.Key) bool {
 	return c != nil && !c.whole
 }
 
+// mayHaveCopied reports whether a voter said that it had no copy since it was last asked, or just before. It does not say when that ends.
+func (a *arcState) mayHaveCopied(w *watch) bool {
+	return a.copying(w.ID) && w.asked < a.seatedCopyOf(w.ID).last+answerLasts
+}
+
 // Lacks is how many of its voters' copies an arc needs before it can serve again, or 0 if it waits for none. It only steers timing.
 func (p *Planner) Lacks(arc ring.Arc) int {
 	a := p.findArc(func(a *arcState) bool { return a.cohort.Arc.Overlaps(arc) })

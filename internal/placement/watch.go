@@ -138,6 +138,8 @@ func (a *arcState) askGapFor(w *watch) (gap time.Duration, again bool) {
 		return askGap, true
 	case w.unanswered.on && silence < a.damping.Grace && !a.cutOff:
 		return max(silence/4, askGap), true
+	case w.unanswered.on && a.mayHaveCopied(w):
+		return leadingTick, true
 	case w.unanswered.on:
 		return min(max(silence, askGap), maxSilentGap), a.overlay.UpFor(w.ID) > 0 || a.cohort.Has(w.ID)
 	case w.refuses() && a.seat.Leading():

@@ -7,9 +7,9 @@ import (
 )
 
 // LimitRelaying implements host.DialBacks.
-func (l *Loop) LimitRelaying(metered bool, copyBytesPerSecond uint64) {
+func (l *Loop) LimitRelaying(metered bool, copyBytesPerSecond uint64, fellows ...wire.Key) {
 	if l.socket != nil {
-		l.socket.endpoint.LimitRelaying(metered, copyBytesPerSecond)
+		l.socket.endpoint.LimitRelaying(metered, copyBytesPerSecond, fellows...)
 	}
 }
 

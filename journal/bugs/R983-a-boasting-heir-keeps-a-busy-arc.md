@@ -8,6 +8,8 @@
 
 **Fix.** Once commits have been slow for longer than an honest coordinator takes to find an heir, a voter allows only four times what its own uplink would need. Over f must agree, so a cohort with few fast voters still cannot tell.
 
+The liar could still get the role back at once from a successor that had not complained itself, as it did on 4 seeds of 12. So for 5 minutes no coordinator seeks relief from a voter that complaints deposed.
+
 A liar that keeps its blocks brisk, and refuses the rest as overload, is not caught. It must still serve each app 32 KiB in two timeouts, or all that voters relay.
 
 **Tests.** `TestAVoterThatBoastsOfItsUplinkCannotKeepABusyArc`.

@@ -10,9 +10,9 @@ import (
 func (h *Host) DropRelayed(picks func(*wire.Envelope) bool) { h.dropsRelayed = picks }
 
 // LimitRelaying implements host.DialBacks.
-func (p *Process) LimitRelaying(metered bool, copyBytesPerSecond uint64) {
+func (p *Process) LimitRelaying(metered bool, copyBytesPerSecond uint64, fellows ...wire.Key) {
 	if p.endpoint != nil {
-		p.endpoint.LimitRelaying(metered, copyBytesPerSecond)
+		p.endpoint.LimitRelaying(metered, copyBytesPerSecond, fellows...)
 	}
 }
 

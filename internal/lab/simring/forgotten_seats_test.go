@@ -63,6 +63,9 @@ func TestASeatedCopierThatMissesAnEpochStillVotes(t *testing.T) {
 	require.Zero(t, copier.Holding(0).Epoch, "set-up: it has not heard")
 	copier.Restart()
 	old[2].PowerOff()
-	w.Filter(nil)
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		located, ok := m.(*wire.Located)
+		return !ok || to != copier.Host || located.Lineage == nil || located.Lineage.Cohort.Epoch != 1
+	})
 	require.NoError(t, w.serves("k", 10*time.Minute))
 }

@@ -117,7 +117,9 @@ func TestOverloadIsRefusedEarlyAndEndsWithItsCause(t *testing.T) {
 		if openbug.Fails(t, "R1042") {
 			return
 		}
-		oneApp.check(t)
+		for c := oneApp; c.ring.World.Seed <= 48 && !t.Failed(); c.ring.World.Seed++ { // about one seed in eight shows it
+			c.check(t)
+		}
 	})
 	for name, c := range map[string]overload{
 		"many apps' writes":  {homeArcs(1, 19, 10), 24, 24, putsOf(1250), 150},
