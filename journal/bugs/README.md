@@ -22,6 +22,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
 | [CL6](CL6-options-with-getters.md) | TypeScript options with getters lost their floor and request id | fixed |  |
+| [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed | `TestASeatedCopierThatMissesAnEpochStillVotes` |
+| [CR2](CR2-shrinking-to-a-stale-voter.md) | a cohort shrank to a voter that was far behind | fixed | `TestACohortDoesNotShrinkToAnUnwillingVoterThatLags` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
 | [D9](D9-a-recounted-ttl-had-no-new-version.md) | a ttl that was counted afresh gave its key no new version | fixed | `TestATTLThatIsCountedAfreshGivesItsKeyANewVersion` |
@@ -60,6 +62,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [H1](H1-copy-in-memory.md) | a first copy stayed in memory | fixed | `TestACopyDoesNotStayInMemory` |
 | [H2](H2-halts-in-the-other-half.md) | a recovery of one half halted sleepers in the other (also K18) | fixed | `TestARecoveryOfOneHalfHaltsNobodyInTheOther` |
 | [H3](H3-retired-generation.md) | voters with a recovery's checkpoint entered the old generation | fixed | `TestAVoterWithTheCheckpointDoesNotEnterTheOldGeneration` |
+| [HO1](HO1-swinging-budget.md) | a swinging budget copied an arc again at every swing | fixed | `TestASwingingBudgetDoesNotBringBackAnArcThatWasShedAlone` |
+| [HO2](HO2-a-voter-that-is-back.md) | a voter that had copied again counted as absent, for up to as long again | fixed | `TestAVoterThatHasCopiedAgainIsSoonHeard` |
+| [HO3](HO3-handoff-to-laggards.md) | a handoff to peers that lagged put the whole arc out of reach | fixed, with a limit | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
+| [HO4](HO4-restart-after-a-handoff.md) | a restart just after a handoff put the whole arc out of reach (also SA3) | fixed | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
+| [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
@@ -87,6 +94,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [KN8](KN8-write-off-stops-another-arc.md) | a write-off stopped another arc (also J29) | fixed | `TestAWriteOffStopsNoOtherArc` |
 | [KN12](KN12-no-steward-left.md) | two stewards put each other out, and none was left (also J22) | fixed | `TestTwoStewardsCannotPutEachOtherOut` |
 | [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored can recover an arc twice, which loses one side's writes | **open** | `TestARestoredStewardCannotRecoverAnArcTwice` |
+| [KN14](KN14-leaving-with-a-seat.md) | `leave` succeeded on a wiped peer that still had a seat | fixed | `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft` |
 | [KN18](KN18-clients-miss-a-recovery.md) | clients never learned of a recovery that had a lower number than their checkpoint (also J7) | fixed | `TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint` |
 | [L1](L1-whole-lineages.md) | with an old checkpoint, transfers stopped the ring (also T9) | fixed | `TestTransfersWorkAMonthAfterTheLastCheckpoint` |
 | [L2](L2-dead-writes.md) | writes that had timed out kept an arc down | fixed | `TestAClientWithASlowClockCanBeginWithALargeWrite` |
@@ -352,7 +360,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R496](R496-status-after-stop.md) | a stopped phone's status looked like a finished `Leave` | fixed |  |
 | [R497](R497-hung-disk-barred.md) | an honest voter whose disk hung was barred | fixed | `TestAVoterWhoseDiskHangsIsReplacedAndNotBarred` |
 | [R498](R498-half-an-import-called-unavailable.md) | an import that had changed keys exited 75, which says that nothing changed | fixed | `TestAnImportThatStopsHalfwayIsNotCalledUnavailable` |
-| [R499](R499-wiped-peer-leaves-unheard.md) | `leave` on a wiped peer said that it had handed everything over, and it kept its vote | fixed, with a limit | `TestAWipedPeerDoesNotLeaveBeforeItHasFoundItsSeats` |
+| [R499](R499-wiped-peer-leaves-unheard.md) | `leave` on a wiped peer said that it had handed everything over, and it kept its vote | fixed | `TestAWipedPeerDoesNotLeaveBeforeItHasFoundItsSeats` |
 | [R510](R510-revoke-counts-unable-voter.md) | `revoke` counted a voter that cannot vote, and stopped the arc for good | fixed | `TestRevokeDoesNotCountOnAPhoneThatCannotVote` |
 | [R511](R511-council-change-undone.md) | an overlapping checkpoint undid a change of council | fixed | `TestAChangeOfCouncilOutlastsARevocationThatMissedIt` |
 | [R512](R512-interrupted-recover.md) | `recover` could not be run again if it was interrupted as it published | fixed | `TestARecoveryThatWasInterruptedAsItPublishedCanBeRunAgain` |
@@ -414,7 +422,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R911](R911-an-old-time-suits-a-slow-clock.md) | a liar can cost a client whose clock is hours slow its first write | a limit | `TestAnOldTimeThatSuitsASlowClockCostsOnlyTime` |
 | [R912](R912-learners-starve-seated-copies.md) | an arc that is out waits behind copies that cannot help it | fixed, with a limit | `TestAnArcThatIsOutGetsItsVotersCopiesBeforeItsLearners` |
 | [R913](R913-a-bridge-breaks-a-skip.md) | a true bridge could spoil the proof that it shortened | fixed | `TestABridgeFromTheMiddleOfALineageLeavesAProof` |
-| [R914](R914-unseated-voters-end-no-outage.md) | voters that copiers replaced end no outage | a limit | `TestVotersThatCopiersReplacedAreNoHelpOnceThoseDie` |
+| [R914](R914-unseated-voters-end-no-outage.md) | voters that copiers replaced end no outage (also KN16) | **open** | `TestAnArcServesOnceTheVotersThatCopiersReplacedAreBack` |
 | [R940](R940-hints-put-a-clock-out-of-bounds.md) | false hints put an honest voter's clock out of bounds | fixed | `TestFalseHintsCannotPutAnHonestClockOutOfBounds` |
 | [R941](R941-one-arc-holds-up-all-recoveries.md) | one arc's lost survivor held up the recovery of all | fixed | `TestAnArcThatLosesASurvivorInMidRecoveryHoldsUpNoOther` |
 | [R942](R942-an-address-of-many-relays.md) | one address could name any number of relays | fixed | `TestAFalseAddressCannotHaveItsReaderFloodAStranger` |
@@ -524,6 +532,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [S15](S15-last-arc-shed.md) | a peer that had shed its last arc never offered again | fixed |  |
 | [S16](S16-slow-source.md) | a lying coordinator had honest voters barred by feeding them slowly | fixed | `TestACoordinatorCannotHaveHonestVotersBarred` |
 | [S17](S17-metered.md) | no real peer could be metered | fixed | `TestAMeteredPeerOffersNothingUntilItIsToldOtherwise` |
+| [SA1](SA1-new-voters-flood-their-links.md) | new voters fetched the same blocks over and over, while the arc was out | fixed | `TestNewVotersFetchTheLastBlocksOnce` |
+| [SA2](SA2-verified-copy-thrown-away.md) | joins during a burst put the whole arc out of reach, on fast links | fixed | `TestAVerifiedCopyIsNotGivenUpForOneOfTheNextEpoch` |
 | [ST1](ST1-dropped-recovery-published.md) | a dropped recovery was published by signing its file again | fixed | `TestADroppedRecoveryIsNotPublishedFromItsFile` |
 | [ST2](ST2-dead-arc-is-healthy.md) | an arc that was out counted as healthy, and `recover --all` skipped it (also ST3, E48, J21) | fixed | `TestAnArcWhoseRunningVotersCannotServeIsOut` |
 | [ST4](ST4-revoke-stops-an-arc.md) | `revoke` stopped an arc when a running voter was out of the steward's reach | fixed | `TestARevocationDoesNotCountOnADeadVoterWhenAnotherIsOutOfReach` |
