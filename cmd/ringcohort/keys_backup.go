@@ -57,6 +57,8 @@ func (c *exportCommand) Run(ctx context.Context) error {
 			warnOfUnreadable(exported.Unreadable)
 			if p := exported.Partial; p != nil && len(p.MissingArcs) > 0 {
 				return txnjson.Errorf("unavailable", "exported %d keys, but the file %s", exported.Keys, p)
+			} else if p != nil && p.Flaw != "" {
+				return txnjson.Errorf("check_failed", "exported %d keys, but the file %s", exported.Keys, p)
 			}
 			fmt.Fprintf(os.Stderr, "exported %d keys\n", exported.Keys)
 			return nil
@@ -142,9 +144,13 @@ func keepWhole(path string) error {
 	} else if err != nil {
 		return err
 	}
-	whole := backup.IsWhole(old)
+	whole, intact := backup.IsWhole(old), backup.IsIntact(old)
 	if old.Close(); !whole {
 		return nil
+	}
+	if _, err := os.Lstat(path + ".whole"); !intact && !errors.Is(err, os.ErrNotExist) {
+		fmt.Fprintf(os.Stderr, "note: no checksum bears out the last export, which is kept as %s.unchecked\n", path)
+		return os.Rename(path, path+".unchecked")
 	}
 	fmt.Fprintf(os.Stderr, "note: the last whole export is kept as %s.whole\n", path)
 	return os.Rename(path, path+".whole")
@@ -218,6 +224,9 @@ func (c *importCommand) conclude(report backup.Imported) error {
 	case !report.Checked && !c.Edited:
 		fmt.Fprintln(os.Stderr, "warning: the file has no checksum, so nothing shows that it is whole")
 	}
+	if report.Flaw != "" {
+		fmt.Fprintf(os.Stderr, "warning: in the file, %s. If a currency had to be written, the account %s has any difference\n", report.Flaw, backup.Suspense)
+	}
 	warnOfUnreadable(report.Unreadable)
 	text := fmt.Sprintf("wrote %d keys and found %d already there", report.Written, report.Unchanged)
 	if report.Expired > 0 {
@@ -233,7 +242,7 @@ func (c *importCommand) conclude(report backup.Imported) error {
 		text += fmt.Sprintf(", but left %d alone that exist with other contents, such as %q: pass --overwrite to replace them", len(report.Kept), someOf(report.Kept))
 	}
 	switch others := fmt.Sprintf("; %d other keys remain that the file lacks, such as %q", len(report.Others), someOf(report.Others)); {
-	case report.Partial != nil:
+	case report.Partial != nil && !report.OthersKnown:
 		text += fmt.Sprint("; the file ", report.Partial)
 	case !report.OthersKnown:
 		text += "; this device cannot see whether other keys remain"
@@ -242,7 +251,10 @@ func (c *importCommand) conclude(report backup.Imported) error {
 	case len(report.Others) > 0:
 		text += others + ": pass --replace to delete them"
 	}
-	if len(report.Kept) > 0 {
+	if report.MembersKept {
+		text += "; its members and accounts were left out, since the app has others"
+	}
+	if len(report.Kept) > 0 || report.MembersKept {
 		return txnjson.Errorf("check_failed", "%s", text)
 	}
 	others := make([]txnjson.Name, len(report.Others))

@@ -204,3 +204,14 @@ func TestARestoreMendsTheNameOfACounterThatHasNotChanged(test *testing.T) {
 	require.Contains(t, t.run("export --app new.json --timeout 30s"), "exported 2 keys")
 	require.Equal(t, "5", strings.TrimSpace(t.run("get balance --app new.json --timeout 30s")))
 }
+
+func TestAFileThatIsLostLaterHidesNoNameThatItCouldRead(test *testing.T) {
+	t := govern(test, 4)
+	t.run("put k v --app app.json --timeout 30s")
+	t.rekey("app", "kept", "--other-file-lost")
+	t.run("add ada 100 --app kept.json --timeout 30s")
+	t.rekey("kept", "lost", "--other-file-lost")
+	t.run("add ada 1 --app lost.json --timeout 30s")
+	t.rekey("kept", "last", "--other-file-lost")
+	require.Contains(t, t.run("export --app last.json --timeout 30s"), "exported 2 keys")
+}

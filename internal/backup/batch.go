@@ -83,7 +83,7 @@ func (m Import) restoreBatch(ctx context.Context, batch []*entry) ([]fate, error
 		}
 		var steps [][]ringcohort.Op
 		if fates[i], steps = m.plan(e.key, e.want, have, false); fates[i] == written {
-			write.Checks, write.Ops = append(write.Checks, asRead(e.key, have, 0)), append(write.Ops, steps[0]...)
+			write.Checks, write.Ops = append(write.Checks, asRead(e.key, have)), append(write.Ops, steps[0]...)
 		}
 	}
 	if applied, err := m.tryBatch(ctx, write); !applied {

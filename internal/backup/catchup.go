@@ -63,7 +63,7 @@ func (p *pass) takePage(entries []ringcohort.Entry) error {
 	entries = slices.DeleteFunc(entries, func(entry ringcohort.Entry) bool { return !p.note(&entry) })
 	p.Progress(p.done, 0)
 	p.mu.Unlock()
-	rows, err := rowsOf(entries)
+	rows, err := p.spool.rowsOf(entries)
 	if err != nil {
 		return err
 	}
@@ -160,7 +160,7 @@ func (x *exporter) keep(key string, r ringcohort.Result, err error) error {
 	if len(r.Items) > 0 {
 		x.itemBytes = max(x.itemBytes/2, 1+bytesOf(r)/int64(len(r.Items)))
 	}
-	rows, err := rowsOf([]ringcohort.Entry{{Key: key, Result: r}})
+	rows, err := x.spool.rowsOf([]ringcohort.Entry{{Key: key, Result: r}})
 	if err != nil {
 		return err
 	}

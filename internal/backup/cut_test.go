@@ -26,7 +26,7 @@ func TestAnExportThatIsCutAnywhereReplacesNothing(t *testing.T) {
 		cut := file[:length]
 		_, err := Import{Client: ring, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(cut))
 		require.ErrorIs(t, err, ringcohort.ErrInvalid, "%q", cut)
-		if length > strings.Index(file, "\t") {
+		if length > 0 {
 			_, err = Import{Client: ring, Progress: quiet}.Run(t.Context(), strings.NewReader(cut))
 			require.ErrorIs(t, err, ringcohort.ErrInvalid, "%q", cut)
 		}

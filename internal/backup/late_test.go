@@ -74,7 +74,7 @@ func TestAnInterruptedImportsLateWritesUndoNothingAfterItsRerun(t *testing.T) {
 }
 
 func TestARerunCarriesOnWhenALateWriteLandsInIt(t *testing.T) {
-	for name, before := range map[string]string{"new": "", "overwritten": `{"key":"k","value":"old"}`, "deleted": `{"key":"other","value":"old"}`} {
+	for name, before := range map[string]string{"new": "", "overwritten": `{"key":"k","value":"old"}` + "\n", "deleted": `{"key":"other","value":"old"}` + "\n"} {
 		t.Run(name, func(t *testing.T) {
 			m := filled(t, before)
 			held := interruptedImport(t, m, longList)
@@ -117,12 +117,13 @@ func (m *markless) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, 
 	return m.Memory.Do(ctx, t)
 }
 
-func TestAnImportMakesKeysWhereNoMarkHolds(t *testing.T) {
+// A write that checked only for absence could land after a rerun, and after the app had deleted the key.
+func TestAnImportMakesNoKeyWithoutAMark(t *testing.T) {
 	m := &markless{Memory: &wholetest.Memory{}}
 	_, err := Import{Client: m, Progress: quiet}.Run(t.Context(), strings.NewReader(longList))
-	require.NoError(t, err)
-	assertHolds(t, m.Memory, longList)
-	assert.Equal(t, markTries, m.refusals)
+	require.ErrorIs(t, err, ringcohort.ErrUnavailable)
+	assertHolds(t, m.Memory, "")
+	assert.GreaterOrEqual(t, m.refusals, stillTries)
 }
 
 // Unavailable says that nothing changed.

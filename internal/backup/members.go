@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"maps"
-	"math/big"
 	"slices"
 	"sync"
 
@@ -81,16 +80,6 @@ func (r *records) funded(account wire.ShortID, currency string) bool {
 	return r.all[recordKey(txn.RecordFunds, account, currency)].Found
 }
 
-func (r *records) sum(currency string) *big.Int {
-	sum := new(big.Int)
-	for account, counters := range r.Ledgers[currency] {
-		if r.funded(account, currency) {
-			sum.Add(sum, big.NewInt(counters.Funds)).Sub(sum, big.NewInt(counters.Limit))
-		}
-	}
-	return sum
-}
-
 // wellFormed reports whether a line is no record, or one as an export writes it.
 func wellFormed(key string, want ringcohort.Result) bool {
 	record, ok := client.ParseRecord(key)
@@ -127,17 +116,15 @@ func scanRecords(ctx context.Context, c Client) (*records, error) {
 }
 
 // checkRecords changes nothing. It gives the app's own, if they matter.
-func (m Import) checkRecords(ctx context.Context) (*records, error) {
+func (m Import) checkRecords(ctx context.Context, state condition) (*records, error) {
 	switch {
 	case len(m.saved.all) == 0 && (!m.hasMembers || !m.Replace):
 		return newRecords(), nil
 	case len(m.saved.all) > 0 && m.owner == nil:
 		return nil, txnjson.Invalid("the file has members, as %q shows: import it with the own file of an app that was made with --members", slices.Min(slices.Collect(maps.Keys(m.saved.all))))
 	}
-	for _, currency := range slices.Sorted(maps.Keys(m.saved.Ledgers)) {
-		if sum := m.saved.sum(currency); sum.Sign() != 0 {
-			return nil, txnjson.Invalid("the balances in %q sum to %d, and not to 0: the file was edited, or is not the whole app at one instant", currency, sum)
-		}
+	if err := m.checkBooks(state); err != nil {
+		return nil, err
 	}
 	live, err := scanRecords(ctx, m.Client)
 	switch {

@@ -20,7 +20,7 @@ func (m Import) scanNaming(ctx context.Context, lines map[string]int, fates map[
 	for key, fate := range fates {
 		if fate == unchanged && !found.listed[lines[key]] {
 			touched = true
-			group.start(touching, 0, func() error { return untilStill(key, func(int) error { return m.touch(touching, key) }) })
+			group.start(touching, 0, func() error { return untilStill(key, func() error { return m.touch(touching, key) }) })
 		}
 	}
 	if err := group.Wait(); err != nil || !touched {

@@ -19,24 +19,31 @@ import (
 type Partial struct {
 	Group       string   `json:"group,omitempty"`
 	MissingArcs []string `json:"missing_arcs,omitempty"`
+	// Flaw is what is wrong with the app's accounts.
+	Flaw string `json:"flaw,omitempty"`
 }
 
 type heading struct {
 	Partial *Partial `json:"partial"`
 }
 
+func (p *Partial) lacksKeys() bool { return p != nil && (p.Flaw == "" || len(p.MissingArcs) > 0) }
+
 func (p *Partial) String() string {
-	if p.Group != "" {
+	switch {
+	case p.Group != "":
 		return fmt.Sprintf("holds only the group %q", p.Group)
+	case p.lacksKeys():
+		return fmt.Sprintf("lacks the keys of the arcs %q", p.MissingArcs)
 	}
-	return fmt.Sprintf("lacks the keys of the arcs %q", p.MissingArcs)
+	return "is no whole backup: " + p.Flaw
 }
 
-func partialOf(part snapshot.Part) *Partial {
-	if part.Group == "" && len(part.Without) == 0 {
+func partialOf(part snapshot.Part, flaw string) *Partial {
+	if part.Group == "" && len(part.Without) == 0 && flaw == "" {
 		return nil
 	}
-	p := &Partial{Group: strings.ToValidUTF8(part.Group, "\ufffd")}
+	p := &Partial{Group: strings.ToValidUTF8(part.Group, "\ufffd"), Flaw: flaw}
 	for _, arc := range slices.SortedFunc(slices.Values(part.Without), func(a, b ring.Arc) int { return cmp.Compare(a.Start, b.Start) }) {
 		p.MissingArcs = append(p.MissingArcs, arc.String())
 	}
@@ -60,6 +67,12 @@ func IsWhole(export io.ReadSeeker) bool {
 		return nil
 	})
 	return state.partial == nil && (hasKeys || err != nil)
+}
+
+// IsIntact reports whether a file's checksum bears it out.
+func IsIntact(export io.ReadSeeker) bool {
+	state, _ := eachRecord(context.Background(), export, func(int, string, ringcohort.Result) error { return nil })
+	return state.integrity == intact
 }
 
 // before puts the heading, if there is one, ahead of some lines.

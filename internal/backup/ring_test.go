@@ -91,3 +91,20 @@ func TestImportExtendsNoListButItsOwn(t *testing.T) {
 	assert.Equal(t, Imported{Written: 1, Kept: []string{"older", "shortened"}, OthersKnown: true}, report)
 	assert.Equal(t, list("older", batchItems)+list("shortened", batchItems)+list("unfinished", batchItems+1), exportRing(t, client))
 }
+
+func TestAnAppsOwnEditIsNotTakenForAnImportsMark(t *testing.T) {
+	list := func(items int) string {
+		return `{"key":"k","items":[` + strings.Repeat(`{"value":"x"},`, items-1) + `{"value":"x"}]}` + "\n"
+	}
+	file := list(batchItems - 1 + unfinishedMark)
+	m := filled(t, file)
+	ops := []ringcohort.Op{{Kind: ringcohort.OpAppend, Key: "k", Value: []byte("x")}}
+	for _, item := range m.Keys()["k"].Items[:unfinishedMark] {
+		ops = append(ops, ringcohort.Op{Kind: ringcohort.OpRemove, Key: "k", Item: item.ID})
+	}
+	apply(t, m, ops...)
+	report, err := load(t, m, file, false)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"k"}, report.Kept)
+	assertHolds(t, m, list(batchItems))
+}

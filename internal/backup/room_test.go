@@ -70,7 +70,7 @@ func TestSmallKeysThatFillAQuotaAreRestoredUnderIt(t *testing.T) {
 		require.Greater(t, time.Since(client.began), txn.Memory, "the requests fitted too, so this shows nothing")
 
 		began := time.Now()
-		_, err = Import{Client: client, Progress: quiet}.Run(t.Context(), strings.NewReader(`{"key":"one more","number":1}`))
+		_, err = Import{Client: client, Progress: quiet}.Run(t.Context(), strings.NewReader(`{"key":"one more","number":1}`+"\n"))
 		require.ErrorIs(t, err, ringcohort.ErrFull)
 		require.Zero(t, time.Since(began), "waiting cannot help")
 	})

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -45,6 +46,7 @@ type spool struct {
 	sealer      cipher.AEAD
 	start, size int64
 	held        index
+	hasMembers  bool
 }
 
 // row is one key as it was read.
@@ -74,13 +76,17 @@ func cutField(rows []byte) (field, rest []byte) {
 	return rows[n:][:length], rows[n:][length:]
 }
 
-func rowsOf(entries []ringcohort.Entry) (rows []byte, err error) {
+func (s *spool) rowsOf(entries []ringcohort.Entry) (rows []byte, err error) {
 	var line bytes.Buffer
 	write := txnjson.Writer(&line)
 	for i := range entries {
 		entry := &entries[i]
 		line.Reset()
-		if err := write(new(recordOf(entry.Key, entry.Result))); err != nil {
+		r := recordOf(entry.Key, entry.Result)
+		if !s.hasMembers {
+			_, r.Plain = client.ParseRecord(entry.Key)
+		}
+		if err := write(&r); err != nil {
 			return nil, err
 		}
 		rows = row{[]byte(entry.Key), bytes.TrimSpace(line.Bytes()), entry.Version}.appendTo(rows)
@@ -100,7 +106,7 @@ func openSpool(file *os.File, app *ringcohort.App) (*spool, error) {
 		return nil, err
 	}
 	key, _ := hkdf.Key(sha256.New, app.Signing[:], nil, "ringcohort spool 1", chacha20poly1305.KeySize) // fails only for a huge length
-	s := &spool{file: file, start: int64(len(heading(spoolFormat))), size: size, held: index{entries: map[keyID]indexed{}}}
+	s := &spool{file: file, hasMembers: app.Members, start: int64(len(heading(spoolFormat))), size: size, held: index{entries: map[keyID]indexed{}}}
 	s.sealer, _ = chacha20poly1305.NewX(key) // fails only for a wrong size of key
 	// This stops at a frame that a crash has torn, or that is of another format or purpose.
 	s.size, _ = s.eachRead(func(r row, _ int64) error {

@@ -106,8 +106,8 @@ func (w *writer) startUnsettled(ctx context.Context) {
 func (w *writer) startAlone(ctx context.Context, e *entry) {
 	w.flight.start(ctx, bytesOf(e.want), func() error {
 		var outcome fate
-		err := untilStill(e.key, func(try int) (err error) {
-			outcome, err = w.restore(ctx, e.key, e.want, w.makeRoom, try)
+		err := untilStill(e.key, func() (err error) {
+			outcome, err = w.restore(ctx, e.key, e.want, w.makeRoom)
 			return err
 		})
 		w.mu.Lock()

@@ -62,8 +62,9 @@ func NewPass(owner *App, scheme identity.Scheme, signing identity.Seed, member w
 }
 
 // NewGuest makes the file that may take a pass. Its secret follows from its own signing key alone, so no other file can open the invitation.
-func NewGuest(owner *App, scheme identity.Scheme, signing identity.Seed, pass wire.ShortID, expires wire.Time) *App {
-	guest := NewPass(owner, scheme, signing, pass, expires)
+// Its card has no date, which a wrong clock would spoil: its grant lapses by the ring's time.
+func NewGuest(owner *App, scheme identity.Scheme, signing identity.Seed, pass wire.ShortID) *App {
+	guest := NewPass(owner, scheme, signing, pass, 0)
 	guest.Sealing = []SealingSecret{{guestGeneration, identity.Seed(newKeyring(guest).derive(signing, "ringcohort guest 1"))}}
 	Vouch(guest)
 	return guest

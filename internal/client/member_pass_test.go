@@ -15,7 +15,7 @@ import (
 func TestOnlyItsLinkOpensAnInvitation(t *testing.T) {
 	owner := NewAppKeys(rand.NewChaCha8([32]byte{}), "club")
 	owner.Members, owner.Charters = true, []wire.SignedCharter{{}}
-	guest := NewGuest(&owner, nil, identity.Seed{1}, 5, 0)
+	guest := NewGuest(&owner, nil, identity.Seed{1}, 5)
 	record, err := json.Marshal(GrantRecord{Right: RightTake, Pass: guest.Grant.Acting().Pass, Invitation: []byte("the pass"), Seal: guest.Sealing[0].Secret})
 	require.NoError(t, err)
 	stored, err := newKeyring(&owner).sealGrant(rand.New(rand.NewPCG(1, 2)), rosterGroup, 5, record)

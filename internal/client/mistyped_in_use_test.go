@@ -190,3 +190,19 @@ func TestARunningClientDoesNotKeepAnEmptyAppsVerdict(t *testing.T) {
 		require.ErrorIs(t, wrong.Put("ada", "spoilt"), errDenied, name)
 	}
 }
+
+func TestAnEmptyAppsVerdictLetsNoMistypedFileOverwriteAKeyWhileAnArcIsOut(t *testing.T) {
+	r := ringOfSixteenArcs(t)
+	app := r.NewApp("club")
+	wrong, key := oldFile(r, app.File, slipInSealing), keyInHalf(app, 0, "a")
+	_, err := wrong.Get(key)
+	require.NoError(t, err)
+	silenceUpperHalf(r)
+	_, err = wrong.Get(key)
+	require.NoError(t, err)
+	require.NoError(t, app.Put(key, "sound"))
+	r.Run(10 * time.Second)
+	require.Error(t, wrong.Put(key, "spoilt"))
+	_, err = app.Get(key)
+	require.NoError(t, err)
+}

@@ -54,6 +54,8 @@ type keyring struct {
 	sealers         map[uint8][]cipher.AEAD
 	newest, sealing uint8
 	loss            txn.Note
+	// legible are keys whose stored names a file with a loss has opened.
+	legible map[wire.Name]bool
 	// markers make each generation's fingerprints. markersByAge has every secret's, and begins with the blinder.
 	markers       map[uint8]*marker
 	markersByAge  []*marker

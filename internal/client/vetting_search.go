@@ -85,13 +85,7 @@ func (v *vetting) listAfter(name wire.Name, limit uint32) *stretch {
 
 // lookAt lists from just before a key, since a get would not bring its sealed name. A device searches that group first.
 func (v *vetting) lookAt(name wire.Name, owner *vetted) {
-	before := name
-	for i := len(before.Key) - 1; i >= 0; i-- {
-		if before.Key[i]--; before.Key[i] != math.MaxUint8 {
-			break
-		}
-	}
-	hint := v.listAfter(before, 1)
+	hint := v.listAfter(justBefore(name), 1)
 	hint.owner, hint.sought = owner, name
 	v.hints, owner.unseen = append(v.hints, hint), owner.unseen+1
 	if i := slices.IndexFunc(v.stretches, func(s *stretch) bool { return s.from.after.Group == name.Group }); i > 0 {
@@ -114,7 +108,7 @@ func (v *vetting) widen() {
 // readOn reads the hints that a request waits for, and the stretches if the search is wanted.
 func (v *vetting) readOn(searching bool) {
 	v.hints = slices.DeleteFunc(v.hints, func(s *stretch) bool {
-		needless := s.owner != nil && (s.owner.done == nil || s.owner.needsAll)
+		needless := s.owner != nil && (s.owner.done == nil || s.owner.needsAll && !v.wasEmpty)
 		if needless && s.cancel != nil {
 			s.cancel()
 		}
@@ -198,4 +192,13 @@ func generationOf(listed *wire.Listed) uint8 {
 		return listed.Value[0]
 	}
 	return listed.Label[0]
+}
+
+func justBefore(name wire.Name) wire.Name {
+	for i := len(name.Key) - 1; i >= 0; i-- {
+		if name.Key[i]--; name.Key[i] != math.MaxUint8 {
+			break
+		}
+	}
+	return name
 }

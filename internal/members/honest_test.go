@@ -273,3 +273,15 @@ func TestAMemberCannotHoardQuota(t *testing.T) {
 	}
 	require.Equal(t, 4, loans, "the arc had 128 KiB, and may have her budget and 64 KiB")
 }
+
+func TestAnInvitationLastsByTheRingsTime(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	c.admin.Now = func() time.Time { return time.Unix(1, 0) }
+	c.accept(c.admin.Invite(t.Context(), "ada", time.Minute))
+	late, err := c.admin.Invite(t.Context(), "bo", time.Minute)
+	require.NoError(t, err)
+	c.Run(61 * time.Second)
+	_, err = c.Accept(t.Context(), late.Link, sim.HostConfig{})
+	require.ErrorIs(t, err, errNotFound)
+}

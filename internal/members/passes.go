@@ -77,7 +77,7 @@ func (a *App) issue(ctx context.Context, name string, life time.Duration, ready 
 		}
 		pass, old := client.NewPass(a.File, a.Scheme, a.draw(), e.Address, 0), e.Pass
 		e.Pass = pass.Grant.Acting().Pass
-		guest := client.NewGuest(a.File, a.Scheme, a.draw(), e.Pass, wire.TimeOf(a.Now().Add(life)))
+		guest := client.NewGuest(a.File, a.Scheme, a.draw(), e.Pass)
 		file, _ := json.Marshal(pass) // it always encodes
 		offer := put(grantKey(client.Roster, e.Pass), client.GrantRecord{
 			Right: client.RightTake, Pass: guest.Grant.Acting().Pass, BudgetBytes: guestBudget, Invitation: file, Seal: guest.Sealing[0].Secret,

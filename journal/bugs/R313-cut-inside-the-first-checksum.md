@@ -8,4 +8,4 @@
 
 **Test.** `TestAnExportThatIsCutAnywhereReplacesNothing` cuts at every byte, and failed before.
 
-**Cost.** `--replace` needs `--edited` for such a file. Without `--replace`, an export that is cut just before its first checksum still has its one key written, with the warning.
+**Cost.** `--replace` needs `--edited` for such a file. [KN6](KN6-import-took-a-stump.md) has the other modes.

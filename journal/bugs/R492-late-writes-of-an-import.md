@@ -11,11 +11,10 @@ Reading the code gave a third case: a late write that makes a key checked only t
 **Fix.** Every write of an import checks that its key is as it was read: by its version, also if it cannot be unsealed, or by its mark if it is absent. If the check fails, the import reads the key again, up to ten times.
 So a rerun also carries on when a late write lands in it, where it exited 4.
 
-**Tests.** `TestAnInterruptedImportsLateWritesUndoNothingAfterItsRerun`, `TestARerunCarriesOnWhenALateWriteLandsInIt`, `TestAnImportNamesAKeyThatNeverHoldsStill`, `TestAnImportMakesKeysWhereNoMarkHolds`, and both testers' scripts.
+**Tests.** `TestAnInterruptedImportsLateWritesUndoNothingAfterItsRerun`, `TestARerunCarriesOnWhenALateWriteLandsInIt`, `TestAnImportNamesAKeyThatNeverHoldsStill`, and both testers' scripts.
 
 **Cost.** `--overwrite` and `--replace` stop at a key that a running app writes faster than they can read and write it. Deleting an unreadable key takes one more read.
 
 **Limits.** The interrupted run's writes are of unknown outcome, so they may still change a key that nothing has written since. That matters only if another file is imported within the minute, or none.
-The third case remains in arcs of the first release's rules, which give no marks, and beside an app that deletes so fast that three marks in a row are spoilt.
 
 **What failed.** The first draft took a mark of 0 for none, and a void mark for a real one, so it could make no key under the first release's rules.

@@ -90,8 +90,13 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [K22](K22-passing-faults.md) | two passing faults were taken for damage | fixed |  |
 | [KN2](KN2-stock-client-added-twice.md) | a stock Redis client added twice | fixed | `TestAPipelineIsAnsweredWithinTheTimeoutUnlessItsLibraryWaits` |
 | [KN3](KN3-a-crash-forgot-a-write.md) | a crashed client's next run missed its write (also GW7, CL3) | fixed | `TestACrashForgetsNoWriteThatMayStillApply` |
+| [KN4](KN4-late-import-undid-a-delete.md) | a killed import brought back a deleted key | fixed | `TestAnImportMakesNoKeyWithoutAMark` |
 | [KN5](KN5-full-and-then-applied.md) | a write applied after its only answer was `full` | fixed | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
+| [KN6](KN6-import-took-a-stump.md) | an import extended an app's own list, and took a file's first line for all of it | fixed | `TestAnAppsOwnEditIsNotTakenForAnImportsMark` |
+| [KN7](KN7-partial-export-replaced-the-whole-one.md) | a damaged partial export replaced the only whole one (also J9) | fixed | `TestADamagedPartialExportReplacesNoWholeOne` |
 | [KN8](KN8-write-off-stops-another-arc.md) | a write-off stopped another arc (also J29) | fixed | `TestAWriteOffStopsNoOtherArc` |
+| [KN9](KN9-mistyped-file-overwrote-a-key.md) | a mistyped file overwrote a sound key while another arc was out (also J8) | fixed | `TestAnEmptyAppsVerdictLetsNoMistypedFileOverwriteAKeyWhileAnArcIsOut` |
+| [KN10](KN10-sound-counter-left-the-export.md) | a sound counter dropped out of exports | fixed | `TestAFileThatIsLostLaterHidesNoNameThatItCouldRead` |
 | [KN12](KN12-no-steward-left.md) | two stewards put each other out, and none was left (also J22) | fixed | `TestTwoStewardsCannotPutEachOtherOut` |
 | [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored can recover an arc twice, which loses one side's writes | **open** | `TestARestoredStewardCannotRecoverAnArcTwice` |
 | [KN14](KN14-leaving-with-a-seat.md) | `leave` succeeded on a wiped peer that still had a seat | fixed | `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft` |
@@ -140,6 +145,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [N18](N18-open-files.md) | connections took the store's descriptors (also L7) | fixed | `TestConnectionsLeaveTheStoreItsFiles` |
 | [N20](N20-lying-reports.md) | two lying cards held a peer's uplink at 0.5 Mbit/s | fixed | `TestTwoCardsCannotSlowAPeersUplink` |
 | [OP1](OP1-order-carries-a-recovery.md) | the recovery of one arc published another's abandoned one | fixed | `TestNoOrderCarriesAnUnpublishedRecovery` |
+| [OP2](OP2-one-put-spoilt-every-backup.md) | one put by a limited device made every backup unrestorable | fixed | `TestAKeyThatIsNamedLikeARecordSpoilsNoBackup` |
+| [OP4](OP4-unbalanced-exports.md) | after a recovery that lost half of a payment, exports succeeded and none could be imported | fixed | `TestAnExportWhoseBalancesDoNotAddUpFailsAndCanStillBeImported` |
 | [OP5](OP5-rivals-repeat-versions.md) | two recoveries of one arc give out the same versions | **open** | `TestRivalRecoveriesGiveOutOtherVersions` |
 | [OP7](OP7-another-steward-lifts-a-quota.md) | another steward's plain `admit` lifted an app's quota | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
 | [OP8](OP8-old-revocation-stops-an-arc.md) | `invite` published an old revocation, and stopped an arc | fixed | `TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn` |
@@ -148,6 +155,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC4](PC4-a-fresh-copy-kept-expired-keys.md) | a fresh copy of a group with many ttls kept expired keys | fixed | `TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs` |
 | [PC5](PC5-a-failed-id-was-used-again.md) | a failed transfer's id was used again | fixed | `TestAFailureIsNoOutcomeWhileAnotherArcIsOut` |
 | [PC7](PC7-a-slow-clock-stopped-payments.md) | one coordinator's slow clock stopped members' payments out of its arcs | fixed | `TestAPaymentMayBeDatedByThePayeesArcThoughThePayersLags` |
+| [PC8](PC8-wrong-clock-spent-an-invitation.md) | a wrong clock made `join` call a fresh invitation used | fixed | `TestAnInvitationLastsByTheRingsTime` |
 | [PC9](PC9-a-write-lands-minutes-late.md) | while an arc's time lags, a write of unknown outcome can land minutes late | **open** | `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` |
 | [PC10](PC10-poster-could-not-remove-last-item.md) | over Redis, a poster could not remove its own item if that was the list's last | fixed | `TestAMemberWhoMayNotDeleteAListCanEmptyAndRefillIt` |
 | [PC11](PC11-an-undone-leap-erased-new-keys.md) | after a short leap of the clocks was undone, a dated write erased its key | fixed | `TestAShortLeapThatIsUndoneMakesNoNewDateOverdue` |
