@@ -36,9 +36,10 @@ func deliverLate(t *testing.T, slow int) {
 		p.StepClock(-4 * time.Minute)
 	}
 	for range 9 {
-		w.put("k", "read and written since")
+		w.expect("k", "first")
 		w.Run(10 * time.Second)
 	}
+	w.put("k", "read and written since")
 	released = true
 	sender.Process().Send(w.coordinator("k").Addr(), held)
 	w.Run(5 * time.Second)

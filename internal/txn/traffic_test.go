@@ -24,6 +24,8 @@ type traffic struct {
 	groups  []wire.ID
 	// open are the requests that may still have intents.
 	open []*sending
+	// draw gives each new request.
+	draw func() *sending
 	// commit makes one block of some admitted entries.
 	commit func(testArc, []wire.Entry) []wire.Receipt
 }
@@ -43,6 +45,7 @@ func newTraffic(t *testing.T, seed uint64, rules uint32, commit func(testArc, []
 	a := newArc(t, ring.Arc{})
 	a.Rules = rules
 	w := &traffic{Rand: rand.New(rand.NewPCG(seed, 0)), arcs: []testArc{a}, commit: commit, groups: moreGroups}
+	w.draw = w.request
 	for n := range 7 {
 		w.groups = append(w.groups, txntest.ID(1+n))
 	}
@@ -66,7 +69,7 @@ func newTraffic(t *testing.T, seed uint64, rules uint32, commit func(testArc, []
 
 func (w *traffic) run(steps int) {
 	for step := range steps {
-		w.open = append(w.open, w.request())
+		w.open = append(w.open, w.draw())
 		for range 1 + w.IntN(3) {
 			w.sendSome(anyOf(w, w.arcs...))
 		}
