@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
@@ -190,4 +191,14 @@ func TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget(t *testing.T) {
 	for _, bytes := range a.spendings() {
 		require.Zero(t, bytes)
 	}
+}
+
+func TestOneGroupsBudgetDoesNotRefuseAnothersValue(t *testing.T) {
+	if openbug.Fails(t, "PC13") {
+		return
+	}
+	a, _, index, photos := twoArcs(t)
+	ada := a.member(1)
+	a.do(ada.mayWrite(index.Group, 200_000))
+	a.expectBy(wire.VerdictYes, ada, ada.page(index.Group, 0, 1), ada.page(photos.Group, 0, 600_000))
 }

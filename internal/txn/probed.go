@@ -38,3 +38,9 @@ func (p *part) roomForProbe() bool {
 	p.Tally.Debt = max(p.Tally.Debt, sweepSteps) // some of the marks may have lapsed
 	return false
 }
+
+// borrowsProbesRoom lets an app be refused whose requests took all its room before its quota fell. A member has its shared mark.
+func (p *part) borrowsProbesRoom() bool {
+	return !p.rules6() && p.entry.Step == wire.StepVote && !p.reads && !p.txn.Acting.ByMember() &&
+		p.usageOf(probeAccount(p.txn.App)).overhead.Bytes <= hearsayBytes/2
+}

@@ -163,3 +163,15 @@ func TestAnAppWithNoRoomForRequestsCanStillDeleteSmallKeys(t *testing.T) {
 	a.do(version, remove(x))
 	a.expect(wire.VerdictFull, a.request(version, remove(x)))
 }
+
+func TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw(t *testing.T) {
+	a, _, x, _ := twoArcs(t)
+	large := a.NameIn(a.Context.Arc, 1)
+	a.do(put(large, megabyte))
+	for range 9 {
+		a.do(add(x, 1), get(large))
+	}
+	a.Become(a.Grant.Card.App, 1000)
+	a.expect(wire.VerdictFull, a.request(add(x, 1)))
+	require.Equal(t, txn.FateWithdrawn, a.withdraw(a.request(add(x, 1)), x))
+}

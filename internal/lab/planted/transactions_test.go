@@ -81,6 +81,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a count outlasts its grant", "txn/member_budget.go", "s.Stored > 0", alwaysFalse, "TestANewGrantRemembersWhatItsMemberHasStored"},
 		{"an intent's charge is stored", "txn/intent.go", "!p.txn.Acting.ByMember()", alwaysTrue, "TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget"},
 		{"a denial outlasts a new grant", "txn/part.go", "p.barUngranted(c)", skipped, "TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns"},
+		{"an app can be refused", "txn/memo.go", "p.borrowsProbesRoom()", alwaysFalse, "TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw"},
 		{"a delete needs no room", "txn/room.go", "p.onlyErases(results)", alwaysFalse, "TestAnAppWithNoRoomForRequestsCanStillDeleteSmallKeys"},
 
 		// Time may go back.

@@ -1,0 +1,13 @@
+# J28: an app with no room for a refusal's mark got no verdict
+
+**Fixed.** A review suspected it, and a test of one arc showed it. After its quota fell, an app with over 8 MiB of remembered requests was told to wait for each write and each withdrawal, until those requests lapsed.
+
+**Cause.** As in [ME7](ME7-past-its-budget-a-member-hung.md), a no is final only with a mark, and there was no room for one.
+
+**Fix.** Under rules 7 such a write's mark may use half of the account that probes' marks have. That is over 3,000 at a time, and each lapses with its deadline.
+
+**Tests.** `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw`.
+
+**Cost.** Such an app's probes may have only half of their account.
+
+**Rejected.** One floor for the whole app, as a member has in a group, would have to follow the arc through its splits.
