@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -20,8 +21,13 @@ const lockBytes = 160
 
 // placeIntent locks the keys, and stores the signed request so that anyone can finish it. Each
 // half of the arc that has keys gets a copy, so that the arc can split meanwhile. It gives the memos' Charged.
-func (p *part) placeIntent() (charged int64) {
+//
+// One that cannot commit may have ops that were never judged. So it holds no amounts in escrow, and no room for writes.
+func (p *part) placeIntent(mayCommit bool) (charged int64) {
 	for i := range p.cells {
+		if want := &p.cells[i].want; !mayCommit {
+			want.Delta, want.Low, want.High = 0, math.MinInt64, math.MaxInt64
+		}
 		p.cells[i].lock(p.nextStamp())
 	}
 	p.saveCells()
@@ -41,6 +47,9 @@ func (p *part) placeIntent() (charged int64) {
 	}
 	charged = p.chargeIntent(stored, +1)
 	p.chargeSender(charged, 0)
+	if mayCommit {
+		p.reserveRoom(+1)
+	}
 	if p.rules6() || !p.txn.Acting.ByMember() {
 		return 0
 	}
@@ -56,17 +65,21 @@ func (p *part) intentBytes() int {
 	return copies[0] + copies[1] + len(p.cells)*lockBytes
 }
 
-// chargeIntent counts an intent against its app, and keeps room for the most that it can write.
+// chargeIntent counts an intent against its app.
 func (p *part) chargeIntent(stored int, sign int64) (bytes int64) {
 	bytes = sign * int64(stored+len(p.cells)*lockBytes)
 	p.chargeOverhead(p.txn.App, bytes)
 	p.countBorrowing(sign)
+	return bytes
+}
+
+// reserveRoom keeps room for the most that an intent can write.
+func (p *part) reserveRoom(sign int64) {
 	for j, i := range p.opCells {
 		if op := &p.txn.Ops[j]; i >= 0 && op.Kind != wire.OpGet {
 			p.usageOf(p.txn.App).overhead.Reserved += sign * (int64(keyOverhead+len(op.Label)+1) + sizeOfItem(op.Value))
 		}
 	}
-	return bytes
 }
 
 func (p *part) liftIntent() {
@@ -81,6 +94,9 @@ func (p *part) liftIntent() {
 		stored += bytes
 	}
 	p.chargeSender(cmp.Or(-p.memos[0].Charged, p.chargeIntent(stored, -1)), 0) // a split may have left less of it here
+	if voted, _ := p.memos[0].vote(); voted.Yes() {
+		p.reserveRoom(-1)
+	}
 }
 
 func halfOf(arc ring.Arc, p ring.Position) int {

@@ -1,6 +1,7 @@
 package txn_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +43,23 @@ func TestNoEvidenceAppliesTheOpsBeforeAnUnsuitedOne(t *testing.T) {
 	yes := voteOn(request, wire.VerdictYes)
 	split[0].Commit(txn.Unsigned(wire.StepResolve, request, b.Forge(yes), split[1].Forge(yes)))
 	require.Equal(t, wire.KindAbsent, testArc{split[0], a.requests}.read(get(suited)).Kind)
+}
+
+func TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow(t *testing.T) {
+	a, b, counter, y := twoArcs(t)
+	value := a.NameIn(a.Context.Arc, 1)
+	a.do(put(value, "no counter"), add(counter, math.MaxInt64-10))
+	a.expect(wire.VerdictWrongKind, a.request(add(value, 1), add(counter, 1000), add(y, 1)))
+	first := a.request(add(counter, 10), add(y, -10))
+	a.expect(wire.VerdictYes, first)
+	require.False(t, resultOf(a.vote(a.request(first.Ops...))).Verdict.Yes(), "only one of them fits")
+	a.resolve(first, b.expect(wire.VerdictYes, first))
+}
+
+func TestPutsAfterAnUnsuitedOpReserveNoRoom(t *testing.T) {
+	a, _, x, y := twoArcs(t)
+	other := a.NameIn(a.Context.Arc, 1)
+	a.Become(a.Grant.Card.App, 100_000)
+	a.expect(wire.VerdictWrongKind, a.request(put(x, "no counter"), add(x, 1), put(x, megabyte), add(y, 1)))
+	a.do(put(other, "v"))
 }

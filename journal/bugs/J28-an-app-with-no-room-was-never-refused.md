@@ -4,7 +4,7 @@
 
 **Cause.** As in [ME7](ME7-past-its-budget-a-member-hung.md), a no is final only with a mark, and there was no room for one.
 
-**Fix.** Under rules 7 such a write's mark may use half of the account that probes' marks have. That is over 3,000 at a time, and each lapses with its deadline.
+**Fix.** Under rules 7 such a write's mark may use half of the account that probes' marks have. That is over 3,000 at a time, and each lapses with its deadline. An app that has filled its room with marks alone still waits for those to lapse.
 
 **Tests.** `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw`.
 
