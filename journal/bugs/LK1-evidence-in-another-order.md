@@ -16,4 +16,5 @@
 
 **Cost.** A coordinator goes through up to 64 transactions' evidence for each, as voters already did. That was not measured.
 
-A coordinator of version 0.4 can still be made to differ. The repair needs f + 1 voters that still agree.
+A coordinator of version 0.4 can still be made to differ. On real processes, an arc that 0.4 had left with two of four voters differing served 22 s after their upgrade.
+The repair needs f + 1 voters that still agree. With all four differing, `health` said `out`, and `recover --accept-loss` brought the arc back from one of them.

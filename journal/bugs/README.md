@@ -45,6 +45,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [F15](F15-ordinary-files.md) | the founding steps, and files as people save them | fixed | `TestAcceptTakesACardWithAByteOrderMark` |
 | [F16](F16-example-invoice.md) | the example app refused a member who had enough | fixed | `TestAnInvoiceCanBePaidOnceTheMoneyIsThere` |
 | [F17](F17-long-line.md) | importing one long list took minutes | fixed | `TestNoByteOfALongLineIsSearchedTwice` |
+| [FB1](FB1-a-refused-add-upset-escrow.md) | a refused add's lock made other transfers commit by half | fixed | `TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |
@@ -68,6 +69,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [HO4](HO4-restart-after-a-handoff.md) | a restart just after a handoff put the whole arc out of reach (also SA3) | fixed | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
 | [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
+| [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | fixed | `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
 | [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | fixed, with a limit | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |
@@ -159,6 +161,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC9](PC9-a-write-lands-minutes-late.md) | while an arc's time lags, a write of unknown outcome can land minutes late | **open** | `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` |
 | [PC10](PC10-poster-could-not-remove-last-item.md) | over Redis, a poster could not remove its own item if that was the list's last | fixed | `TestAMemberWhoMayNotDeleteAListCanEmptyAndRefillIt` |
 | [PC11](PC11-an-undone-leap-erased-new-keys.md) | after a short leap of the clocks was undone, a dated write erased its key | fixed | `TestAShortLeapThatIsUndoneMakesNoNewDateOverdue` |
+| [PC13](PC13-one-budget-refuses-anothers-value.md) | one group's budget refuses a value that is for another group | **open** | `TestOneGroupsBudgetDoesNotRefuseAnothersValue` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |

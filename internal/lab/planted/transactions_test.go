@@ -103,7 +103,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"a block's work is bounded", "txn/block.go", "b.proposed && b.overfull()", alwaysFalse, "TestVotersRefuseABlockThatGoesOnTooLong"},
 		{"a step's work is bounded", "txn/meter.go", "b.layer.work-start > blockWork", alwaysFalse, "TestOneStepDoesBoundedWork"},
 		{"a block's signatures are bounded", "txn/admit.go", "countTxns(entries) > blockTxns", alwaysFalse, "TestVotersRefuseABlockWithTooManySignatures"},
-		{"intents reserve room", "txn/intent.go", "charged = p.chargeIntent(stored, +1)", skipped, "TestPendingIntentsCannotPassTheQuota"},
+		{"intents reserve room", "txn/intent.go", "p.reserveRoom(+1)", skipped, "TestPendingIntentsCannotPassTheQuota"},
 	})
 }
 
