@@ -47,9 +47,8 @@ type caller struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	began  time.Time
-	// from is zero unless it has proved its address.
-	from netip.Prefix
-	conn *quic.Conn
+	from   netip.Prefix
+	conn   *quic.Conn
 	// keep stops that from happening.
 	keep func() bool
 }
@@ -69,7 +68,8 @@ func (d *door) TakePacket(data []byte, from netip.AddrPort) bool {
 func (d *door) startQUIC() {
 	q := &quicSide{door: d, packets: newPackets(d.frame.SendPacket), callers: make([]*caller, d.frame.Handshakes)}
 	q.growth = semaphore.NewWeighted(int64(d.frame.GrowthBytes))
-	q.transport = &quic.Transport{Conn: q.packets, ConnContext: q.admit, VerifySourceAddress: q.crowded}
+	// Every caller proves its address first, or a forged packet could take a place, and draw three times its bytes.
+	q.transport = &quic.Transport{Conn: q.packets, ConnContext: q.admit, VerifySourceAddress: func(net.Addr) bool { return true }}
 	q.server = &webtransport.Server{
 		H3:          &http3.Server{Handler: q, MaxHeaderBytes: maxRequestBytes},
 		CheckOrigin: func(*http.Request) bool { return true },
@@ -115,56 +115,54 @@ func (q *quicSide) waits(c *caller) bool {
 	return c != nil && c.ctx.Err() == nil && time.Since(c.began) < q.frame.Grace
 }
 
-// crowded has callers prove their addresses once half of the places are taken, so that forged packets cannot take the rest.
-func (q *quicSide) crowded(net.Addr) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	_, all := q.waiting(netip.Prefix{})
-	return 2*all >= len(q.callers)
-}
-
-func (q *quicSide) waiting(from netip.Prefix) (own, all int) {
-	for _, c := range q.callers {
-		if !q.waits(c) {
-			continue
-		}
-		if all++; from.IsValid() && c.from == from {
-			own++
-		}
-	}
-	return own, all
-}
-
-// provedBy gives an IPv4 address, or as much of an IPv6 one as a household shares.
-func provedBy(info *quic.ClientInfo) (from netip.Prefix) {
-	if addr := info.RemoteAddr.(*net.UDPAddr).AddrPort().Addr().Unmap(); info.AddrVerified {
-		from, _ = addr.Prefix(min(addr.BitLen(), 64))
-	}
+// networkOf gives an IPv4 address, or as much of an IPv6 one as a single customer may have.
+func networkOf(info *quic.ClientInfo) netip.Prefix {
+	addr := info.RemoteAddr.(*net.UDPAddr).AddrPort().Addr().Unmap()
+	from, _ := addr.Prefix(min(addr.BitLen(), 48))
 	return from
 }
 
-// admit gives a new connection the place of the oldest that has had its grace. An address may have no more than are left free.
 func (q *quicSide) admit(ctx context.Context, info *quic.ClientInfo) (context.Context, error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	from := provedBy(info)
-	if own, all := q.waiting(from); own+all >= len(q.callers) {
+	from := networkOf(info)
+	place := q.placeFor(from)
+	if place == nil {
 		return nil, errBusy
+	}
+	if *place != nil {
+		(*place).cancel()
+	}
+	c := &caller{began: time.Now()}
+	c.ctx, c.cancel = context.WithTimeout(q.ctx, q.frame.Timeout)
+	*place = &caller{ctx: c.ctx, cancel: c.cancel, began: c.began, from: from} // which will not keep a closed connection in memory
+	return context.WithValue(ctx, callerKey{}, c), nil
+}
+
+// placeFor gives the place of the oldest caller that has had its grace. A network may have no more than are left free.
+// When none is free, a network that has no place takes one from whichever has most, but never its last.
+func (q *quicSide) placeFor(from netip.Prefix) **caller {
+	var crowding **caller
+	held, all, most := map[netip.Prefix]int{}, 0, 1
+	for i, c := range q.callers {
+		if !q.waits(c) {
+			continue
+		}
+		all++
+		if held[c.from]++; held[c.from] > most {
+			crowding, most = &q.callers[i], held[c.from]
+		}
+	}
+	if held[from] > 0 && held[from]+all >= len(q.callers) {
+		return nil
 	}
 	for range q.callers {
 		place := &q.callers[q.next]
-		if q.next = (q.next + 1) % len(q.callers); q.waits(*place) {
-			continue
+		if q.next = (q.next + 1) % len(q.callers); !q.waits(*place) {
+			return place
 		}
-		if *place != nil {
-			(*place).cancel()
-		}
-		c := &caller{began: time.Now()}
-		c.ctx, c.cancel = context.WithTimeout(q.ctx, q.frame.Timeout)
-		*place = &caller{ctx: c.ctx, cancel: c.cancel, began: c.began, from: from} // which will not keep a closed connection in memory
-		return context.WithValue(ctx, callerKey{}, c), nil
 	}
-	return nil, errBusy
+	return crowding
 }
 
 // ServeHTTP opens the stream itself, so that the peer's answer to the first bytes leaves with the response.

@@ -4,8 +4,9 @@
 
 **Concerns** apps.
 
-**Fix.** A proved address may have no more places than are left free. Unproved ones are not counted, or a forger could use up a page's share.
+**Fix.** An address may have no more places than are left free. That alone let eight addresses take all, each half of the rest. So when none is free,
+an address with no place now takes one from whichever has most. Every caller has [proved its address](LK3-the-door-amplified.md), and an IPv6 /48 counts as one.
 
-**Test.** `TestOneAddressCannotTakeEveryPlaceAtADoor`.
+**Tests.** `TestOneAddressCannotTakeEveryPlaceAtADoor`, `TestEightAddressesCannotTakeEveryPlaceAtADoor`.
 
-**What is left.** Each further address takes half of the rest, so eight together still take all.
+**What is left.** A flood from as many networks as the door has places, 48 to 256, still fills it.
