@@ -26,17 +26,14 @@ const (
 // Either of two such stores may be the one with the data, so a later one goes inside the first.
 func (p *Peer) setAside() error {
 	_ = p.files.Remove(p.inData(store.BallastFile)) // if it is there
-	if err := errors.Join(p.markDamaged(), p.files.MkdirAll(p.inData(unfinished), 0o700)); err != nil {
+	if err := errors.Join(p.leaveMark(damagedMark), p.files.MkdirAll(p.inData(unfinished), 0o700)); err != nil {
 		return err
 	}
-	names, err := p.files.List(p.inData(""))
+	names, err := store.Files(p.files, p.inData(""))
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if info, err := p.files.Stat(p.inData(name)); name == damagedMark || err == nil && info.IsDir() {
-			continue
-		}
 		if err := p.files.Rename(p.inData(name), p.files.PathJoin(p.inData(unfinished), name)); err != nil {
 			return err
 		}

@@ -14,3 +14,6 @@ func (p *Peer) FillLog() {
 }
 
 func (p *Peer) DiskHangs() bool { return p.disk.Hung() != nil }
+
+// RunAndStopInTime is Run without its claims on the process.
+var RunAndStopInTime = runAndStopInTime

@@ -62,6 +62,9 @@ func (h Home) Create(seed identity.Seed, settings Settings) error {
 	if err := settings.Check(); err != nil {
 		return err
 	}
+	if err := h.checkUnused(); err != nil {
+		return err
+	}
 	if err := jsonfile.Create(h.path(keyFile), KeyFile{Seed: seed}, jsonfile.Secret); err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ const (
 type month struct {
 	Start time.Time `json:"start"`
 	Bytes uint64    `json:"bytes"`
+	// Counted is when it was last added to.
+	Counted time.Time `json:"counted,omitzero"`
 	// Was is the Start that it had before it followed a clock back.
 	Was time.Time `json:"was,omitzero"`
 	// Limit is the one that Ceiling was worked out for.
@@ -58,9 +60,13 @@ func (m *month) add(s stretch, now time.Time, limit uint64, firstDay int) {
 	if start.Equal(m.Was) {
 		m.Start, m.Was = start, time.Time{}
 	}
-	renewed := start.Sub(m.Start) > whole/2
-	if renewed {
-		m.Start, m.Bytes, m.Was = start, 0, time.Time{}
+	later := start.Sub(m.Start) > whole/2
+	renewed := later && start.After(m.Counted)
+	if m.Counted = now; renewed {
+		m.Bytes = 0
+	}
+	if later {
+		m.Start, m.Was = start, time.Time{}
 	} else if m.Start.After(end) && m.Bytes >= uint64(spentShare*float64(limit)) { // or a clock that leapt would rest it for years
 		m.Start, m.Was = start, cmp.Or(m.Was, m.Start)
 	}

@@ -63,3 +63,13 @@ func TestAClockThatIsPutBackDoesNotRenewASpentMonth(t *testing.T) {
 	m.add(stretch{}, now.AddDate(0, 1, 0), 100, 1)
 	require.Positive(t, m.Ceiling)
 }
+
+func TestAnotherFirstDayDoesNotWipeTheMonth(t *testing.T) {
+	var m month
+	now := time.Date(2027, 1, 9, 12, 0, 0, 0, time.UTC)
+	m.add(stretch{bytes: 95}, now, 100, 10)
+	m.add(stretch{}, now.Add(time.Minute), 100, 9)
+	require.EqualValues(t, 95, m.Bytes)
+	m.add(stretch{}, now.AddDate(0, 1, 0), 100, 9)
+	require.Zero(t, m.Bytes)
+}

@@ -23,9 +23,12 @@ var ErrLocked = errors.New("in use by another process")
 // process dies, so a lock file that is left behind blocks nobody.
 type Lock struct{ file *flock.Flock }
 
+// DirLock is the file by which a directory is locked.
+const DirLock = "lock"
+
 // LockDir locks a directory that exists, by the file "lock" in it. A wait of 0 tries once.
 func LockDir(dir string, wait time.Duration) (*Lock, error) {
-	return acquire(dir, filepath.Join(dir, "lock"), wait)
+	return acquire(dir, filepath.Join(dir, DirLock), wait)
 }
 
 // LockFile locks a file, which need not exist, under all the names that links give it.

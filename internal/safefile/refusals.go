@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -29,7 +30,13 @@ func isAny(err error, kinds ...error) bool {
 }
 
 // IsFull reports whether an error says that a disk has no room, or none for this user or folder.
-func IsFull(err error) bool { return isAny(err, syscall.ENOSPC, syscall.EDQUOT) }
+func IsFull(err error) bool { return isFullOn(runtime.GOOS, err) }
+
+// Go maps none of Windows's own codes to ENOSPC.
+func isFullOn(system string, err error) bool {
+	const handleDiskFull, diskFull, diskQuotaExceeded syscall.Errno = 39, 112, 1295
+	return isAny(err, syscall.ENOSPC, syscall.EDQUOT) || system == "windows" && isAny(err, handleDiskFull, diskFull, diskQuotaExceeded)
+}
 
 // IsUnsupported reports whether the error of a sync or a lock says that its file system has no such thing.
 func IsUnsupported(err error) bool {

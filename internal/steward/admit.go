@@ -18,7 +18,7 @@ import (
 
 // The public files in a directory of keys.
 const (
-	RequestFile = "request.json"
+	RequestFile = peer.RequestFile
 	CardFile    = "card.json"
 )
 

@@ -28,6 +28,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
 | [D9](D9-a-recounted-ttl-had-no-new-version.md) | a ttl that was counted afresh gave its key no new version | fixed | `TestATTLThatIsCountedAfreshGivesItsKeyANewVersion` |
 | [D10](D10-a-get-saw-an-overdue-key.md) | a hold from a false leap let a get see an overdue key | fixed | `TestAHoldFromAFalseLeapLetsNoGetSeeAnOverdueKey` |
+| [DK1](DK1-an-unreadable-store-was-never-set-aside.md) | a store that could not be read was never set aside | fixed | `TestAStoreIsSetAsideOnlyIfTwoStartsCannotReadIt` |
+| [DK2](DK2-restored-data-went-unnoticed.md) | a restored `data/` went unnoticed once the numbers had started again | fixed | `TestRestoredDataIsNoticedThoughTheNumbersHaveStartedAgain` |
 | [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
 | [F2](F2-mistyped-app-file.md) | one wrong digit in an app file | fixed |  |
 | [F3](F3-restore-under-quota.md) | a backup did not fit its own quota | fixed | `TestABackupFitsTheQuotaThatItWasMadeUnder` |
@@ -68,6 +70,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [HO3](HO3-handoff-to-laggards.md) | a handoff to peers that lagged put the whole arc out of reach | fixed, with a limit | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
 | [HO4](HO4-restart-after-a-handoff.md) | a restart just after a handoff put the whole arc out of reach (also SA3) | fixed | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
 | [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
+| [J3](J3-a-share-could-lose-a-log-unnoticed.md) | where directories cannot be synced, a power cut could take a log unnoticed | fixed | `TestALogWhoseNameCouldNotBeSyncedIsMissedAfterAPowerCut` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | fixed | `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
@@ -102,6 +105,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [KN12](KN12-no-steward-left.md) | two stewards put each other out, and none was left (also J22) | fixed | `TestTwoStewardsCannotPutEachOtherOut` |
 | [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored can recover an arc twice, which loses one side's writes | **open** | `TestARestoredStewardCannotRecoverAnArcTwice` |
 | [KN14](KN14-leaving-with-a-seat.md) | `leave` succeeded on a wiped peer that still had a seat | fixed | `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft` |
+| [KN17](KN17-sigterm-waited-for-a-hung-disk.md) | SIGTERM waited for a hung disk (also J31) | fixed | `TestAPeerThatIsToldToStopDoesSoThoughItsDiskHangs` |
 | [KN18](KN18-clients-miss-a-recovery.md) | clients never learned of a recovery that had a lower number than their checkpoint (also J7) | fixed | `TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint` |
 | [L1](L1-whole-lineages.md) | with an old checkpoint, transfers stopped the ring (also T9) | fixed | `TestTransfersWorkAMonthAfterTheLastCheckpoint` |
 | [L2](L2-dead-writes.md) | writes that had timed out kept an arc down | fixed | `TestAClientWithASlowClockCanBeginWithALargeWrite` |
@@ -115,8 +119,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [L11](L11-dead-replies.md) | a large value could not be read for minutes after a burst of gets | fixed | `TestALargeValueCanBeReadAgainAfterABurstOfGets` |
 | [LK1](LK1-evidence-in-another-order.md) | true evidence in another order stopped an arc's writes for good | fixed | `TestTwoFailuresInEitherOrderLeaveCoordinatorAndVotersTheSame` |
 | [LK2](LK2-one-message-held-a-peer.md) | one message held a peer's loop for minutes | fixed | `TestAGateCopiesNoOversizedHeaderForEachTransaction` |
+| [LK3](LK3-the-door-amplified.md) | a door sent an unproved address three times what it got | fixed | `TestADoorSendsAnUnprovedAddressLessThanItGot` |
 | [LK4](LK4-decoding-ran-a-peer-out-of-memory.md) | one app ran a 1 GB peer out of memory | fixed | `TestMessagesThatSwellAreDecodedOnlyAsThereIsRoom` |
 | [M2](M2-a-pattern-ended-the-gateway.md) | one pattern ended the gateway, and others escaped a script's limits (also M8, J36, D12, V27) | fixed | `TestNoPcallHidesALimitOrARefusal` |
+| [M12](M12-windows-never-saw-a-full-disk.md) | a full disk was not known as such on Windows | fixed | `TestWindowsOwnCodeMeansAFullDiskThereAlone` |
 | [ME1](ME1-two-kinds-of-stored-key-met.md) | one put by any app stopped an arc (also D1) | fixed | `TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther` |
 | [ME2](ME2-a-get-ended-peers.md) | a get ended peer processes (also D2) | fixed | `TestJunkInAnyRecordIsOnlyItsArcsFault` |
 | [ME3](ME3-a-resend-was-told-that-it-failed.md) | the resend of a saved payment was told that it had failed | fixed | `TestAResendGetsItsFirstOutcomeThoughTheRightsHaveGone` |
@@ -148,6 +154,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [N20](N20-lying-reports.md) | two lying cards held a peer's uplink at 0.5 Mbit/s | fixed | `TestTwoCardsCannotSlowAPeersUplink` |
 | [OP1](OP1-order-carries-a-recovery.md) | the recovery of one arc published another's abandoned one | fixed | `TestNoOrderCarriesAnUnpublishedRecovery` |
 | [OP2](OP2-one-put-spoilt-every-backup.md) | one put by a limited device made every backup unrestorable | fixed | `TestAKeyThatIsNamedLikeARecordSpoilsNoBackup` |
+| [OP3](OP3-a-peer-took-its-owners-files.md) | a peer overwrote and erased its owner's files (also CR3) | fixed | `TestNoHomeIsMadeOverItsOwnersFiles` |
 | [OP4](OP4-unbalanced-exports.md) | after a recovery that lost half of a payment, exports succeeded and none could be imported | fixed | `TestAnExportWhoseBalancesDoNotAddUpFailsAndCanStillBeImported` |
 | [OP5](OP5-rivals-repeat-versions.md) | two recoveries of one arc give out the same versions | **open** | `TestRivalRecoveriesGiveOutOtherVersions` |
 | [OP7](OP7-another-steward-lifts-a-quota.md) | another steward's plain `admit` lifted an app's quota | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
@@ -552,6 +559,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ST6](ST6-dismissal-undone.md) | a dismissal was undone when its steward left | fixed | `TestADismissalOutlastsTheStewardWhosePeersItNames` |
 | [ST7](ST7-draft-overwrites-recovery.md) | a new draft silently replaced an unfinished recovery | fixed | `TestANewDraftDoesNotReplaceAnUnfinishedRecovery` |
 | [ST8](ST8-growth-past-a-lowered-quota.md) | an app that is over a lowered quota goes on growing | **open** | `TestAnAppThatIsOverALoweredQuotaGrowsInNoArc` |
+| [ST9](ST9-another-first-day-wiped-the-month.md) | another `--month-starts` wiped the month's count | fixed | `TestAnotherFirstDayDoesNotWipeTheMonth` |
 | [ST10](ST10-steward-cannot-publish.md) | a steward whose admission key was revoked could not publish | fixed | `TestAStewardWhoseAdmissionKeyIsRevokedStillPublishes` |
 | [ST11](ST11-revocation-not-everywhere.md) | `revoke` exited 0 while some arcs still obeyed the key (also KN11) | fixed | `TestARevocationSucceedsOnlyOnceEveryArcHasIt` |
 | [ST12](ST12-old-council-returns.md) | a leftover file repeated a finished change of council | fixed | `TestALeftoverFileRepeatsNoChangeOfCouncil` |
