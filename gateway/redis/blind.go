@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/lanternfield/ringcohort"
 )
@@ -27,11 +28,12 @@ func (s *session) runBlind(ctx context.Context, calls []call) ([]any, error) {
 		lasts[i] = len(txn.Ops) - 1
 	}
 	reply, err := s.client.Do(ctx, txn)
-	if errors.Is(err, ringcohort.ErrCheckFailed) || errors.Is(err, ringcohort.ErrInvalid) { // an overflow, or a wrong kind of key
+	switch {
+	case errors.Is(err, ringcohort.ErrCheckFailed), errors.Is(err, ringcohort.ErrInvalid), // an overflow, or a wrong kind of key
+		errors.Is(err, ringcohort.ErrFull) && slices.ContainsFunc(calls, call.overwrites), // perhaps no room to remember a wrong kind
+		errors.Is(err, ringcohort.ErrTooLarge) && len(calls) > 1:                          // a draft merges the writes of each key
 		return nil, errMustRead
-	} else if len(calls) > 1 && errors.Is(err, ringcohort.ErrTooLarge) { // a draft merges the writes of each key
-		return nil, errMustRead
-	} else if err != nil {
+	case err != nil:
 		return nil, err
 	}
 	replies := make([]any, len(calls))

@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
 
@@ -94,4 +95,37 @@ func TestWritesThatDoNotReadTakeAnEmptiedListForAbsent(t *testing.T) {
 	appended, err := db.Append(t.Context(), "mail", []byte("letter"))
 	require.NoError(t, err)
 	assert.Zero(t, appended.ExpiresAt)
+}
+
+// An arc with no room to remember that a put met another kind of key says only that it is full.
+func TestASetThatFreesRoomIsServedInAFullApp(t *testing.T) {
+	c := login(t, serve(t, &wholetest.Memory{Before: func(txn ringcohort.Txn) error {
+		if txn.Ops[0].Kind == ringcohort.OpPut {
+			return ringcohort.ErrFull
+		}
+		return nil
+	}}))
+	c.say("RPUSH big a b c")
+	require.Equal(t, "+OK\r\n", c.say("SET big 1"))
+}
+
+func TestAPostersPushDoesNotClearTheOwnersExpiry(t *testing.T) {
+	patience := ringcohort.Timeout(20 * time.Second)
+	owner, err := ringcohort.Open(peertest.Start(t, peertest.Config{}).OwnerFile(t), patience)
+	require.NoError(t, err)
+	defer owner.Close()
+	invitation, err := owner.Invite(t.Context(), "ada", time.Hour)
+	require.NoError(t, err)
+	file, err := ringcohort.Join(t.Context(), invitation.Link, patience, ringcohort.Remember(""))
+	require.NoError(t, err)
+	require.NoError(t, owner.Grant(t.Context(), "ada", ringcohort.Grant{Group: "board", Right: ringcohort.RightPost, BudgetBytes: 1 << 20}))
+	poster, err := ringcohort.Connect(file, patience, ringcohort.Remember(""))
+	require.NoError(t, err)
+	defer poster.Close()
+
+	leaveEmptyList(t, owner, "{board}brief", time.Hour)
+	leaveEmptyList(t, owner, "{board}lasting", 0)
+	c := login(t, serve(t, poster))
+	assert.Contains(t, c.say("RPUSH {board}brief mine"), "-DENIED")
+	assert.Equal(t, ":1\r\n:1\r\n", c.say("RPUSH {board}lasting mine")+c.say("LREM {board}lasting 1 mine"))
 }

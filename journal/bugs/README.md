@@ -48,6 +48,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [F16](F16-example-invoice.md) | the example app refused a member who had enough | fixed | `TestAnInvoiceCanBePaidOnceTheMoneyIsThere` |
 | [F17](F17-long-line.md) | importing one long list took minutes | fixed | `TestNoByteOfALongLineIsSearchedTwice` |
 | [FB1](FB1-a-refused-add-upset-escrow.md) | a refused add's lock made other transfers commit by half | fixed | `TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow` |
+| [FB2](FB2-set-that-freed-room-was-full.md) | a Redis `SET` that freed room was told `FULL` | fixed | `TestASetThatFreesRoomIsServedInAFullApp` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |

@@ -27,3 +27,11 @@ func TestAStoppingGatewayKeepsItsPortAndAnswersALongRequest(t *testing.T) {
 	_, err = listenOn(listener.Addr().String())
 	require.Error(t, err, "a successor could start before the client has closed")
 }
+
+func TestRedisClientsAreAnsweredBeforeTheyResendUnlessATimeoutIsGiven(t *testing.T) {
+	for line, want := range map[string]time.Duration{"gateway": 2500 * time.Millisecond, "gateway --timeout 5s": 5 * time.Second} {
+		commands, parsed, err := parseKeyCommand(line)
+		require.NoError(t, err)
+		require.Equal(t, want, commands.Gateway.redisTimeout(parsed), line)
+	}
+}
