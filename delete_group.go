@@ -56,9 +56,9 @@ func deleteListed(ctx context.Context, db listerAndWriter, group, prefix string)
 				break
 			}
 			deleting.Go(func() error {
-				_, err := db.Do(ctx, Txn{Ops: ops})
+				count, err := deleteCounting(ctx, db, ops)
 				if err == nil {
-					deleted.Add(int64(len(ops)))
+					deleted.Add(count)
 					room.Release(bytes)
 				} else if errors.Is(err, ErrOutcomeUnknown) {
 					unknown.Store(&err)
@@ -70,6 +70,21 @@ func deleteListed(ctx context.Context, db listerAndWriter, group, prefix string)
 	}
 	err := cmp.Or(deleting.Wait(), unsent)
 	return int(deleted.Load()), *cmp.Or(unknown.Load(), &err)
+}
+
+// deleteCounting says how many of the keys were still there.
+func deleteCounting(ctx context.Context, db listerAndWriter, deletes []Op) (count int64, err error) {
+	var ops []Op
+	for _, op := range deletes {
+		ops = append(ops, Op{Kind: OpGet, Key: op.Key, Blinded: op.Blinded}, op)
+	}
+	reply, err := db.Do(ctx, client.Brief(Txn{Ops: ops}))
+	for _, result := range reply.Results {
+		if result.Found {
+			count++
+		}
+	}
+	return count, err
 }
 
 func deletesFor(page Page, prefix string) (ops []Op) {

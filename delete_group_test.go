@@ -2,6 +2,7 @@ package ringcohort
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -35,6 +36,7 @@ func (g *slowGroup) Names(_ context.Context, _, cursor string, limit int) (page 
 }
 
 func (g *slowGroup) Do(_ context.Context, txn Txn) (Reply, error) {
+	txn.Ops = slices.DeleteFunc(txn.Ops, func(op Op) bool { return op.Kind != OpDelete })
 	g.mu.Lock()
 	g.writes++
 	g.underWay += len(txn.Ops)
@@ -48,7 +50,7 @@ func (g *slowGroup) Do(_ context.Context, txn Txn) (Reply, error) {
 		return Reply{}, ErrDenied
 	}
 	g.deleted += len(txn.Ops)
-	return Reply{}, nil
+	return Reply{Results: slices.Repeat([]Result{{Found: true}, {}}, len(txn.Ops))}, nil
 }
 
 func TestABulkDeleteHasFewerKeysUnderWayTheLongerTheyAre(t *testing.T) {

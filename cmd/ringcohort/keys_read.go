@@ -99,7 +99,8 @@ func (c *locateCommand) Run(ctx context.Context) error {
 }
 
 type verifyCommand struct {
-	File string `arg:"" help:"A file that --receipt wrote."`
+	File     string    `arg:"" help:"A file that --receipt wrote."`
+	Currency *verbatim `placeholder:"C" help:"Fail unless it is of a payment in this currency."`
 	appFlags
 }
 
@@ -110,6 +111,9 @@ func (c *verifyCommand) Run(context.Context) error {
 			return err
 		}
 		verified, err := ringcohort.VerifyReceipt(app, receipt, c.options()...)
+		if err == nil && c.Currency != nil {
+			err = verified.InCurrency(string(*c.Currency))
+		}
 		if err != nil {
 			return err
 		}

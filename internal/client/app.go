@@ -47,6 +47,8 @@ type App struct {
 	// Peers are where lookups begin.
 	Peers []wire.Hint `json:"peers"`
 
+	// seen is set by WithSeen, and is not saved.
+	seen []wire.Hint
 	// thorough is set by VetThoroughly, records by WithRecords, and secrets by WithSecrets. None is saved.
 	thorough, records, secrets bool
 }

@@ -12,6 +12,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
+const (
+	// A page ends before a locked key, so in a busy group each may have a sequel. After uncutAfter of those, a reader has the group's locks drained.
+	uncutAfter    = 2
+	maxUnfinished = 1024
+)
+
 // Changes is a page of what has happened to a group since a cursor.
 type Changes struct {
 	// Entries has each key that was written, as it is now.
@@ -69,7 +75,15 @@ func (c *Client) Changes(group, since string, limit int, values bool, timeout ti
 	if err != nil {
 		return later(c, done, err)
 	}
-	return c.changes(group, from, limit, values, timeout, func(page changed, err error) { done(page.Changes, err) })
+	return c.changes(group, from, limit, values, timeout, func(page changed, err error) {
+		if len(c.unfinished) >= maxUnfinished {
+			clear(c.unfinished)
+		}
+		if c.unfinished[from.Group]++; !page.More {
+			delete(c.unfinished, from.Group)
+		}
+		done(page.Changes, err)
+	})
 }
 
 // changed is a page, and its cursor.
@@ -87,6 +101,9 @@ func (c *Client) changes(group string, from logCursor, limit int, values bool, t
 	}
 	if !from.Listing {
 		op.Item = from.Height
+	}
+	if c.unfinished[from.Group] >= uncutAfter {
+		op.TTL = wire.WantUncut
 	}
 	deadline := c.host.Elapsed() + timeout
 	var stop func()

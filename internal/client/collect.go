@@ -86,7 +86,7 @@ func (c *collector) isWhole(l *look) bool { return len(l.indexes) == len(c.ops) 
 func (c *collector) look(indexes []int) {
 	l := &look{of: c, indexes: indexes, ops: c.ops}
 	if !c.isWhole(l) {
-		l.ops = c.opsFor(indexes)
+		l.ops, l.spared = c.opsFor(indexes), c.checksFor(indexes)
 	}
 	c.looks = append(c.looks, l)
 	l.begin()
@@ -106,6 +106,20 @@ func (c *collector) opsFor(indexes []int) (ops []wire.Op) {
 		ops = append(ops, wire.Op{Kind: wire.OpGet, Name: wire.Name{Group: ops[0].Name.Group, Key: host.NewID(c.client.host)}, Amount: wire.WantMark})
 	}
 	return ops
+}
+
+// checksFor is for a read that cannot turn to locks, once its arc's mark has moved. The arc can tell whether that was for other keys.
+func (c *collector) checksFor(indexes []int) (checks []wire.Check) {
+	for _, i := range indexes {
+		switch last := &c.before[i]; {
+		case !c.lockless || last.by == nil || last.result.Kind != wire.KindAbsent:
+		case !last.stamp.marked || !last.changed && last.by.spared == nil:
+			return nil
+		default:
+			checks = append(checks, wire.Check{Kind: wire.CheckAbsentSince, Name: c.ops[i].Name, Version: last.stamp.mark})
+		}
+	}
+	return checks
 }
 
 // lookWithin looks at those of some ops that lie in an arc, and gives the rest.
@@ -190,7 +204,8 @@ func (c *collector) note(l *look, history uint32, found []wire.OpResult) {
 		} else if len(found) > len(l.indexes) {
 			s.stamp = stamp{history: history, mark: found[len(l.indexes)].Item, marked: true}
 		}
-		if s.stamp != (stamp{}) && s.stamp == last.stamp {
+		spared := l.spared != nil && last.stamp.marked && last.stamp.history == history
+		if spared || s.stamp != (stamp{}) && s.stamp == last.stamp {
 			if s.steady = last.steady + 1; s.brief {
 				s.result, s.brief = last.result, false
 			}

@@ -16,6 +16,37 @@ func ReadOn(list *Result, want int64, next func(after uint64) (Result, error)) (
 	return steady, nil
 }
 
+// AllPages gets a whole list at one instant. It cuts the pages by an earlier reading, which need not have been of one.
+func AllPages(key string, earlier Result) Txn {
+	const pageBytes = 1 << 20 // half of what one may hold, since items may have grown
+	get := Op{Kind: OpGet, Key: key, Limit: MaxPageItems}
+	ops, items, bytes := []Op{get}, 0, 0
+	for i, item := range earlier.Items {
+		if items, bytes = items+1, bytes+len(item.Value); items == MaxPageItems || bytes >= pageBytes || i == len(earlier.Items)-1 {
+			ops[len(ops)-1].Limit, get.Item = items, item.ID
+			ops, items, bytes = append(ops, get), 0, 0
+		}
+	}
+	return Txn{Ops: ops}
+}
+
+// JoinPages makes one result of the reply to AllPages, and reports whether that has every item.
+func JoinPages(reply Reply) (list Result, whole bool) {
+	if len(reply.Results) == 0 {
+		return list, false
+	}
+	list = reply.Results[0]
+	for _, page := range reply.Results[1:] {
+		for _, item := range page.Items {
+			if item.ID > list.lastID() {
+				list.Items = append(list.Items, item)
+			}
+		}
+	}
+	list.More = false
+	return list, !list.Kind.HasItems() || int64(len(list.Items)) == list.Number
+}
+
 // extend adds those of a later page's items that the list had, and reports whether it has only grown since.
 func (r *Result) extend(page Result) (steady bool) {
 	lacking := r.Number - int64(len(r.Items))

@@ -29,7 +29,10 @@ func (c *Client) doWithMembers(given Txn, id RequestID, newID bool, timeout time
 	}
 	writes := e.Writes()
 	if writes && id.name == "" {
-		id = DrawID(host.NewID(c.host), c.host.Now())
+		id = DrawID(host.NewID(c.host), c.host.Now()).DrawnBy(&c.grant)
+	}
+	if err := id.checkSender(c.keys.members.self.Member); writes && err != nil {
+		return later(c, done, err)
 	}
 	finish := func(reply Reply, err error) {
 		if err == nil {

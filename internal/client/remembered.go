@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
@@ -33,4 +34,24 @@ func (a *App) AddRemembered(path string) error {
 	own := slices.DeleteFunc(slices.Clone(a.Peers), func(h wire.Hint) bool { return slices.Contains(saved.Peers, h) })
 	a.Peers = slices.Concat(saved.Peers, own)
 	return nil
+}
+
+// WithSeen gives a file's clients some remembered peers to begin at too.
+func WithSeen(a *App, peers []wire.Hint) { a.seen = peers }
+
+// seeds takes the file's peers and the remembered ones in turn, since either list may be stale. Each is shuffled,
+// so that no peer is everyone's first.
+func (a *App) seeds(random *rand.Rand) (all []wire.Hint) {
+	lists := [][]wire.Hint{slices.Clone(a.Peers), slices.DeleteFunc(slices.Clone(a.seen), func(h wire.Hint) bool { return slices.Contains(a.Peers, h) })}
+	for _, list := range lists {
+		random.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	}
+	for i := range max(len(lists[0]), len(lists[1])) {
+		for _, list := range lists {
+			if i < len(list) {
+				all = append(all, list[i])
+			}
+		}
+	}
+	return all
 }

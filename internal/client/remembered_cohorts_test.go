@@ -95,17 +95,26 @@ func TestAFirstContactTakesThreeRoundTripsToReadAndFiveToWrite(t *testing.T) {
 	}
 }
 
-func TestARememberedCohortServesThoughEverySeedHasGone(t *testing.T) {
+func TestARememberedCohortServesOnlyOnceASeedHasAnswered(t *testing.T) {
 	t.Parallel()
 	r, folder := grownRing(t, 26, 1), t.TempDir()
 	runWith(t, r, folder, addOne("account"))
+	silent := true
 	r.Filter(func(_, _ *sim.Host, m wire.Message) bool {
 		_, isSwap := m.(*wire.CheckpointSwap)
-		return !isSwap
+		return !isSwap || !silent
 	})
-	reply, trips := runWith(t, r, folder, getOp("account"))
-	require.EqualValues(t, 1, reply.Results[0].Number)
-	t.Logf("%.1f round trips", trips)
+	app, store := r.NewApp("shop"), cachedir.Open(folder)
+	defer store.Flush()
+	app.Client.UseStore(store)
+	app.Timeout = 20 * time.Second
+	_, err := app.Get("account")
+	require.ErrorIs(t, err, &client.Error{Code: client.CodeUnavailable})
+	r.Run(2 * time.Minute)
+	silent = false
+	got, err := app.Get("account")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, got.Number)
 }
 
 // Each run finds the folder as any earlier one left it, with files cut, changed, renamed or swapped, while the ring splits and changes its voters.

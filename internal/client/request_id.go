@@ -23,6 +23,24 @@ type RequestID struct {
 // datedID also matches what an app has added to the end of one.
 var datedID = regexp.MustCompile(`(?s)^rc(-?\d{1,19})~([0-9a-f]{32}.*)$`)
 
+// membersID matches the name of one that a member drew.
+var membersID = regexp.MustCompile(`^[0-9a-f]{32}~m([0-9a-f]{16})`)
+
+// DrawnBy has a new id name its member. Each member's ids are its own, so under another file it would be a new request.
+func (id RequestID) DrawnBy(grant *wire.Grant) RequestID {
+	if pass := grant.Acting(); pass != nil {
+		id.name += "~m" + pass.Member.String()
+	}
+	return id
+}
+
+func (id RequestID) checkSender(member wire.ShortID) *Error {
+	if parts := membersID.FindStringSubmatch(id.name); id.date != nil && parts != nil && parts[1] != member.String() {
+		return Errorf(CodeInvalid, "the request id is the member %s's, and only its own pass can resend it: read its history instead", parts[1])
+	}
+	return nil
+}
+
 // DrawID makes an id for DoFirst. The client corrects its date by the ring's time.
 func DrawID(random wire.ID, now time.Time) RequestID {
 	return RequestID{random.String(), commit.NewIDDate(wire.TimeOf(now))}
@@ -59,7 +77,7 @@ func (id RequestID) String() string {
 func (c *Client) NewRequestID(timeout time.Duration, done func(string, error)) (cancel func()) {
 	draw := func() {
 		now, _ := c.driver.RingTime()
-		done(RequestID{host.NewID(c.host).String(), commit.NewIDDate(now)}.String(), nil)
+		done(RequestID{host.NewID(c.host).String(), commit.NewIDDate(now)}.DrawnBy(&c.grant).String(), nil)
 	}
 	if _, sure := c.driver.RingTime(); sure {
 		return c.host.After(0, draw).Stop

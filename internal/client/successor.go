@@ -24,6 +24,8 @@ type checkpointPoll struct {
 	at     ring.Position
 	arc    ring.Arc
 	heard  map[wire.Key]bool
+	// number tells this round's answers from late ones.
+	number uint32
 	// next has the writes that came too late for this round.
 	writes, next []*request
 	again        *host.Alarm
@@ -62,6 +64,7 @@ func (p *checkpointPoll) begin() {
 	}
 	p.writes, p.next, p.heard, p.lookup = slices.DeleteFunc(p.next, (*request).ended), nil, map[wire.Key]bool{}, nil
 	if len(p.writes) > 0 {
+		p.number = p.client.host.Rand().Uint32() | 1
 		p.ask()
 		return
 	}
@@ -73,7 +76,7 @@ func (p *checkpointPoll) ask() {
 	c := p.client
 	p.again.Within(checkpointPollGap)
 	if cohort := c.courier.Directory().At(p.at); cohort != nil {
-		question := &wire.CheckpointSwap{Have: c.trust.Digests()}
+		question := &wire.CheckpointSwap{Have: c.trust.Digests(), Fingerprint: p.number}
 		for _, voter := range cohort.Coordinators() {
 			if !p.heard[voter] {
 				c.host.Send(c.courier.Addr(voter), question)
@@ -101,14 +104,14 @@ func (c *Client) onSwap(from wire.Key, m *wire.CheckpointSwap) {
 	inDoubt := slices.ContainsFunc(c.keys.predecessors, func(old Predecessor) bool {
 		return !c.trust.Revoked(old.Key) && slices.ContainsFunc(doubted, func(d wire.SignedCharter) bool { return slices.Contains(d.Charter.Revoked, old.Key) })
 	})
-	c.polled(from, m.Answer && !inDoubt && c.trust.Fingerprint() == before)
+	c.polled(from, m, m.Answer && !inDoubt && c.trust.Fingerprint() == before)
 }
 
 // polled takes a peer's answer. It counts only if it is whole: one that brought checkpoints may have more.
-func (c *Client) polled(from wire.Key, whole bool) {
+func (c *Client) polled(from wire.Key, m *wire.CheckpointSwap, whole bool) {
 	c.keys.advance(c.trust.Revoked)
 	for _, p := range slices.Clone(c.polls) {
-		if whole {
+		if whole && p.isAnsweredBy(m) {
 			p.heard[from] = true
 		}
 		if c.keys.sealing != c.keys.newest && !p.heardEnough() {
@@ -124,6 +127,13 @@ func (c *Client) polled(from wire.Key, whole bool) {
 			}
 		}
 	}
+}
+
+// isAnsweredBy takes any answer in an arc that may still have voters of version 0.4.
+func (p *checkpointPoll) isAnsweredBy(m *wire.CheckpointSwap) bool {
+	const lastUnnumberedRules = 6
+	cohort := p.client.courier.Directory().At(p.at)
+	return slices.Contains(m.Have, wire.Echo(p.number)) || cohort != nil && cohort.Rules <= lastUnnumberedRules
 }
 
 // heardEnough wants more than f voters, since a liar can hide a checkpoint, or half of those that a client can reach.

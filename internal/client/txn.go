@@ -118,6 +118,12 @@ func Restoring(t Txn) Txn {
 	return t
 }
 
+// Brief has a transaction's gets leave out values and items.
+func Brief(t Txn) Txn {
+	t.brief = true
+	return t
+}
+
 // Writes reports whether the transaction can change anything.
 func (t *Txn) Writes() bool {
 	for i := range t.Ops {

@@ -3,6 +3,8 @@ package client
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -21,6 +23,26 @@ type Verified struct {
 	Repeat bool          `json:"repeat,omitzero"`
 	Ops    []VerifiedOp  `json:"ops"`
 	Arcs   []VerifiedArc `json:"arcs"`
+
+	keys *keyring
+}
+
+// InCurrency gives an error unless the receipt has a payment, and all of its payments are in a currency. That is
+// blinded, so it can be tested and not read. It then names it in each payment.
+func (v *Verified) InCurrency(currency string) error {
+	pays := func(op VerifiedOp) bool { return op.Kind == OpPay }
+	if v.keys == nil || v.keys.members == nil || !slices.ContainsFunc(v.Ops, pays) || slices.ContainsFunc(v.Ops, func(op VerifiedOp) bool {
+		payer, _ := ParseAddress(op.From)
+		return pays(op) && op.Blinded != v.keys.group(AccountGroup(payer, currency))
+	}) {
+		return Errorf(CodeInvalid, "the receipt is not of a payment in %.100q", currency)
+	}
+	for i := range v.Ops {
+		if pays(v.Ops[i]) {
+			v.Ops[i].Currency = currency
+		}
+	}
+	return nil
 }
 
 // VerifiedOp is one op of a proved transaction.
@@ -35,6 +57,8 @@ type VerifiedOp struct {
 	// From and To are the addresses in a payment.
 	From string `json:"from,omitzero"`
 	To   string `json:"to,omitzero"`
+	// Currency is empty until InCurrency has tested it.
+	Currency string `json:"currency,omitzero"`
 }
 
 // MarshalJSON gives a key that is not UTF-8 as key_base64, since a JSON string cannot hold it.
@@ -64,6 +88,7 @@ type VerifiedArc struct {
 }
 
 func (v *Verified) describe(keys *keyring, body *wire.Txn) {
+	v.keys = keys
 	for j := 0; j < len(body.Ops); j++ {
 		op := &body.Ops[j]
 		if p, pays := txn.PaymentAt(body.Ops[j:]); pays {
@@ -96,7 +121,11 @@ func (v *Verified) String() string {
 	}
 	for _, op := range v.Ops {
 		if op.Kind == OpPay {
-			fmt.Fprintf(&text, "\n  pay %d from %s to %s", op.Amount, op.From, op.To)
+			currency := "a currency that was not checked"
+			if op.Currency != "" {
+				currency = strconv.Quote(op.Currency)
+			}
+			fmt.Fprintf(&text, "\n  pay %d from %s to %s, in %s", op.Amount, op.From, op.To, currency)
 			continue
 		}
 		if op.Key != "" {

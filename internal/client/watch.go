@@ -45,6 +45,8 @@ type keyWatch struct {
 	stopRead       func()
 	began          time.Duration
 	vain, failures int
+	// halvings makes a group's pages smaller.
+	halvings int
 	// unhinted is whether it has found a change that no voter has mentioned since.
 	unhinted bool
 }
@@ -218,19 +220,34 @@ func (w *keyWatch) fetch(why prompt, had *Result) {
 			}
 			got.Items = got.Items[max(len(got.Items)-int(max(got.Number, 0)), 0):] // a cap has dropped the rest
 		}
-		w.readOn(why, got)
+		w.readOn(why, got, true)
 	})
 }
 
-func (w *keyWatch) readOn(why prompt, list Result) {
-	if !list.More || len(list.Items) == 0 {
+func (w *keyWatch) readOn(why prompt, list Result, steady bool) {
+	switch {
+	case list.More && len(list.Items) > 0:
+		w.askAfter(&list, func(page Result) {
+			steady = list.extend(page) && steady
+			w.readOn(why, list, steady)
+		})
+	case steady:
 		w.settle(why, list)
-		return
+	default:
+		w.readAtOnce(why, AllPages(w.key, list))
 	}
-	w.askAfter(&list, func(page Result) {
-		if list.extend(page) {
-			w.readOn(why, list)
-		} else {
+}
+
+// readAtOnce is for a list that was edited between its pages. One that is too large for that needs a lull, or else ends the watch.
+func (w *keyWatch) readAtOnce(why prompt, pages Txn) {
+	w.stopRead = w.client.Do(pages, w.timeout, func(reply Reply, err error) {
+		w.stopRead = nil
+		switch list, whole := JoinPages(reply); {
+		case whole:
+			w.settle(why, list)
+		case errors.Is(err, &Error{Code: CodeTooLarge}) && w.failures == maxFailures:
+			w.fail(Errorf(CodeTooLarge, "the list %.100q is over 4 MiB, and keeps being edited between its pages: read it a page at a time", w.key))
+		default:
 			w.retry()
 		}
 	})

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // A group's watchers share a keyWatch for its hints and timing, but each reads from its own cursor. The watch's state
-// only stands for its last round of reads, and has the height that they reached as its version.
+// only stands for its last round of reads, and has the height that they all reached as its version.
 
 // groupReader is what a Watcher of a group adds.
 type groupReader struct {
@@ -36,6 +37,7 @@ func (c *Client) WatchGroup(group, since string, timeout time.Duration, tell fun
 func (w *keyWatch) readChanges(why prompt) {
 	w.state = &Result{Version: w.version()}
 	round, news := w.state, !slices.ContainsFunc(w.watchers, func(one *Watcher) bool { return one.served })
+	reached := uint64(math.MaxUint64)
 	var serve func()
 	serve = func() {
 		i := slices.IndexFunc(w.watchers, func(one *Watcher) bool { return one.served })
@@ -43,14 +45,16 @@ func (w *keyWatch) readChanges(why prompt) {
 			w.settleGroup(why, news)
 			return
 		}
-		from := w.watchers[i].group.from
-		w.stopRead = w.client.changes(w.key, from, MaxPageItems, true, w.timeout, func(page changed, err error) {
+		from, asked := w.watchers[i].group.from, w.client.host.Elapsed()
+		w.stopRead = w.client.changes(w.key, from, MaxPageItems>>w.halvings, true, w.timeout, func(page changed, err error) {
+			w.fitPages(w.client.host.Elapsed()-asked, page.More)
 			if w.stopRead = nil; err != nil {
 				w.fail(err)
 				return
 			}
 			if !page.More {
-				round.Version = txn.LastVersionBefore(page.next.Height)
+				reached = min(reached, txn.LastVersionBefore(page.next.Height))
+				round.Version = reached
 			}
 			for _, one := range slices.Clone(w.watchers) {
 				if one.tell != nil && one.served && one.group.from == from {
@@ -64,6 +68,16 @@ func (w *keyWatch) readChanges(why prompt) {
 		})
 	}
 	serve()
+}
+
+// fitPages keeps a page to what the line carries in a timeout. A small one that was quick shows little, unless it was full.
+func (w *keyWatch) fitPages(took time.Duration, full bool) {
+	const afterTimeout, toOneKey = 4, 9
+	if took >= w.timeout {
+		w.halvings = min(w.halvings+afterTimeout, toOneKey)
+	} else if full && took < w.timeout/4 {
+		w.halvings = max(w.halvings-1, 0)
+	}
 }
 
 func (w *keyWatch) version() uint64 {

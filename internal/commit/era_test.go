@@ -61,3 +61,19 @@ func TestAnotherArcsEraDoesNotSaveAnAttemptFromALeap(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriteAfterAnUndoneLeapIsBornAfresh(t *testing.T) {
+	w, d, x, _ := bank(t)
+	write := func(id byte) (outcome Outcome) {
+		call := CallNow(w)
+		call.NewID = true
+		d.RunSince(call, wire.ID{id}, nil, []wire.Op{add(x, 1)}, timeout, func(o Outcome) { outcome = o })
+		w.pass(timeout)
+		require.Equal(t, Committed, outcome.Code, outcome.Detail)
+		return outcome
+	}
+	w.arcs[0].wrong = 48 * time.Hour
+	write(8)
+	w.arcs[0].wrong = 0
+	require.Less(t, write(9).Txn.Born, wire.TimeOf(w.Now()).Add(time.Hour))
+}

@@ -19,6 +19,8 @@ type withdrawal struct {
 	// names has a key at each of positions.
 	positions []ring.Position
 	names     []wire.Name
+	// mayHaveDated are the positions whose arcs have not found the deadline too far ahead.
+	mayHaveDated []ring.Position
 	// found hears each arc's word, and any but txn.FatePending is the last. refused ends the withdrawal too.
 	found   func(txn.Fate, ring.Arc)
 	refused func(*wire.Refusal)
@@ -29,6 +31,7 @@ func (d *Driver) newWithdrawal(of UnsettledWrite) *withdrawal {
 	for _, name := range w.names {
 		w.positions = append(w.positions, name.Position(d.grant.Card.App))
 	}
+	w.mayHaveDated = slices.Clone(w.positions)
 	return w
 }
 
@@ -56,6 +59,7 @@ func (w *withdrawal) hear(d *courier.Delivery) bool {
 	w.driver.observe(d)
 	fate := txn.FateOf(resultOf(d))
 	if fate == txn.FateOpen {
+		w.mendDeadline(resultOf(d))
 		return false
 	}
 	if fate != txn.FatePending {
@@ -63,6 +67,16 @@ func (w *withdrawal) hear(d *courier.Delivery) bool {
 	}
 	w.found(fate, resultOf(d).Arc.Arc)
 	return true
+}
+
+// mendDeadline is for a damaged note. An attempt is dated by one of its own arcs, so it cannot be too early for them all.
+func (w *withdrawal) mendDeadline(result *wire.Result) {
+	if result.Verdict != wire.VerdictEarly {
+		return
+	}
+	if w.mayHaveDated = slices.DeleteFunc(w.mayHaveDated, result.Arc.Contains); len(w.mayHaveDated) == 0 {
+		w.deadline = min(w.deadline, w.driver.clock.latest(w.driver.post, w.positions).Add(txn.MaxLead))
+	}
 }
 
 func (w *withdrawal) complete() {}

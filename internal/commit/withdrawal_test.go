@@ -239,3 +239,11 @@ func TestAClientRecallsNoWriteThatItCannotWithdraw(t *testing.T) {
 		require.Empty(t, d.exposed)
 	}
 }
+
+func TestADamagedDeadlineBlocksNoKey(t *testing.T) {
+	h := newHeldUp(t)
+	names := []wire.Name{h.x, h.y}
+	damaged := UnsettledWrite{ID: wire.ID{9}, Attempt: 1, Deadline: 3 * wire.TimeOf(h.Now()), Places: names, Changes: names}
+	require.True(t, h.driver.RecallUnsettled("note", h.Grant.Card.App, []UnsettledWrite{damaged}))
+	require.True(t, h.settle(get(h.x), get(h.y)))
+}

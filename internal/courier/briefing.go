@@ -11,7 +11,7 @@ import (
 
 // A client that remembers a cohort need meet nobody but its voters, who could hide for ever the checkpoint that
 // retired them. So it also asks its seeds, as a first contact would, and believes no proof until one has answered.
-// That takes fewer round trips than the proof. If none does in time, the run goes by what it knows.
+// That takes fewer round trips than the proof. If none does, nothing is served.
 
 // maxHeld bounds the proofs that wait. The errands of any others try again.
 const maxHeld = 256
@@ -20,7 +20,7 @@ const maxHeld = 256
 type briefing struct {
 	asked []wire.Hint
 	held  []proofMessage
-	// timer is nil until it has been put.
+	// timer is nil unless it is being put.
 	timer host.Timer
 }
 
@@ -51,13 +51,18 @@ func (c *Courier) askForBriefing(at ring.Position) {
 
 func (c *Courier) askSeeds(rounds [][]wire.Hint, round int) {
 	b := c.briefing
-	if round == maxStalls {
-		c.endBriefing()
+	seeds := slices.Concat(rounds...)
+	switch {
+	case round >= maxStalls && len(c.busy) == 0: // the next errand asks again
+		b.timer = nil
 		return
+	case round < min(maxStalls, len(rounds)):
+		seeds = rounds[round]
 	}
-	for i := 0; round < len(rounds) && i < len(rounds[round]); i++ {
-		seed := rounds[round][i]
-		b.asked = append(b.asked, seed)
+	for _, seed := range seeds {
+		if !slices.Contains(b.asked, seed) {
+			b.asked = append(b.asked, seed)
+		}
 		c.host.Send(host.Addr{ID: seed.ID, Dial: seed.Addr}, &wire.CheckpointSwap{Have: c.trust.Digests()})
 	}
 	b.timer = c.host.After(c.backOff(c.patience(kindLocate, host.Pace{}), round), func() { c.askSeeds(rounds, round+1) })
@@ -83,7 +88,9 @@ func (b *briefing) holds(p proofMessage) bool {
 
 func (c *Courier) endBriefing() {
 	b := c.briefing
-	b.timer.Stop()
+	if b.timer != nil {
+		b.timer.Stop()
+	}
 	c.briefing = nil
 	for _, r := range slices.Clone(c.busy) {
 		if c.directory.Get(r.cohort.ID) == nil {

@@ -285,3 +285,53 @@ func TestAnInvitationLastsByTheRingsTime(t *testing.T) {
 	_, err = c.Accept(t.Context(), late.Link, sim.HostConfig{})
 	require.ErrorIs(t, err, errNotFound)
 }
+
+func TestAPaymentsReceiptIsOfOneCurrency(t *testing.T) {
+	t.Parallel()
+	c := newClub(t, 1)
+	reply, err := c.ada.Do(pay(c.bo, 5))
+	require.NoError(t, err)
+	file, err := reply.Receipt.MarshalJSON()
+	require.NoError(t, err)
+	verified, err := client.VerifyReceipt(sim.Scheme, c.bo.File, file)
+	require.NoError(t, err)
+	require.ErrorIs(t, verified.InCurrency("gold"), errInvalid)
+	require.Contains(t, verified.String(), "not checked")
+	require.NoError(t, verified.InCurrency(coin))
+	require.Equal(t, coin, verified.Ops[0].Currency)
+}
+
+func TestAMemberWithAFastClockGetsARequestID(t *testing.T) {
+	t.Parallel()
+	c := newClub(t, 1)
+	id := ""
+	c.Connect(c.ada.File, sim.HostConfig{ClockOffset: 90 * time.Second}).Client.NewRequestID(c.ada.Timeout, func(drawn string, err error) {
+		require.NoError(t, err)
+		id = drawn
+	})
+	c.Run(c.ada.Timeout)
+	require.NotEmpty(t, id)
+}
+
+func TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers(t *testing.T) {
+	t.Parallel()
+	c := newClub(t, 4)
+	var gets []client.Op
+	for i := 0; len(gets) < 3; i++ {
+		if group := fmt.Sprint("g", i); int(c.owner.Position(group)>>62) == len(gets) {
+			c.grant("ada", group, client.RightRead)
+			gets = append(gets, get("{"+group+"}never"))
+		}
+	}
+	for i := range 600 {
+		c.After(time.Duration(i)*time.Second/60, func() {
+			key := fmt.Sprint("junk", i)
+			c.owner.Go(client.Txn{Ops: []client.Op{put(key, "")}})
+			c.After(time.Second, func() { c.owner.Go(client.Txn{Ops: []client.Op{{Kind: client.OpDelete, Key: key}}}) })
+		})
+	}
+	c.Run(2 * time.Second)
+	for range 3 {
+		require.False(t, c.must(c.ada.Do(gets...)).Found)
+	}
+}

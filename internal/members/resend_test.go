@@ -82,3 +82,15 @@ func TestAnOwnerThatUsesManyGroupsIsNeverDenied(t *testing.T) {
 		c.must(c.owner.Do(append(ops, appendTo("{board}list", "x"))...))
 	}
 }
+
+func TestNoOtherFileResendsAnIDThatAMemberDrew(t *testing.T) {
+	t.Parallel()
+	c := newClub(t, 1)
+	payment := pay(c.bo, 5)
+	payment.From = addressOf(c.ada).String()
+	paid, err := c.ada.Do(payment)
+	require.NoError(t, err)
+	require.ErrorIs(t, c.sendAfresh(c.owner, paid.RequestID, payment), errInvalid)
+	require.NoError(t, c.sendAfresh(c.ada, paid.RequestID, payment))
+	require.Equal(t, []int64{-12, 12, 0}, c.books())
+}

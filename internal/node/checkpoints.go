@@ -117,6 +117,9 @@ func (cp *checkpoints) answerSwap(from host.Sender, m *wire.CheckpointSwap) {
 		return
 	}
 	answer := &wire.CheckpointSwap{Answer: true, Have: cp.Trust.Digests(), Fingerprint: cp.Trust.Fingerprint(), Chain: cp.Trust.Lacking(m.Have)}
+	if m.Fingerprint != 0 {
+		answer.Have = append(slices.Clip(answer.Have), wire.Echo(m.Fingerprint))
+	}
 	if from.Grant.Card.IsVisit() {
 		cp.noticeCheckpoint()
 		cp.Disk.AfterSync(func() { cp.Host.Send(from.Addr, answer) })

@@ -1,5 +1,7 @@
 package wire
 
+import "encoding/binary"
+
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1048576
 //msgp:tuple CheckpointSwap
@@ -9,9 +11,15 @@ package wire
 type CheckpointSwap struct {
 	Have  []Hash
 	Chain []SignedCharter
-	// Answer is set by a peer, with the Fingerprint of all that it has.
+	// Answer is set by a peer, with the Fingerprint of all that it has. In a question, Fingerprint may be a number to echo.
 	Answer      bool
 	Fingerprint uint32
+}
+
+// Echo is what the answer to a numbered question adds to its Have. Peers of version 0.4 add nothing.
+func Echo(number uint32) (echo Hash) {
+	binary.BigEndian.PutUint32(echo[:], number)
+	return echo
 }
 
 func init() {

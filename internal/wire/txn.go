@@ -62,6 +62,9 @@ const (
 	WantChangedNames = 6
 )
 
+// WantUncut, as such an op's TTL, asks the coordinator to wait a moment for a page that no locked key cuts short. The answer does not depend on it.
+const WantUncut Time = 1
+
 // WantUsage, as a listing's Amount, asks only for the bytes of the group's or the app's keys, in Number, and of the app's overhead, in Item.
 const WantUsage = 7
 

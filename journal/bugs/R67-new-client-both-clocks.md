@@ -1,9 +1,13 @@
 # R67: a resend could apply twice if both of its machine's clocks stopped
 
-**Fixed.** Every id that a client, a command or a gateway draws now [carries its date](../dated-ids.md), and applies once whatever the clocks do.
+**Open.** A resend under an id that the app invented can apply twice if a machine with a fast clock sleeps for hours in mid-call. Ids from `NewRequestID` are safe.
+
+**Concerns** saved data.
+
+Every id that a client, a command or a gateway draws now [carries its date](../dated-ids.md), and applies once whatever the clocks do.
 `TestAResendWithADatedIDAppliesOnceIfBothClocksStop`, `TestADatedIDAppliesOnceWheneverItIsSent`, `TestTheIDThatAnErrorGivesNeverAppliesTwice` and `TestEveryIDThatIsDrawnCarriesItsDate` test that.
 
-**Limit.** An id that the app invents, such as `invoice 17`, has no date, so an arc that has forgotten it cannot tell it from a new one. Its resend can apply twice if a machine with a fast clock sleeps for hours in mid-call. Draw ids with `NewRequestID`.
+An id such as `invoice 17` has no date, so an arc that has forgotten it cannot tell it from a new one. The fix that is left to try is for arcs to keep such ids for good, against the app's quota.
 
 The rest of this file is about such ids. It is what was left of [R66](R66-both-clocks-stop.md).
 

@@ -10,6 +10,8 @@ every later run read old values, and had writes confirmed that the ring never sa
 
 The first fix took any peer's answer if a seed was known only by its address, as with `--via`. A retired voter could give it. Now only the peer that was reached there counts.
 
-If no seed answers in four waits, about 3 s, the run goes by the checkpoints that it knows, as a long-running client does.
+The run used to go on if no seed had answered in 3 s. It now asks them all, and serves nothing until one does, as a first contact would. Like that, it can be misled if the only seeds that answer are retired voters.
 
-**Tests.** `TestARememberedCohortHidesNoCheckpointFromANewRun` and `TestARememberedCohortServesThoughEverySeedHasGone`.
+**Cost.** A client whose seeds have all gone is refused, though it remembers a live cohort.
+
+**Tests.** `TestARememberedCohortHidesNoCheckpointFromANewRun` and `TestARememberedCohortServesOnlyOnceASeedHasAnswered`.

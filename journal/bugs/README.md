@@ -21,7 +21,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
+| [CL4](CL4-stale-remembered-peers.md) | stale remembered peers failed requests | fixed | `TestNeitherListOfPeersCrowdsTheOtherOut` |
+| [CL5](CL5-a-cut-shut-a-page-out.md) | a cut of seconds shut an HTTPS page out for five minutes | fixed |  |
 | [CL6](CL6-options-with-getters.md) | TypeScript options with getters lost their floor and request id | fixed |  |
+| [CL7](CL7-a-damaged-note-blocked-a-key.md) | one bad bit in a remembered write blocked its key | fixed | `TestADamagedDeadlineBlocksNoKey` |
 | [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed | `TestASeatedCopierThatMissesAnEpochStillVotes` |
 | [CR2](CR2-shrinking-to-a-stale-voter.md) | a cohort shrank to a voter that was far behind | fixed | `TestACohortDoesNotShrinkToAnUnwillingVoterThatLags` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
@@ -73,6 +76,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
 | [J3](J3-a-share-could-lose-a-log-unnoticed.md) | where directories cannot be synced, a power cut could take a log unnoticed | fixed | `TestALogWhoseNameCouldNotBeSyncedIsMissedAfterAPowerCut` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
+| [J15](J15-a-receipt-named-no-currency.md) | a payment's receipt did not name its currency | fixed | `TestAPaymentsReceiptIsOfOneCurrency` |
+| [J16](J16-a-late-answer-hides-a-revocation.md) | a late answer could hide a revocation from a rekeyed client | fixed | `TestALateAnswerHidesNoRevocation` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | fixed | `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
@@ -123,6 +128,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [LK3](LK3-the-door-amplified.md) | a door sent an unproved address three times what it got | fixed | `TestADoorSendsAnUnprovedAddressLessThanItGot` |
 | [LK4](LK4-decoding-ran-a-peer-out-of-memory.md) | one app ran a 1 GB peer out of memory | fixed | `TestMessagesThatSwellAreDecodedOnlyAsThereIsRoom` |
 | [M2](M2-a-pattern-ended-the-gateway.md) | one pattern ended the gateway, and others escaped a script's limits (also M8, J36, D12, V27) | fixed | `TestNoPcallHidesALimitOrARefusal` |
+| [M9](M9-a-client-spun-after-a-suspension.md) | a client on iOS would spin after its app was suspended | fixed | `TestAClientWhoseSocketIsTakenBackNeitherSpinsNorStops` |
+| [M10](M10-a-door-inflated-a-message.md) | under Node, a door could inflate a message a thousandfold, and delay exit | fixed |  |
 | [M12](M12-windows-never-saw-a-full-disk.md) | a full disk was not known as such on Windows | fixed | `TestWindowsOwnCodeMeansAFullDiskThereAlone` |
 | [ME1](ME1-two-kinds-of-stored-key-met.md) | one put by any app stopped an arc (also D1) | fixed | `TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther` |
 | [ME2](ME2-a-get-ended-peers.md) | a get ended peer processes (also D2) | fixed | `TestJunkInAnyRecordIsOnlyItsArcsFault` |
@@ -162,14 +169,20 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP8](OP8-old-revocation-stops-an-arc.md) | `invite` published an old revocation, and stopped an arc | fixed | `TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn` |
 | [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
+| [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
+| [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
 | [PC4](PC4-a-fresh-copy-kept-expired-keys.md) | a fresh copy of a group with many ttls kept expired keys | fixed | `TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs` |
 | [PC5](PC5-a-failed-id-was-used-again.md) | a failed transfer's id was used again | fixed | `TestAFailureIsNoOutcomeWhileAnotherArcIsOut` |
+| [PC6](PC6-a-watch-of-a-busy-list-was-silent.md) | a watch of a long list that was being edited gave nothing (also V24) | fixed | `TestAWatchOfALongQueueGivesNewsWhileAWorkerTakesFromIt` |
 | [PC7](PC7-a-slow-clock-stopped-payments.md) | one coordinator's slow clock stopped members' payments out of its arcs | fixed | `TestAPaymentMayBeDatedByThePayeesArcThoughThePayersLags` |
 | [PC8](PC8-wrong-clock-spent-an-invitation.md) | a wrong clock made `join` call a fresh invitation used | fixed | `TestAnInvitationLastsByTheRingsTime` |
 | [PC9](PC9-a-write-lands-minutes-late.md) | while an arc's time lags, a write of unknown outcome can land minutes late | **open** | `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` |
 | [PC10](PC10-poster-could-not-remove-last-item.md) | over Redis, a poster could not remove its own item if that was the list's last | fixed | `TestAMemberWhoMayNotDeleteAListCanEmptyAndRefillIt` |
 | [PC11](PC11-an-undone-leap-erased-new-keys.md) | after a short leap of the clocks was undone, a dated write erased its key | fixed | `TestAShortLeapThatIsUndoneMakesNoNewDateOverdue` |
+| [PC12](PC12-the-owner-resent-a-members-id.md) | the owner's resend of a member's payment paid twice | fixed | `TestNoOtherFileResendsAnIDThatAMemberDrew` |
 | [PC13](PC13-one-budget-refuses-anothers-value.md) | one group's budget refuses a value that is for another group | **open** | `TestOneGroupsBudgetDoesNotRefuseAnothersValue` |
+| [PC14](PC14-an-undone-leap-denied-a-member.md) | after a leap of the clocks was undone, a member's payment was `denied` | fixed | `TestAWriteAfterAnUndoneLeapIsBornAfresh` |
+| [PC15](PC15-a-wrong-clock-denied-an-id.md) | a member whose clock was 90 s fast was denied a request id | fixed | `TestAMemberWithAFastClockGetsARequestID` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
@@ -214,7 +227,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R64](R64-recalls-in-a-block.md) | a recalled yes made an honest coordinator's block invalid | fixed | `TestAResultAboutTwoAttemptsSpoilsNoBlock` |
 | [R65](R65-restless-backups.md) | backup finishers never paused on a busy arc | fixed | `TestABackupFinisherRestsBetweenTriesOnABusyArc` |
 | [R66](R66-both-clocks-stop.md) | a resend applied twice when both clocks stopped before it was dated (also R67) | fixed | `TestAResendAppliesOnceIfBothClocksStopBeforeItIsDated` |
-| [R67](R67-new-client-both-clocks.md) | a resend could apply twice if both of its machine's clocks stopped | fixed, with a limit | `TestAResendWithADatedIDAppliesOnceIfBothClocksStop` |
+| [R67](R67-new-client-both-clocks.md) | a resend could apply twice if both of its machine's clocks stopped | **open** | `TestAResendWithADatedIDAppliesOnceIfBothClocksStop` |
 | [R68](R68-small-gets-behind-large.md) | an app's large gets stopped its small ones | fixed | `TestAnAppsSlowReadsLeaveRoomForItsSmallGets` |
 | [R69](R69-exports-on-rules-4.md) | limits on reads stopped exports on rules 4 | fixed |  |
 | [R70](R70-dropped-relays.md) | The queue of requests dropped what voters relayed | fixed | `TestABurstOfRelaysIsServedWholeAndInOrder` |
@@ -584,9 +597,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [T18](T18-crowded-id.md) | an app left an intent that never ended | fixed |  |
 | [T19](T19-silent-refuser.md) | one silent voter kept an expired card's keys locked | fixed | `TestAnExpiredCardsIntentEndsWithOneSilentVoter` |
 | [TX2](TX2-half-a-transfer-in-a-sorted-page.md) | one page of `Sorted` showed half of a transfer | fixed | `TestASortedPageShowsNoHalfOfATransfer` |
+| [TX3](TX3-usage-blamed-sound-arcs.md) | under a deadline, `Usage` named sound arcs as missing | fixed | `TestUsageUnderADeadlineMissesOnlyTheSilentArc` |
 | [TX4](TX4-a-length-without-an-acknowledged-entry.md) | a write gave a collection's length without an acknowledged entry | fixed | `TestAWriteGivesNoLengthWhileAnotherInsertIsPending` |
 | [TX5](TX5-a-false-invalid-across-arcs.md) | a guarded op across arcs ended `invalid`, though its key suited it whenever its check held | fixed | `TestAnUnsuitedOpKeepsItsKeyAsItIsUntilTheOtherArcsHaveVoted` |
+| [TX6](TX6-a-bulk-delete-counted-too-many.md) | `DeleteGroup` counted keys that it had not deleted | fixed | `TestBulkDeletesAtOnceCountEachKeyOnce` |
 | [TX7](TX7-a-full-app-could-not-delete-small-keys.md) | an app that was over its quota could not delete small keys | fixed | `TestAnAppWithNoRoomForRequestsCanStillDeleteSmallKeys` |
+| [TX9](TX9-a-second-watcher-hid-a-hint.md) | a group's second watcher made the first miss a hint | fixed | `TestAGroupsSecondWatcherCostsTheFirstNoHint` |
 | [U1](U1-ending-block-of-another-arc.md) | an ending block could hand over another arc | fixed | `TestACapturedArcCannotWriteInAnother` |
 | [U2](U2-one-arc-stops-a-peer.md) | a captured arc could stop a peer and condemn its store | fixed | `TestACapturedArcsCopyCannotCondemnAStore` |
 | [U3](U3-page-outside-its-arc.md) | a captured arc could hide other arcs from a scan | fixed | `TestACapturedArcCannotHideAnothersKeysFromAScan` |
@@ -595,8 +611,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [U6](U6-false-size.md) | a captured arc's false size made other arcs full | fixed | `TestACapturedArcsFalseSizeCannotFillAnother` |
 | [U7](U7-copy-outside-its-arc.md) | a copy could write any key of the store | fixed | `TestACopyOfACapturedArcCannotWriteOutsideIt` |
 | [V3](V3-lapsed-ids-keep-an-arc-full.md) | lapsed request ids kept an arc full | fixed, with a limit | `TestLapsedIDsDoNotKeepAnArcFull` |
+| [V23](V23-a-groups-watch-on-a-slow-line.md) | on a slow line, a group's watch downloaded for ever and gave nothing | fixed | `TestAGroupsWatchFitsItsPagesToASlowLine` |
 | [V25](V25-loaded-script-forgotten.md) | other clients' `EVAL`s pushed out a loaded script | fixed | `TestALoadedScriptOutlastsOthersEvals` |
 | [V26](V26-hot-multi-was-refused.md) | a rate limit in `MULTI` was refused at 20 hits a second | fixed | `TestOneGatewaysWritesToAHotKeyDoNotDefeatEachOther` |
+| [V28](V28-a-watch-could-not-be-returned.md) | in TypeScript, `return()` did not end a waiting watch | fixed |  |
 | [V29](V29-open-waited-for-storage.md) | a page's `open()` waited for IndexedDB without limit | fixed |  |
 | [W1](W1-guessed-attempt.md) | a liar applied a write that had ended `unavailable` | fixed | `TestAWriteThatEndsUnavailableIsNeverApplied` |
 | [W2](W2-late-resend.md) | a resend within the hour outlived its id | fixed | `TestAResendWithinTheHourAppliesOnce` |

@@ -4,21 +4,40 @@
 const restMs = 5 * 60_000;
 /** While no door is open the fault may be the page's own, so one resting address is tried, ever more rarely. */
 const [firstProbeMs, lastProbeMs] = [1000, restMs / 5];
+/** A page that has been served takes its own line for dead once so many handshakes, over so long, have brought no byte from any door. */
+const [cutAfterCalls, cutAfterMs] = [3, 1000];
 
 export class Rests {
   readonly #failedAt = new Map<string, number>();
   #open = 0;
   #probeMs = firstProbeMs;
   #probedAt = -Infinity;
+  /** The handshakes begun since a door was last heard. */
+  #unanswered: { addr: string; at: number }[] | undefined;
 
   mayCall(addr: string, now = performance.now()): boolean {
     if (typeof navigator === "object" && "onLine" in navigator && !navigator.onLine) return false;
     for (const [old, at] of this.#failedAt) if (now - at >= restMs) this.#failedAt.delete(old);
-    const failedAt = this.#failedAt.get(addr);
-    if (failedAt === undefined) return true;
-    if (this.#open > 0 || now - Math.max(failedAt, this.#probedAt) < this.#probeMs) return false;
-    [this.#probedAt, this.#probeMs] = [now, Math.min(3 * this.#probeMs, lastProbeMs)];
+    const cut = this.#isCut(now);
+    const restingSince = cut ? this.#unanswered?.at(-1)?.at : this.#failedAt.get(addr);
+    if (restingSince !== undefined) {
+      if ((this.#open > 0 && !cut) || now - Math.max(restingSince, this.#probedAt) < this.#probeMs) return false;
+      [this.#probedAt, this.#probeMs] = [now, Math.min(3 * this.#probeMs, lastProbeMs)];
+    }
+    this.#unanswered?.push({ addr, at: now });
     return true;
+  }
+
+  heard(now = performance.now()): void {
+    if (this.#isCut(now)) {
+      this.#probeMs = firstProbeMs;
+      for (const { addr } of this.#unanswered ?? []) this.#failedAt.delete(addr);
+    }
+    this.#unanswered = [];
+  }
+
+  #isCut(now: number): boolean {
+    return now - (this.#unanswered?.[cutAfterCalls - 1]?.at ?? now) >= cutAfterMs;
   }
 
   failed(addr: string, now = performance.now()): void {

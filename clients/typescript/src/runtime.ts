@@ -63,14 +63,29 @@ export class Runtime {
   }
 
   /** A call's answers: one, or a watch's many. Each is fetched only when it is wanted. */
-  async *answers<T>(name: string, given: object, { timeoutMs, signal }: CallOptions): AsyncGenerator<T, void, undefined> {
-    if (timeoutMs !== undefined && !(Number.isFinite(timeoutMs) && timeoutMs >= 1 && timeoutMs <= maxTimeoutMs)) {
-      throw failure("invalid", `a timeout is from 1 ms to 10 minutes, and not ${timeoutMs}`);
-    }
+  answers<T>(name: string, given: object, options: CallOptions): AsyncGenerator<T, void, undefined> {
     const id = ++this.#lastId;
     const cancel = () => {
       if (!this.#ended) this.#bridge.cancel(id);
     };
+    const answers = this.#fetch<T>(id, cancel, name, given, options);
+    // A generator queues these behind a pending next(), which for a quiet key could be for ever.
+    const [end, fail] = [answers.return.bind(answers), answers.throw.bind(answers)];
+    answers.return = (value) => {
+      cancel();
+      return end(value);
+    };
+    answers.throw = (error) => {
+      cancel();
+      return fail(error);
+    };
+    return answers;
+  }
+
+  async *#fetch<T>(id: number, cancel: () => void, name: string, given: object, { timeoutMs, signal }: CallOptions): AsyncGenerator<T, void, undefined> {
+    if (timeoutMs !== undefined && !(Number.isFinite(timeoutMs) && timeoutMs >= 1 && timeoutMs <= maxTimeoutMs)) {
+      throw failure("invalid", `a timeout is from 1 ms to 10 minutes, and not ${timeoutMs}`);
+    }
     if (signal?.aborted) return;
     signal?.addEventListener("abort", cancel);
     try {

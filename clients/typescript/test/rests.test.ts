@@ -23,3 +23,14 @@ test("a page that has lost every door keeps probing, and one answer frees them a
   rests.opened("dead", staysOpen);
   assert.equal(rests.mayCall("other", 200_000), true);
 });
+
+test("in a cut few handshakes are begun, however many doors there are, and none rests for it", () => {
+  const rests = new Rests();
+  rests.opened("live", staysOpen);
+  rests.heard(0);
+  const seconds = Array.from({ length: 20 }, (_, second) => second);
+  assert.deepEqual(seconds.filter((second) => rests.mayCall(`door ${second}`, second * 1000)), [0, 1, 2, 3, 6, 15]);
+  rests.failed("door 0", 4000);
+  rests.heard(20_000);
+  assert.equal(rests.mayCall("door 0", 20_000), true);
+});

@@ -113,6 +113,9 @@ export const watches: Use = async ({ open }, { device }) => {
   }
   same(seen, [undefined, "1", "2"]);
   await fails(db.watch("").next(), "invalid");
+  const ended = db.watch("rate");
+  await ended.next();
+  same(await Promise.all([ended.next(), ended.return()]), [{ done: true }, { done: true }]);
   const watch = db.watch("rate");
   await watch.next();
   await Promise.all([fails(watch.next(), "unavailable", "closed"), db.close(), other.close()]);

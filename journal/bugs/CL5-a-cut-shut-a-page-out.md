@@ -1,0 +1,13 @@
+# CL5: a cut of seconds shut an HTTPS page out for five minutes
+
+**Found by** a tester of clients.
+
+**Showed.** After a cut of 20 s, every call failed for 289 s. The page had dialled 649 times.
+
+**Cause.** Chromium [counts failed handshakes](R1061-dead-doors-shut-a-page-out.md). An address rested only once its own had failed.
+
+**Fix.** Once three handshakes have brought no byte from any door for a second, the page takes its own line for dead. It then dials after 1, 3, 9, 27 and 60 s, until a door is heard.
+
+**Test.** "in a cut few handshakes are begun" in `rests.test.ts`.
+
+**Cost.** After a cut, a page that may not use WebSocket can wait twice as long again for its next try, and at most a minute.
