@@ -230,7 +230,7 @@ func (r *request) order() *Error {
 	if k.members != nil {
 		r.acting = new(k.members.self)
 	}
-	if !k.isMember() {
+	if !k.isMember() || r.inquires { // no arc need wait for another to deny that
 		return nil
 	}
 	var unlocked []wire.ID
@@ -251,8 +251,8 @@ func (r *request) order() *Error {
 		}
 	}
 	switch r.lockless = len(unlocked) > 1; {
-	case len(unlocked) == 1 || r.lockless && r.inquires:
-		r.acting.Last = unlocked[len(unlocked)-1]
+	case len(unlocked) == 1:
+		r.acting.Last = unlocked[0]
 	case r.lockless && (r.writes || len(r.checks) > 0):
 		return &Error{Code: CodeInvalid, Message: "a member's transaction has at most one payee, or group that it may not write", Cause: errRights}
 	}

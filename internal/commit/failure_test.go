@@ -56,16 +56,28 @@ func TestAFailedWritesIDHoldsAtEveryArcWhenItsCallerHears(t *testing.T) {
 }
 
 func TestAFailureIsNoOutcomeWhileAnotherArcIsOut(t *testing.T) {
-	for _, limit := range []time.Duration{400 * time.Millisecond, time.Minute} {
+	for limit, want := range map[time.Duration]Code{400 * time.Millisecond: Unknown, time.Minute: CheckFailed} {
 		w, d, x, y := bank(t)
 		w.arcs[1].out = true
+		w.After(1600*time.Millisecond, func() { w.arcs[1].out = false })
 		began := w.now
-		require.Equal(t, Unknown, w.await(d, wire.ID{2}, limit, transfer(x, y, 5000)...).Code)
-		require.Less(t, w.now-began, min(limit, resolveTime)+time.Second)
-		w.arcs[1].out = false
-		require.Equal(t, CheckFailed, w.await(d, wire.ID{2}, timeout, transfer(x, y, 5000)...).Code)
-		require.Equal(t, wire.VerdictMismatch, w.verdictNow(wire.ID{2}, y))
+		require.Equal(t, want, w.await(d, wire.ID{2}, limit, transfer(x, y, 5000)...).Code)
+		require.Equal(t, want == Unknown, w.arcs[1].out)
+		require.Less(t, w.now-began, min(limit, 1600*time.Millisecond)+time.Second)
+		w.pass(timeout)
+		require.Equal(t, wire.VerdictMismatch, w.verdictNow(wire.ID{2}, y), "it is still told")
 	}
+}
+
+func TestAResendFinishesAFailureAfterALongOutage(t *testing.T) {
+	w, d, x, y := bank(t)
+	w.arcs[1].out = true
+	began := w.now
+	require.Equal(t, Unknown, w.await(d, wire.ID{2}, time.Minute, transfer(x, y, 5000)...).Code)
+	require.Less(t, w.now-began, resolveTime+time.Second)
+	w.arcs[1].out = false
+	require.Equal(t, CheckFailed, w.await(d, wire.ID{2}, timeout, transfer(x, y, 5000)...).Code)
+	require.Equal(t, wire.VerdictMismatch, w.verdictNow(wire.ID{2}, y))
 }
 
 // A third arc's shortcut can abort the attempt where it had a yes, which the gate still has a receipt for.

@@ -94,3 +94,20 @@ func TestNoOtherFileResendsAnIDThatAMemberDrew(t *testing.T) {
 	require.NoError(t, c.sendAfresh(c.ada, paid.RequestID, payment))
 	require.Equal(t, []int64{-12, 12, 0}, c.books())
 }
+
+func TestAnInquiryEndsWhereverItsGroupsLie(t *testing.T) {
+	t.Parallel()
+	c := spreadClub(t)
+	for i := range 32 {
+		require.ErrorIs(t, c.sendAfresh(c.eve, fmt.Sprint(i), pay(c.bo, 1), put(fmt.Sprintf("{g%d}k", i), "v")), errDenied)
+	}
+}
+
+func TestAResendAfterAResetIsNeverToldToTakeANewID(t *testing.T) {
+	t.Parallel()
+	c := newClub(t, 1)
+	require.NoError(t, c.sendAfresh(c.ada, "order", pay(c.bo, 1), put("{diary}order", "tea")))
+	require.ErrorIs(t, c.sendAfresh(c.ada, "order", pay(c.bo, 1), put("{diary}order", "gin")), errInvalid)
+	c.ada = c.accept(c.admin.Reset(t.Context(), "ada", 0))
+	require.ErrorIs(t, c.sendAfresh(c.ada, "order", pay(c.bo, 1), put("{diary}order", "tea")), &client.Error{Code: client.CodeOutcomeUnknown})
+}

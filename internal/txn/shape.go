@@ -46,9 +46,9 @@ func (p *part) outline() uint64 {
 	return binary.BigEndian.Uint64(shape[:]) | 1
 }
 
-// secret is the Note of the request's values.
+// secret is the Note of the request's values. A record has none.
 func (p *part) secret() uint64 {
-	i := slices.IndexFunc(p.txn.Ops, func(op wire.Op) bool { return len(op.Value) > 0 })
+	i := slices.IndexFunc(p.txn.Ops, func(op wire.Op) bool { return len(op.Value) > 0 && (!IsRecord(op.Name) || p.rules6()) })
 	if i < 0 {
 		return 0
 	}

@@ -50,6 +50,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [F15](F15-ordinary-files.md) | the founding steps, and files as people save them | fixed | `TestAcceptTakesACardWithAByteOrderMark` |
 | [F16](F16-example-invoice.md) | the example app refused a member who had enough | fixed | `TestAnInvoiceCanBePaidOnceTheMoneyIsThere` |
 | [F17](F17-long-line.md) | importing one long list took minutes | fixed | `TestNoByteOfALongLineIsSearchedTwice` |
+| [FA1](FA1-a-resend-was-told-to-take-a-new-id.md) | after a reset, a saved payment's resend was told to take a new id | fixed | `TestAResendAfterAResetIsNeverToldToTakeANewID` |
+| [FA5](FA5-an-inquiry-never-ended.md) | a member's refused write timed out on a healthy ring | fixed | `TestAnInquiryEndsWhereverItsGroupsLie` |
 | [FB1](FB1-a-refused-add-upset-escrow.md) | a refused add's lock made other transfers commit by half | fixed | `TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow` |
 | [FB2](FB2-set-that-freed-room-was-full.md) | a Redis `SET` that freed room was told `FULL` | fixed | `TestASetThatFreesRoomIsServedInAFullApp` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
