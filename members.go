@@ -14,8 +14,9 @@ import (
 type (
 	// Invitation lets one device become a member's.
 	//
-	//	Link    string  for Join; it works once
-	//	Address string  the member's, which it keeps for good
+	//	Link       string  for Join; it works once
+	//	Address    string  the member's, which it keeps for good
+	//	RightsLost bool    a lost app file had sealed its entry, so it has a new address and no rights
 	Invitation = members.Invitation
 	// Right is what a member may do in a group.
 	Right = client.Right
@@ -31,7 +32,7 @@ type (
 	//	CreditLimit int64  how far below 0 it may go
 	//	BudgetBytes int64  for the history of its own payments, as in a Grant
 	Account = members.Account
-	// Member has a Name, an Address, its Grants and Accounts, and whether it was Removed.
+	// Member has a Name, an Address, its Grants and Accounts, and whether it was Removed. One whose entry a lost app file sealed is only Unreadable.
 	Member = members.Member
 	// Balance is an account's Address, Balance and CreditLimit.
 	Balance = members.Balance

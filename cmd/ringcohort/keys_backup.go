@@ -278,7 +278,9 @@ func someOf(all []string) []string { return all[:min(len(all), 5)] }
 // warnOfUnreadable names each key that was left out, and the way to be rid of it.
 func warnOfUnreadable(keys []ringcohort.Unreadable) {
 	for _, u := range keys {
-		if u.Key != "" {
+		if kind, _ := client.BlindedRecord(u.Blinded); kind != 0 {
+			fmt.Fprintf(os.Stderr, "warning: left out a record of members or accounts that cannot be read: %v. See `ringcohort member list`\n", u.Err)
+		} else if u.Key != "" {
 			fmt.Fprintf(os.Stderr, "warning: left out the key %q, or those of its items that cannot be read: %v\n", u.Key, u.Err)
 		} else {
 			fmt.Fprintf(os.Stderr, "warning: left out a key that cannot be read: %v. To remove it: ringcohort delete --blinded %s\n", u.Err, u.Blinded)

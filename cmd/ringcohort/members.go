@@ -65,6 +65,10 @@ type invitationFlags struct {
 func (f invitationFlags) invite(ctx context.Context, issue func(*ringcohort.Client, context.Context, string, time.Duration) (ringcohort.Invitation, error)) error {
 	return f.withClient(func(db *ringcohort.Client) error {
 		invitation, err := issue(db, ctx, string(f.Name), time.Duration(f.Expires))
+		if invitation.RightsLost {
+			fmt.Fprintf(os.Stderr, "warning: a lost file had sealed the entry of %s, who now has a new address and no rights. Grant those again. "+
+				"`ringcohort pay --member OLD_ADDRESS` moves any money\n", f.Name)
+		}
 		if err == nil {
 			fmt.Fprintf(os.Stderr, "%s has the address %s. Whoever first runs `ringcohort join` with this link becomes that member.\n", f.Name, invitation.Address)
 			f.showDone(invitation, invitation.Link)
@@ -139,6 +143,10 @@ func (c *memberListCommand) Run(ctx context.Context) error {
 		}
 		var text strings.Builder
 		for _, m := range all {
+			if m.Unreadable {
+				text.WriteString("(unreadable: a lost file wrote this entry, so reset or remove its member)\n")
+				continue
+			}
 			if fmt.Fprintf(&text, "%s  %s", m.Address, m.Name); m.Removed {
 				text.WriteString(" (removed)")
 			}

@@ -114,6 +114,7 @@ func TestMembersFromTheCommandLineSurviveExportAndImport(t *testing.T) {
 	require.Contains(t, run("bo1", "get {board}list"), "milk")
 	run("bo1", "pay %s 3 --currency hours", ada)
 	require.Equal(t, "0\n", run("ada1", "balance --currency hours"))
+	require.Contains(t, run("bo1", "balance --currency hours --json"), `"credit_limit":10`)
 	run("owner", "import %s --replace", file("with-cy"))
 	refused("denied", "cy", "get {board}list")
 

@@ -136,3 +136,34 @@ func TestARestoreThatItsFileCannotFinishDeletesNothing(t *testing.T) {
 		require.Equal(t, "v\n", c.as("new", "get later"))
 	}
 }
+
+func TestMembersGetBackInAfterTheFileThatResetOneIsLost(t *testing.T) {
+	c := newRekeyedClub(t)
+	c.as("old", "member grant bo --group minutes --right read")
+	c.revoke()
+	address := c.reset("ada")
+	for _, file := range []string{"new.json", "new.request.json", "new.card.json", "ada.json"} {
+		require.NoError(t, os.Remove(filepath.Join(c.dir, file)))
+	}
+	c.run("rekey --app old.json --out new.json")
+	c.run("admit new.request.json --steward steward --replace-key")
+	c.run("accept new.card.json --app new.json --other-file-lost")
+
+	require.Contains(t, c.as("new", "member list"), "unreadable")
+	c.reset("bo")
+	require.Contains(t, c.as("bo", "get {minutes}log"), "first")
+	require.Contains(t, c.as("new", "member reset ada --json"), `"rights_lost":true`)
+	c.as("new", "member grant ada --group minutes --right read")
+	c.as("new", "account open ada --currency hours")
+	c.as("new", "pay ada 5 --currency hours --member "+address)
+	c.reset("ada")
+	require.Contains(t, c.as("ada", "get {minutes}log"), "first")
+	require.NotContains(t, c.as("new", "member list"), "unreadable")
+}
+
+func TestAPlainImportAfterARekeyShutsNobodyOut(t *testing.T) {
+	c := newRekeyedClub(t)
+	c.as("new", "export --out backup")
+	c.as("new", "import backup")
+	c.as("old", "append {minutes}log second")
+}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -43,19 +44,26 @@ func (r *records) imbalance() string {
 	return ""
 }
 
-// flaw is empty if there is no imbalance, and every account that the roster lists has its funds.
-func (r *records) flaw() string {
+// eachAccount visits those that the roster lists, by name.
+func (r *records) eachAccount(visit func(name string, address wire.ShortID, terms members.Account)) {
 	for _, name := range slices.Sorted(maps.Keys(r.Entries)) {
 		var member members.Member
 		_ = json.Unmarshal(r.Entries[name], &member) // it then has no account
 		address, _ := client.ParseAddress(member.Address)
-		for _, account := range member.Accounts {
-			if !r.funded(address, account.Currency) {
-				return fmt.Sprintf("the account of %q in %q is missing, as if a restore had not finished", name, account.Currency)
-			}
+		for _, terms := range member.Accounts {
+			visit(name, address, terms)
 		}
 	}
-	return r.imbalance()
+}
+
+// flaw is empty if there is no imbalance, and every account that the roster lists has its funds.
+func (r *records) flaw() (missing string) {
+	r.eachAccount(func(name string, address wire.ShortID, terms members.Account) {
+		if missing == "" && !r.funded(address, terms.Currency) {
+			missing = fmt.Sprintf("the account of %q in %q is missing, as if a restore had not finished", name, terms.Currency)
+		}
+	})
+	return cmp.Or(missing, r.imbalance())
 }
 
 func flawOf(lines *sorted) (string, error) {
@@ -81,6 +89,12 @@ func (m Import) checkBooks(state condition) error {
 
 // suspendDifferences makes each of the file's currencies sum to 0, unless the app has that already with the same difference.
 func (m Import) suspendDifferences(lines map[string]int) {
+	flawed := m.saved.flaw() != ""
+	m.saved.eachAccount(func(_ string, address wire.ShortID, terms members.Account) { // one limit may carry the missing accounts' sum
+		if ledger := m.saved.Ledgers[terms.Currency]; flawed && m.saved.funded(address, terms.Currency) && (m.Replace || m.live.Ledgers[terms.Currency] == nil) {
+			ledger[address] = members.Counters{Funds: ledger[address].Funds, Limit: terms.CreditLimit}
+		}
+	})
 	for currency, ledger := range m.saved.Ledgers {
 		maps.DeleteFunc(ledger, func(account wire.ShortID, _ members.Counters) bool { return !m.saved.funded(account, currency) })
 		sum := m.saved.sum(currency).Int64()

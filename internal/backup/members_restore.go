@@ -54,7 +54,7 @@ type roll struct {
 
 // withRecords runs an import's writing. Members and grants come before that, and accounts after it.
 func (m Import) withRecords(ctx context.Context, fates map[string]fate, write func() error) (withheld int, err error) {
-	prepare := m.owner.Prepare
+	prepare := m.owner.Begin
 	if m.Replace { // so that a grant which comes back lets nothing apply that was denied
 		prepare = m.owner.Rotate
 	}

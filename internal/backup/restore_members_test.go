@@ -220,3 +220,56 @@ func TestATrimmedHistoryIsNotCalledAlreadyThere(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, report.Written)
 }
+
+func TestAnOlderBackupClosesNoAccountAgainstANewerOne(t *testing.T) {
+	t.Parallel()
+	b, ctx := newTimeBank(t, 2), t.Context()
+	older := b.export(t, "")
+	for _, name := range []string{"m0", "m1"} {
+		require.NoError(t, b.OpenAccount(ctx, name, ringcohort.Account{Currency: "eur", CreditLimit: 9}))
+	}
+	for payer, payee := range map[string]string{"m0": "m1", "m1": "m0"} {
+		_, err := b.Pay(ctx, payee, 5, "eur", ringcohort.From(payer))
+		require.NoError(t, err)
+	}
+	newer := b.text(t)
+	for _, file := range []io.ReadSeeker{older, older, strings.NewReader(newer)} {
+		_, err := Import{Client: b.backups, Replace: true, Progress: quiet}.Run(ctx, file)
+		require.NoError(t, err)
+	}
+	require.Equal(t, newer, b.text(t))
+}
+
+func TestAHistoryIsNotCountedAsMoreThanItStores(t *testing.T) {
+	t.Parallel()
+	b := newTimeBank(t, 2)
+	for range 40 {
+		b.pay(t, 0, 1, 1)
+	}
+	var least int64
+	_, err := eachRecord(t.Context(), b.export(t, ""), func(_ int, key string, want ringcohort.Result) error {
+		least += leastStored(key, want)
+		return nil
+	})
+	require.NoError(t, err)
+	usage, err := b.Usage(t.Context())
+	require.NoError(t, err)
+	require.LessOrEqual(t, uint64(least), usage.UsedBytes)
+}
+
+func TestABackupOfAnUnfinishedRestoreGivesNobodyAFalseBalance(t *testing.T) {
+	t.Parallel()
+	b := newTimeBank(t, 3)
+	b.pay(t, 0, 1, 5)
+	key := func(kind string, member int) string {
+		return ".ringcohort/" + kind + "/.ringcohort/account/" + b.addresses[member] + "/hours"
+	}
+	_, err := b.backups.Do(t.Context(), ringcohort.Txn{Ops: []ringcohort.Op{ // as a restore's first step
+		{Kind: ringcohort.OpDelete, Key: key("funds", 1)}, {Kind: ringcohort.OpDelete, Key: key("limit", 1)}, add(key("limit", 2), -5),
+	}})
+	require.NoError(t, err)
+	_, err = Import{Client: b.backups, Replace: true, Edited: true, Progress: quiet}.Run(t.Context(), b.export(t, ""))
+	require.NoError(t, err)
+	b.addresses[1] = Suspense.String()
+	require.Equal(t, []int64{-5, 5, 0}, []int64{b.balanceOf(t, 0), b.balanceOf(t, 1), b.balanceOf(t, 2)})
+}

@@ -63,6 +63,9 @@ func stillBorrowing(err error) bool {
 // leastStored is less than a key takes of its app's quota.
 func leastStored(key string, want ringcohort.Result) int64 {
 	const nameAndSealBytes = 96
+	if _, record := client.ParseRecord(key); record { // it is stored in less than its JSON
+		return int64((1 + len(want.Items)) * nameAndSealBytes)
+	}
 	return int64(len(key)+(1+len(want.Items))*nameAndSealBytes) + bytesOf(want)
 }
 

@@ -57,12 +57,12 @@ func mismatchOf(outcome commit.Outcome) *wire.Result {
 }
 
 // resendAsBefore tries the other secrets' fingerprints, newest first. The request may first have been sent before
-// the secret changed, or by a client that heard of the change sooner. It sends none that the refusal rules
-// out, since an old file could test guesses against them.
+// the secret changed, or by a client that heard of the change sooner. It sends none that the refusal does not
+// bear out, since an old file could test guesses against them.
 func (r *request) resendAsBefore(mismatch *wire.Result) bool {
 	keys := r.client.keys
 	i := slices.IndexFunc(r.ops, func(op wire.Op) bool { return len(op.Value) > 0 })
-	if i < 0 {
+	if i < 0 || len(mismatch.Ops) == 0 || len(mismatch.Ops[0].Value) == 0 {
 		return false
 	}
 	if r.tried == nil {

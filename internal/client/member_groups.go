@@ -15,12 +15,15 @@ import (
 
 // A client reads a group's grant and generation once, and goes by them until voters deny a request or give it something
 // that is sealed with a later secret. It then reads them again, and if they have changed, repeats the request.
+// A write that seals a name, a value or a note reads them first: holders would see it even if it were denied, and a removed member may be one.
 
 // wanted is a group whose state a request depends on.
 type wanted struct {
 	group wire.ID
 	// first is whether the state must be known before anything is sent, and payee whether only the public part is to be had.
 	first, payee bool
+	// fresh is whether it must have been read since the request began.
+	fresh bool
 }
 
 // errRights, as an Error's Cause, means that the client refused a request by the rights that it knew of.
@@ -39,7 +42,7 @@ func withGroups[T any](c *Client, groups []wanted, writes bool, timeout time.Dur
 	r := &groupsRun[T]{Client: c, groups: groups, writes: writes, deadline: c.host.Elapsed() + timeout, done: done, begin: begin}
 	unknown := slices.DeleteFunc(slices.Clone(groups), func(w wanted) bool {
 		g := c.keys.members.groups[w.group]
-		return !w.first || g != nil && g.known
+		return !w.fresh && (!w.first || g != nil && g.known)
 	})
 	if len(unknown) == 0 {
 		r.try()

@@ -72,6 +72,12 @@ func ParseRecord(key string) (r Record, ok bool) {
 	return r, r.Of != "" && r.Key() == key
 }
 
+// BlindedRecord is txn.RecordOf, for a name that a listing could not read.
+func BlindedRecord(blinded string) (txn.RecordKind, wire.ShortID) {
+	name, _ := parseBlinded(blinded)
+	return txn.RecordOf(name)
+}
+
 // ParseAddress reads a member's address: 16 hexadecimal digits.
 func ParseAddress(text string) (address wire.ShortID, ok bool) {
 	if address.UnmarshalText([]byte(text)) != nil {

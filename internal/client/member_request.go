@@ -113,17 +113,19 @@ func (c *Client) expand(given Txn) (*expansion, *Error) {
 	return e, err
 }
 
-// want notes that an op depends on its group's state. The owner guesses for a key with no tag, whose group seldom has members.
+// want notes that an op depends on its group's state.
 func (e *expansion) want(k *keyring, op *Op) {
 	name := k.nameOf(op)
 	switch kind, _ := txn.RecordOf(name); {
 	case kind == txn.RecordSecrets && op.Kind != OpGet:
 		e.rotates = append(e.rotates, name.Group)
+	case kind == 0 && op.Kind != OpGet:
+		e.add(wanted{group: name.Group, fresh: true})
 	case k.isMember() && (kind == 0 || kind == txn.RecordHistory):
 		e.add(wanted{group: name.Group, first: true})
 	case k.isMember() || op.Kind == OpGet || name.Group == rosterGroup:
-	case kind == 0 || len(op.Value) > 0:
-		e.add(wanted{group: name.Group, first: name.Key != name.Group})
+	case len(op.Value) > 0:
+		e.add(wanted{group: name.Group, first: true})
 	}
 }
 
@@ -182,10 +184,10 @@ func (e *expansion) pay(k *keyring, op *Op) *Error {
 		Op{Kind: OpInsert, Key: key(txn.RecordHistory, payer), Value: entry, paying: true},
 		Op{Kind: OpInsert, Key: key(txn.RecordHistory, payee), Value: entry, paying: true})
 	if len(op.Value) > 0 || k.isMember() {
-		e.add(wanted{group: k.group(payer), first: true})
+		e.add(wanted{group: k.group(payer), first: true, fresh: len(op.Value) > 0})
 	}
 	if len(op.Value) > 0 {
-		e.add(wanted{group: k.group(payee), first: true, payee: true})
+		e.add(wanted{group: k.group(payee), fresh: true, payee: true})
 	}
 	return nil
 }

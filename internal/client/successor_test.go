@@ -46,6 +46,14 @@ func TestAnOldFileCannotTestGuessesAtANewValue(t *testing.T) {
 }
 
 // The arc may take newer rules between the two sendings.
+// provedOr is the answer to a resend after a rekey. Rules before 5 kept nothing that would show it to be the same request.
+func provedOr(rules uint32, first error) error {
+	if rules < 5 {
+		return &Error{Code: CodeOutcomeUnknown}
+	}
+	return first
+}
+
 func TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce(t *testing.T) {
 	t.Parallel()
 	for _, rules := range [][2]uint32{{3, lineage.Rules}, {4, lineage.Rules}, {5, lineage.Rules}, {lineage.Rules, lineage.Rules}} {
@@ -60,7 +68,7 @@ func TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce(t *testing.T) {
 		renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}}, SealingSecret{Generation: 3, Secret: identity.Seed{8}})
 		w.use(&renewed)
 		w.rules = rules[1]
-		require.NoError(t, add("paid"), rules)
+		require.ErrorIs(t, add("paid"), provedOr(rules[0], nil), rules)
 		if err := add("refunded"); rules[0] >= 5 {
 			require.ErrorContains(t, err, "different request", rules)
 		} else { // those rules noted no secret, so this may be a resend from a file that lacks it
@@ -91,8 +99,8 @@ func TestATransactionAcrossArcsThatIsResentAfterARekeyAndTheUpgradeAppliesOnce(t
 		renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}})
 		w.use(&renewed)
 		w.rules = lineage.Rules
-		require.ErrorIs(t, send("early", "paid", exists), failed, rules)
-		require.NoError(t, send("invoice", "paid"), rules)
+		require.ErrorIs(t, send("early", "paid", exists), provedOr(rules, failed), rules)
+		require.ErrorIs(t, send("invoice", "paid"), provedOr(rules, nil), rules)
 		require.Error(t, send("invoice", "refunded"), rules)
 		got := w.do(Op{Kind: OpGet, Key: "log"}, Op{Kind: OpGet, Key: total}).Results
 		require.Len(t, got[0].Items, 1, rules)
@@ -150,7 +158,7 @@ func TestOneArcsDoubtAboutTheSecretOutlastsALaterMismatch(t *testing.T) {
 		return result
 	}
 	require.ErrorIs(t, send(8), &Error{Code: CodeOutcomeUnknown})
-	require.Equal(t, 2, mismatches)
+	require.Equal(t, 1, mismatches, "no older fingerprint is sent unproved")
 }
 
 // The id was used before the rekey, as a thief could arrange. The new value is refused, and still goes out.
@@ -218,4 +226,26 @@ func TestAResendsNoteNamesTheSecretOfItsFingerprints(t *testing.T) {
 	}
 	second, third := txn.SecretNote(secrets[0].Fingerprint()), txn.SecretNote(secrets[1].Fingerprint())
 	require.Equal(t, []txn.Note{second, third, second}, slices.Compact(notes))
+}
+
+// A captured arc can say of any id that it knows it from rules which kept no shape.
+func TestAnArcsBareWordDrawsNoFingerprintOfALeakedSecret(t *testing.T) {
+	t.Parallel()
+	w, put := newWorld(t), func(value string) []Op { return []Op{{Kind: OpPut, Key: "door", Value: []byte(value)}} }
+	w.rules = 4
+	_, err := w.try(Txn{RequestID: "invoice 317", Ops: put("bait")})
+	require.NoError(t, err)
+	guess := make([]wire.Op, 1)
+	newKeyring(&w.app).fingerprint("invoice 317", put("pin 804213"), guess)
+	renewed := w.app
+	renewed.Sealing = append(slices.Clone(w.app.Sealing), SealingSecret{Generation: 2, Secret: identity.Seed{7}})
+	w.use(&renewed)
+	w.rules = lineage.Rules
+	execute := w.Execute
+	w.Execute = func(arc ring.Arc, entry *wire.Entry, body *wire.Txn) wire.Result {
+		require.NotEqual(t, guess[0].Amount, body.Ops[0].Amount, "the old file's guess is confirmed")
+		return execute(arc, entry, body)
+	}
+	_, err = w.try(Txn{RequestID: "invoice 317", Ops: put("pin 804213")})
+	require.ErrorIs(t, err, &Error{Code: CodeOutcomeUnknown})
 }

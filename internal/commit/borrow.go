@@ -268,7 +268,7 @@ func (s *search) offered(from wire.ID, room wire.OpResult, most int64) int64 {
 			return 0
 		}
 	}
-	return min(parts, s.wanted)
+	return min(parts, max(s.wanted, txn.PartsOf(s.grant.Terms(), leastLoan)+1)) // a member is denied any smaller loan
 }
 
 func (s *search) holds(group wire.ID) bool {

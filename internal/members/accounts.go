@@ -58,6 +58,7 @@ func (a *App) OpenAccount(ctx context.Context, name string, terms Account) error
 		if err := a.Prepare(ctx, group); err != nil {
 			return err
 		}
+		e.Shelved = slices.DeleteFunc(e.Shelved, func(old Account) bool { return old.Currency == terms.Currency })
 		held := slot(&e.Accounts, func(held Account) bool { return held.Currency == terms.Currency })
 		opens, raise := held.Currency == "", terms.CreditLimit-held.CreditLimit
 		*held = Account{terms.Currency, terms.CreditLimit, cmp.Or(terms.BudgetBytes, held.BudgetBytes, DefaultBudget)}

@@ -335,3 +335,33 @@ func TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers(t *testing.T) {
 		require.False(t, c.must(c.ada.Do(gets...)).Found)
 	}
 }
+
+// A holder sees a write even if it is denied, and may be the member who was removed.
+func TestNoWriteThatBeginsAfterARemovalIsSentUnderTheOldSecret(t *testing.T) {
+	t.Parallel()
+	c := spreadClub(t)
+	laptop, noted := c.Connect(c.owner.File, sim.HostConfig{}), pay(c.eve, 1)
+	noted.Value = []byte("private")
+	c.must(c.ada.Do(noted))
+	c.must(laptop.Do(put("{board}owner", "x")))
+	require.NoError(t, c.admin.Remove(t.Context(), "eve", ""))
+	sent := map[wire.ID][]txn.Generation{}
+	c.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+		if submit, ok := m.(*wire.Submit); ok && submit.Entries[0].Step == wire.StepVote {
+			for _, op := range submit.Entries[0].Signed.Txns[0].Ops {
+				if len(op.Value) > 0 {
+					sent[op.Name.Group] = append(sent[op.Name.Group], txn.BylineOf(op.Value).Generation)
+				}
+			}
+		}
+		return true
+	})
+	c.must(c.ada.Do(put("{board}ada", "x")))
+	c.must(c.ada.Do(noted))
+	c.must(laptop.Do(put("{board}owner", "x")))
+	c.must(laptop.Do(put("den", "x")))
+	require.Len(t, sent, 4)
+	for _, generations := range sent {
+		assert.Len(t, slices.Compact(generations), 1)
+	}
+}

@@ -76,11 +76,13 @@ type Account struct {
 
 // Member is one line of an app's roster.
 type Member struct {
-	Name     string    `json:"name"`
-	Address  string    `json:"address"`
-	Removed  bool      `json:"removed,omitzero"`
-	Grants   []Grant   `json:"grants"`
-	Accounts []Account `json:"accounts"`
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	Removed bool   `json:"removed,omitzero"`
+	// Unreadable is all that is known of one whose entry a lost file sealed.
+	Unreadable bool      `json:"unreadable,omitzero"`
+	Grants     []Grant   `json:"grants"`
+	Accounts   []Account `json:"accounts"`
 }
 
 // entry is a member's record. It outlasts a removal, so that authors and accounts keep their names.
@@ -90,9 +92,13 @@ type entry struct {
 	Pass     wire.ShortID `json:"pass"`
 	Grants   []Grant      `json:"grants"`
 	Accounts []Account    `json:"accounts"`
+	// Shelved are accounts that nobody has closed, but that the last restore lacked. A later one may bring them back.
+	Shelved []Account `json:"shelved,omitempty"`
 
 	key     string
 	version uint64
+	// lost is set if a lost file sealed the stored one. This one is then empty.
+	lost bool
 }
 
 func (e *entry) unchanged() client.Check { return client.Check{Key: e.key, Version: new(e.version)} }
@@ -204,6 +210,9 @@ func (a *App) entryOf(ctx context.Context, name string) (e *entry, err error) {
 	if err = checkName(name); err == nil {
 		e.version, err = a.read(ctx, e.key, e)
 	}
+	if version, unreadable := client.UnreadableVersion(err); unreadable && a.File.Loss.From != 0 {
+		e.version, e.lost, err = version, true, nil
+	}
 	return e, err
 }
 
@@ -258,21 +267,27 @@ func slot[T any](list *[]T, matches func(T) bool) *T {
 	return &(*list)[i]
 }
 
-// eachPage visits a group's records of one kind.
-func (a *App) eachPage(ctx context.Context, group string, kind txn.RecordKind, visit func([]client.Entry) error) error {
+// eachPage visits a group's records of one kind. Only a file that knows of a lost one passes over those that it cannot read, and gets their ids.
+func (a *App) eachPage(ctx context.Context, group string, kind txn.RecordKind, visit func(page []client.Entry, lost []wire.ShortID) error) error {
 	for cursor, more := "", true; more; more = cursor != "" {
 		page, err := a.Records(ctx, group, kind, cursor)
 		if err != nil {
 			return err
 		}
-		if len(page.Unreadable) > 0 {
-			return client.Errorf(client.CodeDenied, "a record of the members cannot be read: %v", page.Unreadable[0].Err)
+		var lost []wire.ShortID
+		for _, u := range page.Unreadable {
+			if a.File.Loss.From == 0 {
+				return client.Errorf(client.CodeDenied, "a record of the members cannot be read: %v", u.Err)
+			}
+			if is, id := client.BlindedRecord(u.Blinded); is == kind {
+				lost = append(lost, id)
+			}
 		}
 		cursor = page.Next
 		if err := visit(slices.DeleteFunc(page.Entries, func(listed client.Entry) bool {
 			record, _ := client.ParseRecord(listed.Key)
 			return record.Kind != kind
-		})); err != nil {
+		}), lost); err != nil {
 			return err
 		}
 	}
@@ -284,14 +299,15 @@ func (a *App) Members(ctx context.Context) (all []Member, err error) {
 	if err := client.MayManage(a.File); err != nil {
 		return nil, err
 	}
-	err = a.eachPage(ctx, client.Roster, txn.RecordMember, func(page []client.Entry) error {
+	err = a.eachPage(ctx, client.Roster, txn.RecordMember, func(page []client.Entry, lost []wire.ShortID) error {
+		all = append(all, slices.Repeat([]Member{{Unreadable: true}}, len(lost))...)
 		for _, listed := range page {
 			var e entry
 			if err := json.Unmarshal(listed.Value, &e); err != nil {
 				return err
 			}
 			record, _ := client.ParseRecord(listed.Key)
-			all = append(all, Member{record.Of, e.Address.String(), e.Pass == 0, e.Grants, e.Accounts})
+			all = append(all, Member{record.Of, e.Address.String(), e.Pass == 0, false, e.Grants, e.Accounts})
 		}
 		return nil
 	})

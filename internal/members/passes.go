@@ -32,6 +32,8 @@ const (
 type Invitation struct {
 	Link    string `json:"invitation"`
 	Address string `json:"address"`
+	// RightsLost is set if a lost file had sealed the member's entry. It begins again, with a new address and no rights.
+	RightsLost bool `json:"rights_lost,omitzero"`
 }
 
 func (a *App) draw() (seed identity.Seed) {
@@ -49,9 +51,6 @@ func (a *App) Invite(ctx context.Context, name string, life time.Duration) (Invi
 			return &client.Error{Code: client.CodeCheckFailed, Message: fmt.Sprintf("%q is a member already: reset it for a new invitation", name), Cause: errFinal}
 		case len(e.Grants) > 0:
 			return a.leave(ctx, e, e.Grants) // its removal was interrupted
-		case e.Address == 0:
-			seed := a.draw()
-			e.Address = wire.ShortIDOf(seed[:]) | 1
 		}
 		return nil
 	})
@@ -60,7 +59,7 @@ func (a *App) Invite(ctx context.Context, name string, life time.Duration) (Invi
 // Reset shuts a member's pass out, changes the secrets that it had, and gives an invitation to a new one with the same rights.
 func (a *App) Reset(ctx context.Context, name string, life time.Duration) (Invitation, error) {
 	return a.issue(ctx, name, life, func(e *entry) error {
-		if e.Pass == 0 {
+		if e.Pass == 0 && !e.lost {
 			return errNoSuchMember(name)
 		}
 		return nil
@@ -75,6 +74,10 @@ func (a *App) issue(ctx context.Context, name string, life time.Duration, ready 
 		if err := ready(e); err != nil {
 			return err
 		}
+		if e.Address == 0 {
+			seed := a.draw()
+			e.Address = wire.ShortIDOf(seed[:]) | 1
+		}
 		pass, old := client.NewPass(a.File, a.Scheme, a.draw(), e.Address, 0), e.Pass
 		e.Pass = pass.Grant.Acting().Pass
 		guest := client.NewGuest(a.File, a.Scheme, a.draw(), e.Pass)
@@ -87,7 +90,7 @@ func (a *App) issue(ctx context.Context, name string, life time.Duration, ready 
 			return err
 		}
 		client.OnRingOf(guest, a.File).Charters = a.File.Outlined(cmp.Or(a.Scheme, identity.Ed25519))
-		invitation = Invitation{client.LinkOf(*guest), e.Address.String()}
+		invitation = Invitation{client.LinkOf(*guest), e.Address.String(), e.lost}
 		return a.rotateAfter(ctx, e.allGrants(), []client.Check{e.unchanged()}, e.give)
 	})
 	if err != nil {
@@ -106,6 +109,9 @@ func (a *App) Remove(ctx context.Context, name, group string) (err error) {
 	return a.change(ctx, name, func(e *entry) error {
 		i := slices.IndexFunc(e.Grants, func(g Grant) bool { return g.Group == group })
 		switch {
+		case e.lost && group == "":
+			_, err := a.run(ctx, []client.Check{e.unchanged()}, client.Op{Kind: client.OpDelete, Key: e.key})
+			return err
 		case e.Address == 0:
 			return errNoSuchMember(name)
 		case i >= 0:

@@ -150,8 +150,11 @@ func (e *entry) limitTo(now *entry) {
 			grants = append(grants, Grant{g.Group, g.Right, min(g.BudgetBytes, held.BudgetBytes)})
 		}
 	}
+	e.Shelved = slices.Concat(now.Accounts, now.Shelved)
 	for _, saved := range e.Accounts {
-		if held, open := now.account(saved.Currency); open {
+		if i := slices.IndexFunc(e.Shelved, func(held Account) bool { return held.Currency == saved.Currency }); i >= 0 {
+			held := e.Shelved[i]
+			e.Shelved = slices.Delete(e.Shelved, i, i+1)
 			accounts = append(accounts, Account{saved.Currency, min(saved.CreditLimit, held.CreditLimit), min(saved.BudgetBytes, held.BudgetBytes)})
 		}
 	}

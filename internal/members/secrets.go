@@ -47,10 +47,14 @@ func (a *App) CheckSecrets(ctx context.Context, group string) error {
 	return a.changeSecrets(ctx, group, func(*secrets) error { return nil })
 }
 
-// Prepare gives a group a generation of the file's newest secret, unless it has one. That must come before any grant.
-func (a *App) Prepare(ctx context.Context, group string) error {
-	stale := false
-	err := a.changeSecrets(ctx, group, func(s *secrets) error {
+// Begin gives a group its first generation, unless it has one. That must come before any grant.
+func (a *App) Begin(ctx context.Context, group string) error {
+	_, err := a.begin(ctx, group)
+	return err
+}
+
+func (a *App) begin(ctx context.Context, group string) (stale bool, err error) {
+	err = a.changeSecrets(ctx, group, func(s *secrets) error {
 		first := client.GenerationAfter(0, a.File, a.Now())
 		if s.version == 0 {
 			s.Present, s.Next = first, first
@@ -58,7 +62,12 @@ func (a *App) Prepare(ctx context.Context, group string) error {
 		stale = s.Present>>32 < first>>32
 		return nil
 	})
-	if err != nil || !stale {
+	return stale, err
+}
+
+// Prepare is Begin, but also rotates a group whose secret is an earlier file's. That shuts out the passes of that file.
+func (a *App) Prepare(ctx context.Context, group string) error {
+	if stale, err := a.begin(ctx, group); err != nil || !stale {
 		return err
 	}
 	return a.Rotate(ctx, group)
@@ -135,7 +144,12 @@ func (a *App) Rotate(ctx context.Context, group string) error {
 func (a *App) reseal(ctx context.Context, group string, upTo txn.Generation) error {
 	var batches errgroup.Group
 	batches.SetLimit(batchesAtOnce)
-	err := a.eachPage(ctx, group, txn.RecordGrant, func(page []client.Entry) error {
+	err := a.eachPage(ctx, group, txn.RecordGrant, func(page []client.Entry, lost []wire.ShortID) error {
+		for _, member := range lost { // a lost file gave it, perhaps a thief's, and a reset gives it again if the roster bears it out
+			if err := a.revokeLost(ctx, group, member, upTo); err != nil {
+				return err
+			}
+		}
 		stale := slices.DeleteFunc(page, func(grant client.Entry) bool { return txn.Generation(grant.Number) >= upTo })
 		for batch := range slices.Chunk(stale, client.MaxTxnKeys) {
 			batches.Go(func() error {
@@ -152,4 +166,13 @@ func (a *App) reseal(ctx context.Context, group string, upTo txn.Generation) err
 		return nil
 	})
 	return cmp.Or(batches.Wait(), err)
+}
+
+func (a *App) revokeLost(ctx context.Context, group string, member wire.ShortID, upTo txn.Generation) error {
+	op := revoke(group, member)
+	have, err := a.run(ctx, nil, client.Op{Kind: client.OpGet, Key: op.Key})
+	if err == nil && have[0].Found && txn.Generation(have[0].Number) < upTo {
+		_, err = a.run(ctx, []client.Check{client.AtVersion(op, have[0].Version)}, op)
+	}
+	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/node"
@@ -142,6 +143,17 @@ func TestADeadReadersCopiesDoNotKeepTheQuotaFromOtherArcs(t *testing.T) {
 
 // exportLedger has a payment made in every gap, by a client with the app's own file.
 func exportLedger(t *testing.T, accounts int, gap time.Duration, readOnly bool) {
+	exportLedgerBy(t, accounts, gap, func(w *world) *simring.App {
+		if !readOnly {
+			return w.device(nil, false)
+		}
+		file, err := w.app.File.BackupDevice(w.Genesis.Scheme, time.Time{})
+		require.NoError(t, err)
+		return w.Connect(&file, sim.HostConfig{})
+	})
+}
+
+func exportLedgerBy(t *testing.T, accounts int, gap time.Duration, device func(*world) *simring.App) {
 	inBubble(t, func(t *testing.T) {
 		w := smallRing(t, simring.Servers(4), 4)
 		for first := 0; first < accounts; first += 100 {
@@ -160,15 +172,7 @@ func exportLedger(t *testing.T, accounts int, gap time.Duration, readOnly bool) 
 			w.After(gap, pay)
 		}
 		pay()
-		var device *simring.App
-		if readOnly {
-			file, err := w.app.File.BackupDevice(w.Genesis.Scheme, time.Time{})
-			require.NoError(t, err)
-			device = w.Connect(&file, sim.HostConfig{})
-		} else {
-			device = w.device(nil, false)
-		}
-		reader := w.exporters(t, device)[0]
+		reader := w.exporters(t, device(w))[0]
 		var export exported
 		w.await(time.Hour, func() { export = reader.export(t.Context()) })
 		require.NoError(t, export.err)
@@ -187,4 +191,11 @@ func TestADeviceExportsALedgerInUseOverSlowLinks(t *testing.T) {
 // About 20 keys change in each round, far fewer than one transaction can read.
 func TestADeviceThatMayOnlyReadExportsALedgerInUse(t *testing.T) {
 	exportLedger(t, 5000, time.Second, true)
+}
+
+func TestADeviceWithNoRightToSnapshotsExportsALedgerInUse(t *testing.T) {
+	if openbug.Fails(t, "R220") {
+		return
+	}
+	exportLedgerBy(t, 5000, time.Second, func(w *world) *simring.App { return w.device(nil, true) })
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -27,4 +28,23 @@ func TestOnlyItsAppsWordLetsAReadOnlyDevicePinAndItStillWritesNothing(t *testing
 		a.Grant.Device.Snapshots = !granted
 		require.Error(t, a.Admit(a.Vote(a.request(get(name)))), "the app's signature covers it")
 	}
+}
+
+func TestABackupDeviceCannotHoldItsAppsWritesBackForGood(t *testing.T) {
+	if openbug.Fails(t, "J20") {
+		return
+	}
+	a, _, x, _ := twoArcs(t)
+	signer := a.Signer
+	for id := range uint64(20) {
+		a.asDevice(wire.Device{ReadOnly: true, Snapshots: true})
+		a.vote(a.pinRequest(id+1, wire.PinHeld))
+		a.vote(a.pinRequest(id, wire.PinEnded))
+		a.Pass(txn.MaxHold / 10)
+		a.Signer, a.Grant.Device = signer, nil
+		if resultOf(a.vote(a.request(put(x, "v")))).Verdict.Yes() {
+			return
+		}
+	}
+	t.Fatal("the app could not write for a minute")
 }

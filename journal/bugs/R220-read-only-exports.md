@@ -1,6 +1,6 @@
 # R220: a read-only device cannot export an app in use
 
-**Fixed.** No device that could only read could export an app in use: it exited 75, at a payment a second.
+**Open.** A `--read-only` device cannot export an app that is in use, and exits 75. A device from `device --backup` can.
 
 **Concerns** apps.
 
@@ -12,8 +12,8 @@ It is what is left of [T13](T13-live-exports.md) and [R91](R91-busy-large-values
 
 **Fix.** `ringcohort device --backup` makes a read-only card that may also pin the app, and borrow room for that. The app's signature covers the right, and cards without it keep their bytes. A failed export names the flag.
 
-**Limit.** A plain `--read-only` card still gets no snapshot. A snapshot holds writes back, so any lost phone could otherwise stop its app.
+A plain `--read-only` card still gets no snapshot. A snapshot holds writes back, so any lost phone could otherwise stop its app.
 
-**Tests.** `TestADeviceThatMayOnlyReadExportsALedgerInUse`, `TestOnlyItsAppsWordLetsAReadOnlyDevicePinAndItStillWritesNothing`.
+**Tests.** `TestADeviceWithNoRightToSnapshotsExportsALedgerInUse` shows what is left. For the rest: `TestADeviceThatMayOnlyReadExportsALedgerInUse`, `TestOnlyItsAppsWordLetsAReadOnlyDevicePinAndItStillWritesNothing`.
 
 **What failed.** Both on paper. With holds, such a device could stop its app's writes. Pins that hold nothing back are found only in a gap of two commits between writes, so they too fall short of the promise, and they let it store copies and end its owner's pins.

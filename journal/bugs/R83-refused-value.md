@@ -8,6 +8,6 @@
 
 **Test.** `TestAnOldFileCannotTestGuessesAtAValueThatIsRefused`, with three kinds of bait; `TestARefusalTellsNothingOfARequestOnOtherKeys`; and `TestARequestThatIsResentAcrossAChangeOfSecretAppliesOnce`, now across a change of rules too.
 
-**Cost.** 10 bytes in each remembered request. An id that an arc remembered under older rules is still tried the old way, and a captured arc can claim that of any id on its own keys.
+**Cost.** 10 bytes in each remembered request. A resend after a rekey gets `outcome_unknown` if its arc remembered it under rules 3 or 4. Those were at first tried the old way, but a captured arc can claim that of any id (`TestAnArcsBareWordDrawsNoFingerprintOfALeakedSecret`).
 
 **What failed.** With no second try at all, a true resend across the change is refused although it was applied, which is a wrong answer.

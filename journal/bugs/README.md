@@ -51,6 +51,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [F16](F16-example-invoice.md) | the example app refused a member who had enough | fixed | `TestAnInvoiceCanBePaidOnceTheMoneyIsThere` |
 | [F17](F17-long-line.md) | importing one long list took minutes | fixed | `TestNoByteOfALongLineIsSearchedTwice` |
 | [FA1](FA1-a-resend-was-told-to-take-a-new-id.md) | after a reset, a saved payment's resend was told to take a new id | fixed | `TestAResendAfterAResetIsNeverToldToTakeANewID` |
+| [FA2](FA2-faults-of-the-new-restore.md) | the new restore refused a backup that fitted, and had three more faults (also FA3, FA4) | fixed | `TestAHistoryIsNotCountedAsMoreThanItStores` |
 | [FA5](FA5-an-inquiry-never-ended.md) | a member's refused write timed out on a healthy ring | fixed | `TestAnInquiryEndsWhereverItsGroupsLie` |
 | [FB1](FB1-a-refused-add-upset-escrow.md) | a refused add's lock made other transfers commit by half | fixed | `TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow` |
 | [FB2](FB2-set-that-freed-room-was-full.md) | a Redis `SET` that freed room was told `FULL` | fixed | `TestASetThatFreesRoomIsServedInAFullApp` |
@@ -78,8 +79,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
 | [J3](J3-a-share-could-lose-a-log-unnoticed.md) | where directories cannot be synced, a power cut could take a log unnoticed | fixed | `TestALogWhoseNameCouldNotBeSyncedIsMissedAfterAPowerCut` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
+| [J14](J14-first-write-under-the-old-secret.md) | after a removal, each client's first write went out under the old secret | fixed | `TestNoWriteThatBeginsAfterARemovalIsSentUnderTheOldSecret` |
 | [J15](J15-a-receipt-named-no-currency.md) | a payment's receipt did not name its currency | fixed | `TestAPaymentsReceiptIsOfOneCurrency` |
 | [J16](J16-a-late-answer-hides-a-revocation.md) | a late answer could hide a revocation from a rekeyed client | fixed | `TestALateAnswerHidesNoRevocation` |
+| [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | fixed | `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
@@ -143,6 +146,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ME9](ME9-a-member-used-up-anothers-budgets.md) | a member could use up another's budgets (also D3) | fixed | `TestOnlyASignedStepBillsAMember` |
 | [ME10](ME10-a-new-grant-forgot-what-was-stored.md) | a new grant or a restore forgot what a member had stored (also D6) | fixed | `TestANewGrantRemembersWhatItsMemberHasStored` |
 | [ME11](ME11-the-owner-was-denied.md) | the owner's own write was `denied` | fixed | `TestAnOwnerThatUsesManyGroupsIsNeverDenied` |
+| [ME13](ME13-a-lost-file-locked-members-out.md) | after `--other-file-lost`, members could not get back in | fixed | `TestMembersGetBackInAfterTheFileThatResetOneIsLost` |
 | [N1](N1-claimed-shards.md) | one packet made a peer allocate 258 MB | fixed | `TestOnePacketTakesMemoryInProportionToItsSize` |
 | [N2](N2-table-of-messages.md) | a session's table of messages escaped the bound | fixed | `TestASessionKeepsNoMemoryThatItIsNotChargedFor` |
 | [N3](N3-junk-checkpoints.md) | unsigned checkpoints stopped a peer for half a minute | fixed | `TestUnsignedCheckpointsCostLittleToRefuse` |
@@ -301,7 +305,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R216](R216-freed-room-hard-to-find.md) | a second list could not find all the room that a first had freed | fixed | `TestOneListCanUseMostOfAQuotaAndThenAnother` |
 | [R217](R217-recovery-loses-loans.md) | an arc that lost its latest writes lost its part of their loans | fixed | `TestAnArcThatLosesItsLoansLosesNoQuota` |
 | [R218](R218-era-counts-as-attempts.md) | a client that had learnt an era kept readers off from its first attempt | fixed | `TestAWriteThatNamesAnEraKeepsReadersOffOnlyOnceItIsOld` |
-| [R220](R220-read-only-exports.md) | a read-only device cannot export an app in use | fixed, with a limit | `TestADeviceThatMayOnlyReadExportsALedgerInUse` |
+| [R220](R220-read-only-exports.md) | a read-only device cannot export an app in use | **open** | `TestADeviceWithNoRightToSnapshotsExportsALedgerInUse` |
 | [R221](R221-pin-beside-large-intents.md) | another app's large intents kept a snapshot from being taken | fixed | `TestAnotherAppsIntentsDoNotKeepAPinFromBeingFixed` |
 | [R222](R222-copies-make-writes-full.md) | a snapshot's copies made writes `full` | fixed | `TestAWriteThatCannotFitAnywayEndsNoPin` |
 | [R223](R223-unexpectedly-large-values.md) | unexpectedly large values timed out together on a slow link | fixed | `TestUnexpectedlyLargeValuesCrossASlowLink` |

@@ -164,12 +164,16 @@ export interface Invitation {
   /** A link for `join`, which works once. */
   invitation: string;
   address: string;
+  /** A lost app file had sealed its entry, so it has a new address and no rights. */
+  rightsLost?: boolean;
 }
 
 export interface Member {
   name: string;
   address: string;
   removed?: boolean;
+  /** A lost app file sealed its entry, so nothing else is known. */
+  unreadable?: boolean;
   grants: { group: string; right: Right; budgetBytes: number }[];
   accounts: { currency: string; creditLimit: bigint; budgetBytes: number }[];
 }
