@@ -3,6 +3,7 @@ package txn_test
 import (
 	"flag"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -111,5 +113,50 @@ func TestTwoFailuresInEitherOrderLeaveCoordinatorAndVotersTheSame(t *testing.T) 
 		for i := 0; rules > 6 && i < len(resolutions); i++ {
 			here.expect(wire.VerdictCheckFailed, resend(resolutions[i].Signed.Txns[0]))
 		}
+	})
+}
+
+// transfer is a few moves of any size among counters that nothing else writes. Some of its requests have an unsuited op too.
+func (w *traffic) transfer() *sending {
+	a := w.arcs[0]
+	a.Grant = w.apps[0]
+	t := a.request()
+	for range 1 + w.IntN(2) {
+		from, to := wire.Name{Group: anyOf(w, w.groups...), Key: purse}, wire.Name{Group: anyOf(w, w.groups...), Key: purse}
+		amount, times := int64(10), 1
+		if w.onceIn(3) {
+			unsuited := wire.Name{Group: from.Group, Key: txntest.ID(*a.requests + 100)}
+			t.Ops, amount, times = append(t.Ops, put(unsuited, "v"), add(unsuited, 1)), txn.MaxAmount, 1+w.IntN(3)
+		}
+		t.Ops = append(t.Ops, slices.Repeat([]wire.Op{take(from, amount), take(to, -amount)}, times)...)
+	}
+	return &sending{vote: a.Vote(t)}
+}
+
+var purse = wire.ID{9}
+
+func TestRandomTransfersConserveTheirSumBesideRefusedOnes(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		w := newTraffic(t, seed, lineage.Rules, func(a testArc, entries []wire.Entry) []wire.Receipt { return a.Commit(entries...) })
+		w.arcs[0].Grant, w.draw, w.groups = w.apps[0], w.transfer, w.groups[:4]
+		arcOf := func(name wire.Name) testArc {
+			return w.arcs[slices.IndexFunc(w.arcs, func(a testArc) bool { return a.Context.Arc.Contains(name.Position(a.Grant.Card.App)) })]
+		}
+		var sum int64 // which may wrap
+		for _, group := range w.groups {
+			name, opening := wire.Name{Group: group, Key: purse}, int64(math.MaxInt64-10) // so that every credit is near a bound
+			arcOf(name).do(add(name, opening))
+			sum += opening
+		}
+		for w.run(600); len(w.open) > 0; {
+			w.finishOldest()
+		}
+		for _, group := range w.groups {
+			name := wire.Name{Group: group, Key: purse}
+			balance := arcOf(name).read(get(name)).Number
+			require.GreaterOrEqual(t, balance, int64(0))
+			sum -= balance
+		}
+		require.Zero(t, sum)
 	})
 }

@@ -132,16 +132,21 @@ func (b *block) expiryBy(op *wire.Op) wire.Time {
 	switch {
 	case op.TTL > 0:
 		return b.Clocks.Fast + op.TTL
-	case op.Until != 0 && op.Until <= b.lapsedUpTo():
+	case op.Until != 0 && op.Until <= b.lapsedUpTo() && !b.comesAgain(op):
 		return longAgo
 	}
 	return op.Until
 }
 
-// lapsedUpTo forgets a date that only a leap of the clocks had reached. Unless a voter's clock has gone back,
-// no fast reading is more than MaxEarly behind an earlier slow one.
+// comesAgain reports whether a date that the arc has passed is a new one, given since the clocks went back.
+// Otherwise no fast reading is more than MaxEarly behind an earlier slow one.
+func (b *block) comesAgain(op *wire.Op) bool {
+	return b.timeline.Lapsed > b.Clocks.Fast.Add(MaxEarly) && op.Awaits != wire.RestoredDate && !b.rules6()
+}
+
+// lapsedUpTo forgets a date that only a leap of the clocks had reached.
 func (b *block) lapsedUpTo() wire.Time {
-	if fromLeap(b.timeline.Lapsed, b.Clocks) || b.timeline.Lapsed > b.Clocks.Fast.Add(MaxEarly) && !b.rules6() {
+	if fromLeap(b.timeline.Lapsed, b.Clocks) {
 		return 0
 	}
 	return b.timeline.Lapsed

@@ -243,6 +243,21 @@ func TestAPinSeesNoExpiryAfterItsInstant(t *testing.T) {
 }
 
 func TestAnImportCannotBringAKeyBackUnderSlowClocks(t *testing.T) {
+	underLiveRules(t, func(t *testing.T, rules uint32) {
+		a, _, x, _ := twoArcs(t)
+		a.Rules = rules
+		a.do(lasting(time.Second, put(x, "v")))
+		restore := put(x, "v")
+		restore.Until, restore.Awaits = a.read(get(x)).Expires, wire.RestoredDate
+		a.Pass(time.Second)
+		a.reap()
+		a.Clock = a.Time.Add(-txn.MaxSkew)
+		a.do(restore)
+		require.Zero(t, resultOf(a.expect(wire.VerdictRead, a.request(get(x)))).Ops[0].Kind)
+	})
+}
+
+func TestNoCoordinatorLetsADateThatHasPassedComeAgain(t *testing.T) {
 	a, _, x, _ := twoArcs(t)
 	a.do(lasting(time.Second, put(x, "v")))
 	restore := put(x, "v")

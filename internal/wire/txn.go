@@ -116,6 +116,9 @@ const (
 // AwaitsNone, as a get's Awaits, waits for no insert, and asks which is the newest that is pending.
 const AwaitsNone = 1
 
+// RestoredDate, as the Awaits of a write with an Until, says that the date is from a backup. Rules before 7 take every date so.
+const RestoredDate = 1
+
 // KeepTTL, as a put's TTL, leaves the key's expiry as it is.
 const KeepTTL Time = -1
 

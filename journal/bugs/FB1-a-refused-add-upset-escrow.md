@@ -6,6 +6,6 @@
 
 **Fix.** An intent that cannot commit holds no amount and no bound. Nor does it reserve room for its writes.
 
-**Tests.** `TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow`, `TestPutsAfterAnUnsuitedOpReserveNoRoom`.
+**Tests.** `TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow`, `TestPutsAfterAnUnsuitedOpReserveNoRoom`, `TestRandomTransfersConserveTheirSumBesideRefusedOnes`.
 
 **Cost.** None.

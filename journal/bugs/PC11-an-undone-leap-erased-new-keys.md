@@ -4,8 +4,8 @@
 
 **Cause.** A date that the arc has passed stays passed, so that no import brings an expired key back. The arc forgot such a date only after a leap of over 12 minutes.
 
-**Fix.** Under rules 7 it forgets one that is over 5 s past the block's fast clock. Voters bound that clock tightly from below, so no coordinator can bring this about.
+**Fix.** Under rules 7 it forgets one that is over 5 s past the block's fast clock, but [not for an import](FB4-an-import-revived-an-expired-key.md). Voters bound that clock tightly from below, so no coordinator can bring this about.
 
 **Tests.** `TestAShortLeapThatIsUndoneMakesNoNewDateOverdue`.
 
-**Cost.** If an arc passes to voters whose clocks are over 5 s slower, an import can bring back a key until its date by those clocks.
+**Cost.** None that was measured.

@@ -68,11 +68,12 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		// Results are of one instant.
 		{"an unsuited op locks its keys", "txn/vote.go", "failed.verdict == wire.VerdictWrongKind", alwaysFalse, "TestAnUnsuitedOpKeepsItsKeyAsItIsUntilTheOtherArcsHaveVoted"},
 		{"and never commits", "txn/vote.go", "heard.yes && verdict.No()", alwaysFalse, "TestNoEvidenceAppliesTheOpsBeforeAnUnsuitedOne"},
-		{"nor holds any amount", "txn/intent.go", "want.Delta, want.Low, want.High = 0, math.MinInt64, math.MaxInt64", skipped, "TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow"},
+		{"nor holds any amount", "txn/intent.go", "want.Delta, want.Low, want.High = 0, math.MinInt64, math.MaxInt64", skipped, "TestRandomTransfersConserveTheirSumBesideRefusedOnes"},
 		{"no length passes an insert", "txn/part.go", "c.sharesWithInserts()", alwaysFalse, "TestAWriteGivesNoLengthWhileAnotherInsertIsPending"},
 		{"earlier ttls are listed", "txn/block.go", "b.advanceDue()", skipped, "TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs"},
 		{"a recounted ttl is a change", "txn/expiry.go", "own.head.Version = b.nextStamp() - 1", skipped, "TestATTLThatIsCountedAfreshGivesItsKeyANewVersion"},
 		{"an undone leap is forgotten", "txn/expiry.go", "b.timeline.Lapsed > b.Clocks.Fast.Add(MaxEarly)", alwaysFalse, "TestAShortLeapThatIsUndoneMakesNoNewDateOverdue"},
+		{"but not for a backup", "txn/expiry.go", "op.Awaits != wire.RestoredDate", alwaysTrue, "TestAnImportCannotBringAKeyBackUnderSlowClocks"},
 		{"no hold comes from the future", "txn/pin.go", "pin.Began <= now", alwaysTrue, "TestAHoldFromAFalseLeapLetsNoGetSeeAnOverdueKey"},
 
 		// Budgets bind, and bill only their own member.
