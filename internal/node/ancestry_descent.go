@@ -212,16 +212,20 @@ func (an *ancestry) rejoin(arc ring.Arc, acceptLoss bool) error {
 	switch {
 	case h == nil:
 		return fmt.Errorf("this peer has no copy of arc %s: `ringcohort status` lists its arcs", arc)
-	case h.halted():
+	case h.halted() && !an.haltedByForkAlone(h):
 		return fmt.Errorf("arc %s is halted, and its recovery may rest on this copy: the stewards must run `ringcohort recover '%[1]s'`", arc)
 	case an.recovery.bypassed(h):
 		return fmt.Errorf("arc %s was recovered twice, and the stewards may yet choose this copy: if they do not want it, stop the peer and delete its data/", arc)
-	case !h.descent.disputed && !h.descent.unproved && !an.offTheLine(h):
+	case !h.forked() && !h.descent.disputed && !h.descent.unproved && !an.offTheLine(h):
 		return fmt.Errorf("this peer is not staying out of arc %s, so there is nothing to give up", arc)
-	case (h.descent.disputed || an.offTheLine(h)) && !acceptLoss:
+	case (h.forked() || h.descent.disputed || an.offTheLine(h)) && !acceptLoss:
 		return fmt.Errorf("arc %s has two histories, and this copy may be the last of one: ask the stewards, and if they do not want it, add --accept-loss", arc)
 	}
 	an.Log.Warn("giving up a copy on the owner's word", "arc", arc)
+	if h.forked() {
+		an.leaveFork(h, an.locator.newestAt(arc.Start), arc.Start)
+		return nil
+	}
 	if an.offTheLine(h) {
 		h.leave()
 		return nil

@@ -35,7 +35,11 @@ func (an *ancestry) reviewFork(h *holding, at ring.Position) {
 		return
 	}
 	if an.mayGiveUp(h, newest, func() { an.reviewFork(h, at) }) {
-		an.arcs.drop(h, newest.Cohort, blocklog.Unhalt(h.cohort.Cohort))
-		an.arcs.reconcile(at, an.self)
+		an.leaveFork(h, newest, at)
 	}
+}
+
+func (an *ancestry) leaveFork(h *holding, newest *lineage.Proved, at ring.Position) {
+	an.arcs.drop(h, newest.Cohort, blocklog.Unhalt(h.cohort.Cohort))
+	an.arcs.reconcile(at, an.self)
 }

@@ -257,6 +257,7 @@ func (as *arcs) upkeep(prune bool) {
 		if h.replica == nil || !h.replica.Current() || h.halted() || h.descent.disputed || as.overlay.Down(h.replica.Coordinator()) {
 			as.locator.lookUp(h.arc().Start) // its whole cohort may have been replaced
 		}
+		as.tryOtherParts(h)
 		if h.replica != nil {
 			h.replica.Compare()
 			as.ancestry.completeAncestry(h)

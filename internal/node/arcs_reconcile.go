@@ -37,7 +37,10 @@ func (as *arcs) reconcile(at ring.Position, from wire.Key) {
 			continue
 		}
 		if h.outdated == nil {
-			h.outdated = host.NewAlarm(as.Host, func() { as.giveUpReplay(h, at) })
+			h.outdated, h.heading = host.NewAlarm(as.Host, func() { as.giveUpReplay(h, h.heading) }), at
+		}
+		if h.thwarted && newest.Has(as.self) && !newest.Arc.Contains(h.heading) && !h.awaitsVouchedCopy() {
+			h.heading, h.thwarted = at, false
 		}
 		r := h.replica
 		if r == nil || newest.Generation != h.cohort.Generation {
@@ -50,6 +53,17 @@ func (as *arcs) reconcile(at ring.Position, from wire.Key) {
 			r.Observe(from, &newest.Links[i].End)
 		} else {
 			r.CatchUp()
+		}
+	}
+}
+
+func (h *holding) awaitsVouchedCopy() bool { return h.copy != nil && h.copy.Vouched() }
+
+// tryOtherParts keeps a holding whose arc has split from waiting for a part that is out.
+func (as *arcs) tryOtherParts(h *holding) {
+	if h.thwarted = h.outdated != nil && !h.awaitsVouchedCopy() && h.arc().Contains(h.heading); h.thwarted {
+		for _, rest := range outside(h.arc(), as.locator.newestAt(h.heading).Arc.Arc) {
+			as.locator.lookUp(rest.Start)
 		}
 	}
 }

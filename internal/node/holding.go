@@ -34,6 +34,9 @@ type holding struct {
 	// outdated rings if the holding does not reach the end of its epoch by itself.
 	outdated       *host.Alarm
 	outdatedHeight uint64
+	// heading lies in the part of its arc that it then makes for. thwarted means that an upkeep found it still waiting there.
+	heading  ring.Position
+	thwarted bool
 
 	storageState
 	ancestryState

@@ -121,6 +121,9 @@ func (lc *locator) answer(m *wire.Locate) *wire.Located {
 	p := m.Position
 	located := &wire.Located{Position: p}
 	cohort := lc.newestAt(p)
+	if h := lc.arcs.holdingAt(p); h != nil && (h.forked() || h.descent.disputed) && cohort.Generation == h.cohort.Generation && h.cohort.Follows(lc.Trust) {
+		cohort = h.cohort // or the stewards could not find its history
+	}
 	if cohort != nil {
 		if located.Lineage = cohort.Answer(lc.Trust, m.Serial, m.Known, m.Wants); located.Lineage != nil {
 			located.Lineage.Checkpoints = identity.Page(located.Lineage.Checkpoints)

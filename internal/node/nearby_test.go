@@ -37,3 +37,14 @@ func TestAPeerFindsOutThatANearbyArcHasNoHolder(t *testing.T) {
 	w.Run(time.Minute)
 	expect(true)
 }
+
+func TestAPeerLooksAtEveryArcThatItMayHaveHeld(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(40), Arcs: 256, Settings: wire.Settings{Voters: 4}})
+	asker := w.Voters(1 << 63)[0]
+	killAll(w.Voters(0))
+	var answers []bool
+	asker.Node.CheckNearbyArcs(func(held bool) { answers = append(answers, held) })
+	require.True(t, w.RunUntil(5*time.Minute, func() bool { return len(answers) > 0 }))
+	require.Equal(t, []bool{false}, answers)
+}

@@ -7,15 +7,17 @@ import (
 	"github.com/lanternfield/ringcohort/internal/ring"
 )
 
-// nearbyArcs is how many arcs on each side of its own a peer that has lost its records may have held.
-const nearbyArcs = 32
+// A peer that has lost its records may have held any arc that is not too far for a seat. It looks at no fewer than nearbyArcs
+// on each side, since the ring may have grown, and at no more than maxWalk, since a captured arc can split without end.
+const nearbyArcs, maxWalk = 32, 1024
 
 func (rc *recovery) walkArcs(next func(ring.Arc) ring.Position, passes func(*lineage.Cohort) bool, done func(held bool)) {
 	own := identity.Position(&rc.Card)
 	var visit func(at ring.Position, step int)
 	visit = func(at ring.Position, step int) {
 		rc.findHeld(at, func(cohort *lineage.Cohort) {
-			if held := cohort != nil && passes(cohort); !held || step == nearbyArcs || step > 0 && cohort.Arc.Contains(own) {
+			held := cohort != nil && passes(cohort)
+			if !held || step == maxWalk || step >= nearbyArcs && rc.planner.TooFar(cohort.Arc.Arc) || step > 0 && cohort.Arc.Contains(own) {
 				done(held)
 			} else {
 				visit(next(cohort.Arc.Arc), step+1)

@@ -6,8 +6,8 @@
 
 **Cause.** [R499](R499-wiped-peer-leaves-unheard.md)'s fix trusted 10 s in touch with any peer. A peer that had found one of its arcs did not wait at all.
 
-**Fix.** Every leaving peer, once it holds nothing, has a holder of each of the 32 arcs on either side prove a cohort without it. The timer is gone.
+**Fix.** Every leaving peer, once it holds nothing, has a holder of each arc in which it could have a seat prove a cohort without it. The timer is gone.
 
 **Test.** `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft`.
 
-**Cost.** Up to 66 lookups at the end of each `leave`, which was not timed. It waits for as long as a nearby arc has no holder in reach.
+**Cost.** About 66 lookups at the end of each `leave` in a large ring, which was not timed. It waits for as long as a nearby arc has no holder in reach.

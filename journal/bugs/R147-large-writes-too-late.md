@@ -1,6 +1,6 @@
 # R147: a censor that answers large writes only after the deadline keeps its role
 
-**Limit.** A lying coordinator can answer an app's writes of over 16 KiB only after their deadlines, or drop those of 2 MiB that have only 5 s, and keep its role. So it can with small writes whose timeout is under 700 ms. A slow liar looks like a slow uplink.
+**Open.** A lying coordinator can answer an app's writes of over 16 KiB only after their deadlines, or drop those of 2 MiB that have only 5 s, and keep its role. So it can with small writes whose timeout is under 700 ms. A slow liar looks like a slow uplink.
 
 **Concerns** apps.
 
@@ -8,7 +8,7 @@
 
 **Cause.** A large write is due after its client has given up, and any receipt pays the debt. Only the two or three voters that its client turned to see it in time, which is too few to end a term.
 
-**Test.** `TestACensorOfLargeWritesThatSparesWithdrawalsFalsifiesNothing` shows that no answer is wrong. A censor that also holds back the [withdrawals](../withdrawals.md) of those writes is caught, since they are small.
+**Test.** `TestACensorOfLargeWritesThatSparesWithdrawalsLosesItsRole`, marked. `TestACensorOfLargeWritesThatSparesWithdrawalsFalsifiesNothing` shows that no answer is wrong. A censor that also holds back the [withdrawals](../withdrawals.md) of those writes is caught, since they are small.
 
 **Small writes.** A censor that saves only some of them is [R947](R947-one-write-in-four.md).
 With a timeout of 500 ms, R140's censor kept its role on two seeds of three. From 700 ms to 4 s it lost it, on two of two.

@@ -1,6 +1,6 @@
 # R153: a captured arc's junk keeps other arcs from finding holders
 
-**Limit.** A captured arc can take the free room of the peers near it, which then decline other arcs that need new holders. Its junk looks like data.
+**Open.** A captured arc can take the free room of the peers near it, which then decline other arcs that need new holders. Its junk looks like data.
 
 **Concerns** stewards.
 
@@ -12,7 +12,7 @@ Junk can also make a holder whose other arcs are large shed those beyond it. For
 **Fix.** In part. A peer no longer copies an arc that lies beyond twice the most reach that it may offer, unless it still has an old copy. So the junk reaches about 830 peers, and not all 40,000.
 For a lost seat, voters now [plead](R252-no-copy-past-the-room.md), and a peer then fills 90% of its budget. That mends the case above, but not junk that comes first to a peer and takes more.
 
-**Tests.** `TestACapturedArcCannotEnlistPeersFarFromIt`, `TestAnArcFindsHoldersInTheRoomThatACapturedOneHasLeft`, and `TestAnArcThatJunkKeepsFromNewHoldersServesOn`.
+**Tests.** `TestACapturedArcCannotKeepAnotherFromFindingHolders`, marked. `TestACapturedArcCannotEnlistPeersFarFromIt`, `TestAnArcFindsHoldersInTheRoomThatACapturedOneHasLeft`, and `TestAnArcThatJunkKeepsFromNewHoldersServesOn`.
 
 **Cost.** A voter that loses its disk while it is that far from its arc is replaced, and does not copy it again.
 

@@ -1,6 +1,6 @@
 # R233: on slow uplinks, large writes depose one coordinator after another
 
-**Limit.** A peer that accepts connections needs 5 Mbit/s up, and any other 1. Where all have about 1, writes of 10 to 30 kB depose one coordinator after another, and 19 voters save almost none.
+**Open.** Where every uplink has about 1 Mbit/s, writes of 10 to 30 kB depose one coordinator after another, and 19 voters save almost none.
 
 **Concerns** volunteers.
 

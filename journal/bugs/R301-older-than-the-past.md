@@ -2,7 +2,7 @@
 
 **Fixed.** A holder whose last block too few voters remember stayed out of that arc until its `data/` was deleted. `ringcohort rejoin` now gives up that one copy.
 
-**Limit.** It does not rejoin unasked, since it looks like the last holder of saved writes.
+**Open.** A peer whose copy is so old that too few voters remember it stays out of that arc until its owner runs `rejoin`.
 
 **Concerns** volunteers.
 
@@ -17,4 +17,4 @@ Plain use once lost it too: [R390](R390-early-milestones-refused.md) and [R391](
 
 **Why it stays.** The holder gets the same answers as one that has the only copy of saved writes. Any bounded record ends somewhere, and an unbounded one would let a captured arc fill disks.
 
-**Test.** `TestASleeperThatStaysOutRejoinsOnItsOwnersWord`.
+**Test.** `TestASleeperThatIsOlderThanTheArcsPastRejoins`, marked. `TestASleeperThatStaysOutRejoinsOnItsOwnersWord`.

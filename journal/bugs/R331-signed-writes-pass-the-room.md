@@ -1,6 +1,6 @@
 # R331: a captured arc with an app's key can fill its holders' disks
 
-**Limit.** A captured arc that also has an app's key can fill its holders' disks, past their capacities, until an hour after they learn that the key is revoked. Their other arcs can then be `full`. Such writes look like honest ones, and a bound at the holder stopped honest arcs.
+**Open.** A captured arc that also has an app's key can fill its holders' disks, past their capacities, until an hour after they learn that the key is revoked. Their other arcs can then be `full`.
 
 **Concerns** volunteers.
 
@@ -8,7 +8,7 @@
 
 **Cause.** Blocks whose entries apps have signed are held only to their quotas, whether voted for or fetched. A captured arc can forge the counts behind those. The test's card has no quota, which comes to the same.
 
-**Test.** `TestAHolderThatACapturedArcOverfillsKeepsItsOtherArc`.
+**Test.** `TestACapturedArcWithAnAppsKeyCannotGrowWithoutEnd`, marked. `TestAHolderThatACapturedArcOverfillsKeepsItsOtherArc`.
 
 **Tried, and undone.** In 44d5c13 a peer counted what committed blocks added past an arc's room. After a leeway of a sixteenth of its budget, and at least 32 MiB, it neither voted for, proposed nor fetched a block that added more.
 Rings with fewer peers than three cohorts have voters were exempt. That passed the test, but stopped honest arcs: [R400](R400-small-voter-stops.md), which also says why no bound at the holder alone can be sound.

@@ -5,9 +5,9 @@ no arc that was behind, so after an hour each erased what it had set aside.
 
 **Cause.** The peer went by its own status, which has only arcs that somebody still holds.
 
-**Fix.** It first looks up its own arc and 32 on each side, and a holder of each must answer.
+**Fix.** It first looks up every arc in which it could have had a seat, from 32 to 1,024 on each side, and a holder of each must answer.
 
 **Tests.** `TestASetAsideStoreIsKeptWhileItsArcHasNoHolder` and `TestAPeerFindsOutThatANearbyArcHasNoHolder`. The first fails if the lookups are taken out.
-The earlier code would fail it only after an hour, which was not run.
+The earlier code would fail it only after an hour, which was not run. The walk once stopped at 32 arcs, which `TestAPeerLooksAtEveryArcThatItMayHaveHeld` shows to be too few.
 
-**Cost.** Deleted values stay in such a store, with a warning, while a nearby arc has no holder. Arcs farther away are not looked at.
+**Cost.** Deleted values stay in such a store, with a warning, while a nearby arc has no holder.

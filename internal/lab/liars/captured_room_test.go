@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/merkle"
@@ -323,4 +324,12 @@ func TestACapturedArcCannotMakeAHolderShedAnother(t *testing.T) {
 			require.NotNil(t, holder.Holding(r.other.Arc.Start), "%v offers %.2f of the ring", holder, holder.Node.Status().Reach)
 		}
 	}
+}
+
+func TestACapturedArcCannotKeepAnotherFromFindingHolders(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R153") {
+		return
+	}
+	replaceBesideJunk(t, 105, true)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -18,11 +19,8 @@ func (r *capturedRing) signed(serial int, op wire.Op) wire.Entry {
 	return wire.Entry{Step: wire.StepVote, Signed: txn.Sign(r.speaker.peer.Trust, r.Genesis.Scheme.Signer(file.Signing), &file.Grant, t)}
 }
 
-func TestAHolderThatACapturedArcOverfillsKeepsItsOtherArc(t *testing.T) {
-	t.Parallel()
-	r := smallCapturedRing(t)
-	key := "{" + r.far + "}value"
-	require.NoError(t, r.app.Put(key, "saved"))
+// overfill sends one holder signed blocks far past its budget, and says how much it stores.
+func (r *capturedRing) overfill(t *testing.T) int {
 	r.holders = r.holders[:1]
 	r.enlist()
 	value := make([]byte, 1<<20)
@@ -31,10 +29,26 @@ func TestAHolderThatACapturedArcOverfillsKeepsItsOtherArc(t *testing.T) {
 	}
 	bytes := bytesIn(r.holders[0], txn.Ranges(r.captured.Arc.Arc)...)
 	require.Greater(t, bytes, 1<<20, "set-up: the blocks are run")
-	require.Less(t, bytes, 50<<20, "no more than the app's key has signed")
+	return bytes
+}
+
+func TestAHolderThatACapturedArcOverfillsKeepsItsOtherArc(t *testing.T) {
+	t.Parallel()
+	r := smallCapturedRing(t)
+	key := "{" + r.far + "}value"
+	require.NoError(t, r.app.Put(key, "saved"))
+	require.Less(t, r.overfill(t), 50<<20, "no more than the app's key has signed")
 	require.True(t, r.holders[0].Up())
 	require.Positive(t, bytesIn(r.holders[0], txn.Ranges(r.other.Arc.Arc)...))
 	got, err := r.app.Get(key)
 	require.NoError(t, err)
 	require.Equal(t, "saved", string(got.Value))
+}
+
+func TestACapturedArcWithAnAppsKeyCannotGrowWithoutEnd(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R331") {
+		return
+	}
+	require.Less(t, smallCapturedRing(t).overfill(t), 40<<20, "ten times its budget")
 }

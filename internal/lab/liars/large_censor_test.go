@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -171,4 +172,12 @@ func TestACoordinatorThatFeignsOverloadStopsNoWrite(t *testing.T) {
 			require.NoError(t, victim.Put(fmt.Sprint(i), strings.Repeat("x", bytes)), "write %d of %d bytes", i, bytes)
 		}
 	}
+}
+
+func TestACensorOfLargeWritesThatSparesWithdrawalsLosesItsRole(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R147") {
+		return
+	}
+	answerOnlyTooLate(t, 100_000, func(submit *wire.Submit) bool { return submit.Msgsize() < 100_000 })
 }

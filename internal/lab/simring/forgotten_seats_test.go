@@ -69,3 +69,28 @@ func TestASeatedCopierThatMissesAnEpochStillVotes(t *testing.T) {
 	})
 	require.NoError(t, w.serves("k", 10*time.Minute))
 }
+
+func TestAMemberThatMissedASplitJoinsTheHalfThatServes(t *testing.T) {
+	t.Parallel()
+	for lost, half := range (ring.Arc{}).Halves() {
+		w := newHonestRing(t, simring.Config{Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 8}})
+		require.NoError(t, w.app.Put("k", "saved"))
+		sleeper, first := w.Voters(0)[3], w.Arc(0).Cohort
+		sleeper.Kill()
+		require.NoError(t, w.app.Put("k", "missed"))
+		prune(w.Peers)
+		for range 8 {
+			w.Join(simring.PeerConfig{Metered: true})
+		}
+		require.True(t, w.Await(2*time.Hour, func() bool { return w.Arc(0).Cohort != first }), "set-up: the arc splits")
+		w.Run(5 * time.Second)
+		out := w.Arc(half.Start).Cohort
+		w.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+			ask, ok := m.(*wire.CopyAsk)
+			return !ok || ask.Question.Cohort != out
+		})
+		sleeper.Restart()
+		at := (ring.Arc{}).Halves()[1-lost].Start
+		require.True(t, w.Await(time.Minute, func() bool { held := sleeper.Holding(at); return held != nil && held.Epoch > 0 && held.Current }), "without %v", half)
+	}
+}
