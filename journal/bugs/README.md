@@ -27,6 +27,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL7](CL7-a-damaged-note-blocked-a-key.md) | one bad bit in a remembered write blocked its key | fixed | `TestADamagedDeadlineBlocksNoKey` |
 | [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed | `TestASeatedCopierThatMissesAnEpochStillVotes` |
 | [CR2](CR2-shrinking-to-a-stale-voter.md) | a cohort shrank to a voter that was far behind | fixed | `TestACohortDoesNotShrinkToAnUnwillingVoterThatLags` |
+| [CR5](CR5-parked-proposals.md) | one voter's proposals for a far term slowed an arc for its whole epoch | fixed | `TestAVoterKeepsNoProposalOfATermThatNothingProves` |
+| [CR6](CR6-sleeper-waits-for-the-wrong-half.md) | a member that missed a split waited for the half that was out | fixed | `TestAMemberThatMissedASplitJoinsTheHalfThatServes` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
 | [D9](D9-a-recounted-ttl-had-no-new-version.md) | a ttl that was counted afresh gave its key no new version | fixed | `TestATTLThatIsCountedAfreshGivesItsKeyANewVersion` |
@@ -85,6 +87,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J16](J16-a-late-answer-hides-a-revocation.md) | a late answer could hide a revocation from a rekeyed client | fixed | `TestALateAnswerHidesNoRevocation` |
 | [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | fixed | `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw` |
+| [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | **open** | `TestAnArcSettlesThoughItsMachinesPause` |
+| [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
+| [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
 | [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | fixed, with a limit | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |
@@ -172,6 +177,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP3](OP3-a-peer-took-its-owners-files.md) | a peer overwrote and erased its owner's files (also CR3) | fixed | `TestNoHomeIsMadeOverItsOwnersFiles` |
 | [OP4](OP4-unbalanced-exports.md) | after a recovery that lost half of a payment, exports succeeded and none could be imported | fixed | `TestAnExportWhoseBalancesDoNotAddUpFailsAndCanStillBeImported` |
 | [OP5](OP5-rivals-repeat-versions.md) | two recoveries of one arc give out the same versions | **open** | `TestRivalRecoveriesGiveOutOtherVersions` |
+| [OP6](OP6-forked-holder-has-no-way-out.md) | the holder of another history could neither be recovered from nor rejoin | fixed | `TestAForkedHolderShowsItsOwnCohortAndCanRejoin` |
 | [OP7](OP7-another-steward-lifts-a-quota.md) | another steward's plain `admit` lifted an app's quota | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
 | [OP8](OP8-old-revocation-stops-an-arc.md) | `invite` published an old revocation, and stopped an arc | fixed | `TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn` |
 | [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
@@ -270,11 +276,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R144](R144-idle-under-a-flood.md) | an overloaded arc stood idle | fixed | `TestGreedyAppNeitherStarvesOthersNorDeposesTheCoordinator` |
 | [R145](R145-new-term-on-slow-disks.md) | on slow disks one change of term set off several | fixed, with a limit | `TestSlowCohortStopsBlamingItsCoordinators` |
 | [R146](R146-slow-disks.md) | voters with slow disks deposed a coordinator for their own syncs | fixed | `TestAFloodIsRefusedUnsentOnceTheArcFallsBehind` |
-| [R147](R147-large-writes-too-late.md) | a censor that answers large writes only after the deadline keeps its role | a limit | `TestACensorOfLargeWritesThatSparesWithdrawalsFalsifiesNothing` |
+| [R147](R147-large-writes-too-late.md) | a censor that answers large writes only after the deadline keeps its role | **open** | `TestACensorOfLargeWritesThatSparesWithdrawalsLosesItsRole` |
 | [R150](R150-empty-blocks-pile-up.md) | a captured arc's empty blocks piled up | fixed | `TestACapturedArcsEmptyBlocksDoNotPileUp` |
 | [R151](R151-long-lineages-in-memory.md) | a captured arc's lineage was kept once for each cohort | fixed | `TestACapturedArcsLineageCostsNoMoreMemoryThanItSends` |
 | [R152](R152-splinters-swell-checkpoints.md) | a captured arc's splits swelled checkpoints | fixed | `TestACapturedArcCannotSwellACheckpoint` |
-| [R153](R153-junk-takes-free-room.md) | a captured arc's junk keeps other arcs from finding holders | fixed, with a limit | `TestACapturedArcCannotEnlistPeersFarFromIt` |
+| [R153](R153-junk-takes-free-room.md) | a captured arc's junk keeps other arcs from finding holders | **open** | `TestACapturedArcCannotKeepAnotherFromFindingHolders` |
 | [R154](R154-splinters-hold-back-anchors.md) | a captured arc held back the anchors of its siblings | fixed | `TestACapturedArcThatSplitsWithoutEndHoldsBackNoOtherAnchor` |
 | [R160](R160-status-of-a-failing-store.md) | `Status` hung if the store failed during it | fixed | `TestStatusReturnsIfTheStoreFailsDuringIt` |
 | [R161](R161-copy-at-80-kbit.md) | at 80 kbit/s a newcomer's copy never ended | fixed | `TestACopyAt80KbitIsNeverGivenUpAndEnds` |
@@ -313,7 +319,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R230](R230-voters-split-across-terms.md) | voters that were split across terms never came together | fixed | `TestVotersThatAreSplitAcrossTermsComeTogether` |
 | [R231](R231-liars-that-say-overloaded.md) | three liars that said "overloaded" shut a busy client out | fixed | `TestLiarsThatSayOverloadedCannotKeepABusyClientFromTheOthers` |
 | [R232](R232-the-last-term.md) | a voter could go round its successors for ever | fixed | `TestAVoterThatShunsEverySuccessorGetsPastTheLastTerm` |
-| [R233](R233-one-megabit.md) | on slow uplinks, large writes depose one coordinator after another | a limit | `TestACoordinatorAsSlowAsTheOthersStays` |
+| [R233](R233-one-megabit.md) | on slow uplinks, large writes depose one coordinator after another | **open** | `TestACoordinatorAsSlowAsTheOthersStays` |
 | [R240](R240-a-shorter-rival.md) | a holder gave up saved writes for a history that was shorter than its own | fixed | `TestAHolderKeepsItsHistoryWhenACheckpointNamesAShorterOne` |
 | [R241](R241-quick-liars-erase-the-past.md) | voters that answered first could erase an arc's past | fixed | `TestLiarsCannotMakeANewcomerForgetTheArcsPast` |
 | [R242](R242-fork-forgotten-in-a-crash.md) | a crash undid a halt at a fork | fixed | `TestACheckpointEndsNoHaltAtATrueFork` |
@@ -336,7 +342,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R275](R275-times-from-another-machine.md) | a `.clocks` file from another machine could let a resend apply twice | fixed | `TestTimesFromAnotherMachineAreNotUsed` |
 | [R276](R276-damaged-times.md) | a damaged `.clocks` file was never replaced, and kept peers from being remembered | fixed | `TestDamagedTimesDoNotKeepPeersFromBeingRemembered` |
 | [R300](R300-every-denier-cut-off.md) | a holder gave up saved writes when every voter that would deny its block was cut off | fixed | `TestAHolderOutwaitsACutThatHidesEveryDenial` |
-| [R301](R301-older-than-the-past.md) | a holder that is older than its arc's past stays out | fixed, with a limit | `TestANewcomerStoresTheAgreedPastWithoutWaitingForTheSilent` |
+| [R301](R301-older-than-the-past.md) | a holder that is older than its arc's past stays out | **open** | `TestANewcomerStoresTheAgreedPastWithoutWaitingForTheSilent` |
 | [R310](R310-exports-played-differently.md) | the search of exports played a seed differently each time | fixed | `TestAnExportIsOfOneInstantWhateverBefallsIt` |
 | [R311](R311-replace-with-a-mistyped-file.md) | `import --replace` with a mistyped old app file deleted every key | fixed | `TestAMistypedFileWithNoChecksumReplacesNothing` |
 | [R312](R312-old-client-resends-after-a-rekey.md) | after a rekey, a resend of an applied write was told that it was `invalid` | fixed | `TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen` |
@@ -346,7 +352,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R322](R322-large-writes-crowd-out-their-own.md) | large writes at many times what downlinks carry save almost none | fixed | `TestLargeWritesAtManyTimesWhatDownlinksCarryStillSaveSome` |
 | [R323](R323-news-of-a-parcel-too-early.md) | a standby was sent whole blocks for a parcel that it had | fixed | `TestTransactionAcrossArcsIsSpreadOnce` |
 | [R330](R330-result-names-another-arc.md) | a captured arc's result could name any arc | fixed | `TestAResultThatNamesAnotherArcIsNeverDelivered` |
-| [R331](R331-signed-writes-pass-the-room.md) | a captured arc with an app's key can fill its holders' disks | a limit | `TestAHolderThatACapturedArcOverfillsKeepsItsOtherArc` |
+| [R331](R331-signed-writes-pass-the-room.md) | a captured arc with an app's key can fill its holders' disks | **open** | `TestACapturedArcWithAnAppsKeyCannotGrowWithoutEnd` |
 | [R332](R332-silent-lenders.md) | a write got `full` while its lenders were out | fixed | `TestSilentLendersAreNotTakenForAFullQuota` |
 | [R333](R333-last-room-slow-to-find.md) | the last of a quota was so slow to find that writes timed out | fixed | `TestOneListCanUseMostOfAQuotaAndThenAnother` |
 | [R334](R334-arcs-borrow-from-each-other.md) | a transaction's arcs borrowed from each other for ever | fixed | `TestATransactionWhoseArcsCannotAllHaveRoomIsToldFull` |

@@ -1,0 +1,77 @@
+package simrun_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/check"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
+)
+
+const homeClasses = `
+	"classes": [{"name": "cable", "share": 0.2, "link": {"rtt": "80ms", "loss": 0.01, "up_mbit": 30}},
+	            {"name": "dsl", "share": 0.2, "link": {"rtt": "80ms", "loss": 0.01, "up_mbit": 10}},
+	            {"name": "phone", "share": 0.6, "nat": true, "link": {"rtt": "100ms", "loss": 0.01, "up_mbit": 10}}],`
+
+// eachSeed judges a scenario on some seeds, since not every one shows its bug.
+func eachSeed(t *testing.T, text string, seeds uint64, judge func(*check.Verdict)) {
+	for seed := uint64(1); seed <= seeds; seed++ {
+		s, err := scenario.Parse([]byte(text), scenario.Overrides{Seed: &seed})
+		require.NoError(t, err)
+		_, result := simulate(t, s, 1)
+		verdict, err := check.Run(result)
+		require.NoError(t, err)
+		judge(verdict)
+	}
+}
+
+func unbroken(t *testing.T, promise string) func(*check.Verdict) {
+	return func(verdict *check.Verdict) {
+		for _, p := range verdict.Promises {
+			require.False(t, p.Name == promise && p.Violations > 0, "%s is broken: %q", p.Name, p.Examples)
+		}
+	}
+}
+
+func TestAnArcSettlesThoughItsMachinesPause(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J38") {
+		return
+	}
+	eachSeed(t, `{
+		"peers": 8, "warmup": "16s", "duration": "200s", "ring": {"voters": 7, "standbys": 1, "arc_peers": 64},
+		"classes": [{"name": "busy", "share": 1, "link": {"rtt": "80ms"}, "paused": 0.2, "pause": "1s"}],
+		"data": [{"name": "m", "kind": "value", "preload": true}],
+		"streams": [{"op": "put", "data": "m", "per_second": 2}],
+		"faults": [{"at": "1s", "kind": "power_loss", "count": 1}]}`, 20, unbroken(t, "settles"))
+}
+
+func TestACutFailsNoRequestWhoseSuperMajorityIsInReach(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J39") {
+		return
+	}
+	eachSeed(t, `{
+		"peers": 48, "warmup": "16s", "duration": "40s", "apps": {"min": 8},`+homeClasses+`
+		"data": [{"name": "a", "kind": "counter", "keys_per_peer": 5, "preload": true, "balance": 10000}],
+		"streams": [{"op": "transfer", "data": "a", "per_second": 15, "one_app": true, "hot": 1},
+		            {"op": "get", "data": "a", "per_second": 24, "one_app": true, "hot": 1}],
+		"faults": [{"at": "5s", "kind": "partition", "share": 0.3, "for": "30s"}]}`, 20, func(verdict *check.Verdict) {
+		cut := verdict.Cuts[0]
+		require.GreaterOrEqual(t, float64(cut.Answered), 0.999*float64(cut.Servable))
+	})
+}
+
+func TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J40") {
+		return
+	}
+	eachSeed(t, `{
+		"peers": 32, "warmup": "16s", "duration": "160s", "declared_per_peer": "12MB", "ring": {"standbys": 0, "arc_peers": 64},`+homeClasses+`
+		"data": [{"name": "m", "kind": "value", "bytes": ["500B", "2KB"], "preload": true}],
+		"streams": [{"op": "put", "data": "m", "per_second": 20}],
+		"faults": [{"at": "5s", "kind": "power_loss", "share": 0.25}]}`, 5, unbroken(t, "seated_copies"))
+}

@@ -1,0 +1,17 @@
+# J39: in a cut, keys whose own arc serves are refused
+
+**Open.** If a cut stops one arc in the middle of a transaction, that transaction's keys in other arcs can be `unavailable` until the cut heals. A busy account is the likeliest. Nothing is lost.
+
+**Concerns** apps.
+
+**Found by** the [target's run](../target.md), which answered 93.5% of servable requests in a 30% cut.
+
+**Showed.** `target` with 80 peers, seed 5308 and a tenth of the load answered 10,681 of 11,318. Of the requests that failed in the cut, 561 were told that their key may be locked.
+On 48 peers with one hot account, two seeds of four answered under half.
+
+**Cause.** Mostly intents that wait for an arc which is out of reach. That arc may have voted yes, so the key's own cannot decide alone.
+Copies had been suspected. Nine small runs with no hot key, six of them with newcomers joining, answered every servable request.
+
+**Not tried.** Any fix. It needs a transaction's outcome to be decided in one arc, and even then blocks whenever that one is cut off.
+
+**Test.** `TestACutFailsNoRequestWhoseSuperMajorityIsInReach`, marked.
