@@ -48,7 +48,7 @@ func TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint(test *testin
 	t.run("recover order.json --steward bo --out recovery.json%s", near)
 	t.only(2, 3)
 	t.run("revoke phone.json --steward bo%s", far)
-	t.run("sign checkpoint.json --steward cy%s", far)
+	t.refused("sign checkpoint.json --steward cy"+far, "may still obey the key")
 	t.run("invite app newer --steward cy --out newer.json --via %s", t.Peers[2].Addr)
 	t.only(0, 1)
 	t.run("sign recovery.json --steward steward --via %s", t.Peers[0].Addr)

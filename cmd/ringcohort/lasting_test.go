@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -89,4 +90,30 @@ func TestAnotherStewardLiftsNoQuotaUnasked(test *testing.T) {
 	t.run("admit club.request.json --steward bo --quota 3MB")
 	t.refused("admit club.request.json --steward cy", "give --quota")
 	require.Contains(t, t.run("admit club.request.json --steward bo"), "keeps its quota")
+}
+
+// The other two could take a change of council meanwhile, and would then need the word of both of these.
+func TestARevocationNeedsTheWordOfASuperMajority(test *testing.T) {
+	t := govern(test, 4)
+	t.devices("phone")
+	t.only(0, 1)
+	t.refused("revoke phone.json --steward steward --timeout 3s", "may still obey the key")
+}
+
+func TestPhonesConfirmARevocationWhileAPublicVoterIsAway(test *testing.T) {
+	test.Parallel()
+	t, port := terminal{test, test.TempDir()}, freePorts(3)
+	t.run("keygen steward --out steward")
+	for i := range 3 {
+		t.run("invite peer --steward steward --out p%d --advertise 127.0.0.1:%d", i, port+i)
+	}
+	t.run("invite peer --steward steward --out p3")
+	t.run("init p0 p1 p2 p3 --steward steward --out charter.json")
+	for i := 1; i < 4; i++ {
+		t.run("found --home p%d --charter charter.json", i)
+		t.start(fmt.Sprintf("peer --home p%d --no-port-mapping", i), "peer started")
+	}
+	t.run("invite app club --steward steward --out app.json")
+	t.run("put k v --app app.json --timeout 60s")
+	t.run("revoke app.json --steward steward --timeout 30s")
 }

@@ -96,21 +96,29 @@ func (c *Canvass) askAll() {
 		}
 	}
 	cue.Signature = c.root.Sign(cueDigest(c.trust, cue))
-	ask, relays := c.ask(), c.liveRelays()
-	for _, member := range c.lost.Members() {
-		to := host.Addr{ID: member.ID, Dial: c.addr(member.ID)}
-		if !member.Public && to.Dial == "" {
-			continue
-		}
-		if told, relayed := strings.CutPrefix(to.Dial, host.ViaRelays); relayed {
-			to.Dial = relays + told
-		}
+	ask := c.ask()
+	for _, to := range c.Addrs() {
 		c.host.Send(to, &cue)
 		if ask != nil {
 			c.host.Send(to, ask)
 		}
 		c.locate(to)
 	}
+}
+
+// Addrs are the ways to the members so far, through relays for those that only dial out.
+func (c *Canvass) Addrs() (addrs []host.Addr) {
+	relays := c.liveRelays()
+	for _, member := range c.lost.Members() {
+		to := host.Addr{ID: member.ID, Dial: c.addr(member.ID)}
+		if told, relayed := strings.CutPrefix(to.Dial, host.ViaRelays); relayed {
+			to.Dial = relays + told
+		}
+		if member.Public || to.Dial != "" {
+			addrs = append(addrs, to)
+		}
+	}
+	return addrs
 }
 
 // liveRelays names the public members that have answered. After a wide loss, the relays that others name may all be dead.

@@ -3,12 +3,16 @@ package steward
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/revival"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -26,6 +30,10 @@ func (s *Steward) IsOut() bool { return s.trust.Revoked(s.public.Root) }
 
 // Unconfirmed hands the steward's checkpoints to the voters of every arc, and lists the arcs that did not confirm them.
 func (s *Steward) Unconfirmed(ctx context.Context, access Access) (arcs []ring.Arc, err error) {
+	root, err := s.signer(rootFile)
+	if err != nil {
+		return nil, err
+	}
 	v, err := s.visit(access)
 	if err != nil {
 		return nil, err
@@ -36,7 +44,7 @@ func (s *Steward) Unconfirmed(ctx context.Context, access Access) (arcs []ring.A
 	if err != nil {
 		return nil, err
 	}
-	h, cohorts := newHerald(v, toLearn), inOffice(found)
+	h, cohorts := &rollCall{herald: newHerald(v, toLearn)}, inOffice(found)
 	h.lenient = true
 	v.loop.Call(func() { v.also = h })
 	confirmed := make([]bool, len(cohorts))
@@ -44,7 +52,7 @@ func (s *Steward) Unconfirmed(ctx context.Context, access Access) (arcs []ring.A
 	all.SetLimit(arcsAtOnce)
 	for i, cohort := range cohorts {
 		all.Go(func() error {
-			confirmed[i] = h.convince(ctx, access.patience(), cohort.Cohort)
+			confirmed[i] = h.convince(ctx, access.patience(), root, cohort.Cohort)
 			return ctx.Err()
 		})
 	}
@@ -61,25 +69,52 @@ func (s *Steward) Unconfirmed(ctx context.Context, access Access) (arcs []ring.A
 	return arcs, nil
 }
 
-// convince tells one cohort's voters until it confirms, or the time is up.
-func (h *herald) convince(ctx context.Context, patience time.Duration, cohort *lineage.Cohort) (confirms bool) {
-	eachVoter := func(do func(wire.Hint)) {
-		for _, voter := range h.reachable(cohort) {
-			for _, addr := range h.addrs[voter] {
-				do(wire.Hint{ID: voter, Addr: addr})
+// rollCall gets the word of each cohort's voters.
+type rollCall struct {
+	*herald
+	// counts are under way. They find the voters that cannot be dialled.
+	counts []*revival.Canvass
+}
+
+func (r *rollCall) Receive(from host.Sender, m wire.Message) {
+	for _, count := range r.counts {
+		count.Receive(from, m)
+	}
+	if _, located := m.(*wire.Located); !located { // a herald would tell whoever is named
+		r.herald.Receive(from, m)
+	}
+}
+
+// convince tells one cohort's voters until at most f lack the checkpoints and are not revoked, or the time is up. Then f may be
+// lost, and more than f are left to vouch for them to voters that heard of a change of council first.
+func (r *rollCall) convince(ctx context.Context, patience time.Duration, root identity.Signer, cohort *lineage.Cohort) (confirms bool) {
+	var count *revival.Canvass
+	r.loop.Call(func() {
+		var seeds []wire.Hint
+		for _, voter := range r.reachable(cohort) {
+			for _, addr := range r.addrs[voter] {
+				seeds = append(seeds, wire.Hint{ID: voter, Addr: addr})
 			}
 		}
-	}
-	h.until(ctx, patience, func() bool {
-		h.inOffice[cohort.ID] = true
-		eachVoter(func(voter wire.Hint) {
-			if t := h.due(voter); t != nil {
-				h.offer(voter, t)
+		count = revival.NewCanvass(r.loop, r.trust, r.self, root, cohort, seeds)
+		r.counts = append(r.counts, count)
+	})
+	r.until(ctx, patience, func() bool {
+		for _, to := range count.Addrs() {
+			if voter := (wire.Hint{ID: to.ID, Addr: to.Dial}); to.Dial != "" && cohort.Seat(to.ID) >= 0 {
+				if t := r.due(voter); t != nil {
+					r.offer(voter, t)
+				}
 			}
-		})
-		confirms = h.confirms(cohort)
+		}
+		lacking := slices.DeleteFunc(slices.Clone(cohort.Voters), func(m wire.Member) bool { return r.trust.Revoked(m.ID) || r.agrees(r.answers[m.ID]) })
+		confirms = len(lacking) <= cohort.Faults()
 		return confirms
 	})
-	h.loop.Call(func() { eachVoter(func(voter wire.Hint) { delete(h.told, voter) }) }) // each answer is matched with all of those
+	r.loop.Call(func() {
+		count.Stop()
+		r.counts = slices.DeleteFunc(r.counts, func(other *revival.Canvass) bool { return other == count })
+		maps.DeleteFunc(r.told, func(peer wire.Hint, _ *telling) bool { return cohort.Has(peer.ID) }) // each answer is matched with all of those
+	})
 	return confirms
 }

@@ -57,7 +57,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FA5](FA5-an-inquiry-never-ended.md) | a member's refused write timed out on a healthy ring | fixed | `TestAnInquiryEndsWhereverItsGroupsLie` |
 | [FB1](FB1-a-refused-add-upset-escrow.md) | a refused add's lock made other transfers commit by half | fixed | `TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow` |
 | [FB2](FB2-set-that-freed-room-was-full.md) | a Redis `SET` that freed room was told `FULL` | fixed | `TestASetThatFreesRoomIsServedInAFullApp` |
+| [FB3](FB3-mass-load-refused.md) | the Redis gateway refuses the end of a long pipeline | **open** | `TestAMassLoadFromAnUnnamedClientIsStored` |
 | [FB4](FB4-an-import-revived-an-expired-key.md) | after clocks stepped back, an import brought an expired key back | fixed | `TestAnImportCannotBringAKeyBackUnderSlowClocks` |
+| [FC1](FC1-confirmed-revocation-lost.md) | a revocation that only f + 1 voters had confirmed was lost | fixed | `TestARevocationNeedsTheWordOfASuperMajority` |
+| [FC2](FC2-absent-voter-fails-a-revocation.md) | among phones, one absent public voter made `revoke` exit 75 | fixed | `TestPhonesConfirmARevocationWhileAPublicVoterIsAway` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |

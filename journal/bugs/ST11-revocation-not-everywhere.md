@@ -10,7 +10,7 @@
 
 **Test.** `TestARevocationSucceedsOnlyOnceEveryArcHasIt`.
 
-**Cost.** A revocation surveys the whole ring, and dials each arc's public voters. While any arc is silent it exits 75, although it binds everywhere else. Its time on 40,000 peers was not measured.
+**Cost.** A revocation surveys the whole ring, and reaches each arc's voters. While any arc is out it exits 75, although it binds everywhere else. Its time on 40,000 peers was not measured.
 
 **Failed.** Peers cannot simply take a revocation that an earlier, lower threshold signed: one steward could then date any revocation back, and undo the raise.
 
