@@ -33,6 +33,13 @@ func (w *world) balance(name wire.Name) int64 {
 	return answer.Ops[0].Number
 }
 
+// assumeLife spares a driver the probes that follow a rest.
+func (w *world) assumeLife(d *Driver) {
+	for _, a := range w.arcs {
+		d.health.heard[a.Context.Arc] = w.now
+	}
+}
+
 // abandon leaves an intent in the first arc that the second has never heard of.
 func (w *world) abandon(d *Driver, ops []wire.Op) {
 	w.arcs[1].out = true
@@ -73,6 +80,7 @@ func TestTheWaitForSlowClientsPassesWithThem(t *testing.T) {
 					resolveIn(1, 200*time.Millisecond)
 				}
 			}
+			w.assumeLife(d)
 			w.abandon(d, transfer(x, y, 30))
 			w.pass(2 * time.Second)
 			require.EqualValues(t, 970, w.balance(x))
@@ -105,6 +113,16 @@ func TestNoIntentIsPlacedWhileAnotherArcIsOut(t *testing.T) {
 	require.EqualValues(t, 1000, w.balance(x))
 	w.arcs[1].out = false
 	require.Equal(t, Committed, w.await(d, wire.ID{3}, timeout, transfer(x, y, 1)...).Code)
+}
+
+func TestAnIdleClientPlacesNoIntentLateInAnOutage(t *testing.T) {
+	w, d, x, y := bank(t)
+	require.Equal(t, Committed, w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...).Code)
+	w.pass(time.Second)
+	w.arcs[1].out = true
+	w.pass(10 * time.Second)
+	require.Equal(t, Unavailable, w.await(d, wire.ID{3}, timeout, transfer(x, y, 1)...).Code)
+	require.Zero(t, w.intents())
 }
 
 // Each payment comes from a client of its own, so only the arcs can know that the keys are busy.
@@ -157,6 +175,7 @@ func TestAWrongClockCostsOneAttempt(t *testing.T) {
 		w, d, x, y := bank(t)
 		misset(d, min(wrong, 0))
 		w.fallBehind(max(wrong, 0))
+		w.assumeLife(d)
 		outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
 		require.Equal(t, Committed, outcome.Code, wrong)
 		require.EqualValues(t, 2, outcome.Txn.Attempt)
