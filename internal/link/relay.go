@@ -76,7 +76,7 @@ func (r *relay) charge(grant *wire.Grant, m *wire.Envelope, uplink *pacer, now t
 }
 
 func (r *relay) serves(from wire.Key, m *wire.Envelope) bool {
-	return !r.metered || Class(m.Class) < Bulk && slices.Contains(r.fellows, from) && slices.Contains(r.fellows, m.Far)
+	return !r.metered || slices.Contains(r.fellows, from) || slices.Contains(r.fellows, m.Far)
 }
 
 // LimitRelaying is that of host.DialBacks.

@@ -54,7 +54,7 @@ type arcsNeeds struct {
 		stayFor(milestones int)
 	}
 	recovery interface {
-		checkArcsAround(passes func(*lineage.Cohort) bool, done func(all bool))
+		checkArcsAround(find arcFinder, done func(all bool))
 		drowsy() bool
 		haltReplaced()
 		questionRival(rival *lineage.Proved, holdings []*holding)

@@ -1,12 +1,25 @@
 package node
 
-import "github.com/lanternfield/ringcohort/internal/lineage"
+import (
+	"fmt"
+
+	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
 
 // Holding nothing does not show that a peer has no place: it may have lost its disk, or slept through a split.
-// So it has left only once a holder of each arc around it has proved a cohort that does without it.
+// So it has left only once each arc around it has committed a fresh entry, in a cohort that does without it. One holder's word may be outdated.
 
 // departure is a leaving peer's search for places that it does not know of.
-type departure struct{ searching, placeless bool }
+type departure struct {
+	searching, placeless bool
+	// unheard is the arc that the last search waited for in vain, if any.
+	unheard *ring.Arc
+}
 
 func (as *arcs) leave() {
 	as.planner.Leave()
@@ -22,11 +35,40 @@ func (as *arcs) seekPlaces() {
 		return
 	}
 	as.searching = true
-	as.recovery.checkArcsAround(func(c *lineage.Cohort) bool { return !c.Has(as.self) }, func(placeless bool) {
+	as.recovery.checkArcsAround(as.findWithoutSelf, func(placeless bool) {
 		as.placeless = placeless && len(as.holdings) == 0
 		as.Host.After(releaseGap, func() {
 			as.searching = false
 			as.seekPlaces()
 		})
 	})
+}
+
+func (as *arcs) findWithoutSelf(at ring.Position, done func(*lineage.Cohort)) {
+	entry := txn.Unsigned(wire.StepHorizon, wire.Txn{ID: host.NewID(as.Host)})
+	as.awaitErrand(func(done func(courier.Delivery)) *courier.Errand { return as.courier.Submit(at, entry, done) }, func(d courier.Delivery) {
+		if as.unheard != nil && as.unheard.Contains(at) {
+			as.unheard = nil
+		}
+		switch {
+		case len(d.Receipt.Results) == 0:
+			as.unheard = new(as.Trust.AnchorAt(at).Arc.Arc)
+			if known := as.locator.newestAt(at); known != nil {
+				as.unheard = &known.Arc.Arc
+			}
+			done(nil)
+		case d.Cohort.Has(as.self):
+			done(nil)
+		default:
+			done(d.Cohort.Cohort)
+		}
+	})
+}
+
+func (as *arcs) leaveWarnings() []string {
+	if !as.seeking() || as.unheard == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("this peer holds nothing, but arc %s has not shown that it does without it. Check the network. "+
+		"If this peer has never lost its data, it is safe to stop", *as.unheard)}
 }

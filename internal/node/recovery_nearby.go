@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -11,14 +13,16 @@ import (
 // on each side, since the ring may have grown, and at no more than maxWalk, since a captured arc can split without end.
 const nearbyArcs, maxWalk = 32, 1024
 
-func (rc *recovery) walkArcs(next func(ring.Arc) ring.Position, passes func(*lineage.Cohort) bool, done func(held bool)) {
+// arcFinder gives the cohort at a position, or nil if it cannot show what it is meant to.
+type arcFinder func(at ring.Position, done func(*lineage.Cohort))
+
+func (rc *recovery) walkArcs(next func(ring.Arc) ring.Position, find arcFinder, done func(all bool)) {
 	own := identity.Position(&rc.Card)
 	var visit func(at ring.Position, step int)
 	visit = func(at ring.Position, step int) {
-		rc.findHeld(at, func(cohort *lineage.Cohort) {
-			held := cohort != nil && passes(cohort)
-			if !held || step == maxWalk || step >= nearbyArcs && rc.planner.TooFar(cohort.Arc.Arc) || step > 0 && cohort.Arc.Contains(own) {
-				done(held)
+		find(at, func(cohort *lineage.Cohort) {
+			if cohort == nil || step == maxWalk || step >= nearbyArcs && rc.planner.TooFar(cohort.Arc.Arc) || step > 0 && cohort.Arc.Contains(own) {
+				done(cohort != nil)
 			} else {
 				visit(next(cohort.Arc.Arc), step+1)
 			}
@@ -27,32 +31,39 @@ func (rc *recovery) walkArcs(next func(ring.Arc) ring.Position, passes func(*lin
 	visit(own, 0)
 }
 
-// findHeld gives the cohort at a position, or nil if none of its holders answers.
+// awaitErrand gives an errand lookupLife, and then an empty delivery.
+func (sv *services) awaitErrand(begin func(done func(courier.Delivery)) *courier.Errand, done func(courier.Delivery)) {
+	answered := false
+	errand := begin(func(d courier.Delivery) {
+		answered = true
+		done(d)
+	})
+	sv.Host.After(lookupLife, func() {
+		if !answered {
+			errand.Cancel()
+			done(courier.Delivery{})
+		}
+	})
+}
+
+// findHeld finds a cohort of which some holder answers.
 func (rc *recovery) findHeld(at ring.Position, done func(*lineage.Cohort)) {
 	if h := rc.arcs.holdingAt(at); h != nil && h.replica != nil {
 		done(h.cohort.Cohort)
 		return
 	}
-	answered := false
-	errand := rc.courier.Locate(at, true, func(d courier.Delivery) {
-		answered = true
-		done(d.Cohort.Cohort)
-	})
-	rc.Host.After(lookupLife, func() {
-		if !answered {
-			errand.Cancel()
-			done(nil)
-		}
+	rc.awaitErrand(func(done func(courier.Delivery)) *courier.Errand { return rc.courier.Locate(at, true, done) }, func(d courier.Delivery) {
+		done(cmp.Or(d.Cohort, &lineage.Proved{}).Cohort)
 	})
 }
 
-// checkArcsAround says whether every arc around the peer has a holder that answers, and a cohort that passes a test.
-func (rc *recovery) checkArcsAround(passes func(*lineage.Cohort) bool, done func(all bool)) {
-	rc.walkArcs(func(arc ring.Arc) ring.Position { return arc.Last() + 1 }, passes, func(held bool) {
-		if !held {
+// checkArcsAround says whether a cohort is found for every arc around the peer.
+func (rc *recovery) checkArcsAround(find arcFinder, done func(all bool)) {
+	rc.walkArcs(func(arc ring.Arc) ring.Position { return arc.Last() + 1 }, find, func(all bool) {
+		if !all {
 			done(false)
 			return
 		}
-		rc.walkArcs(func(arc ring.Arc) ring.Position { return arc.Start - 1 }, passes, done)
+		rc.walkArcs(func(arc ring.Arc) ring.Position { return arc.Start - 1 }, find, done)
 	})
 }

@@ -21,6 +21,7 @@ type reporter struct {
 type reporterNeeds struct {
 	arcs interface {
 		holdingFinder
+		leaveWarnings() []string
 		seeking() bool
 	}
 	storage interface {
@@ -153,7 +154,7 @@ func (rp *reporter) status() Status {
 	if size := rp.overlay.Size(); size.Known {
 		status.SizeEstimate = size.Peers
 	}
-	status.Seeking = rp.arcs.seeking()
+	status.Seeking, status.Warnings = rp.arcs.seeking(), append(status.Warnings, rp.arcs.leaveWarnings()...)
 	status.Barred = rp.env.Evidence.Barred()
 	status.Spares = rp.storage.keptArcs()
 	status.HandoffBytesIn, status.HandoffBytesOut = rp.copier.Moved()

@@ -1,4 +1,4 @@
-# KN14: `leave` succeeded on a wiped peer that still had a seat
+# KN14: `leave` succeeded on a wiped peer that still had a seat (also FD1)
 
 **Found by** a tester of old suspicions, on 12 real peers.
 
@@ -6,8 +6,10 @@
 
 **Cause.** [R499](R499-wiped-peer-leaves-unheard.md)'s fix trusted 10 s in touch with any peer. A peer that had found one of its arcs did not wait at all.
 
-**Fix.** Every leaving peer, once it holds nothing, has a holder of each arc in which it could have a seat prove a cohort without it. The timer is gone.
+**Fix.** Every leaving peer, once it holds nothing, has each arc in which it could have a seat commit a fresh entry, in a cohort without it. The timer is gone.
 
-**Test.** `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft`.
+**Failed.** Taking one holder's word for the cohort. A tester of that fix found that a replaced voter which had just restarted was believed (FD1).
 
-**Cost.** About 66 lookups at the end of each `leave` in a large ring, which was not timed. It waits for as long as a nearby arc has no holder in reach.
+**Test.** `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft` and `TestAWipedPeerDoesNotLeaveOnAFormerVotersWord`.
+
+**Cost.** About 66 small commits at the end of each `leave` in a large ring, which was not timed. It waits while a nearby arc is out: [FD2](FD2-leave-waits-for-another-arc.md).

@@ -61,6 +61,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FB4](FB4-an-import-revived-an-expired-key.md) | after clocks stepped back, an import brought an expired key back | fixed | `TestAnImportCannotBringAKeyBackUnderSlowClocks` |
 | [FC1](FC1-confirmed-revocation-lost.md) | a revocation that only f + 1 voters had confirmed was lost | fixed | `TestARevocationNeedsTheWordOfASuperMajority` |
 | [FC2](FC2-absent-voter-fails-a-revocation.md) | among phones, one absent public voter made `revoke` exit 75 | fixed | `TestPhonesConfirmARevocationWhileAPublicVoterIsAway` |
+| [FD2](FD2-leave-waits-for-another-arc.md) | `leave` waits for an arc that the peer never held | **open** | `TestASoundPeerLeavesThoughAnotherArcIsOut` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |
@@ -82,7 +83,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [HO2](HO2-a-voter-that-is-back.md) | a voter that had copied again counted as absent, for up to as long again | fixed | `TestAVoterThatHasCopiedAgainIsSoonHeard` |
 | [HO3](HO3-handoff-to-laggards.md) | a handoff to peers that lagged put the whole arc out of reach | fixed, with a limit | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
 | [HO4](HO4-restart-after-a-handoff.md) | a restart just after a handoff put the whole arc out of reach (also SA3) | fixed | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
-| [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
+| [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic (also FD3, FD4) | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
 | [J3](J3-a-share-could-lose-a-log-unnoticed.md) | where directories cannot be synced, a power cut could take a log unnoticed | fixed | `TestALogWhoseNameCouldNotBeSyncedIsMissedAfterAPowerCut` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
 | [J14](J14-first-write-under-the-old-secret.md) | after a removal, each client's first write went out under the old secret | fixed | `TestNoWriteThatBeginsAfterARemovalIsSentUnderTheOldSecret` |
@@ -124,7 +125,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [KN10](KN10-sound-counter-left-the-export.md) | a sound counter dropped out of exports | fixed | `TestAFileThatIsLostLaterHidesNoNameThatItCouldRead` |
 | [KN12](KN12-no-steward-left.md) | two stewards put each other out, and none was left (also J22) | fixed | `TestTwoStewardsCannotPutEachOtherOut` |
 | [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored can recover an arc twice, which loses one side's writes | **open** | `TestARestoredStewardCannotRecoverAnArcTwice` |
-| [KN14](KN14-leaving-with-a-seat.md) | `leave` succeeded on a wiped peer that still had a seat | fixed | `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft` |
+| [KN14](KN14-leaving-with-a-seat.md) | `leave` succeeded on a wiped peer that still had a seat (also FD1) | fixed | `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft` |
 | [KN17](KN17-sigterm-waited-for-a-hung-disk.md) | SIGTERM waited for a hung disk (also J31) | fixed | `TestAPeerThatIsToldToStopDoesSoThoughItsDiskHangs` |
 | [KN18](KN18-clients-miss-a-recovery.md) | clients never learned of a recovery that had a lower number than their checkpoint (also J7) | fixed | `TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint` |
 | [L1](L1-whole-lineages.md) | with an old checkpoint, transfers stopped the ring (also T9) | fixed | `TestTransfersWorkAMonthAfterTheLastCheckpoint` |

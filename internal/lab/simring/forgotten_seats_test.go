@@ -2,11 +2,13 @@ package simring_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/probe"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -93,4 +95,35 @@ func TestAMemberThatMissedASplitJoinsTheHalfThatServes(t *testing.T) {
 		at := (ring.Arc{}).Halves()[1-lost].Start
 		require.True(t, w.Await(time.Minute, func() bool { held := sleeper.Holding(at); return held != nil && held.Epoch > 0 && held.Current }), "without %v", half)
 	}
+}
+
+func TestAWipedPeerDoesNotLeaveOnAFormerVotersWord(t *testing.T) {
+	t.Parallel()
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(4), Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	former := w.Voters(0)[3]
+	former.Kill()
+	leaver := w.Join(simring.PeerConfig{})
+	require.True(t, w.Await(2*time.Minute, func() bool { return w.seated(0, leaver) == 1 }), "set-up: it takes the seat")
+	w.Partition(former.Host, leaver.Host)
+	former.Restart()
+	leaver.Wipe()
+	leaver.Restart()
+	leaver.Node.Leave()
+	require.False(t, w.Await(time.Minute, func() bool { return new(leaver.Node.Status()).Left() }))
+	require.Contains(t, strings.Join(leaver.Node.Status().Warnings, "\n"), "arc * has not shown")
+}
+
+func TestASoundPeerLeavesThoughAnotherArcIsOut(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FD2") {
+		return
+	}
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(24), Settings: wire.Settings{Voters: 4, ArcPeers: 6}})
+	leaver := w.Join(simring.PeerConfig{Metered: true})
+	w.Run(5 * time.Minute)
+	for _, p := range w.Voters(1 << 63) {
+		p.Kill()
+	}
+	leaver.Node.Leave()
+	require.True(t, w.Await(3*time.Minute, func() bool { return new(leaver.Node.Status()).Left() }), "%q", leaver.Node.Status().Warnings)
 }

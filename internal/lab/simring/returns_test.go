@@ -83,3 +83,12 @@ func TestAnArcServesOnceTheVotersThatCopiersReplacedAreBack(t *testing.T) {
 	}
 	require.NoError(t, w.serves("k", 90*time.Second))
 }
+
+func TestAPhoneTakesADeadOnesSeatBesideAPublicVoterThatOffersNothing(t *testing.T) {
+	t.Parallel()
+	w := newHonestRing(t, simring.Config{Peers: []simring.PeerConfig{{}, {NAT: true}, {NAT: true}, {NAT: true}}, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	w.Peers[0].Node.LimitReach(0)
+	w.Peers[1].Kill()
+	phone := w.Join(simring.PeerConfig{NAT: true})
+	require.True(t, w.Await(2*time.Minute, func() bool { return w.seated(0, phone) == 1 }))
+}
