@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
@@ -16,11 +17,19 @@ import (
 // timeout, and is told `full`. Room is then freed, and the first sending arrives.
 func TestAWriteWhoseResendWasToldFullDoesNotApply(t *testing.T) {
 	t.Parallel()
-	t.Run("cancelled", func(t *testing.T) { resendToAFullApp(t, true) })
-	t.Run("still running", func(t *testing.T) { resendToAFullApp(t, false) })
+	t.Run("cancelled", func(t *testing.T) { resendToAFullApp(t, true, 0) })
+	t.Run("still running", func(t *testing.T) { resendToAFullApp(t, false, 0) })
 }
 
-func resendToAFullApp(t *testing.T, cancels bool) {
+func TestACallThatIsCutOffForLongDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R640") {
+		return
+	}
+	resendToAFullApp(t, false, 70*time.Second)
+}
+
+func resendToAFullApp(t *testing.T, cancels bool, longer time.Duration) {
 	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(19), 1)
 	file := *r.Genesis.App("shop")
 	file.Grant.Card.QuotaBytes = 100_000
@@ -30,7 +39,7 @@ func resendToAFullApp(t *testing.T, cancels bool) {
 	save := client.Txn{RequestID: "upload 17", Ops: []client.Op{{Kind: client.OpPut, Key: "new", Value: make([]byte, 10_000)}}}
 
 	release := first.HoldUp()
-	first.Timeout = 30 * time.Second
+	first.Timeout = 30*time.Second + longer
 	call := first.Go(save)
 	r.Run(time.Second)
 	if cancels {
@@ -42,6 +51,7 @@ func resendToAFullApp(t *testing.T, cancels bool) {
 	require.ErrorIs(t, err, &client.Error{Code: client.CodeFull})
 	_, err = second.Do(client.Op{Kind: client.OpDelete, Key: "old"})
 	require.NoError(t, err)
+	r.Run(longer)
 	first.Intercept(nil)
 	release()
 	r.Run(2 * time.Second)
