@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/steward"
 )
 
 // Stewards act on both sides of a cut. Peers that run in turn look the same to them.
@@ -24,17 +25,53 @@ func (t governed) only(running ...int) {
 	}
 }
 
-func TestTwoStewardsCannotPutEachOtherOut(test *testing.T) {
-	t := govern(test, 4)
+// eitherOfTwo lets steward or bo sign alone.
+func (t governed) eitherOfTwo() {
 	t.run("keygen steward --out bo")
 	t.run("checkpoint --council steward,bo --threshold 1 --steward steward --out council.json")
 	t.run("sign council.json --steward bo --via %s", t.Peers[0].Addr)
+	t.awaitCheckpoint(100)
+}
+
+func TestTwoStewardsCannotPutEachOtherOut(test *testing.T) {
+	t := govern(test, 4)
+	t.eitherOfTwo()
 	const oust = "checkpoint --council bo --accept-lost-cards --accept-outage --steward bo"
 	t.only(0, 1)
 	t.refused(oust+" --timeout 2s", "half of the council or less")
 	t.only(0, 1, 2)
 	t.writes("app.json")
 	t.run(oust)
+}
+
+func TestARemovalThatIsPublishedLateNeedsTheFirstArcToo(test *testing.T) {
+	t := govern(test, 4)
+	t.eitherOfTwo()
+	s, err := steward.Open(filepath.Join(t.dir, "bo"))
+	require.NoError(t, err)
+	alone, err := readCouncil("", 1, []string{filepath.Join(t.dir, "bo")})
+	require.NoError(t, err)
+	draft, _, err := s.DraftCheckpoint(t.Context(), steward.Access{}, steward.Changes{Council: alone, AcceptOutage: true})
+	require.NoError(t, err)
+	_, err = s.SignCheckpoint(draft)
+	require.NoError(t, err)
+	t.only(0, 1)
+	t.refused("publish --steward bo --timeout 3s", "while the ring's first arc does not serve")
+}
+
+func TestARevocationBesideARaisedThresholdFailsUntilItIsRepeated(test *testing.T) {
+	t := govern(test, 4)
+	t.eitherOfTwo()
+	t.devices("phone")
+	t.only(0, 1)
+	t.refused("revoke phone.json --steward bo --timeout 3s", "may still obey the key")
+	t.only(2, 3)
+	t.run("checkpoint --council steward,bo --threshold 2 --steward steward --timeout 3s --out raised.json")
+	t.only(1, 2, 3)
+	t.awaitCheckpoint(200)
+	t.run("revoke phone.json --steward steward --timeout 5s")
+	t.run("sign checkpoint.json --steward bo")
+	t.toldWhy("phone.json", "the device's card has been revoked")
 }
 
 func TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint(test *testing.T) {

@@ -92,14 +92,6 @@ func TestAnotherStewardLiftsNoQuotaUnasked(test *testing.T) {
 	require.Contains(t, t.run("admit club.request.json --steward bo"), "keeps its quota")
 }
 
-// The other two could take a change of council meanwhile, and would then need the word of both of these.
-func TestARevocationNeedsTheWordOfASuperMajority(test *testing.T) {
-	t := govern(test, 4)
-	t.devices("phone")
-	t.only(0, 1)
-	t.refused("revoke phone.json --steward steward --timeout 3s", "may still obey the key")
-}
-
 func TestPhonesConfirmARevocationWhileAPublicVoterIsAway(test *testing.T) {
 	test.Parallel()
 	t, port := terminal{test, test.TempDir()}, freePorts(3)

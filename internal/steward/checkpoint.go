@@ -183,7 +183,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	next := &draft.Checkpoint.Charter
 	draft.outageAccepted = acceptOutage
 	err := s.Refresh(ctx, access)
-	if errors.Is(err, ErrNoRing) && draft.Revival == nil && draft.WriteOff == nil && len(draft.Reanchored) == 0 && (acceptOutage || !draft.Unseats) && !s.oustsWithoutMajority(next) {
+	if errors.Is(err, ErrNoRing) && draft.Revival == nil && draft.WriteOff == nil && len(draft.Reanchored) == 0 && (acceptOutage || !draft.Unseats) && !oustsWithoutMajority(s.trust, next) {
 		return nil
 	}
 	if err != nil || s.Has(draft) {
@@ -238,7 +238,7 @@ func (s *Steward) allow(c *census, next *wire.Charter, acceptOutage bool) error 
 	if err := cmp.Or(c.checkQuorums(next), c.checkSilent()); err != nil && !acceptOutage {
 		return err
 	}
-	if s.oustsWithoutMajority(next) && slices.ContainsFunc(c.unproved, func(arc ring.Arc) bool { return arc.Start == 0 }) {
+	if oustsWithoutMajority(s.trust, next) && slices.ContainsFunc(c.unproved, func(arc ring.Arc) bool { return arc.Start == 0 }) {
 		return errors.New("half of the council or less puts a steward out only while the ring's first arc serves them, or the others could " +
 			"do the same behind a cut, and nobody would be left. Start that arc's holders, or recover it first")
 	}

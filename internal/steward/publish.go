@@ -118,6 +118,8 @@ type unpublished struct {
 	Council *wire.Council `json:"council,omitempty"`
 	// Unseats is set if they revoke holders, and nobody has accepted an outage. counted is set if this very command took the census.
 	Unseats bool `json:"unseats,omitempty"`
+	// Ousts is set if half of the council or less could sign them, and they put a steward out.
+	Ousts   bool `json:"ousts,omitempty"`
 	counted bool
 	// fresh is set if this very command completed the recovery, and has just seen its arc out.
 	fresh bool
@@ -136,7 +138,10 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 		u.Lossless = (u.Lossless || !u.Revives) && draft.isLossless()
 	}
 	// A new steward could not count the ring's voters before it has the checkpoint that names her.
-	u.Unseats, u.counted = (u.Unseats || draft.Unseats) && !draft.outageAccepted && u.Council == nil, draft.counted
+	earlier, err := identity.NewTrust(identity.Ed25519, u.Before...)
+	sat := err == nil && earlier.IsSteward(s.public.Root)
+	u.Unseats, u.counted = sat && (u.Unseats || draft.Unseats) && !draft.outageAccepted, draft.counted
+	u.Ousts = sat && oustsWithoutMajority(earlier, s.trust.Charter())
 	u.fresh = draft.sawSurvivors && !u.Revives
 	if u.Revives = u.Revives || draft.Revival != nil; u.Expires == 0 && draft.movesAnchors() {
 		u.Expires = draft.Checkpoint.Charter.Issued.Add(draftLife)
@@ -148,7 +153,7 @@ func (u *unpublished) expired() bool {
 }
 
 func (u *unpublished) mayHarm() bool {
-	return u != nil && (u.Revives || len(u.Reanchors) > 0 || u.expired() || u.Unseats && !u.counted)
+	return u != nil && (u.Revives || len(u.Reanchors) > 0 || u.expired() || (u.Unseats || u.Ousts) && !u.counted)
 }
 
 // dropIfHarmful reads the ring before anything is handed to it. It forgets the checkpoints that the ring
@@ -199,6 +204,11 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 			if back {
 				why = fmt.Sprintf("would unseat another recovery of arc %s, which serves again", mine.Arc.Arc)
 			}
+		}
+	}
+	if why == "" && u.Ousts && !u.counted {
+		if why, err = s.mayBeOustedToo(ctx, access, theirs, merged.Charter()); err != nil {
+			return err
 		}
 	}
 	if why == "" && u.Unseats && !u.counted {

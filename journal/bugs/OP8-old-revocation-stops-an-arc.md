@@ -12,4 +12,4 @@
 
 **Cost.** Until it is published, she admits nobody offline.
 
-**Left.** A change of council is handed on uncounted, since a new steward cannot enter the ring without it. It keeps the seats' cards.
+**Left.** A new steward hands on the change that names her uncounted, since she cannot enter the ring without it. It keeps the seats' cards.

@@ -12,12 +12,21 @@ import (
 
 func TestTheStewardBringsBackAnArcThatLostItsSuperMajority(t *testing.T) {
 	t.Parallel()
+	t.Run("at once", func(t *testing.T) { loseAndRecover(t, false) })
+	t.Run("once it has refused", func(t *testing.T) { loseAndRecover(t, true) })
+}
+
+func loseAndRecover(t *testing.T, refusesFirst bool) {
+	t.Parallel()
 	r := start(t, configOf(t, `{"peers": 4, "warmup": "1s", "duration": "10m"}`))
 	c := r.connect()
 	r.put(c, "key", "saved")
 	coordinator, others := r.cohort(c, "key")
 	r.Strike(plan.Kill, coordinator)
 	r.Strike(plan.Kill, others[0])
+	if refusesFirst {
+		r.mustRefuse(c, "key")
+	}
 
 	arcs, err := r.RecoverAll()
 	require.NoError(t, err)
