@@ -29,7 +29,9 @@ A release vouches only if it is known to be unchanged, so only the write that en
 | Check | At version 0.4 | Now |
 |---|---|---|
 | `TestNoHandoffStrandsAnArc`, 24 seeds | 6 fail | all pass |
+| 240 more seeds | not run | all pass. Three first failed because the test's last client knew only founders that had left |
 | `TestNewVotersGetInFromTheOldVotersDisksAlone`, 20 cases | 14 fail | all pass |
+| Real rings, stranded as in HO3, SA2 and SA3, and then upgraded a peer at a time | out | each served within a second of the last upgrade |
 | `models/inherit.pml` | | holds in 6,703 states, and 8 weaker rules are refuted |
 
-The first draft of the game `heirs` found a stopped arc. Its own set-up had let a cohort in between seat both sets of liars.
+The game `heirs` finds nothing in 150 seeds. Its first draft found a stopped arc. Its own set-up had let a cohort in between seat both sets of liars.

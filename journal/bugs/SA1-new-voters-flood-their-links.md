@@ -11,6 +11,6 @@ so it asked again too soon, and it took a late repeat for a reason to ask for mo
 
 **Failed.** Waiting so long at all times left a standby idle for 11 s after a busy feeder had ignored it. Its catching up from the coordinator then slowed writes after a flood. A standby's retries now spare the coordinator too.
 
-**Test.** `TestNewVotersFetchTheLastBlocksOnce`: 8 MB on 2 Mbit/s need 32 s, and take 48 s, where they took over 10 minutes. On real peers the arc served after 38 s.
+**Test.** `TestNewVotersFetchTheLastBlocksOnce`: 8 MB on 2 Mbit/s need 32 s, and take 45 s, where they took over 10 minutes. On real peers the arc served after 38 s.
 
 **Cost.** After an epoch's end, a source that slows its answers step by step can be waited for up to 20 s longer, where it was 3 s. That was not measured. The arc is still out while its new voters' lines carry what they lack.

@@ -122,6 +122,7 @@ func (x *upheaval) run() {
 	x.Run(2 * time.Minute)
 	x.Filter(nil)
 	x.toCome = 0
+	x.Join(simring.PeerConfig{Metered: true}) // so new clients get live addresses, though every founder has left
 	x.Run(time.Second)
 	x.requireWhole()
 }
