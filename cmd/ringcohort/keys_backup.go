@@ -251,6 +251,9 @@ func (c *importCommand) conclude(report backup.Imported) error {
 	case len(report.Others) > 0:
 		text += others + ": pass --replace to delete them"
 	}
+	if len(report.ToReset) > 0 {
+		text += fmt.Sprintf("; reset the members %q, who now have the file's addresses", report.ToReset)
+	}
 	if report.MembersKept {
 		text += "; its members and accounts were left out, since the app has others"
 	}

@@ -67,7 +67,7 @@ func (f invitationFlags) invite(ctx context.Context, issue func(*ringcohort.Clie
 		invitation, err := issue(db, ctx, string(f.Name), time.Duration(f.Expires))
 		if invitation.RightsLost {
 			fmt.Fprintf(os.Stderr, "warning: a lost file had sealed the entry of %s, who now has a new address and no rights. Grant those again. "+
-				"`ringcohort pay --member OLD_ADDRESS` moves any money\n", f.Name)
+				"`ringcohort pay --member OLD_ADDRESS` moves any money. The old pass works until the lost file's key is revoked\n", f.Name)
 		}
 		if err == nil {
 			fmt.Fprintf(os.Stderr, "%s has the address %s. Whoever first runs `ringcohort join` with this link becomes that member.\n", f.Name, invitation.Address)
@@ -144,7 +144,7 @@ func (c *memberListCommand) Run(ctx context.Context) error {
 		var text strings.Builder
 		for _, m := range all {
 			if m.Unreadable {
-				text.WriteString("(unreadable: a lost file wrote this entry, so reset or remove its member)\n")
+				text.WriteString("(unreadable: a lost file wrote this entry, so have its key revoked, and reset the member)\n")
 				continue
 			}
 			if fmt.Fprintf(&text, "%s  %s", m.Address, m.Name); m.Removed {

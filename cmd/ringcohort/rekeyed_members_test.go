@@ -150,6 +150,7 @@ func TestMembersGetBackInAfterTheFileThatResetOneIsLost(t *testing.T) {
 	c.run("accept new.card.json --app new.json --other-file-lost")
 
 	require.Contains(t, c.as("new", "member list"), "unreadable")
+	c.refused("member remove ada --app new.json --timeout 30s", "key revoked")
 	c.reset("bo")
 	require.Contains(t, c.as("bo", "get {minutes}log"), "first")
 	require.Contains(t, c.as("new", "member reset ada --json"), `"rights_lost":true`)

@@ -45,30 +45,29 @@ func (m Import) defund(ctx context.Context) (others int, err error) {
 // roll is what has become of the members so far.
 type roll struct {
 	Import
-	mu    sync.Mutex
-	fates map[string]fate
-	names map[wire.ShortID]string
-	// withheld counts the file's entries and grants that were changed or left out.
-	withheld int
+	mu     sync.Mutex
+	fates  map[string]fate
+	names  map[wire.ShortID]string
+	report *Imported
 }
 
 // withRecords runs an import's writing. Members and grants come before that, and accounts after it.
-func (m Import) withRecords(ctx context.Context, fates map[string]fate, write func() error) (withheld int, err error) {
+func (m Import) withRecords(ctx context.Context, fates map[string]fate, report *Imported, write func() error) (err error) {
 	prepare := m.owner.Begin
 	if m.Replace { // so that a grant which comes back lets nothing apply that was denied
 		prepare = m.owner.Rotate
 	}
 	if err := forEach(ctx, m.saved.groups, prepare); err != nil {
-		return 0, err
+		return err
 	}
-	r := &roll{Import: m, fates: fates, names: map[wire.ShortID]string{}}
+	r := &roll{Import: m, fates: fates, report: report, names: map[wire.ShortID]string{}}
 	maps.Copy(m.live.Entries, m.saved.Entries)
 	if err := forEach(ctx, m.live.Entries, r.restoreMember); err != nil {
-		return 0, err
+		return err
 	}
 	r.reserveTheRest()
 	if err := write(); err != nil {
-		return 0, err
+		return err
 	}
 	err = forEach(ctx, m.saved.Ledgers, func(ctx context.Context, currency string) error {
 		return m.owner.Fund(ctx, currency, m.saved.Ledgers[currency], r.names, func(account wire.ShortID) bool {
@@ -76,7 +75,7 @@ func (m Import) withRecords(ctx context.Context, fates map[string]fate, write fu
 		})
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	for key := range m.saved.all {
 		if fates[key] == absent {
@@ -86,7 +85,7 @@ func (m Import) withRecords(ctx context.Context, fates map[string]fate, write fu
 	if m.Replace {
 		err = forEach(ctx, m.live.groups, m.owner.Rotate)
 	}
-	return r.withheld, err
+	return err
 }
 
 func (r *roll) restoreMember(ctx context.Context, name string) error {
@@ -96,7 +95,9 @@ func (r *roll) restoreMember(ctx context.Context, name string) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.names[done.Address] = name
+	if r.names[done.Address] = name; done.Moved {
+		r.report.ToReset = append(r.report.ToReset, name)
+	}
 	for key, value := range done.Values {
 		if record, _ := client.ParseRecord(key); record.Kind == txn.RecordGrant {
 			r.live.groups[record.Of] = true // it may have been granted since the scan
@@ -113,7 +114,7 @@ func (r *roll) restoreMember(ctx context.Context, name string) error {
 			r.fates[key] = unchanged
 		}
 		if !bytes.Equal(value, want.Value) {
-			r.withheld++
+			r.report.Withheld++
 		}
 	}
 	for currency := range r.saved.Ledgers {
@@ -141,7 +142,7 @@ func (r *roll) reserveTheRest() {
 		case settled:
 		case record.Kind == txn.RecordGrant: // the roster has nobody at its address
 			r.fates[key] = withheld
-			r.withheld++
+			r.report.Withheld++
 		case !r.Replace && r.live.funded(account, currency):
 			r.settleAccount(account, currency, unchanged)
 		case record.Kind != txn.RecordHistory:

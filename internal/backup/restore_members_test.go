@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/members"
 )
 
@@ -272,4 +273,32 @@ func TestABackupOfAnUnfinishedRestoreGivesNobodyAFalseBalance(t *testing.T) {
 	require.NoError(t, err)
 	b.addresses[1] = Suspense.String()
 	require.Equal(t, []int64{-5, 5, 0}, []int64{b.balanceOf(t, 0), b.balanceOf(t, 1), b.balanceOf(t, 2)})
+}
+
+// restoredAtAnotherAddress gives the phone that m0 had before.
+func restoredAtAnotherAddress(t *testing.T) (timeBank, *ringcohort.Client, Imported) {
+	b := newTimeBank(t, 1)
+	phone := b.phone(t, "m0")
+	file := strings.ReplaceAll(b.text(t), b.addresses[0], "0123456789abcdef")
+	report, err := Import{Client: b.backups, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+	require.NoError(t, err)
+	return b, phone, report
+}
+
+func TestARestoreNamesTheMembersWhoseAddressesItChanges(t *testing.T) {
+	t.Parallel()
+	b, _, report := restoredAtAnotherAddress(t)
+	require.Equal(t, []string{"m0"}, report.ToReset)
+	_, err := b.phone(t, "m0").Balance(t.Context(), "", "hours")
+	require.NoError(t, err)
+}
+
+func TestAPassOutlastsARestoreThatChangesItsMembersAddress(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FF2") {
+		return
+	}
+	_, phone, _ := restoredAtAnotherAddress(t)
+	_, err := phone.Balance(t.Context(), "", "hours")
+	require.NoError(t, err)
 }

@@ -109,9 +109,8 @@ func (a *App) Remove(ctx context.Context, name, group string) (err error) {
 	return a.change(ctx, name, func(e *entry) error {
 		i := slices.IndexFunc(e.Grants, func(g Grant) bool { return g.Group == group })
 		switch {
-		case e.lost && group == "":
-			_, err := a.run(ctx, []client.Check{e.unchanged()}, client.Op{Kind: client.OpDelete, Key: e.key})
-			return err
+		case e.lost:
+			return client.Errorf(client.CodeDenied, "a lost file sealed the entry of %q, so its rights are not known. Have that file's key revoked, which ends its pass. Then reset the member, and remove it", name)
 		case e.Address == 0:
 			return errNoSuchMember(name)
 		case i >= 0:

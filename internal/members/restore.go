@@ -45,6 +45,8 @@ type Restored struct {
 	// Values has its entry and grants as they now are, by key, with nil for a grant that it lacks. Written are those that changed.
 	Values  map[string][]byte
 	Written map[string]bool
+	// Moved is whether its pass is for another address than the one that it now has.
+	Moved bool
 	// Accounts are to be funded on these terms.
 	Accounts []Account
 }
@@ -60,6 +62,7 @@ func (a *App) Restore(ctx context.Context, name string, b *Backup, replace bool)
 			return err
 		}
 		wanted := b.grantsFor(e, now)
+		done.Moved = done.Moved || now.Pass != 0 && now.Address != e.Address
 		done.Address, done.Accounts, done.Values = e.Address, e.Accounts, map[string][]byte{e.key: put(e.key, e).Value}
 		var ops []client.Op
 		for batch := range slices.Chunk(wanted, recordsAtOnce) {

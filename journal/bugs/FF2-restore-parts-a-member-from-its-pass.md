@@ -1,0 +1,15 @@
+# FF2: a restore parts a member from its pass
+
+**Open.** If a backup has a member at another address than the app does, `import --replace` leaves its pass with no rights until it is reset. The import names those members.
+
+**Concerns** apps.
+
+**Found by** a tester of the fix for [ME13](ME13-a-lost-file-locked-members-out.md), on real peers.
+
+**Cause.** The member gets the file's address, which its money and its posts have. A pass names one address for good.
+
+**Tests.** `TestAPassOutlastsARestoreThatChangesItsMembersAddress` shows it. `TestARestoreNamesTheMembersWhoseAddressesItChanges` has the way out.
+
+**To try.** Rewrite the file's address as the present one, in authors, accounts and histories.
+
+A lost file's grant to the old address's account also stays unreadable, so exports warn of it until `--replace --unreadable` deletes it.
