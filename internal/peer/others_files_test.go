@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -29,7 +30,7 @@ func keepIn(t *testing.T, home peer.Home, names ...string) (expectKept func()) {
 }
 
 func TestNoHomeIsMadeOverItsOwnersFiles(t *testing.T) {
-	for _, name := range []string{"settings.json", "month.json", "data/20261231.log", "data/LOCK"} {
+	for _, name := range []string{"settings.json", "month.json", "data/001231.log", "data/LOCK"} {
 		home := peer.Home(t.TempDir())
 		expectKept := keepIn(t, home, name)
 		require.ErrorContains(t, home.Create(identity.NewSeed(), peer.Settings{}), filepath.Base(name))
@@ -43,10 +44,10 @@ func TestAFirstStartTakesNoFileForItsStores(t *testing.T) {
 	for _, name := range []string{"data", "data.synced", "started.json"} {
 		require.NoError(t, os.RemoveAll(filepath.Join(string(home), name)))
 	}
-	expectKept := keepIn(t, home, "data/20261231.log")
+	expectKept := keepIn(t, home, "data/001231.log")
 	for range 2 {
 		_, err := peer.Start(peer.Options{Home: string(home)})
-		require.ErrorContains(t, err, "20261231.log")
+		require.ErrorContains(t, err, "001231.log")
 	}
 	expectKept()
 }
@@ -66,4 +67,20 @@ func TestOnlyTheStoresFilesAreOpenedOrSetAside(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(string(home), "data", "DAMAGED"), nil, 0o600))
 	require.Empty(t, start(t, home, peer.Options{}).Status().Arcs)
 	expectKept()
+}
+
+func TestDatedLogsAreLeftAloneThoughOneIsEmptyOrTheMarkIsGone(t *testing.T) {
+	home, _ := lonelyHome(t, t.TempDir())
+	var names []string
+	for day := 2; day <= 31; day++ {
+		names = append(names, fmt.Sprintf("data/202612%02d.log", day))
+	}
+	expectKept, empty := keepIn(t, home, names...), filepath.Join(string(home), "data", "20261201.log")
+	require.NoError(t, os.WriteFile(empty, nil, 0o600))
+	for range 2 {
+		require.NoError(t, start(t, home, peer.Options{}).Close())
+		expectKept()
+		require.FileExists(t, empty)
+		require.NoError(t, os.Remove(filepath.Join(string(home), "data.synced")))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,8 +16,12 @@ import (
 var (
 	ownName = regexp.MustCompile(`^(\d{6,}(\.sst|\.blob|\.log|-s[0-9a-f]{8}\.log)|(MANIFEST|OPTIONS)-\d{6,}|temporary\.\d{6,}\.dbtmp|` +
 		`marker\.(manifest|format-version)\.\d{6,}\..+|LOCK|` + BallastFile + `)$`)
-	pebblesLog = regexp.MustCompile(`^\d+\.log$`)
+	pebblesLog   = regexp.MustCompile(`^(\d+)\.log$`)
+	pebblesOther = regexp.MustCompile(`^(?:MANIFEST-|OPTIONS-)?(\d+)(?:\.sst)?$`)
 )
+
+// Pebble numbers all its files from one count. So a log that is logLead beyond the rest, as a date would be, is not its own.
+const logLead = 1 << 16
 
 // From plainLogFormat on, Pebble writes nothing to its log but an end.
 const plainLogFormat = 3
@@ -24,9 +29,23 @@ const plainLogFormat = 3
 // listOwn lists what a store of some format may have made. The format is 0 if it is unknown.
 func listOwn(files vfs.FS, dir string, format byte) ([]string, error) {
 	names, err := files.List(dir)
+	names = slices.DeleteFunc(names, func(name string) bool { return !ownName.MatchString(name) })
+	var highest uint64
+	for _, name := range names {
+		highest = max(highest, numberIn(name, pebblesOther))
+	}
 	return slices.DeleteFunc(names, func(name string) bool {
-		return !ownName.MatchString(name) || format >= plainLogFormat && pebblesLog.MatchString(name) && hasRecords(files, files.PathJoin(dir, name))
+		number := numberIn(name, pebblesLog)
+		return number > highest+logLead || number > 0 && format >= plainLogFormat && hasRecords(files, files.PathJoin(dir, name))
 	}), err
+}
+
+// numberIn is 0 for a name of another kind.
+func numberIn(name string, kind *regexp.Regexp) (number uint64) {
+	if match := kind.FindStringSubmatch(name); match != nil {
+		number, _ = strconv.ParseUint(match[1], 10, 63) // or the largest
+	}
+	return number
 }
 
 // hasRecords reports whether a file is more than such an end, which has no checksum or length, and is padded to a page.

@@ -1,4 +1,4 @@
-# OP3: a peer overwrote and erased its owner's files (also CR3)
+# OP3: a peer overwrote and erased its owner's files (also CR3, FC5)
 
 **Fixed.** A tester of operators' tools gave `setup --home` a folder that was in use. Its `settings.json` was overwritten, and `data/20261231.log` deleted.
 A tester of the core saw a photograph in `data/` set aside with a damaged store, and erased with it.
@@ -9,6 +9,9 @@ A tester of the core saw a photograph in `data/` set aside with a damaged store,
 where one of its names is taken. `leave` says that a home can be deleted only if nothing else is in it.
 
 **Tests.** `TestNoHomeIsMadeOverItsOwnersFiles`, `TestAFirstStartTakesNoFileForItsStores`, `TestOnlyTheStoresFilesAreOpenedOrSetAside`.
+
+**What failed.** At first a log was told by its contents and the store's mark alone. A tester of that fix lost dated logs when one was empty, or the mark was gone (FC5).
+A log whose number is far beyond Pebble's others is now never its own: `TestDatedLogsAreLeftAloneThoughOneIsEmptyOrTheMarkIsGone`.
 
 **Cost.** None.
 
