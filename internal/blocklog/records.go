@@ -90,6 +90,18 @@ func End(disk kv.Reader, cohort wire.Hash) (end *wire.Cert) {
 	return end
 }
 
+// DropBlocks deletes those of an archived epoch. Its certificates and milestones stay.
+func DropBlocks(disk kv.Disk, cohort wire.Hash) {
+	blocks, found := (&journal{cohort}).between(blockRecord, 0, math.MaxUint64), false
+	disk.Scan(blocks, func(_, _ []byte) bool {
+		found = true
+		return false
+	})
+	if found {
+		disk.Write(nil, blocks)
+	}
+}
+
 // Install is the records of a holder whose data has been copied at base. Blocks up to there are
 // cleared, since nothing shows that they were the committed ones, and so is the ancestry.
 func Install(base *wire.Base) ([]kv.Change, []kv.Range) {

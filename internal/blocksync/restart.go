@@ -32,6 +32,11 @@ type Restart struct {
 	// asked has those, and the peers that they have named. unheard are the ones that have yet to answer.
 	asked, unheard []wire.Hint
 
+	// WithProcess is set if the restart began as its peer started, and not as that entered a cohort.
+	WithProcess bool
+	// fellows has a bit for each other voter that has probed this one.
+	fellows uint64
+
 	alarm *host.Alarm
 	tries int
 	// deadline is set once a super-majority has answered, and enough once the rest have had their chance.
@@ -58,8 +63,14 @@ func (r *Restart) silent(member wire.Member) bool {
 	return member.ID != r.Self && !r.Voter.HeardFrom(member.ID)
 }
 
+// afterOutage reports whether more than f voters are starting together. A member that seems down may then be about to start too.
+// Only the last f to start can miss this, and they cannot serve alone.
+func (r *Restart) afterOutage() bool {
+	return r.fellows != 0 && 1+bits.OnesCount64(r.fellows) > r.Cohort.Faults()
+}
+
 func (r *Restart) awaitsPeer() bool {
-	return slices.ContainsFunc(r.Cohort.Members(), func(m wire.Member) bool { return r.silent(m) && !r.Down(m.ID) }) ||
+	return slices.ContainsFunc(r.Cohort.Members(), func(m wire.Member) bool { return r.silent(m) && (!r.Down(m.ID) || r.afterOutage()) }) ||
 		slices.ContainsFunc(r.unheard, func(h wire.Hint) bool { return !r.Down(h.ID) })
 }
 
@@ -147,6 +158,9 @@ func (r *Restart) probe() {
 func (r *Restart) OnProbe(from wire.Key, probe *wire.Probe) {
 	if !r.Cohort.Has(r.Self) {
 		return
+	}
+	if seat := r.Cohort.Seat(from); r.WithProcess && r.Seat >= 0 && seat >= 0 && from == probe.Asker {
+		r.fellows |= 1 << seat
 	}
 	if standing := r.Voter.Answer(*probe); standing != nil {
 		r.Voter.OnceStored(func() { r.Send(from, standing) })

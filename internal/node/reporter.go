@@ -110,6 +110,8 @@ type ArcStatus struct {
 	Copying     bool   `json:"copying"`
 	CopiedBytes uint64 `json:"copied_bytes"`
 	CopyBytes   uint64 `json:"copy_bytes"`
+	// CopyLacksRoom is set while a copy that enough voters have vouched for waits for room here.
+	CopyLacksRoom bool `json:"-"`
 }
 
 func (rp *reporter) arcStatus(h *holding) ArcStatus {
@@ -125,7 +127,7 @@ func (rp *reporter) arcStatus(h *holding) ArcStatus {
 	}
 	r := h.replica
 	if r == nil {
-		status.Copying = true
+		status.Copying, status.CopyLacksRoom = true, h.lacksRoom()
 		status.CopiedBytes, status.CopyBytes = h.copy.Progress()
 		return status
 	}

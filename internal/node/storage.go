@@ -79,7 +79,7 @@ func (st *storage) warnings() (warnings []warning) {
 	for _, h := range st.arcs.all() {
 		if h.lacksRoom() {
 			warnings = append(warnings, warning{h, behind, fmt.Sprintf(
-				"this peer cannot catch up with arc %s: the rest of its budget is kept for its other arcs. Raise the capacity, or delete some of the arc's keys", h.arc())})
+				"this peer cannot catch up with arc %s: its disk is full, or the rest of its budget is kept for its other arcs. Free some space, raise the capacity, or delete some of the arc's keys", h.arc())})
 		}
 	}
 	return warnings

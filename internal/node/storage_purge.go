@@ -32,6 +32,9 @@ func (st *storage) turn(at ring.Position, gap time.Duration) []byte {
 
 func (st *storage) purge() {
 	st.ancestry.tidyPasts()
+	if st.roomIsScarce() {
+		st.emptyArchives()
+	}
 	// Neighbours share arcs, so the position is hashed again to spread their turns.
 	at := ring.PositionOf([]byte(identity.Position(&st.Card).String()))
 	turn := kv.Change{Key: purgeKey, Value: st.turn(at, purgeGap)}
@@ -57,16 +60,31 @@ func (st *storage) purge() {
 	}
 }
 
+func (st *storage) roomIsScarce() bool {
+	used, free := st.Disk.Usage()
+	return free < used/4
+}
+
 // wastesScarceRoom reports whether a purge would give a nearly full disk enough back to be worth rewriting the store.
 func (st *storage) wastesScarceRoom() bool {
-	used, free := st.Disk.Usage()
-	return free < used/4 && st.storedBytes() < used-used/5
+	used, _ := st.Disk.Usage()
+	return st.roomIsScarce() && st.storedBytes() < used-used/5
+}
+
+// emptyArchives drops the blocks of the ended epochs whose successors work. They only spare a lagging holder a copy.
+func (st *storage) emptyArchives() {
+	for _, record := range st.leftovers {
+		if record.Duty == wire.DutyArchive && st.succeeded(record.Arc.Arc) {
+			blocklog.DropBlocks(st.Disk, cohortOf(record))
+		}
+	}
 }
 
 func (st *storage) makeRoom(leftBytes uint64) {
 	st.copier.DropSnapshots()
 	st.planner.DropPins()
 	st.shedSpares(0)
+	st.emptyArchives()
 	// Recent blocks spare a lagging holder a copy, so they stay while there is room to compact them.
 	// Each pruning drops one of their two segments.
 	for room := uint64(2 * blocklog.MaxKeptBytes); room > leftBytes && room > 0; room -= blocklog.MaxKeptBytes {

@@ -83,6 +83,7 @@ func (p *Peer) nearbyArcsAreHeld(ctx context.Context) bool {
 }
 
 // eraseAsides waits until no such store can be the last copy of anything, since no purge reaches their deleted values.
+// It does not wait for a copy that lacks room, since others have that arc, and the room may be the store's.
 func (p *Peer) eraseAsides(ctx context.Context, log *slog.Logger) {
 	for paths, last := p.asides(); len(paths) > 0; paths, last = p.asides() {
 		select {
@@ -90,7 +91,7 @@ func (p *Peer) eraseAsides(ctx context.Context, log *slog.Logger) {
 			return
 		case <-time.After(asidePoll):
 		}
-		behind := slices.ContainsFunc(p.Status().Arcs, func(arc node.ArcStatus) bool { return !arc.Current })
+		behind := slices.ContainsFunc(p.Status().Arcs, func(arc node.ArcStatus) bool { return !arc.Current && !arc.CopyLacksRoom })
 		if behind || time.Since(last).Abs() < asideGrace || !p.nearbyArcsAreHeld(ctx) {
 			continue
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 // liveYear has a peer that would like some arcs of 1 GB, whose traffic swings by day and by week. It gives its worst month, and how many arcs it copied.
@@ -72,4 +74,16 @@ func TestAnotherFirstDayDoesNotWipeTheMonth(t *testing.T) {
 	require.EqualValues(t, 95, m.Bytes)
 	m.add(stretch{}, now.AddDate(0, 1, 0), 100, 9)
 	require.Zero(t, m.Bytes)
+}
+
+func TestAClockThatLeapsAheadDoesNotRenewASpentMonth(t *testing.T) {
+	if openbug.Fails(t, "R1127") {
+		return
+	}
+	var m month
+	now := time.Date(2027, 1, 20, 0, 0, 0, 0, time.UTC)
+	m.add(stretch{bytes: 95}, now, 100, 1)
+	m.add(stretch{length: time.Minute}, now.AddDate(0, 1, 0), 100, 1)
+	m.add(stretch{length: time.Minute}, now.Add(2*time.Minute), 100, 1)
+	require.EqualValues(t, 95, m.Bytes)
 }

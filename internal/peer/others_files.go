@@ -20,6 +20,7 @@ const RequestFile = "request.json"
 // homeFiles are all that a peer writes beside data/.
 var homeFiles = []string{
 	keyFile, cardFile, RequestFile, settingsFile, startedFile, controlFile, mappingFile, monthFile, movedFile, endedFile, syncedFile, damagedDir,
+	dataDir + store.MarkBallastSuffix,
 }
 
 // checkUnused refuses a folder that already has a name which a home would take.

@@ -78,6 +78,8 @@ type Env struct {
 	Quotas    *roster.Quotas
 	Room      *room.Meter
 	Machine   pacemaker.Machine
+	// Starting is set while the peer opens the holdings that it found on its disk.
+	Starting bool
 
 	earlier earlier
 }
@@ -169,6 +171,7 @@ func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safet
 	})
 	r.terms.Blocks = r.fetcher
 	r.restart = blocksync.NewRestart(r.fetcher, r.learnTerm, r.recovered)
+	r.restart.WithProcess = env.Starting
 	r.restart.Outsiders = func() []wire.Hint { return env.Owner.Outsiders(cohort.Cohort) }
 	r.mempool = mempool.New(r.roster, r.terms)
 	r.reads = reads.New(reads.Config{Roster: r.roster, Log: r.log, Terms: r.terms, Blocks: r.fetcher, HasRoom: r.hasRoom})

@@ -13,6 +13,9 @@ import (
 // does, until its voters have said that it is full, and its holders must be able to follow it that far.
 const graceShare = 16
 
+// overdraftBytes of the store's working room let a holder on a full disk copy what it has missed.
+const overdraftBytes = 16 << 20
+
 // overrunKey keeps the grace that has been used, or each restart would give more.
 var overrunKey = []byte("p/overrun")
 
@@ -39,6 +42,8 @@ type Meter struct {
 	// wary is set from a start with some of it used, until every arc has been weighed.
 	wary  bool
 	scale *scale
+	// diskBytes is what the store could have in all, when it last had room.
+	diskBytes uint64
 }
 
 // account is at least what is stored of one arc, but for blocks that the peer has voted for.
@@ -80,8 +85,11 @@ const (
 
 // Check says whether an arc may grow by so many bytes. With 0 it may take one write of any size.
 func (m *Meter) Check(arc ring.Arc, growth uint64) Verdict {
-	if m == nil || arc.Depth == 0 { // the whole ring has no other arc to harm
+	if m == nil {
 		return Fits
+	}
+	if arc.Depth == 0 {
+		return m.checkDisk(growth)
 	}
 	grace := m.Budget() / graceShare
 	if a := m.accountOf(arc); !a.weighed && (m.wary || a.grown+growth > grace) {
@@ -104,6 +112,21 @@ func (m *Meter) Check(arc ring.Arc, growth uint64) Verdict {
 		return Fits
 	}
 	return Full
+}
+
+// checkDisk is Check for the whole ring, which has no other arc to harm. So only the disk's end stops its copy.
+func (m *Meter) checkDisk(growth uint64) Verdict {
+	if growth == 0 {
+		return Fits
+	}
+	used, free := m.Disk.Usage()
+	if free > 0 || m.diskBytes == 0 {
+		m.diskBytes = used + free
+	}
+	if used+growth > m.diskBytes+overdraftBytes {
+		return Full
+	}
+	return Fits
 }
 
 // Took counts a write that makes an arc larger, or smaller, by at most so many bytes.

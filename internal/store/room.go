@@ -75,8 +75,23 @@ func (s *Store) logBytes(r room) int64 {
 func (s *Store) look() room {
 	r := s.room()
 	s.ballast.want(s.workingBytes(r.used))
+	s.markBallast.want(markBallastBytes)
 	s.log.budget = s.logBytes(r)
 	return r
+}
+
+func (s *Store) markIsOnAnotherDisk() bool {
+	data, err := s.files.Stat(s.ballast.dir)
+	if err != nil {
+		return false // it is about to be made, beside the mark
+	}
+	home, err := s.files.Stat(s.markBallast.dir)
+	return err == nil && home.DeviceID() != data.DeviceID()
+}
+
+func (s *Store) closeBallasts() {
+	s.ballast.close()
+	s.markBallast.close()
 }
 
 // Usage implements kv.Disk. Any goroutine may call it.

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 )
 
 // onModel runs a store's life, and fails the test if the store does.
-func onModel(t *testing.T, disk *modelDisk, cramped func(uint64), use func(*Store)) {
+func onModel(t *testing.T, disk vfs.FS, cramped func(uint64), use func(*Store)) {
 	t.Helper()
 	ended := make(chan error, 8)
 	s, err := Open(Config{Dir: "home/data", FS: disk, Post: func(call func()) { call() }, Cramped: cramped, Fatal: func(err error) {
@@ -111,7 +113,7 @@ func TestAStartOnAFullDiskKeepsTheBallast(t *testing.T) {
 	disk := newModelDisk(modelDiskBytes, habits{asksTwice: true, freesAfter: time.Hour})
 	onModel(t, disk, nil, func(*Store) {})
 	disk.fill()
-	b := ballast{files: disk, dir: "home/data"}
+	b := ballast{files: disk, dir: "home/data", name: BallastFile}
 	b.open()
 	defer b.close()
 	require.GreaterOrEqual(t, b.bytes(), uint64(minWorkingBytes))
@@ -136,5 +138,18 @@ func TestTheOwnerIsAskedForRoomWhileAllTablesCanStillBeRewritten(t *testing.T) {
 			save(s, n, make([]byte, 4*modelValueBytes))
 		}
 		assert.Eventually(t, func() bool { return s.room().left >= s.db.Metrics().Table.Local.LiveSize }, time.Minute, time.Millisecond)
+	})
+}
+
+// As under a userquota of ZFS.
+func TestAStoreSaysThatItIsFullInTimeUnderAQuotaThatItCannotSee(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R660") {
+		return
+	}
+	onModel(t, newModelDisk(modelDiskBytes/8, habits{pretends: true, hidesQuota: true}), nil, func(s *Store) {
+		for n := 0; hasRoom(s); n++ {
+			save(s, n, make([]byte, modelValueBytes))
+		}
 	})
 }

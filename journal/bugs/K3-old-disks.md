@@ -1,6 +1,10 @@
 # K3: restored homes outvoted the holders that had the saved writes
 
-**Fixed.** A home that was copied or restored [notices that](../noticing-copied-homes.md), and starts as a peer that has lost its vote history. An arc with too many such voters refuses until the stewards recover it.
+**Open.** If a super-majority of an arc's voters go back at once to snapshots of their disks, and no holder of the newer state answers within 5 s, the arc serves the older state and loses saved writes.
+
+**Concerns** saved data.
+
+**Fixed in part.** A home that was copied or restored [notices that](../noticing-copied-homes.md), and starts as a peer that has lost its vote history. An arc with too many such voters refuses until the stewards recover it.
 
 **Showed,** also as G5. With 13 of 19 homes restored at once, a read proved the old value while the other holders were up at a 400 ms round trip. So it did with
 only the standbys sound, and for a client that held a later receipt. When sound holders came back, nobody warned, and the arc stopped or lost the write.
@@ -34,9 +38,9 @@ With every home restored, or a former cohort's alone, new clients still got the 
 
 **Tests.** `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered`, `TestMovedCountsOnceThoughItIsLeftOnTheCommandLine`, `TestACopyIsNoticedOnce`, `TestABackupOfTheLastMinuteThatIsWrittenIntoACrashedRunsMarkIsNoticed`, `TestNoCrashWhileTheMarkIsRemadeHidesACopyOrFeignsOne`, and ringstress's `formeralone`.
 
-## What is left, and why it has no fix
+## What is left
 
-**Limit.** If a super-majority of an arc's voters go back at once by snapshots of their whole disks, and nobody with the newer state is heard, the arc serves the older one. A snapshot leaves no difference from a power cut for a peer to see.
+A snapshot leaves no difference from a power cut for a peer to see.
 The same goes for a file system with no birth times, a backup that is started with `--moved`, and the original of a home that was moved, which copying does not change. A backup from before this release passes too: no birth was noted in it, and an earlier release's files must open.
 
 Two narrower cases are of that kind. A backup of a running peer's last minute that is written into the very files that its crash left is noticed by [an attribute that it leaves behind](../noticing-copied-homes.md#backups-that-are-written-over-the-old-files).
@@ -51,9 +55,12 @@ are the same in both, and so is what it does. The argument holds, with three thi
 - *Other arcs and former members.* They may hold a later cohort or a certificate. Once a peer hears of one it stops, as above. In a ring of one arc, or with no handoff since the backup, they have nothing.
 - *State outside the home,* such as a counter in a TPM. That would tell, but not for a machine that is restored whole, and volunteers' machines offer none in common.
 
-`TestASavedWriteOutlivesTheRestoreOfEveryHome` shows the snapshots' case, and is marked as a limit. A smaller gap is of the same kind: a client forgets what it has seen when its process ends.
+`TestASavedWriteOutlivesTheRestoreOfEveryHome` shows the snapshots' case, and is marked. A smaller gap is of the same kind: a client forgets what it has seen when its process ends.
 
 The argument was checked again for its weakest step, that the arc *must* serve in run B. It could refuse until every member has answered, as it does after 12 hours. That would turn a power cut with one dead member
 into an outage that only the stewards end, and would still leave the run in which every home is restored, which is the marked test. Nor does it help that the others are silent in A and dead in B, since a peer cannot tell those apart.
 
 Keeping copies instead of giving them up ([R32](R32-backups-of-an-earlier-epoch.md)) does not reach this case, since no disk that can be heard has the write.
+
+**Left to try.** That argument covers only the run in which every witness goes back. Voters now [know when more than f start together](DK3-no-wait-for-a-late-holder.md).
+They could then wait for every member, or for a steward's word, in place of 5 s. They could also lodge their heights with neighbouring arcs. Neither has been built.

@@ -1,6 +1,10 @@
 # R440: two histories looked alike to a client if the clocks went back with the homes
 
-**Fixed.** Under rules 6 a receipt names the first block of its term, and no two starts make the same one. This was what [R398](R398-seen-block-pruned.md)'s second fix left.
+**Open.** After an arc has [gone back unnoticed](K3-old-disks.md), a client that has only read, or has been restarted, accepts older values than it has seen.
+
+**Concerns** saved data.
+
+**Fixed in part.** Under rules 6 a receipt names the first block of its term, and no two starts make the same one. This was what [R398](R398-seen-block-pruned.md)'s second fix left.
 
 **Showed.** Every home was restored from a backup that was made with all peers stopped, and their clocks went back too, as on machines that take the time from their disks.
 A running client, whose last receipt was from the first term after the backup, was refused until the arc pruned that height. Then it was given the old value.
@@ -19,8 +23,9 @@ No model changes: the field follows from the block that the vote names already.
 
 **Cost.** Up to 10 bytes in a vote, in a request, and in a term's first block.
 
-**Limit.** Only a client that holds a receipt from the lost history can tell. One that has only read, or has been restarted, keeps nothing to compare, and a new one could have nothing. A snapshot that includes a running machine's memory resumes
+**What is left.** Only a client that holds a receipt from the lost history can tell. One that has only read, or has been restarted, keeps nothing to compare, and a new one could have nothing. A snapshot that includes a running machine's memory resumes
 the same term, which only its times then tell apart. Each also needs disks that go back unnoticed ([K3](K3-old-disks.md)).
+`TestAReaderRefusesAnArcThatHasGoneBackHoweverFarItGoesOn` is marked. To try: have the answers to reads name their term's first block too, and keep that in the client's memory file.
 
 | Not taken | Why not |
 |---|---|

@@ -27,6 +27,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL7](CL7-a-damaged-note-blocked-a-key.md) | one bad bit in a remembered write blocked its key | fixed | `TestADamagedDeadlineBlocksNoKey` |
 | [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed | `TestASeatedCopierThatMissesAnEpochStillVotes` |
 | [CR2](CR2-shrinking-to-a-stale-voter.md) | a cohort shrank to a voter that was far behind | fixed | `TestACohortDoesNotShrinkToAnUnwillingVoterThatLags` |
+| [CR4](CR4-a-full-home-ended-the-peer.md) | a full home on btrfs stopped a peer whose `data/` had room | fixed | `TestAFullHomeDoesNotStopAStoreOnAnotherDisk` |
 | [CR5](CR5-parked-proposals.md) | one voter's proposals for a far term slowed an arc for its whole epoch | fixed | `TestAVoterKeepsNoProposalOfATermThatNothingProves` |
 | [CR6](CR6-sleeper-waits-for-the-wrong-half.md) | a member that missed a split waited for the half that was out | fixed | `TestAMemberThatMissedASplitJoinsTheHalfThatServes` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
@@ -35,6 +36,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [D10](D10-a-get-saw-an-overdue-key.md) | a hold from a false leap let a get see an overdue key | fixed | `TestAHoldFromAFalseLeapLetsNoGetSeeAnOverdueKey` |
 | [DK1](DK1-an-unreadable-store-was-never-set-aside.md) | a store that could not be read was never set aside | fixed | `TestAStoreIsSetAsideOnlyIfTwoStartsCannotReadIt` |
 | [DK2](DK2-restored-data-went-unnoticed.md) | a restored `data/` went unnoticed once the numbers had started again | fixed | `TestRestoredDataIsNoticedThoughTheNumbersHaveStartedAgain` |
+| [DK3](DK3-no-wait-for-a-late-holder.md) | restored voters did not wait for a holder that was still starting | fixed | `TestRestoredVotersWaitForHoldersThatAreStillStarting` |
+| [DK4](DK4-ended-epochs-filled-the-disk.md) | ended epochs' blocks filled the disks, so an empty ring said `full` | fixed | `TestAnEndedEpochsBlocksDoNotMakeAnArcFull` |
+| [DK5](DK5-a-copy-filled-the-disk.md) | a copy beside a set-aside store filled the disk, at every start | fixed | `TestACopyOfTheWholeRingStopsAtTheDisksEnd` |
 | [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
 | [F2](F2-mistyped-app-file.md) | one wrong digit in an app file | fixed |  |
 | [F3](F3-restore-under-quota.md) | a backup did not fit its own quota | fixed | `TestABackupFitsTheQuotaThatItWasMadeUnder` |
@@ -99,7 +103,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J51](J51-group-export-beside-deletions.md) | a limited device cannot export its group while others see deletions | **open** | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
-| [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | fixed, with a limit | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |
+| [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | **open** | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |
 | [K4](K4-recovery-forgets-lost-writes.md) | a recovery made peers forget that they had lost writes | fixed | `TestRestoredDataIsNotTrustedAgainAfterARecovery` |
 | [K5](K5-silent-voters.md) | `revoke` destroyed an arc that was silent at that moment | fixed | `TestRevokingTheVotersOfASilentArcIsRefused` |
 | [K6](K6-unpublished-recovery.md) | a recovery that was never published unseated the one that served | fixed | `TestAnUnpublishedRecoveryDoesNotUnseatTheOneThatServes` |
@@ -129,6 +133,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [KN12](KN12-no-steward-left.md) | two stewards put each other out, and none was left (also J22) | fixed | `TestTwoStewardsCannotPutEachOtherOut` |
 | [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored can recover an arc twice, which loses one side's writes | **open** | `TestARestoredStewardCannotRecoverAnArcTwice` |
 | [KN14](KN14-leaving-with-a-seat.md) | `leave` succeeded on a wiped peer that still had a seat (also FD1) | fixed | `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft` |
+| [KN15](KN15-a-voter-passes-its-capacity.md) | a voter that nobody relieves passes its capacity (also J26) | **open** | `TestAVoterThatNobodyRelievesKeepsNearItsCapacity` |
 | [KN17](KN17-sigterm-waited-for-a-hung-disk.md) | SIGTERM waited for a hung disk (also J31) | fixed | `TestAPeerThatIsToldToStopDoesSoThoughItsDiskHangs` |
 | [KN18](KN18-clients-miss-a-recovery.md) | clients never learned of a recovery that had a lower number than their checkpoint (also J7) | fixed | `TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint` |
 | [L1](L1-whole-lineages.md) | with an old checkpoint, transfers stopped the ring (also T9) | fixed | `TestTransfersWorkAMonthAfterTheLastCheckpoint` |
@@ -181,7 +186,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [N20](N20-lying-reports.md) | two lying cards held a peer's uplink at 0.5 Mbit/s | fixed | `TestTwoCardsCannotSlowAPeersUplink` |
 | [OP1](OP1-order-carries-a-recovery.md) | the recovery of one arc published another's abandoned one | fixed | `TestNoOrderCarriesAnUnpublishedRecovery` |
 | [OP2](OP2-one-put-spoilt-every-backup.md) | one put by a limited device made every backup unrestorable | fixed | `TestAKeyThatIsNamedLikeARecordSpoilsNoBackup` |
-| [OP3](OP3-a-peer-took-its-owners-files.md) | a peer overwrote and erased its owner's files (also CR3) | fixed | `TestNoHomeIsMadeOverItsOwnersFiles` |
+| [OP3](OP3-a-peer-took-its-owners-files.md) | a peer overwrote and erased its owner's files (also CR3, FC5) | fixed | `TestNoHomeIsMadeOverItsOwnersFiles` |
 | [OP4](OP4-unbalanced-exports.md) | after a recovery that lost half of a payment, exports succeeded and none could be imported | fixed | `TestAnExportWhoseBalancesDoNotAddUpFailsAndCanStillBeImported` |
 | [OP5](OP5-rivals-repeat-versions.md) | two recoveries of one arc give out the same versions | **open** | `TestRivalRecoveriesGiveOutOtherVersions` |
 | [OP6](OP6-forked-holder-has-no-way-out.md) | the holder of another history could neither be recovered from nor rejoin | fixed | `TestAForkedHolderShowsItsOwnCohortAndCanRejoin` |
@@ -392,7 +397,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R400](R400-small-voter-stops.md) | an honest arc with one small voter stopped with only f voters absent | fixed | `TestAnArcWithASmallVoterThatNobodyRelievesBearsAnAbsence` |
 | [R420](R420-reanchored-loser.md) | `checkpoint --reanchor` unseated the recovery that served | fixed | `TestReanchoringDoesNotUnseatARecoveryThatServes` |
 | [R430](R430-withdrawn-report-is-used.md) | a withdrawn report is used when the coordinator's role comes back | fixed |  |
-| [R440](R440-clocks-restored-too.md) | two histories looked alike to a client if the clocks went back with the homes | fixed, with a limit | `TestAWriterRefusesAnArcWhoseClocksHaveGoneBackWithIt` |
+| [R440](R440-clocks-restored-too.md) | two histories looked alike to a client if the clocks went back with the homes | **open** | `TestAWriterRefusesAnArcWhoseClocksHaveGoneBackWithIt` |
 | [R460](R460-restored-homes-replace-remembered-peers.md) | restored homes made a steward forget the peers that stop a stale recovery | fixed | `TestNoRecoveryBeginsFromAVoterThatSleptThroughAHandoff` |
 | [R461](R461-outage-after-time-went-back.md) | reads across arcs filled an app's room in an outage after time went back | fixed | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTimeWentBack` |
 | [R462](R462-silent-audit.md) | an audit that got no answer was taken for a full quota | fixed | `TestAnUnansweredAuditIsNotTakenForAFullQuota` |
@@ -438,7 +443,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | fixed | `TestEveryAuditOfManyHotKeysFinishes` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
-| [R660](R660-an-app-fills-a-btrfs-disk.md) | an app could stop peers by filling btrfs, ZFS or a quota | fixed, with a limit | `TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo` |
+| [R660](R660-an-app-fills-a-btrfs-disk.md) | an app could stop peers by filling btrfs, ZFS or a quota | **open** | `TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo` |
 | [R661](R661-refused-writes-on-a-busy-machine.md) | refused writes could use up a full disk on a busy machine | fixed | `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` |
 | [R662](R662-the-lab-blames-a-stalled-client.md) | the lab blamed a client for time in which its process did not run | fixed | `TestSpreadRunSurvivesTheKillingOfAHost` |
 | [R663](R663-shares-and-containers.md) | commands failed on shares and in containers, and FAT showed their secrets | fixed | `TestCommandsWorkOnSharesAndInContainersOrSayWhatToDo` |
@@ -523,7 +528,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1124](R1124-outline-of-a-dropped-checkpoint.md) | a device could be locked out by two checkpoints of one serial | fixed | `TestADeviceIsServedThoughPeersHaveDroppedTheCheckpointOfItsOutline` |
 | [R1125](R1125-outline-refuses-early-receipts.md) | a device called true receipts invalid | fixed | `TestADeviceChecksAReceiptFromBeforeTheFirstCheckpoint` |
 | [R1126](R1126-outline-in-shared-memory.md) | a device made other clients forget a checkpoint | fixed | `TestADevicesFileStaysSmallAsCheckpointsGrow` |
-| [R1127](R1127-spent-month-renewed.md) | a wrong clock could renew a spent month of traffic | fixed | `TestAClockThatIsPutBackDoesNotRenewASpentMonth` |
+| [R1127](R1127-spent-month-renewed.md) | a wrong clock could renew a spent month of traffic | **open** | `TestAClockThatIsPutBackDoesNotRenewASpentMonth` |
 | [R1128](R1128-tombstones-make-a-slow-block.md) | a few deletions could make a block take seconds | fixed | `TestAFewDeletionsInAFullArcDropOnlySoManyTombstones` |
 | [R1140](R1140-changes-keep-an-expired-key.md) | a group's changes report an expiry late | fixed | `TestChangesReportAnExpiryOnTime` |
 | [R1160](R1160-asking-for-room-stopped-large-writes.md) | a device that only asked for room stopped large writes | fixed | `TestClientsThatAskForRoomAndDoNotUseItStopNoLargeWrites` |

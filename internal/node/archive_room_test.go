@@ -1,0 +1,33 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func TestAnEndedEpochsBlocksDoNotMakeAnArcFull(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(5), Arcs: 1, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 64}})
+	for range 10 {
+		w.put("k", string(make([]byte, 1<<20)))
+	}
+	w.put("k", "small")
+	gone := w.voters("k")[0]
+	gone.Leave()
+	require.True(t, w.Await(time.Minute, func() bool { return !slices.Contains(w.voters("k"), gone) }), "set-up: the epoch ends")
+	w.put("k", "small")
+	for _, p := range w.voters("k") {
+		used, _ := p.Disk().Usage()
+		require.Greater(t, used, uint64(10<<20), "set-up: its blocks are kept")
+		p.Disk().Resize(used)
+	}
+	w.Run(2 * time.Minute)
+	w.put("another", "value")
+}
