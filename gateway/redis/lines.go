@@ -15,6 +15,8 @@ import (
 // Transactions that would read and then write the same keys share one draft, whatever their connections. Otherwise a hot
 // rate limit would pass one hit for each read and commit, and the others would run again.
 
+var errKeysKept = txnjson.Errorf("unavailable", "nothing was changed: earlier writes kept these keys until the timeout")
+
 // lines has those that wait, by their keys. There is an entry for as long as some with those keys are running.
 type lines struct {
 	mu      sync.Mutex
@@ -60,7 +62,7 @@ func (s *session) runInLine(ctx context.Context, name string, calls []call) any 
 	case <-time.After(time.Until(s.lastStart(due))):
 	}
 	if s.lines.leave(name, w) {
-		return txnjson.Errorf("unavailable", "nothing was changed: earlier writes kept these keys until the timeout")
+		return errKeysKept
 	}
 	return <-w.reply
 }
@@ -68,15 +70,30 @@ func (s *session) runInLine(ctx context.Context, name string, calls []call) any 
 // runTogether answers each waiter by the time that it is due.
 func (s *Server) runTogether(ctx context.Context, waiters []*waiter) {
 	slices.SortStableFunc(waiters, func(a, b *waiter) int { return a.due.Compare(b.due) })
+	for len(waiters) > 0 && time.Now().After(s.lastStart(waiters[0].due)) {
+		waiters[0].reply <- errKeysKept
+		waiters = waiters[1:]
+	}
+	if len(waiters) == 0 {
+		return
+	}
 	var calls []call
+	var ends []int
 	for _, w := range waiters {
 		calls = append(calls, w.calls...)
+		ends = append(ends, len(calls))
 	}
+	// The draft takes no further waiter once it is time to commit for the first.
+	stopsBefore := func(i int) bool { return slices.Contains(ends, i) && time.Now().After(s.lastStart(waiters[0].due)) }
 	bounded, cancel := context.WithDeadline(ctx, waiters[0].due)
 	defer cancel()
-	switch reply := (&session{Server: s}).transact(bounded, calls, nil).(type) {
+	switch reply := (&session{Server: s, stopsBefore: stopsBefore}).transact(bounded, calls, nil).(type) {
 	case []any:
-		for _, w := range waiters {
+		for i, w := range waiters {
+			if len(reply) == 0 {
+				s.runTogether(ctx, waiters[i:])
+				return
+			}
 			w.reply <- reply[:len(w.calls)]
 			reply = reply[len(w.calls):]
 		}

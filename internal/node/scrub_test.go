@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -142,4 +143,28 @@ func TestVotersRepairWhenNoOutcomeGetsASuperMajority(t *testing.T) {
 		}
 		w.expectFilled(20)
 	}
+}
+
+func TestVotersRepairEveryArcInWhichTheyDiffer(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FE1") {
+		return
+	}
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 7}, Peers: simring.Servers(4), Arcs: 4, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	const keys = 60
+	w.fill(keys)
+	w.Run(5 * time.Second)
+	rot(t, w.Peers[0], 1)
+	rot(t, w.Peers[1], 2)
+	ops := []client.Op{{Kind: client.OpDelete, Key: "k"}}
+	for i := range keys {
+		ops = append(ops, client.Op{Kind: client.OpGet, Key: fmt.Sprint("key", i)})
+	}
+	var err error
+	for end := w.Elapsed() + 5*time.Minute; w.Elapsed() < end; w.Run(time.Second) {
+		if _, err = w.app.Do(ops...); err == nil {
+			break
+		}
+	}
+	require.NoError(t, err)
 }

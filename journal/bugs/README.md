@@ -67,6 +67,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FC2](FC2-absent-voter-fails-a-revocation.md) | among phones, one absent public voter made `revoke` exit 75 | fixed | `TestPhonesConfirmARevocationWhileAPublicVoterIsAway` |
 | [FC4](FC4-late-removal.md) | two stewards could still put each other out, by a late `publish` | fixed | `TestARemovalThatIsPublishedLateNeedsTheFirstArcToo` |
 | [FD2](FD2-leave-waits-for-another-arc.md) | `leave` waits for an arc that the peer never held | **open** | `TestASoundPeerLeavesThoughAnotherArcIsOut` |
+| [FE1](FE1-only-one-arc-repairs.md) | voters that differ in several arcs repair only one an hour | **open** | `TestVotersRepairEveryArcInWhichTheyDiffer` |
+| [FE3](FE3-shared-draft-outlasts-its-time.md) | a shared draft of slow scripts outlasted its deadline, and all of it failed | fixed | `TestASharedDraftCommitsWhatItHadTimeFor` |
 | [FF2](FF2-restore-parts-a-member-from-its-pass.md) | a restore parts a member from its pass | **open** | `TestAPassOutlastsARestoreThatChangesItsMembersAddress` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
