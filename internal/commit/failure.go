@@ -26,11 +26,13 @@ type failure struct {
 	showings map[ring.Position]int
 	// untaken is whether an arc has been given up on that still lacks the failure.
 	untaken bool
+	// barred is an arc's lasting reason not to take it, such as having no room, or nil.
+	barred *wire.Result
 }
 
 // shareFailure calls done once the other arcs have taken stopper's failure, or have had their time, and says which. It
 // reports false, and does nothing, if there are none.
-func (a *attempt) shareFailure(stopper *courier.Delivery, done func(taken bool)) bool {
+func (a *attempt) shareFailure(stopper *courier.Delivery, done func(taken bool, barred *wire.Result)) bool {
 	others := slices.DeleteFunc(slices.Clone(a.positions), resultOf(stopper).Arc.Contains)
 	if len(others) == 0 {
 		return false
@@ -45,7 +47,7 @@ func (a *attempt) shareFailure(stopper *courier.Delivery, done func(taken bool))
 		}
 	}
 	f.resolution = resolution{txn: a.signed.Txns[0], evidence: evidenceOf([]courier.Delivery{*stopper})}
-	f.done = func() { done(len(f.open) == 0 && !f.untaken) }
+	f.done = func() { done(len(f.open) == 0 && !f.untaken, f.barred) }
 	f.timer = a.host.After(resolveTime+sendingTime(&f.txn, len(others)), f.complete)
 	f.start(a.host, a.post, f, others)
 	return true
@@ -68,6 +70,9 @@ func (f *failure) hear(d *courier.Delivery) bool {
 		return true
 	case resultOf(d).Verdict != wire.VerdictDone:
 		f.showings[arc.Start]++
+		if code := finalCodes[resultOf(d).Verdict]; code == Full || code == Denied {
+			f.barred = resultOf(d)
+		}
 	case txn.WantsRequest(resultOf(d)) && f.showings[arc.Start] < maxShowings:
 		f.voted = slices.DeleteFunc(f.voted, arc.Overlaps)
 		return false
@@ -87,9 +92,11 @@ func (r *run) failEverywhere(a *attempt, stopper *courier.Delivery) bool {
 	}
 	failed := *stopper
 	unrecorded := "one arc has not recorded that the request failed in another (" + resultOf(&failed).Detail + "); try again"
-	report := func(taken bool) {
+	report := func(taken bool, barred *wire.Result) {
 		switch {
 		case r.done == nil:
+		case !taken && barred != nil: // no retry would help, and the arc that failed it lets no sending apply
+			r.finish(Outcome{Code: finalCodes[barred.Verdict], Detail: barred.Detail})
 		case !taken && r.call.NewID:
 			r.turnAway(Unavailable, unrecorded)
 		case !taken:
@@ -98,11 +105,11 @@ func (r *run) failEverywhere(a *attempt, stopper *courier.Delivery) bool {
 			r.fail(&failed, resultOf(&failed).Detail)
 		}
 	}
-	if !a.shareFailure(&failed, func(taken bool) { report(taken); r.resolutionEnded() }) {
+	if !a.shareFailure(&failed, func(taken bool, barred *wire.Result) { report(taken, barred); r.resolutionEnded() }) {
 		return false
 	}
 	r.resolving++
 	r.timer.Stop()
-	r.timer = r.host.After(r.left(), func() { report(false) })
+	r.timer = r.host.After(r.left(), func() { report(false, nil) })
 	return true
 }

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -78,6 +79,24 @@ func TestAResendFinishesAFailureAfterALongOutage(t *testing.T) {
 	w.arcs[1].out = false
 	require.Equal(t, CheckFailed, w.await(d, wire.ID{2}, timeout, transfer(x, y, 5000)...).Code)
 	require.Equal(t, wire.VerdictMismatch, w.verdictNow(wire.ID{2}, y))
+}
+
+func TestAFailureThatAnArcHasNoRoomForIsFull(t *testing.T) {
+	w, d, x, y := bank(t)
+	full := w.arcs[1]
+	full.Full = true
+	filler := wire.Txn{App: w.Grant.Card.App, Deadline: full.Time.Add(timeout)}
+	i := 100
+	for _, ops := range []int{txn.MaxOps, 1} {
+		for verdict := wire.VerdictCommitted; verdict == wire.VerdictCommitted; i++ {
+			filler.ID, filler.Ops = txntest.ID(i), slices.Repeat([]wire.Op{add(y, 0)}, ops)
+			verdict = full.Commit(w.Vote(filler))[0].Results[0].Result.Verdict
+		}
+	}
+	full.out = true
+	w.After(time.Second, func() { full.out = false })
+	ops := append(transfer(x, y, 5000), add(w.NameIn(full.Context.Arc, 1), 0))
+	require.Equal(t, Full, w.await(d, wire.ID{2}, timeout, ops...).Code)
 }
 
 // A third arc's shortcut can abort the attempt where it had a yes, which the gate still has a receipt for.

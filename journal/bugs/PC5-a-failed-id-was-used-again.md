@@ -10,4 +10,4 @@
 
 **Test.** `TestAFailureIsNoOutcomeWhileAnotherArcIsOut`.
 
-**Cost.** While one of its arcs is out, or has no room for the id, such a write waits up to 5 s and is not told `check_failed`.
+**Cost.** While one of its arcs is out, such a write waits up to 5 s and is not told `check_failed`.

@@ -1,0 +1,13 @@
+# FE2: a refused payment was `outcome_unknown` while the payee's arc had no room
+
+**Found by** a tester of the fixes.
+
+**Showed.** A member paid more than its limit. All of 55 sendings were told to try again, by a sound ring. No release had this.
+
+**Cause.** Since [PC5](PC5-a-failed-id-was-used-again.md), a failure is no outcome until every arc has stored it, and that one could not.
+
+**Fix.** If an arc refuses the failure as `full` or `denied`, the caller is told that.
+
+**Test.** `TestAFailureThatAnArcHasNoRoomForIsFull`.
+
+**Cost.** Version 0.4 said `check_failed` here.
