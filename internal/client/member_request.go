@@ -29,7 +29,7 @@ func (c *Client) doWithMembers(given Txn, id RequestID, newID bool, timeout time
 	}
 	writes := e.Writes()
 	if writes && id.name == "" {
-		id = DrawID(host.NewID(c.host), c.host.Now()).DrawnBy(&c.grant)
+		id = DrawID(host.NewID(c.host), c.host.Now()).DrawnBy(c)
 	}
 	if err := id.checkSender(c.keys.members.self.Member); writes && err != nil {
 		return later(c, done, err)

@@ -117,6 +117,21 @@ func TestARememberedCohortServesOnlyOnceASeedHasAnswered(t *testing.T) {
 	require.EqualValues(t, 1, got.Number)
 }
 
+func TestACutAtItsStartHoldsUpNoRunThatRemembersAnotherArc(t *testing.T) {
+	t.Parallel()
+	r, folder := grownRing(t, 52, 2), t.TempDir()
+	app, store := r.NewApp("shop"), cachedir.Open(folder)
+	defer store.Flush()
+	runWith(t, r, folder, getOp(keyInHalf(app, 0, "k")))
+	app.Client.UseStore(store)
+	r.Filter(func(from, to *sim.Host, _ wire.Message) bool { return from != app.Host && to != app.Host })
+	listed := false
+	app.Client.List(keyInHalf(app, 1, "g"), "", 0, time.Minute, func(_ client.Page, err error) { listed = err == nil })
+	r.Run(15 * time.Second)
+	r.Filter(nil)
+	require.True(t, r.RunUntil(10*time.Second, func() bool { return listed }))
+}
+
 // Each run finds the folder as any earlier one left it, with files cut, changed, renamed or swapped, while the ring splits and changes its voters.
 func TestNoStaleOrDamagedFolderCostsARunItsAnswer(t *testing.T) {
 	t.Parallel()

@@ -23,20 +23,21 @@ type RequestID struct {
 // datedID also matches what an app has added to the end of one.
 var datedID = regexp.MustCompile(`(?s)^rc(-?\d{1,19})~([0-9a-f]{32}.*)$`)
 
-// membersID matches the name of one that a member drew.
+// membersID matches the name of one that a member drew, or with zeros, the owner.
 var membersID = regexp.MustCompile(`^[0-9a-f]{32}~m([0-9a-f]{16})`)
 
-// DrawnBy has a new id name its member. Each member's ids are its own, so under another file it would be a new request.
-func (id RequestID) DrawnBy(grant *wire.Grant) RequestID {
-	if pass := grant.Acting(); pass != nil {
-		id.name += "~m" + pass.Member.String()
+// DrawnBy has a new id name its sender, in an app with members. Each one's ids are its own, so under another's file it
+// would be a new request. Any goroutine may call it.
+func (id RequestID) DrawnBy(c *Client) RequestID {
+	if c.keys.members != nil {
+		id.name += "~m" + c.keys.members.self.Member.String()
 	}
 	return id
 }
 
 func (id RequestID) checkSender(member wire.ShortID) *Error {
 	if parts := membersID.FindStringSubmatch(id.name); id.date != nil && parts != nil && parts[1] != member.String() {
-		return Errorf(CodeInvalid, "the request id is the member %s's, and only its own pass can resend it: read its history instead", parts[1])
+		return Errorf(CodeInvalid, "only the member, or the owner, whose client drew the request id can send it: read the history instead")
 	}
 	return nil
 }
@@ -77,7 +78,7 @@ func (id RequestID) String() string {
 func (c *Client) NewRequestID(timeout time.Duration, done func(string, error)) (cancel func()) {
 	draw := func() {
 		now, _ := c.driver.RingTime()
-		done(RequestID{host.NewID(c.host).String(), commit.NewIDDate(now)}.DrawnBy(&c.grant).String(), nil)
+		done(RequestID{host.NewID(c.host).String(), commit.NewIDDate(now)}.DrawnBy(c).String(), nil)
 	}
 	if _, sure := c.driver.RingTime(); sure {
 		return c.host.After(0, draw).Stop

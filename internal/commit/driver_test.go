@@ -337,3 +337,15 @@ func TestALargeTransactionIsFinishedWhetherOrNotTheOtherArcHasIt(t *testing.T) {
 		require.EqualValues(t, 1, len(asks), "the arc is asked in full only once")
 	}
 }
+
+func TestARestedClientsWrongClockCostsAtMostOneAttempt(t *testing.T) {
+	for _, wrong := range []time.Duration{-time.Minute, 10 * time.Minute} {
+		w, d, x, y := bank(t)
+		w.pass(2 * doubtEvery)
+		misset(d, min(wrong, 0))
+		w.fallBehind(max(wrong, 0))
+		outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
+		require.Equal(t, Committed, outcome.Code, wrong)
+		require.LessOrEqual(t, outcome.Txn.Attempt, uint32(2))
+	}
+}

@@ -72,6 +72,8 @@ func (f *failure) hear(d *courier.Delivery) bool {
 		f.showings[arc.Start]++
 		if code := finalCodes[resultOf(d).Verdict]; code == Full || code == Denied {
 			f.barred = resultOf(d)
+		} else if resultOf(d).Verdict == wire.VerdictWait && f.showings[arc.Start] == maxShowings { // a failure waits for no lock, only for room to be refused
+			f.barred = &wire.Result{Verdict: wire.VerdictFull, Detail: txn.FullOfRequestsDetail()}
 		}
 	case txn.WantsRequest(resultOf(d)) && f.showings[arc.Start] < maxShowings:
 		f.voted = slices.DeleteFunc(f.voted, arc.Overlaps)

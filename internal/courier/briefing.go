@@ -53,7 +53,7 @@ func (c *Courier) askSeeds(rounds [][]wire.Hint, round int) {
 	b := c.briefing
 	seeds := slices.Concat(rounds...)
 	switch {
-	case round >= maxStalls && len(c.busy) == 0: // the next errand asks again
+	case round >= maxStalls && len(c.waiting) == 0: // the next errand asks again
 		b.timer = nil
 		return
 	case round < min(maxStalls, len(rounds)):

@@ -111,3 +111,13 @@ func TestAResendAfterAResetIsNeverToldToTakeANewID(t *testing.T) {
 	c.ada = c.accept(c.admin.Reset(t.Context(), "ada", 0))
 	require.ErrorIs(t, c.sendAfresh(c.ada, "order", pay(c.bo, 1), put("{diary}order", "tea")), &client.Error{Code: client.CodeOutcomeUnknown})
 }
+
+func TestNoMemberResendsAnIDThatTheOwnerDrew(t *testing.T) {
+	t.Parallel()
+	c := newClub(t, 1)
+	payment := pay(c.bo, 5)
+	payment.From = addressOf(c.ada).String()
+	paid, err := c.owner.Do(payment)
+	require.NoError(t, err)
+	require.ErrorIs(t, c.sendAfresh(c.ada, paid.RequestID, payment), errInvalid)
+}

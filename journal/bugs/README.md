@@ -68,8 +68,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FC4](FC4-late-removal.md) | two stewards could still put each other out, by a late `publish` | fixed | `TestARemovalThatIsPublishedLateNeedsTheFirstArcToo` |
 | [FD2](FD2-leave-waits-for-another-arc.md) | `leave` waits for an arc that the peer never held | **open** | `TestASoundPeerLeavesThoughAnotherArcIsOut` |
 | [FE1](FE1-only-one-arc-repairs.md) | voters that differ in several arcs repair only one an hour | **open** | `TestVotersRepairEveryArcInWhichTheyDiffer` |
+| [FE2](FE2-a-full-arc-made-a-failure-unknown.md) | a refused payment was `outcome_unknown` while the payee's arc had no room | fixed | `TestAFailureThatAnArcHasNoRoomForIsFull` |
 | [FE3](FE3-shared-draft-outlasts-its-time.md) | a shared draft of slow scripts outlasted its deadline, and all of it failed | fixed | `TestASharedDraftCommitsWhatItHadTimeFor` |
 | [FF2](FF2-restore-parts-a-member-from-its-pass.md) | a restore parts a member from its pass | **open** | `TestAPassOutlastsARestoreThatChangesItsMembersAddress` |
+| [FF3](FF3-a-member-resent-the-owners-id.md) | a member's resend of the owner's payment paid twice | fixed | `TestNoMemberResendsAnIDThatTheOwnerDrew` |
+| [FF5](FF5-a-cut-at-the-start-stalled-a-client.md) | a short cut at a client's start stalled its request | fixed | `TestACutAtItsStartHoldsUpNoRunThatRemembersAnotherArc` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |
