@@ -165,7 +165,7 @@ func (m Import) checkAgreement(ctx context.Context, live *records) error {
 		_, currency, _ := client.ParseAccount(record.Of)
 		switch want := m.saved.all[key]; {
 		case want.Found && (record.Kind == txn.RecordHistory || record.Kind == txn.RecordLimit && carrying[currency]):
-		case !want.Found || !bytes.Equal(have.Value, want.Value) || have.Kind == ringcohort.KindCounter && have.Number != want.Number:
+		case !want.Found || !members.SameRecord(key, have.Value, want.Value) || have.Kind == ringcohort.KindCounter && have.Number != want.Number:
 			return errUnmergeable(key)
 		}
 	}

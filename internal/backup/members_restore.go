@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -113,7 +112,7 @@ func (r *roll) restoreMember(ctx context.Context, name string) error {
 		default:
 			r.fates[key] = unchanged
 		}
-		if !bytes.Equal(value, want.Value) {
+		if !members.SameRecord(key, value, want.Value) {
 			r.report.Withheld++
 		}
 	}

@@ -235,10 +235,22 @@ func TestAnOlderBackupClosesNoAccountAgainstANewerOne(t *testing.T) {
 	}
 	newer := b.text(t)
 	for _, file := range []io.ReadSeeker{older, older, strings.NewReader(newer)} {
-		_, err := Import{Client: b.backups, Replace: true, Progress: quiet}.Run(ctx, file)
-		require.NoError(t, err)
+		for _, replace := range []bool{true, false} {
+			report, err := Import{Client: b.backups, Replace: replace, Progress: quiet}.Run(ctx, file)
+			require.NoError(t, err)
+			require.Zero(t, report.Withheld)
+		}
 	}
 	require.Equal(t, newer, b.text(t))
+
+	replace := Import{Client: b.backups, Replace: true, Progress: quiet}
+	_, err := replace.Run(ctx, older)
+	require.NoError(t, err)
+	require.NoError(t, b.CloseAccount(ctx, "m0", "eur"))
+	_, err = replace.Run(ctx, strings.NewReader(newer))
+	require.NoError(t, err)
+	_, err = b.Balance(ctx, "m0", "eur")
+	require.ErrorIs(t, err, ringcohort.ErrNotFound, "the owner's closing counts")
 }
 
 func TestAHistoryIsNotCountedAsMoreThanItStores(t *testing.T) {

@@ -144,21 +144,22 @@ func TestOneArcsDoubtAboutTheSecretOutlastsALaterMismatch(t *testing.T) {
 		_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte("paid")}}})
 		return err
 	}
-	w.rules = 4
-	require.NoError(t, send(7))
-	w.rules = lineage.Rules
+	_, err := w.try(Txn{RequestID: "invoice 317", Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte("paid")}}})
+	require.NoError(t, err)
 	execute, mismatches := w.Execute, 0
 	w.Execute = func(arc ring.Arc, entry *wire.Entry, body *wire.Txn) wire.Result {
 		result := execute(arc, entry, body)
-		if txn.VerdictOf(&result) == wire.VerdictMismatch {
+		if txn.VerdictOf(&result) == wire.VerdictMismatch || mismatches > 0 && body.Ops[0].Kind == wire.OpAppend {
 			if mismatches++; mismatches > 1 {
 				result.Verdict, result.Ops = wire.VerdictMismatch, []wire.OpResult{{}}
+			} else { // its shape bears out a second try, and its note names a secret that the file lacks
+				result.Ops[0].Item = uint64(txn.SecretNote(7))
 			}
 		}
 		return result
 	}
 	require.ErrorIs(t, send(8), &Error{Code: CodeOutcomeUnknown})
-	require.Equal(t, 1, mismatches, "no older fingerprint is sent unproved")
+	require.Equal(t, 2, mismatches)
 }
 
 // The id was used before the rekey, as a thief could arrange. The new value is refused, and still goes out.

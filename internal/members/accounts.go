@@ -86,6 +86,10 @@ func (a *App) CloseAccount(ctx context.Context, name, currency string) error {
 		if e.Address == 0 {
 			return errNoSuchMember(name)
 		}
+		if i := slices.IndexFunc(e.Shelved, func(old Account) bool { return old.Currency == currency }); i >= 0 {
+			e.Shelved = slices.Delete(e.Shelved, i, i+1)
+			return a.save(ctx, e, nil)
+		}
 		now, err := a.Balance(ctx, e.Address.String(), currency)
 		if err != nil {
 			return err

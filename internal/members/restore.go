@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -37,6 +38,16 @@ func CheckEntry(name string, value []byte) error {
 		return err
 	}
 	return json.Unmarshal(value, new(entry))
+}
+
+// SameRecord compares two values of a record, but for what an entry remembers of earlier restores.
+func SameRecord(key string, a, b []byte) bool {
+	var x, y entry
+	if record, _ := client.ParseRecord(key); record.Kind == txn.RecordMember && json.Unmarshal(a, &x) == nil && json.Unmarshal(b, &y) == nil {
+		x.Shelved, y.Shelved = nil, nil
+		a, b = put(key, x).Value, put(key, y).Value
+	}
+	return bytes.Equal(a, b)
 }
 
 // Restored is what became of one member.
