@@ -192,6 +192,7 @@ func TestAClockThatIsFarOutCostsNoAttempt(t *testing.T) {
 	}
 	w, d, x, y := bank(t)
 	w.fallBehind(time.Hour) // both of the client's clocks gain
+	w.assumeLife(d)
 	outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
 	require.Equal(t, Committed, outcome.Code)
 	require.EqualValues(t, 1, outcome.Txn.Attempt)
