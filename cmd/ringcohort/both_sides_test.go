@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/steward"
 )
@@ -55,8 +56,17 @@ func TestARemovalThatIsPublishedLateNeedsTheFirstArcToo(test *testing.T) {
 	require.NoError(t, err)
 	_, err = s.SignCheckpoint(draft)
 	require.NoError(t, err)
+	t.copyDir("bo", "early")
+	t.copyDir("bo", "patient")
 	t.only(0, 1)
-	t.refused("publish --steward bo --timeout 3s", "while the ring's first arc does not serve")
+	_, err = s.Publish(t.Context(), steward.Access{Patience: 3 * time.Second})
+	require.ErrorContains(t, err, "while the ring's first arc does not serve", "in the command that signed it")
+	t.refused("publish --steward early --timeout 3s", "while the ring's first arc does not serve")
+	require.EqualValues(t, 100, max(t.Running[0].Status().Checkpoint, t.Running[1].Status().Checkpoint))
+	t.only(0, 1, 2, 3)
+	t.writes("app.json")
+	t.run("publish --steward patient")
+	t.awaitCheckpoint(200)
 }
 
 func TestARevocationBesideARaisedThresholdFailsUntilItIsRepeated(test *testing.T) {
@@ -87,11 +97,22 @@ func TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint(test *testin
 	t.run("revoke phone.json --steward bo%s", far)
 	t.refused("sign checkpoint.json --steward cy"+far, "may still obey the key")
 	t.run("invite app newer --steward cy --out newer.json --via %s", t.Peers[2].Addr)
+	running, err := ringcohort.Open(t.AppFile)
+	require.NoError(t, err)
+	defer running.Close()
+	_, err = running.Get(t.Context(), "k")
+	require.ErrorIs(t, err, ringcohort.ErrUnavailable)
 	t.only(0, 1)
 	t.run("sign recovery.json --steward steward --via %s", t.Peers[0].Addr)
 
 	t.run("put k v --app newer.json --timeout 30s --via %s", t.Peers[0].Addr)
 	t.run("health --steward cy --via %s", t.Peers[0].Addr)
+	require.NoError(t, errors.Join(t.Restart(2), t.Restart(3)))
+	require.Eventually(t, func() bool {
+		_, err := running.Put(t.Context(), "k", []byte("v"))
+		return err == nil
+	}, 70*time.Second, 50*time.Millisecond)
+	t.writes("app.json")
 }
 
 // recoverTwice has each side confirm a write if the steward recovers it. Her directory is restored in between.

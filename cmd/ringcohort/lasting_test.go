@@ -109,3 +109,11 @@ func TestPhonesConfirmARevocationWhileAPublicVoterIsAway(test *testing.T) {
 	t.run("put k v --app app.json --timeout 60s")
 	t.run("revoke app.json --steward steward --timeout 30s")
 }
+
+// Four of seven have not heard, and two of those are not revoked.
+func TestRevokedVotersDoNotCountAsConfirming(test *testing.T) {
+	t := govern(test, 7)
+	t.devices("phone")
+	t.only(0, 1, 2)
+	t.refused("revoke --accept-outage --steward steward --timeout 2s phone.json"+t.homes(3, 4), "may still obey the key")
+}

@@ -85,7 +85,7 @@ func (r *rollCall) Receive(from host.Sender, m wire.Message) {
 	}
 }
 
-// convince tells one cohort's voters until at most f lack the checkpoints and are not revoked, or the time is up. Then f may be
+// convince tells one cohort's voters until only f, or only revoked ones, lack the checkpoints, or the time is up. Then f may be
 // lost, and more than f are left to vouch for them to voters that heard of a change of council first.
 func (r *rollCall) convince(ctx context.Context, patience time.Duration, root identity.Signer, cohort *lineage.Cohort) (confirms bool) {
 	var count *revival.Canvass
@@ -107,8 +107,8 @@ func (r *rollCall) convince(ctx context.Context, patience time.Duration, root id
 				}
 			}
 		}
-		lacking := slices.DeleteFunc(slices.Clone(cohort.Voters), func(m wire.Member) bool { return r.trust.Revoked(m.ID) || r.agrees(r.answers[m.ID]) })
-		confirms = len(lacking) <= cohort.Faults()
+		lacking := slices.DeleteFunc(slices.Clone(cohort.Voters), func(m wire.Member) bool { return r.agrees(r.answers[m.ID]) })
+		confirms = len(lacking) <= cohort.Faults() || !slices.ContainsFunc(lacking, func(m wire.Member) bool { return !r.trust.Revoked(m.ID) })
 		return confirms
 	})
 	r.loop.Call(func() {

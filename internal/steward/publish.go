@@ -153,7 +153,7 @@ func (u *unpublished) expired() bool {
 }
 
 func (u *unpublished) mayHarm() bool {
-	return u != nil && (u.Revives || len(u.Reanchors) > 0 || u.expired() || (u.Unseats || u.Ousts) && !u.counted)
+	return u != nil && (u.Revives || len(u.Reanchors) > 0 || u.expired() || u.Ousts || u.Unseats && !u.counted)
 }
 
 // dropIfHarmful reads the ring before anything is handed to it. It forgets the checkpoints that the ring
@@ -206,7 +206,7 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 			}
 		}
 	}
-	if why == "" && u.Ousts && !u.counted {
+	if why == "" && u.Ousts { // even in the command that signed it, since a census can take long
 		if why, err = s.mayBeOustedToo(ctx, access, theirs, merged.Charter()); err != nil {
 			return err
 		}

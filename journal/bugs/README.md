@@ -73,6 +73,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FF2](FF2-restore-parts-a-member-from-its-pass.md) | a restore parts a member from its pass | **open** | `TestAPassOutlastsARestoreThatChangesItsMembersAddress` |
 | [FF3](FF3-a-member-resent-the-owners-id.md) | a member's resend of the owner's payment paid twice | fixed | `TestNoMemberResendsAnIDThatTheOwnerDrew` |
 | [FF5](FF5-a-cut-at-the-start-stalled-a-client.md) | a short cut at a client's start stalled its request | fixed | `TestACutAtItsStartHoldsUpNoRunThatRemembersAnotherArc` |
+| [FG1](FG1-removals-race-a-cut.md) | two stewards can put each other out if a cut begins just as one publishes | **open** | `TestARemovalThatIsPublishedLateNeedsTheFirstArcToo` |
+| [FG3](FG3-publish-needs-the-root-key.md) | the manual did not say that `publish` needs the root key | fixed |  |
+| [FG4](FG4-revoked-voters-confirmed.md) | revoked voters counted as confirming a revocation | fixed | `TestRevokedVotersDoNotCountAsConfirming` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |
@@ -198,6 +201,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP7](OP7-another-steward-lifts-a-quota.md) | another steward's plain `admit` lifted an app's quota | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
 | [OP8](OP8-old-revocation-stops-an-arc.md) | `invite` published an old revocation, and stopped an arc | fixed | `TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn` |
 | [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
+| [OP11](OP11-recover-picks-a-history.md) | `recover` gives up a second history without `--accept-loss` | **open** | `TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
 | [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
