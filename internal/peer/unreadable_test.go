@@ -42,3 +42,21 @@ func TestAStoreIsSetAsideOnlyIfTwoStartsCannotReadIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAMarkThatTwoStartsCannotReadIsReplaced(t *testing.T) {
+	home, _ := lonelyHome(t, t.TempDir())
+	var replaced atomic.Bool
+	options := peer.Options{Home: string(home), FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch {
+		case replaced.Load() || filepath.Base(op.Path) != "data.synced":
+		case op.Kind == errorfs.OpRemove:
+			replaced.Store(true)
+		case op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt:
+			return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+		}
+		return nil
+	}))}
+	_, err := peer.Start(options)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.NotEmpty(t, start(t, home, options).Status().Arcs, "the store is kept")
+}

@@ -34,7 +34,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
 | [D9](D9-a-recounted-ttl-had-no-new-version.md) | a ttl that was counted afresh gave its key no new version | fixed | `TestATTLThatIsCountedAfreshGivesItsKeyANewVersion` |
 | [D10](D10-a-get-saw-an-overdue-key.md) | a hold from a false leap let a get see an overdue key | fixed | `TestAHoldFromAFalseLeapLetsNoGetSeeAnOverdueKey` |
-| [DK1](DK1-an-unreadable-store-was-never-set-aside.md) | a store that could not be read was never set aside | fixed | `TestAStoreIsSetAsideOnlyIfTwoStartsCannotReadIt` |
+| [DK1](DK1-an-unreadable-store-was-never-set-aside.md) | a store that could not be read was never set aside (also FG2) | fixed | `TestAStoreIsSetAsideOnlyIfTwoStartsCannotReadIt` |
 | [DK2](DK2-restored-data-went-unnoticed.md) | a restored `data/` went unnoticed once the numbers had started again | fixed | `TestRestoredDataIsNoticedThoughTheNumbersHaveStartedAgain` |
 | [DK3](DK3-no-wait-for-a-late-holder.md) | restored voters did not wait for a holder that was still starting | fixed | `TestRestoredVotersWaitForHoldersThatAreStillStarting` |
 | [DK4](DK4-ended-epochs-filled-the-disk.md) | ended epochs' blocks filled the disks, so an empty ring said `full` | fixed | `TestAnEndedEpochsBlocksDoNotMakeAnArcFull` |
