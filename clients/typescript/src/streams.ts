@@ -53,10 +53,7 @@ export function overTransport(url: string, hashes: Uint8Array<ArrayBuffer>[], he
     if (!stream) return;
     writer = stream.writable.getWriter();
     const reader = stream.readable.getReader();
-    for (let next; !(next = await reader.read()).done; ) {
-      rests.heard();
-      hear(next.value);
-    }
+    for (let next; !(next = await reader.read()).done; ) hear(next.value);
   };
   const closed = session.closed.then(end, end);
   session.ready.then(() => rests.opened(host, closed), () => rests.failed(host));

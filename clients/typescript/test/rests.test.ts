@@ -27,10 +27,11 @@ test("a page that has lost every door keeps probing, and one answer frees them a
 test("in a cut few handshakes are begun, however many doors there are, and none rests for it", () => {
   const rests = new Rests();
   rests.opened("live", staysOpen);
-  rests.heard(0);
   const seconds = Array.from({ length: 20 }, (_, second) => second);
   assert.deepEqual(seconds.filter((second) => rests.mayCall(`door ${second}`, second * 1000)), [0, 1, 2, 3, 6, 15]);
+  assert.equal(rests.mayCall("one more", 15_000), false);
   rests.failed("door 0", 4000);
-  rests.heard(20_000);
+  rests.opened("door 19", staysOpen);
   assert.equal(rests.mayCall("door 0", 20_000), true);
+  assert.equal(seconds.filter((door) => rests.mayCall(`burst ${door}`, 20_000)).length, 2);
 });
