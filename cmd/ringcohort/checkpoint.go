@@ -98,10 +98,10 @@ func (f accessFlags) signCheckpoint(ctx context.Context, s *steward.Steward, dra
 	if changes.Council != nil {
 		fmt.Printf("Each new steward runs: ringcohort sign %s --steward DIR\n", path)
 	}
-	if err := f.publish(ctx, s); err != nil || !draft.Revokes(changes) {
-		return err
+	if draft.Revokes(changes) {
+		return f.publishEverywhere(ctx, s)
 	}
-	return f.confirmEverywhere(ctx, s)
+	return f.publish(ctx, s)
 }
 
 func describe(draft *steward.Draft, changes steward.Changes) {
@@ -313,13 +313,8 @@ func (c *publishCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	recovered, _ := s.UnpublishedRecovery()
-	mends := len(recovered) > 0 || s.WritesOff() // other arcs may be waiting for their turn
-	if err := c.publish(ctx, s); err != nil || mends {
-		return err
+	if recovered, _ := s.UnpublishedRecovery(); len(recovered) > 0 || s.WritesOff() { // other arcs may be waiting for their turn
+		return c.publish(ctx, s)
 	}
-	if trust, err := s.Trust(); err != nil || len(trust.Charter().Revoked) == 0 {
-		return err
-	}
-	return c.confirmEverywhere(ctx, s)
+	return c.publishEverywhere(ctx, s)
 }

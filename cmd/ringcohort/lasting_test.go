@@ -94,11 +94,12 @@ func TestAnotherStewardLiftsNoQuotaUnasked(test *testing.T) {
 
 func TestPhonesConfirmARevocationWhileAPublicVoterIsAway(test *testing.T) {
 	test.Parallel()
-	t, port := terminal{test, test.TempDir()}, freePorts(3)
+	t, port := terminal{test, test.TempDir()}, freePorts(2)
 	t.run("keygen steward --out steward")
-	for i := range 3 {
+	for i := range 2 {
 		t.run("invite peer --steward steward --out p%d --advertise 127.0.0.1:%d", i, port+i)
 	}
+	t.run("invite peer --steward steward --out p2")
 	t.run("invite peer --steward steward --out p3")
 	t.run("init p0 p1 p2 p3 --steward steward --out charter.json")
 	for i := 1; i < 4; i++ {

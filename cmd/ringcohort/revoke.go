@@ -126,19 +126,26 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	})
 }
 
-// confirmEverywhere fails unless every arc has the steward's revocations.
-func (f accessFlags) confirmEverywhere(ctx context.Context, s *steward.Steward) error {
+// publishEverywhere fails unless every arc has the steward's revocations.
+func (f accessFlags) publishEverywhere(ctx context.Context, s *steward.Steward) error {
+	doubt := f.publish(ctx, s)
+	if doubt != nil && (!errors.Is(doubt, steward.ErrUnsure) || s.ChangesCouncil()) { // or else the phones' word may settle it
+		return doubt
+	}
+	if trust, err := s.Trust(); err != nil || len(trust.Charter().Revoked) == 0 {
+		return errors.Join(doubt, err)
+	}
 	if s.IsOut() {
 		fmt.Println("Peers no longer answer this steward. A sitting one makes sure that every arc has the change, with `ringcohort publish`.")
-		return nil
+		return doubt
 	}
 	arcs, err := s.Unconfirmed(ctx, f.access())
 	if err != nil || len(arcs) == 0 {
 		return err
 	}
 	const shown = 20
-	return client.Errorf(client.CodeUnavailable, "the revocation is in force but for %d arcs, which did not confirm it and may still obey the key: %s. "+
-		"Run `ringcohort publish` once they are back, or revoke again if the council has changed", len(arcs), arcs[:min(len(arcs), shown)])
+	return errors.Join(doubt, client.Errorf(client.CodeUnavailable, "the revocation is in force but for %d arcs, which did not confirm it and may still obey the key: %s. "+
+		"Run `ringcohort publish` once they are back. If the council has changed, have another steward revoke again", len(arcs), arcs[:min(len(arcs), shown)]))
 }
 
 type dismissCommand struct {

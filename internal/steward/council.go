@@ -60,6 +60,11 @@ func (s *Steward) mayBeOustedToo(ctx context.Context, access Access, inRing *ide
 	return "puts a steward out while the ring's first arc does not serve", ctx.Err()
 }
 
+// ChangesCouncil reports whether what Publish has to hand on changes the council.
+func (s *Steward) ChangesCouncil() bool {
+	return s.known.Unpublished != nil && s.known.Unpublished.Council != nil
+}
+
 // checkCouncil fails if a change of council that has just been published is not in force. A new steward, who
 // may take up the ring long after, needs only her seat.
 func (s *Steward) checkCouncil(u *unpublished) error {

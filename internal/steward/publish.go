@@ -21,6 +21,9 @@ const (
 // ErrNoRing is the error of a steward who reached no peer.
 var ErrNoRing = errors.New("the ring does not answer; give a running peer's address with --via")
 
+// ErrUnsure is in the error for a checkpoint that some peers have, but too few of those that the steward can dial.
+var ErrUnsure = errors.New("try `ringcohort publish --via ADDR` with a running voter's address")
+
 // Publish hands the steward's newest checkpoint to the ring, and says how many peers showed that
 // they have adopted it. Those must include an honest one: more than f voters of some cohort, in both
 // halves of a ring that has several arcs in each, or of any ring if it revokes a key. A recovery needs only one,
@@ -29,7 +32,7 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 	if s.trust != nil && s.trust.Charter().Serial == 0 {
 		return 0, errors.New("this steward has no checkpoint to publish: make one with `ringcohort checkpoint`")
 	}
-	const again = "try `ringcohort publish --via ADDR` with a running voter's address"
+	again := ErrUnsure.Error()
 	aim, u := toBeSure, s.known.Unpublished
 	writesOff := s.WritesOff()
 	if u != nil && u.Revives || writesOff {
@@ -48,9 +51,9 @@ func (s *Steward) Publish(ctx context.Context, access Access) (adopted int, err 
 	case err != nil:
 		return 0, err
 	case !h.confirmed() && h.halvesWith(h.confirms) != [2]bool{}:
-		return 0, fmt.Errorf("%d peers have the checkpoint, but no arc confirmed it in one half of the ring, which may never hear of it: %s", len(h.agreeing()), again)
+		return 0, fmt.Errorf("%d peers have the checkpoint, but no arc confirmed it in one half of the ring, which may never hear of it: %w", len(h.agreeing()), ErrUnsure)
 	case !h.confirmed():
-		return 0, fmt.Errorf("too few voters of any one arc confirmed the checkpoint to be sure that it will spread: %s", again)
+		return 0, fmt.Errorf("too few voters of any one arc confirmed the checkpoint to be sure that it will spread: %w", ErrUnsure)
 	}
 	return len(h.agreeing()), s.checkCouncil(u)
 }

@@ -64,7 +64,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FB3](FB3-mass-load-refused.md) | the Redis gateway refuses the end of a long pipeline | **open** | `TestAMassLoadFromAnUnnamedClientIsStored` |
 | [FB4](FB4-an-import-revived-an-expired-key.md) | after clocks stepped back, an import brought an expired key back | fixed | `TestAnImportCannotBringAKeyBackUnderSlowClocks` |
 | [FC1](FC1-confirmed-revocation-lost.md) | a revocation that only f + 1 voters had confirmed was lost (also FC3) | fixed | `TestARevocationBesideARaisedThresholdFailsUntilItIsRepeated` |
-| [FC2](FC2-absent-voter-fails-a-revocation.md) | among phones, one absent public voter made `revoke` exit 75 | fixed | `TestPhonesConfirmARevocationWhileAPublicVoterIsAway` |
+| [FC2](FC2-absent-voter-fails-a-revocation.md) | among phones, one absent public voter made `revoke` fail (also FG5) | fixed | `TestPhonesConfirmARevocationWhileAPublicVoterIsAway` |
 | [FC4](FC4-late-removal.md) | two stewards could still put each other out, by a late `publish` | fixed | `TestARemovalThatIsPublishedLateNeedsTheFirstArcToo` |
 | [FD2](FD2-leave-waits-for-another-arc.md) | `leave` waits for an arc that the peer never held | **open** | `TestASoundPeerLeavesThoughAnotherArcIsOut` |
 | [FE1](FE1-only-one-arc-repairs.md) | voters that differ in several arcs repair only one an hour | **open** | `TestVotersRepairEveryArcInWhichTheyDiffer` |

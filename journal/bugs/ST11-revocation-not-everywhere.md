@@ -14,4 +14,4 @@
 
 **Failed.** Peers cannot simply take a revocation that an earlier, lower threshold signed: one steward could then date any revocation back, and undo the raise.
 
-**Left.** An arc that hears of a raised threshold first still needs the revocation repeated. The failed command says so.
+**Left.** An arc that hears of a raised threshold first still needs the revocation repeated. The failed command says so. It first told the same steward to do that, which is refused (FG6).
