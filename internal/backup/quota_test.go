@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
@@ -59,4 +61,29 @@ func TestAFileThatCannotFitReplacesNothing(t *testing.T) {
 	_, err = replace.Run(t.Context(), strings.NewReader(`{"key":"large","value":"`+strings.Repeat("x", 600_000)+`"}`+"\n"))
 	require.ErrorIs(t, err, ringcohort.ErrFull)
 	require.Equal(t, sample, exportRing(t, db))
+}
+
+// Small keys take more than the import's lower bound allows for.
+func TestAFileOfTooManySmallKeysReplacesNothing(t *testing.T) {
+	t.Parallel()
+	if openbug.MayFail(t, "BK11") {
+		return
+	}
+	app, err := peertest.Start(t, peertest.Config{}).Steward.InviteApp(rand.Reader, "small", 500_000)
+	require.NoError(t, err)
+	db, err := ringcohort.Connect(app, ringcohort.Timeout(time.Minute))
+	require.NoError(t, err)
+	defer db.Close()
+	replace := Import{Client: db, Replace: true, Progress: quiet}
+	_, err = replace.Run(t.Context(), strings.NewReader(sample))
+	require.NoError(t, err)
+	var file strings.Builder
+	for i := range 4500 {
+		fmt.Fprintf(&file, `{"key":"k%d","value":"v"}`+"\n", i)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err = replace.Run(ctx, strings.NewReader(file.String())); err != nil {
+		require.True(t, sample == exportRing(t, db), "it changed the keys, and then failed: %v", err)
+	}
 }
