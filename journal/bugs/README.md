@@ -19,6 +19,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK7](BK7-a-backup-did-not-fit-an-equal-quota.md) | a backup did not fit the quota that it was made under | fixed | `TestARestoreMayBorrowAllOfAnEmptyArcsShare` |
 | [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money (also E9) | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
 | [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
+| [BK11](BK11-a-near-miss-deletes-first.md) | a restore that misses its quota can fail after deleting keys | **open** | `TestAFileOfTooManySmallKeysReplacesNothing` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
 | [CL4](CL4-stale-remembered-peers.md) | stale remembered peers failed requests | fixed | `TestNeitherListOfPeersCrowdsTheOtherOut` |

@@ -107,8 +107,8 @@ func TestTheKnownIssuesAreTheMarkedBugs(t *testing.T) {
 		switch {
 		case b.issue != "" && !marked[b.id]:
 			t.Errorf("%s is open, and has no marked test", b.id)
-		case b.issue == "" && b.limit == "" && marked[b.id]:
-			t.Errorf("%s has a marked test, and its file tells of nothing open and of no limit", b.id)
+		case b.issue == "" && marked[b.id]:
+			t.Errorf("%s has a marked test, and its file tells of nothing open", b.id)
 		}
 		delete(marked, b.id)
 	}
