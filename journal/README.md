@@ -178,6 +178,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Checking the promises from outside](audit.md)
 - [A second look at tests that were changed](review-of-changed-tests.md)
 - [Testers on real peers](testing-on-real-peers.md)
+- [Testers of version 0.4 and its fixes](testers/README.md)
 - [Five suspicions of the testers](five-suspicions.md)
 - [Reading the code against its libraries](library-review.md)
 - [A last reading, of the fixes that nobody else had read](last-reading.md)

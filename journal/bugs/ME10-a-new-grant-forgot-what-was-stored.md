@@ -1,4 +1,4 @@
-# ME10: a new grant or a restore forgot what a member had stored (also D6)
+# ME10: a new grant or a restore forgot what a member had stored (also BK8, D6)
 
 **Fixed.** A reader of the design found it, and a tester of members showed it. A member that had filled its budget stored as much again after a removal and a new grant.
 

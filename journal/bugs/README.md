@@ -171,7 +171,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ME7](ME7-past-its-budget-a-member-hung.md) | past its budget, a member's writes hung | fixed | `TestPastItsBudgetAMemberIsToldFullAndItsRefusalsTakeNoRoom` |
 | [ME8](ME8-two-members-passed-any-budget.md) | two members could pass any budget | fixed | `TestTakingOverAnothersKeyCountsAgainstTheBudget` |
 | [ME9](ME9-a-member-used-up-anothers-budgets.md) | a member could use up another's budgets (also D3) | fixed | `TestOnlyASignedStepBillsAMember` |
-| [ME10](ME10-a-new-grant-forgot-what-was-stored.md) | a new grant or a restore forgot what a member had stored (also D6) | fixed | `TestANewGrantRemembersWhatItsMemberHasStored` |
+| [ME10](ME10-a-new-grant-forgot-what-was-stored.md) | a new grant or a restore forgot what a member had stored (also BK8, D6) | fixed | `TestANewGrantRemembersWhatItsMemberHasStored` |
 | [ME11](ME11-the-owner-was-denied.md) | the owner's own write was `denied` | fixed | `TestAnOwnerThatUsesManyGroupsIsNeverDenied` |
 | [ME13](ME13-a-lost-file-locked-members-out.md) | after `--other-file-lost`, members could not get back in | fixed | `TestMembersGetBackInAfterTheFileThatResetOneIsLost` |
 | [N1](N1-claimed-shards.md) | one packet made a peer allocate 258 MB | fixed | `TestOnePacketTakesMemoryInProportionToItsSize` |

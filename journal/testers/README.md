@@ -1,0 +1,12 @@
+# Testers of version 0.4 and its fixes
+
+Each page is by a tester who wrote none of the code. It gives what ran on real processes, what was found, what was not reached, and the leads that are left.
+The scripts that they name were their own, and are not kept here. [The bugs' files](../bugs/README.md) say what became of each find.
+
+| Of version 0.4 | Of the fixes |
+|---|---|
+| [A record against every promise](promises.md) | [Clients and backups](clients-and-backups.md), and [again](clients-and-backups-again.md) |
+| [The core](core.md) | [Rules and gateways](rules-and-gateways.md), and [again](rules-and-gateways-again.md) |
+| [The operators' tools](operators.md) | [Stewards and disks](stewards-and-disks.md) |
+| | [Handoffs](handoffs.md) |
+| | [Changed tests, and later fixes](changed-tests-and-last-fixes.md) |
