@@ -19,6 +19,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/peer"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/store"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -80,6 +81,7 @@ func agedRing(t terminal, port int) (ring *steward.Ring, past []*lineage.Proved)
 }
 
 func startAged(t terminal, options peer.Options) *peer.Peer {
+	options.Network = peertest.Network()
 	p, err := peer.Start(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { p.Close() })

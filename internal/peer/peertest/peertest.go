@@ -142,6 +142,9 @@ func (r *Ring) Close() (err error) {
 	return errors.Join(err, os.RemoveAll(r.Dir))
 }
 
+// Network is the real one, but waits for a port that this process has just closed.
+func Network() transport.PacketNetwork { return &reserved{PacketNetwork: transport.Internet} }
+
 // reserved holds ports from when they go into the charter until their peers start.
 type reserved struct {
 	transport.PacketNetwork
