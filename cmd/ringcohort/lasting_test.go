@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
@@ -117,4 +118,17 @@ func TestRevokedVotersDoNotCountAsConfirming(test *testing.T) {
 	t.devices("phone")
 	t.only(0, 1, 2)
 	t.refused("revoke --accept-outage --steward steward --timeout 2s phone.json"+t.homes(3, 4), "may still obey the key")
+}
+
+func TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard(test *testing.T) {
+	test.Parallel()
+	if openbug.MayFail(test, "FH1") {
+		return
+	}
+	test.Run("three of four", func(test *testing.T) {
+		t := govern(test, 4)
+		t.devices("phone")
+		t.only(0)
+		t.refused("revoke --accept-outage --steward steward --timeout 2s phone.json"+t.homes(1, 2, 3), "may still obey the key")
+	})
 }

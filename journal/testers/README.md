@@ -10,3 +10,4 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | [The operators' tools](operators.md) | [Stewards and disks](stewards-and-disks.md) |
 | | [Handoffs](handoffs.md) |
 | | [Changed tests, and later fixes](changed-tests-and-last-fixes.md) |
+| | [The last repairs](last-repairs.md) |
