@@ -179,7 +179,6 @@ func (c *collector) stop() {
 }
 
 func (c *collector) take(l *look, cohort *lineage.Proved, found []wire.OpResult) {
-	c.client.driver.NoteRead(cohort.Arc.Arc)
 	switch {
 	case c.mustAwait(found):
 		c.await(l, found[0].Pending)

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
@@ -350,17 +349,4 @@ func TestARestedClientsWrongClockCostsAtMostOneAttempt(t *testing.T) {
 		require.Equal(t, Committed, outcome.Code, wrong)
 		require.LessOrEqual(t, outcome.Txn.Attempt, uint32(2))
 	}
-}
-
-// An arc whose voters' disks hang still proves reads.
-func TestNoIntentIsPlacedForAnArcThatOnlyReads(t *testing.T) {
-	if openbug.Fails(t, "FH3") {
-		return
-	}
-	w, d, x, y := bank(t)
-	w.arcs[1].out = true
-	w.pass(20 * time.Second)
-	d.NoteRead(w.arcs[1].Context.Arc)
-	w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
-	require.Zero(t, w.intents())
 }

@@ -25,8 +25,6 @@ type arcHealth struct {
 	troubled map[ring.Arc]bool
 	// heard is when each arc last gave a result. One that is answering is only slow.
 	heard map[ring.Arc]time.Duration
-	// read is when each last proved a read.
-	read map[ring.Arc]time.Duration
 	// lostAt is when the present doubt was cast, or 0, and lastLoss when a request last timed out.
 	lostAt, lastLoss time.Duration
 	// reassured counts the arcs that have answered since lastLoss.
@@ -34,7 +32,7 @@ type arcHealth struct {
 }
 
 func newArcHealth(h host.Host) arcHealth {
-	return arcHealth{host: h, troubled: map[ring.Arc]bool{}, heard: map[ring.Arc]time.Duration{}, read: map[ring.Arc]time.Duration{}}
+	return arcHealth{host: h, troubled: map[ring.Arc]bool{}, heard: map[ring.Arc]time.Duration{}}
 }
 
 func (s *arcHealth) observe(result *wire.Result) {

@@ -167,6 +167,9 @@ func TestAVoterAsksForWhatAProposalOnlyNames(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, a, b := twoArcs(t)
 			w.SetChaos(sim.Chaos{})
+			for _, key := range []string{a, b} { // or the first call would include its probes of both arcs
+				w.put("{"+key+"}other", "v")
+			}
 			asked, terms := 0, w.arc(a).Term+w.arc(b).Term
 			w.pass = func(_, _ *sim.Host, m wire.Message) bool {
 				switch m.(type) {

@@ -1,15 +1,13 @@
-# FH3: a transfer into an arc that reads but cannot write freezes the payer
-
-**Open.** If over f of an arc's voters have hung disks, a client that keeps reading that arc can send it a transfer, which locks the payer's key in a sound arc until the outage ends.
-
-**Concerns** apps.
+# FH3: a transfer into an arc that read but could not write froze the payer
 
 **Found by** a tester of [TX1](TX1-a-late-transfer-froze-an-account.md)'s fix, on real processes.
 
-**Cause.** A proved read spares a write its probe, and needs no disk.
+**Shows.** Two of an arc's four voters had hung disks. A gateway kept reading there, and then sent it a transfer, which locked the payer in a sound arc.
 
-**To try.** Count a read only if it shows a recent block.
+**Cause.** A proved read had been made to spare a write its probe, and a read needs no disk.
 
-**Failed.** Not counting reads makes a write just after one wait for a probe, which `TestAVoterAsksForWhatAProposalOnlyNames` does not allow.
+**Fix.** That is undone. It had also taken a ring that was short of CPU from 7.9 s to 10.2 s to recover from a cut.
 
-**Test.** `TestNoIntentIsPlacedForAnArcThatOnlyReads`, marked.
+**Test.** `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree`.
+
+**Cost.** A write across arcs probes them even just after a read. `TestAVoterAsksForWhatAProposalOnlyNames` times a voter's question, and its first call took 642 ms with the probes, so its set-up now writes to each arc.

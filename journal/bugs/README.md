@@ -79,7 +79,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FG4](FG4-revoked-voters-confirmed.md) | revoked voters counted as confirming a revocation | fixed | `TestRevokedVotersDoNotCountAsConfirming` |
 | [FH1](FH1-revoked-majority-unheard.md) | `revoke --accept-outage` can exit 0 while revoked voters still serve the key | **open** | `TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard` |
 | [FH2](FH2-one-writer-starves-a-draft.md) | another writer makes a shared draft of slow scripts refuse most of them | **open** | `TestASharedDraftGetsOnBesideAnotherWriter` |
-| [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that reads but cannot write freezes the payer | **open** | `TestAVoterAsksForWhatAProposalOnlyNames` |
+| [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |

@@ -6,7 +6,7 @@
 
 **Cause.** A write probed only the arcs that its own client had found silent.
 
-**Fix.** A write across arcs first probes each that has given it no result or proved read, and shown it no time, in the last 10 s.
+**Fix.** A write across arcs first probes each that has given it no result, and shown it no time, in the last 10 s.
 
 **Test.** `TestAnIdleClientPlacesNoIntentLateInAnOutage`.
 
