@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"math"
 	"net"
 	"net/netip"
@@ -99,6 +100,9 @@ func routed(addr netip.AddrPort) bool {
 }
 
 func lookUpAll(ctx context.Context, addr string) (all []netip.AddrPort, err error) {
+	if inPage {
+		return nil, errors.ErrUnsupported
+	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	hostName, digits, _ := net.SplitHostPort(addr)
