@@ -23,7 +23,7 @@ import (
 // to the ring takes 300 ms, which is within the goal for a write.
 func TestAShortPipelineFromAStockClientIsAppliedOnce(t *testing.T) {
 	const members, patience, resends = 30, 5 * time.Second, 3
-	ring := &wholetest.Memory{Before: func(ringcohort.Txn) error { time.Sleep(300 * time.Millisecond); return nil }}
+	ring := &wholetest.Memory{Line: func(ringcohort.Txn) error { time.Sleep(300 * time.Millisecond); return nil }}
 	addr := serve(t, ring)
 	var pipeline []byte
 	for i := range members {
@@ -111,7 +111,7 @@ func TestAPipelineOnAHotKeyIsAnswered(t *testing.T) {
 // gated is a ring on which each transaction waits to be given its outcome.
 func gated() (ring *wholetest.Memory, begun chan struct{}, outcomes chan error) {
 	begun, outcomes = make(chan struct{}, 1000), make(chan error)
-	return &wholetest.Memory{Before: func(ringcohort.Txn) error { begun <- struct{}{}; return <-outcomes }}, begun, outcomes
+	return &wholetest.Memory{Line: func(ringcohort.Txn) error { begun <- struct{}{}; return <-outcomes }}, begun, outcomes
 }
 
 // arrival is long enough for what has been sent on loopback to have been read, on a busy machine too.

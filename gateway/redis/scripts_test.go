@@ -133,7 +133,7 @@ func TestTwoGatewaysScriptsCountEachHitOnce(t *testing.T) {
 
 func TestScriptsThatWaitForAKeyShareATransactionButNotTheirFaults(t *testing.T) {
 	var trips atomic.Int32
-	addr := serve(t, &wholetest.Memory{Before: func(txn ringcohort.Txn) error {
+	addr := serve(t, &wholetest.Memory{Line: func(txn ringcohort.Txn) error {
 		trips.Add(1)
 		time.Sleep(20 * time.Millisecond)
 		if slices.ContainsFunc(txn.Ops, func(op ringcohort.Op) bool { return string(op.Value) == "large" }) {

@@ -81,7 +81,9 @@ func TestARerunCarriesOnWhenALateWriteLandsInIt(t *testing.T) {
 			m.Before = func(sent ringcohort.Txn) error {
 				if sent.Writes() {
 					m.Before = nil
-					held.letGo(t.Context())
+					for _, late := range held.writes {
+						_, _ = m.Apply(late)
+					}
 				}
 				return nil
 			}

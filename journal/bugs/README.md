@@ -634,6 +634,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [T17](T17-busy-scan.md) | a ledger in use could not be scanned | fixed | `TestALedgerInUseCanBeScanned` |
 | [T18](T18-crowded-id.md) | an app left an intent that never ended | fixed |  |
 | [T19](T19-silent-refuser.md) | one silent voter kept an expired card's keys locked | fixed | `TestAnExpiredCardsIntentEndsWithOneSilentVoter` |
+| [TS1](TS1-a-hook-raced-with-itself.md) | a test's hook raced with itself | fixed | `TestAnExportNeverHidesHalfOfATransactionInAShortLivedKey` |
 | [TX1](TX1-a-late-transfer-froze-an-account.md) | a transfer that began late in an outage froze a sound arc's account (also PC2) | fixed | `TestAnIdleClientPlacesNoIntentLateInAnOutage` |
 | [TX2](TX2-half-a-transfer-in-a-sorted-page.md) | one page of `Sorted` showed half of a transfer | fixed | `TestASortedPageShowsNoHalfOfATransfer` |
 | [TX3](TX3-usage-blamed-sound-arcs.md) | under a deadline, `Usage` named sound arcs as missing | fixed | `TestUsageUnderADeadlineMissesOnlyTheSilentArc` |

@@ -18,10 +18,13 @@ const PageItems = 150
 
 // Memory runs transactions on a map. Its zero value is empty. It stores expiries, but nothing lapses.
 type Memory struct {
-	// Before runs ahead of each Do, and may fail it.
+	// Line may delay or fail each Do. Calls of it overlap, as requests do.
+	Line func(ringcohort.Txn) error
+	// Before runs next, and may fail the Do too. It and BeforeScan run one at a time, so they can share plain variables, and must not wait.
 	Before     func(ringcohort.Txn) error
 	BeforeScan func()
 
+	hooks    sync.Mutex
 	mu       sync.Mutex
 	keys     map[string]ringcohort.Result
 	serial   uint64
@@ -29,14 +32,26 @@ type Memory struct {
 	erasures ringcohort.Erasures
 }
 
-// Do runs Before and then Apply.
+// Do runs Line, Before and Apply.
 func (m *Memory) Do(_ context.Context, txn ringcohort.Txn) (ringcohort.Reply, error) {
-	if m.Before != nil {
-		if err := m.Before(txn); err != nil {
+	if m.Line != nil {
+		if err := m.Line(txn); err != nil {
 			return ringcohort.Reply{}, err
 		}
 	}
+	if err := m.before(txn); err != nil {
+		return ringcohort.Reply{}, err
+	}
 	return m.Apply(txn)
+}
+
+func (m *Memory) before(txn ringcohort.Txn) error {
+	m.hooks.Lock()
+	defer m.hooks.Unlock()
+	if m.Before == nil {
+		return nil
+	}
+	return m.Before(txn)
 }
 
 // Apply runs a transaction in full or not at all. It has no bounds.
@@ -152,9 +167,11 @@ func page(r ringcohort.Result, op ringcohort.Op) ringcohort.Result {
 
 // Scan runs BeforeScan, and names all the keys in one page. Each needs a get, as a list does on a ring, so Before runs between any two.
 func (m *Memory) Scan(context.Context, string, int) (ringcohort.Page, error) {
+	m.hooks.Lock()
 	if m.BeforeScan != nil {
 		m.BeforeScan()
 	}
+	m.hooks.Unlock()
 	var page ringcohort.Page
 	for key, r := range m.Keys() {
 		r.More = true
