@@ -33,6 +33,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [The retry storm after a cut](retry-storm.md)
 - [Accounts frozen by a wide cut](wide-cuts.md)
 - [Request ids carry their dates](dated-ids.md)
+- [Arcs keep invented ids for good](invented-ids.md)
 - [Withdrawing a write](withdrawals.md)
 - [What a failed write is told, and how it is remembered](telling-outcomes.md)
 - [Reads of several arcs take no locks](reads-without-locks.md)

@@ -4,7 +4,7 @@ Arcs forget an id after 91 minutes. Several fixes tried to tell a resend's age f
 
 | Option | Verdict |
 |---|---|
-| Remember ids for ever | About 160 bytes for each write, for ever |
+| Remember ids for ever | About 160 bytes for each write, for ever. It is [done for invented ids](invented-ids.md) only |
 | Arcs check a date in the id | Needs a new field, and gains nothing: only the app's own key signs attempts, so its client can be trusted with the check |
 | Date the id by the machine's clock | Safe, but a machine whose clock is 20 minutes out could not write at all |
 | **Date it by the ring's time, at its first attempt** | Chosen. No message or rule changes. An id has 48 characters in place of 26 |

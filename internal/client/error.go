@@ -26,7 +26,7 @@ const (
 	CodeFull           Code = "full"
 )
 
-// ErrIDExpired, as an Error's Cause, means that the request id's date is too far from the ring's time for it to be sent.
+// ErrIDExpired, as an Error's Cause, means that the request id is too old for its outcome to be known.
 var ErrIDExpired = errors.New("the request id has expired")
 
 // ErrCardEnded, as an Error's Cause, means that voters no longer take the sender's card, and so tell it nothing of its request ids.

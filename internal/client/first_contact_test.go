@@ -120,7 +120,7 @@ func TestANewClientWhoseClockIsFarBehindWritesUnderADatedOrANewID(t *testing.T) 
 	office := r.NewApp("shop")
 	ops := []client.Op{addOne(keyInHalf(office, 0, "account")), addOne(keyInHalf(office, 1, "account"))}
 	drawn := func(random byte) string { return client.DrawID(wire.ID{random}, office.Process().Now()).String() }
-	for _, txn := range []client.Txn{{RequestID: drawn(1)}, {RequestID: drawn(2), FirstSending: true}, {RequestID: "invoice 17", FirstSending: true}} {
+	for _, txn := range []client.Txn{{RequestID: drawn(1)}, {RequestID: drawn(2), FirstSending: true}, {RequestID: "invoice 17", FirstSending: true}, {RequestID: "invoice 18"}} {
 		txn.Ops = ops
 		reply, err := r.Connect(office.File, sim.HostConfig{ClockOffset: -30 * 24 * time.Hour}).Go(txn).Wait()
 		require.NoError(t, err, txn.RequestID)

@@ -274,8 +274,12 @@ func (w *world) intents() (count int) {
 }
 
 // await runs a transaction to its outcome.
-func (w *world) await(d *Driver, id wire.ID, timeout time.Duration, ops ...wire.Op) (outcome Outcome) {
-	d.Run(id, nil, ops, timeout, func(o Outcome) { outcome = o })
+func (w *world) await(d *Driver, id wire.ID, timeout time.Duration, ops ...wire.Op) Outcome {
+	return w.awaitAs(d, CallNow(d.host), id, timeout, ops...)
+}
+
+func (w *world) awaitAs(d *Driver, call Call, id wire.ID, timeout time.Duration, ops ...wire.Op) (outcome Outcome) {
+	d.RunSince(call, id, nil, ops, timeout, func(o Outcome) { outcome = o })
 	for end := w.now + timeout; outcome.Code == 0; w.pass(10 * time.Millisecond) {
 		require.LessOrEqual(w.T, w.now, end, "the outcome is overdue")
 	}

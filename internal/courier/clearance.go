@@ -51,7 +51,7 @@ func (r *route) deniedRoom(e *Errand, refusal *wire.Refusal) bool {
 		return false
 	}
 	t, now := &e.entry.Signed.Txns[0], r.courier.host.Elapsed()
-	if now-e.born >= time.Duration(t.Deadline-t.Born)*time.Millisecond/2 {
+	if now-e.born >= time.Duration(t.Deadline-t.Birth())*time.Millisecond/2 {
 		delivery := r.delivery(e.cohort)
 		delivery.Refusal, delivery.Unsent = refusal, true
 		e.finish(delivery)

@@ -48,7 +48,7 @@ func (e *Errand) mostPatience() time.Duration {
 		return longestWait
 	}
 	t := &e.entry.Signed.Txns[0]
-	return max(time.Duration(t.Deadline-t.Born)*time.Millisecond/lifeParts, eagerWait)
+	return max(time.Duration(t.Deadline-t.Birth())*time.Millisecond/lifeParts, eagerWait)
 }
 
 // waitPerByte goes by the arc's own uplinks. Sending a large entry again too soon has every voter share it, which stops a slow arc.

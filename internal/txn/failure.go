@@ -68,6 +68,7 @@ func (p *part) takeFailure() {
 			m.Memo = wire.Memo{
 				Expires: m.Expires, Floor: max(m.Floor, min(p.txn.Deadline, m.Expires)), Verdict: p.heard.failed.verdict,
 				Detail: p.heard.failed.detail, Shape: m.Shape, Outline: m.Outline, Secret: m.Secret, Tag: m.Tag, Era: m.Era, Stamp: ownFailure,
+				Lasting: m.Lasting,
 			}
 			p.saveMemo(m)
 		}

@@ -20,7 +20,7 @@ const (
 	spaceChange    space = 'c' // app, group, height, key: nothing; see also dueKey
 	spaceErasures  space = 'd' // app: wire.Erasures; app, zero: deletions; see also spaceLoan
 	spaceRead      space = 'e' // app, deadline and body: wire.Memo of a read across arcs
-	spaceGroup     space = 'g' // app, group: the group's bytes; see also spendingKey, changeLogKey and buriedKey
+	spaceGroup     space = 'g' // app, group: the group's bytes; see also spendingKey, changeLogKey, buriedKey and usedIDKey
 	spaceItem      space = 'i' // app, name, item id: the item
 	spaceHead      space = 'k' // app, name: wire.Head
 	spaceExpiry    space = 'l' // app, name: the expiry of a key that has one
@@ -115,6 +115,15 @@ func changeLogKey(key []byte) []byte { return append(spaceGroup.inGroup(key), 0)
 
 // buriedKey has the height of a key's tombstone.
 func buriedKey(head []byte) []byte { return spaceGroup.twin(head) }
+
+const usedIDSuffix = 2
+
+// usedIDKey takes the key of the id's memo.
+func usedIDKey(memo []byte) []byte { return append(spaceGroup.twin(memo), usedIDSuffix) }
+
+func isUsedIDKey(key []byte) bool {
+	return space(key[1]) == spaceGroup && len(key) == prefixBytes+2*idBytes+1 && key[len(key)-1] == usedIDSuffix
+}
 
 // sharedMarkKey is shorter than the key of any request's memo.
 func sharedMarkKey(p ring.Position, app wire.ID, member wire.ShortID) []byte {

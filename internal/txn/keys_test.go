@@ -26,7 +26,7 @@ func TestNoTwoKindsOfStoredKeyMeetWhateverIDsASenderPicks(t *testing.T) {
 			"usage": usageKey(arc, app), "lent": b.lentKey(app), "owed": b.owedKey(loan), "debtor": b.debtorKey(loan),
 			"overhead": overheadKey(arc, app), "tombstones": tombstoneCountKey(arc, app), "erasures": erasuresKey(arc, app), "deletions": deletionsKey(arc, app),
 			"due": dueKey(head, 0), "due build": dueBuildKey(arc), "memo": spaceMemo.key(0, app, name.Key), "mark": sharedMarkKey(0, app, wire.ShortID(n%2)),
-			"upkeep": upkeepKey(arc), "timeline": timelineKey(arc), "recount": recountKey(arc), "closed": closedSpanKey(arc, n%2),
+			"used": usedIDKey(spaceMemo.key(0, app, name.Key)), "upkeep": upkeepKey(arc), "timeline": timelineKey(arc), "recount": recountKey(arc), "closed": closedSpanKey(arc, n%2),
 			"sweep": tombstoneSweepKey(arc), "build": indexBuildKey(arc), "pins": pinsKey(arc, app), "kept": append(keptPrefix(arc, &wire.Pin{}), head...),
 		} {
 			require.Contains(t, []string{"", kind}, kinds[string(key)], "%s: %x", kind, key)

@@ -169,7 +169,7 @@ func (p *part) withinBudget(overhead int, overdraft int64) bool {
 		}
 		s, more := p.spendingOf(grantKey(p.txn.App, grant.group, 0), p.txn.Acting.Member), growth+int64(overhead)
 		room := grant.Budget - s.Stored
-		if growth <= 0 {
+		if growth <= 0 && (room >= -overdraft/budgetShare || !p.growsForGood(growth, overdraft)) {
 			room = max(room, 0) + overdraft/budgetShare
 		}
 		if grant.Right != 0 && more > 0 && s.Requests[0]+s.Requests[1]+more > room {

@@ -30,8 +30,8 @@ func (b *block) advanceRecount() {
 		return
 	}
 	end := b.layer.work + CensusBytes
-	for _, s := range []space{spaceLoan, spaceHead, spaceUsage, spaceMemo} {
-		if within := s.from(b.Arc, r.Cursor); !r.passed(within.End) {
+	for _, s := range []space{spaceLoan, spaceGroup, spaceHead, spaceUsage, spaceMemo} {
+		if within := s.from(b.Arc, r.Cursor); !r.passed(within.End) && (s != spaceGroup || !b.rules6()) {
 			if r.Cursor = b.countApps(within, end); r.Cursor != nil {
 				break
 			}
@@ -46,7 +46,7 @@ func (b *block) advanceRecount() {
 	b.set(key, storedBytes(key, value), b.encode(&r.Recount))
 }
 
-// countApps charges loans, keys and rent until the meter reads end, and drops the parent's counts of loans.
+// countApps charges loans, used ids, keys and rent until the meter reads end, and drops the parent's counts of loans.
 // It returns where to go on, or nil.
 func (b *block) countApps(within kv.Range, end int) (next []byte) {
 	var apps []wire.ID
@@ -57,6 +57,8 @@ func (b *block) countApps(within kv.Range, end int) (next []byte) {
 		switch s := space(key[1]); {
 		case s == spaceMemo:
 			size = rentOf(decodeMemo(value), storedBytes(key, value))
+		case isUsedIDKey(key):
+			size = usedIDBytes
 		case isLoanKey(key):
 			size, loans = sizeOf(decodeHead(value)), append(loans, kv.Change{Key: key, Value: value})
 		case b.staleLoanCount(key, value):

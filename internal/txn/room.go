@@ -85,6 +85,7 @@ func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
 	if p.txn.Acting.ByMember() && !p.withinBudget(overhead, overdraft) {
 		return budgetUsed
 	}
+	forGood := p.growsForGood(growth, overdraft)
 	quota, overdraft := p.allowance(), p.overdraftFor(overdraft)
 	if quota == 0 && !p.Full {
 		return failure{}
@@ -94,7 +95,7 @@ func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
 	switch {
 	case growth > 0 && p.Full && !p.mayUseReserve(u, more):
 		return arcFull
-	case growth > 0 && quota > 0 && left < u.overhead.Reserved:
+	case growth > 0 && quota > 0 && left < u.overhead.Reserved, forGood && quota > 0 && left < -overdraft:
 		return quotaUsed
 	case more <= 0:
 	case quota > 0 && u.overhead.Bytes+int64(overhead) > max(left, 0)+overdraft, p.Full && growth <= 0 && u.overhead.Overdraft+more > overdraft:

@@ -127,19 +127,21 @@ type memoFields struct {
 	Charged int64
 	// Tag names a member's request with no secret of its groups.
 	Tag uint64
+	// Lasting is not 0 if the id is to be refused for good once its outcome is forgotten.
+	Lasting uint8
 }
 
-const memoFieldCount = 17
+const memoFieldCount = 18
 
-// MarshalMsg leaves out an empty Era, Outline, Noticed, Secret, Charged and Tag, which rules before 5 never set.
+// MarshalMsg leaves out an empty Era, Outline, Noticed, Secret, Charged, Tag and Lasting, which rules before 5 never set.
 func (m *Memo) MarshalMsg(buf []byte) ([]byte, error) {
-	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0, m.Noticed == 0, m.Secret == 0, m.Charged == 0, m.Tag == 0)
+	return appendOptional(buf, (*memoFields)(m), m.Era == 0, m.Outline == 0, m.Noticed == 0, m.Secret == 0, m.Charged == 0, m.Tag == 0, m.Lasting == 0)
 }
 
 // UnmarshalMsg reads a memo with or without those.
 func (m *Memo) UnmarshalMsg(data []byte) ([]byte, error) {
-	m.Era, m.Outline, m.Noticed, m.Secret, m.Charged, m.Tag = 0, 0, 0, 0, 0, 0
-	return parseFields(data, (*memoFields)(m), memoFieldCount-6, memoFieldCount)
+	m.Era, m.Outline, m.Noticed, m.Secret, m.Charged, m.Tag, m.Lasting = 0, 0, 0, 0, 0, 0, 0
+	return parseFields(data, (*memoFields)(m), memoFieldCount-7, memoFieldCount)
 }
 
 // Msgsize bounds the encoded size.

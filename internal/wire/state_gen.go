@@ -724,8 +724,8 @@ func (z *headFields) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *memoFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Expires.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Expires")
@@ -785,6 +785,7 @@ func (z *memoFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Secret)
 	o = msgp.AppendInt64(o, z.Charged)
 	o = msgp.AppendUint64(o, z.Tag)
+	o = msgp.AppendUint8(o, z.Lasting)
 	return
 }
 
@@ -971,6 +972,14 @@ func (z *memoFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lasting, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lasting")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -989,7 +998,7 @@ func (z *memoFields) Msgsize() (s int) {
 	for za0002 := range z.Ops {
 		s += z.Ops[za0002].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size + z.Noticed.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
+	s += msgp.Uint32Size + msgp.Uint64Size + z.Noticed.Msgsize() + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 

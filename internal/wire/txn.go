@@ -177,7 +177,7 @@ type txnFields struct {
 	App     ID
 	ID      ID
 	Attempt uint32
-	// Born is when the request was first made: its age, which settles conflicts.
+	// Born is when the request was first made: its age, which settles conflicts. It may have LastingID added.
 	Born Time
 	// Deadline is the last block time at which the attempt may begin.
 	Deadline Time
@@ -188,6 +188,13 @@ type txnFields struct {
 }
 
 const txnFieldCount = 8
+
+// LastingID, in Born, has arcs refuse the request's id for good once they forget its outcome. It is no field of its
+// own because an arc of rules 6 must be able to read, and so to end, any attempt that another arc has an intent for.
+const LastingID Time = 1 << 59
+
+// Birth is Born without LastingID.
+func (t *Txn) Birth() Time { return t.Born &^ LastingID }
 
 // MarshalMsg leaves out a nil Acting, which rules before 6 never set.
 func (t *Txn) MarshalMsg(buf []byte) ([]byte, error) {

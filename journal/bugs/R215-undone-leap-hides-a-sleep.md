@@ -8,4 +8,4 @@
 
 **Test.** `TestAResendAppliesOnceIfALeapIsUndoneAndBothClocksStop`.
 
-**What is left.** If the arc's time has passed the leap again by the end of the sleep, the client cannot see that it went back. It then underrates the sleep by the leap, just as with a fast clock: [R67](R67-new-client-both-clocks.md).
+**What was left, until arcs kept such ids.** If the arc's time has passed the leap again by the end of the sleep, the client cannot see that it went back. It then underrates the sleep by the leap, just as with a fast clock: [R67](R67-new-client-both-clocks.md).

@@ -265,7 +265,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R64](R64-recalls-in-a-block.md) | a recalled yes made an honest coordinator's block invalid | fixed | `TestAResultAboutTwoAttemptsSpoilsNoBlock` |
 | [R65](R65-restless-backups.md) | backup finishers never paused on a busy arc | fixed | `TestABackupFinisherRestsBetweenTriesOnABusyArc` |
 | [R66](R66-both-clocks-stop.md) | a resend applied twice when both clocks stopped before it was dated (also R67) | fixed | `TestAResendAppliesOnceIfBothClocksStopBeforeItIsDated` |
-| [R67](R67-new-client-both-clocks.md) | a resend could apply twice if both of its machine's clocks stopped | **open** | `TestAResendWithADatedIDAppliesOnceIfBothClocksStop` |
+| [R67](R67-new-client-both-clocks.md) | a resend could apply twice if both of its machine's clocks stopped | fixed | `TestAResendByANewClientAppliesOnceIfItsClockIsFastAndBothStop` |
 | [R68](R68-small-gets-behind-large.md) | an app's large gets stopped its small ones | fixed | `TestAnAppsSlowReadsLeaveRoomForItsSmallGets` |
 | [R69](R69-exports-on-rules-4.md) | limits on reads stopped exports on rules 4 | fixed |  |
 | [R70](R70-dropped-relays.md) | The queue of requests dropped what voters relayed | fixed | `TestABurstOfRelaysIsServedWholeAndInOrder` |
@@ -319,7 +319,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R173](R173-null-warnings.md) | `status --json` gave `null` for no warnings | fixed | `TestAStatusWithNoWarningsHasAnEmptyListOfThem` |
 | [R174](R174-wiped-voter-seated-late.md) | a wiped voter lost its seat, and got it back after the minute | fixed | `TestAWipedVoterIsNotSeatedAgainLate` |
 | [R175](R175-one-app-unserved-in-a-cut.md) | a key that was locked across a cut was blamed on its sound arc | fixed | `TestALockAcrossACutIsNotBlamedOnItsSoundArc` |
-| [R176](R176-new-client-far-behind.md) | a new client whose clock was far behind was refused its first write across arcs | fixed, with a limit | `TestANewClientWhoseClockIsFarBehindWritesUnderADatedOrANewID` |
+| [R176](R176-new-client-far-behind.md) | a new client whose clock was far behind was refused its first write across arcs | fixed | `TestANewClientWhoseClockIsFarBehindWritesUnderADatedOrANewID` |
 | [R190](R190-sweep-forgets-silence.md) | a sweep forgot which addresses were silent | fixed | `TestAddressesThatNeverAnswerHoldUpOtherDialsOnlyAtFirst` |
 | [R191](R191-ports-of-stopped-peers.md) | a test could lose a stopped peer's port | fixed | `TestRestoredDataIsNotTrustedAgainAfterARecovery` |
 | [R192](R192-race-run-starves-rings.md) | the race run starved its own rings | fixed | `TestTooFewSurvivorsNeedLossToBeAccepted` |
