@@ -146,7 +146,8 @@ func (g *Gate) take(from host.Sender, arc ring.Arc, entry *wire.Entry, i, messag
 
 // order reports whether a vote that is not to go last may go now. One that follows waits for the first arc's word.
 func (g *Gate) order(key openKey, vote *openVote, how *wire.Submit) bool {
-	payment := how.Insists && txn.IsPayment(&vote.entry.Signed.Txns[0])
+	_, ordered := txn.LastPosition(&vote.entry.Signed.Txns[0])
+	payment := how.Insists && !ordered && txn.IsPayment(&vote.entry.Signed.Txns[0])
 	vote.first, vote.follows = payment && !how.Paired, payment && how.Paired
 	vote.waiting = vote.waiting && vote.follows && !g.urgency(key).Follows && !g.unheard.excuses(vote.undecided, g.host.Elapsed())
 	return !vote.waiting

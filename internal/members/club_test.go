@@ -2,6 +2,7 @@ package members_test
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -43,7 +44,9 @@ type club struct {
 	lies                map[wire.Key]string
 }
 
-func newRing(t *testing.T, arcs uint) *club {
+func newRing(t *testing.T, arcs uint) *club { return seededRing(t, arcs, 1) }
+
+func seededRing(t *testing.T, arcs uint, seed uint64) *club {
 	c := &club{t: t, lies: map[wire.Key]string{}}
 	peers := simring.Servers(4)
 	for i := range peers {
@@ -53,7 +56,7 @@ func newRing(t *testing.T, arcs uint) *club {
 		}
 	}
 	var err error
-	c.Ring, err = simring.New(simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: arcs, Settings: wire.Settings{Voters: 4, ArcPeers: 6}})
+	c.Ring, err = simring.New(simring.Config{World: sim.Config{Seed: seed}, Peers: peers, Arcs: arcs, Settings: wire.Settings{Voters: 4, ArcPeers: 6}})
 	require.NoError(t, err)
 	c.owner = c.NewOwner("club")
 	c.admin = c.owner.Members()
@@ -61,8 +64,9 @@ func newRing(t *testing.T, arcs uint) *club {
 	return c
 }
 
-func newClub(t *testing.T, arcs uint) *club {
-	c := newRing(t, arcs)
+func newClub(t *testing.T, arcs uint) *club { return newRing(t, arcs).furnished() }
+
+func (c *club) furnished() *club {
 	c.must(c.owner.Do(appendTo("{board}list", "welcome"), put("{news}today", "rain")))
 	c.ada, c.bo, c.eve = c.enrol("ada"), c.enrol("bo"), c.enrol("eve")
 	c.grant("ada", "diary", client.RightWrite)
@@ -130,10 +134,16 @@ func everyWay(t *testing.T, attack func(*testing.T, *club)) {
 	}
 }
 
-func spreadClub(t *testing.T) *club {
-	c := newClub(t, 8)
-	require.NotEqual(t, c.Arc(c.accountOf(c.eve)).Arc, c.Arc(c.accountOf(c.bo)).Arc)
-	return c
+func spreadClub(t *testing.T) *club { return spread(t, (*club).furnished) }
+
+// spread sets a club up on eight arcs, in the first world that draws eve's account and bo's into different ones.
+func spread(t *testing.T, setUp func(*club) *club) *club {
+	for seed := uint64(1); ; seed++ {
+		if c := setUp(seededRing(t, 8, seed)); c.Arc(c.accountOf(c.eve)).Arc != c.Arc(c.accountOf(c.bo)).Arc {
+			return c
+		}
+		require.Less(t, seed, uint64(20))
+	}
 }
 
 func addressOf(member *simring.App) wire.ShortID { return member.File.Grant.Acting().Member }
@@ -143,26 +153,40 @@ func (c *club) accountOf(member *simring.App) ring.Position {
 }
 
 // books checks that the balances sum to 0, keep their limits and equal their histories, and gives them.
-func (c *club) books() (balances []int64) {
+func (c *club) books() []int64 {
 	c.t.Helper()
-	var sum int64
-	for _, member := range []*simring.App{c.ada, c.bo, c.eve} {
-		now, err := c.admin.Balance(c.t.Context(), addressOf(member).String(), coin)
-		require.NoError(c.t, err)
-		history, err := c.admin.History(c.t.Context(), now.Address, coin, client.MaxPageItems, 0)
-		require.NoError(c.t, err)
+	balances := c.balancesOf(c.ada, c.bo, c.eve)
+	require.Zero(c.t, balances[0]+balances[1]+balances[2])
+	return balances
+}
+
+// balancesOf reads in one transaction, since an abandoned payment may be finished between two.
+func (c *club) balancesOf(holders ...*simring.App) (balances []int64) {
+	c.t.Helper()
+	var gets []client.Op
+	for _, member := range holders {
+		for _, kind := range []txn.RecordKind{txn.RecordFunds, txn.RecordLimit, txn.RecordHistory} {
+			record := client.Record{Kind: kind, Of: client.AccountGroup(addressOf(member), coin)}
+			gets = append(gets, client.Op{Kind: client.OpGet, Key: record.Key(), Limit: client.MaxPageItems})
+		}
+	}
+	reply, err := c.owner.Go(client.OnRecords(client.Txn{Ops: gets})).Wait()
+	require.NoError(c.t, err)
+	for account := range slices.Chunk(reply.Results, 3) {
+		funds, limit, history := account[0].Number, account[1].Number, account[2].Items
 		var told int64
-		for _, p := range history.Entries {
-			if told += p.Amount; p.From == now.Address {
+		for _, item := range history {
+			var p client.PaymentRecord
+			require.NoError(c.t, json.Unmarshal(item.Value, &p))
+			if told += p.Amount; p.From == addressOf(holders[len(balances)]) {
 				told -= 2 * p.Amount
 			}
 		}
-		require.Equal(c.t, told, now.Balance)
-		require.EqualValues(c.t, 100, now.CreditLimit)
-		require.GreaterOrEqual(c.t, now.Balance, -now.CreditLimit)
-		sum, balances = sum+now.Balance, append(balances, now.Balance)
+		require.Equal(c.t, told, funds-limit)
+		require.EqualValues(c.t, 100, limit)
+		require.GreaterOrEqual(c.t, funds, int64(0))
+		balances = append(balances, funds-limit)
 	}
-	require.Zero(c.t, sum)
 	return balances
 }
 

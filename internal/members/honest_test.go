@@ -195,10 +195,11 @@ func TestAfterARekeyAResetShutsTheLeakedFileOut(t *testing.T) {
 
 // poorClub has a quota of 1 MiB, in 8 arcs.
 func poorClub(t *testing.T) *club {
-	c := newRing(t, 8)
-	c.reissue(func(file *client.App) { file.Grant.Card.QuotaBytes, file.Grant.Card.WholeRing = 1<<20, true })
-	c.ada, c.bo, c.eve = c.enrol("ada"), c.enrol("bo"), c.enrol("eve")
-	return c
+	return spread(t, func(c *club) *club {
+		c.reissue(func(file *client.App) { file.Grant.Card.QuotaBytes, file.Grant.Card.WholeRing = 1<<20, true })
+		c.ada, c.bo, c.eve = c.enrol("ada"), c.enrol("bo"), c.enrol("eve")
+		return c
+	})
 }
 
 func TestMembersBorrowQuotaAndAFullAppCanStillRemoveOne(t *testing.T) {
