@@ -8,10 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
@@ -48,27 +49,15 @@ func TestAFileThatCannotFitReplacesNothing(t *testing.T) {
 	replace := Import{Client: db, Replace: true, Progress: quiet}
 	_, err = replace.Run(t.Context(), strings.NewReader(sample))
 	require.NoError(t, err)
-	var least int64
-	_, err = eachRecord(t.Context(), strings.NewReader(sample), func(_ int, key string, want ringcohort.Result) error {
-		least += leastStored(key, want)
-		return nil
-	})
-	require.NoError(t, err)
-	usage, err := db.Usage(t.Context())
-	require.NoError(t, err)
-	require.LessOrEqual(t, uint64(least), usage.UsedBytes, "a file that fits would be refused")
+	requireExactFootprint(t, db, sample)
 
 	_, err = replace.Run(t.Context(), strings.NewReader(`{"key":"large","value":"`+strings.Repeat("x", 600_000)+`"}`+"\n"))
 	require.ErrorIs(t, err, ringcohort.ErrFull)
 	require.Equal(t, sample, exportRing(t, db))
 }
 
-// Small keys take more than the import's lower bound allows for.
 func TestAFileOfTooManySmallKeysReplacesNothing(t *testing.T) {
 	t.Parallel()
-	if openbug.MayFail(t, "BK11") {
-		return
-	}
 	app, err := peertest.Start(t, peertest.Config{}).Steward.InviteApp(rand.Reader, "small", 500_000)
 	require.NoError(t, err)
 	db, err := ringcohort.Connect(app, ringcohort.Timeout(time.Minute))
@@ -83,7 +72,25 @@ func TestAFileOfTooManySmallKeysReplacesNothing(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if _, err = replace.Run(ctx, strings.NewReader(file.String())); err != nil {
-		require.True(t, sample == exportRing(t, db), "it changed the keys, and then failed: %v", err)
-	}
+	_, err = replace.Run(ctx, strings.NewReader(file.String()))
+	require.ErrorIs(t, err, ringcohort.ErrFull)
+	require.True(t, sample == exportRing(t, db), "it changed the keys, and then failed: %v", err)
+}
+
+// requireExactFootprint compares what an import expects a file to take with what arcs count for an app that holds just that.
+func requireExactFootprint(t *testing.T, db *ringcohort.Client, file string) {
+	size, saved := &footprint{app: members.Behind(db), groups: map[string]int64{}}, newRecords()
+	_, err := eachRecord(t.Context(), strings.NewReader(file), func(_ int, key string, want ringcohort.Result) error {
+		size.add(key, want)
+		saved.add(key, want)
+		return nil
+	})
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(c *assert.CollectT) { // an arc counts a write across arcs once it has applied it
+		size := *size
+		require.NoError(c, size.addUnlisted(t.Context(), db, saved, saved))
+		usage, err := db.Usage(t.Context())
+		require.NoError(c, err)
+		require.EqualValues(c, size.total, usage.UsedBytes)
+	}, time.Minute, 10*time.Millisecond)
 }

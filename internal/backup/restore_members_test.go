@@ -253,21 +253,21 @@ func TestAnOlderBackupClosesNoAccountAgainstANewerOne(t *testing.T) {
 	require.ErrorIs(t, err, ringcohort.ErrNotFound, "the owner's closing counts")
 }
 
-func TestAHistoryIsNotCountedAsMoreThanItStores(t *testing.T) {
+func TestAnImportCountsMembersRecordsAsArcsDo(t *testing.T) {
 	t.Parallel()
-	b := newTimeBank(t, 2)
+	b, ctx := newTimeBank(t, 2), t.Context()
 	for range 40 {
 		b.pay(t, 0, 1, 1)
 	}
-	var least int64
-	_, err := eachRecord(t.Context(), b.export(t, ""), func(_ int, key string, want ringcohort.Result) error {
-		least += leastStored(key, want)
-		return nil
-	})
+	require.NoError(t, b.Grant(ctx, "m1", ringcohort.Grant{Group: "board", Right: "write"}))
+	phone := b.phone(t, "m1")
+	_, err := phone.Do(ctx, ringcohort.Txn{Ops: []ringcohort.Op{
+		{Kind: ringcohort.OpPay, To: b.addresses[0], Currency: "hours", Amount: 1, Value: []byte("a note")},
+		{Kind: ringcohort.OpPut, Key: "{board}value", Value: []byte("v")},
+		{Kind: ringcohort.OpAppend, Key: "{board}list"},
+	}})
 	require.NoError(t, err)
-	usage, err := b.Usage(t.Context())
-	require.NoError(t, err)
-	require.LessOrEqual(t, uint64(least), usage.UsedBytes)
+	requireExactFootprint(t, b.backups, b.text(t))
 }
 
 func TestABackupOfAnUnfinishedRestoreGivesNobodyAFalseBalance(t *testing.T) {

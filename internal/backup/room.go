@@ -8,9 +8,7 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/txn"
-	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
 // Arcs remember each write for a while, and for a small key that takes more room than the key. So an app
@@ -58,28 +56,4 @@ func (p patient) borrowing(ctx context.Context, t ringcohort.Txn) (ringcohort.Re
 
 func stillBorrowing(err error) bool {
 	return errors.Is(err, ringcohort.ErrUnavailable) && strings.Contains(err.Error(), txn.StillBorrowing)
-}
-
-// leastStored is less than a key takes of its app's quota.
-func leastStored(key string, want ringcohort.Result) int64 {
-	const nameAndSealBytes = 96
-	if _, record := client.ParseRecord(key); record { // it is stored in less than its JSON
-		return int64((1 + len(want.Items)) * nameAndSealBytes)
-	}
-	return int64(len(key)+(1+len(want.Items))*nameAndSealBytes) + bytesOf(want)
-}
-
-// checkFits refuses a file that is larger than the app's quota, and than what the app has.
-func checkFits(ctx context.Context, c Client, size int64) error {
-	ring, ok := c.(interface {
-		Usage(context.Context) (ringcohort.Usage, error)
-	})
-	if app := members.Behind(c); !ok || app == nil || app.File.Grant.Card.QuotaBytes > 0 && !app.File.Grant.Card.WholeRing { // that is for each arc
-		return nil
-	}
-	usage, err := ring.Usage(ctx)
-	if err == nil && usage.QuotaBytes > 0 && len(usage.MissingArcs) == 0 && uint64(size) > max(usage.QuotaBytes, usage.UsedBytes) {
-		return txnjson.Errorf("full", "the file's keys take over %d bytes, and the app's quota is %d: ask the stewards for more", size, usage.QuotaBytes)
-	}
-	return err
 }

@@ -37,8 +37,10 @@ const (
 	leastLoan = txn.LeastLoan
 	// An arc that lies can ask for any amount, so one call gets it at most so many shares, and times its own size.
 	callShares = 4
-	// Once a call has borrowed for an arc so often, it no longer takes that room back for its other arcs.
-	firmAfter = 2
+	// Loans and refusals take room too, so an arc that a call needs is left one part in slackShare more.
+	slackShare = 64
+	// A restore that has found nothing looks so many times harder, since it has deleted keys on the strength of the quota.
+	restoreEffort = 4
 )
 
 // search gets room for one arc, for all the runs that it has refused meanwhile.
@@ -55,7 +57,7 @@ type search struct {
 	wanted, moving int64
 	// The lenders are taken in steps of stride, which is odd, so that each comes once.
 	lenders, next, stride, tried uint64
-	errands, misses              int
+	errands, misses, missLimit   int
 	// spare are the lenders that answered while others' loans, which may yet fail, covered all that is wanted.
 	spare []wire.ID
 	// later are the lenders whose arcs the driver has drawn on already. They are asked last.
@@ -83,11 +85,15 @@ type search struct {
 
 // borrow looks for room for a run, and then calls its borrowed.
 func (d *Driver) borrow(r *run, arc ring.Arc, bytes int64) {
+	if r.moved == nil {
+		r.moved, r.needs = map[ring.Arc]int64{}, map[ring.Arc]int64{}
+	}
+	r.needs[arc] = max(r.needs[arc], bytes)
 	if s := d.searches[arc]; s != nil {
 		s.waiting = append(s.waiting, r)
 		return
 	}
-	s := &search{Driver: d, arc: arc, first: r, waiting: []*run{r}, lenders: max(leastLenders, uint64(lendersPerArc)<<min(arc.Depth, 32))}
+	s := &search{Driver: d, arc: arc, first: r, waiting: []*run{r}, missLimit: maxMisses, lenders: max(leastLenders, uint64(lendersPerArc)<<min(arc.Depth, 32))}
 	most := callShares*(s.share()+txn.PartsOf(d.grant.Terms(), bytes)+1) - r.moved[arc]
 	switch {
 	case most <= 0 && r.triedRoom:
@@ -190,7 +196,7 @@ func (s *search) ask(group wire.ID, done func(wire.OpResult)) {
 // goOn tries up to so many more lenders, or ends the search.
 func (s *search) goOn(more int) {
 	s.dropEnded()
-	for ; more > 0 && len(s.waiting) > 0 && s.wanted > 0 && s.errands < maxErrands && s.misses+s.errands < maxMisses; more-- {
+	for ; more > 0 && len(s.waiting) > 0 && s.wanted > 0 && s.errands < maxErrands && s.misses+s.errands < s.missLimit; more-- {
 		lender, ok := s.nextLender()
 		if !ok {
 			break
@@ -203,6 +209,7 @@ func (s *search) goOn(more int) {
 		s.audit()
 	case s.errands == 0 && s.gained == 0 && !s.margin && slices.ContainsFunc(s.waiting, func(r *run) bool { return r.call.Restores }):
 		s.margin, s.tried, s.misses, s.spent, s.later = true, 0, 0, nil, nil
+		s.lenders, s.missLimit = restoreEffort*s.lenders, restoreEffort*restoreEffort*maxMisses
 		s.goOn(2)
 	case s.errands == 0 && s.gained == 0 && len(s.waiting) > 0 && s.unsure && !s.patient:
 		s.patient, s.unsure, s.audited, s.tried, s.misses, s.spent, s.later = true, false, false, 0, 0, nil, nil
@@ -259,14 +266,14 @@ func (s *search) spares(lender wire.ID) bool {
 // offered is the parts to take from an arc that has told its room, or 0 if they are too few.
 func (s *search) offered(from wire.ID, room wire.OpResult, most int64) int64 {
 	parts := min(int64(min(room.Item, txn.WholeQuota)), most, s.share())
+	for arc, bytes := range s.first.needs {
+		surplus := txn.PartsOf(s.grant.Terms(), max(room.Number, 0)-bytes-bytes/slackShare-leastLoan)
+		if surplus < parts && !arc.Overlaps(s.arc) && arc.Contains(wire.Name{Group: from}.Position(s.grant.Card.App)) {
+			parts, s.withheld = surplus, true
+		}
+	}
 	if bytes := txn.BytesOf(s.grant.Terms(), parts); bytes < leastLoan/2 || bytes < leastLoan && !s.margin {
 		return 0
-	}
-	for arc, searches := range s.first.searched {
-		if searches >= firmAfter && arc != s.arc && arc.Contains(wire.Name{Group: from}.Position(s.grant.Card.App)) {
-			s.withheld = true
-			return 0
-		}
 	}
 	return min(parts, max(s.wanted, txn.PartsOf(s.grant.Terms(), leastLoan)+1)) // a member is denied any smaller loan
 }
@@ -344,13 +351,7 @@ func (s *search) settle(gained int64) {
 func (s *search) end(roomy bool) {
 	s.ended = true
 	delete(s.searches, s.arc)
-	if s.first.moved == nil {
-		s.first.moved, s.first.searched = map[ring.Arc]int64{}, map[ring.Arc]int{}
-	}
 	s.first.moved[s.arc] += s.gained
-	if s.gained > 0 {
-		s.first.searched[s.arc]++
-	}
 	for _, r := range s.waiting {
 		if r.done != nil {
 			r.borrowed(s, roomy || s.withheld && r != s.first)

@@ -332,3 +332,20 @@ func TestASlowLenderIsAskedAgainWhileTheWriteHasTime(t *testing.T) {
 		require.Equal(t, want, outcome.Code, outcome.Detail)
 	}
 }
+
+// Each of its eight arcs needs about 2.3 MB, for its own keys and for what two copies of the request take beyond the overdraft.
+func TestALargeTransactionThatJustFitsIsNotToldFull(t *testing.T) {
+	w := quotaWorld(t, 3, 19_000_000)
+	outcome := w.await(w.newDriver(), wire.ID{1}, 4*timeout, spread(100, 30_000)...)
+	require.Equal(t, Committed, outcome.Code, outcome.Detail)
+}
+
+// Some of the arcs have none of the usual lenders, and the last to have room are hard to find.
+func TestARestoreCanGatherAllOfTheQuotaInOneArc(t *testing.T) {
+	const quota, item = 256 * 100_000, 50_000
+	w := quotaWorld(t, 8, quota)
+	d := w.newDriver()
+	for i := range quota * 995 / 1000 / item {
+		require.Equal(t, Committed, w.restore(d, appendTo(list(1), item)), "after %d bytes", i*item)
+	}
+}

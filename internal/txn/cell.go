@@ -57,8 +57,14 @@ func sizeOf(head *wire.Head) int64 {
 	if head.Kind == wire.KindAbsent {
 		return 0
 	}
-	return int64(keyOverhead+len(head.Label)+len(head.Value)) + head.ItemBytes
+	return KeyFootprint(len(head.Label)+len(head.Value)) + head.ItemBytes
 }
+
+// KeyFootprint is what a key counts for against limits, given the bytes of its sealed name and value.
+func KeyFootprint(sealedBytes int) int64 { return int64(keyOverhead + sealedBytes) }
+
+// ItemFootprint is what a sealed item adds to that.
+func ItemFootprint(sealedBytes int) int64 { return sizeOfItem(encodeItem(nil)) + int64(sealedBytes) }
 
 func (c *cell) summary() wire.OpResult {
 	return wire.OpResult{Kind: c.head.Kind, Version: c.head.Version, Number: c.head.Number, Expires: c.head.Expires}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -20,13 +21,29 @@ const StillBorrowing = "the app's quota was still being moved to the key's arc; 
 
 const (
 	usageNoteBegins = ". In this arc "
+	needNoteBegins  = ". This request needs "
 	quotaNoteBegins = " (the council "
 )
 
 // usageNote says what takes the room that a refusal lacked.
 func (p *part) usageNote() string {
 	u := p.usageOf(p.txn.App)
-	return fmt.Sprintf("%sits keys take %d bytes, and its remembered requests and pending work %d", usageNoteBegins, u.keyBytes(), u.overhead.Bytes)
+	note := fmt.Sprintf("%sits keys take %d bytes, and its remembered requests and pending work %d", usageNoteBegins, u.keyBytes(), u.overhead.Bytes)
+	if p.needs > 0 && !p.rules6() {
+		_, passing := p.freeRoom()
+		note += fmt.Sprintf("%s%d free", needNoteBegins, max(p.needs-passing, 1))
+	}
+	return note
+}
+
+// statedNeed is the free room that a refusal asks for, as AskRoom counts it. An arc may lie, so most bounds that. Rules 6 state none.
+func statedNeed(refusal *wire.Result, most int64) int64 {
+	_, note, _ := strings.Cut(refusal.Detail, needNoteBegins)
+	number, _, _ := strings.Cut(note, " ")
+	if bytes, err := strconv.ParseInt(number, 10, 64); err == nil && bytes > 0 {
+		return min(bytes, most)
+	}
+	return most
 }
 
 // quotaNote ends the text of a refusal for a quota that the council has set.

@@ -289,9 +289,9 @@ func RoomWanted(t *wire.Txn, refusal *wire.Result) int64 {
 		}
 		return bytes
 	case why == overdraftUsed && Writes(t) && slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return op.Kind == wire.OpGet }):
-		return 3*bytes + replyBytes
+		return statedNeed(refusal, 3*bytes+replyBytes)
 	case why == overdraftUsed:
-		return 3 * bytes // each half of the arc may store a copy
+		return statedNeed(refusal, 3*bytes) // each half of the arc may store a copy
 	}
 	return 0
 }

@@ -100,6 +100,9 @@ func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
 	case more <= 0:
 	case quota > 0 && u.overhead.Bytes+int64(overhead) > max(left, 0)+overdraft, p.Full && growth <= 0 && u.overhead.Overdraft+more > overdraft:
 		p.Tally.Debt = max(p.Tally.Debt, maxSweepSteps) // some of what it stores may have lapsed
+		if beyond := u.overhead.Bytes + int64(overhead) - overdraft; quota > 0 && beyond > 0 {
+			p.needs = growth + beyond
+		}
 		return overdraftUsed
 	}
 	return failure{}

@@ -1,11 +1,17 @@
-# BK11: a restore that misses its quota can fail after deleting keys
-
-**Open.** `import --replace` of a file that is somewhat too large for the app's quota, as with many small keys, deletes the keys that are not in it, and then cannot finish.
-
-**Concerns** saved data.
+# BK11: a restore that missed its quota failed after deleting keys
 
 **Found by** the author of BK10's fix, by reading.
 
-**Cause.** The check before deleting knows only a lower bound of what the file will take. An exact one must allow for what each arc can borrow.
+**Showed.** `import --replace` of 4,500 small keys, under a quota of 500 kB, deleted the app's keys and then stopped with `full`.
 
-**Test.** `TestAFileOfTooManySmallKeysReplacesNothing`, marked.
+**Cause.** The check before deleting knew only a lower bound of the file's size. It also passed any file up to what the app had, though the quota had since been lowered.
+And a file that did fit could fail: one list on 256 arcs got 98.4% of the quota, since some arcs have none of the lenders that clients ask.
+
+**Fix.** The import counts each line as arcs will, and adds what stays: groups' secrets, invitations and other members. It also checks each group's limit.
+A restore that finds no room asks four times as many lenders, and bears 16 times as many misses.
+
+**Tests.** `TestAFileOfTooManySmallKeysReplacesNothing` and `TestARestoreCanGatherAllOfTheQuotaInOneArc` failed before. `TestAnImportCountsMembersRecordsAsArcsDo` compares the two counts to the byte.
+
+**Cost.** One more read in an app with members. An app that is over a lowered quota cannot `--replace` with its own backup.
+
+**Limits.** No check can foresee that holders run out of room, or that the app writes meanwhile. Loans' own records are not counted, since the arcs' margins bear them. Only a file that is all in one arc, and within about 400 bytes an arc of the quota, gets no such help.

@@ -19,7 +19,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK7](BK7-a-backup-did-not-fit-an-equal-quota.md) | a backup did not fit the quota that it was made under | fixed | `TestARestoreMayBorrowAllOfAnEmptyArcsShare` |
 | [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money (also E9) | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
 | [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
-| [BK11](BK11-a-near-miss-deletes-first.md) | a restore that misses its quota can fail after deleting keys | **open** | `TestAFileOfTooManySmallKeysReplacesNothing` |
+| [BK11](BK11-a-near-miss-deletes-first.md) | a restore that missed its quota failed after deleting keys | fixed | `TestAFileOfTooManySmallKeysReplacesNothing` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
 | [CL4](CL4-stale-remembered-peers.md) | stale remembered peers failed requests | fixed | `TestNeitherListOfPeersCrowdsTheOtherOut` |
@@ -58,7 +58,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [F16](F16-example-invoice.md) | the example app refused a member who had enough | fixed | `TestAnInvoiceCanBePaidOnceTheMoneyIsThere` |
 | [F17](F17-long-line.md) | importing one long list took minutes | fixed | `TestNoByteOfALongLineIsSearchedTwice` |
 | [FA1](FA1-a-resend-was-told-to-take-a-new-id.md) | after a reset, a saved payment's resend was told to take a new id | fixed | `TestAResendAfterAResetIsNeverToldToTakeANewID` |
-| [FA2](FA2-faults-of-the-new-restore.md) | the new restore refused a backup that fitted, and had three more faults (also FA3, FA4) | fixed | `TestAHistoryIsNotCountedAsMoreThanItStores` |
+| [FA2](FA2-faults-of-the-new-restore.md) | the new restore refused a backup that fitted, and had three more faults (also FA3, FA4) | fixed | `TestABackupOfAnUnfinishedRestoreGivesNobodyAFalseBalance` |
 | [FA5](FA5-an-inquiry-never-ended.md) | a member's refused write timed out on a healthy ring | fixed | `TestAnInquiryEndsWhereverItsGroupsLie` |
 | [FB1](FB1-a-refused-add-upset-escrow.md) | a refused add's lock made other transfers commit by half | fixed | `TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow` |
 | [FB2](FB2-set-that-freed-room-was-full.md) | a Redis `SET` that freed room was told `FULL` | fixed | `TestASetThatFreesRoomIsServedInAFullApp` |
@@ -177,6 +177,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ME10](ME10-a-new-grant-forgot-what-was-stored.md) | a new grant or a restore forgot what a member had stored (also BK8, D6) | fixed | `TestANewGrantRemembersWhatItsMemberHasStored` |
 | [ME11](ME11-the-owner-was-denied.md) | the owner's own write was `denied` | fixed | `TestAnOwnerThatUsesManyGroupsIsNeverDenied` |
 | [ME13](ME13-a-lost-file-locked-members-out.md) | after `--other-file-lost`, members could not get back in | fixed | `TestMembersGetBackInAfterTheFileThatResetOneIsLost` |
+| [ME14](ME14-books-read-in-two-steps.md) | a balance and its history seemed to differ by 1 | fixed | `TestAMemberLocksOnlyWhatItMayWrite` |
+| [ME15](ME15-a-word-that-nothing-follows.md) | a member's payment sent the payee's arc a useless message | fixed | `TestBusyMembersPaymentsStillReachThePayeeLast` |
 | [N1](N1-claimed-shards.md) | one packet made a peer allocate 258 MB | fixed | `TestOnePacketTakesMemoryInProportionToItsSize` |
 | [N2](N2-table-of-messages.md) | a session's table of messages escaped the bound | fixed | `TestASessionKeepsNoMemoryThatItIsNotChargedFor` |
 | [N3](N3-junk-checkpoints.md) | unsigned checkpoints stopped a peer for half a minute | fixed | `TestUnsignedCheckpointsCostLittleToRefuse` |
