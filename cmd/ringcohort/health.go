@@ -152,7 +152,8 @@ func (r *healthReport) print() {
 		switch {
 		case arc.State == atlas.Healthy:
 		case arc.State == atlas.Out && arc.Up >= arc.Need:
-			fmt.Printf("arc %s: out: it committed nothing in time, though %d of %d voters seem to be up\n", arc.Arc, arc.Up, arc.Voters)
+			fmt.Printf("arc %s: out: it committed nothing in time, though %d of %d voters seem to be up. "+
+				"After a power cut they wait for each member that their `status` names: start those, or run `ringcohort checkpoint --accept-outage`\n", arc.Arc, arc.Up, arc.Voters)
 		case arc.State == atlas.Silent:
 			fmt.Printf("arc %s: silent: no holder answered\n", arc.Arc)
 		default:

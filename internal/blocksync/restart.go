@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/roster"
+	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -36,6 +37,8 @@ type Restart struct {
 	WithProcess bool
 	// fellows has a bit for each other voter that has probed this one.
 	fellows uint64
+	// probed has the nonce of each member's last probe.
+	probed map[wire.Key]wire.ID
 
 	alarm *host.Alarm
 	tries int
@@ -46,7 +49,7 @@ type Restart struct {
 
 // NewRestart makes one that answers others' probes, and sends none before Resume.
 func NewRestart(fetcher *Fetcher, onTermEnd func(wire.Key, *wire.TermEnd), done func()) *Restart {
-	r := &Restart{Roster: fetcher.Roster, fetcher: fetcher, onTermEnd: onTermEnd, done: done}
+	r := &Restart{Roster: fetcher.Roster, fetcher: fetcher, onTermEnd: onTermEnd, done: done, probed: map[wire.Key]wire.ID{}}
 	r.alarm = host.NewAlarm(r.Host, r.probe)
 	return r
 }
@@ -137,7 +140,7 @@ func (r *Restart) probe() {
 	probe := new(r.Voter.Probe())
 	r.Broadcast(probe, r.Voter.Heard())
 	for _, standby := range r.Cohort.Standbys {
-		if r.Seat >= 0 && r.silent(standby) {
+		if r.Cohort.Seat(r.Self) >= 0 && r.silent(standby) {
 			r.Send(standby.ID, probe)
 		}
 	}
@@ -165,10 +168,18 @@ func (r *Restart) OnProbe(from wire.Key, probe *wire.Probe) {
 	if standing := r.Voter.Answer(*probe); standing != nil {
 		r.Voter.OnceStored(func() { r.Send(from, standing) })
 	} else {
+		if commit := r.fetcher.Log.LastCommit(); safety.RoundOf(commit).After(r.Voter.HighRound()) { // only a vote saves the highest
+			r.Send(from, &wire.Chain{Cohort: r.Cohort.ID, Commit: commit})
+		}
 		r.Send(from, r.Voter.Sighting(*probe))
 	}
 	// The asker has just started, so this peer's own probe may have found it down.
-	if !r.enough && from == probe.Asker && r.tries > 1 {
+	// Holders that have heard each other, and wait together, must not keep each other probing.
+	repeated := r.probed[from] == probe.Nonce && !r.silent(wire.Member{ID: from})
+	if !r.enough && r.Cohort.Has(from) {
+		r.probed[from] = probe.Nonce
+	}
+	if !r.enough && !repeated && from == probe.Asker && r.tries > 1 {
 		r.alarm.Within(r.fetcher.Terms.Timeout() / 8)
 	}
 }

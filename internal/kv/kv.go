@@ -24,6 +24,10 @@ var ErrCorrupt = errors.New("the store is corrupt")
 // holds is then a state that it once had. Its owner deletes the key once it has acted on that.
 var LostWritesKey = []byte("vl")
 
+// MayBeOldKey is set at a start if nothing but the disk's own word shows that it has its last writes. A power cut and
+// a return to a snapshot both leave it so. Its owner deletes the key once it has acted on that.
+var MayBeOldKey = []byte("vm")
+
 // Agreement is the keys of blocks and votes. Each begins with AgreementBytes that name a cohort and a kind of record.
 var Agreement = Prefixed([]byte("c"))
 

@@ -52,6 +52,7 @@ type ancestryNeeds struct {
 		anchorDenies(h *holding, at ring.Position) bool
 		bypassed(h *holding) bool
 		halt(h *holding)
+		longAway(cohort *lineage.Cohort) bool
 		showSuccessor(h *holding)
 	}
 	locator interface {

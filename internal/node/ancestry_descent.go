@@ -130,7 +130,7 @@ func (an *ancestry) questionUntraced(id wire.Hash) {
 		return
 	}
 	for _, h := range an.arcs.overlapping(later.Arc.Arc) {
-		if h.lapsed() && later.Outranks(h.cohort.Cohort) && an.locator.newestAt(later.Arc.Start).ID == h.cohort.ID {
+		if h.lapsed() && an.recovery.longAway(h.cohort.Cohort) && later.Outranks(h.cohort.Cohort) && an.locator.newestAt(later.Arc.Start).ID == h.cohort.ID {
 			an.mayGiveUp(h, later, func() {})
 		}
 	}

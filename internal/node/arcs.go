@@ -55,6 +55,7 @@ type arcsNeeds struct {
 	}
 	recovery interface {
 		checkArcsAround(find arcFinder, done func(all bool))
+		doubtDisk(records []*wire.Holding)
 		drowsy() bool
 		haltReplaced()
 		questionRival(rival *lineage.Proved, holdings []*holding)

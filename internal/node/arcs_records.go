@@ -86,6 +86,7 @@ func (as *arcs) loadHoldings() {
 		return true
 	})
 	as.noteLostWrites(records)
+	as.recovery.doubtDisk(records)
 	for _, record := range records {
 		if record.Duty != wire.DutyFollow && record.Duty != wire.DutyCopy || !canRun(&record.Lineage.Cohort) {
 			as.storage.loadLeftover(record)

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// The coordinator's disk stalls with a certified block that no disk has. It tells two restarted voters of it, and loses power too.
+// The coordinator's disk stalls with a certified block that no disk has. It tells two restarted voters of it, and crashes too.
 func TestABlockThatWasReportedAndThenLostStopsNothing(t *testing.T) {
 	t.Parallel()
 	w := oneArc(t, simring.Servers(4), 0)
@@ -29,7 +29,7 @@ func TestABlockThatWasReportedAndThenLostStopsNothing(t *testing.T) {
 		synced, since := p.Disk().Backup(), w.Elapsed()
 		cuts[p] = func() {
 			require.Less(t, w.Elapsed()-since, 3*time.Second, "no sync has ended")
-			p.PowerOff()
+			p.Kill()
 			p.Disk().Restore(synced)
 			p.Disk().SetSync(time.Millisecond)
 			p.Restart()
@@ -63,11 +63,13 @@ func TestABlockThatWasReportedAndThenLostStopsNothing(t *testing.T) {
 	w.put("k", "new")
 }
 
-// Voters lose power in waves, some of them while others are starting, under writes that overlap. f of them stay away.
+// Voters lose power in waves, some of them while others are starting, under writes that overlap. f of them stay away, so the stewards
+// end each wait. Each seed is also run with crashes, which lose as much of a disk, and after which nobody helps.
 func TestWavesOfPowerCutsLoseNoSavedWriteAndStopNothing(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(24) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range uint64(48) {
+		seed, crashes := run/2, run%2 == 0
+		t.Run(fmt.Sprint(seed, crashes), func(t *testing.T) {
 			t.Parallel()
 			voters, dice := 4+3*int(seed%2), rand.New(rand.NewPCG(seed, 0))
 			w := newWorld(t, simring.Config{
@@ -96,11 +98,16 @@ func TestWavesOfPowerCutsLoseNoSavedWriteAndStopNothing(t *testing.T) {
 					all := dice.IntN(2) == 0
 					for _, p := range up {
 						if all || dice.IntN(2) == 0 {
-							p.PowerOff()
+							if !crashes {
+								p.PowerOff()
+							}
 							p.Restart()
 						}
 					}
 					w.Run(upTo(400 * time.Millisecond))
+				}
+				if !crashes {
+					w.acceptOutage(w.Now())
 				}
 				for _, call := range calls {
 					_, err := call.Wait()
@@ -142,6 +149,8 @@ func TestABlackoutAtTheEndOfAnEpochLosesNothing(t *testing.T) {
 				p.Restart()
 			}
 		}
+		w.Run(time.Second)
+		w.acceptOutage(w.Now())
 		for _, call := range calls {
 			_, err := call.Wait()
 			require.NoError(t, err)

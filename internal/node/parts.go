@@ -27,7 +27,7 @@ func assemble(sv *services) *Node {
 	n.ancestry.ancestryNeeds = ancestryNeeds{n.arcs, n.storage, n.recovery, n.locator, n.router}
 	n.recovery.recoveryNeeds = recoveryNeeds{n.arcs, n.ancestry, n.locator, n.checkpoints}
 	n.locator.locatorNeeds = locatorNeeds{n.arcs, n.storage, n.ancestry, n.recovery, n.router, n.checkpoints}
-	n.router.routerNeeds = routerNeeds{n.arcs, n.storage, n.locator, n.checkpoints}
+	n.router.routerNeeds = routerNeeds{n.arcs, n.storage, n.locator, n.recovery, n.checkpoints}
 	n.checkpoints.checkpointsNeeds = checkpointsNeeds{n.arcs, n.ancestry, n.recovery, n.locator}
 	n.reporter.reporterNeeds = reporterNeeds{n.arcs, n.storage, n.checkpoints}
 	n.reporter.warners = []func() []warning{n.checkpoints.warnings, n.recovery.warnings, n.ancestry.warnings, n.storage.warnings, n.arcs.warnings}

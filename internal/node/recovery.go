@@ -66,7 +66,7 @@ func (rc *recovery) warnings() (warnings []warning) {
 		case h.halted():
 			warnings = append(warnings, warning{h, stopped, fmt.Sprintf(
 				"arc %s refuses its keys: the stewards have halted it, and must finish `ringcohort recover`", h.arc())})
-		case h.lapsed() && rc.Host.Elapsed() > startGrace:
+		case h.lapsed() && !h.replica.AwaitsBlocks() && rc.Host.Elapsed() > startGrace:
 			warnings = append(warnings, warning{h, behind, rc.lapseWarning(h)})
 		case h.replica != nil && rc.retired(h) && rc.Host.Elapsed() > startGrace:
 			warnings = append(warnings, warning{h, outOfTouch, fmt.Sprintf(

@@ -18,6 +18,10 @@ import (
 // made without them, which would throw away whatever they then confirmed. So a seat lapses once its
 // arc has long been out. The voter follows like a standby until it has word that its generation
 // stands: from voters whose seats have not lapsed, from every member, or in a new checkpoint.
+//
+// Nor can they tell a power cut from a return to snapshots of their disks. So a seat also lapses at a start whose disk
+// may be old. The same word ends that, since one of any f + 1 seated voters has each saved write. But each member must
+// also show how far its copy goes, and the checkpoint must be from after the start. See journal/waiting-after-a-power-cut.md.
 
 const (
 	// stampGap is how often a holder notes that its arc still has a super-majority.
@@ -28,6 +32,8 @@ const (
 	maxAskGap   = 2 * time.Second
 	// asksBeforeWarning take about ten seconds.
 	asksBeforeWarning = 8
+	// mayBeOld is a bit in the stamp of an arc whose copy may have gone back.
+	mayBeOld wire.Time = 1 << 62
 )
 
 var stampsPrefix = []byte("nl")
@@ -40,17 +46,40 @@ type lapses struct {
 	// drowsyUntil is the uptime before which the peer may still see the ring as it was before a sleep.
 	drowsyUntil time.Duration
 	rolls       map[wire.Hash]*roll
+	// started is when the peer did, and issued the date of the checkpoint that it had then.
+	started time.Duration
+	issued  wire.Time
 }
 
 type roll struct {
 	*revival.Roll
 	asks int
+	// empty has the members that have said that they have no copy.
+	empty map[wire.Key]bool
 }
 
 func (h *holding) lapsed() bool { return h.replica != nil && h.replica.Lapsed() }
 
-func (rc *recovery) stamp(arc ring.Arc) kv.Change {
-	return kv.Change{Key: wire.Arc{Arc: arc}.Key(stampsPrefix), Value: binary.BigEndian.AppendUint64(nil, uint64(wire.TimeOf(rc.Host.Now())))}
+func (rc *recovery) stamp(arc ring.Arc) kv.Change { return stampAt(arc, wire.TimeOf(rc.Host.Now())) }
+
+func stampAt(arc ring.Arc, at wire.Time) kv.Change {
+	return kv.Change{Key: wire.Arc{Arc: arc}.Key(stampsPrefix), Value: binary.BigEndian.AppendUint64(nil, uint64(at))}
+}
+
+// doubtDisk comes before the stored holdings are opened. Each keeps the doubt until it has word, through any further start.
+func (rc *recovery) doubtDisk(records []*wire.Holding) {
+	rc.lapses.started, rc.lapses.issued = rc.Host.Elapsed(), rc.Trust.Charter().Issued
+	if rc.Disk.Get(kv.MayBeOldKey) == nil {
+		return
+	}
+	changes := []kv.Change{{Key: kv.MayBeOldKey}}
+	for _, record := range records {
+		if record.Duty == wire.DutyFollow || record.Duty == wire.DutyCopy {
+			arc := record.Lineage.Cohort.Arc.Arc
+			changes = append(changes, stampAt(arc, rc.lastStamp(arc)|mayBeOld))
+		}
+	}
+	rc.Disk.Write(changes)
 }
 
 // lastStamp is that of the arc or else of the one that it split from, or zero.
@@ -63,8 +92,16 @@ func (rc *recovery) lastStamp(arc ring.Arc) wire.Time {
 	return 0
 }
 
+func (rc *recovery) doubts(arc ring.Arc) bool { return rc.lastStamp(arc)&mayBeOld != 0 }
+
 func (rc *recovery) seatLapsed(cohort *lineage.Cohort) bool {
-	stamp := rc.lastStamp(cohort.Arc.Arc)
+	issued := rc.Trust.Charter().Issued
+	excused := issued > rc.lapses.issued && rc.within(rc.Host.Elapsed()-rc.lapses.started, issued)
+	return rc.longAway(cohort) || cohort.Seat(rc.self) >= 0 && rc.doubts(cohort.Arc.Arc) && !excused
+}
+
+func (rc *recovery) longAway(cohort *lineage.Cohort) bool {
+	stamp := rc.lastStamp(cohort.Arc.Arc) &^ mayBeOld
 	signs := []wire.Time{stamp, cohort.Start.Time, rc.Trust.Charter().Issued}
 	return cohort.Seat(rc.self) >= 0 && stamp != 0 &&
 		!slices.ContainsFunc(signs, func(sign wire.Time) bool { return rc.within(revival.LapseAfter, sign) })
@@ -105,6 +142,7 @@ func (rc *recovery) reviewSeats() {
 			rc.seekWord(h, earlier[h.cohort.ID])
 		case (!awake || r.Out()) && rc.seatLapsed(h.cohort.Cohort):
 			rc.arcs.reopen(h)
+		case rc.doubts(h.arc()) && !r.Current():
 		case stamp == 0 || awake && !r.Out() && !rc.within(stampGap, stamp):
 			rc.Disk.Write([]kv.Change{rc.stamp(h.arc())})
 			rc.Disk.AfterSync(func() {})
@@ -115,13 +153,19 @@ func (rc *recovery) reviewSeats() {
 // seekWord takes up a lapsed seat if it may, and otherwise asks those who have not answered.
 func (rc *recovery) seekWord(h *holding, r *roll) {
 	fresh := r != nil && !r.Stale()
-	if !rc.seatLapsed(h.cohort.Cohort) || fresh && r.Settled(h.replica.Seated()) {
+	if !rc.seatLapsed(h.cohort.Cohort) || fresh && r.settles(h) {
 		rc.Disk.Write([]kv.Change{rc.stamp(h.arc())})
 		rc.arcs.reopen(h)
 		return
 	}
 	if !fresh {
-		r = &roll{Roll: revival.NewRoll(rc.Host, rc.Trust, rc.self, h.cohort.Cohort)}
+		r = &roll{Roll: revival.NewRoll(rc.Host, rc.Trust, rc.self, h.cohort.Cohort), empty: map[wire.Key]bool{}}
+		if rc.doubts(h.arc()) {
+			r.Shown = func(member wire.Key) bool {
+				now := rc.arcs.holdingOf(h.cohort.ID)
+				return r.empty[member] || now != nil && now.replica != nil && now.replica.HeardFrom(member)
+			}
+		}
 		rc.arcs.reopen(h) // so that the answers to its probe are as new as the roll's
 	}
 	for _, query := range r.Open() {
@@ -135,6 +179,17 @@ func (rc *recovery) seekWord(h *holding, r *roll) {
 	}
 }
 
+func (r *roll) settles(h *holding) bool {
+	return r.Settled(h.replica.Seated()) && (r.Shown == nil || !h.replica.AwaitsBlocks())
+}
+
+// heardWord follows anything that may have completed a holding's roll.
+func (rc *recovery) heardWord(h *holding) {
+	if r := rc.lapses.rolls[h.cohort.ID]; r != nil && h.lapsed() && r.settles(h) {
+		rc.lapses.alarm.Within(0)
+	}
+}
+
 func (rc *recovery) lapseWarning(h *holding) string {
 	var silent string
 	if r := rc.lapses.rolls[h.cohort.ID]; r != nil {
@@ -142,24 +197,48 @@ func (rc *recovery) lapseWarning(h *holding) string {
 			silent += fmt.Sprintf(" %.8s", query.Member)
 		}
 	}
-	return fmt.Sprintf("this peer does not vote in arc %s: the arc has been out for so long that the stewards may have recovered it without this peer. "+
+	why := "the arc has been out for so long that the stewards may have recovered it without this peer"
+	if rc.doubts(h.arc()) {
+		why = "most of its voters' machines have restarted, and if their disks went back to snapshots, only a missing member may have the last writes"
+	}
+	return fmt.Sprintf("this peer does not vote in arc %s: %s. "+
 		"Check the clock and the network, and start or upgrade these members:%s. If some are gone for good, "+
-		"the stewards run `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", h.arc(), silent, revival.LapseAfter.Hours())
+		"the stewards run `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", h.arc(), why, silent, revival.LapseAfter.Hours())
 }
 
 func (rc *recovery) onHaltQuery(from host.Sender, query *wire.HaltQuery) {
 	switch {
-	case !from.IsPeer() || !query.Arc.Valid() || query.Member != rc.self:
+	case !from.IsPeer() || !query.Arc.Valid():
+	case query.Member != rc.self:
+		rc.onReturned(from.ID, query)
 	case lineage.Replaced(rc.Trust, query.Arc.Arc, query.Generation):
 	case !slices.ContainsFunc(rc.arcs.overlapping(query.Arc.Arc), (*holding).halted):
 		rc.Host.Send(from.Addr, revival.SignNotHalted(rc.Trust, rc.Signer, query))
+		if rc.lacksOwnCopy(query.Arc.Arc) {
+			rc.Host.Send(from.Addr, query)
+		}
+	}
+}
+
+// lacksOwnCopy reports whether the peer is a member that can answer no probe. It says so by sending the query back.
+func (rc *recovery) lacksOwnCopy(arc ring.Arc) bool {
+	newest := rc.locator.newestAt(arc.Start)
+	return newest != nil && newest.Has(rc.self) && !slices.ContainsFunc(rc.arcs.overlapping(arc), func(h *holding) bool { return h.replica != nil })
+}
+
+func (rc *recovery) onReturned(from wire.Key, query *wire.HaltQuery) {
+	if h := rc.arcs.holdingAt(query.Arc.Start); h != nil && query.Member == from {
+		if r := rc.lapses.rolls[h.cohort.ID]; r != nil && r.Asked(query) {
+			r.empty[from] = true
+			rc.heardWord(h)
+		}
 	}
 }
 
 func (rc *recovery) onNotHalted(from host.Sender, answer *wire.NotHalted) {
 	if h := rc.arcs.holdingAt(answer.Query.Arc.Start); h != nil && from.IsPeer() && answer.Query.Asker == rc.self {
-		if r := rc.lapses.rolls[h.cohort.ID]; r != nil && r.Hear(answer) && h.lapsed() && r.Settled(h.replica.Seated()) {
-			rc.lapses.alarm.Within(0)
+		if r := rc.lapses.rolls[h.cohort.ID]; r != nil && r.Hear(answer) {
+			rc.heardWord(h)
 		}
 	}
 }

@@ -43,6 +43,7 @@ type routerNeeds struct {
 		pullProposed(h *holding, from wire.Key, m wire.Message)
 		submit(h *holding, from host.Sender, submit *wire.Submit)
 	}
+	recovery    interface{ heardWord(h *holding) }
 	checkpoints interface{ storedSerial() uint64 }
 }
 
@@ -107,6 +108,9 @@ func (rt *router) route(from wire.Key, id wire.Hash, m wire.Message) {
 		if h.replica != nil {
 			h.replica.Receive(from, m)
 			rt.locator.pullProposed(h, from, m)
+		}
+		if h.lapsed() {
+			rt.recovery.heardWord(h)
 		}
 		return
 	}

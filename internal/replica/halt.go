@@ -32,6 +32,12 @@ func (r *Replica) Lapsed() bool { return r.halt.lapsed }
 // Seated has a bit for each voter that has said, since the replica was opened, that it still votes.
 func (r *Replica) Seated() uint64 { return r.voter.Heard() }
 
+// HeardFrom reports whether a member has said, since the replica was opened, how far its copy goes.
+func (r *Replica) HeardFrom(member wire.Key) bool { return r.voter.HeardFrom(member) }
+
+// AwaitsBlocks reports whether the replica lacks blocks that are committed, or may yet come.
+func (r *Replica) AwaitsBlocks() bool { return r.fetcher.Behind() }
+
 // Halted reports whether this peer has promised not to vote in the cohort's generation.
 func (r *Replica) Halted() bool { return r.halt.on }
 

@@ -25,6 +25,8 @@ type Roll struct {
 	query  wire.HaltQuery
 	began  time.Time
 	heard  map[wire.Key]bool
+	// Shown, if set, must also hold of a member before the roll has all of its word.
+	Shown func(member wire.Key) bool
 }
 
 // NewRoll has heard from nobody but self.
@@ -54,7 +56,8 @@ func (r *Roll) Settled(seated uint64) bool {
 // Open has a query for each member whose word is missing. A revoked member cannot give one.
 func (r *Roll) Open() (queries []*wire.HaltQuery) {
 	for _, member := range r.cohort.Members() {
-		if !r.heard[member.ID] && !r.trust.Revoked(member.ID) {
+		shown := r.Shown == nil || member.ID == r.query.Asker || r.Shown(member.ID)
+		if (!r.heard[member.ID] || !shown) && !r.trust.Revoked(member.ID) {
 			query := r.query
 			query.Member = member.ID
 			queries = append(queries, &query)
@@ -63,11 +66,17 @@ func (r *Roll) Open() (queries []*wire.HaltQuery) {
 	return queries
 }
 
+// Asked reports whether a query is one of this roll's.
+func (r *Roll) Asked(query *wire.HaltQuery) bool {
+	asked := r.query
+	asked.Member = query.Member
+	return *query == asked && r.cohort.Has(asked.Member)
+}
+
 // Hear counts an answer, and reports whether it was sound and new.
 func (r *Roll) Hear(answer *wire.NotHalted) bool {
-	asked := r.query
-	asked.Member = answer.Query.Member
-	if answer.Query != asked || r.heard[asked.Member] || !r.cohort.Has(asked.Member) ||
+	asked := answer.Query
+	if !r.Asked(&asked) || r.heard[asked.Member] ||
 		!r.trust.Holds(identity.Claim{Key: asked.Member, Digest: queryDigest(r.trust, &asked), Signature: answer.Signature}) {
 		return false
 	}

@@ -1,6 +1,6 @@
 # K3: restored homes outvoted the holders that had the saved writes
 
-**Open.** If a super-majority of an arc's voters go back at once to snapshots of their disks, and no holder of the newer state answers within 5 s, the arc serves the older state and loses saved writes.
+**Open.** If every holder of an arc goes back to a snapshot of its disk, or a super-majority to snapshots that include the machines' memory, the arc serves the older state to new clients and loses saved writes.
 
 **Concerns** saved data.
 
@@ -57,10 +57,11 @@ are the same in both, and so is what it does. The argument holds, with three thi
 
 `TestASavedWriteOutlivesTheRestoreOfEveryHome` shows the snapshots' case, and is marked. A smaller gap is of the same kind: a client forgets what it has seen when its process ends.
 
-The argument was checked again for its weakest step, that the arc *must* serve in run B. It could refuse until every member has answered, as it does after 12 hours. That would turn a power cut with one dead member
-into an outage that only the stewards end, and would still leave the run in which every home is restored, which is the marked test. Nor does it help that the others are silent in A and dead in B, since a peer cannot tell those apart.
+The argument's weak step is that the arc *must* serve in run B. It now [waits for every member](../waiting-after-a-power-cut.md), or for the stewards. What stays is the run in which every witness goes back, which is the marked test.
+A machine that resumes from a snapshot of its memory has, byte for byte, the state of one that was paused.
 
 Keeping copies instead of giving them up ([R32](R32-backups-of-an-earlier-epoch.md)) does not reach this case, since no disk that can be heard has the write.
 
-**Left to try.** That argument covers only the run in which every witness goes back. Voters now [know when more than f start together](DK3-no-wait-for-a-late-holder.md).
-They could then wait for every member, or for a steward's word, in place of 5 s. They could also lodge their heights with neighbouring arcs. Neither has been built.
+**Tests of the wait.** `TestRestoredVotersWaitForTheLastHolderOfASavedWrite`, `TestOnlyANewCheckpointEndsTheWaitForAMemberThatAPowerCutTook`, `TestOnlyAWitnessInMemoryVouchesForADisk`.
+
+**What failed.** At first a standby that had itself restarted showed no certificate, since only a vote saves one. It now shows that of its last commit. Voters that waited together also probed each other ten times a second.

@@ -114,7 +114,7 @@ func (d *Disk) SetSync(takes time.Duration) { d.host.config.Sync = takes }
 // Backup copies the disk as it is now.
 func (d *Disk) Backup() *kv.Memory { return d.Clone() }
 
-// Restore replaces the contents of a stopped host's disk.
+// Restore replaces the contents of a stopped host's disk. Unless the power is off, the witness goes back too, as in a snapshot of the machine's memory.
 func (d *Disk) Restore(backup *kv.Memory) { d.Memory, d.unsynced = backup.Clone(), nil }
 
 // Wipe empties a stopped host's disk.

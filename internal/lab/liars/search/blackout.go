@@ -3,6 +3,7 @@ package search
 import (
 	"cmp"
 
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -19,7 +20,7 @@ func blackout(w *world, d dice) {
 	}
 	w.note("%v lose power", victims)
 	for _, p := range victims {
-		p.PowerOff()
+		cutPower(p)
 		p.Restart()
 	}
 	w.Run(pick(d, "back for", 4*beat, restartWait))
@@ -35,6 +36,12 @@ func blackout(w *world, d dice) {
 		w.send(w.liars[0], chain, w.honest...)
 		e.extend(w, first, 2, false)
 	}
+}
+
+// cutPower spares a voter the wait for missing members, in which a silent liar would keep it from signing anything.
+func cutPower(p *simring.Peer) {
+	p.KeepsWitness = true
+	p.PowerOff()
 }
 
 // restartWait outlasts that of a voter for members that do not answer.

@@ -74,7 +74,7 @@ func stop(w *world, d dice) {
 		case "killed":
 			p.Kill()
 		default:
-			p.PowerOff()
+			cutPower(p)
 		}
 	}
 	resume := func() {

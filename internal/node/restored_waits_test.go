@@ -1,0 +1,105 @@
+package node_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func cutPower(peers []*simring.Peer) {
+	for _, p := range peers {
+		p.PowerOff()
+	}
+}
+
+// acceptOutage publishes a checkpoint, as the stewards do for an arc that waits for members who are gone.
+func (w *world) acceptOutage(drafted time.Time) {
+	newest := slices.MaxFunc(w.Peers, func(a, b *simring.Peer) int { return cmp.Compare(a.Trust.Charter().Serial, b.Trust.Charter().Serial) })
+	next := *newest.Trust.Charter()
+	next.Serial, next.Issued = next.Serial+1, wire.TimeOf(drafted)
+	w.newSteward("k").tellAll(&wire.Checkpoints{Chain: []wire.SignedCharter{w.Genesis.Sign(next)}})
+}
+
+// Every disk but one goes back. The restored peers are restarted while they wait, and the last holder has lost power too.
+func TestRestoredVotersWaitForTheLastHolderOfASavedWrite(t *testing.T) {
+	t.Parallel()
+	for name, last := range map[string]int{"a voter": 1, "a standby": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := oneArc(t, simring.Servers(5), 1)
+			w.put("k", "old")
+			w.Run(3 * time.Second)
+			all := slices.Concat(w.voters("k"), w.Standbys(w.app.Position("k")))
+			sound, others := all[last], slices.Delete(slices.Clone(all), last, last+1)
+			var restores []func()
+			for _, p := range others {
+				backup := p.Disk().Backup()
+				restores = append(restores, func() { p.Disk().Restore(backup) })
+			}
+			w.put("k", "saved")
+			w.Run(5 * time.Second)
+			cutPower(all)
+			for _, restore := range restores {
+				restore()
+			}
+			w.app = w.NewApp("shop")
+			for range 2 {
+				restartAll(others)
+				w.Run(time.Minute)
+				w.expectRefused(w.app, "k")
+			}
+			sound.Restart()
+			w.Run(15 * time.Second)
+			w.expect("k", "saved")
+			w.put("k", "new")
+		})
+	}
+}
+
+func TestAMemberThatComesBackWipedEndsTheWaitAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	w := oneArc(t, simring.Servers(4), 0)
+	w.put("k", "saved")
+	w.Run(time.Second)
+	cutPower(w.Peers)
+	w.Peers[2].Disk().Wipe()
+	restartAll(w.Peers)
+	w.Run(15 * time.Second)
+	w.expect("k", "saved")
+}
+
+func TestOnlyANewCheckpointEndsTheWaitForAMemberThatAPowerCutTook(t *testing.T) {
+	t.Parallel()
+	w := oneArc(t, simring.Servers(4), 0)
+	w.put("k", "saved")
+	w.Run(time.Minute)
+	before := w.Now()
+	cutPower(w.Peers)
+	w.Run(time.Minute)
+	restartAll(w.Peers[1:])
+	w.acceptOutage(before)
+	w.Run(15 * time.Second)
+	w.expectRefused(w.app, "k")
+	require.True(t, warns(w.Peers[1], fmt.Sprintf("%.8s. If some are gone for good", w.Peers[0].Signer.Key())))
+	w.acceptOutage(w.Now())
+	w.Run(15 * time.Second)
+	w.expect("k", "saved")
+}
+
+func TestAVoterThatLostPowerAloneNeedsOnlyASuperMajority(t *testing.T) {
+	t.Parallel()
+	w := oneArc(t, simring.Servers(4), 0)
+	w.put("k", "saved")
+	w.Run(time.Second)
+	cutPower(w.Peers[:2])
+	w.Peers[0].Restart()
+	w.Run(5 * time.Second)
+	w.expect("k", "saved")
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+)
+
+// A snapshot takes the mark back with everything else. So the number of the last synced write also goes in a file that is only
+// in the machine's memory, beside an id that the store draws at each start. A store that agrees with that witness has not gone back.
+// Any other may have, and notes kv.MayBeOldKey: so it is after each reboot, and on systems that have no such place.
+
+var runKey = []byte("vr")
+
+// A witness's file has the run's id, the number, and the store's directory.
+const (
+	runBytes     = 16
+	witnessBytes = runBytes + 8
+)
+
+type witness struct {
+	// file is nil if there is none.
+	file   *os.File
+	record []byte
+}
+
+// askWitness stores any doubt before the witness names this run, so that no crash hides it.
+func (s *Store) askWitness() error {
+	run := make([]byte, runBytes)
+	_, _ = rand.Read(run)
+	dir, _ := filepath.Abs(s.config.Dir)
+	s.witness.record = slices.Concat(run, make([]byte, 8), []byte(dir))
+	changes, said := []kv.Change{{Key: runKey, Value: run}}, make([]byte, witnessBytes)
+	if place := s.config.WitnessDir; place != "" {
+		sweepWitnesses(place)
+		if file, err := os.OpenFile(filepath.Join(place, fmt.Sprintf("%x.witness", s.config.Owner)), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+			_, _ = file.ReadAt(said, 0)
+			_ = file.Truncate(int64(len(s.witness.record)))
+			s.witness.file = file
+		}
+	}
+	if !bytes.Equal(said[:runBytes], s.Get(runKey)) || s.written < binary.BigEndian.Uint64(said[runBytes:]) {
+		changes = append(changes, kv.Change{Key: kv.MayBeOldKey, Value: []byte{1}})
+	}
+	if err := s.writeAtStart(changes); err != nil {
+		return err
+	}
+	return s.witness.note(s.written)
+}
+
+// note must come before anyone is told of a sync. A witness that cannot keep up must be gone, or it would vouch for an older state.
+func (w *witness) note(number uint64) error {
+	if w.file == nil {
+		return nil
+	}
+	binary.BigEndian.PutUint64(w.record[runBytes:], number)
+	if _, err := w.file.WriteAt(w.record, 0); err == nil {
+		return nil
+	}
+	return errors.Join(w.file.Truncate(0), w.close())
+}
+
+func (w *witness) close() error {
+	file := w.file
+	if w.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// sweptAfter spares a witness that is in use, whose store may be mounted where this process cannot see it.
+const sweptAfter = 24 * time.Hour
+
+// sweepWitnesses deletes those whose stores are gone.
+func sweepWitnesses(place string) {
+	paths, _ := filepath.Glob(filepath.Join(place, "*.witness"))
+	for _, path := range paths {
+		if file, err := os.Stat(path); err != nil || time.Since(file.ModTime()) < sweptAfter {
+			continue
+		}
+		if said, _ := os.ReadFile(path); len(said) > witnessBytes && said[witnessBytes] != 0 {
+			if _, err := os.Stat(string(said[witnessBytes:])); errors.Is(err, fs.ErrNotExist) {
+				_ = os.Remove(path)
+			}
+		}
+	}
+}

@@ -1,0 +1,35 @@
+# Waiting after a power cut
+
+A super-majority starts, and one member is silent. Either the power failed and that member is dead, or the disks went back to snapshots and it has the last copy of a saved write.
+The voters [cannot tell which](bugs/K3-old-disks.md). The brief asks for service in the first run, and for no loss in the second, so one must give way. An outage can be ended, and a loss cannot.
+
+| Option | Loses a write when | Costs | |
+|---|---|---|---|
+| Wait 5 s, as before | the holder is 5 s late | 5 s | |
+| Wait an hour | it is an hour late | an hour, with no way to hurry | |
+| Skip members that the disk knew to be absent | one came back after the snapshot | little | |
+| Wait for the voters alone | only a standby has the write | a steward, if a voter is lost | |
+| Lodge heights with other arcs | the write is newer than the last lodging, or the ring has one arc | a round trip in each write, to be exact | |
+| Wait for every member after any restart of most voters | every holder goes back | a steward, even after crashes and upgrades | |
+| The same, but only if the disks may be old | every holder goes back | a steward, after a power cut that a member does not survive | **taken** |
+
+## How
+
+A seat already lapsed after 12 hours without a super-majority. It now also lapses at a start whose disk may be old, and the same three kinds of word end that.
+
+| Word | Why it is enough |
+|---|---|
+| f + 1 seated voters, and a super-majority present | At most f voters missed a saved write. A seated voter has kept its disk, or has been through this |
+| Every member has shown its highest certificate, or that it has no copy, and the voter has caught up | No holder is left to know better |
+| A checkpoint drafted since the start | The stewards have given the missing members up |
+
+A disk is known to be current if it agrees with a file in tmpfs, which has the number of the last sync and an id that each start draws. The boot's id would not do, since LVM and ZFS go back without a reboot.
+The doubt is stored, so a second restart does not end it.
+
+## Costs
+
+- With 19 voters and 7 standbys, an arc waits only if 13 voters have rebooted or are away at once. With 4 voters it takes 3.
+- In 12 simulated cuts of a whole ring, of 4, 7 and 19 voters, the first write took 704 to 766 ms. After crashes it took 605.
+- Each sync has one more write, to memory.
+- One lying member can prolong such an outage by its silence, until the stewards act.
+- A snapshot of a running machine takes the witness back too. Old disks and liars together are borne only up to f.
