@@ -87,6 +87,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [A lineage while the stewards are away](stewards-away.md)
 - [Revocations that hold](revocation.md)
 - [Reviving an arc](recovery.md)
+- [One recovery for each cohort](one-recovery.md)
 - [A model of bridges, before any code](bridges-model.md)
 - [Merging councils](merging-councils.md)
 - [Bridges: making, storing and using short proofs](bridges.md)

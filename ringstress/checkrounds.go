@@ -23,11 +23,16 @@ func (t *trial) measure(promise string, least, got, most float64, format string,
 	t.note(func(e *evidence) { e.Figures = append(e.Figures, f) })
 }
 
-// headcount is how many of an arc's voters the harness was running.
-type headcount struct{ Up, Voters int }
+// headcount is how many of an arc's voters the harness was running, and whether the one in the last seat was among them.
+type headcount struct {
+	Up, Voters int
+	LastUp     bool `json:",omitempty"`
+}
 
 func (h headcount) spare() int { return (h.Voters - 1) / 3 }
 func (h headcount) out() bool  { return h.Voters-h.Up > h.spare() }
+
+func (h headcount) majority() bool { return 2*h.Up > h.Voters || 2*h.Up == h.Voters && h.LastUp }
 
 // checkup is one run of `health`.
 type checkup struct {
@@ -66,11 +71,11 @@ func checkRounds(e *evidence, v verdicts) {
 	for _, r := range e.Rescues {
 		status, checkpoints := 0, 0
 		for arc, h := range r.Arcs {
-			due := h.out() && h.Up > h.spare() && !r.DryRun
+			due := h.out() && h.majority() && !r.DryRun
 			v.check("recovers_all_that_it_may", r.Recovered[arc] == due, "%s: %+v", arc, r)
 			if due {
 				checkpoints = 1
-			} else if h.Up <= h.spare() {
+			} else if !h.majority() {
 				status = 75
 			}
 		}

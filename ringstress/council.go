@@ -96,7 +96,7 @@ func (t *trial) headcounts(without []*peer) map[string]headcount {
 	counts := map[string]headcount{}
 	for arc, c := range t.arcs() {
 		up := slices.DeleteFunc(t.named(c.Voters), func(p *peer) bool { return p.running() == nil || slices.Contains(without, p) })
-		counts[arc] = headcount{len(up), len(c.Voters)}
+		counts[arc] = headcount{len(up), len(c.Voters), slices.ContainsFunc(up, func(p *peer) bool { return p.id == c.Voters[len(c.Voters)-1] })}
 	}
 	return counts
 }
@@ -139,12 +139,12 @@ func recoverAll(t *trial) {
 	t.rescue(1, 1)
 }
 
-// victims draws peers whose loss puts at least so many arcs out with more than f survivors, and just so many with fewer.
+// victims draws peers whose loss puts at least so many arcs out with a majority left, and just so many with fewer.
 func (t *trial) victims(safe, lossy int) []*peer {
 	for range 20_000 {
 		lost, s, l := t.some(t.f()+1+t.rng.IntN(t.cohort)), 0, 0
 		for _, h := range t.headcounts(lost) {
-			if h.Up <= h.spare() {
+			if !h.majority() {
 				l++
 			} else if h.out() {
 				s++

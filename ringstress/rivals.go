@@ -76,8 +76,8 @@ func (l *ledger) readBack(r *ring, v verdicts) {
 	v.check("no_crashes", r.crashes == nil, "%v", r.crashes)
 }
 
-// twoRecoveries recovers an arc from three of its seven voters. Then only the other four run, and a steward who has not heard of that
-// tries to recover them, without --accept-loss. The council is two of three.
+// twoRecoveries recovers an arc from four of its seven voters, of which one misses the checkpoint. Then only it and the other three run,
+// and a steward who has not heard of that tries to recover them, without --accept-loss. The council is two of three.
 func twoRecoveries() bool {
 	r, v := newRing("tworecoveries", shape{peers: 7, cohort: 7, arcPeers: 64}), verdicts{}
 	defer r.close()
@@ -94,17 +94,18 @@ func twoRecoveries() bool {
 		v.check("stewards_commands_work", status == 0, "%s takes up the ring: %s", steward, out)
 	}
 	// Each step is tried even if the one before was refused. Only what clients see is judged.
-	recoverWithBo := func(steward string, via *peer) {
+	recoverWithBo := func(steward string, via *peer, missing ...*peer) {
 		order, draft := steward+".order.json", steward+".draft.json"
 		as(steward, via, "recover", "*", "--order", order, "--out", draft)
 		as("bo", via, "recover", order, "--out", draft)
+		each(missing, (*peer).kill)
 		out, status := as(steward, via, "sign", draft)
 		say("the recovery by %s and bo ends with status %d: %s", steward, status, out)
 	}
 	var l ledger
 	l.serves(r, v, first[0], "the change of council")
-	each(second, (*peer).kill)
-	recoverWithBo("steward", first[0])
+	each(second[1:], (*peer).kill)
+	recoverWithBo("steward", first[0], second[0])
 	l.serves(r, v, first[0], "the first recovery")
 	l.tour(r, v, first, 3*time.Second)
 	each(first, (*peer).kill)

@@ -116,46 +116,48 @@ func TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint(test *testin
 }
 
 // recoverTwice has each side confirm a write if the steward recovers it. Her directory is restored in between.
-func recoverTwice(t governed, flags string) {
+func recoverTwice(t governed, flags string, one, other []int, dead ...int) {
 	t.writes("app.json")
 	t.copyDir("steward", "backup")
 	confirmed := 0
-	for steward, side := range map[string][]int{"steward": {0, 1, 2}, "backup": {3, 4, 5, 6}} {
+	for steward, side := range map[string][]int{"steward": one, "backup": other} {
 		t.only(side...)
 		via := t.Peers[side[0]].Addr
+		if dead != nil {
+			t.writeOff(steward+" --via "+via, dead...)
+		}
 		if _, ok := t.try("recover * --steward %s --timeout 3s --via %s %s", steward, via, flags); ok {
 			t.run("put k %s --app app.json --remember off --timeout 30s --via %s", steward, via)
 			confirmed++
 		}
 	}
-	require.Less(t, confirmed, 2, "both sides confirmed a write, and only one history can be kept")
+	require.Equal(t, 1, confirmed, "only one side's history can be kept")
 }
 
 func TestARestoredStewardCannotRecoverAnArcTwice(test *testing.T) {
 	test.Parallel()
-	if !openbug.MayFail(test, "KN13") {
-		test.Run("seven voters", func(test *testing.T) { recoverTwice(govern(test, 7), "") })
-	}
+	test.Run("seven voters", func(test *testing.T) { recoverTwice(govern(test, 7), "", []int{0, 1, 2}, []int{3, 4, 5, 6}) })
+	test.Run("even halves", func(test *testing.T) { recoverTwice(govern(test, 4), "", []int{0, 1}, []int{2, 3}) })
 }
 
 func TestAcceptingLossDoesNotLetTwoRecoveriesServe(test *testing.T) {
+	recoverTwice(govern(test, 7), "--accept-loss", []int{0, 1, 2}, []int{3, 4, 5, 6})
+}
+
+func TestAWriteOffDoesNotLetTwoRecoveriesServe(test *testing.T) {
 	test.Parallel()
-	if !openbug.MayFail(test, "R531") {
-		test.Run("seven voters", func(test *testing.T) { recoverTwice(govern(test, 7), "--accept-loss") })
+	if !openbug.Fails(test, "R531") {
+		test.Run("five voters", func(test *testing.T) { recoverTwice(govern(test, 5), "--accept-loss", []int{0, 1}, []int{2, 3}, 4) })
 	}
 }
 
 func TestWipedVotersThatRunHaltForARecovery(test *testing.T) {
-	test.Parallel()
-	if openbug.Fails(test, "ST5") {
-		return
+	t := oneLeft(govern(test, 4))
+	for i := 1; i < 4; i++ {
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(t.Peers[i].Home, "data")), t.Restart(i)))
+		require.Eventually(t, func() bool { return len(t.Running[i].Status().Arcs) > 0 }, time.Minute, 50*time.Millisecond)
 	}
-	test.Run("three of four", func(test *testing.T) {
-		t := oneLeft(govern(test, 4))
-		for i := 1; i < 4; i++ {
-			require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(t.Peers[i].Home, "data")), t.Restart(i)))
-			require.Eventually(t, func() bool { return len(t.Running[i].Status().Arcs) > 0 }, time.Minute, 50*time.Millisecond)
-		}
-		t.run("recover * --accept-loss --steward steward --timeout 3s")
-	})
+	t.refused("write-off * --timeout 5s --steward steward"+t.homes(1), "answers, so it is not missing")
+	t.run("recover * --accept-loss --steward steward --timeout 3s")
+	t.writes("app.json")
 }

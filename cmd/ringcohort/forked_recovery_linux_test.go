@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
@@ -18,9 +17,6 @@ import (
 // Three disks go back unnoticed, and their peers seat a newcomer. The fourth returns with the only copy of saved writes.
 func TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless(test *testing.T) {
 	test.Parallel()
-	if openbug.MayFail(test, "OP11") {
-		return
-	}
 	ring := peertest.Start(test, peertest.Config{Standbys: 1, Depth: new(uint8(0))})
 	t := governed{terminal{test, ring.Dir}, ring}
 	t.whileStopped(3, t.script(backUpHome))
@@ -47,4 +43,5 @@ func TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless(test *testing.T) {
 
 	said, _ := t.try("recover * --steward steward --timeout 5s")
 	require.NotContains(t, said, "every saved write is kept")
+	require.NotContains(t, fmt.Sprint(t.Running[0].Status().Warnings), "halted")
 }

@@ -67,7 +67,7 @@ func (h disowningHost) Send(to host.Addr, m wire.Message) {
 
 // failByALie leaves two voters of four, which is just enough. One of them lies, so their recovery is refused.
 func failByALie(test *testing.T) governed {
-	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0)), Tune: func(i int, options *peer.Options) {
+	ring := peertest.Start(test, peertest.Config{LastSeatFirst: true, Depth: new(uint8(0)), Tune: func(i int, options *peer.Options) {
 		if i == 1 {
 			config := new(node.Config)
 			options.Configure = func(c *node.Config) { *config = *c }

@@ -13,24 +13,26 @@ import (
 	"github.com/lanternfield/ringcohort/internal/steward"
 )
 
-// Each steward recovers two voters of four. Bo's checkpoint has the higher number, so his side wins.
+// Each steward writes off the voter that is dead, and recovers two of the other four. Bo's checkpoint has the higher number, so his side wins.
 func TestReanchoringDoesNotUnseatARecoveryThatServes(test *testing.T) {
-	t := govern(test, 4)
+	t := govern(test, 5)
 	t.run("keygen steward --out bo")
 	t.run("checkpoint --council steward,bo --threshold 1 --steward steward --out council.json")
 	t.run("sign council.json --steward bo --via %s", t.Peers[0].Addr)
 	t.run("put k before --app app.json --timeout 30s")
 	const app = " --app app.json --remember off --timeout 30s --via "
 	loser, winner := t.Peers[0].Addr, t.Peers[2].Addr
-	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3)))
+	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3), t.Stop(4)))
+	t.writeOff("steward --via "+loser, 4)
 	t.run("recover * --steward steward --accept-loss --timeout 2s --via %s", loser)
 	t.run("put k lost%s%s", app, loser)
 	require.NoError(t, errors.Join(t.Stop(0), t.Stop(1), t.Restart(2), t.Restart(3)))
+	t.writeOff("bo --via "+winner, 4)
 	t.run("recover * --steward bo --accept-loss --timeout 2s --via %s", winner)
 	t.run("put k saved%s%s", app, winner)
 	t.run("checkpoint --steward bo")
 	require.NoError(t, errors.Join(t.Restart(0), t.Restart(1)))
-	t.awaitCheckpoint(102)
+	t.awaitCheckpoint(103)
 
 	t.refused("checkpoint --reanchor --accept-loss --steward steward --via "+loser, "no earlier checkpoint leads")
 

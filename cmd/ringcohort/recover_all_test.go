@@ -23,7 +23,7 @@ func (t terminal) awaitOut(arcs int) {
 
 func TestAllArcsThatAreOutShareOneOrderAndOneCheckpoint(test *testing.T) {
 	test.Parallel()
-	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(5))})
+	ring := peertest.Start(test, peertest.Config{Peers: 5, Voters: 5, Depth: new(uint8(5))})
 	t := terminal{test, ring.Dir}
 	t.council(ring)
 	for i := range 8 {
@@ -63,12 +63,12 @@ func votersLeft(ring *peertest.Ring, gone uint) (left []int) {
 
 func TestRecoveringAllHaltsNobodyInAnArcWithTooFewSurvivors(test *testing.T) {
 	test.Parallel()
-	ring := peertest.Start(test, peertest.Config{Peers: 6, Voters: 4, Depth: new(uint8(1))})
+	ring := peertest.Start(test, peertest.Config{Peers: 7, Voters: 5, Depth: new(uint8(1))})
 	t := terminal{test, ring.Dir}
 	t.awaitOut(0)
 	gone := uint(0)
-	for ; !slices.Equal(votersLeft(ring, gone), []int{2, 1}); gone++ {
-		require.Less(t, bits.Len(gone), 7)
+	for ; !slices.Equal(votersLeft(ring, gone), []int{3, 2}); gone++ {
+		require.Less(t, bits.Len(gone), 8)
 	}
 	for i := range ring.Peers {
 		if gone>>i&1 == 1 {
@@ -84,7 +84,7 @@ func TestRecoveringAllHaltsNobodyInAnArcWithTooFewSurvivors(test *testing.T) {
 		}
 		return warnings
 	}
-	t.refused("recover --all --dry-run --steward steward --timeout 3s", "arc 0* can be recovered: 2 of 4 voters survive\narc 1* is left out: 1 of 4 voters survive")
+	t.refused("recover --all --dry-run --steward steward --timeout 3s", "arc 0* can be recovered: 3 of 5 voters survive\narc 1* is left out: 2 of 5 voters survive")
 	require.NotContains(t, halted(), "halted")
 	t.refused("recover --all --steward steward --timeout 3s", "peers confirmed it")
 	require.NotContains(t, halted(), "1*")
@@ -93,13 +93,13 @@ func TestRecoveringAllHaltsNobodyInAnArcWithTooFewSurvivors(test *testing.T) {
 
 func TestAnArcThatLosesASurvivorInMidRecoveryHoldsUpNoOther(test *testing.T) {
 	test.Parallel()
-	ring := peertest.Start(test, peertest.Config{Peers: 6, Voters: 4, Depth: new(uint8(1))})
+	ring := peertest.Start(test, peertest.Config{Peers: 7, Voters: 5, Depth: new(uint8(1))})
 	t := terminal{test, ring.Dir}
 	t.council(ring)
 	gone, last := uint(0), 0
-	for try := 0; !slices.Equal(votersLeft(ring, gone), []int{2, 2}) || !slices.Equal(votersLeft(ring, gone|1<<last), []int{2, 1}); try++ {
-		gone, last = uint(try/6), try%6
-		require.Less(t, bits.Len(gone), 7)
+	for try := 0; !slices.Equal(votersLeft(ring, gone), []int{3, 3}) || !slices.Equal(votersLeft(ring, gone|1<<last), []int{3, 2}); try++ {
+		gone, last = uint(try/7), try%7
+		require.Less(t, bits.Len(gone), 8)
 	}
 	for i := range ring.Peers {
 		if gone>>i&1 == 1 {

@@ -25,7 +25,7 @@ func TestRecoveryWaitsForSurvivorsWithSlowDisks(test *testing.T) {
 		}
 		return nil
 	}))
-	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0)), Tune: func(_ int, options *peer.Options) { options.FS = disks }})
+	ring := peertest.Start(test, peertest.Config{LastSeatFirst: true, Depth: new(uint8(0)), Tune: func(_ int, options *peer.Options) { options.FS = disks }})
 	t := terminal{test, ring.Dir}
 	t.run("put k v --app app.json --timeout 30s")
 	require.NoError(t, errors.Join(ring.Stop(2), ring.Stop(3)))

@@ -29,7 +29,7 @@ type governed struct {
 
 func govern(test *testing.T, peers int) governed {
 	test.Parallel()
-	ring := peertest.Start(test, peertest.Config{Peers: peers, Voters: uint8(peers), Depth: new(uint8(0))})
+	ring := peertest.Start(test, peertest.Config{Peers: peers, Voters: uint8(peers), Depth: new(uint8(0)), LastSeatFirst: true})
 	return governed{terminal{test, ring.Dir}, ring}
 }
 

@@ -72,7 +72,7 @@ func TestEverySignerChecksOfflineThatNoSuperMajorityIsLeftFree(test *testing.T) 
 	}
 	t.run("recover * --steward steward --timeout 2s")
 	t.refused("recover order.json --steward bo --timeout 2s --accept-loss", "5 voters of arc * are missing")
-	t.writeOff("bo", 6)
+	t.writeOff("bo", 5, 6)
 	require.Contains(t, t.run("sign checkpoint.json --steward cy --timeout 2s"), "2 peers have stored it")
 	t.run("recover order.json --steward bo --timeout 2s --accept-loss")
 

@@ -45,8 +45,12 @@ func (l *Log) AfterSync(done func()) { l.disk.AfterSync(done) }
 
 // Halt stores the voter's last promises, and one more: to vote in no cohort of this arc and generation.
 func (l *Log) Halt(promises wire.Safety) {
-	order := &wire.Halt{Arc: l.cohort.Arc, Generation: l.cohort.Generation}
-	l.disk.Write([]kv.Change{l.journal.put(safetyRecord, &promises), {Key: order.Arc.Key(haltPrefix), Value: wire.Bytes(order)}})
+	l.disk.Write([]kv.Change{l.journal.put(safetyRecord, &promises), Halt(l.cohort)})
+}
+
+// Halt is that promise alone, for a holder that has no log yet.
+func Halt(cohort *lineage.Cohort) kv.Change {
+	return kv.Change{Key: cohort.Arc.Key(haltPrefix), Value: wire.Bytes(&wire.Halt{Arc: cohort.Arc, Generation: cohort.Generation})}
 }
 
 // NoteStated makes a halt final, since a recovery may now rest on it.
@@ -60,13 +64,16 @@ func (l *Log) Stated() bool { return l.disk.Get(l.journal.key(statedRecord)) != 
 // Unhalt takes back a halt that is not.
 func Unhalt(cohort *lineage.Cohort) kv.Change { return kv.Change{Key: cohort.Arc.Key(haltPrefix)} }
 
-// Halted reports whether such a promise covers this cohort.
-func (l *Log) Halted() (found bool) {
-	l.disk.Scan(kv.Prefixed(haltPrefix), func(_, value []byte) bool {
+// Halted reports whether such a promise covers a cohort.
+func Halted(disk kv.Reader, cohort *lineage.Cohort) (found bool) {
+	disk.Scan(kv.Prefixed(haltPrefix), func(_, value []byte) bool {
 		var order wire.Halt
 		kv.MustParse(value, &order)
-		found = order.Generation >= l.cohort.Generation && order.Arc.Overlaps(l.cohort.Arc.Arc)
+		found = order.Generation >= cohort.Generation && order.Arc.Overlaps(cohort.Arc.Arc)
 		return !found
 	})
 	return found
 }
+
+// Halted reports whether one covers this cohort.
+func (l *Log) Halted() bool { return Halted(l.disk, l.cohort) }

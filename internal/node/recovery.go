@@ -45,6 +45,8 @@ func (rc *recovery) receive(from host.Sender, m wire.Message) (taken bool) {
 		rc.onFinalAsk(from, m)
 	case *wire.Cue:
 		rc.onCue(from, m)
+	case *wire.NomineesAsk:
+		rc.onNomineesAsk(from, m)
 	case *wire.HaltQuery:
 		rc.onHaltQuery(from, m)
 	case *wire.NotHalted:

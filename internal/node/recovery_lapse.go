@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -212,7 +213,7 @@ func (rc *recovery) onHaltQuery(from host.Sender, query *wire.HaltQuery) {
 	case query.Member != rc.self:
 		rc.onReturned(from.ID, query)
 	case lineage.Replaced(rc.Trust, query.Arc.Arc, query.Generation):
-	case !slices.ContainsFunc(rc.arcs.overlapping(query.Arc.Arc), (*holding).halted):
+	case !slices.ContainsFunc(rc.arcs.overlapping(query.Arc.Arc), func(h *holding) bool { return h.halted() || blocklog.Halted(rc.Disk, h.cohort.Cohort) }):
 		rc.Host.Send(from.Addr, revival.SignNotHalted(rc.Trust, rc.Signer, query))
 		if rc.lacksOwnCopy(query.Arc.Arc) {
 			rc.Host.Send(from.Addr, query)

@@ -21,7 +21,7 @@ func (rc *recovery) noteOrphans(h *holding, later *lineage.Proved) {
 	for i := len(later.Links) - 1; i >= 0 && later.Links[i].Cohort.Generation == later.Generation; i-- {
 		oldest = &later.Links[i].Cohort
 	}
-	if !revival.LeavesOut(oldest, &base) {
+	if !revival.LeavesOut(oldest, &h.cohort.Cohort.Cohort, &base) {
 		return
 	}
 	rc.Log.Error("a recovery has left out blocks that this peer had committed, and any writes in them are lost",

@@ -44,10 +44,19 @@ func (rc *recovery) cueTurn(arc wire.Arc) wire.Turn {
 	return turn
 }
 
+// cued is the holding that a steward's cue is for, or nil.
+func (rc *recovery) cued(cue *wire.Cue) *holding {
+	h := rc.arcs.holdingWhere(func(h *holding) bool { return h.arc().Covers(cue.Arc.Arc) && h.cohort.Generation == cue.Generation })
+	if h == nil || !revival.CheckCue(rc.Trust, cue) {
+		return nil
+	}
+	return h
+}
+
 // onCue lets a halted holding catch up, or stops it, and says that the holding is there.
 func (rc *recovery) onCue(from host.Sender, cue *wire.Cue) {
-	h := rc.arcs.holdingWhere(func(h *holding) bool { return h.arc().Covers(cue.Arc.Arc) && h.cohort.Generation == cue.Generation })
-	if h == nil || h.replica == nil || !revival.CheckCue(rc.Trust, cue) {
+	h := rc.cued(cue)
+	if h == nil {
 		return
 	}
 	if from.ID == cue.Asker {
@@ -67,8 +76,11 @@ func (rc *recovery) onCue(from host.Sender, cue *wire.Cue) {
 		}
 	}
 	presence := wire.Presence{
-		Arc: cue.Arc, Generation: cue.Generation, Asker: cue.Asker, Turn: turn, Blank: h.replica.Blank(), Halted: h.halted(),
-		Next: h.replica.Final().Tip.Next, Cohort: h.cohort.ID, Epoch: h.cohort.Epoch,
+		Arc: cue.Arc, Generation: cue.Generation, Asker: cue.Asker, Turn: turn, Cohort: h.cohort.ID, Epoch: h.cohort.Epoch,
+		Blank: true, Halted: blocklog.Halted(rc.Disk, h.cohort.Cohort),
+	}
+	if r := h.replica; r != nil {
+		presence.Blank, presence.Halted, presence.Next = r.Blank(), r.Halted(), r.Final().Tip.Next
 	}
 	answer := func(synced bool) {
 		signed := presence
@@ -96,13 +108,13 @@ func (rc *recovery) introduce(steward host.Addr, h *holding) {
 	}
 }
 
-// onFinalAsk halts a holding on the stewards' order, and says where it ended.
+// onFinalAsk halts a holding on the stewards' order, and says where it ended. One that has no copy only halts.
 func (rc *recovery) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 	order, h := &ask.Order.Halt, rc.arcs.holdingOf(ask.Cohort)
 	if rc.Trust.CheckHalt(&ask.Order) != nil {
 		return
 	}
-	if h == nil || h.replica == nil || !h.cohort.Has(rc.self) || order.Arc != h.cohort.Arc || order.Generation != h.cohort.Generation {
+	if h == nil || !h.cohort.Has(rc.self) || order.Arc != h.cohort.Arc || order.Generation != h.cohort.Generation {
 		for _, earlier := range rc.arcs.overlapping(order.Arc.Arc) {
 			if earlier.halted() {
 				rc.locator.lookUp(order.Arc.Start) // it may have to reach the epoch that the stewards ask about
@@ -110,10 +122,17 @@ func (rc *recovery) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 		}
 		return
 	}
-	if !h.halted() {
-		if wire.TimeOf(rc.Host.Now()) > order.Expires {
-			return
+	expired := wire.TimeOf(rc.Host.Now()) > order.Expires
+	switch {
+	case h.replica == nil:
+		if !expired && !blocklog.Halted(rc.Disk, h.cohort.Cohort) {
+			rc.Disk.Write([]kv.Change{blocklog.Halt(h.cohort.Cohort)})
 		}
+		return
+	case h.halted():
+	case expired:
+		return
+	default:
 		rc.halt(h)
 	}
 	r := h.replica
@@ -154,6 +173,7 @@ func (rc *recovery) revive(h *holding, revived *lineage.Proved) bool {
 
 // haltReplaced stops voting wherever a checkpoint has begun a later generation.
 func (rc *recovery) haltReplaced() {
+	rc.forgetNominees()
 	for _, h := range rc.arcs.all() {
 		if h.replica != nil && !h.halted() && lineage.Replaced(rc.Trust, h.arc(), h.cohort.Generation) {
 			rc.halt(h)

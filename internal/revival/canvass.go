@@ -31,6 +31,13 @@ type Canvass struct {
 	order *wire.SignedHalt
 	// cue is what the members are told, but for its turns and signature.
 	cue wire.Cue
+	// nominee is nil until Nominate. own is the cohort of the recovery at hand, which is no rival.
+	nominee *wire.Nominee
+	own     wire.Hash
+	// outsiders have answered a lookup, and are no members. They too may hold another history.
+	outsiders []host.Addr
+	// testified is nil in a canvass that only counts.
+	testified map[wire.Key]*wire.Nominees
 
 	addrs   map[wire.Key][]hearsay
 	present map[wire.Key]*wire.Presence
@@ -45,9 +52,16 @@ type hearsay struct {
 	addr   string
 }
 
-// NewCanvass starts to count at once, from any peers' addresses, and runs until it is stopped. self
-// is the key that h connects with, and root that of the steward who runs it.
+// NewCanvass is NewCount for a recovery, so it also asks for testimony.
 func NewCanvass(h host.Host, t *identity.Trust, self wire.Key, root identity.Signer, lost *lineage.Cohort, seeds []wire.Hint) *Canvass {
+	c := NewCount(h, t, self, root, lost, seeds)
+	c.testified = map[wire.Key]*wire.Nominees{}
+	return c
+}
+
+// NewCount starts to count at once, from any peers' addresses, and runs until it is stopped. self
+// is the key that h connects with, and root that of the steward who runs it.
+func NewCount(h host.Host, t *identity.Trust, self wire.Key, root identity.Signer, lost *lineage.Cohort, seeds []wire.Hint) *Canvass {
 	c := &Canvass{
 		host: h, trust: t, root: root, lost: lost,
 		cue:   wire.Cue{Arc: lost.Arc, Generation: lost.Generation, Kind: wire.CueCount, Asker: self, Root: root.Key()},
@@ -68,8 +82,8 @@ func (c *Canvass) Halt(order *wire.SignedHalt) {
 }
 
 // Recount asks halted members for their statements again, and moves none of them.
-func (c *Canvass) Recount(order *wire.SignedHalt) {
-	c.order = order
+func (c *Canvass) Recount(order *wire.SignedHalt, revived *lineage.Cohort) {
+	c.order, c.own = order, revived.ID
 	c.alarm.Within(0)
 }
 
@@ -96,14 +110,23 @@ func (c *Canvass) askAll() {
 		}
 	}
 	cue.Signature = c.root.Sign(cueDigest(c.trust, cue))
-	ask := c.ask()
-	for _, to := range c.Addrs() {
+	ask, members := c.ask(), c.Addrs()
+	for _, to := range members {
 		c.host.Send(to, &cue)
 		if ask != nil {
 			c.host.Send(to, ask)
 		}
 		c.locate(to)
 	}
+	if c.testified != nil {
+		for _, to := range slices.Concat(members, c.outsiders) {
+			c.host.Send(to, &wire.NomineesAsk{Cue: cue, Nominee: c.nominee})
+		}
+	}
+}
+
+func (c *Canvass) isOutsider(peer wire.Key) bool {
+	return slices.ContainsFunc(c.outsiders, func(a host.Addr) bool { return a.ID == peer })
 }
 
 // Addrs are the ways to the members so far, through relays for those that only dial out.
@@ -167,10 +190,10 @@ func (c *Canvass) Statements() (statements []wire.Final) {
 	return statements
 }
 
-// Ready counts a revived cohort's voters that state the block which it starts from.
+// Ready counts a revived cohort's voters that have testified, and state the block which it starts from.
 func (c *Canvass) Ready(revived *lineage.Cohort) (voters int) {
 	for _, voter := range revived.Voters {
-		if final := c.finals[voter.ID]; final != nil && final.Tip.Hash() == revived.Previous {
+		if final := c.finals[voter.ID]; final != nil && c.testified[voter.ID] != nil && final.Tip.Hash() == revived.Previous {
 			voters++
 		}
 	}
@@ -190,7 +213,14 @@ func (c *Canvass) Hints() (hints []wire.Hint) {
 // Receive implements host.Machine.
 func (c *Canvass) Receive(from host.Sender, m wire.Message) {
 	switch m := m.(type) {
+	case *wire.Nominees:
+		if c.testified != nil {
+			c.noteTestimony(m)
+		}
 	case *wire.Located:
+		if from.Dial != "" && c.testified != nil && !c.lost.Has(from.ID) && !c.isOutsider(from.ID) {
+			c.outsiders = append(c.outsiders, from.Addr)
+		}
 		// A member that was seated as one that only dials out may have an address by now.
 		for _, hint := range append(slices.Clip(m.Hints), wire.Hint{ID: from.ID, Addr: from.Dial}) {
 			if c.lost.Has(hint.ID) && hint.Addr != "" {

@@ -1,6 +1,7 @@
 package revival
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -43,46 +44,37 @@ func presenceClaim(t *identity.Trust, presence wire.Presence) identity.Claim {
 type Headcount struct {
 	// Present counts the members that can give a statement, and Halted those that an earlier order stopped.
 	Present, Halted int
-	// Of the others that answered, Astray are in another cohort, and Syncing wait for their disks.
-	Astray, Syncing int
+	// Of the others that answered, Astray are in another cohort, Syncing wait for their disks, and Outdated give no testimony.
+	Astray, Syncing, Outdated int
 	// Survivors and Bears are as in a Plan.
 	Survivors, Bears int
-	// Rivalled is as in Plan.
+	// Rivalled and Forked are as in a Plan.
 	Rivalled bool
-	// Unfenced is what Plan.CheckFenced would say if all who are present were to halt.
+	Forked   []wire.Key
+	// Unfenced is what Plan.Weigh would say if all who are present were to halt.
 	Unfenced error
 }
 
 // Uncounted says which members answered in vain, or is nil.
-func (h Headcount) Uncounted() error {
-	if h.Astray+h.Syncing == 0 {
-		return nil
+func (h Headcount) Uncounted() (err error) {
+	if h.Astray+h.Syncing > 0 {
+		err = fmt.Errorf("some members run but cannot help: %d missed a change of cohort and did not catch up, and %d cannot write to disk", h.Astray, h.Syncing)
 	}
-	return fmt.Errorf("some members run but cannot help: %d missed a change of cohort and did not catch up, and %d cannot write to disk", h.Astray, h.Syncing)
+	if h.Outdated > 0 {
+		err = errors.Join(err, fmt.Errorf("%d members do not say which recoveries they know of: have their owners install this release", h.Outdated))
+	}
+	return err
 }
 
-// Headcount weighs the answers to cues so far. rivals are as for Plan.Beside.
+// Headcount weighs the answers so far. rivals are as for Plan.Beside, and those that members name are added.
 func (c *Canvass) Headcount(rivals ...wire.Cohort) Headcount {
-	var count Headcount
-	for member, presence := range c.present {
-		switch {
-		case c.canState(member):
-			count.Present++
-		case presence.Cohort != c.lost.ID:
-			count.Astray++
-		default:
-			count.Syncing++
-		}
-	}
+	count := c.sortAnswers()
 	var survivors []wire.Key
 	var next []wire.Cohort
 	named := map[wire.Hash]int{}
 	for member, presence := range c.present {
-		if !c.canState(member) {
+		if !c.canHalt(member) || c.IsEmpty(member) {
 			continue
-		}
-		if presence.Halted {
-			count.Halted++
 		}
 		if !presence.Blank {
 			survivors = append(survivors, member)
@@ -95,7 +87,37 @@ func (c *Canvass) Headcount(rivals ...wire.Cohort) Headcount {
 		}
 	}
 	count.Survivors, count.Bears = bound(c.lost, next, survivors)
+	if spare := mayHide(c.lost, next, survivors); spare < 0 {
+		count.Bears = min(count.Bears, spare)
+	}
+	testimony, stored := c.Testimony()
+	for _, word := range testimony {
+		if word.Forked {
+			count.Forked = append(count.Forked, word.Holder)
+		}
+	}
+	rivals = slices.Concat(rivals, stored)
 	count.Rivalled = bearsBeside(rivals, survivors) < 0
-	count.Unfenced = checkFenced(c.trust, c.lost, slices.Concat(next, rivals), c.canState)
+	count.Unfenced = checkFenced(c.trust, c.lost, next, rivals, c.canHalt)
+	return count
+}
+
+func (c *Canvass) sortAnswers() (count Headcount) {
+	for member, presence := range c.present {
+		if presence.Halted {
+			count.Halted++
+		}
+		switch {
+		case c.canHalt(member) && c.IsEmpty(member):
+		case c.canHalt(member):
+			count.Present++
+		case presence.Cohort != c.lost.ID && !presence.Halted:
+			count.Astray++
+		case c.synced[member]:
+			count.Outdated++
+		default:
+			count.Syncing++
+		}
+	}
 	return count
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/genesis"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/revival"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -90,7 +89,11 @@ func TestPlans(t *testing.T) {
 	} {
 		plan, err := revival.NewPlan(a.trust, a.Cohort, c.statements)
 		require.NoError(t, err, name)
-		require.Equal(t, wire.Start{Height: c.height + 1<<32}, plan.Revived.Start, name)
+		require.Equal(t, c.height, plan.Tip.Base.Height, name)
+		require.Equal(t, wire.Start{Height: plan.Revived.Start.Height}, plan.Revived.Start, name)
+		require.EqualValues(t, 1, (plan.Revived.Start.Height-c.height)>>32, name)
+		require.False(t, revival.LeavesOut(&plan.Revived.Cohort, &a.Cohort.Cohort, &wire.Base{Height: c.height}), name)
+		require.True(t, revival.LeavesOut(&plan.Revived.Cohort, &a.Cohort.Cohort, &wire.Base{Height: c.height + 1}), name)
 		require.Equal(t, c.bears, plan.Bears, name)
 		require.Len(t, plan.Revived.Voters, c.voters, name)
 		again, err := revival.NewPlan(a.trust, a.Cohort, plan.Statements)
@@ -154,7 +157,7 @@ func TestFalseStatementsAreRefused(t *testing.T) {
 	}
 }
 
-func TestNoPlanLeavesASuperMajorityFree(t *testing.T) {
+func TestNoPlanLeavesAMajorityFree(t *testing.T) {
 	a := newArc(t)
 	v := a.Voters
 	later := []wire.Cohort{{Voters: slices.Concat(v[1:], a.Standbys[:1])}}
@@ -165,32 +168,46 @@ func TestNoPlanLeavesASuperMajorityFree(t *testing.T) {
 		rivals     []wire.Cohort
 		fenced     bool
 	}{
-		"f have halted":               {a.say(v[:6], 5), nil, false},
-		"one more has":                {a.say(v[:7], 5), nil, true},
-		"standbys fence nothing":      {slices.Concat(a.say(v[:6], 5), a.say(a.Standbys, 5)), nil, false},
-		"wiped voters do":             {slices.Concat(a.say(v[:1], 5), a.say(v[1:7], 0, wiped)), nil, true},
-		"so do those at other blocks": {slices.Concat(a.say(v[:4], 5), a.say(v[4:7], 4)), nil, true},
-		"the next cohort is free":     {a.say(v[:7], 5, handsOver), nil, false},
-		"the next cohort is not":      {a.say(v[:8], 5, handsOver), nil, true},
-		"a rival is free":             {a.say(v[:7], 5), later, false},
+		"nine have halted":            {a.say(v[:9], 5), nil, false},
+		"one more has":                {a.say(v[:10], 5), nil, true},
+		"standbys fence nothing":      {slices.Concat(a.say(v[:9], 5), a.say(a.Standbys, 5)), nil, false},
+		"wiped voters do":             {slices.Concat(a.say(v[:1], 5), a.say(v[1:10], 0, wiped)), nil, true},
+		"so do those at other blocks": {slices.Concat(a.say(v[:6], 5), a.say(v[6:10], 4)), nil, true},
+		"the next cohort is free":     {a.say(v[:10], 5, handsOver), nil, false},
+		"the next cohort is not":      {a.say(v[:11], 5, handsOver), nil, true},
+		"a rival is free":             {a.say(v[:10], 5), []wire.Cohort{{Voters: v[7:]}}, false},
 	} {
 		plan, err := revival.NewPlan(a.trust, a.Cohort, c.statements)
 		require.NoError(t, err, name)
-		require.Equal(t, c.fenced, plan.CheckFenced(a.trust, plan.Others(c.statements), c.rivals) == nil, name)
+		require.Equal(t, c.fenced, plan.Weigh(a.trust, a.testify(c.statements, plan.Revived.ID), c.rivals) == nil, name)
 	}
 
-	plan, err := revival.NewPlan(a.trust, a.Cohort, a.say(v[:6], 5))
+	nine, tenth := a.say(v[:9], 5), a.say(v[9:10], 5)
+	plan, err := revival.NewPlan(a.trust, a.Cohort, nine)
 	require.NoError(t, err)
-	require.ErrorContains(t, plan.CheckFenced(a.trust, a.say(v[:6], 4), nil), "write-off '*' KEY --steward", "nobody counts twice")
-	forged := a.say(v[:1], 4, func(f *wire.Final) { f.Member = v[6].ID })
-	require.ErrorContains(t, plan.CheckFenced(a.trust, forged, nil), "signature is false")
+	weigh := func(more []wire.Testimony) error {
+		return plan.Weigh(a.trust, slices.Concat(a.testify(nine, plan.Revived.ID), more), nil)
+	}
+	require.ErrorContains(t, weigh(a.testify(nine, plan.Revived.ID)), "write-off '*' KEY --steward", "nobody counts twice")
+	require.ErrorContains(t, weigh(a.testify(tenth)), "write-off '*' KEY --steward", "it has not stored the draft")
+	require.ErrorContains(t, weigh(a.testify(tenth, plan.Revived.ID, wire.Hash{1})), "a recovery that the draft leaves out")
+	forged := a.testify(nine[:1], plan.Revived.ID)
+	forged[0].Holder = v[9].ID
+	require.ErrorContains(t, weigh(forged), "signature is false")
+}
+
+// testify has the members that gave some statements say what they have stored.
+func (a *arc) testify(statements []wire.Final, stored ...wire.Hash) (testimony []wire.Testimony) {
+	for _, final := range statements {
+		word := wire.Testimony{Arc: a.Arc, Holder: final.Member, Stored: stored, Blank: final.Blank}
+		revival.SignTestimony(a.trust, a.signers[final.Member], &word)
+		testimony = append(testimony, word)
+	}
+	return testimony
 }
 
 // Versions are made of heights.
 func TestRivalRecoveriesGiveOutOtherVersions(t *testing.T) {
-	if openbug.Fails(t, "OP5") {
-		return
-	}
 	a := newArc(t)
 	one, err := revival.NewPlan(a.trust, a.Cohort, a.say(a.Voters[:9], 5))
 	require.NoError(t, err)

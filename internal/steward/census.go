@@ -122,7 +122,7 @@ func (c *census) checkSilent() error {
 func (c *census) poll(ctx context.Context, patience time.Duration, root identity.Signer, cohort *lineage.Proved) error {
 	var count *revival.Canvass // it only counts, and reaches the members that cannot be dialled
 	c.loop.Call(func() {
-		count = revival.NewCanvass(c.loop, c.trust, c.self, root, cohort.Cohort, nil)
+		count = revival.NewCount(c.loop, c.trust, c.self, root, cohort.Cohort, nil)
 		c.counts = append(c.counts, count)
 	})
 	defer c.loop.Call(func() {

@@ -96,7 +96,7 @@ func (r *rollCall) convince(ctx context.Context, patience time.Duration, root id
 				seeds = append(seeds, wire.Hint{ID: voter, Addr: addr})
 			}
 		}
-		count = revival.NewCanvass(r.loop, r.trust, r.self, root, cohort, seeds)
+		count = revival.NewCount(r.loop, r.trust, r.self, root, cohort, seeds)
 		r.counts = append(r.counts, count)
 	})
 	r.until(ctx, patience, func() bool {

@@ -66,22 +66,29 @@ func (r *recovery) close() {
 // checkCount gives every reason not to halt the survivors.
 func (r *recovery) checkCount(ctx context.Context, acceptLoss bool) (survivors int, err error) {
 	var count revival.Headcount
+	var public bool
 	enough := func() bool {
-		count = r.canvass.Headcount(r.rivals...)
-		return count.Bears >= 0 && !count.Rivalled || acceptLoss && count.Present > 0 && count.Unfenced == nil
+		count, public = r.canvass.Headcount(r.rivals...), r.canvass.CanCoordinate()
+		return public && (count.Bears >= 0 && !count.Rivalled || acceptLoss && count.Unfenced == nil)
 	}
 	r.visit.until(ctx, r.patience, enough)
 	r.visit.until(ctx, haltWait, func() bool { return enough() || count.Syncing == 0 })
-	switch err = cmp.Or(ctx.Err(), r.look.checkNewest(r.lost.Cohort)); {
+	err = cmp.Or(ctx.Err(), r.look.checkNewest(r.lost.Cohort))
+	r.visit.loop.Call(func() { enough() }) // more have answered meanwhile
+	switch {
 	case err != nil:
 	case count.Present == 0:
 		err = noneAnswered(r.lost.Arc.Arc)
+	case count.Forked != nil && !acceptLoss:
+		err = fmt.Errorf("this run has halted nobody: %w", twoHistories(count.Forked))
 	case count.Bears < 0 && !acceptLoss:
-		err = fmt.Errorf("%d of %d voters survive, and this run has halted none: %w", count.Survivors, len(r.lost.Voters), TooFew(count.Bears))
+		err = fmt.Errorf("%d of %d voters survive, and this run has halted none: %w", count.Survivors, len(r.lost.Voters), tooFew(count.Bears))
 	case count.Rivalled && !acceptLoss:
 		err = fmt.Errorf("this run has halted nobody: %w", ErrRival)
 	case count.Unfenced != nil:
 		err = fmt.Errorf("this run has halted nobody: %w", count.Unfenced)
+	case !public:
+		err = fmt.Errorf("this run has halted nobody: %w", revival.NonePublic(r.lost.Cohort))
 	}
 	if err != nil {
 		err = errors.Join(err, count.Uncounted())
@@ -94,16 +101,60 @@ func (r *recovery) halt(ctx context.Context, order *wire.SignedHalt, acceptLoss 
 	if _, err := r.checkCount(ctx, acceptLoss); err != nil {
 		return nil, nil, err
 	}
+	defer r.visit.loop.Call(r.canvass.Stop)
 	plan, peers, err := r.visit.canvass(ctx, r.patience, r.canvass, order, r.lost.Cohort)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; survivors may have halted, so run `ringcohort recover` again", err)
 	}
-	var others []wire.Final
-	r.visit.loop.Call(func() { others = plan.Others(r.canvass.Statements()) })
-	if err := plan.CheckFenced(r.visit.trust, others, r.rivals); err != nil && acceptLoss {
-		return nil, nil, fmt.Errorf("too few of those that answered have halted: %w", err)
+	if !acceptLoss { // a nominee would hold up later drafts, so none is stored in vain
+		if plan, err = r.lossless(plan); err != nil {
+			return nil, nil, fmt.Errorf("the survivors have halted, but %w", err)
+		}
 	}
-	return &Revival{Statements: plan.Statements, Revived: plan.Revived.Cohort, Peers: peers, Others: others, Order: *order}, plan, nil
+	draft := &Revival{Statements: plan.Statements, Revived: plan.Revived.Cohort, Peers: peers, Order: *order}
+	if err := r.nominate(ctx, draft, *plan, acceptLoss); err != nil {
+		return nil, nil, fmt.Errorf("the survivors have halted, but %w", err)
+	}
+	return draft, plan, nil
+}
+
+// lossless gives a plan that keeps every saved write. If an earlier draft could serve beside the best one, it tries that draft again.
+func (r *recovery) lossless(best *revival.Plan) (*revival.Plan, error) {
+	var statements []wire.Final
+	var rivals []wire.Cohort
+	r.visit.loop.Call(func() {
+		_, stored := r.canvass.Testimony()
+		statements, rivals = r.canvass.Statements(), slices.Concat(r.rivals, stored)
+	})
+	if best.Beside(rivals); !best.Rivalled {
+		return best, CheckLossless(best)
+	}
+	for _, record := range rivals {
+		rival := &lineage.Cohort{Cohort: record}
+		its := slices.DeleteFunc(slices.Clone(statements), func(f wire.Final) bool { return !rival.Has(f.Member) })
+		if plan, err := revival.NewPlan(r.visit.trust, r.lost.Cohort, its); err == nil && plan.Tip.Hash() == best.Tip.Hash() {
+			if plan.Beside(rivals); plan.Bears >= 0 {
+				return plan, nil
+			}
+		}
+	}
+	return nil, ErrRival
+}
+
+// nominate has the survivors store a plan's cohort, and adds their testimony to its draft.
+func (r *recovery) nominate(ctx context.Context, draft *Revival, plan revival.Plan, acceptLoss bool) (err error) {
+	r.visit.loop.Call(func() { r.canvass.Nominate(plan.Revived) })
+	r.visit.until(ctx, r.patience, r.canvass.AllStored)
+	r.visit.until(ctx, haltWait, func() bool {
+		testimony, stored := r.canvass.Testimony()
+		draft.Testimony, draft.Rivals = testimony, revival.Without(slices.Concat(r.rivals, stored), plan.Revived.ID)
+		weighed := plan
+		if err = weighed.Weigh(r.visit.trust, draft.Testimony, draft.Rivals); err == nil && !acceptLoss {
+			err = CheckLossless(&weighed)
+		}
+		return err == nil || r.canvass.AllStored()
+	})
+	return cmp.Or(ctx.Err(), err)
 }
 
 // halted is what became of one arc of an order.
@@ -127,23 +178,13 @@ func (s *Steward) haltAll(ctx context.Context, access Access, order *Order, acce
 			h.revival, h.plan, h.err = h.halt(ctx, halts[i], acceptLoss)
 		}
 		if h.err == nil && len(halts) > 1 { // or one arc would keep the others' checkpoint from being signed
-			h.err = cmp.Or(checkLossless(*h.plan, h.rivals), h.look.checkNewest(h.lost.Cohort))
+			h.err = h.look.checkNewest(h.lost.Cohort)
 		}
 		if len(halts) > recoveriesAtOnce {
 			h.close()
 		}
 	})
 	return arcs
-}
-
-func checkLossless(plan revival.Plan, rivals []wire.Cohort) error {
-	switch plan.Beside(rivals); {
-	case plan.Rivalled:
-		return ErrRival
-	case plan.Bears < 0:
-		return TooFew(plan.Bears)
-	}
-	return nil
 }
 
 // DraftRevival halts the survivors of an order's arcs for good, and drafts the checkpoint that revives them. In each arc it

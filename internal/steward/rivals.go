@@ -5,17 +5,17 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lanternfield/ringcohort/internal/revival"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// A recovery needs only f + 1 survivors, so one cohort has room for two that share none. Survivors cannot
-// keep both from serving, but stewards can: a majority of the council signs each, so somebody signs both.
-// She then demands survivors that show the first never to have begun.
+// Survivors remember the recoveries that were drafted from them (package revival). Stewards remember too, which still helps
+// where survivors lie, or were written off: a majority of the council signs each recovery, so somebody signs both.
 
 // ErrRival refuses a recovery that may replace another.
-var ErrRival = errors.New("another recovery of this arc may be serving, and what it has saved would be lost. " +
-	"Start its survivors, or reach them with --via, and run `ringcohort recover` again. If they are gone for good, add --accept-loss")
+var ErrRival = errors.New("another recovery of this arc may be serving, and what it has saved would be lost. Finish that one, " +
+	"or start its survivors, reach them with --via, and run `ringcohort recover` again. If they are gone for good, add --accept-loss")
 
 // rivalsAt lists the cohorts with which this steward has signed to begin a generation of an arc.
 func (s *Steward) rivalsAt(arc ring.Arc, generation uint32) (rivals []wire.Cohort) {
@@ -28,12 +28,7 @@ func (s *Steward) rivalsAt(arc ring.Arc, generation uint32) (rivals []wire.Cohor
 }
 
 func (s *Steward) addRivals(r *Revival) {
-	for _, rival := range s.rivalsAt(r.Revived.Arc.Arc, r.Revived.Generation) {
-		same := func(c wire.Cohort) bool { return c.Hash() == rival.Hash() }
-		if !same(r.Revived) && !slices.ContainsFunc(r.Rivals, same) {
-			r.Rivals = append(r.Rivals, rival)
-		}
-	}
+	r.Rivals = revival.Without(slices.Concat(r.Rivals, s.rivalsAt(r.Revived.Arc.Arc, r.Revived.Generation)), r.Revived.Hash())
 }
 
 func isMajority(council *wire.Council) bool { return 2*int(council.Threshold) > len(council.Stewards) }

@@ -53,8 +53,3 @@ type Presence struct {
 	Next          []Cohort
 	Signature     Signature
 }
-
-func init() {
-	register(125, &Cue{})
-	register(190, &Presence{})
-}

@@ -16,8 +16,3 @@ type NotHalted struct {
 	Query     HaltQuery
 	Signature Signature
 }
-
-func init() {
-	register(232, &HaltQuery{})
-	register(233, &NotHalted{})
-}

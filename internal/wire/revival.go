@@ -42,8 +42,3 @@ type Finals struct {
 	Cohort     Hash
 	Statements []Final
 }
-
-func init() {
-	register(120, &FinalAsk{})
-	register(121, &Finals{})
-}

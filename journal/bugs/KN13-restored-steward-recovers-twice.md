@@ -1,17 +1,16 @@
-# KN13: a steward whose directory is restored can recover an arc twice, which loses one side's writes
-
-**Open.** If the stewards recover an arc on one side of a cut, and their files then forget that, they can recover it on the other side too, without `--accept-loss`. One side's confirmed writes are lost.
-
-**Concerns** saved data.
+# KN13: a steward whose directory is restored could recover an arc twice, which lost one side's writes
 
 **Found by** a tester of old suspicions, on real processes.
 
 **Shows.** A lone steward recovered three voters of seven, and then the other four from a backup of her directory. Both runs said that every saved write was kept.
 
-**Cause.** Only stewards' files remember an earlier recovery.
+**Cause.** Only stewards' files remembered an earlier recovery.
 
-**To try.** Need more than half of the voters for a recovery without loss, and have the survivors store the cohort that they were drafted into, and report it as a rival. That changes what a voter signs, so it needs its model first.
+**Fix.** A majority of the voters store each draft, and testify to all that they have stored. A recovery without loss must be unable to serve beside any of those. [The design](../one-recovery.md) has the options and the model.
+That also ends what [R350](R350-two-recoveries.md) left: two finished drafts that both serve.
+
+**Cost.** A recovery without loss takes 10 survivors of 19, and not 7.
 
 **Failed.** A majority alone is not enough, by reasoning. Of 10 survivors of 19, 7 can serve while 3 never hear of the checkpoint. Those 3 and the other 9 are a majority too.
 
-**Test.** `TestARestoredStewardCannotRecoverAnArcTwice`, marked.
+**Tests.** `TestARestoredStewardCannotRecoverAnArcTwice`, `TestSurvivorsRememberARecoveryThatItsStewardHasForgotten`, `TestTheLastSignerLooksAgainForARivalsVoters`, `TestNoLiarsThatARecoveryBearsCanMakeARivalServe`.

@@ -1,13 +1,14 @@
-# OP11: `recover` gives up a second history without `--accept-loss`
+# OP11: `recover` gave up a second history without `--accept-loss`
 
-**Open.** If over f disks went back unnoticed and an arc has two histories, `recover` can keep the serving one, give up a running holder's other one, and say that every saved write is kept.
-
-**Concerns** saved data.
+**Showed.** Over f disks went back unnoticed, and an arc had two histories. `recover` kept the serving one, gave up a running holder's other one, and said that every saved write was kept.
 
 **Found by** the author of OP6's fix, on real processes.
 
-**Cause.** By reading: a holder that a fork has halted looks like one that an order has, so `recover` takes the serving arc for one whose recovery was begun.
+**Cause.** A holder that a fork had halted looked like one that an order had, so `recover` took the serving arc for one whose recovery was begun.
 
-**To try.** Have a holder's answer to a cue say that it is forked, and then need `--accept-loss`.
+**Fix.** A holder's [testimony](../one-recovery.md) says whether it has met another history. The members are asked, and so is every other peer that the steward dials. One such word needs `--accept-loss`:
+before anyone is halted, at each signature, and again at the last.
 
-**Test.** `TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless`, marked.
+**Cost.** One liar can make a recovery need the flag. The refusal names it. A holder that the steward does not reach cannot be heard.
+
+**Test.** `TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless`.

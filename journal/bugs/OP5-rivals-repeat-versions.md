@@ -1,13 +1,15 @@
-# OP5: two recoveries of one arc give out the same versions
+# OP5: two recoveries of one arc gave out the same versions
 
-**Open.** If an arc is recovered twice, a version from the losing side can pass a guard on the winning side, and overwrite a value that its writer never saw.
-
-**Concerns** saved data.
+**Showed.** An arc was recovered twice. A version from the losing side passed a guard on the winning side, and overwrote a value that its writer never saw.
 
 **Found by** a tester of the operators' tools, on real processes.
 
-**Cause.** Every recovery from one block starts at the same height.
+**Cause.** Every recovery from one block started at the same height.
 
-**To try.** Refusing a second recovery ([R531](R531-loser-serves-until-denied.md)) would close it. Otherwise offset the start by the survivors' lowest seat. `LeavesOut` must then allow for that, and in version 0.4 does not.
+**Fix.** A revived cohort starts higher by a further 32 bits of its own record's hash. A stale guard then passes by a chance of 1 in 2^32.
 
-**Test.** `TestRivalRecoveriesGiveOutOtherVersions`, marked.
+**Rejected.** An offset by the survivors' lowest seat is the same for two rivals that share that voter, or that come from different epochs.
+
+**Cost.** Heights leave room for at least 32,768 recoveries of an arc, and not 65,536. A peer of version 0.4 tells only by their time that its blocks were left out.
+
+**Test.** `TestRivalRecoveriesGiveOutOtherVersions`.

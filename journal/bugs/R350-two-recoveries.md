@@ -17,4 +17,4 @@ needs `--accept-loss` if its survivors have died since. Drafts have two more opt
 
 **What failed.** Asking for more survivors was worked out, and not built. A voter may give its statement and miss the checkpoint, and so count for both sides. Two sets then exclude each other only from 12 of 19, or more with standbys.
 
-**Left.** A steward who restores her directory forgets what she signed. And two finished drafts of one recovery can both serve if the older is completed second, while the voters that they share have missed the newer one's publication.
+**Since.** Survivors remember drafts too ([KN13](KN13-restored-steward-recovers-twice.md)), since a steward who restores her directory forgets what she signed.

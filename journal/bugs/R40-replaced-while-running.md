@@ -21,7 +21,7 @@ A tester of the operators' tools found that voters which have been off for over 
 - A steward who had signed a recovery whose survivors then died could not sign the write-off. An unfinished recovery now holds up only checkpoints that change nothing else.
 - Voters that came back and saved a write stop serving when they hear of the write-off. An unpublished recovery then passed [R43](R43-overtaken-recovery.md)'s check, and was published over that write. It is now dropped if a voter that it left out answers.
 
-**Tests.** `TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun`, `TestEverySignerChecksOfflineThatNoSuperMajorityIsLeftFree`, `TestNoPlanLeavesASuperMajorityFree`,
+**Tests.** `TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun`, `TestEverySignerChecksOfflineThatNoSuperMajorityIsLeftFree`, `TestNoPlanLeavesAMajorityFree`,
 `TestOnlyMissingVotersOfAnArcThatIsOutAreWrittenOff`, `TestAnUnpublishedRecoveryDoesNotUndoWhatReturningVotersSaved`.
 `TestACohortThatWasReplacedWhileItRanLosesNoWrite` signs without the commands' checks, and stays marked. `TestHoldersSayThatARecoveryLeftTheirBlocksOut` shows the warning that follows it.
 

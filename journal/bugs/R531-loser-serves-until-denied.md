@@ -16,8 +16,16 @@ Empty blocks and handoffs go on. Stopping outright was tried for R371, and leave
 **Tests.** `TestALoserThatHasTheWinnersCheckpointConfirmsNoWrite`, which was marked, `TestALoserThatServesNoClientCanStillBeChosenIfTheWinnerIsGone` and `TestARetiredCohortSignsNoReadAndNoEntriesButStillVotes`.
 The models leave recoveries out, and the rule only withholds signatures, which any voter in them may do.
 
-**Open.** With `--accept-loss`, stewards can recover an arc on both sides of a cut. What the loser confirms before the winner's checkpoint reaches it is lost.
+**Also fixed.** `--accept-loss` alone let stewards recover both sides of a cut. Now every recovery [leaves no majority free](../one-recovery.md), so one side is refused (`TestAcceptingLossDoesNotLetTwoRecoveriesServe`).
+
+**Open.** Stewards who know nothing of a recovery behind a cut can make a second with `--accept-loss`, if voters have been written off or wiped. What the loser confirms before the sides meet is lost.
 
 **Concerns** saved data.
 
-`TestAcceptingLossDoesNotLetTwoRecoveriesServe` is marked for that. Until then it heard nothing that it would not have heard as the only recovery. So the second recovery must be refused until the first is fenced, as for [KN13](KN13-restored-steward-recovers-twice.md).
+`TestAWriteOffDoesNotLetTwoRecoveriesServe` is marked for that. `recover` says that nothing shows that no other recovery is serving.
+
+**Why no fix is possible.** Let a majority of the voters be dead or wiped. Before that they may have been recovered behind a cut, and have handed the arc on to newcomers there.
+The survivors and a steward who does not remember it see the same either way, and the first recovery hears nothing that it would not hear alone. Only refusing every recovery from a minority would be safe, and that loses the whole arc.
+
+**Considered.** A minority could also be made to write off every voter seated after its own last. That stops two sides that both outlive the voters which they write off, as in the marked test, but not the case above.
+It would leave an arc out for as long as one particular owner cannot be asked.

@@ -1,13 +1,13 @@
-# ST5: running voters that have no copy count as missing
+# ST5: running voters that have no copy counted as missing
 
-**Open.** If too few voters are left to give wiped ones a copy, `recover` lists those as missing although they run, and `write-off` revokes them.
-
-**Concerns** stewards.
+**Showed.** Too few voters were left to give wiped ones a copy. `recover` listed those as missing although they ran, and `write-off` revoked them.
 
 **Found by** a tester of the stewards' commands, on real processes.
 
-**Cause.** A holding answers no cue or order until it has a replica, and a halt is stored by the replica.
+**Cause.** A holding answered no cue or order until it had a replica, and a halt was stored by the replica.
 
-**To try.** Let a holding with no copy store a halt, and sign a blank statement. That changes what a voter signs, so it needs its model first. Answering alone would leave the arc with no way out.
+**Fix.** A holding with no copy answers, stores the halt and the draft, and says so in its [testimony](../one-recovery.md). It gives no statement, and gets no seat.
 
-**Test.** `TestWipedVotersThatRunHaltForARecovery`, marked.
+**Cost.** None.
+
+**Test.** `TestWipedVotersThatRunHaltForARecovery`.

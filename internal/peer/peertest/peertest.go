@@ -29,6 +29,8 @@ type Config struct {
 	Voters, Standbys uint8
 	// Depth makes 2^Depth arcs.
 	Depth *uint8
+	// LastSeatFirst makes peer 0 the last voter of the first arc, so that half of the voters can be recovered if it is among them.
+	LastSeatFirst bool
 	// Tune may change a peer's options each time that it starts.
 	Tune func(i int, options *peer.Options)
 }
@@ -95,6 +97,14 @@ func (r *Ring) start() (err error) {
 	}
 	if r.Ring, err = steward.MakeRing(plan); err != nil {
 		return err
+	}
+	if r.config.LastSeatFirst {
+		voters := r.Founding.Cohorts[0].Voters
+		for i := range r.Peers {
+			if r.Peers[i].ID == voters[len(voters)-1].ID {
+				r.Peers[0], r.Peers[i] = r.Peers[i], r.Peers[0]
+			}
+		}
 	}
 	var starts errgroup.Group
 	for i := range r.Running {

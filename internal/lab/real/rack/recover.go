@@ -61,7 +61,7 @@ func (r *Rack) revive(s *steward.Steward, access steward.Access, order *steward.
 		if plan, err := s.Weigh(draft, revival); err != nil {
 			return 0, prospects, err
 		} else if plan.Bears < 0 {
-			return 0, prospects, steward.TooFew(plan.Bears)
+			return 0, prospects, steward.CheckLossless(plan)
 		}
 	}
 	if _, err := s.SignCheckpoint(draft); err != nil {
