@@ -112,6 +112,12 @@ func Inherit(disk kv.Reader, next *lineage.Cohort) kv.Change {
 	return (&journal{next.ID}).put(ancestryRecord, new((&journal{next.Previous}).milestones(disk)))
 }
 
+// noteLeap begins a revived cohort's ancestry with one milestone for all the heights below its start. A rival recovery may have blocks there.
+func noteLeap(revived *lineage.Cohort) kv.Change {
+	leap := wire.Milestone{Since: 1, Height: revived.Start.Height, Block: shortHash(revived.ID)}
+	return (&journal{revived.ID}).put(ancestryRecord, &wire.Ancestry{Milestones: []wire.Milestone{leap}})
+}
+
 // Complete adds the milestones from before a copy.
 func Complete(disk kv.Reader, cohort wire.Hash, earlier []wire.Milestone) kv.Change {
 	j := journal{cohort}

@@ -51,7 +51,9 @@ func (d *descent) stopAskingOutgoing() {
 
 func (an *ancestry) lastTerm(h *holding) []wire.Milestone {
 	all := blocklog.Ancestry(an.Disk, h.cohort.ID).Milestones
-	return slices.DeleteFunc(slices.Clone(all), func(m wire.Milestone) bool { return m.Since != all[len(all)-1].Since })
+	return slices.DeleteFunc(slices.Clone(all), func(m wire.Milestone) bool {
+		return m.Since != all[len(all)-1].Since || m.Since == 1 && h.cohort.Generation > 0 // a recovery's leap is no term
+	})
 }
 
 // mayGiveUp reports whether a holding's data may yield to a later cohort's, or to its own cohort's.

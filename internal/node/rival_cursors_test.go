@@ -13,7 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
-// Both recoveries have one generation, and count their blocks from one height.
+// Both recoveries have one generation.
 func TestAFollowerOfTheLosingRecoveryStartsAgainWithTheWinner(t *testing.T) {
 	t.Parallel()
 	w, loser, winner, heal := cutInHalves(t)

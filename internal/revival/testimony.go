@@ -56,7 +56,7 @@ func (c *Canvass) noteTestimony(m *wire.Nominees) {
 	old := c.testified[word.Holder]
 	switch {
 	case word.Asker != c.cue.Asker || word.Arc != c.cue.Arc || word.Generation != c.cue.Generation:
-	case !c.lost.Has(word.Holder) && !(word.Forked && c.isOutsider(word.Holder)):
+	case !c.lost.Has(word.Holder) && (!word.Forked || !c.isOutsider(word.Holder)):
 	case old != nil && len(word.Stored) < len(old.Testimony.Stored):
 	case !c.trust.Holds(testimonyClaim(c.trust, *word)):
 	case slices.EqualFunc(m.Nominees, word.Stored, func(n wire.Nominee, id wire.Hash) bool { return n.Cohort.Hash() == id && CheckNominee(c.trust, &n) }):

@@ -144,7 +144,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [KN9](KN9-mistyped-file-overwrote-a-key.md) | a mistyped file overwrote a sound key while another arc was out (also J8) | fixed | `TestAnEmptyAppsVerdictLetsNoMistypedFileOverwriteAKeyWhileAnArcIsOut` |
 | [KN10](KN10-sound-counter-left-the-export.md) | a sound counter dropped out of exports | fixed | `TestAFileThatIsLostLaterHidesNoNameThatItCouldRead` |
 | [KN12](KN12-no-steward-left.md) | two stewards put each other out, and none was left (also J22) | fixed | `TestTwoStewardsCannotPutEachOtherOut` |
-| [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored can recover an arc twice, which loses one side's writes | **open** | `TestARestoredStewardCannotRecoverAnArcTwice` |
+| [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored could recover an arc twice, which lost one side's writes | fixed | `TestARestoredStewardCannotRecoverAnArcTwice` |
 | [KN14](KN14-leaving-with-a-seat.md) | `leave` succeeded on a wiped peer that still had a seat (also FD1) | fixed | `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft` |
 | [KN15](KN15-a-voter-passes-its-capacity.md) | a voter that nobody relieves passes its capacity (also J26) | **open** | `TestAVoterThatNobodyRelievesKeepsNearItsCapacity` |
 | [KN17](KN17-sigterm-waited-for-a-hung-disk.md) | SIGTERM waited for a hung disk (also J31) | fixed | `TestAPeerThatIsToldToStopDoesSoThoughItsDiskHangs` |
@@ -203,12 +203,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP2](OP2-one-put-spoilt-every-backup.md) | one put by a limited device made every backup unrestorable | fixed | `TestAKeyThatIsNamedLikeARecordSpoilsNoBackup` |
 | [OP3](OP3-a-peer-took-its-owners-files.md) | a peer overwrote and erased its owner's files (also CR3, FC5) | fixed | `TestNoHomeIsMadeOverItsOwnersFiles` |
 | [OP4](OP4-unbalanced-exports.md) | after a recovery that lost half of a payment, exports succeeded and none could be imported | fixed | `TestAnExportWhoseBalancesDoNotAddUpFailsAndCanStillBeImported` |
-| [OP5](OP5-rivals-repeat-versions.md) | two recoveries of one arc give out the same versions | **open** | `TestRivalRecoveriesGiveOutOtherVersions` |
+| [OP5](OP5-rivals-repeat-versions.md) | two recoveries of one arc gave out the same versions | fixed | `TestTheLosersClientsAndHoldersFollowWhicheverRecoveryStartsHigher` |
 | [OP6](OP6-forked-holder-has-no-way-out.md) | the holder of another history could neither be recovered from nor rejoin | fixed | `TestAForkedHolderShowsItsOwnCohortAndCanRejoin` |
 | [OP7](OP7-another-steward-lifts-a-quota.md) | another steward's plain `admit` lifted an app's quota | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
 | [OP8](OP8-old-revocation-stops-an-arc.md) | `invite` published an old revocation, and stopped an arc | fixed | `TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn` |
 | [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
-| [OP11](OP11-recover-picks-a-history.md) | `recover` gives up a second history without `--accept-loss` | **open** | `TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless` |
+| [OP11](OP11-recover-picks-a-history.md) | `recover` gave up a second history without `--accept-loss` | fixed | `TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
 | [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
@@ -610,7 +610,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [ST1](ST1-dropped-recovery-published.md) | a dropped recovery was published by signing its file again | fixed | `TestADroppedRecoveryIsNotPublishedFromItsFile` |
 | [ST2](ST2-dead-arc-is-healthy.md) | an arc that was out counted as healthy, and `recover --all` skipped it (also ST3, E48, J21) | fixed | `TestAnArcWhoseRunningVotersCannotServeIsOut` |
 | [ST4](ST4-revoke-stops-an-arc.md) | `revoke` stopped an arc when a running voter was out of the steward's reach | fixed | `TestARevocationDoesNotCountOnADeadVoterWhenAnotherIsOutOfReach` |
-| [ST5](ST5-wiped-voters-are-missing.md) | running voters that have no copy count as missing | **open** | `TestWipedVotersThatRunHaltForARecovery` |
+| [ST5](ST5-wiped-voters-are-missing.md) | running voters that have no copy counted as missing | fixed | `TestWipedVotersThatRunHaltForARecovery` |
 | [ST6](ST6-dismissal-undone.md) | a dismissal was undone when its steward left | fixed | `TestADismissalOutlastsTheStewardWhosePeersItNames` |
 | [ST7](ST7-draft-overwrites-recovery.md) | a new draft silently replaced an unfinished recovery | fixed | `TestANewDraftDoesNotReplaceAnUnfinishedRecovery` |
 | [ST8](ST8-growth-past-a-lowered-quota.md) | an app that is over a lowered quota goes on growing | **open** | `TestAnAppThatIsOverALoweredQuotaGrowsInNoArc` |
