@@ -10,15 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
 
 func TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J51") {
-		return
-	}
 	app := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}).App
 	file, err := app.Device(nil, []string{"g"}, false, time.Time{})
 	require.NoError(t, err)
@@ -41,4 +37,20 @@ func TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions(t *testing.T) {
 		assert.NoError(t, err)
 	}}.Run(t.Context(), io.Discard)
 	require.NoError(t, err)
+}
+
+func TestAGroupsLogShowsAKeyThatCameAndWent(t *testing.T) {
+	t.Parallel()
+	db := importedRing(t, `{"key":"{g}busy","number":1}`+"\n")
+	log, err := (&exporter{Export: Export{Client: oneGroup{Client: db}, Group: "g"}}).openGroupLog(t.Context())
+	require.NoError(t, err)
+	for key, harmless := range map[string]bool{"{g}busy": true, "{g}brief": false, "other": true} {
+		_, err = db.Add(t.Context(), key, 1)
+		require.NoError(t, err)
+		_, err = db.Delete(t.Context(), key)
+		require.NoError(t, err)
+		only, err := log.changedOnly(t.Context(), []string{"{g}busy"})
+		require.NoError(t, err)
+		require.Equal(t, harmless, only, key)
+	}
 }

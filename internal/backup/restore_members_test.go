@@ -314,3 +314,26 @@ func TestAPassOutlastsARestoreThatChangesItsMembersAddress(t *testing.T) {
 	_, err := phone.Balance(t.Context(), "", "hours")
 	require.NoError(t, err)
 }
+
+func TestTheRosterShowsAnAccountThatARestoreLeavesUnusable(t *testing.T) {
+	t.Parallel()
+	b, ctx := newTimeBank(t, 2), t.Context()
+	b.pay(t, 1, 0, 5)
+	require.NoError(t, b.RemoveMember(ctx, "m0", ""))
+	file := b.export(t, "")
+	_, err := b.Invite(ctx, "m0", 0)
+	require.NoError(t, err)
+	phone := b.phone(t, "m0")
+	_, err = Import{Client: b.backups, Replace: true, Progress: quiet}.Run(ctx, file)
+	require.NoError(t, err)
+	_, err = phone.Pay(ctx, b.addresses[1], 1, "hours")
+	require.ErrorIs(t, err, ringcohort.ErrDenied)
+	roster, err := b.Members(ctx)
+	require.NoError(t, err)
+	require.Zero(t, roster[0].Accounts[0].BudgetBytes)
+
+	require.NoError(t, b.OpenAccount(ctx, "m0", roster[0].Accounts[0]))
+	_, err = phone.Pay(ctx, b.addresses[1], 1, "hours")
+	require.NoError(t, err)
+	require.EqualValues(t, 4, b.balanceOf(t, 0))
+}

@@ -169,6 +169,9 @@ func (e *entry) limitTo(now *entry) {
 		if i := slices.IndexFunc(e.Shelved, func(held Account) bool { return held.Currency == saved.Currency }); i >= 0 {
 			held := e.Shelved[i]
 			e.Shelved = slices.Delete(e.Shelved, i, i+1)
+			if e.Pass == 0 && now.Pass != 0 { // the backup has no grant for it, and the entry must say so
+				held.BudgetBytes = 0
+			}
 			accounts = append(accounts, Account{saved.Currency, min(saved.CreditLimit, held.CreditLimit), min(saved.BudgetBytes, held.BudgetBytes)})
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -147,9 +146,6 @@ func TestVotersRepairWhenNoOutcomeGetsASuperMajority(t *testing.T) {
 
 func TestVotersRepairEveryArcInWhichTheyDiffer(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FE1") {
-		return
-	}
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 7}, Peers: simring.Servers(4), Arcs: 4, Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
 	const keys = 60
 	w.fill(keys)

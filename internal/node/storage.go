@@ -20,9 +20,8 @@ type storage struct {
 	leftovers   []*wire.Holding
 	spareCopies []*spareCopy
 	// leaving rings while the peer waits to see the cohorts that replaced it work.
-	leaving        *host.Alarm
-	nextExtraScrub time.Duration
-	purging        bool
+	leaving *host.Alarm
+	purging bool
 }
 
 type storageNeeds struct {
@@ -46,7 +45,8 @@ type storageNeeds struct {
 type storageState struct {
 	audit *handoff.Copy
 	// unscrubbed is set if the last audit came to no verdict.
-	unscrubbed bool
+	unscrubbed     bool
+	nextExtraScrub time.Duration
 	// successors has, for each cohort of the next epoch, a bit for each voter known to hold it.
 	successors map[wire.Hash]uint64
 }

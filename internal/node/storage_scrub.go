@@ -12,7 +12,7 @@ import (
 const (
 	// scrubGap is how often each holder reads all of an arc and compares it with the voters'.
 	scrubGap = 24 * time.Hour
-	// extraScrubGap paces the scrubs that follow a doubt or a failed one, since a liar can cause either.
+	// extraScrubGap paces an arc's scrubs that follow a doubt or a failed one, since a liar can cause either.
 	extraScrubGap = time.Hour
 )
 
@@ -36,9 +36,9 @@ func (st *storage) scrub() {
 		}
 		turn := st.scrubTurn(h.arc())
 		now := st.Host.Elapsed()
-		extra := now >= st.nextExtraScrub && (h.replica.TakeDoubt() || h.unscrubbed)
+		extra := now >= h.nextExtraScrub && (h.replica.TakeDoubt() || h.unscrubbed)
 		if extra {
-			st.nextExtraScrub = now + extraScrubGap
+			h.nextExtraScrub = now + extraScrubGap
 		}
 		switch last := st.Disk.Get(turn.Key); {
 		case last == nil && !extra:

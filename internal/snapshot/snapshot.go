@@ -167,7 +167,7 @@ func (s *snapshot) moveOne(ctx context.Context, pin *client.Pin, want wire.PinPh
 			return nil
 		}
 		if pause(ctx, wait); pin.Phase != wire.PinDraining || ctx.Err() != nil {
-			return client.Errorf(client.CodeUnavailable, "found no instant: arc %v split, or the app's transactions there did not end in time; retry", pin.Arc)
+			return client.Errorf(client.CodeUnavailable, "found no instant: arc %v split, the app's transactions there did not end in time, or backup devices have lately held its writes for too long; retry", pin.Arc)
 		}
 	}
 }

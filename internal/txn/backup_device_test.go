@@ -2,6 +2,7 @@ package txn_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,9 +32,6 @@ func TestOnlyItsAppsWordLetsAReadOnlyDevicePinAndItStillWritesNothing(t *testing
 }
 
 func TestABackupDeviceCannotHoldItsAppsWritesBackForGood(t *testing.T) {
-	if openbug.Fails(t, "J20") {
-		return
-	}
 	a, _, x, _ := twoArcs(t)
 	signer := a.Signer
 	for id := range uint64(20) {
@@ -47,4 +45,41 @@ func TestABackupDeviceCannotHoldItsAppsWritesBackForGood(t *testing.T) {
 		}
 	}
 	t.Fatal("the app could not write for a minute")
+}
+
+// secondsHeldByAThief is in how many of 1,000 a write is held back, while a backup device asks for a new hold in each.
+func secondsHeldByAThief(t *testing.T, hold time.Duration) (held int) {
+	a, _, x, _ := twoArcs(t)
+	signer := a.Signer
+	for id := range uint64(1000) {
+		a.asDevice(wire.Device{ReadOnly: true, Snapshots: true})
+		a.vote(a.pinRequest(id, wire.PinEnded))
+		pin := a.pinRequest(id+1, wire.PinHeld)
+		pin.Ops[0].Amount = hold.Milliseconds()
+		a.vote(pin)
+		a.Signer, a.Grant.Device = signer, nil
+		if !resultOf(a.vote(a.request(put(x, "v")))).Verdict.Yes() {
+			held++
+		}
+		a.Pass(time.Second)
+	}
+	return held
+}
+
+func TestABackupDevicesHoldsAreRationed(t *testing.T) {
+	t.Parallel()
+	require.InDelta(t, 30+1000/20, secondsHeldByAThief(t, 2*time.Second), 2)
+}
+
+func TestABackupDeviceHoldsNoWritePastItsTimeout(t *testing.T) {
+	if openbug.Fails(t, "J20") {
+		return
+	}
+	a, _, x, _ := twoArcs(t)
+	signer := a.Signer
+	a.asDevice(wire.Device{ReadOnly: true, Snapshots: true})
+	a.vote(a.pinRequest(1, wire.PinHeld))
+	a.Pass(5 * time.Second)
+	a.Signer, a.Grant.Device = signer, nil
+	a.do(put(x, "v"))
 }

@@ -70,6 +70,7 @@ func begin(layer *kv.Layer, at Context, count int, proposed bool) *block {
 	b.openTimeline()
 	b.openClosedReads()
 	b.advanceIndex()
+	b.chargeBequest()
 	b.advanceRecount()
 	b.advanceDue()
 	b.sweep() // first, because scanning a layer costs less while it is empty

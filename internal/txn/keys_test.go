@@ -23,7 +23,7 @@ func TestNoTwoKindsOfStoredKeyMeetWhateverIDsASenderPicks(t *testing.T) {
 			"head": head, "loan": loan, "item": itemKey(head, 0), "expiry": expiryKey(head), "garbage": garbageKey(head),
 			"size": b.groupSizeKey(head), "spending": spendingKey(head, wire.ShortID(n%2)), "log": changeLogKey(head), "buried": buriedKey(head),
 			"change": spaceChange.logged(head, 0), "tombstone": spaceTombstone.logged(head, 0), "index": indexKey(arc, app, head),
-			"usage": usageKey(arc, app), "lent": b.lentKey(app), "owed": b.owedKey(loan), "debtor": b.debtorKey(loan),
+			"usage": usageKey(arc, app), "lent": b.lentKey(app), "owed": b.owedKey(loan), "debtor": b.debtorKey(loan), "rested": b.restedKey(app),
 			"overhead": overheadKey(arc, app), "tombstones": tombstoneCountKey(arc, app), "erasures": erasuresKey(arc, app), "deletions": deletionsKey(arc, app),
 			"due": dueKey(head, 0), "due build": dueBuildKey(arc), "memo": spaceMemo.key(0, app, name.Key), "mark": sharedMarkKey(0, app, wire.ShortID(n%2)),
 			"used": usedIDKey(spaceMemo.key(0, app, name.Key)), "upkeep": upkeepKey(arc), "timeline": timelineKey(arc), "recount": recountKey(arc), "closed": closedSpanKey(arc, n%2),

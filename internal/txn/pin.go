@@ -135,6 +135,7 @@ func (p *part) movePin() {
 	if pin == nil && want == wire.PinHeld {
 		pin = p.addPin(all, op)
 	}
+	held := pin != nil && p.holds(*pin)
 	switch {
 	case pin == nil && want == wire.PinHeld:
 		pin = &wire.Pin{Phase: wire.PinDraining}
@@ -146,6 +147,9 @@ func (p *part) movePin() {
 		pin.Phase, pin.Stamp = wire.PinHeld, p.nextStamp()
 	case want == wire.PinReleased && pin.Phase == wire.PinHeld:
 		pin.Phase = wire.PinReleased
+	}
+	if held && !p.holds(*pin) && p.onCredit() {
+		p.spendCredit(p.Time - pin.HoldEnds)
 	}
 	p.savePins(all)
 	p.result.Verdict = wire.VerdictCommitted
@@ -171,9 +175,13 @@ func (p *part) addPin(all *pins, op *wire.Op) *wire.Pin {
 		p.Tally.Debt = max(p.Tally.Debt, sweepSteps)
 		return nil
 	}
+	hold := wire.Time(min(max(op.Amount, 0), MaxHold.Milliseconds()))
+	if p.onCredit() && !p.spendCredit(hold) {
+		return &wire.Pin{Phase: wire.PinEnded}
+	}
 	all.List = append(all.List, wire.Pin{
 		ID: op.Item, Phase: wire.PinDraining, Depth: p.Arc.Depth, Began: p.Time, Height: p.Height,
-		HoldEnds: p.Time + wire.Time(min(max(op.Amount, 0), MaxHold.Milliseconds())),
+		HoldEnds: p.Time + hold,
 		Quota:    p.allowance(),
 	})
 	return &all.List[len(all.List)-1]

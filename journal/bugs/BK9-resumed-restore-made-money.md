@@ -1,4 +1,4 @@
-# BK9: a resumed restore made or destroyed money (also E9)
+# BK9: a resumed restore made or destroyed money
 
 **Found by** a tester of backups, on real peers.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A currency's accounts are deleted and made 32 at a time, one transaction after another. With more than that, one account shows a false limit and balance until the restore has finished. Time was not measured.
 
-Voters still take any balance from an altered client with the app's own key, which can also give any account any credit.
+Voters still take any balance from an altered client with the app's own key, which can also give any account any credit ([E9](E9-the-owner-can-unbalance-a-currency.md)).

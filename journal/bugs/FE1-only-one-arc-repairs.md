@@ -1,13 +1,13 @@
-# FE1: voters that differ in several arcs repair only one an hour
-
-**Open.** If the same voters have come to differ in several arcs, as LK1 could make them under version 0.4, some of those arcs take no write until the voters are restarted again.
-
-**Concerns** stewards.
+# FE1: voters that differed in several arcs repaired only one an hour
 
 **Found by** a tester of LK1's fix, on real processes.
 
-**Cause.** A peer allows itself one extra scrub an hour, for all its arcs together, and only a coordinator doubts.
+**Showed.** Some of those arcs took no write until the voters were restarted again.
 
-**To try.** Pace scrubs by arc, and let every voter of a disputed block doubt. A liar can cause doubts, so the reading that it causes must stay bounded.
+**Cause.** A peer allowed itself one extra scrub an hour, for all its arcs together.
 
-**Test.** `TestVotersRepairEveryArcInWhichTheyDiffer`, marked.
+**Fix.** Each holding has its own hour. A peer still scrubs one at a time.
+
+**Test.** `TestVotersRepairEveryArcInWhichTheyDiffer` failed before.
+
+**Cost.** Liars in all of a peer's arcs can have it read each once an hour, where it read one.

@@ -10,6 +10,6 @@
 
 **Tests.** `TestAPassOutlastsARestoreThatChangesItsMembersAddress` shows it. `TestARestoreNamesTheMembersWhoseAddressesItChanges` has the way out.
 
-**To try.** Rewrite the file's address as the present one, in authors, accounts and histories.
+**Rejected, on paper.** The import could rewrite the file's address as the present one, in authors, accounts and histories. But apps keep addresses in their own keys and values too, and those would then name nobody, with no warning.
 
 A lost file's grant to the old address's account also stays unreadable, so exports warn of it until `--replace --unreadable` deletes it.

@@ -1,13 +1,17 @@
 # J20: a backup device can hold its app's writes back
 
-**Open.** Whoever has a file from `device --backup` can hold its app's writes back, and move its quota between arcs, until the stewards revoke it.
+**Open.** Whoever has a file from `device --backup` can hold each arc's writes back for 30 s in every 10 minutes, end the app's other snapshots, and move its quota between arcs, until the stewards revoke it.
 
 **Concerns** security.
 
 **Found by** a review, by reading.
 
-**Cause.** A snapshot holds writes for up to 30 s, and nothing keeps the next hold from beginning before the last has ended.
+**Cause.** A snapshot holds writes for up to 30 s, and nothing kept the next hold from beginning before the last had ended. So it could stop them for good.
 
-**Test.** `TestABackupDeviceCannotHoldItsAppsWritesBackForGood`.
+**Done.** Under rules 7, an app's read-only devices have 30 s of credit in each arc, which comes back 20 times more slowly than it is used (`txn/pin_credit.go`).
 
-**To try.** Have arcs remember when such a device's last hold ended, and take no other for several times as long as it lasted. That changes what voters compute, and has not been tried.
+**Cost.** A thief can use up the credit of the app's other backup devices. The app's own file needs none.
+
+**Why no more.** A hold that is too short to fail a write is also too short to reach every arc of a large ring.
+
+**Tests.** `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` failed before. `TestABackupDevicesHoldsAreRationed` has the bound, and `TestABackupDeviceHoldsNoWritePastItsTimeout` what is left.

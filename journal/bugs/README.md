@@ -17,7 +17,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK4](BK4-restore-gave-rights-back.md) | a restore gave back accounts, credit and removed members (also ME12, BK5, KN1) | fixed | `TestARestoreGivesBackNoAccountOrCredit` |
 | [BK6](BK6-trimmed-history-already-there.md) | an import called a trimmed history "already there" | fixed | `TestATrimmedHistoryIsNotCalledAlreadyThere` |
 | [BK7](BK7-a-backup-did-not-fit-an-equal-quota.md) | a backup did not fit the quota that it was made under | fixed | `TestARestoreMayBorrowAllOfAnEmptyArcsShare` |
-| [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money (also E9) | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
+| [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
 | [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
 | [BK11](BK11-a-near-miss-deletes-first.md) | a restore that missed its quota failed after deleting keys | fixed | `TestAFileOfTooManySmallKeysReplacesNothing` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
@@ -33,13 +33,16 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR6](CR6-sleeper-waits-for-the-wrong-half.md) | a member that missed a split waited for the half that was out | fixed | `TestAMemberThatMissedASplitJoinsTheHalfThatServes` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
+| [D7](D7-indexes-pass-the-room.md) | room does not allow for indexes | **open** | `TestAFullArcDoesNotGrowBySplitting` |
 | [D9](D9-a-recounted-ttl-had-no-new-version.md) | a ttl that was counted afresh gave its key no new version | fixed | `TestATTLThatIsCountedAfreshGivesItsKeyANewVersion` |
 | [D10](D10-a-get-saw-an-overdue-key.md) | a hold from a false leap let a get see an overdue key | fixed | `TestAHoldFromAFalseLeapLetsNoGetSeeAnOverdueKey` |
+| [D11](D11-a-split-refunded-what-it-never-charged.md) | a split refunded what it had never charged | fixed | `TestRunningCountsEqualTheRecordsThroughSplitsAndGrants` |
 | [DK1](DK1-an-unreadable-store-was-never-set-aside.md) | a store that could not be read was never set aside (also FG2) | fixed | `TestAStoreIsSetAsideOnlyIfTwoStartsCannotReadIt` |
 | [DK2](DK2-restored-data-went-unnoticed.md) | a restored `data/` went unnoticed once the numbers had started again | fixed | `TestRestoredDataIsNoticedThoughTheNumbersHaveStartedAgain` |
 | [DK3](DK3-no-wait-for-a-late-holder.md) | restored voters did not wait for a holder that was still starting | fixed | `TestRestoredVotersWaitForHoldersThatAreStillStarting` |
 | [DK4](DK4-ended-epochs-filled-the-disk.md) | ended epochs' blocks filled the disks, so an empty ring said `full` | fixed | `TestAnEndedEpochsBlocksDoNotMakeAnArcFull` |
 | [DK5](DK5-a-copy-filled-the-disk.md) | a copy beside a set-aside store filled the disk, at every start | fixed | `TestACopyOfTheWholeRingStopsAtTheDisksEnd` |
+| [E9](E9-the-owner-can-unbalance-a-currency.md) | voters take any balance from the app's own key | **open** | `TestNotEvenTheOwnerCanUnbalanceACurrency` |
 | [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
 | [F2](F2-mistyped-app-file.md) | one wrong digit in an app file | fixed |  |
 | [F3](F3-restore-under-quota.md) | a backup did not fit its own quota | fixed | `TestABackupFitsTheQuotaThatItWasMadeUnder` |
@@ -68,7 +71,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FC2](FC2-absent-voter-fails-a-revocation.md) | among phones, one absent public voter made `revoke` fail (also FG5) | fixed | `TestPhonesConfirmARevocationWhileAPublicVoterIsAway` |
 | [FC4](FC4-late-removal.md) | two stewards could still put each other out, by a late `publish` | fixed | `TestARemovalThatIsPublishedLateNeedsTheFirstArcToo` |
 | [FD2](FD2-leave-waits-for-another-arc.md) | `leave` waits for an arc that the peer never held | **open** | `TestASoundPeerLeavesThoughAnotherArcIsOut` |
-| [FE1](FE1-only-one-arc-repairs.md) | voters that differ in several arcs repair only one an hour | **open** | `TestVotersRepairEveryArcInWhichTheyDiffer` |
+| [FE1](FE1-only-one-arc-repairs.md) | voters that differed in several arcs repaired only one an hour | fixed | `TestVotersRepairEveryArcInWhichTheyDiffer` |
 | [FE2](FE2-a-full-arc-made-a-failure-unknown.md) | a refused payment was `outcome_unknown` while the payee's arc had no room | fixed | `TestAFailureThatAnArcHasNoRoomForIsFull` |
 | [FE3](FE3-shared-draft-outlasts-its-time.md) | a shared draft of slow scripts outlasted its deadline, and all of it failed | fixed | `TestASharedDraftCommitsWhatItHadTimeFor` |
 | [FF2](FF2-restore-parts-a-member-from-its-pass.md) | a restore parts a member from its pass | **open** | `TestAPassOutlastsARestoreThatChangesItsMembersAddress` |
@@ -113,7 +116,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | **open** | `TestAnArcSettlesThoughItsMachinesPause` |
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
 | [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
-| [J51](J51-group-export-beside-deletions.md) | a limited device cannot export its group while others see deletions | **open** | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
+| [J51](J51-group-export-beside-deletions.md) | a limited device could not export its group while others saw deletions | fixed | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
 | [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | **open** | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |
@@ -209,6 +212,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP8](OP8-old-revocation-stops-an-arc.md) | `invite` published an old revocation, and stopped an arc | fixed | `TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn` |
 | [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
 | [OP11](OP11-recover-picks-a-history.md) | `recover` gave up a second history without `--accept-loss` | fixed | `TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless` |
+| [OP12](OP12-a-denied-account-was-listed.md) | after a restore, the roster showed an account that its member was denied | fixed | `TestTheRosterShowsAnAccountThatARestoreLeavesUnusable` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
 | [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
@@ -626,7 +630,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [T5](T5-card-on-unsigned-step.md) | an app made coordinators disagree with their voters | fixed | `TestAnAppCannotMakeCoordinatorsDisagreeWithTheirVoters` |
 | [T6](T6-unmetered-reads.md) | scans by an empty app stopped every holder of an arc (also G6) | fixed | `TestOneQueryReadsLessThanAWholeBlockMay` |
 | [T7](T7-backdated-reads.md) | a read-only device stopped all writes to a key | fixed | `TestAReadOnlyDeviceCannotStopWrites` |
-| [T8](T8-counts-after-splits.md) | an app with no keys was told that its quota was used | fixed |  |
+| [T8](T8-counts-after-splits.md) | an app with no keys was told that its quota was used | **open** | `TestAnAppGrowsPastNoShareDuringARecount` |
 | [T10](T10-marks.md) | `AbsentSince` missed a key that was made and deleted | fixed | `TestAMarkFromRules3NeverHolds` |
 | [T11](T11-clocks-that-were-ahead.md) | clocks that were ahead left a write that applied twice (also R60) | fixed | `TestAnAttemptSignedDuringALeapAppliesOnce` |
 | [T12](T12-quota-by-width.md) | an app got `full` far below its quota | fixed | `TestOneListCanUseMostOfAQuotaAndThenAnother` |
