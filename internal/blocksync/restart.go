@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/roster"
-	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -168,10 +167,7 @@ func (r *Restart) OnProbe(from wire.Key, probe *wire.Probe) {
 	if standing := r.Voter.Answer(*probe); standing != nil {
 		r.Voter.OnceStored(func() { r.Send(from, standing) })
 	} else {
-		if commit := r.fetcher.Log.LastCommit(); safety.RoundOf(commit).After(r.Voter.HighRound()) { // only a vote saves the highest
-			r.Send(from, &wire.Chain{Cohort: r.Cohort.ID, Commit: commit})
-		}
-		r.Send(from, r.Voter.Sighting(*probe))
+		r.Send(from, r.Voter.Sighting(*probe, r.fetcher.Log.LastCommit()))
 	}
 	// The asker has just started, so this peer's own probe may have found it down.
 	// Holders that have heard each other, and wait together, must not keep each other probing.

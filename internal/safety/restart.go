@@ -69,7 +69,7 @@ func (v *Voter) Answer(probe wire.Probe) *wire.Standing {
 	if v.seat < 0 || v.promises.Blank || probe.Cohort != v.cohort.ID {
 		return nil
 	}
-	return v.standing(purposeStanding, probe)
+	return v.standing(purposeStanding, probe, v.High())
 }
 
 // OnceStored calls back, perhaps at once, when the highest certificate and its block are on the disk. An Answer must wait
@@ -83,10 +83,16 @@ func (v *Voter) OnceStored(send func()) {
 }
 
 // Sighting is the answer of a holder that has no Answer to give: a standby, or a blank or halted voter.
-func (v *Voter) Sighting(probe wire.Probe) *wire.Standing { return v.standing(purposeSighting, probe) }
+// Only a vote saves the highest certificate, so after a start the one that last committed a block here may be higher.
+func (v *Voter) Sighting(probe wire.Probe, lastCommit *wire.Cert) *wire.Standing {
+	if RoundOf(lastCommit).After(v.HighRound()) {
+		return v.standing(purposeSighting, probe, lastCommit)
+	}
+	return v.standing(purposeSighting, probe, v.High())
+}
 
-func (v *Voter) standing(purpose string, probe wire.Probe) *wire.Standing {
-	standing := &wire.Standing{Probe: probe, Voter: v.signer.Key(), High: v.High(), End: v.promises.End}
+func (v *Voter) standing(purpose string, probe wire.Probe, high *wire.Cert) *wire.Standing {
+	standing := &wire.Standing{Probe: probe, Voter: v.signer.Key(), High: high, End: v.promises.End}
 	standing.Signature = v.sign(purpose, standing)
 	return standing
 }

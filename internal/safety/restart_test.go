@@ -123,7 +123,7 @@ func TestASightingShowsCertificatesAndAddsNoWord(t *testing.T) {
 	for _, seat := range []int{1, 2} {
 		config := w.config(w.Cohort.Cohort)
 		config.Signer, config.Promises = w.Signers[seat], wire.Safety{Blank: true, High: high}
-		_, err := w.Hear(safety.Open(config).Sighting(w.Probe()))
+		_, err := w.Hear(safety.Open(config).Sighting(w.Probe(), nil))
 		require.NoError(t, err)
 		require.True(t, w.HeardFrom(w.Signers[seat].Key()))
 	}
