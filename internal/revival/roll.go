@@ -27,6 +27,8 @@ type Roll struct {
 	heard  map[wire.Key]bool
 	// Shown, if set, must also hold of a member before the roll has all of its word.
 	Shown func(member wire.Key) bool
+	// ShownSuffices is for a voter that has not been away for long, and doubts only its disk.
+	ShownSuffices bool
 }
 
 // NewRoll has heard from nobody but self.
@@ -46,7 +48,7 @@ func (r *Roll) Stale() bool { return r.host.Now().Sub(r.began).Abs() > rollLife 
 func (r *Roll) Settled(seated uint64) bool {
 	present := 0
 	for seat, voter := range r.cohort.Voters {
-		if seated&(1<<seat) != 0 || r.heard[voter.ID] {
+		if seated&(1<<seat) != 0 || r.heard[voter.ID] || r.ShownSuffices && r.Shown(voter.ID) {
 			present++
 		}
 	}
@@ -57,7 +59,7 @@ func (r *Roll) Settled(seated uint64) bool {
 func (r *Roll) Open() (queries []*wire.HaltQuery) {
 	for _, member := range r.cohort.Members() {
 		shown := r.Shown == nil || member.ID == r.query.Asker || r.Shown(member.ID)
-		if (!r.heard[member.ID] || !shown) && !r.trust.Revoked(member.ID) {
+		if (!r.heard[member.ID] && !r.ShownSuffices || !shown) && !r.trust.Revoked(member.ID) {
 			query := r.query
 			query.Member = member.ID
 			queries = append(queries, &query)
