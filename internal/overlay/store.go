@@ -35,6 +35,15 @@ type store struct {
 	size     *sizer
 	nextSave time.Duration
 	saved    wire.SavedSize
+	// savedPeers are those of the table on the disk.
+	savedPeers []*entry
+}
+
+func isWayBack(e *entry) bool { return e.livePublic() && !e.leaving }
+
+// wouldBeLost reports whether a restart would need a peer that is not saved yet.
+func (st *store) wouldBeLost() bool {
+	return !slices.ContainsFunc(st.savedPeers, isWayBack) && slices.ContainsFunc(st.table.ring[1:], isWayBack)
 }
 
 func write(disk kv.Disk, key []byte, r wire.Record) {
@@ -172,10 +181,10 @@ func (st *store) save(now time.Duration) {
 		st.saved = size
 		keep(st.cfg.Disk, sizeKey, &st.saved)
 	}
-	if !st.table.unsaved || now < st.nextSave {
+	if !st.table.unsaved || now < st.nextSave && !st.wouldBeLost() {
 		return
 	}
-	st.table.unsaved, st.nextSave = false, now+saveEvery
+	st.table.unsaved, st.nextSave, st.savedPeers = false, now+saveEvery, st.savedPeers[:0]
 	if !st.searcher.neighbours.settled {
 		st.nextSave = now + saveWhileJoining
 	}
@@ -186,6 +195,7 @@ func (st *store) save(now time.Duration) {
 				ID: e.id, Position: e.position, Addr: e.provenAddr(),
 				Reach: e.reach, Leaving: e.leaving, Rules: e.rules, Down: e.state == down,
 			})
+			st.savedPeers = append(st.savedPeers, e)
 		}
 	}
 	keep(st.cfg.Disk, tableKey, &saved)

@@ -2,14 +2,14 @@
 
 **Fixed.** Leaked keys of a retired cohort can feed blocks to a holder that slept through the checkpoint. It stayed out of that arc until its `data/` was deleted. `ringcohort rejoin` now gives up that one copy.
 
-**Limit.** It does not rejoin unasked, since it looks like the last holder of saved writes.
+**Open.** A holder that leaked keys of a retired cohort have fed stays out of that arc until its owner runs `rejoin`, since it looks like the last holder of saved writes.
 
 **Concerns** volunteers.
 
 **Shows.** A holder sleeps while its cohort is retired, and a super-majority of that cohort's keys leak. Before the sleeper has the checkpoint, they run that cohort again and feed it blocks.
 The true cohort then denies its last block, so it [keeps its data](R32-backups-of-an-earlier-epoch.md), and stays out of that arc until a recovery, or until its owner runs `ringcohort rejoin ARC --accept-loss`. It loses nothing and answers nothing wrongly.
 
-**Test.** `TestASleeperThatStaysOutRejoinsOnItsOwnersWord`.
+**Test.** `TestASleeperThatRetiredKeysHaveFedRejoins`, marked. `TestASleeperThatStaysOutRejoinsOnItsOwnersWord`.
 
 **Why it stays.** That test is also a run in which the old voters are honest, restored from backups, and confirm a write. The sleeper cannot tell the two apart, and in the second it holds the only copy.
 By reading, the keys can also seat it in a made-up cohort whose epoch is above the checkpoint's, which nothing retires.

@@ -8,6 +8,12 @@
 A tester of old suspicions showed the same on seven real voters: six of the first seven ran, and the arc still refused after 90 s.
 
 **Why it stays.** A cohort that is final within the minute cannot also keep the old seats. Arcs whose copies end within that minute have always behaved so.
-More than f of the cohort in office are dead, so letting the returned voters count needs new rules and a model of two overlapping cohorts. That was not tried.
+More than f of the cohort in office are dead, so letting the returned voters count needs new rules. Three were worked out, and none was built.
+
+| Rule | What it breaks |
+|---|---|
+| Keep the old seats until the copies end | The minute. And if three more voters die and nobody returns, the arc is out for good, where it now serves once a copy ends |
+| Let either key sign for such a seat | Safety. Each such seat can sign two ways, as a liar does. With 4 of 19, two super-majorities share only 3 other voters |
+| The same, and also need 11 of the other 15, or 4 of the other 5 | It is safe, and would end both outages. But clients and peers of version 0.4 check certificates by the voters' keys, so they would refuse that arc's lineage |
 
 **Test.** `TestAnArcServesOnceTheVotersThatCopiersReplacedAreBack`, marked. `TestVotersThatCopiersReplacedAreNoHelpOnceThoseDie` shows that a recovery keeps the saved write.

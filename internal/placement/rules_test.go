@@ -1,0 +1,43 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// The last two voters of the old release leave just as their arc falls due to split.
+func TestASplitRaisesNoRulesOverVotersThatCannotRunThem(t *testing.T) {
+	for delay := time.Duration(0); delay < 8*time.Second; delay += 250 * time.Millisecond {
+		r := newRingWith(t, wire.Settings{Voters: 4, Standbys: 2, ArcPeers: 1000}, 1, 6, 0)
+		old := r.arcs[0].Voters[2:]
+		upgrade := func(p *testPeer) {
+			upgraded := *p.contact
+			upgraded.Rules = lineage.Rules + 1
+			p.contact = p.sign(upgraded)
+		}
+		for _, p := range r.peers {
+			if !has(old, p.ID) {
+				upgrade(p)
+			}
+		}
+		r.Run(time.Minute)
+		r.arcs[0].bytes, r.arcs[0].lowerBytes = 3<<30, 3<<29
+		r.Run(delay)
+		for _, m := range old {
+			r.byID[m.ID].Leave()
+		}
+		require.True(t, r.RunUntil(time.Minute, func() bool { return r.arcs[0].Epoch > 0 }), "set-up: the epoch ends")
+		for _, half := range r.arcs {
+			require.False(t, half.Rules > lineage.Rules && has(half.Voters, old[0].ID), "they left after %v", delay)
+		}
+		r.Run(2 * time.Minute)
+		for _, half := range r.arcs {
+			require.EqualValues(t, lineage.Rules+1, half.Rules)
+		}
+	}
+}
