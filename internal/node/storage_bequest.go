@@ -67,7 +67,14 @@ func (st *storage) upgradeRelease(record *wire.Holding) {
 		return
 	}
 	archive := st.archived(record.Lineage.Cohort.Previous)
-	if archive == nil || !bytes.Equal(st.Disk.Get(record.Arc.Key(lastHeldPrefix)), wire.Bytes(new(provedBy(archive).Anchor()))) {
+	if archive == nil {
+		return
+	}
+	lastHeld := st.Disk.Get(record.Arc.Key(lastHeldPrefix))
+	if lastHeld == nil { // it may be half of a split
+		lastHeld = st.Disk.Get(archive.Arc.Key(lastHeldPrefix))
+	}
+	if !bytes.Equal(lastHeld, wire.Bytes(new(provedBy(archive).Anchor()))) {
 		return
 	}
 	proof := &wire.Lineage{Cohort: record.Lineage.Cohort}

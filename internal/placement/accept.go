@@ -30,6 +30,13 @@ func (o *offer) fits(b burden, arc ring.Arc, bytes uint64, pleads bool) bool {
 	return !o.resting(arc, bytes) && b.fits(bytes, budget) && o.fitsRooms(b.arcs, room.Stored{Arc: arc, Bytes: bytes}, budget)
 }
 
+// exceeded reports whether a voter's size for an arc is more than this peer could follow it to. Its own copy may lag.
+// A budget that has only dipped does not count.
+func (o *offer) exceeded(b burden, bytes uint64) bool {
+	budget := max(o.roomBytes(1), uint64(o.roomyBudget))
+	return bytes > budget-min(b.bytes, budget)
+}
+
 // accept reports whether this peer will take on an arc whose size is known to lie between two bounds.
 // It also corrects an offer that the size shows to be wrong, so that no cohort is left owing it a seat.
 func (o *offer) accept(b burden, arc ring.Arc, atLeast, atMost uint64, pleads bool) bool {

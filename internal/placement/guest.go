@@ -200,6 +200,9 @@ func (g *guest) consider(from host.Sender, m *wire.Invite, seats []Seat) wire.St
 	if !held && !copying && !g.offer.fits(g.burdenBeside(arc, seats), arc, m.Bytes, m.Height&wire.Pleads != 0) {
 		return wire.StanceDeclined
 	}
+	if cohort != nil && cohort.Seat(g.self) < 0 && g.offer.exceeded(g.burdenBeside(arc, seats), m.Bytes) {
+		return wire.StanceDeclined
+	}
 	if held || copying || (g.holdings.Keeps(arc) || slices.ContainsFunc(g.had, arc.Overlaps)) && !slices.ContainsFunc(g.shed, arc.Overlaps) {
 		return wire.StanceBehind
 	}

@@ -31,6 +31,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR4](CR4-a-full-home-ended-the-peer.md) | a full home on btrfs stopped a peer whose `data/` had room | fixed | `TestAFullHomeDoesNotStopAStoreOnAnotherDisk` |
 | [CR5](CR5-parked-proposals.md) | one voter's proposals for a far term slowed an arc for its whole epoch | fixed | `TestAVoterKeepsNoProposalOfATermThatNothingProves` |
 | [CR6](CR6-sleeper-waits-for-the-wrong-half.md) | a member that missed a split waited for the half that was out | fixed | `TestAMemberThatMissedASplitJoinsTheHalfThatServes` |
+| [CR7](CR7-seated-without-room.md) | a newcomer was seated in an arc that had outgrown its disk | fixed | `TestANewcomerIsNotSeatedInAnArcThatHasOutgrownIt` |
+| [CR9](CR9-a-restarted-leaver-never-finished.md) | a leaver that restarted after its handoff never finished | fixed | `TestALeaverThatRestartsAfterItsHandoffFinishesUnasked` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
 | [D7](D7-indexes-pass-the-room.md) | room does not allow for indexes | **open** | `TestAFullArcDoesNotGrowBySplitting` |
@@ -105,6 +107,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [HO3](HO3-handoff-to-laggards.md) | a handoff to peers that lagged put the whole arc out of reach | fixed, with a limit | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
 | [HO4](HO4-restart-after-a-handoff.md) | a restart just after a handoff put the whole arc out of reach (also SA3) | fixed | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
 | [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic (also FD3, FD4) | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
+| [HO6](HO6-a-peer-knew-only-leavers.md) | a peer that restarted after a handoff knew only peers that had left (also CR8) | fixed | `TestAPeerThatRestartsAfterAHandoffFindsItsNewFellows` |
 | [J3](J3-a-share-could-lose-a-log-unnoticed.md) | where directories cannot be synced, a power cut could take a log unnoticed | fixed | `TestALogWhoseNameCouldNotBeSyncedIsMissedAfterAPowerCut` |
 | [J4](J4-a-logs-end-lost-in-a-power-cut.md) | a power cut that took the mark and the log's end passed for a crash | fixed | `TestOnlyAWitnessInMemoryVouchesForADisk` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
@@ -213,6 +216,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
 | [OP11](OP11-recover-picks-a-history.md) | `recover` gave up a second history without `--accept-loss` | fixed | `TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless` |
 | [OP12](OP12-a-denied-account-was-listed.md) | after a restore, the roster showed an account that its member was denied | fixed | `TestTheRosterShowsAnAccountThatARestoreLeavesUnusable` |
+| [OP13](OP13-a-split-raised-the-rules.md) | a split in mid-upgrade raised the rules over old voters | fixed | `TestASplitRaisesNoRulesOverVotersThatCannotRunThem` |
+| [OP14](OP14-released-halves-stayed-out.md) | halves that voters of version 0.4 had released stayed out after the upgrade | fixed | `TestHalvesThatOldVotersReleasedServeOnceThoseAreUpgraded` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
 | [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
@@ -291,7 +296,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R91](R91-busy-large-values.md) | five large values that kept changing stopped every export | fixed | `TestFiveLargeValuesThatKeepChangingDoNotStopAnExport` |
 | [R92](R92-waiter-in-a-standstill.md) | a request that gave up keeps a key busy while its arc's time stands still | fixed | `TestRequestsThatGaveUpHoldNoKeyOnceALeapHasSettled` |
 | [R93](R93-pause-uses-up-the-window.md) | a pause of the whole ring cost newcomers their votes | fixed | `TestAPauseOfTheWholeRingDoesNotCostANewcomerItsVote` |
-| [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | fixed, with a limit | `TestASleeperThatStaysOutRejoinsOnItsOwnersWord` |
+| [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | **open** | `TestASleeperThatRetiredKeysHaveFedRejoins` |
 | [R101](R101-forgotten-commit.md) | a holder that crashed forgot that its last block was committed | fixed | `TestAHolderThatCrashesKnowsWhatItHadCommitted` |
 | [R102](R102-newcomers-give-up-their-seats.md) | an outage during a handoff could stop an arc for good, with every voter up | fixed | `TestAnArcOutlivesOutagesAtEachStepOfAHandoff` |
 | [R110](R110-backups-on-a-slow-link.md) | large values could not be exported or imported over a home link | fixed | `TestLargeValuesAndListsCrossASlowLink` |

@@ -127,3 +127,16 @@ func TestASoundPeerLeavesThoughAnotherArcIsOut(t *testing.T) {
 	leaver.Node.Leave()
 	require.True(t, w.Await(3*time.Minute, func() bool { return new(leaver.Node.Status()).Left() }), "%q", leaver.Node.Status().Warnings)
 }
+
+func TestALeaverThatRestartsAfterItsHandoffFinishesUnasked(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{0, time.Minute} {
+		w := newHonestRing(t, simring.Config{Peers: simring.Servers(5), Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}})
+		leaver := w.Voters(0)[3]
+		leaver.Node.Leave()
+		require.True(t, w.Await(time.Minute, func() bool { return w.seated(0, leaver) == 0 }), "set-up: it hands over")
+		w.Run(200*time.Millisecond + after)
+		leaver.Restart()
+		require.True(t, w.Await(10*time.Second, func() bool { return new(leaver.Node.Status()).Left() }), "restarted after %v", after)
+	}
+}

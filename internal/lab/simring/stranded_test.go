@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
@@ -294,4 +295,35 @@ func TestACohortDoesNotShrinkToAnUnwillingVoterThatLags(t *testing.T) {
 	w.Filter(nil)
 	require.True(t, w.Await(2*time.Minute, func() bool { return len(w.Voters(0)) == 1 }))
 	w.requireLastWrite(time.Minute)
+}
+
+// Voters of version 0.4 release both halves of a split whose rules they lack, and are then upgraded.
+func TestHalvesThatOldVotersReleasedServeOnceThoseAreUpgraded(t *testing.T) {
+	t.Parallel()
+	w := &changeover{honestRing: newHonestRing(t, simring.Config{Peers: simring.Servers(4), Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 8}})}
+	require.NoError(t, w.app.Put("k", "last"))
+	voters, first := w.Voters(0), w.Arc(0).Cohort
+	w.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+		p, proposes := m.(*wire.Proposal)
+		return !proposes || p.Cohort == first
+	})
+	for range 8 {
+		w.Join(simring.PeerConfig{Metered: true})
+	}
+	require.True(t, w.Await(2*time.Hour, func() bool {
+		return !slices.ContainsFunc(voters, func(p *simring.Peer) bool { return p.Holding(0).Epoch == 0 })
+	}), "set-up: the arc splits")
+	for _, p := range voters {
+		restartFrom(p, func(record *wire.Holding) []kv.Range {
+			if record.Duty != wire.DutyFollow {
+				return nil
+			}
+			record.Duty, record.Lineage.Links = wire.DutyRelease, nil
+			return []kv.Range{blocklog.Records(record.Lineage.Cohort.Hash())}
+		})
+	}
+	w.requireLastWrite(time.Minute)
+	for _, half := range (ring.Arc{}).Halves() {
+		require.NoError(t, w.serves(w.keyIn(half), time.Minute))
+	}
 }
