@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
 )
 
@@ -160,4 +163,42 @@ func TestWipedVotersThatRunHaltForARecovery(test *testing.T) {
 	t.refused("write-off * --timeout 5s --steward steward"+t.homes(1), "answers, so it is not missing")
 	t.run("recover * --accept-loss --steward steward --timeout 3s")
 	t.writes("app.json")
+}
+
+// Bo's side has no voter of two arcs of the four, one in each half of the ring. He follows the advice that he is given.
+func TestARevocationBesideARaisedThresholdEndsUpInEveryArc(test *testing.T) {
+	test.Parallel()
+	ring := peertest.Start(test, peertest.Config{Peers: 16, Depth: new(uint8(2))})
+	t := governed{terminal{test, ring.Dir}, ring}
+	t.eitherOfTwo()
+	t.devices("phone")
+	var voters [4][]int
+	var all, his, hers []int
+	for i, p := range t.Peers {
+		for arc, cohort := range t.Founding.Cohorts {
+			if (&lineage.Cohort{Cohort: cohort}).Has(p.ID) {
+				voters[arc] = append(voters[arc], i)
+			}
+		}
+		if all = append(all, i); slices.Contains(voters[1], i) || slices.Contains(voters[3], i) {
+			hers = append(hers, i)
+		} else {
+			his = append(his, i)
+		}
+	}
+	t.only(his...)
+	t.refused("revoke phone.json --steward bo --timeout 3s --via "+t.Peers[his[0]].Addr, "may still obey the key")
+	t.only(hers...)
+	t.run("checkpoint --council steward,bo --threshold 2 --steward steward --timeout 4s --out raised.json --via %s", t.Peers[hers[0]].Addr)
+	t.only(all...)
+	t.awaitCheckpoint(200)
+	if said, everywhere := t.try("publish --steward bo"); !everywhere {
+		require.Regexp(t, "have another steward (revoke again|run the same command)", said)
+		t.run("revoke phone.json --steward steward")
+		t.run("sign checkpoint.json --steward bo --timeout 30s")
+	}
+	for _, arc := range voters {
+		t.only(arc...)
+		t.toldWhy("phone.json --remember off --via "+t.Peers[arc[0]].Addr, "the device's card has been revoked")
+	}
 }

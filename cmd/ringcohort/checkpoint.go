@@ -19,7 +19,7 @@ type outageFlag struct {
 	// AcceptOutage lets a revocation go ahead although it stops an arc, or might; the gain was not measured. It is off because
 	// that arc must then be recovered. Turn it on if the revocation matters more than the arc's service. See
 	// journal/bugs/K5-silent-voters.md.
-	AcceptOutage bool `help:"Go ahead even if that stops an arc, which must then be recovered. Also ends an arc's wait for lost holders after a long outage."`
+	AcceptOutage bool `help:"Go ahead even if that stops an arc, which must then be recovered. With checkpoint alone, end every arc's wait for lost holders."`
 }
 
 type reanchorFlag struct {
@@ -109,11 +109,18 @@ func describe(draft *steward.Draft, changes steward.Changes) {
 	fmt.Printf("checkpoint %d: %d arcs, %d with new cohorts\n", next.Serial, len(next.Anchors), len(draft.Proofs))
 	for _, r := range draft.Reanchored {
 		for i := range r.Proofs {
-			fmt.Printf("  re-anchors arc %s, from checkpoint %d\n", r.Proofs[i].Cohort.Arc.Arc, r.From.Charter.Serial)
+			cohort := &r.Proofs[i].Cohort
+			fmt.Printf("  re-anchors arc %s, from checkpoint %d. Its voters are:\n", cohort.Arc.Arc, r.From.Charter.Serial)
+			for _, voter := range cohort.Voters {
+				fmt.Println("   ", voter.ID)
+			}
+			if cohort.Generation > 0 {
+				fmt.Printf("  if arc %s was recovered twice, all that the other recovery has saved is lost\n", cohort.Arc.Arc)
+			}
 		}
 	}
-	for _, arc := range draft.ReanchoredRecoveries() {
-		fmt.Printf("  if arc %s was recovered twice, all that the other recovery has saved is lost\n", arc)
+	if changes.Resume {
+		fmt.Println("  lets voters that wait for missing members go on without them. If their disks went back to snapshots, saved writes are lost")
 	}
 	if draft.Deferred > 0 {
 		fmt.Printf("  leaves %d anchors as they are: run `ringcohort checkpoint` again for those\n", draft.Deferred)
@@ -190,7 +197,7 @@ func (*checkpointCommand) Help() string {
 }
 
 func (c *checkpointCommand) Run(ctx context.Context) (err error) {
-	changes := steward.Changes{AcceptOutage: c.AcceptOutage, Reanchor: c.Reanchor, AcceptLoss: c.AcceptLoss, Oldest: int(c.Oldest)}
+	changes := steward.Changes{AcceptOutage: c.AcceptOutage, Resume: c.AcceptOutage && len(c.Council) == 0, Reanchor: c.Reanchor, AcceptLoss: c.AcceptLoss, Oldest: int(c.Oldest)}
 	if len(c.From) > 0 && !c.Reanchor {
 		return errors.New("--from needs --reanchor")
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
@@ -121,14 +120,8 @@ func TestRevokedVotersDoNotCountAsConfirming(test *testing.T) {
 }
 
 func TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard(test *testing.T) {
-	test.Parallel()
-	if openbug.MayFail(test, "FH1") {
-		return
-	}
-	test.Run("three of four", func(test *testing.T) {
-		t := govern(test, 4)
-		t.devices("phone")
-		t.only(0)
-		t.refused("revoke --accept-outage --steward steward --timeout 2s phone.json"+t.homes(1, 2, 3), "may still obey the key")
-	})
+	t := govern(test, 4)
+	t.devices("phone")
+	t.only(0)
+	t.refused("revoke --accept-outage --steward steward --timeout 2s phone.json"+t.homes(1, 2, 3), "may still obey the key")
 }

@@ -145,7 +145,7 @@ func (f accessFlags) publishEverywhere(ctx context.Context, s *steward.Steward) 
 	}
 	const shown = 20
 	return errors.Join(doubt, client.Errorf(client.CodeUnavailable, "the revocation is in force but for %d arcs, which did not confirm it and may still obey the key: %s. "+
-		"Run `ringcohort publish` once they are back. If the council has changed, have another steward revoke again", len(arcs), arcs[:min(len(arcs), shown)]))
+		"Run `ringcohort publish` once they are back, or recovered. If the council has changed, have another steward revoke again", len(arcs), arcs[:min(len(arcs), shown)]))
 }
 
 type dismissCommand struct {

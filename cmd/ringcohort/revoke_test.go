@@ -272,10 +272,11 @@ func TestRevokedVotersNeverServeBesideTheRecoveredArc(test *testing.T) {
 				require.NoError(t, t.Stop(i))
 			}
 			t.refused("revoke --steward steward"+t.homes(0, 1, 2, 3, 4), "would stop arc *")
-			t.run("revoke --accept-outage --steward steward%s", t.homes(0, 1, 2, 3, 4))
+			t.refused("revoke --accept-outage --steward steward"+t.homes(0, 1, 2, 3, 4), "may still obey the key")
 			t.awaitCheckpoint(1)
 			t.run("recover * --accept-loss --timeout 2s --steward steward")
 			t.run("put k new --app app.json --timeout 30s --via %s", t.Peers[6].Addr)
+			t.run("publish --steward steward")
 			for i := range 5 {
 				require.NoError(t, t.Restart(i))
 			}

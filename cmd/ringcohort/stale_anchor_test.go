@@ -195,7 +195,8 @@ func TestAnArcThatIsOutOfReachIsAnchoredAgain(test *testing.T) {
 
 	require.NoError(t, os.Remove(filepath.Join(t.dir, "steward", "superseded.json"))) // an earlier release kept none
 	t.refused("checkpoint --reanchor --steward steward --timeout 2s", "--from")
-	require.Contains(t, t.run("checkpoint --reanchor --from club.json --steward steward --timeout 5s"), "re-anchors arc *, from checkpoint 1")
+	t.refused("checkpoint --reanchor --from club.json --steward steward --timeout 5s", "add --accept-loss")
+	require.Contains(t, t.run("checkpoint --reanchor --accept-loss --from club.json --steward steward --timeout 5s"), "re-anchors arc *, from checkpoint 1")
 	require.Equal(t, "saved", strings.TrimSpace(t.run("get k --app app.json --remember off --timeout 30s")))
 }
 
@@ -268,8 +269,18 @@ func TestTheLastSignerDoesNotAnchorAgainAnArcThatServes(test *testing.T) {
 	proofs := []wire.Lineage{*past[500].Lasting(0).Proof(trust, 0, wire.Hash{})}
 	draft.Proofs, draft.Reanchored = nil, []steward.Reanchoring{{From: draft.Earlier[0], Proofs: proofs}}
 	require.NoError(t, jsonfile.Write(filepath.Join(t.dir, "again.json"), draft, jsonfile.Public))
-	t.refused("sign again.json --reanchor --steward steward", "serves from the anchor that it has")
-	t.refused(fmt.Sprint("sign again.json --reanchor --steward steward --via 127.0.0.1:", freePorts(1)), "does not answer")
+	t.refused("sign again.json --reanchor --accept-loss --steward steward", "serves from the anchor that it has")
+	t.refused(fmt.Sprint("sign again.json --reanchor --accept-loss --steward steward --via 127.0.0.1:", freePorts(1)), "does not answer")
+
+	// A restored home may know none of the peers that serve.
+	stray := fmt.Sprint("127.0.0.1:", freePorts(1))
+	t.run("invite peer --steward steward --out stray --advertise %s", stray)
+	card, err := jsonfile.Read[peer.Admission](filepath.Join(t.dir, "stray", steward.CardFile))
+	require.NoError(t, err)
+	card.Peers = []wire.Hint{{ID: wire.Key{1}, Addr: fmt.Sprint("127.0.0.1:", freePorts(1))}}
+	require.NoError(t, jsonfile.Write(filepath.Join(t.dir, "stray", steward.CardFile), card, jsonfile.Public))
+	t.start("peer --home stray", "peer started")
+	t.refused("sign again.json --reanchor --accept-loss --steward steward --via "+stray, "serves from the anchor that it has")
 
 	draft.Checkpoint.Charter.Issued = wire.TimeOf(time.Now().Add(-11 * 24 * time.Hour))
 	_, err = ring.Steward.SignCheckpoint(draft)

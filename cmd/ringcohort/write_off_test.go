@@ -86,3 +86,13 @@ func TestEverySignerChecksOfflineThatNoSuperMajorityIsLeftFree(test *testing.T) 
 	t.run("sign checkpoint.json --steward steward --accept-loss --timeout 3s")
 	require.Contains(t, t.run("get k --app app.json --timeout 30s"), "old")
 }
+
+// The three could start behind a cut, and hear only that they need not wait.
+func TestNoSuperMajorityIsReplacedWhileItMayHearThatItsOutageWasAccepted(test *testing.T) {
+	t := govern(test, 4)
+	said := t.run("checkpoint --accept-outage --steward steward")
+	oneLeft(t).writeOff("steward", 3)
+	t.refused("recover * --accept-loss --steward steward --timeout 2s", "were told not to wait")
+	require.NotContains(t, t.run("status --home %s", t.Peers[0].Home), "halted")
+	require.Contains(t, said, "saved writes are lost")
+}

@@ -204,6 +204,9 @@ func (r *simulated) publish(revived ...*lineage.Cohort) {
 		next.Anchors[slices.Index(next.Anchors, trust.AnchorAt(cohort.Arc.Start))] = cohort.Anchor()
 	}
 	next.Serial, next.Issued = next.Serial+1, wire.TimeOf(r.Now().Add(r.offset))
+	if revived == nil { // as `checkpoint --accept-outage` does
+		identity.Resume(&next)
+	}
 	signed := wire.SignedCharter{Charter: next, Endorsements: []wire.Endorsement{identity.Endorse(r.root, &next)}}
 	for _, p := range r.peers {
 		r.user.Process().Send(p.Addr(), &wire.Checkpoints{Chain: []wire.SignedCharter{signed}})

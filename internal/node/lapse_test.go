@@ -115,6 +115,9 @@ func TestACheckpointEndsTheWaitForAMemberThatIsGone(t *testing.T) {
 	next.Serial, next.Issued = next.Serial+1, wire.TimeOf(w.Now())
 	s.tellAll(&wire.Checkpoints{Chain: []wire.SignedCharter{w.Genesis.Sign(next)}})
 	w.Run(15 * time.Second)
+	w.expectRefused(w.app, "k") // a routine one says nothing of an arc that is out
+	w.acceptOutage(w.Now())
+	w.Run(15 * time.Second)
 	w.expect("k", "v")
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/revival"
@@ -18,7 +19,7 @@ import (
 // Voters that return together after a long outage cannot tell a power cut from a recovery that was
 // made without them, which would throw away whatever they then confirmed. So a seat lapses once its
 // arc has long been out. The voter follows like a standby until it has word that its generation
-// stands: from voters whose seats have not lapsed, from every member, or in a new checkpoint.
+// stands: from voters whose seats have not lapsed, from every member, or from the stewards.
 //
 // Nor can they tell a power cut from a return to snapshots of their disks. So a seat also lapses at a start whose disk
 // may be old. The same word ends that, since one of any f + 1 seated voters has each saved write. But each member must
@@ -47,9 +48,9 @@ type lapses struct {
 	// drowsyUntil is the uptime before which the peer may still see the ring as it was before a sleep.
 	drowsyUntil time.Duration
 	rolls       map[wire.Hash]*roll
-	// started is when the peer did, and issued the date of the checkpoint that it had then.
+	// started is when the peer did, and resumed the date of the last stewards' word that it had then.
 	started time.Duration
-	issued  wire.Time
+	resumed wire.Time
 }
 
 type roll struct {
@@ -69,7 +70,7 @@ func stampAt(arc ring.Arc, at wire.Time) kv.Change {
 
 // doubtDisk comes before the stored holdings are opened. Each keeps the doubt until it has word, through any further start.
 func (rc *recovery) doubtDisk(records []*wire.Holding) {
-	rc.lapses.started, rc.lapses.issued = rc.Host.Elapsed(), rc.Trust.Charter().Issued
+	rc.lapses.started, rc.lapses.resumed = rc.Host.Elapsed(), identity.Resumed(rc.Trust.Charter())
 	if rc.Disk.Get(kv.MayBeOldKey) == nil {
 		return
 	}
@@ -96,14 +97,14 @@ func (rc *recovery) lastStamp(arc ring.Arc) wire.Time {
 func (rc *recovery) doubts(arc ring.Arc) bool { return rc.lastStamp(arc)&mayBeOld != 0 }
 
 func (rc *recovery) seatLapsed(cohort *lineage.Cohort) bool {
-	issued := rc.Trust.Charter().Issued
-	excused := issued > rc.lapses.issued && rc.within(rc.Host.Elapsed()-rc.lapses.started, issued)
+	resumed := identity.Resumed(rc.Trust.Charter())
+	excused := resumed > rc.lapses.resumed && rc.within(rc.Host.Elapsed()-rc.lapses.started, resumed)
 	return rc.longAway(cohort) || cohort.Seat(rc.self) >= 0 && rc.doubts(cohort.Arc.Arc) && !excused
 }
 
 func (rc *recovery) longAway(cohort *lineage.Cohort) bool {
 	stamp := rc.lastStamp(cohort.Arc.Arc) &^ mayBeOld
-	signs := []wire.Time{stamp, cohort.Start.Time, rc.Trust.Charter().Issued}
+	signs := []wire.Time{stamp, cohort.Start.Time, identity.Resumed(rc.Trust.Charter())}
 	return cohort.Seat(rc.self) >= 0 && stamp != 0 &&
 		!slices.ContainsFunc(signs, func(sign wire.Time) bool { return rc.within(revival.LapseAfter, sign) })
 }

@@ -28,7 +28,7 @@ func (rc *recovery) onNomineesAsk(from host.Sender, ask *wire.NomineesAsk) {
 	}
 	answer := &wire.Nominees{Testimony: wire.Testimony{
 		Arc: cue.Arc, Generation: cue.Generation, Asker: cue.Asker, Holder: rc.self,
-		Blank: h.replica == nil || h.replica.Blank(), Empty: h.replica == nil, Public: rc.overlay.Public(),
+		Blank: rc.mayHaveForgotten(h), Empty: h.replica == nil, Public: rc.overlay.Public(),
 		Forked: h.replica != nil && (h.forked() || h.descent.disputed || rc.bypassed(h) || rc.offTheLine(h)),
 	}}
 	for _, nominee := range rc.nominees() {

@@ -44,6 +44,11 @@ func (rc *recovery) cueTurn(arc wire.Arc) wire.Turn {
 	return turn
 }
 
+// mayHaveForgotten reports whether a holding's disk may lack something that it once had, so that its word bounds nothing.
+func (rc *recovery) mayHaveForgotten(h *holding) bool {
+	return h.replica == nil || h.replica.Blank() || rc.doubts(h.arc())
+}
+
 // cued is the holding that a steward's cue is for, or nil.
 func (rc *recovery) cued(cue *wire.Cue) *holding {
 	h := rc.arcs.holdingWhere(func(h *holding) bool { return h.arc().Covers(cue.Arc.Arc) && h.cohort.Generation == cue.Generation })
@@ -80,7 +85,7 @@ func (rc *recovery) onCue(from host.Sender, cue *wire.Cue) {
 		Blank: true, Halted: blocklog.Halted(rc.Disk, h.cohort.Cohort),
 	}
 	if r := h.replica; r != nil {
-		presence.Blank, presence.Halted, presence.Next = r.Blank(), r.Halted(), r.Final().Tip.Next
+		presence.Blank, presence.Halted, presence.Next = rc.mayHaveForgotten(h), r.Halted(), r.Final().Tip.Next
 	}
 	answer := func(synced bool) {
 		signed := presence
@@ -141,6 +146,7 @@ func (rc *recovery) onFinalAsk(from host.Sender, ask *wire.FinalAsk) {
 		return
 	}
 	final := r.Final()
+	final.Blank = final.Blank || rc.mayHaveForgotten(h)
 	final.NowPublic = rc.overlay.Public() && slices.ContainsFunc(h.cohort.Members(), func(m wire.Member) bool { return m.ID == rc.self && !m.Public })
 	r.SaveFinal()
 	rc.Disk.AfterSync(func() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -24,6 +25,7 @@ func (w *world) acceptOutage(drafted time.Time) {
 	newest := slices.MaxFunc(w.Peers, func(a, b *simring.Peer) int { return cmp.Compare(a.Trust.Charter().Serial, b.Trust.Charter().Serial) })
 	next := *newest.Trust.Charter()
 	next.Serial, next.Issued = next.Serial+1, wire.TimeOf(drafted)
+	identity.Resume(&next)
 	w.newSteward("k").tellAll(&wire.Checkpoints{Chain: []wire.SignedCharter{w.Genesis.Sign(next)}})
 }
 
@@ -102,4 +104,31 @@ func TestAVoterThatLostPowerAloneNeedsOnlyASuperMajority(t *testing.T) {
 	w.Peers[0].Restart()
 	w.Run(5 * time.Second)
 	w.expect("k", "saved")
+}
+
+// Three disks of four go back to before a saved write, and only the fourth has it.
+func TestVotersWhoseDisksMayHaveGoneBackAreNotSurvivors(t *testing.T) {
+	t.Parallel()
+	w := oneArc(t, simring.Servers(4), 0)
+	w.put("k", "old")
+	w.Run(3 * time.Second)
+	var restores []func()
+	for _, p := range w.Peers[1:] {
+		backup := p.Disk().Backup()
+		restores = append(restores, func() { p.Disk().Restore(backup) })
+	}
+	w.put("k", "saved")
+	cutPower(w.Peers)
+	for _, restore := range restores {
+		restore()
+	}
+	restartAll(w.Peers[1:])
+	w.Run(time.Minute)
+	s := w.newSteward("k")
+	plan := s.plan()
+	require.Zero(t, plan.Survivors)
+	require.Zero(t, s.canvass.Headcount().Survivors)
+	s.publish(plan.Revived)
+	w.Run(10 * time.Second)
+	w.expect("k", "old")
 }

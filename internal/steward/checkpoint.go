@@ -68,6 +68,7 @@ func (d *Draft) movesAnchors() bool { return len(d.Proofs)+len(d.Reanchored) > 0
 // DraftCheckpoint names the cohort of every arc that proves it is serving. Any other keeps its old
 // anchor, and is listed as silent, so that one lost arc cannot hold up a revocation.
 func (s *Steward) DraftCheckpoint(ctx context.Context, access Access, changes Changes) (draft *Draft, silent []ring.Arc, err error) {
+	access.everyPeer = changes.Reanchor
 	v, err := s.visit(access)
 	if err != nil {
 		return nil, nil, err
@@ -198,7 +199,7 @@ func (s *Steward) Recheck(ctx context.Context, access Access, draft *Draft, acce
 	if err := errors.Join(unfit...); err != nil {
 		return err
 	}
-	draft.sawSurvivors = true
+	draft.sawSurvivors, access.everyPeer = true, len(draft.Reanchored) > 0
 	v, err := s.visit(access)
 	if err != nil {
 		return err

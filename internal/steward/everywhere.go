@@ -85,8 +85,8 @@ func (r *rollCall) Receive(from host.Sender, m wire.Message) {
 	}
 }
 
-// convince tells one cohort's voters until only f, or only revoked ones, lack the checkpoints, or the time is up. Then f may be
-// lost, and more than f are left to vouch for them to voters that heard of a change of council first.
+// convince tells one cohort's voters until only f, or only revoked ones that are too few to serve, lack the checkpoints, or the time is up.
+// Then f may be lost, and more than f are left to vouch for them to voters that heard of a change of council first.
 func (r *rollCall) convince(ctx context.Context, patience time.Duration, root identity.Signer, cohort *lineage.Cohort) (confirms bool) {
 	var count *revival.Canvass
 	r.loop.Call(func() {
@@ -108,7 +108,8 @@ func (r *rollCall) convince(ctx context.Context, patience time.Duration, root id
 			}
 		}
 		lacking := slices.DeleteFunc(slices.Clone(cohort.Voters), func(m wire.Member) bool { return r.agrees(r.answers[m.ID]) })
-		confirms = len(lacking) <= cohort.Faults() || !slices.ContainsFunc(lacking, func(m wire.Member) bool { return !r.trust.Revoked(m.ID) })
+		confirms = len(lacking) <= cohort.Faults() ||
+			len(lacking) < cohort.Quorum() && !slices.ContainsFunc(lacking, func(m wire.Member) bool { return !r.trust.Revoked(m.ID) })
 		return confirms
 	})
 	r.loop.Call(func() {

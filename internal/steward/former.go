@@ -8,7 +8,7 @@ import (
 )
 
 // The peers that answered a steward last may be restored homes, which know nothing of the ring's later cohorts.
-// So she also keeps those that she remembered before, and a lookout asks them too.
+// So she also keeps those that she remembered before, and asks them too before she replaces a cohort.
 
 const (
 	formerFile = "former-peers.json"

@@ -41,17 +41,14 @@ type heldCohort struct {
 
 // lookOut asks the peers that the steward remembers, present and former, as well as those that she was given. It runs until its loop is closed.
 func (s *Steward) lookOut(trust *identity.Trust, access Access, arc ring.Arc) (*lookout, error) {
-	former, err := s.formerPeers()
-	if err != nil {
-		return nil, err
-	}
+	access.everyPeer = true
 	v, err := s.visitWith(trust.Fork(), access)
 	if err != nil {
 		return nil, err
 	}
 	l := &lookout{visit: v, arc: arc, began: time.Now(), places: []ring.Position{arc.Start, arc.Last()}}
 	v.loop.Call(func() {
-		v.seeds, v.also = slices.Concat(v.seeds, s.known.Peers, former), l
+		v.also = l
 		l.alarm = host.NewAlarm(v.loop, l.askAll)
 		l.askAll()
 	})

@@ -16,7 +16,7 @@ import (
 // A checkpoint that a change of council overtakes may be refused by the ring, or by part of it, and stay with some stewards
 // only. They cannot tell which, so they keep it, and sign the draft of a steward who lacks it if that repeats its revocations.
 
-const startAfresh = "delete " + knownFile + ", run `ringcohort sign` on the change of council, and repeat the overtaken command"
+const startAfresh = "delete " + knownFile + ", run `ringcohort sign` on the change of council, and repeat the overtaken command, since what it revoked may still work"
 
 // followed gives what a draft follows. That must be what this steward has, but for overtaken checkpoints of her own,
 // since she is shown only the difference from it.

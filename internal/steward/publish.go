@@ -111,7 +111,7 @@ type unpublished struct {
 	Expires wire.Time `json:"expires,omitzero"`
 	// Revives is set if one recovers an arc, which another steward may do too.
 	Revives bool `json:"revives,omitempty"`
-	// Reanchors has the recovered arcs that they anchor again, where another recovery may serve by now.
+	// Reanchors has the arcs that they anchor again, where another cohort may serve by now.
 	Reanchors []wire.Arc `json:"reanchors,omitempty"`
 	// Lossless is set if every recovery among them keeps all saved writes.
 	Lossless bool `json:"lossless,omitempty"`
@@ -133,7 +133,7 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 		s.known.Unpublished = &unpublished{Before: before}
 	}
 	u := s.known.Unpublished
-	u.Reanchors, u.WriteOff = append(u.Reanchors, draft.ReanchoredRecoveries()...), draft.WriteOff != nil
+	u.Reanchors, u.WriteOff = append(u.Reanchors, draft.ReanchoredArcs()...), draft.WriteOff != nil
 	if changes, err := draft.Changes(); err == nil && changes.Council != nil {
 		u.Council = changes.Council
 	}
@@ -205,7 +205,7 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 				return err
 			}
 			if back {
-				why = fmt.Sprintf("would unseat another recovery of arc %s, which serves again", mine.Arc.Arc)
+				why = fmt.Sprintf("would unseat another recovery or cohort of arc %s, which serves again", mine.Arc.Arc)
 			}
 		}
 	}

@@ -31,25 +31,22 @@ type Reanchoring struct {
 	Proofs []wire.Lineage     `json:"proofs"`
 }
 
-// ReanchoredRecoveries lists the recovered arcs that a draft anchors again. Each may have been recovered twice,
-// and a path need not show whether the anchor that it passes by is of the other recovery.
-func (d *Draft) ReanchoredRecoveries() (arcs []wire.Arc) {
+// ReanchoredArcs lists the arcs that a draft anchors again.
+func (d *Draft) ReanchoredArcs() (arcs []wire.Arc) {
 	for _, r := range d.Reanchored {
 		for i := range r.Proofs {
-			if cohort := &r.Proofs[i].Cohort; cohort.Generation > 0 {
-				arcs = append(arcs, cohort.Arc)
-			}
+			arcs = append(arcs, r.Proofs[i].Cohort.Arc)
 		}
 	}
 	return arcs
 }
 
-// CheckReanchoring refuses a draft that may replace another recovery, unless the steward accepts that. Silence
-// does not show that the other has saved nothing, or that it has stopped.
+// CheckReanchoring refuses a draft that may replace another history, unless the steward accepts that. Its cohort may come from
+// retired keys, restored homes or a second recovery, and silence does not show that the anchor's has stopped.
 func (d *Draft) CheckReanchoring(acceptLoss bool) error {
-	if arcs := d.ReanchoredRecoveries(); len(arcs) > 0 && !acceptLoss {
-		return fmt.Errorf("the anchor of arc %s may be of another recovery, and all that it has saved would be lost. "+
-			"Start its holders, or reach them with --via. To give up its writes, stop them and add --accept-loss", arcs[0])
+	if arcs := d.ReanchoredArcs(); len(arcs) > 0 && !acceptLoss {
+		return fmt.Errorf("the anchor of arc %s may lead to another cohort that is only silent, and all that it has saved would be lost. "+
+			"Start its holders, or reach them with --via. If there is none, or to give up its writes, add --accept-loss", arcs[0])
 	}
 	return nil
 }
@@ -204,6 +201,7 @@ func (s *Steward) checkOutOfReach(ctx context.Context, v *visit, patience time.D
 
 // servesUnder reports whether any part of an arc serves from the anchor that it has in trust.
 func (s *Steward) servesUnder(ctx context.Context, access Access, trust *identity.Trust, arc ring.Arc) (bool, error) {
+	access.everyPeer = true
 	v, err := s.visitWith(trust, access)
 	if err != nil {
 		return false, err

@@ -69,6 +69,7 @@ func (r *recovery) checkCount(ctx context.Context, acceptLoss bool) (survivors i
 	var public bool
 	enough := func() bool {
 		count, public = r.canvass.Headcount(r.rivals...), r.canvass.CanCoordinate()
+		count.Unfenced = cmp.Or(count.Unfenced, r.canvass.CheckLapsed())
 		return public && (count.Bears >= 0 && !count.Rivalled || acceptLoss && count.Unfenced == nil)
 	}
 	r.visit.until(ctx, r.patience, enough)

@@ -37,6 +37,8 @@ type Access struct {
 	// Patience is how long each arc has to answer; 0 is ten seconds.
 	Patience time.Duration
 	Network  transport.Network
+	// everyPeer adds all the peers that the steward remembers, present and former, whatever Via says.
+	everyPeer bool
 }
 
 func (a Access) patience() time.Duration { return cmp.Or(a.Patience, 10*time.Second) }
@@ -70,12 +72,12 @@ func newVisit(trust *identity.Trust, app *client.App, access Access) (*visit, er
 	if err != nil {
 		return nil, err
 	}
-	seeds := app.Peers
-	if len(access.Via) > 0 {
-		seeds = nil
-		for _, addr := range access.Via {
-			seeds = append(seeds, wire.Hint{Addr: addr})
-		}
+	var seeds []wire.Hint
+	for _, addr := range access.Via {
+		seeds = append(seeds, wire.Hint{Addr: addr})
+	}
+	if len(access.Via) == 0 || access.everyPeer {
+		seeds = append(seeds, app.Peers...)
 	}
 	v := &visit{loop: loop, dials: dials, trust: trust, app: app, seeds: seeds, self: app.Grant.Holder(), addrs: map[wire.Key][]string{}}
 	loop.Start(func() host.Machine {
@@ -144,6 +146,13 @@ func (s *Steward) visitWith(trust *identity.Trust, access Access) (*visit, error
 		return nil, err
 	}
 	app := &client.App{Signing: identity.NewSeed(), Peers: s.known.Peers}
+	if access.everyPeer {
+		former, err := s.formerPeers()
+		if err != nil {
+			return nil, err
+		}
+		app.Peers = slices.Concat(app.Peers, former)
+	}
 	card := wire.Card{Role: wire.RoleApp, Key: identity.Ed25519.Signer(app.Signing).Key(), QuotaBytes: identity.VisitQuota, Serial: trust.Charter().Serial}
 	app.Grant.Card = identity.Admit(trust.Ring, issuer, card)
 	return newVisit(trust, app, access)

@@ -1,13 +1,13 @@
-# FH1: `revoke --accept-outage` can exit 0 while revoked voters still serve the key
+# FH1: `revoke --accept-outage` exited 0 while revoked voters still served the key
 
-**Open.** If a super-majority of an arc's voters are revoked while they serve behind a cut, `revoke --accept-outage` exits 0, and a device that is revoked with them still writes there.
-
-**Concerns** security.
+**Showed.** A super-majority of an arc's voters were revoked while they served behind a cut. `revoke --accept-outage` exited 0, and a device that was revoked with them still wrote there.
 
 **Found by** a tester of [FG4](FG4-revoked-voters-confirmed.md)'s fix, on real processes.
 
-**Cause.** An arc counts as confirming if only revoked voters lack the checkpoint, however many they are.
+**Cause.** An arc counted as confirming if only revoked voters lacked the checkpoint, however many they were.
 
-**To try.** Fail if they are a super-majority. A revoked voter that has heard must then be able to say so, and today its links end first.
+**Fix.** It does not if they are a super-majority.
 
-**Test.** `TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard`, marked.
+**Test.** `TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard`.
+
+**Cost.** Such a revocation exits 75 even if they have heard, since a revoked voter's links end before it can say so. `publish` succeeds once the arc has been recovered, which takes `--accept-loss`.

@@ -1,4 +1,4 @@
-# R40: voters that are written off while they run behind a cut confirm writes that are lost (also OP10)
+# R40: voters that are written off while they run behind a cut confirm writes that are lost
 
 **Fixed.** Five voters of 7 went on serving behind a cut. The stewards took them for dead, and recovered the arc from the other two with one flag.
 What the five confirmed from then on was lost when the cut healed. It was the rest of [K14](K14-old-cohort-returns.md).
@@ -6,11 +6,12 @@ What the five confirmed from then on was lost when the cut healed. It was the re
 **Fix.** Every recovery needs more than f voters halted or revoked, and each signer checks that offline (`revival/fence.go`). The same holds for a cohort to which the arc was being handed,
 and for any rival recovery that a signer knows of. Otherwise `recover` halts nobody and lists the missing. The council names those that are gone for good with `write-off`, which revokes them.
 
-**Open.** If the council writes off a voter that is running behind a cut, or a halted voter lies and votes on there, what that side confirms is still lost.
+**Open.** If the council writes off a voter that is running behind a cut, or halted voters lie and vote on there, what that side confirms is still lost.
 
 **Concerns** saved data.
 
-A tester of the operators' tools found that voters which have been off for over 12 hours do the same, if they hear of a recent checkpoint that lacks the write-off (OP10).
+Since a recovery [leaves no majority free](../one-recovery.md), that takes four such voters of 19, where one was enough. It always takes `--accept-loss`: a voter that is written off never counts as a survivor.
+Voters that have been off for over 12 hours cannot do it ([OP10](OP10-any-checkpoint-ends-a-lapse.md)).
 
 **Why it is hard.** The five get exactly the messages that they would if the two were dead and the stewards away, and then they must serve. Stopping them would take a lease that stewards renew, and the ring must run without stewards.
 
@@ -36,6 +37,7 @@ To end the limit, the five would have to hear from the stewards or the two survi
 | Remedy | Why not |
 |---|---|
 | The five need a lease from outside their cohort, such as from neighbouring arcs, and a recovery waits for it to end | Its grantors may be behind the same cut, and then cannot be told to stop. A recovery that needs them can be blocked for ever by the very loss that it is for. A ring of one arc has none |
+| The five need a lease from a majority of all arcs | Every arc on the smaller side of a cut would stop, though it has its super-majority, and so would all arcs once half were out. A ring of one arc grants its own |
 | The five need word from every member, as after a lapse | One dead phone would stop every arc |
 | The five stop after 12 hours unless they have replaced the missing voters | They can replace them with peers on their own side of the cut |
 | The client needs a recent checkpoint | That is the stewards' lease, held by the client |

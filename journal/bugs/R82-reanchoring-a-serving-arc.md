@@ -8,4 +8,8 @@
 
 **Test.** `TestTheLastSignerDoesNotAnchorAgainAnArcThatServes`.
 
-**Cost and limits.** The last signature waits out two timeouts for an arc that is out of reach. An arc that is down both when the draft is made and when it is signed can still be given to whoever has a retired cohort's keys.
+**Also fixed.** An arc that was down both when the draft was made and when it was signed could be given to whoever had a retired cohort's keys, with no word of loss.
+Every re-anchoring now needs `--accept-loss` from each signer, and lists the voters that it names, so that she can ask their owners (`TestAnArcThatIsOutOfReachIsAnchoredAgain`).
+No check can do more: the command exists to trust those keys, and a silent cohort looks like none.
+
+**Cost.** The last signature waits out two timeouts for an arc that is out of reach.

@@ -82,7 +82,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FG1](FG1-removals-race-a-cut.md) | two stewards can put each other out if a cut begins just as one publishes | **open** | `TestARemovalThatIsPublishedLateNeedsTheFirstArcToo` |
 | [FG3](FG3-publish-needs-the-root-key.md) | the manual did not say that `publish` needs the root key | fixed |  |
 | [FG4](FG4-revoked-voters-confirmed.md) | revoked voters counted as confirming a revocation | fixed | `TestRevokedVotersDoNotCountAsConfirming` |
-| [FH1](FH1-revoked-majority-unheard.md) | `revoke --accept-outage` can exit 0 while revoked voters still serve the key | **open** | `TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard` |
+| [FH1](FH1-revoked-majority-unheard.md) | `revoke --accept-outage` exited 0 while revoked voters still served the key | fixed | `TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard` |
 | [FH2](FH2-one-writer-starves-a-draft.md) | another writer makes a shared draft of slow scripts refuse most of them | **open** | `TestASharedDraftGetsOnBesideAnotherWriter` |
 | [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
@@ -111,9 +111,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J3](J3-a-share-could-lose-a-log-unnoticed.md) | where directories cannot be synced, a power cut could take a log unnoticed | fixed | `TestALogWhoseNameCouldNotBeSyncedIsMissedAfterAPowerCut` |
 | [J4](J4-a-logs-end-lost-in-a-power-cut.md) | a power cut that took the mark and the log's end passed for a crash | fixed | `TestOnlyAWitnessInMemoryVouchesForADisk` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
+| [J12](J12-reanchoring-from-restored-peers.md) | a steward who reached only stray peers anchored a serving arc again | fixed | `TestTheLastSignerDoesNotAnchorAgainAnArcThatServes` |
 | [J14](J14-first-write-under-the-old-secret.md) | after a removal, each client's first write went out under the old secret | fixed | `TestNoWriteThatBeginsAfterARemovalIsSentUnderTheOldSecret` |
 | [J15](J15-a-receipt-named-no-currency.md) | a payment's receipt did not name its currency | fixed | `TestAPaymentsReceiptIsOfOneCurrency` |
 | [J16](J16-a-late-answer-hides-a-revocation.md) | a late answer could hide a revocation from a rekeyed client | fixed | `TestALateAnswerHidesNoRevocation` |
+| [J17](J17-overruled-newcomer-invites.md) | a newcomer whose change of council was overruled was said to admit apps | fixed | `TestAChangeOfCouncilThatAnotherOverrulesFails` |
 | [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | fixed | `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw` |
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | **open** | `TestAnArcSettlesThoughItsMachinesPause` |
@@ -214,6 +216,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP7](OP7-another-steward-lifts-a-quota.md) | another steward's plain `admit` lifted an app's quota | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
 | [OP8](OP8-old-revocation-stops-an-arc.md) | `invite` published an old revocation, and stopped an arc | fixed | `TestAnUnpublishedRevocationIsCountedAgainBeforeItIsHandedOn` |
 | [OP9](OP9-silence-let-a-loss-out.md) | a stale recovery with loss was published while its arc was out of the steward's reach | fixed | `TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent` |
+| [OP10](OP10-any-checkpoint-ends-a-lapse.md) | any checkpoint ended the wait of voters that had been replaced | fixed | `TestACheckpointEndsTheWaitForAMemberThatIsGone` |
 | [OP11](OP11-recover-picks-a-history.md) | `recover` gave up a second history without `--accept-loss` | fixed | `TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless` |
 | [OP12](OP12-a-denied-account-was-listed.md) | after a restore, the roster showed an account that its member was denied | fixed | `TestTheRosterShowsAnAccountThatARestoreLeavesUnusable` |
 | [OP13](OP13-a-split-raised-the-rules.md) | a split in mid-upgrade raised the rules over old voters | fixed | `TestASplitRaisesNoRulesOverVotersThatCannotRunThem` |
@@ -263,7 +266,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R31](R31-future-archive.md) | an archive that a fast clock had dated was never erased | fixed | `TestAnArchiveDatedByAFastClockIsStillErased` |
 | [R32](R32-backups-of-an-earlier-epoch.md) | a holder gave up saved writes for a history that did not have them | fixed, with a limit | `TestAHolderKeepsItsHistoryHoweverOftenTheOtherHasChangedTerm` |
 | [R33](R33-captured-half-halts-a-voter.md) | a captured half of an arc could halt voters of the other half | fixed | `TestACapturedHalfHaltsNobodyInTheOther` |
-| [R40](R40-replaced-while-running.md) | voters that are written off while they run behind a cut confirm writes that are lost (also OP10) | **open** | `TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun` |
+| [R40](R40-replaced-while-running.md) | voters that are written off while they run behind a cut confirm writes that are lost | **open** | `TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun` |
 | [R41](R41-restored-majority-wins-a-recovery.md) | a recovery chose many old disks over a few sound ones | fixed | `TestNoPlanLeavesOutABlockThatIsKnownToBeCommitted` |
 | [R42](R42-client-forgets-standbys.md) | a running client never found an arc that was recovered from its standbys | fixed | `TestARunningClientFindsAnArcThatWasRecoveredFromItsStandbys` |
 | [R43](R43-overtaken-recovery.md) | the last signature of a recovery threw away writes that were saved while the draft went round | fixed | `TestTheLastSignerRefusesARecoveryThatTheArcHasOvertaken` |
@@ -296,6 +299,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R91](R91-busy-large-values.md) | five large values that kept changing stopped every export | fixed | `TestFiveLargeValuesThatKeepChangingDoNotStopAnExport` |
 | [R92](R92-waiter-in-a-standstill.md) | a request that gave up keeps a key busy while its arc's time stands still | fixed | `TestRequestsThatGaveUpHoldNoKeyOnceALeapHasSettled` |
 | [R93](R93-pause-uses-up-the-window.md) | a pause of the whole ring cost newcomers their votes | fixed | `TestAPauseOfTheWholeRingDoesNotCostANewcomerItsVote` |
+| [RC1](RC1-restored-survivors.md) | a recovery from snapshots said that every saved write was kept | fixed | `TestVotersWhoseDisksMayHaveGoneBackAreNotSurvivors` |
 | [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | **open** | `TestASleeperThatRetiredKeysHaveFedRejoins` |
 | [R101](R101-forgotten-commit.md) | a holder that crashed forgot that its last block was committed | fixed | `TestAHolderThatCrashesKnowsWhatItHadCommitted` |
 | [R102](R102-newcomers-give-up-their-seats.md) | an outage during a handoff could stop an arc for good, with every voter up | fixed | `TestAnArcOutlivesOutagesAtEachStepOfAHandoff` |
