@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/cachedir"
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
@@ -21,6 +22,7 @@ const (
 	rememberEvery   = time.Minute
 	memorySuffix    = ".seen"
 	cohortsSuffix   = ".cohorts"
+	heightsSuffix   = ".heights"
 )
 
 // Remember names the file that keeps live peers' addresses and the newest checkpoint between runs, so that a
@@ -33,6 +35,7 @@ const (
 // the ring's time. That one is trusted, and lets a new client's write with its own request id be served.
 // So is one with ".check-" added, which keeps how far the check of an app file with no checksum has got.
 // So is a folder with ".unsettled" added, where each write is noted before it is sent, so that the next client can withdraw it.
+// So is one with ".heights" added, which says how far each arc has been seen to get. An arc that has gone back is unavailable until that is deleted.
 //
 // It is written within a minute of news, and by Close. A file that cannot be read or written never
 // fails a request: Close reports it, if it was named here.
@@ -59,6 +62,7 @@ type memory struct {
 	// checkPath is empty unless the app file is being checked.
 	checkPath string
 	notebook  *notebook
+	heights   *cachedir.Dir
 }
 
 // recall adopts the file's checkpoints that the stewards signed, and returns what it holds of this ring.
@@ -85,7 +89,10 @@ func (c *Client) save() error {
 	defer m.saving.Unlock()
 	var working, untried []wire.Hint
 	var failed []wire.Key
-	c.loop.Call(func() { working, untried, failed = c.core.Known() })
+	c.loop.Call(func() {
+		c.core.SaveSeen()
+		working, untried, failed = c.core.Known()
+	})
 	if len(working) == 0 {
 		return nil // a client that is offline would forget everyone
 	}

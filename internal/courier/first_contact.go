@@ -81,7 +81,7 @@ func (l *lookup) proving() (holders int) {
 // sendReadsAhead sends none to an arc that the courier has used, since each must say how far it has seen that get.
 func (l *lookup) sendReadsAhead(coordinator wire.Hint) {
 	c, m := l.courier, &wire.Read{Position: l.at, Cohort: lineage.Brief}
-	if len(coordinator.Addr) > maxAddrBytes || slices.ContainsFunc(c.routes.Values(), func(r *route) bool { return r.cohort.Arc.Contains(l.at) }) {
+	if len(coordinator.Addr) > maxAddrBytes || c.hasStoredSeen(l.at) || slices.ContainsFunc(c.routes.Values(), func(r *route) bool { return r.cohort.Arc.Contains(l.at) }) {
 		return
 	}
 	for _, e := range l.waiters {

@@ -36,8 +36,12 @@ type route struct {
 	standIns seats
 	promises promises
 	// seen is how far this cohort, or those before it, have proved the arc to be.
-	seen  wire.Seen
-	shown ShownTime
+	seen wire.Seen
+	// askedHeight is the last for which a certificate was asked.
+	askedHeight uint64
+	askedLately bool
+	nextSave    time.Duration
+	shown       ShownTime
 	// guide last answered a lookup with a holder's proof, so it has a link to the coordinator.
 	guide host.Addr
 
@@ -53,9 +57,7 @@ func (c *Courier) routeTo(cohort *lineage.Proved) *route {
 	}
 	r := &route{courier: c, cohort: cohort.Cohort}
 	r.alarm = host.NewAlarm(c.host, r.sweep)
-	if previous, ok := c.routes.Peek(cohort.Previous); ok && previous.cohort.Arc.Covers(cohort.Arc.Arc) {
-		r.seen = previous.seen
-	}
+	r.seen = c.recallSeen(cohort.Cohort)
 	for _, id := range cohort.Coordinators() {
 		i := cohort.Seat(id)
 		r.turns, r.public = append(r.turns, uint8(i)), r.public|seat(i)

@@ -35,12 +35,22 @@ func (c *Courier) AskTime(at ring.Position, done func(Delivery)) *Errand {
 
 // takeTime ignores an empty block or an ending. Those run nothing, so the arc might never void their time.
 func (r *route) takeTime(m *wire.Located) {
+	defer r.endAsking()
 	r.shown.Asked = r.shown.Asked || m.Holds
 	if m.Time == nil {
 		return
 	}
 	c, commit := r.courier, m.Time.Vote.Commit
-	if commit != nil && commit.ResultCount > 0 && len(commit.Next) == 0 && commit.Time > r.shown.Time && r.cohort.CheckCert(c.trust, m.Time) == nil {
+	later := commit != nil && commit.ResultCount > 0 && len(commit.Next) == 0 && commit.Time > r.shown.Time
+	// One that follows no read may be of another history, and must not take the place of what the client knows.
+	wanted := (c.asking[r] || c.client && r.seen.Height == 0) && m.Time.Vote.Committed() > r.seen.Committed.Height
+	if !later && !wanted || r.cohort.CheckCert(c.trust, m.Time) != nil {
+		return
+	}
+	if wanted {
+		r.sawCommit(&m.Time.Vote)
+	}
+	if later {
 		r.shown.Time, r.shown.At = commit.Time, c.host.Elapsed()
 	}
 }

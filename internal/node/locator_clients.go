@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/host"
@@ -24,7 +25,8 @@ func (lc *locator) introduce(from host.Sender, m *wire.Locate) *wire.Located {
 	}
 	located := lc.answer(m)
 	if located.Holds && (!from.IsPeer() || lc.mayBeFetch(from, m)) {
-		located.Time = lc.arcs.holdingAt(m.Position).lastRun
+		h := lc.arcs.holdingAt(m.Position)
+		located.Time = cmp.Or(h.lastRun, h.replica.LastCommit())
 	}
 	return located
 }

@@ -69,3 +69,6 @@ func (r *Replica) RefusesRead(from host.Sender, read *wire.Read) bool {
 	r.roster.RefuseRead(from.Addr, read, why)
 	return true
 }
+
+// LastCommit is the newest certificate that committed a block here, or nil.
+func (r *Replica) LastCommit() *wire.Cert { return r.log.LastCommit() }

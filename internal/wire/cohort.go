@@ -124,7 +124,7 @@ type Located struct {
 	Hints []Hint
 	// Named, in an answer with no proof, is how many of the first Hints are thought to hold the arc. The first of those coordinates.
 	Named uint8
-	// Time, for a client's lookup, committed the last block in which the cohort ran anything.
+	// Time, for a client's lookup, committed the last block in which the cohort ran anything, or a later one if the holder has started since.
 	Time *Cert
 }
 

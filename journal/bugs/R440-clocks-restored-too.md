@@ -1,10 +1,6 @@
 # R440: two histories looked alike to a client if the clocks went back with the homes
 
-**Open.** After an arc has [gone back unnoticed](K3-old-disks.md), a client that has only read, or has been restarted, accepts older values than it has seen.
-
-**Concerns** saved data.
-
-**Fixed in part.** Under rules 6 a receipt names the first block of its term, and no two starts make the same one. This was what [R398](R398-seen-block-pruned.md)'s second fix left.
+**Fixed.** Under rules 6 a receipt names the first block of its term, and no two starts make the same one. This was what [R398](R398-seen-block-pruned.md)'s second fix left.
 
 **Showed.** Every home was restored from a backup that was made with all peers stopped, and their clocks went back too, as on machines that take the time from their disks.
 A running client, whose last receipt was from the first term after the backup, was refused until the arc pruned that height. Then it was given the old value.
@@ -23,9 +19,13 @@ No model changes: the field follows from the block that the vote names already.
 
 **Cost.** Up to 10 bytes in a vote, in a request, and in a term's first block.
 
-**What is left.** Only a client that holds a receipt from the lost history can tell. One that has only read, or has been restarted, keeps nothing to compare, and a new one could have nothing. A snapshot that includes a running machine's memory resumes
-the same term, which only its times then tell apart. Each also needs disks that go back unnoticed ([K3](K3-old-disks.md)).
-`TestAReaderRefusesAnArcThatHasGoneBackHoweverFarItGoesOn` is marked. To try: have the answers to reads name their term's first block too, and keep that in the client's memory file.
+**Readers and restarts.** A client that had only read kept just a height, which the other history passed. One that restarted, or missed an epoch, kept nothing.
+A reader that sees a later version now asks the coordinator for its last commit's certificate, at most once a second for each arc. That proves itself, so no vote has changed.
+What was seen is kept by arc, and in a folder beside the client's memory. `TestAReaderRefusesAnArcThatHasGoneBackHoweverFarItGoesOn`, `TestARestartedReaderRefusesAnArcThatHasGoneBack` and `TestAWriterThatMissesWholeEpochsRefusesAnArcThatHasGoneBack` show those.
+It costs that lookup, one check of a certificate, and a small file each second for each arc that has changed. `Close` can wait a round trip for the answer.
+
+**What a client cannot remember** belongs to [K3](K3-old-disks.md), since every holder must have gone back too. A crash can lose the second after an arc's last record, and the files are not synced. A page keeps none.
+Until the certificate comes, which takes up to a second and a round trip, a reader has only the height. So it has if the coordinator withholds that.
 
 | Not taken | Why not |
 |---|---|
