@@ -46,7 +46,9 @@ type ancestryNeeds struct {
 	storage interface {
 		allLeftovers() []*wire.Holding
 		archived(cohort wire.Hash) *wire.Holding
+		giveUpRival(arc ring.Arc)
 		heir(id wire.Hash) *lineage.Cohort
+		keepsRival(arc ring.Arc) bool
 	}
 	recovery interface {
 		anchorDenies(h *holding, at ring.Position) bool

@@ -211,7 +211,13 @@ func (an *ancestry) doubtRivals() {
 
 func (an *ancestry) rejoin(arc ring.Arc, acceptLoss bool) error {
 	h := an.arcs.holdingWhere(func(h *holding) bool { return h.arc() == arc })
+	mayBeLast := fmt.Errorf("arc %s has two histories, and this copy may be the last of one: ask the stewards, and if they do not want it, add --accept-loss", arc)
 	switch {
+	case an.storage.keepsRival(arc) && !acceptLoss:
+		return mayBeLast
+	case an.storage.keepsRival(arc):
+		an.storage.giveUpRival(arc)
+		return nil
 	case h == nil:
 		return fmt.Errorf("this peer has no copy of arc %s: `ringcohort status` lists its arcs", arc)
 	case h.halted() && !an.haltedByForkAlone(h):
@@ -221,7 +227,7 @@ func (an *ancestry) rejoin(arc ring.Arc, acceptLoss bool) error {
 	case !h.forked() && !h.descent.disputed && !h.descent.unproved && !an.offTheLine(h):
 		return fmt.Errorf("this peer is not staying out of arc %s, so there is nothing to give up", arc)
 	case (h.forked() || h.descent.disputed || an.offTheLine(h)) && !acceptLoss:
-		return fmt.Errorf("arc %s has two histories, and this copy may be the last of one: ask the stewards, and if they do not want it, add --accept-loss", arc)
+		return mayBeLast
 	}
 	an.Log.Warn("giving up a copy on the owner's word", "arc", arc)
 	if h.forked() {

@@ -204,7 +204,7 @@ func (as *arcs) ended(h *holding, end *wire.Cert, next []*lineage.Cohort) {
 	as.unhold(h)
 	archive := recordOf(wire.DutyArchive, &lineage.Proved{Cohort: old.Cohort})
 	changes := []kv.Change{erase(recordOf(wire.DutyFollow, old)), as.storage.noteLeftover(archive)}
-	changes = append(changes, noteLastHeld(old.Cohort, r.Blank())...)
+	changes = append(changes, as.noteLastHeld(old.Cohort, r.Blank())...)
 	var kept []*lineage.Proved
 	all := old.Heirs(as.Trust, end, next...)
 	for _, proved := range all {

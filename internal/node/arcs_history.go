@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -18,9 +20,10 @@ var (
 	lastHeldPrefix = []byte("nka")
 )
 
-// noteLastHeld must be in the write that gives up a holding's promises.
-func noteLastHeld(cohort *lineage.Cohort, blank bool) []kv.Change {
-	if blank {
+// noteLastHeld must be in the write that gives up a holding's promises. A note never goes down, since a peer
+// that has left one history for another may be called back.
+func (as *arcs) noteLastHeld(cohort *lineage.Cohort, blank bool) []kv.Change {
+	if blank || as.mayHaveSignedIn(cohort) {
 		return []kv.Change{forgetProbed(cohort)}
 	}
 	return []kv.Change{forgetProbed(cohort), {Key: cohort.Arc.Key(lastHeldPrefix), Value: wire.Bytes(new(cohort.Anchor()))}}
@@ -29,19 +32,26 @@ func noteLastHeld(cohort *lineage.Cohort, blank bool) []kv.Change {
 func (as *arcs) wasBlank(h *holding) bool { return blocklog.WasBlank(as.Disk, h.cohort.ID) }
 
 // signedNothingIn reports whether the notes show that the peer has no vote to remember in a cohort, or any later one.
-func (as *arcs) signedNothingIn(cohort *lineage.Cohort) (shown bool) {
-	for depth := range int(cohort.Arc.Depth) + 1 {
-		stored := as.Disk.Get(ring.ArcAt(cohort.Arc.Start, uint8(depth)).Key(lastHeldPrefix))
-		if stored == nil {
-			continue
-		}
-		var last wire.Anchor
-		kv.MustParse(stored, &last)
+func (as *arcs) signedNothingIn(cohort *lineage.Cohort) bool {
+	return len(as.lastHeld(cohort.Arc.Arc)) > 0 && !as.mayHaveSignedIn(cohort)
+}
+
+// mayHaveSignedIn reports whether a note is from a cohort's own epoch or a later one.
+func (as *arcs) mayHaveSignedIn(cohort *lineage.Cohort) bool {
+	return slices.ContainsFunc(as.lastHeld(cohort.Arc.Arc), func(last wire.Anchor) bool {
 		later := cohort.Generation > last.Generation || cohort.Generation == last.Generation && cohort.Epoch > last.Epoch
-		if !later && (last != cohort.Anchor() || cohort.Seat(as.self) >= 0) {
-			return false
+		return !later && (last != cohort.Anchor() || cohort.Seat(as.self) >= 0)
+	})
+}
+
+// lastHeld has the notes of an arc, and of those that it split from.
+func (as *arcs) lastHeld(arc ring.Arc) (notes []wire.Anchor) {
+	for depth := range arc.Depth + 1 {
+		if stored := as.Disk.Get(ring.ArcAt(arc.Start, depth).Key(lastHeldPrefix)); stored != nil {
+			var last wire.Anchor
+			kv.MustParse(stored, &last)
+			notes = append(notes, last)
 		}
-		shown = true
 	}
-	return shown
+	return notes
 }

@@ -104,7 +104,7 @@ func (as *arcs) drop(h *holding, newest *lineage.Cohort, with ...kv.Change) {
 	bytes := h.bytes()
 	as.Log.Info("gave up an arc", "arc", h.arc(), "epoch", h.cohort.Epoch)
 	as.unhold(h)
-	changes := append(noteLastHeld(h.cohort.Cohort, as.wasBlank(h)), as.storage.release(h.arc(), newest, bytes))
+	changes := append(as.noteLastHeld(h.cohort.Cohort, as.wasBlank(h)), as.storage.release(h.arc(), newest, bytes))
 	as.Disk.Write(append(changes, with...), blocklog.Records(h.cohort.ID))
 	for _, rest := range outside(h.arc(), newest.Arc.Arc) {
 		as.locator.lookUp(rest.Start) // the peer may have a seat in another part
@@ -161,7 +161,7 @@ func (as *arcs) supersede(cohort *lineage.Proved, older []*holding) (changes []k
 	blank := !as.signedNothingIn(cohort.Cohort)
 	for _, h := range older {
 		blank = blank && as.wasBlank(h) && !probeCovers(as.Disk, h.cohort.Cohort, cohort)
-		changes = append(changes, noteLastHeld(h.cohort.Cohort, as.wasBlank(h))...)
+		changes = append(changes, as.noteLastHeld(h.cohort.Cohort, as.wasBlank(h))...)
 		changes = append(changes, as.storage.release(h.arc(), cohort.Cohort, h.bytes()))
 		cleared = append(cleared, blocklog.Records(h.cohort.ID))
 		for _, rest := range outside(h.arc(), cohort.Arc.Arc) {
@@ -169,7 +169,7 @@ func (as *arcs) supersede(cohort *lineage.Proved, older []*holding) (changes []k
 		}
 	}
 	changes = append(changes, as.storage.reclaim(cohort.Arc.Arc)...)
-	return append(changes, blocklog.Remember(cohort.ID, blank), save(recordOf(wire.DutyCopy, cohort))), cleared
+	return append(changes, blocklog.Remember(cohort.ID, blank || as.mayHaveSignedIn(cohort.Cohort)), save(recordOf(wire.DutyCopy, cohort))), cleared
 }
 
 // startCopy fills a holding that has no whole copy.

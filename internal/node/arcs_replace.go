@@ -58,6 +58,7 @@ func (as *arcs) replace(h *holding, cohort *lineage.Proved) {
 	h.replacement.cohort = cohort
 	as.locator.notePath(cohort)
 	h.replacement.Resume()
+	h.stopCopying() // a replica that faults as it opens starts one too
 	h.copy = as.copier.Replace(cohort.Cohort, h.replacement, func(base wire.Base) { as.copied(h, base) }).OrInherit(cohort)
 	h.watched = wire.Key{}
 	as.settleSoon()

@@ -38,6 +38,7 @@ type locatorNeeds struct {
 	}
 	storage interface {
 		allLeftovers() []*wire.Holding
+		keepRivals(leftovers []*wire.Holding, inOffice *lineage.Cohort) (found bool)
 		keepsSpareIn(arc ring.Arc) bool
 		noteSuccessor(next *lineage.Cohort, holder wire.Key, cert *wire.Cert)
 		redate(leftovers []*wire.Holding, inOffice *lineage.Cohort) (found bool)

@@ -113,6 +113,9 @@ func (h *holding) leadsTo(cohort *lineage.Cohort) bool {
 	return h.cohort.ID == cohort.ID || cohort.Outranks(h.cohort.Cohort)
 }
 
+const offTheLineWarning = "arc %s has two histories, and serves without this peer's: homes were restored from backups, or leaked keys made up this peer's cohort. " +
+	"It keeps its copy. Tell the stewards, and if they do not want it, run `ringcohort rejoin '%[1]s' --accept-loss`"
+
 // offTheLine reports whether a scout has found that the arc serves without a whole copy's history.
 func (sv *services) offTheLine(h *holding) bool {
 	return h.leave != nil && !h.cohort.Follows(sv.Trust) && !lineage.Retired(sv.Trust, h.cohort.Cohort)
@@ -129,7 +132,7 @@ func (lc *locator) heedScout(doubted, inOffice *lineage.Cohort, leftovers []*wir
 		if lc.directory.Unseat(disproved) {
 			lc.Disk.Write(eraseSeat(doubted.Arc))
 		}
-		again = lc.storage.redate(leftovers, inOffice)
+		again = !lc.storage.keepRivals(leftovers, inOffice) && lc.storage.redate(leftovers, inOffice)
 		lc.arcs.renounce(doubted.ID, inOffice)
 		lc.lookUp(doubted.Arc.Start)
 	}

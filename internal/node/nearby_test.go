@@ -48,3 +48,15 @@ func TestAPeerLooksAtEveryArcThatItMayHaveHeld(t *testing.T) {
 	require.True(t, w.RunUntil(5*time.Minute, func() bool { return len(answers) > 0 }))
 	require.Equal(t, []bool{false}, answers)
 }
+
+// The one holder that is left may lack the last writes, which a store that was set aside still has.
+func TestAnArcThatIsOutDoesNotCountAsHeld(t *testing.T) {
+	t.Parallel()
+	w := oneArc(t, simring.Servers(4), 0)
+	w.put("k", "saved")
+	killAll(w.Peers[1:])
+	var answers []bool
+	w.Peers[0].Node.CheckNearbyArcs(func(held bool) { answers = append(answers, held) })
+	w.Run(time.Minute)
+	require.Equal(t, []bool{false}, answers)
+}

@@ -30,6 +30,6 @@ func assemble(sv *services) *Node {
 	n.router.routerNeeds = routerNeeds{n.arcs, n.storage, n.locator, n.recovery, n.checkpoints}
 	n.checkpoints.checkpointsNeeds = checkpointsNeeds{n.arcs, n.ancestry, n.recovery, n.locator}
 	n.reporter.reporterNeeds = reporterNeeds{n.arcs, n.storage, n.checkpoints}
-	n.reporter.warners = []func() []warning{n.checkpoints.warnings, n.recovery.warnings, n.ancestry.warnings, n.storage.warnings, n.arcs.warnings}
+	n.reporter.warners = []func() []warning{n.checkpoints.warnings, n.recovery.warnings, n.ancestry.warnings, n.storage.warnings, n.storage.rivalWarnings, n.arcs.warnings}
 	return n
 }

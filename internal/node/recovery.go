@@ -75,9 +75,7 @@ func (rc *recovery) warnings() (warnings []warning) {
 				"this peer serves no client in arc %s: the newest checkpoint names a later cohort, which it has not reached. "+
 					"Check the network. If this lasts, the arc may have been recovered twice, or restored from backups: tell the stewards", h.arc())})
 		case rc.offTheLine(h):
-			warnings = append(warnings, warning{h, twoHistories, fmt.Sprintf(
-				"arc %s has two histories, and serves without this peer's: homes were restored from backups, or leaked keys made up this peer's cohort. "+
-					"It keeps its copy. Tell the stewards, and if they do not want it, run `ringcohort rejoin '%[1]s' --accept-loss`", h.arc())})
+			warnings = append(warnings, warning{h, twoHistories, fmt.Sprintf(offTheLineWarning, h.arc())})
 		case !rc.retired(h) && !h.cohort.Follows(rc.Trust) && rc.directory.Get(h.cohort.ID) == nil:
 			warnings = append(warnings, warning{h, twoHistories, fmt.Sprintf(
 				"this peer cannot prove its cohort of arc %s from the newest checkpoint, so leaked keys may have made it up. If this lasts, tell the stewards. "+

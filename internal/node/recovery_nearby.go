@@ -4,9 +4,12 @@ import (
 	"cmp"
 
 	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/txn"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // A peer that has lost its records may have held any arc that is not too far for a seat. It looks at no fewer than nearbyArcs
@@ -46,13 +49,13 @@ func (sv *services) awaitErrand(begin func(done func(courier.Delivery)) *courier
 	})
 }
 
-// findHeld finds a cohort of which some holder answers.
+// findHeld finds a cohort that commits a fresh entry. One holder's answer would not show that it has the last writes.
 func (rc *recovery) findHeld(at ring.Position, done func(*lineage.Cohort)) {
-	if h := rc.arcs.holdingAt(at); h != nil && h.replica != nil {
-		done(h.cohort.Cohort)
-		return
-	}
-	rc.awaitErrand(func(done func(courier.Delivery)) *courier.Errand { return rc.courier.Locate(at, true, done) }, func(d courier.Delivery) {
+	entry := txn.Unsigned(wire.StepHorizon, wire.Txn{ID: host.NewID(rc.Host)})
+	rc.awaitErrand(func(done func(courier.Delivery)) *courier.Errand { return rc.courier.Submit(at, entry, done) }, func(d courier.Delivery) {
+		if len(d.Receipt.Results) == 0 {
+			d.Cohort = nil
+		}
 		done(cmp.Or(d.Cohort, &lineage.Proved{}).Cohort)
 	})
 }

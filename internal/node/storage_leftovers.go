@@ -32,6 +32,9 @@ func (st *storage) noteLeftover(record *wire.Holding) kv.Change {
 }
 
 func (st *storage) forget(record *wire.Holding) kv.Change {
+	if st.isRival(record) {
+		st.Disk.Write([]kv.Change{{Key: record.Arc.Key(rivalPrefix)}})
+	}
 	st.leftovers = slices.DeleteFunc(slices.Clone(st.leftovers), func(other *wire.Holding) bool { return other == record })
 	return erase(record)
 }
@@ -73,7 +76,7 @@ func (st *storage) archived(cohort wire.Hash) *wire.Holding {
 // sawEnd reports whether the leftovers show that an epoch is over. After a restart the directory
 // does not, and copying that epoch again would overwrite newer data and the peer's promises.
 func (st *storage) sawEnd(cohort *lineage.Cohort) bool {
-	return st.archived(cohort.ID) != nil ||
+	return st.archived(cohort.ID) != nil || st.keepsRivalOf(cohort) ||
 		slices.ContainsFunc(st.leftovers, func(record *wire.Holding) bool { return isAfter(record, cohort) })
 }
 
@@ -152,7 +155,7 @@ func (st *storage) confirmRelease(cohort *lineage.Cohort, cert *wire.Cert) {
 		if record.Duty != wire.DutyRelease || !record.Arc.Overlaps(cohort.Arc.Arc) || isAfter(record, cohort) {
 			continue
 		}
-		if cohort.Has(st.self) || cert.Vote.Commit == nil || cohort.CheckCert(st.Trust, cert) != nil {
+		if cohort.Has(st.self) || st.keepsRivalOf(cohort) || cert.Vote.Commit == nil || cohort.CheckCert(st.Trust, cert) != nil {
 			return
 		}
 		covered := record.Arc.Arc
