@@ -38,3 +38,17 @@ func TestABlockThatWaitsForAWeighingIsNeitherLostNorOutOfRoom(t *testing.T) {
 	h.fetcher.OnChain(source.Self, chain)
 	require.False(t, h.fetcher.Behind())
 }
+
+func TestNoFetchedBlockIsRunAtTheDisksEnd(t *testing.T) {
+	source, h, bears := newHolder(rostertest.New(t, 0)), newHolder(rostertest.New(t, 1)), false
+	source.grow(100, wire.Round{Step: 1}, wire.Round{Step: 2})
+	h.fetcher.Admissible = func(*wire.Block) bool { return true }
+	h.fetcher.Room = room.NewMeter(room.Config{Disk: h.Disk, DiskBears: func(bool) bool { return bears }})
+	chain := source.Log.Chain(&wire.Fetch{}, source.Voter.High())
+	chain.High = source.Voter.High()
+	h.fetcher.OnChain(source.Self, chain)
+	require.True(t, h.fetcher.LacksRoom())
+	bears = true
+	h.fetcher.OnChain(source.Self, chain)
+	require.False(t, h.fetcher.Behind())
+}

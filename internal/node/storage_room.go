@@ -26,7 +26,7 @@ const (
 
 func (st *storage) newMeter() *room.Meter {
 	return room.NewMeter(room.Config{
-		Clock: st.Host, Disk: st.Disk, Footprint: handoff.Footprint,
+		Clock: st.Host, Disk: st.Disk, Footprint: handoff.Footprint, DiskBears: st.DiskBears,
 		Budget: func() uint64 { return st.planner.UsableBytes() },
 		RoomFor: func(arc ring.Arc, budget uint64, all []room.Stored) uint64 {
 			return st.planner.RoomFor(arc, budget, all)

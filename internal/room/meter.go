@@ -7,6 +7,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // graceShare is the part of the budget by which all arcs together may pass their rooms. An honest arc
@@ -16,6 +17,9 @@ const graceShare = 16
 // overdraftBytes of the store's working room let a holder on a full disk copy what it has missed.
 const overdraftBytes = 16 << 20
 
+// smallBlockBytes holds some deletes, which must pass before the arc is known to be full.
+const smallBlockBytes = 16 << 10
+
 // overrunKey keeps the grace that has been used, or each restart would give more.
 var overrunKey = []byte("p/overrun")
 
@@ -24,6 +28,8 @@ type Config struct {
 	Clock  host.Clock
 	Disk   kv.Disk
 	Budget func() uint64
+	// DiskBears, if set, reports whether the disk can take a block with entries.
+	DiskBears func(grows bool) bool
 	// RoomFor is For, or more for an arc that is Vouched.
 	RoomFor func(arc ring.Arc, budget uint64, stored []Stored) uint64
 	// Claimed lists the arcs that the peer cannot delete, with the sizes that their cohorts give.
@@ -112,6 +118,12 @@ func (m *Meter) Check(arc ring.Arc, growth uint64) Verdict {
 		return Fits
 	}
 	return Full
+}
+
+// Bears reports whether a block leaves the store able to work, whoever signed it. A peer that
+// went past that would exit, and be lost to its other arcs too.
+func (m *Meter) Bears(b *wire.Block) bool {
+	return m == nil || m.DiskBears == nil || len(b.Entries) == 0 || m.DiskBears(!b.Full && b.Msgsize() > smallBlockBytes)
 }
 
 // checkDisk is Check for the whole ring, which has no other arc to harm. So only the disk's end stops its copy.

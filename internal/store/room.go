@@ -55,6 +55,7 @@ func (s *Store) room() room {
 	s.check(err)
 	r.left = s.ballast.room(disk.AvailBytes)
 	r.working = min(s.workingBytes(math.MaxInt64), (r.used+r.left)/2+lookBytes)
+	s.nearEnd.Store(r.left < r.working)
 	return r
 }
 
@@ -98,6 +99,18 @@ func (s *Store) closeBallasts() {
 func (s *Store) Usage() (used, free uint64) {
 	r := s.room()
 	return r.used, r.left - min(r.left, r.working)
+}
+
+// Bears reports whether the store can take another block and still have room to work. One that grows an arc
+// is refused sooner, so that deletes can follow. Any goroutine may call it.
+func (s *Store) Bears(grows bool) bool { return !s.nearEnd.Load() || s.room().bears(grows) }
+
+func (r room) bears(grows bool) bool {
+	least := min(r.working, minWorkingBytes) / 16
+	if grows {
+		least *= 8
+	}
+	return r.left+r.returning >= least
 }
 
 // WithRoom runs a write to another file on the store's disk, and gives up ballast until it fits.

@@ -144,12 +144,36 @@ func TestTheOwnerIsAskedForRoomWhileAllTablesCanStillBeRewritten(t *testing.T) {
 // As under a userquota of ZFS.
 func TestAStoreSaysThatItIsFullInTimeUnderAQuotaThatItCannotSee(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R660") {
-		return
-	}
 	onModel(t, newModelDisk(modelDiskBytes/8, habits{pretends: true, hidesQuota: true}), nil, func(s *Store) {
 		for n := 0; hasRoom(s); n++ {
 			save(s, n, make([]byte, modelValueBytes))
+		}
+	})
+}
+
+// Its owner takes blocks although it has no room to offer, as a voter that nobody relieves does.
+func TestAStoreRefusesBlocksBeforeItsDiskEnds(t *testing.T) {
+	t.Parallel()
+	disk, n := newModelDisk(modelDiskBytes, habits{}), 0
+	for range 3 {
+		onModel(t, disk, nil, func(s *Store) {
+			for ; s.Bears(true); n++ {
+				save(s, n, make([]byte, modelValueBytes))
+			}
+			assert.Len(t, s.Get(modelKey(0)), modelValueBytes)
+		})
+	}
+}
+
+// A snapshot keeps the ballast too, so giving that up frees nothing.
+func TestAStoreRefusesBlocksBeforeSnapshotsEndItsDisk(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R660") {
+		return
+	}
+	onModel(t, newModelDisk(modelDiskBytes, habits{copiesOnWrite: true, freesAfter: time.Hour}), nil, func(s *Store) {
+		for s.Bears(true) {
+			save(s, 0, make([]byte, modelValueBytes))
 		}
 	})
 }

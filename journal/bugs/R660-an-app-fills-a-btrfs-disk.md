@@ -1,6 +1,6 @@
 # R660: an app could stop peers by filling btrfs, ZFS or a quota
 
-**Open.** An app's writes can make a peer exit under a quota that `df` does not show, or where snapshots keep what it deletes.
+**Open.** An app's writes can make a peer exit where the file system's snapshots keep what it deletes.
 
 **Concerns** volunteers.
 
@@ -10,6 +10,8 @@
 
 **Tests.** `internal/store/room_linux_test.go`, on a model of each file system, and the start on a full disk in `TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo`.
 
-**What is left.** An app's writes can still make a peer run out of room, and exit, where snapshots keep what it deletes, where a quota that `df` does not show is lower than its capacity and no room can be set aside (ZFS's `userquota`, or NFS 3), or where a share reports a full disk
-only at a sync. It cannot free the first, see the second or repeat the third. Another program can also take all of its room on ZFS, or inside the same btrfs quota, where the ballast can only be given up whole.
-`TestAStoreSaysThatItIsFullInTimeUnderAQuotaThatItCannotSee` is marked. To try: reopen the store for reads, say `full`, and lower the budget to what fitted.
+**Hidden quotas.** Where no room can be set aside, as under ZFS's `userquota` or on NFS 3, the store met a quota only with its own writes. The ballast is now filled with noise there, and synced every 2 MiB, so it meets the quota first.
+That costs writing up to 180 MB once. `TestAStoreSaysThatItIsFullInTimeUnderAQuotaThatItCannotSee` shows it on a model. No ZFS or NFS was run.
+
+**What is left.** A snapshot keeps the ballast too, so the store counts on room that it cannot get back. [Refusing blocks near the disk's end](CR7b-blocks-past-the-disks-end.md) was tried on that case, and comes too late for the same reason.
+`TestAStoreRefusesBlocksBeforeSnapshotsEndItsDisk` is marked. To try: on file systems that have snapshots, count the ballast as no room. Another program can also take all of the room inside the same btrfs quota, where the ballast can only be given up whole (J25).
