@@ -87,6 +87,14 @@ func newFinisher(h host.Host, p post, state kv.Reader, arc ring.Arc, rank int) *
 		f.delay, leeway = backupGrace+time.Duration(rank-1)*backupGap, 2*forgetting+time.Duration(rank)*passEvery
 	}
 	f.alarm, f.tidyAlarm = host.NewAlarm(h, f.look), host.NewAlarm(h, f.Tidy)
+	made := false
+	defer func() {
+		for _, alarm := range []*host.Alarm{f.alarm, f.forgetter.alarm} {
+			if !made && alarm != nil { // the arc's records have faulted, and nobody else could stop it
+				alarm.Close()
+			}
+		}
+	}()
 	if txn.Intents(state, arc, nil, func(wire.Hash, func() wire.Signed) bool { return false }) != nil {
 		f.lookAgain(max(grace/2, f.delay)) // these were placed under another coordinator, some time ago
 	}
@@ -95,6 +103,7 @@ func newFinisher(h host.Host, p post, state kv.Reader, arc ring.Arc, rank int) *
 	if f.Leads() {
 		f.tidyAlarm.Within(readsLapse) // the last coordinator may have left ids to lapse
 	}
+	made = true
 	return f
 }
 

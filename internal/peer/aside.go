@@ -63,7 +63,7 @@ func (p *Peer) asides() (paths []string, last time.Time) {
 func (p *Peer) asideWarnings() (warnings []string) {
 	paths, _ := p.asides()
 	for _, path := range paths {
-		warnings = append(warnings, fmt.Sprintf("a corrupt store was set aside in %s: check the disk. It is erased once this peer's arcs are current again, and those nearby have holders", path))
+		warnings = append(warnings, fmt.Sprintf("a corrupt store was set aside in %s: check the disk. It is erased once this peer's arcs are current again, and those nearby serve", path))
 	}
 	return warnings
 }

@@ -20,6 +20,8 @@ const (
 	monthFile = "month.json"
 	// headerParts makes a twentieth stand for the kernel's headers, which the owner pays for too.
 	headerParts = 20
+	// leap is more than a clock is corrected by, in a machine that has been off for a while.
+	leap = 14 * 24 * time.Hour
 )
 
 // meter keeps a running peer within its monthly traffic.
@@ -32,6 +34,7 @@ type meter struct {
 	// counted and copied are the peer's own totals at the last look.
 	counted, copied uint64
 	lookedAt        time.Time
+	uptime          time.Duration
 }
 
 // openMeter gives nil if there is no limit.
@@ -63,6 +66,10 @@ func (m *meter) look(status *node.Status) month {
 		s.share, s.arcShare = s.share+arc.Share(), max(s.arcShare, arc.Share())
 	}
 	m.counted, m.copied, m.lookedAt = counted, copied, time.Now()
+	if now := uptime(); m.uptime != 0 && m.lookedAt.Round(0).Sub(m.month.Counted) > now-m.uptime+leap {
+		m.month.Counted = m.lookedAt // so that the count goes on
+	}
+	m.uptime = uptime()
 	m.month.add(s, m.lookedAt, m.limit, m.firstDay)
 	return m.month
 }

@@ -28,6 +28,8 @@ type month struct {
 	Counted time.Time `json:"counted,omitzero"`
 	// Was is the Start that it had before it followed a clock back.
 	Was time.Time `json:"was,omitzero"`
+	// Last is the month before the last renewal, in case that was a leap of the clock.
+	Last lastMonth `json:"last,omitzero"`
 	// Limit is the one that Ceiling was worked out for.
 	Limit   uint64  `json:"limit_bytes"`
 	Ceiling float64 `json:"ceiling"`
@@ -37,6 +39,11 @@ type month struct {
 	ShareSeconds float64 `json:"share_seconds"`
 	// ArcShare is that of the widest arc when it last held any.
 	ArcShare float64 `json:"arc_share"`
+}
+
+type lastMonth struct {
+	Start time.Time `json:"start"`
+	Bytes uint64    `json:"bytes"`
 }
 
 // stretch is what a peer has done since it was last looked at.
@@ -60,10 +67,13 @@ func (m *month) add(s stretch, now time.Time, limit uint64, firstDay int) {
 	if start.Equal(m.Was) {
 		m.Start, m.Was = start, time.Time{}
 	}
+	if start.Equal(m.Last.Start) {
+		m.Start, m.Bytes, m.Last = start, m.Bytes+m.Last.Bytes, lastMonth{}
+	}
 	later := start.Sub(m.Start) > whole/2
 	renewed := later && start.After(m.Counted)
 	if m.Counted = now; renewed {
-		m.Bytes = 0
+		m.Last, m.Bytes = lastMonth{m.Start, m.Bytes}, 0
 	}
 	if later {
 		m.Start, m.Was = start, time.Time{}

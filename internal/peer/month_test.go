@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/node"
 )
 
 // liveYear has a peer that would like some arcs of 1 GB, whose traffic swings by day and by week. It gives its worst month, and how many arcs it copied.
@@ -77,13 +77,16 @@ func TestAnotherFirstDayDoesNotWipeTheMonth(t *testing.T) {
 }
 
 func TestAClockThatLeapsAheadDoesNotRenewASpentMonth(t *testing.T) {
-	if openbug.Fails(t, "R1127") {
-		return
-	}
 	var m month
 	now := time.Date(2027, 1, 20, 0, 0, 0, 0, time.UTC)
 	m.add(stretch{bytes: 95}, now, 100, 1)
 	m.add(stretch{length: time.Minute}, now.AddDate(0, 1, 0), 100, 1)
 	m.add(stretch{length: time.Minute}, now.Add(2*time.Minute), 100, 1)
 	require.EqualValues(t, 95, m.Bytes)
+}
+
+func TestALeapUnderARunningPeerRenewsNothing(t *testing.T) {
+	m := &meter{limit: 100, firstDay: 1, uptime: uptime()}
+	m.month.add(stretch{bytes: 95}, time.Now().AddDate(0, -2, 0), m.limit, m.firstDay)
+	require.EqualValues(t, 95, m.look(&node.Status{}).Bytes)
 }

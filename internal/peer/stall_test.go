@@ -26,16 +26,8 @@ func (d slowTables) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	return d.FS.Create(path, category)
 }
 
-// release also gives room back. The values take over half of the full disk, which no owner that heeds Usage allows.
-func (d slowTables) release(disk *smallDisk) {
-	disk.mu.Lock()
-	defer disk.mu.Unlock()
-	disk.size += 16 << 20
-	close(d.letGo)
-}
-
 // writesWithoutTables writes less than the store's buffers hold. A peer does that on its loop, which serves no read meanwhile.
-func writesWithoutTables(t *testing.T, full bool) bool {
+func writesWithoutTables(t *testing.T, full bool, patience time.Duration) bool {
 	disk := &smallDisk{FS: vfs.Default, dir: filepath.Join(t.TempDir(), "data"), size: 1e9, allocated: map[string]int64{}}
 	slow := slowTables{disk, make(chan struct{})}
 	s, err := store.Open(store.Config{Dir: disk.dir, FS: slow, MemoryBytes: 100 << 20, Post: func(call func()) { call() }})
@@ -51,26 +43,26 @@ func writesWithoutTables(t *testing.T, full bool) bool {
 		}
 	}()
 	defer func() {
-		slow.release(disk)
+		close(slow.letGo)
 		<-written
 		require.NoError(t, s.Close())
 	}()
 	select {
 	case <-written:
 		return true
-	case <-time.After(time.Minute): // a write that waits for a table waits until the release
+	case <-time.After(patience): // a write that waits for a table waits until the release
 		return false
 	}
 }
 
 func TestAWriteDoesNotWaitForTablesWhileThereIsRoom(t *testing.T) {
 	t.Parallel()
-	require.True(t, writesWithoutTables(t, false))
+	require.True(t, writesWithoutTables(t, false, time.Minute))
 }
 
 func TestAWriteDoesNotWaitForTablesOnANearlyFullDisk(t *testing.T) {
 	t.Parallel()
-	require.True(t, writesWithoutTables(t, true))
+	require.True(t, writesWithoutTables(t, true, 5*time.Second))
 }
 
 func TestWritesThatWaitForRoomAreReadAtOnceAndSyncedInTheirTurn(t *testing.T) {
@@ -106,7 +98,7 @@ func TestWritesThatWaitForRoomAreReadAtOnceAndSyncedInTheirTurn(t *testing.T) {
 	s.AfterSync(func() { synced <- 1 })
 	check(s)
 	require.Never(t, func() bool { return len(synced) > 0 }, 300*time.Millisecond, 10*time.Millisecond, "the writes are not on the disk")
-	slow.release(disk)
+	close(slow.letGo)
 	s.AfterSync(func() { synced <- 2 })
 	check(s.Snapshot())
 	require.Equal(t, []int{1, 2}, []int{<-synced, <-synced})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -101,21 +102,32 @@ func (s *snapshot) findArcs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.pins, err = namePins(ctx, arcs, s.core.App(), random)
+	return err
+}
+
+// maxPinDepth is that of the narrowest arc whose name is found in seconds.
+const maxPinDepth = 24
+
+func namePins(ctx context.Context, arcs []ring.Arc, app wire.ID, random *rand.Rand) (pins client.Pins, err error) {
 	for _, arc := range arcs {
-		s.pins = append(s.pins, client.Pin{Arc: arc, ID: random.Uint64()})
+		if arc.Depth > maxPinDepth {
+			return nil, client.Errorf(client.CodeUnavailable, "arc %s has split too often for a snapshot, and may be captured: tell the stewards", arc)
+		}
+		pins = append(pins, client.Pin{Arc: arc, ID: random.Uint64()})
 	}
 	// Only a name leads to an arc. A ring of n even arcs takes about n ln n draws.
-	for nameless := len(s.pins); nameless > 0 && ctx.Err() == nil; {
+	for nameless := len(pins); nameless > 0 && ctx.Err() == nil; {
 		var name wire.Name
 		for i := range name.Group {
 			name.Group[i] = byte(random.Uint32())
 		}
-		at := name.Position(s.core.App())
-		if pin := s.pins.At(at); pin.Arc.Contains(at) && pin.Name == (wire.Name{}) {
+		at := name.Position(app)
+		if pin := pins.At(at); pin.Arc.Contains(at) && pin.Name == (wire.Name{}) {
 			pin.Name, nameless = name, nameless-1
 		}
 	}
-	return nil
+	return pins, nil
 }
 
 // pin releases no arc until all are held, which is what makes their states those of one instant.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -35,8 +36,26 @@ func (l *Loop) tellOldClient(ctx context.Context, k *connection) {
 		if err != nil {
 			return
 		}
-		_, _ = k.conn.Write(l.answerOldClient(ctx, body)) // the next read fails too
+		_, _ = k.conn.Write(inOldClientsTurn(ctx, func() []byte { return l.answerOldClient(ctx, body) })) // the next read fails too
 	}
+}
+
+// oldClientsTurn is held by one answer at a time, and then for oldClientsRest times as long. None of those clients can be served, so they share it.
+var oldClientsTurn = make(chan struct{}, 1)
+
+const oldClientsRest = 19
+
+func inOldClientsTurn(ctx context.Context, answer func() []byte) []byte {
+	select {
+	case oldClientsTurn <- struct{}{}:
+	case <-ctx.Done():
+		return nil
+	}
+	began := time.Now()
+	defer func() {
+		time.AfterFunc(min(oldClientsRest*time.Since(began), backlogAfter), func() { <-oldClientsTurn })
+	}()
+	return answer()
 }
 
 // answerOldClient gives a frame, or nil.

@@ -1,10 +1,10 @@
 # R1127: a wrong clock could renew a spent month of traffic
 
-**Open.** A clock that leaps into a later month renews `--monthly-traffic`, even if it is then put right.
+**Fixed.** If a peer had used its `--monthly-traffic`, a clock that went into another month and back had it count from 0.
 
-**Fixed in part.** If a peer had used its `--monthly-traffic` and then started with its clock in an earlier month, it counted from 0 once the clock was put right.
+**Fix.** It knows the month that it left, in either direction, and takes that count up again. A leap of over two weeks under a running peer renews nothing, since on Linux the machine's uptime shows it.
 
-**Concerns** volunteers.
+**Tests.** `TestAClockThatIsPutBackDoesNotRenewASpentMonth`, `TestAClockThatLeapsAheadDoesNotRenewASpentMonth`, `TestALeapUnderARunningPeerRenewsNothing`.
 
-It now knows the month that it left. `TestAClockThatIsPutBackDoesNotRenewASpentMonth` shows it. A clock that leaps forward by a month still renews the count, since that looks like time passing.
-`TestAClockThatLeapsAheadDoesNotRenewASpentMonth` is marked. To try: compare the clock with the time of the peer's arcs.
+**Cost.** A machine that boots over two weeks behind, and is put right under a running peer, carries its count into the new month.
+One that boots in a later month is taken to have been off. What it sends meanwhile is charged to the true month once its clock is right.

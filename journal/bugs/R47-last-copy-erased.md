@@ -11,3 +11,5 @@ no arc that was behind, so after an hour each erased what it had set aside.
 The earlier code would fail it only after an hour, which was not run. The walk once stopped at 32 arcs, which `TestAPeerLooksAtEveryArcThatItMayHaveHeld` shows to be too few.
 
 **Cost.** Deleted values stay in such a store, with a warning, while a nearby arc has no holder.
+
+**One holder was not enough.** It might lack the last writes, which then were only in the stores that had been set aside. Each arc must now commit a fresh entry, as `TestAnArcThatIsOutDoesNotCountAsHeld` shows.
