@@ -33,3 +33,7 @@ The doubt is stored, so a second restart does not end it.
 - Each sync has one more write, to memory.
 - One lying member can prolong such an outage by its silence, until the stewards act.
 - A snapshot of a running machine takes the witness back too. Old disks and liars together are borne only up to f.
+
+## Checks
+
+`models/lapse.pml` holds, and refutes three weaker rules. A sighting now carries its holder's last commit, if that is above its highest saved certificate. That change was made before its model and the searching liar's run, and not after.

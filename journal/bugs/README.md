@@ -33,6 +33,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR6](CR6-sleeper-waits-for-the-wrong-half.md) | a member that missed a split waited for the half that was out | fixed | `TestAMemberThatMissedASplitJoinsTheHalfThatServes` |
 | [CR7](CR7-seated-without-room.md) | a newcomer was seated in an arc that had outgrown its disk | fixed | `TestANewcomerIsNotSeatedInAnArcThatHasOutgrownIt` |
 | [CR9](CR9-a-restarted-leaver-never-finished.md) | a leaver that restarted after its handoff never finished | fixed | `TestALeaverThatRestartsAfterItsHandoffFinishesUnasked` |
+| [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
 | [D7](D7-indexes-pass-the-room.md) | room does not allow for indexes | **open** | `TestAFullArcDoesNotGrowBySplitting` |
@@ -110,14 +111,19 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [HO6](HO6-a-peer-knew-only-leavers.md) | a peer that restarted after a handoff knew only peers that had left (also CR8) | fixed | `TestAPeerThatRestartsAfterAHandoffFindsItsNewFellows` |
 | [J3](J3-a-share-could-lose-a-log-unnoticed.md) | where directories cannot be synced, a power cut could take a log unnoticed | fixed | `TestALogWhoseNameCouldNotBeSyncedIsMissedAfterAPowerCut` |
 | [J4](J4-a-logs-end-lost-in-a-power-cut.md) | a power cut that took the mark and the log's end passed for a crash | fixed | `TestOnlyAWitnessInMemoryVouchesForADisk` |
+| [J5](J5-released-data-of-another-history.md) | a scout let released data go that might be the last of a history | fixed | `TestReleasedDataOfAnotherHistoryGoesOnlyOnItsOwnersWord` |
+| [J6](J6-back-in-a-history-that-it-left.md) | a peer could vote again in a history that it had left, without counting as wiped | fixed | `TestAPeerThatReturnsToAHistoryInWhichItVotedIsBlank` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
 | [J12](J12-reanchoring-from-restored-peers.md) | a steward who reached only stray peers anchored a serving arc again | fixed | `TestTheLastSignerDoesNotAnchorAgainAnArcThatServes` |
 | [J14](J14-first-write-under-the-old-secret.md) | after a removal, each client's first write went out under the old secret | fixed | `TestNoWriteThatBeginsAfterARemovalIsSentUnderTheOldSecret` |
 | [J15](J15-a-receipt-named-no-currency.md) | a payment's receipt did not name its currency | fixed | `TestAPaymentsReceiptIsOfOneCurrency` |
 | [J16](J16-a-late-answer-hides-a-revocation.md) | a late answer could hide a revocation from a rekeyed client | fixed | `TestALateAnswerHidesNoRevocation` |
 | [J17](J17-overruled-newcomer-invites.md) | a newcomer whose change of council was overruled was said to admit apps | fixed | `TestAChangeOfCouncilThatAnotherOverrulesFails` |
+| [J18](J18-forty-splits-made-a-snapshot-spin.md) | an arc that had split 40 times made a snapshot spin | fixed | `TestAnArcThatHasSplitFortyTimesIsRefusedAtOnce` |
+| [J19](J19-old-clients-had-no-budget.md) | old clients were answered outside any budget | fixed | `TestOldClientsTogetherGetATwentiethOfAPeersTime` |
 | [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | fixed | `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw` |
+| [J35](J35-faults-in-the-middle-of-opening.md) | a fault in the middle of opening left work running | fixed |  |
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | **open** | `TestAnArcSettlesThoughItsMachinesPause` |
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
 | [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
@@ -174,6 +180,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [M2](M2-a-pattern-ended-the-gateway.md) | one pattern ended the gateway, and others escaped a script's limits (also M8, J36, D12, V27) | fixed | `TestNoPcallHidesALimitOrARefusal` |
 | [M9](M9-a-client-spun-after-a-suspension.md) | a client on iOS would spin after its app was suspended | fixed | `TestAClientWhoseSocketIsTakenBackNeitherSpinsNorStops` |
 | [M10](M10-a-door-inflated-a-message.md) | under Node, a door could inflate a message a thousandfold, and delay exit | fixed |  |
+| [M11](M11-the-package-left-the-old-program.md) | the package did not upgrade a peer that `setup` had installed | fixed | `TestThePackageUpgradesAPeerThatSetupInstalled` |
 | [M12](M12-windows-never-saw-a-full-disk.md) | a full disk was not known as such on Windows | fixed | `TestWindowsOwnCodeMeansAFullDiskThereAlone` |
 | [ME1](ME1-two-kinds-of-stored-key-met.md) | one put by any app stopped an arc (also D1) | fixed | `TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther` |
 | [ME2](ME2-a-get-ended-peers.md) | a get ended peer processes (also D2) | fixed | `TestJunkInAnyRecordIsOnlyItsArcsFault` |
@@ -236,6 +243,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC13](PC13-one-budget-refuses-anothers-value.md) | one group's budget refuses a value that is for another group | **open** | `TestOneGroupsBudgetDoesNotRefuseAnothersValue` |
 | [PC14](PC14-an-undone-leap-denied-a-member.md) | after a leap of the clocks was undone, a member's payment was `denied` | fixed | `TestAWriteAfterAnUndoneLeapIsBornAfresh` |
 | [PC15](PC15-a-wrong-clock-denied-an-id.md) | a member whose clock was 90 s fast was denied a request id | fixed | `TestAMemberWithAFastClockGetsARequestID` |
+| [PC18](PC18-a-link-to-an-empty-mount-point.md) | a peer started although `data/` linked to a disk that was not mounted | fixed | `TestADiskThatIsNotMountedIsNotTakenForDamage` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
@@ -426,7 +434,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R400](R400-small-voter-stops.md) | an honest arc with one small voter stopped with only f voters absent | fixed | `TestAnArcWithASmallVoterThatNobodyRelievesBearsAnAbsence` |
 | [R420](R420-reanchored-loser.md) | `checkpoint --reanchor` unseated the recovery that served | fixed | `TestReanchoringDoesNotUnseatARecoveryThatServes` |
 | [R430](R430-withdrawn-report-is-used.md) | a withdrawn report is used when the coordinator's role comes back | fixed |  |
-| [R440](R440-clocks-restored-too.md) | two histories looked alike to a client if the clocks went back with the homes | **open** | `TestAWriterRefusesAnArcWhoseClocksHaveGoneBackWithIt` |
+| [R440](R440-clocks-restored-too.md) | two histories looked alike to a client if the clocks went back with the homes | fixed | `TestAWriterRefusesAnArcWhoseClocksHaveGoneBackWithIt` |
 | [R460](R460-restored-homes-replace-remembered-peers.md) | restored homes made a steward forget the peers that stop a stale recovery | fixed | `TestNoRecoveryBeginsFromAVoterThatSleptThroughAHandoff` |
 | [R461](R461-outage-after-time-went-back.md) | reads across arcs filled an app's room in an outage after time went back | fixed | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTimeWentBack` |
 | [R462](R462-silent-audit.md) | an audit that got no answer was taken for a full quota | fixed | `TestAnUnansweredAuditIsNotTakenForAFullQuota` |
@@ -557,7 +565,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1124](R1124-outline-of-a-dropped-checkpoint.md) | a device could be locked out by two checkpoints of one serial | fixed | `TestADeviceIsServedThoughPeersHaveDroppedTheCheckpointOfItsOutline` |
 | [R1125](R1125-outline-refuses-early-receipts.md) | a device called true receipts invalid | fixed | `TestADeviceChecksAReceiptFromBeforeTheFirstCheckpoint` |
 | [R1126](R1126-outline-in-shared-memory.md) | a device made other clients forget a checkpoint | fixed | `TestADevicesFileStaysSmallAsCheckpointsGrow` |
-| [R1127](R1127-spent-month-renewed.md) | a wrong clock could renew a spent month of traffic | **open** | `TestAClockThatIsPutBackDoesNotRenewASpentMonth` |
+| [R1127](R1127-spent-month-renewed.md) | a wrong clock could renew a spent month of traffic | fixed | `TestAClockThatIsPutBackDoesNotRenewASpentMonth` |
 | [R1128](R1128-tombstones-make-a-slow-block.md) | a few deletions could make a block take seconds | fixed | `TestAFewDeletionsInAFullArcDropOnlySoManyTombstones` |
 | [R1140](R1140-changes-keep-an-expired-key.md) | a group's changes report an expiry late | fixed | `TestChangesReportAnExpiryOnTime` |
 | [R1160](R1160-asking-for-room-stopped-large-writes.md) | a device that only asked for room stopped large writes | fixed | `TestClientsThatAskForRoomAndDoNotUseItStopNoLargeWrites` |
