@@ -16,6 +16,7 @@ func (l *Log) Commit(b *Block, cert *wire.Cert) {
 	l.makeRoot(b, cert, b.Heirs == nil && (b.Layer.Len() >= busyChanges || l.disk.Staging()))
 	b.Prior, b.Layer = nil, nil
 	l.segment.bytes += b.Size
+	l.tail.add(b.Size)
 }
 
 // makeRoot makes a child of the root the root. Data and base change in one write, so a block is

@@ -30,6 +30,7 @@ type arcs struct {
 
 type arcsNeeds struct {
 	storage interface {
+		allLeftovers() []*wire.Holding
 		archived(cohort wire.Hash) *wire.Holding
 		awaitsSuccessor(h *holding, next *lineage.Proved) bool
 		bequeath(heir *lineage.Proved) kv.Change

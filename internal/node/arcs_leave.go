@@ -69,6 +69,12 @@ func (as *arcs) leaveWarnings() []string {
 	if !as.seeking() || as.unheard == nil {
 		return nil
 	}
+	for _, record := range as.storage.allLeftovers() {
+		if record.Duty == wire.DutyRelease {
+			return []string{fmt.Sprintf("this peer may have the last copy of arc %s, whose new voters have not shown that they have it. "+
+				"Keep it running, and check the network", record.Arc.Arc)}
+		}
+	}
 	return []string{fmt.Sprintf("this peer holds nothing, but arc %s has not shown that it does without it. Check the network. "+
 		"If this peer has never lost its data, it is safe to stop", *as.unheard)}
 }

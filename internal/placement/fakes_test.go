@@ -250,6 +250,7 @@ func (s testSeat) Halves() ([2]uint64, bool) {
 func (testSeat) DriveTo(uint64) {}
 
 func (testSeat) Supplies(uint64) bool { return true }
+func (testSeat) Near(uint64) bool     { return true }
 func (testSeat) TakeCensus()          {}
 func (testSeat) ExpectEnd(bool)       {}
 func (testSeat) Excuse(wire.Key)      {}

@@ -30,6 +30,8 @@ type Seat interface {
 	ExpectEnd(owed bool)
 	// Supplies is whether this peer keeps every committed block above a height.
 	Supplies(height uint64) bool
+	// Near is whether those are quick to fetch.
+	Near(height uint64) bool
 	// CatchUp fetches new blocks.
 	CatchUp()
 	// DriveTo has a coordinator commit a few empty blocks, up to a height.

@@ -36,6 +36,10 @@ type watch struct {
 	canVote bool
 	// height is that of its newest block, if it is ready.
 	height uint64
+	// backlog is the voter's height at that answer, if the peer then lacked many bytes, or else 0.
+	backlog uint64
+	// lags means that it did, and has not just cleared such a backlog.
+	lags bool
 	// shed means that it is willing, and says that it once gave the arc up.
 	shed bool
 	plea plea
@@ -206,6 +210,7 @@ func (a *arcState) onReadiness(m *wire.Readiness) {
 	if w.height = m.Height; stance == wire.StanceReady && (stale || !a.seat.Supplies(m.Height)) {
 		stance = wire.StanceBehind
 	}
+	a.noteBacklog(w, stance)
 	if stance != w.stance || a.silent(w) || a.rollCall.on && !a.answeredRollCall(w, justNow) {
 		a.lookSoon()
 	}

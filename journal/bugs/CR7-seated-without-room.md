@@ -6,7 +6,7 @@
 
 **Cause.** A peer compared an invitation's size with its budget only before its copy. After that it went by its own copy, which lagged.
 
-**Fix.** A peer with no vote declines to any voter whose size for the arc passes its whole budget. Voters ask each entrant again just before a change, so only what is written in those last seconds goes unseen.
+**Fix.** A peer with no vote declines to any voter whose size for the arc passes its whole budget. Voters ask each entrant again just before a change, and [want it level](CR11-ready-though-minutes-behind.md), so only what is written in those last seconds goes unseen.
 
 **Test.** `TestANewcomerIsNotSeatedInAnArcThatHasOutgrownIt`, and the tester's script.
 

@@ -1,6 +1,6 @@
 # FD2: `leave` waits for an arc that the peer never held
 
-**Open.** `leave` hands everything over, but does not end while any nearby arc is out. It names that arc, and a peer that has never lost its data can be stopped.
+**Open.** `leave` hands everything over, but does not end while any nearby arc is out. It names that arc, and says whether the peer can be stopped.
 
 **Concerns** volunteers.
 

@@ -33,6 +33,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR6](CR6-sleeper-waits-for-the-wrong-half.md) | a member that missed a split waited for the half that was out | fixed | `TestAMemberThatMissedASplitJoinsTheHalfThatServes` |
 | [CR7](CR7-seated-without-room.md) | a newcomer was seated in an arc that had outgrown its disk | fixed | `TestANewcomerIsNotSeatedInAnArcThatHasOutgrownIt` |
 | [CR9](CR9-a-restarted-leaver-never-finished.md) | a leaver that restarted after its handoff never finished | fixed | `TestALeaverThatRestartsAfterItsHandoffFinishesUnasked` |
+| [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
+| [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
 | [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |

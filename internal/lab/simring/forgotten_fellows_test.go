@@ -42,7 +42,10 @@ func TestAPeerThatRestartsAfterAHandoffFindsItsNewFellows(t *testing.T) {
 				require.True(t, w.Await(2*time.Minute, func() bool { return !slices.ContainsFunc(servers, (*simring.Peer).Up) }), "set-up: the servers go")
 				w.Run(10 * time.Minute) // its router forgets the newcomers
 				phone.Restart()
-				back := func() bool { held := phone.Holding(0); return held != nil && held.Current && held.Cohort == w.Arc(0).Cohort }
+				back := func() bool {
+					held := phone.Holding(0)
+					return held != nil && held.Current && held.Cohort == w.Arc(0).Cohort
+				}
 				if leaves {
 					phone.Node.Leave()
 					back = func() bool { return new(phone.Node.Status()).Left() }

@@ -23,6 +23,7 @@ func TestANewcomerIsNotSeatedInAnArcThatHasOutgrownIt(t *testing.T) {
 			require.NoError(t, w.app.Put(fmt.Sprint(i), strings.Repeat("v", 1e6)))
 		}
 		require.Zero(t, w.seated(0, newcomer), "set-up: the burst comes first")
+		(&changeover{fresh: []*simring.Peer{newcomer}}).hideBacklogs()
 		w.Await(40*time.Second, func() bool { return w.seated(0, newcomer) > 0 })
 		require.Equal(t, seats, w.seated(0, newcomer), "with room for %d bytes", capacity)
 	}

@@ -2,6 +2,7 @@ package simring_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -163,10 +165,27 @@ func TestDisplacedVotersStillVouchAnHourLater(t *testing.T) {
 	w.requireLastWrite(time.Minute)
 }
 
+// hideBacklogs has the newcomers say that they are level, so that they are seated as voters of version 0.4 would seat them.
+func (w *changeover) hideBacklogs() {
+	for _, p := range w.fresh {
+		p.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
+			answer, ok := m.(*wire.Readiness)
+			if !ok || answer.Stance != wire.StanceReady {
+				return m
+			}
+			level := *answer
+			level.Height, level.Signature = math.MaxInt32, wire.Signature{}
+			level.Signature = p.Signer.Sign(p.Trust.Digest("readiness", &level))
+			return &level
+		})
+	}
+}
+
 func TestNewVotersFetchTheLastBlocksOnce(t *testing.T) {
 	t.Parallel()
 	const burstBytes, lineTime = 8_000_000, 32 * time.Second
 	w := newChangeover(t, 4, 3, 7, homeLink(2))
+	w.hideBacklogs()
 	w.starve()
 	for i := range burstBytes / 500_000 {
 		w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint(i % 3), Value: make([]byte, 500_000)}}})
@@ -217,8 +236,8 @@ func TestVotersKeepTheBlocksThatAReadyPeerLacks(t *testing.T) {
 	w.putOff()
 	w.Filter(func(_, to *sim.Host, m wire.Message) bool { return !is[*wire.SeatReport](m) && w.spares(to, m) })
 	w.churnLog()
-	w.handOver()
 	w.requireEntryByBlocks()
+	require.True(t, w.Await(time.Minute, w.allAreIn))
 }
 
 func TestAPeerThatNeedsPrunedBlocksIsNotReady(t *testing.T) {
@@ -326,4 +345,28 @@ func TestHalvesThatOldVotersReleasedServeOnceThoseAreUpgraded(t *testing.T) {
 	for _, half := range (ring.Arc{}).Halves() {
 		require.NoError(t, w.serves(w.keyIn(half), time.Minute))
 	}
+}
+
+func TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt(t *testing.T) {
+	t.Parallel()
+	w := newChangeover(t, 4, 3, 7, homeLink(2))
+	for i := range 12 {
+		w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint(i), Value: make([]byte, 1_000_000)}}})
+		w.Run(200 * time.Millisecond)
+	}
+	for end := w.Elapsed() + 3*time.Minute; !w.allAreIn(); w.Run(time.Second) {
+		require.NoError(t, w.app.Put("k", "served"))
+		require.Less(t, w.Elapsed(), end)
+	}
+}
+
+func TestALeaverWithTheLastCopyIsNotToldToStop(t *testing.T) {
+	t.Parallel()
+	w := newChangeover(t, 1, 1, 1, sim.Link{})
+	leaveAll(w.old)
+	w.handOver()
+	w.Run(time.Minute)
+	warnings := fmt.Sprint(w.old[0].Node.Status().Warnings)
+	require.Contains(t, warnings, "may have the last copy")
+	require.NotContains(t, warnings, "safe to stop")
 }
