@@ -37,6 +37,7 @@ type evidence struct {
 	Borne     []span // times in which every arc must serve
 	Leaps     []span // at From, every clock skipped To
 	Faults    map[string]int
+	Cramped   bool  // whether any peer had a small disk or budget
 	Stored    int64 // over all peers, when their budgets began to swing
 
 	Leases      []lease
@@ -120,9 +121,9 @@ func (v verdicts) print() bool {
 	return held
 }
 
-// turnedAway says whether a call got a final refusal that the manual allows: no room, or an earlier release's client.
+// turnedAway says whether a call got a final refusal that the manual allows: no room, or a client that really is too old.
 func (c *call) turnedAway() bool {
-	return c.Code == "full" || c.Code == "other" && strings.Contains(c.Message, "release of Ringcohort is too old for the ring")
+	return c.Code == "full" || c.Outdated && c.Code == "other" && strings.Contains(c.Message, "release of Ringcohort is too old for the ring")
 }
 
 // merge makes one request of all the calls that share an id. Its Code is the first answer,
@@ -515,6 +516,9 @@ func checkCalls(e *evidence, v verdicts) {
 		}
 		if c.Receipt != "" {
 			v.check("valid_receipts", c.Receipt == "valid", "%s: %s", c.ID, c.Receipt)
+		}
+		if c.writes() {
+			v.check("full_is_true", c.Code != "full" || e.Cramped, "%s was told %q, though no peer lacked room", c.ID, c.Message)
 		}
 		if keys := e.minority(&c); keys > 0 && c.Try == 0 {
 			// One arc's certified no is a whole answer.

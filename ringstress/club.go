@@ -1,4 +1,4 @@
-//go:build !earlier
+//go:build !earlier || members
 
 package main
 
@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -39,7 +40,7 @@ type club struct {
 
 func newClub(t *trial) club {
 	file := t.dir + "/members.json"
-	sh(t.bin, "invite", "app", "members", "--members", "--steward", t.stewards[0], "--out", file)
+	sh(t.bin, "invite", "app", filepath.Base(t.dir)+"-members", "--members", "--steward", t.stewards[0], "--out", file)
 	c := club{trial: t, owner: openBlank(file)}
 	for i := range ledgerAccounts {
 		c.members = append(c.members, get(c.admit(holder(i))))

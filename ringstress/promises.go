@@ -48,7 +48,9 @@ type trial struct {
 	forgetful []*peer
 	// firstRules are those that the ring ran before an upgrade.
 	firstRules uint64
-	remember   bool
+	// oldLogs counts the first logs, whose apps ran the earlier release.
+	oldLogs  int
+	remember bool
 
 	watch  sync.Mutex
 	e      evidence
@@ -69,6 +71,7 @@ type plan struct {
 	shape
 	name, rounds string
 	beside       string // workloads that run beside the workers
+	oldBeside    string // those that run on the earlier release from start to end
 	rate         float64
 	fronts       bool // the workers also use gateways, watch and list
 	tangle       int  // percent of the requests that go to a few twins, tallies and guarded appends
@@ -99,9 +102,9 @@ func init() {
 	unplugged.diskMB, unplugged.powerCuts = 400, true
 	for _, p := range []plan{
 		{name: "upgrade", shape: old(far(small(12, 6), 3)), rounds: "upgrade,crashes", rate: 40, tangle: 40},
-		{name: "rolling", shape: old(far(usual, 4)), rounds: "rolling,crashes", rate: 20, tangle: 30},
+		{name: "rolling", shape: old(far(usual, 4)), rounds: "rolling,crashes", rate: 20, tangle: 30, beside: "club", oldBeside: "club,ttls,payments,capped"},
 		{name: "atonce", shape: old(far(small(12, 6), 3)), rounds: "atonce", rate: 30, tangle: 40},
-		{name: "midway", shape: old(far(small(12, 6), 3)), rounds: "midway", rate: 30, tangle: 40},
+		{name: "midway", shape: old(far(small(12, 6), 3)), rounds: "midway", rate: 30, tangle: 40, beside: "club", oldBeside: "club,ttls,payments,capped"},
 		{name: "firstatonce", shape: old(far(small(12, 6), 3)), rounds: "atonce", rate: 30, tangle: 40},
 		{name: "firstmidway", shape: old(far(small(12, 6), 3)), rounds: "stopmidway", rate: 30, tangle: 40},
 		{name: "oldmidway", shape: old(far(small(12, 6), 3)), rounds: "stopmidway", rate: 30, tangle: 40},
@@ -250,6 +253,10 @@ func (p plan) run() bool {
 		work := workloads[name](t)
 		beside.Go(func() { work(ctx) })
 	}
+	for name := range strings.FieldsSeq(strings.ReplaceAll(p.oldBeside, ",", " ")) {
+		work := t.onEarlierRelease(name)
+		beside.Go(func() { work(ctx) })
+	}
 	t.phase("calm", 10)
 	for name := range strings.SplitSeq(p.rounds, ",") {
 		rounds[name](t)
@@ -278,7 +285,7 @@ func (p plan) run() bool {
 	if t.wire != nil && (!p.old || t.firstRules >= liveRules) {
 		t.expect("udp_was_used", udp > tcp, "%d over UDP, and %d over TCP", udp, tcp)
 	}
-	t.e.Faults = maps.Clone(faults.by)
+	t.e.Faults, t.e.Cramped = maps.Clone(faults.by), p.diskMB > 0 || len(t.small) > 0
 	t.close()
 	t.expect("no_alarms_logged", t.alarms == nil, "%v", t.alarms)
 	t.e.Calls, t.e.Crashes = t.history(), append(t.e.Crashes, t.crashes...)
@@ -328,6 +335,9 @@ func (t *trial) startApp(side int) {
 	name := fmt.Sprint("w", len(t.logs))
 	t.appLog[side] = t.dir + "/" + name + ".jsonl"
 	t.logs = append(t.logs, t.appLog[side])
+	if t.old {
+		t.oldLogs = len(t.logs)
+	}
 	t.apps[side] = spawn(t.dir+"/"+name+".log", t.appHost[side].wrap(get(os.Executable())+map[bool]string{true: ".old"}[t.old], "worker", "-app", t.app, "-history", t.logs[len(t.logs)-1],
 		"-name", name, "-side", fmt.Sprint(side), "-rate", fmt.Sprint(t.rate/sides), "-zero", t.zero.String(), "-seed", fmt.Sprint(t.rng.Uint64()), fmt.Sprint("-fronts=", t.fronts),
 		"-tangle", fmt.Sprint(t.tangle), "-remember", map[bool]string{true: fmt.Sprint(t.dir, "/side", side, ".seen")}[t.remember])...)
@@ -492,12 +502,13 @@ func (t *trial) settle(round string) {
 
 func (t *trial) history() []call {
 	latest := map[string]call{}
-	for _, name := range t.logs {
+	for i, name := range t.logs {
 		file := get(os.Open(name))
 		lines := bufio.NewScanner(file)
 		for lines.Buffer(nil, 1<<24); lines.Scan(); {
 			var c call
 			if json.Unmarshal(lines.Bytes(), &c) == nil { // a killed app may leave half a line
+				c.Outdated = i < t.oldLogs && t.firstRules < liveRules
 				latest[fmt.Sprint(c.ID, " ", c.Try)] = c
 			}
 		}

@@ -57,7 +57,7 @@ func stopToUpgrade(t *trial) {
 	each(prompt, t.restart)
 	t.killApp(0)
 	t.killApp(1)
-	t.phase(fmt.Sprint("all are upgraded but two apps and ", late), 10)
+	t.bear(fmt.Sprint("all are upgraded but two apps and ", late), 30)
 	for _, who := range []string{"peer ", "a client of app "} {
 		_, named := until(time.Minute, func() bool {
 			return slices.ContainsFunc(prompt, func(p *peer) bool {

@@ -47,6 +47,7 @@ type call struct {
 	ID, Kind   string // Kind is reg, count, list, pay, audit, join, twin or tally
 	Front      string `json:",omitempty"` // http or redis, if the request was first sent so
 	HungUp     bool   `json:",omitempty"` // its gateway was killed
+	Outdated   bool   `json:",omitempty"` // its app's release cannot talk to today's
 	Try, Side  int
 	Steps      []step
 	Start, End time.Duration
