@@ -1,18 +1,24 @@
-# R1640: the checker can leave a hot account undecided
+# R1640: the checker can leave a hot account undecided (also J2)
 
-**Open.** If a counter takes 150 adds a second in a storm or an overload, the checker may neither find an order nor rule one out. The run then fails, although its history may be sound.
+**Fixed.** If a counter took 150 adds a second in a storm or an overload, the checker could neither find an order nor rule one out. So a wrong balance was not ruled out.
 
-**Concerns** the lab.
+**Found by** runs of `target-storm`, simulated and on real peers. `target --load 0.1` showed it again on seed 81001.
 
-It has befallen `target-storm` twice: once simulated, and once on real peers. Adds return no balance, so the annealer must guess which of them fall between each two reads, and an attempt counts only if it puts every stretch right. The search by versions, which follows it, then runs out of steps.
+**Cause.** Adds in escrow return no balance, so the checker must guess which of them fall between each two balances. The annealer moved one at a time, and an attempt counted only if it put every stretch right.
 
-These made-up histories are sound, with waits that vary widely about 0.4 s:
+**Fix.** A sweep (`check/sweep.go`) goes through the balances in order of version. It gives each the adds that real time forces, and then the cheapest set of others with the right sum. The annealer mends the rest, and the same replay as before judges the order.
+A balance that no choice of the adds in flight can give is now `broken` without a search.
 
-| Length | Stretches wrong at first | At best | The annealer |
-|---|---|---|---|
-| 10 s | 139 | 0 | found an order, in about 1.5 million moves |
-| 100 s | 1,369 | about 19 | gave up; the search by versions found one |
+| History | Before | Now |
+|---|---|---|
+| The real run's hottest account, first 13 s | undecided after minutes | sound, in 0.05 s |
+| `target --load 0.1`, seed 81001: an account with 24,107 requests | undecided | sound |
+| That run's transactions in one order | 74% | 100% |
 
-Keeping an attempt's progress did not help with the longer one, and nor did undoing only the moves near what is still wrong. A larger budget would slow every collapsed run. Length alone does no harm: 600 s of a simulated account with steady waits, 234,246 requests, took a second.
+**What failed.** Sweeping first where several keys must share one order: a ledger's coverage fell from 100% to 56%, since a sweep leaves its reads no room to move. There it comes last.
+Earlier, keeping an attempt's progress did not help. A workload whose adds can be told apart was not needed.
 
-**Test.** `TestAnOrderIsFoundForTheHottestAccountOfAnOverloadedRun` is marked. It has the real run's first 13 s, which nothing has shown to be sound or wrong. It gives the annealer one attempt, which is enough for the steady account, and runs nothing else, since the whole check had not ended after two minutes on a busy machine.
+**Not shown.** The whole records of the three old runs were not kept, so only those 13 s were judged again. The search is still a heuristic, and `undecided` still fails a run.
+A balance that is wrong by less than the adds in flight may have a sound order, and no checker of balances can see that.
+
+**Tests.** `TestAnOrderIsFoundForTheHottestAccountOfAnOverloadedRun`, `TestABusyAccountIsDecidedEitherWay`, and the planted "a busy account that misses some credits".

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
 const (
@@ -57,9 +59,39 @@ func anneal(lanes []*lane, attempts int, seed uint64) {
 		if len(lanes) > 1 && l.busy() {
 			tries = busyAttempts
 		}
+		if len(lanes) == 1 {
+			a.sweep(l)
+		}
 		for i, limit := 0, a.moves+laneMoves; i < tries && a.moves < limit && !l.solved; i++ {
 			a.temperature = temperatures[i%len(temperatures)]
 			a.attempt(l)
+		}
+		if len(lanes) > 1 && !l.solved { // a sweep leaves its anchors little room to suit later lanes, so it comes last
+			a.sweep(l)
+		}
+	}
+}
+
+// sweep makes an attempt from a guess at the whole of a busy counter's order.
+func (a *annealer) sweep(l *lane) {
+	if !l.busy() || l.key.Kind != scenario.Counter {
+		return
+	}
+	a.moved, a.temperature = a.moved[:0], temperatures[0]
+	newSweep(l).run(a.push)
+	for _, m := range a.stale {
+		a.setCost(m, m.weigh())
+	}
+	a.keep()
+	a.freshen()
+	a.attempt(l)
+}
+
+// keep notes how to undo the move in hand, should the attempt fail.
+func (a *annealer) keep() {
+	for _, step := range a.moved {
+		if _, noted := a.origins[step.point]; !noted {
+			a.origins[step.point] = step.from
 		}
 	}
 }
@@ -214,11 +246,7 @@ func (a *annealer) try(p *point, to instant, focus *lane) {
 		for i, m := range a.stale {
 			a.setCost(m, a.costs[i])
 		}
-		for _, step := range a.moved {
-			if _, noted := a.origins[step.point]; !noted {
-				a.origins[step.point] = step.from
-			}
-		}
+		a.keep()
 	} else {
 		for _, step := range slices.Backward(a.moved) {
 			a.place(step.point, step.from)

@@ -44,3 +44,50 @@ func mayBeMissed(put *facet, from time.Duration, facets []*facet) bool {
 		return missed && f.end >= from && f.start <= replaced
 	})
 }
+
+// checkExpiry requires that no read finds a value once its ttl has run out by every clock. A read that begins so late is one case.
+func (w *world) checkExpiry(h *history, p *Promise) {
+	for _, k := range h.keys {
+		oldest := never
+		for _, put := range k.facets {
+			if !put.applied() || !put.does("put") || put.steps[len(put.steps)-1].TTL == 0 {
+				continue
+			}
+			ends := put.known() + put.steps[len(put.steps)-1].TTL
+			oldest = min(oldest, ends)
+			for _, seen := range put.sightings() {
+				if late := seen.by.start - ends; late > 0 && late > w.lateness(k, span{put.start, seen.by.end}) {
+					p.fail("%v: %v found what %v wrote, %v after its ttl ran out", k, seen.by, put, late)
+				}
+			}
+		}
+		for _, f := range k.facets {
+			if f.start > oldest && len(f.results) > 0 && !f.results[0].Found {
+				p.pass()
+			}
+		}
+	}
+}
+
+// lateness is how long a key may outlive its ttl: by as much as its voters' clocks differed, once as it was written and once as it
+// was read, or by all that they accept if one lied.
+func (w *world) lateness(k *keyHistory, during span) time.Duration {
+	s := w.atlas.of(k.Position)
+	if s == nil {
+		return never
+	}
+	slowest, fastest, first := never, -never, s.at(during.from)
+	for _, c := range s.cohorts {
+		if c != first && (compareCohorts(c, first) < 0 || c.rumoured > during.to+w.Scenario.Record.StatusEvery.Duration) {
+			continue
+		}
+		for _, peer := range c.voters {
+			if w.timeline.suspect[peer].touch(during) {
+				return 2 * txn.MaxSkew
+			}
+			steps, offset := w.timeline.clockSteps[peer], w.plan.Members[peer].ClockOffset
+			slowest, fastest = min(slowest, offset+time.Duration(steps.low)), max(fastest, offset+time.Duration(steps.high))
+		}
+	}
+	return 2*(fastest-slowest+txn.ClockGrain) + finishTime + grace(w.Runner)
+}

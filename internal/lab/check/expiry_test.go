@@ -3,6 +3,8 @@ package check
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 )
 
 func TestExpiry(t *testing.T) {
@@ -40,5 +42,32 @@ func TestExpiry(t *testing.T) {
 	judge(t, "strictly_serializable",
 		tale{"a read sees an expiry and what followed it", Held, after(got(x, 0, 0))},
 		tale{"a read sees only what followed it", Broken, after(got(x, 1, 10))},
+	)
+}
+
+func TestKeysExpire(t *testing.T) {
+	read := func(at float64, found action) func(*story) {
+		return func(s *story) {
+			s.reign(0, 100, 0, 0, 1, 2, 3)
+			s.do(0, 1, put(x, 1, 10)).Steps[0].TTL = 9 * time.Second
+			s.do(at, at+1, found)
+		}
+	}
+	late := read(16, got(x, 1, 10))
+	lie := func(s *story) { s.Events = []plan.Event{{Action: plan.Lie, Behaviour: "hasten"}} }
+	steps := func(peer int) func(*story) {
+		return func(s *story) {
+			late(s)
+			s.Events = []plan.Event{{Action: plan.StepClock, Peer: peer, By: -time.Minute}}
+		}
+	}
+	judge(t, "keys_expire",
+		tale{"gone", Held, read(16, got(x, 0, 0))},
+		tale{"there 5 s after its end", Unchecked, read(15, got(x, 1, 10))},
+		tale{"there 6 s after it", Broken, late},
+		tale{"a voter's clock is wrong", Unchecked, steps(0)},
+		tale{"a stranger's is", Broken, steps(7)},
+		tale{"a voter lies", Unchecked, func(s *story) { late(s); lie(s) }},
+		tale{"later than any liar can make it", Broken, func(s *story) { read(731, got(x, 1, 10))(s); lie(s) }},
 	)
 }

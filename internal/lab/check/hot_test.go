@@ -1,11 +1,11 @@
 package check
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 )
 
@@ -14,9 +14,20 @@ func TestAnOrderIsFoundForTheHottestAccountOfAnOverloadedRun(t *testing.T) {
 	t.Parallel()
 	r, err := record.Load("testdata/undecided-hot.gob.gz")
 	require.NoError(t, err)
-	if openbug.Fails(t, "R1640") {
-		return
-	}
 	h := newHistory(r.Scenario, pointersTo(r.Keys), pointersTo(r.Ops))
 	require.True(t, h.ordersAlone(h.byKey[record.Key{Data: 1}], 1))
+}
+
+// Each of 4,000 requests overlaps 300 others.
+func TestABusyAccountIsDecidedEitherWay(t *testing.T) {
+	t.Parallel()
+	for want, lost := range map[Status]int64{Held: 0, Broken: 5000} {
+		s, p := newStory(t), Promise{}
+		if bank(s, rand.New(rand.NewPCG(1, 0)), 3, 4000, 300, 500); lost > 0 {
+			s.do(20, 21, add(ada, lost))
+		}
+		checkLinearizable(historyOf(s), &p)
+		p.conclude()
+		require.Equal(t, want, p.Status, "%q", p.Examples)
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/anishathalye/porcupine"
+
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
 const (
@@ -46,6 +48,11 @@ func (h *history) linearize(k *keyHistory, facets []*facet) (result porcupine.Ch
 	result = porcupine.Unknown
 	if len(facets) <= porcupineMaxFacets {
 		result = askPorcupine(facets, porcupineSteps*len(facets))
+	}
+	if result == porcupine.Unknown && k.Kind == scenario.Counter && !h.mayDo(k, scenario.Delete) {
+		if why := outOfBounds(facets); why != "" {
+			return porcupine.Illegal, why
+		}
 	}
 	if result == porcupine.Ok || result == porcupine.Unknown && h.ordersAlone(k, manyAttempts) {
 		return porcupine.Ok, ""
@@ -100,6 +107,20 @@ func outOfOrder(facets []*facet) string {
 		}
 		if latest == nil || f.start > latest.start {
 			latest = f
+		}
+	}
+	return ""
+}
+
+// outOfBounds finds, with no search, a balance that no choice of the adds in flight can give.
+func outOfBounds(facets []*facet) string {
+	p, ledgers := &Promise{}, map[*keyHistory]*ledger{}
+	for _, f := range facets {
+		if !f.plainRead() {
+			continue
+		}
+		if checkAudit(f.request, ledgers, p); p.Violations > 0 {
+			return p.Examples[0]
 		}
 	}
 	return ""

@@ -27,8 +27,6 @@ type Lull struct {
 	SlowCopies       []SlowCopy `json:"slow_copies,omitzero"`
 	MaxCohortChanges int        `json:"max_cohort_changes"`
 	Settles          Promise    `json:"settles"`
-	// FinalS is SettleS, if up to f voters may still be copying.
-	FinalS *float64 `json:"final_s"`
 	// WholeS is when the last of the SeatedCopies stopped holding a seat without a vote, counted from FromS.
 	SeatedCopies []SeatedCopy `json:"seated_copies,omitzero"`
 	WholeS       float64      `json:"whole_s,omitzero"`

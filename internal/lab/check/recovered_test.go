@@ -32,6 +32,13 @@ func TestARecoveryStartsItsArcsClockAgain(t *testing.T) {
 	}
 	judge(t, "settles",
 		tale{"it was late already, with a super-majority", Broken, stuck},
+		tale{"it had a super-majority, and was not late yet", Broken, func(s *story) {
+			s.strike(10, plan.Kill, 0)
+			s.reign(0, 60, 0, 0, 1, 2, 3)
+			s.reign(60, 100, 1, 1, 2, 3)
+			s.reign(100, 250, 2, 1, 2, 3, 4)
+			recovers(s, 1)
+		}},
 		tale{"its seats are filled within a minute of that", Held, returns(1, 150)},
 		tale{"they are filled later", Broken, returns(1, 170)},
 		tale{"it was no recovery", Broken, returns(0, 150)},

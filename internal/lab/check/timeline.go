@@ -43,11 +43,15 @@ type timeline struct {
 	// suspect is when it lied or had a full disk, so that the ring may keep it or drop it.
 	down, gone, suspect []spans
 	cuts                []*cut
+	// paused is when its machine did not run it, though the plan had it up. That is no churn.
+	paused []spans
+	// clockSteps bounds how far each peer's clock was ever moved.
+	clockSteps []bounds
 	// churn has the time of each event that is churn.
 	churn []time.Duration
 }
 
-// nobody stands for an app that is on no cut's side.
+// nobody stands for no peer, or for an app that is on no cut's side.
 const nobody = -1
 
 type cut struct {
@@ -57,7 +61,10 @@ type cut struct {
 
 func newTimeline(r *record.Record, p *plan.Plan) *timeline {
 	n := len(p.Members)
-	t := &timeline{down: make([]spans, n), gone: make([]spans, n), suspect: make([]spans, n)}
+	t := &timeline{down: make([]spans, n), gone: make([]spans, n), suspect: make([]spans, n), paused: make([]spans, n), clockSteps: make([]bounds, n)}
+	for _, pause := range r.Pauses {
+		t.paused[pause.Peer] = append(t.paused[pause.Peer], span{pause.From, pause.To})
+	}
 	for i := p.Peers; i < n; i++ {
 		t.down[i].begin(-never)
 		t.gone[i].begin(-never)
@@ -85,6 +92,8 @@ func newTimeline(r *record.Record, p *plan.Plan) *timeline {
 			} else {
 				t.suspect[e.Peer].end(e.At)
 			}
+		case plan.StepClock:
+			t.clockSteps[e.Peer].add(int64(e.By), false)
 		case plan.Cut:
 			cuts[e.Cut] = &cut{span{e.At, never}, setOf(e.Side), setOf(e.Apps)}
 			t.cuts = append(t.cuts, cuts[e.Cut])

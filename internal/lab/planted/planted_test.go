@@ -110,6 +110,30 @@ var bugs = []struct {
 		[]edit{{"placement/decide.go", "votes || marks&", "votes || member.Position%2 == 0 && marks&"}},
 		[]string{"settles"},
 	},
+	{
+		"a watch that tells only of its first state", "sessions",
+		[]edit{{"client/watch.go", "one.waiting = true;", "one.waiting = false;"}},
+		[]string{"watches_keep_up"},
+	},
+	{
+		"keys that never expire", "sessions",
+		[]edit{{"txn/expiry.go", "b.Clocks.Fast + op.TTL", "b.Clocks.Fast + 100*op.TTL"}},
+		[]string{"keys_expire"},
+	},
+	{
+		"voters with room that say they have none", "sessions",
+		[]edit{{"placement/shortage.go", "full := a.offer.full ||", "full := true ||"}},
+		[]string{"full_is_true"},
+	},
+	{
+		"a busy account that misses some credits", "hot-account",
+		[]edit{{"txn/vote.go", "p.commitIntent()", `
+			if c := &p.cells[0]; c.want.Delta > 0 && len(c.head.Locks) > 8 {
+				c.head.Number -= c.want.Delta
+			}
+			p.commitIntent()`}},
+		[]string{"linearizable"},
+	},
 }
 
 // build compiles the simulator with edits.

@@ -110,6 +110,7 @@ func (r *Record) absorb(part *Record) {
 	r.Ops = append(r.Ops, part.Ops...)
 	r.Events = append(r.Events, part.Events...)
 	r.Samples = append(r.Samples, part.Samples...)
+	r.Pauses = append(r.Pauses, part.Pauses...)
 	r.Lookups = append(r.Lookups, part.Lookups...)
 	r.Problems = append(r.Problems, part.Problems...)
 	if r.Voters == nil {

@@ -43,6 +43,8 @@ type Record struct {
 	// Events are the plan's, with the times at which they were carried out.
 	Events  []plan.Event
 	Samples []Sample
+	// Pauses are in order of From.
+	Pauses []Pause
 	// Splits are in order of Due, and empty unless the run was traced.
 	Splits []Split
 	// Lookups are in no order.
@@ -98,7 +100,7 @@ const (
 	Traffic
 	// Final reads every key, and every page of a list, trying again for a while if refused.
 	Final
-	// Watched is a state that a watch was told of. It is no request, and has no wait.
+	// Watched is a state that a watch was told of. It is no request, and has no wait. The watch's end is one that is Abandoned.
 	Watched
 )
 
@@ -122,6 +124,7 @@ const (
 	CheckFailed Outcome = "check_failed"
 	Unavailable Outcome = "unavailable"
 	Unknown     Outcome = "outcome_unknown"
+	Full        Outcome = "full"
 	// Abandoned was cancelled on purpose, and Hung was still open when the run ended. Either
 	// may have been applied.
 	Abandoned Outcome = "abandoned"
@@ -156,6 +159,9 @@ type Op struct {
 	// Stream is an index into the scenario's streams, in the Traffic phase.
 	Stream int32
 	Class  Class
+	// Told is whether a watch had been given a state before, and ToldVersion is that state's, or 0 if the key was absent.
+	Told        bool
+	ToldVersion uint64
 
 	Due, Start, End time.Duration
 	Timeout         time.Duration
@@ -260,6 +266,8 @@ type Sample struct {
 	Arcs                            []Holding
 	// Barred are the peers that this one has proof of equivocation against.
 	Barred []wire.Key
+	// Pauses are for the Recorder, which moves them to the Record's.
+	Pauses []Pause
 
 	// SentBytes and ReceivedBytes are all of the peer's traffic, with packet headers, if the runner knows.
 	SentBytes, ReceivedBytes uint64

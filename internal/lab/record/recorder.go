@@ -58,6 +58,7 @@ func (r *Recorder) Sample(sample Sample) {
 		held := &sample.Arcs[i]
 		r.record.Voters[held.Cohort], held.VoterIDs = held.VoterIDs, nil
 	}
+	r.record.Pauses, sample.Pauses = append(r.record.Pauses, sample.Pauses...), nil
 	r.record.Samples = append(r.record.Samples, sample)
 }
 
@@ -141,6 +142,7 @@ func (r *Record) order(counted seconds) {
 	slices.SortStableFunc(r.Events, func(a, b plan.Event) int { return cmp.Compare(a.At, b.At) })
 	slices.SortFunc(r.Samples, func(a, b Sample) int { return cmp.Or(cmp.Compare(a.At, b.At), a.Peer-b.Peer) })
 	slices.SortFunc(r.Splits, func(a, b Split) int { return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.Wait, b.Wait)) })
+	slices.SortFunc(r.Pauses, func(a, b Pause) int { return cmp.Or(cmp.Compare(a.From, b.From), a.Peer-b.Peer) })
 	slices.Sort(r.Problems)
 }
 

@@ -9,6 +9,8 @@ import (
 type Pauses struct {
 	Share float64
 	Mean  time.Duration
+	// Drawn, if set, is told of each pause.
+	Drawn func(from, to time.Duration)
 }
 
 // pausing has a host's present or next pause.
@@ -31,6 +33,9 @@ func (p *pausing) resumes(at time.Duration) time.Duration {
 	for at > p.to {
 		p.from = p.to + time.Duration(p.random.ExpFloat64()*float64(p.Mean)*(1-p.Share)/p.Share)
 		p.to = p.from + time.Duration(p.random.ExpFloat64()*float64(p.Mean))
+		if p.Drawn != nil {
+			p.Drawn(p.from, p.to)
+		}
 	}
 	if at <= p.from {
 		return at

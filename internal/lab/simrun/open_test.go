@@ -37,9 +37,6 @@ func unbroken(t *testing.T, promise string) func(*check.Verdict) {
 
 func TestAnArcSettlesThoughItsMachinesPause(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "J38") {
-		return
-	}
 	eachSeed(t, `{
 		"peers": 8, "warmup": "16s", "duration": "200s", "ring": {"voters": 7, "standbys": 1, "arc_peers": 64},
 		"classes": [{"name": "busy", "share": 1, "link": {"rtt": "80ms"}, "paused": 0.2, "pause": "1s"}],

@@ -97,7 +97,9 @@ func New(p *plan.Plan, options Options) (*Run, error) {
 	positions := make([]ring.Position, len(r.Ring.Peers))
 	for i, peer := range r.Ring.Peers {
 		class := p.Members[i].Class
-		peer.SetPauses(sim.Pauses{Share: class.Paused, Mean: class.Pause.Duration})
+		peer.SetPauses(sim.Pauses{Share: class.Paused, Mean: class.Pause.Duration, Drawn: func(from, to time.Duration) {
+			r.recorder.Pause(record.Pause{Peer: i, From: from - p.Warmup.Duration, To: to - p.Warmup.Duration})
+		}})
 		positions[i] = identity.Position(&peer.Card)
 		r.recorder.Peer(record.Peer{Index: i, ID: peer.ID(), Position: positions[i]})
 	}

@@ -70,6 +70,7 @@ type subject struct {
 	disk    *faultfs.FS
 	network *wan.Network
 	offset  atomic.Int64
+	pauses  pauseLog
 	// wanted is the latest order, and changed says that there is a new one.
 	wanted  atomic.Pointer[Order]
 	changed chan struct{}
@@ -89,6 +90,7 @@ func Main(orders io.Reader, samples io.Writer) error {
 	s.disk.Slow = s.SlowDisk
 	s.take(&s.First)
 	go s.listen(decoder)
+	go s.pauses.watch(ctx, s.Node, s.Zero)
 	wrap, err := s.wrapper()
 	if err != nil {
 		return err
@@ -163,7 +165,7 @@ func (s *subject) watch(ctx context.Context, p *peer.Peer, samples *gob.Encoder)
 			sample := probe.Sample(new(p.Status()))
 			sample.At, sample.Peer, sample.CPU = time.Since(s.Zero), s.Node, proc.CPU()
 			sample.SentBytes, sample.ReceivedBytes = s.network.Bytes()
-			sample.Links = s.network.Links()
+			sample.Links, sample.Pauses = s.network.Links(), s.pauses.take()
 			if err := samples.Encode(&sample); err != nil {
 				return err
 			}

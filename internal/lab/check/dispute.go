@@ -1,0 +1,52 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// catchUpTime is how long after a pause a peer may still report what it knew before: it needs a round trip, and then a sample.
+const catchUpTime = time.Second
+
+// dispute is empty if the running voters name the same voters and one running coordinator. A pause rightly ends a term, so
+// a voter that has just paused may name any coordinator, and any voter may name one that has just paused. The rest must agree.
+func (r *replay) dispute(c *cohort) string {
+	named := nobody
+	for _, peer := range c.voters {
+		if r.unreliable(peer) {
+			continue
+		}
+		i := slices.IndexFunc(r.latest[peer].Arcs, func(held record.Holding) bool {
+			own := r.atlas.byID[held.Cohort]
+			return held.Arc == c.arc && !held.Copying && own != nil && slices.Equal(own.voters, c.voters)
+		})
+		if i < 0 {
+			return fmt.Sprintf("peer%d does not know that it votes in %v, or has no copy", peer, c)
+		}
+		switch coordinator := r.runningVoter(c, r.latest[peer].Arcs[i].Coordinator); {
+		case coordinator == nobody:
+			return fmt.Sprintf("peer%d names a coordinator of %v that is no running voter", peer, c)
+		case r.justPaused(peer) || r.justPaused(coordinator):
+		case named != nobody && coordinator != named:
+			return fmt.Sprintf("peer%d names another coordinator of %v than the rest", peer, c)
+		default:
+			named = coordinator
+		}
+	}
+	return ""
+}
+
+func (r *replay) runningVoter(c *cohort, id wire.Key) int {
+	if i := slices.IndexFunc(c.voters, func(peer int) bool { return r.Peers[peer].ID == id && !r.absent(peer) }); i >= 0 {
+		return c.voters[i]
+	}
+	return nobody
+}
+
+func (r *replay) justPaused(peer int) bool {
+	return r.timeline.paused[peer].touch(span{r.now - r.Scenario.Record.StatusEvery.Duration - catchUpTime, r.now})
+}
