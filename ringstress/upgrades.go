@@ -130,7 +130,7 @@ func (t *trial) oldFiles() (use func()) {
 }
 
 // rejoinSleepers does what status tells the owners of peers that version 0.1 or 0.2 went on without. Those releases kept
-// no record that could vouch for such a copy (R32's limit). It never accepts loss.
+// no record that could vouch for such a copy (R32's limit). It never accepts loss, and each use is a failed check.
 func (t *trial) rejoinSleepers(sleepers ...*peer) {
 	const recordedRules = 5
 	if t.firstRules >= recordedRules {
@@ -148,7 +148,7 @@ func (t *trial) rejoinSleepers(sleepers ...*peer) {
 				waiting = waiting || a.Rules < liveRules && a.Role != "releasing"
 				if strings.Contains(strings.Join(s.Warnings, " "), "ringcohort rejoin '"+a.Arc+"'") {
 					_, err := t.cli(p, time.Minute, "rejoin", a.Arc)
-					say("%v's owner runs rejoin %s: %v", p, a.Arc, err)
+					t.expect("catches_up_unaided", false, "%v's owner had to run rejoin %s: %v", p, a.Arc, err)
 				}
 			}
 		}

@@ -33,7 +33,7 @@ Delaying the sharing of large writes instead gave 5. Neither changes the case of
 
 On 3 Mbit/s lone writes of 15 and 30 kB kept their coordinator in twelve runs of 60, but one later run of 100 at 15 kB did not. There a flood of 120 kB stops no other app.
 
-**Tests.** `TestTheSlowestLinesAllowedServeThePeak`, `TestAFloodOfLargeWritesOnSlowUplinksStopsNoOtherApp`. `TestACoordinatorOnOneMegabitStays` is marked for 19 voters. With the later reminder its case of 4 passes, on the one seed that it has.
+**Tests.** `TestTheSlowestLinesAllowedServeThePeak`, `TestAFloodOfLargeWritesOnSlowUplinksStopsNoOtherApp`. `TestThreeMegabitsServeThePeak` is marked. `TestACoordinatorOnOneMegabitStays` is marked for 19 voters. With the later reminder its case of 4 passes, on the one seed that it has.
 
 **Failed.** Measuring after each failover saved a few more with 4 and 7 voters, and prevented almost no failover. Telling the voters their true rate mended those sizes, and not 19.
 

@@ -48,6 +48,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [DK4](DK4-ended-epochs-filled-the-disk.md) | ended epochs' blocks filled the disks, so an empty ring said `full` | fixed | `TestAnEndedEpochsBlocksDoNotMakeAnArcFull` |
 | [DK5](DK5-a-copy-filled-the-disk.md) | a copy beside a set-aside store filled the disk, at every start | fixed | `TestACopyOfTheWholeRingStopsAtTheDisksEnd` |
 | [E9](E9-the-owner-can-unbalance-a-currency.md) | voters take any balance from the app's own key | **open** | `TestNotEvenTheOwnerCanUnbalanceACurrency` |
+| [E32](E32-a-seat-without-a-vote.md) | a seat without a vote is not settled | **open** | `TestAnArcSettlesAfterAStormThatLeavesNoStandby` |
 | [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
 | [F2](F2-mistyped-app-file.md) | one wrong digit in an app file | fixed |  |
 | [F3](F3-restore-under-quota.md) | a backup did not fit its own quota | fixed | `TestABackupFitsTheQuotaThatItWasMadeUnder` |
@@ -126,10 +127,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | fixed | `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw` |
 | [J35](J35-faults-in-the-middle-of-opening.md) | a fault in the middle of opening left work running | fixed |  |
-| [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | **open** | `TestAnArcSettlesThoughItsMachinesPause` |
+| [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | fixed | `TestAnArcSettlesThoughItsMachinesPause` |
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
 | [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
 | [J51](J51-group-export-beside-deletions.md) | a limited device could not export its group while others saw deletions | fixed | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
+| [J54](J54-faults-that-the-checkers-passed.md) | faults that the checkers passed (also J55, J56 and J57) | fixed | `TestKeysExpire` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
 | [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | **open** | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |
@@ -599,7 +601,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1600](R1600-a-hot-arc-stayed-on-cable.md) | a hot arc stayed on cable beside a voter on fibre | fixed | `TestJitterDoesNotHalveAFastLinesRate` |
 | [R1601](R1601-a-growing-load-waits-for-the-next-question.md) | a growing load waits for the next question about room | **open** | `TestACoordinatorAsksAgainOnceItsLoadHasOutgrownTheAnswers` |
 | [R1620](R1620-a-relayed-answer-called-dials-off.md) | an answer through a relay called a client's dials off | fixed | `TestAnAnswerThroughARelayCallsOffNoDial` |
-| [R1640](R1640-hot-accounts-are-undecided.md) | the checker can leave a hot account undecided | **open** | `TestAnOrderIsFoundForTheHottestAccountOfAnOverloadedRun` |
+| [R1640](R1640-hot-accounts-are-undecided.md) | the checker can leave a hot account undecided (also J2) | fixed | `TestAnOrderIsFoundForTheHottestAccountOfAnOverloadedRun` |
 | [R1660](R1660-a-newcomer-starves-at-throttled-holders.md) | a newcomer starves at throttled holders | fixed | `TestNewcomersTakeTurnsAtThrottledHolders` |
 | [R1661](R1661-busy-voters-keep-the-window-open.md) | busy voters keep an arc from settling | fixed | `TestAVoterThatIsBackInAMomentIsNoChurn` |
 | [R1662](R1662-copies-slow-writes.md) | copies slow writes by more than a tenth | **open** | `TestCopiesRaiseTheWriteP99ByATenthAtMost` |

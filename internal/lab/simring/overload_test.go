@@ -187,7 +187,19 @@ func TestAFloodOfLargeWritesOnSlowUplinksStopsNoOtherApp(t *testing.T) {
 // These are the lines that the manual asks of volunteers, under an arc's load at the peak.
 func TestTheSlowestLinesAllowedServeThePeak(t *testing.T) {
 	t.Parallel()
-	config := homeArcs(2, 19, 5)
+	servesThePeak(t, 5)
+}
+
+func TestThreeMegabitsServeThePeak(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R233") {
+		return
+	}
+	servesThePeak(t, 3)
+}
+
+func servesThePeak(t *testing.T, publicMbit float64) {
+	config := homeArcs(2, 19, publicMbit)
 	for i, peer := range config.Peers {
 		if peer.NAT {
 			config.Peers[i].Link = loadHomeLink(1)

@@ -66,9 +66,19 @@ func TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm(t *testing.T) {
 	if openbug.Fails(t, "J40") {
 		return
 	}
-	eachSeed(t, `{
-		"peers": 32, "warmup": "16s", "duration": "160s", "declared_per_peer": "12MB", "ring": {"standbys": 0, "arc_peers": 64},`+homeClasses+`
-		"data": [{"name": "m", "kind": "value", "bytes": ["500B", "2KB"], "preload": true}],
-		"streams": [{"op": "put", "data": "m", "per_second": 20}],
-		"faults": [{"at": "5s", "kind": "power_loss", "share": 0.25}]}`, 5, unbroken(t, "seated_copies"))
+	eachSeed(t, stormWithNoStandbys, 5, unbroken(t, "seated_copies"))
 }
+
+func TestAnArcSettlesAfterAStormThatLeavesNoStandby(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "E32") {
+		return
+	}
+	eachSeed(t, stormWithNoStandbys, 5, unbroken(t, "settles"))
+}
+
+const stormWithNoStandbys = `{
+	"peers": 32, "warmup": "16s", "duration": "160s", "declared_per_peer": "12MB", "ring": {"standbys": 0, "arc_peers": 64},`+homeClasses+`
+	"data": [{"name": "m", "kind": "value", "bytes": ["500B", "2KB"], "preload": true}],
+	"streams": [{"op": "put", "data": "m", "per_second": 20}],
+	"faults": [{"at": "5s", "kind": "power_loss", "share": 0.25}]}`

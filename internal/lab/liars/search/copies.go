@@ -21,7 +21,7 @@ var Copies = &Game{
 // foundCopies has no standbys, so that a seat is filled by a copy. The liars' links are the fastest.
 func foundCopies(w *world, d dice) {
 	voters := anyOf(d, []int{4, 7})
-	peers := simring.Servers(voters + 2)
+	peers := simring.Servers(voters + (voters-1)/3 + 1) // an honest peer is left over even if every liar loses its seat
 	for i := range peers {
 		peers[i].Link = sim.Link{RTT: rtt + time.Duration(d.IntN(8))*rtt}
 	}
