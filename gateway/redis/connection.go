@@ -84,6 +84,10 @@ func info(*session, []string) any {
 // patientLibraries set no time for a whole pipeline after which they send it again.
 var patientLibraries = []string{"ioredis", "node-redis", "redis-py"}
 
+// patientGreeting is how redis-cli opens a connection, and stands until a library names itself. go-redis need not do that,
+// but every version of it opens with "hello" or "auth".
+const patientGreeting = "AUTH"
+
 func client(s *session, args []string) any {
 	switch sub := strings.ToLower(args[0]); {
 	case sub == "setinfo" && len(args) == 3:

@@ -51,9 +51,10 @@ func (c *conversation) greet(ctx context.Context) (authorised bool) {
 	greeting, cancel := context.WithTimeout(ctx, authWait)
 	defer cancel()
 	defer context.AfterFunc(greeting, func() { c.conn.Close() })()
-	for !c.authorised && !c.quit {
+	for first := true; !c.authorised && !c.quit; {
 		words, err := readCommand(c.in, maxStrangerBytes)
 		if len(words) > 0 {
+			c.patient, first = first && string(words[0]) == patientGreeting, false
 			c.reply(c.handle(ctx, words))
 		}
 		c.explain(err)

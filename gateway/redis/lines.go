@@ -15,6 +15,9 @@ import (
 // Transactions that would read and then write the same keys share one draft, whatever their connections. Otherwise a hot
 // rate limit would pass one hit for each read and commit, and the others would run again.
 
+// draftWork is what one script may take. A draft that ran for much longer would lose to any other gateway's writes.
+const draftWork = 100 * time.Millisecond
+
 var errKeysKept = txnjson.Errorf("unavailable", "nothing was changed: earlier writes kept these keys until the timeout")
 
 // lines has those that wait, by their keys. There is an entry for as long as some with those keys are running.
@@ -83,8 +86,14 @@ func (s *Server) runTogether(ctx context.Context, waiters []*waiter) {
 		calls = append(calls, w.calls...)
 		ends = append(ends, len(calls))
 	}
-	// The draft takes no further waiter once it is time to commit for the first.
-	stopsBefore := func(i int) bool { return slices.Contains(ends, i) && time.Now().After(s.lastStart(waiters[0].due)) }
+	// The draft takes no further waiter once it is time to commit for the first, or it has run for draftWork.
+	var began time.Time
+	stopsBefore := func(i int) bool {
+		if i == 0 {
+			began = time.Now()
+		}
+		return slices.Contains(ends, i) && (time.Since(began) > draftWork || time.Now().After(s.lastStart(waiters[0].due)))
+	}
 	bounded, cancel := context.WithDeadline(ctx, waiters[0].due)
 	defer cancel()
 	switch reply := (&session{Server: s, stopsBefore: stopsBefore}).transact(bounded, calls, nil).(type) {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 // slowAdds puts 120 calls in one line. Each computes for 25 ms, as a script over a long list does, so about 60 fit in the timeout.
@@ -48,9 +47,6 @@ func TestASharedDraftCommitsWhatItHadTimeFor(t *testing.T) {
 }
 
 func TestASharedDraftGetsOnBesideAnotherWriter(t *testing.T) {
-	if openbug.Fails(t, "FH2") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		ring := &distant{trip: 10 * time.Millisecond}
 		var other sync.WaitGroup

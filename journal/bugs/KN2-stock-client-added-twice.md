@@ -10,6 +10,6 @@ That alone would cut short long pipelines of libraries that never resend them. S
 `TestAPipelineIsAnsweredWithinTheTimeoutUnlessItsLibraryWaits` shows it.
 
 The cost is availability: a stall of 2.5 to 5 s now gives an error, and so does the end of another library's pipeline that takes over 2 s.
-A tester of this fix sent 30,000 `SET`s by `redis-cli --pipe` on a busy machine, and over 20,000 got `UNAVAILABLE` (FB3). All are stored with `--timeout 2m`.
+A tester of this fix sent 30,000 `SET`s by `redis-cli --pipe` on a busy machine, and over 20,000 got `UNAVAILABLE` (FB3). [That is fixed](FB3-mass-load-refused.md).
 A list of the impatient libraries would spare such loads, but would leave any go-redis that does not name itself applying writes twice.
 A library that resends after a broken connection still applies twice, as it does with Redis: the protocol has no request id.
