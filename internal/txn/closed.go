@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -20,9 +21,9 @@ const (
 	closable = 1
 )
 
-// closedReads is a working copy of the spans of those deadlines. The second is for an outage that comes
-// after time has gone back, since one span for both would close all the dates between.
-type closedReads [2]closedSpan
+// closedReads is a working copy of the spans of those deadlines. Each leap that comes after time has gone
+// back gets its own, since one span for two closes all the dates between. Rules 6 use only the first two.
+type closedReads [4]closedSpan
 
 // closedSpan is stored as a wire.Memo from Deadline to Floor, in each half of the arc, as the timeline is.
 type closedSpan struct {
@@ -30,7 +31,9 @@ type closedSpan struct {
 	stored   [2]int
 }
 
-func (c *closedReads) any() bool { return c[0].to != 0 || c[1].to != 0 }
+func (c *closedReads) any() bool {
+	return slices.ContainsFunc(c[:], func(span closedSpan) bool { return span.to != 0 })
+}
 
 func (b *block) openClosedReads() {
 	if !b.timeline.Unsettled {
@@ -71,8 +74,11 @@ func (b *block) closeRead(key []byte, m *wire.Memo) bool {
 	if space(key[1]) != spaceRead || m.Verdict != 0 || m.Stamp != closable || m.Floor >= b.Time {
 		return false
 	}
-	span, from := b.closed.spanFor(m.Floor, b.upkeep.Leapt)
-	if span == nil || b.usageOf(idOf(key, 0)).overhead.Bytes <= hearsayBytes {
+	if b.usageOf(idOf(key, 0)).overhead.Bytes <= hearsayBytes {
+		return false
+	}
+	span, from := b.spanFor(m.Floor)
+	if span == nil {
 		return false
 	}
 	span.from, span.to = from, max(span.to, m.Floor)
@@ -81,18 +87,37 @@ func (b *block) closeRead(key []byte, m *wire.Memo) bool {
 
 // spanFor is the span that begins last before a deadline, or else an unused one, or nil. A new one
 // begins with the leap, so that it leaves out the dates that time is likeliest to go back to.
-func (c *closedReads) spanFor(deadline, leapt wire.Time) (best *closedSpan, from wire.Time) {
+func (b *block) spanFor(deadline wire.Time) (best *closedSpan, from wire.Time) {
+	c, leapt := b.closed[:], b.upkeep.Leapt
+	if b.rules6() {
+		c = c[:2]
+	}
 	for n := range c {
 		if span := &c[n]; span.to != 0 && from < span.from && span.from <= deadline {
 			best, from = span, span.from
 		}
 	}
-	for n := range c {
-		if best == nil && c[n].to == 0 && leapt != 0 && leapt <= deadline {
-			best, from = &c[n], leapt
-		}
+	if best != nil || leapt == 0 || leapt > deadline {
+		return best, from
 	}
-	return best, from
+	if n := slices.IndexFunc(c, func(span closedSpan) bool { return span.to == 0 }); n >= 0 {
+		return &c[n], leapt
+	}
+	if b.rules6() {
+		return nil, 0
+	}
+	return b.closed.joinFurthest(), leapt
+}
+
+// joinFurthest frees a span. When the dates between the two come, a read that locks takes more attempts.
+func (c *closedReads) joinFurthest() *closedSpan {
+	var spans []*closedSpan
+	for n := range c {
+		spans = append(spans, &c[n])
+	}
+	slices.SortStableFunc(spans, func(a, b *closedSpan) int { return cmp.Compare(b.from, a.from) })
+	spans[1].to, spans[0].to = max(spans[0].to, spans[1].to), 0
+	return spans[0]
 }
 
 func (p *part) isClosable() bool {

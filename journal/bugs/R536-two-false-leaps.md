@@ -1,8 +1,6 @@
 # R536: after two false leaps of time, reads across arcs fill an app's room in an outage
 
-**Open.** After two false leaps of the clocks, the second shorter, and then an outage, an app at its quota can get `full` for reads across arcs for nearly three hours.
-
-**Concerns** apps.
+**Fixed.** After two false leaps of the clocks, the second shorter, and then an outage, an app at its quota got `full` for reads across arcs for nearly three hours.
 
 This is what is left of [R461](R461-outage-after-time-went-back.md).
 
@@ -12,6 +10,8 @@ This is what is left of [R461](R461-outage-after-time-went-back.md).
 
 **Cause.** Both spans of closed deadlines lie ahead, so no mark can be dropped until the outage has settled.
 
-**Tests.** `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTwoFalseLeaps` shows it, and its end is in `TestReadsWorkAgainSomeHoursAfterAnOutageThatFollowsTwoFalseLeaps`.
+**Fix.** Rules 7 keep four spans. If all lie ahead, they join the two furthest.
 
-**Why it stays.** No fix was tried. Any fixed number of spans is used up by as many leaps, and joining two closes all the dates between.
+**Tests.** `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTwoFalseLeaps` and `TestReadsDoNotFillAnAppsRoomAfterMoreFalseLeapsThanThereAreSpans`.
+
+**Cost.** When the dates between two joined spans come, a read that locks takes four attempts. That needs four false leaps, each shorter than the last.
