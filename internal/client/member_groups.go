@@ -39,6 +39,7 @@ func (k *keyring) statesOf(groups []wanted) (states []groupState, behind bool) {
 
 // withGroups runs a request for as long as it fails for a stale state.
 func withGroups[T any](c *Client, groups []wanted, writes bool, timeout time.Duration, done func(T, error), begin func(time.Duration, func(T, error)) func()) (cancel func()) {
+	groups = slices.DeleteFunc(slices.Clone(groups), c.offCard) // the request itself is then denied, unsent
 	r := &groupsRun[T]{Client: c, groups: groups, writes: writes, deadline: c.host.Elapsed() + timeout, done: done, begin: begin}
 	unknown := slices.DeleteFunc(slices.Clone(groups), func(w wanted) bool {
 		g := c.keys.members.groups[w.group]
@@ -56,6 +57,11 @@ func withGroups[T any](c *Client, groups []wanted, writes bool, timeout time.Dur
 		})
 	}
 	return func() { r.stop() }
+}
+
+func (c *Client) offCard(w wanted) bool {
+	device := c.grant.Device
+	return device != nil && len(device.Groups) > 0 && !slices.Contains(device.Groups, w.group)
 }
 
 type groupsRun[T any] struct {
