@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -122,7 +123,7 @@ func (c *Courier) Crowded(at ring.Position, writes bool, timeout time.Duration) 
 	// Silence is no sign of overload: after a change of coordinator, everything is served at once.
 	behind := crowd.strained(now) || now-f.provedAt < strainLife && f.provedAt-f.newest > share
 	served := max(crowd.proofs[0], crowd.proofs[1])
-	room := leastCrowd + int(float64(served)*share.Seconds())
+	room := leastCrowd + int(math.Ceil(float64(served)*share.Seconds())) // a small client has only a proof or two
 	crowded := behind && (crowd.waiting >= room || served == 0 && slices.ContainsFunc(crowd.turnedAway, (*Errand).crowds))
 	if crowded {
 		crowd.strain(now)

@@ -1,0 +1,10 @@
+# CL9: a small client refused transfers that a slow arc would have served
+
+**Fixed.** `TestACutDoesNotOverloadARingWithLittleCPUToSpare` showed it once R67's fix had moved its timing. The last request failed 10.3 s after the cut healed, and 10 are allowed.
+
+**Cause.** The last six failures were the clients' own refusals, while arcs answered in about a second. A client keeps as many requests with a slow arc as it has seen served in a share of its timeout.
+For a transfer that share is 0.83 s, and the count was rounded down. So a client that was served once a second got no more room than one that was not served at all.
+
+**Fix.** It is rounded up. The last failure then comes after 8.0 s. With seed 2 it comes after 6.7 s, against 7.7, and with seed 3 after 9.6 s, so the margin is still small.
+
+**Cost.** Each client that is being served may keep one more request with an overloaded arc.
