@@ -23,7 +23,7 @@ func (c *Client) settle(id wire.ID, checks []wire.Check, ops []wire.Op, timeout 
 		return nil
 	}
 	timer = c.host.After(timeout, func() {
-		const cause = "nothing was sent, since this client's earlier write of unknown outcome could not be withdrawn"
+		const cause = "nothing was sent, since an earlier write of unknown outcome may still apply, and could not be withdrawn"
 		err, silent := Errorf(CodeUnavailable, cause), wait.Silent()
 		if wait.Cancel(); len(silent) > 0 {
 			err = stuck(CodeUnavailable, silent[0])

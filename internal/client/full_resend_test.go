@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
@@ -23,9 +22,6 @@ func TestAWriteWhoseResendWasToldFullDoesNotApply(t *testing.T) {
 
 func TestACallThatIsCutOffForLongDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R640") {
-		return
-	}
 	resendToAFullApp(t, false, 70*time.Second)
 }
 

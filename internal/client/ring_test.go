@@ -102,6 +102,7 @@ func TestAClientNeedsNoConnection(t *testing.T) {
 	_, app := simulated(t, sim.HostConfig{})
 	timedGet(t, app)
 	require.Zero(t, app.Traffic().Handshakes)
+	require.LessOrEqual(t, app.Traffic().Dials, uint64(3), "only the seeds that it asks first")
 }
 
 func TestANetworkWithoutUDPCostsTimeOnlyAtFirst(t *testing.T) {
@@ -119,6 +120,7 @@ func TestALargeValueNeedsNoConnection(t *testing.T) {
 	reader := r.NewApp("shop")
 	timedGet(t, reader)
 	require.Zero(t, reader.Traffic().Handshakes)
+	require.LessOrEqual(t, reader.Traffic().Dials, uint64(3), "only the seeds that it asks first")
 	require.Less(t, timedGet(t, reader), 170*time.Millisecond)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -122,6 +123,26 @@ func TestAnIdleClientPlacesNoIntentLateInAnOutage(t *testing.T) {
 	w.arcs[1].out = true
 	w.pass(10 * time.Second)
 	require.Equal(t, Unavailable, w.await(d, wire.ID{3}, timeout, transfer(x, y, 1)...).Code)
+	require.Zero(t, w.intents())
+}
+
+// showingPost has a holder of each arc show that arc's last block.
+type showingPost struct{ worldPost }
+
+func (p showingPost) ShownTime(at ring.Position) courier.ShownTime {
+	return courier.ShownTime{Asked: true, Time: p.arcAt(at).Time, At: p.now}
+}
+
+func TestAnOldBlockThatOneHolderShowsSparesNoProbe(t *testing.T) {
+	w, d, x, y := bank(t)
+	require.Equal(t, Committed, w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...).Code)
+	w.pass(time.Second)
+	w.arcs[1].out = true
+	w.pass(15 * time.Second)
+	call := CallNow(w)
+	call.NewID = true
+	d = newDriver(w, showingPost{w.newPost(true)}, w.Trust, w.Signer, &w.Grant)
+	require.Equal(t, Unavailable, w.awaitAs(d, call, wire.ID{3}, timeout, transfer(x, y, 1)...).Code)
 	require.Zero(t, w.intents())
 }
 

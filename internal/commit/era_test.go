@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -76,4 +77,25 @@ func TestAWriteAfterAnUndoneLeapIsBornAfresh(t *testing.T) {
 	write(8)
 	w.arcs[0].wrong = 0
 	require.Less(t, write(9).Txn.Born, wire.TimeOf(w.Now()).Add(time.Hour))
+}
+
+func TestAnEraThatHasEndedStopsNoWriteWithAnArcThatIsAhead(t *testing.T) {
+	w, d, x, y := bank(t)
+	write := func(ops ...wire.Op) Outcome {
+		call := CallNow(w)
+		call.NewID = true
+		return w.awaitAs(d, call, host.NewID(w), timeout, ops...)
+	}
+	for _, wrong := range []time.Duration{time.Hour, 0} {
+		w.arcs[0].wrong = wrong
+		require.Equal(t, Committed, write(add(x, 1)).Code)
+	}
+	(&history{world: w}).busy(3*time.Hour, time.Minute)
+	w.arcs[1].wrong = 30 * time.Minute
+	w.pass(8 * time.Hour)
+	for _, name := range []wire.Name{x, y} {
+		require.Equal(t, Committed, write(add(name, 1)).Code)
+	}
+	outcome := write(transfer(x, y, 1)...)
+	require.Equal(t, Committed, outcome.Code, outcome.Detail)
 }

@@ -11,6 +11,8 @@ type Notebook interface {
 	Write(writes []UnsettledWrite, done func()) (name string)
 	// Erase drops a note, or a recalled source, once all of its writes are settled.
 	Erase(name string)
+	// Erased reports whether any driver has dropped a note.
+	Erased(name string) bool
 }
 
 // notes is a driver's use of its Notebook. One is written at a time, for all the attempts that have been dated meanwhile.

@@ -48,20 +48,21 @@ func (d *Driver) hasOutlasted(key *exposedKey) bool {
 	return min(d.clock.readings[cohort.Arc.Arc].time, CallNow(d.host).wall) > key.write.deadline.Add(txn.MaxProbation)
 }
 
-// RecallUnsettled takes an earlier driver's writes. It takes none, and reports false, unless its card may withdraw them all.
+// RecallUnsettled takes an earlier driver's writes. It takes none, and reports false, if they are another app's.
 func (d *Driver) RecallUnsettled(source string, app wire.ID, writes []UnsettledWrite) bool {
-	barred := func(name wire.Name) bool {
-		t := txn.Withdrawal(app, txn.OwnID(d.grant, wire.ID{}), name, 0, 0)
-		t.Acting = d.grant.Acting()
-		return txn.Permits(d.grant, &t) != nil
-	}
-	if slices.ContainsFunc(writes, func(w UnsettledWrite) bool {
-		return len(w.Places) == 0 || slices.ContainsFunc(w.Places, barred) || w.ID != txn.OwnID(d.grant, w.ID)
-	}) {
+	if app != d.grant.Card.App || slices.ContainsFunc(writes, func(w UnsettledWrite) bool { return len(w.Places) == 0 }) {
 		return false
 	}
 	for _, w := range writes {
 		d.expose(source, w)
 	}
 	return true
+}
+
+func (d *Driver) mayWithdraw(w UnsettledWrite) bool {
+	return w.ID == txn.OwnID(d.grant, w.ID) && !slices.ContainsFunc(w.Places, func(name wire.Name) bool {
+		t := txn.Withdrawal(d.grant.Card.App, w.ID, name, 0, 0)
+		t.Acting = d.grant.Acting()
+		return txn.Permits(d.grant, &t) != nil
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -21,6 +22,10 @@ type withdrawal struct {
 	names     []wire.Name
 	// mayHaveDated are the positions whose arcs have not found the deadline too far ahead.
 	mayHaveDated []ring.Position
+	// awaits is whether the driver's card may not withdraw the request, so that it can only see it lapse.
+	awaits bool
+	// source names the request's note, or where it was recalled from. It may be empty.
+	source string
 	// found hears each arc's word, and any but txn.FatePending is the last. refused ends the withdrawal too.
 	found   func(txn.Fate, ring.Arc)
 	refused func(*wire.Refusal)
@@ -39,6 +44,9 @@ func (w *withdrawal) send() { w.start(w.driver.host, w.driver.post, w, w.positio
 
 func (w *withdrawal) entryFor(to target, _ bool) (wire.Entry, bool) {
 	d := w.driver
+	if w.awaits {
+		return txn.Unsigned(wire.StepHorizon, wire.Txn{App: d.grant.Card.App, ID: host.NewID(d.host)}), true
+	}
 	t := txn.Withdrawal(d.grant.Card.App, w.id, w.names[slices.Index(w.positions, to.at)], w.attempt, w.deadline)
 	if r := d.clock.readings[to.arc]; r != nil { // a busy coordinator drops what is past its deadline
 		t.Deadline = max(t.Deadline, r.counted(CallNow(d.host)).Add(minLife))
@@ -57,7 +65,7 @@ func (w *withdrawal) hear(d *courier.Delivery) bool {
 		return false
 	}
 	w.driver.observe(d)
-	fate := txn.FateOf(resultOf(d))
+	fate := w.fateIn(d)
 	if fate == txn.FateOpen {
 		w.mendDeadline(resultOf(d))
 		return false
@@ -67,6 +75,18 @@ func (w *withdrawal) hear(d *courier.Delivery) bool {
 	}
 	w.found(fate, resultOf(d).Arc.Arc)
 	return true
+}
+
+func (w *withdrawal) fateIn(d *courier.Delivery) txn.Fate {
+	switch book := w.driver.notes.book; {
+	case !w.awaits:
+		return txn.FateOf(resultOf(d))
+	case book != nil && book.Erased(w.source):
+		return txn.FateDecided
+	case resultOf(d).Floor > w.deadline || timeOf(d) > w.deadline.Add(txn.MaxSkew): // it has locked its keys here, or never will
+		return txn.FatePending
+	}
+	return txn.FateOpen
 }
 
 // mendDeadline is for a damaged note. An attempt is dated by one of its own arcs, so it cannot be too early for them all.
@@ -112,4 +132,14 @@ func (r *run) withdrawsOtherSendings(d *courier.Delivery) bool {
 func (r *run) refusedMeanwhile(d *courier.Delivery) bool {
 	floor, began := resultOf(d).Floor, timeOf(d).Add(-r.call.ageAt(CallNow(r.host)))
 	return !r.call.NewID && txn.Writes(&r.txn) && floor > max(r.latestDeadline, r.floor) && floor.Add(-longestLife) > began
+}
+
+// outlivesWithdrawals reports whether such a withdrawal may have come and lapsed unseen, as it can while a call is cut off.
+// One that is younger than the call reaches longestLife past the call's start, so no attempt of the call may end later.
+func (r *run) outlivesWithdrawals(d date, now Call) bool {
+	if r.call.NewID || !txn.Writes(&r.txn) {
+		return false
+	}
+	r.lastDeadline = d.counted.Add(longestLife - r.call.ageAt(now))
+	return r.lastDeadline < d.counted.Add(minLife)
 }

@@ -228,16 +228,48 @@ func TestAWriteIsNotLeftOnceItsArcIsHoursPastIt(t *testing.T) {
 	}
 }
 
-func TestAClientRecallsNoWriteThatItCannotWithdraw(t *testing.T) {
+func TestAClientRecallsNoWriteOfAnotherApp(t *testing.T) {
 	h := newHeldUp(t)
 	require.Equal(t, Unknown, h.await(h.driver, wire.ID{9}, time.Second, add(h.x, 1)).Code)
-	left := h.driver.Unsettled()[""]
-	require.False(t, h.newDriver().RecallUnsettled("file", wire.ID{99}, left), "another app's")
-	for _, device := range []wire.Device{{ReadOnly: true}, {Groups: []wire.ID{h.y.Group}}} {
-		d := newDriver(h, h.newPost(true), h.Trust, h.Signer, &wire.Grant{Card: h.Grant.Card, Device: &device})
-		require.False(t, d.RecallUnsettled("file", h.Grant.Card.App, left))
-		require.Empty(t, d.exposed)
+	d := h.newDriver()
+	require.False(t, d.RecallUnsettled("file", wire.ID{99}, h.driver.Unsettled()[""]))
+	require.Empty(t, d.exposed)
+}
+
+// sharedNotes is a notebook that another driver may erase.
+type sharedNotes struct {
+	Notebook
+	erased bool
+}
+
+func (n *sharedNotes) Erase(string)       { n.erased = true }
+func (n *sharedNotes) Erased(string) bool { return n.erased }
+
+// leaveToDevice has a write to both keys end in doubt, and a device take over that may not withdraw it.
+func leaveToDevice(t *testing.T, readOnly bool) (*heldUp, *sharedNotes) {
+	h, notes := newHeldUp(t), new(sharedNotes)
+	require.Equal(t, Unknown, h.await(h.driver, wire.ID{9}, time.Second, add(h.x, 1), add(h.y, 1)).Code)
+	left, device := h.driver.Unsettled()[""], wire.Device{ReadOnly: readOnly, Groups: []wire.ID{h.x.Group}}
+	left[0].Deadline = left[0].Deadline.Add(timeout)
+	h.driver = newDriver(h, h.newPost(true), h.Trust, h.Signer, &wire.Grant{Card: h.Grant.Card, Device: &device})
+	h.driver.UseNotebook(notes)
+	require.True(t, h.driver.RecallUnsettled("file", h.Grant.Card.App, left))
+	return h, notes
+}
+
+func TestAClientAwaitsAWriteThatItCannotWithdraw(t *testing.T) {
+	for _, readOnly := range []bool{false, true} {
+		h, _ := leaveToDevice(t, readOnly)
+		require.False(t, h.settle(get(h.x)), "the write may still apply")
+		require.True(t, h.settle(get(wire.Name{Group: h.x.Group, Key: wire.ID{7}})), "other keys are free")
+		require.True(t, h.settle(get(h.x)), "its deadline passes")
 	}
+}
+
+func TestAClientAwaitsNoWriteThatItsSenderHasSettled(t *testing.T) {
+	h, notes := leaveToDevice(t, true)
+	notes.erased = true
+	require.True(t, h.settle(get(h.x)))
 }
 
 func TestADamagedDeadlineBlocksNoKey(t *testing.T) {

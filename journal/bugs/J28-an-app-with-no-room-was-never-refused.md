@@ -1,6 +1,12 @@
 # J28: an app with no room for a refusal's mark got no verdict
 
-**Fixed.** A review suspected it, and a test of one arc showed it. After its quota fell, an app with over 8 MiB of remembered requests was told to wait for each write and each withdrawal, until those requests lapsed.
+**Open.** If one arc's clocks are over half an hour ahead and it goes out, a client with a write in doubt across it cannot use that write's keys in other arcs until it is back. Nothing is lost.
+
+**Concerns** apps.
+
+The other arcs refuse to withdraw so far ahead, since the mark would take the app's room for refusals until that date. `TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc` is marked. Such a mark could pay rent, which was not tried.
+
+**The rest is fixed.** A review suspected it, and a test of one arc showed it. After its quota fell, an app with over 8 MiB of remembered requests was told to wait for each write and each withdrawal, until those requests lapsed.
 
 **Cause.** As in [ME7](ME7-past-its-budget-a-member-hung.md), a no is final only with a mark, and there was no room for one.
 

@@ -1,12 +1,18 @@
 # R640: a resend was told `full`, and its first sending then applied
 
-**Open.** A call with a timeout of over 25 s that is cut off for that long can apply after its resend was told `full`.
+**Open.** A call can apply after its resend was told `full`, if its machine stops both clocks for about a minute or more, or the voters' clocks go back.
 
 **Concerns** saved data.
 
 Shorter cases are fixed. Before a client reports `full` or `too_large` for an id that it did not draw itself, it [withdraws](../withdrawals.md) the id's other sendings. The id stays usable.
 
-**What is left.** A first call that is still running [ends when it meets the withdrawal](KN5-full-and-then-applied.md). It can still apply if it has a timeout of over 25 s, and is cut off for that long: `TestACallThatIsCutOffForLongDoesNotApplyAfterItsResendWasToldFull`, marked. So can a held-up attempt whose sender was over 25 s
+A first call that is still running [ends when it meets the withdrawal](KN5-full-and-then-applied.md). One that was cut off, or slept, until the withdrawal had lapsed used to apply. Now a call whose id others may send dates no attempt
+over 55 s after its own start, which any later withdrawal covers. So it ends after 50 s, retryably, whatever its timeout. `TestACallThatIsCutOffForLongDoesNotApplyAfterItsResendWasToldFull` and `TestACallThatSleepsDoesNotApplyAfterItsResendWasToldFull` show that.
+
+**What is left.** A machine that stops both clocks does not know its call's age: `TestACallWhoseClocksBothStopDoesNotApplyAfterItsResendWasToldFull`, marked. A held-up attempt can also apply if its sender was over 25 s ahead of the ring, because the voters' clocks were put back.
+
+**What failed.** Ending the call when the ring's time jumps also ends it at each change to a coordinator with a faster clock, which `TestAResendWithinTheHourAppliesOnce` showed.
+Arcs could instead keep a withdrawal for half an hour, and refuse the attempts that were born before it. That was not built.
 ahead of the ring with no way to know, because the voters' clocks were put back. Stopping those takes a long memory of refusals, in an arc that has no room.
 
 **Showed.** In the simulator, a write with a timeout of 30 s was held up and cancelled. Another client resent it with 5 s and got `full`. Room was freed, and the first arrived.

@@ -26,6 +26,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL5](CL5-a-cut-shut-a-page-out.md) | a cut of seconds shut an HTTPS page out for five minutes | fixed |  |
 | [CL6](CL6-options-with-getters.md) | TypeScript options with getters lost their floor and request id | fixed |  |
 | [CL7](CL7-a-damaged-note-blocked-a-key.md) | one bad bit in a remembered write blocked its key | fixed | `TestADamagedDeadlineBlocksNoKey` |
+| [CL8](CL8-a-limited-devices-write-timed-out.md) | a limited device's write outside its groups timed out | fixed | `TestALimitedDevicesWriteOutsideItsGroupsIsDenied` |
+| [CL9](CL9-a-small-client-refused-its-transfers.md) | a small client refused transfers that a slow arc would have served | fixed | `TestACutDoesNotOverloadARingWithLittleCPUToSpare` |
 | [CR1](CR1-seated-copier-turns-blank.md) | a seated copier that missed an epoch could not vote | fixed | `TestASeatedCopierThatMissesAnEpochStillVotes` |
 | [CR2](CR2-shrinking-to-a-stale-voter.md) | a cohort shrank to a voter that was far behind | fixed | `TestACohortDoesNotShrinkToAnUnwillingVoterThatLags` |
 | [CR4](CR4-a-full-home-ended-the-peer.md) | a full home on btrfs stopped a peer whose `data/` had room | fixed | `TestAFullHomeDoesNotStopAStoreOnAnotherDisk` |
@@ -48,6 +50,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [DK4](DK4-ended-epochs-filled-the-disk.md) | ended epochs' blocks filled the disks, so an empty ring said `full` | fixed | `TestAnEndedEpochsBlocksDoNotMakeAnArcFull` |
 | [DK5](DK5-a-copy-filled-the-disk.md) | a copy beside a set-aside store filled the disk, at every start | fixed | `TestACopyOfTheWholeRingStopsAtTheDisksEnd` |
 | [E9](E9-the-owner-can-unbalance-a-currency.md) | voters take any balance from the app's own key | **open** | `TestNotEvenTheOwnerCanUnbalanceACurrency` |
+| [E12](E12-outlines-lack-revoked-peers.md) | a device with only a checkpoint's outline talks to revoked peers | **open** | `TestADeviceWithAnOutlineLearnsWhichPeersAreRevoked` |
 | [E32](E32-a-seat-without-a-vote.md) | a seat without a vote is not settled | **open** | `TestAnArcSettlesAfterAStormThatLeavesNoStandby` |
 | [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
 | [F2](F2-mistyped-app-file.md) | one wrong digit in an app file | fixed |  |
@@ -71,7 +74,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FA5](FA5-an-inquiry-never-ended.md) | a member's refused write timed out on a healthy ring | fixed | `TestAnInquiryEndsWhereverItsGroupsLie` |
 | [FB1](FB1-a-refused-add-upset-escrow.md) | a refused add's lock made other transfers commit by half | fixed | `TestAddsAfterAnUnsuitedOpDoNotUpsetEscrow` |
 | [FB2](FB2-set-that-freed-room-was-full.md) | a Redis `SET` that freed room was told `FULL` | fixed | `TestASetThatFreesRoomIsServedInAFullApp` |
-| [FB3](FB3-mass-load-refused.md) | the Redis gateway refuses the end of a long pipeline | **open** | `TestAMassLoadFromAnUnnamedClientIsStored` |
+| [FB3](FB3-mass-load-refused.md) | the Redis gateway refused the end of a long pipeline | fixed | `TestAMassLoadFromAnUnnamedClientIsStored` |
 | [FB4](FB4-an-import-revived-an-expired-key.md) | after clocks stepped back, an import brought an expired key back | fixed | `TestAnImportCannotBringAKeyBackUnderSlowClocks` |
 | [FC1](FC1-confirmed-revocation-lost.md) | a revocation that only f + 1 voters had confirmed was lost (also FC3) | fixed | `TestARevocationBesideARaisedThresholdFailsUntilItIsRepeated` |
 | [FC2](FC2-absent-voter-fails-a-revocation.md) | among phones, one absent public voter made `revoke` fail (also FG5) | fixed | `TestPhonesConfirmARevocationWhileAPublicVoterIsAway` |
@@ -87,7 +90,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FG3](FG3-publish-needs-the-root-key.md) | the manual did not say that `publish` needs the root key | fixed |  |
 | [FG4](FG4-revoked-voters-confirmed.md) | revoked voters counted as confirming a revocation | fixed | `TestRevokedVotersDoNotCountAsConfirming` |
 | [FH1](FH1-revoked-majority-unheard.md) | `revoke --accept-outage` exited 0 while revoked voters still served the key | fixed | `TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard` |
-| [FH2](FH2-one-writer-starves-a-draft.md) | another writer makes a shared draft of slow scripts refuse most of them | **open** | `TestASharedDraftGetsOnBesideAnotherWriter` |
+| [FH2](FH2-one-writer-starves-a-draft.md) | another writer makes a shared draft of slow scripts refuse most of them | fixed | `TestASharedDraftGetsOnBesideAnotherWriter` |
 | [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
@@ -125,11 +128,13 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J18](J18-forty-splits-made-a-snapshot-spin.md) | an arc that had split 40 times made a snapshot spin | fixed | `TestAnArcThatHasSplitFortyTimesIsRefusedAtOnce` |
 | [J19](J19-old-clients-had-no-budget.md) | old clients were answered outside any budget | fixed | `TestOldClientsTogetherGetATwentiethOfAPeersTime` |
 | [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
-| [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | fixed | `TestAnAppThatIsFarOverALoweredQuotaIsToldFullAndCanWithdraw` |
+| [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | **open** | `TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc` |
+| [J34](J34-an-ended-era-stopped-writes.md) | an era that had ended stopped a client's writes across arcs | fixed | `TestAnEraThatHasEndedStopsNoWriteWithAnArcThatIsAhead` |
 | [J35](J35-faults-in-the-middle-of-opening.md) | a fault in the middle of opening left work running | fixed |  |
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | fixed | `TestAnArcSettlesThoughItsMachinesPause` |
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
 | [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
+| [J46](J46-a-reads-locks-outlast-an-outage.md) | a read's locks stay in sound arcs while another is out | **open** | `TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe` |
 | [J51](J51-group-export-beside-deletions.md) | a limited device could not export its group while others saw deletions | fixed | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
 | [J54](J54-faults-that-the-checkers-passed.md) | faults that the checkers passed (also J55, J56 and J57) | fixed | `TestKeysExpire` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
@@ -247,7 +252,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC13](PC13-one-budget-refuses-anothers-value.md) | one group's budget refuses a value that is for another group | **open** | `TestOneGroupsBudgetDoesNotRefuseAnothersValue` |
 | [PC14](PC14-an-undone-leap-denied-a-member.md) | after a leap of the clocks was undone, a member's payment was `denied` | fixed | `TestAWriteAfterAnUndoneLeapIsBornAfresh` |
 | [PC15](PC15-a-wrong-clock-denied-an-id.md) | a member whose clock was 90 s fast was denied a request id | fixed | `TestAMemberWithAFastClockGetsARequestID` |
+| [PC16](PC16-a-lookup-spared-the-probe.md) | a transfer late in an outage still froze its payer | fixed | `TestAnOldBlockThatOneHolderShowsSparesNoProbe` |
 | [PC18](PC18-a-link-to-an-empty-mount-point.md) | a peer started although `data/` linked to a disk that was not mounted | fixed | `TestADiskThatIsNotMountedIsNotTakenForDamage` |
+| [PC19](PC19-a-reader-ignored-a-write-in-doubt.md) | a read-only device ignored a write in doubt that its memory had noted | fixed | `TestAClientAwaitsAWriteThatItCannotWithdraw` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
@@ -474,7 +481,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R532](R532-revoke-counts-a-hung-disk.md) | `revoke` counts a voter whose disk has just begun to hang | fixed | `TestRevokeDoesNotCountOnAVoterWhoseDiskHangs` |
 | [R533](R533-council-change-overruled-later.md) | a change of council that succeeded was overruled by one that overlapped it | fixed | `TestAChangeOfCouncilThatSucceededIsNotOverruledByOneThatMissedIt` |
 | [R535](R535-recover-halts-and-refuses.md) | a liar can make `recover` halt the survivors and then refuse | **open** | `TestARecoveryThatALiarMakesFailHaltsNobody` |
-| [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | **open** | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTwoFalseLeaps` |
+| [R536](R536-two-false-leaps.md) | after two false leaps of time, reads across arcs fill an app's room in an outage | fixed | `TestReadsDoNotFillAnAppsRoomInAnOutageAfterTwoFalseLeaps` |
 | [R540](R540-last-public-voters-die-in-a-grace.md) | an arc stops if its last voters that accept connections die within one grace | fixed | `TestAnArcOutlivesItsLastPublicVotersIfSuccessorsAreReady` |
 | [R545](R545-dead-client-just-before-a-cut.md) | `serves` blamed a sound arc for the lock of a client that died just before a cut | fixed | `TestServes` |
 | [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | fixed | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |

@@ -1,0 +1,69 @@
+package commit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func TestACallWhoseClocksBothStopDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+	if openbug.Fails(t, "R640") {
+		return
+	}
+	require.Zero(t, sleepThroughFull(t, -2*time.Minute))
+}
+
+func TestACallThatSleepsDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+	require.Zero(t, sleepThroughFull(t, 0))
+}
+
+// sleepThroughFull has a call sleep for two minutes, in which its resend is refused. It gives how often the write applied.
+func sleepThroughFull(t *testing.T, wrongOnWaking time.Duration) int64 {
+	h := newHeldUp(t)
+	m, key := h.machine, h.NameIn(h.arcs[0].Context.Arc, 1)
+	var outcome Outcome
+	h.driver.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, timeout, func(o Outcome) { outcome = o })
+	h.pass(400 * time.Millisecond)
+	m.sleep(2 * time.Minute)
+	h.arcs[0].Full = true
+	require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
+	h.arcs[0].Full, m.mute, m.wrong = false, false, wrongOnWaking
+	h.busy(3*time.Minute, 10*time.Second)
+	require.NotZero(t, outcome.Code)
+	return h.balance(key)
+}
+
+func TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe(t *testing.T) {
+	if openbug.Fails(t, "J46") {
+		return
+	}
+	w, _, x, y := bank(t)
+	m := &machine{laptop: laptop{worldPost: w.newPost(true)}, leaked: func(entry wire.Entry) {
+		w.arcs[1].out = w.arcs[1].out || entry.Step == wire.StepVote
+	}}
+	require.Equal(t, Unavailable, w.await(newDriver(m, m, w.Trust, w.Signer, &w.Grant), wire.ID{2}, timeout, get(x), get(y)).Code)
+	w.pass(2 * time.Minute)
+	require.Equal(t, Committed, w.await(w.newDriver(), wire.ID{3}, timeout, add(x, 1)).Code)
+}
+
+func TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc(t *testing.T) {
+	if openbug.Fails(t, "J28") {
+		return
+	}
+	h := newHeldUp(t)
+	h.machine.mute, h.arcs[1].wrong = false, 3*time.Hour
+	h.await(h.driver, wire.ID{7}, timeout, add(h.y, 0))
+	require.Equal(t, Committed, h.await(h.driver, wire.ID{7}, timeout, add(h.y, 0)).Code)
+	h.machine.mute = true
+	require.Equal(t, Unknown, h.await(h.driver, wire.ID{9}, time.Second, add(h.x, 1), add(h.y, 1)).Code)
+	h.arcs[1].out = true
+	require.True(t, h.settle(get(h.x)))
+
+	h.ops = []wire.Op{add(h.x, 1), add(h.y, 1)}
+	h.play(h.kept[0])
+	require.EqualValues(t, 1000, h.balance(h.x))
+}
