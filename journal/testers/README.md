@@ -11,3 +11,6 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Handoffs](handoffs.md) |
 | | [Changed tests, and later fixes](changed-tests-and-last-fixes.md) |
 | | [The last repairs](last-repairs.md) |
+| | [A record against every promise](promises-again.md) |
+| | [Handoffs, with slow lines, full disks and restarts](handoffs-again.md) |
+| | [Upgrades, and restores with members](upgrades-and-restores.md) |
