@@ -121,6 +121,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J6](J6-back-in-a-history-that-it-left.md) | a peer could vote again in a history that it had left, without counting as wiped | fixed | `TestAPeerThatReturnsToAHistoryInWhichItVotedIsBlank` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
 | [J12](J12-reanchoring-from-restored-peers.md) | a steward who reached only stray peers anchored a serving arc again | fixed | `TestTheLastSignerDoesNotAnchorAgainAnArcThatServes` |
+| [J13](J13-wiped-voter-is-lured.md) | retired keys can borrow the signature of a wiped voter | **open** | `TestRetiredKeysCannotBorrowTheSignatureOfAWipedVoter` |
 | [J14](J14-first-write-under-the-old-secret.md) | after a removal, each client's first write went out under the old secret | fixed | `TestNoWriteThatBeginsAfterARemovalIsSentUnderTheOldSecret` |
 | [J15](J15-a-receipt-named-no-currency.md) | a payment's receipt did not name its currency | fixed | `TestAPaymentsReceiptIsOfOneCurrency` |
 | [J16](J16-a-late-answer-hides-a-revocation.md) | a late answer could hide a revocation from a rekeyed client | fixed | `TestALateAnswerHidesNoRevocation` |
@@ -129,6 +130,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J19](J19-old-clients-had-no-budget.md) | old clients were answered outside any budget | fixed | `TestOldClientsTogetherGetATwentiethOfAPeersTime` |
 | [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | **open** | `TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc` |
+| [J30](J30-halts-and-seats-nobody.md) | `recover` halted survivors of which none could coordinate | fixed | `TestRecoverHaltsNobodyIfNoSurvivorCouldCoordinate` |
 | [J34](J34-an-ended-era-stopped-writes.md) | an era that had ended stopped a client's writes across arcs | fixed | `TestAnEraThatHasEndedStopsNoWriteWithAnArcThatIsAhead` |
 | [J35](J35-faults-in-the-middle-of-opening.md) | a fault in the middle of opening left work running | fixed |  |
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | fixed | `TestAnArcSettlesThoughItsMachinesPause` |
