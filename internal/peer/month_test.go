@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/node"
 )
 
@@ -89,4 +90,18 @@ func TestALeapUnderARunningPeerRenewsNothing(t *testing.T) {
 	m := &meter{limit: 100, firstDay: 1, uptime: uptime()}
 	m.month.add(stretch{bytes: 95}, time.Now().AddDate(0, -2, 0), m.limit, m.firstDay)
 	require.EqualValues(t, 95, m.look(&node.Status{}).Bytes)
+}
+
+func TestTheMonthsFileHasNoFieldThatTheLastReleaseRefuses(t *testing.T) {
+	home, saved := Home(t.TempDir()), month{Bytes: 7}
+	saved.add(stretch{}, time.Now(), 100, 1)
+	require.NoError(t, home.saveMonth(saved))
+	fields, err := jsonfile.Read[map[string]any](home.path(monthFile))
+	require.NoError(t, err)
+	for name := range *fields {
+		require.Contains(t, []string{"start", "bytes", "was", "limit_bytes", "ceiling", "steady_bytes", "seconds", "share_seconds", "arc_share"}, name)
+	}
+	m, err := home.openMeter(&Settings{MonthlyTraffic: new(uint64(100))})
+	require.NoError(t, err)
+	require.EqualValues(t, 7, m.month.Last.Bytes)
 }

@@ -19,7 +19,7 @@ const RequestFile = "request.json"
 
 // homeFiles are all that a peer writes beside data/.
 var homeFiles = []string{
-	keyFile, cardFile, RequestFile, settingsFile, startedFile, controlFile, mappingFile, monthFile, movedFile, endedFile, syncedFile, damagedDir,
+	keyFile, cardFile, RequestFile, settingsFile, startedFile, controlFile, mappingFile, monthFile, monthClockFile, movedFile, endedFile, syncedFile, damagedDir,
 	dataDir + store.MarkBallastSuffix,
 }
 

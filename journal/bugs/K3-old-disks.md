@@ -1,6 +1,6 @@
 # K3: restored homes outvoted the holders that had the saved writes
 
-**Open.** If every holder of an arc goes back to a snapshot of its disk, or a super-majority to snapshots that include the machines' memory, the arc serves the older state and loses saved writes. Only [clients that remember](R440-clocks-restored-too.md) the newer state refuse it.
+**Open.** If every member of an arc's cohort, or of a former one, goes back to a snapshot of its disk, or a super-majority to snapshots that include the machines' memory, the arc serves the older state and loses saved writes. Only [clients that remember](R440-clocks-restored-too.md) the newer state refuse it.
 
 **Concerns** saved data.
 

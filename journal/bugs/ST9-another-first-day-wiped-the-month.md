@@ -4,8 +4,8 @@
 
 **Cause.** Any start that was half a month later passed for a new month.
 
-**Fix.** `month.json` says when it last counted. The count is renewed only by a month that began after that.
+**Fix.** `month-clock.json` says when it last counted. The count is renewed only by a month that began after that.
 
 **Test.** `TestAnotherFirstDayDoesNotWipeTheMonth`.
 
-**Cost.** Such a change carries the whole count into the new month. Version 0.4 refuses the new field, and asks for the file to be deleted.
+**Cost.** Such a change carries the whole count into the new month.
