@@ -174,6 +174,9 @@ func (rc *recovery) seekWord(h *holding, r *roll) {
 	for _, query := range r.Open() {
 		rc.send(query.Member, query)
 	}
+	if len(r.Open()) == 0 && h.replica.Out() {
+		h.replica.AskEveryMember()
+	}
 	rc.lapses.rolls[h.cohort.ID] = r
 	rc.lapses.alarm.Within(min(firstAskGap<<min(r.asks, 8), maxAskGap))
 	r.asks++

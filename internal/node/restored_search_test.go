@@ -43,6 +43,7 @@ func TestNoReturnToSnapshotsGivesAnOldAnswerWhileOneHolderIsSound(t *testing.T) 
 			w.Run(5 * time.Second)
 			named = slices.DeleteFunc(named, func(p *simring.Peer) bool { return !p.Up() || p.Holding(0) == nil })
 			sound := named[dice.IntN(len(named))]
+			standby := !slices.Contains(w.voters("k"), sound)
 			cutPower(w.Peers)
 			for _, i := range dice.Perm(len(w.Peers)) {
 				if p := w.Peers[i]; p != sound {
@@ -67,6 +68,12 @@ func TestNoReturnToSnapshotsGivesAnOldAnswerWhileOneHolderIsSound(t *testing.T) 
 			w.app = w.NewApp("shop")
 			neverOld(t, w.app)
 			w.Run(2 * time.Minute)
+			if _, err := w.app.Get("k"); err != nil && standby { // it lacks the block that committed the last write
+				t.Log("the stewards recover the arc")
+				s := w.newSteward("k")
+				s.publish(s.plan().Revived)
+				w.Run(time.Minute)
+			}
 			w.expect("k", "saved")
 			w.put("k", "new")
 		})

@@ -38,6 +38,15 @@ func (r *Replica) HeardFrom(member wire.Key) bool { return r.voter.HeardFrom(mem
 // AwaitsBlocks reports whether the replica lacks blocks that are committed, or may yet come.
 func (r *Replica) AwaitsBlocks() bool { return r.fetcher.Behind() }
 
+// AskEveryMember is for blocks that the usual sources have failed to give. Any one member may be the last that has them.
+func (r *Replica) AskEveryMember() {
+	for _, member := range r.cohort.Members() {
+		if r.fetcher.Behind() && r.fetcher.Missed() {
+			r.fetcher.Ask(member.ID)
+		}
+	}
+}
+
 // Halted reports whether this peer has promised not to vote in the cohort's generation.
 func (r *Replica) Halted() bool { return r.halt.on }
 
