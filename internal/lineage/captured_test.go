@@ -58,3 +58,26 @@ func TestACapturedArcsSplintersPushOutOnlyEachOther(t *testing.T) {
 	require.LessOrEqual(t, kept, 256<<20)
 	require.NotNil(t, directory.Get(honest.ID))
 }
+
+func TestSplintersUnderSeveralAnchorsShareOneBound(t *testing.T) {
+	r := couriertest.New()
+	directory, sizes, kept := lineage.NewDirectory(r.Trust, 512), map[wire.Hash]int{}, 0
+	for _, anchor := range r.Cohorts {
+		link := anchor.HandOver(anchor.Peers, anchor.Arc.Arc)[0].Links[0]
+		path := slices.Repeat([]wire.Link{link}, 10_000)
+		for i := range ring.Position(200) {
+			record := anchor.Cohort.Cohort
+			record.Epoch, record.Arc.Arc = 10_000, ring.ArcAt(anchor.Arc.Start+i<<48, 16)
+			splinter, err := lineage.NewCohort(record)
+			require.NoError(t, err)
+			directory.Add(&lineage.Proved{Cohort: splinter, Links: path})
+			sizes[splinter.ID] = len(path) * link.Msgsize()
+		}
+	}
+	for id, size := range sizes {
+		if directory.Get(id) != nil {
+			kept += size
+		}
+	}
+	require.LessOrEqual(t, kept, 320<<20)
+}

@@ -10,7 +10,8 @@
 
 **Cost.** A dropped cohort is fetched again if it is cited. Honest arcs meet the bound only if about a hundred of them share one anchor that is months old.
 
-**Limits.** The bound is for each anchor, and a captured arc gets [more of those](R152-splinters-swell-checkpoints.md) if the stewards sign a checkpoint after it has split.
-Each holding, pull and pinned cohort still has one path of up to 65,536 links, and a holder writes it at each handoff, outside the count of [its room](R12-junk-fills-holders.md).
+A captured arc gets [more anchors](R152-splinters-swell-checkpoints.md) by splitting. So all anchors together get 320 MiB, and past that the longest paths go first (`TestSplintersUnderSeveralAnchorsShareOneBound`).
+
+**Limits.** Each holding, pull and pinned cohort still has one path of up to 65,536 links, and a holder writes it at each handoff, outside the count of [its room](R12-junk-fills-holders.md).
 
 **Rejected.** Paths that share their beginnings: `Extend` drops links from the middle and the start, so a captured arc could make each handoff copy the rest all the same.

@@ -16,3 +16,5 @@ Rings with fewer peers than three cohorts have voters were exempt. That passed t
 **Rejected.** Stopping at the room itself brings R250 back. Counting each app against its card bounds little, since a quota can be as large as a phone's budget.
 
 **What ends it.** Revoking the app's key. A holder still runs fetched blocks of that key for an hour after it learns of that.
+
+**Since then** a holder [stops before its disk ends](CR7b-blocks-past-the-disks-end.md), so it no longer exits. A lower bound cannot pass both tests: the marked one allows under ten times the budget, and R400's need an honest voter to grow tenfold.
