@@ -40,3 +40,4 @@ The doubt is stored, so a second restart does not end it.
 
 In 300 random returns to snapshots, among phones and across handoffs, no answer was old. In 5 only a standby was sound, and lacked the block that had committed the last write. The arc then refused until `recover`, which kept that write.
 In 3 of the first 200 the last sound voter was a phone that nobody fetched from, so a voter that waits now asks every member.
+At first `found` left no witness, so a new ring waited for every founder.

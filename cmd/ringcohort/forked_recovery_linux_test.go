@@ -32,6 +32,7 @@ func TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless(test *testing.T) {
 		t.onHome(home, restoreHome)
 		require.NoError(t, peer.Home(home).AcceptCopy())
 	})
+	t.run("checkpoint --accept-outage --steward steward --timeout 5s")
 	t.run("invite peer --steward steward --out new --advertise 127.0.0.1:%d", freePorts(1))
 	t.start("peer --home new", "peer started")
 	require.Eventually(t, func() bool {

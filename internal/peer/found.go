@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/node"
 	"github.com/lanternfield/ringcohort/internal/store"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -64,8 +65,9 @@ func (h Home) Found(founding *wire.Founding, files vfs.FS) error {
 	if err := h.markStarted(&founder.Card, true); err != nil {
 		return err
 	}
-	disk, err := store.Open(store.Config{Dir: h.path(dataDir), Owner: self[:], NoticeCopies: true, FS: cmp.Or(files, realFS)})
+	disk, err := store.Open(store.Config{Dir: h.path(dataDir), Owner: self[:], NoticeCopies: true, WitnessDir: store.VolatileDir(), FS: cmp.Or(files, realFS)})
 	if err == nil {
+		disk.Write([]kv.Change{{Key: kv.MayBeOldKey}}) // it is new
 		err = errors.Join(node.Found(disk, self, founding), disk.Close())
 	}
 	if err != nil {
