@@ -78,6 +78,12 @@ type search struct {
 	patient bool
 	// withheld is whether it has left room in an arc that the first run needs too.
 	withheld bool
+	// survey is set for as long as it may only ask. need is what the arc said that the first run needs, or 0.
+	survey *roomSurvey
+	need   int64
+	// began is when it first asked for a loan, and missed counts all its misses since.
+	began  time.Duration
+	missed int
 	// begun counts its requests, and awaited are the numbers of those that have no outcome yet.
 	begun   int
 	awaited []int
@@ -105,8 +111,12 @@ func (d *Driver) borrow(r *run, arc ring.Arc, bytes int64) {
 	}
 	s.next, s.stride = d.host.Rand().Uint64(), d.host.Rand().Uint64()|1
 	s.group = r.borrowerIn(arc)
-	d.searches[arc] = s
-	s.begin(bytes, most)
+	d.searches[arc], s.need = s, txn.StatedNeed(resultOf(r.full))
+	if r.scraped == 0 {
+		s.begin(bytes, most)
+	} else {
+		d.host.After(r.yielding(), func() { s.begin(bytes, most) })
+	}
 }
 
 // begin asks the arc itself what it lacks, until it can tell.
@@ -130,8 +140,12 @@ func (s *search) begin(bytes, most int64) {
 			}
 			parts := txn.PartsOf(s.grant.Terms(), lacks) + 1
 			records := txn.PartsOf(s.grant.Terms(), parts/max(s.share(), 1)*leastLoan)
-			s.wanted, s.errands = min(parts+records+s.ahead(), most), 1
-			s.had = room.Number
+			if s.first.scraped == 0 {
+				parts += s.ahead()
+			}
+			s.wanted, s.errands = min(parts+records, most), 1
+			s.had, s.began = room.Number, s.host.Elapsed()
+			s.beginSurvey()
 			s.goOn(int(min(s.wanted/max(s.share(), 1), maxErrands)) + 1)
 			s.consider(s.group, room)
 		}
@@ -185,6 +199,7 @@ func (s *search) ask(group wire.ID, done func(wire.OpResult)) {
 	s.do(txn.AskRoom(group), askTime, func(o Outcome) {
 		s.unsure = s.unsure || undecided(o)
 		if o.Code == Committed {
+			s.noteOffer(resultOf(&o.Proofs[0]).Arc.Arc, o.Results[0])
 			s.passing = s.passing || o.Results[0].Version > leastLoan && !s.holds(group)
 			done(o.Results[0])
 		} else {
@@ -272,7 +287,7 @@ func (s *search) offered(from wire.ID, room wire.OpResult, most int64) int64 {
 			parts, s.withheld = surplus, true
 		}
 	}
-	if bytes := txn.BytesOf(s.grant.Terms(), parts); bytes < leastLoan/2 || bytes < leastLoan && !s.margin {
+	if bytes := txn.BytesOf(s.grant.Terms(), parts); s.survey != nil || bytes < leastLoan/2 || bytes < leastLoan && !s.margin {
 		return 0
 	}
 	return min(parts, max(s.wanted, txn.PartsOf(s.grant.Terms(), leastLoan)+1)) // a member is denied any smaller loan
@@ -343,6 +358,8 @@ func (s *search) settle(gained int64) {
 	s.errands, s.misses = s.errands-1, s.misses+1
 	if gained > 0 {
 		s.gained, s.misses = s.gained+gained, 0
+	} else {
+		s.missed++
 	}
 	s.goOn(2)
 }
@@ -352,9 +369,12 @@ func (s *search) end(roomy bool) {
 	s.ended = true
 	delete(s.searches, s.arc)
 	s.first.moved[s.arc] += s.gained
+	if s.missed >= staleMisses && s.gained > 0 && !s.withheld {
+		s.first.scraped += s.host.Elapsed() - s.began
+	}
 	for _, r := range s.waiting {
 		if r.done != nil {
-			r.borrowed(s, roomy || s.withheld && r != s.first)
+			r.borrowed(s, roomy || (s.withheld || s.survey != nil) && r != s.first)
 		}
 	}
 }

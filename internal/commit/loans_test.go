@@ -349,3 +349,20 @@ func TestARestoreCanGatherAllOfTheQuotaInOneArc(t *testing.T) {
 		require.Equal(t, Committed, w.restore(d, appendTo(list(1), item)), "after %d bytes", i*item)
 	}
 }
+
+// About 500 kB are left, and a client in each of four arcs wants most of that, or more.
+func TestWritersAtTheQuotaDoNotTakeEachOthersLoansForEver(t *testing.T) {
+	for size, fit := range map[int]int{900_000: 0, 400_000: 1, 200_000: 2} {
+		for seed := range uint64(2) {
+			w := worldOf(t, seed, 2)
+			w.Carry(wire.Card{Role: wire.RoleApp, Key: w.Signer.Key(), App: wire.ID{7}, QuotaBytes: 6_000_000, WholeRing: true})
+			inEachArc := func(bytes int) func(int) wire.Op {
+				return func(c int) wire.Op { return appendTo(w.NameIn(w.arcs[c].Context.Arc, 0), bytes) }
+			}
+			require.Equal(t, map[Code]int{Committed: 8}, w.crowd(4, 2, inEachArc(687_500), func() {}))
+			codes := w.crowd(4, 1, inEachArc(size), func() {})
+			require.Equal(t, fit, codes[Committed], "%d bytes: %v", size, codes)
+			require.True(t, fit > 0 || codes[Full] == 4, "%v", codes) // a late winner leaves the others no time to learn that
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -29,21 +30,22 @@ const (
 func (p *part) usageNote() string {
 	u := p.usageOf(p.txn.App)
 	note := fmt.Sprintf("%sits keys take %d bytes, and its remembered requests and pending work %d", usageNoteBegins, u.keyBytes(), u.overhead.Bytes)
-	if p.needs > 0 && !p.rules6() {
-		_, passing := p.freeRoom()
-		note += fmt.Sprintf("%s%d free", needNoteBegins, max(p.needs-passing, 1))
+	if _, passing := p.freeRoom(); p.needs > passing && !p.rules6() {
+		note += fmt.Sprintf("%s%d free", needNoteBegins, p.needs-passing)
 	}
 	return note
 }
 
-// statedNeed is the free room that a refusal asks for, as AskRoom counts it. An arc may lie, so most bounds that. Rules 6 state none.
-func statedNeed(refusal *wire.Result, most int64) int64 {
+// StatedNeed is the free room that a refusal asks for, as AskRoom counts it, or 0. Rules 6 state none, and an arc may lie.
+func StatedNeed(refusal *wire.Result) int64 {
 	_, note, _ := strings.Cut(refusal.Detail, needNoteBegins)
 	number, _, _ := strings.Cut(note, " ")
-	if bytes, err := strconv.ParseInt(number, 10, 64); err == nil && bytes > 0 {
-		return min(bytes, most)
-	}
-	return most
+	bytes, _ := strconv.ParseUint(number, 10, 40) // junk gives 0, or the most
+	return int64(bytes)
+}
+
+func neededUpTo(most int64, refusal *wire.Result) int64 {
+	return min(cmp.Or(StatedNeed(refusal), most), most)
 }
 
 // quotaNote ends the text of a refusal for a quota that the council has set.

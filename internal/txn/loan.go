@@ -289,9 +289,9 @@ func RoomWanted(t *wire.Txn, refusal *wire.Result) int64 {
 		}
 		return bytes
 	case why == overdraftUsed && Writes(t) && slices.ContainsFunc(t.Ops, func(op wire.Op) bool { return op.Kind == wire.OpGet }):
-		return statedNeed(refusal, 3*bytes+replyBytes)
+		return neededUpTo(3*bytes+replyBytes, refusal)
 	case why == overdraftUsed:
-		return statedNeed(refusal, 3*bytes) // each half of the arc may store a copy
+		return neededUpTo(3*bytes, refusal) // each half of the arc may store a copy
 	}
 	return 0
 }

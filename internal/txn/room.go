@@ -96,6 +96,7 @@ func (p *part) roomFor(growth int64, overhead int, overdraft int64) failure {
 	case growth > 0 && p.Full && !p.mayUseReserve(u, more):
 		return arcFull
 	case growth > 0 && quota > 0 && left < u.overhead.Reserved, forGood && quota > 0 && left < -overdraft:
+		p.needs = growth
 		return quotaUsed
 	case more <= 0:
 	case quota > 0 && u.overhead.Bytes+int64(overhead) > max(left, 0)+overdraft, p.Full && growth <= 0 && u.overhead.Overdraft+more > overdraft:

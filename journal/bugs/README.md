@@ -115,6 +115,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [HO4](HO4-restart-after-a-handoff.md) | a restart just after a handoff put the whole arc out of reach (also SA3) | fixed | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
 | [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic (also FD3, FD4) | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
 | [HO6](HO6-a-peer-knew-only-leavers.md) | a peer that restarted after a handoff knew only peers that had left (also CR8) | fixed | `TestAPeerThatRestartsAfterAHandoffFindsItsNewFellows` |
+| [J1](J1-money-seemed-lost-after-a-stall.md) | money seemed to be lost after a stall | fixed | `TestSpreadRunSurvivesTheKillingOfAHost` |
 | [J3](J3-a-share-could-lose-a-log-unnoticed.md) | where directories cannot be synced, a power cut could take a log unnoticed | fixed | `TestALogWhoseNameCouldNotBeSyncedIsMissedAfterAPowerCut` |
 | [J4](J4-a-logs-end-lost-in-a-power-cut.md) | a power cut that took the mark and the log's end passed for a crash | fixed | `TestOnlyAWitnessInMemoryVouchesForADisk` |
 | [J5](J5-released-data-of-another-history.md) | a scout let released data go that might be the last of a history | fixed | `TestReleasedDataOfAnotherHistoryGoesOnlyOnItsOwnersWord` |
@@ -136,7 +137,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | fixed | `TestAnArcSettlesThoughItsMachinesPause` |
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
 | [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
+| [J45](J45-a-crowds-flood-fails-another-app.md) | a flood from many clients fails another app's writes | **open** | `TestAFloodFromManyClientsStopsNoOtherApp` |
 | [J46](J46-a-reads-locks-outlast-an-outage.md) | a read's locks stay in sound arcs while another is out | **open** | `TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe` |
+| [J47](J47-audits-fail-payments.md) | heavy audits fail some payments | **open** | `TestAuditsFailNoPayment` |
 | [J51](J51-group-export-beside-deletions.md) | a limited device could not export its group while others saw deletions | fixed | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
 | [J54](J54-faults-that-the-checkers-passed.md) | faults that the checkers passed (also J55, J56 and J57) | fixed | `TestKeysExpire` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
@@ -258,6 +261,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC16](PC16-a-lookup-spared-the-probe.md) | a transfer late in an outage still froze its payer | fixed | `TestAnOldBlockThatOneHolderShowsSparesNoProbe` |
 | [PC18](PC18-a-link-to-an-empty-mount-point.md) | a peer started although `data/` linked to a disk that was not mounted | fixed | `TestADiskThatIsNotMountedIsNotTakenForDamage` |
 | [PC19](PC19-a-reader-ignored-a-write-in-doubt.md) | a read-only device ignored a write in doubt that its memory had noted | fixed | `TestAClientAwaitsAWriteThatItCannotWithdraw` |
+| [PC20](PC20-writers-took-each-others-loans.md) | writers at the quota took each other's loans | fixed | `TestWritersAtTheQuotaDoNotTakeEachOthersLoansForEver` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
@@ -589,7 +593,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1164](R1164-typescript-dropped-options.md) | the TypeScript client dropped options | fixed |  |
 | [R1165](R1165-members-ignored-an-idempotency-key.md) | changes of members ignored an Idempotency-Key | fixed | `TestMembersAndAccounts` |
 | [R1190](R1190-a-nearly-full-ring-keeps-dead-voters.md) | a nearly full ring keeps its dead voters | a limit | `TestVotersWarnOfASeatThatNoPeerHasRoomFor` |
-| [R1200](R1200-waiting-votes-spread-an-outage.md) | waiting votes spread an outage | fixed | `TestAnOutageDoesNotSpreadThroughTheVotesThatWaitBehindItsIntent` |
+| [R1200](R1200-waiting-votes-spread-an-outage.md) | waiting votes spread an outage | **open** | `TestAnOutageDoesNotSpreadThroughTheVotesThatWaitBehindItsIntent` |
 | [R1201](R1201-a-silent-leader.md) | a coordinator that sends no shortcuts fails payments | fixed | `TestABusyKeyStillServesIfItsCoordinatorSendsNoShortcuts` |
 | [R1202](R1202-simulated-tcp-outruns-a-downlink.md) | simulated TCP outruns a full downlink | **open** | `TestACopyTakesLittleMoreThanItsLinkNeeds` |
 | [R1203](R1203-one-turn-for-two-classes.md) | a relay's two classes of copies shared one turn | fixed | `TestOneClassOfCopiesTakesNoTurnOfAnother` |

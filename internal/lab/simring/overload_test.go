@@ -244,3 +244,16 @@ func TestALongFloodKeepsItsRateThroughout(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, 10*slices.Min(saved), 9*slices.Max(saved), "saved in each 10 s: %v", saved)
 }
+
+func TestAFloodFromManyClientsStopsNoOtherApp(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J45") {
+		return
+	}
+	l := newLoadRig(t, homeArcs(1, 7, 5), 24, 240)
+	light := l.puts(5, 100)
+	light.from = []*simring.App{l.NewApp("other")}
+	others := l.offer(10*time.Second, light, l.puts(500, 1250))[0]
+	l.Run(6 * time.Second)
+	require.Equal(t, len(others), others.answered())
+}

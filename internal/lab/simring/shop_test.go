@@ -33,8 +33,12 @@ type shop struct {
 
 func newShop(t *testing.T, arcs uint, peers []simring.PeerConfig) *shop {
 	t.Parallel()
+	return seededShop(t, 1, arcs, peers)
+}
+
+func seededShop(t *testing.T, seed uint64, arcs uint, peers []simring.PeerConfig) *shop {
 	r, err := simring.New(simring.Config{
-		World: sim.Config{Seed: 1, Link: sim.Link{RTT: 80 * time.Millisecond, Jitter: 10 * time.Millisecond, Loss: 0.01}},
+		World: sim.Config{Seed: seed, Link: sim.Link{RTT: 80 * time.Millisecond, Jitter: 10 * time.Millisecond, Loss: 0.01}},
 		Peers: peers, Settings: wire.Settings{Voters: voters, Standbys: 2, ArcPeers: 16}, Arcs: arcs,
 	})
 	require.NoError(t, err)

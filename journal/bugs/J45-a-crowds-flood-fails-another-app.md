@@ -1,0 +1,11 @@
+# J45: a flood from many clients fails another app's writes
+
+**Open.** If hundreds of clients flood an arc on home lines, another app loses many of its writes there to timeouts, and a new client most. Nothing saved is lost.
+
+**Concerns** apps.
+
+**Found by** the author of the [work on overload](../overload.md), in the simulator. Beside 240 such clients, a new one had 4 to 9 of its first 50 writes answered.
+
+**Cause.** Each flooding client has a refused write waiting, and refusals and redirects fill the coordinator's uplink. No fix has been tried.
+
+**Test.** `TestAFloodFromManyClientsStopsNoOtherApp`.
