@@ -64,6 +64,14 @@ func (h *holding) lapsed() bool { return h.replica != nil && h.replica.Lapsed() 
 
 func (rc *recovery) stamp(arc ring.Arc) kv.Change { return stampAt(arc, wire.TimeOf(rc.Host.Now())) }
 
+// restamp keeps any doubt of the disk, unless that is over.
+func (rc *recovery) restamp(arc ring.Arc, over bool) kv.Change {
+	if over || !rc.doubts(arc) {
+		return rc.stamp(arc)
+	}
+	return stampAt(arc, wire.TimeOf(rc.Host.Now())|mayBeOld)
+}
+
 func stampAt(arc ring.Arc, at wire.Time) kv.Change {
 	return kv.Change{Key: wire.Arc{Arc: arc}.Key(stampsPrefix), Value: binary.BigEndian.AppendUint64(nil, uint64(at))}
 }
@@ -155,8 +163,8 @@ func (rc *recovery) reviewSeats() {
 // seekWord takes up a lapsed seat if it may, and otherwise asks those who have not answered.
 func (rc *recovery) seekWord(h *holding, r *roll) {
 	fresh := r != nil && !r.Stale()
-	if !rc.seatLapsed(h.cohort.Cohort) || fresh && r.settles(h) {
-		rc.Disk.Write([]kv.Change{rc.stamp(h.arc())})
+	if settled := fresh && r.settles(h); settled || !rc.seatLapsed(h.cohort.Cohort) {
+		rc.Disk.Write([]kv.Change{rc.restamp(h.arc(), settled)})
 		rc.arcs.reopen(h)
 		return
 	}
@@ -207,9 +215,12 @@ func (rc *recovery) lapseWarning(h *holding) string {
 	if rc.doubts(h.arc()) {
 		why = "most of its voters' machines have restarted, and if their disks went back to snapshots, only a missing member may have the last writes"
 	}
+	remedy := fmt.Sprintf("this release's `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", revival.LapseAfter.Hours())
+	if h.replica.Out() {
+		remedy = fmt.Sprintf("`ringcohort recover '%s'`", h.arc())
+	}
 	return fmt.Sprintf("this peer does not vote in arc %s: %s. "+
-		"Check the clock and the network, and start or upgrade these members:%s. If some are gone for good, "+
-		"the stewards run `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", h.arc(), why, silent, revival.LapseAfter.Hours())
+		"Check the clock and the network, and start or upgrade these members:%s. If some are gone for good, the stewards run %s", h.arc(), why, silent, remedy)
 }
 
 func (rc *recovery) onHaltQuery(from host.Sender, query *wire.HaltQuery) {

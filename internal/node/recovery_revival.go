@@ -74,6 +74,7 @@ func (rc *recovery) onCue(from host.Sender, cue *wire.Cue) {
 		}
 		if cue.Kind == wire.CueSettle {
 			turn.Number++
+			rc.settledIn = append(rc.settledIn, h.cohort.ID)
 			rc.Disk.Write([]kv.Change{
 				{Key: cue.Arc.Key(turnsPrefix), Value: wire.Bytes(&turn)},
 				{Key: h.cohort.Arc.Key(settledPrefix), Value: slices.Clone(h.cohort.ID[:])},
@@ -170,8 +171,10 @@ func (rc *recovery) revive(h *holding, revived *lineage.Proved) bool {
 	if !ok {
 		return false
 	}
+	// A disk that has gone back may have been in this cohort before, unless the stewards have drafted it since the peer started.
+	stamp := rc.restamp(h.arc(), slices.Contains(rc.settledIn, h.cohort.ID))
 	rc.arcs.unhold(h)
-	rc.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived)), rc.stamp(h.arc()), forgetProbed(h.cohort.Cohort)), blocklog.Records(h.cohort.ID))
+	rc.Disk.Write(append(changes, save(recordOf(wire.DutyFollow, revived)), stamp, forgetProbed(h.cohort.Cohort)), blocklog.Records(h.cohort.ID))
 	rc.arcs.hold(revived).replica = replica.Open(rc.env, revived)
 	rc.Log.Info("revived", "arc", h.arc(), "generation", revived.Generation)
 	return true

@@ -78,7 +78,7 @@ func (r *recovery) checkCount(ctx context.Context, acceptLoss bool) (survivors i
 	r.visit.loop.Call(func() { enough() }) // more have answered meanwhile
 	switch {
 	case err != nil:
-	case count.Present == 0:
+	case count.Present+count.Outdated == 0:
 		err = noneAnswered(r.lost.Arc.Arc)
 	case count.Forked != nil && !acceptLoss:
 		err = fmt.Errorf("this run has halted nobody: %w", twoHistories(count.Forked))

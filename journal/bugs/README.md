@@ -92,6 +92,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FH1](FH1-revoked-majority-unheard.md) | `revoke --accept-outage` exited 0 while revoked voters still served the key | fixed | `TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard` |
 | [FH2](FH2-one-writer-starves-a-draft.md) | another writer makes a shared draft of slow scripts refuse most of them | fixed | `TestASharedDraftGetsOnBesideAnotherWriter` |
 | [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
+| [FJ1](FJ1-revival-erases-doubt.md) | voters that went back to before a recovery waited for nobody | fixed | `TestVotersThatGoBackToBeforeARecoveryWaitForTheLastHolder` |
+| [FJ3](FJ3-accepted-outage-erases-doubt.md) | after an accepted outage, restored voters counted as survivors | fixed | `TestAnAcceptedOutageMakesNoSurvivorOfADoubtedDisk` |
+| [FJ4](FJ4-advice-bars-recovery.md) | a warning's advice barred the recovery for 12 hours | fixed | `TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage` |
+| [FJ5](FJ5-old-standbys-block-a-recovery.md) | standbys of version 0.4 kept a council from finishing a recovery | fixed | `TestACouncilRecoversAnArcWhoseStandbysRunTheLastRelease` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |
@@ -262,6 +266,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC18](PC18-a-link-to-an-empty-mount-point.md) | a peer started although `data/` linked to a disk that was not mounted | fixed | `TestADiskThatIsNotMountedIsNotTakenForDamage` |
 | [PC19](PC19-a-reader-ignored-a-write-in-doubt.md) | a read-only device ignored a write in doubt that its memory had noted | fixed | `TestAClientAwaitsAWriteThatItCannotWithdraw` |
 | [PC20](PC20-writers-took-each-others-loans.md) | writers at the quota took each other's loans | fixed | `TestWritersAtTheQuotaDoNotTakeEachOthersLoansForEver` |
+| [PC21](PC21-quota-at-a-rekey.md) | the manual said that `admit` never lowers a quota | fixed |  |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |

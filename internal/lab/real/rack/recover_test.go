@@ -21,8 +21,13 @@ func loseAndRecover(t *testing.T, refusesFirst bool) {
 	r := start(t, configOf(t, `{"peers": 4, "warmup": "1s", "duration": "10m"}`))
 	c := r.connect()
 	r.put(c, "key", "saved")
-	coordinator, others := r.cohort(c, "key")
-	r.Strike(plan.Kill, coordinator)
+	lost, others := r.cohort(c, "key")
+	place, err := c.Locate(t.Context(), "key")
+	require.NoError(t, err)
+	if r.Peers[lost].ID.String() == place.Cohort[3] { // two of four are a majority only with the last seat
+		lost = others[1]
+	}
+	r.Strike(plan.Kill, lost)
 	r.Strike(plan.Kill, others[0])
 	if refusesFirst {
 		r.mustRefuse(c, "key")

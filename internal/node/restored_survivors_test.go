@@ -1,0 +1,68 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// fourOfSeven has an arc that is out, in which k is "old".
+func fourOfSeven(t *testing.T) (w *world, survivors []*simring.Peer) {
+	t.Parallel()
+	w = newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(7), Arcs: 1, Settings: wire.Settings{Voters: 7, ArcPeers: 1000}})
+	w.put("k", "old")
+	w.Run(3 * time.Second)
+	killAll(w.Peers[4:])
+	return w, w.Peers[:4]
+}
+
+func TestVotersThatGoBackToBeforeARecoveryWaitForTheLastHolder(t *testing.T) {
+	w, survivors := fourOfSeven(t)
+	var restores []func()
+	for _, p := range survivors[:3] {
+		backup := p.Disk().Backup()
+		restores = append(restores, func() { p.Disk().Restore(backup) })
+	}
+	s := w.newSteward("k")
+	revived := s.plan().Revived
+	s.publish(revived)
+	w.Run(5 * time.Second)
+	w.put("k", "saved")
+	w.Run(5 * time.Second)
+	cutPower(survivors)
+	for _, restore := range restores {
+		restore()
+	}
+	restartAll(survivors[:3])
+	s.publish(revived)
+	w.Run(time.Minute)
+	w.app = w.NewApp("shop")
+	w.expectRefused(w.app, "k")
+	survivors[3].Restart()
+	w.Run(15 * time.Second)
+	w.expect("k", "saved")
+}
+
+func TestAnAcceptedOutageMakesNoSurvivorOfADoubtedDisk(t *testing.T) {
+	w, survivors := fourOfSeven(t)
+	cutPower(survivors)
+	restartAll(survivors)
+	w.Run(time.Minute)
+	w.acceptOutage(w.Now())
+	w.Run(2 * time.Minute)
+	require.Zero(t, w.newSteward("k").plan().Survivors)
+}
+
+func TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage(t *testing.T) {
+	w, survivors := fourOfSeven(t)
+	cutPower(survivors)
+	restartAll(survivors[:2])
+	w.Run(2 * time.Minute)
+	require.False(t, warns(survivors[0], "--accept-outage"))
+	require.True(t, warns(survivors[0], "ringcohort recover '*'"))
+}
