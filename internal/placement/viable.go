@@ -56,15 +56,17 @@ func (a *arcState) showsItCanVote(peer wire.Member) bool {
 	if !w.unanswered.on && !a.answeredRollCall(w, confirmAfter) {
 		a.ask(w)
 	}
+	w.heldUp = w.lags && (w.heldUp || a.rollCall.length(a.host.Elapsed()) >= justNow)
 	return w.canVote && !w.lags && !a.outrun(w) && a.answeredRollCall(w, justNow) && !a.silent(w)
 }
 
 // noteBacklog tells a peer that would keep its cohort waiting from one that keeps pace with heavy writes.
 func (a *arcState) noteBacklog(w *watch, stance wire.Stance) {
-	cleared := w.backlog > 0 && w.height >= w.backlog && a.host.Elapsed()-w.heard < justNow
+	cleared := w.backlog > 0 && w.height >= w.backlog && a.host.Elapsed()-w.heard < maxAskGap+askGap
 	if w.backlog, w.lags = 0, false; stance == wire.StanceReady && !a.seat.Near(w.height) {
 		w.backlog, w.lags = a.seat.Base().Height, !cleared
 	}
+	w.heldUp = w.heldUp && w.lags
 }
 
 // answeredRollCall reports whether a peer has answered since the change fell due, and within a time.

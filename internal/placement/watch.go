@@ -40,6 +40,8 @@ type watch struct {
 	backlog uint64
 	// lags means that it did, and has not just cleared such a backlog.
 	lags bool
+	// heldUp means that it has lagged ever since a roll call waited for it in vain, so that changes are made without it.
+	heldUp bool
 	// shed means that it is willing, and says that it once gave the arc up.
 	shed bool
 	plea plea
@@ -105,7 +107,7 @@ func (a *arcState) silence(w *watch) time.Duration {
 func (a *arcState) silent(w *watch) bool { return a.silence(w) >= confirmAfter }
 
 func (a *arcState) ready(w *watch) bool {
-	return w != nil && w.stance == wire.StanceReady && a.answers(w) && !a.outrun(w)
+	return w != nil && w.stance == wire.StanceReady && a.answers(w) && !a.outrun(w) && !w.heldUp
 }
 
 // answers reports whether a peer's last answer is still good.

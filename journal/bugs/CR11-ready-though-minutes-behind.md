@@ -6,7 +6,7 @@
 
 **Cause.** A peer is ready within 64 blocks or 30 s of the voters, whatever their bytes. A learner also asked again for large blocks that were still on its line.
 
-**Fix.** The roll call before a change counts a peer only if it lacks under 1 MiB, or has fetched within 5 s all that it lacked at its last answer. A learner waits twice as long as answers have taken.
+**Fix.** The roll call before a change counts a peer only if it lacks under 1 MiB, or has fetched within 9 s all that it lacked at its last answer. A learner waits twice as long as answers have taken.
 
 **Failed.** By reasoning: a bound on bytes alone would seat nobody under heavy writes, since a learner fetches every 2 s. Demanding the voter's own height would add seconds to every handoff under load.
 

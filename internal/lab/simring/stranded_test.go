@@ -350,6 +350,10 @@ func TestHalvesThatOldVotersReleasedServeOnceThoseAreUpgraded(t *testing.T) {
 func TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt(t *testing.T) {
 	t.Parallel()
 	w := newChangeover(t, 4, 3, 7, homeLink(2))
+	// Such a downlink comes with an uplink far below the minimum, on which one piece of a copy holds votes up for 20 s.
+	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
+		return !is[*wire.CopyAsk](m) || !slices.Contains(simring.Hosts(w.fresh...), to)
+	})
 	for i := range 12 {
 		w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint(i), Value: make([]byte, 1_000_000)}}})
 		w.Run(200 * time.Millisecond)
@@ -369,4 +373,18 @@ func TestALeaverWithTheLastCopyIsNotToldToStop(t *testing.T) {
 	warnings := fmt.Sprint(w.old[0].Node.Status().Warnings)
 	require.Contains(t, warnings, "may have the last copy")
 	require.NotContains(t, warnings, "safe to stop")
+}
+
+func TestNewcomersThatLagKeepNoDeadVoterSeated(t *testing.T) {
+	t.Parallel()
+	w := newChangeover(t, 4, 4, 19, sim.Link{})
+	quick := w.fresh[3]
+	w.fresh = w.fresh[:3]
+	w.starve()
+	for i := range 3 {
+		require.NoError(t, w.app.Put(fmt.Sprint(i), string(make([]byte, 1_000_000))))
+	}
+	w.Voters(0)[3].Kill()
+	require.True(t, w.Await(time.Minute, func() bool { return w.seated(0, quick) == 1 }))
+	require.NoError(t, w.app.Put("k", "served"))
 }
