@@ -78,7 +78,7 @@ func TestAnArcSettlesAfterAStormThatLeavesNoStandby(t *testing.T) {
 }
 
 const stormWithNoStandbys = `{
-	"peers": 32, "warmup": "16s", "duration": "160s", "declared_per_peer": "12MB", "ring": {"standbys": 0, "arc_peers": 64},`+homeClasses+`
+	"peers": 32, "warmup": "16s", "duration": "160s", "declared_per_peer": "12MB", "ring": {"standbys": 0, "arc_peers": 64},` + homeClasses + `
 	"data": [{"name": "m", "kind": "value", "bytes": ["500B", "2KB"], "preload": true}],
 	"streams": [{"op": "put", "data": "m", "per_second": 20}],
 	"faults": [{"at": "5s", "kind": "power_loss", "share": 0.25}]}`
