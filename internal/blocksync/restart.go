@@ -193,6 +193,9 @@ func (r *Restart) OnStanding(from wire.Key, standing *wire.Standing) {
 	if err != nil {
 		return
 	}
+	if r.Seat < 0 && r.Cohort.Seat(r.Self) >= 0 && r.Cohort.Seat(from) < 0 {
+		r.fetcher.Ask(from) // a standby of version 0.4 shows no certificate after a start
+	}
 	if highest.Record() != nil {
 		r.fetcher.Absorb(from, highest)
 	}

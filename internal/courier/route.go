@@ -37,6 +37,8 @@ type route struct {
 	promises promises
 	// seen is how far this cohort, or those before it, have proved the arc to be.
 	seen wire.Seen
+	// undated is set after an answer that shows no height, such as a deleted key.
+	undated bool
 	// askedHeight is the last for which a certificate was asked.
 	askedHeight uint64
 	askedLately bool

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -10,10 +11,11 @@ import (
 
 // What a client has seen of an arc outlasts the arc's cohort, and with a store, the client's process.
 
-// seenRecord is stored as its checksum, the cohort's hash, and the rest.
+// seenRecord is stored as its checksum, the two hashes, and the rest.
 type seenRecord struct {
-	cohort wire.Hash
-	seen   wire.Seen
+	// anchor is the one that the newest checkpoint had then.
+	cohort, anchor wire.Hash
+	seen           wire.Seen
 	// unsaved is set if the store has an older one.
 	unsaved bool
 }
@@ -30,10 +32,10 @@ func (c *Courier) SaveSeen() {
 
 func (r *route) keepSeen() {
 	c, arc := r.courier, r.cohort.Arc.Arc
-	if newest := c.directory.At(arc.Start); !c.client || newest != nil && newest.ID != r.cohort.ID {
+	if newest := c.directory.At(arc.Start); !c.client || newest == nil || newest.ID != r.cohort.ID {
 		return
 	}
-	c.seen[arc] = seenRecord{r.cohort.ID, r.seen, c.seenStore != nil}
+	c.seen[arc] = seenRecord{r.cohort.ID, c.trust.AnchorAt(arc.Start).Cohort, r.seen, c.seenStore != nil}
 	if now := c.host.Elapsed(); now >= r.nextSave {
 		r.nextSave = now + seenGap
 		c.saveSeen(arc)
@@ -47,9 +49,9 @@ func (c *Courier) saveSeen(arc ring.Arc) {
 	}
 	own.unsaved = false
 	c.seen[arc] = own
-	if other := c.storedSeen(arc); other.cohort != own.cohort || other.seen.Height <= own.seen.Height {
+	if other := c.storedSeen(arc); other.anchor != own.anchor || other.seen.Height <= own.seen.Height {
 		sum := wire.Sum("seen", &own.seen)
-		c.seenStore.Put(wire.Arc{Arc: arc}.Key(nil), append(append(sum[:], own.cohort[:]...), wire.Bytes(&own.seen)...))
+		c.seenStore.Put(wire.Arc{Arc: arc}.Key(nil), slices.Concat(sum[:], own.cohort[:], own.anchor[:], wire.Bytes(&own.seen)))
 	}
 }
 
@@ -59,24 +61,25 @@ func (c *Courier) storedSeen(arc ring.Arc) (record seenRecord) {
 		return record
 	}
 	stored := c.seenStore.Get(wire.Arc{Arc: arc}.Key(nil))
-	if len(stored) < 2*hashBytes {
+	if len(stored) < 3*hashBytes {
 		return record
 	}
-	_, err := record.seen.UnmarshalMsg(stored[2*hashBytes:])
+	_, err := record.seen.UnmarshalMsg(stored[3*hashBytes:])
 	if sum := wire.Sum("seen", &record.seen); err != nil || !bytes.HasPrefix(stored, sum[:]) {
 		return seenRecord{}
 	}
 	copy(record.cohort[:], stored[hashBytes:])
+	copy(record.anchor[:], stored[2*hashBytes:])
 	return record
 }
 
-// recallSeen gives the most that a cohort, or one before it, has proved. It drops the word of one that the newest checkpoint
+// recallSeen gives the most that any cohort of an arc has proved, whatever its history. It drops the word of one that a later checkpoint
 // disowns, or retired keys could shut a client out for good.
 func (c *Courier) recallSeen(cohort *lineage.Cohort) (most wire.Seen) {
 	for depth := range cohort.Arc.Depth + 1 {
 		arc := ring.ArcAt(cohort.Arc.Start, depth)
 		for _, record := range []seenRecord{c.storedSeen(arc), c.seen[arc]} {
-			if record.seen.Height >= max(most.Height, 1) && c.leadsTo(record.cohort, cohort) {
+			if record.seen.Height >= max(most.Height, 1) && (record.anchor == c.trust.AnchorAt(cohort.Arc.Start).Cohort || c.leadsTo(record.cohort, cohort)) {
 				most = record.seen
 			}
 		}
@@ -85,7 +88,7 @@ func (c *Courier) recallSeen(cohort *lineage.Cohort) (most wire.Seen) {
 }
 
 func (c *Courier) leadsTo(id wire.Hash, cohort *lineage.Cohort) bool {
-	if id == cohort.ID || id == cohort.Previous {
+	if id == cohort.ID || id == cohort.Previous && cohort.ID != c.trust.AnchorAt(cohort.Arc.Start).Cohort {
 		return true
 	}
 	earlier := c.directory.Get(id)

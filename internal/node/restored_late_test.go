@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/cachedir"
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
@@ -89,4 +90,38 @@ func TestAWriterThatMissesWholeEpochsRefusesAnArcThatHasGoneBack(t *testing.T) {
 	for range 3 {
 		w.expectRefused(w.app, "k")
 	}
+}
+
+func TestAReaderThatHasSeenADeleteRefusesAnArcThatHasGoneBack(t *testing.T) {
+	t.Parallel()
+	w, _ := savedAfterAColdBackup(t)
+	reader := w.NewApp("shop")
+	neverOld(t, reader)
+	restore := w.coldBackup()
+	_, err := w.app.Do(client.Op{Kind: client.OpDelete, Key: "k"})
+	require.NoError(t, err)
+	got, _ := reader.Get("k")
+	require.Empty(t, got.Value)
+	w.Run(time.Second)
+	restore()
+	w.expectRefused(reader, "k")
+}
+
+func TestAWriterRefusesAnArcThatHasGoneBackToAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	w, restore := savedAfterAColdBackup(t)
+	founders, memory := w.Peers, cachedir.Open("")
+	newcomer := w.Join(simring.PeerConfig{})
+	require.True(t, w.Await(5*time.Minute, func() bool { return w.arc("k").Epoch > 0 }))
+	writer := w.NewApp("shop")
+	writer.Client.KeepSeenIn(memory)
+	require.NoError(t, writer.Put("k", "saved"))
+	writer.Client.SaveSeen()
+	writer.Process().Exit()
+	newcomer.Kill()
+	w.Peers = founders
+	restore()
+	writer = w.NewApp("shop")
+	writer.Client.KeepSeenIn(memory)
+	w.expectRefused(writer, "k")
 }

@@ -33,8 +33,14 @@ type witness struct {
 	record []byte
 }
 
+// ranSinceBoot must be asked before this run touches the mark.
+func (s *Store) ranSinceBoot() bool {
+	mark, err := s.files.Stat(s.config.Dir + MarkSuffix)
+	return err == nil && time.Since(mark.ModTime()).Abs() < sinceBoot()
+}
+
 // askWitness stores any doubt before the witness names this run, so that no crash hides it.
-func (s *Store) askWitness() error {
+func (s *Store) askWitness(ranSinceBoot bool) error {
 	run := make([]byte, runBytes)
 	_, _ = rand.Read(run)
 	dir, _ := filepath.Abs(s.config.Dir)
@@ -48,7 +54,10 @@ func (s *Store) askWitness() error {
 			s.witness.file = file
 		}
 	}
-	if !bytes.Equal(said[:runBytes], s.Get(runKey)) || s.written < binary.BigEndian.Uint64(said[runBytes:]) {
+	// Version 0.4 kept no witness. If there is one all the same, the disk is a snapshot from before the upgrade.
+	upgraded := s.Get(runKey) == nil && ranSinceBoot && s.witness.file != nil && bytes.Equal(said, make([]byte, witnessBytes))
+	agrees := bytes.Equal(said[:runBytes], s.Get(runKey)) && s.written >= binary.BigEndian.Uint64(said[runBytes:])
+	if !agrees && !upgraded {
 		changes = append(changes, kv.Change{Key: kv.MayBeOldKey, Value: []byte{1}})
 	}
 	if err := s.writeAtStart(changes); err != nil {
