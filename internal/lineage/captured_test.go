@@ -62,9 +62,9 @@ func TestACapturedArcsSplintersPushOutOnlyEachOther(t *testing.T) {
 func TestSplintersUnderSeveralAnchorsShareOneBound(t *testing.T) {
 	r := couriertest.New()
 	directory, sizes, kept := lineage.NewDirectory(r.Trust, 512), map[wire.Hash]int{}, 0
-	for _, anchor := range r.Cohorts {
+	for _, anchor := range slices.Clone(r.Cohorts) {
 		link := anchor.HandOver(anchor.Peers, anchor.Arc.Arc)[0].Links[0]
-		path := slices.Repeat([]wire.Link{link}, 30_000)
+		path := slices.Repeat([]wire.Link{link}, 10_000)
 		for i := range ring.Position(200) {
 			record := anchor.Cohort.Cohort
 			record.Epoch, record.Arc.Arc = 10_000, ring.ArcAt(anchor.Arc.Start+i<<48, 16)

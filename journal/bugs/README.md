@@ -93,9 +93,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FH2](FH2-one-writer-starves-a-draft.md) | another writer makes a shared draft of slow scripts refuse most of them | fixed | `TestASharedDraftGetsOnBesideAnotherWriter` |
 | [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
 | [FJ1](FJ1-revival-erases-doubt.md) | voters that went back to before a recovery waited for nobody | fixed | `TestVotersThatGoBackToBeforeARecoveryWaitForTheLastHolder` |
+| [FJ2](FJ2-an-upgrade-passed-for-a-power-cut.md) | an upgrade passed for a power cut (also FJ7) | fixed | `TestAnUpgradeIsNoReasonToDoubtADiskButAReturnToBeforeItIs` |
 | [FJ3](FJ3-accepted-outage-erases-doubt.md) | after an accepted outage, restored voters counted as survivors | fixed | `TestAnAcceptedOutageMakesNoSurvivorOfADoubtedDisk` |
 | [FJ4](FJ4-advice-bars-recovery.md) | a warning's advice barred the recovery for 12 hours | fixed | `TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage` |
 | [FJ5](FJ5-old-standbys-block-a-recovery.md) | standbys of version 0.4 kept a council from finishing a recovery | fixed | `TestACouncilRecoversAnArcWhoseStandbysRunTheLastRelease` |
+| [FJ6](FJ6-an-old-standby-showed-no-blocks.md) | a restarted standby of 0.4 ended restored voters' wait without showing its blocks | fixed |  |
+| [FJ8](FJ8-clients-forgot-a-later-epoch.md) | clients that remembered still accepted an older state (also FJ9) | fixed | `TestAWriterRefusesAnArcThatHasGoneBackToAnEarlierEpoch` |
 | [FK1](FK1-laggards-kept-a-dead-voter-seated.md) | newcomers that lagged kept a dead voter seated | fixed | `TestNewcomersThatLagKeepNoDeadVoterSeated` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
