@@ -1,7 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -20,6 +24,8 @@ type footprint struct {
 	app    *members.App
 	total  int64
 	groups map[string]int64
+	// roster is what the app's members and invitations take now.
+	roster int64
 }
 
 func (f *footprint) add(key string, want ringcohort.Result) {
@@ -43,7 +49,8 @@ func (f *footprint) addUnlisted(ctx context.Context, ring measured, saved, live 
 		if err != nil {
 			return err
 		}
-		f.total += int64(roster.UsedBytes)
+		f.roster = int64(roster.UsedBytes)
+		f.total += f.roster
 	}
 	for name := range saved.Entries {
 		if key := (client.Record{Kind: txn.RecordMember, Of: name}).Key(); live.all[key].Found {
@@ -52,7 +59,7 @@ func (f *footprint) addUnlisted(ctx context.Context, ring measured, saved, live 
 		}
 	}
 	for group := range live.groups { // the file's are among them
-		f.add(client.Record{Kind: txn.RecordSecrets, Of: group}.Key(), ringcohort.Result{Kind: ringcohort.KindValue})
+		f.add(secretsOf(group))
 	}
 	return nil
 }
@@ -76,8 +83,58 @@ func (f *footprint) check(ctx context.Context, c Client, saved, live *records) e
 	}
 	usage, err := ring.Usage(ctx)
 	quota := usage.QuotaBytes
-	if err == nil && quota > 0 && uint64(f.total) > max(quota, min(usage.UsedBytes, quota+quota/toleranceShare)) {
-		return txnjson.Errorf("full", "the file's keys take %d bytes, and the app's quota is %d: ask the stewards for more", f.total, quota)
+	if err != nil || quota == 0 || uint64(f.total)+usage.UsedBytes <= quota {
+		return err
+	}
+	lasting, err := f.lastingBytes(ctx, c, int64(usage.UsedBytes))
+	if err == nil && uint64(f.total+lasting) > max(quota, min(usage.UsedBytes, quota+quota/toleranceShare)) {
+		return txnjson.Errorf("full", "the file's keys take %d bytes, the app's kept request ids and loans %d, and its quota is %d: ask the stewards for more", f.total, lasting, quota)
 	}
 	return err
+}
+
+// lastingBytes is the part of what the app uses that no key accounts for, and so no deletion frees.
+// It is 0 if the app has no key to lose, or has unreadable ones, whose sizes are not known.
+func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int64, error) {
+	var keys atomic.Int64
+	var unreadable atomic.Bool
+	var withSecrets sync.Map
+	count := func(key string, contents ringcohort.Result) {
+		if group, bytes := client.Footprint(f.app.File, key, contents); !f.app.File.Members || group != client.Roster {
+			keys.Add(bytes)
+		}
+	}
+	reads, readsCtx := newFlight(ctx)
+	found, err := scan(ctx, present{c}, noGaps, func(entries []ringcohort.Entry) error {
+		for _, entry := range entries {
+			if record, ok := client.ParseRecord(entry.Key); ok && f.app.File.Members && record.Kind != txn.RecordMember {
+				if _, counted := withSecrets.LoadOrStore(record.Of, true); !counted {
+					count(secretsOf(record.Of))
+				}
+			}
+			if !entry.More {
+				count(entry.Key, entry.Result)
+				continue
+			}
+			reads.start(readsCtx, entry.Number*likelyItemBytes, func() error {
+				list, err := present{c}.Get(readsCtx, entry.Key)
+				if errors.Is(err, ringcohort.ErrUnreadable) || client.UnreadableItem(list) != nil {
+					unreadable.Store(true)
+					return nil
+				} else if err == nil {
+					count(entry.Key, list)
+				}
+				return err
+			})
+		}
+		return nil
+	})
+	if err = cmp.Or(reads.Wait(), err); err != nil || keys.Load() == 0 || unreadable.Load() || len(found.unreadable) > 0 {
+		return 0, err
+	}
+	return max(used-keys.Load()-f.roster, 0), nil
+}
+
+func secretsOf(group string) (key string, contents ringcohort.Result) {
+	return client.Record{Kind: txn.RecordSecrets, Of: group}.Key(), ringcohort.Result{Kind: ringcohort.KindValue}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
@@ -92,5 +93,30 @@ func requireExactFootprint(t *testing.T, db *ringcohort.Client, file string) {
 		usage, err := db.Usage(t.Context())
 		require.NoError(c, err)
 		require.EqualValues(c, size.total, usage.UsedBytes)
+		lasting, err := size.lastingBytes(t.Context(), db, size.total+7)
+		require.NoError(c, err)
+		require.EqualValues(c, 7, lasting)
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestAFileThatDoesNotFitBesideLoansRecordsReplacesNothing(t *testing.T) {
+	t.Parallel()
+	const quota = 500_000
+	app, err := peertest.Start(t, peertest.Config{Depth: new(uint8(1))}).Steward.InviteApp(rand.Reader, "small", quota)
+	require.NoError(t, err)
+	db, err := ringcohort.Connect(app, ringcohort.Timeout(time.Minute))
+	require.NoError(t, err)
+	defer db.Close()
+	_, err = db.Do(t.Context(), ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpAppend, Key: "list", Value: make([]byte, quota*3/4)}}})
+	require.NoError(t, err)
+	before := exportRing(t, db)
+	replaceLeaving := func(spare int) error {
+		_, empty := client.Footprint(members.Behind(db).File, "k", ringcohort.Result{Kind: ringcohort.KindValue})
+		file := `{"key":"k","value":"` + strings.Repeat("x", quota-int(empty)-spare) + `"}` + "\n"
+		_, err := Import{Client: db, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+		return err
+	}
+	require.ErrorIs(t, replaceLeaving(50), ringcohort.ErrFull)
+	require.True(t, before == exportRing(t, db), "it changed the keys")
+	require.NoError(t, replaceLeaving(quota/10))
 }

@@ -366,3 +366,17 @@ func TestWritersAtTheQuotaDoNotTakeEachOthersLoansForEver(t *testing.T) {
 		}
 	}
 }
+
+func TestLoansRecordsDoNotPileUp(t *testing.T) {
+	if openbug.Fails(t, "FI1") {
+		return
+	}
+	const quota = 1_000_000
+	w := quotaWorld(t, 3, quota)
+	d := w.newDriver()
+	for n := range 200 {
+		require.Equal(t, Committed, w.await(d, host.NewID(w), 4*timeout, appendTo(list(1+n), 300_000)).Code)
+		require.Equal(t, Committed, w.await(d, host.NewID(w), timeout, wire.Op{Kind: wire.OpDelete, Name: list(1 + n)}).Code)
+	}
+	require.InDelta(t, quota, w.freeRoom(w.arcs), quota/100)
+}
