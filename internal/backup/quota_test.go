@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
@@ -101,13 +102,26 @@ func requireExactFootprint(t *testing.T, db *ringcohort.Client, file string) {
 
 func TestAFileThatDoesNotFitBesideLoansRecordsReplacesNothing(t *testing.T) {
 	t.Parallel()
+	replaceAtTheQuota(t, 375_000)
+}
+
+func TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FI2") {
+		return
+	}
+	replaceAtTheQuota(t, 1)
+}
+
+// replaceAtTheQuota gives an app on two arcs a list, and then a file whose one key leaves less room than a loan's records take.
+func replaceAtTheQuota(t *testing.T, listBytes int) {
 	const quota = 500_000
 	app, err := peertest.Start(t, peertest.Config{Depth: new(uint8(1))}).Steward.InviteApp(rand.Reader, "small", quota)
 	require.NoError(t, err)
 	db, err := ringcohort.Connect(app, ringcohort.Timeout(time.Minute))
 	require.NoError(t, err)
 	defer db.Close()
-	_, err = db.Do(t.Context(), ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpAppend, Key: "list", Value: make([]byte, quota*3/4)}}})
+	_, err = db.Do(t.Context(), ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpAppend, Key: "list", Value: make([]byte, listBytes)}}})
 	require.NoError(t, err)
 	before := exportRing(t, db)
 	replaceLeaving := func(spare int) error {
