@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/lanternfield/ringcohort"
@@ -81,9 +80,7 @@ func (c *acceptCommand) claimSealing(ctx context.Context, db *ringcohort.Client,
 		}
 		_, err = db.Do(ctx, ringcohort.Txn{Ops: claim})
 		if errors.Is(err, ringcohort.ErrFull) {
-			// The new key may be the only one left that can make room.
-			fmt.Fprintln(os.Stderr, "warning: the app has no room to record this rekey on the ring: run this command again once it has")
-			return nil
+			return fmt.Errorf("the ring must record this rekey, so make room with the old file or have the stewards raise the quota: %w", err)
 		}
 		if !errors.Is(err, ringcohort.ErrCheckFailed) {
 			return err

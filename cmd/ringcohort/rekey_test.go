@@ -112,3 +112,12 @@ func TestCompletion(t *testing.T) {
 	require.Empty(t, completions(root, []string{"get", ""}))
 	require.Equal(t, "--raw\n", terminal{t, t.TempDir()}.run("complete -- get key --ra"))
 }
+
+func TestARekeyIsNotAcceptedWithNoRoomToRecordIt(test *testing.T) {
+	test.Parallel()
+	t := terminal{test, peertest.Start(test, peertest.Config{Depth: new(uint8(0))}).Dir}
+	t.run("rekey --app app.json --out new.json")
+	t.run("admit new.request.json --steward steward --replace-key --quota 1B")
+	t.refused("accept new.card.json --app new.json --timeout 30s", "must record this rekey")
+	t.refused("put k v --app new.json", "no peers")
+}

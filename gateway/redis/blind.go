@@ -30,8 +30,8 @@ func (s *session) runBlind(ctx context.Context, calls []call) ([]any, error) {
 	reply, err := s.client.Do(ctx, txn)
 	switch {
 	case errors.Is(err, ringcohort.ErrCheckFailed), errors.Is(err, ringcohort.ErrInvalid), // an overflow, or a wrong kind of key
-		errors.Is(err, ringcohort.ErrFull) && slices.ContainsFunc(calls, call.overwrites), // perhaps no room to remember a wrong kind
-		errors.Is(err, ringcohort.ErrTooLarge) && len(calls) > 1:                          // a draft merges the writes of each key
+		errors.Is(err, ringcohort.ErrFull) && slices.ContainsFunc(calls, call.overwrites),                   // perhaps no room to remember a wrong kind
+		errors.Is(err, ringcohort.ErrTooLarge) && (len(calls) > 1 || len(txn.Ops) > ringcohort.MaxTxnSteps): // a draft merges the writes of each key, and adds no get
 		return nil, errMustRead
 	case err != nil:
 		return nil, err

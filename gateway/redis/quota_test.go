@@ -25,3 +25,14 @@ func TestSmallPushesDoNotUseUpAnAppsQuota(t *testing.T) {
 		require.Regexp(t, `^:\d+\r\n$`, c.say("RPUSH log x"), "push %d of one byte, with 0.5 MB stored of a quota of 10", i+1)
 	}
 }
+
+func TestOnePushTakesAsManyItemsAsACommandHasSteps(t *testing.T) {
+	ring := peertest.Start(t, peertest.Config{Depth: new(uint8(0))})
+	db, err := ringcohort.Connect(ring.App, ringcohort.Timeout(30*time.Second))
+	require.NoError(t, err)
+	defer db.Close()
+	c := login(t, serve(t, db))
+	require.Equal(t, ":512\r\n", c.say("RPUSH log"+strings.Repeat(" x", 512)))
+	require.Equal(t, ":1024\r\n", c.say("RPUSH log"+strings.Repeat(" x", 512)))
+	require.Contains(t, c.say("RPUSH log"+strings.Repeat(" x", 513)), "-TOO_LARGE")
+}

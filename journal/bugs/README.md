@@ -269,10 +269,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC14](PC14-an-undone-leap-denied-a-member.md) | after a leap of the clocks was undone, a member's payment was `denied` | fixed | `TestAWriteAfterAnUndoneLeapIsBornAfresh` |
 | [PC15](PC15-a-wrong-clock-denied-an-id.md) | a member whose clock was 90 s fast was denied a request id | fixed | `TestAMemberWithAFastClockGetsARequestID` |
 | [PC16](PC16-a-lookup-spared-the-probe.md) | a transfer late in an outage still froze its payer | fixed | `TestAnOldBlockThatOneHolderShowsSparesNoProbe` |
+| [PC17](PC17-a-full-app-accepted-rival-rekeys.md) | an app at its quota accepted two rival rekeys | fixed | `TestARekeyIsNotAcceptedWithNoRoomToRecordIt` |
 | [PC18](PC18-a-link-to-an-empty-mount-point.md) | a peer started although `data/` linked to a disk that was not mounted | fixed | `TestADiskThatIsNotMountedIsNotTakenForDamage` |
 | [PC19](PC19-a-reader-ignored-a-write-in-doubt.md) | a read-only device ignored a write in doubt that its memory had noted | fixed | `TestAClientAwaitsAWriteThatItCannotWithdraw` |
 | [PC20](PC20-writers-took-each-others-loans.md) | writers at the quota took each other's loans | fixed | `TestWritersAtTheQuotaDoNotTakeEachOthersLoansForEver` |
 | [PC21](PC21-quota-at-a-rekey.md) | the manual said that `admit` never lowers a quota | fixed |  |
+| [PC22](PC22-a-push-of-512-was-refused.md) | one `RPUSH` of 512 items was refused | fixed | `TestOnePushTakesAsManyItemsAsACommandHasSteps` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
