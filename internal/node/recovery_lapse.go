@@ -216,7 +216,7 @@ func (rc *recovery) lapseWarning(h *holding) string {
 		why = "most of its voters' machines have restarted, and if their disks went back to snapshots, only a missing member may have the last writes"
 	}
 	remedy := fmt.Sprintf("this release's `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", revival.LapseAfter.Hours())
-	if h.replica.Out() {
+	if r := rc.lapses.rolls[h.cohort.ID]; r != nil && !r.CouldServe(h.replica.Seated()) {
 		remedy = fmt.Sprintf("`ringcohort recover '%s'`", h.arc())
 	}
 	return fmt.Sprintf("this peer does not vote in arc %s: %s. "+

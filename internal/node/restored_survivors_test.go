@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -65,4 +67,30 @@ func TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage(t *testing.T) {
 	w.Run(2 * time.Minute)
 	require.False(t, warns(survivors[0], "--accept-outage"))
 	require.True(t, warns(survivors[0], "ringcohort recover '*'"))
+
+	cutPower(w.Peers)
+	restartAll(w.Peers[:5])
+	w.Run(2 * time.Minute)
+	require.True(t, warns(survivors[0], "--accept-outage"), "five are enough")
+	require.False(t, warns(survivors[0], "ringcohort recover"))
+}
+
+// Two survivors go back to before they halted, and meet the three voters that the recovery left out.
+func TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration(t *testing.T) {
+	if openbug.Fails(t, "FJ10") {
+		return
+	}
+	w, survivors := fourOfSeven(t)
+	one, other := survivors[0].Disk().Backup(), survivors[1].Disk().Backup()
+	s := w.newSteward("k")
+	s.publish(s.plan().Revived)
+	w.Run(5 * time.Second)
+	w.put("k", "saved")
+	cutPower(survivors)
+	survivors[0].Disk().Restore(one)
+	survivors[1].Disk().Restore(other)
+	w.Partition(w.app.Host, s.host)
+	restartAll(slices.Concat(survivors[:2], w.Peers[4:]))
+	w.Run(time.Minute)
+	w.expectRefused(w.NewApp("shop"), "k")
 }

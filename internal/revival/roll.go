@@ -46,13 +46,18 @@ func (r *Roll) Stale() bool { return r.host.Now().Sub(r.began).Abs() > rollLife 
 // began, that it still votes. Half a super-majority of those is more than f, so one is honest and saw the arc work
 // lately. The arc must also be able to work now, or a minority could vouch for each other in turn for ever.
 func (r *Roll) Settled(seated uint64) bool {
+	return len(r.Open()) == 0 || 2*bits.OnesCount64(seated) >= r.cohort.Quorum() && r.CouldServe(seated)
+}
+
+// CouldServe reports whether a super-majority of the voters are there, lapsed ones included.
+func (r *Roll) CouldServe(seated uint64) bool {
 	present := 0
 	for seat, voter := range r.cohort.Voters {
 		if seated&(1<<seat) != 0 || r.heard[voter.ID] || r.ShownSuffices && r.Shown(voter.ID) {
 			present++
 		}
 	}
-	return len(r.Open()) == 0 || 2*bits.OnesCount64(seated) >= r.cohort.Quorum() && present >= r.cohort.Quorum()
+	return present >= r.cohort.Quorum()
 }
 
 // Open has a query for each member whose word is missing. A revoked member cannot give one.

@@ -1,4 +1,4 @@
-# FJ4: a warning's advice barred the recovery for 12 hours
+# FJ4: a warning's advice barred the recovery for 12 hours (also FJ12)
 
 **Found by** a tester of the fixes to recovery, on real processes.
 
@@ -7,6 +7,8 @@
 **Cause.** The advice was the same however few voters were in reach.
 
 **Fix.** Without a super-majority in reach, it names `recover`. The manual says to recover such arcs before accepting any outage.
+
+**Failed.** The first fix did not count lapsed voters, so it advised `recover` even with every voter up (FJ12). A standby, which asks nobody, still does.
 
 **Test.** `TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage`.
 
