@@ -94,3 +94,21 @@ func TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration(t *testing.T) {
 	w.Run(time.Minute)
 	w.expectRefused(w.NewApp("shop"), "k")
 }
+
+func TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FJ13") {
+		return
+	}
+	w := oneArc(t, simring.Servers(4), 0)
+	w.put("k", "old")
+	cutPower(w.Peers)
+	restartAll(w.Peers[1:])
+	w.Run(5 * time.Second)
+	w.acceptOutage(w.Now())
+	w.Run(10 * time.Second)
+	w.put("k", "saved")
+	restartAll(w.Peers[1:])
+	w.Run(15 * time.Second)
+	w.expect("k", "saved")
+}

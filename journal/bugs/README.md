@@ -97,11 +97,13 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FJ1](FJ1-revival-erases-doubt.md) | voters that went back to before a recovery waited for nobody | fixed | `TestVotersThatGoBackToBeforeARecoveryWaitForTheLastHolder` |
 | [FJ2](FJ2-an-upgrade-passed-for-a-power-cut.md) | an upgrade passed for a power cut (also FJ7) | fixed | `TestAnUpgradeIsNoReasonToDoubtADiskButAReturnToBeforeItIs` |
 | [FJ3](FJ3-accepted-outage-erases-doubt.md) | after an accepted outage, restored voters counted as survivors | fixed | `TestAnAcceptedOutageMakesNoSurvivorOfADoubtedDisk` |
-| [FJ4](FJ4-advice-bars-recovery.md) | a warning's advice barred the recovery for 12 hours | fixed | `TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage` |
+| [FJ4](FJ4-advice-bars-recovery.md) | a warning's advice barred the recovery for 12 hours (also FJ12) | fixed | `TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage` |
 | [FJ5](FJ5-old-standbys-block-a-recovery.md) | standbys of version 0.4 kept a council from finishing a recovery | fixed | `TestACouncilRecoversAnArcWhoseStandbysRunTheLastRelease` |
 | [FJ6](FJ6-an-old-standby-showed-no-blocks.md) | a restarted standby of 0.4 ended restored voters' wait without showing its blocks | fixed |  |
 | [FJ8](FJ8-clients-forgot-a-later-epoch.md) | clients that remembered still accepted an older state (also FJ9) | fixed | `TestAWriterRefusesAnArcThatHasGoneBackToAnEarlierEpoch` |
 | [FK1](FK1-laggards-kept-a-dead-voter-seated.md) | newcomers that lagged kept a dead voter seated | fixed | `TestNewcomersThatLagKeepNoDeadVoterSeated` |
+| [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that go back to before their halt let the replaced generation serve | **open** | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
+| [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brings the wait back | **open** | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |
