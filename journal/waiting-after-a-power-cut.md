@@ -30,6 +30,7 @@ The doubt is stored, so a second restart does not end it.
 
 - With 19 voters and 7 standbys, an arc waits only if 13 voters have rebooted or are away at once. With 4 voters it takes 3.
 - In 12 simulated cuts of a whole ring, of 4, 7 and 19 voters, the first write took 704 to 766 ms. After crashes it took 605.
+- `audit-default` cuts every peer's power amid other faults, and has no steward. On 1 or 2 seeds in 8 an arc then waits for good.
 - Each sync has one more write, to memory.
 - One lying member can prolong such an outage by its silence, until the stewards act.
 - A snapshot of a running machine takes the witness back too. Old disks and liars together are borne only up to f.

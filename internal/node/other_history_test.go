@@ -59,3 +59,14 @@ func TestAPeerThatReturnsToAHistoryInWhichItVotedIsBlank(t *testing.T) {
 	n.arcs.drop(h, other.Cohort)
 	require.True(t, blankOnReturn(), "after it has left that too")
 }
+
+// It may need a copy, which nobody gives while the voters wait for its word.
+func TestAMemberThatIsStillInAnEarlierEpochSaysThatItCanAnswerNoProbe(t *testing.T) {
+	r := couriertest.New()
+	n, old := idleNode(r), r.Cohorts[0]
+	n.Disk.Write(blocklog.Begin(old.Cohort, false))
+	n.arcs.open(n.arcs.hold(old.Proved))
+	require.False(t, n.recovery.lacksOwnCopy(old.Arc.Arc))
+	n.directory.Add(old.HandOver(old.Peers, old.Arc.Arc)[0].Proved)
+	require.True(t, n.recovery.lacksOwnCopy(old.Arc.Arc))
+}

@@ -240,7 +240,9 @@ func (rc *recovery) onHaltQuery(from host.Sender, query *wire.HaltQuery) {
 // lacksOwnCopy reports whether the peer is a member that can answer no probe. It says so by sending the query back.
 func (rc *recovery) lacksOwnCopy(arc ring.Arc) bool {
 	newest := rc.locator.newestAt(arc.Start)
-	return newest != nil && newest.Has(rc.self) && !slices.ContainsFunc(rc.arcs.overlapping(arc), func(h *holding) bool { return h.replica != nil })
+	return newest != nil && newest.Has(rc.self) && !slices.ContainsFunc(rc.arcs.overlapping(arc), func(h *holding) bool {
+		return h.replica != nil && !newest.Outranks(h.cohort.Cohort)
+	})
 }
 
 func (rc *recovery) onReturned(from wire.Key, query *wire.HaltQuery) {
