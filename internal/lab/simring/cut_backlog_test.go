@@ -17,7 +17,7 @@ import (
 
 func TestAnArcWorksOffACutsTransfersInTwentySeconds(t *testing.T) {
 	t.Parallel()
-	l, transfers := afterALongCut(t)
+	l, transfers := afterALongCut(t, 0)
 	meanwhile, after := l.offer(20*time.Second, transfers)[0], l.offer(10*time.Second, transfers)[0]
 	l.Run(6 * time.Second)
 	require.Greater(t, meanwhile.share(), 0.6)
@@ -29,16 +29,19 @@ func TestACutsBacklogFailsNoLaterWrite(t *testing.T) {
 	if openbug.Fails(t, "R1050") {
 		return
 	}
-	l, transfers := afterALongCut(t)
-	l.offer(5*time.Second, transfers)
-	later := l.offer(10*time.Second, transfers)[0]
-	l.Run(6 * time.Second)
-	require.Equal(t, len(later), later.answered())
+	for shift := range uint64(8) {
+		l, transfers := afterALongCut(t, shift)
+		l.offer(5*time.Second, transfers)
+		later := l.offer(10*time.Second, transfers)[0]
+		l.Run(6 * time.Second)
+		require.Equal(t, len(later), later.answered())
+	}
 }
 
 // afterALongCut has had one arc out for a minute. The others took intents meanwhile, and now bring them all.
-func afterALongCut(t *testing.T) (*loadRig, loadStream) {
+func afterALongCut(t *testing.T, seedShift uint64) (*loadRig, loadStream) {
 	config := homeArcs(4, 19, 5)
+	config.World.Seed += seedShift
 	config.Peers = append(config.Peers, config.Peers...)
 	l := newLoadRig(t, config, 4, 8)
 	transfers := loadStream{perSecond: 20, txn: func() client.Txn {
