@@ -14,10 +14,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
-// A restore can leave an app a little over its quota. Another may then bring as much, up to one part in
-// toleranceShare more than the quota, which is a quarter of the arcs' margins.
-const toleranceShare = 64
-
 // footprint is what a file's keys will take, as arcs count it.
 type footprint struct {
 	// app is nil if the Client is no Go client, and nothing is then counted.
@@ -87,7 +83,7 @@ func (f *footprint) check(ctx context.Context, c Client, saved, live *records) e
 		return err
 	}
 	lasting, err := f.lastingBytes(ctx, c, int64(usage.UsedBytes))
-	if err == nil && uint64(f.total+lasting) > max(quota, min(usage.UsedBytes, quota+quota/toleranceShare)) {
+	if err == nil && uint64(f.total+lasting) > quota {
 		return txnjson.Errorf("full", "the file's keys take %d bytes, the app's kept request ids and loans %d, and its quota is %d: ask the stewards for more", f.total, lasting, quota)
 	}
 	return err

@@ -134,3 +134,21 @@ func replaceAtTheQuota(t *testing.T, listBytes int) {
 	require.True(t, before == exportRing(t, db), "it changed the keys")
 	require.NoError(t, replaceLeaving(quota/10))
 }
+
+// overQuota is an app whose quota has been lowered to just under what it uses.
+type overQuota struct{ *ringcohort.Client }
+
+func (o overQuota) Usage(ctx context.Context) (ringcohort.Usage, error) {
+	usage, err := o.Client.Usage(ctx)
+	usage.QuotaBytes = usage.UsedBytes - 1
+	return usage, err
+}
+
+func TestAFileJustOverALoweredQuotaReplacesNothing(t *testing.T) {
+	t.Parallel()
+	const present, other = `{"key":"a","value":"v"}` + "\n", `{"key":"b","value":"v"}` + "\n"
+	db := importedRing(t, present)
+	_, err := Import{Client: overQuota{db}, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(other))
+	require.ErrorIs(t, err, ringcohort.ErrFull)
+	require.Equal(t, present, exportRing(t, db))
+}

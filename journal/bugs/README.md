@@ -94,6 +94,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
 | [FI1](FI1-loans-records-pile-up.md) | loans' records pile up | **open** | `TestLoansRecordsDoNotPileUp` |
 | [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) | a restore did not count what no deletion frees | **open** | `TestAFileThatDoesNotFitBesideLoansRecordsReplacesNothing` |
+| [FI5](FI5-a-restore-passed-a-lowered-quota.md) | a restore took a file that was just over a lowered quota | fixed | `TestAFileJustOverALoweredQuotaReplacesNothing` |
 | [FJ1](FJ1-revival-erases-doubt.md) | voters that went back to before a recovery waited for nobody | fixed | `TestVotersThatGoBackToBeforeARecoveryWaitForTheLastHolder` |
 | [FJ2](FJ2-an-upgrade-passed-for-a-power-cut.md) | an upgrade passed for a power cut (also FJ7) | fixed | `TestAnUpgradeIsNoReasonToDoubtADiskButAReturnToBeforeItIs` |
 | [FJ3](FJ3-accepted-outage-erases-doubt.md) | after an accepted outage, restored voters counted as survivors | fixed | `TestAnAcceptedOutageMakesNoSurvivorOfADoubtedDisk` |
