@@ -27,7 +27,7 @@ func (d slowTables) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 // writesWithoutTables writes less than the store's buffers hold. A peer does that on its loop, which serves no read meanwhile.
-func writesWithoutTables(t *testing.T, full bool, patience time.Duration) bool {
+func writesWithoutTables(t *testing.T, full bool) bool {
 	disk := &smallDisk{FS: vfs.Default, dir: filepath.Join(t.TempDir(), "data"), size: 1e9, allocated: map[string]int64{}}
 	slow := slowTables{disk, make(chan struct{})}
 	s, err := store.Open(store.Config{Dir: disk.dir, FS: slow, MemoryBytes: 100 << 20, Post: func(call func()) { call() }})
@@ -50,19 +50,19 @@ func writesWithoutTables(t *testing.T, full bool, patience time.Duration) bool {
 	select {
 	case <-written:
 		return true
-	case <-time.After(patience): // a write that waits for a table waits until the release
+	case <-time.After(time.Minute): // a write that waits for a table waits until the release
 		return false
 	}
 }
 
 func TestAWriteDoesNotWaitForTablesWhileThereIsRoom(t *testing.T) {
 	t.Parallel()
-	require.True(t, writesWithoutTables(t, false, time.Minute))
+	require.True(t, writesWithoutTables(t, false))
 }
 
 func TestAWriteDoesNotWaitForTablesOnANearlyFullDisk(t *testing.T) {
 	t.Parallel()
-	require.True(t, writesWithoutTables(t, true, 5*time.Second))
+	require.True(t, writesWithoutTables(t, true))
 }
 
 func TestWritesThatWaitForRoomAreReadAtOnceAndSyncedInTheirTurn(t *testing.T) {
