@@ -10,6 +10,6 @@
 
 **Test.** `TestNewcomersThatLagKeepNoDeadVoterSeated`.
 
-**Failed.** CR11's test then timed out once. A new voter sent the last newcomer 1 MB of a copy on a 0.4 Mbit/s uplink, which is [R1662](R1662-copies-slow-writes.md)'s kind. That test's newcomers now supply no copies.
+**Failed.** CR11's test then timed out once. A new voter sent the last newcomer 1 MB of a copy on a 0.4 Mbit/s uplink, which is [HO7](HO7-a-copy-holds-up-votes.md). That test's newcomers now supply no copies, and its first form is kept, marked.
 
 **Cost.** Such a repair is 5 s later, and the laggards are seated by a further change.

@@ -128,6 +128,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [HO4](HO4-restart-after-a-handoff.md) | a restart just after a handoff put the whole arc out of reach (also SA3) | fixed | `TestNewVotersGetInFromTheOldVotersDisksAlone` |
 | [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic (also FD3, FD4) | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
 | [HO6](HO6-a-peer-knew-only-leavers.md) | a peer that restarted after a handoff knew only peers that had left (also CR8) | fixed | `TestAPeerThatRestartsAfterAHandoffFindsItsNewFellows` |
+| [HO7](HO7-a-copy-holds-up-votes.md) | a piece of a copy holds up a slow voter's votes | **open** | `TestAnArcServesWhileASlowVoterSuppliesACopy` |
 | [J1](J1-money-seemed-lost-after-a-stall.md) | money seemed to be lost after a stall | fixed | `TestSpreadRunSurvivesTheKillingOfAHost` |
 | [J3](J3-a-share-could-lose-a-log-unnoticed.md) | where directories cannot be synced, a power cut could take a log unnoticed | fixed | `TestALogWhoseNameCouldNotBeSyncedIsMissedAfterAPowerCut` |
 | [J4](J4-a-logs-end-lost-in-a-power-cut.md) | a power cut that took the mark and the log's end passed for a crash | fixed | `TestOnlyAWitnessInMemoryVouchesForADisk` |
@@ -155,6 +156,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J47](J47-audits-fail-payments.md) | heavy audits fail some payments | **open** | `TestAuditsFailNoPayment` |
 | [J51](J51-group-export-beside-deletions.md) | a limited device could not export its group while others saw deletions | fixed | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
 | [J54](J54-faults-that-the-checkers-passed.md) | faults that the checkers passed (also J55, J56 and J57) | fixed | `TestKeysExpire` |
+| [J61](J61-unwanted-receipts-are-sent.md) | large answers that nobody waits for are still sent | **open** | `TestAnswersThatNobodyWaitsForAreTakenBack` |
 | [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
 | [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | **open** | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |

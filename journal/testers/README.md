@@ -14,3 +14,6 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [A record against every promise](promises-again.md) |
 | | [Handoffs, with slow lines, full disks and restarts](handoffs-again.md) |
 | | [Upgrades, and restores with members](upgrades-and-restores.md) |
+| | [Outcomes, request ids and scripts](outcomes-and-ids.md) |
+| | [Recoveries, and disks that may be old](recoveries-and-old-disks.md) |
+| | [Newcomers that lag, and leavers](roll-calls.md) |

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
@@ -38,8 +39,22 @@ func TestALargeValueCanBeReadAgainAfterABurstOfGets(t *testing.T) {
 // Each of the clients has an answer on its way when the burst ends, and the uplink would need a minute for those.
 func TestAnswersThatNobodyWaitsForAreTakenBack(t *testing.T) {
 	t.Parallel()
+	requireTakenBack(t, 1)
+}
+
+func TestUnwantedAnswersAreTakenBackOnEverySeed(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J61") {
+		return
+	}
+	for seed := range uint64(16) {
+		requireTakenBack(t, seed+2)
+	}
+}
+
+func requireTakenBack(t *testing.T, seed uint64) {
 	peers := slices.Repeat([]simring.PeerConfig{{Link: loadHomeLink(10)}}, 4)
-	l := newLoadRig(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1}, 1, 80)
+	l := newLoadRig(t, simring.Config{World: sim.Config{Seed: seed}, Peers: peers, Arcs: 1}, 1, 80)
 	require.NoError(t, l.apps[0].Put("photo", string(make([]byte, 1_000_000))))
 	l.Run(10 * time.Second)
 	get := func() client.Txn { return client.Txn{Ops: []client.Op{{Kind: client.OpGet, Key: "photo"}}} }

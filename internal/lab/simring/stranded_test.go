@@ -13,6 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
@@ -354,7 +355,22 @@ func TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt(t *testing.T) {
 	w.Filter(func(_, to *sim.Host, m wire.Message) bool {
 		return !is[*wire.CopyAsk](m) || !slices.Contains(simring.Hosts(w.fresh...), to)
 	})
-	for i := range 12 {
+	w.requireServiceAfterBurst(12)
+}
+
+func TestAnArcServesWhileASlowVoterSuppliesACopy(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "HO7") {
+		return
+	}
+	for megabytes := 12; megabytes < 18; megabytes++ {
+		newChangeover(t, 4, 3, 7, homeLink(2)).requireServiceAfterBurst(megabytes)
+	}
+}
+
+func (w *changeover) requireServiceAfterBurst(megabytes int) {
+	t := w.t
+	for i := range megabytes {
 		w.app.Go(client.Txn{Ops: []client.Op{{Kind: client.OpPut, Key: fmt.Sprint(i), Value: make([]byte, 1_000_000)}}})
 		w.Run(200 * time.Millisecond)
 	}
