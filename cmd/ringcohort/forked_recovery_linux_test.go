@@ -19,7 +19,7 @@ func TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless(test *testing.T) {
 	test.Parallel()
 	ring := peertest.Start(test, peertest.Config{Standbys: 1, Depth: new(uint8(0))})
 	t := governed{terminal{test, ring.Dir}, ring}
-	t.whileStopped(3, t.script(backUpHome))
+	rewind := t.snapshotMachines(3)
 	db, err := ringcohort.Open(t.AppFile, ringcohort.Remember(""))
 	require.NoError(t, err)
 	defer db.Close()
@@ -29,10 +29,10 @@ func TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless(test *testing.T) {
 	}, 2*time.Minute, time.Millisecond)
 	require.NoError(t, t.Stop(3))
 	t.whileStopped(3, func(home string) {
+		rewind(home)
 		t.onHome(home, restoreHome)
 		require.NoError(t, peer.Home(home).AcceptCopy())
 	})
-	t.run("checkpoint --accept-outage --steward steward --timeout 5s")
 	t.run("invite peer --steward steward --out new --advertise 127.0.0.1:%d", freePorts(1))
 	t.start("peer --home new", "peer started")
 	require.Eventually(t, func() bool {
