@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ func (s *Store) askWitness(ranSinceBoot bool) error {
 	changes, said := []kv.Change{{Key: runKey, Value: run}}, make([]byte, witnessBytes)
 	if place := s.config.WitnessDir; place != "" {
 		sweepWitnesses(place)
-		if file, err := os.OpenFile(filepath.Join(place, fmt.Sprintf("%x.witness", s.config.Owner)), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+		if file, err := os.OpenFile(filepath.Join(place, s.witnessName(dir)), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
 			_, _ = file.ReadAt(said, 0)
 			_ = file.Truncate(int64(len(s.witness.record)))
 			s.witness.file = file
@@ -64,6 +65,14 @@ func (s *Store) askWitness(ranSinceBoot bool) error {
 		return err
 	}
 	return s.witness.note(s.written)
+}
+
+// witnessName goes by the owner alone, so that a home's copy and its original doubt each other. But the lab's runs repeat keys.
+func (s *Store) witnessName(dir string) string {
+	if _, apart := s.config.FS.(interface{ StandsForAMachine() }); apart {
+		return fmt.Sprintf("%x.witness", sha256.Sum256([]byte(dir)))
+	}
+	return fmt.Sprintf("%x.witness", s.config.Owner)
 }
 
 // note must come before anyone is told of a sync. A witness that cannot keep up must be gone, or it would vouch for an older state.

@@ -220,3 +220,6 @@ func (f *file) sync(real func() error) error {
 	f.synced.Store(covered)
 	return nil
 }
+
+// StandsForAMachine gives a store on it a witness of its own, though another run of the same seed has the same keys.
+func (*FS) StandsForAMachine() {}
