@@ -1,6 +1,6 @@
 # R640: a resend was told `full`, and its first sending then applied
 
-**Open.** A call can apply after its resend was told `full`, if its machine stops both clocks for about a minute or more, or the voters' clocks go back.
+**Open.** A call can apply after its resend was told `full`, if its machine stops both clocks for about a minute or more, or the voters' clocks go back. So can a write with several tags in `If-Match` that is held up for that long.
 
 **Concerns** saved data.
 
@@ -10,6 +10,8 @@ A first call that is still running [ends when it meets the withdrawal](KN5-full-
 over 55 s after its own start, which any later withdrawal covers. So it ends after 50 s, retryably, whatever its timeout. `TestACallThatIsCutOffForLongDoesNotApplyAfterItsResendWasToldFull` and `TestACallThatSleepsDoesNotApplyAfterItsResendWasToldFull` show that.
 
 **What is left.** A machine that stops both clocks does not know its call's age: `TestACallWhoseClocksBothStopDoesNotApplyAfterItsResendWasToldFull`, marked. A held-up attempt can also apply if its sender was over 25 s ahead of the ring, because the voters' clocks were put back.
+
+The gateway makes a new call for each tag in `If-Match`, so the age starts again. A tester showed that on real peers, and it has no test of its own.
 
 **What failed.** Ending the call when the ring's time jumps also ends it at each change to a coordinator with a faster clock, which `TestAResendWithinTheHourAppliesOnce` showed.
 Arcs could instead keep a withdrawal for half an hour, and refuse the attempts that were born before it. That was not built.
