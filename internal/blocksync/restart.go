@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -193,7 +194,7 @@ func (r *Restart) OnStanding(from wire.Key, standing *wire.Standing) {
 	if err != nil {
 		return
 	}
-	if r.Seat < 0 && r.Cohort.Seat(r.Self) >= 0 && r.Cohort.Seat(from) < 0 {
+	if r.Cohort.Rules <= lineage.LiveRules && r.Seat < 0 && r.Cohort.Seat(r.Self) >= 0 && r.Cohort.Seat(from) < 0 {
 		r.fetcher.Ask(from) // a standby of version 0.4 shows no certificate after a start
 	}
 	if highest.Record() != nil {

@@ -125,7 +125,7 @@ func (c *Courier) Crowded(at ring.Position, writes bool, timeout time.Duration) 
 	served := max(crowd.proofs[0], crowd.proofs[1])
 	room := leastCrowd + int(math.Ceil(float64(served)*share.Seconds())) // a small client has only a proof or two
 	crowded := behind && (crowd.waiting >= room || served == 0 && slices.ContainsFunc(crowd.turnedAway, (*Errand).crowds))
-	if crowded {
+	if crowded && crowd.waiting > 2*leastCrowd { // a small client is served little because it asks for little, so its limit would never end
 		crowd.strain(now)
 	}
 	return cohort.Arc.Arc, crowded

@@ -91,6 +91,9 @@ func (p *Pacemaker) reviewRole() {
 	if t.jammed {
 		load = max(load, uplink.rate, leastUplink)
 	}
+	if !p.Cohort.Voters[p.Seat].Public {
+		peak = load // a burst that is over is no reason to go on using relays
+	}
 	late := p.Machine.Lateness()
 	short := p.LoopLag() < burstGap && p.lacksUplink(headroom*load) // a machine that stalls cannot time its uplink
 	busy := p.Machine.isBusy(late, now) && load > 0

@@ -17,3 +17,4 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Outcomes, request ids and scripts](outcomes-and-ids.md) |
 | | [Recoveries, and disks that may be old](recoveries-and-old-disks.md) |
 | | [Newcomers that lag, and leavers](roll-calls.md) |
+| | [Changed tests, and arguments that no fix is possible](changed-tests-again.md) |
