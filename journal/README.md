@@ -181,6 +181,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [What Ringcohort promises, and how each promise is checked](promises-check.md)
 - [Checking the promises from outside](audit.md)
 - [A second look at tests that were changed](review-of-changed-tests.md)
+- [The tests and checks that were made weaker](weakened-checks.md)
 - [Testers on real peers](testing-on-real-peers.md)
 - [Testers of version 0.4 and its fixes](testers/README.md)
 - [Five suspicions of the testers](five-suspicions.md)

@@ -110,4 +110,4 @@ Each finding was matched to its fault by its story, and not by taking one fix ou
 
 ## A finding that is the game's fault
 
-Seeds 1086 and 1828 of `copies` report a dead voter that keeps its seat, at 0e599bb too. In both, the two liars had lost their seats to the only two spare peers, so no honest peer was left to take it. The judge does not allow for that, and is unchanged.
+Seeds 1086 and 1828 of `copies` report a dead voter that keeps its seat, at 0e599bb too. In both, the two liars had lost their seats to the only two spare peers, so no honest peer was left to take it. The game now has f + 1 spare peers.

@@ -94,13 +94,15 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
 | [FI1](FI1-loans-records-pile-up.md) | loans' records pile up | **open** | `TestLoansRecordsDoNotPileUp` |
 | [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) | a restore did not count what no deletion frees | **open** | `TestAFileThatDoesNotFitBesideLoansRecordsReplacesNothing` |
+| [FI3](FI3-a-stale-cohort-kept-no-id.md) | a client that ran through the upgrade sent an invented id that was not kept | fixed | `TestAClientThatRanThroughTheUpgradeHasItsInventedIDKept` |
+| [FI4](FI4-a-members-call-outlived-full.md) | in an app with members, a held-up call applied after its resend was told `full` | fixed | `TestACallsWaitForItsGroupsSecretsCountsTowardsItsAge` |
 | [FI5](FI5-a-restore-passed-a-lowered-quota.md) | a restore took a file that was just over a lowered quota | fixed | `TestAFileJustOverALoweredQuotaReplacesNothing` |
 | [FJ1](FJ1-revival-erases-doubt.md) | voters that went back to before a recovery waited for nobody | fixed | `TestVotersThatGoBackToBeforeARecoveryWaitForTheLastHolder` |
 | [FJ2](FJ2-an-upgrade-passed-for-a-power-cut.md) | an upgrade passed for a power cut (also FJ7) | fixed | `TestAnUpgradeIsNoReasonToDoubtADiskButAReturnToBeforeItIs` |
 | [FJ3](FJ3-accepted-outage-erases-doubt.md) | after an accepted outage, restored voters counted as survivors | fixed | `TestAnAcceptedOutageMakesNoSurvivorOfADoubtedDisk` |
 | [FJ4](FJ4-advice-bars-recovery.md) | a warning's advice barred the recovery for 12 hours (also FJ12) | fixed | `TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage` |
 | [FJ5](FJ5-old-standbys-block-a-recovery.md) | standbys of version 0.4 kept a council from finishing a recovery | fixed | `TestACouncilRecoversAnArcWhoseStandbysRunTheLastRelease` |
-| [FJ6](FJ6-an-old-standby-showed-no-blocks.md) | a restarted standby of 0.4 ended restored voters' wait without showing its blocks | fixed |  |
+| [FJ6](FJ6-an-old-standby-showed-no-blocks.md) | a restarted standby of 0.4 ended restored voters' wait without showing its blocks | fixed | `TestASlowVoterFetchesWhatItMissedOnce` |
 | [FJ8](FJ8-clients-forgot-a-later-epoch.md) | clients that remembered still accepted an older state (also FJ9) | fixed | `TestAWriterRefusesAnArcThatHasGoneBackToAnEarlierEpoch` |
 | [FK1](FK1-laggards-kept-a-dead-voter-seated.md) | newcomers that lagged kept a dead voter seated | fixed | `TestNewcomersThatLagKeepNoDeadVoterSeated` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that go back to before their halt let the replaced generation serve | **open** | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
@@ -129,6 +131,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [HO5](HO5-phones-beside-a-spent-server.md) | phones could not restart once the public voter had spent its traffic (also FD3, FD4) | fixed | `TestPhonesCanRestartBesideAPublicVoterThatOffersNothing` |
 | [HO6](HO6-a-peer-knew-only-leavers.md) | a peer that restarted after a handoff knew only peers that had left (also CR8) | fixed | `TestAPeerThatRestartsAfterAHandoffFindsItsNewFellows` |
 | [HO7](HO7-a-copy-holds-up-votes.md) | a piece of a copy holds up a slow voter's votes | **open** | `TestAnArcServesWhileASlowVoterSuppliesACopy` |
+| [HO8](HO8-a-past-burst-kept-a-relayed-coordinator.md) | a past burst kept the role with a coordinator that needs relays | fixed | `TestAPublicVoterGetsTheRoleBack` |
 | [J1](J1-money-seemed-lost-after-a-stall.md) | money seemed to be lost after a stall | fixed | `TestSpreadRunSurvivesTheKillingOfAHost` |
 | [J3](J3-a-share-could-lose-a-log-unnoticed.md) | where directories cannot be synced, a power cut could take a log unnoticed | fixed | `TestALogWhoseNameCouldNotBeSyncedIsMissedAfterAPowerCut` |
 | [J4](J4-a-logs-end-lost-in-a-power-cut.md) | a power cut that took the mark and the log's end passed for a crash | fixed | `TestOnlyAWitnessInMemoryVouchesForADisk` |
