@@ -19,7 +19,7 @@ A review of version 0.4 listed nineteen, as E26 to E44. This is what is true of 
 | E38 | R176's replay ran on a changed load | Mended with [invented ids](invented-ids.md) |
 | E39 | R220's test used a backup device | The read-only case is back, marked R220 |
 | E40 | A coordinator no longer asks again as its load grows | **Not fixed,** and not tried again. Marked R1601 |
-| E41 | Stall tests got room back, and 60 s | They get none, and 5 s |
+| E41 | Stall tests got room back, and 60 s | **In part.** They get none, but still have 60 s |
 | E42 | A full disk's retries got a control ring's time | **Not restored** |
 | E43 | The steward's test waited after its kills | It recovers at once again |
 | E44 | A test met no relay, and dials went uncounted | `TestOneHonestRelayIsEnoughForACopy` has three relays of four drop everything. The dials are bounded again |

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -12,10 +13,13 @@ import (
 // catchUpTime is how long after a pause a peer may still report what it knew before: it needs a round trip, and then a sample.
 const catchUpTime = time.Second
 
+// longestExcuse bounds one dispute, however often its voters pause.
+const longestExcuse = 10 * time.Second
+
 // dispute is empty if the running voters name the same voters and one running coordinator. A pause rightly ends a term, so
 // a voter that has just paused may name any coordinator, and any voter may name one that has just paused. The rest must agree.
 func (r *replay) dispute(c *cohort) string {
-	named := nobody
+	named, all := nobody, map[wire.Key]bool{}
 	for _, peer := range c.voters {
 		if r.unreliable(peer) {
 			continue
@@ -27,6 +31,7 @@ func (r *replay) dispute(c *cohort) string {
 		if i < 0 {
 			return fmt.Sprintf("peer%d does not know that it votes in %v, or has no copy", peer, c)
 		}
+		all[r.latest[peer].Arcs[i].Coordinator] = true
 		switch coordinator := r.runningVoter(c, r.latest[peer].Arcs[i].Coordinator); {
 		case coordinator == nobody:
 			return fmt.Sprintf("peer%d names a coordinator of %v that is no running voter", peer, c)
@@ -36,6 +41,11 @@ func (r *replay) dispute(c *cohort) string {
 		default:
 			named = coordinator
 		}
+	}
+	if len(all) <= 1 {
+		c.agreed = r.now
+	} else if c.agreed = cmp.Or(c.agreed, r.now); r.now-c.agreed > longestExcuse+r.Scenario.Record.StatusEvery.Duration {
+		return fmt.Sprintf("the voters of %v name different coordinators for longer than a pause explains", c)
 	}
 	return ""
 }

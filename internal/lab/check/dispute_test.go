@@ -3,6 +3,7 @@ package check
 import (
 	"testing"
 
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
 )
 
@@ -32,4 +33,15 @@ func TestAPauseExcusesOnlyTheDisputeThatItCauses(t *testing.T) {
 			s.Pauses = []record.Pause{{Peer: 1, From: seconds(60), To: seconds(103)}}
 		}},
 	)
+}
+
+func TestBriefPausesExcuseNoLastingDispute(t *testing.T) {
+	judge(t, "settles", tale{"a voter that often pauses names itself throughout", Broken, func(s *story) {
+		s.strike(10, plan.Kill, 7)
+		s.reign(0, 250, 0, 0, 1, 2, 3)
+		s.amend(1, 0, func(sample *record.Sample) { sample.Arcs[0].Coordinator = s.Peers[1].ID })
+		for at := 0.0; at < 250; at += 2 {
+			s.Pauses = append(s.Pauses, record.Pause{Peer: 1, From: seconds(at), To: seconds(at + 0.1)})
+		}
+	}})
 }

@@ -1,0 +1,39 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/simring"
+)
+
+func TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FJ11") {
+		return
+	}
+	w := oneArc(t, simring.Servers(4), 0)
+	w.put("k", "old")
+	w.Run(3 * time.Second)
+	restored := w.Peers[:3]
+	var restores []func()
+	for _, p := range restored {
+		backup := p.Disk().Backup()
+		restores = append(restores, func() { p.Disk().Restore(backup) })
+	}
+	w.put("k", "saved")
+	w.Run(time.Hour) // the blocks are pruned
+	cutPower(restored)
+	for _, restore := range restores {
+		restore()
+	}
+	restartAll(restored)
+	w.Run(45 * time.Second)
+	for _, p := range restored {
+		require.False(t, warns(p, "start the missing peers"), "every peer runs")
+		require.True(t, warns(p, "lacks saved writes"), p.Node.Status().Warnings)
+	}
+}
