@@ -19,8 +19,8 @@ A seat already lapsed after 12 hours without a super-majority. It now also lapse
 
 | Word | Why it is enough |
 |---|---|
-| f + 1 seated voters, and a super-majority present | At most f voters missed a saved write. A seated voter has kept its disk, or has been through this |
-| Every member has shown its highest certificate, or that it has no copy, and the voter has caught up | No holder is left to know better |
+| A seated majority, and a super-majority present | At most f voters missed a saved write, and [every recovery halts one of a majority](bugs/FJ10-restored-survivors-forget-their-halt.md). A seated voter has kept its disk, or has been through this |
+| Every member has shown its highest certificate, or that it has no copy, none has halted, and the voter has caught up | No holder is left to know better |
 | A checkpoint drafted since the start | The stewards have given the missing members up |
 
 A disk is known to be current if it agrees with a file in tmpfs, which has the number of the last sync and an id that each start draws. The boot's id would not do, since LVM and ZFS go back without a reboot.
@@ -28,7 +28,7 @@ The doubt is stored, so a second restart does not end it.
 
 ## Costs
 
-- With 19 voters and 7 standbys, an arc waits only if 13 voters have rebooted or are away at once. With 4 voters it takes 3.
+- With 19 voters and 7 standbys, an arc waits only if 10 voters have rebooted or are away at once. With 4 voters it takes 3, or 2 with the last seat.
 - In 12 simulated cuts of a whole ring, of 4, 7 and 19 voters, the first write took 704 to 766 ms. After crashes it took 605.
 - `audit-default` cuts every peer's power amid other faults, and has no steward. On 1 or 2 seeds in 8 an arc then waits for good.
 - Each sync has one more write, to memory.

@@ -19,6 +19,11 @@ func WasBlank(disk kv.Reader, cohort wire.Hash) bool {
 	return (&journal{cohort: cohort}).promises(disk).Blank
 }
 
+// KnowsCertificate reports whether a cohort's holder has stored one, which outlasts its data.
+func KnowsCertificate(disk kv.Reader, cohort wire.Hash) bool {
+	return (&journal{cohort: cohort}).promises(disk).High != nil
+}
+
 // LoseVoteHistory makes a cohort's holder blank, since it may have signed more than its disk shows.
 func LoseVoteHistory(disk kv.Reader, cohort wire.Hash) kv.Change {
 	j := journal{cohort}

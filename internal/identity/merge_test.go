@@ -148,3 +148,18 @@ func TestADismissalOutlastsACheckpointThatEndsItsKeyAndKeepsTheCards(t *testing.
 	require.True(t, adopting(t, dismissal, ending).Dismissed(&wire.Card{Issuer: issuer}))
 	require.True(t, adopting(t, ending, dismissal).Dismissed(&wire.Card{Issuer: issuer}))
 }
+
+func TestNoCheckpointThatMissedAnAcceptedOutageDropsIt(t *testing.T) {
+	accepting := func(at wire.Time) func(*wire.Charter) {
+		return func(c *wire.Charter) { c.Issued = at; Resume(c) }
+	}
+	accepted := charter(2, accepting(2000), 2, 3)
+	for name, stale := range map[string]*wire.SignedCharter{
+		"with none":           charter(3, nil, 1, 2),
+		"with an earlier one": charter(3, func(c *wire.Charter) { accepting(1000)(c); c.Issued = 3000 }, 1, 2),
+	} {
+		require.EqualValues(t, 2000, Resumed(adopting(t, accepted, stale).Charter()), name)
+		require.EqualValues(t, 2000, Resumed(adopting(t, stale, accepted).Charter()), name)
+	}
+	require.EqualValues(t, 1000, Resumed(adopting(t, accepted, charter(3, accepting(1000), 1, 2)).Charter()), "the first steward's clock was ahead")
+}

@@ -59,6 +59,7 @@ type arcsNeeds struct {
 		doubtDisk(records []*wire.Holding)
 		drowsy() bool
 		haltReplaced()
+		moved(h *holding)
 		questionRival(rival *lineage.Proved, holdings []*holding)
 		regain(arc ring.Arc) []kv.Change
 		revive(h *holding, revived *lineage.Proved) bool
@@ -177,6 +178,7 @@ func (as *arcs) settleHoldings() {
 			coordinator = r.Coordinator()
 			as.locator.redirect(r.Displaced(), h.cohort)
 			as.noteOutage(h)
+			as.recovery.moved(h)
 		}
 		if coordinator != h.watched {
 			h.watched = coordinator
@@ -281,7 +283,8 @@ func (as *arcs) warnings() (warnings []warning) {
 			warnings = append(warnings, warning{h, behind, fmt.Sprintf(
 				"this peer does not vote in arc %s: its disk lacks what it may have signed, and it needs to hear from %d other voters whose disks are whole. "+
 					"Start them. If there are too few, the stewards run `ringcohort recover '%[1]s'`", h.arc(), h.cohort.Quorum())})
-		case r != nil && h.copy == nil && r.Starved() && !r.Current():
+		case r != nil && h.copy == nil && r.Starved() && !r.Current(),
+			h.lapsed() && r.AwaitsBlocks() && r.Out() && as.Host.Elapsed() > startGrace:
 			warnings = append(warnings, warning{h, behind, fmt.Sprintf(
 				"this peer lacks saved writes of arc %s, and too few voters have them, as when many homes are restored from backups. "+
 					"Start every holder. If the arc still refuses, stop the peers that give this warning, and have the stewards run `ringcohort recover '%[1]s'`", h.arc())})

@@ -22,8 +22,8 @@ import (
 // stands: from voters whose seats have not lapsed, from every member, or from the stewards.
 //
 // Nor can they tell a power cut from a return to snapshots of their disks. So a seat also lapses at a start whose disk
-// may be old. The same word ends that, since one of any f + 1 seated voters has each saved write. But each member must
-// also show how far its copy goes, and the checkpoint must be from after the start. See journal/waiting-after-a-power-cut.md.
+// may be old. The same word ends that, but the seated voters must be a majority, each member must also show how far its
+// copy goes, and the checkpoint must be from after the start. See journal/waiting-after-a-power-cut.md.
 
 const (
 	// stampGap is how often a holder notes that its arc still has a super-majority.
@@ -36,6 +36,9 @@ const (
 	asksBeforeWarning = 8
 	// mayBeOld is a bit in the stamp of an arc whose copy may have gone back.
 	mayBeOld wire.Time = 1 << 62
+	// isOld is one more, if the copy is known to have.
+	isOld     wire.Time = 1 << 61
+	doubtBits           = mayBeOld | isOld
 )
 
 var stampsPrefix = []byte("nl")
@@ -66,10 +69,10 @@ func (rc *recovery) stamp(arc ring.Arc) kv.Change { return stampAt(arc, wire.Tim
 
 // restamp keeps any doubt of the disk, unless that is over.
 func (rc *recovery) restamp(arc ring.Arc, over bool) kv.Change {
-	if over || !rc.doubts(arc) {
+	if over {
 		return rc.stamp(arc)
 	}
-	return stampAt(arc, wire.TimeOf(rc.Host.Now())|mayBeOld)
+	return stampAt(arc, wire.TimeOf(rc.Host.Now())|rc.lastStamp(arc)&doubtBits)
 }
 
 func stampAt(arc ring.Arc, at wire.Time) kv.Change {
@@ -77,16 +80,26 @@ func stampAt(arc ring.Arc, at wire.Time) kv.Change {
 }
 
 // doubtDisk comes before the stored holdings are opened. Each keeps the doubt until it has word, through any further start.
+// So does each arc that the peer once held, since it may have had a seat there again, and have signed.
 func (rc *recovery) doubtDisk(records []*wire.Holding) {
 	rc.lapses.started, rc.lapses.resumed = rc.Host.Elapsed(), identity.Resumed(rc.Trust.Charter())
 	if rc.Disk.Get(kv.MayBeOldKey) == nil {
 		return
 	}
-	changes := []kv.Change{{Key: kv.MayBeOldKey}}
+	changes, doubt := []kv.Change{{Key: kv.MayBeOldKey}, {Key: kv.IsOldKey}}, mayBeOld
+	if rc.Disk.Get(kv.IsOldKey) != nil {
+		doubt |= isOld
+	}
+	rc.Disk.Scan(kv.Prefixed(stampsPrefix), func(key, stamp []byte) bool {
+		if len(stamp) == 8 {
+			changes = append(changes, kv.Change{Key: slices.Clone(key), Value: binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(stamp)|uint64(doubt))})
+		}
+		return true
+	})
 	for _, record := range records {
 		if record.Duty == wire.DutyFollow || record.Duty == wire.DutyCopy {
 			arc := record.Lineage.Cohort.Arc.Arc
-			changes = append(changes, stampAt(arc, rc.lastStamp(arc)|mayBeOld))
+			changes = append(changes, stampAt(arc, rc.lastStamp(arc)|doubt))
 		}
 	}
 	rc.Disk.Write(changes)
@@ -111,7 +124,7 @@ func (rc *recovery) seatLapsed(cohort *lineage.Cohort) bool {
 }
 
 func (rc *recovery) longAway(cohort *lineage.Cohort) bool {
-	stamp := rc.lastStamp(cohort.Arc.Arc) &^ mayBeOld
+	stamp := rc.lastStamp(cohort.Arc.Arc) &^ doubtBits
 	signs := []wire.Time{stamp, cohort.Start.Time, identity.Resumed(rc.Trust.Charter())}
 	return cohort.Seat(rc.self) >= 0 && stamp != 0 &&
 		!slices.ContainsFunc(signs, func(sign wire.Time) bool { return rc.within(revival.LapseAfter, sign) })
@@ -171,7 +184,7 @@ func (rc *recovery) seekWord(h *holding, r *roll) {
 	if !fresh {
 		r = &roll{Roll: revival.NewRoll(rc.Host, rc.Trust, rc.self, h.cohort.Cohort), empty: map[wire.Key]bool{}}
 		if rc.doubts(h.arc()) {
-			r.ShownSuffices = !rc.longAway(h.cohort.Cohort)
+			r.WentBack = rc.lastStamp(h.arc())&isOld != 0
 			r.Shown = func(member wire.Key) bool {
 				now := rc.arcs.holdingOf(h.cohort.ID)
 				return r.empty[member] || now != nil && now.replica != nil && now.replica.HeardFrom(member)
@@ -204,6 +217,13 @@ func (rc *recovery) heardWord(h *holding) {
 	}
 }
 
+// moved has a doubt end as soon as its holding has caught up, or the next start would bring the wait back.
+func (rc *recovery) moved(h *holding) {
+	if !h.lapsed() && !h.halted() && h.replica.Current() && rc.doubts(h.arc()) {
+		rc.lapses.alarm.Within(0)
+	}
+}
+
 func (rc *recovery) lapseWarning(h *holding) string {
 	var silent string
 	if r := rc.lapses.rolls[h.cohort.ID]; r != nil {
@@ -215,9 +235,15 @@ func (rc *recovery) lapseWarning(h *holding) string {
 	if rc.doubts(h.arc()) {
 		why = "most of its voters' machines have restarted, and if their disks went back to snapshots, only a missing member may have the last writes"
 	}
+	if rc.lastStamp(h.arc())&isOld != 0 {
+		why = "its disk has gone back to a snapshot, and too few voters are known to have kept theirs"
+	}
 	remedy := fmt.Sprintf("this release's `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", revival.LapseAfter.Hours())
 	if r := rc.lapses.rolls[h.cohort.ID]; r != nil && !r.CouldServe(h.replica.Seated()) {
 		remedy = fmt.Sprintf("`ringcohort recover '%s'`", h.arc())
+	}
+	if silent == "" && rc.lastStamp(h.arc())&isOld != 0 {
+		return fmt.Sprintf("this peer does not vote in arc %s: %s. Put the newer disks back. To give up what they have, the stewards run %s", h.arc(), why, remedy)
 	}
 	return fmt.Sprintf("this peer does not vote in arc %s: %s. "+
 		"Check the clock and the network, and start or upgrade these members:%s. If some are gone for good, the stewards run %s", h.arc(), why, silent, remedy)
@@ -237,11 +263,12 @@ func (rc *recovery) onHaltQuery(from host.Sender, query *wire.HaltQuery) {
 	}
 }
 
-// lacksOwnCopy reports whether the peer is a member that can answer no probe. It says so by sending the query back.
+// lacksOwnCopy reports whether the peer is a member that has nothing to show. It says so by sending the query back.
+// One that is replacing its copy can answer no probe either, but may be the last that knows of a saved write.
 func (rc *recovery) lacksOwnCopy(arc ring.Arc) bool {
 	newest := rc.locator.newestAt(arc.Start)
 	return newest != nil && newest.Has(rc.self) && !slices.ContainsFunc(rc.arcs.overlapping(arc), func(h *holding) bool {
-		return h.replica != nil && !newest.Outranks(h.cohort.Cohort)
+		return !newest.Outranks(h.cohort.Cohort) && (h.whole() || blocklog.KnowsCertificate(rc.Disk, h.cohort.ID))
 	})
 }
 

@@ -6,15 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 func TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FJ11") {
-		return
-	}
 	w := oneArc(t, simring.Servers(4), 0)
 	w.put("k", "old")
 	w.Run(3 * time.Second)

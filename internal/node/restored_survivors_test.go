@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -77,9 +76,6 @@ func TestVotersThatAreTooFewToServeDoNotAskForAnAcceptedOutage(t *testing.T) {
 
 // Two survivors go back to before they halted, and meet the three voters that the recovery left out.
 func TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration(t *testing.T) {
-	if openbug.Fails(t, "FJ10") {
-		return
-	}
 	w, survivors := fourOfSeven(t)
 	one, other := survivors[0].Disk().Backup(), survivors[1].Disk().Backup()
 	s := w.newSteward("k")
@@ -95,11 +91,35 @@ func TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration(t *testing.T) {
 	w.expectRefused(w.NewApp("shop"), "k")
 }
 
+// Every member answers, and two say that they have halted. The checkpoint is still being signed.
+func TestRestoredSurvivorsServeNobodyBesideOnesThatHaveHalted(t *testing.T) {
+	w, survivors := fourOfSeven(t)
+	restore := snapshotAll(survivors[:2])
+	w.newSteward("k").plan()
+	cutPower(w.Peers)
+	restore()
+	restartAll(w.Peers)
+	w.Run(time.Minute)
+	w.expectRefused(w.NewApp("shop"), "k")
+}
+
+func TestVotersRebootInTurnBesideADeadOne(t *testing.T) {
+	t.Parallel()
+	for voters := 5; voters <= 7; voters++ {
+		w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(voters), Arcs: 1, Settings: wire.Settings{Voters: uint8(voters), ArcPeers: 1000}})
+		seats := w.voters("k")
+		seats[voters-1].Kill()
+		for _, p := range seats[:voters-1] {
+			p.PowerOff()
+			p.Restart()
+			w.Run(10 * time.Second)
+			w.put("k", "v")
+		}
+	}
+}
+
 func TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FJ13") {
-		return
-	}
 	w := oneArc(t, simring.Servers(4), 0)
 	w.put("k", "old")
 	cutPower(w.Peers)
@@ -111,4 +131,29 @@ func TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed(t *testing.T) {
 	restartAll(w.Peers[1:])
 	w.Run(15 * time.Second)
 	w.expect("k", "saved")
+}
+
+// A voter's snapshot is from a time when it had given the arc up. It copies the arc again from voters that went back too.
+func TestASnapshotFromBetweenTwoSeatsMakesNoSurvivor(t *testing.T) {
+	t.Parallel()
+	w := oneArc(t, simring.Servers(5), 0)
+	w.put("k", "old")
+	twice := w.voters("k")[0]
+	twice.SetCapacity(0)
+	require.True(t, w.Await(time.Hour, func() bool { return twice.Holding(0) == nil }))
+	restoreOne := snapshotAll([]*simring.Peer{twice})
+	twice.SetCapacity(1 << 40)
+	w.voters("k")[0].Leave()
+	require.True(t, w.Await(time.Hour, func() bool { return slices.Contains(w.voters("k"), twice) }))
+	w.Run(time.Minute)
+	others := slices.DeleteFunc(w.voters("k"), func(p *simring.Peer) bool { return p == twice })[:2]
+	restoreOthers := snapshotAll(others)
+	w.put("k", "saved")
+	cutPower(w.Peers)
+	restoreOne()
+	restoreOthers()
+	restartAll(append(others, twice))
+	w.Run(2 * time.Minute)
+	require.False(t, twice.Holding(0).Copying)
+	require.Zero(t, w.newSteward("k").plan().Survivors)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -17,6 +19,19 @@ import (
 func cutPower(peers []*simring.Peer) {
 	for _, p := range peers {
 		p.PowerOff()
+	}
+}
+
+// snapshotAll gives the way back to some peers' present disks.
+func snapshotAll(peers []*simring.Peer) (restore func()) {
+	var backups []*kv.Memory
+	for _, p := range peers {
+		backups = append(backups, p.Disk().Backup())
+	}
+	return func() {
+		for i, p := range peers {
+			p.Disk().Restore(backups[i])
+		}
 	}
 }
 
@@ -131,4 +146,80 @@ func TestVotersWhoseDisksMayHaveGoneBackAreNotSurvivors(t *testing.T) {
 	s.publish(plan.Revived)
 	w.Run(10 * time.Second)
 	w.expect("k", "old")
+}
+
+// The others may have gone back to snapshots, and the stewards who revoke it may know nothing of that.
+func TestRevokingTheLastHolderDoesNotEndTheWaitForIt(t *testing.T) {
+	t.Parallel()
+	w := oneArc(t, simring.Servers(4), 0)
+	w.put("k", "saved")
+	w.Run(3 * time.Second)
+	cutPower(w.Peers)
+	restartAll(w.Peers[1:])
+	next := *w.Peers[1].Trust.Charter()
+	next.Serial, next.Revoked = next.Serial+1, []wire.Key{w.Peers[0].ID()}
+	w.newSteward("k").tellAll(&wire.Checkpoints{Chain: []wire.SignedCharter{w.Genesis.Sign(next)}})
+	w.Run(time.Minute)
+	w.app = w.NewApp("shop")
+	w.expectRefused(w.app, "k")
+	w.acceptOutage(w.Now())
+	w.Run(15 * time.Second)
+	w.expect("k", "saved")
+}
+
+// The last holder was mending its data when the others went back, and its copy cannot end.
+func TestAHolderThatIsMendingItsCopyDoesNotSayThatItHasNone(t *testing.T) {
+	t.Parallel()
+	w := oneArc(t, simring.Servers(4), 0)
+	w.fill(20)
+	w.put("k", "old")
+	w.Run(time.Minute)
+	last, others := w.voters("k")[3], w.voters("k")[:3]
+	restore := snapshotAll(others)
+	w.put("k", "saved")
+	w.Run(3 * time.Second)
+	w.pass = func(_, to *sim.Host, m wire.Message) bool {
+		_, piece := m.(*wire.CopyPiece)
+		return !piece
+	}
+	rot(t, last, 2)
+	w.nextDay()
+	require.True(t, w.Await(2*time.Minute, func() bool { return last.Holding(0).Copying }))
+	cutPower(others)
+	restore()
+	restartAll(others)
+	w.Run(time.Minute)
+	neverOld(t, w.NewApp("shop"))
+}
+
+// The machines have not rebooted, so each witness shows that its disk has gone back.
+func TestVotersThatKnowThatTheirDisksWentBackNeedOneThatDoesNot(t *testing.T) {
+	t.Parallel()
+	for restored := 3; restored <= 4; restored++ {
+		w := oneArc(t, simring.Servers(4), 0)
+		w.put("k", "old")
+		w.Run(3 * time.Second)
+		restore := snapshotAll(w.Peers[:restored])
+		w.put("k", "saved")
+		cutPower(w.Peers[restored:])
+		killAll(w.Peers[:restored])
+		restore()
+		for _, p := range w.Peers[:restored] {
+			p.Disk().Write([]kv.Change{{Key: kv.MayBeOldKey, Value: []byte{1}}, {Key: kv.IsOldKey, Value: []byte{1}}})
+		}
+		restartAll(w.Peers)
+		w.Run(time.Minute)
+		if w.app = w.NewApp("shop"); restored == 3 {
+			w.expect("k", "saved")
+			continue
+		}
+		cutPower(w.Peers)
+		restartAll(w.Peers)
+		w.Run(time.Minute)
+		w.expectRefused(w.app, "k")
+		require.True(t, warns(w.Peers[0], "has gone back"))
+		w.acceptOutage(w.Now())
+		w.Run(15 * time.Second)
+		w.expect("k", "old")
+	}
 }

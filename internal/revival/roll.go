@@ -25,10 +25,10 @@ type Roll struct {
 	query  wire.HaltQuery
 	began  time.Time
 	heard  map[wire.Key]bool
-	// Shown, if set, must also hold of a member before the roll has all of its word.
+	// Shown is set by a voter that doubts its disk. It must also hold of a member before the roll has all of its word.
 	Shown func(member wire.Key) bool
-	// ShownSuffices is for a voter that has not been away for long, and doubts only its disk.
-	ShownSuffices bool
+	// WentBack is set by one that knows. All the others may have too, so one that is seated must be among them.
+	WentBack bool
 }
 
 // NewRoll has heard from nobody but self.
@@ -45,26 +45,36 @@ func (r *Roll) Stale() bool { return r.host.Now().Sub(r.began).Abs() > rollLife 
 // Settled reports whether the generation stands. seated has a bit for each voter that has said, since the roll
 // began, that it still votes. Half a super-majority of those is more than f, so one is honest and saw the arc work
 // lately. The arc must also be able to work now, or a minority could vouch for each other in turn for ever.
+//
+// A voter that doubts its disk may have forgotten its own halt, so it needs a majority. Every recovery halts one of those.
 func (r *Roll) Settled(seated uint64) bool {
-	return len(r.Open()) == 0 || 2*bits.OnesCount64(seated) >= r.cohort.Quorum() && r.CouldServe(seated)
+	vouched := 2*bits.OnesCount64(seated) >= r.cohort.Quorum()
+	if r.Shown != nil {
+		vouched = excessOverMinority(&r.cohort.Cohort, func(voter wire.Key) bool { return seated&(1<<r.cohort.Seat(voter)) != 0 }) > 0
+	}
+	return len(r.Open()) == 0 && (!r.WentBack || seated != 0) || vouched && r.CouldServe(seated)
 }
 
 // CouldServe reports whether a super-majority of the voters are there, lapsed ones included.
 func (r *Roll) CouldServe(seated uint64) bool {
 	present := 0
 	for seat, voter := range r.cohort.Voters {
-		if seated&(1<<seat) != 0 || r.heard[voter.ID] || r.ShownSuffices && r.Shown(voter.ID) {
+		if seated&(1<<seat) != 0 || r.heard[voter.ID] {
 			present++
 		}
 	}
 	return present >= r.cohort.Quorum()
 }
 
-// Open has a query for each member whose word is missing. A revoked member cannot give one.
+// Open has a query for each member whose word is missing. A revoked member cannot give one, and will take part in no recovery.
+// But it may have the last copy of a write, so only an accepted outage ends the wait of a voter that doubts its disk.
 func (r *Roll) Open() (queries []*wire.HaltQuery) {
 	for _, member := range r.cohort.Members() {
-		shown := r.Shown == nil || member.ID == r.query.Asker || r.Shown(member.ID)
-		if (!r.heard[member.ID] && !r.ShownSuffices || !shown) && !r.trust.Revoked(member.ID) {
+		whole := r.heard[member.ID] || r.trust.Revoked(member.ID)
+		if r.Shown != nil && member.ID != r.query.Asker {
+			whole = r.heard[member.ID] && r.Shown(member.ID)
+		}
+		if !whole {
 			query := r.query
 			query.Member = member.ID
 			queries = append(queries, &query)

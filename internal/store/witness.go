@@ -19,6 +19,7 @@ import (
 // A snapshot takes the mark back with everything else. So the number of the last synced write also goes in a file that is only
 // in the machine's memory, beside an id that the store draws at each start. A store that agrees with that witness has not gone back.
 // Any other may have, and notes kv.MayBeOldKey: so it is after each reboot, and on systems that have no such place.
+// One that is behind its witness has, and also notes kv.IsOldKey.
 
 var runKey = []byte("vr")
 
@@ -46,7 +47,7 @@ func (s *Store) askWitness(ranSinceBoot bool) error {
 	_, _ = rand.Read(run)
 	dir, _ := filepath.Abs(s.config.Dir)
 	s.witness.record = slices.Concat(run, make([]byte, 8), []byte(dir))
-	changes, said := []kv.Change{{Key: runKey, Value: run}}, make([]byte, witnessBytes)
+	changes, said := []kv.Change{{Key: runKey, Value: run}}, make([]byte, len(s.witness.record))
 	if place := s.config.WitnessDir; place != "" {
 		sweepWitnesses(place)
 		if file, err := os.OpenFile(filepath.Join(place, s.witnessName(dir)), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
@@ -56,10 +57,13 @@ func (s *Store) askWitness(ranSinceBoot bool) error {
 		}
 	}
 	// Version 0.4 kept no witness. If there is one all the same, the disk is a snapshot from before the upgrade.
-	upgraded := s.Get(runKey) == nil && ranSinceBoot && s.witness.file != nil && bytes.Equal(said, make([]byte, witnessBytes))
-	agrees := bytes.Equal(said[:runBytes], s.Get(runKey)) && s.written >= binary.BigEndian.Uint64(said[runBytes:])
-	if !agrees && !upgraded {
+	upgraded := s.Get(runKey) == nil && ranSinceBoot && s.witness.file != nil && bytes.Equal(said[:witnessBytes], make([]byte, witnessBytes))
+	behind := s.written < binary.BigEndian.Uint64(said[runBytes:])
+	if agrees := bytes.Equal(said[:runBytes], s.Get(runKey)) && !behind; !agrees && !upgraded {
 		changes = append(changes, kv.Change{Key: kv.MayBeOldKey, Value: []byte{1}})
+	}
+	if behind && s.Get(runKey) != nil && string(said[witnessBytes:]) == dir {
+		changes = append(changes, kv.Change{Key: kv.IsOldKey, Value: []byte{1}})
 	}
 	if err := s.writeAtStart(changes); err != nil {
 		return err

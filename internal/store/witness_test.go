@@ -17,26 +17,27 @@ func TestOnlyAWitnessInMemoryVouchesForADisk(t *testing.T) {
 	t.Parallel()
 	memory, dir := t.TempDir(), t.TempDir()
 	// run gives a snapshot from the middle of a run, and what a crash leaves at its end.
-	run := func(disk *vfs.MemFS, doubted bool, why string) (middle, end *vfs.MemFS) {
+	run := func(disk *vfs.MemFS, doubted, known bool, why string) (middle, end *vfs.MemFS) {
 		s, err := Open(Config{Dir: dir, Owner: []byte("peer"), NoticeCopies: true, WitnessDir: memory, FS: disk, Post: func(f func()) { f() }})
 		require.NoError(t, err)
 		defer func() { require.NoError(t, s.Close()) }()
 		require.Equal(t, doubted, s.Get(kv.MayBeOldKey) != nil, why)
+		require.Equal(t, known, s.Get(kv.IsOldKey) != nil, why)
 		write := func() *vfs.MemFS {
 			synced := make(chan struct{})
-			s.Write([]kv.Change{{Key: kv.MayBeOldKey}})
+			s.Write([]kv.Change{{Key: kv.MayBeOldKey}, {Key: kv.IsOldKey}})
 			s.AfterSync(func() { close(synced) })
 			<-synced
 			return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
 		}
 		return write(), write()
 	}
-	_, end := run(vfs.NewCrashableMem(), true, "a first start")
-	middle, end := run(end, false, "a crash")
-	run(middle, true, "a snapshot")
-	_, end = run(end, true, "the disk from before that restore")
+	_, end := run(vfs.NewCrashableMem(), true, false, "a first start")
+	middle, end := run(end, false, false, "a crash")
+	run(middle, true, true, "a snapshot")
+	_, end = run(end, true, true, "the disk from before that restore")
 	memory = t.TempDir()
-	run(end, true, "a reboot")
+	run(end, true, false, "a reboot")
 
 	require.NoError(t, os.Remove(dir))
 	path := filepath.Join(memory, "70656572.witness")

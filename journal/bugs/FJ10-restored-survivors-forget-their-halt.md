@@ -1,14 +1,24 @@
-# FJ10: survivors that go back to before their halt let the replaced generation serve
-
-**Open.** If some of a recovery's survivors go back to snapshots from before it, and meet only the voters that it left out, the replaced cohort can serve old values and confirm writes that are lost. That needs no `--accept-loss`.
-
-**Concerns** saved data.
+# FJ10: survivors that went back to before their halt let the replaced generation serve
 
 **Found by** a tester of the fixes to recovery, on real processes.
 
-**Cause.** A snapshot erases the halt. The voter [doubts its disk](K3-old-disks.md), but takes the word of f + 1 seated voters. Those may be the ones that were left out, if their machines have not restarted and 12 hours have not passed.
+**Showed.** Two of a recovery's four survivors went back to snapshots from before it, and met only the three voters that it left out. The replaced cohort served old values, and confirmed writes that were lost. That needed no `--accept-loss`.
 
-**Test.** `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration`, marked.
+**Cause.** A snapshot erases the halt. The voter [doubted its disk](K3-old-disks.md), but took the word of f + 1 seated voters, which those left out can be.
 
-**To try.** Have `Roll.Settled` demand a seated majority for such a voter, since every recovery halts one. In a trial, this test then passed, as did the node's tests of power cuts and the searching liar.
-It still needs its model, and the scenarios and trials with power cuts. An arc would wait for every member once 10 voters of 19 had rebooted or were away, and not 13. With four voters, one dead and one rebooted would be enough half of the time.
+**Fix.** Such a voter needs a seated majority, as a recovery counts one, so one of them would have halted. Failing that, every member must say that it has not halted.
+It had been enough that each showed its copy, which a halted one does while the stewards are asking. `models/halts.pml` refutes that, f + 1, and any half.
+
+**Tests.** `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` fails without it. `TestRestoredSurvivorsServeNobodyBesideOnesThatHaveHalted` and `TestVotersRebootInTurnBesideADeadOne` guard what already held.
+
+**Cost.** An arc that lacks a member waits for it once 10 voters of 19 have rebooted or are away together, and not 13. Five voters or more can still reboot in turn beside a dead one.
+Four cannot: if the dead voter or the rebooted one has the last seat, the arc waits for `checkpoint --accept-outage`. Those two could have been recovered without loss, and the other two would see no difference.
+An upgrade with no reboot raises no doubt.
+
+| Also weighed, for four voters | Why not |
+|---|---|
+| Take the word of any two | It leaves the loss |
+| Recover two of four only after a write-off | Every recovery of a small ring would need one, and a wrong one would leave the loss |
+| Let the two vouch only in an outage's first minutes | A recovery takes seconds |
+
+**Limit of the bound.** A survivor that goes back and a liar together can still do it, as two liars can. `recover` says how many it bears.

@@ -1,11 +1,11 @@
-# FJ11: restored voters that cannot catch up do not say so
-
-**Open.** If most voters go back to snapshots that are older than the blocks which the rest keep, `status` blames missing peers though all run. Only `recover --accept-loss` helps, with every peer running. Nothing is lost.
-
-**Concerns** stewards.
+# FJ11: restored voters that could not catch up did not say so
 
 **Found by** a tester of the fixes to recovery, on real peers.
 
-**Cause,** by reading. The right warning is given only while no copy is under way, and these voters have begun one that too few can vouch for. No fix was tried.
+**Showed.** Most voters went back to snapshots that were older than the blocks which the rest kept. `status` blamed missing peers, though all ran.
 
-**Test.** `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer`, marked.
+**Cause.** A voter that waits and lacks blocks gave no warning of its own until 36 fetches had failed. A copy, which was suspected, played no part.
+
+**Fix.** It says that it lacks saved writes as soon as it would have said that the arc is out.
+
+**Test.** `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer`.

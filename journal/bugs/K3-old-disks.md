@@ -1,6 +1,6 @@
 # K3: restored homes outvoted the holders that had the saved writes
 
-**Open.** If every member of an arc's cohort, or of a former one, goes back to a snapshot of its disk, or a super-majority to snapshots that include the machines' memory, the arc serves the older state and loses saved writes. Only [clients that remember](R440-clocks-restored-too.md) the newer state refuse it.
+**Open.** If every member of an arc's cohort, or of a former one, goes back to a snapshot of its disk and some reboot, the arc serves the older state and loses saved writes. So it does if a super-majority go back, and a majority still run version 0.4 or take their machines' memory back too. Only [clients that remember](R440-clocks-restored-too.md) the newer state refuse it.
 
 **Concerns** saved data.
 
@@ -65,3 +65,20 @@ Keeping copies instead of giving them up ([R32](R32-backups-of-an-earlier-epoch.
 **Tests of the wait.** `TestRestoredVotersWaitForTheLastHolderOfASavedWrite`, `TestOnlyANewCheckpointEndsTheWaitForAMemberThatAPowerCutTook`, `TestOnlyAWitnessInMemoryVouchesForADisk`.
 
 **What failed.** At first a standby that had itself restarted showed no certificate, since only a vote saves one. It now shows that of its last commit. Voters that waited together also probed each other ten times a second.
+
+## When no member has a witness
+
+A reviewer held that the arc could wait for the stewards whenever no member has a witness. That was built in two strengths.
+
+| A voter also needs one that is seated | Result |
+|---|---|
+| if its witness shows that its disk went back | **Taken.** A return of every disk with no reboot, as with LVM or ZFS, now waits for `checkpoint --accept-outage`. No sound run looks like that |
+| after any reboot | Not taken. It broke 8 tests of the node, among them `TestWholeRingSurvivesPowerLoss` and the power cuts at each step of a handoff and a split |
+
+The second leaves every arc out after a power cut of the whole ring, with every holder back and every write on its disk, until a council signs. So would each restart of a ring on a system with no witness.
+The brief has saved writes survive any restart, with no central party. And the wait saves no write, since no disk has it: the stewards know no more than the voters, unless they made the snapshots.
+One who did has a way to say so, which is to delete `data.synced`. Only for a former cohort would it help, and there the voters already ask their neighbours.
+
+Voters of version 0.4 doubt nothing, and answer as a sound voter does. Not counting them would stop an arc with one dead member part-way through any upgrade that reboots, or that replaces containers.
+
+**Tests.** `TestVotersThatKnowThatTheirDisksWentBackNeedOneThatDoesNot`. `TestRestoredVotersThatDoubtNothingVouchForNobody` is marked.

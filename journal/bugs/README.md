@@ -105,9 +105,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FJ6](FJ6-an-old-standby-showed-no-blocks.md) | a restarted standby of 0.4 ended restored voters' wait without showing its blocks | fixed | `TestASlowVoterFetchesWhatItMissedOnce` |
 | [FJ8](FJ8-clients-forgot-a-later-epoch.md) | clients that remembered still accepted an older state (also FJ9) | fixed | `TestAWriterRefusesAnArcThatHasGoneBackToAnEarlierEpoch` |
 | [FK1](FK1-laggards-kept-a-dead-voter-seated.md) | newcomers that lagged kept a dead voter seated | fixed | `TestNewcomersThatLagKeepNoDeadVoterSeated` |
-| [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that go back to before their halt let the replaced generation serve | **open** | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
-| [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that cannot catch up do not say so | **open** | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
-| [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brings the wait back | **open** | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
+| [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
+| [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
+| [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
 | [G1](G1-kept-complaints.md) | a liar kept complaints, and took the role back from every successor | fixed | `TestKeptComplaintsDoNotGiveALiarTheRoleForEver` |
 | [G2](G2-ballast.md) | one large pending entry excused a censor | fixed | `TestLyingPeersCannotFillTheWindowForAppsWrites` |
 | [G3](G3-no-receipts.md) | a coordinator committed every write and let none have a receipt | fixed | `TestACoordinatorThatLetsNoReceiptBeMadeIsReplaced` |
@@ -348,6 +348,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R92](R92-waiter-in-a-standstill.md) | a request that gave up keeps a key busy while its arc's time stands still | fixed | `TestRequestsThatGaveUpHoldNoKeyOnceALeapHasSettled` |
 | [R93](R93-pause-uses-up-the-window.md) | a pause of the whole ring cost newcomers their votes | fixed | `TestAPauseOfTheWholeRingDoesNotCostANewcomerItsVote` |
 | [RC1](RC1-restored-survivors.md) | a recovery from snapshots said that every saved write was kept | fixed | `TestVotersWhoseDisksMayHaveGoneBackAreNotSurvivors` |
+| [RC2](RC2-a-mending-holder-said-it-had-nothing.md) | a holder that was mending its copy said that it had none | fixed | `TestAHolderThatIsMendingItsCopyDoesNotSayThatItHasNone` |
+| [RC3](RC3-a-snapshot-between-two-seats.md) | a snapshot from between two seats raised no doubt | fixed | `TestASnapshotFromBetweenTwoSeatsMakesNoSurvivor` |
+| [RC4](RC4-a-revocation-ended-the-wait.md) | revoking the last holder ended the wait for it | fixed | `TestRevokingTheLastHolderDoesNotEndTheWaitForIt` |
+| [RC5](RC5-a-merge-dropped-an-accepted-outage.md) | a merge of checkpoints dropped an accepted outage | fixed | `TestNoCheckpointThatMissedAnAcceptedOutageDropsIt` |
 | [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | **open** | `TestASleeperThatRetiredKeysHaveFedRejoins` |
 | [R101](R101-forgotten-commit.md) | a holder that crashed forgot that its last block was committed | fixed | `TestAHolderThatCrashesKnowsWhatItHadCommitted` |
 | [R102](R102-newcomers-give-up-their-seats.md) | an outage during a handoff could stop an arc for good, with every voter up | fixed | `TestAnArcOutlivesOutagesAtEachStepOfAHandoff` |

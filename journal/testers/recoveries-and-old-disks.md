@@ -41,9 +41,9 @@ About 60 directed runs gave the finds. Each find repeated. Each has a control th
 
 These come from reading the code, but for the last.
 
-- A merge of two checkpoints can drop the clause of `--accept-outage`, and with it the 12-hour guard on recoveries.
-- A snapshot from when a peer had released an arc carries no doubt. Seated again, that peer may count as sound.
-- A holder that is replacing its copy says that it has none, which can end the others' wait.
-- Restored voters of 0.4 count as seated, so they can vouch for upgraded ones.
-- A plain `revoke` of the missing member ends the wait, with no warning about snapshots.
+- A merge of two checkpoints can drop the clause of `--accept-outage`, and with it the 12-hour guard on recoveries. True, and fixed as RC5.
+- A snapshot from when a peer had released an arc carries no doubt. Seated again, that peer may count as sound. True, and fixed as RC3.
+- A holder that is replacing its copy says that it has none, which can end the others' wait. True, and fixed as RC2.
+- Restored voters of 0.4 count as seated, so they can vouch for upgraded ones. True, and part of K3.
+- A plain `revoke` of the missing member ends the wait, with no warning about snapshots. True, and fixed as RC4.
 - If all voters reboot after step 2 of a recovery, a repeated step 2 counts no survivor, though all are back. The first draft can still be signed.
