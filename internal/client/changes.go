@@ -94,7 +94,24 @@ type changed struct {
 	void bool
 }
 
+// changes first asks for names alone in a group that has only its own key. That has no log, so each page would bring the value again.
 func (c *Client) changes(group string, from logCursor, limit int, values bool, timeout time.Duration, done func(changed, error)) (cancel func()) {
+	if !values || from.Height != 0 || from.Own == 0 {
+		return c.askChanges(group, from, limit, values, timeout, done)
+	}
+	deadline := c.host.Elapsed() + timeout
+	var stop func()
+	stop = c.askChanges(group, from, limit, false, timeout, func(page changed, err error) {
+		if err != nil || page.empty() {
+			done(page, err)
+		} else {
+			stop = c.askChanges(group, from, limit, true, deadline-c.host.Elapsed(), done)
+		}
+	})
+	return func() { stop() }
+}
+
+func (c *Client) askChanges(group string, from logCursor, limit int, values bool, timeout time.Duration, done func(changed, error)) (cancel func()) {
 	op := wire.Op{Kind: wire.OpList, Name: wire.Name{Group: from.Group, Key: from.After}, Amount: wire.WantChangedNames, Awaits: from.Own}
 	if values {
 		op.Amount = wire.WantChanges

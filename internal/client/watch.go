@@ -45,7 +45,7 @@ type keyWatch struct {
 	stopRead       func()
 	began          time.Duration
 	vain, failures int
-	// halvings makes a group's pages smaller.
+	// halvings makes its pages smaller.
 	halvings int
 	// unhinted is whether it has found a change that no voter has mentioned since.
 	unhinted bool
@@ -191,8 +191,23 @@ func (w *keyWatch) newestHistory() uint32 {
 	return w.history
 }
 
+// fitPages keeps a page to what the line carries in a timeout. A small one that was quick shows little, unless it was full.
+func (w *keyWatch) fitPages(took time.Duration, full bool) {
+	const afterTimeout, toOneKey = 4, 9
+	if took >= w.timeout {
+		w.halvings = min(w.halvings+afterTimeout, toOneKey)
+	} else if full && took < w.timeout/4 {
+		w.halvings = max(w.halvings-1, 0)
+	}
+}
+
+// readTimeout doubles with each failure, since the line may be too slow to carry the answer in time.
+func (w *keyWatch) readTimeout() time.Duration { return w.timeout << w.failures }
+
 func (w *keyWatch) ask(get Txn, then func(Result)) {
-	w.stopRead = w.client.Do(get, w.timeout, func(reply Reply, err error) {
+	asked := w.client.host.Elapsed()
+	w.stopRead = w.client.Do(get, w.readTimeout(), func(reply Reply, err error) {
+		w.fitPages(w.client.host.Elapsed()-asked, err == nil && reply.Results[0].More && len(reply.Results[0].Items) > 0)
 		if w.stopRead = nil; err != nil {
 			w.fail(err)
 		} else {
@@ -202,7 +217,7 @@ func (w *keyWatch) ask(get Txn, then func(Result)) {
 }
 
 func (w *keyWatch) askAfter(list *Result, then func(Result)) {
-	w.ask(Txn{Ops: []Op{{Kind: OpGet, Key: w.key, Item: list.lastID(), Limit: MaxPageItems}}}, then)
+	w.ask(Txn{Ops: []Op{{Kind: OpGet, Key: w.key, Item: list.lastID(), Limit: MaxPageItems >> w.halvings}}}, then)
 }
 
 // fetch reads the key's contents. Of a list that has only grown since had, which may be nil, it reads the new items alone.
@@ -240,7 +255,7 @@ func (w *keyWatch) readOn(why prompt, list Result, steady bool) {
 
 // readAtOnce is for a list that was edited between its pages. One that is too large for that needs a lull, or else ends the watch.
 func (w *keyWatch) readAtOnce(why prompt, pages Txn) {
-	w.stopRead = w.client.Do(pages, w.timeout, func(reply Reply, err error) {
+	w.stopRead = w.client.Do(pages, w.readTimeout(), func(reply Reply, err error) {
 		w.stopRead = nil
 		switch list, whole := JoinPages(reply); {
 		case whole:

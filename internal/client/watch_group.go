@@ -46,7 +46,7 @@ func (w *keyWatch) readChanges(why prompt) {
 			return
 		}
 		from, asked := w.watchers[i].group.from, w.client.host.Elapsed()
-		w.stopRead = w.client.changes(w.key, from, MaxPageItems>>w.halvings, true, w.timeout, func(page changed, err error) {
+		w.stopRead = w.client.changes(w.key, from, MaxPageItems>>w.halvings, true, w.readTimeout(), func(page changed, err error) {
 			w.fitPages(w.client.host.Elapsed()-asked, page.More)
 			if w.stopRead = nil; err != nil {
 				w.fail(err)
@@ -68,16 +68,6 @@ func (w *keyWatch) readChanges(why prompt) {
 		})
 	}
 	serve()
-}
-
-// fitPages keeps a page to what the line carries in a timeout. A small one that was quick shows little, unless it was full.
-func (w *keyWatch) fitPages(took time.Duration, full bool) {
-	const afterTimeout, toOneKey = 4, 9
-	if took >= w.timeout {
-		w.halvings = min(w.halvings+afterTimeout, toOneKey)
-	} else if full && took < w.timeout/4 {
-		w.halvings = max(w.halvings-1, 0)
-	}
 }
 
 func (w *keyWatch) version() uint64 {
