@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
 
@@ -123,6 +124,7 @@ func (g *gateway) write(w http.ResponseWriter, r request, op ringcohort.Op) erro
 // write's, so a resend meets the one that was applied.
 func (g *gateway) doAtAnyOf(ctx context.Context, write ringcohort.Txn, versions []uint64) (reply ringcohort.Reply, err error) {
 	id := write.RequestID
+	write = client.OneCall(write)
 	fails := func(suffix string, versions ...uint64) bool {
 		try := write
 		try.RequestID, try.Checks = id+suffix, slices.Clone(write.Checks)

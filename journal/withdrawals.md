@@ -45,5 +45,5 @@ The trial sent the whole write again with a deadline 55 s ahead. A withdrawal do
 | The first call is still running | Remember `full` as the id's outcome | Breaks programs that free room and retry, and needs 91 minutes of room |
 | | Anything else | None exists. A call whose messages were all delayed, and a new call after the refusal, send and hear the same |
 
-The chosen rule cannot see voters' clocks that go back between results. At first it also missed a ring's first 18 minutes, in which a client dated writes by the charter and asked nobody.
+The chosen rule could not see voters' clocks that go back between results, so a write that may be a resend now asks whenever its last result is 20 s old. At first it also missed a ring's first 18 minutes, in which a client dated writes by the charter and asked nobody.
 The charter's date now counts as a result that has not been counted on, so it serves for 20 s. Later first contacts cost one block, as they always did in older rings. Most simulated rings are young, so the lab's figures had left that out.

@@ -10,7 +10,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/lanternfield/ringcohort/internal/commit"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -51,7 +50,8 @@ func (c *Client) doWithMembers(given Txn, id RequestID, newID bool, timeout time
 		}
 		done(e.collapse(reply), err)
 	}
-	mayBeResend, deadline, call := writes && !newID, c.host.Elapsed()+timeout, commit.CallNow(c.host)
+	mayBeResend, deadline := writes && !newID, c.host.Elapsed()+timeout
+	e.Txn = BeginCall(e.Txn, c.host)
 	var stop func()
 	stop = withGroups(c, e.groups, writes, timeout, func(reply Reply, err error) {
 		if mayBeResend && errors.Is(err, errRights) {
@@ -61,7 +61,7 @@ func (c *Client) doWithMembers(given Txn, id RequestID, newID bool, timeout time
 		}
 	}, func(left time.Duration, done func(Reply, error)) func() {
 		defer func() { newID = false }()
-		return c.sendSince(call, e.Txn, id, newID, left, done)
+		return c.send(e.Txn, id, newID, left, done)
 	})
 	return func() { stop() }
 }

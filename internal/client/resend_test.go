@@ -28,7 +28,9 @@ func TestAResendWithinTheHourAppliesOnce(t *testing.T) {
 			pay := client.Txn{RequestID: "invoice 17", Ops: []client.Op{{Kind: client.OpAdd, Key: "account", Amount: -30}}}
 			first := r.Elapsed()
 			coordinator.StepClock(-slow)
-			_, err = phone.Go(pay).Wait()
+			firstSending := pay
+			firstSending.FirstSending = true // any other call ends if the arc's time jumps under it
+			_, err = phone.Go(firstSending).Wait()
 			require.NoError(t, err)
 			coordinator.StepClock(slow)
 			runTo := func(minutes time.Duration) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/commit"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -110,6 +112,30 @@ type Txn struct {
 	Ops          []Op
 
 	restores, brief, records, inquires bool
+	// call is shared by the transactions of one call, or nil. It is empty until the first begins.
+	call *sharedCall
+}
+
+type sharedCall struct {
+	commit.Call
+	begun bool
+}
+
+// OneCall makes a transaction's copies the steps of one call, which are run in turn. Each is as old as the first, so
+// none applies after a resend of the call has been refused.
+func OneCall(t Txn) Txn {
+	if t.call == nil {
+		t.call = new(sharedCall)
+	}
+	return t
+}
+
+// BeginCall is OneCall for a call that begins now, unless it has already. It needs only the host's clocks.
+func BeginCall(t Txn, h host.Host) Txn {
+	if t = OneCall(t); !t.call.begun {
+		*t.call = sharedCall{commit.NewCall(h), true}
+	}
+	return t
 }
 
 // Restoring marks a transaction that puts back keys which the app has held, and so may slightly pass its quota.

@@ -191,11 +191,19 @@ func (w *world) fallBehind(by time.Duration) {
 	}
 }
 
+// fallBehindUnseen is fallBehind for a driver that takes its count of the arcs' time for fresh word, and so does not ask again.
+func (w *world) fallBehindUnseen(d *Driver, by time.Duration) {
+	w.fallBehind(by)
+	for _, r := range d.clock.readings {
+		r.time, r.pace.at = r.counted(CallNow(d.host)), CallNow(d.host)
+	}
+}
+
 func TestAWrongClockCostsOneAttempt(t *testing.T) {
 	for _, wrong := range []time.Duration{-time.Minute, 10 * time.Minute} {
 		w, d, x, y := bank(t)
 		misset(d, min(wrong, 0))
-		w.fallBehind(max(wrong, 0))
+		w.fallBehindUnseen(d, max(wrong, 0))
 		w.assumeLife(d)
 		outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
 		require.Equal(t, Committed, outcome.Code, wrong)
@@ -298,7 +306,7 @@ func TestFullIsNeverToldOfANamedWriteWhoseEarlyAttemptApplies(t *testing.T) {
 	for _, withdrawn := range []bool{true, false} {
 		h := newHeldUp(t)
 		key := h.NameIn(h.arcs[0].Context.Arc, 1)
-		h.fallBehind(2 * time.Minute)
+		h.fallBehindUnseen(h.driver, 2*time.Minute)
 		h.machine.mute, h.machine.leaked = false, func(entry wire.Entry) {
 			if changesKey(entry.Signed.Txns[0].Ops[0]) {
 				h.kept = append(h.kept, entry)

@@ -10,33 +10,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-func TestACallWhoseClocksBothStopDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
-	if openbug.Fails(t, "R640") {
-		return
-	}
-	require.Zero(t, sleepThroughFull(t, -2*time.Minute))
-}
-
-func TestACallThatSleepsDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
-	require.Zero(t, sleepThroughFull(t, 0))
-}
-
-// sleepThroughFull has a call sleep for two minutes, in which its resend is refused. It gives how often the write applied.
-func sleepThroughFull(t *testing.T, wrongOnWaking time.Duration) int64 {
-	h := newHeldUp(t)
-	m, key := h.machine, h.NameIn(h.arcs[0].Context.Arc, 1)
-	var outcome Outcome
-	h.driver.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, timeout, func(o Outcome) { outcome = o })
-	h.pass(400 * time.Millisecond)
-	m.sleep(2 * time.Minute)
-	h.arcs[0].Full = true
-	require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
-	h.arcs[0].Full, m.mute, m.wrong = false, false, wrongOnWaking
-	h.busy(3*time.Minute, 10*time.Second)
-	require.NotZero(t, outcome.Code)
-	return h.balance(key)
-}
-
 func TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe(t *testing.T) {
 	if openbug.Fails(t, "J46") {
 		return

@@ -130,8 +130,9 @@ func (r *run) withdrawsOtherSendings(d *courier.Delivery) bool {
 // refusedMeanwhile reports whether an attempt has met such a withdrawal that may be younger than its own call. The
 // call must then end, or it could apply after the other was told `full`. Only a later call may use the id again.
 func (r *run) refusedMeanwhile(d *courier.Delivery) bool {
-	floor, began := resultOf(d).Floor, timeOf(d).Add(-r.call.ageAt(CallNow(r.host)))
-	return !r.call.NewID && txn.Writes(&r.txn) && floor > max(r.latestDeadline, r.floor) && floor.Add(-longestLife) > began
+	floor := resultOf(d).Floor
+	return !r.call.NewID && txn.Writes(&r.txn) && floor > max(r.latestDeadline, r.floor) &&
+		floor.Add(-longestLife) > r.call.beganBy(timeOf(d), CallNow(r.host))
 }
 
 // outlivesWithdrawals reports whether such a withdrawal may have come and lapsed unseen, as it can while a call is cut off.
@@ -140,6 +141,6 @@ func (r *run) outlivesWithdrawals(d date, now Call) bool {
 	if r.call.NewID || !txn.Writes(&r.txn) {
 		return false
 	}
-	r.lastDeadline = d.counted.Add(longestLife - r.call.ageAt(now))
+	r.lastDeadline = r.call.beganBy(d.counted, now).Add(longestLife)
 	return r.lastDeadline < d.counted.Add(minLife)
 }

@@ -60,7 +60,7 @@ func (h *heldUp) playAll() {
 
 func TestSettlingCoversAnEarlierAttemptWithALaterDeadline(t *testing.T) {
 	h := newHeldUp(t)
-	h.fallBehind(3 * time.Minute)
+	h.fallBehindUnseen(h.driver, 3*time.Minute)
 	h.machine.mute, h.machine.leaked = false, func(entry wire.Entry) {
 		if changesKey(entry.Signed.Txns[0].Ops[0]) {
 			h.kept, h.machine.mute = append(h.kept, entry), len(h.kept) > 0

@@ -1,0 +1,103 @@
+package commit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+func TestACallWhoseClocksBothStopDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+	for _, asleep := range []time.Duration{40 * time.Second, 2 * time.Minute} {
+		require.Zero(t, sleepThroughFull(t, asleep, -asleep), asleep)
+	}
+}
+
+func TestACallThatSleepsDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+	require.Zero(t, sleepThroughFull(t, 2*time.Minute, 0))
+}
+
+// sleepThroughFull has a call sleep while its resend is refused. It gives how often the write applied.
+func sleepThroughFull(t *testing.T, asleep, wrongOnWaking time.Duration) int64 {
+	h := newHeldUp(t)
+	m, key := h.machine, h.NameIn(h.arcs[0].Context.Arc, 1)
+	var outcome Outcome
+	h.driver.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, timeout, func(o Outcome) { outcome = o })
+	h.pass(400 * time.Millisecond)
+	m.sleep(asleep)
+	h.arcs[0].Full = true
+	require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
+	h.arcs[0].Full, m.mute, m.wrong = false, false, wrongOnWaking
+	h.busy(3*time.Minute, 10*time.Second)
+	require.NotZero(t, outcome.Code)
+	return h.balance(key)
+}
+
+// The voters' clocks go back after the sender last heard them, so it counts on to a time that they reach minutes later.
+func TestFullStopsASendingThatWasAheadOfClocksWhichWentBack(t *testing.T) {
+	h := newHeldUp(t)
+	key := h.NameIn(h.arcs[0].Context.Arc, 1)
+	h.fallBehind(3 * time.Minute)
+	h.machine.mute, h.machine.leaked = false, func(entry wire.Entry) {
+		if changesKey(entry.Signed.Txns[0].Ops[0]) {
+			h.kept, h.machine.mute = append(h.kept, entry), true
+		}
+	}
+	h.arcs[0].Full = true
+	cancel := h.driver.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, time.Minute, func(Outcome) {})
+	for len(h.kept) == 0 {
+		h.pass(10 * time.Millisecond)
+	}
+	cancel()
+
+	require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
+	h.arcs[0].Full = false
+	h.playAll()
+	require.Zero(t, h.balance(key))
+}
+
+// One call makes two writes, as for a list of tags in If-Match. Its resend gets as far as the second while it sleeps.
+func TestACallsSecondWriteDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+	for _, wrongOnWaking := range []time.Duration{0, -2 * time.Minute} {
+		h := newHeldUp(t)
+		m, key := h.machine, h.NameIn(h.arcs[0].Context.Arc, 1)
+		m.mute = false
+		call, codes := NewCall(m), []Code{}
+		write := func(id wire.ID, op wire.Op) {
+			h.driver.RunSince(call, id, nil, []wire.Op{op}, timeout, func(o Outcome) { codes = append(codes, o.Code) })
+		}
+		write(wire.ID{9}, add(h.x, 0))
+		h.pass(time.Second)
+		m.sleep(2 * time.Minute)
+		h.arcs[0].Full = true
+		require.Equal(t, Full, h.await(h.newDriver(), wire.ID{10}, timeout, add(key, 1)).Code)
+		h.arcs[0].Full, m.wrong = false, wrongOnWaking
+		h.busy(3*time.Minute, 10*time.Second)
+		write(wire.ID{10}, add(key, 1))
+		h.pass(timeout)
+		require.Equal(t, []Code{Committed, Unavailable}, codes)
+		require.Zero(t, h.balance(key))
+	}
+}
+
+// Such a call has heard nothing from the ring when it stops, so it cannot be told from one that is made on waking.
+func TestACallThatStopsBeforeItHasHeardItsArcDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+	if openbug.Fails(t, "R640") {
+		return
+	}
+	h := newHeldUp(t)
+	m, key := h.machine, h.NameIn(h.arcs[0].Context.Arc, 1)
+	h.busy(time.Minute, 10*time.Second)
+	h.arcs[0].out = true
+	h.driver.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, timeout, func(Outcome) {})
+	h.pass(400 * time.Millisecond)
+	m.sleep(2 * time.Minute)
+	h.arcs[0].out, h.arcs[0].Full = false, true
+	require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
+	h.arcs[0].Full, m.mute, m.wrong = false, false, -2*time.Minute
+	h.busy(3*time.Minute, 10*time.Second)
+	require.Zero(t, h.balance(key))
+}
