@@ -35,6 +35,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR6](CR6-sleeper-waits-for-the-wrong-half.md) | a member that missed a split waited for the half that was out | fixed | `TestAMemberThatMissedASplitJoinsTheHalfThatServes` |
 | [CR7](CR7-seated-without-room.md) | a newcomer was seated in an arc that had outgrown its disk | fixed | `TestANewcomerIsNotSeatedInAnArcThatHasOutgrownIt` |
 | [CR9](CR9-a-restarted-leaver-never-finished.md) | a leaver that restarted after its handoff never finished | fixed | `TestALeaverThatRestartsAfterItsHandoffFinishesUnasked` |
+| [CL10](CL10-an-idle-watch-read-its-groups-own-key.md) | an idle watch of a group with only its own key downloaded it every 24 s | fixed | `TestAnIdleWatchOfAGroupWithOnlyItsOwnKeyDoesNotReadItAgain` |
+| [CL11](CL11-a-keys-watch-on-a-slow-line.md) | on a slow line, a key's watch downloaded for ever and gave nothing | fixed | `TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout` |
 | [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
 | [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
 | [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
@@ -520,7 +522,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | fixed | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
 | [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | fixed | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
 | [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | fixed, with a limit | `TestAnOrderIsFoundForTheHardestKnownHistories` |
-| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | **open** | `TestACallThatIsCutOffForLongDoesNotApplyAfterItsResendWasToldFull` |
+| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | **open** | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
 | [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | fixed | `TestEveryAuditOfManyHotKeysFinishes` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
