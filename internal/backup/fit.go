@@ -4,15 +4,26 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
+	"maps"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/members"
+	"github.com/lanternfield/ringcohort/internal/snapshot"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/txnjson"
 )
+
+// An import that stops with `full` half way leaves the app with neither its old keys nor the file's. So it drops
+// nothing unless the file fits by the worst case of all that it cannot know, and it deletes last where there is room for that.
+
+// loanBytes is what to allow, in each arc, for the records of the loans that an import may take.
+const loanBytes = 6 << 10
 
 // footprint is what a file's keys will take, as arcs count it.
 type footprint struct {
@@ -22,6 +33,32 @@ type footprint struct {
 	groups map[string]int64
 	// roster is what the app's members and invitations take now.
 	roster int64
+	keys   map[string]keyPrint
+	// keepsOthers is whether keys that the file lacks stay.
+	keepsOthers bool
+	// atStake is whether lastingBytes found something that the import would drop.
+	atStake bool
+}
+
+type keyPrint struct {
+	bytes  int64
+	digest uint64
+}
+
+var digestSeed = maphash.MakeSeed()
+
+func digestOfContents(r ringcohort.Result) uint64 {
+	if r.Kind == ringcohort.KindCounter {
+		return maphash.Comparable(digestSeed, r.Number)
+	}
+	var digest maphash.Hash
+	digest.SetSeed(digestSeed)
+	maphash.WriteComparable(&digest, r.Kind)
+	maphash.WriteComparable(&digest, maphash.Bytes(digestSeed, r.Value))
+	for _, item := range r.Items {
+		maphash.WriteComparable(&digest, maphash.Bytes(digestSeed, item.Value))
+	}
+	return digest.Sum64()
 }
 
 func (f *footprint) add(key string, want ringcohort.Result) {
@@ -29,11 +66,16 @@ func (f *footprint) add(key string, want ringcohort.Result) {
 		group, bytes := client.Footprint(f.app.File, key, want)
 		f.total += bytes
 		f.groups[group] += bytes
+		if f.keys == nil {
+			f.keys = map[string]keyPrint{}
+		}
+		f.keys[key] = keyPrint{bytes, digestOfContents(want)}
 	}
 }
 
 // measured is the part of the Go client that tells what is stored.
 type measured interface {
+	snapshot.Client
 	Usage(context.Context) (ringcohort.Usage, error)
 	GroupUsage(context.Context, string) (ringcohort.Usage, error)
 }
@@ -60,49 +102,88 @@ func (f *footprint) addUnlisted(ctx context.Context, ring measured, saved, live 
 	return nil
 }
 
-// check refuses a file that would not fit even an empty app.
-func (f *footprint) check(ctx context.Context, c Client, saved, live *records) error {
+// check refuses a file that may not fit. crowded is whether it fits only once the keys that it lacks are deleted.
+func (f *footprint) check(ctx context.Context, c Client, saved, live *records) (crowded bool, err error) {
 	ring, ok := c.(measured)
-	if !ok || f.app == nil {
-		return nil
+	if !ok || len(f.keys) == 0 {
+		return true, nil
 	}
 	for group, bytes := range f.groups {
 		if bytes > txn.MaxGroupBytes {
-			return txnjson.Errorf("too_large", "the file's keys in the group %q take %d bytes, and a group holds at most %d", group, bytes, txn.MaxGroupBytes)
+			return false, txnjson.Errorf("too_large", "the file's keys in the group %q take %d bytes, and a group holds at most %d", group, bytes, txn.MaxGroupBytes)
 		}
 	}
-	if card := &f.app.File.Grant.Card; card.QuotaBytes > 0 && !card.WholeRing { // that is for each arc
-		return nil
+	usage, err := ring.Usage(ctx)
+	if err != nil || usage.QuotaBytes == 0 {
+		return false, err
 	}
 	if err := f.addUnlisted(ctx, ring, saved, live); err != nil {
-		return err
+		return false, err
 	}
-	usage, err := ring.Usage(ctx)
-	quota := usage.QuotaBytes
-	if err != nil || quota == 0 || uint64(f.total)+usage.UsedBytes <= quota {
-		return err
+	loads, err := snapshot.Loads(ctx, ring, slices.Collect(maps.Keys(f.keys)), func(key string) int64 { return f.keys[key].bytes })
+	if err != nil {
+		return false, err
 	}
-	lasting, err := f.lastingBytes(ctx, c, int64(usage.UsedBytes))
-	if err == nil && uint64(f.total+lasting) > quota {
-		return txnjson.Errorf("full", "the file's keys take %d bytes, the app's kept request ids and loans %d, and its quota is %d: ask the stewards for more", f.total, lasting, quota)
+	var used int64
+	for _, arc := range loads {
+		used += int64(arc.UsedBytes)
 	}
-	return err
+	quota := int64(min(usage.QuotaBytes, math.MaxInt64))
+	file, spare := f.demand(loads, quota)
+	if file+spare+used <= quota {
+		return false, nil
+	}
+	lasting, err := f.lastingBytes(ctx, c, used)
+	switch atStake := f.atStake || !f.keepsOthers && len(live.Ledgers) > 0; {
+	case err != nil:
+		return false, err
+	case file > quota && (atStake || !f.keepsOthers):
+		return false, txnjson.Errorf("full", "the file's keys take %d bytes, and the app's quota is %d: ask the stewards for more", file, quota)
+	case file+spare+lasting > quota && atStake:
+		return false, txnjson.Errorf("full", "the file may not fit the quota of %d bytes. Its keys take %d, loans between arcs may waste %d, and %d may stay in use: "+
+			"kept request ids, loans' records, and keys that are unreadable or not replaced. Ask the stewards for more. Or, if the app's present keys may be lost, "+
+			"delete them with `import --replace --edited` of an empty file, and then import this one", quota, file, spare, lasting)
+	}
+	return true, nil
 }
 
-// lastingBytes is the part of what the app uses that no key accounts for, and so no deletion frees.
-// It is 0 if the app has no key to lose, or has unreadable ones, whose sizes are not known.
+// demand is what the file takes of the quota, and what loans may waste beside that.
+func (f *footprint) demand(loads []snapshot.Load, quota int64) (file, spare int64) {
+	if card := &f.app.File.Grant.Card; card.QuotaBytes > 0 && !card.WholeRing { // the quota is for each arc
+		return f.roster + slices.MaxFunc(loads, func(a, b snapshot.Load) int { return cmp.Compare(a.KeyBytes, b.KeyBytes) }).KeyBytes, 0
+	}
+	if len(loads) == 1 {
+		return f.total, 0
+	}
+	for _, arc := range loads {
+		spare += max(txn.KeptFromRestores(quota>>arc.Arc.Depth)-arc.KeyBytes, 0)
+	}
+	return f.total, spare + min(int64(len(loads))*loanBytes, loanBytes+2*f.total)
+}
+
+// lastingBytes is the most of what the app uses that the import may not free. The sizes of unreadable keys are not known.
 func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int64, error) {
 	var keys atomic.Int64
-	var unreadable atomic.Bool
+	var atStake atomic.Bool
 	var withSecrets sync.Map
+	stays := func(key string) bool {
+		_, listed := f.keys[key]
+		return f.keepsOthers && !listed
+	}
 	count := func(key string, contents ringcohort.Result) {
 		if group, bytes := client.Footprint(f.app.File, key, contents); !f.app.File.Members || group != client.Roster {
 			keys.Add(bytes)
+			if f.keys[key].digest != digestOfContents(contents) {
+				atStake.Store(true)
+			}
 		}
 	}
 	reads, readsCtx := newFlight(ctx)
 	found, err := scan(ctx, present{c}, noGaps, func(entries []ringcohort.Entry) error {
 		for _, entry := range entries {
+			if stays(entry.Key) {
+				continue
+			}
 			if record, ok := client.ParseRecord(entry.Key); ok && f.app.File.Members && record.Kind != txn.RecordMember {
 				if _, counted := withSecrets.LoadOrStore(record.Of, true); !counted {
 					count(secretsOf(record.Of))
@@ -115,7 +196,7 @@ func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int
 			reads.start(readsCtx, entry.Number*likelyItemBytes, func() error {
 				list, err := present{c}.Get(readsCtx, entry.Key)
 				if errors.Is(err, ringcohort.ErrUnreadable) || client.UnreadableItem(list) != nil {
-					unreadable.Store(true)
+					atStake.Store(true)
 					return nil
 				} else if err == nil {
 					count(entry.Key, list)
@@ -125,10 +206,9 @@ func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int
 		}
 		return nil
 	})
-	if err = cmp.Or(reads.Wait(), err); err != nil || keys.Load() == 0 || unreadable.Load() || len(found.unreadable) > 0 {
-		return 0, err
-	}
-	return max(used-keys.Load()-f.roster, 0), nil
+	err = cmp.Or(reads.Wait(), err)
+	f.atStake = atStake.Load() || len(found.unreadable) > 0
+	return max(used-keys.Load()-f.roster, 0), err
 }
 
 func secretsOf(group string) (key string, contents ringcohort.Result) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
@@ -51,7 +50,7 @@ func TestAFileThatCannotFitReplacesNothing(t *testing.T) {
 	replace := Import{Client: db, Replace: true, Progress: quiet}
 	_, err = replace.Run(t.Context(), strings.NewReader(sample))
 	require.NoError(t, err)
-	requireExactFootprint(t, db, sample)
+	requireExactFootprint(t, db, sample, 0)
 
 	_, err = replace.Run(t.Context(), strings.NewReader(`{"key":"large","value":"`+strings.Repeat("x", 600_000)+`"}`+"\n"))
 	require.ErrorIs(t, err, ringcohort.ErrFull)
@@ -79,8 +78,9 @@ func TestAFileOfTooManySmallKeysReplacesNothing(t *testing.T) {
 	require.True(t, sample == exportRing(t, db), "it changed the keys, and then failed: %v", err)
 }
 
-// requireExactFootprint compares what an import expects a file to take with what arcs count for an app that holds just that.
-func requireExactFootprint(t *testing.T, db *ringcohort.Client, file string) {
+// requireExactFootprint compares what an import expects a file to take with what arcs count for an app that holds just that,
+// and so many bytes of kept ids.
+func requireExactFootprint(t *testing.T, db *ringcohort.Client, file string, ids int64) {
 	size, saved := &footprint{app: members.Behind(db), groups: map[string]int64{}}, newRecords()
 	_, err := eachRecord(t.Context(), strings.NewReader(file), func(_ int, key string, want ringcohort.Result) error {
 		size.add(key, want)
@@ -93,7 +93,7 @@ func requireExactFootprint(t *testing.T, db *ringcohort.Client, file string) {
 		require.NoError(c, size.addUnlisted(t.Context(), db, saved, saved))
 		usage, err := db.Usage(t.Context())
 		require.NoError(c, err)
-		require.EqualValues(c, size.total, usage.UsedBytes)
+		require.EqualValues(c, size.total+ids, usage.UsedBytes)
 		lasting, err := size.lastingBytes(t.Context(), db, size.total+7)
 		require.NoError(c, err)
 		require.EqualValues(c, 7, lasting)
@@ -107,9 +107,6 @@ func TestAFileThatDoesNotFitBesideLoansRecordsReplacesNothing(t *testing.T) {
 
 func TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FI2") {
-		return
-	}
 	replaceAtTheQuota(t, 1)
 }
 

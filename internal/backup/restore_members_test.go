@@ -267,7 +267,7 @@ func TestAnImportCountsMembersRecordsAsArcsDo(t *testing.T) {
 		{Kind: ringcohort.OpAppend, Key: "{board}list"},
 	}})
 	require.NoError(t, err)
-	requireExactFootprint(t, b.backups, b.text(t))
+	requireExactFootprint(t, b.backups, b.text(t), 44) // the phone joined under an id with no date
 }
 
 func TestABackupOfAnUnfinishedRestoreGivesNobodyAFalseBalance(t *testing.T) {

@@ -53,6 +53,9 @@ func WithMargin(ops []wire.Op) []wire.Op {
 	return ops
 }
 
+// KeptFromRestores is the most of its share that an arc will not lend even then, under any live rules.
+func KeptFromRestores(share int64) int64 { return share/keptShare - share/marginShare }
+
 // AskDebt is the op that asks a borrower's arc how many parts it owes a lender, at most. They are its result's Number.
 func AskDebt(lender, borrower wire.ID) []wire.Op {
 	return []wire.Op{{Kind: wire.OpLend, Name: wire.Name{Group: borrower, Key: lender}}}

@@ -11,11 +11,15 @@ const rentFree = 2 * Memory
 
 // rentOf depends on the memo alone, so that dropping one gives back what saving it took. Deadline
 // and Floor are never more than MaxLife past a block that saved it.
-func rentOf(m *wire.Memo, stored int) int64 {
-	if m.Expires > max(m.Deadline, m.Floor).Add(rentFree) {
-		return int64(stored)
+// It includes the record that a lasting id will leave, so that an idle app's usage never grows.
+func rentOf(m *wire.Memo, stored int) (bytes int64) {
+	if m.Lasting != 0 {
+		bytes = usedIDBytes
 	}
-	return 0
+	if m.Expires > max(m.Deadline, m.Floor).Add(rentFree) {
+		bytes += int64(stored)
+	}
+	return bytes
 }
 
 func (b *block) chargeRent(memoKey []byte, growth int64) {

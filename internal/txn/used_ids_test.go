@@ -38,13 +38,14 @@ func TestALastingIDIsRefusedOnceItsOutcomeIsForgotten(t *testing.T) {
 	a.expect(wire.VerdictCommitted, applied)
 	a.expect(wire.VerdictYes, failedElsewhere)
 	a.resolve(failedElsewhere, b.expect(wire.VerdictCheckFailed, failedElsewhere))
-	keys := a.counted()
+	used := a.counted()
+	require.EqualValues(t, txn.KeyFootprint(len(add(x, 1).Label))+3*44, used, "the ids count from the start")
 
 	a.sweepAfter(txn.Memory)
 	a.expect(wire.VerdictDuplicate, a.resent(applied))
 	for range 2 {
 		a.sweepAfter(3 * txn.Memory)
-		require.Equal(t, keys+3*44, a.counted())
+		require.Equal(t, used, a.counted())
 		for _, request := range []wire.Txn{applied, failed, failedElsewhere} {
 			require.True(t, txn.IDUsed(resultOf(a.vote(a.resent(request)))))
 		}

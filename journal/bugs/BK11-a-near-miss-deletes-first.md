@@ -14,4 +14,4 @@ A restore that finds no room asks four times as many lenders, and bears 16 times
 
 **Cost.** One more read in an app with members. An app that is over a lowered quota cannot `--replace` with its own backup.
 
-**Limits.** No check can foresee that holders run out of room, or that the app writes meanwhile. [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) has what it still misses.
+**Limits.** No check can foresee that holders run out of room, or that the app writes meanwhile. [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) has what it missed.

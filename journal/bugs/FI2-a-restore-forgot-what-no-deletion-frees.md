@@ -1,19 +1,26 @@
 # FI2: a restore did not count what no deletion frees
 
-**Open.** `import --replace` can still delete keys and then stop with `full`, if the file is one group that leaves no room for its loans' records, or the app has both unreadable keys and many kept ids or loans.
-
-**Concerns** saved data.
-
 **Found by** a tester of the fix for [BK11](BK11-a-near-miss-deletes-first.md), on real peers.
 
 **Showed.** Kept request ids took 176 kB of 1 MB. `import --replace` of 0.92 MB passed its check, deleted the app's keys, and stopped with `full`. [Loans' records](FI1-loans-records-pile-up.md) did the same.
 
-**Cause.** The check compared the file with the whole quota.
+**Cause.** The check took the best case of all that it could not know. A first fix counted only what it could measure.
 
-**Fix.** If the file does not fit beside all that the app uses, the import counts the app's keys, and takes the rest of its usage off the quota.
+**Fix.** The import drops nothing unless the file fits in the worst case (`backup/fit.go`).
 
-**Test.** `TestAFileThatDoesNotFitBesideLoansRecordsReplacesNothing` failed before. `TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing` shows what is left.
+| What it cannot know | Now |
+|---|---|
+| The sizes of unreadable keys | They count as if they stayed |
+| Ids that come to be kept while it runs | Under rules 7 an id counts from its write, so an idle app's usage never grows |
+| Its own loans' records | 6 KiB for each arc, or twice the file if that is less |
+| What arcs will not lend | A sixteenth of a share, as under rules 6, less the file's part in that arc |
+| Whether holders have room | It deletes last, unless the quota or a group's limit needs the room |
 
-**Cost.** One more reading of the app, in that case.
+The check now also covers `--overwrite`, which could cut a long list short, and cards of version 0.1, whose quota is for each arc.
 
-**Left.** It can still delete and then stop in three cases: the app also has unreadable keys, whose sizes it cannot learn; ids come to be kept while it runs; or the file is all in one arc, and leaves no room for new loans' records.
+**Tests.** `TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing` and `TestAnImportThatMayNotFinishDropsNothing` failed before.
+On 2 and 8 arcs, with quotas of 100 kB and 1 MB, 45 restores of about the largest file that passed the check all finished. None added more than 7 kB of records.
+
+**Cost.** An app that is nearly full may have to be emptied before its own backup is taken. One more read in each arc, and near the quota one more reading of the app.
+
+**Limits.** The allowance for loans is measured, and not proved. Holders that fill up stop an import as an outage does: a long list that it was replacing, or the accounts that it took away, stay unfinished until it is run again.
