@@ -95,7 +95,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FH2](FH2-one-writer-starves-a-draft.md) | another writer makes a shared draft of slow scripts refuse most of them | fixed | `TestASharedDraftGetsOnBesideAnotherWriter` |
 | [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
 | [FI1](FI1-loans-records-pile-up.md) | loans' records pile up | **open** | `TestLoansRecordsDoNotPileUp` |
-| [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) | a restore did not count what no deletion frees | **open** | `TestAFileThatDoesNotFitBesideLoansRecordsReplacesNothing` |
+| [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) | a restore did not count what no deletion frees | fixed | `TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing` |
 | [FI3](FI3-a-stale-cohort-kept-no-id.md) | a client that ran through the upgrade sent an invented id that was not kept | fixed | `TestAClientThatRanThroughTheUpgradeHasItsInventedIDKept` |
 | [FI4](FI4-a-members-call-outlived-full.md) | in an app with members, a held-up call applied after its resend was told `full` | fixed | `TestACallsWaitForItsGroupsSecretsCountsTowardsItsAge` |
 | [FI5](FI5-a-restore-passed-a-lowered-quota.md) | a restore took a file that was just over a lowered quota | fixed | `TestAFileJustOverALoweredQuotaReplacesNothing` |
