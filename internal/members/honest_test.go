@@ -366,3 +366,13 @@ func TestNoWriteThatBeginsAfterARemovalIsSentUnderTheOldSecret(t *testing.T) {
 		assert.Len(t, slices.Compact(generations), 1)
 	}
 }
+
+func TestAnInvitationThatHasJustExpiredIsNotFound(t *testing.T) {
+	t.Parallel()
+	c := newRing(t, 1)
+	invitation, err := c.admin.Invite(t.Context(), "ada", time.Second)
+	require.NoError(t, err)
+	c.Run(1200 * time.Millisecond)
+	_, err = c.Accept(t.Context(), invitation.Link, sim.HostConfig{})
+	require.ErrorIs(t, err, errNotFound)
+}

@@ -181,6 +181,9 @@ func (a *App) Join(ctx context.Context) (*client.App, error) {
 	if err != nil {
 		return nil, Spent(err)
 	}
+	if !reply.Results[0].Found { // it was overdue, and this very get let it lapse
+		return nil, errSpent()
+	}
 	var grant client.GrantRecord
 	if err := json.Unmarshal(reply.Results[0].Value, &grant); err != nil {
 		return nil, err
@@ -203,7 +206,11 @@ func (a *App) OnOwnRing(invitation string) (string, error) {
 // Spent says what it means that a guest is denied.
 func Spent(err error) error {
 	if errors.Is(err, &client.Error{Code: client.CodeDenied}) {
-		return client.Errorf(client.CodeNotFound, "the invitation has been used, has expired or was withdrawn: ask the app's owner to reset the member")
+		return errSpent()
 	}
 	return err
+}
+
+func errSpent() error {
+	return client.Errorf(client.CodeNotFound, "the invitation has been used, has expired or was withdrawn: ask the app's owner to reset the member")
 }
