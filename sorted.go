@@ -23,6 +23,8 @@ const (
 	MaxSortedKeys = 100_000
 	// sortedGroups is how many groups' names a client keeps.
 	sortedGroups = 16
+	// maxResets is how often one call may have to list a group again.
+	maxResets = 6
 )
 
 // Range picks a page of a group's keys, which are in the order of their bytes.
@@ -42,6 +44,9 @@ type sortedNames struct {
 	cursor string
 }
 
+// changesOfGroup reads a page of one group's changes.
+type changesOfGroup func(cursor string, values bool) (Changes, error)
+
 // Sorted reads a page of a group's keys in order. The first call for a group fetches all its names, and later ones
 // what has changed. A page is of one instant.
 func (c *Client) Sorted(ctx context.Context, group string, r Range) (Page, error) {
@@ -51,7 +56,18 @@ func (c *Client) Sorted(ctx context.Context, group string, r Range) (Page, error
 	if r.Limit < 0 {
 		return Page{}, client.Errorf(client.CodeInvalid, "a page's limit cannot be negative")
 	}
-	known, err := c.namesOf(ctx, group)
+	resets := 0
+	changes := func(cursor string, values bool) (Changes, error) {
+		page, err := c.changes(ctx, group, cursor, MaxPageItems, values)
+		if page.Reset {
+			resets++
+		}
+		if resets > maxResets {
+			return Changes{}, client.Errorf(client.CodeUnavailable, "keys of the group %q are deleted faster than its arc, which may be full, can remember; try again", group)
+		}
+		return page, err
+	}
+	known, err := c.namesOf(group, changes)
 	if err != nil {
 		return Page{}, err
 	}
@@ -66,7 +82,7 @@ func (c *Client) Sorted(ctx context.Context, group string, r Range) (Page, error
 	belongs := func(key string) bool {
 		return key != "" && strings.HasPrefix(key, r.Prefix) && (r.After == "" || r.compare(key, r.After) > 0) && (!more || r.compare(key, page.Next) <= 0)
 	}
-	if err := c.catchUp(ctx, group, known.cursor, &page, belongs); err != nil {
+	if err := catchUp(changes, known.cursor, &page, belongs); err != nil {
 		return Page{}, err
 	}
 	return r.cut(page), nil
@@ -109,9 +125,9 @@ func dropKeys(page *Page, drops func(key string) bool) {
 
 // catchUp brings keys that were read at various times since a cursor to one instant. Reading them again until none has changed
 // would never end in a busy group. It asks for names first, since changes elsewhere in the group may have large values.
-func (c *Client) catchUp(ctx context.Context, group, since string, page *Page, belongs func(key string) bool) error {
+func catchUp(changes changesOfGroup, since string, page *Page, belongs func(key string) bool) error {
 	for cursor, values := since, false; ; {
-		news, err := c.changes(ctx, group, cursor, MaxPageItems, values)
+		news, err := changes(cursor, values)
 		if err != nil {
 			return err
 		}
@@ -147,7 +163,7 @@ func (r Range) pick(names []string) (page []string, more bool) {
 	return page, end > limit
 }
 
-func (c *Client) namesOf(ctx context.Context, group string) (sortedNames, error) {
+func (c *Client) namesOf(group string, changes changesOfGroup) (sortedNames, error) {
 	known, _ := c.sorted.Get(group)
 	exists, count := map[string]bool{}, len(known.names)
 	note := func(name string, now bool) {
@@ -163,7 +179,7 @@ func (c *Client) namesOf(ctx context.Context, group string) (sortedNames, error)
 		}
 	}
 	for more := true; more; {
-		page, err := c.changes(ctx, group, known.cursor, MaxPageItems, false)
+		page, err := changes(known.cursor, false)
 		if err != nil {
 			return known, err
 		}

@@ -26,6 +26,8 @@ const (
 	// of its keys. So one group's deletions can make others start again only if that is cheap.
 	appTombstoneBytes    = 4 << 20
 	tombstoneBytesPerKey = 2 * keyOverhead
+	// A full arc keeps far fewer, but some: a reader starts again if any is dropped that was made while it listed the group.
+	fullTombstoneBytesPerKey = keyOverhead / 4
 )
 
 // changeLog is a working copy of a group's wire.ChangeLog.
@@ -146,8 +148,10 @@ func (b *block) boundTombstones(log *changeLog, spare int) int {
 	stored := b.layer.Get(key)
 	before := tombstoneBytes(b.Arc, stored)
 	number, bytes := log.Tombstones-maxTombstones, min(before+log.grown-appTombstoneBytes, log.Bytes-log.Entries*tombstoneBytesPerKey)
-	if b.Full {
+	if b.Full && b.rules6() {
 		bytes = log.Bytes
+	} else if b.Full {
+		bytes = log.Bytes - log.Entries*fullTombstoneBytesPerKey
 	}
 	var oldest []kv.Change
 	if owed := log.grown + log.lost*tombstoneBytesPerKey; number > 0 || bytes > 0 {

@@ -292,3 +292,22 @@ func TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs(t *testing.T) {
 		a.requireTrueTally()
 	})
 }
+
+func TestAFullArcKeepsEnoughDeletionsForAReaderToFinishItsListing(t *testing.T) {
+	t.Parallel()
+	group := txntest.ID(1)
+	a, f := newArc(t, ring.Arc{}), follow(group)
+	a.fillGroup(group, 0, 900, putNamed(60))
+	f.step(a, 0)
+	a.Full = true
+	for i := range 30 {
+		a.fillGroup(group, i, 1, remove)
+	}
+	for whole := false; !whole; {
+		_, whole = f.step(a, txn.MaxPage)
+	}
+	require.Equal(t, a.listing(group), f.copy)
+	require.Zero(t, f.resets)
+	a.fillGroup(group, 30, 870, remove)
+	require.Zero(t, a.changeLogs(), "deleting every key frees all their room")
+}
