@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -17,11 +18,20 @@ type Client struct{ db *ringcohort.Client }
 // Open takes the text of a device's file, so that it can live in the phone's key store. Live peers and cohorts
 // are remembered at memoryPath, unless that is empty.
 func Open(deviceFile, memoryPath string) (*Client, error) {
+	return open(deviceFile, ringcohort.Remember(memoryPath))
+}
+
+// OpenWithTimeout is Open with another timeout for each request than 5 s, for a line that is too slow to carry a value in that time.
+func OpenWithTimeout(deviceFile, memoryPath string, timeoutMillis int32) (*Client, error) {
+	return open(deviceFile, ringcohort.Remember(memoryPath), ringcohort.Timeout(time.Duration(timeoutMillis)*time.Millisecond))
+}
+
+func open(deviceFile string, options ...ringcohort.Option) (*Client, error) {
 	app, err := client.ParseApp([]byte(deviceFile))
 	if err != nil {
 		return nil, coded(err)
 	}
-	db, err := ringcohort.Connect(app, ringcohort.Remember(memoryPath))
+	db, err := ringcohort.Connect(app, options...)
 	if err != nil {
 		return nil, coded(err)
 	}

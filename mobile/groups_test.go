@@ -36,3 +36,14 @@ func TestAPhoneFollowsAGroup(t *testing.T) {
 	require.Equal(t, 1, count)
 	require.Contains(t, <-pages, `"deleted":[{"key":"{list}milk"}]`)
 }
+
+func TestAPhoneSetsItsOwnTimeout(t *testing.T) {
+	file, err := os.ReadFile(peertest.Start(t, peertest.Config{}).AppFile)
+	require.NoError(t, err)
+	_, err = mobile.OpenWithTimeout(string(file), "", 0)
+	require.ErrorContains(t, err, "invalid")
+	phone, err := mobile.OpenWithTimeout(string(file), "", 60_000)
+	require.NoError(t, err)
+	defer phone.Close()
+	require.NoError(t, phone.Put("k", []byte("v")))
+}

@@ -47,6 +47,9 @@ type logCursor struct {
 	Own uint64
 }
 
+// lacksLog reports whether the group had only its own key, whose value every page then brings again.
+func (l logCursor) lacksLog() bool { return l.Height == 0 && l.Own != 0 }
+
 // String ends in a checksum, since a mistyped height would pass over changes.
 func (l logCursor) String() string {
 	data, _ := binary.Append(nil, binary.BigEndian, l) // its size is fixed
@@ -75,7 +78,17 @@ func (c *Client) Changes(group, since string, limit int, values bool, timeout ti
 	if err != nil {
 		return later(c, done, err)
 	}
-	return c.changes(group, from, limit, values, timeout, func(page changed, err error) {
+	read, asked := c.changes, c.host.Elapsed()
+	if values && from.lacksLog() {
+		read = c.changesIfAny
+	}
+	if values && limit >= 0 {
+		limit = min(cmp.Or(limit, DefaultPageItems), c.changePages.limit())
+	}
+	return read(group, from, limit, values, timeout, func(page changed, err error) {
+		if values {
+			c.changePages.fit(c.host.Elapsed()-asked, timeout, page.More)
+		}
 		if len(c.unfinished) >= maxUnfinished {
 			clear(c.unfinished)
 		}
@@ -94,24 +107,21 @@ type changed struct {
 	void bool
 }
 
-// changes first asks for names alone in a group that has only its own key. That has no log, so each page would bring the value again.
-func (c *Client) changes(group string, from logCursor, limit int, values bool, timeout time.Duration, done func(changed, error)) (cancel func()) {
-	if !values || from.Height != 0 || from.Own == 0 {
-		return c.askChanges(group, from, limit, values, timeout, done)
-	}
+// changesIfAny first checks that there are any, which costs far less than a page.
+func (c *Client) changesIfAny(group string, from logCursor, limit int, values bool, timeout time.Duration, done func(changed, error)) (cancel func()) {
 	deadline := c.host.Elapsed() + timeout
 	var stop func()
-	stop = c.askChanges(group, from, limit, false, timeout, func(page changed, err error) {
+	stop = c.changes(group, from, 1, false, timeout, func(page changed, err error) {
 		if err != nil || page.empty() {
 			done(page, err)
 		} else {
-			stop = c.askChanges(group, from, limit, true, deadline-c.host.Elapsed(), done)
+			stop = c.changes(group, from, limit, values, deadline-c.host.Elapsed(), done)
 		}
 	})
 	return func() { stop() }
 }
 
-func (c *Client) askChanges(group string, from logCursor, limit int, values bool, timeout time.Duration, done func(changed, error)) (cancel func()) {
+func (c *Client) changes(group string, from logCursor, limit int, values bool, timeout time.Duration, done func(changed, error)) (cancel func()) {
 	op := wire.Op{Kind: wire.OpList, Name: wire.Name{Group: from.Group, Key: from.After}, Amount: wire.WantChangedNames, Awaits: from.Own}
 	if values {
 		op.Amount = wire.WantChanges

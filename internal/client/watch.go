@@ -45,8 +45,7 @@ type keyWatch struct {
 	stopRead       func()
 	began          time.Duration
 	vain, failures int
-	// halvings makes its pages smaller.
-	halvings int
+	pages          pageSize
 	// unhinted is whether it has found a change that no voter has mentioned since.
 	unhinted bool
 }
@@ -191,23 +190,13 @@ func (w *keyWatch) newestHistory() uint32 {
 	return w.history
 }
 
-// fitPages keeps a page to what the line carries in a timeout. A small one that was quick shows little, unless it was full.
-func (w *keyWatch) fitPages(took time.Duration, full bool) {
-	const afterTimeout, toOneKey = 4, 9
-	if took >= w.timeout {
-		w.halvings = min(w.halvings+afterTimeout, toOneKey)
-	} else if full && took < w.timeout/4 {
-		w.halvings = max(w.halvings-1, 0)
-	}
-}
-
 // readTimeout doubles with each failure, since the line may be too slow to carry the answer in time.
 func (w *keyWatch) readTimeout() time.Duration { return w.timeout << w.failures }
 
 func (w *keyWatch) ask(get Txn, then func(Result)) {
 	asked := w.client.host.Elapsed()
 	w.stopRead = w.client.Do(get, w.readTimeout(), func(reply Reply, err error) {
-		w.fitPages(w.client.host.Elapsed()-asked, err == nil && reply.Results[0].More && len(reply.Results[0].Items) > 0)
+		w.pages.fit(w.client.host.Elapsed()-asked, w.timeout, err == nil && reply.Results[0].More && len(reply.Results[0].Items) > 0)
 		if w.stopRead = nil; err != nil {
 			w.fail(err)
 		} else {
@@ -217,7 +206,7 @@ func (w *keyWatch) ask(get Txn, then func(Result)) {
 }
 
 func (w *keyWatch) askAfter(list *Result, then func(Result)) {
-	w.ask(Txn{Ops: []Op{{Kind: OpGet, Key: w.key, Item: list.lastID(), Limit: MaxPageItems >> w.halvings}}}, then)
+	w.ask(Txn{Ops: []Op{{Kind: OpGet, Key: w.key, Item: list.lastID(), Limit: w.pages.limit()}}}, then)
 }
 
 // fetch reads the key's contents. Of a list that has only grown since had, which may be nil, it reads the new items alone.

@@ -33,41 +33,83 @@ func (c *Client) WatchGroup(group, since string, timeout time.Duration, tell fun
 	return one
 }
 
-// readChanges serves the watchers that were waiting when the round began, with one read for each cursor among them.
+// cursorsAtOnce is how many are read together. Those that are answered at one height become one.
+const cursorsAtOnce = 64
+
+// groupRound serves the watchers that were waiting when it began, with one read for each cursor among them.
+type groupRound struct {
+	*keyWatch
+	why     prompt
+	news    bool
+	reached uint64
+	// stops has the reads that are under way, and nil for those that have ended.
+	stops []func()
+}
+
 func (w *keyWatch) readChanges(why prompt) {
-	w.state = &Result{Version: w.version()}
-	round, news := w.state, !slices.ContainsFunc(w.watchers, func(one *Watcher) bool { return one.served })
-	reached := uint64(math.MaxUint64)
-	var serve func()
-	serve = func() {
-		i := slices.IndexFunc(w.watchers, func(one *Watcher) bool { return one.served })
-		if i < 0 {
-			w.settleGroup(why, news)
-			return
-		}
-		from, asked := w.watchers[i].group.from, w.client.host.Elapsed()
-		w.stopRead = w.client.changes(w.key, from, MaxPageItems>>w.halvings, true, w.readTimeout(), func(page changed, err error) {
-			w.fitPages(w.client.host.Elapsed()-asked, page.More)
-			if w.stopRead = nil; err != nil {
-				w.fail(err)
-				return
-			}
-			if !page.More {
-				reached = min(reached, txn.LastVersionBefore(page.next.Height))
-				round.Version = reached
-			}
-			for _, one := range slices.Clone(w.watchers) {
-				if one.tell != nil && one.served && one.group.from == from {
-					news = news || one.group.current && !page.empty()
-					one.give(page)
-				}
-			}
-			if len(w.watchers) > 0 {
-				serve()
-			}
-		})
+	if err := w.client.permit(w.key, w.id.Group, false); err != nil {
+		w.fail(err)
+		return
 	}
-	serve()
+	w.state = &Result{Version: w.version()}
+	idle := !slices.ContainsFunc(w.watchers, func(one *Watcher) bool { return one.served })
+	r := &groupRound{keyWatch: w, why: why, news: idle, reached: math.MaxUint64}
+	w.stopRead = r.stop
+	r.readSome()
+}
+
+func (r *groupRound) stop() {
+	for _, stop := range r.stops {
+		if stop != nil {
+			stop()
+		}
+	}
+	r.stops, r.stopRead = nil, nil
+}
+
+func (r *groupRound) readSome() {
+	var cursors []logCursor
+	r.stops = nil
+	for _, one := range r.watchers {
+		if g := one.group; one.served && len(cursors) < max(cursorsAtOnce>>r.pages.halvings, 1) && !slices.Contains(cursors, g.from) {
+			read := r.client.changes
+			if g.current && r.why.height == 0 {
+				read = r.client.changesIfAny
+			}
+			i, from, asked := len(cursors), g.from, r.client.host.Elapsed()
+			cursors = append(cursors, from)
+			r.stops = append(r.stops, read(r.key, from, r.pages.limit(), true, r.readTimeout(), func(page changed, err error) {
+				r.stops[i] = nil
+				r.pages.fit(r.client.host.Elapsed()-asked, r.timeout, page.More)
+				r.take(from, page, err)
+			}))
+		}
+	}
+	if len(cursors) == 0 {
+		r.stop()
+		r.settleGroup(r.why, r.news)
+	}
+}
+
+func (r *groupRound) take(from logCursor, page changed, err error) {
+	if err != nil {
+		r.stop()
+		r.fail(err)
+		return
+	}
+	if !page.More {
+		r.reached = min(r.reached, txn.LastVersionBefore(page.next.Height))
+		r.state.Version = r.reached
+	}
+	for _, one := range slices.Clone(r.watchers) {
+		if one.tell != nil && one.served && one.group.from == from {
+			r.news = r.news || one.group.current && !page.empty()
+			one.give(page)
+		}
+	}
+	if len(r.watchers) > 0 && !slices.ContainsFunc(r.stops, func(stop func()) bool { return stop != nil }) {
+		r.readSome()
+	}
 }
 
 func (w *keyWatch) version() uint64 {

@@ -205,3 +205,21 @@ func TestAGrowingListCostsOnlyItsNewItems(t *testing.T) {
 		require.Empty(t, s.last().Items)
 	}
 }
+
+func TestAnIdleWatchOfAGroupCostsUnder10MBADay(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 26)
+	w.do(client.Op{Kind: client.OpPut, Key: "{list}milk", Value: noise(10)})
+	app, keys := w.NewApp("shop"), 0
+	var watcher *client.Watcher
+	watcher = app.Client.WatchGroup("list", "", app.Timeout, func(page client.Changes, err error) {
+		require.NoError(t, err)
+		keys += len(page.Entries)
+		watcher.Next()
+	})
+	w.Run(10 * time.Second)
+	daily := 144 * bytesOf(app, func() { w.Run(10 * time.Minute) })
+	t.Logf("%d bytes a day", daily)
+	require.Less(t, daily, 10_000_000)
+	require.Equal(t, 1, keys)
+}

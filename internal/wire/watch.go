@@ -38,9 +38,13 @@ type WatchHint struct {
 	Names        []Name
 }
 
-// IsCheck reports whether a query only asks whether a watched key is as it was, so that nobody waits for it.
+// IsCheck reports whether a query only asks whether a watched key or group is as it was, so that nobody waits for it.
 func (q *Query) IsCheck() bool {
-	return len(q.Ops) == 1 && q.Ops[0].Amount == WantVersion && q.Ops[0].Awaits != 0
+	if len(q.Ops) != 1 {
+		return false
+	}
+	op := &q.Ops[0]
+	return op.Amount == WantVersion && op.Awaits != 0 || op.Kind == OpList && op.Amount == WantChangedNames && op.Limit == 1
 }
 
 func init() {

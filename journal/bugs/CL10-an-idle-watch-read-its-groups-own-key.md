@@ -6,7 +6,7 @@
 
 **Cause.** Such a group has no log, so each check was answered with a listing, values included.
 
-**Fix.** A reader that has that key and no log first asks for names alone. That needs no change in voters, so it also works under rules 6.
+**Fix.** A reader that has that key and no log first asks for one changed name, as [an idle watch](CL17-an-idle-groups-watch-passed-10-mb.md) does. That needs no change in voters, so it also works under rules 6.
 
 **Test.** `TestAnIdleWatchOfAGroupWithOnlyItsOwnKeyDoesNotReadItAgain` failed before.
 
