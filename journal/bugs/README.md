@@ -37,6 +37,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR9](CR9-a-restarted-leaver-never-finished.md) | a leaver that restarted after its handoff never finished | fixed | `TestALeaverThatRestartsAfterItsHandoffFinishesUnasked` |
 | [CL10](CL10-an-idle-watch-read-its-groups-own-key.md) | an idle watch of a group with only its own key downloaded it every 24 s | fixed | `TestAnIdleWatchOfAGroupWithOnlyItsOwnKeyDoesNotReadItAgain` |
 | [CL11](CL11-a-keys-watch-on-a-slow-line.md) | on a slow line, a key's watch downloaded for ever and gave nothing | fixed | `TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout` |
+| [CL12](CL12-a-groups-watchers-queued.md) | a busy group's watchers on one client queued behind each other | fixed | `TestABusyGroupsWatchersDoNotQueueBehindEachOther` |
+| [CL13](CL13-a-cursor-from-another-ring.md) | a cursor from an app's earlier ring hid changes for good | fixed | `TestACursorFromAnotherRingStartsAgain` |
+| [CL14](CL14-a-phone-could-not-fetch-changes.md) | on a slow line, a phone's `Changes` could never advance | fixed | `TestChangesFitTheirPagesToASlowLine` |
+| [CL15](CL15-an-expired-cards-watch-was-silent.md) | a group's watch fell silent when its device's card expired | fixed | `TestAGroupsWatchEndsWithItsDevicesCard` |
+| [CL16](CL16-sorted-never-ended-in-a-full-arc.md) | in a full arc, `Sorted` never ended and a new follower never got its copy | fixed | `TestAFullArcKeepsEnoughDeletionsForAReaderToFinishItsListing` |
+| [CL17](CL17-an-idle-groups-watch-passed-10-mb.md) | with 19 voters, an idle watch of a group cost 19 MB a day | fixed | `TestAnIdleWatchOfAGroupCostsUnder10MBADay` |
 | [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
 | [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
 | [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
@@ -286,6 +292,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC20](PC20-writers-took-each-others-loans.md) | writers at the quota took each other's loans | fixed | `TestWritersAtTheQuotaDoNotTakeEachOthersLoansForEver` |
 | [PC21](PC21-quota-at-a-rekey.md) | the manual said that `admit` never lowers a quota | fixed |  |
 | [PC22](PC22-a-push-of-512-was-refused.md) | one `RPUSH` of 512 items was refused | fixed | `TestOnePushTakesAsManyItemsAsACommandHasSteps` |
+| [PC23](PC23-a-just-expired-invitation.md) | `join` with an invitation that had just expired gave a JSON error | fixed | `TestAnInvitationThatHasJustExpiredIsNotFound` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
