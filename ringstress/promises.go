@@ -59,6 +59,8 @@ type trial struct {
 	// upToDate is when each peer last said that it was current in an arc's epoch.
 	upToDate map[string]time.Duration
 	taken    time.Duration
+	// revoked are the peers that were written off. They may run on, but are owed no seat.
+	revoked []*peer
 }
 
 type phase struct {
@@ -430,7 +432,9 @@ func (t *trial) unsettled() string {
 		c := had[len(had)-1]
 		voters, bits := t.named(c.Voters), strings.TrimSuffix(c.Arc, "*")
 		centre := get(strconv.ParseUint((bits + "1" + strings.Repeat("0", 63))[:64], 2, 64))
-		nearest := slices.DeleteFunc(t.live(), func(p *peer) bool { return t.small[p] && !slices.Contains(voters, p) })
+		nearest := slices.DeleteFunc(t.live(), func(p *peer) bool {
+			return slices.Contains(t.revoked, p) || t.small[p] && !slices.Contains(voters, p)
+		})
 		distance := func(p *peer) uint64 { return min(p.position-centre, centre-p.position) }
 		slices.SortFunc(nearest, func(a, b *peer) int { return cmp.Compare(distance(a), distance(b)) })
 		nearest = t.seat(nearest)
