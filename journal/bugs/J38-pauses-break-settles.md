@@ -13,6 +13,6 @@ The large real runs were not judged again, so they may have other causes too.
 **What failed.** Allowing any dispute 10 s passes, but could hide a role that moves for ever.
 
 **Fix.** The record has each pause of 100 ms or more. The simulator knows its own. A real peer's process notes when it wakes late by more than the processor time that it used, so a peer that hangs has no excuse.
-Until 1 s and one sample after its pause, a voter may name any running voter as coordinator, and any may name it. All others must agree, and no pause excuses a late change of voters. Nor do pauses excuse a dispute of over 10 s: a reviewer found that brief ones could hide it for ever. A failure now says how long the dispute lasted.
+Until 1 s and one sample after its pause, a voter may name any running voter as coordinator, and any may name it. All others must agree, and no pause excuses a late change of voters. Nor may voters differ for over 10 s longer than they agree: reviewers found that brief pauses could hide a dispute for ever, and then that one agreeing sample in twelve, or a change of standbys, could. A failure now says how long the dispute lasted.
 
 **Test.** `TestAnArcSettlesThoughItsMachinesPause` on 20 seeds, and `TestAPauseExcusesOnlyTheDisputeThatItCauses`. The tester's five real peers now settle in 35 s.

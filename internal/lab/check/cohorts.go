@@ -23,8 +23,6 @@ type cohort struct {
 	bytes uint64
 	// rumoured is as seen, but takes a liar's word too.
 	rumoured time.Duration
-	// agreed is when the replay last saw its voters name one coordinator.
-	agreed time.Duration
 }
 
 func (c *cohort) String() string { return fmt.Sprintf("epoch %d of arc %v", c.epoch, c.arc) }

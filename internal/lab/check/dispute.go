@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,12 +12,12 @@ import (
 // catchUpTime is how long after a pause a peer may still report what it knew before: it needs a round trip, and then a sample.
 const catchUpTime = time.Second
 
-// longestExcuse bounds one dispute, however often its voters pause.
+// longestExcuse is how much longer an arc's voters may differ than they agree, however often they pause.
 const longestExcuse = 10 * time.Second
 
 // dispute is empty if the running voters name the same voters and one running coordinator. A pause rightly ends a term, so
 // a voter that has just paused may name any coordinator, and any voter may name one that has just paused. The rest must agree.
-func (r *replay) dispute(c *cohort) string {
+func (s *settling) dispute(r *replay, c *cohort) string {
 	named, all := nobody, map[wire.Key]bool{}
 	for _, peer := range c.voters {
 		if r.unreliable(peer) {
@@ -42,10 +41,13 @@ func (r *replay) dispute(c *cohort) string {
 			named = coordinator
 		}
 	}
-	if len(all) <= 1 {
-		c.agreed = r.now
-	} else if c.agreed = cmp.Or(c.agreed, r.now); r.now-c.agreed > longestExcuse+r.Scenario.Record.StatusEvery.Duration {
+	switch every := r.Scenario.Record.StatusEvery.Duration; {
+	case len(all) <= 1:
+		s.excused = max(0, s.excused-every)
+	case s.excused > longestExcuse:
 		return fmt.Sprintf("the voters of %v name different coordinators for longer than a pause explains", c)
+	default:
+		s.excused += every
 	}
 	return ""
 }

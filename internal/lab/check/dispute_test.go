@@ -36,12 +36,27 @@ func TestAPauseExcusesOnlyTheDisputeThatItCauses(t *testing.T) {
 }
 
 func TestBriefPausesExcuseNoLastingDispute(t *testing.T) {
-	judge(t, "settles", tale{"a voter that often pauses names itself throughout", Broken, func(s *story) {
-		s.strike(10, plan.Kill, 7)
-		s.reign(0, 250, 0, 0, 1, 2, 3)
-		s.amend(1, 0, func(sample *record.Sample) { sample.Arcs[0].Coordinator = s.Peers[1].ID })
-		for at := 0.0; at < 250; at += 2 {
-			s.Pauses = append(s.Pauses, record.Pause{Peer: 1, From: seconds(at), To: seconds(at + 0.1)})
+	// Peer 1 pauses every 2 s, and names itself in the first seconds of every twelve.
+	dissents := func(ofTwelve, epochSeconds int) func(*story) {
+		return func(s *story) {
+			s.strike(10, plan.Kill, 7)
+			for at := 0; at < 250; at += epochSeconds {
+				s.reign(at, at+epochSeconds, uint64(at/epochSeconds), 0, 1, 2, 3)
+			}
+			s.amend(1, 0, func(sample *record.Sample) {
+				if int(sample.At.Seconds())%12 < ofTwelve {
+					sample.Arcs[0].Coordinator = s.Peers[1].ID
+				}
+			})
+			for at := 0.0; at < 250; at += 2 {
+				s.Pauses = append(s.Pauses, record.Pause{Peer: 1, From: seconds(at), To: seconds(at + 0.1)})
+			}
 		}
-	}})
+	}
+	judge(t, "settles",
+		tale{"a voter that often pauses names itself throughout", Broken, dissents(12, 250)},
+		tale{"it agrees now and then", Broken, dissents(11, 250)},
+		tale{"the standbys keep changing", Broken, dissents(12, 5)},
+		tale{"it mostly agrees", Held, dissents(3, 250)},
+	)
 }
