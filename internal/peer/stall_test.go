@@ -50,7 +50,7 @@ func writesWithoutTables(t *testing.T, full bool) bool {
 	select {
 	case <-written:
 		return true
-	case <-time.After(time.Minute): // a write that waits for a table waits until the release
+	case <-time.After(stallLimit): // a write that waits for a table waits until the release
 		return false
 	}
 }

@@ -12,6 +12,6 @@ whose 30 MiB of old tables Pebble deletes on a goroutine that may run late. Now:
 The last at first made things worse: the lent room hid the dent, and the least room seen fell from 10 MiB to 8. Room that the logs will take again no longer counts, and the least seen in six runs was 19 MiB.
 
 **In the test.** It sent 4 MiB with a timeout of 1.5 s, made for another test's small writes. On those cores one such write took up to 3.5 s, so no number of tries could succeed.
-A retry now gets longer only if a ring with room is slow too ([R778](R778-doubled-timeouts.md)).
+The test keeps that timeout, and CI gives it free cores ([R778](R778-doubled-timeouts.md)).
 
 **Tests.** That one, `TestAWriteWaitsForRoomThatIsOnItsWayBack` and `TestTheOwnerIsAskedForRoomWhileAllTablesCanStillBeRewritten`.

@@ -4,8 +4,8 @@
 
 **Cause.** The client returns when its context ends, whatever its loop is doing. But with no CPU, neither that nor the lab's own note of the time can run.
 
-**Fix.** While real requests are open, the lab runs a timer of its own every 100 ms, and adds up how late that is. A refusal that is late only by so much is not judged,
-and lowers the promise's coverage. One that outlasts 500 ms of a running process still breaks it. The test is unchanged, and passed 18 of 18 runs on that core.
+**Fix.** While real requests are open, the lab runs a timer of its own every 100 ms, and adds up how late that is. A refusal that is late only by so much leaves the run `undecided`,
+so it must be made again on free cores. At first it was skipped, which let a starved run pass. One that outlasts 500 ms of a running process still breaks it. CI gives the test free cores.
 
 A longer grace would hide a late client on an idle machine. Time that the process spent on its own work is [not excused](R777-a-client-that-starves-itself.md).
 

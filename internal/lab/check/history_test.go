@@ -307,7 +307,7 @@ func TestRefusals(t *testing.T) {
 	judge(t, "refusals_on_time",
 		tale{"at the timeout", Held, refusal(5, record.Unavailable)},
 		tale{"late", Broken, refusal(5.1, record.Unavailable)},
-		tale{"late while its process could not run", Unchecked, stalled(2 * time.Second)},
+		tale{"late while its process could not run", Undecided, stalled(2 * time.Second)},
 		tale{"later than its process", Broken, stalled(time.Second)},
 		tale{"never", Broken, refusal(60, record.Hung)},
 		tale{"not retryable", Broken, refusal(1, "denied")},

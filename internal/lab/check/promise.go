@@ -15,7 +15,7 @@ type Status string
 const (
 	Held   Status = "held"
 	Broken Status = "broken"
-	// Undecided means that a search ran out of steps. It fails the run, as Broken does.
+	// Undecided means that a search ran out of steps, or that the machine stalled. It fails the run, as Broken does.
 	Undecided Status = "undecided"
 	// Unchecked means that the run never put the promise to the test. That fails it only if the
 	// scenario exercises the promise.

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lab/record"
@@ -25,17 +24,13 @@ func checkRefusals(h *history, grace time.Duration, p *Promise) {
 			case outcome.Answered() || outcome == record.Abandoned:
 			case took-call.Stalled > call.Timeout+grace:
 				p.fail("%v was still waiting after %v, with a timeout of %v", r, took, call.Timeout)
-			case took > call.Timeout+grace && slices.Contains(h.scenario.Exercises, "refusals_on_time"):
+			case took > call.Timeout+grace:
 				p.giveUp("%v was late while the machine did not run its client: run the scenario again on free cores", r)
-			case outcome == record.Hung && took > call.Timeout+grace:
-				p.skip()
 			case outcome == record.Hung:
 			case outcome != record.Unavailable && outcome != record.Unknown && outcome != record.Full:
 				p.fail("%v got %s, which is not retryable: %s", r, outcome, call.Message)
 			case call.Message == "":
 				p.fail("%v got %s with no explanation", r, outcome)
-			case took > call.Timeout+grace:
-				p.skip() // the machine did not run the client's process, so nothing shows that the client is late
 			default:
 				p.pass()
 			}
