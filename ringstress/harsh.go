@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -171,29 +170,6 @@ func packets(t *trial) {
 	}
 }
 
-// copyHome saves all of a peer's home so that it cannot tell the copy from the original, as with a snapshot of its disk.
-// That keeps the files' birth times. This cuts off the peer's note of one, which follows the number of its last write.
-func copyHome(p *peer) {
-	backUpHome(p)
-	must(os.Truncate(p.home+".old/data.synced", 13))
-}
-
-// backUpHome saves all of a peer's home, file by file.
-func backUpHome(p *peer) {
-	freeze(p)
-	time.Sleep(50 * time.Millisecond)
-	must(os.RemoveAll(p.home + ".old"))
-	sh("cp", "-a", "--sparse=always", p.home+"/", p.home+".old")
-	thaw(p)
-}
-
-// rollBack puts that copy in place of a stopped peer's home.
-func rollBack(p *peer) {
-	fault("disk")
-	must(os.RemoveAll(p.home))
-	sh("cp", "-a", "--sparse=always", p.home+".old", p.home)
-}
-
 // rollbacks has f whole homes go back in time, which their peers cannot notice, while others crash and miss writes.
 func rollbacks(t *trial) {
 	if t.forgetful == nil {
@@ -209,7 +185,7 @@ func rollbacks(t *trial) {
 		}
 		all := t.live()
 		rest := slices.DeleteFunc(slices.Clone(all), func(p *peer) bool { return slices.Contains(forget, p) || slices.Contains(miss, p) })
-		each(forget, copyHome)
+		each(forget, copyMachine)
 		if i%2 == 0 {
 			each(miss, (*peer).kill)
 		} else {
@@ -242,7 +218,7 @@ func ghosts(t *trial) {
 		t.forgetful = old[:t.f()]
 	}
 	others := slices.DeleteFunc(slices.Clone(old), func(p *peer) bool { return slices.Contains(t.forgetful, p) })
-	each(t.forgetful, copyHome)
+	each(t.forgetful, copyMachine)
 	resume := t.pauseApp(sides - 1)
 	var island []*peer
 	for _, lot := range [][]*peer{others[:t.f()], t.forgetful, others[t.f() : 2*t.f()]} {

@@ -81,8 +81,8 @@ func init() {
 	scenarios["rejoin"] = func(*flag.FlagSet) func() bool { return rejoin }
 }
 
-// rejoin takes three of four voters back by snapshots, and has them go on without the fourth. That alone has some saved writes,
-// so it must keep its copy and say so, until its owner gives them up.
+// rejoin takes three of four voters back by snapshots. They must wait if only their disks go back, and otherwise go on without the fourth.
+// That alone has some saved writes, so it must keep its copy and say so, until its owner gives them up.
 func rejoin() bool {
 	r, v := newRing("rejoin", shape{peers: 4, cohort: 4, arcPeers: 64}), verdicts{}
 	defer r.close()
@@ -104,12 +104,14 @@ func rejoin() bool {
 		})
 		return a
 	}
-	each(others, copyHome)
+	each(others, copyMachine)
 	put(30, 1)
 	until(time.Minute, func() bool { return arcOf(keeper).Height >= arcOf(others[0]).Height })
 	kept := arcOf(keeper)
 	each(r.live(), (*peer).kill)
-	each(others, rollBack)
+	each(others, func(p *peer) { rollDiskBack(p); r.start(p) })
+	v.check("restored_disks_wait", r.saves(20*time.Second) != nil, "they saved a write without %v", keeper)
+	each(others, func(p *peer) { p.kill(); rollBack(p) })
 	// A later term at a lower height would prove the fork and halt the arc, and so would the blocks, until they are pruned.
 	for term := uint64(0); term <= kept.Term; term = arcOf(others[0]).Term {
 		each(others, func(p *peer) { p.kill(); r.start(p) })

@@ -189,8 +189,8 @@ func fullResends(t *trial) {
 	}
 }
 
-// datedIDs resends adds under ids that the command drew: within the hour, and when arcs have forgotten them. It needs one arc, and clocks that can be set.
-// Adds under invented ids go beside them. Those then apply again, as the manual warns, which shows that the wait was long enough.
+// datedIDs resends adds under ids that the command drew, and under invented ones: within the hour, and when arcs have forgotten their outcomes.
+// Only an arc that has done so refuses an invented id, which shows that the wait was long enough. It needs one arc, and clocks that can be set.
 func datedIDs(t *trial) {
 	run := func(args ...string) (out string, status int) {
 		until(time.Minute, func() bool {
@@ -207,18 +207,15 @@ func datedIDs(t *trial) {
 		ids = append(ids, id)
 	}
 	ids = append(ids, "invoice 1", "invoice 2")
-	send := func(when string, drawnStatus int, invented string) {
+	send := func(when string, want int) {
 		for i, id := range ids {
 			out, status := run("add", fmt.Sprint("dated", i), "1", "--request-id", id)
 			sum, _ := run("get", fmt.Sprint("dated", i))
-			if i < drawn {
-				t.expect("dated_ids_apply_once", status == drawnStatus && sum == "1", "%s, the add gave status %d and %q, and the counter is %s", when, status, out, sum)
-			} else {
-				t.expect("ids_last_as_stated", sum == invented, "%s, the counter of %q is %s", when, id, sum)
-			}
+			name := map[bool]string{true: "dated_ids_apply_once", false: "invented_ids_apply_once"}[i < drawn]
+			t.expect(name, status == want && sum == "1", "%s, the add under %q gave status %d and %q, and the counter is %s", when, id, status, out, sum)
 		}
 	}
-	send("at first", 0, "1")
+	send("at first", 0)
 	for minute := 1; minute <= 120; minute++ {
 		t.skip(time.Minute) // a block ages an id by a minute at most
 		run("put", "tick", fmt.Sprint(minute))
@@ -228,8 +225,8 @@ func datedIDs(t *trial) {
 			t.phase(fmt.Sprint(minute, " minutes have passed, and ", v, " restarts"), 3)
 		}
 		if minute == 50 {
-			send("after 50 minutes", 0, "1")
+			send("after 50 minutes", 0)
 		}
 	}
-	send("after two hours", 76, "2")
+	send("after two hours", 76)
 }
