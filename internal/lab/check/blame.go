@@ -27,17 +27,22 @@ func (w *world) isBarred(peer int, now time.Duration) bool {
 	return barred && since <= now
 }
 
-// checkBlame requires that only liars are barred. An honest peer is put to the test by a restart,
+// checkBlame requires that a peer is barred only once it has lied. An honest peer is put to the test by a restart,
 // after which it may have forgotten what it signed.
 func (w *world) checkBlame(p *Promise, _ *Verdict) {
-	restarted, liars := map[int]bool{}, map[int]bool{}
+	restarted, firstLie := map[int]bool{}, map[int]time.Duration{}
 	for _, e := range w.Events {
 		restarted[e.Peer] = restarted[e.Peer] || e.Action == plan.Start
-		liars[e.Peer] = liars[e.Peer] || e.Action == plan.Lie
+		if _, lied := firstLie[e.Peer]; !lied && e.Action == plan.Lie {
+			firstLie[e.Peer] = e.At
+		}
 	}
 	for peer := range w.Peers {
+		began, lied := firstLie[peer]
 		switch at, barred := w.barred[peer]; {
-		case liars[peer]:
+		case lied && barred && at < began:
+			p.fail("peer%d was barred at %v, and first lied at %v", peer, at, began)
+		case lied:
 		case barred:
 			p.fail("peer%d never lied, and was barred at %v", peer, at)
 		case restarted[peer]:

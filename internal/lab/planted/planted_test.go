@@ -33,7 +33,7 @@ var bugs = []struct {
 	{
 		"a quorum one too small", "one-short",
 		[]edit{{"lineage/cohort.go", "return QuorumOf(len(c.Voters))", "return QuorumOf(len(c.Voters)) - 1"}},
-		[]string{"no_minority_answers"},
+		[]string{"no_minority_answers", "valid_receipts"},
 	},
 	{
 		"signing before the sync", "blackouts",
