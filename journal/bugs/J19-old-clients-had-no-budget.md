@@ -6,6 +6,6 @@
 
 **Fix.** All such answers take turns, and each is followed by a rest of 19 times its length, up to 100 ms.
 
-**Test.** `TestOldClientsTogetherGetATwentiethOfAPeersTime`.
+**Tests.** `TestOldClientsTogetherGetATwentiethOfAPeersTime`, and `TestAnOldClientWaitsForItsTurn`, since the first passes if no answer takes a turn.
 
 **Cost.** During such a flood another old client may time out, where it would have been told to upgrade.

@@ -13,6 +13,9 @@
 | A false `full` | `full_is_true`, in the lab and in ringstress | planted; `TestFullIsTrue`; a doctored record |
 | A wrong balance on a busy key | `linearizable` ([R1640](R1640-hot-accounts-are-undecided.md)) | planted; `TestABusyAccountIsDecidedEitherWay` |
 | A stall of one key, or one answer in five | `serves` | `TestServesSeesPartialStalls` |
+| A receipt with too few signatures, which the product's own verifier accepts | `valid_receipts`, which counts them itself | planted |
+| A liar that is barred before it lies | `no_false_blame` | `TestOnlyLiarsAreBarredAndTheyAreOwedNoSeat` |
+| Errors that cancel, a small double transfer beside one of unknown outcome, and an overwritten loss that a read or a version shows | `linearizable`, as before, though no test had shown it | `TestFaultsThatASumOrAReadBackHides` |
 
-**Still missed,** as [the checks](../../docs/lab/checks.md) say: stalls under 20 s, keys outside a large run's sample, a collection with no whole read-back, a loss that is overwritten unread, and errors that cancel.
-A liar that is barred before it lies passes too, and `valid_receipts` still uses the product's verifier.
+**Still missed,** as [the checks](../../docs/lab/checks.md) say: stalls under 20 s, keys outside a large run's sample, a collection with no whole read-back, and a loss that is overwritten unread under a higher version, which changes no answer.
+A receipt's lineage is judged only by the product's verifier. ringstress misses a small double transfer beside adds of unknown outcome that came over Redis, or before a leap of time.

@@ -23,6 +23,17 @@ The reviewer wrote none of them. Verdicts come from reading, unless marked "ran"
 
 No existing scenario changed.
 
+## What followed
+
+Another reviewer, who wrote none of these either, judged the next changes.
+
+| Change | Verdict |
+|---|---|
+| `settles` at abbee437, with no pauses | As strict as 3baa0ff9's. On 400 records with planted disputes, missing copies and dead coordinators, the two rules agreed in all 75,447 rounds, of which 26,199 were disputed (ran) |
+| The same, with pauses | **Still weaker, and mended.** A voter that often paused could dissent for ever if it agreed for one sample in twelve, or if the standbys changed every 5 s (ran). Voters may now differ for at most 10 s longer than they agree. `TestBriefPausesExcuseNoLastingDispute` has both cases |
+| `TestRecoverDoesNotCallTheChoiceOfOneHistoryLossless` and `TestAPeerThatKeepsAnotherHistoryRejoinsOnItsOwnersWord` rewind their witnesses | As strict. No assertion or limit changed, and each still waits for a peer to say "has two histories", so it cannot pass without its case. A disk alone no longer makes that case, and `TestRestoredVotersWaitForTheLastHolderOfASavedWrite` demands so. The second also deletes its client's heights, or that would refuse the older history |
+| ringstress `recoverArcs` | Mended. Its steps have their old order, and written-off peers run through the quiet time, left out of the nearest. `recovery` and `recovergroups` pass (ran) |
+
 ## The arguments
 
 **K3 holds for memory snapshots.** A resumed machine cannot tell that it went back. It does not hold for every disk snapshot. Voters could wait for a steward whenever no member has a witness. That costs a steward after every total power cut. Other arcs could also keep heights. Both are costs, not impossibilities.
