@@ -20,6 +20,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK9](BK9-resumed-restore-made-money.md) | a resumed restore made or destroyed money | fixed | `TestBalancesSumToZeroWhereverARestoreStops` |
 | [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
 | [BK11](BK11-a-near-miss-deletes-first.md) | a restore that missed its quota failed after deleting keys | fixed | `TestAFileOfTooManySmallKeysReplacesNothing` |
+| [CK1](CK1-a-voter-passes-its-monthly-traffic.md) | a voter that nobody relieves passes its monthly traffic | **open** | `TestAVoterThatNobodyRelievesKeepsToItsMonthlyTraffic` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
 | [CL4](CL4-stale-remembered-peers.md) | stale remembered peers failed requests | fixed | `TestNeitherListOfPeersCrowdsTheOtherOut` |
@@ -159,7 +160,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | **open** | `TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc` |
 | [J30](J30-halts-and-seats-nobody.md) | `recover` halted survivors of which none could coordinate | fixed | `TestRecoverHaltsNobodyIfNoSurvivorCouldCoordinate` |
 | [J34](J34-an-ended-era-stopped-writes.md) | an era that had ended stopped a client's writes across arcs | fixed | `TestAnEraThatHasEndedStopsNoWriteWithAnArcThatIsAhead` |
-| [J35](J35-faults-in-the-middle-of-opening.md) | a fault in the middle of opening left work running | fixed |  |
+| [J35](J35-faults-in-the-middle-of-opening.md) | a fault in the middle of opening left work running | fixed | `TestAPausedHoldingThatFaultsAsItReopensMakesOneCopy` |
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | fixed | `TestAnArcSettlesThoughItsMachinesPause` |
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
 | [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
