@@ -112,3 +112,29 @@ func TestAGroupsWatchEndsWithItsDevicesCard(t *testing.T) {
 	r.Run(31 * time.Second)
 	require.ErrorIs(t, err, &client.Error{Code: client.CodeDenied})
 }
+
+func TestAClientThatCannotReachTheCoordinatorListsKeysThatAreExpiring(t *testing.T) {
+	t.Parallel()
+	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(4), 1)
+	app, phone := r.NewApp("shop"), r.NewApp("shop")
+	for batch := range 6 {
+		var ops []client.Op
+		for i := batch * 100; i < batch*100+100; i++ {
+			ops = append(ops, client.Op{Kind: client.OpPut, Key: fmt.Sprint("{sessions}", i), TTL: time.Second + time.Duration(i)*100*time.Millisecond})
+		}
+		_, err := app.Do(ops...)
+		require.NoError(t, err)
+	}
+	_, err := phone.Get("first")
+	require.NoError(t, err)
+	coordinator := r.Coordinator(0).Host
+	r.Cut(func(from, to *sim.Host) bool {
+		return from == phone.Host && to == coordinator || from == coordinator && to == phone.Host
+	})
+	for range 10 {
+		r.Run(1300 * time.Millisecond)
+		page, err := changesSince(t, r, phone.Client, "sessions", "")
+		require.NoError(t, err)
+		require.NotEmpty(t, page.Entries)
+	}
+}

@@ -18,6 +18,7 @@ type Terms interface {
 	LoopLag() time.Duration
 	CheckLag()
 	SendNews(to wire.Key)
+	Coordinator() wire.Key
 }
 
 // Blocks is what reads need of the fetcher.

@@ -27,6 +27,7 @@ func (*voter) LastProposal() time.Duration        { return -time.Hour }
 func (*voter) LoopLag() time.Duration             { return 0 }
 func (*voter) CheckLag()                          {}
 func (v *voter) SendNews(wire.Key)                { v.told = true }
+func (v *voter) Coordinator() wire.Key            { return v.Cohort.Coordinator(0) }
 func (*voter) Behind() bool                       { return false }
 func (v *voter) Lag(wire.Key, uint64)             { v.lagged = true }
 func (*voter) Wake(time.Duration)                 {}

@@ -96,28 +96,36 @@ func (o *Overdue) add(first string, run uint32) {
 	(*o)[first] = max((*o)[first], run)
 }
 
-// Lapse has the next block see to some runs. Reads that it leaves waiting ask again.
-func (p *Pool) Lapse(runs Overdue) {
+// Add takes in more runs.
+func (o *Overdue) Add(runs Overdue) {
 	for first, run := range runs {
-		p.overdue.add(first, run)
+		o.add(first, run)
 	}
 }
+
+// Ops are those of a chore that sees to the runs whose first keys are wanted, or to as many as it can.
+func (o *Overdue) Ops(wanted func(first []byte) bool) (ops []wire.Op) {
+	for _, first := range slices.Sorted(maps.Keys(*o)) {
+		if len(ops) < MaxOps && wanted([]byte(first)) {
+			ops = append(ops, wire.Op{Kind: wire.OpForget, Label: []byte(first), Limit: (*o)[first]})
+		}
+	}
+	slices.SortStableFunc(ops, func(a, b wire.Op) int { return int(a.Limit) - int(b.Limit) }) // gets before listings
+	return ops
+}
+
+// Lapse has the next block see to some runs. Reads that it leaves waiting ask again.
+func (p *Pool) Lapse(runs Overdue) { p.overdue.Add(runs) }
 
 // addLapses leaves out the runs that an earlier block has seen to. It comes last, so that no flood of them keeps writes out.
 func (p *Pool) addLapses(f *filling) {
 	if len(p.overdue) == 0 {
 		return
 	}
-	var chore wire.Txn
-	for _, first := range slices.Sorted(maps.Keys(p.overdue)) {
-		if len(chore.Ops) == MaxOps {
-			break
-		}
-		if _, ok := f.dueCell(f.layer.Layer, []byte(first)); ok {
-			chore.Ops = append(chore.Ops, wire.Op{Kind: wire.OpForget, Label: []byte(first), Limit: p.overdue[first]})
-		}
-	}
-	slices.SortStableFunc(chore.Ops, func(a, b wire.Op) int { return int(a.Limit) - int(b.Limit) }) // gets before listings
+	chore := wire.Txn{Ops: p.overdue.Ops(func(first []byte) bool {
+		_, due := f.dueCell(f.layer.Layer, first)
+		return due
+	})}
 	entry := Unsigned(wire.StepForget, chore)
 	if !f.fits(&waiter{}, entry.Msgsize()) {
 		return
