@@ -156,7 +156,7 @@ func rotate(r *ring, v verdicts) {
 	via := r.live()[0].addr
 	r.order("checkpoint", "--via", via)
 	sh(r.bin, "rekey", "--app", r.app, "--out", r.dir+"/app2.json")
-	run("admit", "app2.request.json", "--replace-key", "--steward", next)
+	run("admit", "app2.request.json", "--replace-key", "--quota", "0", "--steward", next)
 	run("accept", "app2.card.json", "--app", "app2.json")
 	r.app = r.dir + "/app2.json"
 	err := r.saves(time.Minute)

@@ -16,7 +16,6 @@ import (
 
 func TestANewCardKeepsItsAppsQuota(test *testing.T) {
 	t := govern(test, 4)
-	t.council(t.Ring)
 	quota := func(line string) uint64 {
 		t.run("admit %s --out mail", line)
 		cards, err := filepath.Glob(filepath.Join(t.dir, "mail", "*"))
@@ -31,7 +30,7 @@ func TestANewCardKeepsItsAppsQuota(test *testing.T) {
 	require.EqualValues(t, 5e6, quota("club.request.json --steward steward"))
 	t.run("accept last.card.json --app club.json")
 	t.run("rekey --app club.json --out club2.json")
-	require.EqualValues(t, 5e6, quota("club2.request.json --replace-key --steward bo"))
+	require.EqualValues(t, 5e6, quota("club2.request.json --replace-key --steward steward"))
 
 	path := filepath.Join(t.dir, "club2.request.json")
 	request, err := jsonfile.Read[steward.Request](path)
@@ -39,8 +38,13 @@ func TestANewCardKeepsItsAppsQuota(test *testing.T) {
 	request.Replaces = nil // as the first release wrote it
 	require.NoError(t, jsonfile.Write(path, request, jsonfile.Public))
 	require.EqualValues(t, 5e6, quota("club2.request.json --replace-key --steward steward"))
-	t.refused("admit club2.request.json --replace-key --steward cy", "cannot tell what quota")
 	require.Zero(t, quota("club2.request.json --replace-key --steward steward --quota 0"))
+
+	t.council(t.Ring)
+	t.run("rekey --app club.json --out club3.json")
+	for _, name := range []string{"steward", "bo"} { // another may have given it a later card
+		t.refused("admit club3.request.json --replace-key --steward "+name, "cannot tell what quota")
+	}
 
 	t.run("keygen peer --out home")
 	t.refused("admit home --steward steward --quota 1GB", "--quota is for apps")

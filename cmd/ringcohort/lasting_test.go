@@ -89,7 +89,8 @@ func TestAnotherStewardLiftsNoQuotaUnasked(test *testing.T) {
 	t.run("keygen app --out club.json")
 	t.run("admit club.request.json --steward bo --quota 3MB")
 	t.refused("admit club.request.json --steward cy", "give --quota")
-	require.Contains(t, t.run("admit club.request.json --steward bo"), "keeps its quota")
+	t.run("admit club.request.json --steward cy --quota 1MB")
+	t.refused("admit club.request.json --steward bo", "give --quota") // her register is out of date
 }
 
 func TestPhonesConfirmARevocationWhileAPublicVoterIsAway(test *testing.T) {
