@@ -44,6 +44,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL15](CL15-an-expired-cards-watch-was-silent.md) | a group's watch fell silent when its device's card expired | fixed | `TestAGroupsWatchEndsWithItsDevicesCard` |
 | [CL16](CL16-sorted-never-ended-in-a-full-arc.md) | in a full arc, `Sorted` never ended and a new follower never got its copy | fixed | `TestAFullArcKeepsEnoughDeletionsForAReaderToFinishItsListing` |
 | [CL17](CL17-an-idle-groups-watch-passed-10-mb.md) | with 19 voters, an idle watch of a group cost 19 MB a day | fixed | `TestAnIdleWatchOfAGroupCostsUnder10MBADay` |
+| [CL18](CL18-pages-of-expiring-keys-needed-the-coordinator.md) | pages of keys that were expiring needed the coordinator | fixed | `TestAClientThatCannotReachTheCoordinatorListsKeysThatAreExpiring` |
 | [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
 | [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
 | [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
@@ -271,6 +272,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP13](OP13-a-split-raised-the-rules.md) | a split in mid-upgrade raised the rules over old voters | fixed | `TestASplitRaisesNoRulesOverVotersThatCannotRunThem` |
 | [OP14](OP14-released-halves-stayed-out.md) | halves that voters of version 0.4 had released stayed out after the upgrade | fixed | `TestHalvesThatOldVotersReleasedServeOnceThoseAreUpgraded` |
 | [OP15](OP15-the-months-file-kept-a-peer-from-going-back.md) | a peer with `--monthly-traffic` did not start when it was put back on 0.4 | fixed | `TestTheMonthsFileHasNoFieldThatTheLastReleaseRefuses` |
+| [OP16](OP16-a-stale-card-set-the-quota.md) | a steward's plain `admit` went by a card that was out of date (also OP17) | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
 | [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
