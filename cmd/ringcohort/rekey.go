@@ -62,6 +62,12 @@ type otherFileFlag struct {
 // claimSealing lets the ring put an app's rekeys in one order: each file must have the secret of
 // the one that was accepted before it, so the newest always opens everything.
 func (c *acceptCommand) claimSealing(ctx context.Context, db *ringcohort.Client, app *client.App) error {
+	drawn := app.Sealing[len(app.Sealing)-1].Generation
+	if c.OtherFileLost && app.Members {
+		if err := c.catchUp(ctx, app); err != nil {
+			return err
+		}
+	}
 	record, ours := app.SealingRecord(), app.Sealing[len(app.Sealing)-1].Fingerprint()
 	for {
 		last, err := whole.One(ctx, db, ringcohort.Op{Kind: ringcohort.OpGet, Blinded: record})
@@ -75,7 +81,7 @@ func (c *acceptCommand) claimSealing(ctx context.Context, db *ringcohort.Client,
 		// The bounds hold only if nobody has changed the record since.
 		claim := []ringcohort.Op{{Kind: ringcohort.OpAdd, Blinded: record, Amount: ours - last.Number, Min: &ours, Max: &ours}}
 		if c.OtherFileLost {
-			app.NoteLoss(firstLacked(app, last.Found && !app.HasSecret(last.Number)))
+			app.NoteLoss(firstLacked(drawn, last.Found && !app.HasSecret(last.Number)))
 			claim = []ringcohort.Op{{Kind: ringcohort.OpDelete, Blinded: record}, {Kind: ringcohort.OpAdd, Blinded: record, Amount: ours}}
 		}
 		_, err = db.Do(ctx, ringcohort.Txn{Ops: claim})
@@ -86,6 +92,19 @@ func (c *acceptCommand) claimSealing(ctx context.Context, db *ringcohort.Client,
 			return err
 		}
 	}
+}
+
+// catchUp draws a secret for each generation by which lost files have taken some group past this one, which could not write there.
+func (c *acceptCommand) catchUp(ctx context.Context, app *client.App) error {
+	trial := *app
+	client.WithSecrets(&trial)
+	return c.flags().connect(&trial, func(db *ringcohort.Client) error {
+		newest, err := members.Of(db).NewestSealing(ctx, func(cursor string) (client.Page, error) { return db.Names(ctx, "", cursor, client.MaxPageItems) })
+		for generation := app.Sealing[len(app.Sealing)-1].Generation; generation < newest; generation++ {
+			app.Sealing = append(slices.Clip(app.Sealing), client.SealingSecret{Generation: generation + 1, Secret: identity.NewSeed()})
+		}
+		return err
+	})
 }
 
 // renewGroups takes every group of an app with members off the old files' secrets, once those files are revoked.
@@ -109,9 +128,9 @@ func (c *acceptCommand) renewGroups(ctx context.Context, app client.App) error {
 
 // firstLacked is the earliest generation of a lost file's own secrets. Unless the ring shows that this file
 // is the one that replaces it, that may be any after the first.
-func firstLacked(app *client.App, replaces bool) uint8 {
+func firstLacked(newest uint8, replaces bool) uint8 {
 	if replaces {
-		return app.Sealing[len(app.Sealing)-1].Generation
+		return newest
 	}
 	return 2
 }

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -167,4 +169,52 @@ func TestAPlainImportAfterARekeyShutsNobodyOut(t *testing.T) {
 	c.as("new", "export --out backup")
 	c.as("new", "import backup")
 	c.as("old", "append {minutes}log second")
+}
+
+// grow stores 2 MB under some names, and then lowers the quota to half of that.
+func (c rekeyedClub) grow(file string, names ...string) {
+	var lines strings.Builder
+	for _, name := range names {
+		fmt.Fprintf(&lines, `{"key":%q,"value":%q}`+"\n", name, strings.Repeat("x", 2_000_000/len(names)))
+	}
+	require.NoError(c, os.WriteFile(filepath.Join(c.dir, "junk"), []byte(lines.String()), 0o600))
+	c.as(file, "import junk --overwrite")
+	c.run("quota new.json 1MB --steward steward")
+}
+
+func TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey(t *testing.T) {
+	c := newRekeyedClub(t)
+	c.as("old", "pay bo 5 --member ada --currency hours")
+	c.as("old", "export --out backup")
+	c.grow("old", "{minutes}a", "{minutes}b", "{minutes}c", "{minutes}d", "{minutes}e")
+	c.revoke()
+	c.as("new", "delete {minutes}a")
+	c.as("new", "import backup --replace")
+	require.Equal(t, "5\n", c.as("new", "balance --member bo --currency hours"))
+}
+
+func TestARestoreMakesRoomBeforeItWritesMembersRecords(t *testing.T) {
+	c := newRekeyedClub(t)
+	c.as("old", "member invite cy")
+	c.as("old", "account open --currency hours cy")
+	c.as("old", "pay bo 5 --member ada --currency hours")
+	c.as("old", "put a small")
+	c.as("old", "put b small")
+	c.as("old", "export --out backup")
+	c.as("old", "account close --currency hours cy")
+	c.grow("old", "a", "b")
+	c.as("old", "import backup --replace")
+	require.Equal(t, "5\n", c.as("old", "balance --member bo --currency hours"))
+	require.Equal(t, "small\n", c.as("old", "get a"))
+}
+
+func TestAnAppWithMembersCarriesOnAfterTwoLostRekeys(t *testing.T) {
+	c := newRekeyedClub(t)
+	c.revoke()
+	c.rekey("new", "third", "")
+	c.as("third", "put {minutes}k lost")
+	c.rekey("old", "found", "--other-file-lost")
+	c.as("found", "put {minutes}k v")
+	c.as("found", "member reset ada")
+	require.Equal(t, "v\n", c.as("found", "get {minutes}k"))
 }

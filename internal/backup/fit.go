@@ -38,6 +38,8 @@ type footprint struct {
 	keepsOthers bool
 	// atStake is whether lastingBytes found something that the import would drop.
 	atStake bool
+	// grown has the versions of the keys that it found larger than the file's.
+	grown map[string]uint64
 }
 
 type keyPrint struct {
@@ -165,7 +167,7 @@ func (f *footprint) demand(loads []snapshot.Load, quota int64) (file, spare int6
 func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int64, error) {
 	var keys atomic.Int64
 	var atStake atomic.Bool
-	var withSecrets sync.Map
+	var withSecrets, grown sync.Map
 	stays := func(key string) bool {
 		_, listed := f.keys[key]
 		return f.keepsOthers && !listed
@@ -175,6 +177,9 @@ func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int
 			keys.Add(bytes)
 			if f.keys[key].digest != digestOfContents(contents) {
 				atStake.Store(true)
+			}
+			if saved, listed := f.keys[key]; listed && bytes > saved.bytes {
+				grown.Store(key, contents.Version)
 			}
 		}
 	}
@@ -207,7 +212,10 @@ func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int
 		return nil
 	})
 	err = cmp.Or(reads.Wait(), err)
-	f.atStake = atStake.Load() || len(found.unreadable) > 0
+	f.atStake, f.grown = atStake.Load() || len(found.unreadable) > 0, map[string]uint64{}
+	for key, version := range grown.Range {
+		f.grown[key.(string)] = version.(uint64)
+	}
 	return max(used-keys.Load()-f.roster, 0), err
 }
 

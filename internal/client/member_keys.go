@@ -225,11 +225,13 @@ func (k *keyring) sealForMembers(random *rand.Rand, op *Op, sealed *wire.Op) *Er
 	}
 	author, _ := ParseAddress(op.author) // an import has checked it
 	by := txn.Byline{Generation: k.presentOf(sealed.Name.Group), Author: cmp.Or(k.members.self.Member, author)}
-	if op.Blinded != "" && k.isStale(sealed.Name.Group) { // it has no name or value to give away, and cannot say which group to renew
-		by.Generation = k.keysOf(sealed.Name.Group).present
+	name := op.Key
+	// A delete needs no name, so it does not wait for a renewal, which takes room. A blinded op cannot say which group to renew.
+	if (op.Kind == OpDelete || op.Blinded != "") && k.isStale(sealed.Name.Group) {
+		by.Generation, name = k.keysOf(sealed.Name.Group).present, ""
 	}
 	if !op.onlyExpiry() || k.isMember() { // so that it can never apply once the member has been removed
-		sealed.Label = k.sealInGroup(by, 0, random, useLabel, sealed.Name, []byte(op.Key))
+		sealed.Label = k.sealInGroup(by, 0, random, useLabel, sealed.Name, []byte(name))
 	}
 	if op.hasValue() {
 		sealed.Value = k.sealInGroup(by, k.markers[k.sealing].note, random, useOf(sealed.Kind), sealed.Name, op.Value)

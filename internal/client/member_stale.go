@@ -51,7 +51,7 @@ func (k *keyring) blameStale(ops []Op, failure *Error) {
 	}
 	var stale staleGroups
 	for i := range ops {
-		group, seals := groupOf(ops[i].Key), ops[i].Kind != OpGet
+		group, seals := groupOf(ops[i].Key), ops[i].Kind != OpGet && ops[i].Kind != OpDelete
 		if record, ok := ParseRecord(ops[i].Key); ok {
 			group, seals = record.Of, seals && record.Kind == txn.RecordHistory
 		}

@@ -3,6 +3,7 @@ package members
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 
@@ -103,6 +104,38 @@ func (a *App) RenewAll(ctx context.Context, scan func(cursor string) (client.Pag
 		}
 	}
 	return cmp.Or(all.Wait(), err)
+}
+
+// NewestSealing is the latest of the app's sealing generations that any group has. The scan must show records of secrets.
+func (a *App) NewestSealing(ctx context.Context, scan func(cursor string) (client.Page, error)) (newest uint8, err error) {
+	for page, more := (client.Page{}), true; more; more = page.Next != "" {
+		if page, err = scan(page.Next); err != nil {
+			return 0, err
+		}
+		var gets []client.Op
+		for _, listed := range page.Entries {
+			if record, ok := client.ParseRecord(listed.Key); ok && record.Kind == txn.RecordSecrets {
+				gets = append(gets, client.Op{Kind: client.OpGet, Key: listed.Key})
+			}
+		}
+		for _, u := range page.Unreadable { // a lost file sealed its name
+			if kind, _ := client.BlindedRecord(u.Blinded); kind == txn.RecordSecrets {
+				gets = append(gets, client.Op{Kind: client.OpGet, Blinded: u.Blinded})
+			}
+		}
+		for batch := range slices.Chunk(gets, recordsAtOnce) {
+			results, err := a.run(ctx, nil, batch...)
+			if err != nil {
+				return 0, err
+			}
+			for i := range results {
+				var s client.SecretsRecord
+				_ = json.Unmarshal(results[i].Value, &s) // it has been deleted since
+				newest = max(newest, uint8(s.Next>>32))
+			}
+		}
+	}
+	return newest, nil
 }
 
 // prepareFor also finishes the rotation of a removal that was cut short. Every write names its group's generation,
