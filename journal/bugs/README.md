@@ -273,6 +273,10 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP14](OP14-released-halves-stayed-out.md) | halves that voters of version 0.4 had released stayed out after the upgrade | fixed | `TestHalvesThatOldVotersReleasedServeOnceThoseAreUpgraded` |
 | [OP15](OP15-the-months-file-kept-a-peer-from-going-back.md) | a peer with `--monthly-traffic` did not start when it was put back on 0.4 | fixed | `TestTheMonthsFileHasNoFieldThatTheLastReleaseRefuses` |
 | [OP16](OP16-a-stale-card-set-the-quota.md) | a steward's plain `admit` went by a card that was out of date (also OP17) | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
+| [OP19](OP19-a-rekeyed-app-could-not-delete.md) | after a rekey, an app with members that was over its quota could not delete | fixed | `TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey` |
+| [OP22](OP22-two-lost-rekeys-froze-groups.md) | after two lost rekeys, an app with members could write to none of its groups | fixed | `TestAnAppWithMembersCarriesOnAfterTwoLostRekeys` |
+| [OP25](OP25-a-restore-after-a-rekey-stopped.md) | after a rekey, a restore of an app that was over its quota deleted every balance and then failed | fixed | `TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey` |
+| [OP26](OP26-a-restore-made-room-too-late.md) | a restore wrote members' records before it had made room | fixed | `TestARestoreMakesRoomBeforeItWritesMembersRecords` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
 | [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
