@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/room"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -68,6 +69,28 @@ func TestAWholeCopyIsUnchangedUntilItsReplacementIsVerified(t *testing.T) {
 	require.Equal(t, w.states[2].Bytes(), p.Bytes(), "nothing staged is left")
 	in, _ := p.copier.Moved()
 	require.Less(t, in, uint64(1000*4000*11/10), "what was staged is not fetched again")
+}
+
+func TestAReplacementWaitsAtTheDisksEndThoughItsArcDoesNotGrow(t *testing.T) {
+	w := newWorld(t, 1, 4, 4)
+	w.fill(100, 40_000)
+	p, bears, done := w.addPeer(true), false, false
+	p.Memory = w.states[1].Clone()
+	for i := range 100 {
+		p.Write([]kv.Change{{Key: recordKey(i), Value: make([]byte, 41_000)}})
+	}
+	p.copier.config.Room = room.NewMeter(room.Config{
+		Clock: p, Disk: p, Footprint: Footprint, DiskBears: func(bool) bool { return bears }, RoomFor: room.For,
+		Budget: func() uint64 { return 1 << 30 }, Claimed: func() []room.Stored { return nil },
+	})
+	before := p.Bytes()
+	k := p.copier.Replace(w.cohort, &oldCopy{}, func(wire.Base) { done = true })
+	require.True(t, w.run(time.Minute, k.LacksRoom))
+	w.wait(time.Minute)
+	require.Equal(t, before, p.Bytes())
+	bears = true
+	require.True(t, w.run(time.Minute, func() bool { return done }))
+	require.Equal(t, fingerprint(w.states[1]), fingerprint(p))
 }
 
 func TestASealedReplacementIsFinishedAfterACrashWithNoHelp(t *testing.T) {

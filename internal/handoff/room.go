@@ -19,10 +19,14 @@ func Footprint(arc ring.Arc) (places [2][]kv.Range) {
 }
 
 func (k *Copy) hasRoomFor(f *fetch) bool {
-	if f.bucket == nil || f.bucket.bytes <= f.local.bytes {
+	if f.bucket == nil {
 		return true
 	}
-	verdict := k.copier.config.Room.Check(k.cohort.Arc.Arc, min(f.bucket.bytes-f.local.bytes, wire.MaxMessageBytes))
+	growth := f.bucket.bytes - min(f.bucket.bytes, f.local.bytes)
+	if k.lacksRoom = !k.copier.config.Room.BearsPiece(max(growth, f.verified.bytes())); k.lacksRoom || growth == 0 {
+		return !k.lacksRoom
+	}
+	verdict := k.copier.config.Room.Check(k.cohort.Arc.Arc, min(growth, wire.MaxMessageBytes))
 	if k.lacksRoom = verdict == room.Full; verdict == room.Weighing {
 		k.progressed = k.host.Elapsed() // the wait is this peer's own, and no stall
 		k.alarm.Within(busyScanPause)
@@ -30,7 +34,7 @@ func (k *Copy) hasRoomFor(f *fetch) bool {
 	return verdict == room.Fits
 }
 
-// LacksRoom reports whether the copy waits because its arc is known to be past its room.
+// LacksRoom reports whether the copy waits because its arc is known to be past its room, or the disk is at its end.
 func (k *Copy) LacksRoom() bool { return k.lacksRoom }
 
 // heldWrite keeps a verified piece until there is room for it.
@@ -41,6 +45,15 @@ type heldWrite struct {
 
 func (w *heldWrite) Write(changes []kv.Change, cleared ...kv.Range) {
 	w.changes, w.cleared = changes, cleared
+}
+
+func (w *heldWrite) bytes() (sum uint64) {
+	if w != nil {
+		for _, change := range w.changes {
+			sum += uint64(len(change.Value))
+		}
+	}
+	return sum
 }
 
 // writeVerified ends the fetches whose pieces have come and fit.

@@ -31,6 +31,21 @@ func TestPeersWhoseDisksAreSwappedRefuseEachOthersVotes(t *testing.T) {
 	require.NoError(t, put(t, client, "k", []byte("w")))
 }
 
+func TestAnotherPeersStoreIsLeftAsItWasThoughItIsDamaged(t *testing.T) {
+	t.Parallel()
+	ring := peertest.Start(t, peertest.Config{})
+	require.NoError(t, errors.Join(ring.Stop(0), ring.Stop(1)))
+	data := filepath.Join(ring.Peers[0].Home, "data")
+	require.NoError(t, errors.Join(os.RemoveAll(data), os.Rename(filepath.Join(ring.Peers[1].Home, "data"), data)))
+	for range 2 {
+		before, _ := filepath.Glob(filepath.Join(data, "*"))
+		require.ErrorContains(t, ring.Restart(0), "belongs to peer")
+		after, _ := filepath.Glob(filepath.Join(data, "*"))
+		require.Equal(t, before, after)
+		require.NoError(t, os.WriteFile(filepath.Join(data, "DAMAGED"), nil, 0o600))
+	}
+}
+
 func TestADiskThatIsNotMountedIsNotTakenForDamage(t *testing.T) {
 	home, _ := lonelyHome(t, t.TempDir())
 	data, disk := filepath.Join(string(home), "data"), filepath.Join(t.TempDir(), "disk")

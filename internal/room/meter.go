@@ -28,7 +28,7 @@ type Config struct {
 	Clock  host.Clock
 	Disk   kv.Disk
 	Budget func() uint64
-	// DiskBears, if set, reports whether the disk can take a block with entries.
+	// DiskBears, if set, reports whether the disk can take a block with entries, or a piece of a copy.
 	DiskBears func(grows bool) bool
 	// RoomFor is For, or more for an arc that is Vouched.
 	RoomFor func(arc ring.Arc, budget uint64, stored []Stored) uint64
@@ -123,7 +123,14 @@ func (m *Meter) Check(arc ring.Arc, growth uint64) Verdict {
 // Bears reports whether a block leaves the store able to work, whoever signed it. A peer that
 // went past that would exit, and be lost to its other arcs too.
 func (m *Meter) Bears(b *wire.Block) bool {
-	return m == nil || m.DiskBears == nil || len(b.Entries) == 0 || m.DiskBears(!b.Full && b.Msgsize() > smallBlockBytes)
+	return len(b.Entries) == 0 || m.diskBears(!b.Full && b.Msgsize() > smallBlockBytes)
+}
+
+// BearsPiece is Bears for so many bytes of a copy. They take room even if they replace as many, until the copy ends.
+func (m *Meter) BearsPiece(bytes uint64) bool { return m.diskBears(bytes > smallBlockBytes) }
+
+func (m *Meter) diskBears(grows bool) bool {
+	return m == nil || m.DiskBears == nil || m.DiskBears(grows)
 }
 
 // checkDisk is Check for the whole ring, which has no other arc to harm. So only the disk's end stops its copy.

@@ -22,6 +22,8 @@ type habits struct {
 	// hidesQuota shows a large disk, and refuses with EDQUOT, even to shorten a file.
 	hidesQuota bool
 	freesAfter time.Duration
+	// snapshots says of every file that it is shared, as btrfs does just after a snapshot.
+	snapshots bool
 }
 
 // modelDisk is a small file system in memory.
@@ -51,6 +53,13 @@ func (d *modelDisk) fill() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.free = 0
+}
+
+// enlarge stands for the owner freeing some room.
+func (d *modelDisk) enlarge(bytes int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.free += bytes
 }
 
 func (d *modelDisk) need(bytes int64) error {
@@ -188,6 +197,8 @@ func (f *modelFile) Truncate(size int64) error {
 	f.disk.release(before - n.taken())
 	return nil
 }
+
+func (f *modelFile) IsSharedAt(uint64) bool { return f.disk.snapshots }
 
 func (f *modelFile) SyscallConn() (syscall.RawConn, error) { return nil, errors.ErrUnsupported }
 

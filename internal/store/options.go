@@ -22,7 +22,8 @@ func (s *Store) options() *pebble.Options {
 		MaxOpenFiles:                500,
 		Logger:                      logger{s.check},
 		EventListener: &pebble.EventListener{
-			BackgroundError: s.check,
+			BackgroundError: func(err error) { s.check(unlessNoRoom(err)) },
+			CompactionBegin: func(pebble.CompactionInfo) { s.files.beginCompaction() },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.config.Fatal(s.corrupt(info.Details)) },
 		},
 	}

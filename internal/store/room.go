@@ -101,20 +101,25 @@ func (s *Store) Usage() (used, free uint64) {
 	return r.used, r.left - min(r.left, r.working)
 }
 
-// Bears reports whether the store can take another block and still have room to work. One that grows an arc
+// Bears reports whether the store can take another block, or piece of a copy, and still have room to work. One that grows an arc
 // is refused sooner, so that deletes can follow. Any goroutine may call it.
-func (s *Store) Bears(grows bool) bool { return !s.nearEnd.Load() || s.room().bears(grows) }
-
-func (r room) bears(grows bool) bool {
+func (s *Store) Bears(grows bool) bool {
+	if !s.nearEnd.Load() {
+		return true
+	}
+	r := s.room()
+	s.mu.Lock()
+	unwritten := uint64(s.unsynced.bytes + s.unsettled.bytes)
+	s.mu.Unlock()
 	least := min(r.working, minWorkingBytes) / 16
 	if grows {
 		least *= 8
 	}
-	return r.left+r.returning >= least
+	return r.left+r.returning >= least+unwritten
 }
 
 // WithRoom runs a write to another file on the store's disk, and gives up ballast until it fits.
-func (s *Store) WithRoom(write func() error) error { return s.files.withRoom(write) }
+func (s *Store) WithRoom(write func() error) error { return s.files.findRoom(write, 0, roomTimeout) }
 
 // lacksRoom reports whether a write of so many bytes must wait for makeRoom.
 func (s *Store) lacksRoom(bytes int) bool {
@@ -133,7 +138,7 @@ func (s *Store) makeRoom() {
 	r := s.room()
 	s.unreclaimed = 0
 	s.retireAll() // the log lends the compactions its room
-	s.check(s.compact(context.Background(), func() bool { return s.room().lasting() >= r.working }))
+	s.check(unlessNoRoom(s.compact(context.Background(), func() bool { return s.room().lasting() >= r.working })))
 	// On a small disk the working room is all that lets the store compact what it holds, so none of it can be spared.
 	if left := s.room().lasting(); left < max(r.working*3/4, min(r.working, minWorkingBytes)) && s.config.Cramped != nil {
 		s.config.Post(func() { s.config.Cramped(left) })

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 const (
@@ -168,12 +167,80 @@ func TestAStoreRefusesBlocksBeforeItsDiskEnds(t *testing.T) {
 // A snapshot keeps the ballast too, so giving that up frees nothing.
 func TestAStoreRefusesBlocksBeforeSnapshotsEndItsDisk(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "R660") {
-		return
-	}
-	onModel(t, newModelDisk(modelDiskBytes, habits{copiesOnWrite: true, freesAfter: time.Hour}), nil, func(s *Store) {
+	onModel(t, newModelDisk(modelDiskBytes, habits{copiesOnWrite: true, freesAfter: time.Hour, snapshots: true}), nil, func(s *Store) {
 		for s.Bears(true) {
 			save(s, 0, make([]byte, modelValueBytes))
 		}
+	})
+}
+
+// Neither the ballast nor anything else that the store deletes comes back, as under snapshots on ZFS.
+func TestAStoreWaitsOnAFullDiskAlsoAtItsStartAndThenGoesOn(t *testing.T) {
+	t.Parallel()
+	disk, told := newModelDisk(modelDiskBytes, habits{copiesOnWrite: true, freesAfter: time.Hour}), make(chan error, 8)
+	config := Config{Dir: "home/data", FS: disk, Post: func(call func()) { call() }, OutOfRoom: func(err error) { told <- err }, Fatal: func(err error) {
+		told <- err
+		select {}
+	}}
+	var s *Store
+	opened := make(chan error)
+	disk.fill()
+	go func() {
+		var err error
+		s, err = Open(config)
+		opened <- err
+	}()
+	select {
+	case err := <-opened:
+		t.Fatal("the start did not wait:", err)
+	case err := <-told:
+		require.ErrorContains(t, err, "is full, so this peer waits")
+	}
+	disk.enlarge(modelDiskBytes)
+	require.NoError(t, <-opened)
+
+	disk.fill()
+	synced := make(chan struct{})
+	s.Write([]kv.Change{{Key: modelKey(0), Value: make([]byte, modelValueBytes)}})
+	s.AfterSync(func() { close(synced) })
+	require.ErrorContains(t, <-told, "is full, so this peer waits")
+	require.ErrorContains(t, s.Hung(), "is full")
+	disk.enlarge(modelDiskBytes)
+	<-synced
+	require.NoError(t, s.Hung())
+	require.NoError(t, s.Close())
+}
+
+func TestACompactionThatLacksRoomLeavesTheLastOfItToTheLog(t *testing.T) {
+	t.Parallel()
+	disk, emptied := newModelDisk(2*modelDiskBytes, habits{}), make(chan struct{})
+	purge := func(s *Store) {
+		done := make(chan struct{})
+		s.Purge(func() { close(done) })
+		<-done
+	}
+	onModel(t, disk, nil, func(s *Store) {
+		const values = 16
+		for n := range values {
+			save(s, n, make([]byte, modelValueBytes))
+		}
+		purge(s)
+		for n := range values { // so that every table must be rewritten
+			s.Write([]kv.Change{{Key: append(modelKey(n), 0)}})
+		}
+		s.emptyLog(func() { emptied <- struct{}{} })
+		<-emptied
+		for s.ballast.shed(logReserveBytes + modelValueBytes) {
+		}
+		disk.fill()
+		purge(s)
+		assert.True(t, s.purger.cutShort.Load())
+		save(s, 1, []byte("v"))
+		assert.Greater(t, s.ballast.bytes(), uint64(logReserveBytes/4))
+
+		disk.enlarge(modelDiskBytes)
+		purge(s)
+		assert.False(t, s.purger.cutShort.Load())
+		assert.Len(t, s.Get(modelKey(2)), modelValueBytes)
 	})
 }

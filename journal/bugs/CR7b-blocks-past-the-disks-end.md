@@ -9,4 +9,4 @@ It warns, and serves its other arcs.
 
 **Tests.** `TestNoFetchedBlockIsRunAtTheDisksEnd`, `TestAStoreRefusesBlocksBeforeItsDiskEnds`.
 
-**Cost.** Such a voter counts as absent a little sooner than when it exited. A voter whose disk another file has filled [still exits](R660-an-app-fills-a-btrfs-disk.md).
+**Cost.** Such a voter counts as absent a little sooner than when it exited. A voter whose disk another file has filled [still exited](FK2-a-copy-took-a-full-disks-last-room.md).

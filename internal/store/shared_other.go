@@ -1,0 +1,5 @@
+//go:build !linux
+
+package store
+
+func isSharedAt(uintptr, uint64) bool { return false }
