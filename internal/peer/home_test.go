@@ -55,7 +55,10 @@ func TestADiskThatIsNotMountedIsNotTakenForDamage(t *testing.T) {
 	require.NoError(t, os.Mkdir(disk, 0o700))
 	_, err = peer.Start(peer.Options{Home: string(home)})
 	require.ErrorContains(t, err, "mount that disk", "the link is to the mount point itself")
-	require.NoError(t, errors.Join(os.Remove(disk), os.Rename(disk+".unmounted", disk)))
+	require.NoError(t, os.WriteFile(filepath.Join(disk, "NOT_MOUNTED"), nil, 0o600))
+	_, err = peer.Start(peer.Options{Home: string(home)})
+	require.ErrorContains(t, err, "mount that disk", "the mount point has a file of its own")
+	require.NoError(t, errors.Join(os.RemoveAll(disk), os.Rename(disk+".unmounted", disk)))
 	require.NotEmpty(t, start(t, home, peer.Options{}).Status().Arcs)
 }
 

@@ -14,8 +14,8 @@ import (
 const (
 	// compactionCategory is Pebble's name for the files of a compaction, as against a flush.
 	compactionCategory = "pebble-compaction"
-	// A compaction leaves logReserveBytes of the ballast.
-	logReserveBytes = minWorkingBytes / 8
+	// A compaction leaves logReserveBytes of the ballast. That is less than deletes leave, so their room can be taken back.
+	logReserveBytes = mostShedBytes
 	// Pebble tries again at once, which would wear the disk out. So for compactionRest each try is
 	// refused after a pause, unless there is a quarter more room, or the store itself asks.
 	compactionRest = theftMemory

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
@@ -56,4 +58,27 @@ func TestAnIdleStoreDoesNotVouchForADiskThatHangs(t *testing.T) {
 	close(released)
 	<-synced
 	require.Zero(t, early, "it answered without touching the disk")
+}
+
+func TestAReadThatHangsIsReportedUntilItEnds(t *testing.T) {
+	t.Parallel()
+	var hanging atomic.Bool
+	released, read := make(chan struct{}), make(chan []byte)
+	files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if hanging.Load() && op.Kind == errorfs.OpFileReadAt {
+			<-released
+		}
+		return nil
+	}))
+	s := open(t, files)
+	s.Write([]kv.Change{{Key: []byte("da"), Value: make([]byte, 1<<16)}, {Key: []byte("dk"), Value: []byte("v")}, {Key: []byte("dz"), Value: make([]byte, 1<<16)}})
+	require.NoError(t, s.Close())
+	s = open(t, files)
+	defer s.Close()
+	hanging.Store(true)
+	go func() { read <- s.Get([]byte("dk")) }()
+	assert.Eventually(t, func() bool { return strings.Contains(fmt.Sprint(s.Hung()), "has not finished a read") }, 3*kv.HungAfter, 100*time.Millisecond)
+	close(released)
+	require.Equal(t, "v", string(<-read))
+	require.Eventually(t, func() bool { return s.Hung() == nil }, time.Minute, time.Millisecond)
 }

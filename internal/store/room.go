@@ -55,7 +55,7 @@ func (s *Store) room() room {
 	s.check(err)
 	r.left = s.ballast.room(disk.AvailBytes)
 	r.working = min(s.workingBytes(math.MaxInt64), (r.used+r.left)/2+lookBytes)
-	s.nearEnd.Store(r.left < r.working)
+	s.nearEnd.Store(r.left < max(r.working, minWorkingBytes))
 	return r
 }
 
@@ -111,7 +111,7 @@ func (s *Store) Bears(grows bool) bool {
 	s.mu.Lock()
 	unwritten := uint64(s.unsynced.bytes + s.unsettled.bytes)
 	s.mu.Unlock()
-	least := min(r.working, minWorkingBytes) / 16
+	least := min(max(r.working, minWorkingBytes/2), minWorkingBytes) / 16 // or it would shrink with the room that it guards
 	if grows {
 		least *= 8
 	}

@@ -9,8 +9,8 @@ Behind that lay the cause of the whole kind: a write that found no room ended th
 
 | Who needs room | What it does without |
 |---|---|
-| A block, or a piece of a copy | is not taken. Both ask `Store.Bears`, which now counts the writes that wait in memory |
-| A compaction | leaves 8 MiB of the ballast, and gives up. One that waited would hold the last room for good |
+| A block, or a piece of a copy | is not taken. Both ask `Store.Bears`, which now counts the writes that wait in memory. Its limit also shrank with the room, to about 3 MB for a small store, and now stays at 16 MiB or more |
+| A compaction | leaves 2 MiB of the ballast, and gives up. One that waited would hold the last room for good |
 | The log, a flush, or a start | waits. The log and `status` say why, and SIGTERM still ends the peer |
 
 With the tester's case, the voter stayed up through a restart, the second full disk made the arc `full`, and the voter caught up by itself once the file was gone.

@@ -9,7 +9,7 @@
 **Hidden quotas.** Where no room can be set aside, as under ZFS's `userquota` or on NFS 3, the store met a quota only with its own writes. The ballast is now filled with noise there, and synced every 2 MiB, so it meets the quota first.
 That costs writing up to 180 MB once. `TestAStoreSaysThatItIsFullInTimeUnderAQuotaThatItCannotSee` shows it on a model. No ZFS or NFS was run.
 
-**Snapshots.** A snapshot keeps the ballast too, so the store counted on room that it could not get back. It now asks the file system which part is shared (`FIEMAP`), and counts that as none: `TestAStoreRefusesBlocksBeforeSnapshotsEndItsDisk`.
+**Snapshots.** A snapshot keeps the ballast too, so the store counted on room that it could not get back. It now asks the file system which part is shared (`FIEMAP`), counts that as none, and adds nothing to it: `TestAStoreRefusesBlocksBeforeSnapshotsEndItsDisk`.
 That costs a dozen such calls a second while the store is asked for its room, and up to 180 MB of the room that a peer on such a disk offers.
 
 **Where the room goes all the same.** ZFS cannot say what is shared. Another program inside the same btrfs quota can take the whole ballast, which can only be given up at once (J25). The peer then [waits for room](FK2-a-copy-took-a-full-disks-last-room.md), and no longer exits.
