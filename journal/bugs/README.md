@@ -47,6 +47,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL18](CL18-pages-of-expiring-keys-needed-the-coordinator.md) | pages of keys that were expiring needed the coordinator | fixed | `TestAClientThatCannotReachTheCoordinatorListsKeysThatAreExpiring` |
 | [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
 | [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
+| [CR12](CR12-a-lost-marker-erased-the-store.md) | a store that lacked one empty file was erased | fixed | `TestAStoreThatLacksAMarkerIsDamagedAndKeepsItsTables` |
+| [CR13](CR13-a-hung-read-was-never-reported.md) | a disk that hung on a read was never reported | fixed | `TestAReadThatHangsIsReportedUntilItEnds` |
+| [CR15](CR15-a-mount-point-with-a-placeholder.md) | one file under a mount point let a peer start without its disk | fixed | `TestADiskThatIsNotMountedIsNotTakenForDamage` |
 | [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
@@ -59,6 +62,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [DK3](DK3-no-wait-for-a-late-holder.md) | restored voters did not wait for a holder that was still starting | fixed | `TestRestoredVotersWaitForHoldersThatAreStillStarting` |
 | [DK4](DK4-ended-epochs-filled-the-disk.md) | ended epochs' blocks filled the disks, so an empty ring said `full` | fixed | `TestAnEndedEpochsBlocksDoNotMakeAnArcFull` |
 | [DK5](DK5-a-copy-filled-the-disk.md) | a copy beside a set-aside store filled the disk, at every start | fixed | `TestACopyOfTheWholeRingStopsAtTheDisksEnd` |
+| [DK6](DK6-another-peers-store-was-changed.md) | a peer changed another peer's store before refusing it | fixed | `TestAnotherPeersStoreIsLeftAsItWasThoughItIsDamaged` |
 | [E9](E9-the-owner-can-unbalance-a-currency.md) | voters take any balance from the app's own key | **open** | `TestNotEvenTheOwnerCanUnbalanceACurrency` |
 | [E12](E12-outlines-lack-revoked-peers.md) | a device with only a checkpoint's outline talks to revoked peers | **open** | `TestADeviceWithAnOutlineLearnsWhichPeersAreRevoked` |
 | [E32](E32-a-seat-without-a-vote.md) | a seat without a vote is not settled | **open** | `TestAnArcSettlesAfterAStormThatLeavesNoStandby` |
@@ -115,6 +119,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FJ6](FJ6-an-old-standby-showed-no-blocks.md) | a restarted standby of 0.4 ended restored voters' wait without showing its blocks | fixed | `TestASlowVoterFetchesWhatItMissedOnce` |
 | [FJ8](FJ8-clients-forgot-a-later-epoch.md) | clients that remembered still accepted an older state (also FJ9) | fixed | `TestAWriterRefusesAnArcThatHasGoneBackToAnEarlierEpoch` |
 | [FK1](FK1-laggards-kept-a-dead-voter-seated.md) | newcomers that lagged kept a dead voter seated | fixed | `TestNewcomersThatLagKeepNoDeadVoterSeated` |
+| [FK2](FK2-a-copy-took-a-full-disks-last-room.md) | a voter on a full disk exited, and did so at each start | fixed | `TestAReplacementWaitsAtTheDisksEndThoughItsArcDoesNotGrow` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
@@ -540,7 +545,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | fixed | `TestEveryAuditOfManyHotKeysFinishes` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
-| [R660](R660-an-app-fills-a-btrfs-disk.md) | an app could stop peers by filling btrfs, ZFS or a quota | **open** | `TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo` |
+| [R660](R660-an-app-fills-a-btrfs-disk.md) | an app could stop peers by filling btrfs, ZFS or a quota (also J25) | fixed | `TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo` |
 | [R661](R661-refused-writes-on-a-busy-machine.md) | refused writes could use up a full disk on a busy machine | fixed | `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` |
 | [R662](R662-the-lab-blames-a-stalled-client.md) | the lab blamed a client for time in which its process did not run | fixed | `TestSpreadRunSurvivesTheKillingOfAHost` |
 | [R663](R663-shares-and-containers.md) | commands failed on shares and in containers, and FAT showed their secrets | fixed | `TestCommandsWorkOnSharesAndInContainersOrSayWhatToDo` |
