@@ -69,7 +69,7 @@ func TestNoStewardAdmitsAKeyThatOthersRevoked(test *testing.T) {
 }
 
 func TestAStewardsCommandReplacesOnlyItsOwnKindOfFile(test *testing.T) {
-	t := govern(test, 4)
+	t := governFromLastSeat(test, 4)
 	t.council(t.Ring)
 	t.devices("phone", "club.card")
 	t.run("keygen app --out club.json")

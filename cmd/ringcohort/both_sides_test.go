@@ -88,7 +88,7 @@ func TestARevocationBesideARaisedThresholdFailsUntilItIsRepeated(test *testing.T
 }
 
 func TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint(test *testing.T) {
-	t := govern(test, 4)
+	t := governFromLastSeat(test, 4)
 	t.council(t.Ring)
 	t.devices("phone")
 	near, far := " --timeout 3s --via "+t.Peers[0].Addr, " --timeout 3s --via "+t.Peers[2].Addr
@@ -148,10 +148,25 @@ func TestAcceptingLossDoesNotLetTwoRecoveriesServe(test *testing.T) {
 }
 
 func TestAWriteOffDoesNotLetTwoRecoveriesServe(test *testing.T) {
+	recoverTwice(govern(test, 5), "--accept-loss", []int{0, 1}, []int{2, 3}, 4)
+}
+
+// The second recovery sees just what it would if the first had never been made.
+func TestASurvivorsDeathDoesNotLetASecondRecoveryServe(test *testing.T) {
 	test.Parallel()
-	if !openbug.Fails(test, "R531") {
-		test.Run("five voters", func(test *testing.T) { recoverTwice(govern(test, 5), "--accept-loss", []int{0, 1}, []int{2, 3}, 4) })
+	if openbug.Fails(test, "R531") {
+		return
 	}
+	test.Run("seven voters", func(test *testing.T) {
+		t := governFromLastSeat(test, 7)
+		t.writes("app.json")
+		t.copyDir("steward", "backup")
+		t.only(0, 4, 5, 6)
+		t.run("recover * --steward steward --timeout 3s")
+		t.only(1, 2, 3)
+		t.writeOff("backup --via "+t.Peers[1].Addr, 0)
+		t.refused("recover * --steward backup --accept-loss --timeout 3s --via "+t.Peers[1].Addr, "halted nobody")
+	})
 }
 
 func TestWipedVotersThatRunHaltForARecovery(test *testing.T) {

@@ -57,6 +57,9 @@ func (f *draftFlags) draft(ctx context.Context, decide func(*steward.Steward) (s
 		if err != nil {
 			return err
 		}
+		if unfinished.Resume && !changes.Resume || unfinished.Reanchor && !changes.Reanchor {
+			return fmt.Errorf("%s is unfinished, and accepts an outage or re-anchors an arc: finish it, delete it, or choose another place with --out", out)
+		}
 		if unfinished.Any() && !reflect.DeepEqual(unfinished.WriteOff, changes.WriteOff) {
 			return fmt.Errorf("%s is unfinished, and a write-off shares its draft with nothing else: finish it, delete it, or choose another place with --out", out)
 		}

@@ -37,7 +37,7 @@ func completeRecovery(t governed) governed {
 }
 
 func TestADroppedRecoveryIsNotPublishedFromItsFile(test *testing.T) {
-	t := completeRecovery(govern(test, 4))
+	t := completeRecovery(governFromLastSeat(test, 4))
 	sign := "sign checkpoint.json --accept-loss --steward steward --timeout 4s --via " + t.Peers[0].Addr
 	t.refused(sign, "has dropped it")
 	t.refused(sign, "has dropped it")
@@ -46,7 +46,7 @@ func TestADroppedRecoveryIsNotPublishedFromItsFile(test *testing.T) {
 }
 
 func TestANewDraftDoesNotReplaceAnUnfinishedRecovery(test *testing.T) {
-	t := govern(test, 4)
+	t := governFromLastSeat(test, 4)
 	t.council(t.Ring)
 	t.devices("phone")
 	t.writes("app.json")
@@ -58,14 +58,25 @@ func TestANewDraftDoesNotReplaceAnUnfinishedRecovery(test *testing.T) {
 	t.writes("app.json")
 }
 
+func TestANewDraftDoesNotReplaceAnUnfinishedAcceptanceOfAnOutage(test *testing.T) {
+	t := govern(test, 4)
+	t.council(t.Ring)
+	t.devices("phone")
+	t.run("checkpoint --accept-outage --steward steward")
+	t.refused("revoke phone.json --steward steward", "accepts an outage")
+	t.refused("revoke phone.json --steward bo", "another steward's unfinished checkpoint")
+	require.Contains(t, t.run("sign checkpoint.json --steward bo"), "lets voters that wait")
+	t.run("revoke phone.json --steward steward")
+}
+
 func TestNoOrderCarriesAnUnpublishedRecovery(test *testing.T) {
-	t := completeRecovery(govern(test, 4))
+	t := completeRecovery(governFromLastSeat(test, 4))
 	t.refused("recover 1* --steward steward --timeout 4s", "has dropped it")
 }
 
 // The steward reaches only a peer that has no part in the arc, and would pass the recovery on.
 func TestALossyRecoveryIsNotHandedOnWhileItsArcIsSilent(test *testing.T) {
-	t := govern(test, 4)
+	t := governFromLastSeat(test, 4)
 	bystander := fmt.Sprint("127.0.0.1:", freePorts(1))
 	t.run("invite peer --steward steward --out bystander --advertise %s", bystander)
 	completeRecovery(t).only()

@@ -72,7 +72,7 @@ func TestHealthGivesTheAgeOfTheOldestAnchor(t *testing.T) {
 
 // All four voters run and hear each other, but two have nothing to vote with.
 func TestAnArcWhoseRunningVotersCannotServeIsOut(test *testing.T) {
-	t := govern(test, 4)
+	t := governFromLastSeat(test, 4)
 	t.writes("app.json")
 	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3)))
 	for _, i := range []int{2, 3} {

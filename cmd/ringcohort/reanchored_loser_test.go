@@ -13,31 +13,30 @@ import (
 	"github.com/lanternfield/ringcohort/internal/steward"
 )
 
-// Each steward writes off the voter that is dead, and recovers two of the other four. Bo's checkpoint has the higher number, so his side wins.
+// Four voters of seven are recovered, and one of them dies. Bo writes it off, and recovers the other three. His checkpoint has the higher number, so his side wins.
 func TestReanchoringDoesNotUnseatARecoveryThatServes(test *testing.T) {
-	t := govern(test, 5)
+	t := governFromLastSeat(test, 7)
 	t.run("keygen steward --out bo")
 	t.run("checkpoint --council steward,bo --threshold 1 --steward steward --out council.json")
 	t.run("sign council.json --steward bo --via %s", t.Peers[0].Addr)
 	t.run("put k before --app app.json --timeout 30s")
 	const app = " --app app.json --remember off --timeout 30s --via "
-	loser, winner := t.Peers[0].Addr, t.Peers[2].Addr
-	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3), t.Stop(4)))
-	t.writeOff("steward --via "+loser, 4)
+	loser, winner := t.Peers[4].Addr, t.Peers[1].Addr
+	t.only(0, 4, 5, 6)
 	t.run("recover * --steward steward --accept-loss --timeout 2s --via %s", loser)
 	t.run("put k lost%s%s", app, loser)
-	require.NoError(t, errors.Join(t.Stop(0), t.Stop(1), t.Restart(2), t.Restart(3)))
-	t.writeOff("bo --via "+winner, 4)
+	t.only(1, 2, 3)
+	t.writeOff("bo --via "+winner, 0)
 	t.run("recover * --steward bo --accept-loss --timeout 2s --via %s", winner)
 	t.run("put k saved%s%s", app, winner)
 	t.run("checkpoint --steward bo")
-	require.NoError(t, errors.Join(t.Restart(0), t.Restart(1)))
+	require.NoError(t, errors.Join(t.Restart(4), t.Restart(5), t.Restart(6)))
 	t.awaitCheckpoint(103)
 
 	t.refused("checkpoint --reanchor --accept-loss --steward steward --via "+loser, "no earlier checkpoint leads")
 
 	// While the winner is silent, every signer must accept the loss.
-	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3)))
+	require.NoError(t, errors.Join(t.Stop(1), t.Stop(2), t.Stop(3)))
 	s, err := steward.Open(filepath.Join(t.dir, "steward"))
 	require.NoError(t, err)
 	draft, _, err := s.DraftCheckpoint(t.Context(), steward.Access{Via: []string{loser}, Patience: time.Second}, steward.Changes{Reanchor: true, AcceptLoss: true})
@@ -48,7 +47,7 @@ func TestReanchoringDoesNotUnseatARecoveryThatServes(test *testing.T) {
 	// It is back before the checkpoint is published.
 	_, err = s.SignCheckpoint(draft)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(t.Restart(2), t.Restart(3)))
+	require.NoError(t, errors.Join(t.Restart(1), t.Restart(2), t.Restart(3)))
 	t.run("put k later%s%s", app, winner)
 	t.refused("publish --steward steward --via "+loser, "would unseat another recovery")
 	require.Equal(t, "later", strings.TrimSpace(t.run("get k%s%s", app, loser)))

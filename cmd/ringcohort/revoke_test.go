@@ -27,9 +27,14 @@ type governed struct {
 	*peertest.Ring
 }
 
-func govern(test *testing.T, peers int) governed {
+func govern(test *testing.T, peers int) governed { return startGoverned(test, peers, false) }
+
+// governFromLastSeat is for a recovery from half of the voters or fewer, which must have the last seat.
+func governFromLastSeat(test *testing.T, peers int) governed { return startGoverned(test, peers, true) }
+
+func startGoverned(test *testing.T, peers int, lastSeatFirst bool) governed {
 	test.Parallel()
-	ring := peertest.Start(test, peertest.Config{Peers: peers, Voters: uint8(peers), Depth: new(uint8(0)), LastSeatFirst: true})
+	ring := peertest.Start(test, peertest.Config{Peers: peers, Voters: uint8(peers), Depth: new(uint8(0)), LastSeatFirst: lastSeatFirst})
 	return governed{terminal{test, ring.Dir}, ring}
 }
 
@@ -266,7 +271,7 @@ func TestTheLastSignatureLooksAtTheArcsAgain(test *testing.T) {
 func TestRevokedVotersNeverServeBesideTheRecoveredArc(test *testing.T) {
 	for name, away := range map[string]bool{"they are running": false, "they are away": true} {
 		test.Run(name, func(test *testing.T) {
-			t := govern(test, 7)
+			t := governFromLastSeat(test, 7)
 			t.writes("app.json")
 			for i := 0; away && i < 5; i++ {
 				require.NoError(t, t.Stop(i))

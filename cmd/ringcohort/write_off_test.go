@@ -32,7 +32,7 @@ func (t governed) saveBehindACut() {
 
 // To the steward, voters behind a cut look like stopped ones.
 func TestAcceptLossDoesNotReplaceASuperMajorityThatMayStillRun(test *testing.T) {
-	t := oneLeft(govern(test, 4))
+	t := oneLeft(governFromLastSeat(test, 4))
 	said, ok := t.try("recover * --steward steward --timeout 2s --accept-loss")
 	require.False(t, ok, said)
 	require.Contains(t, said, "ringcohort write-off '*' KEY --steward DIR")
@@ -64,7 +64,7 @@ func TestOnlyMissingVotersOfAnArcThatIsOutAreWrittenOff(test *testing.T) {
 }
 
 func TestEverySignerChecksOfflineThatNoSuperMajorityIsLeftFree(test *testing.T) {
-	t := govern(test, 7)
+	t := governFromLastSeat(test, 7)
 	t.council(t.Ring)
 	t.run("put k old --app app.json --timeout 30s")
 	for i := 2; i < 7; i++ {
@@ -89,7 +89,7 @@ func TestEverySignerChecksOfflineThatNoSuperMajorityIsLeftFree(test *testing.T) 
 
 // The three could start behind a cut, and hear only that they need not wait.
 func TestNoSuperMajorityIsReplacedWhileItMayHearThatItsOutageWasAccepted(test *testing.T) {
-	t := govern(test, 4)
+	t := governFromLastSeat(test, 4)
 	said := t.run("checkpoint --accept-outage --steward steward")
 	oneLeft(t).writeOff("steward", 3)
 	t.refused("recover * --accept-loss --steward steward --timeout 2s", "were told not to wait")

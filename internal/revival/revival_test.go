@@ -182,7 +182,7 @@ func TestNoPlanLeavesAMajorityFree(t *testing.T) {
 		require.Equal(t, c.fenced, plan.Weigh(a.trust, a.testify(c.statements, plan.Revived.ID), c.rivals) == nil, name)
 	}
 
-	nine, tenth := a.say(v[:9], 5), a.say(v[9:10], 5)
+	nine, tenth := a.say(v[10:], 5), a.say(v[9:10], 5)
 	plan, err := revival.NewPlan(a.trust, a.Cohort, nine)
 	require.NoError(t, err)
 	weigh := func(more []wire.Testimony) error {

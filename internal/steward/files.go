@@ -70,7 +70,9 @@ func (s *Steward) Unfinished(path string, recovers ...ring.Arc) (Changes, error)
 	revivals := slices.DeleteFunc(draft.Revivals(), func(r *Revival) bool {
 		return s.trust.AnchorAt(r.Revived.Arc.Start).Generation >= r.Revived.Generation
 	})
-	if (changes.Any() || len(revivals) > 0) && !s.hasSigned(draft) {
+	changes.Resume = changes.Resume && identity.Resumed(now) < draft.Checkpoint.Charter.Issued
+	changes.Reanchor = len(draft.Reanchored) > 0 && now.Serial < draft.Checkpoint.Charter.Serial
+	if (changes.Needed() || len(revivals) > 0) && !s.hasSigned(draft) {
 		return Changes{}, fmt.Errorf("%s is another steward's unfinished checkpoint: sign it, delete it, or choose another place with --out", path)
 	}
 	for _, r := range revivals {
@@ -80,6 +82,9 @@ func (s *Steward) Unfinished(path string, recovers ...ring.Arc) (Changes, error)
 	}
 	return changes, nil
 }
+
+// Needed reports whether anything would be lost with an unfinished draft.
+func (c Changes) Needed() bool { return c.Any() || c.Resume || c.Reanchor }
 
 // MayWriteOrder refuses to put an order in the place of another arc's that still lacks signatures.
 func (s *Steward) MayWriteOrder(path string, order *Order) error {

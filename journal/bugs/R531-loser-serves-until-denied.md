@@ -18,14 +18,16 @@ The models leave recoveries out, and the rule only withholds signatures, which a
 
 **Also fixed.** `--accept-loss` alone let stewards recover both sides of a cut. Now every recovery [leaves no majority free](../one-recovery.md), so one side is refused (`TestAcceptingLossDoesNotLetTwoRecoveriesServe`).
 
-**Open.** Stewards who know nothing of a recovery behind a cut can make a second with `--accept-loss`, if voters have been written off or wiped. What the loser confirms before the sides meet is lost.
+**Also fixed.** Two minorities could each write off the same dead voter, and both serve. A minority must now also write off every voter seated after its own last, and then every such standby.
+Of two that share no member, one would so have to name a peer that runs on the other side. `TestAWriteOffDoesNotLetTwoRecoveriesServe` was marked for that.
+The cost is more write-offs, 18 of 19 at worst, and an arc that stays out for as long as one particular owner cannot be asked.
+
+**Open.** Stewards who know nothing of a recovery behind a cut can make a second with `--accept-loss`, if a voter that took part in the first has since died or been wiped. What the loser confirms before the sides meet is lost.
 
 **Concerns** saved data.
 
-`TestAWriteOffDoesNotLetTwoRecoveriesServe` is marked for that. `recover` says that nothing shows that no other recovery is serving.
+`TestASurvivorsDeathDoesNotLetASecondRecoveryServe` is marked for that. `recover` says that nothing shows that no other recovery is serving. A cohort to which the arc was being handed is held only to the rule of the majority.
 
-**Why no fix is possible.** Let a majority of the voters be dead or wiped. Before that they may have been recovered behind a cut, and have handed the arc on to newcomers there.
-The survivors and a steward who does not remember it see the same either way, and the first recovery hears nothing that it would not hear alone. Only refusing every recovery from a minority would be safe, and that loses the whole arc.
-
-**Considered.** A minority could also be made to write off every voter seated after its own last. That stops two sides that both outlive the voters which they write off, as in the marked test, but not the case above.
-It would leave an arc out for as long as one particular owner cannot be asked.
+**Why no fix is possible.** Let the voter with the last seat be dead or wiped. Before that it may have been recovered behind a cut, with any others that are missing, and they may have handed the arc on to newcomers there.
+The survivors and a steward who does not remember it see the same either way, and the first recovery hears nothing that it would not hear alone. Writing off every missing voter would not reach those newcomers.
+Only refusing every recovery from a minority would be safe, and that loses the whole arc.

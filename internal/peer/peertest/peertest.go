@@ -11,12 +11,14 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sort"
 	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/transport"
@@ -29,7 +31,7 @@ type Config struct {
 	Voters, Standbys uint8
 	// Depth makes 2^Depth arcs.
 	Depth *uint8
-	// LastSeatFirst makes peer 0 the last voter of the first arc, so that half of the voters can be recovered if it is among them.
+	// LastSeatFirst numbers the first arc's voters from its last seat, so that half of them or fewer can be recovered if peer 0 is among them.
 	LastSeatFirst bool
 	// Tune may change a peer's options each time that it starts.
 	Tune func(i int, options *peer.Options)
@@ -99,12 +101,8 @@ func (r *Ring) start() (err error) {
 		return err
 	}
 	if r.config.LastSeatFirst {
-		voters := r.Founding.Cohorts[0].Voters
-		for i := range r.Peers {
-			if r.Peers[i].ID == voters[len(voters)-1].ID {
-				r.Peers[0], r.Peers[i] = r.Peers[i], r.Peers[0]
-			}
-		}
+		first := lineage.Cohort{Cohort: r.Founding.Cohorts[0]}
+		sort.SliceStable(r.Peers, func(i, j int) bool { return first.Seat(r.Peers[i].ID) > first.Seat(r.Peers[j].ID) })
 	}
 	var starts errgroup.Group
 	for i := range r.Running {
