@@ -5,16 +5,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/peer"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // Stewards act on both sides of a cut. Peers that run in turn look the same to them.
@@ -70,6 +74,47 @@ func TestARemovalThatIsPublishedLateNeedsTheFirstArcToo(test *testing.T) {
 	t.writes("app.json")
 	t.run("publish --steward patient")
 	t.awaitCheckpoint(200)
+}
+
+// Bo's removal is cut off just as it is published, so the ring that Ada reaches has never seen it.
+func TestRemovalsThatMissEachOtherLeaveASteward(test *testing.T) {
+	test.Parallel()
+	var deaf atomic.Bool
+	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0)), Tune: func(_ int, options *peer.Options) {
+		options.Wrap = func(h host.Host, build func(host.Host) host.Machine) host.Machine {
+			return missesCheckpoint{build(h), &deaf}
+		}
+	}})
+	t := governed{terminal{test, ring.Dir}, ring}
+	t.eitherOfTwo()
+	const oust = " --accept-lost-cards --accept-outage --timeout 3s"
+	deaf.Store(true)
+	t.try("checkpoint --council bo --steward bo --out his.json%s", oust)
+	require.EqualValues(t, 100, t.Running[0].Status().Checkpoint, "set-up")
+	deaf.Store(false)
+	t.refused("checkpoint --council steward --steward steward --out hers.json"+oust, "has put out by a checkpoint that may not have come yet")
+	require.EqualValues(t, 100, t.Running[0].Status().Checkpoint)
+	t.run("publish --steward bo")
+	t.run("checkpoint --steward bo")
+}
+
+// missesCheckpoint drops what would bring a peer any checkpoint past number 100.
+type missesCheckpoint struct {
+	host.Machine
+	deaf *atomic.Bool
+}
+
+func (p missesCheckpoint) Receive(from host.Sender, m wire.Message) {
+	var chain []wire.SignedCharter
+	switch m := m.(type) {
+	case *wire.Checkpoints:
+		chain = m.Chain
+	case *wire.CheckpointSwap:
+		chain = m.Chain
+	}
+	if !p.deaf.Load() || len(chain) == 0 || chain[len(chain)-1].Charter.Serial <= 100 {
+		p.Machine.Receive(from, m)
+	}
 }
 
 func TestARevocationBesideARaisedThresholdFailsUntilItIsRepeated(test *testing.T) {

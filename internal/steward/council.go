@@ -1,14 +1,12 @@
 package steward
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -36,28 +34,6 @@ func (s *Steward) warnOfCouncil() {
 			s.Warn(warning)
 		}
 	}
-}
-
-// oustsWithoutMajority reports whether a checkpoint revokes a sitting steward, and needs so few signers that others could revoke them.
-func oustsWithoutMajority(t *identity.Trust, next *wire.Charter) bool {
-	council := t.Council()
-	return !isMajority(council) && slices.ContainsFunc(council.Stewards, func(member wire.Steward) bool { return slices.Contains(next.Revoked, member.Root) })
-}
-
-// mayBeOustedToo asks the first arc again, before such a checkpoint is handed to a ring that still lacks it.
-func (s *Steward) mayBeOustedToo(ctx context.Context, access Access, inRing *identity.Trust, next *wire.Charter) (why string, err error) {
-	if !oustsWithoutMajority(inRing, next) {
-		return "", nil
-	}
-	v, err := s.visitWith(inRing.Fork(), access)
-	if err != nil {
-		return "", err
-	}
-	defer v.loop.Close()
-	if first, err := v.locate(ctx, access.patience(), ring.Arc{}); err == nil && v.commits(ctx, access.patience(), first.Arc.Arc) {
-		return "", nil
-	}
-	return "puts a steward out while the ring's first arc does not serve", ctx.Err()
 }
 
 // ChangesCouncil reports whether what Publish has to hand on changes the council.

@@ -209,13 +209,13 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 			}
 		}
 	}
-	if why == "" && u.Ousts { // even in the command that signed it, since a census can take long
-		if why, err = s.mayBeOustedToo(ctx, access, theirs, merged.Charter()); err != nil {
+	if why == "" && u.Unseats && !u.counted {
+		if why, err = s.wouldStopAnArc(ctx, access, theirs, merged.Charter()); err != nil {
 			return err
 		}
 	}
-	if why == "" && u.Unseats && !u.counted {
-		if why, err = s.wouldStopAnArc(ctx, access, theirs, merged.Charter()); err != nil {
+	if why == "" && u.Ousts { // this comes last, since its notice stays
+		if why, err = s.mayBeOustedToo(ctx, access, theirs, merged.Charter()); err != nil {
 			return err
 		}
 	}

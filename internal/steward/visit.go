@@ -145,6 +145,10 @@ func (s *Steward) visitWith(trust *identity.Trust, access Access) (*visit, error
 	if err != nil {
 		return nil, err
 	}
+	return s.visitAs(trust, access, issuer, identity.VisitQuota)
+}
+
+func (s *Steward) visitAs(trust *identity.Trust, access Access, issuer identity.Signer, quotaBytes uint64) (*visit, error) {
 	app := &client.App{Signing: identity.NewSeed(), Peers: s.known.Peers}
 	if access.everyPeer {
 		former, err := s.formerPeers()
@@ -153,7 +157,7 @@ func (s *Steward) visitWith(trust *identity.Trust, access Access) (*visit, error
 		}
 		app.Peers = slices.Concat(app.Peers, former)
 	}
-	card := wire.Card{Role: wire.RoleApp, Key: identity.Ed25519.Signer(app.Signing).Key(), QuotaBytes: identity.VisitQuota, Serial: trust.Charter().Serial}
+	card := wire.Card{Role: wire.RoleApp, Key: identity.Ed25519.Signer(app.Signing).Key(), QuotaBytes: quotaBytes, Serial: trust.Charter().Serial}
 	app.Grant.Card = identity.Admit(trust.Ring, issuer, card)
 	return newVisit(trust, app, access)
 }

@@ -1,15 +1,18 @@
-# FG1: two stewards can put each other out if a cut begins just as one publishes
-
-**Open.** Where half of the council or less can sign, a cut that begins in the moment when one steward's removal is published lets the other remove her too. Each part of the ring then obeys its own steward, or none.
-
-**Concerns** security.
+# FG1: two stewards could put each other out if a cut began just as one published
 
 **Found by** a tester of the fixes of [KN12](KN12-no-steward-left.md) and [FC4](FC4-late-removal.md), on real processes.
 
-**Shows.** A cut began 5 s into a removal's census, after the first arc had been asked. Both removals were published.
+**Showed.** A cut began 5 s into a removal's census, after the first arc had been asked. Both removals were published, and each part of the ring obeyed its own steward, or none.
 
-**Fix.** In part: the first arc is asked again just before publishing (`TestARemovalThatIsPublishedLateNeedsTheFirstArcToo`). That leaves the time between its answer and its voters' getting the checkpoint.
+**Cause.** The first arc only showed that it served, and remembered nothing. Asking it again just before publishing left the time until its voters had the checkpoint.
 
-**To try.** Have the first arc commit the removal, and refuse a rival. Or need a majority's signatures.
+**Fix.** Where half of the council or less can sign, the first arc commits a signed notice for each steward who is put out, on condition that it has none for any who stay. Only then is the checkpoint handed on.
+The notices are ordinary keys of the app with no id, so peers of version 0.4 keep them too.
 
-**Test.** `TestRemovalsThatMissEachOtherLeaveASteward`, marked.
+**Test.** `TestRemovalsThatMissEachOtherLeaveASteward`, which now runs the commands. It used to merge two ready-made checkpoints, and that still leaves nobody: keeping one seated would undo a revocation.
+
+**Cost.** Two blocks in the first arc, which must not be full, and a working admission key. A notice stays even if its checkpoint never comes. Its steward cannot then put others out and stay, unless a majority must sign.
+
+**Limits.** Stewards on version 0.4 give no notice. A stolen admission key can erase one, though it can forge none, and so can a recovery of the first arc with `--accept-loss`.
+
+**Not taken.** Needing a majority's signatures would leave a council of two unable to replace a steward who has gone.

@@ -14,4 +14,4 @@
 
 **Failed.** Needing a majority's signatures would leave a council of two unable to replace a steward who has gone. Keeping one of the two seated would undo a revocation.
 
-**Left.** Two that are published in the same instant, at far ends of a large ring, could still both be taken. That was not seen. So can two whose stewards have each recovered the first arc with `--accept-loss`, which is [R531](R531-loser-serves-until-denied.md).
+**Left.** Two that are published in the same instant, at far ends of a large ring, could still both be taken, until [FG1](FG1-removals-race-a-cut.md) was fixed. So can two whose stewards have each recovered the first arc with `--accept-loss`, which is [R531](R531-loser-serves-until-denied.md).
