@@ -78,15 +78,7 @@ func TestARemovalThatIsPublishedLateNeedsTheFirstArcToo(test *testing.T) {
 
 // Bo's removal is cut off just as it is published, so the ring that Ada reaches has never seen it.
 func TestRemovalsThatMissEachOtherLeaveASteward(test *testing.T) {
-	test.Parallel()
-	var deaf atomic.Bool
-	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0)), Tune: func(_ int, options *peer.Options) {
-		options.Wrap = func(h host.Host, build func(host.Host) host.Machine) host.Machine {
-			return missesCheckpoint{build(h), &deaf}
-		}
-	}})
-	t := governed{terminal{test, ring.Dir}, ring}
-	t.eitherOfTwo()
+	t, deaf := governDeaf(test)
 	const oust = " --accept-lost-cards --accept-outage --timeout 3s"
 	deaf.Store(true)
 	t.try("checkpoint --council bo --steward bo --out his.json%s", oust)
@@ -96,6 +88,32 @@ func TestRemovalsThatMissEachOtherLeaveASteward(test *testing.T) {
 	require.EqualValues(t, 100, t.Running[0].Status().Checkpoint)
 	t.run("publish --steward bo")
 	t.run("checkpoint --steward bo")
+}
+
+// Each counts the voters before the other's revocation has reached any peer.
+func TestTwoRevocationsAtOnceStopNoArc(test *testing.T) {
+	t, deaf := governDeaf(test)
+	deaf.Store(true)
+	t.try("revoke --steward bo --timeout 3s%s", t.homes(3))
+	require.EqualValues(t, 100, t.Running[0].Status().Checkpoint, "set-up")
+	deaf.Store(false)
+	t.refused("revoke --steward steward --timeout 3s"+t.homes(2), "revokes a voter that an arc may need")
+	t.run("publish --steward bo")
+	t.writes("app.json")
+}
+
+// governDeaf has a council of 1 of 2, whose later checkpoints the peers miss while deaf is set.
+func governDeaf(test *testing.T) (t governed, deaf *atomic.Bool) {
+	test.Parallel()
+	deaf = new(atomic.Bool)
+	ring := peertest.Start(test, peertest.Config{Depth: new(uint8(0)), Tune: func(_ int, options *peer.Options) {
+		options.Wrap = func(h host.Host, build func(host.Host) host.Machine) host.Machine {
+			return missesCheckpoint{build(h), deaf}
+		}
+	}})
+	t = governed{terminal{test, ring.Dir}, ring}
+	t.eitherOfTwo()
+	return t, deaf
 }
 
 // missesCheckpoint drops what would bring a peer any checkpoint past number 100.

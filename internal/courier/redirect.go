@@ -59,12 +59,13 @@ func (c *Courier) takeLocated(from host.Sender, m *wire.Located, before *lineage
 }
 
 // lacksCheckpointFor reports whether a proof may rest on a checkpoint that did not come with it, since only higher serials do.
-// Its sender may have dropped an outline's checkpoint for another of that serial, or have a recovery that a higher one missed.
+// Its sender may have dropped an outline's checkpoint for another of that serial, or have an anchor that a higher one missed.
 func (c *Courier) lacksCheckpointFor(m *wire.Located) bool {
 	if c.trust.LacksAnchor(m.Position) {
 		return len(m.Lineage.Anchors) > 0
 	}
-	return m.Lineage.Cohort.Generation > c.trust.AnchorAt(m.Position).Generation
+	cohort, anchor := &m.Lineage.Cohort, c.trust.AnchorAt(m.Position)
+	return cohort.Generation > anchor.Generation || cohort.Epoch > anchor.Epoch && c.directory.Get(cohort.Hash()) == nil
 }
 
 func (c *Courier) takeRedirect(from wire.Key, m *wire.Redirect) {

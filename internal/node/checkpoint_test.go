@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -55,4 +56,27 @@ func TestALateCheckpointLetsColdClientsInAndRetiresReceipts(t *testing.T) {
 		require.Equal(t, retired, verified.Arcs[0].Retired)
 		app.Charters = s.trust.Chain()
 	}
+}
+
+// The app has a revocation, and lacks an earlier checkpoint that moved the anchor and was published after it.
+func TestAClientAsksForAnAnchorThatItsCheckpointMissed(t *testing.T) {
+	t.Parallel()
+	w := oneArc(t, simring.Servers(5), 0)
+	w.put("k", "saved")
+	w.voters("k")[3].Leave()
+	w.Run(2 * time.Minute)
+	s := w.newSteward("k")
+	s.tellAll(&wire.Locate{Position: s.at})
+	require.Positive(t, s.lost.Epoch)
+	revocation := *s.trust.Charter()
+	revocation.Serial, revocation.Revoked = 2, []wire.Key{{7}}
+	news := &wire.Checkpoints{Chain: []wire.SignedCharter{w.Genesis.Sign(revocation)}}
+	s.tellAll(news)
+	w.app = w.NewApp("shop")
+	w.app.Process().After(0, func() {
+		w.app.Client.Receive(host.Sender{Addr: w.Peers[0].Addr(), Grant: &wire.Grant{Card: w.Peers[0].Card}}, news)
+	})
+	s.publish(s.lost.Cohort)
+	w.Run(time.Minute)
+	w.expect("k", "saved")
 }

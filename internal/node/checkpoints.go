@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -140,6 +141,9 @@ func (cp *checkpoints) noticeCheckpoint() {
 func (cp *checkpoints) obeyCheckpoint() {
 	cp.charter = cp.Trust.Charter()
 	cp.env.Quotas.Notice()
+	if cp.Checkpointed != nil && cp.charter.Serial > 0 {
+		cp.Checkpointed()
+	}
 	if cp.Trust.Withdrawn(&cp.Card) {
 		for _, h := range cp.arcs.all() {
 			if h.replica != nil && !h.halted() {
@@ -152,13 +156,15 @@ func (cp *checkpoints) obeyCheckpoint() {
 	}
 }
 
-func (cp *checkpoints) loadCheckpoints() {
+// loadCheckpoints reports whether the peer was started with some that its store has yet to act on.
+func (cp *checkpoints) loadCheckpoints() (news bool) {
 	stored := cp.storedCheckpoints()
 	must(cp.Trust.Restore(stored...))
 	cp.serial = cp.Trust.Charter().Serial
 	if len(stored) == 0 && cp.serial > 0 { // they came with its card
 		cp.Disk.Write([]kv.Change{cp.checkpointsRecord()})
 	}
+	return len(stored) > 0 && !bytes.Equal(cp.Disk.Get(checkpointsKey), cp.checkpointsRecord().Value)
 }
 
 func (cp *checkpoints) storedCheckpoints() []wire.SignedCharter {

@@ -24,6 +24,9 @@ import (
 // noticesDepth is the depth of the narrowest first arc that is sure to have the notices.
 const noticesDepth = 16
 
+// announcementLife outlasts a census and its publishing, and the difference between stewards' clocks.
+const announcementLife = time.Hour
+
 var errFirstArcOut = errors.New("puts a steward out while the ring's first arc does not serve")
 
 // oustsWithoutMajority reports whether a checkpoint revokes a sitting steward, and needs so few signers that others could revoke them.
@@ -41,19 +44,53 @@ func (s *Steward) mayBeOustedToo(ctx context.Context, access Access, inRing *ide
 	if err != nil {
 		return "", err
 	}
-	issuer, err := s.signer(admissionFile)
-	if err != nil || inRing.Revoked(issuer.Key()) {
-		return "puts a steward out, which takes an admission key that is in force", nil
-	}
-	v, err := s.visitAs(inRing.Fork(), access, issuer, 0)
+	v, err := s.visitToWrite(inRing, access)
 	if err != nil {
-		return "", err
+		return "puts a steward out, which takes an admission key that is in force", nil
 	}
 	defer v.loop.Close()
 	if err := v.giveNotice(ctx, access.patience(), root, next); err != nil {
 		why = err.Error()
 	}
 	return why, ctx.Err()
+}
+
+func (s *Steward) visitToWrite(inRing *identity.Trust, access Access) (*visit, error) {
+	issuer, err := s.signer(admissionFile)
+	if err != nil || inRing.Revoked(issuer.Key()) {
+		return nil, cmp.Or(err, identity.ErrRevoked)
+	}
+	return s.visitAs(inRing.Fork(), access, issuer, 0)
+}
+
+// announce tells the other stewards which keys a checkpoint is about to revoke, and gives those that they have lately announced. So of
+// two revocations that could each stop an arc after the other, the second is counted again. No arc that is out may hold up a revocation, so this gives no error.
+func (s *Steward) announce(ctx context.Context, access Access, inRing *identity.Trust, next *wire.Charter) (others []wire.Key) {
+	if isMajority(inRing.Council()) {
+		return nil
+	}
+	v, err := s.visitToWrite(inRing, access)
+	if err != nil {
+		return nil
+	}
+	defer v.loop.Close()
+	var body wire.Txn
+	group, now := noticesGroup(), wire.TimeOf(time.Now())
+	for _, member := range inRing.Council().Stewards {
+		op := wire.Op{Kind: wire.OpGet, Name: wire.Name{Group: group, Key: wire.ID(member.Root[len(wire.ID{}):])}}
+		if member.Root == s.public.Root {
+			op.Kind, op.Value = wire.OpPut, wire.Bytes(&wire.Charter{Issued: now, Revoked: changesTo(inRing, next).Revoke})
+		}
+		body.Ops = append(body.Ops, op)
+	}
+	results, _ := v.transact(ctx, access.patience(), body)
+	for _, result := range results {
+		var theirs wire.Charter
+		if wire.Parse(result.Value, &theirs) == nil && theirs.Issued.Add(announcementLife) > now {
+			others = append(others, theirs.Revoked...)
+		}
+	}
+	return others
 }
 
 func (v *visit) giveNotice(ctx context.Context, patience time.Duration, root identity.Signer, next *wire.Charter) error {

@@ -124,6 +124,8 @@ type unpublished struct {
 	// Ousts is set if half of the council or less could sign them, and they put a steward out.
 	Ousts   bool `json:"ousts,omitempty"`
 	counted bool
+	// raced is set if other stewards could be revoking holders at the same time.
+	raced bool
 	// fresh is set if this very command completed the recovery, and has just seen its arc out.
 	fresh bool
 }
@@ -144,6 +146,7 @@ func (s *Steward) noteUnpublished(before []wire.SignedCharter, draft *Draft) {
 	earlier, err := identity.NewTrust(identity.Ed25519, u.Before...)
 	sat := err == nil && earlier.IsSteward(s.public.Root)
 	u.Unseats, u.counted = sat && (u.Unseats || draft.Unseats) && !draft.outageAccepted, draft.counted
+	u.raced = u.Unseats && !isMajority(earlier.Council())
 	u.Ousts = sat && oustsWithoutMajority(earlier, s.trust.Charter())
 	u.fresh = draft.sawSurvivors && !u.Revives
 	if u.Revives = u.Revives || draft.Revival != nil; u.Expires == 0 && draft.movesAnchors() {
@@ -156,7 +159,7 @@ func (u *unpublished) expired() bool {
 }
 
 func (u *unpublished) mayHarm() bool {
-	return u != nil && (u.Revives || len(u.Reanchors) > 0 || u.expired() || u.Ousts || u.Unseats && !u.counted)
+	return u != nil && (u.Revives || len(u.Reanchors) > 0 || u.expired() || u.Ousts || u.raced || u.Unseats && !u.counted)
 }
 
 // dropIfHarmful reads the ring before anything is handed to it. It forgets the checkpoints that the ring
@@ -209,9 +212,13 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 			}
 		}
 	}
-	if why == "" && u.Unseats && !u.counted {
-		if why, err = s.wouldStopAnArc(ctx, access, theirs, merged.Charter()); err != nil {
-			return err
+	if why == "" && u.Unseats {
+		next := *merged.Charter()
+		next.Revoked = appendNew(slices.Clone(next.Revoked), s.announce(ctx, access, theirs, &next)...)
+		if !u.counted || len(next.Revoked) > len(s.trust.Charter().Revoked) {
+			if why, err = s.wouldStopAnArc(ctx, access, theirs, &next); err != nil {
+				return err
+			}
 		}
 	}
 	if why == "" && u.Ousts { // this comes last, since its notice stays
@@ -224,6 +231,9 @@ func (s *Steward) dropIfHarmful(ctx context.Context, access Access) error {
 			s.known.Unpublished = nil
 		}
 		return nil
+	}
+	if u.Unseats {
+		s.announce(ctx, access, theirs, theirs.Charter()) // that she revokes nothing after all
 	}
 	dropped := fmt.Errorf("checkpoint %d never reached the ring and %s, so this steward has dropped it. "+
 		"Delete its file, and run `ringcohort recover` for any arc that is out. Repeat any other command", s.trust.Charter().Serial, why)
