@@ -150,6 +150,25 @@ func TestARevocationBesideARaisedThresholdFailsUntilItIsRepeated(test *testing.T
 	t.toldWhy("phone.json", "the device's card has been revoked")
 }
 
+// The app has the raised threshold, and so refuses the checkpoint that ends Bo's key with one signature.
+func TestAKeyThatWasEndedBesideARaisedThresholdIsEndedAgainByTheNextCheckpoint(test *testing.T) {
+	t := twoStewards(test)
+	bo, err := steward.Open(filepath.Join(t.dir, "bo"))
+	require.NoError(t, err)
+	raise, _, err := bo.DraftCheckpoint(t.Context(), steward.Access{}, t.councilOf(2, "steward", "bo"))
+	require.NoError(t, err)
+	t.run("revoke bo --keep-existing --steward steward")
+	_, err = bo.SignCheckpoint(raise)
+	require.NoError(t, err)
+	t.run("invite app club --quota 0 --steward bo --out club.json --via 127.0.0.1:%d", freePorts(1))
+	require.NoError(t, os.Remove(filepath.Join(t.dir, "bo", "admission.json")))
+	t.try("publish --steward bo")
+	t.awaitCheckpoint(200)
+	t.run("checkpoint --steward steward --out next.json")
+	t.run("sign next.json --steward bo")
+	t.toldWhy("club.json", "")
+}
+
 func TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint(test *testing.T) {
 	t := governFromLastSeat(test, 4)
 	t.council(t.Ring)

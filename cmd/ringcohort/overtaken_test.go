@@ -73,7 +73,7 @@ func TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement(test *testing.T
 
 // Bo completes a recovery alone, and the ring hears first that it now takes two.
 func TestARecoveryThatARaisedThresholdOvertookCanBeMadeAgain(test *testing.T) {
-	t := twoStewards(test)
+	t := seatBo(governFromLastSeat(test, 4))
 	t.run("put k old --app app.json --timeout 30s")
 	_, raise := t.drafts("steward", t.councilOf(2, "steward", "bo"))
 	require.NoError(t, errors.Join(t.Stop(2), t.Stop(3)))
