@@ -100,7 +100,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FF2](FF2-restore-parts-a-member-from-its-pass.md) | a restore parts a member from its pass | **open** | `TestAPassOutlastsARestoreThatChangesItsMembersAddress` |
 | [FF3](FF3-a-member-resent-the-owners-id.md) | a member's resend of the owner's payment paid twice | fixed | `TestNoMemberResendsAnIDThatTheOwnerDrew` |
 | [FF5](FF5-a-cut-at-the-start-stalled-a-client.md) | a short cut at a client's start stalled its request | fixed | `TestACutAtItsStartHoldsUpNoRunThatRemembersAnotherArc` |
-| [FG1](FG1-removals-race-a-cut.md) | two stewards can put each other out if a cut begins just as one publishes | **open** | `TestARemovalThatIsPublishedLateNeedsTheFirstArcToo` |
+| [FG1](FG1-removals-race-a-cut.md) | two stewards could put each other out if a cut began just as one published | fixed | `TestRemovalsThatMissEachOtherLeaveASteward` |
 | [FG3](FG3-publish-needs-the-root-key.md) | the manual did not say that `publish` needs the root key | fixed |  |
 | [FG4](FG4-revoked-voters-confirmed.md) | revoked voters counted as confirming a revocation | fixed | `TestRevokedVotersDoNotCountAsConfirming` |
 | [FH1](FH1-revoked-majority-unheard.md) | `revoke --accept-outage` exited 0 while revoked voters still served the key | fixed | `TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard` |
@@ -155,7 +155,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J6](J6-back-in-a-history-that-it-left.md) | a peer could vote again in a history that it had left, without counting as wiped | fixed | `TestAPeerThatReturnsToAHistoryInWhichItVotedIsBlank` |
 | [J11](J11-a-denied-write-could-apply.md) | a member's `denied` write could apply when its grant returned | fixed | `TestAWriteThatWasDeniedDoesNotApplyWhenTheGrantReturns` |
 | [J12](J12-reanchoring-from-restored-peers.md) | a steward who reached only stray peers anchored a serving arc again | fixed | `TestTheLastSignerDoesNotAnchorAgainAnArcThatServes` |
-| [J13](J13-wiped-voter-is-lured.md) | retired keys can borrow the signature of a wiped voter | **open** | `TestRetiredKeysCannotBorrowTheSignatureOfAWipedVoter` |
+| [J13](J13-wiped-voter-is-lured.md) | retired keys can borrow the signature of a wiped voter | **open** | `TestAWipedPeerRemembersTheNewestCheckpoint` |
 | [J14](J14-first-write-under-the-old-secret.md) | after a removal, each client's first write went out under the old secret | fixed | `TestNoWriteThatBeginsAfterARemovalIsSentUnderTheOldSecret` |
 | [J15](J15-a-receipt-named-no-currency.md) | a payment's receipt did not name its currency | fixed | `TestAPaymentsReceiptIsOfOneCurrency` |
 | [J16](J16-a-late-answer-hides-a-revocation.md) | a late answer could hide a revocation from a rekeyed client | fixed | `TestALateAnswerHidesNoRevocation` |
@@ -278,8 +278,12 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP14](OP14-released-halves-stayed-out.md) | halves that voters of version 0.4 had released stayed out after the upgrade | fixed | `TestHalvesThatOldVotersReleasedServeOnceThoseAreUpgraded` |
 | [OP15](OP15-the-months-file-kept-a-peer-from-going-back.md) | a peer with `--monthly-traffic` did not start when it was put back on 0.4 | fixed | `TestTheMonthsFileHasNoFieldThatTheLastReleaseRefuses` |
 | [OP16](OP16-a-stale-card-set-the-quota.md) | a steward's plain `admit` went by a card that was out of date (also OP17) | fixed | `TestAnotherStewardLiftsNoQuotaUnasked` |
+| [OP18](OP18-a-draft-dropped-an-accepted-outage.md) | a new draft replaced an unfinished `checkpoint --accept-outage` | fixed | `TestANewDraftDoesNotReplaceAnUnfinishedAcceptanceOfAnOutage` |
 | [OP19](OP19-a-rekeyed-app-could-not-delete.md) | after a rekey, an app with members that was over its quota could not delete | fixed | `TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey` |
+| [OP20](OP20-a-late-checkpoint-shut-clients-out.md) | a routine checkpoint that was published late shut clients out | fixed | `TestAClientAsksForAnAnchorThatItsCheckpointMissed` |
+| [OP21](OP21-two-revocations-stopped-an-arc.md) | two stewards who each revoked one voter at once stopped an arc | fixed, with a limit | `TestTwoRevocationsAtOnceStopNoArc` |
 | [OP22](OP22-two-lost-rekeys-froze-groups.md) | after two lost rekeys, an app with members could write to none of its groups | fixed | `TestAnAppWithMembersCarriesOnAfterTwoLostRekeys` |
+| [OP24](OP24-an-ended-key-was-never-repeated.md) | an ended admission key never reached those who had a change of council first (also OP23) | fixed | `TestAKeyThatWasEndedBesideARaisedThresholdIsEndedAgainByTheNextCheckpoint` |
 | [OP25](OP25-a-restore-after-a-rekey-stopped.md) | after a rekey, a restore of an app that was over its quota deleted every balance and then failed | fixed | `TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey` |
 | [OP26](OP26-a-restore-made-room-too-late.md) | a restore wrote members' records before it had made room | fixed | `TestARestoreMakesRoomBeforeItWritesMembersRecords` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
