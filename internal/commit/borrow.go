@@ -84,6 +84,9 @@ type search struct {
 	// began is when it first asked for a loan, and missed counts all its misses since.
 	began  time.Duration
 	missed int
+	// calledIn counts the debts that it has had lenders repay first, and repaid is whether any was.
+	calledIn int
+	repaid   bool
 	// begun counts its requests, and awaited are the numbers of those that have no outcome yet.
 	begun   int
 	awaited []int
@@ -230,9 +233,9 @@ func (s *search) goOn(more int) {
 		s.patient, s.unsure, s.audited, s.tried, s.misses, s.spent, s.later = true, false, false, 0, 0, nil, nil
 		s.goOn(maxErrands)
 	case s.errands == 0 && s.gained == 0 && len(s.waiting) > 0:
-		// The lenders may have had nothing because other clients were borrowing it for this arc.
+		// The lenders may have had nothing because other clients were borrowing it for this arc, or an ask overtook a repayment.
 		s.errands++
-		s.ask(s.group, func(room wire.OpResult) { s.end(room.More && room.Number > s.had) })
+		s.ask(s.group, func(room wire.OpResult) { s.end(room.More && room.Number > s.had || s.repaid) })
 	case s.errands == 0 || s.wanted <= 0 && s.moving == 0:
 		s.end(false)
 	}
@@ -306,7 +309,9 @@ func (s *search) consider(lender wire.ID, room wire.OpResult) {
 	}
 	s.drawn[s.stretchOf(lender)] = true
 	if parts := s.offered(lender, room, txn.WholeQuota); parts > 0 && !s.holds(lender) {
-		s.move(parts, lender, s.group)
+		if !s.callsInDebt(lender, room) {
+			s.move(parts, lender, s.group)
+		}
 		return
 	}
 	s.noteLoans(room.Keys)
@@ -332,6 +337,37 @@ func (s *search) consider(lender wire.ID, room wire.OpResult) {
 			s.settle(0)
 		}
 	})
+}
+
+// callsInDebt has an arc that can repay a loan do so before it lends, and then turns to its creditor.
+// Loans' records would otherwise pile up. It reports false if the arc is to lend at once.
+func (s *search) callsInDebt(lender wire.ID, room wire.OpResult) bool {
+	borrower, creditor, parts := txn.DebtOf(&room)
+	scarce := s.withheld || s.first.moved[s.arc] > 0 // rivals would take what is repaid
+	if parts == 0 || uint64(parts) > room.Item || scarce || s.calledIn == maxMisses {
+		return false
+	}
+	if s.calledIn++; s.holds(creditor) {
+		s.wanted, s.moving = s.wanted-parts, s.moving+parts
+	}
+	s.do(s.lend(borrower, creditor, parts), askTime, func(o Outcome) {
+		if s.holds(creditor) {
+			s.wanted, s.moving = s.wanted+parts, s.moving-parts
+		}
+		delete(s.drawn, s.stretchOf(lender))
+		switch {
+		case o.Code != Committed: // the creditor's arc may be out
+			room.Items = nil
+			s.consider(lender, room)
+		case s.holds(creditor):
+			s.wanted -= parts
+			s.settle(parts)
+		default:
+			s.repaid = true
+			s.ask(creditor, func(room wire.OpResult) { s.consider(creditor, room) })
+		}
+	})
+	return true
 }
 
 // move has each group of a path lend parts to the next.

@@ -97,6 +97,8 @@ func (r *run) failEverywhere(a *attempt, stopper *courier.Delivery) bool {
 	report := func(taken bool, barred *wire.Result) {
 		switch {
 		case r.done == nil:
+		case !taken && barred != nil && finalCodes[barred.Verdict] == Full: // `full` would say that the id can be used again
+			r.fail(&failed, resultOf(&failed).Detail)
 		case !taken && barred != nil: // no retry would help, and the arc that failed it lets no sending apply
 			r.finish(Outcome{Code: finalCodes[barred.Verdict], Detail: barred.Detail})
 		case !taken && r.call.NewID:

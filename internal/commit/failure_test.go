@@ -81,7 +81,7 @@ func TestAResendFinishesAFailureAfterALongOutage(t *testing.T) {
 	require.Equal(t, wire.VerdictMismatch, w.verdictNow(wire.ID{2}, y))
 }
 
-func TestAFailureThatAnArcHasNoRoomForIsFull(t *testing.T) {
+func TestAFailureThatAnArcHasNoRoomForIsStillTheOutcome(t *testing.T) {
 	w, d, x, y := bank(t)
 	full := w.arcs[1]
 	full.Full = true
@@ -93,10 +93,22 @@ func TestAFailureThatAnArcHasNoRoomForIsFull(t *testing.T) {
 			verdict = full.Commit(w.Vote(filler))[0].Results[0].Result.Verdict
 		}
 	}
-	full.out = true
-	w.After(time.Second, func() { full.out = false })
 	ops := append(transfer(x, y, 5000), add(w.NameIn(full.Context.Arc, 1), 0))
-	require.Equal(t, Full, w.await(d, wire.ID{2}, timeout, ops...).Code)
+	send := func(id wire.ID, late *worldArc) Code {
+		late.out = true
+		w.After(time.Second, func() { late.out = false })
+		return w.await(d, id, timeout, ops...).Code
+	}
+	failed, refused := wire.ID{2}, wire.ID{3}
+	require.Equal(t, CheckFailed, send(failed, full))
+	require.Equal(t, CheckFailed, send(failed, w.arcs[0]), "though the full arc answers first")
+	require.Equal(t, Full, send(refused, w.arcs[0]))
+
+	full.Full = false
+	require.Equal(t, Committed, w.await(d, wire.ID{4}, timeout, add(x, 5000)).Code)
+	w.pass(time.Minute)
+	require.Equal(t, CheckFailed, w.await(d, failed, timeout, ops...).Code)
+	require.Equal(t, Committed, w.await(d, refused, timeout, ops...).Code)
 }
 
 // A third arc's shortcut can abort the attempt where it had a yes, which the gate still has a receipt for.

@@ -15,7 +15,7 @@ var firstRefusalUnknown = Outcome{
 	Detail: "this sending was refused, and the ring cannot tell what the request id was told before its upgrade: read the keys",
 }
 
-// inquiry resolves a refused attempt in all its arcs, to learn what earlier rules told its request.
+// inquiry resolves a refused attempt in all its arcs, to learn of a failure that one has stored for its request.
 type inquiry struct {
 	resolution
 	// first is that, once an arc has said that it inherited a failure.
@@ -52,9 +52,10 @@ func inheritsNothing(p *lineage.Proved, now wire.Time) bool {
 	return p != nil && (shows(p.Cohort.Cohort) || slices.ContainsFunc(p.Links, func(l wire.Link) bool { return shows(l.Cohort) }))
 }
 
-// report ends a run with a certified refusal, or with the one that its id got before an upgrade.
+// report ends a run with a certified refusal, or with the one that a resend would get: from before an upgrade, or from another arc.
 func (r *run) report(refusal *courier.Delivery, outcome Outcome) {
-	if r.call.NewID || !txn.InDoubt(resultOf(refusal)) && !r.othersMayHaveInherited(refusal) {
+	inherits := !r.call.NewID && (txn.InDoubt(resultOf(refusal)) || r.othersMayHaveInherited(refusal))
+	if !inherits && !txn.MayHideFailure(&r.txn, resultOf(refusal)) {
 		r.finish(outcome)
 		return
 	}
@@ -63,10 +64,13 @@ func (r *run) report(refusal *courier.Delivery, outcome Outcome) {
 	}
 	q := &inquiry{resolution: resolution{txn: r.txn, evidence: evidenceOf(outcome.Proofs)}}
 	q.done = func() {
-		if len(q.open) > 0 {
+		switch {
+		case len(q.open) > 0 && inherits:
 			outcome = firstRefusalUnknown
-		} else if q.first != nil {
+		case q.first != nil:
 			outcome = *q.first
+		case len(q.open) > 0:
+			outcome = Outcome{Code: Unavailable, Detail: "one arc refused the request (" + outcome.Detail + "), and another did not answer; try again"}
 		}
 		r.finish(outcome)
 	}

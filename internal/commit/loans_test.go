@@ -368,9 +368,6 @@ func TestWritersAtTheQuotaDoNotTakeEachOthersLoansForEver(t *testing.T) {
 }
 
 func TestLoansRecordsDoNotPileUp(t *testing.T) {
-	if openbug.Fails(t, "FI1") {
-		return
-	}
 	const quota = 1_000_000
 	w := quotaWorld(t, 3, quota)
 	d := w.newDriver()

@@ -30,6 +30,9 @@ const (
 func (p *part) usageNote() string {
 	u := p.usageOf(p.txn.App)
 	note := fmt.Sprintf("%sits keys take %d bytes, and its remembered requests and pending work %d", usageNoteBegins, u.keyBytes(), u.overhead.Bytes)
+	if p.lasting() != 0 {
+		note += ". A request id that the app made up takes room in each arc that the request names, and a drawn one does not"
+	}
 	if _, passing := p.freeRoom(); p.needs > passing && !p.rules6() {
 		note += fmt.Sprintf("%s%d free", needNoteBegins, p.needs-passing)
 	}

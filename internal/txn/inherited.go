@@ -3,6 +3,7 @@ package txn
 import (
 	"slices"
 
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -32,7 +33,10 @@ func (b *block) noteUpgrade() {
 
 // tellInherited adds those words to the result of a step.
 func (p *part) tellInherited() {
-	if len(p.others) == 0 || p.upkeep.Settled > DoubtEnds(p.timeline.Upgraded) || !remembersFailure(p.txn) {
+	if len(p.others) == 0 || !remembersFailure(p.txn) {
+		return
+	}
+	if p.tellOwnFailure(); p.upkeep.Settled > DoubtEnds(p.timeline.Upgraded) {
 		return
 	}
 	if endsRequest(p.result.Verdict) {
@@ -47,6 +51,22 @@ func (p *part) tellInherited() {
 		told = failure{m.Verdict, m.Detail}
 	}
 	p.result.Ops = []wire.OpResult{{Item: uint64(told.verdict), Value: wire.Blob(told.detail)}}
+}
+
+// tellOwnFailure answers the resolution of an attempt that another arc has refused without remembering the request.
+func (p *part) tellOwnFailure() {
+	if p.entry.Step != wire.StepResolve || p.heard.failed.verdict != 0 || p.rules6() {
+		return
+	}
+	if i := slices.IndexFunc(p.memos, func(m memo) bool { return isOutcome(m.Verdict) }); i >= 0 && p.sameRequest(&p.memos[i]) {
+		p.result.Ops = []wire.OpResult{{Item: uint64(p.memos[i].Verdict), Value: wire.Blob(p.memos[i].Detail)}}
+	}
+}
+
+// MayHideFailure reports whether a refusal leaves the id usable, though another of the request's arcs may have stored a failure.
+func MayHideFailure(t *wire.Txn, refusal *wire.Result) bool {
+	elsewhere := func(at ring.Position) bool { return !refusal.Arc.Contains(at) }
+	return MayContradict(t, refusal) && !isOutcome(refusal.Verdict) && slices.ContainsFunc(Positions(t), elsewhere)
 }
 
 func endsRequest(verdict wire.Verdict) bool {
@@ -66,7 +86,7 @@ func MayContradict(t *wire.Txn, refusal *wire.Result) bool {
 // InDoubt reports whether the arc that refused a request says that earlier rules may have given it another refusal.
 func InDoubt(refusal *wire.Result) bool { return endsRequest(refusal.Verdict) && len(refusal.Ops) > 0 }
 
-// Inherited is the failure that earlier rules stored for a request in the arc that has resolved it, or 0.
+// Inherited is the failure that earlier rules, or tellOwnFailure, give for a request in the arc that has resolved it, or 0.
 // It is VerdictTooOld if the arc cannot tell whether the failure is of this request.
 func Inherited(resolved *wire.Result) (verdict wire.Verdict, detail string) {
 	if len(resolved.Ops) == 0 {

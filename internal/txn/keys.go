@@ -26,7 +26,7 @@ const (
 	spaceExpiry    space = 'l' // app, name: the expiry of a key that has one
 	spaceIndex     space = 'n' // the arc's depth, app, the key's position, name: nothing
 	spaceOverhead  space = 'o' // app: wire.Overhead; see also tombstoneCountKey
-	spaceUsage     space = 'q' // app: wire.Usage; see also lentKey, owedKey, debtorKey and restedKey
+	spaceUsage     space = 'q' // app: wire.Usage; see also lentKey, owedKey, debtorKey, debtKey and restedKey
 	spaceMemo      space = 'r' // app, request id: wire.Memo; see also sharedMarkKey
 	spaceIntent    space = 't' // deadline, body: wire.Signed, or a marker
 	spaceUpkeep    space = 'u' // nothing: wire.Upkeep; zero: wire.Timeline; one: wire.Recount; two: closedReads; see also indexBuildKey, pinsKey and keptPrefix
@@ -210,6 +210,14 @@ func (b *block) debtorsPrefix(app wire.ID) []byte {
 func (b *block) debtorKey(loan []byte) []byte {
 	group, other := idOf(loan, 1), idOf(loan, 2)
 	return slices.Concat(b.debtorsPrefix(idOf(loan, 0)), other[:], group[:])
+}
+
+// debtsPrefix begins the names of the counts that list what an app owes from the arc.
+func (b *block) debtsPrefix(app wire.ID) []byte { return spaceUsage.key(b.Arc.Start, app, wire.ID{4}) }
+
+func (b *block) debtKey(loan []byte) []byte {
+	group, other := idOf(loan, 1), idOf(loan, 2)
+	return slices.Concat(b.debtsPrefix(idOf(loan, 0)), group[:], other[:])
 }
 
 // restedKey names the time at which an app's read-only devices have all of their credit for holds again.

@@ -159,6 +159,9 @@ func (b *block) countLoan(key []byte, before, after *wire.Head) {
 	b.addToLoanCount(b.lentKey(idOf(key, 0)), lentBy(after)-lentBy(before))
 	b.addToLoanCount(b.owedKey(key), owedBy(after)-owedBy(before))
 	b.addToLoanCount(b.debtorKey(key), max(after.Number, 0)-max(before.Number, 0))
+	if !b.rules6() { // which listed no debts, so this goes by what is stored
+		b.addToLoanCount(b.debtKey(key), max(-after.Number, 0)-b.loanCount(b.debtKey(key)))
+	}
 }
 
 // allowance is how much the app may store in the arc, or 0 for no bound.
@@ -227,6 +230,9 @@ func (p *part) tellRoom() wire.OpResult {
 	_, margin := p.margin()
 	result.Item = uint64(max(min(p.lendable(), PartsOf(p.entry.Signed.Grant.Terms(), result.Number+margin-2*keyOverhead)), 0))
 	result.Keys = p.someLoans()
+	p.someCounts(p.debtsPrefix(p.txn.App), 1, func(key []byte, parts int64) {
+		result.Items = []wire.Item{{ID: uint64(parts), Value: slices.Clone(key[len(key)-2*idBytes:])}}
+	})
 	return result
 }
 
@@ -237,19 +243,34 @@ func (p *part) freeRoom() (free, passing int64) {
 	return p.bytesLeft() - passing, passing
 }
 
-// someLoans begins where the request's id falls, so that no loans can hide others for long.
 func (p *part) someLoans() (loans []wire.Listed) {
-	prefix := p.debtorsPrefix(p.txn.App)
+	p.someCounts(p.debtorsPrefix(p.txn.App), maxBorrowers, func(key []byte, parts int64) {
+		loans = append(loans, wire.Listed{Name: wire.Name{Group: idOf(key, 3), Key: idOf(key, 2)}, Number: parts})
+	})
+	return loans
+}
+
+// someCounts begins where the request's id falls, so that no loans can hide others for long.
+func (p *part) someCounts(prefix []byte, most int, visit func(key []byte, parts int64)) {
 	all, first := kv.Prefixed(prefix), slices.Concat(prefix, p.txn.ID[:])
 	for _, within := range []kv.Range{{Start: first, End: all.End}, {Start: all.Start, End: first}} {
-		scanSome(&p.layer, within, maxBorrowers-len(loans), func(key, value []byte) bool {
+		scanSome(&p.layer, within, most, func(key, value []byte) bool {
 			var count wire.Usage
 			decode(value, &count)
-			loans = append(loans, wire.Listed{Name: wire.Name{Group: idOf(key, 3), Key: idOf(key, 2)}, Number: count.Bytes})
+			visit(key, count.Bytes)
+			most--
 			return true
 		})
 	}
-	return loans
+}
+
+// DebtOf is one loan that the arc which has answered AskRoom still owes, with 0 parts if it names none. Rules 6 never do.
+func DebtOf(room *wire.OpResult) (borrower, lender wire.ID, parts int64) {
+	if len(room.Items) != 1 || len(room.Items[0].Value) != 2*idBytes {
+		return borrower, lender, 0
+	}
+	debt := &room.Items[0]
+	return wire.ID(debt.Value), wire.ID(debt.Value[idBytes:]), int64(min(debt.ID, WholeQuota))
 }
 
 // checkLoan checks what run did to a loan's counters. A borrower may be over its allowance, so the

@@ -108,7 +108,7 @@ func TestAnAppThatIsFarOverItsQuotaMayKeepAnIDOnlyIfItFreesAsMuch(t *testing.T) 
 		a.do(put(large(n), string(make([]byte, 1<<20))))
 	}
 	a.Become(a.Grant.Card.App, smallQuota)
-	a.expect(wire.VerdictFull, invented(a.request(add(x, 1))))
+	require.Contains(t, resultOf(a.expect(wire.VerdictFull, invented(a.request(add(x, 1))))).Detail, "request id")
 	a.expect(wire.VerdictFull, invented(a.request(take(x, 100))))
 	a.expect(wire.VerdictCommitted, a.request(add(x, 1)))
 	a.expect(wire.VerdictCommitted, invented(a.request(put(large(0), "less"))))

@@ -6,8 +6,6 @@
 
 **Cause.** Since [PC5](PC5-a-failed-id-was-used-again.md), a failure is no outcome until every arc has stored it, and that one could not.
 
-**Fix.** If an arc refuses the failure as `full` or `denied`, the caller is told that.
+**Fix.** If an arc refuses the failure as `denied`, the caller is told that. If it has no room, the caller is told the failure: `full` was [wrong](RU1-a-resend-after-full-failed-its-check.md).
 
-**Test.** `TestAFailureThatAnArcHasNoRoomForIsFull`.
-
-**Cost.** Version 0.4 said `check_failed` here.
+**Test.** `TestAFailureThatAnArcHasNoRoomForIsStillTheOutcome`.

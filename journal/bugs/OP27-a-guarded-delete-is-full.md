@@ -1,0 +1,13 @@
+# OP27: a delete under a made-up id was `full`, and did not say why
+
+**Found by** a tester of the operators' tools, on real processes.
+
+**Showed.** An app was over 4 MiB past its quota in two arcs. It deleted 500 kB in one, with a check in the other and an id of its own. It was told to delete something.
+
+**Cause.** The id takes 44 bytes for good in the second arc, where nothing is freed.
+
+**Fix.** The refusal now names the id, and the manual says that each arc judges for itself. The same delete with a drawn id is served.
+
+**Limit.** It is still refused. An arc cannot know what another frees, and one that took the sender's word would let an app grow past its quota without end.
+
+**Test.** `TestAnAppThatIsFarOverItsQuotaMayKeepAnIDOnlyIfItFreesAsMuch`.
