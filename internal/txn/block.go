@@ -38,6 +38,8 @@ type block struct {
 	reading wire.Time
 	// counted is whether the block has had its slice of the census, and swept a chore's of dead items.
 	counted, swept bool
+	// listingDue is whether it has listed a slice of the expiries that earlier rules stored.
+	listingDue bool
 	// proposed is whether the block has no certificate yet.
 	proposed bool
 	// dated is whether anything has needed the Clocks.

@@ -158,6 +158,11 @@ func (p *changePage) meetExpiries(group []byte) {
 	if rest == nil || p.overdue {
 		return
 	}
+	if _, past := p.state.(pinned); !past && p.At.lacksDue(p.state) { // only blocks add to that order, and the arc may be idle
+		p.overdue = true
+		p.Overdue.add(string(rest), 1)
+		return
+	}
 	scanSome(p.state, dueBy(group, p.At.Clocks.Slow), MaxOps, func(key, _ []byte) bool {
 		head, _ := placeOf(key)
 		p.overdue = p.waitsToLapse(p.state, head, decodeHead(p.state.Get(head)), 1) || p.overdue

@@ -293,6 +293,32 @@ func TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs(t *testing.T) {
 	})
 }
 
+func TestALastPageHasAnIdleArcListTheTTLsOfEarlierRules(t *testing.T) {
+	t.Parallel()
+	a, group := newArc(t, ring.Arc{}), wire.ID{1}
+	a.Rules = 6
+	a.fillGroup(group, 1, 5*txn.RunSteps, func(name wire.Name) wire.Op { return lasting(time.Hour, put(name, "v")) })
+	brief := wire.Name{Group: group, Key: wire.ID{0xf0}}
+	a.do(lasting(time.Second, put(brief, "v")))
+	poll := follow(group).op
+	poll.Item = a.Height + 1
+	a.do(put(wire.Name{}, "any block"))
+	a.Upgrade()
+	a.Time = a.Time.Add(2 * time.Second)
+	for blocks := 0; ; blocks++ {
+		view, pool := a.View(), txn.NewPool()
+		if answer, answered := view.Answer(a.query(poll)); answered {
+			require.Len(t, answer.Ops[0].Keys, 1)
+			require.Equal(t, brief, answer.Ops[0].Keys[0].Name)
+			break
+		}
+		require.Less(t, blocks, 3)
+		pool.Lapse(view.Overdue)
+		require.NotEmpty(t, a.Fill(pool, 0))
+	}
+	a.requireTrueTally()
+}
+
 func TestAFullArcKeepsEnoughDeletionsForAReaderToFinishItsListing(t *testing.T) {
 	t.Parallel()
 	group := txntest.ID(1)

@@ -21,16 +21,19 @@ func (b *block) setDue(head []byte, expires wire.Time, value []byte) {
 	}
 }
 
+// lacksDue reports whether expiries that earlier rules stored may have yet to be listed.
+func (c *Context) lacksDue(state kv.Reader) bool {
+	return !c.rules6() && string(state.Get(dueBuildKey(c.Arc))) < string(spaceExpiry.in(c.Arc).End)
+}
+
 // advanceDue lists one more slice of the expiries that earlier rules stored, unless that is over.
 func (b *block) advanceDue() {
-	if b.rules6() {
+	if b.listingDue = b.lacksDue(&b.layer); !b.listingDue {
+		b.bequeathDue()
 		return
 	}
 	key := dueBuildKey(b.Arc)
-	cursor := b.layer.Get(key)
-	if string(cursor) >= string(spaceExpiry.in(b.Arc).End) {
-		return
-	}
+	cursor := b.layer.Layer.Get(key)
 	var slice []kv.Change
 	next := scanSome(&b.layer, spaceExpiry.from(b.Arc, cursor), maxSweepSteps, func(key, value []byte) bool {
 		slice = append(slice, kv.Change{Key: key, Value: value})
@@ -45,4 +48,14 @@ func (b *block) advanceDue() {
 		next = censusOver
 	}
 	b.set(key, storedBytes(key, cursor), next)
+}
+
+// bequeathDue spares the upper half of a split from listing again, unless that would take it only one block.
+func (b *block) bequeathDue() {
+	if b.rules6() || b.Tally.Bytes < maxSweepSteps*keyOverhead {
+		return
+	}
+	if upper := dueBuildKey(b.Arc.Halves()[1]); b.layer.Get(upper) == nil {
+		b.set(upper, 0, censusOver)
+	}
 }

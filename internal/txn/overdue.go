@@ -124,7 +124,7 @@ func (p *Pool) addLapses(f *filling) {
 	}
 	chore := wire.Txn{Ops: p.overdue.Ops(func(first []byte) bool {
 		_, due := f.dueCell(f.layer.Layer, first)
-		return due
+		return due || f.listingDue
 	})}
 	entry := Unsigned(wire.StepForget, chore)
 	if !f.fits(&waiter{}, entry.Msgsize()) {
