@@ -95,7 +95,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FC4](FC4-late-removal.md) | two stewards could still put each other out, by a late `publish` | fixed | `TestARemovalThatIsPublishedLateNeedsTheFirstArcToo` |
 | [FD2](FD2-leave-waits-for-another-arc.md) | `leave` waits for an arc that the peer never held | **open** | `TestASoundPeerLeavesThoughAnotherArcIsOut` |
 | [FE1](FE1-only-one-arc-repairs.md) | voters that differed in several arcs repaired only one an hour | fixed | `TestVotersRepairEveryArcInWhichTheyDiffer` |
-| [FE2](FE2-a-full-arc-made-a-failure-unknown.md) | a refused payment was `outcome_unknown` while the payee's arc had no room | fixed | `TestAFailureThatAnArcHasNoRoomForIsFull` |
+| [FE2](FE2-a-full-arc-made-a-failure-unknown.md) | a refused payment was `outcome_unknown` while the payee's arc had no room | fixed | `TestAFailureThatAnArcHasNoRoomForIsStillTheOutcome` |
 | [FE3](FE3-shared-draft-outlasts-its-time.md) | a shared draft of slow scripts outlasted its deadline, and all of it failed | fixed | `TestASharedDraftCommitsWhatItHadTimeFor` |
 | [FF2](FF2-restore-parts-a-member-from-its-pass.md) | a restore parts a member from its pass | **open** | `TestAPassOutlastsARestoreThatChangesItsMembersAddress` |
 | [FF3](FF3-a-member-resent-the-owners-id.md) | a member's resend of the owner's payment paid twice | fixed | `TestNoMemberResendsAnIDThatTheOwnerDrew` |
@@ -106,7 +106,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FH1](FH1-revoked-majority-unheard.md) | `revoke --accept-outage` exited 0 while revoked voters still served the key | fixed | `TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard` |
 | [FH2](FH2-one-writer-starves-a-draft.md) | another writer makes a shared draft of slow scripts refuse most of them | fixed | `TestASharedDraftGetsOnBesideAnotherWriter` |
 | [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
-| [FI1](FI1-loans-records-pile-up.md) | loans' records pile up | **open** | `TestLoansRecordsDoNotPileUp` |
+| [FI1](FI1-loans-records-pile-up.md) | loans' records piled up | fixed | `TestLoansRecordsDoNotPileUp` |
 | [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) | a restore did not count what no deletion frees | fixed | `TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing` |
 | [FI3](FI3-a-stale-cohort-kept-no-id.md) | a client that ran through the upgrade sent an invented id that was not kept | fixed | `TestAClientThatRanThroughTheUpgradeHasItsInventedIDKept` |
 | [FI4](FI4-a-members-call-outlived-full.md) | in an app with members, a held-up call applied after its resend was told `full` | fixed | `TestACallsWaitForItsGroupsSecretsCountsTowardsItsAge` |
@@ -286,6 +286,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP24](OP24-an-ended-key-was-never-repeated.md) | an ended admission key never reached those who had a change of council first (also OP23) | fixed | `TestAKeyThatWasEndedBesideARaisedThresholdIsEndedAgainByTheNextCheckpoint` |
 | [OP25](OP25-a-restore-after-a-rekey-stopped.md) | after a rekey, a restore of an app that was over its quota deleted every balance and then failed | fixed | `TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey` |
 | [OP26](OP26-a-restore-made-room-too-late.md) | a restore wrote members' records before it had made room | fixed | `TestARestoreMakesRoomBeforeItWritesMembersRecords` |
+| [OP27](OP27-a-guarded-delete-is-full.md) | a delete under a made-up id was `full`, and did not say why | fixed, with a limit | `TestAnAppThatIsFarOverItsQuotaMayKeepAnIDOnlyIfItFreesAsMuch` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
 | [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
@@ -377,6 +378,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [RC3](RC3-a-snapshot-between-two-seats.md) | a snapshot from between two seats raised no doubt | fixed | `TestASnapshotFromBetweenTwoSeatsMakesNoSurvivor` |
 | [RC4](RC4-a-revocation-ended-the-wait.md) | revoking the last holder ended the wait for it | fixed | `TestRevokingTheLastHolderDoesNotEndTheWaitForIt` |
 | [RC5](RC5-a-merge-dropped-an-accepted-outage.md) | a merge of checkpoints dropped an accepted outage | fixed | `TestNoCheckpointThatMissedAnAcceptedOutageDropsIt` |
+| [RU1](RU1-a-resend-after-full-failed-its-check.md) | a write that was told `full` had used its id up | fixed, with a limit | `TestAFailureThatAnArcHasNoRoomForIsStillTheOutcome` |
+| [RU2](RU2-an-idle-arc-kept-expired-keys-in-a-copy.md) | after an upgrade, an idle arc's changes kept an expired key | fixed | `TestALastPageHasAnIdleArcListTheTTLsOfEarlierRules` |
+| [RU3](RU3-a-last-arc-was-asked-to-keep-an-id.md) | a member asked an arc of rules 6 to keep its id | fixed | `TestAFirstSendingAsksNoLastArcOfRules6ToKeepItsID` |
 | [R100](R100-retired-keys-halt-a-sleeper.md) | retired keys can keep a sleeper out for good | **open** | `TestASleeperThatRetiredKeysHaveFedRejoins` |
 | [R101](R101-forgotten-commit.md) | a holder that crashed forgot that its last block was committed | fixed | `TestAHolderThatCrashesKnowsWhatItHadCommitted` |
 | [R102](R102-newcomers-give-up-their-seats.md) | an outage during a handoff could stop an arc for good, with every voter up | fixed | `TestAnArcOutlivesOutagesAtEachStepOfAHandoff` |
