@@ -10,27 +10,39 @@ import (
 
 // These go past the bound of f voters with old disks. A holder or a client that knows better is always in reach, so nothing may be lost.
 
-// restores takes f+1, then a super-majority, and then all of an arc's voters back in time at once. The other holders run on.
-// It needs a ring of one arc, with standbys.
+// restores takes f+1, then a super-majority, and then all of an arc's voters back in time at once: first their machines, so that
+// they cannot tell, and then only their disks. The other holders run on. It needs a ring of one arc, with standbys.
 func restores(t *trial) {
-	for _, n := range []int{t.f() + 1, t.cohort - t.f(), t.cohort} {
-		forget := t.voters(n)
-		each(forget, copyHome)
-		t.phase(fmt.Sprint("copied the homes of ", forget), 6)
-		// A write that had reached only those homes could not be kept by any design.
-		t.filter(t.part(t.appHost[:])...)
-		t.phase("the apps wait, while every holder gets the last write", 4)
-		each(forget, (*peer).kill)
-		each(forget, rollBack)
-		for side := range sides { // or they would know better themselves
-			t.killApp(side)
+	for _, unaware := range []bool{true, false} {
+		for _, n := range []int{t.f() + 1, t.cohort - t.f(), t.cohort} {
+			t.restore(n, unaware)
 		}
-		t.filter()
-		each(forget, t.restart)
-		t.phase(fmt.Sprint(n, " start from their old homes"), 10)
-		t.serving("restoring homes", time.Minute)
-		t.current(t.live())
 	}
+}
+
+func (t *trial) restore(n int, unaware bool) {
+	forget := t.voters(n)
+	each(forget, map[bool]func(*peer){true: copyMachine, false: copyHome}[unaware])
+	t.phase(fmt.Sprint("copied the ", map[bool]string{true: "machines", false: "disks"}[unaware], " of ", forget), 6)
+	// A write that had reached only those homes could not be kept by any design.
+	t.filter(t.part(t.appHost[:])...)
+	t.phase("the apps wait, while every holder gets the last write", 4)
+	each(forget, (*peer).kill)
+	each(forget, rollBack)
+	for side := range sides { // or they would know better themselves
+		t.killApp(side)
+	}
+	t.filter()
+	each(forget, t.restart)
+	if unaware || n < t.cohort {
+		t.phase(fmt.Sprint(n, " start from their old homes"), 10)
+	} else {
+		t.refuses("every voter knows that it has gone back, and waits for the stewards", 20)
+		t.phase("they accept the outage", 0)
+		t.decree("checkpoint", "--accept-outage", "--timeout", "4s")
+	}
+	t.serving("restoring homes", time.Minute)
+	t.current(t.live())
 }
 
 func init() {
