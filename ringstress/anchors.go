@@ -71,7 +71,7 @@ func oldCheckpoint(t *trial) {
 	t.serving("a draft from a fast clock", time.Minute)
 }
 
-// silentArcs revokes while all the voters of one arc are off: an app, which must work, and then those voters, which must not.
+// silentArcs revokes while all the voters of one arc are off: an app, which must work and name that arc, and then those voters, which must not.
 // It needs a ring of one arc, so that the charter knows nothing of the halves.
 func silentArcs(t *trial) {
 	for range 3 * t.peers {
@@ -88,15 +88,23 @@ func silentArcs(t *trial) {
 	each(silent, (*peer).kill)
 	t.phase(fmt.Sprint("revoke an app while ", silent, " are off"), 0)
 	out, status := t.steward(t.stewards[0], 2*time.Minute, "revoke", lostFile, "--timeout", "4s")
-	// If a silent arc is a whole half of the ring, the command cannot know that its voters will hear, and says so.
+	// The command cannot know that a silent arc's voters will hear, and must say so.
 	arcs := t.arcs()
-	silentHalf := slices.ContainsFunc([]string{"0*", "1*"}, func(half string) bool {
-		running := slices.DeleteFunc(t.named(arcs[half].Voters), func(p *peer) bool { return slices.Contains(silent, p) })
-		return arcs[half].Voters != nil && len(running) <= t.f()
-	})
+	running := func(c cohort) int {
+		return len(slices.DeleteFunc(t.named(c.Voters), func(p *peer) bool { return slices.Contains(silent, p) }))
+	}
+	silentHalf := slices.ContainsFunc([]string{"0*", "1*"}, func(half string) bool { return arcs[half].Voters != nil && running(arcs[half]) <= t.f() })
+	told := silentHalf && strings.Contains(out, "peers have the checkpoint, but no arc confirmed it in one half")
+	if _, listed, ok := strings.Cut(out, "may still obey the key: ["); ok && status == 75 {
+		listed, _, _ = strings.Cut(listed, "]")
+		told = true
+		for name, c := range arcs {
+			covers := func(named string) bool { return strings.HasPrefix(name, strings.TrimSuffix(named, "*")) } // it may not have heard of a split
+			told = told && (running(c) >= t.cohort-t.f() || slices.ContainsFunc(strings.Fields(listed), covers))
+		}
+	}
 	each(silent, t.restart)
-	reachedHalf := silentHalf && strings.Contains(out, "peers have the checkpoint, but no arc confirmed it in one half")
-	if t.expect("stewards_commands_work", status == 0 || reachedHalf, "revoke, with an arc silent: %s", out) {
+	if t.expect("stewards_commands_work", told, "revoke, with an arc silent: status %d: %s", status, out) {
 		t.spread()
 		parallel(16, 16, func(i int) {
 			_, err := lost.Put(context.Background(), fmt.Sprint("late", i), nil)
@@ -104,6 +112,8 @@ func silentArcs(t *trial) {
 		})
 	}
 	t.serving("a revocation with an arc silent", time.Minute)
+	out, status = t.steward(t.stewards[0], 2*time.Minute, "publish")
+	t.expect("stewards_commands_work", status == 0, "publish, with every arc back: %s", out)
 	t.decree("checkpoint", "--timeout", "4s")
 	t.spread()
 
