@@ -16,11 +16,23 @@ A reading of version 0.4's manual found 21 such places. These eleven claimed som
 | Exit 75 | Two commands do what they can first |
 | Money | Like every promise, the sum of 0 needs at most f liars in a cohort. No page changed |
 
-In the other ten the stronger claim stands, and is not yet always true.
+Three more were looked at again.
 
-| Matter | What still breaks it |
+| Matter | What was found |
 |---|---|
-| Settling in 60 s | [J40](bugs/J40-slow-seated-copies.md), [R170](bugs/R170-slow-newcomer-has-no-vote.md) |
+| A short absence | The promise now has the exception that the design always had: a fourth silent voter gets no grace, or a storm would leave its arc in danger for 30 s. The brief asks for no grace. `TestFourVotersDownAreReplacedAtOnce` demands the exception |
+| Memory | The promise held with 64 arcs on each of four peers: 493 MB and 432 files at most, in one run of `ceiling -copy 0` with `init` changed to make that many arcs. Lying coordinators in many arcs at once were not tried |
+| Doors' proofs, under starving | An app that takes them all starves nobody. Other pages get directions, as `TestAllSeedsTogetherGetFewProofsOfACoordinator` shows, and the page now says so |
+
+In the rest the stronger claim stands. Each exception that the manual gives is a [known issue](../docs/known-issues.md) with a marked test, until its file says that it is fixed.
+
+| Matter | Exceptions |
+|---|---|
+| Settling in 60 s | [E32](bugs/E32-a-seat-without-a-vote.md), [J40](bugs/J40-slow-seated-copies.md), [R170](bugs/R170-slow-newcomer-has-no-vote.md), [R1320](bugs/R1320-recovered-arcs-wait-for-copies.md). The README's large runs were not judged again since [J38](bugs/J38-pauses-break-settles.md) |
 | Overload | [R1442](bugs/R1442-a-ledgers-flood-outlasts-itself.md), [R1050](bugs/R1050-a-cuts-backlog.md) |
 | Restored homes | [K3](bugs/K3-old-disks.md) |
-| A short absence, quota, starving, reads that lock, late writes, traffic and memory | Not checked again since their fixes, or not yet tried |
+| Quota | [T8](bugs/T8-counts-after-splits.md), [ST8](bugs/ST8-growth-past-a-lowered-quota.md) |
+| Starving | [J45](bugs/J45-a-crowds-flood-fails-another-app.md) |
+| Reads that lock | [J46](bugs/J46-a-reads-locks-outlast-an-outage.md) |
+| Late writes | [R640](bugs/R640-resend-told-full.md) |
+| Traffic | [CK1](bugs/CK1-a-voter-passes-its-monthly-traffic.md), which had no test before |
