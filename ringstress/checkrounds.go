@@ -34,10 +34,24 @@ func (h headcount) out() bool  { return h.Voters-h.Up > h.spare() }
 
 func (h headcount) majority() bool { return 2*h.Up > h.Voters || 2*h.Up == h.Voters && h.LastUp }
 
+// states are what `health` may call the arc, with "" for healthy.
+func (h headcount) states() []string {
+	switch {
+	case h.Up == 0: // a standby may answer
+		return []string{"out", "silent"}
+	case h.out():
+		return []string{"out"}
+	case 2*(h.Voters-h.Up) >= h.spare():
+		return []string{"at_risk"}
+	}
+	return []string{""}
+}
+
 // checkup is one run of `health`.
 type checkup struct {
 	Arcs   map[string]headcount
-	States map[string]string // of the arcs that it did not call healthy
+	Later  map[string]headcount // as it ended, since an arc that serves may replace its dead voters meanwhile
+	States map[string]string    // of the arcs that it did not call healthy
 	Status int
 }
 
@@ -56,13 +70,12 @@ func checkRounds(e *evidence, v verdicts) {
 	for _, c := range e.Checkups {
 		status := 0
 		for arc, h := range c.Arcs {
-			want := []string{""}
-			if h.Up == 0 { // a standby may answer
-				want, status = []string{"out", "silent"}, 75
-			} else if h.out() {
-				want, status = []string{"out"}, 75
-			} else if 2*(h.Voters-h.Up) >= h.spare() {
-				want = []string{"at_risk"}
+			want := h.states()
+			if later, ok := c.Later[arc]; ok {
+				want = append(want, later.states()...)
+			}
+			if h.out() {
+				status = 75
 			}
 			v.check("health_is_true", slices.Contains(want, c.States[arc]), "%s is called %q, with %+v", arc, c.States[arc], h)
 		}

@@ -101,7 +101,7 @@ func (t *trial) headcounts(without []*peer) map[string]headcount {
 	return counts
 }
 
-// health kills more and more of an arc's voters, and asks before any can have been replaced.
+// health kills more and more of an arc's voters, and asks before their grace has run out.
 func health(t *trial) {
 	for _, n := range []int{0, t.f(), t.f() + 1, t.cohort} {
 		dead := t.voters(t.cohort)[:n]
@@ -110,6 +110,7 @@ func health(t *trial) {
 		c := checkup{Arcs: t.headcounts(nil), States: map[string]string{}}
 		var out string
 		out, c.Status = t.steward(t.stewards[0], time.Minute, "health", "--json")
+		c.Later = t.headcounts(nil)
 		var report struct{ Arcs []struct{ Arc, State string } }
 		err := json.NewDecoder(strings.NewReader(out[max(0, strings.Index(out, "{")):])).Decode(&report)
 		t.expect("stewards_commands_work", err == nil, "health: %s", out)
