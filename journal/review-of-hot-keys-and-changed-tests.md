@@ -18,7 +18,7 @@ No old scenario or model changed, and no test file was deleted.
 | `TestALongFloodKeepsItsRateThroughout` (R1042) | A changed form passed on its own seed, **but failed on three of four fresh ones**. So the old test is back, and still marked |
 | The checkers, and ringstress | Stricter. An expiry no longer excuses a later value's loss |
 | The searching liar's blackouts | Its seeds play differently. No planted rule was removed |
-| Simulated TCP's resends (R1041) | Less overhead, but later delivery, which is nearer the truth. **An older flaw does flatter**: [R1202](bugs/R1202-simulated-tcp-outruns-a-downlink.md) |
+| Simulated TCP's resends (R1041) | Less overhead, but later delivery, which is nearer the truth. **An older flaw did flatter**: [R1202](bugs/R1202-simulated-tcp-outruns-a-downlink.md) |
 | Simulated lanes, pages and outlines | Follow the product |
 | `TestNothingWorksWithoutThePassword` | Has another unknown command, since `FLUSHALL` now exists, and more cases |
 | The rest | Renamed calls, moved set-up, or added cases |

@@ -9,11 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 )
 
 func TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout(t *testing.T) {
 	t.Parallel()
+	if openbug.Fails(t, "CK2") {
+		return
+	}
 	r, app := simulated(t, sim.HostConfig{})
 	for range 16 {
 		_, err := app.Do(slices.Repeat([]client.Op{{Kind: client.OpAppend, Key: "list", Value: make([]byte, 3000)}}, 50)...)

@@ -8,6 +8,6 @@
 
 **Fix.** Every watch takes smaller pages after a timeout, and doubles its timeout with each failure.
 
-**Tests.** `TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout` failed before. `TestAWatchGivesNewsSoonAfterALongCut` shows that the longer timeouts delay nothing.
+**Tests.** `TestAWatchOnASlowLineGetsALongList` and `TestAWatchOnASlowLineGetsALargeValueFromFourVoters` fail without it. `TestAWatchGivesNewsSoonAfterALongCut` shows that the longer timeouts delay nothing.
 
-**Cost.** Each new state that is too large for the first timeout wastes the tries before. In the simulator, 1 MiB at 1 Mbit/s took about a minute.
+**Cost.** Each new state that is too large for the first timeout wastes the tries before. With 19 voters that is [far too slow](CK2-a-large-value-comes-many-times.md).

@@ -1,22 +1,23 @@
-# R1202: simulated TCP outruns a full downlink
+# R1202: simulated TCP outran a full downlink
 
-**Open.** In the simulator, several TCP connections that overfill one downlink deliver more than it carries. Figures for that case are too good.
+**Fixed.** In the simulator, several TCP connections that overfilled one downlink delivered more than it carries. Figures for that case from before the fix are too good.
 
-**Concerns** the lab.
+**Found by** [a review of changed tests](../review-of-hot-keys-and-changed-tests.md).
 
-A message whose packets the downlink drops is read when they are first resent, even if they are dropped again. So each connection has a downlink of its own.
+**Cause.** A message whose packets the downlink dropped was read when they were first resent, even if they were dropped again. So each connection had a downlink of its own.
+
+**Fix.** Connections that wait for dropped packets share the downlink evenly, and a burst is read no sooner than its connection's part could have carried it.
 
 | Seconds for 3.6 MB to cross 0.5 Mbit/s, which needs 60 | 1 sender | 4 | 18 | 144 |
 |---|---|---|---|---|
 | Before [R1041](R1041-simulated-resends-had-no-bound.md)'s fix | 61 | 25 | 5.3 | 0.5 |
-| Now | 61 | 39 | 8.5 | 0.6 |
-| With [a patch](../../experiments/downlink/README.md) | 61 | 61 | 61 | 61 |
+| After it | 61 | 39 | 8.5 | 0.6 |
+| Now | 61 | 60 | 60 | 61 |
 
-| Run | Bursts that were read early |
-|---|---|
-| `home-storm` and `home-import` with 80 peers; the tests of R322; R233's tests of the peak and of a flood | none |
-| `TestACopyTakesLittleMoreThanItsLinkNeeds` | 3,036, by up to 0.1 s. It passes with the patch |
-| `TestOneFullDownlinkDoesNotStopAFloodedArc` | 2,272, by up to 39 s. It passes with the patch |
-| `TestAnArcServesAndBecomesWholeWhateverItsSeatedCopiersDo` | 5,565, by up to 0.4 s. With the patch its set-up fails |
+**Test.** `TestNoNumberOfConnectionsOutrunsADownlink`.
 
-**Test.** `TestNoNumberOfConnectionsOutrunsADownlink` is marked.
+**What failed.** One queue for all connections also gave those times, but was harsher than TCP. A message of 110 bytes waited 26 s behind other connections' bulk, and `TestANewcomerOnASlowLineGetsTheArcsPastOnce` failed. Its backlog also outlived `SetLink`.
+
+**What it had hidden.** [CK2](CK2-a-large-value-comes-many-times.md).
+
+**Left.** A sender is not held back while its dropped packets wait, so it can take back less than a real one. Holding it back let 144 senders through in 46 s. The shares are reckoned as each burst is dropped, and leave out the packets that pass at once. The manual's figures were not measured again.

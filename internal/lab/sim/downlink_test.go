@@ -7,15 +7,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 func TestNoNumberOfConnectionsOutrunsADownlink(t *testing.T) {
-	if openbug.Fails(t, "R1202") {
-		return
-	}
 	const rate, bytes, messages = 62_500, 5000, 720
 	for _, count := range []int{1, 4, 18, 144} {
 		w := sim.New(sim.Config{TCPOnly: true})

@@ -47,6 +47,8 @@ type event struct {
 	// bring no message or call, and one may come with no packets of its own.
 	packetBytes int32
 	inbound     bool
+	// repeated marks packets that the downlink has dropped before.
+	repeated bool
 }
 
 func (e *event) before(other *event) bool {

@@ -209,9 +209,15 @@ func (e *end) inOrder(arrival *event, through time.Duration, passed bool) time.D
 	now, bytes := h.shard.now, int(arrival.packetBytes)
 	if !passed {
 		rtt, sender := e.RTT(), e.other
+		if !arrival.repeated {
+			e.due = max(e.due, now) + h.down.Takes(bytes)*time.Duration(h.sharers(e))
+		}
 		e.resent = max(e.resent, now) + h.down.Takes(bytes) // acknowledgements pace a sender, so it resends no faster
 		through = max(now+rtt+rtt/4, e.resent)
-		h.cause(through, event{host: h, end: e, inbound: true, packetBytes: arrival.packetBytes})
+		h.cause(through, event{host: h, end: e, inbound: true, packetBytes: arrival.packetBytes, repeated: true})
+		if !arrival.repeated {
+			through = max(through, e.due)
+		}
 		h.cause(now+h.flight(e.far), event{host: e.far, call: &call{fire: func() {
 			sender.stream.Congested(sender.process.host.shard.now, now-rtt/2)
 			sender.process.host.upload(bytes)
@@ -226,4 +232,10 @@ func (e *end) inOrder(arrival *event, through time.Duration, passed bool) time.D
 		e.readable = through
 	}
 	return through
+}
+
+// sharers counts the connections that wait for dropped packets, with one that is about to. Each gets an even part of the downlink.
+func (h *Host) sharers(e *end) int {
+	h.waiting = append(slices.DeleteFunc(h.waiting, func(other *end) bool { return other == e || other.due <= h.shard.now }), e)
+	return len(h.waiting)
 }
