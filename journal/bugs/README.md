@@ -21,6 +21,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK10](BK10-restore-deleted-and-then-failed.md) | a restore by an old file deleted every balance, and then failed | fixed | `TestARestoreThatItsFileCannotFinishDeletesNothing` |
 | [BK11](BK11-a-near-miss-deletes-first.md) | a restore that missed its quota failed after deleting keys | fixed | `TestAFileOfTooManySmallKeysReplacesNothing` |
 | [CK1](CK1-a-voter-passes-its-monthly-traffic.md) | a voter that nobody relieves passes its monthly traffic | **open** | `TestAVoterThatNobodyRelievesKeepsToItsMonthlyTraffic` |
+| [CK2](CK2-a-large-value-comes-many-times.md) | on a slow line, a large value comes many times over | **open** | `TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
 | [CL4](CL4-stale-remembered-peers.md) | stale remembered peers failed requests | fixed | `TestNeitherListOfPeersCrowdsTheOtherOut` |
@@ -37,7 +38,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR7](CR7-seated-without-room.md) | a newcomer was seated in an arc that had outgrown its disk | fixed | `TestANewcomerIsNotSeatedInAnArcThatHasOutgrownIt` |
 | [CR9](CR9-a-restarted-leaver-never-finished.md) | a leaver that restarted after its handoff never finished | fixed | `TestALeaverThatRestartsAfterItsHandoffFinishesUnasked` |
 | [CL10](CL10-an-idle-watch-read-its-groups-own-key.md) | an idle watch of a group with only its own key downloaded it every 24 s | fixed | `TestAnIdleWatchOfAGroupWithOnlyItsOwnKeyDoesNotReadItAgain` |
-| [CL11](CL11-a-keys-watch-on-a-slow-line.md) | on a slow line, a key's watch downloaded for ever and gave nothing | fixed | `TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout` |
+| [CL11](CL11-a-keys-watch-on-a-slow-line.md) | on a slow line, a key's watch downloaded for ever and gave nothing | fixed | `TestAWatchOnASlowLineGetsALongList` |
 | [CL12](CL12-a-groups-watchers-queued.md) | a busy group's watchers on one client queued behind each other | fixed | `TestABusyGroupsWatchersDoNotQueueBehindEachOther` |
 | [CL13](CL13-a-cursor-from-another-ring.md) | a cursor from an app's earlier ring hid changes for good | fixed | `TestACursorFromAnotherRingStartsAgain` |
 | [CL14](CL14-a-phone-could-not-fetch-changes.md) | on a slow line, a phone's `Changes` could never advance | fixed | `TestChangesFitTheirPagesToASlowLine` |
@@ -650,7 +651,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1190](R1190-a-nearly-full-ring-keeps-dead-voters.md) | a nearly full ring keeps its dead voters | a limit | `TestVotersWarnOfASeatThatNoPeerHasRoomFor` |
 | [R1200](R1200-waiting-votes-spread-an-outage.md) | waiting votes spread an outage | **open** | `TestAnOutageDoesNotSpreadThroughTheVotesThatWaitBehindItsIntent` |
 | [R1201](R1201-a-silent-leader.md) | a coordinator that sends no shortcuts fails payments | fixed | `TestABusyKeyStillServesIfItsCoordinatorSendsNoShortcuts` |
-| [R1202](R1202-simulated-tcp-outruns-a-downlink.md) | simulated TCP outruns a full downlink | **open** | `TestACopyTakesLittleMoreThanItsLinkNeeds` |
+| [R1202](R1202-simulated-tcp-outruns-a-downlink.md) | simulated TCP outran a full downlink | fixed | `TestNoNumberOfConnectionsOutrunsADownlink` |
 | [R1203](R1203-one-turn-for-two-classes.md) | a relay's two classes of copies shared one turn | fixed | `TestOneClassOfCopiesTakesNoTurnOfAnother` |
 | [R1204](R1204-a-liar-is-nearest-to-its-end.md) | a lying voter slows the copy that would end an outage | fixed | `TestAVoterCannotStayNearestToItsEnd` |
 | [R1210](R1210-an-arcs-past-sent-again-and-again.md) | an arc's past was sent again and again on a slow line | fixed | `TestANewcomerOnASlowLineGetsTheArcsPastOnce` |
