@@ -58,6 +58,8 @@ type seating struct {
 	gone []*simring.Peer
 	// posing is what the lying voters say of themselves, if anything.
 	posing wire.Marks
+	// saidPrivate is whether a liar has answered that it accepts no connections.
+	saidPrivate bool
 }
 
 // gang is the shape of a game of seats.
@@ -208,7 +210,7 @@ func (w *world) earnsVote(p *simring.Peer, rivals []*simring.Peer, c *lineage.Co
 	members := []wire.Member{memberOf(p)}
 	for _, rival := range rivals {
 		member := memberOf(rival)
-		if seat := c.Seat(member.ID); w.posing&wire.MarkMoved != 0 && w.lies(rival) {
+		if seat := c.Seat(member.ID); (w.posing&wire.MarkMoved != 0 || w.saidPrivate) && w.lies(rival) {
 			member.Public = seat >= 0 && c.Voters[seat].Public
 		}
 		members = append(members, member)
