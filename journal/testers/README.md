@@ -18,3 +18,7 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Recoveries, and disks that may be old](recoveries-and-old-disks.md) |
 | | [Newcomers that lag, and leavers](roll-calls.md) |
 | | [Changed tests, and arguments that no fix is possible](changed-tests-again.md) |
+| | [A record against every promise, with wrong clocks, browsers and routers](promises-third.md) |
+| | [Odd requests, disks, relays and doors](requests-disks-and-doors.md) |
+| | [Watches, changes, sorted reads and expiry](watches-and-expiry.md) |
+| | [Rekeys, revocations, councils and quotas](rekeys-and-quotas.md) |
