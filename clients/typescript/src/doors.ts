@@ -5,6 +5,8 @@ export type Way = "webtransport" | "websocket";
 
 /** How long WebTransport has before WebSocket is tried beside it: two slow round trips. */
 const headStartMs = 400;
+/** How long a dial has once WebSocket is tried. WebTransport alone is waited for: Chromium may hold it back for longer, and each new dial adds to that. */
+const socketTimeoutMs = 5000;
 /** Anyone can write an address, and it must name a host and nothing more. */
 const hostAndPort = /^([\w.-]+|\[[\da-f:.]+\]):\d+$/i;
 
@@ -26,9 +28,11 @@ export class Doors {
     const untried = hostAndPort.test(addr) ? [...this.#ways] : [];
     const tried = new Set<Stream>();
     let chosen: Stream | undefined;
+    let deadline: ReturnType<typeof setTimeout> | undefined;
 
     const choose = (stream?: Stream) => {
       clearTimeout(timer);
+      clearTimeout(deadline);
       untried.length = 0;
       for (const other of tried) if (other !== stream && tried.delete(other)) other.close();
       this.open += Number(stream !== undefined) - Number(chosen !== undefined);
@@ -51,6 +55,7 @@ export class Doors {
       };
       const stream = way === "webtransport" ? overTransport(`https://${addr}${path}`, hashes, heard) : overSocket(new this.#socketClass(`ws://${addr}${path}`), heard);
       tried.add(stream);
+      if (way === "websocket") deadline = setTimeout(() => hear("ended"), socketTimeoutMs);
     };
     const tryNext = () => {
       for (let way; (way = untried.shift()); ) {

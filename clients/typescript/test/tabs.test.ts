@@ -127,3 +127,32 @@ test("dead peers do not make Chromium shut a page out of the live ones", async (
   );
   assert.equal(deaths, 5n);
 });
+
+test("a page waits for a handshake that its browser holds back", async (t) => {
+  const [ring, browser] = await Promise.all([startRing(t), startBrowser(t)]);
+  const page = await browser.tab(forbid("WebSocket"));
+  const sessions = await page.evaluate(
+    async ({ device, patient }) => {
+      const Transport = WebTransport;
+      let sessions = 0;
+      class Held {
+        readonly #session: Promise<WebTransport>;
+        readonly ready: Promise<unknown>;
+        readonly closed: Promise<unknown>;
+        incomingBidirectionalStreams: unknown;
+        constructor(url: string, options: WebTransportOptions) {
+          sessions++;
+          this.#session = new Promise((held) => setTimeout(held, 6000)).then(() => new Transport(url, options));
+          this.closed = this.#session.then((session) => session.closed);
+          this.ready = this.#session.then((session) => ((this.incomingBidirectionalStreams = session.incomingBidirectionalStreams), session.ready));
+        }
+        close = () => void this.#session.then((session) => session.close());
+      }
+      Reflect.set(globalThis, "WebTransport", Held);
+      await (await ringcohort.open(device, patient)).put("held", "back");
+      return sessions;
+    },
+    { device: ring.device, patient },
+  );
+  assert.ok(sessions > 0);
+});
