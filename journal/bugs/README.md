@@ -50,6 +50,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
 | [CR12](CR12-a-lost-marker-erased-the-store.md) | a store that lacked one empty file was erased | fixed | `TestAStoreThatLacksAMarkerIsDamagedAndKeepsItsTables` |
 | [CR13](CR13-a-hung-read-was-never-reported.md) | a disk that hung on a read was never reported | fixed | `TestAReadThatHangsIsReportedUntilItEnds` |
+| [CR14](CR14-a-page-gave-up-its-held-handshakes.md) | two short outages of its doors shut an HTTPS page out for minutes | fixed |  |
 | [CR15](CR15-a-mount-point-with-a-placeholder.md) | one file under a mount point let a peer start without its disk | fixed | `TestADiskThatIsNotMountedIsNotTakenForDamage` |
 | [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
