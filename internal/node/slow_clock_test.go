@@ -13,8 +13,8 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// deliverLate holds a write back while so many voters' clocks, the coordinator's first, go 4 minutes slow, and the arc serves for 90 s.
-func deliverLate(t *testing.T, slow int) {
+// deliverLate holds a write back while so many voters' clocks, the coordinator's first, go back by some time, and the arc serves for 90 s.
+func deliverLate(t *testing.T, slow int, by time.Duration) {
 	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
 	w.put("k", "first")
 	sender := w.Connect(w.app.File, sim.HostConfig{})
@@ -33,7 +33,7 @@ func deliverLate(t *testing.T, slow int) {
 	require.Error(t, sender.Put("k", "late"))
 	require.Equal(t, w.coordinator("k"), w.voters("k")[0])
 	for _, p := range w.voters("k")[:slow] {
-		p.StepClock(-4 * time.Minute)
+		p.StepClock(-by)
 	}
 	for range 9 {
 		w.expect("k", "first")
@@ -48,13 +48,40 @@ func deliverLate(t *testing.T, slow int) {
 
 func TestNoWriteLandsMinutesLateUnderACoordinatorWithASlowClock(t *testing.T) {
 	t.Parallel()
-	deliverLate(t, 1)
+	deliverLate(t, 1, 4*time.Minute)
 }
 
 func TestNoWriteLandsMinutesLateThoughMostClocksGoBack(t *testing.T) {
 	t.Parallel()
+	for _, slow := range []int{2, 3, 4} {
+		deliverLate(t, slow, 4*time.Minute)
+	}
+}
+
+func TestNoWriteLandsMinutesLateThoughMostClocksGoFarBack(t *testing.T) {
+	t.Parallel()
 	if openbug.Fails(t, "PC9") {
 		return
 	}
-	deliverLate(t, 3)
+	deliverLate(t, 3, time.Hour)
+}
+
+// Those that restart have forgotten that their clocks were put back, and take no block that runs on.
+func TestAnArcServesIfHalfOfItsVotersRestartAfterTheClocksWentBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Settings: wire.Settings{Voters: 4, ArcPeers: 1000}})
+	w.put("k", "first")
+	voters := w.voters("k")
+	for _, p := range voters {
+		p.StepClock(-4 * time.Minute)
+	}
+	w.put("k", "second")
+	for _, p := range voters[2:] {
+		p.Restart()
+		w.Run(10 * time.Second)
+	}
+	for range 10 {
+		w.put("k", "later")
+		w.Run(30 * time.Second)
+	}
 }

@@ -102,6 +102,7 @@ func (r *Replica) apply(b *blocklog.Block, cert *wire.Cert) {
 		r.mempool.Weigh(b)
 	}
 	r.log.Commit(b, cert)
+	r.pace.follow(b.Time, r.Host.Elapsed())
 	if len(b.Entries) > 0 {
 		r.store.flush.Within(flushDelay)
 	}

@@ -78,6 +78,8 @@ type Env struct {
 	Quotas    *roster.Quotas
 	Room      *room.Meter
 	Machine   pacemaker.Machine
+
+	slew slew
 	// Starting is set while the peer opens the holdings that it found on its disk.
 	Starting bool
 
@@ -110,6 +112,7 @@ type Replica struct {
 
 	voting     voting
 	clockwatch clockwatch
+	pace       pace
 	halt       halt
 	store      *flushingStore
 	// lead is nil unless this process took the present term as its coordinator.
@@ -144,6 +147,7 @@ func (r *Replica) Succeed(cohort *lineage.Proved) *Replica {
 
 func open(env *Env, cohort *lineage.Proved, openVoter func(safety.Config) *safety.Voter) *Replica {
 	r := &Replica{Env: env, cohort: cohort, self: env.Signer.Key(), abridged: parcel.Inbox{Store: env.Parcels}}
+	r.slew.read(env.Host) // a step shows only against an earlier reading
 	r.log = blocklog.Open(env.Disk, cohort.Cohort)
 	r.halt, r.store = r.openHalt(), newFlushingStore(env.Host, r.log)
 	r.voter = openVoter(safety.Config{

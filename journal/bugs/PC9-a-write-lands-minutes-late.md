@@ -1,17 +1,27 @@
 # PC9: while an arc's time lags, a write of unknown outcome can land minutes late
 
-**Open.** A write of unknown outcome can land after its arc has served for a minute, if more than f voters' clocks have gone back, or by up to 5 minutes if the coordinator lies. A resend under the same request id is safe.
+**Open.** A write of unknown outcome can land after its arc has served for a minute: by up to 5 minutes if the coordinator lies, or if more than f voters' clocks go back by over 5 minutes, or at a restart. A resend under the same request id is safe.
 
 **Concerns** saved data.
 
 The tester who checked the promises found it, with one slow clock. An add waited in a paused peer's socket, was repeated after 90 s under a new id, and then applied too.
 
-**Cause.** A deadline goes by the blocks' time. That stands still until the coordinator's clock reaches it, and voters allow it to lag theirs by 5 minutes.
+**Cause.** A deadline goes by the blocks' time. That stood still until the coordinator's clock reached it, and voters allow it to lag theirs by 5 minutes.
 
-**Done.** A coordinator whose clock is over 15 s behind those of enough voters to certify its blocks dates them by theirs, which it knows from their hints. That holds under rules 6 too. If such blocks fail in two terms, it goes by its own again.
+**Done.** A coordinator whose clock is over 15 s behind those of enough voters to certify its blocks dates them by theirs, which it knows from their hints. That holds under rules 6 too.
 
-**Not tried.** Voters could depose a coordinator that lags. But with one voter down and one slow, of four, only the slow one can coordinate. While time stands, an old attempt and a new one have the same dates.
+Under rules 7 a peer also notices, by its monotonic clock, that its own has been put back by up to 5 minutes. It then dates and judges blocks as if that had only been slowed by a sixteenth, so the arc's time runs on (`replica/slew.go`).
+If either kind of block fails in two terms, the coordinator goes by its own clock again.
 
-**Tests.** `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` shows what is left, and `TestNoWriteLandsMinutesLateUnderACoordinatorWithASlowClock` what is fixed.
+`models/slewing.pml` shows that no liar can take the time further ahead with that. The searching liar found nothing in 2,227 seeds of `agreement`, `reign` and `expiry`, though its clocks are never wrong.
 
-**Cost.** A coordinator whose slow clock is put right may lose its term. That was not measured.
+**What failed.** Voters refused a block that would take an attempt which was 30 s past its deadline by their own clocks. That does nothing when those have gone back.
+It should stop a liar, but an honest coordinator looks the same to a voter whose clock is fast. With f silent and one clock 90 s ahead, `TestFalseHintsCannotPutAnHonestClockOutOfBounds` failed.
+
+**Rejected, on paper.** A larger step may be the end of a leap. A voter that ran on from it would take blocks that are years ahead.
+
+**To try.** An attempt could name a recent height of each arc, and voters refuse it a minute after they passed that, by their monotonic clocks. That changes the request's format, and costs an idle client a round trip.
+
+**Tests.** `TestNoWriteLandsMinutesLateThoughMostClocksGoFarBack` shows what is left. `TestNoWriteLandsMinutesLateUnderACoordinatorWithASlowClock` and `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` failed before.
+
+**Cost.** After such a step the arc's time is ahead of the clocks for up to 80 minutes. If over f voters restart meanwhile, coordinators lose their terms until one gives that up. A coordinator whose slow clock is put right may lose its term. Neither was measured.
