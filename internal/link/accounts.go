@@ -1,6 +1,8 @@
 package link
 
 import (
+	"slices"
+
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -49,7 +51,7 @@ func (a *accounts) leave(left *account) {
 	}
 }
 
-// spareSession is the longest unused session of the card that has most.
+// spareSession is the longest unused session of the card that has most, and within that of the pass that has most.
 func (*accounts) spareSession(all []*session) *session {
 	spare := all[0]
 	for _, s := range all {
@@ -57,7 +59,8 @@ func (*accounts) spareSession(all []*session) *session {
 			spare = s
 		}
 	}
-	return spare
+	ofCard := slices.DeleteFunc(slices.Clone(all), func(s *session) bool { return s.account != spare.account })
+	return Spare(ofCard, func(s *session) Holding { return Holding{Pass: s.peer.Grant.Pass(), Amount: 1, Rank: -int64(s.used)} })
 }
 
 func (e *Endpoint) keepWithinMemory() {

@@ -53,15 +53,19 @@ func (r *relay) charge(grant *wire.Grant, m *wire.Envelope, uplink *pacer, now t
 	}
 	class, bytes := min(Class(m.Class), Background), len(m.Packet)+MaxBytes-relayedBytes
 	card, used := relayed{card: grant.Card.Key}, time.Duration(bytes)*time.Second/cardRelayRate
+	burst := maxTimeout
 	if member := (relayed{grant.Card.Key, grant.Pass()}); member != card {
 		own, _ := r.budgets.Get(member)
+		if trial := own.all; !trial.Take(now, passParts*used, maxTimeout/passParts) { // busy passes leave some for the quiet ones
+			burst -= maxTimeout / passParts
+		}
 		if !own.all.Take(now, passParts*used, maxTimeout) {
 			return 0, false
 		}
 		r.budgets.Add(member, own)
 	}
 	budget, _ := r.budgets.Get(card)
-	if !budget.all.Take(now, used, maxTimeout) {
+	if !budget.all.Take(now, used, burst) {
 		return 0, false
 	}
 	cost := uplink.span(int(float64(bytes) / promptShare))

@@ -9,13 +9,13 @@
 | Limit | Now |
 |---|---|
 | The loop's turns | passes share their card's turns equally, by the time that they take |
-| Requests, connections and bytes to give up | those of the card's pass that has most |
+| Requests, connections, sessions and bytes to give up | those of the card's pass that has most |
 | Reads that are refused while answers queue | judged by the pass's own answers |
-| A relay's budget | a pass gets a quarter of its card's |
+| A relay's budget | a pass gets a quarter of its card's, and busy passes together leave a quarter of its burst to quiet ones |
 | Pending entries | 512 KiB for a pass at each voter, unsigned steps included |
 
-**Tests.** `TestOneMembersFloodHoldsUpNoOtherMember`, `TestTheMemberThatHoldsMostGivesSomethingUp`, `TestOneMemberCannotSpendItsAppsRelayBudget`, `TestOneMembersProbesLeaveRoomForAnothers`.
+**Tests.** `TestOneMembersFloodHoldsUpNoOtherMember`, `TestTheMemberThatHoldsMostGivesSomethingUp`, `TestOneMemberCannotSpendItsAppsRelayBudget`, `TestOneMembersProbesLeaveRoomForAnothers`, `TestSeveralMembersFloodsLeaveARelayRoomForAnother`, `TestAPassWithManySessionsEndsOnlyItsOwn`.
 
 **Cost.** A member gets 0.5 MB/s through one relay, where it had up to 2.
 
-Four passes together can still spend one relay's budget. A pass that opens thousands of sessions makes its app's idle ones shake hands again.
+Busy passes share what is left of a relay's budget by chance, and only the app's own file can make more of them.
