@@ -83,3 +83,22 @@ func TestABackupDeviceHoldsNoWritePastItsTimeout(t *testing.T) {
 	a.Signer, a.Grant.Device = signer, nil
 	a.do(put(x, "v"))
 }
+
+func TestABackupDeviceEndsNoOtherSnapshot(t *testing.T) {
+	a, _, _, _ := twoArcs(t)
+	phase := func(id uint64, want wire.PinPhase) wire.PinPhase {
+		pin := a.pinRequest(id, want)
+		pin.Ops[0].Amount = min(pin.Ops[0].Amount, 1000)
+		return wire.PinPhase(resultOf(a.vote(pin)).Ops[0].Number)
+	}
+	signer := a.Signer
+	require.Equal(t, wire.PinHeld, phase(1, wire.PinHeld))
+	require.Equal(t, wire.PinReleased, phase(1, wire.PinReleased))
+	a.asDevice(wire.Device{ReadOnly: true, Snapshots: true})
+	for id := range uint64(10) {
+		phase(2+id, wire.PinHeld)
+		phase(2+id, wire.PinReleased)
+	}
+	a.Signer, a.Grant.Device = signer, nil
+	require.Equal(t, wire.PinReleased, phase(1, wire.PinReleased))
+}

@@ -170,6 +170,9 @@ func roomToPin(op *wire.Op) int64 {
 func (p *part) addPin(all *pins, op *wire.Op) *wire.Pin {
 	if len(all.List) >= maxPins {
 		if !slices.ContainsFunc(all.List, ended) {
+			if p.onCredit() { // a device that may not write ends nobody's snapshot
+				return &wire.Pin{Phase: wire.PinEnded}
+			}
 			p.endPin(&all.List[0])
 		}
 		p.Tally.Debt = max(p.Tally.Debt, sweepSteps)

@@ -4,7 +4,8 @@
 
 **Concerns** apps.
 
-The other arcs refuse to withdraw so far ahead, since the mark would take the app's room for refusals until that date. `TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc` is marked. Such a mark could pay rent, which was not tried.
+The other arcs refuse to withdraw so far ahead, since the mark would take the app's room for refusals until that date. `TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc` is marked. Taking such a withdrawal from any sender but a member, while the app's overhead is under 256 KiB, passed that test.
+It was undone, since it fails `TestAWithdrawalLeavesNothingForLong`: a damaged note or a device could leave marks that never go.
 
 **The rest is fixed.** A review suspected it, and a test of one arc showed it. After its quota fell, an app with over 8 MiB of remembered requests was told to wait for each write and each withdrawal, until those requests lapsed.
 
