@@ -297,7 +297,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC6](PC6-a-watch-of-a-busy-list-was-silent.md) | a watch of a long list that was being edited gave nothing (also V24) | fixed | `TestAWatchOfALongQueueGivesNewsWhileAWorkerTakesFromIt` |
 | [PC7](PC7-a-slow-clock-stopped-payments.md) | one coordinator's slow clock stopped members' payments out of its arcs | fixed | `TestAPaymentMayBeDatedByThePayeesArcThoughThePayersLags` |
 | [PC8](PC8-wrong-clock-spent-an-invitation.md) | a wrong clock made `join` call a fresh invitation used | fixed | `TestAnInvitationLastsByTheRingsTime` |
-| [PC9](PC9-a-write-lands-minutes-late.md) | while an arc's time lags, a write of unknown outcome can land minutes late | **open** | `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` |
+| [PC9](PC9-a-write-lands-minutes-late.md) | while an arc's time lags, a write of unknown outcome can land minutes late | **open** | `TestFalseHintsCannotPutAnHonestClockOutOfBounds` |
 | [PC10](PC10-poster-could-not-remove-last-item.md) | over Redis, a poster could not remove its own item if that was the list's last | fixed | `TestAMemberWhoMayNotDeleteAListCanEmptyAndRefillIt` |
 | [PC11](PC11-an-undone-leap-erased-new-keys.md) | after a short leap of the clocks was undone, a dated write erased its key | fixed | `TestAShortLeapThatIsUndoneMakesNoNewDateOverdue` |
 | [PC12](PC12-the-owner-resent-a-members-id.md) | the owner's resend of a member's payment paid twice | fixed | `TestNoOtherFileResendsAnIDThatAMemberDrew` |
