@@ -107,3 +107,50 @@ func TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked(t *testing.T) {
 	r.Run(15 * time.Second)
 	require.Greater(t, instants, 5)
 }
+
+func TestAWatchOfAHugeListGivesUpOnlyAfterManyEditedPasses(t *testing.T) {
+	t.Parallel()
+	r, app := simulated(t, sim.HostConfig{})
+	var ids []uint64
+	for range 12 {
+		reply, err := app.Do(slices.Repeat([]client.Op{{Kind: client.OpAppend, Key: "log", Value: make([]byte, 4000)}}, 100)...)
+		require.NoError(t, err)
+		for _, appended := range reply.Results {
+			ids = append(ids, appended.Item)
+		}
+	}
+	edit := func() {
+		_, err := app.Do(client.Op{Kind: client.OpRemove, Key: "log", Item: ids[0]})
+		require.NoError(t, err)
+		ids = ids[1:]
+	}
+	phone := r.Connect(app.File, sim.HostConfig{Link: sim.Link{DownBytesPerSecond: 10e6 / 8}})
+	var (
+		watcher *client.Watcher
+		length  int
+		ended   error
+	)
+	watcher = phone.Client.Watch("log", 5*time.Second, func(list client.Result, err error) {
+		if length, ended = len(list.Items), err; err == nil {
+			watcher.Next()
+		}
+	})
+	told := func() bool { return ended != nil || length == len(ids) }
+	require.True(t, r.RunUntil(time.Minute, told))
+
+	heal := r.Partition(phone.Host)
+	r.Run(8 * time.Minute)
+	edit()
+	before := phone.Traffic().BytesIn
+	heal()
+	require.True(t, r.RunUntil(time.Minute, func() bool { return phone.Traffic().BytesIn > before+2_000_000 }))
+	edit()
+	require.True(t, r.RunUntil(time.Minute, told))
+	require.NoError(t, ended)
+
+	for i := 0; ended == nil && i < 200; i++ {
+		edit()
+		r.Run(time.Second)
+	}
+	require.ErrorIs(t, ended, &client.Error{Code: client.CodeTooLarge})
+}

@@ -23,6 +23,8 @@ const (
 	readGap     = 50 * time.Millisecond
 	maxVain     = 3
 	maxFailures = 6
+	// maxTorn is how often a list that is too large to read at once is read again, when it is edited between its pages.
+	maxTorn = 6
 )
 
 // keyWatch follows one key for all of a client's watchers of it.
@@ -42,10 +44,10 @@ type keyWatch struct {
 	due           prompt
 	alarm, expiry *host.Alarm
 	// stopRead is nil unless a read is under way, and began is when the last began.
-	stopRead       func()
-	began          time.Duration
-	vain, failures int
-	pages          pageSize
+	stopRead             func()
+	began                time.Duration
+	vain, failures, torn int
+	pages                pageSize
 	// unhinted is whether it has found a change that no voter has mentioned since.
 	unhinted bool
 }
@@ -246,10 +248,13 @@ func (w *keyWatch) readOn(why prompt, list Result, steady bool) {
 func (w *keyWatch) readAtOnce(why prompt, pages Txn) {
 	w.stopRead = w.client.Do(pages, w.readTimeout(), func(reply Reply, err error) {
 		w.stopRead = nil
+		if errors.Is(err, &Error{Code: CodeTooLarge}) {
+			w.torn++
+		}
 		switch list, whole := JoinPages(reply); {
 		case whole:
 			w.settle(why, list)
-		case errors.Is(err, &Error{Code: CodeTooLarge}) && w.failures == maxFailures:
+		case w.torn > maxTorn:
 			w.fail(Errorf(CodeTooLarge, "the list %.100q is over 4 MiB, and keeps being edited between its pages: read it a page at a time", w.key))
 		default:
 			w.retry()
@@ -272,7 +277,7 @@ func (w *keyWatch) settle(why prompt, got Result) {
 	default:
 		w.judgeHint(why, false)
 	}
-	w.failures, w.name = 0, w.client.keys.name(w.key)
+	w.failures, w.torn, w.name = 0, 0, w.client.keys.name(w.key)
 	w.place()
 	w.awaitExpiry()
 	for _, one := range slices.Clone(w.watchers) {

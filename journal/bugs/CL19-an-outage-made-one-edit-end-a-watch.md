@@ -1,0 +1,11 @@
+# CL19: after an outage, one edit ended the watch of a list of over 4 MiB
+
+**Found by** a tester of the clients, on real processes.
+
+**Showed.** A gateway that watched 1,200 items of 4 kB was cut off for 70 s. One item was removed while it read the pages again, and the watch ended with `too_large`.
+
+**Cause.** One count had both the reads that timed out and those that an edit tore. The outage used it up.
+
+**Fix.** Torn reads have their own count. The watch gives up at the seventh in a row, as it does with no outage.
+
+**Test.** `TestAWatchOfAHugeListGivesUpOnlyAfterManyEditedPasses`.
