@@ -22,3 +22,4 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Odd requests, disks, relays and doors](requests-disks-and-doors.md) |
 | | [Watches, changes, sorted reads and expiry](watches-and-expiry.md) |
 | | [Rekeys, revocations, councils and quotas](rekeys-and-quotas.md) |
+| | [Changed checkers and trials](changed-checks.md) |
