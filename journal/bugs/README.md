@@ -46,6 +46,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL16](CL16-sorted-never-ended-in-a-full-arc.md) | in a full arc, `Sorted` never ended and a new follower never got its copy | fixed | `TestAFullArcKeepsEnoughDeletionsForAReaderToFinishItsListing` |
 | [CL17](CL17-an-idle-groups-watch-passed-10-mb.md) | with 19 voters, an idle watch of a group cost 19 MB a day | fixed | `TestAnIdleWatchOfAGroupCostsUnder10MBADay` |
 | [CL18](CL18-pages-of-expiring-keys-needed-the-coordinator.md) | pages of keys that were expiring needed the coordinator | fixed | `TestAClientThatCannotReachTheCoordinatorListsKeysThatAreExpiring` |
+| [CL19](CL19-an-outage-made-one-edit-end-a-watch.md) | after an outage, one edit ended the watch of a list of over 4 MiB | fixed | `TestAWatchOfAHugeListGivesUpOnlyAfterManyEditedPasses` |
 | [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
 | [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
 | [CR12](CR12-a-lost-marker-erased-the-store.md) | a store that lacked one empty file was erased | fixed | `TestAStoreThatLacksAMarkerIsDamagedAndKeepsItsTables` |
