@@ -113,7 +113,7 @@ func (c *Client) save() error {
 			next.Peers = append(next.Peers, hint)
 		}
 	}
-	if next.serial() == old.serial() && !slices.ContainsFunc(next.Peers, func(h wire.Hint) bool { return !slices.Contains(old.Peers, h) }) {
+	if next.serial() == old.serial() && len(next.Checkpoints) == len(old.Checkpoints) && !slices.ContainsFunc(next.Peers, func(h wire.Hint) bool { return !slices.Contains(old.Peers, h) }) {
 		return nil
 	}
 	return unremembered(jsonfile.Write(m.path, next, jsonfile.Public))

@@ -19,7 +19,7 @@ Each anchor's arc, generation and epoch stay, at 2 to 3 bytes each. Two checkpoi
 later of two such could not tell that it brought a retired cohort back. So the file grows with the ring, and would pass 50 kB at about 10,000 arcs.
 
 We had planned a Merkle root for the revoked keys too. It is needless: no proof of an answer consults that list. A device keeps those that concern it: stewards' root keys, and its app's earlier keys, on which its sealing depends.
-Until the next checkpoint it will talk to a revoked peer, which can only misdirect it, as any peer can.
+Until it [fetches the whole](bugs/E12-outlines-lack-revoked-peers.md) it will talk to a revoked peer, which can only misdirect it, as any peer can.
 
 ## What we had to guard
 

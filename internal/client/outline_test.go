@@ -14,6 +14,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lab/genesis"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -125,4 +126,49 @@ func TestADeviceChecksAReceiptFromBeforeTheFirstCheckpoint(t *testing.T) {
 	require.NoError(t, err)
 	_, err = client.VerifyReceipt(r.Genesis.Scheme, withOutlineOf(r, *office.File, checkpoint(1)), receipt)
 	require.NoError(t, err)
+}
+
+// outlinedDevice has a file with only the outline of a checkpoint that has revoked a key.
+func outlinedDevice(t *testing.T, revoked wire.Key) (*simring.Ring, *simring.App, *identity.Trust) {
+	r, checkpoint := outlinedRing(t)
+	revocation := checkpoint(1, revoked)
+	for _, p := range r.Peers {
+		require.NoError(t, p.Trust.Adopt(&revocation))
+	}
+	office := r.NewApp("shop")
+	phone, file := office.Device(sim.HostConfig{}), withOutlineOf(r, *office.File, revocation)
+	trust, err := identity.NewDeviceTrust(r.Genesis.Scheme, file.Charters...)
+	require.NoError(t, err)
+	phone.Spawn(func(h host.Host) host.Machine {
+		phone.Client, err = client.New(h, trust, file)
+		require.NoError(t, err)
+		return phone.Client
+	})
+	phone.Timeout = office.Timeout
+	return r, phone, trust
+}
+
+func TestADeviceThatStaysLearnsWhomItsOutlinesCheckpointRevoked(t *testing.T) {
+	t.Parallel()
+	r, phone, trust := outlinedDevice(t, wire.Key{7})
+	for range 2 {
+		require.NoError(t, phone.Put("k", "v"))
+		r.Run(time.Minute)
+	}
+	require.True(t, trust.Revoked(wire.Key{7}))
+	reply, err := phone.Do(addOp("other", 1))
+	require.NoError(t, err)
+	receipt, err := json.Marshal(reply.Receipt)
+	require.NoError(t, err)
+	_, err = client.VerifyReceipt(r.Genesis.Scheme, phone.File, receipt)
+	require.NoError(t, err)
+}
+
+func TestADeviceKnowsWhomItsOutlinesCheckpointRevokedFromItsFirstRequest(t *testing.T) {
+	if openbug.Fails(t, "E12") {
+		return
+	}
+	_, phone, trust := outlinedDevice(t, wire.Key{7})
+	require.NoError(t, phone.Put("k", "v"))
+	require.True(t, trust.Revoked(wire.Key{7}))
 }

@@ -107,9 +107,12 @@ func (t *Trust) unlessLate(next *wire.SignedCharter, err error) error {
 	return err
 }
 
-// examine checks that a checkpoint is genuine. It gives nil for one that is known to add nothing.
+// examine checks that a checkpoint is genuine. It gives nil for one that is known to add nothing, or that has taken its outline's place.
 func (t *Trust) examine(a *adopted, next *wire.SignedCharter, digest wire.Hash) (*offer, error) {
 	at, known := a.place(next.Charter.Serial, digest)
+	if known && !t.pinned && a.isOutlined(at) && next.Charter.Outline == nil {
+		t.fillIn(&next.Charter, digest)
+	}
 	if adds, tried := a.tried.Load(digest); known || tried && adds == false || t.pinned {
 		return nil, nil
 	}

@@ -106,6 +106,36 @@ func (t *Trust) ToRemember(saved []wire.SignedCharter) (all []wire.SignedCharter
 	return all
 }
 
+// isOutlined leaves out the charter, which revokes nobody.
+func (a *adopted) isOutlined(i int) bool { return i > 0 && a.chain[i].Charter.Outline != nil }
+
+// WholeDigests is Digests without those of outlined checkpoints, and whether there are any.
+func (t *Trust) WholeDigests() (whole []wire.Hash, outlined bool) {
+	a := t.current.Load()
+	for i, digest := range a.digests {
+		if !a.isOutlined(i) {
+			whole = append(whole, digest)
+		}
+	}
+	return whole, len(whole) < len(a.digests)
+}
+
+// fillIn puts a checkpoint in its outline's place. It needs no signatures, since their common digest covers all of it.
+func (t *Trust) fillIn(whole *wire.Charter, digest wire.Hash) {
+	for {
+		old := t.current.Load()
+		at, known := old.place(whole.Serial, digest)
+		if !known || !old.isOutlined(at) {
+			return
+		}
+		chain := slices.Clone(old.chain)
+		chain[at].Charter = *whole
+		if t.current.CompareAndSwap(old, adopt(chain)) {
+			return
+		}
+	}
+}
+
 // ForReceipts is a Fork that adopts outlines too, without their unsigned lists. It must serve no request.
 func (t *Trust) ForReceipts() *Trust {
 	fork := t.Fork()

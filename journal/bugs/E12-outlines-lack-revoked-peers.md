@@ -1,14 +1,19 @@
 # E12: a device with only a checkpoint's outline talks to revoked peers
 
-**Open.** A device whose file has only the outline of a large checkpoint talks to the peers that it revoked, until the next checkpoint. They can misdirect it and see its address, but prove nothing false.
+**Open.** For its first minute, a device whose file has only the outline of a large checkpoint talks to the peers that it revoked. They can misdirect it and see its address, but prove nothing false.
 
 **Concerns** security.
 
 **Found by** a review of promises that had been made weaker.
 
-**Cause.** The [outline](../small-device-files.md) leaves those keys out, and a device takes the whole checkpoint for one that it has already.
+**Cause.** The [outline](../small-device-files.md) leaves those keys out, and a device took the whole checkpoint for one that it had already. So this lasted until the next checkpoint.
 
-**Argued, not built.** The keys do not fit in a file of 50 kB: 10,000 take 320 kB before encoding. With prefixes short enough to fit, a peer could grind a key like an honest one's, and have itself revoked.
-What is left is to fetch the whole checkpoint behind the first request, which costs each new device 200 to 500 kB of a volunteer's uplink.
+**Fix.** A whole checkpoint now takes its outline's place. A client that is still in use after a minute asks a peer for it, and remembers it for later runs.
 
-**Test.** `TestADeviceWithAnOutlineLearnsWhichPeersAreRevoked`, marked.
+**What is left.** The keys do not fit in a file of 50 kB: 10,000 take 320 kB before encoding. With prefixes short enough to fit, a peer could grind a key like an honest one's, and have itself revoked.
+Fetching at once would cost volunteers 200 to 500 kB for every brief visit to a page. It would not close the hole either, since the first peer that the device asks may be a revoked one.
+
+**Tests.** `TestADeviceWithAnOutlineLearnsWhichPeersAreRevoked` was marked. `TestADeviceThatStaysLearnsWhomItsOutlinesCheckpointRevoked` and `TestNoOtherCheckpointTakesAnOutlinesPlace` came with the fix.
+`TestADeviceKnowsWhomItsOutlinesCheckpointRevokedFromItsFirstRequest` is marked.
+
+**Cost.** That download, once for each device that stays a minute, or at each such run if it remembers nothing.
