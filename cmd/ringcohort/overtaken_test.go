@@ -9,7 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/jsonfile"
 	"github.com/lanternfield/ringcohort/internal/steward"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 func TestARevocationThatARaisedThresholdOvertookCanBeMadeAgain(test *testing.T) {
@@ -37,6 +40,24 @@ func TestARevocationThatARaisedThresholdOvertookCanBeMadeAgain(test *testing.T) 
 	t.shutOut("phone.json")
 	t.shutOut("tablet.json")
 
+	t.run("checkpoint --steward bo --out next.json")
+	t.run("sign next.json --steward steward")
+}
+
+// Some voter may have Bo's quota, and would refuse the app's writes for as long as the rest lacked it.
+func TestAQuotaThatARaisedThresholdOvertookMustBeSetAgain(test *testing.T) {
+	t := twoStewards(test)
+	app, err := jsonfile.Read[client.App](t.AppFile)
+	require.NoError(t, err)
+	id := app.Grant.Card.App
+	_, end := t.drafts("bo", steward.Changes{Quotas: map[wire.ID]uint64{id: 50e6}, KeepAnchors: true})
+	t.run("checkpoint --council steward,bo --threshold 2 --steward steward")
+	require.ErrorContains(t, end(nil), "the council has changed")
+
+	t.run("checkpoint --steward steward --out hers.json")
+	t.refused("sign hers.json --steward bo --timeout 1s", fmt.Sprintf("draft it again, with `ringcohort quota %s SIZE`", id))
+	t.run("quota %s 50MB --steward steward --out hers.json", id)
+	t.run("sign hers.json --steward bo --timeout 2s")
 	t.run("checkpoint --steward bo --out next.json")
 	t.run("sign next.json --steward steward")
 }

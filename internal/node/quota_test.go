@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/mempool"
@@ -106,4 +107,28 @@ func TestNoCoordinatorCanChooseAnAppsQuota(t *testing.T) {
 	for _, quota := range []uint64{0, 1, 1 << 20, 2 << 20, wire.NoQuota} {
 		require.Equal(t, quota == 1<<20, accepts(quota), quota)
 	}
+}
+
+// One voter has a quota from the old council. The rest had the new one first, and refuse it.
+func TestAVoterThatAloneHasAnOvertakenQuotaStillVotesForTheApp(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "OP28") {
+		return
+	}
+	w := oneArc(t, simring.Servers(4), 0)
+	s, voters := w.newSteward("k"), w.voters("k")
+	quota, change, heir := *s.trust.Charter(), *s.trust.Charter(), w.Genesis.Scheme.Signer(w.NewSeed())
+	quota.Serial, change.Serial = 1, 100
+	quota.Clauses = []wire.Clause{{Kind: wire.ClauseQuota, IDs: []wire.ID{w.app.File.Grant.Card.App}, Number: 50e6, Serial: 1}}
+	identity.ChangeCouncil(&change, wire.Council{Threshold: 2, Stewards: append([]wire.Steward{{Root: heir.Key()}}, change.Council.Stewards...)})
+	for _, p := range voters {
+		if p == voters[2] {
+			require.NoError(t, p.Trust.Adopt(new(w.Genesis.Sign(quota))))
+		}
+		require.NoError(t, p.Trust.Adopt(new(w.Genesis.Sign(change))))
+	}
+	w.Run(5 * time.Minute)
+	w.put("k", "before")
+	voters[3].Kill()
+	w.put("k", "after")
 }

@@ -119,7 +119,7 @@ func (rc *recovery) doubts(arc ring.Arc) bool { return rc.lastStamp(arc)&mayBeOl
 
 func (rc *recovery) seatLapsed(cohort *lineage.Cohort) bool {
 	resumed := identity.Resumed(rc.Trust.Charter())
-	excused := resumed > rc.lapses.resumed && rc.within(rc.Host.Elapsed()-rc.lapses.started, resumed)
+	excused := resumed != rc.lapses.resumed && rc.within(rc.Host.Elapsed()-rc.lapses.started, resumed)
 	return rc.longAway(cohort) || cohort.Seat(rc.self) >= 0 && rc.doubts(cohort.Arc.Arc) && !excused
 }
 

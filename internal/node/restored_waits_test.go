@@ -110,6 +110,20 @@ func TestOnlyANewCheckpointEndsTheWaitForAMemberThatAPowerCutTook(t *testing.T) 
 	w.expect("k", "saved")
 }
 
+func TestAnOutageCanBeAcceptedAfterATryFromAFastClock(t *testing.T) {
+	t.Parallel()
+	w := oneArc(t, simring.Servers(4), 0)
+	w.put("k", "saved")
+	cutPower(w.Peers)
+	restartAll(w.Peers[1:])
+	w.acceptOutage(w.Now().Add(24 * time.Hour))
+	restartAll(w.Peers[1:])
+	w.Run(5 * time.Second)
+	w.acceptOutage(w.Now())
+	w.Run(15 * time.Second)
+	w.expect("k", "saved")
+}
+
 func TestAVoterThatLostPowerAloneNeedsOnlyASuperMajority(t *testing.T) {
 	t.Parallel()
 	w := oneArc(t, simring.Servers(4), 0)

@@ -14,7 +14,7 @@ import (
 )
 
 // A checkpoint that a change of council overtakes may be refused by the ring, or by part of it, and stay with some stewards
-// only. They cannot tell which, so they keep it, and sign the draft of a steward who lacks it if that repeats its revocations.
+// only. They cannot tell which, so they keep it, and sign the draft of a steward who lacks it if that repeats its revocations and quotas.
 
 const startAfresh = "delete " + knownFile + ", run `ringcohort sign` on the change of council, and repeat the overtaken command, since what it revoked may still work"
 
@@ -43,7 +43,7 @@ func (s *Steward) followed(draft *Draft) (*identity.Trust, error) {
 	revoked := func(key wire.Key) bool {
 		return earlier.Revoked(key) || slices.Contains(draft.Checkpoint.Charter.Revoked, key)
 	}
-	if again := revokingAgain(old, revoked); again != "" {
+	if again := revokingAgain(old, revoked) + settingAgain(old, &draft.Checkpoint.Charter); again != "" {
 		return nil, fmt.Errorf("the draft's author lacks a checkpoint that a change of council overtook: have her draft it again%s", again)
 	}
 	return earlier, nil
@@ -135,6 +135,17 @@ func revokingAgain(charter *wire.Charter, revoked func(wire.Key) bool) string {
 	}
 	if len(ended) > 0 {
 		advice += fmt.Sprintf(", with `ringcohort revoke %s --keep-existing`", strings.Join(ended, " "))
+	}
+	return advice
+}
+
+// settingAgain names the commands for those of a charter's quotas that the next does not supersede. A voter that had one would refuse the app's writes.
+func settingAgain(charter, next *wire.Charter) (advice string) {
+	set, merged := identity.Quotas(next.Clauses), identity.Quotas(slices.Concat(next.Clauses, charter.Clauses))
+	for _, clause := range charter.Clauses {
+		if clause.Kind == wire.ClauseQuota && len(clause.IDs) == 1 && !sameClause(set[clause.IDs[0]], merged[clause.IDs[0]]) {
+			advice += fmt.Sprintf(", with `ringcohort quota %s SIZE`", clause.IDs[0])
+		}
 	}
 	return advice
 }
