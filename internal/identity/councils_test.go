@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -125,4 +126,21 @@ func TestARevocationAndAChangeOfCouncilMergeInAnyOrder(t *testing.T) {
 		require.NoError(t, client.AdoptAll(late.Since(client.Charter().Serial)))
 		require.Equal(t, late.Fingerprint(), client.Fingerprint(), serials)
 	}
+}
+
+// Each puts the two others out, and each checkpoint reaches some peers first.
+func TestRemovalsOfWhichNoNoticeStandsLeaveASteward(t *testing.T) {
+	if openbug.Fails(t, "FG1") {
+		return
+	}
+	r, charter := foundCouncilRing(1)
+	alone := func(i int) wire.SignedCharter {
+		next, all := charter.Charter, charter.Charter.Council.Stewards
+		next.Serial, next.Revoked = 100, []wire.Key{all[(i+1)%3].Root, all[(i+2)%3].Root}
+		ChangeCouncil(&next, wire.Council{Threshold: 1, Stewards: all[i : i+1]})
+		return r.sign(next, all[i])
+	}
+	trust, err := NewTrust(Ed25519, charter, alone(0), alone(1))
+	require.NoError(t, err)
+	require.NotEmpty(t, trust.Council().Stewards)
 }

@@ -1,5 +1,9 @@
 # FG1: two stewards could put each other out if a cut began just as one published
 
+**Open.** Where half of the council or less can sign, two stewards can still put each other out across a cut if one runs version 0.4, or if the first arc's notice is erased by a stolen admission key or a recovery with `--accept-loss`.
+
+**Concerns** security.
+
 **Found by** a tester of the fixes of [KN12](KN12-no-steward-left.md) and [FC4](FC4-late-removal.md), on real processes.
 
 **Showed.** A cut began 5 s into a removal's census, after the first arc had been asked. Both removals were published, and each part of the ring obeyed its own steward, or none.
@@ -9,10 +13,8 @@
 **Fix.** Where half of the council or less can sign, the first arc commits a signed notice for each steward who is put out, on condition that it has none for any who stay. Only then is the checkpoint handed on.
 The notices are ordinary keys of the app with no id, so peers of version 0.4 keep them too.
 
-**Test.** `TestRemovalsThatMissEachOtherLeaveASteward`, which now runs the commands. It used to merge two ready-made checkpoints, and that still leaves nobody: keeping one seated would undo a revocation.
+**Test.** `TestRemovalsThatMissEachOtherLeaveASteward` runs the commands. `TestRemovalsOfWhichNoNoticeStandsLeaveASteward` merges two ready-made checkpoints, and is marked: keeping one seated would undo a revocation.
 
 **Cost.** Two blocks in the first arc, which must not be full, and a working admission key. A notice stays even if its checkpoint never comes. Its steward cannot then put others out and stay, unless a majority must sign.
-
-**Limits.** Stewards on version 0.4 give no notice. A stolen admission key can erase one, though it can forge none, and so can a recovery of the first arc with `--accept-loss`.
 
 **Not taken.** Needing a majority's signatures would leave a council of two unable to replace a steward who has gone.
