@@ -103,7 +103,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FF2](FF2-restore-parts-a-member-from-its-pass.md) | a restore parts a member from its pass | **open** | `TestAPassOutlastsARestoreThatChangesItsMembersAddress` |
 | [FF3](FF3-a-member-resent-the-owners-id.md) | a member's resend of the owner's payment paid twice | fixed | `TestNoMemberResendsAnIDThatTheOwnerDrew` |
 | [FF5](FF5-a-cut-at-the-start-stalled-a-client.md) | a short cut at a client's start stalled its request | fixed | `TestACutAtItsStartHoldsUpNoRunThatRemembersAnotherArc` |
-| [FG1](FG1-removals-race-a-cut.md) | two stewards could put each other out if a cut began just as one published | fixed | `TestRemovalsThatMissEachOtherLeaveASteward` |
+| [FG1](FG1-removals-race-a-cut.md) | two stewards could put each other out if a cut began just as one published | **open** | `TestRemovalsThatMissEachOtherLeaveASteward` |
 | [FG3](FG3-publish-needs-the-root-key.md) | the manual did not say that `publish` needs the root key | fixed |  |
 | [FG4](FG4-revoked-voters-confirmed.md) | revoked voters counted as confirming a revocation | fixed | `TestRevokedVotersDoNotCountAsConfirming` |
 | [FH1](FH1-revoked-majority-unheard.md) | `revoke --accept-outage` exited 0 while revoked voters still served the key | fixed | `TestARevocationFailsWhileARevokedSuperMajorityHasNotHeard` |
@@ -290,6 +290,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP25](OP25-a-restore-after-a-rekey-stopped.md) | after a rekey, a restore of an app that was over its quota deleted every balance and then failed | fixed | `TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey` |
 | [OP26](OP26-a-restore-made-room-too-late.md) | a restore wrote members' records before it had made room | fixed | `TestARestoreMakesRoomBeforeItWritesMembersRecords` |
 | [OP27](OP27-a-guarded-delete-is-full.md) | a delete under a made-up id was `full`, and did not say why | fixed, with a limit | `TestAnAppThatIsFarOverItsQuotaMayKeepAnIDOnlyIfItFreesAsMuch` |
+| [OP28](OP28-one-voter-keeps-an-overtaken-quota.md) | a voter that alone has an overtaken quota refuses the app's writes | **open** | `TestAQuotaThatARaisedThresholdOvertookMustBeSetAgain` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
 | [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
@@ -313,6 +314,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC21](PC21-quota-at-a-rekey.md) | the manual said that `admit` never lowers a quota | fixed |  |
 | [PC22](PC22-a-push-of-512-was-refused.md) | one `RPUSH` of 512 items was refused | fixed | `TestOnePushTakesAsManyItemsAsACommandHasSteps` |
 | [PC23](PC23-a-just-expired-invitation.md) | `join` with an invitation that had just expired gave a JSON error | fixed | `TestAnInvitationThatHasJustExpiredIsNotFound` |
+| [PC25](PC25-a-fast-clock-voided-accepted-outages.md) | after one `--accept-outage` from a fast clock, later ones ended no wait | fixed | `TestAnOutageCanBeAcceptedAfterATryFromAFastClock` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
