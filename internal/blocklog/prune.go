@@ -36,6 +36,9 @@ func (l *Log) SegmentFull(now time.Duration) bool {
 		now-s.began > burstLife && uint64(s.earlierBytes+s.bytes) > max(burstBytes, l.root.Tally.Bytes/burstDivisor)
 }
 
+// KeptBytes is the size of the two segments.
+func (l *Log) KeptBytes() int { return l.segment.earlierBytes + l.segment.bytes }
+
 // Prune starts a new segment and drops those before the last, but no block above pinned. It drops none while
 // the epoch is about to end, however long that takes: they may be the next voters' only way in.
 func (l *Log) Prune(pinned uint64, now time.Duration) {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -29,5 +30,21 @@ func TestAnEndedEpochsBlocksDoNotMakeAnArcFull(t *testing.T) {
 		p.Disk().Resize(used)
 	}
 	w.Run(2 * time.Minute)
+	w.put("another", "value")
+}
+
+func TestTheRecentBlocksOfManyArcsDoNotFillASmallDisk(t *testing.T) {
+	t.Parallel()
+	const diskBytes = 80 << 20
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: simring.Servers(4), Arcs: 8, Settings: wire.Settings{Voters: 4, ArcPeers: 1}})
+	for _, p := range w.Peers {
+		p.Disk().Resize(diskBytes)
+	}
+	value := string(make([]byte, 500_000))
+	for n := range 150 {
+		w.put(fmt.Sprint("k", n%24), value)
+		used, _ := w.Peers[0].Disk().Usage()
+		require.Less(t, used, uint64(diskBytes*3/4), "after %d overwrites", n)
+	}
 	w.put("another", "value")
 }

@@ -288,7 +288,7 @@ func (as *arcs) warnings() (warnings []warning) {
 			warnings = append(warnings, warning{h, behind, fmt.Sprintf(
 				"this peer lacks saved writes of arc %s, and too few voters have them, as when many homes are restored from backups. "+
 					"Start every holder. If the arc still refuses, stop the peers that give this warning, and have the stewards run `ringcohort recover '%[1]s'`", h.arc())})
-		case r != nil && r.Out() && as.Host.Elapsed() > startGrace:
+		case r != nil && r.Out() && as.Host.Elapsed() > startGrace && h.cohort.Has(as.self): // nobody owes a learner word of a handoff
 			warnings = append(warnings, warning{h, outOfTouch, fmt.Sprintf(
 				"arc %s refuses its keys: this peer reaches %d of its %d voters and %d are needed. Check the network and start the missing peers. "+
 					"If they are gone for good, the stewards run `ringcohort recover '%[1]s'`",

@@ -22,6 +22,8 @@ type storage struct {
 	// leaving rings while the peer waits to see the cohorts that replaced it work.
 	leaving *host.Alarm
 	purging bool
+	// unlookedBlocks is the bytes committed since fitBlocksToDisk last looked.
+	unlookedBlocks int
 }
 
 type storageNeeds struct {

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -77,6 +78,35 @@ func (st *storage) emptyArchives() {
 		if record.Duty == wire.DutyArchive && st.succeeded(record.Arc.Arc) {
 			blocklog.DropBlocks(st.Disk, cohortOf(record))
 		}
+	}
+}
+
+// Recent blocks count towards no budget, so those of all arcs may take only one part in blocksShare of
+// the disk, or what one arc's may. That is checked after each blocksLookBytes of them.
+const (
+	blocksShare     = 4
+	blocksLookBytes = 1 << 20
+)
+
+func (st *storage) fitBlocksToDisk(committedBytes int) {
+	if st.unlookedBlocks += committedBytes; st.unlookedBlocks < blocksLookBytes {
+		return
+	}
+	st.unlookedBlocks = 0
+	var kept uint64
+	var most *replica.Replica
+	for _, h := range st.arcs.all() {
+		if r := h.replica; r != nil {
+			if kept += uint64(r.KeptBytes()); most == nil || r.KeptBytes() > most.KeptBytes() {
+				most = r
+			}
+		}
+	}
+	if kept <= blocklog.MaxKeptBytes || kept == uint64(most.KeptBytes()) {
+		return
+	}
+	if used, free := st.Disk.Usage(); kept > used/blocksShare+free/blocksShare {
+		most.Prune()
 	}
 }
 
