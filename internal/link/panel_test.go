@@ -123,3 +123,7 @@ func TestLiarsCannotSlowAnIdlePeersUplink(t *testing.T) {
 	require.Greater(t, blocksAfter(t, 55, wire.RoleApp, 20, true), 9.0)
 	require.Greater(t, blocksAfter(t, 55, wire.RolePeer, 6, true), 9.0)
 }
+
+func TestSixteenLyingPeersCannotSlowAnUplinkToTwelve(t *testing.T) {
+	require.Greater(t, blocksAfter(t, 0, wire.RolePeer, 16, true), 9.0)
+}

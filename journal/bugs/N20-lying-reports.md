@@ -8,4 +8,8 @@
 
 **Tests.** `TestTwoCardsCannotSlowAPeersUplink`, `TestLiarsCannotSlowAnIdlePeersUplink`.
 
-**Cost.** A liar is believed for half a second after each 5 s. Lying peers that are most of those heard still slow the uplink.
+**Cost.** A liar is believed for half a second after each 5 s.
+
+**Many liars.** By reading, lying peers that are most of those heard can still slow the uplink. The test's liar could not. With 13, 16, 24 and 48 of them beside 12 honest peers, the pacer never ended below 29.7 of the line's 30 Mbit/s
+(`TestSixteenLyingPeersCannotSlowAnUplinkToTwelve`). From 24 on, blocks got 5.9 Mbit/s, as they do beside 14 honest peers that take as many answers. A cleverer liar was not tried.
+The remedy would be to give a say only to fellow voters, of whom at most a third lie.
