@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/kv"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -47,4 +48,43 @@ func TestTheRecentBlocksOfManyArcsDoNotFillASmallDisk(t *testing.T) {
 		require.Less(t, used, uint64(diskBytes*3/4), "after %d overwrites", n)
 	}
 	w.put("another", "value")
+}
+
+// wastefulDisk keeps all that was ever written, until it is purged.
+type wastefulDisk struct {
+	kv.Disk
+	size, waste uint64
+}
+
+func (d *wastefulDisk) Write(changes []kv.Change, cleared ...kv.Range) {
+	for _, change := range changes {
+		d.waste += uint64(len(change.Value))
+	}
+	d.Disk.Write(changes, cleared...)
+}
+
+func (d *wastefulDisk) Purge(done func()) {
+	d.waste = 0
+	d.Disk.Purge(done)
+}
+
+func (d *wastefulDisk) Usage() (used, free uint64) {
+	used, _ = d.Disk.Usage()
+	return used + d.waste, d.size - min(d.size, used+d.waste)
+}
+
+func TestOverwrittenValuesArePurgedBeforeTheyFillASmallDisk(t *testing.T) {
+	t.Parallel()
+	var disk *wastefulDisk
+	peers := simring.Servers(4)
+	peers[0].WrapDisk = func(inner kv.Disk) kv.Disk {
+		disk = &wastefulDisk{Disk: inner, size: 80 << 20}
+		return disk
+	}
+	w := newWorld(t, simring.Config{World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1, Settings: wire.Settings{Voters: 4, ArcPeers: 64}})
+	for n := range 100 {
+		w.put(fmt.Sprint("k", n%8), string(make([]byte, 500_000)))
+		_, free := disk.Usage()
+		require.Greater(t, free, disk.size/10, "after %d overwrites", n)
+	}
 }

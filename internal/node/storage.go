@@ -22,8 +22,9 @@ type storage struct {
 	// leaving rings while the peer waits to see the cohorts that replaced it work.
 	leaving *host.Alarm
 	purging bool
-	// unlookedBlocks is the bytes committed since fitBlocksToDisk last looked.
+	// unlookedBlocks is the bytes committed since fitWasteToDisk last looked, and unpurgedBlocks those since the last purge began.
 	unlookedBlocks int
+	unpurgedBlocks uint64
 }
 
 type storageNeeds struct {

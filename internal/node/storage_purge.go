@@ -51,14 +51,20 @@ func (st *storage) purge() {
 		due = st.freshenSpares()
 	}
 	if due || st.wastesScarceRoom() {
-		st.purging = true
-		st.Disk.Purge(func() {
-			st.purging = false
+		st.beginPurge(func() {
 			if due {
 				st.Disk.Write([]kv.Change{turn})
 			}
 		})
 	}
+}
+
+func (st *storage) beginPurge(done func()) {
+	st.purging, st.unpurgedBlocks = true, 0
+	st.Disk.Purge(func() {
+		st.purging = false
+		done()
+	})
 }
 
 func (st *storage) roomIsScarce() bool {
@@ -81,18 +87,28 @@ func (st *storage) emptyArchives() {
 	}
 }
 
-// Recent blocks count towards no budget, so those of all arcs may take only one part in blocksShare of
-// the disk, or what one arc's may. That is checked after each blocksLookBytes of them.
+// Recent blocks and overwritten values count towards no budget, and can fill a small disk between two upkeeps. So after each
+// blocksLookBytes, the blocks of all arcs are held to one part in blocksShare of the disk, or to what one arc's may take.
 const (
 	blocksShare     = 4
 	blocksLookBytes = 1 << 20
 )
 
-func (st *storage) fitBlocksToDisk(committedBytes int) {
+func (st *storage) fitWasteToDisk(committedBytes int) {
 	if st.unlookedBlocks += committedBytes; st.unlookedBlocks < blocksLookBytes {
 		return
 	}
-	st.unlookedBlocks = 0
+	st.unlookedBlocks, st.unpurgedBlocks = 0, st.unpurgedBlocks+uint64(st.unlookedBlocks)
+	used, free := st.Disk.Usage()
+	st.pruneBeyond(max(used/blocksShare+free/blocksShare, blocklog.MaxKeptBytes))
+	// A store that is mostly waste is cheap to rewrite, and the third condition bounds how often.
+	if !st.purging && free < used/2 && st.unpurgedBlocks > used/16 && st.storedBytes() < used/2 {
+		st.beginPurge(func() {})
+	}
+}
+
+// pruneBeyond prunes the arc that keeps most. One that keeps all is within its own bound.
+func (st *storage) pruneBeyond(limitBytes uint64) {
 	var kept uint64
 	var most *replica.Replica
 	for _, h := range st.arcs.all() {
@@ -102,10 +118,7 @@ func (st *storage) fitBlocksToDisk(committedBytes int) {
 			}
 		}
 	}
-	if kept <= blocklog.MaxKeptBytes || kept == uint64(most.KeptBytes()) {
-		return
-	}
-	if used, free := st.Disk.Usage(); kept > used/blocksShare+free/blocksShare {
+	if kept > limitBytes && kept > uint64(most.KeptBytes()) {
 		most.Prune()
 	}
 }

@@ -37,8 +37,8 @@ type room struct {
 	working    uint64
 	// forLogs is what the logs will yet take, if writes go on.
 	forLogs uint64
-	// returning is the part of used that Pebble is about to delete.
-	returning uint64
+	// returning is the part of used that Pebble is about to delete, and compacting what a compaction has written so far.
+	returning, compacting uint64
 }
 
 func (r room) lasting() uint64 { return r.left - min(r.left, r.forLogs) }
@@ -47,6 +47,7 @@ func (s *Store) room() room {
 	metrics := s.db.Metrics()
 	logs := uint64(s.log.bytes.Load())
 	r := room{used: metrics.DiskSpaceUsage() + logs, forLogs: busyLogBytes - min(busyLogBytes, logs), returning: metrics.Table.ObsoleteSize}
+	r.compacting = uint64(max(metrics.Compact.InProgressBytes, 0))
 	disk, err := s.files.GetDiskUsage(s.config.Dir)
 	if errors.Is(err, vfs.ErrUnsupported) {
 		r.left = math.MaxInt64 // a file system in memory, or a share that tells no size
@@ -98,7 +99,8 @@ func (s *Store) closeBallasts() {
 // Usage implements kv.Disk. Any goroutine may call it.
 func (s *Store) Usage() (used, free uint64) {
 	r := s.room()
-	return r.used, r.left - min(r.left, r.working)
+	atWork := min(r.returning+r.compacting, r.working, r.used) // these lie in the working room, which is not offered anyway
+	return r.used - atWork, r.left + atWork - min(r.left+atWork, r.working)
 }
 
 // Bears reports whether the store can take another block, or piece of a copy, and still have room to work. One that grows an arc

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -243,4 +244,35 @@ func TestACompactionThatLacksRoomLeavesTheLastOfItToTheLog(t *testing.T) {
 		assert.False(t, s.purger.cutShort.Load())
 		assert.Len(t, s.Get(modelKey(2)), modelValueBytes)
 	})
+}
+
+func TestTablesThatAwaitDeletionLessenNoOffer(t *testing.T) {
+	t.Parallel()
+	released, purged := make(chan struct{}), make(chan struct{})
+	onModel(t, slowToDelete{newModelDisk(4*modelDiskBytes, habits{}), released}, nil, func(s *Store) {
+		defer close(released)
+		const values = 16
+		var free [2]uint64
+		for round := range free {
+			for n := range values {
+				save(s, n, make([]byte, modelValueBytes))
+			}
+			s.Purge(func() { purged <- struct{}{} })
+			<-purged
+			_, free[round] = s.Usage()
+		}
+		assert.InDelta(t, free[0], free[1], values*modelValueBytes/2)
+	})
+}
+
+type slowToDelete struct {
+	*modelDisk
+	released chan struct{}
+}
+
+func (d slowToDelete) Remove(name string) error {
+	if strings.HasSuffix(name, ".sst") {
+		<-d.released
+	}
+	return d.modelDisk.Remove(name)
 }
