@@ -53,6 +53,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR13](CR13-a-hung-read-was-never-reported.md) | a disk that hung on a read was never reported | fixed | `TestAReadThatHangsIsReportedUntilItEnds` |
 | [CR14](CR14-a-page-gave-up-its-held-handshakes.md) | two short outages of its doors shut an HTTPS page out for minutes | fixed |  |
 | [CR15](CR15-a-mount-point-with-a-placeholder.md) | one file under a mount point let a peer start without its disk | fixed | `TestADiskThatIsNotMountedIsNotTakenForDamage` |
+| [CR16](CR16-recent-blocks-filled-a-small-disk.md) | overwrites made a small disk `full`, with a quarter of its capacity stored | fixed | `TestTheRecentBlocksOfManyArcsDoNotFillASmallDisk` |
 | [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
@@ -166,8 +167,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J18](J18-forty-splits-made-a-snapshot-spin.md) | an arc that had split 40 times made a snapshot spin | fixed | `TestAnArcThatHasSplitFortyTimesIsRefusedAtOnce` |
 | [J19](J19-old-clients-had-no-budget.md) | old clients were answered outside any budget | fixed | `TestOldClientsTogetherGetATwentiethOfAPeersTime` |
 | [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
+| [J23](J23-a-crowd-of-first-contacts.md) | a crowd of first contacts stops arcs on slow lines | **open** | `TestACrowdOfFirstContactsStopsNoArc` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | **open** | `TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc` |
 | [J30](J30-halts-and-seats-nobody.md) | `recover` halted survivors of which none could coordinate | fixed | `TestRecoverHaltsNobodyIfNoSurvivorCouldCoordinate` |
+| [J32](J32-a-learner-advised-recovery.md) | a learner that had missed handoffs advised `recover` | fixed | `TestALearnerWhoseVotersHaveAllLeftAdvisesNoRecovery` |
+| [J33](J33-sightings-that-did-not-repeat.md) | five sightings that did not repeat (also J27, J44, J49, J50) | fixed | `TestAStandbyKeepsUpWithWritesThatItsLineCarries` |
 | [J34](J34-an-ended-era-stopped-writes.md) | an era that had ended stopped a client's writes across arcs | fixed | `TestAnEraThatHasEndedStopsNoWriteWithAnArcThatIsAhead` |
 | [J35](J35-faults-in-the-middle-of-opening.md) | a fault in the middle of opening left work running | fixed | `TestAPausedHoldingThatFaultsAsItReopensMakesOneCopy` |
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | fixed | `TestAnArcSettlesThoughItsMachinesPause` |
