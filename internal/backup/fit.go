@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
@@ -38,6 +39,12 @@ type footprint struct {
 	keepsOthers bool
 	// atStake is whether lastingBytes found something that the import would drop.
 	atStake bool
+	// refused is whether an earlier try found no room, so that it must be made though the quota has enough.
+	refused bool
+	// passed is whether check has let the import begin.
+	passed bool
+	// surplus is whether the app takes more in some arc than the file will.
+	surplus bool
 	// grown has the versions of the keys that it found larger than the file's.
 	grown map[string]uint64
 }
@@ -116,7 +123,7 @@ func (f *footprint) check(ctx context.Context, c Client, saved, live *records) (
 		}
 	}
 	usage, err := ring.Usage(ctx)
-	if err != nil || usage.QuotaBytes == 0 {
+	if err != nil {
 		return false, err
 	}
 	if err := f.addUnlisted(ctx, ring, saved, live); err != nil {
@@ -128,11 +135,11 @@ func (f *footprint) check(ctx context.Context, c Client, saved, live *records) (
 	}
 	var used int64
 	for _, arc := range loads {
-		used += int64(arc.UsedBytes)
+		used, f.surplus = used+int64(arc.UsedBytes), f.surplus || int64(arc.UsedBytes) > arc.KeyBytes
 	}
-	quota := int64(min(usage.QuotaBytes, math.MaxInt64))
+	quota := int64(min(cmp.Or(usage.QuotaBytes, math.MaxInt64), math.MaxInt64))
 	file, spare := f.demand(loads, quota)
-	if file+spare+used <= quota {
+	if file+spare+used <= quota && !f.refused {
 		return false, nil
 	}
 	lasting, err := f.lastingBytes(ctx, c, used)
@@ -149,12 +156,34 @@ func (f *footprint) check(ctx context.Context, c Client, saved, live *records) (
 	return true, nil
 }
 
+// mayMakeRoom reports whether to try again, and delete first, after so many refusals. That is for a group that cannot hold
+// both, or for holders that the app's own keys may have filled. Those say that they are full for a while after the deletions.
+func (f *footprint) mayMakeRoom(ctx context.Context, refusal error, refusals int) bool {
+	const pause, most = 3 * time.Second, 20
+	switch {
+	case f.keepsOthers || !f.passed:
+		return false
+	case errors.Is(refusal, ringcohort.ErrTooLarge):
+		return refusals == 1
+	case !errors.Is(refusal, ringcohort.ErrFull) || !txn.FullHolders(refusal.Error()) || refusals > most:
+		return false
+	case refusals == 1:
+		return f.surplus
+	}
+	select {
+	case <-time.After(pause):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // demand is what the file takes of the quota, and what loans may waste beside that.
 func (f *footprint) demand(loads []snapshot.Load, quota int64) (file, spare int64) {
 	if card := &f.app.File.Grant.Card; card.QuotaBytes > 0 && !card.WholeRing { // the quota is for each arc
 		return f.roster + slices.MaxFunc(loads, func(a, b snapshot.Load) int { return cmp.Compare(a.KeyBytes, b.KeyBytes) }).KeyBytes, 0
 	}
-	if len(loads) == 1 {
+	if len(loads) == 1 || quota == math.MaxInt64 {
 		return f.total, 0
 	}
 	for _, arc := range loads {

@@ -40,6 +40,8 @@ func (r refusing) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, e
 	return r.Client.Do(ctx, t)
 }
 
+var errHoldersFull = fmt.Errorf("%w: the arc's holders have no room: delete something, or add capacity", ringcohort.ErrFull)
+
 func puts(t ringcohort.Txn) bool { return t.Ops[len(t.Ops)-1].Kind == ringcohort.OpPut }
 
 func TestAnImportThatMayNotFinishDropsNothing(t *testing.T) {
@@ -93,12 +95,26 @@ func TestAnImportThatMayNotFinishDropsNothing(t *testing.T) {
 		db := holding(t, present)
 		full := refusing{db, func(t ringcohort.Txn) error {
 			if puts(t) {
-				return ringcohort.ErrFull
+				return errHoldersFull
 			}
 			return nil
 		}}
 		require.ErrorIs(t, run(Import{Client: full, Replace: true}, valueLine("new", 10)), ringcohort.ErrFull)
 		require.Equal(t, present, exportRing(t, db))
+	})
+	t.Run("but holders that the app has filled are emptied", func(t *testing.T) {
+		db := holding(t, valueLine("junk", 20_000))
+		var emptied time.Time
+		filled := refusing{db, func(write ringcohort.Txn) error {
+			if touches(write, ringcohort.OpDelete, "junk") {
+				emptied = time.Now()
+			} else if puts(write) && (emptied.IsZero() || time.Since(emptied) < time.Second) {
+				return errHoldersFull
+			}
+			return nil
+		}}
+		require.NoError(t, run(Import{Client: filled, Replace: true}, valueLine("new", 10)))
+		require.Equal(t, valueLine("new", 10), exportRing(t, db))
 	})
 	t.Run("but a group that cannot hold both is replaced", func(t *testing.T) {
 		db := holding(t, valueLine("{g}old", 10))

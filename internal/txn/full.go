@@ -14,6 +14,9 @@ func FullOfRequests(message string) bool {
 	return strings.Contains(message, overdraftUsed.detail)
 }
 
+// FullHolders reports whether such a text blames the arc's holders, and not a quota.
+func FullHolders(message string) bool { return strings.Contains(message, arcFull.detail) }
+
 // FullOfRequestsDetail is such a text.
 func FullOfRequestsDetail() string { return overdraftUsed.detail }
 

@@ -14,7 +14,7 @@
 | Ids that come to be kept while it runs | Under rules 7 an id counts from its write, so an idle app's usage never grows |
 | Its own loans' records | 6 KiB for each arc, or twice the file if that is less |
 | What arcs will not lend | A sixteenth of a share, as under rules 6, less the file's part in that arc |
-| Whether holders have room | It deletes last, unless the quota or a group's limit needs the room |
+| Whether holders have room | It deletes last, unless the quota, a group's limit or [full holders](FM1-a-restore-in-a-full-arc-never-ended.md) need the room |
 
 The check now also covers `--overwrite`, which could cut a long list short, and cards of version 0.1, whose quota is for each arc.
 
