@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 const (
@@ -169,6 +170,19 @@ func TestAStoreRefusesBlocksBeforeItsDiskEnds(t *testing.T) {
 func TestAStoreRefusesBlocksBeforeSnapshotsEndItsDisk(t *testing.T) {
 	t.Parallel()
 	onModel(t, newModelDisk(modelDiskBytes, habits{copiesOnWrite: true, freesAfter: time.Hour, snapshots: true}), nil, func(s *Store) {
+		for s.Bears(true) {
+			save(s, 0, make([]byte, modelValueBytes))
+		}
+	})
+}
+
+// ZFS cannot say what a snapshot keeps.
+func TestAStoreRefusesBlocksBeforeSnapshotsThatItCannotSeeEndItsDisk(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R660") {
+		return
+	}
+	onModel(t, newModelDisk(modelDiskBytes, habits{copiesOnWrite: true, freesAfter: time.Hour}), nil, func(s *Store) {
 		for s.Bears(true) {
 			save(s, 0, make([]byte, modelValueBytes))
 		}

@@ -10,4 +10,4 @@ Each was seen once in earlier work, and was tried again in the simulator. None o
 | J49 | Two lying standbys kept a dead voter seated for 182 s | `ringlab search seats`, seeds 3,579 to 4,178: none did. The payments that waited 4 s were not tried |
 | J50 | Rare failures in sweeps: a third change, a bounce, settling after 74 s | `audit-members`, `audit-budgets` and `audit-thrift` kept every promise on seeds 970001 to 970008. The overlay's tests were not swept again |
 
-Seed 4,115 of that search reports a sound voter that lost its seat. There a liar came to count as not accepting connections, so a farther peer that does was seated. The game means to allow that, and did not see it as a pose.
+Seed 4,115 of that search reported a sound voter that lost its seat. There a liar came to count as not accepting connections, so a farther peer that does was seated. That was a gap in the game, and 71088ac9 mends it.
