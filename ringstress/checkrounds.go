@@ -55,6 +55,15 @@ type checkup struct {
 	Status int
 }
 
+func (c checkup) hadArcAtRisk() bool {
+	for arc, h := range c.Arcs {
+		if later, ok := c.Later[arc]; h.states()[0] == "at_risk" && (!ok || later.states()[0] == "at_risk") {
+			return true
+		}
+	}
+	return false
+}
+
 // rescue is one run of `recover --all`.
 type rescue struct {
 	Arcs                map[string]headcount
@@ -80,6 +89,9 @@ func checkRounds(e *evidence, v verdicts) {
 			v.check("health_is_true", slices.Contains(want, c.States[arc]), "%s is called %q, with %+v", arc, c.States[arc], h)
 		}
 		v.check("health_is_true", c.Status == status, "%+v", c)
+	}
+	if len(e.Checkups) > 0 {
+		v.check("round_reached_its_case", slices.ContainsFunc(e.Checkups, checkup.hadArcAtRisk), "no arc was at risk throughout a run of `health`")
 	}
 	for _, r := range e.Rescues {
 		status, checkpoints := 0, 0
@@ -114,6 +126,11 @@ func spoilRounds(real *evidence) (all []spoiling) {
 		outage := func(e *evidence) *checkup { return firstOf(e.Checkups, func(c checkup) bool { return c.Status == 75 }) }
 		all = append(all, []spoiling{
 			{"an arc that is out and called healthy", "health_is_true", func(e *evidence) { outage(e).States = nil }},
+			{"no arc is ever called at risk", "health_is_true", func(e *evidence) {
+				for _, c := range e.Checkups {
+					maps.DeleteFunc(c.States, func(_, state string) bool { return state == "at_risk" })
+				}
+			}},
 			{"an outage with status 0", "health_is_true", func(e *evidence) { outage(e).Status = 0 }},
 		}...)
 	}

@@ -99,7 +99,9 @@ func (w *world) takeStances(d dice, who func(*simring.Peer) bool, answers []wire
 			Cohort: invite.Cohort, Voter: invite.Voter, Peer: invite.Peer, Nonce: invite.Nonce,
 			Stance: answers[turn%2], Public: public || turn%2 == 0, Height: invite.Height, SeatFrom: 1,
 		}
-		w.saidPrivate = w.saidPrivate || !answer.Public
+		if !answer.Public && !slices.Contains(w.saidPrivate, liar) {
+			w.saidPrivate = append(w.saidPrivate, liar)
+		}
 		answer.Signature = w.sign(liar, "readiness", answer)
 		return answer
 	}), "the liars take stances %v in turn, each for %v", answers, period)

@@ -58,8 +58,8 @@ type seating struct {
 	gone []*simring.Peer
 	// posing is what the lying voters say of themselves, if anything.
 	posing wire.Marks
-	// saidPrivate is whether a liar has answered that it accepts no connections.
-	saidPrivate bool
+	// saidPrivate are the liars that have answered that they accept no connections.
+	saidPrivate []*simring.Peer
 }
 
 // gang is the shape of a game of seats.
@@ -210,7 +210,7 @@ func (w *world) earnsVote(p *simring.Peer, rivals []*simring.Peer, c *lineage.Co
 	members := []wire.Member{memberOf(p)}
 	for _, rival := range rivals {
 		member := memberOf(rival)
-		if seat := c.Seat(member.ID); (w.posing&wire.MarkMoved != 0 || w.saidPrivate) && w.lies(rival) {
+		if seat := c.Seat(member.ID); w.posing&wire.MarkMoved != 0 && w.lies(rival) || slices.Contains(w.saidPrivate, rival) {
 			member.Public = seat >= 0 && c.Voters[seat].Public
 		}
 		members = append(members, member)
