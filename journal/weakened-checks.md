@@ -26,6 +26,8 @@ A review of version 0.4 listed nineteen, as E26 to E44. This is what is true of 
 
 CI runs the tests of E33, E41, E42 and E47 by themselves, on free cores. Each also passed once with a load of about 100 on 32 cores. E47's pauses in a full store's syncs were not shortened.
 
+E50: `narrow` and `bursts` [passed](trials-of-the-fixes.md) on the seeds that had failed.
+
 E49 was a fault of the searching liar's `copies`: two liars could lose their seats to the only two spare peers. It now has f + 1 spares, and the same judge. Seeds 1086 and 1828 failed before, and none from 1080 to 1839 does now.
 
 ## Tests that had never been seen to fail

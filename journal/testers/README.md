@@ -23,3 +23,4 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Watches, changes, sorted reads and expiry](watches-and-expiry.md) |
 | | [Rekeys, revocations, councils and quotas](rekeys-and-quotas.md) |
 | | [Changed checkers and trials](changed-checks.md) |
+| | [Changed tests, a third time](changed-tests-third.md) |

@@ -1,0 +1,74 @@
+# Trials of the fixes since version 0.4
+
+39 of [ringstress](../ringstress/README.md)'s 99 trials ran, in 49 runs, while the fixes were landing. They recorded 425,099 calls and 1,943 faults. None showed a loss or a wrong answer.
+Three or four ran at a time on 20 shared cores, and the machine's load was from 40 to 240. Runs that a full disk cut short are left out.
+
+## The failures
+
+| Trial | Cause | Now |
+|---|---|---|
+| `rejoin` | Its voters' disks went back, and they rightly waited for the fourth | It demands that wait, and then rewinds their witnesses too. So do `rollbacks` and the round `ghosts`, whose peers had come to notice what they should not |
+| `datedids` | It expected an invented id to apply twice | Once, and then status 76 |
+| `restores` | If every voter knows that its disk went back, the arc now waits for the stewards, though whole standbys run. Version 0.4 caught up from them. That is a cost of [K3](bugs/K3-old-disks.md)'s fix | It wants that wait, and no loss. With the witnesses rewound it wants service unaided, as before |
+| `silent` | `revoke` now exits 75 while an arc is out ([ST11](bugs/ST11-revocation-not-everywhere.md)). A first rewrite wanted the exact arc, but the command names its parent if it has not heard of the split | It wants 75, and a name that covers the arc |
+| `health` | An arc replaced two dead voters just as the command began, and was rightly called healthy | The cohort at the command's end counts too |
+
+`narrow` and `bursts` had once failed on a full disk, and had never been run again on those seeds (E50). They now have.
+
+## The runs
+
+A star marks that commit's product with a trial that had just been changed.
+
+| Trial | Commit | Result | Calls | Faults |
+|---|---|---|--:|--:|
+| `atonce` | f8d77cc2 | passed | 8,340 | 27 |
+| `blackouts` | abbee437 | passed | 7,547 | 196 |
+| `bursts` | a1c777b0 | passed on seed 935307 | 11,668 | 9 |
+| `copiedhomes` | 57e0b9f2 | passed | 16,312 | 91 |
+| `datedids` | 57e0b9f2 | **failed** | 3,125 | 126 |
+| `datedids` | 57e0b9f2\* | passed | 3,108 | 126 |
+| `former` | 57e0b9f2 | passed |  |  |
+| `formeralone` | 7856bbc2 | passed |  |  |
+| `fulldisk` | 0c5ebf81 | passed | 13,271 | 20 |
+| `fulldisk` | a1c777b0 | passed | 13,367 | 20 |
+| `fullresends` | 57e0b9f2 | passed | 2,505 | 4 |
+| `halted` | abbee437 | passed |  |  |
+| `handoffs` | c6199a30 | passed | 14,613 | 138 |
+| `health` | 0c5ebf81 | **failed** | 4,557 | 12 |
+| `health` | 0c5ebf81\* | passed | 5,202 | 12 |
+| `lastmidway` | 0c5ebf81 | passed | 6,075 | 18 |
+| `leavedead` | 052e03a3 | passed |  |  |
+| `leavewiped` | 9fd0c974 | passed |  |  |
+| `longcut` | c6199a30 | passed | 9,349 | 5 |
+| `midway` | abbee437 | passed | 8,759 | 60 |
+| `narrow` | a1c777b0 | passed on seed 564256 | 7,472 | 2 |
+| `oldmidway` | f8d77cc2 | passed, but for [R301](bugs/R301-older-than-the-past.md) | 6,460 | 18 |
+| `outgrow` | c6199a30 | passed | 1,679 | 0 |
+| `overwrite` | 0c5ebf81 | passed |  |  |
+| `partial` | c6199a30 | passed |  |  |
+| `powercuts` | abbee437 | passed | 6,477 | 82 |
+| `recoverall` | abbee437 | passed | 12,464 | 14 |
+| `recovergroups` | abbee437\* | passed | 10,831 | 66 |
+| `recovery` | abbee437\* | passed | 56,378 | 39 |
+| `rejoin` | abbee437 | **failed** |  |  |
+| `rejoin` | 57e0b9f2\* | passed |  |  |
+| `restores` | 57e0b9f2 | **failed** | 50,143 | 60 |
+| `restores` | 57a54f85\* | passed | 10,620 | 120 |
+| `revokemany` | 0c5ebf81 | passed |  |  |
+| `rollbacks` | 57e0b9f2 | passed | 23,441 | 121 |
+| `rollbacks` | 57e0b9f2\* | passed | 24,278 | 121 |
+| `rolling` | abbee437 | passed | 12,409 | 249 |
+| `rotate` | 0c5ebf81 | passed |  |  |
+| `silent` | 7856bbc2 | **failed** | 2,883 | 20 |
+| `silent` | 57a54f85\* | **failed** | 3,021 | 20 |
+| `silent` | 57a54f85\* | passed | 3,004 | 20 |
+| `stewards` | c6199a30 | passed | 13,076 | 13 |
+| `stop` | 1b756dfd | passed | 18,579 | 61 |
+| `tworecoveries` | abbee437 | passed |  |  |
+| `tworecoveries` | a1c777b0 | passed |  |  |
+| `withdrawals` | 0c5ebf81 | passed | 6,117 | 27 |
+| `witness` | abbee437 | passed |  |  |
+| `writeoff` | abbee437 | passed | 12,982 | 12 |
+| `writeoff` | 3cfcc79b | passed | 14,987 | 14 |
+
+**Not run:** `thrash`, `default`, `udp`, `promises`, `fronts`, `growth`, `oneway`, `groups`, `chaos`, `eons`, `pauses`, `watches`, `expiry`, `collections`, `groupfronts`, `scripts`, `club`, `clubfronts`, `outlines`, `bridges`, `bridgeclocks`, `relays`, `lateclocks`, `backup`, `upgrade`, `ages`, `unattended`, `slowcopies`, `clocks`, `remembered`, `helpers`, `doubles`, `floods`, `npm`, `moves`, `firstatonce`, `firstmidway`, `btrfs`, `xfs`, `rights`, `uplinks`, `newuplinks`, `busyhosts`, `oldcheckpoint`, `seatfirst`, `quotas`, `ttlclocks`, `polls`, `trips`, `monthly`, `dialback`, `lockless`, `idle`, `latecopy`, `oversleep`, `pipelines`, `leaveall`, `readfill`, `busykeys`, `histories`.
