@@ -186,6 +186,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Testers on real peers](testing-on-real-peers.md)
 - [Testers of version 0.4 and its fixes](testers/README.md)
 - [Five suspicions of the testers](five-suspicions.md)
+- [Old sightings, tried again](old-sightings.md)
 - [Reading the code against its libraries](library-review.md)
 - [A last reading, of the fixes that nobody else had read](last-reading.md)
 - [A reading of the last repairs](reading-of-the-last-repairs.md)
