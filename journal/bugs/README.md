@@ -172,13 +172,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | **open** | `TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc` |
 | [J30](J30-halts-and-seats-nobody.md) | `recover` halted survivors of which none could coordinate | fixed | `TestRecoverHaltsNobodyIfNoSurvivorCouldCoordinate` |
 | [J32](J32-a-learner-advised-recovery.md) | a learner that had missed handoffs advised `recover` | fixed | `TestALearnerWhoseVotersHaveAllLeftAdvisesNoRecovery` |
-| [J33](J33-sightings-that-did-not-repeat.md) | five sightings that did not repeat (also J27, J44, J49, J50) | fixed | `TestAStandbyKeepsUpWithWritesThatItsLineCarries` |
 | [J34](J34-an-ended-era-stopped-writes.md) | an era that had ended stopped a client's writes across arcs | fixed | `TestAnEraThatHasEndedStopsNoWriteWithAnArcThatIsAhead` |
 | [J35](J35-faults-in-the-middle-of-opening.md) | a fault in the middle of opening left work running | fixed | `TestAPausedHoldingThatFaultsAsItReopensMakesOneCopy` |
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | fixed | `TestAnArcSettlesThoughItsMachinesPause` |
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
 | [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
-| [J41](J41-failures-at-full-size.md) | failures of large runs on separate hosts (also J42, J43) | fixed |  |
 | [J45](J45-a-crowds-flood-fails-another-app.md) | a flood from many clients fails another app's writes | **open** | `TestAFloodFromManyClientsStopsNoOtherApp` |
 | [J46](J46-a-reads-locks-outlast-an-outage.md) | a read's locks stay in sound arcs while another is out | **open** | `TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe` |
 | [J47](J47-audits-fail-payments.md) | heavy audits fail some payments | **open** | `TestAuditsFailNoPayment` |
