@@ -150,8 +150,7 @@ func (f *footprint) check(ctx context.Context, c Client, saved, live *records) (
 		return false, txnjson.Errorf("full", "the file's keys take %d bytes, and the app's quota is %d: ask the stewards for more", file, quota)
 	case file+spare+lasting > quota && atStake:
 		return false, txnjson.Errorf("full", "the file may not fit the quota of %d bytes. Its keys take %d, loans between arcs may waste %d, and %d may stay in use: "+
-			"kept request ids, loans' records, and keys that are unreadable or not replaced. Ask the stewards for more. Or, if the app's present keys may be lost, "+
-			"delete them with `import --replace --edited` of an empty file, and then import this one", quota, file, spare, lasting)
+			"kept request ids, loans' records, and keys that are unreadable or not replaced. Ask the stewards for more, or delete any unreadable keys", quota, file, spare, lasting)
 	}
 	return true, nil
 }

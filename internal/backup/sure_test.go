@@ -79,9 +79,11 @@ func TestAnImportThatMayNotFinishDropsNothing(t *testing.T) {
 		require.NoError(t, err)
 		_, empty := client.Footprint(members.Behind(db).File, "new", ringcohort.Result{Kind: ringcohort.KindValue})
 		file := valueLine("new", 100_000-int(empty)-1000)
-		require.ErrorIs(t, run(Import{Client: db, Replace: true, Unreadable: true}, file), ringcohort.ErrFull)
+		refusal := run(Import{Client: db, Replace: true, Unreadable: true}, file)
+		require.ErrorIs(t, refusal, ringcohort.ErrFull)
+		require.NotContains(t, refusal.Error(), "empty", "emptying an app ends its members' rights, and the file may still not fit")
 		require.Equal(t, valueLine("junk", 0)+present, exportRing(t, lost))
-		require.NoError(t, run(Import{Client: db, Replace: true, Unreadable: true, Edited: true}, ""), "the way out that it names")
+		require.NoError(t, run(Import{Client: db, Replace: true, Unreadable: true, Edited: true}, ""), "an empty file needs no room")
 	})
 	t.Run("an overwritten list", func(t *testing.T) {
 		present := listLine("list", 2, 10) + valueLine("other", 50_000)

@@ -10,6 +10,9 @@
 Only a transaction that does not cancel can mend that, as `import --replace` does. Its voters see a few accounts, so they cannot tell it from one that spoils a sound currency. With the rule, the sum would stay wrong for good.
 It would also stop the `import` and `account close` of version 0.4, and protect no member: that key may pay from any account, and give itself any credit.
 
+**Tried, and undone.** Voters refused any transaction whose adds to funds and limits do not cancel. That passed the marked test, though deleting a counter still unbalanced a currency.
+It failed three tests of restores, such as `TestBalancesSumToZeroWhereverARestoreStops`, since a restore deletes counters whose values its request does not show.
+
 **To try.** Allow such a transaction only with the council's word, given after a lossy recovery.
 
 **Test.** `TestNotEvenTheOwnerCanUnbalanceACurrency`.

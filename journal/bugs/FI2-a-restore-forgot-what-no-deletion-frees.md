@@ -21,6 +21,6 @@ The check now also covers `--overwrite`, which could cut a long list short, and 
 **Tests.** `TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing` and `TestAnImportThatMayNotFinishDropsNothing` failed before.
 On 2 and 8 arcs, with quotas of 100 kB and 1 MB, 45 restores of about the largest file that passed the check all finished. None added more than 7 kB of records.
 
-**Cost.** An app that is nearly full may have to be emptied before its own backup is taken. One more read in each arc, and near the quota one more reading of the app.
+**Cost.** An app that is nearly full may need a larger quota before its own backup is taken. One more read in each arc, and near the quota one more reading of the app.
 
 **Limits.** The allowance for loans is measured, and not proved. Holders that fill up stop an import as an outage does: a long list that it was replacing, or the accounts that it took away, stay unfinished until it is run again.

@@ -42,7 +42,7 @@ The repairs of FD1, FD3, FD4, FF3, FF5 and FG2 were only read, and tried with th
 ## Leads
 
 - In FE2's full arc, a payment that the member can afford got `outcome_unknown`, which blamed a lock, and not `full`. It was seen once. No money moved.
-- FE2's fix says `full` although one arc has stored the failed check. By the code, a resend after room is made gets `check_failed`, though `full` is said not to be remembered.
+- FE2's fix says `full` although one arc has stored the failed check. By the code, a resend after room is made gets `check_failed`, though `full` is said not to be remembered. It was true: [RU1](../bugs/RU1-a-resend-after-full-failed-its-check.md).
 - By the code, FG5's fix helps only once something is revoked, and never with a change of council. A plain `checkpoint` may still fail while one public voter is down.
 - When the phones' word settles a revocation, `revoke` and `publish` print no confirmation.
 - The checker should save its record before the last reading, and wipe no voter while a dead one has a seat.

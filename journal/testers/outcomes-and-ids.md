@@ -39,4 +39,4 @@ Browsers, real phones, slow links, cuts of the network, liars, and cohorts of 19
 - Seen: a command of 0.4 that resends a kept id is told `ok`. Only the design page gives that limit.
 - Seen: a write with an `Idempotency-Key` and `timeout=5m` waits out an outage of 60 s, and fails just as the ring returns. The HTTP page does not mention the 50 s.
 - Seen: over HTTP, only the text tells a used id from a 504 that is worth retrying. An app that follows the manual retries for ever.
-- Read: a member's first sending judges `LastingID` without its last arc, which may still have rules 6.
+- Read: a member's first sending judges `LastingID` without its last arc, which may still have rules 6. It was true: [RU3](../bugs/RU3-a-last-arc-was-asked-to-keep-an-id.md).

@@ -51,6 +51,6 @@ These are from reading, but for the last.
 
 - OP13 should not need `leave`: any handoff that is due and removes all old voters will do.
 - Reports that agree on rules 7, but not on who replaces an old voter, may raise the rules over it with no split.
-- Rules 7 list expiries block by block, so an idle arc may still show PC4.
+- Rules 7 list expiries block by block, so an idle arc may still show PC4. It was true: [RU2](../bugs/RU2-an-idle-arc-kept-expired-keys-in-a-copy.md).
 - An owner's command of 0.4 drops a member's shelved accounts. A later restore then takes them for closed.
 - Some learners lingered in an ended epoch. That was not timed.
