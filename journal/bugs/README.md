@@ -67,7 +67,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [DK4](DK4-ended-epochs-filled-the-disk.md) | ended epochs' blocks filled the disks, so an empty ring said `full` | fixed | `TestAnEndedEpochsBlocksDoNotMakeAnArcFull` |
 | [DK5](DK5-a-copy-filled-the-disk.md) | a copy beside a set-aside store filled the disk, at every start | fixed | `TestACopyOfTheWholeRingStopsAtTheDisksEnd` |
 | [DK6](DK6-another-peers-store-was-changed.md) | a peer changed another peer's store before refusing it | fixed | `TestAnotherPeersStoreIsLeftAsItWasThoughItIsDamaged` |
-| [E9](E9-the-owner-can-unbalance-a-currency.md) | voters take any balance from the app's own key | **open** | `TestNotEvenTheOwnerCanUnbalanceACurrency` |
+| [E9](E9-the-owner-can-unbalance-a-currency.md) | voters take any balance from the app's own key | **open** | `TestBalancesSumToZeroWhereverARestoreStops` |
 | [E12](E12-outlines-lack-revoked-peers.md) | a device with only a checkpoint's outline talks to revoked peers | **open** | `TestADeviceWithAnOutlineLearnsWhichPeersAreRevoked` |
 | [E32](E32-a-seat-without-a-vote.md) | a seat without a vote is not settled | **open** | `TestAnArcSettlesAfterAStormThatLeavesNoStandby` |
 | [F1](F1-redis-pipelines.md) | a stock client's pipeline was applied four times | fixed |  |
@@ -125,6 +125,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FK1](FK1-laggards-kept-a-dead-voter-seated.md) | newcomers that lagged kept a dead voter seated | fixed | `TestNewcomersThatLagKeepNoDeadVoterSeated` |
 | [FK2](FK2-a-copy-took-a-full-disks-last-room.md) | a voter on a full disk exited, and did so at each start | fixed | `TestAReplacementWaitsAtTheDisksEndThoughItsArcDoesNotGrow` |
 | [FM1](FM1-a-restore-in-a-full-arc-never-ended.md) | a restore never ended in an arc that the app's own junk had filled | fixed, with a limit | `TestAnImportThatMayNotFinishDropsNothing` |
+| [FM2](FM2-the-advice-to-empty-an-app.md) | a refused import advised emptying the app, which ends its members' rights | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
