@@ -22,10 +22,20 @@ func changesSince(t *testing.T, r *simring.Ring, c *client.Client, group, cursor
 
 func TestABusyGroupsWatchersDoNotQueueBehindEachOther(t *testing.T) {
 	t.Parallel()
+	t.Run("in a sound ring", func(t *testing.T) { watchABusyGroup(t, 0) })
+	t.Run("after a cut", func(t *testing.T) { watchABusyGroup(t, time.Minute) })
+}
+
+func watchABusyGroup(t *testing.T, cut time.Duration) {
 	r := settledRing(t, sim.Config{Seed: 1, Link: sim.Link{RTT: 150 * time.Millisecond}}, simring.Servers(4), 1)
 	writer, gateway := r.NewApp("chat"), r.NewApp("chat")
+	follow(t, gateway.Client, "chat")
+	r.Run(time.Second)
+	heal := r.Partition(gateway.Host)
+	r.Run(cut)
+	heal()
 	for i := range 800 {
-		r.After(time.Duration(i)*50*time.Millisecond, func() { writer.Go(client.Txn{Ops: []client.Op{addOp(fmt.Sprint("{chat}", i%10), 1)}}) })
+		r.After(time.Duration(i)*50*time.Millisecond, func() { writer.Go(client.Txn{Ops: []client.Op{addOp("{chat}last", 1)}}) })
 	}
 	r.Run(time.Second)
 	var counts []*int

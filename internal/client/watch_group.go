@@ -71,7 +71,7 @@ func (r *groupRound) readSome() {
 	var cursors []logCursor
 	r.stops = nil
 	for _, one := range r.watchers {
-		if g := one.group; one.served && len(cursors) < max(cursorsAtOnce>>r.pages.halvings, 1) && !slices.Contains(cursors, g.from) {
+		if g := one.group; one.served && len(cursors) < cursorsAtOnce && !slices.Contains(cursors, g.from) {
 			read := r.client.changes
 			if g.current && r.why.height == 0 {
 				read = r.client.changesIfAny

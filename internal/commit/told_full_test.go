@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -100,4 +101,14 @@ func TestACallThatStopsBeforeItHasHeardItsArcDoesNotApplyAfterItsResendWasToldFu
 	h.arcs[0].Full, m.mute, m.wrong = false, false, -2*time.Minute
 	h.busy(3*time.Minute, 10*time.Second)
 	require.Zero(t, h.balance(key))
+}
+
+// The ring is so young that the sender dates its first attempt by its own clock, which says nothing of when the call began.
+func TestANamedWriteFromASlowClockIsServedInAYoungRing(t *testing.T) {
+	w, _, x, _ := bank(t)
+	w.arcs[0].Cohort.Epoch, w.arcs[0].Cohort.Start.Time = 0, txntest.Epoch
+	w.pass(2 * time.Minute)
+	d := w.newDriver()
+	misset(d, -2*time.Minute)
+	require.Equal(t, Committed, w.await(d, wire.ID{9}, timeout, add(x, 1)).Code)
 }

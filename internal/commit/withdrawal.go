@@ -141,6 +141,10 @@ func (r *run) outlivesWithdrawals(d date, now Call) bool {
 	if r.call.NewID || !txn.Writes(&r.txn) {
 		return false
 	}
-	r.lastDeadline = r.call.beganBy(d.counted, now).Add(longestLife)
+	began := d.counted.Add(-r.call.ageAt(now))
+	if d.certified {
+		began = r.call.beganBy(d.counted, now)
+	}
+	r.lastDeadline = began.Add(longestLife)
 	return r.lastDeadline < d.counted.Add(minLife)
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestACursorFromAnotherRingStartsAgain` failed before.
 
-**Cost.** A cursor of version 0.4 gets one `reset`, and so does one that passes between clients of the two versions.
+**Cost.** A cursor of version 0.4 gets one `reset`, and so does one each time that it passes between clients of the two versions. A tester showed that a reader which alternates between two such gateways never finishes (FM5). The changelog gives the step: upgrade them together. Version 0.4 takes no cursor with more in it, so there is no other place for the ring's id.

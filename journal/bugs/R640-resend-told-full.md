@@ -18,6 +18,7 @@
 
 **What is left, and why.** A call that has heard nothing sends and hears just what a new call would, made after the refusal. That one must apply, since the manual tells programs to free room and retry under the same id.
 Only making `full` the id's outcome for good would stop both. It breaks those programs, and needs room in an arc that has none.
+A reviewer holds that to be a price and no proof, so it is left to try: the refusal could hand back a new id for the retry.
 
 **Tests.** `TestAWriteWhoseResendWasToldFullDoesNotApply`, `TestFullStopsAnEarlierSendingHoweverFastItsClock`, `TestFullStopsAnEarlierSendingThatWasAFirstContactInAYoungRing`,
 `TestFullIsNeverToldOfANamedWriteWhoseEarlyAttemptApplies`, `TestAResendIsNotFullIfItsFirstSendingAppliesMeanwhile`, `TestACallThatIsCutOffForLongDoesNotApplyAfterItsResendWasToldFull`,
@@ -27,3 +28,5 @@ Only making `full` the id's outcome for good would stop both. It breaks those pr
 **Cost.** One more block for such refusals, and before such a write's first loan. A write that may be a resend takes one more block if its client has not heard the arc for 20 s.
 It ends, retryably, after 50 s, and so also if the arc's time jumps by that much under it, as when a coordinator with a slow clock is put right. A withdrawal could have come and lapsed within that jump.
 For that reason the first sending in `TestAResendWithinTheHourAppliesOnce` now says that it is the first.
+
+**What failed.** At first the start was also taken from the sender's own clock, in a ring so young that it had not asked. A slow clock then ended every such write, as a tester of this fix found (FM3): `TestANamedWriteFromASlowClockIsServedInAYoungRing`.
