@@ -184,7 +184,7 @@ func (rc *recovery) seekWord(h *holding, r *roll) {
 	if !fresh {
 		r = &roll{Roll: revival.NewRoll(rc.Host, rc.Trust, rc.self, h.cohort.Cohort), empty: map[wire.Key]bool{}}
 		if rc.doubts(h.arc()) {
-			r.WentBack = rc.lastStamp(h.arc())&isOld != 0
+			r.WentBack = rc.lastStamp(h.arc())&isOld != 0 && !h.replica.Blank() // a blank one needs more than that anyway
 			r.Shown = func(member wire.Key) bool {
 				now := rc.arcs.holdingOf(h.cohort.ID)
 				return r.empty[member] || now != nil && now.replica != nil && now.replica.HeardFrom(member)

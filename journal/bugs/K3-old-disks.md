@@ -1,6 +1,6 @@
 # K3: restored homes outvoted the holders that had the saved writes
 
-**Open.** If every member of an arc's cohort, or of a former one, goes back to a snapshot of its disk and some reboot, the arc serves the older state and loses saved writes. So it does if a super-majority go back, and a majority still run version 0.4 or take their machines' memory back too. Only [clients that remember](R440-clocks-restored-too.md) the newer state refuse it.
+**Open.** If every member of an arc's cohort, or of a former one, goes back to a snapshot of its disk and some witness fails to show it, as after a reboot, the arc serves the older state and loses saved writes. So it does if a super-majority go back, and a majority still run version 0.4 or take their machines' memory back too. Only [clients that remember](R440-clocks-restored-too.md) the newer state refuse it.
 
 **Concerns** saved data.
 
@@ -78,6 +78,9 @@ A reviewer held that the arc could wait for the stewards whenever no member has 
 The second leaves every arc out after a power cut of the whole ring, with every holder back and every write on its disk, until a council signs. So would each restart of a ring on a system with no witness.
 The brief has saved writes survive any restart, with no central party. And the wait saves no write, since no disk has it: the stewards know no more than the voters, unless they made the snapshots.
 One who did has a way to say so, which is to delete `data.synced`. Only for a former cohort would it help, and there the voters already ask their neighbours.
+
+A tester of that fix found three more runs in which the witness shows nothing (FL1): a second return, to a later snapshot than the first; a snapshot from before the upgrade; and one that is mounted at another path.
+One such voter takes its seat, and ends the others' wait. No fix was tried. The witness could keep its highest number until the doubt has ended, and a wiped store could be told by its number of writes.
 
 Voters of version 0.4 doubt nothing, and answer as a sound voter does. Not counting them would stop an arc with one dead member part-way through any upgrade that reboots, or that replaces containers.
 
