@@ -118,6 +118,18 @@ func TestAnImportThatMayNotFinishDropsNothing(t *testing.T) {
 		require.NoError(t, run(Import{Client: filled, Replace: true}, valueLine("new", 10)))
 		require.Equal(t, valueLine("new", 10), exportRing(t, db))
 	})
+	t.Run("but values that have grown to fill a group make way", func(t *testing.T) {
+		db := holding(t, valueLine("{g}z", 1000))
+		limited := refusing{db, func(write ringcohort.Txn) error {
+			if grown, err := (present{db}).Get(t.Context(), "{g}z"); err != nil || len(grown.Value) < 1000 || !puts(write) {
+				return err
+			}
+			return ringcohort.ErrTooLarge
+		}}
+		file := valueLine("{g}a", 10) + valueLine("{g}z", 10)
+		require.NoError(t, run(Import{Client: limited, Replace: true}, file))
+		require.Equal(t, file, exportRing(t, db))
+	})
 	t.Run("but a group that cannot hold both is replaced", func(t *testing.T) {
 		db := holding(t, valueLine("{g}old", 10))
 		limited := refusing{db, func(write ringcohort.Txn) error {
