@@ -21,6 +21,7 @@ const (
 	Crashed     Harm = "a peer crashed"
 	Discarded   Harm = "an honest voter gave up its data"
 	Overfilled  Harm = "an app stored more than its quota"
+	WrongQuota  Harm = "an app was held to a quota that no honest voter has"
 	Crowded     Harm = "one arc took all of a holder's room"
 	Stopped     Harm = "the arc stopped"
 	Slow        Harm = "the arc was slow to serve again"

@@ -55,6 +55,8 @@ func TestNoSixLiarsSteerOrFreezeAFullCohort(t *testing.T) { expectNothingFound(t
 
 func TestNoLiarHastensOrUndoesAnExpiry(t *testing.T) { expectNothingFound(t, Expiry, 60) }
 
+func TestNoLiarExploitsAnOvertakenQuota(t *testing.T) { expectNothingFound(t, Quotas, 40) }
+
 func TestNoLiarHarmsCopies(t *testing.T) { expectNothingFound(t, Copies, 100) }
 
 func TestNoLiarStrandsOrDeceivesNewVoters(t *testing.T) { expectNothingFound(t, Heirs, 20) }
