@@ -1,51 +1,47 @@
 /* A quota that a change of council overtook: internal/roster/quotas.go.
 
-   Four voters. The last lies or is absent, and each of the others has the quota or lacks it. A voter that has it asks the
-   rest which they go by, and one that lacks it takes it on the word of f + 1. A word lasts as long as a former quota does. */
+   Four voters. The last lies or is absent, and each of the others has the old quota or the new. One with the old may take
+   the new at any time, or never. Voter 0 asks the rest which they have. A word lasts as long as a former quota does. */
 
 #define HONEST 3
+#define OLD 1
+#define NEW 2
 #ifdef F_WORDS
 #define ENOUGH 1
 #else
 #define ENOUGH 2
 #endif
-bool has[HONEST], lacked[HONEST];
-/* Bit j of heard[i] is voter j's word to i that it lacks the quota. */
-byte heard[HONEST];
+/* lately is a voter's former quota, and said is what voter 0 last heard from it, or 0. */
+byte has[HONEST], lately[HONEST], said[HONEST + 1];
 
-#define words(v) ((heard[v] & 1) + (heard[v] >> 1 & 1) + (heard[v] >> 2 & 1) + (heard[v] >> 3 & 1))
+#define goesBy(v, q) (has[v] == q || lately[v] == q)
 #ifdef ONLY_ITS_OWN
-#define takesOld(v) lacked[v]
+#define signs(q) goesBy(0, q)
 #else
-#define takesOld(v) (lacked[v] || words(v) >= ENOUGH)
+#define signs(q) (goesBy(0, q) || (said[1] == q) + (said[2] == q) + (said[3] == q) >= ENOUGH)
 #endif
-#define told(v) (!has[v] || (heard[v] & 7) == !has[0] + 2 * !has[1] + 4 * !has[2])
 
 init {
-	byte v, j;
-	for (v : 0 .. HONEST - 1) {
-		if
-		:: has[v] = true
-		:: lacked[v] = true
-		fi
-	}
+	byte v, q;
+	for (v : 0 .. HONEST - 1) { select (q : OLD .. NEW); has[v] = q }
 end:	do
 	:: atomic {
 		select (v : 0 .. HONEST - 1);
-		select (j : 0 .. HONEST);
+		select (q : OLD .. NEW);
 		if
-		:: j == HONEST || !has[j] -> heard[v] = heard[v] | 1 << j
-		:: heard[v] = heard[v] & ~(1 << j)
-		:: has[0] + has[1] + has[2] >= 1 -> has[v] = true /* with the liar's word, one honest voter's is enough */
-		:: has[v] -> lacked[v] = false;
+		:: said[HONEST] = q
+		:: said[v] = has[v]
+		:: said[v] = 0
+		:: has[v] == OLD && (has[0] == NEW || has[1] == NEW || has[2] == NEW) -> lately[v] = OLD; has[v] = NEW
+		:: lately[v] != 0 -> lately[v] = 0;
 #ifndef WORDS_LAST
-			for (j : 0 .. HONEST - 1) { heard[j] = heard[j] & ~(1 << v) }
+			said[v] = 0
 #endif
 		fi;
-		/* Nobody signs for the old quota once no honest voter goes by it. */
-		assert(!takesOld(v) || lacked[0] || lacked[1] || lacked[2]);
-		/* If too few have the new one to vouch for it, the honest voters agree on the old. */
-		assert(has[0] + has[1] + has[2] > 1 || !told(v) || takesOld(v))
+		/* It signs for no quota that no honest voter goes by. */
+		assert(!signs(q) || goesBy(0, q) || goesBy(1, q) || goesBy(2, q));
+		/* Once it has heard them, it signs for the quota that most honest voters have. */
+		assert(said[1] != has[1] || said[2] != has[2] || (has[0] == q) + (has[1] == q) + (has[2] == q) < 2 || signs(q))
 	}
 	od
 }

@@ -44,7 +44,7 @@ func TestARevocationThatARaisedThresholdOvertookCanBeMadeAgain(test *testing.T) 
 	t.run("sign next.json --steward steward")
 }
 
-// Some voter may have Bo's quota, and would refuse the app's writes for as long as the rest lacked it.
+// Some arcs may have Bo's quota, and would go by it for as long as the rest lacked it.
 func TestAQuotaThatARaisedThresholdOvertookMustBeSetAgain(test *testing.T) {
 	t := twoStewards(test)
 	app, err := jsonfile.Read[client.App](t.AppFile)

@@ -172,7 +172,7 @@ func (m *Mempool) Submit(from host.Sender, submit *wire.Submit) {
 	var taken []wire.Hash
 	messageBytes := submit.Msgsize()
 	for i := range submit.Entries {
-		entry := m.Quotas.Stamp(&submit.Entries[i])
+		entry := m.Quotas.Stamp(m.Cohort.Cohort, &submit.Entries[i])
 		tickets := txn.Tickets(entry)
 		source := originOf(from, submit.Relayed, entry)
 		var err error = roster.ErrOverloaded

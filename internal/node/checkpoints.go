@@ -50,6 +50,7 @@ func (cp *checkpoints) receive(from host.Sender, m wire.Message) (taken bool) {
 	case *wire.CheckpointSwap:
 		cp.takeCheckpoints(from, m.Chain)
 		cp.answerSwap(from, m)
+		cp.hearQuotas(from, m)
 	case *wire.Checkpoints:
 		cp.takeCheckpoints(from, m.Chain)
 	default:
@@ -75,6 +76,8 @@ type stewardship struct {
 	witnesses identity.Witnesses
 	swapped   host.Bucket
 	asked     host.Bucket
+	// differs is set if a voter has shown checkpoints that this peer lacks, since it last compared quotas.
+	differs bool
 }
 
 func (cp *checkpoints) takeCheckpoints(from host.Sender, chain []wire.SignedCharter) {
@@ -112,6 +115,34 @@ func (cp *checkpoints) vouchedFor(have map[wire.Key]bool) bool {
 	return len(cohorts) == 0
 }
 
+// hearQuotas listens only to the voters of this peer's arcs.
+func (cp *checkpoints) hearQuotas(from host.Sender, m *wire.CheckpointSwap) {
+	switch {
+	case !from.IsPeer() || !slices.ContainsFunc(cp.arcs.all(), func(h *holding) bool { return h.cohort.Seat(from.ID) >= 0 }):
+	case m.Answer:
+		cp.env.Quotas.Hear(from.ID, m)
+	case slices.ContainsFunc(m.Have, func(digest wire.Hash) bool { return !slices.Contains(cp.Trust.Digests(), digest) }):
+		cp.stewardship.differs = true
+	}
+}
+
+// compareQuotas asks those voters for their checkpoints, while they or this peer may have a quota that the other has refused.
+func (cp *checkpoints) compareQuotas() {
+	if !cp.env.Quotas.InDispute() && !cp.stewardship.differs {
+		return
+	}
+	cp.stewardship.differs = false
+	asked := map[wire.Key]bool{cp.self: true}
+	for _, h := range cp.arcs.all() {
+		for _, voter := range h.cohort.Voters {
+			if !asked[voter.ID] {
+				asked[voter.ID] = true
+				cp.send(voter.ID, &wire.CheckpointSwap{Have: cp.Trust.Digests()})
+			}
+		}
+	}
+}
+
 // answerSwap waits for the disk, since a steward takes the answer to mean that a revocation holds.
 func (cp *checkpoints) answerSwap(from host.Sender, m *wire.CheckpointSwap) {
 	if m.Answer {
@@ -141,6 +172,7 @@ func (cp *checkpoints) noticeCheckpoint() {
 func (cp *checkpoints) obeyCheckpoint() {
 	cp.charter = cp.Trust.Charter()
 	cp.env.Quotas.Notice()
+	cp.compareQuotas()
 	if cp.Checkpointed != nil && cp.charter.Serial > 0 {
 		cp.Checkpointed()
 	}

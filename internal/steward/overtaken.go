@@ -139,7 +139,7 @@ func revokingAgain(charter *wire.Charter, revoked func(wire.Key) bool) string {
 	return advice
 }
 
-// settingAgain names the commands for those of a charter's quotas that the next does not supersede. A voter that had one would refuse the app's writes.
+// settingAgain names the commands for those of a charter's quotas that the next does not supersede. Some arcs may go by them.
 func settingAgain(charter, next *wire.Charter) (advice string) {
 	set, merged := identity.Quotas(next.Clauses), identity.Quotas(slices.Concat(next.Clauses, charter.Clauses))
 	for _, clause := range charter.Clauses {

@@ -49,6 +49,7 @@ func TestTheSearchingLiarFindsRemovedRules(t *testing.T) {
 		{"a bridge needs an honest voter", "TestNoLiarForgesOrPreventsABridge", search.WrongAnswer, []cut{{"lineage/bridge.go", "c.Faults()+1", oneFewer}}},
 		{"no ttl counts from the past", expiry, search.WrongAnswer, []cut{{"txn/expiry.go", "clocks.Fast < now.Add(-fastSlack)", alwaysFalse}}},
 		{"no key expires by the future", expiry, search.WrongAnswer, []cut{{"txn/expiry.go", "clocks.Slow > now.Add(MaxEarly-fastSlack)", alwaysFalse}}},
+		{"another quota needs an honest voter", "TestNoLiarExploitsAnOvertakenQuota", search.WrongQuota, []cut{{"roster/quotas.go", "c.Faults()", oneFewer}}},
 		{"a voter reports once", seats, search.Captured, []cut{{"placement/statements.go", "c.Key == report.Voter", alwaysFalse}}},
 	}
 	var removals []removal
