@@ -8,4 +8,4 @@
 
 **Fix.** Torn reads have their own count. The watch gives up at the seventh in a row, as it does with no outage.
 
-**Test.** `TestAWatchOfAHugeListGivesUpOnlyAfterManyEditedPasses`.
+**Test.** `TestAWatchOfAHugeListGivesUpOnlyAfterManyEditedPasses`. Since [CL11](CL11-a-keys-watch-on-a-slow-line.md)'s longer timeouts, 70 s no longer showed it on real processes. A cut of 7 minutes did, and does not now.
