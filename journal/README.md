@@ -15,6 +15,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [What a receipt and a read sign](receipts-and-reads.md)
 - [What a liar can be made to pay for](liars.md)
 - [When every clock was wrong](settled-time.md)
+- [How a peer learns that its clock keeps it from voting](comparing-clocks.md)
 - [Models, and what reading against them found](models.md)
 - [Busy hosts](busy-hosts.md)
 

@@ -25,7 +25,8 @@ func TestAnArchiveDatedByAFastClockIsStillErased(t *testing.T) {
 		if submit, ok := m.(*wire.Submit); ok && sealed == nil {
 			sealed = submit.Entries[0].Signed.Txns[0].Ops[0].Value
 		}
-		return true
+		_, reading := m.(*wire.ClockReading) // or the holder would decline the arc, and have no archive
+		return !reading
 	}
 	w.put("k", "private")
 	w.Run(5 * time.Second)

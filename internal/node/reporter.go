@@ -69,6 +69,8 @@ type Status struct {
 	// Spares are the arcs whose data the peer keeps, without a place, in case it is recalled.
 	Spares   []string `json:"spares,omitempty"`
 	Warnings []string `json:"warnings"`
+	// WrongClock is the warning, if any, that its clock keeps it from voting.
+	WrongClock string `json:"-"`
 	// Barred are the peers that this one keeps out of an arc for a while, because they did not vote.
 	Barred []wire.Key `json:"barred,omitempty"`
 }
@@ -157,7 +159,7 @@ func (rp *reporter) status() Status {
 		status.SizeEstimate = size.Peers
 	}
 	status.Seeking, status.Warnings = rp.arcs.seeking(), append(status.Warnings, rp.arcs.leaveWarnings()...)
-	status.Barred = rp.env.Evidence.Barred()
+	status.Barred, status.WrongClock = rp.env.Evidence.Barred(), rp.planner.ClockWarning()
 	status.Spares = rp.storage.keptArcs()
 	status.HandoffBytesIn, status.HandoffBytesOut = rp.copier.Moved()
 	for _, h := range rp.arcs.all() {

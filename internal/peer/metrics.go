@@ -44,6 +44,9 @@ func (p *Peer) serveMetrics() error {
 
 // troubles says why a peer cannot do its duty just now. It is empty for a healthy peer.
 func troubles(status *node.Status) (found []string) {
+	if status.WrongClock != "" {
+		found = append(found, status.WrongClock)
+	}
 	for _, arc := range status.Arcs {
 		switch {
 		case arc.Role != node.RoleCoordinator && arc.Role != node.RoleVoter:

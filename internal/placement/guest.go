@@ -95,7 +95,7 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 		base := seats[i].Base()
 		answer.Height, answer.Time = base.Height, base.Time
 		// Anyone can show this peer a certificate for a block that it lacks, so the voter judges the height.
-		if seats[i].Recovered() {
+		if seats[i].Recovered() && g.clocks.fit(seats[i]) {
 			answer.Stance = wire.StanceReady
 			g.noteReady(seats[i].Cohort(), m)
 		}
@@ -107,7 +107,7 @@ func (g *guest) onInvite(from host.Sender, m *wire.Invite) {
 	leavesUnsynced := answer.Stance == wire.StanceLeaving && g.unsynced.length(g.host.Elapsed()) >= justNow
 	stillVotes := answer.Stance >= wire.StanceDeclined && !leavesUnsynced && slices.ContainsFunc(seats, func(s Seat) bool {
 		level := s.Base().Height+safety.Window >= m.Height&^wire.Pleads // this answer has no height for the voter to judge
-		return s.Cohort().ID == m.Cohort && s.Cohort().Seat(g.self) >= 0 && s.Recovered() && level
+		return s.Cohort().ID == m.Cohort && s.Cohort().Seat(g.self) >= 0 && s.Recovered() && level && !g.clocks.declines(m.Arc.Arc)
 	})
 	if stillVotes {
 		answer.Height = wire.StillVotes

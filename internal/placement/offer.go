@@ -122,7 +122,12 @@ func (o *offer) warnings() (warnings []string) {
 }
 
 func (o *offer) covers(arc ring.Arc) bool {
-	return !o.Leaving && Covers(o.position, o.reach(), arc) && !slices.Contains(o.outsize, arc)
+	return !o.Leaving && Covers(o.position, o.reach(), arc) && !o.excepts(arc)
+}
+
+// excepts reports whether an arc is declined whatever the reach.
+func (o *offer) excepts(arc ring.Arc) bool {
+	return slices.Contains(o.outsize, arc) || o.clocks.declines(arc)
 }
 
 // roomBytes is a share of the budget. The store's own bytes count as room, or shedding would

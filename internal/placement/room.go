@@ -84,8 +84,8 @@ func refusal(member wire.Key) wire.Doubt {
 	return wire.Doubt{Peer: member, Stance: wire.StanceDeclined}
 }
 
-func (a *arcState) reportOutsize() {
-	if s, now := &a.shortage, a.host.Elapsed(); slices.Contains(a.offer.outsize, a.cohort.Arc.Arc) && now >= s.nextRefusal {
+func (a *arcState) reportRefusal() {
+	if s, now := &a.shortage, a.host.Elapsed(); a.offer.excepts(a.cohort.Arc.Arc) && now >= s.nextRefusal {
 		s.nextRefusal = now + claimEvery
 		a.tellVoters(&wire.Doubts{Cohort: a.cohort.ID, Peers: []wire.Doubt{refusal(a.self)}})
 	}

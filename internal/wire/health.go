@@ -18,7 +18,7 @@ type Health struct {
 	Height  uint64
 	Bytes   uint64
 	Current bool
-	// Down are the members that seem to be away, and Copying the peers that are taking a copy.
+	// Down are the members that seem to be away or say that they cannot vote, and Copying the peers that are taking a copy.
 	Down    []Key
 	Copying []Key
 	// Rules has the newest rules that each voter says it can run, or 0 where that is not known.

@@ -1,7 +1,7 @@
 package wire
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple Copying SizeAsk ArcSize
+//msgp:tuple Copying SizeAsk ArcSize ClockAsk ClockReading
 
 // Copying is a voter's word that it cannot vote until it has copied its arc.
 type Copying struct {
@@ -20,8 +20,21 @@ type ArcSize struct {
 	Bytes uint64
 }
 
+// ClockAsk asks a peer what its clock reads. A ClockReading answers it.
+type ClockAsk struct {
+	Nonce uint64
+}
+
+// ClockReading is one peer's unproved word of the time.
+type ClockReading struct {
+	Nonce uint64
+	Now   Time
+}
+
 func init() {
 	register(224, &Copying{})
 	register(225, &SizeAsk{})
 	register(226, &ArcSize{})
+	register(230, &ClockAsk{})
+	register(231, &ClockReading{})
 }

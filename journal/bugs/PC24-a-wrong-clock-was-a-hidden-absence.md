@@ -1,9 +1,17 @@
 # PC24: a voter whose clock was far out kept its seat unseen
 
-**Open.** A voter whose clock is minutes out never votes, but keeps its seat and looks healthy. It uses up one of the f faults that its arc can bear.
-
-**Concerns** volunteers.
-
 **Found by** the tester who checked the promises, on real peers.
 
-**Test.** `TestAVoterWithAWrongClockIsRelieved`.
+**Showed.** One voter of 4 was 10 minutes fast. It had no warning, `/healthz` gave 200, and `health` called the arc healthy. When another voter died the arc stopped for good, with two standbys ready.
+
+**Cause.** The voter refused every block for its time, but followed the commits and answered placement. So it was neither absent nor unwilling, and used up one of f.
+
+**Fix.** A peer [compares its clock with its voters'](../comparing-clocks.md), and declines an arc as one with no room for it does. It warns, `/healthz` gives 503, and `health` counts it as down while it keeps a seat.
+
+**Test.** `TestAVoterWithAWrongClockIsRelieved` failed before, for four errors, in a busy arc and an idle one. Beside it are tests of a wrong coordinator, a restart, a voter that nobody can relieve, and clocks that move together.
+
+**Cost.** A peer that is over 30 s slow or 5 minutes fast loses its places. Each holder of an idle arc asks each voter once an hour.
+
+**What failed.** A peer that declined at once lost its place when all clocks were set within 6 s. It now waits 15 s.
+
+**Left.** Relief takes up to about a minute. A death within that time still stops an arc of 4 until the clock is put right, though the peer then warns.

@@ -1,9 +1,15 @@
 # PC26: newcomers with wrong clocks were seated, and stopped a sound arc
 
-**Open.** Peers whose clocks are far out are seated though they cannot vote. More than f of them stop an arc until their clocks are put right.
-
-**Concerns** volunteers.
-
 **Found by** the tester who checked the promises, on real peers.
 
-**Test.** `TestNewcomersWithWrongClocksGetNoSeats`.
+**Showed.** Two peers that were an hour fast joined 4 sound voters. They were seated 17 s later, and no write was served again. Nobody warned.
+
+**Cause.** "Ready" meant a current copy on disk. It did not mean a clock by which the peer would accept a block.
+
+**Fix.** A newcomer [compares its clock with the voters'](../comparing-clocks.md) before it first says that it is ready. If that shows it to be wrong, it warns and declines the arc, as in [PC24](PC24-a-wrong-clock-was-a-hidden-absence.md).
+
+**Test.** `TestNewcomersWithWrongClocksGetNoSeats` failed before, for four errors, in a busy arc and an idle one.
+
+**Cost.** A newcomer is ready one round trip later, or 5 s later if too few voters answer, as when they run version 0.4. One with a wrong clock copies the arc once before it finds out.
+
+**Left.** A newcomer of version 0.4, or one that too few voters answer, is seated as before. One that is still copying can take an absent voter's seat, and is relieved afterwards.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -34,6 +34,19 @@ func (w *honestRing) followers() []*simring.Peer {
 	return slices.DeleteFunc(w.Voters(0), func(p *simring.Peer) bool { return p == w.Coordinator(0) })
 }
 
+// shownDown lists the voters that the stewards' health would count as down.
+func (w *honestRing) shownDown() (ids []string) {
+	w.app.Client.Inspect(0, time.Second, func(found client.Inspection, _ error) {
+		for _, voter := range found.Voters {
+			if voter.Down {
+				ids = append(ids, voter.ID)
+			}
+		}
+	})
+	w.Run(2 * time.Second)
+	return ids
+}
+
 func eachWrongClock(t *testing.T, test func(t *testing.T, by time.Duration, busy bool)) {
 	for _, by := range []time.Duration{time.Hour, 10 * time.Minute, -2 * time.Minute, -time.Hour} {
 		for _, busy := range []bool{true, false} {
@@ -47,9 +60,6 @@ func eachWrongClock(t *testing.T, test func(t *testing.T, by time.Duration, busy
 
 func TestAVoterWithAWrongClockIsRelieved(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "PC24") {
-		return
-	}
 	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
 		w := fourVoters(t, 6)
 		wrong, victim := w.followers()[0], w.followers()[1]
@@ -64,9 +74,6 @@ func TestAVoterWithAWrongClockIsRelieved(t *testing.T) {
 
 func TestNewcomersWithWrongClocksGetNoSeats(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "PC26") {
-		return
-	}
 	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
 		w := fourVoters(t, 4)
 		founders := indices(w.Voters(0))
@@ -89,4 +96,65 @@ func TestNewcomersWithWrongClocksGetNoSeats(t *testing.T) {
 			require.NotNil(t, p.Holding(0), "with a right clock it is welcome")
 		}
 	})
+}
+
+func TestACoordinatorWithAWrongClockLosesOnlyItsOwnSeat(t *testing.T) {
+	t.Parallel()
+	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
+		w := fourVoters(t, 6)
+		wrong, others := w.Coordinator(0), w.followers()
+		wrong.StepClock(by)
+		w.pass(90*time.Second, busy)
+		require.NotContains(t, indices(w.Voters(0)), wrong.Index())
+		require.Subset(t, indices(w.Voters(0)), indices(others))
+		for _, p := range others {
+			require.Empty(t, p.Node.Status().Warnings)
+		}
+	})
+}
+
+func TestClocksThatMoveTogetherCostNoSeat(t *testing.T) {
+	t.Parallel()
+	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
+		w := fourVoters(t, 6)
+		for _, p := range w.Peers {
+			p.StepClock(by)
+			w.Run(time.Second)
+		}
+		w.pass(3*time.Minute, busy)
+		require.Zero(t, w.Arc(0).Epoch)
+		for _, p := range w.Peers {
+			require.Empty(t, p.Node.Status().Warnings)
+		}
+	})
+}
+
+func TestAVoterThatStartsWithAWrongClockIsRelieved(t *testing.T) {
+	t.Parallel()
+	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
+		w := fourVoters(t, 6)
+		wrong := w.followers()[0]
+		wrong.StepClock(by)
+		wrong.Restart()
+		w.pass(time.Minute, busy)
+		require.NotContains(t, indices(w.Voters(0)), wrong.Index())
+	})
+}
+
+func TestAVoterWithAWrongClockAndNoReliefWarnsUntilItIsPutRight(t *testing.T) {
+	t.Parallel()
+	w := fourVoters(t, 4)
+	wrong, victim := w.followers()[0], w.followers()[1]
+	wrong.StepClock(time.Hour)
+	w.pass(time.Minute, true)
+	require.Contains(t, wrong.Node.Status().WrongClock, "clock is 1h0m0s ahead of those of 3 voters")
+	require.Equal(t, []string{wrong.ID().String()}, w.shownDown())
+	victim.Kill()
+	w.Run(time.Minute)
+	require.Contains(t, wrong.Node.Status().WrongClock, "of 2 voters")
+	wrong.StepClock(-time.Hour)
+	w.Run(30 * time.Second)
+	require.Empty(t, wrong.Node.Status().WrongClock)
+	w.pass(time.Minute, true)
+	require.Equal(t, []string{victim.ID().String()}, w.shownDown())
 }
