@@ -25,6 +25,13 @@ func (r *Run) act(event plan.Event) {
 	}
 }
 
+// faulted lets a peer whose disk was damaged copy its arc again, as a real one does. In any other peer a fault is a crash.
+func (r *Run) faulted(peer int, fault error) {
+	if !r.damaged[peer] {
+		panic(fault)
+	}
+}
+
 // crashed notes a peer's panic. Stopping is the right answer to a damaged disk, and to nothing else.
 func (r *Run) crashed(peer int, cause any) {
 	at := r.Ring.Peers[peer].Elapsed() - r.plan.Warmup.Duration

@@ -128,6 +128,7 @@ func (r *Run) peerConfig(index int) simring.PeerConfig {
 		Link: linkOf(member.Class.Link), Sync: member.Class.Sync.Duration, SlowDisk: member.Class.SlowDisk(),
 		ClockOffset: member.ClockOffset, Metered: *member.Class.Metered,
 		Panicked: func(cause any) { r.crashed(index, cause) },
+		Faulted:  func(fault error) { r.faulted(index, fault) },
 	}
 	if member.Liar {
 		config.Wrap = func(p *simring.Peer, h host.Host, build func(host.Host) host.Machine) host.Machine {
