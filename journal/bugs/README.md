@@ -321,7 +321,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC21](PC21-quota-at-a-rekey.md) | the manual said that `admit` never lowers a quota | fixed |  |
 | [PC22](PC22-a-push-of-512-was-refused.md) | one `RPUSH` of 512 items was refused | fixed | `TestOnePushTakesAsManyItemsAsACommandHasSteps` |
 | [PC23](PC23-a-just-expired-invitation.md) | `join` with an invitation that had just expired gave a JSON error | fixed | `TestAnInvitationThatHasJustExpiredIsNotFound` |
+| [PC24](PC24-a-wrong-clock-was-a-hidden-absence.md) | a voter whose clock was far out kept its seat unseen | fixed | `TestAVoterWithAWrongClockIsRelieved` |
 | [PC25](PC25-a-fast-clock-voided-accepted-outages.md) | after one `--accept-outage` from a fast clock, later ones ended no wait | fixed | `TestAnOutageCanBeAcceptedAfterATryFromAFastClock` |
+| [PC26](PC26-newcomers-with-wrong-clocks-stopped-an-arc.md) | newcomers with wrong clocks were seated, and stopped a sound arc | fixed | `TestNewcomersWithWrongClocksGetNoSeats` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
