@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -16,18 +15,11 @@ import (
 func TestSettledRingSendsNothing(t *testing.T) {
 	r := newRing(t, 1, 60, 2)
 	r.estimate = 60
-	var clocks uint64 // the arcs are idle, so holders that have just started compare their clocks
-	r.Filter(func(_, _ *sim.Host, m wire.Message) bool {
-		switch m.(type) {
-		case *wire.ClockAsk, *wire.ClockReading:
-			clocks++
-		}
-		return true
-	})
-	r.Run(time.Second)
-	atStart := clocks
+	// The four arcs are idle, so each holder has asked each other voter for its clock, once, as it started.
+	const atStart = 4 * (19*18 + 7*19) * 2
+	require.EqualValues(t, atStart, r.messages())
 	r.Run(20 * time.Minute)
-	require.Equal(t, atStart, r.messages())
+	require.EqualValues(t, atStart, r.messages())
 	require.Zero(t, r.epochs)
 	for _, p := range r.peers {
 		require.Zero(t, p.offers)
