@@ -14,4 +14,4 @@
 
 **What failed.** A peer that declined at once lost its place when all clocks were set within 6 s. It now waits 15 s.
 
-**Left.** Relief takes up to about a minute. A death within that time still stops an arc of 4 until the clock is put right, though the peer then warns.
+**Left.** Relief takes up to about a minute. A death within that time still stops an arc of 4 until the clock is put right, though the peer then warns. A peer that has declined because most voters were wrong can take 5 minutes to notice that they are right again.
