@@ -1,7 +1,7 @@
 # Trials of the fixes since version 0.4
 
-39 of [ringstress](../ringstress/README.md)'s 99 trials ran, in 49 runs, while the fixes were landing. They recorded 425,099 calls and 1,943 faults. None showed a loss or a wrong answer.
-Three or four ran at a time on 20 shared cores, and the machine's load was from 40 to 240. Runs that a full disk cut short are left out.
+41 of [ringstress](../ringstress/README.md)'s 99 trials ran, in 55 runs, while the fixes were landing. They recorded 528,965 calls and 2,092 faults. None showed a loss or a wrong answer.
+Three or four ran at a time on 20 shared cores, and the machine's load was from 40 to 340. Runs that a full disk cut short are left out.
 
 ## The failures
 
@@ -24,6 +24,7 @@ A star marks that commit's product with a trial that had just been changed.
 | `atonce` | f8d77cc2 | passed | 8,340 | 27 |
 | `blackouts` | abbee437 | passed | 7,547 | 196 |
 | `bursts` | a1c777b0 | passed on seed 935307 | 11,668 | 9 |
+| `clocks` | 737b0099 | passed | 13,549 | 69 |
 | `copiedhomes` | 57e0b9f2 | passed | 16,312 | 91 |
 | `datedids` | 57e0b9f2 | **failed** | 3,125 | 126 |
 | `datedids` | 57e0b9f2\* | passed | 3,108 | 126 |
@@ -33,9 +34,11 @@ A star marks that commit's product with a trial that had just been changed.
 | `fulldisk` | a1c777b0 | passed | 13,367 | 20 |
 | `fullresends` | 57e0b9f2 | passed | 2,505 | 4 |
 | `halted` | abbee437 | passed |  |  |
+| `halted` | 07532d9a | passed |  |  |
 | `handoffs` | c6199a30 | passed | 14,613 | 138 |
 | `health` | 0c5ebf81 | **failed** | 4,557 | 12 |
 | `health` | 0c5ebf81\* | passed | 5,202 | 12 |
+| `health` | 07532d9a\* | passed | 5,052 | 12 |
 | `lastmidway` | 0c5ebf81 | passed | 6,075 | 18 |
 | `leavedead` | 052e03a3 | passed |  |  |
 | `leavewiped` | 9fd0c974 | passed |  |  |
@@ -48,8 +51,10 @@ A star marks that commit's product with a trial that had just been changed.
 | `partial` | c6199a30 | passed |  |  |
 | `powercuts` | abbee437 | passed | 6,477 | 82 |
 | `recoverall` | abbee437 | passed | 12,464 | 14 |
+| `recoverall` | 30919031 | passed | 11,988 | 13 |
 | `recovergroups` | abbee437\* | passed | 10,831 | 66 |
 | `recovery` | abbee437\* | passed | 56,378 | 39 |
+| `recovery` | a1c777b0 | passed | 69,127 | 49 |
 | `rejoin` | abbee437 | **failed** |  |  |
 | `rejoin` | 57e0b9f2\* | passed |  |  |
 | `restores` | 57e0b9f2 | **failed** | 50,143 | 60 |
@@ -64,6 +69,7 @@ A star marks that commit's product with a trial that had just been changed.
 | `silent` | 57a54f85\* | passed | 3,004 | 20 |
 | `stewards` | c6199a30 | passed | 13,076 | 13 |
 | `stop` | 1b756dfd | passed | 18,579 | 61 |
+| `ttlclocks` | 737b0099 | passed | 4,150 | 6 |
 | `tworecoveries` | abbee437 | passed |  |  |
 | `tworecoveries` | a1c777b0 | passed |  |  |
 | `withdrawals` | 0c5ebf81 | passed | 6,117 | 27 |
@@ -71,4 +77,4 @@ A star marks that commit's product with a trial that had just been changed.
 | `writeoff` | abbee437 | passed | 12,982 | 12 |
 | `writeoff` | 3cfcc79b | passed | 14,987 | 14 |
 
-**Not run:** `thrash`, `default`, `udp`, `promises`, `fronts`, `growth`, `oneway`, `groups`, `chaos`, `eons`, `pauses`, `watches`, `expiry`, `collections`, `groupfronts`, `scripts`, `club`, `clubfronts`, `outlines`, `bridges`, `bridgeclocks`, `relays`, `lateclocks`, `backup`, `upgrade`, `ages`, `unattended`, `slowcopies`, `clocks`, `remembered`, `helpers`, `doubles`, `floods`, `npm`, `moves`, `firstatonce`, `firstmidway`, `btrfs`, `xfs`, `rights`, `uplinks`, `newuplinks`, `busyhosts`, `oldcheckpoint`, `seatfirst`, `quotas`, `ttlclocks`, `polls`, `trips`, `monthly`, `dialback`, `lockless`, `idle`, `latecopy`, `oversleep`, `pipelines`, `leaveall`, `readfill`, `busykeys`, `histories`.
+**Not run:** `thrash`, `default`, `udp`, `promises`, `fronts`, `growth`, `oneway`, `groups`, `chaos`, `eons`, `pauses`, `watches`, `expiry`, `collections`, `groupfronts`, `scripts`, `club`, `clubfronts`, `outlines`, `bridges`, `bridgeclocks`, `relays`, `lateclocks`, `backup`, `upgrade`, `ages`, `unattended`, `slowcopies`, `remembered`, `helpers`, `doubles`, `floods`, `npm`, `moves`, `firstatonce`, `firstmidway`, `btrfs`, `xfs`, `rights`, `uplinks`, `newuplinks`, `busyhosts`, `oldcheckpoint`, `seatfirst`, `quotas`, `polls`, `trips`, `monthly`, `dialback`, `lockless`, `idle`, `latecopy`, `oversleep`, `pipelines`, `leaveall`, `readfill`, `busykeys`, `histories`.

@@ -1,4 +1,4 @@
-# Review of changed tests, from abbee437
+# Review of changed tests, abbee437 to 1ff703ca
 
 The reviewer wrote none of them. Verdicts come from reading, unless marked "ran". The reviewer's own changes have [another review](changed-checks.md).
 
@@ -16,7 +16,9 @@ The reviewer wrote none of them. Verdicts come from reading, unless marked "ran"
 | `govern` no longer gives peer 0 the last seat | Stricter |
 | More write-offs, or the last seats, in `TestAnArcIsRecoveredFromItsStandbys`, `TestNoPlanLeavesAMajorityFree` and two more tests of recovery | Weaker by design. Fewer minorities may be recovered (R531). The assertions are unchanged |
 | `TestOnlyAWitnessInMemoryVouchesForADisk`, `TestADiskThatIsNotMountedIsNotTakenForDamage`, `TestNoWriteLandsMinutesLateThoughMostClocksGoBack`, and the message of a kept id's `full` | Stricter |
-| Marks removed for FJ10, FJ11, FJ13, FI1, FI2, E12 and R531's write-off | Stricter. The tests are otherwise unchanged |
+| `TestABusyGroupsWatchersDoNotQueueBehindEachOther` | Stricter, with a case after a cut. Its writes go to one key and not ten, and it passes with ten too (ran) |
+| `TestAnImportThatMayNotFinishDropsNothing`, `TestNoCoordinatorCanChooseAnAppsQuota` | As strict. The first gained cases, and the second follows a changed call |
+| Marks removed for FJ10, FJ11, FJ13, FI1, FI2, E12, OP28 and R531's write-off | Stricter. The tests are otherwise unchanged |
 
 ## The arguments
 
