@@ -1,6 +1,6 @@
 # Trials of the fixes since version 0.4
 
-41 of [ringstress](../ringstress/README.md)'s 99 trials ran, in 55 runs, while the fixes were landing. They recorded 528,965 calls and 2,092 faults. None showed a loss or a wrong answer.
+42 of [ringstress](../ringstress/README.md)'s 99 trials ran, in 57 runs, while the fixes were landing. They recorded 552,051 calls and 2,178 faults. None showed a loss or a wrong answer.
 Three or four ran at a time on 20 shared cores, and the machine's load was from 40 to 340. Runs that a full disk cut short are left out.
 
 ## The failures
@@ -12,6 +12,7 @@ Three or four ran at a time on 20 shared cores, and the machine's load was from 
 | `restores` | If every voter knows that its disk went back, the arc now waits for the stewards, though whole standbys run. Version 0.4 caught up from them. That is a cost of [K3](bugs/K3-old-disks.md)'s fix | It wants that wait, and no loss. With the witnesses rewound it wants service unaided, as before |
 | `silent` | `revoke` now exits 75 while an arc is out ([ST11](bugs/ST11-revocation-not-everywhere.md)). A first rewrite wanted the exact arc, but the command names its parent if it has not heard of the split | It wants 75, and a name that covers the arc |
 | `health` | An arc replaced two dead voters just as the command began, and was rightly called healthy | The cohort at the command's end counts too |
+| `firstatonce` | **The product.** After an upgrade from 0.1 with one voter dead, three arcs of four waited for it, as after a reboot, until it was started 2 minutes later. Nothing was lost. By reading, 0.1 left no mark that could show that the machine had stayed up. The manual gives that wait only after 12 hours | **Not fixed.** The trial is unchanged, and fails |
 
 `narrow` and `bursts` had once failed on a full disk, and had never been run again on those seeds (E50). They now have.
 
@@ -28,6 +29,7 @@ A star marks that commit's product with a trial that had just been changed.
 | `copiedhomes` | 57e0b9f2 | passed | 16,312 | 91 |
 | `datedids` | 57e0b9f2 | **failed** | 3,125 | 126 |
 | `datedids` | 57e0b9f2\* | passed | 3,108 | 126 |
+| `firstatonce` | af72e00e | **failed** | 14,347 | 27 |
 | `former` | 57e0b9f2 | passed |  |  |
 | `formeralone` | 7856bbc2 | passed |  |  |
 | `fulldisk` | 0c5ebf81 | passed | 13,271 | 20 |
@@ -44,6 +46,7 @@ A star marks that commit's product with a trial that had just been changed.
 | `leavewiped` | 9fd0c974 | passed |  |  |
 | `longcut` | c6199a30 | passed | 9,349 | 5 |
 | `midway` | abbee437 | passed | 8,759 | 60 |
+| `midway` | bfdeb0cf | passed | 8,739 | 59 |
 | `narrow` | a1c777b0 | passed on seed 564256 | 7,472 | 2 |
 | `oldmidway` | f8d77cc2 | passed, but for [R301](bugs/R301-older-than-the-past.md) | 6,460 | 18 |
 | `outgrow` | c6199a30 | passed | 1,679 | 0 |
@@ -77,4 +80,4 @@ A star marks that commit's product with a trial that had just been changed.
 | `writeoff` | abbee437 | passed | 12,982 | 12 |
 | `writeoff` | 3cfcc79b | passed | 14,987 | 14 |
 
-**Not run:** `thrash`, `default`, `udp`, `promises`, `fronts`, `growth`, `oneway`, `groups`, `chaos`, `eons`, `pauses`, `watches`, `expiry`, `collections`, `groupfronts`, `scripts`, `club`, `clubfronts`, `outlines`, `bridges`, `bridgeclocks`, `relays`, `lateclocks`, `backup`, `upgrade`, `ages`, `unattended`, `slowcopies`, `remembered`, `helpers`, `doubles`, `floods`, `npm`, `moves`, `firstatonce`, `firstmidway`, `btrfs`, `xfs`, `rights`, `uplinks`, `newuplinks`, `busyhosts`, `oldcheckpoint`, `seatfirst`, `quotas`, `polls`, `trips`, `monthly`, `dialback`, `lockless`, `idle`, `latecopy`, `oversleep`, `pipelines`, `leaveall`, `readfill`, `busykeys`, `histories`.
+**Not run:** `thrash`, `default`, `udp`, `promises`, `fronts`, `growth`, `oneway`, `groups`, `chaos`, `eons`, `pauses`, `watches`, `expiry`, `collections`, `groupfronts`, `scripts`, `club`, `clubfronts`, `outlines`, `bridges`, `bridgeclocks`, `relays`, `lateclocks`, `backup`, `upgrade`, `ages`, `unattended`, `slowcopies`, `remembered`, `helpers`, `doubles`, `floods`, `npm`, `moves`, `firstmidway`, `btrfs`, `xfs`, `rights`, `uplinks`, `newuplinks`, `busyhosts`, `oldcheckpoint`, `seatfirst`, `quotas`, `polls`, `trips`, `monthly`, `dialback`, `lockless`, `idle`, `latecopy`, `oversleep`, `pipelines`, `leaveall`, `readfill`, `busykeys`, `histories`.
