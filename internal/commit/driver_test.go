@@ -219,12 +219,16 @@ func TestAClockThatIsFarOutCostsNoAttempt(t *testing.T) {
 		require.Equal(t, Committed, outcome.Code)
 		require.EqualValues(t, 1, outcome.Txn.Attempt)
 	}
-	w, d, x, y := bank(t)
-	w.fallBehind(time.Hour) // both of the client's clocks gain
-	w.assumeLife(d)
-	outcome := w.await(d, wire.ID{2}, timeout, transfer(x, y, 1)...)
-	require.Equal(t, Committed, outcome.Code)
-	require.EqualValues(t, 1, outcome.Txn.Attempt)
+	for _, newID := range []bool{false, true} {
+		w, d, x, y := bank(t)
+		w.fallBehind(time.Hour) // both of the client's clocks gain
+		w.assumeLife(d)
+		call := CallNow(w)
+		call.NewID = newID
+		outcome := w.awaitAs(d, call, wire.ID{2}, timeout, transfer(x, y, 1)...)
+		require.Equal(t, Committed, outcome.Code)
+		require.EqualValues(t, 1, outcome.Txn.Attempt)
+	}
 }
 
 // The sender dies as soon as its first attempt is out, and a lying voter keeps that for later.
