@@ -24,3 +24,5 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Rekeys, revocations, councils and quotas](rekeys-and-quotas.md) |
 | | [Changed checkers and trials](changed-checks.md) |
 | | [Changed tests, a third time](changed-tests-third.md) |
+| | [Restores, request ids and watches](restores-ids-and-watches.md) |
+| | [Restarts, checkpoints and full disks](restarts-and-full-disks.md) |
