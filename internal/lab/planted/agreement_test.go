@@ -94,7 +94,7 @@ func TestAVoterNeedsEveryCheckOfABlock(t *testing.T) {
 	const vote, broken = "replica/vote.go", "TestABlockThatBreaksARuleGetsNoVote"
 	expectCaught(t, "lab/liars", []removal{
 		{"time never goes back", vote, "b.Time < parent.Time", alwaysFalse, broken},
-		{"time is not ahead", vote, "b.Time > now.Add(maxClockLead)", alwaysFalse, broken},
+		{"time is not ahead", vote, "b.Time > now.Add(maxClockLead+r.putBack())", alwaysFalse, broken},
 		{"time is not far behind", vote, "b.Time < now.Add(-maxClockLag)", alwaysFalse, "TestEntriesDatedLongAgoGetNoVote"},
 		{"full needs evidence", vote, "r.Owner.AllowsFull(r)", alwaysTrue, broken},
 		{"a block has a greatest size", vote, "len(wire.Bytes(b)) > blocklog.MaxBlockBytes", alwaysFalse, broken},
