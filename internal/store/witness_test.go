@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 func TestOnlyAWitnessInMemoryVouchesForADisk(t *testing.T) {
@@ -63,4 +65,31 @@ func TestAnUpgradeIsNoReasonToDoubtADiskButAReturnToBeforeItIs(t *testing.T) {
 	doubted("snapshot", false)
 	require.False(t, doubted("disk", true))
 	require.True(t, doubted("snapshot", true))
+}
+
+// unmarkedStore leaves a store as version 0.1 did: in Pebble's own log, with no mark beside it.
+func unmarkedStore(t *testing.T, changes ...kv.Change) (dir string) {
+	dir = filepath.Join(t.TempDir(), "data")
+	db, err := pebble.Open(dir, &pebble.Options{})
+	require.NoError(t, err)
+	for _, change := range append([]kv.Change{{Key: formatKey, Value: []byte{1}}}, changes...) {
+		require.NoError(t, db.Set(change.Key, change.Value, pebble.Sync))
+	}
+	require.NoError(t, db.Close())
+	return dir
+}
+
+func isDoubted(t *testing.T, dir, memory string) bool {
+	s, err := Open(Config{Dir: dir, Owner: []byte("peer"), NoticeCopies: true, WitnessDir: memory, Post: func(f func()) { f() }})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, s.Close()) }()
+	return s.Get(kv.MayBeOldKey) != nil
+}
+
+func TestAnUpgradeFromAStoreWithNoMarkIsNoReasonToDoubtIt(t *testing.T) {
+	if openbug.Fails(t, "CK3") {
+		return
+	}
+	keepsNoWitness := sinceBoot() == 0
+	require.Equal(t, keepsNoWitness, isDoubted(t, unmarkedStore(t), t.TempDir()))
 }
