@@ -19,14 +19,15 @@ import (
 // A snapshot takes the mark back with everything else. So the number of the last synced write also goes in a file that is only
 // in the machine's memory, beside an id that the store draws at each start. A store that agrees with that witness has not gone back.
 // Any other may have, and notes kv.MayBeOldKey: so it is after each reboot, and on systems that have no such place.
-// One that is behind its witness has, and also notes kv.IsOldKey.
+// One that also lacks a write of any run since the boot has, and notes kv.IsOldKey too.
 
 var runKey = []byte("vr")
 
-// A witness's file has the run's id, the number, and the store's directory.
+// A witness's file has the run's id, its number, the highest number of the runs before it, and the store's directory.
 const (
-	runBytes     = 16
-	witnessBytes = runBytes + 8
+	runBytes      = 16
+	highestOffset = runBytes + 8
+	witnessBytes  = highestOffset + 8
 )
 
 type witness struct {
@@ -46,7 +47,7 @@ func (s *Store) askWitness(ranSinceBoot bool) error {
 	run := make([]byte, runBytes)
 	_, _ = rand.Read(run)
 	dir, _ := filepath.Abs(s.config.Dir)
-	s.witness.record = slices.Concat(run, make([]byte, 8), []byte(dir))
+	s.witness.record = slices.Concat(run, make([]byte, witnessBytes-runBytes), []byte(dir))
 	changes, said := []kv.Change{{Key: runKey, Value: run}}, make([]byte, len(s.witness.record))
 	if place := s.config.WitnessDir; place != "" {
 		sweepWitnesses(place)
@@ -58,12 +59,18 @@ func (s *Store) askWitness(ranSinceBoot bool) error {
 	}
 	// Version 0.4 kept no witness. If there is one all the same, the disk is a snapshot from before the upgrade.
 	upgraded := s.Get(runKey) == nil && ranSinceBoot && s.witness.file != nil && bytes.Equal(said[:witnessBytes], make([]byte, witnessBytes))
-	behind := s.written < binary.BigEndian.Uint64(said[runBytes:])
-	if agrees := bytes.Equal(said[:runBytes], s.Get(runKey)) && !behind; !agrees && !upgraded {
+	last := binary.BigEndian.Uint64(said[runBytes:])
+	agrees := bytes.Equal(said[:runBytes], s.Get(runKey)) && s.written >= last
+	if !agrees && !upgraded {
 		changes = append(changes, kv.Change{Key: kv.MayBeOldKey, Value: []byte{1}})
 	}
-	if behind && s.Get(runKey) != nil && string(said[witnessBytes:]) == dir {
-		changes = append(changes, kv.Change{Key: kv.IsOldKey, Value: []byte{1}})
+	if string(said[witnessBytes:]) == dir {
+		// A run on one snapshot must not lower the bar for the next.
+		highest := max(last, binary.BigEndian.Uint64(said[highestOffset:]))
+		binary.BigEndian.PutUint64(s.witness.record[highestOffset:], highest)
+		if !agrees && !s.isNew && s.written < highest {
+			changes = append(changes, kv.Change{Key: kv.IsOldKey, Value: []byte{1}})
+		}
 	}
 	if err := s.writeAtStart(changes); err != nil {
 		return err

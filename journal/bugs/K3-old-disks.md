@@ -79,8 +79,7 @@ The second leaves every arc out after a power cut of the whole ring, with every 
 The brief has saved writes survive any restart, with no central party. And the wait saves no write, since no disk has it: the stewards know no more than the voters, unless they made the snapshots.
 One who did has a way to say so, which is to delete `data.synced`. Only for a former cohort would it help, and there the voters already ask their neighbours.
 
-A tester of that fix found three more runs in which the witness shows nothing (FL1): a second return, to a later snapshot than the first; a snapshot from before the upgrade; and one that is mounted at another path.
-One such voter takes its seat, and ends the others' wait. No fix was tried. The witness could keep its highest number until the doubt has ended, and a wiped store could be told by its number of writes.
+A tester of that fix found [three more runs](FL1-three-ways-round-the-wait.md) in which the witness showed nothing. One is open.
 
 Voters of version 0.4 doubt nothing, and answer as a sound voter does. Not counting them would stop an arc with one dead member part-way through any upgrade that reboots, or that replaces containers.
 
