@@ -30,7 +30,13 @@ func isAny(err error, kinds ...error) bool {
 }
 
 // IsFull reports whether an error says that a disk has no room, or none for this user or folder.
-func IsFull(err error) bool { return isFullOn(runtime.GOOS, err) }
+func IsFull(err error) bool { return isFullOn(runtime.GOOS, err) || isWriteToRepeat(err) }
+
+// A full btrfs can refuse a write with EAGAIN while a snapshot is made. From a lock, that means that another holds it.
+func isWriteToRepeat(err error) bool {
+	failed, ok := errors.AsType[*fs.PathError](err)
+	return ok && failed.Op == "write" && errors.Is(failed, syscall.EAGAIN)
+}
 
 // Go maps none of Windows's own codes to ENOSPC.
 func isFullOn(system string, err error) bool {
