@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
@@ -140,5 +142,59 @@ func TestAnImportThatMayNotFinishDropsNothing(t *testing.T) {
 		}}
 		require.NoError(t, run(Import{Client: limited, Replace: true}, valueLine("{g}new", 10)))
 		require.Equal(t, valueLine("{g}new", 10), exportRing(t, db))
+	})
+}
+
+// withNoRoomFor has holders that no deletion makes room in for a key. Once something has been
+// deleted the refusal does not name them, which only spares the import's minute of waiting.
+func withNoRoomFor(db *ringcohort.Client, key string) refusing {
+	var deleted atomic.Bool
+	return refusing{db, func(write ringcohort.Txn) error {
+		switch {
+		case !touches(write, ringcohort.OpPut, key):
+			deleted.CompareAndSwap(false, touches(write, ringcohort.OpDelete, ""))
+			return nil
+		case deleted.Load():
+			return ringcohort.ErrFull
+		}
+		return errHoldersFull
+	}}
+}
+
+func TestARestoreThatFullHoldersStopHasRemovedNothing(t *testing.T) {
+	t.Parallel()
+	stopped := func(t *testing.T, b timeBank, file string) {
+		_, err := Import{Client: withNoRoomFor(b.backups, "lost"), Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+		require.ErrorIs(t, err, ringcohort.ErrFull)
+	}
+	t.Run("keys", func(t *testing.T) {
+		t.Parallel()
+		if openbug.Fails(t, "FI2") {
+			return
+		}
+		b := newTimeBank(t, 0)
+		_, err := b.Put(t.Context(), "newer", make([]byte, 20_000))
+		require.NoError(t, err)
+		stopped(t, b, valueLine("lost", 10))
+		newer, err := b.Get(t.Context(), "newer")
+		require.NoError(t, err)
+		require.True(t, newer.Found, "the app has neither its own key nor the file's")
+	})
+	t.Run("accounts", func(t *testing.T) {
+		t.Parallel()
+		if openbug.Fails(t, "FI2") {
+			return
+		}
+		b := newTimeBank(t, 2)
+		b.pay(t, 0, 1, 5)
+		_, err := b.Put(t.Context(), "lost", make([]byte, 20_000))
+		require.NoError(t, err)
+		file := b.text(t)
+		_, err = b.Do(t.Context(), ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpDelete, Key: "lost"}}})
+		require.NoError(t, err)
+		stopped(t, b, file)
+		account, err := b.Balance(t.Context(), b.addresses[1], "hours")
+		require.NoError(t, err, "an account that both the app and the file had is gone")
+		require.EqualValues(t, 5, account.Balance)
 	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -112,4 +113,29 @@ func TestAnAppThatIsFarOverItsQuotaMayKeepAnIDOnlyIfItFreesAsMuch(t *testing.T) 
 	a.expect(wire.VerdictFull, invented(a.request(take(x, 100))))
 	a.expect(wire.VerdictCommitted, a.request(add(x, 1)))
 	a.expect(wire.VerdictCommitted, invented(a.request(put(large(0), "less"))))
+}
+
+func TestAGuardedDeleteUnderAMadeUpIDIsServedFarOverTheQuota(t *testing.T) {
+	if openbug.Fails(t, "OP27") {
+		return
+	}
+	a, b, _, _ := twoArcs(t)
+	large := func(arc testArc, n int) wire.Name { return a.NameIn(arc.Context.Arc, 1+n) }
+	for _, arc := range []testArc{a, b} {
+		for n := range 9 {
+			arc.do(put(large(arc, n), string(make([]byte, 1<<20))))
+		}
+	}
+	a.Become(a.Grant.Card.App, smallQuota)
+	b.Become(b.Grant.Card.App, smallQuota)
+	guardedDelete := func(n int) wire.Txn {
+		request := a.request(remove(large(a, n)))
+		request.Checks = []wire.Check{{Kind: wire.CheckExists, Name: large(b, n)}}
+		return request
+	}
+	for _, request := range []wire.Txn{guardedDelete(0), invented(guardedDelete(1))} {
+		freed := a.expect(wire.VerdictYes, request)
+		checked := resultOf(b.vote(request, freed))
+		require.Contains(t, []wire.Verdict{wire.VerdictYes, wire.VerdictCommitted}, checked.Verdict, checked.Detail)
+	}
 }

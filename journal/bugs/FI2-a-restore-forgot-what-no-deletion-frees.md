@@ -1,4 +1,8 @@
-# FI2: a restore did not count what no deletion frees
+# FI2: a restore can run out of room after it has removed accounts or keys
+
+**Open.** If other apps have filled an arc's holders, or the file outgrows them, `import --replace` can end `full` after it has removed the app's accounts, and keys that the file lacks or has smaller. The app has neither its old state nor the file's until there is room and the same import is run again.
+
+**Concerns** saved data.
 
 **Found by** a tester of the fix for [BK11](BK11-a-near-miss-deletes-first.md), on real peers.
 
@@ -23,4 +27,8 @@ On 2 and 8 arcs, with quotas of 100 kB and 1 MB, 45 restores of about the larges
 
 **Cost.** An app that is nearly full may need a larger quota before its own backup is taken. One more read in each arc, and near the quota one more reading of the app.
 
-**Limits.** The allowance for loans is measured, and not proved. Holders that fill up stop an import as an outage does: a long list that it was replacing, or the accounts that it took away, stay unfinished until it is run again.
+**What remains.** The check knows the quota, and not the holders' room. Accounts always go first, and keys do once holders refuse, in case [the app itself filled them](FM1-a-restore-in-a-full-arc-never-ended.md). A long list that was being replaced stays unfinished too.
+`TestARestoreThatFullHoldersStopHasRemovedNothing` is marked, for keys and for accounts. It runs on real peers, with the holders' refusal put in at the client. No fix for this part has been tried.
+The allowance for loans is measured, and not proved.
+
+**To try.** Have holders set the file's room aside before anything is dropped.

@@ -1,4 +1,8 @@
-# OP27: a delete under a made-up id was `full`, and did not say why
+# OP27: a delete across arcs under a made-up id is `full`
+
+**Open.** An app that is far over its quota is told `full` for a delete under a request id of its own, if the transaction also touches an arc where it frees nothing. The same delete with a drawn id is served. Nothing is lost.
+
+**Concerns** apps.
 
 **Found by** a tester of the operators' tools, on real processes.
 
@@ -8,6 +12,6 @@
 
 **Fix.** The refusal now names the id, and the manual says that each arc judges for itself. The same delete with a drawn id is served.
 
-**Limit.** It is still refused. An arc cannot know what another frees, and one that took the sender's word would let an app grow past its quota without end.
+**Why it is still refused.** An arc cannot know what another frees, and one that took the sender's word would let an app grow past its quota without end.
 
-**Test.** `TestAnAppThatIsFarOverItsQuotaMayKeepAnIDOnlyIfItFreesAsMuch`.
+**Tests.** `TestAGuardedDeleteUnderAMadeUpIDIsServedFarOverTheQuota` is marked. `TestAnAppThatIsFarOverItsQuotaMayKeepAnIDOnlyIfItFreesAsMuch` checks the refusal's words.

@@ -112,7 +112,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FH2](FH2-one-writer-starves-a-draft.md) | another writer makes a shared draft of slow scripts refuse most of them | fixed | `TestASharedDraftGetsOnBesideAnotherWriter` |
 | [FH3](FH3-reads-hide-an-outage.md) | a transfer into an arc that read but could not write froze the payer | fixed | `TestATransferIntoAnArcThatOnlyReadsLeavesThePayerFree` |
 | [FI1](FI1-loans-records-pile-up.md) | loans' records piled up | fixed | `TestLoansRecordsDoNotPileUp` |
-| [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) | a restore did not count what no deletion frees | fixed | `TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing` |
+| [FI2](FI2-a-restore-forgot-what-no-deletion-frees.md) | a restore can run out of room after it has removed accounts or keys | **open** | `TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing` |
 | [FI3](FI3-a-stale-cohort-kept-no-id.md) | a client that ran through the upgrade sent an invented id that was not kept | fixed | `TestAClientThatRanThroughTheUpgradeHasItsInventedIDKept` |
 | [FI4](FI4-a-members-call-outlived-full.md) | in an app with members, a held-up call applied after its resend was told `full` | fixed | `TestACallsWaitForItsGroupsSecretsCountsTowardsItsAge` |
 | [FI5](FI5-a-restore-passed-a-lowered-quota.md) | a restore took a file that was just over a lowered quota | fixed | `TestAFileJustOverALoweredQuotaReplacesNothing` |
@@ -128,6 +128,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FL1](FL1-three-ways-round-the-wait.md) | three ways round the wait after every disk went back | **open** | `TestASecondSnapshotIsKnownToBeOldThoughItIsNewerThanTheFirst` |
 | [FL2](FL2-an-old-standby-keeps-an-arc-out.md) | a standby of version 0.4 keeps an arc out after its voters reboot | **open** | `TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules` |
 | [FL3](FL3-restored-homes-asked-for-the-wrong-remedy.md) | homes that were all copied back asked for a remedy that does not work | fixed | `TestRestoredHomesAskForARecoveryAndNotAnAcceptedOutage` |
+| [FL4](FL4-a-voter-exited-on-a-full-btrfs-disk.md) | a voter still exited when snapshots filled its btrfs disk | fixed | `TestAWriteThatIsToldToTryAgainGoesOnWhereItStopped` |
 | [FM1](FM1-a-restore-in-a-full-arc-never-ended.md) | a restore never ended in an arc that the app's own junk had filled | fixed, with a limit | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FM2](FM2-the-advice-to-empty-an-app.md) | a refused import advised emptying the app, which ends its members' rights | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FM6](FM6-grown-values-filled-a-group.md) | a restore never ended in a group whose values had grown to its limit | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
@@ -299,7 +300,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP24](OP24-an-ended-key-was-never-repeated.md) | an ended admission key never reached those who had a change of council first (also OP23) | fixed | `TestAKeyThatWasEndedBesideARaisedThresholdIsEndedAgainByTheNextCheckpoint` |
 | [OP25](OP25-a-restore-after-a-rekey-stopped.md) | after a rekey, a restore of an app that was over its quota deleted every balance and then failed | fixed | `TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey` |
 | [OP26](OP26-a-restore-made-room-too-late.md) | a restore wrote members' records before it had made room | fixed | `TestARestoreMakesRoomBeforeItWritesMembersRecords` |
-| [OP27](OP27-a-guarded-delete-is-full.md) | a delete under a made-up id was `full`, and did not say why | fixed, with a limit | `TestAnAppThatIsFarOverItsQuotaMayKeepAnIDOnlyIfItFreesAsMuch` |
+| [OP27](OP27-a-guarded-delete-is-full.md) | a delete across arcs under a made-up id is `full` | **open** | `TestAGuardedDeleteUnderAMadeUpIDIsServedFarOverTheQuota` |
 | [OP28](OP28-one-voter-keeps-an-overtaken-quota.md) | a voter that alone had an overtaken quota refused the app's writes | fixed, with a limit | `TestAVoterThatAloneHasAnOvertakenQuotaStillVotesForTheApp` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
