@@ -12,7 +12,7 @@ Three or four ran at a time on 20 shared cores, and the machine's load was from 
 | `restores` | If every voter knows that its disk went back, the arc now waits for the stewards, though whole standbys run. Version 0.4 caught up from them. That is a cost of [K3](bugs/K3-old-disks.md)'s fix | It wants that wait, and no loss. With the witnesses rewound it wants service unaided, as before |
 | `silent` | `revoke` now exits 75 while an arc is out ([ST11](bugs/ST11-revocation-not-everywhere.md)). A first rewrite wanted the exact arc, but the command names its parent if it has not heard of the split | It wants 75, and a name that covers the arc |
 | `health` | An arc replaced two dead voters just as the command began, and was rightly called healthy | The cohort at the command's end counts too |
-| `firstatonce` | **The product.** After an upgrade from 0.1 with one voter dead, three arcs of four waited for it, as after a reboot, until it was started 2 minutes later. Nothing was lost. By reading, 0.1 left no mark that could show that the machine had stayed up. The manual gives that wait only after 12 hours | **Not fixed.** The trial is unchanged, and fails |
+| `firstatonce` | **The product.** After an upgrade from 0.1 with one voter dead, three arcs of four waited for it, as after a reboot, until it was started 2 minutes later. Nothing was lost. Version 0.1 left no mark that could show that the machine had stayed up | Fixed, as [CK3](bugs/CK3-an-upgrade-from-0.1-passed-for-a-reboot.md). The trial is unchanged, and passed on the same seed |
 
 `narrow` and `bursts` had once failed on a full disk, and had never been run again on those seeds (E50). They now have.
 

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/wal"
+
 	"github.com/lanternfield/ringcohort/internal/kv"
 )
 
@@ -36,10 +38,20 @@ type witness struct {
 	record []byte
 }
 
-// ranSinceBoot must be asked before this run touches the mark.
-func (s *Store) ranSinceBoot() bool {
-	mark, err := s.files.Stat(s.config.Dir + MarkSuffix)
-	return err == nil && time.Since(mark.ModTime()).Abs() < sinceBoot()
+// writtenSinceBoot must be asked before this run touches the mark or opens Pebble.
+// Version 0.1 kept no mark, and wrote Pebble's log at each start and sync. So where there is no mark, it tells of that log.
+func (s *Store) writtenSinceBoot() (mark, log bool) {
+	recent := func(file fs.FileInfo, err error) bool {
+		return err == nil && time.Since(file.ModTime()).Abs() < sinceBoot()
+	}
+	if file, err := s.files.Stat(s.config.Dir + MarkSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return recent(file, err), false
+	}
+	names, _ := s.files.List(s.config.Dir)
+	return false, slices.ContainsFunc(names, func(name string) bool {
+		_, _, isLog := wal.ParseLogFilename(name)
+		return isLog && recent(s.files.Stat(s.files.PathJoin(s.config.Dir, name)))
+	})
 }
 
 // askWitness stores any doubt before the witness names this run, so that no crash hides it.

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 func TestOnlyAWitnessInMemoryVouchesForADisk(t *testing.T) {
@@ -70,7 +69,7 @@ func TestAnUpgradeIsNoReasonToDoubtADiskButAReturnToBeforeItIs(t *testing.T) {
 // unmarkedStore leaves a store as version 0.1 did: in Pebble's own log, with no mark beside it.
 func unmarkedStore(t *testing.T, changes ...kv.Change) (dir string) {
 	dir = filepath.Join(t.TempDir(), "data")
-	db, err := pebble.Open(dir, &pebble.Options{})
+	db, err := pebble.Open(dir, &pebble.Options{Logger: logger{}})
 	require.NoError(t, err)
 	for _, change := range append([]kv.Change{{Key: formatKey, Value: []byte{1}}}, changes...) {
 		require.NoError(t, db.Set(change.Key, change.Value, pebble.Sync))
@@ -87,9 +86,20 @@ func isDoubted(t *testing.T, dir, memory string) bool {
 }
 
 func TestAnUpgradeFromAStoreWithNoMarkIsNoReasonToDoubtIt(t *testing.T) {
-	if openbug.Fails(t, "CK3") {
-		return
+	t.Parallel()
+	memory, keepsNoWitness := t.TempDir(), sinceBoot() == 0
+	require.Equal(t, keepsNoWitness, isDoubted(t, unmarkedStore(t), memory))
+	require.True(t, isDoubted(t, unmarkedStore(t), memory), "a snapshot from before the upgrade")
+	require.True(t, isDoubted(t, unmarkedStore(t), ""), "no place for a witness")
+
+	rebooted, beforeBoot := unmarkedStore(t), time.Now().Add(-sinceBoot()-time.Minute)
+	logs, err := filepath.Glob(filepath.Join(rebooted, "*.log"))
+	require.NoError(t, err)
+	for _, path := range logs {
+		require.NoError(t, os.Chtimes(path, time.Time{}, beforeBoot))
 	}
-	keepsNoWitness := sinceBoot() == 0
-	require.Equal(t, keepsNoWitness, isDoubted(t, unmarkedStore(t), t.TempDir()))
+	require.True(t, isDoubted(t, rebooted, t.TempDir()), "a reboot")
+
+	later := unmarkedStore(t, kv.Change{Key: formatKey, Value: []byte{2}}, kv.Change{Key: numberKey(1), Value: []byte{1}})
+	require.True(t, isDoubted(t, later, t.TempDir()), "a later release's store, whose mark was deleted")
 }

@@ -22,7 +22,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [BK11](BK11-a-near-miss-deletes-first.md) | a restore that missed its quota failed after deleting keys | fixed | `TestAFileOfTooManySmallKeysReplacesNothing` |
 | [CK1](CK1-a-voter-passes-its-monthly-traffic.md) | a voter that nobody relieves passes its monthly traffic | **open** | `TestAVoterThatNobodyRelievesKeepsToItsMonthlyTraffic` |
 | [CK2](CK2-a-large-value-comes-many-times.md) | on a slow line, a large value comes many times over | **open** | `TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout` |
-| [CK3](CK3-an-upgrade-from-0.1-passed-for-a-reboot.md) | an upgrade from 0.1 passed for a reboot | **open** | `TestAnUpgradeFromAStoreWithNoMarkIsNoReasonToDoubtIt` |
+| [CK3](CK3-an-upgrade-from-0.1-passed-for-a-reboot.md) | an upgrade from 0.1 passed for a reboot | fixed | `TestAnUpgradeFromAStoreWithNoMarkIsNoReasonToDoubtIt` |
+| [CK4](CK4-a-failed-first-start-hides-a-reboot.md) | a failed first start hides a reboot | **open** | `TestAFailedFirstStartDoesNotHideAReboot` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
 | [CL4](CL4-stale-remembered-peers.md) | stale remembered peers failed requests | fixed | `TestNeitherListOfPeersCrowdsTheOtherOut` |
