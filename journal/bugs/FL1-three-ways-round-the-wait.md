@@ -20,8 +20,7 @@ The highest number counts only against a disk that disagrees with the last run. 
 
 **To try.** Drop the comparison of directories. It also keeps apart unrelated stores that have one key, as copies of the saved homes in tests do, so each of those first needs a witness of its own. That was not tried.
 
-**A lead,** from reading alone. Numbers do not tell two histories apart. If the stewards accept the outage, apps write, and the disks from before the restore are then put back, those may still be ahead of the witness, and the new writes would be lost.
-The node would have to tell the store when a doubt ends, so that every other run's disk counts as old from then on.
+**A lead,** that numbers do not tell two histories apart, has since been shown on real processes: [FN1](FN1-disks-from-before-an-accepted-outage.md).
 
 **Tests.** `TestASecondSnapshotIsKnownToBeOldThoughItIsNewerThanTheFirst`, `TestASnapshotFromBeforeTheUpgradeIsKnownToBeOldAndAWipedDiskIsNot`. `TestASnapshotThatIsMountedElsewhereIsKnownToBeOld` is marked.
 

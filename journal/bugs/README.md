@@ -133,6 +133,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FM1](FM1-a-restore-in-a-full-arc-never-ended.md) | a restore never ended in an arc that the app's own junk had filled | fixed, with a limit | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FM2](FM2-the-advice-to-empty-an-app.md) | a refused import advised emptying the app, which ends its members' rights | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FM6](FM6-grown-values-filled-a-group.md) | a restore never ended in a group whose values had grown to its limit | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
+| [FN1](FN1-disks-from-before-an-accepted-outage.md) | disks from before an accepted outage are believed, and the writes since are lost | **open** | `TestADiskFromBeforeAnAcceptedOutageIsKnownToBeOld` |
+| [FN2](FN2-a-stopped-voter-ends-the-wait.md) | one voter that was stopped ends the wait of those that know that their disks went back | **open** | `TestAVoterThatMissedAWriteDoesNotEndTheWaitOfThoseThatLostIt` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
