@@ -23,10 +23,11 @@ func TestALateCheckpointLetsColdClientsInAndRetiresReceipts(t *testing.T) {
 	require.NoError(t, err)
 	receipt, err := json.Marshal(reply.Receipt)
 	require.NoError(t, err)
+	var joiner simring.PeerConfig
 	churn := func(times int) {
 		for range times {
 			leaver := w.Peers[len(w.Peers)-1]
-			w.Join(simring.PeerConfig{})
+			w.Join(joiner)
 			w.Run(10 * time.Second)
 			leaver.Leave()
 			w.Run(80 * time.Second)
@@ -34,6 +35,7 @@ func TestALateCheckpointLetsColdClientsInAndRetiresReceipts(t *testing.T) {
 	}
 	churn(2)
 	w.nextDay()
+	joiner.ClockOffset = 24 * time.Hour // or it would be a day behind the others
 	churn(3)
 	s := w.newSteward("k")
 	s.tellAll(&wire.Locate{Position: s.at})

@@ -197,7 +197,9 @@ func (k *clocks) conclude(c *comparison, last bool) {
 	}
 	c.asking, c.known, c.differing = false, true, len(far)
 	c.unsure.note(!right, now, 0)
-	c.declines = c.outvoted.note(len(far) >= c.cohort.Quorum(), now, k.damping.Calm)
+	// One that is only a little behind can still vote under a coordinator like itself, and the arc may need it.
+	beyondHelp := slices.DeleteFunc(slices.Clone(far), func(lead time.Duration) bool { return lead.Abs() <= wire.MaxClockLag/part })
+	c.declines = c.outvoted.note(len(beyondHelp) >= c.cohort.Quorum(), now, k.damping.Calm)
 	if slices.Sort(far); len(far) > 0 {
 		c.lead = far[len(far)/2]
 	}

@@ -1,5 +1,9 @@
 # PC26: newcomers with wrong clocks were seated, and stopped a sound arc
 
+**Open.** A newcomer whose clock is 30 s to 5 minutes slow warns, but can be seated, and then counts as an absent voter. Nothing is lost.
+
+**Concerns** volunteers.
+
 **Found by** the tester who checked the promises, on real peers.
 
 **Showed.** Two peers that were an hour fast joined 4 sound voters. They were seated 17 s later, and no write was served again. Nobody warned.
@@ -13,3 +17,5 @@
 **Cost.** A newcomer is ready one round trip later, or 5 s later if too few voters answer, as when they run version 0.4. One with a wrong clock copies the arc once before it finds out.
 
 **Left.** A newcomer of version 0.4, or one that too few voters answer, is seated as before. One that is still copying can take an absent voter's seat, and is relieved afterwards.
+
+The fix first declined at 30 s slow too. That caused [FN3](FN3-sound-peers-decline-fast-voters.md), so it was undone, and the tests' cases of 2 minutes are marked.

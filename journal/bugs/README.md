@@ -135,6 +135,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FM6](FM6-grown-values-filled-a-group.md) | a restore never ended in a group whose values had grown to its limit | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FN1](FN1-disks-from-before-an-accepted-outage.md) | disks from before an accepted outage are believed, and the writes since are lost | **open** | `TestADiskFromBeforeAnAcceptedOutageIsKnownToBeOld` |
 | [FN2](FN2-a-stopped-voter-ends-the-wait.md) | one voter that was stopped ends the wait of those that know that their disks went back | **open** | `TestAVoterThatMissedAWriteDoesNotEndTheWaitOfThoseThatLostIt` |
+| [FN3](FN3-sound-peers-decline-fast-voters.md) | peers with the right time decline an arc whose voters' clocks are wrong together | **open** | `TestStandbysReplaceDeadVotersWhoseClocksAreAllALittleFast` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
@@ -328,9 +329,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC21](PC21-quota-at-a-rekey.md) | the manual said that `admit` never lowers a quota | fixed |  |
 | [PC22](PC22-a-push-of-512-was-refused.md) | one `RPUSH` of 512 items was refused | fixed | `TestOnePushTakesAsManyItemsAsACommandHasSteps` |
 | [PC23](PC23-a-just-expired-invitation.md) | `join` with an invitation that had just expired gave a JSON error | fixed | `TestAnInvitationThatHasJustExpiredIsNotFound` |
-| [PC24](PC24-a-wrong-clock-was-a-hidden-absence.md) | a voter whose clock was far out kept its seat unseen | fixed | `TestAVoterWithAWrongClockIsRelieved` |
+| [PC24](PC24-a-wrong-clock-was-a-hidden-absence.md) | a voter whose clock was far out kept its seat unseen | **open** | `TestAVoterWithAWrongClockIsRelieved` |
 | [PC25](PC25-a-fast-clock-voided-accepted-outages.md) | after one `--accept-outage` from a fast clock, later ones ended no wait | fixed | `TestAnOutageCanBeAcceptedAfterATryFromAFastClock` |
-| [PC26](PC26-newcomers-with-wrong-clocks-stopped-an-arc.md) | newcomers with wrong clocks were seated, and stopped a sound arc | fixed | `TestNewcomersWithWrongClocksGetNoSeats` |
+| [PC26](PC26-newcomers-with-wrong-clocks-stopped-an-arc.md) | newcomers with wrong clocks were seated, and stopped a sound arc | **open** | `TestNewcomersWithWrongClocksGetNoSeats` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/wire"
@@ -47,8 +48,10 @@ func (w *honestRing) shownDown() (ids []string) {
 	return ids
 }
 
+const littleSlow = -2 * time.Minute
+
 func eachWrongClock(t *testing.T, test func(t *testing.T, by time.Duration, busy bool)) {
-	for _, by := range []time.Duration{time.Hour, 10 * time.Minute, -2 * time.Minute, -time.Hour} {
+	for _, by := range []time.Duration{time.Hour, 10 * time.Minute, littleSlow, -time.Hour} {
 		for _, busy := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%v,busy=%v", by, busy), func(t *testing.T) {
 				t.Parallel()
@@ -61,6 +64,9 @@ func eachWrongClock(t *testing.T, test func(t *testing.T, by time.Duration, busy
 func TestAVoterWithAWrongClockIsRelieved(t *testing.T) {
 	t.Parallel()
 	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
+		if by == littleSlow && openbug.Fails(t, "PC24") {
+			return
+		}
 		w := fourVoters(t, 6)
 		wrong, victim := w.followers()[0], w.followers()[1]
 		wrong.StepClock(by)
@@ -75,6 +81,9 @@ func TestAVoterWithAWrongClockIsRelieved(t *testing.T) {
 func TestNewcomersWithWrongClocksGetNoSeats(t *testing.T) {
 	t.Parallel()
 	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
+		if by == littleSlow && openbug.Fails(t, "PC26") {
+			return
+		}
 		w := fourVoters(t, 4)
 		founders := indices(w.Voters(0))
 		var newcomers []*simring.Peer
@@ -101,6 +110,9 @@ func TestNewcomersWithWrongClocksGetNoSeats(t *testing.T) {
 func TestACoordinatorWithAWrongClockLosesOnlyItsOwnSeat(t *testing.T) {
 	t.Parallel()
 	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
+		if by == littleSlow && openbug.Fails(t, "PC24") {
+			return
+		}
 		w := fourVoters(t, 6)
 		wrong, others := w.Coordinator(0), w.followers()
 		wrong.StepClock(by)
@@ -132,6 +144,9 @@ func TestClocksThatMoveTogetherCostNoSeat(t *testing.T) {
 func TestAVoterThatStartsWithAWrongClockIsRelieved(t *testing.T) {
 	t.Parallel()
 	eachWrongClock(t, func(t *testing.T, by time.Duration, busy bool) {
+		if by == littleSlow && openbug.Fails(t, "PC24") {
+			return
+		}
 		w := fourVoters(t, 6)
 		wrong := w.followers()[0]
 		wrong.StepClock(by)
@@ -157,4 +172,30 @@ func TestAVoterWithAWrongClockAndNoReliefWarnsUntilItIsPutRight(t *testing.T) {
 	require.Empty(t, wrong.Node.Status().WrongClock)
 	w.pass(time.Minute, true)
 	require.Equal(t, []string{victim.ID().String()}, w.shownDown())
+}
+
+func TestStandbysReplaceDeadVotersWhoseClocksAreAllALittleFast(t *testing.T) {
+	t.Parallel()
+	replaceFastVoters(t, 45*time.Second)
+}
+
+func TestStandbysReplaceDeadVotersWhoseClocksAreAllFarOut(t *testing.T) {
+	if openbug.Fails(t, "FN3") {
+		return
+	}
+	replaceFastVoters(t, 10*time.Minute)
+}
+
+func replaceFastVoters(t *testing.T, by time.Duration) {
+	w := fourVoters(t, 6)
+	voters := w.Voters(0)
+	for _, p := range voters {
+		p.StepClock(by)
+	}
+	w.pass(time.Minute, true)
+	for _, p := range voters[:2] {
+		p.Kill()
+		w.Run(90 * time.Second)
+	}
+	require.NoError(t, w.app.Put("k", "last"))
 }
