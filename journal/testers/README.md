@@ -26,3 +26,4 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Changed tests, a third time](changed-tests-third.md) |
 | | [Restores, request ids and watches](restores-ids-and-watches.md) |
 | | [Restarts, checkpoints and full disks](restarts-and-full-disks.md) |
+| | [Wrong clocks, overtaken quotas and second snapshots](wrong-clocks.md) |

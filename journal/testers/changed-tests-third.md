@@ -25,3 +25,12 @@ The reviewer wrote none of them. Verdicts come from reading, unless marked "ran"
 **R640's holds only while `full` leaves the same id usable.** A call that has heard nothing does look like a new one. But the id could keep `full` as its outcome, or the refusal could give the retry a new id. Both break programs and take room. Those are costs, and no impossibility.
 
 **R531's holds,** by reading. With a survivor of the first recovery dead, the others see the same whether or not it was made.
+
+## Later changes, which nobody else has checked
+
+| Change | Why |
+|---|---|
+| `TestALateCheckpointLetsColdClientsInAndRetiresReceipts` gives its joiners the day that it gave the other peers | They were a day slow by accident, and now decline the arc. Its assertions are unchanged |
+| Four tests of wrong clocks have their cases of 2 minutes marked | That part of PC24's fix was undone ([FN3](../bugs/FN3-sound-peers-decline-fast-voters.md)) |
+| `TestAClockThatIsFarOutCostsNoAttempt` also runs with a new id | Only that case still needs the rule which its planted fault removes |
+| `TestAVoterNeedsEveryCheckOfABlock` names the check of a block's time in its new form | The code had changed |
