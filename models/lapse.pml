@@ -1,12 +1,13 @@
 /* Voters whose disks may be old: internal/node/recovery_lapse.go, and safety's Sighting.
 
    Four voters and a standby. Three or four voters saved a write, and the others may have its commit, with no saved
-   certificate. Any holder may then reboot, and any that reboots may go back, but one still knows of the write.
+   certificate. Any holder may then reboot, and any that reboots may go back. Either one still knows of the write,
+   or each that went back has a witness that shows it.
    A holder catches up with whatever it is shown. Nobody lies, and no steward ends the wait. */
 
 #define VOTERS 4
 #define ALL 5
-bool voted[ALL], committed[ALL], seated[ALL];
+bool voted[ALL], committed[ALL], seated[ALL], wentBack[ALL], unnoticed;
 
 #ifdef SHOW_ONLY_VOTES
 #define shows(m) voted[m]
@@ -17,6 +18,11 @@ bool voted[ALL], committed[ALL], seated[ALL];
 #define ENOUGH 1
 #else
 #define ENOUGH 2
+#endif
+#ifdef ONE_SOUND_VOTER
+#define SOUND 1
+#else
+#define SOUND 2
 #endif
 #define stale(m) (seated[m] && !voted[m] && !committed[m])
 #define knows(m) (voted[m] || committed[m])
@@ -33,11 +39,12 @@ init {
 		if
 		:: seated[i] = (i < VOTERS)
 		:: skip
-		:: voted[i] = false; committed[i] = false
+		:: voted[i] = false; committed[i] = false; unnoticed = true
+		:: voted[i] = false; committed[i] = false; wentBack[i] = true
 		fi
 	}
 end:	do
-	:: knows(0) || knows(1) || knows(2) || knows(3) || knows(4) -> atomic {
+	:: !unnoticed || knows(0) || knows(1) || knows(2) || knows(3) || knows(4) -> atomic {
 		select (v : 0 .. VOTERS - 1);
 		sure = 0; all = true;
 		for (i : 0 .. ALL - 1) {
@@ -49,7 +56,7 @@ end:	do
 #endif
 			fi
 		}
-		seated[v] = seated[v] || all || sure >= ENOUGH;
+		seated[v] = seated[v] || all && (!wentBack[v] || sure >= SOUND) || sure >= ENOUGH;
 		assert(stale(0) + stale(1) + stale(2) + stale(3) < 3)
 	}
 	od
