@@ -28,7 +28,7 @@ var LostWritesKey = []byte("vl")
 // a return to a snapshot both leave it so. Its owner deletes the key once it has acted on that.
 var MayBeOldKey = []byte("vm")
 
-// IsOldKey is set beside MayBeOldKey if the machine remembers a later write than the disk has.
+// IsOldKey is set beside MayBeOldKey if the machine remembers a write that the disk lacks.
 var IsOldKey = []byte("vb")
 
 // Agreement is the keys of blocks and votes. Each begins with AgreementBytes that name a cohort and a kind of record.

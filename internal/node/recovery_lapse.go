@@ -243,7 +243,7 @@ func (rc *recovery) lapseWarning(h *holding) string {
 		remedy = fmt.Sprintf("`ringcohort recover '%s'`", h.arc())
 	}
 	if silent == "" && rc.lastStamp(h.arc())&isOld != 0 {
-		return fmt.Sprintf("this peer does not vote in arc %s: %s. Put the newer disks back. Or the stewards run %s. That gives up only the writes that no running member has", h.arc(), why, remedy)
+		return fmt.Sprintf("this peer does not vote in arc %s: %s. Put back any newer disks. Then the stewards run %s. That gives up only the writes that no running member has", h.arc(), why, remedy)
 	}
 	return fmt.Sprintf("this peer does not vote in arc %s: %s. "+
 		"Check the clock and the network, and start or upgrade these members:%s. If some are gone for good, the stewards run %s", h.arc(), why, silent, remedy)

@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 )
 
 // No machine reboots. The stopped voter's disk is sound and agrees with its witness, but it never had the write.
 func TestAVoterThatMissedAWriteDoesNotEndTheWaitOfThoseThatLostIt(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FN2") {
-		return
-	}
 	w := oneArc(t, simring.Servers(4), 0)
 	w.put("k", "old")
 	w.Run(3 * time.Second)

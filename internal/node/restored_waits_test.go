@@ -206,10 +206,10 @@ func TestAHolderThatIsMendingItsCopyDoesNotSayThatItHasNone(t *testing.T) {
 	neverOld(t, w.NewApp("shop"))
 }
 
-// The machines have not rebooted, so each witness shows that its disk has gone back.
-func TestVotersThatKnowThatTheirDisksWentBackNeedOneThatDoesNot(t *testing.T) {
+// The machines have not rebooted, so each witness shows that its disk has gone back. The other voters lose power.
+func TestVotersThatKnowThatTheirDisksWentBackNeedMoreThanFThatDoNot(t *testing.T) {
 	t.Parallel()
-	for restored := 3; restored <= 4; restored++ {
+	for restored, kept := range map[int]string{2: "saved", 3: "saved", 4: "old"} {
 		w := oneArc(t, simring.Servers(4), 0)
 		w.put("k", "old")
 		w.Run(3 * time.Second)
@@ -223,17 +223,15 @@ func TestVotersThatKnowThatTheirDisksWentBackNeedOneThatDoesNot(t *testing.T) {
 		}
 		restartAll(w.Peers)
 		w.Run(time.Minute)
-		if w.app = w.NewApp("shop"); restored == 3 {
-			w.expect("k", "saved")
-			continue
+		if w.app = w.NewApp("shop"); restored > 2 {
+			cutPower(w.Peers)
+			restartAll(w.Peers)
+			w.Run(time.Minute)
+			w.expectRefused(w.app, "k")
+			require.True(t, warns(w.Peers[0], "has gone back"))
+			w.acceptOutage(w.Now())
+			w.Run(15 * time.Second)
 		}
-		cutPower(w.Peers)
-		restartAll(w.Peers)
-		w.Run(time.Minute)
-		w.expectRefused(w.app, "k")
-		require.True(t, warns(w.Peers[0], "has gone back"))
-		w.acceptOutage(w.Now())
-		w.Run(15 * time.Second)
-		w.expect("k", "old")
+		w.expect("k", kept)
 	}
 }

@@ -27,7 +27,7 @@ type Roll struct {
 	heard  map[wire.Key]bool
 	// Shown is set by a voter that doubts its disk. It must also hold of a member before the roll has all of its word.
 	Shown func(member wire.Key) bool
-	// WentBack is set by one that knows. All the others may have too, so one that is seated must be among them.
+	// WentBack is set by one that knows. The others may have too, and f seated voters may have missed a saved write, so more must be seated.
 	WentBack bool
 }
 
@@ -48,11 +48,12 @@ func (r *Roll) Stale() bool { return r.host.Now().Sub(r.began).Abs() > rollLife 
 //
 // A voter that doubts its disk may have forgotten its own halt, so it needs a majority. Every recovery halts one of those.
 func (r *Roll) Settled(seated uint64) bool {
-	vouched := 2*bits.OnesCount64(seated) >= r.cohort.Quorum()
+	sound := bits.OnesCount64(seated)
+	vouched := 2*sound >= r.cohort.Quorum()
 	if r.Shown != nil {
 		vouched = excessOverMinority(&r.cohort.Cohort, func(voter wire.Key) bool { return seated&(1<<r.cohort.Seat(voter)) != 0 }) > 0
 	}
-	return len(r.Open()) == 0 && (!r.WentBack || seated != 0) || vouched && r.CouldServe(seated)
+	return len(r.Open()) == 0 && (!r.WentBack || sound > r.cohort.Faults()) || vouched && r.CouldServe(seated)
 }
 
 // CouldServe reports whether a super-majority of the voters are there, lapsed ones included.

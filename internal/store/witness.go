@@ -21,15 +21,18 @@ import (
 // A snapshot takes the mark back with everything else. So the number of the last synced write also goes in a file that is only
 // in the machine's memory, beside an id that the store draws at each start. A store that agrees with that witness has not gone back.
 // Any other may have, and notes kv.MayBeOldKey: so it is after each reboot, and on systems that have no such place.
-// One that also lacks a write of any run since the boot has, and notes kv.IsOldKey too.
+// One that does not descend from the witnessed run, or left it before its last sync, has, and notes kv.IsOldKey too.
+// Numbers alone would not tell that, since two histories can both have them.
 
+// runKey has the id of this run, and then the ends of the runs that led to it, newest first.
 var runKey = []byte("vr")
 
-// A witness's file has the run's id, its number, the highest number of the runs before it, and the store's directory.
+// A run's end is its id and the number of its last write. A witness's file has one of those, and then the store's directory.
 const (
-	runBytes      = 16
-	highestOffset = runBytes + 8
-	witnessBytes  = highestOffset + 8
+	runBytes     = 16
+	witnessBytes = runBytes + 8
+	// keptRuns is how often a store may start under other witnesses, as on another machine, before this one takes it for old.
+	keptRuns = 64
 )
 
 type witness struct {
@@ -38,14 +41,15 @@ type witness struct {
 	record []byte
 }
 
-// writtenSinceBoot must be asked before this run touches the mark or opens Pebble.
+// writtenSinceBoot reports whether an earlier release has run since then. It must be asked before this run touches the mark or opens Pebble.
+// A mark that is empty or has a history is this release's, perhaps from a start that failed.
 // Version 0.1 kept no mark, and wrote Pebble's log at each start and sync. So where there is no mark, it tells of that log.
 func (s *Store) writtenSinceBoot() (mark, log bool) {
 	recent := func(file fs.FileInfo, err error) bool {
 		return err == nil && time.Since(file.ModTime()).Abs() < sinceBoot()
 	}
 	if file, err := s.files.Stat(s.config.Dir + MarkSuffix); !errors.Is(err, fs.ErrNotExist) {
-		return recent(file, err), false
+		return recent(file, err) && file.Size() > 0 && file.Size() <= historyOffset, false
 	}
 	names, _ := s.files.List(s.config.Dir)
 	return false, slices.ContainsFunc(names, func(name string) bool {
@@ -60,7 +64,7 @@ func (s *Store) askWitness(ranSinceBoot bool) error {
 	_, _ = rand.Read(run)
 	dir, _ := filepath.Abs(s.config.Dir)
 	s.witness.record = slices.Concat(run, make([]byte, witnessBytes-runBytes), []byte(dir))
-	changes, said := []kv.Change{{Key: runKey, Value: run}}, make([]byte, len(s.witness.record))
+	said := make([]byte, witnessBytes)
 	if place := s.config.WitnessDir; place != "" {
 		sweepWitnesses(place)
 		if file, err := os.OpenFile(filepath.Join(place, s.witnessName(dir)), os.O_RDWR|os.O_CREATE, 0o600); err == nil {
@@ -69,20 +73,23 @@ func (s *Store) askWitness(ranSinceBoot bool) error {
 			s.witness.file = file
 		}
 	}
+	var ends [][]byte
+	if runs := s.Get(runKey); len(runs)%witnessBytes == runBytes {
+		ends = append(ends, binary.BigEndian.AppendUint64(slices.Clone(runs[:runBytes]), s.written))
+		ends = slices.AppendSeq(ends, slices.Chunk(runs[runBytes:], witnessBytes))
+	}
+	runsSince := slices.IndexFunc(ends, func(end []byte) bool {
+		return bytes.Equal(end[:runBytes], said[:runBytes]) && bytes.Compare(end[runBytes:], said[runBytes:]) >= 0
+	})
+	witnessed := !bytes.Equal(said, make([]byte, witnessBytes))
 	// Version 0.4 kept no witness. If there is one all the same, the disk is a snapshot from before the upgrade.
-	upgraded := s.Get(runKey) == nil && ranSinceBoot && s.witness.file != nil && bytes.Equal(said[:witnessBytes], make([]byte, witnessBytes))
-	last := binary.BigEndian.Uint64(said[runBytes:])
-	agrees := bytes.Equal(said[:runBytes], s.Get(runKey)) && s.written >= last
-	if !agrees && !upgraded {
+	upgraded := ends == nil && ranSinceBoot && s.witness.file != nil && !witnessed
+	changes := []kv.Change{{Key: runKey, Value: append(run, slices.Concat(ends[:min(len(ends), keptRuns)]...)...)}}
+	if runsSince != 0 && !upgraded {
 		changes = append(changes, kv.Change{Key: kv.MayBeOldKey, Value: []byte{1}})
 	}
-	if string(said[witnessBytes:]) == dir {
-		// A run on one snapshot must not lower the bar for the next.
-		highest := max(last, binary.BigEndian.Uint64(said[highestOffset:]))
-		binary.BigEndian.PutUint64(s.witness.record[highestOffset:], highest)
-		if !agrees && !s.isNew && s.written < highest {
-			changes = append(changes, kv.Change{Key: kv.IsOldKey, Value: []byte{1}})
-		}
+	if runsSince < 0 && witnessed && !s.isNew {
+		changes = append(changes, kv.Change{Key: kv.IsOldKey, Value: []byte{1}})
 	}
 	if err := s.writeAtStart(changes); err != nil {
 		return err

@@ -1,22 +1,24 @@
 package store
 
 import (
+	"math"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/kv"
 )
 
 func TestAFailedFirstStartDoesNotHideAReboot(t *testing.T) {
-	if openbug.Fails(t, "CK4") {
-		return
-	}
 	dir := unmarkedStore(t)
 	lock, err := pebble.LockDirectory(dir, vfs.Default)
 	require.NoError(t, err)
@@ -29,4 +31,48 @@ func TestAFailedFirstStartDoesNotHideAReboot(t *testing.T) {
 	require.Error(t, err)
 	require.NoError(t, lock.Close())
 	require.True(t, isDoubted(t, dir, t.TempDir()), "the second start")
+}
+
+func TestAnUpgradeIsNoReasonToDoubtADiskButAReturnToBeforeItIs(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	doubted := func(store string, thisRelease bool) bool {
+		s, err := Open(Config{Dir: filepath.Join(dir, store), Owner: []byte("peer"), NoticeCopies: thisRelease, WitnessDir: dir, Post: func(f func()) { f() }})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, s.Close()) }()
+		return s.Get(kv.MayBeOldKey) != nil
+	}
+	for _, store := range []string{"disk", "snapshot"} {
+		doubted(store, false)
+		require.NoError(t, os.Truncate(filepath.Join(dir, store)+MarkSuffix, historyOffset)) // as version 0.4 left it
+	}
+	require.False(t, doubted("disk", true))
+	require.True(t, doubted("snapshot", true))
+}
+
+// Version 0.4 ran before the reboot, and the first start fails at each of its writes in turn.
+func TestNoFailureOfTheFirstStartHidesAReboot(t *testing.T) {
+	t.Parallel()
+	for allowed, started := int32(0), false; !started; allowed++ {
+		dir := filepath.Join(t.TempDir(), "data")
+		s, err := Open(Config{Dir: dir, Owner: []byte("peer"), Post: func(f func()) { f() }})
+		require.NoError(t, err)
+		require.NoError(t, s.Close())
+		require.NoError(t, os.Truncate(dir+MarkSuffix, historyOffset))
+		require.NoError(t, os.Chtimes(dir+MarkSuffix, time.Time{}, time.Now().Add(-sinceBoot()-time.Minute)))
+
+		var touches atomic.Int32
+		failing := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if strings.HasSuffix(op.Path, MarkSuffix) && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && touches.Add(1) > allowed {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		s, err = Open(Config{Dir: dir, Owner: []byte("peer"), NoticeCopies: true, FS: failing, Post: func(f func()) { f() }})
+		if started = err == nil; started {
+			touches.Store(math.MinInt32)
+			require.NoError(t, s.Close())
+		}
+		require.True(t, isDoubted(t, dir, t.TempDir()), "after %d writes to the mark", allowed)
+	}
 }

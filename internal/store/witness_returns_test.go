@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 // unrebooted is a machine that keeps its memory while its disks change.
@@ -55,7 +54,7 @@ func TestASecondSnapshotIsKnownToBeOldThoughItIsNewerThanTheFirst(t *testing.T) 
 	require.True(t, m.run(monday, 1), "the first snapshot")
 	require.False(t, m.run(monday, 1), "a restart, which must not bring back a wait that has ended")
 	require.True(t, m.run(tuesday, 1), "the second snapshot")
-	require.False(t, m.run(disk, 1), "the newest disk, put back")
+	require.True(t, m.run(disk, 1), "the newest disk, which lacks whatever was signed on the snapshots")
 }
 
 func TestASnapshotFromBeforeTheUpgradeIsKnownToBeOldAndAWipedDiskIsNot(t *testing.T) {
@@ -74,9 +73,6 @@ func TestASnapshotFromBeforeTheUpgradeIsKnownToBeOldAndAWipedDiskIsNot(t *testin
 
 func TestASnapshotThatIsMountedElsewhereIsKnownToBeOld(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FL1") {
-		return
-	}
 	m, disk := newUnrebooted(t), vfs.NewCrashableMem()
 	m.run(disk, 100)
 	snapshot := snapshotOf(disk)

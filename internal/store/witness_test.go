@@ -48,24 +48,6 @@ func TestOnlyAWitnessInMemoryVouchesForADisk(t *testing.T) {
 	require.NoFileExists(t, path)
 }
 
-func TestAnUpgradeIsNoReasonToDoubtADiskButAReturnToBeforeItIs(t *testing.T) {
-	t.Parallel()
-	if sinceBoot() == 0 {
-		t.Skip("this system keeps no witness")
-	}
-	dir := t.TempDir()
-	doubted := func(store string, thisRelease bool) bool {
-		s, err := Open(Config{Dir: filepath.Join(dir, store), Owner: []byte("peer"), NoticeCopies: thisRelease, WitnessDir: dir, Post: func(f func()) { f() }})
-		require.NoError(t, err)
-		defer func() { require.NoError(t, s.Close()) }()
-		return s.Get(kv.MayBeOldKey) != nil
-	}
-	doubted("disk", false)
-	doubted("snapshot", false)
-	require.False(t, doubted("disk", true))
-	require.True(t, doubted("snapshot", true))
-}
-
 // unmarkedStore leaves a store as version 0.1 did: in Pebble's own log, with no mark beside it.
 func unmarkedStore(t *testing.T, changes ...kv.Change) (dir string) {
 	dir = filepath.Join(t.TempDir(), "data")
