@@ -37,7 +37,7 @@ The doubt is stored, so a second restart does not end it.
 
 ## Checks
 
-`models/lapse.pml` holds, and refutes three weaker rules. A sighting now carries its holder's last commit, if that is above its highest saved certificate. That change was made before its model and the searching liar's run, and not after.
+`models/lapse.pml` holds, and refutes four weaker rules. A sighting now carries its holder's last commit, if that is above its highest saved certificate. That change was made before its model and the searching liar's run, and not after.
 
 In 300 random returns to snapshots, among phones and across handoffs, no answer was old. In 5 only a standby was sound, and lacked the block that had committed the last write. The arc then refused until `recover`, which kept that write.
 In 3 of the first 200 the last sound voter was a phone that nobody fetched from, so a voter that waits now asks every member.

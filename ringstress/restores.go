@@ -34,10 +34,10 @@ func (t *trial) restore(n int, unaware bool) {
 	}
 	t.filter()
 	each(forget, t.restart)
-	if unaware || n < t.cohort {
+	if unaware || t.cohort-n > t.f() {
 		t.phase(fmt.Sprint(n, " start from their old homes"), 10)
 	} else {
-		t.refuses("every voter knows that it has gone back, and waits for the stewards", 20)
+		t.refuses("those that know that they have gone back wait for the stewards, since the rest may have missed a write", 20)
 		t.phase("they accept the outage", 0)
 		t.decree("checkpoint", "--accept-outage", "--timeout", "4s")
 	}

@@ -79,8 +79,8 @@ The second leaves every arc out after a power cut of the whole ring, with every 
 The brief has saved writes survive any restart, with no central party. And the wait saves no write, since no disk has it: the stewards know no more than the voters, unless they made the snapshots.
 One who did has a way to say so, which is to delete `data.synced`. Only for a former cohort would it help, and there the voters already ask their neighbours.
 
-A tester of that fix found [three more runs](FL1-three-ways-round-the-wait.md) in which the witness showed nothing. One is open. So are [FN1](FN1-disks-from-before-an-accepted-outage.md) and [FN2](FN2-a-stopped-voter-ends-the-wait.md), two more ways round that wait.
+A tester of that fix found [three more runs](FL1-three-ways-round-the-wait.md) in which the witness showed nothing. [FN1](FN1-disks-from-before-an-accepted-outage.md) and [FN2](FN2-a-stopped-voter-ends-the-wait.md) were two more ways round that wait. Since FN2's fix, more than f must be seated.
 
 Voters of version 0.4 doubt nothing, and answer as a sound voter does. Not counting them would stop an arc with one dead member part-way through any upgrade that reboots, or that replaces containers.
 
-**Tests.** `TestVotersThatKnowThatTheirDisksWentBackNeedOneThatDoesNot`. `TestRestoredVotersThatDoubtNothingVouchForNobody` is marked.
+**Tests.** `TestVotersThatKnowThatTheirDisksWentBackNeedMoreThanFThatDoNot`. `TestRestoredVotersThatDoubtNothingVouchForNobody` is marked.
