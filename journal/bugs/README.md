@@ -23,7 +23,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CK1](CK1-a-voter-passes-its-monthly-traffic.md) | a voter that nobody relieves passes its monthly traffic | **open** | `TestAVoterThatNobodyRelievesKeepsToItsMonthlyTraffic` |
 | [CK2](CK2-a-large-value-comes-many-times.md) | on a slow line, a large value comes many times over | **open** | `TestAWatchOnASlowLineGetsWhatTakesLongerThanItsTimeout` |
 | [CK3](CK3-an-upgrade-from-0.1-passed-for-a-reboot.md) | an upgrade from 0.1 passed for a reboot | fixed | `TestAnUpgradeFromAStoreWithNoMarkIsNoReasonToDoubtIt` |
-| [CK4](CK4-a-failed-first-start-hides-a-reboot.md) | a failed first start hides a reboot | **open** | `TestAFailedFirstStartDoesNotHideAReboot` |
+| [CK4](CK4-a-failed-first-start-hides-a-reboot.md) | a failed first start hides a reboot | fixed | `TestAFailedFirstStartDoesNotHideAReboot` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
 | [CL4](CL4-stale-remembered-peers.md) | stale remembered peers failed requests | fixed | `TestNeitherListOfPeersCrowdsTheOtherOut` |
@@ -126,15 +126,15 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FJ8](FJ8-clients-forgot-a-later-epoch.md) | clients that remembered still accepted an older state (also FJ9) | fixed | `TestAWriterRefusesAnArcThatHasGoneBackToAnEarlierEpoch` |
 | [FK1](FK1-laggards-kept-a-dead-voter-seated.md) | newcomers that lagged kept a dead voter seated | fixed | `TestNewcomersThatLagKeepNoDeadVoterSeated` |
 | [FK2](FK2-a-copy-took-a-full-disks-last-room.md) | a voter on a full disk exited, and did so at each start | fixed | `TestAReplacementWaitsAtTheDisksEndThoughItsArcDoesNotGrow` |
-| [FL1](FL1-three-ways-round-the-wait.md) | three ways round the wait after every disk went back | **open** | `TestASecondSnapshotIsKnownToBeOldThoughItIsNewerThanTheFirst` |
+| [FL1](FL1-three-ways-round-the-wait.md) | three ways round the wait after every disk went back | fixed | `TestASecondSnapshotIsKnownToBeOldThoughItIsNewerThanTheFirst` |
 | [FL2](FL2-an-old-standby-keeps-an-arc-out.md) | a standby of version 0.4 keeps an arc out after its voters reboot | **open** | `TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules` |
 | [FL3](FL3-restored-homes-asked-for-the-wrong-remedy.md) | homes that were all copied back asked for a remedy that does not work | fixed | `TestRestoredHomesAskForARecoveryAndNotAnAcceptedOutage` |
 | [FL4](FL4-a-voter-exited-on-a-full-btrfs-disk.md) | a voter still exited when snapshots filled its btrfs disk | fixed | `TestAWriteThatIsToldToTryAgainGoesOnWhereItStopped` |
 | [FM1](FM1-a-restore-in-a-full-arc-never-ended.md) | a restore never ended in an arc that the app's own junk had filled | fixed, with a limit | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FM2](FM2-the-advice-to-empty-an-app.md) | a refused import advised emptying the app, which ends its members' rights | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FM6](FM6-grown-values-filled-a-group.md) | a restore never ended in a group whose values had grown to its limit | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
-| [FN1](FN1-disks-from-before-an-accepted-outage.md) | disks from before an accepted outage are believed, and the writes since are lost | **open** | `TestADiskFromBeforeAnAcceptedOutageIsKnownToBeOld` |
-| [FN2](FN2-a-stopped-voter-ends-the-wait.md) | one voter that was stopped ends the wait of those that know that their disks went back | **open** | `TestAVoterThatMissedAWriteDoesNotEndTheWaitOfThoseThatLostIt` |
+| [FN1](FN1-disks-from-before-an-accepted-outage.md) | disks from before an accepted outage were believed, and the writes since were lost | fixed | `TestADiskFromBeforeAnAcceptedOutageIsKnownToBeOld` |
+| [FN2](FN2-a-stopped-voter-ends-the-wait.md) | one voter that was stopped ended the wait of those that know that their disks went back | fixed | `TestAVoterThatMissedAWriteDoesNotEndTheWaitOfThoseThatLostIt` |
 | [FN3](FN3-sound-peers-decline-fast-voters.md) | peers with the right time decline an arc whose voters' clocks are wrong together | **open** | `TestStandbysReplaceDeadVotersWhoseClocksAreAllALittleFast` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
