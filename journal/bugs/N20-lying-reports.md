@@ -1,5 +1,11 @@
 # N20: two lying cards held a peer's uplink at 0.5 Mbit/s
 
+**Open.** Lying peers that are most of those that a peer is sending to, and nearer than the rest, can slow its uplink to under half of its speed. Nothing is lost.
+
+**Concerns** security.
+
+That is what is left.
+
 **Showed.** They reported a queue and loss, and honest voters got 0.1 Mbit/s.
 
 **Cause.** The uplink believed what the last two cards to speak agreed on.
@@ -10,6 +16,13 @@
 
 **Cost.** A liar is believed for half a second after each 5 s.
 
-**Many liars.** By reading, lying peers that are most of those heard can still slow the uplink. The test's liar could not. With 13, 16, 24 and 48 of them beside 12 honest peers, the pacer never ended below 29.7 of the line's 30 Mbit/s
-(`TestSixteenLyingPeersCannotSlowAnUplinkToTwelve`). From 24 on, blocks got 5.9 Mbit/s, as they do beside 14 honest peers that take as many answers. A cleverer liar was not tried.
-The remedy would be to give a say only to fellow voters, of whom at most a third lie.
+**Many liars.** The test's liar, which is as far away as the rest, slows nothing. With 13, 16, 24 and 48 of them beside 12 honest peers, the pacer never ended below 29.7 of the line's 30 Mbit/s
+(`TestSixteenLyingPeersCannotSlowAnUplinkToTwelve`). From 24 on, blocks got 5.9 Mbit/s, as they do beside 14 honest peers that take as many answers.
+But 13 that are 2 ms away, and hold their acknowledgements for 70 ms, take the pacer to 12.7 Mbit/s. `TestAMajorityOfNearLiarsCannotSlowAnUplink` is marked, and `TestManyBusyPeersLeaveAnUplinkItsPace` is its control.
+
+**Tried, and undone.** Only the members of a peer's own cohorts had a say, with 6 liars among 18.
+
+| | Result |
+|---|---|
+| As it stands | 14.4 Mbit/s. Once the line is full, the honest members' packets are paced and bear no witness, so the liars are still most of those heard |
+| Paced packets bear witness too | 32 Mbit/s. But `TestACopyDoesNotOverdriveAnUplinkThatIsSlowerThanTheFirstGuess` failed, with no liar |
