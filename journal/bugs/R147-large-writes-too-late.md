@@ -18,3 +18,6 @@ A client that waits until its write is due is not affected. One that gives a wri
 
 **Failed.** R140's rule for writes of up to 128 KiB, shared at once while their app is starved. The test still failed, even at 20 kB. And an honest arc on 3 Mbit/s, offered too many writes of 100 kB,
 went from 39 saved and no failover to none saved and 12, and lost a seventh of another app's small writes.
+
+Voters were also made to end every term after a minute. The marked test then passed, but that hands the role to each liar in turn. `TestCoordinatorThatOnlyPassesTheRoleOnStopsGettingIt` had a wait of 13 s, where it allows 1.
+`TestSlowCohortStopsBlamingItsCoordinators` and `TestStarvedVoterIsNotFramed` failed too. A rotation that blames nobody was not built. It would still give liars their share of the time.

@@ -16,4 +16,7 @@ For a lost seat, voters now [plead](R252-no-copy-past-the-room.md), and a peer t
 
 **Cost.** A voter that loses its disk while it is that far from its arc is replaced, and does not copy it again.
 
-**What failed.** Nothing more was built. Keeping room for arcs that a peer only offers would hold an honest arc to about half of a budget, or less, before any other is there. Evicting is unsafe for the reason that R12 gives.
+**What failed.** No arc but the whole ring was let take more than three quarters of a budget. The marked test passed, since its honest arc needs a tenth. But a wiped voter then never got back an honest arc that had fitted it, which is R252 again
+(`TestAWipedVoterCopiesAnArcThatFitsItsBudget`, `TestAWipedVoterGoesOnWithALargeCopyAfterARestart`). `TestAnArcFindsHoldersInTheRoomThatACapturedOneHasLeft` failed too.
+
+Keeping room for arcs that a peer only offers would hold an honest arc to about half of a budget, or less, before any other is there. Evicting is unsafe for the reason that R12 gives.

@@ -20,4 +20,11 @@ Letting each arc always use its own share would give the first and third, but an
 Borrowing only for a write's own size would slow it, but an app in use sends the captured arc any amount in the end. An arc that a split has left short would also have to be forgiven that, which adds to the quota.
 A card with a larger quota gives the other arcs room again.
 
+**Tried, and undone.** Each ran against the 28 tests of loans.
+
+| Change | Three writes gave the liar | Honest arcs |
+|---|---|---|
+| A call borrows only about four times its own size | under one share, so the marked test passed | After three splits, an app with 40 MB of its 64 in one group got `unavailable` for a write of 100 kB (`TestAnArcThatIsCountingAfreshBorrowsOnceItHas`). That arc lacks 32 MB, which would take about 80 such calls, or thousands of small ones |
+| Each arc keeps half of its share | 12 shares, as before | Eight tests failed. One list could no longer use most of its quota |
+
 **Tests.** `TestOneWriteMovesOnlyAFewSharesToACapturedArc` failed before. `TestACapturedArcTakesAtMostFourSharesForEachWrite` shows the bound, and `TestACapturedArcTakesNoRoomFromOthers` the bug.

@@ -13,6 +13,9 @@
 **Tried, and undone.** In 44d5c13 a peer counted what committed blocks added past an arc's room. After a leeway of a sixteenth of its budget, and at least 32 MiB, it neither voted for, proposed nor fetched a block that added more.
 Rings with fewer peers than three cohorts have voters were exempt. That passed the test, but stopped honest arcs: [R400](R400-small-voter-stops.md), which also says why no bound at the holder alone can be sound.
 
+A narrower rule was tried too: a peer fetched no block of an arc that had twice its budget, if it had another arc to harm. The marked test and R400's passed, but only because their small voter never falls behind.
+In a ring of four peers and two arcs, that voter was stopped for three writes of 1 MiB. It never caught up, and the arc failed a read with one other voter absent. Without the rule it served. A captured arc could also have the peer vote for its blocks.
+
 **Rejected.** Stopping at the room itself brings R250 back. Counting each app against its card bounds little, since a quota can be as large as a phone's budget.
 
 **What ends it.** Revoking the app's key. A holder still runs fetched blocks of that key for an hour after it learns of that.

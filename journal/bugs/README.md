@@ -279,7 +279,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [N16](N16-forged-welcome.md) | one forged Welcome spoilt a handshake | fixed | `TestAForgedWelcomeDoesNotSpoilTheTrueOne` |
 | [N17](N17-finished-answers.md) | finished answers were kept behind an unfinished one | fixed | `TestAnswersThatHaveArrivedAreNotKept` |
 | [N18](N18-open-files.md) | connections took the store's descriptors (also L7) | fixed | `TestConnectionsLeaveTheStoreItsFiles` |
-| [N20](N20-lying-reports.md) | two lying cards held a peer's uplink at 0.5 Mbit/s | fixed | `TestTwoCardsCannotSlowAPeersUplink` |
+| [N20](N20-lying-reports.md) | two lying cards held a peer's uplink at 0.5 Mbit/s | **open** | `TestTwoCardsCannotSlowAPeersUplink` |
 | [OP1](OP1-order-carries-a-recovery.md) | the recovery of one arc published another's abandoned one | fixed | `TestNoOrderCarriesAnUnpublishedRecovery` |
 | [OP2](OP2-one-put-spoilt-every-backup.md) | one put by a limited device made every backup unrestorable | fixed | `TestAKeyThatIsNamedLikeARecordSpoilsNoBackup` |
 | [OP3](OP3-a-peer-took-its-owners-files.md) | a peer overwrote and erased its owner's files (also CR3, FC5) | fixed | `TestNoHomeIsMadeOverItsOwnersFiles` |
@@ -449,7 +449,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R204](R204-clients-fill-a-downlink.md) | many clients' large writes filled a voter's downlink, and other apps' writes timed out | fixed | `TestLargeWritesFromManyClientsLeaveADownlinkToAnotherApp` |
 | [R210](R210-commands-with-a-slow-clock.md) | a command that named its id always failed if its clock was slow | fixed | `TestCommandsThatNameTheirIDsAreServedThoughTheClockIsSlow` |
 | [R211](R211-device-hides-room.md) | a device could put most of an app's quota out of reach for good | fixed | `TestRoomThatADeviceTookAndDoesNotUseComesBack` |
-| [R212](R212-captured-arc-borrows.md) | a captured arc can take room from an app's other arcs | **open** | `TestOneWriteMovesOnlyAFewSharesToACapturedArc` |
+| [R212](R212-captured-arc-borrows.md) | a captured arc can take room from an app's other arcs | **open** | `TestAnArcThatIsCountingAfreshBorrowsOnceItHas` |
 | [R213](R213-full-with-room-to-spare.md) | a write that had to borrow could get `full` with room to spare | fixed | `TestAShortTimeoutIsNotTakenForAFullQuota` |
 | [R214](R214-sleeps-add-up.md) | a clock that was only a little slow was refused after a few sleeps | fixed | `TestAClockThatIsALittleSlowPaysForNoSleep` |
 | [R215](R215-undone-leap-hides-a-sleep.md) | a resend could apply twice if its client had last heard from the arc in a leap | fixed | `TestAResendAppliesOnceIfALeapIsUndoneAndBothClocksStop` |
