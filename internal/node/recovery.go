@@ -20,6 +20,7 @@ type recovery struct {
 	greeted []wire.Key
 	// settledIn has the cohort of each cue to settle that it has obeyed since then.
 	settledIn []wire.Hash
+	proxied   host.Bucket
 }
 
 type recoveryNeeds struct {
@@ -53,6 +54,8 @@ func (rc *recovery) receive(from host.Sender, m wire.Message) (taken bool) {
 		rc.onHaltQuery(from, m)
 	case *wire.NotHalted:
 		rc.onNotHalted(from, m)
+	case *wire.RollCall:
+		rc.onRollCall(from, m)
 	default:
 		return false
 	}

@@ -195,6 +195,7 @@ func (rc *recovery) seekWord(h *holding, r *roll) {
 	for _, query := range r.Open() {
 		rc.send(query.Member, query)
 	}
+	rc.askByProxy(h, r)
 	if len(r.Open()) == 0 && h.replica.Out() {
 		h.replica.AskEveryMember()
 	}
@@ -282,7 +283,13 @@ func (rc *recovery) onReturned(from wire.Key, query *wire.HaltQuery) {
 }
 
 func (rc *recovery) onNotHalted(from host.Sender, answer *wire.NotHalted) {
-	if h := rc.arcs.holdingAt(answer.Query.Arc.Start); h != nil && from.IsPeer() && answer.Query.Asker == rc.self {
+	switch h := rc.arcs.holdingAt(answer.Query.Arc.Start); {
+	case h == nil || !from.IsPeer():
+	case answer.Query.Asker != rc.self:
+		if answer.Query.Member == from.ID {
+			rc.passOn(h, from.ID, answer.Query.Asker, answer)
+		}
+	default:
 		if r := rc.lapses.rolls[h.cohort.ID]; r != nil && r.Hear(answer) {
 			rc.heardWord(h)
 		}

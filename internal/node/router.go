@@ -43,7 +43,10 @@ type routerNeeds struct {
 		pullProposed(h *holding, from wire.Key, m wire.Message)
 		submit(h *holding, from host.Sender, submit *wire.Submit)
 	}
-	recovery    interface{ heardWord(h *holding) }
+	recovery interface {
+		heardWord(h *holding)
+		passOn(h *holding, from, to wire.Key, m wire.Message)
+	}
 	checkpoints interface{ storedSerial() uint64 }
 }
 
@@ -104,6 +107,9 @@ type explanation struct {
 // route hands a message between holders to its replica. If there is none, one side is behind.
 func (rt *router) route(from wire.Key, id wire.Hash, m wire.Message) {
 	if h := rt.arcs.holdingOf(id); h != nil {
+		if standing, ok := m.(*wire.Standing); ok && standing.Voter == from {
+			rt.recovery.passOn(h, from, standing.Probe.Asker, m)
+		}
 		h.hearAnswer(rt.Disk, m)
 		if h.replica != nil {
 			h.replica.Receive(from, m)

@@ -32,6 +32,9 @@ func (r *Replica) Lapsed() bool { return r.halt.lapsed }
 // Seated has a bit for each voter that has said, since the replica was opened, that it still votes.
 func (r *Replica) Seated() uint64 { return r.voter.Heard() }
 
+// Probe is the question that a member must answer for that, and for HeardFrom.
+func (r *Replica) Probe() wire.Probe { return r.voter.Probe() }
+
 // HeardFrom reports whether a member has said, since the replica was opened, how far its copy goes.
 func (r *Replica) HeardFrom(member wire.Key) bool { return r.voter.HeardFrom(member) }
 

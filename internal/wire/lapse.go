@@ -1,7 +1,7 @@
 package wire
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:tuple HaltQuery NotHalted
+//msgp:tuple HaltQuery NotHalted RollCall
 
 // HaltQuery asks a member whether the stewards may have recovered an arc from it.
 type HaltQuery struct {
@@ -15,4 +15,10 @@ type HaltQuery struct {
 type NotHalted struct {
 	Query     HaltQuery
 	Signature Signature
+}
+
+// RollCall takes both of a waiting voter's questions to a member, by way of another that can reach it.
+type RollCall struct {
+	Query HaltQuery
+	Probe Probe
 }

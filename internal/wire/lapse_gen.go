@@ -131,3 +131,53 @@ func (z *NotHalted) Msgsize() (s int) {
 	s = 1 + z.Query.Msgsize() + z.Signature.Msgsize()
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RollCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Query.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Query")
+		return
+	}
+	o, err = z.Probe.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Probe")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RollCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Query.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Query")
+		return
+	}
+	bts, err = z.Probe.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Probe")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RollCall) Msgsize() (s int) {
+	s = 1 + z.Query.Msgsize() + z.Probe.Msgsize()
+	return
+}

@@ -10,6 +10,7 @@ func init() {
 	register(190, &Presence{})
 	register(232, &HaltQuery{})
 	register(233, &NotHalted{})
+	register(234, &RollCall{})
 	register(238, &NomineesAsk{})
 	register(239, &Nominees{})
 }
