@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/steward"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -90,6 +91,40 @@ func TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement(test *testing.T
 
 	t.refused("sign abandoned.json --steward bo", "does not follow checkpoint 101")
 	t.refused(fmt.Sprint("invite app band --steward steward --out band.json --via 127.0.0.1:", freePorts(1)), refusal)
+}
+
+// Di completes Ada's replacement, and publishes it only after she has seen the ring go on without it.
+func TestAReplacementThatIsPublishedLateVoidsNoSoundCard(test *testing.T) {
+	if openbug.Fails(test, "R515") {
+		return
+	}
+	t := govern(test, 4)
+	others := []string{"bo", "cy", "di"}
+	for _, name := range others {
+		t.run("keygen steward --out %s", name)
+	}
+	t.run("checkpoint --council steward,bo,cy,di --threshold 2 --steward steward")
+	for _, name := range others {
+		t.run("sign checkpoint.json --steward %s --via %s", name, t.Peers[1].Addr)
+	}
+	t.run("checkpoint --council bo,cy,di --threshold 2 --steward steward --out late.json")
+	draft, err := jsonfile.Read[steward.Draft](filepath.Join(t.dir, "late.json"))
+	require.NoError(t, err)
+	di, err := steward.Open(filepath.Join(t.dir, "di"))
+	require.NoError(t, err)
+	_, err = di.SignCheckpoint(draft)
+	require.NoError(t, err)
+
+	t.run("checkpoint --steward bo --out routine.json")
+	t.run("sign routine.json --steward cy")
+	t.run("invite app choir --steward steward --out choir.json")
+	t.writes("choir.json")
+
+	_, err = di.Publish(t.Context(), steward.Access{})
+	require.NoError(t, err)
+	t.awaitCheckpoint(200)
+	t.writes("app.json")
+	t.run("get k --app choir.json --timeout 5s")
 }
 
 // Bo completes a recovery alone, and the ring hears first that it now takes two.
