@@ -11,3 +11,4 @@
 **Test.** `TestAVoterThatNobodyRelievesKeepsToItsMonthlyTraffic` is marked.
 
 **Not tried.** The peer could fall silent at its limit. Its arcs would then bear one absence fewer until the month ends, and might lack their last copy.
+It is the choice that KN15's file sets out, where a smaller cohort was tried and failed.

@@ -1,6 +1,6 @@
 # R1190: a nearly full ring keeps its dead voters
 
-**Limit.** A dead voter keeps its seat while no other peer offers to store its arc. The arc serves on, but can spare one voter fewer, until peers or capacity are added.
+**Open.** A dead voter keeps its seat while no other peer offers to store its arc, even if the arc would fit in 90% of some peer's budget. The arc serves on, but can spare one voter fewer, until peers or capacity are added.
 
 **Concerns** stewards.
 
@@ -15,8 +15,10 @@
 **Cause.** At 290 MB no peer that offers anything has room: a third arc is more than its capacity. At 350 MB it would take 86%, and a peer offers only the whole arcs that fit in 80%.
 Voters plead for up to 90%, but only within a peer's offer.
 
-**Why it stays.** Pleading beyond an offer would help only between those two shares. It would seat a voter that at once asks to be relieved, and that is short of room as soon as its arcs grow by a twentieth. It was not built.
+**Why it stays.** Pleading beyond an offer would help only between those two shares. The peer would have to widen its offer on the voters' word, and would be short of room as soon as its arcs grew by a twentieth.
+That changes who may be seated, so it needs the model and the searching liar. It was not built.
 
 **What changed.** Nothing said what was wrong: `status` was silent, and `health` counts an arc with two of 19 voters down as healthy. Now each voter's `status` warns once a seat has had no candidate for a minute, and `health` counts the arcs that serve with voters down. Both say what to do.
 
-**Tests.** `TestVotersWarnOfASeatThatNoPeerHasRoomFor`, `TestHealthFollowsARingDown`.
+**Tests.** `TestADeadVoterGivesWayToAPeerThatItsArcsJustFit` is marked: two arcs would take 85% of the only spare peer's budget, and one keeps its dead voter. At 65% neither does.
+The warnings have `TestVotersWarnOfASeatThatNoPeerHasRoomFor`, `TestHealthFollowsARingDown`.

@@ -1,5 +1,11 @@
 # R515: after an abandoned change of council, a sitting steward admitted nobody
 
+**Open.** If a steward's replacement is completed, and published only after the ring has gone on without it, the cards that she signed meanwhile are void. Their holders are `denied` until they are admitted again. Nothing is lost.
+
+**Concerns** stewards.
+
+That is what the fix of the following has left.
+
 **Found by** a tester of the fix of [R511](R511-council-change-undone.md), which caused it.
 
 **Showed.** Ada drafted her own replacement, number 200, and abandoned it. Others completed 101, 102 and 103, and her every `invite` was refused.
@@ -13,5 +19,6 @@ The ring must have answered the same command, so that she sees the draft if it w
 
 **Cost.** One more file, since the second release would refuse a new member in `signed.json`. She cannot admit offline until she signs another checkpoint.
 
-**Limits.** She cannot see a replacement that was completed and has not been published: one whose last signer missed the later checkpoint, or went ahead offline with `--accept-outage`.
-If it is published later, the cards that she signed meanwhile are void, and their holders must be admitted again.
+**What is left.** She cannot see a replacement that was completed and has not been published: one whose last signer missed the later checkpoint, or went ahead offline with `--accept-outage`.
+It keeps only the cards that it lists, and the ring cannot tell her later ones from a thief's. `TestAReplacementThatIsPublishedLateVoidsNoSoundCard` is marked.
+Refusing her for as long as the draft might be published is the first bug again. Having the ring refuse it would let a stolen key outlast its removal.
