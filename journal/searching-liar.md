@@ -67,7 +67,7 @@ peers, in signing a timeout with no term end, which nobody had listed.
 It also crashed the first version of overlapping blocks before that was merged. The last of the four came from changing one field at random, in a game meant for
 something else. No move was written with any of them in mind.
 
-**Not mended:** two lying standbys that answered only half of the voters kept a dead voter seated for 182 s (`seats`, seed 3,579 at 33ee496; 1 in 3,809).
+**Mended later,** as [J49](bugs/J49-lying-standbys-keep-a-dead-voter.md): two lying standbys that answered only half of the voters kept a dead voter seated for 182 s (`seats`, seed 3,579 at 33ee496; 1 in 3,809).
 
 At 33ee496, 9,839 seeds of `agreement` found nothing. With the shrink mended, 6,854 of `copies` found nothing, and nor did 725 of `full-seats`,
 which has five or six liars among 19 voters and up to 19 far accomplices.

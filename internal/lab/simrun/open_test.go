@@ -2,11 +2,13 @@ package simrun_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/lab/report"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
@@ -43,6 +45,28 @@ func TestAnArcSettlesThoughItsMachinesPause(t *testing.T) {
 		"data": [{"name": "m", "kind": "value", "preload": true}],
 		"streams": [{"op": "put", "data": "m", "per_second": 2}],
 		"faults": [{"at": "1s", "kind": "power_loss", "count": 1}]}`, 20, unbroken(t, "settles"))
+}
+
+// Without the pauses, every transfer is answered.
+func TestABusyAccountIsServedThoughItsMachinesPause(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J41") {
+		return
+	}
+	s, err := scenario.Parse([]byte(`{
+		"peers": 19, "warmup": "6s", "duration": "8s", "drain": "1s", "ring": {"arc_peers": 8}, "apps": {"min": 1},`+homeClasses+`
+		"data": [{"name": "a", "kind": "counter", "keys_per_peer": 5, "preload": true, "balance": 10000}],
+		"streams": [{"op": "transfer", "data": "a", "per_second": 150, "one_app": true, "hot": 1}]}`), scenario.Overrides{})
+	require.NoError(t, err)
+	for i := range s.Classes {
+		s.Classes[i].Paused, s.Classes[i].Pause = 0.05, scenario.Duration{Duration: 300 * time.Millisecond}
+	}
+	_, result := simulate(t, s, 1)
+	judged, err := report.New(result)
+	require.NoError(t, err)
+	writes := judged.Windows["all"].All.Write
+	require.Greater(t, writes.Offered, 1000, "set-up")
+	require.GreaterOrEqual(t, float64(writes.Answered), 0.999*float64(writes.Offered), "%v", writes.Outcomes)
 }
 
 func TestACutFailsNoRequestWhoseSuperMajorityIsInReach(t *testing.T) {
