@@ -189,9 +189,11 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | fixed | `TestAnArcSettlesThoughItsMachinesPause` |
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
 | [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
+| [J41](J41-pauses-fail-a-busy-account.md) | a busy account fails on machines that pause | **open** | `TestABusyAccountIsServedThoughItsMachinesPause` |
 | [J45](J45-a-crowds-flood-fails-another-app.md) | a flood from many clients fails another app's writes | **open** | `TestAFloodFromManyClientsStopsNoOtherApp` |
 | [J46](J46-a-reads-locks-outlast-an-outage.md) | a read's locks stay in sound arcs while another is out | **open** | `TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe` |
 | [J47](J47-audits-fail-payments.md) | heavy audits fail some payments | **open** | `TestAuditsFailNoPayment` |
+| [J49](J49-lying-standbys-keep-a-dead-voter.md) | lying standbys kept a dead voter seated | fixed | `TestFourLyingStandbysCannotKeepADeadVoterSeated` |
 | [J51](J51-group-export-beside-deletions.md) | a limited device could not export its group while others saw deletions | fixed | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
 | [J54](J54-faults-that-the-checkers-passed.md) | faults that the checkers passed (also J55, J56 and J57) | fixed | `TestKeysExpire` |
 | [J61](J61-unwanted-receipts-are-sent.md) | large answers that nobody waits for are still sent | **open** | `TestAnswersThatNobodyWaitsForAreTakenBack` |
@@ -556,7 +558,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R512](R512-interrupted-recover.md) | `recover` could not be run again if it was interrupted as it published | fixed | `TestARecoveryThatWasInterruptedAsItPublishedCanBeRunAgain` |
 | [R513](R513-draft-after-an-abandoned-change.md) | a draft that followed an abandoned change of council undid another change | fixed | `TestAChangeOfCouncilOutlastsADraftThatFollowsAnAbandonedOne` |
 | [R514](R514-revocation-overtaken-by-a-raised-threshold.md) | a revocation that overlapped a raised threshold stopped every checkpoint | fixed | `TestARevocationThatARaisedThresholdOvertookCanBeMadeAgain` |
-| [R515](R515-no-admission-after-an-abandoned-change.md) | after an abandoned change of council, a sitting steward admitted nobody | fixed | `TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement` |
+| [R515](R515-no-admission-after-an-abandoned-change.md) | after an abandoned change of council, a sitting steward admitted nobody | **open** | `TestAStewardAdmitsOnceTheRingHasGoneOnWithoutHerReplacement` |
 | [R516](R516-overtaken-recovery-or-ended-key.md) | some overtaken checkpoints kept a steward from signing | fixed | `TestAnOvertakenEndOfAKeyCanBeRepeatedWithAnotherList` |
 | [R520](R520-laggard-behind-pruned-blocks.md) | `recover` halted f + 1 sound survivors and then refused, because one lagged | fixed | `TestPlans` |
 | [R521](R521-checks-first-across-arcs.md) | across arcs, a failed check could be reported as `invalid` | fixed | `TestAResendAgreesThoughEarlierRulesJudgedItFirst` |
@@ -670,7 +672,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R1163](R1163-import-undid-a-payment.md) | an import undid a payment and a removal | fixed | `TestOverwriteUndoesNoPaymentOrRemovalMadeMeanwhile` |
 | [R1164](R1164-typescript-dropped-options.md) | the TypeScript client dropped options | fixed |  |
 | [R1165](R1165-members-ignored-an-idempotency-key.md) | changes of members ignored an Idempotency-Key | fixed | `TestMembersAndAccounts` |
-| [R1190](R1190-a-nearly-full-ring-keeps-dead-voters.md) | a nearly full ring keeps its dead voters | a limit | `TestVotersWarnOfASeatThatNoPeerHasRoomFor` |
+| [R1190](R1190-a-nearly-full-ring-keeps-dead-voters.md) | a nearly full ring keeps its dead voters | **open** | `TestADeadVoterGivesWayToAPeerThatItsArcsJustFit` |
 | [R1200](R1200-waiting-votes-spread-an-outage.md) | waiting votes spread an outage | **open** | `TestAnOutageDoesNotSpreadThroughTheVotesThatWaitBehindItsIntent` |
 | [R1201](R1201-a-silent-leader.md) | a coordinator that sends no shortcuts fails payments | fixed | `TestABusyKeyStillServesIfItsCoordinatorSendsNoShortcuts` |
 | [R1202](R1202-simulated-tcp-outruns-a-downlink.md) | simulated TCP outran a full downlink | fixed | `TestNoNumberOfConnectionsOutrunsADownlink` |
