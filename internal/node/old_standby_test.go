@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/overlay"
@@ -74,7 +73,9 @@ func (h oldStandby) allAged(contacts []*wire.Contact) []*wire.Contact {
 func rebootAfterTheRulesRise(t *testing.T, standbyIsOld bool) {
 	var standby *simring.Peer
 	var risen bool
-	isOld := func(p *simring.Peer) (old, outgrown bool) { return standbyIsOld && p == standby, risen }
+	isOld := func(p *simring.Peer) (old, outgrown bool) {
+		return standbyIsOld && (p == standby || standby == nil), risen
+	}
 	peers := simring.Servers(5)
 	for i := range peers {
 		peers[i].Wrap = func(p *simring.Peer, h host.Host, build func(host.Host) host.Machine) host.Machine {
@@ -88,6 +89,7 @@ func rebootAfterTheRulesRise(t *testing.T, standbyIsOld bool) {
 	w.Run(time.Millisecond)
 	standby = w.Standbys(w.app.Position("k"))[0]
 	voters := w.voters("k")
+	restartAll(voters) // and so upgrade them
 	w.put("k", "saved")
 	risen = w.Await(5*time.Minute, func() bool { return voters[0].Node.Status().Arcs[0].Rules > rulesOfVersion04 })
 	require.True(t, risen, "set-up")
@@ -109,8 +111,5 @@ func TestAnArcServesAfterItsVotersRebootBesideAnUpgradedStandby(t *testing.T) {
 
 func TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FL2") {
-		return
-	}
 	rebootAfterTheRulesRise(t, true)
 }

@@ -16,6 +16,8 @@ type arcState struct {
 	cohort  *lineage.Proved
 	members []wire.Member
 	votes   bool
+	// wantedRules are the cohort's, or newer ones that all of its voters had at the last look.
+	wantedRules uint32
 	// nextLook is when look is due, and fetched when keepUp last acted.
 	nextLook, fetched time.Duration
 
@@ -101,6 +103,7 @@ func succeed(e *env, old *arcState, cohort *lineage.Proved) *arcState {
 // look is one round of the voter's work. It says how soon to look again.
 func (a *arcState) look() time.Duration {
 	now := a.host.Elapsed()
+	a.wantedRules = max(a.cohort.Rules, a.commonRules(a.cohort.Voters))
 	if !a.votes {
 		a.doubtMembers() // so that it has seen an absence for itself, if it gets a vote meanwhile
 		return a.askWatched(now)
@@ -111,7 +114,7 @@ func (a *arcState) look() time.Duration {
 	due := a.viable(v, a.wait.over(a.damping, v, differs, now))
 	split = split && !v.danger
 	if !due {
-		v.report = wire.SeatReport{Rules: a.commonRules(a.cohort.Voters)} // a split or newer rules move no seat, and need no wait
+		v.report = wire.SeatReport{Rules: a.commonRules(a.members)} // a split or newer rules move no seat, and need no wait
 	}
 	v.report.Split = split
 	a.noteNamed(v.report)

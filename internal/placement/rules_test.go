@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,5 +40,35 @@ func TestASplitRaisesNoRulesOverVotersThatCannotRunThem(t *testing.T) {
 		for _, half := range r.arcs {
 			require.EqualValues(t, lineage.Rules+1, half.Rules)
 		}
+	}
+}
+
+func TestAStandbyThatLacksTheNewRulesLosesItsPlaceBeforeTheyRise(t *testing.T) {
+	for _, fate := range []string{"runs on", "has died", "is upgraded too"} {
+		t.Run(fate, func(t *testing.T) {
+			r := newRingWith(t, wire.Settings{Voters: 4, Standbys: 2, ArcPeers: 1000}, 1, 8, 0)
+			r.Run(time.Minute)
+			before := r.arcs[0].Cohort.Cohort
+			old, upgraded := r.byID[before.Standbys[0].ID], before.Standbys[1]
+			upgrade := func(p *testPeer) {
+				contact := *p.contact
+				contact.Rules = lineage.Rules + 1
+				p.contact = p.sign(contact)
+			}
+			for _, m := range append(slices.Clone(before.Voters), upgraded) {
+				upgrade(r.byID[m.ID])
+			}
+			standbys := []wire.Member{upgraded}
+			switch fate {
+			case "has died":
+				old.machine.Kill()
+			case "is upgraded too":
+				upgrade(old)
+				standbys = before.Standbys
+			}
+			require.True(t, r.RunUntil(time.Minute, func() bool { return r.arcs[0].Rules > lineage.Rules }))
+			require.Equal(t, standbys, r.arcs[0].Standbys, "and no old stranger has taken its place")
+			require.Equal(t, before.Voters, r.arcs[0].Voters)
+		})
 	}
 }

@@ -1,23 +1,24 @@
-# FL2: a standby of version 0.4 keeps an arc out after its voters reboot
-
-**Open.** If most of an arc's voters reboot after its rules have risen to 7, and one of its standbys still runs version 0.4, the arc refuses everything though every peer runs. It serves again once that standby is upgraded, and the voters' `status` names it. Nothing is lost.
-
-**Concerns** stewards.
+# FL2: a standby of version 0.4 kept an arc out after its voters rebooted
 
 **Found by** a tester of peers, on real processes.
 
 **Showed.** Four voters were upgraded one at a time, and their standby was not. After they rebooted, the arc was out for the 75 s that it was watched, in 3 runs of 3. It served within 2 s of the standby's upgrade.
 
-**Cause.** The rules rise once the voters have them. The old standby gives its copy up, but stays a member. Voters that doubt their disks [wait for every member](../waiting-after-a-power-cut.md) to show its highest certificate, or to say that it has no copy (`Roll.Open`).
+**Cause.** The rules rose once the voters had them. The old standby gave its copy up, but stayed a member. Voters that doubt their disks [wait for every member](../waiting-after-a-power-cut.md) to show its highest certificate, or to say that it has no copy.
 With no replica the standby answers no probe, and version 0.4 says only that it has not halted.
 
-**To try.** Either changes who is seated or who must vouch, so it needs its model and the searching liar first. Neither was built.
+**Fix.** A voter reports newer rules only once every member's signed contact names them. When all the voters' do, it reports a standby with older ones as unwilling, and invites no such stranger.
+So one handoff drops the old standbys, and the next raises the rules. How a cohort follows from the reports is unchanged, and so is the wait.
 
-| Fix | What to check |
+| Not taken | Why not |
 |---|---|
-| Leave standbys that lack the new rules out of the cohort that raises them | The old rules compute that cohort, so it may take a second handoff, with a gap before it |
-| Take "not halted" as the whole word of a member whose signed contact names older rules than the cohort's | A peer that was put back on 0.4 keeps its copy, and may have the last of a saved write. `models/lapse.pml` has no such member |
+| Drop the standbys in the handoff that raises the rules | Each fact is counted apart, so one lying report could raise the rules and keep the standby |
+| Take "not halted" as the whole word of a member with older rules | A peer that was put back on 0.4 keeps its copy, and may have the last of a saved write |
 
-The first is the safer, since it leaves the wait as it is.
+**Tests.** `TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules` and `TestAStandbyThatLacksTheNewRulesLosesItsPlaceBeforeTheyRise` failed before. The first one's standby had sent one contact with the new rules before it played an old one; now all peers begin as old.
+`models/rules.pml` holds, and refutes three weaker rules. On real processes with a standby of 0.4, the arc was out for the 60 s that it was watched, and with the fix served within 2 s.
 
-**Test.** `TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules`, marked. Its standby is this release's, and sends only what one of 0.4 would. `TestAnArcServesAfterItsVotersRebootBesideAnUpgradedStandby` is its control.
+**Cost.** With an old standby, the rules rise about 15 s later, after one more handoff. A dead standby whose contact no voter has delays them until it loses its place.
+A lying standby can hold them back by showing voters different contacts or none, as a lying voter always could.
+
+**Left.** A member that is put back on 0.4 is waited for like any silent one, until it has lost its place.
