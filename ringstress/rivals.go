@@ -4,7 +4,9 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternfield/ringcohort"
@@ -13,6 +15,7 @@ import (
 // These give one arc two sets of peers that could each take themselves for its cohort.
 func init() {
 	scenarios["tworecoveries"] = func(*flag.FlagSet) func() bool { return twoRecoveries }
+	scenarios["missedrecovery"] = func(*flag.FlagSet) func() bool { return missedRecovery }
 	scenarios["former"] = func(flags *flag.FlagSet) func() bool {
 		known := flags.Int("known", 4, "of the four successors, how many run already when the backups are made")
 		return func() bool { return formerCohort(*known) }
@@ -116,6 +119,73 @@ func twoRecoveries() bool {
 	each(first, func(p *peer) { r.start(p) })
 	l.tour(r, v, r.live(), 30*time.Second)
 	l.readBack(r, v)
+	return v.print()
+}
+
+// missedRecovery completes a revocation on one side of a cut, while a recovery with a lower number waits on the other for its
+// last signature. Once that is given and the cut heals, the clients that had the revocation must be served too.
+func missedRecovery() bool {
+	r, v := newRing("missedrecovery", shape{peers: 7, cohort: 7, arcPeers: 64, hosts: true}), verdicts{}
+	defer r.close()
+	near, far, nearDesk, farDesk := r.live()[:4], r.live()[4:], r.newHost(true), r.newHost(true)
+	on := func(desk *host, peers []*peer) func(status int, line string) {
+		var via []string
+		for _, p := range peers {
+			via = append(via, p.addr)
+		}
+		return func(want int, line string) {
+			out, status := r.command(desk, 2*time.Minute, append(strings.Fields(line), "--via", strings.Join(via, ","))...)
+			v.check("stewards_commands_work", status == want, "%s ends with status %d: %s", line, status, out)
+		}
+	}
+	onNear, onFar := on(nearDesk, near), on(farDesk, far)
+	sh(r.bin, "keygen", "steward", "--out", r.dir+"/bo")
+	sh(r.bin, "keygen", "steward", "--out", r.dir+"/cy")
+	onNear(0, "checkpoint --council steward,bo,cy --threshold 2 --steward steward --out council.json")
+	onNear(0, "sign council.json --steward bo")
+	onNear(0, "sign council.json --steward cy")
+	leaked := r.newApp("leaked")
+
+	// The gateway is behind the cut, where only a process on its own host can call it.
+	gateway := spawn(r.dir+"/gateway.log", farDesk.wrap(r.bin, "gateway", "--app", r.app, "--listen", "127.0.0.1:7380", "--token", token)...)
+	defer gateway.kill()
+	overHTTP := func(method string) string {
+		const call = `exec 3<>/dev/tcp/127.0.0.1/7380; printf '%s /v1/keys/k HTTP/1.0\r\nHost: 127.0.0.1:7380\r\nAuthorization: Bearer %s\r\nContent-Length: 5\r\n\r\nsaved' "$0" "$1" >&3; cat <&3`
+		argv := farDesk.wrap("timeout", "30", "bash", "-ec", call, method, token)
+		answer, _ := exec.Command(argv[0], argv[1:]...).Output()
+		return string(answer)
+	}
+	_, saved := until(time.Minute, func() bool { return strings.HasPrefix(overHTTP("PUT"), "HTTP/1.0 204") })
+	v.check("serves_again", saved, "the gateway, before the cut")
+
+	nearSide, farSide := append(hostsOf(near), nearDesk), append(hostsOf(far), farDesk)
+	r.filter(drop(nearSide, farSide), drop(farSide, nearSide))
+	onNear(0, "recover * --steward steward --timeout 3s")
+	onNear(0, "recover order.json --steward bo --timeout 3s --out recovery.json")
+	onFar(0, "revoke "+leaked+" --steward bo --out revocation.json")
+	onFar(75, "sign revocation.json --steward cy") // it is in force, though the arc cannot confirm it
+	onFar(0, "invite app newer --steward cy --out newer.json")
+	v.check("linearizable", !strings.HasSuffix(overHTTP("GET"), "\r\n\r\nsaved"), "the gateway was served by three voters of seven")
+	onNear(0, "sign recovery.json --steward steward")
+	r.filter()
+
+	gives := func(want, line string) func() bool {
+		return func() bool {
+			out, status := r.command(&host{}, time.Minute, strings.Fields(line)...)
+			return status == 0 && strings.HasPrefix(out, want)
+		}
+	}
+	deadline := now() + 70*time.Second
+	for client, served := range map[string]func() bool{
+		"the gateway":                      func() bool { return strings.HasSuffix(overHTTP("GET"), "\r\n\r\nsaved") },
+		"a command":                        gives("saved", "get k --app app.json"),
+		"a command that remembers nothing": gives("saved", "get k --app app.json --remember off"),
+		"a new app":                        gives("", "put k v --app newer.json"),
+	} {
+		_, ok := until(deadline-now(), served)
+		v.check("serves_again", ok, "%s, 70 s after the cut healed", client)
+	}
+	v.check("no_crashes", r.crashes == nil, "%v", r.crashes)
 	return v.print()
 }
 

@@ -11,3 +11,5 @@
 **Test.** `TestClientsLearnOfARecoveryWithALowerNumberThanTheirCheckpoint`.
 
 **Cost.** One more round trip, in that case only.
+
+The tester's script now stops in its set-up: it wants status 0 from a revocation that the arc cannot confirm, which rightly gives 75. The trial `missedrecovery` of ringstress has the same steps, clients and bound, and wants 75 there.

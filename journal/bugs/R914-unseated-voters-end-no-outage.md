@@ -17,3 +17,6 @@ More than f of the cohort in office are dead, so letting the returned voters cou
 | The same, and also need 11 of the other 15, or 4 of the other 5 | It is safe, and would end both outages. But clients and peers of version 0.4 check certificates by the voters' keys, so they would refuse that arc's lineage |
 
 **Test.** `TestAnArcServesOnceTheVotersThatCopiersReplacedAreBack`, marked. `TestVotersThatCopiersReplacedAreNoHelpOnceThoseDie` shows that a recovery keeps the saved write.
+
+**On real processes** it still shows, in 4 runs of the 4 that came as far as the second storm. The tester's script often does not, since its newcomers are not seated within 90 s.
+A newcomer offers to take a seat only while its copy gains, and only whole pieces count. At 1 Mbit/s its first value of 1 MB came after 45 to 60 s, and the seats changed after 60 and 80. With values of 100 kB both were seated within 30 s, in 3 runs of 3.
