@@ -108,12 +108,15 @@ func (s service) start(ctx context.Context) error {
 			return fmt.Errorf("systemctl %s: %w: %s", words[0], err, said)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, 6*admitPatience)
-	defer cancel()
-	for ; ctx.Err() == nil; time.Sleep(admitPatience / 50) {
+	// A busy machine can take minutes to open a store, so only the service's end is a failure.
+	fmt.Println("Waiting for the peer to answer. If this is interrupted, the service goes on.")
+	for ; ctx.Err() == nil; time.Sleep(admitPatience / 20) {
 		if status, err := s.home.Status(ctx); err == nil {
 			fmt.Printf("Peer %.8s is running, and starts with the machine. To see it: sudo ringcohort status --home %s\n", status.ID, s.home)
 			return nil
+		}
+		if exec.CommandContext(ctx, "systemctl", "is-active", unitName).Run() != nil {
+			break
 		}
 	}
 	return errors.New("the service was started, but the peer does not answer: see `journalctl -u ringcohort`")

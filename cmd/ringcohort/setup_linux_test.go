@@ -83,3 +83,32 @@ func TestSetupInstallsAndStartsTheService(test *testing.T) {
 	_, err := exec.LookPath(filepath.Join(root, contrib.Program))
 	require.NoError(t, err)
 }
+
+// packagedService is a service whose peer is not running. Its systemctl answers is-active by a line of shell.
+func packagedService(t *testing.T, isActive string) (service, *peertest.Ring) {
+	ring, root := peertest.Start(t, peertest.Config{}), t.TempDir()
+	require.NoError(t, ring.Stop(0))
+	units := filepath.Join(root, "usr/lib/systemd/system")
+	require.NoError(t, os.MkdirAll(units, 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(units, unitName), nil, 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "systemctl"), []byte("#!/bin/sh\n[ $1 != is-active ] || "+isActive+"\n"), 0o755))
+	t.Setenv("PATH", root)
+	return service{root, peer.Home(filepath.Join(ring.Dir, "peers/00"))}, ring
+}
+
+func TestSetupWaitsForAPeerThatIsSlowToStart(t *testing.T) {
+	s, ring := packagedService(t, `echo >>"$0.asked"`)
+	done := make(chan error, 1)
+	go func() { done <- s.start(t.Context()) }()
+	require.Eventually(t, func() bool {
+		asked, _ := os.ReadFile(filepath.Join(s.root, "systemctl.asked"))
+		return len(asked) >= 3
+	}, time.Minute, thinkTime, "it goes by the service's state")
+	require.NoError(t, ring.Restart(0))
+	require.NoError(t, <-done)
+}
+
+func TestSetupDoesNotWaitForAServiceThatHasFailed(t *testing.T) {
+	s, _ := packagedService(t, "exit 3")
+	require.ErrorContains(t, s.start(t.Context()), "journalctl")
+}
