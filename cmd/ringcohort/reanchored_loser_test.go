@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/jsonfile"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/steward"
 )
 
@@ -51,4 +53,28 @@ func TestReanchoringDoesNotUnseatARecoveryThatServes(test *testing.T) {
 	t.run("put k later%s%s", app, winner)
 	t.refused("publish --steward steward --via "+loser, "would unseat another recovery")
 	require.Equal(t, "later", strings.TrimSpace(t.run("get k%s%s", app, loser)))
+}
+
+// One voter misses a handoff. So its recovery has a lower epoch than that of the others, whose holders are then lost.
+func TestARecoveryIsAnchoredAgainAfterARivalOfAHigherEpochIsLost(test *testing.T) {
+	test.Parallel()
+	if openbug.Fails(test, "K1") {
+		return
+	}
+	ring := peertest.Start(test, peertest.Config{Peers: 8, Voters: 8, Depth: new(uint8(0)), LastSeatFirst: true})
+	t := governed{terminal{test, ring.Dir}, ring}
+	t.eitherOfTwo()
+	t.run("put k before --app app.json --timeout 30s")
+	kept, lost := t.Peers[0].Addr, t.Peers[1].Addr
+	require.NoError(t, t.Stop(0))
+	t.run("leave --home %s", t.Peers[7].Home)
+	t.only(1, 2, 3, 4)
+	t.run("recover * --steward steward --accept-loss --timeout 2s --via %s", lost)
+	t.only(0)
+	t.writeOff("bo --via "+kept, 1, 2, 3, 4, 5, 6, 7)
+	t.run("recover * --steward bo --accept-loss --timeout 2s --via %s", kept)
+	t.run("put k saved --app app.json --remember off --timeout 30s --via %s", kept)
+	t.try("publish --steward steward --timeout 2s --via %s", kept)
+	t.run("checkpoint --reanchor --accept-loss --steward bo --timeout 2s --via %s", kept)
+	require.Contains(t, t.run("get k --app app.json --remember off --timeout 30s --via %s", kept), "saved")
 }

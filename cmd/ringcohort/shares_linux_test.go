@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/peer"
 )
 
@@ -162,13 +163,29 @@ func TestAPeerRunsOnSharesAndInContainersOrSaysWhatToDo(test *testing.T) {
 	refusing("fdatasync", "EINVAL").refuses(t, "peer --home home", "move it to a local disk")
 }
 
-// The test's own program will not do, since under the race detector it needs terabytes of addresses.
+// The test's own program will not do under a limit, since with the race detector it needs terabytes of addresses.
+func buildPlainProgram(t *testing.T) string {
+	program := filepath.Join(t.TempDir(), "ringcohort")
+	out, err := exec.Command("go", "build", "-buildvcs=false", "-o", program, ".").CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	return program
+}
+
+func TestTheProgramStartsUnderEveryLimitOnAddressesAboveAGigabyte(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "R664") {
+		return
+	}
+	program := buildPlainProgram(t)
+	for mib := 1024; mib <= 1536; mib += 16 {
+		out, err := exec.Command("bash", "-c", fmt.Sprint("ulimit -v ", mib<<10, `; exec "$0" --help`), program).CombinedOutput()
+		require.NoError(t, err, "under %d MiB: %.100s", mib, out)
+	}
+}
+
 func TestAPeerCopiesItsArcsUnderEachLimitThatTheManualNames(test *testing.T) {
 	test.Parallel()
-	program := filepath.Join(test.TempDir(), "ringcohort")
-	out, err := exec.Command("go", "build", "-buildvcs=false", "-o", program, ".").CombinedOutput()
-	require.NoError(test, err, "%s", out)
-	ring := newTrial(test, 4)
+	program, ring := buildPlainProgram(test), newTrial(test, 4)
 	t := ring.terminal
 	const values = 8
 	for i := range values {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 )
 
 // tiedHome has a store that notices copies, and a place for its backup.
@@ -163,4 +164,15 @@ func TestAPowerCutOnBtrfsFeignsNoCopy(t *testing.T) {
 	}
 	require.Equal(t, birth(300, 1e9), birth(300, 0))
 	require.NotEqual(t, birth(300, 1e9), birth(301, 2e9), "a copy")
+}
+
+// An overlay passes on what btrfs says, and does not name it.
+func TestAPowerCutOnBtrfsFeignsNoCopyInAContainersLayer(t *testing.T) {
+	if openbug.Fails(t, "R730") {
+		return
+	}
+	birth := func(born int64) uint64 {
+		return birthOn(unix.OVERLAYFS_SUPER_MAGIC, &unix.Statx_t{Mask: unix.STATX_BTIME | unix.STATX_INO, Ino: 300, Btime: unix.StatxTimestamp{Sec: born}})
+	}
+	require.Equal(t, birth(1e9), birth(0))
 }

@@ -1,5 +1,9 @@
 # K1: one stale or lying holder got an arc anchored out of reach
 
+**Open.** If an arc was recovered twice, and the recovery with the higher epoch then loses all of its holders, neither `checkpoint --reanchor` nor `recover` brings the other back. The arc stays out, though its holders run.
+
+**Concerns** stewards.
+
 **Showed.** `checkpoint` exited 0 after one holder gave a true lineage from a month before. New clients then got `unavailable` for good, and no command could find the arc.
 
 **Cause.** The survey believed the first member that said it held the arc. Honest holders had skipped the links of that age, and the checkpoint retired the anchor that they did have a path from.
@@ -13,3 +17,6 @@ the last 16 in `superseded.json`, and `--from` takes one out of any card, app fi
 **Tests.** `TestOneLiarCannotHaveAnArcAnchoredOutOfReach`, `TestOneStaleHolderCannotHaveAnArcAnchoredOutOfReach`, `TestAnArcThatIsOutOfReachIsAnchoredAgain`.
 
 **Cost and limits.** A checkpoint costs each arc one block. An offline signer cannot tell that a drafter surveyed honestly; the last signer checks if she is online. Re-anchoring needs some file with the checkpoint that holders do have a path from, and cannot move an anchor to a lower epoch.
+
+**Still open.** `TestARecoveryIsAnchoredAgainAfterARivalOfAHigherEpochIsLost`, marked, shows the last of those. Checkpoints merge by taking the later anchor, so a lower one would not hold.
+To try: let `recover` make a new generation from a cohort that an earlier checkpoint proves. That changes what survivors accept, so it needs `models/recovery.pml` first.

@@ -28,3 +28,6 @@ The store now syncs before it answers unless it has within a second, which costs
 The wait also caused [R490](R490-hung-peer-cannot-leave.md).
 
 The limit above is not listed as a known issue: with f voters dead, the standby's death is one more than a cohort can bear, whether it comes just before its seat or just after.
+
+That was tried again, with the standby killed between its answer and its seat. The arc serves again as soon as either it or the dead voter is back, with the saved write (`TestAnArcServesAgainAfterALeaversSuccessorDiedAsItWasSeated`).
+Refusing a handoff that leaves no fault to spare would not help: the leaver's cohort has none either. What [R499](R499-wiped-peer-leaves-unheard.md) left is fixed by KN14.

@@ -1,6 +1,10 @@
 # R664: a peer crashed under `ulimit -v`
 
-**Fixed.** Built with cgo, as `go install` builds it, a peer died at once under `ulimit -v 1048576`.
+**Open.** Under a `ulimit -v` below 1 GiB, or from about 1.15 to 1.4 GiB, the program can die at its start or under load. Allow it 2.3 GB, or set no such limit.
+
+**Concerns** volunteers.
+
+**Showed.** Built with cgo, as `go install` builds it, a peer died at once under `ulimit -v 1048576`.
 
 **Causes.** glibc gives threads arenas of 64 MiB and stacks of 8 MiB. And the budget counted the whole limit, though Go reserves 0.7 GB of it, or 1.2 GB where it can.
 
@@ -20,4 +24,4 @@ A control group's limit was not tried. It counts only resident memory, as instal
 
 **Test.** `TestAPeerCopiesItsArcsUnderEachLimitThatTheManualNames`.
 
-**Limit.** Go takes its reserve before any of the program runs. Under a `ulimit -v` below 1 GiB, or from about 1.2 to 1.4 GiB, it leaves a peer too little.
+**Still open.** Go takes its reserve before any of the program runs, so it cannot even refuse to start. `TestTheProgramStartsUnderEveryLimitOnAddressesAboveAGigabyte`, marked, first fails at 1,184 MiB. A fix needs a change to Go's runtime, or a launcher.

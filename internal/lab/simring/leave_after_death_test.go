@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -136,4 +137,33 @@ func TestAPeerWhoseOwnDiskHangsCanLeave(t *testing.T) {
 	leaver.Leave()
 	require.True(t, w.Await(20*time.Second, func() bool { return len(stays.Node.Status().Arcs[0].Voters) == 3 }), "it is still seated")
 	require.NoError(t, w.app.Put("k", "saved"))
+}
+
+// Its seat would have been the second that is silent, whenever it had died. That stops the arc, but only until either is back.
+func TestAnArcServesAgainAfterALeaversSuccessorDiedAsItWasSeated(t *testing.T) {
+	t.Parallel()
+	for _, back := range []string{"the voter", "the successor"} {
+		t.Run(back, func(t *testing.T) {
+			w := newHonestRing(t, simring.Config{Peers: simring.Servers(5), Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 1000}})
+			require.NoError(t, w.app.Put("k", "saved"))
+			w.Run(time.Minute)
+			successor, dead, leaver := w.Standbys(0)[0], w.followers()[0], w.followers()[1]
+			w.Filter(func(_, _ *sim.Host, m wire.Message) bool {
+				if _, polled := m.(*wire.Poll); polled && successor.Up() {
+					w.After(0, successor.Kill)
+				}
+				return true
+			})
+			dead.Kill()
+			leaver.Leave()
+			w.Run(2 * time.Minute)
+			require.Equal(t, 2, w.seated(0, successor, dead), "set-up")
+			w.Filter(nil)
+			map[string]*simring.Peer{"the voter": dead, "the successor": successor}[back].Restart()
+			require.NoError(t, w.serves("other", time.Minute))
+			got, err := w.app.Get("k")
+			require.NoError(t, err)
+			require.Equal(t, "saved", string(got.Value))
+		})
+	}
 }

@@ -92,3 +92,24 @@ func TestAPhoneTakesADeadOnesSeatBesideAPublicVoterThatOffersNothing(t *testing.
 	phone := w.Join(simring.PeerConfig{NAT: true})
 	require.True(t, w.Await(2*time.Minute, func() bool { return w.seated(0, phone) == 1 }))
 }
+
+// The newcomers live, but their copies need 200 s.
+func TestAnArcWaitsForNoCopyOnceTheVotersThatCopiersReplacedAreBack(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J27") {
+		return
+	}
+	w := newHonestRing(t, simring.Config{Peers: simring.Servers(7), Settings: wire.Settings{Voters: 7, ArcPeers: 1000}, DeclaredBytes: 25e6})
+	require.NoError(t, w.app.Put("k", "saved"))
+	first := w.Peers[:2]
+	for _, p := range first {
+		p.Kill()
+		w.Join(simring.PeerConfig{Link: homeLink(1)})
+	}
+	w.Run(time.Minute)
+	w.Peers[2].Kill()
+	for _, p := range first {
+		p.Restart()
+	}
+	require.NoError(t, w.serves("k", time.Minute))
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lab/check"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 	"github.com/lanternfield/ringcohort/internal/lab/simrun"
 )
@@ -39,4 +40,23 @@ func TestACutDoesNotOverloadARingWithLittleCPUToSpare(t *testing.T) {
 	t.Logf("%+v, with %v of CPU", cut, run.Ring.CPU())
 	require.GreaterOrEqual(t, float64(cut.Answered), 0.95*float64(cut.Servable))
 	require.LessOrEqual(t, cut.RecoveredS, 10.0)
+}
+
+// With eight cores it keeps every promise. With one it need not answer all, but each arc should answer something.
+func TestARingWithFarTooLittleCPUAnswersWhatItCan(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J24") {
+		return
+	}
+	s, err := scenario.Parse([]byte(`{
+		"seed": 1, "peers": 40, "warmup": "16s", "duration": "10s", "apps": {"min": 8},`+homeClasses+`
+		"data": [{"name": "m", "kind": "value", "keys_per_peer": 10, "preload": true},
+		         {"name": "a", "kind": "counter", "keys_per_peer": 5, "preload": true, "balance": 10000}],
+		"streams": [{"op": "get", "data": "m", "per_peer": 3, "zipf": 0.99}, {"op": "cas", "data": "m", "per_peer": 0.4, "zipf": 0.99},
+		            {"op": "transfer", "data": "a", "per_peer": 0.2, "zipf": 0.99}]}`), scenario.Overrides{})
+	require.NoError(t, err)
+	_, result := simulateWith(t, s, simrun.Options{Workers: 1, Cores: 1})
+	verdict, err := check.Run(result)
+	require.NoError(t, err)
+	unbroken(t, "serves")(verdict)
 }

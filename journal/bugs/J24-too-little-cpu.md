@@ -1,0 +1,14 @@
+# J24: a ring with far too little CPU answers almost nothing
+
+**Open.** If many peers share a machine that has far less CPU than they need, their arcs can leave some apps with no answer at all for tens of seconds. Nothing saved is lost.
+
+**Concerns** volunteers.
+
+**Found by** the author of the work on [busy hosts](../busy-hosts.md), on real peers and in the simulator.
+
+**Showed.** There, 32 to 45% of writes went unanswered with a third of the cores that the ring needed. It still shows: on one simulated core, 40 peers in 4 arcs break `serves` 29 times in a run of 20 s, from the preload on. On eight they keep every promise.
+
+**Cause.** Not traced further. One arc alone does not collapse: 19 voters on one core saved all of 500 writes a second, and about 560 a second when sent 1,000 or 2,500, with no change of coordinator.
+Three fixes were tried for the shared case, and [none helped](../busy-hosts.md#what-failed).
+
+**Test.** `TestARingWithFarTooLittleCPUAnswersWhatItCan`, marked.
