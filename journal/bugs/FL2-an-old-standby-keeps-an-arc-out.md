@@ -16,7 +16,8 @@ So one handoff drops the old standbys, and the next raises the rules. How a coho
 | Take "not halted" as the whole word of a member with older rules | A peer that was put back on 0.4 keeps its copy, and may have the last of a saved write |
 
 **Tests.** `TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules` and `TestAStandbyThatLacksTheNewRulesLosesItsPlaceBeforeTheyRise` failed before. The first one's standby had sent one contact with the new rules before it played an old one; now all peers begin as old.
-`models/rules.pml` holds, and refutes three weaker rules. On real processes with a standby of 0.4, the arc was out for the 60 s that it was watched, and with the fix served within 2 s.
+`models/rules.pml` holds, and refutes three weaker rules. The searching liar found nothing in 546 seeds of `seats`, 126 of `full-seats`, 91 of `vacancies`, 74 of `busy-seats` and 735 of `copies`. Its liars misstate their rules, but its honest peers all have the newest.
+On real processes with a standby of 0.4, the arc was out for the 60 s that it was watched, and with the fix served within 2 s.
 
 **Cost.** With an old standby, the rules rise about 15 s later, after one more handoff. A dead standby whose contact no voter has delays them until it loses its place.
 A lying standby can hold them back by showing voters different contacts or none, as a lying voter always could.

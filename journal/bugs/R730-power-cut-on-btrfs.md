@@ -4,7 +4,7 @@
 
 **Concerns** volunteers.
 
-**Found by** reading [K3](K3-old-disks.md)'s fix beside the kernel's source, and was never released. One cut at more than f such voters would have stopped their arc until the stewards recovered it.
+**Found by** reading [K3](K3-old-disks.md)'s fix beside the kernel's source. Outside containers it was fixed before any release. One cut at more than f such voters would have stopped their arc until the stewards recovered it.
 
 **Cause.** btrfs syncs a file through a log, and `fill_inode_item` in `fs/btrfs/tree-log.c` left the birth time out of it until the change "btrfs: populate otime when logging an inode item".
 A file that is younger than the last commit, by default up to 30 s, so comes back with another. A busy peer makes its mark anew every minute.
