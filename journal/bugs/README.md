@@ -128,7 +128,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FK1](FK1-laggards-kept-a-dead-voter-seated.md) | newcomers that lagged kept a dead voter seated | fixed | `TestNewcomersThatLagKeepNoDeadVoterSeated` |
 | [FK2](FK2-a-copy-took-a-full-disks-last-room.md) | a voter on a full disk exited, and did so at each start | fixed | `TestAReplacementWaitsAtTheDisksEndThoughItsArcDoesNotGrow` |
 | [FL1](FL1-three-ways-round-the-wait.md) | three ways round the wait after every disk went back | fixed | `TestASecondSnapshotIsKnownToBeOldThoughItIsNewerThanTheFirst` |
-| [FL2](FL2-an-old-standby-keeps-an-arc-out.md) | a standby of version 0.4 keeps an arc out after its voters reboot | **open** | `TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules` |
+| [FL2](FL2-an-old-standby-keeps-an-arc-out.md) | a standby of version 0.4 kept an arc out after its voters rebooted | fixed | `TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules` |
 | [FL3](FL3-restored-homes-asked-for-the-wrong-remedy.md) | homes that were all copied back asked for a remedy that does not work | fixed | `TestRestoredHomesAskForARecoveryAndNotAnAcceptedOutage` |
 | [FL4](FL4-a-voter-exited-on-a-full-btrfs-disk.md) | a voter still exited when snapshots filled its btrfs disk | fixed | `TestAWriteThatIsToldToTryAgainGoesOnWhereItStopped` |
 | [FM1](FM1-a-restore-in-a-full-arc-never-ended.md) | a restore never ended in an arc that the app's own junk had filled | fixed, with a limit | `TestAnImportThatMayNotFinishDropsNothing` |
@@ -181,11 +181,14 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J19](J19-old-clients-had-no-budget.md) | old clients were answered outside any budget | fixed | `TestOldClientsTogetherGetATwentiethOfAPeersTime` |
 | [J20](J20-a-backup-device-holds-writes.md) | a backup device can hold its app's writes back | **open** | `TestABackupDeviceCannotHoldItsAppsWritesBackForGood` |
 | [J23](J23-a-crowd-of-first-contacts.md) | a crowd of first contacts stops arcs on slow lines | **open** | `TestACrowdOfFirstContactsStopsNoArc` |
+| [J24](J24-too-little-cpu.md) | a ring with far too little CPU answers almost nothing | **open** | `TestARingWithFarTooLittleCPUAnswersWhatItCan` |
+| [J27](J27-an-arc-waits-for-a-copy.md) | an arc waits for a newcomer's copy, though its old voters are back | **open** | `TestAnArcWaitsForNoCopyOnceTheVotersThatCopiersReplacedAreBack` |
 | [J28](J28-an-app-with-no-room-was-never-refused.md) | an app with no room for a refusal's mark got no verdict | **open** | `TestAWriteThatAnArcFarAheadDatedIsWithdrawnWithoutThatArc` |
 | [J30](J30-halts-and-seats-nobody.md) | `recover` halted survivors of which none could coordinate | fixed | `TestRecoverHaltsNobodyIfNoSurvivorCouldCoordinate` |
 | [J32](J32-a-learner-advised-recovery.md) | a learner that had missed handoffs advised `recover` | fixed | `TestALearnerWhoseVotersHaveAllLeftAdvisesNoRecovery` |
 | [J34](J34-an-ended-era-stopped-writes.md) | an era that had ended stopped a client's writes across arcs | fixed | `TestAnEraThatHasEndedStopsNoWriteWithAnArcThatIsAhead` |
 | [J35](J35-faults-in-the-middle-of-opening.md) | a fault in the middle of opening left work running | fixed | `TestAPausedHoldingThatFaultsAsItReopensMakesOneCopy` |
+| [J37](J37-setup-gave-up-on-a-slow-peer.md) | `setup` gave up on a peer that was slow to start | fixed | `TestSetupWaitsForAPeerThatIsSlowToStart` |
 | [J38](J38-pauses-break-settles.md) | `settles` breaks on machines that pause (also CO1) | fixed | `TestAnArcSettlesThoughItsMachinesPause` |
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
 | [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
@@ -197,7 +200,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J51](J51-group-export-beside-deletions.md) | a limited device could not export its group while others saw deletions | fixed | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
 | [J54](J54-faults-that-the-checkers-passed.md) | faults that the checkers passed (also J55, J56 and J57) | fixed | `TestKeysExpire` |
 | [J61](J61-unwanted-receipts-are-sent.md) | large answers that nobody waits for are still sent | **open** | `TestAnswersThatNobodyWaitsForAreTakenBack` |
-| [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | fixed | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
+| [K1](K1-stale-anchor.md) | one stale or lying holder got an arc anchored out of reach | **open** | `TestOneLiarCannotHaveAnArcAnchoredOutOfReach` |
 | [K2](K2-late-drafts.md) | a draft that was signed late, or on a fast clock, stranded its arc | fixed | `TestADraftThatIsSignedLateLeavesItsArcProvable` |
 | [K3](K3-old-disks.md) | restored homes outvoted the holders that had the saved writes | **open** | `TestAnArcWhoseHomesAreAllRestoredRefusesUntilItIsRecovered` |
 | [K4](K4-recovery-forgets-lost-writes.md) | a recovery made peers forget that they had lost writes | fixed | `TestRestoredDataIsNotTrustedAgainAfterARecovery` |
@@ -544,7 +547,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R474](R474-a-restart-recalls-a-spare.md) | a peer that shed an arc comes back at its restart, with no voter lost | fixed | `TestARestartBringsBackNoPeerThatShedTheArcThoughItHasASpare` |
 | [R480](R480-missed-parcel.md) | a voter that lacks a parcel stayed behind until it had asked every other voter | fixed | `TestAVoterThatMissedAParcelGetsItsBlockSoon` |
 | [R490](R490-hung-peer-cannot-leave.md) | a peer whose own disk hung could not leave | fixed | `TestAPeerWhoseOwnDiskHangsCanLeave` |
-| [R491](R491-status-of-a-hung-peer.md) | `status` did not name a hung disk once the peer had stopped on it | fixed | `TestStatusNamesAHungDiskThoughTheLoopWaitsForIt` |
+| [R491](R491-status-of-a-hung-peer.md) | `status` did not name a hung disk once the peer had stopped on it | **open** | `TestStatusNamesAHungDiskThoughTheLoopWaitsForIt` |
 | [R492](R492-late-writes-of-an-import.md) | an interrupted import's late writes cut lists short after its rerun had ended | fixed | `TestAnInterruptedImportsLateWritesUndoNothingAfterItsRerun` |
 | [R493](R493-read-before-repeating.md) | a read missed a write of unknown outcome, which then applied | fixed, with a limit | `TestAReadShowsWhatBecameOfAWriteOfUnknownOutcome` |
 | [R494](R494-del-of-a-busy-key.md) | Redis `DEL` of a busy key got `UNAVAILABLE` | fixed | `TestAKeyThatOthersKeepWritingCanBeDeleted` |
@@ -582,7 +585,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R661](R661-refused-writes-on-a-busy-machine.md) | refused writes could use up a full disk on a busy machine | fixed | `TestRefusedWritesDoNotUseUpTheLastRoomOfAFullDisk` |
 | [R662](R662-the-lab-blames-a-stalled-client.md) | the lab blamed a client for time in which its process did not run | fixed | `TestSpreadRunSurvivesTheKillingOfAHost` |
 | [R663](R663-shares-and-containers.md) | commands failed on shares and in containers, and FAT showed their secrets | fixed | `TestCommandsWorkOnSharesAndInContainersOrSayWhatToDo` |
-| [R664](R664-ulimit-v.md) | a peer crashed under `ulimit -v` | fixed, with a limit | `TestAPeerCopiesItsArcsUnderEachLimitThatTheManualNames` |
+| [R664](R664-ulimit-v.md) | a peer crashed under `ulimit -v` | **open** | `TestAPeerCopiesItsArcsUnderEachLimitThatTheManualNames` |
 | [R670](R670-slow-on-some-networks.md) | some networks fell back to TCP | fixed, with a limit | `TestANameThatIsDialledAgainIsLookedUpAgain` |
 | [R680](R680-copy-stalls-while-weighed.md) | a fast copy stalled, and advised deleting keys | fixed | `TestAFastCopyThatFitsNeitherStallsNorAdvisesDeleting` |
 | [R700](R700-made-up-cohort-outlives-a-checkpoint.md) | a cohort that retired keys made up outlived the checkpoint that retired them | fixed | `TestACheckpointEndsTrustInWhatRetiredKeysMadeUp` |
@@ -593,7 +596,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R714](R714-lured-peer-keeps-its-seat.md) | a peer that had joined a made-up cohort stayed in it after the checkpoint | fixed, with a limit | `TestALuredPeerLeavesTheMadeUpCohortAfterACheckpoint` |
 | [R715](R715-order-brings-in-a-forged-checkpoint.md) | a recovery's order could plant a forged checkpoint, or make a steward forget a recovery | fixed | `TestAnOrderBringsInNoCheckpointOfAFormerCouncil` |
 | [R716](R716-written-off-keys-called-not-revoked.md) | a steward was told that a voter was not revoked, while a stopped peer held the write-off | fixed | `TestAnUnpublishedRecoveryDoesNotUndoWhatReturningVotersSaved` |
-| [R730](R730-power-cut-on-btrfs.md) | on btrfs, a power cut could make a home look copied | fixed | `TestAPowerCutOnBtrfsFeignsNoCopy` |
+| [R730](R730-power-cut-on-btrfs.md) | on btrfs, a power cut could make a home look copied | **open** | `TestAPowerCutOnBtrfsFeignsNoCopy` |
 | [R731](R731-moved-under-sudo.md) | after `sudo ringcohort peer --moved`, no later move on that machine counted | fixed | `TestMovedCountsAgainAfterAnotherUserHasStartedWithoutIt` |
 | [R732](R732-founders-backup.md) | a backup from before a founder's first start was not noticed | fixed | `TestABackupFromBeforeAFoundersFirstStartIsNoticed` |
 | [R733](R733-another-refusal-across-the-upgrade.md) | across the upgrade, a resend could get another true refusal | fixed | `TestAResendAgreesThoughOneArcWasUpgradedLongBefore` |
