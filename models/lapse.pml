@@ -3,7 +3,8 @@
    Four voters and a standby. Three or four voters saved a write, and the others may have its commit, with no saved
    certificate. Any holder may then reboot, and any that reboots may go back. Either one still knows of the write,
    or each that went back has a witness that shows it.
-   A holder catches up with whatever it is shown. Nobody lies, and no steward ends the wait. */
+   A holder catches up with whatever it is shown. Nobody lies.
+   The stewards may accept an outage, unless a disk has gone back unnoticed. */
 
 #define VOTERS 4
 #define ALL 5
@@ -23,6 +24,11 @@ bool voted[ALL], committed[ALL], seated[ALL], wentBack[ALL], unnoticed;
 #define SOUND 1
 #else
 #define SOUND 2
+#endif
+#ifdef OUTAGE_EXCUSES_ALL
+#define excused(m) true
+#else
+#define excused(m) (!wentBack[m] || sure >= SOUND)
 #endif
 #define stale(m) (seated[m] && !voted[m] && !committed[m])
 #define knows(m) (voted[m] || committed[m])
@@ -57,6 +63,10 @@ end:	do
 			fi
 		}
 		seated[v] = seated[v] || all && (!wentBack[v] || sure >= SOUND) || sure >= ENOUGH;
+		if
+		:: !unnoticed && excused(v) -> seated[v] = true
+		:: skip
+		fi;
 		assert(stale(0) + stale(1) + stale(2) + stale(3) < 3)
 	}
 	od
