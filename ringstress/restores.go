@@ -38,10 +38,13 @@ func (t *trial) restore(n int, unaware bool) {
 		t.phase(fmt.Sprint(n, " start from their old homes"), 10)
 	} else {
 		t.refuses("those that know that they have gone back wait for the stewards, since the rest may have missed a write", 20)
-		t.phase("they accept the outage", 0)
-		t.decree("checkpoint", "--accept-outage", "--timeout", "4s")
+		t.phase("they recover the arc", 0)
+		out, status := t.steward(t.stewards[0], 2*time.Minute, "recover", "*", "--accept-loss", "--timeout", "8s")
+		t.expect("stewards_commands_work", status == 0, "recover: %s", out)
 	}
 	t.serving("restoring homes", time.Minute)
+	took, whole := until(2*time.Minute, func() bool { return len(t.seated()) == t.cohort })
+	t.expect("catches_up", whole, "%v vote after %v", t.seated(), took)
 	t.current(t.live())
 }
 

@@ -23,7 +23,8 @@ import (
 //
 // Nor can they tell a power cut from a return to snapshots of their disks. So a seat also lapses at a start whose disk
 // may be old. The same word ends that, but the seated voters must be a majority, each member must also show how far its
-// copy goes, and the checkpoint must be from after the start. See journal/waiting-after-a-power-cut.md.
+// copy goes, and the checkpoint must be from after the start. If a super-majority know that they went back, only a recovery
+// helps: their generation would give the lost writes' versions out again. See journal/waiting-after-a-power-cut.md.
 
 const (
 	// stampGap is how often a holder notes that its arc still has a super-majority.
@@ -117,10 +118,17 @@ func (rc *recovery) lastStamp(arc ring.Arc) wire.Time {
 
 func (rc *recovery) doubts(arc ring.Arc) bool { return rc.lastStamp(arc)&mayBeOld != 0 }
 
+func (rc *recovery) wentBack(arc ring.Arc) bool { return rc.lastStamp(arc)&isOld != 0 }
+
 func (rc *recovery) seatLapsed(cohort *lineage.Cohort) bool {
+	arc := cohort.Arc.Arc
+	return rc.longAway(cohort) || cohort.Seat(rc.self) >= 0 && rc.doubts(arc) && (rc.wentBack(arc) || !rc.outageAccepted())
+}
+
+// outageAccepted reports whether the stewards have accepted one since the peer started.
+func (rc *recovery) outageAccepted() bool {
 	resumed := identity.Resumed(rc.Trust.Charter())
-	excused := resumed != rc.lapses.resumed && rc.within(rc.Host.Elapsed()-rc.lapses.started, resumed)
-	return rc.longAway(cohort) || cohort.Seat(rc.self) >= 0 && rc.doubts(cohort.Arc.Arc) && !excused
+	return resumed != rc.lapses.resumed && rc.within(rc.Host.Elapsed()-rc.lapses.started, resumed)
 }
 
 func (rc *recovery) longAway(cohort *lineage.Cohort) bool {
@@ -176,6 +184,9 @@ func (rc *recovery) reviewSeats() {
 // seekWord takes up a lapsed seat if it may, and otherwise asks those who have not answered.
 func (rc *recovery) seekWord(h *holding, r *roll) {
 	fresh := r != nil && !r.Stale()
+	if fresh {
+		r.Excused = rc.wentBack(h.arc()) && rc.outageAccepted() && !rc.longAway(h.cohort.Cohort)
+	}
 	if settled := fresh && r.settles(h); settled || !rc.seatLapsed(h.cohort.Cohort) {
 		rc.Disk.Write([]kv.Change{rc.restamp(h.arc(), settled)})
 		rc.arcs.reopen(h)
@@ -184,7 +195,7 @@ func (rc *recovery) seekWord(h *holding, r *roll) {
 	if !fresh {
 		r = &roll{Roll: revival.NewRoll(rc.Host, rc.Trust, rc.self, h.cohort.Cohort), empty: map[wire.Key]bool{}}
 		if rc.doubts(h.arc()) {
-			r.WentBack = rc.lastStamp(h.arc())&isOld != 0 && !h.replica.Blank() // a blank one needs more than that anyway
+			r.WentBack = rc.wentBack(h.arc()) && !h.replica.Blank() // a blank one needs more than that anyway
 			r.Shown = func(member wire.Key) bool {
 				now := rc.arcs.holdingOf(h.cohort.ID)
 				return r.empty[member] || now != nil && now.replica != nil && now.replica.HeardFrom(member)
@@ -236,15 +247,18 @@ func (rc *recovery) lapseWarning(h *holding) string {
 	if rc.doubts(h.arc()) {
 		why = "most of its voters' machines have restarted, and if their disks went back to snapshots, only a missing member may have the last writes"
 	}
-	if rc.lastStamp(h.arc())&isOld != 0 {
+	if rc.wentBack(h.arc()) {
 		why = "its disk has gone back to a snapshot, and too few voters are known to have kept theirs"
 	}
+	restored := fmt.Sprintf("put back any newer disks. Then the stewards run `ringcohort recover '%s' --accept-loss`, which gives up only the writes that no running member has", h.arc())
 	remedy := fmt.Sprintf("this release's `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", revival.LapseAfter.Hours())
-	if r := rc.lapses.rolls[h.cohort.ID]; r != nil && !r.CouldServe(h.replica.Seated()) {
+	switch r := rc.lapses.rolls[h.cohort.ID]; {
+	case rc.wentBack(h.arc()) && silent == "":
+		return fmt.Sprintf("this peer does not vote in arc %s: %s. First %s", h.arc(), why, restored)
+	case r != nil && !r.CouldServe(h.replica.Seated()):
 		remedy = fmt.Sprintf("`ringcohort recover '%s'`", h.arc())
-	}
-	if silent == "" && rc.lastStamp(h.arc())&isOld != 0 {
-		return fmt.Sprintf("this peer does not vote in arc %s: %s. Put back any newer disks. Then the stewards run %s. That gives up only the writes that no running member has", h.arc(), why, remedy)
+	case rc.doubts(h.arc()):
+		remedy += ". But if most of its voters' disks did go back, " + restored
 	}
 	return fmt.Sprintf("this peer does not vote in arc %s: %s. "+
 		"Check the clock and the network, and start or upgrade these members:%s. If some are gone for good, the stewards run %s", h.arc(), why, silent, remedy)

@@ -216,11 +216,7 @@ func TestVotersThatKnowThatTheirDisksWentBackNeedMoreThanFThatDoNot(t *testing.T
 		restore := snapshotAll(w.Peers[:restored])
 		w.put("k", "saved")
 		cutPower(w.Peers[restored:])
-		killAll(w.Peers[:restored])
-		restore()
-		for _, p := range w.Peers[:restored] {
-			p.Disk().Write([]kv.Change{{Key: kv.MayBeOldKey, Value: []byte{1}}, {Key: kv.IsOldKey, Value: []byte{1}}})
-		}
+		killAndRestore(w.Peers[:restored], restore)
 		restartAll(w.Peers)
 		w.Run(time.Minute)
 		if w.app = w.NewApp("shop"); restored > 2 {
@@ -229,7 +225,8 @@ func TestVotersThatKnowThatTheirDisksWentBackNeedMoreThanFThatDoNot(t *testing.T
 			w.Run(time.Minute)
 			w.expectRefused(w.app, "k")
 			require.True(t, warns(w.Peers[0], "has gone back"))
-			w.acceptOutage(w.Now())
+			s := w.newSteward("k")
+			s.publish(s.plan().Revived)
 			w.Run(15 * time.Second)
 		}
 		w.expect("k", kept)

@@ -29,6 +29,8 @@ type Roll struct {
 	Shown func(member wire.Key) bool
 	// WentBack is set by one that knows. The others may have too, and f seated voters may have missed a saved write, so more must be seated.
 	WentBack bool
+	// Excused is set once the stewards have given up the missing members of one that knows. They have not given up writes, which takes a recovery.
+	Excused bool
 }
 
 // NewRoll has heard from nobody but self.
@@ -53,7 +55,8 @@ func (r *Roll) Settled(seated uint64) bool {
 	if r.Shown != nil {
 		vouched = excessOverMinority(&r.cohort.Cohort, func(voter wire.Key) bool { return seated&(1<<r.cohort.Seat(voter)) != 0 }) > 0
 	}
-	return len(r.Open()) == 0 && (!r.WentBack || sound > r.cohort.Faults()) || vouched && r.CouldServe(seated)
+	answered := len(r.Open()) == 0
+	return answered && !r.WentBack || (answered || r.Excused) && sound > r.cohort.Faults() || vouched && r.CouldServe(seated)
 }
 
 // CouldServe reports whether a super-majority of the voters are there, lapsed ones included.

@@ -16,5 +16,5 @@ Tuesday's disks are put back, which is the first remedy that the warning gave. W
 
 **Tests.** `TestADiskFromBeforeAnAcceptedOutageIsKnownToBeOld` and `TestASnapshotThatHasSinceRunUnderAnotherWitnessIsStillKnownToBeOld` failed before. `TestADiskThatHasSinceRunUnderAnotherWitnessIsNotTakenForOld` guards the other side.
 
-**Cost.** Putting the newest disks back no longer ends the wait by itself, once peers have run on older ones. The stewards then accept the outage, which loses nothing that those disks have.
+**Cost.** Putting the newest disks back no longer ends the wait by itself, once peers have run on older ones. The stewards then recover the arc, which loses nothing that those disks have.
 The last step of `TestASecondSnapshotIsKnownToBeOldThoughItIsNewerThanTheFirst` demanded the opposite, and now demands this. A store keeps up to 1.6 kB more.

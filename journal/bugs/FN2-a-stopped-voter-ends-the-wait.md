@@ -12,5 +12,5 @@ But it never had the write: only f + 1 sound voters are sure to include one that
 
 **Test.** `TestAVoterThatMissedAWriteDoesNotEndTheWaitOfThoseThatLostIt` failed before. It also shows that the stopped voter's own disk need not be restored.
 
-**Cost.** If a super-majority know that their disks went back, the arc waits for `checkpoint --accept-outage` even if the sound voters have every write. Nobody can tell that run from this bug's. Accepting the outage then loses nothing.
+**Cost.** If a super-majority know that their disks went back, the arc waits for [a recovery](OP30-an-accepted-outage-repeated-versions.md) even if the sound voters have every write. Nobody can tell that run from this bug's. The recovery then loses nothing.
 `TestVotersThatKnowThatTheirDisksWentBackNeedMoreThanFThatDoNot` and ringstress's `restores` demanded service in that run. They now demand the wait, and every saved write after it.

@@ -72,7 +72,7 @@ A reviewer held that the arc could wait for the stewards whenever no member has 
 
 | A voter also needs one that is seated | Result |
 |---|---|
-| if its witness shows that its disk went back | **Taken.** A return of every disk with no reboot, as with LVM or ZFS, now waits for `checkpoint --accept-outage`. No sound run looks like that. It waits even beside sound standbys, whose answers do not say that they are sound, and then loses nothing that they have |
+| if its witness shows that its disk went back | **Taken.** A return of every disk with no reboot, as with LVM or ZFS, now waits for [a recovery](OP30-an-accepted-outage-repeated-versions.md). No sound run looks like that. It waits even beside sound standbys, whose answers do not say that they are sound, and then loses nothing that they have |
 | after any reboot | Not taken. It broke 8 tests of the node, among them `TestWholeRingSurvivesPowerLoss` and the power cuts at each step of a handoff and a split |
 
 The second leaves every arc out after a power cut of the whole ring, with every holder back and every write on its disk, until a council signs. So would each restart of a ring on a system with no witness.
