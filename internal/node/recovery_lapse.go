@@ -250,15 +250,15 @@ func (rc *recovery) lapseWarning(h *holding) string {
 	if rc.wentBack(h.arc()) {
 		why = "its disk has gone back to a snapshot, and too few voters are known to have kept theirs"
 	}
-	restored := fmt.Sprintf("put back any newer disks. Then the stewards run `ringcohort recover '%s' --accept-loss`, which gives up only the writes that no running member has", h.arc())
 	remedy := fmt.Sprintf("this release's `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", revival.LapseAfter.Hours())
 	switch r := rc.lapses.rolls[h.cohort.ID]; {
 	case rc.wentBack(h.arc()) && silent == "":
-		return fmt.Sprintf("this peer does not vote in arc %s: %s. First %s", h.arc(), why, restored)
+		return fmt.Sprintf("this peer does not vote in arc %s: %s. Put back any newer disks. Then the stewards run `ringcohort recover '%[1]s' --accept-loss`, "+
+			"which gives up only the writes that no running member has", h.arc(), why)
 	case r != nil && !r.CouldServe(h.replica.Seated()):
 		remedy = fmt.Sprintf("`ringcohort recover '%s'`", h.arc())
 	case rc.doubts(h.arc()):
-		remedy += ". But if most of its voters' disks did go back, " + restored
+		remedy += ". That is not for an arc whose disks did go back: see docs/stewards/recovery.md"
 	}
 	return fmt.Sprintf("this peer does not vote in arc %s: %s. "+
 		"Check the clock and the network, and start or upgrade these members:%s. If some are gone for good, the stewards run %s", h.arc(), why, silent, remedy)
