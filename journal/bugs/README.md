@@ -312,6 +312,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP26](OP26-a-restore-made-room-too-late.md) | a restore wrote members' records before it had made room | fixed | `TestARestoreMakesRoomBeforeItWritesMembersRecords` |
 | [OP27](OP27-a-guarded-delete-is-full.md) | a delete across arcs under a made-up id is `full` | **open** | `TestAGuardedDeleteUnderAMadeUpIDIsServedFarOverTheQuota` |
 | [OP28](OP28-one-voter-keeps-an-overtaken-quota.md) | a voter that alone had an overtaken quota refused the app's writes | fixed, with a limit | `TestAVoterThatAloneHasAnOvertakenQuotaStillVotesForTheApp` |
+| [OP30](OP30-an-accepted-outage-repeated-versions.md) | an accepted outage gave lost writes' versions out again | **open** | `TestDisksThatAreKnownToBeOldGiveNoVersionOutAgain` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
 | [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
