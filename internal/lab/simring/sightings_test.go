@@ -108,3 +108,17 @@ func TestAnArcAmongPhonesThatLosesHalfItsHoldersIsFinalInAMinute(t *testing.T) {
 	w.Run(40 * time.Second)
 	require.True(t, slices.Equal(voters, w.Voters(0)))
 }
+
+// Not every seed shows the bug, and the first that does ends the test.
+func TestAnArcAmongMostlyPhonesReplacesItsLostVotersInAMinute(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J44") {
+		return
+	}
+	for _, seed := range []uint64{10, 22, 7, 1, 2, 3, 4, 5, 6, 8, 9} {
+		w := newSeededTrial(t, seed, trialLink, 28)
+		lost := w.storm(6)
+		w.Run(time.Minute)
+		require.Zero(t, w.seated(0, lost...), "dead voters, on seed %d", seed)
+	}
+}
