@@ -193,6 +193,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J39](J39-a-cut-locks-reachable-keys.md) | in a cut, keys whose own arc serves are refused | **open** | `TestACutFailsNoRequestWhoseSuperMajorityIsInReach` |
 | [J40](J40-slow-seated-copies.md) | seated copies take longer than their lines need | **open** | `TestSeatedCopiesKeepPaceWithTheirLinesAfterAStorm` |
 | [J41](J41-pauses-fail-a-busy-account.md) | a busy account fails on machines that pause | **open** | `TestABusyAccountIsServedThoughItsMachinesPause` |
+| [J44](J44-dead-voters-among-phones.md) | an arc among phones keeps dead voters past the minute | **open** | `TestAnArcAmongMostlyPhonesReplacesItsLostVotersInAMinute` |
 | [J45](J45-a-crowds-flood-fails-another-app.md) | a flood from many clients fails another app's writes | **open** | `TestAFloodFromManyClientsStopsNoOtherApp` |
 | [J46](J46-a-reads-locks-outlast-an-outage.md) | a read's locks stay in sound arcs while another is out | **open** | `TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe` |
 | [J47](J47-audits-fail-payments.md) | heavy audits fail some payments | **open** | `TestAuditsFailNoPayment` |
