@@ -251,12 +251,14 @@ func (rc *recovery) lapseWarning(h *holding) string {
 		why = "its disk has gone back to a snapshot, and too few voters are known to have kept theirs"
 	}
 	remedy := fmt.Sprintf("this release's `ringcohort checkpoint --accept-outage`, and all sign it within %.0f hours", revival.LapseAfter.Hours())
+	revive := fmt.Sprintf("`ringcohort recover '%s' --accept-loss`, which gives up only the writes that no running member has", h.arc())
 	switch r := rc.lapses.rolls[h.cohort.ID]; {
 	case rc.wentBack(h.arc()) && silent == "":
-		return fmt.Sprintf("this peer does not vote in arc %s: %s. Put back any newer disks. Then the stewards run `ringcohort recover '%[1]s' --accept-loss`, "+
-			"which gives up only the writes that no running member has", h.arc(), why)
+		return fmt.Sprintf("this peer does not vote in arc %s: %s. Put back any newer disks. Then the stewards run %s", h.arc(), why, revive)
 	case r != nil && !r.CouldServe(h.replica.Seated()):
 		remedy = fmt.Sprintf("`ringcohort recover '%s'`", h.arc())
+	case rc.wentBack(h.arc()):
+		remedy += ". If the arc still waits, put back any newer disks, and have them run " + revive
 	case rc.doubts(h.arc()):
 		remedy += ". That is not for an arc whose disks did go back: see docs/stewards/recovery.md"
 	}
