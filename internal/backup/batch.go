@@ -52,7 +52,7 @@ func (m Import) batches(ctx context.Context, window []*entry) (all [][]*entry) {
 		ops, weight := 0, int64(0)
 		for _, i := range inArc {
 			e := window[i]
-			if len(batch) == ringcohort.MaxTxnKeys || ops+e.ops()+2 > client.MaxTxnSteps || weight+e.weight() > batchWeight {
+			if len(batch) == ringcohort.MaxTxnKeys-tradeKeys || ops+e.ops()+2 > client.MaxTxnSteps-tradeKeys || weight+e.weight() > batchWeight {
 				all, batch, ops, weight = append(all, batch), nil, 0, 0
 			}
 			batch, ops, weight = append(batch, e), ops+e.ops()+2, weight+e.weight()

@@ -43,29 +43,45 @@ type footprint struct {
 	refused bool
 	// passed is whether check has let the import begin.
 	passed bool
-	// surplus is whether the app takes more in some arc than the file will.
-	surplus bool
-	// grown has the versions of the keys that it found larger than the file's.
-	grown map[string]uint64
+	// cleared is whether this try or an earlier one has deleted keys first, and holds no room.
+	cleared bool
+
+	// The rest is what check found, if it could measure the app. free is what the quota has left.
+	ring  measured
+	loads []snapshot.Load
+	free  int64
+	// live has the app's readable keys, but for its roster and those that stay.
+	live map[string]livePrint
 }
 
 type keyPrint struct {
-	bytes  int64
+	// written is what the key's steps add up to, each taken by itself.
+	bytes, written    int64
+	digest            uint64
+	group             string
+	inSteps, authored bool
+}
+
+type livePrint struct {
+	holding
 	digest uint64
 }
 
 var digestSeed = maphash.MakeSeed()
 
 func digestOfContents(r ringcohort.Result) uint64 {
-	if r.Kind == ringcohort.KindCounter {
-		return maphash.Comparable(digestSeed, r.Number)
-	}
 	var digest maphash.Hash
 	digest.SetSeed(digestSeed)
+	if r.Kind == ringcohort.KindCounter {
+		maphash.WriteComparable(&digest, r.Number)
+	}
+	maphash.WriteComparable(&digest, r.ExpiresAt.UnixMilli())
+	maphash.WriteComparable(&digest, r.Author)
 	maphash.WriteComparable(&digest, r.Kind)
 	maphash.WriteComparable(&digest, maphash.Bytes(digestSeed, r.Value))
 	for _, item := range r.Items {
 		maphash.WriteComparable(&digest, maphash.Bytes(digestSeed, item.Value))
+		maphash.WriteComparable(&digest, item.Author)
 	}
 	return digest.Sum64()
 }
@@ -78,7 +94,16 @@ func (f *footprint) add(key string, want ringcohort.Result) {
 		if f.keys == nil {
 			f.keys = map[string]keyPrint{}
 		}
-		f.keys[key] = keyPrint{bytes, digestOfContents(want)}
+		saved := keyPrint{bytes: bytes, written: bytes, digest: digestOfContents(want), group: group, authored: want.Author != ""}
+		if want.Kind.HasItems() {
+			steps := stepsOf(key, want)
+			saved.written, saved.inSteps = 0, len(steps) > 1
+			for _, ops := range steps {
+				saved.written += f.written(ops)[key]
+			}
+			saved.authored = slices.ContainsFunc(want.Items, func(item ringcohort.Item) bool { return item.Author != "" })
+		}
+		f.keys[key] = saved
 	}
 }
 
@@ -135,17 +160,21 @@ func (f *footprint) check(ctx context.Context, c Client, saved, live *records) (
 	}
 	var used int64
 	for _, arc := range loads {
-		used, f.surplus = used+int64(arc.UsedBytes), f.surplus || int64(arc.UsedBytes) > arc.KeyBytes
+		used += int64(arc.UsedBytes)
 	}
 	quota := int64(min(cmp.Or(usage.QuotaBytes, math.MaxInt64), math.MaxInt64))
 	file, spare := f.demand(loads, quota)
-	if file+spare+used <= quota && !f.refused {
-		return false, nil
-	}
 	lasting, err := f.lastingBytes(ctx, c, used)
-	switch atStake := f.atStake || !f.keepsOthers && len(live.Ledgers) > 0; {
-	case err != nil:
+	if err != nil {
 		return false, err
+	}
+	atStake := f.atStake || !f.keepsOthers && len(live.Ledgers) > 0
+	if atStake {
+		f.ring, f.loads, f.free = ring, loads, quota-spare-used
+	}
+	switch {
+	case file+spare+used <= quota && !f.refused:
+		return false, nil
 	case file > quota && (atStake || !f.keepsOthers):
 		return false, txnjson.Errorf("full", "the file's keys take %d bytes, and the app's quota is %d: ask the stewards for more", file, quota)
 	case file+spare+lasting > quota && atStake:
@@ -156,7 +185,7 @@ func (f *footprint) check(ctx context.Context, c Client, saved, live *records) (
 }
 
 // mayMakeRoom reports whether to try again, and delete first, after so many refusals. That is for a group that cannot hold
-// both, or for holders that the app's own keys may have filled. Those say that they are full for a while after the deletions.
+// both, or for holders that have not yet noticed the deletions.
 func (f *footprint) mayMakeRoom(ctx context.Context, refusal error, refusals int) bool {
 	const pause, most = 3 * time.Second, 20
 	switch {
@@ -164,10 +193,8 @@ func (f *footprint) mayMakeRoom(ctx context.Context, refusal error, refusals int
 		return false
 	case errors.Is(refusal, ringcohort.ErrTooLarge):
 		return refusals == 1
-	case !errors.Is(refusal, ringcohort.ErrFull) || !txn.FullHolders(refusal.Error()) || refusals > most:
+	case !holdersRefused(refusal) || !f.cleared || refusals > most:
 		return false
-	case refusals == 1:
-		return f.surplus
 	}
 	select {
 	case <-time.After(pause):
@@ -195,7 +222,9 @@ func (f *footprint) demand(loads []snapshot.Load, quota int64) (file, spare int6
 func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int64, error) {
 	var keys atomic.Int64
 	var atStake atomic.Bool
-	var withSecrets, grown sync.Map
+	var withSecrets sync.Map
+	var mu sync.Mutex
+	f.live = map[string]livePrint{}
 	stays := func(key string) bool {
 		_, listed := f.keys[key]
 		return f.keepsOthers && !listed
@@ -203,12 +232,13 @@ func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int
 	count := func(key string, contents ringcohort.Result) {
 		if group, bytes := client.Footprint(f.app.File, key, contents); !f.app.File.Members || group != client.Roster {
 			keys.Add(bytes)
-			if f.keys[key].digest != digestOfContents(contents) {
+			have := livePrint{holding{key, bytes, contents.Version, contents.Kind.HasItems()}, digestOfContents(contents)}
+			if f.keys[key].digest != have.digest {
 				atStake.Store(true)
 			}
-			if saved, listed := f.keys[key]; listed && bytes > saved.bytes {
-				grown.Store(key, contents.Version)
-			}
+			mu.Lock()
+			defer mu.Unlock()
+			f.live[key] = have
 		}
 	}
 	reads, readsCtx := newFlight(ctx)
@@ -240,11 +270,20 @@ func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int
 		return nil
 	})
 	err = cmp.Or(reads.Wait(), err)
-	f.atStake, f.grown = atStake.Load() || len(found.unreadable) > 0, map[string]uint64{}
-	for key, version := range grown.Range {
-		f.grown[key.(string)] = version.(uint64)
-	}
+	f.atStake = atStake.Load() || len(found.unreadable) > 0
 	return max(used-keys.Load()-f.roster, 0), err
+}
+
+// grown has the versions of the keys that are larger than the file's. Of records, it has only histories.
+func (f *footprint) grown() map[string]uint64 {
+	versions := map[string]uint64{}
+	for key, have := range f.live {
+		record, isRecord := client.ParseRecord(key)
+		if saved, listed := f.keys[key]; listed && have.bytes > saved.bytes && (!isRecord || record.Kind == txn.RecordHistory) {
+			versions[key] = have.version
+		}
+	}
+	return versions
 }
 
 func secretsOf(group string) (key string, contents ringcohort.Result) {

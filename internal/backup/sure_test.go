@@ -15,7 +15,6 @@ import (
 	"github.com/lanternfield/ringcohort"
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
-	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 )
@@ -123,7 +122,7 @@ func TestAnImportThatMayNotFinishDropsNothing(t *testing.T) {
 	t.Run("but values that have grown to fill a group make way", func(t *testing.T) {
 		db := holding(t, valueLine("{g}z", 1000))
 		limited := refusing{db, func(write ringcohort.Txn) error {
-			if grown, err := (present{db}).Get(t.Context(), "{g}z"); err != nil || len(grown.Value) < 1000 || !puts(write) {
+			if grown, err := (present{db}).Get(t.Context(), "{g}z"); err != nil || len(grown.Value) < 1000 || !touches(write, ringcohort.OpPut, "{g}") {
 				return err
 			}
 			return ringcohort.ErrTooLarge
@@ -135,7 +134,7 @@ func TestAnImportThatMayNotFinishDropsNothing(t *testing.T) {
 	t.Run("but a group that cannot hold both is replaced", func(t *testing.T) {
 		db := holding(t, valueLine("{g}old", 10))
 		limited := refusing{db, func(write ringcohort.Txn) error {
-			if old, err := (present{db}).Get(t.Context(), "{g}old"); err != nil || !old.Found || !puts(write) {
+			if old, err := (present{db}).Get(t.Context(), "{g}old"); err != nil || !old.Found || !touches(write, ringcohort.OpPut, "{g}") {
 				return err
 			}
 			return ringcohort.ErrTooLarge
@@ -169,9 +168,6 @@ func TestARestoreThatFullHoldersStopHasRemovedNothing(t *testing.T) {
 	}
 	t.Run("keys", func(t *testing.T) {
 		t.Parallel()
-		if openbug.Fails(t, "FI2") {
-			return
-		}
 		b := newTimeBank(t, 0)
 		_, err := b.Put(t.Context(), "newer", make([]byte, 20_000))
 		require.NoError(t, err)
@@ -182,9 +178,6 @@ func TestARestoreThatFullHoldersStopHasRemovedNothing(t *testing.T) {
 	})
 	t.Run("accounts", func(t *testing.T) {
 		t.Parallel()
-		if openbug.Fails(t, "FI2") {
-			return
-		}
 		b := newTimeBank(t, 2)
 		b.pay(t, 0, 1, 5)
 		_, err := b.Put(t.Context(), "lost", make([]byte, 20_000))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 
@@ -121,7 +122,8 @@ func (a *App) Fund(ctx context.Context, currency string, ledger Ledger, names ma
 	first := max(slices.IndexFunc(accounts, func(account wire.ShortID) bool { return ledger[account].Balance() != 0 }), 0)
 	accounts[0], accounts[first] = accounts[first], accounts[0]
 	carrier := accounts[0]
-	for batch := range slices.Chunk(slices.DeleteFunc(accounts, skip), recordsAtOnce) {
+	for left, size := slices.DeleteFunc(accounts, skip), recordsAtOnce; len(left) > 0; {
+		batch := left[:min(size, len(left))]
 		err := untilFirst(func() error {
 			p := &posting{App: a, currency: currency}
 			if funded, err := p.clear(ctx, batch); err != nil || len(funded) > 0 {
@@ -132,7 +134,12 @@ func (a *App) Fund(ctx context.Context, currency string, ledger Ledger, names ma
 			}
 			return p.post(ctx, carrier, batch[0] == carrier)
 		})
-		if err != nil {
+		switch {
+		case err == nil:
+			left = left[len(batch):]
+		case errors.Is(err, &client.Error{Code: client.CodeFull}) && len(batch) > 1: // a smaller one leaves its sender keys with which to free room
+			size = len(batch) / 2
+		default:
 			return err
 		}
 	}

@@ -21,22 +21,27 @@ type Load struct {
 
 // Loads has every arc's, in the ring's order. It fails if any arc does not answer.
 func Loads(ctx context.Context, c Client, keys []string, bytesOf func(key string) int64) ([]Load, error) {
-	const keysAtOnce = 4096 // more would hold the client's loop up
-	s := c.source()
-	loads, err := usages(ctx, s)
+	loads, err := usages(ctx, c.source())
 	if err != nil {
 		return nil, err
 	}
+	return loads, Place(ctx, c, loads, keys, func(key string, arc int) { loads[arc].KeyBytes += bytesOf(key) })
+}
+
+// Place tells which of the arcs that Loads gave has each key.
+func Place(ctx context.Context, c Client, loads []Load, keys []string, visit func(key string, arc int)) error {
+	const keysAtOnce = 4096 // more would hold the client's loop up
+	s := c.source()
 	for some := range slices.Chunk(keys, keysAtOnce) {
 		positions, err := call(ctx, s, func(_ time.Duration, done func([]ring.Position, error)) func() { return s.core.Positions(some, done) })
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for i, at := range positions {
-			loads[sort.Search(len(loads), func(j int) bool { return loads[j].Arc.Last() >= at })].KeyBytes += bytesOf(some[i])
+			visit(some[i], sort.Search(len(loads), func(j int) bool { return loads[j].Arc.Last() >= at }))
 		}
 	}
-	return loads, nil
+	return nil
 }
 
 func usages(ctx context.Context, s Source) (loads []Load, err error) {
