@@ -56,9 +56,15 @@ func (c *Client) Sorted(ctx context.Context, group string, r Range) (Page, error
 	if r.Limit < 0 {
 		return Page{}, client.Errorf(client.CodeInvalid, "a page's limit cannot be negative")
 	}
+	return c.sortedBy(ctx, group, r, func(cursor string, values bool) (Changes, error) {
+		return c.changes(ctx, group, cursor, MaxPageItems, values)
+	})
+}
+
+func (c *Client) sortedBy(ctx context.Context, group string, r Range, read changesOfGroup) (Page, error) {
 	resets := 0
 	changes := func(cursor string, values bool) (Changes, error) {
-		page, err := c.changes(ctx, group, cursor, MaxPageItems, values)
+		page, err := read(cursor, values)
 		if page.Reset {
 			resets++
 		}

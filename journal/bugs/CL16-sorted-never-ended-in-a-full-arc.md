@@ -10,6 +10,6 @@
 
 Keeping the last minute's instead would need a timer, would not do for a slow reader, and would hold room after a group was emptied.
 
-**Test.** `TestAFullArcKeepsEnoughDeletionsForAReaderToFinishItsListing` failed before. The bound in `Sorted` has no test of its own.
+**Test.** `TestAFullArcKeepsEnoughDeletionsForAReaderToFinishItsListing` failed before. `TestSortedEndsThoughItsGroupKeepsBeingReset` has the bound in `Sorted`, and fails without it.
 
 **Cost.** That room, in a full arc.
