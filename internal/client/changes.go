@@ -82,12 +82,12 @@ func (c *Client) Changes(group, since string, limit int, values bool, timeout ti
 	if values && from.lacksLog() {
 		read = c.changesIfAny
 	}
-	if values && limit >= 0 {
-		limit = min(cmp.Or(limit, DefaultPageItems), c.changePages.limit())
+	if size := c.changePages[from.Group]; values && limit >= 0 {
+		limit = min(cmp.Or(limit, DefaultPageItems), size.limit())
 	}
 	return read(group, from, limit, values, timeout, func(page changed, err error) {
 		if values {
-			c.changePages.fit(c.host.Elapsed()-asked, timeout, page.More)
+			c.fitChanges(from.Group, c.host.Elapsed()-asked, timeout, page.More)
 		}
 		if len(c.unfinished) >= maxUnfinished {
 			clear(c.unfinished)
@@ -97,6 +97,18 @@ func (c *Client) Changes(group, since string, limit int, values bool, timeout ti
 		}
 		done(page.Changes, err)
 	})
+}
+
+// fitChanges keeps a size for each group, since a timeout may be its arc's doing, or its own large values'.
+func (c *Client) fitChanges(group wire.ID, took, timeout time.Duration, full bool) {
+	size := c.changePages[group]
+	size.fit(took, timeout, full)
+	if delete(c.changePages, group); len(c.changePages) >= maxUnfinished {
+		clear(c.changePages)
+	}
+	if size != (pageSize{}) {
+		c.changePages[group] = size
+	}
 }
 
 // changed is a page, and its cursor.

@@ -107,6 +107,33 @@ func TestChangesFitTheirPagesToASlowLine(t *testing.T) {
 	require.Equal(t, 800, keys)
 }
 
+func TestOneGroupsTimeoutsDoNotShrinkAnothersChanges(t *testing.T) {
+	t.Parallel()
+	r := settledRing(t, sim.Config{Seed: 1}, simring.Servers(4), 1)
+	app := r.NewApp("shop")
+	var ops []client.Op
+	for i := range 100 {
+		ops = append(ops, client.Op{Kind: client.OpPut, Key: fmt.Sprint("{sound}", i)})
+	}
+	_, err := app.Do(ops...)
+	require.NoError(t, err)
+	cut := true
+	r.Cut(func(from, _ *sim.Host) bool { return cut && from == app.Host })
+	failures := 0
+	for range 3 {
+		app.Client.Changes("out", "", 0, true, 5*time.Second, func(_ client.Changes, err error) {
+			require.Error(t, err)
+			failures++
+		})
+	}
+	require.True(t, r.RunUntil(6*time.Second, func() bool { return failures == 3 }))
+	cut = false
+	r.Run(time.Minute)
+	page, err := changesSince(t, r, app.Client, "sound", "")
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 100)
+}
+
 func TestAGroupsWatchEndsWithItsDevicesCard(t *testing.T) {
 	t.Parallel()
 	r, app := simulated(t, sim.HostConfig{})
