@@ -52,6 +52,8 @@ type footprint struct {
 	free  int64
 	// live has the app's readable keys, but for its roster and those that stay.
 	live map[string]livePrint
+	// note is the name of a key to keep while the import is unfinished, or empty.
+	note string
 }
 
 type keyPrint struct {
@@ -163,11 +165,12 @@ func (f *footprint) check(ctx context.Context, c Client, saved, live *records) (
 		used += int64(arc.UsedBytes)
 	}
 	quota := int64(min(cmp.Or(usage.QuotaBytes, math.MaxInt64), math.MaxInt64))
-	file, spare := f.demand(loads, quota)
+	file, spare, loans := f.demand(loads, quota)
 	lasting, err := f.lastingBytes(ctx, c, used)
 	if err != nil {
 		return false, err
 	}
+	lasting = f.resume(lasting, loans, quota-file-spare)
 	atStake := f.atStake || !f.keepsOthers && len(live.Ledgers) > 0
 	if atStake {
 		f.ring, f.loads, f.free = ring, loads, quota-spare-used
@@ -204,18 +207,19 @@ func (f *footprint) mayMakeRoom(ctx context.Context, refusal error, refusals int
 	}
 }
 
-// demand is what the file takes of the quota, and what loans may waste beside that.
-func (f *footprint) demand(loads []snapshot.Load, quota int64) (file, spare int64) {
+// demand is what the file takes of the quota, and what loans may waste beside that. Their records are a part of the waste.
+func (f *footprint) demand(loads []snapshot.Load, quota int64) (file, spare, records int64) {
 	if card := &f.app.File.Grant.Card; card.QuotaBytes > 0 && !card.WholeRing { // the quota is for each arc
-		return f.roster + slices.MaxFunc(loads, func(a, b snapshot.Load) int { return cmp.Compare(a.KeyBytes, b.KeyBytes) }).KeyBytes, 0
+		return f.roster + slices.MaxFunc(loads, func(a, b snapshot.Load) int { return cmp.Compare(a.KeyBytes, b.KeyBytes) }).KeyBytes, 0, 0
 	}
 	if len(loads) == 1 || quota == math.MaxInt64 {
-		return f.total, 0
+		return f.total, 0, 0
 	}
 	for _, arc := range loads {
 		spare += max(txn.KeptFromRestores(quota>>arc.Arc.Depth)-arc.KeyBytes, 0)
 	}
-	return f.total, spare + min(int64(len(loads))*loanBytes, loanBytes+2*f.total)
+	records = min(int64(len(loads))*loanBytes, loanBytes+2*f.total)
+	return f.total, spare + records, records
 }
 
 // lastingBytes is the most of what the app uses that the import may not free. The sizes of unreadable keys are not known.

@@ -5,13 +5,17 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/client"
+	"github.com/lanternfield/ringcohort/internal/members"
 	"github.com/lanternfield/ringcohort/internal/peer/peertest"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
@@ -61,4 +65,42 @@ func TestAnAppThatWasFullIsImportedWhole(t *testing.T) {
 	report, err := Import{Client: fresh, Progress: quiet}.Run(t.Context(), strings.NewReader(exportRing(t, lost)))
 	require.NoError(t, err)
 	require.Equal(t, keys, report.Written)
+}
+
+// smallerQuota tells the check of a quota that is less than the app's own.
+type smallerQuota struct {
+	refusing
+	quota uint64
+}
+
+func (s smallerQuota) Usage(ctx context.Context) (ringcohort.Usage, error) {
+	usage, err := s.refusing.Usage(ctx)
+	usage.QuotaBytes = s.quota
+	return usage, err
+}
+
+func TestARestoreThatOnlyJustFittedIsResumed(t *testing.T) {
+	t.Parallel()
+	db := appHolding(t, peertest.Start(t, peertest.Config{Depth: new(uint8(1))}), 200_000, valueLines("today", 4, 5000))
+	file, errKilled := listLine("ledger", 120, 1100), errors.New("killed")
+	run := func(quota uint64, batches int64) error {
+		var sent atomic.Int64
+		killed := refusing{db, func(write ringcohort.Txn) error {
+			if touches(write, ringcohort.OpAppend, "") && sent.Add(1) > batches {
+				return errKilled
+			}
+			return nil
+		}}
+		_, err := Import{Client: smallerQuota{killed, quota}, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+		return err
+	}
+	_, bytes := client.Footprint(members.Behind(db).File, "ledger", ringcohort.Result{Items: slices.Repeat([]ringcohort.Item{{Value: make([]byte, 1100)}}, 120)})
+	quota := bytes
+	for range 10 { // the least that passes, with the sixteenth that the other arc keeps
+		quota = bytes + 2*loanBytes + txn.KeptFromRestores(quota/2)
+	}
+	require.ErrorContains(t, run(uint64(quota-1), 0), "may not fit")
+	require.ErrorIs(t, run(uint64(quota), 1), errKilled)
+	require.NoError(t, run(uint64(quota), 2))
+	require.True(t, file == exportRing(t, db), "the app has other keys")
 }

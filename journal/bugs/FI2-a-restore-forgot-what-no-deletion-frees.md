@@ -1,6 +1,6 @@
 # FI2: a restore can run out of room after it has removed accounts or keys
 
-**Open.** If other apps have filled an arc's holders, or the file outgrows them, `import --replace` can end `full` after it has removed the app's accounts, and keys that the file lacks or has smaller. The app has neither its old state nor the file's until there is room and the same import is run again.
+**Open.** If the quota has no room for both an app's keys and the file's, `import --replace` must delete first. It tries the holders' room before that, but cannot hold it. If they fill in between, it ends `full` with keys or accounts removed, until there is room and the same import is run again.
 
 **Concerns** saved data.
 
@@ -18,17 +18,25 @@
 | Ids that come to be kept while it runs | Under rules 7 an id counts from its write, so an idle app's usage never grows |
 | Its own loans' records | 6 KiB for each arc, or twice the file if that is less |
 | What arcs will not lend | A sixteenth of a share, as under rules 6, less the file's part in that arc |
-| Whether holders have room | It deletes last, unless the quota, a group's limit or [full holders](FM1-a-restore-in-a-full-arc-never-ended.md) need the room |
+| Whether holders have room | It [holds that room](../holding-room.md) before it replaces or deletes anything, as padding or as the keys that it will delete. A write that holders refuse deletes as much of those in the same transaction |
 
 The check now also covers `--overwrite`, which could cut a long list short, and cards of version 0.1, whose quota is for each arc.
 
 **Tests.** `TestAFileThatLeavesNoRoomForItsOwnLoansReplacesNothing` and `TestAnImportThatMayNotFinishDropsNothing` failed before.
+For the holders, so did `TestARestoreThatFullHoldersStopHasRemovedNothing`, `TestARestoreAmongFullHoldersFinishesOrRemovesNothing` and `TestAccountsComeBackThoughOtherAppsTakeTheRoomThatTheyFree`. They run on real peers, with the refusals put in at the client.
 On 2 and 8 arcs, with quotas of 100 kB and 1 MB, 45 restores of about the largest file that passed the check all finished. None added more than 7 kB of records.
 
-**Cost.** An app that is nearly full may need a larger quota before its own backup is taken. One more read in each arc, and near the quota one more reading of the app.
+**Cost.** An app that is nearly full may need a larger quota before its own backup is taken. One more read in each arc, and one more reading of the app.
+What a restore adds to existing keys, long lists and members' groups is first written as padding, so it is sent twice. A killed import leaves that behind, until the next `--replace`.
+In a full arc writes take turns, and a file is refused unless the app has as much to give up in that same arc.
 
-**What remains.** The check knows the quota, and not the holders' room. Accounts always go first, and keys do once holders refuse, in case [the app itself filled them](FM1-a-restore-in-a-full-arc-never-ended.md). A long list that was being replaced stays unfinished too.
-`TestARestoreThatFullHoldersStopHasRemovedNothing` is marked, for keys and for accounts. It runs on real peers, with the holders' refusal put in at the client. No fix for this part has been tried.
+**What remains.** Room cannot be held past the quota, or past a group's limit. `TestARestoreThatItsQuotaMakesDeleteFirstOutlastsHoldersThatFillMeanwhile` is marked. Its quota lets it try only a part of the room.
+By reading, three more cases can still stop a restore late. None was shown.
+
+- An arc splits under the import, and its padding is not where the keys go.
+- An arc was full already, and the import has taken over 4 MiB of its reserve. It then has no room to remember trades.
+- The app writes to the keys that stand for the room.
+
 The allowance for loans is measured, and not proved.
 
-**To try.** Have holders set the file's room aside before anything is dropped.
+**To try.** Near the quota, trade every write from the start. That holds the room wherever the quota has enough for the larger of the two states in each arc.

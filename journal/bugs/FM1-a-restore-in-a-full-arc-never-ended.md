@@ -6,8 +6,8 @@
 
 **Cause.** It deleted last, since the quota had room, and took full holders for something that passes.
 
-**Fix.** If holders are full and the app takes more in some arc than the file will, the import begins again and deletes first. It then waits about a minute for them to say that they have room.
+**Fix.** At first the import began again and deleted first, which lost keys if it was other apps that had filled the holders. Now it [trades](../holding-room.md) the junk for the file's keys, which a full arc serves.
 
-**Test.** `TestAnImportThatMayNotFinishDropsNothing` has the case, which failed before.
+**Tests.** `TestAnImportThatMayNotFinishDropsNothing` has the case, which failed before. `TestARestoreAmongFullHoldersFinishesOrRemovesNothing` has junk of other shapes.
 
-**Limit.** If it was other apps that filled them, it has then deleted keys and still ends `full`, until there is capacity. Nothing that a client can read tells the two apart.
+**Cost.** Junk in one full arc, or junk that is unreadable, buys no room in another. The import then removes nothing, and says to delete keys first. Nothing that a client can read tells whether that would free the holders.
