@@ -84,22 +84,37 @@ func TestACallsSecondWriteDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
 	}
 }
 
-// Such a call has heard nothing from the ring when it stops, so it cannot be told from one that is made on waking.
+// stopBeforeAnAnswer has both clocks stop before a call has heard its arc, and its resend refused meanwhile. It gives the key.
+func (h *heldUp) stopBeforeAnAnswer(t *testing.T, d *Driver, asleep time.Duration) wire.Name {
+	m, key := h.machine, h.NameIn(h.arcs[0].Context.Arc, 1)
+	h.busy(time.Minute, 10*time.Second)
+	h.arcs[0].out = true
+	d.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, timeout, func(Outcome) {})
+	h.pass(400 * time.Millisecond)
+	m.sleep(asleep)
+	h.arcs[0].out, h.arcs[0].Full = false, true
+	require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
+	h.arcs[0].Full, m.mute, m.wrong = false, false, -asleep
+	h.busy(max(3*time.Minute, asleep+time.Minute), 10*time.Second)
+	return key
+}
+
 func TestACallThatStopsBeforeItHasHeardItsArcDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+	for _, asleep := range []time.Duration{15 * time.Second, 2 * time.Minute, time.Hour / 2} {
+		h := newHeldUp(t)
+		key := h.stopBeforeAnAnswer(t, h.driver, asleep)
+		require.Zero(t, h.balance(key), asleep)
+		require.Equal(t, Committed, h.await(h.driver, wire.ID{9}, timeout, add(key, 1)).Code, "the id stays usable")
+	}
+}
+
+// Such a call cannot be told from one that a new client with a slow clock makes on waking.
+func TestANewClientsCallThatStopsDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
 	if openbug.Fails(t, "R640") {
 		return
 	}
 	h := newHeldUp(t)
-	m, key := h.machine, h.NameIn(h.arcs[0].Context.Arc, 1)
-	h.busy(time.Minute, 10*time.Second)
-	h.arcs[0].out = true
-	h.driver.Run(wire.ID{9}, nil, []wire.Op{add(key, 1)}, timeout, func(Outcome) {})
-	h.pass(400 * time.Millisecond)
-	m.sleep(2 * time.Minute)
-	h.arcs[0].out, h.arcs[0].Full = false, true
-	require.Equal(t, Full, h.await(h.newDriver(), wire.ID{9}, timeout, add(key, 1)).Code)
-	h.arcs[0].Full, m.mute, m.wrong = false, false, -2*time.Minute
-	h.busy(3*time.Minute, 10*time.Second)
+	key := h.stopBeforeAnAnswer(t, newDriver(h.machine, h.machine, h.Trust, h.Signer, &h.Grant), 2*time.Minute)
 	require.Zero(t, h.balance(key))
 }
 

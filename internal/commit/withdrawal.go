@@ -135,6 +135,24 @@ func (r *run) refusedMeanwhile(d *courier.Delivery) bool {
 		floor.Add(-longestLife) > r.call.beganBy(timeOf(d), CallNow(r.host))
 }
 
+// noteStart dates a call by what its arcs said before it. A stop of both clocks since then may have come before the
+// call or during it, so it counts. The next result ends that doubt for later calls.
+func (r *run) noteStart() {
+	if r.call.NewID || !txn.Writes(&r.txn) {
+		return
+	}
+	var known wire.Time
+	now := CallNow(r.host)
+	for _, at := range txn.Positions(&r.txn) {
+		if heard := r.clock.readingAt(r.post, at); heard != nil && heard.heard > 0 {
+			known = max(known, heard.time.Add(heard.pace.at.ageAt(now)))
+		}
+	}
+	if known != 0 {
+		r.call.beganBy(known, now)
+	}
+}
+
 // outlivesWithdrawals reports whether such a withdrawal may have come and lapsed unseen, as it can while a call is cut off.
 // One that is younger than the call reaches longestLife past the call's start, so no attempt of the call may end later.
 func (r *run) outlivesWithdrawals(d date, now Call) bool {

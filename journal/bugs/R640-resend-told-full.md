@@ -1,6 +1,6 @@
 # R640: a resend was told `full`, and its first sending then applied
 
-**Open.** A call can apply after its resend was told `full`, if it is held up for about a minute before it has heard from the ring, and none of its machine's clocks counts that time. A request that is held up on its way to a gateway is such a call.
+**Open.** A call can apply after its resend was told `full`, if it was held up where no clock could count that time. That is a request on its way to a gateway, or a client's first call to an arc while both of its machine's clocks stop.
 
 **Concerns** saved data.
 
@@ -8,25 +8,37 @@
 
 **Cause.** No arc remembers `full`. It bars only attempts that end no later than its own.
 
-**Fix.** Before a client reports `full` or `too_large` for an id that it did not draw itself, it [withdraws](../withdrawals.md) the id's other sendings, up to 55 s ahead. The id stays usable. Three rules keep every earlier call within that reach:
+**Fix.** Before a client reports `full` or `too_large` for an id that it did not draw itself, it [withdraws](../withdrawals.md) the id's other sendings, up to 55 s ahead. The id stays usable. Four rules keep every earlier call within that reach:
 
 | Case | Rule |
 |---|---|
 | The first call is still running | It [ends when it meets the withdrawal](KN5-full-and-then-applied.md) |
 | It was cut off, or slept, until the withdrawal had lapsed | It dates no attempt over 55 s after its own start. That start is kept by the ring's time and never moves later, so it holds though both of the machine's clocks stop. All the writes of one call share it, as for a list in `If-Match` |
+| Both clocks stopped before it had any answer | Its start is first counted on from what its arcs said before the call. A stop since then counts, though it may have come before the call |
 | The voters' clocks went back, so the sender counted on to a time that comes minutes later | It dates an attempt at most 20 s past a time that its arc has certified, and otherwise asks again |
 
-**What is left, and why.** A call that has heard nothing sends and hears just what a new call would, made after the refusal. That one must apply, since the manual tells programs to free room and retry under the same id.
-Only making `full` the id's outcome for good would stop both. It breaks those programs, and needs room in an arc that has none.
-A reviewer holds that to be a price and no proof, so it is left to try: the refusal could hand back a new id for the retry.
+**What is left, and why.** Take two histories. In both, a resend is told `full` and room is then freed. In the first, the original request now reaches a gateway. In the second, that request was lost, and the program retries as the manual says, with the same id.
+The gateway gets the same bytes at the same time, from the same ring. The first must not apply and the second must, so no rule at a gateway or a voter can serve both. A new client whose clocks stopped is likewise one that is started on waking, with a slow clock.
+To defeat this, find something that the retry has and the original lacks, in a program that is already written.
+
+| Attempt | Why it fails |
+|---|---|
+| Count all by which a new client's clock is behind the ring's | Built. It stops the marked case, but `TestANamedWriteFromASlowClockIsServedInAYoungRing` then fails: a command that remembers nothing could never write from a slow clock. It does nothing for gateways |
+| Make `full` the id's outcome, and hand back a new id | On paper. It serves programs that retry with the error's id. One that derives its id, as `invoice 17`, or keeps the one that it drew, could never make that write. If voters led the old id on to the new one, the original would follow too |
+| The same, for drawn ids alone | On paper. The manual has programs draw an id, keep it, and send it again |
+| Only the client that was refused may use the id again | On paper. A retry may go to any gateway, and the original may reach that same one |
+| Bar the id for longer | On paper. The retry is barred as long, and the original can be held up for longer still |
+| Answer `outcome_unknown` and never `full` | On paper. It is true, but no write with an id would learn that there is no room, and programs would retry for ever |
+| A header with the request's date | On paper. It is sound, but only for programs that are changed to send it |
 
 **Tests.** `TestAWriteWhoseResendWasToldFullDoesNotApply`, `TestFullStopsAnEarlierSendingHoweverFastItsClock`, `TestFullStopsAnEarlierSendingThatWasAFirstContactInAYoungRing`,
 `TestFullIsNeverToldOfANamedWriteWhoseEarlyAttemptApplies`, `TestAResendIsNotFullIfItsFirstSendingAppliesMeanwhile`, `TestACallThatIsCutOffForLongDoesNotApplyAfterItsResendWasToldFull`,
 `TestACallWhoseClocksBothStopDoesNotApplyAfterItsResendWasToldFull`, `TestFullStopsASendingThatWasAheadOfClocksWhichWentBack` and `TestACallsSecondWriteDoesNotApplyAfterItsResendWasToldFull`.
-`TestACallThatStopsBeforeItHasHeardItsArcDoesNotApplyAfterItsResendWasToldFull` is marked.
+`TestACallThatStopsBeforeItHasHeardItsArcDoesNotApplyAfterItsResendWasToldFull` has the rule for a call with no answer. `TestANewClientsCallThatStopsDoesNotApplyAfterItsResendWasToldFull` is marked.
 
 **Cost.** One more block for such refusals, and before such a write's first loan. A write that may be a resend takes one more block if its client has not heard the arc for 20 s.
 It ends, retryably, after 50 s, and so also if the arc's time jumps by that much under it, as when a coordinator with a slow clock is put right. A withdrawal could have come and lapsed within that jump.
+So does a client's first such write to each arc after a jump of that size, or a stop of its own clocks, between calls. Its retry is served.
 For that reason the first sending in `TestAResendWithinTheHourAppliesOnce` now says that it is the first.
 
 **What failed.** At first the start was also taken from the sender's own clock, in a ring so young that it had not asked. A slow clock then ended every such write, as a tester of this fix found (FM3): `TestANamedWriteFromASlowClockIsServedInAYoungRing`.
