@@ -49,6 +49,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL17](CL17-an-idle-groups-watch-passed-10-mb.md) | with 19 voters, an idle watch of a group cost 19 MB a day | fixed | `TestAnIdleWatchOfAGroupCostsUnder10MBADay` |
 | [CL18](CL18-pages-of-expiring-keys-needed-the-coordinator.md) | pages of keys that were expiring needed the coordinator | fixed | `TestAClientThatCannotReachTheCoordinatorListsKeysThatAreExpiring` |
 | [CL19](CL19-an-outage-made-one-edit-end-a-watch.md) | after an outage, one edit ended the watch of a list of over 4 MiB | fixed | `TestAWatchOfAHugeListGivesUpOnlyAfterManyEditedPasses` |
+| [CL20](CL20-one-arcs-outage-shrank-all-changes.md) | while one arc was out, a gateway's `Changes` starved in every other | fixed | `TestOneGroupsTimeoutsDoNotShrinkAnothersChanges` |
 | [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
 | [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
 | [CR12](CR12-a-lost-marker-erased-the-store.md) | a store that lacked one empty file was erased | fixed | `TestAStoreThatLacksAMarkerIsDamagedAndKeepsItsTables` |
@@ -131,7 +132,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FL2](FL2-an-old-standby-keeps-an-arc-out.md) | a standby of version 0.4 kept an arc out after its voters rebooted | fixed | `TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules` |
 | [FL3](FL3-restored-homes-asked-for-the-wrong-remedy.md) | homes that were all copied back asked for a remedy that does not work | fixed | `TestRestoredHomesAskForARecoveryAndNotAnAcceptedOutage` |
 | [FL4](FL4-a-voter-exited-on-a-full-btrfs-disk.md) | a voter still exited when snapshots filled its btrfs disk | fixed | `TestAWriteThatIsToldToTryAgainGoesOnWhereItStopped` |
-| [FM1](FM1-a-restore-in-a-full-arc-never-ended.md) | a restore never ended in an arc that the app's own junk had filled | fixed, with a limit | `TestAnImportThatMayNotFinishDropsNothing` |
+| [FM1](FM1-a-restore-in-a-full-arc-never-ended.md) | a restore never ended in an arc that the app's own junk had filled | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FM2](FM2-the-advice-to-empty-an-app.md) | a refused import advised emptying the app, which ends its members' rights | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FM6](FM6-grown-values-filled-a-group.md) | a restore never ended in a group whose values had grown to its limit | fixed | `TestAnImportThatMayNotFinishDropsNothing` |
 | [FN1](FN1-disks-from-before-an-accepted-outage.md) | disks from before an accepted outage were believed, and the writes since were lost | fixed | `TestADiskFromBeforeAnAcceptedOutageIsKnownToBeOld` |
@@ -313,6 +314,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP26](OP26-a-restore-made-room-too-late.md) | a restore wrote members' records before it had made room | fixed | `TestARestoreMakesRoomBeforeItWritesMembersRecords` |
 | [OP27](OP27-a-guarded-delete-is-full.md) | a delete across arcs under a made-up id is `full` | **open** | `TestAGuardedDeleteUnderAMadeUpIDIsServedFarOverTheQuota` |
 | [OP28](OP28-one-voter-keeps-an-overtaken-quota.md) | a voter that alone had an overtaken quota refused the app's writes | fixed, with a limit | `TestAVoterThatAloneHasAnOvertakenQuotaStillVotesForTheApp` |
+| [OP29](OP29-an-interrupted-restore-was-refused.md) | an interrupted restore that only just fitted was refused on every further run | fixed | `TestARestoreThatOnlyJustFittedIsResumed` |
 | [OP30](OP30-an-accepted-outage-repeated-versions.md) | an accepted outage gave lost writes' versions out again | **open** | `TestDisksThatAreKnownToBeOldGiveNoVersionOutAgain` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
@@ -579,7 +581,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | fixed | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
 | [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | fixed | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
 | [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | fixed, with a limit | `TestAnOrderIsFoundForTheHardestKnownHistories` |
-| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | **open** | `TestAWriteWhoseResendWasToldFullDoesNotApply` |
+| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | **open** | `TestANamedWriteFromASlowClockIsServedInAYoungRing` |
 | [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | fixed | `TestEveryAuditOfManyHotKeysFinishes` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
