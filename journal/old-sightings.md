@@ -6,7 +6,7 @@ Each was seen once in earlier work, and was tried again in the simulator. None o
 
 | Id | What was seen | The new try |
 |---|---|---|
-| J33 | On real peers with downlinks of 20 Mbit/s, under 12 Mbit/s of writes, a standby fell hundreds of blocks behind, and a `leave` shrank the cohort | `TestAStandbyKeepsUpWithWritesThatItsLineCarries`: it was 6 blocks behind after 30 s, and took the leaver's seat. Real peers were not tried |
+| J33 | On real peers with downlinks of 20 Mbit/s, under 12 Mbit/s of writes, a standby fell hundreds of blocks behind, and a `leave` shrank the cohort | `TestAStandbyKeepsUpWithWritesThatItsLineCarries`: it was 6 blocks behind after 30 s, and took the leaver's seat. On five real peers with such downlinks, in four runs of 80 s that saved 10 to 12 Mbit/s, it was at worst 5, 9, 47 and 57 blocks behind. It caught up and took the seat each time. That machine was busy, and made only about 6 blocks a second |
 | J27 | After two storms an arc waited up to 186 s for copies. Once, adds timed out for 24 s | `TestTrialVotersThatComeBackRestoreAnArc` serves after 16 s, and history 15 of `TestFaultsAroundASeatingLoseNoAdd` passes. A longer copy still means a longer wait, since replaced voters do not count: [J27](bugs/J27-an-arc-waits-for-a-copy.md) |
 | J44 | An arc among phones that lost 13 of 26 holders was final after 63 s | `TestAnArcAmongPhonesThatLosesHalfItsHoldersIsFinalInAMinute`: 35 to 36 s, with each of 16, 20, 24, 26 and 28 phones among 36 peers |
 | J49 | Two lying standbys kept a dead voter seated for 182 s | `ringlab search seats`, seeds 3,579 to 4,178: none did. The payments that waited 4 s were not tried |

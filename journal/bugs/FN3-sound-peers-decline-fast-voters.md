@@ -14,4 +14,18 @@
 
 **Tests.** `TestStandbysReplaceDeadVotersWhoseClocksAreAllALittleFast` failed before. `TestStandbysReplaceDeadVotersWhoseClocksAreAllFarOut` is marked.
 
-**To try.** Let such a peer keep a standby's place, and take only a seat that is empty or an absent voter's. That could also end what is left of PC24. `health` should show the difference in clocks.
+**What failed.** A peer that had declined was let take an absent voter's seat, when the voters [plead](../../docs/design/placement.md#how-a-change-is-agreed) with it. It was tried in the simulator on one seed, with four voters, and was not kept.
+
+| Case | Today | If it never declines | If it takes a plea | Only if it is the slower, and accepts connections |
+|---|---|---|---|---|
+| The voters are 6 or 10 minutes fast. Two die in turn, with a write between | out | serves | serves | not run |
+| The same, an hour fast | out | out | out | not run |
+| 10 minutes fast, with no write between: the marked test | out | out | out | out |
+| The voters are 10 minutes or an hour slow | serves | serves | serves | not run |
+| The voters are right, and a spare peer is fast. One dies, and is back just after a second has | serves | not run | **out** | serves |
+| The voters are right, and two peers that are an hour fast join a cohort with empty seats | not run | **out** | not run | not run |
+
+So a place or a seat is not enough. A peer whose clock is far behind helps only as the coordinator, which dates blocks by the others' clocks, and why that sometimes fails was not traced. One that is far ahead cannot help.
+An empty seat must not go to such a peer: a founder with a wrong clock looks just like a sound one with wrong newcomers.
+
+**To try.** Trace the slow coordinator's failure, and then take the last column's rule, which did no harm. It needs its model and the searching liar. `health` should show the difference in clocks.

@@ -21,3 +21,5 @@
 **Left.** Relief takes up to about a minute. A death within that time still stops an arc of 4 until the clock is put right, though the peer then warns. A peer that has declined because most voters were wrong can take 5 minutes to notice that they are right again.
 
 The fix first declined at 30 s slow too. That caused [FN3](FN3-sound-peers-decline-fast-voters.md), so it was undone, and the tests' cases of 2 minutes are marked.
+
+In the simulator, an arc of four with a voter that was 2 minutes slow served 2.4 s after another's death, if that voter accepted connections and so could coordinate. If it did not, the arc stayed out.
