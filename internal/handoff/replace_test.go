@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/room"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -90,6 +91,32 @@ func TestAReplacementWaitsAtTheDisksEndThoughItsArcDoesNotGrow(t *testing.T) {
 	require.Equal(t, before, p.Bytes())
 	bears = true
 	require.True(t, w.run(time.Minute, func() bool { return done }))
+	require.Equal(t, fingerprint(w.states[1]), fingerprint(p))
+}
+
+// nearlyFull offers a peer only a little more than it stores, apart from the store's working room.
+type nearlyFull struct {
+	*peer
+	offered uint64
+}
+
+func (d nearlyFull) Usage() (used, free uint64) {
+	return d.Bytes(), d.offered - min(d.offered, d.Bytes())
+}
+
+func TestAReplacementOfTheWholeRingMayBeStagedInTheWorkingRoom(t *testing.T) {
+	defer func(usual ring.Arc) { testArc = usual }(testArc) // so this test runs alone
+	testArc = ring.Arc{}
+	w := newWorld(t, 1, 4, 4)
+	w.fill(600, 40_000)
+	p, done := w.addPeer(true), false
+	p.Memory = w.states[1].Clone()
+	for i := range 600 {
+		p.Write([]kv.Change{{Key: recordKey(i), Value: make([]byte, 39_000)}})
+	}
+	p.copier.config.Room = room.NewMeter(room.Config{Disk: nearlyFull{p, p.Bytes() + 2<<20}, DiskBears: func(bool) bool { return true }})
+	p.copier.Replace(w.cohort, &oldCopy{}, func(wire.Base) { done = true })
+	require.True(t, w.run(5*time.Minute, func() bool { return done }))
 	require.Equal(t, fingerprint(w.states[1]), fingerprint(p))
 }
 

@@ -23,7 +23,9 @@ func (k *Copy) hasRoomFor(f *fetch) bool {
 		return true
 	}
 	growth := f.bucket.bytes - min(f.bucket.bytes, f.local.bytes)
-	if k.lacksRoom = !k.copier.config.Room.BearsPiece(max(growth, f.verified.bytes())); k.lacksRoom || growth == 0 {
+	// The whole ring is metered by all that the disk holds, which would count a replacement's stage as growth.
+	stagesRing := k.replacement != nil && k.cohort.Arc.Depth == 0
+	if k.lacksRoom = !k.copier.config.Room.BearsPiece(max(growth, f.verified.bytes())); k.lacksRoom || growth == 0 || stagesRing {
 		return !k.lacksRoom
 	}
 	verdict := k.copier.config.Room.Check(k.cohort.Arc.Arc, min(growth, wire.MaxMessageBytes))
