@@ -58,6 +58,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR15](CR15-a-mount-point-with-a-placeholder.md) | one file under a mount point let a peer start without its disk | fixed | `TestADiskThatIsNotMountedIsNotTakenForDamage` |
 | [CR16](CR16-recent-blocks-filled-a-small-disk.md) | overwrites made a small disk `full`, with a quarter of its capacity stored | fixed | `TestTheRecentBlocksOfManyArcsDoNotFillASmallDisk` |
 | [CR17](CR17-members-with-no-path-waited-for-good.md) | two members with no path to each other waited for good after a reboot | fixed | `TestVotersWithNoPathToEachOtherServeAfterAPowerCut` |
+| [CR18](CR18-a-stage-counted-as-growth.md) | a voter that missed many overwrites never caught up, though its disk had the room | fixed | `TestAReplacementOfTheWholeRingMayBeStagedInTheWorkingRoom` |
 | [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
