@@ -337,3 +337,28 @@ func TestTheRosterShowsAnAccountThatARestoreLeavesUnusable(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 4, b.balanceOf(t, 0))
 }
+
+func TestAccountsAndGrantsComeBackFewAtATimeWhereManyNeedTooMuchRoom(t *testing.T) {
+	t.Parallel()
+	b, fresh := newTimeBank(t, 3), newTimeBank(t, 0)
+	b.pay(t, 0, 2, 5)
+	for _, group := range []string{"a", "b"} {
+		require.NoError(t, b.Grant(t.Context(), "m0", ringcohort.Grant{Group: group, Right: "read"}))
+	}
+	fresh.addresses = b.addresses
+	tight := meddled{fresh.backups, func(sent ringcohort.Txn) error {
+		growing := slices.DeleteFunc(slices.Clone(sent.Ops), func(op ringcohort.Op) bool {
+			return (op.Kind != ringcohort.OpAdd || !strings.Contains(op.Key, "/funds/")) && (op.Kind != ringcohort.OpPut || !strings.Contains(op.Key, "/grant/"))
+		})
+		if len(growing) > 1 {
+			return ringcohort.ErrFull
+		}
+		if touches(sent, ringcohort.OpAdd, "/funds/") {
+			assert.Zero(t, fresh.sum(t))
+		}
+		return nil
+	}}
+	_, err := Import{Client: tight, Progress: quiet}.Run(t.Context(), b.export(t, ""))
+	require.NoError(t, err)
+	require.Equal(t, b.text(t), fresh.text(t))
+}

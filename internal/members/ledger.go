@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"maps"
 	"slices"
 
@@ -122,9 +121,8 @@ func (a *App) Fund(ctx context.Context, currency string, ledger Ledger, names ma
 	first := max(slices.IndexFunc(accounts, func(account wire.ShortID) bool { return ledger[account].Balance() != 0 }), 0)
 	accounts[0], accounts[first] = accounts[first], accounts[0]
 	carrier := accounts[0]
-	for left, size := slices.DeleteFunc(accounts, skip), recordsAtOnce; len(left) > 0; {
-		batch := left[:min(size, len(left))]
-		err := untilFirst(func() error {
+	return inBatches(slices.DeleteFunc(accounts, skip), func(batch []wire.ShortID) error {
+		return untilFirst(func() error {
 			p := &posting{App: a, currency: currency}
 			if funded, err := p.clear(ctx, batch); err != nil || len(funded) > 0 {
 				return cmp.Or(err, ErrOverlapped)
@@ -134,16 +132,7 @@ func (a *App) Fund(ctx context.Context, currency string, ledger Ledger, names ma
 			}
 			return p.post(ctx, carrier, batch[0] == carrier)
 		})
-		switch {
-		case err == nil:
-			left = left[len(batch):]
-		case errors.Is(err, &client.Error{Code: client.CodeFull}) && len(batch) > 1: // a smaller one leaves its sender keys with which to free room
-			size = len(batch) / 2
-		default:
-			return err
-		}
-	}
-	return nil
+	})
 }
 
 func (p *posting) open(ctx context.Context, accounts []wire.ShortID, ledger Ledger, names map[wire.ShortID]string) (err error) {

@@ -19,6 +19,22 @@ import (
 // recordsAtOnce bounds the groups, and so the arcs, of one of a restore's transactions.
 const recordsAtOnce = 32
 
+// inBatches writes records in order, and fewer at once if it is told `full`: each arc of a transaction needs room for the whole request.
+func inBatches[T any](left []T, write func([]T) error) error {
+	for size := recordsAtOnce; len(left) > 0; {
+		batch := left[:min(size, len(left))]
+		switch err := write(batch); {
+		case err == nil:
+			left = left[len(batch):]
+		case errors.Is(err, &client.Error{Code: client.CodeFull}) && len(batch) > 1:
+			size = len(batch) / 2
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
 // ErrOverlapped means that another restore, or the owner, has changed accounts under a restore. It must begin again.
 var ErrOverlapped = errors.New("something else keeps restoring or opening the app's accounts")
 
@@ -96,12 +112,7 @@ func (a *App) Restore(ctx context.Context, name string, b *Backup, replace bool)
 				return a.save(ctx, e, nil)
 			}
 		}
-		for batch := range slices.Chunk(ops, recordsAtOnce) {
-			if err := a.save(ctx, e, nil, batch...); err != nil {
-				return err
-			}
-		}
-		return nil
+		return inBatches(ops, func(batch []client.Op) error { return a.save(ctx, e, nil, batch...) })
 	})
 	return done, err
 }
