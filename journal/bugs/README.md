@@ -317,6 +317,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [OP28](OP28-one-voter-keeps-an-overtaken-quota.md) | a voter that alone had an overtaken quota refused the app's writes | fixed, with a limit | `TestAVoterThatAloneHasAnOvertakenQuotaStillVotesForTheApp` |
 | [OP29](OP29-an-interrupted-restore-was-refused.md) | an interrupted restore that only just fitted was refused on every further run | fixed | `TestARestoreThatOnlyJustFittedIsResumed` |
 | [OP30](OP30-an-accepted-outage-repeated-versions.md) | an accepted outage gave lost writes' versions out again | **open** | `TestDisksThatAreKnownToBeOldGiveNoVersionOutAgain` |
+| [OP31](OP31-a-restore-could-not-put-accounts-back.md) | a restore took every account away, and could not put them back | fixed | `TestAccountsAndGrantsComeBackFewAtATimeWhereManyNeedTooMuchRoom` |
 | [P3](P3-nearly-full-stalls.md) | a nearly full ring stopped for half a minute at a time | fixed, with a limit | `TestAWriteDoesNotWaitForTablesOnANearlyFullDisk` |
 | [PC1](PC1-changes-never-caught-up.md) | `Sorted` never ended on a group that transfers kept busy (also TX8) | fixed | `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked` |
 | [PC3](PC3-a-members-read-of-absent-keys.md) | a member could not read absent keys while the app deleted others | fixed | `TestAMemberReadsAbsentKeysWhileTheAppDeletesOthers` |
