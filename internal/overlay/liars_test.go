@@ -108,23 +108,25 @@ func TestHintsAreBoundedAndLapse(t *testing.T) {
 func TestJoiningAndSizeBearLiars(t *testing.T) {
 	t.Parallel()
 	for _, factor := range []float32{0.01, 1.25, 1e6, float32(math.NaN())} {
-		t.Run(fmt.Sprint(factor), func(t *testing.T) {
-			w := newWorld(t, sim.Config{Seed: 3 + *seedOffset*1000, Link: homeLink}, 160)
-			// Each newcomer's first address leads to a liar. Nothing can help one that has no other.
-			liars, door := w.draw(0.05), w.any(true)
-			if !slices.Contains(liars, door) {
-				liars = append(liars, door)
-			}
-			lie(liars, factor)
-			for i := range 10 {
-				w.join(i%2 == 0, door.addr(), w.honest().addr())
-			}
-			w.agreeWithin(30 * time.Second)
-			w.Run(10 * time.Second)
-			errs := w.sizeErrors()
-			require.Less(t, errs[len(errs)*99/100], 0.1)
-		})
+		t.Run(fmt.Sprint(factor), func(t *testing.T) { joinAmongLiars(t, 3+*seedOffset*1000, factor) })
 	}
+}
+
+func joinAmongLiars(t *testing.T, seed uint64, factor float32) {
+	w := newWorld(t, sim.Config{Seed: seed, Link: homeLink}, 160)
+	// Each newcomer's first address leads to a liar. Nothing can help one that has no other.
+	liars, door := w.draw(0.05), w.any(true)
+	if !slices.Contains(liars, door) {
+		liars = append(liars, door)
+	}
+	lie(liars, factor)
+	for i := range 10 {
+		w.join(i%2 == 0, door.addr(), w.honest().addr())
+	}
+	w.agreeWithin(30 * time.Second)
+	w.Run(10 * time.Second)
+	errs := w.sizeErrors()
+	require.Less(t, errs[len(errs)*99/100], 0.1)
 }
 
 // tool is a card holder that is not a peer.

@@ -1,6 +1,7 @@
 package simrun_test
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -99,6 +100,22 @@ func TestAnArcSettlesAfterAStormThatLeavesNoStandby(t *testing.T) {
 		return
 	}
 	eachSeed(t, stormWithNoStandbys, 5, unbroken(t, "settles"))
+}
+
+// Few seeds show the bug, and any change to what peers send may move it to others.
+func TestANewcomerAmidMuchChurnGetsItsVote(t *testing.T) {
+	t.Parallel()
+	if openbug.MayFail(t, "J50") {
+		return
+	}
+	text, err := os.ReadFile("../../../scenarios/audit-members.json")
+	require.NoError(t, err)
+	s, err := scenario.Parse(text, scenario.Overrides{Seed: new(uint64(990032))})
+	require.NoError(t, err)
+	_, result := simulate(t, s, 1)
+	verdict, err := check.Run(result)
+	require.NoError(t, err)
+	unbroken(t, "settles")(verdict)
 }
 
 const stormWithNoStandbys = `{

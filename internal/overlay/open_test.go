@@ -1,0 +1,27 @@
+package overlay_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+)
+
+// These are rare worlds in which other tests fail.
+
+func TestNoOverloadRaisesAFalseAlarm(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J50") {
+		return
+	}
+	overload(t, 4660)
+}
+
+func TestEveryJoinAmongLiarsIsKnownInHalfAMinute(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "J50") {
+		return
+	}
+	joinAmongLiars(t, 129003, 0.01)
+	joinAmongLiars(t, 114003, float32(math.NaN()))
+}
