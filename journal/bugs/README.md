@@ -200,6 +200,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [J46](J46-a-reads-locks-outlast-an-outage.md) | a read's locks stay in sound arcs while another is out | **open** | `TestAReadLeavesNoLockIfAnotherArcGoesOutAfterItsProbe` |
 | [J47](J47-audits-fail-payments.md) | heavy audits fail some payments | **open** | `TestAuditsFailNoPayment` |
 | [J49](J49-lying-standbys-keep-a-dead-voter.md) | lying standbys kept a dead voter seated | fixed | `TestFourLyingStandbysCannotKeepADeadVoterSeated` |
+| [J50](J50-rare-failures-in-sweeps.md) | rare failures in sweeps | **open** | `TestANewcomerAmidMuchChurnGetsItsVote` |
 | [J51](J51-group-export-beside-deletions.md) | a limited device could not export its group while others saw deletions | fixed | `TestALimitedDeviceExportsItsGroupWhileOthersSeeDeletions` |
 | [J54](J54-faults-that-the-checkers-passed.md) | faults that the checkers passed (also J55, J56 and J57) | fixed | `TestKeysExpire` |
 | [J61](J61-unwanted-receipts-are-sent.md) | large answers that nobody waits for are still sent | **open** | `TestAnswersThatNobodyWaitsForAreTakenBack` |
