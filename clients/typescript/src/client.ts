@@ -138,7 +138,7 @@ export class Client {
 
   /** Reads the room that a group takes, or the whole app. */
   usage(options: { group?: string } & T.CallOptions = {}): Promise<T.Usage> {
-    return this.#call("group" in options ? "groupUsage" : "usage", options);
+    return this.#call("group" in fieldsOf(options) ? "groupUsage" : "usage", options);
   }
 
   /** Gives the address of the member whose file this is, or "". */
@@ -222,8 +222,9 @@ export class Client {
 
   /** Whatever options are not the call's go into the op, so that the Go client refuses a misspelt one. */
   async #one(op: T.Op & { key?: string }, options: T.WriteOptions): Promise<T.Written> {
-    const { ifVersion, ...rest } = fieldsOf(options);
-    const checks = "ifVersion" in options ? [{ key: op.key ?? "", version: ifVersion as T.Serial }] : [];
+    const fields = fieldsOf(options);
+    const { ifVersion, ...rest } = fields;
+    const checks = "ifVersion" in fields ? [{ key: op.key ?? "", version: ifVersion as T.Serial }] : [];
     const { results, ...reply } = await this.transact({ checks, ops: [{ ...part(rest, false), ...op }] }, part(rest, true));
     return { ...results[0], ...reply } as T.Written;
   }

@@ -6,8 +6,10 @@ import type { Bytes } from "./types.js";
 const guards = new Set(["min", "max", "version", "exists", "checks", "requestId", "ttlMs", "expiresMs", "budgetBytes", "group", "prefix"]);
 const counters = new Set(["balance", "amount", "credit_limit", "number"]);
 
-/** An object's fields, with its getters and those that it inherits. A spread would drop them, and with them a guard. */
+/** An object's fields, with its getters and those that it inherits. A spread would drop them, and with them a guard.
+ * A promise or a bare value has none to give, and becomes a field that every call refuses. */
 export function fieldsOf<T extends object>(given: T): T {
+  if (Object(given) !== given || given instanceof Promise) return { options: given } as T;
   const fields: Record<string, unknown> = { ...(given as object) };
   for (let from: unknown = Object(given); from !== null; from = Object.getPrototypeOf(from)) {
     for (const [name, field] of Object.entries(Object.getOwnPropertyDescriptors(from))) {
@@ -29,6 +31,7 @@ function outward(value: unknown, name: string): unknown {
     throw failure("invalid", `${name} must be a whole number, or past 2^53 a bigint, and not ${value}`);
   }
   if (typeof value === "function" || typeof value === "symbol") throw failure("invalid", `${name} is a ${typeof value}`); // JSON would leave it out
+  if (value instanceof Promise) throw failure("invalid", `${name} is a promise: await it`);
   if (typeof value === "bigint") return String(value);
   if (typeof value !== "object") return value;
   if (Array.isArray(value)) return value.map((item, i) => outward(item, `${name}[${i}]`));

@@ -84,6 +84,8 @@ export const mistakesChangeNothing: Use = async ({ open }, { device }) => {
   ] as const) {
     await fails(db.add("untouched", -1, options as never), "invalid", words);
   }
+  await fails(db.add("untouched", -1, Promise.resolve({ min: 0 }) as never), "invalid", "await it");
+  for (const bare of [0, "min", null]) await fails(db.add("untouched", -1, bare as never), "invalid");
   await fails(db.add("untouched", 2 ** 53 + 2), "invalid", "bigint");
   await fails(db.put("untouched", "half a pair \ud83c"), "invalid");
   await fails(db.put("untouched", new ArrayBuffer(1) as never), "invalid", "must be a string");
@@ -137,6 +139,7 @@ export const groups: Use = async ({ open }, { device }) => {
   await fails(db.deleteGroup("g", { after: "{g}a2" } as never), "invalid", "takes no after");
   await fails(db.list("g", { prefix: "{g}a" } as never), "invalid", "takes no prefix");
   await fails(db.deleteGroup("g", "{g}b" as never), "invalid");
+  for (const notOptions of [Promise.resolve({ prefix: "{g}b" }), 1, null]) await fails(db.deleteGroup("g", notOptions as never), "invalid");
   const watch = db.watchGroup("g", { since });
   same((await watch.next()).value?.deleted, []);
   same(await db.deleteGroup("g", { prefix: "{g}b" }), { deletedCount: 1 });
