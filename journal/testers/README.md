@@ -27,3 +27,7 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Restores, request ids and watches](restores-ids-and-watches.md) |
 | | [Restarts, checkpoints and full disks](restarts-and-full-disks.md) |
 | | [Wrong clocks, overtaken quotas and second snapshots](wrong-clocks.md) |
+| | [A record against every promise, with recoveries and an upgrade](promises-fourth.md) |
+| | [Routers, XFS, lossy links and mixed releases](core-fourth.md) |
+| | [The clients' latest fixes, and `mobile`](clients-fourth.md) |
+| | [Restores, recoveries and outlines on larger rings](operators-fourth.md) |
