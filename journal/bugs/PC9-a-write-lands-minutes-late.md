@@ -18,10 +18,13 @@ If either kind of block fails in two terms, the coordinator goes by its own cloc
 **What failed.** Voters refused a block that would take an attempt which was 30 s past its deadline by their own clocks. That does nothing when those have gone back.
 It should stop a liar, but an honest coordinator looks the same to a voter whose clock is fast. With f silent and one clock 90 s ahead, `TestFalseHintsCannotPutAnHonestClockOutOfBounds` failed.
 
+**Built, and not yet adopted.** The same rule, but the arc's own time must also say that the attempt is overdue: the furthest that the voter has seen committed, counted on by its monotonic clock. The voter gives way once it has refused more than f coordinators.
+That stopped the liar, and passed 34 tests of clocks, a model, and 9,133 seeds of the searching liar. Without giving way, an arc with two slow clocks and a dead voter saved 1 write of 30. It does nothing for clocks that go back, and the full suite was not run with it.
+
 **Rejected, on paper.** A larger step may be the end of a leap. A voter that ran on from it would take blocks that are years ahead.
 
 **To try.** An attempt could name a recent height of each arc, and voters refuse it a minute after they passed that, by their monotonic clocks. That changes the request's format, and costs an idle client a round trip.
 
-**Tests.** `TestNoWriteLandsMinutesLateThoughMostClocksGoFarBack` shows what is left. `TestNoWriteLandsMinutesLateUnderACoordinatorWithASlowClock` and `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` failed before.
+**Tests.** `TestNoWriteLandsMinutesLateThoughMostClocksGoFarBack` and `TestNoWriteLandsMinutesLateUnderACoordinatorThatHoldsTimeBack` show what is left. `TestNoWriteLandsMinutesLateUnderACoordinatorWithASlowClock` and `TestNoWriteLandsMinutesLateThoughMostClocksGoBack` failed before.
 
 **Cost.** After such a step the arc's time is ahead of the clocks for up to 80 minutes. If over f voters restart meanwhile, coordinators lose their terms until one gives that up. A coordinator whose slow clock is put right may lose its term. Neither was measured.
