@@ -196,6 +196,7 @@ func (t *trial) empty(db *ringcohort.Client, front groupCalls) func(context.Cont
 	const doomed, spared = 150, 20
 	return func(ctx context.Context) {
 		defer db.Close()
+		ids := 0
 		repeat(ctx, 3*time.Second, func(n int) {
 			group, sizes := fmt.Sprint("{e", n, "}"), map[string]int{}
 			var ops []ringcohort.Op
@@ -204,21 +205,22 @@ func (t *trial) empty(db *ringcohort.Client, front groupCalls) func(context.Cont
 				ops, sizes[key] = append(ops, ringcohort.Op{Kind: ringcohort.OpPut, Key: key, Value: record(key)}), len(record(key))
 				if len(ops) == 10 {
 					must(insist(db, key, ops...))
-					ops = nil
+					ops, ids = nil, ids+1
 				}
 			}
-			t.weigh(front, group, sizes)
+			t.weigh(front, group, sizes, ids)
 			for _, prefix := range []string{group + "old/", ""} {
 				t.persist("a bulk delete", func(ctx context.Context) error { _, err := front.DeleteGroup(ctx, group, prefix); return err })
 				maps.DeleteFunc(sizes, func(key string, _ int) bool { return strings.HasPrefix(key, prefix) })
-				t.weigh(front, group, sizes)
+				t.weigh(front, group, sizes, ids)
 			}
 		})
 	}
 }
 
-// weigh compares an app's only group with the keys that it should have, and their values' sizes.
-func (t *trial) weigh(db groupCalls, group string, sizes map[string]int) {
+// weigh compares an app's only group with the keys that it should have, and their values' sizes. The app has made up so many request ids.
+func (t *trial) weigh(db groupCalls, group string, sizes map[string]int, ids int) {
+	const idBytes = 44            // as the manual says
 	const mostOverheadBytes = 500 // for a key's name, seal and indexes
 	var page ringcohort.Page
 	var ofGroup, ofApp ringcohort.Usage
@@ -237,7 +239,8 @@ func (t *trial) weigh(db groupCalls, group string, sizes map[string]int) {
 		e.Figures = append(e.Figures, figure{"bulk_delete_is_exact", "keys that are missing or left in " + group, 0, float64(wrong), 0},
 			figure{"usage_is_true", "bytes in " + group, least, float64(ofGroup.UsedBytes), most})
 		if len(ofApp.MissingArcs) == 0 {
-			e.Figures = append(e.Figures, figure{"usage_is_true", "bytes in the app of " + group, least, float64(ofApp.UsedBytes), most})
+			kept := float64(ids * idBytes)
+			e.Figures = append(e.Figures, figure{"usage_is_true", "bytes in the app of " + group, least + kept, float64(ofApp.UsedBytes), most + kept})
 		}
 	})
 }
