@@ -11,3 +11,5 @@
 **Test.** `TestADamagedDeadlineBlocksNoKey`.
 
 **Cost.** That request id is barred for half an hour.
+
+On a busy machine the tester's script often stops in its set-up: it cancels the write after 150 ms, and finds no note to damage. With 20 ms that happened in 5 runs of 5, and with 400 or 600 ms in none of 6, so the write had probably not been sent. All 10 runs that had a note were right.

@@ -18,6 +18,8 @@ So one handoff drops the old standbys, and the next raises the rules. How a coho
 **Tests.** `TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules` and `TestAStandbyThatLacksTheNewRulesLosesItsPlaceBeforeTheyRise` failed before. The first one's standby had sent one contact with the new rules before it played an old one; now all peers begin as old.
 `models/rules.pml` holds, and refutes three weaker rules. The searching liar found nothing in 546 seeds of `seats`, 126 of `full-seats`, 91 of `vacancies`, 74 of `busy-seats` and 735 of `copies`. Its liars misstate their rules, but its honest peers all have the newest.
 On real processes with a standby of 0.4, the arc was out for the 60 s that it was watched, and with the fix served within 2 s.
+The trial `midway` ran twice on seed 363052, on an overloaded machine, and the rules rose in both. The first run broke `serves_within_the_bound`: in the last quiet, with no change of cohort, 11 of 49 transactions on several lists were answered.
+The second passed. The failure was not traced; that run's harness delivered over twice as many packets late.
 
 **Cost.** With an old standby, the rules rise about 15 s later, after one more handoff. A dead standby whose contact no voter has delays them until it loses its place.
 A lying standby can hold them back by showing voters different contacts or none, as a lying voter always could.

@@ -11,3 +11,5 @@
 **Test.** `TestAFollowerCatchesUpThoughPaymentsKeepItsGroupLocked`.
 
 **Cost.** Such a reader delays the group's payments as a listing does. That was not measured.
+
+On an overloaded machine TX8's script was right in two runs of three. In the third every call of `Sorted` ended, but the longest took 12.4 s, which is over its bound. That was not traced.
