@@ -9,6 +9,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,12 @@ const (
 	sortedGroups = 16
 	// maxResets is how often one call may have to list a group again.
 	maxResets = 6
+	// maxNamePages is enough for every such listing of the largest group.
+	maxNamePages = (maxResets + 1) * 2 * MaxSortedKeys / MaxPageItems
+	// catchUpTimeouts is how many of the client's timeouts a page may take to reach one instant, if the caller has no deadline.
+	catchUpTimeouts = 4
+	// maxRereads is how often a page's changed keys are read again before all the group's changed values are.
+	maxRereads = 3
 )
 
 // Range picks a page of a group's keys, which are in the order of their bytes.
@@ -63,6 +70,7 @@ func (c *Client) Sorted(ctx context.Context, group string, r Range) (Page, error
 
 func (c *Client) sortedBy(ctx context.Context, group string, r Range, read changesOfGroup) (Page, error) {
 	resets := 0
+	var giveUp time.Time
 	changes := func(cursor string, values bool) (Changes, error) {
 		page, err := read(cursor, values)
 		if page.Reset {
@@ -71,6 +79,9 @@ func (c *Client) sortedBy(ctx context.Context, group string, r Range, read chang
 		if resets > maxResets {
 			return Changes{}, client.Errorf(client.CodeUnavailable, "keys of the group %q are deleted faster than its arc, which may be full, can remember; try again", group)
 		}
+		if page.More && !page.Reset && !giveUp.IsZero() && time.Now().After(giveUp) {
+			return Changes{}, errOutrun(group)
+		}
 		return page, err
 	}
 	known, err := c.namesOf(group, changes)
@@ -78,20 +89,50 @@ func (c *Client) sortedBy(ctx context.Context, group string, r Range, read chang
 		return Page{}, err
 	}
 	names, more := r.pick(known.names)
-	page, err := c.entriesOf(ctx, names)
-	if err != nil {
-		return Page{}, err
-	}
+	var page Page
 	if more {
 		page.Next = names[len(names)-1]
 	}
 	belongs := func(key string) bool {
 		return key != "" && strings.HasPrefix(key, r.Prefix) && (r.After == "" || r.compare(key, r.After) > 0) && (!more || r.compare(key, page.Next) <= 0)
 	}
-	if err := catchUp(changes, known.cursor, &page, belongs); err != nil {
+	// The group's own key can come and go with no trace in its changes, which also keep no deletions while it is alone.
+	own := client.GroupOf(group)
+	get := func(keys []string) (together []string, err error) {
+		others := slices.ContainsFunc(keys, func(key string) bool { return key != own })
+		if others && belongs(own) && !slices.Contains(keys, own) {
+			keys = append(slices.Clip(keys), own)
+		}
+		got, reads, err := c.entriesOf(ctx, keys)
+		dropKeys(&page, func(key string) bool { return slices.Contains(keys, key) })
+		page.Entries, page.Unreadable = append(page.Entries, got.Entries...), append(page.Unreadable, got.Unreadable...)
+		if reads != 1 || !others {
+			return nil, err
+		}
+		return keys, err
+	}
+	together, err := get(names)
+	if err != nil {
+		return Page{}, err
+	}
+	if _, bounded := ctx.Deadline(); !bounded {
+		giveUp = time.Now().Add(catchUpTimeouts * c.timeout)
+	}
+	first := Page{Entries: slices.Clone(page.Entries), Unreadable: slices.Clone(page.Unreadable), Next: page.Next}
+	settled, err := reread(changes, known.cursor, together, get, belongs)
+	if err == nil && !settled {
+		page = first
+		dropKeys(&page, func(key string) bool { return key == own && !slices.Contains(names, own) })
+		err = catchUp(changes, known.cursor, &page, belongs)
+	}
+	if err != nil {
 		return Page{}, err
 	}
 	return r.cut(page), nil
+}
+
+func errOutrun(group string) error {
+	return client.Errorf(client.CodeUnavailable, "the group %q changes faster than this client can fetch its changes; try again, or with a smaller page", group)
 }
 
 func (r Range) limit() int { return min(cmp.Or(r.Limit, client.DefaultPageItems), MaxPageItems) }
@@ -129,19 +170,46 @@ func dropKeys(page *Page, drops func(key string) bool) {
 	page.Unreadable = slices.DeleteFunc(page.Unreadable, func(u Unreadable) bool { return drops(u.Key) })
 }
 
-// catchUp brings keys that were read at various times since a cursor to one instant. Reading them again until none has changed
-// would never end in a busy group. It asks for names first, since changes elsewhere in the group may have large values.
-func catchUp(changes changesOfGroup, since string, page *Page, belongs func(key string) bool) error {
-	for cursor, values := since, false; ; {
-		news, err := changes(cursor, values)
+// reread tries to bring a page that was read since a cursor to one instant, without the values of other keys, which may be large.
+// If only keys that were read together have changed, the page is of that read's instant.
+func reread(changes changesOfGroup, cursor string, together []string, get func([]string) ([]string, error), belongs func(key string) bool) (bool, error) {
+	busy := map[string]bool{}
+	for rereads := 0; ; rereads++ {
+		settled := true
+		for more := true; more; {
+			news, err := changes(cursor, false)
+			if err != nil {
+				return false, err
+			}
+			for _, key := range append(keysIn(news.Entries, news.Unreadable), news.Deleted...) {
+				if belongs(key) {
+					busy[key], settled = true, settled && slices.Contains(together, key)
+				}
+			}
+			if news.Reset || !settled && (len(busy) > MaxTxnKeys || rereads == maxRereads) {
+				return false, nil
+			}
+			cursor, more = news.Cursor, news.More
+		}
+		if settled {
+			return true, nil
+		}
+		var err error
+		if together, err = get(slices.Sorted(maps.Keys(busy))); err != nil {
+			return false, err
+		}
+	}
+}
+
+// catchUp brings keys that were read at various times since a cursor to one instant, from all of the group's changed values.
+// Unlike reread, it ends however many keys are busy or new, if the line is faster than the writes.
+func catchUp(changes changesOfGroup, cursor string, page *Page, belongs func(key string) bool) error {
+	for {
+		news, err := changes(cursor, true)
 		if err != nil {
 			return err
 		}
 		changed := append(keysIn(news.Entries, news.Unreadable), news.Deleted...)
-		if !values && (news.Reset || slices.ContainsFunc(changed, belongs)) {
-			values = true
-			continue
-		}
 		dropKeys(page, func(key string) bool { return news.Reset || slices.Contains(changed, key) })
 		page.Entries, page.Unreadable = append(page.Entries, news.Entries...), append(page.Unreadable, news.Unreadable...)
 		dropKeys(page, func(key string) bool { return !belongs(key) })
@@ -184,7 +252,11 @@ func (c *Client) namesOf(group string, changes changesOfGroup) (sortedNames, err
 			delete(exists, name)
 		}
 	}
-	for more := true; more; {
+	for more, pages := true, 0; more; pages++ {
+		if pages == maxNamePages {
+			c.sorted.Remove(group) // a new listing may be shorter than the changes
+			return known, errOutrun(group)
+		}
 		page, err := changes(known.cursor, false)
 		if err != nil {
 			return known, err
@@ -228,8 +300,8 @@ func merged(names []string, exists map[string]bool) []string {
 	return append(all, names...)
 }
 
-// entriesOf gets some keys, in no order. It halves a batch that is too large, or has a key that cannot be unsealed.
-func (c *Client) entriesOf(ctx context.Context, names []string) (page Page, err error) {
+// entriesOf gets some keys, in no order, and counts its transactions. It halves a batch that is too large, or has a key that cannot be unsealed.
+func (c *Client) entriesOf(ctx context.Context, names []string) (page Page, reads int, err error) {
 	var mu sync.Mutex
 	reading, ctx := errgroup.WithContext(ctx)
 	var read func([]Op) error
@@ -241,7 +313,7 @@ func (c *Client) entriesOf(ctx context.Context, names []string) (page Page, err 
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if unreadable {
+		if reads++; unreadable {
 			page.Unreadable, err = append(page.Unreadable, Unreadable{Key: ops[0].Key, Err: errors.Unwrap(err)}), nil
 		}
 		for i, got := range reply.Results {
@@ -259,7 +331,7 @@ func (c *Client) entriesOf(ctx context.Context, names []string) (page Page, err 
 		reading.Go(func() error { return read(ops) })
 	}
 	if err = reading.Wait(); err != nil {
-		return Page{}, err
+		return Page{}, 0, err
 	}
-	return page, nil
+	return page, reads, nil
 }

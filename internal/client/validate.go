@@ -40,6 +40,9 @@ func checkGroup(group string) *Error {
 	return checkKey(group)
 }
 
+// GroupOf names the group of a key. That name is itself a key of the group.
+func GroupOf(key string) string { return groupOf(key) }
+
 // CheckPrefix refuses a bad group, and a prefix that puts its keys in another.
 func CheckPrefix(group, prefix string) error {
 	if err := checkGroup(group); err != nil {

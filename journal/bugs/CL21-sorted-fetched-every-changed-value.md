@@ -1,0 +1,15 @@
+# CL21: `Sorted` of ten counters fetched every changed value of their group, and could go on for ever
+
+**Found by** a tester of the clients, on real peers. No release had this.
+
+**Showed.** At 2 Mbit/s, beside 500 kB of other writes a second, a page of 1 kB took up to 4.5 MB. After a cut, one call had not ended after 60 s and 15 MB.
+
+**Cause.** Once a key of the page had changed, [TX2](TX2-half-a-transfer-in-a-sorted-page.md)'s fix fetched the group's changes with their values until it had caught up. Only resets were bounded.
+
+**Fix.** `reread` follows names alone. If only keys that one transaction read have changed, the page is of that transaction's instant. If not, it reads the changed keys again in one, up to three times. Only then are all values fetched, so a page whose range keeps gaining keys still finishes on a fast line.
+
+A caller with no deadline gets `unavailable` if changes are still to come four timeouts after the page was read. Fetching a group's names ends after 1,400 pages.
+
+**Test.** `TestASortedPageOfBusyKeysFetchesNoOtherValues` and `TestSortedEndsThoughItsGroupChangesFasterThanItsLine` failed before.
+
+**Cost.** Up to six more reads for a busy page. All changed values are still fetched if over 128 of a page's keys change, or other keys of its range change after each of the three tries. On a line slower than the writes, such a call ends `unavailable`. A gateway still finishes a call whose caller has left.
