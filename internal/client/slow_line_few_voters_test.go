@@ -13,7 +13,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Four voters can send only a few copies of an answer, so CK2 does not hide what the watch does.
+// Four voters show CK2 too, but send few enough copies of an answer for the watch to finish in time.
 func TestAWatchOnASlowLineGetsALargeValueFromFourVoters(t *testing.T) {
 	t.Parallel()
 	r, err := simring.New(simring.Config{Peers: simring.Servers(4), Settings: wire.Settings{Voters: 4, ArcPeers: 64}})

@@ -1,10 +1,10 @@
 # CK2: on a slow line, a large value comes many times over
 
-**Open.** If a value takes longer than the timeout to cross a client's line, many voters send it at once. At 1 Mbit/s, a watch of 1 MiB can take minutes to give its first state, and download ten times that or more. Nothing is lost.
+**Open.** If a value, or a page of a list, takes longer than the timeout to cross a client's line, several voters send it at once, even in a cohort of 4. With 4 voters at 2 Mbit/s, a watch of a 1.5 MB list took 24 to 78 s and 6 to 19 MB to give its first state. With 19 at 1 Mbit/s, a watch of 1 MiB can take minutes to give its first state, and download ten times that or more. Nothing is lost.
 
 **Concerns** apps.
 
-**Found by** mending [the simulator's downlinks](R1202-simulated-tcp-outruns-a-downlink.md), after which [CL11](CL11-a-keys-watch-on-a-slow-line.md)'s test failed.
+**Found by** mending [the simulator's downlinks](R1202-simulated-tcp-outruns-a-downlink.md), after which [CL11](CL11-a-keys-watch-on-a-slow-line.md)'s test failed. A tester of the clients then saw it with 4 voters.
 
 | 1 MiB at 1 Mbit/s, which needs 9 s, from 19 voters | First state after |
 |---|---|
