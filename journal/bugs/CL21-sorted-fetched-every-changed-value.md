@@ -10,6 +10,6 @@
 
 A caller with no deadline gets `unavailable` if changes are still to come four timeouts after the page was read. Fetching a group's names ends after 1,400 pages.
 
-**Test.** `TestASortedPageOfBusyKeysFetchesNoOtherValues` and `TestSortedEndsThoughItsGroupChangesFasterThanItsLine` failed before.
+**Test.** `TestASortedPageOfBusyKeysFetchesNoOtherValues` and `TestSortedEndsThoughItsGroupChangesFasterThanItsLine` failed before. The tester's case now gives eight pages of eight, in under a second and 17 kB at most.
 
 **Cost.** Up to six more reads for a busy page. All changed values are still fetched if over 128 of a page's keys change, or other keys of its range change after each of the three tries. On a line slower than the writes, such a call ends `unavailable`. A gateway still finishes a call whose caller has left.

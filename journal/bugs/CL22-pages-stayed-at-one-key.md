@@ -8,6 +8,6 @@
 
 **Fix.** They also grow after eight full pages that came in time. A higher threshold would only have moved the bug to a longer round trip.
 
-**Test.** `TestPagesGrowAgainAfterACutThoughTheRingIsFar` failed before.
+**Test.** `TestPagesGrowAgainAfterACutThoughTheRingIsFar` failed before. In the tester's case the watch now catches up.
 
 **Cost.** So far away, pages take 72 reads to regain their full size. On a slow line, a long download now and then tries a page that is too large, and loses a timeout. A caller of `Changes` sees that as `unavailable`.
