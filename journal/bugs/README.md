@@ -50,6 +50,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL18](CL18-pages-of-expiring-keys-needed-the-coordinator.md) | pages of keys that were expiring needed the coordinator | fixed | `TestAClientThatCannotReachTheCoordinatorListsKeysThatAreExpiring` |
 | [CL19](CL19-an-outage-made-one-edit-end-a-watch.md) | after an outage, one edit ended the watch of a list of over 4 MiB | fixed | `TestAWatchOfAHugeListGivesUpOnlyAfterManyEditedPasses` |
 | [CL20](CL20-one-arcs-outage-shrank-all-changes.md) | while one arc was out, a gateway's `Changes` starved in every other | fixed | `TestOneGroupsTimeoutsDoNotShrinkAnothersChanges` |
+| [CL21](CL21-sorted-fetched-every-changed-value.md) | `Sorted` of ten counters fetched every changed value of their group, and could go on for ever | fixed | `TestASortedPageOfBusyKeysFetchesNoOtherValues` |
+| [CL22](CL22-pages-stayed-at-one-key.md) | far from the ring, one cut left watches and `Changes` at one key a page for good | fixed | `TestPagesGrowAgainAfterACutThoughTheRingIsFar` |
 | [CL23](CL23-options-that-were-a-promise-were-ignored.md) | options that were a promise were ignored, and with them a guard | fixed |  |
 | [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
 | [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
