@@ -16,8 +16,7 @@ const begunPrefix = paddingPrefix + "begun/"
 
 // isBegunNote leaves out one that an export has taken along.
 func (f *footprint) isBegunNote(key string) bool {
-	_, listed := f.keys[key]
-	return !listed && strings.HasPrefix(key, begunPrefix)
+	return f.isLeftover(key) && strings.HasPrefix(key, begunPrefix)
 }
 
 // resume gives the lasting bytes without an earlier run's loans, and chooses this run's note if it needs one.

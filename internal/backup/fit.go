@@ -62,6 +62,13 @@ type keyPrint struct {
 	digest            uint64
 	group             string
 	inSteps, authored bool
+	// unfinished has the digests that its steps but the last leave.
+	unfinished []uint64
+}
+
+// leftUnfinished reports whether a list is what an import of this file has written so far, and so is nothing to lose.
+func (k keyPrint) leftUnfinished(list ringcohort.Result, digest uint64) bool {
+	return slices.Contains(k.unfinished, digest) && list.Version == list.Items[len(list.Items)-1].ID+unfinishedMark
 }
 
 type livePrint struct {
@@ -71,7 +78,10 @@ type livePrint struct {
 
 var digestSeed = maphash.MakeSeed()
 
-func digestOfContents(r ringcohort.Result) uint64 {
+func digestOfContents(r ringcohort.Result) uint64 { return digestByItems(r, func(int, uint64) {}) }
+
+// digestByItems also gives the digest that a list would have if it ended after each count of items.
+func digestByItems(r ringcohort.Result, upTo func(items int, digest uint64)) uint64 {
 	var digest maphash.Hash
 	digest.SetSeed(digestSeed)
 	if r.Kind == ringcohort.KindCounter {
@@ -81,9 +91,10 @@ func digestOfContents(r ringcohort.Result) uint64 {
 	maphash.WriteComparable(&digest, r.Author)
 	maphash.WriteComparable(&digest, r.Kind)
 	maphash.WriteComparable(&digest, maphash.Bytes(digestSeed, r.Value))
-	for _, item := range r.Items {
+	for i, item := range r.Items {
 		maphash.WriteComparable(&digest, maphash.Bytes(digestSeed, item.Value))
 		maphash.WriteComparable(&digest, item.Author)
+		upTo(i+1, digest.Sum64())
 	}
 	return digest.Sum64()
 }
@@ -103,6 +114,13 @@ func (f *footprint) add(key string, want ringcohort.Result) {
 			for _, ops := range steps {
 				saved.written += f.written(ops)[key]
 			}
+			step, ends := 0, len(steps[0])-unfinishedMark
+			digestByItems(want, func(items int, digest uint64) {
+				if step < len(steps)-1 && items == ends {
+					step++
+					saved.unfinished, ends = append(saved.unfinished, digest), ends+len(steps[step])-unfinishedMark
+				}
+			})
 			saved.authored = slices.ContainsFunc(want.Items, func(item ringcohort.Item) bool { return item.Author != "" })
 		}
 		f.keys[key] = saved
@@ -231,13 +249,13 @@ func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int
 	f.live = map[string]livePrint{}
 	stays := func(key string) bool {
 		_, listed := f.keys[key]
-		return f.keepsOthers && !listed
+		return f.keepsOthers && !listed && !f.isLeftover(key)
 	}
 	count := func(key string, contents ringcohort.Result) {
 		if group, bytes := client.Footprint(f.app.File, key, contents); !f.app.File.Members || group != client.Roster {
 			keys.Add(bytes)
 			have := livePrint{holding{key, bytes, contents.Version, contents.Kind.HasItems()}, digestOfContents(contents)}
-			if f.keys[key].digest != have.digest {
+			if saved := f.keys[key]; saved.digest != have.digest && !saved.leftUnfinished(contents, have.digest) {
 				atStake.Store(true)
 			}
 			mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/lanternfield/ringcohort"
@@ -155,17 +156,45 @@ func (r *reserve) fill(ctx context.Context, c Client, wanted []int64) error {
 	return group.Wait()
 }
 
-// release deletes all padding, even if the import was interrupted.
+// end releases the padding, unless an import that has failed needs it: it may stand for what has been removed.
+func (r *reserve) end(ctx context.Context, c Client, failure error, needed bool) error {
+	if failure != nil && needed && len(r.pads) > 0 {
+		return fmt.Errorf("%w; keys that begin with %q hold room until an import finishes", failure, paddingPrefix)
+	}
+	err := r.release(ctx, c)
+	if failure != nil && err != nil {
+		return fmt.Errorf("%w; keys that begin with %q may stay until an import finishes", failure, paddingPrefix)
+	}
+	return cmp.Or(failure, err)
+}
+
+// isLeftover reports whether a key is an earlier import's padding or note.
+func (f *footprint) isLeftover(key string) bool {
+	_, listed := f.keys[key]
+	return !listed && strings.HasPrefix(key, paddingPrefix)
+}
+
+// leftovers has the versions of those that check found.
+func (f *footprint) leftovers() map[string]uint64 {
+	versions := map[string]uint64{}
+	for key, have := range f.live {
+		if f.isLeftover(key) {
+			versions[key] = have.version
+		}
+	}
+	return versions
+}
+
+// release deletes all of this try's padding, even if it was interrupted.
 func (r *reserve) release(ctx context.Context, c Client) error {
-	pads := r.pads
-	r.pads = map[string]bool{}
-	err := forEach(context.WithoutCancel(ctx), pads, func(ctx context.Context, key string) error {
+	err := forEach(context.WithoutCancel(ctx), r.pads, func(ctx context.Context, key string) error {
 		_, err := c.Do(ctx, ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpDelete, Key: key}}})
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("could not delete its own keys that begin with %q: %w", r.prefix, err)
 	}
+	clear(r.pads)
 	return nil
 }
 

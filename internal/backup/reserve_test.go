@@ -3,11 +3,13 @@ package backup
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -204,4 +206,53 @@ func (u unwaited) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, e
 		err = ringcohort.ErrFull
 	}
 	return reply, err
+}
+
+// stopping is holders at which an import is stopped, just before its second batch of a list.
+type stopping struct {
+	*crowdedHolders
+	batches atomic.Int64
+}
+
+var errStopped = errors.New("stopped")
+
+func (s *stopping) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, error) {
+	if touches(t, ringcohort.OpAppend, "") && s.batches.Load() > 0 {
+		return ringcohort.Reply{}, errStopped
+	}
+	reply, err := s.crowdedHolders.Do(ctx, t)
+	if err == nil && touches(t, ringcohort.OpAppend, "") {
+		s.batches.Add(1)
+	}
+	return reply, err
+}
+
+func TestAStoppedImportResumesAndLeavesNoPadding(t *testing.T) {
+	t.Parallel()
+	one, two := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), peertest.Start(t, peertest.Config{Depth: new(uint8(1))})
+	file := listLine("list", 110, 1000)
+	for name, c := range map[string]struct {
+		ring    *peertest.Ring
+		quota   uint64
+		present string
+		room    int64
+		mode    Import
+	}{
+		"replacing among full holders":    {one, 1e8, listLine("list", 150, 999), 0, Import{Replace: true}},
+		"overwriting among full holders":  {one, 1e8, listLine("list", 150, 999), 0, Import{Overwrite: true}},
+		"beside padding near the quota":   {one, 2e5, listLine("list", 2, 1) + valueLine(paddingPrefix+"killed", 150_000), 1e8, Import{Overwrite: true}},
+		"into an empty app's whole quota": {two, 133_000, "", 1e8, Import{Replace: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			db, m := appHolding(t, c.ring, c.quota, c.present), c.mode
+			m.Client, m.Progress = &stopping{crowdedHolders: withRoom(t, db, c.room)}, quiet
+			_, err := m.Run(t.Context(), strings.NewReader(file))
+			require.ErrorIs(t, err, errStopped)
+			m.Client = withRoom(t, db, c.room)
+			_, err = m.Run(t.Context(), strings.NewReader(file))
+			require.NoError(t, err)
+			require.True(t, file == exportRing(t, db), "the app has other keys")
+		})
+	}
 }

@@ -27,7 +27,7 @@ For the holders, so did `TestARestoreThatFullHoldersStopHasRemovedNothing`, `Tes
 On 2 and 8 arcs, with quotas of 100 kB and 1 MB, 45 restores of about the largest file that passed the check all finished. None added more than 7 kB of records.
 
 **Cost.** An app that is nearly full may need a larger quota before its own backup is taken. One more read in each arc, and one more reading of the app.
-What a restore adds to existing keys, long lists and members' groups is first written as padding, so it is sent twice. A killed import leaves that behind, until the next `--replace`.
+What a restore adds to existing keys, long lists and members' groups is first written as padding, so it is sent twice. An import that stops can leave that behind, until one finishes.
 In a full arc writes take turns, and a file is refused unless the app has as much to give up in that same arc.
 
 **What remains.** Room cannot be held past the quota, or past a group's limit. `TestARestoreThatItsQuotaMakesDeleteFirstOutlastsHoldersThatFillMeanwhile` is marked. Its quota lets it try only a part of the room.

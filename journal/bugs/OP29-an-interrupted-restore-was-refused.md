@@ -7,9 +7,10 @@
 **Cause.** The rerun counted the first run's loans' records as lasting, and allowed for them again.
 
 **Fix.** An import that has less to spare than its allowance for loans keeps one key until it ends, whose name has what lasted at first. A rerun that finds it takes any growth since, up to the allowance, for its own loans.
+An import into an empty app needs no such allowance. Its rerun was refused too, for the half of a list that it had written. That no longer counts as something to lose.
 
-**Test.** `TestARestoreThatOnlyJustFittedIsResumed` failed before.
+**Test.** `TestARestoreThatOnlyJustFittedIsResumed` failed before, as did `TestAStoppedImportResumesAndLeavesNoPadding` for an empty app.
 
-**Cost.** About 200 bytes of that allowance. The key stays until some `--replace` finishes, so ids that an app keeps meanwhile can pass for loans.
+**Cost.** About 200 bytes of that allowance. The key stays until an import finishes, so ids that an app keeps meanwhile can pass for loans.
 
 **Rejected, on paper.** Taking the larger of what lasts and the allowance would pass a first run beside kept ids, which no client can tell from loans' records.
