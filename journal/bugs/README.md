@@ -142,6 +142,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FN1](FN1-disks-from-before-an-accepted-outage.md) | disks from before an accepted outage were believed, and the writes since were lost | fixed | `TestADiskFromBeforeAnAcceptedOutageIsKnownToBeOld` |
 | [FN2](FN2-a-stopped-voter-ends-the-wait.md) | one voter that was stopped ended the wait of those that know that their disks went back | fixed | `TestAVoterThatMissedAWriteDoesNotEndTheWaitOfThoseThatLostIt` |
 | [FN3](FN3-sound-peers-decline-fast-voters.md) | peers with the right time decline an arc whose voters' clocks are wrong together | **open** | `TestStandbysReplaceDeadVotersWhoseClocksAreAllALittleFast` |
+| [FP1](FP1-an-interrupted-restore-gave-its-room-away.md) | an interrupted restore gave its room away | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
+| [FP2](FP2-padding-barred-the-same-import.md) | the padding of an interrupted `import --overwrite` barred the same import | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
