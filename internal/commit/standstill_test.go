@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +46,22 @@ func TestAnArcWhoseLeapHasSettledStillForgets(t *testing.T) {
 			require.False(t, vote.Values, "a deleted value is still remembered; shared: %v", shared)
 		}
 	}
+}
+
+// An arc may forget an id only once its attempt cannot be played again.
+func TestAnAttemptThatIsPlayedAgainWhileTimeStandsAppliesOnce(t *testing.T) {
+	w, x, _ := standstill(t)
+	a, h := w.arcs[0], &history{world: w}
+	a.seen = nil
+	require.Equal(t, Committed, w.await(w.newDriver(), wire.ID{2}, timeout, add(x, 1)).Code)
+	votes, balance := slices.DeleteFunc(slices.Clone(a.seen), func(e wire.Entry) bool { return e.Step != wire.StepVote }), w.balance(x)
+	require.NotEmpty(t, votes, "set-up")
+	h.busy(16*time.Hour, time.Minute)
+	for _, vote := range votes {
+		h.tick(a)
+		a.Commit(vote)
+	}
+	require.Equal(t, balance, w.balance(x))
 }
 
 // Ids count against their app's quota for as long as they are kept.

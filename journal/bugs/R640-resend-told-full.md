@@ -18,8 +18,11 @@
 | The voters' clocks went back, so the sender counted on to a time that comes minutes later | It dates an attempt at most 20 s past a time that its arc has certified, and otherwise asks again |
 
 **What is left, and why.** Take two histories. In both, a resend is told `full` and room is then freed. In the first, the original request now reaches a gateway. In the second, that request was lost, and the program retries as the manual says, with the same id.
-The gateway gets the same bytes at the same time, from the same ring. The first must not apply and the second must, so no rule at a gateway or a voter can serve both. A new client whose clocks stopped is likewise one that is started on waking, with a slow clock.
-To defeat this, find something that the retry has and the original lacks, in a program that is already written.
+Behind a proxy that holds a request and dials later, the gateway gets the same bytes at the same time, from the same ring. The first must not apply and the second must, so no rule at a gateway or a voter can serve both. A new client whose clocks stopped is likewise one that is started on waking, with a slow clock.
+
+**To try.** With no such proxy they do differ, as a reviewer showed: the original's connection has been silent since before the refusal. A prototype dated each write with an id from its connection's accept or last reply.
+`TestARequestThatIsHeldUpOnItsConnectionDoesNotApplyAfterItsResendWasToldFull`, which is marked, then passed 10 times of 10. No other test was run with it, and it was not kept.
+By reading, such a write would fail once, retryably, on a connection that has been idle for 50 s, so the gateway should close those sooner. A paused gateway's backlog needs the kernel's dates.
 
 | Attempt | Why it fails |
 |---|---|

@@ -31,3 +31,4 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Routers, XFS, lossy links and mixed releases](core-fourth.md) |
 | | [The clients' latest fixes, and `mobile`](clients-fourth.md) |
 | | [Restores, recoveries and outlines on larger rings](operators-fourth.md) |
+| | [Changed tests, a fourth time](changed-tests-fourth.md) |
