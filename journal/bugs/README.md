@@ -589,7 +589,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | fixed | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
 | [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | fixed | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
 | [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | fixed, with a limit | `TestAnOrderIsFoundForTheHardestKnownHistories` |
-| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | **open** | `TestANamedWriteFromASlowClockIsServedInAYoungRing` |
+| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | **open** | `TestARequestThatIsHeldUpOnItsConnectionDoesNotApplyAfterItsResendWasToldFull` |
 | [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | fixed | `TestEveryAuditOfManyHotKeysFinishes` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
