@@ -96,3 +96,13 @@ func TestNoSuperMajorityIsReplacedWhileItMayHearThatItsOutageWasAccepted(test *t
 	require.NotContains(t, t.run("status --home %s", t.Peers[0].Home), "halted")
 	require.Contains(t, said, "saved writes are lost")
 }
+
+// A write-off cannot be undone, and its voters may be back before the wait is over.
+func TestARecoveryThatMustWaitAsksForNoWriteOff(test *testing.T) {
+	t := governFromLastSeat(test, 4)
+	t.run("checkpoint --accept-outage --steward steward")
+	said, ok := oneLeft(t).try("recover * --accept-loss --steward steward --timeout 2s")
+	require.False(t, ok, said)
+	require.NotContains(t, said, "write-off")
+	require.Contains(t, said, "were told not to wait")
+}

@@ -69,7 +69,7 @@ func (r *recovery) checkCount(ctx context.Context, acceptLoss bool) (survivors i
 	var public bool
 	enough := func() bool {
 		count, public = r.canvass.Headcount(r.rivals...), r.canvass.CanCoordinate()
-		count.Unfenced = cmp.Or(count.Unfenced, r.canvass.CheckLapsed())
+		count.Unfenced = cmp.Or(r.canvass.CheckLapsed(), count.Unfenced) // the wait comes first, since a write-off is for good
 		return public && (count.Bears >= 0 && !count.Rivalled || acceptLoss && count.Unfenced == nil)
 	}
 	r.visit.until(ctx, r.patience, enough)
