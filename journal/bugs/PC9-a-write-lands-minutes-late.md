@@ -19,7 +19,9 @@ If either kind of block fails in two terms, the coordinator goes by its own cloc
 It should stop a liar, but an honest coordinator looks the same to a voter whose clock is fast. With f silent and one clock 90 s ahead, `TestFalseHintsCannotPutAnHonestClockOutOfBounds` failed.
 
 **Built, and not yet adopted.** The same rule, but the arc's own time must also say that the attempt is overdue: the furthest that the voter has seen committed, counted on by its monotonic clock. The voter gives way once it has refused more than f coordinators.
-That stopped the liar, and passed 34 tests of clocks, a model, and 9,133 seeds of the searching liar. Without giving way, an arc with two slow clocks and a dead voter saved 1 write of 30. It does nothing for clocks that go back, and the full suite was not run with it.
+That stopped the liar, and passed 34 tests of clocks, a model, and 9,133 seeds of the searching liar. Without giving way, an arc with two slow clocks and a dead voter saved 1 write of 30. It does nothing for clocks that go back.
+It was finished too late to be checked in full. The replica's own tests passed too, and the model's four weakened variants were refuted, but the searching liar does not judge late writes. The planted faults and the search's sweep had not ended when it was set aside. The full suite, real processes and a tester never tried it.
+By reading, it has a cost: an arc in which more than f voters are slow or absent may save no write.
 
 **Rejected, on paper.** A larger step may be the end of a leap. A voter that ran on from it would take blocks that are years ahead.
 
