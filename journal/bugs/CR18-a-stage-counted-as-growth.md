@@ -11,4 +11,4 @@ It kept its seat, so one more absence stopped the arc. Nothing was lost.
 
 **Test.** `TestAReplacementOfTheWholeRingMayBeStagedInTheWorkingRoom` failed before.
 
-**Cost.** The stage may use the store's working room until the copy ends. If the difference does not fit there either, the voter says that it has no room, and waits until its owner frees some.
+**Cost.** The stage may use the store's working room until the copy ends. If the difference does not fit there either, the voter says that it has no room, and waits until its owner frees some ([FQ2](FQ2-no-room-for-the-difference.md)).
