@@ -144,6 +144,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FN3](FN3-sound-peers-decline-fast-voters.md) | peers with the right time decline an arc whose voters' clocks are wrong together | **open** | `TestStandbysReplaceDeadVotersWhoseClocksAreAllALittleFast` |
 | [FP1](FP1-an-interrupted-restore-gave-its-room-away.md) | an interrupted restore gave its room away | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
 | [FP2](FP2-padding-barred-the-same-import.md) | the padding of an interrupted `import --overwrite` barred the same import | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
+| [FQ1](FQ1-one-voter-lets-a-revoked-key-read.md) | one voter that lacks a revocation lets the revoked key read its arc | **open** | `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` |
+| [FQ2](FQ2-no-room-for-the-difference.md) | a voter with no room for what it missed keeps its seat, and never votes | **open** | `TestAVoterWithRoomForItsArcButNotForTheDifferenceVotesAgain` |
+| [FQ3](FQ3-write-offs-before-the-wait.md) | `recover` asked for write-offs, and only then said that it must wait | fixed | `TestARecoveryThatMustWaitAsksForNoWriteOff` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
@@ -238,6 +241,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [KN8](KN8-write-off-stops-another-arc.md) | a write-off stopped another arc (also J29) | fixed | `TestAWriteOffStopsNoOtherArc` |
 | [KN9](KN9-mistyped-file-overwrote-a-key.md) | a mistyped file overwrote a sound key while another arc was out (also J8) | fixed | `TestAnEmptyAppsVerdictLetsNoMistypedFileOverwriteAKeyWhileAnArcIsOut` |
 | [KN10](KN10-sound-counter-left-the-export.md) | a sound counter dropped out of exports | fixed | `TestAFileThatIsLostLaterHidesNoNameThatItCouldRead` |
+| [KN11](KN11-an-overtaken-revocation-misses-arcs.md) | a revoked key goes on writing in arcs that heard of a raised threshold first | **open** | `TestARevokedKeyWritesNowhereThoughARaisedThresholdOvertookItsRevocation` |
 | [KN12](KN12-no-steward-left.md) | two stewards put each other out, and none was left (also J22) | fixed | `TestTwoStewardsCannotPutEachOtherOut` |
 | [KN13](KN13-restored-steward-recovers-twice.md) | a steward whose directory is restored could recover an arc twice, which lost one side's writes | fixed | `TestARestoredStewardCannotRecoverAnArcTwice` |
 | [KN14](KN14-leaving-with-a-seat.md) | `leave` succeeded on a wiped peer that still had a seat (also FD1) | fixed | `TestAWipedPeerThatReachesNoneOfItsFellowsHasNotLeft` |
