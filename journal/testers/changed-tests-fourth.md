@@ -26,7 +26,7 @@ The reviewer wrote none of them. Verdicts come from reading, unless marked "ran"
 
 | Change | Verdict |
 |---|---|
-| `TestALateCheckpointLetsColdClientsInAndRetiresReceipts` | As strict about checkpoints. With joiners that are a day slow it makes 3 epochs and fails (ran), since those decline the arc by design (PC26) |
+| `TestALateCheckpointLetsColdClientsInAndRetiresReceipts` | As strict about checkpoints. With joiners that are a day slow it stays at epoch 3 and fails (ran), since those decline the arc by design (PC26) |
 | `TestAClockThatIsFarOutCostsNoAttempt` | Stricter. It keeps its case, and also passes without `assumeLife` (ran) |
 | The planted "time is not ahead" | As strict. It removes the whole check, and is caught (ran) |
 | `TestAnUpgradeFromAStoreWithNoMarkIsNoReasonToDoubtIt` (CK3) | Stricter. It keeps its assertion, and gains four |
