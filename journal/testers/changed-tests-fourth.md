@@ -2,7 +2,7 @@
 
 The reviewer wrote none of them. Verdicts come from reading, unless marked "ran". No trial of ringstress and no model was run.
 
-## Since b906154d
+## From b906154d to bfdc2abc
 
 | Change | Verdict |
 |---|---|
@@ -13,6 +13,8 @@ The reviewer wrote none of them. Verdicts come from reading, unless marked "ran"
 | `TestACallThatStopsBeforeItHasHeardItsArcDoesNotApplyAfterItsResendWasToldFull` | Stricter. It keeps its case, and gains two. R640's mark moved to a new one |
 | Two cases of `TestAnImportThatMayNotFinishDropsNothing` | As strict. A full group refuses only its own puts |
 | A witness for each fixture in `formats`; new helpers in `hung_status_test.go`, `shares_linux_test.go` and `seat_trials_test.go` | As strict. Seeds and assertions are unchanged |
+| `usage_is_true` in `ringstress/groups.go` | As strict, about a changed rule. Both bounds move by the 44 bytes that the manual gives for each invented id (R67) |
+| `TestJoiningAndSizeBearLiars`, and TypeScript's `uses.ts` | As strict, with its body in a helper; and stricter, with more wrong options |
 | `models/lapse.pml` | Stricter. It keeps its old behaviours, and gains known-old disks and accepted outages |
 | Marks removed for FN1, FN2, FL1, FL2, CK4 and two cases of FI2 | Stricter |
 
@@ -60,6 +62,6 @@ The reviewer wrote none of them. Verdicts come from reading, unless marked "ran"
 A prototype that dates a write from that silence passed a new marked test 10 times of 10, which fails 5 of 5 without it (ran). [The bug's file](../bugs/R640-resend-told-full.md) has the rest.
 It holds behind a proxy that keeps a request and dials later. For a new client whose clocks stop, a sound rule was built, and was dropped for its cost in serving. That is no impossibility.
 
-**PC9's file claims no impossibility, and none holds.** Its rule against a liar was built and worked. Its reason for giving up on steps of over 5 minutes excludes only an allowance with no bound.
+**PC9's file claims no impossibility, and none holds.** Its rule against a liar was built and worked, but was not checked in full. Its reason for giving up on steps of over 5 minutes excludes only an allowance with no bound.
 With a bound of 2 hours in `slew.read`, the marked test of clocks passes, and so do the other tests of `node` with "Clock" or "Leap" in their names (ran). A step of 48 hours still fails (ran).
 That is no fix yet: after a leap of up to 2 hours the arc's time would stay ahead for up to 32, and what that does to expiry was not checked.
