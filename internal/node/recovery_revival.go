@@ -75,6 +75,9 @@ func (rc *recovery) onCue(from host.Sender, cue *wire.Cue) {
 		if cue.Kind == wire.CueSettle {
 			turn.Number++
 			rc.settledIn = append(rc.settledIn, h.cohort.ID)
+			if h.halted() && rc.wentBack(h.arc()) { // this recovery answers that, even if the peer restarts before it is published
+				rc.Disk.Write([]kv.Change{stampAt(h.arc(), rc.lastStamp(h.arc())&^isOld)})
+			}
 			rc.Disk.Write([]kv.Change{
 				{Key: cue.Arc.Key(turnsPrefix), Value: wire.Bytes(&turn)},
 				{Key: h.cohort.Arc.Key(settledPrefix), Value: slices.Clone(h.cohort.ID[:])},

@@ -94,3 +94,25 @@ func TestAnAcceptedOutageSeatsAnOldDiskBesideMoreThanFOthers(t *testing.T) {
 	w.Run(15 * time.Second)
 	w.expect("k", "saved")
 }
+
+func TestSurvivorsWithOldDisksMayRestartWhileTheStewardsSign(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func([]*simring.Peer){"a restart": killAll, "a reboot": cutPower} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, restore, lost := loseWrites(t)
+			survivors := w.Peers[:3]
+			killAndRestore(survivors, restore)
+			restartAll(survivors)
+			w.Run(time.Minute)
+			s := w.newSteward("k")
+			plan := s.plan()
+			stop(survivors)
+			restartAll(survivors)
+			w.Run(5 * time.Second)
+			s.publish(plan.Revived)
+			w.Run(15 * time.Second)
+			w.expectVersionAbove(lost)
+		})
+	}
+}
