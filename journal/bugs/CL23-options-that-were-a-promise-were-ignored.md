@@ -11,3 +11,5 @@
 **Tests.** `mistakesChangeNothing` and `groups`, in `clients/typescript/test/uses.ts`. Both failed before.
 
 **Cost.** A program that passed null for its options must leave them out.
+
+**What failed.** The first fix asked `instanceof Promise`. A tester saw that this misses another frame's promises, and any class with a `then`.

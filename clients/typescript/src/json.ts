@@ -6,10 +6,13 @@ import type { Bytes } from "./types.js";
 const guards = new Set(["min", "max", "version", "exists", "checks", "requestId", "ttlMs", "expiresMs", "budgetBytes", "group", "prefix"]);
 const counters = new Set(["balance", "amount", "credit_limit", "number"]);
 
+/** As `await` sees it, so that another frame's or library's counts too. */
+const isPromise = (value: unknown): boolean => typeof (Object(value) as { then?: unknown }).then === "function";
+
 /** An object's fields, with its getters and those that it inherits. A spread would drop them, and with them a guard.
  * A promise or a bare value has none to give, and becomes a field that every call refuses. */
 export function fieldsOf<T extends object>(given: T): T {
-  if (Object(given) !== given || given instanceof Promise) return { options: given } as T;
+  if (Object(given) !== given || isPromise(given)) return { options: given } as T;
   const fields: Record<string, unknown> = { ...(given as object) };
   for (let from: unknown = Object(given); from !== null; from = Object.getPrototypeOf(from)) {
     for (const [name, field] of Object.entries(Object.getOwnPropertyDescriptors(from))) {
@@ -31,7 +34,7 @@ function outward(value: unknown, name: string): unknown {
     throw failure("invalid", `${name} must be a whole number, or past 2^53 a bigint, and not ${value}`);
   }
   if (typeof value === "function" || typeof value === "symbol") throw failure("invalid", `${name} is a ${typeof value}`); // JSON would leave it out
-  if (value instanceof Promise) throw failure("invalid", `${name} is a promise: await it`);
+  if (isPromise(value)) throw failure("invalid", `${name} is a promise: await it`);
   if (typeof value === "bigint") return String(value);
   if (typeof value !== "object") return value;
   if (Array.isArray(value)) return value.map((item, i) => outward(item, `${name}[${i}]`));

@@ -85,6 +85,7 @@ export const mistakesChangeNothing: Use = async ({ open }, { device }) => {
     await fails(db.add("untouched", -1, options as never), "invalid", words);
   }
   await fails(db.add("untouched", -1, Promise.resolve({ min: 0 }) as never), "invalid", "await it");
+  await fails(db.add("untouched", -1, Object.create({ then: () => undefined }) as never), "invalid", "await it");
   for (const bare of [0, "min", null]) await fails(db.add("untouched", -1, bare as never), "invalid");
   await fails(db.add("untouched", 2 ** 53 + 2), "invalid", "bigint");
   await fails(db.put("untouched", "half a pair \ud83c"), "invalid");
