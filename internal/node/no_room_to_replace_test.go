@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
@@ -70,5 +71,24 @@ func TestANewcomerRelievesAVoterWithNoRoomForTheDifference(t *testing.T) {
 	w, voter := missOverwrites(t, 0.5)
 	w.Join(simring.PeerConfig{})
 	require.True(t, w.Await(time.Minute, func() bool { return !slices.Contains(w.voters("k0"), voter) }))
+	w.expectOverwrittenWithoutTheFirstPeer(voter)
+}
+
+// The voter has staged the new values of some keys, and the app then deletes three in four, and writes the rest again. Those would fit.
+func TestAVoterWhoseStageFilledItsDiskVotesAgainOnceTheDataHasShrunk(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FO2") {
+		return
+	}
+	w, voter := missOverwrites(t, 0.5)
+	for i := 1; i < overwrittenKeys; i++ {
+		op := client.Op{Kind: client.OpDelete, Key: fmt.Sprint("k", i)}
+		if i%4 == 0 {
+			op.Kind, op.Value = client.OpPut, []byte(strings.Repeat("c", overwrittenValueBytes))
+		}
+		_, err := w.app.Do(op)
+		require.NoError(t, err, "set-up")
+	}
+	w.Run(40 * time.Minute)
 	w.expectOverwrittenWithoutTheFirstPeer(voter)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/host"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/overlay"
@@ -112,4 +113,32 @@ func TestAnArcServesAfterItsVotersRebootBesideAnUpgradedStandby(t *testing.T) {
 func TestAnArcServesAfterItsVotersRebootBesideAStandbyThatLacksItsRules(t *testing.T) {
 	t.Parallel()
 	rebootAfterTheRulesRise(t, true)
+}
+
+// Both standbys die just before the upgrade, which in so small a ring is much of it.
+func TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FO3") {
+		return
+	}
+	upgraded := false
+	peers := simring.Servers(6)
+	for i := range peers {
+		peers[i].Wrap = func(p *simring.Peer, h host.Host, build func(host.Host) host.Machine) host.Machine {
+			return build(oldStandby{h, p, func(*simring.Peer) (old, outgrown bool) { return !upgraded, false }})
+		}
+	}
+	w := newWorld(t, simring.Config{
+		World: sim.Config{Seed: 1}, Peers: peers, Arcs: 1, Rules: rulesOfVersion04,
+		Settings: wire.Settings{Voters: 4, Standbys: 2, ArcPeers: 64},
+	})
+	w.Run(2 * time.Minute)
+	voters := w.voters("k")
+	killAll(w.Standbys(w.app.Position("k")))
+	upgraded = true
+	for _, voter := range voters {
+		voter.Restart()
+		w.Run(5 * time.Second)
+	}
+	require.True(t, w.Await(2*time.Minute, func() bool { return voters[0].Node.Status().Arcs[0].Rules > rulesOfVersion04 }))
 }

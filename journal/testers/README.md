@@ -31,4 +31,6 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Routers, XFS, lossy links and mixed releases](core-fourth.md) |
 | | [The clients' latest fixes, and `mobile`](clients-fourth.md) |
 | | [Restores, recoveries and outlines on larger rings](operators-fourth.md) |
+| | [Old disks, and questions that are passed on](old-disks-and-proxies.md) |
+| | [Imports among full holders, and sorted pages](imports-and-pages.md) |
 | | [Changed tests, a fourth time](changed-tests-fourth.md) |
