@@ -143,6 +143,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FN2](FN2-a-stopped-voter-ends-the-wait.md) | one voter that was stopped ended the wait of those that know that their disks went back | fixed | `TestAVoterThatMissedAWriteDoesNotEndTheWaitOfThoseThatLostIt` |
 | [FN3](FN3-sound-peers-decline-fast-voters.md) | peers with the right time decline an arc whose voters' clocks are wrong together | **open** | `TestStandbysReplaceDeadVotersWhoseClocksAreAllALittleFast` |
 | [FO1](FO1-a-restart-during-a-recovery-kept-the-wait.md) | a restart between a recovery's signatures left the recovered arc waiting for another | fixed | `TestSurvivorsWithOldDisksMayRestartWhileTheStewardsSign` |
+| [FO2](FO2-a-stage-that-filled-the-disk-stays.md) | a stage that filled the disk is not given up when the arc shrinks | **open** | `TestAVoterWhoseStageFilledItsDiskVotesAgainOnceTheDataHasShrunk` |
+| [FO3](FO3-dead-standbys-hold-the-rules-back.md) | dead standbys hold an upgraded arc's rules back | **open** | `TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead` |
 | [FP1](FP1-an-interrupted-restore-gave-its-room-away.md) | an interrupted restore gave its room away | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
 | [FP2](FP2-padding-barred-the-same-import.md) | the padding of an interrupted `import --overwrite` barred the same import | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
 | [FQ1](FQ1-one-voter-lets-a-revoked-key-read.md) | one voter that lacks a revocation lets the revoked key read its arc | **open** | `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` |
