@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
 	"github.com/lanternfield/ringcohort/internal/whole/wholetest"
 )
 
@@ -46,4 +47,21 @@ func TestASortedPageOfBusyKeysFetchesNoOtherValues(t *testing.T) {
 			require.Zero(t, sum)
 		})
 	}
+}
+
+func TestASortedPageWithMoreBusyKeysThanOneReadTakesFetchesNoOtherValues(t *testing.T) {
+	if openbug.Fails(t, "CL21") {
+		return
+	}
+	db, keys := wholetest.Ring(t), numbered("{club}score/m%d", ringcohort.MaxTxnKeys+1)
+	putAll(t, db, "", keys...)
+	reads, fetchedValues := 0, false
+	page, err := db.SortedAmid(t.Context(), "club", ringcohort.Range{Prefix: "{club}score/", Limit: ringcohort.MaxPageItems}, func(values bool) {
+		if reads, fetchedValues = reads+1, fetchedValues || values; reads == 2 { // the first was for the names
+			putAll(t, db, "", append(keys, "{club}photo")...)
+		}
+	})
+	require.NoError(t, err)
+	require.Len(t, page.Entries, len(keys))
+	require.False(t, fetchedValues, "it fetched all of the group's changed values")
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/txn/txntest"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -126,4 +128,37 @@ func TestANamedWriteFromASlowClockIsServedInAYoungRing(t *testing.T) {
 	d := w.newDriver()
 	misset(d, -2*time.Minute)
 	require.Equal(t, Committed, w.await(d, wire.ID{9}, timeout, add(x, 1)).Code)
+}
+
+// pausedPost stops its machine just before the next answer comes, which is then heard on waking.
+type pausedPost struct {
+	*machine
+	pause time.Duration
+}
+
+func (p *pausedPost) submit(at ring.Position, entry wire.Entry, insists bool, done func(courier.Delivery)) errand {
+	return p.machine.submit(at, entry, insists, func(d courier.Delivery) {
+		p.sleep(p.pause)
+		p.pause = 0
+		p.After(0, func() { done(d) })
+	})
+}
+
+// Every clock is right, and the machine has been awake for ten seconds when the last write begins.
+func TestANamedWriteIsServedAfterAnAnswerWasHeardLate(t *testing.T) {
+	if openbug.Fails(t, "FP3") {
+		return
+	}
+	for _, pause := range []time.Duration{0, 70 * time.Second} {
+		h := newHeldUp(t)
+		h.machine.mute = false
+		post := &pausedPost{machine: h.machine}
+		d := newDriver(h.machine, post, h.Trust, h.Signer, &h.Grant)
+		require.Equal(t, Committed, h.await(d, wire.ID{9}, timeout, add(h.x, 1)).Code)
+		post.pause = pause
+		d.Run(wire.ID{10}, nil, []wire.Op{add(h.x, 1)}, timeout, func(Outcome) {})
+		h.busy(pause+10*time.Second, time.Second)
+		outcome := h.await(d, wire.ID{11}, timeout, add(h.x, 1))
+		require.Equal(t, Committed, outcome.Code, "after a pause of %v: %+v", pause, outcome)
+	}
 }

@@ -1,6 +1,6 @@
 # FI2: a restore can run out of room after it has removed accounts or keys
 
-**Open.** If the quota has no room for both an app's keys and the file's, `import --replace` must delete first. It tries the holders' room before that, but cannot hold it. If they fill in between, it ends `full` with keys or accounts removed, until there is room and the same import is run again. Two restores at once in a full arc can also both end `full` with a list removed, until one is run alone.
+**Open.** If the quota has no room for both an app's keys and the file's, `import --replace` must delete first. It tries the holders' room before that, but cannot hold it. If they fill in between, it ends `full` with keys or accounts removed, until there is room and the same import is run again.
 
 **Concerns** saved data.
 
@@ -28,7 +28,7 @@ On 2 and 8 arcs, with quotas of 100 kB and 1 MB, 45 restores of about the larges
 
 **Cost.** An app that is nearly full may need a larger quota before its own backup is taken. One more read in each arc, and one more reading of the app.
 What a restore adds to existing keys, long lists and members' groups is first written as padding, so it is sent twice. An import that stops can leave that behind, until one finishes.
-Trying the holders' room can take all of the free quota for a moment, so a running app is told `full`, as a tester found (FP5).
+Trying the holders' room can take all of the free quota for a moment, so a running app is told `full`, as a tester found ([FP5](FP5-padding-takes-a-running-apps-quota.md)).
 In a full arc writes take turns, and a file is refused unless the app has as much to give up in that same arc.
 
 **What remains.** Room cannot be held past the quota, or past a group's limit. `TestARestoreThatItsQuotaMakesDeleteFirstOutlastsHoldersThatFillMeanwhile` is marked. Its quota lets it try only a part of the room.
@@ -38,8 +38,7 @@ By reading, three more cases can still stop a restore late. None was shown.
 - An arc was full already, and the import has taken over 4 MiB of its reserve. It then has no room to remember trades.
 - The app writes to the keys that stand for the room.
 
-A tester of the fix showed a fourth on real peers (FP4): two restores at once count the same keys as their room, and each gets a part. It has no test of its own.
-Since [padding is kept](FP1-an-interrupted-restore-gave-its-room-away.md), a third run finishes. Of 37 pairs, 3 both failed, and each was then finished so.
+A tester of the fix showed a fourth on real peers: [two restores at once](FP4-two-restores-share-one-room.md).
 
 The allowance for loans is measured, and not proved.
 

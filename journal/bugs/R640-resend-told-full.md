@@ -42,8 +42,7 @@ By reading, such a write would fail once, retryably, on a connection that has be
 **Cost.** One more block for such refusals, and before such a write's first loan. A write that may be a resend takes one more block if its client has not heard the arc for 20 s.
 It ends, retryably, after 50 s, and so also if the arc's time jumps by that much under it, as when a coordinator with a slow clock is put right. A withdrawal could have come and lapsed within that jump.
 So does a client's first such write to each arc after a jump of that size, or a stop of its own clocks, between calls. Its retry is served.
-A tester of that rule found the same after an answer that was heard a minute late, as by a paused gateway, with every clock right (FP3). Counting from when the request was sent would hide a stop of that length.
-Keeping an earlier, higher reading might spare the retry. It was not tried, and must not hide a stop once the voters' clocks have gone back.
+A tester of that rule found the same after an answer that was heard a minute late, as by a paused gateway, with every clock right ([FP3](FP3-a-late-answer-fails-the-next-write.md)).
 For that reason the first sending in `TestAResendWithinTheHourAppliesOnce` now says that it is the first.
 
 **What failed.** At first the start was also taken from the sender's own clock, in a ring so young that it had not asked. A slow clock then ended every such write, as a tester of this fix found (FM3): `TestANamedWriteFromASlowClockIsServedInAYoungRing`.

@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/peer/peertest"
+)
+
+// abreast keeps an import level with another. Both have measured the app before either removes a key, and each removes one.
+type abreast struct {
+	*crowdedHolders
+	measured, removed func()
+}
+
+func (a abreast) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, error) {
+	if !slices.ContainsFunc(t.Ops, func(op ringcohort.Op) bool {
+		return op.Kind == ringcohort.OpDelete && !strings.HasPrefix(op.Key, paddingPrefix)
+	}) {
+		return a.crowdedHolders.Do(ctx, t)
+	}
+	a.measured()
+	reply, err := a.crowdedHolders.Do(ctx, t)
+	if err == nil {
+		a.removed()
+	} else if holdersRefused(err) && len(t.Checks) > 0 { // crowdedHolders look at no check, and an arc does
+		_, failed := a.Client.Do(ctx, ringcohort.Txn{Checks: t.Checks, Ops: []ringcohort.Op{{Kind: ringcohort.OpGet, Key: "b", Limit: 1}}})
+		err = cmp.Or(failed, err)
+	}
+	return reply, err
+}
+
+// The file's long list needs the room of both of the app's lists.
+func TestOfTwoRestoresAmongFullHoldersOneFinishesOrNothingIsRemoved(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FP4") {
+		return
+	}
+	present, file := listLine("a", 6, 100_000)+listLine("b", 6, 100_000), listLine("a", batchItems+1, 7000)+listLine("b", 1, 10)
+	db := appHolding(t, peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), 1e8, present)
+	holders, errs := withRoom(t, db, 0), make([]error, 2)
+	var measured, removed, imports sync.WaitGroup
+	measured.Add(len(errs))
+	removed.Add(len(errs))
+	for i := range errs {
+		hasMeasured, hasRemoved := sync.OnceFunc(measured.Done), sync.OnceFunc(removed.Done)
+		level := abreast{holders, func() { hasMeasured(); measured.Wait() }, func() { hasRemoved(); removed.Wait() }}
+		imports.Go(func() {
+			defer hasMeasured()
+			defer hasRemoved()
+			_, errs[i] = Import{Client: level, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+		})
+	}
+	imports.Wait()
+	left := exportRing(t, db)
+	require.True(t, left == file || left == present, "the app has neither state; has the long list: %t\n%v", strings.Contains(left, `"key":"a"`), errors.Join(errs...))
+}
+
+// besideAnApp has the app write a key, and delete it, after each pad of an import. Writes take turns.
+type besideAnApp struct {
+	*ringcohort.Client
+	mu       sync.Mutex
+	refusals []error
+}
+
+func (b *besideAnApp) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	reply, err := b.Client.Do(ctx, t)
+	if touches(t, ringcohort.OpPut, paddingPrefix) {
+		b.refusals = append(b.refusals, b.write(ctx))
+	}
+	return reply, err
+}
+
+func (b *besideAnApp) write(ctx context.Context) error {
+	_, err := b.Put(ctx, "own", make([]byte, 20_000))
+	if err == nil {
+		_, err = b.Client.Do(ctx, ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpDelete, Key: "own"}}})
+	}
+	return err
+}
+
+// Before the import and after it, the app uses under three quarters of its quota.
+func TestAnImportsPaddingLeavesARunningAppItsQuota(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FP5") {
+		return
+	}
+	db := appHolding(t, peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), 2e5, listLine("list", 110, 999))
+	app := &besideAnApp{Client: db}
+	require.NoError(t, app.write(t.Context()))
+	_, err := Import{Client: app, Overwrite: true, Progress: quiet}.Run(t.Context(), strings.NewReader(listLine("list", 110, 1000)))
+	require.NoError(t, err)
+	require.NoError(t, app.write(t.Context()))
+	require.NoError(t, errors.Join(app.refusals...), "the app's writes beside the padding")
+}
