@@ -50,7 +50,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL18](CL18-pages-of-expiring-keys-needed-the-coordinator.md) | pages of keys that were expiring needed the coordinator | fixed | `TestAClientThatCannotReachTheCoordinatorListsKeysThatAreExpiring` |
 | [CL19](CL19-an-outage-made-one-edit-end-a-watch.md) | after an outage, one edit ended the watch of a list of over 4 MiB | fixed | `TestAWatchOfAHugeListGivesUpOnlyAfterManyEditedPasses` |
 | [CL20](CL20-one-arcs-outage-shrank-all-changes.md) | while one arc was out, a gateway's `Changes` starved in every other | fixed | `TestOneGroupsTimeoutsDoNotShrinkAnothersChanges` |
-| [CL21](CL21-sorted-fetched-every-changed-value.md) | `Sorted` of ten counters fetched every changed value of their group, and could go on for ever | fixed | `TestASortedPageOfBusyKeysFetchesNoOtherValues` |
+| [CL21](CL21-sorted-fetched-every-changed-value.md) | `Sorted` can fetch every changed value of a page's group | **open** | `TestASortedPageOfBusyKeysFetchesNoOtherValues` |
 | [CL22](CL22-pages-stayed-at-one-key.md) | far from the ring, one cut left watches and `Changes` at one key a page for good | fixed | `TestPagesGrowAgainAfterACutThoughTheRingIsFar` |
 | [CL23](CL23-options-that-were-a-promise-were-ignored.md) | options that were a promise were ignored, and with them a guard | fixed |  |
 | [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
@@ -147,6 +147,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FO3](FO3-dead-standbys-hold-the-rules-back.md) | dead standbys hold an upgraded arc's rules back | **open** | `TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead` |
 | [FP1](FP1-an-interrupted-restore-gave-its-room-away.md) | an interrupted restore gave its room away | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
 | [FP2](FP2-padding-barred-the-same-import.md) | the padding of an interrupted `import --overwrite` barred the same import | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
+| [FP3](FP3-a-late-answer-fails-the-next-write.md) | after one late answer, the next write under an app's own id fails in a healthy ring | **open** | `TestANamedWriteIsServedAfterAnAnswerWasHeardLate` |
+| [FP4](FP4-two-restores-share-one-room.md) | two restores at once in a full arc can both fail with a list removed | **open** | `TestOfTwoRestoresAmongFullHoldersOneFinishesOrNothingIsRemoved` |
+| [FP5](FP5-padding-takes-a-running-apps-quota.md) | an import's padding takes all free quota from a running app | **open** | `TestAnImportsPaddingLeavesARunningAppItsQuota` |
 | [FQ1](FQ1-one-voter-lets-a-revoked-key-read.md) | one voter that lacks a revocation lets the revoked key read its arc | **open** | `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` |
 | [FQ2](FQ2-no-room-for-the-difference.md) | a voter with no room for what it missed keeps its seat, and never votes | **open** | `TestAVoterWithRoomForItsArcButNotForTheDifferenceVotesAgain` |
 | [FQ3](FQ3-write-offs-before-the-wait.md) | `recover` asked for write-offs, and only then said that it must wait | fixed | `TestARecoveryThatMustWaitAsksForNoWriteOff` |
