@@ -104,3 +104,25 @@ func TestAnImportsPaddingLeavesARunningAppItsQuota(t *testing.T) {
 	require.NoError(t, app.write(t.Context()))
 	require.NoError(t, errors.Join(app.refusals...), "the app's writes beside the padding")
 }
+
+func TestAStoppedRestoreResumesAfterAnImportOfAnotherFile(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FR1") {
+		return
+	}
+	ring, other := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), valueLine("other", 10)
+	file := listLine("list", 110, 1000) + other
+	for _, between := range []bool{false, true} {
+		db := appHolding(t, ring, 1e8, listLine("list", 150, 999)+other)
+		holders := withRoom(t, db, 0)
+		_, err := Import{Client: &stopping{crowdedHolders: holders}, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+		require.ErrorIs(t, err, errStopped)
+		if between {
+			_, err = Import{Client: holders, Progress: quiet}.Run(t.Context(), strings.NewReader(other))
+			require.NoError(t, err)
+		}
+		_, err = Import{Client: holders, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+		require.NoError(t, err, "with an import in between: %t", between)
+		require.True(t, file == exportRing(t, db), "the app has other keys")
+	}
+}
