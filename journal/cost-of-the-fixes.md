@@ -40,3 +40,15 @@ abbee437 against 0768b630, by the command at the top, in three alternated runs o
 | Gets a second | 199,960 (176,143 to 205,480) | 193,792 (184,449 to 195,492) |
 
 Gets' median is 3% lower, within the old range. Each commit's first run was its slowest for puts and gets, and abbee437's waited 42 s for its host's CPUs.
+
+## The fixes to old disks, imports and pages
+
+b906154d against 1dea3bb4, in the same way. No request failed.
+
+| Median (range) | b906154d | 1dea3bb4 |
+|---|---|---|
+| Puts a second | 30,336 (25,441 to 32,137) | 32,148 (26,084 to 32,248) |
+| Transfers a second | 6,580 (5,684 to 6,898) | 6,684 (6,268 to 6,781) |
+| Gets a second | 211,564 (169,141 to 216,388) | 201,636 (167,540 to 209,599) |
+
+Gets' median is 5% lower. They were lower in each of the three pairs, by 1 to 5%, which was not traced. The ranges overlap.
