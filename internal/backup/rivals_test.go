@@ -126,3 +126,25 @@ func TestAStoppedRestoreResumesAfterAnImportOfAnotherFile(t *testing.T) {
 		require.True(t, file == exportRing(t, db), "the app has other keys")
 	}
 }
+
+// The list takes ten writes, and the import keeps only as much junk as those need.
+func TestARestoreThatStopsLateInANewListResumes(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FR2") {
+		return
+	}
+	ring, file := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), listLine("list", 10*batchItems, 10)
+	for _, stops := range []bool{false, true} {
+		db := appHolding(t, ring, 1e8, valueLines("junk", 900, 200))
+		holders := withRoom(t, db, 0)
+		if stops {
+			late := &stopping{crowdedHolders: holders}
+			late.batches.Store(-8)
+			_, err := Import{Client: late, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+			require.ErrorIs(t, err, errStopped)
+		}
+		_, err := Import{Client: holders, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+		require.NoError(t, err, "after a stop: %t", stops)
+		require.True(t, file == exportRing(t, db), "the app has other keys")
+	}
+}
