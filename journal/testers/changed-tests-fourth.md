@@ -65,3 +65,16 @@ It holds behind a proxy that keeps a request and dials later. For a new client w
 **PC9's file claims no impossibility, and none holds.** Its rule against a liar was built and worked, but was not checked in full. Its reason for giving up on steps of over 5 minutes excludes only an allowance with no bound.
 With a bound of 2 hours in `slew.read`, the marked test of clocks passes, and so do the other tests of `node` with "Clock" or "Leap" in their names (ran). A step of 48 hours still fails (ran).
 That is no fix yet: after a leap of up to 2 hours the arc's time would stay ahead for up to 32, and what that does to expiry was not checked.
+
+## From d71786be to 0b510230
+
+No test lost an assertion, and ringstress did not change.
+
+| Change | Verdict |
+|---|---|
+| The planted "a jump in time ages a call" | As strict. The same removal is caught by `TestAResendByANewClientAppliesOnceIfBothClocksStop` (ran), whose client has no earlier result for `noteStart` to use. The test that it named is unchanged, but no entry now shows that a client which has heard its arc needs the rule |
+| The planted "earlier results date a call" | Stricter. It is new, removes the only call of `noteStart`, and is caught (ran) |
+| FO2's marked test | It fails at its last read, and the voter says that it has no room, with 12 MB stored for an arc of 3 MB (ran). That fits the bug. It shares its set-up and its last check with FQ2's, and no case shows that the voter catches up without a stage. So the stage is the cause by reading only |
+| FO3's marked test | It fails at its only assertion: the rules have not risen after 2 minutes (ran). That fits the bug. It has no case with live standbys, so anything else that held the rules back would look the same. That it passes if the rules go by the voters alone was not checked again |
+| Marked tests of FP3, FP4, FP5, FR1, FR2 and CL21 | New, and each asserts what its bug breaks. They were not run, so where they fail was not seen |
+| `TestSurvivorsWithOldDisksMayRestartWhileTheStewardsSign`, and TypeScript's `uses.ts` | Stricter. One is new, and the other gains a wrong option |
