@@ -81,3 +81,15 @@ A star marks that commit's product with a trial that had just been changed.
 | `writeoff` | 3cfcc79b | passed | 14,987 | 14 |
 
 **Not run:** `thrash`, `default`, `udp`, `promises`, `fronts`, `growth`, `oneway`, `groups`, `chaos`, `eons`, `pauses`, `watches`, `expiry`, `collections`, `groupfronts`, `scripts`, `club`, `clubfronts`, `outlines`, `bridges`, `bridgeclocks`, `relays`, `lateclocks`, `backup`, `upgrade`, `ages`, `unattended`, `slowcopies`, `remembered`, `helpers`, `doubles`, `floods`, `npm`, `moves`, `firstmidway`, `btrfs`, `xfs`, `rights`, `uplinks`, `newuplinks`, `busyhosts`, `oldcheckpoint`, `seatfirst`, `quotas`, `polls`, `trips`, `monthly`, `dialback`, `lockless`, `idle`, `latecopy`, `oversleep`, `pipelines`, `leaveall`, `readfill`, `busykeys`, `histories`.
+
+## Later runs
+
+These ran on a starved machine too, and many are among those listed as not run above. None showed a loss.
+
+| Code | Passed | Failed |
+|---|---|---|
+| b906154d | `default`, `udp`, `promises`, `fronts`, `eons`, `watches`, `expiry`, `collections`, `scripts`, `club`, `clubfronts`, `outlines`, `oldcheckpoint`, `seatfirst`, `quotas`, `polls`, `trips`, `monthly`, `dialback`, `lockless`, `idle`, `oversleep`, `pipelines`, `leaveall` | `latecopy`, by [R170](bugs/R170-slow-newcomer-has-no-vote.md). `groups` and `groupfronts`, whose bounds left out the 44 bytes that each of an app's own request ids takes. With those counted, both passed |
+| After the last fix, at c996e5ec | `rolling`, `midway`, `restores`, `rejoin`, `backup`, `rights`, `groupfronts`, `datedids`, `fullresends`, `readfill`, `busykeys`, `histories`; `upgrade`, but for [R301](bugs/R301-older-than-the-past.md) | None |
+
+At c996e5ec, 106 of the 112 scripts of version 0.4's bugs were right. ST8 and KN15 showed their bugs. KN11, KN16, KN18 and HO3 gave no result: in HO3 the arc served, but its voters had not left in time. HO3 was then right three times running.
+A sweep of 44 simulated runs on new seeds broke no check, and the searching liar found nothing in 2,133 new seeds of 16 games.

@@ -33,4 +33,6 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Restores, recoveries and outlines on larger rings](operators-fourth.md) |
 | | [Old disks, and questions that are passed on](old-disks-and-proxies.md) |
 | | [Imports among full holders, and sorted pages](imports-and-pages.md) |
+| | [Padding that a stopped import keeps](kept-padding.md) |
+| | [A record against every promise, after the last fix](promises-last.md) |
 | | [Changed tests, a fourth time](changed-tests-fourth.md) |
