@@ -12,24 +12,25 @@ import (
 // No client can tell loans' records from kept ids. So the check of a resumed import would count its first run's loans, and
 // allow for them again. One that could be refused for that keeps a key until it ends, whose name has what lasted at first.
 
-const begunPrefix = paddingPrefix + "begun/"
+const begunMark = "begun-"
 
 // isBegunNote leaves out one that an export has taken along.
 func (f *footprint) isBegunNote(key string) bool {
-	return f.isLeftover(key) && strings.HasPrefix(key, begunPrefix)
+	return f.isLeftover(key) && strings.Contains(key, "/"+begunMark)
 }
 
 // resume gives the lasting bytes without an earlier run's loans, and chooses this run's note if it needs one.
 // slack is what the quota has beyond the file and its allowance for loans.
 func (f *footprint) resume(lasting, loans, slack int64) int64 {
 	for key := range f.live {
-		if first, err := strconv.ParseInt(strings.TrimPrefix(key, begunPrefix), 10, 64); err == nil && f.isBegunNote(key) {
+		_, number, _ := strings.Cut(key, begunMark)
+		if first, err := strconv.ParseInt(number, 10, 64); err == nil && f.isBegunNote(key) {
 			delete(f.live, key) // so that no trade takes it
 			return max(min(lasting, first), lasting-loans)
 		}
 	}
 	if !f.keepsOthers && lasting <= slack && lasting+loans > slack {
-		f.note = begunPrefix + strconv.FormatInt(lasting, 10)
+		f.note = f.padding + begunMark + strconv.FormatInt(lasting, 10)
 	}
 	return lasting
 }

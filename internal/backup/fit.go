@@ -35,6 +35,8 @@ type footprint struct {
 	// roster is what the app's members and invitations take now.
 	roster int64
 	keys   map[string]keyPrint
+	// padding begins the names of the padding and notes that are kept for this file.
+	padding string
 	// keepsOthers is whether keys that the file lacks stay.
 	keepsOthers bool
 	// atStake is whether lastingBytes found something that the import would drop.

@@ -89,7 +89,7 @@ type reserve struct {
 }
 
 func newReserve(size *footprint) *reserve {
-	r := &reserve{size: size, prefix: paddingPrefix + rand.Text()[:8], arcs: make([]arcReserve, len(size.loads)), pads: map[string]bool{}}
+	r := &reserve{size: size, prefix: size.padding + rand.Text()[:8], arcs: make([]arcReserve, len(size.loads)), pads: map[string]bool{}}
 	_, r.emptyPad = client.Footprint(size.app.File, r.padName(0), ringcohort.Result{Kind: ringcohort.KindValue})
 	return r
 }
@@ -159,19 +159,24 @@ func (r *reserve) fill(ctx context.Context, c Client, wanted []int64) error {
 // end releases the padding, unless an import that has failed needs it: it may stand for what has been removed.
 func (r *reserve) end(ctx context.Context, c Client, failure error, needed bool) error {
 	if failure != nil && needed && len(r.pads) > 0 {
-		return fmt.Errorf("%w; keys that begin with %q hold room until an import finishes", failure, paddingPrefix)
+		return fmt.Errorf("%w; keys that begin with %q hold room until an import of this file finishes", failure, paddingPrefix)
 	}
 	err := r.release(ctx, c)
 	if failure != nil && err != nil {
-		return fmt.Errorf("%w; keys that begin with %q may stay until an import finishes", failure, paddingPrefix)
+		return fmt.Errorf("%w; keys that begin with %q may stay until an import of this file finishes", failure, paddingPrefix)
 	}
 	return cmp.Or(failure, err)
 }
 
-// isLeftover reports whether a key is an earlier import's padding or note.
+func paddingFor(file checksum) string { return fmt.Sprintf("%s%08x/", paddingPrefix, uint32(file)) }
+
+// isLeftover reports whether a key is an earlier import's padding or note, which this one may use up.
+// One that is named for another file may stand for what that file's import has removed, so only Replace takes it.
 func (f *footprint) isLeftover(key string) bool {
 	_, listed := f.keys[key]
-	return !listed && strings.HasPrefix(key, paddingPrefix)
+	name, isPadding := strings.CutPrefix(key, paddingPrefix)
+	forAnother := strings.Contains(name, "/") && !strings.HasPrefix(key, f.padding)
+	return isPadding && !listed && (!forAnother || !f.keepsOthers)
 }
 
 // leftovers has the versions of those that check found.

@@ -107,9 +107,6 @@ func TestAnImportsPaddingLeavesARunningAppItsQuota(t *testing.T) {
 
 func TestAStoppedRestoreResumesAfterAnImportOfAnotherFile(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FR1") {
-		return
-	}
 	ring, other := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), valueLine("other", 10)
 	file := listLine("list", 110, 1000) + other
 	for _, between := range []bool{false, true} {
@@ -124,6 +121,34 @@ func TestAStoppedRestoreResumesAfterAnImportOfAnotherFile(t *testing.T) {
 		_, err = Import{Client: holders, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
 		require.NoError(t, err, "with an import in between: %t", between)
 		require.True(t, file == exportRing(t, db), "the app has other keys")
+	}
+}
+
+func TestOnlyAFinishedImportOfItsFileOrAReplaceDeletesPadding(t *testing.T) {
+	t.Parallel()
+	ring, file, other := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), valueLine("key", 10)+listLine("list", 110, 10), valueLine("other", 1)
+	for name, c := range map[string]struct {
+		mode   Import
+		file   string
+		differ bool
+		stays  bool
+	}{
+		"another file, overwriting":       {Import{Overwrite: true}, valueLine("key", 1), false, true},
+		"another file, replacing":         {Import{Replace: true}, other, false, false},
+		"its file, with a key that stays": {Import{}, file, true, true},
+		"its file, with other line ends":  {Import{}, strings.ReplaceAll(file, "\n", "\r\n"), false, false},
+	} {
+		db := appHolding(t, ring, 1e8, valueLine("key", 10)+listLine("list", 2, 1))
+		_, err := Import{Client: &stopping{crowdedHolders: withRoom(t, db, 1e8)}, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+		require.ErrorIs(t, err, errStopped, name)
+		if c.differ {
+			_, err = db.Put(t.Context(), "key", nil)
+			require.NoError(t, err, name)
+		}
+		c.mode.Client, c.mode.Progress = db, quiet
+		_, err = c.mode.Run(t.Context(), strings.NewReader(c.file))
+		require.NoError(t, err, name)
+		require.Equal(t, c.stays, strings.Contains(exportRing(t, db), paddingPrefix), name)
 	}
 }
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAStoppedImportResumesAndLeavesNoPadding` failed before, among full holders.
 
-**Cost.** The padding takes quota, and exports carry it, until an import finishes.
+**Cost.** The padding takes quota, and exports carry it, until an import of its file finishes.

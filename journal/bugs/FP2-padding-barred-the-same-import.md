@@ -6,7 +6,7 @@
 
 **Cause.** `--overwrite` took an earlier run's padding for keys that stay.
 
-**Fix.** It counts, trades and deletes that as `--replace` does. A plain import deletes any that its last scan finds. An error names padding that may be left.
+**Fix.** It counts, trades and deletes that as `--replace` does. A plain import deletes what its last scan finds of [its own file's](FR1-another-import-deletes-the-padding.md). An error names padding that may be left.
 
 **Test.** `TestAStoppedImportResumesAndLeavesNoPadding` failed before, near the quota.
 
