@@ -64,18 +64,33 @@ type keyPrint struct {
 	digest            uint64
 	group             string
 	inSteps, authored bool
-	// unfinished has the digests that its steps but the last leave.
-	unfinished []uint64
+	// unfinished has what each of its steps but the last leaves.
+	unfinished []stepPrint
 }
 
-// leftUnfinished reports whether a list is what an import of this file has written so far, and so is nothing to lose.
-func (k keyPrint) leftUnfinished(list ringcohort.Result, digest uint64) bool {
-	return slices.Contains(k.unfinished, digest) && list.Version == list.Items[len(list.Items)-1].ID+unfinishedMark
+type stepPrint struct {
+	digest uint64
+	items  int
+	// written is what this step and those before it add up to.
+	written int64
+}
+
+// resumedAfter is what the steps add up to that an import of this file has written of a list, and will not write again.
+// Such a list is nothing to lose.
+func (k keyPrint) resumedAfter(list ringcohort.Result, digest uint64) int64 {
+	for _, step := range k.unfinished {
+		if step.digest == digest && endsWithStep(list, step.items) {
+			return step.written
+		}
+	}
+	return 0
 }
 
 type livePrint struct {
 	holding
 	digest uint64
+	// resumed is from resumedAfter.
+	resumed int64
 }
 
 var digestSeed = maphash.MakeSeed()
@@ -113,14 +128,16 @@ func (f *footprint) add(key string, want ringcohort.Result) {
 		if want.Kind.HasItems() {
 			steps := stepsOf(key, want)
 			saved.written, saved.inSteps = 0, len(steps) > 1
-			for _, ops := range steps {
-				saved.written += f.written(ops)[key]
+			for i, ops := range steps {
+				if saved.written += f.written(ops)[key]; i < len(steps)-1 {
+					saved.unfinished = append(saved.unfinished, stepPrint{items: len(ops) - unfinishedMark, written: saved.written})
+				}
 			}
-			step, ends := 0, len(steps[0])-unfinishedMark
+			left, before := saved.unfinished, 0
 			digestByItems(want, func(items int, digest uint64) {
-				if step < len(steps)-1 && items == ends {
-					step++
-					saved.unfinished, ends = append(saved.unfinished, digest), ends+len(steps[step])-unfinishedMark
+				if len(left) > 0 && items == before+left[0].items {
+					left[0].digest = digest
+					left, before = left[1:], items
 				}
 			})
 			saved.authored = slices.ContainsFunc(want.Items, func(item ringcohort.Item) bool { return item.Author != "" })
@@ -256,8 +273,9 @@ func (f *footprint) lastingBytes(ctx context.Context, c Client, used int64) (int
 	count := func(key string, contents ringcohort.Result) {
 		if group, bytes := client.Footprint(f.app.File, key, contents); !f.app.File.Members || group != client.Roster {
 			keys.Add(bytes)
-			have := livePrint{holding{key, bytes, contents.Version, contents.Kind.HasItems()}, digestOfContents(contents)}
-			if saved := f.keys[key]; saved.digest != have.digest && !saved.leftUnfinished(contents, have.digest) {
+			saved, digest := f.keys[key], digestOfContents(contents)
+			have := livePrint{holding{key, bytes, contents.Version, contents.Kind.HasItems()}, digest, saved.resumedAfter(contents, digest)}
+			if saved.digest != digest && have.resumed == 0 {
 				atStake.Store(true)
 			}
 			mu.Lock()

@@ -155,9 +155,6 @@ func TestOnlyAFinishedImportOfItsFileOrAReplaceDeletesPadding(t *testing.T) {
 // The list takes ten writes, and the import keeps only as much junk as those need.
 func TestARestoreThatStopsLateInANewListResumes(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FR2") {
-		return
-	}
 	ring, file := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), listLine("list", 10*batchItems, 10)
 	for _, stops := range []bool{false, true} {
 		db := appHolding(t, ring, 1e8, valueLines("junk", 900, 200))

@@ -65,7 +65,7 @@ func (m Import) weigh(ctx context.Context, r *reserve, fates map[string]fate) (o
 		have := size.live[key]
 		if _, done := fates[key]; done || have.digest == saved.digest || !m.Replace && m.live.all[key].Found {
 			continue
-		} else if needs[key] = saved.written; !saved.inSteps {
+		} else if needs[key] = saved.written - have.resumed; !saved.inSteps {
 			needs[key] -= min(have.bytes, saved.written)
 		}
 	}
@@ -94,7 +94,7 @@ func (m Import) weigh(ctx context.Context, r *reserve, fates map[string]fate) (o
 		case isRecord && m.hasMembers && (!listed || record.Kind != txn.RecordHistory):
 		case !listed:
 			others[arc] = append(others[arc], have.holding)
-		case !m.Replace && m.live.all[key].Found:
+		case !m.Replace && m.live.all[key].Found, have.resumed > 0:
 		case have.digest != saved.digest && (saved.inSteps || have.bytes > saved.written):
 			grown[arc] = append(grown[arc], have.holding)
 		}
