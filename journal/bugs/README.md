@@ -153,8 +153,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FQ1](FQ1-one-voter-lets-a-revoked-key-read.md) | one voter that lacks a revocation lets the revoked key read its arc | **open** | `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` |
 | [FQ2](FQ2-no-room-for-the-difference.md) | a voter with no room for what it missed keeps its seat, and never votes | **open** | `TestAVoterWithRoomForItsArcButNotForTheDifferenceVotesAgain` |
 | [FQ3](FQ3-write-offs-before-the-wait.md) | `recover` asked for write-offs, and only then said that it must wait | fixed | `TestARecoveryThatMustWaitAsksForNoWriteOff` |
-| [FR1](FR1-another-import-deletes-the-padding.md) | another import deletes the padding that a stopped restore needs | **open** | `TestAStoppedRestoreResumesAfterAnImportOfAnotherFile` |
-| [FR2](FR2-a-rerun-wants-more-than-was-held.md) | a stopped restore's rerun wants more room than its first run kept | **open** | `TestARestoreThatStopsLateInANewListResumes` |
+| [FR1](FR1-another-import-deletes-the-padding.md) | another import deleted the padding that a stopped restore needed | fixed | `TestAStoppedRestoreResumesAfterAnImportOfAnotherFile` |
+| [FR2](FR2-a-rerun-wants-more-than-was-held.md) | a stopped restore's rerun wanted more room than its first run kept | fixed | `TestARestoreThatStopsLateInANewListResumes` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
