@@ -119,7 +119,7 @@ func (c *Client) sortedBy(ctx context.Context, group string, r Range, read chang
 		giveUp = time.Now().Add(catchUpTimeouts * c.timeout)
 	}
 	first := Page{Entries: slices.Clone(page.Entries), Unreadable: slices.Clone(page.Unreadable), Next: page.Next}
-	settled, err := reread(changes, known.cursor, together, get, belongs)
+	settled, err := reread(changes, known.cursor, own, together, get, belongs)
 	if err == nil && !settled {
 		page = first
 		dropKeys(&page, func(key string) bool { return key == own && !slices.Contains(names, own) })
@@ -172,7 +172,7 @@ func dropKeys(page *Page, drops func(key string) bool) {
 
 // reread tries to bring a page that was read since a cursor to one instant, without the values of other keys, which may be large.
 // If only keys that were read together have changed, the page is of that read's instant.
-func reread(changes changesOfGroup, cursor string, together []string, get func([]string) ([]string, error), belongs func(key string) bool) (bool, error) {
+func reread(changes changesOfGroup, cursor, own string, together []string, get func([]string) ([]string, error), belongs func(key string) bool) (bool, error) {
 	busy := map[string]bool{}
 	for rereads := 0; ; rereads++ {
 		settled := true
@@ -193,6 +193,9 @@ func reread(changes changesOfGroup, cursor string, together []string, get func([
 		}
 		if settled {
 			return true, nil
+		}
+		if len(busy) == 1 && busy[own] { // it could come and go again, with other keys, and leave no trace
+			return false, nil
 		}
 		var err error
 		if together, err = get(slices.Sorted(maps.Keys(busy))); err != nil {

@@ -17,6 +17,15 @@ func (c *Client) SortedAmid(ctx context.Context, group string, r Range, before f
 	})
 }
 
+// SortedAround is Sorted, and calls between both before and after each read of changes.
+func (c *Client) SortedAround(ctx context.Context, group string, between func()) (Page, error) {
+	return c.sortedBy(ctx, group, Range{}, func(cursor string, values bool) (Changes, error) {
+		between()
+		defer between()
+		return c.changes(ctx, group, cursor, MaxPageItems, values)
+	})
+}
+
 func TestSortedEndsThoughItsGroupChangesFasterThanItsLine(t *testing.T) {
 	for name, endless := range map[string]func(read int, values bool) Changes{
 		"while listing":      func(int, bool) Changes { return Changes{More: true} },
