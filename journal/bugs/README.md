@@ -53,6 +53,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL21](CL21-sorted-fetched-every-changed-value.md) | `Sorted` can fetch every changed value of a page's group | **open** | `TestASortedPageOfBusyKeysFetchesNoOtherValues` |
 | [CL22](CL22-pages-stayed-at-one-key.md) | far from the ring, one cut left watches and `Changes` at one key a page for good | fixed | `TestPagesGrowAgainAfterACutThoughTheRingIsFar` |
 | [CL23](CL23-options-that-were-a-promise-were-ignored.md) | options that were a promise were ignored, and with them a guard | fixed |  |
+| [CL24](CL24-half-a-transaction-beside-a-groups-own-key.md) | a sorted page showed half of a transaction, if its group had only its own key | fixed | `TestASortedPageShowsNoHalfOfATransactionInAGroupThatHadOnlyItsOwnKey` |
 | [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
 | [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
 | [CR12](CR12-a-lost-marker-erased-the-store.md) | a store that lacked one empty file was erased | fixed | `TestAStoreThatLacksAMarkerIsDamagedAndKeepsItsTables` |
