@@ -93,3 +93,7 @@ These ran on a starved machine too, and many are among those listed as not run a
 
 At c996e5ec, 106 of the 112 scripts of version 0.4's bugs were right. ST8 and KN15 showed their bugs. KN11, KN16, KN18 and HO3 gave no result: in HO3 the arc served, but its voters had not left in time. HO3 was then right three times running.
 A sweep of 44 simulated runs on new seeds broke no check, and the searching liar found nothing in 2,133 new seeds of 16 games.
+
+**`clocks` failed at 6bfa702f**, on seed 656280, and alike with [PC9](bugs/PC9-a-write-lands-minutes-late.md)'s rejected rule. Only `settles_in_60s` broke, which wants the nearest peers to vote. Nothing was lost, and no cohort changed after 118 s.
+Voters whose clocks were a year behind gave up their seats. Once put right they came back as standbys, and had no vote at the end, 6 minutes later. The trial last passed before 535b1a74, which makes such peers decline.
+Whether their return should count as churn, or the check is too strict, is not settled. The machine was starved.

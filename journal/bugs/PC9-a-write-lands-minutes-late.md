@@ -18,10 +18,23 @@ If either kind of block fails in two terms, the coordinator goes by its own cloc
 **What failed.** Voters refused a block that would take an attempt which was 30 s past its deadline by their own clocks. That does nothing when those have gone back.
 It should stop a liar, but an honest coordinator looks the same to a voter whose clock is fast. With f silent and one clock 90 s ahead, `TestFalseHintsCannotPutAnHonestClockOutOfBounds` failed.
 
-**Built, and not yet adopted.** The same rule, but the arc's own time must also say that the attempt is overdue: the furthest that the voter has seen committed, counted on by its monotonic clock. The voter gives way once it has refused more than f coordinators.
-That stopped the liar, and passed 34 tests of clocks, a model, and 9,133 seeds of the searching liar. Without giving way, an arc with two slow clocks and a dead voter saved 1 write of 30. It does nothing for clocks that go back.
-It was finished too late to be checked in full. The replica's own tests passed too, and the model's four weakened variants were refuted, but the searching liar does not judge late writes. The planted faults and the search's sweep had not ended when it was set aside. The full suite, real processes and a tester never tried it.
-By reading, it has a cost: an arc in which more than f voters are slow or absent may save no write.
+**Built, and rejected.** The same rule, but the arc's own time must also say that the attempt is overdue: the furthest that the voter has seen committed, counted on by its monotonic clock. The voter gives way once it has refused more than f coordinators.
+That stopped the liar, and passed 34 tests of clocks, a model, and 9,133 seeds of the searching liar, which does not judge late writes. It does nothing for clocks that go back.
+
+A reviewer then showed that it stops arcs which serve without it. A clock that drifts takes the monotonic one with it, so the two are no independent witnesses. And a voter may never meet f + 1 coordinators to refuse: an arc with few public peers has only that many, and one may be dead, or have the voter's own time.
+With two public voters and two behind NAT, one clock that had gained 90 s and one dead voter, the arc saved 0 writes of 16. Without the rule it saved all 16.
+
+The sweep was in the simulator, with 4 voters on one seed. Each was right, dead, restarted 4 minutes slow, or had gained 90 s on both clocks. At most one was dead. Each case made 16 puts, 20 s apart, with or without a ttl.
+It was cut off after 425 of 756 cases. All that stopped were among the 327 with two voters behind NAT, and none among the 98 with four public ones.
+
+| Rule | Writes saved, of 6,800 | Cases that saved fewer by over 3 |
+|---|---|---|
+| none | 4,490 | |
+| gives way after refusing over f coordinators | 3,530 | 65, each with at most 1 write |
+| also counts coordinators that are down, or whose terms failed after a refusal | 4,458 | 4, each with none in place of 8 |
+
+The last also stopped the liar. Its four cases have a dead voter and clocks 330 s apart, and were not traced. It has no model, and neither the searching liar nor real processes tried it. It is the place to go on from.
+The planted faults and the simulator's whole suites never ended on either rule. On real processes the first kept every promise of safety in `clocks`, which never made it refuse a block.
 
 **Rejected, on paper.** A larger step may be the end of a leap. A voter that ran on from it would take blocks that are years ahead.
 
