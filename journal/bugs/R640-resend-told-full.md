@@ -1,6 +1,6 @@
 # R640: a resend was told `full`, and its first sending then applied
 
-**Open.** A call can apply after its resend was told `full`, if it was held up where no clock could count that time. That is a request on its way to a gateway, or a client's first call to an arc while both of its machine's clocks stop.
+**Open.** A call can apply after its resend was told `full`, if it was held up where no clock could count that time. That is a request on its way to a gateway, or a call during which both of its machine's clocks stop, if its client has not heard the arc yet, or not since the voters' clocks went back.
 
 **Concerns** saved data.
 
@@ -19,10 +19,27 @@
 
 **What is left, and why.** Take two histories. In both, a resend is told `full` and room is then freed. In the first, the original request now reaches a gateway. In the second, that request was lost, and the program retries as the manual says, with the same id.
 Behind a proxy that holds a request and dials later, the gateway gets the same bytes at the same time, from the same ring. The first must not apply and the second must, so no rule at a gateway or a voter can serve both. A new client whose clocks stopped is likewise one that is started on waking, with a slow clock.
+A client that has heard its arc has the same gap if the voters' clocks have gone back since: a stop of both of its own then makes up for the lost time.
 
-**To try.** With no such proxy they do differ, as a reviewer showed: the original's connection has been silent since before the refusal. A prototype dated each write with an id from its connection's accept or last reply.
-`TestARequestThatIsHeldUpOnItsConnectionDoesNotApplyAfterItsResendWasToldFull`, which is marked, then passed 10 times of 10. No other test was run with it, and it was not kept.
-By reading, such a write would fail once, retryably, on a connection that has been idle for 50 s, so the gateway should close those sooner. A paused gateway's backlog needs the kernel's dates.
+**Direct connections.** With no such proxy the two can differ, as a reviewer showed: the original's connection has been silent since before the refusal.
+Three prototypes used that, and none was kept. Each stops a request that is held briefly, but either fails plain use or lets a longer hold through. They ran on real processes, twice, with the same results.
+The resend went to a second gateway, and each plain write had a new id of the app's, in a healthy ring.
+
+| | Today | Date the call from the connection's accept or last reply | The same, and close connections that idle for 30 s | Use that date only against a withdrawal that still stands |
+|---|---|---|---|---|
+| Go's default client, idle for 60 s | 204 | **504** | 204 | 204 |
+| Python's `http.client`, idle for 60 s | 204 | **504** | **broken pipe** | 204 |
+| 1 MiB at 16 KiB/s, and its retry | 204, 204 | **504, 504** | **504, 504** | 204, 204 |
+| The original comes 3 s after `full` | **applies** | 504 | 504 | 504 |
+| It comes 60 s after | **applies** | 504 | broken pipe | **applies** |
+| It waits in a paused gateway's backlog, until 3 s after | **applies** | **applies** | **applies** | **applies** |
+
+The ring forgets a withdrawal after about a minute. So a request whose connection has been silent, or whose body has been coming, for longer looks the same whether or not its resend was refused.
+The gateway must refuse both or serve both, and a slow upload's retry is as slow. All three would also give 504 to a true retry on a pooled connection that was opened before the refusal, since it sends what the held original does.
+The gateway serves no HTTP/2.
+
+**To try.** Arcs could keep the date of an id's last refusal for longer than any connection may idle or upload, and report it without barring the id. Only an id that was really refused would then fail.
+That changes what voters compute, takes room where there is none, and needs a bound on uploads. A backlog also needs the kernel's dates. Not built.
 
 | Attempt | Why it fails |
 |---|---|
@@ -37,7 +54,9 @@ By reading, such a write would fail once, retryably, on a connection that has be
 **Tests.** `TestAWriteWhoseResendWasToldFullDoesNotApply`, `TestFullStopsAnEarlierSendingHoweverFastItsClock`, `TestFullStopsAnEarlierSendingThatWasAFirstContactInAYoungRing`,
 `TestFullIsNeverToldOfANamedWriteWhoseEarlyAttemptApplies`, `TestAResendIsNotFullIfItsFirstSendingAppliesMeanwhile`, `TestACallThatIsCutOffForLongDoesNotApplyAfterItsResendWasToldFull`,
 `TestACallWhoseClocksBothStopDoesNotApplyAfterItsResendWasToldFull`, `TestFullStopsASendingThatWasAheadOfClocksWhichWentBack` and `TestACallsSecondWriteDoesNotApplyAfterItsResendWasToldFull`.
-`TestACallThatStopsBeforeItHasHeardItsArcDoesNotApplyAfterItsResendWasToldFull` has the rule for a call with no answer. `TestANewClientsCallThatStopsDoesNotApplyAfterItsResendWasToldFull` is marked.
+`TestACallThatStopsBeforeItHasHeardItsArcDoesNotApplyAfterItsResendWasToldFull` has the rule for a call with no answer.
+Three are marked: `TestANewClientsCallThatStopsDoesNotApplyAfterItsResendWasToldFull`, `TestACallThatStopsAfterClocksWentBackUnheardDoesNotApplyAfterItsResendWasToldFull`
+and `TestARequestThatIsHeldUpOnItsConnectionDoesNotApplyAfterItsResendWasToldFull`. The last has only the short hold, so passing it does not close the gateway's case.
 
 **Cost.** One more block for such refusals, and before such a write's first loan. A write that may be a resend takes one more block if its client has not heard the arc for 20 s.
 It ends, retryably, after 50 s, and so also if the arc's time jumps by that much under it, as when a coordinator with a slow clock is put right. A withdrawal could have come and lapsed within that jump.
