@@ -60,6 +60,6 @@ func (d *Driver) RingTime() (now wire.Time, sure bool) {
 	if guide == nil {
 		return at.wall, false
 	}
-	now = guide.time.Add(guide.pace.at.ageAt(at))
+	now = guide.expected(at)
 	return now, now <= guide.counted(at).Add(maxDrift)
 }

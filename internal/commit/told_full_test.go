@@ -120,6 +120,32 @@ func TestANewClientsCallThatStopsDoesNotApplyAfterItsResendWasToldFull(t *testin
 	require.Zero(t, h.balance(key))
 }
 
+// The stop makes up for the time that the voters' clocks have lost since the client last heard them.
+func TestACallThatStopsAfterClocksWentBackUnheardDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+	if openbug.Fails(t, "R640") {
+		return
+	}
+	h := newHeldUp(t)
+	h.fallBehind(3 * time.Minute)
+	require.Zero(t, h.balance(h.stopBeforeAnAnswer(t, h.driver, 2*time.Minute)))
+}
+
+// A result that is behind the last one, counted on, need not be late. So the higher of the two must not date a call.
+func TestACallThatStopsAfterASlowAnswerFromClocksThatWentBackDoesNotApplyAfterItsResendWasToldFull(t *testing.T) {
+	h := newHeldUp(t)
+	h.machine.mute, h.arcs[0].out = false, true
+	var outcome Outcome
+	call := CallNow(h.machine)
+	call.NewID = true
+	h.driver.RunSince(call, wire.ID{12}, nil, []wire.Op{add(h.x, 1)}, 10*time.Minute, func(o Outcome) { outcome = o })
+	h.fallBehind(3 * time.Minute)
+	h.arcs[0].out = false
+	h.pass(timeout)
+	require.Equal(t, Committed, outcome.Code, "set-up")
+	h.machine.mute = true
+	require.Zero(t, h.balance(h.stopBeforeAnAnswer(t, h.driver, 2*time.Minute)))
+}
+
 // The ring is so young that the sender dates its first attempt by its own clock, which says nothing of when the call began.
 func TestANamedWriteFromASlowClockIsServedInAYoungRing(t *testing.T) {
 	w, _, x, _ := bank(t)
@@ -146,9 +172,6 @@ func (p *pausedPost) submit(at ring.Position, entry wire.Entry, insists bool, do
 
 // Every clock is right, and the machine has been awake for ten seconds when the last write begins.
 func TestANamedWriteIsServedAfterAnAnswerWasHeardLate(t *testing.T) {
-	if openbug.Fails(t, "FP3") {
-		return
-	}
 	for _, pause := range []time.Duration{0, 70 * time.Second} {
 		h := newHeldUp(t)
 		h.machine.mute = false
@@ -161,4 +184,39 @@ func TestANamedWriteIsServedAfterAnAnswerWasHeardLate(t *testing.T) {
 		outcome := h.await(d, wire.ID{11}, timeout, add(h.x, 1))
 		require.Equal(t, Committed, outcome.Code, "after a pause of %v: %+v", pause, outcome)
 	}
+}
+
+// hearLate gives a new driver whose last answer was heard 70 s late. It has heard one before that, unless it is fresh.
+func (h *heldUp) hearLate(t *testing.T, fresh bool) *Driver {
+	h.machine.mute = false
+	post := &pausedPost{machine: h.machine}
+	d := newDriver(h.machine, post, h.Trust, h.Signer, &h.Grant)
+	if fresh { // so that it need not ask for the time first
+		h.arcs[0].Cohort.Epoch, h.arcs[0].Cohort.Start.Time = 0, wire.TimeOf(h.Now())
+	} else {
+		require.Equal(t, Committed, h.await(d, wire.ID{9}, timeout, add(h.x, 1)).Code)
+	}
+	post.pause = 70 * time.Second
+	call, ended := CallNow(h.machine), false
+	call.NewID = true
+	d.RunSince(call, wire.ID{10}, nil, []wire.Op{add(h.x, 1)}, timeout, func(Outcome) { ended = true })
+	for !ended {
+		h.pass(time.Millisecond)
+	}
+	return d
+}
+
+func TestANamedWriteIsServedAfterAClientsFirstAnswerWasHeardLate(t *testing.T) {
+	h := newHeldUp(t)
+	d := h.hearLate(t, true)
+	h.pass(10 * time.Second)
+	require.Equal(t, Committed, h.await(d, wire.ID{11}, timeout, add(h.x, 1)).Code)
+}
+
+func TestANamedWriteIsServedJustAfterAnAnswerWasHeardLate(t *testing.T) {
+	if openbug.Fails(t, "FP3") {
+		return
+	}
+	h := newHeldUp(t)
+	require.Equal(t, Committed, h.await(h.hearLate(t, false), wire.ID{11}, timeout, add(h.x, 1)).Code)
 }

@@ -64,7 +64,7 @@ func (w *withdrawal) hear(d *courier.Delivery) bool {
 		w.refused(d.Refusal)
 		return false
 	}
-	w.driver.observe(d)
+	w.driver.observe(d, w.started)
 	fate := w.fateIn(d)
 	if fate == txn.FateOpen {
 		w.mendDeadline(resultOf(d))
@@ -145,7 +145,7 @@ func (r *run) noteStart() {
 	now := CallNow(r.host)
 	for _, at := range txn.Positions(&r.txn) {
 		if heard := r.clock.readingAt(r.post, at); heard != nil && heard.heard > 0 {
-			known = max(known, heard.time.Add(heard.pace.at.ageAt(now)))
+			known = max(known, heard.expected(now))
 		}
 	}
 	if known != 0 {
