@@ -148,7 +148,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FO3](FO3-dead-standbys-hold-the-rules-back.md) | dead standbys hold an upgraded arc's rules back | **open** | `TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead` |
 | [FP1](FP1-an-interrupted-restore-gave-its-room-away.md) | an interrupted restore gave its room away | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
 | [FP2](FP2-padding-barred-the-same-import.md) | the padding of an interrupted `import --overwrite` barred the same import | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
-| [FP3](FP3-a-late-answer-fails-the-next-write.md) | after one late answer, the next write under an app's own id fails in a healthy ring | **open** | `TestANamedWriteIsServedAfterAnAnswerWasHeardLate` |
+| [FP3](FP3-a-late-answer-fails-the-next-write.md) | just after a late answer, a write under an app's own id fails in a healthy ring | **open** | `TestANamedWriteIsServedAfterAnAnswerWasHeardLate` |
 | [FP4](FP4-two-restores-share-one-room.md) | two restores at once in a full arc can both fail with a list removed | **open** | `TestOfTwoRestoresAmongFullHoldersOneFinishesOrNothingIsRemoved` |
 | [FP5](FP5-padding-takes-a-running-apps-quota.md) | an import's padding takes all free quota from a running app | **open** | `TestAnImportsPaddingLeavesARunningAppItsQuota` |
 | [FQ1](FQ1-one-voter-lets-a-revoked-key-read.md) | one voter that lacks a revocation lets the revoked key read its arc | **open** | `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` |
@@ -602,7 +602,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [R550](R550-report-comes-after-its-withdrawal.md) | a report that comes after its own withdrawal stands | fixed | `TestAReportThatComesAfterItsWithdrawalCostsNoNewcomerItsVote` |
 | [R551](R551-old-changes-counted-as-new.md) | a voter that catches up counts old changes as new | fixed | `TestAVoterThatCatchesUpCountsNoOldChangeAsNew` |
 | [R560](R560-checker-finds-no-order.md) | the lab's checker finds no order for some sound histories | fixed, with a limit | `TestAnOrderIsFoundForTheHardestKnownHistories` |
-| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | **open** | `TestARequestThatIsHeldUpOnItsConnectionDoesNotApplyAfterItsResendWasToldFull` |
+| [R640](R640-resend-told-full.md) | a resend was told `full`, and its first sending then applied | **open** | `TestANamedWriteFromASlowClockIsServedInAYoungRing` |
 | [R641](R641-audits-of-many-hot-keys.md) | a few reads of many hot keys time out | fixed | `TestEveryAuditOfManyHotKeysFinishes` |
 | [R650](R650-accept-vouches-for-a-slip.md) | `accept` gave a mistyped app file a checksum | fixed | `TestAcceptGivesNoChecksumToAMistypedFileThatHasBeenInUse` |
 | [R651](R651-old-file-locked-out.md) | an upgrade locked out the sound file of an empty app | fixed | `TestAScanReadsNoValuesInAnArcWhereItsAppHasNothing` |
