@@ -18,6 +18,6 @@ In a ring of four peers and two arcs, that voter was stopped for three writes of
 
 **Rejected.** Stopping at the room itself brings R250 back. Counting each app against its card bounds little, since a quota can be as large as a phone's budget.
 
-**What ends it.** Revoking the app's key. A holder still runs fetched blocks of that key for an hour after it learns of that.
+**What ends it.** Revoking the app's key. A holder still runs fetched blocks of that key for an hour after it learns of that. Marks of made-up apps' requests need no key: [PC27](PC27-marks-of-made-up-apps-pass-the-room.md).
 
 **Since then** a holder [stops before its disk ends](CR7b-blocks-past-the-disks-end.md), so it no longer exits. A lower bound cannot pass both tests: the marked one allows under ten times the budget, and R400's need an honest voter to grow tenfold.

@@ -5,7 +5,7 @@ grew to 105 MB and another voter showed `4 of 4`. With a large voter paused, rea
 
 **Cause.** That fix had a voter refuse blocks far past an arc's room. But an arc is `full` only once more than f voters lack room, so the others went on without it, and it could not catch up when it was needed.
 
-**Fix.** R331's fix is undone, and R331 is open again. It needs a captured arc and an app's key, and this needed no liar at all.
+**Fix.** R331's fix is undone, and R331 is open again. It needs a captured arc, and this needed no liar at all.
 
 **Why not both.** If one voter cannot make an arc `full`, the arc can outgrow that voter by any amount while all are up. If it must then bear f absences, that voter must hold all of it. A captured arc can show the voter
 the very same messages. So whatever bound the voter sets stops an honest arc too. These were thought through, and not built:
