@@ -18,5 +18,5 @@ the last 16 in `superseded.json`, and `--from` takes one out of any card, app fi
 
 **Cost and limits.** A checkpoint costs each arc one block. An offline signer cannot tell that a drafter surveyed honestly; the last signer checks if she is online. Re-anchoring needs some file with the checkpoint that holders do have a path from, and cannot move an anchor to a lower epoch.
 
-**Still open.** `TestARecoveryIsAnchoredAgainAfterARivalOfAHigherEpochIsLost`, marked, shows the last of those. Checkpoints merge by taking the later anchor, so a lower one would not hold.
+**Still open.** `TestARecoveryIsAnchoredAgainAfterARivalOfAHigherEpochIsLost`, marked, shows the last of those. Checkpoints merge by taking the later anchor, so a lower one would not hold. [CR19](CR19-disks-go-back-behind-the-anchor.md) meets the same with no second recovery.
 To try: let `recover` make a new generation from a cohort that an earlier checkpoint proves. That changes what survivors accept, so it needs `models/recovery.pml` first.
