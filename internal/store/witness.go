@@ -41,13 +41,13 @@ type witness struct {
 	record []byte
 }
 
+func isSinceBoot(file fs.FileInfo) bool { return time.Since(file.ModTime()).Abs() < sinceBoot() }
+
 // writtenSinceBoot reports whether an earlier release has run since then. It must be asked before this run touches the mark or opens Pebble.
 // A mark that is empty or has a history is this release's, perhaps from a start that failed.
 // Version 0.1 kept no mark, and wrote Pebble's log at each start and sync. So where there is no mark, it tells of that log.
 func (s *Store) writtenSinceBoot() (mark, log bool) {
-	recent := func(file fs.FileInfo, err error) bool {
-		return err == nil && time.Since(file.ModTime()).Abs() < sinceBoot()
-	}
+	recent := func(file fs.FileInfo, err error) bool { return err == nil && isSinceBoot(file) }
 	if file, err := s.files.Stat(s.config.Dir + MarkSuffix); !errors.Is(err, fs.ErrNotExist) {
 		return recent(file, err) && file.Size() > 0 && file.Size() <= historyOffset, false
 	}

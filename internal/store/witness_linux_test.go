@@ -76,3 +76,26 @@ func TestNoFailureOfTheFirstStartHidesAReboot(t *testing.T) {
 		require.True(t, isDoubted(t, dir, t.TempDir()), "after %d writes to the mark", allowed)
 	}
 }
+
+// Version 0.4 ran last, and the first start on this release is told that the home has moved.
+func TestAcceptingACopyNeitherHidesNorFeignsAReboot(t *testing.T) {
+	t.Parallel()
+	for _, rebooted := range []bool{true, false} {
+		dir := filepath.Join(t.TempDir(), "data")
+		s, err := Open(Config{Dir: dir, Owner: []byte("peer"), Post: func(f func()) { f() }})
+		require.NoError(t, err)
+		require.NoError(t, storeWord(s.mark.file, birthOffset, 1))
+		require.NoError(t, s.Close())
+		require.NoError(t, os.Truncate(dir+MarkSuffix, historyOffset))
+		if rebooted {
+			require.NoError(t, os.Chtimes(dir+MarkSuffix, time.Time{}, time.Now().Add(-sinceBoot()-time.Minute)))
+		}
+		require.NoError(t, AcceptCopy(vfs.Default, dir))
+
+		s, err = Open(Config{Dir: dir, Owner: []byte("peer"), NoticeCopies: true, WitnessDir: t.TempDir(), Post: func(f func()) { f() }})
+		require.NoError(t, err)
+		require.Equal(t, rebooted, s.Get(kv.MayBeOldKey) != nil)
+		require.Nil(t, s.Get(kv.LostWritesKey))
+		require.NoError(t, s.Close())
+	}
+}

@@ -6,7 +6,7 @@ A peer's first start on this release followed a reboot, and failed while it open
 
 **Cause.** [FJ2](FJ2-an-upgrade-passed-for-a-power-cut.md)'s fix took a recent `data.synced` for proof that the earlier release ran since the boot. But this release made or wrote that file before it stored its doubt.
 
-**Fix.** Only a mark that an earlier release left counts as that proof. This release's are empty, or are longer by a history's id, which is now the first thing that it writes there.
+**Fix.** Only a mark that an earlier release left counts as that proof. This release's are empty, or are longer by a history's id, which is now the first thing that it writes there. `--moved` was missed: [CR21](CR21-moved-hid-a-reboot.md).
 
 **Tests.** `TestAFailedFirstStartDoesNotHideAReboot` for a store of 0.1, and `TestNoFailureOfTheFirstStartHidesAReboot`, which fails each write to a mark of 0.4 in turn. Both failed before.
 
