@@ -6,7 +6,7 @@
 
 **Cause.** A revival made a new stamp, which erased the voter's [doubt of its disk](K3-old-disks.md).
 
-**Fix.** The doubt stays, unless the stewards have told the voter to settle since it started.
+**Fix.** The doubt stays, unless the stewards have told the voter to settle since it started. That leaves [CR20](CR20-a-generation-starts-twice.md).
 
 **Test.** `TestVotersThatGoBackToBeforeARecoveryWaitForTheLastHolder`.
 
