@@ -4,10 +4,16 @@
 
 **Concerns** stewards.
 
-**Found by** a tester of the core, on real processes with ext4 images, 3 times of 3. It is no regression: b906154d has it too.
+**Found by** a tester of the core, on real processes with ext4 images, in every run. It is no regression: b906154d has it too.
 
 **Showed.** Four founders' disks are snapshotted. A fifth peer joins and takes a seat, and a routine checkpoint names the new cohort. The fifth is lost, and the four go back.
 Their `status` asks for `recover --accept-loss`, which fails. With no checkpoint, it brings the arc back.
+
+| Also | What happens |
+|---|---|
+| One peer of the later cohort runs | `recover` calls the restored voters missing, and asks to write them off. It keeps every write once their owners delete `data/`, which no message says |
+| The snapshots are the very ones that a published recovery began from | `recover` refuses alike, but works after `publish` |
+| Only two or three of the four go back | Not affected |
 
 **Cause.** That of [K1](K1-stale-anchor.md), with no second recovery. `muster` looks for a cohort that the newest anchor leads to, and the peers hold only an earlier one.
 `proveFrom` finds that one from an earlier checkpoint, and drops it: checkpoints merge by taking the later anchor (`laterAnchors`), so it would not hold.

@@ -4,10 +4,11 @@
 
 **Concerns** saved data.
 
-**Found by** a tester of the core, on real processes.
+**Found by** a tester of the core, on real processes. b906154d has it too.
 
 **Showed.** Disks went back, the arc was recovered, and apps wrote. The disks went back to the same snapshots. A steward who had not seen the last signature ran step 2 of `recover`, and another ran `publish`.
-The first recovery's cohort served again from its first height, and a write under a stale version passed.
+The first recovery's cohort served again from its first height, and a write under a stale version passed. Running the first order again does the same.
+If the peers restart before `publish`, b906154d waited (2 of 2), and now the lost generation serves (3 of 3). By reading, [FO1](FO1-a-restart-during-a-recovery-kept-the-wait.md)'s fix opened that way in.
 
 **Cause.** A survivor ends its doubt of its disk if the stewards have told it to settle since it started, as proof that the new cohort is fresh ([FJ1](FJ1-revival-erases-doubt.md)). That proves too little, twice over:
 

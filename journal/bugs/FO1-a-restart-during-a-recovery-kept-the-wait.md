@@ -11,4 +11,4 @@ The rule by which a voter is seated is unchanged, and a halted one never votes i
 
 **Test.** `TestSurvivorsWithOldDisksMayRestartWhileTheStewardsSign` failed before.
 
-**Cost.** None.
+**Cost.** A restart no longer stops [CR20](CR20-a-generation-starts-twice.md).
