@@ -63,6 +63,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CR16](CR16-recent-blocks-filled-a-small-disk.md) | overwrites made a small disk `full`, with a quarter of its capacity stored | fixed | `TestTheRecentBlocksOfManyArcsDoNotFillASmallDisk` |
 | [CR17](CR17-members-with-no-path-waited-for-good.md) | two members with no path to each other waited for good after a reboot | fixed | `TestVotersWithNoPathToEachOtherServeAfterAPowerCut` |
 | [CR18](CR18-a-stage-counted-as-growth.md) | a voter that missed many overwrites never caught up, though its disk had the room | fixed | `TestAReplacementOfTheWholeRingMayBeStagedInTheWorkingRoom` |
+| [CR19](CR19-disks-go-back-behind-the-anchor.md) | an arc whose disks all go back behind its anchor cannot be recovered | **open** | `TestAnArcWhoseHomesGoBackBehindItsAnchorIsRecovered` |
+| [CR20](CR20-a-generation-starts-twice.md) | disks that go back again after a recovery can start its generation twice | **open** | `TestAnotherDraftDoesNotStartAGenerationAgain` |
+| [CR21](CR21-moved-hid-a-reboot.md) | `--moved` at the first start on this release hid a reboot | fixed | `TestAcceptingACopyNeitherHidesNorFeignsAReboot` |
 | [CR7b](CR7b-blocks-past-the-disks-end.md) | a holder took blocks until its disk ended | fixed | `TestNoFetchedBlockIsRunAtTheDisksEnd` |
 | [D4](D4-a-split-leaked-a-members-budget.md) | a split leaked a member's budget for good | fixed | `TestASplitUnderAnIntentLeaksNoneOfItsMembersBudget` |
 | [D5](D5-one-member-crowded-out-the-others.md) | one member could crowd out the others | fixed | `TestOneMembersFloodHoldsUpNoOtherMember` |
@@ -363,6 +366,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [PC24](PC24-a-wrong-clock-was-a-hidden-absence.md) | a voter whose clock was far out kept its seat unseen | **open** | `TestAVoterWithAWrongClockIsRelieved` |
 | [PC25](PC25-a-fast-clock-voided-accepted-outages.md) | after one `--accept-outage` from a fast clock, later ones ended no wait | fixed | `TestAnOutageCanBeAcceptedAfterATryFromAFastClock` |
 | [PC26](PC26-newcomers-with-wrong-clocks-stopped-an-arc.md) | newcomers with wrong clocks were seated, and stopped a sound arc | **open** | `TestNewcomersWithWrongClocksGetNoSeats` |
+| [PC27](PC27-marks-of-made-up-apps-pass-the-room.md) | a captured arc with no app's key can fill its holders' disks | **open** | `TestACapturedArcWithNoAppsKeyCannotPassAHoldersBudget` |
 | [Q1](Q1-checker-passes-a-hang.md) | the checker passed a ring that answered nothing | fixed | `TestTheCheckerFailsARingThatIsWellAndServesNothing` |
 | [Q2](Q2-budgets-bounce.md) | `audit-budgets` kept its promises only because it stopped early | fixed | `TestAnArcGoesBackToAPeerThatShedItOnlyForChurn` |
 | [Q3](Q3-busy-machines.md) | the role moved between equals, on some seeds | fixed | `TestBusyMachinesKeepTheirCoordinatorOnEverySeed` |
