@@ -199,3 +199,17 @@ func replaceFastVoters(t *testing.T, by time.Duration) {
 	}
 	require.NoError(t, w.app.Put("k", "last"))
 }
+
+func TestAVoterWhoseClockIsPutRightVotesAgain(t *testing.T) {
+	if openbug.Fails(t, "CK5") {
+		return
+	}
+	const year = 365 * 24 * time.Hour
+	w := fourVoters(t, 6)
+	nearest, wrong := indices(w.Voters(0)), w.followers()[0]
+	wrong.StepClock(-year)
+	w.pass(time.Minute, true)
+	wrong.StepClock(year)
+	w.pass(time.Minute, true)
+	require.ElementsMatch(t, nearest, indices(w.Voters(0)))
+}
