@@ -13,7 +13,7 @@ A restore that full holders stop must not have removed anything ([FI2](bugs/FI2-
 
 The import first writes the keys that the app lacks, which removes nothing. For each arc it then bounds what the rest can add. Keys that the file lacks count towards that, and padding makes up the difference. If holders refuse the padding, keys that the file has smaller count too. If that is not enough, it stops.
 
-After that, a write that is refused is sent again with the deletion of enough held keys, and new padding takes the change. Small keys are first merged into padding, and a long list is turned into it a page at a time.
+After that, a write that is refused is sent again with the deletion of enough held keys, and new padding takes the change. Small keys are first merged into padding, and a long list is turned into it a page at a time. If holders stop it even so, it [begins again](bugs/FP4-two-restores-share-one-room.md).
 
 One run on real peers with capacities of 40 MiB, on a busy machine. Another app had filled them, and went on writing ten times a second.
 

@@ -47,6 +47,9 @@ type footprint struct {
 	passed bool
 	// cleared is whether this try or an earlier one has deleted keys first, and holds no room.
 	cleared bool
+	// fellShort is whether holders stopped a try that had held its room. Another import may have traded a part of that,
+	// and the next try finds it as padding.
+	fellShort bool
 
 	// The rest is what check found, if it could measure the app. free is what the quota has left.
 	ring  measured
@@ -227,7 +230,7 @@ func (f *footprint) check(ctx context.Context, c Client, saved, live *records) (
 // mayMakeRoom reports whether to try again, and delete first, after so many refusals. That is for a group that cannot hold
 // both, or for holders that have not yet noticed the deletions.
 func (f *footprint) mayMakeRoom(ctx context.Context, refusal error, refusals int) bool {
-	const pause, most = 3 * time.Second, 20
+	const most = 20
 	switch {
 	case f.keepsOthers || !f.passed:
 		return false
@@ -236,8 +239,15 @@ func (f *footprint) mayMakeRoom(ctx context.Context, refusal error, refusals int
 	case !holdersRefused(refusal) || !f.cleared || refusals > most:
 		return false
 	}
+	return pause(ctx, retryPause)
+}
+
+const retryPause = 3 * time.Second
+
+// pause reports whether ctx outlasted it.
+func pause(ctx context.Context, length time.Duration) bool {
 	select {
-	case <-time.After(pause):
+	case <-time.After(length):
 		return true
 	case <-ctx.Done():
 		return false

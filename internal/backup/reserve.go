@@ -342,7 +342,8 @@ func (c trading) melt(ctx context.Context, arc int) error {
 	list := &a.held[len(a.held)-1]
 	return untilStill(list.key, func() error {
 		page, err := whole.One(ctx, c.Client, whole.Page(list.key, 0))
-		if err != nil || len(page.Items) == 0 {
+		// A list whose items are all newer may be what another import has restored.
+		if err != nil || len(page.Items) == 0 || page.Items[0].ID > list.version {
 			a.held = a.held[:len(a.held)-1]
 			return err
 		}

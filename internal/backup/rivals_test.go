@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,9 +43,6 @@ func (a abreast) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, er
 // The file's long list needs the room of both of the app's lists.
 func TestOfTwoRestoresAmongFullHoldersOneFinishesOrNothingIsRemoved(t *testing.T) {
 	t.Parallel()
-	if openbug.Fails(t, "FP4") {
-		return
-	}
 	present, file := listLine("a", 6, 100_000)+listLine("b", 6, 100_000), listLine("a", batchItems+1, 7000)+listLine("b", 1, 10)
 	db := appHolding(t, peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), 1e8, present)
 	holders, errs := withRoom(t, db, 0), make([]error, 2)
@@ -63,6 +61,100 @@ func TestOfTwoRestoresAmongFullHoldersOneFinishesOrNothingIsRemoved(t *testing.T
 	imports.Wait()
 	left := exportRing(t, db)
 	require.True(t, left == file || left == present, "the app has neither state; has the long list: %t\n%v", strings.Contains(left, `"key":"a"`), errors.Join(errs...))
+}
+
+// overtaken lets something else happen just before an import's first write.
+type overtaken struct {
+	*crowdedHolders
+	by func()
+}
+
+func (o overtaken) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, error) {
+	if t.Writes() {
+		o.by()
+	}
+	return o.crowdedHolders.Do(ctx, t)
+}
+
+func replace(t *testing.T, c Client, file string) error {
+	_, err := Import{Client: c, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
+	return err
+}
+
+func TestARestoreThatAnotherOvertakesLosesNoRoom(t *testing.T) {
+	t.Parallel()
+	ring, file := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), listLine("list", 2*batchItems+10, 100)
+	for name, c := range map[string]struct {
+		present string
+		other   error
+	}{
+		"the other stops, among keys of one size": {valueLines("junk", 40, 4000), errStopped},
+		"the other restores a long list":          {listLine("list", 275, 4000), nil},
+	} {
+		db := appHolding(t, ring, 1e8, c.present)
+		holders := withRoom(t, db, 0)
+		var other Client = holders
+		if c.other != nil {
+			other = &stopping{crowdedHolders: holders}
+		}
+		ended := errors.New("it never ran")
+		err := replace(t, overtaken{holders, sync.OnceFunc(func() { ended = replace(t, other, file) })}, file)
+		require.ErrorIs(t, ended, c.other, name)
+		if err != nil { // it has left the room to the one that stopped
+			require.ErrorContains(t, err, "nothing was imported", name)
+			require.NoError(t, replace(t, holders, file), name)
+		}
+		require.True(t, file == exportRing(t, db), "%s: the app has other keys", name)
+	}
+}
+
+// measuredEarly lets something else happen once an import has read the quota, and then scanned the key "large".
+type measuredEarly struct {
+	*crowdedHolders
+	then      func()
+	measuring atomic.Bool
+}
+
+func (s *measuredEarly) Usage(ctx context.Context) (ringcohort.Usage, error) {
+	s.measuring.Store(true)
+	return s.crowdedHolders.Usage(ctx)
+}
+
+func (s *measuredEarly) Scan(ctx context.Context, cursor string, limit int) (ringcohort.Page, error) {
+	page, err := s.crowdedHolders.Scan(ctx, cursor, limit)
+	if s.measuring.Load() && slices.ContainsFunc(page.Entries, func(e ringcohort.Entry) bool { return e.Key == "large" }) {
+		s.then()
+	}
+	return page, err
+}
+
+func TestARestoreGivesUpNoRoomForAKeyThatHasGone(t *testing.T) {
+	t.Parallel()
+	db := appHolding(t, peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), 1e8, valueLine("large", 20_000)+valueLines("small", 10, 1000))
+	var err error
+	gone := sync.OnceFunc(func() {
+		_, err = db.Do(t.Context(), ringcohort.Txn{Ops: []ringcohort.Op{{Kind: ringcohort.OpDelete, Key: "large"}}})
+	})
+	require.NoError(t, replace(t, &measuredEarly{crowdedHolders: withRoom(t, db, 0), then: gone}, valueLine("new", 5000)))
+	require.NoError(t, err)
+	require.Equal(t, valueLine("new", 5000), exportRing(t, db))
+}
+
+func TestARestoreThatAnotherOvertakesKeepsTheAccounts(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FP4") {
+		return
+	}
+	b := newTimeBank(t, 2)
+	b.pay(t, 0, 1, 5)
+	saved := b.text(t)
+	_, err := Import{Client: b.backups, Progress: quiet}.Run(t.Context(), strings.NewReader(valueLines("junk", 40, 20_000)))
+	require.NoError(t, err)
+	holders := withRoom(t, b.backups, 0)
+	late := replace(t, overtaken{holders, sync.OnceFunc(func() { err = replace(t, holders, saved) })}, saved)
+	require.NoError(t, err)
+	require.NotContains(t, b.text(t), "junk", "neither ran")
+	require.True(t, saved == b.text(t), "the first restore finished, and the second undid it: %v", late)
 }
 
 // besideAnApp has the app write a key, and delete it, after each pad of an import. Writes take turns.

@@ -102,7 +102,7 @@ func (m Import) weigh(ctx context.Context, r *reserve, fates map[string]fate) (o
 }
 
 // secure changes no key that the app has. pads is a Client whose writes do not count as the import's.
-func (m Import) secure(ctx context.Context, r *reserve, pads Client, crowded bool, fates map[string]fate, addMissing func() error) (s secured, err error) {
+func (m Import) secure(ctx context.Context, r *reserve, pads Client, found survey, crowded bool, fates map[string]fate, addMissing func() error) (s secured, err error) {
 	size := r.size
 	others, grown, err := m.weigh(ctx, r, fates)
 	if err != nil {
@@ -152,7 +152,8 @@ func (m Import) secure(ctx context.Context, r *reserve, pads Client, crowded boo
 	s = secured{grown: make([]holdings, len(r.arcs)), spare: map[string]uint64{}}
 	for i := range r.arcs {
 		a := &r.arcs[i]
-		slices.SortFunc(others[i], func(x, y holding) int { return cmp.Compare(x.bytes, y.bytes) })
+		// Imports that overlap must agree on which keys are spare.
+		slices.SortFunc(others[i], func(x, y holding) int { return cmp.Or(cmp.Compare(x.bytes, y.bytes), cmp.Compare(x.key, y.key)) })
 		if a.held = append(others[i], a.held...); a.held.bytes() < a.need && full {
 			s.grown[i] = grown[i]
 			for _, h := range grown[i] {
@@ -165,7 +166,13 @@ func (m Import) secure(ctx context.Context, r *reserve, pads Client, crowded boo
 			return s, txnjson.Errorf("full", "the holders of arc %v have no room for all that the file needs: "+
 				"add capacity, or first delete keys that the app can do without", size.loads[i].Arc)
 		}
-		for held := a.held.bytes(); full && len(a.held) > 0 && held-a.held[0].bytes >= a.need; a.held = a.held[1:] {
+		held := a.held.bytes()
+		for _, h := range others[i] {
+			if found.others[h.key] != h.version { // another import may have traded it since it was measured
+				held -= h.bytes
+			}
+		}
+		for ; full && len(a.held) > 0 && held-a.held[0].bytes >= a.need; a.held = a.held[1:] {
 			held, s.spare[a.held[0].key] = held-a.held[0].bytes, a.held[0].version
 		}
 	}
