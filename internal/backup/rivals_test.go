@@ -76,6 +76,15 @@ func (o overtaken) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, 
 	return o.crowdedHolders.Do(ctx, t)
 }
 
+type stoppedAtATrade struct{ *crowdedHolders }
+
+func (s stoppedAtATrade) Do(ctx context.Context, t ringcohort.Txn) (ringcohort.Reply, error) {
+	if touches(t, ringcohort.OpPut, "") && touches(t, ringcohort.OpDelete, "") {
+		return ringcohort.Reply{}, errStopped
+	}
+	return s.crowdedHolders.Do(ctx, t)
+}
+
 func replace(t *testing.T, c Client, file string) error {
 	_, err := Import{Client: c, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
 	return err
@@ -83,27 +92,23 @@ func replace(t *testing.T, c Client, file string) error {
 
 func TestARestoreThatAnotherOvertakesLosesNoRoom(t *testing.T) {
 	t.Parallel()
-	ring, file := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), listLine("list", 2*batchItems+10, 100)
+	ring, file := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), listLine("list", 2, 1000)+valueLine("new", 20_000)
 	for name, c := range map[string]struct {
 		present string
 		other   error
 	}{
-		"the other stops, among keys of one size": {valueLines("junk", 40, 4000), errStopped},
-		"the other restores a long list":          {listLine("list", 275, 4000), nil},
+		"the other stops, among keys of one size": {valueLines("junk", 40, 4000) + listLine("list", 2, 1000), errStopped},
+		"the other restores a long list":          {listLine("list", 11, 100_000), nil},
 	} {
 		db := appHolding(t, ring, 1e8, c.present)
 		holders := withRoom(t, db, 0)
 		var other Client = holders
 		if c.other != nil {
-			other = &stopping{crowdedHolders: holders}
+			other = stoppedAtATrade{holders}
 		}
 		ended := errors.New("it never ran")
-		err := replace(t, overtaken{holders, sync.OnceFunc(func() { ended = replace(t, other, file) })}, file)
+		require.NoError(t, replace(t, overtaken{holders, sync.OnceFunc(func() { ended = replace(t, other, file) })}, file), name)
 		require.ErrorIs(t, ended, c.other, name)
-		if err != nil { // it has left the room to the one that stopped
-			require.ErrorContains(t, err, "nothing was imported", name)
-			require.NoError(t, replace(t, holders, file), name)
-		}
 		require.True(t, file == exportRing(t, db), "%s: the app has other keys", name)
 	}
 }
@@ -218,25 +223,27 @@ func TestAStoppedRestoreResumesAfterAnImportOfAnotherFile(t *testing.T) {
 
 func TestOnlyAFinishedImportOfItsFileOrAReplaceDeletesPadding(t *testing.T) {
 	t.Parallel()
-	ring, file, other := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), valueLine("key", 10)+listLine("list", 110, 10), valueLine("other", 1)
+	ring, file := peertest.Start(t, peertest.Config{Depth: new(uint8(0))}), valueLine("key", 1000)
 	for name, c := range map[string]struct {
-		mode   Import
-		file   string
-		differ bool
-		stays  bool
+		mode      Import
+		key, file string
+		stays     bool
 	}{
-		"another file, overwriting":       {Import{Overwrite: true}, valueLine("key", 1), false, true},
-		"another file, replacing":         {Import{Replace: true}, other, false, false},
-		"its file, with a key that stays": {Import{}, file, true, true},
-		"its file, with other line ends":  {Import{}, strings.ReplaceAll(file, "\n", "\r\n"), false, false},
+		"another file, overwriting":       {Import{Overwrite: true}, "old", valueLine("key", 1), true},
+		"another file, replacing":         {Import{Replace: true}, "old", valueLine("key", 1), false},
+		"its file, with a key that stays": {Import{}, "old", file, true},
+		"its file, with other line ends":  {Import{}, strings.Repeat("x", 1000), strings.ReplaceAll(file, "\n", "\r\n"), false},
 	} {
-		db := appHolding(t, ring, 1e8, valueLine("key", 10)+listLine("list", 2, 1))
-		_, err := Import{Client: &stopping{crowdedHolders: withRoom(t, db, 1e8)}, Replace: true, Progress: quiet}.Run(t.Context(), strings.NewReader(file))
-		require.ErrorIs(t, err, errStopped, name)
-		if c.differ {
-			_, err = db.Put(t.Context(), "key", nil)
-			require.NoError(t, err, name)
-		}
+		db := appHolding(t, ring, 1e8, valueLine("junk", 1)+valueLine("key", 1))
+		stopped := refusing{db, func(write ringcohort.Txn) error {
+			if touches(write, ringcohort.OpDelete, "junk") {
+				return errStopped
+			}
+			return nil
+		}}
+		require.ErrorIs(t, replace(t, stopped, file), errStopped, name)
+		_, err := db.Put(t.Context(), "key", []byte(c.key))
+		require.NoError(t, err, name)
 		c.mode.Client, c.mode.Progress = db, quiet
 		_, err = c.mode.Run(t.Context(), strings.NewReader(c.file))
 		require.NoError(t, err, name)

@@ -38,8 +38,18 @@ By reading, three more cases can still stop a restore late. None was shown.
 - An arc was full already, and the import has taken over 4 MiB of its reserve. It then has no room to remember trades.
 - The app writes to the keys that stand for the room.
 
-A tester of the fix showed a fourth on real peers: [two restores at once](FP4-two-restores-share-one-room.md).
+An import that is stopped so now begins again by itself, which helps only if the app still has the room. [Two restores at once](FP4-two-restores-share-one-room.md) are a fourth case.
 
 The allowance for loans is measured, and not proved.
 
-**To try.** Near the quota, trade every write from the start. That holds the room wherever the quota has enough for the larger of the two states in each arc.
+**Tried, and not kept.** Near the quota, take the path for full holders: pad only what the app's own keys cannot cover, and trade every write from the start. This bug's marked test then passed, as did [FP5](FP5-padding-takes-a-running-apps-quota.md)'s. But every restore of an app over half its quota would go that way, also where holders have room. One run each, on one arc and on two, with a quota of 550 kB, on a busy machine:
+
+| All keys replaced | Deleting first | Trading |
+|---|---|---|
+| 5 values of 95 kB, or a list of 1,100 items | Under 1 s | Under 1 s |
+| 1,070 values of 300 bytes | 2 s | 23 to 24 s |
+| 2,400 values of 10 bytes | 2 s | 48 to 53 s |
+
+Each trade deletes keys, which spoils the marks of absence that waiting writes carry. Those then go singly, and some used up all ten of their tries before they were run alone. By reading, it also adds two faults. `--overwrite` removes values that it now only shrinks, so a running app finds them absent. And if the quota refuses a trade, no rerun falls back on deleting first.
+
+**To try.** The same, but read a batch's marks in its turn to trade, melt only lists, and delete first once the quota has refused a trade.

@@ -10,6 +10,8 @@
 
 **Cause.** Where `secure` cannot hold the holders' room, it tries as much of it as the quota allows.
 
-**To try.** Leave a part of the free quota. That tries less of the room, so it widens what remains of FI2. It was not tried.
+**Tried, and not kept.** Trading every write near the quota needs no such padding, and the marked test passed. FI2's file says why that is not yet sound.
+
+**To try.** Finish that. Leaving a part of the free quota would try less of the room, and so widen a loss, FI2, to spare an error. It was not tried.
 
 **Test.** `TestAnImportsPaddingLeavesARunningAppItsQuota` is marked.
