@@ -153,7 +153,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FP1](FP1-an-interrupted-restore-gave-its-room-away.md) | an interrupted restore gave its room away | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
 | [FP2](FP2-padding-barred-the-same-import.md) | the padding of an interrupted `import --overwrite` barred the same import | fixed | `TestAStoppedImportResumesAndLeavesNoPadding` |
 | [FP3](FP3-a-late-answer-fails-the-next-write.md) | just after a late answer, a write under an app's own id fails in a healthy ring | **open** | `TestANamedWriteIsServedAfterAnAnswerWasHeardLate` |
-| [FP4](FP4-two-restores-share-one-room.md) | two restores at once in a full arc can both fail with a list removed | **open** | `TestOfTwoRestoresAmongFullHoldersOneFinishesOrNothingIsRemoved` |
+| [FP4](FP4-two-restores-share-one-room.md) | of two restores at once in a full arc, the later can remove the accounts for good | **open** | `TestOfTwoRestoresAmongFullHoldersOneFinishesOrNothingIsRemoved` |
 | [FP5](FP5-padding-takes-a-running-apps-quota.md) | an import's padding takes all free quota from a running app | **open** | `TestAnImportsPaddingLeavesARunningAppItsQuota` |
 | [FQ1](FQ1-one-voter-lets-a-revoked-key-read.md) | one voter that lacks a revocation lets the revoked key read its arc | **open** | `TestARevokedKeyCannotReadAnArcThatHasConfirmedItsRevocation` |
 | [FQ2](FQ2-no-room-for-the-difference.md) | a voter with no room for what it missed keeps its seat, and never votes | **open** | `TestAVoterWithRoomForItsArcButNotForTheDifferenceVotesAgain` |
