@@ -10,4 +10,4 @@ No handshake is cut short, or begun while the browser says that it is offline. W
 
 **Tests.** "dead peers do not make Chromium shut a page out of the live ones" in `clients/typescript/test/tabs.test.ts` takes 8 s, and had not ended after 75 s without the fix. `rests.test.ts` has the timing.
 
-**What is left.** Each dead peer still costs one failure. Five were tried, all on one host. An HTTPS page that has other doors open does not call a restarted peer for up to five minutes.
+**What is left.** Each dead peer still costs one failure. Five were tried, all on one host. An HTTPS page that has other doors open does not call a restarted peer for up to five minutes, which can keep it from whole arcs: [CL25](CL25-restarts-keep-a-page-from-an-arc.md).

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Rests } from "../dist/rests.js";
+import * as openbug from "./openbug.js";
 
 const staysOpen = new Promise<void>(() => undefined);
 
@@ -34,4 +35,14 @@ test("in a cut few handshakes are begun, however many doors there are, and none 
   rests.opened("door 19", staysOpen);
   assert.equal(rests.mayCall("door 0", 20_000), true);
   assert.equal(seconds.filter((door) => rests.mayCall(`burst ${door}`, 20_000)).length, 2);
+});
+
+test("a door that has restarted is called again within two minutes, beside those of other arcs", (t) => {
+  openbug.fails(t, "CL25")(() => {
+    const rests = new Rests();
+    rests.opened("another arc's", staysOpen);
+    rests.failed("restarted", 0);
+    const seconds = Array.from({ length: 120 }, (_, second) => second);
+    assert.ok(seconds.some((second) => rests.mayCall("restarted", second * 1000)), "it was never called");
+  });
 });

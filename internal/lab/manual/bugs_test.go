@@ -59,7 +59,7 @@ func paragraph(markdown, opening string) string {
 func inTests(t *testing.T, pattern string) map[string]bool {
 	found, search := map[string]bool{}, regexp.MustCompile(pattern)
 	for _, name := range files(t, project) {
-		if strings.HasSuffix(name, "_test.go") {
+		if strings.HasSuffix(name, "_test.go") || strings.HasSuffix(name, ".test.ts") {
 			for _, match := range search.FindAllStringSubmatch(read(t, project, name), -1) {
 				found[match[1]] = true
 			}
