@@ -47,8 +47,10 @@ type Range struct {
 
 // sortedNames is a group's names as of a cursor. It never changes.
 type sortedNames struct {
-	names  []string
-	cursor string
+	names []string
+	// nameless has the keys whose names cannot be unsealed, by their blinded ones.
+	nameless map[string]Unreadable
+	cursor   string
 }
 
 // changesOfGroup reads a page of one group's changes.
@@ -128,7 +130,12 @@ func (c *Client) sortedBy(ctx context.Context, group string, r Range, read chang
 	if err != nil {
 		return Page{}, err
 	}
-	return r.cut(page), nil
+	if page = r.cut(page); r.After == "" { // a key with no name has no place in the order
+		for _, blinded := range slices.Sorted(maps.Keys(known.nameless))[:min(len(known.nameless), r.limit())] {
+			page.Unreadable = append(page.Unreadable, known.nameless[blinded])
+		}
+	}
+	return page, nil
 }
 
 func errOutrun(group string) error {
@@ -277,6 +284,7 @@ func (c *Client) namesOf(group string, changes changesOfGroup) (sortedNames, err
 		for _, key := range page.Unreadable {
 			note(key.Key, key.Key != "")
 		}
+		known.nameless = c.namelessAfter(known.nameless, page)
 		if count > MaxSortedKeys && (!more || count > 2*MaxSortedKeys || known.names == nil) {
 			return known, client.Errorf(client.CodeTooLarge, "the group %q has over %d keys, too many to sort: list it, or follow its changes", group, MaxSortedKeys)
 		}
@@ -284,6 +292,25 @@ func (c *Client) namesOf(group string, changes changesOfGroup) (sortedNames, err
 	known.names = merged(known.names, exists)
 	c.sorted.Add(group, known)
 	return known, nil
+}
+
+// namelessAfter applies a page of changes to a copy of the keys that have no name. It keeps at most MaxSortedKeys.
+func (c *Client) namelessAfter(before map[string]Unreadable, page Changes) map[string]Unreadable {
+	after := map[string]Unreadable{}
+	if !page.Reset && len(before) > 0 {
+		maps.Copy(after, before)
+		c.loop.Call(func() {
+			for _, key := range append(keysIn(page.Entries, page.Unreadable), page.Deleted...) {
+				delete(after, c.core.Blinded(key))
+			}
+		})
+	}
+	for _, key := range page.Unreadable {
+		if key.Key == "" && len(after) < MaxSortedKeys {
+			after[key.Blinded] = key
+		}
+	}
+	return after
 }
 
 // merged gives sorted names with some added and others taken out.

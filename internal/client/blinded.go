@@ -49,6 +49,9 @@ func blindedText(name wire.Name) string {
 	return hex.EncodeToString(slices.Concat(name.Group[:], name.Key[:]))
 }
 
+// Blinded is what an Unreadable has in place of a key.
+func (c *Client) Blinded(key string) string { return blindedText(c.keys.name(key)) }
+
 func parseBlinded(text string) (name wire.Name, ok bool) {
 	data, err := hex.DecodeString(text)
 	if err != nil || len(data) != len(name.Group)+len(name.Key) {
