@@ -65,3 +65,20 @@ func TestASortedPageWithMoreBusyKeysThanOneReadTakesFetchesNoOtherValues(t *test
 	require.Len(t, page.Entries, len(keys))
 	require.False(t, fetchedValues, "it fetched all of the group's changed values")
 }
+
+func TestOneWriteOfAGroupsOwnKeyMakesSortedFetchNoOtherValues(t *testing.T) {
+	if openbug.Fails(t, "FS2") {
+		return
+	}
+	db := wholetest.Ring(t)
+	putAll(t, db, "", "club", "{club}member")
+	reads, fetchedValues := 0, false
+	page, err := db.SortedAmid(t.Context(), "club", ringcohort.Range{Limit: 1}, func(values bool) {
+		if reads, fetchedValues = reads+1, fetchedValues || values; reads == 2 { // the first was for the names
+			putAll(t, db, "", "club", "{club}photo")
+		}
+	})
+	require.NoError(t, err)
+	require.Len(t, page.Entries, 1)
+	require.False(t, fetchedValues, "it fetched all of the group's changed values")
+}

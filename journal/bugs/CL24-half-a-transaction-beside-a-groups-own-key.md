@@ -10,4 +10,4 @@
 
 **Test.** `TestASortedPageShowsNoHalfOfATransactionInAGroupThatHadOnlyItsOwnKey` tries 35 timings of the three writes, and failed before. The tester's case is now right 8 times of 8.
 
-**Cost.** A page of over 128 keys, of which only the group's own key has changed, fetches all of the group's changed values.
+**Cost.** A page of over 128 keys, of which only the group's own key has changed, fetches all of the group's changed values. So does a page of that key alone: [FS2](FS2-a-groups-own-key-makes-sorted-fetch-all.md).
