@@ -55,6 +55,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CL22](CL22-pages-stayed-at-one-key.md) | far from the ring, one cut left watches and `Changes` at one key a page for good | fixed | `TestPagesGrowAgainAfterACutThoughTheRingIsFar` |
 | [CL23](CL23-options-that-were-a-promise-were-ignored.md) | options that were a promise were ignored, and with them a guard | fixed |  |
 | [CL24](CL24-half-a-transaction-beside-a-groups-own-key.md) | a sorted page showed half of a transaction, if its group had only its own key | fixed | `TestASortedPageShowsNoHalfOfATransactionInAGroupThatHadOnlyItsOwnKey` |
+| [CL25](CL25-restarts-keep-a-page-from-an-arc.md) | after peers restart, an HTTPS page cannot use healthy arcs for five minutes | **open** |  |
+| [CL26](CL26-sorted-hid-unreadable-names.md) | `Sorted` left out keys whose names cannot be unsealed, and said nothing | fixed | `TestASortedListingTellsOfKeysWhoseNamesCannotBeUnsealed` |
 | [CR10](CR10-the-last-copy-was-safe-to-stop.md) | `status` told the only holders of saved writes that they were safe to stop | fixed | `TestALeaverWithTheLastCopyIsNotToldToStop` |
 | [CR11](CR11-ready-though-minutes-behind.md) | newcomers that were minutes behind counted as able to vote | fixed | `TestNewcomersThatLackABurstAreSeatedOnlyOnceTheyHaveIt` |
 | [CR12](CR12-a-lost-marker-erased-the-store.md) | a store that lacked one empty file was erased | fixed | `TestAStoreThatLacksAMarkerIsDamagedAndKeepsItsTables` |
@@ -160,6 +162,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FQ3](FQ3-write-offs-before-the-wait.md) | `recover` asked for write-offs, and only then said that it must wait | fixed | `TestARecoveryThatMustWaitAsksForNoWriteOff` |
 | [FR1](FR1-another-import-deletes-the-padding.md) | another import deleted the padding that a stopped restore needed | fixed | `TestAStoppedRestoreResumesAfterAnImportOfAnotherFile` |
 | [FR2](FR2-a-rerun-wants-more-than-was-held.md) | a stopped restore's rerun wanted more room than its first run kept | fixed | `TestARestoreThatStopsLateInANewListResumes` |
+| [FS2](FS2-a-groups-own-key-makes-sorted-fetch-all.md) | one write of a group's own key makes `Sorted` fetch every changed value | **open** | `TestOneWriteOfAGroupsOwnKeyMakesSortedFetchNoOtherValues` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
