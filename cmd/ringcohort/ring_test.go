@@ -39,7 +39,7 @@ func (t terminal) command(line string) *exec.Cmd {
 	program, err := os.Executable()
 	require.NoError(t, err)
 	cmd := exec.Command(program, strings.Fields(line)...)
-	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0")
+	cmd.Dir, cmd.Env = t.dir, append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	return cmd
 }
 
