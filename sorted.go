@@ -121,7 +121,11 @@ func (c *Client) sortedBy(ctx context.Context, group string, r Range, read chang
 		giveUp = time.Now().Add(catchUpTimeouts * c.timeout)
 	}
 	first := Page{Entries: slices.Clone(page.Entries), Unreadable: slices.Clone(page.Unreadable), Next: page.Next}
-	settled, err := reread(changes, known.cursor, own, together, get, belongs)
+	var alone []string
+	if !slices.ContainsFunc(known.names, func(key string) bool { return key != own }) {
+		alone = []string{own}
+	}
+	settled, err := reread(changes, known.cursor, together, alone, get, belongs)
 	if err == nil && !settled {
 		page = first
 		dropKeys(&page, func(key string) bool { return key == own && !slices.Contains(names, own) })
@@ -179,7 +183,8 @@ func dropKeys(page *Page, drops func(key string) bool) {
 
 // reread tries to bring a page that was read since a cursor to one instant, without the values of other keys, which may be large.
 // If only keys that were read together have changed, the page is of that read's instant.
-func reread(changes changesOfGroup, cursor, own string, together []string, get func([]string) ([]string, error), belongs func(key string) bool) (bool, error) {
+// alone is the group's own key, if it had no other. That could come and go again with other keys, and leave no trace.
+func reread(changes changesOfGroup, cursor string, together, alone []string, get func([]string) ([]string, error), belongs func(key string) bool) (bool, error) {
 	busy := map[string]bool{}
 	for rereads := 0; ; rereads++ {
 		settled := true
@@ -201,11 +206,12 @@ func reread(changes changesOfGroup, cursor, own string, together []string, get f
 		if settled {
 			return true, nil
 		}
-		if len(busy) == 1 && busy[own] { // it could come and go again, with other keys, and leave no trace
+		again := slices.Sorted(maps.Keys(busy))
+		if slices.Equal(again, alone) {
 			return false, nil
 		}
 		var err error
-		if together, err = get(slices.Sorted(maps.Keys(busy))); err != nil {
+		if together, err = get(again); err != nil {
 			return false, err
 		}
 	}

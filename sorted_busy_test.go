@@ -67,9 +67,6 @@ func TestASortedPageWithMoreBusyKeysThanOneReadTakesFetchesNoOtherValues(t *test
 }
 
 func TestOneWriteOfAGroupsOwnKeyMakesSortedFetchNoOtherValues(t *testing.T) {
-	if openbug.Fails(t, "FS2") {
-		return
-	}
 	db := wholetest.Ring(t)
 	putAll(t, db, "", "club", "{club}member")
 	reads, fetchedValues := 0, false

@@ -48,3 +48,20 @@ func TestASortedPageShowsNoHalfOfATransactionInAGroupThatHadOnlyItsOwnKey(t *tes
 		}
 	}
 }
+
+func TestASortedPageWhoseOwnKeyChangesOnceFetchesNoOtherValues(t *testing.T) {
+	db := wholetest.Ring(t)
+	putAll(t, db, "", append(numbered("{club}m%d", ringcohort.MaxTxnKeys+1), "club")...)
+	for _, limit := range []int{1, ringcohort.MaxPageItems} {
+		reads := 0
+		page, err := db.SortedAmid(t.Context(), "club", ringcohort.Range{Limit: limit}, func(values bool) {
+			require.False(t, values, "it fetched all of the group's changed values")
+			if reads++; reads == 2 { // the first was for the names
+				_, err := db.Put(t.Context(), "club", fmt.Append(nil, limit))
+				require.NoError(t, err)
+			}
+		})
+		require.NoError(t, err)
+		require.Equal(t, fmt.Sprint(limit), string(page.Entries[0].Value))
+	}
+}

@@ -1,6 +1,6 @@
 # CL21: `Sorted` can fetch every changed value of a page's group
 
-**Open.** If over 128 of a sorted page's keys change while it is read, or other keys of its range keep changing, the call fetches all of the group's changed values. On a line slower than the writes it ends `unavailable`. A smaller page or a narrower prefix makes that rarer, but see [FS2](FS2-a-groups-own-key-makes-sorted-fetch-all.md).
+**Open.** If over 128 of a sorted page's keys change while it is read, or other keys of its range keep changing, the call fetches all of the group's changed values. On a line slower than the writes it ends `unavailable`. A smaller page or a narrower prefix makes that rarer.
 
 **Concerns** apps.
 

@@ -6,8 +6,10 @@
 
 **Cause.** A group that has only its own key keeps no deletions. Once the changes had reported that key deleted, `reread` fetched it alone. The next changes were then an empty listing, which passed for proof that nothing else had changed.
 
-**Fix.** `reread` never fetches the group's own key alone. The page then comes from the group's changed values, as it did before.
+**Fix.** `reread` never fetches the own key alone in a group that had no other. The page then comes from the group's changed values, as it did before.
 
 **Test.** `TestASortedPageShowsNoHalfOfATransactionInAGroupThatHadOnlyItsOwnKey` tries 35 timings of the three writes, and failed before. The tester's case is now right 8 times of 8.
 
-**Cost.** A page of over 128 keys, of which only the group's own key has changed, fetches all of the group's changed values. So does a page of that key alone: [FS2](FS2-a-groups-own-key-makes-sorted-fetch-all.md).
+**Cost.** None known.
+
+**What failed.** The first fix did so in every group ([FS2](FS2-a-groups-own-key-makes-sorted-fetch-all.md)).

@@ -1,17 +1,13 @@
-# FS2: one write of a group's own key makes `Sorted` fetch every changed value
+# FS2: one write of a group's own key made a sorted page fetch every changed value
 
-**Open.** If a sorted page has only its group's own key, or that and over 127 others, one write of that key during the call makes it fetch all of the group's changed values. On a line slower than the writes it ends `unavailable`. A prefix such as `{club}` leaves that key out.
+**Found by** a tester of the fix for [CL24](CL24-half-a-transaction-beside-a-groups-own-key.md), which caused it, on real peers, 4 times of 4. No release had it.
 
-**Concerns** apps.
+**Showed.** At 2 Mbit/s, while large values beyond the page kept changing, one write of the own key ended `Sorted` with `unavailable`, at limits of 1 and 200. It had taken 2 s.
 
-**Found by** a tester of the fixes, on real peers, 4 times of 4. The fix for [CL24](CL24-half-a-transaction-beside-a-groups-own-key.md) caused it, and no release had it.
+**Cause.** That fix gave up rereading the own key in every group. Only one that has had no other key lacks a log, and a cursor that loses its log is told `reset`.
 
-**Showed.** At 2 Mbit/s, while large values beyond the page changed, pages of 1 and of 200 got 503. Before that fix they took 2 s.
+**Fix.** It does so only if the group had no other key when the call began.
 
-**Cause.** `reread` no longer fetches the group's own key alone, and falls back on `catchUp`, as in [CL21](CL21-sorted-fetched-every-changed-value.md). A page that one transaction read with other keys is spared.
+**Test.** `TestOneWriteOfAGroupsOwnKeyMakesSortedFetchNoOtherValues` and `TestASortedPageWhoseOwnKeyChangesOnceFetchesNoOtherValues` failed before. The tester's cases of both bugs pass.
 
-**Test.** `TestOneWriteOfAGroupsOwnKeyMakesSortedFetchNoOtherValues`, marked.
-
-**Tried.** Without CL24's rule the test passes. The rule stays, since CL24 was a wrong answer.
-
-**To try.** Fetch the own key alone only while the changes show that the group keeps its deletions, which a cursor in its log does. `Changes` does not tell that yet. CL24's 35 timings must still pass.
+**Cost.** None known.
