@@ -1,10 +1,10 @@
 # CL25: after peers restart, an HTTPS page cannot use healthy arcs for five minutes
 
-**Open.** After an arc's peers restart, even one at a time, a page that may not use WebSocket can get `unavailable` for that arc for up to five minutes, while it still reaches other arcs. Nothing is lost.
+**Open.** After a small cohort's peers restart, even one at a time, a page that may not use WebSocket can get `unavailable` for that arc for up to five minutes, while it still reaches other arcs. Nothing is lost.
 
 **Concerns** apps.
 
-**Found by** a tester of the clients, in Chromium, with 16 real peers in cohorts of 4. b906154d has it too.
+**Found by** a tester of the clients, in Chromium, with 16 real peers in cohorts of 4, in 4 runs of 6. Three runs with 19 voters did not show it. b906154d has it too.
 
 **Showed.** One arc's voters were down for 8 s, and the page was out for 293 s more. When each peer in turn was stopped for 2 s, it was out of several arcs for up to 214 s. With WebSocket it was served after 13 s.
 

@@ -13,7 +13,7 @@
 **Fix, in part.** The client asks again if an answer took over 20 s and its time is over 20 s behind what was expected. The rule that dates a call is unchanged.
 The tester's script then had 4 of 4 served after the pause, and 4 of 4 after the outage.
 
-**What is left.** A program that writes again as soon as the late answer comes, or a request that reaches a waking gateway.
+**What is left.** A program that writes again as soon as the late answer comes, or a request that reaches a waking gateway. Also an arc that does not reply within 20 s: [FS1](FS1-an-outage-after-a-late-answer.md).
 
 | Attempt | Why it fails |
 |---|---|

@@ -1,6 +1,6 @@
 # FS2: one write of a group's own key made a sorted page fetch every changed value
 
-**Found by** a tester of the fix for [CL24](CL24-half-a-transaction-beside-a-groups-own-key.md), which caused it, on real peers, 4 times of 4. No release had it.
+**Found by** a tester of the fix for [CL24](CL24-half-a-transaction-beside-a-groups-own-key.md), which caused it, on real peers. No release had it.
 
 **Showed.** At 2 Mbit/s, while large values beyond the page kept changing, one write of the own key ended `Sorted` with `unavailable`, at limits of 1 and 200. It had taken 2 s.
 
