@@ -162,7 +162,9 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FQ3](FQ3-write-offs-before-the-wait.md) | `recover` asked for write-offs, and only then said that it must wait | fixed | `TestARecoveryThatMustWaitAsksForNoWriteOff` |
 | [FR1](FR1-another-import-deletes-the-padding.md) | another import deleted the padding that a stopped restore needed | fixed | `TestAStoppedRestoreResumesAfterAnImportOfAnotherFile` |
 | [FR2](FR2-a-rerun-wants-more-than-was-held.md) | a stopped restore's rerun wanted more room than its first run kept | fixed | `TestARestoreThatStopsLateInANewListResumes` |
+| [FS1](FS1-an-outage-after-a-late-answer.md) | after a late answer and an outage, a write under an app's own id fails in a healthy ring | **open** | `TestANamedWriteIsServedAfterALateAnswerAndAnOutage` |
 | [FS2](FS2-a-groups-own-key-makes-sorted-fetch-all.md) | one write of a group's own key made a sorted page fetch every changed value | fixed | `TestOneWriteOfAGroupsOwnKeyMakesSortedFetchNoOtherValues` |
+| [FS3](FS3-a-split-during-a-late-answer.md) | if an arc split while its answer was late, a write to its upper half failed | fixed | `TestANamedWriteIsServedInEachPartOfAnArcThatSplitWhileItsAnswerWasLate` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
