@@ -36,3 +36,6 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Padding that a stopped import keeps](kept-padding.md) |
 | | [A record against every promise, after the last fix](promises-last.md) |
 | | [Changed tests, a fourth time](changed-tests-fourth.md) |
+| | [Failed first starts, old anchors and second restores](core-fifth.md) |
+| | [Sorted pages, HTTPS pages and Redis under faults](clients-fifth.md) |
+| | [Late answers, and groups' own keys](late-answers-and-own-keys.md) |
