@@ -39,3 +39,5 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Failed first starts, old anchors and second restores](core-fifth.md) |
 | | [Sorted pages, HTTPS pages and Redis under faults](clients-fifth.md) |
 | | [Late answers, and groups' own keys](late-answers-and-own-keys.md) |
+| | [A record against every promise, with lying peers and failing disks](promises-fifth.md) |
+| | [Changed tests, and the race run](changed-tests-fifth.md) |
