@@ -10,4 +10,4 @@
 
 **Test.** `TestARestoreThatStopsLateInANewListResumes` failed before.
 
-**Cost.** None is known.
+**Cost.** None is known. Accounts still have the fault: [FT1](FT1-a-restore-stopped-among-the-accounts.md).
