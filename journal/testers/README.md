@@ -41,3 +41,4 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Late answers, and groups' own keys](late-answers-and-own-keys.md) |
 | | [A record against every promise, with lying peers and failing disks](promises-fifth.md) |
 | | [Changed tests, and the race run](changed-tests-fifth.md) |
+| | [Restores that stop, overlap and run again](reruns-of-restores.md) |
