@@ -78,5 +78,5 @@ type quietListener struct{ net.Listener }
 func (l quietListener) Accept() (net.Conn, error) { return quiet(l.Listener.Accept()) }
 
 func (tcp) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	return quiet((&net.Dialer{KeepAlive: keepAlive}).DialContext(ctx, "tcp", addr))
+	return quiet((&net.Dialer{KeepAlive: keepAlive, Control: sharePort}).DialContext(ctx, "tcp", addr))
 }
