@@ -52,3 +52,15 @@ b906154d against 1dea3bb4, in the same way. No request failed.
 | Gets a second | 211,564 (169,141 to 216,388) | 201,636 (167,540 to 209,599) |
 
 Gets' median is 5% lower. They were lower in each of the three pairs, by 1 to 5%, which was not traced. The ranges overlap.
+
+## The fixes to stopped restores, late answers and ports
+
+6bfa702f against 0802da92, in the same way. No request failed.
+
+| Median (range) | 6bfa702f | 0802da92 |
+|---|---|---|
+| Puts a second | 30,710 (24,137 to 31,088) | 31,679 (29,036 to 33,515) |
+| Transfers a second | 7,064 (6,253 to 8,681) | 7,372 (7,259 to 7,397) |
+| Gets a second | 203,226 (180,915 to 217,569) | 201,825 (187,313 to 206,715) |
+
+No cost shows in these. 6bfa702f's first run waited 350 s for its host's CPUs. In one run of 0802da92 the transfers' p99 was 2.8 s, where the other five had 1.2 to 1.6, which was not traced.
