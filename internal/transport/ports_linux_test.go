@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // The kernel numbers a peer's socket for UDP and its connections from one range, so ListenBesideSocket can want a connection's port.
@@ -29,5 +32,19 @@ func TestAPeerCanListenAtThePortOfItsOwnConnection(t *testing.T) {
 			break
 		}
 	}
+	require.NoError(t, err)
+}
+
+func TestAPeerCanListenThoughItsControlListenerHasItsSocketsPort(t *testing.T) {
+	t.Parallel()
+	if openbug.Fails(t, "FU1") {
+		return
+	}
+	w := newWorld(t)
+	home := w.online(w.config(wire.RolePeer, ""))
+	control, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", home.socket.conn.(net.Conn).LocalAddr().(*net.UDPAddr).Port))
+	require.NoError(t, err)
+	defer control.Close()
+	_, err = home.ListenBesideSocket()
 	require.NoError(t, err)
 }

@@ -13,4 +13,4 @@ Linux refuses to listen at a connection's port, unless that connection allows it
 
 **Cost.** One system call for each dial.
 
-**Not covered.** Another program can still hold the port. The peer then says so in `status`, serves through relays, and tries again. Other systems were not tried.
+**Not covered.** Another program can still hold the port, and so can [the peer's control listener](FU1-a-listener-holds-the-port-to-open.md). The peer then says so in `status`, serves through relays, and tries again. Other systems were not tried.
