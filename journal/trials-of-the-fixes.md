@@ -97,3 +97,5 @@ A sweep of 44 simulated runs on new seeds broke no check, and the searching liar
 **`clocks` failed at 6bfa702f**, on seed 656280, and alike with [PC9](bugs/PC9-a-write-lands-minutes-late.md)'s rejected rule. Only `settles_in_60s` broke, which wants the nearest peers to vote. Nothing was lost, and no cohort changed after 118 s.
 Voters whose clocks were a year behind gave up their seats. Once put right they came back as standbys, and had no vote at the end, 6 minutes later. The trial last passed before 535b1a74, which makes such peers decline.
 That is [CK5](bugs/CK5-a-clock-put-right-regains-no-vote.md), which is open. On the same seed the trial failed again at 54b67ee4, and passed just before 535b1a74.
+
+At 0802da92, 107 of the 112 scripts were right, in one run. ST8 and KN15 showed their bugs, and KN11, KN16 and KN18 gave no result.

@@ -34,7 +34,7 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [Old disks, and questions that are passed on](old-disks-and-proxies.md) |
 | | [Imports among full holders, and sorted pages](imports-and-pages.md) |
 | | [Padding that a stopped import keeps](kept-padding.md) |
-| | [A record against every promise, after the last fix](promises-last.md) |
+| | [A record against every promise, at 1dea3bb4](promises-last.md) |
 | | [Changed tests, a fourth time](changed-tests-fourth.md) |
 | | [Failed first starts, old anchors and second restores](core-fifth.md) |
 | | [Sorted pages, HTTPS pages and Redis under faults](clients-fifth.md) |
@@ -42,3 +42,4 @@ The scripts that they name were their own, and are not kept here. [The bugs' fil
 | | [A record against every promise, with lying peers and failing disks](promises-fifth.md) |
 | | [Changed tests, and the race run](changed-tests-fifth.md) |
 | | [Restores that stop, overlap and run again](reruns-of-restores.md) |
+| | [A record against every promise, after the last fix](promises-final.md) |

@@ -5,11 +5,11 @@ Honest peers and all clients were the unchanged programs. Liars were a mock: the
 
 ## What ran
 
-The whole check of [the last round](promises-last.md) passed at its first try, in the first row. The others are new, but for the last.
+The whole check of [1dea3bb4](promises-last.md) passed at its first try, in the first row. The others are new, but for the last.
 
 | Voters | Faults | Runs | Calls |
 |--:|---|--:|--:|
-| 4 to 19 | all of the last round's check | 7 | 154,878 |
+| 4 to 19 | all of the earlier check | 7 | 154,878 |
 | 7 | two liars told each of the lab's 23 lies, while honest peers were killed, paused, cut off and wiped | 2 | 104,576 |
 | 19 | six liars told 12 of those; phones; deaths with joins | 1 | 43,245 |
 | 4 | one liar, while the ring grew from 5 peers and split; power cuts | 2 | 43,696 |
