@@ -168,6 +168,8 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [FS2](FS2-a-groups-own-key-makes-sorted-fetch-all.md) | one write of a group's own key made a sorted page fetch every changed value | fixed | `TestOneWriteOfAGroupsOwnKeyMakesSortedFetchNoOtherValues` |
 | [FS3](FS3-a-split-during-a-late-answer.md) | if an arc split while its answer was late, a write to its upper half failed | fixed | `TestANamedWriteIsServedInEachPartOfAnArcThatSplitWhileItsAnswerWasLate` |
 | [FT1](FT1-a-restore-stopped-among-the-accounts.md) | among full holders, a restore that stops while it writes the accounts back cannot resume | **open** | `TestARestoreThatStopsAmongTheAccountsResumes` |
+| [FU1](FU1-a-listener-holds-the-port-to-open.md) | a peer's own control listener can hold the port that it must open | **open** | `TestAPeerCanListenThoughItsControlListenerHasItsSocketsPort` |
+| [FU2](FU2-a-scrub-keeps-deleted-values.md) | a deleted value can outlast a purge that begins during a scrub | **open** | `TestAPurgeErasesWhatWasDeletedBeforeASnapshotOpened` |
 | [FJ10](FJ10-restored-survivors-forget-their-halt.md) | survivors that went back to before their halt let the replaced generation serve | fixed | `TestRestoredSurvivorsDoNotBringBackTheReplacedGeneration` |
 | [FJ11](FJ11-restored-voters-blame-missing-peers.md) | restored voters that could not catch up did not say so | fixed | `TestRestoredVotersThatCannotCatchUpBlameNoMissingPeer` |
 | [FJ13](FJ13-a-restart-brings-the-wait-back.md) | a restart just after an accepted outage brought the wait back | fixed | `TestAnAcceptedOutageOutlastsARestartOnceTheArcHasServed` |
