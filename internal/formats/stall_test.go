@@ -22,6 +22,8 @@ type stall struct {
 	last map[wire.Hash]*wire.Block
 	// stalled are the last blocks whose certificates have reached a voter.
 	stalled []*wire.Block
+	// lapsed are the last blocks whose terms ended before they were certified.
+	lapsed []*wire.Block
 	// deaf, if set, picks further messages that a peer does not hear.
 	deaf func(peer int, m wire.Message) bool
 	// bridged is set once a peer has taken a bridge.
@@ -34,11 +36,11 @@ func (s *stall) change(change func()) {
 	change()
 }
 
-// await stalls the next arc to propose a matching block.
+// await stalls the next arc to propose a matching block. It gives a handoff the minute that placement may take.
 func (s *stall) await(t *testing.T, match func(*wire.Block) bool, cause func()) {
 	s.change(func() { s.at = match })
 	cause()
-	require.Eventually(t, func() bool { return s.has(match) }, patience/4, poll, "waiting for a block's certificate")
+	require.Eventually(t, func() bool { return s.has(match) }, patience/2, poll, "waiting for a block's certificate")
 }
 
 func (s *stall) has(match func(*wire.Block) bool) (found bool) {
@@ -58,10 +60,15 @@ func (s *stall) loses(peer int, m wire.Message) bool {
 	case *wire.Shortcut:
 		return s.resolutions
 	case *wire.Proposal:
+		if last := s.last[m.Cohort]; last != nil && m.Block.Height <= last.Height && m.Block.Round.After(last.Round) && !slices.Contains(s.stalled, last) {
+			delete(s.last, m.Cohort)
+			s.lapsed = append(s.lapsed, last)
+		}
+		late := slices.ContainsFunc(s.lapsed, func(b *wire.Block) bool { return b.Round == m.Block.Round && b.Height == m.Block.Height })
 		switch last := s.last[m.Cohort]; {
 		case last != nil && m.Block.Height > last.Height:
 			s.stalled = append(s.stalled, last)
-		case last == nil && s.at != nil && s.at(&m.Block):
+		case last == nil && !late && s.at != nil && s.at(&m.Block):
 			s.last[m.Cohort] = &m.Block
 		}
 	case *wire.Ballot:
