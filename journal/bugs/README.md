@@ -27,6 +27,7 @@ and the [known issues](../../docs/known-issues.md) from their titles, and from p
 | [CK5](CK5-a-clock-put-right-regains-no-vote.md) | a voter whose clock is put right does not get its vote back | **open** | `TestAVoterWhoseClockIsPutRightVotesAgain` |
 | [CK6](CK6-the-race-run-queued-its-peers-on-one-lock.md) | the race run queued its peers on one lock | fixed | `TestAnAppThatIsOverItsQuotaDeletesAndIsRestoredAfterARekey` |
 | [CK7](CK7-a-peers-connection-took-its-port.md) | a peer's own connection kept it from opening a port | fixed | `TestHomesBehindRealRouters` |
+| [CK8](CK8-a-fixtures-handoff-came-late.md) | `TestSave` gave up on its last handoff | fixed | `TestSave` |
 | [CL1](CL1-a-retry-lost-its-id.md) | a retried payment lost its request id, and paid twice | fixed | `TestAWriteThatFailsUnsentKeepsItsIDAndSpeaksForNoEarlierSending` |
 | [CL2](CL2-a-failed-join-lost-the-pass.md) | a `join` that said `unavailable` had used the invitation up | fixed | `TestAJoinOfUnknownOutcomeCanBeCalledAgain` |
 | [CL4](CL4-stale-remembered-peers.md) | stale remembered peers failed requests | fixed | `TestNeitherListOfPeersCrowdsTheOtherOut` |
