@@ -46,6 +46,8 @@ type manifest struct {
 	Exported map[string]contents `json:"exported"`
 	// Members is whether it has the app that saveMembers makes.
 	Members bool `json:"members,omitempty"`
+	// Passing is set from version 0.5 on.
+	Passing *passing `json:"passing,omitempty"`
 	// Uneven is set in a fixture that TestSaveUneven made.
 	Uneven *uneven `json:"uneven,omitempty"`
 }
@@ -104,6 +106,7 @@ var releases = []release{
 	{"0.2", 4, "testdata/v2.zip", "testdata/v2-uneven.zip"},
 	{"0.3", 5, "testdata/v3.zip", "testdata/v3-uneven.zip"},
 	{"0.4", 6, "testdata/v4.zip", "testdata/v4-uneven.zip"},
+	{"0.5", 7, "testdata/v5.zip", "testdata/v5-uneven.zip"},
 }
 
 func forEachRelease(t *testing.T, test func(*testing.T, release)) {
@@ -145,6 +148,9 @@ func checkFixture(t *testing.T, path string) {
 		w.send(m.Unresolved)
 		withdrawal := m.Uncommitted.withdrawal()
 		w.do(withdrawal.RequestID, withdrawal.Ops...)
+		if m.Passing != nil {
+			w.checkPassing(m)
+		}
 		w.checkKeys(m)
 	})
 	t.Run("device", func(t *testing.T) {

@@ -67,6 +67,7 @@ func TestSave(t *testing.T) {
 	w.saveDevice()
 	w.saveExport()
 	m.Exported = maps.Clone(m.Keys)
+	m.Passing = w.savePassing()
 	w.stall.change(func() { w.stall.resolutions = true })
 	u := m.Unresolved
 	w.send(u)
