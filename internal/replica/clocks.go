@@ -100,7 +100,7 @@ func (l *proposer) Clocks() wire.Clocks {
 			leads = append(leads, lead)
 		}
 	}
-	return spread(wire.TimeOf(r.Host.Now()), leads, r.cohort.Quorum(), r.clockwatch.recentFailures(r.Host.Elapsed()))
+	return suitClocks(wire.TimeOf(r.Host.Now()), leads, r.cohort.Quorum(), r.clockwatch.recentFailures(r.Host.Elapsed()))
 }
 
 func (l *proposer) Lapse(runs txn.Overdue) {
@@ -108,8 +108,8 @@ func (l *proposer) Lapse(runs txn.Overdue) {
 	l.Wake(0)
 }
 
-// spread gives Clocks that suit the coordinator, and enough of the voters whose clocks are so far ahead of its own.
-func spread(now wire.Time, leads []time.Duration, quorum, failures int) wire.Clocks {
+// suitClocks gives Clocks that suit the coordinator, and enough of the voters whose clocks are so far ahead of its own.
+func suitClocks(now wire.Time, leads []time.Duration, quorum, failures int) wire.Clocks {
 	var behind, ahead, delay time.Duration
 	if failures < wideAfter {
 		slices.SortStableFunc(leads, func(a, b time.Duration) int { return cmp.Compare(a.Abs(), b.Abs()) })

@@ -18,7 +18,7 @@ func TestClocksSpreadFurtherOnlyWhileNoneAreCertified(t *testing.T) {
 			}
 			w.endTerm(wire.Round{Term: term, Step: certified}, 0)
 		}
-		return time.Duration(spread(0, nil, 3, w.recentFailures(rest)).Fast) * time.Millisecond
+		return time.Duration(suitClocks(0, nil, 3, w.recentFailures(rest)).Fast) * time.Millisecond
 	}
 	require.Equal(t, time.Second, lateAfterTenTerms(1, 0), "coordinators keep dying")
 	require.Equal(t, 256*time.Second, lateAfterTenTerms(0, 0), "proposals keep coming too late")

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/courier/couriertest"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/parcel"
+	"github.com/lanternfield/ringcohort/internal/spread"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func TestOnlyAVoterIsHeardInAnAbridgedMessage(t *testing.T) {
 	r := couriertest.New()
 	cohort := r.Cohorts[0]
 	store := parcel.NewStore(r.Host, cohort.Peers[0].ID, byID{}, func() {})
-	holder := &Replica{cohort: cohort.Proved, abridged: parcel.Inbox{Store: store}}
+	holder := &Replica{cohort: cohort.Proved, receiver: &spread.Receiver{Inbox: parcel.Inbox{Store: store}}}
 	lacking := &wire.Abridged{Cohort: cohort.ID, Submit: &wire.Submit{Relayed: true}, Gaps: []wire.Gap{{Parcel: wire.Hash{1}}}}
 
 	holder.onAbridged(r.Outsiders()[0].ID, lacking)

@@ -13,6 +13,8 @@ type DecidedRound struct {
 	Lineages []Lineage
 }
 
+func (m *DecidedRound) about() Hash { return m.Round.Cohort }
+
 func init() {
 	register(140, &DecidedRound{})
 }

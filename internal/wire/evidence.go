@@ -28,6 +28,10 @@ type Neglect struct {
 	Witnesses []Witness
 }
 
+func (m *Summons) about() Hash { return m.Cert.Vote.Cohort }
+func (m *Charge) about() Hash  { return m.Cohort }
+func (m *Witness) about() Hash { return m.Cohort }
+
 func init() {
 	register(112, &Summons{})
 	register(113, &Charge{})

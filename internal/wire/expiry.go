@@ -9,4 +9,6 @@ type ClockHint struct {
 	Now    Time
 }
 
+func (m *ClockHint) about() Hash { return m.Cohort }
+
 func init() { register(122, &ClockHint{}) }

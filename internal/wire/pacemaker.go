@@ -37,6 +37,11 @@ type UplinkProbe struct {
 	Padding Blob
 }
 
+func (m *Heartbeat) about() Hash   { return m.Cohort }
+func (m *RoomAsk) about() Hash     { return m.Cohort }
+func (m *RoomAnswer) about() Hash  { return m.Cohort }
+func (m *UplinkProbe) about() Hash { return m.Cohort }
+
 func init() {
 	register(162, &Heartbeat{})
 	register(163, &RoomAsk{})

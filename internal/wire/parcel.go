@@ -69,6 +69,9 @@ type Abridged struct {
 	Gaps []Gap
 }
 
+func (m *ParcelOffer) about() Hash { return m.Cohort }
+func (m *Abridged) about() Hash    { return m.Cohort }
+
 func init() {
 	register(150, &ParcelOffer{})
 	register(151, &ParcelWant{})

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
-	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -39,7 +38,7 @@ func takeOver(w *world) *puppet {
 		if _, complaint := m.(*wire.Complaint); complaint && p.shielded && to != p.peer.Host {
 			return false
 		}
-		if _, agreement := replica.Subject(m); !agreement || p.peer == nil || to != p.peer.Host {
+		if _, agreement := wire.About(m); !agreement || p.peer == nil || to != p.peer.Host {
 			return true
 		}
 		seat := slices.IndexFunc(p.voters, func(v *simring.Peer) bool { return v.Host == from })
@@ -52,7 +51,7 @@ func takeOver(w *world) *puppet {
 	p.peer, p.voters, p.cohort, p.term = w.Coordinator(0), w.Voters(0), arc.Cohort, arc.Term
 	require.Equal(w.t, p.voters[0], p.peer)
 	p.peer.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
-		if _, agreement := replica.Subject(m); agreement && !p.own[m] {
+		if _, agreement := wire.About(m); agreement && !p.own[m] {
 			return nil
 		}
 		return m

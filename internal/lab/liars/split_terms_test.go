@@ -10,7 +10,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
-	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -49,7 +48,7 @@ func TestVotersThatAreSplitAcrossTermsComeTogether(t *testing.T) {
 			ends := map[wire.Message]bool{}
 			for _, liar := range gang {
 				liar.Intercept(func(_ host.Addr, m wire.Message) wire.Message {
-					if _, agreement := replica.Subject(m); agreement && !ends[m] {
+					if _, agreement := wire.About(m); agreement && !ends[m] {
 						return nil
 					}
 					return m

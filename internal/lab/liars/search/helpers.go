@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/client"
-	"github.com/lanternfield/ringcohort/internal/fanout"
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
+	"github.com/lanternfield/ringcohort/internal/spread"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -36,7 +36,7 @@ func forward(w *world, d dice) {
 	m := &wire.Forward{Proposal: *offered, To: pick(d, "passed to", math.MaxUint64, d.Uint64())}
 	m.Proposal.Block.Time += pick[wire.Time](d, "rival", 0, 1)
 	signer, sender, audience := anyOf(d, w.liars), anyOf(d, w.liars), w.audience(d, "who is to pass it on")
-	m.Signature = w.sign(signer, fanout.Purpose, &m.Proposal)
+	m.Signature = w.sign(signer, spread.Purpose, &m.Proposal)
 	w.note("%v signs a proposal for round %v, and %v asks %v to pass it to seats %x", signer, offered.Block.Round, sender, audience, m.To)
 	w.send(sender, m, audience...)
 	w.Run(beat + rtt)

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lab/sim"
 	"github.com/lanternfield/ringcohort/internal/lab/simring"
 	"github.com/lanternfield/ringcohort/internal/lineage"
-	"github.com/lanternfield/ringcohort/internal/replica"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -139,7 +138,7 @@ func (w *world) reword(liar, to *simring.Peer, m wire.Message) wire.Message {
 	if w.speaking || to == nil {
 		return m
 	}
-	if _, agreement := replica.Subject(m); agreement && w.muted {
+	if _, agreement := wire.About(m); agreement && w.muted {
 		return nil
 	}
 	for _, r := range w.reflexes {
@@ -155,7 +154,7 @@ func (w *world) lies(p *simring.Peer) bool { return slices.Contains(w.liars, p) 
 func (w *world) overhear(from, to *sim.Host, message wire.Message) bool {
 	m, pass := overheard{from, to, message}, true
 	w.heard = append(w.heard, m)
-	if id, ok := replica.Subject(message); ok && w.epochOf(id) != nil {
+	if id, ok := wire.About(message); ok && w.epochOf(id) != nil {
 		w.epochOf(id).hear(w, from.ID(), message)
 	}
 	for _, r := range w.reflexes {

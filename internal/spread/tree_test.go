@@ -1,4 +1,4 @@
-package fanout_test
+package spread_test
 
 import (
 	"math/bits"
@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lanternfield/ringcohort/internal/fanout"
 	"github.com/lanternfield/ringcohort/internal/roster/rostertest"
+	"github.com/lanternfield/ringcohort/internal/spread"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -18,7 +18,7 @@ const rtt = rostertest.RTT
 type arc struct {
 	*rostertest.Holder
 	t       *testing.T
-	tree    *fanout.Tree
+	tree    *spread.Tree
 	backlog time.Duration
 	step    uint64
 	// swallows has a bit for each helper that passes nothing on.
@@ -30,7 +30,7 @@ type arc struct {
 
 func newArc(t *testing.T) *arc {
 	a := &arc{Holder: rostertest.New(t, 0), t: t, reached: map[uint64]uint64{}, direct: map[uint64]int{}}
-	a.tree = fanout.NewTree(fanout.Config{Roster: a.Roster, Signer: a.Keys.Signers[0], Backlog: func() time.Duration { return a.backlog }})
+	a.tree = spread.NewTree(spread.Config{Roster: a.Roster, Signer: a.Keys.Signers[0], Backlog: func() time.Duration { return a.backlog }})
 	return a
 }
 
@@ -131,10 +131,10 @@ func TestAHelperThatIsKnownToBeDownLosesItsVotersAtOnce(t *testing.T) {
 
 func TestAHelperChecksWhatItTakesAndBoundsWhatItSends(t *testing.T) {
 	h, backlog := rostertest.New(t, 2), time.Duration(0)
-	helper := fanout.Helper{Config: fanout.Config{Roster: h.Roster, Backlog: func() time.Duration { return backlog }}}
+	helper := spread.Helper{Config: spread.Config{Roster: h.Roster, Backlog: func() time.Duration { return backlog }}}
 	take := func(from, signer int, step uint64) (taken bool, passedTo []int) {
 		m := &wire.Forward{Proposal: wire.Proposal{Block: wire.Block{Round: wire.Round{Step: step}}}, To: 0b110000}
-		m.Signature = h.Keys.Sign(signer, fanout.Purpose, &m.Proposal)
+		m.Signature = h.Keys.Sign(signer, spread.Purpose, &m.Proposal)
 		taken = helper.Take(h.ID(from), m, wire.Round{Step: 100})
 		passed, passedTo := rostertest.Take[*wire.Forward](h)
 		for _, f := range passed {

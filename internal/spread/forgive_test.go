@@ -1,4 +1,4 @@
-package fanout_test
+package spread_test
 
 import (
 	"testing"

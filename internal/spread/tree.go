@@ -1,13 +1,4 @@
-// Package fanout takes a coordinator's proposals to its voters, over as many uplinks as they need.
-//
-// A proposal goes straight to every voter while the coordinator's uplink has room. Once proposals queue
-// there, it hands voters one by one to helpers, which are voters that accept connections and pass the
-// proposals on. That costs half a round trip, so the farthest voters go first: a super-majority does not
-// wait for them. Ballots always come straight back, and time the helpers.
-//
-// The coordinator signs what is passed on, so a helper can only hold it up. A voter whose ballot is then
-// overdue is sent what it missed, and the helper rests, for longer each time. Nothing here bears on safety.
-package fanout
+package spread
 
 import (
 	"math/bits"
@@ -20,6 +11,14 @@ import (
 	"github.com/lanternfield/ringcohort/internal/safety"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
+
+// A proposal goes straight to every voter while the coordinator's uplink has room. Once proposals queue
+// there, it hands voters one by one to helpers, which are voters that accept connections and pass the
+// proposals on. That costs half a round trip, so the farthest voters go first: a super-majority does not
+// wait for them. Ballots always come straight back, and time the helpers.
+//
+// The coordinator signs what is passed on, so a helper can only hold it up. A voter whose ballot is then
+// overdue is sent what it missed, and the helper rests, for longer each time.
 
 // Purpose is that of a coordinator's signature of a whole proposal.
 const Purpose = "forward"

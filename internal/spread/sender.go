@@ -1,0 +1,80 @@
+// Package spread is how a block travels from its coordinator to the voters. When one goes, and whether it gets a
+// vote, is for package replica. Nothing here bears on safety: a voter signs the hash of the block that it has rebuilt.
+//
+// A proposal leaves out what its receiver has already: cards, lineages and the certificate that an earlier one
+// carried, and large transactions that came as parcels. A Tree then finds it enough uplinks.
+package spread
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/parcel"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Sender sends one term's proposals.
+type Sender struct {
+	*Tree
+	cards blocklog.Namer
+	// lineages is when each of those was sent, and cert is the last proposal's certificate.
+	lineages map[wire.Hash]time.Duration
+	cert     *wire.Cert
+}
+
+// NewSender takes the voters to have nothing.
+func NewSender(config Config) *Sender {
+	return &Sender{Tree: NewTree(config), cards: blocklog.NewNamer(), lineages: map[wire.Hash]time.Duration{}}
+}
+
+// LastCert is the certificate that the next proposal can name without carrying it, or nil.
+func (s *Sender) LastCert() *wire.Cert { return s.cert }
+
+// Proofs is the lineages that the voters need for some entries. They are taken to be sent.
+func (s *Sender) Proofs(entries []wire.Entry) []wire.Lineage { return s.Lineages(entries, s.lineages) }
+
+// Propose sends the term's next block, with any round of reads that riders gives. It returns the size of the longest form that it sent.
+func (s *Sender) Propose(whole *wire.Proposal, blockBytes int, riders func() *wire.ReadRound) (size int) {
+	p := *whole
+	p.Block.Entries = s.cards.NameCards(whole.Block.Entries)
+	p.Lineages, p.Reads = s.Proofs(whole.Block.Entries), riders()
+	if p.Certified != nil && p.Certified == s.cert {
+		p.Certified = p.Certified.Name()
+	}
+	s.cert = whole.Certified
+	if size = p.Block.Msgsize(); size >= parcel.MinBytes && slices.ContainsFunc(p.Block.Entries, parcel.HasLarge) {
+		return size - s.sendAbridged(&p)
+	}
+	s.Send(&p, blockBytes)
+	return size
+}
+
+// sendAbridged returns the least that it saved. If a super-majority has the block's parcels, the other
+// voters are left to fetch it, since it would hold up all that follows.
+func (s *Sender) sendAbridged(p *wire.Proposal) (saved int) {
+	forms := make([]wire.Message, len(s.Cohort.Voters))
+	var savings []int
+	whole := p.Msgsize()
+	for seat, voter := range s.Cohort.Voters {
+		if seat != s.Seat {
+			forms[seat] = s.Parcels.Abridge(s.Cohort.ID, voter.ID, p)
+			savings = append(savings, whole-forms[seat].Msgsize())
+		}
+	}
+	slices.Sort(savings)
+	if needed := s.Cohort.Quorum() - 1; needed > 0 {
+		saved = savings[len(savings)-needed]
+	}
+	for seat, form := range forms {
+		if form != nil && whole-form.Msgsize() >= saved {
+			s.Roster.Send(s.Cohort.Voters[seat].ID, form)
+		}
+	}
+	return saved
+}
+
+// Repeat sends a proposal to a voter that could not rebuild it, and leaves out only the parcels that it has.
+func (s *Sender) Repeat(to wire.Key, whole *wire.Proposal) {
+	s.Roster.Send(to, s.Parcels.Abridge(s.Cohort.ID, to, whole))
+}

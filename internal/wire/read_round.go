@@ -1,0 +1,31 @@
+package wire
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:limit arrays:65536
+//msgp:tuple ReadRound ReadBallot
+
+// ReadRound asks voters to answer queries and sign the answers.
+type ReadRound struct {
+	Cohort Hash
+	ID     uint64
+	// Height is that of the certified block whose state the answers come from.
+	Height  uint64
+	Queries []Query
+	// Check is the start of the sender's root, so that a voter can tell that its own data differs.
+	Check uint32
+}
+
+// ReadBallot is one voter's signature of the ReadVote for a ReadRound.
+type ReadBallot struct {
+	Cohort    Hash
+	ID        uint64
+	Signature Signature
+}
+
+func (m *ReadRound) about() Hash  { return m.Cohort }
+func (m *ReadBallot) about() Hash { return m.Cohort }
+
+func init() {
+	register(22, &ReadRound{})
+	register(23, &ReadBallot{})
+}
