@@ -37,8 +37,9 @@ const (
 // So is a folder with ".unsettled" added, where each write is noted before it is sent, so that the next client can withdraw it.
 // So is one with ".heights" added, which says how far each arc has been seen to get. An arc that has gone back is unavailable until that is deleted.
 //
-// It is written within a minute of news, and by Close. A file that cannot be read or written never
-// fails a request: Close reports it, if it was named here.
+// It is written within a minute of news, and by Close. A write whose note cannot be stored, as on a full disk, gives
+// ErrUnavailable, unless the place has been read-only from the start. No other trouble with these files fails a request: Close
+// reports it, if the path was named here.
 func Remember(path string) Option { return func(s *settings) { s.memory, s.chosen = path, true } }
 
 // cachedMemory is empty if the user has no cache directory.

@@ -74,16 +74,17 @@ func TestTheNewestCheckpointIsRemembered(t *testing.T) {
 	}, time.Minute, 50*time.Millisecond)
 }
 
-func TestAnUnusableMemoryFailsNoRequestAndHarmsNoFile(t *testing.T) {
+func TestAnUnusableMemoryIsReportedAndHarmsNoFile(t *testing.T) {
 	app, err := ringcohort.LoadApp(appFile)
 	require.NoError(t, err)
 	before, err := os.ReadFile(appFile)
 	require.NoError(t, err)
-	for _, path := range []string{appFile, filepath.Join(appFile, "not a directory")} {
-		err, closeErr := runOnce(t, app, 30*time.Second, ringcohort.Remember(path))
-		require.NoError(t, err)
-		require.ErrorContains(t, closeErr, "cannot remember")
-	}
+	err, closeErr := runOnce(t, app, 30*time.Second, ringcohort.Remember(appFile))
+	require.NoError(t, err)
+	require.ErrorContains(t, closeErr, "cannot remember")
+	err, closeErr = runOnce(t, app, 30*time.Second, ringcohort.Remember(filepath.Join(appFile, "not a directory")))
+	require.ErrorIs(t, err, ringcohort.ErrUnavailable, "the write's note has no place there")
+	require.ErrorContains(t, closeErr, "cannot remember")
 	after, err := os.ReadFile(appFile)
 	require.NoError(t, err)
 	require.Equal(t, before, after)

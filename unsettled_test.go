@@ -107,3 +107,20 @@ func TestTheNextRunsReadShowsWhatBecameOfAWriteOfUnknownOutcome(t *testing.T) {
 		require.Empty(t, left)
 	}
 }
+
+func TestAWriteThatCannotBeNotedIsNotSent(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "seen")
+	db := open(t, appFile, ringcohort.Remember(path))
+	require.NoError(t, os.WriteFile(path+".unsettled", nil, 0o600))
+	_, err := db.Add(t.Context(), path, 1)
+	require.ErrorIs(t, err, ringcohort.ErrUnavailable)
+	require.ErrorContains(t, err, path+".unsettled")
+	_, err = db.Get(t.Context(), path)
+	require.ErrorIs(t, err, ringcohort.ErrNotFound)
+
+	require.NoError(t, os.Remove(path+".unsettled"))
+	sum, err := db.Add(t.Context(), path, 1)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, sum.Number)
+}

@@ -7,8 +7,8 @@ import "slices"
 
 // Notebook stores notes of the writes that may yet apply.
 type Notebook interface {
-	// Write stores a new note, and gives its name. It calls done, as a later event, even if it fails.
-	Write(writes []UnsettledWrite, done func()) (name string)
+	// Write stores a new note, and gives its name. It calls done as a later event. After an error, the writes are refused.
+	Write(writes []UnsettledWrite, done func(error)) (name string)
 	// Erase drops a note, or a recalled source, once all of its writes are settled.
 	Erase(name string)
 	// Erased reports whether any driver has dropped a note.
@@ -75,7 +75,12 @@ func (d *Driver) writeNote() {
 	}
 	var name string
 	n.writing = true
-	name = n.book.Write(writes, func() {
+	name = n.book.Write(writes, func(err error) {
+		for _, r := range runs {
+			if err != nil && !r.ended() {
+				r.turnAway(Unavailable, "a write is noted before it is sent, and that failed: "+err.Error())
+			}
+		}
 		runs = slices.DeleteFunc(runs, (*run).ended)
 		for _, r := range runs {
 			n.hold(name)
