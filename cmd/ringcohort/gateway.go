@@ -66,7 +66,7 @@ func (c *gatewayCommand) Run(ctx context.Context, parsed *kong.Context) error {
 			server.AllowFlush = c.AllowFlush
 			servers.Go(func() error { return server.Serve(ctx, listener) })
 		}
-		servers.Go(func() error { return serveHTTP(ctx, web, gateway.New(client, token), c.Timeout) })
+		servers.Go(func() error { return serveHTTP(ctx, gateway.Limit(web), gateway.New(client, token), c.Timeout) })
 		if ready.Token != "" {
 			text += "\ntoken: " + ready.Token + "\nstatus page: " + ready.Gateway + "/status#token=" + ready.Token
 		}

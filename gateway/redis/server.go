@@ -9,19 +9,18 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/tidwall/redcon"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternfield/ringcohort"
+	"github.com/lanternfield/ringcohort/internal/callers"
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
-
-const maxConnections = 10000
 
 // DefaultTimeout is less than the 3 s after which go-redis sends a command again, to be applied again.
 const DefaultTimeout = 2500 * time.Millisecond
@@ -58,9 +57,11 @@ func New(client Client, token string, timeout time.Duration) *Server {
 // Serve accepts connections until ctx ends, and then answers what they have begun and closes them.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.working.Wait()
-	var connections errgroup.Group
-	connections.SetLimit(maxConnections)
-	defer connections.Wait() //nolint:errcheck // they return nil
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	listener = callers.OfProcess().Listen(listener, func(io.Reader) []byte {
+		return redcon.AppendError(nil, "ERR max number of clients reached")
+	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -68,15 +69,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			if !connections.TryGo(func() error { s.converse(ctx, conn); return nil }) {
-				_, _ = conn.Write(redcon.AppendError(nil, "ERR max number of clients reached"))
-				conn.Close()
-			}
+			connections.Go(func() { s.converse(ctx, conn) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
-		default: // out of file descriptors, which passes as connections end
+		default: // the rest of the program, or of the machine, has taken every file
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
