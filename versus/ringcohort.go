@@ -27,7 +27,7 @@ func ringcohortSystem(name string, voters, standbys uint8) *system {
 		name: name, program: ringcohortProgram,
 		inFlight: []int{256, 1024, 4096, 16384}, procs: []int{2, 1, 4}, modes: []string{""},
 		start: func(ctx context.Context, b *bench, c *cluster, _ setup) (store, error) {
-			app, err := startRing(b, c, wire.Settings{Voters: voters, Standbys: standbys})
+			app, err := startRing(b, c, wire.Settings{Voters: voters, Standbys: standbys, ArcPeers: wire.NarrowSettings.ArcPeers})
 			if err != nil {
 				return nil, err
 			}

@@ -13,9 +13,8 @@ import (
 )
 
 type cohortFlags struct {
-	Cohort   uint8  `default:"${voters}" help:"Voters in each cohort."`
-	Standbys uint8  `default:"${standbys}" help:"Standbys in each cohort."`
-	ArcPeers uint16 `default:"${arc_peers}" help:"An arc splits when it spans this many peers."`
+	Cohort   uint8 `default:"${voters}" help:"Voters in each cohort."`
+	Standbys uint8 `default:"${standbys}" help:"Standbys in each cohort."`
 }
 
 var cohortDefaults = kong.Vars{
@@ -24,8 +23,8 @@ var cohortDefaults = kong.Vars{
 	"arc_peers": fmt.Sprint(wire.DefaultSettings.ArcPeers),
 }
 
-func (f cohortFlags) settings() wire.Settings {
-	return wire.Settings{Voters: f.Cohort, Standbys: f.Standbys, ArcPeers: f.ArcPeers}
+func (f cohortFlags) settings(arcPeers uint16) wire.Settings {
+	return wire.Settings{Voters: f.Cohort, Standbys: f.Standbys, ArcPeers: arcPeers}
 }
 
 type devCommand struct {
@@ -33,6 +32,7 @@ type devCommand struct {
 	Dir      string `default:".ring" help:"Where the ring lives. One that is already there is started again."`
 	BasePort int    `default:"7400" help:"The gateway's port. The peers take the ports after it."`
 	cohortFlags
+	ArcPeers uint16 `default:"16" help:"An arc splits when it spans this many peers. It is less than for init, so that a small ring has several arcs."`
 }
 
 func (*devCommand) Help() string {
@@ -49,6 +49,6 @@ func (c *devCommand) Run(ctx context.Context) error {
 		command = "go run ./cmd/ringcohort"
 	}
 	return dev.Run(ctx, dev.Config{
-		Dir: c.Dir, Peers: c.Peers, BasePort: c.BasePort, Settings: c.settings(), Program: program, Command: command, Out: os.Stdout,
+		Dir: c.Dir, Peers: c.Peers, BasePort: c.BasePort, Settings: c.settings(c.ArcPeers), Program: program, Command: command, Out: os.Stdout,
 	})
 }

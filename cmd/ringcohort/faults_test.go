@@ -119,7 +119,7 @@ func newTrial(test *testing.T, peers int, prepare ...func(*trial)) *trial {
 		terminal: terminal{test, test.TempDir()}, peers: make([]*exec.Cmd, peers), began: time.Now(),
 		answers: map[string]int{}, history: map[string][]porcupine.Operation{},
 	}
-	plan, port := steward.Plan{Dir: t.dir, Settings: wire.Settings{Voters: 4, Standbys: 1}, Depth: new(uint8(2))}, freePorts(peers)
+	plan, port := steward.Plan{Dir: t.dir, Settings: wire.Settings{Voters: 4, Standbys: 1, ArcPeers: 16}, Depth: new(uint8(2))}, freePorts(peers)
 	for i := range peers {
 		plan.Addrs = append(plan.Addrs, fmt.Sprint("127.0.0.1:", port+i))
 	}

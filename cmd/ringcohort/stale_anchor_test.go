@@ -67,7 +67,7 @@ func holdCohort(t terminal, home string, held *lineage.Proved) {
 
 // agedRing is four voters, five weeks after their last checkpoint. None runs yet.
 func agedRing(t terminal, port int) (ring *steward.Ring, past []*lineage.Proved) {
-	plan := steward.Plan{Dir: t.dir, Depth: new(uint8(0)), Settings: wire.Settings{Voters: 4}}
+	plan := steward.Plan{Dir: t.dir, Depth: new(uint8(0)), Settings: wire.Settings{Voters: 4, ArcPeers: 16}}
 	for i := range 4 {
 		plan.Addrs = append(plan.Addrs, fmt.Sprint("127.0.0.1:", port+i))
 	}

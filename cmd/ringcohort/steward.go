@@ -147,6 +147,7 @@ type initCommand struct {
 	stewardFlag
 	Out string `default:"charter.json" placeholder:"FILE" help:"Where to write the charter. By default, charter.json."`
 	cohortFlags
+	ArcPeers uint16 `default:"${arc_peers}" help:"An arc splits when it spans this many peers."`
 }
 
 func (*initCommand) Help() string {
@@ -170,7 +171,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 	if _, err := jsonfile.Read[wire.Founding](c.Out); err == nil {
 		return fmt.Errorf("%s is already there, and will not be overwritten: finish it with `ringcohort sign`, or choose another place", c.Out)
 	}
-	founding, err := s.DraftCharter(c.settings(), placement.Depth(len(founders), c.settings()), founders)
+	founding, err := s.DraftCharter(c.settings(c.ArcPeers), placement.Depth(len(founders), c.settings(c.ArcPeers)), founders)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,7 +20,6 @@ type experiment struct {
 	Out                string `required:"" help:"Directory for the record and the reports." placeholder:"DIR"`
 	scenario.Overrides `embed:""`
 	Load               float64 `default:"1" help:"Multiply every stream's rate by this." placeholder:"X"`
-	ArcPeers           *uint16 `help:"Instead of the scenario's ring.arc_peers." placeholder:"N"`
 }
 
 // plan also makes the output directory, so that a bad one is found before the run.
@@ -36,7 +34,6 @@ func (e *experiment) plan() (*plan.Plan, error) {
 	if !(e.Load > 0 && e.Load <= maxLoad) {
 		return nil, fmt.Errorf("--load must be above 0, and at most %d", maxLoad)
 	}
-	s.Ring.ArcPeers = *cmp.Or(e.ArcPeers, &s.Ring.ArcPeers)
 	for i := range s.Streams {
 		s.Streams[i].PerPeer *= e.Load
 	}

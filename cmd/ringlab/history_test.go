@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const twoClasses = `{"peers": 6, "ring": {"voters": 4, "standbys": 1}, "warmup": "4s", "duration": "4s", "drain": "1s",
+const twoClasses = `{"peers": 6, "ring": {"voters": 4, "standbys": 1, "arc_peers": 16}, "warmup": "4s", "duration": "4s", "drain": "1s",
 	"record": {"max_ops": 5}, "link": {"up_mbit": 50},
 	"classes": [{"name": "home", "share": 0.7}, {"name": "phone", "share": 0.3, "nat": true}],
 	"data": [{"name": "m", "kind": "value", "min_keys": 20, "preload": true}],

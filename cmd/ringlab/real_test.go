@@ -71,7 +71,7 @@ func stateOf(pid string) string {
 
 func alive(pid string) bool { return !slices.Contains([]string{"", "Z"}, stateOf(pid)) }
 
-const spreadScenario = `{"peers": 9, "ring": {"voters": 7, "standbys": 2}, "warmup": "4s", "duration": "9s", "drain": "1s",
+const spreadScenario = `{"peers": 9, "ring": {"voters": 7, "standbys": 2, "arc_peers": 16}, "warmup": "4s", "duration": "9s", "drain": "1s",
 	"apps": {"min": 2}, "record": {"max_ops": 150},
 	"data": [
 		{"name": "member", "kind": "value", "min_keys": 20, "preload": true},

@@ -29,6 +29,7 @@ type sweepCommand struct {
 	// Chaos gains what simCommand's does, and is off for the same reason. Turn it on in some of every search's seeds. See
 	// journal/audit.md.
 	Chaos float64 `help:"As for sim." placeholder:"SHARE"`
+	scenario.Width
 }
 
 // tally adds up the verdicts of many runs.
@@ -69,7 +70,7 @@ func (c *sweepCommand) Run() error {
 }
 
 func (c *sweepCommand) simulate(path string, seed uint64) (*check.Verdict, error) {
-	s, err := scenario.Load(path, scenario.Overrides{Seed: &seed})
+	s, err := scenario.Load(path, scenario.Overrides{Seed: &seed, Width: c.Width})
 	if err != nil {
 		return nil, err
 	}

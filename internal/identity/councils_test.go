@@ -37,7 +37,7 @@ func (r *councilRing) sign(charter wire.Charter, by ...wire.Steward) wire.Signed
 func foundCouncilRing(seed uint64) (*councilRing, wire.SignedCharter) {
 	r := &councilRing{rand.New(rand.NewPCG(seed, 1)), map[wire.Key]Signer{}}
 	council := wire.Council{Threshold: 1, Stewards: []wire.Steward{r.steward(), r.steward(), r.steward()}}
-	return r, r.sign(wire.Charter{Ring: RingID(&council), Council: council, Settings: wire.DefaultSettings, Anchors: []wire.Anchor{{}}}, council.Stewards[0])
+	return r, r.sign(wire.Charter{Ring: RingID(&council), Council: council, Settings: wire.NarrowSettings, Anchors: []wire.Anchor{{}}}, council.Stewards[0])
 }
 
 // replacing is the checkpoint after old in which a new steward has the i-th place.

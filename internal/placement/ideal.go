@@ -26,7 +26,7 @@ func Ideal(settings wire.Settings, arc ring.Arc, eligible []wire.Member) (voters
 	return voters, rest[:min(len(rest), int(settings.Standbys))]
 }
 
-// Floor is how many live holders an arc keeps by making new copies: one for each place, or 26 by default.
+// Floor is how many live holders an arc keeps by making new copies: one for each place, or 32 by default.
 func Floor(settings wire.Settings) int { return int(settings.Voters) + int(settings.Standbys) }
 
 func nearestFirst(arc ring.Arc, members []wire.Member) []wire.Member {

@@ -5,11 +5,11 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 const (
-	// An arc splits above splitBytes, or when it spans splitMargin times its share of peers.
-	splitBytes  = 2 << 30
+	// An arc splits above SplitBytes, or when it spans splitMargin times its share of peers.
 	splitMargin = 1.2
 	splitAfter  = 3 * time.Second
 	// A coordinator counts the halves from a little below those limits, since estimates differ.
@@ -17,6 +17,12 @@ const (
 	// A split for size must leave the smaller half a leastHalf-th of the bytes, or it would divide nothing.
 	leastHalf = 16
 )
+
+// SplitBytes is the size above which an arc splits. It follows the arcs' width, from 2 GiB for narrow ones to 8 GiB by default.
+func SplitBytes(settings wire.Settings) uint64 {
+	const perPeer, least, most = 128 << 20, 2 << 30, 8 << 30
+	return min(max(perPeer*uint64(settings.ArcPeers), least), most)
+}
 
 // crowded reports whether an arc spans more than a share of the peers at which it splits. A cut can
 // only lower the estimate.
@@ -27,7 +33,7 @@ func (a *arcState) crowded(share float64) bool {
 
 // shouldSplit is this voter's own judgement. It also has a coordinator count the halves.
 func (a *arcState) shouldSplit() bool {
-	bytes := a.seat.Base().Tally.Bytes
+	bytes, splitBytes := a.seat.Base().Tally.Bytes, SplitBytes(a.settings())
 	if a.cohort.Arc.Depth >= ring.MaxDepth || a.expectsReturn() || !a.crowded(censusShare) && bytes <= splitBytes {
 		return false
 	}

@@ -30,7 +30,10 @@ type Settings struct {
 }
 
 // DefaultSettings are those that a charter gets unless told otherwise.
-var DefaultSettings = Settings{Voters: 19, Standbys: 7, ArcPeers: 16}
+var DefaultSettings = Settings{Voters: 19, Standbys: 13, ArcPeers: 64}
+
+// NarrowSettings give a ring four times as many arcs, with fewer holders each. Rings founded by version 0.4 have them.
+var NarrowSettings = Settings{Voters: 19, Standbys: 7, ArcPeers: 16}
 
 // Anchor is a cohort that the stewards vouch for.
 type Anchor struct {

@@ -5,21 +5,19 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-const (
-	// pressureShare is how much of its budget a peer fills before it must shed an arc.
-	pressureShare = 0.9
-	// splitBytes is the size above which an arc splits.
-	splitBytes = 2 << 30
-)
+// pressureShare is how much of its budget a peer fills before it must shed an arc.
+const pressureShare = 0.9
 
 // findOverfills gives the times at which the traffic's writes overfilled a holder of each arc, or made it split. That is a
 // new cause for that arc alone, like a change of budget. Taking on an arc is the product's doing, and is none.
 func (w *world) findOverfills() map[*succession][]time.Duration {
 	times, r, every := map[*succession][]time.Duration{}, w.replay(), w.Scenario.Record.StatusEvery.Duration
-	oversized := map[ring.Arc]bool{}
+	oversized, splitBytes := map[ring.Arc]bool{}, placement.SplitBytes(wire.Settings(w.Scenario.Ring))
 	note := func(before, now *record.Sample) {
 		for _, held := range now.Arcs {
 			if oversized[held.Arc] || held.Bytes <= splitBytes {

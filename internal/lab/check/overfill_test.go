@@ -10,6 +10,9 @@ import (
 )
 
 // Voter 3 has room for 1,800 bytes, and gives its seat up at 150 s.
+// splitBytes is the size above which a narrow arc splits.
+const splitBytes = 2 << 30
+
 func TestOnlyNewDataThatOverfillsAHolderStartsItsArcsClockAgain(t *testing.T) {
 	sheds := func(firstChange int, grown float64, bytes uint64) func(*story) {
 		return func(s *story) {

@@ -38,7 +38,7 @@ type story struct {
 }
 
 func newStory(t testing.TB) *story {
-	s, err := scenario.Parse([]byte(storyScenario), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(storyScenario), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	r := &record.Record{Scenario: s, Runner: "sim", Voters: map[wire.Hash][]wire.Key{}}
 	for i := range s.Peers {

@@ -15,7 +15,7 @@ import (
 )
 
 func load(t *testing.T, path string, peers int) *plan.Plan {
-	s, err := scenario.Load(path, scenario.Overrides{Peers: &peers})
+	s, err := scenario.Load(path, scenario.Overrides{Width: scenario.Narrow, Peers: &peers})
 	require.NoError(t, err)
 	p, err := plan.New(s)
 	require.NoError(t, err, "%s with %d peers", path, peers)
@@ -82,7 +82,7 @@ func TestTheStormTakesFivePercentInAMinute(t *testing.T) {
 
 func TestAFaultWithTooFewPeersIsRefused(t *testing.T) {
 	s, err := scenario.Parse([]byte(`{"peers": 4, "duration": "1m", "faults": [
-		{"kind": "kill", "count": 3}, {"at": "30s", "kind": "freeze", "count": 2}]}`), scenario.Overrides{})
+		{"kind": "kill", "count": 3}, {"at": "30s", "kind": "freeze", "count": 2}]}`), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	_, err = plan.New(s)
 	require.ErrorContains(t, err, "/faults/1 finds only 1 peers")
@@ -126,7 +126,7 @@ func TestLargeScenariosHavePlans(t *testing.T) {
 }
 
 func planOf(t *testing.T, text string) *plan.Plan {
-	s, err := scenario.Parse([]byte(text), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(text), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	p, err := plan.New(s)
 	require.NoError(t, err)

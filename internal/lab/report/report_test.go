@@ -22,7 +22,7 @@ const small = `{
 	"windows": [{"name": "calm", "from": "0s", "to": "5s"}, {"name": "storm", "from": "5s", "to": "10s"}]}`
 
 func newRecorder(t *testing.T, runner string) *record.Recorder {
-	s, err := scenario.Parse([]byte(small), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(small), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	p, err := plan.New(s)
 	require.NoError(t, err)

@@ -12,12 +12,32 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 // Overrides replace a file's own figures, unless they are nil.
 type Overrides struct {
 	Peers *int    `help:"Number of founding peers, instead of the scenario's." placeholder:"N"`
 	Seed  *uint64 `help:"Seed, instead of the scenario's." placeholder:"S"`
+	Width
+}
+
+// Width chooses the charter's settings.
+type Width struct {
+	Narrow   bool    `help:"Where the scenario leaves them out, have 7 standbys and 16 peers to an arc, not 13 and 64."`
+	Standbys *uint8  `help:"Instead of the scenario's ring.standbys." placeholder:"N"`
+	ArcPeers *uint16 `help:"Instead of the scenario's ring.arc_peers." placeholder:"N"`
+}
+
+// Narrow is the width of wire.NarrowSettings, at which a small ring has several arcs.
+var Narrow = Width{Narrow: true}
+
+func (w Width) defaults() Ring {
+	if w.Narrow {
+		return Ring(wire.NarrowSettings)
+	}
+	return Ring(wire.DefaultSettings)
 }
 
 // Load reads a scenario file.
@@ -39,7 +59,7 @@ func Parse(data []byte, overrides Overrides) (*Scenario, error) {
 	s := &Scenario{
 		Seed: 1, Peers: 32, Warmup: Duration{20 * time.Second}, Drain: Duration{10 * time.Second},
 		NoUDP:   0.04,
-		Ring:    Ring{Voters: 19, Standbys: 7, ArcPeers: 16},
+		Ring:    overrides.defaults(),
 		Apps:    Apps{Min: 1, MaxLinks: 1024},
 		Devices: Devices{Idle: Duration{10 * time.Second}},
 		Record:  Record{MaxOps: 2_000_000},
@@ -49,6 +69,8 @@ func Parse(data []byte, overrides Overrides) (*Scenario, error) {
 	}
 	s.Peers = *cmp.Or(overrides.Peers, &s.Peers)
 	s.Seed = *cmp.Or(overrides.Seed, &s.Seed)
+	s.Ring.Standbys = *cmp.Or(overrides.Standbys, &s.Ring.Standbys)
+	s.Ring.ArcPeers = *cmp.Or(overrides.ArcPeers, &s.Ring.ArcPeers)
 	s.fillDefaults()
 	return s, s.validate()
 }

@@ -15,7 +15,7 @@ import (
 
 // loadNearRig has four arcs of four voters, 6 ms apart, and one app with four clients.
 func loadNearRig(t *testing.T) *loadRig {
-	settings := wire.DefaultSettings
+	settings := wire.NarrowSettings
 	settings.Voters, settings.Standbys = 4, 0
 	return newLoadRig(t, simring.Config{
 		World: sim.Config{Seed: 1, Link: sim.Link{RTT: 6 * time.Millisecond}}, Peers: simring.Servers(8), Settings: settings, Arcs: 4,

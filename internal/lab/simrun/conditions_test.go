@@ -27,7 +27,7 @@ const village = `{
 
 func TestDevicesOfAnOldRingPayWithHistoriesOnBothSidesOfACut(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(village), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(village), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	_, result := simulate(t, s, 1)
 	_, parallel := simulate(t, s, 3)
@@ -76,7 +76,7 @@ const wiped = `{
 
 func TestDeclaredDataIsCopiedOverTheLinksAndAgainOnceLost(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(wiped), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(wiped), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	_, result := simulate(t, s, 1)
 	copied, received := make([]float64, 3), 0.0

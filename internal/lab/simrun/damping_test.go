@@ -80,7 +80,7 @@ func BenchmarkDamping(b *testing.B) {
 	} {
 		for _, variant := range variants {
 			b.Run(trial.name+"/"+variant.name, func(b *testing.B) {
-				s, err := scenario.Load("../../../scenarios/"+trial.file+".json", scenario.Overrides{Peers: dampingPeers})
+				s, err := scenario.Load("../../../scenarios/"+trial.file+".json", scenario.Overrides{Width: scenario.Narrow, Peers: dampingPeers})
 				require.NoError(b, err)
 				if trial.change != nil {
 					trial.change(s)

@@ -23,7 +23,7 @@ const outgrown = `{
 
 func TestArcsReachPeersThatTheFoundersDoNotKnow(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(outgrown), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(outgrown), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	_, result := simulate(t, s, 2)
 	verdict, err := check.Run(result)

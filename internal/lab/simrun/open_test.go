@@ -21,7 +21,7 @@ const homeClasses = `
 // eachSeed judges a scenario on some seeds, since not every one shows its bug.
 func eachSeed(t *testing.T, text string, seeds uint64, judge func(*check.Verdict)) {
 	for seed := uint64(1); seed <= seeds; seed++ {
-		s, err := scenario.Parse([]byte(text), scenario.Overrides{Seed: &seed})
+		s, err := scenario.Parse([]byte(text), scenario.Overrides{Width: scenario.Narrow, Seed: &seed})
 		require.NoError(t, err)
 		_, result := simulate(t, s, 1)
 		verdict, err := check.Run(result)
@@ -57,7 +57,7 @@ func TestABusyAccountIsServedThoughItsMachinesPause(t *testing.T) {
 	s, err := scenario.Parse([]byte(`{
 		"peers": 19, "warmup": "6s", "duration": "8s", "drain": "1s", "ring": {"arc_peers": 8}, "apps": {"min": 1},`+homeClasses+`
 		"data": [{"name": "a", "kind": "counter", "keys_per_peer": 5, "preload": true, "balance": 10000}],
-		"streams": [{"op": "transfer", "data": "a", "per_second": 150, "one_app": true, "hot": 1}]}`), scenario.Overrides{})
+		"streams": [{"op": "transfer", "data": "a", "per_second": 150, "one_app": true, "hot": 1}]}`), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	for i := range s.Classes {
 		s.Classes[i].Paused, s.Classes[i].Pause = 0.05, scenario.Duration{Duration: 300 * time.Millisecond}
@@ -110,7 +110,7 @@ func TestANewcomerAmidMuchChurnGetsItsVote(t *testing.T) {
 	}
 	text, err := os.ReadFile("../../../scenarios/audit-members.json")
 	require.NoError(t, err)
-	s, err := scenario.Parse(text, scenario.Overrides{Seed: new(uint64(990032))})
+	s, err := scenario.Parse(text, scenario.Overrides{Width: scenario.Narrow, Seed: new(uint64(990032))})
 	require.NoError(t, err)
 	_, result := simulate(t, s, 1)
 	verdict, err := check.Run(result)

@@ -30,7 +30,7 @@ const busyCut = `{
 
 func TestACutDoesNotOverloadARingWithLittleCPUToSpare(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(busyCut), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(busyCut), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	run, result := simulateWith(t, s, simrun.Options{Workers: 2, Cores: 15})
 	verdict, err := check.Run(result)
@@ -53,7 +53,7 @@ func TestARingWithFarTooLittleCPUAnswersWhatItCan(t *testing.T) {
 		"data": [{"name": "m", "kind": "value", "keys_per_peer": 10, "preload": true},
 		         {"name": "a", "kind": "counter", "keys_per_peer": 5, "preload": true, "balance": 10000}],
 		"streams": [{"op": "get", "data": "m", "per_peer": 3, "zipf": 0.99}, {"op": "cas", "data": "m", "per_peer": 0.4, "zipf": 0.99},
-		            {"op": "transfer", "data": "a", "per_peer": 0.2, "zipf": 0.99}]}`), scenario.Overrides{})
+		            {"op": "transfer", "data": "a", "per_peer": 0.2, "zipf": 0.99}]}`), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	_, result := simulateWith(t, s, simrun.Options{Workers: 1, Cores: 1})
 	verdict, err := check.Run(result)

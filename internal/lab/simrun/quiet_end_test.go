@@ -25,7 +25,7 @@ func TestTheAuditScenariosStaySettledForTwentyQuietMinutes(t *testing.T) {
 	for _, file := range files {
 		t.Run(strings.TrimSuffix(filepath.Base(file), ".json"), func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Load(file, scenario.Overrides{})
+			s, err := scenario.Load(file, scenario.Overrides{Width: scenario.Narrow})
 			require.NoError(t, err)
 			s.Drain.Duration += 20 * time.Minute
 			p, err := plan.New(s)

@@ -45,7 +45,7 @@ func simulateWith(t testing.TB, s *scenario.Scenario, options simrun.Options) (*
 }
 
 func TestARunReplaysAndKeepsItsMoney(t *testing.T) {
-	s, err := scenario.Parse([]byte(small), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(small), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	serial, want := simulate(t, s, 1)
 	parallel, got := simulate(t, s, 3)
@@ -73,7 +73,7 @@ func TestARunReplaysAndKeepsItsMoney(t *testing.T) {
 }
 
 func BenchmarkPeakWithAThousandPeers(b *testing.B) {
-	s, err := scenario.Load("../../../scenarios/peak.json", scenario.Overrides{Peers: new(1000)})
+	s, err := scenario.Load("../../../scenarios/peak.json", scenario.Overrides{Width: scenario.Narrow, Peers: new(1000)})
 	require.NoError(b, err)
 	for b.Loop() {
 		run, _ := simulate(b, s, runtime.GOMAXPROCS(0))

@@ -2,6 +2,7 @@ package simrun_test
 
 import (
 	"flag"
+	"fmt"
 	"path"
 	"path/filepath"
 	"slices"
@@ -28,9 +29,7 @@ func TestScenarios(t *testing.T) {
 	for _, file := range files {
 		t.Run(strings.TrimSuffix(path.Base(file), ".json"), func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Load(file, scenario.Overrides{})
-			require.NoError(t, err)
-			requirePromises(t, s)
+			atEachWidth(t, file, scenario.Overrides{})
 		})
 	}
 }
@@ -40,10 +39,24 @@ func TestTheBriefsThreeFailuresAtASmallSize(t *testing.T) {
 	for _, name := range []string{"storm", "thrash", "partition", "restarts"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Load("../../../scenarios/"+name+".json", scenario.Overrides{Peers: new(48)})
-			require.NoError(t, err)
-			requirePromises(t, s)
+			atEachWidth(t, "../../../scenarios/"+name+".json", scenario.Overrides{Peers: new(48)})
 		})
+	}
+}
+
+// atEachWidth runs a scenario with the default settings, and with narrow ones unless it names its own.
+func atEachWidth(t *testing.T, file string, overrides scenario.Overrides) {
+	var last scenario.Ring
+	for _, overrides.Narrow = range []bool{false, true} {
+		s, err := scenario.Load(file, overrides)
+		require.NoError(t, err)
+		if s.Ring != last {
+			t.Run(fmt.Sprint("arc_peers=", s.Ring.ArcPeers), func(t *testing.T) {
+				t.Parallel()
+				requirePromises(t, s)
+			})
+		}
+		last = s.Ring
 	}
 }
 

@@ -57,7 +57,7 @@ func TestManySeedsKeepEveryPromise(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			file := fmt.Appendf(nil, mixed, []string{"old", "empty"}[seed%2], []string{"", "in", "out"}[seed%3])
-			s, err := scenario.Parse(file, scenario.Overrides{Seed: &seed})
+			s, err := scenario.Parse(file, scenario.Overrides{Width: scenario.Narrow, Seed: &seed})
 			require.NoError(t, err)
 			_, result := simulate(t, s, 1)
 			verdict, err := check.Run(result)
@@ -77,7 +77,7 @@ func TestRunsThatOnceLeftAnArcUnsettled(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Load("../../../scenarios/"+run.file, scenario.Overrides{Seed: &run.seed})
+			s, err := scenario.Load("../../../scenarios/"+run.file, scenario.Overrides{Width: scenario.Narrow, Seed: &run.seed})
 			require.NoError(t, err)
 			_, result := simulate(t, s, 1)
 			verdict, err := check.Run(result)

@@ -27,7 +27,7 @@ const calmRing = `{
 // for any fault of the product's that does that: the plan knows nothing of it.
 func TestTheCheckerFailsARingThatIsWellAndServesNothing(t *testing.T) {
 	t.Parallel()
-	s, err := scenario.Parse([]byte(calmRing), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(calmRing), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	p, err := plan.New(s)
 	require.NoError(t, err)

@@ -31,7 +31,7 @@ func TestAnOrderIsFoundForTheTransfersOfATinyRing(t *testing.T) {
 }
 
 func replay(t *testing.T, name string, seed uint64) {
-	s, err := scenario.Load("../../../scenarios/"+name+".json", scenario.Overrides{Seed: &seed})
+	s, err := scenario.Load("../../../scenarios/"+name+".json", scenario.Overrides{Width: scenario.Narrow, Seed: &seed})
 	require.NoError(t, err)
 	requirePromises(t, s)
 }

@@ -19,7 +19,7 @@ func simulateWatchedLedger(t *testing.T, peers int) (*record.Record, *report.Rep
 		         {"name": "a", "kind": "counter", "largest_keys": 30, "preload": true, "balance": 1000}],
 		"streams": [{"op": "put", "data": "m", "per_peer": 1},
 		            {"op": "get", "data": "m", "per_second": 2, "watch": "5s"},
-		            {"op": "transfer", "data": "a", "per_second": 20, "one_app": true, "apart": "ledger"}]}`), scenario.Overrides{Peers: &peers})
+		            {"op": "transfer", "data": "a", "per_second": 20, "one_app": true, "apart": "ledger"}]}`), scenario.Overrides{Width: scenario.Narrow, Peers: &peers})
 	require.NoError(t, err)
 	_, result := simulate(t, s, 1)
 	judged, err := report.New(result)

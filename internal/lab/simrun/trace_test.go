@@ -25,7 +25,7 @@ func TestATraceNamesWhatSlowsWrites(t *testing.T) {
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Parse(fmt.Appendf(nil, hindered, class), scenario.Overrides{})
+			s, err := scenario.Parse(fmt.Appendf(nil, hindered, class), scenario.Overrides{Width: scenario.Narrow})
 			require.NoError(t, err)
 			plain, _ := simulate(t, s, 1)
 			traced, result := simulateWith(t, s, simrun.Options{Workers: 2, Trace: true})

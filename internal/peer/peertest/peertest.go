@@ -80,7 +80,7 @@ func New(config Config) (*Ring, error) {
 func (r *Ring) start() (err error) {
 	plan := steward.Plan{
 		Dir: r.Dir, Depth: cmp.Or(r.config.Depth, new(uint8(1))),
-		Settings: wire.Settings{Voters: cmp.Or(r.config.Voters, 4), Standbys: r.config.Standbys},
+		Settings: wire.Settings{Voters: cmp.Or(r.config.Voters, 4), Standbys: r.config.Standbys, ArcPeers: wire.NarrowSettings.ArcPeers},
 	}
 	// A port that the kernel picked could go to anyone while its peer is stopped.
 	var port int

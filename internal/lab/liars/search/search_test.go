@@ -53,6 +53,10 @@ func TestNoLiarSteersOrFreezesSeats(t *testing.T) { expectNothingFound(t, Seats,
 
 func TestNoSixLiarsSteerOrFreezeAFullCohort(t *testing.T) { expectNothingFound(t, FullSeats, 10) }
 
+func TestNoSixLiarsSteerOrFreezeACohortWithSevenStandbys(t *testing.T) {
+	expectNothingFound(t, NarrowSeats, 10)
+}
+
 func TestNoLiarHastensOrUndoesAnExpiry(t *testing.T) { expectNothingFound(t, Expiry, 60) }
 
 func TestNoLiarExploitsAnOvertakenQuota(t *testing.T) { expectNothingFound(t, Quotas, 40) }

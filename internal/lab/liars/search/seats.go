@@ -12,11 +12,12 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Seats and FullSeats are liars and their accomplices against a change of cohort: one of 7 or 10,
-// and one of the default size. The network is sound, so an honest peer that is up is never absent.
+// Seats, NarrowSeats and FullSeats are liars and their accomplices against a change of cohort: one of 7 or 10,
+// one of 19 with 7 standbys, and one of the default size. The network is sound, so an honest peer that is up is never absent.
 var (
-	Seats     = seatsGame("seats", 3, 7, 7, 10)
-	FullSeats = seatsGame("full-seats", int(wire.DefaultSettings.Standbys), int(wire.DefaultSettings.Voters))
+	Seats       = seatsGame("seats", 3, 7, 7, 10)
+	NarrowSeats = seatsGame("narrow-seats", int(wire.NarrowSettings.Standbys), int(wire.NarrowSettings.Voters))
+	FullSeats   = seatsGame("full-seats", int(wire.DefaultSettings.Standbys), int(wire.DefaultSettings.Voters))
 )
 
 // Vacancies has few peers that accept connections, or liars for standbys, so that seats go to strangers.

@@ -51,7 +51,7 @@ const bank = `"warmup": "3s", "drain": "1s", "apps": {"min": 2},
 		{"op": "append", "data": "list", "per_peer": 0.1}]`
 
 func configOf(t testing.TB, text string) rack.Config {
-	s, err := scenario.Parse([]byte(text), scenario.Overrides{})
+	s, err := scenario.Parse([]byte(text), scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	p, err := plan.New(s)
 	require.NoError(t, err)

@@ -39,7 +39,7 @@ func TestThinningKeepsTheReadThatShowedAnUnansweredWritesVersion(t *testing.T) {
 }
 
 func TestPruningKeepsTheHistoryOfAKeptPayment(t *testing.T) {
-	s, err := scenario.Load("../../../../scenarios/ledger-collections.json", scenario.Overrides{})
+	s, err := scenario.Load("../../../../scenarios/ledger-collections.json", scenario.Overrides{Width: scenario.Narrow})
 	require.NoError(t, err)
 	payments := s.Streams[slices.IndexFunc(s.Streams, func(s scenario.Stream) bool { return s.History != "" })]
 	account, history := record.Key{Data: uint8(s.DataIndex(payments.Data))}, record.Key{Data: uint8(s.DataIndex(payments.History))}

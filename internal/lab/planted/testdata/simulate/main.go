@@ -20,7 +20,7 @@ func must[T any](value T, err error) T {
 }
 
 func main() {
-	p := must(plan.New(must(scenario.Load(os.Args[1], scenario.Overrides{Seed: new(must(strconv.ParseUint(os.Args[3], 10, 64)))}))))
+	p := must(plan.New(must(scenario.Load(os.Args[1], scenario.Overrides{Width: scenario.Narrow, Seed: new(must(strconv.ParseUint(os.Args[3], 10, 64)))}))))
 	run := must(simrun.New(p, simrun.Options{}))
 	if err := report.Publish(run.Finish(), os.Args[2], os.Stdout); err != nil {
 		log.Fatal(err)
