@@ -1,0 +1,86 @@
+package main
+
+import (
+	"encoding/json"
+	"log"
+	"os"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/lab/plan"
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
+)
+
+const (
+	// These give eight arcs to choose from.
+	peers, arcPeers = 160, 16
+	timeout         = 5 * time.Second
+)
+
+type object = map[string]any
+
+// planOf is the target's kinds of peer, with no faults, under the ramp's load. The first hotKeys of each family get that load.
+func planOf(r *ramp) (p *plan.Plan, hotKeys int) {
+	var s object
+	must(0, json.Unmarshal(must(os.ReadFile("scenarios/target.json")), &s))
+	for _, field := range []string{"exercises", "daily_wave", "recover_at", "churn_until", "faults", "windows", "devices", "age"} {
+		delete(s, field)
+	}
+	classes, _ := s["classes"].([]any)
+	for _, class := range classes {
+		class, _ := class.(object)
+		for _, field := range []string{"session", "absence", "spread"} {
+			delete(class, field)
+		}
+		if *paused > 0 {
+			class["paused"], class["pause"] = *paused, pause.String()
+		}
+	}
+	link := object{"rtt": "80ms", "jitter": "10ms", "loss": 0.01, "up_mbit": 10}
+	s["classes"] = append(classes, object{"name": "device", "share": 1e-9, "nat": true, "capacity": "2GB", "link": link})
+	s["seed"], s["peers"], s["ring"], s["apps"] = *seed, peers, object{"arc_peers": arcPeers}, object{"min": 1, "max_links": 1024}
+	s["warmup"], s["duration"] = "12s", r.start(len(r.steps)).String()
+	if !*judge {
+		s["record"] = object{"max_ops": 1000, "status_every": "10m"}
+	}
+	if *devices > 0 {
+		s["devices"] = object{"share": 1, "per_peer": float64(*devices) / peers, "idle": "10m", "classes": []string{"device"}}
+	}
+	s["data"], s["streams"], hotKeys = loadOf(r)
+	return must(plan.New(must(scenario.Parse(must(json.Marshal(s)), scenario.Overrides{})))), hotKeys
+}
+
+func loadOf(r *ramp) (data, streams []object, hotKeys int) {
+	var changes []object
+	for i, s := range r.steps[1:] {
+		changes = append(changes, object{"at": r.start(i + 1).String(), "times": s.rate / r.steps[0].rate})
+	}
+	stream := func(op, data string, share float64) object {
+		return object{"name": op, "op": op, "data": data, "per_second": r.steps[0].rate * share, "one_app": true, "hot": 1, "rate": changes, "timeout": timeout.String()}
+	}
+	record := object{"name": "record", "kind": "value", "largest_keys": 4, "bytes": []string{"1000B", "1000B"}, "preload": true}
+	account := object{"name": "account", "kind": "counter", "largest_keys": 1001, "preload": true, "balance": 1000000}
+	transfers, balances := stream("transfer", "account", 1), stream("get", "account", 1.6)
+	switch *kind {
+	case "put":
+		const keys = 2000
+		puts := stream("put", "record", 1)
+		record["largest_keys"], record["preload"], puts["hot"] = keys, false, 0
+		return []object{record}, []object{puts}, keys
+	case "cas":
+		return []object{record}, []object{stream("cas", "record", 1)}, 1
+	case "read":
+		return []object{record}, []object{stream("get", "record", 1)}, 1
+	case "record":
+		return []object{record}, []object{stream("cas", "record", 1), stream("get", "record", 8.33)}, 1
+	case "transfer":
+		return []object{account}, []object{transfers}, 1
+	case "account":
+		return []object{account}, []object{transfers, balances}, 1
+	case "history":
+		transfers["history"] = "history"
+		history := object{"name": "history", "kind": "collection", "beside": "account", "bytes": []string{"50B", "200B"}}
+		return []object{account, history}, []object{transfers, balances}, 1
+	}
+	log.Fatalf("there is no kind of load called %q", *kind)
+	return nil, nil, 0
+}
