@@ -14,7 +14,7 @@ const largeBytes = 16 << 10
 
 // needsClearance is never true of a step that frees keys. In an overload it is of smaller writes too.
 func (r *route) needsClearance(e *Errand, size int) bool {
-	if !r.courier.client || e.kind != kindSubmit || e.entry.Step != wire.StepVote || len(e.entry.Evidence) > 0 {
+	if !r.courier.client || e.kind != kindSubmit || e.entry.Step != wire.StepVote || e.entry.ShowsVotes() {
 		return false
 	}
 	return size > broadcastBytes || e.large && r.flows[kindSubmit].crowd.strained(r.courier.host.Elapsed())

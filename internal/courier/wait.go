@@ -83,7 +83,7 @@ func (c *Courier) takeAskLast(from wire.Key, m *wire.AskLast) {
 		for e != nil && (e.route == nil || !e.route.cohort.Arc.Contains(request.At)) {
 			e = e.twin // the same vote goes to each of its arcs
 		}
-		if e == nil || e.kind != kindSubmit || e.entry.Step != wire.StepVote || len(e.entry.Evidence) > 0 || e.Insists {
+		if e == nil || e.kind != kindSubmit || e.entry.Step != wire.StepVote || e.entry.ShowsVotes() || e.Insists {
 			continue
 		}
 		if e.route.seatOf(from)&e.asked != 0 {

@@ -48,7 +48,7 @@ func (m *Mempool) unwanted(s *request) bool {
 
 // expired reports whether a vote is past its deadline. One with evidence has an intent elsewhere, which needs the verdict.
 func (m *Mempool) expired(s *request) bool {
-	return m.pastDeadline(&s.entry, 0) && len(s.entry.Evidence) == 0
+	return m.pastDeadline(&s.entry, 0) && !s.entry.ShowsVotes()
 }
 
 func (m *Mempool) pastDeadline(entry *wire.Entry, after time.Duration) bool {

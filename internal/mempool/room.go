@@ -22,7 +22,7 @@ func (m *Mempool) Held(sender wire.ID) (own, all int) {
 func (m *Mempool) Fitting(from host.Sender, submit *wire.Submit, hasRoom func(sender wire.ID, bytes int, freesKeys bool) bool) *wire.Submit {
 	taken := 0
 	refuses := func(entry wire.Entry) bool {
-		size, freesKeys := entry.Msgsize(), entry.Step != wire.StepVote || len(entry.Evidence) > 0
+		size, freesKeys := entry.Msgsize(), entry.Step != wire.StepVote || entry.ShowsVotes()
 		if hasRoom(originOf(from, submit.Relayed, &entry).sender, taken+size, freesKeys) || submit.Relayed && size <= maxSharedBytes {
 			taken += size
 			return false

@@ -115,7 +115,7 @@ func (l *Loop) receive(from host.Sender, m wire.Message, bytes int) {
 	}
 }
 
-func isLaterStep(e wire.Entry) bool { return e.Step != wire.StepVote || len(e.Evidence) > 0 }
+func isLaterStep(e wire.Entry) bool { return e.Step != wire.StepVote || e.ShowsVotes() }
 
 // shareOf halves a card's turn while it has two.
 func (all *requests) shareOf(by source) time.Duration {

@@ -4,9 +4,9 @@ import "github.com/lanternfield/ringcohort/internal/ring"
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
-//msgp:tuple Name Check Signed Entry
-//msgp:ignore Op Txn
-//msgp:vartuple opFields txnFields
+//msgp:tuple Name Check Word Entry
+//msgp:ignore Op Txn Signed
+//msgp:vartuple opFields txnFields signedFields
 
 // These records are what an app asks of an arc.
 
@@ -219,11 +219,41 @@ func (t *Txn) Hash() Hash { return Sum("txn", t) }
 
 // Signed is transactions under one app signature. The signature covers Bodies, so that any
 // subset of a batch can travel, or be kept as an intent, without the rest.
-type Signed struct {
+type Signed signedFields
+
+type signedFields struct {
 	Grant     Grant
 	Bodies    Hashes
 	Signature Signature
 	Txns      []Txn
+	// Last, if it is set, makes the signature that of a Word for this arc.
+	Last *Arc
+}
+
+const signedFieldCount = 5
+
+// MarshalMsg leaves out a nil Last, which rules before 8 never set.
+func (s *Signed) MarshalMsg(buf []byte) ([]byte, error) {
+	all, err := (*signedFields)(s).MarshalMsg(buf)
+	return trimOptional(all, len(buf), s.Last == nil), err
+}
+
+// UnmarshalMsg reads either form.
+func (s *Signed) UnmarshalMsg(data []byte) ([]byte, error) {
+	if err := checkFields(data, signedFieldCount-1, signedFieldCount); err != nil {
+		return data, err
+	}
+	s.Last = nil
+	return (*signedFields)(s).UnmarshalMsg(data)
+}
+
+// Msgsize counts nothing for what is left out, since the results of stored blocks depend on it.
+func (s *Signed) Msgsize() int { return (*signedFields)(s).Msgsize() - countOmitted(s.Last == nil) }
+
+// Word is a signer's statement that all of some attempts' keys outside the Last arc have a certified yes.
+type Word struct {
+	Last   Arc
+	Bodies Hashes
 }
 
 // Hashes is a list of hashes that can be signed.
@@ -257,3 +287,6 @@ type Entry struct {
 	// Evidence is other arcs' certified results, each made Bare.
 	Evidence []Receipt
 }
+
+// ShowsVotes reports whether an entry says how other arcs have voted, by evidence or by its signer's word. Their keys may be locked meanwhile.
+func (e *Entry) ShowsVotes() bool { return len(e.Evidence) > 0 || e.Signed.Last != nil }

@@ -330,123 +330,6 @@ func (z OpKind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Signed) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o, err = z.Grant.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Grant")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Bodies)))
-	for za0001 := range z.Bodies {
-		o, err = z.Bodies[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0001)
-			return
-		}
-	}
-	o, err = z.Signature.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Signature")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Txns)))
-	for za0002 := range z.Txns {
-		o, err = z.Txns[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Txns", za0002)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Signed) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Grant.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Grant")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bodies")
-		return
-	}
-	if zb0002 > z1d17aa22limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Bodies) >= int(zb0002) {
-		z.Bodies = (z.Bodies)[:zb0002]
-	} else {
-		z.Bodies = make(Hashes, zb0002)
-	}
-	for za0001 := range z.Bodies {
-		bts, err = z.Bodies[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bodies", za0001)
-			return
-		}
-	}
-	bts, err = z.Signature.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Signature")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Txns")
-		return
-	}
-	if zb0003 > z1d17aa22limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Txns) >= int(zb0003) {
-		z.Txns = (z.Txns)[:zb0003]
-	} else {
-		z.Txns = make([]Txn, zb0003)
-	}
-	for za0002 := range z.Txns {
-		bts, err = z.Txns[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Txns", za0002)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Signed) Msgsize() (s int) {
-	s = 1 + z.Grant.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Bodies {
-		s += z.Bodies[za0001].Msgsize()
-	}
-	s += z.Signature.Msgsize() + msgp.ArrayHeaderSize
-	for za0002 := range z.Txns {
-		s += z.Txns[za0002].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -471,6 +354,79 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Step) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Word) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bodies)))
+	for za0001 := range z.Bodies {
+		o, err = z.Bodies[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Word) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Last.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bodies")
+		return
+	}
+	if zb0002 > z1d17aa22limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Bodies) >= int(zb0002) {
+		z.Bodies = (z.Bodies)[:zb0002]
+	} else {
+		z.Bodies = make(Hashes, zb0002)
+	}
+	for za0001 := range z.Bodies {
+		bts, err = z.Bodies[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Word) Msgsize() (s int) {
+	s = 1 + z.Last.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Bodies {
+		s += z.Bodies[za0001].Msgsize()
+	}
 	return
 }
 
@@ -710,6 +666,173 @@ func (z *opFields) Msgsize() (s int) {
 		s += msgp.Int64Size
 	}
 	s += msgp.Uint64Size + msgp.Uint32Size + z.TTL.Msgsize() + z.Until.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *signedFields) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Grant.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Grant")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bodies)))
+	for za0001 := range z.Bodies {
+		o, err = z.Bodies[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies", za0001)
+			return
+		}
+	}
+	o, err = z.Signature.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Txns)))
+	for za0002 := range z.Txns {
+		o, err = z.Txns[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Txns", za0002)
+			return
+		}
+	}
+	if z.Last == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Last.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *signedFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Grant.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Grant")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bodies")
+			return
+		}
+		if zb0002 > z1d17aa22limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Bodies) >= int(zb0002) {
+			z.Bodies = (z.Bodies)[:zb0002]
+		} else {
+			z.Bodies = make(Hashes, zb0002)
+		}
+		for za0001 := range z.Bodies {
+			bts, err = z.Bodies[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bodies", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Signature.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signature")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Txns")
+			return
+		}
+		if zb0003 > z1d17aa22limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Txns) >= int(zb0003) {
+			z.Txns = (z.Txns)[:zb0003]
+		} else {
+			z.Txns = make([]Txn, zb0003)
+		}
+		for za0002 := range z.Txns {
+			bts, err = z.Txns[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txns", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Last = nil
+		} else {
+			if z.Last == nil {
+				z.Last = new(Arc)
+			}
+			bts, err = z.Last.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Last")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *signedFields) Msgsize() (s int) {
+	s = 1 + z.Grant.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Bodies {
+		s += z.Bodies[za0001].Msgsize()
+	}
+	s += z.Signature.Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Txns {
+		s += z.Txns[za0002].Msgsize()
+	}
+	if z.Last == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Last.Msgsize()
+	}
 	return
 }
 
