@@ -20,6 +20,9 @@ const MaxMilestones = 4096
 // datedRules are the first whose milestones have times. A holder that applies an older block late must note what the others did.
 const datedRules = 5
 
+// openingRules are the first whose commits name the opening of their term.
+const openingRules = 6
+
 func milestoneOf(base wire.Base) wire.Milestone {
 	m := wire.Milestone{Since: base.Round.TermStart(base.Height), Height: base.Height, Block: shortHash(base.Block)}
 	if m.Since < m.Height { // the hash says more of a term's first block

@@ -69,5 +69,5 @@ func (l frozenRules) earliestAfter(b *Block) wire.Time {
 }
 
 func (l frozenRules) context(b *Block) legacy.Context {
-	return legacy.Context{Arc: l.cohort.Arc.Arc, Rules: l.cohort.Rules, Height: b.Height, Time: b.Time, Began: l.cohort.Start.Time, Full: b.Full}
+	return legacy.Context{Arc: l.cohort.Arc.Arc, Rules: l.cohort.Rules, Height: b.Height, Time: b.Time, Began: l.cohort.Start.Time, Full: b.Full, Clocks: b.Clocks()}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/roster"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -193,9 +192,6 @@ func (r *Restart) OnStanding(from wire.Key, standing *wire.Standing) {
 	highest, err := r.Voter.Hear(standing)
 	if err != nil {
 		return
-	}
-	if r.Cohort.Rules <= lineage.LiveRules && r.Seat < 0 && r.Cohort.Seat(r.Self) >= 0 && r.Cohort.Seat(from) < 0 {
-		r.fetcher.Ask(from) // a standby of version 0.4 shows no certificate after a start
 	}
 	if highest.Record() != nil {
 		r.fetcher.Absorb(from, highest)

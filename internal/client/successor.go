@@ -111,7 +111,7 @@ func (c *Client) onSwap(from wire.Key, m *wire.CheckpointSwap) {
 func (c *Client) polled(from wire.Key, m *wire.CheckpointSwap, whole bool) {
 	c.keys.advance(c.trust.Revoked)
 	for _, p := range slices.Clone(c.polls) {
-		if whole && p.isAnsweredBy(m) {
+		if whole && slices.Contains(m.Have, wire.Echo(p.number)) {
 			p.heard[from] = true
 		}
 		if c.keys.sealing != c.keys.newest && !p.heardEnough() {
@@ -127,13 +127,6 @@ func (c *Client) polled(from wire.Key, m *wire.CheckpointSwap, whole bool) {
 			}
 		}
 	}
-}
-
-// isAnsweredBy takes any answer in an arc that may still have voters of version 0.4.
-func (p *checkpointPoll) isAnsweredBy(m *wire.CheckpointSwap) bool {
-	const lastUnnumberedRules = 6
-	cohort := p.client.courier.Directory().At(p.at)
-	return slices.Contains(m.Have, wire.Echo(p.number)) || cohort != nil && cohort.Rules <= lastUnnumberedRules
 }
 
 // heardEnough wants more than f voters, since a liar can hide a checkpoint, or half of those that a client can reach.

@@ -44,10 +44,10 @@ func (r *run) othersMayHaveInherited(refusal *courier.Delivery) bool {
 	})
 }
 
-// inheritsNothing reports whether a lineage shows the live rules from the ring's founding, or for longer than a resend may take.
+// inheritsNothing reports whether a lineage shows rules that leave no doubt from the ring's founding, or for longer than a resend may take.
 func inheritsNothing(p *lineage.Proved, now wire.Time) bool {
 	shows := func(c wire.Cohort) bool {
-		return !(&lineage.Cohort{Cohort: c}).Closing() && (c.Epoch == 0 && c.Generation == 0 || now > txn.DoubtEnds(c.Start.Time))
+		return c.Rules >= txn.UndoubtedRules && (c.Epoch == 0 && c.Generation == 0 || now > txn.DoubtEnds(c.Start.Time))
 	}
 	return p != nil && (shows(p.Cohort.Cohort) || slices.ContainsFunc(p.Links, func(l wire.Link) bool { return shows(l.Cohort) }))
 }

@@ -37,10 +37,9 @@ func (s *search) ahead() int64 {
 
 // datedBy is the positions whose arcs must be known before an attempt is signed. A member's first leaves out a last arc that it
 // has never heard from, and finds that while the others vote. It needs their yeses too, so their memory of its id is enough.
-// An invented id is kept only if that arc's rules can keep it too.
 func (r *run) datedBy() []ring.Position {
 	last, ordered := txn.LastPosition(&r.txn)
-	if !ordered || r.attempts > 0 || len(r.positions) == 1 || r.call.Invented || !r.call.NewID && r.call.Date == nil || r.clock.readingAt(r.post, last) != nil {
+	if !ordered || r.attempts > 0 || len(r.positions) == 1 || !r.call.NewID && r.call.Date == nil || r.clock.readingAt(r.post, last) != nil {
 		return r.positions
 	}
 	return slices.DeleteFunc(slices.Clone(r.positions), func(p ring.Position) bool { return p == last })

@@ -215,21 +215,3 @@ func (r *simulated) publish(revived ...*lineage.Cohort) {
 		}
 	}
 }
-
-// It could check no handoff under the live rules.
-func TestAnOldClientIsShownTheAnchorWithNoLineage(t *testing.T) {
-	forEachClosingRing(t, func(t *testing.T, _ release, s *stored) {
-		r := s.open(t, time.Minute)
-		r.startAllBut()
-		r.expectWhole(closeTime)
-		shown := 0
-		for _, n := range r.nodes {
-			if proof := n.LocateAnchor(&wire.Locate{}).Lineage; proof != nil {
-				require.Equal(t, n.Trust.AnchorAt(0).Cohort, proof.Cohort.Hash())
-				require.Empty(t, proof.Links)
-				shown++
-			}
-		}
-		require.GreaterOrEqual(t, shown, 4)
-	})
-}

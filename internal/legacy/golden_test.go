@@ -39,3 +39,29 @@ func TestBlocksComeOutAsTheyDidInEachRelease(t *testing.T) {
 		}
 	}
 }
+
+// Each digest is what a workload came to in the tree of version 0.5. It runs under rules 6 alone, under rules 7 alone,
+// and under rules 4, 5, 6 and 7 in turn. Version 0.4 gave the same for rules 6. Never take a new digest instead.
+var goldenFrom6 = map[string][3]string{
+	"few keys":     {"3b267f42058771aebbf50d3c", "0cb15a8608e88b914ca3aca0", "326054bc7c5d89a866116a1e"},
+	"small quotas": {"0e0b21313388c5a97be69408", "a82e60bf7ca1af71fc3053a8", "235e2ec06af01de8c2c425f9"},
+	"large values": {"87a4568ba404b14f1617dc6d", "afe462cb2d664c47daed4b78", "82870f70cf166785537ea379"},
+}
+
+func TestBlocksOfRules6And7ComeOutAsTheyDid(t *testing.T) {
+	for name, digests := range goldenFrom6 {
+		for i, history := range [][]uint32{{6}, {7}, {4, 5, 6, 7}} {
+			t.Run(fmt.Sprint(name, " under rules ", history), func(t *testing.T) {
+				t.Parallel()
+				m := golden[name].mix
+				m.steps = m.steps * 2 / len(history)
+				w := newWorkload(history[0], m)
+				for _, rules := range history {
+					w.upgrade(rules)
+					w.run()
+				}
+				require.Equal(t, digests[i], w.digest())
+			})
+		}
+	}
+}

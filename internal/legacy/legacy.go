@@ -1,71 +1,71 @@
-// Package legacy runs the blocks that versions 0.1, 0.2 and 0.3 stored, under rules 3, 4 and 5.
+// Package legacy runs the blocks that earlier releases stored, under rules 3 to 7.
 //
 // Some voters may have applied such a block while others have only stored it, and a client may hold its
-// receipt. So it must come out exactly as it did, faults included. The package is a frozen copy of the part
-// of txn that runs a block. It shares no code with txn, so that no change to the live rules can reach it.
+// receipt. So it must come out exactly as it did, faults included. Packages v5 and v7 are frozen copies of
+// the part of txn that ran a block. They share no code with txn, so that no change to the live rules can reach them.
 //
-// Never mend or speed up anything here. Only blocklog calls it, and it takes no requests.
+// Never mend or speed up anything in them. Only blocklog calls this package, and it takes no requests.
 package legacy
 
 import (
+	"bytes"
 	"errors"
-	"time"
+	"slices"
 
-	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/kv"
+	v5 "github.com/lanternfield/ringcohort/internal/legacy/v5"
+	v7 "github.com/lanternfield/ringcohort/internal/legacy/v7"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Limits on what users send and store.
-const (
-	// sealBytes is what sealing may add to a value or a key's name.
-	sealBytes = 64
-	maxKeys   = 128
-	// maxOps bounds a transaction's ops, and also its checks.
-	maxOps = 512
-	// maxTxnBytes bounds the values that a transaction writes, and those that one arc returns
-	// to it, before sealing.
-	maxTxnBytes   = 4 << 20
-	maxGroupBytes = 256 << 20
-	defaultPage   = 100
-	maxPage       = 1000
+type (
+	// Context is where and when a block runs.
+	Context = v7.Context
+	// Effect is what a block came to.
+	Effect = v7.Effect
 )
 
-const (
-	// memory is how long a request id's outcome is kept, at least.
-	memory = time.Hour
-	// maxLife is how far ahead of a block's time an attempt's deadline may be.
-	maxLife = time.Minute
-	// maxLead is how long after a request is made its attempts may be dated, by the ring's time.
-	maxLead = memory / 2
-	// maxSkew is how far apart the times may be that voters with true clocks accept for one block.
-	maxSkew = 6 * time.Minute
-)
-
-// Context is where and when a block runs. Time never goes back before Settled, and Height never repeats.
-type Context struct {
-	Arc    ring.Arc
-	Rules  uint32
-	Height uint64
-	Time   wire.Time
-	// Began is the time at which the epoch began.
-	Began wire.Time
-	Tally wire.Tally
-	// Full makes writes that would grow the arc fail.
-	Full bool
-}
+// ErrNewerEntry means that a block has an entry which its rules' releases could not have read.
+var ErrNewerEntry = errors.New("an entry has a field that the cohort's rules lack")
 
 // Runs reports whether blocks of some rules are this package's to run.
-func Runs(rules uint32) bool { return rules <= 5 }
+func Runs(rules uint32) bool { return rules <= 7 }
 
-func (c *Context) rules3() bool { return c.Rules < 4 }
-
-func (c *Context) rules5() bool { return c.Rules >= 5 }
-
-// Effect is what a block came to: one Result for each ticket, in order, and the new Tally.
-type Effect struct {
-	Results []wire.Result
-	Tally   wire.Tally
+// Execute runs a block that is certified.
+func Execute(layer *kv.Layer, at Context, entries []wire.Entry) Effect {
+	if at.Rules <= 5 {
+		return Effect(v5.Execute(layer, earlier(at), entries))
+	}
+	return v7.Execute(layer, at, entries)
 }
 
-// ErrTooMuchWork means that a block goes on after it should have ended.
-var ErrTooMuchWork = errors.New("it reads or writes too much")
+// Check is Execute for a block that no honest voter may have signed. After an error the layer is of no use.
+func Check(layer *kv.Layer, at Context, entries []wire.Entry) (Effect, error) {
+	if slices.ContainsFunc(entries, isNewer) {
+		return Effect{}, ErrNewerEntry
+	}
+	if at.Rules <= 5 {
+		effect, err := v5.Check(layer, earlier(at), entries)
+		return Effect(effect), err
+	}
+	return v7.Check(layer, at, entries)
+}
+
+// isNewer clears the fields that these rules had, so that it finds any which is added later.
+func isNewer(e wire.Entry) bool {
+	e.Step, e.Evidence = 0, nil
+	e.Signed.Grant, e.Signed.Bodies, e.Signed.Signature, e.Signed.Txns = wire.Grant{}, nil, wire.Signature{}, nil
+	return !bytes.Equal(wire.Bytes(&e), wire.Bytes(new(wire.Entry)))
+}
+
+// Settled is the least time that the next block may have.
+func Settled(state kv.Reader, at Context) wire.Time {
+	if at.Rules <= 5 {
+		return v5.Settled(state, earlier(at))
+	}
+	return v7.Settled(state, at)
+}
+
+func earlier(at Context) v5.Context {
+	return v5.Context{Arc: at.Arc, Rules: at.Rules, Height: at.Height, Time: at.Time, Began: at.Began, Tally: at.Tally, Full: at.Full}
+}

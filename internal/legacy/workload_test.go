@@ -65,6 +65,7 @@ func (w *workload) block(at *Context, entries ...wire.Entry) (evidence []wire.Re
 	if w.onceIn(20) {
 		at.Full = w.onceIn(6)
 	}
+	w.setClocks(at)
 	_, err := Check(kv.NewLayer(w.state), *at, entries)
 	layer := kv.NewLayer(w.state)
 	effect := Execute(layer, *at, entries)
@@ -243,6 +244,9 @@ func (w *workload) txn() wire.Txn {
 	if op := &t.Ops[0]; len(op.Value) > 0 && w.rules > 3 && w.onceIn(3) {
 		op.Amount, op.Value = w.Int64N(3), w.sealed(9)
 	}
+	if w.rules >= 6 {
+		w.modernise(&t)
+	}
 	return t
 }
 
@@ -254,6 +258,9 @@ func (w *workload) request() *request {
 		t.Born = t.Born.Add(oneOf(w, 0, 3*time.Hour))
 		t.Deadline = w.now.Add(oneOf(w, -2*time.Hour, -time.Second, time.Minute, 2*time.Minute))
 	}
+	if w.rules >= 6 && t.ID[15]%4 == 0 {
+		t.Born += wire.LastingID
+	}
 	return &request{signed: w.sign(t)}
 }
 
@@ -262,6 +269,9 @@ func (w *workload) sign(t wire.Txn) wire.Signed {
 	grant.Card.WholeRing = t.App[0] == 2 && w.rules > 3
 	if w.onceIn(8) {
 		grant.Device = &wire.Device{Groups: []wire.ID{t.Ops[0].Name.Group}}
+	}
+	if w.rules >= 6 {
+		w.moderniseGrant(&grant, &t)
 	}
 	return wire.Signed{Grant: grant, Bodies: wire.Hashes{t.Hash()}, Txns: []wire.Txn{t}}
 }
@@ -349,6 +359,7 @@ func (w *workload) chores(at *Context) {
 			named.Ops = append(named.Ops, wire.Op{Kind: wire.OpForget, Label: key})
 		}
 	})
+	w.nameExpiries(&named)
 	w.clocked(at, unsigned(wire.StepForget, named, horizons...), unsigned(oneOf(w, wire.StepForget, wire.StepCensus), wire.Txn{}))
 }
 

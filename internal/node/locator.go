@@ -156,17 +156,6 @@ func (lc *locator) hintsFor(members []wire.Member) (hints []wire.Hint) {
 	return hints
 }
 
-// LocateAnchor gives a client that is too old the cohort which the stewards named, so that its voters can refuse it in words.
-func (n *Node) LocateAnchor(m *wire.Locate) *wire.Located {
-	located := n.locator.locate(m.Position, m.Serial, wire.Hash{})
-	if proof := located.Lineage; proof != nil && len(proof.Links) > 0 {
-		proof.Cohort, proof.Links = proof.Links[0].Cohort, nil
-		located.Hints = append(n.locator.hintsFor(proof.Cohort.Voters), located.Hints...)
-	}
-	located.Holds, located.Term = false, 0
-	return located
-}
-
 // nextHops aims at the position, and also at its arc's centre, where the cohort is when the
 // arc is wider than the peers that hold it.
 func (lc *locator) nextHops(p ring.Position) []wire.Hint {

@@ -32,6 +32,8 @@ type testPeer struct {
 	machine *sim.Host
 	key     identity.Signer
 	contact *wire.Contact
+	// forgotten means that nobody has its contact, as after the others have restarted without it.
+	forgotten bool
 	// switched is when the peer last started or stopped.
 	switched time.Duration
 	// copies says when each arc that it learns will have been copied.
@@ -109,6 +111,9 @@ func (p *testPeer) Peer(id wire.Key) (overlay.Peer, bool) {
 	other := p.ring.byID[id]
 	if other == nil {
 		return overlay.Peer{}, false
+	}
+	if other.forgotten {
+		return overlay.Peer{Member: other.Member}, true
 	}
 	c := other.contact
 	return overlay.Peer{Member: other.Member, Reach: c.Reach, Leaving: c.Leaving, Rules: c.Rules, Live: !other.seemsDown(), Contact: c}, true

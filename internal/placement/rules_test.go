@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternfield/ringcohort/internal/lab/openbug"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/lanternfield/ringcohort/internal/lineage"
@@ -71,4 +73,27 @@ func TestAStandbyThatLacksTheNewRulesLosesItsPlaceBeforeTheyRise(t *testing.T) {
 			require.Equal(t, before.Voters, r.arcs[0].Voters)
 		})
 	}
+}
+
+// Both standbys die just before the upgrade, which in so small a ring is much of it.
+func TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead(t *testing.T) {
+	if openbug.Fails(t, "FO3") {
+		return
+	}
+	r := newRingWith(t, wire.Settings{Voters: 4, Standbys: 2, ArcPeers: 64}, 1, 6, 0)
+	r.Run(time.Minute)
+	before := r.arcs[0].Cohort.Cohort
+	for _, m := range before.Standbys {
+		r.kill(r.byID[m.ID])
+		r.byID[m.ID].forgotten = true
+	}
+	r.loss = 2.0 / 6
+	for _, m := range before.Voters {
+		p := r.byID[m.ID]
+		contact := *p.contact
+		contact.Rules = lineage.Rules + 1
+		p.contact = p.sign(contact)
+		r.Run(5 * time.Second)
+	}
+	require.True(t, r.RunUntil(2*time.Minute, func() bool { return r.arcs[0].Rules > lineage.Rules }))
 }

@@ -41,13 +41,7 @@ const (
 	hourMillis = wire.Time(time.Hour / time.Millisecond)
 )
 
-// putBack is 0 under rules 6, whose voters may be of version 0.4.
-func (r *Replica) putBack() time.Duration {
-	if lead := r.slew.read(r.Host); r.cohort.Rules >= 7 {
-		return lead
-	}
-	return 0
-}
+func (r *Replica) putBack() time.Duration { return r.slew.read(r.Host) }
 
 // pace is where the arc's time would stand at the host's start, had it always run as fast as the host's monotonic clock.
 type pace struct{ origin, last wire.Time }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternfield/ringcohort/internal/host"
-	"github.com/lanternfield/ringcohort/internal/link"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -19,8 +18,6 @@ import (
 
 // maxMismatches bounds the ends of other releases that a loop remembers.
 const maxMismatches = 64
-
-const tooOldWords = "release of Ringcohort is too old for the ring: install a newer one"
 
 var errOtherRelease = errors.New("it does not speak " + mainProtocol)
 
@@ -55,15 +52,6 @@ func (l *Loop) checkRelease(k *connection) error {
 	address, _, _ := net.SplitHostPort(k.raw.RemoteAddr().String())
 	l.noteMismatch(end, who+" at "+address, versionOf(protocol) > versionOf(mainProtocol))
 	return errOtherRelease
-}
-
-// offerTo gives the protocols to name to a peer. One before protocol 3 logs the names that it refuses, and no other
-// remote text, so it is offered a sentence too.
-func (l *Loop) offerTo(peer host.Addr, protocol string) []string {
-	if met, ok := l.mismatches.Peek(keyOf(peer, link.MainLane).Addr); ok && !met.newer {
-		return []string{protocol, "this peer's " + tooOldWords}
-	}
-	return []string{protocol}
 }
 
 func (l *Loop) noteMismatch(end host.Addr, who string, newer bool) {

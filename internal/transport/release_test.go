@@ -39,7 +39,8 @@ func callAs(t *testing.T, config *tls.Config, to *end) {
 }
 
 var remedies = map[string]string{
-	"ringcohort/1": "its owner must upgrade it", "ringcohort/2": "its owner must upgrade it", "ringcohort/4": "install the newer one here",
+	"ringcohort/1": "its owner must upgrade it", "ringcohort/2": "its owner must upgrade it",
+	"ringcohort/3": "its owner must upgrade it", "ringcohort/5": "install the newer one here",
 }
 
 func TestACallerOfAnotherReleaseIsNamedAndNotHeard(t *testing.T) {
@@ -75,27 +76,4 @@ func TestAPeerOfAnotherReleaseIsNamedAndSentNothing(t *testing.T) {
 		require.Eventually(t, func() bool { return caller.Excuse() != "" }, patience, time.Millisecond)
 		require.Contains(t, caller.Excuse(), remedy)
 	}
-}
-
-func TestAnOldPeersErrorSaysThatItIsTooOld(t *testing.T) {
-	w := newWorld(t)
-	called, caller := w.peerConfig(), w.peer()
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", otherRelease(t, called, "ringcohort/2"))
-	require.NoError(t, err)
-	defer listener.Close()
-	call := func() error {
-		refused := make(chan error, 1)
-		go func() {
-			_, err := caller.open(t.Context(), host.Addr{ID: called.Grant.Holder(), Dial: listener.Addr().String()}, mainProtocol)
-			refused <- err
-		}()
-		conn, err := listener.Accept()
-		require.NoError(t, err)
-		defer conn.Close()
-		_, logged := io.ReadAll(conn)
-		require.Error(t, <-refused)
-		return logged
-	}
-	require.NotContains(t, call().Error(), "too old", "a peer that is not known to be old is sent no more than before")
-	require.ErrorContains(t, call(), "this peer's release of Ringcohort is too old for the ring")
 }

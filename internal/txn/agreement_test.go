@@ -21,7 +21,11 @@ import (
 var trafficSeeds = flag.Uint64("traffic-seeds", 6, "how many seeds the tests of random traffic try")
 
 func underLiveRules(t *testing.T, test func(t *testing.T, rules uint32)) {
-	for rules := uint32(lineage.LiveRules); rules <= lineage.Rules; rules++ {
+	underRulesFrom(t, lineage.LiveRules, test)
+}
+
+func underRulesFrom(t *testing.T, first uint32, test func(t *testing.T, rules uint32)) {
+	for rules := first; rules <= lineage.Rules; rules++ {
 		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { test(t, rules) })
 	}
 }
@@ -58,11 +62,7 @@ func (a testArc) requireTrueTally() {
 func TestCoordinatorsAndVotersAgreeOnRandomTraffic(t *testing.T) {
 	underLiveRules(t, func(t *testing.T, rules uint32) {
 		forEachSeed(t, func(t *testing.T, seed uint64) {
-			odd := []wire.ID{{}, {1}, {2}}
-			if rules > 6 {
-				odd = append(odd, reservedGroup(0), reservedGroup(1))
-			}
-			w := newTraffic(t, seed, rules, fillAll, odd...)
+			w := newTraffic(t, seed, rules, fillAll, wire.ID{}, wire.ID{1}, wire.ID{2}, reservedGroup(0), reservedGroup(1))
 			w.run(600)
 			for _, a := range w.arcs {
 				a.requireTrueTally()
@@ -110,7 +110,7 @@ func TestTwoFailuresInEitherOrderLeaveCoordinatorAndVotersTheSame(t *testing.T) 
 			resolutions = append(resolutions, txn.Unsigned(wire.StepResolve, request, txn.Evidence(&failures[n][n]), txn.Evidence(&failures[1-n][n])))
 		}
 		require.Len(t, fillAll(here, resolutions), 2)
-		for i := 0; rules > 6 && i < len(resolutions); i++ {
+		for i := 0; i < len(resolutions); i++ {
 			here.expect(wire.VerdictCheckFailed, resend(resolutions[i].Signed.Txns[0]))
 		}
 	})

@@ -148,9 +148,7 @@ func (b *block) boundTombstones(log *changeLog, spare int) int {
 	stored := b.layer.Get(key)
 	before := tombstoneBytes(b.Arc, stored)
 	number, bytes := log.Tombstones-maxTombstones, min(before+log.grown-appTombstoneBytes, log.Bytes-log.Entries*tombstoneBytesPerKey)
-	if b.Full && b.rules6() {
-		bytes = log.Bytes
-	} else if b.Full {
+	if b.Full {
 		bytes = log.Bytes - log.Entries*fullTombstoneBytesPerKey
 	}
 	var oldest []kv.Change

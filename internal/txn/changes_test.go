@@ -266,7 +266,7 @@ func TestALastPageOfLargeValuesStillWaitsForAnOverdueKey(t *testing.T) {
 }
 
 func TestALastPageWaitsForAnOverdueKeyAmongAnyNumberOfTTLs(t *testing.T) {
-	underLiveRules(t, func(t *testing.T, storedUnder uint32) {
+	underRulesFrom(t, 6, func(t *testing.T, storedUnder uint32) {
 		a, group := newArc(t, ring.Arc{}), wire.ID{1}
 		a.Rules = storedUnder
 		a.fillGroup(group, 1, txn.RunSteps+100, func(name wire.Name) wire.Op { return lasting(time.Hour, put(name, "v")) })

@@ -22,7 +22,7 @@ const (
 )
 
 // closedReads is a working copy of the spans of those deadlines. Each leap that comes after time has gone
-// back gets its own, since one span for two closes all the dates between. Rules 6 use only the first two.
+// back gets its own, since one span for two closes all the dates between.
 type closedReads [4]closedSpan
 
 // closedSpan is stored as a wire.Memo from Deadline to Floor, in each half of the arc, as the timeline is.
@@ -89,9 +89,6 @@ func (b *block) closeRead(key []byte, m *wire.Memo) bool {
 // begins with the leap, so that it leaves out the dates that time is likeliest to go back to.
 func (b *block) spanFor(deadline wire.Time) (best *closedSpan, from wire.Time) {
 	c, leapt := b.closed[:], b.upkeep.Leapt
-	if b.rules6() {
-		c = c[:2]
-	}
 	for n := range c {
 		if span := &c[n]; span.to != 0 && from < span.from && span.from <= deadline {
 			best, from = span, span.from
@@ -102,9 +99,6 @@ func (b *block) spanFor(deadline wire.Time) (best *closedSpan, from wire.Time) {
 	}
 	if n := slices.IndexFunc(c, func(span closedSpan) bool { return span.to == 0 }); n >= 0 {
 		return &c[n], leapt
-	}
-	if b.rules6() {
-		return nil, 0
 	}
 	return b.closed.joinFurthest(), leapt
 }

@@ -15,7 +15,7 @@ func dueBy(group []byte, now wire.Time) kv.Range {
 
 // setDue stores a key's place in the list, or deletes it if value is nil. Either may have been done already.
 func (b *block) setDue(head []byte, expires wire.Time, value []byte) {
-	if c := (cell{name: nameOf(head)}); expires != 0 && c.isLogged() && !b.rules6() {
+	if c := (cell{name: nameOf(head)}); expires != 0 && c.isLogged() {
 		key := dueKey(head, expires)
 		b.set(key, storedBytes(key, b.layer.Get(key)), value)
 	}
@@ -23,7 +23,7 @@ func (b *block) setDue(head []byte, expires wire.Time, value []byte) {
 
 // lacksDue reports whether expiries that earlier rules stored may have yet to be listed.
 func (c *Context) lacksDue(state kv.Reader) bool {
-	return !c.rules6() && string(state.Get(dueBuildKey(c.Arc))) < string(spaceExpiry.in(c.Arc).End)
+	return string(state.Get(dueBuildKey(c.Arc))) < string(spaceExpiry.in(c.Arc).End)
 }
 
 // advanceDue lists one more slice of the expiries that earlier rules stored, unless that is over.
@@ -52,7 +52,7 @@ func (b *block) advanceDue() {
 
 // bequeathDue spares the upper half of a split from listing again, unless that would take it only one block.
 func (b *block) bequeathDue() {
-	if b.rules6() || b.Tally.Bytes < maxSweepSteps*keyOverhead {
+	if b.Tally.Bytes < maxSweepSteps*keyOverhead {
 		return
 	}
 	if upper := dueBuildKey(b.Arc.Halves()[1]); b.layer.Get(upper) == nil {

@@ -120,7 +120,7 @@ func (c *cell) setExpiry(op *wire.Op, created bool, expires wire.Time) {
 // takesForAbsent reports whether an op with wire.EmptyIsAbsent has met an empty list.
 func (p *part) takesForAbsent(c *cell, op *wire.Op) bool {
 	return op.Limit == wire.EmptyIsAbsent && (op.Kind == wire.OpAppend || op.Kind == wire.OpExpire) &&
-		c.head.Kind == wire.KindList && c.head.Number == 0 && !p.rules6()
+		c.head.Kind == wire.KindList && c.head.Number == 0
 }
 
 // longAgo is an expiry that is overdue by any voter's clock.
@@ -141,7 +141,7 @@ func (b *block) expiryBy(op *wire.Op) wire.Time {
 // comesAgain reports whether a date that the arc has passed is a new one, given since the clocks went back.
 // Otherwise no fast reading is more than MaxEarly behind an earlier slow one.
 func (b *block) comesAgain(op *wire.Op) bool {
-	return b.timeline.Lapsed > b.Clocks.Fast.Add(MaxEarly) && op.Awaits != wire.RestoredDate && !b.rules6()
+	return b.timeline.Lapsed > b.Clocks.Fast.Add(MaxEarly) && op.Awaits != wire.RestoredDate
 }
 
 // lapsedUpTo forgets a date that only a leap of the clocks had reached.
@@ -193,9 +193,7 @@ func (b *block) lapse(c *cell) {
 		p.apply()
 	} else {
 		own.head.Expires, own.dirty = b.Clocks.Fast+own.head.TTL, true
-		if !b.rules6() {
-			own.head.Version = b.nextStamp() - 1 // nothing in this block has written the key, so that is new to it
-		}
+		own.head.Version = b.nextStamp() - 1 // nothing in this block has written the key, so that is new to it
 		p.saveCells()
 	}
 	p.passPins()

@@ -36,13 +36,13 @@ func (p *part) usageNote() string {
 	if p.lasting() != 0 {
 		note += ". A request id that the app made up takes room in each arc that the request names, and a drawn one does not"
 	}
-	if _, passing := p.freeRoom(); p.needs > passing && !p.rules6() {
+	if _, passing := p.freeRoom(); p.needs > passing {
 		note += fmt.Sprintf("%s%d free", needNoteBegins, p.needs-passing)
 	}
 	return note
 }
 
-// StatedNeed is the free room that a refusal asks for, as AskRoom counts it, or 0. Rules 6 state none, and an arc may lie.
+// StatedNeed is the free room that a refusal asks for, as AskRoom counts it, or 0. An arc may lie.
 func StatedNeed(refusal *wire.Result) int64 {
 	_, note, _ := strings.Cut(refusal.Detail, needNoteBegins)
 	number, _, _ := strings.Cut(note, " ")

@@ -7,13 +7,15 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Earlier rules could leave a request's failure in only one of its arcs, or different ones in two. A resend that
+// Rules before 6 could leave a request's failure in only one of its arcs, or different ones in two. A resend that
 // is refused afresh in one arc may thus have been told otherwise before. So, for as long as such a resend may come,
 // an upgraded arc says that its refusals are in doubt. The sender then resolves the attempt in every arc, and
 // each says which failure it has inherited. None of those is ever replaced.
 
 const (
-	// ownFailure is the Stamp of a failure that the live rules stored.
+	// UndoubtedRules are the first that leave no such doubt.
+	UndoubtedRules = 6
+	// ownFailure is the Stamp of a failure that those or later rules stored.
 	ownFailure = 1
 	// neverUpgraded is the wire.Timeline's Upgraded of an arc that inherited nothing.
 	neverUpgraded = 1
@@ -55,7 +57,7 @@ func (p *part) tellInherited() {
 
 // tellOwnFailure answers the resolution of an attempt that another arc has refused without remembering the request.
 func (p *part) tellOwnFailure() {
-	if p.entry.Step != wire.StepResolve || p.heard.failed.verdict != 0 || p.rules6() {
+	if p.entry.Step != wire.StepResolve || p.heard.failed.verdict != 0 {
 		return
 	}
 	if i := slices.IndexFunc(p.memos, func(m memo) bool { return isOutcome(m.Verdict) }); i >= 0 && p.sameRequest(&p.memos[i]) {

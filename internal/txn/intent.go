@@ -50,7 +50,7 @@ func (p *part) placeIntent(mayCommit bool) (charged int64) {
 	if mayCommit {
 		p.reserveRoom(+1)
 	}
-	if p.rules6() || !p.txn.Acting.ByMember() {
+	if !p.txn.Acting.ByMember() {
 		return 0
 	}
 	return charged

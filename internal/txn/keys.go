@@ -100,7 +100,7 @@ func intentKey(p ring.Position, deadline wire.Time, body wire.Hash) []byte {
 // groupSizeKey takes any stored key of the group. One whose id looks like the end of a spendingKey gets a byte more.
 func (c *Context) groupSizeKey(near []byte) []byte {
 	key := spaceGroup.inGroup(near)
-	if hasRecordMark(idOf(near, 1)) && !c.rules6() {
+	if hasRecordMark(idOf(near, 1)) {
 		return append(key, 1)
 	}
 	return key

@@ -159,9 +159,7 @@ func (b *block) countLoan(key []byte, before, after *wire.Head) {
 	b.addToLoanCount(b.lentKey(idOf(key, 0)), lentBy(after)-lentBy(before))
 	b.addToLoanCount(b.owedKey(key), owedBy(after)-owedBy(before))
 	b.addToLoanCount(b.debtorKey(key), max(after.Number, 0)-max(before.Number, 0))
-	if !b.rules6() { // which listed no debts, so this goes by what is stored
-		b.addToLoanCount(b.debtKey(key), max(-after.Number, 0)-b.loanCount(b.debtKey(key)))
-	}
+	b.addToLoanCount(b.debtKey(key), max(-after.Number, 0)-b.loanCount(b.debtKey(key))) // by what is stored, since rules 6 listed no debts
 }
 
 // allowance is how much the app may store in the arc, or 0 for no bound.
@@ -194,9 +192,6 @@ func (p *part) margin() (parts, bytes int64) {
 		return 0, 0
 	}
 	parts = WholeQuota >> p.Arc.Depth / keptShare // all of a backup's groups may fall in one arc
-	if p.rules6() {
-		parts = WholeQuota >> p.Arc.Depth / marginShare
-	}
 	return parts, p.ownShare()/marginShare + marginBytes
 }
 
@@ -264,7 +259,7 @@ func (p *part) someCounts(prefix []byte, most int, visit func(key []byte, parts 
 	}
 }
 
-// DebtOf is one loan that the arc which has answered AskRoom still owes, with 0 parts if it names none. Rules 6 never do.
+// DebtOf is one loan that the arc which has answered AskRoom still owes, with 0 parts if it names none.
 func DebtOf(room *wire.OpResult) (borrower, lender wire.ID, parts int64) {
 	if len(room.Items) != 1 || len(room.Items[0].Value) != 2*idBytes {
 		return borrower, lender, 0

@@ -25,7 +25,7 @@ var budgetUsed = failure{wire.VerdictFull, "the member has used its budget in th
 type spending struct {
 	wire.Spent
 	usageRecord
-	// granted is whether the member has a grant here. Without one only Stored is counted, and under rules 6 nothing.
+	// granted is whether the member has a grant here. Without one only Stored is counted.
 	granted bool
 }
 
@@ -37,7 +37,7 @@ func (b *block) spendingOf(near []byte, member wire.ShortID) *spending {
 	}
 	value := b.layer.Layer.Get(key)
 	s := &spending{usageRecord: usageRecord{key: key, stored: storedBytes(key, value)}}
-	if s.granted = value != nil && (b.rules6() || !isCount(value)); s.granted { // rules 6 could leave a group's size here
+	if s.granted = value != nil && !isCount(value); s.granted { // rules 6 could leave a group's size here
 		decode(value, &s.Spent)
 	}
 	s.granted = s.granted && s.Window != noGrantWindow
@@ -68,7 +68,7 @@ func (b *block) saveSpendings() {
 	for _, s := range b.spendings {
 		if s.Stored, s.Borrowing = max(s.Stored, 0), max(s.Borrowing, 0); s.granted {
 			b.set(s.key, s.stored, b.encode(&s.Spent))
-		} else if s.Stored > 0 && !b.rules6() {
+		} else if s.Stored > 0 {
 			b.set(s.key, s.stored, b.encode(&wire.Spent{Stored: s.Stored, Window: noGrantWindow}))
 		} else if s.stored > 0 {
 			b.set(s.key, s.stored, nil)
@@ -138,9 +138,6 @@ func (b *block) chargeMembers(c *cell) {
 	if kind, member := RecordOf(c.name); kind == RecordGrant && c.head.Kind != c.before.Kind && !isLoanKey(c.key) {
 		s := b.spend(c.key, member)
 		s.granted, s.Spent = c.head.Kind != wire.KindAbsent, wire.Spent{Stored: s.Stored, Window: s.Window}
-		if b.rules6() {
-			s.Stored = 0
-		}
 	}
 }
 
@@ -164,7 +161,7 @@ func (p *part) withinBudget(overhead int, overdraft int64) bool {
 				growth += c.growth()
 			}
 		}
-		if own := p.ownGrowth(grant.group); own > 0 && !p.rules6() {
+		if own := p.ownGrowth(grant.group); own > 0 {
 			growth = max(growth, own)
 		}
 		s, more := p.spendingOf(grantKey(p.txn.App, grant.group, 0), p.txn.Acting.Member), growth+int64(overhead)

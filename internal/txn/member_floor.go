@@ -18,7 +18,7 @@ func (p *part) sharedMark(at ring.Position, member wire.ShortID) *memo {
 
 // barWithOthers reports whether the attempt has a shared mark to use.
 func (p *part) barWithOthers() bool {
-	if p.rules6() || !p.signedByGrantee() {
+	if !p.signedByGrantee() {
 		return false
 	}
 	granted := p.standings()[slices.IndexFunc(p.standings(), standing.hasRight)]
@@ -28,7 +28,7 @@ func (p *part) barWithOthers() bool {
 
 // sharedFloor is the latest deadline that the member's shared marks bar at the attempt's positions.
 func (p *part) sharedFloor() (floor wire.Time) {
-	for i := 0; p.txn.Acting.ByMember() && !p.rules6() && !p.traceless() && i < len(p.memos); i++ {
+	for i := 0; p.txn.Acting.ByMember() && !p.traceless() && i < len(p.memos); i++ {
 		floor = max(floor, p.sharedMark(p.memos[i].at, p.txn.Acting.Member).Floor)
 	}
 	return floor
@@ -47,7 +47,7 @@ func (p *part) whyBarred() failure {
 // the arc keeps the latest deadline of all such writes, and each new grant begins with that as its member's shared floor.
 
 func (p *part) noteUngranted() {
-	if !p.rules6() && !p.reads {
+	if !p.reads {
 		p.timeline.Ungranted = min(max(p.timeline.Ungranted, p.txn.Deadline), p.Time.Add(MaxLife))
 	}
 }

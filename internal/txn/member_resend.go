@@ -13,7 +13,7 @@ import (
 // tag is the Note of a member's first label, or 0.
 func (p *part) tag() uint64 {
 	i := FirstLabelled(p.txn.Ops)
-	if i < 0 || !p.txn.Acting.ByMember() || p.rules6() {
+	if i < 0 || !p.txn.Acting.ByMember() {
 		return 0
 	}
 	return uint64(NoteOf(p.txn.Ops[i].Label))
@@ -26,7 +26,7 @@ func FirstLabelled(ops []wire.Op) int {
 
 // echoes reports whether an op's result is to have its value: it is a new payment's entry in the payer's history.
 func (p *part) echoes(op *wire.Op) bool {
-	if op.Kind != wire.OpInsert || !isRecordOf(RecordHistory, op.Name) || p.rules6() {
+	if op.Kind != wire.OpInsert || !isRecordOf(RecordHistory, op.Name) {
 		return false
 	}
 	_, holder := AccountOf(op.Name.Group)

@@ -11,7 +11,7 @@ const restFactor = 20
 // onCredit reports whether the sender's holds are rationed.
 func (p *part) onCredit() bool {
 	device := p.entry.Signed.Grant.Device
-	return device != nil && device.ReadOnly && !p.rules6()
+	return device != nil && device.ReadOnly
 }
 
 // spendCredit reports whether there was enough for a hold. A negative one is given back.

@@ -41,7 +41,7 @@ func (p *part) roomForProbe() bool {
 
 // borrowsProbesRoom lets an app be refused whose requests took all its room before its quota fell. A member has its shared mark.
 func (p *part) borrowsProbesRoom() bool {
-	return !p.rules6() && p.entry.Step == wire.StepVote && !p.reads && !p.txn.Acting.ByMember() &&
+	return p.entry.Step == wire.StepVote && !p.reads && !p.txn.Acting.ByMember() &&
 		p.roomFor(0, memoBytes, refusalOverdraft+2*memoBytes).verdict != 0 && // marks alone never take it so far
 		p.usageOf(probeAccount(p.txn.App)).overhead.Bytes <= hearsayBytes/2
 }

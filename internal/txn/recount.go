@@ -31,7 +31,7 @@ func (b *block) advanceRecount() {
 	}
 	end := b.layer.work + CensusBytes
 	for _, s := range []space{spaceLoan, spaceGroup, spaceHead, spaceUsage, spaceMemo} {
-		if within := s.from(b.Arc, r.Cursor); !r.passed(within.End) && (s != spaceGroup || !b.rules6()) {
+		if within := s.from(b.Arc, r.Cursor); !r.passed(within.End) {
 			if r.Cursor = b.countApps(within, end); r.Cursor != nil {
 				break
 			}

@@ -78,7 +78,7 @@ func TestUsagesAreExactOrSaySoRightAfterASplit(t *testing.T) {
 		for i := range 100 {
 			whole.do(put(whole.NameIn(lower, i), strings.Repeat("v", size)))
 		}
-		usages, ok := txn.Usages(whole.Split()[0].State, lower, whole.Cohort.Rules)
+		usages, ok := txn.Usages(whole.Split()[0].State, lower)
 		require.Equal(t, exact, ok)
 		if ok {
 			require.Len(t, usages, 1)

@@ -18,9 +18,7 @@ func reservedGroup(member wire.ShortID) wire.ID {
 
 var collidingPut = put(wire.Name{Group: reservedGroup(1), Key: wire.ID{1}}, string(txn.Byline{Author: 1}.Append(nil)))
 
-func (a testArc) screen(sender *wire.Grant, entry wire.Entry) error {
-	return txn.Screen(&wire.Cohort{Arc: wire.Arc{Arc: a.Context.Arc}, Rules: a.Rules}, sender, &entry)
-}
+func (testArc) screen(sender *wire.Grant, entry wire.Entry) error { return txn.Screen(sender, &entry) }
 
 func TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther(t *testing.T) {
 	a := newArc(t, ring.Arc{})
@@ -30,7 +28,7 @@ func TestAGroupNamedLikeAMembersSpendingIsAGroupLikeAnyOther(t *testing.T) {
 	require.EqualValues(t, 2*96+txn.BylineBytes, a.read(wire.Op{Kind: wire.OpList, Name: collidingPut.Name, Amount: wire.WantUsage}).Number)
 }
 
-func TestAnIntentThatRules6CannotResolveIsLeftAloneUntilTheUpgrade(t *testing.T) {
+func TestAnIntentThatRules6CannotResolveEndsAfterTheUpgrade(t *testing.T) {
 	a, b, _, _ := twoArcs(t)
 	if !a.Context.Arc.Contains(collidingPut.Name.Position(a.Grant.Card.App)) {
 		a, b = b, a
@@ -38,12 +36,8 @@ func TestAnIntentThatRules6CannotResolveIsLeftAloneUntilTheUpgrade(t *testing.T)
 	a.Rules = 6
 	a.do(put(wire.Name{Group: reservedGroup(1), Key: wire.ID{2}}, "this leaves a size where the spending belongs"))
 	request := a.request(collidingPut, put(b.NameIn(b.Context.Arc, 0), "v"))
-	require.Error(t, a.screen(nil, a.Vote(request)))
 	a.expect(wire.VerdictYes, request)
 	resolution := txn.Unsigned(wire.StepResolve, request, txn.Evidence(new(b.expect(wire.VerdictYes, request))))
-	require.Error(t, a.screen(nil, resolution))
-	_, answered := a.View(resolution).Answer(a.query(get(collidingPut.Name)))
-	require.False(t, answered)
 
 	a.Upgrade()
 	require.NoError(t, a.screen(nil, resolution))
@@ -67,7 +61,7 @@ func TestJunkInAnyRecordIsOnlyItsArcsFault(t *testing.T) {
 			view.State = state
 			view.Answer(a.query(get(x)))
 		},
-		"usages":     func(state kv.Reader) { txn.Usages(state, arc, a.Cohort.Rules) },
+		"usages":     func(state kv.Reader) { txn.Usages(state, arc) },
 		"tombstones": func(state kv.Reader) { txn.HasOldTombstones(state, arc, a.Time) },
 		"a block":    func(state kv.Reader) { txn.Execute(kv.NewLayer(state), a.At(), []wire.Entry{resolution}) },
 	} {

@@ -40,7 +40,7 @@ func QuotaIn(card *wire.Card, arc ring.Arc) uint64 {
 // checkRoom checks what run did, and what a yes to it would store, against the limits on growth.
 // Pending intents may carry a group somewhat past its limit.
 func (p *part) checkRoom(results wire.OpResults, atOnce bool) failure {
-	if p.traceless() || p.onlyErases(results) && !p.rules6() {
+	if p.traceless() || p.onlyErases(results) {
 		return failure{}
 	}
 	var growth int64

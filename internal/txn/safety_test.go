@@ -114,7 +114,7 @@ func TestOtherValuesUnderOneIDAreAnotherRequest(t *testing.T) {
 
 // A file that lacks the first sending's secret takes a mismatch to mean that the write was not applied.
 func TestOtherFingerprintsAfterARekeyLeaveTheOutcomeOpen(t *testing.T) {
-	for _, rules := range []uint32{3, 4, 5, lineage.Rules} {
+	for _, rules := range []uint32{3, 4, 5, 6, 7, lineage.Rules} {
 		t.Run(fmt.Sprint("first sent under rules ", rules), func(t *testing.T) { resendAfterARekey(t, rules) })
 	}
 }

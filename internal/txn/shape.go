@@ -48,7 +48,7 @@ func (p *part) outline() uint64 {
 
 // secret is the Note of the request's values. A record has none.
 func (p *part) secret() uint64 {
-	i := slices.IndexFunc(p.txn.Ops, func(op wire.Op) bool { return len(op.Value) > 0 && (!IsRecord(op.Name) || p.rules6()) })
+	i := slices.IndexFunc(p.txn.Ops, func(op wire.Op) bool { return len(op.Value) > 0 && !IsRecord(op.Name) })
 	if i < 0 {
 		return 0
 	}

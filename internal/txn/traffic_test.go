@@ -12,8 +12,6 @@ import (
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
-// Version 0.4 ran this file to give the digests of rules 6, so what a seed draws here must never change.
-
 // traffic sends a few arcs the random steps of three apps and their members, in any order and with any true evidence.
 type traffic struct {
 	*rand.Rand

@@ -12,7 +12,7 @@ import (
 
 // fromEarlierRules gives a test two arcs on each of them in turn, which it upgrades itself.
 func fromEarlierRules(t *testing.T, test func(t *testing.T, a, b testArc, x, y wire.Name)) {
-	for _, rules := range []uint32{3, 4, 5} {
+	for _, rules := range []uint32{3, 4, 5, 6, 7} {
 		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
 			a, b, x, y := twoArcs(t)
 			a.Rules, b.Rules = rules, rules

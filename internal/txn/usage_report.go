@@ -11,9 +11,9 @@ import (
 )
 
 // Usages lists what each app's keys take in an arc. It is not exact until the recount after a split has ended.
-func Usages(state kv.Reader, arc ring.Arc, rules uint32) (usages []wire.AppUsage, exact bool) {
+func Usages(state kv.Reader, arc ring.Arc) (usages []wire.AppUsage, exact bool) {
 	defer Blame(arc)
-	b := recounted(state, arc, rules)
+	b := recounted(state, arc)
 	b.saveUsages()
 	state = b.layer.Layer
 	sums := map[wire.ID]uint64{}
@@ -36,8 +36,8 @@ func Usages(state kv.Reader, arc ring.Arc, rules uint32) (usages []wire.AppUsage
 }
 
 // recounted counts one more slice on a copy, for an arc that has had no block yet.
-func recounted(state kv.Reader, arc ring.Arc, rules uint32) *block {
-	b := &block{Context: Context{Arc: arc, Rules: rules}, layer: meter{Layer: kv.NewLayer(state)}}
+func recounted(state kv.Reader, arc ring.Arc) *block {
+	b := &block{Context: Context{Arc: arc}, layer: meter{Layer: kv.NewLayer(state)}}
 	b.advanceRecount()
 	return b
 }
@@ -60,7 +60,7 @@ func (v *View) tellUsage(state kv.Reader, app wire.ID, op *wire.Op) (result wire
 	if op.Kind == wire.OpList {
 		return wire.OpResult{Number: sizeOf(decodeHead(state.Get(keys[0]))) + decodeCount(state.Get(keys[1]))}, true
 	}
-	b := recounted(state, v.At.Arc, v.At.Rules)
+	b := recounted(state, v.At.Arc)
 	u := b.usageOf(app)
 	return wire.OpResult{Number: u.keyBytes(), Item: uint64(u.overhead.Bytes)}, b.recount.over()
 }

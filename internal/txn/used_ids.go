@@ -21,24 +21,13 @@ const (
 
 var idUsed = failure{wire.VerdictTooOld, "the request id was used over an hour ago"}
 
-// KeepsIDs reports whether arcs of some rules know wire.LastingID.
-func KeepsIDs(rules uint32) bool { return rules >= 7 }
-
 // IDUsed reports whether an arc refused an id whose outcome it has forgotten.
 func IDUsed(result *wire.Result) bool { return failure{result.Verdict, result.Detail} == idUsed }
-
-// born is when the request was made. Rules 6 take wire.LastingID for a part of the date.
-func (p *part) born() wire.Time {
-	if p.rules6() {
-		return p.txn.Born
-	}
-	return p.txn.Birth()
-}
 
 // lasting is the Lasting of the request's memos.
 func (p *part) lasting() uint8 {
 	switch {
-	case p.born() == p.txn.Born || !Writes(p.txn):
+	case p.txn.Birth() == p.txn.Born || !Writes(p.txn):
 		return 0
 	case p.txn.Acting.ByMember():
 		return lastsForMember

@@ -23,7 +23,7 @@ func (a testArc) resent(t wire.Txn) wire.Txn {
 }
 
 func (a testArc) counted() (bytes uint64) {
-	usages, exact := txn.Usages(a.State, a.Context.Arc, a.At().Rules)
+	usages, exact := txn.Usages(a.State, a.Context.Arc)
 	require.True(a.T, exact)
 	for _, usage := range usages {
 		bytes += usage.Bytes

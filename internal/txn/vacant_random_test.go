@@ -17,7 +17,7 @@ func TestAScanShowsWhatGetsFindWhileAnAppComesAndGoes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(24) {
 		random, a := rand.New(rand.NewPCG(seed, 0)), newArc(t, ring.Arc{})
-		a.Rules = 3 + uint32(seed%4)
+		a.Rules = 3 + uint32(seed%6)
 		var names []wire.Name
 		for _, half := range a.Context.Arc.Halves() {
 			for _, quarter := range half.Halves() {

@@ -83,7 +83,7 @@ func (v *View) resolutionsFor(q *wire.Query) (bodies []wire.Hash, resolutions []
 				continue
 			}
 			r, known := v.Find(lock.Body)
-			if !known || v.At.cannotRun(r.Txn) {
+			if !known {
 				return nil, nil
 			}
 			bodies, resolutions = append(bodies, lock.Body), append(resolutions, r)

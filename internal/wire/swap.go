@@ -16,7 +16,7 @@ type CheckpointSwap struct {
 	Fingerprint uint32
 }
 
-// Echo is what the answer to a numbered question adds to its Have. Peers of version 0.4 add nothing.
+// Echo is what the answer to a numbered question adds to its Have.
 func Echo(number uint32) (echo Hash) {
 	binary.BigEndian.PutUint32(echo[:], number)
 	return echo

@@ -1,6 +1,6 @@
 # FO3: dead standbys hold an upgraded arc's rules back
 
-**Open.** If standbys of version 0.4 die just before an upgrade, and that is much of a small ring, their arc keeps the old rules until they lose their places. That took over 7 minutes, and by the code can take an hour. The arc serves meanwhile, without the fixes that need rules 7.
+**Open.** If standbys die just before an upgrade that needs no stop, and that is much of a small ring, their arc keeps the old rules until they lose their places. That took over 7 minutes, and by the code can take an hour. The arc serves meanwhile. The upgrade to this release is not of that kind.
 
 **Concerns** stewards.
 
@@ -12,4 +12,4 @@
 
 **To try.** Report an absent standby as unwilling once all the voters have newer rules, though its contact is not known. That changes who is seated, so it needs its model and the searching liar. It was not tried.
 
-**Test.** `TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead` is marked. It passes if the rules go by the voters alone.
+**Test.** `TestRulesRiseSoonAfterTheVotersHaveThemThoughTheStandbysAreDead` is marked. It is now among placement's tests, since no whole peer can run newer rules than the live ones.

@@ -10,4 +10,4 @@
 
 **Cause.** A client asks again, and asks other peers, while its answers wait on the full uplinks. In 5 s the peers sent 1,525 answers to lookups, of 1 MB, and 1,173 redirects, and they also changed coordinators. No fix was tried.
 
-**Test.** `TestACrowdOfFirstContactsStopsNoArc` is marked, and `TestACrowdThatKnowsTheArcsStopsNone` is its control.
+**Test.** `TestACrowdOfFirstContactsStopsNoArc` is marked, and `TestACrowdThatKnowsTheArcsStopsNone` is its control. On seeds 1 to 6 a write failed in three runs of the first, and in two of the second. With 150 clients one failed in every run of both.

@@ -19,7 +19,7 @@ func TestTransactionsNeedEveryRule(t *testing.T) {
 		{"an outcome is repeated", "txn/vote.go", "p.repeatOutcome()", alwaysFalse, "TestTwoSealingsOfOneRequestApplyOnce"},
 		{"an id is for one request", "txn/vote.go", "!p.sameRequest(m)", alwaysFalse, "TestOtherValuesUnderOneIDAreAnotherRequest"},
 		{"a memo outlasts a resend's lead", "txn/memo.go", "expires = max(expires.Add(MaxLead), p.txn.Deadline.Add(Memory))", skipped, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
-		{"a memo outlasts an early attempt", "txn/memo.go", "expires = max(expires, p.born().Add(Memory+MaxLife))", skipped, "TestAResendFromAFastClockCannotApplyLater"},
+		{"a memo outlasts an early attempt", "txn/memo.go", "expires = max(expires, p.txn.Birth().Add(Memory+MaxLife))", skipped, "TestAResendFromAFastClockCannotApplyLater"},
 		{"no far deadline", "txn/vote.go", "p.txn.Deadline > latest && !accepted", alwaysFalse, "TestAnAttemptIsRememberedWhileItOrAResendCanApply"},
 		{"a reader has no id", "txn/part.go", "p.asRead()", skipped, "TestAReadOnlyDeviceCannotTakeTheRequestIDOfAWrite"},
 		{"only a signed attempt bars an id", "txn/vote.go", "heard.no && heard.signed", "(%s && heard.no || %s)", "TestAnUnsignedStepCannotBarARequestID"},

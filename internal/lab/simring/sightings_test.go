@@ -21,18 +21,20 @@ func TestACrowdOfFirstContactsStopsNoArc(t *testing.T) {
 	if openbug.Fails(t, "J23") {
 		return
 	}
-	requireServiceBesideACrowd(t, false)
+	for seed := range uint64(6) { // it shows on about half of all rings
+		requireServiceBesideACrowd(t, 1+seed, false)
+	}
 }
 
 func TestACrowdThatKnowsTheArcsStopsNone(t *testing.T) {
 	t.Parallel()
-	requireServiceBesideACrowd(t, true)
+	requireServiceBesideACrowd(t, 1, true)
 }
 
 // requireServiceBesideACrowd has 100 clients each make one write at the same moment.
-func requireServiceBesideACrowd(t *testing.T, known bool) {
+func requireServiceBesideACrowd(t *testing.T, seed uint64, known bool) {
 	line := simring.PeerConfig{Link: simring.HomeLink(40, 2, 0)}
-	w := newHonestRing(t, simring.Config{Peers: slices.Repeat([]simring.PeerConfig{line}, 4), Arcs: 8, Settings: wire.Settings{Voters: 4, ArcPeers: 1}})
+	w := newHonestRing(t, simring.Config{World: sim.Config{Seed: seed}, Peers: slices.Repeat([]simring.PeerConfig{line}, 4), Arcs: 8, Settings: wire.Settings{Voters: 4, ArcPeers: 1}})
 	for n := range 32 {
 		require.NoError(t, w.app.Put(fmt.Sprint(n), "before"))
 	}

@@ -200,7 +200,7 @@ func Execute(rules uint32, layer *kv.Layer, at txn.Context, entries []wire.Entry
 	if at.Rules = rules; !legacy.Runs(rules) {
 		return txn.Execute(layer, at, entries)
 	}
-	then := legacy.Context{Arc: at.Arc, Rules: rules, Height: at.Height, Time: at.Time, Began: at.Began, Tally: at.Tally, Full: at.Full}
+	then := legacy.Context{Arc: at.Arc, Rules: rules, Height: at.Height, Time: at.Time, Began: at.Began, Tally: at.Tally, Full: at.Full, Clocks: at.Clocks}
 	effect := legacy.Execute(layer, then, entries)
 	return txn.Effect{Results: effect.Results, Tally: effect.Tally}
 }

@@ -16,7 +16,7 @@ var Closing = &Game{
 
 // foundClosing loses honest coordinators' endings until the network is mended, or the liars would have no time.
 func foundClosing(w *world, d dice) {
-	w.rules = anyOf(d, []uint32{3, 4, 5})
+	w.rules = anyOf(d, []uint32{3, 4, 5, 6, 7})
 	w.reflexes = append(w.reflexes, &reflex{until: time.Hour, network: true, react: func(m overheard) bool {
 		p, ok := m.message.(*wire.Proposal)
 		return !ok || len(p.Block.Next) == 0 || w.lies(w.epochs[0].leader(w, p.Block.Round.Term))

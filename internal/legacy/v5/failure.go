@@ -1,0 +1,48 @@
+package v5
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// A failed check or op in one arc is the outcome of the request in its others too.
+
+// failsEverywhere reports whether one arc's verdict is to become the outcome in a transaction's others,
+// though they have not voted. Nobody ever sends a loan's id again.
+func failsEverywhere(t *wire.Txn, verdict wire.Verdict) bool {
+	return isOutcome(verdict) && writes(t) && !isLoan(t)
+}
+
+// isShownFailure reports whether a signed attempt comes with its failure elsewhere, which this arc can
+// take. One that is late may have been kept by a lying arc, and another attempt's yes must stand until it is resolved.
+func (p *part) isShownFailure() bool {
+	pending := func(m memo) bool { return m.Verdict == wire.VerdictYes }
+	return p.rules5() && failsEverywhere(p.txn, p.heard.failed.verdict) &&
+		p.Time <= p.txn.Deadline && !slices.ContainsFunc(p.memos, pending)
+}
+
+// failureUntaken is the Detail of a resolution whose failure the arc could not take on its word alone.
+const failureUntaken = "the request is not known here"
+
+// takesFailure reports whether another arc's outcome is to become this one's too. That arc's word must not bar
+// an id that the app never sent here, so this one must have voted on the request itself.
+func (p *part) takesFailure() bool {
+	m := &p.memos[0]
+	voted := m.Verdict == wire.VerdictYes && m.Body == p.body || isOutcome(m.Verdict) && m.Verdict != p.heard.failed.verdict && p.sameRequest(m)
+	return p.rules5() && !p.reads && p.heard.failed.verdict != 0 && voted
+}
+
+// takeFailure puts another arc's outcome in place of this one's vote, for as long as that would have lasted.
+func (p *part) takeFailure() {
+	verdict := p.memos[0].Verdict
+	for i := range p.memos {
+		if m := &p.memos[i]; m.Verdict == verdict {
+			m.Memo = wire.Memo{
+				Expires: m.Expires, Floor: max(m.Floor, min(p.txn.Deadline, m.Expires)), Verdict: p.heard.failed.verdict,
+				Detail: p.heard.failed.detail, Shape: m.Shape, Outline: m.Outline, Era: m.Era,
+			}
+			p.saveMemo(m)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package v5
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// marker stands for an intent whose request is stored at another position.
+var marker = []byte{0}
+
+func isMarker(value []byte) bool { return len(value) == len(marker) }
+
+// lockBytes is what a lock adds to a key, even an absent one.
+const lockBytes = 160
+
+// placeIntent locks the keys, and stores the signed request so that anyone can finish it. Each
+// half of the arc that has keys gets a copy, so that the arc can split meanwhile.
+func (p *part) placeIntent() {
+	for i := range p.cells {
+		p.cells[i].lock()
+	}
+	p.saveCells()
+	signed := p.entry.Signed
+	signed.Txns = []wire.Txn{*p.txn}
+	request := p.encode(&signed)
+	var copied [2]bool
+	stored := 0
+	for i := range p.memos {
+		at, value := p.memos[i].at, marker
+		if half := halfOf(p.Arc, at); !copied[half] {
+			copied[half], value = true, request
+		}
+		key := intentKey(at, p.txn.Deadline, p.body)
+		p.set(key, 0, value)
+		stored += storedBytes(key, value)
+	}
+	p.chargeIntent(stored, +1)
+}
+
+// intentBytes is about what placeIntent would store.
+func (p *part) intentBytes() int {
+	var copies [2]int
+	for i := range p.memos {
+		copies[halfOf(p.Arc, p.memos[i].at)] = headerSize(&p.entry.Signed) + txnSize(p.txn)
+	}
+	return copies[0] + copies[1] + len(p.cells)*lockBytes
+}
+
+// chargeIntent counts an intent against its app, and keeps room for the most that it can write.
+func (p *part) chargeIntent(stored int, sign int64) {
+	if p.rules3() {
+		return
+	}
+	p.chargeOverhead(p.txn.App, sign*int64(stored+len(p.cells)*lockBytes))
+	for j, i := range p.opCells {
+		if op := &p.txn.Ops[j]; i >= 0 && op.Kind != wire.OpGet {
+			p.usageOf(p.txn.App).overhead.Reserved += sign * (int64(keyOverhead+len(op.Label)+1) + sizeOfItem(op.Value))
+		}
+	}
+}
+
+func (p *part) liftIntent() {
+	for i := range p.cells {
+		p.cells[i].unlock()
+	}
+	stored := 0
+	for i := range p.memos {
+		key := intentKey(p.memos[i].at, p.txn.Deadline, p.body)
+		bytes := storedBytes(key, p.layer.Get(key))
+		p.set(key, bytes, nil)
+		stored += bytes
+	}
+	p.chargeIntent(stored, -1)
+}
+
+func halfOf(arc ring.Arc, p ring.Position) int {
+	if p >= arc.Centre() {
+		return 1
+	}
+	return 0
+}
+
+func bodyOfIntent(key []byte) wire.Hash { return wire.Hash(key[prefixBytes+8:]) }
+
+// intents visits an arc's unresolved requests from cursor on, some more than once, until visit
+// returns false. It returns where that happened, or nil at the end.
+func intents(state kv.Reader, arc ring.Arc, cursor []byte, visit func(body wire.Hash, request func() wire.Signed) bool) (next []byte) {
+	state.Scan(spaceIntent.from(arc, cursor), func(key, value []byte) bool {
+		request := func() (signed wire.Signed) {
+			decode(value, &signed)
+			if len(signed.Txns) != 1 || countKeys(&signed.Txns[0]) > maxKeys {
+				panic(badRecord{errors.New("an intent's request is malformed")})
+			}
+			return signed
+		}
+		if !isMarker(value) && !visit(bodyOfIntent(key), request) {
+			next = key
+		}
+		return next == nil
+	})
+	return next
+}
+
+// findHorizon is the latest deadline up to which no attempt has, or can ever place, an intent here.
+// It is 0 while the intents are too large to go through.
+func (b *block) findHorizon() wire.Time {
+	if b.horizon != nil {
+		return *b.horizon
+	}
+	horizon, start := b.upkeep.Settled-1, b.layer.work
+	b.layer.Scan(spaceIntent.in(b.Arc), func(key, _ []byte) bool {
+		horizon = min(horizon, wire.Time(binary.BigEndian.Uint64(key[prefixBytes:]))-1)
+		if b.cutShort(start) {
+			horizon = 0
+			return false
+		}
+		return true
+	})
+	b.horizon = &horizon
+	return horizon
+}

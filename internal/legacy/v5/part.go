@@ -1,0 +1,244 @@
+package v5
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// part is one arc's share of one attempt, while a step works on it.
+type part struct {
+	*block
+	entry  *wire.Entry
+	txn    *wire.Txn
+	body   wire.Hash
+	result *wire.Result
+	cells  []cell
+	// checkCells and opCells give each check's and op's index in cells, or -1 if it lies elsewhere.
+	checkCells, opCells []int
+	// memos has one memo for each position in the arc, and others are the positions outside it.
+	memos  []memo
+	others []ring.Position
+	draft  draft
+	// reads is whether the memos are those of a read, and crowded whether they were too large to load.
+	reads, crowded bool
+	heard          testimony
+	// keys holds the cells' and memos' keys, which layers copy.
+	keys []byte
+}
+
+func (b *block) partOf(entry *wire.Entry, t *wire.Txn, result *wire.Result) *part {
+	p := &b.part
+	*p = part{
+		block: b, entry: entry, txn: t, body: result.Ticket.Body, result: result, draft: draft{below: &b.layer},
+		cells: p.cells[:0], checkCells: p.checkCells[:0], opCells: p.opCells[:0], memos: p.memos[:0], others: p.others[:0],
+		keys: p.keys[:0],
+	}
+	for _, check := range t.Checks {
+		i := p.cellFor(check.Name)
+		p.checkCells = append(p.checkCells, i)
+		if i >= 0 && check.Kind == wire.CheckExists {
+			p.cells[i].checksExists = true
+			p.cells[i].need(wire.ModeExists)
+		} else if i >= 0 {
+			p.cells[i].need(wire.ModeRead)
+		}
+	}
+	for j := range t.Ops {
+		i := p.cellFor(t.Ops[j].Name)
+		p.opCells = append(p.opCells, i)
+		if i >= 0 {
+			p.cells[i].needFor(&t.Ops[j])
+		}
+	}
+	p.heard = b.hear(entry.Evidence, t, &p.body, p.others)
+	p.loadMemos()
+	return p
+}
+
+// loadMemos gives up on more than one request can have stored, which takes an id that was used for many.
+func (p *part) loadMemos() {
+	start := p.layer.work
+	for i := 0; i < len(p.memos) && !p.crowded; i++ {
+		if p.crowded = p.cutShort(start); !p.crowded {
+			p.loadMemo(&p.memos[i])
+		}
+	}
+	if !p.crowded || p.rules5() {
+		p.asRead()
+	}
+}
+
+// step does what the entry asks.
+func (p *part) step() {
+	switch {
+	case p.crowded && p.rules5() && p.entry.Step != wire.StepResolve && p.upkeep.Settled > p.txn.Deadline:
+		// A yes takes all of its id's memos, so there is none here, and other arcs' intents need a no.
+		p.result.Verdict = wire.VerdictTooOld
+	case p.crowded:
+		p.result.Verdict = wire.VerdictWait
+	case p.entry.Step == wire.StepVote:
+		p.vote()
+	case p.entry.Step == wire.StepResolve:
+		p.resolve()
+	default:
+		p.probe()
+	}
+}
+
+func (p *part) cellFor(name wire.Name) int {
+	for i := range p.cells {
+		if p.cells[i].name == name {
+			return i
+		}
+	}
+	at := name.Position(p.txn.App)
+	if !p.Arc.Contains(at) {
+		if !slices.Contains(p.others, at) {
+			p.others = append(p.others, at)
+		}
+		return -1
+	}
+	if !slices.ContainsFunc(p.memos, func(m memo) bool { return m.at == at }) {
+		p.memos = append(p.memos, memo{at: at, key: p.key(spaceMemo, at, p.txn.App, p.txn.ID)})
+	}
+	s := spaceHead
+	if isLoan(p.txn) {
+		s = spaceLoan
+	}
+	key := p.key(s, at, p.txn.App, name.Group, name.Key)
+	p.cells = append(p.cells, cell{name: name, at: at, key: key, want: wire.Lock{Body: p.body, Born: p.age(p.txn.Born)}})
+	return len(p.cells) - 1
+}
+
+// key is a stored key that lasts until the next part.
+func (p *part) key(s space, at ring.Position, ids ...wire.ID) []byte {
+	start := len(p.keys)
+	p.keys = s.appendKey(p.keys, at, ids...)
+	return slices.Clip(p.keys[start:])
+}
+
+func (p *part) loadCells() {
+	for i := range p.cells {
+		p.cells[i].load(&p.layer)
+	}
+}
+
+func (p *part) saveCells() {
+	for i := range p.cells {
+		c := &p.cells[i]
+		if !c.dirty {
+			continue
+		}
+		var value []byte
+		if c.head.Kind != wire.KindAbsent || len(c.head.Locks) > 0 {
+			value = p.encode(&c.head)
+		}
+		if isLoanKey(c.key) && p.recount.passed(c.key) {
+			p.countLoan(c.key, decodeHead(p.layer.Get(c.key)), &c.head) // c.before shares its locks with c.head
+		}
+		p.set(c.key, c.stored, value)
+	}
+}
+
+func (p *part) check() failure {
+	for j, i := range p.checkCells {
+		if i < 0 {
+			continue
+		}
+		switch check, head := &p.txn.Checks[j], &p.cells[i].head; {
+		case check.Kind == wire.CheckExists && head.Kind == wire.KindAbsent:
+			return failure{wire.VerdictCheckFailed, fmt.Sprintf("check %d: the key does not exist", j)}
+		case check.Kind == wire.CheckVersion && head.Version != check.Version:
+			return failure{wire.VerdictCheckFailed, fmt.Sprintf("check %d: the key's version is %d, not %d", j, head.Version, check.Version)}
+		case check.Kind == wire.CheckAbsentSince &&
+			(head.Kind != wire.KindAbsent || !deletionsOf(&p.layer, p.Arc, p.txn.App).spared(&p.Context, check.Name, check.Version)):
+			return failure{wire.VerdictCheckFailed, fmt.Sprintf("check %d: the key may have existed since the mark", j)}
+		}
+	}
+	return failure{}
+}
+
+// run does the ops on the working copies, and gives op j the stamp first+j. An add returns a
+// balance only if it is applied at once and no other add is pending.
+func (p *part) run(first uint64, atOnce bool) ([]wire.OpResult, failure) {
+	results, room := make([]wire.OpResult, 0, len(p.opCells)), replyBytes
+	start := p.layer.work
+	for j, i := range p.opCells {
+		if i < 0 {
+			continue
+		}
+		op, c, stamp := &p.txn.Ops[j], &p.cells[i], first+uint64(j)
+		var result wire.OpResult
+		var failed failure
+		switch {
+		case op.Kind == wire.OpGet:
+			result = c.get(p.draft.reader(), op, &room)
+			markAbsence(&p.layer, p.Arc, p.txn.App, op, &result)
+			p.excuseOwnDelete(j, &result)
+			if result.TooLarge {
+				failed = failure{wire.VerdictTooLarge, "the results pass 4 MiB: read fewer keys at once"}
+			}
+		case asksRoom(op):
+			result = p.tellRoom()
+		case op.Kind == wire.OpTrim && p.cutShort(start):
+			failed = failure{wire.VerdictTooLarge, "the trims before it drop over 32 MiB: trim long lists one at a time"}
+		case op.Kind == wire.OpRemove && op.Amount != 0 && uint64(op.Amount) != c.before.Edited && p.rules5():
+			failed = failure{wire.VerdictCheckFailed, "the list has been edited"}
+		default:
+			failed, result = p.write(c, op, stamp), c.summary()
+		}
+		if failed.verdict != 0 {
+			return nil, failure{failed.verdict, fmt.Sprintf("op %d: %s", j, failed.detail)}
+		}
+		if c.want.Mode == wire.ModeAdd && (!atOnce || c.inEscrow()) {
+			result.Version, result.Number = 0, 0
+		}
+		if result.Op = uint16(j); op.Kind == wire.OpAppend {
+			result.Item = stamp
+		}
+		results = append(results, result)
+	}
+	return results, failure{}
+}
+
+// write also notes a list's last edit, by which a reader of several pages tells that it has only grown.
+func (p *part) write(c *cell, op *wire.Op, stamp uint64) failure {
+	failed := c.write(&p.draft, op, stamp)
+	if p.rules5() && renewsLabel(op, c.head.Label) {
+		c.head.Label = op.Label
+	}
+	if p.rules5() && c.head.Kind == wire.KindList && (op.Kind != wire.OpAppend || c.head.Edited == 0) {
+		c.head.Edited = stamp
+	}
+	return failed
+}
+
+// rerun does the writes of a run again.
+func (p *part) rerun(first uint64) {
+	for j, i := range p.opCells {
+		if op := &p.txn.Ops[j]; i >= 0 && op.Kind != wire.OpGet {
+			p.write(&p.cells[i], op, first+uint64(j)) // the locks ensure that it succeeds again
+		}
+	}
+}
+
+// apply stores what run did.
+func (p *part) apply() {
+	p.charge()
+	p.countErasures()
+	p.saveCells()
+	if d := &p.draft; d.layer != nil {
+		for _, g := range d.growths {
+			p.keepForPins(g.key)
+			p.count(g.key, g.bytes)
+		}
+		p.layer.Absorb(d.layer)
+		p.chargeOverhead(p.txn.App, d.dead)
+		if d.discarded {
+			p.Tally.Debt += sweepSteps
+		}
+	}
+}

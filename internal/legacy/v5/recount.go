@@ -1,0 +1,92 @@
+package v5
+
+import (
+	"bytes"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// An app's count cannot be divided at a split, since nothing says where its keys lie. So each new arc
+// counts its apps afresh, a slice in each block. Writes behind the cursor keep the counts exact. Those
+// ahead of it are counted apart until the end, so that meanwhile an app can add no more than its share.
+
+// recount is a working copy of the arc's wire.Recount.
+type recount struct{ wire.Recount }
+
+// over reports whether every count is exact.
+func (r *recount) over() bool { return r.passed([]byte{'d', byte(spaceMemo + 1)}) }
+
+func (r *recount) passed(key []byte) bool { return bytes.Compare(key, r.Cursor) < 0 }
+
+// advanceRecount counts one more slice, unless the recount is over.
+func (b *block) advanceRecount() {
+	r, key := &b.recount, spaceUpkeep.key(b.Arc.Start, wire.ID{1})
+	value := b.layer.Get(key)
+	if decode(value, &r.Recount); r.Depth != b.Arc.Depth {
+		r.Recount = wire.Recount{Depth: b.Arc.Depth}
+	}
+	if r.over() {
+		return
+	}
+	end := b.layer.work + censusBytes
+	for _, s := range []space{spaceLoan, spaceHead, spaceUsage, spaceMemo} {
+		if within := s.from(b.Arc, r.Cursor); !r.passed(within.End) {
+			if r.Cursor = b.countApps(within, end); r.Cursor != nil {
+				break
+			}
+		}
+	}
+	if r.Cursor == nil {
+		r.Cursor = censusOver
+		for _, u := range b.usages {
+			u.bytes[1] = 0
+		}
+	}
+	b.set(key, storedBytes(key, value), b.encode(&r.Recount))
+}
+
+// countApps charges loans, keys and rent until the meter reads end, and drops the parent's counts of loans.
+// It returns where to go on, or nil.
+func (b *block) countApps(within kv.Range, end int) (next []byte) {
+	var apps []wire.ID
+	var loans, stale []kv.Change
+	sizes := map[wire.ID]int64{}
+	next = scanSome(&b.layer, within, maxSweepSteps, func(key, value []byte) bool {
+		var size int64
+		switch s := space(key[1]); {
+		case s == spaceMemo:
+			size = rentOf(decodeMemo(value), storedBytes(key, value))
+		case isLoanKey(key):
+			size, loans = sizeOf(decodeHead(value)), append(loans, kv.Change{Key: key, Value: value})
+		case b.staleLoanCount(key, value):
+			stale = append(stale, kv.Change{Key: key, Value: value})
+		case s == spaceHead:
+			size = sizeOf(decodeHead(value))
+		}
+		if app := idOf(key, 0); size > 0 {
+			if sizes[app] == 0 {
+				apps = append(apps, app)
+			}
+			sizes[app] += size
+		}
+		return b.layer.work < end
+	})
+	for _, count := range stale {
+		b.set(count.Key, storedBytes(count.Key, count.Value), nil)
+	}
+	for _, loan := range loans {
+		b.countLoan(loan.Key, &wire.Head{}, decodeHead(loan.Value))
+	}
+	for _, app := range apps {
+		u := b.usageOf(app)
+		u.bytes[0], u.halves[0].dirty = u.bytes[0]+sizes[app], true
+	}
+	return next
+}
+
+func decodeHead(value []byte) *wire.Head {
+	head := new(wire.Head)
+	decode(value, head)
+	return head
+}

@@ -1,0 +1,128 @@
+package v5
+
+import (
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// usage is a working copy of what an app stores in the arc.
+//
+// Its keys have two counts: behind the recount's cursor, and what has been added ahead of it. Before
+// rules 5 they are for the halves of the arc instead, and a split shares each evenly between its own
+// halves. Its overhead is short-lived, so a split just begins that count afresh.
+type usage struct {
+	halves   [2]usageRecord
+	bytes    [2]int64
+	record   usageRecord
+	overhead wire.Overhead
+}
+
+type usageRecord struct {
+	key    []byte
+	stored int
+	dirty  bool
+}
+
+func (u *usage) keyBytes() int64 { return u.bytes[0] + u.bytes[1] }
+
+// usageDepth marks the counts that this arc has saved. Under rules 5 no others are of use.
+func (b *block) usageDepth() uint8 {
+	if b.rules5() {
+		return 128 + b.Arc.Depth
+	}
+	return b.Arc.Depth + 1
+}
+
+// chargeKeys counts the growth of a head, or of a memo's rent, against its app.
+func (b *block) chargeKeys(key []byte, growth int64) {
+	u := b.usageOf(idOf(key, 0))
+	switch {
+	case !b.rules5():
+		u.bytes[halfOf(b.Arc, positionOf(key))] += growth
+	case b.recount.passed(key):
+		u.bytes[0] += growth
+	default:
+		u.bytes[1] = max(u.bytes[1]+growth, 0)
+	}
+	u.halves[0].dirty, u.halves[1].dirty = true, true
+	b.upkeep.Spent += growth
+	b.overdraw(u, growth)
+}
+
+func (b *block) chargeOverhead(app wire.ID, growth int64) {
+	if growth != 0 && !b.rules3() {
+		u := b.usageOf(app)
+		u.overhead.Bytes += growth
+		b.overdraw(u, growth)
+	}
+}
+
+func (b *block) overdraw(u *usage, growth int64) {
+	u.overhead.Overdraft += growth
+	u.record.dirty = !b.rules3()
+}
+
+// whileFull is what to keep of a count that begins when the arc becomes full.
+func (b *block) whileFull(count int64) int64 {
+	if !b.Full {
+		return 0
+	}
+	return max(count, 0)
+}
+
+// usageOf reads past the meter.
+func (b *block) usageOf(app wire.ID) *usage {
+	if u := b.usageByApp[app]; u != nil {
+		return u
+	}
+	load := func(key []byte, into wire.Record) usageRecord {
+		value := b.layer.Layer.Get(key)
+		decode(value, into)
+		return usageRecord{key: key, stored: storedBytes(key, value)}
+	}
+	u := &usage{}
+	for i, half := range b.Arc.Halves() {
+		var stored wire.Usage
+		u.halves[i] = load(spaceUsage.key(half.Start, app), &stored)
+		switch {
+		case b.rules5():
+			if stored.Depth != b.usageDepth() || i == 1 && b.recount.over() {
+				stored.Bytes = 0
+			}
+		case i == 0 && stored.Depth < half.Depth:
+			u.bytes[1] = stored.Bytes / 2
+			stored.Bytes -= u.bytes[1]
+		}
+		u.bytes[i] += stored.Bytes
+	}
+	u.record = load(spaceOverhead.key(b.Arc.Start, app), &u.overhead)
+	if u.overhead.Depth != b.Arc.Depth {
+		u.overhead = wire.Overhead{}
+	}
+	if b.usageByApp == nil {
+		b.usageByApp = map[wire.ID]*usage{}
+	}
+	b.usageByApp[app], b.usages = u, append(b.usages, u)
+	return u
+}
+
+func (b *block) saveUsages() {
+	save := func(r *usageRecord, record wire.Record, empty bool) {
+		switch {
+		case !r.dirty:
+		case empty:
+			b.set(r.key, r.stored, nil)
+		default:
+			b.set(r.key, r.stored, b.encode(record))
+		}
+	}
+	for _, u := range b.usages {
+		for i := range u.halves {
+			save(&u.halves[i], &wire.Usage{Depth: b.usageDepth(), Bytes: u.bytes[i]}, u.bytes[i] == 0)
+		}
+		// What was stored before the count began is given back too, and must not leave it negative.
+		o := wire.Overhead{Bytes: max(u.overhead.Bytes, 0), Reserved: max(u.overhead.Reserved, 0), Overdraft: b.whileFull(u.overhead.Overdraft)}
+		empty := o == wire.Overhead{}
+		o.Depth = b.Arc.Depth
+		save(&u.record, &o, empty)
+	}
+}

@@ -1,0 +1,160 @@
+package v7
+
+import (
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+const (
+	// stampBits is the room in a version for its place in a block. The height fills the rest.
+	stampBits = 16
+	// blockResultBytes is the size of results after which a block's other entries must wait.
+	blockResultBytes = 4 << 20
+)
+
+// block is the execution of one block.
+type block struct {
+	Context
+	layer       meter
+	upkeep      upkeep
+	timeline    timeline
+	closed      closedReads
+	recount     recount
+	indexBuild  recount
+	results     []wire.Result
+	resultBytes int
+	stamps      uint64
+	usages      []*usage
+	usageByApp  map[wire.ID]*usage
+	pinsByApp   map[wire.ID]*pins
+	logs        []*changeLog
+	logByKey    map[string]*changeLog
+	horizon     *wire.Time
+	// spendings are those of spendingByKey that have changed.
+	spendings     []*spending
+	spendingByKey map[string]*spending
+	// reading is what the block's StepClock gives, or 0.
+	reading wire.Time
+	// counted is whether the block has had its slice of the census, and swept a chore's of dead items.
+	counted, swept bool
+	// listingDue is whether it has listed a slice of the expiries that earlier rules stored.
+	listingDue bool
+	// proposed is whether the block has no certificate yet.
+	proposed bool
+	// dated is whether anything has needed the Clocks.
+	dated bool
+	// These are reused from one transaction to the next.
+	result  wire.Result
+	part    part
+	scratch []byte
+}
+
+// Execute runs admitted entries, which may come in any order and any number of times.
+func Execute(layer *kv.Layer, at Context, entries []wire.Entry) Effect {
+	effect, _ := begin(layer, at, false).run(entries) // only a proposed block fails
+	return effect
+}
+
+// Check is Execute for a block that has no certificate yet. It stops with ErrTooMuchWork
+// where an honest coordinator would have ended the block, and the layer is then of no use.
+func Check(layer *kv.Layer, at Context, entries []wire.Entry) (Effect, error) {
+	return begin(layer, at, true).run(entries)
+}
+
+func begin(layer *kv.Layer, at Context, proposed bool) *block {
+	b := &block{Context: at, layer: meter{Layer: layer}, proposed: proposed}
+	b.openUpkeep()
+	b.openTimeline()
+	b.openClosedReads()
+	b.advanceIndex()
+	b.chargeBequest()
+	b.advanceRecount()
+	b.advanceDue()
+	b.sweep() // first, because scanning a layer costs less while it is empty
+	b.layer.work = 0
+	return b
+}
+
+func (b *block) run(entries []wire.Entry) (Effect, error) {
+	for i := range entries {
+		entry := &entries[i]
+		for j := range entry.Signed.Txns {
+			if b.proposed && b.overfull() {
+				return Effect{}, ErrTooMuchWork
+			}
+			b.step(entry, &entry.Signed.Txns[j])
+		}
+	}
+	if b.proposed && b.dated && b.Clocks == (wire.Clocks{}) {
+		return Effect{}, ErrClocks
+	}
+	return b.end(), nil
+}
+
+func (b *block) end() Effect {
+	b.saveChangeLogs()
+	b.saveUsages()
+	b.saveSpendings()
+	b.saveUpkeep()
+	b.saveTimeline()
+	b.saveClosedReads()
+	return Effect{Results: b.results, Tally: b.Tally}
+}
+
+func (b *block) overworked() bool { return b.layer.work >= blockWork }
+
+// overfull reports whether a proposed block may have no more. A coordinator could otherwise answer
+// any entry with a wait, by putting it last.
+func (b *block) overfull() bool { return b.overworked() || b.exhausted() }
+
+func (b *block) exhausted() bool {
+	return b.resultBytes >= blockResultBytes || b.stamps+MaxOps >= 1<<stampBits
+}
+
+// step runs one transaction of an entry.
+func (b *block) step(entry *wire.Entry, t *wire.Txn) {
+	b.result = wire.Result{
+		Ticket: wire.Ticket{Body: t.Hash(), Step: entry.Step},
+		App:    t.App, ID: t.ID, Attempt: t.Attempt, Arc: wire.Arc{Arc: b.Arc}, Verdict: wire.VerdictDone,
+	}
+	result := &b.result
+	switch {
+	case b.exhausted():
+		result.Verdict = wire.VerdictWait
+	case isRecall(entry, t):
+		b.recall(t)
+	case entry.Step <= wire.StepProbe:
+		b.partOf(entry, t, result).step()
+		b.part.tellInherited()
+	case entry.Step == wire.StepHorizon:
+		result.Floor = b.findHorizon()
+	case entry.Step == wire.StepCensus:
+		b.takeCensus()
+	case entry.Step == wire.StepClock:
+		b.reading = t.Born
+	case entry.Step == wire.StepForget:
+		b.forget(t, entry.Evidence)
+		b.lapseRuns(t)
+	}
+	b.results = append(b.results, *result)
+	b.resultBytes += resultSize(result)
+}
+
+// nextStamp is a version that no key has had. Those after it are free too, until they are taken.
+func (b *block) nextStamp() uint64 { return b.Height<<stampBits + b.stamps + 1 }
+
+// set writes a key, or deletes it if value is nil. stored is what the key counted for before.
+func (b *block) set(key []byte, stored int, value []byte) {
+	b.keepForPins(key)
+	b.layer.Set(key, value)
+	b.count(key, storedBytes(key, value)-stored)
+	if space(key[1]) == spaceHead && (stored > 0) != (value != nil) {
+		b.index(key, value != nil)
+	}
+}
+
+// encode allocates no more than the record needs, since layers and stores keep it.
+func (b *block) encode(r wire.Record) []byte {
+	b.scratch = wire.Append(b.scratch[:0], r)
+	return append([]byte(nil), b.scratch...)
+}

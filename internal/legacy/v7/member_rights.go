@@ -1,0 +1,250 @@
+package v7
+
+import (
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/kv"
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// These rules for members need the arc's state. They judge only an attempt that has no vote here yet, and never its
+// resolution, so a change of rights cannot tear a transaction. models/members.pml has the argument.
+
+var (
+	noGrant     = failure{wire.VerdictDenied, "this pass has no right to the group"}
+	lesserRight = failure{wire.VerdictDenied, "the member's right to the group does not allow that"}
+	notItsOwn   = failure{wire.VerdictDenied, "a member that may only post changes only what it wrote, and adds only to lists that exist"}
+	wouldLock   = failure{wire.VerdictDenied, "a member's transaction has at most one group that it may not write"}
+	oldSecret   = failure{wire.VerdictDenied, "it is not sealed with the group's present secret"}
+	farAhead    = failure{wire.VerdictDenied, "the request is dated too far ahead"}
+)
+
+// standing is a pass's grant in one group. It has no Right if there is none.
+type standing struct {
+	Rights
+	group wire.ID
+	// unsettled is whether the owner is changing it.
+	unsettled bool
+}
+
+func recordKey(app wire.ID, name wire.Name) []byte { return headKey(name.Position(app), app, name) }
+
+func grantKey(app, group wire.ID, member wire.ShortID) []byte {
+	return recordKey(app, RecordName(group, RecordGrant, member))
+}
+
+func standingOf(state kv.Reader, app, group wire.ID, pass *wire.Acting) standing {
+	head := decodeHead(state.Get(grantKey(app, group, pass.Member)))
+	s := standing{ParseRights(head.Value), group, changing(head)}
+	if s.Pass != pass.Pass {
+		s.Rights = Rights{}
+	}
+	return s
+}
+
+// standings has a member's standing in each of its attempt's groups in the arc.
+func (p *part) standings() []standing {
+	if p.grants != nil {
+		return p.grants
+	}
+	for i := range p.cells {
+		if group := p.cells[i].name.Group; !slices.ContainsFunc(p.grants, func(s standing) bool { return s.group == group }) {
+			p.grants = append(p.grants, standingOf(&p.layer, p.txn.App, group, p.txn.Acting))
+		}
+	}
+	return p.grants
+}
+
+func (p *part) standingAt(c *cell) *standing {
+	all := p.standings()
+	return &all[slices.IndexFunc(all, func(s standing) bool { return s.group == c.name.Group })]
+}
+
+// isStranger reports whether the arc must store nothing for the attempt, since no budget would bound that. Once
+// another arc has said yes, its locks need this one's no, and a budget there has paid.
+func (p *part) isStranger() bool {
+	return p.txn.Acting.ByMember() && !p.heard.accepted && !slices.ContainsFunc(p.standings(), standing.hasRight)
+}
+
+func (s standing) hasRight() bool { return s.Right != 0 }
+
+// signedByGrantee reports whether the step is one that a member may be made to pay for. Anyone can name it in an unsigned one.
+func (p *part) signedByGrantee() bool {
+	return p.txn.Acting.ByMember() && p.entry.Step == wire.StepVote && slices.ContainsFunc(p.standings(), standing.hasRight)
+}
+
+// deny refuses a breach. A stranger is told so too, but that is no vote.
+func (p *part) deny(why failure) {
+	if p.refuse(why); p.result.Verdict == wire.VerdictWait && p.isStranger() {
+		p.result.Verdict, p.result.Detail = wire.VerdictUngranted, why.detail
+		p.noteUngranted()
+	}
+}
+
+// lacksRight answers an attempt that the grants or secrets do not allow. A late one is left to barred.
+func (p *part) lacksRight() bool {
+	if p.txn.Acting == nil || p.Time > p.txn.Deadline {
+		return false
+	}
+	var why failure
+	if p.txn.Acting.ByMember() {
+		if slices.ContainsFunc(p.standings(), func(s standing) bool { return s.unsettled }) {
+			p.result.Verdict = wire.VerdictWait
+			return true
+		}
+		why = p.breach()
+	}
+	if why.verdict == 0 && !p.sealedRightly() {
+		why = oldSecret
+	}
+	if why.verdict != 0 {
+		p.deny(why)
+	}
+	return why.verdict != 0
+}
+
+func (p *part) breach() failure {
+	switch {
+	case isLoan(p.txn):
+		return p.loanBreach()
+	case isTaking(p.txn) && p.standings()[0].Right == RightTake:
+		return failure{}
+	}
+	for _, i := range p.checkCells {
+		if i >= 0 && !IsRecord(p.cells[i].name) && !p.standingAt(&p.cells[i]).Right.reads() {
+			return noGrant
+		}
+	}
+	for j, i := range p.opCells {
+		if i < 0 {
+			continue
+		}
+		switch op, right := &p.txn.Ops[j], p.standingAt(&p.cells[i]).Right; {
+		case isPaying(op) && IsPayee(p.txn, op.Name.Group), right.allows(op):
+		case right.reads():
+			return lesserRight
+		default:
+			return noGrant
+		}
+	}
+	return failure{}
+}
+
+// isPaying reports whether a member's admitted op is part of a payment.
+func isPaying(op *wire.Op) bool { return IsRecord(op.Name) && makesKey(op) }
+
+func (r Right) allows(op *wire.Op) bool {
+	switch {
+	case op.Kind == wire.OpGet:
+		return r.reads()
+	case IsRecord(op.Name):
+		return r == RightAccount && isPaying(op)
+	}
+	return r == RightWrite || r == RightPost && op.Kind != wire.OpAdd && !mayTrim(op)
+}
+
+// trespasses reports whether a member that may only post would change what is not its own.
+func (p *part) trespasses(c *cell, op *wire.Op) bool {
+	if !p.txn.Acting.ByMember() || op.Kind == wire.OpLend || p.standingAt(c).Right != RightPost {
+		return false
+	}
+	written := c.head.Value
+	switch {
+	case addsItem(op):
+		return !c.head.Kind.HasItems() || p.takesForAbsent(c, op) && c.head.Expires != 0
+	case c.head.Kind == wire.KindAbsent:
+		return false
+	case op.Kind == wire.OpRemove || op.Kind == wire.OpReplace:
+		item := p.draft.reader().Get(itemKey(c.key, op.Item))
+		if item == nil {
+			return false // it fails its check
+		}
+		written = item[1:]
+	}
+	return BylineOf(written).Author != p.txn.Acting.Member
+}
+
+// renewsLabel lets no poster hide a list by appending under a junk name, or a later writer's value by taking its key first.
+func (p *part) renewsLabel(op *wire.Op, stored wire.Blob) bool {
+	if p.txn.Acting != nil && op.Kind == wire.OpPut {
+		return len(op.Label) > 0
+	}
+	return !p.txn.Acting.ByMember() && renewsLabel(op, stored)
+}
+
+// sealedRightly reports whether a member who has gone can open none of what the attempt writes here.
+func (p *part) sealedRightly() bool {
+	var group *wire.ID
+	var secrets Secrets
+	for j, i := range p.opCells {
+		op := &p.txn.Ops[j]
+		if i < 0 || len(op.Label)+len(op.Value) == 0 {
+			continue
+		}
+		if group == nil || *group != op.Name.Group {
+			group = &op.Name.Group
+			secrets = secretsOf(&p.layer, p.txn.App, *group)
+		}
+		if secrets.Present != 0 && !secrets.suit(op) {
+			return false
+		}
+	}
+	return true
+}
+
+func secretsOf(state kv.Reader, app, group wire.ID) Secrets {
+	return ParseSecrets(decodeHead(state.Get(recordKey(app, RecordName(group, RecordSecrets, 0)))).Value)
+}
+
+func (s *Secrets) suit(op *wire.Op) bool {
+	present := func(blob []byte) bool { return len(blob) == 0 || BylineOf(blob).Generation == s.Present }
+	switch kind, _ := RecordOf(op.Name); kind {
+	case 0:
+		return present(op.Label) && present(op.Value)
+	case RecordHistory:
+		return len(op.Value) <= paymentBytes && BylineOf(op.Value).Generation == 0 || present(op.Value)
+	case RecordGrant:
+		return len(op.Value) == 0 || BylineOf(op.Value).Generation == s.Next
+	}
+	return true
+}
+
+// LastPosition is where a member's transaction is to be voted on last, if it says.
+func LastPosition(t *wire.Txn) (at ring.Position, ok bool) {
+	if t.Acting == nil || t.Acting.Last == (wire.ID{}) {
+		return 0, false
+	}
+	return wire.Name{Group: t.Acting.Last}.Position(t.App), true
+}
+
+// mayNotLock answers a member's attempt that would need a lock which it may not have.
+func (p *part) mayNotLock() bool {
+	switch last, ordered := LastPosition(p.txn); {
+	case !p.txn.Acting.ByMember() || p.heard.yes:
+		return false
+	case ordered && p.Arc.Contains(last):
+		p.result.Verdict = wire.VerdictWait
+		return true
+	}
+	for i := range p.cells {
+		if !p.mayHold(&p.cells[i]) {
+			p.deny(wouldLock)
+			return true
+		}
+	}
+	return false
+}
+
+// mayHold reports whether the attempt may keep others from a key. In its account a member locks only to pay, which holds up no credit.
+func (p *part) mayHold(c *cell) bool {
+	switch {
+	case !p.txn.Acting.ByMember():
+		return true
+	case isLoanKey(c.key):
+		return c.want.Delta <= 0
+	case IsRecord(c.name):
+		return p.standingAt(c).Right == RightAccount && (c.want.Mode == wire.ModeAdd || c.want.Mode == wire.ModeInsert)
+	}
+	return p.standingAt(c).Right == RightWrite
+}

@@ -1,3 +1,0 @@
-package transport
-
-var InOldClientsTurn = inOldClientsTurn
