@@ -9,7 +9,6 @@ import (
 
 // A workload prepares its data, and gives what is to run through a trial's rounds.
 // Those that earlier releases' clients cannot run add themselves, from files that the tag "earlier" leaves out.
-// The tag "members" brings back those that version 0.4 runs.
 var workloads = map[string]func(t *trial) func(context.Context){"exports": exports, "big": bigValues, "long": longList, "visitors": visitors}
 
 // note reads or changes the record, from any goroutine.

@@ -129,13 +129,8 @@ func (v verdicts) print() bool {
 	return held
 }
 
-// turnedAway says whether a call got a final refusal that the manual allows: no room, or a client that really is too old.
-func (c *call) turnedAway() bool {
-	return c.Code == "full" || c.Outdated && c.Code == "other" && strings.Contains(c.Message, "release of Ringcohort is too old for the ring")
-}
-
 // merge makes one request of all the calls that share an id. Its Code is the first answer,
-// "unavailable" if every call said so or was turned away, and otherwise "unknown".
+// "unavailable" if every call said so or "full", and otherwise "unknown".
 func merge(calls []call, v verdicts) (requests []*call) {
 	byID := map[string]*call{}
 	for _, c := range calls {
@@ -144,7 +139,7 @@ func merge(calls []call, v verdicts) (requests []*call) {
 			r = &call{ID: c.ID, Kind: c.Kind, Front: c.Front, Steps: c.Steps, Final: c.Final, Start: never, End: never, Code: "unavailable"}
 			byID[c.ID], requests = r, append(requests, r)
 		}
-		if c.Code == "unavailable" || c.turnedAway() {
+		if c.Code == "unavailable" || c.Code == "full" {
 			continue
 		}
 		r.Start = min(r.Start, c.Start)
@@ -533,7 +528,7 @@ func checkCalls(e *evidence, v verdicts) {
 			v.check("no_minority_answers", !answered(c.Code) || c.Code == "check_failed" && keys < len(c.Steps), "%+v", c)
 		}
 		if !answered(c.Code) && !slices.ContainsFunc(e.Paused[c.Side], func(p [2]time.Duration) bool { return c.Start < p[1] && c.End > p[0] }) {
-			v.check("refusals_on_time", (c.Retryable || c.turnedAway()) && c.Message != "" && c.End-c.Start <= c.Timeout+500*time.Millisecond,
+			v.check("refusals_on_time", (c.Retryable || c.Code == "full") && c.Message != "" && c.End-c.Start <= c.Timeout+500*time.Millisecond,
 				"%s: %s %q after %v of %v", c.ID, c.Code, c.Message, c.End-c.Start, c.Timeout)
 		}
 	}

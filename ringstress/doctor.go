@@ -105,8 +105,8 @@ func doctor(real *evidence, base verdicts) bool {
 		{"a late refusal", "refusals_on_time", func(e *evidence) {
 			e.Calls = append(e.Calls, call{ID: "x", Steps: audit(), Code: "unavailable", Message: "x", Retryable: true, Start: 1, End: 2 * timeout, Timeout: timeout})
 		}},
-		{"a current client that is called too old", "refusals_on_time", func(e *evidence) {
-			e.Calls = append(e.Calls, call{ID: "x", Steps: audit(), Code: "other", Message: "this release of Ringcohort is too old for the ring", Start: 1, End: 2, Timeout: timeout})
+		{"a final refusal of a sound request", "refusals_on_time", func(e *evidence) {
+			e.Calls = append(e.Calls, call{ID: "x", Steps: audit(), Code: "other", Message: "denied", Start: 1, End: 2, Timeout: timeout})
 		}},
 		{"a ring with room that says full", "full_is_true", func(e *evidence) { e.Cramped, pick(e, once).Code = false, "full" }},
 		{"three changes of owner", "two_changes", func(e *evidence) {

@@ -1,4 +1,4 @@
-//go:build !earlier || members
+//go:build !earlier
 
 package main
 

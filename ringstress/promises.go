@@ -73,7 +73,6 @@ type plan struct {
 	shape
 	name, rounds string
 	beside       string // workloads that run beside the workers
-	oldBeside    string // those that run on the earlier release from start to end
 	rate         float64
 	fronts       bool // the workers also use gateways, watch and list
 	tangle       int  // percent of the requests that go to a few twins, tallies and guarded appends
@@ -104,13 +103,9 @@ func init() {
 	unplugged.diskMB, unplugged.powerCuts = 400, true
 	for _, p := range []plan{
 		{name: "upgrade", shape: old(far(small(12, 6), 3)), rounds: "upgrade,crashes", rate: 40, tangle: 40},
-		{name: "rolling", shape: old(far(usual, 4)), rounds: "rolling,crashes", rate: 20, tangle: 30, beside: "club", oldBeside: "club,ttls,payments,capped"},
 		{name: "atonce", shape: old(far(small(12, 6), 3)), rounds: "atonce", rate: 30, tangle: 40},
-		{name: "midway", shape: old(far(small(12, 6), 3)), rounds: "midway", rate: 30, tangle: 40, beside: "club", oldBeside: "club,ttls,payments,capped"},
-		{name: "firstatonce", shape: old(far(small(12, 6), 3)), rounds: "atonce", rate: 30, tangle: 40},
-		{name: "firstmidway", shape: old(far(small(12, 6), 3)), rounds: "stopmidway", rate: 30, tangle: 40},
-		{name: "oldmidway", shape: old(far(small(12, 6), 3)), rounds: "stopmidway", rate: 30, tangle: 40},
-		{name: "lastmidway", shape: old(far(small(12, 6), 3)), rounds: "stopmidway", rate: 30, tangle: 40},
+		{name: "midway", shape: old(far(small(12, 6), 3)), rounds: "midway", rate: 30, tangle: 40},
+		{name: "laggards", shape: old(far(small(12, 6), 3)), rounds: "laggards", rate: 40, tangle: 40},
 		{name: "stop", shape: old(far(small(12, 6), 3)), rounds: "stop,crashes", rate: 40, tangle: 40},
 		{name: "slowcopies", shape: far(noStandbys(7, 7, 64), 0), rounds: "slowcopies", rate: 15},
 		{name: "latecopy", shape: far(noStandbys(7, 7, 64), 0), rounds: "latecopy", rate: 15},
@@ -199,6 +194,7 @@ func init() {
 			flags.Float64Var(&p.wan.loss, "loss", p.wan.loss, "percent of the packets; needs -delay")
 			flags.Float64Var(&p.rate, "rate", p.rate, "requests a second")
 			flags.DurationVar(&p.quiet, "quiet", leastQuiet, "after each round, if that is to be longer")
+			flags.String("from", "0.5", "the version on which an upgrade begins, which run.sh builds")
 			flags.Uint64Var(&p.seed, "seed", rand.Uint64N(1e6), "chooses faults and requests, not keys' or peers' positions")
 			return func() bool { return p.run() }
 		}
@@ -255,10 +251,6 @@ func (p plan) run() bool {
 		work := workloads[name](t)
 		beside.Go(func() { work(ctx) })
 	}
-	for name := range strings.FieldsSeq(strings.ReplaceAll(p.oldBeside, ",", " ")) {
-		work := t.onEarlierRelease(name)
-		beside.Go(func() { work(ctx) })
-	}
 	t.phase("calm", 10)
 	for name := range strings.SplitSeq(p.rounds, ",") {
 		rounds[name](t)
@@ -284,7 +276,7 @@ func (p plan) run() bool {
 	if t.wire != nil {
 		say("the harness delivered %d of %d packets over 10 ms late", t.wire.late.Load(), t.wire.carried.Load())
 	}
-	if t.wire != nil && (!p.old || t.firstRules >= liveRules) {
+	if t.wire != nil && !p.old {
 		t.expect("udp_was_used", udp > tcp, "%d over UDP, and %d over TCP", udp, tcp)
 	}
 	t.e.Faults, t.e.Cramped = maps.Clone(faults.by), p.diskMB > 0 || len(t.small) > 0
@@ -512,7 +504,7 @@ func (t *trial) history() []call {
 		for lines.Buffer(nil, 1<<24); lines.Scan(); {
 			var c call
 			if json.Unmarshal(lines.Bytes(), &c) == nil { // a killed app may leave half a line
-				c.Outdated = i < t.oldLogs && t.firstRules < liveRules
+				c.Outdated = i < t.oldLogs
 				latest[fmt.Sprint(c.ID, " ", c.Try)] = c
 			}
 		}

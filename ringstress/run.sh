@@ -27,19 +27,18 @@ if [[ "$*" =~ npm ]]; then
 	npm ci --silent --prefix "$src/clients/typescript"
 	export RINGSTRESS_NPM=$src/clients/typescript/dist/node.js
 fi
-release= tags=earlier
-case ${1:-} in
-upgrade | first*) release=ec1a25e ;;  # version 0.1
-atonce | oldmid*) release=d6ef6ac ;;  # version 0.2
-stop | lastmidway) release=c23e584 ;; # version 0.3
-rolling | midway) release=3baa0ff9 tags=earlier,members ;; # version 0.4
-esac
+release=
+if [[ ${1:-} =~ ^(stop|upgrade|atonce|midway|laggards)$ ]]; then
+	declare -A commits=([0.1]=ec1a25e [0.2]=d6ef6ac [0.3]=c23e584 [0.4]=3baa0ff9 [0.5]=4fdf3b8f)
+	[[ "$*" =~ -from[\ =]([0-9.]+) ]] && from=${BASH_REMATCH[1]}
+	release=${commits[${from:-0.5}]}
+fi
 if [[ -n $release ]]; then
 	mkdir -p "$out/earlier"
 	git -C "$here/.." archive $release | tar -x -C "$out/earlier"
 	go build -C "$out/earlier" -buildvcs=false -o "$out/ringcohort.old" ./cmd/ringcohort
 	go mod edit -C "$out/build" -replace "github.com/lanternfield/ringcohort=$out/earlier"
-	go build -C "$out/build" -tags $tags -mod=mod -buildvcs=false -o "$out/ringstress.old" .
+	go build -C "$out/build" -tags earlier -mod=mod -buildvcs=false -o "$out/ringstress.old" .
 fi
 echo "logs and histories: $out"
 # All traffic stays in a fresh network namespace with no way out. It, and any mounts, vanish with their processes.

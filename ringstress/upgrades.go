@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,12 +13,12 @@ import (
 // These rounds need shape.old. The ring, its commands and its apps begin on the earlier release that run.sh builds.
 
 // liveRules are the oldest that serve. A ring with older ones stops to be upgraded, since its programs cannot talk to today's.
-const liveRules = 6
+const liveRules = 8
 
 // install has every process that starts from now on run the new release.
 func (t *trial) install() { t.bin, t.old = strings.TrimSuffix(t.bin, ".old"), false }
 
-// upgrade moves a loaded ring from version 0.1, against the changelog's advice: a peer at a time, by kills, with apps of both releases running.
+// upgrade moves a loaded ring against the changelog's advice: a peer at a time, by kills, with apps of both releases running.
 func upgrade(t *trial) {
 	readBack := t.stockOld()
 	t.join()
@@ -91,10 +92,11 @@ func (t *trial) stockOld() (readBack func()) {
 		out, status := t.command(hub, time.Minute, "put", key, key, "--app", t.app, "--timeout", "30s")
 		t.expect("serves_again", status == 0, "the earlier release saves %s: %s", key, out)
 	})
-	useFiles := t.oldFiles()
 	t.firstRules = t.oldestRules()
+	useFiles, useMembers := t.oldFiles(), t.oldMembers()
 	return func() {
 		defer useFiles()
+		defer useMembers()
 		parallel(4, records, func(i int) {
 			key := fmt.Sprint("old/", i)
 			out, _ := t.command(hub, time.Minute, "get", key, "--app", t.app, "--timeout", "30s")
@@ -103,12 +105,39 @@ func (t *trial) stockOld() (readBack func()) {
 	}
 }
 
+// want runs a command, which must succeed, and print the given output if there is one.
+func (t *trial) want(promise, output, line string) string {
+	out, status := t.command(hub, 2*time.Minute, strings.Fields(line)...)
+	t.expect(promise, status == 0 && (output == "" || out == output), "%s: status %d: %s", line, status, out)
+	return out
+}
+
+// oldMembers is oldFiles for what came with rules 6: members with their files and accounts, and ttls.
+func (t *trial) oldMembers() (use func()) {
+	if t.firstRules < 6 {
+		return func() {}
+	}
+	const owner, hours = " --app owner.json --timeout 60s", " --currency hours"
+	const pay = "pay bo 3 --member ada --request-id lawn" + hours + owner
+	sh(t.bin, "invite", "app", "owner", "--members", "--steward", t.stewards[0], "--out", t.dir+"/owner.json")
+	for _, name := range []string{"ada", "bo"} {
+		link := regexp.MustCompile(`\S{100,}`).FindString(t.want("serves_again", "", "member invite "+name+owner))
+		t.want("serves_again", "", "join "+link+" --timeout 60s --out "+name+".json")
+		t.want("serves_again", "", "member grant "+name+" --group board --right write"+owner)
+		t.want("serves_again", "", "account open "+name+" --credit-limit 5"+hours+owner)
+	}
+	t.want("serves_again", "", pay)
+	t.want("serves_again", "", "put {board}notice mow --ttl 1h --app ada.json --timeout 60s")
+	return func() {
+		t.want("exactly_once", "", pay)
+		t.want("exactly_once", "-3", "balance --app ada.json --timeout 60s"+hours)
+		t.want("old_files_work", "mow", "get {board}notice --app bo.json --timeout 60s")
+		t.want("old_files_work", "", "put {board}notice done --app bo.json --timeout 60s")
+	}
+}
+
 // oldFiles has the earlier release make an app file, a receipt, a device's file and an export, and gives what uses them with today's command.
 func (t *trial) oldFiles() (use func()) {
-	want := func(promise, output, line string) {
-		out, status := t.command(hub, 2*time.Minute, strings.Fields(line)...)
-		t.expect(promise, status == 0 && (output == "" || out == output), "%s: status %d: %s", line, status, out)
-	}
 	const pay = "transfer ada bo 30 --request-id paid --app club.json --timeout 60s"
 	t.newApp("club")
 	t.newApp("spare")
@@ -116,16 +145,16 @@ func (t *trial) oldFiles() (use func()) {
 		"add ada 100 --app club.json --timeout 60s", "add bo 0 --app club.json --timeout 60s", pay + " --receipt paid.json",
 		"device --app club.json --out phone.json", "export --app club.json --out club.jsonl --timeout 60s",
 	} {
-		want("serves_again", "", line)
+		t.want("serves_again", "", line)
 	}
 	return func() {
-		want("exactly_once", "", pay)
-		want("exactly_once", "70", "get ada --app club.json --timeout 60s")
-		want("valid_receipts", "", "verify paid.json --app club.json")
-		want("old_files_work", "", "add bo 1 --app phone.json --timeout 60s")
-		want("old_files_work", "31", "get bo --app phone.json --timeout 60s")
-		want("import_restores", "", "import club.jsonl --app spare.json --timeout 60s")
-		want("import_restores", "30", "get bo --app spare.json --timeout 60s")
+		t.want("exactly_once", "", pay)
+		t.want("exactly_once", "70", "get ada --app club.json --timeout 60s")
+		t.want("valid_receipts", "", "verify paid.json --app club.json")
+		t.want("old_files_work", "", "add bo 1 --app phone.json --timeout 60s")
+		t.want("old_files_work", "31", "get bo --app phone.json --timeout 60s")
+		t.want("import_restores", "", "import club.jsonl --app spare.json --timeout 60s")
+		t.want("import_restores", "30", "get bo --app spare.json --timeout 60s")
 	}
 }
 
@@ -156,9 +185,9 @@ func (t *trial) rejoinSleepers(sleepers ...*peer) {
 	})
 }
 
-// newestRules wants every arc to have left the rules that it began with, and every running peer to be current.
+// newestRules wants every arc to have the live rules, and every running peer to be current.
 func (t *trial) newestRules() {
-	took, ok := until(3*time.Minute, func() bool { return t.oldestRules() >= max(t.firstRules+1, liveRules) })
+	took, ok := until(3*time.Minute, func() bool { return t.oldestRules() >= liveRules })
 	t.expect("rules_rise", ok, "an arc still runs rules %d after %v", t.oldestRules(), took)
 	t.current(t.live())
 }
@@ -180,43 +209,6 @@ func (t *trial) oldestRules() uint64 {
 	return slices.Min(rules)
 }
 
-// rolling upgrades a peer at a time, as the manual says, but by kills. The ring must serve throughout, to apps of both releases.
-// Half way, f voters die, and one comes back wiped, to copy from peers of either release.
-func rolling(t *trial) {
-	readBack := t.stockOld()
-	t.join()
-	t.some(1)[0].kill()
-	t.phase("the earlier release hands over", 40)
-	t.restartDead()
-	t.current(t.live())
-	t.install()
-	t.killApp(0)
-	t.killApp(1)
-	order, from := t.some(len(t.live())), now()
-	for i, p := range order {
-		p.kill()
-		t.start(p)
-		t.phase(fmt.Sprint("upgrade ", p), 2)
-		t.current([]*peer{p})
-		if i == len(order)/2 {
-			t.e.Borne = append(t.e.Borne, span{"the first half of the upgrade", from, now()})
-			dead := t.voters(t.f())
-			each(dead, (*peer).kill)
-			t.bear(fmt.Sprint("kill f in a ring of both releases ", dead), 24)
-			dead[0].wipe()
-			each(dead, t.restart)
-			t.current(dead)
-			from = now()
-		}
-	}
-	t.e.Borne = append(t.e.Borne, span{"the second half of the upgrade", from, now()})
-	t.newestRules()
-	t.bear("apps of the earlier release use the new rules", 24)
-	t.killApp(2)
-	t.killApp(3)
-	readBack()
-}
-
 // atOnce kills the whole ring as its first peer ends an epoch, and starts it again on the new release.
 func atOnce(t *trial) {
 	const killAll = 3
@@ -226,47 +218,58 @@ func atOnce(t *trial) {
 	struck := t.ambush("epoch ended", 2*time.Minute, killAll, victim.kill)
 	t.expect("absent_voters_are_replaced", struck, "%v", victim)
 	t.restartDead()
-	for side := range sides {
-		t.killApp(side)
-	}
 	t.rejoinSleepers(victim)
-	t.newestRules()
+	t.finishUpgrade()
 	readBack()
 }
 
-// midway upgrades a peer at a time, by kills, with a handoff under way as each third of the ring begins.
-func midway(t *trial) { t.upgradeInHandoffs(3) }
-
-// stopMidway has one such handoff, which the upgrade leaves half done, since the two releases cannot talk.
-func stopMidway(t *trial) { t.upgradeInHandoffs(1) }
-
-func (t *trial) upgradeInHandoffs(handoffs int) {
-	readBack, old := t.stockOld(), t.some(len(t.live()))
-	renew := func(p *peer) {
+// midway upgrades a peer at a time, by kills, beginning in a handoff. That stays half done, since the two releases cannot talk.
+func midway(t *trial) {
+	readBack, victim := t.stockOld(), t.voters(1)[0]
+	t.phase(fmt.Sprint("kill ", victim, ", and wait for its handoff"), 0)
+	order := []*peer{victim}
+	if first := t.spring("epoch ended", 2*time.Minute, false, victim.kill); t.expect("absent_voters_are_replaced", first != nil, "%v", victim) {
+		order = []*peer{first, victim}
+	}
+	t.install()
+	for _, p := range slices.Concat(order, slices.DeleteFunc(t.some(len(t.live())), func(p *peer) bool { return slices.Contains(order, p) })) {
 		p.kill()
 		t.start(p)
-		old = slices.DeleteFunc(old, func(o *peer) bool { return o == p })
 		t.phase(fmt.Sprint("upgrade ", p), t.between(0, 3).Seconds())
 	}
-	for left := handoffs; left > 0; left-- {
-		victim := t.voters(1)[0]
-		t.phase(fmt.Sprint("kill ", victim, ", and wait for its handoff"), 0)
-		first := t.spring("epoch ended", 2*time.Minute, false, victim.kill)
-		t.install()
-		if t.expect("absent_voters_are_replaced", first != nil, "%v", victim) {
-			renew(first)
-		}
-		renew(victim)
-		for len(old) > t.peers*(left-1)/handoffs {
-			renew(old[0])
-		}
-		t.killApp(left)
-		t.rejoinSleepers(t.live()...)
-		t.current(t.live())
+	t.rejoinSleepers(t.live()...)
+	t.finishUpgrade()
+	readBack()
+}
+
+// laggards pauses an arc's standbys, and then f of its voters, so that they stop with less than the others have.
+// All peers are then killed within a second or so, and start on the new release, the laggards first.
+func laggards(t *trial) {
+	readBack, all, leader := t.stockOld(), t.some(len(t.live())), t.voters(1)[0]
+	led := t.status(leader).Arcs
+	arc := led[slices.IndexFunc(led, func(a arcStatus) bool { return a.Role == "coordinator" })]
+	spare, slow := t.named(arc.Standbys), t.named(arc.Voters)
+	slow = slices.DeleteFunc(slow, func(p *peer) bool { return p == leader })[:t.f()]
+	each(spare, freeze)
+	t.phase(fmt.Sprint("pause ", spare), 6)
+	each(slow, freeze)
+	t.phase(fmt.Sprint("pause ", slow), t.between(0, 4).Seconds())
+	for _, p := range all {
+		p.kill()
+		time.Sleep(t.between(0, .2))
 	}
+	t.install()
+	each(slices.Concat(spare, slow), t.restart)
+	t.phase("the laggards are upgraded", 5)
+	t.restartDead()
+	t.finishUpgrade()
+	readBack()
+}
+
+// finishUpgrade rebuilds every app.
+func (t *trial) finishUpgrade() {
 	for side := range sides {
 		t.killApp(side)
 	}
 	t.newestRules()
-	readBack()
 }
