@@ -45,6 +45,7 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Bulk delete](bulk-delete.md)
 - [A group's changes, and what builds on them](changes.md)
 - [Redis scripts and scans](redis-scripts.md)
+- [A Redis library's resend](redis-resends.md)
 - [Scripts that are exact, or refused](exact-scripts.md)
 - [Members who do not trust each other](members.md)
 - [Hot keys: who waits for whom](waiting-in-turn.md)

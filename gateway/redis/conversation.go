@@ -40,7 +40,7 @@ type conversation struct {
 // too, since a client that is cut off may send it again.
 func (s *Server) converse(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
-	c := &conversation{session: session{Server: s}, conn: conn, in: bufio.NewReader(conn), out: bufio.NewWriter(impatient{conn})}
+	c := &conversation{session: session{Server: s, host: hostOf(conn), trail: trail{conn: conn, unheard: &s.unheard}}, conn: conn, in: bufio.NewReader(conn), out: bufio.NewWriter(impatient{conn})}
 	if c.greet(ctx) {
 		c.serve(ctx)
 	}
@@ -69,7 +69,7 @@ func (c *conversation) serve(ctx context.Context) {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	arrived := newInbox()
 	var reader sync.WaitGroup
-	reader.Go(func() { arrived.fill(working, c.in) })
+	reader.Go(func() { arrived.fill(working, c.in, &c.trail) })
 	defer func() {
 		stop()
 		_ = c.conn.SetReadDeadline(time.Now())
@@ -92,13 +92,16 @@ func (c *conversation) serve(ctx context.Context) {
 		waiting, end := arrived.look()
 		switch c.barred = nil; {
 		case len(waiting) == 0 && end != nil:
+			c.trail.finish(end)
 			c.explain(end)
 			return
 		case len(waiting) == 0:
 			<-arrived.changed
 			continue
-		case end != nil && c.gone(end):
+		case end != nil && gone(c.conn, end):
 			return
+		case c.trail.catchUp():
+			c.barred = errGaveUp
 		case ctx.Err() != nil:
 			c.barred = errStopping
 		case behindDoubt > 0:
@@ -115,16 +118,21 @@ func (c *conversation) serve(ctx context.Context) {
 			waiting, _ = arrived.look()
 			behindDoubt = len(waiting)
 		}
-		for _, reply := range replies {
-			c.reply(reply)
+		if len(replies) == 0 {
+			continue
 		}
-		if c.out.Flush() != nil {
+		if c.trail.answer(len(replies), func() error { return c.send(replies) }) != nil {
 			return
 		}
-		if len(replies) > 0 {
-			answered = time.Now()
-		}
+		answered = time.Now()
 	}
+}
+
+func (c *conversation) send(replies []any) error {
+	for _, reply := range replies {
+		c.reply(reply)
+	}
+	return c.out.Flush()
 }
 
 func inDoubt(reply any) bool {
@@ -134,13 +142,13 @@ func inDoubt(reply any) bool {
 
 // gone tells a client that has closed from one that has only finished sending. The two look alike
 // until a reply has been sent, which the first answers with a reset.
-func (c *conversation) gone(end error) bool {
+func gone(conn net.Conn, end error) bool {
 	_, malformed := errors.AsType[protocolError](end)
 	if !malformed && !errors.Is(end, io.EOF) && !errors.Is(end, io.ErrUnexpectedEOF) && !errors.Is(end, os.ErrDeadlineExceeded) {
 		return true
 	}
-	_ = c.conn.SetWriteDeadline(time.Now().Add(stallWait))
-	_, err := c.conn.Write(nil)
+	_ = conn.SetWriteDeadline(time.Now().Add(stallWait))
+	_, err := conn.Write(nil)
 	return err != nil
 }
 

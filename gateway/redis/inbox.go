@@ -39,11 +39,17 @@ func bytesOf(words [][]byte) (bytes int64) {
 }
 
 // fill reads until that fails or ctx ends.
-func (b *inbox) fill(ctx context.Context, from *bufio.Reader) {
+func (b *inbox) fill(ctx context.Context, from *bufio.Reader, trail *trail) {
 	for err := error(nil); err == nil; {
 		var words [][]byte
+		together := from.Buffered() > 0
 		if words, err = readCommand(from, maxCommandBytes); err == nil {
 			err = b.room.Acquire(ctx, bytesOf(words))
+		}
+		if err != nil {
+			trail.ended(err)
+		} else if len(words) > 0 {
+			trail.arrived(together)
 		}
 		b.mu.Lock()
 		if b.end = err; err == nil && len(words) > 0 {

@@ -37,7 +37,16 @@ func (s *session) handleSome(ctx context.Context, waiting [][][]byte, due time.T
 		s.halvings = max(0, s.halvings-1)
 		return []any{s.handle(ctx, waiting[0])}
 	}
+	var writes []*sending
+	for _, c := range calls {
+		if c.writes {
+			writes = append(writes, s.trail.begin(c.digest))
+		}
+	}
 	replies, err := s.runBatch(ctx, calls)
+	for _, w := range writes {
+		w.end(err)
+	}
 	switch {
 	case err == nil:
 		s.halvings = max(0, s.halvings-1)
@@ -62,7 +71,7 @@ func (s *session) batchOf(waiting [][][]byte) (calls []call) {
 	var bytes int64
 	for _, words := range waiting {
 		c, refusal := s.parse(words)
-		if bytes += bytesOf(words); refusal != "" || c.run == nil || bytes > batchBytes {
+		if bytes += bytesOf(words); refusal != "" || c.run == nil || bytes > batchBytes || c.writes && s.unheard.has(c.digest, &s.trail) {
 			break
 		}
 		calls = append(calls, c)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/tidwall/redcon"
 
 	"github.com/lanternfield/ringcohort"
@@ -22,7 +23,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/whole"
 )
 
-// DefaultTimeout is less than the 3 s after which go-redis sends a command again, to be applied again.
+// DefaultTimeout is less than the 3 s that go-redis waits, so that its callers hear why a command failed.
 const DefaultTimeout = 2500 * time.Millisecond
 
 // Client is the part of the Go client that a Server uses.
@@ -40,6 +41,7 @@ type Server struct {
 	scripts *scripts
 	walks   *lru.Cache[uint64, walk]
 	lines   lines
+	unheard unheard
 	// working has the goroutines that serve the lines.
 	working sync.WaitGroup
 	token   [sha256.Size]byte
@@ -50,6 +52,7 @@ type Server struct {
 func New(client Client, token string, timeout time.Duration) *Server {
 	s := &Server{client: client, token: sha256.Sum256([]byte(token)), timeout: timeout, scripts: newScripts()}
 	s.walks, _ = lru.New[uint64, walk](keptCursors) // fails only for a size below 1
+	s.unheard.writes, _ = simplelru.NewLRU[digest, []*sending](maxUnheard, nil)
 	s.lines.waiting = map[string][]*waiter{}
 	return s
 }

@@ -1,0 +1,134 @@
+package redis
+
+import (
+	"context"
+	"hash/maphash"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/lanternfield/ringcohort/internal/txnjson"
+)
+
+// A library that tires of waiting closes its connection, and sends the same commands on another. The protocol has no request
+// id, so nothing tells that from a new write with the same words. To apply it could apply one write twice, and to give it the first
+// one's reply could swallow another. So it gets the only answer that is true of both: its outcome is unknown.
+// See journal/redis-resends.md.
+
+const (
+	// resendWait is how long after a hang-up its writes are expected again.
+	resendWait = time.Minute
+	maxUnheard = 1 << 18
+)
+
+var errResent = txnjson.Errorf("outcome_unknown", "this may be a library's resend, so it was not run: the same write came on a connection "+
+	"that closed before its reply, and that one may have been applied")
+
+// digest stands for a write's words and its caller's host.
+type digest uint64
+
+var digestSeed = maphash.MakeSeed()
+
+func (d digest) and(next digest) digest {
+	return digest(maphash.Comparable(digestSeed, [2]digest{d, next}))
+}
+
+func (d digest) andWords(words ...string) digest {
+	for _, word := range words {
+		d = d.and(digest(maphash.String(digestSeed, word)))
+	}
+	return d
+}
+
+func hostOf(conn net.Conn) digest {
+	host, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // callers that have none share one
+	return digest(0).andWords(host)
+}
+
+// sending is one write on one connection.
+type sending struct {
+	digest digest
+	from   *trail
+	// unapplied is set before ended is closed, if the write surely changed nothing.
+	unapplied bool
+	ended     chan struct{}
+	// answered belongs to its trail, and forgotten to unheard.
+	answered, forgotten time.Time
+}
+
+func (w *sending) end(reply any) {
+	_, failed := reply.(error)
+	w.unapplied = failed && !inDoubt(reply)
+	close(w.ended)
+}
+
+// mayHaveApplied waits for the write to end, so that whatever its caller reads next is final.
+func (w *sending) mayHaveApplied(ctx context.Context) bool {
+	select {
+	case <-w.ended:
+		return !w.unapplied
+	case <-ctx.Done():
+		return true
+	}
+}
+
+// unheard has the writes whose callers hung up before their replies. Each stands in the way of one resend.
+type unheard struct {
+	mu     sync.Mutex
+	writes *simplelru.LRU[digest, []*sending]
+}
+
+func (u *unheard) add(writes ...*sending) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, w := range writes {
+		w.forgotten = time.Now().Add(resendWait)
+		u.writes.Add(w.digest, append(u.expected(w.digest), w))
+	}
+}
+
+func (u *unheard) expected(d digest) []*sending {
+	writes, _ := u.writes.Peek(d)
+	live := slices.IndexFunc(writes, func(w *sending) bool { return time.Now().Before(w.forgotten) && !w.from.listens.Load() })
+	if live < 0 {
+		u.writes.Remove(d)
+		return nil
+	}
+	u.writes.Add(d, writes[live:])
+	return writes[live:]
+}
+
+// has reports whether a connection's write may be the resend of another's.
+func (u *unheard) has(d digest, on *trail) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	writes := u.expected(d)
+	return len(writes) > 0 && writes[0].from != on
+}
+
+// take gives that other's write, or nil.
+func (u *unheard) take(d digest, on *trail) *sending {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	writes := u.expected(d)
+	if len(writes) == 0 || writes[0].from == on {
+		return nil
+	}
+	u.writes.Add(d, writes[1:])
+	return writes[0]
+}
+
+// once runs a write, unless it may be a resend. One that is refused stands for the first, in case its own reply goes unheard.
+func (s *session) once(ctx context.Context, d digest, run func() any) (reply any) {
+	own := s.trail.begin(d)
+	defer func() { own.end(reply) }()
+	for first := s.unheard.take(d, &s.trail); first != nil; first = s.unheard.take(d, &s.trail) {
+		if first.mayHaveApplied(ctx) {
+			return errResent
+		}
+	}
+	return run()
+}

@@ -1,0 +1,24 @@
+package redis
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func socketOf(conn net.Conn) (s socket) {
+	system, ok := conn.(syscall.Conn)
+	if !ok {
+		return s
+	}
+	if raw, err := system.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				s = socket{time.Duration(info.Last_data_recv) * time.Millisecond, time.Duration(info.Last_ack_recv) * time.Millisecond, info.Unacked > 0}
+			}
+		})
+	}
+	return s
+}

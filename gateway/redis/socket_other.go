@@ -1,0 +1,7 @@
+//go:build !linux
+
+package redis
+
+import "net"
+
+func socketOf(net.Conn) socket { return socket{} }
