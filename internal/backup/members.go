@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -80,25 +81,32 @@ func (r *records) funded(account wire.ShortID, currency string) bool {
 	return r.all[recordKey(txn.RecordFunds, account, currency)].Found
 }
 
-// wellFormed reports whether a line is no record, or one as an export writes it.
-func wellFormed(key string, want ringcohort.Result) bool {
+// checkForm says why a reserved line is not a record as an export writes it.
+func (m Import) checkForm(key string, want ringcohort.Result) error {
 	record, ok := client.ParseRecord(key)
 	_, _, ofAccount := client.ParseAccount(record.Of)
-	if !ok || !want.ExpiresAt.IsZero() {
-		return !ok
+	switch {
+	case !ok && m.hasMembers && client.IsReserved(key):
+		return errors.New("no record has such a name")
+	case !ok:
+		return nil
+	case !want.ExpiresAt.IsZero():
+		return errors.New("it expires")
+	case record.Kind == txn.RecordMember:
+		return members.CheckEntry(record.Of, want.Value)
+	case record.Kind == txn.RecordGrant:
+		return members.CheckRecord[client.GrantRecord](want.Value)
+	case (record.Kind == txn.RecordFunds || record.Kind == txn.RecordLimit) && ofAccount && want.Kind == ringcohort.KindCounter:
+		return nil
+	case record.Kind == txn.RecordHistory && ofAccount && want.Kind == ringcohort.KindCollection:
+		for i, item := range want.Items {
+			if err := members.CheckRecord[client.PaymentRecord](item.Value); err != nil {
+				return fmt.Errorf(`items[%d]: %w; a payment has "from", "to" and "amount", and may have "time_ms" and "note_base64"`, i, err)
+			}
+		}
+		return nil
 	}
-	switch record.Kind {
-	case txn.RecordMember:
-		return members.CheckEntry(record.Of, want.Value) == nil
-	case txn.RecordGrant:
-		return json.Valid(want.Value)
-	case txn.RecordFunds, txn.RecordLimit:
-		return ofAccount && want.Kind == ringcohort.KindCounter
-	case txn.RecordHistory:
-		noPayment := func(item ringcohort.Item) bool { return json.Unmarshal(item.Value, new(client.PaymentRecord)) != nil }
-		return ofAccount && want.Kind == ringcohort.KindCollection && !slices.ContainsFunc(want.Items, noPayment)
-	}
-	return false
+	return errors.New("it is of the wrong kind")
 }
 
 func scanRecords(ctx context.Context, c Client) (*records, error) {

@@ -53,7 +53,17 @@ func CheckEntry(name string, value []byte) error {
 	if err := checkName(name); err != nil {
 		return err
 	}
-	return json.Unmarshal(value, new(entry))
+	return CheckRecord[entry](value)
+}
+
+// CheckRecord refuses a value that is no such record, or has a field that writing it would drop.
+func CheckRecord[R any](value []byte) error {
+	if !json.Valid(value) {
+		return errors.New("its value is not JSON")
+	}
+	strict := json.NewDecoder(bytes.NewReader(value))
+	strict.DisallowUnknownFields()
+	return strict.Decode(new(R))
 }
 
 // SameRecord compares two values of a record, but for what an entry remembers of earlier restores.
