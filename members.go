@@ -18,6 +18,8 @@ type (
 	//	Address    string  the member's, which it keeps for good
 	//	RightsLost bool    a lost app file had sealed its entry, so it has a new address and no rights
 	Invitation = members.Invitation
+	// InviteOption is a choice about an invitation.
+	InviteOption = members.InviteOption
 	// Right is what a member may do in a group.
 	Right = client.Right
 	// Grant is a member's right to a group.
@@ -81,10 +83,14 @@ func (c *Client) Address() string {
 }
 
 // Invite adds a member, with no rights yet. The invitation expires after so long, or with 0, after a week.
-// One who was removed gets its address and accounts back.
-func (c *Client) Invite(ctx context.Context, name string, expires time.Duration) (Invitation, error) {
-	return c.members.Invite(ctx, name, expires)
+// The name of one who was removed is ErrInvalid, unless she is Returning.
+func (c *Client) Invite(ctx context.Context, name string, expires time.Duration, options ...InviteOption) (Invitation, error) {
+	return c.members.Invite(ctx, name, expires, options...)
 }
+
+// Returning invites the very person who was removed under that name. She gets her address back, and with it
+// her balances, the notes in her histories and what she wrote. It is ErrNotFound if nobody was.
+func Returning() InviteOption { return members.Returning }
 
 // Grant gives a member a right to a group, in place of any that it has.
 func (c *Client) Grant(ctx context.Context, name string, grant Grant) error {

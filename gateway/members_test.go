@@ -78,5 +78,9 @@ func TestMembersAndAccounts(t *testing.T) {
 	require.JSONEq(t, `{"entries": []}`, body)
 	owner.expect(412, "POST", "/v1/accounts/close", `{"name": "bo", "currency": "hours"}`)
 	owner.expect(200, "POST", "/v1/members/remove", `{"name": "ada"}`)
+	owner.expect(400, "POST", "/v1/members/invite", `{"name": "ada"}`)
+	owner.expect(404, "POST", "/v1/members/invite", `{"name": "adda", "returning": true}`)
+	body, _ = owner.expect(200, "POST", "/v1/members/invite", `{"name": "ada", "returning": true}`)
+	require.Contains(t, body, invited["ada"].Address)
 	ada.expect(403, "POST", "/v1/txn", payment)
 }

@@ -77,10 +77,18 @@ func (f invitationFlags) invite(ctx context.Context, issue func(*ringcohort.Clie
 	})
 }
 
-type memberInviteCommand struct{ invitationFlags }
+type memberInviteCommand struct {
+	invitationFlags
+	Returning bool `help:"This is the very person who was removed under that name. She gets her address, balances, notes and posts back."`
+}
 
 func (c *memberInviteCommand) Run(ctx context.Context) error {
-	return c.invite(ctx, (*ringcohort.Client).Invite)
+	return c.invite(ctx, func(db *ringcohort.Client, ctx context.Context, name string, life time.Duration) (ringcohort.Invitation, error) {
+		if c.Returning {
+			return db.Invite(ctx, name, life, ringcohort.Returning())
+		}
+		return db.Invite(ctx, name, life)
+	})
 }
 
 type memberResetCommand struct{ invitationFlags }

@@ -321,7 +321,7 @@ func TestTheRosterShowsAnAccountThatARestoreLeavesUnusable(t *testing.T) {
 	b.pay(t, 1, 0, 5)
 	require.NoError(t, b.RemoveMember(ctx, "m0", ""))
 	file := b.export(t, "")
-	_, err := b.Invite(ctx, "m0", 0)
+	_, err := b.Invite(ctx, "m0", 0, ringcohort.Returning())
 	require.NoError(t, err)
 	phone := b.phone(t, "m0")
 	_, err = Import{Client: b.backups, Replace: true, Progress: quiet}.Run(ctx, file)

@@ -77,8 +77,8 @@ func (c *club) furnished() *club {
 	return c
 }
 
-func (c *club) enrol(name string) *simring.App {
-	phone := c.accept(c.admin.Invite(c.t.Context(), name, 0))
+func (c *club) enrol(name string, options ...members.InviteOption) *simring.App {
+	phone := c.accept(c.admin.Invite(c.t.Context(), name, 0, options...))
 	c.grant(name, "board", client.RightPost)
 	c.grant(name, "news", client.RightRead)
 	require.NoError(c.t, c.admin.OpenAccount(c.t.Context(), name, members.Account{Currency: coin, CreditLimit: 100}))

@@ -330,7 +330,7 @@ func TestARemovedMemberIsOut(t *testing.T) {
 				c.eve = c.accept(c.admin.Reset(t.Context(), "eve", 0))
 			} else {
 				require.NoError(t, c.admin.Remove(t.Context(), "eve", ""))
-				c.eve = c.enrol("eve") // which must not bring the old pass back
+				c.eve = c.enrol("eve", members.Returning) // which must not bring the old pass back
 			}
 			require.Equal(t, addressOf(old), addressOf(c.eve))
 			c.must(c.ada.Do(put("{board}ada", "hers")))

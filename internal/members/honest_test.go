@@ -148,7 +148,7 @@ func TestARemovalThatIsCutShortCanBeRunAgain(t *testing.T) {
 		require.Greater(t, generation(), before)
 		_, err := c.eve.Do(get("{board}ada"))
 		require.ErrorIs(t, err, errDenied)
-		c.eve = c.enrol("eve")
+		c.eve = c.enrol("eve", members.Returning)
 	}
 }
 

@@ -43,12 +43,24 @@ func (a *App) draw() (seed identity.Seed) {
 	return seed
 }
 
-// Invite adds a member, who has no rights yet. One who was removed gets its address and accounts back.
-func (a *App) Invite(ctx context.Context, name string, life time.Duration) (Invitation, error) {
+// InviteOption is a choice about an invitation.
+type InviteOption int
+
+// Returning says that the invitation is for the very person who was removed under its name.
+const Returning InviteOption = 1
+
+// Invite adds a member, who has no rights yet. One who is Returning gets its address and accounts back.
+func (a *App) Invite(ctx context.Context, name string, life time.Duration, options ...InviteOption) (Invitation, error) {
+	returning := slices.Contains(options, Returning)
 	return a.issue(ctx, name, life, func(e *entry) error {
 		switch {
 		case e.Pass != 0:
 			return &client.Error{Code: client.CodeCheckFailed, Message: fmt.Sprintf("%q is a member already: reset it for a new invitation", name), Cause: errFinal}
+		case e.Address != 0 && !returning:
+			return client.Errorf(client.CodeInvalid, "%q is the name of a removed member, and whoever gets it gets her address, balances, private notes and posts. "+
+				"Give a newcomer another name, or invite the same person as returning (--returning)", name)
+		case e.Address == 0 && !e.lost && returning:
+			return errNoSuchMember(name)
 		case len(e.Grants) > 0:
 			return a.leave(ctx, e, e.Grants) // its removal was interrupted
 		}

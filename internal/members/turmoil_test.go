@@ -46,7 +46,7 @@ func TestPaymentsEndAsTheyAreReportedThroughResetsAndPowerCuts(t *testing.T) {
 					*phones[who] = c.accept(c.admin.Reset(t.Context(), names[who], 0))
 				case 1:
 					require.NoError(t, c.admin.Remove(t.Context(), names[who], ""))
-					*phones[who] = c.enrol(names[who])
+					*phones[who] = c.enrol(names[who], members.Returning)
 				default:
 					for _, p := range c.Peers {
 						p.PowerOff()

@@ -24,9 +24,13 @@ func taking[A any](call func(context.Context, *ringcohort.Client, A) (any, error
 }
 
 type (
-	inviteArguments struct {
+	resetArguments struct {
 		Name    string `json:"name"`
 		Expires *Int   `json:"expires_ms"`
+	}
+	inviteArguments struct {
+		resetArguments
+		Returning bool `json:"returning"`
 	}
 	grantArguments struct {
 		Name   string           `json:"name"`
@@ -64,16 +68,13 @@ type (
 	nothing struct{}
 )
 
-func inviting(invite func(*ringcohort.Client, context.Context, string, time.Duration) (ringcohort.Invitation, error)) memberCall {
-	return taking(func(ctx context.Context, db *ringcohort.Client, a inviteArguments) (_ any, err error) {
-		var life time.Duration
-		if a.Expires != nil {
-			if life, err = TTLOf(int64(*a.Expires)); err != nil {
-				return nil, Invalid("expires_ms must be from 1 ms to 10 years")
-			}
+func (a resetArguments) life() (life time.Duration, err error) {
+	if a.Expires != nil {
+		if life, err = TTLOf(int64(*a.Expires)); err != nil {
+			return 0, Invalid("expires_ms must be from 1 ms to 10 years")
 		}
-		return invite(db, ctx, a.Name, life)
-	})
+	}
+	return life, nil
 }
 
 // neverZero has a 0 that is given refused, and not taken for the default.
@@ -85,8 +86,23 @@ func neverZero(n *Int) *Int {
 }
 
 var memberCalls = map[string]memberCall{
-	"invite":       inviting((*ringcohort.Client).Invite),
-	"reset_member": inviting((*ringcohort.Client).ResetMember),
+	"invite": taking(func(ctx context.Context, db *ringcohort.Client, a inviteArguments) (any, error) {
+		life, err := a.life()
+		switch {
+		case err != nil:
+			return nil, err
+		case a.Returning:
+			return db.Invite(ctx, a.Name, life, ringcohort.Returning())
+		}
+		return db.Invite(ctx, a.Name, life)
+	}),
+	"reset_member": taking(func(ctx context.Context, db *ringcohort.Client, a resetArguments) (any, error) {
+		life, err := a.life()
+		if err != nil {
+			return nil, err
+		}
+		return db.ResetMember(ctx, a.Name, life)
+	}),
 	"grant": taking(func(ctx context.Context, db *ringcohort.Client, a grantArguments) (any, error) {
 		return nothing{}, db.Grant(ctx, a.Name, ringcohort.Grant{Group: a.Group, Right: a.Right, BudgetBytes: int64(orZero(neverZero(a.Budget)))})
 	}),

@@ -161,8 +161,11 @@ export class Client {
     return this.#members("history", { ...fieldsOf(options), currency });
   }
 
-  /** Adds a member. This and the next seven need the app's own file. */
-  invite(name: string, options: T.CallOptions & { expiresMs?: number } = {}): Promise<T.Invitation> {
+  /**
+   * Adds a member. This and the next seven need the app's own file. A removed member's name is `invalid`, unless
+   * `returning` says that this is the same person: she gets her address, balances, notes and posts back.
+   */
+  invite(name: string, options: T.CallOptions & { expiresMs?: number; returning?: boolean } = {}): Promise<T.Invitation> {
     return this.#members("invite", { ...fieldsOf(options), name });
   }
 

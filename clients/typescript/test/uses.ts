@@ -187,5 +187,7 @@ export const members: Use = async ({ open, join }, given) => {
   await Promise.all([owner.removeMember("ada"), owner.resetMember("bo")]);
   await fails(ada.get("{board}k"), "denied");
   same((await owner.members()).map((member) => member.removed), [true, undefined]);
+  await fails(owner.invite("ada"), "invalid");
+  same((await owner.invite("ada", { returning: true })).address, address);
   await Promise.all([ada.close(), owner.close()]);
 };
