@@ -246,6 +246,7 @@ export class Client {
       if (done) throw failure("unavailable", "the call was aborted before anything was sent");
       return value;
     } catch (error) {
+      await new Promise((turn) => setTimeout(turn)); // a loop that retries at once must let the page run, and hear the ring
       throw error instanceof RingcohortError && error.requestId === undefined && typeof options.requestId === "string" ? unsent(error, options.requestId) : error;
     } finally {
       this.#underWay.delete(first);

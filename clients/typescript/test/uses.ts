@@ -166,6 +166,15 @@ export const aDoorAndACoordinatorDie: Use = async ({ open }, { narrow, door }, k
   await db.close();
 };
 
+export const aRetryLoopLetsTimersRun: Use = async ({ open }, { device }) => {
+  const db = await open(device, patient);
+  const timer = { fired: false };
+  setTimeout(() => (timer.fired = true));
+  for (let tries = 0; tries < 1000 && !timer.fired; tries++) await fails(db.get("k", { signal: AbortSignal.abort() }), "unavailable");
+  same(timer.fired, true);
+  await db.close();
+};
+
 export const members: Use = async ({ open, join }, given) => {
   const owner = await open(given.owner, patient);
   const [{ invitation, address }, bo] = await Promise.all([owner.invite("ada"), owner.invite("bo", { expiresMs: 60_000 })]);
