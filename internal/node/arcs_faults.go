@@ -81,9 +81,14 @@ type (
 )
 
 func (c containedHost) After(wait time.Duration, fire func()) host.Timer {
-	return c.Host.After(wait, c.arcs.contained(fire))
+	due := c.Elapsed() + max(wait, 0)
+	return c.Host.After(wait, func() {
+		defer c.arcs.contain()
+		c.arcs.book.Rang(due)
+		fire()
+	})
 }
 
 func (c containedDisk) AfterSync(done func()) {
-	c.Disk.AfterSync(c.syncs.await(c.arcs.contained(done)))
+	c.Disk.AfterSync(c.syncs.await(c.arcs.book.TimeSync(c.arcs.contained(done))))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/overlay"
 	"github.com/lanternfield/ringcohort/internal/placement"
 	"github.com/lanternfield/ringcohort/internal/replica"
+	"github.com/lanternfield/ringcohort/internal/spent"
 	"github.com/lanternfield/ringcohort/internal/watch"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -25,6 +26,7 @@ type services struct {
 	watches   *watch.Table
 	copier    *handoff.Copier
 	planner   *placement.Planner
+	book      *spent.Book
 }
 
 func (sv *services) send(to wire.Key, m wire.Message) { sv.Host.Send(sv.overlay.Addr(to), m) }

@@ -96,7 +96,7 @@ type grievance struct {
 // New begins in the latest term that the voter's promises name.
 func New(config Config) *Pacemaker {
 	p := &Pacemaker{Config: config}
-	p.OwnUplink = p.Machine.Uplink.known
+	p.OwnUplink, p.Spent = p.Machine.Uplink.known, p.Machine.Book.Of(p.Cohort.Arc.Arc)
 	p.term = max(p.Voter.Promises().Voted.Term, p.Voter.HighRound().Term, p.Voter.Promised())
 	p.alarm = host.NewAlarm(p.Host, p.checkCoordinator)
 	p.silence = silence{alarm: host.NewAlarm(p.Host, p.checkSilence), gap: LeastTimeout}
@@ -128,6 +128,7 @@ func (p *Pacemaker) Coordinator() wire.Key { return p.Cohort.Coordinator(p.term)
 func (p *Pacemaker) Enter(term uint64) {
 	now, before, complained := p.Host.Elapsed(), p.Coordinator(), p.attempts > 0
 	if term > p.term {
+		p.noteEnd(term)
 		p.scoreTerm(term)
 	}
 	p.backoff = p.backoffAt(now)

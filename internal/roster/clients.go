@@ -18,6 +18,9 @@ var (
 func (r *Roster) Refuse(to host.Addr, requests []wire.Hash, err error) {
 	var rejection *txn.Rejection
 	if errors.As(err, &rejection) {
+		if rejection.Reason == wire.ReasonOverloaded {
+			r.Spent.Refused(len(requests))
+		}
 		r.Host.Send(to, &wire.Refusal{
 			Cohort: r.Cohort.ID, Requests: requests, Reason: rejection.Reason, Detail: rejection.Detail,
 			Reachable: uint8(r.Reachable()),

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/parcel"
 	"github.com/lanternfield/ringcohort/internal/safety"
+	"github.com/lanternfield/ringcohort/internal/spent"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -28,6 +29,8 @@ type Roster struct {
 	Self      wire.Key
 	// OwnUplink is the bytes a second that this peer's uplink is known to carry, or 0.
 	OwnUplink func() float64
+	// Spent takes the arc's figures, and may be nil.
+	Spent *spent.Arc
 	// Seat is this peer's index among the voters, or -1.
 	Seat int
 	// Closed is set once the replica has stopped, which any certificate can bring about.

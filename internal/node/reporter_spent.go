@@ -1,0 +1,46 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternfield/ringcohort/internal/blocklog"
+	"github.com/lanternfield/ringcohort/internal/lineage"
+	"github.com/lanternfield/ringcohort/internal/replica"
+	"github.com/lanternfield/ringcohort/internal/spent"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// Spent is where the peer's time has gone since it started.
+func (n *Node) Spent() spent.Figures { return n.book.Totals() }
+
+func (rp *reporter) countBlock(r *replica.Replica, b *blocklog.Block) {
+	figures := rp.book.Of(r.Cohort().Arc.Arc)
+	figures.Committed(len(b.Results))
+	if r.Leading() {
+		figures.Backlog(rp.env.Machine.Uplink.Backlog())
+	}
+}
+
+// noteHandoff is for the old cohort's voters, since every holder would say the same.
+func (rp *reporter) noteHandoff(old *lineage.Cohort, next []*lineage.Cohort) {
+	if old.Seat(rp.self) < 0 {
+		return
+	}
+	for _, c := range next {
+		why := fmt.Sprintf("handoff: new voters %d, new holders %d, standbys %d", newcomers(c.Voters, old.Voters), newcomers(c.Members(), old.Members()), len(c.Standbys))
+		if len(next) > 1 {
+			why = "handoff: the arc split"
+		}
+		rp.book.Of(c.Arc.Arc).Changed(c.Epoch, 0, why)
+	}
+}
+
+func newcomers(now, before []wire.Member) (count int) {
+	for _, m := range now {
+		if !slices.ContainsFunc(before, func(old wire.Member) bool { return old.ID == m.ID }) {
+			count++
+		}
+	}
+	return count
+}

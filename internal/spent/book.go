@@ -1,0 +1,167 @@
+package spent
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
+)
+
+// stallGrace is how late a timer may be on a machine that is well.
+const stallGrace = 10 * time.Millisecond
+
+// Tag is the start of an attempt's hash, by which a client and a coordinator can speak of the same one.
+type Tag uint32
+
+// TagOf cuts a hash down.
+func TagOf(hash wire.Hash) Tag { return Tag(binary.BigEndian.Uint32(hash[:])) }
+
+// Change is the end of a term or of an epoch, as one voter saw it. Epoch and Term are those that follow.
+type Change struct {
+	Arc         ring.Arc
+	Epoch, Term uint64
+	Why         string
+}
+
+// These reasons for a Change are signs of a fault.
+const (
+	WhyDown   = "the coordinator was down"
+	WhySilent = "the coordinator was silent"
+)
+
+// Listener hears of single events, which a Book does not keep.
+type Listener interface {
+	// Answered follows each vote that the peer has answered as coordinator.
+	Answered(arc ring.Arc, tag Tag, queue, rounds time.Duration)
+	Changed(Change)
+}
+
+// Book is one peer's figures since it started. It keeps an arc's for good, since a peer can only ever hold those around it.
+type Book struct {
+	// Listener may be nil.
+	Listener Listener
+
+	elapsed func() time.Duration
+	began   time.Duration
+	peer    Figures
+	arcs    []*Arc
+	// syncing counts the waits for the disk. OnDisk has been counted up to diskFrom, and Stalled up to stallFrom.
+	syncing             int
+	diskFrom, stallFrom time.Duration
+	// older and newer are the totals at the last two calls of Turn.
+	older, newer Figures
+}
+
+// NewBook begins now.
+func NewBook(elapsed func() time.Duration) *Book { return &Book{elapsed: elapsed, began: elapsed()} }
+
+// TimeSync is called as a wait for the disk begins, and wraps what ends it.
+func (b *Book) TimeSync(done func()) func() {
+	asked := b.countDisk(1)
+	return func() {
+		b.peer.Syncs.Add(b.countDisk(-1) - asked)
+		done()
+	}
+}
+
+func (b *Book) countDisk(more int) (now time.Duration) {
+	if now = b.elapsed(); b.syncing > 0 {
+		b.peer.OnDisk += now - b.diskFrom
+	}
+	b.syncing, b.diskFrom = b.syncing+more, now
+	return now
+}
+
+// Rang follows a timer that was due at some time.
+func (b *Book) Rang(due time.Duration) {
+	if now := b.elapsed(); now-due > stallGrace {
+		b.peer.Stalled, b.stallFrom = b.peer.Stalled+now-max(due, b.stallFrom), now
+	}
+}
+
+// Totals is a copy of all that it has counted.
+func (b *Book) Totals() (totals Figures) {
+	b.peer.Span = b.countDisk(0) - b.began
+	totals.Merge(&b.peer)
+	totals.Arcs = make([]ArcFigures, len(b.arcs))
+	for i, a := range b.arcs {
+		totals.Arcs[i].Arc = a.figures.Arc
+		totals.Arcs[i].Merge(&a.figures)
+	}
+	return totals
+}
+
+// Turn ages what Recent gives.
+func (b *Book) Turn() { b.older, b.newer = b.newer, b.Totals() }
+
+// Recent is what it has counted since the last Turn but one.
+func (b *Book) Recent() Figures { return new(b.Totals()).Since(&b.older) }
+
+// Arc is where one arc's figures go. A nil one counts nothing.
+type Arc struct {
+	book    *Book
+	figures ArcFigures
+}
+
+// Of gives the same Arc in every epoch, and nil for a nil Book.
+func (b *Book) Of(arc ring.Arc) *Arc {
+	if b == nil {
+		return nil
+	}
+	i := slices.IndexFunc(b.arcs, func(a *Arc) bool { return a.figures.Arc == arc })
+	if i < 0 {
+		i, b.arcs = len(b.arcs), append(b.arcs, &Arc{book: b, figures: ArcFigures{Arc: arc}})
+	}
+	return b.arcs[i]
+}
+
+// Committed counts a block with so many results.
+func (a *Arc) Committed(writes int) {
+	if a != nil {
+		a.figures.Blocks++
+		a.figures.Writes += uint64(writes)
+	}
+}
+
+// Backlog notes how long a coordinator's next message would wait for its uplink.
+func (a *Arc) Backlog(wait time.Duration) {
+	if a != nil {
+		a.figures.Uplink.Add(wait)
+	}
+}
+
+// Read counts queries that a coordinator has taken.
+func (a *Arc) Read(queries int) {
+	if a != nil {
+		a.figures.Reads += uint64(queries)
+	}
+}
+
+// Refused counts requests that were turned away for overload.
+func (a *Arc) Refused(requests int) {
+	if a != nil {
+		a.figures.Refused += uint64(requests)
+	}
+}
+
+// Answered times a step that a coordinator has seen through. Only votes count, since most other steps wait for a block on purpose.
+func (a *Arc) Answered(ticket wire.Ticket, queue, rounds time.Duration) {
+	if a == nil || ticket.Step != wire.StepVote {
+		return
+	}
+	a.figures.Queue.Add(queue)
+	a.figures.Rounds.Add(rounds)
+	a.figures.Wait.Add(queue + rounds)
+	if l := a.book.Listener; l != nil {
+		l.Answered(a.figures.Arc, TagOf(ticket.Body), queue, rounds)
+	}
+}
+
+// Changed notes the beginning of a term or of an epoch.
+func (a *Arc) Changed(epoch, term uint64, why string) {
+	if a != nil && a.book.Listener != nil {
+		a.book.Listener.Changed(Change{Arc: a.figures.Arc, Epoch: epoch, Term: term, Why: why})
+	}
+}
