@@ -67,6 +67,7 @@ type stamp struct {
 func (r *request) read() {
 	c := &collector{request: r, round: 1}
 	r.abandon = c.stop
+	r.stopwatch.Attempt(r.client.host.Elapsed())
 	r.passInserts()
 	c.look(c.all())
 }

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lanternfield/ringcohort/internal/courier"
+	"github.com/lanternfield/ringcohort/internal/spent"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -43,6 +44,8 @@ type Error struct {
 	Answered, Voters int
 	// Cause is the context's error, if that ended the request, or one of this package's Err values.
 	Cause error
+	// Spent says where the call's time went. It is zero if the call was refused at once, or was cancelled.
+	Spent spent.Call `json:"-"`
 }
 
 func (e *Error) Error() string {

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/commit"
 	"github.com/lanternfield/ringcohort/internal/host"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/spent"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -217,6 +218,8 @@ type Reply struct {
 	RequestID string
 	// Receipt is nil for gets that went as a proved read.
 	Receipt *Receipt
+	// Spent says where the call's time went.
+	Spent spent.Call `json:"-"`
 }
 
 // Entry is one key of a listing. A list's items take a get.
