@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/lanternfield/ringcohort/internal/lab/real/rack"
 	"github.com/lanternfield/ringcohort/internal/lab/real/subject"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/lab/scenario"
 )
 
 // realExperiment is the arguments of a scenario that runs on real processes.
@@ -18,6 +20,9 @@ type realExperiment struct {
 	Data       string  `help:"Directory for the peers' disks. By default, the system's temporary one." placeholder:"DIR"`
 	ClientRate float64 `default:"1000" help:"An app that offers more requests a second than this gets several clients."`
 	Lookups    float64 `default:"1" help:"New clients a second, on each host, that measure the hops, time and proof of one lookup."`
+	// Profile shows what the CPU is spent on. It is off because it wakes each profiled process 100 times a second of CPU. Turn it on
+	// for a few hosts of a run. See journal/where-the-time-goes.md.
+	Profile string `help:"Write CPU profiles of the clients and of three peers through this window, into the output directory." placeholder:"WINDOW"`
 }
 
 func (e *realExperiment) config() (config rack.Config, err error) {
@@ -32,9 +37,18 @@ func (e *realExperiment) config() (config rack.Config, err error) {
 		return config, err
 	}
 	p, err := e.plan()
-	return rack.Config{
+	if err != nil {
+		return config, err
+	}
+	config = rack.Config{
 		Plan: p, Program: []string{self, "peer"}, Data: cmp.Or(e.Data, os.TempDir()), ClientRate: e.ClientRate, Lookups: e.Lookups, Progress: os.Stderr,
-	}, err
+	}
+	if i := slices.IndexFunc(p.Windows, func(w scenario.Window) bool { return w.Name == e.Profile }); i >= 0 {
+		config.Profile = &rack.Profile{Window: p.Windows[i], Dir: e.Out}
+	} else if e.Profile != "" {
+		return config, fmt.Errorf("--profile must name one of the scenario's windows, such as %s", p.Windows[0].Name)
+	}
+	return config, nil
 }
 
 type runCommand struct {

@@ -2,6 +2,5 @@
 
 package peer
 
-import "time"
-
-func usedCPU() (used time.Duration, known bool) { return 0, false }
+// ProcessUsage is unknown here.
+func ProcessUsage() Usage { return Usage{} }

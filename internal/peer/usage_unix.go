@@ -3,12 +3,18 @@
 package peer
 
 import (
+	"runtime"
 	"syscall"
 	"time"
 )
 
-func usedCPU() (used time.Duration, known bool) {
+// ProcessUsage is this process's. Only Linux counts its writes in sectors: others count the calls.
+func ProcessUsage() (u Usage) {
+	const sectorBytes = 512
 	var usage syscall.Rusage
-	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), err == nil
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
+	if u.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()); runtime.GOOS == "linux" || runtime.GOOS == "android" {
+		u.WrittenBytes = sectorBytes * uint64(usage.Oublock)
+	}
+	return u
 }

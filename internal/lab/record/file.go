@@ -104,6 +104,7 @@ func (r *Record) absorb(part *Record) {
 	r.Loading.add(part.Loading)
 	r.Usage = append(r.Usage, part.Usage...)
 	r.Splits = append(r.Splits, part.Splits...)
+	r.Spent.add(&part.Spent)
 	r.Sent = append(r.Sent, part.Sent...)
 	r.Peers = append(r.Peers, part.Peers...)
 	r.Keys = append(r.Keys, part.Keys...)

@@ -47,6 +47,7 @@ type Record struct {
 	Pauses []Pause
 	// Splits are in order of Due, and empty unless the run was traced.
 	Splits []Split
+	Spent  Spent
 	// Lookups are in no order.
 	Lookups []Lookup
 	// Voters has those of every cohort that a sample names.
@@ -268,6 +269,8 @@ type Sample struct {
 	Barred []wire.Key
 	// Pauses are for the Recorder, which moves them to the Record's.
 	Pauses []Pause
+	// Spent is for the runner, which gives it to the Recorder.
+	Spent *Spent
 
 	// SentBytes and ReceivedBytes are all of the peer's traffic, with packet headers, if the runner knows.
 	SentBytes, ReceivedBytes uint64

@@ -17,11 +17,14 @@ type Recorder struct {
 	mu      sync.Mutex
 	record  Record
 	seconds seconds
+	tracing Tracing
+	// summed is how long the lists of Spent that can be summed were, when they last were.
+	summed int
 }
 
 // NewRecorder starts the record of a run.
 func NewRecorder(p *plan.Plan, runner string) *Recorder {
-	return &Recorder{record: Record{Scenario: p.Scenario, Runner: runner, Voters: map[wire.Hash][]wire.Key{}}, seconds: seconds{}}
+	return &Recorder{record: Record{Scenario: p.Scenario, Runner: runner, Voters: map[wire.Hash][]wire.Key{}}, seconds: seconds{}, tracing: TracingOf(p.Scenario)}
 }
 
 func add[T any](r *Recorder, list *[]T, item T) {
@@ -144,6 +147,7 @@ func (r *Record) order(counted seconds) {
 	slices.SortFunc(r.Splits, func(a, b Split) int { return cmp.Or(cmp.Compare(a.Due, b.Due), cmp.Compare(a.Wait, b.Wait)) })
 	slices.SortFunc(r.Pauses, func(a, b Pause) int { return cmp.Or(cmp.Compare(a.From, b.From), a.Peer-b.Peer) })
 	slices.Sort(r.Problems)
+	r.Spent.Order()
 }
 
 // Compare orders keys by app, data and number.

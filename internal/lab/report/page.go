@@ -30,6 +30,7 @@ type page struct {
 	Figures [][2]string
 	Rows    []row
 	Charts  []chart
+	Time    []timeSection
 	// Times label the time axis, Faults and Spans mark it, and Churn has a stroke for each step
 	// in which a peer came or went by itself.
 	Times         []tick
@@ -46,7 +47,7 @@ type band struct {
 func (r *Report) writePage(out io.Writer) error {
 	s := r.record.Scenario
 	p := page{
-		Report: r, About: s.About, Failure: r.Err(), Listed: r.verdict.Promises, Figures: r.figures(), Rows: r.rows(),
+		Report: r, About: s.About, Failure: r.Err(), Listed: r.verdict.Promises, Figures: r.figures(), Rows: r.rows(), Time: r.time,
 		StepSeconds: int(math.Ceil(s.Duration.Seconds() / maxSteps)),
 	}
 	for at := 0.0; at <= s.Duration.Seconds(); at += roundStep(s.Duration.Seconds() / 12) {

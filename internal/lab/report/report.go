@@ -1,4 +1,4 @@
-// Package report turns the record of a run into report.json, report.html and a summary.
+// Package report turns the record of a run into a summary, and into files that show its verdicts and where its time went.
 //
 //	err := report.Publish(record, dir, os.Stdout) // an error unless every promise held
 //
@@ -60,9 +60,11 @@ type Report struct {
 
 	record  *record.Record
 	verdict *check.Verdict
+	// time has the main window first.
+	time []timeSection
 }
 
-// Publish judges a record, writes both reports into dir and the summary to out, and returns Err.
+// Publish judges a record, writes the reports into dir and the summary to out, and returns Err.
 func Publish(r *record.Record, dir string, out io.Writer) error {
 	report, err := New(r)
 	if err != nil {
@@ -71,8 +73,11 @@ func Publish(r *record.Record, dir string, out io.Writer) error {
 	if err := report.Save(dir); err != nil {
 		return err
 	}
+	if len(report.time) > 0 {
+		report.time[0].writeMarkdown(out)
+	}
 	report.Summarise(out)
-	fmt.Fprintln(out, "report:", filepath.Join(dir, "report.html"))
+	fmt.Fprintln(out, "report:", filepath.Join(dir, "report.html"), "(time.md has every window, and trace.txt every arc)")
 	return report.Err()
 }
 
@@ -110,6 +115,7 @@ func New(r *record.Record) (*Report, error) {
 	}
 	report.LoadedBytes, report.LoadedUntilS = r.Loading.Bytes, r.Loading.Until.Seconds()
 	report.measureCosts()
+	report.measureTime(p)
 	return report, nil
 }
 
@@ -127,18 +133,24 @@ func (r *Report) Err() error {
 	return errors.New("not every promise held: " + strings.Join(failed, ", "))
 }
 
-// Save writes report.json and report.html into a directory that exists.
+// Save writes report.json, report.html, time.md and trace.txt into a directory that exists.
 func (r *Report) Save(dir string) error {
 	data, err := json.Marshal(r, json.Deterministic(true), jsontext.WithIndent("  "), jsontext.AllowInvalidUTF8(true))
 	if err != nil {
 		return err
 	}
-	var page bytes.Buffer
+	var page, tables, trace bytes.Buffer
+	for _, section := range r.time {
+		section.writeMarkdown(&tables)
+	}
+	writeTrace(r.record, &trace)
 	if err := r.writePage(&page); err != nil {
 		return err
 	}
 	return errors.Join(
 		os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644),
 		os.WriteFile(filepath.Join(dir, "report.html"), page.Bytes(), 0o644),
+		os.WriteFile(filepath.Join(dir, "time.md"), tables.Bytes(), 0o644),
+		os.WriteFile(filepath.Join(dir, "trace.txt"), trace.Bytes(), 0o644),
 	)
 }

@@ -27,6 +27,10 @@ type Window struct {
 	Burdens map[string]Burden `json:"classes,omitzero"`
 	// BusiestUplinkShare is of its limit, for the peer that used most of its own. It is 0 if none has one.
 	BusiestUplinkShare float64 `json:"busiest_uplink_share"`
+
+	ClientCPUMsPerRequest float64   `json:"client_cpu_ms_per_request,omitzero"`
+	SlowestArcs           []Laggard `json:"slowest_arcs,omitzero"`
+	SlowestHosts          []Laggard `json:"slowest_hosts,omitzero"`
 }
 
 // Classes divides requests by what they do. Write includes transfers.

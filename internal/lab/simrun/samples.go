@@ -3,9 +3,12 @@ package simrun
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/lanternfield/ringcohort/internal/lab/probe"
 	"github.com/lanternfield/ringcohort/internal/lab/record"
+	"github.com/lanternfield/ringcohort/internal/lab/sim"
+	"github.com/lanternfield/ringcohort/internal/spent"
 )
 
 // sample has each peer report from an event of its own, so that it is done in parallel. Most of a
@@ -22,6 +25,7 @@ func (r *Run) sample() {
 			sample.At, sample.Peer, sample.Run, sample.SentBytes = at, i, peer.Starts, peer.Traffic().BytesOut
 			sample.ReceivedBytes = peer.Traffic().BytesIn
 			r.moved[i] = sample.HandoffBytesIn
+			r.readMeter(&sample)
 			if len(sample.Arcs) > 0 && slices.EqualFunc(sample.Arcs, r.reported[i], sameHolding) {
 				sample.Arcs = nil
 			} else {
@@ -31,6 +35,21 @@ func (r *Run) sample() {
 		})
 	}
 	r.Ring.After(r.plan.Record.StatusEvery.Duration, r.sample)
+}
+
+func (r *Run) newMeter(peer int, h *sim.Host) *probe.Meter {
+	r.meters[peer] = &probe.Meter{Schedule: r.metering, Now: func() time.Duration { return h.Elapsed() - r.plan.Warmup.Duration }}
+	return r.meters[peer]
+}
+
+func (r *Run) readMeter(sample *record.Sample) {
+	peer := r.Ring.Peers[sample.Peer]
+	news := r.meters[sample.Peer].Read(sample, func() (spent.Figures, record.Costs) {
+		return peer.Node.Spent(), record.Costs{Packets: peer.Traffic().PacketsOut}
+	})
+	if news != nil {
+		r.recorder.Spent(news.On(sample.Peer))
+	}
 }
 
 func (r *Run) movedBytes() (total uint64) {

@@ -72,3 +72,15 @@ func MaxFiles() uint64 {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for bad arguments
 	return limit.Max
 }
+
+// CoreWait is how long this process's threads have been ready to run, with no core to run on.
+func CoreWait() (total time.Duration) {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		var ran, waited time.Duration
+		text, _ := os.ReadFile("/proc/self/task/" + thread.Name() + "/schedstat")
+		_, _ = fmt.Sscan(string(text), &ran, &waited)
+		total += waited
+	}
+	return total
+}

@@ -213,7 +213,7 @@ func (m *member) start() {
 	}
 	c, err := spawn(r.Program, filepath.Join(r.Logs, peer.Name+".log"), &subject.Config{
 		Home: m.home, Node: m.index, Addr: r.addrOf(m.index, m.moves), Join: m.introductions(), Network: r.world,
-		Zero: r.zero, SampleEvery: r.Plan.Record.StatusEvery.Duration, SyncTakes: peer.Class.Sync.Duration, SlowDisk: peer.Class.SlowDisk(),
+		Zero: r.zero, Schedule: *r.metering, SyncTakes: peer.Class.Sync.Duration, SlowDisk: peer.Class.SlowDisk(),
 		Own: peer.Network, Metered: *peer.Class.Metered, DeclaredBytes: r.Plan.DeclaredBytes(), First: m.Order, Liar: r.liar(peer),
 	})
 	if err != nil {
@@ -234,7 +234,10 @@ func (m *member) start() {
 }
 
 func (m *member) heard(sample *record.Sample, run int) {
-	sample.Run = run
+	if sample.Run = run; sample.Spent != nil {
+		m.rack.recorder.Spent(sample.Spent.On(m.rack.host()))
+		sample.Spent = nil
+	}
 	m.latest.Store(sample)
 	if sample.At > -m.rack.Plan.Record.StatusEvery.Duration {
 		kept := *sample

@@ -64,10 +64,12 @@ func (m *Merger) Merge(paths ...string) (*Merged, error) {
 		}
 	}
 	files = slices.DeleteFunc(files, func(f *named) bool { return f == nil })
-	ended := some.Ended
+	ended, spentThinning := some.Ended, 0
 	for _, f := range files {
 		ended, merged.KeptOneIn = min(ended, f.Ended), max(merged.KeptOneIn, 1<<f.Thinning)
+		spentThinning = max(spentThinning, f.SpentThinning)
 	}
+	tracing := record.TracingOf(s).Thinner(spentThinning)
 	ended = max(ended, p.Duration.Duration+p.Drain.Duration)
 	divided := map[int32]bool{}
 	for _, seat := range seats {
@@ -82,6 +84,10 @@ func (m *Merger) Merge(paths ...string) (*Merged, error) {
 			if err := column.Unpack(f.Record, known, pieces[i]); err != nil {
 				return notWhole(f.path, err)
 			}
+			if err := column.Unpack(f.Spent, nil, &pieces[i].Spent); err != nil {
+				return notWhole(f.path, err)
+			}
+			keepTraced(&pieces[i].Spent, tracing) // or the sample would favour the less busy hosts
 			restore(pieces[i])
 			m.widen(pieces[i].Ops, divided)
 			// Once a host has ended, the others' peers see it as a fault.

@@ -46,6 +46,9 @@ type file struct {
 	// One in 2^Thinning of the reads and the failed checks was kept.
 	Thinning int
 	Record   []byte
+	// Spent is the record's, with one in 2^SpentThinning of the traced requests.
+	Spent         []byte
+	SpentThinning int
 }
 
 // Save writes a host's record, thinned as far as it takes to fit in limit bytes. If no thinning
@@ -58,6 +61,10 @@ func Save(path string, origin Origin, p *plan.Plan, r *record.Record, limit int)
 	if n := len(r.Samples); n > 0 {
 		f.Ended = r.Samples[n-1].At
 	}
+	if f.Spent, f.SpentThinning, err = packSpent(&r.Spent, record.TracingOf(p.Scenario), limit/spentParts); err != nil {
+		return 0, 0, err
+	}
+	r.Spent = record.Spent{}
 	known := idsOf(r.Peers)
 	prune(p, r)
 	coarsen(r)
@@ -66,7 +73,7 @@ func Save(path string, origin Origin, p *plan.Plan, r *record.Record, limit int)
 		if f.Record, err = column.Pack(*thin(r, f.Thinning), known); err != nil {
 			return 0, 0, err
 		}
-		if size = len(f.Record) + len(f.Scenario) + headerBytes; size <= limit || f.Thinning == maxThinning {
+		if size = len(f.Record) + len(f.Spent) + len(f.Scenario) + headerBytes; size <= limit || f.Thinning == maxThinning {
 			break
 		}
 	}

@@ -18,12 +18,12 @@ const synTimeout, lastSynTimeout = time.Second, time.Minute
 
 // Network is one node's transport.Network.
 type Network struct {
-	world          *Map
-	node           int
-	zero           time.Time
-	own            plan.Network
-	sent, received atomic.Uint64
-	links          atomic.Int64
+	world                   *Map
+	node                    int
+	zero                    time.Time
+	own                     plan.Network
+	sent, received, packets atomic.Uint64
+	links                   atomic.Int64
 
 	mu       sync.Mutex
 	up, down netmodel.Line
@@ -43,6 +43,9 @@ func (m *Map) Join(node int, own plan.Network, zero time.Time) *Network {
 
 // Bytes counts what has crossed the node's link, with headers, resends and acknowledgements sent.
 func (n *Network) Bytes() (sent, received uint64) { return n.sent.Load(), n.received.Load() }
+
+// Packets counts those that it has sent, likewise.
+func (n *Network) Packets() uint64 { return n.packets.Load() }
 
 // Links counts the node's open connections.
 func (n *Network) Links() uint64 { return uint64(n.links.Load()) }
@@ -100,6 +103,7 @@ func (n *Network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 
 // upload queues a packet on the uplink, and reports false if that is full.
 func (n *Network) upload(now time.Duration, bytes int) (left time.Duration, ok bool) {
+	n.packets.Add(uint64((bytes + netmodel.MTU - 1) / netmodel.MTU))
 	return n.cross(n.up.Send, &n.sent, now, bytes)
 }
 
