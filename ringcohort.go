@@ -16,6 +16,8 @@ package ringcohort
 import (
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/identity"
+	"github.com/lanternfield/ringcohort/internal/spent"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 type (
@@ -123,6 +125,10 @@ type (
 	Erasures = client.Erasures
 	// Location is who holds a key.
 	Location = client.Location
+	// Spent says where a call's time went.
+	Spent = spent.Call
+	// Load is an arc's recent rates and waits.
+	Load = wire.Load
 	// Inspection is how an arc is doing.
 	Inspection = client.Inspection
 	// Holder is a member of an inspected cohort.

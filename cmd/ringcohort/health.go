@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -79,12 +80,13 @@ type healthReport struct {
 	// Releases is the share of the voters' seats by the newest rules that their peers run. 0 is not known.
 	Releases map[uint32]float64 `json:"releases"`
 	Arcs     []atlas.Sighting   `json:"arcs"`
+	atlas.Standouts
 }
 
 func newHealthReport(view *atlas.Overview, charter *wire.Charter) *healthReport {
 	age := func(of wire.Time) int64 { return int64(time.Since(time.UnixMilli(int64(of))).Seconds()) }
 	r := &healthReport{
-		Peers: view.Peers, PeersDown: view.PeersDown, Arcs: view.Arcs, Releases: map[uint32]float64{},
+		Peers: view.Peers, PeersDown: view.PeersDown, Arcs: view.Arcs, Standouts: view.Standouts, Releases: map[uint32]float64{},
 		Checkpoint: charter.Serial, CheckpointAgeS: age(charter.Issued), OldestAnchorAgeS: age(identity.OldestAnchor(charter)),
 	}
 	seats, counts := 0, r.counts()
@@ -170,4 +172,18 @@ func (r *healthReport) print() {
 			fmt.Printf("%.1f%% of the voters have a release with rules %d\n", 100*r.Releases[rules], rules)
 		}
 	}
+	printStandouts("BUSIEST", r.Busiest)
+	printStandouts("SLOWEST", r.Slowest)
+}
+
+func printStandouts(title string, arcs []atlas.Standout) {
+	if len(arcs) == 0 {
+		return
+	}
+	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprint(out, "\n"+title+"\t"+loadColumns)
+	for _, arc := range arcs {
+		printLoad(out, arc.Arc, &arc.Load, arc.Why)
+	}
+	out.Flush()
 }

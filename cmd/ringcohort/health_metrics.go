@@ -64,6 +64,13 @@ func (c *healthCollector) Collect(out chan<- prometheus.Metric) {
 	for rules, share := range r.Releases {
 		send("voters_ratio", "Share of the voters' seats, by the newest rules that their peers run.", share, prometheus.Labels{"rules": fmt.Sprint(rules)})
 	}
+	var requests, busiest, slowest float64
+	for _, arc := range r.Arcs {
+		requests, busiest, slowest = requests+arc.RequestsPerS, max(busiest, arc.RequestsPerS), max(slowest, arc.WaitP99Ms)
+	}
+	send("requests_per_second", "Reads and steps of transactions, in all arcs.", requests, nil)
+	send("busiest_arc_requests_per_second", "The same in the busiest.", busiest, nil)
+	send("slowest_arc_wait_seconds", "The p99 wait of writes at the slowest arc's coordinator.", slowest/1000, nil)
 	send("peers", "Peers that hold an arc.", float64(r.Peers), nil)
 	send("peers_down", "Those of them that are down.", float64(r.PeersDown), nil)
 	send("stored_bytes", "One copy of every arc that answered.", float64(r.Bytes), nil)

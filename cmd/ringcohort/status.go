@@ -1,16 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/lanternfield/ringcohort/internal/node"
+	"github.com/lanternfield/ringcohort/internal/spent"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 type statusCommand struct {
@@ -37,6 +42,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		status.ID, status.Position, estimate, 100*status.Reach, humanize.Bytes(status.StoredBytes), humanize.Bytes(status.Capacity),
 		humanize.Bytes(status.HandoffBytesIn), humanize.Bytes(status.HandoffBytesOut),
 		humanize.Bytes(status.ReceivedBytes), humanize.Bytes(status.SentBytes), status.Checkpoint)
+	printCosts(out, status)
 	if status.MonthLimitBytes > 0 {
 		fmt.Fprintf(out, "this month\t%s of %s\n", humanize.Bytes(status.MonthBytes), humanize.Bytes(status.MonthLimitBytes))
 	}
@@ -46,6 +52,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		fmt.Fprintf(out, "%s\t%d\t%s\t%d\t%s\t%d of %d\t%.8s\t%s\n",
 			arc.Arc, arc.Epoch, arc.Role, arc.Height, humanize.Bytes(arc.Bytes), arc.Reachable, len(arc.Voters), arc.Coordinator, stateOf(arc))
 	}
+	printLoads(out, status.Arcs)
 	if status.Leaving {
 		fmt.Fprintln(out, "\nThe peer is leaving.")
 	}
@@ -53,6 +60,48 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(out, "warning:", warning)
 	}
 	return out.Flush()
+}
+
+// leastForPace is how long a peer must have run for its pace to say anything of a month.
+const leastForPace, month = 10 * time.Minute, 30 * 24 * time.Hour
+
+func printCosts(out io.Writer, s *node.Status) {
+	fmt.Fprintf(out, "on disk\t%s, with logs and room to work\n", humanize.Bytes(s.DiskBytes))
+	if s.CPUS > 0 && s.UptimeS > 0 {
+		fmt.Fprintf(out, "cpu\t%.1f%% of a core, since it started\n", 100*s.CPUS/s.UptimeS)
+	}
+	if s.UptimeS < leastForPace.Seconds() {
+		fmt.Fprintf(out, "a month\tnot known until it has run for %.0f minutes\n", leastForPace.Minutes())
+		return
+	}
+	monthly := func(bytes, copies uint64) string {
+		return humanize.Bytes(uint64(float64(bytes-min(bytes, copies)) * month.Seconds() / s.UptimeS))
+	}
+	fmt.Fprintf(out, "a month\tat this pace, and without copies: %s of traffic", monthly(s.SentBytes+s.ReceivedBytes, s.HandoffBytesIn+s.HandoffBytesOut))
+	if s.WrittenBytes > 0 {
+		fmt.Fprintf(out, ", and %s written to disk", monthly(s.WrittenBytes, s.HandoffBytesIn))
+	}
+	fmt.Fprintln(out)
+}
+
+func printLoads(out io.Writer, arcs []node.ArcStatus) {
+	if len(arcs) > 0 {
+		fmt.Fprint(out, "\nLAST MINUTE\t"+loadColumns)
+	}
+	for _, arc := range arcs {
+		printLoad(out, arc.Arc, &arc.Load, spent.Why(&arc.Load, spent.Unknown))
+	}
+}
+
+const loadColumns = "WRITES/S\tREADS/S\tP50 MS\tP99 MS\tQUEUE\tROUNDS\tSYNC\tUPLINK\tSLOWED BY\n"
+
+// printLoad leaves out the waits that the holder has not seen.
+func printLoad(out io.Writer, arc string, l *wire.Load, why []spent.Reason) {
+	waits := "-\t-\t-\t-"
+	if l.WaitP99Ms > 0 {
+		waits = fmt.Sprintf("%.0f\t%.0f\t%.0f\t%.0f", l.WaitP50Ms, l.WaitP99Ms, l.QueueMs, l.RoundsMs)
+	}
+	fmt.Fprintf(out, "%s\t%.1f\t%.1f\t%s\t%.0f\t%.0f%%\t%s\n", arc, l.WritesPerS, l.ReadsPerS, waits, l.SyncMs, 100*l.Sending, cmp.Or(spent.Explain(why), "-"))
 }
 
 func howReached(r node.Reachable) string {

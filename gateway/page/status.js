@@ -47,6 +47,11 @@ function size(bytes) {
   return `${+(bytes / 1000 ** power).toPrecision(3)} ${["", ..."kMGTPE"][power]}B`;
 }
 
+const whole = n => Math.round(n).toLocaleString("en");
+const rate = load => `${whole(load.writes_per_s)} writes and ${whole(load.reads_per_s)} reads a second`;
+const waits = load => `writes wait ${whole(load.wait_p50_ms)} ms, or ${whole(load.wait_p99_ms)} at p99`;
+const why = arc => arc.why.map(({cause, detail}) => `; ${cause}: ${detail}`).join("");
+
 // An arc's name is its leading bits and a star. Places are fractions of the way round.
 function span(arc) {
   const bits = arc.slice(0, -1), width = 2 ** -bits.length;
@@ -113,6 +118,8 @@ function showRing() {
     ring.complete ? `up to ${oldest} s old` : "still on the first trip round",
   ].join(" · ");
   list("risks", risks, arc => [arc.state, arc.state === "silent" ? "no holder answers" : `${arc.up} of ${arc.voters} voters up, ${arc.need} needed`]);
+  list("busiest", ring.busiest, arc => [arc.why.length ? "at_risk" : "healthy", rate(arc.load) + why(arc)]);
+  list("slowest", ring.slowest, arc => [arc.why.length ? "at_risk" : "healthy", waits(arc.load) + why(arc)]);
   list("copies", copies, arc => ["copying", `${size(arc.bytes)} to ${count(arc.copying, "peer")}`]);
   draw();
 }
@@ -131,6 +138,9 @@ async function showCohort() {
   $("title").textContent = (asked.key === undefined ? "Arc " : `“${asked.key}” is in arc `) + arc.arc;
   $("facts").textContent = !arc.reporter ? `Epoch ${arc.epoch}. No holder answers.` :
     `Epoch ${arc.epoch}, height ${arc.height}, ${size(arc.bytes)}: ${arc.state.replace("_", " ")}${arc.current ? "" : ", catching up"}, says ${arc.reporter.slice(0, 8)}.`;
+  const load = arc.load;
+  $("load").textContent = !arc.reporter ? "" : rate(load) + (!load.wait_p99_ms ? "." :
+    `; ${waits(load)}. On average: ${whole(load.queue_ms)} ms in the queue, ${whole(load.rounds_ms)} in rounds, and ${whole(load.sync_ms)} for a sync.`);
   const joining = copying.filter(id => !members.some(member => member.id === id)).map(id => ({id, role: "joining", public: true}));
   $("members").replaceChildren(...[...members, ...joining].map(member => element("tr", [
     element("td", [member.id.slice(0, 8)], {title: member.id}),

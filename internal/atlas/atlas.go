@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/client"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
 const (
@@ -64,18 +65,21 @@ func New(source Source) *Atlas { return &Atlas{source: source, Gap: crawlGap, Ti
 
 // Sighting is an Inspection cut down to what the drawing needs.
 type Sighting struct {
-	Arc     string `json:"arc"`
-	State   string `json:"state"`
-	Up      int    `json:"up"`
-	Voters  int    `json:"voters"`
-	Need    int    `json:"need"`
-	Bytes   uint64 `json:"bytes"`
-	Copying int    `json:"copying"`
-	AgeS    int    `json:"age_s"`
+	Arc          string  `json:"arc"`
+	State        string  `json:"state"`
+	Up           int     `json:"up"`
+	Voters       int     `json:"voters"`
+	Need         int     `json:"need"`
+	Bytes        uint64  `json:"bytes"`
+	Copying      int     `json:"copying"`
+	AgeS         int     `json:"age_s"`
+	RequestsPerS float64 `json:"requests_per_s"`
+	WaitP99Ms    float64 `json:"wait_p99_ms"`
 
 	at      time.Time
 	start   ring.Position
 	current bool
+	load    wire.Load
 	// down is by position, for every member.
 	down map[ring.Position]bool
 	// rules has each voter's.
@@ -88,6 +92,7 @@ func (s Sighting) Serves() bool { return s.current && s.State != Out }
 func sight(found *client.Inspection, arc ring.Arc) *Sighting {
 	s := &Sighting{
 		Arc: found.Arc, Voters: len(found.Voters), Need: found.Need, Bytes: found.Bytes, Copying: len(found.Copying),
+		RequestsPerS: found.Load.RequestsPerS(), WaitP99Ms: found.Load.WaitP99Ms, load: found.Load,
 		at: time.Now(), start: arc.Start, current: found.Current, down: map[ring.Position]bool{},
 	}
 	for i, holder := range slices.Concat(found.Voters, found.Standbys) {
@@ -207,6 +212,7 @@ type Overview struct {
 	Peers     int        `json:"peers"`
 	PeersDown int        `json:"peers_down"`
 	Arcs      []Sighting `json:"arcs"`
+	Standouts
 	// SeatsByRules counts voters' seats by the newest rules that their release runs. 0 is not known.
 	SeatsByRules map[uint32]int `json:"seats_by_rules"`
 	// Bins count the peers that are up and down in equal slices of the ring.
@@ -229,6 +235,14 @@ func (a *Atlas) Last() *Overview {
 	a.mu.Lock()
 	view, seen := &Overview{Complete: a.whole, Arcs: []Sighting{}, SeatsByRules: map[uint32]int{}}, slices.Collect(maps.Values(a.arcs))
 	a.mu.Unlock()
+
+	loads := map[string]wire.Load{}
+	for _, s := range seen {
+		if s.State != Silent {
+			loads[s.Arc] = s.load
+		}
+	}
+	view.Standouts = StandoutsOf(loads)
 
 	// A peer is down if most of its arcs say so.
 	votes := map[ring.Position]int{}

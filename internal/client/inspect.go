@@ -9,6 +9,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/spent"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -32,6 +33,8 @@ type Inspection struct {
 	Height      uint64   `json:"height,string"`
 	Bytes       uint64   `json:"bytes"`
 	Copying     []string `json:"copying"`
+	// Load is of the last 30 to 60 s.
+	Load wire.Load `json:"load"`
 
 	apps []wire.AppUsage
 }
@@ -145,6 +148,7 @@ func (k *checkup) finish(from wire.Key, health *wire.Health) {
 	if health != nil {
 		found.Reporter, found.Coordinator = from.String(), cohort.Coordinator(health.Term).String()
 		found.Current, found.Height, found.Bytes, found.apps = health.Current, health.Height, health.Bytes, health.Apps
+		found.Load = spent.Plausible(health.Load)
 		for _, id := range health.Copying {
 			found.Copying = append(found.Copying, id.String())
 		}

@@ -64,6 +64,11 @@ type Status struct {
 	MonthBytes      uint64    `json:"month_bytes,omitempty"`
 	MonthLimitBytes uint64    `json:"month_limit_bytes,omitempty"`
 	Reachable       Reachable `json:"reachable"`
+	// DiskBytes is all that the home takes. The CPU's seconds and the bytes written to disk are the process's, or 0 where the system does not say.
+	DiskBytes    uint64  `json:"disk_bytes"`
+	UptimeS      float64 `json:"uptime_s"`
+	CPUS         float64 `json:"cpu_s"`
+	WrittenBytes uint64  `json:"written_bytes"`
 	// Seeking is set while a leaving peer that holds nothing has yet to learn that no arc around it has a place for it.
 	Seeking bool `json:"seeking,omitempty"`
 	// Spares are the arcs whose data the peer keeps, without a place, in case it is recalled.
@@ -114,6 +119,8 @@ type ArcStatus struct {
 	CopyBytes   uint64 `json:"copy_bytes"`
 	// CopyLacksRoom is set while a copy that enough voters have vouched for waits for room here.
 	CopyLacksRoom bool `json:"-"`
+	// Load is of the last 30 to 60 s.
+	Load wire.Load `json:"load"`
 }
 
 func (rp *reporter) arcStatus(h *holding) ArcStatus {

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/blocklog"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/replica"
+	"github.com/lanternfield/ringcohort/internal/ring"
 	"github.com/lanternfield/ringcohort/internal/spent"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -15,10 +16,10 @@ import (
 func (n *Node) Spent() spent.Figures { return n.book.Totals() }
 
 func (rp *reporter) countBlock(r *replica.Replica, b *blocklog.Block) {
-	figures := rp.book.Of(r.Cohort().Arc.Arc)
-	figures.Committed(len(b.Results))
-	if r.Leading() {
-		figures.Backlog(rp.env.Machine.Uplink.Backlog())
+	if figures := rp.book.Of(r.Cohort().Arc.Arc); r.Leading() {
+		figures.Led(len(b.Results), rp.env.Machine.Uplink.Backlog())
+	} else {
+		figures.Committed(len(b.Results))
 	}
 }
 
@@ -43,4 +44,17 @@ func newcomers(now, before []wire.Member) (count int) {
 		}
 	}
 	return count
+}
+
+// AddLoads fills in each arc's Load, which Status leaves out.
+func (n *Node) AddLoads(status *Status) {
+	for i := range status.Arcs {
+		arc, _ := ring.ParseArc(status.Arcs[i].Arc) // the node wrote it
+		status.Arcs[i].Load = n.loadOf(arc)
+	}
+}
+
+// loadOf covers the last one or two gaps of upkeep.
+func (sv *services) loadOf(arc ring.Arc) wire.Load {
+	return new(sv.book.Recent()).LoadOf(arc, sv.env.Machine.Uplink.Rate())
 }

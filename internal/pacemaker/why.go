@@ -1,6 +1,8 @@
 package pacemaker
 
 import (
+	"cmp"
+
 	"github.com/lanternfield/ringcohort/internal/spent"
 )
 
@@ -40,4 +42,12 @@ func (p *Pacemaker) whyEnded(next uint64) string {
 		return "the coordinator was slow, or its clock swung"
 	}
 	return "a request or a commit was overdue, or the coordinator was shunned"
+}
+
+// Rate is the best guess at the bytes a second that the uplink carries, or 0. A pacer that has met no queue guesses too high.
+func (u *Uplink) Rate() float64 {
+	if u.Line == nil || u.Line.LacksUDP() {
+		return u.rate
+	}
+	return min(cmp.Or(u.rate, u.Line.Pace()), u.Line.Pace())
 }

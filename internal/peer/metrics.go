@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/lanternfield/ringcohort/internal/node"
+	"github.com/lanternfield/ringcohort/internal/spent"
 )
 
 func (p *Peer) serveMetrics() error {
@@ -70,10 +72,28 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("ringcohort_"+name, help, nil, labels), kind, value)
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-	status, traffic := c.peer.Status(), c.peer.loop.Stats()
+	status, traffic := c.peer.report(), c.peer.loop.Stats()
 	send(gauge, "size_estimate", "Estimated peers in the ring.", status.SizeEstimate, nil)
 	send(gauge, "reach", "Share of the ring that the peer offers to store.", status.Reach, nil)
 	send(gauge, "stored_bytes", "Size of the arcs held.", float64(status.StoredBytes), nil)
+	send(gauge, "disk_bytes", "All that the home takes.", float64(status.DiskBytes), nil)
+	send(counter, "written_bytes_total", "Bytes written to the disk.", float64(status.WrittenBytes), nil)
+	times := c.peer.Spent()
+	send(counter, "stalled_seconds_total", "Time in which a timer was overdue.", times.Stalled.Seconds(), nil)
+	send(counter, "on_disk_seconds_total", "Time in which anything waited for a sync.", times.OnDisk.Seconds(), nil)
+	out <- histogram("sync_seconds", "Waits for the disk.", times.Syncs, nil)
+	for _, arc := range times.Arcs {
+		labels := prometheus.Labels{"arc": arc.Arc.String()}
+		send(counter, "arc_writes_total", "Steps of transactions in committed blocks.", float64(arc.Writes), labels)
+		send(counter, "arc_reads_total", "Reads taken as coordinator.", float64(arc.Reads), labels)
+		send(counter, "arc_refused_total", "Requests turned away for lack of time.", float64(arc.Refused), labels)
+		if arc.Uplink.Count() > 0 {
+			out <- histogram("arc_wait_seconds", "Waits of writes at this coordinator, until their receipts.", arc.Wait, labels)
+			out <- histogram("arc_queue_seconds", "The part of those before their blocks.", arc.Queue, labels)
+			out <- histogram("arc_rounds_seconds", "The rest of them.", arc.Rounds, labels)
+			out <- histogram("arc_backlog_seconds", "Waits of this coordinator's blocks for its uplink.", arc.Uplink, labels)
+		}
+	}
 	send(gauge, "troubled_arcs", "Arcs where the peer cannot vote just now.", float64(len(troubles(&status))), nil)
 	send(gauge, "links", "Open links.", float64(traffic.Links), nil)
 	send(gauge, "queued_bytes", "Bytes waiting to be sent.", float64(traffic.QueuedBytes), nil)
@@ -86,7 +106,17 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		labels := prometheus.Labels{"arc": arc.Arc, "role": arc.Role}
 		send(gauge, "arc_height", "Newest committed block.", float64(arc.Height), labels)
 		send(gauge, "arc_epoch", "Present epoch.", float64(arc.Epoch), labels)
+		send(gauge, "arc_sending_ratio", "Share of the time in which the peer's uplink was lately busy.", arc.Load.Sending, labels)
 		send(gauge, "arc_bytes", "Certified size.", float64(arc.Bytes), labels)
 		send(gauge, "arc_reachable_voters", "Voters that the peer can reach.", float64(arc.Reachable), labels)
 	}
+}
+
+// histogram has a bucket for each doubling, from 1 ms to 16 s.
+func histogram(name, help string, h spent.Histogram, labels prometheus.Labels) prometheus.Metric {
+	buckets := map[float64]uint64{}
+	for bound := time.Millisecond; bound < 20*time.Second; bound *= 2 {
+		buckets[bound.Seconds()] = h.Below(bound)
+	}
+	return prometheus.MustNewConstHistogram(prometheus.NewDesc("ringcohort_"+name, help, nil, labels), h.Count(), h.Total.Seconds(), buckets)
 }

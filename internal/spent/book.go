@@ -40,8 +40,9 @@ type Listener interface {
 
 // Book is one peer's figures since it started. It keeps an arc's for good, since a peer can only ever hold those around it.
 type Book struct {
-	// Listener may be nil.
-	Listener Listener
+	// Listener and SentBytes may be nil.
+	Listener  Listener
+	SentBytes func() uint64
 
 	elapsed func() time.Duration
 	began   time.Duration
@@ -81,9 +82,16 @@ func (b *Book) Rang(due time.Duration) {
 	}
 }
 
+func (b *Book) sentBytes() uint64 {
+	if b.SentBytes == nil {
+		return 0
+	}
+	return b.SentBytes()
+}
+
 // Totals is a copy of all that it has counted.
 func (b *Book) Totals() (totals Figures) {
-	b.peer.Span = b.countDisk(0) - b.began
+	b.peer.Span, b.peer.SentBytes = b.countDisk(0)-b.began, b.sentBytes()
 	totals.Merge(&b.peer)
 	totals.Arcs = make([]ArcFigures, len(b.arcs))
 	for i, a := range b.arcs {
@@ -103,6 +111,9 @@ func (b *Book) Recent() Figures { return new(b.Totals()).Since(&b.older) }
 type Arc struct {
 	book    *Book
 	figures ArcFigures
+	// ledAt is when its last block was committed, if this peer coordinated then, and sent what the peer had sent by then.
+	ledAt time.Duration
+	sent  uint64
 }
 
 // Of gives the same Arc in every epoch, and nil for a nil Book.
@@ -122,14 +133,19 @@ func (a *Arc) Committed(writes int) {
 	if a != nil {
 		a.figures.Blocks++
 		a.figures.Writes += uint64(writes)
+		a.ledAt = 0
 	}
 }
 
-// Backlog notes how long a coordinator's next message would wait for its uplink.
-func (a *Arc) Backlog(wait time.Duration) {
-	if a != nil {
-		a.figures.Uplink.Add(wait)
+// Led is Committed for a coordinator, whose next message would wait so long for its uplink.
+func (a *Arc) Led(writes int, backlog time.Duration) {
+	now, sent := a.book.elapsed(), a.book.sentBytes()
+	if a.ledAt > 0 {
+		a.figures.Led, a.figures.LedBytes = a.figures.Led+now-a.ledAt, a.figures.LedBytes+sent-a.sent
 	}
+	a.Committed(writes)
+	a.figures.Uplink.Add(backlog)
+	a.ledAt, a.sent = now, sent
 }
 
 // Read counts queries that a coordinator has taken.

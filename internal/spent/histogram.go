@@ -67,8 +67,11 @@ func (h Histogram) Since(before Histogram) Histogram {
 }
 
 // Count is how many waits it has.
-func (h Histogram) Count() (count uint64) {
-	for _, n := range h.Buckets {
+func (h Histogram) Count() uint64 { return h.Below(2 * longest) }
+
+// Below counts the waits that were shorter than a bound. It is exact if that is a power of two of milliseconds.
+func (h Histogram) Below(bound time.Duration) (count uint64) {
+	for _, n := range h.Buckets[:min(bucketOf(bound), len(h.Buckets))] {
 		count += uint64(n)
 	}
 	return count

@@ -108,7 +108,6 @@ func BenchmarkABlock(b *testing.B) {
 		for range 4 {
 			arc.Answered(wire.Ticket{Step: wire.StepVote}, 30*ms, book.elapsed())
 		}
-		arc.Committed(4)
-		arc.Backlog(ms)
+		arc.Led(4, ms)
 	}
 }

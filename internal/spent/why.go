@@ -2,6 +2,7 @@ package spent
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -26,8 +27,9 @@ const (
 	fullShare    = 0.7
 	starvedShare = 0.1
 	// An arc is busy at busyRatio times the usual rate, if that is leastBusy requests a second or more.
-	busyRatio = 3
-	leastBusy = 20
+	busyRatio    = 3
+	leastBusy    = 20
+	leastRefused = 0.1
 )
 
 // Reason is a cause, with the figures that show it.
@@ -43,10 +45,15 @@ func Because(cause Cause, format string, args ...any) Reason {
 
 func (r Reason) String() string { return fmt.Sprintf("%s (%s)", r.Cause, r.Detail) }
 
-// Facts are what may make an arc or a machine slow. One that is not known is 0.
+// Unknown is the UsualRate for one who sees only some arcs.
+const Unknown = -1
+
+// Facts are what may make an arc or a machine slow. Any other that is not known is 0.
 type Facts struct {
 	// Rate is its requests a second, and UsualRate the median arc's.
 	Rate, UsualRate float64
+	// RefusedRate is how many a second are turned away for lack of time.
+	RefusedRate float64
 	// Sync and Backlog are the mean waits for the disk and for the uplink.
 	Sync, Backlog time.Duration
 	// Sending and Stalled are shares of the time.
@@ -55,7 +62,7 @@ type Facts struct {
 
 // Busy reports whether the rate stands out.
 func (f *Facts) Busy() bool {
-	return f.UsualRate > 0 && f.Rate >= max(leastBusy, busyRatio*f.UsualRate)
+	return f.UsualRate != Unknown && f.Rate >= max(leastBusy, busyRatio*f.UsualRate)
 }
 
 // Reasons are all those that the facts show.
@@ -72,5 +79,17 @@ func (f *Facts) Reasons() (reasons []Reason) {
 	if f.Backlog >= longBacklog || f.Sending >= fullShare {
 		reasons = append(reasons, Because(Uplink, "%.0f%% busy, with a backlog of %d ms", 100*f.Sending, f.Backlog.Milliseconds()))
 	}
+	if f.RefusedRate >= leastRefused && len(reasons) == 0 { // each of those ends in refusals too
+		reasons = append(reasons, Because(Load, "%.1f requests a second are turned away", f.RefusedRate))
+	}
 	return reasons
+}
+
+// Explain lists reasons in one line.
+func Explain(reasons []Reason) string {
+	texts := make([]string, len(reasons))
+	for i, reason := range reasons {
+		texts[i] = reason.String()
+	}
+	return strings.Join(texts, "; ")
 }

@@ -106,8 +106,8 @@ func (z *Checkup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Health) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Cohort.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cohort")
@@ -148,6 +148,11 @@ func (z *Health) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendUint64(o, z.Apps[za0004].Bytes)
 	}
+	o, err = z.Load.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
+		return
+	}
 	return
 }
 
@@ -159,8 +164,8 @@ func (z *Health) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	bts, err = z.Cohort.UnmarshalMsg(bts)
@@ -291,6 +296,11 @@ func (z *Health) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	bts, err = z.Load.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Load")
+		return
+	}
 	o = bts
 	return
 }
@@ -309,5 +319,102 @@ func (z *Health) Msgsize() (s int) {
 	for za0004 := range z.Apps {
 		s += 1 + z.Apps[za0004].App.Msgsize() + msgp.Uint64Size
 	}
+	s += z.Load.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendFloat64(o, z.WritesPerS)
+	o = msgp.AppendFloat64(o, z.ReadsPerS)
+	o = msgp.AppendFloat64(o, z.RefusedPerS)
+	o = msgp.AppendFloat64(o, z.WaitP50Ms)
+	o = msgp.AppendFloat64(o, z.WaitP99Ms)
+	o = msgp.AppendFloat64(o, z.QueueMs)
+	o = msgp.AppendFloat64(o, z.RoundsMs)
+	o = msgp.AppendFloat64(o, z.BacklogMs)
+	o = msgp.AppendFloat64(o, z.SyncMs)
+	o = msgp.AppendFloat64(o, z.Stalled)
+	o = msgp.AppendFloat64(o, z.Sending)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+		return
+	}
+	z.WritesPerS, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WritesPerS")
+		return
+	}
+	z.ReadsPerS, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReadsPerS")
+		return
+	}
+	z.RefusedPerS, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RefusedPerS")
+		return
+	}
+	z.WaitP50Ms, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WaitP50Ms")
+		return
+	}
+	z.WaitP99Ms, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "WaitP99Ms")
+		return
+	}
+	z.QueueMs, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "QueueMs")
+		return
+	}
+	z.RoundsMs, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RoundsMs")
+		return
+	}
+	z.BacklogMs, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "BacklogMs")
+		return
+	}
+	z.SyncMs, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SyncMs")
+		return
+	}
+	z.Stalled, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stalled")
+		return
+	}
+	z.Sending, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sending")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Load) Msgsize() (s int) {
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size
 	return
 }

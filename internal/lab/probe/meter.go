@@ -63,7 +63,7 @@ func (m *Meter) Read(sample *record.Sample, totals func() (spent.Figures, record
 	if last.Span == 0 || sample.At+half-last.From >= readEvery || m.At(sample.At+half) != m.At(last.From+half) {
 		m.last.From = sample.At
 		m.last.Figures, m.last.Costs = totals()
-		m.last.SentBytes, m.last.CopyBytes = sample.SentBytes, sample.HandoffBytesOut
+		m.last.LineBytes, m.last.CopyBytes = sample.SentBytes, sample.HandoffBytesOut
 		if from := m.At(last.From + half); last.Span > 0 && m.last.Span > last.Span && from >= 0 {
 			news.Peers = []record.PeerSpent{{
 				From: from, Peer: sample.Peer, Figures: m.last.Figures.Since(&last.Figures), Costs: m.last.Costs.Since(last.Costs), Seats: seatsOf(sample),

@@ -30,18 +30,19 @@ type Spent struct {
 // Costs are a process's totals. The simulator knows only what was sent.
 type Costs struct {
 	// CoreWait is the time for which its threads were ready to run, and had no core.
-	CPU, CoreWait                               time.Duration
-	Packets, SentBytes, CopyBytes, WrittenBytes uint64
+	CPU, CoreWait time.Duration
+	// LineBytes is what it sent, with every header.
+	Packets, LineBytes, CopyBytes, WrittenBytes uint64
 }
 
 // Add adds others in.
 func (c *Costs) Add(more Costs) {
-	*c = Costs{c.CPU + more.CPU, c.CoreWait + more.CoreWait, c.Packets + more.Packets, c.SentBytes + more.SentBytes, c.CopyBytes + more.CopyBytes, c.WrittenBytes + more.WrittenBytes}
+	*c = Costs{c.CPU + more.CPU, c.CoreWait + more.CoreWait, c.Packets + more.Packets, c.LineBytes + more.LineBytes, c.CopyBytes + more.CopyBytes, c.WrittenBytes + more.WrittenBytes}
 }
 
 // Since is the growth from earlier totals.
 func (c *Costs) Since(was Costs) Costs {
-	return Costs{c.CPU - was.CPU, max(c.CoreWait-was.CoreWait, 0), c.Packets - was.Packets, c.SentBytes - was.SentBytes, c.CopyBytes - was.CopyBytes, c.WrittenBytes - was.WrittenBytes}
+	return Costs{c.CPU - was.CPU, max(c.CoreWait-was.CoreWait, 0), c.Packets - was.Packets, c.LineBytes - was.LineBytes, c.CopyBytes - was.CopyBytes, c.WrittenBytes - was.WrittenBytes}
 }
 
 // PeerSpent is one peer in one period. A simulated peer is its own host.

@@ -111,11 +111,7 @@ type Laggard struct {
 }
 
 func because(reasons []spent.Reason) string {
-	var texts []string
-	for _, reason := range reasons {
-		texts = append(texts, reason.String())
-	}
-	return cmp.Or(strings.Join(texts, "; "), "nothing stands out")
+	return cmp.Or(spent.Explain(reasons), "nothing stands out")
 }
 
 // measureTime puts the main window first: the storm if there is one, or else the longest.

@@ -87,25 +87,22 @@ func quorum[T cmp.Ordered](voters []*peerSpan, of func(*peerSpan) T) T {
 
 func (s *span) whyArc(a *arcSpan) []spent.Reason {
 	facts := spent.Facts{
-		Rate: a.rate, UsualRate: s.usualRate, Backlog: a.Uplink.Mean(),
+		Rate: a.rate, UsualRate: s.usualRate, RefusedRate: float64(a.Refused) / s.seconds(), Backlog: a.Uplink.Mean(),
 		Sync:    quorum(a.voters, func(p *peerSpan) time.Duration { return p.Syncs.Mean() }),
 		Stalled: quorum(a.voters, func(p *peerSpan) float64 { return p.share(p.Stalled) }),
 		Sending: quorum(a.voters, func(p *peerSpan) float64 { return p.share(p.sending) }),
 	}
 	var others []spent.Reason
 	for _, p := range a.coordinators {
-		facts.Stalled, facts.Sending = max(facts.Stalled, p.share(p.Stalled)), max(facts.Sending, p.share(p.sending))
+		facts.Stalled, facts.Sending = max(facts.Stalled, p.share(p.Stalled)), max(facts.Sending, p.fullest)
 		others = append(others, s.host(p.Host).strain()...)
 		for _, other := range s.arcs {
-			if other != a && s.isBusy(other) && slices.Contains(other.voters, p) {
+			if other != a && !s.isBusy(a) && s.isBusy(other) && slices.Contains(other.voters, p) {
 				others = append(others, spent.Because(spent.OtherArc, "its coordinator also votes in the busy %s", other.Arc))
 			}
 		}
 	}
-	if a.Refused > 0 {
-		others = append(others, spent.Because(spent.Load, "voters turned %d requests away", a.Refused))
-	}
-	if a.locked > 0 {
+	if a.locked > 0 && len(facts.Reasons()) == 0 { // a slow arc's errors say the same
 		others = append(others, spent.Because(spent.OtherArc, "%d unanswered requests may have met its locks", a.locked))
 	}
 	if a.handoffs > 0 {

@@ -23,6 +23,8 @@ type peerSpan struct {
 	record.PeerSpent
 	// sending is how long its uplink needed for what it sent.
 	sending time.Duration
+	// fullest is the most of its uplink that it used while it coordinated an arc, or all the while.
+	fullest float64
 }
 
 func (p *peerSpan) votes() bool { return len(p.Seats) > 0 }
@@ -61,7 +63,9 @@ func (s *span) gatherPeers() {
 	}
 	for _, index := range slices.Sorted(maps.Keys(peers)) {
 		p := peers[index]
-		p.sending = time.Duration(ratio(float64(p.SentBytes), s.plan.Members[index].Class.Link.Model().UpBytesPerSecond) * float64(time.Second))
+		rate := s.plan.Members[index].Class.Link.Model().UpBytesPerSecond
+		p.sending = time.Duration(ratio(float64(p.LineBytes), rate) * float64(time.Second))
+		p.fullest = slices.Max(append(each(p.Arcs, func(a spent.ArcFigures) float64 { return a.Sending(rate) }), p.share(p.sending)))
 		s.peers = append(s.peers, p)
 	}
 }
@@ -77,12 +81,12 @@ func (s *span) second(w *Window) *table {
 		if sum, _ := sumOf(peers); len(peers) > 0 {
 			of := func(d time.Duration) float64 { return 1000 * sum.share(d) }
 			t.add(name, len(peers), of(sum.CPU), of(sum.sending), of(sum.OnDisk), of(sum.Stalled), of(max(sum.Span-sum.CPU-sum.sending-sum.OnDisk-sum.Stalled, 0)), of(sum.CoreWait),
-				sum.rate(sum.Syncs.Count()), sum.rate(sum.Packets), sum.rate(sum.SentBytes)/1e3, sum.rate(sum.CopyBytes)/1e3, sum.rate(sum.WrittenBytes)/1e3)
+				sum.rate(sum.Syncs.Count()), sum.rate(sum.Packets), sum.rate(sum.LineBytes)/1e3, sum.rate(sum.CopyBytes)/1e3, sum.rate(sum.WrittenBytes)/1e3)
 		}
 	}
 	voters := where(s.peers, (*peerSpan).votes)
 	slices.SortStableFunc(voters, func(a, b *peerSpan) int {
-		return cmp.Or(cmp.Compare(a.share(a.CPU), b.share(b.CPU)), cmp.Compare(a.rate(a.SentBytes), b.rate(b.SentBytes)))
+		return cmp.Or(cmp.Compare(a.share(a.CPU), b.share(b.CPU)), cmp.Compare(a.rate(a.LineBytes), b.rate(b.LineBytes)))
 	})
 	add("Every peer", s.peers)
 	add("Voters, up to the 90%", voters[:len(voters)*9/10])
@@ -152,17 +156,18 @@ func (h *hostSpan) strain() (reasons []spent.Reason) {
 func (s *span) whyHost(h *hostSpan) []spent.Reason {
 	facts := spent.Facts{Stalled: h.share(h.Stalled), Sync: h.Syncs.Mean(), Backlog: h.coordinated.Uplink.Mean()}
 	for _, p := range where(h.peers, (*peerSpan).coordinates) {
-		facts.Sending = max(facts.Sending, p.share(p.sending))
+		facts.Sending = max(facts.Sending, p.fullest)
 	}
 	reasons := append(facts.Reasons(), h.strain()...)
+	own := len(reasons)
 	for _, a := range s.arcs {
 		if !slices.ContainsFunc(a.coordinators, func(p *peerSpan) bool { return p.Host == h.index }) {
 			continue
 		}
 		if s.isBusy(a) {
 			reasons = append(reasons, spent.Because(spent.Load, "it coordinated %s, with %.0f requests a second", a.Arc, a.rate))
-		} else if len(s.faults(a)) > 0 {
-			reasons = append(reasons, spent.Because(spent.Fault, "in %s, which it coordinated", a.Arc))
+		} else if why := s.whyArc(a); len(why) > 0 && (own == 0 || why[0].Cause == spent.Fault) {
+			reasons = append(reasons, spent.Because(why[0].Cause, "in %s, which it coordinated", a.Arc))
 		}
 	}
 	return reasons

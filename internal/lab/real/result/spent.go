@@ -61,8 +61,10 @@ func coarsenSpent(s *record.Spent) {
 	for i := range s.Peers {
 		p := &s.Peers[i]
 		round(&p.Span, &p.OnDisk, &p.Stalled, &p.Syncs.Total, &p.CPU, &p.CoreWait)
-		p.SentBytes, p.CopyBytes, p.WrittenBytes = roundBytes(p.SentBytes), roundBytes(p.CopyBytes), roundBytes(p.WrittenBytes)
+		p.SentBytes, p.LineBytes, p.CopyBytes, p.WrittenBytes = 0, roundBytes(p.LineBytes), roundBytes(p.CopyBytes), roundBytes(p.WrittenBytes)
 		for j := range p.Arcs {
+			round(&p.Arcs[j].Led)
+			p.Arcs[j].LedBytes = roundBytes(p.Arcs[j].LedBytes)
 			for _, h := range []*spent.Histogram{&p.Arcs[j].Queue, &p.Arcs[j].Rounds, &p.Arcs[j].Wait, &p.Arcs[j].Uplink} {
 				round(&h.Total)
 			}
