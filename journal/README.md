@@ -229,3 +229,4 @@ on which it was written, and [the manual](../docs/README.md) is true of today. T
 - [Third reading: transactions and reads](third-reading-transactions.md)
 - [The new libraries and protocols, against their documents](review-of-libraries.md)
 - [Review of the release](review-of-the-release.md)
+- [Measuring where the time goes](where-the-time-goes.md)

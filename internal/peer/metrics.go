@@ -87,7 +87,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		send(counter, "arc_writes_total", "Steps of transactions in committed blocks.", float64(arc.Writes), labels)
 		send(counter, "arc_reads_total", "Reads taken as coordinator.", float64(arc.Reads), labels)
 		send(counter, "arc_refused_total", "Requests turned away for lack of time.", float64(arc.Refused), labels)
-		if arc.Uplink.Count() > 0 {
+		if arc.Coordinated() {
 			out <- histogram("arc_wait_seconds", "Waits of writes at this coordinator, until their receipts.", arc.Wait, labels)
 			out <- histogram("arc_queue_seconds", "The part of those before their blocks.", arc.Queue, labels)
 			out <- histogram("arc_rounds_seconds", "The rest of them.", arc.Rounds, labels)

@@ -41,7 +41,7 @@ func (s *span) gatherArcs() {
 		}
 		for i := range p.Arcs {
 			figures, a := &p.Arcs[i], of(p.Arcs[i].Arc)
-			if a.Merge(figures); figures.Uplink.Count() > 0 {
+			if a.Merge(figures); figures.Coordinated() {
 				a.coordinators = append(a.coordinators, p)
 			}
 			writeRates[a.Arc] = append(writeRates[a.Arc], p.rate(figures.Writes))

@@ -30,7 +30,7 @@ type peerSpan struct {
 func (p *peerSpan) votes() bool { return len(p.Seats) > 0 }
 
 func (p *peerSpan) coordinates() bool {
-	return slices.ContainsFunc(p.Arcs, func(a spent.ArcFigures) bool { return a.Uplink.Count() > 0 })
+	return slices.ContainsFunc(p.Arcs, func(a spent.ArcFigures) bool { return a.Coordinated() })
 }
 
 func (p *peerSpan) share(of time.Duration) float64 { return ratio(of.Seconds(), p.Span.Seconds()) }
