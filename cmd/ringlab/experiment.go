@@ -20,6 +20,7 @@ type experiment struct {
 	Out                string `required:"" help:"Directory for the record and the reports." placeholder:"DIR"`
 	scenario.Overrides `embed:""`
 	Load               float64 `default:"1" help:"Multiply every stream's rate by this." placeholder:"X"`
+	MaxOps             uint32  `help:"Keep about this many requests for the checker, if that is more than the scenario's record.max_ops." placeholder:"N"`
 }
 
 // plan also makes the output directory, so that a bad one is found before the run.
@@ -37,6 +38,7 @@ func (e *experiment) plan() (*plan.Plan, error) {
 	for i := range s.Streams {
 		s.Streams[i].PerPeer *= e.Load
 	}
+	s.Record.MaxOps = max(s.Record.MaxOps, int(e.MaxOps))
 	p, err := plan.New(s)
 	if err != nil {
 		return nil, err

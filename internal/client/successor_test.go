@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternfield/ringcohort/internal/identity"
 	"github.com/lanternfield/ringcohort/internal/lineage"
 	"github.com/lanternfield/ringcohort/internal/ring"
+	"github.com/lanternfield/ringcohort/internal/spent"
 	"github.com/lanternfield/ringcohort/internal/txn"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
@@ -119,6 +121,9 @@ func TestAFileThatLacksTheSecretIsNotToldThatItsResendIsAnotherRequest(t *testin
 					RequestID: "invoice 317", Checks: []Check{{Key: "log", Exists: new(!applies)}},
 					Ops: []Op{{Kind: OpAppend, Key: "log", Value: []byte("paid")}},
 				})
+				if failure, ok := errors.AsType[*Error](err); ok {
+					failure.Spent = spent.Call{} // no two calls take the same time
+				}
 				return err
 			}
 			renewed := w.app

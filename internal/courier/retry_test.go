@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternfield/ringcohort/internal/courier"
 	"github.com/lanternfield/ringcohort/internal/courier/couriertest"
+	"github.com/lanternfield/ringcohort/internal/spent"
 	"github.com/lanternfield/ringcohort/internal/wire"
 )
 
@@ -156,7 +157,9 @@ func TestProgressSaysWhichArcAndHowManyAnswered(t *testing.T) {
 	o := w.submit(low)
 	w.Run(3 * time.Second)
 	progress := o.Progress()
-	progress.Tries = 0
+	require.True(t, progress.Leg.Left)
+	require.Equal(t, c.Arc.Arc, progress.Leg.Arc)
+	progress.Tries, progress.Leg = 0, spent.Leg{}
 	require.Equal(t, courier.Progress{Sent: true, Located: true, Arc: c.Arc.Arc, Answered: 4, Voters: 7, Need: 5, Out: true}, progress)
 	require.Zero(t, o.calls)
 }

@@ -17,14 +17,15 @@ type Recorder struct {
 	mu      sync.Mutex
 	record  Record
 	seconds seconds
-	tracing Tracing
+	tracing func() Tracing
 	// summed is how long the lists of Spent that can be summed were, when they last were.
 	summed int
 }
 
 // NewRecorder starts the record of a run.
 func NewRecorder(p *plan.Plan, runner string) *Recorder {
-	return &Recorder{record: Record{Scenario: p.Scenario, Runner: runner, Voters: map[wire.Hash][]wire.Key{}}, seconds: seconds{}, tracing: TracingOf(p.Scenario)}
+	tracing := sync.OnceValue(func() Tracing { return TracingOf(p.Scenario) })
+	return &Recorder{record: Record{Scenario: p.Scenario, Runner: runner, Voters: map[wire.Hash][]wire.Key{}}, seconds: seconds{}, tracing: tracing}
 }
 
 func add[T any](r *Recorder, list *[]T, item T) {

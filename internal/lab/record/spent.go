@@ -187,7 +187,7 @@ func (s *Spent) On(host int) *Spent {
 }
 
 // Traces reports whether a request is one of the sample.
-func (r *Recorder) Traces(class Class, tag spent.Tag) bool { return r.tracing.Picks(class, tag) }
+func (r *Recorder) Traces(class Class, tag spent.Tag) bool { return r.tracing().Picks(class, tag) }
 
 func (s *Spent) add(more *Spent) {
 	s.Peers, s.Hosts = append(s.Peers, more.Peers...), append(s.Hosts, more.Hosts...)
